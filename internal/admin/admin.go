@@ -1,0 +1,172 @@
+// Package admin defines what an operator can ask of a running node, and the answers.
+package admin
+
+import (
+	"context"
+	"time"
+
+	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
+)
+
+// Role is a node's role in its pair.
+type Role string
+
+// The roles of a node.
+const (
+	Primary   Role = "primary"
+	Secondary Role = "secondary"
+)
+
+// State is the health of a pair, as one node sees it.
+type State string
+
+// The states of a pair.
+const (
+	InSync    State = "in-sync"
+	Degraded  State = "degraded"
+	Resyncing State = "resyncing"
+	NoQuorum  State = "no-quorum"
+)
+
+// Status is a node's view of itself and its pair.
+type Status struct {
+	Pair  string          `json:"pair"`
+	Node  membership.Node `json:"node"`
+	Role  Role            `json:"role"`
+	State State           `json:"state"`
+	Term  uint64          `json:"term"`
+	// Serving reports that this node accepts guest requests now.
+	Serving          bool `json:"serving"`
+	PeerConnected    bool `json:"peer_connected"`
+	WitnessReachable bool `json:"witness_reachable"`
+	// CanFailOver reports that the secondary would take over if the primary died now.
+	CanFailOver bool `json:"can_fail_over"`
+	// Problems names each reason why not, with the way out.
+	Problems []string `json:"problems"`
+	// DirtyBytes is the amount of data that awaits resync.
+	DirtyBytes int64        `json:"dirty_bytes"`
+	Resync     ResyncStatus `json:"resync"`
+	Verify     VerifyStatus `json:"verify"`
+	// Divergences counts the stored reports, and UnrepairedDivergences those not repaired.
+	Divergences           int      `json:"divergence_count"`
+	UnrepairedDivergences int      `json:"unrepaired_divergence_count"`
+	Counters              Counters `json:"counters"`
+	PoolUsedBytes         int64    `json:"pool_used_bytes"`
+	PoolSizeBytes         int64    `json:"pool_size_bytes"`
+	Volumes               []Volume `json:"volumes"`
+}
+
+// ResyncStatus describes the running resync, or else the last one.
+type ResyncStatus struct {
+	Running     bool    `json:"running"`
+	TotalBytes  int64   `json:"total_bytes"`
+	DoneBytes   int64   `json:"done_bytes"`
+	CopiedBytes int64   `json:"copied_bytes"`
+	ETASeconds  float64 `json:"eta_seconds"`
+}
+
+// VerifyStatus describes continuous verify.
+type VerifyStatus struct {
+	// OldestUncompared is a time since which every block has been compared.
+	OldestUncompared time.Time `json:"oldest_uncompared"`
+	PeriodSeconds    float64   `json:"period_seconds"`
+	// CycleTotalBytes and CycleDoneBytes give the position in the current cycle.
+	CycleTotalBytes int64 `json:"cycle_total_bytes"`
+	CycleDoneBytes  int64 `json:"cycle_done_bytes"`
+	// ReadBytes counts what verify has read from each disk since this process started.
+	ReadBytes int64 `json:"read_bytes"`
+}
+
+// Counters count events since this process started.
+type Counters struct {
+	DigestFailures int64 `json:"digest_failures"`
+	DiskErrors     int64 `json:"disk_errors"`
+	Reconnects     int64 `json:"reconnects"`
+}
+
+// Provisioning says how a volume's image is allocated.
+type Provisioning string
+
+// The kinds of Provisioning.
+const (
+	// Thick images are filled with zeros before use.
+	Thick Provisioning = "thick"
+	// Sparse images are allocated as guests write.
+	Sparse Provisioning = "sparse"
+	// Adopted images keep the content that they had on the primary.
+	Adopted Provisioning = "adopted"
+)
+
+// VolumeSpec describes a volume to create.
+type VolumeSpec struct {
+	Name string `json:"name"`
+	// Size is in bytes, a multiple of 4 KiB. An adopted volume has its image's size.
+	Size         int64        `json:"size"`
+	Provisioning Provisioning `json:"provisioning"`
+	// Paths holds an existing file or block device for each node. An empty path
+	// stands for volumes/NAME.img in that node's data directory.
+	Paths [2]string `json:"paths"`
+}
+
+// Volume describes an existing volume.
+type Volume struct {
+	VolumeSpec
+	// ReadySize is the size that guests see. It is below Size while the rest is initialized.
+	ReadySize int64 `json:"ready_size"`
+	// Attached reports that a vhost-user or NBD client uses the volume.
+	Attached    bool   `json:"attached"`
+	VhostSocket string `json:"vhost_socket"`
+}
+
+// Scope selects blocks. An empty Volume means all volumes, and a zero Length the rest of the volume.
+type Scope struct {
+	Volume string `json:"volume"`
+	Offset int64  `json:"offset"`
+	Length int64  `json:"length"`
+}
+
+// RepairSpec overwrites one node's copy of the blocks in Scope that the checksums cannot decide.
+type RepairSpec struct {
+	Scope
+	Source membership.Node `json:"source"`
+	DryRun bool            `json:"dry_run"`
+}
+
+// Progress is the position of a long operation, in bytes.
+type Progress struct {
+	Done  int64 `json:"done"`
+	Total int64 `json:"total"`
+}
+
+// ScanResult is the outcome of a verify run or a repair.
+type ScanResult struct {
+	Divergences []divergence.Report `json:"divergences"`
+	// CoveredBytes includes holes; ReadBytes is what each node read from its disk.
+	CoveredBytes int64   `json:"covered_bytes"`
+	ReadBytes    int64   `json:"read_bytes"`
+	Seconds      float64 `json:"seconds"`
+}
+
+// Service is a running node. Its methods block, and any goroutine may call them.
+// Progress callbacks may run on any goroutine and must not block.
+type Service interface {
+	GetStatus(ctx context.Context) (Status, error)
+	// CreateVolume returns once the volume is ready. Repeating it with the same spec succeeds.
+	CreateVolume(ctx context.Context, spec VolumeSpec, progress func(Progress)) error
+	// ResizeVolume grows a volume to size bytes.
+	ResizeVolume(ctx context.Context, name string, size int64, progress func(Progress)) error
+	// DeleteVolume refuses an attached volume. Deleting a missing volume succeeds.
+	DeleteVolume(ctx context.Context, name string) error
+	// RunVerify compares the copies within scope at full speed.
+	RunVerify(ctx context.Context, scope Scope, progress func(Progress)) (ScanResult, error)
+	// ListDivergences returns the stored reports.
+	ListDivergences(ctx context.Context) ([]divergence.Report, error)
+	Repair(ctx context.Context, spec RepairSpec, progress func(Progress)) (ScanResult, error)
+	// Switchover exchanges the roles of an in-sync pair. Either node accepts it.
+	Switchover(ctx context.Context) error
+	// ForcePromote makes this node the sole primary, even if it lacks acknowledged writes.
+	ForcePromote(ctx context.Context) error
+	// DiscardLocalWrites lets a node rejoin, as a resync target, after its peer's forced promotion.
+	DiscardLocalWrites(ctx context.Context) error
+}

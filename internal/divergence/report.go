@@ -1,0 +1,49 @@
+// Package divergence keeps the durable reports of differences between the copies.
+package divergence
+
+import (
+	"time"
+
+	"twindisk/internal/membership"
+)
+
+// Cause says how a divergence was recognized.
+type Cause string
+
+// The causes of a Report.
+const (
+	// ChecksumMismatch: a copy does not match the checksum of the latest write.
+	ChecksumMismatch Cause = "checksum-mismatch"
+	// ReadError: a copy is unreadable.
+	ReadError Cause = "read-error"
+	// SizeMismatch: an image is shorter than its volume.
+	SizeMismatch Cause = "size-mismatch"
+	// Undecided: the copies differ, and the checksums do not identify the good one.
+	Undecided Cause = "undecided"
+	// NoGoodCopy: no reachable copy matches the checksum of the latest write.
+	NoGoodCopy Cause = "no-good-copy"
+	// UncleanRestart: the copies differed in a region that was being written when both nodes stopped.
+	UncleanRestart Cause = "unclean-restart"
+	// OldDisk: a node returned with an earlier state of its disk.
+	OldDisk Cause = "old-disk"
+	// ForcedPromotion: a node may hold writes that its forcibly promoted peer lacks.
+	ForcedPromotion Cause = "forced-promotion"
+)
+
+// Report describes one range of a volume in which the copies differed.
+type Report struct {
+	Volume string `json:"volume"`
+	// Offset and Length are in bytes; FirstBlock and BlockCount give the same range in 4 KiB blocks.
+	Offset     int64     `json:"offset"`
+	Length     int64     `json:"length"`
+	FirstBlock int64     `json:"first_block"`
+	BlockCount int64     `json:"block_count"`
+	Time       time.Time `json:"time"`
+	Cause      Cause     `json:"cause"`
+	// DamagedNode is nil unless exactly one copy is known to be wrong.
+	DamagedNode *membership.Node `json:"damaged_node"`
+	Repaired    bool             `json:"repaired"`
+	// Coarse marks a range that was widened to bound the number of reports, and
+	// so may include blocks that matched.
+	Coarse bool `json:"coarse,omitempty"`
+}

@@ -1,0 +1,72 @@
+// Package store performs disk I/O: asynchronous direct I/O on images and tables,
+// and atomic replacement of small files.
+package store
+
+import (
+	"twindisk/internal/block"
+	"twindisk/internal/eventloop"
+)
+
+// Kind is the kind of an Op.
+type Kind uint8
+
+// The kinds of Op.
+const (
+	// Read fills Data from Offset. Bytes past the end of the file read as zeros.
+	Read Kind = iota
+	// Write writes all of Data at Offset. It is durable only after a later Sync.
+	Write
+	// Sync makes every operation that completed before its submission durable.
+	Sync
+	// Discard makes Length bytes at Offset read as zeros, and deallocates them if possible.
+	Discard
+	// WriteZeros makes Length bytes at Offset read as zeros, and leaves them
+	// allocated and initialized, so that later writes are plain overwrites.
+	WriteZeros
+	// ListExtents appends to Extents[:0] the block-aligned ranges within Length
+	// bytes at Offset that may hold data. It stops at MaxExtents ranges.
+	ListExtents
+	// Extend durably grows the file to at least Length bytes, and sets Offset to
+	// its previous size. It fails on a block device smaller than Length.
+	Extend
+)
+
+// MaxExtents bounds the result of ListExtents.
+const MaxExtents = 512
+
+// Op is one asynchronous operation. Offset, Length, and the address and length
+// of Data are multiples of block.Size. The caller reuses it after OnDone.
+type Op struct {
+	Kind           Kind
+	Offset, Length int64
+	Data           []byte
+	Extents        []block.Extent
+	// Err is the result. It matches unix.ENOSPC only if space remained
+	// unavailable through the store's retries.
+	Err error
+	// OnDone runs on the file's executor, never inside Submit.
+	OnDone func()
+}
+
+// File is an open regular file or block device.
+type File interface {
+	// Submit starts op. Only the file's executor may call it. Operations in flight
+	// are unordered, and their number is not limited.
+	Submit(op *Op)
+	// Close blocks. No operation may be in flight.
+	Close() error
+}
+
+// FileSystem is the disk as a node sees it. Its methods block, and any goroutine
+// may call them. A missing file gives an error that matches fs.ErrNotExist.
+type FileSystem interface {
+	// Open opens path for direct I/O. With create, a missing file and its parent
+	// directories are durably created, accessible only to the owner.
+	Open(path string, create bool, executor eventloop.Executor) (File, error)
+	// ReadFile returns the content of a small file.
+	ReadFile(path string) ([]byte, error)
+	// WriteFile atomically and durably replaces path, creating parent directories.
+	WriteFile(path string, content []byte) error
+	// Remove durably removes path. A missing file is no error.
+	Remove(path string) error
+}
