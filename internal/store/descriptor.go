@@ -1,0 +1,184 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/block"
+)
+
+// medium is the kind of storage behind a descriptor.
+type medium uint8
+
+const (
+	diskFile medium = iota
+	memoryFile
+	blockDevice
+)
+
+const (
+	zeroChunkSize = 8 << 20
+	// fallocateWriteZeroes is FALLOC_FL_WRITE_ZEROES (Linux 6.17). Unlike
+	// FALLOC_FL_ZERO_RANGE, it leaves written extents.
+	fallocateWriteZeroes = 0x80
+)
+
+// descriptor performs operations with blocking system calls. Its methods are
+// idempotent, and may run concurrently.
+type descriptor struct {
+	fd     int
+	medium medium
+	zeros  []byte
+	// sizeMutex keeps one Extend from truncating what another has added.
+	sizeMutex sync.Mutex
+}
+
+// perform executes op. For Extend, it leaves the sync to the caller.
+func (d *descriptor) perform(op *Op) error {
+	for {
+		if err := d.dispatch(op); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}
+
+func (d *descriptor) dispatch(op *Op) error {
+	switch op.Kind {
+	case Read:
+		return d.read(op.Data, op.Offset)
+	case Write:
+		return d.write(op.Data, op.Offset)
+	case Sync:
+		return unix.Fdatasync(d.fd)
+	case Discard:
+		return d.discard(op.Offset, op.Length)
+	case WriteZeros:
+		return d.writeZeros(op.Offset, op.Length)
+	case ListExtents:
+		return d.listExtents(op)
+	case Extend:
+		return d.extend(op)
+	}
+	return unix.EINVAL
+}
+
+func (d *descriptor) getSize() (int64, error) { return unix.Seek(d.fd, 0, io.SeekEnd) }
+
+func (d *descriptor) read(data []byte, offset int64) error {
+	for len(data) > 0 {
+		count, err := unix.Pread(d.fd, data, offset)
+		if err != nil {
+			return err
+		}
+		data, offset = data[count:], offset+int64(count)
+		if count == 0 {
+			break
+		}
+		if len(data) > 0 {
+			// A short read is the end of the file, or precedes an error that the next read reports.
+			size, err := d.getSize()
+			if err != nil {
+				return err
+			}
+			if offset >= size {
+				break
+			}
+		}
+	}
+	clear(data)
+	return nil
+}
+
+func (d *descriptor) write(data []byte, offset int64) error {
+	for len(data) > 0 {
+		count, err := unix.Pwrite(d.fd, data, offset)
+		if err != nil {
+			return err
+		}
+		if count == 0 {
+			return io.ErrShortWrite
+		}
+		data, offset = data[count:], offset+int64(count)
+	}
+	return nil
+}
+
+// discard punches a hole. On a block device that is a write-zeroes command that
+// may unmap, never a discard command, whose result is unspecified.
+func (d *descriptor) discard(offset, length int64) error {
+	size, err := d.getSize()
+	if length = min(length, size-offset); err != nil || length <= 0 {
+		return err
+	}
+	err = unix.Fallocate(d.fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	if errors.Is(err, unix.EOPNOTSUPP) {
+		return d.writeZeros(offset, length)
+	}
+	return err
+}
+
+func (d *descriptor) writeZeros(offset, length int64) error {
+	if length == 0 {
+		return nil
+	}
+	mode := uint32(fallocateWriteZeroes)
+	if d.medium == blockDevice {
+		mode = unix.FALLOC_FL_ZERO_RANGE // The same as BLKZEROOUT.
+	}
+	err := unix.Fallocate(d.fd, mode, offset, length)
+	if !errors.Is(err, unix.EOPNOTSUPP) {
+		return err
+	}
+	for end := offset + length; offset < end; offset += zeroChunkSize {
+		if err := d.write(d.zeros[:min(zeroChunkSize, end-offset)], offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listExtents relies on SEEK_DATA, which skips an unwritten extent only if the
+// page cache holds nothing for it. A direct write converts its extent before it completes.
+func (d *descriptor) listExtents(op *Op) error {
+	op.Extents = op.Extents[:0]
+	if d.medium == blockDevice {
+		op.Extents = append(op.Extents, block.Extent{Offset: op.Offset, Length: op.Length})
+		return nil
+	}
+	for offset, end := op.Offset, op.Offset+op.Length; offset < end && len(op.Extents) < MaxExtents; {
+		start, err := unix.Seek(d.fd, offset, unix.SEEK_DATA)
+		if errors.Is(err, unix.ENXIO) || start >= end {
+			break
+		}
+		if err != nil {
+			return err
+		}
+		hole, err := unix.Seek(d.fd, start, unix.SEEK_HOLE)
+		if err != nil {
+			return err
+		}
+		// A concurrent Discard can make hole equal to start.
+		offset = min(end, (max(hole, start+1)+block.Size-1)&^(block.Size-1))
+		start &^= block.Size - 1
+		op.Extents = append(op.Extents, block.Extent{Offset: start, Length: offset - start})
+	}
+	return nil
+}
+
+func (d *descriptor) extend(op *Op) error {
+	d.sizeMutex.Lock()
+	defer d.sizeMutex.Unlock()
+	size, err := d.getSize()
+	op.Offset = size
+	if err != nil || size >= op.Length {
+		return err
+	}
+	if d.medium == blockDevice {
+		return fmt.Errorf("the block device has %d bytes, fewer than the required %d", size, op.Length)
+	}
+	return unix.Ftruncate(d.fd, op.Length)
+}

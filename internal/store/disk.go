@@ -1,0 +1,205 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/eventloop"
+)
+
+const (
+	fileMode      = 0o600
+	directoryMode = 0o700
+)
+
+// ErrInUse is the result of opening a file that is open elsewhere, or a mounted block device.
+var ErrInUse = errors.New("in use by another volume, process or mount")
+
+// Disk is the FileSystem of the operating system.
+type Disk struct {
+	group *eventloop.Group
+	// zeros is a read-only mapping of the kernel's zero page.
+	zeros []byte
+
+	// The queue is created with the first file that needs it, because its
+	// capacity counts against the machine-wide fs.aio-max-nr.
+	queueOnce sync.Once
+	queue     *aioQueue
+}
+
+// NewDisk returns a Disk that receives its completions in group.
+func NewDisk(group *eventloop.Group) (*Disk, error) {
+	zeros, err := unix.Mmap(-1, 0, zeroChunkSize, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return nil, fmt.Errorf("map the zero buffer: %w", err)
+	}
+	return &Disk{group: group, zeros: zeros}, nil
+}
+
+// Close releases the disk. Close its files before it, and its group after it.
+func (d *Disk) Close() error {
+	err := unix.Munmap(d.zeros)
+	if d.queue != nil {
+		err = errors.Join(err, d.queue.close())
+	}
+	return err
+}
+
+// getQueue returns nil if the kernel refuses an AIO context.
+func (d *Disk) getQueue() *aioQueue {
+	d.queueOnce.Do(func() {
+		var err error
+		if d.queue, err = newAIOQueue(d.group); err != nil {
+			slog.Warn("disk I/O uses threads, which is slower; check the sysctl fs.aio-max-nr", "error", err)
+		}
+	})
+	return d.queue
+}
+
+// Open implements FileSystem. It holds an exclusive lock until the file is
+// closed, and fails with ErrInUse if it cannot take that lock.
+func (d *Disk) Open(path string, create bool, executor eventloop.Executor) (File, error) {
+	if create {
+		if err := createFile(path); err != nil {
+			return nil, err
+		}
+	}
+	// Without O_CREAT, O_EXCL claims a block device and has no effect on a regular file.
+	fd, err := unix.Open(path, unix.O_RDWR|unix.O_EXCL|unix.O_CLOEXEC, 0)
+	if errors.Is(err, unix.EBUSY) {
+		err = ErrInUse
+	}
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+	}
+	medium, err := prepareDescriptor(fd)
+	if err != nil {
+		return nil, errors.Join(&fs.PathError{Op: "open", Path: path, Err: err}, unix.Close(fd))
+	}
+	var queue *aioQueue
+	if medium != memoryFile {
+		queue = d.getQueue()
+	}
+	return newFile(path, &descriptor{fd: fd, medium: medium, zeros: d.zeros}, queue, executor), nil
+}
+
+// prepareDescriptor locks fd, enables direct I/O and returns the kind of storage behind it.
+func prepareDescriptor(fd int) (medium, error) {
+	var status unix.Stat_t
+	var fileSystem unix.Statfs_t
+	if err := errors.Join(unix.Fstat(fd, &status), unix.Fstatfs(fd, &fileSystem)); err != nil {
+		return 0, err
+	}
+	result := diskFile
+	switch fileType := status.Mode & unix.S_IFMT; {
+	case fileType == unix.S_IFBLK:
+		result = blockDevice
+	case fileType != unix.S_IFREG:
+		return 0, errors.New("not a regular file or block device")
+	case fileSystem.Type == unix.TMPFS_MAGIC:
+		result = memoryFile
+	}
+	// udev takes a brief shared flock on a block device whenever a writer closes it.
+	if result != blockDevice {
+		if err := unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+			return 0, ErrInUse
+		} else if err != nil {
+			return 0, fmt.Errorf("lock: %w", err)
+		}
+	}
+	// tmpfs has no cache to bypass, and rejects O_DIRECT before Linux 6.6.
+	if result != memoryFile {
+		if _, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, unix.O_DIRECT); err != nil {
+			return 0, fmt.Errorf("the file system does not support O_DIRECT: %w", err)
+		}
+	}
+	return result, nil
+}
+
+// ReadFile implements FileSystem.
+func (d *Disk) ReadFile(path string) ([]byte, error) { return os.ReadFile(path) }
+
+// WriteFile implements FileSystem.
+func (d *Disk) WriteFile(path string, content []byte) error {
+	directory := filepath.Dir(path)
+	if err := createDirectory(directory); err != nil {
+		return err
+	}
+	temporary, err := os.CreateTemp(directory, "."+filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	_, err = temporary.Write(content)
+	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err == nil {
+		err = os.Rename(temporary.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(temporary.Name()))
+	}
+	return syncPath(directory)
+}
+
+// Remove implements FileSystem.
+func (d *Disk) Remove(path string) error {
+	err := os.Remove(path)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		// An earlier removal may have been interrupted before its sync.
+		err = syncPath(filepath.Dir(path))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// createFile makes path exist durably. It leaves an existing file unchanged.
+func createFile(path string) error {
+	directory := filepath.Dir(path)
+	if err := createDirectory(directory); err != nil {
+		return err
+	}
+	created, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
+	if err == nil {
+		err = errors.Join(created.Sync(), created.Close())
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncPath(directory)
+}
+
+// directoryMutex keeps a caller from relying on a directory that another has created but not yet synced.
+var directoryMutex sync.Mutex
+
+// createDirectory durably creates path and its missing ancestors.
+func createDirectory(path string) error {
+	directoryMutex.Lock()
+	defer directoryMutex.Unlock()
+	var parents []string
+	for missing := path; missing != filepath.Dir(missing); missing = filepath.Dir(missing) {
+		if _, err := os.Stat(missing); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+		parents = append(parents, filepath.Dir(missing))
+	}
+	err := os.MkdirAll(path, directoryMode)
+	for index := 0; err == nil && index < len(parents); index++ {
+		err = syncPath(parents[index])
+	}
+	return err
+}
+
+func syncPath(path string) error {
+	opened, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(opened.Sync(), opened.Close())
+}

@@ -1,0 +1,217 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/eventloop"
+)
+
+const (
+	// maxBlockingCount bounds the threads that one file occupies, apart from one for syncs.
+	maxBlockingCount = 4
+	// noSpaceTimeout is how long an operation is retried after its first ENOSPC.
+	noSpaceTimeout = 800 * time.Millisecond
+	minRetryDelay  = time.Millisecond
+	maxRetryDelay  = 100 * time.Millisecond
+)
+
+var kindNames = [...]string{"read", "write", "sync", "discard", "write zeros to", "list extents of", "extend"}
+
+// file routes each operation to the cheapest path that cannot block its executor:
+// a copy for tmpfs, the AIO queue for a disk, and otherwise a thread.
+// Only the executor uses its mutable state.
+type file struct {
+	path       string
+	descriptor *descriptor
+	queue      *aioQueue // Nil if reads and writes do not use AIO.
+	executor   eventloop.Executor
+
+	free []*request
+	// batch is submitted to the queue at the end of the executor's batch of events.
+	batch         []*request
+	submitBatchFn func()
+	// waiting holds the requests beyond maxBlockingCount.
+	waiting       requestList
+	blockingCount int
+
+	syncer *syncer
+}
+
+// request is the state of one Op in flight. Its callbacks are bound once.
+type request struct {
+	file *file
+	op   *Op
+	next *request
+	err  error
+
+	control   aioControlBlock
+	aioResult int64
+
+	retryDelay, retryDeadline time.Duration
+
+	performFn, onBlockingDoneFn, onAIODoneFn, onResultFn, startBlockingFn func()
+}
+
+// requestList is a FIFO queue.
+type requestList struct{ head, tail *request }
+
+func (l *requestList) push(r *request) {
+	if l.head == nil {
+		l.head = r
+	} else {
+		l.tail.next = r
+	}
+	l.tail = r
+}
+
+// pop returns nil if the list is empty.
+func (l *requestList) pop() *request {
+	r := l.head
+	if r != nil {
+		l.head, r.next = r.next, nil
+	}
+	return r
+}
+
+func newFile(path string, descriptor *descriptor, queue *aioQueue, executor eventloop.Executor) *file {
+	f := &file{path: path, descriptor: descriptor, queue: queue, executor: executor}
+	f.submitBatchFn = f.submitBatch
+	f.syncer = newSyncer(executor, func() error { return descriptor.perform(&Op{Kind: Sync}) })
+	return f
+}
+
+// Submit implements File.
+func (f *file) Submit(op *Op) {
+	r := f.getRequest(op)
+	isTransfer := op.Kind == Read || op.Kind == Write
+	switch {
+	case f.descriptor.medium == memoryFile && (isTransfer || op.Kind == Sync):
+		if isTransfer {
+			r.perform()
+		}
+		f.executor.Defer(r.onResultFn)
+	case op.Kind == Sync:
+		f.syncer.add(r)
+	case isTransfer && f.queue != nil:
+		if f.batch = append(f.batch, r); len(f.batch) == 1 {
+			f.executor.Defer(f.submitBatchFn)
+		}
+	default:
+		r.startBlocking()
+	}
+}
+
+// Close implements File.
+func (f *file) Close() error {
+	if err := unix.Close(f.descriptor.fd); err != nil {
+		return fmt.Errorf("close %s: %w", f.path, err)
+	}
+	return nil
+}
+
+func (f *file) getRequest(op *Op) *request {
+	var r *request
+	if last := len(f.free) - 1; last >= 0 {
+		r, f.free = f.free[last], f.free[:last]
+	} else {
+		r = &request{file: f}
+		r.performFn, r.onBlockingDoneFn, r.onAIODoneFn = r.perform, r.onBlockingDone, r.onAIODone
+		r.onResultFn, r.startBlockingFn = r.onResult, r.startBlocking
+	}
+	r.op, r.err, r.retryDelay = op, nil, 0
+	return r
+}
+
+func (f *file) submitBatch() {
+	for batch := f.batch; len(batch) > 0; {
+		var count int
+		if f.queue != nil {
+			var err error
+			if count, err = f.queue.submit(batch); errors.Is(err, unix.EOPNOTSUPP) {
+				f.queue = nil // The file system lacks RWF_NOWAIT.
+			}
+		}
+		if count == 0 {
+			batch[0].startBlocking()
+			count = 1
+		}
+		batch = batch[count:]
+	}
+	f.batch = f.batch[:0]
+}
+
+// onAIODone repeats the transfer on a thread if it would have blocked, was short or lacked space.
+func (r *request) onAIODone() {
+	if r.aioResult == int64(len(r.op.Data)) {
+		r.complete(nil)
+		return
+	}
+	switch errno := unix.Errno(max(-r.aioResult, 0)); errno {
+	case 0, unix.EAGAIN, unix.EINTR, unix.ENOSPC, unix.EOPNOTSUPP:
+		r.startBlocking()
+	default:
+		r.complete(errno)
+	}
+}
+
+func (r *request) startBlocking() {
+	f := r.file
+	if f.blockingCount == maxBlockingCount {
+		f.waiting.push(r)
+		return
+	}
+	f.blockingCount++
+	f.executor.Offload(r.performFn, r.onBlockingDoneFn)
+}
+
+func (r *request) perform() { r.err = r.file.descriptor.perform(r.op) }
+
+func (r *request) onBlockingDone() {
+	r.file.blockingCount--
+	if next := r.file.waiting.pop(); next != nil {
+		next.startBlocking()
+	}
+	r.onResult()
+}
+
+// onResult handles the result of perform.
+func (r *request) onResult() {
+	switch {
+	case errors.Is(r.err, unix.ENOSPC) && r.scheduleRetry():
+	case r.err == nil && r.op.Kind == Extend:
+		r.file.syncer.add(r)
+	default:
+		r.complete(r.err)
+	}
+}
+
+// scheduleRetry returns false once noSpaceTimeout has elapsed. ext4 reports ENOSPC
+// while its free blocks are preallocated to other parts of sparse files.
+func (r *request) scheduleRetry() bool {
+	now := r.file.executor.Now()
+	if r.retryDelay == 0 {
+		r.retryDeadline = now + noSpaceTimeout
+	}
+	if now >= r.retryDeadline {
+		return false
+	}
+	r.retryDelay = min(max(2*r.retryDelay, minRetryDelay), maxRetryDelay)
+	r.file.executor.After(r.retryDelay, r.startBlockingFn)
+	return true
+}
+
+func (r *request) complete(err error) {
+	f, op := r.file, r.op
+	if err != nil && op.Kind != Sync && op.Kind != Extend {
+		err = fmt.Errorf("%s %s at offset %d: %w", kindNames[op.Kind], f.path, op.Offset, err)
+	} else if err != nil {
+		err = fmt.Errorf("%s %s: %w", kindNames[op.Kind], f.path, err)
+	}
+	op.Err, r.op = err, nil
+	f.free = append(f.free, r)
+	op.OnDone()
+}
