@@ -1,0 +1,136 @@
+// Package config reads and validates the TOML files of nodes, witness members and operators.
+package config
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/BurntSushi/toml"
+	"github.com/google/renameio/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"twindisk/internal/pki"
+)
+
+// The default paths of the configuration files.
+const (
+	DefaultNodePath    = "/etc/twindisk/node.toml"
+	DefaultWitnessPath = "/etc/twindisk/witness.toml"
+	DefaultFleetPath   = "/etc/twindisk/fleet.toml"
+)
+
+const maxFileSize = 1 << 20
+
+// document is the content of a configuration file.
+type document interface {
+	// resolvePaths makes each path absolute.
+	resolvePaths(directory string)
+	Validate() error
+}
+
+// loadFile decodes the file at path over the defaults in target, and validates the result.
+func loadFile(path string, target document, requiredKeys ...string) error {
+	text, err := readText(path)
+	if err != nil {
+		return fmt.Errorf("read configuration: %w", err)
+	}
+	metadata, err := toml.Decode(text, target)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if unknown := metadata.Undecoded(); len(unknown) > 0 {
+		return fmt.Errorf("%s: unknown key %q", path, unknown[0].String())
+	}
+	for _, key := range requiredKeys {
+		if !metadata.IsDefined(key) {
+			return fmt.Errorf("%s: missing key %q", path, key)
+		}
+	}
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	target.resolvePaths(directory)
+	if err := target.Validate(); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func readText(path string) (string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = file.Close() }()
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxFileSize+1))
+	if len(text) > maxFileSize {
+		return "", fmt.Errorf("%s is larger than %d bytes", path, maxFileSize)
+	}
+	return string(text), err
+}
+
+// Encode returns a Node, Witness or Fleet as TOML. It leaves out zero values, which
+// then load as their defaults.
+func Encode(content document) ([]byte, error) {
+	var text bytes.Buffer
+	encoder := toml.NewEncoder(&text)
+	encoder.Indent = ""
+	err := encoder.Encode(content)
+	return text.Bytes(), err
+}
+
+// Save atomically writes the result of Encode to path.
+func Save(path string, content document) error {
+	text, err := Encode(content)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, text, 0o644, renameio.WithTempDir(filepath.Dir(path)))
+}
+
+func resolve(directory string, paths ...*string) {
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(directory, *path)
+		}
+	}
+}
+
+func resolveFiles(directory string, files *pki.Files) {
+	resolve(directory, &files.CA, &files.Certificate, &files.Key)
+}
+
+func checkNotEmpty(key, value string) error {
+	if value == "" {
+		return fmt.Errorf("%s must not be empty", key)
+	}
+	return nil
+}
+
+func checkFiles(table string, files pki.Files) error {
+	if files.CA == "" || files.Certificate == "" || files.Key == "" {
+		return fmt.Errorf("%[1]s.ca, %[1]s.certificate and %[1]s.key must all be set", table)
+	}
+	return nil
+}
+
+// checkAddress accepts HOST:PORT. Only a listening address may have an empty host.
+func checkAddress(key, address string, isListening bool) error {
+	host, portText, err := net.SplitHostPort(address)
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	if err != nil || portErr != nil || port == 0 || strings.ContainsAny(host, " \t/,=@") {
+		return fmt.Errorf(`%s must be HOST:PORT, such as "192.0.2.1:7420" or "[2001:db8::1]:7420", got %q`, key, address)
+	}
+	if !isListening && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		return fmt.Errorf("%s must name a host, got %q", key, address)
+	}
+	return nil
+}

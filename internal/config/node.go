@@ -1,0 +1,224 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/docker/go-units"
+
+	"twindisk/internal/membership"
+	"twindisk/internal/pki"
+)
+
+// DegradedWrites says whether a sole in-sync node accepts writes.
+type DegradedWrites string
+
+// The values of DegradedWrites.
+const (
+	AllowDegradedWrites  DegradedWrites = "allow"
+	RefuseDegradedWrites DegradedWrites = "refuse"
+)
+
+// The default directories of a node.
+const (
+	DefaultDataDirectory = "/var/lib/twindisk"
+	DefaultRunDirectory  = "/run/twindisk"
+)
+
+// maxSocketPathLength is the size of sockaddr_un.sun_path without its terminator.
+const maxSocketPathLength = 107
+
+// Node is the content of node.toml. After LoadNode all paths are absolute.
+type Node struct {
+	Pair          string          `toml:"pair"`
+	Node          membership.Node `toml:"node"`
+	DataDirectory string          `toml:"data_directory,omitempty"`
+	RunDirectory  string          `toml:"run_directory,omitempty"`
+	ListenAddress string          `toml:"listen_address"`
+	PeerAddress   string          `toml:"peer_address"`
+	// Plaintext turns off encryption of the replication link.
+	Plaintext bool `toml:"plaintext,omitempty"`
+
+	PeerTimeout     time.Duration  `toml:"peer_timeout,omitzero"`
+	TakeoverTimeout time.Duration  `toml:"takeover_timeout,omitzero"`
+	IOHoldTimeout   time.Duration  `toml:"io_hold_timeout,omitzero"`
+	DiskTimeout     time.Duration  `toml:"disk_timeout,omitzero"`
+	DegradedWrites  DegradedWrites `toml:"degraded_writes,omitempty"`
+
+	VerifyPeriod time.Duration `toml:"verify_period,omitzero"`
+	// VerifyRate is in bytes per second. With 0, verify is paced by VerifyPeriod;
+	// otherwise cycles run back to back at this read rate.
+	VerifyRate        Size `toml:"verify_rate,omitzero"`
+	BufferPoolSize    Size `toml:"buffer_pool_size,omitzero"`
+	ChecksumCacheSize Size `toml:"checksum_cache_size,omitzero"`
+
+	// Each hook is an argument vector, or empty.
+	OnPromote    []string      `toml:"on_promote,omitempty"`
+	OnDemote     []string      `toml:"on_demote,omitempty"`
+	OnDivergence []string      `toml:"on_divergence,omitempty"`
+	HookTimeout  time.Duration `toml:"hook_timeout,omitzero"`
+	// HookRetries counts the attempts after the first. It is always encoded, since 0 is not its default.
+	HookRetries int `toml:"hook_retries"`
+
+	// MetricsAddress is empty when metrics are off. See RequiresMetricsTLS.
+	MetricsAddress string     `toml:"metrics_address,omitempty"`
+	LogLevel       slog.Level `toml:"log_level,omitzero"`
+
+	TLS     pki.Files     `toml:"tls,omitempty"`
+	Witness WitnessClient `toml:"witness"`
+}
+
+// NewDefaultNode returns the values of the keys that a file leaves out.
+func NewDefaultNode() *Node {
+	return &Node{
+		DataDirectory:     DefaultDataDirectory,
+		RunDirectory:      DefaultRunDirectory,
+		PeerTimeout:       500 * time.Millisecond,
+		TakeoverTimeout:   3 * time.Second,
+		IOHoldTimeout:     15 * time.Second,
+		DiskTimeout:       5 * time.Second,
+		DegradedWrites:    AllowDegradedWrites,
+		VerifyPeriod:      24 * time.Hour,
+		BufferPoolSize:    64 * units.MiB,
+		ChecksumCacheSize: 128 * units.MiB,
+		HookTimeout:       time.Minute,
+		HookRetries:       3,
+		TLS:               pki.NewFiles("", "node"),
+	}
+}
+
+// LoadNode reads and validates a node.toml. It opens no other file.
+func LoadNode(path string) (*Node, error) {
+	node := NewDefaultNode()
+	if err := loadFile(path, node, "pair", "node", "listen_address", "peer_address"); err != nil {
+		return nil, err
+	}
+	return node, nil
+}
+
+func (n *Node) resolvePaths(directory string) {
+	resolve(directory, &n.DataDirectory, &n.RunDirectory)
+	resolveFiles(directory, &n.TLS)
+	if n.Witness.TLS == (pki.Files{}) {
+		n.Witness.TLS = n.TLS
+	}
+	resolveFiles(directory, &n.Witness.TLS)
+	for _, hook := range [][]string{n.OnPromote, n.OnDemote, n.OnDivergence} {
+		// As in a shell, a program name without a slash is looked up in PATH.
+		if len(hook) > 0 && strings.Contains(hook[0], "/") {
+			resolve(directory, &hook[0])
+		}
+	}
+}
+
+// Validate returns an error that names each invalid key.
+func (n *Node) Validate() error {
+	problems := []error{
+		pki.ValidatePairName(n.Pair),
+		checkNotEmpty("data_directory", n.DataDirectory),
+		checkNotEmpty("run_directory", n.RunDirectory),
+		CheckSocketPath(n.VhostSocketPath("vm00")),
+		checkAddress("listen_address", n.ListenAddress, true),
+		checkAddress("peer_address", n.PeerAddress, false),
+		checkDuration("peer_timeout", n.PeerTimeout, 10*time.Millisecond, ""),
+		checkDuration("takeover_timeout", n.TakeoverTimeout, 2*n.PeerTimeout, " (twice peer_timeout)"),
+		checkDuration("io_hold_timeout", n.IOHoldTimeout, n.TakeoverTimeout, " (takeover_timeout)"),
+		checkDuration("disk_timeout", n.DiskTimeout, 100*time.Millisecond, ""),
+		checkDuration("verify_period", n.VerifyPeriod, time.Second, ""),
+		checkDuration("hook_timeout", n.HookTimeout, 10*time.Millisecond, ""),
+		checkSize("buffer_pool_size", n.BufferPoolSize, 4*units.MiB),
+		checkSize("checksum_cache_size", n.ChecksumCacheSize, units.MiB),
+		checkHook("on_promote", n.OnPromote),
+		checkHook("on_demote", n.OnDemote),
+		checkHook("on_divergence", n.OnDivergence),
+		checkFiles("tls", n.TLS),
+		n.Witness.validate(),
+	}
+	if n.ListenAddress == n.PeerAddress {
+		problems = append(problems, fmt.Errorf("peer_address must differ from listen_address %q", n.ListenAddress))
+	}
+	if n.DegradedWrites != AllowDegradedWrites && n.DegradedWrites != RefuseDegradedWrites {
+		problems = append(problems, fmt.Errorf(`degraded_writes must be "allow" or "refuse", got %q`, n.DegradedWrites))
+	}
+	if n.VerifyRate != 0 {
+		problems = append(problems, checkSize("verify_rate", n.VerifyRate, units.MiB))
+	}
+	if n.HookRetries < 0 {
+		problems = append(problems, fmt.Errorf("hook_retries must not be negative, got %d", n.HookRetries))
+	}
+	if n.MetricsAddress != "" {
+		problems = append(problems, checkAddress("metrics_address", n.MetricsAddress, true))
+	}
+	return errors.Join(problems...)
+}
+
+// RequiresMetricsTLS reports that MetricsAddress is not a loopback address, so that
+// metrics must be served with pki.NewMetricsServerConfig.
+func (n *Node) RequiresMetricsTLS() bool {
+	host, _, _ := net.SplitHostPort(n.MetricsAddress)
+	return host != "localhost" && !net.ParseIP(host).IsLoopback()
+}
+
+// VolumeDirectory returns the directory of the volumes' images.
+func (n *Node) VolumeDirectory() string { return filepath.Join(n.DataDirectory, "volumes") }
+
+// ImagePath returns the default path of a volume's image.
+func (n *Node) ImagePath(volume string) string {
+	return filepath.Join(n.VolumeDirectory(), volume+".img")
+}
+
+// MetadataDirectory returns the directory of the node's metadata.
+func (n *Node) MetadataDirectory() string { return filepath.Join(n.DataDirectory, "metadata") }
+
+// PIDPath returns the path of the file that holds the node's process ID.
+func (n *Node) PIDPath() string { return filepath.Join(n.RunDirectory, "node.pid") }
+
+// NBDSocketPath returns the path of the NBD socket.
+func (n *Node) NBDSocketPath() string { return filepath.Join(n.RunDirectory, "nbd.sock") }
+
+// ControlSocketPath returns the path of the control API's socket.
+func (n *Node) ControlSocketPath() string { return filepath.Join(n.RunDirectory, "control.sock") }
+
+// VhostDirectory returns the directory of the vhost-user sockets.
+func (n *Node) VhostDirectory() string { return filepath.Join(n.RunDirectory, "vhost") }
+
+// VhostSocketPath returns the path of a volume's vhost-user socket. A long volume
+// name can make it fail CheckSocketPath.
+func (n *Node) VhostSocketPath(volume string) string {
+	return filepath.Join(n.VhostDirectory(), volume+".sock")
+}
+
+// CheckSocketPath refuses a path that is too long for a Unix socket.
+func CheckSocketPath(path string) error {
+	if len(path) > maxSocketPathLength {
+		return fmt.Errorf("socket path %q has %d bytes, and Linux allows %d: choose a shorter run_directory or volume name",
+			path, len(path), maxSocketPathLength)
+	}
+	return nil
+}
+
+func checkDuration(key string, value, minimum time.Duration, reason string) error {
+	if value < minimum {
+		return fmt.Errorf(`%s must be at least %v%s, got %v; write a duration with its unit, such as "3s"`, key, minimum, reason, value)
+	}
+	return nil
+}
+
+func checkSize(key string, value, minimum Size) error {
+	if value < minimum {
+		return fmt.Errorf("%s must be at least %s, got %d bytes", key, units.BytesSize(float64(minimum)), value)
+	}
+	return nil
+}
+
+func checkHook(key string, arguments []string) error {
+	if len(arguments) > 0 && arguments[0] == "" {
+		return fmt.Errorf("%s must start with a program name", key)
+	}
+	return nil
+}

@@ -1,0 +1,34 @@
+package config
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/docker/go-units"
+)
+
+// maxSize keeps sizes within the integers that the parser's float64 holds exactly.
+const maxSize = 8 * units.PiB
+
+// ParseSize reads a number of bytes. Units are binary: 100G, 100GB and 100GiB are equal.
+func ParseSize(text string) (int64, error) {
+	size, err := units.RAMInBytes(strings.TrimSpace(text))
+	if err != nil || size < 0 || size > maxSize {
+		return 0, fmt.Errorf("invalid size %q: expected 0 to 8PiB, as bytes or with a unit such as 512K, 64MiB or 100G", text)
+	}
+	return size, nil
+}
+
+// Size is a number of bytes, written as ParseSize reads it.
+type Size int64
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Size) UnmarshalText(text []byte) error {
+	size, err := ParseSize(string(text))
+	*s = Size(size)
+	return err
+}
+
+// MarshalText writes the exact number of bytes.
+func (s Size) MarshalText() ([]byte, error) { return strconv.AppendInt(nil, int64(s), 10), nil }

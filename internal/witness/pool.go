@@ -1,0 +1,132 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+
+	"twindisk/internal/config"
+	"twindisk/internal/pki"
+)
+
+// hedgeDelay is how long a read waits for one member before it also asks the next.
+const hedgeDelay = 200 * time.Millisecond
+
+// member is the connection to one etcd member. gRPC opens it at its first use.
+type member struct {
+	address    string
+	connection *grpc.ClientConn
+	kv         clientv3.KV
+}
+
+// memberPool sends requests to the member that last answered a linearizable read.
+// etcd's own client rotates over all members, so that a paused or partitioned one
+// keeps failing a third of the calls (journal/witness.md).
+type memberPool struct {
+	members   []*member
+	preferred atomic.Int32
+}
+
+func newMemberPool(settings config.WitnessClient) (*memberPool, error) {
+	if len(settings.Endpoints) == 0 {
+		return nil, errors.New("witness.endpoints is empty")
+	}
+	tlsConfig, err := pki.NewClientConfig(settings.TLS)
+	if err != nil {
+		return nil, fmt.Errorf("witness credentials: %w", err)
+	}
+	pool := &memberPool{}
+	for _, address := range settings.ListAddresses() {
+		connection, err := grpc.NewClient("passthrough:///"+address,
+			grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
+			grpc.WithNoProxy(),
+			// The jitter spreads a fleet's reconnections over 0.3 to 0.9 s.
+			grpc.WithConnectParams(grpc.ConnectParams{
+				Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 2, Jitter: 0.5, MaxDelay: 600 * time.Millisecond},
+				MinConnectTimeout: 3 * time.Second,
+			}),
+			// Timeout also sets TCP_USER_TIMEOUT, so that no connection outlives a
+			// partition with a long retransmission timer.
+			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 2 * time.Second}))
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("witness endpoint %q: %w", address, err), pool.close())
+		}
+		kv := clientv3.NewKVFromKVClient(pb.NewKVClient(connection), nil)
+		pool.members = append(pool.members, &member{address: address, connection: connection, kv: kv})
+	}
+	pool.preferred.Store(rand.Int32N(int32(len(pool.members))))
+	return pool, nil
+}
+
+func (p *memberPool) close() error {
+	var problems []error
+	for _, target := range p.members {
+		problems = append(problems, target.connection.Close())
+	}
+	return errors.Join(problems...)
+}
+
+func (p *memberPool) getPreferred() *member { return p.members[p.preferred.Load()] }
+
+// read runs a linearizable read. It asks one more member after each failure and
+// each hedgeDelay, and prefers the first that answers from then on.
+func (p *memberPool) read(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
+	type answer struct {
+		index    int
+		response clientv3.OpResponse
+		err      error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan answer, len(p.members))
+	first := int(p.preferred.Load())
+	var problems []error
+	for startedCount := 0; len(problems) < len(p.members); {
+		var hedge <-chan time.Time
+		if startedCount < len(p.members) {
+			index := (first + startedCount) % len(p.members)
+			go func() {
+				response, err := p.members[index].execute(ctx, operation)
+				answers <- answer{index, response, err}
+			}()
+			startedCount++
+			hedge = time.After(hedgeDelay)
+		}
+		select {
+		case <-hedge:
+		case result := <-answers:
+			if result.err == nil {
+				p.preferred.Store(int32(result.index))
+				return result.response, nil
+			}
+			problems = append(problems, result.err)
+		}
+	}
+	return clientv3.OpResponse{}, errors.Join(problems...)
+}
+
+// execute runs operation, and repeats it after the two errors with which etcd
+// rejects a request without applying it: a change of users while the request was
+// queued, and a change of leader during a read.
+func (m *member) execute(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
+	for {
+		response, err := m.kv.Do(ctx, operation)
+		if err == nil {
+			return response, nil
+		}
+		if !errors.Is(err, rpctypes.ErrAuthOldRevision) && !errors.Is(err, rpctypes.ErrLeaderChanged) {
+			return response, fmt.Errorf("witness %s: %w", m.address, err)
+		}
+	}
+}

@@ -1,0 +1,52 @@
+package witness
+
+import (
+	"strings"
+	"time"
+
+	"twindisk/internal/admin"
+)
+
+// StatusInterval is how often a node should call Client.PublishStatus.
+const StatusInterval = 5 * time.Second
+
+const maxProblemLength = 200
+
+// Summary is the part of a node's status that it publishes at the witness.
+type Summary struct {
+	// Time is the time of publication, on the node's clock.
+	Time                  time.Time   `json:"time"`
+	Role                  admin.Role  `json:"role"`
+	State                 admin.State `json:"state"`
+	Term                  uint64      `json:"term"`
+	Serving               bool        `json:"serving"`
+	CanFailOver           bool        `json:"can_fail_over"`
+	VolumeCount           int         `json:"volume_count"`
+	DirtyBytes            int64       `json:"dirty_bytes,omitzero"`
+	UnrepairedDivergences int         `json:"unrepaired_divergence_count,omitzero"`
+	// VerifyOverdue reports that some block has not been compared for a whole verify period.
+	VerifyOverdue bool `json:"verify_overdue,omitzero"`
+	// Problem is the beginning of the first of the status's problems.
+	Problem string `json:"problem,omitzero"`
+}
+
+func summarizeStatus(status admin.Status, now time.Time) Summary {
+	oldest := status.Verify.OldestUncompared
+	summary := Summary{
+		Time:                  now.UTC().Truncate(time.Millisecond),
+		Role:                  status.Role,
+		State:                 status.State,
+		Term:                  status.Term,
+		Serving:               status.Serving,
+		CanFailOver:           status.CanFailOver,
+		VolumeCount:           len(status.Volumes),
+		DirtyBytes:            status.DirtyBytes,
+		UnrepairedDivergences: status.UnrepairedDivergences,
+		VerifyOverdue:         len(status.Volumes) > 0 && !oldest.IsZero() && now.Sub(oldest).Seconds() > status.Verify.PeriodSeconds,
+	}
+	if len(status.Problems) > 0 {
+		problem := status.Problems[0]
+		summary.Problem = strings.ToValidUTF8(problem[:min(len(problem), maxProblemLength)], "")
+	}
+	return summary
+}
