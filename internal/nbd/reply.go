@@ -1,0 +1,148 @@
+package nbd
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"twindisk/internal/block"
+)
+
+const (
+	// maxDescriptorCount bounds a block status reply. The client asks again for the rest.
+	maxDescriptorCount   = 4096
+	structuredHeaderSize = 20
+)
+
+func (c *connection) queueResult(chunk *chunk) {
+	chunk.queued = true
+	c.replies = append(c.replies, chunk)
+}
+
+// sendResults sends queued read and block status results until the socket is congested
+// or the next result is not available.
+func (c *connection) sendResults() {
+	sentCount := 0
+	var failure error
+	for _, chunk := range c.replies {
+		command := chunk.command
+		if chunk.state == chunkComplete {
+			command.recordResult(chunk.request.Err)
+		}
+		if command.errorCode != 0 && command.replyStarted {
+			// The header reported success, so the protocol leaves only a disconnect.
+			failure = fmt.Errorf("a read failed with error %d after its simple reply had started", command.errorCode)
+			break
+		}
+		if chunk.state != chunkComplete && chunk.state != chunkSubmitted && command.errorCode == 0 {
+			c.reread(chunk)
+			break
+		}
+		if chunk.state == chunkSubmitted || c.socket.IsCongested() {
+			break
+		}
+		if command.errorCode == 0 {
+			c.sendResult(chunk)
+		}
+		c.retire(chunk)
+		sentCount++
+	}
+	c.replies = slices.Delete(c.replies, 0, sentCount)
+	if failure != nil {
+		c.abort(failure)
+	}
+}
+
+// reread repeats an evicted chunk once the client accepts output again.
+func (c *connection) reread(chunk *chunk) {
+	if (chunk.state != chunkUnadmitted || !c.socket.IsCongested()) && c.admit(chunk) {
+		c.submit(chunk)
+	}
+}
+
+func (c *connection) sendResult(chunk *chunk) {
+	command, request := chunk.command, &chunk.request
+	isLast := command.chunkCount == 1 && command != c.current
+	switch {
+	case request.Op == block.OpExtents:
+		c.sendBlockStatus(command, request)
+		return
+	case c.structured:
+		c.encodeStructuredHeader(command, replyTypeOffsetData, isLast, 8+int(request.Length))
+		c.replyBuffer = binary.BigEndian.AppendUint64(c.replyBuffer, uint64(request.Offset))
+		c.socket.Write(c.replyBuffer)
+	case !command.replyStarted:
+		c.sendSimpleHeader(command)
+	}
+	c.socket.Write(request.Data[:request.Length])
+}
+
+// sendStatus ends the reply to command, unless its data has ended it.
+func (c *connection) sendStatus(command *command) {
+	switch {
+	case command.replyStarted || command.replyEnded:
+	case !c.structured || command.kind != commandRead && command.kind != commandBlockStatus:
+		c.sendSimpleHeader(command)
+	case command.errorCode == 0:
+		c.encodeStructuredHeader(command, replyTypeNone, true, 0)
+		c.socket.Write(c.replyBuffer)
+	default:
+		c.encodeStructuredHeader(command, replyTypeError, true, 6)
+		c.replyBuffer = binary.BigEndian.AppendUint32(c.replyBuffer, command.errorCode)
+		c.replyBuffer = binary.BigEndian.AppendUint16(c.replyBuffer, 0) // The length of the message.
+		c.socket.Write(c.replyBuffer)
+	}
+}
+
+func (c *connection) sendSimpleHeader(command *command) {
+	command.replyStarted = true
+	c.replyBuffer = binary.BigEndian.AppendUint32(c.replyBuffer[:0], magicSimpleReply)
+	c.replyBuffer = binary.BigEndian.AppendUint32(c.replyBuffer, command.errorCode)
+	c.replyBuffer = binary.BigEndian.AppendUint64(c.replyBuffer, command.cookie)
+	c.socket.Write(c.replyBuffer)
+}
+
+// encodeStructuredHeader replaces the contents of replyBuffer.
+func (c *connection) encodeStructuredHeader(command *command, replyType uint16, isLast bool, payloadLength int) {
+	var flags uint16
+	if isLast {
+		flags, command.replyEnded = replyFlagDone, true
+	}
+	c.replyBuffer = binary.BigEndian.AppendUint32(c.replyBuffer[:0], magicStructuredReply)
+	c.replyBuffer = binary.BigEndian.AppendUint16(c.replyBuffer, flags)
+	c.replyBuffer = binary.BigEndian.AppendUint16(c.replyBuffer, replyType)
+	c.replyBuffer = binary.BigEndian.AppendUint64(c.replyBuffer, command.cookie)
+	c.replyBuffer = binary.BigEndian.AppendUint32(c.replyBuffer, uint32(payloadLength))
+}
+
+func (c *connection) sendBlockStatus(command *command, request *block.Request) {
+	limit := maxDescriptorCount
+	if command.flags&flagReqOne != 0 {
+		limit = 1
+	}
+	c.encodeStructuredHeader(command, replyTypeBlockStatus, true, 0)
+	reply := binary.BigEndian.AppendUint32(c.replyBuffer, allocationContextID)
+
+	extents := request.Extents
+	position, end := request.Offset, request.Offset+request.Length
+	for ; limit > 0 && position < end; limit-- {
+		// Merge the extents that start at or before next into one data descriptor.
+		next, state := position, uint32(0)
+		for ; len(extents) > 0 && extents[0].Offset <= next; extents = extents[1:] {
+			next = max(next, extents[0].Offset+extents[0].Length)
+		}
+		if next == position {
+			next, state = end, stateHole|stateZero
+			if len(extents) > 0 {
+				next = extents[0].Offset
+			}
+		}
+		next = min(next, end)
+		reply = binary.BigEndian.AppendUint32(reply, uint32(next-position))
+		reply = binary.BigEndian.AppendUint32(reply, state)
+		position = next
+	}
+	binary.BigEndian.PutUint32(reply[structuredHeaderSize-4:], uint32(len(reply)-structuredHeaderSize))
+	c.socket.Write(reply)
+	c.replyBuffer = reply
+}

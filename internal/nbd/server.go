@@ -1,0 +1,176 @@
+// Package nbd serves volumes over the Network Block Device protocol on a Unix socket.
+//
+// A connection negotiates on its own goroutine, then moves to its export's event
+// loop for transmission.
+package nbd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"twindisk/internal/block"
+	"twindisk/internal/eventloop"
+	"twindisk/internal/socket"
+)
+
+const (
+	// MaxConnections bounds the connections of a Server. Further ones are closed at once.
+	MaxConnections     = 4096
+	negotiationTimeout = 10 * time.Second
+	socketMode         = 0o660
+	// sendBufferSize lets a turn's large read replies fit the kernel's buffer, as
+	// far as net.core.wmem_max allows.
+	sendBufferSize = 1 << 20
+)
+
+// Exports is the set of volumes that a Server offers. Any goroutine may call it.
+type Exports interface {
+	// ListNames returns the names of the exports.
+	ListNames() []string
+	// Open returns the export called name. The text of an error is sent to the client.
+	Open(name string) (Export, error)
+}
+
+// Export is an open volume.
+type Export struct {
+	// Loop owns Device, and must run until Release.
+	Loop   *eventloop.Loop
+	Device block.Device
+	// Size is the capacity in bytes for the lifetime of the connection.
+	Size int64
+	// Release is called once, outside the loop, when the connection is gone and its
+	// requests are finished.
+	Release func()
+}
+
+// Server is a listening NBD server.
+type Server struct {
+	exports       Exports
+	logger        *slog.Logger
+	listener      *net.UnixListener
+	acceptStopped chan struct{}
+	// warningLog keeps a connection flood from becoming a log flood.
+	warningLog rate.Sometimes
+
+	mutex   sync.Mutex
+	clients map[*client]struct{}
+}
+
+// client is the handle through which a connection is ended.
+type client struct {
+	disconnect context.CancelFunc
+	finished   chan struct{}
+}
+
+// Listen serves exports on the Unix socket path, replacing a stale socket file.
+func Listen(path string, exports Exports, logger *slog.Logger) (*Server, error) {
+	listener, err := socket.ListenUnix(path, socketMode)
+	if err != nil {
+		return nil, fmt.Errorf("listen for NBD clients: %w", err)
+	}
+	server := &Server{
+		exports:       exports,
+		logger:        logger,
+		listener:      listener,
+		acceptStopped: make(chan struct{}),
+		warningLog:    rate.Sometimes{First: 10, Interval: time.Second},
+		clients:       map[*client]struct{}{},
+	}
+	go func() {
+		defer close(server.acceptStopped)
+		socket.Serve(listener.AcceptUnix, logger, server.startClient)
+	}()
+	return server, nil
+}
+
+// DisconnectAll closes every current connection, and waits until its submitted requests
+// are finished and its export is released. It must not be called on a loop, or with a
+// lock that Exports or Release takes.
+func (s *Server) DisconnectAll() {
+	s.mutex.Lock()
+	finished := make([]chan struct{}, 0, len(s.clients))
+	for client := range s.clients {
+		client.disconnect()
+		finished = append(finished, client.finished)
+	}
+	s.mutex.Unlock()
+	for _, channel := range finished {
+		<-channel
+	}
+}
+
+// Close removes the socket, then calls DisconnectAll.
+func (s *Server) Close() {
+	_ = s.listener.Close() // Fails only if already closed.
+	<-s.acceptStopped
+	s.DisconnectAll()
+}
+
+func (s *Server) startClient(conn *net.UnixConn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.clients) >= MaxConnections {
+		_ = conn.Close()
+		s.logFailure(fmt.Errorf("the limit of %d connections is reached", MaxConnections))
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	handle := &client{disconnect: cancel, finished: make(chan struct{})}
+	s.clients[handle] = struct{}{}
+	go func() {
+		// Cancellation interrupts the negotiation, and closes conn after a failed one.
+		context.AfterFunc(ctx, func() { _ = conn.Close() })
+		if err := s.serve(ctx, conn); err != nil && !errors.Is(err, io.EOF) && ctx.Err() == nil {
+			s.logFailure(err)
+		}
+		cancel()
+		s.mutex.Lock()
+		delete(s.clients, handle)
+		s.mutex.Unlock()
+		close(handle.finished)
+	}()
+}
+
+func (s *Server) logFailure(err error) {
+	s.warningLog.Do(func() { s.logger.Warn("closed an NBD connection", "error", err) })
+}
+
+// serve returns when the connection has ended, or ctx is cancelled and its requests are finished.
+func (s *Server) serve(ctx context.Context, conn *net.UnixConn) error {
+	if err := errors.Join(conn.SetDeadline(time.Now().Add(negotiationTimeout)), conn.SetWriteBuffer(sendBufferSize)); err != nil {
+		return err
+	}
+	session, err := negotiate(conn, s.exports)
+	if err != nil {
+		return fmt.Errorf("negotiation: %w", err)
+	}
+	defer session.export.Release()
+	fd, err := socket.Detach(conn)
+	if err != nil {
+		return err
+	}
+
+	transmission := newConnection(session)
+	session.export.Loop.Post(func() { transmission.start(fd) })
+	select {
+	case <-transmission.finished:
+	case <-ctx.Done():
+		session.export.Loop.Post(func() {
+			transmission.abort(nil)
+			transmission.run()
+		})
+		<-transmission.finished
+	}
+	if transmission.err != nil {
+		return fmt.Errorf("export %q: %w", session.name, transmission.err)
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"twindisk/internal/socket"
+)
+
+const (
+	connectTimeout   = time.Second
+	handshakeTimeout = 5 * time.Second
+	// dialTimeout also covers the wait for one of the maxConcurrentDials.
+	dialTimeout = 15 * time.Second
+	// maxConcurrentDials keeps a node's data connections well below the peer's
+	// maxPendingHandshakes, whatever the number of volumes.
+	maxConcurrentDials = 64
+)
+
+// Options configures a TCPNetwork.
+type Options struct {
+	// ListenAddress and PeerAddress have the form host:port.
+	ListenAddress, PeerAddress string
+	// ServerTLS and ClientTLS must require and verify the peer's certificate.
+	ServerTLS, ClientTLS *tls.Config
+	// Plaintext leaves data connections unencrypted after mutual authentication.
+	// Both nodes must have the same setting.
+	Plaintext bool
+	// Logger receives the reasons for rejected connections; nil selects slog.Default.
+	Logger *slog.Logger
+}
+
+// TCPNetwork is the Network of a real node. Its connections must be opened on an
+// *eventloop.Loop.
+type TCPNetwork struct {
+	options   Options
+	listener  *net.TCPListener
+	pending   pendingHandshakes
+	dialSlots chan struct{}
+	// rejectionLog keeps a connection flood from becoming a log flood.
+	rejectionLog rate.Sometimes
+
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// Listen binds options.ListenAddress. Connections wait in the backlog until Accept.
+func Listen(options Options) (*TCPNetwork, error) {
+	if options.ServerTLS == nil || options.ClientTLS == nil {
+		return nil, errors.New("ServerTLS and ClientTLS are required, also with Plaintext")
+	}
+	options.ServerTLS, options.ClientTLS = tuneTLS(options.ServerTLS), tuneTLS(options.ClientTLS)
+	if options.ClientTLS.ServerName == "" {
+		options.ClientTLS.ServerName, _, _ = net.SplitHostPort(options.PeerAddress) // Dial reports an invalid address.
+	}
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	address, err := net.ResolveTCPAddr("tcp", options.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("resolve replication address %q: %w", options.ListenAddress, err)
+	}
+	listener, err := net.ListenTCP("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("listen for the peer: %w", err)
+	}
+	network := &TCPNetwork{
+		options:      options,
+		listener:     listener,
+		dialSlots:    make(chan struct{}, maxConcurrentDials),
+		rejectionLog: rate.Sometimes{Interval: time.Second},
+	}
+	network.lifetime, network.cancel = context.WithCancel(context.Background())
+	return network, nil
+}
+
+func tuneTLS(original *tls.Config) *tls.Config {
+	config := original.Clone()
+	config.MinVersion = tls.VersionTLS13
+	config.DynamicRecordSizingDisabled = true
+	// Without resumption, every connection proves possession of a current certificate.
+	config.SessionTicketsDisabled = true
+	return config
+}
+
+// Addr returns the address that the network listens on.
+func (n *TCPNetwork) Addr() net.Addr { return n.listener.Addr() }
+
+// Close stops listening, aborts the handshakes in progress, and waits for the calls
+// to Accept's receiver. Dials in progress fail. Established connections stay open.
+func (n *TCPNetwork) Close() {
+	n.cancel()
+	_ = n.listener.Close() // Fails only if already closed.
+	n.goroutines.Wait()
+}
+
+// Dial implements Network.
+func (n *TCPNetwork) Dial(greeting Greeting, done func(Connection, error)) {
+	go func() {
+		connection, err := n.dial(greeting)
+		if err != nil {
+			done(nil, fmt.Errorf("connect to peer %s: %w", n.options.PeerAddress, err))
+			return
+		}
+		done(connection, nil)
+	}()
+}
+
+func (n *TCPNetwork) dial(greeting Greeting) (*tcpConnection, error) {
+	ctx, cancel := context.WithTimeout(n.lifetime, dialTimeout)
+	defer cancel()
+	if greeting.Volume != 0 {
+		select {
+		case n.dialSlots <- struct{}{}:
+			defer func() { <-n.dialSlots }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	dialer := net.Dialer{Timeout: connectTimeout}
+	raw, err := dialer.DialContext(ctx, "tcp", n.options.PeerAddress)
+	if errors.Is(err, unix.ECONNREFUSED) {
+		return nil, ErrRefused
+	}
+	if err != nil {
+		return nil, err
+	}
+	tcp, _ := raw.(*net.TCPConn)
+	return establish(ctx, tcp, func(h *handshake) error {
+		return h.runClient(n.options.ClientTLS, hello{ProtocolVersion, n.options.Plaintext, greeting})
+	})
+}
+
+// Accept implements Network.
+func (n *TCPNetwork) Accept(receive func(Greeting, Connection)) {
+	n.goroutines.Go(func() {
+		socket.Serve(n.listener.AcceptTCP, n.options.Logger, func(tcp *net.TCPConn) {
+			n.pending.add(tcp)
+			n.goroutines.Go(func() { n.authenticate(tcp, receive) })
+		})
+	})
+}
+
+func (n *TCPNetwork) authenticate(tcp *net.TCPConn, receive func(Greeting, Connection)) {
+	var greeting Greeting
+	connection, err := establish(n.lifetime, tcp, func(h *handshake) (err error) {
+		defer n.pending.remove(tcp)
+		greeting, err = h.runServer(n.options.ServerTLS, hello{Version: ProtocolVersion, Plaintext: n.options.Plaintext})
+		return err
+	})
+	if err == nil {
+		receive(greeting, connection)
+	} else if n.lifetime.Err() == nil {
+		n.rejectionLog.Do(func() {
+			n.options.Logger.Warn("rejected a replication connection", "remote", tcp.RemoteAddr(), "error", err)
+		})
+	}
+}

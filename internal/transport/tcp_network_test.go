@@ -1,0 +1,194 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/eventloop"
+)
+
+// newTLSConfig returns a configuration for both roles that trusts only itself.
+func newTLSConfig(t testing.TB) *tls.Config {
+	public, private, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	template := &x509.Certificate{DNSNames: []string{"peer"}, NotAfter: time.Now().Add(time.Hour)}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+	require.NoError(t, err)
+	certificate, err := x509.ParseCertificate(encoded)
+	require.NoError(t, err)
+	roots := x509.NewCertPool()
+	roots.AddCert(certificate)
+	return &tls.Config{
+		Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: private}},
+		RootCAs:      roots, ClientCAs: roots, ServerName: "peer", ClientAuth: tls.RequireAndVerifyClientCert,
+	}
+}
+
+func newNetwork(t testing.TB, config *tls.Config, peer string, plaintext bool) *TCPNetwork {
+	network, err := Listen(Options{
+		ListenAddress: "127.0.0.1:0", PeerAddress: peer, ServerTLS: config, ClientTLS: config,
+		Plaintext: plaintext, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	t.Cleanup(network.Close)
+	return network
+}
+
+func dialOnce(network Network, greeting Greeting) (connection Connection, err error) {
+	done := make(chan struct{})
+	network.Dial(greeting, func(result Connection, failure error) { connection, err = result, failure; close(done) })
+	<-done
+	return connection, err
+}
+
+func connectPair(t testing.TB, plaintext bool) (dialed, accepted Connection) {
+	config, expected := newTLSConfig(t), Greeting{Session: 5, Volume: 9}
+	server := newNetwork(t, config, "", plaintext)
+	greetings := make(chan Greeting, 1)
+	server.Accept(func(greeting Greeting, connection Connection) { accepted = connection; greetings <- greeting })
+	dialed, err := dialOnce(newNetwork(t, config, server.Addr().String(), plaintext), expected)
+	require.NoError(t, err)
+	require.Equal(t, expected, <-greetings)
+	return dialed, accepted
+}
+
+// runStream opens connection on a new loop, and calls onReady there.
+func runStream(t testing.TB, connection Connection, onReady func(Stream)) {
+	group, err := eventloop.NewGroup()
+	require.NoError(t, err)
+	loop, err := group.NewLoop()
+	require.NoError(t, err)
+	var stream Stream
+	loop.Call(func() { stream = connection.Open(loop, func() { onReady(stream) }) })
+	t.Cleanup(func() { loop.Call(stream.Close); loop.Close(); group.Close() })
+}
+
+func TestStreamDeliversDataThenEOF(t *testing.T) {
+	for _, plaintext := range []bool{false, true} {
+		dialed, accepted := connectPair(t, plaintext)
+		data := make([]byte, 16<<20)
+		_, _ = rand.Read(data)
+		unsent, length := data, 1
+		runStream(t, dialed, func(stream Stream) {
+			for ; len(unsent) > 0 && !stream.IsCongested(); length = (length*31 + 7) % 200_003 {
+				count := min(length, len(unsent))
+				stream.Write(unsent[:count])
+				unsent = unsent[count:]
+			}
+			if count, _ := stream.Read(make([]byte, 1)); count > 0 {
+				stream.Write([]byte("end"))
+				stream.Close()
+			}
+		})
+		var received []byte
+		ended, buffer := make(chan error), make([]byte, 70_001)
+		runStream(t, accepted, func(stream Stream) {
+			count, err := stream.Read(buffer)
+			for ; count > 0; count, err = stream.Read(buffer) {
+				if received = append(received, buffer[:count]...); len(received) == len(data) {
+					stream.Write([]byte{1})
+				}
+			}
+			if err != nil {
+				stream.Close()
+				go func() { ended <- err }()
+			}
+		})
+		require.ErrorIs(t, <-ended, io.EOF)
+		require.True(t, bytes.Equal(append(data, "end"...), received))
+	}
+}
+
+func TestDialFailuresNameTheirCause(t *testing.T) {
+	config := newTLSConfig(t)
+	server := newNetwork(t, config, "", false)
+	server.Accept(func(Greeting, Connection) { t.Error("an invalid peer was accepted") })
+	address := server.Addr().String()
+	_, err := dialOnce(newNetwork(t, config, address, true), Greeting{})
+	require.ErrorContains(t, err, "the peer has plaintext = false and this node has plaintext = true")
+	for _, certificates := range [][]tls.Certificate{nil, newTLSConfig(t).Certificates} {
+		foreign := config.Clone()
+		foreign.Certificates = certificates
+		_, err = dialOnce(newNetwork(t, foreign, address, false), Greeting{})
+		require.ErrorContains(t, err, "handshake")
+		require.NotErrorIs(t, err, ErrRefused)
+	}
+	require.ErrorContains(t, hello{Version: 1}.checkPeer(hello{Version: 2}), "version 2 and this node has version 1")
+	client := newNetwork(t, config, address, false)
+	server.Close()
+	_, err = dialOnce(client, Greeting{})
+	require.ErrorIs(t, err, ErrRefused)
+}
+
+func TestConcurrentDialsSucceedAfterFlood(t *testing.T) {
+	config := newTLSConfig(t)
+	server := newNetwork(t, config, "", false)
+	server.Accept(func(_ Greeting, connection Connection) { connection.Close() })
+	for range maxPendingHandshakes + 50 {
+		idle, err := net.Dial("tcp", server.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = idle.Close() })
+	}
+	client, results, start := newNetwork(t, config, server.Addr().String(), false), make(chan error, 400), time.Now()
+	for volume := range uint64(cap(results)) {
+		client.Dial(Greeting{Volume: volume}, func(connection Connection, err error) {
+			if err == nil {
+				connection.Close()
+			}
+			results <- err
+		})
+	}
+	for range cap(results) {
+		require.NoError(t, <-results)
+	}
+	t.Logf("%d dials took %v", cap(results), time.Since(start))
+}
+
+// BenchmarkStream sends messages that are each acknowledged with one byte. Depth 1
+// measures the round trip, and depth 16 the bandwidth.
+func BenchmarkStream(b *testing.B) {
+	for _, plaintext := range []bool{false, true} {
+		for _, shape := range []struct{ size, depth int }{{4 << 10, 1}, {128 << 10, 16}} {
+			b.Run(fmt.Sprintf("plaintext=%t/size=%d/depth=%d", plaintext, shape.size, shape.depth), func(b *testing.B) {
+				dialed, accepted := connectPair(b, plaintext)
+				message, input, acks := make([]byte, shape.size), make([]byte, shape.size), make([]byte, shape.depth)
+				var filled, sentCount, ackCount int
+				runStream(b, accepted, func(stream Stream) {
+					for count := 1; count > 0; {
+						count, _ = stream.Read(input[filled:])
+						if filled += count; filled == len(input) {
+							stream.Write(input[:1])
+							filled = 0
+						}
+					}
+				})
+				done, total := make(chan struct{}), b.N
+				b.SetBytes(int64(shape.size))
+				b.ResetTimer()
+				runStream(b, dialed, func(stream Stream) {
+					for count := 1; count > 0; {
+						count, _ = stream.Read(acks)
+						if ackCount += count; count > 0 && ackCount == total {
+							close(done)
+						}
+					}
+					for ; sentCount < min(total, ackCount+shape.depth) && !stream.IsCongested(); sentCount++ {
+						stream.Write(message)
+					}
+				})
+				<-done
+			})
+		}
+	}
+}
