@@ -118,7 +118,8 @@ func (c *connection) submitIncoming() bool {
 	request := &chunk.request
 	if request.Op == block.OpRead {
 		c.budget -= int(request.Length)
-	} else if request.Op == block.OpWrite {
+	}
+	if request.Op == block.OpWrite {
 		copy(request.Data, c.spill)
 		c.spill = nil
 		if !c.fill(request.Data[:request.Length], &c.payloadLength) {
