@@ -1,0 +1,97 @@
+package world
+
+import (
+	"fmt"
+	"time"
+
+	"twindisk/internal/membership"
+)
+
+const partsPerMillion = 1_000_000
+
+// Host is one server. It runs at most one Process at a time.
+type Host struct {
+	Node membership.Node
+	Disk *Disk
+
+	world     *World
+	process   *Process
+	isOn      bool
+	bootCount int
+	bootTime  time.Duration
+	// bootClock is the clock's value at bootTime.
+	bootClock time.Duration
+	driftPPM  time.Duration
+}
+
+func newHost(w *World, node membership.Node) *Host {
+	host := &Host{world: w, Node: node}
+	host.Disk = &Disk{world: w, host: host, files: map[string]*inode{}}
+	host.PowerOn()
+	return host
+}
+
+// IsOn reports whether the host has power.
+func (h *Host) IsOn() bool { return h.isOn }
+
+// BootID identifies the current boot.
+func (h *Host) BootID() string { return fmt.Sprintf("boot-%s-%d", h.Node, h.bootCount) }
+
+// Now returns the host's drifting time since boot.
+func (h *Host) Now() time.Duration {
+	elapsed := h.world.now - h.bootTime
+	return h.bootClock + elapsed + elapsed*h.driftPPM/partsPerMillion
+}
+
+// convertToTrueTime returns a true duration in which the host's clock advances by at least delay.
+func (h *Host) convertToTrueTime(delay time.Duration) time.Duration {
+	const roundingMargin = 3 * time.Nanosecond
+	return time.Duration(float64(delay)*partsPerMillion/float64(partsPerMillion+h.driftPPM)) + roundingMargin
+}
+
+// PowerOn boots the host, if it is off, with a new boot ID and a new clock.
+func (h *Host) PowerOn() {
+	if h.isOn {
+		return
+	}
+	w := h.world
+	h.isOn, h.bootTime = true, w.now
+	h.bootCount++
+	h.bootClock = w.DrawDelay(Delay{Min: time.Millisecond, Max: 20 * time.Second})
+	// Clamping puts half of the draws at the extremes, where a lease margin is tightest.
+	limit := w.config.MaxDriftPPM
+	h.driftPPM = time.Duration(min(max(w.Random.Int64N(4*limit+1)-2*limit, -limit), limit))
+	w.Tracef("%s: power on, drift %d ppm", h.Node, int64(h.driftPPM))
+	w.Network.retransmit()
+}
+
+// PowerOff ends the process without notice to the peer, and keeps only the synced
+// data and a random subset of the rest.
+func (h *Host) PowerOff() {
+	if !h.isOn {
+		return
+	}
+	h.world.Tracef("%s: power loss", h.Node)
+	h.isOn = false
+	if h.process != nil {
+		h.process.Crash()
+	}
+	h.Disk.losePower()
+}
+
+// StartProcess powers the host on if necessary, and returns a new process. The
+// previous process must have ended.
+func (h *Host) StartProcess() *Process {
+	if h.process != nil {
+		panic(fmt.Sprintf("world: host %s already runs a process", h.Node))
+	}
+	h.PowerOn()
+	h.world.Tracef("%s: process starts", h.Node)
+	h.process = &Process{Host: h, world: h.world}
+	return h.process
+}
+
+// Process returns the running or paused process, or nil.
+func (h *Host) Process() *Process { return h.process }
+
+func (h *Host) getPeer() *Host { return h.world.Hosts[h.Node.Peer()] }

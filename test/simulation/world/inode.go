@@ -1,0 +1,145 @@
+package world
+
+import (
+	"slices"
+
+	"twindisk/internal/block"
+)
+
+// blockData is the content of a block. It is immutable, so snapshots share it. A
+// nil *blockData is a hole.
+type blockData [block.Size]byte
+
+var zeroBlock blockData
+
+func (d *blockData) getBytes() []byte {
+	if d == nil {
+		return zeroBlock[:]
+	}
+	return d[:]
+}
+
+func newBlockData(content []byte) *blockData {
+	data := new(blockData)
+	copy(data[:], content)
+	return data
+}
+
+// version is content that a block received since it was last synced.
+type version struct {
+	data   *blockData
+	writer *operation
+}
+
+type blockState struct {
+	durable *blockData
+	// unsynced is in the order in which the versions took effect.
+	unsynced     []version
+	isUnreadable bool
+}
+
+func (b *blockState) getCurrent() *blockData {
+	switch {
+	case b == nil:
+		return nil
+	case len(b.unsynced) == 0:
+		return b.durable
+	}
+	return b.unsynced[len(b.unsynced)-1].data
+}
+
+func (b *blockState) drawVersion(w *World) *blockData {
+	if index := w.Random.IntN(len(b.unsynced) + 1); index < len(b.unsynced) {
+		return b.unsynced[index].data
+	}
+	return b.durable
+}
+
+// inode is a sparse file. Its size is always durable.
+type inode struct {
+	size   int64
+	blocks map[int64]*blockState
+	// dirty holds the blocks that have unsynced versions.
+	dirty []*blockState
+}
+
+func newInode() *inode { return &inode{blocks: map[int64]*blockState{}} }
+
+func (n *inode) getOrCreateBlock(index int64) *blockState {
+	state := n.blocks[index]
+	if state == nil {
+		state = &blockState{}
+		n.blocks[index] = state
+	}
+	return state
+}
+
+func (n *inode) writeBlock(index int64, data *blockData, writer *operation) {
+	state := n.getOrCreateBlock(index)
+	if len(state.unsynced) == 0 {
+		n.dirty = append(n.dirty, state)
+	}
+	state.unsynced = append(state.unsynced, version{data, writer})
+	state.isUnreadable = false
+}
+
+// listBlocks returns the sorted indexes of the blocks in a byte range that were ever written.
+func (n *inode) listBlocks(offset, length int64) []int64 {
+	first, end := offset/block.Size, (offset+length)/block.Size
+	var indexes []int64
+	if end-first <= int64(len(n.blocks)) {
+		for index := first; index < end; index++ {
+			if n.blocks[index] != nil {
+				indexes = append(indexes, index)
+			}
+		}
+		return indexes
+	}
+	for index := range n.blocks {
+		if index >= first && index < end {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.Sort(indexes)
+	return indexes
+}
+
+// sync makes the versions durable whose writers were among the disk's first
+// completionCount completions, and no others.
+func (n *inode) sync(completionCount uint64) {
+	n.dirty = slices.DeleteFunc(n.dirty, func(state *blockState) bool {
+		for index, candidate := range slices.Backward(state.unsynced) {
+			if number := candidate.writer.completionNumber; number != 0 && number <= completionCount {
+				state.durable = candidate.data
+				state.unsynced = slices.Delete(state.unsynced, 0, index+1)
+				break
+			}
+		}
+		return len(state.unsynced) == 0
+	})
+}
+
+// loseUnsynced leaves each dirty block with one of its versions or, with
+// probability tornRate, with a mix of their sectors.
+func (n *inode) loseUnsynced(w *World, tornRate float64) {
+	for _, state := range n.dirty {
+		data := state.drawVersion(w)
+		if w.DrawBool(tornRate) {
+			data = new(blockData)
+			for offset := 0; offset < block.Size; offset += block.SectorSize {
+				copy(data[offset:offset+block.SectorSize], state.drawVersion(w).getBytes()[offset:])
+			}
+		}
+		state.durable, state.unsynced = data, nil
+	}
+	n.dirty = nil
+}
+
+// clone returns a file whose durable content is the current content of n.
+func (n *inode) clone() *inode {
+	copied := &inode{size: n.size, blocks: make(map[int64]*blockState, len(n.blocks))}
+	for index, state := range n.blocks {
+		copied.blocks[index] = &blockState{durable: state.getCurrent()}
+	}
+	return copied
+}

@@ -1,0 +1,115 @@
+package world
+
+import (
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/membership"
+	"twindisk/internal/transport"
+)
+
+// Network is the link between the two hosts. It does not carry witness traffic.
+type Network struct {
+	// BitFlipRate is the probability that one bit is inverted in the bytes that
+	// arrive together on a volume connection. It may be changed at any time.
+	BitFlipRate float64
+	// BitFlipCount is the number of bits inverted so far.
+	BitFlipCount int
+
+	world *World
+	// isCut is indexed by the sending node.
+	isCut [2]bool
+	// stalled holds the endpoints whose output waits for a cut to heal or a host to boot.
+	stalled []*endpoint
+}
+
+// Cut stops traffic in both directions. Connections stay open, and their data
+// arrives in order after Heal.
+func (n *Network) Cut() {
+	n.CutFrom(membership.NodeA)
+	n.CutFrom(membership.NodeB)
+}
+
+// CutFrom stops the traffic that sender sends. Neither node can connect meanwhile.
+func (n *Network) CutFrom(sender membership.Node) {
+	n.world.Tracef("network: cut from %s", sender)
+	n.isCut[sender] = true
+}
+
+// Heal ends all cuts.
+func (n *Network) Heal() {
+	n.world.Tracef("network: healed")
+	n.isCut = [2]bool{}
+	n.retransmit()
+}
+
+// ResetRandomConnection fails one open connection at one end, and at the other end
+// when the reset arrives there. It returns false if no connection is open.
+func (n *Network) ResetRandomConnection() bool {
+	var candidates []*endpoint
+	for _, host := range n.world.Hosts {
+		if host.process != nil {
+			candidates = append(candidates, host.process.endpoints...)
+		}
+	}
+	candidates = slices.DeleteFunc(candidates, func(end *endpoint) bool { return end.isShutDown || end.inputError != nil })
+	if len(candidates) == 0 {
+		return false
+	}
+	end := candidates[n.world.Random.IntN(len(candidates))]
+	n.world.Tracef("%s: connection %+v is reset", end.process.Host.Node, end.greeting)
+	end.input = nil
+	end.fail(unix.ECONNRESET)
+	end.abort()
+	return true
+}
+
+func (n *Network) retransmit() {
+	for _, end := range n.stalled {
+		n.world.After(n.world.DrawDelay(n.world.config.RetransmitDelay), end.boundArrive)
+	}
+	n.stalled = nil
+}
+
+// networkClient implements transport.Network.
+type networkClient struct{ process *Process }
+
+func (c networkClient) Accept(receive func(transport.Greeting, transport.Connection)) {
+	c.process.receive = receive
+}
+
+// Dial fails with transport.ErrRefused if the peer's host is reachable and has no
+// process that has called Accept. It times out if that process is paused, as a TLS
+// handshake does.
+func (c networkClient) Dial(greeting transport.Greeting, done func(transport.Connection, error)) {
+	w, dialer := c.process.world, c.process
+	peerHost := dialer.Host.getPeer()
+	deadline := w.now + w.config.DialTimeout
+	finish := func(connection transport.Connection, err error) {
+		if w.IsTracing() {
+			w.Tracef("%s: dial %+v: error %v", dialer.Host.Node, greeting, err)
+		}
+		w.schedule(w.DrawDelay(w.config.NetworkDelay), event{process: dialer, callback: func() { done(connection, err) }})
+	}
+	var attempt func()
+	attempt = func() {
+		listener := peerHost.process
+		switch {
+		case dialer.isDead:
+		case w.now >= deadline:
+			finish(nil, os.ErrDeadlineExceeded)
+		case w.Network.isCut != [2]bool{} || !peerHost.isOn || listener != nil && listener.isPaused:
+			w.After(min(w.DrawDelay(w.config.RetransmitDelay), deadline-w.now), attempt)
+		case listener == nil || listener.receive == nil:
+			finish(nil, transport.ErrRefused)
+		default:
+			local, remote := newEndpoint(dialer, greeting), newEndpoint(listener, greeting)
+			local.peer, remote.peer = remote, local
+			w.schedule(w.DrawDelay(w.config.NetworkDelay), event{process: listener, callback: func() { listener.receive(greeting, remote) }})
+			finish(local, nil)
+		}
+	}
+	w.After(w.DrawDelay(w.config.NetworkDelay), attempt)
+}
