@@ -1,0 +1,40 @@
+# Run `make help` for the targets.
+GO ?= go
+VERSION ?= $(shell scripts/print-version.sh)
+# Extra arguments of `go test`, such as TESTFLAGS='-run TestFailover -v'.
+TESTFLAGS ?=
+PACKAGES ?= ./...
+export PATH := $(CURDIR)/.cache/bin:$(PATH):/usr/sbin:/sbin
+
+.PHONY: build demo test lint bench deb test-tools clean help
+
+build: ## Build static binaries into bin/
+	CGO_ENABLED=0 $(GO) build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
+
+demo: build ## Run a pair under load, damage a block, and kill the primary
+	bin/twindisk demo
+
+test: test-tools ## Install the test tools, then run every test
+	$(GO) test -timeout 12m $(TESTFLAGS) $(PACKAGES)
+
+lint: ## Run go vet, golangci-lint and shellcheck
+	scripts/install-test-tools.sh packages linter
+	$(GO) vet $(PACKAGES)
+	golangci-lint run $(PACKAGES)
+	git ls-files -z '*.sh' .ci/run 'packaging/hooks/*-vms' 'packaging/hooks/*-domains' 'packaging/debian/p*' | xargs -0 shellcheck -x
+
+# make exports the variables of its command line, so bench/run.sh sees PROFILE and the others.
+bench: build ## Run a benchmark: make bench PROFILE=peak
+	@bench/run.sh
+
+deb: build ## Build dist/twindisk_VERSION_ARCH.deb
+	packaging/build-deb.sh '$(VERSION)' bin dist
+
+test-tools: ## Install the Debian packages and the guest kernel that the tests need
+	scripts/install-test-tools.sh packages promtool kernel
+
+clean: ## Remove bin/ and dist/
+	rm -rf bin dist
+
+help: ## List the targets
+	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' Makefile | expand -t 12

@@ -1,0 +1,181 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"os"
+	"syscall"
+	"time"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/divergence"
+)
+
+// The errors of a Client that come from the connection, not from the service.
+var (
+	ErrNotRunning   = errors.New("the node is not running")
+	ErrUnresponsive = errors.New("the node does not answer: it is stopped or overloaded")
+)
+
+// Client is the admin.Service of the node that listens on a socket. Each call
+// has its own connection, so a Client outlives restarts and needs no closing.
+// Progress callbacks may be nil, and run on the caller's goroutine.
+type Client struct {
+	socketPath  string
+	idleTimeout time.Duration
+	httpClient  http.Client
+}
+
+var _ admin.Service = (*Client)(nil)
+
+// NewClient returns a client for socketPath. It does not connect.
+func NewClient(socketPath string) *Client {
+	c := &Client{socketPath: socketPath, idleTimeout: idleTimeout}
+	c.httpClient.Transport = &http.Transport{DialContext: c.dial, DisableKeepAlives: true}
+	return c
+}
+
+// GetStatus implements admin.Service.
+func (c *Client) GetStatus(ctx context.Context) (status admin.Status, err error) {
+	err = c.call(ctx, methodGetStatus, empty{}, nil, &status)
+	return status, err
+}
+
+// CreateVolume implements admin.Service.
+func (c *Client) CreateVolume(ctx context.Context, spec admin.VolumeSpec, progress func(admin.Progress)) error {
+	return c.call(ctx, methodCreateVolume, spec, progress, &empty{})
+}
+
+// ResizeVolume implements admin.Service.
+func (c *Client) ResizeVolume(ctx context.Context, name string, size int64, progress func(admin.Progress)) error {
+	return c.call(ctx, methodResizeVolume, volumeArguments{Name: name, Size: size}, progress, &empty{})
+}
+
+// DeleteVolume implements admin.Service.
+func (c *Client) DeleteVolume(ctx context.Context, name string) error {
+	return c.call(ctx, methodDeleteVolume, volumeArguments{Name: name}, nil, &empty{})
+}
+
+// RunVerify implements admin.Service.
+func (c *Client) RunVerify(ctx context.Context, scope admin.Scope, progress func(admin.Progress)) (result admin.ScanResult, err error) {
+	err = c.call(ctx, methodRunVerify, scope, progress, &result)
+	return result, err
+}
+
+// ListDivergences implements admin.Service.
+func (c *Client) ListDivergences(ctx context.Context) (reports []divergence.Report, err error) {
+	err = c.call(ctx, methodListDivergences, empty{}, nil, &reports)
+	return reports, err
+}
+
+// Repair implements admin.Service.
+func (c *Client) Repair(ctx context.Context, spec admin.RepairSpec, progress func(admin.Progress)) (result admin.ScanResult, err error) {
+	err = c.call(ctx, methodRepair, spec, progress, &result)
+	return result, err
+}
+
+// Switchover implements admin.Service.
+func (c *Client) Switchover(ctx context.Context) error {
+	return c.call(ctx, methodSwitchover, empty{}, nil, &empty{})
+}
+
+// ForcePromote implements admin.Service.
+func (c *Client) ForcePromote(ctx context.Context) error {
+	return c.call(ctx, methodForcePromote, empty{}, nil, &empty{})
+}
+
+// DiscardLocalWrites implements admin.Service.
+func (c *Client) DiscardLocalWrites(ctx context.Context) error {
+	return c.call(ctx, methodDiscardLocalWrites, empty{}, nil, &empty{})
+}
+
+func (c *Client) call(ctx context.Context, method string, argument any, progress progressFunc, result any) error {
+	last, err := c.exchangeMessages(ctx, method, argument, progress)
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return context.Cause(ctx)
+	case err != nil:
+		return fmt.Errorf("%w (control socket %s)", explainError(err), c.socketPath)
+	case last.Error != nil:
+		return errors.New(*last.Error)
+	}
+	return json.Unmarshal(last.Result, result)
+}
+
+// exchangeMessages sends the request, and returns the last message of the response.
+func (c *Client) exchangeMessages(ctx context.Context, method string, argument any, progress progressFunc) (message, error) {
+	body, err := json.Marshal(argument)
+	if err != nil {
+		return message{}, err
+	}
+	if len(body) > maxRequestBytes {
+		return message{}, fmt.Errorf("the request has %d bytes, and the limit is %d", len(body), maxRequestBytes)
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://twindisk"+pathPrefix+method, bytes.NewReader(body))
+	if err != nil {
+		return message{}, err
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return message{}, errors.Unwrap(err) // The *url.Error adds only the placeholder URL.
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		text, _ := io.ReadAll(io.LimitReader(response.Body, maxRequestBytes))
+		return message{}, fmt.Errorf("the node rejected %s: %s", method, bytes.TrimSpace(text))
+	}
+	for decoder := json.NewDecoder(response.Body); ; {
+		var next message
+		if err := decoder.Decode(&next); err != nil {
+			return message{}, err
+		}
+		if next.Progress != nil && progress != nil {
+			progress(*next.Progress)
+		}
+		if next.Done {
+			return next, nil
+		}
+	}
+}
+
+func explainError(err error) error {
+	switch {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.ECONNREFUSED):
+		return ErrNotRunning
+	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, syscall.EAGAIN):
+		return ErrUnresponsive
+	case errors.Is(err, fs.ErrPermission):
+		return errors.New("permission denied: run this command as root or as the node's user")
+	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, syscall.ECONNRESET):
+		return errors.New("the node exited before it answered, so the operation may or may not have taken effect")
+	}
+	return err
+}
+
+func (c *Client) dial(ctx context.Context, _, _ string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "unix", c.socketPath)
+	if err != nil {
+		return nil, err
+	}
+	return idleTimeoutConn{conn, c.idleTimeout}, nil
+}
+
+// idleTimeoutConn fails a Read that receives nothing within timeout.
+type idleTimeoutConn struct {
+	net.Conn
+	timeout time.Duration
+}
+
+func (c idleTimeoutConn) Read(buffer []byte) (int, error) {
+	if err := c.SetReadDeadline(time.Now().Add(c.timeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Read(buffer)
+}
