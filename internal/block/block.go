@@ -1,7 +1,10 @@
 // Package block defines the interface between the front ends and a volume.
 package block
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
 const (
 	// SectorSize is the logical block size that guests see.
@@ -65,6 +68,8 @@ type Request struct {
 
 	// DeviceState belongs to the Device.
 	DeviceState any
+	// StartTime belongs to the wrapper that measures latency.
+	StartTime time.Duration
 }
 
 // Device is a volume as front ends see it. Every method and callback runs on the

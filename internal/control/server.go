@@ -13,6 +13,7 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/divergence"
+	"twindisk/internal/socket"
 )
 
 // Server serves an admin.Service on a Unix socket.
@@ -25,7 +26,7 @@ type Server struct {
 // Listen serves service at socketPath until Close. It replaces a stale socket,
 // and refuses one on which another process listens.
 func Listen(socketPath string, service admin.Service) (*Server, error) {
-	listener, err := listenPrivate(socketPath)
+	listener, err := socket.ListenUnix(socketPath, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("control socket %s: %w", socketPath, err)
 	}

@@ -1,0 +1,83 @@
+package hooks
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/config"
+)
+
+// maxOutputBytes bounds the end of a failed hook's output that its error quotes.
+const maxOutputBytes = 1024
+
+// invocation is one run of a hook.
+type invocation struct {
+	event       string
+	arguments   []string
+	environment []string
+	input       []byte
+}
+
+// runProcess runs the hook in its own process group, which it kills when ctx ends
+// or hook_timeout passes. Processes that a finished hook left running stay.
+func runProcess(ctx context.Context, cfg *config.Node, hook invocation) error {
+	// With a pipe, a VM that inherited the output would get SIGPIPE after the node exits.
+	fd, err := unix.MemfdCreate("twindisk-hook-output", unix.MFD_CLOEXEC)
+	if err != nil {
+		return fmt.Errorf("create the output file: %w", err)
+	}
+	output := os.NewFile(uintptr(fd), "hook output")
+	defer output.Close()
+
+	ctx, cancel := context.WithTimeout(ctx, cfg.HookTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, hook.arguments[0], hook.arguments[1:]...)
+	command.Env = slices.Concat(
+		// A hook must not report to systemd in the node's name.
+		slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "NOTIFY_SOCKET=") }),
+		[]string{
+			"TWINDISK_EVENT=" + hook.event,
+			"TWINDISK_PAIR=" + cfg.Pair,
+			"TWINDISK_NODE=" + cfg.Node.String(),
+			"TWINDISK_RUN_DIRECTORY=" + cfg.RunDirectory,
+			"TWINDISK_VHOST_DIRECTORY=" + cfg.VhostDirectory(),
+			"TWINDISK_NBD_SOCKET=" + cfg.NBDSocketPath(),
+		},
+		hook.environment)
+	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(hook.input), output, output
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	command.WaitDelay = time.Second
+
+	err = command.Run()
+	if err == nil || errors.Is(err, exec.ErrWaitDelay) {
+		return nil
+	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		err = fmt.Errorf("killed after hook_timeout (%v)", cfg.HookTimeout)
+	}
+	if tail := readTail(output); tail != "" {
+		return fmt.Errorf("%w, with output %q", err, tail)
+	}
+	return err
+}
+
+func readTail(file *os.File) string {
+	info, err := file.Stat()
+	if err != nil {
+		return ""
+	}
+	tail, _ := io.ReadAll(io.NewSectionReader(file, max(0, info.Size()-maxOutputBytes), maxOutputBytes))
+	return string(bytes.TrimSpace(tail))
+}
