@@ -3,8 +3,10 @@ package config
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -77,23 +79,24 @@ func readText(path string) (string, error) {
 	return string(text), err
 }
 
-// Encode returns a Node, Witness or Fleet as TOML. It leaves out zero values, which
-// then load as their defaults.
-func Encode(content document) ([]byte, error) {
+// Save atomically writes a Node, Witness or Fleet to path. It leaves out zero
+// values, which then load as their defaults.
+func Save(path string, content document) error {
 	var text bytes.Buffer
 	encoder := toml.NewEncoder(&text)
 	encoder.Indent = ""
-	err := encoder.Encode(content)
-	return text.Bytes(), err
-}
-
-// Save atomically writes the result of Encode to path.
-func Save(path string, content document) error {
-	text, err := Encode(content)
-	if err != nil {
+	if err := encoder.Encode(content); err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, text, 0o644, renameio.WithTempDir(filepath.Dir(path)))
+	return renameio.WriteFile(path, text.Bytes(), 0o644, renameio.WithTempDir(filepath.Dir(path)))
+}
+
+// Create is Save, except that it keeps an existing file.
+func Create(path string, content document) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return Save(path, content)
 }
 
 func resolve(directory string, paths ...*string) {

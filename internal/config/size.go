@@ -30,5 +30,11 @@ func (s *Size) UnmarshalText(text []byte) error {
 	return err
 }
 
-// MarshalText writes the exact number of bytes.
-func (s Size) MarshalText() ([]byte, error) { return strconv.AppendInt(nil, int64(s), 10), nil }
+// MarshalText writes the size with a unit if that is exact, and otherwise in bytes.
+func (s Size) MarshalText() ([]byte, error) {
+	text := units.BytesSize(float64(s))
+	if size, err := ParseSize(text); err != nil || size != int64(s) {
+		text = strconv.FormatInt(int64(s), 10)
+	}
+	return []byte(text), nil
+}

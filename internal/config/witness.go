@@ -39,7 +39,10 @@ func (w WitnessClient) validate() error {
 	if len(w.Endpoints) == 0 {
 		return errors.New("witness.endpoints must list at least one HOST:PORT")
 	}
-	problems := []error{checkFiles("witness.tls", w.TLS)}
+	var problems []error
+	if w.TLS != (pki.Files{}) {
+		problems = append(problems, checkFiles("witness.tls", w.TLS))
+	}
 	for _, address := range w.ListAddresses() {
 		problems = append(problems, checkAddress("witness.endpoints", address, false))
 	}

@@ -1,0 +1,121 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"twindisk/internal/config"
+	"twindisk/internal/membership"
+)
+
+// Operator is a connection to the witness with credentials for the whole fleet.
+type Operator struct {
+	pool *memberPool
+}
+
+// PairEntry is what the witness holds about one pair.
+type PairEntry struct {
+	Pair   string
+	Record membership.Record
+	// Summaries holds nil for a node that has never published its status.
+	Summaries [2]*Summary
+	// Err describes the values that could not be decoded.
+	Err error
+}
+
+// DialOperator returns an Operator that connects at its first call.
+func DialOperator(settings config.WitnessClient) (*Operator, error) {
+	pool, err := newMemberPool(settings)
+	if err != nil {
+		return nil, err
+	}
+	return &Operator{pool: pool}, nil
+}
+
+// Close closes the connections.
+func (o *Operator) Close() error { return o.pool.close() }
+
+// ListPairs returns every pair, from one linearizable read.
+func (o *Operator) ListPairs(ctx context.Context) ([]PairEntry, error) {
+	response, err := o.pool.read(ctx, clientv3.OpGet(fleetPrefix, clientv3.WithPrefix()))
+	if err != nil {
+		return nil, err
+	}
+	var entries []PairEntry
+	// Keys are sorted, so those of one pair are adjacent.
+	for _, stored := range response.Get().Kvs {
+		pair, key, _ := strings.Cut(strings.TrimPrefix(string(stored.Key), fleetPrefix), "/")
+		if len(entries) == 0 || entries[len(entries)-1].Pair != pair {
+			entries = append(entries, PairEntry{Pair: pair})
+		}
+		entry := &entries[len(entries)-1]
+		entry.Err = errors.Join(entry.Err, entry.decodeKey(key, stored.Value))
+	}
+	return entries, nil
+}
+
+func (e *PairEntry) decodeKey(key string, value []byte) (err error) {
+	if key == recordKey {
+		e.Record, err = decodeValue[membership.Record](key, value)
+	}
+	for node := range e.Summaries {
+		if key == formatStatusKey(membership.Node(node)) {
+			e.Summaries[node], err = decodeValue[*Summary](key, value)
+		}
+	}
+	return err
+}
+
+// RegisterPair creates the user of pair ahead of its first request.
+func (o *Operator) RegisterPair(ctx context.Context, pair string) error {
+	target, err := o.selectMember(ctx)
+	if err != nil {
+		return err
+	}
+	return RegisterPair(ctx, target.kv, clientv3.NewAuthFromAuthClient(pb.NewAuthClient(target.connection), nil), pair)
+}
+
+// ReplaceMember removes the member with the given peer address and adds a new one
+// there, which may then start with an empty data directory. It is safe to repeat.
+func (o *Operator) ReplaceMember(ctx context.Context, peerAddress string) error {
+	target, err := o.selectMember(ctx)
+	if err != nil {
+		return err
+	}
+	cluster := clientv3.NewClusterFromClusterClient(pb.NewClusterClient(target.connection), nil)
+	list, err := cluster.MemberList(ctx)
+	if err != nil {
+		return err
+	}
+	peerURL := "https://" + peerAddress
+	index := slices.IndexFunc(list.Members, func(member *pb.Member) bool { return slices.Contains(member.PeerURLs, peerURL) })
+	switch {
+	case len(list.Members) == 1:
+		return errors.New("a witness with one member has no other member to copy from: restart it with an empty data_directory")
+	case index < 0 && len(list.Members) > 2:
+		return fmt.Errorf("no witness member has peer address %q", peerAddress)
+	case index >= 0 && list.Members[index].Name == "":
+		return nil // It was added, and has not started yet.
+	case index >= 0 && len(list.Members) == 2:
+		return errors.New("the witness has only two members: finish the earlier replacement first")
+	case index >= 0:
+		if _, err := cluster.MemberRemove(ctx, list.Members[index].ID); err != nil {
+			return fmt.Errorf("remove member %s: %w", peerAddress, err)
+		}
+	}
+	if _, err := cluster.MemberAdd(ctx, []string{peerURL}); err != nil {
+		return fmt.Errorf("add member %s (repeat this command to finish the replacement): %w", peerAddress, err)
+	}
+	return nil
+}
+
+func (o *Operator) selectMember(ctx context.Context) (*member, error) {
+	_, err := o.pool.read(ctx, clientv3.OpGet(fleetPrefix))
+	return o.pool.getPreferred(), err
+}

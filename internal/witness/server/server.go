@@ -1,0 +1,188 @@
+// Package server runs one member of the witness: an embedded etcd with mutual TLS
+// on every port, and one user per pair.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/gofrs/flock"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"google.golang.org/grpc"
+
+	"twindisk/internal/config"
+	"twindisk/internal/pki"
+	"twindisk/internal/witness"
+)
+
+// setupTimeout bounds one change of users. A proposal sent during an election gets no answer.
+const setupTimeout = 3 * time.Second
+
+// Run serves until ctx ends, and then returns nil. It holds a lock on the PID file meanwhile.
+func Run(ctx context.Context, settings *config.Witness) error {
+	if err := os.MkdirAll(settings.RunDirectory, 0o750); err != nil {
+		return err
+	}
+	lock := flock.New(settings.PIDPath(), flock.SetPermissions(0o644))
+	defer lock.Close()
+	if isLocked, err := lock.TryLock(); err != nil {
+		return err
+	} else if !isLocked {
+		return fmt.Errorf("another witness is running: %s is locked", settings.PIDPath())
+	}
+	defer os.Remove(settings.PIDPath())
+	if err := os.WriteFile(settings.PIDPath(), []byte(strconv.Itoa(os.Getpid())+"\n"), 0o644); err != nil {
+		return err
+	}
+	if err := serve(ctx, settings); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func serve(ctx context.Context, settings *config.Witness) (err error) {
+	requestGate := &gate{opened: make(chan struct{})}
+	etcdConfig := newEtcdConfig(settings, requestGate)
+	if !wal.Exist(datadir.ToWALDir(etcdConfig.Dir)) {
+		if etcdConfig.ClusterState, err = chooseClusterState(ctx, settings, etcdConfig.PeerTLSInfo); err != nil {
+			return err
+		}
+	}
+	etcd, err := embed.StartEtcd(etcdConfig)
+	if err != nil {
+		return fmt.Errorf("start etcd: %w", err)
+	}
+	defer func() {
+		select {
+		case <-etcd.Server.ReadyNotify():
+		default:
+			// Close waits for the client listeners, which wait for a quorum or for this.
+			etcd.Server.HardStop()
+		}
+		etcd.Close()
+	}()
+	errStopped := errors.New("etcd stopped; if this member was replaced, empty its data_directory")
+	select {
+	case <-etcd.Server.ReadyNotify():
+	case <-etcd.Server.StopNotify():
+		return errStopped
+	case <-ctx.Done():
+		return nil
+	}
+
+	client := v3client.New(etcd.Server)
+	defer client.Close()
+	authStore := etcd.Server.AuthStore()
+	for !authStore.IsAuthEnabled() {
+		// All members do this at once, so one may be refused because another has finished.
+		if err := enableAuthorization(ctx, client); err != nil && !authStore.IsAuthEnabled() {
+			slog.Warn("retrying to enable authorization", "error", err)
+			if err := waitForRetry(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	// Each change of users costs time in proportion to their number. One at a time
+	// keeps a new fleet's registrations from delaying swaps.
+	var registrationMutex sync.Mutex
+	requestGate.register = func(pair string) error {
+		if name := pki.FormatPairCommonName(pair); authStore.HasRole(name, name) {
+			return nil
+		}
+		registrationMutex.Lock()
+		defer registrationMutex.Unlock()
+		ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+		defer cancel()
+		return witness.RegisterPair(authStore.WithRoot(ctx), client.KV, client.Auth, pair)
+	}
+	close(requestGate.opened)
+	slog.Info("witness is ready", "member", settings.Name, "address", settings.GetOwnMember().ClientAddress)
+
+	select {
+	case err := <-etcd.Err():
+		return fmt.Errorf("etcd listener: %w", err)
+	case <-etcd.Server.StopNotify():
+		return errStopped
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func enableAuthorization(ctx context.Context, auth clientv3.Auth) error {
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	if err := witness.AddUserAndRole(ctx, auth, pki.OperatorCommonName); err != nil {
+		return err
+	}
+	if _, err := auth.UserGrantRole(ctx, pki.OperatorCommonName, pki.OperatorCommonName); err != nil {
+		return err
+	}
+	_, err := auth.AuthEnable(ctx)
+	return err
+}
+
+func newEtcdConfig(settings *config.Witness, requestGate *gate) *embed.Config {
+	own := settings.GetOwnMember()
+	result := embed.NewConfig()
+	result.Name = own.Name
+	result.Dir = filepath.Join(settings.DataDirectory, "etcd")
+	result.AdvertiseClientUrls = newURLs(own.ClientAddress)
+	result.AdvertisePeerUrls = newURLs(own.PeerAddress)
+	result.ListenClientUrls = newURLs(settings.GetListenAddress(own.ClientAddress))
+	result.ListenPeerUrls = newURLs(settings.GetListenAddress(own.PeerAddress))
+	// With a separate HTTP listener, the client port runs gRPC's own server, not net/http's.
+	result.ListenClientHttpUrls = newURLs("127.0.0.1:0")
+	if settings.MetricsAddress != "" {
+		result.ListenClientHttpUrls = newURLs(settings.GetListenAddress(settings.MetricsAddress))
+	}
+	var members []string
+	for _, member := range settings.Members {
+		members = append(members, member.Name+"=https://"+member.PeerAddress)
+	}
+	result.InitialCluster = strings.Join(members, ",")
+
+	result.TlsMinVersion = "TLS1.3"
+	result.ClientTLSInfo = transport.TLSInfo{
+		CertFile: settings.TLS.Certificate, KeyFile: settings.TLS.Key, TrustedCAFile: settings.TLS.CA, ClientCertAuth: true,
+	}
+	result.PeerTLSInfo = result.ClientTLSInfo
+	result.PeerTLSInfo.AllowedCNs = []string{pki.WitnessCommonName}
+	// The common name identifies a member; its source address may be any of its host's.
+	result.PeerTLSInfo.SkipClientSANVerify = true
+	result.EnableGRPCGateway = false
+	result.GRPCAdditionalServerOptions = []grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(requestGate.interceptUnary), grpc.ChainStreamInterceptor(requestGate.interceptStream),
+	}
+	result.MaxRequestBytes = 64 << 10
+
+	// An election then ends within about one witness.CallTimeout.
+	result.TickMs, result.ElectionMs = 50, 500
+	// Nothing reads history. Periodic compaction bounds it to a minute or two of publications.
+	result.AutoCompactionMode, result.AutoCompactionRetention = embed.CompactorModePeriodic, "1m"
+	// etcd logs every change of users and every compaction at its info level.
+	switch {
+	case settings.LogLevel < slog.LevelInfo:
+		result.LogLevel = "info"
+	case settings.LogLevel < slog.LevelError:
+		result.LogLevel = "warn"
+	default:
+		result.LogLevel = "error"
+	}
+	return result
+}
+
+func newURLs(address string) []url.URL { return []url.URL{{Scheme: "https", Host: address}} }

@@ -1,0 +1,47 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"twindisk/internal/pki"
+)
+
+// RegisterPair creates the etcd user of pair, confined to the pair's prefix. It is
+// safe to repeat. Its last step grants the role, so a user with the role is complete.
+func RegisterPair(ctx context.Context, kv clientv3.KV, auth clientv3.Auth, pair string) error {
+	if err := pki.ValidatePairName(pair); err != nil {
+		return err
+	}
+	name, prefix := pki.FormatPairCommonName(pair), formatPairPrefix(pair)
+	_, err := kv.Put(ctx, prefix+registeredKey, "")
+	if err == nil {
+		err = AddUserAndRole(ctx, auth, name)
+	}
+	if err == nil {
+		_, err = auth.RoleGrantPermission(ctx, name, prefix, clientv3.GetPrefixRangeEnd(prefix), clientv3.PermissionType(clientv3.PermReadWrite))
+	}
+	if err == nil {
+		_, err = auth.UserGrantRole(ctx, name, name)
+	}
+	if err != nil {
+		return fmt.Errorf("register pair %q: %w", pair, err)
+	}
+	return nil
+}
+
+// AddUserAndRole creates a user without a password and a role, both called name, unless they exist.
+func AddUserAndRole(ctx context.Context, auth clientv3.Auth, name string) error {
+	if _, err := auth.RoleAdd(ctx, name); err != nil && !errors.Is(err, rpctypes.ErrRoleAlreadyExist) {
+		return err
+	}
+	_, err := auth.UserAddWithOptions(ctx, name, "", &clientv3.UserAddOptions{NoPassword: true})
+	if errors.Is(err, rpctypes.ErrUserAlreadyExist) {
+		return nil
+	}
+	return err
+}
