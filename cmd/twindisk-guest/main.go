@@ -1,0 +1,20 @@
+// Command twindisk-guest simulates virtual machines on twindisk or any other vhost-user-blk
+// or NBD server. It exits with 1 after an I/O error or a wrong read, and with 2 if it cannot run.
+package main
+
+import (
+	"errors"
+	"os"
+
+	"twindisk/internal/guest"
+)
+
+func main() {
+	command := guest.NewCommand()
+	command.Use = "twindisk-guest"
+	if err := command.Execute(); errors.Is(err, guest.ErrCheckFailed) {
+		os.Exit(1)
+	} else if err != nil {
+		os.Exit(2)
+	}
+}
