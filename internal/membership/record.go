@@ -36,6 +36,8 @@ func (n *Node) UnmarshalText(text []byte) error {
 
 // Record is the witness's view of a pair. The zero Record means that none exists.
 type Record struct {
+	// PairID is drawn when the record is first created, and tells a foreign disk or record from an old one.
+	PairID string `json:"pair_id"`
 	// Term increases with every change.
 	Term    uint64 `json:"term"`
 	Primary Node   `json:"primary"`

@@ -1,6 +1,5 @@
-// Package metadata defines a node's on-disk structures, apart from the checksum
-// table and the divergence log. docs/format.md describes them.
-package metadata
+// Package envelope wraps stored metadata with a magic number, a format version and a checksum.
+package envelope
 
 import (
 	"encoding/binary"

@@ -1,0 +1,119 @@
+// Package bufferpool bounds the memory of requests in flight. A node has one fixed,
+// off-heap Pool, and each volume draws on it through an Account.
+package bufferpool
+
+import (
+	"fmt"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/block"
+)
+
+// MaxBufferSize holds the largest request and the two blocks that merging an
+// unaligned write reads.
+const MaxBufferSize = block.MaxChunkSize + 2*block.Size
+
+// Each size class has its own share of the pool, in sixteenths. So the pool never
+// fragments, and small requests never wait behind large ones.
+var classLayout = [...]struct{ bufferSize, share int }{
+	{4 << 10, 2}, {8 << 10, 1}, {16 << 10, 1}, {32 << 10, 2}, {64 << 10, 2}, {MaxBufferSize, 8},
+}
+
+type sizeClass struct {
+	// free is a stack, so that a lightly loaded node keeps reusing cached memory.
+	free [][]byte
+	// waiters is a FIFO queue with at most one entry per account, which makes
+	// admission round-robin between volumes.
+	waiters []*Account
+}
+
+// Pool is safe for concurrent use.
+type Pool struct {
+	memory []byte
+
+	mutex     sync.Mutex
+	classes   [len(classLayout)]sizeClass
+	usedBytes int64
+}
+
+// New maps a pool of about sizeBytes, with at least one buffer in each class.
+func New(sizeBytes int64) (*Pool, error) {
+	var counts [len(classLayout)]int
+	total := 0
+	for index, layout := range classLayout {
+		counts[index] = max(1, int(sizeBytes)/16*layout.share/layout.bufferSize)
+		total += counts[index] * layout.bufferSize
+	}
+	memory, err := unix.Mmap(-1, 0, total, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return nil, fmt.Errorf("map a buffer pool of %d bytes: %w", total, err)
+	}
+	pool := &Pool{memory: memory}
+	for index, layout := range classLayout {
+		for range counts[index] {
+			pool.classes[index].free = append(pool.classes[index].free, memory[:layout.bufferSize:layout.bufferSize])
+			memory = memory[layout.bufferSize:]
+		}
+	}
+	return pool, nil
+}
+
+// Close unmaps the pool. No buffer may be in use.
+func (p *Pool) Close() error { return unix.Munmap(p.memory) }
+
+// GetUsage returns the bytes in use and the size of the pool.
+func (p *Pool) GetUsage() (usedBytes, sizeBytes int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.usedBytes, int64(len(p.memory))
+}
+
+func (p *Pool) findClass(size int) *sizeClass {
+	index := 0
+	for classLayout[index].bufferSize < size {
+		index++
+	}
+	return &p.classes[index]
+}
+
+// take returns a buffer, or returns nil and later hands one to account.
+func (p *Pool) take(size int, account *Account) []byte {
+	class := p.findClass(size)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(class.free) == 0 {
+		class.waiters = append(class.waiters, account)
+		return nil
+	}
+	buffer := class.free[len(class.free)-1]
+	class.free = class.free[:len(class.free)-1]
+	p.usedBytes += int64(len(buffer))
+	return buffer
+}
+
+func (p *Pool) put(buffer []byte) {
+	class := p.findClass(len(buffer))
+	p.mutex.Lock()
+	if len(class.waiters) == 0 {
+		class.free = append(class.free, buffer)
+		p.usedBytes -= int64(len(buffer))
+		p.mutex.Unlock()
+		return
+	}
+	account := class.waiters[0]
+	class.waiters = class.waiters[:copy(class.waiters, class.waiters[1:])]
+	p.mutex.Unlock()
+	account.handedOver = buffer
+	account.executor.Post(account.onHandOver)
+}
+
+// AllocateAligned returns a garbage-collected buffer that is aligned for direct
+// I/O, for background work and rare paths that must not wait for the pool.
+func AllocateAligned(size int) []byte {
+	buffer := make([]byte, size+block.Size)
+	padding := int(-uintptr(unsafe.Pointer(&buffer[0])) % block.Size)
+	return buffer[padding : padding+size : padding+size]
+}

@@ -1,0 +1,228 @@
+package membership
+
+import "time"
+
+// LeaseDuration is how long a secondary refrains from taking over after it has
+// heard the primary. The primary relies on nine tenths of it, which allows for
+// clock drift. It is part of the protocol, since both nodes must agree on it.
+const LeaseDuration = time.Second
+
+// forcedTermStep puts a forced promotion above any term that an unreachable peer may have reached.
+const forcedTermStep = 1 << 20
+
+// Swap is the kind of a compare-and-swap whose outcome changes who may serve.
+type Swap string
+
+// The kinds of Swap.
+const (
+	NoSwap    Swap = ""
+	Exclusion Swap = "exclusion"
+	Rejoin    Swap = "rejoin"
+	Handover  Swap = "handover"
+)
+
+// State is the durable part of a node's membership.
+type State struct {
+	// Disk is the UUID of this node's store.
+	Disk string `json:"disk"`
+	// Record is the newest record that the node has seen.
+	Record Record `json:"record"`
+	// Pending is a swap that may have been sent. Only a higher term resolves it.
+	Pending Swap `json:"pending"`
+	// Sealed means that the disk durably holds every write acknowledged in this term.
+	Sealed bool `json:"sealed"`
+	// Inconsistent means that the disk is no valid state of the volumes.
+	Inconsistent bool `json:"inconsistent"`
+	// IsOld means that the disk lacks writes which it had reported as durable, so no bitmap describes it.
+	IsOld bool `json:"is_old"`
+	// Diverged means that the disk may hold writes which a forcibly promoted peer lacks.
+	Diverged bool `json:"diverged"`
+	// OwesTerm means that a seal was lifted, and a copy of the sealed disk could still claim this term.
+	OwesTerm bool `json:"owes_term"`
+	// CompleteBoot is the boot ID under which the node was last complete.
+	CompleteBoot string `json:"complete_boot"`
+	Checkpoint   uint64 `json:"checkpoint"`
+	// PeerCheckpoint also names the disk to which the dirty sets refer.
+	PeerCheckpoint Checkpoint `json:"peer_checkpoint"`
+}
+
+// Config is the fixed input of a Machine.
+type Config struct {
+	Self   Node
+	BootID string
+	// PeerTimeout applies to the primary, and TakeoverTimeout to the secondary.
+	PeerTimeout, TakeoverTimeout time.Duration
+	// CatchUpTimeout is how long a secondary lets a restarted primary copy from it before it takes over.
+	CatchUpTimeout time.Duration
+}
+
+// Permission is what a node may do for guests.
+type Permission struct {
+	// Serve allows guest requests.
+	Serve bool
+	// Alone allows them without the peer, and reads without a lease.
+	Alone bool
+	// Durable requires a local sync before each acknowledgement, because the peer could not take over.
+	Durable bool
+}
+
+// Machine is the membership of one node. Its caller stores GetState whenever that
+// changes, reports so with SetStored, and executes what Next returns. Times are
+// durations since boot.
+type Machine struct {
+	config        Config
+	state, stored State
+	// complete means that the node holds every acknowledged write.
+	complete bool
+	session  *session
+
+	// contactAt starts the peer or takeover timeout, and leasedAt the latest lease that this node granted.
+	contactAt, leasedAt time.Duration
+	// urgentUntil is the end of a period in which the peer is excluded without a timeout.
+	urgentUntil time.Duration
+	// hadSession means that the peer has been connected since this node became primary.
+	hadSession bool
+	exclusion  exclusionStep
+	// blankPeer is the disk of a connected peer that, like this node, has no record.
+	blankPeer string
+	witness   witnessView
+}
+
+type exclusionStep uint8
+
+const (
+	notExcluding exclusionStep = iota
+	awaitingLease
+	sealing
+)
+
+// New returns the machine of a node that has just started from state.
+func New(config Config, state State, now time.Duration) *Machine {
+	return &Machine{config: config, state: state, stored: state, contactAt: now, leasedAt: now, witness: witnessView{swapAttempted: true}}
+}
+
+// GetState returns the state that must be durable before the node acts on it.
+func (m *Machine) GetState() State { return m.state }
+
+// SetStored reports that state is durable.
+func (m *Machine) SetStored(state State) { m.stored = state }
+
+// IsPrimary reports whether the newest known record names this node as the primary.
+func (m *Machine) IsPrimary() bool {
+	return m.state.Record.Term > 0 && m.state.Record.Primary == m.config.Self
+}
+
+// GetPermission returns what both the current and the stored state allow.
+func (m *Machine) GetPermission() Permission {
+	current, stored := m.permit(&m.state), m.permit(&m.stored)
+	return Permission{Serve: current.Serve && stored.Serve, Alone: current.Alone && stored.Alone, Durable: current.Durable || stored.Durable}
+}
+
+func (m *Machine) permit(state *State) Permission {
+	record, s := &state.Record, m.session
+	if record.Term == 0 || record.Primary != m.config.Self || !m.complete || state.Inconsistent {
+		return Permission{}
+	}
+	permission := Permission{Durable: record.Degraded || s != nil && !s.isSynced}
+	if state.Sealed || m.exclusion != notExcluding || state.Pending == Exclusion || state.Pending == Handover {
+		return permission
+	}
+	permission.Alone = record.Degraded && state.Pending == NoSwap && (s == nil || !s.isJoining)
+	permission.Serve = permission.Alone || s != nil && s.isReady && (record.Degraded || m.isPeerDiskListed())
+	return permission
+}
+
+// isListed reports whether the record has this node's disk in sync.
+func (m *Machine) isListed() bool {
+	record, self := &m.state.Record, m.config.Self
+	return record.Disks[self] == m.state.Disk && (!record.Degraded || record.Primary == self)
+}
+
+func (m *Machine) becomeComplete() {
+	m.complete, m.state.CompleteBoot = true, m.config.BootID
+}
+
+func (m *Machine) becomeIncomplete() {
+	m.complete, m.state.CompleteBoot, m.state.Sealed = false, "", false
+	m.exclusion = notExcluding
+}
+
+// Adopt takes record if it is newer than the known one.
+func (m *Machine) Adopt(record Record, now time.Duration) {
+	previous := m.state.Record
+	if record.Term <= previous.Term || previous.Term > 0 && record.PairID != previous.PairID {
+		return
+	}
+	m.state.Record, m.state.Pending, m.state.Sealed, m.state.OwesTerm = record, NoSwap, false, false
+	m.exclusion = notExcluding
+	if record.Tenure != previous.Tenure || record.Degraded && !previous.Degraded || record.ForcedTerm != previous.ForcedTerm {
+		m.session, m.contactAt, m.urgentUntil, m.hadSession = nil, now, 0, false
+	}
+	if record.ForcedTerm > previous.ForcedTerm && previous.Term > 0 && !m.IsPrimary() {
+		m.state.Diverged = true
+	}
+	switch {
+	case m.isListed():
+	case previous.Term == 0:
+		m.state.Inconsistent = true
+	case m.session == nil:
+		m.becomeIncomplete()
+	}
+}
+
+// FailDisk reports a disk error, after which the node may lack acknowledged writes.
+func (m *Machine) FailDisk() {
+	m.becomeIncomplete()
+	m.session = nil
+}
+
+// MarkOld reports that the disk lacks data which it once held durably.
+func (m *Machine) MarkOld() {
+	m.FailDisk()
+	m.state.Inconsistent, m.state.IsOld = true, true
+}
+
+// checkAge marks the disk as old if someone knows of a later checkpoint on it.
+func (m *Machine) checkAge(known Checkpoint) {
+	if known.Disk == m.state.Disk && known.Number > m.state.Checkpoint {
+		m.MarkOld()
+		m.state.Checkpoint = known.Number
+	}
+}
+
+// ReachCheckpoint records that this node's disk durably holds the writes up to checkpoint number.
+func (m *Machine) ReachCheckpoint(number uint64) {
+	m.state.Checkpoint = max(m.state.Checkpoint, number)
+}
+
+// SealForShutdown reports that the disconnected node has synced everything and will stop.
+func (m *Machine) SealForShutdown() {
+	m.state.Sealed = m.state.Sealed || m.complete && !m.state.Record.Degraded && m.state.Pending == NoSwap
+	m.complete = false
+}
+
+// ForcePromotion makes this node the sole primary on an operator's word that the peer is down.
+func (m *Machine) ForcePromotion(newPairID string, now time.Duration) {
+	record := m.state.Record
+	record.Term += forcedTermStep
+	if !m.IsPrimary() || m.state.Inconsistent {
+		record.Tenure = record.Term
+	}
+	if record.PairID == "" {
+		record.PairID = newPairID
+	}
+	record.Primary, record.Degraded, record.ForcedTerm = m.config.Self, true, record.Term
+	record.Disks[m.config.Self] = m.state.Disk
+	m.Adopt(record, now)
+	// Forgetting the peer's disk makes the next resync compare everything.
+	m.state.Inconsistent, m.state.IsOld, m.state.Diverged, m.state.PeerCheckpoint = false, false, false, Checkpoint{}
+	m.becomeComplete()
+	m.witness.isKnown = false
+}
+
+// DiscardLocalWrites lets a diverged node become a resync target.
+func (m *Machine) DiscardLocalWrites() {
+	if m.state.Diverged {
+		m.state.Diverged, m.state.Inconsistent = false, true
+	}
+}

@@ -1,0 +1,32 @@
+package metadata
+
+import (
+	"twindisk/internal/block"
+	"twindisk/internal/bufferpool"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+)
+
+// RunOp submits op to file, and waits for it.
+func RunOp(t *task.Task, file store.File, op *store.Op) error {
+	t.Await(func(resume func()) {
+		op.OnDone = resume
+		file.Submit(op)
+	})
+	return op.Err
+}
+
+func readBlock(t *task.Task, file store.File, index int64) ([]byte, error) {
+	buffer := bufferpool.AllocateAligned(block.Size)
+	return buffer, RunOp(t, file, &store.Op{Kind: store.Read, Offset: index * block.Size, Data: buffer})
+}
+
+// writeBlock durably overwrites a block in place, which needs no free space.
+func writeBlock(t *task.Task, file store.File, index int64, content []byte) error {
+	buffer := bufferpool.AllocateAligned(block.Size)
+	copy(buffer, content)
+	if err := RunOp(t, file, &store.Op{Kind: store.Write, Offset: index * block.Size, Data: buffer}); err != nil {
+		return err
+	}
+	return RunOp(t, file, &store.Op{Kind: store.Sync})
+}

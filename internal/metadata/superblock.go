@@ -1,0 +1,71 @@
+// Package metadata defines a node's on-disk structures, apart from the checksum
+// table and the divergence log. docs/format.md describes them.
+package metadata
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"twindisk/internal/envelope"
+	"twindisk/internal/membership"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+)
+
+const (
+	superblockMagic = "TWDSUPER"
+	superblockSlots = 2
+)
+
+// ErrBlank reports a superblock file that has never been written.
+var ErrBlank = errors.New("the superblock is blank")
+
+// Superblock is a node's identity and membership.
+type Superblock struct {
+	Pair       string           `json:"pair"`
+	Node       membership.Node  `json:"node"`
+	Membership membership.State `json:"membership"`
+	Cursor     VerifyCursor     `json:"verify_cursor"`
+}
+
+// VerifyCursor is the position of continuous verify, which visits volumes by ascending ID.
+type VerifyCursor struct {
+	VolumeID uint64 `json:"volume_id"`
+	Block    int64  `json:"block"`
+	// CycleStart and PreviousStart date the current and the previous cycle.
+	CycleStart    time.Time `json:"cycle_start"`
+	PreviousStart time.Time `json:"previous_start"`
+}
+
+// ReadSuperblock returns the first intact copy in file.
+func ReadSuperblock(t *task.Task, file store.File) (superblock Superblock, err error) {
+	var isBlank bool
+	for slot := range int64(superblockSlots) {
+		var content []byte
+		if content, err = readBlock(t, file, slot); err == nil {
+			isBlank = slices.Max(content) == 0
+			err = decodeJSON(superblockMagic, content, &superblock)
+		}
+		if err == nil || errors.Is(err, envelope.ErrNewerFormat) {
+			return superblock, err
+		}
+	}
+	if isBlank {
+		err = ErrBlank // The last copy is blank until the first Write has finished.
+	}
+	return Superblock{}, err
+}
+
+// Write stores both copies, one after the other. So a crash tears at most one, and
+// after Write returns, damage to one copy cannot bring back an earlier state.
+func (s Superblock) Write(t *task.Task, file store.File) error {
+	content := encodeJSON(superblockMagic, s)
+	for slot := range int64(superblockSlots) {
+		if err := writeBlock(t, file, slot, content); err != nil {
+			return fmt.Errorf("write the superblock: %w", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,203 @@
+// Package node assembles one server: the control plane on real disks and sockets,
+// the guests' front ends, and the operator's interfaces.
+package node
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+	"github.com/gofrs/flock"
+	"github.com/google/renameio/v2"
+
+	"twindisk/internal/bufferpool"
+	"twindisk/internal/checksum"
+	"twindisk/internal/config"
+	"twindisk/internal/control"
+	"twindisk/internal/eventloop"
+	"twindisk/internal/metrics"
+	"twindisk/internal/pair"
+	"twindisk/internal/pki"
+	"twindisk/internal/store"
+	"twindisk/internal/transport"
+	"twindisk/internal/witness"
+)
+
+const (
+	// stopTimeout bounds a clean shutdown. After it, the next start recovers as from a crash.
+	stopTimeout = 30 * time.Second
+	// lockTimeout lets the previous process of this node finish exiting.
+	lockTimeout = 3 * time.Second
+)
+
+// node holds what Run has opened.
+type node struct {
+	config   *config.Node
+	logger   *slog.Logger
+	frontend *frontend
+	witness  *witness.Client
+	service  *service
+	// closers run in reverse order. They release what could hinder the next process; its exit releases the rest.
+	closers []func() error
+}
+
+// Run serves the node that settings describes until ctx ends, then shuts it down
+// cleanly. The process should exit when it returns.
+func Run(ctx context.Context, settings *config.Node) error {
+	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel})).With("pair", settings.Pair, "node", settings.Node)
+	slog.SetDefault(logger)
+	n := &node{config: settings, logger: logger}
+	err := n.start(ctx)
+	if err == nil {
+		logger.Info("started")
+		_, _ = daemon.SdNotify(false, daemon.SdNotifyReady) // Without systemd this does nothing.
+		n.publishStatus(ctx)
+		err = n.stop()
+	}
+	for _, closer := range slices.Backward(n.closers) {
+		err = errors.Join(err, closer())
+	}
+	return err
+}
+
+func (n *node) start(ctx context.Context) error {
+	if err := n.claimDirectories(ctx); err != nil {
+		return err
+	}
+	options, err := n.openEnvironment()
+	if err != nil {
+		return err
+	}
+	n.service = &service{pair: pair.New(options), frontend: n.frontend}
+	if err := n.service.run(context.Background(), n.service.pair.Start); err != nil {
+		return err
+	}
+	server, err := control.Listen(n.config.ControlSocketPath(), n.service)
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, server.Close)
+	if n.config.MetricsAddress == "" {
+		return nil
+	}
+	sources := metrics.Sources{GetStatus: n.service.GetStatus, ListHookFailures: n.frontend.hooks.ListFailures, Recorder: &n.frontend.recorder}
+	endpoint, err := metrics.Listen(n.config, sources, n.logger)
+	if err == nil {
+		n.closers = append(n.closers, endpoint.Close)
+	}
+	return err
+}
+
+// claimDirectories makes sure that no other process runs this node, and writes the PID file.
+func (n *node) claimDirectories(ctx context.Context) error {
+	settings := n.config
+	for directory, mode := range map[string]os.FileMode{settings.MetadataDirectory(): 0o700, settings.VolumeDirectory(): 0o700, settings.VhostDirectory(): 0o750} {
+		if err := errors.Join(os.MkdirAll(filepath.Dir(directory), 0o750), os.MkdirAll(directory, mode)); err != nil {
+			return fmt.Errorf("create data_directory and run_directory: %w", err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
+	defer cancel()
+	lock := flock.New(filepath.Join(settings.MetadataDirectory(), "lock"))
+	if _, err := lock.TryLockContext(ctx, 5*time.Millisecond); err != nil {
+		return fmt.Errorf("lock %s, which another twindisk node may be using: %w", settings.DataDirectory, err)
+	}
+	n.closers = append(n.closers, lock.Unlock, func() error { return os.Remove(settings.PIDPath()) })
+	return renameio.WriteFile(settings.PIDPath(), []byte(strconv.Itoa(os.Getpid())+"\n"), 0o644)
+}
+
+func (n *node) openEnvironment() (options pair.Options, err error) {
+	settings := n.config
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never fails.
+	options = pair.Options{
+		PairName: settings.Pair, Self: settings.Node, MetadataDirectory: settings.MetadataDirectory(), VolumeDirectory: settings.VolumeDirectory(),
+		PeerTimeout: settings.PeerTimeout, TakeoverTimeout: settings.TakeoverTimeout, IOHoldTimeout: settings.IOHoldTimeout, DiskTimeout: settings.DiskTimeout,
+		RequiresPeer: settings.DegradedWrites != config.AllowDegradedWrites, VerifyPeriod: settings.VerifyPeriod, VerifyRate: int64(settings.VerifyRate),
+		Checksums: checksum.NewCache(int64(settings.ChecksumCacheSize)), Logger: n.logger, Random: rand.New(rand.NewChaCha8(seed)), WallClock: time.Now,
+	}
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return options, err
+	}
+	options.BootID = string(bootID)
+	if options.Pool, err = bufferpool.New(int64(settings.BufferPoolSize)); err != nil {
+		return options, err
+	}
+	loops, err := eventloop.NewGroup()
+	if err != nil {
+		return options, err
+	}
+	options.NewExecutor = func() (eventloop.Executor, func(), error) {
+		loop, err := loops.NewLoop()
+		return loop, loop.Close, err
+	}
+	if options.Executor, err = loops.NewLoop(); err != nil {
+		return options, err
+	}
+	if options.Files, err = store.NewDisk(loops); err != nil {
+		return options, err
+	}
+	if options.Network, err = n.listenForPeer(); err != nil {
+		return options, err
+	}
+	if n.witness, err = witness.Dial(settings.Witness, settings.Pair); err != nil {
+		return options, err
+	}
+	if n.frontend, err = openFrontend(settings, n.logger); err != nil {
+		return options, err
+	}
+	n.closers = append(n.closers, n.witness.Close, n.frontend.close)
+	options.Witness, options.Frontend = n.witness, n.frontend
+	return options, nil
+}
+
+func (n *node) listenForPeer() (transport.Network, error) {
+	settings := n.config
+	serverTLS, clientTLS, err := pki.NewReplicationConfigs(settings.TLS, settings.Pair, settings.Node)
+	if err != nil {
+		return nil, err
+	}
+	network, err := transport.Listen(transport.Options{
+		ListenAddress: settings.ListenAddress, PeerAddress: settings.PeerAddress,
+		ServerTLS: serverTLS, ClientTLS: clientTLS, Plaintext: settings.Plaintext, Logger: n.logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.closers = append(n.closers, func() error { network.Close(); return nil })
+	return network, nil
+}
+
+// publishStatus keeps the witness's summary of this node fresh until ctx ends.
+func (n *node) publishStatus(ctx context.Context) {
+	go func() {
+		for delay := time.Second; ctx.Err() == nil; delay = witness.StatusInterval {
+			time.Sleep(delay)
+			if status, err := n.service.GetStatus(ctx); err == nil {
+				_ = n.witness.PublishStatus(status) // The control plane reports an unreachable witness.
+			}
+		}
+	}()
+	<-ctx.Done()
+}
+
+func (n *node) stop() error {
+	n.logger.Info("stopping")
+	n.frontend.suspend()
+	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	if err := n.service.run(ctx, n.service.pair.Stop); err != nil {
+		return fmt.Errorf("shut down cleanly: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/config"
+	"twindisk/internal/divergence"
+	"twindisk/internal/pair"
+	"twindisk/internal/task"
+)
+
+// service implements admin.Service by running each call as a task on the control loop.
+type service struct {
+	pair     *pair.Pair
+	frontend *frontend
+}
+
+// runForResult returns the result of body, or the error of ctx if that ends first.
+func runForResult[T any](ctx context.Context, p *pair.Pair, body func(t *task.Task) (T, error)) (T, error) {
+	var result, zero T
+	done := make(chan error, 1)
+	p.Post(func() {
+		p.Go(func(t *task.Task) {
+			var err error
+			result, err = body(t)
+			done <- err
+		})
+	})
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return zero, ctx.Err()
+	}
+}
+
+func (s *service) run(ctx context.Context, body func(t *task.Task) error) error {
+	_, err := runForResult(ctx, s.pair, func(t *task.Task) (struct{}, error) { return struct{}{}, body(t) })
+	return err
+}
+
+func newOperation(ctx context.Context, progress func(admin.Progress)) pair.Operation {
+	return pair.Operation{IsCancelled: func() bool { return ctx.Err() != nil }, OnProgress: progress}
+}
+
+func (s *service) GetStatus(ctx context.Context) (admin.Status, error) {
+	status, err := runForResult(ctx, s.pair, func(*task.Task) (admin.Status, error) { return s.pair.GetStatus(), nil })
+	slices.SortFunc(status.Volumes, func(a, b admin.Volume) int { return strings.Compare(a.Name, b.Name) })
+	s.frontend.describe(&status)
+	return status, err
+}
+
+func (s *service) CreateVolume(ctx context.Context, spec admin.VolumeSpec, progress func(admin.Progress)) error {
+	if err := config.CheckSocketPath(s.frontend.config.VhostSocketPath(spec.Name)); err != nil {
+		return err
+	}
+	return s.run(ctx, func(t *task.Task) error { return s.pair.CreateVolume(t, spec, newOperation(ctx, progress)) })
+}
+
+func (s *service) ResizeVolume(ctx context.Context, name string, size int64, progress func(admin.Progress)) error {
+	return s.run(ctx, func(t *task.Task) error { return s.pair.ResizeVolume(t, name, size, newOperation(ctx, progress)) })
+}
+
+func (s *service) DeleteVolume(ctx context.Context, name string) error {
+	return s.run(ctx, func(t *task.Task) error { return s.pair.DeleteVolume(t, name) })
+}
+
+func (s *service) RunVerify(ctx context.Context, scope admin.Scope, progress func(admin.Progress)) (admin.ScanResult, error) {
+	return runForResult(ctx, s.pair, func(t *task.Task) (admin.ScanResult, error) {
+		return s.pair.RunVerify(t, scope, newOperation(ctx, progress))
+	})
+}
+
+func (s *service) ListDivergences(context.Context) ([]divergence.Report, error) {
+	return s.pair.ListDivergences(), nil
+}
+
+func (s *service) Repair(ctx context.Context, spec admin.RepairSpec, progress func(admin.Progress)) (admin.ScanResult, error) {
+	return runForResult(ctx, s.pair, func(t *task.Task) (admin.ScanResult, error) {
+		return s.pair.Repair(t, spec, newOperation(ctx, progress))
+	})
+}
+
+func (s *service) Switchover(ctx context.Context) error { return s.run(ctx, s.pair.Switchover) }
+
+func (s *service) ForcePromote(ctx context.Context) error { return s.run(ctx, s.pair.ForcePromote) }
+
+func (s *service) DiscardLocalWrites(ctx context.Context) error {
+	return s.run(ctx, s.pair.DiscardLocalWrites)
+}

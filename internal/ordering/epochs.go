@@ -1,0 +1,45 @@
+package ordering
+
+// Epochs starts writes and flushes in arrival order, such that a flush starts only
+// after all earlier writes have left, and a write only after all earlier flushes
+// have left. Consecutive writes run together, and so do consecutive flushes.
+type Epochs[T any] struct {
+	// Start is called once for each item. It may call Enter and Leave.
+	Start func(item T)
+
+	waiting       Queue[epochEntry[T]]
+	activeCount   int
+	activeIsFlush bool
+	starting      bool
+}
+
+type epochEntry[T any] struct {
+	item    T
+	isFlush bool
+}
+
+// Enter adds item, and starts it if nothing earlier holds it back.
+func (e *Epochs[T]) Enter(item T, isFlush bool) {
+	e.waiting.Push(epochEntry[T]{item, isFlush})
+	e.startWaiting()
+}
+
+// Leave reports that one started item has finished.
+func (e *Epochs[T]) Leave() {
+	e.activeCount--
+	e.startWaiting()
+}
+
+func (e *Epochs[T]) startWaiting() {
+	if e.starting {
+		return
+	}
+	e.starting = true
+	for e.waiting.Len() > 0 && (e.activeCount == 0 || e.waiting.Peek().isFlush == e.activeIsFlush) {
+		entry := e.waiting.Pop()
+		e.activeCount++
+		e.activeIsFlush = entry.isFlush
+		e.Start(entry.item)
+	}
+	e.starting = false
+}

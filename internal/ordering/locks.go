@@ -1,0 +1,65 @@
+package ordering
+
+import (
+	"slices"
+
+	"twindisk/internal/rangeset"
+)
+
+// Locks grants exclusive locks on block ranges. Overlapping requests are granted in
+// arrival order. Each call scans the requests in flight, which admission bounds to
+// a few hundred.
+type Locks[T comparable] struct {
+	// Grant is called once for each owner. It may call Lock and Unlock.
+	Grant func(owner T)
+
+	entries  []lockEntry[T]
+	granted  Queue[T]
+	granting bool
+}
+
+type lockEntry[T comparable] struct {
+	blocks rangeset.Range
+	owner  T
+	// blockerCount is the number of earlier entries that overlap this one.
+	blockerCount int
+}
+
+// Lock requests blocks for owner, which must not hold or await another range.
+func (l *Locks[T]) Lock(owner T, blocks rangeset.Range) {
+	blockerCount := 0
+	for index := range l.entries {
+		if l.entries[index].blocks.Overlaps(blocks) {
+			blockerCount++
+		}
+	}
+	l.entries = append(l.entries, lockEntry[T]{blocks, owner, blockerCount})
+	if blockerCount == 0 {
+		l.Grant(owner)
+	}
+}
+
+// Unlock releases the range that owner holds.
+func (l *Locks[T]) Unlock(owner T) {
+	position := 0
+	for l.entries[position].owner != owner {
+		position++
+	}
+	blocks := l.entries[position].blocks
+	l.entries = slices.Delete(l.entries, position, position+1)
+	for index := position; index < len(l.entries); index++ {
+		if entry := &l.entries[index]; entry.blockerCount > 0 && entry.blocks.Overlaps(blocks) {
+			if entry.blockerCount--; entry.blockerCount == 0 {
+				l.granted.Push(entry.owner)
+			}
+		}
+	}
+	if l.granting {
+		return
+	}
+	l.granting = true
+	for l.granted.Len() > 0 {
+		l.Grant(l.granted.Pop())
+	}
+	l.granting = false
+}

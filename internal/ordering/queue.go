@@ -1,0 +1,30 @@
+// Package ordering decides when an operation may start: after the operations that
+// it overlaps, and after the flushes before it. It performs no I/O.
+package ordering
+
+// Queue is a FIFO queue that reuses its memory. The zero value is empty.
+type Queue[T any] struct {
+	items []T
+	head  int
+}
+
+// Len returns the number of items.
+func (q *Queue[T]) Len() int { return len(q.items) - q.head }
+
+// Push appends item.
+func (q *Queue[T]) Push(item T) {
+	if q.head > 0 && q.head >= len(q.items)/2 {
+		q.items = q.items[:copy(q.items, q.items[q.head:])]
+		q.head = 0
+	}
+	q.items = append(q.items, item)
+}
+
+// Peek returns the first item of a non-empty queue.
+func (q *Queue[T]) Peek() T { return q.items[q.head] }
+
+// Pop removes and returns the first item of a non-empty queue.
+func (q *Queue[T]) Pop() T {
+	q.head++
+	return q.items[q.head-1]
+}

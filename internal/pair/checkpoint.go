@@ -1,0 +1,162 @@
+package pair
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"twindisk/internal/membership"
+	"twindisk/internal/metadata"
+	"twindisk/internal/scan"
+	"twindisk/internal/task"
+	"twindisk/internal/wire"
+)
+
+const (
+	checkpointInterval = 500 * time.Millisecond
+	// idleCheckpointInterval bounds how much verify progress an idle pair loses in a crash.
+	idleCheckpointInterval = time.Minute
+	publishInterval        = 5 * time.Second
+	// intentInterval is how long a region must be idle before its intent bit is cleared.
+	intentInterval = 5 * time.Minute
+	// stateInterval is how often shrinking dirty sets are stored, which preserves resync progress.
+	stateInterval = 10 * time.Second
+)
+
+type checkpointer struct {
+	checkpointLock task.Mutex
+	checkpointedAt time.Duration
+	// peerCheckpointFloor is the peer's number when it connected. Both continue above it.
+	peerCheckpointFloor uint64
+}
+
+func (p *Pair) runCheckpoints(t *task.Task) {
+	for p.sleep(t, checkpointInterval) {
+		isDue := slices.ContainsFunc(p.volumes, func(v *volume) bool { return v.NeedsCheckpoint() }) ||
+			p.verify.cursor != p.stored.Cursor && p.Now() > p.checkpointedAt+idleCheckpointInterval
+		s := p.session
+		if !isDue || !p.policy.Serve {
+			continue
+		}
+		if s != nil && s.isReady {
+			if err := p.checkpoint(t, s, false); err != nil {
+				p.closeSession(s, err)
+			}
+			continue
+		}
+		// Alone, every write is synced already. The number still counts, to expose an old disk.
+		if _, err := p.advanceCheckpoint(t); err == nil && p.session == nil {
+			for _, v := range p.volumes {
+				v.Post(v.Rotate)
+			}
+		}
+	}
+}
+
+// checkpoint syncs the older generation of writes on both nodes, has both store a
+// new number, and only then lets them forget those writes. A disk with that number
+// therefore holds every write that is no longer in doubt.
+func (p *Pair) checkpoint(t *task.Task, s *session, includesIdle bool) error {
+	p.checkpointLock.Lock(t)
+	defer p.checkpointLock.Unlock()
+	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return v.linkedIn != s || !includesIdle && !v.NeedsCheckpoint() })
+	// Few syncs run at once, so that guests' flushes do not queue behind them.
+	parallelism := 2 + len(volumes)/20
+	if p.isPaused || !p.policy.Serve {
+		parallelism = volumeParallelism
+	}
+	err := task.ForEach(t, volumes, parallelism, func(t *task.Task, v *volume) error {
+		if s.err != nil {
+			return s.err
+		}
+		return p.onVolume(t, v, v.SyncOlderGeneration)
+	})
+	if err != nil || s.err != nil {
+		return errors.Join(err, s.err)
+	}
+	number, err := p.advanceCheckpoint(t)
+	if err == nil {
+		_, err = p.call(t, s, wire.Request{Procedure: wire.StoreCheckpoint, Checkpoint: number, Cursor: p.verify.cursor})
+	}
+	if err != nil {
+		return err
+	}
+	p.machine.LearnPeerCheckpoint(number) // Stored with the next change.
+	for _, v := range volumes {
+		v.Post(v.Rotate)
+	}
+	return nil
+}
+
+func (p *Pair) advanceCheckpoint(t *task.Task) (uint64, error) {
+	number := max(p.machine.GetState().Checkpoint, p.peerCheckpointFloor) + 1
+	p.machine.ReachCheckpoint(number)
+	p.checkpointedAt = p.Now()
+	return number, p.awaitStored(t)
+}
+
+// storeCheckpoint is the secondary's part of a checkpoint.
+func (p *Pair) storeCheckpoint(t *task.Task, s *session, number uint64, cursor metadata.VerifyCursor) error {
+	if s.err != nil {
+		return s.err
+	}
+	p.machine.ReachCheckpoint(number)
+	p.machine.LearnPeerCheckpoint(number)
+	p.verify.cursor = cursor
+	return p.awaitStored(t)
+}
+
+// runCheckpointPublisher lets the witness expose an old disk even while the peer is away.
+func (p *Pair) runCheckpointPublisher(t *task.Task) {
+	var published membership.Checkpoint
+	for p.sleep(t, publishInterval) {
+		state := p.stored.Membership
+		current := membership.Checkpoint{Disk: state.Disk, Number: state.Checkpoint}
+		// A node that has not yet compared its number with the witness's must not lower that.
+		if current == published || state.Inconsistent || !p.policy.Serve && !p.machine.IsInSync() {
+			continue
+		}
+		if t.Offload(func() error { return p.options.Witness.PublishCheckpoint(p.options.Self, current) }) == nil {
+			published = current
+		}
+	}
+}
+
+// runHousekeeping keeps the lazily stored metadata in step, and retries the blocks of failed writes.
+func (p *Pair) runHousekeeping(t *task.Task) {
+	stateAt, intentAt := p.Now(), p.Now()
+	for p.sleep(t, checkpointInterval) {
+		isStateDue := p.Now() > stateAt+stateInterval
+		if isStateDue || !p.machine.IsInSync() || p.getUnsyncedBytes() > 0 {
+			p.countUnsynced(t)
+		}
+		if !isStateDue {
+			continue
+		}
+		stateAt = p.Now()
+		isIntentDue := stateAt > intentAt+intentInterval
+		if isIntentDue {
+			intentAt = stateAt
+		}
+		for _, v := range p.listVolumes() {
+			if err := p.maintainVolume(t, v, isIntentDue); err != nil {
+				p.logger.Warn("cannot store a volume's metadata", "volume", v.entry.Name, "error", err)
+			}
+		}
+	}
+}
+
+func (p *Pair) maintainVolume(t *task.Task, v *volume, isIntentDue bool) error {
+	if p.stopping {
+		return nil
+	}
+	if s := p.session; v.unsyncedBlocks.Load() > 0 && p.policy.Serve && p.machine.IsInSync() {
+		_ = p.scanUnsynced(t, s, []*volume{v}, &scan.Tally{}) // What fails stays dirty, and is retried.
+	}
+	return p.onVolume(t, v, func(t *task.Task) error {
+		if isIntentDue {
+			return v.ClearIdleIntent(t, false)
+		}
+		return v.SaveResyncProgress(t)
+	})
+}

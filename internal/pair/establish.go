@@ -1,0 +1,248 @@
+package pair
+
+import (
+	"errors"
+	"fmt"
+
+	"twindisk/internal/metadata"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/replication"
+	"twindisk/internal/task"
+	"twindisk/internal/transport"
+	"twindisk/internal/wire"
+)
+
+// lead takes the primary through a session: it starts mirroring, and then resyncs if the plan says so.
+func (p *Pair) lead(t *task.Task, s *session) {
+	err := p.establish(t, s)
+	if err == nil && s.plan.Resync {
+		err = p.runResync(t, s)
+	}
+	if err != nil {
+		// A session that fails by itself, and not with its connection, would fail again at once.
+		if s.err == nil && !errors.Is(err, replication.ErrNoLink) && !errors.Is(err, errDial) {
+			p.delayReconnect()
+		}
+		p.failSession(s, err)
+		return
+	}
+	p.relearnChecksums(t, s)
+}
+
+func (p *Pair) isSource(s *session) bool { return !s.plan.Resync || s.plan.Source == p.options.Self }
+
+// establish runs on the primary. The order matters: the source syncs, then the
+// target marks itself inconsistent, and only then does anything change on the target.
+func (p *Pair) establish(t *task.Task, s *session) error {
+	p.catalogLock.Lock(t)
+	defer p.catalogLock.Unlock()
+	if s.plan.Resync && p.isSource(s) {
+		if err := p.becomeSource(t, s); err != nil {
+			return err
+		}
+	}
+	reply, err := p.call(t, s, wire.Request{Procedure: wire.Prepare, Catalog: p.catalog})
+	if err == nil && !p.isSource(s) {
+		err = p.becomeTarget(t, s, reply.Catalog)
+	}
+	if err == nil && s.plan.Resync {
+		err = p.collectDifferences(t, s, reply.KnowsDifferences)
+	}
+	if err == nil {
+		err = p.linkVolumes(t, s)
+	}
+	if err != nil || s.err != nil {
+		return errors.Join(err, s.err)
+	}
+	s.isReady = true
+	p.machine.StartMirroring(p.Now())
+	p.sendAllReports(s)
+	p.step()
+	return nil
+}
+
+// prepare is the secondary's part of establish.
+func (p *Pair) prepare(t *task.Task, s *session, catalog metadata.Catalog) (err error) {
+	// Writes of an earlier link must not overtake their replay.
+	_ = p.onVolumes(t, func(t *task.Task, v *volume) error { v.Drain(t); return nil })
+	switch {
+	case s.err != nil:
+		return s.err
+	case !s.plan.Resync:
+		err = p.applyCatalog(t, catalog, replication.Erased)
+	case p.isSource(s):
+		err = p.becomeSource(t, s)
+	default:
+		err = p.becomeTarget(t, s, catalog)
+	}
+	if err == nil {
+		err = p.awaitStored(t)
+	}
+	if err != nil || s.err != nil {
+		return errors.Join(err, s.err)
+	}
+	s.isReady = true
+	if !s.plan.Resync {
+		p.machine.StartMirroring(p.Now())
+	}
+	p.sendAllReports(s)
+	return nil
+}
+
+func (p *Pair) becomeSource(t *task.Task, s *session) error {
+	_ = p.onVolumes(t, func(_ *task.Task, v *volume) error { v.BeginResync(); return nil })
+	if err := p.sealVolumes(t); err != nil {
+		if !p.policy.Alone {
+			p.failDisk(err)
+		}
+		return err
+	}
+	return s.err
+}
+
+func (p *Pair) becomeTarget(t *task.Task, s *session, catalog metadata.Catalog) error {
+	if s.err != nil {
+		return s.err
+	}
+	p.machine.BecomeTarget()
+	p.targetCount++
+	if err := p.awaitStored(t); err != nil {
+		return err
+	}
+	_ = p.onVolumes(t, func(t *task.Task, v *volume) error {
+		v.AbortStarted()
+		v.Drain(t)
+		v.BeginResync()
+		return nil
+	})
+	if s.err != nil {
+		return s.err
+	}
+	return p.applyCatalog(t, catalog, replication.Outdated)
+}
+
+// collectDifferences gives the primary, which drives the resync, the union of both
+// nodes' sets. A source that has tracked every write needs no suspect set of the target.
+func (p *Pair) collectDifferences(t *task.Task, s *session, peerKnowsDifferences bool) error {
+	isSource := p.isSource(s)
+	err := task.ForEach(t, p.listVolumes(), 4, func(t *task.Task, v *volume) error {
+		reply, err := p.call(t, s, wire.Request{Procedure: wire.GetDifferences, VolumeID: v.entry.ID})
+		if err != nil {
+			return err
+		}
+		skipPeerSuspects := isSource && p.knowsDifferences
+		return p.onVolume(t, v, func(t *task.Task) error {
+			dirty, dirtyErr := rangeset.Decode(reply.Dirty)
+			suspect, suspectErr := rangeset.Decode(reply.Suspect)
+			if err := errors.Join(dirtyErr, suspectErr); err != nil {
+				return err
+			}
+			if skipPeerSuspects {
+				suspect.Clear()
+			} else if !isSource && peerKnowsDifferences {
+				v.ForgetSuspects()
+			}
+			if s.plan.TargetIsNew {
+				dirty.Add(v.GetBlocks())
+			} else if s.plan.TargetIsOld {
+				suspect.Add(v.GetBlocks())
+			}
+			return v.ImportDifferences(t, dirty, suspect)
+		})
+	})
+	if err != nil || !isSource {
+		return err
+	}
+	if _, err = p.call(t, s, wire.Request{Procedure: wire.ForgetDifferences}); err == nil {
+		p.knowsDifferences = true
+	}
+	return err
+}
+
+var errDial = errors.New("connect a volume's link")
+
+// linkVolumes connects each volume that has no link in this session.
+func (p *Pair) linkVolumes(t *task.Task, s *session) error {
+	return task.ForEach(t, p.listVolumes(), volumeParallelism, func(t *task.Task, v *volume) (err error) {
+		if v.linkedIn == s {
+			return nil
+		}
+		var connection transport.Connection
+		t.Await(func(resume func()) {
+			p.options.Network.Dial(transport.Greeting{Session: s.id, Volume: v.entry.ID}, func(dialed transport.Connection, dialErr error) {
+				p.Post(func() { connection, err = dialed, dialErr; resume() })
+			})
+		})
+		if err != nil {
+			return fmt.Errorf("%w: %w", errDial, err)
+		}
+		if s.err != nil {
+			connection.Close()
+			return s.err
+		}
+		v.linkedIn = s
+		v.Post(func() {
+			v.Attach(connection, true, func(err error) { p.Post(func() { p.failSession(s, err) }) })
+		})
+		return nil
+	})
+}
+
+// answer executes the peer's call.
+func (p *Pair) answer(t *task.Task, s *session, request *wire.Request) {
+	reply := &wire.Reply{ID: request.ID}
+	var err error
+	switch {
+	case request.Procedure == wire.Switchover:
+		err = p.Switchover(t)
+	case request.Procedure == wire.RunVerify:
+		reply.Scan, err = p.RunVerify(t, request.Scope, Operation{IsCancelled: func() bool { return s.err != nil }})
+	case p.machine.IsPrimary():
+		err = fmt.Errorf("the primary does not execute %q", request.Procedure)
+	case request.Procedure == wire.StoreCheckpoint:
+		err = p.storeCheckpoint(t, s, request.Checkpoint, request.Cursor)
+	default:
+		p.catalogLock.Lock(t)
+		if err = s.err; err == nil {
+			err = p.answerLocked(t, s, request, reply)
+		}
+		p.catalogLock.Unlock()
+	}
+	if err != nil {
+		reply.Error = err.Error()
+	}
+	p.send(s, &wire.Message{Reply: reply})
+	p.step()
+}
+
+func (p *Pair) answerLocked(t *task.Task, s *session, request *wire.Request, reply *wire.Reply) error {
+	switch request.Procedure {
+	case wire.Prepare:
+		reply.Catalog, reply.KnowsDifferences = p.catalog, p.knowsDifferences
+		return p.prepare(t, s, request.Catalog)
+	case wire.ApplyCatalog:
+		return p.applyCatalog(t, request.Catalog, replication.Erased)
+	case wire.GetDifferences:
+		v := p.findVolume(request.VolumeID)
+		if v == nil {
+			return fmt.Errorf("volume %x does not exist", request.VolumeID)
+		}
+		return p.onVolume(t, v, func(*task.Task) error {
+			reply.Dirty, reply.Suspect = v.ExportDifferences()
+			return nil
+		})
+	case wire.ForgetDifferences, wire.FinishResync:
+		err := p.onVolumes(t, func(t *task.Task, v *volume) error { return v.ForgetDifferences(t) })
+		if err != nil || s.err != nil {
+			return errors.Join(err, s.err)
+		}
+		if request.Procedure == wire.ForgetDifferences {
+			p.machine.HandOverDifferences()
+		} else {
+			p.finishResync()
+			p.machine.StartMirroring(p.Now())
+		}
+		return p.awaitStored(t)
+	}
+	return fmt.Errorf("unknown procedure %q", request.Procedure)
+}

@@ -1,0 +1,202 @@
+package pair
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"twindisk/internal/divergence"
+	"twindisk/internal/envelope"
+	"twindisk/internal/membership"
+	"twindisk/internal/metadata"
+	"twindisk/internal/task"
+	"twindisk/internal/wire"
+)
+
+const (
+	quarantineLimit = 256 << 20
+	// storeRetryDelay separates attempts to write the superblock.
+	storeRetryDelay = time.Second
+	// drainTimeout bounds the wait for guests' requests before a shutdown or a switchover.
+	drainTimeout = 3 * time.Second
+)
+
+// Start loads the node's state, opens its volumes and begins to look for the peer.
+func (p *Pair) Start(t *task.Task) error {
+	options := &p.options
+	if err := p.loadMetadata(t); err != nil {
+		return err
+	}
+	p.machine = membership.New(membership.Config{
+		Self: options.Self, BootID: options.BootID, PeerTimeout: options.PeerTimeout,
+		TakeoverTimeout: options.TakeoverTimeout, CatchUpTimeout: options.IOHoldTimeout * 2 / 3,
+	}, p.stored.Membership, p.Now())
+	p.verify.cursor = p.stored.Cursor
+	if err := task.ForEach(t, p.catalog.Volumes, volumeParallelism, p.openVolume); err != nil {
+		return err
+	}
+	p.machine.Excuse(p.Now(), p.Now())
+	p.lastTick = p.Now()
+	options.Network.Accept(p.postAccepted)
+	for _, background := range []func(*task.Task){p.runCheckpoints, p.runHousekeeping, p.runVerify, p.runReporter, p.runCheckpointPublisher} {
+		p.Go(background)
+	}
+	p.tick()
+	return nil
+}
+
+func (p *Pair) getMetadataPath(name string) string {
+	return filepath.Join(p.options.MetadataDirectory, name)
+}
+
+func (p *Pair) loadMetadata(t *task.Task) error {
+	options := &p.options
+	var catalogErr error
+	err := t.Offload(func() (err error) {
+		if p.superblockFile, err = options.Files.Open(p.getMetadataPath("superblock"), true, p.Executor); err != nil {
+			return err
+		}
+		p.catalog, catalogErr = metadata.ReadCatalog(options.Files, p.getMetadataPath("catalog"))
+		p.shared.Quarantine = divergence.NewQuarantine(options.Files, p.getMetadataPath("quarantine"), quarantineLimit)
+		p.log, err = divergence.OpenLog(options.Files, p.getMetadataPath("reports"))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	p.stored, err = metadata.ReadSuperblock(t, p.superblockFile)
+	switch {
+	case errors.Is(err, metadata.ErrBlank) && (catalogErr == nil || errors.Is(catalogErr, fs.ErrNotExist)):
+		return p.format(t)
+	case errors.Is(err, envelope.ErrNewerFormat) || errors.Is(catalogErr, envelope.ErrNewerFormat):
+		return fmt.Errorf("open %s: %w; install that version again", options.MetadataDirectory, errors.Join(err, catalogErr))
+	case err != nil || catalogErr != nil:
+		return fmt.Errorf("open %s: %w; if the peer is healthy, move that directory away, and this node rejoins as an empty one",
+			options.MetadataDirectory, errors.Join(err, catalogErr))
+	case p.stored.Pair != options.PairName || p.stored.Node != options.Self:
+		return fmt.Errorf("%s belongs to node %s of pair %s, but the configuration is for node %s of pair %s",
+			options.MetadataDirectory, p.stored.Node, p.stored.Pair, options.Self, options.PairName)
+	}
+	return nil
+}
+
+// format gives a blank store a new identity. Its catalog exists before its superblock does.
+func (p *Pair) format(t *task.Task) error {
+	if err := p.storeCatalog(t, p.catalog); err != nil {
+		return err
+	}
+	p.stored = metadata.Superblock{Pair: p.options.PairName, Node: p.options.Self, Membership: membership.State{Disk: p.drawUUID()}}
+	return p.stored.Write(t, p.superblockFile)
+}
+
+func (p *Pair) drawUUID() string {
+	return fmt.Sprintf("%016x%016x", p.options.Random.Uint64(), p.options.Random.Uint64())
+}
+
+// storeSuperblock starts to write the membership state if it has changed.
+func (p *Pair) storeSuperblock() {
+	superblock := p.stored
+	superblock.Membership, superblock.Cursor = p.machine.GetState(), p.verify.cursor
+	if p.isStoring || superblock.Membership == p.stored.Membership {
+		return
+	}
+	p.isStoring = true
+	p.Go(func(t *task.Task) {
+		token := p.metaStall.Begin()
+		p.storeErr = superblock.Write(t, p.superblockFile)
+		p.metaStall.End(token)
+		if p.storeErr != nil {
+			p.failDisk(p.storeErr)
+			t.Sleep(storeRetryDelay)
+		} else {
+			p.handleStored(superblock)
+		}
+		p.isStoring, p.storeErr = false, nil
+		p.step()
+	})
+}
+
+func (p *Pair) handleStored(superblock metadata.Superblock) {
+	previous, current := p.stored.Membership, superblock.Membership
+	p.stored = superblock
+	p.machine.SetStored(current)
+	if record := current.Record; record != previous.Record {
+		p.logger.Info("new term", "term", record.Term, "primary", record.Primary, "degraded", record.Degraded)
+	}
+	if current.IsOld && !previous.IsOld {
+		p.logger.Error("this node's disk is older than it once was, so every block will be compared with the peer's")
+	}
+	if current.Diverged && !previous.Diverged {
+		for _, v := range p.volumes {
+			v.Post(func() { v.ReportUnsynced(divergence.ForcedPromotion) })
+		}
+	}
+}
+
+// awaitStored returns once the current membership state is durable.
+func (p *Pair) awaitStored(t *task.Task) error {
+	p.step()
+	t.WaitUntil(&p.changed, func() bool { return p.storeErr != nil || p.stored.Membership == p.machine.GetState() })
+	return p.storeErr
+}
+
+// waitFor waits until predicate holds, and reports whether it did within timeout.
+func (p *Pair) waitFor(t *task.Task, timeout time.Duration, predicate func() bool) bool {
+	deadline := p.Now() + timeout
+	p.After(timeout, p.changed.Notify)
+	t.WaitUntil(&p.changed, func() bool { return predicate() || p.Now() >= deadline })
+	return predicate()
+}
+
+// sleep waits for delay, and reports whether the node keeps running.
+func (p *Pair) sleep(t *task.Task, delay time.Duration) bool {
+	t.Sleep(delay)
+	return !p.stopping
+}
+
+// quiesce holds new requests, lets the started ones finish, and empties the in-doubt
+// sets, so that whichever node serves next has nothing to compare.
+func (p *Pair) quiesce(t *task.Task, s *session) error {
+	p.isPaused = true
+	p.step()
+	var isDone bool
+	var err error
+	p.Go(func(t *task.Task) {
+		_ = p.onVolumes(t, func(t *task.Task, v *volume) error { v.Drain(t); return nil })
+		err, isDone = errors.Join(p.checkpoint(t, s, false), p.checkpoint(t, s, false)), true
+		p.changed.Notify()
+	})
+	if !p.waitFor(t, drainTimeout, func() bool { return isDone }) {
+		return fmt.Errorf("requests in flight did not finish within %v", drainTimeout)
+	}
+	return err
+}
+
+// Stop shuts the node down cleanly: it stores the checksums and the dirty sets,
+// clears the intent bits and seals the disk.
+func (p *Pair) Stop(t *task.Task) error {
+	p.stopping = true
+	p.isCancelled.Store(true)
+	if s := p.session; s != nil {
+		if p.machine.IsPrimary() && p.machine.IsInSync() {
+			_ = p.quiesce(t, s) // What remains in doubt is stored as dirty.
+		}
+		p.sayGoodbye(s, wire.Stopping)
+	}
+	p.step()
+	p.catalogLock.Lock(t)
+	p.withdrawExports(t)
+	err := p.onVolumes(t, func(t *task.Task, v *volume) error {
+		v.Drain(t)
+		return v.ClearIdleIntent(t, true)
+	})
+	if err == nil {
+		p.machine.SealForShutdown()
+	}
+	p.machine.ReachCheckpoint(p.machine.GetState().Checkpoint + 1) // Also stores the verify cursor.
+	err = errors.Join(err, p.awaitStored(t), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
+	p.awaitReports(t)
+	return errors.Join(err, t.Offload(p.superblockFile.Close))
+}

@@ -1,0 +1,172 @@
+package pair
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/scan"
+	"twindisk/internal/task"
+	"twindisk/internal/wire"
+)
+
+const (
+	progressInterval = 100 * time.Millisecond
+	// commandTimeout is how long a command waits for the pair to reach the state that it needs.
+	commandTimeout = 10 * time.Second
+)
+
+var errNotServing = errors.New("this node is not serving: see `twindisk status`")
+
+// Operation connects a long command to its caller. Both functions run on the control loop, and may be nil.
+type Operation struct {
+	IsCancelled func() bool
+	OnProgress  func(admin.Progress)
+}
+
+// watchOperation reports tally's progress until stop. Any goroutine may call isCancelled.
+func (p *Pair) watchOperation(operation Operation, tally *scan.Tally, totalBytes int64) (isCancelled func() bool, stop func()) {
+	var cancelled atomic.Bool
+	var stopped bool
+	var poll func()
+	poll = func() {
+		if stopped {
+			return
+		}
+		cancelled.Store(p.stopping || operation.IsCancelled != nil && operation.IsCancelled())
+		if operation.OnProgress != nil {
+			operation.OnProgress(admin.Progress{Done: tally.CoveredBytes.Load(), Total: totalBytes})
+		}
+		p.After(progressInterval, poll)
+	}
+	poll()
+	return cancelled.Load, func() { poll(); stopped = true }
+}
+
+// awaitServing rides out a reconnect or an exclusion.
+func (p *Pair) awaitServing(t *task.Task) error {
+	p.waitFor(t, commandTimeout, func() bool { return p.policy.Serve || p.policy.Refusing })
+	switch {
+	case p.policy.Serve && !p.stopping:
+		return nil
+	case p.machine.GetState().Record.Term > 0 && !p.machine.IsPrimary():
+		return fmt.Errorf("node %s is the secondary: run this command on node %s", p.options.Self, p.options.Self.Peer())
+	}
+	return errNotServing
+}
+
+// Switchover exchanges the roles of an in-sync pair. No data moves.
+func (p *Pair) Switchover(t *task.Task) error {
+	s, before := p.session, p.machine.GetState().Record
+	if !p.machine.IsInSync() || !p.machine.IsWitnessReachable() || p.isSwitching {
+		return errors.New("a switchover needs an in-sync pair, a reachable witness and no other switchover: see `twindisk status`")
+	}
+	var err error
+	if p.machine.IsPrimary() {
+		err = p.handOver(t, s)
+	} else if _, err = p.call(t, s, wire.Request{Procedure: wire.Switchover}); s.err != nil {
+		err = nil // The handover ends the session before the reply.
+	}
+	hasSwitched := func() bool { return p.machine.GetState().Record.Primary != before.Primary }
+	if err == nil && !p.waitFor(t, commandTimeout, func() bool { return hasSwitched() && p.machine.IsInSync() && !p.isPresenting }) && !hasSwitched() {
+		err = errors.New("the witness did not record the switchover: see `twindisk status`")
+	}
+	if err != nil && p.machine.IsPrimary() && !hasSwitched() {
+		_ = t.Offload(func() error { p.options.Frontend.StartGuests(); return nil })
+	}
+	return err
+}
+
+func (p *Pair) handOver(t *task.Task, s *session) error {
+	p.isSwitching = true
+	defer func() {
+		p.isSwitching, p.isPaused = false, p.stopping
+		p.step()
+	}()
+	if err := t.Offload(p.options.Frontend.StopGuests); err != nil {
+		return fmt.Errorf("stop the VMs: %w", err)
+	}
+	if err := p.quiesce(t, s); err != nil {
+		return err
+	}
+	if s.err != nil || !p.machine.IsInSync() {
+		return errors.New("the pair left the in-sync state during the switchover")
+	}
+	p.machine.BeginHandover()
+	return nil
+}
+
+// ForcePromote makes this node the sole primary, on the operator's word that the peer is down.
+func (p *Pair) ForcePromote(t *task.Task) error {
+	if p.policy.Serve {
+		return nil
+	}
+	if p.machine.HasSession() {
+		return errors.New("the peer is connected, so it is not down: use `twindisk switchover`, or wait for the resync")
+	}
+	p.logger.Warn("forced promotion")
+	if s := p.session; s != nil {
+		p.closeSession(s, errMembershipChanged)
+	}
+	_ = p.onVolumes(t, func(t *task.Task, v *volume) error {
+		v.AbortStarted()
+		v.Drain(t)
+		v.BeginResync()
+		return nil
+	})
+	if p.machine.HasSession() {
+		return errors.New("the peer has just connected")
+	}
+	p.machine.ForcePromotion(p.drawUUID(), p.Now())
+	if err := p.awaitStored(t); err != nil {
+		return err
+	}
+	if err := p.awaitServing(t); err != nil {
+		return err
+	}
+	p.awaitExports(t)
+	return nil
+}
+
+// DiscardLocalWrites lets this node rejoin after its peer's forced promotion.
+func (p *Pair) DiscardLocalWrites(t *task.Task) error {
+	p.machine.DiscardLocalWrites()
+	return p.awaitStored(t)
+}
+
+// GetStatus returns the node's view of itself. It waits for nothing, so it answers while a disk hangs.
+func (p *Pair) GetStatus() admin.Status {
+	record, s := p.machine.GetState().Record, p.session
+	status := admin.Status{
+		Pair: p.options.PairName, Node: p.options.Self, Role: admin.Secondary, State: admin.NoQuorum, Term: record.Term,
+		Serving: p.policy.Serve && p.presented.Tenure == record.Tenure, PeerConnected: p.machine.HasSession(), WitnessReachable: p.machine.IsWitnessReachable(),
+		Problems: p.machine.ListProblems(), DirtyBytes: p.getUnsyncedBytes(), Resync: p.getResyncStatus(), Verify: p.getVerifyStatus(),
+		Counters: admin.Counters{DigestFailures: p.shared.DigestFailures.Load(), DiskErrors: p.shared.DiskErrors.Load(), Reconnects: p.reconnectCount},
+	}
+	if p.machine.IsPrimary() {
+		status.Role = admin.Primary
+	}
+	switch {
+	case p.machine.IsInSync() && (status.Serving || status.Role == admin.Secondary):
+		status.State = admin.InSync
+	case status.PeerConnected && (s.plan.Resync || s.isReady):
+		status.State = admin.Resyncing
+	case status.Serving || record.Degraded && status.Role == admin.Secondary:
+		status.State = admin.Degraded
+	}
+	if !status.PeerConnected && p.connectProblem != "" {
+		status.Problems = append(status.Problems, "the latest attempt to connect ended with: "+p.connectProblem)
+	}
+	if p.diskStall > p.options.DiskTimeout {
+		status.Problems = append(status.Problems, fmt.Sprintf("a disk operation has been pending for %v: check the disk", p.diskStall.Round(time.Second)))
+	}
+	status.CanFailOver = len(status.Problems) == 0
+	status.Divergences, status.UnrepairedDivergences = p.log.Count()
+	status.PoolUsedBytes, status.PoolSizeBytes = p.options.Pool.GetUsage()
+	for _, v := range p.volumes {
+		status.Volumes = append(status.Volumes, admin.Volume{VolumeSpec: v.entry.VolumeSpec, ReadySize: v.entry.ReadySize})
+	}
+	return status
+}

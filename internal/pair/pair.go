@@ -1,0 +1,237 @@
+// Package pair is one node's control plane. It connects to the peer, executes the
+// decisions of the membership machine, and drives the volumes through checkpoints,
+// resync and verify.
+//
+// All of it runs on one control loop, and reaches the disk, the network, the witness
+// and the clocks only through Options. The simulator therefore runs it unchanged.
+package pair
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"twindisk/internal/bufferpool"
+	"twindisk/internal/checksum"
+	"twindisk/internal/divergence"
+	"twindisk/internal/eventloop"
+	"twindisk/internal/membership"
+	"twindisk/internal/metadata"
+	"twindisk/internal/replication"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+	"twindisk/internal/transport"
+	"twindisk/internal/wire"
+)
+
+// Options configures a Pair and gives it its environment.
+type Options struct {
+	PairName                           string
+	Self                               membership.Node
+	MetadataDirectory, VolumeDirectory string
+
+	PeerTimeout, TakeoverTimeout, IOHoldTimeout, DiskTimeout time.Duration
+	// RequiresPeer refuses writes while degraded.
+	RequiresPeer bool
+	VerifyPeriod time.Duration
+	// VerifyRate, in bytes per second, replaces the pacing by VerifyPeriod unless it is 0.
+	VerifyRate int64
+
+	// Executor is the control loop. NewExecutor starts a volume's loop.
+	Executor    eventloop.Executor
+	NewExecutor func() (executor eventloop.Executor, stop func(), err error)
+	Files       store.FileSystem
+	Network     transport.Network
+	Witness     membership.Witness
+	Frontend    Frontend
+	Pool        *bufferpool.Pool
+	Checksums   *checksum.Cache
+	Logger      *slog.Logger
+	Random      *rand.Rand
+	WallClock   func() time.Time
+	BootID      string
+}
+
+// Pair is a node's side of its pair. Only the control loop may use it. Methods with
+// a task parameter run in a task that Go has started.
+type Pair struct {
+	*task.Scheduler
+	options Options
+	logger  *slog.Logger
+	shared  *replication.Shared
+	machine *membership.Machine
+	// changed is notified after every event.
+	changed  task.Condition
+	stopping bool
+	lastTick time.Duration
+
+	superblockFile store.File
+	// stored is the durable superblock, and storeErr the result of the latest attempt to write it.
+	stored    metadata.Superblock
+	storeErr  error
+	isStoring bool
+	metaStall store.StallMeter
+	diskStall time.Duration
+
+	catalog metadata.Catalog
+	// catalogLock is held while volumes are added or removed, and while a session depends on their list.
+	catalogLock task.Mutex
+	volumes     []*volume
+	// isCatalogChanging hides a change from guests until the peer has it too.
+	isCatalogChanging bool
+	// targetCount counts the times that this node has taken over the peer's catalog.
+	targetCount int
+	// isCancelled tells scans on other loops that the node is stopping.
+	isCancelled atomic.Bool
+	policy      replication.Policy
+	// unwritableSince starts the I/O hold timeout. It is 0 while writes are served.
+	unwritableSince time.Duration
+	// isPaused holds new requests during a switchover or a shutdown.
+	isPaused, isSwitching bool
+
+	connector
+	checkpointer
+	exporter
+	reporter
+	resync resyncProgress
+	verify verifyProgress
+	// knowsDifferences means that this process has tracked every write since the copies were last compared.
+	knowsDifferences bool
+}
+
+// New returns a pair that does nothing until Start.
+func New(options Options) *Pair {
+	p := &Pair{Scheduler: task.NewScheduler(options.Executor), options: options, logger: options.Logger}
+	p.shared = &replication.Shared{
+		Self: options.Self, Files: options.Files, Pool: options.Pool, Checksums: options.Checksums,
+		Logger: options.Logger, WallClock: options.WallClock,
+		OnDiskFailure: func(err error) { p.Post(func() { p.failDisk(err) }) },
+		OnDivergence:  func(reports []divergence.Report) { p.Post(func() { p.queueReports(reports, true) }) },
+	}
+	return p
+}
+
+// Abandon frees the tasks of a pair whose loops run no more callbacks.
+func (p *Pair) Abandon() {
+	p.Scheduler.Abandon()
+	for _, v := range p.volumes {
+		v.Abandon()
+	}
+}
+
+func (p *Pair) getTickInterval() time.Duration {
+	return min(100*time.Millisecond, p.options.PeerTimeout/5)
+}
+
+// tick sends the heartbeat and notices timeouts.
+func (p *Pair) tick() {
+	if p.stopping && p.session == nil {
+		return
+	}
+	now := p.Now()
+	// If this process was paused or starved, the peer's messages may be waiting unread.
+	if delay := now - p.lastTick - p.getTickInterval(); delay > p.getTickInterval()/2 {
+		p.machine.Excuse(delay, now)
+		if s := p.session; s != nil {
+			s.heardAt, s.echoedAt = s.heardAt+delay, s.echoedAt+delay
+		}
+	}
+	p.lastTick = now
+	p.diskStall = p.metaStall.Measure(now)
+	var peerStall time.Duration
+	for _, v := range p.volumes {
+		p.diskStall, peerStall = max(p.diskStall, v.DiskStall.Measure(now)), max(peerStall, v.PeerStall.Measure(now))
+	}
+	if p.session != nil {
+		p.watchSession(p.session, peerStall, now)
+	}
+	p.step()
+	p.After(p.getTickInterval(), p.tick)
+}
+
+// step brings everything in line with the membership machine. It runs after every event.
+func (p *Pair) step() {
+	now := p.Now()
+	var action membership.Action
+	if !p.stopping {
+		action = p.machine.Next(now)
+	}
+	if s := p.session; s != nil && s.isAccepted && !p.machine.HasSession() {
+		p.closeSession(s, errMembershipChanged)
+	}
+	p.applyPolicy(now)
+	p.storeSuperblock()
+	p.announceRecord()
+	p.updateExports()
+	p.dialIfDue(now)
+	p.changed.Notify()
+	switch action.Kind {
+	case membership.ReadWitness:
+		p.callWitness(p.options.Witness.Read)
+	case membership.SwapRecord:
+		p.logger.Info("swapping the witness record", "term", action.Next.Term, "primary", action.Next.Primary, "degraded", action.Next.Degraded)
+		p.callWitness(func() (membership.Snapshot, error) { return p.options.Witness.Swap(action.Expected, action.Next) })
+	case membership.SealVolumes:
+		p.Go(p.sealForExclusion)
+	}
+}
+
+func (p *Pair) callWitness(call func() (membership.Snapshot, error)) {
+	var snapshot membership.Snapshot
+	var err error
+	p.Offload(func() { snapshot, err = call() }, func() {
+		if err != nil && p.machine.IsWitnessReachable() {
+			p.logger.Warn("the witness is unreachable", "error", err)
+		}
+		if !p.stopping {
+			p.machine.ObserveWitness(snapshot, err, p.Now())
+			p.step()
+		}
+	})
+}
+
+func (p *Pair) sealForExclusion(t *task.Task) {
+	p.logger.Warn("excluding the peer")
+	if err := p.sealVolumes(t); err != nil {
+		p.failDisk(err)
+		return
+	}
+	p.machine.FinishSeal()
+	p.Defer(p.step)
+}
+
+func (p *Pair) sealVolumes(t *task.Task) error {
+	isPrimary := p.machine.IsPrimary()
+	return p.onVolumes(t, func(t *task.Task, v *volume) error { return v.Seal(t, isPrimary) })
+}
+
+// applyPolicy tells the volumes what they may do.
+func (p *Pair) applyPolicy(now time.Duration) {
+	policy := replication.Policy{Permission: p.machine.GetPermission(), Paused: p.isPaused, RequiresPeer: p.options.RequiresPeer}
+	if policy.Serve && (!policy.RequiresPeer || p.session != nil && p.session.isReady) {
+		p.unwritableSince = 0
+	} else if p.unwritableSince == 0 || !p.machine.IsPrimary() {
+		p.unwritableSince = now
+	}
+	policy.Refusing = !p.machine.IsPrimary() || p.stopping && p.session == nil ||
+		p.unwritableSince != 0 && now > p.unwritableSince+p.options.IOHoldTimeout
+	if policy == p.policy {
+		return
+	}
+	p.policy = policy
+	for _, v := range p.volumes {
+		v.Post(func() { v.SetPolicy(policy) })
+	}
+}
+
+// failDisk gives up this node's claim to hold every acknowledged write.
+func (p *Pair) failDisk(err error) {
+	p.logger.Error("the disk failed, so this node must resync from its peer", "error", err)
+	if s := p.session; s != nil {
+		p.sayGoodbye(s, wire.DiskFailed)
+	}
+	p.delayReconnect()
+	p.machine.FailDisk()
+	p.step()
+}

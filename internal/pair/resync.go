@@ -1,0 +1,150 @@
+package pair
+
+import (
+	"errors"
+	"time"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/block"
+	"twindisk/internal/divergence"
+	"twindisk/internal/replication"
+	"twindisk/internal/scan"
+	"twindisk/internal/task"
+	"twindisk/internal/wire"
+)
+
+const (
+	// resyncParallelism is the number of volumes that resync beside guests. A primary
+	// that copies from its secondary keeps guests waiting, and so takes all at once.
+	resyncParallelism = 4
+	// relearnRate, in bytes per second, paces the scan that follows an unclean restart.
+	relearnRate = 55e6
+)
+
+type resyncProgress struct {
+	isRunning  bool
+	startedAt  time.Duration
+	totalBytes int64
+	tally      *scan.Tally
+}
+
+// runResync copies what the target lacks, beside guest I/O if the primary is the source.
+func (p *Pair) runResync(t *task.Task, s *session) error {
+	p.resync = resyncProgress{isRunning: true, startedAt: p.Now(), totalBytes: p.countUnsynced(t), tally: &scan.Tally{}}
+	tally := p.resync.tally
+	defer func() { p.resync.isRunning = p.resync.isRunning && p.resync.tally != tally }()
+	p.logger.Info("resync started", "bytes", p.resync.totalBytes, "source", s.plan.Source)
+	for {
+		if err := p.scanUnsynced(t, s, p.listVolumes(), tally); err != nil {
+			return err
+		}
+		if isFinished, err := p.tryFinishResync(t, s); isFinished || err != nil {
+			return err
+		}
+	}
+}
+
+func (p *Pair) scanUnsynced(t *task.Task, s *session, volumes []*volume, tally *scan.Tally) error {
+	spec := scan.Spec{Selection: scan.UnsyncedBlocks, Job: replication.Job{Seed: p.options.Random.Uint64()}}
+	parallelism := resyncParallelism
+	if !p.policy.Serve && !p.isSource(s) {
+		spec.Job.Pull, parallelism = true, volumeParallelism
+	}
+	if s.plan.TargetIsOld {
+		spec.Job.SuspectCause = divergence.OldDisk
+	}
+	return task.ForEach(t, volumes, parallelism, func(t *task.Task, v *volume) error {
+		return p.scanVolume(t, s, v, spec, tally)
+	})
+}
+
+// tryFinishResync syncs both nodes and declares the target complete, unless blocks have become dirty again.
+func (p *Pair) tryFinishResync(t *task.Task, s *session) (isFinished bool, err error) {
+	p.catalogLock.Lock(t)
+	defer p.catalogLock.Unlock()
+	if s.err != nil {
+		return false, s.err
+	}
+	p.machine.BeginRejoin()
+	p.step()
+	// The checkpoint also proves that no volume has lost its link and written alone.
+	if err := p.checkpoint(t, s, true); err != nil || p.countUnsynced(t) > 0 {
+		return false, err
+	}
+	if _, err := p.call(t, s, wire.Request{Procedure: wire.FinishResync}); err != nil {
+		return false, err
+	}
+	p.finishResync()
+	p.logger.Info("resync finished", "compared_bytes", p.resync.tally.ReadBytes.Load(), "copied_bytes", p.resync.tally.CopiedBytes.Load())
+	p.step()
+	return true, nil
+}
+
+func (p *Pair) finishResync() {
+	p.machine.FinishResync()
+	p.knowsDifferences = true
+}
+
+// countUnsynced refreshes each volume's count of blocks that await resync, and returns their bytes.
+func (p *Pair) countUnsynced(t *task.Task) int64 {
+	_ = p.onVolumes(t, func(_ *task.Task, v *volume) error {
+		v.unsyncedBlocks.Store(v.CountUnsynced())
+		return nil
+	})
+	return p.getUnsyncedBytes()
+}
+
+func (p *Pair) getUnsyncedBytes() (total int64) {
+	for _, v := range p.volumes {
+		total += v.unsyncedBlocks.Load() * block.Size
+	}
+	return total
+}
+
+func (p *Pair) getResyncStatus() admin.ResyncStatus {
+	progress := &p.resync
+	if progress.tally == nil {
+		return admin.ResyncStatus{}
+	}
+	remaining := min(p.getUnsyncedBytes(), progress.totalBytes)
+	status := admin.ResyncStatus{
+		Running: progress.isRunning, TotalBytes: progress.totalBytes,
+		DoneBytes: progress.totalBytes - remaining, CopiedBytes: progress.tally.CopiedBytes.Load(),
+	}
+	if status.Running && status.DoneBytes > 0 {
+		status.ETASeconds = (p.Now() - progress.startedAt).Seconds() * float64(remaining) / float64(status.DoneBytes)
+	}
+	return status
+}
+
+// relearnChecksums visits the regions whose checksums a crash has made unknown,
+// ahead of the regular verify cycle, so that reads there are checked again soon.
+func (p *Pair) relearnChecksums(t *task.Task, s *session) {
+	spec := scan.Spec{Selection: scan.UnknownSums, ReadRate: relearnRate, Job: replication.Job{Seed: p.options.Random.Uint64()}}
+	for _, v := range p.listVolumes() {
+		if v.entry.ReadySize > 0 && p.scanVolume(t, s, v, spec, &scan.Tally{}) != nil {
+			return
+		}
+	}
+}
+
+// scanVolume runs spec on v until the session ends. Without a session it runs until
+// the node stops. A zero spec.Blocks stands for the whole volume.
+func (p *Pair) scanVolume(t *task.Task, s *session, v *volume, spec scan.Spec, tally *scan.Tally) error {
+	if s != nil && s.err != nil {
+		return s.err
+	}
+	if s != nil && v.linkedIn != s {
+		return nil // The volume is being created, and holds nothing yet.
+	}
+	if spec.Blocks.Count == 0 {
+		spec.Blocks.Count = v.entry.Size / block.Size
+	}
+	isCancelled := spec.IsCancelled
+	spec.IsCancelled = func() bool { return v.isClosing.Load() || p.isCancelled.Load() || isCancelled != nil && isCancelled() }
+	err := p.onVolume(t, v, func(t *task.Task) error { return scan.Run(t, v.Volume, spec, tally) })
+	if s != nil {
+		err = errors.Join(err, s.err)
+	}
+	return err
+}

@@ -1,0 +1,233 @@
+package pair
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/block"
+	"twindisk/internal/divergence"
+	"twindisk/internal/metadata"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/replication"
+	"twindisk/internal/scan"
+	"twindisk/internal/task"
+	"twindisk/internal/wire"
+)
+
+const (
+	// cycleShare is the part of the verify period that a cycle is planned to take. The rest is slack for outages.
+	cycleShare = 5.0 / 6
+	// maxCatchUp bounds the pace of a late cycle, as a multiple of the planned one.
+	maxCatchUp = 8
+	// windowDuration is how much of a cycle is planned at a time, after which the cursor moves.
+	windowDuration = 2 * time.Second
+	// rateWindowSize replaces it when verify runs at a fixed read rate.
+	rateWindowSize = 1 << 30
+	// verifyParallelism is the number of volumes that `verify run` scans at once.
+	verifyParallelism = 8
+)
+
+type verifyProgress struct {
+	// cursor belongs to the comparison of both copies, and scrubCursor to the check of
+	// the local copy, which replaces it while the peer is not in sync.
+	cursor, scrubCursor metadata.VerifyCursor
+	readBytes           int64
+}
+
+// runVerify is continuous verify.
+func (p *Pair) runVerify(t *task.Task) {
+	for delay := time.Duration(0); p.sleep(t, delay); {
+		startedAt := p.Now()
+		delay = windowDuration / 4
+		switch {
+		case !p.policy.Serve || p.getTotalBytes() == 0:
+		case p.machine.IsInSync():
+			delay = p.verifyWindow(t, p.session, &p.verify.cursor) - (p.Now() - startedAt)
+		case p.session == nil:
+			delay = p.verifyWindow(t, nil, &p.verify.scrubCursor) - (p.Now() - startedAt)
+		}
+	}
+}
+
+// verifyWindow scans the next part of the cycle, and returns how long that should have taken.
+func (p *Pair) verifyWindow(t *task.Task, s *session, cursor *metadata.VerifyCursor) time.Duration {
+	now := p.options.WallClock().UTC().Round(0)
+	index, found := p.searchVolume(cursor.VolumeID)
+	if index == len(p.volumes) || cursor.CycleStart.IsZero() {
+		*cursor = metadata.VerifyCursor{CycleStart: now, PreviousStart: cursor.CycleStart}
+		index, found = 0, false
+	}
+	v := p.volumes[index]
+	if !found {
+		cursor.VolumeID, cursor.Block = v.entry.ID, 0
+	}
+	spec := scan.Spec{Job: replication.Job{Seed: uint64(cursor.CycleStart.UnixNano()), LocalOnly: s == nil}, ReadRate: float64(p.options.VerifyRate)}
+	windowSize := int64(rateWindowSize)
+	if spec.ReadRate == 0 {
+		spec.CoverRate = p.choosePace(*cursor, now)
+		windowSize = max(int64(spec.CoverRate*windowDuration.Seconds()), block.Size)
+	}
+	volumeEnd := v.entry.ReadySize / block.Size
+	spec.Blocks = rangeset.Range{First: cursor.Block, Count: windowSize / block.Size}.Intersect(rangeset.Range{Count: volumeEnd})
+	tally := &scan.Tally{}
+	if spec.Blocks.Count > 0 {
+		err := p.compare(t, s, v, spec, tally)
+		if p.verify.readBytes += tally.ReadBytes.Load(); err != nil {
+			p.logger.Debug("verify will repeat a window", "volume", v.entry.Name, "error", err)
+			return windowDuration
+		}
+	}
+	if cursor.Block = spec.Blocks.End(); cursor.Block >= volumeEnd {
+		cursor.VolumeID, cursor.Block = v.entry.ID+1, 0
+	}
+	seconds := float64(max(tally.ReadBytes.Load(), block.MaxChunkSize)) / spec.ReadRate
+	if spec.ReadRate == 0 {
+		seconds = float64(spec.Blocks.Count*block.Size) / spec.CoverRate
+	}
+	return min(time.Duration(seconds*float64(time.Second)), time.Minute)
+}
+
+// choosePace returns the rate, in bytes per second, that ends the cycle on time.
+func (p *Pair) choosePace(cursor metadata.VerifyCursor, now time.Time) float64 {
+	total, planned := float64(p.getTotalBytes()), p.options.VerifyPeriod.Seconds()*cycleShare
+	// A late cycle catches up within a hundredth of its length, since each block has a deadline of its own.
+	behind := now.Sub(cursor.CycleStart).Seconds()/planned*total - float64(p.getPosition(cursor))
+	return total / planned * min(1+max(behind, 0)/(total/100), maxCatchUp)
+}
+
+func (p *Pair) getTotalBytes() (total int64) {
+	for _, v := range p.volumes {
+		total += v.entry.ReadySize
+	}
+	return total
+}
+
+func (p *Pair) getPosition(cursor metadata.VerifyCursor) int64 {
+	index, _ := p.searchVolume(cursor.VolumeID)
+	position := cursor.Block * block.Size
+	for _, v := range p.volumes[:index] {
+		position += v.entry.ReadySize
+	}
+	return position
+}
+
+func (p *Pair) getVerifyStatus() admin.VerifyStatus {
+	cursor, total := p.verify.cursor, p.getTotalBytes()
+	status := admin.VerifyStatus{
+		OldestUncompared: cursor.CycleStart, PeriodSeconds: p.options.VerifyPeriod.Seconds(),
+		CycleTotalBytes: total, CycleDoneBytes: min(p.getPosition(cursor), total), ReadBytes: p.verify.readBytes,
+	}
+	if cursor.CycleStart.IsZero() || total == 0 {
+		status.OldestUncompared = p.options.WallClock()
+	} else if !cursor.PreviousStart.IsZero() {
+		// The block at the cursor was last compared at the same point of the previous cycle.
+		length := min(cursor.CycleStart.Sub(cursor.PreviousStart), time.Duration(float64(p.options.VerifyPeriod)*cycleShare))
+		status.OldestUncompared = cursor.PreviousStart.Add(time.Duration(float64(length) * float64(status.CycleDoneBytes) / float64(total)))
+	}
+	return status
+}
+
+// compare scans a range, and marks earlier reports there as repaired if the copies now match.
+func (p *Pair) compare(t *task.Task, s *session, v *volume, spec scan.Spec, tally *scan.Tally) error {
+	startedAt := p.options.WallClock()
+	if err := p.scanVolume(t, s, v, spec, tally); err != nil || s == nil || spec.Job.DryRun {
+		return err
+	}
+	if _, unrepaired := p.log.Count(); unrepaired == 0 {
+		return nil
+	}
+	resolve := func(first, end int64) {
+		if first < end {
+			resolution := wire.Resolution{Scope: admin.Scope{Volume: v.entry.Name, Offset: first * block.Size, Length: (end - first) * block.Size}, Before: startedAt}
+			p.queueResolution(resolution)
+			p.send(s, &wire.Message{Resolution: &resolution})
+		}
+	}
+	open := slices.DeleteFunc(tally.ListReports(), func(report divergence.Report) bool { return report.Repaired || report.Volume != v.entry.Name })
+	slices.SortFunc(open, func(a, b divergence.Report) int { return int(a.FirstBlock - b.FirstBlock) })
+	first := spec.Blocks.First
+	for _, report := range open {
+		resolve(first, min(report.FirstBlock, spec.Blocks.End()))
+		first = max(first, report.FirstBlock+report.BlockCount)
+	}
+	resolve(first, spec.Blocks.End())
+	return nil
+}
+
+// RunVerify compares the copies within scope at full speed. A secondary asks its primary.
+func (p *Pair) RunVerify(t *task.Task, scope admin.Scope, operation Operation) (admin.ScanResult, error) {
+	if s := p.session; !p.machine.IsPrimary() && s != nil && s.isReady {
+		reply, err := p.call(t, s, wire.Request{Procedure: wire.RunVerify, Scope: scope})
+		if err != nil {
+			return admin.ScanResult{}, err
+		}
+		p.awaitReports(t)
+		return reply.Scan, nil
+	}
+	return p.scanScope(t, scope, replication.Job{}, operation)
+}
+
+// Repair overwrites the other node's copy of the blocks that checksums cannot decide.
+func (p *Pair) Repair(t *task.Task, spec admin.RepairSpec, operation Operation) (admin.ScanResult, error) {
+	return p.scanScope(t, spec.Scope, replication.Job{Chosen: &spec.Source, DryRun: spec.DryRun}, operation)
+}
+
+func (p *Pair) scanScope(t *task.Task, scope admin.Scope, job replication.Job, operation Operation) (admin.ScanResult, error) {
+	if err := p.awaitServing(t); err != nil {
+		return admin.ScanResult{}, err
+	}
+	if !p.waitFor(t, time.Second, p.machine.IsInSync) {
+		return admin.ScanResult{}, errors.New("the copies can be compared only while the pair is in sync: see `twindisk status`")
+	}
+	ranges, totalBytes, err := p.resolveScope(scope)
+	if err != nil {
+		return admin.ScanResult{}, err
+	}
+	s, startedAt, tally := p.session, p.Now(), &scan.Tally{}
+	isCancelled, stop := p.watchOperation(operation, tally, totalBytes)
+	defer stop()
+	job.Seed = p.options.Random.Uint64()
+	err = task.ForEach(t, ranges, verifyParallelism, func(t *task.Task, part volumeRange) error {
+		return p.compare(t, s, part.volume, scan.Spec{Blocks: part.blocks, Job: job, IsCancelled: isCancelled}, tally)
+	})
+	p.awaitReports(t)
+	if err != nil {
+		return admin.ScanResult{}, fmt.Errorf("the scan stopped early, and `twindisk verify report` lists what it found: %w", err)
+	}
+	return admin.ScanResult{
+		Divergences: tally.ListReports(), CoveredBytes: tally.CoveredBytes.Load(),
+		ReadBytes: tally.ReadBytes.Load(), Seconds: (p.Now() - startedAt).Seconds(),
+	}, nil
+}
+
+type volumeRange struct {
+	volume *volume
+	blocks rangeset.Range
+}
+
+func (p *Pair) resolveScope(scope admin.Scope) (ranges []volumeRange, totalBytes int64, err error) {
+	if scope.Volume == "" && scope != (admin.Scope{}) {
+		return nil, 0, errors.New("an offset or a length needs a volume")
+	}
+	for _, v := range p.volumes {
+		size := v.entry.ReadySize
+		if size == 0 || scope.Volume != "" && scope.Volume != v.entry.Name {
+			continue
+		}
+		if scope.Offset < 0 || scope.Length < 0 || scope.Offset >= size || scope.Length > size-scope.Offset {
+			return nil, 0, fmt.Errorf("%d bytes at offset %d are outside volume %s, which has %d bytes", scope.Length, scope.Offset, v.entry.Name, size)
+		}
+		if scope.Length > 0 {
+			size = scope.Offset + scope.Length
+		}
+		blocks := rangeset.Between(scope.Offset/block.Size, (size+block.Size-1)/block.Size)
+		ranges, totalBytes = append(ranges, volumeRange{v, blocks}), totalBytes+blocks.Count*block.Size
+	}
+	if scope.Volume != "" && len(ranges) == 0 {
+		return nil, 0, fmt.Errorf("volume %q does not exist, or is not ready", scope.Volume)
+	}
+	return ranges, totalBytes, nil
+}

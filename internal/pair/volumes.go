@@ -1,0 +1,226 @@
+package pair
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/metadata"
+	"twindisk/internal/replication"
+	"twindisk/internal/task"
+)
+
+// volumeParallelism bounds the volumes on which one step of the control plane works at once.
+const volumeParallelism = 64
+
+// volume is an open volume, with the control loop's bookkeeping for it.
+type volume struct {
+	*replication.Volume
+	entry    metadata.CatalogEntry
+	stopLoop func()
+	// linkedIn is the session in which the primary has connected the volume's link.
+	linkedIn *session
+	// userCount counts the calls in progress on the volume's loop, which must outlive them.
+	userCount      int
+	isClosing      atomic.Bool
+	unsyncedBlocks atomic.Int64
+	// isInitializing means that a task fills the range above the entry's ReadySize.
+	isInitializing bool
+}
+
+func (p *Pair) listVolumes() []*volume { return slices.Clone(p.volumes) }
+
+func (p *Pair) findVolume(id uint64) *volume {
+	if index, found := p.searchVolume(id); found {
+		return p.volumes[index]
+	}
+	return nil
+}
+
+func (p *Pair) searchVolume(id uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(p.volumes, id, func(v *volume, id uint64) int { return cmp.Compare(v.entry.ID, id) })
+}
+
+// onVolume runs body on the volume's loop. For a volume that is deleted meanwhile it succeeds.
+func (p *Pair) onVolume(t *task.Task, v *volume, body func(t *task.Task) error) error {
+	if v.isClosing.Load() {
+		return nil
+	}
+	v.userCount++
+	err := t.Call(v.Scheduler, body)
+	v.userCount--
+	if v.isClosing.Load() {
+		p.changed.Notify()
+		return nil
+	}
+	return err
+}
+
+// onVolumes runs body on every volume's loop.
+func (p *Pair) onVolumes(t *task.Task, body func(t *task.Task, v *volume) error) error {
+	return task.ForEach(t, p.listVolumes(), volumeParallelism, func(t *task.Task, v *volume) error {
+		return p.onVolume(t, v, func(t *task.Task) error { return body(t, v) })
+	})
+}
+
+func (p *Pair) getPaths(entry metadata.CatalogEntry) replication.Paths {
+	prefix := p.getMetadataPath(fmt.Sprintf("volumes/%016x", entry.ID))
+	return replication.Paths{
+		Image: cmp.Or(entry.Paths[p.options.Self], filepath.Join(p.options.VolumeDirectory, entry.Name+".img")),
+		State: prefix + ".state", Checksums: prefix + ".checksums", Intent: prefix + ".intent",
+	}
+}
+
+// withFiles opens the files of entry on a new loop, and runs load there. The volume
+// is closed again if that fails.
+func (p *Pair) withFiles(t *task.Task, entry metadata.CatalogEntry, load func(t *task.Task, v *volume, imageSize int64) error) (*volume, error) {
+	executor, stopLoop, err := p.options.NewExecutor()
+	if err != nil {
+		return nil, err
+	}
+	v := &volume{entry: entry, stopLoop: stopLoop}
+	v.Volume = replication.New(p.shared, task.NewScheduler(executor), entry.ID, entry.Name, p.getPaths(entry))
+	v.KeepsAllocated = entry.Provisioning == admin.Thick
+	err = p.onVolume(t, v, func(t *task.Task) error {
+		imageSize, err := v.OpenFiles(t, entry.Paths[p.options.Self] == "")
+		if err != nil {
+			return err
+		}
+		return load(t, v, imageSize)
+	})
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("volume %s: %w", entry.Name, err), p.closeVolume(t, v))
+	}
+	return v, nil
+}
+
+func (p *Pair) addVolume(v *volume) {
+	index, _ := p.searchVolume(v.entry.ID)
+	p.volumes = slices.Insert(p.volumes, index, v)
+	policy := p.policy
+	v.Post(func() { v.SetPolicy(policy) })
+}
+
+// openVolume opens a volume of the stored catalog.
+func (p *Pair) openVolume(t *task.Task, entry metadata.CatalogEntry) error {
+	var isShort bool
+	v, err := p.withFiles(t, entry, func(t *task.Task, v *volume, imageSize int64) error {
+		isShort = imageSize < entry.Size
+		return v.Open(t, entry.Size)
+	})
+	if err != nil {
+		return err
+	}
+	if isShort {
+		p.logger.Error("an image is missing or truncated", "volume", entry.Name, "path", p.getPaths(entry).Image)
+		p.machine.MarkOld()
+	}
+	p.addVolume(v)
+	return nil
+}
+
+func (p *Pair) closeVolume(t *task.Task, v *volume) error {
+	p.volumes = slices.DeleteFunc(p.volumes, func(other *volume) bool { return other == v })
+	v.isClosing.Store(true)
+	v.Post(v.Detach)
+	t.WaitUntil(&p.changed, func() bool { return v.userCount == 0 })
+	err := t.Call(v.Scheduler, v.Close)
+	v.stopLoop()
+	return err
+}
+
+// removeFiles deletes a closed volume. An image outside the data directory stays.
+func (p *Pair) removeFiles(t *task.Task, entry metadata.CatalogEntry, includesImage bool) error {
+	paths := p.getPaths(entry)
+	return t.Offload(func() (err error) {
+		if includesImage && entry.Paths[p.options.Self] == "" {
+			err = p.options.Files.Remove(paths.Image)
+		}
+		for _, path := range []string{paths.State, paths.Checksums, paths.Intent} {
+			err = errors.Join(err, p.options.Files.Remove(path))
+		}
+		return err
+	})
+}
+
+func (p *Pair) storeCatalog(t *task.Task, catalog metadata.Catalog) error {
+	defer p.metaStall.End(p.metaStall.Begin())
+	if err := t.Offload(func() error { return catalog.Write(p.options.Files, p.getMetadataPath("catalog")) }); err != nil {
+		return fmt.Errorf("write the volume catalog: %w", err)
+	}
+	p.catalog = catalog
+	return nil
+}
+
+// applyCatalog deletes, creates and resizes local volumes to match catalog. Files
+// exist before the stored catalog lists them, and are removed after it stops to.
+// content says whether new space is to be erased or will be resynced.
+func (p *Pair) applyCatalog(t *task.Task, catalog metadata.Catalog, content replication.Content) error {
+	if err := catalog.Validate(); err != nil {
+		return err
+	}
+	for _, v := range p.listVolumes() {
+		if entry, _ := catalog.Find(v.entry.Name); entry.ID != v.entry.ID {
+			if err := p.storeCatalog(t, p.catalog.Without(v.entry.Name)); err != nil {
+				return err
+			}
+			// The image of an unfinished adoption still belongs to the operator.
+			isOurs := v.entry.Provisioning != admin.Adopted || v.entry.ReadySize > 0
+			if err := errors.Join(p.closeVolume(t, v), p.removeFiles(t, v.entry, isOurs)); err != nil {
+				p.logger.Warn("cannot remove the files of a deleted volume", "volume", v.entry.Name, "error", err)
+			}
+		}
+	}
+	for _, entry := range catalog.Volumes {
+		var err error
+		if v := p.findVolume(entry.ID); v == nil {
+			err = p.createVolume(t, entry, content)
+		} else if v.entry != entry {
+			err = p.updateVolume(t, v, entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Pair) createVolume(t *task.Task, entry metadata.CatalogEntry, content replication.Content) error {
+	if content == replication.Erased && entry.Provisioning != admin.Sparse {
+		content = replication.Foreign // Its initialization writes or compares every block.
+	}
+	v, err := p.withFiles(t, entry, func(t *task.Task, v *volume, imageSize int64) error {
+		err := v.Create(t, entry.Size, content)
+		if err == nil && content == replication.Outdated && imageSize == 0 && v.KeepsAllocated {
+			err = v.Allocate(t)
+		}
+		return err
+	})
+	if err == nil {
+		if err = p.storeCatalog(t, p.catalog.With(entry)); err != nil {
+			err = errors.Join(err, p.closeVolume(t, v))
+		}
+	}
+	if err != nil {
+		return errors.Join(err, p.removeFiles(t, entry, false))
+	}
+	p.addVolume(v)
+	return nil
+}
+
+func (p *Pair) updateVolume(t *task.Task, v *volume, entry metadata.CatalogEntry) error {
+	err := p.onVolume(t, v, func(t *task.Task) error { return v.Resize(t, entry.Size, entry.Provisioning == admin.Sparse) })
+	if err == nil {
+		err = p.storeCatalog(t, p.catalog.With(entry))
+	}
+	if err != nil {
+		previousSize := v.entry.Size
+		return errors.Join(err, p.onVolume(t, v, func(t *task.Task) error { return v.Resize(t, min(previousSize, entry.Size), false) }))
+	}
+	v.entry = entry
+	return nil
+}

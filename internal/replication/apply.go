@@ -1,0 +1,212 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/block"
+	"twindisk/internal/checksum"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+	"twindisk/internal/wire"
+)
+
+// advance takes the next step of op. It may finish op, so the caller does not use op afterwards.
+func (v *Volume) advance(op *operation) {
+	if op.isReplica {
+		v.advanceSecondary(op)
+	} else {
+		v.advancePrimary(op)
+	}
+}
+
+// handleDiskTurn is called when every earlier epoch is complete and synced on this node.
+func (v *Volume) handleDiskTurn(op *operation) {
+	op.local = localReady
+	v.advance(op)
+}
+
+// startLocal executes a write, zeroing, flush or sync on this node's disk.
+func (v *Volume) startLocal(op *operation) {
+	op.local = localRunning
+	switch {
+	case v.failure != nil:
+		v.endLocal(op, localDone, v.failure)
+	case !op.changesData():
+		v.syncer.request(op)
+	case v.intent.Mark(op.header.Blocks) && !v.table.IsCongested():
+		v.submitWrite(op)
+	default:
+		v.goAwaitMetadata(op)
+	}
+}
+
+func (v *Volume) goAwaitMetadata(op *operation) {
+	v.Go(func(t *task.Task) {
+		token := v.DiskStall.Begin()
+		err := v.intent.Persist(t)
+		if v.table.IsCongested() {
+			t.Await(v.table.OnRelief)
+		}
+		v.DiskStall.End(token)
+		if err != nil {
+			v.endLocal(op, localDone, v.countDiskError(err))
+		} else {
+			v.submitWrite(op)
+		}
+	})
+}
+
+func (v *Volume) submitWrite(op *operation) {
+	op.disk.Kind, op.disk.Data = store.Write, op.data
+	op.disk.Offset, op.disk.Length = op.header.Blocks.First*block.Size, op.header.Blocks.Count*block.Size
+	if op.header.Type == wire.Zero {
+		op.disk.Kind = store.Discard
+		if op.header.Flags&wire.KeepAllocated != 0 {
+			op.disk.Kind = store.WriteZeros
+		}
+	}
+	v.submitDisk(op)
+}
+
+func (v *Volume) submitDisk(op *operation) {
+	op.diskToken = v.DiskStall.Begin()
+	v.image.Submit(&op.disk)
+}
+
+func (v *Volume) handleDiskDone(op *operation) {
+	v.DiskStall.End(op.diskToken)
+	if op.disk.Kind == store.Read {
+		v.handleReadPart(op)
+		return
+	}
+	v.syncer.hasUnsynced = true
+	blocks := op.header.Blocks
+	switch {
+	case op.disk.Err != nil:
+		v.table.Fill(blocks.First, blocks.Count, checksum.Unknown)
+		v.endLocal(op, localDone, v.countDiskError(op.disk.Err))
+		return
+	case op.header.Type == wire.Zero:
+		v.table.Fill(blocks.First, blocks.Count, checksum.Zero)
+	default:
+		for index := range int(blocks.Count) {
+			op.sums[index] = checksum.FromCRC(op.crcs.Get(index))
+		}
+		v.table.Set(blocks.First, op.sums[:blocks.Count])
+	}
+	if v.lost.Overlaps(blocks) {
+		v.Go(func(t *task.Task) { v.endLocal(op, localWritten, v.unmarkLost(t, blocks)) })
+	} else {
+		v.endLocal(op, localWritten, nil)
+	}
+}
+
+// skipLocal gives up an operation that has not reached the disk.
+func (v *Volume) skipLocal(op *operation) { v.endLocal(op, localDone, block.ErrUnavailable) }
+
+// endLocal ends the part of op that the epoch order covers.
+func (v *Volume) endLocal(op *operation, next localStep, err error) {
+	if op.isOrdered() {
+		// Leaving starts other operations. Whatever they cause, op stays as it is until then.
+		op.local = localRunning
+		v.diskOrder.Leave()
+	}
+	op.local, op.localErr = next, err
+	if err != nil {
+		op.local = localDone
+	}
+	v.advance(op)
+}
+
+// syncLocal makes a completed write durable.
+func (v *Volume) syncLocal(op *operation) {
+	op.local = localSyncing
+	v.syncer.request(op)
+}
+
+func (v *Volume) handleSyncDone(op *operation, err error) {
+	if op.local == localRunning {
+		v.endLocal(op, localDone, err)
+		return
+	}
+	if err != nil {
+		v.table.Fill(op.header.Blocks.First, op.header.Blocks.Count, checksum.Unknown)
+	}
+	op.local, op.localErr = localDone, err
+	v.advance(op)
+}
+
+func (v *Volume) countDiskError(err error) error {
+	v.shared.DiskErrors.Add(1)
+	if !errors.Is(err, unix.ENOSPC) {
+		v.shared.Logger.Error("disk error", "volume", v.name, "error", err)
+	}
+	return err
+}
+
+// failDisk declares that this copy may lack acknowledged writes.
+func (v *Volume) failDisk(err error) {
+	if v.failure == nil {
+		v.failure = fmt.Errorf("volume %s: %s", v.name, err.Error())
+		v.shared.OnDiskFailure(v.failure)
+	}
+}
+
+// syncer merges the syncs of flushes, FUA writes, degraded writes and checkpoints.
+type syncer struct {
+	volume *Volume
+	disk   store.Op
+	token  uint32
+	// hasUnsynced means that a write has completed since the last sync started.
+	hasUnsynced bool
+	isRunning   bool
+	// covered waits for the running sync, and next for the one after it.
+	covered, next, spare []*operation
+}
+
+func (s *syncer) request(op *operation) {
+	switch {
+	case s.volume.failure != nil:
+		s.volume.handleSyncDone(op, s.volume.failure)
+	case s.hasUnsynced:
+		s.next = append(s.next, op)
+		s.startNext()
+	case s.isRunning:
+		s.covered = append(s.covered, op)
+	default:
+		s.volume.handleSyncDone(op, nil)
+	}
+}
+
+func (s *syncer) startNext() {
+	if s.isRunning || len(s.next) == 0 {
+		return
+	}
+	s.covered, s.next = s.next, s.covered
+	s.hasUnsynced, s.isRunning = false, true
+	s.token = s.volume.DiskStall.Begin()
+	s.volume.image.Submit(&s.disk)
+}
+
+func (s *syncer) handleDone() {
+	volume, err := s.volume, s.disk.Err
+	volume.DiskStall.End(s.token)
+	finished := s.covered
+	s.covered, s.spare, s.isRunning = s.spare[:0], nil, false
+	if err != nil {
+		// Linux may have dropped any unsynced write, so a later sync proves nothing about them.
+		finished, s.next = append(finished, s.next...), s.next[:0]
+		err = volume.countDiskError(fmt.Errorf("sync failed: %s", err.Error()))
+		if !volume.policy.Durable {
+			volume.failDisk(err)
+		}
+	}
+	s.startNext()
+	for _, op := range finished {
+		volume.handleSyncDone(op, err)
+	}
+	s.spare = finished
+}

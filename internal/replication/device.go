@@ -1,0 +1,195 @@
+package replication
+
+import (
+	"twindisk/internal/block"
+	"twindisk/internal/bufferpool"
+	"twindisk/internal/task"
+	"twindisk/internal/wire"
+)
+
+// Size implements block.Device. Any goroutine may call it.
+func (v *Volume) Size() int64 { return v.guestSize.Load() }
+
+// Admit implements block.Device.
+func (v *Volume) Admit(request *block.Request) bool {
+	op := v.prepare(request)
+	if !v.account.Acquire(&op.claim) {
+		return false
+	}
+	attachBuffer(op)
+	return true
+}
+
+// prepare creates the operation for request, and sizes its buffer.
+func (v *Volume) prepare(request *block.Request) *operation {
+	op := v.newOperation()
+	op.request, request.DeviceState = request, op
+	op.claim.Size = 0
+	if request.Op == block.OpFlush {
+		op.header.Type = wire.Flush
+		return op
+	}
+	op.header.Blocks = findBlocks(request.Offset, request.Length)
+	switch request.Op {
+	case block.OpRead:
+		op.claim.Size = int(op.header.Blocks.Count) * block.Size
+	case block.OpWrite:
+		op.header.Type = wire.Write
+		op.claim.Size = int(op.header.Blocks.Count) * block.Size
+		if isPartial(request) {
+			op.claim.Size += block.Size // For the old content of the first and the last block, in turn.
+		}
+	case block.OpZero:
+		op.header.Type = wire.Zero
+		if request.KeepAllocated {
+			op.header.Flags |= wire.KeepAllocated
+		}
+	}
+	if request.FUA {
+		op.header.Flags |= wire.FUA
+	}
+	return op
+}
+
+func isPartial(request *block.Request) bool { return (request.Offset|request.Length)%block.Size != 0 }
+
+func attachBuffer(op *operation) {
+	if op.claim.Size > 0 {
+		op.data = op.claim.Buffer[:op.header.Blocks.Count*block.Size]
+		op.request.Data = op.data[op.request.Offset%block.Size:][:op.request.Length]
+	}
+}
+
+// Submit implements block.Device.
+func (v *Volume) Submit(request *block.Request) {
+	v.guestRequestCount++
+	op := request.DeviceState.(*operation)
+	if v.held.Len() > 0 || v.mustHold(op) {
+		v.held.Push(op)
+		return
+	}
+	v.start(op)
+}
+
+// Release implements block.Device.
+func (v *Volume) Release(request *block.Request) {
+	v.freeOperation(request.DeviceState.(*operation))
+	request.DeviceState, request.Data = nil, nil
+}
+
+func (v *Volume) mustHold(op *operation) bool { return !v.policy.Refusing && !v.canStart(op) }
+
+func (v *Volume) canStart(op *operation) bool {
+	isRead := op.request.Op == block.OpRead || op.request.Op == block.OpExtents
+	return !v.policy.Paused && (v.isWritable() || isRead && v.isServing())
+}
+
+func (v *Volume) start(op *operation) {
+	v.activeCount++
+	op.abortCount = v.abortCount
+	switch {
+	case !v.canStart(op):
+		v.complete(op, block.ErrUnavailable)
+	case op.request.Op == block.OpRead:
+		v.locks.Lock(op, op.header.Blocks)
+	case op.request.Op == block.OpExtents:
+		v.Go(func(t *task.Task) { v.listExtents(t, op) })
+	default:
+		// The order in which operations are sent defines the epochs on both nodes. A
+		// flush therefore waits until earlier writes, which may wait for a lock, are sent.
+		op.inSendOrder = true
+		v.sendOrder.Enter(op, op.isFlush())
+	}
+}
+
+func (v *Volume) handleSendTurn(op *operation) {
+	if op.isFlush() {
+		v.replicate(op)
+	} else {
+		v.locks.Lock(op, op.header.Blocks)
+	}
+}
+
+func (v *Volume) handleLock(op *operation) {
+	op.holdsLock = true
+	switch {
+	case op.request == nil:
+		op.onFinish()
+	case v.isAborted(op):
+		v.complete(op, block.ErrUnavailable)
+	case op.request.Op == block.OpRead:
+		v.readChecked(op, op.header.Blocks, op.data)
+	case !isPartial(op.request):
+		if op.request.Op == block.OpWrite {
+			op.data = op.request.Data
+		}
+		v.replicate(op)
+	case op.request.Op == block.OpWrite:
+		v.readEdge(op, op.header.Blocks.First)
+	default:
+		v.Go(func(t *task.Task) { v.zeroUnaligned(t, op) })
+	}
+}
+
+// complete ends a guest's operation.
+func (v *Volume) complete(op *operation, err error) {
+	if op.inSendOrder {
+		v.sendOrder.Leave()
+	}
+	if op.holdsLock {
+		v.locks.Unlock(op)
+	}
+	v.endActivity()
+	op.request.Err = err
+	op.request.OnDone()
+}
+
+// zeroUnaligned executes a zeroing as partial writes for its edges and an aligned
+// zeroing for the rest. They run under the lock and the send order of parent.
+func (v *Volume) zeroUnaligned(t *task.Task, parent *operation) {
+	var err error
+	offset, end := parent.request.Offset, parent.request.Offset+parent.request.Length
+	for offset < end && err == nil {
+		part := &block.Request{Op: block.OpZero, FUA: parent.request.FUA, KeepAllocated: parent.request.KeepAllocated,
+			Offset: offset, Length: (end - offset) / block.Size * block.Size}
+		if offset%block.Size != 0 || part.Length == 0 {
+			part.Op, part.Length = block.OpWrite, min(end-offset, block.Size-offset%block.Size)
+		}
+		op := v.prepare(part)
+		op.abortCount = parent.abortCount
+		v.activeCount++
+		t.Await(func(resume func()) {
+			part.OnDone = resume
+			if part.Op == block.OpZero {
+				v.replicate(op)
+				return
+			}
+			op.claim.Buffer = bufferpool.AllocateAligned(op.claim.Size)
+			attachBuffer(op)
+			v.readEdge(op, op.header.Blocks.First)
+		})
+		offset, err = offset+part.Length, part.Err
+	}
+	v.complete(parent, err)
+}
+
+// listExtents answers block status. Blocks with a non-zero checksum count as data
+// even where the image has a hole, because such a hole is damage.
+func (v *Volume) listExtents(t *task.Task, op *operation) {
+	request := op.request
+	request.Extents = request.Extents[:0]
+	dataMap, err := v.mapLocal(t, op.header.Blocks)
+	if err != nil {
+		v.complete(op, block.ErrIO)
+		return
+	}
+	data := mergeMaps(op.header.Blocks, dataMap)
+	// Whatever one map does not reach is reported as possibly holding data.
+	data.Add(findBlocks(dataMap.End*block.Size, (op.header.Blocks.End()-dataMap.End)*block.Size))
+	for run := data.FindRun(0, op.header.Blocks.Count); run.Count > 0; run = data.FindRun(run.End(), op.header.Blocks.Count) {
+		offset := max(run.First*block.Size, request.Offset)
+		end := min(run.End()*block.Size, request.Offset+request.Length)
+		request.Extents = append(request.Extents, block.Extent{Offset: offset, Length: end - offset})
+	}
+	v.completeRead(op)
+}

@@ -1,0 +1,90 @@
+package replication
+
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/block"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+	"twindisk/internal/wire"
+)
+
+// handleRequest executes a frame from the primary, whose digests have been checked.
+func (v *Volume) handleRequest(op *operation) {
+	v.activeCount++
+	switch header := op.header; header.Type {
+	case wire.Write, wire.Zero, wire.Flush, wire.Sync:
+		if op.changesData() {
+			v.recordInDoubt(header.Blocks)
+			op.link.send(wire.Header{Type: wire.Received, Sequence: header.Sequence}, nil)
+		}
+		if op.isOrdered() {
+			v.diskOrder.Enter(op, op.isFlush())
+		} else {
+			v.handleDiskTurn(op)
+		}
+		return
+	case wire.Rotate:
+		v.rotate(header.Flags)
+	case wire.SetSums:
+		v.table.Set(header.Blocks.First, wire.DecodeSums(op.data))
+	case wire.SetHole:
+		v.table.FillUnknown(header.Blocks.First, header.Blocks.Count)
+	default:
+		v.Go(func(t *task.Task) {
+			payload, err := v.answerScan(t, op)
+			v.reply(op, payload, err)
+		})
+		return
+	}
+	v.endRequest(op)
+}
+
+func (v *Volume) advanceSecondary(op *operation) {
+	switch {
+	case op.local == localReady:
+		v.startLocal(op)
+	case op.local == localWritten && op.header.Flags&wire.FUA != 0:
+		v.syncLocal(op)
+	default:
+		// A full disk has lost nothing. The primary decides what follows from it.
+		if op.localErr != nil && !errors.Is(op.localErr, unix.ENOSPC) {
+			v.failDisk(op.localErr)
+		}
+		v.reply(op, nil, op.localErr)
+	}
+}
+
+func (v *Volume) answerScan(t *task.Task, op *operation) ([]byte, error) {
+	blocks := op.header.Blocks
+	switch op.header.Type {
+	case wire.Examine:
+		return wire.EncodeStates(v.examineLocal(t, blocks, op.claim.Buffer, op.header.Argument)), nil
+	case wire.Fetch:
+		content := op.claim.Buffer[:blocks.Count*block.Size]
+		return content, v.runOnImage(t, &store.Op{Kind: store.Read, Offset: blocks.First * block.Size, Data: content})
+	case wire.Map:
+		dataMap, err := v.mapLocal(t, blocks)
+		return dataMap.Encode(), err
+	default:
+		return nil, v.markLost(t, blocks)
+	}
+}
+
+func (v *Volume) reply(op *operation, payload []byte, err error) {
+	header := wire.Header{Type: wire.Done, Sequence: op.header.Sequence}
+	if errors.Is(err, unix.ENOSPC) {
+		header.Argument, payload = wire.StatusNoSpace, nil
+	} else if err != nil {
+		header.Argument, payload = wire.StatusIOError, nil
+	}
+	op.link.send(header, payload)
+	v.endRequest(op)
+}
+
+func (v *Volume) endRequest(op *operation) {
+	v.freeOperation(op)
+	v.endActivity()
+}

@@ -1,0 +1,221 @@
+// Package scan walks a volume and reconciles its blocks. Verify, resync and repair
+// differ only in their Spec.
+package scan
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"twindisk/internal/block"
+	"twindisk/internal/bufferpool"
+	"twindisk/internal/divergence"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/replication"
+	"twindisk/internal/task"
+	"twindisk/internal/wire"
+)
+
+const (
+	// mapBlocks bounds the range of one search for data.
+	mapBlocks = 4 << 30 / block.Size
+	// longRunBlocks is the length from which a run that awaits resync is searched for holes.
+	longRunBlocks = 256
+	// guestQuietPeriod is how long after a guest's request a scan stays at busyDepth.
+	guestQuietPeriod = 100 * time.Millisecond
+	// The number of chunks in flight on a volume without and with active guests.
+	idleDepth, busyDepth = 16, 2
+)
+
+// ErrCancelled ends a scan whose Spec.IsCancelled returned true.
+var ErrCancelled = errors.New("the scan was cancelled")
+
+// Selection says which blocks a scan reads. It never reads holes that both nodes have.
+type Selection uint8
+
+// The kinds of Selection.
+const (
+	AllBlocks Selection = iota
+	// UnsyncedBlocks are those in the volume's dirty and suspect sets.
+	UnsyncedBlocks
+	// UnknownSums are the surroundings of blocks whose checksum either node lacks.
+	UnknownSums
+)
+
+// Spec describes a scan of one volume.
+type Spec struct {
+	Blocks    rangeset.Range
+	Selection Selection
+	// Job is the template for each chunk.
+	Job replication.Job
+	// CoverRate paces the scan by its position, and ReadRate by whole chunks read.
+	// Both are in bytes per second. Without either, the scan runs at full speed.
+	CoverRate, ReadRate float64
+	// IsCancelled runs on the volume's loop.
+	IsCancelled func() bool
+}
+
+// Tally sums up scans, which may run on different loops.
+type Tally struct {
+	CoveredBytes, ReadBytes, CopiedBytes atomic.Int64
+
+	mutex   sync.Mutex
+	reports divergence.Set
+}
+
+// ListReports returns the divergences found so far.
+func (t *Tally) ListReports() []divergence.Report {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.reports.List()
+}
+
+func (t *Tally) addReports(reports []divergence.Report) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, report := range reports {
+		t.reports.Add(report)
+	}
+}
+
+type chunkBuffer [block.MaxChunkSize]byte
+
+var buffers = sync.Pool{New: func() any { return (*chunkBuffer)(bufferpool.AllocateAligned(block.MaxChunkSize)) }}
+
+type scanner struct {
+	Spec
+	volume *replication.Volume
+	tally  *Tally
+	chunks task.Group
+
+	startedAt  time.Duration
+	chunkCount int64
+	// guestRequests is the volume's request count at guestSeenAt.
+	guestRequests uint64
+	guestSeenAt   time.Duration
+}
+
+// Run scans volume on its own loop. When it returns nil, every selected block was compared.
+func Run(t *task.Task, volume *replication.Volume, spec Spec, tally *Tally) error {
+	s := &scanner{Spec: spec, volume: volume, tally: tally, startedAt: volume.Now()}
+	s.Blocks = spec.Blocks.Intersect(volume.GetBlocks())
+	// A later link belongs to a session with a plan of its own.
+	linkCount := volume.CountLinks()
+	s.IsCancelled = func() bool { return volume.CountLinks() != linkCount || spec.IsCancelled() }
+	var err error
+	if spec.Selection == UnsyncedBlocks {
+		err = s.scanUnsynced(t)
+	} else {
+		err = s.scanData(t, s.Blocks)
+	}
+	if chunkErr := s.chunks.Wait(t); chunkErr != nil {
+		return chunkErr
+	}
+	return err
+}
+
+func (s *scanner) scanUnsynced(t *task.Task) (err error) {
+	for position := s.Blocks.First; err == nil; {
+		run := s.volume.FindUnsynced(position, mapBlocks)
+		switch {
+		case run.Count == 0:
+			return nil
+		case run.Count >= longRunBlocks:
+			err = s.scanData(t, run)
+		default:
+			run = gatherChunk(run.First, s.volume.FindUnsynced)
+			err = s.startChunk(t, run)
+		}
+		position = run.End()
+	}
+	return err
+}
+
+// gatherChunk returns the range from first to the last selected block within one chunk.
+func gatherChunk(first int64, findRun func(from, limit int64) rangeset.Range) rangeset.Range {
+	end, limit := first, first+wire.MaxBlockCount
+	for run := findRun(end, wire.MaxBlockCount); run.Count > 0 && run.First < limit && end < limit; run = findRun(end, wire.MaxBlockCount) {
+		end = min(run.End(), limit)
+	}
+	return rangeset.Between(first, end)
+}
+
+func (s *scanner) scanData(t *task.Task, blocks rangeset.Range) error {
+	for position := blocks.First; position < blocks.End(); {
+		if s.IsCancelled() {
+			return ErrCancelled
+		}
+		layout, err := s.volume.MapData(t, rangeset.Range{First: position, Count: min(blocks.End()-position, mapBlocks)}, s.Job.LocalOnly)
+		if err != nil {
+			return err
+		}
+		s.tally.addReports(layout.Reports)
+		if s.Selection == UnknownSums && !layout.HasUnknownSums {
+			layout.Data.Clear()
+		}
+		for run := layout.Data.FindRun(position, 1); run.Count > 0; run = layout.Data.FindRun(position, 1) {
+			chunk := gatherChunk(run.First, layout.Data.FindRun)
+			if s.ReadRate > 0 {
+				chunk.Count = min(wire.MaxBlockCount, layout.Covered.End()-chunk.First)
+			}
+			if err := s.startChunk(t, chunk); err != nil {
+				return err
+			}
+			s.tally.CoveredBytes.Add((chunk.End() - position) * block.Size)
+			position = chunk.End()
+		}
+		s.tally.CoveredBytes.Add((layout.Covered.End() - position) * block.Size)
+		position = layout.Covered.End()
+	}
+	return nil
+}
+
+// startChunk reconciles chunk in the background, once it is due and there is room.
+func (s *scanner) startChunk(t *task.Task, chunk rangeset.Range) error {
+	if delay := s.findDueTime(chunk) - s.volume.Now(); delay > 0 {
+		t.Sleep(delay)
+	}
+	s.chunkCount++
+	if !s.chunks.Go(t, s.chooseDepth(), func(t *task.Task) error { return s.reconcile(t, chunk) }) {
+		return ErrCancelled
+	}
+	return nil
+}
+
+func (s *scanner) findDueTime(chunk rangeset.Range) time.Duration {
+	var seconds float64
+	if s.CoverRate > 0 {
+		seconds = float64((chunk.First-s.Blocks.First)*block.Size) / s.CoverRate
+	} else if s.ReadRate > 0 {
+		seconds = float64(s.chunkCount*block.MaxChunkSize) / s.ReadRate
+	}
+	return s.startedAt + time.Duration(seconds*float64(time.Second))
+}
+
+// chooseDepth yields to guests, except in a paced scan, which has a deadline and
+// goes deep only when it is late.
+func (s *scanner) chooseDepth() int {
+	if count := s.volume.CountGuestRequests(); count != s.guestRequests {
+		s.guestRequests, s.guestSeenAt = count, s.volume.Now()
+	}
+	if s.CoverRate == 0 && s.ReadRate == 0 && s.volume.Now()-s.guestSeenAt < guestQuietPeriod {
+		return busyDepth
+	}
+	return idleDepth
+}
+
+func (s *scanner) reconcile(t *task.Task, chunk rangeset.Range) error {
+	if s.IsCancelled() {
+		return ErrCancelled
+	}
+	buffer := buffers.Get().(*chunkBuffer)
+	job := s.Job
+	job.Blocks, job.Buffer = chunk, buffer[:chunk.Count*block.Size]
+	outcome, err := s.volume.Reconcile(t, job)
+	buffers.Put(buffer)
+	s.tally.ReadBytes.Add(chunk.Count * block.Size)
+	s.tally.CopiedBytes.Add(outcome.CopiedBlocks * block.Size)
+	s.tally.addReports(outcome.Reports)
+	return err
+}
