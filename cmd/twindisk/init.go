@@ -1,0 +1,106 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"twindisk/internal/config"
+	"twindisk/internal/membership"
+	"twindisk/internal/pki"
+	"twindisk/internal/provision"
+)
+
+func newInitCommand() *cobra.Command {
+	command := newGroupCommand("init", "Write configuration and certificates for real hosts")
+	command.Long = "Write configuration and certificates into a fleet directory, one subdirectory per host.\n" +
+		"Copy a host's files to /etc/twindisk on that host. Keys and configuration files are never replaced."
+	directory := new(provision.Fleet)
+	command.PersistentFlags().StringVar((*string)(directory), "dir", "twindisk-fleet", "fleet directory, which holds the CA")
+	command.AddCommand(newInitWitnessCommand(directory), newInitPairCommand(directory), newInitRenewCommand(directory))
+	return command
+}
+
+func newInitWitnessCommand(directory *provision.Fleet) *cobra.Command {
+	var options provision.WitnessOptions
+	command := &cobra.Command{
+		Use:   "witness HOST[:PORT] [HOST[:PORT] HOST[:PORT]]",
+		Short: "Create the fleet's CA and a witness of one or three members",
+		Long: fmt.Sprintf("Create the fleet's CA and a witness of one or three members.\n"+
+			"Nodes connect to PORT (default %d), and members to each other on PORT+1.", provision.DefaultWitnessPort),
+		Args: cobra.RangeArgs(1, 3),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			options.Addresses = arguments
+			if err := directory.CreateWitness(options); err != nil {
+				return err
+			}
+			var paths []string
+			for _, member := range directory.ListMembers() {
+				paths = append(paths, filepath.Dir(directory.WitnessConfigPath(member)))
+			}
+			return printHostDirectories(cmd, paths, arguments)
+		},
+	}
+	command.Flags().StringVar(&options.DataDirectory, "data-directory", config.DefaultWitnessDataDirectory, "data directory on each member")
+	command.Flags().StringVar(&options.RunDirectory, "run-directory", config.DefaultWitnessRunDirectory, "directory of witness.pid")
+	return command
+}
+
+func newInitPairCommand(directory *provision.Fleet) *cobra.Command {
+	var options provision.PairOptions
+	command := &cobra.Command{
+		Use:   "pair NAME HOST_A[:PORT] HOST_B[:PORT]",
+		Short: "Create the two nodes of a pair",
+		Long: fmt.Sprintf("Create the two nodes of a pair. PORT defaults to %d.\n"+
+			"The witness need not be running: it registers the pair at its first request.", provision.DefaultReplicationPort),
+		Args: cobra.ExactArgs(3),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			options.Name, options.Addresses = arguments[0], [2]string(arguments[1:])
+			if err := directory.CreatePair(options); err != nil {
+				return err
+			}
+			return printHostDirectories(cmd, []string{
+				filepath.Dir(directory.NodeConfigPath(options.Name, membership.NodeA)),
+				filepath.Dir(directory.NodeConfigPath(options.Name, membership.NodeB)),
+			}, arguments[1:])
+		},
+	}
+	command.Flags().StringVar(&options.DataDirectory, "data-directory", config.DefaultDataDirectory, "directory of the images and metadata on each node")
+	command.Flags().StringVar(&options.RunDirectory, "run-directory", config.DefaultRunDirectory, "directory of the sockets on each node")
+	return command
+}
+
+func newInitRenewCommand(directory *provision.Fleet) *cobra.Command {
+	var validity time.Duration
+	command := &cobra.Command{
+		Use:   "renew",
+		Short: "Reissue every certificate, with the same keys",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			paths, err := directory.Renew(validity)
+			if err != nil {
+				return err
+			}
+			if isJSON(cmd) {
+				return printJSON(cmd, map[string][]string{"certificates": paths})
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Renewed %d certificates in %s until %s.\nCopy each .crt file to its host; no restart is needed.\n",
+				len(paths), *directory, time.Now().Add(validity).Format(time.DateOnly))
+			return err
+		},
+	}
+	command.Flags().DurationVar(&validity, "validity", pki.DefaultValidity, "lifetime of the new certificates")
+	return command
+}
+
+func printHostDirectories(cmd *cobra.Command, directories, hosts []string) error {
+	if isJSON(cmd) {
+		return printJSON(cmd, map[string][]string{"directories": directories, "hosts": hosts})
+	}
+	for index, directory := range directories {
+		fmt.Fprintf(cmd.OutOrStdout(), "Copy the files in %s to /etc/twindisk on %s.\n", directory, hosts[index])
+	}
+	return nil
+}

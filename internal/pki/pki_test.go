@@ -1,0 +1,93 @@
+package pki
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/membership"
+)
+
+type testNode struct {
+	files          Files
+	server, client *tls.Config
+}
+
+func createAuthority(t *testing.T) *Authority {
+	authority, err := CreateAuthority(t.TempDir())
+	require.NoError(t, err)
+	return authority
+}
+
+func createNode(t *testing.T, authority *Authority, pair string, node membership.Node) testNode {
+	files := NewFiles(t.TempDir(), "node")
+	require.NoError(t, authority.Issue(files, NewNodeIdentity(pair, node), time.Hour))
+	server, client, err := NewReplicationConfigs(files, pair, node)
+	require.NoError(t, err)
+	return testNode{files, server, client}
+}
+
+// performHandshake returns the client's view of the connection, and the errors of both sides.
+func performHandshake(t *testing.T, server, client *tls.Config) (tls.ConnectionState, error) {
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", server)
+	require.NoError(t, err)
+	defer listener.Close()
+	connection, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer connection.Close()
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	serverResult := make(chan error)
+	go func() { serverResult <- accepted.(*tls.Conn).Handshake() }()
+	session := tls.Client(connection, client)
+	err = session.Handshake()
+	return session.ConnectionState(), errors.Join(err, <-serverResult)
+}
+
+func TestReplicationAcceptsOnlyPeer(t *testing.T) {
+	authority := createAuthority(t)
+	a, b := createNode(t, authority, "p1", membership.NodeA), createNode(t, authority, "p1", membership.NodeB)
+	_, err := performHandshake(t, a.server, b.client)
+	require.NoError(t, err)
+
+	anonymous := b.client.Clone()
+	anonymous.GetClientCertificate = nil
+	_, err = performHandshake(t, a.server, anonymous)
+	require.Error(t, err)
+	for name, other := range map[string]testNode{
+		"same node":     a,
+		"another pair":  createNode(t, authority, "p10", membership.NodeB),
+		"another fleet": createNode(t, createAuthority(t), "p1", membership.NodeB),
+	} {
+		client, server := b.client.Clone(), b.server.Clone()
+		client.GetClientCertificate, server.GetCertificate = other.client.GetClientCertificate, other.server.GetCertificate
+		_, err = performHandshake(t, a.server, client)
+		require.Error(t, err, name)
+		_, err = performHandshake(t, server, a.client)
+		require.Error(t, err, name)
+	}
+	_, _, err = NewReplicationConfigs(a.files, "p1", membership.NodeB)
+	require.ErrorContains(t, err, "not valid for node b")
+}
+
+func TestRenewalNeedsNoRestart(t *testing.T) {
+	authority := createAuthority(t)
+	a, b := createNode(t, authority, "p1", membership.NodeA), createNode(t, authority, "p1", membership.NodeB)
+	require.NoError(t, authority.Renew(a.files, 48*time.Hour))
+	expiry, err := ReadExpiry(a.files)
+	require.NoError(t, err)
+	require.Greater(t, time.Until(expiry), 47*time.Hour)
+	// The second handshake happens while the certificate file is being copied.
+	for range 2 {
+		state, err := performHandshake(t, a.server, b.client)
+		require.NoError(t, err)
+		require.Equal(t, expiry, state.PeerCertificates[0].NotAfter)
+		require.NoError(t, os.Truncate(a.files.Certificate, 10))
+	}
+}

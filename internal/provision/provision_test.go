@@ -1,0 +1,56 @@
+package provision
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/config"
+	"twindisk/internal/membership"
+	"twindisk/internal/pki"
+)
+
+func TestRepeatedInitKeepsKeysAndEdits(t *testing.T) {
+	fleet := Fleet(t.TempDir())
+	witness := WitnessOptions{Addresses: []string{"w0.example", "2001:db8::1", "192.0.2.3:9000"}}
+	pair := PairOptions{Name: "p1", Addresses: [2]string{"192.0.2.10", "192.0.2.11:8000"}}
+	require.ErrorContains(t, fleet.CreatePair(pair), "init witness")
+	require.NoError(t, fleet.CreateWitness(witness))
+	require.NoError(t, fleet.CreatePair(pair))
+	path := fleet.NodeConfigPath("p1", membership.NodeB)
+	node, err := config.LoadNode(path)
+	require.NoError(t, err)
+	require.Equal(t, "192.0.2.10:7420", node.PeerAddress)
+	require.Equal(t, []string{"w0.example:7421", "[2001:db8::1]:7421", "192.0.2.3:9000"}, node.Witness.Endpoints)
+	key, err := os.ReadFile(node.TLS.Key)
+	require.NoError(t, err)
+	node.DegradedWrites = config.RefuseDegradedWrites
+	require.NoError(t, config.Save(path, node))
+
+	require.NoError(t, fleet.CreateWitness(witness))
+	require.NoError(t, fleet.CreatePair(pair))
+	renewed, err := fleet.Renew(time.Hour)
+	require.NoError(t, err)
+	require.Len(t, renewed, 7)
+
+	reloaded, err := config.LoadNode(path)
+	require.NoError(t, err)
+	require.Equal(t, node, reloaded)
+	currentKey, err := os.ReadFile(node.TLS.Key)
+	require.NoError(t, err)
+	require.Equal(t, key, currentKey)
+	info, err := os.Stat(node.TLS.Key)
+	require.NoError(t, err)
+	require.EqualValues(t, 0o600, info.Mode().Perm())
+	_, _, err = pki.NewReplicationConfigs(node.TLS, "p1", membership.NodeB)
+	require.NoError(t, err)
+
+	pair.Addresses[0] = "192.0.2.20"
+	require.ErrorContains(t, fleet.CreatePair(pair), "other addresses")
+	for _, pair.Name = range []string{"ca", "../p1", "P1", ""} {
+		require.ErrorContains(t, fleet.CreatePair(pair), "pair name")
+	}
+	require.ErrorContains(t, fleet.CreateWitness(WitnessOptions{Addresses: witness.Addresses[:1]}), "already has a witness")
+}

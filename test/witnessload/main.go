@@ -1,0 +1,167 @@
+// Command witnessload measures a three-member witness under simulated pairs, each
+// with its own certificate and connection. See docs/witness.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"os/signal"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/cluster"
+	"twindisk/internal/config"
+	"twindisk/internal/membership"
+	"twindisk/internal/provision"
+	"twindisk/internal/witness"
+)
+
+type simulatedPair struct {
+	client *witness.Client
+	record membership.Record
+}
+
+func main() {
+	executable := flag.String("twindisk", "bin/twindisk", "the twindisk program")
+	parent := flag.String("dir", "/var/tmp", "where to create the temporary fleet directory")
+	pairCount := flag.Int("pairs", 4000, "number of simulated pairs, at least 10")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	err := run(ctx, *executable, *parent, max(*pairCount, 10))
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "witnessload:", err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context, executable, parent string, pairCount int) (err error) {
+	directory, err := os.MkdirTemp(parent, "witnessload")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	fleet := provision.Fleet(directory)
+	addresses, err := cluster.ChooseAddresses(5)
+	if err != nil {
+		return err
+	}
+	if err := fleet.CreateWitness(provision.WitnessOptions{Addresses: addresses[2:], DataDirectory: ".", RunDirectory: "."}); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.Down(context.Background(), directory)) }()
+	for _, member := range fleet.ListMembers() {
+		if _, err := cluster.StartWitness(executable, fleet.WitnessConfigPath(member)); err != nil {
+			return err
+		}
+	}
+	start := time.Now()
+	pairs := make([]*simulatedPair, pairCount)
+	if err := runConcurrently(pairCount, 32, func(index int) (err error) {
+		pairs[index], err = createPair(ctx, fleet, cluster.FormatPairName(index), [2]string(addresses))
+		return err
+	}); err != nil {
+		return err
+	}
+	fmt.Printf("created and registered %d pairs in %.1f s\n", pairCount, time.Since(start).Seconds())
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var failureCount atomic.Int64
+	for _, pair := range pairs {
+		go pair.publishPeriodically(ctx, &failureCount)
+	}
+	time.Sleep(witness.StatusInterval)
+	for round := 0; round < 3 && ctx.Err() == nil; round++ {
+		time.Sleep(time.Second)
+		if err := measureSwaps(pairs[round*pairCount/10:][:pairCount/10]); err != nil {
+			return err
+		}
+		start := time.Now()
+		if output, err := exec.Command(executable, "fleet", "status", "--config", fleet.OperatorConfigPath()).CombinedOutput(); err != nil {
+			return fmt.Errorf("fleet status: %w: %.300s", err, output)
+		}
+		fmt.Printf("fleet status: %v\n", time.Since(start).Round(time.Millisecond))
+	}
+	fmt.Printf("failed publications: %d\n", failureCount.Load())
+	return ctx.Err()
+}
+
+func createPair(ctx context.Context, fleet provision.Fleet, name string, addresses [2]string) (*simulatedPair, error) {
+	if err := fleet.CreatePair(provision.PairOptions{Name: name, Addresses: addresses}); err != nil {
+		return nil, err
+	}
+	settings, err := config.LoadNode(fleet.NodeConfigPath(name, membership.NodeA))
+	if err != nil {
+		return nil, err
+	}
+	client, err := witness.Dial(settings.Witness, name)
+	if err != nil {
+		return nil, err
+	}
+	pair := &simulatedPair{client: client, record: membership.Record{Term: 1}}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for {
+		if _, err = client.Swap(membership.Record{}, pair.record); err == nil || ctx.Err() != nil {
+			return pair, err
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+}
+
+// publishPeriodically publishes both nodes' status and one checkpoint per witness.StatusInterval.
+func (p *simulatedPair) publishPeriodically(ctx context.Context, failureCount *atomic.Int64) {
+	time.Sleep(rand.N(witness.StatusInterval))
+	for number := uint64(1); ctx.Err() == nil; number++ {
+		if errors.Join(
+			p.client.PublishStatus(admin.Status{Node: membership.NodeA, Role: admin.Primary, State: admin.InSync, Serving: true, CanFailOver: true}),
+			p.client.PublishStatus(admin.Status{Node: membership.NodeB, Role: admin.Secondary, State: admin.InSync, CanFailOver: true}),
+			p.client.PublishCheckpoint(membership.NodeA, membership.Checkpoint{Disk: "disk", Number: number}),
+		) != nil {
+			failureCount.Add(1)
+		}
+		time.Sleep(witness.StatusInterval)
+	}
+}
+
+// measureSwaps swaps the primary of all pairs at once, and checks each result.
+func measureSwaps(pairs []*simulatedPair) error {
+	latencies := make([]time.Duration, len(pairs))
+	err := runConcurrently(len(pairs), len(pairs), func(index int) error {
+		pair := pairs[index]
+		next := membership.Record{Term: pair.record.Term + 1, Primary: pair.record.Primary.Peer()}
+		start := time.Now()
+		snapshot, err := pair.client.Swap(pair.record, next)
+		latencies[index] = time.Since(start).Round(100 * time.Microsecond)
+		if err == nil && snapshot.Record != next {
+			err = fmt.Errorf("swap returned %+v, expected %+v", snapshot.Record, next)
+		}
+		pair.record = next
+		return err
+	})
+	slices.Sort(latencies)
+	count := len(latencies)
+	fmt.Printf("%d swaps at once: p50 %v, p99 %v, max %v\n", count, latencies[count/2], latencies[(count-1)*99/100], latencies[count-1])
+	return err
+}
+
+// runConcurrently runs task for each index below count, and returns the first error.
+func runConcurrently(count, limit int, task func(index int) error) error {
+	var group errgroup.Group
+	group.SetLimit(limit)
+	for index := range count {
+		group.Go(func() error { return task(index) })
+	}
+	return group.Wait()
+}
