@@ -1,117 +1,74 @@
 package eventloop
 
 import (
-	"encoding/binary"
-	"errors"
-	"fmt"
-	"os"
-	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
-// Group creates the loops of one process.
-type Group struct{}
-
-// NewGroup returns a group without loops.
-func NewGroup() (*Group, error) { return &Group{}, nil }
-
-// Close releases the group. Its loops must be closed first.
-func (g *Group) Close() {}
-
-// Loop is an Executor that also reports file descriptor readiness.
+// Loop is an Executor that also reports file descriptor readiness. It has no
+// goroutine: a worker of its group runs one turn at a time, which consists of
+// the ready watchers, the posted callbacks and then the deferred callbacks.
+// A callback that blocks delays its own loop, and others by at most stallTimeout.
 type Loop struct {
-	epoll    *os.File
-	epollFD  int
-	wakeFD   int
-	watchers map[int32]*Watcher
-	deferred []func()
+	group *Group
+	task  task
 
-	mutex  sync.Mutex
-	posted []func()
-	closed bool
+	// Guarded by the group's mutex.
+	pending     turnInput
+	isScheduled bool // The loop is queued or running.
+	isClosed    bool
+
+	// Owned by the running turn.
+	current  turnInput
+	deferred []func()
+}
+
+// turnInput is the work that arrives from outside a loop.
+type turnInput struct {
+	watchers  []*Watcher
+	callbacks []func()
 }
 
 // NewLoop starts a loop.
 func (g *Group) NewLoop() (*Loop, error) {
-	epollFD, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		return nil, fmt.Errorf("create epoll instance: %w", err)
-	}
-	wakeFD, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	if err = errors.Join(err, unix.SetNonblock(epollFD, true)); err != nil {
-		return nil, errors.Join(fmt.Errorf("create eventfd: %w", err), unix.Close(epollFD))
-	}
-	loop := &Loop{epoll: os.NewFile(uintptr(epollFD), "epoll"), epollFD: epollFD, wakeFD: wakeFD, watchers: map[int32]*Watcher{}}
-	if _, err := loop.Watch(wakeFD, func() {}); err != nil {
-		return nil, errors.Join(err, loop.epoll.Close(), unix.Close(wakeFD))
-	}
-	go loop.run()
+	loop := &Loop{group: g}
+	loop.task = task{loop: loop}
 	return loop, nil
-}
-
-func (l *Loop) run() {
-	connection, _ := l.epoll.SyscallConn()
-	events := make([]unix.EpollEvent, 64)
-	var batch []func()
-	_ = connection.Read(func(uintptr) bool {
-		for {
-			count, err := unix.EpollWait(l.epollFD, events, 0)
-			if err == nil && count == 0 {
-				return false
-			}
-			for _, event := range events[:max(count, 0)] {
-				if watcher := l.watchers[event.Fd]; watcher != nil {
-					watcher.onReady()
-				}
-			}
-			l.mutex.Lock()
-			batch, l.posted = l.posted, batch[:0]
-			closed := l.closed
-			l.mutex.Unlock()
-			for _, callback := range batch {
-				callback()
-			}
-			for index := 0; index < len(l.deferred); index++ {
-				l.deferred[index]()
-			}
-			l.deferred = l.deferred[:0]
-			if closed {
-				return true
-			}
-		}
-	})
-	_ = l.epoll.Close()
-	_ = unix.Close(l.wakeFD)
 }
 
 // Close stops the loop after the callbacks already posted. Later posts are dropped.
 func (l *Loop) Close() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if !l.closed {
-		l.closed = true
-		l.wake()
+	l.group.mutex.Lock()
+	defer l.group.mutex.Unlock()
+	l.isClosed = true
+	for key, watcher := range l.group.watchers {
+		if watcher.loop == l {
+			delete(l.group.watchers, key)
+		}
 	}
-}
-
-func (l *Loop) wake() {
-	var increment [8]byte
-	binary.NativeEndian.PutUint64(increment[:], 1)
-	_, _ = unix.Write(l.wakeFD, increment[:])
 }
 
 // Post implements Executor.
 func (l *Loop) Post(callback func()) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.closed {
-		return
+	g := l.group
+	g.mutex.Lock()
+	l.postLocked(callback)
+	wakeUp := g.planWakeUp()
+	g.mutex.Unlock()
+	wakeUp.deliver()
+}
+
+func (l *Loop) postLocked(callback func()) {
+	if !l.isClosed {
+		l.pending.callbacks = append(l.pending.callbacks, callback)
+		l.scheduleLocked()
 	}
-	l.posted = append(l.posted, callback)
-	if len(l.posted) == 1 {
-		l.wake()
+}
+
+func (l *Loop) scheduleLocked() {
+	if !l.isScheduled {
+		l.isScheduled = true
+		l.group.ready.push(&l.task)
 	}
 }
 
@@ -123,7 +80,7 @@ func (l *Loop) Call(callback func()) {
 	<-done
 }
 
-// Defer implements Executor.
+// Defer implements Executor. A callback that a deferred callback defers runs in the same turn.
 func (l *Loop) Defer(callback func()) { l.deferred = append(l.deferred, callback) }
 
 // After implements Executor.
@@ -131,49 +88,99 @@ func (l *Loop) After(delay time.Duration, callback func()) {
 	time.AfterFunc(delay, func() { l.Post(callback) })
 }
 
-// Offload implements Executor.
+// Offload implements Executor. Any goroutine may call it. The worker that runs work
+// goes on to run done, so the completion costs no wake-up. Concurrency is not limited.
 func (l *Loop) Offload(work, done func()) {
-	go func() { work(); l.Post(done) }()
+	g := l.group
+	g.mutex.Lock()
+	job := g.freeJobs.pop()
+	if job == nil {
+		job = new(task)
+	}
+	*job = task{loop: l, work: work, done: done}
+	g.ready.push(job)
+	wakeUp := g.planWakeUp()
+	g.mutex.Unlock()
+	wakeUp.deliver()
 }
 
 // Now implements Executor.
-func (l *Loop) Now() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // Fails only for an unknown clock.
-	return time.Duration(now.Nano())
-}
+func (l *Loop) Now() time.Duration { return systemClock.read() }
 
-// Watcher is the registration of one file descriptor. Only its loop may use it.
-type Watcher struct {
-	loop    *Loop
-	fd      int
-	onReady func()
-}
-
-const readEvents = unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET
-
-// Watch calls onReady, edge-triggered, when fd receives input, is closed by its
-// peer or fails. Calls may be spurious. Only the loop's callbacks may call it.
-func (l *Loop) Watch(fd int, onReady func()) (*Watcher, error) {
-	if err := unix.EpollCtl(l.epollFD, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: readEvents, Fd: int32(fd)}); err != nil {
-		return nil, fmt.Errorf("watch file descriptor %d: %w", fd, err)
+// beginTurnLocked takes the pending input. What arrives later waits for the next turn.
+func (l *Loop) beginTurnLocked() {
+	l.current, l.pending = l.pending, l.current
+	for _, watcher := range l.current.watchers {
+		watcher.isPending = false
 	}
-	watcher := &Watcher{loop: l, fd: fd, onReady: onReady}
-	l.watchers[int32(fd)] = watcher
-	return watcher, nil
 }
 
-// WatchOutput selects whether onReady is also called when fd becomes writable.
-func (w *Watcher) WatchOutput(enabled bool) error {
-	event := unix.EpollEvent{Events: readEvents, Fd: int32(w.fd)}
-	if enabled {
-		event.Events |= unix.EPOLLOUT
+func (l *Loop) runTurn() {
+	for _, watcher := range l.current.watchers {
+		if !watcher.isClosed {
+			watcher.onReady()
+		}
 	}
-	return unix.EpollCtl(w.loop.epollFD, unix.EPOLL_CTL_MOD, w.fd, &event)
+	for _, callback := range l.current.callbacks {
+		callback()
+	}
+	for index := 0; index < len(l.deferred); index++ {
+		l.deferred[index]()
+	}
+	l.current = turnInput{clearSlice(l.current.watchers), clearSlice(l.current.callbacks)}
+	l.deferred = clearSlice(l.deferred)
 }
 
-// Close ends the calls to onReady. Call it before closing the file descriptor.
-func (w *Watcher) Close() {
-	delete(w.loop.watchers, int32(w.fd))
-	_ = unix.EpollCtl(w.loop.epollFD, unix.EPOLL_CTL_DEL, w.fd, nil)
+// endTurnLocked queues the loop again if it has more input.
+func (l *Loop) endTurnLocked(duration time.Duration) {
+	// Clamping keeps one preemption from making the loop's next turns look long.
+	l.task.cost += (min(duration, 4*longTurn) - l.task.cost) / 8
+	l.isScheduled = false
+	if len(l.pending.watchers)+len(l.pending.callbacks) > 0 {
+		l.scheduleLocked()
+	}
+}
+
+// clearSlice empties slice and releases what it references.
+func clearSlice[T any](slice []T) []T {
+	clear(slice)
+	return slice[:0]
+}
+
+// task is an entry of the ready queue: a turn of loop, or one Offload if work is not nil.
+type task struct {
+	next       *task
+	loop       *Loop
+	work, done func()
+	// cost is the moving average of the duration of the loop's turns.
+	cost time.Duration
+}
+
+// taskQueue is a FIFO queue. Only length may be read without the group's mutex.
+type taskQueue struct {
+	head, tail *task
+	cost       time.Duration
+	length     atomic.Int32
+}
+
+func (q *taskQueue) push(t *task) {
+	if q.head == nil {
+		q.head = t
+	} else {
+		q.tail.next = t
+	}
+	q.tail = t
+	q.cost += t.cost
+	q.length.Add(1)
+}
+
+// pop returns nil if the queue is empty.
+func (q *taskQueue) pop() *task {
+	t := q.head
+	if t != nil {
+		q.head, t.next = t.next, nil
+		q.cost -= t.cost
+		q.length.Add(-1)
+	}
+	return t
 }

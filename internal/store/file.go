@@ -94,9 +94,9 @@ func (f *file) Submit(op *Op) {
 			r.perform()
 		}
 		f.executor.Defer(r.onResultFn)
-	case op.Kind == Sync:
+	case op.Kind == Sync && !asyncSyncs:
 		f.syncer.add(r)
-	case isTransfer && f.queue != nil:
+	case (isTransfer && engine != "pool" || op.Kind == Sync) && f.queue != nil:
 		if f.batch = append(f.batch, r); len(f.batch) == 1 {
 			f.executor.Defer(f.submitBatchFn)
 		}

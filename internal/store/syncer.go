@@ -10,23 +10,20 @@ import (
 
 // syncer runs the syncs of one file, one at a time. Linux reports a write-back
 // error once per open file, so a sync that overlaps or follows a failed one can
-// succeed although data was lost. The first failure is therefore permanent.
+// succeed although data was lost. A failure therefore ends every sync submitted
+// so far. The caller must not trust a later sync for the earlier writes.
 type syncer struct {
 	executor eventloop.Executor
 	// running shares the sync in progress, and waiting will share the next one.
 	running, waiting requestList
-	result, failure  error
+	result           error
 
 	performFn, onDoneFn func()
 }
 
 func newSyncer(executor eventloop.Executor, syncFile func() error) *syncer {
 	s := &syncer{executor: executor}
-	s.performFn = func() {
-		if s.failure == nil {
-			s.result = syncFile()
-		}
-	}
+	s.performFn = func() { s.result = syncFile() }
 	s.onDoneFn = s.onDone
 	return s
 }
@@ -45,14 +42,18 @@ func (s *syncer) startNext() {
 }
 
 func (s *syncer) onDone() {
-	if s.result != nil && s.failure == nil {
+	var err error
+	if s.result != nil {
 		// The cause is not wrapped, because callers treat ENOSPC as recoverable.
-		s.failure = fmt.Errorf("%w: fdatasync failed: %s", unix.EIO, s.result.Error())
+		err = fmt.Errorf("%w: fdatasync failed: %s", unix.EIO, s.result.Error())
+		for r := s.waiting.pop(); r != nil; r = s.waiting.pop() {
+			s.running.push(r)
+		}
 	}
 	finished := s.running
 	s.running = requestList{}
 	s.startNext()
 	for r := finished.pop(); r != nil; r = finished.pop() {
-		r.complete(s.failure)
+		r.complete(err)
 	}
 }
