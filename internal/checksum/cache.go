@@ -1,0 +1,119 @@
+package checksum
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// DefaultCacheSize is the default memory budget of a node, in bytes.
+const DefaultCacheSize = 128 << 20
+
+const (
+	// maxWriteBackRequests is the write-back concurrency as memory reaches its limit.
+	maxWriteBackRequests = 16
+	// maxSpareArrays bounds the unused run arrays that are kept per capacity.
+	maxSpareArrays = 8
+)
+
+// runCapacities lists the capacities of run arrays. Each is a size class of the Go allocator.
+var runCapacities = [...]int{
+	4, 16, 32, 48, 64, 96, 128, 192, 256, 336, 432, 608, 768, 1024, 1536, 2048, 3072, 4096, 8192, 16384, 32768,
+}
+
+// Cache is the memory budget that the tables of a node share. It is safe for concurrent use.
+//
+// A quarter of the budget caches stored sums. Runs are written back when they
+// exceed half of it, and congest the tables at five eighths. The rest is left for
+// the page states, which take 4.5 MiB per TiB of written-back segments.
+type Cache struct {
+	lines                lineCache
+	softLimit, hardLimit int64
+	runBytes             atomic.Int64
+	// The pools hold *pageRead and *writeBack objects with their I/O buffers.
+	pageReads, writeBacks sync.Pool
+
+	mutex        sync.Mutex
+	tables       []*Table
+	lastTableID  uint32
+	requestCount int64
+	spareArrays  [len(runCapacities)][][]run
+}
+
+// NewCache returns a budget of sizeBytes. Memory is allocated on demand.
+func NewCache(sizeBytes int64) *Cache {
+	return &Cache{lines: makeLineCache(sizeBytes / 4), softLimit: sizeBytes / 2, hardLimit: sizeBytes/2 + sizeBytes/8 + 1}
+}
+
+func (c *Cache) addTable(table *Table) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lastTableID++
+	table.id = c.lastTableID
+	c.tables = append(c.tables, table)
+}
+
+func (c *Cache) removeTable(table *Table) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.tables = slices.DeleteFunc(c.tables, func(other *Table) bool { return other == table })
+}
+
+// resizeRuns moves runs to the smallest array that holds capacity runs, or frees it for 0.
+func (c *Cache) resizeRuns(runs []run, capacity int) (resized []run) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if capacity > 0 {
+		class, _ := slices.BinarySearch(runCapacities[:], capacity)
+		if last := len(c.spareArrays[class]) - 1; last >= 0 {
+			resized = c.spareArrays[class][last]
+			c.spareArrays[class] = slices.Delete(c.spareArrays[class], last, last+1)
+		} else {
+			resized = make([]run, 0, runCapacities[class])
+		}
+		resized = append(resized, runs...)
+	}
+	class, isFound := slices.BinarySearch(runCapacities[:], cap(runs))
+	if isFound && cap(runs) <= urgentRunCount && len(c.spareArrays[class]) < maxSpareArrays {
+		c.spareArrays[class] = append(c.spareArrays[class], runs[:0])
+	}
+	c.runBytes.Add(int64(cap(resized)-cap(runs)) * runSize)
+	return resized
+}
+
+// requestWriteBack asks the table with the most runs per dirty segment to write one
+// segment back, if runs exceed the soft limit. That table may be idle. Because only
+// growth causes requests, write-back proceeds at the rate of the updates.
+func (c *Cache) requestWriteBack() {
+	excess := c.runBytes.Load() - c.softLimit
+	if excess <= 0 {
+		return
+	}
+	c.mutex.Lock()
+	var best *Table
+	if c.requestCount <= min(maxWriteBackRequests, maxWriteBackRequests*excess/(c.hardLimit-c.softLimit)) {
+		var bestMean int64
+		for _, table := range c.tables {
+			if mean := table.getMeanRunBytes(); mean > bestMean && !table.isRequested {
+				best, bestMean = table, mean
+			}
+		}
+	}
+	if best != nil {
+		best.isRequested = true
+		c.requestCount++
+	}
+	c.mutex.Unlock()
+	if best != nil {
+		best.executor.Post(best.onRequest)
+	}
+}
+
+// finishRequest ends the request that requestWriteBack posted to table.
+func (c *Cache) finishRequest(table *Table) {
+	c.mutex.Lock()
+	table.isRequested = false
+	c.requestCount--
+	c.mutex.Unlock()
+	c.requestWriteBack()
+}

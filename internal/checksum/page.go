@@ -1,0 +1,118 @@
+package checksum
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"unsafe"
+
+	"twindisk/internal/block"
+)
+
+// The layout of a page, in bytes.
+const (
+	pageSize         = block.Size
+	indexOffset      = 4
+	volumeIDOffset   = 8
+	generationOffset = 16
+	pageHeaderSize   = 24
+	sumSize          = 4
+	sumsPerPage      = (pageSize - pageHeaderSize) / sumSize
+)
+
+// pageState is what the table knows about a page without reading it.
+type pageState struct {
+	// generation is the lowest generation that the page in the file may have. If it
+	// is 0, the file is ignored, and the entries are all Zero or all Unknown.
+	generation uint64
+	// cachedLines has a bit for each line that may be in the line cache.
+	cachedLines uint32
+	// Every Unknown entry has an index in [unknownFirst, unknownEnd).
+	unknownFirst, unknownEnd uint16
+}
+
+// makeUniformState returns the state of a page whose entries all equal sum, Zero or Unknown.
+func makeUniformState(sum Sum) pageState {
+	if sum == Zero {
+		return pageState{}
+	}
+	return pageState{unknownEnd: sumsPerPage}
+}
+
+func (s pageState) isStored() bool { return s.generation != 0 }
+
+// getUniformSum returns the value of every entry of a page that is not stored.
+func (s pageState) getUniformSum() Sum {
+	if s.unknownEnd == 0 {
+		return Zero
+	}
+	return Unknown
+}
+
+// page is the pageSize bytes of one page of the file.
+type page []byte
+
+func (p page) getSum(entry int) Sum {
+	return Sum(binary.LittleEndian.Uint32(p[pageHeaderSize+entry*sumSize:]))
+}
+
+func (p page) setSum(entry int, sum Sum) {
+	binary.LittleEndian.PutUint32(p[pageHeaderSize+entry*sumSize:], uint32(sum))
+}
+
+// copySums fills sums from the entries that start at index first.
+func (p page) copySums(sums []Sum, first int) {
+	for index := range sums {
+		sums[index] = p.getSum(first + index)
+	}
+}
+
+func (p page) fillSums(first, end int, sum Sum) {
+	for entry := first; entry < end; entry++ {
+		p.setSum(entry, sum)
+	}
+}
+
+func (p page) getGeneration() uint64 { return binary.LittleEndian.Uint64(p[generationOffset:]) }
+
+func (p page) writeHeader(volumeID uint64, index int, generation uint64) {
+	binary.LittleEndian.PutUint32(p[indexOffset:], uint32(index))
+	binary.LittleEndian.PutUint64(p[volumeIDOffset:], volumeID)
+	binary.LittleEndian.PutUint64(p[generationOffset:], generation)
+	binary.LittleEndian.PutUint32(p, crc32.Checksum(p[indexOffset:], castagnoli))
+}
+
+// isValid reports whether p is an intact version of the given page, no older than minGeneration.
+func (p page) isValid(volumeID uint64, index int, minGeneration uint64) bool {
+	return binary.LittleEndian.Uint32(p[indexOffset:]) == uint32(index) &&
+		binary.LittleEndian.Uint64(p[volumeIDOffset:]) == volumeID &&
+		p.getGeneration() >= minGeneration &&
+		binary.LittleEndian.Uint32(p) == crc32.Checksum(p[indexOffset:], castagnoli)
+}
+
+// computeState returns the state that describes p. A uniform page needs no storage.
+func (p page) computeState(generation uint64) pageState {
+	state := pageState{generation: generation}
+	zeroCount, unknownCount := 0, 0
+	for entry := range sumsPerPage {
+		if sum := p.getSum(entry); sum == Zero {
+			zeroCount++
+		} else if sum == Unknown {
+			if unknownCount == 0 {
+				state.unknownFirst = uint16(entry)
+			}
+			state.unknownEnd = uint16(entry + 1)
+			unknownCount++
+		}
+	}
+	if zeroCount == sumsPerPage || unknownCount == sumsPerPage {
+		state.generation = 0
+	}
+	return state
+}
+
+// allocatePages returns a buffer of pageCount pages that is aligned for direct I/O.
+func allocatePages(pageCount int) []byte {
+	buffer := make([]byte, (pageCount+1)*pageSize)
+	padding := int(-uintptr(unsafe.Pointer(&buffer[0])) % pageSize)
+	return buffer[padding:][:pageCount*pageSize]
+}

@@ -1,0 +1,205 @@
+package divergence
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"twindisk/internal/store"
+)
+
+const (
+	logMagic     = "TWDKDIVG"
+	snapshotName = "reports"
+	// maxUpdateFiles is the number of update files after which a snapshot is written.
+	maxUpdateFiles = 256
+	// smallSpanCount is the size up to which every change is written as a snapshot.
+	smallSpanCount = 256
+	// maxPendingOperations is the number of unwritten operations beyond which a snapshot is written.
+	maxPendingOperations = 16384
+)
+
+// operation is one change to a Set.
+type operation struct {
+	Report
+	// IsResolve selects Resolve, with Time as its parameter before, in place of Add.
+	IsResolve bool `json:"resolve,omitempty"`
+}
+
+// logFile is the content of the snapshot, which has Spans, or of an update file,
+// which has Operations. Update files that are older than the snapshot are ignored.
+type logFile struct {
+	Sequence   uint64      `json:"sequence"`
+	Spans      []Report    `json:"spans,omitempty"`
+	Operations []operation `json:"operations,omitempty"`
+}
+
+// Log is a durable Set. It is safe for concurrent use.
+type Log struct {
+	files     store.FileSystem
+	directory string
+
+	// writeMutex serializes changes, is held during I/O, and guards the fields below it.
+	writeMutex      sync.Mutex
+	sequence        uint64
+	updateFileCount int
+	pending         []operation
+	// needsSnapshot means that pending is incomplete.
+	needsSnapshot bool
+	// isDirty means that a change other than a later Time is not durable.
+	isDirty bool
+
+	// setMutex is never held during I/O. Changing set requires both mutexes.
+	setMutex sync.RWMutex
+	set      Set
+}
+
+// OpenLog loads the log in directory, which need not exist. A damaged file is set
+// aside and reported in the process log.
+func OpenLog(files store.FileSystem, directory string) (*Log, error) {
+	log := &Log{files: files, directory: directory, needsSnapshot: true}
+	snapshot, _, err := log.readFile(filepath.Join(directory, snapshotName))
+	contents := []logFile{snapshot}
+	for index, exists := 0, true; err == nil && exists && index < maxUpdateFiles; index++ {
+		var update logFile
+		if update, exists, err = log.readFile(log.getUpdatePath(index)); update.Sequence > snapshot.Sequence {
+			contents = append(contents, update)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open divergence log: %w", err)
+	}
+	slices.SortFunc(contents, func(first, second logFile) int { return cmp.Compare(first.Sequence, second.Sequence) })
+	for _, content := range contents {
+		log.replayFile(content)
+	}
+	return log, nil
+}
+
+// readFile returns empty content for a file that is missing or damaged.
+func (l *Log) readFile(path string) (content logFile, exists bool, err error) {
+	err = readRecord(l.files, path, logMagic, &content)
+	if errors.Is(err, errDamaged) {
+		l.isDirty = true
+		return logFile{}, true, nil
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return logFile{}, false, nil
+	}
+	return content, true, err
+}
+
+func (l *Log) getUpdatePath(index int) string {
+	return filepath.Join(l.directory, fmt.Sprintf("%s.%03d", snapshotName, index))
+}
+
+func (l *Log) replayFile(content logFile) {
+	l.sequence = content.Sequence
+	for _, report := range content.Spans {
+		if validateReport(report) == nil {
+			l.set.insertSpan(splitReport(report))
+		}
+	}
+	for _, change := range content.Operations {
+		if validateReport(change.Report) == nil {
+			l.applyToSet(change)
+		}
+	}
+}
+
+// Add stores reports durably, and returns those that are more than a repeat of
+// stored ones, with FirstBlock and BlockCount filled. It blocks. After a write
+// error the reports stay in memory, and the next Add or Resolve writes them. An
+// invalid report gives an error, and does not affect the others.
+func (l *Log) Add(reports []Report) (fresh []Report, err error) {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	// Unrepaired reports go first, so that a repair in the same list cannot make a repeat look fresh.
+	for _, isRepaired := range []bool{false, true} {
+		for _, report := range reports {
+			if report.Repaired != isRepaired {
+				continue
+			}
+			if invalidErr := validateReport(report); invalidErr != nil {
+				err = cmp.Or(err, invalidErr)
+			} else if report = makeReport(splitReport(report)); l.applyOperation(operation{Report: report}) {
+				fresh = append(fresh, report)
+			}
+		}
+	}
+	return fresh, errors.Join(err, l.writeChanges())
+}
+
+// Resolve durably marks as repaired the unrepaired bytes in a range whose latest
+// report is older than before, the start of a scan that found the copies equal.
+// It blocks only if there are any, or if an earlier write failed.
+func (l *Log) Resolve(volume string, offset, length int64, before time.Time) error {
+	change := operation{Report: Report{Volume: volume, Offset: offset, Length: length, Time: before.UTC()}, IsResolve: true}
+	if err := validateReport(change.Report); err != nil {
+		return err
+	}
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	l.applyOperation(change)
+	return l.writeChanges()
+}
+
+// List returns the reports, sorted by volume and offset. It never waits for I/O.
+func (l *Log) List() []Report {
+	l.setMutex.RLock()
+	defer l.setMutex.RUnlock()
+	return l.set.List()
+}
+
+// Count returns the number of reports, and of unrepaired ones. It never waits for I/O.
+func (l *Log) Count() (total, unrepaired int) {
+	l.setMutex.RLock()
+	defer l.setMutex.RUnlock()
+	return l.set.reportCount, l.set.unrepairedCount
+}
+
+func (l *Log) applyToSet(change operation) (isFresh bool) {
+	l.setMutex.Lock()
+	defer l.setMutex.Unlock()
+	if change.IsResolve {
+		return l.set.resolveRange(change.Volume, change.Offset, change.Length, change.Time)
+	}
+	return l.set.addReport(change.Report)
+}
+
+// applyOperation changes the set. A repeat only advances a time, so it is written with the next change.
+func (l *Log) applyOperation(change operation) (isFresh bool) {
+	isFresh = l.applyToSet(change)
+	l.isDirty = l.isDirty || isFresh
+	if l.needsSnapshot = l.needsSnapshot || len(l.pending) == maxPendingOperations; l.needsSnapshot {
+		l.pending = nil
+	} else if isFresh || !change.IsResolve {
+		l.pending = append(l.pending, change)
+	}
+	return isFresh
+}
+
+func (l *Log) writeChanges() error {
+	if !l.isDirty {
+		return nil
+	}
+	l.sequence++
+	path, content := l.getUpdatePath(l.updateFileCount), logFile{Sequence: l.sequence, Operations: l.pending}
+	l.updateFileCount++
+	if l.needsSnapshot || l.updateFileCount > maxUpdateFiles || l.set.spanCount <= smallSpanCount {
+		path, content.Operations, l.updateFileCount = filepath.Join(l.directory, snapshotName), nil, 0
+		for _, source := range l.set.listGroups() {
+			for _, part := range source.spans {
+				content.Spans = append(content.Spans, makeReport(source.groupKey, part))
+			}
+		}
+	}
+	err := writeRecord(l.files, path, logMagic, content)
+	l.pending, l.isDirty, l.needsSnapshot = nil, err != nil, err != nil
+	return err
+}
