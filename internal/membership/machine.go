@@ -120,7 +120,7 @@ func (m *Machine) GetPermission() Permission {
 
 func (m *Machine) permit(state *State) Permission {
 	record, s := &state.Record, m.session
-	if record.Term == 0 || record.Primary != m.config.Self || !m.complete || state.Inconsistent {
+	if record.Term == 0 || record.Primary != m.config.Self || record.Disks[record.Primary] != state.Disk || !m.complete || state.Inconsistent {
 		return Permission{}
 	}
 	permission := Permission{Durable: record.Degraded || s != nil && !s.isSynced}

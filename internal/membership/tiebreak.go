@@ -150,13 +150,15 @@ func (m *Machine) wantsExclusion(now time.Duration) bool {
 		return now > m.contactAt+m.config.PeerTimeout
 	case s == nil:
 		return now > m.contactAt+m.config.TakeoverTimeout
+	case !m.isPeerDiskListed():
+		// Guests cannot be served while the record lists a disk that is not the connected one.
+		return !m.wantsRejoin()
 	case s.isSynced && s.isReady || s.plan.Source != m.config.Self:
 		return false
 	case m.IsPrimary():
-		// Guests cannot be served while the record lists a disk that is not the connected one.
-		return !m.isPeerDiskListed() || !s.isReady && now > s.startedAt+m.config.TakeoverTimeout
+		return !s.isReady && now > s.startedAt+m.config.TakeoverTimeout
 	}
-	return !m.isPeerDiskListed() || s.plan.TargetIsOld || now > s.startedAt+m.config.CatchUpTimeout
+	return s.plan.TargetIsOld || now > s.startedAt+m.config.CatchUpTimeout
 }
 
 // FinishSeal reports that the volumes are drained and synced.

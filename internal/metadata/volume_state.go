@@ -20,8 +20,6 @@ type VolumeState struct {
 	Dirty   []byte `json:"dirty"`
 	Suspect []byte `json:"suspect"`
 	Lost    []byte `json:"lost"`
-	// ChecksumSummary is the checksum table's page summary.
-	ChecksumSummary []byte `json:"checksum_summary"`
 }
 
 // ReadVolumeState reads the state of the volume with volumeID from path.

@@ -59,7 +59,9 @@ func (p *Pair) loadMetadata(t *task.Task) error {
 			return err
 		}
 		p.catalog, catalogErr = metadata.ReadCatalog(options.Files, p.getMetadataPath("catalog"))
-		p.shared.Quarantine = divergence.NewQuarantine(options.Files, p.getMetadataPath("quarantine"), quarantineLimit)
+		if p.shared.Quarantine, err = divergence.NewQuarantine(options.Files, p.getMetadataPath("quarantine"), quarantineLimit); err != nil {
+			return err
+		}
 		p.log, err = divergence.OpenLog(options.Files, p.getMetadataPath("reports"))
 		return err
 	})

@@ -62,6 +62,8 @@ func (p *Pair) closeSession(s *session, err error) {
 	if s.isReady {
 		p.redialDelay = 0
 		p.reconnectCount++
+	} else if errors.Is(err, membership.ErrRetry) {
+		p.redialDelay = minRedialDelay
 	}
 	p.noteConnectProblem(err)
 	p.scheduleRedial()

@@ -71,7 +71,7 @@ func (p *Pair) getPaths(entry metadata.CatalogEntry) replication.Paths {
 	prefix := p.getMetadataPath(fmt.Sprintf("volumes/%016x", entry.ID))
 	return replication.Paths{
 		Image: cmp.Or(entry.Paths[p.options.Self], filepath.Join(p.options.VolumeDirectory, entry.Name+".img")),
-		State: prefix + ".state", Checksums: prefix + ".checksums", Intent: prefix + ".intent",
+		State: prefix + ".state", Checksums: prefix + ".checksums", Summary: prefix + ".summary", Intent: prefix + ".intent",
 	}
 }
 
@@ -140,7 +140,7 @@ func (p *Pair) removeFiles(t *task.Task, entry metadata.CatalogEntry, includesIm
 		if includesImage && entry.Paths[p.options.Self] == "" {
 			err = p.options.Files.Remove(paths.Image)
 		}
-		for _, path := range []string{paths.State, paths.Checksums, paths.Intent} {
+		for _, path := range []string{paths.State, paths.Checksums, paths.Summary, paths.Intent} {
 			err = errors.Join(err, p.options.Files.Remove(path))
 		}
 		return err

@@ -16,7 +16,7 @@ import (
 )
 
 // Paths names the files of a volume.
-type Paths struct{ Image, State, Checksums, Intent string }
+type Paths struct{ Image, State, Checksums, Summary, Intent string }
 
 // New returns a volume that holds every request, and is usable after Open or Create.
 func New(shared *Shared, scheduler *task.Scheduler, id uint64, name string, paths Paths) *Volume {
@@ -142,21 +142,21 @@ func (v *Volume) Open(t *task.Task, size int64) error {
 	v.blockCount = size / block.Size
 	v.intent = metadata.OpenIntent(t, v.intentFile, v.Scheduler)
 	uncertain := v.intent.ListMarked(v.blockCount)
-	if err := v.loadState(t); err != nil {
-		if !errors.Is(err, envelope.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	err := v.loadState(t)
+	isDamaged := errors.Is(err, envelope.ErrDamaged) || errors.Is(err, fs.ErrNotExist)
+	if isDamaged {
 		v.shared.Logger.Error("volume metadata is unusable, so the whole volume will be compared with the peer's", "volume", v.name, "error", err)
 		uncertain = []rangeset.Range{v.GetBlocks()}
-		if v.table, err = checksum.Open(v.tableFile, v.Executor, v.shared.Checksums, v.id, nil); err != nil {
-			return err
-		}
+		v.table, err = checksum.Open(v.tableFile, v.Executor, v.shared.Checksums, v.id, nil)
+	}
+	if err != nil {
+		return err
 	}
 	for _, blocks := range uncertain {
 		v.suspect.Add(blocks)
 		v.table.Fill(blocks.First, blocks.Count, checksum.Unknown)
 	}
-	if v.tableSummary == nil {
+	if isDamaged {
 		return v.flushMetadata(t)
 	}
 	return nil
@@ -164,8 +164,11 @@ func (v *Volume) Open(t *task.Task, size int64) error {
 
 func (v *Volume) loadState(t *task.Task) error {
 	var state metadata.VolumeState
+	var summary []byte
 	err := t.Offload(func() (err error) {
-		state, err = metadata.ReadVolumeState(v.shared.Files, v.paths.State, v.id)
+		if state, err = metadata.ReadVolumeState(v.shared.Files, v.paths.State, v.id); err == nil {
+			summary, err = v.shared.Files.ReadFile(v.paths.Summary)
+		}
 		return err
 	})
 	if err != nil {
@@ -178,11 +181,11 @@ func (v *Volume) loadState(t *task.Task) error {
 		}
 		set.AddSet(decoded)
 	}
-	if v.table, err = checksum.Open(v.tableFile, v.Executor, v.shared.Checksums, v.id, state.ChecksumSummary); err != nil {
+	if v.table, err = checksum.Open(v.tableFile, v.Executor, v.shared.Checksums, v.id, summary); err != nil && !errors.Is(err, envelope.ErrNewerFormat) {
 		return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
 	}
-	v.tableSummary, v.savedUnsynced = state.ChecksumSummary, v.CountUnsynced()
-	return nil
+	v.savedUnsynced = v.CountUnsynced()
+	return err
 }
 
 // SaveState stores the volume's block sets. The in-doubt set is stored as dirty.
@@ -193,7 +196,7 @@ func (v *Volume) SaveState(t *task.Task) error {
 	var dirty rangeset.Set
 	dirty.AddSet(&v.dirty)
 	addRanges(&dirty, v.inDoubt[:]...)
-	state := metadata.VolumeState{VolumeID: v.id, Dirty: dirty.Encode(), Suspect: v.suspect.Encode(), Lost: v.lost.Encode(), ChecksumSummary: v.tableSummary}
+	state := metadata.VolumeState{VolumeID: v.id, Dirty: dirty.Encode(), Suspect: v.suspect.Encode(), Lost: v.lost.Encode()}
 	v.savedUnsynced = dirty.CountUnion(&v.suspect)
 	return t.Offload(func() error { return state.Write(v.shared.Files, v.paths.State) })
 }
@@ -208,20 +211,28 @@ func (v *Volume) SaveResyncProgress(t *task.Task) error {
 	return err
 }
 
-// flushMetadata makes the checksums and the block sets durable.
-func (v *Volume) flushMetadata(t *task.Task) (err error) {
+// flushMetadata makes the block sets and the checksums durable.
+func (v *Volume) flushMetadata(t *task.Task) error {
+	err := v.SaveState(t)
+	if err != nil {
+		return err
+	}
+	v.savingSummary.Lock(t)
+	defer v.savingSummary.Unlock()
+	var summary []byte
 	t.Await(func(resume func()) {
-		v.table.Flush(func(summary []byte, flushErr error) {
-			if err = flushErr; err == nil {
-				v.tableSummary = summary
-			}
+		v.table.Flush(func(content []byte, flushErr error) {
+			summary, err = content, flushErr
 			resume()
 		})
 	})
+	if err == nil {
+		err = t.Offload(func() error { return v.shared.Files.WriteFile(v.paths.Summary, summary) })
+	}
 	if err != nil {
 		return fmt.Errorf("write the checksum table of volume %s: %w", v.name, err)
 	}
-	return v.SaveState(t)
+	return nil
 }
 
 // ClearIdleIntent clears the intent bits of the regions that have had no write

@@ -93,9 +93,8 @@ type Volume struct {
 
 	image, tableFile, intentFile store.File
 	table                        *checksum.Table
-	tableSummary                 []byte
 	intent                       *metadata.Intent
-	savingState                  task.Mutex
+	savingState, savingSummary   task.Mutex
 
 	// inDoubt holds the ranges written since the last two checkpoints, older first.
 	inDoubt [2][]rangeset.Range

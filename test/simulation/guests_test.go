@@ -1,0 +1,257 @@
+package simulation
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"twindisk/internal/block"
+	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
+)
+
+const (
+	volumeSize = 2 << 30
+	// Guests use a few blocks in each of two intent regions, so that their requests overlap.
+	areaBlocks = 6
+)
+
+var (
+	volumeNames = []string{"vm00", "vm01"}
+	areaOffsets = []int64{0, volumeSize - areaBlocks*block.Size}
+)
+
+// guests runs a VM on every volume of whichever node offers it, also on one that
+// only believes to be the primary, and checks each reply against the promises.
+type guests struct {
+	*simulation
+	histories map[string]history
+	// unflushed holds each volume's writes that are not yet known to be durable.
+	unflushed map[string][]*write
+	lastStamp uint64
+	// lostCacheAt is when each node last lost unsynced data, or its whole disk.
+	lostCacheAt [2]time.Duration
+	isStopped   bool
+	// answerCount and errorCount count the requests that succeeded and failed.
+	answerCount, errorCount int
+}
+
+func startGuests(s *simulation) *guests {
+	g := &guests{simulation: s, histories: map[string]history{}, unflushed: map[string][]*write{}}
+	for _, name := range volumeNames {
+		g.histories[name] = history{}
+	}
+	s.onExport = func(a *attachment) {
+		if g.histories[a.Name] != nil {
+			g.runGuest(a)
+		}
+	}
+	s.setUp(volumeSize, volumeNames...)
+	return g
+}
+
+func (g *guests) runGuest(a *attachment) {
+	g.submitRandom(a, func() {})
+	if !a.isClosed && !g.isStopped {
+		a.Executor.After(time.Duration(g.Random.Int64N(int64(200*time.Millisecond))), func() { g.runGuest(a) })
+	}
+}
+
+// burst gives every guest many requests at once, so that the next fault hits them in flight.
+func (g *guests) burst() {
+	for _, n := range g.nodes {
+		for _, name := range volumeNames {
+			if a := n.attachments[name]; a != nil && n.process.IsAlive() {
+				a.Executor.Post(func() {
+					for range 4 {
+						g.submitRandom(a, func() { a.Executor.Post(func() { g.submitRandom(a, func() {}) }) })
+					}
+				})
+			}
+		}
+	}
+}
+
+func (g *guests) submitRandom(a *attachment, done func()) {
+	if a.isClosed || g.isStopped {
+		return
+	}
+	unit := int64(block.Size)
+	if g.DrawBool(0.3) {
+		unit = block.SectorSize
+	}
+	unitCount := areaBlocks * block.Size / unit
+	first := g.Random.Int64N(unitCount)
+	request := &block.Request{
+		Op:     []block.Op{block.OpWrite, block.OpWrite, block.OpWrite, block.OpWrite, block.OpRead, block.OpRead, block.OpRead, block.OpZero, block.OpFlush}[g.Random.IntN(9)],
+		Offset: areaOffsets[g.Random.IntN(len(areaOffsets))] + first*unit,
+		Length: (1 + g.Random.Int64N(min(unitCount-first, 3*block.Size/unit))) * unit,
+	}
+	request.FUA = (request.Op == block.OpWrite || request.Op == block.OpZero) && g.DrawBool(0.1)
+	g.submit(a, request, done)
+}
+
+func (g *guests) submit(a *attachment, request *block.Request, done func()) {
+	request.OnAdmit = func() {
+		check := g.begin(a, request)
+		request.OnDone = func() {
+			g.Tracef("guest on %s %s: op %d at %d+%d ends with %v", a.node.id, a.Name, request.Op, request.Offset, request.Length, request.Err)
+			check()
+			if request.Err == nil {
+				g.answerCount++
+			} else {
+				g.errorCount++
+			}
+			a.Device.Release(request)
+			done()
+		}
+		a.Device.Submit(request)
+	}
+	if a.Device.Admit(request) {
+		request.OnAdmit()
+	}
+}
+
+// begin records request, and returns the check of its reply.
+func (g *guests) begin(a *attachment, request *block.Request) (check func()) {
+	startedAt, id := g.Now(), a.node.id
+	switch request.Op {
+	case block.OpRead:
+		return func() {
+			if request.Err == nil {
+				g.requireAllowed("P3, P4: a read on "+id.String(), a.Name, request.Offset, request.Data, startedAt, anyWrite)
+			}
+		}
+	case block.OpFlush:
+		return func() {
+			if request.Err == nil {
+				g.checkFlush(a, startedAt)
+			}
+		}
+	}
+	w := &write{startedAt: startedAt, endedAt: never}
+	if request.Op == block.OpWrite {
+		g.lastStamp++
+		w.stamp = g.lastStamp
+		fillStamp(request.Data, w.stamp)
+	}
+	g.Tracef("guest on %s %s: stamp %d at %d+%d", id, a.Name, w.stamp, request.Offset, request.Length)
+	g.histories[a.Name].add(request.Offset, request.Length, w)
+	return func() {
+		if request.Err == nil {
+			w.endedAt, w.isSaved, w.isFlushed = g.Now(), true, request.FUA
+			g.checkAcknowledgement(a, request, w)
+		}
+	}
+}
+
+func (g *guests) requireAllowed(subject, volume string, offset int64, data []byte, asOf time.Duration, counts func(*write) bool) {
+	for position := int64(0); position < int64(len(data)); position += block.SectorSize {
+		sector := (offset + position) / block.SectorSize
+		if !g.histories[volume].allows(sector, data[position:], asOf, counts) {
+			require(false, "%s has stamp %d in sector %d of %s, which is stale or was never written", subject, binary.LittleEndian.Uint64(data[position:]), sector, volume)
+		}
+	}
+}
+
+// requireOnDisk checks the blocks of a range on a node's disk, in their current or their durable state.
+func (g *guests) requireOnDisk(subject string, id membership.Node, volume string, offset, length int64, isDurable bool, counts func(*write) bool) {
+	getBlock := g.Hosts[id].Disk.GetCurrentBlock
+	if isDurable {
+		getBlock = g.Hosts[id].Disk.GetDurableBlock
+	}
+	for index := offset / block.Size; index*block.Size < offset+length; index++ {
+		g.requireAllowed(subject+" on "+id.String(), volume, index*block.Size, getBlock(getImagePath(volume), index), g.Now(), counts)
+	}
+}
+
+// isExcluded reports whether the witness has recorded that id lacks writes.
+func (g *guests) isExcluded(id membership.Node) bool {
+	return g.record.Degraded && g.record.Primary != id
+}
+
+// checkAcknowledgement is P1: both disks hold the write, or the witness has excluded the peer and the write is durable.
+func (g *guests) checkAcknowledgement(a *attachment, request *block.Request, w *write) {
+	id, isThisWrite := a.node.id, func(other *write) bool { return other == w }
+	if !w.isFlushed {
+		g.unflushed[a.Name] = append(g.unflushed[a.Name], w)
+	}
+	for _, holder := range []membership.Node{id, id.Peer()} {
+		if !g.isExcluded(holder) && g.lostCacheAt[holder] < w.startedAt {
+			isDurable := request.FUA || g.isExcluded(id.Peer()) && g.excludedAt < w.startedAt
+			g.requireOnDisk("P1: an acknowledged write", holder, a.Name, request.Offset, request.Length, isDurable, isThisWrite)
+		}
+	}
+}
+
+// checkFlush is the rest of P1: every write acknowledged before the flush is durable on each in-sync node.
+func (g *guests) checkFlush(a *attachment, startedAt time.Duration) {
+	g.unflushed[a.Name] = slices.DeleteFunc(g.unflushed[a.Name], func(w *write) bool {
+		w.isFlushed = w.endedAt < startedAt
+		return w.isFlushed
+	})
+	for _, id := range []membership.Node{nodeA, nodeB} {
+		if g.isExcluded(id) || g.lostCacheAt[id] > 0 {
+			continue // It may still be catching up.
+		}
+		for _, offset := range areaOffsets {
+			g.requireOnDisk("P1: a flushed write", id, a.Name, offset, areaBlocks*block.Size, true, func(w *write) bool { return w.isFlushed })
+		}
+	}
+}
+
+// noteLostCache records that a node loses unsynced data. If its peer has too, and
+// has not caught up since, only flushed writes must survive.
+func (g *guests) noteLostCache(id membership.Node) {
+	g.lostCacheAt[id] = g.Now()
+	if g.lostCacheAt[id.Peer()] == 0 {
+		return
+	}
+	for _, name := range volumeNames {
+		for _, w := range g.unflushed[name] {
+			w.isSaved = false
+		}
+		g.unflushed[name] = nil
+	}
+}
+
+// checkFinalState stops the guests of an in-sync pair, and checks P2, P4 and the absence of false alarms.
+func (g *guests) checkFinalState() {
+	g.isStopped = true
+	g.waitUntil(recoveryTimeout, "idle", func() bool {
+		status := g.getStatus(g.record.Primary)
+		return g.isInSync() && status.PoolUsedBytes == 0
+	})
+	result := g.runVerify()
+	require(len(result.Divergences) == 0, "P2, P5: verify reports %+v", result.Divergences)
+	require(result.CoveredBytes >= volumeSize*int64(len(volumeNames)), "P5: verify covered only %d bytes", result.CoveredBytes)
+	for _, name := range volumeNames {
+		for _, offset := range areaOffsets {
+			for index := offset / block.Size; index < offset/block.Size+areaBlocks; index++ {
+				a, b := g.Hosts[nodeA].Disk.GetCurrentBlock(getImagePath(name), index), g.Hosts[nodeB].Disk.GetCurrentBlock(getImagePath(name), index)
+				require(bytes.Equal(a, b), "P2: block %d of %s differs", index, name)
+			}
+			g.requireReadable(name, offset, areaBlocks*block.Size)
+		}
+	}
+}
+
+func (g *guests) requireReadable(volume string, offset, length int64) {
+	requireNoError(g.execute(volume, &block.Request{Op: block.OpRead, Offset: offset, Length: length}))
+}
+
+// execute runs one checked request on the primary, and returns its error.
+func (g *guests) execute(volume string, request *block.Request) error {
+	a, isDone := g.nodes[g.record.Primary].attachments[volume], false
+	a.Executor.Post(func() { g.submit(a, request, func() { isDone = true }) })
+	require(g.RunUntil(recoveryTimeout, func() bool { return isDone }), "a request for %s at %d was never answered", volume, request.Offset)
+	return request.Err
+}
+
+// requireCauses fails if a node has announced a divergence with any other cause.
+func (g *guests) requireCauses(causes ...divergence.Cause) {
+	for _, report := range g.reports {
+		require(slices.Contains(causes, report.Cause), "P5: false alarm %+v", report)
+	}
+}

@@ -1,0 +1,310 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/bufferpool"
+	"twindisk/internal/checksum"
+	"twindisk/internal/divergence"
+	"twindisk/internal/eventloop"
+	"twindisk/internal/membership"
+	"twindisk/internal/pair"
+	"twindisk/internal/task"
+	"twindisk/test/simulation/world"
+)
+
+var (
+	firstSeed   = flag.Uint64("first-seed", 1, "the first seed of each seeded test")
+	seedCount   = flag.Uint64("seeds", 0, "the number of seeds of each seeded test, instead of its default")
+	maxFailures = flag.Uint64("max-failures", 1, "the number of failed seeds after which a test stops")
+	isTracing   = flag.Bool("trace", false, "print every fault, log line and I/O operation")
+)
+
+const (
+	nodeA, nodeB = membership.NodeA, membership.NodeB
+	// recoveryTimeout is how long a pair without faults may take to be in sync again.
+	recoveryTimeout = 60 * time.Second
+)
+
+// violation is the panic that ends a run.
+type violation string
+
+// simulation is one pair with its guests and checkers.
+type simulation struct {
+	*world.World
+	nodes [2]*node
+	// configure changes the options of each node that starts.
+	configure func(*pair.Options)
+	// onExport runs on a volume's loop when a node starts to offer the volume.
+	onExport func(*attachment)
+	// reports holds every divergence that a node has announced.
+	reports []divergence.Report
+	// record is the latest one that the witness has held, even if it was emptied since.
+	record membership.Record
+	// excludedAt is when that record became degraded.
+	excludedAt time.Duration
+	cleanUp    []func()
+}
+
+// node is one process.
+type node struct {
+	sim          *simulation
+	id           membership.Node
+	process      *world.Process
+	pair         *pair.Pair
+	isStarted    bool
+	startErr     error
+	isStopping   bool
+	commandCount int
+	offer        pair.Offer
+	attachments  map[string]*attachment
+}
+
+// attachment is a VM's use of a volume during one tenure.
+type attachment struct {
+	pair.Export
+	node     *node
+	isClosed bool
+}
+
+// forEachSeed runs scenario for each seed on all cores, until one fails.
+func forEachSeed(t *testing.T, defaultCount uint64, scenario func(s *simulation)) {
+	count := defaultCount
+	if *seedCount > 0 {
+		count = *seedCount
+	}
+	var next, failureCount atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for index := next.Add(1) - 1; index < count && failureCount.Load() < *maxFailures; index = next.Add(1) - 1 {
+				if _, err := runSeed(*firstSeed+index, scenario); err != nil {
+					failureCount.Add(1)
+					t.Errorf("seed %d: %v", *firstSeed+index, err)
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func runSeed(seed uint64, scenario func(s *simulation)) (traceHash uint64, err error) {
+	config := world.DefaultConfig()
+	if *isTracing {
+		config.Trace = os.Stdout
+	}
+	s := &simulation{World: world.New(seed, config), configure: func(*pair.Options) {}, onExport: func(*attachment) {}}
+	s.Witness.OnSwap = func(_ membership.Node, _, next membership.Record) {
+		if next.Degraded && !s.record.Degraded {
+			s.excludedAt = s.Now()
+		}
+		s.record = next
+	}
+	defer func() {
+		switch failure := recover().(type) {
+		case nil:
+			for _, release := range s.cleanUp {
+				release()
+			}
+		case violation:
+			err = fmt.Errorf("at %v: %s", s.Now(), failure)
+		default:
+			err = fmt.Errorf("at %v: panic: %v\n%s", s.Now(), failure, debug.Stack())
+		}
+	}()
+	scenario(s)
+	return s.TraceHash(), nil
+}
+
+// require ends the run unless condition holds.
+func require(condition bool, format string, arguments ...any) {
+	if !condition {
+		panic(violation(fmt.Sprintf(format, arguments...)))
+	}
+}
+
+func requireNoError(err error) { require(err == nil, "unexpected error: %v", err) }
+
+type traceWriter struct{ *world.World }
+
+func (w traceWriter) Write(line []byte) (int, error) {
+	w.Tracef("LOG %s", line[:len(line)-1])
+	return len(line), nil
+}
+
+func (s *simulation) newLogger(id membership.Node) *slog.Logger {
+	if !s.IsTracing() {
+		return slog.New(slog.DiscardHandler)
+	}
+	var output io.Writer = traceWriter{s.World}
+	return slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", id)
+}
+
+func getImagePath(volume string) string { return "/volumes/" + volume + ".img" }
+
+func (s *simulation) isRunning(id membership.Node) bool { return s.Hosts[id].Process() != nil }
+
+// start starts the node's process unless it runs.
+func (s *simulation) start(id membership.Node) {
+	if s.isRunning(id) {
+		return
+	}
+	process := s.Hosts[id].StartProcess()
+	n := &node{sim: s, id: id, process: process, attachments: map[string]*attachment{}}
+	pool, err := bufferpool.New(64 << 20)
+	requireNoError(err)
+	options := pair.Options{
+		PairName: "pair0", Self: id, MetadataDirectory: "/metadata", VolumeDirectory: "/volumes",
+		PeerTimeout: 500 * time.Millisecond, TakeoverTimeout: 3 * time.Second, IOHoldTimeout: 15 * time.Second, DiskTimeout: 5 * time.Second,
+		VerifyPeriod: 20 * time.Second, Executor: process.NewExecutor(),
+		NewExecutor: func() (eventloop.Executor, func(), error) {
+			executor := process.NewExecutor()
+			return executor, executor.Close, nil
+		},
+		Files: process.FileSystem(), Network: process.Network(), Witness: process.Witness(), Frontend: n,
+		Pool: pool, Checksums: checksum.NewCache(4 << 20), Logger: s.newLogger(id),
+		Random: rand.New(rand.NewPCG(s.Random.Uint64(), 0)), BootID: process.Host.BootID(),
+		WallClock: func() time.Time { return time.Unix(1_800_000_000, 0).Add(s.Now()) },
+	}
+	s.configure(&options)
+	n.pair, s.nodes[id] = pair.New(options), n
+	s.cleanUp = append(s.cleanUp, n.pair.Abandon, func() { requireNoError(pool.Close()) })
+	n.run(n.pair.Start, func(err error) {
+		if n.isStarted, n.startErr = err == nil, err; err != nil {
+			s.Tracef("node %s cannot start: %v", id, err)
+			s.After(0, n.exit)
+		}
+	})
+}
+
+func (n *node) exit() {
+	if n.process.IsAlive() {
+		n.process.Crash()
+	}
+}
+
+// run starts body on the control loop.
+func (n *node) run(body func(t *task.Task) error, done func(error)) {
+	n.commandCount++
+	n.pair.Post(func() {
+		n.pair.Go(func(t *task.Task) {
+			done(body(t))
+			n.commandCount--
+		})
+	})
+}
+
+// command runs body on the node's control loop, and advances the world until it returns.
+func (s *simulation) command(id membership.Node, body func(t *task.Task, p *pair.Pair) error) (err error) {
+	n, isDone := s.nodes[id], false
+	n.run(func(t *task.Task) error { return body(t, n.pair) }, func(result error) { err, isDone = result, true })
+	require(s.RunUntil(recoveryTimeout, func() bool { return isDone }), "a command on node %s did not return", id)
+	return err
+}
+
+// stop begins a clean shutdown.
+func (s *simulation) stop(id membership.Node) {
+	if n := s.nodes[id]; s.isUp(id) {
+		n.isStopping = true
+		n.run(n.pair.Stop, func(error) { s.After(0, n.exit) })
+	}
+}
+
+// isUp reports whether the node has started and accepts commands.
+func (s *simulation) isUp(id membership.Node) bool {
+	return s.isRunning(id) && s.nodes[id].isStarted && !s.nodes[id].isStopping
+}
+
+func (s *simulation) getStatus(id membership.Node) admin.Status {
+	if !s.isUp(id) {
+		return admin.Status{}
+	}
+	return s.nodes[id].pair.GetStatus()
+}
+
+func (s *simulation) isInSync() bool {
+	a, b := s.getStatus(nodeA), s.getStatus(nodeB)
+	return a.State == admin.InSync && b.State == admin.InSync && a.Term == b.Term && a.Term == s.Witness.GetSnapshot().Record.Term
+}
+
+// waitUntil advances the world until condition holds, testing it every few milliseconds.
+func (s *simulation) waitUntil(timeout time.Duration, description string, condition func() bool) {
+	for deadline := s.Now() + timeout; !condition(); s.RunFor(20 * time.Millisecond) {
+		if s.Now() > deadline {
+			a, b := s.getStatus(nodeA), s.getStatus(nodeB)
+			require(false, "not %s after %v: a is %s %s in term %d %q, b is %s %s in term %d %q", description, timeout,
+				a.Role, a.State, a.Term, a.Problems, b.Role, b.State, b.Term, b.Problems)
+		}
+	}
+}
+
+func (s *simulation) awaitInSync() { s.waitUntil(recoveryTimeout, "in sync", s.isInSync) }
+
+// setUp starts both nodes and creates sparse volumes of size bytes.
+func (s *simulation) setUp(size int64, names ...string) {
+	s.start(nodeA)
+	s.start(nodeB)
+	s.awaitInSync()
+	for _, name := range names {
+		requireNoError(s.command(nodeA, func(t *task.Task, p *pair.Pair) error {
+			return p.CreateVolume(t, admin.VolumeSpec{Name: name, Size: size, Provisioning: admin.Sparse}, pair.Operation{})
+		}))
+	}
+}
+
+func (s *simulation) runVerify() (result admin.ScanResult) {
+	requireNoError(s.command(s.record.Primary, func(t *task.Task, p *pair.Pair) (err error) {
+		result, err = p.RunVerify(t, admin.Scope{}, pair.Operation{})
+		return err
+	}))
+	return result
+}
+
+// Present implements pair.Frontend.
+func (n *node) Present(offer pair.Offer) {
+	if offer.Tenure != n.offer.Tenure {
+		for name := range n.attachments {
+			_ = n.Withdraw(name)
+		}
+	}
+	n.offer = offer
+	for _, export := range offer.Exports {
+		if n.attachments[export.Name] == nil {
+			attached := &attachment{Export: export, node: n}
+			n.attachments[export.Name] = attached
+			export.Executor.Post(func() { n.sim.onExport(attached) })
+		}
+	}
+}
+
+// Withdraw implements pair.Frontend.
+func (n *node) Withdraw(name string) error {
+	if attached := n.attachments[name]; attached != nil {
+		attached.isClosed = true
+		delete(n.attachments, name)
+	}
+	return nil
+}
+
+// StopGuests implements pair.Frontend. The guests keep running, which is the harder case.
+func (n *node) StopGuests() error { return nil }
+
+// StartGuests implements pair.Frontend.
+func (n *node) StartGuests() {}
+
+// ReportDivergences implements pair.Frontend.
+func (n *node) ReportDivergences(reports []divergence.Report) {
+	n.sim.reports = append(n.sim.reports, reports...)
+}
