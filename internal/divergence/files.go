@@ -29,7 +29,7 @@ func writeRecord(files store.FileSystem, path, magic string, record any) error {
 
 // readRecord is the inverse of writeRecord. If the file is damaged or unreadable,
 // it logs the cause, saves a copy if possible, and returns errDamaged. Missing
-// files and permission errors are returned as they are.
+// files, permission errors and newer formats are returned as errors.
 func readRecord(files store.FileSystem, path, magic string, record any) error {
 	content, err := files.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
@@ -40,6 +40,9 @@ func readRecord(files store.FileSystem, path, magic string, record any) error {
 		return errDamaged
 	}
 	payload, err := envelope.Unseal(magic, content)
+	if errors.Is(err, envelope.ErrNewerFormat) {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
 	if err == nil {
 		if err = json.Unmarshal(payload, record); err == nil {
 			return nil
