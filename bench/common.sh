@@ -48,7 +48,7 @@ start_system() {
   running_system=$1
   if [[ $1 == qemu ]]; then
     "$BENCH_DIRECTORY/qemu-quorum.sh" up "$run_directory" "$VOLUMES" "$VOLUME_BYTES"
-    target_flags=(--socket "$run_directory/{volume}.sock")
+    target_flags=(--socket "$run_directory/{volume}.sock" --allow-torn-sectors)
     for node in primary secondary; do
       target_flags+=(--server-pid "$node=$(cat -- "$run_directory/$node"/*.pid | paste -sd,)")
     done

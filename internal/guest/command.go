@@ -84,7 +84,8 @@ func NewCommand() *cobra.Command {
 	flags.BoolVar(&c.Prefill, "prefill", false, "write the whole touched set first")
 	flags.BoolVar(&c.ReadBack, "read-back", true, "read and check everything that was written at the end")
 	flags.BoolVar(&c.Mutate, "mutate", true, "change buffers while their writes are in flight (vhost-user only)")
-	flags.BoolVar(&c.AnyInitialData, "any-initial-data", false, "accept any content in sectors that this run has not written")
+	flags.BoolVar(&c.Tolerance.AnyInitialData, "any-initial-data", false, "accept any content in sectors that this run has not written")
+	flags.BoolVar(&c.Tolerance.TornSectors, "allow-torn-sectors", false, "accept a sector that mixes concurrent writes, as QEMU may return")
 
 	flags.IntVar(&c.ProcessCount, "processes", 1, "number of guest processes")
 	flags.IntVar(&c.ThreadCount, "threads", 0, "event loops in each process (default: up to 4 in all, by CPU count)")

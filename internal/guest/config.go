@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/guest/client"
+	"twindisk/internal/guest/content"
 	"twindisk/internal/guest/workload"
 )
 
@@ -32,11 +33,12 @@ type config struct {
 	NodeDirectory, FailoverDirectory, SocketPath string
 	Client                                       client.Options
 
-	Duration, Warmup, StallTimeout                       time.Duration
-	Prefill, ReadBack, Mutate, Reconnect, AnyInitialData bool
-	ProcessCount, ThreadCount                            int
-	Wait                                                 string
-	RecordPath                                           string
+	Duration, Warmup, StallTimeout       time.Duration
+	Prefill, ReadBack, Mutate, Reconnect bool
+	Tolerance                            content.Tolerance
+	ProcessCount, ThreadCount            int
+	Wait                                 string
+	RecordPath                           string
 	// RunID makes the data of each run distinct, even with the same seed.
 	RunID uint32
 }

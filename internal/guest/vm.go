@@ -66,7 +66,7 @@ func newVirtualMachine(config *config, loop *eventLoop, index int) (*virtualMach
 		vm.conn.Close()
 		return nil, fmt.Errorf("%s: %w", vm.name, err)
 	}
-	vm.model = content.NewModel(vm.name, config.RunID, vm.generator.TouchedBytes(), config.AnyInitialData)
+	vm.model = content.NewModel(vm.name, config.RunID, vm.generator.TouchedBytes(), config.Tolerance)
 	vm.isQuiet = config.Workload.Profile == "neighbor" && vm.generator.Role != workload.Noisy
 	vm.measuresFlushes = config.Workload.Profile != "commit" || vm.generator.Role == workload.Committer
 	return vm, nil

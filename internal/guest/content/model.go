@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -37,16 +38,25 @@ type Read struct {
 	before   []sectorState
 }
 
+// Tolerance relaxes the checks, for servers and disks that promise less than twindisk.
+type Tolerance struct {
+	// AnyInitialData accepts any content in a sector before its first acknowledged write.
+	// Otherwise it must hold zeros or the data of another run.
+	AnyInitialData bool
+	// TornSectors accepts a sector whose bytes come from several writes that are each allowed.
+	TornSectors bool
+}
+
 // Model tracks one volume's touched set. A sector that is read must come from a write to
 // it, in a version that the buffer held. No other write to it may have both started after
 // that one ended, and been acknowledged before the read started.
 type Model struct {
-	volumeKey      uint64
-	runID          uint32
-	anyInitialData bool
-	sectors        []sectorState
-	lastWrite      WriteID
-	readCount      int
+	volumeKey uint64
+	runID     uint32
+	tolerance Tolerance
+	sectors   []sectorState
+	lastWrite WriteID
+	readCount int
 	// writes holds each write that a read may return and that sectors does not describe.
 	writes map[WriteID]writeRecord
 	// ended lists the keys of writes that are no longer in flight. pruneIndex cycles through it.
@@ -54,12 +64,11 @@ type Model struct {
 	pruneIndex int
 }
 
-// NewModel returns the model of touchedBytes of volume. Before its first write a sector must
-// hold zeros or the data of another run than runID, unless anyInitialData is set.
-func NewModel(volume string, runID uint32, touchedBytes int64, anyInitialData bool) *Model {
+// NewModel returns the model of touchedBytes of volume. runID must differ between runs.
+func NewModel(volume string, runID uint32, touchedBytes int64, tolerance Tolerance) *Model {
 	sectors := make([]sectorState, touchedBytes/SectorSize)
 	clear(sectors) // Takes the page faults now, and not during the measurement.
-	return &Model{volumeKey: xxh3.HashString(volume), runID: runID, anyInitialData: anyInitialData, sectors: sectors, writes: map[WriteID]writeRecord{}}
+	return &Model{volumeKey: xxh3.HashString(volume), runID: runID, tolerance: tolerance, sectors: sectors, writes: map[WriteID]writeRecord{}}
 }
 
 func (m *Model) getSectors(r Range) []sectorState {
@@ -70,9 +79,11 @@ func (m *Model) getAddressKey(offset int64) uint64 {
 	return mix(m.volumeKey + uint64(offset/SectorSize)*mixIncrement)
 }
 
+func (m *Model) getTag(id WriteID) uint64 { return uint64(m.runID)<<32 | uint64(id) }
+
 // FillNextWrite fills data, at version 0, for the next call of BeginWrite.
 func (m *Model) FillNextWrite(data []byte, offset int64) {
-	tag := uint64(m.runID)<<32 | uint64(m.lastWrite+1)
+	tag := m.getTag(m.lastWrite + 1)
 	for start := 0; start < len(data); start += SectorSize {
 		fillSector((*[SectorSize]byte)(data[start:]), m.getAddressKey(offset+int64(start)), tag)
 	}
@@ -163,11 +174,15 @@ func (m *Model) EndRead(read *Read, data []byte) (mismatch error) {
 func (m *Model) checkSector(data *[SectorSize]byte, offset int64, before sectorState, current *sectorState) (WriteID, error) {
 	tag, version, isValid := decodeSector(data, m.getAddressKey(offset))
 	if !isValid || uint32(tag>>32) != m.runID {
-		switch isInitial := isValid || m.anyInitialData || *data == [SectorSize]byte{}; {
-		case !isInitial:
-			return 0, errors.New("holds data that was never written to it")
-		case before.acknowledged != 0:
+		switch isInitial := isValid || *data == [SectorSize]byte{}; {
+		case before.acknowledged == 0 && (isInitial || m.tolerance.AnyInitialData):
+			return 0, nil
+		case isInitial:
 			return 0, errors.New("holds no data of this run")
+		case !m.isTorn(data, offset, before):
+			return 0, errors.New("holds data that was never written to it")
+		case !m.tolerance.TornSectors:
+			return 0, errors.New("is torn between concurrent writes")
 		}
 		return 0, nil
 	}
@@ -188,4 +203,26 @@ func (m *Model) checkSector(data *[SectorSize]byte, offset int64, before sectorS
 		current.minVersion, current.maxVersion = version, version
 	}
 	return id, nil
+}
+
+// isTorn reports whether each byte of data comes from a write that the read may return.
+func (m *Model) isTorn(data *[SectorSize]byte, offset int64, before sectorState) bool {
+	var candidate [SectorSize]byte
+	var isExplained [SectorSize]bool
+	explain := func(id WriteID, maxVersion uint8) {
+		if id != 0 {
+			fillSector(&candidate, m.getAddressKey(offset), m.getTag(id))
+		}
+		candidate[versionOffset] = min(data[versionOffset], maxVersion)
+		for index := range data {
+			isExplained[index] = isExplained[index] || data[index] == candidate[index]
+		}
+	}
+	explain(before.acknowledged, before.maxVersion)
+	for id, record := range m.writes {
+		if record.lastConcurrent >= before.acknowledged && offset >= record.Offset && offset < record.Offset+record.Length {
+			explain(id, record.maxVersion)
+		}
+	}
+	return !slices.Contains(isExplained[:], false)
 }
