@@ -4,6 +4,7 @@ package hooks
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -27,10 +28,12 @@ const (
 	maxRetryDelay     = 10 * time.Second
 )
 
-// Runner runs a node's hooks. Any goroutine may call its methods, and only Close blocks.
+var errInterrupted = errors.New("the hook was interrupted by a role change or a shutdown")
+
+// Runner runs a node's hooks. Any goroutine may call its methods, and only StopGuests and Close block.
 //
 // Role hooks run one at a time. A role change kills the running hook of an earlier
-// change and cancels its retries. The exception is on_demote followed by a promotion:
+// change and cancels its retries. The exception is an unplanned on_demote:
 // it gets one whole attempt, so that no VM of the earlier tenure stays running.
 type Runner struct {
 	config *config.Node
@@ -40,10 +43,10 @@ type Runner struct {
 	wait   sync.WaitGroup
 
 	mutex sync.Mutex
-	// pendingRoles holds at most a demotion and then a promotion.
+	// pendingRoles holds at most an unplanned demotion and then one other change.
 	pendingRoles   []roleChange
 	isRoleRunning  bool
-	cancelAttempt  context.CancelFunc // Nil unless the running hook is on_promote.
+	cancelAttempt  context.CancelFunc // Nil during an unplanned on_demote.
 	cancelRetries  context.CancelFunc
 	pendingReports []divergence.Report
 	droppedCount   int
@@ -54,6 +57,14 @@ type Runner struct {
 type roleChange struct {
 	event string
 	term  uint64
+	// planned receives the result of a planned demotion, and is otherwise nil.
+	planned chan error
+}
+
+func (c roleChange) finish(err error) {
+	if c.planned != nil {
+		c.planned <- err
+	}
 }
 
 // NewRunner returns a Runner for the hooks in cfg. An empty hook does nothing.
@@ -63,10 +74,25 @@ func NewRunner(cfg *config.Node, logger *slog.Logger) *Runner {
 }
 
 // NotifyPromoted starts on_promote. Call it once the volumes are served.
-func (r *Runner) NotifyPromoted(term uint64) { r.queueRole(roleChange{promoteEvent, term}) }
+func (r *Runner) NotifyPromoted(term uint64) {
+	r.queueRole(roleChange{event: promoteEvent, term: term})
+}
 
 // NotifyDemoted starts on_demote.
-func (r *Runner) NotifyDemoted(term uint64) { r.queueRole(roleChange{demoteEvent, term}) }
+func (r *Runner) NotifyDemoted(term uint64) { r.queueRole(roleChange{event: demoteEvent, term: term}) }
+
+// StopGuests runs on_demote once with TWINDISK_PLANNED=1, which asks for an orderly
+// shutdown before a switchover, and returns its result.
+func (r *Runner) StopGuests(term uint64) error {
+	result := make(chan error, 1)
+	r.queueRole(roleChange{event: demoteEvent, term: term, planned: result})
+	select {
+	case err := <-result:
+		return err
+	case <-r.ctx.Done():
+		return errInterrupted
+	}
+}
 
 // NotifyDivergences queues reports for on_divergence. Reports that arrive while
 // it runs form its next batch, and those beyond maxQueuedReports are only counted.
@@ -107,7 +133,11 @@ func (r *Runner) queueRole(change roleChange) {
 		return
 	}
 	r.pendingRoles = append(slices.DeleteFunc(r.pendingRoles, func(pending roleChange) bool {
-		return pending.event == promoteEvent || change.event == demoteEvent
+		if pending.planned != nil || pending.event == promoteEvent {
+			pending.finish(errInterrupted)
+			return true
+		}
+		return change.event == demoteEvent && change.planned == nil
 	}), change)
 	for _, cancel := range []context.CancelFunc{r.cancelAttempt, r.cancelRetries} {
 		if cancel != nil {
@@ -137,15 +167,20 @@ func (r *Runner) runRoleHooks() {
 		if change.event == promoteEvent {
 			next.arguments, r.cancelAttempt = r.config.OnPromote, cancelAttempt
 		}
-		if len(r.pendingRoles) > 0 {
+		if change.planned != nil {
+			next.environment, r.cancelAttempt = append(next.environment, "TWINDISK_PLANNED=1"), cancelAttempt
+		}
+		if len(r.pendingRoles) > 0 || change.planned != nil {
 			cancelRetries()
 		}
 		delete(r.failures, "role")
 		r.mutex.Unlock()
 
+		var err error
 		if len(next.arguments) > 0 {
-			r.runWithRetries(attemptContext, retryContext, "role", next)
+			err = r.runWithRetries(attemptContext, retryContext, "role", next)
 		}
+		change.finish(err)
 		cancelAttempt()
 	}
 }
@@ -167,25 +202,26 @@ func (r *Runner) runDivergenceHooks() {
 			r.recordResult(divergenceEvent, divergenceEvent, err)
 			continue
 		}
-		r.runWithRetries(r.ctx, r.ctx, divergenceEvent, invocation{event: divergenceEvent, arguments: r.config.OnDivergence, input: input})
+		// ListFailures and the log carry the error.
+		_ = r.runWithRetries(r.ctx, r.ctx, divergenceEvent, invocation{event: divergenceEvent, arguments: r.config.OnDivergence, input: input})
 	}
 }
 
 // runWithRetries kills the hook when attemptContext ends, and starts no retry after retryContext ends.
-func (r *Runner) runWithRetries(attemptContext, retryContext context.Context, group string, hook invocation) {
+func (r *Runner) runWithRetries(attemptContext, retryContext context.Context, group string, hook invocation) error {
 	for attempt, delay := 0, initialRetryDelay; ; attempt, delay = attempt+1, min(2*delay, maxRetryDelay) {
 		err := runProcess(attemptContext, r.config, hook)
 		if attemptContext.Err() != nil {
-			return
+			return errInterrupted
 		}
 		r.recordResult(group, hook.event, err)
 		if err == nil || attempt == r.config.HookRetries {
-			return
+			return err
 		}
 		select {
 		case <-time.After(delay):
 		case <-retryContext.Done():
-			return
+			return err
 		}
 	}
 }

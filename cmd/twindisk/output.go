@@ -1,0 +1,119 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/config"
+)
+
+// byteSize is a flag that config.ParseSize reads.
+type byteSize int64
+
+func (s *byteSize) Set(text string) error {
+	size, err := config.ParseSize(text)
+	*s = byteSize(size)
+	return err
+}
+
+func (s *byteSize) String() string { return strconv.FormatInt(int64(*s), 10) }
+func (s *byteSize) Type() string   { return "SIZE" }
+
+func isJSON(cmd *cobra.Command) bool {
+	enabled, _ := cmd.Flags().GetBool("json")
+	return enabled
+}
+
+func printJSON(cmd *cobra.Command, value any) error {
+	encoder := json.NewEncoder(cmd.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
+
+// printResult prints value with --json, and otherwise the formatted line.
+func printResult(cmd *cobra.Command, value any, format string, arguments ...any) error {
+	if isJSON(cmd) {
+		return printJSON(cmd, value)
+	}
+	_, err := fmt.Fprintf(cmd.OutOrStdout(), format+"\n", arguments...)
+	return err
+}
+
+// replaceNil makes an empty list encode as [] instead of null.
+func replaceNil[Element any](list []Element) []Element {
+	if list == nil {
+		return []Element{}
+	}
+	return list
+}
+
+func newTableWriter(cmd *cobra.Command) *tabwriter.Writer {
+	return tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+}
+
+func formatBytes(count int64) string { return humanize.IBytes(uint64(max(0, count))) }
+
+func formatSeconds(seconds float64) string {
+	return time.Duration(seconds * float64(time.Second)).Round(time.Second).String()
+}
+
+func formatFlag(value bool) string {
+	if value {
+		return "yes"
+	}
+	return "no"
+}
+
+func isTerminal(stream any) bool {
+	file, isFile := stream.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
+}
+
+// getProgressWriter returns standard error if it is a terminal, and otherwise io.Discard.
+func getProgressWriter(cmd *cobra.Command) io.Writer {
+	if isTerminal(cmd.ErrOrStderr()) {
+		return cmd.ErrOrStderr()
+	}
+	return io.Discard
+}
+
+// progressBar appears with its first update, and only on a terminal.
+type progressBar struct {
+	writer      io.Writer
+	description string
+	bar         *progressbar.ProgressBar
+}
+
+func newProgressBar(cmd *cobra.Command, description string) *progressBar {
+	return &progressBar{writer: getProgressWriter(cmd), description: description}
+}
+
+func (p *progressBar) update(progress admin.Progress) {
+	if progress.Total <= 0 {
+		return
+	}
+	if p.bar == nil {
+		p.bar = progressbar.NewOptions64(progress.Total, progressbar.OptionSetWriter(p.writer), progressbar.OptionSetDescription(p.description),
+			progressbar.OptionShowBytes(true), progressbar.OptionUseIECUnits(true), progressbar.OptionShowCount(),
+			progressbar.OptionFullWidth(), progressbar.OptionClearOnFinish())
+	}
+	p.bar.ChangeMax64(progress.Total)
+	_ = p.bar.Set64(min(progress.Done, progress.Total)) // A failure to draw must not stop the operation.
+}
+
+func (p *progressBar) clear() {
+	if p.bar != nil {
+		_ = p.bar.Clear()
+	}
+}

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+const (
+	promoteWarning = `Forced promotion makes node %s the only primary, without the witness's confirmation.
+  - If this node is not in sync, writes that its peer acknowledged are lost.
+  - If the peer still serves, both nodes accept writes and the copies diverge.
+Power off the peer, or stop its daemon and its VMs, first.
+`
+	rejoinWarning = `Node %s will be overwritten with its peer's data.
+Every write that only this node holds is lost: 'twindisk verify report' lists the ranges.
+Copy any image that you need first.
+`
+)
+
+func newSwitchoverCommand() *cobra.Command {
+	return bindLocalNode(&cobra.Command{
+		Use:   "switchover",
+		Short: "Exchange the roles of an in-sync pair; the hooks restart the VMs on the other node",
+	}, func(cmd *cobra.Command, node localNode, _ []string) error {
+		return changeRole(cmd, node, node.Switchover)
+	})
+}
+
+func newPromoteCommand() *cobra.Command {
+	return newDestructiveCommand(&cobra.Command{Use: "promote --force", Short: "Make this node the only primary, even if that loses writes"},
+		"force", promoteWarning, localNode.ForcePromote)
+}
+
+func newRejoinCommand() *cobra.Command {
+	return newDestructiveCommand(&cobra.Command{Use: "rejoin --discard-local-writes", Short: "Resync this node from its forcibly promoted peer"},
+		"discard-local-writes", rejoinWarning, localNode.DiscardLocalWrites)
+}
+
+// newDestructiveCommand runs action only with the flag guardFlag and after a confirmation.
+func newDestructiveCommand(cmd *cobra.Command, guardFlag, warning string, action func(localNode, context.Context) error) *cobra.Command {
+	var isAccepted, isConfirmed bool
+	cmd.Flags().BoolVar(&isAccepted, guardFlag, false, "accept that writes can be lost (required)")
+	cmd.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask for confirmation")
+	return bindLocalNode(cmd, func(cmd *cobra.Command, node localNode, _ []string) error {
+		if !isAccepted {
+			return fmt.Errorf("%s can lose writes, so it requires --%s; for a planned role change, use switchover", cmd.Name(), guardFlag)
+		}
+		status, err := node.readStatus(cmd.Context())
+		if err != nil {
+			return err
+		}
+		prompt := cmd.ErrOrStderr()
+		fmt.Fprintf(prompt, "Node %s of pair %s is %s, %s, in term %d.\n", status.Node, status.Pair, status.Role, status.State, status.Term)
+		for _, problem := range status.Problems {
+			fmt.Fprintln(prompt, "Problem:", problem)
+		}
+		fmt.Fprintf(prompt, warning, status.Node)
+		if !isConfirmed && !askConfirmation(cmd) {
+			return errors.New("not confirmed, so nothing changed; a script passes --yes")
+		}
+		return changeRole(cmd, node, func(ctx context.Context) error { return action(node, ctx) })
+	})
+}
+
+func askConfirmation(cmd *cobra.Command) bool {
+	fmt.Fprint(cmd.ErrOrStderr(), "Type yes to continue: ")
+	answer := make(chan string, 1)
+	go func() {
+		scanner := bufio.NewScanner(cmd.InOrStdin())
+		scanner.Scan()
+		answer <- scanner.Text()
+	}()
+	select {
+	case text := <-answer:
+		return strings.EqualFold(strings.TrimSpace(text), "yes")
+	case <-cmd.Context().Done():
+		return false
+	}
+}
+
+func changeRole(cmd *cobra.Command, node localNode, action func(context.Context) error) error {
+	if err := action(cmd.Context()); err != nil {
+		return err
+	}
+	status, err := node.readStatus(cmd.Context())
+	if err != nil {
+		return fmt.Errorf("%s succeeded, but reading the status failed: %w", cmd.Name(), err)
+	}
+	return printResult(cmd, status, "Node %s is %s, %s, in term %d.", status.Node, status.Role, status.State, status.Term)
+}

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"fmt"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/config"
+	"twindisk/internal/control"
+)
+
+// version is set by the Makefile.
+var version string
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "twindisk",
+		Short:         "A two-node replicated block device for virtual machine disks",
+		Version:       getVersion(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.PersistentFlags().Bool("json", false, "print the result as JSON")
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
+	})
+	root.AddCommand(
+		newStatusCommand(),
+		newVolumeCommand(),
+		newVerifyCommand(),
+		newRepairCommand(),
+		newSwitchoverCommand(),
+		newPromoteCommand(),
+		newRejoinCommand(),
+		newNodeCommand(),
+		newDemoCommand(),
+		newGuestCommand(),
+		newInitCommand(),
+		newWitnessCommand(),
+		newClusterCommand(),
+		newFleetCommand(),
+		newVersionCommand(),
+	)
+	return root
+}
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "version", Short: "Print the version", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return printResult(cmd, map[string]string{"version": getVersion()}, "twindisk %s", getVersion())
+		},
+	}
+}
+
+func getVersion() string {
+	if info, isKnown := debug.ReadBuildInfo(); version == "" && isKnown {
+		return info.Main.Version
+	}
+	return version
+}
+
+// newGroupCommand returns a command that only holds subcommands, and fails on an unknown one.
+func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	group.AddCommand(subcommands...)
+	return group
+}
+
+// localNode is the node that a command's --config names.
+type localNode struct {
+	admin.Service
+	config *config.Node
+}
+
+// bindLocalNode gives cmd the --config flag, and makes it call run with that node.
+func bindLocalNode(cmd *cobra.Command, run func(cmd *cobra.Command, node localNode, arguments []string) error) *cobra.Command {
+	cmd.Flags().String("config", config.DefaultNodePath, "the node's configuration `FILE`")
+	if cmd.Args == nil {
+		cmd.Args = cobra.NoArgs
+	}
+	cmd.RunE = func(cmd *cobra.Command, arguments []string) error {
+		node, err := loadLocalNode(cmd)
+		if err != nil {
+			return err
+		}
+		return run(cmd, node, arguments)
+	}
+	return cmd
+}
+
+func loadLocalNode(cmd *cobra.Command) (localNode, error) {
+	cfg, err := config.LoadNode(cmd.Flag("config").Value.String())
+	if err != nil {
+		return localNode{}, err
+	}
+	return localNode{control.NewClient(cfg.ControlSocketPath()), cfg}, nil
+}
+
+func requireFlag(cmd *cobra.Command, name string) {
+	cobra.CheckErr(cmd.MarkFlagRequired(name))
+}
+
+func completeFlag(cmd *cobra.Command, name string, values ...string) {
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
+}

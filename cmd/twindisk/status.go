@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"twindisk/internal/admin"
+)
+
+const (
+	statusTimeout = 10 * time.Second
+	watchInterval = time.Second
+	clearScreen   = "\x1b[H\x1b[2J"
+)
+
+func newStatusCommand() *cobra.Command {
+	var watch, check bool
+	cmd := bindLocalNode(&cobra.Command{
+		Use:   "status",
+		Short: "Show whether the pair can fail over now, and if not, why",
+	}, func(cmd *cobra.Command, node localNode, _ []string) error {
+		if watch {
+			return watchStatus(cmd, node)
+		}
+		status, err := node.readStatus(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if err = printStatus(cmd, status); err == nil && check && (!status.CanFailOver || len(status.Problems) > 0 || status.UnrepairedDivergences > 0) {
+			return exitCodeError(exitFinding)
+		}
+		return err
+	})
+	cmd.Flags().BoolVar(&watch, "watch", false, "refresh every second; with --json, print one object a line")
+	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 if the pair cannot fail over, has a problem, or has an unrepaired divergence")
+	cmd.MarkFlagsMutuallyExclusive("watch", "check")
+	return cmd
+}
+
+// readStatus is GetStatus with a timeout, and without nil lists.
+func (n localNode) readStatus(ctx context.Context) (admin.Status, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, statusTimeout, errors.New("the node produced no status within "+statusTimeout.String()))
+	defer cancel()
+	status, err := n.GetStatus(ctx)
+	status.Problems, status.Volumes = replaceNil(status.Problems), replaceNil(status.Volumes)
+	return status, err
+}
+
+// watchStatus continues through restarts of the node, until it is interrupted.
+func watchStatus(cmd *cobra.Command, node localNode) error {
+	ctx, output := cmd.Context(), cmd.OutOrStdout()
+	for {
+		status, err := node.readStatus(ctx)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if isTerminal(output) && !isJSON(cmd) {
+			fmt.Fprint(output, clearScreen)
+		}
+		switch {
+		case err != nil && isJSON(cmd):
+			err = json.NewEncoder(output).Encode(map[string]string{"error": err.Error()})
+		case err != nil:
+			_, err = fmt.Fprintln(output, err)
+		case isJSON(cmd):
+			err = json.NewEncoder(output).Encode(status)
+		default:
+			err = printStatus(cmd, status)
+			fmt.Fprintln(output)
+		}
+		if err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(watchInterval):
+		}
+	}
+}
+
+func printStatus(cmd *cobra.Command, status admin.Status) error {
+	if isJSON(cmd) {
+		return printJSON(cmd, status)
+	}
+	table := newTableWriter(cmd)
+	fmt.Fprintf(table, "Node:\t%s of pair %s: %s, %s, term %d\n", status.Node, status.Pair, status.Role, status.State, status.Term)
+	fmt.Fprintf(table, "Can fail over:\t%s\n", formatFlag(status.CanFailOver))
+	for _, problem := range status.Problems {
+		fmt.Fprintf(table, "Problem:\t%s\n", problem)
+	}
+	fmt.Fprintf(table, "Serving guests:\t%s\n", formatFlag(status.Serving))
+	fmt.Fprintf(table, "Peer connected:\t%s\n", formatFlag(status.PeerConnected))
+	fmt.Fprintf(table, "Witness reachable:\t%s\n", formatFlag(status.WitnessReachable))
+	if status.DirtyBytes > 0 {
+		fmt.Fprintf(table, "Awaiting resync:\t%s\n", formatBytes(status.DirtyBytes))
+	}
+	if resync := status.Resync; resync.Running {
+		fmt.Fprintf(table, "Resync:\t%s of %s, %s left\n", formatBytes(resync.DoneBytes), formatBytes(resync.TotalBytes), formatSeconds(resync.ETASeconds))
+	}
+	var totalSize int64
+	var attachedCount int
+	for _, volume := range status.Volumes {
+		totalSize += volume.Size
+		if volume.Attached {
+			attachedCount++
+		}
+	}
+	fmt.Fprintf(table, "Volumes:\t%d with %s, %d attached\n", len(status.Volumes), formatBytes(totalSize), attachedCount)
+	fmt.Fprintf(table, "Buffer pool:\t%s of %s in use\n", formatBytes(status.PoolUsedBytes), formatBytes(status.PoolSizeBytes))
+	writeVerifyRows(table, status)
+	counters := status.Counters
+	fmt.Fprintf(table, "Since start:\t%d digest failures, %d disk errors, %d reconnects\n", counters.DigestFailures, counters.DiskErrors, counters.Reconnects)
+	return table.Flush()
+}

@@ -1,0 +1,170 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/divergence"
+)
+
+func newVerifyCommand() *cobra.Command {
+	return newGroupCommand("verify", "Compare the two copies", newVerifyRunCommand(), newVerifyStatusCommand(), newVerifyReportCommand())
+}
+
+func newVerifyRunCommand() *cobra.Command {
+	var scope admin.Scope
+	cmd := bindLocalNode(&cobra.Command{
+		Use:   "run [VOLUME]",
+		Short: "Compare the copies at full speed, and wait",
+		Long:  "Compare the copies at full speed, and wait. Exits with 0 if they matched,\n1 if they differed (even if that was repaired), and 2 on an error.",
+	}, func(cmd *cobra.Command, node localNode, _ []string) error {
+		bar := newProgressBar(cmd, "verifying")
+		result, err := node.RunVerify(cmd.Context(), scope, bar.update)
+		bar.clear()
+		if err != nil {
+			return err
+		}
+		if err = printScanResult(cmd, result, "the copies match"); err == nil && len(result.Divergences) > 0 {
+			return exitCodeError(exitFinding)
+		}
+		return err
+	})
+	bindScope(cmd, &scope)
+	return cmd
+}
+
+func newVerifyStatusCommand() *cobra.Command {
+	return bindLocalNode(&cobra.Command{Use: "status", Short: "Show the progress of continuous verify"}, func(cmd *cobra.Command, node localNode, _ []string) error {
+		status, err := node.readStatus(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if isJSON(cmd) {
+			return printJSON(cmd, struct {
+				admin.VerifyStatus
+				Divergences           int `json:"divergence_count"`
+				UnrepairedDivergences int `json:"unrepaired_divergence_count"`
+			}{status.Verify, status.Divergences, status.UnrepairedDivergences})
+		}
+		table := newTableWriter(cmd)
+		writeVerifyRows(table, status)
+		return table.Flush()
+	})
+}
+
+func newVerifyReportCommand() *cobra.Command {
+	return bindLocalNode(&cobra.Command{Use: "report", Short: "List the stored divergence reports"}, func(cmd *cobra.Command, node localNode, _ []string) error {
+		reports, err := node.ListDivergences(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if isJSON(cmd) || len(reports) == 0 {
+			return printResult(cmd, map[string]any{"divergences": replaceNil(reports)}, "No divergence has been reported.")
+		}
+		return printReports(cmd, reports)
+	})
+}
+
+func newRepairCommand() *cobra.Command {
+	var spec admin.RepairSpec
+	var source string
+	cmd := bindLocalNode(&cobra.Command{
+		Use:   "repair --source NODE [VOLUME]",
+		Short: "Copy the blocks that checksums cannot decide from one node to the other",
+		Long:  "Copy the blocks that checksums cannot decide from one node to the other.\nExits with 1 if a divergence remains, as it does after --dry-run.",
+	}, func(cmd *cobra.Command, node localNode, _ []string) error {
+		if err := spec.Source.UnmarshalText([]byte(source)); err != nil {
+			return fmt.Errorf("--source: %w", err)
+		}
+		bar := newProgressBar(cmd, "repairing")
+		result, err := node.Repair(cmd.Context(), spec, bar.update)
+		bar.clear()
+		if err != nil {
+			return err
+		}
+		if err = printScanResult(cmd, result, "nothing to repair"); err == nil && countUnrepaired(result.Divergences) > 0 {
+			return exitCodeError(exitFinding)
+		}
+		return err
+	})
+	bindScope(cmd, &spec.Scope)
+	cmd.Flags().StringVar(&source, "source", "", "the `NODE` whose copy is right: a or b")
+	cmd.Flags().BoolVar(&spec.DryRun, "dry-run", false, "list the ranges, and overwrite nothing")
+	requireFlag(cmd, "source")
+	completeFlag(cmd, "source", "a", "b")
+	return cmd
+}
+
+// bindScope fills scope from cmd's optional VOLUME argument, --offset and --length.
+func bindScope(cmd *cobra.Command, scope *admin.Scope) {
+	flags := cmd.Flags()
+	flags.Var((*byteSize)(&scope.Offset), "offset", "the start of the range in VOLUME")
+	flags.Var((*byteSize)(&scope.Length), "length", "the length of the range (default: the rest of VOLUME)")
+	cmd.Args, cmd.ValidArgsFunction = cobra.MaximumNArgs(1), completeVolumeName
+	cmd.PreRunE = func(_ *cobra.Command, arguments []string) error {
+		// In a Scope these empty values would widen the range.
+		switch {
+		case len(arguments) == 0 && (flags.Changed("offset") || flags.Changed("length")):
+			return errors.New("--offset and --length require a VOLUME")
+		case len(arguments) == 0:
+			return nil
+		case arguments[0] == "":
+			return errors.New("VOLUME must not be empty")
+		case flags.Changed("length") && scope.Length == 0:
+			return errors.New("--length must not be 0")
+		}
+		scope.Volume = arguments[0]
+		return nil
+	}
+}
+
+func writeVerifyRows(table io.Writer, status admin.Status) {
+	verify := status.Verify
+	fmt.Fprintf(table, "Verify cycle:\t%s of %s, due every %s\n", formatBytes(verify.CycleDoneBytes), formatBytes(verify.CycleTotalBytes), formatSeconds(verify.PeriodSeconds))
+	if !verify.OldestUncompared.IsZero() {
+		fmt.Fprintf(table, "Oldest uncompared:\t%s ago\n", formatSeconds(time.Since(verify.OldestUncompared).Seconds()))
+	}
+	fmt.Fprintf(table, "Divergences:\t%d reported, %d not repaired\n", status.Divergences, status.UnrepairedDivergences)
+}
+
+func printScanResult(cmd *cobra.Command, result admin.ScanResult, outcome string) error {
+	result.Divergences = replaceNil(result.Divergences)
+	if count := len(result.Divergences); count > 0 && !isJSON(cmd) {
+		if err := printReports(cmd, result.Divergences); err != nil {
+			return err
+		}
+		outcome = fmt.Sprintf("%d divergent ranges, %d not repaired", count, countUnrepaired(result.Divergences))
+	}
+	return printResult(cmd, result, "Compared %s (%s read from each disk) in %.1f s: %s.", formatBytes(result.CoveredBytes), formatBytes(result.ReadBytes), result.Seconds, outcome)
+}
+
+func countUnrepaired(reports []divergence.Report) (count int) {
+	for _, report := range reports {
+		if !report.Repaired {
+			count++
+		}
+	}
+	return count
+}
+
+func printReports(cmd *cobra.Command, reports []divergence.Report) error {
+	table := newTableWriter(cmd)
+	fmt.Fprintln(table, "TIME\tVOLUME\tOFFSET\tLENGTH\tBLOCKS\tCAUSE\tDAMAGED NODE\tREPAIRED")
+	for _, report := range reports {
+		damagedNode, blocks := "unknown", fmt.Sprintf("%d-%d", report.FirstBlock, report.FirstBlock+report.BlockCount-1)
+		if report.DamagedNode != nil {
+			damagedNode = report.DamagedNode.String()
+		}
+		if report.Coarse {
+			blocks += " (coarse)"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\n", report.Time.UTC().Format(time.RFC3339), report.Volume,
+			report.Offset, report.Length, blocks, report.Cause, damagedNode, formatFlag(report.Repaired))
+	}
+	return table.Flush()
+}

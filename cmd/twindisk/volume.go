@@ -1,0 +1,279 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/importer"
+	"twindisk/internal/libvirt"
+	"twindisk/internal/membership"
+)
+
+// The states of a listedVolume.
+const (
+	volumeReady        = "ready"
+	volumeInitializing = "initializing"
+	volumeImporting    = "importing"
+)
+
+// listedVolume is a volume as commands print it.
+type listedVolume struct {
+	admin.Volume
+	State string `json:"state"`
+}
+
+func newVolumeCommand() *cobra.Command {
+	return newGroupCommand("volume", "Manage the pair's volumes",
+		newVolumeCreateCommand(), newVolumeListCommand(), newVolumeResizeCommand(), newVolumeDeleteCommand(),
+		newVolumeImportCommand(), newVolumeAdoptCommand(), newVolumeXMLCommand())
+}
+
+func newVolumeCreateCommand() *cobra.Command {
+	var spec admin.VolumeSpec
+	cmd := bindLocalNode(&cobra.Command{
+		Use: "create NAME --size SIZE", Short: "Create a volume that reads as zeros", Args: cobra.ExactArgs(1),
+	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
+		spec.Name, spec.Provisioning = arguments[0], getProvisioning(cmd)
+		return createVolume(cmd, node, spec)
+	})
+	cmd.Flags().Var((*byteSize)(&spec.Size), "size", "the size, such as 100G; units are binary")
+	requireFlag(cmd, "size")
+	addSparseFlag(cmd)
+	addPathFlags(cmd, &spec, "an existing file or block device on node %s, which is erased")
+	return cmd
+}
+
+func newVolumeAdoptCommand() *cobra.Command {
+	spec := admin.VolumeSpec{Provisioning: admin.Adopted}
+	cmd := bindLocalNode(&cobra.Command{
+		Use: "adopt NAME [--path-a PATH] [--path-b PATH]", Short: "Replicate an existing raw file or block device in place", Args: cobra.ExactArgs(1),
+		Long: "Replicate an existing raw file or block device in place. The primary's image keeps\nits content, and the secondary's is overwritten to match it.",
+	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
+		spec.Name = arguments[0]
+		return createVolume(cmd, node, spec)
+	})
+	addPathFlags(cmd, &spec, "the image on node %s")
+	return cmd
+}
+
+func createVolume(cmd *cobra.Command, node localNode, spec admin.VolumeSpec) error {
+	for _, path := range spec.Paths {
+		if path != "" && !filepath.IsAbs(path) {
+			return fmt.Errorf("path %q must be absolute, because the node opens it", path)
+		}
+	}
+	if err := node.checkImportConflict(cmd.Context(), spec.Name, false); err != nil {
+		return err
+	}
+	bar := newProgressBar(cmd, "initializing")
+	err := node.CreateVolume(cmd.Context(), spec, bar.update)
+	bar.clear()
+	if err != nil {
+		return err
+	}
+	return printVolume(cmd, node, spec.Name)
+}
+
+func newVolumeImportCommand() *cobra.Command {
+	var format string
+	cmd := bindLocalNode(&cobra.Command{
+		Use: "import NAME IMAGE --format raw|qcow2", Short: "Create a volume with the content of an image", Args: cobra.ExactArgs(2),
+	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
+		if err := node.checkImportConflict(cmd.Context(), arguments[0], true); err != nil {
+			return err
+		}
+		bar := newProgressBar(cmd, "initializing")
+		err := importer.Import(cmd.Context(), node, importer.Options{
+			Name: arguments[0], SourcePath: arguments[1], Format: importer.Format(format), Provisioning: getProvisioning(cmd),
+			NBDSocketPath: node.config.NBDSocketPath(), OnCreateProgress: bar.update, CopyProgress: getProgressWriter(cmd),
+		})
+		bar.clear()
+		if err != nil {
+			return err
+		}
+		return printVolume(cmd, node, arguments[0])
+	})
+	cmd.Flags().StringVar(&format, "format", "", "the `FORMAT` of IMAGE: raw or qcow2")
+	requireFlag(cmd, "format")
+	completeFlag(cmd, "format", string(importer.Raw), string(importer.QCOW2))
+	addSparseFlag(cmd)
+	return cmd
+}
+
+func newVolumeListCommand() *cobra.Command {
+	return bindLocalNode(&cobra.Command{Use: "list", Short: "List the volumes"}, func(cmd *cobra.Command, node localNode, _ []string) error {
+		volumes, err := node.listVolumes(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if isJSON(cmd) {
+			return printJSON(cmd, map[string]any{"volumes": volumes})
+		}
+		table := newTableWriter(cmd)
+		fmt.Fprintln(table, "NAME\tSIZE\tPROVISIONING\tSTATE\tATTACHED\tVHOST SOCKET")
+		for _, volume := range volumes {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", volume.Name, formatBytes(volume.Size), volume.Provisioning, volume.State, formatFlag(volume.Attached), volume.VhostSocket)
+		}
+		return table.Flush()
+	})
+}
+
+func newVolumeResizeCommand() *cobra.Command {
+	var size byteSize
+	cmd := bindLocalNode(&cobra.Command{
+		Use: "resize NAME --size SIZE", Short: "Grow a volume, also while a guest uses it", Args: cobra.ExactArgs(1), ValidArgsFunction: completeVolumeName,
+	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
+		if err := node.checkImportConflict(cmd.Context(), arguments[0], false); err != nil {
+			return err
+		}
+		bar := newProgressBar(cmd, "initializing")
+		err := node.ResizeVolume(cmd.Context(), arguments[0], int64(size), bar.update)
+		bar.clear()
+		if err != nil {
+			return err
+		}
+		return printVolume(cmd, node, arguments[0])
+	})
+	cmd.Flags().Var(&size, "size", "the new size, such as 200G; units are binary")
+	requireFlag(cmd, "size")
+	return cmd
+}
+
+func newVolumeDeleteCommand() *cobra.Command {
+	return bindLocalNode(&cobra.Command{
+		Use: "delete NAME", Short: "Delete a volume that no client uses", Args: cobra.ExactArgs(1), ValidArgsFunction: completeVolumeName,
+	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
+		ctx, name := cmd.Context(), arguments[0]
+		if err := node.checkImportConflict(ctx, name, true); err != nil {
+			return err
+		}
+		status, err := node.readStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if err := node.DeleteVolume(ctx, name); err != nil {
+			return err
+		}
+		if importer.IsUnfinished(status.Volumes, name) {
+			if err := node.DeleteVolume(ctx, name+importer.MarkerSuffix); err != nil {
+				return err
+			}
+		}
+		existed := slices.ContainsFunc(status.Volumes, func(volume admin.Volume) bool { return volume.Name == name })
+		format := "Deleted volume %s."
+		if !existed {
+			format = "Volume %s does not exist."
+		}
+		return printResult(cmd, map[string]any{"name": name, "existed": existed}, format, name)
+	})
+}
+
+func newVolumeXMLCommand() *cobra.Command {
+	var target string
+	cmd := bindLocalNode(&cobra.Command{
+		Use: "xml NAME", Short: "Print a volume's disk element for libvirt", Args: cobra.ExactArgs(1), ValidArgsFunction: completeVolumeName,
+	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
+		volume, err := node.findVolume(cmd.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
+		if volume.State == volumeImporting || volume.ReadySize == 0 {
+			return fmt.Errorf("volume %s is not ready: its state is %s", volume.Name, volume.State)
+		}
+		element, err := libvirt.FormatDisk(node.config.VhostSocketPath(volume.Name), target)
+		if err != nil {
+			return err
+		}
+		return printResult(cmd, map[string]string{"xml": element}, "%s", element)
+	})
+	cmd.Flags().StringVar(&target, "target", "vda", "the disk's `NAME` in the domain")
+	return cmd
+}
+
+func addSparseFlag(cmd *cobra.Command) {
+	cmd.Flags().Bool("sparse", false, "allocate space as guests write, instead of filling the volume with zeros now")
+}
+
+func getProvisioning(cmd *cobra.Command) admin.Provisioning {
+	if isSparse, _ := cmd.Flags().GetBool("sparse"); isSparse {
+		return admin.Sparse
+	}
+	return admin.Thick
+}
+
+func addPathFlags(cmd *cobra.Command, spec *admin.VolumeSpec, usageFormat string) {
+	for _, node := range []membership.Node{membership.NodeA, membership.NodeB} {
+		cmd.Flags().StringVar(&spec.Paths[node], "path-"+node.String(), "", fmt.Sprintf(usageFormat, node)+" (default: volumes/NAME.img in its data directory)")
+	}
+}
+
+// listVolumes shows the marker of an import as the state of its volume.
+func (n localNode) listVolumes(ctx context.Context) ([]listedVolume, error) {
+	status, err := n.readStatus(ctx)
+	volumes := []listedVolume{}
+	for _, volume := range status.Volumes {
+		state := volumeReady
+		if name, isMarker := strings.CutSuffix(volume.Name, importer.MarkerSuffix); isMarker {
+			if slices.ContainsFunc(status.Volumes, func(other admin.Volume) bool { return other.Name == name }) {
+				continue
+			}
+			volume, state = admin.Volume{VolumeSpec: admin.VolumeSpec{Name: name}}, volumeImporting
+		} else if importer.IsUnfinished(status.Volumes, volume.Name) {
+			state = volumeImporting
+		} else if volume.ReadySize < volume.Size {
+			state = volumeInitializing
+		}
+		volumes = append(volumes, listedVolume{volume, state})
+	}
+	return volumes, err
+}
+
+func (n localNode) findVolume(ctx context.Context, name string) (listedVolume, error) {
+	volumes, err := n.listVolumes(ctx)
+	if err != nil {
+		return listedVolume{}, err
+	}
+	if index := slices.IndexFunc(volumes, func(volume listedVolume) bool { return volume.Name == name }); index >= 0 {
+		return volumes[index], nil
+	}
+	return listedVolume{}, fmt.Errorf("volume %q does not exist", name)
+}
+
+// checkImportConflict refuses a marker's name and, unless allowUnfinished, a volume with an unfinished import.
+func (n localNode) checkImportConflict(ctx context.Context, name string, allowUnfinished bool) error {
+	if strings.HasSuffix(name, importer.MarkerSuffix) {
+		return fmt.Errorf("volume name %q ends in %s, which is reserved for imports", name, importer.MarkerSuffix)
+	}
+	if allowUnfinished {
+		return nil
+	}
+	status, err := n.readStatus(ctx)
+	if importer.IsUnfinished(status.Volumes, name) {
+		return fmt.Errorf("the import into volume %s is unfinished: repeat it, or delete the volume", name)
+	}
+	return err
+}
+
+func printVolume(cmd *cobra.Command, node localNode, name string) error {
+	volume, err := node.findVolume(cmd.Context(), name)
+	if err != nil {
+		return err
+	}
+	return printResult(cmd, volume, "Volume %s is %s: %s, %s.", volume.Name, volume.State, formatBytes(volume.Size), volume.Provisioning)
+}
+
+func completeVolumeName(cmd *cobra.Command, arguments []string, _ string) (names []string, _ cobra.ShellCompDirective) {
+	if node, err := loadLocalNode(cmd); err == nil && len(arguments) == 0 {
+		volumes, _ := node.listVolumes(cmd.Context()) // A node that is down offers no names.
+		for _, volume := range volumes {
+			names = append(names, volume.Name)
+		}
+	}
+	return names, cobra.ShellCompDirectiveNoFileComp
+}

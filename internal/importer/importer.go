@@ -1,0 +1,153 @@
+// Package importer copies a raw or qcow2 image into a new volume, with qemu-img over NBD.
+//
+// A marker volume, NAME.importing, exists from before the volume is created until
+// its content is durable. Being a volume, it survives crashes and failovers.
+package importer
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/block"
+)
+
+// MarkerSuffix makes the name of a volume's marker.
+const MarkerSuffix = ".importing"
+
+// Options describes an import.
+type Options struct {
+	Name         string
+	SourcePath   string
+	Format       Format
+	Provisioning admin.Provisioning
+	// NBDSocketPath is the primary's socket. Its directory also holds the import's lock file.
+	NBDSocketPath string
+	// OnCreateProgress follows the creation of the volume, and CopyProgress receives qemu-img's percentage.
+	OnCreateProgress func(admin.Progress)
+	CopyProgress     io.Writer
+}
+
+// IsUnfinished reports that an import into the volume called name is running or was interrupted.
+func IsUnfinished(volumes []admin.Volume, name string) bool {
+	return slices.ContainsFunc(volumes, func(volume admin.Volume) bool { return volume.Name == name+MarkerSuffix })
+}
+
+// Import creates the volume with the image's content. It restarts an interrupted
+// import, succeeds if the volume already has that content, and changes no other existing volume.
+func Import(ctx context.Context, service admin.Service, options Options) error {
+	image, err := openSource(options.SourcePath, options.Format)
+	if err != nil {
+		return err
+	}
+	defer image.file.Close()
+	if image.size == 0 {
+		return fmt.Errorf("%s is empty", options.SourcePath)
+	}
+	if _, err := exec.LookPath("qemu-img"); err != nil {
+		return fmt.Errorf("%w: install the package qemu-utils", err)
+	}
+	if _, err := service.GetStatus(ctx); err != nil { // A node that is down may have no run directory for the lock.
+		return err
+	}
+	lock, err := lockVolume(options)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+
+	status, err := service.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if !status.Serving {
+		return fmt.Errorf("node %s does not serve the volumes: import on the primary", status.Node)
+	}
+	index := slices.IndexFunc(status.Volumes, func(volume admin.Volume) bool { return volume.Name == options.Name })
+	switch {
+	case index >= 0 && status.Volumes[index].Attached:
+		return fmt.Errorf("volume %s exists and is in use", options.Name)
+	case index >= 0 && !IsUnfinished(status.Volumes, options.Name):
+		if err := runTool(ctx, image, nil, "qemu-img", "compare", image.formatName(), formatTargetName(options)); err != nil {
+			return fmt.Errorf("volume %s exists and does not match the image, so delete it or choose another name: %w", options.Name, err)
+		}
+		return nil
+	}
+	marker := admin.VolumeSpec{Name: options.Name + MarkerSuffix, Size: block.Size, Provisioning: admin.Sparse}
+	if err := service.CreateVolume(ctx, marker, func(admin.Progress) {}); err != nil {
+		return fmt.Errorf("create the import's marker: %w", err)
+	}
+	if err := copyImage(ctx, service, image, options, index >= 0); err != nil {
+		return fmt.Errorf("%w; repeat the command to finish, or delete volume %s", err, options.Name)
+	}
+	return service.DeleteVolume(ctx, marker.Name)
+}
+
+func copyImage(ctx context.Context, service admin.Service, image *source, options Options, isRestart bool) error {
+	if isRestart { // The copy skips zeros, so it needs a new volume.
+		if err := service.DeleteVolume(ctx, options.Name); err != nil {
+			return err
+		}
+	}
+	spec := admin.VolumeSpec{Name: options.Name, Size: (image.size + block.Size - 1) / block.Size * block.Size, Provisioning: options.Provisioning}
+	if err := service.CreateVolume(ctx, spec, options.OnCreateProgress); err != nil {
+		return err
+	}
+	target := formatTargetName(options)
+	if err := runTool(ctx, image, options.CopyProgress, "qemu-img", "convert", "-p", "-n", "-W", "--target-is-zero", "-t", "writeback", "-O", "raw", image.formatName(), target); err != nil {
+		return err
+	}
+	// qemu-img does not report a failure of its last flush.
+	return runTool(ctx, image, nil, "qemu-io", "-f", "raw", "-c", "flush", target)
+}
+
+// lockVolume excludes other imports of the same name until the result is closed.
+func lockVolume(options Options) (*os.File, error) {
+	path := filepath.Join(filepath.Dir(options.NBDSocketPath), "import-"+url.PathEscape(options.Name)+".lock")
+	file, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("another import into volume %s is running: %w", options.Name, err), file.Close())
+	}
+	return file, nil
+}
+
+func formatTargetName(options Options) string {
+	return formatImageName(map[string]any{"driver": "raw", "file": map[string]any{
+		"driver": "nbd", "export": options.Name, "server": map[string]string{"type": "unix", "path": options.NBDSocketPath},
+	}})
+}
+
+// formatImageName uses QEMU's json: syntax, in which no character of a path is special.
+func formatImageName(options map[string]any) string {
+	text, _ := json.Marshal(options) // The values are strings, maps and nil.
+	return "json:" + string(text)
+}
+
+// runTool quotes the tool's output in its error, except what went to a non-nil progress.
+func runTool(ctx context.Context, image *source, progress io.Writer, name string, arguments ...string) error {
+	var output bytes.Buffer
+	command := exec.CommandContext(ctx, name, arguments...)
+	command.ExtraFiles = []*os.File{image.file}
+	command.Stdout, command.Stderr = &output, &output
+	if progress != nil {
+		command.Stdout = progress
+	}
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := command.Run(); err != nil {
+		return fmt.Errorf("%s: %w: %s", name, err, bytes.TrimSpace(output.Bytes()))
+	}
+	return nil
+}

@@ -1,0 +1,111 @@
+package importer
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Format is the format of a source image. It is never probed: a guest can
+// write a qcow2 header that names a host file into its own raw disk.
+type Format string
+
+// The supported formats.
+const (
+	Raw   Format = "raw"
+	QCOW2 Format = "qcow2"
+)
+
+const (
+	qcow2Magic           = "QFI\xfb"
+	qcow2ExternalDataBit = 1 << 2
+	// maxImageSize only keeps arithmetic on sizes from overflowing. The node has the real limit.
+	maxImageSize = 1 << 60
+)
+
+// qcow2Header is the start of a version 3 header. Version 2 ends before IncompatibleFeatures.
+type qcow2Header struct {
+	Magic                [4]byte
+	Version              uint32
+	BackingFileOffset    uint64
+	_                    [8]byte
+	Size                 uint64
+	EncryptionMethod     uint32
+	_                    [36]byte
+	IncompatibleFeatures uint64
+}
+
+// source is an open, checked image.
+type source struct {
+	file   *os.File
+	format Format
+	// size is the size of the disk that the image holds.
+	size int64
+}
+
+func openSource(path string, format Format) (*source, error) {
+	if format != Raw && format != QCOW2 {
+		return nil, fmt.Errorf("the format must be raw or qcow2, got %q", format)
+	}
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0) // A FIFO must not block the open.
+	if err != nil {
+		return nil, err
+	}
+	s := &source{file: file, format: format}
+	if err := s.inspect(); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+	}
+	return s, nil
+}
+
+func (s *source) inspect() error {
+	info, err := s.file.Stat()
+	if err != nil {
+		return err
+	}
+	if kind := info.Mode().Type(); kind != 0 && kind != fs.ModeDevice {
+		return errors.New("not a regular file or a block device")
+	}
+	// A read lease holds off writers while qemu-img reads the checked header again.
+	// Block devices, some file systems and other users' files allow none.
+	if _, err := unix.FcntlInt(s.file.Fd(), unix.F_SETLEASE, unix.F_RDLCK); errors.Is(err, unix.EAGAIN) {
+		return errors.New("another process has it open for writing: stop the VM or wait for the copy to finish")
+	}
+	if s.format == Raw {
+		s.size, err = s.file.Seek(0, io.SeekEnd)
+		return err
+	}
+	var header qcow2Header
+	switch err := binary.Read(s.file, binary.BigEndian, &header); {
+	case err != nil:
+		return fmt.Errorf("read the qcow2 header: %w", err)
+	case string(header.Magic[:]) != qcow2Magic || header.Version != 2 && header.Version != 3:
+		return errors.New("not a qcow2 image of version 2 or 3")
+	case header.BackingFileOffset != 0, header.Version == 3 && header.IncompatibleFeatures&qcow2ExternalDataBit != 0:
+		return errors.New("the image has a backing file or an external data file, which could be any file of this host; if you trust it, flatten it with qemu-img convert first")
+	case header.EncryptionMethod != 0:
+		return errors.New("the image is encrypted: decrypt it with qemu-img convert first")
+	case header.Size > maxImageSize:
+		return fmt.Errorf("the image claims %d bytes, more than any volume holds", header.Size)
+	}
+	s.size = int64(header.Size)
+	return nil
+}
+
+// formatName returns the image's name for a qemu-img that has the file as descriptor 3.
+func (s *source) formatName() string {
+	driver := "file"
+	if info, err := s.file.Stat(); err == nil && !info.Mode().IsRegular() {
+		driver = "host_device"
+	}
+	options := map[string]any{"driver": s.format, "file": map[string]string{"driver": driver, "filename": "/proc/self/fd/3"}}
+	if s.format == QCOW2 {
+		options["backing"] = nil
+	}
+	return formatImageName(options)
+}

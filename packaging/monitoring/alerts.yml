@@ -1,0 +1,78 @@
+# Each alert fires once per pair, whichever of its nodes shows the condition.
+groups:
+  - name: twindisk
+    rules:
+      - alert: TwindiskPairDown
+        expr: max by (pair) (max_over_time(twindisk_status_available[1d])) unless on (pair) (twindisk_serving == 1)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "No node of pair {{ $labels.pair }} serves guests"
+      - alert: TwindiskTwoPrimaries
+        expr: sum by (pair) (twindisk_serving) > 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Both nodes of pair {{ $labels.pair }} serve guests: stop one"
+      - alert: TwindiskNodeSilent
+        expr: count by (pair) (max by (pair, node) (max_over_time(twindisk_status_available[1d])) unless on (pair, node) (twindisk_status_available == 1))
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "A node of pair {{ $labels.pair }} reports no status"
+      - alert: TwindiskCannotFailOver
+        expr: min by (pair) (twindisk_can_fail_over) == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Pair {{ $labels.pair }} cannot fail over: see twindisk status"
+      - alert: TwindiskResyncStalled
+        expr: count by (pair) (twindisk_resync_running == 1 and changes(twindisk_resync_done_bytes[5m]) == 0)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The resync of pair {{ $labels.pair }} makes no progress"
+      - alert: TwindiskUnrepairedDivergence
+        expr: max by (pair) (twindisk_unrepaired_divergences) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The copies of pair {{ $labels.pair }} differ: see twindisk verify report"
+      - alert: TwindiskNewDivergence
+        expr: max by (pair) (twindisk_divergences - min_over_time(twindisk_divergences[1h])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Pair {{ $labels.pair }} reported a divergence in the last hour"
+      - alert: TwindiskVerifyOverdue
+        expr: max by (pair) (twindisk_verify_age_seconds / twindisk_verify_period_seconds) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Pair {{ $labels.pair }} has blocks that were not compared within verify_period"
+      - alert: TwindiskDigestFailures
+        expr: sum by (pair) (increase(twindisk_digest_failures_total[15m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The replication link of pair {{ $labels.pair }} corrupts frames"
+      - alert: TwindiskDiskErrors
+        expr: sum by (pair) (increase(twindisk_disk_errors_total[15m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A disk of pair {{ $labels.pair }} returns errors"
+      - alert: TwindiskRequestErrors
+        expr: sum by (pair) (increase(twindisk_request_errors_total[15m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Guests of pair {{ $labels.pair }} get I/O errors"
+      - alert: TwindiskHookFailed
+        expr: max by (pair) (twindisk_failed_hooks) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "A hook of pair {{ $labels.pair }} failed, so VMs may be down"
+      - alert: TwindiskCertificateExpiring
+        expr: min by (pair) (twindisk_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "A certificate of pair {{ $labels.pair }} is unreadable or expires within 30 days"
