@@ -121,7 +121,12 @@ func Down(ctx context.Context, directory string) error {
 	if len(fleet.ListMembers()) == 0 {
 		return fmt.Errorf("directory %q holds no cluster", directory)
 	}
-	return errors.Join(stopProcesses(ctx, "node", listNodeConfigs(fleet)), stopProcesses(ctx, "witness", listWitnessConfigs(fleet)))
+	err := stopProcesses(ctx, "node", listNodeConfigs(fleet))
+	// One at a time: a leader waits for seconds to hand over to a member that is also stopping.
+	for _, path := range listWitnessConfigs(fleet) {
+		err = errors.Join(err, stopProcesses(ctx, "witness", []string{path}))
+	}
+	return err
 }
 
 func (o *Options) complete() (err error) {
