@@ -7,8 +7,12 @@ import "time"
 // clock drift. It is part of the protocol, since both nodes must agree on it.
 const LeaseDuration = time.Second
 
-// forcedTermStep puts a forced promotion above any term that an unreachable peer may have reached.
-const forcedTermStep = 1 << 20
+const (
+	// forcedTermStep puts a forced promotion above any term that an unreachable peer may have reached.
+	forcedTermStep = 1 << 20
+	// restoredTermStep puts a restored record above any term that the peer saw before the witness lost it.
+	restoredTermStep = 100
+)
 
 // Swap is the kind of a compare-and-swap whose outcome changes who may serve.
 type Swap string

@@ -79,6 +79,8 @@ func (m *Machine) decide(now time.Duration) Action {
 		}
 		if next.Term == 1 {
 			next = Record{PairID: m.state.Disk, Term: 1, Tenure: 1, Primary: NodeA, Disks: [2]string{m.state.Disk, m.blankPeer}}
+		} else {
+			next.Term += restoredTermStep
 		}
 	case m.state.Pending != NoSwap:
 		if m.stored.Pending != m.state.Pending || m.stored.Record != m.state.Record {
@@ -184,8 +186,11 @@ func (m *Machine) ObserveWitness(snapshot Snapshot, err error, now time.Duration
 	m.checkAge(snapshot.Checkpoints[m.config.Self])
 	switch {
 	case snapshot.Record != m.state.Record:
-		// No swap can land on a record that it does not expect, and the replacement gets a higher term.
-		m.state.Pending = NoSwap
+		// The outcome of a pending swap is lost with the record. Forgetting an exclusion or a
+		// handover only lets the nodes connect, but forgetting a rejoin would permit serving alone.
+		if m.state.Pending != Rejoin {
+			m.state.Pending = NoSwap
+		}
 	case m.IsPrimary() && m.state.Record.Degraded && m.isListed() && !m.state.Inconsistent:
 		m.becomeComplete() // The sole in-sync node has synced every write before acknowledging it.
 	}

@@ -16,7 +16,12 @@ func RunOp(t *task.Task, file store.File, op *store.Op) error {
 	return op.Err
 }
 
+// readBlock syncs first, because the caller relies on what it reads being durable,
+// and a crashed process may have left a write that is not.
 func readBlock(t *task.Task, file store.File, index int64) ([]byte, error) {
+	if err := RunOp(t, file, &store.Op{Kind: store.Sync}); err != nil {
+		return nil, err
+	}
 	buffer := bufferpool.AllocateAligned(block.Size)
 	return buffer, RunOp(t, file, &store.Op{Kind: store.Read, Offset: index * block.Size, Data: buffer})
 }

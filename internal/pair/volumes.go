@@ -126,7 +126,10 @@ func (p *Pair) openVolume(t *task.Task, entry metadata.CatalogEntry) error {
 func (p *Pair) closeVolume(t *task.Task, v *volume) error {
 	p.volumes = slices.DeleteFunc(p.volumes, func(other *volume) bool { return other == v })
 	v.isClosing.Store(true)
-	v.Post(v.Detach)
+	v.Post(func() {
+		v.Detach()
+		v.SetPolicy(replication.Policy{Refusing: true})
+	})
 	t.WaitUntil(&p.changed, func() bool { return v.userCount == 0 })
 	err := t.Call(v.Scheduler, v.Close)
 	v.stopLoop()

@@ -60,7 +60,7 @@ func (v *Volume) goAwaitMetadata(op *operation) {
 }
 
 func (v *Volume) submitWrite(op *operation) {
-	op.disk.Kind, op.disk.Data = store.Write, op.data
+	op.disk.Kind, op.disk.Data, op.syncFailureCount = store.Write, op.data, v.syncer.failureCount
 	op.disk.Offset, op.disk.Length = op.header.Blocks.First*block.Size, op.header.Blocks.Count*block.Size
 	if op.header.Type == wire.Zero {
 		op.disk.Kind = store.Discard
@@ -132,6 +132,9 @@ func (v *Volume) handleSyncDone(op *operation, err error) {
 		v.endLocal(op, localDone, err)
 		return
 	}
+	if err == nil && op.syncFailureCount != v.syncer.failureCount {
+		err = errors.New("a sync failed while the write was in flight")
+	}
 	if err != nil {
 		v.table.Fill(op.header.Blocks.First, op.header.Blocks.Count, checksum.Unknown)
 	}
@@ -161,8 +164,9 @@ type syncer struct {
 	disk   store.Op
 	token  uint32
 	// hasUnsynced means that a write has completed since the last sync started.
-	hasUnsynced bool
-	isRunning   bool
+	hasUnsynced  bool
+	isRunning    bool
+	failureCount int
 	// covered waits for the running sync, and next for the one after it.
 	covered, next, spare []*operation
 }
@@ -198,6 +202,7 @@ func (s *syncer) handleDone() {
 	s.covered, s.spare, s.isRunning = s.spare[:0], nil, false
 	if err != nil {
 		// Linux may have dropped any unsynced write, so a later sync proves nothing about them.
+		s.failureCount++
 		finished, s.next = append(finished, s.next...), s.next[:0]
 		err = volume.countDiskError(fmt.Errorf("sync failed: %s", err.Error()))
 		if !volume.policy.Durable {

@@ -68,8 +68,13 @@ func (v *Volume) mapLocal(t *task.Task, blocks rangeset.Range) (wire.DataMap, er
 	for _, extent := range extents {
 		dataMap.Ranges = append(dataMap.Ranges, findBlocks(extent.Offset, extent.Length))
 	}
-	if v.lost.Overlaps(blocks) {
-		dataMap.Ranges = append(dataMap.Ranges, rangeset.Between(v.lost.FindRun(blocks.First, 1).First, blocks.End()))
+	lost := v.lost.FindRun(blocks.First, blocks.Count)
+	for count := 0; lost.Count > 0 && lost.First < dataMap.End; count++ {
+		dataMap.Ranges = append(dataMap.Ranges, lost)
+		if count == store.MaxExtents {
+			dataMap.End = min(dataMap.End, lost.End())
+		}
+		lost = v.lost.FindRun(lost.End(), blocks.Count)
 	}
 	return dataMap, nil
 }

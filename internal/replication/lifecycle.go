@@ -259,10 +259,8 @@ func (v *Volume) ClearIdleIntent(t *task.Task, isFinal bool) error {
 	return v.intent.Clear(t, idle)
 }
 
-// Close fails the remaining requests and closes the files, without storing anything.
+// Close closes the files of a detached volume that refuses requests. It stores nothing.
 func (v *Volume) Close(t *task.Task) error {
-	v.Detach()
-	v.SetPolicy(Policy{Refusing: true})
 	v.Drain(t)
 	for !v.account.IsIdle() {
 		t.Sleep(leasePollInterval) // A buffer that the pool is handing over must not be lost with the loop.

@@ -44,11 +44,13 @@ type operationState struct {
 	// reply receives the payload of the peer's Done.
 	reply []byte
 
-	local      localStep
-	localErr   error
-	diskToken  uint32
-	peerToken  uint32
-	awaitsPeer bool
+	local    localStep
+	localErr error
+	// syncFailureCount is the syncer's count when the write started.
+	syncFailureCount int
+	diskToken        uint32
+	peerToken        uint32
+	awaitsPeer       bool
 	// pendingReads counts the disk read and the checksum lookup of a read.
 	pendingReads int
 }

@@ -20,7 +20,7 @@ type injector struct {
 	snapshots [2]*world.DiskSnapshot
 	// holdsOnlyCopy marks the peer of a node whose disk was replaced, until they are in sync again.
 	holdsOnlyCopy [2]bool
-	hasBadDisk    [2]bool
+	hadBadDisk    bool
 	inSyncSince   time.Duration
 }
 
@@ -59,7 +59,11 @@ func runRandomFaults(s *simulation) {
 		return s.isInSync() && s.nodes[nodeA].commandCount+s.nodes[nodeB].commandCount == 0
 	})
 	f.checkFinalState()
-	f.requireCauses(divergence.UncleanRestart, divergence.OldDisk)
+	causes := []divergence.Cause{divergence.UncleanRestart, divergence.OldDisk}
+	if f.hadBadDisk {
+		causes = append(causes, divergence.ChecksumMismatch) // A failed sync really loses writes.
+	}
+	f.requireCauses(causes...)
 	a, b := s.getStatus(nodeA).Volumes, s.getStatus(nodeB).Volumes
 	require(slices.Equal(a, b), "the catalogs differ: %+v and %+v", a, b)
 }
@@ -184,7 +188,7 @@ func (f *injector) damageDisk(id membership.Node) {
 	case f.inSyncSince == 0:
 	default:
 		disk.Faults.WriteErrorRate, disk.Faults.SyncErrorRate = 0.05*float64(choice-3), 0.05*float64(4-choice)
-		f.hasBadDisk[id] = true
+		f.hasBadDisk[id], f.hadBadDisk = true, true
 		f.noteLostCache(id)
 	}
 }

@@ -32,7 +32,9 @@ type guests struct {
 	lastStamp uint64
 	// lostCacheAt is when each node last lost unsynced data, or its whole disk.
 	lostCacheAt [2]time.Duration
-	isStopped   bool
+	// hasBadDisk marks a node whose syncs may fail, which loses unsynced data at any time.
+	hasBadDisk [2]bool
+	isStopped  bool
 	// answerCount and errorCount count the requests that succeeded and failed.
 	answerCount, errorCount int
 }
@@ -178,7 +180,7 @@ func (g *guests) checkAcknowledgement(a *attachment, request *block.Request, w *
 		g.unflushed[a.Name] = append(g.unflushed[a.Name], w)
 	}
 	for _, holder := range []membership.Node{id, id.Peer()} {
-		if !g.isExcluded(holder) && g.lostCacheAt[holder] < w.startedAt {
+		if !g.isExcluded(holder) && g.lostCacheAt[holder] < w.startedAt && (!g.hasBadDisk[holder] || g.isExcluded(holder.Peer()) && g.excludedAt < w.startedAt) {
 			isDurable := request.FUA || g.isExcluded(id.Peer()) && g.excludedAt < w.startedAt
 			g.requireOnDisk("P1: an acknowledged write", holder, a.Name, request.Offset, request.Length, isDurable, isThisWrite)
 		}

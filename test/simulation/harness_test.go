@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/pprof"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -119,6 +120,9 @@ func runSeed(seed uint64, scenario func(s *simulation)) (traceHash uint64, err e
 				release()
 			}
 		case violation:
+			if s.IsTracing() {
+				_ = pprof.Lookup("goroutine").WriteTo(os.Stdout, 1) // Shows what each task waits for.
+			}
 			err = fmt.Errorf("at %v: %s", s.Now(), failure)
 		default:
 			err = fmt.Errorf("at %v: panic: %v\n%s", s.Now(), failure, debug.Stack())
