@@ -1,0 +1,225 @@
+package campaign
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/divergence"
+	"twindisk/internal/witness"
+	"twindisk/test/history"
+)
+
+// getSyncedStatus returns the primary's status if both nodes agree that they are in sync
+// and can fail over.
+func (p *pair) getSyncedStatus(ctx context.Context) (primary admin.Status, err error) {
+	var statuses [2]admin.Status
+	for index, server := range p.nodes {
+		if statuses[index], err = server.admin.GetStatus(ctx); err != nil {
+			return primary, fmt.Errorf("node %s: %w", server.name, err)
+		}
+	}
+	primary, secondary := statuses[0], statuses[1]
+	if secondary.Role == admin.Primary {
+		primary, secondary = secondary, primary
+	}
+	if primary.State == admin.InSync && secondary.State == admin.InSync && primary.Term == secondary.Term &&
+		primary.Role == admin.Primary && secondary.Role == admin.Secondary && primary.Serving && !secondary.Serving &&
+		primary.CanFailOver && primary.WitnessReachable && secondary.WitnessReachable {
+		return primary, nil
+	}
+	for _, status := range statuses {
+		err = errors.Join(err, fmt.Errorf("node %s is %s and %s in term %d, serving %t, witness reachable %t, problems %q",
+			status.Node, status.Role, status.State, status.Term, status.Serving, status.WitnessReachable, status.Problems))
+	}
+	return primary, err
+}
+
+// waitUntilInSync updates the pair's roles, and returns the term.
+func (p *pair) waitUntilInSync() (term uint64) {
+	p.waitUntil("the pair is in sync", func(ctx context.Context) error {
+		status, err := p.getSyncedStatus(ctx)
+		if err == nil {
+			p.primary, p.secondary, term = p.nodes[status.Node], p.nodes[status.Node.Peer()], status.Term
+		}
+		return err
+	})
+	return term
+}
+
+// isInSyncSince reports that no node has been excluded since the pair was in sync in term.
+func (p *pair) isInSyncSince(term uint64) bool {
+	status, err := p.getSyncedStatus(p.ctx)
+	return err == nil && status.Term == term
+}
+
+// waitForWrites requires every volume to acknowledge a new write.
+func (p *pair) waitForWrites() {
+	countVolumes := p.load.watchWrites()
+	p.waitUntil("every volume acknowledges a new write", func(context.Context) error {
+		if count := countVolumes(); count < len(p.load.volumes) {
+			return fmt.Errorf("only %d of %d volumes did", count, len(p.load.volumes))
+		}
+		return nil
+	})
+}
+
+// requireNoWrites requires that no write submitted from now on is acknowledged while during runs.
+func (p *pair) requireNoWrites(during func()) {
+	countVolumes := p.load.watchWrites()
+	if during(); countVolumes() > 0 {
+		p.check(errors.New("a write was acknowledged while no node was allowed to serve"))
+	}
+}
+
+func (p *pair) waitForWitnessRecord() {
+	p.waitUntil("the witness has a record", func(context.Context) error {
+		client, err := witness.Dial(p.witnessClient, p.primary.config.Pair)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		snapshot, err := client.Read()
+		if err == nil && snapshot.Record.Term == 0 {
+			return errors.New("the record is missing")
+		}
+		return err
+	})
+}
+
+// retainInSync calls Retain on every checker at a moment when the pair is in sync, and
+// returns the term.
+func (p *pair) retainInSync() uint64 {
+	for {
+		term := p.waitUntilInSync()
+		for _, volume := range p.load.volumes {
+			volume.checker.Retain()
+		}
+		if p.ctx.Err() != nil || p.isInSyncSince(term) {
+			return term
+		}
+	}
+}
+
+// crashNodes stops nodes of a pair that is in sync, and checks the images that they leave.
+func (p *pair) crashNodes(signal syscall.Signal, nodes ...*node) {
+	p.retainInSync()
+	p.stopNodes(signal, nodes...)
+	p.checkStoppedImages(nodes...)
+}
+
+func (p *pair) checkStoppedImages(nodes ...*node) {
+	p.runStep("check the images of the stopped nodes", func(context.Context) error {
+		return p.load.runOnVolumes(func(volume volumeLoad) error {
+			defer volume.checker.Release()
+			for _, server := range nodes {
+				image, err := history.ReadImage(server.config.ImagePath(volume.name), volume.name)
+				if err != nil {
+					return err
+				}
+				volume.checker.CheckImage(server.name, image, history.ImageOptions{})
+			}
+			return nil
+		})
+	})
+}
+
+// checkImages holds both images against the record and each other. The load must be paused.
+func (p *pair) checkImages() {
+	p.waitUntil("both images are read while in sync", func(context.Context) error {
+		term := p.retainInSync()
+		var checks []func()
+		for _, volume := range p.load.volumes {
+			defer volume.checker.Release()
+			busyBlocks := volume.checker.ListBusyBlocks()
+			var images [2]history.Image
+			for index, server := range p.nodes {
+				var err error
+				if images[index], err = history.ReadImage(server.config.ImagePath(volume.name), volume.name); err != nil {
+					return err
+				}
+				checks = append(checks, func() {
+					volume.checker.CheckImage(server.name, images[index], history.ImageOptions{Skipped: busyBlocks})
+				})
+			}
+			checks = append(checks, func() { volume.checker.CompareImages(images[0], images[1], busyBlocks) })
+		}
+		if !p.isInSyncSince(term) {
+			return fmt.Errorf("the pair left term %d", term)
+		}
+		for _, check := range checks {
+			check()
+		}
+		return nil
+	})
+}
+
+// runVerify runs one cycle of the product's verify. A cycle that a change of term interrupts is repeated.
+func (p *pair) runVerify() {
+	for isDone := false; !isDone && p.ctx.Err() == nil; {
+		term := p.waitUntilInSync()
+		p.runStep("run verify", func(ctx context.Context) error {
+			result, err := p.primary.admin.RunVerify(ctx, admin.Scope{}, nil)
+			p.reports = append(p.reports, result.Divergences...)
+			if isDone = err == nil; !isDone && ctx.Err() == nil && !p.isInSyncSince(term) {
+				p.logger.Info("verify was interrupted", "error", err)
+				return nil
+			}
+			return err
+		})
+	}
+}
+
+// checkReports holds the reports that appeared during this fault against the injected damage.
+func (p *pair) checkReports() {
+	p.runStep("check the divergence reports", func(ctx context.Context) error {
+		var newReports []divergence.Report
+		for _, server := range p.nodes {
+			stored, err := server.admin.ListDivergences(ctx)
+			if err != nil {
+				return err
+			}
+			for _, report := range stored {
+				// A later repair may update a report.
+				report.Repaired = false
+				if key, _ := json.Marshal(report); !p.seenReports[string(key)] {
+					p.seenReports[string(key)], newReports = true, append(newReports, report)
+				}
+			}
+		}
+		var excusedCauses []divergence.Cause
+		if p.nodes[0].wasKilled && p.nodes[1].wasKilled {
+			excusedCauses = append(excusedCauses, divergence.UncleanRestart)
+		}
+		if p.hasOldDisk {
+			excusedCauses = append(excusedCauses, divergence.OldDisk)
+		}
+		// The stored reports must cover the damage without the help of verify's result.
+		violations := history.CheckReports(newReports, p.damage, excusedCauses)
+		if len(violations) == 0 {
+			violations = history.CheckReports(append(newReports, p.reports...), p.damage, excusedCauses)
+		}
+		return joinViolations(violations[:min(len(violations), 10)])
+	})
+}
+
+// checkPromises pauses the load, makes every check of a recovered pair, and returns the
+// longest stall since the previous call.
+func (p *pair) checkPromises() time.Duration {
+	p.runStep("drain the guests", p.load.pause)
+	stall := time.Duration(p.longestStall.Swap(0))
+	// The images come first, so that verify cannot repair a difference unseen.
+	p.checkImages()
+	if len(p.load.getFindings().ListViolations(nil, 0)) > 0 {
+		p.check(errors.New("the history breaks a promise"))
+	}
+	p.load.resume()
+	p.runVerify()
+	p.checkReports()
+	p.reports, p.damage, p.hasOldDisk, p.nodes[0].wasKilled, p.nodes[1].wasKilled = nil, nil, false, false, false
+	return stall
+}

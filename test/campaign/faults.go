@@ -1,0 +1,293 @@
+package campaign
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"syscall"
+	"time"
+
+	"twindisk/test/history"
+)
+
+// Durations in this file are milliseconds, chosen around the default peer_timeout (500)
+// and takeover_timeout (3,000). Every fault ends with all processes running and the network healed.
+
+// nodeFaults are injected once with the primary as victim, and once with the secondary.
+var nodeFaults = map[string]func(p *pair, victim *node){
+	"kill-quick": func(p *pair, victim *node) { restartQuickly(p, victim, syscall.SIGKILL) },
+	"stop-quick": func(p *pair, victim *node) { restartQuickly(p, victim, syscall.SIGTERM) },
+	"kill-late":  func(p *pair, victim *node) { restartLate(p, victim, syscall.SIGKILL) },
+	"stop-late":  func(p *pair, victim *node) { restartLate(p, victim, syscall.SIGTERM) },
+	// The peer receives no reset, as when the victim's machine dies.
+	"kill-silent": func(p *pair, victim *node) {
+		p.retainInSync()
+		p.cutLink()
+		victim.wasKilled = true
+		p.stopProcess(&victim.process, syscall.SIGKILL)
+		p.checkStoppedImages(victim)
+		serveAlone(p)
+		p.healNetwork()
+		p.startNodes(victim)
+	},
+	"pause-short": func(p *pair, victim *node) { pauseNode(p, victim, func() { p.sleepBetween(50, 1200) }) },
+	"pause-long":  func(p *pair, victim *node) { pauseNode(p, victim, func() { serveAlone(p) }) },
+	"cut-from": func(p *pair, victim *node) {
+		p.cutFrom(victim)
+		p.sleepBetween(100, 4000)
+		p.healNetwork()
+	},
+	"isolate": func(p *pair, victim *node) {
+		p.cutWitness(bothDirections, victim)
+		p.cutLink()
+		serveAlone(p)
+		p.healNetwork()
+	},
+	// The victim's swap takes effect, but it does not learn so.
+	"lose-witness-replies": func(p *pair, victim *node) {
+		p.cutLink()
+		p.sleepBetween(350, 600)
+		p.cutWitness([]Direction{FromTarget}, victim)
+		p.sleepBetween(200, 3500)
+		p.healNetwork()
+	},
+	"empty-disk": func(p *pair, victim *node) {
+		p.crashNodes(p.drawStopSignal(), victim)
+		p.emptyDisk(victim)
+		if p.drawBool() {
+			serveAlone(p)
+		}
+		p.startNodes(victim)
+	},
+	"old-disk":               restoreOldDisk,
+	"second-fault-on-rejoin": injectSecondFault,
+}
+
+var pairFaults = map[string]func(p *pair){
+	"kill-both": func(p *pair) { restartBoth(p, syscall.SIGKILL) },
+	"stop-both": func(p *pair) { restartBoth(p, syscall.SIGTERM) },
+	"cut-link-short": func(p *pair) {
+		p.cutLink()
+		p.sleepBetween(20, 800)
+		p.healNetwork()
+	},
+	"cut-link-long": func(p *pair) {
+		p.cutLink()
+		p.waitForWrites()
+		p.sleepBetween(0, 3500)
+		p.healNetwork()
+	},
+	"reset-link": func(p *pair) {
+		for range 1 + p.random.IntN(4) {
+			p.logger.Info("reset the link")
+			p.nodes[0].peerProxy.Reset()
+			p.nodes[1].peerProxy.Reset()
+			p.sleepBetween(0, 200)
+		}
+	},
+	"cut-witness": func(p *pair) {
+		p.cutWitness(bothDirections, p.nodes[:]...)
+		p.sleepBetween(500, 3000)
+		p.waitForWrites()
+		p.healNetwork()
+	},
+	"cut-everything": func(p *pair) {
+		p.cutWitness(bothDirections, p.nodes[:]...)
+		p.cutLink()
+		p.requireNoWrites(func() {
+			// Sometimes the cut outlasts io_hold_timeout, so that requests fail.
+			if p.sleepBetween(1000, 4500); p.random.IntN(10) == 0 {
+				p.sleepBetween(15000, 15000)
+			}
+		})
+		p.healNetwork()
+	},
+	"kill-witness": func(p *pair) {
+		p.stopProcess(&p.witness, syscall.SIGKILL)
+		p.sleepBetween(0, 2000)
+		p.waitForWrites()
+		p.startProcess(&p.witness)
+		p.waitForWitnessRecord()
+	},
+	"kill-witness-and-node": func(p *pair) {
+		victim := p.drawNode()
+		p.retainInSync()
+		p.stopProcess(&p.witness, syscall.SIGKILL)
+		p.stopNodes(syscall.SIGKILL, victim)
+		p.checkStoppedImages(victim)
+		p.requireNoWrites(func() { p.sleepBetween(500, 4000) })
+		p.startNodes(victim)
+		// Two nodes that reconnect resume without the witness.
+		p.waitForWrites()
+		p.startProcess(&p.witness)
+		p.waitForWitnessRecord()
+	},
+	"empty-witness": func(p *pair) {
+		p.stopProcess(&p.witness, syscall.SIGKILL)
+		p.emptyWitness()
+		p.startProcess(&p.witness)
+		p.waitForWitnessRecord()
+	},
+	// The excluded node, which lacks writes, returns while the survivor is down.
+	"start-stale-node": func(p *pair) {
+		stale := p.drawNode()
+		p.crashNodes(p.drawStopSignal(), stale)
+		serveAlone(p)
+		p.stopNodes(p.drawStopSignal(), stale.peer)
+		p.startNodes(stale)
+		p.requireNoWrites(func() { p.sleepBetween(4000, 5000) })
+		p.startNodes(stale.peer)
+	},
+	"switchover": (*pair).switchOver,
+	"damage-read-blocks": func(p *pair) {
+		p.damageBlocks(history.ColdOffset, history.ColdLength)
+		p.sleepBetween(0, 1000)
+		p.runVerify()
+	},
+	"damage-unwritten-blocks": func(p *pair) {
+		p.damageBlocks(history.UnusedOffset, history.ExtentSize/2)
+		p.runVerify()
+	},
+	// The guests pause, since a write would remove the divergence before any cycle reached it.
+	"damage-written-blocks": func(p *pair) {
+		p.runStep("drain the guests", p.load.pause)
+		p.damageBlocks(p.options.Layout.GetExtentOffset(p.random.Int64N(p.options.Layout.ExtentCount)), history.ExtentSize)
+		p.runVerify()
+		p.load.resume()
+	},
+}
+
+var faults = buildFaults()
+
+func buildFaults() map[string]func(*pair) {
+	all := maps.Clone(pairFaults)
+	for kind, inject := range nodeFaults {
+		all[kind+"-primary"] = func(p *pair) { inject(p, p.primary) }
+		all[kind+"-secondary"] = func(p *pair) { inject(p, p.secondary) }
+	}
+	return all
+}
+
+// ListFaultKinds returns the names of all faults, sorted.
+func ListFaultKinds() []string { return slices.Sorted(maps.Keys(faults)) }
+
+// runFault injects one fault under load, waits for recovery, and checks every promise. It
+// returns the longest guest stall.
+func (p *pair) runFault(kind string) time.Duration {
+	p.sleepBetween(50, 300)
+	p.waitUntilInSync()
+	if p.ctx.Err() != nil {
+		return 0
+	}
+	p.logger.Info("=== " + kind)
+	p.startBurstSometimes()
+	faults[kind](p)
+	p.waitUntilInSync()
+	p.waitForWrites()
+	return p.checkPromises()
+}
+
+// startBurstSometimes starts measuring stalls, and in one case of three returns amid a burst.
+func (p *pair) startBurstSometimes() {
+	p.longestStall.Store(0)
+	if p.random.IntN(3) == 0 {
+		p.logger.Info("start a burst")
+		p.load.startBurst()
+		p.sleepBetween(10, 100)
+	}
+}
+
+// serveAlone waits until the survivor serves, and lets it get ahead of its peer.
+func serveAlone(p *pair) {
+	p.waitForWrites()
+	p.sleepBetween(100, 800)
+}
+
+func restartQuickly(p *pair, victim *node, signal syscall.Signal) {
+	p.crashNodes(signal, victim)
+	p.sleepBetween(0, 500)
+	p.startNodes(victim)
+}
+
+func restartLate(p *pair, victim *node, signal syscall.Signal) {
+	p.crashNodes(signal, victim)
+	serveAlone(p)
+	p.startNodes(victim)
+}
+
+func restartBoth(p *pair, signal syscall.Signal) {
+	p.crashNodes(signal, p.nodes[:]...)
+	first := p.drawNode()
+	p.startNodes(first)
+	p.sleepBetween(0, []int{100, 4000}[p.random.IntN(2)])
+	p.startNodes(first.peer)
+}
+
+func pauseNode(p *pair, victim *node, during func()) {
+	p.signalProcess(&victim.process, syscall.SIGSTOP)
+	during()
+	p.signalProcess(&victim.process, syscall.SIGCONT)
+}
+
+func restoreOldDisk(p *pair, victim *node) {
+	wasPrimary := victim == p.primary
+	p.crashNodes(p.drawStopSignal(), victim)
+	p.backUpDisk(victim)
+	p.startNodes(victim)
+	if p.waitUntilInSync(); (victim == p.primary) != wasPrimary {
+		p.switchOver()
+	}
+	p.waitForWrites()
+	// An old disk is recognized by its checkpoint number, which advances about once a second.
+	p.sleepBetween(2500, 3000)
+	p.startBurstSometimes()
+	p.crashNodes(p.drawStopSignal(), victim)
+	p.restoreDisk(victim)
+	if p.drawBool() {
+		serveAlone(p)
+	}
+	p.startNodes(victim)
+}
+
+// injectSecondFault disturbs the resync of target, which was excluded and may have lost its disk.
+func injectSecondFault(p *pair, target *node) {
+	p.crashNodes(syscall.SIGKILL, target)
+	p.waitForWrites()
+	p.load.startBurst()
+	if p.sleepBetween(100, 500); p.random.IntN(3) == 0 {
+		p.emptyDisk(target)
+	}
+	p.startNodes(target)
+	p.waitUntil("the nodes are connected", func(ctx context.Context) error {
+		status, err := target.admin.GetStatus(ctx)
+		if err == nil && !status.PeerConnected {
+			return fmt.Errorf("node %s has the problems %q", target.name, status.Problems)
+		}
+		return err
+	})
+	p.sleepBetween(0, []int{10, 100}[p.random.IntN(2)])
+	switch victim := p.drawNode(); p.random.IntN(6) {
+	case 0, 1:
+		p.stopNodes(p.drawStopSignal(), victim)
+		p.sleepBetween(0, []int{300, 4000}[p.random.IntN(2)])
+		p.startNodes(victim)
+	case 2:
+		p.stopNodes(syscall.SIGKILL, p.nodes[:]...)
+		p.startNodes(victim)
+		p.sleepBetween(0, 4000)
+		p.startNodes(victim.peer)
+	case 3:
+		pauseNode(p, victim, func() { p.sleepBetween(100, 4000) })
+	case 4:
+		p.cutLink()
+		p.sleepBetween(100, 4000)
+		p.healNetwork()
+	case 5:
+		p.cutWitness(bothDirections[p.random.IntN(2):], victim)
+		p.sleepBetween(100, 1000)
+		p.cutLink()
+		p.sleepBetween(100, 4000)
+		p.healNetwork()
+	}
+}

@@ -1,0 +1,173 @@
+package campaign
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"syscall"
+
+	"twindisk/internal/config"
+	"twindisk/test/history"
+)
+
+func (p *pair) drawBool() bool  { return p.random.IntN(2) == 0 }
+func (p *pair) drawNode() *node { return p.nodes[p.random.IntN(2)] }
+
+func (p *pair) drawStopSignal() syscall.Signal {
+	return []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}[p.random.IntN(2)]
+}
+
+func (p *pair) startNodes(nodes ...*node) {
+	for _, server := range nodes {
+		p.check(server.peer.peerProxy.Listen())
+		p.startProcess(&server.process)
+	}
+}
+
+// stopNodes stops nodes at the same time. Their peers' new connections are then refused.
+func (p *pair) stopNodes(signal syscall.Signal, nodes ...*node) {
+	var stops sync.WaitGroup
+	for _, server := range nodes {
+		server.wasKilled = server.wasKilled || signal == syscall.SIGKILL
+		stops.Go(func() {
+			p.stopProcess(&server.process, signal)
+			server.peer.peerProxy.Refuse()
+		})
+	}
+	stops.Wait()
+}
+
+// cutFrom silently holds back what sender sends to its peer.
+func (p *pair) cutFrom(senders ...*node) {
+	for _, sender := range senders {
+		p.logger.Info("cut the link from " + sender.name)
+		sender.peerProxy.SetBlocked(ToTarget, true)
+		sender.peer.peerProxy.SetBlocked(FromTarget, true)
+	}
+}
+
+func (p *pair) cutLink() { p.cutFrom(p.nodes[:]...) }
+
+// cutWitness cuts nodes off the witness, or with only FromTarget loses just its replies.
+func (p *pair) cutWitness(directions []Direction, nodes ...*node) {
+	for _, server := range nodes {
+		p.logger.Info("cut the witness connection of "+server.name, "directions", directions)
+		for _, direction := range directions {
+			server.witnessProxy.SetBlocked(direction, true)
+		}
+	}
+}
+
+var bothDirections = []Direction{ToTarget, FromTarget}
+
+// healNetwork ends every cut. The bytes held back either arrive late or are lost.
+func (p *pair) healNetwork() {
+	losesBytes := p.drawBool()
+	p.logger.Info("heal the network", "reset_connections", losesBytes)
+	for _, proxy := range p.proxies {
+		if losesBytes {
+			proxy.Reset()
+		}
+		proxy.SetBlocked(ToTarget, false)
+		proxy.SetBlocked(FromTarget, false)
+	}
+}
+
+func (p *pair) switchOver() {
+	target := p.drawNode()
+	p.runStep("switch over through "+target.name, target.admin.Switchover)
+}
+
+func (n *node) listDiskDirectories() []string {
+	return []string{n.config.VolumeDirectory(), n.config.MetadataDirectory()}
+}
+
+func (p *pair) emptyDisk(server *node) {
+	for _, directory := range server.listDiskDirectories() {
+		p.runStep("remove "+directory, func(context.Context) error { return os.RemoveAll(directory) })
+	}
+	p.hasOldDisk = true
+}
+
+func (p *pair) getBackupPath(directory string) string {
+	return filepath.Join(p.directory, "backup-"+filepath.Base(directory))
+}
+
+func (p *pair) backUpDisk(server *node) {
+	for _, directory := range server.listDiskDirectories() {
+		p.runStep("back up "+directory, func(ctx context.Context) error {
+			output, err := exec.CommandContext(ctx, "cp", "-a", "--", directory, p.getBackupPath(directory)).CombinedOutput()
+			if err != nil {
+				return fmt.Errorf("%w: %s", err, output)
+			}
+			return nil
+		})
+	}
+}
+
+func (p *pair) restoreDisk(server *node) {
+	p.emptyDisk(server)
+	for _, directory := range server.listDiskDirectories() {
+		p.runStep("restore "+directory, func(context.Context) error { return os.Rename(p.getBackupPath(directory), directory) })
+	}
+}
+
+func (p *pair) emptyWitness() {
+	p.runStep("empty the witness", func(context.Context) error {
+		settings, err := config.LoadWitness(p.witness.configPath)
+		if err != nil {
+			return err
+		}
+		// etcd keeps all its state in a directory called member.
+		paths, _ := filepath.Glob(filepath.Join(settings.DataDirectory, "*", "member"))
+		if len(paths) != 1 {
+			return fmt.Errorf("found %d etcd data directories in %s, expected 1", len(paths), settings.DataDirectory)
+		}
+		return os.RemoveAll(filepath.Dir(paths[0]))
+	})
+}
+
+// damageBlocks overwrites up to four blocks within a range of a random node's image, or
+// flips one bit there. It spares the blocks that an outstanding write may replace.
+func (p *pair) damageBlocks(offset, length int64) {
+	server, volume := p.drawNode(), p.load.volumes[p.random.IntN(len(p.load.volumes))]
+	blockCount, flipsOneBit := 1+p.random.Int64N(4), p.random.IntN(3) == 0
+	firstBlock := offset/history.BlockSize + p.random.Int64N(length/history.BlockSize-blockCount+1)
+	busyBlocks := volume.checker.ListBusyBlocks()
+	for block := firstBlock; block < firstBlock+blockCount; block++ {
+		if busyBlocks[block] {
+			continue
+		}
+		damage := history.Damage{Volume: volume.name, Node: server.name, Offset: block * history.BlockSize, Length: history.BlockSize}
+		p.damage = append(p.damage, damage)
+		p.runStep(fmt.Sprintf("damage %+v", damage), func(context.Context) error {
+			return damageBlock(server.config.ImagePath(volume.name), damage.Offset, flipsOneBit, p.random)
+		})
+	}
+}
+
+func damageBlock(path string, offset int64, flipsOneBit bool, random *rand.Rand) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	block := make([]byte, history.BlockSize)
+	if _, err := file.ReadAt(block, offset); err != nil {
+		return err
+	}
+	if flipsOneBit {
+		block[random.IntN(len(block))] ^= 1 << random.IntN(8)
+	} else {
+		for index := range block {
+			block[index] = byte(random.Uint32())
+		}
+	}
+	_, err = file.WriteAt(block, offset)
+	return errors.Join(err, file.Sync())
+}

@@ -1,0 +1,257 @@
+package campaign
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"twindisk/internal/cluster"
+	"twindisk/internal/config"
+	"twindisk/internal/control"
+	"twindisk/internal/divergence"
+	"twindisk/internal/guest/client"
+	"twindisk/internal/membership"
+	"twindisk/test/history"
+)
+
+const (
+	// operationTimeout bounds each wait for something that the product promises to do.
+	operationTimeout = time.Minute
+	pollInterval     = 10 * time.Millisecond
+	// backgroundVerifyRate keeps verify running during every fault.
+	backgroundVerifyRate = 8 << 20
+)
+
+// node is one server of a pair, with the proxies through which it dials.
+type node struct {
+	process
+	config                  *config.Node
+	admin                   *control.Client
+	peerProxy, witnessProxy *Proxy
+	peer                    *node
+	// wasKilled reports an unclean stop during the current fault.
+	wasKilled bool
+}
+
+// pair is two nodes with a witness of their own, so that its faults affect no other pair.
+// Its first failure cancels ctx. All later steps then return at once, so a fault reads as
+// a plain sequence of steps.
+type pair struct {
+	options   Options
+	directory string
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	random    *rand.Rand
+	logFile   *os.File
+	logger    *slog.Logger
+
+	nodes [2]*node
+	// primary and secondary are the roles when the pair was last seen in sync.
+	primary, secondary *node
+	witness            process
+	witnessClient      config.WitnessClient
+	proxies            []*Proxy
+	load               *load
+
+	longestStall atomic.Int64
+	seenReports  map[string]bool
+	// The following describe the current fault.
+	reports    []divergence.Report
+	damage     []history.Damage
+	hasOldDisk bool
+}
+
+// startPair returns a pair that must be stopped, even if it has failed.
+func startPair(ctx context.Context, options Options, directory string) *pair {
+	p := &pair{options: options, directory: directory, seenReports: map[string]bool{}, logger: slog.New(slog.DiscardHandler)}
+	p.ctx, p.cancel = context.WithCancelCause(ctx)
+	if !p.check(p.createCluster()) {
+		return p
+	}
+	p.witness = process{name: "witness", configPath: cluster.WitnessConfigPath(directory), start: cluster.StartWitness}
+	p.startProcess(&p.witness)
+	for index, created := range p.nodes {
+		created.peer, created.admin = p.nodes[1-index], control.NewClient(created.config.ControlSocketPath())
+	}
+	p.startNodes(p.nodes[:]...)
+	p.waitUntilInSync()
+	var err error
+	p.load, err = startLoad(directory, options.LoadOptions, p.listEndpoints, p.recordStall)
+	if p.check(err) {
+		p.waitForWrites()
+		p.checkPromises()
+	}
+	return p
+}
+
+func (p *pair) createCluster() (err error) {
+	if err := os.Mkdir(p.directory, 0o755); err != nil {
+		return err
+	}
+	if p.logFile, err = os.Create(filepath.Join(p.directory, "faults.log")); err != nil {
+		return err
+	}
+	p.logger = slog.New(slog.NewTextHandler(p.logFile, nil))
+	err = cluster.Up(p.ctx, cluster.Options{
+		Directory: p.directory, Executable: p.options.Executable, VerifyRate: backgroundVerifyRate,
+		Volumes: p.options.VolumeCount, VolumeSize: p.options.Layout.VolumeSize,
+	})
+	if err != nil {
+		return err
+	}
+	// The pair restarts the processes as its own children, which dial through its proxies.
+	if err := cluster.Down(context.WithoutCancel(p.ctx), p.directory); err != nil {
+		return err
+	}
+	for index := range p.nodes {
+		if p.nodes[index], err = p.insertProxies(cluster.NodeConfigPath(p.directory, 0, membership.Node(index))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pair) insertProxies(configPath string) (*node, error) {
+	settings, err := config.LoadNode(configPath)
+	if err != nil {
+		return nil, err
+	}
+	p.witnessClient = settings.Witness
+	var proxies [2]*Proxy
+	for index, target := range []string{settings.PeerAddress, settings.Witness.ListAddresses()[0]} {
+		// The target's IP address is the one that its certificate names.
+		host, _, err := net.SplitHostPort(target)
+		if err != nil {
+			return nil, err
+		}
+		if proxies[index], err = StartProxy(Address{"tcp", net.JoinHostPort(host, "0")}, Address{"tcp", target}); err != nil {
+			return nil, err
+		}
+		p.proxies = append(p.proxies, proxies[index])
+	}
+	settings.PeerAddress, settings.Witness.Endpoints = proxies[0].GetAddress(), []string{proxies[1].GetAddress()}
+	if err := os.Remove(configPath); err != nil {
+		return nil, err
+	}
+	return &node{
+		process: process{name: settings.Node.String(), configPath: configPath, start: cluster.StartNode},
+		config:  settings, peerProxy: proxies[0], witnessProxy: proxies[1],
+	}, config.Save(configPath, settings)
+}
+
+func (p *pair) listEndpoints(volume string) (endpoints []history.Endpoint) {
+	for _, server := range p.nodes {
+		nbd := client.NodeTarget(client.NBD, server.config.RunDirectory, volume)
+		endpoints = append(endpoints,
+			history.Endpoint{Node: server.name, Target: client.NodeTarget(client.VhostUser, server.config.RunDirectory, volume)},
+			history.Endpoint{Node: server.name, Target: nbd},
+			history.Endpoint{Node: server.name, Target: nbd, ReadOnly: true})
+	}
+	return endpoints
+}
+
+func (p *pair) recordStall(_ string, start, end time.Time) {
+	for stall := int64(end.Sub(start)); ; {
+		if longest := p.longestStall.Load(); stall <= longest || p.longestStall.CompareAndSwap(longest, stall) {
+			return
+		}
+	}
+}
+
+// check records err as the pair's failure, and reports that the pair has not failed.
+func (p *pair) check(err error) bool {
+	if err != nil {
+		p.cancel(err)
+	}
+	return p.ctx.Err() == nil
+}
+
+// runStep calls step with a timeout, unless the pair has failed.
+func (p *pair) runStep(description string, step func(context.Context) error) {
+	if p.ctx.Err() != nil {
+		return
+	}
+	p.logger.Info(description)
+	ctx, cancel := context.WithTimeout(p.ctx, operationTimeout)
+	defer cancel()
+	if err := step(ctx); err != nil {
+		p.cancel(fmt.Errorf("%s: %w", description, err))
+	}
+}
+
+// waitUntil polls getObstacle until it returns nil.
+func (p *pair) waitUntil(description string, getObstacle func(context.Context) error) {
+	p.runStep("wait until "+description, func(ctx context.Context) error {
+		for deadline := time.Now().Add(operationTimeout - time.Second); ; time.Sleep(pollInterval) {
+			err := getObstacle(ctx)
+			if err == nil {
+				return nil
+			}
+			if ctx.Err() != nil || time.Now().After(deadline) {
+				return fmt.Errorf("timeout after %v: %w", operationTimeout, err)
+			}
+		}
+	})
+}
+
+// sleepBetween sleeps for a random duration, in milliseconds.
+func (p *pair) sleepBetween(minimum, maximum int) {
+	select {
+	case <-time.After(time.Duration(minimum*1000+p.random.IntN((maximum-minimum)*1000+1)) * time.Microsecond):
+	case <-p.ctx.Done():
+	}
+}
+
+// stop ends the pair's processes, and returns its failure. After a failure it saves each
+// node's status, and has it write its goroutines to its log.
+func (p *pair) stop() error {
+	failure := context.Cause(p.ctx)
+	p.cancel(nil)
+	signal := syscall.SIGKILL
+	if failure != nil {
+		signal = syscall.SIGQUIT
+	}
+	for _, server := range p.nodes {
+		if server != nil && server.admin != nil && failure != nil {
+			ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+			status, err := server.admin.GetStatus(ctx)
+			cancel()
+			encoded, _ := json.Marshal(status)
+			p.logger.Info("final status", "node", server.name, "error", err, "status", json.RawMessage(encoded))
+		}
+	}
+	for _, server := range p.nodes {
+		if server != nil {
+			server.terminate(signal)
+		}
+	}
+	p.witness.terminate(syscall.SIGKILL)
+	for _, proxy := range p.proxies {
+		proxy.Close()
+	}
+	if p.load != nil {
+		failure = errors.Join(failure, p.load.stop(), joinViolations(p.load.getFindings().ListViolations(nil, 0)))
+	}
+	if p.logFile != nil {
+		fmt.Fprintln(p.logFile, "result:", failure)
+		p.logFile.Close()
+	}
+	return failure
+}
+
+func joinViolations(violations []history.Violation) error {
+	var all []error
+	for _, violation := range violations {
+		all = append(all, violation)
+	}
+	return errors.Join(all...)
+}

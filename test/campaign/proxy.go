@@ -1,0 +1,171 @@
+package campaign
+
+import (
+	"net"
+	"sync"
+	"time"
+)
+
+// keepAlive ends a TCP connection to a machine that restarted within a second, and one to
+// a machine that stays unreachable within a minute.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 60}
+
+// Address is the address of a "tcp" or "unix" stream socket.
+type Address struct{ Network, Address string }
+
+// Direction is one of the two byte streams of a Proxy's connections.
+type Direction int
+
+// The directions of a Proxy.
+const (
+	ToTarget Direction = iota
+	FromTarget
+)
+
+// Proxy copies bytes between each connection that it accepts and one fixed target. It
+// interprets none of them.
+type Proxy struct {
+	address, target Address
+
+	mutex   sync.Mutex
+	changed *sync.Cond
+	// listener is nil while connections are refused.
+	listener  net.Listener
+	isBlocked [2]bool
+	// sockets holds both ends of every connection.
+	sockets map[net.Conn]bool
+}
+
+// StartProxy listens on address. See GetAddress for a port of 0.
+func StartProxy(address, target Address) (*Proxy, error) {
+	proxy := &Proxy{address: address, target: target, sockets: map[net.Conn]bool{}}
+	proxy.changed = sync.NewCond(&proxy.mutex)
+	return proxy, proxy.Listen()
+}
+
+// GetAddress returns the address on which the proxy listens.
+func (p *Proxy) GetAddress() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.address.Address
+}
+
+// Listen undoes Refuse.
+func (p *Proxy) Listen() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.listener != nil {
+		return nil
+	}
+	listener, err := net.Listen(p.address.Network, p.address.Address)
+	if err != nil {
+		return err
+	}
+	p.listener, p.address.Address = listener, listener.Addr().String()
+	go func() {
+		for {
+			accepted, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go p.serveConnection(accepted)
+		}
+	}()
+	return nil
+}
+
+// Refuse makes new connections fail, as they do when the target has no listener.
+func (p *Proxy) Refuse() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.listener != nil {
+		p.listener.Close()
+		p.listener = nil
+	}
+}
+
+// SetBlocked holds back or releases one direction, including its end of stream. New
+// connections reach the target only while neither direction is blocked.
+func (p *Proxy) SetBlocked(direction Direction, isBlocked bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isBlocked[direction] = isBlocked
+	p.changed.Broadcast()
+}
+
+// Reset closes all connections, and drops the bytes held back.
+func (p *Proxy) Reset() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for socket := range p.sockets {
+		socket.Close()
+	}
+	clear(p.sockets)
+	p.changed.Broadcast()
+}
+
+// Close stops the proxy.
+func (p *Proxy) Close() {
+	p.Refuse()
+	p.Reset()
+}
+
+func (p *Proxy) addSocket(socket net.Conn) {
+	if tcp, ok := socket.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAliveConfig(keepAlive) // It fails only for a connection that is already lost.
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.sockets[socket] = true
+}
+
+func (p *Proxy) closeSocket(socket net.Conn) {
+	socket.Close()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delete(p.sockets, socket)
+	p.changed.Broadcast()
+}
+
+// waitUntilUnblocked returns false if socket is closed first.
+func (p *Proxy) waitUntilUnblocked(socket net.Conn, direction Direction) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for p.isBlocked[direction] && p.sockets[socket] {
+		p.changed.Wait()
+	}
+	return p.sockets[socket]
+}
+
+func (p *Proxy) serveConnection(accepted net.Conn) {
+	p.addSocket(accepted)
+	defer p.closeSocket(accepted)
+	if !p.waitUntilUnblocked(accepted, ToTarget) || !p.waitUntilUnblocked(accepted, FromTarget) {
+		return
+	}
+	dialed, err := net.DialTimeout(p.target.Network, p.target.Address, time.Second)
+	if err != nil {
+		return
+	}
+	p.addSocket(dialed)
+	defer p.closeSocket(dialed)
+	var copiers sync.WaitGroup
+	copiers.Go(func() { p.copyBytes(dialed, accepted, ToTarget) })
+	p.copyBytes(accepted, dialed, FromTarget)
+	copiers.Wait()
+}
+
+// copyBytes passes the end of source on by closing destination.
+func (p *Proxy) copyBytes(destination, source net.Conn, direction Direction) {
+	defer p.closeSocket(destination)
+	buffer := make([]byte, 128<<10)
+	for {
+		length, readErr := source.Read(buffer)
+		if !p.waitUntilUnblocked(destination, direction) {
+			return
+		}
+		if _, err := destination.Write(buffer[:length]); err != nil || readErr != nil {
+			return
+		}
+	}
+}

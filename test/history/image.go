@@ -1,0 +1,154 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// Image holds the decoded blocks of a raw image that are not all zeros, by block index.
+type Image map[int64][sectorsPerBlock]Content
+
+// BlockSet is a set of block indexes.
+type BlockSet map[int64]bool
+
+// ReadImage decodes the regular file at path as a copy of volume. It skips holes.
+func ReadImage(path, volume string) (Image, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	image, codec, buffer := Image{}, newCodec(volume), make([]byte, 64*BlockSize)
+	for offset := int64(0); ; offset += int64(len(buffer)) {
+		if offset, err = file.Seek(offset, unix.SEEK_DATA); errors.Is(err, unix.ENXIO) {
+			return image, nil
+		} else if err != nil {
+			return nil, err
+		}
+		offset -= offset % BlockSize
+		length, err := file.ReadAt(buffer, offset)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+		for start := 0; start+BlockSize <= length; start += BlockSize {
+			index := (offset + int64(start)) / BlockSize
+			var block [sectorsPerBlock]Content
+			for sector := range block {
+				block[sector] = codec.decodeSector(buffer[start+sector*SectorSize:], index*sectorsPerBlock+int64(sector))
+			}
+			if block != [sectorsPerBlock]Content{} {
+				image[index] = block
+			}
+		}
+	}
+}
+
+// retention keeps the versions that became obsolete since tick, by sector index.
+type retention struct {
+	tick     Tick
+	versions map[int64][]*version
+}
+
+// Retain fixes the moment against which CheckImage judges, while guests continue. Memory
+// grows until Release.
+func (c *Checker) Retain() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.retention = &retention{c.clock, map[int64][]*version{}}
+}
+
+// Release undoes Retain.
+func (c *Checker) Release() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.retention = nil
+}
+
+// ListBusyBlocks returns the blocks that an outstanding update may still change.
+func (c *Checker) ListBusyBlocks() BlockSet {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	busy := BlockSet{}
+	for index, block := range c.blocks {
+		for sector := range block {
+			if slices.ContainsFunc(block[sector].versions, func(v *version) bool { return !v.update.hasEndedBefore(c.clock + 1) }) {
+				busy[index] = true
+			}
+		}
+	}
+	return busy
+}
+
+// ImageOptions says how an image was taken.
+type ImageOptions struct {
+	// AfterPowerLoss requires only the durable writes, and not all acknowledged ones.
+	AfterPowerLoss bool
+	// Skipped holds the blocks that may have changed while the image was read.
+	Skipped BlockSet
+}
+
+// CheckImage checks the image of a node that was in sync at Retain, and was read since.
+// The image must hold every write acknowledged before Retain. If it holds a write that was
+// submitted after a flush, it must also hold every write acknowledged before that flush.
+func (c *Checker) CheckImage(node string, image Image, options ImageOptions) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var barrier Tick
+	for index, block := range image {
+		c.getBlock(index)
+		for _, content := range block {
+			barrier = max(barrier, content.Barrier)
+		}
+	}
+	for _, blockIndex := range slices.Sorted(maps.Keys(c.blocks)) {
+		if options.Skipped[blockIndex] {
+			continue
+		}
+		for position, content := range image[blockIndex] {
+			index := blockIndex*sectorsPerBlock + int64(position)
+			versions := c.blocks[blockIndex][position].versions
+			if retained := c.retention.versions[index]; retained != nil {
+				versions = slices.Concat(retained, versions)
+			}
+			tick := c.retention.tick
+			describe := func() string {
+				return fmt.Sprintf("the image of node %s holds %v at offset %d; %s", node, content, index*SectorSize, describeVersions(versions, tick))
+			}
+			switch stored, _ := findVersion(versions, content); {
+			case c.rejectContent(content, describe):
+			case stored == nil:
+				c.addViolation(LostDurableWrite, "%s", describe())
+			case !options.AfterPowerLoss && !stored.isCurrentAt(tick):
+				c.addRollback(LostWrite, stored.lastSuccessorTime, describe)
+			case !stored.isCurrentAt(barrier):
+				tick = barrier
+				c.addRollback(EpochOrder, stored.firstSuccessorTime, describe)
+			}
+		}
+	}
+}
+
+// CompareImages requires the two copies to be identical outside skipped.
+func (c *Checker) CompareImages(a, b Image, skipped BlockSet) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	different := BlockSet{}
+	for _, image := range []Image{a, b} {
+		for index := range image {
+			if a[index] != b[index] && !skipped[index] {
+				different[index] = true
+			}
+		}
+	}
+	if len(different) > 0 {
+		first := slices.Min(slices.Collect(maps.Keys(different)))
+		c.addViolation(DifferentCopies, "%d blocks differ; at offset %d node a holds %v and node b holds %v",
+			len(different), first*BlockSize, a[first], b[first])
+	}
+}
