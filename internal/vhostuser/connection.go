@@ -1,0 +1,207 @@
+package vhostuser
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// connection handles the control messages of one front end on its own goroutine.
+// Whatever can block, such as socket I/O, mmap and close, happens there. It
+// reaches its device only through the loop.
+type connection struct {
+	options    *Options
+	socket     *net.UnixConn
+	device     *device
+	peerPID    int32
+	acceptTime time.Time
+	// disconnect ends the connection. Any goroutine may call it, and the first cause counts.
+	disconnect context.CancelCauseFunc
+	done       chan struct{}
+	// isCurrent is set once the front end is known to belong to this tenure.
+	isCurrent atomic.Bool
+
+	protocolFeatures uint64
+	regions          map[uint64]mapping // By guest address.
+}
+
+// serve handles messages until the connection ends, releases its resources, and
+// returns the cause. ctx is the context that disconnect cancels.
+func (c *connection) serve(ctx context.Context) error {
+	d := c.device
+	watchdogContext, stopWatchdog := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopWatchdog()
+	go d.signaler.runWatchdog(watchdogContext, c.disconnect)
+
+	isAborted := make(chan struct{})
+	context.AfterFunc(ctx, func() {
+		// The guest may reuse its memory as soon as the front end sees the socket close.
+		d.loop.Call(func() { d.abort(nil) })
+		_ = c.socket.Close()
+		close(isAborted)
+	})
+	d.loop.Call(func() { d.server.device = d })
+	c.checkAttachmentRecord()
+	for ctx.Err() == nil {
+		if err := c.handleNextMessage(); err != nil {
+			c.disconnect(err)
+		}
+	}
+	<-isAborted
+	c.releaseResources()
+	return context.Cause(ctx)
+}
+
+func (c *connection) releaseResources() {
+	d := c.device
+	c.waitUntil(d.isIdle)
+	d.loop.Call(func() {
+		d.server.device = nil
+		for _, q := range d.queues {
+			q.stop()
+		}
+	})
+	for _, q := range d.queues {
+		closeFD(q.kickFD)
+		d.signaler.closeNotifier(q.call)
+	}
+	closeFD(d.backendChannelFD)
+	for _, region := range c.regions {
+		region.unmap()
+	}
+	if d.inflight != nil {
+		d.inflight.unmap()
+	}
+}
+
+// isEnding reports whether either side has closed the socket.
+func (c *connection) isEnding() bool {
+	isOpen := false
+	_ = controlSocket(c.socket, func(fd int) error {
+		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+		isOpen = readyCount <= 0
+		return err
+	})
+	return !isOpen
+}
+
+// callOnLoop runs action on the loop, and waits for it.
+func (c *connection) callOnLoop(action func() error) (err error) {
+	c.device.loop.Call(func() { err = action() })
+	return err
+}
+
+// callOnQueue runs action on the loop for the queue with the given index, and waits for it.
+func (c *connection) callOnQueue(index uint32, action func(*queue) error) error {
+	return c.callOnLoop(func() error {
+		q, err := c.device.getQueue(index)
+		if err != nil {
+			return err
+		}
+		return action(q)
+	})
+}
+
+// waitUntil returns once condition, which runs on the loop, holds at the end of a turn.
+func (c *connection) waitUntil(condition func() bool) {
+	d, done := c.device, make(chan struct{})
+	d.loop.Post(func() {
+		d.onTurnEnd = func() {
+			if condition() {
+				d.onTurnEnd = nil
+				close(done)
+			}
+		}
+		d.scheduleTurnEnd()
+	})
+	<-done
+}
+
+func (c *connection) handleNextMessage() error {
+	var m message
+	defer m.closeFDs()
+	if err := m.receive(c.socket); err != nil {
+		return err
+	}
+	if err := c.dispatchMessage(&m); err != nil {
+		return fmt.Errorf("vhost-user message %d: %w", m.kind, err)
+	}
+	return nil
+}
+
+func (c *connection) dispatchMessage(m *message) error {
+	switch m.kind {
+	case messageGetFeatures:
+		return c.sendReply(m, nil, uint64(offeredFeatures))
+	case messageGetProtocolFeatures:
+		return c.sendReply(m, nil, uint64(offeredProtocolFeatures))
+	case messageGetQueueNum:
+		return c.sendReply(m, nil, uint64(maxQueueCount))
+	case messageGetMaxMemSlots:
+		return c.sendReply(m, nil, uint64(maxRegionCount))
+	case messageGetConfig:
+		return c.getConfig(m)
+	case messageGetVringBase:
+		return c.getVringBase(m)
+	case messageGetInflightFD:
+		return c.getInflightFD(m)
+	default:
+		return c.acknowledge(m, c.applyMessage(m))
+	}
+}
+
+// applyMessage handles the messages that have no reply of their own.
+func (c *connection) applyMessage(m *message) error {
+	switch m.kind {
+	case messageSetOwner, messageSetVringErr: // A failed device disconnects instead of signaling.
+		return nil
+	case messageResetOwner:
+		return c.stopAllQueues()
+	case messageSetFeatures:
+		return c.setFeatures(m)
+	case messageSetProtocolFeatures:
+		return m.decode(&c.protocolFeatures)
+	case messageSetBackendReqFD:
+		return c.setBackendChannel(m)
+	case messageSetInflightFD:
+		return c.setInflightFD(m)
+	case messageSetMemTable:
+		return c.setMemoryTable(m)
+	case messageAddMemReg:
+		return c.addMemoryRegion(m)
+	case messageRemMemReg:
+		return c.removeMemoryRegion(m)
+	case messageSetVringNum, messageSetVringBase, messageSetVringEnable:
+		return c.setVringState(m)
+	case messageSetVringAddr:
+		return c.setVringAddresses(m)
+	case messageSetVringKick:
+		return c.setVringKick(m)
+	case messageSetVringCall:
+		return c.setVringCall(m)
+	default:
+		return errors.New("the message type is not supported")
+	}
+}
+
+// acknowledge reports result to a front end that asked for it, and returns result.
+func (c *connection) acknowledge(m *message, result error) error {
+	if m.flags&flagNeedReply == 0 || c.protocolFeatures&protocolReplyAck == 0 {
+		return result
+	}
+	if result != nil {
+		_ = c.sendReply(m, nil, uint64(1)) // result ends the connection in any case.
+		return result
+	}
+	return c.sendReply(m, nil, uint64(0))
+}
+
+func (c *connection) sendReply(m *message, control []byte, values ...any) error {
+	_, _, err := c.socket.WriteMsgUnix(encodeMessage(m.kind, flagReply, values...), control, nil)
+	return err
+}

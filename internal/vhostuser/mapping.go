@@ -1,0 +1,47 @@
+package vhostuser
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// mapping is a shared mapping of a part of a front end's file.
+type mapping struct {
+	pages []byte
+	data  []byte // The requested part of pages.
+}
+
+// mapFile maps size bytes at offset of fd, which stays open.
+func mapFile(fd int, offset, size uint64) (mapping, error) {
+	var file unix.Stat_t
+	var fileSystem unix.Statfs_t
+	if err := errors.Join(unix.Fstat(fd, &file), unix.Fstatfs(fd, &fileSystem)); err != nil {
+		return mapping{}, fmt.Errorf("inspect shared memory file: %w", err)
+	}
+	// The server of a FUSE file could block the loop in a page fault.
+	if file.Mode&unix.S_IFMT != unix.S_IFREG || fileSystem.Type == unix.FUSE_SUPER_MAGIC {
+		return mapping{}, errors.New("shared memory must be a regular file, and not on FUSE")
+	}
+	if fileSize := uint64(file.Size); size == 0 || offset > fileSize || size > fileSize-offset {
+		return mapping{}, fmt.Errorf("region of %d bytes at offset %d is empty or outside its file of %d bytes", size, offset, fileSize)
+	}
+	pageSize := uint64(os.Getpagesize())
+	if fileSystem.Type == unix.HUGETLBFS_MAGIC {
+		pageSize = uint64(fileSystem.Bsize)
+	}
+	padding := offset % pageSize
+	length := (padding + size + pageSize - 1) / pageSize * pageSize
+	pages, err := unix.Mmap(fd, int64(offset-padding), int(length), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_NORESERVE)
+	if err != nil {
+		return mapping{}, fmt.Errorf("map %d bytes of shared memory: %w", size, err)
+	}
+	_ = unix.Madvise(pages, unix.MADV_DONTDUMP) // Keeps guest memory out of core dumps.
+	return mapping{pages: pages, data: pages[padding : padding+size]}, nil
+}
+
+func (m mapping) unmap() {
+	_ = unix.Munmap(m.pages) // Fails only for a slice that Mmap did not return.
+}
