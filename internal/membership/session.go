@@ -36,6 +36,8 @@ type session struct {
 	plan      Plan
 	peerDisk  string
 	startedAt time.Duration
+	// leaseExpiry ends the time in which the secondary has promised not to take over.
+	leaseExpiry time.Duration
 	// isReady means that writes are mirrored, and isSynced that both disks hold every acknowledged write.
 	isReady, isSynced bool
 	// isJoining forbids serving alone, so that the peer stays in sync until the record says so.
@@ -149,6 +151,12 @@ func (m *Machine) Hear(now time.Duration) {
 	} else if m.session.isReady {
 		m.contactAt = now
 	}
+}
+
+// RenewLease reports that the secondary has heard the message sent at sentAt, and returns the lease's expiry.
+func (m *Machine) RenewLease(sentAt time.Duration) time.Duration {
+	m.session.leaseExpiry = sentAt + LeaseDuration*9/10
+	return m.session.leaseExpiry
 }
 
 // Excuse reports that this process did not run for delay, so the peer's silence meanwhile is no evidence.

@@ -50,7 +50,7 @@ func (m *Machine) Next(now time.Duration) Action {
 	if m.witness.isBusy || m.exclusion != notExcluding {
 		return Action{}
 	}
-	isDeciding := m.state.Pending != NoSwap || m.wantsExclusion(now) || m.wantsRejoin() || m.state.OwesTerm || m.mayWriteRecord()
+	isDeciding := m.state.Pending != NoSwap || m.wantsExclusion(now) || m.wantsRejoin() || m.state.OwesTerm || m.mayWriteRecord(now)
 	age := now - m.witness.answeredAt
 	// A swap follows only a successful read, so that an outage leaves none pending.
 	if isDeciding && m.witness.isKnown && m.witness.isReachable && age < decisionPollInterval {
@@ -74,7 +74,7 @@ func (m *Machine) decide(now time.Duration) Action {
 	next.Term++
 	switch {
 	case m.witness.record != m.state.Record || next.Term == 1:
-		if !m.mayWriteRecord() {
+		if !m.mayWriteRecord(now) {
 			return Action{}
 		}
 		if next.Term == 1 {
@@ -124,7 +124,7 @@ func (m *Machine) applyPending(next *Record) {
 
 // mayWriteRecord reports whether the witness's record is missing or outdated, and
 // this node is entitled to replace it. Such a record is never permission by itself.
-func (m *Machine) mayWriteRecord() bool {
+func (m *Machine) mayWriteRecord(now time.Duration) bool {
 	own, seen := m.state.Record, m.witness.record
 	switch {
 	case own.Term == 0:
@@ -132,7 +132,8 @@ func (m *Machine) mayWriteRecord() bool {
 	case seen == own || seen.Term > 0 && seen.PairID != own.PairID || !m.IsPrimary() || m.stored.Record != own:
 		return false
 	}
-	return own.Term == own.ForcedTerm || m.session != nil && m.session.isReady
+	// The lease proves that the peer did not take over before the witness lost its record.
+	return own.Term == own.ForcedTerm || m.session != nil && m.session.isReady && now < m.session.leaseExpiry
 }
 
 func (m *Machine) wantsRejoin() bool {

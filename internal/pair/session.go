@@ -167,7 +167,7 @@ func (p *Pair) handleMessage(s *session, message *wire.Message) error {
 		p.send(s, &wire.Message{})
 	} else if message.Echo > 0 {
 		s.echoedAt = max(s.echoedAt, message.Echo)
-		p.shared.LeaseExpiry.Store(int64(message.Echo + membership.LeaseDuration*9/10))
+		p.shared.LeaseExpiry.Store(int64(p.machine.RenewLease(message.Echo)))
 	}
 	switch {
 	case message.Goodbye == wire.DiskFailed:

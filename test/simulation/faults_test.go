@@ -53,6 +53,7 @@ func runRandomFaults(s *simulation) {
 		faults[s.Random.IntN(len(faults))](membership.Node(s.Random.IntN(2)))
 	}
 	f.heal(nodeA)
+	s.RunFor(time.Second) // Resets that a cut has delayed arrive.
 	s.waitUntil(recoveryTimeout, "recovered", func() bool {
 		f.restart(nodeA)
 		f.restart(nodeB)

@@ -181,7 +181,7 @@ func (g *guests) checkAcknowledgement(a *attachment, request *block.Request, w *
 	}
 	for _, holder := range []membership.Node{id, id.Peer()} {
 		if !g.isExcluded(holder) && g.lostCacheAt[holder] < w.startedAt && (!g.hasBadDisk[holder] || g.isExcluded(holder.Peer()) && g.excludedAt < w.startedAt) {
-			isDurable := request.FUA || g.isExcluded(id.Peer()) && g.excludedAt < w.startedAt
+			isDurable := request.FUA || g.isExcluded(id.Peer()) && g.excludedAt < w.startedAt && g.Witness.GetSnapshot().Record == g.record
 			g.requireOnDisk("P1: an acknowledged write", holder, a.Name, request.Offset, request.Length, isDurable, isThisWrite)
 		}
 	}
