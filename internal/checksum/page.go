@@ -14,7 +14,8 @@ const (
 	indexOffset      = 4
 	volumeIDOffset   = 8
 	generationOffset = 16
-	pageHeaderSize   = 24
+	originOffset     = 24
+	pageHeaderSize   = 32
 	sumSize          = 4
 	sumsPerPage      = (pageSize - pageHeaderSize) / sumSize
 )
@@ -74,6 +75,18 @@ func (p page) fillSums(first, end int, sum Sum) {
 
 func (p page) getGeneration() uint64 { return binary.LittleEndian.Uint64(p[generationOffset:]) }
 
+// initializeSums discards the page's history, and records generation as its origin.
+func (p page) initializeSums(sum Sum, generation uint64) {
+	binary.LittleEndian.PutUint64(p[originOffset:], generation)
+	p.fillSums(0, sumsPerPage, sum)
+}
+
+// isDerivedFrom reports whether p is the version with the given generation, or
+// results from it by updates alone, with no entries lost.
+func (p page) isDerivedFrom(generation uint64) bool {
+	return p.getGeneration() == generation || binary.LittleEndian.Uint64(p[originOffset:]) <= generation
+}
+
 func (p page) writeHeader(volumeID uint64, index int, generation uint64) {
 	binary.LittleEndian.PutUint32(p[indexOffset:], uint32(index))
 	binary.LittleEndian.PutUint64(p[volumeIDOffset:], volumeID)
@@ -85,7 +98,7 @@ func (p page) writeHeader(volumeID uint64, index int, generation uint64) {
 func (p page) isValid(volumeID uint64, index int, minGeneration uint64) bool {
 	return binary.LittleEndian.Uint32(p[indexOffset:]) == uint32(index) &&
 		binary.LittleEndian.Uint64(p[volumeIDOffset:]) == volumeID &&
-		p.getGeneration() >= minGeneration &&
+		p.getGeneration() >= minGeneration && p.getGeneration() <= maxGeneration &&
 		binary.LittleEndian.Uint32(p) == crc32.Checksum(p[indexOffset:], castagnoli)
 }
 

@@ -81,10 +81,12 @@ func (r *pageRead) validatePage(target *segment) page {
 	case !content.isValid(r.table.volumeID, r.pageIndex, state.generation):
 		r.table.discardPage(target, pageInSegment, errInvalidPage)
 	case content.getGeneration() > state.generation:
-		// The page was written between the last Flush and a crash, and may have lost entries.
+		// The page was written after the summary that Open received.
 		r.table.generation = max(r.table.generation, content.getGeneration())
 		target.setPageState(pageInSegment, content.computeState(content.getGeneration()))
-		target.dropConditionalRuns()
+		if !content.isDerivedFrom(state.generation) {
+			target.dropConditionalRuns()
+		}
 	}
 	if !target.getPageState(pageInSegment).isStored() {
 		return nil

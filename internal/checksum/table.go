@@ -140,7 +140,7 @@ func (t *Table) FillUnknown(first, count int64) {
 }
 
 // HasUnknown reports, without I/O, whether any of count blocks from first may be
-// Unknown. It errs towards true only for a range of less than a page (1,018 blocks)
+// Unknown. It errs towards true only for a range of less than a page (1,016 blocks)
 // or a partly updated page. A damaged page counts once it has been read.
 func (t *Table) HasUnknown(first, count int64) bool {
 	checkRange(first, count)

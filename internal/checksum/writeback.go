@@ -35,7 +35,7 @@ type writeBack struct {
 	needsRead          bool
 	// lossErr is why a stored page was unusable.
 	lossErr error
-	// dropsConditional means that a page was not the version that FillUnknown saw.
+	// dropsConditional means that a page may have lost entries since FillUnknown.
 	dropsConditional bool
 
 	onRead, onMerge, onMerged, onWritten func()
@@ -176,20 +176,20 @@ func (w *writeBack) mergePages() {
 func (w *writeBack) mergePage(pageInSegment int, runs []run) {
 	table, state, pageIndex := w.table, w.states[pageInSegment], w.getPageIndex(pageInSegment)
 	content := page(w.buffer[pageInSegment*pageSize:][:pageSize])
-	isExpectedVersion := true
+	isLossless := true
 	switch {
 	case !state.isStored():
-		content.fillSums(0, sumsPerPage, state.getUniformSum())
+		content.initializeSums(state.getUniformSum(), w.generation)
 	case !content.isValid(table.volumeID, pageIndex, state.generation):
-		content.fillSums(0, sumsPerPage, Unknown)
-		w.lossErr, isExpectedVersion = cmp.Or(w.op.Err, errInvalidPage), false
-	case content.getGeneration() > state.generation:
-		isExpectedVersion = false
+		content.initializeSums(Unknown, w.generation)
+		w.lossErr, isLossless = cmp.Or(w.op.Err, errInvalidPage), false
+	case !content.isDerivedFrom(state.generation):
+		isLossless = false
 	}
-	w.dropsConditional = w.dropsConditional || !isExpectedVersion
+	w.dropsConditional = w.dropsConditional || !isLossless
 	pageStart := pageInSegment * sumsPerPage
 	for _, update := range runs {
-		if update.sum == zeroIfUnknown && !isExpectedVersion {
+		if update.sum == zeroIfUnknown && !isLossless {
 			continue
 		}
 		for entry := max(int(update.first)-pageStart, 0); entry < min(int(update.end)-pageStart, sumsPerPage); entry++ {

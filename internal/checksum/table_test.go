@@ -1,0 +1,206 @@
+package checksum
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/block"
+	"twindisk/internal/envelope"
+	"twindisk/internal/store"
+)
+
+func openTable(t testing.TB, host *fakeHost, cache *Cache, summary []byte) *Table {
+	table, err := Open(host, host, cache, testVolumeID, summary)
+	require.NoError(t, err)
+	return table
+}
+
+func flushTable(t testing.TB, host *fakeHost, table *Table) (summary []byte) {
+	table.Flush(func(result []byte, err error) { require.NoError(t, err); summary = result })
+	host.runUntilIdle()
+	return summary
+}
+
+func lookUpSum(host *fakeHost, table *Table, index int64) Sum {
+	lookup := Lookup{First: index, Sums: []Sum{12345}, OnDone: func() {}}
+	table.Lookup(&lookup)
+	host.runUntilIdle()
+	return lookup.Sums[0]
+}
+
+// writeStoredPages returns the summary of a table whose pages 0 and 1 are stored.
+// Block 0 has sum 1, block 1 is Unknown, and the first block of page 1 has sum 2.
+func writeStoredPages(t testing.TB, host *fakeHost) []byte {
+	table := openTable(t, host, NewCache(0), nil)
+	table.Set(0, []Sum{1, Unknown})
+	table.Set(sumsPerPage, []Sum{2})
+	host.runUntilIdle()
+	return flushTable(t, host, table)
+}
+
+func TestFromCRCAvoidsReservedValues(t *testing.T) {
+	require.Equal(t, Zero, Compute(make([]byte, block.Size)))
+	require.True(t, isNonZero(Compute(bytes.Repeat([]byte{1}, block.Size))))
+	require.Less(t, FromCRC(^zeroBlockCRC), zeroIfUnknown)
+}
+
+func TestUnusablePageReadsAsUnknown(t *testing.T) {
+	for name, damage := range map[string]func(host *fakeHost){
+		"zeroed":     func(host *fakeHost) { clear(host.pages[0]) },
+		"truncated":  func(host *fakeHost) { clear(host.pages) },
+		"bit flip":   func(host *fakeHost) { host.pages[0][3000] ^= 1 },
+		"misplaced":  func(host *fakeHost) { host.pages[0] = host.pages[pageSize] },
+		"foreign":    func(host *fakeHost) { page(host.pages[0]).writeHeader(testVolumeID+1, 0, 9) },
+		"outdated":   func(host *fakeHost) { page(host.pages[0]).writeHeader(testVolumeID, 0, 0) },
+		"unreadable": func(host *fakeHost) { host.errorPercent = 100 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			host := newFakeHost(1)
+			summary := writeStoredPages(t, host)
+			require.Equal(t, Sum(1), lookUpSum(host, openTable(t, host, NewCache(1<<20), summary), 0))
+			damage(host)
+			for _, cacheSize := range []int64{1 << 20, 0} { // A lookup finds the damage, or a write-back does.
+				table := openTable(t, host, NewCache(cacheSize), summary)
+				table.FillUnknown(0, 10)
+				host.runUntilIdle()
+				require.Equal(t, Unknown, lookUpSum(host, table, 0))
+				require.True(t, table.HasUnknown(0, 1))
+			}
+		})
+	}
+}
+
+func TestLargestVolumeNeedsNoIO(t *testing.T) {
+	host := newFakeHost(1)
+	table := openTable(t, host, NewCache(DefaultCacheSize), nil)
+	table.Fill(0, maxBlockCount, Unknown)
+	table.Set(maxBlockCount-1, []Sum{5})
+	table = openTable(t, host, NewCache(DefaultCacheSize), flushTable(t, host, table))
+	require.Equal(t, Unknown, lookUpSum(host, table, 1<<31))
+	table.FillUnknown(0, maxBlockCount)
+	require.False(t, table.HasUnknown(0, maxBlockCount))
+	var listed []block.Extent
+	first := int64(0)
+	for ; first < maxBlockCount; host.runUntilIdle() {
+		table.ListNonZero(first, maxBlockCount-first, 10, func(extents []block.Extent, end int64) {
+			listed, first = append(listed, extents...), end
+		})
+	}
+	require.Equal(t, []block.Extent{{Offset: (maxBlockCount - 1) * block.Size, Length: block.Size}}, listed)
+	require.Equal(t, map[store.Kind]int{store.Sync: 1}, host.opCounts)
+}
+
+func TestHasUnknownIsFalseAfterWriteBack(t *testing.T) {
+	host := newFakeHost(1)
+	table := openTable(t, host, NewCache(0), writeStoredPages(t, host))
+	require.True(t, table.HasUnknown(0, regionBlocks))
+	table.Fill(regionBlocks, regionBlocks, Unknown)
+	table.FillUnknown(0, regionBlocks)
+	host.runUntilIdle()
+	require.Zero(t, table.runBytes.Load())
+	require.False(t, table.HasUnknown(0, regionBlocks))
+	require.True(t, table.HasUnknown(regionBlocks, 1))
+}
+
+func TestIdleTableReleasesMemoryToBusyTable(t *testing.T) {
+	idleHost, busyHost, cache := newFakeHost(1), newFakeHost(2), NewCache(64<<10)
+	idle, busy := openTable(t, idleHost, cache, nil), openTable(t, busyHost, cache, nil)
+	for index := range int64(4000) {
+		idle.Set(index*2, []Sum{1})
+	}
+	busy.Set(0, []Sum{1})
+	idleHost.runUntilIdle()
+	require.Zero(t, idle.runBytes.Load())
+	require.Empty(t, busyHost.opCounts)
+}
+
+func TestCongestionBoundsMemory(t *testing.T) {
+	const cacheSize = 256 << 10
+	host := newFakeHost(1)
+	table := openTable(t, host, NewCache(cacheSize), nil)
+	reliefCount := 0
+	for range 100_000 {
+		table.Set(host.random.Int64N(100*blocksPerSegment), []Sum{1})
+		require.Less(t, table.cache.runBytes.Load(), int64(cacheSize*3/4))
+		if table.IsCongested() {
+			expectedCount := reliefCount + 1
+			table.OnRelief(func() { reliefCount++ })
+			for reliefCount < expectedCount {
+				require.True(t, host.runStep())
+			}
+		}
+	}
+	require.Positive(t, reliefCount)
+}
+
+func TestFlushTerminatesUnderContinuousSets(t *testing.T) {
+	host := newFakeHost(1)
+	table := openTable(t, host, NewCache(1<<20), nil)
+	setRandomBlocks := func(count int) {
+		for range count {
+			table.Set(host.random.Int64N(100*blocksPerSegment), []Sum{1})
+		}
+	}
+	setRandomBlocks(50_000)
+	isDone := false
+	table.Flush(func([]byte, error) { isDone = true })
+	for step := 0; !isDone; step++ {
+		require.Less(t, step, 2000)
+		setRandomBlocks(100)
+		host.runStep()
+	}
+}
+
+func TestHotBlocksNeedNoIOOrAllocation(t *testing.T) {
+	host := newFakeHost(1)
+	table := openTable(t, host, NewCache(1<<20), writeStoredPages(t, host))
+	lookUpSum(host, table, 0)
+	lookup := &Lookup{Sums: make([]Sum, 4)}
+	require.Zero(t, testing.AllocsPerRun(100, func() {
+		table.Set(2, []Sum{3, 4})
+		require.True(t, table.Lookup(lookup))
+	}))
+	require.Equal(t, []Sum{1, Unknown, 3, 4}, lookup.Sums)
+}
+
+func TestOpenRejectsInvalidSummary(t *testing.T) {
+	host := newFakeHost(1)
+	summary := writeStoredPages(t, host)
+	_, err := Open(host, host, NewCache(0), testVolumeID+1, summary)
+	require.ErrorContains(t, err, "belongs to volume")
+	_, err = Open(host, host, NewCache(0), testVolumeID, summary[:0])
+	require.ErrorIs(t, err, envelope.ErrDamaged)
+}
+
+// FuzzSummaryAndPage adds valid checksums to its inputs, so that they reach the parsers.
+func FuzzSummaryAndPage(f *testing.F) {
+	host := newFakeHost(1)
+	table := openTable(f, host, NewCache(1<<20), writeStoredPages(f, host))
+	table.Set(5, []Sum{6, 7})
+	table.FillUnknown(0, 3)
+	table.Fill(blocksPerSegment, blocksPerSegment, Unknown)
+	payload, err := envelope.Unseal(summaryMagic, flushTable(f, host, table))
+	require.NoError(f, err)
+	f.Add(payload, host.pages[0][:64], true)
+	f.Fuzz(func(t *testing.T, payload, pageContent []byte, isSealed bool) {
+		host, cache, content := newFakeHost(1), NewCache(4096), make(page, pageSize)
+		if copy(content, pageContent); isSealed {
+			content.writeHeader(testVolumeID, 0, content.getGeneration())
+		}
+		host.pages[0] = content
+		table, err := Open(host, host, cache, testVolumeID, envelope.Seal(summaryMagic, payload))
+		if err != nil {
+			require.Zero(t, cache.runBytes.Load())
+			return
+		}
+		expected := []Sum{lookUpSum(host, table, 0), 9}
+		table.Set(1, expected[1:])
+		host.runUntilIdle()
+		table = openTable(t, host, cache, flushTable(t, host, table))
+		actual := []Sum{lookUpSum(host, table, 0), lookUpSum(host, table, 1)}
+		require.True(t, slices.Equal(expected, actual), "expected %x, got %x", expected, actual)
+	})
+}
