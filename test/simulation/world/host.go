@@ -21,7 +21,7 @@ type Host struct {
 	bootTime  time.Duration
 	// bootClock is the clock's value at bootTime.
 	bootClock time.Duration
-	driftPPM  time.Duration
+	driftPPM  int64
 }
 
 func newHost(w *World, node membership.Node) *Host {
@@ -40,7 +40,7 @@ func (h *Host) BootID() string { return fmt.Sprintf("boot-%s-%d", h.Node, h.boot
 // Now returns the host's drifting time since boot.
 func (h *Host) Now() time.Duration {
 	elapsed := h.world.now - h.bootTime
-	return h.bootClock + elapsed + elapsed*h.driftPPM/partsPerMillion
+	return h.bootClock + elapsed + time.Duration(int64(elapsed)*h.driftPPM/partsPerMillion)
 }
 
 // convertToTrueTime returns a true duration in which the host's clock advances by at least delay.
@@ -60,8 +60,8 @@ func (h *Host) PowerOn() {
 	h.bootClock = w.DrawDelay(Delay{Min: time.Millisecond, Max: 20 * time.Second})
 	// Clamping puts half of the draws at the extremes, where a lease margin is tightest.
 	limit := w.config.MaxDriftPPM
-	h.driftPPM = time.Duration(min(max(w.Random.Int64N(4*limit+1)-2*limit, -limit), limit))
-	w.Tracef("%s: power on, drift %d ppm", h.Node, int64(h.driftPPM))
+	h.driftPPM = min(max(w.Random.Int64N(4*limit+1)-2*limit, -limit), limit)
+	w.Tracef("%s: power on, drift %d ppm", h.Node, h.driftPPM)
 	w.Network.retransmit()
 }
 

@@ -139,8 +139,7 @@ func runWorkload(t testing.TB, seed uint64, config world.Config) *world.World {
 		file := end.openFile(t)
 		heartbeat := make([]byte, 32)
 		op := &store.Op{Kind: store.Write, Data: fillBlocks(1, 1)}
-		var sendHeartbeat func()
-		sendHeartbeat = func() { end.stream.Write(heartbeat); end.received = end.received[:0]; file.Submit(op) }
+		sendHeartbeat := func() { end.stream.Write(heartbeat); end.received = end.received[:0]; file.Submit(op) }
 		op.OnDone = func() { end.executor.After(100*time.Millisecond, sendHeartbeat) }
 		end.executor.Post(sendHeartbeat)
 	}
