@@ -86,7 +86,8 @@ func (op *operation) submit(now time.Duration) {
 	op.serial = vm.submittedCount
 	if op.Op == client.OpRead {
 		vm.model.BeginRead(&op.read, getRange(op.access))
-	} else if op.Op == client.OpWrite {
+	}
+	if op.Op == client.OpWrite {
 		var maxVersion uint8
 		op.mutationCount.Store(0)
 		if loop.mutator != nil && !op.isSweep && loop.lentCount < maxMutatedCount {
@@ -106,7 +107,8 @@ func (op *operation) complete(*client.Request) {
 	vm.outstandingCount--
 	if op.Op == client.OpWrite {
 		vm.model.EndWrite(op.writeID, uint8(min(op.mutationCount.Load(), content.MaxVersion)), op.Err == nil)
-	} else if op.Op == client.OpRead {
+	}
+	if op.Op == client.OpRead {
 		op.checkRead()
 	}
 	vm.loop.history.recordReply(op, now)

@@ -139,7 +139,7 @@ func (vm *virtualMachine) restartOnOtherNode(conn client.Conn) {
 
 func (vm *virtualMachine) closeConnections() {
 	if vm.reconnectResult != nil {
-		<-vm.reconnectResult
+		vm.reconnectErr = <-vm.reconnectResult
 	}
 	if vm.probeResult != nil {
 		if conn := <-vm.probeResult; conn != nil {
