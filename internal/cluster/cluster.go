@@ -204,11 +204,8 @@ func preparePair(ctx context.Context, fleet provision.Fleet, pair string, option
 		return err
 	}
 	if status.Role != admin.Primary {
-		if err := nodes[membership.NodeA].Switchover(ctx); err != nil {
+		if err := promoteNodeA(ctx, nodes); err != nil {
 			return fmt.Errorf("make node a the primary: %w", err)
-		}
-		if _, err := waitForSync(ctx, nodes); err != nil {
-			return err
 		}
 	}
 	isComplete := map[string]bool{}
@@ -228,7 +225,21 @@ func preparePair(ctx context.Context, fleet provision.Fleet, pair string, option
 	return err
 }
 
-// waitForSync returns node a's status once both nodes are in sync and the primary serves.
+// promoteNodeA repeats the switchover, which a node refuses while the witness is still starting.
+func promoteNodeA(ctx context.Context, nodes [2]admin.Service) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	return waitUntil(ctx, func() error {
+		status, err := waitForSync(ctx, nodes)
+		if err != nil || status.Role == admin.Primary {
+			return err
+		}
+		return cmp.Or(nodes[membership.NodeA].Switchover(ctx), errors.New("node a is not yet the primary"))
+	})
+}
+
+// waitForSync returns node a's status once both nodes are in sync and reach the
+// witness, and the primary serves.
 func waitForSync(ctx context.Context, nodes [2]admin.Service) (admin.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -238,7 +249,7 @@ func waitForSync(ctx context.Context, nodes [2]admin.Service) (admin.Status, err
 			if statuses[node], err = nodes[node].GetStatus(ctx); err != nil {
 				return err
 			}
-			if status := statuses[node]; status.State != admin.InSync {
+			if status := statuses[node]; status.State != admin.InSync || !status.WitnessReachable {
 				return fmt.Errorf("node %s is %s: %q", node, status.State, status.Problems)
 			}
 		}
