@@ -127,6 +127,7 @@ func (c *campaign) runPair(ctx context.Context, schedule []scheduledFault) []sch
 		return nil
 	}
 	p := startPair(ctx, options, directory)
+	p.startGuests()
 	for len(schedule) > 0 && p.ctx.Err() == nil {
 		kind, p.random = schedule[0].kind, rand.New(rand.NewPCG(c.options.Seed, 1+schedule[0].index))
 		schedule = schedule[1:]

@@ -26,9 +26,9 @@ import (
 const (
 	// operationTimeout bounds each wait for something that the product promises to do.
 	operationTimeout = time.Minute
-	pollInterval     = 10 * time.Millisecond
+	pollInterval     = 25 * time.Millisecond
 	// backgroundVerifyRate keeps verify running during every fault.
-	backgroundVerifyRate = 8 << 20
+	backgroundVerifyRate = 4 << 20
 )
 
 // node is one server of a pair, with the proxies through which it dials.
@@ -74,6 +74,7 @@ type pair struct {
 func startPair(ctx context.Context, options Options, directory string) *pair {
 	p := &pair{options: options, directory: directory, seenReports: map[string]bool{}, logger: slog.New(slog.DiscardHandler)}
 	p.ctx, p.cancel = context.WithCancelCause(ctx)
+	p.random = rand.New(rand.NewPCG(options.Seed, 0))
 	if !p.check(p.createCluster()) {
 		return p
 	}
@@ -84,13 +85,19 @@ func startPair(ctx context.Context, options Options, directory string) *pair {
 	}
 	p.startNodes(p.nodes[:]...)
 	p.waitUntilInSync()
-	var err error
-	p.load, err = startLoad(directory, options.LoadOptions, p.listEndpoints, p.recordStall)
-	if p.check(err) {
+	return p
+}
+
+// startGuests starts the load, and checks the pair once before any fault.
+func (p *pair) startGuests() {
+	p.runStep("start the guests", func(context.Context) (err error) {
+		p.load, err = startLoad(p.directory, p.options.LoadOptions, p.listEndpoints, p.recordStall)
+		return err
+	})
+	if p.load != nil {
 		p.waitForWrites()
 		p.checkPromises()
 	}
-	return p
 }
 
 func (p *pair) createCluster() (err error) {

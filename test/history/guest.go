@@ -13,7 +13,10 @@ import (
 )
 
 const (
-	connectInterval = 20 * time.Millisecond
+	// connectInterval bounds the error of a measured stall. One endpoint of each node needs
+	// it, and the others retry after slowConnectInterval.
+	connectInterval     = 20 * time.Millisecond
+	slowConnectInterval = 200 * time.Millisecond
 	// readOnlyRate is the request rate of a read-only session, per second.
 	readOnlyRate = 100
 	// minimumStall is the shortest interval that OnStall reports.
@@ -99,7 +102,11 @@ func (g *Guest) runEndpoint(ctx context.Context, endpoint Endpoint, random *rand
 			g.goroutines.Go(func() { session.run(ctx) })
 			<-session.replaced
 		}
-		time.Sleep(connectInterval)
+		if endpoint.Target.Protocol == client.NBD && !endpoint.ReadOnly {
+			time.Sleep(connectInterval)
+		} else {
+			time.Sleep(slowConnectInterval)
+		}
 	}
 }
 

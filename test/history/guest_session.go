@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	submitInterval = 5 * time.Millisecond
+	submitInterval = 10 * time.Millisecond
 	mutateInterval = 50 * time.Microsecond
 	// queueDepth limits the outstanding requests of a session outside bursts.
 	queueDepth = 512
