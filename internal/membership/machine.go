@@ -78,7 +78,9 @@ type Machine struct {
 	state, stored State
 	// complete means that the node holds every acknowledged write.
 	complete bool
-	session  *session
+	// hasMirrored means that this process has finished a resync, and so knows every unfinished write since.
+	hasMirrored bool
+	session     *session
 
 	// contactAt starts the peer or takeover timeout, and leasedAt the latest lease that this node granted.
 	contactAt, leasedAt time.Duration
@@ -147,8 +149,14 @@ func (m *Machine) becomeComplete() {
 }
 
 func (m *Machine) becomeIncomplete() {
-	m.complete, m.state.CompleteBoot, m.state.Sealed = false, "", false
-	m.exclusion = notExcluding
+	m.complete, m.hasMirrored, m.state.CompleteBoot, m.exclusion = false, false, "", notExcluding
+	m.liftSeal()
+}
+
+// liftSeal withdraws a seal within its term. A backup of the sealed disk could still
+// use it, so the node moves the term on as soon as it can.
+func (m *Machine) liftSeal() {
+	m.state.Sealed, m.state.OwesTerm = false, m.state.OwesTerm || m.state.Sealed
 }
 
 // Adopt takes record if it is newer than the known one.
@@ -159,6 +167,9 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	}
 	m.state.Record, m.state.Pending, m.state.Sealed, m.state.OwesTerm = record, NoSwap, false, false
 	m.exclusion = notExcluding
+	if m.witness.record != record {
+		m.witness.isKnown = false // What the witness last showed is outdated.
+	}
 	if record.Tenure != previous.Tenure || record.Degraded && !previous.Degraded || record.ForcedTerm != previous.ForcedTerm {
 		m.session, m.contactAt, m.urgentUntil, m.hadSession = nil, now, 0, false
 	}
@@ -221,7 +232,6 @@ func (m *Machine) ForcePromotion(newPairID string, now time.Duration) {
 	// Forgetting the peer's disk makes the next resync compare everything.
 	m.state.Inconsistent, m.state.IsOld, m.state.Diverged, m.state.PeerCheckpoint = false, false, false, Checkpoint{}
 	m.becomeComplete()
-	m.witness.isKnown = false
 }
 
 // DiscardLocalWrites lets a diverged node become a resync target.

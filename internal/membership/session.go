@@ -18,6 +18,8 @@ type Hello struct {
 	State State `json:"state"`
 	// Complete means that the node holds every acknowledged write.
 	Complete bool `json:"complete"`
+	// CanReplay means that the node also knows every write that either disk may lack.
+	CanReplay bool `json:"can_replay"`
 	// SameBoot means that the node has not rebooted since it was last complete.
 	SameBoot    bool `json:"same_boot"`
 	IsExcluding bool `json:"is_excluding"`
@@ -47,7 +49,7 @@ type session struct {
 // GetHello returns this node's greeting.
 func (m *Machine) GetHello() Hello {
 	return Hello{
-		Node: m.config.Self, State: m.state, Complete: m.complete,
+		Node: m.config.Self, State: m.state, Complete: m.complete, CanReplay: m.complete && m.hasMirrored,
 		SameBoot: m.state.CompleteBoot == m.config.BootID, IsExcluding: m.exclusion != notExcluding,
 	}
 }
@@ -77,9 +79,8 @@ func (m *Machine) Connect(sent, peer Hello, now time.Duration) (Plan, error) {
 		return Plan{}, err
 	}
 	m.session = &session{plan: plan, peerDisk: peer.State.Disk, startedAt: now, isSynced: !plan.Resync}
-	m.state.OwesTerm = m.state.OwesTerm || m.IsPrimary() && (sent.State.Sealed || peer.State.Sealed)
 	if !plan.Resync {
-		m.state.Sealed = false
+		m.liftSeal()
 	} else if plan.Source == m.config.Self {
 		m.becomeComplete()
 	}
@@ -102,7 +103,7 @@ func choosePlan(hellos [2]Hello) (Plan, error) {
 			state.Pending == Rejoin && state.PeerCheckpoint.Disk != hellos[node.Peer()].State.Disk:
 			return Plan{}, fmt.Errorf("node %s must learn the outcome of a swap from the witness", node)
 		}
-		needsResync = needsResync || !hello.Complete || state.Inconsistent || state.Pending == Rejoin || state.Disk != record.Disks[node]
+		needsResync = needsResync || !hello.CanReplay || state.Inconsistent || state.Pending == Rejoin || state.Disk != record.Disks[node]
 	}
 	source := record.Primary
 	if !record.Degraded && rankSource(hellos[source.Peer()]) > rankSource(hellos[source]) {
@@ -184,7 +185,8 @@ func (m *Machine) HandOverDifferences() { m.state.IsOld = false }
 
 // StartMirroring reports that every volume is linked.
 func (m *Machine) StartMirroring(now time.Duration) {
-	m.session.isReady, m.hadSession, m.state.Sealed = true, true, false
+	m.session.isReady, m.hadSession = true, true
+	m.liftSeal()
 	m.contactAt, m.urgentUntil = now, 0
 }
 
@@ -193,8 +195,9 @@ func (m *Machine) BeginRejoin() { m.session.isJoining = true }
 
 // FinishResync reports that both disks durably hold every acknowledged write.
 func (m *Machine) FinishResync() {
-	m.session.isSynced = true
-	m.state.Inconsistent, m.state.IsOld, m.state.Sealed = false, false, false
+	m.session.isSynced, m.hasMirrored = true, true
+	m.state.Inconsistent, m.state.IsOld = false, false
+	m.liftSeal()
 	m.becomeComplete()
 }
 

@@ -212,7 +212,7 @@ func (m *Machine) ListProblems() (problems []string) {
 	isAlone := m.session == nil
 	add(!m.witness.isReachable, "the witness is unreachable: restore it or the network to it")
 	add(m.witness.isReachable && isForeign, "the witness's record belongs to another pair of this name: check the pair name, or empty this node's data directory if it is foreign")
-	add(m.witness.isReachable && isAlone && !isForeign && seen.Term < state.Record.Term,
+	add(m.witness.isReachable && m.witness.isKnown && isAlone && !isForeign && seen.Term < state.Record.Term,
 		"the witness's record is missing or old: connect the peer, which restores it, or run `twindisk promote --force` if the peer is lost")
 	add(isAlone, "the peer is not connected: start it, or repair the link")
 	add(state.Diverged, "this node may hold writes that its forcibly promoted peer lacks: see `twindisk verify report`, then run `twindisk rejoin --discard-local-writes`")

@@ -16,6 +16,7 @@ import (
 	"twindisk/internal/divergence"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/hooks"
+	"twindisk/internal/importer"
 	"twindisk/internal/metrics"
 	"twindisk/internal/nbd"
 	"twindisk/internal/pair"
@@ -111,6 +112,9 @@ func (f *frontend) open(offered pair.Export, offer pair.Offer) {
 		Path: f.config.VhostSocketPath(offered.Name), Loop: e.loop, Device: e.device, Serial: offered.Name, Tenure: [16]byte(stamp[:]),
 		Logger: f.logger.With("volume", offered.Name),
 		Attach: func() (func(), error) {
+			if slices.Contains(f.ListNames(), offered.Name+importer.MarkerSuffix) {
+				return nil, fmt.Errorf("the import of volume %s is unfinished", offered.Name)
+			}
 			_, detach, err := f.attach(offered.Name)
 			return detach, err
 		},
@@ -185,8 +189,10 @@ func (f *frontend) Open(name string) (nbd.Export, error) {
 
 // StopGuests implements pair.Frontend.
 func (f *frontend) StopGuests() error {
-	f.hooks.NotifyDemoted(0)
-	return f.hooks.WaitForRole()
+	f.mutex.Lock()
+	term := f.offer.Term
+	f.mutex.Unlock()
+	return f.hooks.StopGuests(term)
 }
 
 // StartGuests implements pair.Frontend.

@@ -19,6 +19,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
+	"twindisk/internal/admin"
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/checksum"
 	"twindisk/internal/config"
@@ -37,6 +38,8 @@ const (
 	stopTimeout = 30 * time.Second
 	// lockTimeout lets the previous process of this node finish exiting.
 	lockTimeout = 3 * time.Second
+	// statusCheckInterval bounds how late `fleet status` learns of a change.
+	statusCheckInterval = 500 * time.Millisecond
 )
 
 // node holds what Run has opened.
@@ -60,7 +63,8 @@ func Run(ctx context.Context, settings *config.Node) error {
 	if err == nil {
 		logger.Info("started")
 		_, _ = daemon.SdNotify(false, daemon.SdNotifyReady) // Without systemd this does nothing.
-		n.publishStatus(ctx)
+		go n.publishStatus(ctx)
+		<-ctx.Done()
 		err = n.stop()
 	}
 	for _, closer := range slices.Backward(n.closers) {
@@ -180,15 +184,16 @@ func (n *node) listenForPeer() (transport.Network, error) {
 
 // publishStatus keeps the witness's summary of this node fresh until ctx ends.
 func (n *node) publishStatus(ctx context.Context) {
-	go func() {
-		for delay := time.Second; ctx.Err() == nil; delay = witness.StatusInterval {
-			time.Sleep(delay)
-			if status, err := n.service.GetStatus(ctx); err == nil {
-				_ = n.witness.PublishStatus(status) // The control plane reports an unreachable witness.
-			}
+	var published admin.Status
+	var publishedAt time.Time
+	for ; ctx.Err() == nil; time.Sleep(statusCheckInterval) {
+		status, err := n.service.GetStatus(ctx)
+		hasChanged := status.State != published.State || status.Term != published.Term || status.CanFailOver != published.CanFailOver
+		// The control plane reports an unreachable witness.
+		if err == nil && (hasChanged || time.Since(publishedAt) > witness.StatusInterval) && n.witness.PublishStatus(status) == nil {
+			published, publishedAt = status, time.Now()
 		}
-	}()
-	<-ctx.Done()
+	}
 }
 
 func (n *node) stop() error {

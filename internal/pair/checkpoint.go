@@ -81,7 +81,10 @@ func (p *Pair) checkpoint(t *task.Task, s *session, includesIdle bool) error {
 	if err != nil {
 		return err
 	}
-	p.machine.LearnPeerCheckpoint(number) // Stored with the next change.
+	p.machine.LearnPeerCheckpoint(number)
+	if err := p.awaitStored(t); err != nil || s.err != nil {
+		return errors.Join(err, s.err)
+	}
 	for _, v := range volumes {
 		v.Post(v.Rotate)
 	}

@@ -52,6 +52,9 @@ func (p *Pair) scanUnsynced(t *task.Task, s *session, volumes []*volume, tally *
 	}
 	if s.plan.TargetIsOld {
 		spec.Job.SuspectCause = divergence.OldDisk
+	} else if !p.machine.GetState().Record.Degraded {
+		// A node that served alone differs from its peer as a matter of course, whether or not it crashed.
+		spec.Job.SuspectCause = divergence.UncleanRestart
 	}
 	return task.ForEach(t, volumes, parallelism, func(t *task.Task, v *volume) error {
 		return p.scanVolume(t, s, v, spec, tally)

@@ -103,9 +103,9 @@ func (p *Pair) send(s *session, message *wire.Message) {
 	s.channel.Send(message)
 }
 
-// announceRecord tells the secondary of each record that the primary has stored.
+// announceRecord tells the peer of each record that this node has stored.
 func (p *Pair) announceRecord() {
-	if s, record := p.session, p.stored.Membership.Record; s != nil && s.isAccepted && p.machine.IsPrimary() && record.Term > s.announcedTerm {
+	if s, record := p.session, p.stored.Membership.Record; s != nil && s.isAccepted && record.Term > s.announcedTerm {
 		s.announcedTerm = record.Term
 		p.send(s, &wire.Message{Record: &record})
 	}

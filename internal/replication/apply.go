@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -155,6 +156,18 @@ func (v *Volume) failDisk(err error) {
 	if v.failure == nil {
 		v.failure = fmt.Errorf("volume %s: %s", v.name, err.Error())
 		v.shared.OnDiskFailure(v.failure)
+	}
+}
+
+// forgetFailure lets the volume use its disk again. Like a power loss, the failure
+// may have undone any write in doubt, so their checksums become unknown.
+func (v *Volume) forgetFailure() {
+	if v.failure == nil {
+		return
+	}
+	v.failure, v.syncer.hasUnsynced = nil, true
+	for _, blocks := range slices.Concat(v.inDoubt[:]...) {
+		v.table.Fill(blocks.First, blocks.Count, checksum.Unknown)
 	}
 }
 

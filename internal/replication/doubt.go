@@ -111,7 +111,7 @@ func (v *Volume) Seal(t *task.Task, isPrimary bool) error {
 // failure, since the resync compares everything that the failure could have lost.
 func (v *Volume) BeginResync() {
 	addRanges(&v.dirty, v.inDoubt[:]...)
-	v.failure, v.syncer.hasUnsynced = nil, true
+	v.forgetFailure()
 }
 
 // MarkAllDirty durably makes the whole volume await resync.

@@ -28,7 +28,7 @@ type Job struct {
 	LocalOnly bool
 	// Pull makes the peer the source of the blocks that await resync.
 	Pull bool
-	// SuspectCause is reported for a suspect block that differs. It defaults to UncleanRestart.
+	// SuspectCause is reported for a suspect block that differs, unless it is empty.
 	SuspectCause divergence.Cause
 	// Chosen is the operator's source for the blocks that checksums cannot decide.
 	Chosen *membership.Node
@@ -136,10 +136,8 @@ func (r *reconciliation) judge(index int) verdict {
 	switch blockIndex := r.job.Blocks.First + int64(index); {
 	case r.dirty.Contains(blockIndex):
 		return judgeUnsynced(states, source, "")
-	case r.suspect.Contains(blockIndex) && r.job.SuspectCause != "":
-		return judgeUnsynced(states, source, r.job.SuspectCause)
 	case r.suspect.Contains(blockIndex):
-		return judgeUnsynced(states, source, divergence.UncleanRestart)
+		return judgeUnsynced(states, source, r.job.SuspectCause)
 	}
 	decision := judgeInSync(states)
 	if decision.action == leaveAlone && r.job.Chosen != nil {

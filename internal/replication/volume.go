@@ -140,7 +140,7 @@ func (v *Volume) SetPolicy(policy Policy) {
 		v.abortCount++
 	}
 	if policy.Alone {
-		v.failure = nil // The only copy carries on: it syncs each write, and fails those that it cannot.
+		v.forgetFailure() // The only copy carries on: it syncs each write, and fails those that it cannot.
 	}
 	v.policy = policy
 	v.resume()

@@ -22,10 +22,14 @@ const (
 	mapBlocks = 4 << 30 / block.Size
 	// longRunBlocks is the length from which a run that awaits resync is searched for holes.
 	longRunBlocks = 256
-	// guestQuietPeriod is how long after a guest's request a scan stays at busyDepth.
+	// depth is the number of chunks in flight.
+	depth = 16
+	// Until guestQuietPeriod after a guest's request, an unpaced scan yields: each chunk
+	// takes at least yieldChunkTime, plus its size at yieldRate bytes per second. A rate,
+	// unlike a lower depth, does not make a resync slower on a longer link.
 	guestQuietPeriod = 100 * time.Millisecond
-	// The number of chunks in flight on a volume without and with active guests.
-	idleDepth, busyDepth = 16, 2
+	yieldChunkTime   = 200 * time.Microsecond
+	yieldRate        = 150e6
 )
 
 // ErrCancelled ends a scan whose Spec.IsCancelled returned true.
@@ -89,8 +93,7 @@ type scanner struct {
 	tally  *Tally
 	chunks task.Group
 
-	startedAt  time.Duration
-	chunkCount int64
+	nextDueAt time.Duration
 	// guestRequests is the volume's request count at guestSeenAt.
 	guestRequests uint64
 	guestSeenAt   time.Duration
@@ -98,7 +101,7 @@ type scanner struct {
 
 // Run scans volume on its own loop. When it returns nil, every selected block was compared.
 func Run(t *task.Task, volume *replication.Volume, spec Spec, tally *Tally) error {
-	s := &scanner{Spec: spec, volume: volume, tally: tally, startedAt: volume.Now()}
+	s := &scanner{Spec: spec, volume: volume, tally: tally, nextDueAt: volume.Now(), guestRequests: volume.CountGuestRequests()}
 	s.Blocks = spec.Blocks.Intersect(volume.GetBlocks())
 	// A later link belongs to a session with a plan of its own.
 	linkCount := volume.CountLinks()
@@ -173,36 +176,33 @@ func (s *scanner) scanData(t *task.Task, blocks rangeset.Range) error {
 
 // startChunk reconciles chunk in the background, once it is due and there is room.
 func (s *scanner) startChunk(t *task.Task, chunk rangeset.Range) error {
-	if delay := s.findDueTime(chunk) - s.volume.Now(); delay > 0 {
+	if delay := s.schedule(chunk) - s.volume.Now(); delay > 0 {
 		t.Sleep(delay)
 	}
-	s.chunkCount++
-	if !s.chunks.Go(t, s.chooseDepth(), func(t *task.Task) error { return s.reconcile(t, chunk) }) {
+	if !s.chunks.Go(t, depth, func(t *task.Task) error { return s.reconcile(t, chunk) }) {
 		return ErrCancelled
 	}
 	return nil
 }
 
-func (s *scanner) findDueTime(chunk rangeset.Range) time.Duration {
-	var seconds float64
-	if s.CoverRate > 0 {
-		seconds = float64((chunk.First-s.Blocks.First)*block.Size) / s.CoverRate
-	} else if s.ReadRate > 0 {
-		seconds = float64(s.chunkCount*block.MaxChunkSize) / s.ReadRate
+// schedule returns the time at which chunk may start.
+func (s *scanner) schedule(chunk rangeset.Range) time.Duration {
+	toDuration := func(bytes int64, rate float64) time.Duration {
+		return time.Duration(float64(bytes) / rate * float64(time.Second))
 	}
-	return s.startedAt + time.Duration(seconds*float64(time.Second))
-}
-
-// chooseDepth yields to guests, except in a paced scan, which has a deadline and
-// goes deep only when it is late.
-func (s *scanner) chooseDepth() int {
+	now, dueAt := s.volume.Now(), s.nextDueAt
 	if count := s.volume.CountGuestRequests(); count != s.guestRequests {
-		s.guestRequests, s.guestSeenAt = count, s.volume.Now()
+		s.guestRequests, s.guestSeenAt = count, now
 	}
-	if s.CoverRate == 0 && s.ReadRate == 0 && s.volume.Now()-s.guestSeenAt < guestQuietPeriod {
-		return busyDepth
+	switch {
+	case s.CoverRate > 0:
+		dueAt += toDuration((chunk.First-s.Blocks.First)*block.Size, s.CoverRate)
+	case s.ReadRate > 0:
+		s.nextDueAt += toDuration(block.MaxChunkSize, s.ReadRate)
+	case now-s.guestSeenAt < guestQuietPeriod:
+		s.nextDueAt = max(dueAt, now-time.Millisecond) + yieldChunkTime + toDuration(chunk.Count*block.Size, yieldRate)
 	}
-	return idleDepth
+	return dueAt
 }
 
 func (s *scanner) reconcile(t *task.Task, chunk rangeset.Range) error {
