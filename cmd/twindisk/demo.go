@@ -33,9 +33,9 @@ func newDemoCommand() *cobra.Command {
 			return printJSON(cmd, summary)
 		},
 	}
-	cmd.Flags().StringVar(&options.ParentDirectory, "dir", "", "create the temporary directory in `DIR` (default: $TMPDIR or /tmp)")
+	cmd.Flags().StringVar(&options.ParentDirectory, "dir", "", "create the temporary directory in `DIR` (default: /dev/shm if it has 2 GiB free, or else $TMPDIR or /tmp)")
 	cmd.Flags().DurationVar(&options.Duration, "duration", 6*time.Second, "the length of each load")
-	cmd.Flags().IntVar(&options.WriteRate, "rate", 20000, "writes per second over all guests")
+	cmd.Flags().IntVar(&options.WriteRate, "rate", demo.GetDefaultWriteRate(), "writes per second over all guests; the default is below 20000 with fewer than 8 CPUs")
 	return cmd
 }
 

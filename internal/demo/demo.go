@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"twindisk/internal/admin"
 	"twindisk/internal/cluster"
@@ -24,6 +26,12 @@ import (
 const (
 	volumeCount = 40
 	volumeSize  = 100 << 30
+	// peakWriteRate is the rate of the profile peak. One CPU sustains writeRatePerCPU of
+	// it while it runs the guests and both nodes.
+	peakWriteRate   = 20000
+	writeRatePerCPU = 2500
+	memoryDirectory = "/dev/shm"
+	requiredSpace   = 2 << 30
 	// takeoverAllowance extends the second load, so that the guests also run on the survivor.
 	takeoverAllowance = 4 * time.Second
 	waitTimeout       = 2 * time.Minute
@@ -34,7 +42,8 @@ const (
 type Options struct {
 	// Executable is the twindisk program.
 	Executable string
-	// ParentDirectory receives the temporary directory. Empty means os.TempDir.
+	// ParentDirectory receives the temporary directory. Empty means /dev/shm if
+	// it has space, since two copies on one disk halve its rate, and otherwise os.TempDir.
 	ParentDirectory string
 	// Duration and WriteRate describe each of the two loads.
 	Duration  time.Duration
@@ -59,10 +68,17 @@ type demo struct {
 	summary   Summary
 }
 
+// GetDefaultWriteRate returns the rate of the profile peak, or the part of it that this machine's CPUs sustain.
+func GetDefaultWriteRate() int { return min(peakWriteRate, writeRatePerCPU*runtime.GOMAXPROCS(0)) }
+
 // Run performs the demo. Whatever its outcome, it stops its processes and removes its files.
 func Run(ctx context.Context, options Options) (_ Summary, err error) {
 	if options.Duration < time.Second || options.WriteRate < 1 {
 		return Summary{}, fmt.Errorf("the duration must be at least 1s and the rate positive, got %v and %d", options.Duration, options.WriteRate)
+	}
+	var memory unix.Statfs_t
+	if options.ParentDirectory == "" && unix.Statfs(memoryDirectory, &memory) == nil && memory.Bavail*uint64(memory.Bsize) >= requiredSpace {
+		options.ParentDirectory = memoryDirectory
 	}
 	d := &demo{Options: options}
 	if d.directory, err = os.MkdirTemp(options.ParentDirectory, "twindisk-demo-"); err != nil {
@@ -79,7 +95,7 @@ func Run(ctx context.Context, options Options) (_ Summary, err error) {
 		run   func(context.Context) error
 	}{
 		{fmt.Sprintf("Start a witness and two nodes with %d sparse volumes of %s", volumeCount, humanize.IBytes(volumeSize)), d.startCluster},
-		{fmt.Sprintf("Run %d guests that change their buffers while writes are in flight", volumeCount), d.runLoad},
+		{fmt.Sprintf("Run %d guests that change their buffers in flight, at %d writes/s", volumeCount, d.WriteRate), d.runLoad},
 		{"Compare the two copies", d.compareCopies},
 		{"Flip one bit in node b's image, and verify again", d.damageAndRepair},
 		{"Kill the primary under load", d.failOver},
@@ -121,6 +137,9 @@ func (d *demo) runLoad(ctx context.Context) (err error) {
 	}
 	load := d.summary.Load
 	d.printLine("%.0f writes/s, write p50 %.0f µs, p99 %.0f µs. Every read was correct.", load.WritesPerSecond, load.Write.P50, load.Write.P99)
+	if load.WritesPerSecond < 0.95*float64(d.WriteRate) {
+		d.printLine("This machine did not sustain the rate, so those latencies are mostly queueing. Try a lower --rate.")
+	}
 	return nil
 }
 

@@ -1,0 +1,154 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/control"
+	"twindisk/internal/control/controltest"
+	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
+)
+
+// startFakeNode returns the path of a node.toml whose control socket serves service, unless that is nil.
+func startFakeNode(t *testing.T, service *controltest.Service) string {
+	directory, err := os.MkdirTemp("", "cli") // TempDir can be too long for a socket.
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+	path := filepath.Join(directory, "node.toml")
+	require.NoError(t, os.WriteFile(path, []byte(`pair = "p"
+node = "a"
+run_directory = "."
+listen_address = "127.0.0.1:1"
+peer_address = "127.0.0.1:2"
+witness.endpoints = ["127.0.0.1:3"]
+`), 0o600))
+	if service != nil {
+		server, err := control.Listen(filepath.Join(directory, "control.sock"), service)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, server.Close()) })
+	}
+	return path
+}
+
+func newVolume(name string, size int64) admin.Volume {
+	return admin.Volume{VolumeSpec: admin.VolumeSpec{Name: name, Size: size}, ReadySize: size}
+}
+
+func TestCommands(t *testing.T) {
+	healthy := admin.Status{CanFailOver: true, Volumes: []admin.Volume{newVolume("vm", 4096)}}
+	degraded := admin.Status{State: admin.Degraded, Problems: []string{"node b is down"}}
+	importing := admin.Status{Volumes: []admin.Volume{newVolume("vm", 4096), newVolume("vm.importing", 4096)}}
+	repaired := []divergence.Report{{Volume: "vm", Offset: 8192, Length: 8192, FirstBlock: 2, BlockCount: 2, DamagedNode: new(membership.NodeB), Repaired: true}}
+	undecided := []divergence.Report{{Volume: "vm", Cause: divergence.Undecided}}
+	for _, test := range []struct {
+		line, input string
+		status      admin.Status
+		reports     []divergence.Report
+		// output is a regular expression for standard output and error together.
+		output, calls string
+		exitCode      int
+	}{
+		{line: "status --check", status: healthy, output: `Can fail over: +yes`},
+		{line: "status", status: degraded, output: `Can fail over: +no\nProblem: +node b is down`},
+		{line: "status --check", status: degraded, output: `degraded`, exitCode: 1},
+		{line: "status --json", output: `(?s)"problems": \[\].*"volumes": \[\]`},
+		{line: "volume create new --size 1G", output: `new is ready: 1.0 GiB, thick`, calls: `CreateVolume new 1073741824 thick ["" ""]`},
+		{line: "volume create new --size 4K --sparse --json", output: `"state": "ready"`, calls: `CreateVolume new 4096 sparse ["" ""]`},
+		{line: "volume create new", output: `"size" not set`, exitCode: 2},
+		{line: "volume create new --size big", output: `invalid size "big"`, exitCode: 2},
+		{line: "volume create x.importing --size 4K", output: `reserved`, exitCode: 2},
+		{line: "volume create vm --size 4K", status: importing, output: `unfinished`, exitCode: 2},
+		{line: "volume adopt old --path-b /b.img", output: `adopted`, calls: `CreateVolume old 0 adopted ["" "/b.img"]`},
+		{line: "volume adopt old --path-a a.img", output: `must be absolute`, exitCode: 2},
+		{line: "volume list --json", output: `"volumes": \[\]`},
+		{line: "volume list", status: importing, output: `SOCKET\nvm +4.0 KiB +importing +no *\n$`},
+		{line: "volume resize vm --size 8K", status: healthy, output: `vm is ready`, calls: "ResizeVolume vm 8192"},
+		{line: "volume delete vm", status: importing, output: `Deleted`, calls: "DeleteVolume vm; DeleteVolume vm.importing"},
+		{line: "volume delete typo", output: `does not exist`, calls: "DeleteVolume typo"},
+		{line: "volume xml vm --target vdb", status: healthy, output: `(?s)vhost/vm.sock.*dev="vdb"`},
+		{line: "volume xml vm --target sda", status: healthy, output: `virtio disk`, exitCode: 2},
+		{line: "volume xml vm", status: importing, output: `not ready`, exitCode: 2},
+		{line: "verify run --json", output: `"divergences": \[\]`, calls: "RunVerify { 0 0}"},
+		{line: "verify run vm --offset 4K --length 1M", reports: repaired, output: `vm +8192 +8192 +2-3 +b +yes`, calls: "RunVerify {vm 4096 1048576}", exitCode: 1},
+		{line: "verify run --offset 4K", output: `require a VOLUME`, exitCode: 2},
+		{line: "verify status --json", output: `"unrepaired_divergence_count": 0`},
+		{line: "verify report --json", output: `"divergences": \[\]`, calls: "ListDivergences"},
+		{line: "verify report --json", reports: undecided, output: `"damaged_node": null`, calls: "ListDivergences"},
+		{line: "repair --source b vm", reports: repaired, output: `0 not repaired`, calls: "Repair {{vm 0 0} b false}"},
+		{line: "repair --source a --dry-run", reports: undecided, output: `1 not repaired`, calls: "Repair {{ 0 0} a true}", exitCode: 1},
+		{line: "repair --source a vm --length 0", output: `must not be 0`, exitCode: 2},
+		{line: "repair --source c", output: `"a" or "b"`, exitCode: 2},
+		{line: "switchover --json", output: `"role"`, calls: "Switchover"},
+		{line: "promote --yes", output: `requires --force`, exitCode: 2},
+		{line: "promote --force", output: `(?s)are lost.*not confirmed`, exitCode: 2},
+		{line: "promote --force", input: "no\n", output: `not confirmed`, exitCode: 2},
+		{line: "promote --force", input: "yes\n", status: degraded, output: `node b is down`, calls: "ForcePromote"},
+		{line: "rejoin --yes", output: `requires --discard-local-writes`, exitCode: 2},
+		{line: "rejoin --discard-local-writes --yes", output: `is lost`, calls: "DiscardLocalWrites"},
+	} {
+		t.Run(test.line, func(t *testing.T) {
+			service := &controltest.Service{Status: test.status, Result: admin.ScanResult{Divergences: test.reports}}
+			output, exitCode := runCommandLine(t, test.input, append(strings.Fields(test.line), "--config", startFakeNode(t, service))...)
+			require.Equal(t, test.exitCode, exitCode, output)
+			require.Regexp(t, test.output, output)
+			require.Equal(t, test.calls, strings.Join(service.ListCalls(), "; "))
+		})
+	}
+}
+
+func runCommandLine(t *testing.T, input string, arguments ...string) (string, int) {
+	var output bytes.Buffer
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetIn(strings.NewReader(input))
+	root.SetOut(&output)
+	root.SetErr(&output)
+	exitCode := executeCommand(t.Context(), root)
+	return output.String(), exitCode
+}
+
+func TestErrorsExitWith2(t *testing.T) {
+	for expected, arguments := range map[string][]string{
+		"the node is not running": {"verify", "run", "--config", startFakeNode(t, nil)},
+		`unknown command "rnu"`:   {"verify", "rnu"},
+	} {
+		output, exitCode := runCommandLine(t, "", arguments...)
+		require.Equal(t, exitError, exitCode)
+		require.Contains(t, output, expected)
+	}
+}
+
+func TestVolumeNamesAreCompleted(t *testing.T) {
+	path := startFakeNode(t, &controltest.Service{Status: admin.Status{Volumes: []admin.Volume{newVolume("vm07", 4096)}}})
+	output, _ := runCommandLine(t, "", "__complete", "volume", "delete", "--config", path, "")
+	require.Regexp(t, "^vm07\n", output)
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
+
+func TestWatchContinuesWhileTheNodeIsDown(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var lines []string
+	root := newRootCommand()
+	root.SetArgs([]string{"status", "--watch", "--json", "--config", startFakeNode(t, nil)})
+	root.SetOut(writerFunc(func(data []byte) (int, error) {
+		if lines = append(lines, string(data)); len(lines) == 2 {
+			cancel()
+		}
+		return len(data), nil
+	}))
+	require.Zero(t, executeCommand(ctx, root))
+	require.Equal(t, 2, strings.Count(fmt.Sprint(lines), `{"error":"the node is not running`))
+}

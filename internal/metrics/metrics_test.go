@@ -1,0 +1,152 @@
+package metrics
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/block"
+	"twindisk/internal/config"
+	"twindisk/internal/pki"
+)
+
+const monitoringDirectory = "../../packaging/monitoring/"
+
+// nullDevice completes nothing: the tests play the front end.
+type nullDevice struct{}
+
+func (nullDevice) Size() int64               { return block.Size }
+func (nullDevice) Admit(*block.Request) bool { return true }
+func (nullDevice) Submit(*block.Request)     {}
+func (nullDevice) Release(*block.Request)    {}
+
+func runRequest(device block.Device, request *block.Request) {
+	device.Admit(request)
+	device.Submit(request)
+	device.Release(request)
+}
+
+func startServer(t *testing.T, cfg *config.Node, recorder *Recorder) *Server {
+	status := admin.Status{Role: admin.Primary, State: admin.Degraded, DirtyBytes: 8192, Verify: admin.VerifyStatus{OldestUncompared: time.Now()}}
+	server, err := Listen(cfg, Sources{
+		GetStatus:        func(context.Context) (admin.Status, error) { return status, nil },
+		ListHookFailures: func() []string { return nil },
+		Recorder:         recorder,
+	}, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, server.Close()) })
+	return server
+}
+
+func fetchText(tlsConfig *tls.Config, url string) (string, error) {
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
+	response, err := client.Get(url)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	return string(text), err
+}
+
+func scrape(t *testing.T, recorder *Recorder) string {
+	server := startServer(t, &config.Node{Pair: "p", MetricsAddress: "127.0.0.1:0"}, recorder)
+	text, err := fetchText(nil, "http://"+server.Addr().String()+"/metrics")
+	require.NoError(t, err)
+	return text
+}
+
+func runPromtool(t *testing.T, input string, arguments ...string) {
+	command := exec.Command("promtool", arguments...)
+	command.Stdin = strings.NewReader(input)
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "`make test` installs promtool:\n%s", output)
+}
+
+func TestScrapeShowsStatusAndRequests(t *testing.T) {
+	recorder := new(Recorder)
+	device, request := recorder.InstrumentDevice("vm00", nullDevice{}), &block.Request{Op: block.OpWrite, Length: 4096}
+	device.Admit(request)
+	device.Submit(request)
+	time.Sleep(3 * time.Millisecond)
+	device.Release(request)
+	device.Admit(request)
+	device.Release(request) // Never submitted, so not counted.
+	runRequest(recorder.InstrumentDevice("vm01", nullDevice{}), &block.Request{Op: block.OpRead, Length: 512, Err: block.ErrIO})
+
+	text := scrape(t, recorder)
+	for _, line := range []string{
+		`state{node="a",pair="p",state="degraded"} 1`,
+		`state{node="a",pair="p",state="in-sync"} 0`,
+		`dirty_bytes{node="a",pair="p"} 8192`,
+		`request_duration_seconds_bucket{node="a",operation="write",pair="p",le="0.002048"} 0`,
+		`request_duration_seconds_count{node="a",operation="write",pair="p"} 1`,
+		`request_bytes_total{node="a",operation="write",pair="p"} 4096`,
+		`request_errors_total{node="a",operation="read",pair="p"} 1`,
+	} {
+		require.Contains(t, text, "twindisk_"+line+"\n")
+	}
+	runPromtool(t, text, "check", "metrics")
+}
+
+func TestRulesAndDashboardUseExportedMetrics(t *testing.T) {
+	text := scrape(t, new(Recorder))
+	for _, file := range []string{"alerts.yml", "dashboard.json"} {
+		content, err := os.ReadFile(monitoringDirectory + file)
+		require.NoError(t, err)
+		names := regexp.MustCompile(`twindisk_\w+`).FindAllString(string(content), -1)
+		require.NotEmpty(t, names)
+		for _, name := range names {
+			require.Contains(t, text, "\n"+name+"{", file)
+		}
+	}
+}
+
+func TestAlertRules(t *testing.T) {
+	runPromtool(t, "", "test", "rules", monitoringDirectory+"alerts_test.yml")
+}
+
+func TestOtherAddressesRequireAClientCertificate(t *testing.T) {
+	directory := t.TempDir()
+	authority, err := pki.CreateAuthority(directory)
+	require.NoError(t, err)
+	cfg := &config.Node{Pair: "p", MetricsAddress: ":0", TLS: pki.NewFiles(t.TempDir(), "node")}
+	require.NoError(t, authority.Issue(cfg.TLS, pki.NewNodeIdentity("p", cfg.Node), time.Hour))
+	scraper := pki.NewFiles(t.TempDir(), "metrics")
+	require.NoError(t, authority.Issue(scraper, pki.Identity{CommonName: pki.MetricsCommonName}, time.Hour))
+	keyPair, err := tls.LoadX509KeyPair(scraper.Certificate, scraper.Key)
+	require.NoError(t, err)
+	_, port, err := net.SplitHostPort(startServer(t, cfg, new(Recorder)).Addr().String())
+	require.NoError(t, err)
+	url := "https://127.0.0.1:" + port + "/metrics"
+
+	_, err = fetchText(&tls.Config{InsecureSkipVerify: true}, url)
+	require.Error(t, err)
+	text, err := fetchText(&tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{keyPair}}, url)
+	require.NoError(t, err)
+	require.Regexp(t, `twindisk_certificate_expiry_timestamp_seconds\S+ [1-9]`, text)
+}
+
+func TestRecordingDoesNotAllocate(t *testing.T) {
+	device, request := new(Recorder).InstrumentDevice("vm00", nullDevice{}), &block.Request{Op: block.OpWrite}
+	require.Zero(t, testing.AllocsPerRun(100, func() { runRequest(device, request) }))
+}
+
+func BenchmarkInstrumentedRequest(b *testing.B) {
+	device, request := new(Recorder).InstrumentDevice("vm00", nullDevice{}), &block.Request{Op: block.OpWrite}
+	for b.Loop() {
+		runRequest(device, request)
+	}
+}

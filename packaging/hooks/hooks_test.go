@@ -1,0 +1,147 @@
+// Package hooks_test runs the shipped hooks with real QEMU and libvirt.
+package hooks_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/guest/qemutest"
+	"twindisk/internal/libvirt"
+)
+
+// nobodyID replaces root, for which libvirt has no private session daemon.
+const nobodyID = 65534
+
+// host runs commands with a hook's environment, beside a server of the volumes vm00 and vm01.
+type host struct {
+	t          *testing.T
+	directory  string
+	credential *syscall.Credential
+}
+
+func newHost(t *testing.T, hook string) host {
+	t.Parallel()
+	daemon := qemutest.NewDaemon(t, qemutest.CreateImages(t, 2, 1<<20))
+	daemon.Start()
+	h := host{t: t, directory: daemon.Directory}
+	script, err := os.ReadFile(hook)
+	require.NoError(t, err)
+	h.writeFile("hook", string(script))
+	if os.Geteuid() == 0 {
+		h.credential = &syscall.Credential{Uid: nobodyID, Gid: nobodyID}
+		require.NoError(t, filepath.WalkDir(h.directory, func(path string, _ os.DirEntry, _ error) error { return os.Chown(path, nobodyID, nobodyID) }))
+	}
+	return h
+}
+
+func (h host) writeFile(name, content string) {
+	require.NoError(h.t, os.WriteFile(filepath.Join(h.directory, name), []byte(content), 0o644))
+}
+
+func (h host) newCommand(arguments ...string) *exec.Cmd {
+	command := exec.Command("env", arguments...)
+	command.Dir, command.SysProcAttr = h.directory, &syscall.SysProcAttr{Credential: h.credential}
+	command.Env = []string{
+		"PATH=/usr/bin:/bin:/usr/sbin", "HOME=" + h.directory, "LIBVIRT_DEFAULT_URI=qemu:///session", "LIBVIRT_AUTOSTART=0",
+		"XDG_CONFIG_HOME=" + h.directory + "/c", "XDG_CACHE_HOME=" + h.directory + "/k", "XDG_RUNTIME_DIR=" + h.directory + "/r",
+		"TWINDISK_RUN_DIRECTORY=" + h.directory, "TWINDISK_VHOST_DIRECTORY=" + h.directory + "/vhost",
+	}
+	return command
+}
+
+func (h host) run(arguments ...string) string {
+	output, err := h.newCommand(arguments...).CombinedOutput()
+	require.NoError(h.t, err, "%q:\n%s", arguments, output)
+	return strings.TrimSpace(string(output))
+}
+
+func (h host) runHook(event string) {
+	h.run("TWINDISK_EVENT="+event, "bash", "hook", ".", "qemu:///session")
+}
+
+// requirePlannedStopFails expects a timeout, because a VM with no operating system ignores the power button.
+func (h host) requirePlannedStopFails() {
+	output, err := h.newCommand("TWINDISK_EVENT=demote", "TWINDISK_PLANNED=1", "TWINDISK_SHUTDOWN_TIMEOUT=1", "bash", "hook", ".", "qemu:///session").CombinedOutput()
+	require.Error(h.t, err)
+	require.Equal(h.t, "still running after 1 s: web", strings.TrimSpace(string(output)))
+}
+
+func isRunning(pid string) bool {
+	commandLine, _ := os.ReadFile("/proc/" + pid + "/cmdline")
+	return len(commandLine) > 0
+}
+
+func TestQEMUHook(t *testing.T) {
+	h := newHost(t, "qemu-vms")
+	example, err := os.ReadFile("example.args")
+	require.NoError(t, err)
+	h.writeFile("web.args", string(example))
+	h.runHook("demote")
+	t.Cleanup(func() { h.runHook("demote") })
+
+	h.runHook("promote")
+	pid := h.run("cat", "vms/web.pid")
+	h.runHook("promote")
+	h.requirePlannedStopFails()
+	require.Equal(t, pid, h.run("cat", "vms/web.pid"))
+	require.True(t, isRunning(pid))
+	h.runHook("demote")
+	require.False(t, isRunning(pid))
+
+	bystander := h.newCommand("sleep", "600")
+	require.NoError(t, bystander.Start())
+	defer func() { require.NoError(t, bystander.Process.Kill()) }()
+	h.writeFile("vms/web.pid", strconv.Itoa(bystander.Process.Pid)+"\n")
+	h.runHook("demote")
+	h.runHook("promote")
+	require.True(t, isRunning(strconv.Itoa(bystander.Process.Pid)), "a reused process ID was killed")
+	require.NotEqual(t, strconv.Itoa(bystander.Process.Pid), h.run("cat", "vms/web.pid"))
+}
+
+func formatDomain(name, disk string) string {
+	return fmt.Sprintf(`<domain type="qemu"><name>%s</name><memory unit="MiB">64</memory>
+<memoryBacking><source type="memfd"/><access mode="shared"/></memoryBacking>
+<os><type arch="x86_64" machine="q35">hvm</type></os><features><acpi/></features>
+<devices>%s</devices></domain>`, name, disk)
+}
+
+func TestLibvirtHook(t *testing.T) {
+	h := newHost(t, "libvirt-domains")
+	h.run("sh", "-c", `mkdir -p c/libvirt && echo 'stdio_handler = "file"' >c/libvirt/qemu.conf`)
+	daemon := h.newCommand("libvirtd")
+	daemon.Stderr = t.Output()
+	require.NoError(t, daemon.Start())
+	t.Cleanup(func() {
+		require.NoError(t, daemon.Process.Kill())
+		_ = daemon.Wait()
+	})
+	require.Eventually(t, func() bool { return h.newCommand("virsh", "list").Run() == nil }, 2*time.Minute, 50*time.Millisecond, "`make test` installs libvirt")
+
+	disk, err := libvirt.FormatDisk(h.directory+"/vhost/vm00.sock", "vda")
+	require.NoError(t, err)
+	h.writeFile("web.xml", formatDomain("web", disk))
+	h.writeFile("unrelated.domain", formatDomain("unrelated", ""))
+	h.run("virsh", "create", "--validate", "--paused", "unrelated.domain")
+	t.Cleanup(func() {
+		h.run("virsh", "destroy", "unrelated")
+		h.runHook("demote")
+	})
+
+	h.runHook("promote")
+	id := h.run("virsh", "domid", "web")
+	require.Contains(t, h.run("virsh", "qemu-monitor-command", "web", "--hmp", "info qtree"), "vhost-user-blk-pci")
+	h.runHook("promote")
+	h.requirePlannedStopFails()
+	require.Equal(t, id, h.run("virsh", "domid", "web"))
+	h.runHook("demote")
+	require.Equal(t, "unrelated", h.run("virsh", "list", "--all", "--name"))
+}
