@@ -1,0 +1,75 @@
+package qemuvm_test
+
+import (
+	"log/slog"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/block/blocktest"
+	"twindisk/internal/eventloop"
+	"twindisk/internal/vhostuser"
+	"twindisk/test/qemuvm"
+)
+
+const diskSize = 64 << 20
+
+// backend is a vhost-user server that can be restarted on the same disk.
+type backend struct {
+	t      *testing.T
+	socket string
+	loop   *eventloop.Loop
+	disk   *blocktest.MemoryDevice
+	server *vhostuser.Server
+
+	logMutex sync.Mutex
+	log      strings.Builder
+}
+
+func startBackend(t *testing.T) *backend {
+	group, err := eventloop.NewGroup()
+	require.NoError(t, err)
+	t.Cleanup(group.Close)
+	loop, err := group.NewLoop()
+	require.NoError(t, err)
+	t.Cleanup(loop.Close)
+	b := &backend{t: t, socket: filepath.Join(t.TempDir(), "s"), loop: loop, disk: blocktest.NewMemoryDevice(loop, diskSize)}
+	b.listen(1)
+	t.Cleanup(func() {
+		b.server.Close()
+		t.Logf("server log:\n%s", b.log.String())
+	})
+	return b
+}
+
+// listen starts a new server, and clears the log.
+func (b *backend) listen(tenure byte) {
+	b.logMutex.Lock()
+	b.log.Reset()
+	b.logMutex.Unlock()
+	server, err := vhostuser.Listen(vhostuser.Options{
+		Path: b.socket, Loop: b.loop, Device: b.disk, Serial: "vm00", Tenure: [16]byte{tenure},
+		Logger: slog.New(slog.NewTextHandler(b, &slog.HandlerOptions{Level: slog.LevelDebug})),
+	})
+	require.NoError(b.t, err)
+	b.server = server
+}
+
+// Write receives the server's log.
+func (b *backend) Write(record []byte) (int, error) {
+	b.logMutex.Lock()
+	defer b.logMutex.Unlock()
+	return b.log.Write(record)
+}
+
+func (b *backend) waitForLog(text string, minCount int) {
+	require.Eventually(b.t, func() bool {
+		b.logMutex.Lock()
+		defer b.logMutex.Unlock()
+		return strings.Count(b.log.String(), text) >= minCount
+	}, qemuvm.Timeout, 10*time.Millisecond, "the server did not log %q %d times", text, minCount)
+}

@@ -1,0 +1,115 @@
+package qemuvm_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/block"
+	"twindisk/test/mutant"
+	"twindisk/test/qemuvm"
+)
+
+// holdNextWrite keeps the next write from completing, and returns a function that
+// waits for that write and returns its completion function.
+func holdNextWrite(b *backend) (awaitWrite func() func(error)) {
+	held := make(chan func(error), 1)
+	b.disk.SetHook(func(request *block.Request, complete func(error)) {
+		if request.Op != block.OpWrite {
+			complete(nil)
+			return
+		}
+		b.disk.SetHook(nil)
+		held <- complete
+	})
+	return func() func(error) { return <-held }
+}
+
+func TestReconnectWithOutOfOrderCompletions(t *testing.T) {
+	t.Parallel()
+	b := startBackend(t)
+	vm := qemuvm.Start(t, qemuvm.Options{Socket: b.socket, QueueCount: 1, Script: `
+		for round in 0 1 2; do
+			echo ready
+			read line
+			echo "round $round" | dd of=/dev/vda bs=4k seek=$round oflag=direct conv=sync status=none &
+			until [ $(awk '{ print $2 }' /sys/block/vda/inflight) = 1 ]; do sleep 0.05; done
+			dd if=/dev/vda of=/dev/null bs=4k skip=100 count=20 iflag=direct status=none
+			echo "reads complete"
+			wait $!
+		done`})
+	for range 3 {
+		vm.WaitForLine("ready")
+		awaitWrite := holdNextWrite(b)
+		vm.SendLine("")
+		vm.WaitForLine("reads complete")
+		b.server.Suspend()
+		awaitWrite()(block.ErrUnavailable)
+		b.server.Close()
+		b.listen(1)
+	}
+	vm.RequireSuccess()
+	for round := range int64(3) {
+		require.Equal(t, fmt.Sprintf("round %d", round), string(b.disk.ReadBytes(round*block.Size, 7)))
+	}
+	require.Equal(t, 6, b.disk.GetStatistics().Submitted[block.OpWrite], "each write is submitted once before and once after its restart")
+}
+
+func TestReconnectFailsWithoutInflightTracking(t *testing.T) {
+	t.Parallel()
+	output := mutant.RequireTestFails(t, "./test/qemuvm", "^TestReconnectWithOutOfOrderCompletions$",
+		mutant.Edit{File: "internal/vhostuser/config.go", Old: "protocolConfig | protocolInflight |", New: "protocolConfig |"})
+	require.Contains(t, output, "is not a head!")
+}
+
+func TestStaleVMIsRefusedAfterReset(t *testing.T) {
+	t.Parallel()
+	b := startBackend(t)
+	options := qemuvm.Options{Socket: b.socket, AllowReboot: true, Script: `
+		echo ready
+		read text
+		echo $text | dd of=/dev/vda bs=4k oflag=direct conv=sync status=none`}
+	staleVM := qemuvm.Start(t, options)
+	staleVM.WaitForLine("ready")
+	awaitWrite := holdNextWrite(b)
+	staleVM.SendLine("stale")
+	complete := awaitWrite()
+	b.server.Suspend()
+	complete(block.ErrUnavailable)
+	b.server.Close()
+	submitted := b.disk.GetStatistics().Submitted
+
+	b.listen(2)
+	b.waitForLog("attached before the last failover", 2)
+	// A reset makes QEMU discard the in-flight region with its stamp.
+	staleVM.RunMonitorCommand("system_reset")
+	b.waitForLog("neither read the configuration nor attached in this tenure", 2)
+	require.Equal(t, submitted, b.disk.GetStatistics().Submitted)
+	staleVM.Kill()
+
+	newVM := qemuvm.Start(t, options)
+	newVM.WaitForLine("ready")
+	newVM.SendLine("fresh")
+	newVM.RequireSuccess()
+	require.Equal(t, "fresh", string(b.disk.ReadBytes(0, 5)))
+}
+
+func TestResetDuringDaemonRestart(t *testing.T) {
+	t.Parallel()
+	b := startBackend(t)
+	vm := qemuvm.Start(t, qemuvm.Options{Socket: b.socket, Script: `
+		echo ready
+		read line
+		rmmod virtio_blk
+		echo "device is reset"
+		insmod /modules/*virtio_blk.ko
+		echo written | dd of=/dev/vda conv=fsync`})
+	vm.WaitForLine("ready")
+	b.server.Close()
+	vm.SendLine("")
+	vm.WaitForLine("device is reset")
+	b.listen(1)
+	vm.RequireSuccess()
+	require.Equal(t, "written", string(b.disk.ReadBytes(0, 7)))
+}

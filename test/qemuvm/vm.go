@@ -1,0 +1,196 @@
+// Package qemuvm boots a Linux guest in QEMU, with a vhost-user-blk disk, for tests.
+// It uses emulation, so it needs no KVM.
+package qemuvm
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Timeout bounds each wait for the guest. It allows for a heavily loaded machine.
+const Timeout = 2 * time.Minute
+
+// ringErrorText is what Linux logs when a device completes a request that is not outstanding.
+const ringErrorText = "is not a head!"
+
+// Options describes a guest.
+type Options struct {
+	// Socket is the vhost-user socket of the disk, which appears as /dev/vda. QEMU
+	// reconnects to it every second.
+	Socket string
+	// Script is run by BusyBox's `sh -e`, after which the guest powers off. ext4 is
+	// available, /mnt and /tmp exist, and `read` receives what SendLine sends.
+	Script string
+	// QueueCount defaults to 2, the number of virtual CPUs.
+	QueueCount int
+	// AllowReboot makes a reset restart the guest, instead of ending QEMU.
+	AllowReboot bool
+}
+
+// BuildCommandLine returns the QEMU command line of a guest, for a caller that starts
+// it by other means. The console is on standard input and output.
+func BuildCommandLine(t testing.TB, options Options) []string {
+	t.Helper()
+	executable, err := exec.LookPath("qemu-system-x86_64")
+	require.NoError(t, err, "QEMU is missing: run `make test`")
+	kernelDirectory := findKernelDirectory(t)
+	arguments := []string{
+		executable, "-accel", "tcg", "-machine", "q35,memory-backend=memory", "-smp", "2", "-m", "256M,slots=16,maxmem=4G",
+		"-object", "memory-backend-memfd,id=memory,size=256M,share=on",
+		"-nodefaults", "-nic", "none", "-display", "none", "-serial", "stdio",
+		"-kernel", filepath.Join(kernelDirectory, "vmlinux"), "-initrd", buildInitramfs(t, kernelDirectory, options.Script),
+		"-append", "console=ttyS0 quiet panic=-1 no_timer_check memhp_default_state=online_movable",
+		"-chardev", "socket,id=disk,reconnect=1,path=" + escapeOption(options.Socket),
+		"-device", fmt.Sprintf("vhost-user-blk-pci,chardev=disk,num-queues=%d", cmp.Or(options.QueueCount, 2)),
+	}
+	if !options.AllowReboot {
+		arguments = append(arguments, "-no-reboot")
+	}
+	return arguments
+}
+
+func escapeOption(value string) string { return strings.ReplaceAll(value, ",", ",,") }
+
+// VM is a running QEMU process. Only Lines and Kill may be called outside the test's goroutine.
+type VM struct {
+	t           testing.TB
+	process     *os.Process
+	console     io.Writer
+	monitorPath string
+	hasOutput   chan struct{} // Signaled after each line.
+	exited      chan struct{} // Closed after the last line.
+	nextIndex   int           // The first line that WaitForLine has not examined.
+
+	mutex sync.Mutex
+	lines []string
+}
+
+// Start boots a guest. It is killed when the test ends, and its output is logged if the test failed.
+func Start(t testing.TB, options Options) *VM {
+	t.Helper()
+	directory, err := os.MkdirTemp("", "qemuvm") // t.TempDir can be too long for a socket path.
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+	vm := &VM{t: t, monitorPath: filepath.Join(directory, "qmp.sock"), hasOutput: make(chan struct{}, 1), exited: make(chan struct{})}
+
+	arguments := append(BuildCommandLine(t, options), "-qmp", "unix:"+escapeOption(vm.monitorPath)+",server=on,wait=off")
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	vm.console, err = command.StdinPipe()
+	require.NoError(t, err)
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	command.Stderr = command.Stdout
+	require.NoError(t, command.Start())
+	vm.process = command.Process
+	go func() {
+		defer close(vm.exited)
+		for scanner := bufio.NewScanner(output); scanner.Scan(); {
+			vm.appendLine(scanner.Text())
+		}
+		vm.appendLine(fmt.Sprintf("QEMU ended with error %v", command.Wait()))
+	}()
+	t.Cleanup(func() {
+		vm.Kill()
+		if t.Failed() {
+			t.Logf("output of QEMU:\n%s", strings.Join(vm.Lines(), "\n"))
+		}
+	})
+	return vm
+}
+
+func (vm *VM) appendLine(line string) {
+	vm.mutex.Lock()
+	defer vm.mutex.Unlock()
+	vm.lines = append(vm.lines, line)
+	select {
+	case vm.hasOutput <- struct{}{}:
+	default:
+	}
+}
+
+// Lines returns the output so far, of both the console and QEMU.
+func (vm *VM) Lines() []string {
+	vm.mutex.Lock()
+	defer vm.mutex.Unlock()
+	return slices.Clip(vm.lines)
+}
+
+// WaitForLine skips to the next line that contains text, and returns what follows text.
+// It fails the test if QEMU exits first, or if the guest reports a corrupt ring.
+func (vm *VM) WaitForLine(text string) string {
+	vm.t.Helper()
+	timeout := time.After(Timeout)
+	for hasExited := false; ; {
+		for _, line := range vm.Lines()[vm.nextIndex:] {
+			vm.nextIndex++
+			require.NotContains(vm.t, line, ringErrorText)
+			if _, rest, found := strings.Cut(line, text); found {
+				return rest
+			}
+		}
+		require.False(vm.t, hasExited, "QEMU exited before printing %q", text)
+		select {
+		case <-vm.hasOutput:
+		case <-vm.exited:
+			hasExited = true
+		case <-timeout:
+			vm.t.Fatalf("the guest did not print %q within %v", text, Timeout)
+		}
+	}
+}
+
+// RequireSuccess waits for the script to end, and requires exit status 0 and no I/O error.
+func (vm *VM) RequireSuccess() {
+	vm.t.Helper()
+	require.Equal(vm.t, "0", vm.WaitForLine(exitPrefix), "exit status of the guest's script")
+	require.NotContains(vm.t, strings.Join(vm.Lines(), "\n"), "I/O error")
+}
+
+// SendLine types a line on the console. The guest must have printed a line already.
+func (vm *VM) SendLine(line string) {
+	vm.t.Helper()
+	_, err := fmt.Fprintln(vm.console, line)
+	require.NoError(vm.t, err)
+}
+
+// RunMonitorCommand runs a command of QEMU's human monitor, and returns its output.
+func (vm *VM) RunMonitorCommand(commandLine string) string {
+	vm.t.Helper()
+	monitor, err := net.Dial("unix", vm.monitorPath)
+	require.NoError(vm.t, err)
+	defer monitor.Close()
+	require.NoError(vm.t, monitor.SetDeadline(time.Now().Add(Timeout)))
+	encoder, decoder := json.NewEncoder(monitor), json.NewDecoder(monitor)
+	require.NoError(vm.t, encoder.Encode(map[string]any{"execute": "qmp_capabilities"}))
+	require.NoError(vm.t, encoder.Encode(map[string]any{"execute": "human-monitor-command", "arguments": map[string]any{"command-line": commandLine}}))
+	for {
+		var reply struct{ Return, Error any }
+		require.NoError(vm.t, decoder.Decode(&reply))
+		require.Nil(vm.t, reply.Error)
+		if output, isText := reply.Return.(string); isText {
+			return output
+		}
+	}
+}
+
+// Kill ends QEMU with SIGKILL, if it still runs, and waits for its last output.
+func (vm *VM) Kill() {
+	_ = vm.process.Kill() // Fails only if the process has exited.
+	<-vm.exited
+}
