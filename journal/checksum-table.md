@@ -1,0 +1,56 @@
+# Storing a checksum per block
+
+## Problem
+
+4 TB needs a 4 GB table, and the memory budget is 128 MiB. Hot blocks are spread over the whole disks, so
+nearly every distinct block is on its own table page. A clean shutdown must flush the table within a second.
+
+## Options
+
+1. **Page cache**: whole pages, CLOCK replacement, a read per miss and a write per dirty eviction. Commit
+   `09d7851`, `internal/checksum/pagecache_test.go`. It was built as a prototype with only the update and lookup
+   paths, without locks or crash handling, which favors it.
+2. **Runs**: updates stay in memory at 8 bytes each, sorted per segment of 32 pages, and answer lookups. Under
+   memory pressure a large segment is merged with one read and one write. Stored sums are cached in lines of 32.
+
+## Measurements
+
+`go test -run '^$' -bench Cost -benchtime 1x ./internal/checksum` at that commit: 40 full volumes of 100 GB, one
+read per two writes, and a simulated file that completes at once. `peak` here is Zipf 1.1, with half the load on
+four volumes and 40% of requests spanning 2 to 20 blocks. Cold is the first 1.2 million writes; warm is 4.8
+million writes after 13.2 million.
+
+The three runs of each variant ran at the same time on a 32-vCPU AMD EPYC VM with a load average near 50. Counts
+are deterministic. Times are ranges, inflated by that load.
+
+| Load | Design | Reads per write | Writes per write | Bytes per write | Lookups that wait | Set, µs | Lookup, µs | Heap, MiB |
+|---|---|---|---|---|---|---|---|---|
+| peak, cold | page cache | 0.618 | 0.411 | 4,213 | 41% | 1.9–2.2 | 2.0–2.3 | 141 |
+| | runs | 0.175 | 0 | 718 | 35% | 1.0–1.1 | 1.4–1.6 | 77 |
+| peak, warm | page cache | 0.612 | 0.427 | 4,256 | 41% | 1.5 | 1.5 | 142 |
+| | runs | 0.147 | 0.0036 | 1,523 | 29% | 1.2–1.4 | 1.5–1.7 | 120 |
+| uniform, cold | page cache | 1.449 | 0.958 | 9,861 | 97% | 2.2 | 2.1–2.3 | 141 |
+| | runs | 0.497 | 0 | 2,034 | 99% | 1.1–1.2 | 2.1–2.2 | 67 |
+| uniform, warm | page cache | 1.449 | 0.977 | 9,936 | 97% | 1.7 | 1.7 | 142–145 |
+| | runs | 0.495 | 0.0018 | 2,502 | 99% | 1.5–1.6 | 2.0–2.1 | 120 |
+
+Warm, runs also spend 0.5 µs (peak) or 1.0 µs (uniform) per write in callbacks, against 0.3 and 0.5 µs, and 0.3
+to 0.6 µs merging outside the loop. Their callbacks' p99.9 was 48 to 104 µs, against 1 to 5 µs. The longest
+callback was 4 to 22 ms for both designs. That is probably preemption, so this run does not establish the true
+maximum. Flushing all 40 tables produced 59 MiB of summaries in 0.13 to 0.20 s on one thread, without storing them.
+
+## Decision
+
+Runs. They need 6.9 times fewer operations on warm `peak` and 4.9 times fewer on `uniform`, and over 100 times
+fewer writes, at a similar CPU cost before counting system calls. Nearly all remaining I/O is one page read per
+guest read of a cold block, which no 128 MiB cache avoids on `uniform`. The effect on guests' p99 was not measured here.
+
+## What changed on the way
+
+- **Flush by write-back** was rejected by arithmetic: pending runs touch nearly every page, so a flush would
+  read and write 4 GB. The summary holds the runs instead, and is large as a result.
+- **A page's CRC in the summary** would detect lost writes too, but after a crash it would discard every page
+  written since the flush. A minimum generation accepts those pages and still rejects older ones.
+- **`FillUnknown` on a stored page** is deferred, and must be cancelled if the page loses entries meanwhile. The
+  first version cancelled it whenever the page was newer than the summary. The model test showed that this also
+  happens after a clean restart, if a write-back overlaps the last flush. Pages now record their origin generation.
