@@ -50,6 +50,10 @@ type frontend struct {
 
 	nextBuffer, nextAvailable, nextUsed int
 	nextHead                            uint16
+
+	// These are fields so that awaitCompletion does not allocate under the race detector.
+	pollFDs [1]unix.PollFd
+	counter [8]byte
 }
 
 func (f *fixture) adoptFD(fd int, err error) int {
@@ -253,12 +257,12 @@ func (e *frontend) hasCompletion() bool {
 func (e *frontend) awaitCompletion() usedElement {
 	atomic.SwapUint32(e.getWord(usedEventOffset), uint32(uint16(e.nextUsed)))
 	for !e.hasCompletion() {
-		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(e.callFD), Events: unix.POLLIN}}, int(testTimeout.Milliseconds()))
+		e.pollFDs[0] = unix.PollFd{Fd: int32(e.callFD), Events: unix.POLLIN}
+		readyCount, err := unix.Poll(e.pollFDs[:], int(testTimeout.Milliseconds()))
 		if readyCount == 0 && err == nil {
 			e.t.Fatal("no interrupt arrived")
 		}
-		var counter [8]byte
-		_, _ = unix.Read(e.callFD, counter[:])
+		_, _ = unix.Read(e.callFD, e.counter[:])
 	}
 	offset := usedOffset + 4 + 8*(e.nextUsed%testQueueSize)
 	e.nextUsed++

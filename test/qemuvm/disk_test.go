@@ -127,5 +127,5 @@ func TestMemoryHotPlug(t *testing.T) {
 	vm.RequireSuccess()
 	vm.Kill()
 	b.server.Close()
-	require.NotContains(t, b.log.String(), "WARN", "the device failed and recovered by reconnecting")
+	require.NotContains(t, b.getLog(), "WARN", "the device failed and recovered by reconnecting")
 }

@@ -41,7 +41,7 @@ func startBackend(t *testing.T) *backend {
 	b.listen(1)
 	t.Cleanup(func() {
 		b.server.Close()
-		t.Logf("server log:\n%s", b.log.String())
+		t.Logf("server log:\n%s", b.getLog())
 	})
 	return b
 }
@@ -66,10 +66,13 @@ func (b *backend) Write(record []byte) (int, error) {
 	return b.log.Write(record)
 }
 
+func (b *backend) getLog() string {
+	b.logMutex.Lock()
+	defer b.logMutex.Unlock()
+	return b.log.String()
+}
+
 func (b *backend) waitForLog(text string, minCount int) {
-	require.Eventually(b.t, func() bool {
-		b.logMutex.Lock()
-		defer b.logMutex.Unlock()
-		return strings.Count(b.log.String(), text) >= minCount
-	}, qemuvm.Timeout, 10*time.Millisecond, "the server did not log %q %d times", text, minCount)
+	require.Eventually(b.t, func() bool { return strings.Count(b.getLog(), text) >= minCount },
+		qemuvm.Timeout, 10*time.Millisecond, "the server did not log %q %d times", text, minCount)
 }

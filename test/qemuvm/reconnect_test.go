@@ -2,7 +2,9 @@ package qemuvm_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,6 +12,8 @@ import (
 	"twindisk/test/mutant"
 	"twindisk/test/qemuvm"
 )
+
+const lostWriteText = "the write in flight was not resubmitted"
 
 // holdNextWrite keeps the next write from completing, and returns a function that
 // waits for that write and returns its completion function.
@@ -39,7 +43,8 @@ func TestReconnectWithOutOfOrderCompletions(t *testing.T) {
 			echo "reads complete"
 			wait $!
 		done`})
-	for range 3 {
+	countWrites := func() int { return b.disk.GetStatistics().Submitted[block.OpWrite] }
+	for round := range 3 {
 		vm.WaitForLine("ready")
 		awaitWrite := holdNextWrite(b)
 		vm.SendLine("")
@@ -48,19 +53,27 @@ func TestReconnectWithOutOfOrderCompletions(t *testing.T) {
 		awaitWrite()(block.ErrUnavailable)
 		b.server.Close()
 		b.listen(1)
+		// A server that resumes at the used index repeats a finished read instead. Either
+		// it or the guest then reports the ring as corrupt.
+		expectedCount := 2 * (round + 1)
+		require.Eventually(t, func() bool {
+			return countWrites() >= expectedCount || strings.Contains(b.getLog(), "WARN") ||
+				strings.Contains(strings.Join(vm.Lines(), "\n"), qemuvm.RingErrorText)
+		}, qemuvm.Timeout, 10*time.Millisecond, lostWriteText)
+		require.Equal(t, expectedCount, countWrites(), lostWriteText)
 	}
 	vm.RequireSuccess()
 	for round := range int64(3) {
 		require.Equal(t, fmt.Sprintf("round %d", round), string(b.disk.ReadBytes(round*block.Size, 7)))
 	}
-	require.Equal(t, 6, b.disk.GetStatistics().Submitted[block.OpWrite], "each write is submitted once before and once after its restart")
+	require.Equal(t, 6, countWrites(), "each write is submitted once before and once after its restart")
 }
 
 func TestReconnectFailsWithoutInflightTracking(t *testing.T) {
 	t.Parallel()
 	output := mutant.RequireTestFails(t, "./test/qemuvm", "^TestReconnectWithOutOfOrderCompletions$",
 		mutant.Edit{File: "internal/vhostuser/config.go", Old: "protocolConfig | protocolInflight |", New: "protocolConfig |"})
-	require.Contains(t, output, "is not a head!")
+	require.Contains(t, output, lostWriteText)
 }
 
 func TestStaleVMIsRefusedAfterReset(t *testing.T) {

@@ -25,8 +25,8 @@ import (
 // Timeout bounds each wait for the guest. It allows for a heavily loaded machine.
 const Timeout = 2 * time.Minute
 
-// ringErrorText is what Linux logs when a device completes a request that is not outstanding.
-const ringErrorText = "is not a head!"
+// RingErrorText is what Linux logs when a device completes a request that is not outstanding.
+const RingErrorText = "is not a head!"
 
 // Options describes a guest.
 type Options struct {
@@ -139,7 +139,7 @@ func (vm *VM) WaitForLine(text string) string {
 	for hasExited := false; ; {
 		for _, line := range vm.Lines()[vm.nextIndex:] {
 			vm.nextIndex++
-			require.NotContains(vm.t, line, ringErrorText)
+			require.NotContains(vm.t, line, RingErrorText)
 			if _, rest, found := strings.Cut(line, text); found {
 				return rest
 			}
