@@ -223,6 +223,7 @@ func main() {
 	for index, files := range [][]*os.File{append(guests, links...), peers} {
 		node := exec.Command(os.Args[0], append(os.Args[1:], "-role", []string{"primary", "secondary"}[index])...)
 		node.ExtraFiles, node.Stderr = files, os.Stderr
+		defer node.Wait()
 		defer must(node.StdinPipe()).Close()
 		output := must(node.StdoutPipe())
 		must(0, node.Start())
@@ -253,7 +254,7 @@ func main() {
 		return append(values, 0)[len(values)*permille/1000].Microseconds()
 	}
 	seconds := duration.Seconds()
-	fmt.Printf("iops %.0f p50 %d p99 %d p99.9 %d flush-p99 %d cores %.2f %.2f\n", float64(len(writes))/seconds,
-		getQuantile(writes, 500), getQuantile(writes, 990), getQuantile(writes, 999), getQuantile(flushes, 990),
+	fmt.Printf("iops %.0f p50 %d p90 %d p99 %d p99.9 %d flush-p99 %d cores %.2f %.2f\n", float64(len(writes))/seconds,
+		getQuantile(writes, 500), getQuantile(writes, 900), getQuantile(writes, 990), getQuantile(writes, 999), getQuantile(flushes, 990),
 		(readCPUSeconds(pids[0])-primary)/seconds, (readCPUSeconds(pids[1])-secondary)/seconds)
 }

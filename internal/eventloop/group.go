@@ -9,11 +9,10 @@ import (
 )
 
 var (
-	// longTurn is the average turn duration above which a loop gets a worker of its own.
-	longTurn = time.Duration(tune("LONG", 80)) * time.Microsecond
-	// maxBacklog is the queued work per available worker that justifies a wake-up.
-	maxBacklog = time.Duration(tune("BACKLOG", 60)) * time.Microsecond
-	useYield   = tune("YIELD", 1) == 1
+	// longTurn is the duration of a loop's average turn, or of the queued turns per
+	// available worker, that justifies waking another worker.
+	longTurn = time.Duration(tune("LONG", 150)) * time.Microsecond
+	useYield = tune("YIELD", 1) == 1
 )
 
 // Group runs the loops of one process on a few workers that share one epoll
@@ -106,7 +105,7 @@ func (w wakeUp) deliver() {
 // planWakeUp restores the group's invariant, and adds a worker if the backlog is long.
 func (g *Group) planWakeUp() wakeUp {
 	availableCount := g.stateCounts[available]
-	if g.isReleased || availableCount > 0 && g.ready.cost <= time.Duration(availableCount)*maxBacklog {
+	if g.isReleased || availableCount > 0 && g.ready.cost <= time.Duration(availableCount)*g.spin.getHandOffCost() {
 		return wakeUp{}
 	}
 	if g.isPolling.Load() {

@@ -20,6 +20,7 @@ var (
 	spinBudget = tune("BUDGET", 80) / 100
 	// standbyLoad is the load, in cores, above which a second worker spins.
 	standbyLoad = tune("STANDBY", 70) / 100
+	backsOff    = tune("BACKOFF", 1) == 1
 )
 
 func tune(name string, value float64) float64 {
@@ -56,7 +57,7 @@ func (p *spinPolicy) update(now time.Duration) {
 	switch {
 	case !p.isBusy:
 		p.window, p.load = 0, 0
-	case 4*p.countRunnable() > 3*p.cpuCount:
+	case 4*p.countRunnable() > 3*p.cpuCount && backsOff:
 		p.window /= 2 // Spinning would take a CPU from a thread that has work.
 	case !p.needsStandby() && float64(elapsed-p.sleepTime) > spinBudget*float64(elapsed):
 		p.window = max(p.window-spinWindowStep, 0)
@@ -68,6 +69,15 @@ func (p *spinPolicy) update(now time.Duration) {
 
 // needsStandby reports whether one worker is so loaded that events would queue behind its turns.
 func (p *spinPolicy) needsStandby() bool { return p.load > standbyLoad }
+
+// getHandOffCost returns the amount of work above which another worker is woken.
+// It is lower once the load has made latency matter more than the CPU budget.
+func (p *spinPolicy) getHandOffCost() time.Duration {
+	if p.needsStandby() && p.window > 0 {
+		return longTurn / 2
+	}
+	return longTurn
+}
 
 // countRunnable parses the fourth field of /proc/loadavg, "runnable/total". If
 // that fails, it returns a count high enough to disable spinning.

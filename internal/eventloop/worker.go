@@ -95,7 +95,7 @@ func (w *worker) runStep() bool {
 
 func (w *worker) runTurn(loop *Loop, start time.Duration) {
 	g := w.group
-	if loop.task.cost > longTurn {
+	if loop.task.cost > g.spin.getHandOffCost() {
 		w.setState(runningLongTurn)
 	}
 	w.isInTurn = true
@@ -106,8 +106,8 @@ func (w *worker) runTurn(loop *Loop, start time.Duration) {
 	g.mutex.Lock()
 	loop.endTurnLocked(duration)
 	g.spin.turnCount++
-	if w.state == available {
-		g.spin.turnTime += duration
+	if loop.task.cost <= longTurn {
+		g.spin.turnTime += min(duration, 4*longTurn)
 	}
 	w.isInTurn = false
 	w.setState(available)

@@ -13,7 +13,8 @@ import (
 const (
 	// maxBlockingCount bounds the threads that one file occupies, apart from one for syncs.
 	maxBlockingCount = 4
-	// noSpaceTimeout is how long an operation is retried after its first ENOSPC.
+	// noSpaceTimeout bounds the sum of an operation's retry delays. Time spent queued does not
+	// count, so that a backlog cannot reduce the number of attempts.
 	noSpaceTimeout = 800 * time.Millisecond
 	minRetryDelay  = time.Millisecond
 	maxRetryDelay  = 100 * time.Millisecond
@@ -51,7 +52,7 @@ type request struct {
 	control   aioControlBlock
 	aioResult int64
 
-	retryDelay, retryDeadline time.Duration
+	totalRetryDelay time.Duration
 
 	performFn, onBlockingDoneFn, onAIODoneFn, onResultFn, startBlockingFn func()
 }
@@ -122,7 +123,7 @@ func (f *file) getRequest(op *Op) *request {
 		r.performFn, r.onBlockingDoneFn, r.onAIODoneFn = r.perform, r.onBlockingDone, r.onAIODone
 		r.onResultFn, r.startBlockingFn = r.onResult, r.startBlocking
 	}
-	r.op, r.err, r.retryDelay = op, nil, 0
+	r.op, r.err, r.totalRetryDelay = op, nil, 0
 	return r
 }
 
@@ -192,15 +193,12 @@ func (r *request) onResult() {
 // scheduleRetry returns false once noSpaceTimeout has elapsed. ext4 reports ENOSPC
 // while its free blocks are preallocated to other parts of sparse files.
 func (r *request) scheduleRetry() bool {
-	now := r.file.executor.Now()
-	if r.retryDelay == 0 {
-		r.retryDeadline = now + noSpaceTimeout
-	}
-	if now >= r.retryDeadline {
+	if r.totalRetryDelay >= noSpaceTimeout {
 		return false
 	}
-	r.retryDelay = min(max(2*r.retryDelay, minRetryDelay), maxRetryDelay)
-	r.file.executor.After(r.retryDelay, r.startBlockingFn)
+	delay := min(max(r.totalRetryDelay, minRetryDelay), maxRetryDelay)
+	r.totalRetryDelay += delay
+	r.file.executor.After(delay, r.startBlockingFn)
 	return true
 }
 
