@@ -26,6 +26,8 @@ type Options struct {
 	LoadOptions
 	// Executable is the twindisk program under test.
 	Executable string
+	// PowerLoss makes most kills of a node lose unsynced data. Executable must be built with PowerLossEdits.
+	PowerLoss bool
 	// Directory receives a subdirectory for each pair, which remains only after a violation.
 	Directory             string
 	PairCount, FaultCount int
@@ -56,6 +58,8 @@ type Result struct {
 	Stalls   map[string][]time.Duration
 	Counts   history.Counts
 	Failures []Failure
+	// LostBytes counts the unsynced bytes that power losses destroyed.
+	LostBytes int64
 }
 
 type campaign struct {
@@ -142,6 +146,7 @@ func (c *campaign) runPair(ctx context.Context, schedule []scheduledFault) []sch
 	if p.load != nil {
 		c.mutex.Lock()
 		c.result.Counts.Add(p.load.getCounts())
+		c.result.LostBytes += p.lostBytes
 		c.mutex.Unlock()
 	}
 	if err == nil || isInterrupted && !errors.As(err, new(history.Violation)) {
@@ -177,5 +182,5 @@ func (r Result) Print(output io.Writer) {
 		fmt.Fprintf(table, "%s\t%d\t%.2f s\t%.2f s\n", kind, len(stalls), stalls[len(stalls)/2].Seconds(), stalls[len(stalls)-1].Seconds())
 	}
 	table.Flush()
-	fmt.Fprintf(output, "%d faults passed, %d violations; %+v\n", faultCount, len(r.Failures), r.Counts)
+	fmt.Fprintf(output, "%d faults passed, %d violations, %d unsynced bytes lost; %+v\n", faultCount, len(r.Failures), r.LostBytes, r.Counts)
 }

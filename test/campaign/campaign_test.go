@@ -34,8 +34,8 @@ func createDirectory(t *testing.T) string {
 
 func TestEveryFaultKeepsThePromises(t *testing.T) {
 	result, err := Run(t.Context(), Options{
-		LoadOptions: testLoad, Executable: mutant.Build(t, "./cmd/twindisk"), Directory: createDirectory(t),
-		PairCount: 4, FaultCount: len(faults), MaxFailures: 1,
+		LoadOptions: testLoad, Executable: mutant.Build(t, "./cmd/twindisk", PowerLossEdits...), PowerLoss: true,
+		Directory: createDirectory(t), PairCount: 6, FaultCount: len(faults), MaxFailures: 1,
 	})
 	require.NoError(t, err)
 	result.Print(t.Output())
@@ -45,6 +45,19 @@ func TestEveryFaultKeepsThePromises(t *testing.T) {
 	require.Len(t, result.Stalls, len(faults))
 	require.Positive(t, result.Counts.Reads)
 	require.Positive(t, result.Counts.FencedRequests)
+	require.Positive(t, result.LostBytes)
+}
+
+func TestCampaignFindsADiskThatIgnoresSyncs(t *testing.T) {
+	ignoreSyncs := mutant.Edit{File: "test/campaign/powerloss/file.go", Old: "slices.Contains(covered, segment) &&", New: "len(covered) < 0 &&"}
+	result, err := Run(t.Context(), Options{
+		LoadOptions: testLoad, Executable: mutant.Build(t, "./cmd/twindisk", append(PowerLossEdits, ignoreSyncs)...), PowerLoss: true,
+		Directory: createDirectory(t), PairCount: 1, FaultCount: 10, Kinds: []string{"kill-late-secondary"}, MaxFailures: 1,
+	})
+	require.NoError(t, err)
+	require.Len(t, result.Failures, 1)
+	require.ErrorContains(t, result.Failures[0].Err, string(history.LostDurableWrite))
+	require.FileExists(t, GetLogPath(result.Failures[0].Directory, "vm00"))
 }
 
 func TestRemoteCheckFollowsAFailoverAndFindsDamage(t *testing.T) {

@@ -121,7 +121,7 @@ func (p *pair) checkStoppedImages(nodes ...*node) {
 				if err != nil {
 					return err
 				}
-				volume.checker.CheckImage(server.name, image, history.ImageOptions{})
+				volume.checker.CheckImage(server.name, image, history.ImageOptions{AfterPowerLoss: p.hasLostPower})
 			}
 			return nil
 		})
@@ -198,10 +198,12 @@ func (p *pair) checkReports() {
 		if p.hasOldDisk {
 			excusedCauses = append(excusedCauses, divergence.OldDisk)
 		}
-		// The stored reports must cover the damage without the help of verify's result.
-		violations := history.CheckReports(newReports, p.damage, excusedCauses)
-		if len(violations) == 0 {
-			violations = history.CheckReports(append(newReports, p.reports...), p.damage, excusedCauses)
+		violations := history.CheckReports(newReports, p.damage, p.earlierDamage, excusedCauses)
+		// Verify's own result lacks what a read or the background cycle has repaired first.
+		for _, violation := range history.CheckReports(p.reports, p.damage, nil, excusedCauses) {
+			if violation.Rule == history.FalseDivergence {
+				violations = append(violations, violation)
+			}
 		}
 		return joinViolations(violations[:min(len(violations), 10)])
 	})
@@ -214,12 +216,13 @@ func (p *pair) checkPromises() time.Duration {
 	stall := time.Duration(p.longestStall.Swap(0))
 	// The images come first, so that verify cannot repair a difference unseen.
 	p.checkImages()
-	if len(p.load.getFindings().ListViolations(nil, 0)) > 0 {
+	if len(p.load.getFindings().ListViolations(p.powerLosses, 0)) > 0 {
 		p.check(errors.New("the history breaks a promise"))
 	}
 	p.load.resume()
 	p.runVerify()
 	p.checkReports()
+	p.earlierDamage = append(p.earlierDamage, p.damage...)
 	p.reports, p.damage, p.hasOldDisk, p.nodes[0].wasKilled, p.nodes[1].wasKilled = nil, nil, false, false, false
 	return stall
 }

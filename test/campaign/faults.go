@@ -24,8 +24,7 @@ var nodeFaults = map[string]func(p *pair, victim *node){
 	"kill-silent": func(p *pair, victim *node) {
 		p.retainInSync()
 		p.cutLink()
-		victim.wasKilled = true
-		p.stopProcess(&victim.process, syscall.SIGKILL)
+		p.stopNodesSilently(syscall.SIGKILL, victim)
 		p.checkStoppedImages(victim)
 		serveAlone(p)
 		p.healNetwork()
@@ -92,17 +91,9 @@ var pairFaults = map[string]func(p *pair){
 		p.waitForWrites()
 		p.healNetwork()
 	},
-	"cut-everything": func(p *pair) {
-		p.cutWitness(bothDirections, p.nodes[:]...)
-		p.cutLink()
-		p.requireNoWrites(func() {
-			// Sometimes the cut outlasts io_hold_timeout, so that requests fail.
-			if p.sleepBetween(1000, 4500); p.random.IntN(10) == 0 {
-				p.sleepBetween(15000, 15000)
-			}
-		})
-		p.healNetwork()
-	},
+	"cut-everything": func(p *pair) { cutEverything(p, 1000, 4500) },
+	// The cut outlasts io_hold_timeout, so that requests fail.
+	"cut-everything-long": func(p *pair) { cutEverything(p, 16000, 17000) },
 	"kill-witness": func(p *pair) {
 		p.stopProcess(&p.witness, syscall.SIGKILL)
 		p.sleepBetween(0, 2000)
@@ -222,6 +213,13 @@ func restartBoth(p *pair, signal syscall.Signal) {
 	p.startNodes(first)
 	p.sleepBetween(0, []int{100, 4000}[p.random.IntN(2)])
 	p.startNodes(first.peer)
+}
+
+func cutEverything(p *pair, minimum, maximum int) {
+	p.cutWitness(bothDirections, p.nodes[:]...)
+	p.cutLink()
+	p.requireNoWrites(func() { p.sleepBetween(minimum, maximum) })
+	p.healNetwork()
 }
 
 func pauseNode(p *pair, victim *node, during func()) {

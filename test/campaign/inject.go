@@ -10,8 +10,10 @@ import (
 	"path/filepath"
 	"sync"
 	"syscall"
+	"time"
 
 	"twindisk/internal/config"
+	"twindisk/test/campaign/powerloss"
 	"twindisk/test/history"
 )
 
@@ -23,23 +25,48 @@ func (p *pair) drawStopSignal() syscall.Signal {
 }
 
 func (p *pair) startNodes(nodes ...*node) {
+	// The time is taken only now, so that it excuses nothing in the stopped nodes' images.
+	if p.haveBothLostPower {
+		p.haveBothLostPower, p.powerLosses = false, append(p.powerLosses, time.Now())
+		for _, volume := range p.load.volumes {
+			volume.checker.RecordPowerLoss()
+		}
+	}
 	for _, server := range nodes {
-		p.check(server.peer.peerProxy.Listen())
+		// A child process of another pair holds the closed listener from its fork until its exec.
+		p.waitUntil("the proxy to "+server.name+" listens", func(context.Context) error { return server.peer.peerProxy.Listen() })
 		p.startProcess(&server.process)
 	}
 }
 
 // stopNodes stops nodes at the same time. Their peers' new connections are then refused.
 func (p *pair) stopNodes(signal syscall.Signal, nodes ...*node) {
+	p.stopNodesSilently(signal, nodes...)
+	for _, server := range nodes {
+		server.peer.peerProxy.Refuse()
+	}
+}
+
+// stopNodesSilently turns three of four kills into power losses, if the options ask for those.
+func (p *pair) stopNodesSilently(signal syscall.Signal, nodes ...*node) {
 	var stops sync.WaitGroup
 	for _, server := range nodes {
 		server.wasKilled = server.wasKilled || signal == syscall.SIGKILL
-		stops.Go(func() {
-			p.stopProcess(&server.process, signal)
-			server.peer.peerProxy.Refuse()
-		})
+		stops.Go(func() { p.stopProcess(&server.process, signal) })
 	}
 	stops.Wait()
+	if p.hasLostPower = p.options.PowerLoss && signal == syscall.SIGKILL && p.random.IntN(4) > 0; !p.hasLostPower {
+		return
+	}
+	p.haveBothLostPower = len(nodes) == 2
+	for _, server := range nodes {
+		p.runStep("lose the power of "+server.name, func(context.Context) error {
+			lostBytes, err := powerloss.Apply(server.configPath, p.random)
+			p.logger.Info("lost unsynced changes", "bytes", lostBytes)
+			p.lostBytes += int64(lostBytes)
+			return err
+		})
+	}
 }
 
 // cutFrom silently holds back what sender sends to its peer.
@@ -83,12 +110,16 @@ func (p *pair) switchOver() {
 	p.runStep("switch over through "+target.name, target.admin.Switchover)
 }
 
-func (n *node) listDiskDirectories() []string {
-	return []string{n.config.VolumeDirectory(), n.config.MetadataDirectory()}
+func (p *pair) listDiskDirectories(server *node) []string {
+	directories := []string{server.config.VolumeDirectory(), server.config.MetadataDirectory()}
+	if p.options.PowerLoss {
+		directories = append(directories, powerloss.GetDirectory(server.configPath))
+	}
+	return directories
 }
 
 func (p *pair) emptyDisk(server *node) {
-	for _, directory := range server.listDiskDirectories() {
+	for _, directory := range p.listDiskDirectories(server) {
 		p.runStep("remove "+directory, func(context.Context) error { return os.RemoveAll(directory) })
 	}
 	p.hasOldDisk = true
@@ -99,7 +130,7 @@ func (p *pair) getBackupPath(directory string) string {
 }
 
 func (p *pair) backUpDisk(server *node) {
-	for _, directory := range server.listDiskDirectories() {
+	for _, directory := range p.listDiskDirectories(server) {
 		p.runStep("back up "+directory, func(ctx context.Context) error {
 			output, err := exec.CommandContext(ctx, "cp", "-a", "--", directory, p.getBackupPath(directory)).CombinedOutput()
 			if err != nil {
@@ -112,7 +143,7 @@ func (p *pair) backUpDisk(server *node) {
 
 func (p *pair) restoreDisk(server *node) {
 	p.emptyDisk(server)
-	for _, directory := range server.listDiskDirectories() {
+	for _, directory := range p.listDiskDirectories(server) {
 		p.runStep("restore "+directory, func(context.Context) error { return os.Rename(p.getBackupPath(directory), directory) })
 	}
 }
@@ -143,7 +174,7 @@ func (p *pair) damageBlocks(offset, length int64) {
 		if busyBlocks[block] {
 			continue
 		}
-		damage := history.Damage{Volume: volume.name, Node: server.name, Offset: block * history.BlockSize, Length: history.BlockSize}
+		damage := history.Damage{Volume: volume.name, Node: server.name, Offset: block * history.BlockSize}
 		p.damage = append(p.damage, damage)
 		p.runStep(fmt.Sprintf("damage %+v", damage), func(context.Context) error {
 			return damageBlock(server.config.ImagePath(volume.name), damage.Offset, flipsOneBit, p.random)

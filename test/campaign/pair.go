@@ -20,6 +20,7 @@ import (
 	"twindisk/internal/divergence"
 	"twindisk/internal/guest/client"
 	"twindisk/internal/membership"
+	"twindisk/test/campaign/powerloss"
 	"twindisk/test/history"
 )
 
@@ -62,8 +63,14 @@ type pair struct {
 	proxies            []*Proxy
 	load               *load
 
-	longestStall atomic.Int64
-	seenReports  map[string]bool
+	longestStall  atomic.Int64
+	seenReports   map[string]bool
+	earlierDamage []history.Damage
+	// powerLosses holds the times at which both nodes lost power.
+	powerLosses []time.Time
+	lostBytes   int64
+	// hasLostPower and haveBothLostPower describe the latest stop of nodes.
+	hasLostPower, haveBothLostPower bool
 	// The following describe the current fault.
 	reports    []divergence.Report
 	damage     []history.Damage
@@ -115,6 +122,10 @@ func (p *pair) createCluster() (err error) {
 	if err != nil {
 		return err
 	}
+	_, err = os.Stat(powerloss.GetDirectory(cluster.NodeConfigPath(p.directory, 0, membership.NodeA)))
+	if p.options.PowerLoss && err != nil {
+		return errors.Join(fmt.Errorf("%s was not built for power loss: %w", p.options.Executable, err), cluster.Down(context.WithoutCancel(p.ctx), p.directory))
+	}
 	// The pair restarts the processes as its own children, which dial through its proxies.
 	if err := cluster.Down(context.WithoutCancel(p.ctx), p.directory); err != nil {
 		return err
@@ -133,14 +144,21 @@ func (p *pair) insertProxies(configPath string) (*node, error) {
 		return nil, err
 	}
 	p.witnessClient = settings.Witness
+	// The peer proxy closes its port at times, so that must lie outside the ephemeral range.
+	addresses, err := cluster.ChooseAddresses(1)
+	if err != nil {
+		return nil, err
+	}
+	// The witness proxy needs the IP address that the witness's certificate names.
+	witnessAddress := settings.Witness.ListAddresses()[0]
+	witnessHost, _, err := net.SplitHostPort(witnessAddress)
+	if err != nil {
+		return nil, err
+	}
+	addresses = append(addresses, net.JoinHostPort(witnessHost, "0"))
 	var proxies [2]*Proxy
-	for index, target := range []string{settings.PeerAddress, settings.Witness.ListAddresses()[0]} {
-		// The target's IP address is the one that its certificate names.
-		host, _, err := net.SplitHostPort(target)
-		if err != nil {
-			return nil, err
-		}
-		if proxies[index], err = StartProxy(Address{"tcp", net.JoinHostPort(host, "0")}, Address{"tcp", target}); err != nil {
+	for index, target := range []string{settings.PeerAddress, witnessAddress} {
+		if proxies[index], err = StartProxy(Address{"tcp", addresses[index]}, Address{"tcp", target}); err != nil {
 			return nil, err
 		}
 		p.proxies = append(p.proxies, proxies[index])
@@ -246,7 +264,7 @@ func (p *pair) stop() error {
 		proxy.Close()
 	}
 	if p.load != nil {
-		failure = errors.Join(failure, p.load.stop(), joinViolations(p.load.getFindings().ListViolations(nil, 0)))
+		failure = errors.Join(failure, p.load.stop(), joinViolations(p.load.getFindings().ListViolations(p.powerLosses, 0)))
 	}
 	if p.logFile != nil {
 		fmt.Fprintln(p.logFile, "result:", failure)

@@ -105,6 +105,8 @@ type Checker struct {
 	sessions []*Session
 	// unflushed holds the acknowledged updates that a flush can still cover.
 	unflushed []*Operation
+	// lastPowerLoss is the tick of RecordPowerLoss.
+	lastPowerLoss Tick
 	// retention is nil outside Retain and Release.
 	retention *retention
 	// lastAcknowledged is the latest submission of an acknowledged update.
@@ -151,6 +153,14 @@ func (c *Checker) CloseSession(session *Session) {
 	c.recordEvent(Event{Kind: CloseEvent, Subject: session.openedAt})
 	session.closed = true
 	c.sessions = slices.DeleteFunc(c.sessions, func(open *Session) bool { return open == session })
+}
+
+// RecordPowerLoss states that both nodes have lost power, and not yet restarted. It is needed
+// only if sessions reconnect, since their later flushes cannot cover what was lost.
+func (c *Checker) RecordPowerLoss() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lastPowerLoss = c.clock
 }
 
 // IsFenced reports that the other node has taken over since session was first served.

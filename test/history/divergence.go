@@ -7,26 +7,18 @@ import (
 	"twindisk/internal/divergence"
 )
 
-// Damage is a range of one node's image that a test has overwritten. It is aligned to blocks.
+// Damage is a block of one node's image that a test has overwritten.
 type Damage struct {
-	Volume, Node   string
-	Offset, Length int64
+	Volume, Node string
+	Offset       int64
 }
 
 // CheckReports holds the reports that appeared during one fault against the damage that
 // it injected. Together they must cover exactly the damaged blocks, and name the damaged
-// node. Reports with one of excusedCauses need no damage.
-func CheckReports(reports []divergence.Report, injected []Damage, excusedCauses []divergence.Cause) []Violation {
-	type blockAddress struct {
-		volume string
-		offset int64
-	}
-	damagedNodes, reported := map[blockAddress]string{}, map[blockAddress]bool{}
-	for _, damage := range injected {
-		for offset := damage.Offset; offset < damage.Offset+damage.Length; offset += BlockSize {
-			damagedNodes[blockAddress{damage.Volume, offset}] = damage.Node
-		}
-	}
+// node. Since stored reports merge, one that covers new damage may extend over earlier damage
+// of the same node. Reports with one of excusedCauses need no damage.
+func CheckReports(reports []divergence.Report, injected, earlier []Damage, excusedCauses []divergence.Cause) []Violation {
+	reported := map[Damage]bool{}
 	var violations []Violation
 	for _, report := range reports {
 		if slices.Contains(excusedCauses, report.Cause) {
@@ -36,23 +28,21 @@ func CheckReports(reports []divergence.Report, injected []Damage, excusedCauses 
 		if report.DamagedNode != nil {
 			reportedNode = report.DamagedNode.String()
 		}
-		isExact := report.Length > 0 && report.Length%BlockSize == 0
+		isExact, coversNewDamage := report.Length%BlockSize == 0, false
 		for offset := report.Offset; isExact && offset < report.Offset+report.Length; offset += BlockSize {
-			address := blockAddress{report.Volume, offset}
-			isExact, reported[address] = damagedNodes[address] == reportedNode, true
+			block := Damage{report.Volume, reportedNode, offset}
+			reported[block] = slices.Contains(injected, block)
+			isExact, coversNewDamage = reported[block] || slices.Contains(earlier, block), coversNewDamage || reported[block]
 		}
-		if !isExact {
+		if !isExact || !coversNewDamage {
 			violations = append(violations, Violation{FalseDivergence, report.Volume, fmt.Sprintf(
 				"report of %v with offset %d, length %d, cause %s and damaged node %s; injected damage: %+v",
 				report.Time.UTC().Format("15:04:05.000"), report.Offset, report.Length, report.Cause, reportedNode, injected)})
 		}
 	}
 	for _, damage := range injected {
-		for offset := damage.Offset; offset < damage.Offset+damage.Length; offset += BlockSize {
-			if !reported[blockAddress{damage.Volume, offset}] {
-				violations = append(violations, Violation{UnreportedDivergence, damage.Volume, fmt.Sprintf("no report covers offset %d of %+v", offset, damage)})
-				break
-			}
+		if !reported[damage] {
+			violations = append(violations, Violation{UnreportedDivergence, damage.Volume, fmt.Sprintf("no report covers %+v", damage)})
 		}
 	}
 	return violations

@@ -10,7 +10,8 @@ import (
 )
 
 func TestReportsMustMatchTheDamageExactly(t *testing.T) {
-	injected := []Damage{{Volume: "vm00", Node: "b", Offset: 2 * BlockSize, Length: 2 * BlockSize}}
+	injected := []Damage{{"vm00", "b", 2 * BlockSize}, {"vm00", "b", 3 * BlockSize}}
+	earlier := []Damage{{"vm00", "b", BlockSize}}
 	newReport := func(firstBlock, blockCount int64, node membership.Node, cause divergence.Cause) divergence.Report {
 		return divergence.Report{Volume: "vm00", Offset: firstBlock * BlockSize, Length: blockCount * BlockSize, DamagedNode: &node, Cause: cause}
 	}
@@ -20,17 +21,19 @@ func TestReportsMustMatchTheDamageExactly(t *testing.T) {
 		reports  []divergence.Report
 		expected []Rule
 	}{
-		"exact":           {[]divergence.Report{exact}, nil},
-		"split":           {[]divergence.Report{newReport(2, 1, b, mismatch), newReport(3, 1, b, mismatch)}, nil},
-		"excused cause":   {[]divergence.Report{exact, newReport(9, 1, a, divergence.OldDisk)}, nil},
-		"missing":         {nil, []Rule{UnreportedDivergence}},
-		"too short":       {[]divergence.Report{newReport(2, 1, b, mismatch)}, []Rule{UnreportedDivergence}},
-		"too long":        {[]divergence.Report{newReport(2, 3, b, mismatch)}, []Rule{FalseDivergence}},
-		"wrong node":      {[]divergence.Report{exact, newReport(2, 2, a, mismatch)}, []Rule{FalseDivergence}},
-		"unexcused cause": {[]divergence.Report{exact, newReport(9, 1, a, divergence.UncleanRestart)}, []Rule{FalseDivergence}},
+		"exact":                      {[]divergence.Report{exact}, nil},
+		"split":                      {[]divergence.Report{newReport(2, 1, b, mismatch), newReport(3, 1, b, mismatch)}, nil},
+		"excused cause":              {[]divergence.Report{exact, newReport(9, 1, a, divergence.OldDisk)}, nil},
+		"merged with earlier damage": {[]divergence.Report{newReport(1, 3, b, mismatch)}, nil},
+		"earlier damage again":       {[]divergence.Report{exact, newReport(1, 1, b, mismatch)}, []Rule{FalseDivergence}},
+		"missing":                    {nil, []Rule{UnreportedDivergence}},
+		"too short":                  {[]divergence.Report{newReport(2, 1, b, mismatch)}, []Rule{UnreportedDivergence}},
+		"too long":                   {[]divergence.Report{newReport(2, 3, b, mismatch)}, []Rule{FalseDivergence}},
+		"wrong node":                 {[]divergence.Report{exact, newReport(2, 2, a, mismatch)}, []Rule{FalseDivergence}},
+		"unexcused cause":            {[]divergence.Report{exact, newReport(9, 1, a, divergence.UncleanRestart)}, []Rule{FalseDivergence}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			require.Equal(t, test.expected, listRules(CheckReports(test.reports, injected, []divergence.Cause{divergence.OldDisk})))
+			require.Equal(t, test.expected, listRules(CheckReports(test.reports, injected, earlier, []divergence.Cause{divergence.OldDisk})))
 		})
 	}
 }

@@ -129,6 +129,9 @@ func (c *Checker) applyFlush(flush *Operation) {
 		if update.completedAt > flush.submittedAt {
 			return false
 		}
+		if update.submittedAt <= c.lastPowerLoss {
+			return true
+		}
 		if update.submittedAt < flush.session.openedAt {
 			return update.session.closed
 		}

@@ -1,0 +1,81 @@
+package powerloss
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// Apply loses all or a random part of the unsynced changes of a stopped node, by block or
+// by sector. It returns the number of bytes that it restored.
+func Apply(configPath string, random *rand.Rand) (restoredBytes int, err error) {
+	directory := GetDirectory(configPath)
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	probability, unit := []float64{0.3, 0.7, 1}[random.IntN(3)], []int{512, 4096, 4096}[random.IntN(3)]
+	for _, entry := range slices.Backward(entries) {
+		escaped, _, _ := strings.Cut(entry.Name(), "@")
+		relativePath, err := url.QueryUnescape(escaped)
+		if err != nil {
+			return 0, err
+		}
+		segment := filepath.Join(directory, entry.Name())
+		err = restoreSegment(segment, filepath.Join(filepath.Dir(directory), relativePath), unit, func() bool {
+			isLost := random.Float64() < probability
+			if isLost {
+				restoredBytes += unit
+			}
+			return isLost
+		})
+		if err = errors.Join(err, os.Remove(segment)); err != nil {
+			return 0, err
+		}
+	}
+	return restoredBytes, nil
+}
+
+// restoreSegment goes from the newest change to the oldest, so each unit ends up with one of its versions.
+func restoreSegment(segment, path string, unit int, drawIsLost func() bool) error {
+	content, err := os.ReadFile(segment)
+	if err != nil {
+		return err
+	}
+	target, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer target.Close()
+	var records [][]byte
+	// The change of a truncated record was never submitted.
+	for len(content) >= headerLength {
+		length := headerLength + int(binary.LittleEndian.Uint64(content[8:]))
+		if length > len(content) {
+			break
+		}
+		records, content = append(records, content[:length]), content[length:]
+	}
+	for _, record := range slices.Backward(records) {
+		offset := int64(binary.LittleEndian.Uint64(record))
+		for data := range slices.Chunk(record[headerLength:], unit) {
+			if drawIsLost() {
+				if _, err := target.WriteAt(data, offset); err != nil {
+					return err
+				}
+			}
+			offset += int64(unit)
+		}
+	}
+	return nil
+}

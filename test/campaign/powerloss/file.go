@@ -1,0 +1,140 @@
+// Package powerloss simulates a disk's volatile write cache for real node processes. A node
+// built with campaign.PowerLossEdits saves the old content of every range that it changes, and discards that
+// once a sync covers the change. After the node is killed, Apply restores some of the saved
+// ranges, as if the machine had lost power.
+//
+// Only operations on open files are simulated. Atomic file replacement, file sizes and
+// directories stay durable, and the boot ID does not change.
+package powerloss
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"twindisk/internal/eventloop"
+	"twindisk/internal/store"
+)
+
+const (
+	// maxSavedLength is the longest change that is saved. Longer ones are durable at once.
+	maxSavedLength = 4 << 20
+	// maxSyncDelay makes a sync slow enough for other operations to overtake it.
+	maxSyncDelay = 4 * time.Millisecond
+	// A saved range is its offset and length, and then its bytes.
+	headerLength = 16
+)
+
+// GetDirectory returns where the node with the configuration at configPath saves old content.
+// It is part of the node's disk.
+func GetDirectory(configPath string) string {
+	return filepath.Join(filepath.Dir(configPath), "unsynced")
+}
+
+// Segments are named ESCAPED_PATH@SEQUENCE. Paths are relative to the directory of node.toml.
+func getSegmentPrefix(relativePath string) string { return url.QueryEscape(relativePath) + "@" }
+
+type file struct {
+	store.File
+	executor eventloop.Executor
+	reader   *os.File
+	// prefix starts the paths of the segments, which are listed oldest first.
+	prefix   string
+	segments []string
+	// current is the last segment, or nil once a sync has been submitted.
+	current *os.File
+}
+
+// WrapFile is called by such a node, whose last argument is its configuration
+// file. It panics on an I/O error.
+func WrapFile(inner store.File, path string, executor eventloop.Executor) store.File {
+	directory := GetDirectory(os.Args[len(os.Args)-1])
+	relativePath, err := filepath.Rel(filepath.Dir(directory), path)
+	requireSuccess(errors.Join(err, os.MkdirAll(directory, 0o700)))
+	wrapped := &file{File: inner, executor: executor, prefix: filepath.Join(directory, getSegmentPrefix(relativePath))}
+	wrapped.reader, err = os.Open(path)
+	requireSuccess(err)
+	// What an earlier process left unsynced is still volatile.
+	entries, err := os.ReadDir(directory)
+	requireSuccess(err)
+	for _, entry := range entries {
+		if segment := filepath.Join(directory, entry.Name()); strings.HasPrefix(segment, wrapped.prefix) {
+			wrapped.segments = append(wrapped.segments, segment)
+		}
+	}
+	return wrapped
+}
+
+func requireSuccess(err error) {
+	if err != nil {
+		panic(fmt.Errorf("power loss simulation: %w", err))
+	}
+}
+
+func (f *file) Submit(op *store.Op) {
+	switch op.Kind {
+	case store.Write:
+		f.saveRange(op.Offset, int64(len(op.Data)))
+	case store.Discard, store.WriteZeros:
+		f.saveRange(op.Offset, op.Length)
+	case store.Sync:
+		f.submitSync(op)
+		return
+	}
+	f.File.Submit(op)
+}
+
+func (f *file) saveRange(offset, length int64) {
+	if length > maxSavedLength {
+		return
+	}
+	record := make([]byte, headerLength+length)
+	binary.LittleEndian.PutUint64(record, uint64(offset))
+	binary.LittleEndian.PutUint64(record[8:], uint64(length))
+	_, err := f.reader.ReadAt(record[headerLength:], offset)
+	if !errors.Is(err, io.EOF) {
+		requireSuccess(err)
+	}
+	if f.current == nil {
+		f.current, err = os.Create(fmt.Sprintf("%s%020d", f.prefix, time.Now().UnixNano()))
+		requireSuccess(err)
+		f.segments = append(f.segments, f.current.Name())
+	}
+	_, err = f.current.Write(record)
+	requireSuccess(err)
+}
+
+// submitSync covers every change submitted before it, which is more than a disk promises.
+func (f *file) submitSync(op *store.Op) {
+	f.closeSegment()
+	covered, inner := slices.Clone(f.segments), &store.Op{Kind: store.Sync}
+	inner.OnDone = func() {
+		if op.Err = inner.Err; op.Err == nil {
+			f.segments = slices.DeleteFunc(f.segments, func(segment string) bool {
+				return slices.Contains(covered, segment) && os.Remove(segment) == nil
+			})
+		}
+		op.OnDone()
+	}
+	f.executor.After(rand.N(maxSyncDelay), func() { f.File.Submit(inner) })
+}
+
+func (f *file) closeSegment() {
+	if f.current != nil {
+		requireSuccess(f.current.Close())
+		f.current = nil
+	}
+}
+
+func (f *file) Close() error {
+	f.closeSegment()
+	return errors.Join(f.reader.Close(), f.File.Close())
+}
