@@ -33,8 +33,7 @@ func (p *pair) startNodes(nodes ...*node) {
 		}
 	}
 	for _, server := range nodes {
-		// A child process of another pair holds the closed listener from its fork until its exec.
-		p.waitUntil("the proxy to "+server.name+" listens", func(context.Context) error { return server.peer.peerProxy.Listen() })
+		p.check(server.peer.peerProxy.Listen())
 		p.startProcess(&server.process)
 	}
 }

@@ -1,8 +1,10 @@
 package campaign
 
 import (
+	"errors"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -58,6 +60,11 @@ func (p *Proxy) Listen() error {
 		return nil
 	}
 	listener, err := net.Listen(p.address.Network, p.address.Address)
+	// A child process holds a listener that was just closed, from its fork until its exec.
+	for start := time.Now(); errors.Is(err, syscall.EADDRINUSE) && time.Since(start) < 5*time.Second; {
+		time.Sleep(10 * time.Millisecond)
+		listener, err = net.Listen(p.address.Network, p.address.Address)
+	}
 	if err != nil {
 		return err
 	}
