@@ -8,13 +8,6 @@ import (
 	"time"
 )
 
-var (
-	// longTurn is the duration of a loop's average turn, or of the queued turns per
-	// available worker, that justifies waking another worker.
-	longTurn = time.Duration(tune("LONG", 150)) * time.Microsecond
-	useYield = tune("YIELD", 1) == 1
-)
-
 // Group runs the loops of one process on a few workers that share one epoll
 // instance. At moderate load a single worker polls and runs every turn, because
 // waking a thread costs more than a turn.
@@ -60,7 +53,7 @@ func NewGroup() (*Group, error) {
 		spin: spinPolicy{cpuCount: runtime.GOMAXPROCS(0), countRunnable: func() int { return countRunnable(loadAverage) }},
 	}
 	go watchdog.run(g.replaceStalledWorkers)
-	g.planWakeUp().deliver()
+	g.planWakeUp().wake()
 	return g, nil
 }
 
@@ -75,7 +68,7 @@ func (g *Group) Close() {
 	g.isClosed = true
 	g.poller.interrupt()
 	for len(g.idleWorkers) > 0 {
-		g.activateWorker().deliver()
+		g.activateWorker().wake()
 	}
 	for len(g.workers) > g.stateCounts[offloading] {
 		g.mutex.Unlock()
@@ -88,37 +81,23 @@ func (g *Group) Close() {
 	g.mutex.Unlock()
 }
 
-// wakeUp is a worker to resume or a poller to interrupt, once the mutex is released.
-type wakeUp struct {
-	worker *worker
-	poller *poller
-}
-
-func (w wakeUp) deliver() {
-	if w.worker != nil {
-		w.worker.resume <- struct{}{}
-	} else if w.poller != nil {
-		w.poller.interrupt()
-	}
-}
-
-// planWakeUp restores the group's invariant, and adds a worker if the backlog is long.
-func (g *Group) planWakeUp() wakeUp {
+// planWakeUp restores the group's invariant, and adds a worker if the backlog is
+// long. It returns the worker to wake, preferably after unlocking the mutex, or nil.
+func (g *Group) planWakeUp() *worker {
 	availableCount := g.stateCounts[available]
-	if g.isReleased || availableCount > 0 && g.ready.cost <= time.Duration(availableCount)*g.spin.getHandOffCost() {
-		return wakeUp{}
-	}
-	if g.isPolling.Load() {
-		if g.ready.head == nil || !g.isPollerAsleep || g.isClosed {
-			return wakeUp{} // A spinning poller sees the queue by itself.
+	switch {
+	case g.isReleased:
+	case availableCount > 0 && g.ready.cost <= time.Duration(availableCount)*g.spin.getHandOffCost():
+	case g.isPolling.Load():
+		// A spinning poller sees the queue by itself. Holding the mutex keeps Close from releasing the eventfd.
+		if g.isPollerAsleep && g.ready.head != nil {
+			g.isPollerAsleep = false
+			g.poller.interrupt()
 		}
-		g.isPollerAsleep = false
-		return wakeUp{poller: g.poller}
+	case g.countRunning() < g.getWorkerLimit():
+		return g.activateWorker()
 	}
-	if g.countRunning() >= g.getWorkerLimit() {
-		return wakeUp{}
-	}
-	return g.activateWorker()
+	return nil
 }
 
 func (g *Group) countRunning() int { return g.stateCounts[available] + g.stateCounts[runningLongTurn] }
@@ -128,7 +107,7 @@ func (g *Group) countRunning() int { return g.stateCounts[available] + g.stateCo
 func (g *Group) getWorkerLimit() int { return g.spin.cpuCount + g.stateCounts[stalled] }
 
 // activateWorker prefers the worker that became idle last.
-func (g *Group) activateWorker() wakeUp {
+func (g *Group) activateWorker() *worker {
 	var w *worker
 	if last := len(g.idleWorkers) - 1; last >= 0 {
 		w, g.idleWorkers = g.idleWorkers[last], g.idleWorkers[:last]
@@ -139,7 +118,7 @@ func (g *Group) activateWorker() wakeUp {
 		go w.run()
 	}
 	w.setState(available)
-	return wakeUp{worker: w}
+	return w
 }
 
 // replaceStalledWorkers runs when no turn has started for about stallTimeout.
@@ -155,8 +134,8 @@ func (g *Group) replaceStalledWorkers() {
 			w.setState(stalled)
 		}
 	}
-	g.planWakeUp().deliver()
+	g.planWakeUp().wake()
 	for range min(int(g.ready.length.Load())-1, g.getWorkerLimit()-g.countRunning()) {
-		g.activateWorker().deliver()
+		g.activateWorker().wake()
 	}
 }

@@ -53,9 +53,9 @@ func (l *Loop) Post(callback func()) {
 	g := l.group
 	g.mutex.Lock()
 	l.postLocked(callback)
-	wakeUp := g.planWakeUp()
+	activated := g.planWakeUp()
 	g.mutex.Unlock()
-	wakeUp.deliver()
+	activated.wake()
 }
 
 func (l *Loop) postLocked(callback func()) {
@@ -99,9 +99,9 @@ func (l *Loop) Offload(work, done func()) {
 	}
 	*job = task{loop: l, work: work, done: done}
 	g.ready.push(job)
-	wakeUp := g.planWakeUp()
+	activated := g.planWakeUp()
 	g.mutex.Unlock()
-	wakeUp.deliver()
+	activated.wake()
 }
 
 // Now implements Executor.

@@ -7,28 +7,21 @@ import (
 	"time"
 )
 
+// journal/event-loop.md gives the measurements behind these values.
 const (
 	spinPeriod     = 10 * time.Millisecond
 	spinWindowStep = 10 * time.Microsecond
+	maxSpinWindow  = 200 * time.Microsecond
 	// minBusyTurnCount is the number of turns per period below which a group is idle.
 	minBusyTurnCount = 20
-)
-
-var (
-	maxSpinWindow = time.Duration(tune("WINDOW", 200)) * time.Microsecond
 	// spinBudget is the share of the time for which the polling worker may be awake.
-	spinBudget = tune("BUDGET", 80) / 100
-	// standbyLoad is the load, in cores, above which a second worker spins.
-	standbyLoad = tune("STANDBY", 70) / 100
-	backsOff    = tune("BACKOFF", 1) == 1
+	spinBudget = 0.8
+	// standbyLoad is the load, in cores, above which a second worker spins and spinBudget no longer applies.
+	standbyLoad = 0.7
+	// longTurn is the duration of a loop's average turn, or of the queued turns per
+	// available worker, that justifies waking another worker.
+	longTurn = 150 * time.Microsecond
 )
-
-func tune(name string, value float64) float64 {
-	if parsed, err := strconv.ParseFloat(os.Getenv("TUNE_"+name), 64); err == nil {
-		return parsed
-	}
-	return value
-}
 
 // spinPolicy decides how long a worker without work spins before it blocks.
 // It adapts once per spinPeriod. The group's mutex guards it.
@@ -57,7 +50,7 @@ func (p *spinPolicy) update(now time.Duration) {
 	switch {
 	case !p.isBusy:
 		p.window, p.load = 0, 0
-	case 4*p.countRunnable() > 3*p.cpuCount && backsOff:
+	case 4*p.countRunnable() > 3*p.cpuCount:
 		p.window /= 2 // Spinning would take a CPU from a thread that has work.
 	case !p.needsStandby() && float64(elapsed-p.sleepTime) > spinBudget*float64(elapsed):
 		p.window = max(p.window-spinWindowStep, 0)

@@ -34,7 +34,8 @@ const (
 )
 
 // worker is a goroutine that polls and runs tasks. It is never locked to a thread,
-// because callbacks resume coroutines. Its methods hold the group's mutex on entry and exit.
+// because callbacks resume coroutines. Unless stated otherwise, its methods
+// hold the group's mutex on entry and exit.
 type worker struct {
 	group     *Group
 	resume    chan struct{}
@@ -47,6 +48,13 @@ func (w *worker) setState(state workerState) {
 	w.group.stateCounts[w.state]--
 	w.group.stateCounts[state]++
 	w.state = state
+}
+
+// wake resumes a worker that activateWorker returned, and ignores nil. It needs no mutex.
+func (w *worker) wake() {
+	if w != nil {
+		w.resume <- struct{}{}
+	}
 }
 
 func (w *worker) run() {
@@ -130,22 +138,19 @@ func (w *worker) runJob(job *task, now time.Duration) {
 func (w *worker) unlockForTask(now time.Duration) time.Duration {
 	g := w.group
 	g.watchdog.postpone(now)
-	wakeUp, state := g.planWakeUp(), w.state
+	activated, state := g.planWakeUp(), w.state
 	g.mutex.Unlock()
-	if wakeUp == (wakeUpNone) {
+	if activated == nil {
 		return now
 	}
-	wakeUp.deliver()
-	if wakeUp.worker != nil && useYield && (state != available || tune2) {
+	activated.wake()
+	if state != available {
 		// The resumed worker takes over this thread at once, and this task waits for another
 		// thread. Otherwise the runtime holds the worker back for a further timer slack, 50 µs.
 		runtime.Gosched()
 	}
 	return readMonotonic()
 }
-
-var wakeUpNone wakeUp
-var tune2 = tune("YIELDSHORT", 0) == 1
 
 // pollEvents dispatches the available events, waiting for one if no task is ready. It returns the time.
 func (w *worker) pollEvents(now time.Duration) time.Duration {

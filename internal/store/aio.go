@@ -46,7 +46,6 @@ type aioEvent struct {
 // aioQueue is a Linux AIO context that all files share. Its own loop passes
 // each completion to the executor of the request's file.
 type aioQueue struct {
-	ring    *ring
 	context uintptr
 	eventFD int
 	loop    *eventloop.Loop
@@ -69,9 +68,6 @@ func newAIOQueue(group *eventloop.Group) (*aioQueue, error) {
 	var err error
 	if q.eventFD, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err == nil {
 		q.loop, err = group.NewLoop()
-	}
-	if engine == "uring" {
-		q.ring = newRing(int32(q.eventFD))
 	}
 	if err == nil {
 		q.loop.Call(func() { q.watcher, err = q.loop.Watch(q.eventFD, q.reapEvents) })
@@ -116,12 +112,6 @@ func (q *aioQueue) submit(batch []*request) (int, error) {
 		if r.op.Kind == Write {
 			r.control.command = aioCommandWrite
 		}
-		if r.op.Kind == Sync {
-			r.control.command, r.control.offset = 3, 0
-		}
-		if r.op.Kind == Sync || engine == "inline" {
-			r.control.transferFlags = 0
-		}
 		q.slots[r.control.slot], q.freeSlots, controls[index] = r, q.freeSlots[:last], &r.control
 	}
 	q.mutex.Unlock()
@@ -129,9 +119,6 @@ func (q *aioQueue) submit(batch []*request) (int, error) {
 		return 0, nil
 	}
 
-	if q.ring != nil {
-		return q.ring.submit(controls[:len(batch)]), nil
-	}
 	var err error
 	count, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(batch)), uintptr(unsafe.Pointer(&controls)))
 	if errno != 0 {
@@ -152,10 +139,6 @@ func (q *aioQueue) releaseSlot(slot uint64) *request {
 
 // reapEvents takes every completion. It never reads the eventfd, whose watcher is edge-triggered.
 func (q *aioQueue) reapEvents() {
-	if q.ring != nil {
-		q.ring.reap(q)
-		return
-	}
 	var timeout unix.Timespec
 	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, aioDepth,
 		uintptr(unsafe.Pointer(&q.events)), uintptr(unsafe.Pointer(&timeout)), 0)

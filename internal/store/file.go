@@ -95,9 +95,9 @@ func (f *file) Submit(op *Op) {
 			r.perform()
 		}
 		f.executor.Defer(r.onResultFn)
-	case op.Kind == Sync && !asyncSyncs:
+	case op.Kind == Sync:
 		f.syncer.add(r)
-	case (isTransfer && engine != "pool" || op.Kind == Sync) && f.queue != nil:
+	case isTransfer && f.queue != nil:
 		if f.batch = append(f.batch, r); len(f.batch) == 1 {
 			f.executor.Defer(f.submitBatchFn)
 		}
@@ -108,7 +108,8 @@ func (f *file) Submit(op *Op) {
 
 // Close implements File.
 func (f *file) Close() error {
-	if err := unix.Close(f.descriptor.fd); err != nil {
+	// A child process between fork and exec would otherwise keep the lock.
+	if err := errors.Join(unix.Flock(f.descriptor.fd, unix.LOCK_UN), unix.Close(f.descriptor.fd)); err != nil {
 		return fmt.Errorf("close %s: %w", f.path, err)
 	}
 	return nil
