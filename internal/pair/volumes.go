@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"twindisk/internal/admin"
+	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/replication"
 	"twindisk/internal/task"
@@ -30,6 +31,15 @@ type volume struct {
 	unsyncedBlocks atomic.Int64
 	// isInitializing means that a task fills the range above the entry's ReadySize.
 	isInitializing bool
+}
+
+// getOrigin returns the node whose image an unfinished adoption must keep, whichever
+// node is the source of a resync. It is nil for any other volume.
+func (v *volume) getOrigin() *membership.Node {
+	if v.entry.Provisioning != admin.Adopted || v.entry.ReadySize > 0 {
+		return nil
+	}
+	return new(v.entry.Origin)
 }
 
 func (p *Pair) listVolumes() []*volume { return slices.Clone(p.volumes) }
@@ -172,7 +182,7 @@ func (p *Pair) applyCatalog(t *task.Task, catalog metadata.Catalog, content repl
 				return err
 			}
 			// The image of an unfinished adoption still belongs to the operator.
-			isOurs := v.entry.Provisioning != admin.Adopted || v.entry.ReadySize > 0
+			isOurs := v.getOrigin() == nil
 			if err := errors.Join(p.closeVolume(t, v), p.removeFiles(t, v.entry, isOurs)); err != nil {
 				p.logger.Warn("cannot remove the files of a deleted volume", "volume", v.entry.Name, "error", err)
 			}

@@ -38,6 +38,12 @@ func (v *Volume) examineLocal(t *task.Task, blocks rangeset.Range, buffer []byte
 	return states
 }
 
+// canCheckOnPeer reports whether a read of blocks whose checksum is unknown can be
+// checked against the peer instead. Blocks that await resync are left to the resync.
+func (v *Volume) canCheckOnPeer(blocks rangeset.Range) bool {
+	return v.link != nil && !v.dirty.Overlaps(blocks) && !v.suspect.Overlaps(blocks)
+}
+
 // mapLocal lists the blocks that the image or the checksum table says may hold data.
 func (v *Volume) mapLocal(t *task.Task, blocks rangeset.Range) (wire.DataMap, error) {
 	dataMap := wire.DataMap{End: blocks.End(), HasUnknownSums: v.table.HasUnknown(blocks.First, blocks.Count)}

@@ -30,6 +30,8 @@ type Job struct {
 	Pull bool
 	// SuspectCause is reported for a suspect block that differs, unless it is empty.
 	SuspectCause divergence.Cause
+	// Origin, if set, is the source of every block, because only it holds the image that is being adopted.
+	Origin *membership.Node
 	// Chosen is the operator's source for the blocks that checksums cannot decide.
 	Chosen *membership.Node
 	// DryRun changes and stores nothing.
@@ -134,6 +136,8 @@ func (r *reconciliation) judge(index int) verdict {
 		source = peerSide
 	}
 	switch blockIndex := r.job.Blocks.First + int64(index); {
+	case r.job.Origin != nil:
+		return judgeUnsynced(states, r.getSide(*r.job.Origin), "")
 	case r.dirty.Contains(blockIndex):
 		return judgeUnsynced(states, source, "")
 	case r.suspect.Contains(blockIndex):
@@ -141,10 +145,12 @@ func (r *reconciliation) judge(index int) verdict {
 	}
 	decision := judgeInSync(states)
 	if decision.action == leaveAlone && r.job.Chosen != nil {
-		decision.action, decision.source, decision.keepsOld = copyOver, side(*r.job.Chosen^r.shared.Self), true
+		decision.action, decision.source, decision.keepsOld = copyOver, r.getSide(*r.job.Chosen), true
 	}
 	return decision
 }
+
+func (r *reconciliation) getSide(node membership.Node) side { return side(node ^ r.shared.Self) }
 
 // carryOut applies decision to blocks, and reports whether the buffer then holds their good content.
 func (r *reconciliation) carryOut(t *task.Task, decision verdict, blocks rangeset.Range) (hasContent bool, err error) {
