@@ -1,0 +1,95 @@
+# Scheduling the event loops
+
+## Problem
+
+Each volume has a loop, and at 20,000 writes/s over 40 volumes a loop sees an event about every
+millisecond. With a goroutine per loop, almost every event wakes a sleeping thread, and a write is a chain
+of three such events. A wake-up costs more than the work: a 4 KiB loopback TCP round trip takes 80 µs
+(p99 191) between blocking threads and 17 µs (p99 51) between polling ones.
+
+## How it was measured
+
+A 32-vCPU AMD EPYC VM, Linux 7.3, Go 1.26, **with a load average of 45 to 85 from unrelated jobs**. At normal
+priority every variant had a p99 of 3 to 30 ms, and `nice -20` did not help. So, unless stated otherwise, runs used
+`chrt -r 1` with the contention back-off disabled. Caches and SMT siblings were still shared, which inflates CPU
+times. Variants alternated, three runs each of 1 or 2 s. Read the ratios, not the absolute values. Times are in µs,
+and cores are primary / secondary. A single figure is the median.
+
+The model is `bench/writepath` at commit 4d4aa6c: two processes, 40 loops each, Poisson arrivals, tmpfs. That
+commit also has the `TUNE_` environment variables that select the variants. The goroutine-per-loop design is
+`internal/eventloop/loop.go` at commit 64482e3.
+
+## The design
+
+Loops are actors, and a few workers share one epoll instance and one FIFO ready queue.
+
+- One worker polls and runs every turn. It wakes another only for offloaded work, for a loop whose turns
+  average over 150 µs, or when the queued turns add up to that much.
+- The poller spins for up to 200 µs. The window shrinks when the poller is awake for over 80% of the time, halves when
+  over three quarters of the CPUs have a runnable thread, and is zero below 2,000 turns/s.
+- Above 0.7 cores of short turns, a second worker spins as a standby, and the 150 µs threshold halves.
+- A timerfd that workers keep postponing replaces workers that block for 2 ms. With 400 loops blocked in system
+  calls and `GOMAXPROCS=2`, another loop's event waited 113 ms (one run).
+- The worker that runs offloaded work goes on to run its completion.
+
+## Goroutine per loop against shared workers
+
+The real node with TLS over vhost-user, on tmpfs. The two designs were timed minutes apart for `peak`
+and `peak-4k` (the next section alternates them), and alternately for the rest.
+
+| Profile | Goroutine per loop | Cores | Shared workers | Cores |
+|---|---|---|---|---|
+| `peak-4k` write p99 | 3,223; 2,815; 1,937 | 5.4 / 3.0 | 511; 1,205; 587 | 2.1 / 2.0 |
+| `peak` write p99 | 2,746; 2,396; 1,841 | 5.8 / 3.1 | 836; 1,026; 843 | 2.6 / 2.1 |
+| `neighbor`, quiet guests' p99 | 5,111; 6,709; 4,341 | 6.6 / 3.6 | 564; 670; 614 | 3.1 / 2.5 |
+| `saturate`, thousand IOPS | 470; 453; 482 | 14.5 / 10.8 | 487; 523; 489 | 14.7 / 10.0 |
+| Guest and both nodes on 2 busy CPUs, normal priority, 4,000/s, p99 | 3,495; 4,505; 7,286 | 0.62 / 0.45 | 2,895; 2,719; 3,753 | 0.50 / 0.34 |
+| Disk, normal priority, 8,000/s, p50 | 2,926; 4,098; 2,953 | 2.2 / 1.8 | 1,352; 1,840; 1,214 | 1.3 / 1.0 |
+
+An idle node took 1.5% of a core with goroutines (one run), and 1.4% and 0.9% with workers. About 60% of the
+latter is the Go runtime waking and parking threads.
+
+## What each mechanism gains
+
+The real node, with the variants alternating and a fixed hand-off threshold:
+
+| Variant | `peak-4k` p50 | p99 | Cores | `peak` p50 | p99 | Cores |
+|---|---|---|---|---|---|---|
+| Goroutine per loop | 470 | 2,815 | 5.4 / 3.0 | 514 | 2,396 | 5.8 / 3.1 |
+| Workers, no spinning | 318 | 889; 798; 721 | 1.4 / 1.1 | 463 | 1,181; 1,110; 1,079 | 2.1 / 1.4 |
+| 80% budget, no standby | 292 | 817; 713; 689 | 1.3 / 1.1 | 450 | 1,108; 1,094; 1,079 | 2.1 / 1.3 |
+| No budget, no standby | 219 | 687; 663; 662 | 1.3 / 1.2 | 403 | 1,110; 1,005; 1,025 | 2.0 / 1.4 |
+| Standby, threshold 150 | 143 | 601; 485; 527 | 1.9 / 1.6 | 226 | 884; 815; 880 | 2.2 / 1.9 |
+| Standby, threshold 60 to 80 | 134 | 419; 453; 411 | 2.0 / 1.9 | 201 | 733; 706; 657 | 2.4 / 2.0 |
+
+On this busy machine the turns of `peak-4k` alone exceed 0.7 cores, so no variant reached one core per node. Latency
+comes first, so the standby is on: it halves p50 and cuts p99 by 40% for 0.8 more cores. Whether the load stays
+under the standby threshold on a quiet machine has not been measured.
+
+The spin budget where one worker suffices, in the model at 8,000 writes/s:
+
+| Variant | p50 | p99 | Cores |
+|---|---|---|---|
+| Goroutine per loop | 276 | 547; 604; 937 | 1.48 / 0.95 |
+| No spinning | 182 | 357; 490; 3,460 | 0.59 / 0.43 |
+| 60% | 134 | 297; 340; 1,060 | 0.69 / 0.67 |
+| 80% | 95 | 299; 1,140; 344 | 0.86 / 0.82 |
+| No budget | 82 | 326; 273; 355 | 0.90 / 0.81 |
+
+## Wrong guesses
+
+- **Spinning would decide p99.** It halves p50, but a bounded spinner sleeps before well over 1% of writes.
+  Most of the p99 gain comes from not waking a thread per loop.
+- **Hand off as soon as the work exceeds a wake-up (60 to 80 µs).** A turn that wakes its peer pays for an
+  inter-processor interrupt, and looks long. In the model at 20,000/s this cost 1.39 cores against 0.95, with no clear gain in p99.
+  The low threshold now applies only with the standby.
+- **A raw `clock_gettime` would be cheap enough.** It took 354 ns. `Now` adds an offset to Go's monotonic clock, and
+  recalibrates when the wall clock jumps against it, as it does across a suspension: 66 ns.
+- **Yielding to a woken worker** before a long task avoids the runtime's delay in stealing a just-readied goroutine.
+  Quiet guests' p99 in `neighbor` was 564; 670; 614 with it and 573; 690; 687 without: within the noise. It stays for
+  offloaded syncs, where it has not been measured separately.
+
+## What remains
+
+In a profile of the primary at `peak-4k` without spinning, turns take 76% of the CPU time. Socket system calls take 33%,
+of which 9 points are under `tcp_cleanup_rbuf`, which sends pure ACKs from `recvmsg`. Polling takes 6%.
