@@ -67,6 +67,9 @@ type Options struct {
 	// SegmentSize splits a payload into descriptors of this size, as scattered guest
 	// pages do, if the device's limits allow. It needs indirect descriptors.
 	SegmentSize int
+	// AliasSegments points every descriptor of a payload at the start of its buffer, as
+	// Windows does with its scratch page.
+	AliasSegments bool
 	// NoIndirect and NoEventIndex decline those virtio features.
 	NoIndirect, NoEventIndex bool
 }

@@ -102,7 +102,11 @@ func (c *vhostConn) appendDataSegments(data []byte, writable bool) {
 	}
 	offset, _ := c.region.findOffset(data)
 	for start := 0; start < len(data); start += size {
-		c.chain = append(c.chain, segment{bufferPhysicalBase + offset + uint64(start), uint32(min(size, len(data)-start)), writable})
+		address := bufferPhysicalBase + offset
+		if !c.options.AliasSegments {
+			address += uint64(start)
+		}
+		c.chain = append(c.chain, segment{address, uint32(min(size, len(data)-start)), writable})
 	}
 }
 

@@ -1,0 +1,109 @@
+package e2e_test
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/cluster"
+	"twindisk/internal/config"
+	"twindisk/internal/guest/client"
+	"twindisk/internal/membership"
+	"twindisk/internal/wire"
+)
+
+// firstBlockOffset is the position of the first block's number in a frame header.
+const firstBlockOffset = 16
+
+// bitFlip changes the byte at distance from the start of marker.
+type bitFlip struct {
+	marker   []byte
+	distance int
+}
+
+// flippingProxy forwards connections to the secondary, and applies nextFlip once.
+type flippingProxy struct {
+	nextFlip atomic.Pointer[bitFlip]
+	// connectGate holds new connections while it is locked.
+	connectGate sync.RWMutex
+}
+
+// listen returns the address that stands for target.
+func (p *flippingProxy) listen(t *testing.T, target string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for {
+			source, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go p.forward(source, target)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func (p *flippingProxy) forward(source net.Conn, target string) {
+	defer source.Close()
+	p.connectGate.RLock()
+	destination, err := net.Dial("tcp", target)
+	p.connectGate.RUnlock()
+	if err != nil {
+		return
+	}
+	defer destination.Close()
+	go func() {
+		_, _ = io.Copy(source, destination) // Any end of the stream closes both connections.
+		source.Close()
+	}()
+	for buffer := make([]byte, mib); err == nil; {
+		var length int
+		if length, err = source.Read(buffer); err != nil {
+			return
+		}
+		if flip := p.nextFlip.Load(); flip != nil {
+			if index := bytes.Index(buffer[:length], flip.marker); index >= wire.HeaderSize && p.nextFlip.CompareAndSwap(flip, nil) {
+				buffer[index+flip.distance] ^= 1
+			}
+		}
+		_, err = destination.Write(buffer[:length])
+	}
+}
+
+func TestNetworkFlipsBitsOnPlaintextLink(t *testing.T) {
+	t.Parallel()
+	var proxy flippingProxy
+	p := startPair(t, cluster.Options{Volumes: 1, Plaintext: true, Configure: func(settings *config.Node) {
+		setLongTimeouts(settings)
+		if settings.Node == membership.NodeA {
+			settings.PeerAddress = proxy.listen(t, settings.PeerAddress)
+		}
+	}})
+	d := p.a.openDisk(client.VhostUser, "vm00", client.Options{})
+	for index, distance := range []int{7, firstBlockOffset - wire.HeaderSize} {
+		data, offset := generateData(byte(index), 4*kib), int64(index+1)*mib
+		imageBefore, err := os.ReadFile(p.b.settings.ImagePath("vm00"))
+		require.NoError(t, err)
+		var result chan error
+		func() {
+			proxy.connectGate.Lock()
+			defer proxy.connectGate.Unlock()
+			proxy.nextFlip.Store(&bitFlip{marker: data[:16], distance: distance})
+			result = d.submit(client.Request{Op: client.OpWrite, Offset: offset, Data: data})
+			waitUntil(t, "the flip is counted", func() bool { return p.b.getStatus().Counters.DigestFailures == int64(index+1) })
+			require.True(t, string(imageBefore) == readText(p.b.settings.ImagePath("vm00")), "the damaged frame reached the disk")
+		}()
+		require.NoError(t, d.waitForResult(result))
+		d.requireContent(offset, data)
+		p.requireIdenticalCopies()
+	}
+	require.EqualValues(t, 2, p.b.getStatus().Counters.DigestFailures)
+}

@@ -1,0 +1,155 @@
+package e2e_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/cluster"
+	"twindisk/internal/config"
+	"twindisk/internal/guest/client"
+)
+
+func attachLoopDevice(t *testing.T, sectorSize string) string {
+	path := filepath.Join(t.TempDir(), "backing")
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	require.NoError(t, os.Truncate(path, 64*mib))
+	device := runCommand(t, "/sbin/losetup", "--find", "--show", "--sector-size", sectorSize, path)
+	t.Cleanup(func() { runCommand(t, "/sbin/losetup", "--detach", device) })
+	return device
+}
+
+func TestSecondaryHasLargerSectorsThanPrimary(t *testing.T) {
+	t.Parallel()
+	deviceA, deviceB := attachLoopDevice(t, "512"), attachLoopDevice(t, "4096")
+	p := startPair(t, cluster.Options{Configure: enableTakeover})
+	p.a.runCommand("volume", "create", "vm00", "--size", "64MiB", "--path-a", deviceA, "--path-b", deviceB)
+	writeSectors := func(n *node, data []byte) {
+		d := n.openDisk(client.VhostUser, "vm00", client.Options{})
+		defer d.Abort()
+		var results []chan error
+		for offset := 0; offset < len(data); offset += 512 {
+			results = append(results, d.submit(client.Request{Op: client.OpWrite, Offset: int64(offset), Data: data[offset:][:512]}))
+		}
+		for _, result := range results {
+			require.NoError(t, d.waitForResult(result))
+		}
+	}
+	before, after := generateData(1, 256*kib), generateData(2, 256*kib)
+	writeSectors(p.a, before)
+	p.waitForSync()
+	p.a.stop(syscall.SIGKILL)
+	p.b.waitUntilServing()
+	p.b.openNBD("vm00").requireContent(0, before)
+	writeSectors(p.b, after)
+	p.a.start()
+	p.waitForSync()
+	p.b.stop(syscall.SIGTERM)
+	p.b.start()
+	primary := p.waitForSync()
+	primary.openNBD("vm00").requireContent(0, after)
+	require.Equal(t, "512", primary.startVM("vm00", `echo "sector size $(cat /sys/block/vda/queue/logical_block_size)"`).WaitForLine("sector size "))
+	p.requireIdenticalCopies()
+}
+
+// mountSmallFileSystem returns the root of an empty tmpfs or ext4 of 64 MiB.
+func mountSmallFileSystem(t *testing.T, kind string) string {
+	directory, source, options := createDirectory(t), "tmpfs", "size=64m"
+	if kind == "ext4" {
+		source, options = attachLoopDevice(t, "512"), ""
+		runCommand(t, "/sbin/mkfs.ext4", "-q", "-m", "0", "-b", "4096", source)
+	}
+	require.NoError(t, unix.Mount(source, directory, kind, 0, options), "mounting needs root")
+	t.Cleanup(func() { assert.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+	return directory
+}
+
+func (n *node) getFillerPath() string { return filepath.Join(n.settings.DataDirectory, "filler") }
+
+// fillDisk allocates every free block of the file system that holds the images and the metadata.
+func (n *node) fillDisk() {
+	file, err := os.Create(n.getFillerPath())
+	require.NoError(n.t, err)
+	defer file.Close()
+	for offset, length := int64(0), int64(16*mib); length >= 4*kib; {
+		if err := unix.Fallocate(int(file.Fd()), 0, offset, length); err == nil {
+			offset += length
+		} else {
+			require.ErrorIs(n.t, err, unix.ENOSPC)
+			length /= 2
+		}
+	}
+}
+
+func (n *node) freeDisk() { require.NoError(n.t, os.Remove(n.getFillerPath())) }
+
+func TestDiskFillsUp(t *testing.T) {
+	t.Parallel()
+	oldData, newData := generateData(1, mib), generateData(2, mib)
+	// The write at newOffset needs new blocks of the sparse image.
+	const newOffset = 8 * mib
+	requireAlert := func(t *testing.T, p *pair, survivor, full *node) {
+		waitUntil(t, "the pair is degraded", func() bool { return survivor.pollStatus().State != admin.InSync })
+		require.NotEmpty(t, survivor.getStatus().Problems)
+		require.Positive(t, full.getStatus().Counters.DiskErrors)
+		waitUntil(t, "a problem names the full disk", func() bool {
+			return slices.ContainsFunc(slices.Concat(p.a.getStatus().Problems, p.b.getStatus().Problems), func(problem string) bool {
+				return strings.Contains(problem, "space")
+			})
+		})
+	}
+	incidents := map[string]func(*testing.T, *pair, disk){
+		"secondary": func(t *testing.T, p *pair, d disk) {
+			p.b.fillDisk()
+			d.writeAndFlush(newOffset, newData)
+			requireAlert(t, p, p.a, p.b)
+			p.b.freeDisk()
+		},
+		"primary": func(t *testing.T, p *pair, d disk) {
+			p.a.fillDisk()
+			require.Error(t, d.tryWrite(newOffset, newData))
+			p.b.waitUntilServing()
+			p.b.openNBD("vm00").writeAndFlush(newOffset, newData)
+			requireAlert(t, p, p.b, p.a)
+			p.a.freeDisk()
+		},
+		"both": func(t *testing.T, p *pair, d disk) {
+			p.a.fillDisk()
+			p.b.fillDisk()
+			for range 3 {
+				require.ErrorIs(t, d.tryWrite(newOffset, newData), client.ErrServer)
+				d.requireContent(0, oldData)
+			}
+			require.Error(t, d.tryWrite(2*newOffset, newData))
+			p.a.freeDisk()
+			p.b.freeDisk()
+			waitUntil(t, "a write succeeds again", func() bool { return d.tryWrite(newOffset, newData) == nil })
+		},
+	}
+	for _, kind := range []string{"tmpfs", "ext4"} {
+		for name, runIncident := range incidents {
+			t.Run(kind+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				p := startPair(t, cluster.Options{Volumes: 1, Configure: func(settings *config.Node) {
+					enableTakeover(settings)
+					settings.DataDirectory = mountSmallFileSystem(t, kind)
+				}})
+				d := p.a.openNBD("vm00")
+				d.writeAndFlush(0, oldData)
+				runIncident(t, p, d)
+				d = p.waitForSync().openNBD("vm00")
+				d.requireContent(0, oldData)
+				d.requireContent(newOffset, newData)
+				p.requireIdenticalCopies()
+			})
+		}
+	}
+}
