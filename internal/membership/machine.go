@@ -10,6 +10,8 @@ const LeaseDuration = time.Second
 const (
 	// forcedTermStep puts a forced promotion above any term that an unreachable peer may have reached.
 	forcedTermStep = 1 << 20
+	// forcedCheckpointStep puts a forcibly promoted disk above any checkpoint that others remember of it.
+	forcedCheckpointStep = 1 << 32
 	// restoredTermStep puts a restored record above any term that the peer saw before the witness lost it.
 	restoredTermStep = 100
 )
@@ -86,6 +88,9 @@ type Machine struct {
 	contactAt, leasedAt time.Duration
 	// urgentUntil is the end of a period in which the peer is excluded without a timeout.
 	urgentUntil time.Duration
+	// catchUpDeadline, unless it is 0, is when a secondary takes over from a primary
+	// that has yet to finish copying from it. Reconnecting does not extend it.
+	catchUpDeadline time.Duration
 	// hadSession means that the peer has been connected since this node became primary.
 	hadSession bool
 	exclusion  exclusionStep
@@ -171,9 +176,9 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 		m.witness.isKnown = false // What the witness last showed is outdated.
 	}
 	if record.Tenure != previous.Tenure || record.Degraded && !previous.Degraded || record.ForcedTerm != previous.ForcedTerm {
-		m.session, m.contactAt, m.urgentUntil, m.hadSession = nil, now, 0, false
+		m.session, m.contactAt, m.urgentUntil, m.catchUpDeadline, m.hadSession = nil, now, 0, 0, false
 	}
-	if record.ForcedTerm > previous.ForcedTerm && previous.Term > 0 && !m.IsPrimary() {
+	if record.ForcedTerm != previous.ForcedTerm && previous.Term > 0 && !m.IsPrimary() {
 		m.state.Diverged = true
 	}
 	switch {
@@ -219,7 +224,8 @@ func (m *Machine) SealForShutdown() {
 // ForcePromotion makes this node the sole primary on an operator's word that the peer is down.
 func (m *Machine) ForcePromotion(newPairID string, now time.Duration) {
 	record := m.state.Record
-	record.Term += forcedTermStep
+	// Node a forces even terms and node b odd ones, so two forced promotions are never taken for one.
+	record.Term = (record.Term+forcedTermStep)&^1 | uint64(m.config.Self)
 	if !m.IsPrimary() || m.state.Inconsistent {
 		record.Tenure = record.Term
 	}
@@ -231,6 +237,7 @@ func (m *Machine) ForcePromotion(newPairID string, now time.Duration) {
 	m.Adopt(record, now)
 	// Forgetting the peer's disk makes the next resync compare everything.
 	m.state.Inconsistent, m.state.IsOld, m.state.Diverged, m.state.PeerCheckpoint = false, false, false, Checkpoint{}
+	m.state.Checkpoint += forcedCheckpointStep // The operator has accepted that the disk may be old.
 	m.becomeComplete()
 }
 

@@ -84,6 +84,11 @@ func (m *Machine) Connect(sent, peer Hello, now time.Duration) (Plan, error) {
 	} else if plan.Source == m.config.Self {
 		m.becomeComplete()
 	}
+	if m.IsPrimary() || plan.Source != m.config.Self {
+		m.catchUpDeadline = 0
+	} else if m.catchUpDeadline == 0 {
+		m.catchUpDeadline = now + m.config.CatchUpTimeout
+	}
 	m.Hear(now)
 	return plan, nil
 }
@@ -145,6 +150,15 @@ func (m *Machine) Disconnect() {
 	}
 }
 
+// AbandonReplay reports that the primary has failed its unfinished writes. Either
+// disk may hold them, so mirroring resumes only with a resync.
+func (m *Machine) AbandonReplay() {
+	m.hasMirrored = false
+	if m.session != nil && !m.session.plan.Resync {
+		m.session = nil
+	}
+}
+
 // Hear reports a message of the session. For a secondary it grants a lease.
 func (m *Machine) Hear(now time.Duration) {
 	if !m.IsPrimary() {
@@ -195,7 +209,7 @@ func (m *Machine) BeginRejoin() { m.session.isJoining = true }
 
 // FinishResync reports that both disks durably hold every acknowledged write.
 func (m *Machine) FinishResync() {
-	m.session.isSynced, m.hasMirrored = true, true
+	m.session.isSynced, m.hasMirrored, m.catchUpDeadline = true, true, 0
 	m.state.Inconsistent, m.state.IsOld = false, false
 	m.liftSeal()
 	m.becomeComplete()

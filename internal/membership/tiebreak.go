@@ -47,10 +47,12 @@ func (m *Machine) Next(now time.Duration) Action {
 		m.exclusion = sealing
 		return Action{Kind: SealVolumes}
 	}
-	if m.witness.isBusy || m.exclusion != notExcluding {
+	if m.witness.isBusy {
 		return Action{}
 	}
-	isDeciding := m.state.Pending != NoSwap || m.wantsExclusion(now) || m.wantsRejoin() || m.state.OwesTerm || m.mayWriteRecord(now)
+	// A seal that hangs on the disk still polls, or the node would not learn of its demotion.
+	isDeciding := m.exclusion == notExcluding &&
+		(m.state.Pending != NoSwap || m.needsExclusion(now) || m.needsRejoin() || m.state.OwesTerm || m.mayWriteRecord(now))
 	age := now - m.witness.answeredAt
 	// A swap follows only a successful read, so that an outage leaves none pending.
 	if isDeciding && m.witness.isKnown && m.witness.isReachable && age < decisionPollInterval {
@@ -87,14 +89,14 @@ func (m *Machine) decide(now time.Duration) Action {
 			return Action{}
 		}
 		m.applyPending(&next)
-	case m.wantsExclusion(now):
+	case m.needsExclusion(now):
 		// After a witness outage the primary gets to swap first, which restarts no VM.
 		if m.IsPrimary() || now > m.witness.recoveredAt+troublePollInterval {
 			m.exclusion, m.session = awaitingLease, nil
 			return m.Next(now)
 		}
 		return Action{}
-	case m.wantsRejoin():
+	case m.needsRejoin():
 		m.setPending(Rejoin)
 		return Action{}
 	case !m.state.OwesTerm || m.state.Sealed || m.stored.Sealed:
@@ -114,7 +116,7 @@ func (m *Machine) applyPending(next *Record) {
 			next.Primary, next.Tenure = self, next.Term
 		}
 		next.Degraded = true
-	case pending == Rejoin && m.wantsRejoin():
+	case pending == Rejoin && m.needsRejoin():
 		next.Degraded, next.Disks[self.Peer()] = false, m.session.peerDisk
 	case pending == Handover && !m.witness.swapAttempted:
 		next.Primary, next.Tenure = self.Peer(), next.Term
@@ -136,18 +138,18 @@ func (m *Machine) mayWriteRecord(now time.Duration) bool {
 	return own.Term == own.ForcedTerm || m.session != nil && m.session.isReady && now < m.session.leaseExpiry
 }
 
-func (m *Machine) wantsRejoin() bool {
+func (m *Machine) needsRejoin() bool {
 	return m.IsPrimary() && m.complete && m.session != nil && m.session.isSynced && m.session.isJoining &&
 		(m.state.Record.Degraded || !m.isPeerDiskListed())
 }
 
-func (m *Machine) wantsExclusion(now time.Duration) bool {
+func (m *Machine) needsExclusion(now time.Duration) bool {
 	if m.state.Record.Term == 0 || m.state.Record.Degraded || !m.isListed() || m.state.Inconsistent || !m.complete && !m.state.Sealed {
 		return false
 	}
 	s := m.session
 	switch {
-	case now < m.urgentUntil:
+	case now < m.urgentUntil || m.catchUpDeadline != 0 && now > m.catchUpDeadline:
 		return true
 	case s == nil && m.IsPrimary():
 		return now > m.contactAt+m.config.PeerTimeout
@@ -155,13 +157,13 @@ func (m *Machine) wantsExclusion(now time.Duration) bool {
 		return now > m.contactAt+m.config.TakeoverTimeout
 	case !m.isPeerDiskListed():
 		// Guests cannot be served while the record lists a disk that is not the connected one.
-		return !m.wantsRejoin()
+		return !m.needsRejoin()
 	case s.isSynced && s.isReady || s.plan.Source != m.config.Self:
 		return false
 	case m.IsPrimary():
 		return !s.isReady && now > s.startedAt+m.config.TakeoverTimeout
 	}
-	return s.plan.TargetIsOld || now > s.startedAt+m.config.CatchUpTimeout
+	return s.plan.TargetIsOld
 }
 
 // FinishSeal reports that the volumes are drained and synced.

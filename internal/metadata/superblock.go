@@ -3,6 +3,7 @@
 package metadata
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,20 +40,26 @@ type VerifyCursor struct {
 	PreviousStart time.Time `json:"previous_start"`
 }
 
-// ReadSuperblock returns the first intact copy in file.
+// ReadSuperblock returns the first intact copy in file, and rewrites the other copy
+// if it differs. Otherwise the next Write could tear the only intact one.
 func ReadSuperblock(t *task.Task, file store.File) (superblock Superblock, err error) {
-	var isBlank bool
-	for slot := range int64(superblockSlots) {
-		var content []byte
-		if content, err = readBlock(t, file, slot); err == nil {
-			isBlank = slices.Max(content) == 0
+	var contents [superblockSlots][]byte
+	var readErrs [superblockSlots]error
+	for slot := range contents {
+		contents[slot], readErrs[slot] = readBlock(t, file, int64(slot))
+	}
+	for slot, content := range contents {
+		if err = readErrs[slot]; err == nil {
 			err = decodeJSON(superblockMagic, content, &superblock)
+		}
+		if other := 1 - slot; err == nil && (readErrs[other] != nil || !bytes.Equal(content, contents[other])) {
+			return superblock, writeBlock(t, file, int64(other), content)
 		}
 		if err == nil || errors.Is(err, envelope.ErrNewerFormat) {
 			return superblock, err
 		}
 	}
-	if isBlank {
+	if last := superblockSlots - 1; readErrs[last] == nil && slices.Max(contents[last]) == 0 {
 		err = ErrBlank // The last copy is blank until the first Write has finished.
 	}
 	return Superblock{}, err

@@ -1,6 +1,7 @@
 package pair
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -17,10 +18,10 @@ const (
 	// idleCheckpointInterval bounds how much verify progress an idle pair loses in a crash.
 	idleCheckpointInterval = time.Minute
 	publishInterval        = 5 * time.Second
-	// intentInterval is how long a region must be idle before its intent bit is cleared.
-	intentInterval = 5 * time.Minute
-	// stateInterval is how often shrinking dirty sets are stored, which preserves resync progress.
-	stateInterval = 10 * time.Second
+	// defaultIntentInterval is how long a region must be idle before its intent bit is cleared.
+	defaultIntentInterval = 5 * time.Minute
+	// defaultStateInterval is how often shrinking dirty sets are stored, which preserves resync progress.
+	defaultStateInterval = 10 * time.Second
 )
 
 type checkpointer struct {
@@ -129,7 +130,7 @@ func (p *Pair) runCheckpointPublisher(t *task.Task) {
 func (p *Pair) runHousekeeping(t *task.Task) {
 	stateAt, intentAt := p.Now(), p.Now()
 	for p.sleep(t, checkpointInterval) {
-		isStateDue := p.Now() > stateAt+stateInterval
+		isStateDue := p.Now() > stateAt+cmp.Or(p.options.StateInterval, defaultStateInterval)
 		if isStateDue || !p.machine.IsInSync() || p.getUnsyncedBytes() > 0 {
 			p.countUnsynced(t)
 		}
@@ -137,7 +138,7 @@ func (p *Pair) runHousekeeping(t *task.Task) {
 			continue
 		}
 		stateAt = p.Now()
-		isIntentDue := stateAt > intentAt+intentInterval
+		isIntentDue := stateAt > intentAt+cmp.Or(p.options.IntentInterval, defaultIntentInterval)
 		if isIntentDue {
 			intentAt = stateAt
 		}
@@ -153,7 +154,7 @@ func (p *Pair) maintainVolume(t *task.Task, v *volume, isIntentDue bool) error {
 	if p.stopping {
 		return nil
 	}
-	if s := p.session; v.unsyncedBlocks.Load() > 0 && p.policy.Serve && p.machine.IsInSync() {
+	if s := p.session; v.unsyncedBlocks.Load() > 0 && !v.isInitializing && p.policy.Serve && p.machine.IsInSync() {
 		_ = p.scanUnsynced(t, s, []*volume{v}, &scan.Tally{}) // What fails stays dirty, and is retried.
 	}
 	return p.onVolume(t, v, func(t *task.Task) error {

@@ -37,6 +37,9 @@ func (p *Pair) Start(t *task.Task) error {
 	if err := task.ForEach(t, p.catalog.Volumes, volumeParallelism, p.openVolume); err != nil {
 		return err
 	}
+	if p.stored.Membership.Diverged {
+		p.reportDivergedWrites() // A crash may have preceded the storing of the reports.
+	}
 	p.machine.Excuse(p.Now(), p.Now())
 	p.lastTick = p.Now()
 	options.Network.Accept(p.postAccepted)
@@ -131,16 +134,22 @@ func (p *Pair) handleStored(superblock metadata.Superblock) {
 		p.logger.Error("this node's disk is older than it once was, so every block will be compared with the peer's")
 	}
 	if current.Diverged && !previous.Diverged {
-		for _, v := range p.volumes {
-			v.Post(func() { v.ReportUnsynced(divergence.ForcedPromotion) })
-		}
+		p.reportDivergedWrites()
+	}
+}
+
+// reportDivergedWrites reports the blocks that a forcibly promoted peer may lack.
+func (p *Pair) reportDivergedWrites() {
+	for _, v := range p.volumes {
+		v.Post(func() { v.ReportUnsynced(divergence.ForcedPromotion) })
 	}
 }
 
 // awaitStored returns once the current membership state is durable.
 func (p *Pair) awaitStored(t *task.Task) error {
 	p.step()
-	t.WaitUntil(&p.changed, func() bool { return p.storeErr != nil || p.stored.Membership == p.machine.GetState() })
+	// A write in progress may replace the stored state even if that equals the current one.
+	t.WaitUntil(&p.changed, func() bool { return p.storeErr != nil || !p.isStoring && p.stored.Membership == p.machine.GetState() })
 	return p.storeErr
 }
 

@@ -37,6 +37,8 @@ type Options struct {
 	VerifyPeriod time.Duration
 	// VerifyRate, in bytes per second, replaces the pacing by VerifyPeriod unless it is 0.
 	VerifyRate int64
+	// StateInterval and IntentInterval replace defaultStateInterval and defaultIntentInterval unless they are 0.
+	StateInterval, IntentInterval time.Duration
 
 	// Executor is the control loop. NewExecutor starts a volume's loop.
 	Executor    eventloop.Executor
@@ -65,6 +67,8 @@ type Pair struct {
 	changed  task.Condition
 	stopping bool
 	lastTick time.Duration
+	// exclusionCount counts the exclusions that have started to seal the volumes.
+	exclusionCount int
 
 	superblockFile store.File
 	// stored is the durable superblock, and storeErr the result of the latest attempt to write it.
@@ -157,10 +161,10 @@ func (p *Pair) step() {
 	if !p.stopping {
 		action = p.machine.Next(now)
 	}
+	p.applyPolicy(now)
 	if s := p.session; s != nil && s.isAccepted && !p.machine.HasSession() {
 		p.closeSession(s, errMembershipChanged)
 	}
-	p.applyPolicy(now)
 	p.storeSuperblock()
 	p.announceRecord()
 	p.updateExports()
@@ -193,12 +197,14 @@ func (p *Pair) callWitness(call func() (membership.Snapshot, error)) {
 
 func (p *Pair) sealForExclusion(t *task.Task) {
 	p.logger.Warn("excluding the peer")
+	p.exclusionCount++
+	exclusionCount := p.exclusionCount
 	if err := p.sealVolumes(t); err != nil {
 		p.failDisk(err)
-		return
+	} else if exclusionCount == p.exclusionCount { // An earlier exclusion's syncs do not cover the writes since.
+		p.machine.FinishSeal()
+		p.Defer(p.step)
 	}
-	p.machine.FinishSeal()
-	p.Defer(p.step)
 }
 
 func (p *Pair) sealVolumes(t *task.Task) error {
@@ -209,7 +215,7 @@ func (p *Pair) sealVolumes(t *task.Task) error {
 // applyPolicy tells the volumes what they may do.
 func (p *Pair) applyPolicy(now time.Duration) {
 	policy := replication.Policy{Permission: p.machine.GetPermission(), Paused: p.isPaused, RequiresPeer: p.options.RequiresPeer}
-	if policy.Serve && (!policy.RequiresPeer || p.session != nil && p.session.isReady) {
+	if policy.Serve && (!policy.RequiresPeer || p.machine.HasSession() && p.session.isReady) {
 		p.unwritableSince = 0
 	} else if p.unwritableSince == 0 || !p.machine.IsPrimary() {
 		p.unwritableSince = now
@@ -218,6 +224,9 @@ func (p *Pair) applyPolicy(now time.Duration) {
 		p.unwritableSince != 0 && now > p.unwritableSince+p.options.IOHoldTimeout
 	if policy == p.policy {
 		return
+	}
+	if policy.Refusing && !p.policy.Refusing && p.machine.IsPrimary() {
+		p.machine.AbandonReplay()
 	}
 	p.policy = policy
 	for _, v := range p.volumes {

@@ -143,6 +143,7 @@ func (p *Pair) scanVolume(t *task.Task, s *session, v *volume, spec scan.Spec, t
 	if spec.Blocks.Count == 0 {
 		spec.Blocks.Count = v.entry.Size / block.Size
 	}
+	spec.Job.Origin = v.getOrigin()
 	isCancelled := spec.IsCancelled
 	spec.IsCancelled = func() bool { return v.isClosing.Load() || p.isCancelled.Load() || isCancelled != nil && isCancelled() }
 	err := p.onVolume(t, v, func(t *task.Task) error { return scan.Run(t, v.Volume, spec, tally) })
