@@ -26,19 +26,19 @@ import (
 	"twindisk/internal/membership"
 )
 
-const (
-	kib, mib = 1 << 10, 1 << 20
-	// waitTimeout bounds each wait. It allows for a heavily loaded machine.
-	waitTimeout = 90 * time.Second
-)
+const kib, mib = 1 << 10, 1 << 20
 
 var (
 	isFull = flag.Bool("full", false, "use the full sizes and the default timeouts, which need an idle machine")
 	// binDirectory holds twindisk and twindisk-guest.
 	binDirectory string
+	// waitTimeout bounds each wait. It allows for a heavily loaded machine.
+	waitTimeout time.Duration
 )
 
 func TestMain(m *testing.M) {
+	flag.Parse()
+	waitTimeout = selectSize(90*time.Second, 5*time.Minute)
 	var err error
 	if binDirectory, err = os.MkdirTemp("", "e2e-bin"); err != nil {
 		panic(err)
@@ -68,7 +68,7 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 // runCommand requires exit status 0, and returns the standard output.
 func runCommand(t *testing.T, name string, arguments ...string) string {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), 3*waitTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
 	defer cancel()
 	var errorOutput bytes.Buffer
 	command := exec.CommandContext(ctx, name, arguments...)

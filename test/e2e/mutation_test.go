@@ -49,8 +49,7 @@ func startMutatedWrites(d disk, writeCount int) (isFinished func() bool) {
 	const depth = 16
 	for range depth {
 		remainingCount := writeCount / depth
-		var submit func(*client.Request)
-		submit = func(request *client.Request) {
+		submitNext := func(request *client.Request) {
 			if remainingCount--; request.Err != nil || remainingCount < 0 {
 				assert.True(d.t, request.Err == nil || d.t.Context().Err() != nil, "a write failed: %v", request.Err)
 				completedCount.Add(1)
@@ -62,7 +61,7 @@ func startMutatedWrites(d disk, writeCount int) (isFinished func() bool) {
 			}
 			d.Submit(request)
 		}
-		d.Submit(&client.Request{Op: client.OpWrite, Data: buffer, OnDone: submit})
+		d.Submit(&client.Request{Op: client.OpWrite, Data: buffer, OnDone: submitNext})
 	}
 	return func() bool {
 		if completedCount.Load() < depth {

@@ -155,7 +155,10 @@ func TestOversizedRequestsAreRefused(t *testing.T) {
 
 func TestConnectionFloodsLeaveGuestsRunning(t *testing.T) {
 	t.Parallel()
-	p := startPair(t, cluster.Options{Volumes: 3, Configure: setLongTimeouts})
+	p := startPair(t, cluster.Options{Volumes: 3, Configure: func(settings *config.Node) {
+		setLongTimeouts(settings)
+		enableMetrics(t)(settings)
+	}})
 	guests, nbdGuest := p.a.startLoad(2), p.a.openNBD("vm02")
 	var connections []net.Conn
 	flood := func(network, address string, count int) (last net.Conn) {
@@ -174,6 +177,7 @@ func TestConnectionFloodsLeaveGuestsRunning(t *testing.T) {
 	require.Empty(t, requireRefusal(t, flood("unix", p.a.settings.NBDSocketPath(), 500), nil))
 	require.Empty(t, requireRefusal(t, flood("unix", p.a.settings.VhostSocketPath("vm00"), 500), nil))
 	flood("unix", p.a.settings.ControlSocketPath(), 500)
+	flood("tcp", p.a.settings.MetricsAddress, 500)
 	for _, n := range p.getNodes() {
 		flood("tcp", n.settings.ListenAddress, 1000)
 	}

@@ -117,7 +117,7 @@ func TestDiskFillsUp(t *testing.T) {
 			p.a.fillDisk()
 			require.Error(t, d.tryWrite(newOffset, newData))
 			p.b.waitUntilServing()
-			p.b.openNBD("vm00").writeAndFlush(newOffset, newData)
+			p.b.openNBD("vm01").writeAndFlush(newOffset, newData)
 			requireAlert(t, p, p.b, p.a)
 			p.a.freeDisk()
 		},
@@ -133,19 +133,67 @@ func TestDiskFillsUp(t *testing.T) {
 			p.b.freeDisk()
 			waitUntil(t, "a write succeeds again", func() bool { return d.tryWrite(newOffset, newData) == nil })
 		},
+		"secondary, restarted under load": func(t *testing.T, p *pair, d disk) {
+			p.b.fillDisk()
+			guests := p.a.startLoad(1, "--rate", "500", "--touched", "8MiB")
+			d.writeAndFlush(newOffset, newData)
+			for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+				p.b.stop(signal)
+				p.b.start()
+				guests.waitForSeconds(selectSize(1, 10))
+				require.False(t, p.a.getStatus().CanFailOver)
+			}
+			p.b.freeDisk()
+			p.waitForSync()
+			t.Logf("longest stall: %.0f ms", guests.finish().LongestStallMs)
+		},
+		"both, restarted": func(t *testing.T, p *pair, d disk) {
+			p.a.fillDisk()
+			p.b.fillDisk()
+			require.ErrorIs(t, d.tryWrite(newOffset, newData), client.ErrServer)
+			for _, n := range []*node{p.b, p.a} {
+				n.stop(syscall.SIGTERM)
+				n.start()
+			}
+			p.a.waitUntilServing()
+			p.a.openNBD("vm01").requireContent(0, oldData)
+			p.a.freeDisk()
+			p.b.freeDisk()
+			p.waitForSync().openNBD("vm01").writeAndFlush(newOffset, newData)
+		},
+		"survivor": func(t *testing.T, p *pair, d disk) {
+			p.b.stop(syscall.SIGKILL)
+			d.writeAndFlush(0, oldData)
+			p.a.fillDisk()
+			require.ErrorIs(t, d.tryWrite(newOffset, newData), client.ErrServer)
+			d.requireContent(0, oldData)
+			p.a.freeDisk()
+			waitUntil(t, "a write succeeds again", func() bool { return d.tryWrite(newOffset, newData) == nil })
+			p.b.start()
+		},
+		"secondary, during volume creation": func(t *testing.T, p *pair, d disk) {
+			p.b.fillDisk()
+			spec := admin.VolumeSpec{Name: "thick", Size: 8 * mib, Provisioning: admin.Thick}
+			require.ErrorContains(t, p.a.service.CreateVolume(t.Context(), spec, nil), "space")
+			d.writeAndFlush(0, oldData)
+			p.b.freeDisk()
+			p.waitForSync()
+			require.NoError(t, p.a.service.CreateVolume(t.Context(), spec, nil))
+			d.writeAndFlush(newOffset, newData)
+		},
 	}
 	for _, kind := range []string{"tmpfs", "ext4"} {
 		for name, runIncident := range incidents {
 			t.Run(kind+"/"+name, func(t *testing.T) {
 				t.Parallel()
-				p := startPair(t, cluster.Options{Volumes: 1, Configure: func(settings *config.Node) {
+				p := startPair(t, cluster.Options{Volumes: 2, Configure: func(settings *config.Node) {
 					enableTakeover(settings)
 					settings.DataDirectory = mountSmallFileSystem(t, kind)
 				}})
-				d := p.a.openNBD("vm00")
+				d := p.a.openNBD("vm01")
 				d.writeAndFlush(0, oldData)
 				runIncident(t, p, d)
-				d = p.waitForSync().openNBD("vm00")
+				d = p.waitForSync().openNBD("vm01")
 				d.requireContent(0, oldData)
 				d.requireContent(newOffset, newData)
 				p.requireIdenticalCopies()
