@@ -3,9 +3,11 @@ package pair
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
+	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/replication"
 	"twindisk/internal/scan"
@@ -48,9 +50,14 @@ func (p *Pair) planVolume(t *task.Task, spec admin.VolumeSpec) (metadata.Catalog
 	if err := p.catalog.With(entry).Validate(); err != nil {
 		return entry, err
 	}
-	path := p.getPaths(entry).Image
+	if err := p.checkPathsUnused(spec); err != nil {
+		return entry, err
+	}
+	path, isEmpty := p.getPaths(entry).Image, false
 	v, err := p.withFiles(t, entry, func(t *task.Task, v *volume, imageSize int64) error {
-		if spec.Provisioning == admin.Adopted {
+		if isEmpty = imageSize == 0; isEmpty && spec.Provisioning == admin.Adopted {
+			return fmt.Errorf("%s is missing or empty, so there is nothing to adopt", path)
+		} else if spec.Provisioning == admin.Adopted {
 			entry.Size = imageSize
 		} else if spec.Paths[p.options.Self] == "" && imageSize > 0 {
 			if hasData, err := v.HasData(t, imageSize); hasData || err != nil {
@@ -65,7 +72,19 @@ func (p *Pair) planVolume(t *task.Task, spec admin.VolumeSpec) (metadata.Catalog
 	if spec.Provisioning == admin.Sparse {
 		entry.ReadySize = entry.Size
 	}
-	return entry, errors.Join(err, p.removeFiles(t, entry, false))
+	return entry, errors.Join(err, p.removeFiles(t, entry, isEmpty && err != nil))
+}
+
+// checkPathsUnused refuses another volume's path. A node also locks its images, but the peer may be away.
+func (p *Pair) checkPathsUnused(spec admin.VolumeSpec) error {
+	for _, other := range p.catalog.Volumes {
+		for node, path := range spec.Paths {
+			if path != "" && filepath.Clean(path) == filepath.Clean(other.Paths[node]) {
+				return fmt.Errorf("%s on node %s is in use by volume %s", path, membership.Node(node), other.Name)
+			}
+		}
+	}
+	return nil
 }
 
 // ResizeVolume grows a volume to size bytes, and returns once guests see the new size.
@@ -220,7 +239,7 @@ func zeroRange(t *task.Task, v *volume, offset, end int64, isCancelled func() bo
 // mirrorAdopted makes the peer's image equal to the adopted one. Without a peer, the next resync does.
 func (p *Pair) mirrorAdopted(t *task.Task, v *volume, isCancelled func() bool, tally *scan.Tally) error {
 	if v.entry.Origin != p.options.Self {
-		return fmt.Errorf("its content is on node %s, which must be the primary", v.entry.Origin)
+		return fmt.Errorf("its content is on node %s, which must be the primary: run `twindisk switchover`", v.entry.Origin)
 	}
 	p.catalogLock.Lock(t) // No resync finishes between marking the volume and looking at the state.
 	err := p.onVolume(t, v, v.MarkAllDirty)

@@ -2,6 +2,7 @@ package pair
 
 import (
 	"slices"
+	"time"
 
 	"twindisk/internal/divergence"
 	"twindisk/internal/task"
@@ -17,9 +18,35 @@ type reporter struct {
 	reports     []divergence.Report
 	resolutions []wire.Resolution
 	isLogging   bool
+	// latestReportTime is the latest time of any report or resolution that this node knows.
+	latestReportTime time.Time
+}
+
+// stampReport returns now, or else the first time after every known report. The later
+// report of a range decides whether it is repaired, so a clock that is set back, or that
+// differs from the peer's, must not reorder them.
+func (p *Pair) stampReport(now time.Time) time.Time {
+	p.latestReportTime = p.latestReportTime.Add(time.Nanosecond)
+	p.noteReportTime(now)
+	return p.latestReportTime
+}
+
+func (p *Pair) noteReportTime(reportTime time.Time) {
+	// Without its monotonic reading, a time compares as it will once it is stored.
+	if reportTime = reportTime.Round(0); reportTime.After(p.latestReportTime) {
+		p.latestReportTime = reportTime
+	}
 }
 
 func (p *Pair) queueReports(reports []divergence.Report, isOwn bool) {
+	reports = slices.Clone(reports) // The volume's loop still uses the original.
+	for index := range reports {
+		if report := &reports[index]; isOwn {
+			report.Time = p.stampReport(report.Time)
+		} else {
+			p.noteReportTime(report.Time)
+		}
+	}
 	p.reports = append(p.reports, reports...)
 	if s := p.session; isOwn && s != nil {
 		p.sendReports(s, reports)
@@ -28,6 +55,7 @@ func (p *Pair) queueReports(reports []divergence.Report, isOwn bool) {
 }
 
 func (p *Pair) queueResolution(resolution wire.Resolution) {
+	p.noteReportTime(resolution.Before)
 	p.resolutions = append(p.resolutions, resolution)
 	p.changed.Notify()
 }
@@ -43,6 +71,9 @@ func (p *Pair) sendAllReports(s *session) { p.sendReports(s, p.log.List()) }
 func (p *Pair) hasQueuedReports() bool { return len(p.reports)+len(p.resolutions) > 0 }
 
 func (p *Pair) runReporter(t *task.Task) {
+	for _, report := range p.log.List() {
+		p.noteReportTime(report.Time)
+	}
 	for {
 		t.WaitUntil(&p.changed, p.hasQueuedReports)
 		reports, resolutions := p.reports, p.resolutions

@@ -28,6 +28,10 @@ const (
 	rateWindowSize = 1 << 30
 	// verifyParallelism is the number of volumes that `verify run` scans at once.
 	verifyParallelism = 8
+	// A secondary forwards `verify run` in slices, whose size adapts so that each takes
+	// about sliceDuration. That is how it shows progress, and how soon it can cancel.
+	sliceDuration              = 500 * time.Millisecond
+	minSliceSize, maxSliceSize = 16 << 20, 4 << 30
 )
 
 type verifyProgress struct {
@@ -35,6 +39,14 @@ type verifyProgress struct {
 	// the local copy, which replaces it while the peer is not in sync.
 	cursor, scrubCursor metadata.VerifyCursor
 	readBytes           int64
+	// recheckedIn is the latest session in which the unrepaired reports were checked again.
+	recheckedIn *session
+}
+
+// comparedPrefix states that `verify run` has compared a volume's blocks below end since a time.
+type comparedPrefix struct {
+	end   int64
+	since time.Time
 }
 
 // runVerify is continuous verify.
@@ -44,10 +56,28 @@ func (p *Pair) runVerify(t *task.Task) {
 		delay = windowDuration / 4
 		switch {
 		case !p.policy.Serve || p.getTotalBytes() == 0:
+		case p.machine.IsInSync() && p.verify.recheckedIn != p.session:
+			p.verify.recheckedIn, delay = p.session, 0
+			p.recheckReports(t, p.session)
 		case p.machine.IsInSync():
 			delay = p.verifyWindow(t, p.session, &p.verify.cursor) - (p.Now() - startedAt)
 		case p.session == nil:
 			delay = p.verifyWindow(t, nil, &p.verify.scrubCursor) - (p.Now() - startedAt)
+		}
+	}
+}
+
+// recheckReports repairs the damage that was found while the peer was away, ahead of the cycle.
+func (p *Pair) recheckReports(t *task.Task, s *session) {
+	for _, report := range p.log.List() {
+		entry, _ := p.catalog.Find(report.Volume)
+		blocks := rangeset.Range{First: report.FirstBlock, Count: report.BlockCount}.Intersect(rangeset.Range{Count: entry.ReadySize / block.Size})
+		v := p.findVolume(entry.ID)
+		if report.Repaired || report.Cause == divergence.Undecided || blocks.Count == 0 || v == nil {
+			continue
+		}
+		if p.compare(t, s, v, scan.Spec{Blocks: blocks, Job: replication.Job{Seed: p.options.Random.Uint64()}}, &scan.Tally{}) != nil {
+			return // The next session, or else the cycle, gets there.
 		}
 	}
 }
@@ -72,13 +102,16 @@ func (p *Pair) verifyWindow(t *task.Task, s *session, cursor *metadata.VerifyCur
 	}
 	volumeEnd := v.entry.ReadySize / block.Size
 	spec.Blocks = rangeset.Range{First: cursor.Block, Count: windowSize / block.Size}.Intersect(rangeset.Range{Count: volumeEnd})
-	tally := &scan.Tally{}
+	tally, before := &scan.Tally{}, *cursor
 	if spec.Blocks.Count > 0 {
 		err := p.compare(t, s, v, spec, tally)
 		if p.verify.readBytes += tally.ReadBytes.Load(); err != nil {
 			p.logger.Debug("verify will repeat a window", "volume", v.entry.Name, "error", err)
 			return windowDuration
 		}
+	}
+	if *cursor != before {
+		return 0 // `verify run` has started a new cycle.
 	}
 	if cursor.Block = spec.Blocks.End(); cursor.Block >= volumeEnd {
 		cursor.VolumeID, cursor.Block = v.entry.ID+1, 0
@@ -120,19 +153,21 @@ func (p *Pair) getVerifyStatus() admin.VerifyStatus {
 		OldestUncompared: cursor.CycleStart, PeriodSeconds: p.options.VerifyPeriod.Seconds(),
 		CycleTotalBytes: total, CycleDoneBytes: min(p.getPosition(cursor), total), ReadBytes: p.verify.readBytes,
 	}
-	if cursor.CycleStart.IsZero() || total == 0 {
+	if total == 0 {
 		status.OldestUncompared = p.options.WallClock()
 	} else if !cursor.PreviousStart.IsZero() {
 		// The block at the cursor was last compared at the same point of the previous cycle.
-		length := min(cursor.CycleStart.Sub(cursor.PreviousStart), time.Duration(float64(p.options.VerifyPeriod)*cycleShare))
-		status.OldestUncompared = cursor.PreviousStart.Add(time.Duration(float64(length) * float64(status.CycleDoneBytes) / float64(total)))
+		// If that cycle was shorter than planned, assume that it gained all the time before this block.
+		planned := float64(p.options.VerifyPeriod) * cycleShare
+		gained := max(planned-float64(cursor.CycleStart.Sub(cursor.PreviousStart)), 0)
+		status.OldestUncompared = cursor.PreviousStart.Add(time.Duration(max(planned*float64(status.CycleDoneBytes)/float64(total)-gained, 0)))
 	}
 	return status
 }
 
 // compare scans a range, and marks earlier reports there as repaired if the copies now match.
 func (p *Pair) compare(t *task.Task, s *session, v *volume, spec scan.Spec, tally *scan.Tally) error {
-	startedAt := p.options.WallClock()
+	startedAt := p.stampReport(p.options.WallClock())
 	if err := p.scanVolume(t, s, v, spec, tally); err != nil || s == nil || spec.Job.DryRun {
 		return err
 	}
@@ -160,38 +195,111 @@ func (p *Pair) compare(t *task.Task, s *session, v *volume, spec scan.Spec, tall
 // RunVerify compares the copies within scope at full speed. A secondary asks its primary.
 func (p *Pair) RunVerify(t *task.Task, scope admin.Scope, operation Operation) (admin.ScanResult, error) {
 	if s := p.session; !p.machine.IsPrimary() && s != nil && s.isReady {
+		return p.scanScope(t, scope, operation, func(t *task.Task, part volumeRange, isCancelled func() bool, tally *scan.Tally) error {
+			return p.forwardVerify(t, s, part, isCancelled, tally)
+		})
+	}
+	s, err := p.awaitComparable(t)
+	if err != nil {
+		return admin.ScanResult{}, err
+	}
+	job := replication.Job{Seed: p.options.Random.Uint64()}
+	result, err := p.scanScope(t, scope, operation, func(t *task.Task, part volumeRange, isCancelled func() bool, tally *scan.Tally) error {
+		startedAt := p.options.WallClock().UTC().Round(0)
+		err := p.compare(t, s, part.volume, scan.Spec{Blocks: part.blocks, Job: job, IsCancelled: isCancelled}, tally)
+		if compared := &part.volume.compared; err == nil && part.blocks.First == 0 {
+			*compared = comparedPrefix{part.blocks.End(), startedAt}
+		} else if err == nil && part.blocks.First <= compared.end {
+			compared.end = max(compared.end, part.blocks.End())
+		}
+		return err
+	})
+	if err == nil {
+		p.restartCycleIfCovered(t, s)
+	}
+	return result, err
+}
+
+// forwardVerify has the primary compare part.
+func (p *Pair) forwardVerify(t *task.Task, s *session, part volumeRange, isCancelled func() bool, tally *scan.Tally) error {
+	offset, end := part.blocks.First*block.Size, part.blocks.End()*block.Size
+	for size := int64(minSliceSize); offset < end; {
+		if isCancelled() {
+			return scan.ErrCancelled
+		}
+		startedAt, scope := p.Now(), admin.Scope{Volume: part.volume.entry.Name, Offset: offset, Length: min(size, end-offset)}
 		reply, err := p.call(t, s, wire.Request{Procedure: wire.RunVerify, Scope: scope})
 		if err != nil {
-			return admin.ScanResult{}, err
+			return err
 		}
-		p.awaitReports(t)
-		return reply.Scan, nil
+		tally.CoveredBytes.Add(reply.Scan.CoveredBytes)
+		tally.ReadBytes.Add(reply.Scan.ReadBytes)
+		tally.AddReports(reply.Scan.Divergences)
+		if offset += scope.Length; p.Now()-startedAt < sliceDuration {
+			size = min(2*size, maxSliceSize)
+		} else {
+			size = max(size/2, minSliceSize)
+		}
 	}
-	return p.scanScope(t, scope, replication.Job{}, operation)
+	return nil
+}
+
+// restartCycleIfCovered counts the runs of `verify run` as a cycle once they cover every volume.
+func (p *Pair) restartCycleIfCovered(t *task.Task, s *session) {
+	since := p.options.WallClock().UTC().Round(0)
+	for _, v := range p.volumes {
+		if v.compared.end < v.entry.ReadySize/block.Size {
+			return
+		}
+		if v.entry.ReadySize > 0 && v.compared.since.Before(since) {
+			since = v.compared.since
+		}
+	}
+	if !since.After(p.getVerifyStatus().OldestUncompared) {
+		return
+	}
+	p.verify.cursor = metadata.VerifyCursor{CycleStart: since, PreviousStart: since}
+	// The checkpoint stores the cursor on both nodes.
+	if err := p.checkpoint(t, s, false); err != nil {
+		p.closeSession(s, err)
+	}
 }
 
 // Repair overwrites the other node's copy of the blocks that checksums cannot decide.
 func (p *Pair) Repair(t *task.Task, spec admin.RepairSpec, operation Operation) (admin.ScanResult, error) {
-	return p.scanScope(t, spec.Scope, replication.Job{Chosen: &spec.Source, DryRun: spec.DryRun}, operation)
-}
-
-func (p *Pair) scanScope(t *task.Task, scope admin.Scope, job replication.Job, operation Operation) (admin.ScanResult, error) {
-	if err := p.awaitServing(t); err != nil {
+	s, err := p.awaitComparable(t)
+	if err != nil {
 		return admin.ScanResult{}, err
 	}
-	if !p.waitFor(t, time.Second, p.machine.IsInSync) {
-		return admin.ScanResult{}, errors.New("the copies can be compared only while the pair is in sync: see `twindisk status`")
+	job := replication.Job{Seed: p.options.Random.Uint64(), Chosen: &spec.Source, DryRun: spec.DryRun}
+	return p.scanScope(t, spec.Scope, operation, func(t *task.Task, part volumeRange, isCancelled func() bool, tally *scan.Tally) error {
+		return p.compare(t, s, part.volume, scan.Spec{Blocks: part.blocks, Job: job, IsCancelled: isCancelled}, tally)
+	})
+}
+
+// awaitComparable returns the session of a serving primary that is in sync.
+func (p *Pair) awaitComparable(t *task.Task) (*session, error) {
+	if err := p.awaitServing(t); err != nil {
+		return nil, err
 	}
+	if !p.waitFor(t, time.Second, p.machine.IsInSync) {
+		return nil, errors.New("the copies can be compared only while the pair is in sync: see `twindisk status`")
+	}
+	return p.session, nil
+}
+
+// scanScope runs scanRange on each volume's part of scope, and returns once the reports are stored.
+func (p *Pair) scanScope(t *task.Task, scope admin.Scope, operation Operation,
+	scanRange func(t *task.Task, part volumeRange, isCancelled func() bool, tally *scan.Tally) error) (admin.ScanResult, error) {
 	ranges, totalBytes, err := p.resolveScope(scope)
 	if err != nil {
 		return admin.ScanResult{}, err
 	}
-	s, startedAt, tally := p.session, p.Now(), &scan.Tally{}
+	startedAt, tally := p.Now(), &scan.Tally{}
 	isCancelled, stop := p.watchOperation(operation, tally, totalBytes)
 	defer stop()
-	job.Seed = p.options.Random.Uint64()
 	err = task.ForEach(t, ranges, verifyParallelism, func(t *task.Task, part volumeRange) error {
-		return p.compare(t, s, part.volume, scan.Spec{Blocks: part.blocks, Job: job, IsCancelled: isCancelled}, tally)
+		return scanRange(t, part, isCancelled, tally)
 	})
 	p.awaitReports(t)
 	if err != nil {

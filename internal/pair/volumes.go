@@ -13,6 +13,7 @@ import (
 	"twindisk/internal/metadata"
 	"twindisk/internal/replication"
 	"twindisk/internal/task"
+	"twindisk/internal/wire"
 )
 
 // volumeParallelism bounds the volumes on which one step of the control plane works at once.
@@ -31,6 +32,7 @@ type volume struct {
 	unsyncedBlocks atomic.Int64
 	// isInitializing means that a task fills the range above the entry's ReadySize.
 	isInitializing bool
+	compared       comparedPrefix
 }
 
 // getOrigin returns the node whose image an unfinished adoption must keep, whichever
@@ -85,9 +87,27 @@ func (p *Pair) getPaths(entry metadata.CatalogEntry) replication.Paths {
 	}
 }
 
+// checkImagePath refuses an image inside the metadata directory, also through symbolic links. It blocks.
+func (p *Pair) checkImagePath(path string) error {
+	if path == "" {
+		return nil
+	}
+	resolvePath := func(path string) string {
+		resolved, _ := filepath.EvalSymlinks(path) // Opening a missing path reports the error.
+		return cmp.Or(resolved, path)
+	}
+	if relative, err := filepath.Rel(resolvePath(p.options.MetadataDirectory), resolvePath(path)); err == nil && filepath.IsLocal(relative) {
+		return fmt.Errorf("image path %s is inside the metadata directory %s", path, p.options.MetadataDirectory)
+	}
+	return nil
+}
+
 // withFiles opens the files of entry on a new loop, and runs load there. The volume
 // is closed again if that fails.
 func (p *Pair) withFiles(t *task.Task, entry metadata.CatalogEntry, load func(t *task.Task, v *volume, imageSize int64) error) (*volume, error) {
+	if err := t.Offload(func() error { return p.checkImagePath(entry.Paths[p.options.Self]) }); err != nil {
+		return nil, err
+	}
 	executor, stopLoop, err := p.options.NewExecutor()
 	if err != nil {
 		return nil, err
@@ -181,6 +201,8 @@ func (p *Pair) applyCatalog(t *task.Task, catalog metadata.Catalog, content repl
 			if err := p.storeCatalog(t, p.catalog.Without(v.entry.Name)); err != nil {
 				return err
 			}
+			// No scan will ever find the volume's reported ranges equal.
+			p.queueResolution(wire.Resolution{Scope: admin.Scope{Volume: v.entry.Name, Length: v.entry.Size}, Before: p.stampReport(p.options.WallClock())})
 			// The image of an unfinished adoption still belongs to the operator.
 			isOurs := v.getOrigin() == nil
 			if err := errors.Join(p.closeVolume(t, v), p.removeFiles(t, v.entry, isOurs)); err != nil {
@@ -220,6 +242,9 @@ func (p *Pair) createVolume(t *task.Task, entry metadata.CatalogEntry, content r
 	}
 	if err != nil {
 		return errors.Join(err, p.removeFiles(t, entry, false))
+	}
+	if len(p.volumes) == 0 {
+		p.verify.cursor = metadata.VerifyCursor{CycleStart: p.options.WallClock().UTC().Round(0)}
 	}
 	p.addVolume(v)
 	return nil

@@ -41,39 +41,36 @@ func (v *Volume) examineLocal(t *task.Task, blocks rangeset.Range, buffer []byte
 // canCheckOnPeer reports whether a read of blocks whose checksum is unknown can be
 // checked against the peer instead. Blocks that await resync are left to the resync.
 func (v *Volume) canCheckOnPeer(blocks rangeset.Range) bool {
-	return v.link != nil && !v.dirty.Overlaps(blocks) && !v.suspect.Overlaps(blocks)
+	return v.link != nil && !v.awaitsResync(blocks)
+}
+
+func (v *Volume) awaitsResync(blocks rangeset.Range) bool {
+	return v.dirty.Overlaps(blocks) || v.suspect.Overlaps(blocks)
 }
 
 // mapLocal lists the blocks that the image or the checksum table says may hold data.
 func (v *Volume) mapLocal(t *task.Task, blocks rangeset.Range) (wire.DataMap, error) {
 	dataMap := wire.DataMap{End: blocks.End(), HasUnknownSums: v.table.HasUnknown(blocks.First, blocks.Count)}
-	blockCount := v.blockCount
-	previousSize, err := v.extendImage(t, blockCount*block.Size)
-	if err != nil {
-		return dataMap, err
-	}
-	if previousSize < blockCount*block.Size {
-		dataMap.Missing = rangeset.Between(previousSize/block.Size, blockCount)
-		v.report([]divergence.Report{v.describe(dataMap.Missing, divergence.SizeMismatch, &v.shared.Self, false)})
-	}
 	op := store.Op{Kind: store.ListExtents, Offset: blocks.First * block.Size, Length: blocks.Count * block.Size}
 	if err := v.runOnImage(t, &op); err != nil {
 		return dataMap, err
 	}
-	extents := op.Extents
-	if len(extents) == store.MaxExtents {
-		last := extents[len(extents)-1]
-		dataMap.End = (last.Offset + last.Length) / block.Size
-	}
-	t.Await(func(resume func()) {
-		v.table.ListNonZero(blocks.First, dataMap.End-blocks.First, store.MaxExtents, func(nonZero []block.Extent, end int64) {
-			extents, dataMap.End = append(extents, nonZero...), min(dataMap.End, end)
-			resume()
-		})
-	})
-	for _, extent := range extents {
+	dataEnd := blocks.First
+	for _, extent := range op.Extents {
 		dataMap.Ranges = append(dataMap.Ranges, findBlocks(extent.Offset, extent.Length))
+		dataEnd = (extent.Offset + extent.Length) / block.Size
 	}
+	if len(op.Extents) == store.MaxExtents {
+		dataMap.End = dataEnd
+	}
+	// Asking for the size syncs the image, so it is skipped where data shows that the image goes on.
+	if dataEnd < dataMap.End || dataMap.End == v.blockCount {
+		var err error
+		if dataMap.Missing, err = v.restoreSize(t); err != nil {
+			return dataMap, err
+		}
+	}
+	v.mapChecksums(t, blocks.First, &dataMap)
 	lost := v.lost.FindRun(blocks.First, blocks.Count)
 	for count := 0; lost.Count > 0 && lost.First < dataMap.End; count++ {
 		dataMap.Ranges = append(dataMap.Ranges, lost)
@@ -83,6 +80,47 @@ func (v *Volume) mapLocal(t *task.Task, blocks rangeset.Range) (wire.DataMap, er
 		lost = v.lost.FindRun(lost.End(), blocks.Count)
 	}
 	return dataMap, nil
+}
+
+// restoreSize extends a truncated image, and reports and returns the blocks that were missing.
+func (v *Volume) restoreSize(t *task.Task) (missing rangeset.Range, err error) {
+	blockCount := v.blockCount
+	previousSize, err := v.extendImage(t, blockCount*block.Size)
+	if err == nil && previousSize < blockCount*block.Size {
+		missing = rangeset.Between(previousSize/block.Size, blockCount)
+		v.report([]divergence.Report{v.describe(missing, divergence.SizeMismatch, &v.shared.Self, false)})
+	}
+	return missing, err
+}
+
+// maxTableListings bounds the table pages that one map reads.
+const maxTableListings = 256
+
+// mapChecksums adds the blocks from first that are holes in the image, although the
+// table has a checksum of data for them. It may lower dataMap.End.
+func (v *Volume) mapChecksums(t *task.Task, first int64, dataMap *wire.DataMap) {
+	imageData := mergeMaps(rangeset.Between(first, dataMap.End), *dataMap)
+	for count, position := 0, first; position < dataMap.End; count++ {
+		if imageData.Contains(position) {
+			position = imageData.FindRun(position, dataMap.End-position).End()
+			continue
+		}
+		if count >= maxTableListings || len(dataMap.Ranges) > 2*store.MaxExtents {
+			dataMap.End = position
+			return
+		}
+		t.Await(func(resume func()) {
+			v.table.ListNonZero(position, dataMap.End-position, store.MaxExtents, func(nonZero []block.Extent, end int64) {
+				for _, extent := range nonZero {
+					if blocks := findBlocks(extent.Offset, extent.Length); imageData.FindRun(blocks.First, blocks.Count) != blocks {
+						dataMap.Ranges = append(dataMap.Ranges, blocks)
+					}
+				}
+				position = end
+				resume()
+			})
+		})
+	}
 }
 
 // mergeMaps returns the blocks within bounds that any map lists.
@@ -112,7 +150,7 @@ type Layout struct {
 func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (Layout, error) {
 	v.activeCount++
 	defer v.endActivity()
-	link := v.link
+	link, errorCount, abortCount := v.link, v.shared.DiskErrors.Load(), v.abortCount
 	var local, peer wire.DataMap
 	var group task.Group
 	peer.End = blocks.End()
@@ -144,7 +182,9 @@ func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (L
 	case localOnly:
 	case v.link != link:
 		return Layout{}, errLinkLost
-	case layout.HasUnknownSums || v.dirty.Overlaps(layout.Covered) || v.suspect.Overlaps(layout.Covered):
+	case v.shared.DiskErrors.Load() != errorCount || v.abortCount != abortCount:
+		// A write that failed meanwhile may have filled a hole on one node.
+	case layout.HasUnknownSums || v.awaitsResync(layout.Covered):
 		v.acceptHoles(layout, peer.HasUnknownSums)
 	}
 	return layout, nil
@@ -174,6 +214,13 @@ func (v *Volume) describe(blocks rangeset.Range, cause divergence.Cause, damaged
 		FirstBlock: blocks.First, BlockCount: blocks.Count,
 		Time: v.shared.WallClock(), Cause: cause, DamagedNode: damaged, Repaired: repaired,
 	}
+}
+
+// ReportRepair reports that the divergence of an earlier report is repaired, and returns the new report.
+func (v *Volume) ReportRepair(report divergence.Report) divergence.Report {
+	report.Repaired, report.Time = true, v.shared.WallClock()
+	v.report([]divergence.Report{report})
+	return report
 }
 
 func (v *Volume) report(reports []divergence.Report) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"twindisk/internal/block"
 	"twindisk/internal/checksum"
@@ -160,6 +161,11 @@ func (r *reconciliation) carryOut(t *task.Task, decision verdict, blocks rangese
 		hasContent, err = true, r.agreeOnSums(blocks)
 	case decision.action == copyOver:
 		hasContent, err = r.copyBlocks(t, decision, blocks)
+		if err != nil && !isLinkError(err) && r.isAutomaticRepair(blocks) {
+			// The divergence is reported as unrepaired, and the scan goes on to the blocks after it.
+			r.shared.Logger.Error("cannot repair a divergence", "volume", r.name, "first_block", blocks.First, "error", err)
+			decision.action, err = leaveAlone, nil
+		}
 	case decision.action == giveUp:
 		if err = r.markLost(t, blocks); err == nil {
 			_, err = r.ask(t, wire.Header{Type: wire.MarkLost, Blocks: blocks}, nil)
@@ -187,6 +193,11 @@ func (r *reconciliation) carryOut(t *task.Task, decision verdict, blocks rangese
 	return hasContent, err
 }
 
+// isAutomaticRepair reports whether a copy of blocks is neither a resync nor an operator's choice.
+func (r *reconciliation) isAutomaticRepair(blocks rangeset.Range) bool {
+	return r.job.Chosen == nil && !r.awaitsResync(blocks)
+}
+
 func (r *reconciliation) getStates(owner side, blocks rangeset.Range) []wire.BlockState {
 	return r.states[owner][blocks.First-r.job.Blocks.First:][:blocks.Count]
 }
@@ -200,19 +211,24 @@ func (r *reconciliation) agreeOnSums(blocks rangeset.Range) error {
 		return errLinkLost
 	}
 	for _, owner := range []side{localSide, peerSide} {
-		sums, isCurrent := make([]checksum.Sum, 0, blocks.Count), true
-		for _, state := range r.getStates(owner, blocks) {
-			sums, isCurrent = append(sums, state.Actual), isCurrent && state.Stored == state.Actual
-		}
-		switch {
-		case isCurrent:
-		case owner == localSide:
-			r.table.Set(blocks.First, sums)
-		default:
-			r.link.send(wire.Header{Type: wire.SetSums, Blocks: blocks}, wire.EncodeSums(sums))
+		if slices.ContainsFunc(r.getStates(owner, blocks), func(state wire.BlockState) bool { return state.Stored != state.Actual }) {
+			r.storeSums(owner, owner, blocks)
 		}
 	}
 	return nil
+}
+
+// storeSums stores the checksums of source's content of blocks in target's table.
+func (r *reconciliation) storeSums(target, source side, blocks rangeset.Range) {
+	sums := make([]checksum.Sum, 0, blocks.Count)
+	for _, state := range r.getStates(source, blocks) {
+		sums = append(sums, state.Actual)
+	}
+	if target == localSide {
+		r.table.Set(blocks.First, sums)
+	} else {
+		r.link.send(wire.Header{Type: wire.SetSums, Blocks: blocks}, wire.EncodeSums(sums))
+	}
 }
 
 var zeroChunk [block.MaxChunkSize]byte
@@ -225,6 +241,7 @@ func (r *reconciliation) copyBlocks(t *task.Task, decision verdict, blocks range
 		if isLinkError(err) || err != nil && decision.source == peerSide {
 			return false, err
 		}
+		err = nil // An unreadable target has no bytes to keep.
 	}
 	if old := [2][]byte{content, fetched}[decision.source.other()]; decision.keepsOld && old != nil {
 		if err := r.quarantine(t, blocks, old); err != nil {
@@ -255,11 +272,14 @@ func (r *reconciliation) copyBlocks(t *task.Task, decision verdict, blocks range
 			header.Flags = wire.KeepAllocated
 		}
 	}
-	if !r.dirty.Overlaps(blocks) && !r.suspect.Overlaps(blocks) {
+	if !r.awaitsResync(blocks) {
 		header.Flags |= wire.FUA // A repair is durable when it is reported. A resync is synced by checkpoints.
 	}
 	if _, err = r.execute(t, targets, header, data); err == nil {
 		r.outcome.CopiedBlocks += blocks.Count
+	} else if !r.awaitsResync(blocks) {
+		// The failed write has made the target's checksums unknown, which would let reads return its damage.
+		r.storeSums(decision.source.other(), decision.source, blocks)
 	}
 	return true, err
 }

@@ -95,6 +95,8 @@ func judgeUnsynced(states [2]wire.BlockState, source side, cause divergence.Caus
 	switch {
 	case !isBad(newest) && areEqual(states):
 		return verdict{}
+	case !isBad(newest) && cause != divergence.OldDisk && !other.Unusable && isBad(other):
+		return repairFrom(source, states) // Lacking the latest write does not explain a wrong checksum.
 	case !isBad(newest):
 		return verdict{action: copyOver, source: source, cause: cause,
 			blamesOther: cause == divergence.OldDisk, keepsOld: cause == divergence.UncleanRestart}

@@ -4,6 +4,7 @@ package scan
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,8 +54,9 @@ type Spec struct {
 	Selection Selection
 	// Job is the template for each chunk.
 	Job replication.Job
-	// CoverRate paces the scan by its position, and ReadRate by whole chunks read.
-	// Both are in bytes per second. Without either, the scan runs at full speed.
+	// CoverRate paces the scan by its position, and ReadRate by the bytes read, which
+	// for AllBlocks are whole chunks. Both are in bytes per second. Without either,
+	// the scan runs at full speed.
 	CoverRate, ReadRate float64
 	// IsCancelled runs on the volume's loop.
 	IsCancelled func() bool
@@ -75,7 +77,11 @@ func (t *Tally) ListReports() []divergence.Report {
 	return t.reports.List()
 }
 
-func (t *Tally) addReports(reports []divergence.Report) {
+// AddReports merges reports into the tally.
+func (t *Tally) AddReports(reports []divergence.Report) {
+	if len(reports) == 0 {
+		return
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, report := range reports {
@@ -92,6 +98,9 @@ type scanner struct {
 	volume *replication.Volume
 	tally  *Tally
 	chunks task.Group
+
+	// truncations holds the reports of images that were found too short.
+	truncations []divergence.Report
 
 	nextDueAt time.Duration
 	// guestRequests is the volume's request count at guestSeenAt.
@@ -115,6 +124,24 @@ func Run(t *task.Task, volume *replication.Volume, spec Spec, tally *Tally) erro
 	if chunkErr := s.chunks.Wait(t); chunkErr != nil {
 		return chunkErr
 	}
+	for _, report := range s.truncations {
+		if err == nil && !s.Job.LocalOnly && !s.Job.DryRun {
+			err = s.repairTruncation(t, report)
+		}
+	}
+	return err
+}
+
+// repairTruncation reconciles all that a truncation has removed, also outside the scan's range.
+func (s *scanner) repairTruncation(t *task.Task, truncation divergence.Report) error {
+	var tally Tally
+	blocks := rangeset.Range{First: truncation.FirstBlock, Count: truncation.BlockCount}
+	err := Run(t, s.volume, Spec{Blocks: blocks, Job: s.Job, IsCancelled: s.IsCancelled}, &tally)
+	reports := tally.ListReports()
+	if err == nil && !slices.ContainsFunc(reports, func(report divergence.Report) bool { return !report.Repaired }) {
+		reports = append(reports, s.volume.ReportRepair(truncation))
+	}
+	s.tally.AddReports(reports)
 	return err
 }
 
@@ -153,13 +180,14 @@ func (s *scanner) scanData(t *task.Task, blocks rangeset.Range) error {
 		if err != nil {
 			return err
 		}
-		s.tally.addReports(layout.Reports)
+		s.tally.AddReports(layout.Reports)
+		s.truncations = append(s.truncations, layout.Reports...)
 		if s.Selection == UnknownSums && !layout.HasUnknownSums {
 			layout.Data.Clear()
 		}
 		for run := layout.Data.FindRun(position, 1); run.Count > 0; run = layout.Data.FindRun(position, 1) {
 			chunk := gatherChunk(run.First, layout.Data.FindRun)
-			if s.ReadRate > 0 {
+			if s.ReadRate > 0 && s.Selection == AllBlocks {
 				chunk.Count = min(wire.MaxBlockCount, layout.Covered.End()-chunk.First)
 			}
 			if err := s.startChunk(t, chunk); err != nil {
@@ -197,8 +225,10 @@ func (s *scanner) schedule(chunk rangeset.Range) time.Duration {
 	switch {
 	case s.CoverRate > 0:
 		dueAt += toDuration((chunk.First-s.Blocks.First)*block.Size, s.CoverRate)
-	case s.ReadRate > 0:
+	case s.ReadRate > 0 && s.Selection == AllBlocks:
 		s.nextDueAt += toDuration(block.MaxChunkSize, s.ReadRate)
+	case s.ReadRate > 0:
+		s.nextDueAt = max(dueAt, now-time.Millisecond) + max(yieldChunkTime, toDuration(chunk.Count*block.Size, s.ReadRate))
 	case now-s.guestSeenAt < guestQuietPeriod:
 		s.nextDueAt = max(dueAt, now-time.Millisecond) + yieldChunkTime + toDuration(chunk.Count*block.Size, yieldRate)
 	}
@@ -216,6 +246,6 @@ func (s *scanner) reconcile(t *task.Task, chunk rangeset.Range) error {
 	buffers.Put(buffer)
 	s.tally.ReadBytes.Add(chunk.Count * block.Size)
 	s.tally.CopiedBytes.Add(outcome.CopiedBlocks * block.Size)
-	s.tally.addReports(outcome.Reports)
+	s.tally.AddReports(outcome.Reports)
 	return err
 }

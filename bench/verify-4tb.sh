@@ -1,0 +1,93 @@
+#!/usr/bin/env bash
+# Compares 40 x 100 GB of non-zero data beside live writes, and prints the time and the memory.
+# It needs root, for loop devices. The images are reflinks of one random seed file on XFS file
+# systems in memory, so it measures twindisk and not a disk. See docs/verify.md.
+set -euo pipefail
+# shellcheck source=bench/common.sh
+source "$(dirname -- "$0")/common.sh"
+
+SEED_BYTES=$((256 << 20))
+# One thread serves a loop device, so each node has several.
+FILE_SYSTEMS=4
+WRITE_RATE=${WRITE_RATE:-2000}
+twindisk=$BIN_DIRECTORY/twindisk
+run_directory=$(mktemp --directory --tmpdir="${DISK_DIRECTORY:-/var/tmp}" twindisk-4tb.XXXXXX)
+backing_directory=$(mktemp --directory --tmpdir="${TMPFS_DIRECTORY:-/dev/shm}" twindisk-4tb.XXXXXX)
+config=$run_directory/pair0/a/node.toml
+guest_pid=
+
+clean_up() {
+  set +e
+  [[ -z $guest_pid ]] || kill "$guest_pid"
+  "$twindisk" cluster down --dir "$run_directory" >&2
+  umount "$run_directory"/images-*
+  rm -rf --one-file-system -- "$run_directory" "$backing_directory"
+}
+trap clean_up EXIT
+
+list_volumes() { seq --format 'vm%02g' 0 $((VOLUMES - 1)); }
+
+# create_file_system NAME mounts images-NAME, with a template image in it.
+create_file_system() {
+  local images=$run_directory/images-$1 offset
+  truncate --size 16G "$backing_directory/$1"
+  mkfs.xfs -q -m reflink=1 "$backing_directory/$1"
+  mkdir "$images"
+  mount -o loop "$backing_directory/$1" "$images"
+  cp "$backing_directory/seed" "$images/seed"
+  for ((offset = 0; offset < VOLUME_BYTES; offset += SEED_BYTES)); do
+    echo "reflink -q $images/seed 0 $offset $SEED_BYTES"
+  done | xfs_io -f "$images/template" >/dev/null
+  truncate --size "$VOLUME_BYTES" "$images/template"
+}
+
+# replace_images NODE gives a stopped node non-zero images whose checksums are unknown. Adopting
+# them would take a whole cycle too. docs/format-checksums.md describes the summary.
+replace_images() {
+  local index=0 volume images
+  for volume in $(list_volumes); do
+    images=$run_directory/images-$1$((index % FILE_SYSTEMS))
+    [[ -d $images ]] || create_file_system "$1$index"
+    cp --reflink=always "$images/template" "$images/$volume.img"
+    ln --symbolic --force "$images/$volume.img" "$run_directory/pair0/$1/volumes/$volume.img"
+    index=$((index + 1))
+  done
+  python3 - "$VOLUME_BYTES" "$run_directory/pair0/$1"/metadata/volumes/*.summary <<'END'
+import pathlib, struct, sys
+
+for path in map(pathlib.Path, sys.argv[2:]):
+    segments = range(int(sys.argv[1]) // (127 << 20) + 1)
+    payload = struct.pack("<QQ", int(path.stem, 16), 0) + b"".join(struct.pack("<IHB", index, 0, 1) for index in segments)
+    content = b"TWDKSUMS" + struct.pack("<II", 1, len(payload)) + payload
+    crc = 0xFFFFFFFF
+    for byte in content:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    path.write_bytes(content + struct.pack("<I", crc ^ 0xFFFFFFFF))
+END
+}
+
+start_pair() { "$twindisk" cluster up --dir "$run_directory" --volumes "$VOLUMES" --volume-size "$VOLUME_BYTES" >&2; }
+
+start_pair
+"$twindisk" cluster down --dir "$run_directory" >&2
+head --bytes "$SEED_BYTES" /dev/urandom >"$backing_directory/seed"
+replace_images a
+replace_images b
+start_pair
+
+"$BIN_DIRECTORY/twindisk-guest" --node-dir "$run_directory/pair0/a" --volumes "$VOLUMES" --profile peak --rate "$WRITE_RATE" \
+  --touched 512MiB --any-initial-data --wait sleep --threads 1 --duration 24h --quiet &
+guest_pid=$!
+start=$EPOCHSECONDS
+# A scan yields to its own volume's guest, so all volumes run at once.
+list_volumes | xargs -P "$VOLUMES" -I VOLUME "$twindisk" verify run VOLUME --config "$config" >&2
+echo "Compared $((VOLUMES * VOLUME_BYTES)) bytes in $((EPOCHSECONDS - start)) s."
+for node in a b; do
+  echo "Node $node: $(grep -E '^(VmHWM|RssAnon)' "/proc/$(<"$run_directory/pair0/$node/node.pid")/status" | xargs)"
+done
+kill "$guest_pid"
+wait "$guest_pid"
+guest_pid=
+"$twindisk" verify report --config "$config"

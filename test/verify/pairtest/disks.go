@@ -1,0 +1,118 @@
+package pairtest
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/bufferpool"
+	"twindisk/internal/guest"
+	"twindisk/internal/guest/client"
+	"twindisk/internal/membership"
+)
+
+// GenerateData returns length pseudo-random bytes, which depend only on seed.
+func GenerateData(seed uint64, length int) []byte {
+	data, random := make([]byte, length), rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16), byte(seed >> 24)})
+	_, _ = random.Read(data) // It cannot fail.
+	return data
+}
+
+// openDirect bypasses the page cache, whose write-back could overwrite a node's writes to adjacent blocks.
+func (p *Pair) openDirect(path string) *os.File {
+	file, err := os.OpenFile(path, os.O_RDWR|syscall.O_DIRECT, 0)
+	if errors.Is(err, syscall.EINVAL) {
+		file, err = os.OpenFile(path, os.O_RDWR, 0) // tmpfs before Linux 6.6.
+	}
+	require.NoError(p.t, err)
+	return file
+}
+
+// ReadImage reads whole blocks of a file or block device, behind the node's back.
+func (p *Pair) ReadImage(path string, offset int64, length int) []byte {
+	file, data := p.openDirect(path), bufferpool.AllocateAligned(length)
+	defer file.Close()
+	_, err := file.ReadAt(data, offset)
+	require.NoError(p.t, err)
+	return data
+}
+
+// WriteImage is the counterpart of ReadImage.
+func (p *Pair) WriteImage(path string, offset int64, data []byte) {
+	file, aligned := p.openDirect(path), bufferpool.AllocateAligned(len(data))
+	defer file.Close()
+	copy(aligned, data)
+	_, err := file.WriteAt(aligned, offset)
+	require.NoError(p.t, err)
+}
+
+// RequireIdentical compares both images of each volume with qemu-img.
+func (p *Pair) RequireIdentical(volumes ...string) {
+	p.t.Helper()
+	for _, volume := range volumes {
+		output, err := exec.Command("qemu-img", "compare", "-f", "raw", "-F", "raw", "-U", p.GetImagePath(A, volume), p.GetImagePath(B, volume)).CombinedOutput()
+		require.NoError(p.t, err, "volume %s (`make test` installs qemu-img): %s", volume, output)
+		require.NotContains(p.t, string(output), "size mismatch")
+	}
+}
+
+// OpenDisk attaches to a volume on node over NBD. The caller closes the disk.
+func (p *Pair) OpenDisk(node membership.Node, volume string) *client.Disk {
+	p.t.Helper()
+	disk, err := client.Open(client.NodeTarget(client.NBD, p.GetPath(node, ""), volume), client.Options{})
+	require.NoError(p.t, err)
+	return disk
+}
+
+// WriteVolume writes and flushes data as a guest.
+func (p *Pair) WriteVolume(node membership.Node, volume string, offset int64, data []byte) {
+	p.t.Helper()
+	disk := p.OpenDisk(node, volume)
+	defer disk.Close()
+	require.NoError(p.t, disk.Write(p.t.Context(), offset, data))
+	require.NoError(p.t, disk.Flush(p.t.Context()))
+}
+
+// ReadVolume reads as a guest.
+func (p *Pair) ReadVolume(node membership.Node, volume string, offset int64, length int) ([]byte, error) {
+	p.t.Helper()
+	disk, data := p.OpenDisk(node, volume), make([]byte, length)
+	defer disk.Close()
+	return data, disk.Read(p.t.Context(), offset, data)
+}
+
+// RequireContent requires that a guest reads expected at offset.
+func (p *Pair) RequireContent(node membership.Node, volume string, offset int64, expected []byte) {
+	p.t.Helper()
+	data, err := p.ReadVolume(node, volume, offset, len(expected))
+	require.NoError(p.t, err)
+	require.True(p.t, bytes.Equal(expected, data), "volume %s on node %s has wrong content within %d bytes at offset %d", volume, node, len(expected), offset)
+}
+
+// StartLoad runs the peak profile on the first volumeCount volumes of node a, and follows
+// failovers. stop ends it, and requires that no request failed and no read was wrong.
+func (p *Pair) StartLoad(volumeCount int, flags ...string) (stop func() guest.Result) {
+	command := exec.CommandContext(p.t.Context(), filepath.Join(binaryDirectory, "twindisk-guest"), append([]string{
+		"--node-dir", p.GetPath(A, ""), "--failover-dir", p.GetPath(B, ""), "--reconnect", "--volumes", strconv.Itoa(volumeCount),
+		"--profile", "peak", "--wait", "sleep", "--threads", "1", "--warmup", "0s", "--duration", "1h", "--json", "--quiet",
+	}, flags...)...)
+	var output, errorOutput bytes.Buffer
+	command.Stdout, command.Stderr = &output, &errorOutput
+	require.NoError(p.t, command.Start())
+	p.WaitUntil("the guests are attached", func() bool { return p.GetStatus(A).Volumes[volumeCount-1].Attached })
+	return func() (result guest.Result) {
+		require.NoError(p.t, command.Process.Signal(os.Interrupt))
+		require.NoError(p.t, command.Wait(), "%s%s", &output, &errorOutput)
+		require.NoError(p.t, json.Unmarshal(output.Bytes(), &result))
+		require.Positive(p.t, result.Write.Count)
+		return result
+	}
+}

@@ -1,0 +1,231 @@
+// Package pairtest operates a pair of real processes through the twindisk command, for tests.
+package pairtest
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/cluster"
+	"twindisk/internal/config"
+	"twindisk/internal/control"
+	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
+)
+
+// The nodes of a pair.
+const (
+	A = membership.NodeA
+	B = membership.NodeB
+)
+
+// Nodes lists both nodes.
+var Nodes = []membership.Node{A, B}
+
+const waitTimeout = 90 * time.Second
+
+var binaryDirectory string
+
+// RunTests builds the programs, runs the tests and exits. TestMain calls it.
+func RunTests(m *testing.M) {
+	var err error
+	var output []byte
+	if binaryDirectory, err = os.MkdirTemp("", "twindisk-bin"); err == nil {
+		output, err = exec.Command("go", "build", "-o", binaryDirectory, "twindisk/cmd/...").CombinedOutput()
+	}
+	code := 1
+	if err == nil {
+		code = m.Run()
+	} else {
+		fmt.Fprintf(os.Stderr, "build the programs: %v\n%s", err, output)
+	}
+	os.RemoveAll(binaryDirectory)
+	os.Exit(code)
+}
+
+func getExecutable() string { return filepath.Join(binaryDirectory, "twindisk") }
+
+// Pair is a running pair with its witness, under $TMPDIR. Its methods fail the test on any error.
+type Pair struct {
+	Directory string
+	t         *testing.T
+}
+
+// Start returns an in-sync pair with sparse volumes vm00, vm01 and so on. It ends with the test.
+func Start(t *testing.T, volumeCount int, volumeSize int64, configure ...func(*config.Node)) *Pair {
+	directory, err := os.MkdirTemp("", "pair") // t.TempDir is too long for socket paths.
+	require.NoError(t, err)
+	p := &Pair{Directory: directory, t: t}
+	t.Cleanup(func() {
+		for _, node := range Nodes {
+			if log, _ := os.ReadFile(p.GetPath(node, "node.log")); t.Failed() {
+				t.Logf("the log of node %s ends with:\n%s", node, log[max(0, len(log)-2500):])
+			}
+		}
+		require.NoError(t, cluster.Down(context.Background(), directory))
+		require.NoError(t, os.RemoveAll(directory))
+	})
+	require.NoError(t, cluster.Up(t.Context(), cluster.Options{
+		Directory: directory, Executable: getExecutable(), Volumes: volumeCount, VolumeSize: volumeSize,
+		Configure: func(node *config.Node) {
+			// These tests are not about failure detection, so a busy machine must not exclude a node.
+			node.PeerTimeout, node.TakeoverTimeout, node.DiskTimeout = 2*time.Second, 4*time.Second, 30*time.Second
+			for _, edit := range configure {
+				edit(node)
+			}
+		},
+	}))
+	return p
+}
+
+// GetPath returns a path in node's directory.
+func (p *Pair) GetPath(node membership.Node, name string) string {
+	return filepath.Join(cluster.NodeDirectory(p.Directory, 0, node), name)
+}
+
+// GetImagePath returns the default path of a volume's image.
+func (p *Pair) GetImagePath(node membership.Node, volume string) string {
+	return p.GetPath(node, "volumes/"+volume+".img")
+}
+
+// Command is a twindisk command that has been started.
+type Command struct {
+	*exec.Cmd
+	Output, ErrorOutput bytes.Buffer
+}
+
+// AwaitExitCode waits for the command to end.
+func (c *Command) AwaitExitCode() int {
+	_ = c.Wait() // The exit code holds the result.
+	return c.ProcessState.ExitCode()
+}
+
+// StartCommand starts `twindisk arguments...` for node.
+func (p *Pair) StartCommand(node membership.Node, arguments ...string) *Command {
+	arguments = append([]string{"--config=" + p.GetPath(node, "node.toml")}, arguments...)
+	command := &Command{Cmd: exec.CommandContext(p.t.Context(), getExecutable(), arguments...)}
+	command.Stdout, command.Stderr = &command.Output, &command.ErrorOutput
+	require.NoError(p.t, command.Start())
+	return command
+}
+
+// RunCommand requires exitCode of a command, and returns its standard output.
+func (p *Pair) RunCommand(node membership.Node, exitCode int, arguments ...string) []byte {
+	p.t.Helper()
+	command := p.StartCommand(node, arguments...)
+	require.Equal(p.t, exitCode, command.AwaitExitCode(), "%q: %.2000s%s", arguments, &command.Output, &command.ErrorOutput)
+	return command.Output.Bytes()
+}
+
+// RequireRefusal requires that a command fails with an error that contains message.
+func (p *Pair) RequireRefusal(node membership.Node, message string, arguments ...string) {
+	p.t.Helper()
+	command := p.StartCommand(node, arguments...)
+	require.Equal(p.t, 2, command.AwaitExitCode(), "%q: %s%s", arguments, &command.Output, &command.ErrorOutput)
+	require.Contains(p.t, command.ErrorOutput.String(), message)
+}
+
+// RunScan runs `verify run` or `repair`, and returns its result.
+func (p *Pair) RunScan(node membership.Node, exitCode int, arguments ...string) (result admin.ScanResult) {
+	p.t.Helper()
+	require.NoError(p.t, json.Unmarshal(p.RunCommand(node, exitCode, append(arguments, "--json")...), &result))
+	return result
+}
+
+// ListReports returns node's stored reports.
+func (p *Pair) ListReports(node membership.Node) []divergence.Report {
+	return p.RunScan(node, 0, "verify", "report").Divergences
+}
+
+// GetService returns a client of node's control socket.
+func (p *Pair) GetService(node membership.Node) admin.Service {
+	return control.NewClient(p.GetPath(node, "control.sock"))
+}
+
+// GetStatus returns node's status, which is empty if it does not answer.
+func (p *Pair) GetStatus(node membership.Node) admin.Status {
+	status, _ := p.GetService(node).GetStatus(p.t.Context())
+	return status
+}
+
+// WaitUntil polls condition.
+func (p *Pair) WaitUntil(description string, condition func() bool) {
+	p.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			p.t.Fatalf("timeout waiting until %s:\na: %.900s\nb: %.900s", description, fmt.Sprintf("%+v", p.GetStatus(A)), fmt.Sprintf("%+v", p.GetStatus(B)))
+		}
+	}
+}
+
+// AwaitInSync waits until either node could take over, and returns the primary.
+func (p *Pair) AwaitInSync() (primary membership.Node) {
+	p.t.Helper()
+	p.WaitUntil("the pair is in sync", func() bool {
+		a, b := p.GetStatus(A), p.GetStatus(B)
+		if primary = A; b.Serving {
+			primary = B
+		}
+		return a.State == admin.InSync && b.State == admin.InSync && a.Term == b.Term && a.CanFailOver && b.CanFailOver
+	})
+	return primary
+}
+
+// AwaitDegraded waits until node serves alone.
+func (p *Pair) AwaitDegraded(node membership.Node) {
+	p.t.Helper()
+	p.WaitUntil("one node serves alone", func() bool {
+		status := p.GetStatus(node)
+		return status.State == admin.Degraded && status.Serving
+	})
+}
+
+// StopNodes sends signal to nodes, and waits for their processes to end.
+func (p *Pair) StopNodes(signal syscall.Signal, nodes ...membership.Node) {
+	var processIDs []int
+	for _, node := range nodes {
+		content, err := os.ReadFile(p.GetPath(node, "node.pid"))
+		require.NoError(p.t, err)
+		processID, err := strconv.Atoi(strings.TrimSpace(string(content)))
+		require.NoError(p.t, err)
+		processIDs = append(processIDs, processID)
+	}
+	for _, processID := range processIDs {
+		require.NoError(p.t, syscall.Kill(processID, signal))
+	}
+	for _, processID := range processIDs {
+		p.WaitUntil("a node has exited", func() bool { return syscall.Kill(processID, 0) != nil })
+	}
+}
+
+// StartNodes starts stopped nodes, and waits until they answer.
+func (p *Pair) StartNodes(nodes ...membership.Node) {
+	p.t.Helper()
+	for _, node := range nodes {
+		_, err := cluster.StartNode(getExecutable(), p.GetPath(node, "node.toml"))
+		require.NoError(p.t, err)
+	}
+	for _, node := range nodes {
+		p.WaitUntil("a node answers", func() bool { return p.GetStatus(node).Pair != "" })
+	}
+}
+
+// RestartNodes stops nodes with signal, starts them, and returns the primary once the pair is in sync.
+func (p *Pair) RestartNodes(signal syscall.Signal, nodes ...membership.Node) membership.Node {
+	p.t.Helper()
+	p.StopNodes(signal, nodes...)
+	p.StartNodes(nodes...)
+	return p.AwaitInSync()
+}

@@ -1,0 +1,285 @@
+package verify
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/block"
+	"twindisk/internal/config"
+	"twindisk/internal/membership"
+	"twindisk/test/verify/pairtest"
+)
+
+func requireReadFailure(t *testing.T, p *pairtest.Pair, node membership.Node, index int64) {
+	t.Helper()
+	_, err := p.ReadVolume(node, "vm00", index*block.Size, block.Size)
+	require.ErrorIs(t, err, syscall.EIO)
+}
+
+// forceCheckpoints ends the doubt about recent writes, so that no resync visits them. That takes
+// two checkpoints, and a whole `verify run` ends with one. The third run follows their frames.
+func forceCheckpoints(t *testing.T, p *pairtest.Pair) {
+	for range 3 {
+		requireFindings(t, p, nodeA)
+	}
+}
+
+func TestReadsAreChecked(t *testing.T) {
+	t.Parallel()
+	p := pairtest.Start(t, 1, volumeSize)
+	data := writeData(p)
+	damageBlocks(p, nodeA, 3, 2)
+	p.RequireContent(nodeA, "vm00", 0, data)
+
+	// A partial write must not merge damaged bytes into its block.
+	damageBlocks(p, nodeA, 8, 1)
+	p.WriteVolume(nodeA, "vm00", 8*block.Size+512, data[8*block.Size+512:][:512])
+	p.RequireContent(nodeA, "vm00", 0, data)
+	awaitReports(t, p, "3+2 checksum-mismatch a repaired", "8+1 checksum-mismatch a repaired")
+
+	damageBlocks(p, nodeA, 20, 1)
+	damageBlocks(p, nodeB, 20, 1)
+	requireReadFailure(t, p, nodeA, 20)
+	requireFindings(t, p, nodeA, "20+1 no-good-copy ? open")
+	p.RunCommand(nodeA, 1, "status", "--check")
+	p.WriteVolume(nodeA, "vm00", 20*block.Size, data[20*block.Size:][:block.Size])
+	p.RequireContent(nodeA, "vm00", 0, data)
+	requireFindings(t, p, nodeA)
+	p.RunCommand(nodeA, 0, "status", "--check")
+	p.RequireIdentical("vm00")
+}
+
+func TestDamageWhileDegraded(t *testing.T) {
+	t.Parallel()
+	p := pairtest.Start(t, 1, volumeSize)
+	data := writeData(p)
+	p.StopNodes(syscall.SIGTERM, nodeB)
+	p.AwaitDegraded(nodeA)
+	p.RequireRefusal(nodeA, "in sync", "verify", "run")
+	damageBlocks(p, nodeA, 5, 1)
+	damageBlocks(p, nodeA, 9, 1)
+	requireReadFailure(t, p, nodeA, 5)
+	requireReadFailure(t, p, nodeA, 9)
+	copy(data[9*block.Size:], pairtest.GenerateData(3, block.Size))
+	p.WriteVolume(nodeA, "vm00", 9*block.Size, data[9*block.Size:][:block.Size])
+	p.RequireContent(nodeA, "vm00", 6*block.Size, data[6*block.Size:])
+
+	// The peer's return repairs block 5, without a read and long before the cycle gets there.
+	p.StartNodes(nodeB)
+	p.AwaitInSync()
+	p.WaitUntil("no report is open", func() bool { return p.GetStatus(nodeA).UnrepairedDivergences+p.GetStatus(nodeB).UnrepairedDivergences == 0 })
+	p.RequireIdentical("vm00")
+	p.RequireContent(nodeA, "vm00", 0, data)
+}
+
+func TestOldDataNeverReplacesADamagedDegradedWrite(t *testing.T) {
+	t.Parallel()
+	p := pairtest.Start(t, 1, volumeSize)
+	writeData(p)
+	p.StopNodes(syscall.SIGKILL, nodeB)
+	p.AwaitDegraded(nodeA)
+	latest := pairtest.GenerateData(3, 3*block.Size)
+	p.WriteVolume(nodeA, "vm00", 10*block.Size, latest)
+	damageBlocks(p, nodeA, 11, 1)
+	p.StartNodes(nodeB)
+	p.AwaitInSync()
+	requireReadFailure(t, p, nodeA, 11)
+	p.RunCommand(nodeA, 0, "switchover")
+	requireReadFailure(t, p, p.AwaitInSync(), 11)
+	primary := p.RestartNodes(syscall.SIGKILL, nodeA, nodeB)
+	requireFindings(t, p, primary, "11+1 no-good-copy ? open")
+	requireReadFailure(t, p, primary, 11)
+
+	p.WriteVolume(primary, "vm00", 11*block.Size, latest[block.Size:][:block.Size])
+	p.RequireContent(primary, "vm00", 10*block.Size, latest)
+	requireFindings(t, p, primary)
+	p.RequireIdentical("vm00")
+}
+
+func TestDamageAfterKill(t *testing.T) {
+	t.Parallel()
+	for name, killed := range map[string][]membership.Node{"primary": {nodeA}, "secondary": {nodeB}, "both": {nodeA, nodeB}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := pairtest.Start(t, 1, volumeSize)
+			writeData(p)
+			primary := p.RestartNodes(syscall.SIGKILL, killed...)
+			damageBlocks(p, nodeA, 200, 1)
+			damageBlocks(p, nodeB, 250, 1)
+			damageBlocks(p, nodeA, 9000, 1)
+			require.Less(t, p.StartCommand(primary, "verify", "run").AwaitExitCode(), 2) // The node may have been first.
+			awaitReports(t, p, "200+1 checksum-mismatch a repaired", "250+1 checksum-mismatch b repaired", "9000+1 checksum-mismatch a repaired")
+			p.RequireIdentical("vm00")
+		})
+	}
+}
+
+// A killed primary has lost its checksums, and it learns them again slowly. Its peer still has them.
+func TestReadAfterKillIsChecked(t *testing.T) {
+	t.Parallel()
+	p := pairtest.Start(t, 1, volumeSize)
+	data := pairtest.GenerateData(1, 32<<20)
+	for _, offset := range []int64{0, 32 << 20} {
+		p.WriteVolume(nodeA, "vm00", offset, data)
+	}
+	forceCheckpoints(t, p)
+	p.StopNodes(syscall.SIGKILL, nodeA)
+	damageBlocks(p, nodeA, volumeSize/block.Size-1, 1)
+	p.StartNodes(nodeA)
+	p.RequireContent(p.AwaitInSync(), "vm00", volumeSize-block.Size, data[len(data)-block.Size:])
+}
+
+func TestImageDamagedWhileStopped(t *testing.T) {
+	t.Parallel()
+	p := pairtest.Start(t, 1, volumeSize)
+	data := writeData(p)
+	old := p.ReadImage(p.GetImagePath(nodeB, "vm00"), 0, len(data))
+	copy(data[40*block.Size:], pairtest.GenerateData(3, 2*block.Size))
+	p.WriteVolume(nodeA, "vm00", 0, data)
+	p.StopNodes(syscall.SIGTERM, nodeA, nodeB)
+	p.WriteImage(p.GetImagePath(nodeB, "vm00"), 0, old)
+	p.StartNodes(nodeA, nodeB)
+	primary := p.AwaitInSync()
+	require.Less(t, p.StartCommand(primary, "verify", "run").AwaitExitCode(), 2)
+	awaitReports(t, p, "40+2 checksum-mismatch b repaired")
+	p.RequireContent(primary, "vm00", 0, data)
+	p.RequireIdentical("vm00")
+
+	p.StopNodes(syscall.SIGTERM, primary)
+	require.NoError(t, os.Truncate(p.GetImagePath(primary, "vm00"), 100*block.Size))
+	p.StartNodes(primary)
+	primary = p.AwaitInSync()
+	p.RequireContent(primary, "vm00", 0, data)
+	p.RequireIdentical("vm00")
+	p.RunCommand(primary, 0, "status", "--check")
+}
+
+func TestTruncationIsRepairedByOneScan(t *testing.T) {
+	t.Parallel()
+	p := pairtest.Start(t, 1, volumeSize)
+	writeData(p)
+	require.NoError(t, os.Truncate(p.GetImagePath(nodeB, "vm00"), 200*block.Size))
+	// The range ends before the last data, which the scan must restore all the same.
+	result := p.RunScan(nodeA, 1, "verify", "run", "vm00", "--length", "900K")
+	require.ElementsMatch(t, []string{"200+56 checksum-mismatch b repaired", "200+16184 size-mismatch b repaired"}, formatReports(result.Divergences))
+	p.RunCommand(nodeA, 0, "status", "--check")
+	p.RequireIdentical("vm00")
+}
+
+func TestDamagedChecksumTable(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{"*.checksums", "*.summary"} {
+		t.Run(pattern, func(t *testing.T) {
+			t.Parallel()
+			p := pairtest.Start(t, 1, volumeSize)
+			data := pairtest.GenerateData(1, 32<<20) // Enough for the table to write pages.
+			p.WriteVolume(nodeA, "vm00", 0, data)
+			p.StopNodes(syscall.SIGTERM, nodeA, nodeB)
+			damageMetadata(t, p, nodeA, pattern)
+			p.StartNodes(nodeA, nodeB)
+			primary := p.AwaitInSync()
+			requireFindings(t, p, primary)
+			p.RequireContent(primary, "vm00", 0, data)
+
+			// The table is whole again: alone, node a notices damage.
+			if primary != nodeA {
+				p.RunCommand(primary, 0, "switchover")
+				p.AwaitInSync()
+			}
+			awaitReports(t, p)
+			p.StopNodes(syscall.SIGKILL, nodeB)
+			p.AwaitDegraded(nodeA)
+			damageBlocks(p, nodeA, 7, 1)
+			requireReadFailure(t, p, nodeA, 7)
+		})
+	}
+}
+
+func TestOperatorChoosesTheSource(t *testing.T) {
+	t.Parallel()
+	p := pairtest.Start(t, 1, volumeSize)
+	data := pairtest.GenerateData(1, 32<<20)
+	p.WriteVolume(nodeA, "vm00", 0, data)
+	forceCheckpoints(t, p)
+	p.StopNodes(syscall.SIGTERM, nodeA, nodeB)
+	for _, node := range pairtest.Nodes {
+		damageMetadata(t, p, node, "*.checksums")
+	}
+	damageBlocks(p, nodeA, 100, 2)
+	damageBlocks(p, nodeB, 200, 1)
+	damaged := p.ReadImage(p.GetImagePath(nodeA, "vm00"), 100*block.Size, 2*block.Size)
+	p.StartNodes(nodeA, nodeB)
+	primary, open := p.AwaitInSync(), []string{"100+2 undecided ? open", "200+1 undecided ? open"}
+	requireFindings(t, p, primary, open...)
+	require.Equal(t, open, formatReports(p.RunScan(primary, 1, "repair", "--source", "b", "--dry-run").Divergences))
+	require.Equal(t, damaged, p.ReadImage(p.GetImagePath(nodeA, "vm00"), 100*block.Size, 2*block.Size))
+	p.RequireRefusal(primary.Peer(), "is the secondary", "repair", "--source", "b")
+
+	result := p.RunScan(primary, 0, "repair", "--source", "b", "vm00", "--length", "600K")
+	require.Equal(t, []string{"100+2 undecided ? repaired"}, formatReports(result.Divergences))
+	paths, err := filepath.Glob(p.GetPath(primary, "metadata/quarantine/vm00.offset-409600.*.bin"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	kept, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	require.Equal(t, damaged, kept)
+
+	p.RunScan(primary, 0, "repair", "--source", "a")
+	requireFindings(t, p, primary)
+	awaitReports(t, p, "100+2 undecided ? repaired", "200+1 undecided ? repaired")
+	p.RequireContent(primary, "vm00", 0, data)
+	p.RequireIdentical("vm00")
+}
+
+func TestWhollyDifferentDisk(t *testing.T) {
+	t.Parallel()
+	hookOutput := filepath.Join(t.TempDir(), "hook")
+	p := pairtest.Start(t, 1, volumeSize, func(node *config.Node) {
+		node.OnDivergence = []string{"sh", "-c", `{ cat; echo; } >> "$0.$TWINDISK_NODE"`, hookOutput}
+	})
+	data := writeData(p)
+	damageBlocks(p, nodeA, 0, volumeSize/block.Size)
+	expected := "0+16384 checksum-mismatch a repaired"
+	requireFindings(t, p, nodeB, expected)
+	p.RequireContent(nodeA, "vm00", 0, data)
+	p.RequireIdentical("vm00")
+
+	for _, node := range pairtest.Nodes {
+		p.WaitUntil("the hook has received every block", func() bool {
+			content, _ := os.ReadFile(hookOutput + "." + node.String()) // It is missing until the first run.
+			var total int64
+			for line := range strings.Lines(string(content)) {
+				var input admin.ScanResult
+				if json.Unmarshal([]byte(line), &input) == nil {
+					for _, report := range input.Divergences {
+						total += report.Length
+					}
+				}
+			}
+			return total == volumeSize
+		})
+		log, err := os.ReadFile(p.GetPath(node, "node.log"))
+		require.NoError(t, err)
+		require.Regexp(t, "msg=divergence .*volume=vm00 .*damaged_node=a repaired=true", string(log))
+	}
+	p.RestartNodes(syscall.SIGKILL, nodeA, nodeB)
+	awaitReports(t, p, expected)
+	require.Regexp(t, `vm00 +0 +67108864 +0-16383 +checksum-mismatch +a +yes`, string(p.RunCommand(nodeB, 0, "verify", "report")))
+}
+
+func TestDeletingAVolumeClosesItsReports(t *testing.T) {
+	t.Parallel()
+	p := pairtest.Start(t, 1, volumeSize)
+	damageBlocks(p, nodeA, 1, 1)
+	damageBlocks(p, nodeB, 1, 1)
+	requireFindings(t, p, nodeA, "1+1 no-good-copy ? open")
+	p.RunCommand(nodeA, 0, "volume", "delete", "vm00")
+	awaitReports(t, p, "1+1 no-good-copy ? repaired")
+}
