@@ -35,6 +35,8 @@ type Job struct {
 	Origin *membership.Node
 	// Chosen is the operator's source for the blocks that checksums cannot decide.
 	Chosen *membership.Node
+	// AcceptsLoss extends Chosen to the blocks without a good copy, whose content is then old or damaged.
+	AcceptsLoss bool
 	// DryRun changes and stores nothing.
 	DryRun bool
 }
@@ -145,7 +147,7 @@ func (r *reconciliation) judge(index int) verdict {
 		return judgeUnsynced(states, source, r.job.SuspectCause)
 	}
 	decision := judgeInSync(states)
-	if decision.action == leaveAlone && r.job.Chosen != nil {
+	if decision.action == leaveAlone && r.job.Chosen != nil && (decision.cause == divergence.Undecided || r.job.AcceptsLoss) {
 		decision.action, decision.source, decision.keepsOld = copyOver, r.getSide(*r.job.Chosen), true
 	}
 	return decision

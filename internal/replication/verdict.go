@@ -72,6 +72,9 @@ func judgeInSync(states [2]wire.BlockState) verdict {
 	if expected == checksum.Unknown {
 		expected = peer.Stored
 	} else if peer.Stored != checksum.Unknown && peer.Stored != expected {
+		if isBad(local) && isBad(peer) {
+			return verdict{action: leaveAlone, cause: divergence.NoGoodCopy}
+		}
 		return verdict{action: leaveAlone, cause: divergence.Undecided}
 	}
 	isCandidate := func(state wire.BlockState) bool {

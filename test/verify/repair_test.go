@@ -90,6 +90,8 @@ func TestOldDataNeverReplacesADamagedDegradedWrite(t *testing.T) {
 	damageBlocks(p, nodeA, 11, 1)
 	p.StartNodes(nodeB)
 	p.AwaitInSync()
+	requireFindings(t, p, nodeA, "11+1 no-good-copy ? open")
+	p.RunScan(nodeA, 1, "repair", "--source", "b")
 	requireReadFailure(t, p, nodeA, 11)
 	p.RunCommand(nodeA, 0, "switchover")
 	requireReadFailure(t, p, p.AwaitInSync(), 11)
@@ -101,6 +103,17 @@ func TestOldDataNeverReplacesADamagedDegradedWrite(t *testing.T) {
 	p.RequireContent(primary, "vm00", 10*block.Size, latest)
 	requireFindings(t, p, primary)
 	p.RequireIdentical("vm00")
+}
+
+func TestOperatorAcceptsALostBlock(t *testing.T) {
+	t.Parallel()
+	p := pairtest.Start(t, 1, volumeSize)
+	damageBlocks(p, nodeA, 1, 1)
+	damageBlocks(p, nodeB, 1, 1)
+	chosen := p.ReadImage(p.GetImagePath(nodeB, "vm00"), block.Size, block.Size)
+	p.RunScan(nodeA, 0, "repair", "--source", "b", "vm00", "--offset", "4K", "--length", "4K")
+	p.RequireContent(nodeA, "vm00", block.Size, chosen)
+	requireFindings(t, p, nodeA)
 }
 
 func TestDamageAfterKill(t *testing.T) {
