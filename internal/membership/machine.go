@@ -178,8 +178,8 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	if record.Tenure != previous.Tenure || record.Degraded && !previous.Degraded || record.ForcedTerm != previous.ForcedTerm {
 		m.session, m.contactAt, m.urgentUntil, m.catchUpDeadline, m.hadSession = nil, now, 0, 0, false
 	}
-	if record.ForcedTerm != previous.ForcedTerm && previous.Term > 0 && !m.IsPrimary() {
-		m.state.Diverged = true
+	if record.ForcedTerm != previous.ForcedTerm && previous.Term > 0 {
+		m.state.Diverged = !m.IsPrimary() // Of two forced promotions, this node's own may prevail after all.
 	}
 	switch {
 	case m.isListed():

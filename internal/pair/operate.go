@@ -159,6 +159,9 @@ func (p *Pair) GetStatus() admin.Status {
 	if !status.PeerConnected && p.connectProblem != "" {
 		status.Problems = append(status.Problems, "the latest attempt to connect ended with: "+p.connectProblem)
 	}
+	if p.diskErr != nil && !p.machine.IsInSync() {
+		status.Problems = append(status.Problems, fmt.Sprintf("this node's disk has failed (%v): check the disk and its free space", p.diskErr))
+	}
 	if p.diskStall > p.options.DiskTimeout {
 		status.Problems = append(status.Problems, fmt.Sprintf("a disk operation has been pending for %v: check the disk", p.diskStall.Round(time.Second)))
 	}

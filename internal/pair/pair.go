@@ -77,6 +77,8 @@ type Pair struct {
 	isStoring bool
 	metaStall store.StallMeter
 	diskStall time.Duration
+	// diskErr is the latest disk failure since this node was last resynced.
+	diskErr error
 
 	catalog metadata.Catalog
 	// catalogLock is held while volumes are added or removed, and while a session depends on their list.
@@ -240,6 +242,7 @@ func (p *Pair) failDisk(err error) {
 	if s := p.session; s != nil {
 		p.sayGoodbye(s, wire.DiskFailed)
 	}
+	p.diskErr = err
 	p.delayReconnect()
 	p.machine.FailDisk()
 	p.step()

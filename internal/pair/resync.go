@@ -85,7 +85,7 @@ func (p *Pair) tryFinishResync(t *task.Task, s *session) (isFinished bool, err e
 
 func (p *Pair) finishResync() {
 	p.machine.FinishResync()
-	p.knowsDifferences = true
+	p.knowsDifferences, p.diskErr = true, nil
 }
 
 // countUnsynced refreshes each volume's count of blocks that await resync, and returns their bytes.

@@ -38,7 +38,11 @@ func TestSeedReplaysExactly(t *testing.T) {
 
 func runRandomFaults(s *simulation) {
 	requiresPeer := s.DrawBool(0.1)
-	s.configure = func(options *pair.Options) { options.RequiresPeer = requiresPeer }
+	// Short intervals make intent bits clear and dirty sets get stored amid the faults.
+	interval := []time.Duration{0, time.Millisecond, time.Second}[s.Random.IntN(3)]
+	s.configure = func(options *pair.Options) {
+		options.RequiresPeer, options.StateInterval, options.IntentInterval = requiresPeer, interval, interval
+	}
 	f := &injector{guests: startGuests(s)}
 	// Each run uses a random subset of the faults, so that rare combinations occur often.
 	faults := slices.DeleteFunc(f.listFaults(), func(func(membership.Node)) bool { return s.DrawBool(0.5) })
@@ -47,25 +51,39 @@ func runRandomFaults(s *simulation) {
 		// Delays from microseconds to seconds hit every step of recovery, and both sides of each timeout.
 		delays := []time.Duration{time.Millisecond, 10 * time.Millisecond, 100 * time.Millisecond, time.Second, 5 * time.Second}
 		s.RunFor(time.Duration(s.Random.Int64N(int64(delays[s.Random.IntN(len(delays))]))))
-		f.burst()
+		if s.DrawBool(0.01) {
+			s.RunFor(16 * time.Second) // Outlasts the I/O hold timeout.
+		}
+		f.burst(4)
 		s.RunFor(time.Duration(s.Random.Int64N(int64(time.Millisecond))))
 		f.noteRecovery()
 		faults[s.Random.IntN(len(faults))](membership.Node(s.Random.IntN(2)))
 	}
-	f.heal(nodeA)
-	s.RunFor(time.Second) // Resets that a cut has delayed arrive.
-	s.waitUntil(recoveryTimeout, "recovered", func() bool {
-		f.restart(nodeA)
-		f.restart(nodeB)
-		return s.isInSync() && s.nodes[nodeA].commandCount+s.nodes[nodeB].commandCount == 0
-	})
-	f.checkFinalState()
 	causes := []divergence.Cause{divergence.UncleanRestart, divergence.OldDisk}
 	if f.hadBadDisk {
 		causes = append(causes, divergence.ChecksumMismatch) // A failed sync really loses writes.
 	}
+	f.requireRecovery(causes...)
+}
+
+// endFaults ends every fault, and waits until the pair is in sync without an operator.
+func (f *injector) endFaults() {
+	f.heal(nodeA)
+	f.RunFor(time.Second) // Resets that a cut has delayed arrive.
+	f.waitUntil(recoveryTimeout, "recovered", func() bool {
+		f.restart(nodeA)
+		f.restart(nodeB)
+		return f.isInSync() && f.nodes[nodeA].commandCount+f.nodes[nodeB].commandCount == 0
+	})
+	f.noteRecovery()
+}
+
+// requireRecovery ends a run. The copies must become identical, with reports of no other causes.
+func (f *injector) requireRecovery(causes ...divergence.Cause) {
+	f.endFaults()
+	f.checkFinalState()
 	f.requireCauses(causes...)
-	a, b := s.getStatus(nodeA).Volumes, s.getStatus(nodeB).Volumes
+	a, b := f.getStatus(nodeA).Volumes, f.getStatus(nodeB).Volumes
 	require(slices.Equal(a, b), "the catalogs differ: %+v and %+v", a, b)
 }
 
@@ -82,6 +100,7 @@ func (f *injector) listFaults() []func(membership.Node) {
 			f.Witness.Faults = world.WitnessFaults{LostRequestRate: 0.1, LostReplyRate: 0.1, LateCommitRate: 0.3}
 		},
 		func(membership.Node) { f.Witness.Wipe() },
+		func(membership.Node) { f.isIdle = !f.isIdle },
 		f.damageDisk, f.takeSnapshot, f.replaceDisk,
 	}
 }

@@ -34,7 +34,10 @@ type guests struct {
 	lostCacheAt [2]time.Duration
 	// hasBadDisk marks a node whose syncs may fail, which loses unsynced data at any time.
 	hasBadDisk [2]bool
-	isStopped  bool
+	// isStopped ends the guests, and isIdle suspends their random requests.
+	isStopped, isIdle bool
+	// maxLatency is the longest time for which a request has waited for its reply.
+	maxLatency time.Duration
 	// answerCount and errorCount count the requests that succeeded and failed.
 	answerCount, errorCount int
 }
@@ -45,7 +48,7 @@ func startGuests(s *simulation) *guests {
 		g.histories[name] = history{}
 	}
 	s.onExport = func(a *attachment) {
-		if g.histories[a.Name] != nil {
+		if slices.Contains(volumeNames, a.Name) {
 			g.runGuest(a)
 		}
 	}
@@ -60,13 +63,13 @@ func (g *guests) runGuest(a *attachment) {
 	}
 }
 
-// burst gives every guest many requests at once, so that the next fault hits them in flight.
-func (g *guests) burst() {
+// burst gives every guest requestCount requests at once, so that the next fault hits them in flight.
+func (g *guests) burst(requestCount int) {
 	for _, n := range g.nodes {
 		for _, name := range volumeNames {
 			if a := n.attachments[name]; a != nil && n.process.IsAlive() {
 				a.Executor.Post(func() {
-					for range 4 {
+					for range requestCount {
 						g.submitRandom(a, func() { a.Executor.Post(func() { g.submitRandom(a, func() {}) }) })
 					}
 				})
@@ -76,7 +79,7 @@ func (g *guests) burst() {
 }
 
 func (g *guests) submitRandom(a *attachment, done func()) {
-	if a.isClosed || g.isStopped {
+	if a.isClosed || g.isStopped || g.isIdle {
 		return
 	}
 	unit := int64(block.Size)
@@ -96,10 +99,11 @@ func (g *guests) submitRandom(a *attachment, done func()) {
 
 func (g *guests) submit(a *attachment, request *block.Request, done func()) {
 	request.OnAdmit = func() {
-		check := g.begin(a, request)
+		check, startedAt := g.begin(a, request), g.Now()
 		request.OnDone = func() {
 			g.Tracef("guest on %s %s: op %d at %d+%d ends with %v", a.node.id, a.Name, request.Op, request.Offset, request.Length, request.Err)
 			check()
+			g.maxLatency = max(g.maxLatency, g.Now()-startedAt)
 			if request.Err == nil {
 				g.answerCount++
 			} else {
@@ -230,12 +234,24 @@ func (g *guests) checkFinalState() {
 	require(result.CoveredBytes >= volumeSize*int64(len(volumeNames)), "P5: verify covered only %d bytes", result.CoveredBytes)
 	for _, name := range volumeNames {
 		for _, offset := range areaOffsets {
-			for index := offset / block.Size; index < offset/block.Size+areaBlocks; index++ {
-				a, b := g.Hosts[nodeA].Disk.GetCurrentBlock(getImagePath(name), index), g.Hosts[nodeB].Disk.GetCurrentBlock(getImagePath(name), index)
-				require(bytes.Equal(a, b), "P2: block %d of %s differs", index, name)
-			}
 			g.requireReadable(name, offset, areaBlocks*block.Size)
 		}
+	}
+	g.requireIdenticalAreas()
+}
+
+func (g *guests) requireIdenticalAreas() {
+	for _, name := range volumeNames {
+		for _, offset := range areaOffsets {
+			g.requireIdentical(name, offset/block.Size, areaBlocks)
+		}
+	}
+}
+
+func (s *simulation) requireIdentical(volume string, firstBlock, blockCount int64) {
+	for index := firstBlock; index < firstBlock+blockCount; index++ {
+		a, b := s.Hosts[nodeA].Disk.GetCurrentBlock(getImagePath(volume), index), s.Hosts[nodeB].Disk.GetCurrentBlock(getImagePath(volume), index)
+		require(bytes.Equal(a, b), "P2: block %d of %s differs", index, volume)
 	}
 }
 
@@ -245,7 +261,12 @@ func (g *guests) requireReadable(volume string, offset, length int64) {
 
 // execute runs one checked request on the primary, and returns its error.
 func (g *guests) execute(volume string, request *block.Request) error {
-	a, isDone := g.nodes[g.record.Primary].attachments[volume], false
+	return g.executeOn(g.record.Primary, volume, request)
+}
+
+func (g *guests) executeOn(id membership.Node, volume string, request *block.Request) error {
+	a, isDone := g.nodes[id].attachments[volume], false
+	require(a != nil, "node %s does not export %s", id, volume)
 	a.Executor.Post(func() { g.submit(a, request, func() { isDone = true }) })
 	require(g.RunUntil(recoveryTimeout, func() bool { return isDone }), "a request for %s at %d was never answered", volume, request.Offset)
 	return request.Err

@@ -39,6 +39,12 @@ const (
 	recoveryTimeout = 60 * time.Second
 )
 
+func TestMain(m *testing.M) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	debug.SetGCPercent(800) // A run's live heap is small, and nearly all that it allocates is garbage.
+	m.Run()
+}
+
 // violation is the panic that ends a run.
 type violation string
 

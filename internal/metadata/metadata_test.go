@@ -1,0 +1,204 @@
+package metadata
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/block"
+	"twindisk/internal/envelope"
+	"twindisk/internal/membership"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+	"twindisk/test/simulation/world"
+)
+
+const testPath = "/file"
+
+// fixture is a simulated host with one metadata file.
+type fixture struct {
+	*testing.T
+	world     *world.World
+	host      *world.Host
+	scheduler *task.Scheduler
+	file      store.File
+}
+
+func newFixture(t *testing.T, seed uint64) *fixture {
+	config := world.DefaultConfig()
+	config.TornWriteRate = 0.9
+	f := &fixture{T: t, world: world.New(seed, config)}
+	f.host = f.world.Hosts[0]
+	return f
+}
+
+// runFor starts a process that runs body, cuts its power when body ends or after timeout, and reports whether body ended.
+func (f *fixture) runFor(timeout time.Duration, body func(t *task.Task)) (isDone bool) {
+	process := f.host.StartProcess()
+	f.scheduler = task.NewScheduler(process.NewExecutor())
+	var err error
+	f.file, err = process.FileSystem().Open(testPath, true, f.scheduler.Executor)
+	require.NoError(f, err)
+	f.scheduler.Post(func() { f.scheduler.Go(func(t *task.Task) { body(t); isDone = true }) })
+	f.world.RunUntil(timeout, func() bool { return isDone })
+	f.host.PowerOff()
+	f.scheduler.Abandon()
+	return isDone
+}
+
+func (f *fixture) run(body func(t *task.Task)) { require.True(f, f.runFor(time.Hour, body)) }
+
+func (f *fixture) readSuperblock() (superblock Superblock, err error) {
+	f.run(func(t *task.Task) { superblock, err = ReadSuperblock(t, f.file) })
+	return superblock, err
+}
+
+func TestSuperblockSurvivesRepeatedPowerLoss(t *testing.T) {
+	for seed := range uint64(20) {
+		f, durableNumber := newFixture(t, seed), uint64(0)
+		f.run(func(main *task.Task) { require.NoError(t, Superblock{}.Write(main, f.file)) })
+		for range 200 {
+			f.runFor(f.world.DrawDelay(world.Delay{Max: 8 * time.Millisecond}), func(main *task.Task) {
+				superblock, err := ReadSuperblock(main, f.file)
+				require.NoError(t, err)
+				require.GreaterOrEqual(t, superblock.Membership.Checkpoint, durableNumber)
+				superblock.Membership.Checkpoint++
+				superblock.Cursor.Block = f.world.Random.Int64()
+				require.NoError(t, superblock.Write(main, f.file))
+				durableNumber = superblock.Membership.Checkpoint
+			})
+		}
+	}
+}
+
+func TestSuperblockDamage(t *testing.T) {
+	f := newFixture(t, 1)
+	_, err := f.readSuperblock()
+	require.ErrorIs(t, err, ErrBlank)
+	expected := Superblock{Pair: "pair0", Node: membership.NodeB}
+	f.run(func(main *task.Task) { require.NoError(t, expected.Write(main, f.file)) })
+	// Each read repairs the damaged copy, so the damage does not add up.
+	for _, slot := range []int64{0, 1, 0} {
+		f.host.Disk.SetBlock(testPath, slot, []byte("garbage"))
+		superblock, err := f.readSuperblock()
+		require.NoError(t, err)
+		require.Equal(t, expected, superblock)
+	}
+	f.host.Disk.SetBlock(testPath, 0, nil)
+	f.host.Disk.MarkUnreadable(testPath, 1)
+	_, err = f.readSuperblock()
+	require.Error(t, err)
+	require.NotErrorIs(t, err, ErrBlank)
+	f.host.Disk.SetBlock(testPath, 1, []byte("garbage"))
+	_, err = f.readSuperblock()
+	require.ErrorIs(t, err, envelope.ErrDamaged)
+}
+
+func getRegion(index int64) rangeset.Range {
+	return rangeset.Range{First: index * RegionBlocks, Count: RegionBlocks}
+}
+
+func (f *fixture) listMarked() (marked []rangeset.Range) {
+	f.run(func(t *task.Task) { marked = OpenIntent(t, f.file, f.scheduler).ListMarked(regionCount * RegionBlocks) })
+	return marked
+}
+
+func TestIntentClearsOnlyIdleRegions(t *testing.T) {
+	f := newFixture(t, 1)
+	require.Len(t, f.listMarked(), regionCount, "a bitmap that was never written must count as all set")
+	f.run(func(main *task.Task) {
+		require.NoError(t, CreateIntent(main, f.file))
+		intent := OpenIntent(main, f.file, f.scheduler)
+		for _, index := range []int64{1, 5, regionCount - 1} {
+			require.False(t, intent.Mark(getRegion(index)))
+			require.NoError(t, intent.Persist(main))
+			require.True(t, intent.Mark(getRegion(index)))
+			main.Sleep(2 * burstWindow)
+		}
+		require.True(t, intent.FindIdle().IsEmpty())
+		intent.Mark(getRegion(regionCount - 1))
+		idle := intent.FindIdle()
+		intent.Mark(getRegion(5)) // A write between FindIdle and Clear.
+		require.NoError(t, intent.Clear(main, idle))
+	})
+	require.Equal(t, []rangeset.Range{getRegion(5), getRegion(regionCount - 1)}, f.listMarked())
+}
+
+func TestIntentBitIsDurableWhenMarkAllowsWrite(t *testing.T) {
+	for seed := range uint64(100) {
+		f, written := newFixture(t, seed), []rangeset.Range{}
+		f.run(func(main *task.Task) { require.NoError(t, CreateIntent(main, f.file)) })
+		f.runFor(f.world.DrawDelay(world.Delay{Max: 10 * time.Millisecond}), func(main *task.Task) {
+			intent := OpenIntent(main, f.file, f.scheduler)
+			_ = task.ForEach(main, make([]int, 30), 3, func(child *task.Task, _ int) error {
+				region := getRegion(f.world.Random.Int64N(regionCount))
+				if !intent.Mark(region) {
+					require.NoError(t, intent.Persist(child))
+				}
+				written = append(written, region)
+				return nil
+			})
+		})
+		marked := f.listMarked()
+		for _, region := range written {
+			require.True(t, slices.Contains(marked, region), "seed %d", seed)
+		}
+	}
+}
+
+var validEntry = CatalogEntry{ID: 1, VolumeSpec: admin.VolumeSpec{Name: "vm00", Size: block.Size, Provisioning: admin.Thick}}
+
+func TestCatalogRejectsBadEntries(t *testing.T) {
+	require.NoError(t, validEntry.Validate())
+	for name, edit := range map[string]func(*CatalogEntry){
+		"path in name":   func(e *CatalogEntry) { e.Name = "../vm00" },
+		"newline":        func(e *CatalogEntry) { e.Name = "vm00\n" },
+		"unaligned size": func(e *CatalogEntry) { e.Size++ },
+		"huge size":      func(e *CatalogEntry) { e.Size = MaxVolumeSize + block.Size },
+		"ready size":     func(e *CatalogEntry) { e.ReadySize = 2 * e.Size },
+		"provisioning":   func(e *CatalogEntry) { e.Provisioning = "" },
+		"relative path":  func(e *CatalogEntry) { e.Paths[1] = "image" },
+	} {
+		entry := validEntry
+		edit(&entry)
+		require.Error(t, Catalog{}.With(entry).Validate(), name)
+	}
+}
+
+// FuzzParsers seals its input, so that it reaches the parsers behind the checksum.
+func FuzzParsers(f *testing.F) {
+	for _, value := range []any{Catalog{}.With(validEntry), VolumeState{VolumeID: 1, Dirty: new(rangeset.Set).Encode()}, Superblock{Pair: "pair0"}} {
+		payload, err := envelope.Unseal(catalogMagic, encodeJSON(catalogMagic, value))
+		require.NoError(f, err)
+		f.Add(payload)
+	}
+	f.Add(new(Regions)[:])
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		fixture := newFixture(t, 1)
+		files := fixture.host.StartProcess().FileSystem()
+		require.NoError(t, files.WriteFile(testPath, envelope.Seal(catalogMagic, payload)))
+		if catalog, err := ReadCatalog(files, testPath); err == nil {
+			require.NoError(t, catalog.Write(files, testPath))
+			again, err := ReadCatalog(files, testPath)
+			require.NoError(t, err)
+			require.True(t, catalog.Equal(again))
+		}
+		require.NoError(t, files.WriteFile(testPath, envelope.Seal(volumeStateMagic, payload)))
+		if state, err := ReadVolumeState(files, testPath, 1); err == nil {
+			require.EqualValues(t, 1, state.VolumeID)
+		} else {
+			require.ErrorIs(t, err, envelope.ErrDamaged)
+		}
+		fixture.host.PowerOff()
+		fixture.host.Disk.SetBlock(testPath, 0, envelope.Seal(superblockMagic, payload))
+		if superblock, err := fixture.readSuperblock(); err == nil {
+			require.LessOrEqual(t, superblock.Node, membership.NodeB)
+		}
+		fixture.host.Disk.SetBlock(testPath, 0, envelope.Seal(intentMagic, payload))
+		require.True(t, len(fixture.listMarked()) == regionCount || len(payload) == len(Regions{}))
+	})
+}

@@ -1,0 +1,99 @@
+package ordering
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/rangeset"
+)
+
+const seedCount, stepCount = 100, 400
+
+func TestQueueIsFIFOWithBoundedMemory(t *testing.T) {
+	var queue Queue[int]
+	random, poppedCount := rand.New(rand.NewPCG(1, 0)), 0
+	for item := range 10_000 {
+		queue.Push(item)
+		for queue.Len() > random.IntN(20) {
+			require.Equal(t, poppedCount, queue.Peek())
+			require.Equal(t, poppedCount, queue.Pop())
+			poppedCount++
+		}
+	}
+	require.Less(t, cap(queue.items), 100)
+}
+
+// scheduleModel checks that each item starts exactly when no earlier item that conflicts with it remains.
+type scheduleModel struct {
+	*testing.T
+	random    *rand.Rand
+	conflicts func(earlier, later int) bool
+	release   func(item int)
+	// remaining holds the items that have not been released, in arrival order.
+	remaining, started []int
+}
+
+func (m *scheduleModel) isBlocked(item int) bool {
+	return slices.ContainsFunc(m.remaining, func(other int) bool { return other < item && m.conflicts(other, item) })
+}
+
+func (m *scheduleModel) handleStart(item int) {
+	require.False(m, m.isBlocked(item) || slices.Contains(m.started, item), "item %d started early or twice", item)
+	m.started = append(m.started, item)
+	if m.random.IntN(4) == 0 {
+		m.releaseRandom() // From inside the callback.
+	}
+}
+
+func (m *scheduleModel) releaseRandom() {
+	item := m.started[m.random.IntN(len(m.started))]
+	isItem := func(other int) bool { return other == item }
+	m.started, m.remaining = slices.DeleteFunc(m.started, isItem), slices.DeleteFunc(m.remaining, isItem)
+	m.release(item)
+}
+
+func (m *scheduleModel) runSteps(add func(item int)) {
+	for step := 0; step < stepCount || len(m.remaining) > 0; step++ {
+		if step < stepCount && (len(m.remaining) == 0 || m.random.IntN(2) == 0) {
+			m.remaining = append(m.remaining, step)
+			add(step)
+		} else {
+			m.releaseRandom()
+		}
+		for _, item := range m.remaining {
+			require.True(m, m.isBlocked(item) || slices.Contains(m.started, item), "item %d waits for nothing", item)
+		}
+	}
+}
+
+func TestEpochsSeparateWritesFromFlushes(t *testing.T) {
+	for seed := range uint64(seedCount) {
+		var isFlush [stepCount]bool
+		m := &scheduleModel{T: t, random: rand.New(rand.NewPCG(seed, 0))}
+		epochs := Epochs[int]{Start: m.handleStart}
+		m.conflicts = func(earlier, later int) bool { return isFlush[earlier] != isFlush[later] }
+		m.release = func(int) { epochs.Leave() }
+		m.runSteps(func(item int) {
+			isFlush[item] = m.random.IntN(4) == 0
+			epochs.Enter(item, isFlush[item])
+		})
+	}
+}
+
+func TestLocksOrderOverlappingRanges(t *testing.T) {
+	for seed := range uint64(seedCount) {
+		var masks [stepCount]uint64
+		m := &scheduleModel{T: t, random: rand.New(rand.NewPCG(seed, 0))}
+		locks := Locks[int]{Grant: m.handleStart}
+		m.conflicts = func(earlier, later int) bool { return masks[earlier]&masks[later] != 0 }
+		m.release = locks.Unlock
+		m.runSteps(func(item int) {
+			blocks := rangeset.Range{First: m.random.Int64N(16), Count: 1 + m.random.Int64N(4)}
+			masks[item] = (1<<blocks.Count - 1) << blocks.First
+			locks.Lock(item, blocks)
+		})
+	}
+}

@@ -1,0 +1,138 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/block"
+	"twindisk/internal/membership"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/transport"
+)
+
+const volumeID = 0x1234_5678_9abc_def1
+
+var writeHeader = Header{Type: Write, Flags: FUA, Sequence: 7, Blocks: rangeset.Range{First: 1<<32 - 9, Count: 2}, PayloadLength: 2 * block.Size, PayloadDigest: 3}
+
+func TestHeaderDetectsEveryBitFlipAndAnotherVolume(t *testing.T) {
+	var buffer [HeaderSize]byte
+	var decoded Header
+	writeHeader.Encode(&buffer, volumeID)
+	require.NoError(t, decoded.Decode(&buffer, volumeID))
+	require.Equal(t, writeHeader, decoded)
+	require.ErrorIs(t, decoded.Decode(&buffer, volumeID+2), ErrDigest)
+	for bit := range 8 * HeaderSize {
+		flipped := buffer
+		flipped[bit/8] ^= 1 << (bit % 8)
+		require.ErrorIs(t, decoded.Decode(&flipped, volumeID), ErrDigest)
+	}
+}
+
+func TestPayloadDigestCoversEveryBlock(t *testing.T) {
+	payload := make([]byte, block.MaxChunkSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(payload)
+	var crcs BlockCRCs
+	digest := DigestPayload(payload, &crcs)
+	for index := range MaxBlockCount {
+		payload[index*block.Size+index] ^= 1
+		require.NotEqual(t, digest, DigestPayload(payload, &crcs))
+		require.Equal(t, crc32.Checksum(payload[index*block.Size:][:block.Size], castagnoli), crcs.Get(index))
+		payload[index*block.Size+index] ^= 1
+	}
+}
+
+// FuzzFrame gives its input a valid header digest, so that it reaches the validation behind it.
+func FuzzFrame(f *testing.F) {
+	var buffer [HeaderSize]byte
+	writeHeader.Encode(&buffer, volumeID)
+	dataMap := DataMap{End: 9, HasUnknownSums: true, Ranges: []rangeset.Range{{First: 1, Count: 2}}}
+	f.Add(buffer[:], dataMap.Encode())
+	f.Add([]byte{byte(Done), 0, 0, 0, 0xff, 0xff, 0xff, 0xff}, EncodeStates([]BlockState{{Digest: [16]byte{1}, Actual: 2, Stored: 3, Unusable: true}}))
+	f.Fuzz(func(t *testing.T, encodedHeader, payload []byte) {
+		var buffer [HeaderSize]byte
+		var header, again Header
+		copy(buffer[:], encodedHeader)
+		binary.LittleEndian.PutUint32(buffer[HeaderSize-4:], digestHeader(&buffer, volumeID))
+		if header.Decode(&buffer, volumeID) == nil {
+			require.LessOrEqual(t, header.PayloadLength, block.MaxChunkSize)
+			require.True(t, header.Type != Write || int64(header.PayloadLength) == header.Blocks.Count*block.Size)
+			header.Encode(&buffer, volumeID)
+			require.NoError(t, again.Decode(&buffer, volumeID))
+			require.Equal(t, header, again)
+		}
+		count := int64(len(payload) / blockStateSize)
+		if states, err := DecodeStates(payload, count); err == nil {
+			decoded, err := DecodeStates(EncodeStates(states), count)
+			require.NoError(t, err)
+			require.Equal(t, states, decoded)
+		}
+		require.True(t, bytes.Equal(payload[:len(payload)/4*4], EncodeSums(DecodeSums(payload))))
+		requested := rangeset.Range{Count: 1 << 20}
+		if dataMap, err := DecodeDataMap(payload, requested); err == nil {
+			require.True(t, dataMap.End > 0 && dataMap.End <= requested.End())
+			decoded, err := DecodeDataMap(dataMap.Encode(), requested)
+			require.NoError(t, err)
+			require.Equal(t, dataMap, decoded)
+		}
+	})
+}
+
+// loopbackStream returns what was written to it, at most fragmentSize bytes at a time.
+type loopbackStream struct {
+	transport.Stream
+	pending      []byte
+	fragmentSize int
+}
+
+func (s *loopbackStream) Write(data []byte) { s.pending = append(s.pending, data...) }
+
+func (s *loopbackStream) Read(buffer []byte) (int, error) {
+	count := copy(buffer, s.pending[:min(len(s.pending), s.fragmentSize)])
+	s.pending = s.pending[count:]
+	return count, nil
+}
+
+var sampleMessages = []*Message{
+	{SentAt: 5}, {Hello: &membership.Hello{Node: membership.NodeB, Complete: true}},
+	{Request: &Request{ID: 1, Procedure: Prepare}}, {Reply: &Reply{ID: 1, Dirty: []byte{1, 2}}},
+}
+
+func TestChannelReassemblesFragments(t *testing.T) {
+	messages := append([]*Message{{Reply: &Reply{Dirty: make([]byte, 100_000)}}}, sampleMessages...)
+	for _, fragmentSize := range []int{1, 7, 1 << 20} {
+		channel := Channel{Stream: &loopbackStream{fragmentSize: fragmentSize}}
+		for _, message := range messages {
+			channel.Send(message)
+		}
+		for _, expected := range append(messages, nil) {
+			message, err := channel.Receive()
+			require.NoError(t, err)
+			require.Equal(t, expected, message)
+		}
+	}
+}
+
+func FuzzControl(f *testing.F) {
+	for _, message := range sampleMessages {
+		stream := &loopbackStream{}
+		(&Channel{Stream: stream}).Send(message)
+		f.Add(stream.pending, uint8(9))
+	}
+	f.Add([]byte{0xff, 0xff, 0xff, 0x7f, '{'}, uint8(0))
+	f.Fuzz(func(t *testing.T, input []byte, fragmentSize uint8) {
+		channel := Channel{Stream: &loopbackStream{pending: input, fragmentSize: 1 + int(fragmentSize)}}
+		for {
+			message, err := channel.Receive()
+			require.LessOrEqual(t, cap(channel.input), 3*len(input)+16<<10)
+			if message == nil || err != nil {
+				return
+			}
+			(&Channel{Stream: &loopbackStream{}}).Send(message) // A node forwards reports and records.
+		}
+	})
+}

@@ -1,0 +1,314 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/block"
+	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
+	"twindisk/internal/pair"
+	"twindisk/test/simulation/world"
+)
+
+func TestNoPeerAndNoWitnessHoldsThenFailsRequests(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.stopWitness()
+		// Writes still reach the secondary's disk, but the primary never learns of it.
+		c.Network.CutFrom(c.secondary)
+		c.startBurst()
+		c.RunFor(membership.LeaseDuration)
+		c.Network.Cut()
+		c.requireRefusal(c.primary, "the witness is unreachable", "the peer is not connected")
+		require(c.errorCount == 0, "%d requests failed before the I/O hold timeout", c.errorCount)
+		c.RunFor(4 * time.Second)
+		require(c.errorCount > 0 && c.getStatus(c.primary).State == admin.NoQuorum, "requests are still held after the I/O hold timeout")
+		err := c.execute(volumeNames[0], &block.Request{Op: block.OpRead, Length: block.Size})
+		require(errors.Is(err, block.ErrUnavailable), "a read ended with %v", err)
+
+		// The nodes resume without the witness, and are in sync only once the failed writes are reconciled.
+		c.isIdle = true
+		c.Network.Heal()
+		c.awaitInSync()
+		c.requireIdenticalAreas()
+		c.requireRecovery()
+	})
+}
+
+func TestWitnessOutageGoesUnnoticed(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		term := c.record.Term
+		c.stopWitness()
+		c.RunFor(20 * time.Second)
+		require(c.isInSync(), "the pair left the in-sync state")
+		c.requireProblems(c.primary, "the witness is unreachable")
+		require(c.errorCount == 0 && c.maxLatency < 300*time.Millisecond, "%d requests failed, and the slowest took %v", c.errorCount, c.maxLatency)
+
+		// A link flap is replayed in order, so the secondary never becomes inconsistent.
+		resync := c.getStatus(c.primary).Resync
+		c.startBurst()
+		c.Network.Cut()
+		c.RunFor(2 * time.Second)
+		c.Network.Heal()
+		require(!c.RunUntil(3*time.Second, func() bool { return c.getStatus(c.primary).Resync != resync }), "a link flap caused a resync")
+		require(c.isInSync() && c.errorCount == 0 && c.record.Term == term, "%d requests failed, and the record is %+v", c.errorCount, c.record)
+		c.requireRecovery()
+	})
+}
+
+func TestCutLinkCausesNoFailover(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		tenure := c.record.Tenure
+		if c.DrawBool(0.5) {
+			c.Network.Cut()
+		} else {
+			c.Network.CutFrom(membership.Node(c.Random.IntN(2)))
+		}
+		c.awaitSoleServer(c.primary, 2*time.Second)
+		c.RunFor(10 * time.Second)
+		c.requireRecovery()
+		require(c.record.Tenure == tenure && c.errorCount == 0, "%d requests failed, and the record is %+v", c.errorCount, c.record)
+	})
+}
+
+func TestQuickRestartOfPrimaryCausesNoFailover(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		tenure := c.record.Tenure
+		c.crash(c.primary)
+		c.RunFor(1500 * time.Millisecond)
+		c.start(c.primary)
+		c.requireRecovery()
+		require(c.record.Tenure == tenure, "the record changed to %+v", c.record)
+	})
+}
+
+// With a peer timeout above the takeover timeout, only the lease stops the old primary's reads.
+func TestIsolatedPrimaryServesNoStaleRead(t *testing.T) {
+	forEachSeed(t, scenarioSeedCount, func(s *simulation) {
+		s.configure = func(options *pair.Options) {
+			options.PeerTimeout, options.TakeoverTimeout = 5*time.Second, 300*time.Millisecond
+		}
+		c := startScenario(s)
+		c.isIdle = true
+		c.RunFor(100 * time.Millisecond)
+		c.Witness.SetReachable(c.primary, false)
+		c.Network.Cut()
+		c.awaitSoleServer(c.secondary, 3*time.Second)
+		requireNoError(c.writeBlocks(c.secondary, volumeNames[0], 0, 1))
+		err := c.executeOn(c.primary, volumeNames[0], &block.Request{Op: block.OpRead, Length: block.Size})
+		require(errors.Is(err, block.ErrUnavailable), "a read on the old primary ended with %v", err)
+		c.requireRecovery()
+	})
+}
+
+// Row 5 of the field scenarios.
+func TestPausedPrimaryResumesAsSecondary(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		old := c.nodes[c.primary].attachments[volumeNames[0]]
+		c.pause(c.primary)
+		c.awaitSoleServer(c.secondary, 5*time.Second)
+		requireNoError(c.writeBlocks(c.secondary, volumeNames[0], 0, areaBlocks))
+		answerCount := 0
+		for _, op := range []block.Op{block.OpRead, block.OpWrite} {
+			request := &block.Request{Op: op, Length: block.Size}
+			old.Executor.Post(func() {
+				c.submit(old, request, func() {
+					require(request.Err != nil, "P3: operation %d succeeded on the old primary", op)
+					answerCount++
+				})
+			})
+		}
+		c.requireRecovery()
+		require(answerCount == 2 && old.isClosed && c.record.Primary == c.secondary, "%d requests ended, and the record is %+v", answerCount, c.record)
+	})
+}
+
+// Row 6 of the field scenarios.
+func TestAlternatingPowerLossRejoinsWithPartialResync(t *testing.T) {
+	forEachSeed(t, 2, func(s *simulation) {
+		c := startScenario(s)
+		for round := range 100 {
+			victim := c.record.Primary
+			c.isIdle = false
+			if round%50 == 0 {
+				c.burst(10_000 / len(volumeNames))
+			}
+			c.startBurst()
+			c.cutPower(victim)
+			c.isIdle = true
+			c.awaitSoleServer(victim.Peer(), 5*time.Second)
+			requireNoError(c.writeBlocks(victim.Peer(), volumeNames[0], 0, 2))
+			c.endFaults()
+			c.requireIdenticalAreas()
+			resync := c.getStatus(victim.Peer()).Resync
+			require(resync.TotalBytes <= 4*areaBlocks*block.Size, "round %d resynced %d bytes", round, resync.TotalBytes)
+		}
+		c.requireRecovery()
+	})
+}
+
+func TestBothNodesLosePower(t *testing.T) {
+	runForEachRole(t, func(c *scenario, first membership.Node) {
+		c.cutPower(nodeA)
+		c.cutPower(nodeB)
+		c.start(first)
+		c.requireRefusal(first, "may lack acknowledged writes", "start the peer", "promote --force")
+		c.requireRecovery(divergence.UncleanRestart)
+	})
+}
+
+func TestRestartedNodeCopiesFromPeerThatKeptPower(t *testing.T) {
+	runForEachRole(t, func(c *scenario, victim membership.Node) {
+		c.isIdle = true
+		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, areaBlocks))
+		c.cutPower(victim)
+		c.crash(victim.Peer())
+		c.requireRecovery(divergence.UncleanRestart)
+	})
+}
+
+func TestSealedNodeServesWithoutPeer(t *testing.T) {
+	runForEachRole(t, func(c *scenario, survivor membership.Node) {
+		c.stopWitness()
+		c.crash(survivor.Peer())
+		c.stop(survivor)
+		c.waitUntil(recoveryTimeout, "stopped", func() bool { return !c.isRunning(survivor) })
+		c.Hosts[survivor].PowerOff() // A seal makes even unflushed writes durable, so no loss is excused.
+		c.Witness.SetDown(false)
+		c.start(survivor)
+		c.awaitSoleServer(survivor, 6*time.Second)
+		c.requireRecovery()
+	})
+}
+
+func TestSurvivorLosesPowerWhileDegraded(t *testing.T) {
+	runForEachRole(t, func(c *scenario, victim membership.Node) {
+		survivor := victim.Peer()
+		c.crash(victim)
+		c.awaitSoleServer(survivor, 5*time.Second)
+		c.RunFor(time.Second)
+		c.startBurst()
+		c.Hosts[survivor].PowerOff() // Every acknowledged write is durable, so no loss is excused.
+		c.start(victim)
+		c.requireRefusal(victim, "may lack acknowledged writes", "start the peer")
+		c.crash(victim)
+		c.start(survivor)
+		c.awaitSoleServer(survivor, 2*time.Second)
+		c.requireRecovery()
+	})
+}
+
+func TestExclusionMakesEarlierWritesDurable(t *testing.T) {
+	runForEachRole(t, func(c *scenario, victim membership.Node) {
+		c.isIdle = true
+		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, areaBlocks))
+		c.crash(victim)
+		c.awaitSoleServer(victim.Peer(), 5*time.Second)
+		c.Hosts[victim.Peer()].PowerOff()
+		c.requireRecovery()
+	})
+}
+
+// The primary crashes after it has sent the swap that readmits its peer, which lands late.
+func TestLateRejoinLosesNoWrite(t *testing.T) {
+	forEachSeed(t, 5*scenarioSeedCount, func(s *simulation) {
+		c := startScenario(s)
+		c.crash(c.secondary)
+		c.awaitSoleServer(c.primary, 2*time.Second)
+		c.start(c.secondary)
+		require(c.RunUntil(recoveryTimeout, func() bool { return containsPhrase(c.getStatus(c.primary).Problems, string(membership.Rejoin)) }), "no rejoin began")
+		c.Witness.Faults = world.WitnessFaults{LateCommitRate: 1}
+		c.RunFor(50 * time.Millisecond)
+		c.startBurst()
+		c.Witness.Faults = world.WitnessFaults{}
+		if c.DrawBool(0.5) {
+			c.crashAndRestart(c.primary)
+		}
+		if c.DrawBool(0.5) {
+			c.Network.Cut()
+		}
+		c.RunFor(5 * time.Second)
+		c.requireRecovery(divergence.UncleanRestart)
+	})
+}
+
+func TestRefusedDegradedWrites(t *testing.T) {
+	forEachSeed(t, scenarioSeedCount, func(s *simulation) {
+		s.configure = func(options *pair.Options) { options.RequiresPeer = true }
+		c := startScenario(s)
+		survivor := membership.Node(c.Random.IntN(2))
+		c.crash(survivor.Peer())
+		c.waitUntil(5*time.Second, "serving", func() bool { return c.isExcluded(survivor.Peer()) && c.getStatus(survivor).Serving })
+		err := c.writeBlocks(survivor, volumeNames[0], 0, 1)
+		require(errors.Is(err, block.ErrUnavailable), "a write without the peer ended with %v", err)
+		c.requireReadable(volumeNames[0], 0, block.Size)
+		c.endFaults()
+		requireNoError(c.writeBlocks(survivor, volumeNames[0], 0, 1))
+		c.requireRecovery()
+	})
+}
+
+func TestSwitchoverMovesNoData(t *testing.T) {
+	runForEachRole(t, func(c *scenario, caller membership.Node) {
+		requireNoError(c.executeSwitchover(caller))
+		c.awaitInSync()
+		resync := c.getStatus(c.secondary).Resync
+		require(c.record.Primary == c.secondary && resync.TotalBytes == 0, "the record is %+v, after the resync %+v", c.record, resync)
+		c.stopWitness()
+		requireErrorText(c.executeSwitchover(caller), "witness")
+		c.requireRecovery()
+	})
+}
+
+func TestEmptiedWitnessIsRestoredByConnectedNodes(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		before := c.record
+		c.Witness.Wipe()
+		c.awaitInSync()
+		require(c.record.Term > before.Term && c.record.Tenure == before.Tenure && c.errorCount == 0, "the record %+v became %+v", before, c.record)
+		c.cutPower(c.primary)
+		c.awaitSoleServer(c.secondary, 5*time.Second)
+		c.requireRecovery()
+	})
+}
+
+func TestEmptiedWitnessIsNoPermission(t *testing.T) {
+	runForEachRole(t, func(c *scenario, victim membership.Node) {
+		c.crash(victim)
+		c.Witness.Wipe()
+		c.RunFor(membership.LeaseDuration)
+		c.requireRefusal(victim.Peer(), "record is missing or old", "connect the peer", "promote --force")
+		c.requireRecovery()
+	})
+}
+
+func TestIsolatedPrimaryWritesNothing(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.stopWitness()
+		c.Network.Cut()
+		c.startAllocatingWrite()
+		c.RunFor(time.Second)
+		content := c.Hosts[c.primary].Disk.GetCurrentBlock(getImagePath(volumeNames[0]), areaBlocks)
+		require(slices.Max(content) == 0, "the primary's disk holds a write that the secondary has not heard of")
+		c.requireRecovery()
+	})
+}
+
+// The takeover timeout is shorter than the lease, so the secondary must wait for that instead.
+func TestTakeoverWaitsForLease(t *testing.T) {
+	forEachSeed(t, scenarioSeedCount, func(s *simulation) {
+		s.configure = func(options *pair.Options) {
+			options.PeerTimeout, options.TakeoverTimeout = 5*time.Second, 300*time.Millisecond
+		}
+		c := startScenario(s)
+		c.Witness.SetReachable(c.primary, false)
+		c.Network.Cut()
+		cutAt := c.Now()
+		c.awaitSoleServer(c.secondary, 3*time.Second)
+		require(c.excludedAt-cutAt > membership.LeaseDuration*8/10, "the secondary took over %v after the cut", c.excludedAt-cutAt)
+		c.requireRecovery()
+	})
+}

@@ -1,0 +1,181 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"twindisk/internal/block"
+	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
+	"twindisk/internal/pair"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+)
+
+// bulkRangeCount is the number of scattered blocks that a long resync copies.
+const bulkRangeCount, bulkStride = 200, 100
+
+// startLongResync lets the secondary miss many writes, restarts it, and returns once
+// its disk has received copiedCount of them. The result counts its writes.
+func (c *scenario) startLongResync(copiedCount int) (writeCount *int) {
+	c.createVolume("bulk", bulkRangeCount*bulkStride*block.Size)
+	c.crash(c.secondary)
+	c.awaitSoleServer(c.primary, 2*time.Second)
+	for index := range int64(bulkRangeCount) {
+		requireNoError(c.writeBlocks(c.primary, "bulk", index*bulkStride, 1))
+	}
+	writeCount = new(int)
+	c.Hosts[c.secondary].Disk.OnApply = func(path string, op *store.Op) {
+		if path == getImagePath("bulk") && op.Kind == store.Write {
+			*writeCount++
+		}
+	}
+	c.start(c.secondary)
+	require(c.RunUntil(recoveryTimeout, func() bool { return *writeCount >= copiedCount }), "the resync stalled after %d writes", *writeCount)
+	return writeCount
+}
+
+func (c *scenario) requireBulkIntact() {
+	for index := range int64(bulkRangeCount) {
+		c.requireIdentical("bulk", index*bulkStride, 1)
+		c.requireReadable("bulk", index*bulkStride*block.Size, block.Size)
+	}
+}
+
+// Row 7 of the field scenarios.
+func TestInterruptedResyncKeepsProgress(t *testing.T) {
+	for _, percent := range []int{0, 50, 99} {
+		t.Run(fmt.Sprint(percent), func(t *testing.T) {
+			runScenario(t, func(c *scenario) {
+				writeCount := c.startLongResync(max(bulkRangeCount*percent/100, 1))
+				c.Network.Cut()
+				c.stopWitness()
+				c.RunFor(5 * time.Second)
+				c.requireProblems(c.primary, "the peer is not connected")
+				c.isIdle = true
+				c.requireRecovery()
+				c.requireBulkIntact()
+				require(*writeCount == bulkRangeCount, "the resync made %d writes for %d blocks", *writeCount, bulkRangeCount)
+			})
+		})
+	}
+}
+
+// Row 8 of the field scenarios.
+func TestHalfResyncedTargetRefusesPromotion(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.startLongResync(1 + c.Random.IntN(bulkRangeCount/2))
+		c.cutPower(c.secondary)
+		c.Hosts[c.primary].PowerOff() // Every acknowledged write is durable, so no loss is excused.
+		c.start(c.secondary)
+		c.requireRefusal(c.secondary, "partly resynced", "start the peer")
+		requireErrorText(c.executeSwitchover(c.secondary), "needs an in-sync pair")
+		c.requireRecovery()
+		c.requireBulkIntact()
+		require(c.record.Primary == c.primary, "the record changed to %+v", c.record)
+	})
+}
+
+func TestSourceLosesPowerWhileResyncing(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.startLongResync(1 + c.Random.IntN(bulkRangeCount))
+		c.startBurst()
+		c.Hosts[c.primary].PowerOff()
+		c.requireRecovery()
+		c.requireBulkIntact()
+	})
+}
+
+// Row 9 of the field scenarios.
+func TestPowerLossDuringResize(t *testing.T) {
+	const oldSize, newSize = 64 << 30, 128 << 30
+	forEachSeed(t, 10*scenarioSeedCount, func(s *simulation) {
+		s.configure = func(options *pair.Options) { options.VerifyPeriod = 24 * time.Hour }
+		c := startScenario(s)
+		c.createVolume("grown", oldSize)
+		requireNoError(c.writeBlocks(c.primary, "grown", 0, 1))
+		n, isAcknowledged := c.nodes[c.primary], false
+		n.run(func(t *task.Task) error { return n.pair.ResizeVolume(t, "grown", newSize, pair.Operation{}) }, func(err error) { isAcknowledged = err == nil })
+		c.RunUntil(time.Duration(c.Random.Int64N(int64(40*time.Millisecond))), func() bool { return isAcknowledged })
+		c.cutPower(membership.Node(c.Random.IntN(2)))
+		if c.DrawBool(0.5) {
+			c.RunFor(4 * time.Second)
+		}
+		c.endFaults()
+		resync, size := c.getStatus(c.record.Primary).Resync, c.nodes[c.record.Primary].attachments["grown"].Device.Size()
+		require(size == newSize || size == oldSize && !isAcknowledged, "the size is %d, and the resize was acknowledged: %t", size, isAcknowledged)
+		require(resync.TotalBytes < oldSize, "the resync covered %d bytes", resync.TotalBytes)
+		c.requireReadable("grown", 0, block.Size)
+		requireNoError(c.writeBlocks(c.record.Primary, "grown", size/block.Size-1, 1))
+		c.requireRecovery()
+	})
+}
+
+// requireDivergedUntilDiscard checks that id reports its own writes, and keeps block 0 until the operator discards it.
+func (c *scenario) requireDivergedUntilDiscard(id membership.Node) {
+	own := c.Hosts[id].Disk.GetCurrentBlock(getImagePath(volumeNames[0]), 0)
+	c.heal(id)
+	c.start(id)
+	c.RunFor(10 * time.Second)
+	c.requireReport(divergence.ForcedPromotion)
+	c.requireProblems(id, "verify report", "rejoin --discard-local-writes")
+	require(!c.getStatus(id).Serving && c.getStatus(id.Peer()).Serving, "node %s is not the only one that serves", id.Peer())
+	require(string(own) == string(c.Hosts[id].Disk.GetCurrentBlock(getImagePath(volumeNames[0]), 0)), "node %s lost its writes without a command", id)
+	c.discardLocalWrites(id)
+	c.requireRecovery(divergence.ForcedPromotion)
+}
+
+func TestForcedPromotionKeepsOtherSidesWrites(t *testing.T) {
+	runForEachRole(t, func(c *scenario, forced membership.Node) {
+		c.crash(forced)
+		c.awaitSoleServer(forced.Peer(), 5*time.Second)
+		requireNoError(c.writeBlocks(forced.Peer(), volumeNames[0], 0, 1))
+		c.cutPower(forced.Peer())
+		c.start(forced)
+		c.requireRefusal(forced, "promote --force")
+		c.forcePromotion(forced)
+		c.awaitSoleServer(forced, 2*time.Second)
+		requireNoError(c.writeBlocks(forced, volumeNames[0], 0, 2))
+		c.requireDivergedUntilDiscard(forced.Peer())
+	})
+}
+
+// The returning peer remembers a later checkpoint of the promoted disk.
+func TestForcedOldDiskKeepsServing(t *testing.T) {
+	runForEachRole(t, func(c *scenario, forced membership.Node) {
+		c.takeSnapshot(forced)
+		c.stopWitness()
+		c.RunFor(10 * time.Second)
+		c.cutPower(nodeA)
+		c.cutPower(nodeB)
+		c.Hosts[forced].Disk.Restore(*c.snapshots[forced])
+		c.Witness.SetDown(false)
+		c.start(forced)
+		c.RunFor(time.Second)
+		c.forcePromotion(forced)
+		c.awaitSoleServer(forced, 2*time.Second)
+		c.requireDivergedUntilDiscard(forced.Peer())
+	})
+}
+
+func TestTwoForcedPromotionsLeaveOneDiverged(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.stopWitness()
+		c.Network.Cut()
+		c.RunFor(17 * time.Second) // The held requests fail.
+		c.isIdle = true
+		for _, id := range []membership.Node{nodeA, nodeB} {
+			c.hasBadDisk[id] = true // No disk is expected to hold the other side's writes.
+		}
+		for _, id := range []membership.Node{nodeA, nodeB} {
+			c.forcePromotion(id)
+			c.RunFor(time.Second)
+			requireNoError(c.writeBlocks(id, volumeNames[0], 0, 1))
+		}
+		c.acceptLoss()
+		c.heal(nodeA)
+		c.RunFor(5 * time.Second)
+		c.requireDivergedUntilDiscard(c.record.Primary.Peer())
+	})
+}

@@ -1,0 +1,131 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/block"
+	"twindisk/internal/membership"
+	"twindisk/internal/pair"
+	"twindisk/internal/task"
+)
+
+// scenarioSeedCount is the default number of seeds of a scripted scenario.
+const scenarioSeedCount = 8
+
+// scenario is a scripted run. It starts from an in-sync pair under guest load, with either node as the primary.
+type scenario struct {
+	*injector
+	// primary and secondary are the roles at the start.
+	primary, secondary membership.Node
+}
+
+func runScenario(t *testing.T, script func(c *scenario)) {
+	forEachSeed(t, scenarioSeedCount, func(s *simulation) { script(startScenario(s)) })
+}
+
+// runForEachRole runs script with the primary, and then with the secondary, as the victim.
+func runForEachRole(t *testing.T, script func(c *scenario, victim membership.Node)) {
+	t.Run("primary", func(t *testing.T) { runScenario(t, func(c *scenario) { script(c, c.primary) }) })
+	t.Run("secondary", func(t *testing.T) { runScenario(t, func(c *scenario) { script(c, c.secondary) }) })
+}
+
+func startScenario(s *simulation) *scenario {
+	c := &scenario{injector: &injector{guests: startGuests(s)}}
+	if s.DrawBool(0.5) {
+		requireNoError(c.executeSwitchover(nodeA))
+	}
+	c.RunFor(2 * time.Second)
+	c.primary, c.secondary, c.errorCount, c.maxLatency = c.record.Primary, c.record.Primary.Peer(), 0, 0
+	c.startBurst()
+	return c
+}
+
+// startBurst puts requests in flight, for the next fault to hit.
+func (c *scenario) startBurst() {
+	c.burst(8)
+	c.RunFor(time.Duration(c.Random.Int64N(int64(time.Millisecond))))
+}
+
+// stopWitness starts an outage, and waits until no node can still base a swap on an earlier read.
+func (c *scenario) stopWitness() {
+	c.Witness.SetDown(true)
+	c.RunFor(300 * time.Millisecond)
+	c.startBurst()
+}
+
+func (c *scenario) executeSwitchover(id membership.Node) error {
+	return c.command(id, func(t *task.Task, p *pair.Pair) error { return p.Switchover(t) })
+}
+
+func (c *scenario) createVolume(name string, size int64) {
+	c.histories[name] = history{}
+	requireNoError(c.command(c.record.Primary, func(t *task.Task, p *pair.Pair) error {
+		return p.CreateVolume(t, admin.VolumeSpec{Name: name, Size: size, Provisioning: admin.Sparse}, pair.Operation{})
+	}))
+}
+
+// writeBlocks writes blockCount blocks from firstBlock through node id.
+func (c *scenario) writeBlocks(id membership.Node, volume string, firstBlock, blockCount int64) error {
+	return c.executeOn(id, volume, &block.Request{Op: block.OpWrite, Offset: firstBlock * block.Size, Length: blockCount * block.Size})
+}
+
+// awaitSoleServer waits until id serves as the only in-sync node, and guests get answers from it.
+func (c *scenario) awaitSoleServer(id membership.Node, timeout time.Duration) {
+	c.waitUntil(timeout, "served by node "+id.String()+" alone", func() bool { return c.isExcluded(id.Peer()) && c.getStatus(id).Serving })
+	requireNoError(c.executeOn(id, volumeNames[0], &block.Request{Op: block.OpRead, Length: areaBlocks * block.Size}))
+}
+
+func containsPhrase(problems []string, phrase string) bool {
+	return slices.ContainsFunc(problems, func(problem string) bool { return strings.Contains(problem, phrase) })
+}
+
+// requireProblems checks that the status of id rules out a failover, and contains each of phrases.
+func (c *scenario) requireProblems(id membership.Node, phrases ...string) {
+	status := c.getStatus(id)
+	for _, phrase := range phrases {
+		require(containsPhrase(status.Problems, phrase) && !status.CanFailOver, "node %s has the problems %q, expected one with %q", id, status.Problems, phrase)
+	}
+}
+
+// requireRefusal checks that no node answers a request for longer than every
+// timeout of membership, and that the status of id contains each of phrases.
+func (c *scenario) requireRefusal(id membership.Node, phrases ...string) {
+	answerCount, term := c.answerCount, c.record.Term
+	c.RunFor(12 * time.Second)
+	require(c.answerCount == answerCount && !c.getStatus(id).Serving, "P3: node %s serves, and %d requests succeeded", id, c.answerCount-answerCount)
+	require(c.record.Term == term, "the record changed to %+v", c.record)
+	c.requireProblems(id, phrases...)
+}
+
+// requireErrorText checks that err contains each of phrases.
+func requireErrorText(err error, phrases ...string) {
+	for _, phrase := range phrases {
+		require(err != nil && strings.Contains(err.Error(), phrase), "got the error %v, expected one with %q", err, phrase)
+	}
+}
+
+// acceptLoss lets each sector hold any earlier write, as `promote --force` warns.
+func (c *scenario) acceptLoss() {
+	for _, sectors := range c.histories {
+		for _, writes := range sectors {
+			for _, w := range writes {
+				w.isSaved = false
+			}
+		}
+	}
+}
+
+// forcePromotion suspends the guests, whose checks assume that the witness knows the primary, and promotes id.
+func (c *scenario) forcePromotion(id membership.Node) {
+	c.isIdle = true
+	c.acceptLoss()
+	requireNoError(c.command(id, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }))
+}
+
+func (c *scenario) discardLocalWrites(id membership.Node) {
+	requireNoError(c.command(id, func(t *task.Task, p *pair.Pair) error { return p.DiscardLocalWrites(t) }))
+}
