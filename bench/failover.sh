@@ -38,7 +38,7 @@ finish_load() {
 }
 
 run_load() { start_load "$@" && finish_load; }
-stop_load() { kill -INT "$guest_pid" && finish_load; }
+stop_load() { kill -USR1 "$guest_pid" && finish_load; }
 
 print_latency() {
   jq --raw-output --arg name "$1" \

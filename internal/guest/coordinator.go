@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"syscall"
 	"time"
 )
@@ -45,8 +46,12 @@ type coordinator struct {
 }
 
 // run runs the load. If ctx ends first, the result covers the time until then.
+// SIGUSR1 ends the load early too, but lets requests finish and the guests read back.
 func (c *coordinator) run(ctx context.Context) (*Result, error) {
 	c.events = make(chan workerEvent)
+	endRequests := make(chan os.Signal, 1)
+	signal.Notify(endRequests, syscall.SIGUSR1)
+	defer signal.Stop(endRequests)
 	var runErr error
 	for index := 0; index < c.config.ProcessCount && runErr == nil; index++ {
 		runErr = c.startWorker(index)
@@ -74,6 +79,8 @@ func (c *coordinator) run(ctx context.Context) (*Result, error) {
 			c.measureEnded = nil
 		case <-ticks:
 			c.progress.print(c.window, c.sumCounts())
+		case <-endRequests:
+			c.endLoad()
 		case <-interrupted:
 			interrupted, c.window.End = nil, min(c.window.End, readClock())
 			c.stopWorkers()
@@ -150,6 +157,18 @@ func (c *coordinator) startLoadIfReady() {
 	start := readClock() + startDelay
 	c.window = window{Start: start, MeasureStart: start + c.config.Warmup, End: start + c.config.Warmup + c.config.Duration}
 	c.measureStarted, c.measureEnded = time.After(c.window.MeasureStart-readClock()), time.After(c.window.End-readClock())
+	c.sendWindow()
+}
+
+// endLoad has no effect outside the measured time.
+func (c *coordinator) endLoad() {
+	if now := readClock(); c.window.isMeasured(now) {
+		c.window.End, c.measureEnded = now, time.After(0)
+		c.sendWindow()
+	}
+}
+
+func (c *coordinator) sendWindow() {
 	for _, handle := range c.workers {
 		_ = handle.encoder.Encode(c.window) // A worker that has ended says so in its final report.
 	}

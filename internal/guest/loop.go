@@ -19,6 +19,8 @@ type eventLoop struct {
 	vms       []*virtualMachine
 	window    window
 	isStopped *atomic.Bool
+	// loadEnd is the latest value of window.End, which the coordinator may reduce.
+	loadEnd *atomic.Int64
 	// timerFD is a timerfd, which unlike a poll timeout has no slack. It is -1 in a loop that spins.
 	timerFD int
 	pollFDs []unix.PollFd
@@ -36,8 +38,8 @@ type eventLoop struct {
 	summary    loopSummary
 }
 
-func newEventLoop(spin bool, isStopped *atomic.Bool) (*eventLoop, error) {
-	loop := &eventLoop{isStopped: isStopped, timerFD: -1, returned: make(chan *operation, maxMutatedCount), histograms: newHistograms()}
+func newEventLoop(spin bool, isStopped *atomic.Bool, loadEnd *atomic.Int64) (*eventLoop, error) {
+	loop := &eventLoop{isStopped: isStopped, loadEnd: loadEnd, timerFD: -1, returned: make(chan *operation, maxMutatedCount), histograms: newHistograms()}
 	var err error
 	if !spin {
 		loop.timerFD, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
@@ -68,6 +70,7 @@ func (l *eventLoop) runPhase(phase phase) error {
 			(<-l.returned).release()
 			l.lentCount--
 		}
+		l.window.End = min(l.window.End, time.Duration(l.loadEnd.Load()))
 		now := readClock()
 		wakeTime, isFinished := now+maxSleep, true
 		for _, vm := range l.vms {

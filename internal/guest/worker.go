@@ -36,6 +36,7 @@ type worker struct {
 	loops              []*eventLoop
 	mutator            mutator
 	isReady, isStopped atomic.Bool
+	loadEnd            atomic.Int64
 }
 
 // serveWorker runs the assignment from input, and writes reports to output.
@@ -78,7 +79,9 @@ func serveWorker(input io.Reader, output io.Writer) error {
 
 func (w *worker) receiveWindow(decoder *gob.Decoder, windows chan<- window) {
 	for schedule := (window{}); decoder.Decode(&schedule) == nil; {
-		windows <- schedule
+		if isFirst := w.loadEnd.Swap(int64(schedule.End)) == 0; isFirst {
+			windows <- schedule
+		}
 	}
 	w.isStopped.Store(true)
 	close(windows)
@@ -109,7 +112,7 @@ func (w *worker) createLoops(workerIndex int) error {
 }
 
 func (w *worker) createLoop(volumes []int) error {
-	loop, err := newEventLoop(w.config.Wait == waitSpin, &w.isStopped)
+	loop, err := newEventLoop(w.config.Wait == waitSpin, &w.isStopped, &w.loadEnd)
 	if err != nil {
 		return err
 	}

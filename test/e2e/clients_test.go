@@ -119,13 +119,15 @@ func (l *load) waitForSeconds(count int) {
 	waitUntil(l.t, "twindisk-guest reports progress", func() bool { return countLines() >= expectedCount })
 }
 
-// finish requires that every guest made progress, with no I/O error and no wrong read.
+// finish ends the load, and requires that every guest made progress and read back
+// all that it wrote, with no I/O error and no wrong read.
 func (l *load) finish() (result guest.Result) {
 	l.t.Helper()
-	require.NoError(l.t, l.command.Process.Signal(os.Interrupt))
+	require.NoError(l.t, l.command.Process.Signal(syscall.SIGUSR1))
 	require.NoError(l.t, l.command.Wait(), "%s%s", readText(l.progressPath), &l.output)
 	require.NoError(l.t, json.Unmarshal(l.output.Bytes(), &result))
 	require.Positive(l.t, result.LeastGuestWrites)
+	require.Positive(l.t, result.ReadBackBytes)
 	return result
 }
 
