@@ -66,7 +66,8 @@ type Pair struct {
 	// changed is notified after every event.
 	changed  task.Condition
 	stopping bool
-	lastTick time.Duration
+	// pausedTime is the total by which ticks have been late.
+	lastTick, pausedTime time.Duration
 	// exclusionCount counts the exclusions that have started to seal the volumes.
 	exclusionCount int
 
@@ -139,15 +140,17 @@ func (p *Pair) tick() {
 	// If this process was paused or starved, the peer's messages may be waiting unread.
 	if delay := now - p.lastTick - p.getTickInterval(); delay > p.getTickInterval()/2 {
 		p.machine.Excuse(delay, now)
+		p.pausedTime += delay
 		if s := p.session; s != nil {
 			s.heardAt, s.echoedAt = s.heardAt+delay, s.echoedAt+delay
 		}
 	}
 	p.lastTick = now
-	p.diskStall = p.metaStall.Measure(now)
+	runningTime := now - p.pausedTime // Completions, too, may be waiting unread.
+	p.diskStall = p.metaStall.Measure(runningTime)
 	var peerStall time.Duration
 	for _, v := range p.volumes {
-		p.diskStall, peerStall = max(p.diskStall, v.DiskStall.Measure(now)), max(peerStall, v.PeerStall.Measure(now))
+		p.diskStall, peerStall = max(p.diskStall, v.DiskStall.Measure(runningTime)), max(peerStall, v.PeerStall.Measure(runningTime))
 	}
 	if p.session != nil {
 		p.watchSession(p.session, peerStall, now)

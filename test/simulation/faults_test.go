@@ -69,7 +69,9 @@ func runRandomFaults(s *simulation) {
 // endFaults ends every fault, and waits until the pair is in sync without an operator.
 func (f *injector) endFaults() {
 	f.heal(nodeA)
-	f.RunFor(time.Second) // Resets that a cut has delayed arrive.
+	f.restart(nodeA)
+	f.restart(nodeB)
+	f.RunFor(time.Second) // Resets that a cut or a pause has delayed arrive.
 	f.waitUntil(recoveryTimeout, "recovered", func() bool {
 		f.restart(nodeA)
 		f.restart(nodeB)

@@ -126,6 +126,21 @@ func TestPausedPrimaryResumesAsSecondary(t *testing.T) {
 	})
 }
 
+// Both nodes may be VMs of a host that freezes.
+func TestPauseOfBothNodesCausesNoExclusion(t *testing.T) {
+	forEachSeed(t, 5*scenarioSeedCount, func(s *simulation) {
+		c := startScenario(s)
+		term := c.record.Term
+		c.Hosts[c.Random.IntN(2)].Disk.Faults.ExtraDelay = world.Delay{Min: 200 * time.Millisecond, Max: 400 * time.Millisecond}
+		c.RunFor(time.Second)
+		c.pause(nodeA)
+		c.pause(nodeB)
+		c.RunFor(time.Minute)
+		c.requireRecovery()
+		require(c.record.Term == term && c.errorCount == 0, "%d requests failed, and the record is %+v", c.errorCount, c.record)
+	})
+}
+
 // Row 6 of the field scenarios.
 func TestAlternatingPowerLossRejoinsWithPartialResync(t *testing.T) {
 	forEachSeed(t, 2, func(s *simulation) {

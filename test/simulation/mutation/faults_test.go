@@ -106,6 +106,10 @@ var faults = []fault{
 		"m.state.Checkpoint += forcedCheckpointStep", "if !MUTATED { m.state.Checkpoint += forcedCheckpointStep }"},
 	{"prevailing-forced-node-stays-diverged", "membership.TestPrevailingForcedPromotionIsNotDiverged", "membership/machine.go",
 		"m.state.Diverged = !m.IsPrimary()", "m.state.Diverged = MUTATED && m.state.Diverged || !m.IsPrimary()"},
+	{"crash-loses-diverged-reports", "TestDivergedNodeReportsAfterCrash", "pair/lifecycle.go",
+		"if p.stored.Membership.Diverged", "if !MUTATED && p.stored.Membership.Diverged"},
+	{"pause-counts-as-disk-stall", "TestPauseOfBothNodesCausesNoExclusion", "pair/pair.go",
+		"p.pausedTime += delay", "if !MUTATED { p.pausedTime += delay }"},
 	{"forced-terms-collide", "TestTwoForcedPromotionsLeaveOneDiverged", "membership/machine.go",
 		"| uint64(m.config.Self)", "| uint64(m.config.Self); if MUTATED { record.Term &^= 1 }"},
 }
