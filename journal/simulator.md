@@ -1,0 +1,67 @@
+# The simulator
+
+## Problem
+
+The model in `spec/` checks the protocol, not the code, and real processes pass through the narrow windows of
+recovery too rarely. The faults that matter need two or three events within a millisecond of each other.
+
+## Design
+
+The control plane and the volumes reach disks, network, witness and clocks only through `pair.Options`, and their
+background work is coroutines on event loops. `test/simulation/world` implements those interfaces with one virtual
+clock, one event queue and one random number generator. So the product's code runs unchanged, and a seed replays a run:
+
+```sh
+go test ./test/simulation -run TestRandomFaults -first-seed SEED -seeds 1 -trace
+```
+
+| Part | What it does |
+|---|---|
+| Checkers | Guests run on every node that offers a volume. Each reply is checked against the history of writes and both disks' current and durable content (P1, P3, P4). A run ends with identical copies and no false alarm (P2, P5). |
+| `TestRandomFaults` | 14 faults from a random subset of the kinds, at gaps from microseconds to 21 s, with requests in flight. Two runs in three shorten the metadata intervals, so intent bits clear amid the faults. |
+| `TestSecondaryKeepsEpochOrder` | P6: 1,000 power losses with 10,000 writes outstanding. |
+| Scenarios | One incident each, with either node as the primary. Each ends in identical copies unattended, or in a refusal whose text names the cause and the way out. |
+| `mutation/` | Planted faults, each with the test that must fail. One overlay build holds them all, each behind an environment variable. |
+
+Random faults stay inside the promises: they never destroy the only good copy, and never force a promotion. The
+scenarios cover those cases. Where a rule matters only in a window that guests cannot observe within a few seeds,
+its planted fault points at a unit test of the membership machine.
+
+Two planted faults survived at first: an exclusion without a sync, and a failed sync taken as a success. Random
+faults rarely cut the survivor's power before the next checkpoint, and the failing-disk scenario was satisfied by the
+superblock's errors alone. Each got a scenario.
+
+## Faults found
+
+The last column names the planted fault that brings it back. Seeds change with the code, so where a seed is given, it is
+that of the named scenario with the planted fault. The seeds of the first five were not kept.
+
+| Found by | Cause | Fix | Planted fault |
+|---|---|---|---|
+| random faults | Metadata that a crashed process had written but not synced was read back and trusted as durable. | Sync before reading. | `metadata-is-read-without-sync` |
+| random faults | A write in flight during a failed sync was acknowledged by a later sync. | Such a write fails. | `write-outlives-failed-sync` |
+| random faults | An emptied witness cleared a pending rejoin, so the primary served alone while its peer could take over. | The rejoin stays pending. | `emptied-witness-clears-rejoin` |
+| random faults | A replaced disk was served before the record listed it. | Serving requires both disks in the record. | `serve-with-unlisted-peer-disk` |
+| random faults | A primary that resumed from a pause restored its record over a takeover that an emptied witness had lost. | Restoring needs a lease. | `record-restored-without-lease` |
+| the model | A restarted primary resumed by replay, with nothing to replay. | Replay requires a resync by the same process. | `replay-after-restart` |
+| fault campaign | After the sole node crashed, its degraded writes were reported as divergence. | No report if the record is degraded. | `degraded-writes-reported-as-divergence` |
+| fault campaign; seed 1 | Writes failed by `io_hold_timeout` were on one disk only, and the nodes resumed as in sync. | Failing requests forces a resync. | `failed-writes-are-not-resynced` |
+| reading; seed 1 | A restarted primary with a full disk reconnected every 2 s. Each session restarted the secondary's timeout, so no node served. | The deadline spans sessions. | `reconnect-extends-catch-up` |
+| reading; seed 1 | A primary whose seal hung stopped reading the witness, so with the link cut it never stopped its VMs. | It keeps polling. | `no-poll-while-sealing` |
+| reading; seed 1 | A forcibly promoted old disk stopped serving when its peer returned with a later checkpoint. | Forcing raises the checkpoint number. | `forced-disk-is-marked-old` |
+| reading; seed 3 | Two forced promotions from one term looked like one, and the loser's writes were discarded unreported. | Each node forces terms of its own parity. | `forced-terms-collide` |
+| `TestTwoForcedPromotionsLeaveOneDiverged`, original seed 68 | Both forced nodes ended up diverged, the primary included. | The winner clears the mark. | `prevailing-forced-node-stays-diverged` |
+| reading; seed 1 | A crash between storing the diverged mark and its reports lost the reports. | They are made again at start. | `crash-loses-diverged-reports` |
+| random faults, original seed 22655 | A node that resumed from a pause reported the pause as a disk stall, and was excluded. | Stalls are measured in running time. | `pause-counts-as-disk-stall` |
+| `TestTwoBadDisksRecover` | `status` did not name a failed disk. | It does. | none |
+| reading | A torn superblock copy stayed torn, so the next write could tear the other. | Reading repairs it (`TestSuperblockDamage`). | none |
+| reading | A slow seal of an abandoned exclusion could finish a later one early. | Exclusions are numbered. | none, and no test |
+| reading | Waiting for the stored state could return while a different state was being written. | It also waits for that write. | none, and no test |
+
+## Limits
+
+- One thread runs everything. The world panics when a file, stream or `Defer` is used from the wrong loop, but it does
+  not see other data races.
+- The front ends, TLS, etcd and the kernel are not in it, and so neither is the refusal of stale guests.
+- A witness that is rolled back, and not emptied, is not injected. An isolated node that never saw the lost term
+  cannot tell, and could exclude a peer that has taken over.
