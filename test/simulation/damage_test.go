@@ -129,6 +129,7 @@ func TestDamageAfterBothLosePower(t *testing.T) {
 		g.cutPowerOfBoth()
 		s.Hosts[nodeB].Disk.MarkUnreadable(damagedPath, 1)
 		g.startBothAndAwaitSync()
+		require(!slices.ContainsFunc(s.reports, func(report divergence.Report) bool { return !report.Repaired }), "the resync failed to repair some of %+v", s.reports)
 
 		// The checksums from before the power loss must not make the old content look right.
 		victim := membership.Node(s.Random.IntN(2))
