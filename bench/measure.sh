@@ -15,7 +15,7 @@ case $1 in
   plaintext) start_system twindisk "$3" --plaintext 2>/dev/null ;;
   tls) start_system twindisk "$3" 2>/dev/null ;;
 esac
-run_load "$4" "$2" --json --quiet --read-back=false "${@:5}" | jq --raw-output --arg name "$*" '
+run_load "$4" "$2" --json --quiet --read-back=false "${@:5}" | jq --raw-output --arg name "${*:1:4}" '
   def format: [.p50_us, .p99_us, .p999_us | . // 0 | round | tostring] | join("/");
   [ $name + ":", "w", (if .quiet_write.count > 0 then .quiet_write else .write end | format), "f", (.write_flush.p99_us // 0 | round), "r", (.read.p99_us // 0 | round),
     "lag", (.generator_lag.p99_us // 0 | round), "iops", (.writes_per_second | round), "MB/s", (.write_bytes_per_second / 1e6 | round),

@@ -6,26 +6,30 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"twindisk/internal/cpu"
 )
 
 // Group runs the loops of one process on a few workers that share one epoll
-// instance. At moderate load a single worker polls and runs every turn, because
-// waking a thread costs more than a turn.
+// instance. Waking a thread costs more than a turn, so the number of workers follows
+// the load over tens of milliseconds, and never a single event. At moderate load one
+// worker polls and runs every turn.
 //
-// Invariant: if a task is ready or nobody polls, then a worker is available or
-// being interrupted, or the armed watchdog will start one.
+// Invariant: if a loop is ready or nobody polls, then a worker is active or being
+// interrupted, or the armed watchdog will start one.
 type Group struct {
 	poller      *poller
+	offloader   offloader
 	loadAverage *os.File
 	// isPolling is true while a worker owns the poller. It is written under mutex.
 	isPolling atomic.Bool
 
-	mutex           sync.Mutex
-	ready, freeJobs taskQueue
-	watchers        map[watcherKey]*Watcher
-	generation      int32
-	watchdog        *watchdog
-	spin            spinPolicy
+	mutex      spinMutex
+	ready      loopQueue
+	watchers   map[watcherKey]*Watcher
+	generation int32
+	watchdog   *watchdog
+	spin       spinPolicy
 
 	workers     map[*worker]struct{}
 	idleWorkers []*worker
@@ -50,10 +54,11 @@ func NewGroup() (*Group, error) {
 	g := &Group{
 		poller: poller, watchdog: watchdog, loadAverage: loadAverage,
 		watchers: map[watcherKey]*Watcher{}, workers: map[*worker]struct{}{},
-		spin: spinPolicy{cpuCount: runtime.GOMAXPROCS(0), countRunnable: func() int { return countRunnable(loadAverage) }},
+		spin: spinPolicy{workerCount: 1, cpuCount: runtime.GOMAXPROCS(0), countRunnable: func() int { return countRunnable(loadAverage) }},
 	}
+	cpu.RequestShortSlices()
 	go watchdog.run(g.replaceStalledWorkers)
-	g.planWakeUp().wake()
+	g.planWakeUp().deliver()
 	return g, nil
 }
 
@@ -68,46 +73,56 @@ func (g *Group) Close() {
 	g.isClosed = true
 	g.poller.interrupt()
 	for len(g.idleWorkers) > 0 {
-		g.activateWorker().wake()
+		g.activateWorker().deliver()
 	}
-	for len(g.workers) > g.stateCounts[offloading] {
+	for len(g.workers) > 0 {
 		g.mutex.Unlock()
 		time.Sleep(100 * time.Microsecond)
 		g.mutex.Lock()
 	}
 	g.isReleased = true
+	g.offloader.close()
 	g.poller.close()
 	_, _ = g.watchdog.file.Close(), g.loadAverage.Close()
 	g.mutex.Unlock()
 }
 
-// planWakeUp restores the group's invariant, and adds a worker if the backlog is
-// long. It returns the worker to wake, preferably after unlocking the mutex, or nil.
-func (g *Group) planWakeUp() *worker {
-	availableCount := g.stateCounts[available]
-	switch {
-	case g.isReleased:
-	case availableCount > 0 && g.ready.cost <= time.Duration(availableCount)*g.spin.getHandOffCost():
-	case g.isPolling.Load():
-		// A spinning poller sees the queue by itself. Holding the mutex keeps Close from releasing the eventfd.
-		if g.isPollerAsleep && g.ready.head != nil {
-			g.isPollerAsleep = false
-			g.poller.interrupt()
-		}
-	case g.countRunning() < g.getWorkerLimit():
-		return g.activateWorker()
-	}
-	return nil
+// wakeUp is a worker to resume or a poller to interrupt, once the mutex is released.
+type wakeUp struct {
+	worker *worker
+	poller *poller
 }
 
-func (g *Group) countRunning() int { return g.stateCounts[available] + g.stateCounts[runningLongTurn] }
+func (w wakeUp) deliver() {
+	if w.worker != nil {
+		w.worker.resume <- struct{}{}
+	} else if w.poller != nil {
+		w.poller.interrupt()
+	}
+}
+
+// planWakeUp restores the group's invariant, and adds a worker if the load calls for one.
+func (g *Group) planWakeUp() wakeUp {
+	switch {
+	case g.isReleased:
+	case g.isPolling.Load():
+		// A spinning poller sees the queue by itself.
+		if g.ready.head != nil && g.isPollerAsleep && !g.isClosed {
+			g.isPollerAsleep = false
+			return wakeUp{poller: g.poller}
+		}
+	case g.stateCounts[active] < g.getWorkerLimit() && (g.ready.head != nil || !g.spin.isContended || g.stateCounts[active] == 0):
+		return g.activateWorker()
+	}
+	return wakeUp{}
+}
 
 // getWorkerLimit grows with the stalled workers, so that the number of workers
 // doubles on each watchdog expiry when a hung disk blocks every turn.
-func (g *Group) getWorkerLimit() int { return g.spin.cpuCount + g.stateCounts[stalled] }
+func (g *Group) getWorkerLimit() int { return max(g.spin.workerCount, g.stateCounts[stalled]) }
 
 // activateWorker prefers the worker that became idle last.
-func (g *Group) activateWorker() *worker {
+func (g *Group) activateWorker() wakeUp {
 	var w *worker
 	if last := len(g.idleWorkers) - 1; last >= 0 {
 		w, g.idleWorkers = g.idleWorkers[last], g.idleWorkers[:last]
@@ -117,8 +132,8 @@ func (g *Group) activateWorker() *worker {
 		g.stateCounts[idle]++
 		go w.run()
 	}
-	w.setState(available)
-	return w
+	w.setState(active)
+	return wakeUp{worker: w}
 }
 
 // replaceStalledWorkers runs when no turn has started for about stallTimeout.
@@ -134,8 +149,21 @@ func (g *Group) replaceStalledWorkers() {
 			w.setState(stalled)
 		}
 	}
-	g.planWakeUp().wake()
-	for range min(int(g.ready.length.Load())-1, g.getWorkerLimit()-g.countRunning()) {
-		g.activateWorker().wake()
+	g.planWakeUp().deliver()
+	for range min(int(g.ready.length.Load())-1, g.getWorkerLimit()-g.stateCounts[active]) {
+		g.activateWorker().deliver()
 	}
+}
+
+// spinMutex is a mutex whose holders never block. It spins longer than sync.Mutex,
+// because a worker that parks comes back late, and on another thread.
+type spinMutex struct{ sync.Mutex }
+
+func (m *spinMutex) Lock() {
+	for range 20_000 {
+		if m.TryLock() {
+			return
+		}
+	}
+	m.Mutex.Lock()
 }

@@ -11,9 +11,9 @@ import (
 // A callback that blocks delays its own loop, and others by at most stallTimeout.
 type Loop struct {
 	group *Group
-	task  task
 
 	// Guarded by the group's mutex.
+	next        *Loop
 	pending     turnInput
 	isScheduled bool // The loop is queued or running.
 	isClosed    bool
@@ -31,9 +31,7 @@ type turnInput struct {
 
 // NewLoop starts a loop.
 func (g *Group) NewLoop() (*Loop, error) {
-	loop := &Loop{group: g}
-	loop.task = task{loop: loop}
-	return loop, nil
+	return &Loop{group: g}, nil
 }
 
 // Close stops the loop after the callbacks already posted. Later posts are dropped.
@@ -53,9 +51,9 @@ func (l *Loop) Post(callback func()) {
 	g := l.group
 	g.mutex.Lock()
 	l.postLocked(callback)
-	activated := g.planWakeUp()
+	wakeUp := g.planWakeUp()
 	g.mutex.Unlock()
-	activated.wake()
+	wakeUp.deliver()
 }
 
 func (l *Loop) postLocked(callback func()) {
@@ -68,7 +66,7 @@ func (l *Loop) postLocked(callback func()) {
 func (l *Loop) scheduleLocked() {
 	if !l.isScheduled {
 		l.isScheduled = true
-		l.group.ready.push(&l.task)
+		l.group.ready.push(l)
 	}
 }
 
@@ -88,21 +86,8 @@ func (l *Loop) After(delay time.Duration, callback func()) {
 	time.AfterFunc(delay, func() { l.Post(callback) })
 }
 
-// Offload implements Executor. Any goroutine may call it. The worker that runs work
-// goes on to run done, so the completion costs no wake-up. Concurrency is not limited.
-func (l *Loop) Offload(work, done func()) {
-	g := l.group
-	g.mutex.Lock()
-	job := g.freeJobs.pop()
-	if job == nil {
-		job = new(task)
-	}
-	*job = task{loop: l, work: work, done: done}
-	g.ready.push(job)
-	activated := g.planWakeUp()
-	g.mutex.Unlock()
-	activated.wake()
-}
+// Offload implements Executor. Any goroutine may call it. Concurrency is not limited.
+func (l *Loop) Offload(work, done func()) { l.group.offloader.start(job{l, work, done}) }
 
 // Now implements Executor.
 func (l *Loop) Now() time.Duration { return systemClock.read() }
@@ -132,9 +117,7 @@ func (l *Loop) runTurn() {
 }
 
 // endTurnLocked queues the loop again if it has more input.
-func (l *Loop) endTurnLocked(duration time.Duration) {
-	// Clamping keeps one preemption from making the loop's next turns look long.
-	l.task.cost += (min(duration, 4*longTurn) - l.task.cost) / 8
+func (l *Loop) endTurnLocked() {
 	l.isScheduled = false
 	if len(l.pending.watchers)+len(l.pending.callbacks) > 0 {
 		l.scheduleLocked()
@@ -147,40 +130,28 @@ func clearSlice[T any](slice []T) []T {
 	return slice[:0]
 }
 
-// task is an entry of the ready queue: a turn of loop, or one Offload if work is not nil.
-type task struct {
-	next       *task
-	loop       *Loop
-	work, done func()
-	// cost is the moving average of the duration of the loop's turns.
-	cost time.Duration
-}
-
-// taskQueue is a FIFO queue. Only length may be read without the group's mutex.
-type taskQueue struct {
-	head, tail *task
-	cost       time.Duration
+// loopQueue is a FIFO queue. Only length may be read without the group's mutex.
+type loopQueue struct {
+	head, tail *Loop
 	length     atomic.Int32
 }
 
-func (q *taskQueue) push(t *task) {
+func (q *loopQueue) push(l *Loop) {
 	if q.head == nil {
-		q.head = t
+		q.head = l
 	} else {
-		q.tail.next = t
+		q.tail.next = l
 	}
-	q.tail = t
-	q.cost += t.cost
+	q.tail = l
 	q.length.Add(1)
 }
 
 // pop returns nil if the queue is empty.
-func (q *taskQueue) pop() *task {
-	t := q.head
-	if t != nil {
-		q.head, t.next = t.next, nil
-		q.cost -= t.cost
+func (q *loopQueue) pop() *Loop {
+	l := q.head
+	if l != nil {
+		q.head, l.next = l.next, nil
 		q.length.Add(-1)
 	}
-	return t
+	return l
 }

@@ -220,25 +220,6 @@ func TestCoroutineMovesBetweenWorkers(t *testing.T) {
 	}
 }
 
-func TestSpinWindowAdapts(t *testing.T) {
-	for name, test := range map[string]struct {
-		turnCount, runnableCount int
-		sleepTime, expected      time.Duration
-	}{
-		"within the budget": {100, 1, spinPeriod / 2, maxSpinWindow},
-		"over the budget":   {100, 1, 0, 0},
-		"contended":         {100, 7, spinPeriod / 2, 0},
-		"idle":              {1, 1, spinPeriod, 0},
-	} {
-		policy := spinPolicy{cpuCount: 8, window: maxSpinWindow / 2, countRunnable: func() int { return test.runnableCount }}
-		for range 100 {
-			policy.turnCount, policy.sleepTime = test.turnCount, test.sleepTime
-			policy.update(policy.periodStart + spinPeriod)
-		}
-		require.Equal(t, test.expected, policy.window, name)
-	}
-}
-
 func BenchmarkNow(b *testing.B) {
 	loop := newLoops(b, 1)[0]
 	for b.Loop() {

@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"twindisk/internal/cpu"
 )
 
 // poller is the epoll instance of a group. Any goroutine may call interrupt,
@@ -87,4 +89,10 @@ func (p *poller) park() []unix.EpollEvent {
 func (p *poller) interrupt() {
 	increment := uint64(1)
 	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(p.interruptFD), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
+}
+
+// waitOnThisCPU is wait, for a machine with CPUs to spare.
+func (p *poller) waitOnThisCPU() (events []unix.EpollEvent) {
+	cpu.StayDuring(func() { events = p.wait() })
+	return events
 }

@@ -7,21 +7,30 @@ import (
 	"time"
 )
 
-// journal/event-loop.md gives the measurements behind these values.
 const (
 	spinPeriod     = 10 * time.Millisecond
 	spinWindowStep = 10 * time.Microsecond
-	maxSpinWindow  = 200 * time.Microsecond
 	// minBusyTurnCount is the number of turns per period below which a group is idle.
 	minBusyTurnCount = 20
-	// spinBudget is the share of the time for which the polling worker may be awake.
-	spinBudget = 0.8
-	// standbyLoad is the load, in cores, above which a second worker spins and spinBudget no longer applies.
-	standbyLoad = 0.7
-	// longTurn is the duration of a loop's average turn, or of the queued turns per
-	// available worker, that justifies waking another worker.
-	longTurn = 150 * time.Microsecond
+	// shrinkMargin keeps the number of workers from oscillating.
+	shrinkMargin = 0.85
 )
+
+var (
+	maxSpinWindow = time.Duration(tune("WINDOW", 500)) * time.Microsecond
+	// spinBudget is the share of the time for which the polling worker may be awake.
+	spinBudget = tune("BUDGET", 80) / 100
+	// workerLoad is the share of its time that a worker may spend in turns before another is added.
+	workerLoad = tune("LOAD", 70) / 100
+	minWorkers = int(tune("WORKERS", 1))
+)
+
+func tune(name string, value float64) float64 {
+	if parsed, err := strconv.ParseFloat(os.Getenv("TUNE_"+name), 64); err == nil {
+		return parsed
+	}
+	return value
+}
 
 // spinPolicy decides how long a worker without work spins before it blocks.
 // It adapts once per spinPeriod. The group's mutex guards it.
@@ -31,8 +40,11 @@ type spinPolicy struct {
 	countRunnable func() int
 
 	window time.Duration
-	isBusy bool
-	// load is the moving average of the number of cores that short turns occupy.
+	// workerCount is the number of workers that the load needs.
+	workerCount int
+	// isContended means that spinning would take a CPU from a thread that has work.
+	isBusy, isContended bool
+	// load is the moving average of the number of cores that turns occupy.
 	load float64
 
 	// The measurements of the current period.
@@ -47,12 +59,19 @@ func (p *spinPolicy) update(now time.Duration) {
 	}
 	p.isBusy = time.Duration(p.turnCount)*spinPeriod >= minBusyTurnCount*elapsed
 	p.load += (float64(p.turnTime)/float64(elapsed) - p.load) / 8
+	p.isContended = p.isBusy && 4*p.countRunnable() > 3*p.cpuCount
+	if capacity := float64(p.workerCount) * workerLoad; p.load > capacity {
+		p.workerCount = min(p.workerCount+1, p.cpuCount)
+	} else if p.load < (capacity-workerLoad)*shrinkMargin && p.workerCount > minWorkers {
+		p.workerCount--
+	}
+	p.workerCount = max(p.workerCount, minWorkers)
 	switch {
 	case !p.isBusy:
-		p.window, p.load = 0, 0
-	case 4*p.countRunnable() > 3*p.cpuCount:
-		p.window /= 2 // Spinning would take a CPU from a thread that has work.
-	case !p.needsStandby() && float64(elapsed-p.sleepTime) > spinBudget*float64(elapsed):
+		p.window = 0
+	case p.isContended:
+		p.window /= 2
+	case p.workerCount == 1 && float64(elapsed-p.sleepTime) > spinBudget*float64(elapsed):
 		p.window = max(p.window-spinWindowStep, 0)
 	default:
 		p.window = min(p.window+spinWindowStep, maxSpinWindow)
@@ -60,16 +79,10 @@ func (p *spinPolicy) update(now time.Duration) {
 	p.periodStart, p.sleepTime, p.turnTime, p.turnCount = now, 0, 0, 0
 }
 
-// needsStandby reports whether one worker is so loaded that events would queue behind its turns.
-func (p *spinPolicy) needsStandby() bool { return p.load > standbyLoad }
-
-// getHandOffCost returns the amount of work above which another worker is woken.
-// It is lower once the load has made latency matter more than the CPU budget.
-func (p *spinPolicy) getHandOffCost() time.Duration {
-	if p.needsStandby() && p.window > 0 {
-		return longTurn / 2
-	}
-	return longTurn
+// addTurn records a turn. Clamping keeps a preemption from looking like load.
+func (p *spinPolicy) addTurn(duration time.Duration) {
+	p.turnCount++
+	p.turnTime += min(duration, stallTimeout)
 }
 
 // countRunnable parses the fourth field of /proc/loadavg, "runnable/total". If

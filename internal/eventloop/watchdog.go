@@ -13,7 +13,7 @@ const (
 	// stallTimeout bounds how long a turn that blocks unexpectedly delays other loops.
 	stallTimeout = 2 * time.Millisecond
 	// watchdogResetInterval bounds the rate of system calls that postpone the timer.
-	watchdogResetInterval = stallTimeout / 4
+	watchdogResetInterval = stallTimeout / 2
 )
 
 // watchdog is a timerfd that workers postpone as they start turns. Unlike a

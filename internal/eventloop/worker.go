@@ -1,60 +1,44 @@
 package eventloop
 
 import (
-	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"twindisk/internal/cpu"
 )
 
-const (
-	// pollInterval bounds how long a non-empty ready queue postpones polling.
-	pollInterval = 50 * time.Microsecond
-	// yieldInterval is shorter than the runtime's 10 ms time slice. A goroutine that exceeds
-	// the slice loses its P in its next system call, after which the runtime's monitor thread
-	// wakes every 20 µs. Yielding also runs the timers and goroutines queued on that P.
-	yieldInterval = 4 * time.Millisecond
-	// maxIdleWorkerCount bounds the goroutines kept after a burst of offloaded work.
-	maxIdleWorkerCount = 256
-)
+// pollInterval bounds how long a non-empty ready queue postpones polling.
+const pollInterval = 30 * time.Microsecond
+
+var pins = tune("PIN", 1) == 1
 
 type workerState uint8
 
 const (
 	// idle workers wait on their resume channel.
 	idle workerState = iota
-	// available workers will soon take a task: they are waking, or in a short turn.
-	available
-	polling
-	runningLongTurn
-	offloading
+	// active workers poll, wait to poll, or run a turn.
+	active
 	// stalled workers are in a turn that outlasted the watchdog.
 	stalled
 	workerStateCount
 )
 
-// worker is a goroutine that polls and runs tasks. It is never locked to a thread,
-// because callbacks resume coroutines. Unless stated otherwise, its methods
-// hold the group's mutex on entry and exit.
+// worker is a goroutine that polls and runs turns. It is never locked to a thread,
+// because callbacks resume coroutines. Its methods hold the group's mutex on entry and exit.
 type worker struct {
-	group     *Group
-	resume    chan struct{}
-	state     workerState
-	isInTurn  bool
-	yieldTime time.Duration
+	group    *Group
+	resume   chan struct{}
+	state    workerState
+	isInTurn bool
+	spinner  cpu.Spinner
 }
 
 func (w *worker) setState(state workerState) {
 	w.group.stateCounts[w.state]--
 	w.group.stateCounts[state]++
 	w.state = state
-}
-
-// wake resumes a worker that activateWorker returned, and ignores nil. It needs no mutex.
-func (w *worker) wake() {
-	if w != nil {
-		w.resume <- struct{}{}
-	}
 }
 
 func (w *worker) run() {
@@ -73,16 +57,9 @@ func (w *worker) runStep() bool {
 	g := w.group
 	now := readMonotonic()
 	g.spin.update(now)
-	if g.countRunning() > g.getWorkerLimit() {
+	if g.stateCounts[active] > g.getWorkerLimit() {
 		g.watchdog.postpone(now)
 		return w.waitUntilResumed()
-	}
-	if now-w.yieldTime > yieldInterval && g.spin.isBusy {
-		w.yieldTime = now
-		g.mutex.Unlock()
-		runtime.Gosched()
-		g.mutex.Lock()
-		return true
 	}
 	if !g.isPolling.Load() && !g.isClosed && (g.ready.head == nil || now-g.pollTime > pollInterval) {
 		now = w.pollEvents(now)
@@ -90,86 +67,59 @@ func (w *worker) runStep() bool {
 			return true
 		}
 	}
-	switch next := g.ready.pop(); {
-	case next == nil:
-		return w.spinAsStandby(now) || w.waitUntilResumed()
-	case next.work != nil:
-		w.runJob(next, now)
-	default:
-		w.runTurn(next.loop, now)
+	if loop := g.ready.pop(); loop != nil {
+		w.runTurn(loop, now)
+		return true
 	}
-	return true
+	return w.spinAsFollower(now) || w.waitUntilResumed()
 }
 
 func (w *worker) runTurn(loop *Loop, start time.Duration) {
 	g := w.group
-	if loop.task.cost > g.spin.getHandOffCost() {
-		w.setState(runningLongTurn)
-	}
 	w.isInTurn = true
 	loop.beginTurnLocked()
-	start = w.unlockForTask(start)
-	loop.runTurn()
-	duration := readMonotonic() - start
-	g.mutex.Lock()
-	loop.endTurnLocked(duration)
-	g.spin.turnCount++
-	if loop.task.cost <= longTurn {
-		g.spin.turnTime += min(duration, 4*longTurn)
-	}
-	w.isInTurn = false
-	w.setState(available)
-}
-
-func (w *worker) runJob(job *task, now time.Duration) {
-	g := w.group
-	w.setState(offloading)
-	w.unlockForTask(now)
-	job.work()
-	g.mutex.Lock()
-	job.loop.postLocked(job.done)
-	*job = task{}
-	g.freeJobs.push(job)
-	w.setState(available)
-}
-
-// unlockForTask releases the mutex, leaves the other tasks in the care of a
-// worker or the watchdog, and returns the time.
-func (w *worker) unlockForTask(now time.Duration) time.Duration {
-	g := w.group
-	g.watchdog.postpone(now)
-	activated, state := g.planWakeUp(), w.state
+	g.watchdog.postpone(start)
+	wakeUp, isBusy := g.planWakeUp(), g.spin.isBusy
 	g.mutex.Unlock()
-	if activated == nil {
-		return now
+	wakeUp.deliver()
+
+	loop.runTurn()
+
+	duration := readMonotonic() - start
+	if isBusy {
+		w.spinner.Reschedule()
 	}
-	activated.wake()
-	if state != available {
-		// The resumed worker takes over this thread at once, and this task waits for another
-		// thread. Otherwise the runtime holds the worker back for a further timer slack, 50 µs.
-		runtime.Gosched()
-	}
-	return readMonotonic()
+	g.mutex.Lock()
+	loop.endTurnLocked()
+	g.spin.addTurn(duration)
+	w.isInTurn = false
+	w.setState(active)
 }
 
-// pollEvents dispatches the available events, waiting for one if no task is ready. It returns the time.
+// spinUntil spins, without the mutex, until isReady holds or the spin window has passed since start.
+func (w *worker) spinUntil(start time.Duration, isReady func() bool) {
+	deadline := start + w.group.spin.window
+	w.group.mutex.Unlock()
+	for !isReady() && readMonotonic() < deadline {
+		w.spinner.Relax()
+	}
+	w.group.mutex.Lock()
+}
+
+// pollEvents dispatches the available events, waiting for one if no loop is ready. It returns the time.
 func (w *worker) pollEvents(now time.Duration) time.Duration {
 	g := w.group
 	g.isPolling.Store(true)
-	w.setState(polling)
-	deadline := now + g.spin.window
-	g.mutex.Unlock()
-	events := g.poller.poll()
-	for len(events) == 0 && g.ready.length.Load() == 0 && readMonotonic() < deadline {
+	var events []unix.EpollEvent
+	w.spinUntil(now, func() bool {
 		events = g.poller.poll()
-	}
-	g.mutex.Lock()
+		return len(events) > 0 || g.ready.length.Load() > 0
+	})
 	if len(events) == 0 && g.ready.head == nil && !g.isClosed {
 		events = w.sleepUntilEvent()
 	}
 	g.dispatchLocked(events)
 	g.isPolling.Store(false)
-	w.setState(available)
 	g.pollTime = readMonotonic()
 	return g.pollTime
 }
@@ -177,52 +127,46 @@ func (w *worker) pollEvents(now time.Duration) time.Duration {
 // sleepUntilEvent may return no events.
 func (w *worker) sleepUntilEvent() (events []unix.EpollEvent) {
 	g := w.group
-	start := readMonotonic()
+	start, wait := readMonotonic(), g.poller.wait
 	g.isPollerAsleep = true
-	if g.spin.isBusy {
-		g.mutex.Unlock()
-		events = g.poller.wait()
-	} else {
-		if g.countRunning() == 0 {
+	switch {
+	case !g.spin.isBusy:
+		if wait = g.poller.park; g.stateCounts[active] == 1 {
 			g.watchdog.disarm()
 		}
-		g.mutex.Unlock()
-		events = g.poller.park()
+	case !g.spin.isContended && pins:
+		wait = g.poller.waitOnThisCPU
 	}
+	g.mutex.Unlock()
+	events = wait()
 	g.mutex.Lock()
 	g.isPollerAsleep = false
 	g.spin.sleepTime += readMonotonic() - start
 	return events
 }
 
-// spinAsStandby waits to replace the poller as soon as that starts a turn. It
+// spinAsFollower waits to replace the poller as soon as that starts a turn. It
 // returns false if the worker should become idle instead.
-func (w *worker) spinAsStandby(now time.Duration) bool {
+func (w *worker) spinAsFollower(now time.Duration) bool {
 	g := w.group
-	if g.hasStandby || g.isClosed || !g.spin.needsStandby() {
+	hasWork := func() bool { return !g.isPolling.Load() || g.ready.length.Load() > 0 }
+	if g.isClosed {
 		return false
 	}
-	g.hasStandby = true
-	deadline := now + g.spin.window
-	g.mutex.Unlock()
-	for g.isPolling.Load() && g.ready.length.Load() == 0 && readMonotonic() < deadline {
-	}
-	g.mutex.Lock()
-	g.hasStandby = false
-	return !g.isPolling.Load() || g.ready.head != nil
+	w.spinUntil(now, hasWork)
+	return hasWork()
 }
 
 // waitUntilResumed returns false if the worker must exit.
 func (w *worker) waitUntilResumed() bool {
 	g := w.group
-	if g.isClosed || len(g.idleWorkers) == maxIdleWorkerCount {
+	if g.isClosed {
 		return false
 	}
 	w.setState(idle)
 	g.idleWorkers = append(g.idleWorkers, w)
 	g.mutex.Unlock()
 	<-w.resume
-	w.yieldTime = readMonotonic()
 	g.mutex.Lock()
 	return true
 }

@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"twindisk/internal/cpu"
 )
 
 // maxSleep bounds the delay with which a sleeping loop notices a stop or a recovery.
@@ -33,6 +35,7 @@ type eventLoop struct {
 	lentCount int
 	history   *historyWriter
 
+	spinner    cpu.Spinner
 	live       liveCounts
 	histograms histograms
 	summary    loopSummary
@@ -119,6 +122,7 @@ func (l *eventLoop) poll(wakeTime time.Duration, sleep bool) error {
 		_, err := unix.Ppoll(l.pollFDs, nil, nil)
 		return err
 	}
+	l.spinner.Relax()
 	var noTimeout unix.Timespec
 	_, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&l.pollFDs[0])), uintptr(len(l.pollFDs)), uintptr(unsafe.Pointer(&noTimeout)), 0, 0, 0)
 	if errno != 0 {

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"twindisk/internal/cpu"
 	"twindisk/internal/guest/content"
 )
 
@@ -28,6 +29,7 @@ type mutator struct {
 
 func (m *mutator) run(spin bool) {
 	var active []*operation
+	var spinner cpu.Spinner
 	for !m.isStopped.Load() {
 		nextPass := readClock() + spinMutationInterval
 		for range len(m.lent) {
@@ -49,7 +51,7 @@ func (m *mutator) run(spin bool) {
 			_ = unix.Nanosleep(&interval, nil) // An interrupted sleep only advances a pass.
 		}
 		for readClock() < nextPass {
-			continue
+			spinner.Relax()
 		}
 	}
 }

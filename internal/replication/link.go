@@ -177,6 +177,9 @@ func (l *link) handleHeader() error {
 	}
 	l.op = v.newOperation()
 	l.op.header, l.op.link, l.op.isReplica = *header, l, true
+	if l.op.changesData() {
+		v.confirmReceipt(l.op)
+	}
 	l.op.claim.Size = header.PayloadLength
 	if header.Type == wire.Examine || header.Type == wire.Fetch {
 		l.op.claim.Size = int(header.Blocks.Count) * block.Size

@@ -11,15 +11,25 @@ import (
 	"twindisk/internal/wire"
 )
 
+// earlyReceiptSize is the payload from which Received is worth a packet of its own. The
+// primary then writes while this node still receives, checks and writes the payload.
+const earlyReceiptSize = 32 << 10
+
+// confirmReceipt records the range of a write as in doubt, which lets the primary write
+// too. The header suffices: it has a digest of its own.
+func (v *Volume) confirmReceipt(op *operation) {
+	v.recordInDoubt(op.header.Blocks)
+	op.link.send(wire.Header{Type: wire.Received, Sequence: op.header.Sequence}, nil)
+	if op.header.PayloadLength >= earlyReceiptSize {
+		op.link.stream.Push()
+	}
+}
+
 // handleRequest executes a frame from the primary, whose digests have been checked.
 func (v *Volume) handleRequest(op *operation) {
 	v.activeCount++
 	switch header := op.header; header.Type {
 	case wire.Write, wire.Zero, wire.Flush, wire.Sync:
-		if op.changesData() {
-			v.recordInDoubt(header.Blocks)
-			op.link.send(wire.Header{Type: wire.Received, Sequence: header.Sequence}, nil)
-		}
 		if op.isOrdered() {
 			v.diskOrder.Enter(op, op.isFlush())
 		} else {

@@ -54,10 +54,12 @@ type Conn struct {
 // the socket fails. Calls may be spurious. Read returns every failure.
 func Open(loop *eventloop.Loop, fd int, onReady func()) *Conn {
 	c := &Conn{loop: loop, fd: fd, onReady: onReady, readable: true}
-	c.deferredFlush = func() {
+	flush := func() {
 		c.flushScheduled = false
 		c.Flush()
 	}
+	// Deferring twice lets the turn's other deferred work, such as a completed write, add its output first.
+	c.deferredFlush = func() { loop.Defer(flush) }
 	var err error
 	if c.watcher, err = loop.Watch(fd, c.handleEvent); err != nil {
 		c.readErr, c.writeErr = err, err
@@ -110,16 +112,9 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	case count < len(buffer)+len(readAhead):
 		// A short read emptied the socket, and later input raises a new event. The
 		// end of the stream raises none if it arrived before the last event.
-		c.readable = c.mayHaveHungUp() || c.writeErr != nil
+		c.readable = c.watcher.IsHungUp() || c.writeErr != nil
 	}
 	return min(count, len(buffer)), c.readErr
-}
-
-// mayHaveHungUp is true unless the watcher reports that no event carried a hang-up.
-// Without that report, only a read that returns EAGAIN rules out the end of the stream.
-func (c *Conn) mayHaveHungUp() bool {
-	reporter, ok := any(c.watcher).(interface{ IsHungUp() bool })
-	return !ok || reporter.IsHungUp()
 }
 
 // Write sends or copies all of data. Queued output is sent at the end of the turn.
@@ -147,6 +142,9 @@ func (c *Conn) Flush() bool {
 	}
 	return c.output.length == 0
 }
+
+// Push is Flush without its result.
+func (c *Conn) Push() { c.Flush() }
 
 // IsCongested reports that the caller should wait for onReady before writing more.
 func (c *Conn) IsCongested() bool { return c.output.length >= CongestionThreshold }

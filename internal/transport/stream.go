@@ -146,6 +146,12 @@ func (s *tlsStream) seal(plaintext []byte) {
 	}
 }
 
+// Push implements Stream.
+func (s *tlsStream) Push() {
+	s.sealPartialRecord()
+	s.socket.Push()
+}
+
 // IsCongested implements Stream.
 func (s *tlsStream) IsCongested() bool { return s.socket.IsCongested() }
 

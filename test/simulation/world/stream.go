@@ -100,6 +100,9 @@ func (e *endpoint) Write(data []byte) {
 	e.send()
 }
 
+// Push does nothing: output leaves after a random delay in any case.
+func (e *endpoint) Push() {}
+
 func (e *endpoint) IsCongested() bool {
 	e.executor.assertCurrent("Stream.IsCongested")
 	return e.isBufferFull()

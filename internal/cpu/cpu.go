@@ -1,0 +1,105 @@
+// Package cpu keeps a spinning thread from sharing its CPU with another.
+//
+// Linux often wakes a thread on its waker's CPU although others are idle, above all in
+// a virtual machine, where a halted CPU does not count as available. Two threads that
+// both spin then take turns of several milliseconds.
+package cpu
+
+import (
+	"os"
+	"runtime"
+	"strconv"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+func Tune(name string, value float64) float64 {
+	if parsed, err := strconv.ParseFloat(os.Getenv("TUNE_"+name), 64); err == nil {
+		return parsed
+	}
+	return value
+}
+
+var (
+	schedYield = Tune("SY", 1) == 1
+	// displacedAfter is the absence from its CPU after which a spinning thread moves to another.
+	displacedAfter = time.Duration(Tune("MOVE", 200)) * time.Microsecond
+	slice          = time.Duration(Tune("SLICE", 100)) * time.Microsecond
+)
+
+// rescheduleInterval is shorter than the Go runtime's 10 ms time slice. A goroutine that
+// exceeds the slice loses its P in its next system call, after which the runtime's monitor
+// thread wakes every 20 µs. Rescheduling also runs the timers and goroutines queued on that P.
+const rescheduleInterval = 8 * time.Millisecond
+
+var start = time.Now()
+
+// Spinner belongs to one goroutine that never blocks. The zero value is ready.
+type Spinner struct{ rescheduledAt time.Duration }
+
+// Relax belongs in the body of a spin loop. It lets a thread that waits for this CPU
+// run, and moves the caller to another CPU if that thread keeps it for long.
+func (s *Spinner) Relax() {
+	before := time.Since(start)
+	if schedYield {
+		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+	}
+	if time.Since(start)-before > displacedAfter {
+		withAffinity(func(cpus *unix.CPUSet) { cpus.Clear(getCPU()) }, func() {})
+	}
+	s.Reschedule()
+}
+
+// Reschedule passes through Go's scheduler when that is due. A loop that is too busy to Relax calls it.
+func (s *Spinner) Reschedule() {
+	if now := time.Since(start); now-s.rescheduledAt > rescheduleInterval {
+		s.rescheduledAt = now
+		runtime.Gosched()
+	}
+}
+
+func getCPU() int {
+	var cpu uint32
+	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&cpu)), 0, 0)
+	return int(cpu)
+}
+
+// withAffinity runs body with this thread's affinity narrowed by restrict. If the
+// affinity cannot be changed, body runs all the same.
+func withAffinity(restrict func(*unix.CPUSet), body func()) {
+	thread := unix.Gettid() // The goroutine may be preempted and continue on another thread.
+	var allowed unix.CPUSet
+	err := unix.SchedGetaffinity(thread, &allowed)
+	narrowed := allowed
+	if restrict(&narrowed); err == nil {
+		err = unix.SchedSetaffinity(thread, &narrowed)
+	}
+	body()
+	if err == nil {
+		_ = unix.SchedSetaffinity(thread, &allowed)
+	}
+}
+
+// StayDuring runs wait, which blocks briefly, such that the thread wakes on its own CPU and not on its waker's.
+func StayDuring(wait func()) {
+	withAffinity(func(cpus *unix.CPUSet) {
+		cpus.Zero()
+		cpus.Set(getCPU())
+	}, wait)
+}
+
+// RequestShortSlices lets the process's threads preempt a long-running one when they
+// wake, without gaining any CPU share. Threads created later inherit it. Kernels
+// before 6.12 ignore it.
+func RequestShortSlices() {
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		id, _ := strconv.Atoi(thread.Name())
+		if attributes, err := unix.SchedGetAttr(id, 0); err == nil && slice > 0 {
+			attributes.Runtime = uint64(slice)
+			_ = unix.SchedSetAttr(id, attributes, 0)
+		}
+	}
+}
