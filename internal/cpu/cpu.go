@@ -6,28 +6,15 @@
 package cpu
 
 import (
-	"os"
 	"runtime"
-	"strconv"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-func Tune(name string, value float64) float64 {
-	if parsed, err := strconv.ParseFloat(os.Getenv("TUNE_"+name), 64); err == nil {
-		return parsed
-	}
-	return value
-}
-
-var (
-	schedYield = Tune("SY", 1) == 1
-	// displacedAfter is the absence from its CPU after which a spinning thread moves to another.
-	displacedAfter = time.Duration(Tune("MOVE", 200)) * time.Microsecond
-	slice          = time.Duration(Tune("SLICE", 100)) * time.Microsecond
-)
+// displacedAfter is the absence from its CPU after which a spinning thread moves to another.
+const displacedAfter = 200 * time.Microsecond
 
 // rescheduleInterval is shorter than the Go runtime's 10 ms time slice. A goroutine that
 // exceeds the slice loses its P in its next system call, after which the runtime's monitor
@@ -43,9 +30,7 @@ type Spinner struct{ rescheduledAt time.Duration }
 // run, and moves the caller to another CPU if that thread keeps it for long.
 func (s *Spinner) Relax() {
 	before := time.Since(start)
-	if schedYield {
-		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-	}
+	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 	if time.Since(start)-before > displacedAfter {
 		withAffinity(func(cpus *unix.CPUSet) { cpus.Clear(getCPU()) }, func() {})
 	}
@@ -88,18 +73,4 @@ func StayDuring(wait func()) {
 		cpus.Zero()
 		cpus.Set(getCPU())
 	}, wait)
-}
-
-// RequestShortSlices lets the process's threads preempt a long-running one when they
-// wake, without gaining any CPU share. Threads created later inherit it. Kernels
-// before 6.12 ignore it.
-func RequestShortSlices() {
-	threads, _ := os.ReadDir("/proc/self/task")
-	for _, thread := range threads {
-		id, _ := strconv.Atoi(thread.Name())
-		if attributes, err := unix.SchedGetAttr(id, 0); err == nil && slice > 0 {
-			attributes.Runtime = uint64(slice)
-			_ = unix.SchedSetAttr(id, attributes, 0)
-		}
-	}
 }

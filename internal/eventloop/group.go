@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"twindisk/internal/cpu"
 )
 
 // Group runs the loops of one process on a few workers that share one epoll
@@ -56,7 +54,6 @@ func NewGroup() (*Group, error) {
 		watchers: map[watcherKey]*Watcher{}, workers: map[*worker]struct{}{},
 		spin: spinPolicy{workerCount: 1, cpuCount: runtime.GOMAXPROCS(0), countRunnable: func() int { return countRunnable(loadAverage) }},
 	}
-	cpu.RequestShortSlices()
 	go watchdog.run(g.replaceStalledWorkers)
 	g.planWakeUp().deliver()
 	return g, nil

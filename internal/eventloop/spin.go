@@ -7,48 +7,44 @@ import (
 	"time"
 )
 
+// journal/event-loop.md has the measurements behind these values.
 const (
-	spinPeriod     = 10 * time.Millisecond
-	spinWindowStep = 10 * time.Microsecond
-	// minBusyTurnCount is the number of turns per period below which a group is idle.
-	minBusyTurnCount = 20
+	spinPeriod = 2 * time.Millisecond
+	// contentionPeriod is how often the machine's load is read.
+	contentionPeriod = 10 * time.Millisecond
+	// loadSmoothing is the number of periods over which load and turn rate are averaged.
+	loadSmoothing = 32
+
+	// From busyTurnRate turns per second, a worker spins for replyWindow, which spans a round
+	// trip to the peer. From denseTurnRate it spins for denseWindow, and so hardly ever sleeps.
+	busyTurnRate, denseTurnRate = 2_000, 12_000
+	replyWindow, denseWindow    = 100 * time.Microsecond, 500 * time.Microsecond
+
+	// A worker is added when the workers spend workerLoad of their time in turns on
+	// average, or saturatedLoad in a single period.
+	workerLoad, saturatedLoad = 0.7, 0.95
 	// shrinkMargin keeps the number of workers from oscillating.
 	shrinkMargin = 0.85
 )
 
-var (
-	maxSpinWindow = time.Duration(tune("WINDOW", 500)) * time.Microsecond
-	// spinBudget is the share of the time for which the polling worker may be awake.
-	spinBudget = tune("BUDGET", 80) / 100
-	// workerLoad is the share of its time that a worker may spend in turns before another is added.
-	workerLoad = tune("LOAD", 70) / 100
-	minWorkers = int(tune("WORKERS", 1))
-)
-
-func tune(name string, value float64) float64 {
-	if parsed, err := strconv.ParseFloat(os.Getenv("TUNE_"+name), 64); err == nil {
-		return parsed
-	}
-	return value
-}
-
-// spinPolicy decides how long a worker without work spins before it blocks.
-// It adapts once per spinPeriod. The group's mutex guards it.
+// spinPolicy decides how many workers run, and how long one without work spins
+// before it blocks. It adapts once per spinPeriod. The group's mutex guards it.
 type spinPolicy struct {
 	cpuCount int
 	// countRunnable returns the number of runnable threads on the machine.
 	countRunnable func() int
 
-	window time.Duration
-	// workerCount is the number of workers that the load needs.
 	workerCount int
+	window      time.Duration
 	// isContended means that spinning would take a CPU from a thread that has work.
 	isBusy, isContended bool
-	// load is the moving average of the number of cores that turns occupy.
-	load float64
+	// load is the average number of cores that turns occupy, and turnRate their average number per second.
+	load, turnRate float64
+	// runnableCount is the average of countRunnable.
+	runnableCount float64
 
 	// The measurements of the current period.
-	periodStart, sleepTime, turnTime time.Duration
+	periodStart, sampledAt, turnTime time.Duration
 	turnCount                        int
 }
 
@@ -57,32 +53,44 @@ func (p *spinPolicy) update(now time.Duration) {
 	if elapsed < spinPeriod {
 		return
 	}
-	p.isBusy = time.Duration(p.turnCount)*spinPeriod >= minBusyTurnCount*elapsed
-	p.load += (float64(p.turnTime)/float64(elapsed) - p.load) / 8
-	p.isContended = p.isBusy && 4*p.countRunnable() > 3*p.cpuCount
-	if capacity := float64(p.workerCount) * workerLoad; p.load > capacity {
-		p.workerCount = min(p.workerCount+1, p.cpuCount)
-	} else if p.load < (capacity-workerLoad)*shrinkMargin && p.workerCount > minWorkers {
-		p.workerCount--
+	weight := min(1, float64(elapsed)/float64(loadSmoothing*spinPeriod))
+	periodLoad := float64(p.turnTime) / float64(elapsed)
+	p.load += weight * (periodLoad - p.load)
+	p.turnRate += weight * (float64(p.turnCount)/elapsed.Seconds() - p.turnRate)
+	p.periodStart, p.turnTime, p.turnCount = now, 0, 0
+
+	p.isBusy = p.turnRate >= busyTurnRate || p.load > workerLoad/4
+	if p.isBusy && now-p.sampledAt >= contentionPeriod {
+		p.sampledAt = now
+		p.runnableCount += (float64(min(p.countRunnable(), 2*p.cpuCount)) - p.runnableCount) / 4
 	}
-	p.workerCount = max(p.workerCount, minWorkers)
+	p.isContended = 4*p.runnableCount > 3*float64(p.cpuCount)
+	p.adaptWorkerCount(periodLoad)
 	switch {
-	case !p.isBusy:
+	case !p.isBusy || p.isContended:
 		p.window = 0
-	case p.isContended:
-		p.window /= 2
-	case p.workerCount == 1 && float64(elapsed-p.sleepTime) > spinBudget*float64(elapsed):
-		p.window = max(p.window-spinWindowStep, 0)
+	case p.turnRate < denseTurnRate:
+		p.window = replyWindow
 	default:
-		p.window = min(p.window+spinWindowStep, maxSpinWindow)
+		p.window = denseWindow
 	}
-	p.periodStart, p.sleepTime, p.turnTime, p.turnCount = now, 0, 0, 0
+}
+
+func (p *spinPolicy) adaptWorkerCount(periodLoad float64) {
+	count := float64(p.workerCount)
+	switch {
+	case p.load > count*workerLoad || periodLoad > count*saturatedLoad:
+		// The average catches up with a burst, and decays again if the burst was short.
+		p.workerCount, p.load = min(p.workerCount+1, p.cpuCount), max(p.load, count*workerLoad)
+	case p.load < (count-1)*workerLoad*shrinkMargin:
+		p.workerCount = max(1, int(p.load/workerLoad/shrinkMargin)+1)
+	}
 }
 
 // addTurn records a turn. Clamping keeps a preemption from looking like load.
 func (p *spinPolicy) addTurn(duration time.Duration) {
 	p.turnCount++
-	p.turnTime += min(duration, stallTimeout)
+	p.turnTime += min(duration, spinPeriod/2)
 }
 
 // countRunnable parses the fourth field of /proc/loadavg, "runnable/total". If

@@ -11,8 +11,6 @@ import (
 // pollInterval bounds how long a non-empty ready queue postpones polling.
 const pollInterval = 30 * time.Microsecond
 
-var pins = tune("PIN", 1) == 1
-
 type workerState uint8
 
 const (
@@ -127,21 +125,20 @@ func (w *worker) pollEvents(now time.Duration) time.Duration {
 // sleepUntilEvent may return no events.
 func (w *worker) sleepUntilEvent() (events []unix.EpollEvent) {
 	g := w.group
-	start, wait := readMonotonic(), g.poller.wait
+	wait := g.poller.wait
 	g.isPollerAsleep = true
 	switch {
 	case !g.spin.isBusy:
 		if wait = g.poller.park; g.stateCounts[active] == 1 {
 			g.watchdog.disarm()
 		}
-	case !g.spin.isContended && pins:
+	case !g.spin.isContended:
 		wait = g.poller.waitOnThisCPU
 	}
 	g.mutex.Unlock()
 	events = wait()
 	g.mutex.Lock()
 	g.isPollerAsleep = false
-	g.spin.sleepTime += readMonotonic() - start
 	return events
 }
 

@@ -14,7 +14,11 @@ import (
 )
 
 const (
-	checkpointInterval = 500 * time.Millisecond
+	// A sync can stall the whole disk, so checkpoints are spaced such that their syncs take
+	// one part in syncSpacing of the time, and stay out of the 99th percentile. The maximum
+	// bounds the in-doubt set, and the age up to which a restored backup goes unnoticed.
+	checkpointInterval, maxCheckpointInterval = 500 * time.Millisecond, 2 * time.Second
+	syncSpacing                               = 300
 	// idleCheckpointInterval bounds how much verify progress an idle pair loses in a crash.
 	idleCheckpointInterval = time.Minute
 	publishInterval        = 5 * time.Second
@@ -27,13 +31,16 @@ const (
 type checkpointer struct {
 	checkpointLock task.Mutex
 	checkpointedAt time.Duration
+	// syncDuration is how long the latest checkpoint took to sync the volumes.
+	syncDuration time.Duration
 	// peerCheckpointFloor is the peer's number when it connected. Both continue above it.
 	peerCheckpointFloor uint64
 }
 
 func (p *Pair) runCheckpoints(t *task.Task) {
 	for p.sleep(t, checkpointInterval) {
-		isDue := slices.ContainsFunc(p.volumes, func(v *volume) bool { return v.NeedsCheckpoint() }) ||
+		isSpaced := p.Now() >= p.checkpointedAt+min(syncSpacing*p.syncDuration, maxCheckpointInterval)
+		isDue := isSpaced && slices.ContainsFunc(p.volumes, func(v *volume) bool { return v.NeedsCheckpoint() }) ||
 			p.verify.cursor != p.stored.Cursor && p.Now() > p.checkpointedAt+idleCheckpointInterval
 		s := p.session
 		if !isDue || !p.policy.Serve {
@@ -61,12 +68,9 @@ func (p *Pair) checkpoint(t *task.Task, s *session, includesIdle bool) error {
 	p.checkpointLock.Lock(t)
 	defer p.checkpointLock.Unlock()
 	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return v.linkedIn != s || !includesIdle && !v.NeedsCheckpoint() })
-	// Few syncs run at once, so that guests' flushes do not queue behind them.
-	parallelism := 2 + len(volumes)/20
-	if p.isPaused || !p.policy.Serve {
-		parallelism = volumeParallelism
-	}
-	err := task.ForEach(t, volumes, parallelism, func(t *task.Task, v *volume) error {
+	// Concurrent syncs share the disk's cache flushes.
+	startedAt := p.Now()
+	err := task.ForEach(t, volumes, volumeParallelism, func(t *task.Task, v *volume) error {
 		if s.err != nil {
 			return s.err
 		}
@@ -75,6 +79,7 @@ func (p *Pair) checkpoint(t *task.Task, s *session, includesIdle bool) error {
 	if err != nil || s.err != nil {
 		return errors.Join(err, s.err)
 	}
+	p.syncDuration = p.Now() - startedAt
 	number, err := p.advanceCheckpoint(t)
 	if err == nil {
 		_, err = p.call(t, s, wire.Request{Procedure: wire.StoreCheckpoint, Checkpoint: number, Cursor: p.verify.cursor})

@@ -37,6 +37,9 @@ func (v *Volume) NeedsCheckpoint() bool { return v.rotationsOwed.Load() > 0 }
 // both nodes. It closes no epoch, so it delays no write.
 func (v *Volume) SyncOlderGeneration(t *task.Task) error {
 	link := v.link
+	if link != nil && v.flushedFrom > v.rotationCount && v.unorderedUntil <= v.rotationCount {
+		return nil // A guest's flush has done it.
+	}
 	t.WaitUntil(&v.changed, func() bool { return v.link != link || !v.hasOlderWrite() })
 	if v.link != link {
 		return errLinkLost
@@ -180,5 +183,9 @@ func (v *Volume) markResynced(blocks rangeset.Range) {
 		v.dirty.Remove(blocks)
 		v.suspect.Remove(blocks)
 		v.recordInDoubt(blocks)
+		v.requireCheckpointSync()
 	}
 }
+
+// requireCheckpointSync marks the current generation as holding something that no guest's flush covers.
+func (v *Volume) requireCheckpointSync() { v.unorderedUntil = v.rotationCount + uint64(len(v.inDoubt)) }

@@ -10,9 +10,9 @@ import (
 	"twindisk/internal/wire"
 )
 
-// receiveBudget bounds the bytes that one turn of the loop receives, so that a
-// saturated link delays neither replies nor other volumes for long.
-const receiveBudget = 256 << 10
+// turnBudget bounds the bytes that one turn of the loop sends, and those that it
+// receives, so that a saturated volume delays neither replies nor other volumes for long.
+const turnBudget = 128 << 10
 
 // link carries one volume's frames. Flow control is TCP's own: the secondary stops
 // reading while the volume has no free buffer, which delays no other volume.
@@ -26,8 +26,10 @@ type link struct {
 	// backlog holds the frames that wait for the stream's congestion to end. Their
 	// payloads stay in the pool, which bounds them.
 	backlog ordering.Queue[frame]
-	output  [wire.HeaderSize]byte
-	crcs    wire.BlockCRCs
+	// sentBytes counts towards turnBudget.
+	sentBytes int
+	output    [wire.HeaderSize]byte
+	crcs      wire.BlockCRCs
 
 	input  [wire.HeaderSize]byte
 	header wire.Header
@@ -56,6 +58,7 @@ func (v *Volume) Attach(connection transport.Connection, isPrimary bool, onFailu
 	v.linkCount++
 	if isPrimary {
 		v.oweRotations() // The peer may have missed a Rotate.
+		v.requireCheckpointSync()
 	}
 	v.resume()
 }
@@ -86,7 +89,7 @@ func (l *link) fail(err error) {
 
 // sendRequest sends an operation whose digest is known and whose data outlives the reply.
 func (l *link) sendRequest(op *operation) {
-	if l.backlog.Len() > 0 || l.stream.IsCongested() {
+	if l.backlog.Len() > 0 || !l.canSend() {
 		l.backlog.Push(frame{op.header, op.data})
 	} else {
 		l.write(&op.header, op.data)
@@ -113,10 +116,16 @@ func (l *link) write(header *wire.Header, payload []byte) {
 	if len(payload) > 0 {
 		l.stream.Write(payload)
 	}
+	if l.sentBytes += len(payload); l.sentBytes >= turnBudget && l.sentBytes-len(payload) < turnBudget {
+		l.volume.Post(l.onYield)
+	}
 }
 
+func (l *link) canSend() bool { return l.sentBytes < turnBudget && !l.stream.IsCongested() }
+
 func (l *link) handleReady() {
-	for !l.isClosed() && l.backlog.Len() > 0 && !l.stream.IsCongested() {
+	l.sentBytes = 0
+	for !l.isClosed() && l.backlog.Len() > 0 && l.canSend() {
 		next := l.backlog.Pop()
 		l.write(&next.header, next.payload)
 	}
@@ -131,7 +140,7 @@ func (l *link) receive() {
 		l.awaitsBuffer = false
 		l.expectRequestPayload()
 	}
-	for budget := receiveBudget; !l.isClosed() && !l.awaitsBuffer; {
+	for budget := turnBudget; !l.isClosed() && !l.awaitsBuffer; {
 		var err error
 		switch {
 		case len(l.missing) > 0:
@@ -143,6 +152,9 @@ func (l *link) receive() {
 		case l.op == nil:
 			err = l.handleHeader()
 		default:
+			if l.header.Type == wire.Received {
+				budget -= len(l.op.data) // It starts the local write.
+			}
 			if err = l.handleFrame(); err == nil && budget <= 0 {
 				l.volume.Post(l.onYield)
 				return

@@ -146,6 +146,9 @@ func (v *Volume) resolve(op *operation) {
 
 func (v *Volume) finish(op *operation, err error) {
 	delete(v.unfinished, op.header.Sequence)
+	if op.isFlush() && err == nil && op.link != nil {
+		v.flushedFrom = max(v.flushedFrom, op.generation+1)
+	}
 	if op.request == nil {
 		op.localErr = err
 		op.onFinish()
@@ -182,6 +185,9 @@ func (v *Volume) execute(t *task.Task, targets target, header wire.Header, data 
 	op.local, op.received, op.peerDone = localDone, targets&onPeer == 0, targets&onPeer == 0
 	if targets&onLocal != 0 {
 		op.local = localReady
+	}
+	if op.changesData() {
+		v.requireCheckpointSync()
 	}
 	v.activeCount++
 	v.number(op)

@@ -32,7 +32,7 @@ func (v *Volume) handleReadPart(op *operation) {
 	blocks := rangeset.Range{First: op.lookup.First, Count: int64(len(op.lookup.Sums))}
 	isGood := op.disk.Err == nil && !v.lost.Overlaps(blocks)
 	for index, stored := range op.lookup.Sums {
-		isGood = isGood && (stored == checksum.Unknown || stored == checksum.Compute(op.disk.Data[index*block.Size:][:block.Size]))
+		isGood = isGood && (stored == checksum.Unknown && !v.canCheckOnPeer(blocks) || stored == checksum.Compute(op.disk.Data[index*block.Size:][:block.Size]))
 	}
 	if isGood {
 		v.handleGoodRead(op)

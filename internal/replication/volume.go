@@ -124,6 +124,9 @@ type Volume struct {
 	sequence   uint64
 	// rotationCount numbers the current generation of the in-doubt set.
 	rotationCount uint64
+	// A checkpoint needs no sync of its own while rotationCount is below flushedFrom,
+	// which follows a guest's flush, unless it is also below unorderedUntil.
+	flushedFrom, unorderedUntil uint64
 	// abortCount increases to fail every operation that has already started.
 	abortCount uint64
 	// activeCount counts started operations and tasks, and changed announces their end.

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/cpu"
 	"twindisk/internal/eventloop"
 )
 
@@ -105,7 +104,7 @@ func (q *aioQueue) submit(batch []*request) (int, error) {
 	for index, r := range batch {
 		last := len(q.freeSlots) - 1
 		r.control = aioControlBlock{
-			slot: q.freeSlots[last], transferFlags: nowait, command: aioCommandRead,
+			slot: q.freeSlots[last], transferFlags: unix.RWF_NOWAIT, command: aioCommandRead,
 			fd: uint32(r.file.descriptor.fd), offset: r.op.Offset,
 			buffer: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(r.op.Data)))), length: uint64(len(r.op.Data)),
 			flags: aioFlagEventFD, eventFD: uint32(q.eventFD),
@@ -156,5 +155,3 @@ func (q *aioQueue) reapEvents() {
 		r.file.executor.Post(r.onAIODoneFn)
 	}
 }
-
-var nowait = uint32(cpu.Tune("NOWAIT", 1)) * unix.RWF_NOWAIT

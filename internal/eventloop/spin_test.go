@@ -1,0 +1,46 @@
+package eventloop
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// applyLoad feeds policy periods with turnCount turns of turnTime each.
+func applyLoad(policy *spinPolicy, periodCount, turnCount int, turnTime time.Duration) {
+	for range periodCount {
+		for range turnCount {
+			policy.addTurn(turnTime)
+		}
+		policy.update(policy.periodStart + spinPeriod)
+	}
+}
+
+func TestSpinPolicyFollowsTheLoad(t *testing.T) {
+	for name, test := range map[string]struct {
+		turnCount, runnableCount int
+		expectedWindow           time.Duration
+		expectedWorkerCount      int
+	}{
+		"idle":      {1, 1, 0, 1},
+		"light":     {10, 1, replyWindow, 1},
+		"dense":     {100, 1, denseWindow, 1},
+		"heavy":     {250, 1, denseWindow, 2},
+		"contended": {100, 7, 0, 1},
+		"saturated": {5000, 1, denseWindow, 8},
+	} {
+		policy := spinPolicy{workerCount: 1, cpuCount: 8, countRunnable: func() int { return test.runnableCount }}
+		applyLoad(&policy, 500, test.turnCount, 9*time.Microsecond)
+		require.Equal(t, test.expectedWindow, policy.window, name)
+		require.Equal(t, test.expectedWorkerCount, policy.workerCount, name)
+	}
+}
+
+func TestBurstAddsAWorkerAtOnceAndNotForLong(t *testing.T) {
+	policy := spinPolicy{workerCount: 1, cpuCount: 8, countRunnable: func() int { return 1 }}
+	applyLoad(&policy, 1, 200, 10*time.Microsecond)
+	require.Equal(t, 2, policy.workerCount)
+	applyLoad(&policy, 20, 20, 10*time.Microsecond)
+	require.Equal(t, 1, policy.workerCount)
+}
