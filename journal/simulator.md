@@ -53,6 +53,7 @@ that of the named scenario with the planted fault. The seeds of the first five w
 | `TestTwoForcedPromotionsLeaveOneDiverged`, original seed 68 | Both forced nodes ended up diverged, the primary included. | The winner clears the mark. | `prevailing-forced-node-stays-diverged` |
 | reading; seed 1 | A crash between storing the diverged mark and its reports lost the reports. | They are made again at start. | `crash-loses-diverged-reports` |
 | random faults, original seed 22655 | A node that resumed from a pause reported the pause as a disk stall, and was excluded. | Stalls are measured in running time. | `pause-counts-as-disk-stall` |
+| random faults, original seed 83188 | The secondary cleared the intent bit of a write that was still in flight, so a crash left a stale checksum and a false alarm. | Regions in doubt keep their bits. | `intent-cleared-under-write` |
 | `TestTwoBadDisksRecover` | `status` did not name a failed disk. | It does. | none |
 | reading | A torn superblock copy stayed torn, so the next write could tear the other. | Reading repairs it (`TestSuperblockDamage`). | none |
 | reading | A slow seal of an abandoned exclusion could finish a later one early. | Exclusions are numbered. | none, and no test |
@@ -64,4 +65,6 @@ that of the named scenario with the planted fault. The seeds of the first five w
   not see other data races.
 - The front ends, TLS, etcd and the kernel are not in it, and so neither is the refusal of stale guests.
 - A witness that is rolled back, and not emptied, is not injected. An isolated node that never saw the lost term
-  cannot tell, and could exclude a peer that has taken over.
+  cannot tell, and could exclude a peer that has taken over. Seed 59983 once had that effect: a delayed swap that
+  recreated the record landed after a second emptying. Emptying a witness replaces its servers, so the world now drops
+  their delayed writes.

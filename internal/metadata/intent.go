@@ -100,6 +100,13 @@ func (i *Intent) Mark(blocks rangeset.Range) (isDurable bool) {
 	return isDurable
 }
 
+// Retain keeps the regions of blocks out of the next result of FindIdle.
+func (i *Intent) Retain(blocks rangeset.Range) {
+	for region := blocks.First / RegionBlocks; region*RegionBlocks < blocks.End(); region++ {
+		i.touched.add(region)
+	}
+}
+
 // requireAround marks an aligned span around region. The span doubles with each
 // miss of a burst, so writes across a whole cold disk wait for a logarithmic number
 // of bitmap writes, and not for one per region.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"twindisk/internal/block"
 	"twindisk/internal/checksum"
@@ -240,6 +241,11 @@ func (v *Volume) flushMetadata(t *task.Task) error {
 func (v *Volume) ClearIdleIntent(t *task.Task, isFinal bool) error {
 	if isFinal {
 		v.intent.FindIdle()
+	} else {
+		// On the secondary, a write in doubt may still be on its way to the disk.
+		for _, blocks := range slices.Concat(v.inDoubt[:]...) {
+			v.intent.Retain(blocks)
+		}
 	}
 	for _, op := range v.unfinished {
 		if op.changesData() {

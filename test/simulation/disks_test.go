@@ -401,3 +401,23 @@ func TestSoleNodeFailsWritesThatFailedSyncMayHaveLost(t *testing.T) {
 		c.requireRecovery()
 	})
 }
+
+func TestSecondaryKeepsIntentBitOfWriteInFlight(t *testing.T) {
+	forEachSeed(t, 5*scenarioSeedCount, func(s *simulation) {
+		s.configure = func(options *pair.Options) {
+			options.StateInterval, options.IntentInterval = time.Millisecond, time.Millisecond
+		}
+		c := startScenario(s)
+		c.isIdle = true
+		disk := c.Hosts[c.secondary].Disk
+		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, 1))
+		// One write takes seconds, and the operations after it do not.
+		disk.Faults.ExtraDelay = world.Delay{Min: 3 * time.Second, Max: 3 * time.Second}
+		c.startAllocatingWrite()
+		c.RunFor(2 * time.Millisecond)
+		disk.Faults = world.DiskFaults{}
+		c.RunUntil(4*time.Second, func() bool { return slices.Max(disk.GetCurrentBlock(getImagePath(volumeNames[0]), areaBlocks)) != 0 })
+		c.crash(c.secondary)
+		c.requireRecovery()
+	})
+}

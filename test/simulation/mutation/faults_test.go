@@ -110,6 +110,8 @@ var faults = []fault{
 		"if p.stored.Membership.Diverged", "if !MUTATED && p.stored.Membership.Diverged"},
 	{"pause-counts-as-disk-stall", "TestPauseOfBothNodesCausesNoExclusion", "pair/pair.go",
 		"p.pausedTime += delay", "if !MUTATED { p.pausedTime += delay }"},
+	{"intent-cleared-under-write", "TestSecondaryKeepsIntentBitOfWriteInFlight", "replication/lifecycle.go",
+		"v.intent.Retain(blocks)", "if !MUTATED { v.intent.Retain(blocks) }"},
 	{"forced-terms-collide", "TestTwoForcedPromotionsLeaveOneDiverged", "membership/machine.go",
 		"| uint64(m.config.Self)", "| uint64(m.config.Self); if MUTATED { record.Term &^= 1 }"},
 }

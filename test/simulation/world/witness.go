@@ -36,15 +36,17 @@ type Witness struct {
 	isUnreachable [2]bool
 	// delayedWrites holds the late commits that became due during an outage.
 	delayedWrites []func()
+	restoreCount  int
 }
 
 // GetSnapshot returns the witness's content, regardless of faults.
 func (t *Witness) GetSnapshot() membership.Snapshot { return t.snapshot }
 
-// Restore rolls the witness back to snapshot.
+// Restore rolls the witness back to snapshot. That replaces its servers, so their late commits are lost.
 func (t *Witness) Restore(snapshot membership.Snapshot) {
 	t.world.Tracef("witness: restored to %+v", snapshot)
-	t.snapshot = snapshot
+	t.snapshot, t.delayedWrites = snapshot, nil
+	t.restoreCount++
 }
 
 // Wipe empties the witness.
@@ -69,10 +71,13 @@ func (t *Witness) SetReachable(node membership.Node, isReachable bool) {
 }
 
 func (t *Witness) commitLate(delay Delay, write func()) {
+	restoreCount := t.restoreCount
 	t.world.After(t.world.DrawDelay(delay), func() {
-		if t.isDown {
+		switch {
+		case restoreCount != t.restoreCount:
+		case t.isDown:
 			t.delayedWrites = append(t.delayedWrites, write)
-		} else {
+		default:
 			write()
 		}
 	})
