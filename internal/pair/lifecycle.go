@@ -104,7 +104,7 @@ func (p *Pair) drawUUID() string {
 func (p *Pair) storeSuperblock() {
 	superblock := p.stored
 	superblock.Membership, superblock.Cursor = p.machine.GetState(), p.verify.cursor
-	if p.isStoring || superblock.Membership == p.stored.Membership {
+	if p.isStoring || p.isClosed || superblock.Membership == p.stored.Membership {
 		return
 	}
 	p.isStoring = true
@@ -149,7 +149,12 @@ func (p *Pair) reportDivergedWrites() {
 func (p *Pair) awaitStored(t *task.Task) error {
 	p.step()
 	// A write in progress may replace the stored state even if that equals the current one.
-	t.WaitUntil(&p.changed, func() bool { return p.storeErr != nil || !p.isStoring && p.stored.Membership == p.machine.GetState() })
+	t.WaitUntil(&p.changed, func() bool {
+		return p.storeErr != nil || p.isClosed || !p.isStoring && p.stored.Membership == p.machine.GetState()
+	})
+	if p.isClosed {
+		return errNotServing
+	}
 	return p.storeErr
 }
 
@@ -209,5 +214,7 @@ func (p *Pair) Stop(t *task.Task) error {
 	p.machine.ReachCheckpoint(p.machine.GetState().Checkpoint + 1) // Also stores the verify cursor.
 	err = errors.Join(err, p.awaitStored(t), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
 	p.awaitReports(t)
+	p.isClosed = true
+	t.WaitUntil(&p.changed, func() bool { return !p.isStoring })
 	return errors.Join(err, t.Offload(p.superblockFile.Close))
 }

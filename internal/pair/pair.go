@@ -76,6 +76,8 @@ type Pair struct {
 	stored    metadata.Superblock
 	storeErr  error
 	isStoring bool
+	// isClosed means that Stop permits no more writes of the superblock.
+	isClosed  bool
 	metaStall store.StallMeter
 	diskStall time.Duration
 	// diskErr is the latest disk failure since this node was last resynced.
