@@ -49,6 +49,8 @@ func TestCommands(t *testing.T) {
 	importing := admin.Status{Volumes: []admin.Volume{newVolume("vm", 4096), newVolume("vm.importing", 4096)}}
 	repaired := []divergence.Report{{Volume: "vm", Offset: 8192, Length: 8192, FirstBlock: 2, BlockCount: 2, DamagedNode: new(membership.NodeB), Repaired: true}}
 	undecided := []divergence.Report{{Volume: "vm", Cause: divergence.Undecided}}
+	lost := []divergence.Report{{Volume: "vm", Cause: divergence.NoGoodCopy}}
+	accepted := []divergence.Report{{Volume: "vm", Cause: divergence.NoGoodCopy, Repaired: true}}
 	for _, test := range []struct {
 		line, input string
 		status      admin.Status
@@ -83,8 +85,11 @@ func TestCommands(t *testing.T) {
 		{line: "verify status --json", output: `"unrepaired_divergence_count": 0`},
 		{line: "verify report --json", output: `"divergences": \[\]`, calls: "ListDivergences"},
 		{line: "verify report --json", reports: undecided, output: `"damaged_node": null`, calls: "ListDivergences"},
-		{line: "repair --source b vm", reports: repaired, output: `0 not repaired`, calls: "Repair {{vm 0 0} b false}"},
-		{line: "repair --source a --dry-run", reports: undecided, output: `1 not repaired`, calls: "Repair {{ 0 0} a true}", exitCode: 1},
+		{line: "repair --source b vm", reports: repaired, output: `0 not repaired`, calls: "Repair {{vm 0 0} b false false}"},
+		{line: "repair --source a --dry-run", reports: undecided, output: `1 not repaired`, calls: "Repair {{ 0 0} a true false}", exitCode: 1},
+		{line: "repair --source a vm --length 4K", reports: lost, output: `Warning: .* Reads of them fail`, calls: "Repair {{vm 0 4096} a false false}", exitCode: 1},
+		{line: "repair --source a vm --length 4K --accept-loss", reports: accepted, output: `Warning: .* node a's old or damaged`, calls: "Repair {{vm 0 4096} a false true}"},
+		{line: "repair --source a vm --accept-loss", output: `requires a VOLUME and --length`, exitCode: 2},
 		{line: "repair --source a vm --length 0", output: `must not be 0`, exitCode: 2},
 		{line: "repair --source c", output: `"a" or "b"`, exitCode: 2},
 		{line: "switchover --json", output: `"role"`, calls: "Switchover"},

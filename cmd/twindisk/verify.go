@@ -81,13 +81,18 @@ func newRepairCommand() *cobra.Command {
 		if err := spec.Source.UnmarshalText([]byte(source)); err != nil {
 			return fmt.Errorf("--source: %w", err)
 		}
+		if spec.AcceptsLoss && spec.Length == 0 {
+			return errors.New("--accept-loss requires a VOLUME and --length: take the range from `twindisk verify report`")
+		}
 		bar := newProgressBar(cmd, "repairing")
 		result, err := node.Repair(cmd.Context(), spec, bar.update)
 		bar.clear()
 		if err != nil {
 			return err
 		}
-		if err = printScanResult(cmd, result, "nothing to repair"); err == nil && countUnrepaired(result.Divergences) > 0 {
+		err = printScanResult(cmd, result, "nothing to repair")
+		explainLostBlocks(cmd, spec, result.Divergences)
+		if err == nil && countUnrepaired(result.Divergences) > 0 {
 			return exitCodeError(exitFinding)
 		}
 		return err
@@ -95,9 +100,24 @@ func newRepairCommand() *cobra.Command {
 	bindScope(cmd, &spec.Scope)
 	cmd.Flags().StringVar(&source, "source", "", "the `NODE` whose copy is right: a or b")
 	cmd.Flags().BoolVar(&spec.DryRun, "dry-run", false, "list the ranges, and overwrite nothing")
+	cmd.Flags().BoolVar(&spec.AcceptsLoss, "accept-loss", false, "also serve NODE's old or damaged content for the no-good-copy blocks in the range")
 	requireFlag(cmd, "source")
 	completeFlag(cmd, "source", "a", "b")
 	return cmd
+}
+
+// explainLostBlocks says what a repair did with the blocks that have no good copy.
+func explainLostBlocks(cmd *cobra.Command, spec admin.RepairSpec, reports []divergence.Report) {
+	for _, report := range reports {
+		if report.Cause != divergence.NoGoodCopy {
+			continue
+		}
+		outcome := "Reads of them fail until the guest overwrites them, or a repair with --accept-loss makes old or damaged content readable."
+		if report.Repaired {
+			outcome = fmt.Sprintf("They now read as node %s's old or damaged content: check the guest's data.", spec.Source)
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: neither node holds the latest write of %d bytes at offset %d of %s. %s\n", report.Length, report.Offset, report.Volume, outcome)
+	}
 }
 
 // bindScope fills scope from cmd's optional VOLUME argument, --offset and --length.

@@ -131,6 +131,8 @@ type RepairSpec struct {
 	Scope
 	Source membership.Node `json:"source"`
 	DryRun bool            `json:"dry_run"`
+	// AcceptsLoss includes the blocks without a good copy, which then read as Source's old or damaged content.
+	AcceptsLoss bool `json:"accepts_loss"`
 }
 
 // Progress is the position of a long operation, in bytes.

@@ -266,13 +266,13 @@ func (p *Pair) restartCycleIfCovered(t *task.Task, s *session) {
 }
 
 // Repair overwrites the other node's copy of the blocks that checksums cannot decide. It
-// includes the blocks without a good copy only if spec has an explicit length.
+// includes the blocks without a good copy only with spec.AcceptsLoss.
 func (p *Pair) Repair(t *task.Task, spec admin.RepairSpec, operation Operation) (admin.ScanResult, error) {
 	s, err := p.awaitComparable(t)
 	if err != nil {
 		return admin.ScanResult{}, err
 	}
-	job := replication.Job{Seed: p.options.Random.Uint64(), Chosen: &spec.Source, AcceptsLoss: spec.Length > 0, DryRun: spec.DryRun}
+	job := replication.Job{Seed: p.options.Random.Uint64(), Chosen: &spec.Source, AcceptsLoss: spec.AcceptsLoss, DryRun: spec.DryRun}
 	return p.scanScope(t, spec.Scope, operation, func(t *task.Task, part volumeRange, isCancelled func() bool, tally *scan.Tally) error {
 		return p.compare(t, s, part.volume, scan.Spec{Blocks: part.blocks, Job: job, IsCancelled: isCancelled}, tally)
 	})

@@ -111,7 +111,9 @@ func TestOperatorAcceptsALostBlock(t *testing.T) {
 	damageBlocks(p, nodeA, 1, 1)
 	damageBlocks(p, nodeB, 1, 1)
 	chosen := p.ReadImage(p.GetImagePath(nodeB, "vm00"), block.Size, block.Size)
-	p.RunScan(nodeA, 0, "repair", "--source", "b", "vm00", "--offset", "4K", "--length", "4K")
+	p.RunScan(nodeA, 1, "repair", "--source", "b", "vm00", "--offset", "4K", "--length", "4K")
+	requireReadFailure(t, p, nodeA, 1)
+	p.RunScan(nodeA, 0, "repair", "--source", "b", "vm00", "--offset", "4K", "--length", "4K", "--accept-loss")
 	p.RequireContent(nodeA, "vm00", block.Size, chosen)
 	requireFindings(t, p, nodeA)
 }
