@@ -109,7 +109,7 @@ run_guests() {
 get_verified_bytes() { "$twindisk" verify status --config "$config" --json | jq .read_bytes; }
 
 measure_cost() {
-  local run rate profile read_bytes start
+  local run rate profile flags read_bytes start
   VOLUME_BYTES=$((128 << 20))
   start_pair
   run_guests peak-4k --prefill --duration 1s >/dev/null
@@ -120,11 +120,12 @@ measure_cost() {
       fio --readonly --rw=read --direct=1 --ioengine=libaio --bs=128k --iodepth=4 --thread --group_reporting --output-format=json - |
       jq --raw-output '"fio: \(.jobs[0].read.bw_bytes / 1e6 | round) MB/s"'
     for rate in 0 "$VERIFY_RATE"; do
-      sed -i -e '/^verify_rate/d' -e "1i verify_rate = '$rate'" "$run_directory"/pair0/[ab]/node.toml
+      sed -i -e "1i verify_rate = '$rate'" -e '/^verify_rate/d' "$run_directory"/pair0/[ab]/node.toml
       start_pair 2>/dev/null
-      for profile in peak saturate; do
+      for profile in "peak --rate ${PEAK_RATE:-20000}" saturate; do
+        read -ra flags <<<"$profile"
         read_bytes=$(get_verified_bytes) start=$EPOCHREALTIME
-        run_guests "$profile" | jq --join-output --arg name "run $run, verify_rate $rate, $profile" \
+        run_guests "${flags[@]}" | jq --join-output --arg name "run $run, verify_rate $rate, $profile" \
           '"\($name): \(.writes_per_second | round) writes/s, p50 \(.write.p50_us | round) us, p99 \(.write.p99_us | round) us"'
         jq --null-input --raw-output "\", verify \(($(get_verified_bytes) - $read_bytes) / ($EPOCHREALTIME - $start) / 1e6 | round) MB/s\""
       done

@@ -74,7 +74,9 @@ func TestDamageWhileDegraded(t *testing.T) {
 	// The peer's return repairs block 5, without a read and long before the cycle gets there.
 	p.StartNodes(nodeB)
 	p.AwaitInSync()
-	p.WaitUntil("no report is open", func() bool { return p.GetStatus(nodeA).UnrepairedDivergences+p.GetStatus(nodeB).UnrepairedDivergences == 0 })
+	p.WaitUntil("no report is open", func() bool {
+		return p.GetStatus(nodeA).UnrepairedDivergences+p.GetStatus(nodeB).UnrepairedDivergences == 0
+	})
 	p.RequireIdentical("vm00")
 	p.RequireContent(nodeA, "vm00", 0, data)
 }
