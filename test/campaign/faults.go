@@ -30,6 +30,14 @@ var nodeFaults = map[string]func(p *pair, victim *node){
 		p.healNetwork()
 		p.startNodes(victim)
 	},
+	// The victim dies amid a flush, behind which later writes wait.
+	"kill-amid-sync": func(p *pair, victim *node) {
+		p.slowSyncs(victim, func() {
+			p.sleepBetween(200, 600)
+			p.crashNodes(syscall.SIGKILL, victim)
+		})
+		p.startNodes(victim)
+	},
 	"pause-short": func(p *pair, victim *node) { pauseNode(p, victim, func() { p.sleepBetween(50, 1200) }) },
 	"pause-long":  func(p *pair, victim *node) { pauseNode(p, victim, func() { serveAlone(p) }) },
 	"cut-from": func(p *pair, victim *node) {
@@ -130,7 +138,8 @@ var pairFaults = map[string]func(p *pair){
 		p.requireNoWrites(func() { p.sleepBetween(4000, 5000) })
 		p.startNodes(stale.peer)
 	},
-	"switchover": (*pair).switchOver,
+	"isolate-long-timeout": isolateWithLongTimeout,
+	"switchover":           (*pair).switchOver,
 	"damage-read-blocks": func(p *pair) {
 		p.damageBlocks(history.ColdOffset, history.ColdLength)
 		p.sleepBetween(0, 1000)
@@ -213,6 +222,27 @@ func restartBoth(p *pair, signal syscall.Signal) {
 	p.startNodes(first)
 	p.sleepBetween(0, []int{100, 4000}[p.random.IntN(2)])
 	p.startNodes(first.peer)
+}
+
+// isolateWithLongTimeout gives the primary timeouts that outlast the takeover, so that only the lease stops its reads.
+func isolateWithLongTimeout(p *pair) {
+	victim := p.primary
+	settings := *victim.config
+	settings.PeerTimeout, settings.TakeoverTimeout = 7*time.Second, 14*time.Second
+	if p.reconfigureNode(victim, &settings); victim != p.primary {
+		p.switchOver()
+	}
+	p.waitUntilInSync()
+	p.waitForWrites()
+	// The guests pause until the takeover, or the victim's reads would wait behind its unfinished writes.
+	p.runStep("drain the guests", p.load.pause)
+	p.cutWitness(bothDirections, victim)
+	p.cutLink()
+	p.sleepBetween(3500, 3500)
+	p.load.resume()
+	serveAlone(p)
+	p.healNetwork()
+	p.reconfigureNode(victim, victim.config)
 }
 
 func cutEverything(p *pair, minimum, maximum int) {

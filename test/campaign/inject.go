@@ -68,6 +68,22 @@ func (p *pair) stopNodesSilently(signal syscall.Signal, nodes ...*node) {
 	}
 }
 
+// slowSyncs slows the syncs of server while during runs. Only a build with PowerLossEdits is affected.
+func (p *pair) slowSyncs(server *node, during func()) {
+	path := powerloss.GetSlowSyncPath(server.configPath)
+	p.runStep("slow the syncs of "+server.name, func(context.Context) error { return os.WriteFile(path, nil, 0o600) })
+	during()
+	p.runStep("remove "+path, func(context.Context) error { return os.Remove(path) })
+}
+
+// reconfigureNode restarts server with settings, and waits until the pair is in sync.
+func (p *pair) reconfigureNode(server *node, settings *config.Node) {
+	p.crashNodes(syscall.SIGTERM, server)
+	p.runStep("save the configuration of "+server.name, func(context.Context) error { return config.Save(server.configPath, settings) })
+	p.startNodes(server)
+	p.waitUntilInSync()
+}
+
 // cutFrom silently holds back what sender sends to its peer.
 func (p *pair) cutFrom(senders ...*node) {
 	for _, sender := range senders {

@@ -29,6 +29,8 @@ const (
 	maxSavedLength = 4 << 20
 	// maxSyncDelay makes a sync slow enough for other operations to overtake it.
 	maxSyncDelay = 4 * time.Millisecond
+	// slowSyncDelay is added to each sync while the file at GetSlowSyncPath exists. It is far below disk_timeout.
+	slowSyncDelay = 400 * time.Millisecond
 	// A saved range is its offset and length, and then its bytes.
 	headerLength = 16
 )
@@ -38,6 +40,14 @@ const (
 func GetDirectory(configPath string) string {
 	return filepath.Join(filepath.Dir(configPath), "unsynced")
 }
+
+// GetSlowSyncPath returns the path of a file whose existence slows the syncs of the node with
+// the configuration at configPath.
+func GetSlowSyncPath(configPath string) string {
+	return filepath.Join(filepath.Dir(configPath), "slow-sync")
+}
+
+func getConfigPath() string { return os.Args[len(os.Args)-1] }
 
 // Segments are named ESCAPED_PATH@SEQUENCE. Paths are relative to the directory of node.toml.
 func getSegmentPrefix(relativePath string) string { return url.QueryEscape(relativePath) + "@" }
@@ -56,7 +66,7 @@ type file struct {
 // WrapFile is called by such a node, whose last argument is its configuration
 // file. It panics on an I/O error.
 func WrapFile(inner store.File, path string, executor eventloop.Executor) store.File {
-	directory := GetDirectory(os.Args[len(os.Args)-1])
+	directory := GetDirectory(getConfigPath())
 	relativePath, err := filepath.Rel(filepath.Dir(directory), path)
 	requireSuccess(errors.Join(err, os.MkdirAll(directory, 0o700)))
 	wrapped := &file{File: inner, executor: executor, prefix: filepath.Join(directory, getSegmentPrefix(relativePath))}
@@ -124,7 +134,11 @@ func (f *file) submitSync(op *store.Op) {
 		}
 		op.OnDone()
 	}
-	f.executor.After(rand.N(maxSyncDelay), func() { f.File.Submit(inner) })
+	delay := rand.N(maxSyncDelay)
+	if _, err := os.Stat(GetSlowSyncPath(getConfigPath())); err == nil {
+		delay += slowSyncDelay
+	}
+	f.executor.After(delay, func() { f.File.Submit(inner) })
 }
 
 func (f *file) closeSegment() {
