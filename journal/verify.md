@@ -59,3 +59,6 @@ A million scattered blocks take 14 s with 4 threads per node, or 70,000 blocks/s
 
 Adopting 4 TB reads it all once, so adopting and then verifying takes two cycles. The benchmark writes an all-unknown checksum summary instead.
 With one loop device per node it reached about 2 GB/s, with four 2.9 GB/s; the fix of the hole search came in between.
+
+That cycle showed that yielding by rate is not enough: 40 scans with 16 chunks each in flight filled the loop devices' queues, and
+guests fell minutes behind. A bound on the bytes in flight over all volumes, or a pace that follows the guests' latency, has not been tried.
