@@ -55,6 +55,7 @@ that of the named scenario with the planted fault. The seeds of the first five w
 | random faults, original seed 22655 | A node that resumed from a pause reported the pause as a disk stall, and was excluded. | Stalls are measured in running time. | `pause-counts-as-disk-stall` |
 | random faults, original seed 83188 | The secondary cleared the intent bit of a write that was still in flight, so a crash left a stale checksum and a false alarm. | Regions in doubt keep their bits. | `intent-cleared-under-write` |
 | random faults, original seed 23828 | A stopping node closed the superblock during a write of it. | It waits for the write, and starts no other. | none |
+| random faults, original seed 91906 | A deletion that failed on a full secondary left the catalogs different while in sync. | The session ends, and the next one applies it (`TestFailedDeletionReachesPeer`). | none |
 | `TestTwoBadDisksRecover` | `status` did not name a failed disk. | It does. | none |
 | reading | A torn superblock copy stayed torn, so the next write could tear the other. | Reading repairs it (`TestSuperblockDamage`). | none |
 | reading | A slow seal of an abandoned exclusion could finish a later one early. | Exclusions are numbered. | none, and no test |

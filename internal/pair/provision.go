@@ -147,6 +147,9 @@ func (p *Pair) commitCatalog(t *task.Task, change func() (metadata.Catalog, erro
 	if err = p.applyEverywhere(t, next); err != nil && len(next.Volumes) >= len(previous.Volumes) {
 		err = errors.Join(err, p.applyEverywhere(t, previous))
 	}
+	if s := p.session; err != nil && s != nil && !p.catalog.Equal(previous) {
+		p.closeSession(s, err) // The change cannot be undone, and the next session gives it to the peer.
+	}
 	return err
 }
 

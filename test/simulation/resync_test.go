@@ -196,3 +196,13 @@ func TestTwoForcedPromotionsLeaveOneDiverged(t *testing.T) {
 		c.requireDivergedUntilDiscard(c.record.Primary.Peer())
 	})
 }
+
+func TestFailedDeletionReachesPeer(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.createVolume("deleted", 1<<20)
+		c.breakDisk(c.secondary, "full")
+		c.Hosts[c.secondary].Disk.Faults.PathSuffix = catalogPath
+		requireErrorText(c.command(c.primary, func(t *task.Task, p *pair.Pair) error { return p.DeleteVolume(t, "deleted") }), "no space")
+		c.requireRecovery()
+	})
+}
