@@ -55,7 +55,8 @@ func RunTests(m *testing.M) {
 	os.Exit(code)
 }
 
-func getExecutable() string { return filepath.Join(binaryDirectory, "twindisk") }
+// GetExecutable returns the path of the twindisk program that RunTests has built.
+func GetExecutable() string { return filepath.Join(binaryDirectory, "twindisk") }
 
 // Pair is a running pair with its witness, under $TMPDIR. Its methods fail the test on any error.
 type Pair struct {
@@ -78,7 +79,7 @@ func Start(t *testing.T, volumeCount int, volumeSize int64, configure ...func(*c
 		require.NoError(t, os.RemoveAll(directory))
 	})
 	require.NoError(t, cluster.Up(t.Context(), cluster.Options{
-		Directory: directory, Executable: getExecutable(), Volumes: volumeCount, VolumeSize: volumeSize,
+		Directory: directory, Executable: GetExecutable(), Volumes: volumeCount, VolumeSize: volumeSize,
 		Configure: func(node *config.Node) {
 			// These tests are not about failure detection, so a busy machine must not exclude a node.
 			node.PeerTimeout, node.TakeoverTimeout, node.DiskTimeout = 2*time.Second, 4*time.Second, 30*time.Second
@@ -115,7 +116,7 @@ func (c *Command) AwaitExitCode() int {
 // StartCommand starts `twindisk arguments...` for node.
 func (p *Pair) StartCommand(node membership.Node, arguments ...string) *Command {
 	arguments = append([]string{"--config=" + p.GetPath(node, "node.toml")}, arguments...)
-	command := &Command{Cmd: exec.CommandContext(p.t.Context(), getExecutable(), arguments...)}
+	command := &Command{Cmd: exec.CommandContext(p.t.Context(), GetExecutable(), arguments...)}
 	command.Stdout, command.Stderr = &command.Output, &command.ErrorOutput
 	require.NoError(p.t, command.Start())
 	return command
@@ -214,7 +215,7 @@ func (p *Pair) StopNodes(signal syscall.Signal, nodes ...membership.Node) {
 func (p *Pair) StartNodes(nodes ...membership.Node) {
 	p.t.Helper()
 	for _, node := range nodes {
-		_, err := cluster.StartNode(getExecutable(), p.GetPath(node, "node.toml"))
+		_, err := cluster.StartNode(GetExecutable(), p.GetPath(node, "node.toml"))
 		require.NoError(p.t, err)
 	}
 	for _, node := range nodes {

@@ -1,0 +1,120 @@
+// Package format checks that this version opens and resyncs the data directories of every release.
+//
+// The archives in testdata are never regenerated. A release that changes the format adds one:
+//
+//	go test ./test/format -run Current -output "$PWD/test/format/testdata/format-2.tar.gz"
+package format
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/block"
+	"twindisk/internal/cluster"
+	"twindisk/internal/membership"
+	"twindisk/test/verify/pairtest"
+)
+
+const nodeA, nodeB = pairtest.A, pairtest.B
+
+var outputPath = flag.String("output", "", "the absolute path at which TestCurrentFormat keeps its archive")
+
+func TestMain(m *testing.M) { pairtest.RunTests(m) }
+
+func TestReleasedFormats(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob("testdata/*.tar.gz")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			absolutePath, err := filepath.Abs(path)
+			require.NoError(t, err)
+			checkArchive(t, absolutePath)
+		})
+	}
+}
+
+// TestCurrentFormat keeps the generator working.
+func TestCurrentFormat(t *testing.T) {
+	t.Parallel()
+	path := cmp.Or(*outputPath, filepath.Join(t.TempDir(), "current.tar.gz"))
+	require.NoFileExists(t, path, "a frozen archive is never replaced")
+	writeArchive(t, path)
+	checkArchive(t, path)
+}
+
+// runTar runs tar in the directory that holds both nodes' directories.
+func runTar(t *testing.T, p *pairtest.Pair, arguments ...string) {
+	command := exec.CommandContext(t.Context(), "tar", arguments...)
+	command.Dir = p.GetPath(nodeA, "..")
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+// restoreArchive returns a stopped pair with the archive's data directories, new keys and an empty witness.
+func restoreArchive(t *testing.T, archivePath string) *pairtest.Pair {
+	p := pairtest.Start(t, 0, 0)
+	require.NoError(t, cluster.Down(t.Context(), p.Directory))
+	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(cluster.WitnessConfigPath(p.Directory)), "etcd")))
+	for _, node := range pairtest.Nodes {
+		require.NoError(t, os.RemoveAll(p.GetPath(node, "metadata")))
+	}
+	runTar(t, p, "--extract", "--gzip", "--no-same-owner", "--file", archivePath)
+	return p
+}
+
+// listReports gives each of node's reports as "VOLUME FIRST+COUNT CAUSE DAMAGED_NODE REPAIRED".
+func listReports(p *pairtest.Pair, node membership.Node) (lines []string) {
+	for _, report := range p.ListReports(node) {
+		lines = append(lines, fmt.Sprint(report.Volume, " ", report.FirstBlock, "+", report.BlockCount, " ", report.Cause, " ", report.DamagedNode, " ", report.Repaired))
+	}
+	return lines
+}
+
+func checkArchive(t *testing.T, archivePath string) {
+	p := restoreArchive(t, archivePath)
+	reports := []string{"vm00 2+1 checksum-mismatch b true", "vm00 7+1 no-good-copy a false", "vm00 7+1 no-good-copy <nil> false"}
+
+	// Without peer and witness, node a can only show what it has loaded.
+	p.StartNodes(nodeA)
+	require.Equal(t, admin.Primary, p.GetStatus(nodeA).Role)
+	require.ElementsMatch(t, reports, listReports(p, nodeA))
+
+	require.NoError(t, cluster.Up(t.Context(), cluster.Options{Directory: p.Directory, Executable: pairtest.GetExecutable()}))
+	require.Equal(t, nodeA, p.AwaitInSync())
+	resync := p.GetStatus(nodeA).Resync
+	require.EqualValues(t, (dirtyBlockCount+1)*block.Size, resync.CopiedBytes)
+	require.Less(t, resync.TotalBytes, int64(vm00Size), "vm00's metadata was discarded as unusable")
+
+	p.RunScan(nodeA, 1, "verify", "run")
+	reports = append(reports, "vm00 100+1 checksum-mismatch a true")
+	for _, node := range pairtest.Nodes {
+		p.WaitUntil("the damaged block is reported", func() bool { return slices.Contains(listReports(p, node), reports[len(reports)-1]) })
+		require.ElementsMatch(t, reports, listReports(p, node))
+	}
+
+	vm00, vm01 := generateBlocks(0, vm00BlockCount, mirroredVersion), generateBlocks(0, vm01BlockCount, mirroredVersion)
+	copy(vm00[firstDirtyBlock*block.Size:], generateBlocks(firstDirtyBlock, dirtyBlockCount, degradedVersion))
+	copy(vm01[suspectBlock*block.Size:], generateBlocks(suspectBlock, 1, degradedVersion))
+	requireContent := func(primary membership.Node) {
+		const lostOffset = lostBlock * block.Size
+		p.RequireContent(primary, "vm00", 0, vm00[:lostOffset])
+		p.RequireContent(primary, "vm00", lostOffset+block.Size, vm00[lostOffset+block.Size:])
+		p.RequireContent(primary, "vm01", 0, vm01)
+		_, err := p.ReadVolume(primary, "vm00", lostOffset, block.Size)
+		require.Error(t, err, "a lost block must stay unreadable")
+	}
+	requireContent(nodeA)
+	p.RunCommand(nodeA, 0, "switchover")
+	requireContent(p.AwaitInSync())
+}
