@@ -37,7 +37,7 @@ func (s *Spinner) Relax() {
 	s.Reschedule()
 }
 
-// Reschedule passes through Go's scheduler when that is due. A loop that is too busy to Relax calls it.
+// Reschedule passes through Go's scheduler when that is due.
 func (s *Spinner) Reschedule() {
 	if now := time.Since(start); now-s.rescheduledAt > rescheduleInterval {
 		s.rescheduledAt = now

@@ -8,8 +8,13 @@ import (
 	"twindisk/internal/cpu"
 )
 
-// pollInterval bounds how long a non-empty ready queue postpones polling.
-const pollInterval = 30 * time.Microsecond
+const (
+	// pollInterval bounds how long a non-empty ready queue postpones polling.
+	pollInterval = 30 * time.Microsecond
+	// After a longTurn a worker yields its CPU, since it may never reach its spin loop.
+	// Yielding after short turns as well made p99 worse under fio.
+	longTurn = 100 * time.Microsecond
+)
 
 type workerState uint8
 
@@ -77,21 +82,26 @@ func (w *worker) runTurn(loop *Loop, start time.Duration) {
 	w.isInTurn = true
 	loop.beginTurnLocked()
 	g.watchdog.postpone(start)
-	wakeUp, isBusy := g.planWakeUp(), g.spin.isBusy
+	wakeUp, isBusy, isSpinning := g.planWakeUp(), g.spin.isBusy, g.spin.window > 0
 	g.mutex.Unlock()
 	wakeUp.deliver()
 
 	loop.runTurn()
 
 	duration := readMonotonic() - start
-	if isBusy {
-		w.spinner.Reschedule()
-	}
 	g.mutex.Lock()
 	loop.endTurnLocked()
 	g.spin.addTurn(duration)
 	w.isInTurn = false
 	w.setState(active)
+	if isBusy {
+		g.mutex.Unlock()
+		if isSpinning && duration > longTurn {
+			w.spinner.Relax()
+		}
+		w.spinner.Reschedule()
+		g.mutex.Lock()
+	}
 }
 
 // spinUntil spins, without the mutex, until isReady holds or the spin window has passed since start.

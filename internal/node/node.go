@@ -58,6 +58,7 @@ type node struct {
 func Run(ctx context.Context, settings *config.Node) error {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel})).With("pair", settings.Pair, "node", settings.Node)
 	slog.SetDefault(logger)
+	tuneRuntime()
 	n := &node{config: settings, logger: logger}
 	err := n.start(ctx)
 	if err == nil {

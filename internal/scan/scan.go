@@ -29,8 +29,8 @@ const (
 	// takes at least yieldChunkTime, plus its size at yieldRate bytes per second. A rate,
 	// unlike a lower depth, does not make a resync slower on a longer link.
 	guestQuietPeriod = 100 * time.Millisecond
-	yieldChunkTime   = 200 * time.Microsecond
-	yieldRate        = 150e6
+	yieldChunkTime   = 400 * time.Microsecond
+	yieldRate        = 75e6
 )
 
 // ErrCancelled ends a scan whose Spec.IsCancelled returned true.
