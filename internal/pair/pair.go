@@ -153,6 +153,9 @@ func (p *Pair) tick() {
 	var peerStall time.Duration
 	for _, v := range p.volumes {
 		p.diskStall, peerStall = max(p.diskStall, v.DiskStall.Measure(runningTime)), max(peerStall, v.PeerStall.Measure(runningTime))
+		if v.HasPeerReplied.Swap(false) && p.session != nil {
+			p.session.repliedAt = now - p.getTickInterval()
+		}
 	}
 	if p.session != nil {
 		p.watchSession(p.session, peerStall, now)

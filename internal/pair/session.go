@@ -31,6 +31,8 @@ type session struct {
 
 	// heardAt dates the latest input, and echoedAt the latest message known to have reached the secondary.
 	heardAt, echoedAt time.Duration
+	// repliedAt is a lower bound on the time of the latest reply on a volume's link.
+	repliedAt time.Duration
 	// echo is the SentAt of the primary's latest message.
 	echo          time.Duration
 	peerDiskStall time.Duration
@@ -117,6 +119,10 @@ func (p *Pair) watchSession(s *session, peerStall, now time.Duration) {
 	timeout := options.TakeoverTimeout
 	if isPrimary && s.isAccepted {
 		timeout = options.PeerTimeout
+		// A saturated link drops heartbeats, and two TCP retransmission timeouts exceed PeerTimeout.
+		if s.repliedAt > s.echoedAt && now-s.repliedAt <= timeout {
+			timeout = options.TakeoverTimeout / 2
+		}
 		p.send(s, &wire.Message{})
 	}
 	switch {

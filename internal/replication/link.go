@@ -180,6 +180,9 @@ func (l *link) handleHeader() error {
 		if op == nil || op.link != l || !op.awaitsPeer {
 			return fmt.Errorf("unexpected frame: a reply to request %d", header.Sequence)
 		}
+		if !v.HasPeerReplied.Load() {
+			v.HasPeerReplied.Store(true)
+		}
 		l.op, op.reply = op, nil
 		if header.PayloadLength > 0 {
 			op.reply = make([]byte, header.PayloadLength)

@@ -80,6 +80,8 @@ type Volume struct {
 	*task.Scheduler
 	// DiskStall and PeerStall measure the operations that wait for the local disk and for the peer.
 	DiskStall, PeerStall store.StallMeter
+	// HasPeerReplied is set by every reply on the link. Any goroutine may clear it.
+	HasPeerReplied atomic.Bool
 	// KeepsAllocated makes resync and repair write zeros instead of punching holes. It is set before use.
 	KeepsAllocated bool
 
