@@ -24,6 +24,8 @@ var volumeNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,47}$`)
 // Catalog lists a pair's volumes by ascending ID. It is treated as immutable.
 type Catalog struct {
 	Volumes []CatalogEntry `json:"volumes"`
+	// Deleting is set only in the file, while a deleted volume's files are being removed.
+	Deleting *CatalogEntry `json:"deleting,omitempty"`
 }
 
 // CatalogEntry describes one volume.
@@ -66,6 +68,9 @@ func (c Catalog) Validate() error {
 			return err
 		}
 	}
+	if c.Deleting != nil {
+		return c.Deleting.Validate()
+	}
 	return nil
 }
 
@@ -79,14 +84,14 @@ func (c Catalog) Find(name string) (CatalogEntry, bool) {
 
 // Without returns the catalog without the volume with name.
 func (c Catalog) Without(name string) Catalog {
-	return Catalog{slices.DeleteFunc(slices.Clone(c.Volumes), func(entry CatalogEntry) bool { return entry.Name == name })}
+	return Catalog{Volumes: slices.DeleteFunc(slices.Clone(c.Volumes), func(entry CatalogEntry) bool { return entry.Name == name })}
 }
 
 // With returns the catalog with entry in place of any volume of its name.
 func (c Catalog) With(entry CatalogEntry) Catalog {
 	volumes := append(c.Without(entry.Name).Volumes, entry)
 	slices.SortFunc(volumes, func(a, b CatalogEntry) int { return cmp.Compare(a.ID, b.ID) })
-	return Catalog{volumes}
+	return Catalog{Volumes: volumes}
 }
 
 // Equal reports whether the catalogs have the same entries.

@@ -34,6 +34,7 @@ func (p *Pair) Start(t *task.Task) error {
 		TakeoverTimeout: options.TakeoverTimeout, CatchUpTimeout: options.IOHoldTimeout * 2 / 3,
 	}, p.stored.Membership, p.Now())
 	p.verify.cursor = p.stored.Cursor
+	p.finishDeletion(t)
 	if err := task.ForEach(t, p.catalog.Volumes, volumeParallelism, p.openVolume); err != nil {
 		return err
 	}

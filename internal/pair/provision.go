@@ -54,15 +54,11 @@ func (p *Pair) planVolume(t *task.Task, spec admin.VolumeSpec) (metadata.Catalog
 		return entry, err
 	}
 	path, isEmpty := p.getPaths(entry).Image, false
-	v, err := p.withFiles(t, entry, func(t *task.Task, v *volume, imageSize int64) error {
+	v, err := p.withFiles(t, entry, func(_ *task.Task, _ *volume, imageSize int64) error {
 		if isEmpty = imageSize == 0; isEmpty && spec.Provisioning == admin.Adopted {
 			return fmt.Errorf("%s is missing or empty, so there is nothing to adopt", path)
 		} else if spec.Provisioning == admin.Adopted {
 			entry.Size = imageSize
-		} else if spec.Paths[p.options.Self] == "" && imageSize > 0 {
-			if hasData, err := v.HasData(t, imageSize); hasData || err != nil {
-				return errors.Join(fmt.Errorf("%s exists and holds data: adopt it or remove it", path), err)
-			}
 		}
 		return entry.Validate()
 	})

@@ -198,15 +198,8 @@ func (p *Pair) applyCatalog(t *task.Task, catalog metadata.Catalog, content repl
 	}
 	for _, v := range p.listVolumes() {
 		if entry, _ := catalog.Find(v.entry.Name); entry.ID != v.entry.ID {
-			if err := p.storeCatalog(t, p.catalog.Without(v.entry.Name)); err != nil {
+			if err := p.deleteVolume(t, v); err != nil {
 				return err
-			}
-			// No scan will ever find the volume's reported ranges equal.
-			p.queueResolution(wire.Resolution{Scope: admin.Scope{Volume: v.entry.Name, Length: v.entry.Size}, Before: p.stampReport(p.options.WallClock())})
-			// The image of an unfinished adoption still belongs to the operator.
-			isOurs := v.getOrigin() == nil
-			if err := errors.Join(p.closeVolume(t, v), p.removeFiles(t, v.entry, isOurs)); err != nil {
-				p.logger.Warn("cannot remove the files of a deleted volume", "volume", v.entry.Name, "error", err)
 			}
 		}
 	}
@@ -224,11 +217,57 @@ func (p *Pair) applyCatalog(t *task.Task, catalog metadata.Catalog, content repl
 	return nil
 }
 
+func (p *Pair) deleteVolume(t *task.Task, v *volume) error {
+	remaining := p.catalog.Without(v.entry.Name)
+	remaining.Deleting = new(v.entry)
+	if err := p.storeCatalog(t, remaining); err != nil {
+		return err
+	}
+	// No scan will ever find the volume's reported ranges equal.
+	p.queueResolution(wire.Resolution{Scope: admin.Scope{Volume: v.entry.Name, Length: v.entry.Size}, Before: p.stampReport(p.options.WallClock())})
+	if err := p.closeVolume(t, v); err != nil {
+		p.logger.Warn("cannot close a deleted volume", "volume", v.entry.Name, "error", err)
+	}
+	p.finishDeletion(t)
+	return nil
+}
+
+// finishDeletion removes the files of the volume that the catalog lists as being deleted, also after a crash.
+func (p *Pair) finishDeletion(t *task.Task) {
+	entry := p.catalog.Deleting
+	if entry == nil {
+		return
+	}
+	p.catalog.Deleting = nil
+	// The image of an unfinished adoption still belongs to the operator.
+	isOurs := entry.Provisioning != admin.Adopted || entry.ReadySize > 0
+	if err := errors.Join(p.removeFiles(t, *entry, isOurs), p.storeCatalog(t, p.catalog)); err != nil {
+		p.logger.Warn("cannot remove the files of a deleted volume", "volume", entry.Name, "error", err)
+	}
+}
+
+// requireNoData keeps a new volume from erasing an image that is already in the data directory.
+func (p *Pair) requireNoData(t *task.Task, v *volume, imageSize int64) error {
+	if v.entry.Provisioning == admin.Adopted || v.entry.Paths[p.options.Self] != "" || imageSize == 0 {
+		return nil
+	}
+	hasData, err := v.HasData(t, imageSize)
+	if hasData {
+		return fmt.Errorf("%s exists and holds data: adopt it or remove it", p.getPaths(v.entry).Image)
+	}
+	return err
+}
+
 func (p *Pair) createVolume(t *task.Task, entry metadata.CatalogEntry, content replication.Content) error {
 	if content == replication.Erased && entry.Provisioning != admin.Sparse {
 		content = replication.Foreign // Its initialization writes or compares every block.
 	}
 	v, err := p.withFiles(t, entry, func(t *task.Task, v *volume, imageSize int64) error {
+		if content != replication.Outdated {
+			if err := p.requireNoData(t, v, imageSize); err != nil {
+				return err
+			}
+		}
 		err := v.Create(t, entry.Size, content)
 		if err == nil && content == replication.Outdated && imageSize == 0 && v.KeepsAllocated {
 			err = v.Allocate(t)
