@@ -208,20 +208,3 @@ func (p *Pair) handleHello(s *session, hello *membership.Hello) (err error) {
 	}
 	return nil
 }
-
-// call runs a procedure on the peer.
-func (p *Pair) call(t *task.Task, s *session, request wire.Request) (*wire.Reply, error) {
-	s.lastRequestID++
-	request.ID = s.lastRequestID
-	p.send(s, &wire.Message{Request: &request})
-	t.WaitUntil(&p.changed, func() bool { return s.err != nil || s.replies[request.ID] != nil })
-	if s.err != nil {
-		return nil, s.err
-	}
-	reply := s.replies[request.ID]
-	delete(s.replies, request.ID)
-	if reply.Error != "" {
-		return nil, fmt.Errorf("node %s: %s", p.options.Self.Peer(), reply.Error)
-	}
-	return reply, nil
-}

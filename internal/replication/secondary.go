@@ -5,8 +5,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/block"
-	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/internal/wire"
 )
@@ -64,22 +62,6 @@ func (v *Volume) advanceSecondary(op *operation) {
 			v.failDisk(op.localErr)
 		}
 		v.reply(op, nil, op.localErr)
-	}
-}
-
-func (v *Volume) answerScan(t *task.Task, op *operation) ([]byte, error) {
-	blocks := op.header.Blocks
-	switch op.header.Type {
-	case wire.Examine:
-		return wire.EncodeStates(v.examineLocal(t, blocks, op.claim.Buffer, op.header.Argument)), nil
-	case wire.Fetch:
-		content := op.claim.Buffer[:blocks.Count*block.Size]
-		return content, v.runOnImage(t, &store.Op{Kind: store.Read, Offset: blocks.First * block.Size, Data: content})
-	case wire.Map:
-		dataMap, err := v.mapLocal(t, blocks)
-		return dataMap.Encode(), err
-	default:
-		return nil, v.markLost(t, blocks)
 	}
 }
 

@@ -10,7 +10,8 @@
 //	link.go       carry its frames
 //	secondary.go  check its digest, record it as in doubt, reply Received, write
 //	              it, and reply Done
-//	apply.go      on either node: epoch order, intent bit, disk write, checksums, sync
+//	apply.go      on either node: epoch order, intent bit, disk write, checksums
+//	syncer.go     on either node: the sync of a flush or a FUA write
 //
 // The primary holds a write's lock until both nodes have completed it. So at most
 // one version of a block is in flight, the secondary needs no overlap order, and

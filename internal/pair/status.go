@@ -1,0 +1,46 @@
+package pair
+
+import (
+	"fmt"
+	"time"
+
+	"twindisk/internal/admin"
+)
+
+// GetStatus returns the node's view of itself. It waits for nothing, so it answers while a disk hangs.
+func (p *Pair) GetStatus() admin.Status {
+	record, s := p.machine.GetState().Record, p.session
+	status := admin.Status{
+		Pair: p.options.PairName, Node: p.options.Self, Role: admin.Secondary, State: admin.NoQuorum, Term: record.Term,
+		Serving: p.policy.Serve && p.presented.Tenure == record.Tenure, PeerConnected: p.machine.HasSession(), WitnessReachable: p.machine.IsWitnessReachable(),
+		Problems: p.machine.ListProblems(), DirtyBytes: p.getUnsyncedBytes(), Resync: p.getResyncStatus(), Verify: p.getVerifyStatus(),
+		Counters: admin.Counters{DigestFailures: p.shared.DigestFailures.Load(), DiskErrors: p.shared.DiskErrors.Load(), Reconnects: p.reconnectCount},
+	}
+	if p.machine.IsPrimary() {
+		status.Role = admin.Primary
+	}
+	switch {
+	case p.machine.IsInSync() && (status.Serving || status.Role == admin.Secondary):
+		status.State = admin.InSync
+	case status.PeerConnected && (s.plan.Resync || s.isReady):
+		status.State = admin.Resyncing
+	case status.Serving || record.Degraded && status.Role == admin.Secondary:
+		status.State = admin.Degraded
+	}
+	if !status.PeerConnected && p.connectProblem != "" {
+		status.Problems = append(status.Problems, "the latest attempt to connect ended with: "+p.connectProblem)
+	}
+	if p.diskErr != nil && !p.machine.IsInSync() {
+		status.Problems = append(status.Problems, fmt.Sprintf("this node's disk has failed (%v): check the disk and its free space", p.diskErr))
+	}
+	if p.diskStall > p.options.DiskTimeout {
+		status.Problems = append(status.Problems, fmt.Sprintf("a disk operation has been pending for %v: check the disk", p.diskStall.Round(time.Second)))
+	}
+	status.CanFailOver = len(status.Problems) == 0
+	status.Divergences, status.UnrepairedDivergences = p.log.Count()
+	status.PoolUsedBytes, status.PoolSizeBytes = p.options.Pool.GetUsage()
+	for _, v := range p.volumes {
+		status.Volumes = append(status.Volumes, admin.Volume{VolumeSpec: v.entry.VolumeSpec, ReadySize: v.entry.ReadySize})
+	}
+	return status
+}

@@ -1,0 +1,133 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"twindisk/internal/checksum"
+	"twindisk/internal/envelope"
+	"twindisk/internal/metadata"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/task"
+	"twindisk/internal/wire"
+)
+
+// This file loads and stores a volume's block sets, checksum summary and intent bits.
+
+func (v *Volume) loadState(t *task.Task) error {
+	var state metadata.VolumeState
+	var summary []byte
+	err := t.Offload(func() (err error) {
+		if state, err = metadata.ReadVolumeState(v.shared.Files, v.paths.State, v.id); err == nil {
+			summary, err = v.shared.Files.ReadFile(v.paths.Summary)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for set, encoded := range map[*rangeset.Set][]byte{&v.dirty: state.Dirty, &v.suspect: state.Suspect, &v.lost: state.Lost} {
+		decoded, err := rangeset.Decode(encoded)
+		if err != nil {
+			return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
+		}
+		set.AddSet(decoded)
+	}
+	if v.table, err = checksum.Open(v.tableFile, v.Executor, v.shared.Checksums, v.id, summary); err != nil && !errors.Is(err, envelope.ErrNewerFormat) {
+		return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
+	}
+	v.savedUnsynced = v.CountUnsynced()
+	return err
+}
+
+// SaveState stores the volume's block sets. The in-doubt set is stored as dirty.
+func (v *Volume) SaveState(t *task.Task) error {
+	v.savingState.Lock(t)
+	defer v.savingState.Unlock()
+	defer v.DiskStall.End(v.DiskStall.Begin())
+	var dirty rangeset.Set
+	dirty.AddSet(&v.dirty)
+	addRanges(&dirty, v.inDoubt[:]...)
+	state := metadata.VolumeState{VolumeID: v.id, Dirty: dirty.Encode(), Suspect: v.suspect.Encode(), Lost: v.lost.Encode()}
+	v.savedUnsynced = dirty.CountUnion(&v.suspect)
+	return t.Offload(func() error { return state.Write(v.shared.Files, v.paths.State) })
+}
+
+// SaveResyncProgress stores the block sets if they have shrunk, so that a restart does not compare those blocks again.
+func (v *Volume) SaveResyncProgress(t *task.Task) error {
+	if v.CountUnsynced() >= v.savedUnsynced {
+		return nil
+	}
+	err := v.SaveState(t)
+	v.savedUnsynced = v.CountUnsynced() // Without the in-doubt set, which is never empty under load.
+	return err
+}
+
+// flushMetadata makes the block sets and the checksums durable.
+func (v *Volume) flushMetadata(t *task.Task) error {
+	err := v.SaveState(t)
+	if err != nil {
+		return err
+	}
+	v.savingSummary.Lock(t)
+	defer v.savingSummary.Unlock()
+	var summary []byte
+	t.Await(func(resume func()) {
+		v.table.Flush(func(content []byte, flushErr error) {
+			summary, err = content, flushErr
+			resume()
+		})
+	})
+	if err == nil {
+		err = t.Offload(func() error { return v.shared.Files.WriteFile(v.paths.Summary, summary) })
+	}
+	if err != nil {
+		return fmt.Errorf("write the checksum table of volume %s: %w", v.name, err)
+	}
+	return nil
+}
+
+// ClearIdleIntent clears the intent bits of the regions that have had no write
+// since its previous call. With isFinal, the volume is drained and all are cleared.
+func (v *Volume) ClearIdleIntent(t *task.Task, isFinal bool) error {
+	if isFinal {
+		v.intent.FindIdle()
+	} else {
+		// On the secondary, a write in doubt may still be on its way to the disk.
+		for _, blocks := range slices.Concat(v.inDoubt[:]...) {
+			v.intent.Retain(blocks)
+		}
+	}
+	for _, op := range v.unfinished {
+		if op.changesData() {
+			v.intent.Mark(op.header.Blocks)
+		}
+	}
+	idle := v.intent.FindIdle()
+	if idle.IsEmpty() && !isFinal {
+		return nil
+	}
+	if _, err := v.execute(t, onLocal, wire.Header{Type: wire.Sync}, nil); err != nil {
+		return fmt.Errorf("sync volume %s: %w", v.name, err)
+	}
+	if err := v.flushMetadata(t); err != nil {
+		return err
+	}
+	return v.intent.Clear(t, idle)
+}
+
+func (v *Volume) markLost(t *task.Task, blocks rangeset.Range) error {
+	v.lost.Add(blocks)
+	return v.SaveState(t)
+}
+
+// unmarkLost follows a write over lost blocks. The new content is durable before
+// the mark is removed, or a power loss could expose the old one.
+func (v *Volume) unmarkLost(t *task.Task, blocks rangeset.Range) error {
+	if _, err := v.execute(t, onLocal, wire.Header{Type: wire.Sync}, nil); err != nil {
+		return err
+	}
+	v.lost.Remove(blocks)
+	return v.SaveState(t)
+}
