@@ -1,4 +1,8 @@
+// Package ordering decides when an operation may start: after the operations that
+// it overlaps, and after the flushes before it. It performs no I/O.
 package ordering
+
+import "twindisk/internal/fifo"
 
 // Epochs starts writes and flushes in arrival order, such that a flush starts only
 // after all earlier writes have left, and a write only after all earlier flushes
@@ -7,7 +11,7 @@ type Epochs[T any] struct {
 	// Start is called once for each item. It may call Enter and Leave.
 	Start func(item T)
 
-	waiting       Queue[epochEntry[T]]
+	waiting       fifo.Queue[epochEntry[T]]
 	activeCount   int
 	activeIsFlush bool
 	starting      bool

@@ -3,6 +3,7 @@ package ordering
 import (
 	"slices"
 
+	"twindisk/internal/fifo"
 	"twindisk/internal/rangeset"
 )
 
@@ -14,7 +15,7 @@ type Locks[T comparable] struct {
 	Grant func(owner T)
 
 	entries  []lockEntry[T]
-	granted  Queue[T]
+	granted  fifo.Queue[T]
 	granting bool
 }
 

@@ -40,11 +40,11 @@ func (v *Volume) startLocal(op *operation) {
 	case v.intent.Mark(op.header.Blocks) && !v.table.IsCongested():
 		v.submitWrite(op)
 	default:
-		v.goAwaitMetadata(op)
+		v.submitAfterMetadata(op)
 	}
 }
 
-func (v *Volume) goAwaitMetadata(op *operation) {
+func (v *Volume) submitAfterMetadata(op *operation) {
 	v.Go(func(t *task.Task) {
 		token := v.DiskStall.Begin()
 		err := v.intent.Persist(t)

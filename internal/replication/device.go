@@ -12,7 +12,7 @@ func (v *Volume) Size() int64 { return v.guestSize.Load() }
 
 // Admit implements block.Device.
 func (v *Volume) Admit(request *block.Request) bool {
-	op := v.prepare(request)
+	op := v.prepareOperation(request)
 	if !v.account.Acquire(&op.claim) {
 		return false
 	}
@@ -20,8 +20,8 @@ func (v *Volume) Admit(request *block.Request) bool {
 	return true
 }
 
-// prepare creates the operation for request, and sizes its buffer.
-func (v *Volume) prepare(request *block.Request) *operation {
+// prepareOperation creates the operation for request, and sizes its buffer.
+func (v *Volume) prepareOperation(request *block.Request) *operation {
 	op := v.newOperation()
 	op.request, request.DeviceState = request, op
 	op.claim.Size = 0
@@ -68,7 +68,7 @@ func (v *Volume) Submit(request *block.Request) {
 		v.held.Push(op)
 		return
 	}
-	v.start(op)
+	v.startOperation(op)
 }
 
 // Release implements block.Device.
@@ -84,7 +84,7 @@ func (v *Volume) canStart(op *operation) bool {
 	return !v.policy.Paused && (v.isWritable() || isRead && v.isServing())
 }
 
-func (v *Volume) start(op *operation) {
+func (v *Volume) startOperation(op *operation) {
 	v.activeCount++
 	op.abortCount = v.abortCount
 	switch {
@@ -155,7 +155,7 @@ func (v *Volume) zeroUnaligned(t *task.Task, parent *operation) {
 		if offset%block.Size != 0 || part.Length == 0 {
 			part.Op, part.Length = block.OpWrite, min(end-offset, block.Size-offset%block.Size)
 		}
-		op := v.prepare(part)
+		op := v.prepareOperation(part)
 		op.abortCount = parent.abortCount
 		v.activeCount++
 		t.Await(func(resume func()) {

@@ -21,17 +21,17 @@ func (v *Volume) recordInDoubt(blocks rangeset.Range) {
 	} else {
 		v.inDoubt[1] = append(current, blocks)
 	}
-	v.oweRotations()
+	v.scheduleRotations()
 }
 
-func (v *Volume) oweRotations() {
-	if v.rotationsOwed.Load() != int32(len(v.inDoubt)) {
-		v.rotationsOwed.Store(int32(len(v.inDoubt)))
+func (v *Volume) scheduleRotations() {
+	if v.pendingRotations.Load() != int32(len(v.inDoubt)) {
+		v.pendingRotations.Store(int32(len(v.inDoubt)))
 	}
 }
 
 // NeedsCheckpoint reports whether the volume has recent writes. Any goroutine may call it.
-func (v *Volume) NeedsCheckpoint() bool { return v.rotationsOwed.Load() > 0 }
+func (v *Volume) NeedsCheckpoint() bool { return v.pendingRotations.Load() > 0 }
 
 // SyncOlderGeneration makes the older generation of the in-doubt set durable on
 // both nodes. It closes no epoch, so it delays no write.
@@ -44,7 +44,7 @@ func (v *Volume) SyncOlderGeneration(t *task.Task) error {
 	if v.link != link {
 		return errLinkLost
 	}
-	_, err := v.execute(t, onLocal|onPeer, wire.Header{Type: wire.Sync}, nil)
+	_, err := v.runScanRequest(t, onLocal|onPeer, wire.Header{Type: wire.Sync}, nil)
 	return err
 }
 
@@ -89,7 +89,7 @@ func (v *Volume) rotate(flags wire.Flags) {
 	}
 	v.inDoubt[0], v.inDoubt[1] = v.inDoubt[1], v.inDoubt[0][:0]
 	v.rotationCount++
-	v.rotationsOwed.Store(max(v.rotationsOwed.Load()-1, 0))
+	v.pendingRotations.Store(max(v.pendingRotations.Load()-1, 0))
 }
 
 func addRanges(set *rangeset.Set, lists ...[]rangeset.Range) {
@@ -100,13 +100,13 @@ func addRanges(set *rangeset.Set, lists ...[]rangeset.Range) {
 	}
 }
 
-// Seal makes every write that the detached volume has heard of durable, or
+// Seal makes every write that the detached volume has received durable, or
 // covered by a durable intent bit.
 func (v *Volume) Seal(t *task.Task, isPrimary bool) error {
 	if !isPrimary {
 		v.Drain(t)
 	}
-	_, err := v.execute(t, onLocal, wire.Header{Type: wire.Sync}, nil)
+	err := v.syncImage(t)
 	return errors.Join(err, v.intent.Persist(t))
 }
 
@@ -131,7 +131,7 @@ func (v *Volume) ReportUnsynced(cause divergence.Cause) {
 	addRanges(&v.dirty, v.inDoubt[:]...)
 	var reports divergence.Set
 	for run := v.FindUnsynced(0, v.blockCount); run.Count > 0; run = v.FindUnsynced(run.End(), v.blockCount) {
-		reports.Add(v.describe(run, cause, nil, false))
+		reports.Add(v.newReport(run, cause, nil, false))
 	}
 	v.report(reports.List())
 }

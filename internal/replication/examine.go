@@ -88,7 +88,7 @@ func (v *Volume) restoreSize(t *task.Task) (missing rangeset.Range, err error) {
 	previousSize, err := v.extendImage(t, blockCount*block.Size)
 	if err == nil && previousSize < blockCount*block.Size {
 		missing = rangeset.Between(previousSize/block.Size, blockCount)
-		v.report([]divergence.Report{v.describe(missing, divergence.SizeMismatch, &v.shared.Self, false)})
+		v.report([]divergence.Report{v.newReport(missing, divergence.SizeMismatch, &v.shared.Self, false)})
 	}
 	return missing, err
 }
@@ -156,7 +156,7 @@ func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (L
 	peer.End = blocks.End()
 	if !localOnly {
 		group.Go(t, 2, func(t *task.Task) error {
-			payload, err := v.execute(t, onPeer, wire.Header{Type: wire.Map, Blocks: blocks}, nil)
+			payload, err := v.runScanRequest(t, onPeer, wire.Header{Type: wire.Map, Blocks: blocks}, nil)
 			if err == nil {
 				peer, err = wire.DecodeDataMap(payload, blocks)
 			}
@@ -174,7 +174,7 @@ func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (L
 	layout.Data = mergeMaps(layout.Covered, local, peer)
 	for index, missing := range []rangeset.Range{local.Missing, peer.Missing} {
 		if node := v.shared.Self ^ membership.Node(index); missing.Count > 0 {
-			layout.Reports = append(layout.Reports, v.describe(missing, divergence.SizeMismatch, &node, false))
+			layout.Reports = append(layout.Reports, v.newReport(missing, divergence.SizeMismatch, &node, false))
 		}
 	}
 	v.report(layout.Reports)
@@ -208,7 +208,7 @@ func (v *Volume) acceptHoles(layout Layout, tellPeer bool) {
 	}
 }
 
-func (v *Volume) describe(blocks rangeset.Range, cause divergence.Cause, damaged *membership.Node, repaired bool) divergence.Report {
+func (v *Volume) newReport(blocks rangeset.Range, cause divergence.Cause, damaged *membership.Node, repaired bool) divergence.Report {
 	return divergence.Report{
 		Volume: v.name, Offset: blocks.First * block.Size, Length: blocks.Count * block.Size,
 		FirstBlock: blocks.First, BlockCount: blocks.Count,

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"twindisk/internal/block"
-	"twindisk/internal/ordering"
+	"twindisk/internal/fifo"
 	"twindisk/internal/transport"
 	"twindisk/internal/wire"
 )
@@ -25,7 +25,7 @@ type link struct {
 
 	// backlog holds the frames that wait for the stream's congestion to end. Their
 	// payloads stay in the pool, which bounds them.
-	backlog ordering.Queue[frame]
+	backlog fifo.Queue[frame]
 	// sentBytes counts towards turnBudget.
 	sentBytes int
 	output    [wire.HeaderSize]byte
@@ -57,7 +57,7 @@ func (v *Volume) Attach(connection transport.Connection, isPrimary bool, onFailu
 	v.link = l
 	v.linkCount++
 	if isPrimary {
-		v.oweRotations() // The peer may have missed a Rotate.
+		v.scheduleRotations() // The peer may have missed a Rotate.
 		v.requireCheckpointSync()
 	}
 	v.resume()

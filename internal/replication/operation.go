@@ -113,5 +113,5 @@ func (op *operation) isOrdered() bool {
 	return op.isFlush() || op.changesData() && op.header.Flags&wire.Unordered == 0
 }
 
-// digest returns the digest of the operation's payload, and keeps the blocks' CRCs.
-func (op *operation) digest() uint32 { return wire.DigestPayload(op.data, &op.crcs) }
+// computeDigest returns the digest of the operation's payload, and keeps the blocks' CRCs.
+func (op *operation) computeDigest() uint32 { return wire.DigestPayload(op.data, &op.crcs) }

@@ -10,7 +10,6 @@ import (
 	"twindisk/internal/metadata"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/task"
-	"twindisk/internal/wire"
 )
 
 // This file loads and stores a volume's block sets, checksum summary and intent bits.
@@ -108,7 +107,7 @@ func (v *Volume) ClearIdleIntent(t *task.Task, isFinal bool) error {
 	if idle.IsEmpty() && !isFinal {
 		return nil
 	}
-	if _, err := v.execute(t, onLocal, wire.Header{Type: wire.Sync}, nil); err != nil {
+	if err := v.syncImage(t); err != nil {
 		return fmt.Errorf("sync volume %s: %w", v.name, err)
 	}
 	if err := v.flushMetadata(t); err != nil {
@@ -125,7 +124,7 @@ func (v *Volume) markLost(t *task.Task, blocks rangeset.Range) error {
 // unmarkLost follows a write over lost blocks. The new content is durable before
 // the mark is removed, or a power loss could expose the old one.
 func (v *Volume) unmarkLost(t *task.Task, blocks rangeset.Range) error {
-	if _, err := v.execute(t, onLocal, wire.Header{Type: wire.Sync}, nil); err != nil {
+	if err := v.syncImage(t); err != nil {
 		return err
 	}
 	v.lost.Remove(blocks)

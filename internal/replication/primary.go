@@ -15,7 +15,7 @@ import (
 
 // replicate numbers a guest's write, zeroing or flush, and starts it on both nodes.
 func (v *Volume) replicate(op *operation) {
-	v.number(op)
+	v.assignSequence(op)
 	v.dispatch(op)
 	// Entering the disk order may finish op, so it is not used afterwards.
 	inSendOrder := op.inSendOrder
@@ -26,10 +26,10 @@ func (v *Volume) replicate(op *operation) {
 	}
 }
 
-func (v *Volume) number(op *operation) {
+func (v *Volume) assignSequence(op *operation) {
 	v.sequence++
 	op.header.Sequence = v.sequence
-	op.header.PayloadLength, op.header.PayloadDigest = len(op.data), op.digest()
+	op.header.PayloadLength, op.header.PayloadDigest = len(op.data), op.computeDigest()
 	v.unfinished[v.sequence] = op
 }
 
@@ -45,11 +45,11 @@ func (v *Volume) dispatch(op *operation) {
 		v.send(op)
 	} else if op.changesData() {
 		v.dirty.Add(op.header.Blocks)
-		v.oweRotations()
+		v.scheduleRotations()
 	}
 	if op.changesData() && !v.intent.Mark(op.header.Blocks) {
 		// The bitmap is written while the frame travels. The local write waits for it, and sees its error.
-		v.goActive(func(t *task.Task) { _ = v.intent.Persist(t) })
+		v.startActiveTask(func(t *task.Task) { _ = v.intent.Persist(t) })
 	}
 }
 
@@ -121,12 +121,12 @@ func (v *Volume) advancePrimary(op *operation) {
 	case abandoned:
 		v.finish(op, block.ErrUnavailable)
 	case canProceed && op.peerDone:
-		v.resolve(op)
+		v.resolveResult(op)
 	}
 }
 
-// resolve decides the result of an operation that both nodes have answered.
-func (v *Volume) resolve(op *operation) {
+// resolveResult decides the result of an operation that both nodes have answered.
+func (v *Volume) resolveResult(op *operation) {
 	isFull := errors.Is(op.localErr, unix.ENOSPC)
 	switch {
 	case op.localErr == nil && op.peerStatus == wire.StatusOK:

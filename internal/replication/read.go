@@ -37,12 +37,12 @@ func (v *Volume) handleReadPart(op *operation) {
 	if isGood {
 		v.handleGoodRead(op)
 	} else {
-		v.goRecoverRead(op, blocks)
+		v.startReadRecovery(op, blocks)
 	}
 }
 
-// goRecoverRead fetches, repairs and reports the blocks that failed their check.
-func (v *Volume) goRecoverRead(op *operation, blocks rangeset.Range) {
+// startReadRecovery fetches, repairs and reports the blocks that failed their check.
+func (v *Volume) startReadRecovery(op *operation, blocks rangeset.Range) {
 	v.Go(func(t *task.Task) {
 		for {
 			t.WaitUntil(&v.changed, func() bool { return v.isServing() || v.isAborted(op) })

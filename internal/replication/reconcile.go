@@ -111,7 +111,7 @@ func (r *reconciliation) ask(t *task.Task, header wire.Header, data []byte) ([]b
 	if r.Volume.link != r.link {
 		return nil, errLinkLost
 	}
-	return r.execute(t, onPeer, header, data)
+	return r.runScanRequest(t, onPeer, header, data)
 }
 
 func (r *reconciliation) examine(t *task.Task) error {
@@ -147,7 +147,7 @@ func (r *reconciliation) judge(index int) verdict {
 		return judgeUnsynced(states, source, r.job.SuspectCause)
 	}
 	decision := judgeInSync(states)
-	if decision.action == leaveAlone && r.job.Chosen != nil && (decision.cause == divergence.Undecided || r.job.AcceptsLoss) {
+	if decision.action == noRepair && r.job.Chosen != nil && (decision.cause == divergence.Undecided || r.job.AcceptsLoss) {
 		decision.action, decision.source, decision.keepsOld = copyOver, r.getSide(*r.job.Chosen), true
 	}
 	return decision
@@ -166,7 +166,7 @@ func (r *reconciliation) carryOut(t *task.Task, decision verdict, blocks rangese
 		if err != nil && !isLinkError(err) && r.isAutomaticRepair(blocks) {
 			// The divergence is reported as unrepaired, and the scan goes on to the blocks after it.
 			r.shared.Logger.Error("cannot repair a divergence", "volume", r.name, "first_block", blocks.First, "error", err)
-			decision.action, err = leaveAlone, nil
+			decision.action, err = noRepair, nil
 		}
 	case decision.action == giveUp:
 		if err = r.markLost(t, blocks); err == nil {
@@ -187,10 +187,10 @@ func (r *reconciliation) carryOut(t *task.Task, decision verdict, blocks rangese
 	if decision.cause != "" && !isLinkError(err) {
 		var damaged *membership.Node
 		if decision.blamesOther {
-			damaged = new(r.shared.Self ^ membership.Node(decision.source.other()))
+			damaged = new(r.shared.Self ^ membership.Node(decision.source.getOpposite()))
 		}
 		repaired := decision.action == copyOver && err == nil && !r.job.DryRun
-		r.outcome.Reports = append(r.outcome.Reports, r.describe(blocks, decision.cause, damaged, repaired))
+		r.outcome.Reports = append(r.outcome.Reports, r.newReport(blocks, decision.cause, damaged, repaired))
 	}
 	return hasContent, err
 }
@@ -245,7 +245,7 @@ func (r *reconciliation) copyBlocks(t *task.Task, decision verdict, blocks range
 		}
 		err = nil // An unreadable target has no bytes to keep.
 	}
-	if old := [2][]byte{content, fetched}[decision.source.other()]; decision.keepsOld && old != nil {
+	if old := [2][]byte{content, fetched}[decision.source.getOpposite()]; decision.keepsOld && old != nil {
 		if err := r.quarantine(t, blocks, old); err != nil {
 			return false, err
 		}
@@ -277,11 +277,11 @@ func (r *reconciliation) copyBlocks(t *task.Task, decision verdict, blocks range
 	if !r.awaitsResync(blocks) {
 		header.Flags |= wire.FUA // A repair is durable when it is reported. A resync is synced by checkpoints.
 	}
-	if _, err = r.execute(t, targets, header, data); err == nil {
+	if _, err = r.runScanRequest(t, targets, header, data); err == nil {
 		r.outcome.CopiedBlocks += blocks.Count
 	} else if !r.awaitsResync(blocks) {
 		// The failed write has made the target's checksums unknown, which would let reads return its damage.
-		r.storeSums(decision.source.other(), decision.source, blocks)
+		r.storeSums(decision.source.getOpposite(), decision.source, blocks)
 	}
 	return true, err
 }

@@ -25,8 +25,8 @@ var errLinkLost = fmt.Errorf("%w any more", ErrNoLink)
 
 func isLinkError(err error) bool { return errors.Is(err, ErrNoLink) }
 
-// execute runs a scan's request on the nodes in targets, and returns the payload of the peer's reply.
-func (v *Volume) execute(t *task.Task, targets target, header wire.Header, data []byte) ([]byte, error) {
+// runScanRequest runs a scan's request on the nodes in targets, and returns the payload of the peer's reply.
+func (v *Volume) runScanRequest(t *task.Task, targets target, header wire.Header, data []byte) ([]byte, error) {
 	if targets&onPeer != 0 && v.link == nil {
 		return nil, ErrNoLink
 	}
@@ -41,7 +41,7 @@ func (v *Volume) execute(t *task.Task, targets target, header wire.Header, data 
 		v.requireCheckpointSync()
 	}
 	v.activeCount++
-	v.number(op)
+	v.assignSequence(op)
 	t.Await(func(resume func()) {
 		op.onFinish = func() { v.Defer(resume) }
 		if targets&onPeer != 0 {
@@ -58,6 +58,13 @@ func (v *Volume) execute(t *task.Task, targets target, header wire.Header, data 
 	return reply, err
 }
 
+// syncImage makes the completed writes durable on this node.
+func (v *Volume) syncImage(t *task.Task) error {
+	_, err := v.runScanRequest(t, onLocal, wire.Header{Type: wire.Sync}, nil)
+	return err
+}
+
+// answerScan executes a scan's request on the secondary, and returns the payload of the reply.
 func (v *Volume) answerScan(t *task.Task, op *operation) ([]byte, error) {
 	blocks := op.header.Blocks
 	switch op.header.Type {

@@ -14,7 +14,7 @@ const (
 	peerSide
 )
 
-func (s side) other() side { return 1 - s }
+func (s side) getOpposite() side { return 1 - s }
 
 // action is what reconciling does about one block.
 type action uint8
@@ -24,8 +24,8 @@ const (
 	keep action = iota
 	// copyOver overwrites the other copy with the verdict's source.
 	copyOver
-	// leaveAlone leaves a divergence that cannot be repaired safely.
-	leaveAlone
+	// noRepair leaves a divergence that cannot be repaired safely.
+	noRepair
 	// giveUp marks both copies as lost, so that the older one is never served.
 	giveUp
 )
@@ -52,7 +52,7 @@ func areEqual(states [2]wire.BlockState) bool {
 
 func repairFrom(source side, states [2]wire.BlockState) verdict {
 	cause := divergence.ChecksumMismatch
-	if states[source.other()].Unusable {
+	if states[source.getOpposite()].Unusable {
 		cause = divergence.ReadError
 	}
 	return verdict{action: copyOver, source: source, cause: cause, blamesOther: true}
@@ -64,7 +64,7 @@ func judgeInSync(states [2]wire.BlockState) verdict {
 	if areEqual(states) {
 		// Two equal copies outvote one table, but not two tables that agree.
 		if isBad(local) && local.Stored == peer.Stored {
-			return verdict{action: leaveAlone, cause: divergence.NoGoodCopy}
+			return verdict{action: noRepair, cause: divergence.NoGoodCopy}
 		}
 		return verdict{}
 	}
@@ -73,28 +73,28 @@ func judgeInSync(states [2]wire.BlockState) verdict {
 		expected = peer.Stored
 	} else if peer.Stored != checksum.Unknown && peer.Stored != expected {
 		if isBad(local) && isBad(peer) {
-			return verdict{action: leaveAlone, cause: divergence.NoGoodCopy}
+			return verdict{action: noRepair, cause: divergence.NoGoodCopy}
 		}
-		return verdict{action: leaveAlone, cause: divergence.Undecided}
+		return verdict{action: noRepair, cause: divergence.Undecided}
 	}
 	isCandidate := func(state wire.BlockState) bool {
 		return !state.Unusable && (expected == checksum.Unknown || state.Actual == expected)
 	}
 	switch {
 	case isCandidate(local) && isCandidate(peer):
-		return verdict{action: leaveAlone, cause: divergence.Undecided}
+		return verdict{action: noRepair, cause: divergence.Undecided}
 	case isCandidate(local):
 		return repairFrom(localSide, states)
 	case isCandidate(peer):
 		return repairFrom(peerSide, states)
 	}
-	return verdict{action: leaveAlone, cause: divergence.NoGoodCopy}
+	return verdict{action: noRepair, cause: divergence.NoGoodCopy}
 }
 
 // judgeUnsynced decides about a block of which only source is known to hold the
 // latest write. A difference is reported with cause, unless that is empty.
 func judgeUnsynced(states [2]wire.BlockState, source side, cause divergence.Cause) verdict {
-	newest, other := states[source], states[source.other()]
+	newest, other := states[source], states[source.getOpposite()]
 	switch {
 	case !isBad(newest) && areEqual(states):
 		return verdict{}
@@ -104,15 +104,15 @@ func judgeUnsynced(states [2]wire.BlockState, source side, cause divergence.Caus
 		return verdict{action: copyOver, source: source, cause: cause,
 			blamesOther: cause == divergence.OldDisk, keepsOld: cause == divergence.UncleanRestart}
 	case !other.Unusable && other.Actual == newest.Stored:
-		return repairFrom(source.other(), states)
+		return repairFrom(source.getOpposite(), states)
 	}
-	return verdict{action: giveUp, source: source.other(), cause: divergence.NoGoodCopy, blamesOther: true}
+	return verdict{action: giveUp, source: source.getOpposite(), cause: divergence.NoGoodCopy, blamesOther: true}
 }
 
 // judgeAlone decides about a block of a node without a peer.
 func judgeAlone(local wire.BlockState) verdict {
 	if isBad(local) {
-		return verdict{action: leaveAlone, source: peerSide, cause: divergence.NoGoodCopy, blamesOther: true}
+		return verdict{action: noRepair, source: peerSide, cause: divergence.NoGoodCopy, blamesOther: true}
 	}
 	return verdict{}
 }

@@ -11,13 +11,13 @@ import (
 )
 
 // The checksums of three versions of a block.
-const latest, older, garbage checksum.Sum = 101, 102, 103
+const latest, older, corrupt checksum.Sum = 101, 102, 103
 
 func describeCopy(actual, stored checksum.Sum) wire.BlockState {
 	return wire.BlockState{Digest: [16]byte{byte(actual)}, Actual: actual, Stored: stored}
 }
 
-var unreadableCopy = wire.BlockState{Actual: garbage, Stored: latest, Unusable: true}
+var unreadableCopy = wire.BlockState{Actual: corrupt, Stored: latest, Unusable: true}
 
 func TestVerdictsForCopiesInSync(t *testing.T) {
 	good, unknown := describeCopy(latest, latest), checksum.Unknown
@@ -28,14 +28,14 @@ func TestVerdictsForCopiesInSync(t *testing.T) {
 	}{
 		"equal":                      {good, good, keep, ""},
 		"one table is wrong":         {good, describeCopy(latest, older), keep, ""},
-		"one copy is damaged":        {good, describeCopy(garbage, latest), copyOver, divergence.ChecksumMismatch},
-		"only one table knows":       {describeCopy(latest, unknown), describeCopy(garbage, latest), copyOver, divergence.ChecksumMismatch},
+		"one copy is damaged":        {good, describeCopy(corrupt, latest), copyOver, divergence.ChecksumMismatch},
+		"only one table knows":       {describeCopy(latest, unknown), describeCopy(corrupt, latest), copyOver, divergence.ChecksumMismatch},
 		"one copy is unreadable":     {good, unreadableCopy, copyOver, divergence.ReadError},
-		"no table knows":             {describeCopy(latest, unknown), describeCopy(garbage, unknown), leaveAlone, divergence.Undecided},
-		"the tables disagree":        {good, describeCopy(older, older), leaveAlone, divergence.Undecided},
-		"both are damaged":           {describeCopy(older, latest), describeCopy(garbage, latest), leaveAlone, divergence.NoGoodCopy},
-		"both lost the latest write": {describeCopy(older, latest), describeCopy(older, latest), leaveAlone, divergence.NoGoodCopy},
-		"both are unreadable":        {unreadableCopy, unreadableCopy, leaveAlone, divergence.NoGoodCopy},
+		"no table knows":             {describeCopy(latest, unknown), describeCopy(corrupt, unknown), noRepair, divergence.Undecided},
+		"the tables disagree":        {good, describeCopy(older, older), noRepair, divergence.Undecided},
+		"both are damaged":           {describeCopy(older, latest), describeCopy(corrupt, latest), noRepair, divergence.NoGoodCopy},
+		"both lost the latest write": {describeCopy(older, latest), describeCopy(older, latest), noRepair, divergence.NoGoodCopy},
+		"both are unreadable":        {unreadableCopy, unreadableCopy, noRepair, divergence.NoGoodCopy},
 	} {
 		for goodSide, states := range [][2]wire.BlockState{{test.local, test.peer}, {test.peer, test.local}} {
 			decision := judgeInSync(states)
@@ -49,7 +49,7 @@ func TestVerdictsForCopiesInSync(t *testing.T) {
 // Over every combination of states, no verdict spreads content that a known checksum contradicts.
 func TestVerdictsNeverCopyBadContent(t *testing.T) {
 	var copies []wire.BlockState
-	for _, actual := range []checksum.Sum{latest, older, garbage} {
+	for _, actual := range []checksum.Sum{latest, older, corrupt} {
 		for _, stored := range []checksum.Sum{latest, older, checksum.Unknown} {
 			state := describeCopy(actual, stored)
 			copies = append(copies, state)

@@ -28,6 +28,7 @@ import (
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
+	"twindisk/internal/fifo"
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/ordering"
@@ -108,8 +109,8 @@ type Volume struct {
 	savedUnsynced int64
 	// lost holds the blocks whose latest content this node is known to lack.
 	lost rangeset.Set
-	// rotationsOwed is the number of checkpoints until both in-doubt sets are empty.
-	rotationsOwed atomic.Int32
+	// pendingRotations is the number of checkpoints until both in-doubt sets are empty.
+	pendingRotations atomic.Int32
 
 	policy    Policy
 	link      *link
@@ -118,7 +119,7 @@ type Volume struct {
 	// failure makes every sync fail after a disk failure, until BeginResync.
 	failure error
 
-	held       ordering.Queue[*operation]
+	held       fifo.Queue[*operation]
 	sendOrder  ordering.Epochs[*operation]
 	locks      ordering.Locks[*operation]
 	diskOrder  ordering.Epochs[*operation]
@@ -162,7 +163,7 @@ func (v *Volume) isWritable() bool { return v.isServing() && (v.link != nil || !
 func (v *Volume) resume() {
 	v.redispatch()
 	for v.held.Len() > 0 && !v.mustHold(v.held.Peek()) {
-		v.start(v.held.Pop())
+		v.startOperation(v.held.Pop())
 	}
 	v.changed.Notify()
 }
@@ -178,8 +179,8 @@ func (v *Volume) Drain(t *task.Task) {
 	t.WaitUntil(&v.changed, func() bool { return v.activeCount == 0 })
 }
 
-// goActive runs body as a task that Drain waits for.
-func (v *Volume) goActive(body func(t *task.Task)) {
+// startActiveTask runs body as a task that Drain waits for.
+func (v *Volume) startActiveTask(body func(t *task.Task)) {
 	v.activeCount++
 	v.Go(func(t *task.Task) {
 		body(t)

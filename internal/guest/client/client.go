@@ -19,6 +19,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"twindisk/internal/fifo"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -128,7 +130,7 @@ type Request struct {
 
 func (r *Request) hasData() bool { return r.Op == OpRead || r.Op == OpWrite }
 
-func (r *Request) byteCount() int64 {
+func (r *Request) countBytes() int64 {
 	switch {
 	case r.hasData():
 		return int64(len(r.Data))
@@ -174,7 +176,7 @@ func (info *Info) validateRequest(r *Request) error {
 	default:
 		return fmt.Errorf("%w: unknown operation %d", ErrInvalid, r.Op)
 	}
-	switch length := r.byteCount(); {
+	switch length := r.countBytes(); {
 	case r.FUA && !info.FUA:
 		return fmt.Errorf("%w: the server does not support FUA", ErrInvalid)
 	case length <= 0 || length > limit:
@@ -256,7 +258,7 @@ type connBase struct {
 	info    Info
 	// socket is non-blocking, or -1 while disconnected.
 	socket   int
-	backlog  fifo[*Request]
+	backlog  fifo.Queue[*Request]
 	abortErr error
 }
 
@@ -267,12 +269,12 @@ func (c *connBase) Submit(request *Request) {
 		request.complete(err)
 		return
 	}
-	c.backlog.push(request)
+	c.backlog.Push(request)
 }
 
 func (c *connBase) failBacklog(err error) {
-	for c.backlog.len() > 0 {
-		c.backlog.pop().complete(err)
+	for c.backlog.Len() > 0 {
+		c.backlog.Pop().complete(err)
 	}
 }
 

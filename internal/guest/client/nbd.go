@@ -7,6 +7,8 @@ import (
 	"net"
 	"unsafe"
 
+	"twindisk/internal/fifo"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -32,7 +34,7 @@ type nbdConn struct {
 
 	// The batch being sent. Its requests are already in sent.
 	headers [nbdSendBatch][nbdRequestSize]byte
-	output  fifo[unix.Iovec]
+	output  fifo.Queue[unix.Iovec]
 
 	input       [16 << 10]byte
 	inputLength int
@@ -60,11 +62,11 @@ func (c *nbdConn) Reconnect() error {
 func (c *nbdConn) requeueSent() {
 	for _, request := range c.sent {
 		if request != nil {
-			c.backlog.push(request)
+			c.backlog.Push(request)
 		}
 	}
 	c.sent, c.freeCookies = nil, nil
-	c.output, c.inputLength, c.unfilled = fifo[unix.Iovec]{}, 0, nil
+	c.output, c.inputLength, c.unfilled = fifo.Queue[unix.Iovec]{}, 0, nil
 }
 
 func (c *nbdConn) Abort(err error) {
@@ -81,20 +83,20 @@ func (c *nbdConn) Close() {
 
 func (c *nbdConn) AppendPollFDs(fds []unix.PollFd) []unix.PollFd {
 	events := int16(unix.POLLIN)
-	if c.output.len() > 0 {
+	if c.output.Len() > 0 {
 		events |= unix.POLLOUT
 	}
 	return append(fds, unix.PollFd{Fd: int32(c.socket), Events: events})
 }
 
 func (c *nbdConn) Send() error {
-	for c.output.len() > 0 || c.backlog.len() > 0 {
-		if c.output.len() == 0 {
-			for index := range min(nbdSendBatch, c.backlog.len()) {
-				c.encodeRequest(c.backlog.pop(), c.headers[index][:])
+	for c.output.Len() > 0 || c.backlog.Len() > 0 {
+		if c.output.Len() == 0 {
+			for index := range min(nbdSendBatch, c.backlog.Len()) {
+				c.encodeRequest(c.backlog.Pop(), c.headers[index][:])
 			}
 		}
-		vectors := c.output.all()
+		vectors := c.output.Items()
 		count, _, errno := unix.RawSyscall(unix.SYS_WRITEV, uintptr(c.socket), uintptr(unsafe.Pointer(&vectors[0])), uintptr(len(vectors)))
 		if errno == unix.EAGAIN {
 			return nil
@@ -102,13 +104,13 @@ func (c *nbdConn) Send() error {
 			return newDisconnectError(errno)
 		}
 		for remaining := uint64(count); remaining > 0; {
-			first := &c.output.all()[0]
+			first := &c.output.Items()[0]
 			if remaining < first.Len {
 				first.Base = (*byte)(unsafe.Add(unsafe.Pointer(first.Base), remaining))
 				first.Len -= remaining
 				return nil
 			}
-			remaining -= c.output.pop().Len
+			remaining -= c.output.Pop().Len
 		}
 	}
 	return nil
@@ -138,10 +140,10 @@ func (c *nbdConn) encodeRequest(request *Request, header []byte) {
 	binary.BigEndian.PutUint16(header[6:], nbdCommands[request.Op])
 	binary.BigEndian.PutUint64(header[8:], cookie)
 	binary.BigEndian.PutUint64(header[16:], uint64(offset))
-	binary.BigEndian.PutUint32(header[24:], uint32(request.byteCount()))
-	c.output.push(unix.Iovec{Base: &header[0], Len: nbdRequestSize})
+	binary.BigEndian.PutUint32(header[24:], uint32(request.countBytes()))
+	c.output.Push(unix.Iovec{Base: &header[0], Len: nbdRequestSize})
 	if request.Op == OpWrite {
-		c.output.push(unix.Iovec{Base: &request.Data[0], Len: uint64(len(request.Data))})
+		c.output.Push(unix.Iovec{Base: &request.Data[0], Len: uint64(len(request.Data))})
 	}
 }
 

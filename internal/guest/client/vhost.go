@@ -42,7 +42,7 @@ func (c *vhostConn) AppendPollFDs(fds []unix.PollFd) []unix.PollFd {
 }
 
 func (c *vhostConn) Send() error {
-	for fullCount := 0; c.backlog.len() > 0 && fullCount < len(c.queues); {
+	for fullCount := 0; c.backlog.Len() > 0 && fullCount < len(c.queues); {
 		queue := c.queues[c.nextQueue]
 		c.nextQueue = (c.nextQueue + 1) % len(c.queues)
 		if len(queue.freeSlots) == 0 {
@@ -50,7 +50,7 @@ func (c *vhostConn) Send() error {
 			continue
 		}
 		fullCount = 0
-		c.addRequest(queue, c.backlog.pop())
+		c.addRequest(queue, c.backlog.Pop())
 	}
 	for _, queue := range c.queues {
 		queue.publish()
@@ -173,7 +173,7 @@ func (c *vhostConn) requeueSent() {
 	for _, queue := range c.queues {
 		for slot := range queue.slots {
 			if queue.slots[slot].request != nil {
-				c.backlog.push(c.releaseSlot(queue, slot))
+				c.backlog.Push(c.releaseSlot(queue, slot))
 			}
 		}
 	}

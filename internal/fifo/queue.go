@@ -1,6 +1,5 @@
-// Package ordering decides when an operation may start: after the operations that
-// it overlaps, and after the flushes before it. It performs no I/O.
-package ordering
+// Package fifo provides a queue that does not allocate in its steady state.
+package fifo
 
 // Queue is a FIFO queue that reuses its memory. The zero value is empty.
 type Queue[T any] struct {
@@ -10,6 +9,9 @@ type Queue[T any] struct {
 
 // Len returns the number of items.
 func (q *Queue[T]) Len() int { return len(q.items) - q.head }
+
+// Items returns the items, oldest first. The slice is valid until the next Push.
+func (q *Queue[T]) Items() []T { return q.items[q.head:] }
 
 // Push appends item.
 func (q *Queue[T]) Push(item T) {
