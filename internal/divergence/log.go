@@ -116,10 +116,10 @@ func (l *Log) replayFile(content logFile) {
 // stored ones, with FirstBlock and BlockCount filled. It blocks. After a write
 // error the reports stay in memory, and the next Add or Resolve writes them. An
 // invalid report gives an error, and does not affect the others.
-func (l *Log) Add(reports []Report) (fresh []Report, err error) {
+func (l *Log) Add(reports []Report) (added []Report, err error) {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
-	// Unrepaired reports go first, so that a repair in the same list cannot make a repeat look fresh.
+	// Unrepaired reports go first, so that a repair in the same list cannot make a repeat look new.
 	for _, isRepaired := range []bool{false, true} {
 		for _, report := range reports {
 			if report.Repaired != isRepaired {
@@ -128,11 +128,11 @@ func (l *Log) Add(reports []Report) (fresh []Report, err error) {
 			if invalidErr := validateReport(report); invalidErr != nil {
 				err = cmp.Or(err, invalidErr)
 			} else if report = makeReport(splitReport(report)); l.applyOperation(operation{Report: report}) {
-				fresh = append(fresh, report)
+				added = append(added, report)
 			}
 		}
 	}
-	return fresh, errors.Join(err, l.writeChanges())
+	return added, errors.Join(err, l.writeChanges())
 }
 
 // Resolve durably marks as repaired the unrepaired bytes in a range whose latest

@@ -47,9 +47,9 @@ func openLog(t *testing.T, files *memoryFiles) *Log {
 }
 
 func addReports(t *testing.T, log *Log, reports ...Report) []Report {
-	fresh, err := log.Add(reports)
+	added, err := log.Add(reports)
 	require.NoError(t, err)
-	return fresh
+	return added
 }
 
 func TestRepeatIsNotFreshButRecurrenceIs(t *testing.T) {
@@ -107,17 +107,17 @@ func TestReportsSurviveWriteError(t *testing.T) {
 		require.Len(t, log.List(), 1, "List does not wait for the write")
 		return fs.ErrPermission
 	}
-	fresh, err := log.Add([]Report{newReport(0, 1, 1, false)})
+	added, err := log.Add([]Report{newReport(0, 1, 1, false)})
 	require.ErrorIs(t, err, fs.ErrPermission)
 	files.onWrite = func() error { return nil }
 	addReports(t, log)
-	require.Equal(t, fresh, openLog(t, files).List())
+	require.Equal(t, added, openLog(t, files).List())
 }
 
 func TestInvalidReportDoesNotAffectOthers(t *testing.T) {
-	fresh, err := openLog(t, newMemoryFiles()).Add([]Report{newReport(-1, 1, 1, false), newReport(0, 1, 1, false)})
+	added, err := openLog(t, newMemoryFiles()).Add([]Report{newReport(-1, 1, 1, false), newReport(0, 1, 1, false)})
 	require.ErrorContains(t, err, "invalid range")
-	require.Len(t, fresh, 1)
+	require.Len(t, added, 1)
 }
 
 func TestDamagedFileIsSetAside(t *testing.T) {

@@ -28,9 +28,9 @@ type queue struct {
 // reserve returns non-empty free space at the tail. A call to commit must follow.
 func (q *queue) reserve() []byte {
 	if len(q.segments) == 0 || q.segments[len(q.segments)-1].end == segmentSize {
-		fresh, _ := segmentPool.Get().(*segment)
-		fresh.start, fresh.end = 0, 0
-		q.segments = append(q.segments, fresh)
+		added, _ := segmentPool.Get().(*segment)
+		added.start, added.end = 0, 0
+		q.segments = append(q.segments, added)
 	}
 	tail := q.segments[len(q.segments)-1]
 	return tail.data[tail.end:]

@@ -1,12 +1,10 @@
 package vhostuser
 
 import (
-	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -15,6 +13,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/block/blocktest"
 	"twindisk/internal/eventloop"
+	"twindisk/internal/logtest"
 )
 
 const (
@@ -29,8 +28,7 @@ type fixture struct {
 	disk    *blocktest.MemoryDevice
 	server  *Server
 
-	logMutex sync.Mutex
-	log      strings.Builder
+	log logtest.Recorder
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -47,7 +45,7 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, disk: blocktest.NewMemoryDevice(loop, testDiskSize)}
 	f.options = Options{
 		Path: filepath.Join(directory, "disk.sock"), Loop: loop, Device: f.disk, Serial: "serial-number-over-20-bytes", Tenure: [16]byte{1},
-		Logger: slog.New(slog.NewTextHandler(f, &slog.HandlerOptions{Level: slog.LevelDebug})),
+		Logger: f.log.NewLogger(),
 	}
 	f.restartServer()
 	t.Cleanup(func() {
@@ -68,13 +66,6 @@ func (f *fixture) restartServer() {
 	f.server = server
 }
 
-// Write receives the server's log.
-func (f *fixture) Write(record []byte) (int, error) {
-	f.logMutex.Lock()
-	defer f.logMutex.Unlock()
-	return f.log.Write(record)
-}
-
 func (f *fixture) waitUntil(condition func() bool, description string) {
 	f.t.Helper()
 	require.Eventually(f.t, condition, testTimeout, time.Millisecond, description)
@@ -83,8 +74,6 @@ func (f *fixture) waitUntil(condition func() bool, description string) {
 func (f *fixture) waitForLog(text string) {
 	f.t.Helper()
 	f.waitUntil(func() bool {
-		f.logMutex.Lock()
-		defer f.logMutex.Unlock()
 		return strings.Contains(f.log.String(), text)
 	}, "the server logs "+text)
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"twindisk/internal/block"
 	"twindisk/internal/eventloop"
@@ -64,8 +65,7 @@ type Server struct {
 	goroutines  sync.WaitGroup
 	isSuspended atomic.Bool
 
-	warningMutex    sync.Mutex
-	lastWarningTime time.Time
+	warningLimit rate.Sometimes
 
 	device *device // Belongs to the loop. Nil without a connection.
 }
@@ -82,7 +82,7 @@ func Listen(options Options) (*Server, error) {
 		return nil, fmt.Errorf("create vhost-user socket %s: %w", options.Path, err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Server{options: options, listener: listener, cancel: cancel}
+	s := &Server{options: options, listener: listener, cancel: cancel, warningLimit: rate.Sometimes{Interval: minWarningInterval}}
 	copy(s.serial[:], options.Serial)
 	s.goroutines.Go(func() { s.acceptConnections(ctx) })
 	return s, nil
@@ -120,7 +120,7 @@ func (s *Server) Close() {
 func (s *Server) acceptConnections(ctx context.Context) {
 	var previous *connection
 	socket.Serve(s.listener.AcceptUnix, s.options.Logger, func(accepted *net.UnixConn) {
-		err := awaitVacancy(previous)
+		err := awaitPreviousConnection(previous)
 		if err == nil {
 			previous, err = s.startConnection(ctx, accepted)
 		}
@@ -131,9 +131,9 @@ func (s *Server) acceptConnections(ctx context.Context) {
 	})
 }
 
-// awaitVacancy fails at once if previous is in use. If previous is ending, it
+// awaitPreviousConnection fails at once if previous is in use. If previous is ending, it
 // waits for its requests, so that none can overwrite a write of its successor.
-func awaitVacancy(previous *connection) error {
+func awaitPreviousConnection(previous *connection) error {
 	if previous == nil {
 		return nil
 	}
@@ -183,11 +183,7 @@ func (s *Server) logDisconnection(peerPID int32, cause error) {
 
 // logWarning limits its rate, because a refused front end reconnects indefinitely.
 func (s *Server) logWarning(text string, err error) {
-	s.warningMutex.Lock()
-	defer s.warningMutex.Unlock()
 	level := slog.LevelDebug
-	if time.Since(s.lastWarningTime) >= minWarningInterval {
-		level, s.lastWarningTime = slog.LevelWarn, time.Now()
-	}
+	s.warningLimit.Do(func() { level = slog.LevelWarn })
 	s.options.Logger.Log(context.Background(), level, text, "error", err)
 }

@@ -1,10 +1,8 @@
 package qemuvm_test
 
 import (
-	"log/slog"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -12,6 +10,7 @@ import (
 
 	"twindisk/internal/block/blocktest"
 	"twindisk/internal/eventloop"
+	"twindisk/internal/logtest"
 	"twindisk/internal/vhostuser"
 	"twindisk/test/qemuvm"
 )
@@ -26,8 +25,7 @@ type backend struct {
 	disk   *blocktest.MemoryDevice
 	server *vhostuser.Server
 
-	logMutex sync.Mutex
-	log      strings.Builder
+	log *logtest.Recorder
 }
 
 func startBackend(t *testing.T) *backend {
@@ -48,29 +46,16 @@ func startBackend(t *testing.T) *backend {
 
 // listen starts a new server, and clears the log.
 func (b *backend) listen(tenure byte) {
-	b.logMutex.Lock()
-	b.log.Reset()
-	b.logMutex.Unlock()
+	b.log = &logtest.Recorder{}
 	server, err := vhostuser.Listen(vhostuser.Options{
 		Path: b.socket, Loop: b.loop, Device: b.disk, Serial: "vm00", Tenure: [16]byte{tenure},
-		Logger: slog.New(slog.NewTextHandler(b, &slog.HandlerOptions{Level: slog.LevelDebug})),
+		Logger: b.log.NewLogger(),
 	})
 	require.NoError(b.t, err)
 	b.server = server
 }
 
-// Write receives the server's log.
-func (b *backend) Write(record []byte) (int, error) {
-	b.logMutex.Lock()
-	defer b.logMutex.Unlock()
-	return b.log.Write(record)
-}
-
-func (b *backend) getLog() string {
-	b.logMutex.Lock()
-	defer b.logMutex.Unlock()
-	return b.log.String()
-}
+func (b *backend) getLog() string { return b.log.String() }
 
 func (b *backend) waitForLog(text string, minCount int) {
 	require.Eventually(b.t, func() bool { return strings.Count(b.getLog(), text) >= minCount },
