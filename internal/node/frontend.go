@@ -217,8 +217,8 @@ func (f *frontend) ReportDivergences(reports []divergence.Report) {
 	}
 }
 
-// describe adds what only the front ends know to status.
-func (f *frontend) describe(status *admin.Status) {
+// fillStatus adds what only the front ends know to status.
+func (f *frontend) fillStatus(status *admin.Status) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	status.Problems = append(status.Problems, f.hooks.ListFailures()...)

@@ -49,7 +49,7 @@ func newOperation(ctx context.Context, progress func(admin.Progress)) pair.Opera
 func (s *service) GetStatus(ctx context.Context) (admin.Status, error) {
 	status, err := runForResult(ctx, s.pair, func(*task.Task) (admin.Status, error) { return s.pair.GetStatus(), nil })
 	slices.SortFunc(status.Volumes, func(a, b admin.Volume) int { return strings.Compare(a.Name, b.Name) })
-	s.frontend.describe(&status)
+	s.frontend.fillStatus(&status)
 	return status, err
 }
 

@@ -147,8 +147,8 @@ func (r *reconciliation) judge(index int) verdict {
 		return judgeUnsynced(states, source, r.job.SuspectCause)
 	}
 	decision := judgeInSync(states)
-	if decision.action == noRepair && r.job.Chosen != nil && (decision.cause == divergence.Undecided || r.job.AcceptsLoss) {
-		decision.action, decision.source, decision.keepsOld = copyOver, r.getSide(*r.job.Chosen), true
+	if decision.action == reportOnly && r.job.Chosen != nil && (decision.cause == divergence.Undecided || r.job.AcceptsLoss) {
+		decision.action, decision.source, decision.keepsOld = overwriteCopy, r.getSide(*r.job.Chosen), true
 	}
 	return decision
 }
@@ -161,14 +161,14 @@ func (r *reconciliation) carryOut(t *task.Task, decision verdict, blocks rangese
 	case r.job.DryRun:
 	case decision.action == keep:
 		hasContent, err = true, r.agreeOnSums(blocks)
-	case decision.action == copyOver:
+	case decision.action == overwriteCopy:
 		hasContent, err = r.copyBlocks(t, decision, blocks)
 		if err != nil && !isLinkError(err) && r.isAutomaticRepair(blocks) {
 			// The divergence is reported as unrepaired, and the scan goes on to the blocks after it.
 			r.shared.Logger.Error("cannot repair a divergence", "volume", r.name, "first_block", blocks.First, "error", err)
-			decision.action, err = noRepair, nil
+			decision.action, err = reportOnly, nil
 		}
-	case decision.action == giveUp:
+	case decision.action == markBothLost:
 		if err = r.markLost(t, blocks); err == nil {
 			_, err = r.ask(t, wire.Header{Type: wire.MarkLost, Blocks: blocks}, nil)
 		}
@@ -189,7 +189,7 @@ func (r *reconciliation) carryOut(t *task.Task, decision verdict, blocks rangese
 		if decision.blamesOther {
 			damaged = new(r.shared.Self ^ membership.Node(decision.source.getOpposite()))
 		}
-		repaired := decision.action == copyOver && err == nil && !r.job.DryRun
+		repaired := decision.action == overwriteCopy && err == nil && !r.job.DryRun
 		r.outcome.Reports = append(r.outcome.Reports, r.newReport(blocks, decision.cause, damaged, repaired))
 	}
 	return hasContent, err

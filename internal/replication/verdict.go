@@ -22,12 +22,12 @@ type action uint8
 const (
 	// keep leaves a block whose copies are equal and good.
 	keep action = iota
-	// copyOver overwrites the other copy with the verdict's source.
-	copyOver
-	// noRepair leaves a divergence that cannot be repaired safely.
-	noRepair
-	// giveUp marks both copies as lost, so that the older one is never served.
-	giveUp
+	// overwriteCopy overwrites the other copy with the verdict's source.
+	overwriteCopy
+	// reportOnly leaves a divergence that cannot be repaired safely.
+	reportOnly
+	// markBothLost marks both copies as lost, so that the older one is never served.
+	markBothLost
 )
 
 // verdict is the decision about one block. It is reported if it has a cause.
@@ -55,7 +55,7 @@ func repairFrom(source side, states [2]wire.BlockState) verdict {
 	if states[source.getOpposite()].Unusable {
 		cause = divergence.ReadError
 	}
-	return verdict{action: copyOver, source: source, cause: cause, blamesOther: true}
+	return verdict{action: overwriteCopy, source: source, cause: cause, blamesOther: true}
 }
 
 // judgeInSync decides about a block of which both nodes should hold the latest write.
@@ -64,7 +64,7 @@ func judgeInSync(states [2]wire.BlockState) verdict {
 	if areEqual(states) {
 		// Two equal copies outvote one table, but not two tables that agree.
 		if isBad(local) && local.Stored == peer.Stored {
-			return verdict{action: noRepair, cause: divergence.NoGoodCopy}
+			return verdict{action: reportOnly, cause: divergence.NoGoodCopy}
 		}
 		return verdict{}
 	}
@@ -73,22 +73,22 @@ func judgeInSync(states [2]wire.BlockState) verdict {
 		expected = peer.Stored
 	} else if peer.Stored != checksum.Unknown && peer.Stored != expected {
 		if isBad(local) && isBad(peer) {
-			return verdict{action: noRepair, cause: divergence.NoGoodCopy}
+			return verdict{action: reportOnly, cause: divergence.NoGoodCopy}
 		}
-		return verdict{action: noRepair, cause: divergence.Undecided}
+		return verdict{action: reportOnly, cause: divergence.Undecided}
 	}
 	isCandidate := func(state wire.BlockState) bool {
 		return !state.Unusable && (expected == checksum.Unknown || state.Actual == expected)
 	}
 	switch {
 	case isCandidate(local) && isCandidate(peer):
-		return verdict{action: noRepair, cause: divergence.Undecided}
+		return verdict{action: reportOnly, cause: divergence.Undecided}
 	case isCandidate(local):
 		return repairFrom(localSide, states)
 	case isCandidate(peer):
 		return repairFrom(peerSide, states)
 	}
-	return verdict{action: noRepair, cause: divergence.NoGoodCopy}
+	return verdict{action: reportOnly, cause: divergence.NoGoodCopy}
 }
 
 // judgeUnsynced decides about a block of which only source is known to hold the
@@ -101,18 +101,18 @@ func judgeUnsynced(states [2]wire.BlockState, source side, cause divergence.Caus
 	case !isBad(newest) && cause != divergence.OldDisk && !other.Unusable && isBad(other):
 		return repairFrom(source, states) // Lacking the latest write does not explain a wrong checksum.
 	case !isBad(newest):
-		return verdict{action: copyOver, source: source, cause: cause,
+		return verdict{action: overwriteCopy, source: source, cause: cause,
 			blamesOther: cause == divergence.OldDisk, keepsOld: cause == divergence.UncleanRestart}
 	case !other.Unusable && other.Actual == newest.Stored:
 		return repairFrom(source.getOpposite(), states)
 	}
-	return verdict{action: giveUp, source: source.getOpposite(), cause: divergence.NoGoodCopy, blamesOther: true}
+	return verdict{action: markBothLost, source: source.getOpposite(), cause: divergence.NoGoodCopy, blamesOther: true}
 }
 
 // judgeAlone decides about a block of a node without a peer.
 func judgeAlone(local wire.BlockState) verdict {
 	if isBad(local) {
-		return verdict{action: noRepair, source: peerSide, cause: divergence.NoGoodCopy, blamesOther: true}
+		return verdict{action: reportOnly, source: peerSide, cause: divergence.NoGoodCopy, blamesOther: true}
 	}
 	return verdict{}
 }

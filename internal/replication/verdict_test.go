@@ -28,20 +28,20 @@ func TestVerdictsForCopiesInSync(t *testing.T) {
 	}{
 		"equal":                      {good, good, keep, ""},
 		"one table is wrong":         {good, describeCopy(latest, older), keep, ""},
-		"one copy is damaged":        {good, describeCopy(corrupt, latest), copyOver, divergence.ChecksumMismatch},
-		"only one table knows":       {describeCopy(latest, unknown), describeCopy(corrupt, latest), copyOver, divergence.ChecksumMismatch},
-		"one copy is unreadable":     {good, unreadableCopy, copyOver, divergence.ReadError},
-		"no table knows":             {describeCopy(latest, unknown), describeCopy(corrupt, unknown), noRepair, divergence.Undecided},
-		"the tables disagree":        {good, describeCopy(older, older), noRepair, divergence.Undecided},
-		"both are damaged":           {describeCopy(older, latest), describeCopy(corrupt, latest), noRepair, divergence.NoGoodCopy},
-		"both lost the latest write": {describeCopy(older, latest), describeCopy(older, latest), noRepair, divergence.NoGoodCopy},
-		"both are unreadable":        {unreadableCopy, unreadableCopy, noRepair, divergence.NoGoodCopy},
+		"one copy is damaged":        {good, describeCopy(corrupt, latest), overwriteCopy, divergence.ChecksumMismatch},
+		"only one table knows":       {describeCopy(latest, unknown), describeCopy(corrupt, latest), overwriteCopy, divergence.ChecksumMismatch},
+		"one copy is unreadable":     {good, unreadableCopy, overwriteCopy, divergence.ReadError},
+		"no table knows":             {describeCopy(latest, unknown), describeCopy(corrupt, unknown), reportOnly, divergence.Undecided},
+		"the tables disagree":        {good, describeCopy(older, older), reportOnly, divergence.Undecided},
+		"both are damaged":           {describeCopy(older, latest), describeCopy(corrupt, latest), reportOnly, divergence.NoGoodCopy},
+		"both lost the latest write": {describeCopy(older, latest), describeCopy(older, latest), reportOnly, divergence.NoGoodCopy},
+		"both are unreadable":        {unreadableCopy, unreadableCopy, reportOnly, divergence.NoGoodCopy},
 	} {
 		for goodSide, states := range [][2]wire.BlockState{{test.local, test.peer}, {test.peer, test.local}} {
 			decision := judgeInSync(states)
 			require.Equal(t, test.action, decision.action, name)
 			require.Equal(t, test.cause, decision.cause, name)
-			require.True(t, decision.action != copyOver || decision.source == side(goodSide), name)
+			require.True(t, decision.action != overwriteCopy || decision.source == side(goodSide), name)
 		}
 	}
 }
@@ -67,18 +67,18 @@ func TestVerdictsNeverCopyBadContent(t *testing.T) {
 			decision := judgeInSync(states)
 			require.Equal(t, decision.action == keep, decision.cause == "", "P5: %+v", states)
 			require.True(t, decision.action != keep || isEqual, "P5: %+v", states)
-			if source := states[decision.source]; decision.action == copyOver {
+			if source := states[decision.source]; decision.action == overwriteCopy {
 				require.True(t, matches(source, local.Stored) && matches(source, peer.Stored), "%+v", states)
 			}
 			for _, newest := range []side{localSide, peerSide} {
 				switch decision := judgeUnsynced(states, newest, ""); decision.action {
 				case keep:
 					require.True(t, isEqual && matches(local, states[newest].Stored), "%+v", states)
-				case copyOver:
+				case overwriteCopy:
 					require.True(t, matches(states[decision.source], states[newest].Stored), "%+v", states)
 					require.True(t, decision.source == newest || states[newest].Stored != checksum.Unknown, "P4: %+v", states)
 				default:
-					require.True(t, decision.action == giveUp && decision.cause != "" && !matches(states[newest], states[newest].Stored), "%+v", states)
+					require.True(t, decision.action == markBothLost && decision.cause != "" && !matches(states[newest], states[newest].Stored), "%+v", states)
 				}
 			}
 		}

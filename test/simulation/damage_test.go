@@ -79,12 +79,12 @@ func TestDamageUnreadableBlocks(t *testing.T) {
 func TestDamageRepairRacesWithWrites(t *testing.T) {
 	forEachSeed(t, 100, func(s *simulation) {
 		g := startGuests(s)
-		victim := membership.Node(s.Random.IntN(2))
+		faultyNode := membership.Node(s.Random.IntN(2))
 		for range 20 {
 			g.isStopped = true
 			s.RunFor(200 * time.Millisecond) // The guests inspect the disks at each acknowledgement.
 			index := s.Random.Int64N(areaBlocks)
-			s.Hosts[victim].Disk.MarkUnreadable(damagedPath, index)
+			s.Hosts[faultyNode].Disk.MarkUnreadable(damagedPath, index)
 			g.isStopped = false
 			g.burst(4)
 			s.runVerify()
@@ -132,11 +132,11 @@ func TestDamageAfterBothLosePower(t *testing.T) {
 		require(!slices.ContainsFunc(s.reports, func(report divergence.Report) bool { return !report.Repaired }), "the resync failed to repair some of %+v", s.reports)
 
 		// The checksums from before the power loss must not make the old content look right.
-		victim := membership.Node(s.Random.IntN(2))
-		s.Hosts[victim].Disk.SetBlock(damagedPath, 2, old)
+		faultyNode := membership.Node(s.Random.IntN(2))
+		s.Hosts[faultyNode].Disk.SetBlock(damagedPath, 2, old)
 		s.runVerify()
-		requireBlockReport(s.reports, 2, divergence.ChecksumMismatch, victim, true)
-		require(!bytes.Equal(s.Hosts[victim].Disk.GetCurrentBlock(damagedPath, 2), old), "the old content is back")
+		requireBlockReport(s.reports, 2, divergence.ChecksumMismatch, faultyNode, true)
+		require(!bytes.Equal(s.Hosts[faultyNode].Disk.GetCurrentBlock(damagedPath, 2), old), "the old content is back")
 		g.checkFinalState()
 	})
 }

@@ -13,7 +13,7 @@ import (
 )
 
 func TestCrashDuringDeletionLeavesNoImage(t *testing.T) {
-	runForEachRole(t, func(c *scenario, victim membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
 		c.createVolume("cold", 1<<20)
 		requireNoError(c.writeBlocks(c.primary, "cold", 0, 1))
 		primary := c.nodes[c.primary]
@@ -21,10 +21,10 @@ func TestCrashDuringDeletionLeavesNoImage(t *testing.T) {
 		isListed := func(id membership.Node) bool {
 			return slices.ContainsFunc(c.getStatus(id).Volumes, func(volume admin.Volume) bool { return volume.Name == "cold" })
 		}
-		require(c.RunUntil(recoveryTimeout, func() bool { return !isListed(victim) }), "the deletion did not start")
-		c.crash(victim)
-		c.start(victim)
-		c.waitUntil(recoveryTimeout, "started", func() bool { return c.isUp(victim) })
+		require(c.RunUntil(recoveryTimeout, func() bool { return !isListed(faultyNode) }), "the deletion did not start")
+		c.crash(faultyNode)
+		c.start(faultyNode)
+		c.waitUntil(recoveryTimeout, "started", func() bool { return c.isUp(faultyNode) })
 		c.awaitInSync()
 		for _, host := range c.Hosts {
 			hasImage := slices.Contains(host.Disk.ListPaths(), getImagePath("cold"))
@@ -37,7 +37,7 @@ func TestCreationErasesNoImageOnEitherNode(t *testing.T) {
 	runForEachRole(t, func(c *scenario, owner membership.Node) {
 		content := bytes.Repeat([]byte{7}, block.Size)
 		c.Hosts[owner].Disk.SetBlock(getImagePath("cold"), 0, content)
-		requireErrorText(c.command(c.primary, func(t *task.Task, p *pair.Pair) error {
+		requireErrorText(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error {
 			return p.CreateVolume(t, admin.VolumeSpec{Name: "cold", Size: 1 << 20, Provisioning: admin.Sparse}, pair.Operation{})
 		}), "exists and holds data")
 		require(bytes.Equal(c.Hosts[owner].Disk.GetCurrentBlock(getImagePath("cold"), 0), content), "the image on %s was erased", owner)

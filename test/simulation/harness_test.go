@@ -216,8 +216,8 @@ func (n *node) run(body func(t *task.Task) error, done func(error)) {
 	})
 }
 
-// command runs body on the node's control loop, and advances the world until it returns.
-func (s *simulation) command(id membership.Node, body func(t *task.Task, p *pair.Pair) error) (err error) {
+// runCommand runs body on the node's control loop, and advances the world until it returns.
+func (s *simulation) runCommand(id membership.Node, body func(t *task.Task, p *pair.Pair) error) (err error) {
 	n, isDone := s.nodes[id], false
 	n.run(func(t *task.Task) error { return body(t, n.pair) }, func(result error) { err, isDone = result, true })
 	require(s.RunUntil(recoveryTimeout, func() bool { return isDone }), "a command on node %s did not return", id)
@@ -268,14 +268,14 @@ func (s *simulation) setUp(size int64, names ...string) {
 	s.start(nodeB)
 	s.awaitInSync()
 	for _, name := range names {
-		requireNoError(s.command(nodeA, func(t *task.Task, p *pair.Pair) error {
+		requireNoError(s.runCommand(nodeA, func(t *task.Task, p *pair.Pair) error {
 			return p.CreateVolume(t, admin.VolumeSpec{Name: name, Size: size, Provisioning: admin.Sparse}, pair.Operation{})
 		}))
 	}
 }
 
 func (s *simulation) runVerify() (result admin.ScanResult) {
-	requireNoError(s.command(s.record.Primary, func(t *task.Task, p *pair.Pair) (err error) {
+	requireNoError(s.runCommand(s.record.Primary, func(t *task.Task, p *pair.Pair) (err error) {
 		result, err = p.RunVerify(t, admin.Scope{}, pair.Operation{})
 		return err
 	}))

@@ -146,19 +146,19 @@ func TestAlternatingPowerLossRejoinsWithPartialResync(t *testing.T) {
 	forEachSeed(t, 2, func(s *simulation) {
 		c := startScenario(s)
 		for round := range 100 {
-			victim := c.record.Primary
+			faultyNode := c.record.Primary
 			c.isIdle = false
 			if round%50 == 0 {
 				c.burst(10_000 / len(volumeNames))
 			}
 			c.startBurst()
-			c.cutPower(victim)
+			c.cutPower(faultyNode)
 			c.isIdle = true
-			c.awaitSoleServer(victim.Peer(), 5*time.Second)
-			requireNoError(c.writeBlocks(victim.Peer(), volumeNames[0], 0, 2))
+			c.awaitSoleServer(faultyNode.Peer(), 5*time.Second)
+			requireNoError(c.writeBlocks(faultyNode.Peer(), volumeNames[0], 0, 2))
 			c.endFaults()
 			c.requireIdenticalAreas()
-			resync := c.getStatus(victim.Peer()).Resync
+			resync := c.getStatus(faultyNode.Peer()).Resync
 			require(resync.TotalBytes <= 4*areaBlocks*block.Size, "round %d resynced %d bytes", round, resync.TotalBytes)
 		}
 		c.requireRecovery()
@@ -176,11 +176,11 @@ func TestBothNodesLosePower(t *testing.T) {
 }
 
 func TestRestartedNodeCopiesFromPeerThatKeptPower(t *testing.T) {
-	runForEachRole(t, func(c *scenario, victim membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
 		c.isIdle = true
 		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, areaBlocks))
-		c.cutPower(victim)
-		c.crash(victim.Peer())
+		c.cutPower(faultyNode)
+		c.crash(faultyNode.Peer())
 		c.requireRecovery(divergence.UncleanRestart)
 	})
 }
@@ -200,16 +200,16 @@ func TestSealedNodeServesWithoutPeer(t *testing.T) {
 }
 
 func TestSurvivorLosesPowerWhileDegraded(t *testing.T) {
-	runForEachRole(t, func(c *scenario, victim membership.Node) {
-		survivor := victim.Peer()
-		c.crash(victim)
+	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+		survivor := faultyNode.Peer()
+		c.crash(faultyNode)
 		c.awaitSoleServer(survivor, 5*time.Second)
 		c.RunFor(time.Second)
 		c.startBurst()
 		c.Hosts[survivor].PowerOff() // Every acknowledged write is durable, so no loss is excused.
-		c.start(victim)
-		c.requireRefusal(victim, "may lack acknowledged writes", "start the peer")
-		c.crash(victim)
+		c.start(faultyNode)
+		c.requireRefusal(faultyNode, "may lack acknowledged writes", "start the peer")
+		c.crash(faultyNode)
 		c.start(survivor)
 		c.awaitSoleServer(survivor, 2*time.Second)
 		c.requireRecovery()
@@ -217,12 +217,12 @@ func TestSurvivorLosesPowerWhileDegraded(t *testing.T) {
 }
 
 func TestExclusionMakesEarlierWritesDurable(t *testing.T) {
-	runForEachRole(t, func(c *scenario, victim membership.Node) {
+	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
 		c.isIdle = true
 		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, areaBlocks))
-		c.crash(victim)
-		c.awaitSoleServer(victim.Peer(), 5*time.Second)
-		c.Hosts[victim.Peer()].PowerOff()
+		c.crash(faultyNode)
+		c.awaitSoleServer(faultyNode.Peer(), 5*time.Second)
+		c.Hosts[faultyNode.Peer()].PowerOff()
 		c.requireRecovery()
 	})
 }
@@ -291,11 +291,11 @@ func TestEmptiedWitnessIsRestoredByConnectedNodes(t *testing.T) {
 }
 
 func TestEmptiedWitnessIsNoPermission(t *testing.T) {
-	runForEachRole(t, func(c *scenario, victim membership.Node) {
-		c.crash(victim)
+	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+		c.crash(faultyNode)
 		c.Witness.Wipe()
 		c.RunFor(membership.LeaseDuration)
-		c.requireRefusal(victim.Peer(), "record is missing or old", "connect the peer", "promote --force")
+		c.requireRefusal(faultyNode.Peer(), "record is missing or old", "connect the peer", "promote --force")
 		c.requireRecovery()
 	})
 }

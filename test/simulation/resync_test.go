@@ -202,7 +202,7 @@ func TestFailedDeletionReachesPeer(t *testing.T) {
 		c.createVolume("deleted", 1<<20)
 		c.breakDisk(c.secondary, "full")
 		c.Hosts[c.secondary].Disk.Faults.PathSuffix = catalogPath
-		requireErrorText(c.command(c.primary, func(t *task.Task, p *pair.Pair) error { return p.DeleteVolume(t, "deleted") }), "no space")
+		requireErrorText(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.DeleteVolume(t, "deleted") }), "no space")
 		c.requireRecovery()
 	})
 }

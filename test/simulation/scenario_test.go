@@ -27,8 +27,8 @@ func runScenario(t *testing.T, script func(c *scenario)) {
 	forEachSeed(t, scenarioSeedCount, func(s *simulation) { script(startScenario(s)) })
 }
 
-// runForEachRole runs script with the primary, and then with the secondary, as the victim.
-func runForEachRole(t *testing.T, script func(c *scenario, victim membership.Node)) {
+// runForEachRole runs script with the primary, and then with the secondary, as the faulty node.
+func runForEachRole(t *testing.T, script func(c *scenario, faultyNode membership.Node)) {
 	t.Run("primary", func(t *testing.T) { runScenario(t, func(c *scenario) { script(c, c.primary) }) })
 	t.Run("secondary", func(t *testing.T) { runScenario(t, func(c *scenario) { script(c, c.secondary) }) })
 }
@@ -58,12 +58,12 @@ func (c *scenario) stopWitness() {
 }
 
 func (c *scenario) executeSwitchover(id membership.Node) error {
-	return c.command(id, func(t *task.Task, p *pair.Pair) error { return p.Switchover(t) })
+	return c.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.Switchover(t) })
 }
 
 func (c *scenario) createVolume(name string, size int64) {
 	c.histories[name] = history{}
-	requireNoError(c.command(c.record.Primary, func(t *task.Task, p *pair.Pair) error {
+	requireNoError(c.runCommand(c.record.Primary, func(t *task.Task, p *pair.Pair) error {
 		return p.CreateVolume(t, admin.VolumeSpec{Name: name, Size: size, Provisioning: admin.Sparse}, pair.Operation{})
 	}))
 }
@@ -123,9 +123,9 @@ func (c *scenario) acceptLoss() {
 func (c *scenario) forcePromotion(id membership.Node) {
 	c.isIdle = true
 	c.acceptLoss()
-	requireNoError(c.command(id, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }))
+	requireNoError(c.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }))
 }
 
 func (c *scenario) discardLocalWrites(id membership.Node) {
-	requireNoError(c.command(id, func(t *task.Task, p *pair.Pair) error { return p.DiscardLocalWrites(t) }))
+	requireNoError(c.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.DiscardLocalWrites(t) }))
 }

@@ -66,7 +66,7 @@ func TestInterruptedAdoptionKeepsTheOriginal(t *testing.T) {
 	t.Parallel()
 	const size = 256 << 20
 	data := pairtest.GenerateData(1, size)
-	for _, victim := range pairtest.Nodes {
+	for _, faultyNode := range pairtest.Nodes {
 		original := createFile(t, data)
 		p := pairtest.Start(t, 0, 0)
 		adopt := []string{"volume", "adopt", "old", "--path-a", original}
@@ -74,10 +74,10 @@ func TestInterruptedAdoptionKeepsTheOriginal(t *testing.T) {
 		p.WaitUntil("the copy has begun", func() bool {
 			return findVolume(p, nodeB, "old").Size > 0 && getAllocatedBytes(t, p.GetImagePath(nodeB, "old")) > 0
 		})
-		p.StopNodes(syscall.SIGKILL, victim)
-		p.AwaitDegraded(victim.Peer())
+		p.StopNodes(syscall.SIGKILL, faultyNode)
+		p.AwaitDegraded(faultyNode.Peer())
 		command.AwaitExitCode()
-		p.StartNodes(victim)
+		p.StartNodes(faultyNode)
 		requireOriginalOn := func(node membership.Node) {
 			if p.AwaitInSync() != node {
 				p.RunCommand(node, 0, "switchover")

@@ -71,12 +71,12 @@ func TestChangesWhileDegraded(t *testing.T) {
 	p.RequireContent(nodeB, "vm02", imageSize, data)
 }
 
-// killDuring kills victim once the command has put the volume's new size into victim's catalog,
+// killDuring kills faultyNode once the command has put the volume's new size into faultyNode's catalog,
 // and returns the primary after the restart.
-func killDuring(p *pairtest.Pair, victim membership.Node, name string, size int64, arguments ...string) membership.Node {
+func killDuring(p *pairtest.Pair, faultyNode membership.Node, name string, size int64, arguments ...string) membership.Node {
 	command := p.StartCommand(p.AwaitInSync(), arguments...)
-	p.WaitUntil("the command has begun", func() bool { return findVolume(p, victim, name).Size == size })
-	primary := p.RestartNodes(syscall.SIGKILL, victim)
+	p.WaitUntil("the command has begun", func() bool { return findVolume(p, faultyNode, name).Size == size })
+	primary := p.RestartNodes(syscall.SIGKILL, faultyNode)
 	command.AwaitExitCode()
 	return primary
 }
@@ -89,10 +89,10 @@ func TestOldBytesAreNeverExposed(t *testing.T) {
 	p := pairtest.Start(t, 0, 0)
 	create := []string{"volume", "create", "tenant", "--size", "64M", "--path-a", paths[nodeA], "--path-b", paths[nodeB]}
 	grow := []string{"volume", "resize", "tenant", "--size", "128M"}
-	for _, victim := range pairtest.Nodes {
+	for _, faultyNode := range pairtest.Nodes {
 		var primary membership.Node
 		for index, arguments := range [][]string{create, grow} {
-			primary = killDuring(p, victim, "tenant", int64(index+1)*size/2, arguments...)
+			primary = killDuring(p, faultyNode, "tenant", int64(index+1)*size/2, arguments...)
 			if readySize := findVolume(p, primary, "tenant").ReadySize; readySize > 0 {
 				p.RequireContent(primary, "tenant", readySize-imageSize, make([]byte, imageSize))
 			}
@@ -117,12 +117,12 @@ func TestGrowUnderLoad(t *testing.T) {
 	p.RunCommand(nodeA, 0, "volume", "create", "vm01", "--size", "16M")
 	stopLoad := p.StartLoad(2, "--touched", "8MiB", "--rate", "500")
 	size := int64(imageSize)
-	for _, victim := range []membership.Node{nodeB, nodeA} {
+	for _, faultyNode := range []membership.Node{nodeB, nodeA} {
 		for _, name := range []string{"vm00", "vm01"} {
 			size += imageSize
 			grow := []string{"volume", "resize", name, "--size", strconv.FormatInt(size, 10)}
-			p.RunCommand(killDuring(p, victim, name, size, grow...), 0, grow...)
-			primary := p.RestartNodes(syscall.SIGKILL, victim)
+			p.RunCommand(killDuring(p, faultyNode, name, size, grow...), 0, grow...)
+			primary := p.RestartNodes(syscall.SIGKILL, faultyNode)
 			for _, node := range pairtest.Nodes {
 				require.Equal(t, size, findVolume(p, node, name).ReadySize)
 			}

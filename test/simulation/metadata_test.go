@@ -1,0 +1,208 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"twindisk/internal/block"
+	"twindisk/internal/divergence"
+	"twindisk/internal/envelope"
+	"twindisk/internal/membership"
+	"twindisk/internal/pair"
+	"twindisk/internal/store"
+	"twindisk/test/simulation/world"
+)
+
+func (c *scenario) requireStartError(id membership.Node, phrases ...string) {
+	c.start(id)
+	c.waitUntil(time.Second, "refused to start", func() bool { return !c.isRunning(id) })
+	requireErrorText(c.nodes[id].startErr, phrases...)
+}
+
+func (c *scenario) requireReport(cause divergence.Cause) {
+	c.waitUntil(time.Second, "reported as "+string(cause), func() bool {
+		return slices.ContainsFunc(c.reports, func(report divergence.Report) bool { return report.Cause == cause })
+	})
+}
+
+// editFirstBlock durably changes the first block of each file whose path ends with suffix.
+func (c *scenario) editFirstBlock(id membership.Node, suffix string, edit func(content []byte)) {
+	disk, editCount := c.Hosts[id].Disk, 0
+	for _, path := range disk.ListPaths() {
+		if strings.HasSuffix(path, suffix) {
+			content := slices.Clone(disk.GetCurrentBlock(path, 0))
+			edit(content)
+			disk.SetBlock(path, 0, content)
+			editCount++
+		}
+	}
+	require(editCount > 0, "no file ends with %q", suffix)
+}
+
+const payloadOffset = 16
+
+func damageEnvelope(content []byte) { content[payloadOffset] ^= 1 }
+
+func raiseFormatVersion(content []byte) {
+	end := payloadOffset + binary.LittleEndian.Uint32(content[12:])
+	binary.LittleEndian.PutUint32(content[8:], envelope.FormatVersion+1)
+	binary.LittleEndian.PutUint32(content[end:], crc32.Checksum(content[:end], crc32.MakeTable(crc32.Castagnoli)))
+}
+
+// The survivor's record of its degraded writes is damaged, and must not be taken as clean.
+func TestDamagedVolumeMetadataIsNotClean(t *testing.T) {
+	for _, suffix := range []string{".state", ".intent", ".summary", superblockPath} {
+		t.Run(suffix[1:], func(t *testing.T) {
+			runScenario(t, func(c *scenario) {
+				c.createVolume("cold", 1<<20)
+				c.crash(c.secondary)
+				c.awaitSoleServer(c.primary, 2*time.Second)
+				requireNoError(c.writeBlocks(c.primary, "cold", 0, 1))
+				if c.DrawBool(0.5) {
+					c.stop(c.primary)
+					c.waitUntil(recoveryTimeout, "stopped", func() bool { return !c.isRunning(c.primary) })
+				}
+				c.crash(c.primary)
+				c.editFirstBlock(c.primary, suffix, damageEnvelope)
+				c.requireRecovery()
+				c.requireIdentical("cold", 0, 1)
+			})
+		})
+	}
+}
+
+func TestUnusableMetadataStopsNode(t *testing.T) {
+	for name, test := range map[string]struct {
+		suffix, phrase string
+		edit           func([]byte)
+	}{
+		"damaged-catalog":  {catalogPath, "move that directory away", damageEnvelope},
+		"newer-catalog":    {catalogPath, "install that version again", raiseFormatVersion},
+		"newer-superblock": {superblockPath, "install that version again", raiseFormatVersion},
+		"newer-state":      {".state", "written by a newer twindisk", raiseFormatVersion},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(c *scenario) {
+				faultyNode := membership.Node(c.Random.IntN(2))
+				c.stop(faultyNode)
+				c.waitUntil(recoveryTimeout, "stopped", func() bool { return !c.isRunning(faultyNode) })
+				c.editFirstBlock(faultyNode, test.suffix, test.edit)
+				c.requireStartError(faultyNode, test.phrase)
+				c.noteLostCache(faultyNode)
+				c.Hosts[faultyNode].Disk.Wipe()
+				c.requireRecovery()
+			})
+		})
+	}
+}
+
+// The default intervals apply: an intent bit is cleared after 5 to 10 idle minutes.
+func TestClearedIntentKeepsDirtyBlocks(t *testing.T) {
+	forEachSeed(t, 4, func(s *simulation) {
+		s.configure = func(options *pair.Options) { options.VerifyPeriod = 24 * time.Hour }
+		c := startScenario(s)
+		c.crash(c.secondary)
+		c.awaitSoleServer(c.primary, 2*time.Second)
+		c.isIdle = true
+		requireNoError(c.writeBlocks(c.primary, volumeNames[0], areaBlocks, 1))
+		c.RunFor(11 * time.Minute)
+		c.Hosts[c.primary].PowerOff()
+		c.endFaults()
+		c.requireIdentical(volumeNames[0], areaBlocks, 1)
+		resync := c.getStatus(c.primary).Resync
+		// Only the secondary's intent regions are compared whole, and the primary has forgotten what was in doubt.
+		require(resync.CopiedBytes <= (4*areaBlocks+1)*block.Size, "the resync was %+v", resync)
+
+		c.RunFor(11 * time.Minute)
+		c.cutPower(nodeA)
+		c.cutPower(nodeB)
+		c.endFaults()
+		resync = c.getStatus(c.primary).Resync
+		require(resync.TotalBytes <= (4*areaBlocks+1)*block.Size, "after idleness, a power loss left %d bytes to compare", resync.TotalBytes)
+		c.requireRecovery()
+	})
+}
+
+// Only the superblock is lost, so the volumes' metadata claims that nothing differs.
+func TestBlankSuperblockCausesFullComparison(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.createVolume("cold", 1<<20)
+		c.takeSnapshot(c.secondary)
+		requireNoError(c.writeBlocks(c.primary, "cold", 0, 1))
+		c.RunFor(3 * time.Second)
+		c.cutPower(c.secondary)
+		disk := c.Hosts[c.secondary].Disk
+		disk.Restore(*c.snapshots[c.secondary])
+		disk.SetBlock(superblockPath, 0, nil)
+		disk.SetBlock(superblockPath, 1, nil)
+		c.endFaults()
+		c.requireIdentical("cold", 0, 1)
+		c.requireRecovery()
+	})
+}
+
+// A process crashes between the write of an intent bit and its sync, and its successor finds the bit set.
+func TestUnsyncedMetadataIsNotTrusted(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.createVolume("cold", 1<<20)
+		c.crash(c.secondary)
+		c.awaitSoleServer(c.primary, 2*time.Second)
+		c.isIdle = true
+		c.RunFor(time.Second)
+		disk, intentPath := c.Hosts[c.primary].Disk, ""
+		disk.OnApply = func(path string, op *store.Op) {
+			if strings.HasSuffix(path, ".intent") && op.Kind == store.Write {
+				intentPath = path
+			}
+		}
+		a := c.nodes[c.primary].attachments["cold"]
+		a.Executor.Post(func() { c.submit(a, &block.Request{Op: block.OpWrite, Length: block.Size}, func() {}) })
+		require(c.RunUntil(time.Second, func() bool { return intentPath != "" }), "no intent bit was written")
+		c.crashAndRestart(c.primary)
+		c.awaitSoleServer(c.primary, 2*time.Second)
+		requireNoError(c.writeBlocks(c.primary, "cold", 0, 1))
+		require(slices.Equal(disk.GetCurrentBlock(intentPath, 0), disk.GetDurableBlock(intentPath, 0)), "a write relied on an unsynced intent bit")
+		c.requireRecovery()
+	})
+}
+
+func TestSoleNodeFailsWritesThatFailedSyncMayHaveLost(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.crash(c.secondary)
+		c.awaitSoleServer(c.primary, 2*time.Second)
+		c.Hosts[c.primary].Disk.Faults = world.DiskFaults{PathSuffix: ".img", SyncErrorRate: 0.3}
+		for index := range int64(50) {
+			a := c.nodes[c.primary].attachments[volumeNames[0]]
+			for offset := (areaBlocks + 4*index) * block.Size; offset < (areaBlocks+4*index+4)*block.Size; offset += block.Size {
+				a.Executor.Post(func() { c.submit(a, &block.Request{Op: block.OpWrite, Offset: offset, Length: block.Size}, func() {}) })
+			}
+			c.RunFor(5 * time.Millisecond)
+		}
+		require(c.errorCount > 0, "no write failed")
+		c.requireRecovery()
+	})
+}
+
+func TestSecondaryKeepsIntentBitOfWriteInFlight(t *testing.T) {
+	forEachSeed(t, 5*scenarioSeedCount, func(s *simulation) {
+		s.configure = func(options *pair.Options) {
+			options.StateInterval, options.IntentInterval = time.Millisecond, time.Millisecond
+		}
+		c := startScenario(s)
+		c.isIdle = true
+		disk := c.Hosts[c.secondary].Disk
+		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, 1))
+		// One write takes seconds, and the operations after it do not.
+		disk.Faults.ExtraDelay = world.Delay{Min: 3 * time.Second, Max: 3 * time.Second}
+		c.startAllocatingWrite()
+		c.RunFor(2 * time.Millisecond)
+		disk.Faults = world.DiskFaults{}
+		c.RunUntil(4*time.Second, func() bool { return slices.Max(disk.GetCurrentBlock(getImagePath(volumeNames[0]), areaBlocks)) != 0 })
+		c.crash(c.secondary)
+		c.requireRecovery()
+	})
+}
