@@ -87,7 +87,7 @@ start_load peak 3s
 wait_until is_measuring
 signal_node KILL b
 finish_load
-print_latency "T9 secondary crashes (target 200 ms)"
+print_latency "secondary crashes (target 200 ms)"
 run_load peak 3s
 print_latency degraded
 
@@ -95,20 +95,20 @@ start_load peak 1m
 wait_until is_measuring
 rejoin_node b
 stop_load
-print_latency "T11 resync under load (target 2x p99)"
+print_latency "resync under load (target 2x p99)"
 echo "  in sync after $rejoin_ms ms; $(get_resync_size)"
 
 start_load peak 3s
 wait_until is_measuring
 signal_node STOP b
 finish_load
-print_latency "T9 secondary is silent (target 1000 ms)"
+print_latency "secondary is silent (target 1000 ms)"
 
 signal_node KILL b
 run_load peak 100ms --prefill
 rejoin_node b
 resync_ms=$(($(get_log_time_ms "resync finished") - $(get_log_time_ms "resync started")))
-echo "T11 idle resync (target 80% of the limit): $(($(get_status a .resync.copied_bytes) / 1000 / resync_ms)) MB/s; mirrored 128 KiB writes reach $mirror_rate MB/s"
+echo "idle resync (target 80% of the limit): $(($(get_status a .resync.copied_bytes) / 1000 / resync_ms)) MB/s; mirrored 128 KiB writes reach $mirror_rate MB/s"
 echo "  in sync after $rejoin_ms ms; $(get_resync_size)"
 
 start_load peak 1m --failover-dir "$pair/b" --read-back=true
@@ -118,7 +118,7 @@ kill_primary b
 sleep 2
 rejoin_node a
 stop_load
-print_latency "T10 primary crashes (target 5000 ms)"
+print_latency "primary crashes (target 5000 ms)"
 echo "  survivor serves after $takeover_ms ms; old primary in sync $rejoin_ms ms after its restart (target 10000); $(get_resync_size)"
 
 start_load uniform 1m --touched 512MiB --reconnect

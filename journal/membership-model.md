@@ -28,7 +28,7 @@ Three more rules were suspected while writing the model, and their switches conf
 - The primary stores the secondary's number before it drops writes from the in-doubt set (`NO_LEARN_BEFORE_DROP`).
 - The source syncs before the target marks itself inconsistent (`NO_SOURCE_SYNC`).
 
-In the model, the node that lifts a seal owes the no-op swap itself. If only the primary owed it, a handshake that
+In the model, the node that lifts a seal makes the no-op swap itself. If only the primary made it, a handshake that
 fails halfway would lose the debt. That is reasoning only, since the model connects in one step.
 
 Old disks leave three windows, which `spec/README.md` states. They are guards in the model, so the passing search shows

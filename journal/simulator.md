@@ -17,9 +17,9 @@ go test ./test/simulation -run TestRandomFaults -first-seed SEED -seeds 1 -trace
 
 | Part | What it does |
 |---|---|
-| Checkers | Guests run on every node that offers a volume. Each reply is checked against the history of writes and both disks' current and durable content (P1, P3, P4). A run ends with identical copies and no false alarm (P2, P5). |
+| Checkers | Guests run on every node that offers a volume. Each reply is checked against the history of writes and both disks' current and durable content. A run ends with identical copies and no false alarm. |
 | `TestRandomFaults` | 14 faults from a random subset of the kinds, at gaps from microseconds to 21 s, with requests in flight. Two runs in three shorten the metadata intervals, so intent bits clear amid the faults. |
-| `TestSecondaryKeepsEpochOrder` | P6: 1,000 power losses with 10,000 writes outstanding. |
+| `TestSecondaryKeepsEpochOrder` | Epoch order: 1,000 power losses with 10,000 writes outstanding. |
 | Scenarios | One incident each, with either node as the primary. Each ends in identical copies unattended, or in a refusal whose text names the cause and the way out. |
 | `mutation/` | Planted faults, each with the test that must fail. One overlay build holds them all, each behind an environment variable. |
 

@@ -5,7 +5,7 @@ rejected by reasoning, so they have no numbers.
 
 ## A stamp in the in-flight region does not keep a stale VM out
 
-The design stamps the tenure in the in-flight region. But `vhost_user_blk_reset` frees that region, and QEMU then asks
+The first design stamped the tenure in the in-flight region. But `vhost_user_blk_reset` frees that region, and QEMU then asks
 for a new one. A stale guest whose disk hangs is likely to reset it, by watchdog or reboot, and would get a current stamp.
 
 | Option | Verdict |

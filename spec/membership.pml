@@ -110,7 +110,7 @@ end:
   :: d_step { mirrors(self) && phase == SYNCED && is_sole(self) && !pending[self] ->
        pending[self] = REJOIN; send_swap(self, REJOIN_SWAP) }
 #ifdef NO_TERM_INCREMENT
-  :: d_step { owes_term[self] -> owes_term[self] = 0 }
+  :: d_step { needs_increment[self] -> needs_increment[self] = 0 }
 #endif
 
   /* Reading the witness. */
@@ -144,7 +144,7 @@ end:
 #ifdef NO_TERM_INCREMENT
 #define needs_new_term(n) (term[n] == witness_term && pending[n])
 #else
-#define needs_new_term(n) (term[n] == witness_term && (pending[n] || owes_term[n]))
+#define needs_new_term(n) (term[n] == witness_term && (pending[n] || needs_increment[n]))
 #endif
 
 inline commit_swap(swap) {

@@ -16,7 +16,7 @@
 #ifdef ENTER_SEAL_WINDOW
 #define is_in_seal_window false
 #else
-#define is_in_seal_window (backup_sealed && backup_term == witness_term && owes_term[backup_node] && !number_at_witness)
+#define is_in_seal_window (backup_sealed && backup_term == witness_term && needs_increment[backup_node] && !number_at_witness)
 #endif
 
 /* EARLY_BACKUP bounds the search: the backup precedes the first write, and has no pending swap. */
@@ -34,7 +34,7 @@ inline take_backup(n) {
 
 /* Clearing the backup merges states that differ only in it. */
 inline finish_restore() {
-  backup_status = BACKUP_RESTORED; is_disk_stale = 1; number_on_disk = 0; owes_term[backup_node] = 0;
+  backup_status = BACKUP_RESTORED; is_disk_stale = 1; number_on_disk = 0; needs_increment[backup_node] = 0;
   backup_disk = 0; backup_term = 0; backup_primary = 0; backup_in_sync = 0; backup_pending = 0;
   backup_sealed = 0; backup_inconsistent = 0;
   renumber_terms()

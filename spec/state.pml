@@ -32,7 +32,7 @@ byte swaps_in_flight;
 /* The durable state of each node. */
 byte term[2] = 1, primary[2] = 0, in_sync[2] = BOTH, pending[2];
 bit sealed[2], inconsistent[2], rebooted[2];
-bit owes_term[2];         /* a seal was lifted in this term */
+bit needs_increment[2];         /* a seal was lifted in this term */
 byte disk[2];             /* what a read returns */
 #ifdef OLD_DISK
 /* To bound the search, disks are write-through, so a power loss is only a crash. */
@@ -129,7 +129,7 @@ inline adopt_record(n, new_term, new_primary, new_in_sync) {
   fi;
   if :: primary[n] != new_primary -> current_write[n] = 0; holds_lease[n] = 0 :: else fi;
   term[n] = new_term; primary[n] = new_primary; in_sync[n] = new_in_sync;
-  pending[n] = 0; owes_term[n] = 0;
+  pending[n] = 0; needs_increment[n] = 0;
   sealed[n] = 0;
   complete[n] = complete[n] && (is_listed(n) || connected[n]);
   renumber_terms()
@@ -143,10 +143,10 @@ inline send_swap(n, swap) {
 #endif
 }
 
-/* The node that lifts its seal owes the no-op swap, since its peer may never
+/* The node that lifts its seal must make the no-op swap, since its peer may never
  * learn of the seal. The debt is tracked only for a seal that the backup holds. */
 inline lift_seal(n) {
-  owes_term[n] = owes_term[n] || (sealed[n] && n == backup_node && backup_sealed);
+  needs_increment[n] = needs_increment[n] || (sealed[n] && n == backup_node && backup_sealed);
 #ifndef NO_SEAL_CLEARING
   sealed[n] = 0;
 #endif

@@ -73,7 +73,7 @@ func TestRandomClaimsAreExclusiveOrderedAndReturned(t *testing.T) {
 	}
 }
 
-// P7: with one buffer, a volume with a long queue does not delay another's single claim by that queue.
+// With one buffer, a volume with a long queue does not delay another's single claim by that queue.
 func TestAdmissionIsRoundRobin(t *testing.T) {
 	w, process, pool := newTestPool(t, 1, 0)
 	var grants string

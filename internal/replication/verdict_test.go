@@ -65,8 +65,8 @@ func TestVerdictsNeverCopyBadContent(t *testing.T) {
 		for _, peer := range copies {
 			states, isEqual := [2]wire.BlockState{local, peer}, !local.Unusable && !peer.Unusable && local.Actual == peer.Actual
 			decision := judgeInSync(states)
-			require.Equal(t, decision.action == keep, decision.cause == "", "P5: %+v", states)
-			require.True(t, decision.action != keep || isEqual, "P5: %+v", states)
+			require.Equal(t, decision.action == keep, decision.cause == "", "a difference must be reported: %+v", states)
+			require.True(t, decision.action != keep || isEqual, "a difference must be reported: %+v", states)
 			if source := states[decision.source]; decision.action == overwriteCopy {
 				require.True(t, matches(source, local.Stored) && matches(source, peer.Stored), "%+v", states)
 			}
@@ -76,7 +76,7 @@ func TestVerdictsNeverCopyBadContent(t *testing.T) {
 					require.True(t, isEqual && matches(local, states[newest].Stored), "%+v", states)
 				case overwriteCopy:
 					require.True(t, matches(states[decision.source], states[newest].Stored), "%+v", states)
-					require.True(t, decision.source == newest || states[newest].Stored != checksum.Unknown, "P4: %+v", states)
+					require.True(t, decision.source == newest || states[newest].Stored != checksum.Unknown, "the source must not be stale: %+v", states)
 				default:
 					require.True(t, decision.action == markBothLost && decision.cause != "" && !matches(states[newest], states[newest].Stored), "%+v", states)
 				}

@@ -14,7 +14,6 @@ import (
 
 const superblockPath, catalogPath = "/metadata/superblock", "/metadata/catalog"
 
-// Row 4 of the field scenarios, as are the next four tests.
 func TestOldDiskIsExposedByPeer(t *testing.T) {
 	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
 		c.createVolume("cold", 1<<20)
@@ -142,7 +141,6 @@ func (c *scenario) startAllocatingWrite() {
 	})
 }
 
-// Includes row 10 of the field scenarios, as does the next test.
 func TestOneBadDiskIsExcluded(t *testing.T) {
 	for _, kind := range []string{"write-errors", "sync-errors", "image-sync-errors", "hung", "full"} {
 		t.Run(kind, func(t *testing.T) {

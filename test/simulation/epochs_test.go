@@ -9,7 +9,8 @@ import (
 	"twindisk/internal/store"
 )
 
-// TestSecondaryKeepsEpochOrder is P6. Guests keep 10,000 writes outstanding, with
+// TestSecondaryKeepsEpochOrder checks that no write overtakes an earlier flush.
+// Guests keep 10,000 writes outstanding, with
 // flushes among them, and the secondary loses power at a seeded point. Its disk keeps
 // a random subset of the unsynced writes.
 func TestSecondaryKeepsEpochOrder(t *testing.T) {
@@ -50,7 +51,7 @@ func TestSecondaryKeepsEpochOrder(t *testing.T) {
 					isWhole, isPresent = isWhole && hasSector, isPresent || hasSector
 				}
 				if isPresent && incompleteEpoch != 0 && epoch > incompleteEpoch {
-					require(false, "P6: %s holds write %d of epoch %d, but not all of epoch %d", name, index, epoch, incompleteEpoch)
+					require(false, "%s holds write %d of epoch %d, but not all of epoch %d", name, index, epoch, incompleteEpoch)
 				}
 				if !isWhole && incompleteEpoch == 0 {
 					incompleteEpoch = epoch

@@ -126,7 +126,7 @@ func (g *guests) begin(a *attachment, request *block.Request) (check func()) {
 	case block.OpRead:
 		return func() {
 			if request.Err == nil {
-				g.requireAllowed("P3, P4: a read on "+id.String(), a.Name, request.Offset, request.Data, startedAt, anyWrite)
+				g.requireAllowed("a read on "+id.String(), a.Name, request.Offset, request.Data, startedAt, anyWrite)
 			}
 		}
 	case block.OpFlush:
@@ -177,7 +177,7 @@ func (g *guests) isExcluded(id membership.Node) bool {
 	return g.record.Degraded && g.record.Primary != id
 }
 
-// checkAcknowledgement is P1: both disks hold the write, or the witness has excluded the peer and the write is durable.
+// checkAcknowledgement requires that both disks hold the write, or the witness has excluded the peer and the write is durable.
 func (g *guests) checkAcknowledgement(a *attachment, request *block.Request, w *write) {
 	id, isThisWrite := a.node.id, func(other *write) bool { return other == w }
 	if !w.isFlushed {
@@ -186,12 +186,12 @@ func (g *guests) checkAcknowledgement(a *attachment, request *block.Request, w *
 	for _, holder := range []membership.Node{id, id.Peer()} {
 		if !g.isExcluded(holder) && g.lostCacheAt[holder] < w.startedAt && (!g.hasBadDisk[holder] || g.isExcluded(holder.Peer()) && g.excludedAt < w.startedAt) {
 			isDurable := request.FUA || g.isExcluded(id.Peer()) && g.excludedAt < w.startedAt && g.Witness.GetSnapshot().Record == g.record
-			g.requireOnDisk("P1: an acknowledged write", holder, a.Name, request.Offset, request.Length, isDurable, isThisWrite)
+			g.requireOnDisk("an acknowledged write", holder, a.Name, request.Offset, request.Length, isDurable, isThisWrite)
 		}
 	}
 }
 
-// checkFlush is the rest of P1: every write acknowledged before the flush is durable on each in-sync node.
+// checkFlush requires that every write acknowledged before the flush is durable on each in-sync node.
 func (g *guests) checkFlush(a *attachment, startedAt time.Duration) {
 	g.unflushed[a.Name] = slices.DeleteFunc(g.unflushed[a.Name], func(w *write) bool {
 		w.isFlushed = w.endedAt < startedAt
@@ -202,7 +202,7 @@ func (g *guests) checkFlush(a *attachment, startedAt time.Duration) {
 			continue // It may still be catching up.
 		}
 		for _, offset := range areaOffsets {
-			g.requireOnDisk("P1: a flushed write", id, a.Name, offset, areaBlocks*block.Size, true, func(w *write) bool { return w.isFlushed })
+			g.requireOnDisk("a flushed write", id, a.Name, offset, areaBlocks*block.Size, true, func(w *write) bool { return w.isFlushed })
 		}
 	}
 }
@@ -222,7 +222,7 @@ func (g *guests) noteLostCache(id membership.Node) {
 	}
 }
 
-// checkFinalState stops the guests of an in-sync pair, and checks P2, P4 and the absence of false alarms.
+// checkFinalState stops the guests of an in-sync pair, and requires equal copies, the expected data and no false alarm.
 func (g *guests) checkFinalState() {
 	g.isStopped = true
 	g.waitUntil(recoveryTimeout, "idle", func() bool {
@@ -230,8 +230,8 @@ func (g *guests) checkFinalState() {
 		return g.isInSync() && status.PoolUsedBytes == 0
 	})
 	result := g.runVerify()
-	require(len(result.Divergences) == 0, "P2, P5: verify reports %+v", result.Divergences)
-	require(result.CoveredBytes >= volumeSize*int64(len(volumeNames)), "P5: verify covered only %d bytes", result.CoveredBytes)
+	require(len(result.Divergences) == 0, "verify reports %+v", result.Divergences)
+	require(result.CoveredBytes >= volumeSize*int64(len(volumeNames)), "verify covered only %d bytes", result.CoveredBytes)
 	for _, name := range volumeNames {
 		for _, offset := range areaOffsets {
 			g.requireReadable(name, offset, areaBlocks*block.Size)
@@ -251,7 +251,7 @@ func (g *guests) requireIdenticalAreas() {
 func (s *simulation) requireIdentical(volume string, firstBlock, blockCount int64) {
 	for index := firstBlock; index < firstBlock+blockCount; index++ {
 		a, b := s.Hosts[nodeA].Disk.GetCurrentBlock(getImagePath(volume), index), s.Hosts[nodeB].Disk.GetCurrentBlock(getImagePath(volume), index)
-		require(bytes.Equal(a, b), "P2: block %d of %s differs", index, volume)
+		require(bytes.Equal(a, b), "block %d of %s differs", index, volume)
 	}
 }
 
@@ -275,6 +275,6 @@ func (g *guests) executeOn(id membership.Node, volume string, request *block.Req
 // requireCauses fails if a node has announced a divergence with any other cause.
 func (g *guests) requireCauses(causes ...divergence.Cause) {
 	for _, report := range g.reports {
-		require(slices.Contains(causes, report.Cause), "P5: false alarm %+v", report)
+		require(slices.Contains(causes, report.Cause), "false alarm %+v", report)
 	}
 }

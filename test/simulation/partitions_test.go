@@ -104,7 +104,6 @@ func TestIsolatedPrimaryServesNoStaleRead(t *testing.T) {
 	})
 }
 
-// Row 5 of the field scenarios.
 func TestPausedPrimaryResumesAsSecondary(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		old := c.nodes[c.primary].attachments[volumeNames[0]]
@@ -116,7 +115,7 @@ func TestPausedPrimaryResumesAsSecondary(t *testing.T) {
 			request := &block.Request{Op: op, Length: block.Size}
 			old.Executor.Post(func() {
 				c.submit(old, request, func() {
-					require(request.Err != nil, "P3: operation %d succeeded on the old primary", op)
+					require(request.Err != nil, "operation %d succeeded on the old primary", op)
 					answerCount++
 				})
 			})
@@ -141,7 +140,6 @@ func TestPauseOfBothNodesCausesNoExclusion(t *testing.T) {
 	})
 }
 
-// Row 6 of the field scenarios.
 func TestAlternatingPowerLossRejoinsWithPartialResync(t *testing.T) {
 	forEachSeed(t, 2, func(s *simulation) {
 		c := startScenario(s)

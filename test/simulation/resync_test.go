@@ -43,7 +43,6 @@ func (c *scenario) requireBulkIntact() {
 	}
 }
 
-// Row 7 of the field scenarios.
 func TestInterruptedResyncKeepsProgress(t *testing.T) {
 	for _, percent := range []int{0, 50, 99} {
 		t.Run(fmt.Sprint(percent), func(t *testing.T) {
@@ -62,7 +61,6 @@ func TestInterruptedResyncKeepsProgress(t *testing.T) {
 	}
 }
 
-// Row 8 of the field scenarios.
 func TestHalfResyncedTargetRefusesPromotion(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.startLongResync(1 + c.Random.IntN(bulkRangeCount/2))
@@ -87,7 +85,6 @@ func TestSourceLosesPowerWhileResyncing(t *testing.T) {
 	})
 }
 
-// Row 9 of the field scenarios.
 func TestPowerLossDuringResize(t *testing.T) {
 	const oldSize, newSize = 64 << 30, 128 << 30
 	forEachSeed(t, 10*scenarioSeedCount, func(s *simulation) {

@@ -96,7 +96,7 @@ func (c *scenario) requireProblems(id membership.Node, phrases ...string) {
 func (c *scenario) requireRefusal(id membership.Node, phrases ...string) {
 	answerCount, term := c.answerCount, c.record.Term
 	c.RunFor(12 * time.Second)
-	require(c.answerCount == answerCount && !c.getStatus(id).Serving, "P3: node %s serves, and %d requests succeeded", id, c.answerCount-answerCount)
+	require(c.answerCount == answerCount && !c.getStatus(id).Serving, "node %s serves, and %d requests succeeded", id, c.answerCount-answerCount)
 	require(c.record.Term == term, "the record changed to %+v", c.record)
 	c.requireProblems(id, phrases...)
 }
