@@ -191,24 +191,33 @@ func (p *Pair) quiesce(t *task.Task, s *session) error {
 	return err
 }
 
+// storeVolumes makes the volumes, which get no more requests, durable with all their metadata.
+func (p *Pair) storeVolumes(t *task.Task) error {
+	return p.onVolumes(t, func(t *task.Task, v *volume) error {
+		v.Drain(t)
+		return v.ClearIdleIntent(t, true)
+	})
+}
+
 // Stop shuts the node down cleanly: it stores the checksums and the dirty sets,
 // clears the intent bits and seals the disk.
 func (p *Pair) Stop(t *task.Task) error {
 	p.stopping = true
 	p.isCancelled.Store(true)
+	var isStored bool
 	if s := p.session; s != nil {
-		if p.machine.IsPrimary() && p.machine.IsInSync() {
-			_ = p.quiesce(t, s) // What remains in doubt is stored as dirty.
-		}
+		// The secondary's takeover timeout starts at the goodbye, so a primary stores its
+		// metadata first. If it cannot quiesce, what remains in doubt is stored as dirty.
+		isStored = p.machine.IsPrimary() && p.machine.IsInSync() && p.quiesce(t, s) == nil && p.storeVolumes(t) == nil
 		p.sayGoodbye(s, wire.Stopping)
 	}
 	p.step()
 	p.catalogLock.Lock(t)
 	p.withdrawExports(t)
-	err := p.onVolumes(t, func(t *task.Task, v *volume) error {
-		v.Drain(t)
-		return v.ClearIdleIntent(t, true)
-	})
+	var err error
+	if !isStored {
+		err = p.storeVolumes(t)
+	}
 	if err == nil {
 		p.machine.SealForShutdown()
 	}

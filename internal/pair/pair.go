@@ -19,6 +19,7 @@ import (
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/replication"
+	"twindisk/internal/scan"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/internal/transport"
@@ -103,8 +104,9 @@ type Pair struct {
 	checkpointer
 	exporter
 	reporter
-	resync resyncProgress
-	verify verifyProgress
+	scanThrottle scan.Throttle
+	resync       resyncProgress
+	verify       verifyProgress
 	// knowsDifferences means that this process has tracked every write since the copies were last compared.
 	knowsDifferences bool
 }

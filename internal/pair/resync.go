@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// resyncParallelism is the number of volumes that resync beside guests. A primary
-	// that copies from its secondary keeps guests waiting, and so takes all at once.
-	resyncParallelism = 4
+	// resyncParallelism is the number of volumes that resync at once. A primary that
+	// copies from its secondary keeps guests waiting, and so takes more.
+	resyncParallelism = 12
 	// relearnRate, in bytes per second, paces the scan that follows an unclean restart.
 	relearnRate = 55e6
 )
@@ -146,6 +146,7 @@ func (p *Pair) scanVolume(t *task.Task, s *session, v *volume, spec scan.Spec, t
 	spec.Job.Origin = v.getOrigin()
 	isCancelled := spec.IsCancelled
 	spec.IsCancelled = func() bool { return v.isClosing.Load() || p.isCancelled.Load() || isCancelled != nil && isCancelled() }
+	spec.Throttle = &p.scanThrottle
 	err := p.onVolume(t, v, func(t *task.Task) error { return scan.Run(t, v.Volume, spec, tally) })
 	if s != nil {
 		err = errors.Join(err, s.err)

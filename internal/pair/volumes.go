@@ -137,16 +137,18 @@ func (p *Pair) addVolume(v *volume) {
 
 // openVolume opens a volume of the stored catalog.
 func (p *Pair) openVolume(t *task.Task, entry metadata.CatalogEntry) error {
-	var isShort bool
+	var isLost bool
 	v, err := p.withFiles(t, entry, func(t *task.Task, v *volume, imageSize int64) error {
-		isShort = imageSize < entry.Size
-		return v.Open(t, entry.Size)
+		err := v.Open(t, entry.Size)
+		// A named image can be replaced without the metadata, which may be on another disk.
+		isLost = imageSize < entry.Size || err == nil && entry.Paths[p.options.Self] != "" && v.IsImageReplaced(t)
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	if isShort {
-		p.logger.Error("an image is missing or truncated", "volume", entry.Name, "path", p.getPaths(entry).Image)
+	if isLost {
+		p.logger.Error("an image is missing, truncated or replaced", "volume", entry.Name, "path", p.getPaths(entry).Image)
 		p.machine.MarkOld()
 	}
 	p.addVolume(v)

@@ -25,12 +25,8 @@ const (
 	longRunBlocks = 256
 	// depth is the number of chunks in flight.
 	depth = 16
-	// Until guestQuietPeriod after a guest's request, an unpaced scan yields: each chunk
-	// takes at least yieldChunkTime, plus its size at yieldRate bytes per second. A rate,
-	// unlike a lower depth, does not make a resync slower on a longer link.
-	guestQuietPeriod = 100 * time.Millisecond
-	yieldChunkTime   = 400 * time.Microsecond
-	yieldRate        = 75e6
+	// relearnChunkTime is the least time that a chunk of UnknownSums takes, however small it is.
+	relearnChunkTime = 400 * time.Microsecond
 )
 
 // ErrCancelled ends a scan whose Spec.IsCancelled returned true.
@@ -58,6 +54,8 @@ type Spec struct {
 	// for AllBlocks are whole chunks. Both are in bytes per second. Without either,
 	// the scan runs at full speed.
 	CoverRate, ReadRate float64
+	// Throttle slows a scan without either rate while guests are active.
+	Throttle *Throttle
 	// IsCancelled runs on the volume's loop.
 	IsCancelled func() bool
 }
@@ -103,9 +101,8 @@ type scanner struct {
 	truncations []divergence.Report
 
 	nextDueAt time.Duration
-	// guestRequests is the volume's request count at guestSeenAt.
+	// guestRequests is the volume's request count at the previous chunk.
 	guestRequests uint64
-	guestSeenAt   time.Duration
 }
 
 // Run scans volume on its own loop. When it returns nil, every selected block was compared.
@@ -136,7 +133,7 @@ func Run(t *task.Task, volume *replication.Volume, spec Spec, tally *Tally) erro
 func (s *scanner) repairTruncation(t *task.Task, truncation divergence.Report) error {
 	var tally Tally
 	blocks := rangeset.Range{First: truncation.FirstBlock, Count: truncation.BlockCount}
-	err := Run(t, s.volume, Spec{Blocks: blocks, Job: s.Job, IsCancelled: s.IsCancelled}, &tally)
+	err := Run(t, s.volume, Spec{Blocks: blocks, Job: s.Job, Throttle: s.Throttle, IsCancelled: s.IsCancelled}, &tally)
 	reports := tally.ListReports()
 	if err == nil && !slices.ContainsFunc(reports, func(report divergence.Report) bool { return !report.Repaired }) {
 		reports = append(reports, s.volume.ReportRepair(truncation))
@@ -215,22 +212,18 @@ func (s *scanner) startChunk(t *task.Task, chunk rangeset.Range) error {
 
 // schedule returns the time at which chunk may start.
 func (s *scanner) schedule(chunk rangeset.Range) time.Duration {
-	toDuration := func(bytes int64, rate float64) time.Duration {
-		return time.Duration(float64(bytes) / rate * float64(time.Second))
-	}
 	now, dueAt := s.volume.Now(), s.nextDueAt
-	if count := s.volume.CountGuestRequests(); count != s.guestRequests {
-		s.guestRequests, s.guestSeenAt = count, now
-	}
 	switch {
 	case s.CoverRate > 0:
 		dueAt += toDuration((chunk.First-s.Blocks.First)*block.Size, s.CoverRate)
 	case s.ReadRate > 0 && s.Selection == AllBlocks:
 		s.nextDueAt += toDuration(block.MaxChunkSize, s.ReadRate)
 	case s.ReadRate > 0:
-		s.nextDueAt = max(dueAt, now-time.Millisecond) + max(yieldChunkTime, toDuration(chunk.Count*block.Size, s.ReadRate))
-	case now-s.guestSeenAt < guestQuietPeriod:
-		s.nextDueAt = max(dueAt, now-time.Millisecond) + yieldChunkTime + toDuration(chunk.Count*block.Size, yieldRate)
+		s.nextDueAt = max(dueAt, now-timerSlack) + max(relearnChunkTime, toDuration(chunk.Count*block.Size, s.ReadRate))
+	case !s.Job.Pull: // Guests wait for a pull, so it does not yield to them.
+		previous := s.guestRequests
+		s.guestRequests = s.volume.CountGuestRequests()
+		dueAt = s.Throttle.reserve(chunk.Count*block.Size, s.guestRequests != previous, now)
 	}
 	return dueAt
 }

@@ -5,7 +5,10 @@ package task
 
 import (
 	"errors"
+	"fmt"
 	"iter"
+	"runtime"
+	"runtime/debug"
 	"time"
 
 	"twindisk/internal/eventloop"
@@ -37,11 +40,15 @@ func (s *Scheduler) Go(body func(t *Task)) {
 	t := &Task{scheduler: s}
 	t.next, t.stop = iter.Pull(func(yield func(struct{}) bool) {
 		defer func() {
-			// Only an abandoned task recovers, so any other panic keeps its stack trace.
-			if t.yield == nil {
-				_ = recover()
-			}
 			delete(s.running, t)
+			failure := recover()
+			if _, isRuntimeError := failure.(runtime.Error); isRuntimeError {
+				// iter.Pull raises the panic again in the resuming goroutine, without this stack.
+				failure = fmt.Sprintf("%v\n%s", failure, debug.Stack())
+			}
+			if failure != nil && t.yield != nil {
+				panic(failure)
+			}
 		}()
 		t.yield = yield
 		body(t)
