@@ -7,6 +7,9 @@ millisecond. With a goroutine per loop, almost every event wakes a sleeping thre
 of three such events. A wake-up costs more than the work: a 4 KiB loopback TCP round trip takes 80 µs
 (p99 191) between blocking threads and 17 µs (p99 51) between polling ones.
 
+The first half of this entry describes a first scheduler, tuned on a busy machine. On a quiet one it was worse than the
+peer, and "The second scheduler" below replaced it.
+
 ## How it was measured
 
 A 32-vCPU AMD EPYC VM, Linux 7.3, Go 1.26, **with a load average of 45 to 85 from unrelated jobs**. At normal
@@ -19,7 +22,7 @@ The model is `bench/writepath` at commit 4d4aa6c: two processes, 40 loops each, 
 commit also has the `TUNE_` environment variables that select the variants. The goroutine-per-loop design is
 `internal/eventloop/loop.go` at commit 64482e3.
 
-## The design
+## The first design
 
 Loops are actors, and a few workers share one epoll instance and one FIFO ready queue.
 
@@ -89,7 +92,64 @@ The spin budget where one worker suffices, in the model at 8,000 writes/s:
   Quiet guests' p99 in `neighbor` was 564; 670; 614 with it and 573; 690; 687 without: within the noise. It stays for
   offloaded syncs, where it has not been measured separately.
 
-## What remains
+## Its profile
 
 In a profile of the primary at `peak-4k` without spinning, turns take 76% of the CPU time. Socket system calls take 33%,
 of which 9 points are under `tcp_cleanup_rbuf`, which sends pure ACKs from `recvmsg`. Polling takes 6%.
+
+## The second scheduler
+
+### Problem
+
+On a quiet 32-vCPU VM at normal priority, the first scheduler had a `peak-4k` write p99 of 6,492 µs over NBD, against
+1,488 µs for QEMU quorum in the same run. Real-time priority had hidden this. `perf sched` showed runnable workers waiting 3 to
+8 ms behind a spinning thread on the same CPU, while twenty CPUs were idle. Linux wakes a thread on its waker's CPU when no other
+looks available, and in a VM a halted CPU does not. So every hand-off to another worker risked a whole time slice. The load
+generator's own spinning threads did the same to both systems: once they yielded too, QEMU's p99 fell to about 600 µs.
+
+Every figure below is **one run of 3 or 4 s** unless several are given, in µs, on tmpfs, plaintext NBD, without verify. They
+guided the design; docs/performance.md has the repeated measurements. Commit 310d3d1 has the variants as `TUNE_` variables.
+
+### Design
+
+- The number of workers follows the measured load (one more above 0.7 cores each, or after one saturated 2 ms period), never a
+  single event. Offloaded work has goroutines of its own, so the polling worker keeps its CPU.
+- A spinning thread calls `sched_yield`, and moves to another CPU if that cost it over 200 µs. A short sleep is pinned to the
+  current CPU. A worker also yields after a turn of over 100 µs.
+- A worker spins for 500 µs from 12,000 turns/s, for 100 µs from 2,000, and not at all below that or when three quarters of the
+  CPUs are in demand.
+
+### p99 against cores, at `peak-4k`
+
+| Polling | p50 | p99 | Cores |
+|---|---|---|---|
+| None | 208 | 3,148 | 1.28 + 0.64 |
+| At most 80% of the time | 82; 136 | 1,017; 1,244 | 1.5 to 2.0 + 0.87 |
+| Whenever the load is dense (kept) | 77; 79; 63 | 392; 275; 226 | 1.0 to 2.0 + 1.01 |
+| The same without `sched_yield` | 72 | 2,970 | 1.82 + 1.01 |
+| QEMU quorum | 238 | 598 | 2.01 + 1.26 |
+
+One run with the 80% budget and no yield had p99 325 on 0.90 + 0.87 cores, and another without yield had 2,970: without it
+the result depends on where threads happen to start. A budget cannot meet the latency and the CPU target together, because far
+more than 1% of writes then find the worker asleep. Latency comes first, so the CPU target is missed.
+
+### Other options
+
+| Option | Result | Kept |
+|---|---|---|
+| Worker count and spin window ramping over 100 to 500 ms | fio on disk p99 4,178 to 5,865, although the server's own p99 in mid-run was 903: the first moments of the run were the tail. Reacting within 2 ms, with spaced checkpoints: 1,401 to 1,958. | no |
+| A second worker from 0.45 cores | `peak` p99 394 against 498, for 1.6 more cores | no |
+| One worker only, under fio | p99 2,736 to 6,521: a write costs the primary 43 µs there | no |
+| A 100 µs scheduler slice (`sched_setattr`) | fio p99 881; 1,237; 700 with it, and 758; 889; 561 without | no |
+| Detecting a second spinner by context switches | fio p99 946; 717 with it, 659; 668 without | no |
+| Returning to the previous CPU after `Gosched` | fio p99 791; 823 | no |
+| Yielding after any 50 µs of work | `neighbor` p99 843; 926 against 3,035; 3,389, but fio p99 2,441; 1,155; 2,089 against 717; 741; 815 | only after turns over 100 µs |
+| Collecting garbage only every 64 MiB | `neighbor` p99 843; 926 against 1,959; 1,358. No effect before the yield above. | yes |
+| 128 KiB per turn on a link, instead of 256 KiB received and no limit sent | `neighbor` p99 3,623 against 2,105: no gain shown. It bounds the turns between yields. | yes |
+
+### What remains
+
+Under fio with 40 threads, p50 is about 0.55 of QEMU's but p99 is level with it. Of the primary's 43 µs per write, 81% is in system
+calls: the reply on the Unix socket with the client's wake-up 20%, receiving the request 14%, the TCP send 21%, `pwrite` 8%. About a
+fifth of the client's wake-ups land on a worker's CPU. With one fio thread the same load has p99 346 against 403, and reads, which need
+one worker, 326 against 1,028. Batching the socket calls through io_uring has not been tried.
