@@ -120,7 +120,7 @@ func (v *Volume) BeginResync() {
 // MarkAllDirty durably makes the whole volume await resync.
 func (v *Volume) MarkAllDirty(t *task.Task) error {
 	v.dirty.Add(v.GetBlocks())
-	return v.SaveState(t)
+	return v.saveState(t)
 }
 
 // ForgetSuspects empties the suspect set, because the peer knows the exact differences.
@@ -150,7 +150,7 @@ func (v *Volume) ImportDifferences(t *task.Task, dirty, suspect *rangeset.Set) e
 	if v.dirty.Count()+v.suspect.Count() == before {
 		return nil
 	}
-	return v.SaveState(t)
+	return v.saveState(t)
 }
 
 // ForgetDifferences empties the dirty and suspect sets, because the peer has taken them over or resolved them.
@@ -160,7 +160,7 @@ func (v *Volume) ForgetDifferences(t *task.Task) error {
 	}
 	v.dirty.Clear()
 	v.suspect.Clear()
-	return v.SaveState(t)
+	return v.saveState(t)
 }
 
 // CountUnsynced returns the number of blocks that await resync.

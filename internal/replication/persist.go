@@ -40,8 +40,8 @@ func (v *Volume) loadState(t *task.Task) error {
 	return err
 }
 
-// SaveState stores the volume's block sets. The in-doubt set is stored as dirty.
-func (v *Volume) SaveState(t *task.Task) error {
+// saveState stores the volume's block sets. The in-doubt set is stored as dirty.
+func (v *Volume) saveState(t *task.Task) error {
 	v.savingState.Lock(t)
 	defer v.savingState.Unlock()
 	defer v.DiskStall.End(v.DiskStall.Begin())
@@ -58,14 +58,14 @@ func (v *Volume) SaveResyncProgress(t *task.Task) error {
 	if v.CountUnsynced() >= v.savedUnsynced {
 		return nil
 	}
-	err := v.SaveState(t)
+	err := v.saveState(t)
 	v.savedUnsynced = v.CountUnsynced() // Without the in-doubt set, which is never empty under load.
 	return err
 }
 
 // flushMetadata makes the block sets and the checksums durable.
 func (v *Volume) flushMetadata(t *task.Task) error {
-	err := v.SaveState(t)
+	err := v.saveState(t)
 	if err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func (v *Volume) ClearIdleIntent(t *task.Task, isFinal bool) error {
 
 func (v *Volume) markLost(t *task.Task, blocks rangeset.Range) error {
 	v.lost.Add(blocks)
-	return v.SaveState(t)
+	return v.saveState(t)
 }
 
 // unmarkLost follows a write over lost blocks. The new content is durable before
@@ -128,5 +128,5 @@ func (v *Volume) unmarkLost(t *task.Task, blocks rangeset.Range) error {
 		return err
 	}
 	v.lost.Remove(blocks)
-	return v.SaveState(t)
+	return v.saveState(t)
 }

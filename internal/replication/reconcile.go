@@ -96,7 +96,7 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 		for end < len(verdicts) && verdicts[end] == verdicts[start] {
 			end++
 		}
-		hasContent, runErr := r.carryOut(t, verdicts[start], rangeset.Range{First: job.Blocks.First + int64(start), Count: int64(end - start)})
+		hasContent, runErr := r.applyVerdict(t, verdicts[start], rangeset.Range{First: job.Blocks.First + int64(start), Count: int64(end - start)})
 		isReadable, err = isReadable && hasContent, errors.Join(err, runErr)
 	}
 	if !job.DryRun {
@@ -106,8 +106,8 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	return r.outcome, err
 }
 
-// ask runs a request on the peer, on the link on which the job started.
-func (r *reconciliation) ask(t *task.Task, header wire.Header, data []byte) ([]byte, error) {
+// askPeer runs a request on the peer, on the link on which the job started.
+func (r *reconciliation) askPeer(t *task.Task, header wire.Header, data []byte) ([]byte, error) {
 	if r.Volume.link != r.link {
 		return nil, errLinkLost
 	}
@@ -118,7 +118,7 @@ func (r *reconciliation) examine(t *task.Task) error {
 	var group task.Group
 	if !r.job.LocalOnly {
 		group.Go(t, 1, func(t *task.Task) error {
-			payload, err := r.ask(t, wire.Header{Type: wire.Examine, Blocks: r.job.Blocks, Argument: r.job.Seed}, nil)
+			payload, err := r.askPeer(t, wire.Header{Type: wire.Examine, Blocks: r.job.Blocks, Argument: r.job.Seed}, nil)
 			if err == nil {
 				r.states[peerSide], err = wire.DecodeStates(payload, r.job.Blocks.Count)
 			}
@@ -155,12 +155,12 @@ func (r *reconciliation) judge(index int) verdict {
 
 func (r *reconciliation) getSide(node membership.Node) side { return side(node ^ r.shared.Self) }
 
-// carryOut applies decision to blocks, and reports whether the buffer then holds their good content.
-func (r *reconciliation) carryOut(t *task.Task, decision verdict, blocks rangeset.Range) (hasContent bool, err error) {
+// applyVerdict applies decision to blocks, and reports whether the buffer then holds their good content.
+func (r *reconciliation) applyVerdict(t *task.Task, decision verdict, blocks rangeset.Range) (hasContent bool, err error) {
 	switch {
 	case r.job.DryRun:
 	case decision.action == keep:
-		hasContent, err = true, r.agreeOnSums(blocks)
+		hasContent, err = true, r.synchronizeSums(blocks)
 	case decision.action == overwriteCopy:
 		hasContent, err = r.copyBlocks(t, decision, blocks)
 		if err != nil && !isLinkError(err) && r.isAutomaticRepair(blocks) {
@@ -170,7 +170,7 @@ func (r *reconciliation) carryOut(t *task.Task, decision verdict, blocks rangese
 		}
 	case decision.action == markBothLost:
 		if err = r.markLost(t, blocks); err == nil {
-			_, err = r.ask(t, wire.Header{Type: wire.MarkLost, Blocks: blocks}, nil)
+			_, err = r.askPeer(t, wire.Header{Type: wire.MarkLost, Blocks: blocks}, nil)
 		}
 	case decision.cause == divergence.Undecided:
 		hasContent = true
@@ -204,8 +204,8 @@ func (r *reconciliation) getStates(owner side, blocks rangeset.Range) []wire.Blo
 	return r.states[owner][blocks.First-r.job.Blocks.First:][:blocks.Count]
 }
 
-// agreeOnSums stores the checksums of equal blocks in each table that lacks them.
-func (r *reconciliation) agreeOnSums(blocks rangeset.Range) error {
+// synchronizeSums stores the checksums of equal blocks in each table that lacks them.
+func (r *reconciliation) synchronizeSums(blocks rangeset.Range) error {
 	if r.job.LocalOnly {
 		return nil // One copy alone does not prove an unknown checksum.
 	}
@@ -288,7 +288,7 @@ func (r *reconciliation) copyBlocks(t *task.Task, decision verdict, blocks range
 
 // fetch returns the peer's content of blocks, which must be what it examined.
 func (r *reconciliation) fetch(t *task.Task, blocks rangeset.Range) ([]byte, error) {
-	content, err := r.ask(t, wire.Header{Type: wire.Fetch, Blocks: blocks}, nil)
+	content, err := r.askPeer(t, wire.Header{Type: wire.Fetch, Blocks: blocks}, nil)
 	if err != nil {
 		return nil, err
 	}
