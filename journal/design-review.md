@@ -10,7 +10,7 @@ other packages were searched, and not read. No check, bound or expectation chang
 - Imports point one way: `node`, `pair`, `scan`, `replication`, and then `ordering`, `store`, `metadata` and `wire`. The front ends
   reach a volume only through `block.Device`.
 - `deadcode -test ./...` lists only `test/campaign/powerloss`, which a build overlay calls.
-- No tuning switch is left: the node's own code reads no environment variable.
+- No tuning switch is left in the node's environment variables.
 
 ## Changed
 
@@ -19,7 +19,7 @@ other packages were searched, and not read. No check, bound or expectation chang
 | `replication/{primary,secondary,apply,lifecycle}.go` each had a second job | New files `scan_request.go`, `syncer.go` and `persist.go` |
 | So had `pair/{verify,establish,operate,checkpoint}.go` | New files `compare.go`, `procedure.go`, `status.go` and `housekeeping.go` |
 | `ordering` and the guest client each had a FIFO queue | `internal/fifo` |
-| A local sync was spelled out three times | `Volume.syncImage` |
+| A local sync was spelled out three times, and the abort before a resync twice | `Volume.syncImage`, `Pair.abortAndBeginResync` |
 | vhost-user limited its warnings with a mutex and a timestamp | `rate.Sometimes`, as in NBD and the transport |
 | Two test fixtures each had a log buffer | `internal/logtest` |
 | Metaphors and vague names, such as `oweRotations`, `giveUp` and `number` | `scheduleRotations`, `markBothLost`, `assignSequence` |

@@ -43,8 +43,8 @@ type State struct {
 	IsOld bool `json:"is_old"`
 	// Diverged means that the disk may hold writes which a forcibly promoted peer lacks.
 	Diverged bool `json:"diverged"`
-	// OwesTerm means that a seal was lifted, and a copy of the sealed disk could still claim this term.
-	OwesTerm bool `json:"owes_term"`
+	// NeedsTermIncrement means that a seal was lifted, and a copy of the sealed disk could still claim this term.
+	NeedsTermIncrement bool `json:"owes_term"`
 	// CompleteBoot is the boot ID under which the node was last complete.
 	CompleteBoot string `json:"complete_boot"`
 	Checkpoint   uint64 `json:"checkpoint"`
@@ -161,7 +161,7 @@ func (m *Machine) becomeIncomplete() {
 // liftSeal withdraws a seal within its term. A backup of the sealed disk could still
 // use it, so the node moves the term on as soon as it can.
 func (m *Machine) liftSeal() {
-	m.state.Sealed, m.state.OwesTerm = false, m.state.OwesTerm || m.state.Sealed
+	m.state.Sealed, m.state.NeedsTermIncrement = false, m.state.NeedsTermIncrement || m.state.Sealed
 }
 
 // Adopt takes record if it is newer than the known one.
@@ -170,7 +170,7 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	if record.Term <= previous.Term || previous.Term > 0 && record.PairID != previous.PairID {
 		return
 	}
-	m.state.Record, m.state.Pending, m.state.Sealed, m.state.OwesTerm = record, NoSwap, false, false
+	m.state.Record, m.state.Pending, m.state.Sealed, m.state.NeedsTermIncrement = record, NoSwap, false, false
 	m.exclusion = notExcluding
 	if m.witness.record != record {
 		m.witness.isKnown = false // What the witness last showed is outdated.

@@ -89,7 +89,7 @@ func (m *Machine) Connect(sent, peer Hello, now time.Duration) (Plan, error) {
 	} else if m.catchUpDeadline == 0 {
 		m.catchUpDeadline = now + m.config.CatchUpTimeout
 	}
-	m.Hear(now)
+	m.RecordContact(now)
 	return plan, nil
 }
 
@@ -159,8 +159,8 @@ func (m *Machine) AbandonReplay() {
 	}
 }
 
-// Hear reports a message of the session. For a secondary it grants a lease.
-func (m *Machine) Hear(now time.Duration) {
+// RecordContact reports a message of the session. For a secondary it grants a lease.
+func (m *Machine) RecordContact(now time.Duration) {
 	if !m.IsPrimary() {
 		m.contactAt, m.leasedAt = now, now
 	} else if m.session.isReady {
@@ -174,8 +174,8 @@ func (m *Machine) RenewLease(sentAt time.Duration) time.Duration {
 	return m.session.leaseExpiry
 }
 
-// Excuse reports that this process did not run for delay, so the peer's silence meanwhile is no evidence.
-func (m *Machine) Excuse(delay, now time.Duration) { m.contactAt = min(m.contactAt+delay, now) }
+// DiscountPause reports that this process did not run for delay, so the peer's silence meanwhile is no evidence.
+func (m *Machine) DiscountPause(delay, now time.Duration) { m.contactAt = min(m.contactAt+delay, now) }
 
 // ReportPeerDown reports that the peer's process has stopped. A secondary still
 // waits, so that restarting the primary's daemon restarts no VM.

@@ -52,7 +52,7 @@ func (m *Machine) Next(now time.Duration) Action {
 	}
 	// A seal that hangs on the disk still polls, or the node would not learn of its demotion.
 	isDeciding := m.exclusion == notExcluding &&
-		(m.state.Pending != NoSwap || m.needsExclusion(now) || m.needsRejoin() || m.state.OwesTerm || m.mayWriteRecord(now))
+		(m.state.Pending != NoSwap || m.needsExclusion(now) || m.needsRejoin() || m.state.NeedsTermIncrement || m.mayWriteRecord(now))
 	age := now - m.witness.answeredAt
 	// A swap follows only a successful read, so that an outage leaves none pending.
 	if isDeciding && m.witness.isKnown && m.witness.isReachable && age < decisionPollInterval {
@@ -99,7 +99,7 @@ func (m *Machine) decide(now time.Duration) Action {
 	case m.needsRejoin():
 		m.setPending(Rejoin)
 		return Action{}
-	case !m.state.OwesTerm || m.state.Sealed || m.stored.Sealed:
+	case !m.state.NeedsTermIncrement || m.state.Sealed || m.stored.Sealed:
 		return Action{}
 	}
 	m.witness.isBusy = true

@@ -68,7 +68,7 @@ func (p *Pair) checkpoint(t *task.Task, s *session, includesIdle bool) error {
 		if s.err != nil {
 			return s.err
 		}
-		return p.onVolume(t, v, v.SyncOlderGeneration)
+		return p.runOnVolume(t, v, v.SyncOlderGeneration)
 	})
 	if err != nil || s.err != nil {
 		return errors.Join(err, s.err)
@@ -76,7 +76,7 @@ func (p *Pair) checkpoint(t *task.Task, s *session, includesIdle bool) error {
 	p.syncDuration = p.Now() - startedAt
 	number, err := p.advanceCheckpoint(t)
 	if err == nil {
-		_, err = p.call(t, s, wire.Request{Procedure: wire.StoreCheckpoint, Checkpoint: number, Cursor: p.verify.cursor})
+		_, err = p.callPeer(t, s, wire.Request{Procedure: wire.StoreCheckpoint, Checkpoint: number, Cursor: p.verify.cursor})
 	}
 	if err != nil {
 		return err

@@ -34,8 +34,8 @@ type comparedPrefix struct {
 	since time.Time
 }
 
-// compare scans a range, and marks earlier reports there as repaired if the copies now match.
-func (p *Pair) compare(t *task.Task, s *session, v *volume, spec scan.Spec, tally *scan.Tally) error {
+// compareRange scans a range, and marks earlier reports there as repaired if the copies now match.
+func (p *Pair) compareRange(t *task.Task, s *session, v *volume, spec scan.Spec, tally *scan.Tally) error {
 	startedAt := p.stampReport(p.options.WallClock())
 	if err := p.scanVolume(t, s, v, spec, tally); err != nil || s == nil || spec.Job.DryRun {
 		return err
@@ -75,7 +75,7 @@ func (p *Pair) RunVerify(t *task.Task, scope admin.Scope, operation Operation) (
 	job := replication.Job{Seed: p.options.Random.Uint64()}
 	result, err := p.scanScope(t, scope, operation, func(t *task.Task, part volumeRange, isCancelled func() bool, tally *scan.Tally) error {
 		startedAt := p.options.WallClock().UTC().Round(0)
-		err := p.compare(t, s, part.volume, scan.Spec{Blocks: part.blocks, Job: job, IsCancelled: isCancelled}, tally)
+		err := p.compareRange(t, s, part.volume, scan.Spec{Blocks: part.blocks, Job: job, IsCancelled: isCancelled}, tally)
 		if compared := &part.volume.compared; err == nil && part.blocks.First == 0 {
 			*compared = comparedPrefix{part.blocks.End(), startedAt}
 		} else if err == nil && part.blocks.First <= compared.end {
@@ -97,7 +97,7 @@ func (p *Pair) forwardVerify(t *task.Task, s *session, part volumeRange, isCance
 			return scan.ErrCancelled
 		}
 		startedAt, scope := p.Now(), admin.Scope{Volume: part.volume.entry.Name, Offset: offset, Length: min(size, end-offset)}
-		reply, err := p.call(t, s, wire.Request{Procedure: wire.RunVerify, Scope: scope})
+		reply, err := p.callPeer(t, s, wire.Request{Procedure: wire.RunVerify, Scope: scope})
 		if err != nil {
 			return err
 		}
@@ -143,7 +143,7 @@ func (p *Pair) Repair(t *task.Task, spec admin.RepairSpec, operation Operation) 
 	}
 	job := replication.Job{Seed: p.options.Random.Uint64(), Chosen: &spec.Source, AcceptsLoss: spec.AcceptsLoss, DryRun: spec.DryRun}
 	return p.scanScope(t, spec.Scope, operation, func(t *task.Task, part volumeRange, isCancelled func() bool, tally *scan.Tally) error {
-		return p.compare(t, s, part.volume, scan.Spec{Blocks: part.blocks, Job: job, IsCancelled: isCancelled}, tally)
+		return p.compareRange(t, s, part.volume, scan.Spec{Blocks: part.blocks, Job: job, IsCancelled: isCancelled}, tally)
 	})
 }
 

@@ -87,7 +87,7 @@ func (p *Pair) postAccepted(greeting transport.Greeting, connection transport.Co
 func (p *Pair) acceptControl(greeting transport.Greeting, connection transport.Connection) {
 	s, isDialer := p.session, p.options.Self == membership.NodeA
 	// A probe from b may be older than a's session, so it ends only one that has gone quiet.
-	if s != nil && (!isDialer || p.Now()-s.heardAt > 2*p.getTickInterval()) {
+	if s != nil && (!isDialer || p.Now()-s.receivedAt > 2*p.getTickInterval()) {
 		p.closeSession(s, errors.New("the peer has opened a new connection"))
 	}
 	if isDialer || p.stopping || p.Now() < p.acceptAt {

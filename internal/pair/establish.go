@@ -12,9 +12,9 @@ import (
 	"twindisk/internal/wire"
 )
 
-// lead takes the primary through a session: it starts mirroring, and then resyncs if the plan says so.
-func (p *Pair) lead(t *task.Task, s *session) {
-	err := p.establish(t, s)
+// runPrimarySession takes the primary through a session: it starts mirroring, and then resyncs if the plan says so.
+func (p *Pair) runPrimarySession(t *task.Task, s *session) {
+	err := p.establishSession(t, s)
 	if err == nil && s.plan.Resync {
 		err = p.runResync(t, s)
 	}
@@ -31,9 +31,9 @@ func (p *Pair) lead(t *task.Task, s *session) {
 
 func (p *Pair) isSource(s *session) bool { return !s.plan.Resync || s.plan.Source == p.options.Self }
 
-// establish runs on the primary. The order matters: the source syncs, then the
+// establishSession runs on the primary. The order matters: the source syncs, then the
 // target marks itself inconsistent, and only then does anything change on the target.
-func (p *Pair) establish(t *task.Task, s *session) error {
+func (p *Pair) establishSession(t *task.Task, s *session) error {
 	p.catalogLock.Lock(t)
 	defer p.catalogLock.Unlock()
 	if s.plan.Resync && p.isSource(s) {
@@ -41,7 +41,7 @@ func (p *Pair) establish(t *task.Task, s *session) error {
 			return err
 		}
 	}
-	reply, err := p.call(t, s, wire.Request{Procedure: wire.Prepare, Catalog: p.catalog})
+	reply, err := p.callPeer(t, s, wire.Request{Procedure: wire.Prepare, Catalog: p.catalog})
 	if err == nil && !p.isSource(s) {
 		err = p.becomeTarget(t, s, reply.Catalog)
 	}
@@ -61,10 +61,10 @@ func (p *Pair) establish(t *task.Task, s *session) error {
 	return nil
 }
 
-// prepare is the secondary's part of establish.
-func (p *Pair) prepare(t *task.Task, s *session, catalog metadata.Catalog) (err error) {
+// prepareSession is the secondary's part of establishSession.
+func (p *Pair) prepareSession(t *task.Task, s *session, catalog metadata.Catalog) (err error) {
 	// Writes of an earlier link must not overtake their replay.
-	_ = p.onVolumes(t, func(t *task.Task, v *volume) error { v.Drain(t); return nil })
+	_ = p.runOnVolumes(t, func(t *task.Task, v *volume) error { v.Drain(t); return nil })
 	switch {
 	case s.err != nil:
 		return s.err
@@ -90,7 +90,7 @@ func (p *Pair) prepare(t *task.Task, s *session, catalog metadata.Catalog) (err 
 }
 
 func (p *Pair) becomeSource(t *task.Task, s *session) error {
-	_ = p.onVolumes(t, func(_ *task.Task, v *volume) error { v.BeginResync(); return nil })
+	_ = p.runOnVolumes(t, func(_ *task.Task, v *volume) error { v.BeginResync(); return nil })
 	if err := p.sealVolumes(t); err != nil {
 		if !p.policy.Alone {
 			p.failDisk(err)
@@ -109,16 +109,21 @@ func (p *Pair) becomeTarget(t *task.Task, s *session, catalog metadata.Catalog) 
 	if err := p.awaitStored(t); err != nil {
 		return err
 	}
-	_ = p.onVolumes(t, func(t *task.Task, v *volume) error {
+	p.abortAndBeginResync(t)
+	if s.err != nil {
+		return s.err
+	}
+	return p.applyCatalog(t, catalog, replication.Outdated)
+}
+
+// abortAndBeginResync fails the guest requests that have started, and turns the blocks in doubt into dirty blocks.
+func (p *Pair) abortAndBeginResync(t *task.Task) {
+	_ = p.runOnVolumes(t, func(t *task.Task, v *volume) error {
 		v.AbortStarted()
 		v.Drain(t)
 		v.BeginResync()
 		return nil
 	})
-	if s.err != nil {
-		return s.err
-	}
-	return p.applyCatalog(t, catalog, replication.Outdated)
 }
 
 // collectDifferences gives the primary, which drives the resync, the union of both
@@ -126,12 +131,12 @@ func (p *Pair) becomeTarget(t *task.Task, s *session, catalog metadata.Catalog) 
 func (p *Pair) collectDifferences(t *task.Task, s *session, peerKnowsDifferences bool) error {
 	isSource := p.isSource(s)
 	err := task.ForEach(t, p.listVolumes(), 4, func(t *task.Task, v *volume) error {
-		reply, err := p.call(t, s, wire.Request{Procedure: wire.GetDifferences, VolumeID: v.entry.ID})
+		reply, err := p.callPeer(t, s, wire.Request{Procedure: wire.GetDifferences, VolumeID: v.entry.ID})
 		if err != nil {
 			return err
 		}
 		skipPeerSuspects := isSource && p.knowsDifferences
-		return p.onVolume(t, v, func(t *task.Task) error {
+		return p.runOnVolume(t, v, func(t *task.Task) error {
 			dirty, dirtyErr := rangeset.Decode(reply.Dirty)
 			suspect, suspectErr := rangeset.Decode(reply.Suspect)
 			if err := errors.Join(dirtyErr, suspectErr); err != nil {
@@ -153,7 +158,7 @@ func (p *Pair) collectDifferences(t *task.Task, s *session, peerKnowsDifferences
 	if err != nil || !isSource {
 		return err
 	}
-	if _, err = p.call(t, s, wire.Request{Procedure: wire.ForgetDifferences}); err == nil {
+	if _, err = p.callPeer(t, s, wire.Request{Procedure: wire.ForgetDifferences}); err == nil {
 		p.knowsDifferences = true
 	}
 	return err

@@ -73,7 +73,7 @@ func (p *Pair) updateExports() {
 	}
 	p.isPresenting = true
 	p.Go(func(t *task.Task) {
-		p.present(t)
+		p.presentOffer(t)
 		p.isPresenting = false
 		p.step()
 	})
@@ -103,7 +103,7 @@ func (p *Pair) isOfferCurrent() bool {
 	return len(exports) == 0
 }
 
-func (p *Pair) present(t *task.Task) {
+func (p *Pair) presentOffer(t *task.Task) {
 	p.exportLock.Lock(t)
 	defer p.exportLock.Unlock()
 	offer := p.offer
@@ -133,5 +133,5 @@ func (p *Pair) withdrawExport(t *task.Task, name string) error {
 // withdrawExports closes every export of a stopping node, without a change of role.
 func (p *Pair) withdrawExports(t *task.Task) {
 	p.offer = Offer{IsSecondary: p.offer.IsSecondary}
-	p.present(t)
+	p.presentOffer(t)
 }

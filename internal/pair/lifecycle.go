@@ -41,7 +41,7 @@ func (p *Pair) Start(t *task.Task) error {
 	if p.stored.Membership.Diverged {
 		p.reportDivergedWrites() // A crash may have preceded the storing of the reports.
 	}
-	p.machine.Excuse(p.Now(), p.Now())
+	p.machine.DiscountPause(p.Now(), p.Now())
 	p.lastTick = p.Now()
 	options.Network.Accept(p.postAccepted)
 	for _, background := range []func(*task.Task){p.runCheckpoints, p.runHousekeeping, p.runVerify, p.runReporter, p.runCheckpointPublisher} {
@@ -181,7 +181,7 @@ func (p *Pair) quiesce(t *task.Task, s *session) error {
 	var isDone bool
 	var err error
 	p.Go(func(t *task.Task) {
-		_ = p.onVolumes(t, func(t *task.Task, v *volume) error { v.Drain(t); return nil })
+		_ = p.runOnVolumes(t, func(t *task.Task, v *volume) error { v.Drain(t); return nil })
 		err, isDone = errors.Join(p.checkpoint(t, s, false), p.checkpoint(t, s, false)), true
 		p.changed.Notify()
 	})
@@ -193,7 +193,7 @@ func (p *Pair) quiesce(t *task.Task, s *session) error {
 
 // storeVolumes makes the volumes, which get no more requests, durable with all their metadata.
 func (p *Pair) storeVolumes(t *task.Task) error {
-	return p.onVolumes(t, func(t *task.Task, v *volume) error {
+	return p.runOnVolumes(t, func(t *task.Task, v *volume) error {
 		v.Drain(t)
 		return v.ClearIdleIntent(t, true)
 	})
@@ -209,7 +209,7 @@ func (p *Pair) Stop(t *task.Task) error {
 		// The secondary's takeover timeout starts at the goodbye, so a primary stores its
 		// metadata first. If it cannot quiesce, what remains in doubt is stored as dirty.
 		isStored = p.machine.IsPrimary() && p.machine.IsInSync() && p.quiesce(t, s) == nil && p.storeVolumes(t) == nil
-		p.sayGoodbye(s, wire.Stopping)
+		p.leaveSession(s, wire.Stopping)
 	}
 	p.step()
 	p.catalogLock.Lock(t)

@@ -45,7 +45,7 @@ func (p *Pair) watchOperation(operation Operation, tally *scan.Tally, totalBytes
 	return cancelled.Load, func() { poll(); stopped = true }
 }
 
-// awaitServing rides out a reconnect or an exclusion.
+// awaitServing waits for the end of a reconnect or an exclusion.
 func (p *Pair) awaitServing(t *task.Task) error {
 	p.waitFor(t, commandTimeout, func() bool { return p.policy.Serve || p.policy.Refusing })
 	switch {
@@ -66,7 +66,7 @@ func (p *Pair) Switchover(t *task.Task) error {
 	var err error
 	if p.machine.IsPrimary() {
 		err = p.handOver(t, s)
-	} else if _, err = p.call(t, s, wire.Request{Procedure: wire.Switchover}); s.err != nil {
+	} else if _, err = p.callPeer(t, s, wire.Request{Procedure: wire.Switchover}); s.err != nil {
 		err = nil // The handover ends the session before the reply.
 	}
 	hasSwitched := func() bool { return p.machine.GetState().Record.Primary != before.Primary }
@@ -110,12 +110,7 @@ func (p *Pair) ForcePromote(t *task.Task) error {
 	if s := p.session; s != nil {
 		p.closeSession(s, errMembershipChanged)
 	}
-	_ = p.onVolumes(t, func(t *task.Task, v *volume) error {
-		v.AbortStarted()
-		v.Drain(t)
-		v.BeginResync()
-		return nil
-	})
+	p.abortAndBeginResync(t)
 	if p.machine.HasSession() {
 		return errors.New("the peer has just connected")
 	}

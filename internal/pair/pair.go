@@ -143,10 +143,10 @@ func (p *Pair) tick() {
 	now := p.Now()
 	// If this process was paused or starved, the peer's messages may be waiting unread.
 	if delay := now - p.lastTick - p.getTickInterval(); delay > p.getTickInterval()/2 {
-		p.machine.Excuse(delay, now)
+		p.machine.DiscountPause(delay, now)
 		p.pausedTime += delay
 		if s := p.session; s != nil {
-			s.heardAt, s.echoedAt = s.heardAt+delay, s.echoedAt+delay
+			s.receivedAt, s.echoedAt = s.receivedAt+delay, s.echoedAt+delay
 		}
 	}
 	p.lastTick = now
@@ -221,7 +221,7 @@ func (p *Pair) sealForExclusion(t *task.Task) {
 
 func (p *Pair) sealVolumes(t *task.Task) error {
 	isPrimary := p.machine.IsPrimary()
-	return p.onVolumes(t, func(t *task.Task, v *volume) error { return v.Seal(t, isPrimary) })
+	return p.runOnVolumes(t, func(t *task.Task, v *volume) error { return v.Seal(t, isPrimary) })
 }
 
 // applyPolicy tells the volumes what they may do.
@@ -250,7 +250,7 @@ func (p *Pair) applyPolicy(now time.Duration) {
 func (p *Pair) failDisk(err error) {
 	p.logger.Error("the disk failed, so this node must resync from its peer", "error", err)
 	if s := p.session; s != nil {
-		p.sayGoodbye(s, wire.DiskFailed)
+		p.leaveSession(s, wire.DiskFailed)
 	}
 	p.diskErr = err
 	p.delayReconnect()

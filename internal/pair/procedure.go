@@ -11,8 +11,8 @@ import (
 
 // This file implements the remote procedure calls of a session.
 
-// call runs a procedure on the peer.
-func (p *Pair) call(t *task.Task, s *session, request wire.Request) (*wire.Reply, error) {
+// callPeer runs a procedure on the peer.
+func (p *Pair) callPeer(t *task.Task, s *session, request wire.Request) (*wire.Reply, error) {
 	s.lastRequestID++
 	request.ID = s.lastRequestID
 	p.send(s, &wire.Message{Request: &request})
@@ -28,8 +28,8 @@ func (p *Pair) call(t *task.Task, s *session, request wire.Request) (*wire.Reply
 	return reply, nil
 }
 
-// answer executes the peer's call.
-func (p *Pair) answer(t *task.Task, s *session, request *wire.Request) {
+// handleCall executes the peer's call.
+func (p *Pair) handleCall(t *task.Task, s *session, request *wire.Request) {
 	reply := &wire.Reply{ID: request.ID}
 	var err error
 	switch {
@@ -44,7 +44,7 @@ func (p *Pair) answer(t *task.Task, s *session, request *wire.Request) {
 	default:
 		p.catalogLock.Lock(t)
 		if err = s.err; err == nil {
-			err = p.answerLocked(t, s, request, reply)
+			err = p.handleCallLocked(t, s, request, reply)
 		}
 		p.catalogLock.Unlock()
 	}
@@ -55,11 +55,11 @@ func (p *Pair) answer(t *task.Task, s *session, request *wire.Request) {
 	p.step()
 }
 
-func (p *Pair) answerLocked(t *task.Task, s *session, request *wire.Request, reply *wire.Reply) error {
+func (p *Pair) handleCallLocked(t *task.Task, s *session, request *wire.Request, reply *wire.Reply) error {
 	switch request.Procedure {
 	case wire.Prepare:
 		reply.Catalog, reply.KnowsDifferences = p.catalog, p.knowsDifferences
-		return p.prepare(t, s, request.Catalog)
+		return p.prepareSession(t, s, request.Catalog)
 	case wire.ApplyCatalog:
 		return p.applyCatalog(t, request.Catalog, replication.Erased)
 	case wire.GetDifferences:
@@ -67,12 +67,12 @@ func (p *Pair) answerLocked(t *task.Task, s *session, request *wire.Request, rep
 		if v == nil {
 			return fmt.Errorf("volume %x does not exist", request.VolumeID)
 		}
-		return p.onVolume(t, v, func(*task.Task) error {
+		return p.runOnVolume(t, v, func(*task.Task) error {
 			reply.Dirty, reply.Suspect = v.ExportDifferences()
 			return nil
 		})
 	case wire.ForgetDifferences, wire.FinishResync:
-		err := p.onVolumes(t, func(t *task.Task, v *volume) error { return v.ForgetDifferences(t) })
+		err := p.runOnVolumes(t, func(t *task.Task, v *volume) error { return v.ForgetDifferences(t) })
 		if err != nil || s.err != nil {
 			return errors.Join(err, s.err)
 		}

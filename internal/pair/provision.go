@@ -54,7 +54,7 @@ func (p *Pair) planVolume(t *task.Task, spec admin.VolumeSpec) (metadata.Catalog
 		return entry, err
 	}
 	path, isEmpty := p.getPaths(entry).Image, false
-	v, err := p.withFiles(t, entry, func(_ *task.Task, _ *volume, imageSize int64) error {
+	v, err := p.loadVolume(t, entry, func(_ *task.Task, _ *volume, imageSize int64) error {
 		if isEmpty = imageSize == 0; isEmpty && spec.Provisioning == admin.Adopted {
 			return fmt.Errorf("%s is missing or empty, so there is nothing to adopt", path)
 		} else if spec.Provisioning == admin.Adopted {
@@ -158,7 +158,7 @@ func (p *Pair) applyEverywhere(t *task.Task, catalog metadata.Catalog) error {
 		_, err := p.advanceCheckpoint(t)
 		return err
 	}
-	if _, err := p.call(t, s, wire.Request{Procedure: wire.ApplyCatalog, Catalog: catalog}); err != nil && s.err == nil {
+	if _, err := p.callPeer(t, s, wire.Request{Procedure: wire.ApplyCatalog, Catalog: catalog}); err != nil && s.err == nil {
 		return err
 	}
 	// The checkpoint makes a disk with an earlier catalog recognizable as old.
@@ -190,7 +190,7 @@ func (p *Pair) initializeVolume(t *task.Task, name string, operation Operation) 
 	if entry.Provisioning == admin.Adopted && entry.ReadySize == 0 {
 		err = p.mirrorAdopted(t, v, isCancelled, tally)
 	} else {
-		err = p.onVolume(t, v, func(t *task.Task) error {
+		err = p.runOnVolume(t, v, func(t *task.Task) error {
 			return zeroRange(t, v, entry.ReadySize, entry.Size, func() bool { return isCancelled() || v.isClosing.Load() }, tally)
 		})
 	}
@@ -241,7 +241,7 @@ func (p *Pair) mirrorAdopted(t *task.Task, v *volume, isCancelled func() bool, t
 		return fmt.Errorf("its content is on node %s, which must be the primary: run `twindisk switchover`", v.entry.Origin)
 	}
 	p.catalogLock.Lock(t) // No resync finishes between marking the volume and looking at the state.
-	err := p.onVolume(t, v, v.MarkAllDirty)
+	err := p.runOnVolume(t, v, v.MarkAllDirty)
 	s, isAlone := p.session, p.policy.Alone
 	p.catalogLock.Unlock()
 	if err != nil || isAlone {

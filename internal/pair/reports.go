@@ -87,9 +87,9 @@ func (p *Pair) runReporter(t *task.Task) {
 }
 
 func (p *Pair) storeReports(reports []divergence.Report, resolutions []wire.Resolution) error {
-	fresh, err := p.log.Add(reports)
-	if len(fresh) > 0 {
-		p.options.Frontend.ReportDivergences(fresh)
+	added, err := p.log.Add(reports)
+	if len(added) > 0 {
+		p.options.Frontend.ReportDivergences(added)
 	}
 	for _, resolution := range resolutions {
 		if err == nil {

@@ -74,7 +74,7 @@ func (p *Pair) tryFinishResync(t *task.Task, s *session) (isFinished bool, err e
 	if err := p.checkpoint(t, s, true); err != nil || p.countUnsynced(t) > 0 {
 		return false, err
 	}
-	if _, err := p.call(t, s, wire.Request{Procedure: wire.FinishResync}); err != nil {
+	if _, err := p.callPeer(t, s, wire.Request{Procedure: wire.FinishResync}); err != nil {
 		return false, err
 	}
 	p.finishResync()
@@ -90,7 +90,7 @@ func (p *Pair) finishResync() {
 
 // countUnsynced refreshes each volume's count of blocks that await resync, and returns their bytes.
 func (p *Pair) countUnsynced(t *task.Task) int64 {
-	_ = p.onVolumes(t, func(_ *task.Task, v *volume) error {
+	_ = p.runOnVolumes(t, func(_ *task.Task, v *volume) error {
 		v.unsyncedBlocks.Store(v.CountUnsynced())
 		return nil
 	})
@@ -147,7 +147,7 @@ func (p *Pair) scanVolume(t *task.Task, s *session, v *volume, spec scan.Spec, t
 	isCancelled := spec.IsCancelled
 	spec.IsCancelled = func() bool { return v.isClosing.Load() || p.isCancelled.Load() || isCancelled != nil && isCancelled() }
 	spec.Throttle = &p.scanThrottle
-	err := p.onVolume(t, v, func(t *task.Task) error { return scan.Run(t, v.Volume, spec, tally) })
+	err := p.runOnVolume(t, v, func(t *task.Task) error { return scan.Run(t, v.Volume, spec, tally) })
 	if s != nil {
 		err = errors.Join(err, s.err)
 	}

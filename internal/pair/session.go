@@ -29,8 +29,8 @@ type session struct {
 	// err is why the session ended.
 	err error
 
-	// heardAt dates the latest input, and echoedAt the latest message known to have reached the secondary.
-	heardAt, echoedAt time.Duration
+	// receivedAt dates the latest input, and echoedAt the latest message known to have reached the secondary.
+	receivedAt, echoedAt time.Duration
 	// repliedAt is a lower bound on the time of the latest reply on a volume's link.
 	repliedAt time.Duration
 	// echo is the SentAt of the primary's latest message.
@@ -43,7 +43,7 @@ type session struct {
 }
 
 func (p *Pair) openSession(id uint64, connection transport.Connection) {
-	s := &session{id: id, hello: p.machine.GetHello(), heardAt: p.Now(), replies: map[uint64]*wire.Reply{}}
+	s := &session{id: id, hello: p.machine.GetHello(), receivedAt: p.Now(), replies: map[uint64]*wire.Reply{}}
 	s.channel.Stream = connection.Open(p.Executor, func() { p.receive(s) })
 	s.channel.Send(&wire.Message{Hello: &s.hello})
 	p.session = s
@@ -89,7 +89,7 @@ func (p *Pair) logLinkFailure(err error) {
 	p.logger.Log(context.Background(), level, "a volume's link failed", "error", err)
 }
 
-func (p *Pair) sayGoodbye(s *session, reason wire.Goodbye) {
+func (p *Pair) leaveSession(s *session, reason wire.Goodbye) {
 	p.send(s, &wire.Message{Goodbye: reason})
 	p.closeSession(s, fmt.Errorf("this node has left: %s", reason))
 }
@@ -126,7 +126,7 @@ func (p *Pair) watchSession(s *session, peerStall, now time.Duration) {
 		p.send(s, &wire.Message{})
 	}
 	switch {
-	case now-s.heardAt > timeout || s.isAccepted && isPrimary && now-s.echoedAt > 2*timeout:
+	case now-s.receivedAt > timeout || s.isAccepted && isPrimary && now-s.echoedAt > 2*timeout:
 		p.closeSession(s, fmt.Errorf("the peer has not answered for %v", timeout))
 	// When both disks are slow, excluding one of them gains nothing.
 	case s.peerDiskStall > options.DiskTimeout && p.diskStall < options.DiskTimeout/5:
@@ -141,7 +141,7 @@ func (p *Pair) receive(s *session) {
 	for s.err == nil {
 		message, err := s.channel.Receive()
 		if s.channel.ReceivedBytes != receivedBytes {
-			s.heardAt = p.Now()
+			s.receivedAt = p.Now()
 		}
 		if message == nil && err == nil {
 			break
@@ -166,7 +166,7 @@ func (p *Pair) handleMessage(s *session, message *wire.Message) error {
 	if !p.machine.HasSession() {
 		return errMembershipChanged
 	}
-	p.machine.Hear(p.Now())
+	p.machine.RecordContact(p.Now())
 	s.peerDiskStall = message.DiskStall
 	if !p.machine.IsPrimary() {
 		s.echo = message.SentAt
@@ -182,7 +182,7 @@ func (p *Pair) handleMessage(s *session, message *wire.Message) error {
 		p.machine.ReportPeerDown(p.Now())
 		return errors.New("the peer is stopping")
 	case message.Request != nil:
-		p.Go(func(t *task.Task) { p.answer(t, s, message.Request) })
+		p.Go(func(t *task.Task) { p.handleCall(t, s, message.Request) })
 	case message.Reply != nil:
 		s.replies[message.Reply.ID] = message.Reply
 	case message.Resolution != nil:
@@ -195,7 +195,7 @@ func (p *Pair) handleMessage(s *session, message *wire.Message) error {
 
 func (p *Pair) handleHello(s *session, hello *membership.Hello) (err error) {
 	if hello == nil || hello.Node != p.options.Self.Peer() {
-		return errors.New("the peer did not introduce itself as the other node of the pair")
+		return errors.New("the peer did not identify itself as the other node of the pair")
 	}
 	if s.plan, err = p.machine.Connect(s.hello, *hello, p.Now()); err != nil {
 		return err
@@ -204,7 +204,7 @@ func (p *Pair) handleHello(s *session, hello *membership.Hello) (err error) {
 	p.peerCheckpointFloor = hello.State.Checkpoint
 	p.logger.Info("connected to the peer", "resync", s.plan.Resync, "source", s.plan.Source)
 	if p.machine.IsPrimary() {
-		p.Go(func(t *task.Task) { p.lead(t, s) })
+		p.Go(func(t *task.Task) { p.runPrimarySession(t, s) })
 	}
 	return nil
 }

@@ -60,7 +60,7 @@ func (p *Pair) recheckReports(t *task.Task, s *session) {
 		if report.Repaired || report.Cause == divergence.Undecided || blocks.Count == 0 || v == nil {
 			continue
 		}
-		if p.compare(t, s, v, scan.Spec{Blocks: blocks, Job: replication.Job{Seed: p.options.Random.Uint64()}}, &scan.Tally{}) != nil {
+		if p.compareRange(t, s, v, scan.Spec{Blocks: blocks, Job: replication.Job{Seed: p.options.Random.Uint64()}}, &scan.Tally{}) != nil {
 			return // The next session, or else the cycle, gets there.
 		}
 	}
@@ -88,7 +88,7 @@ func (p *Pair) verifyWindow(t *task.Task, s *session, cursor *metadata.VerifyCur
 	spec.Blocks = rangeset.Range{First: cursor.Block, Count: windowSize / block.Size}.Intersect(rangeset.Range{Count: volumeEnd})
 	tally, before := &scan.Tally{}, *cursor
 	if spec.Blocks.Count > 0 {
-		err := p.compare(t, s, v, spec, tally)
+		err := p.compareRange(t, s, v, spec, tally)
 		if p.verify.readBytes += tally.ReadBytes.Load(); err != nil {
 			p.logger.Debug("verify will repeat a window", "volume", v.entry.Name, "error", err)
 			return windowDuration

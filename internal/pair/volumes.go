@@ -57,8 +57,8 @@ func (p *Pair) searchVolume(id uint64) (index int, found bool) {
 	return slices.BinarySearchFunc(p.volumes, id, func(v *volume, id uint64) int { return cmp.Compare(v.entry.ID, id) })
 }
 
-// onVolume runs body on the volume's loop. For a volume that is deleted meanwhile it succeeds.
-func (p *Pair) onVolume(t *task.Task, v *volume, body func(t *task.Task) error) error {
+// runOnVolume runs body on the volume's loop. For a volume that is deleted meanwhile it succeeds.
+func (p *Pair) runOnVolume(t *task.Task, v *volume, body func(t *task.Task) error) error {
 	if v.isClosing.Load() {
 		return nil
 	}
@@ -72,10 +72,10 @@ func (p *Pair) onVolume(t *task.Task, v *volume, body func(t *task.Task) error) 
 	return err
 }
 
-// onVolumes runs body on every volume's loop.
-func (p *Pair) onVolumes(t *task.Task, body func(t *task.Task, v *volume) error) error {
+// runOnVolumes runs body on every volume's loop.
+func (p *Pair) runOnVolumes(t *task.Task, body func(t *task.Task, v *volume) error) error {
 	return task.ForEach(t, p.listVolumes(), volumeParallelism, func(t *task.Task, v *volume) error {
-		return p.onVolume(t, v, func(t *task.Task) error { return body(t, v) })
+		return p.runOnVolume(t, v, func(t *task.Task) error { return body(t, v) })
 	})
 }
 
@@ -102,9 +102,9 @@ func (p *Pair) checkImagePath(path string) error {
 	return nil
 }
 
-// withFiles opens the files of entry on a new loop, and runs load there. The volume
+// loadVolume opens the files of entry on a new loop, and runs load there. The volume
 // is closed again if that fails.
-func (p *Pair) withFiles(t *task.Task, entry metadata.CatalogEntry, load func(t *task.Task, v *volume, imageSize int64) error) (*volume, error) {
+func (p *Pair) loadVolume(t *task.Task, entry metadata.CatalogEntry, load func(t *task.Task, v *volume, imageSize int64) error) (*volume, error) {
 	if err := t.Offload(func() error { return p.checkImagePath(entry.Paths[p.options.Self]) }); err != nil {
 		return nil, err
 	}
@@ -115,7 +115,7 @@ func (p *Pair) withFiles(t *task.Task, entry metadata.CatalogEntry, load func(t 
 	v := &volume{entry: entry, stopLoop: stopLoop}
 	v.Volume = replication.New(p.shared, task.NewScheduler(executor), entry.ID, entry.Name, p.getPaths(entry))
 	v.KeepsAllocated = entry.Provisioning == admin.Thick
-	err = p.onVolume(t, v, func(t *task.Task) error {
+	err = p.runOnVolume(t, v, func(t *task.Task) error {
 		imageSize, err := v.OpenFiles(t, entry.Paths[p.options.Self] == "")
 		if err != nil {
 			return err
@@ -138,7 +138,7 @@ func (p *Pair) addVolume(v *volume) {
 // openVolume opens a volume of the stored catalog.
 func (p *Pair) openVolume(t *task.Task, entry metadata.CatalogEntry) error {
 	var isLost bool
-	v, err := p.withFiles(t, entry, func(t *task.Task, v *volume, imageSize int64) error {
+	v, err := p.loadVolume(t, entry, func(t *task.Task, v *volume, imageSize int64) error {
 		err := v.Open(t, entry.Size)
 		// A named image can be replaced without the metadata, which may be on another disk.
 		isLost = imageSize < entry.Size || err == nil && entry.Paths[p.options.Self] != "" && v.IsImageReplaced(t)
@@ -264,7 +264,7 @@ func (p *Pair) createVolume(t *task.Task, entry metadata.CatalogEntry, content r
 	if content == replication.Erased && entry.Provisioning != admin.Sparse {
 		content = replication.Foreign // Its initialization writes or compares every block.
 	}
-	v, err := p.withFiles(t, entry, func(t *task.Task, v *volume, imageSize int64) error {
+	v, err := p.loadVolume(t, entry, func(t *task.Task, v *volume, imageSize int64) error {
 		if content != replication.Outdated {
 			if err := p.requireNoData(t, v, imageSize); err != nil {
 				return err
@@ -292,13 +292,13 @@ func (p *Pair) createVolume(t *task.Task, entry metadata.CatalogEntry, content r
 }
 
 func (p *Pair) updateVolume(t *task.Task, v *volume, entry metadata.CatalogEntry) error {
-	err := p.onVolume(t, v, func(t *task.Task) error { return v.Resize(t, entry.Size, entry.Provisioning == admin.Sparse) })
+	err := p.runOnVolume(t, v, func(t *task.Task) error { return v.Resize(t, entry.Size, entry.Provisioning == admin.Sparse) })
 	if err == nil {
 		err = p.storeCatalog(t, p.catalog.With(entry))
 	}
 	if err != nil {
 		previousSize := v.entry.Size
-		return errors.Join(err, p.onVolume(t, v, func(t *task.Task) error { return v.Resize(t, min(previousSize, entry.Size), false) }))
+		return errors.Join(err, p.runOnVolume(t, v, func(t *task.Task) error { return v.Resize(t, min(previousSize, entry.Size), false) }))
 	}
 	v.entry = entry
 	return nil

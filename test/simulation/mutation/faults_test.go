@@ -42,7 +42,7 @@ var faults = []fault{
 	{"rule-3-no-seal-on-shutdown", "TestSealedNodeServesWithoutPeer", "membership/machine.go",
 		"SealForShutdown() {", "SealForShutdown() { if MUTATED { return  };"},
 	{"rule-3-no-term-increment-after-seal", "TestBackupOfSealedDiskIsNotPromoted", "membership/machine.go",
-		"m.state.OwesTerm || m.state.Sealed", "m.state.OwesTerm || m.state.Sealed && !MUTATED"},
+		"m.state.NeedsTermIncrement || m.state.Sealed", "m.state.NeedsTermIncrement || m.state.Sealed && !MUTATED"},
 	{"rule-4-secondary-does-not-wait-longer", "TestQuickRestartOfPrimaryCausesNoFailover", "membership/tiebreak.go",
 		"case s == nil && m.IsPrimary()", "case s == nil && MUTATED || s == nil && m.IsPrimary()"},
 	{"rule-4-primary-ignores-refused-connection", "membership.TestPrimaryExcludesStoppedPeerAtOnce", "membership/session.go",
