@@ -32,7 +32,7 @@ func (s *Spinner) Relax() {
 	before := time.Since(start)
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 	if time.Since(start)-before > displacedAfter {
-		withAffinity(func(cpus *unix.CPUSet) { cpus.Clear(getCPU()) }, func() {})
+		runWithAffinity(func(cpus *unix.CPUSet) { cpus.Clear(getCPU()) }, func() {})
 	}
 	s.Reschedule()
 }
@@ -51,9 +51,9 @@ func getCPU() int {
 	return int(cpu)
 }
 
-// withAffinity runs body with this thread's affinity narrowed by restrict. If the
+// runWithAffinity runs body with this thread's affinity narrowed by restrict. If the
 // affinity cannot be changed, body runs all the same.
-func withAffinity(restrict func(*unix.CPUSet), body func()) {
+func runWithAffinity(restrict func(*unix.CPUSet), body func()) {
 	thread := unix.Gettid() // The goroutine may be preempted and continue on another thread.
 	var allowed unix.CPUSet
 	err := unix.SchedGetaffinity(thread, &allowed)
@@ -67,9 +67,9 @@ func withAffinity(restrict func(*unix.CPUSet), body func()) {
 	}
 }
 
-// StayDuring runs wait, which blocks briefly, such that the thread wakes on its own CPU and not on its waker's.
-func StayDuring(wait func()) {
-	withAffinity(func(cpus *unix.CPUSet) {
+// RunPinned runs wait, which blocks briefly, such that the thread wakes on its own CPU and not on its waker's.
+func RunPinned(wait func()) {
+	runWithAffinity(func(cpus *unix.CPUSet) {
 		cpus.Zero()
 		cpus.Set(getCPU())
 	}, wait)

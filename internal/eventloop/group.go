@@ -33,8 +33,8 @@ type Group struct {
 	idleWorkers []*worker
 	stateCounts [workerStateCount]int
 
-	isPollerAsleep, hasStandby, isClosed, isReleased bool
-	pollTime                                         time.Duration
+	isPollerAsleep, isClosed, isReleased bool
+	pollTime                             time.Duration
 }
 
 // NewGroup returns a group without loops.

@@ -93,6 +93,6 @@ func (p *poller) interrupt() {
 
 // waitOnThisCPU is wait, for a machine with CPUs to spare.
 func (p *poller) waitOnThisCPU() (events []unix.EpollEvent) {
-	cpu.StayDuring(func() { events = p.wait() })
+	cpu.RunPinned(func() { events = p.wait() })
 	return events
 }

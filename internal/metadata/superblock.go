@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"twindisk/internal/envelope"
 	"twindisk/internal/membership"
@@ -29,15 +28,6 @@ type Superblock struct {
 	Node       membership.Node  `json:"node"`
 	Membership membership.State `json:"membership"`
 	Cursor     VerifyCursor     `json:"verify_cursor"`
-}
-
-// VerifyCursor is the position of continuous verify, which visits volumes by ascending ID.
-type VerifyCursor struct {
-	VolumeID uint64 `json:"volume_id"`
-	Block    int64  `json:"block"`
-	// CycleStart and PreviousStart date the current and the previous cycle.
-	CycleStart    time.Time `json:"cycle_start"`
-	PreviousStart time.Time `json:"previous_start"`
 }
 
 // ReadSuperblock returns the first intact copy in file, and rewrites the other copy

@@ -71,13 +71,14 @@ func (p *Pair) verifyWindow(t *task.Task, s *session, cursor *metadata.VerifyCur
 	now := p.options.WallClock().UTC().Round(0)
 	index, found := p.searchVolume(cursor.VolumeID)
 	if index == len(p.volumes) || cursor.CycleStart.IsZero() {
-		*cursor = metadata.VerifyCursor{CycleStart: now, PreviousStart: cursor.CycleStart}
+		cursor.StartCycle(now)
 		index, found = 0, false
 	}
 	v := p.volumes[index]
 	if !found {
 		cursor.VolumeID, cursor.Block = v.entry.ID, 0
 	}
+	cursor.Mark(now, p.getPlannedCycle())
 	spec := scan.Spec{Job: replication.Job{Seed: uint64(cursor.CycleStart.UnixNano()), LocalOnly: s == nil}, ReadRate: float64(p.options.VerifyRate)}
 	windowSize := int64(rateWindowSize)
 	if spec.ReadRate == 0 {
@@ -107,9 +108,13 @@ func (p *Pair) verifyWindow(t *task.Task, s *session, cursor *metadata.VerifyCur
 	return min(time.Duration(seconds*float64(time.Second)), time.Minute)
 }
 
+func (p *Pair) getPlannedCycle() time.Duration {
+	return time.Duration(float64(p.options.VerifyPeriod) * cycleShare)
+}
+
 // choosePace returns the rate, in bytes per second, that ends the cycle on time.
 func (p *Pair) choosePace(cursor metadata.VerifyCursor, now time.Time) float64 {
-	total, planned := float64(p.getTotalBytes()), p.options.VerifyPeriod.Seconds()*cycleShare
+	total, planned := float64(p.getTotalBytes()), p.getPlannedCycle().Seconds()
 	// A late cycle catches up within a hundredth of its length, since each block has a deadline of its own.
 	behind := now.Sub(cursor.CycleStart).Seconds()/planned*total - float64(p.getPosition(cursor))
 	return total / planned * min(1+max(behind, 0)/(total/100), maxCatchUp)
@@ -134,17 +139,11 @@ func (p *Pair) getPosition(cursor metadata.VerifyCursor) int64 {
 func (p *Pair) getVerifyStatus() admin.VerifyStatus {
 	cursor, total := p.verify.cursor, p.getTotalBytes()
 	status := admin.VerifyStatus{
-		OldestUncompared: cursor.CycleStart, PeriodSeconds: p.options.VerifyPeriod.Seconds(),
+		OldestUncompared: cursor.GetComparedSince(), PeriodSeconds: p.options.VerifyPeriod.Seconds(),
 		CycleTotalBytes: total, CycleDoneBytes: min(p.getPosition(cursor), total), ReadBytes: p.verify.readBytes,
 	}
 	if total == 0 {
 		status.OldestUncompared = p.options.WallClock()
-	} else if !cursor.PreviousStart.IsZero() {
-		// The block at the cursor was last compared at the same point of the previous cycle.
-		// If that cycle was shorter than planned, assume that it gained all the time before this block.
-		planned := float64(p.options.VerifyPeriod) * cycleShare
-		gained := max(planned-float64(cursor.CycleStart.Sub(cursor.PreviousStart)), 0)
-		status.OldestUncompared = cursor.PreviousStart.Add(time.Duration(max(planned*float64(status.CycleDoneBytes)/float64(total)-gained, 0)))
 	}
 	return status
 }
