@@ -30,6 +30,19 @@ therefore saves old content until a sync covers it, and the campaign restores a 
 or device-mapper disk would need privileges; neither was built. A build whose syncs cover nothing is caught as
 `lost-durable-write`.
 
+## Planted faults
+
+A second reader planted seven faults in the real program. The campaign found four within seconds. **Three survived
+120 faults each**, so the earlier clean campaigns said little about them:
+
+| Planted fault | Why it survived | Change |
+|---|---|---|
+| Done before the write; no epoch wait | Both show only if the secondary dies with writes queued behind a flush. Syncs took at most 4 ms, at about 8 flushes/s. | `kill-amid-sync-*` adds 400 ms to each sync, and kills within that time. |
+| A read without a lease | It survived 60 of `isolate-primary` and 60 of `pause-long-primary`. With default timeouts the old primary ends its session after 0.5 s, long before the takeover at 3 s. | `isolate-long-timeout` gives the primary a `peer_timeout` of 7 s. That alone found nothing in 45 faults, probably because the reads queued behind unfinished writes. With the guests paused until the takeover, the first fault finds it. |
+
+The test names the rule that each planted fault must break, so a crash or a timeout does not count as a detection.
+The unchanged product passed the three new kinds 95 times each.
+
 ## Violations in the product
 
 | # | History | Cause | State |
@@ -49,12 +62,19 @@ written during a cut of 1 s.
 - **Merged reports.** Damage next to earlier, repaired damage gave one stored report for both, with the new time,
   which the check called a false alarm. Merging is documented. A stored report may now extend over earlier
   injected damage of the same node, provided that it covers new damage too. Verify's own result must be exact.
+  *Second reading: sound.* The only false alarm that it hides is a stored one, on a block that was damaged earlier on the
+  same node and adjoins new damage, which the stored format cannot tell from a merge. Unit tests now also reject a report that
+  extends past the earlier damage, or over the other node's.
 - **Damage without a second copy.** Once, on an overloaded machine, the secondary was excluded during a burst, just
   before the campaign damaged a dirty block on the primary. The product rightly reported `no-good-copy`. Damage now
   waits until the pair is in sync. The link's proxies run inside the campaign process, so such a timeout says
-  nothing about the product.
+  nothing about the product. *Second reading: sound.* It is a precondition, and relaxes no check: an exclusion after the wait
+  still fails the run. The campaign does not cover damage while degraded, which `TestDamageWhileDegraded` and
+  `TestOldDataNeverReplacesADamagedDegradedWrite` do, nor needless exclusions, which `bench/soak.sh` does.
 - **`address already in use`** when a proxy listened again. Ephemeral ports were the first guess, but fixed ports
   failed too, which points to a child of another pair holding the closed listener between fork and exec. The proxy retries.
 - **Throughput.** 24 pairs pinned to 12 shared cores managed about 1 fault/s. Fewer connection attempts on the
   secondary, a quarter of the working set, half the write rate and no pinning, changed together, gave 5.7 faults/s
   with 30 pairs on 10 cores' worth of CPU time.
+- **Fuzzing memory.** `FuzzMessages` with eight workers peaked at 920 MiB. That was Go's coordinating process, which runs no
+  input. In a further 150 s it reached 890 MiB again, while each worker stayed flat at 120 or 220 MiB.

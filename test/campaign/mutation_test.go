@@ -13,7 +13,7 @@ import (
 	"twindisk/test/mutant"
 )
 
-var runsPlantedFaults = flag.Bool("planted-faults", false, "run a campaign against each planted fault, which takes minutes")
+var runsPlantedFaults = flag.Bool("planted-faults", false, "run a campaign against each planted fault, with a build for each")
 
 // maxFaultCount ends the campaign of a planted fault that goes undetected.
 const maxFaultCount = 45
