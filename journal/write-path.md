@@ -52,3 +52,9 @@ both nodes crash, such volumes are compared in full, beside guest I/O.
 Handshake, resync and verify are long sequences of waits. As callbacks they would be unreadable, and as goroutines they would need
 locks and could not run in a deterministic simulator. `iter.Pull` gives sequential code on the event loop. Its price is that a
 worker may not lock its thread, and that a panic loses its stack unless the task records it.
+
+## Not yet measured
+
+`bench/variants.sh` can build a primary that writes without waiting for Received, but that comparison has no figures yet. Nor have
+other intent region sizes or connection counts been timed. On disk, `commit` and the 4 KiB maximum are worse than the peer's, and
+have not been profiled.
