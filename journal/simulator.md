@@ -66,7 +66,5 @@ that of the named scenario with the planted fault. The seeds of the first five w
 - One thread runs everything. The world panics when a file, stream or `Defer` is used from the wrong loop, but it does
   not see other data races.
 - The front ends, TLS, etcd and the kernel are not in it, and so neither is the refusal of stale guests.
-- A witness that is rolled back, and not emptied, is not injected. An isolated node that never saw the lost term
-  cannot tell, and could exclude a peer that has taken over. Seed 59983 once had that effect: a delayed swap that
-  recreated the record landed after a second emptying. Emptying a witness replaces its servers, so the world now drops
-  their delayed writes.
+- Random faults restore only a witness backup that is outside the documented window. Scenarios cover the window itself.
+  [witness-rollback.md](witness-rollback.md) has that design, and the second reading of the change made for seed 59983.

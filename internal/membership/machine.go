@@ -41,10 +41,16 @@ type State struct {
 	Inconsistent bool `json:"inconsistent"`
 	// IsOld means that the disk lacks writes which it had reported as durable, so no bitmap describes it.
 	IsOld bool `json:"is_old"`
-	// Diverged means that the disk may hold writes which a forcibly promoted peer lacks.
+	// Diverged means that the disk may hold writes which the primary lacks, because that was
+	// forcibly promoted or has served alone too.
 	Diverged bool `json:"diverged"`
 	// NeedsTermIncrement means that a seal was lifted, and a copy of the sealed disk could still claim this term.
 	NeedsTermIncrement bool `json:"owes_term"`
+	// IsUnconfirmed means that the witness has lost data, and that the peer has not shown since
+	// that Record is current. The witness's record is then no permission, even if it equals Record.
+	IsUnconfirmed bool `json:"is_unconfirmed,omitzero"`
+	// ReportCounts is what the witness showed before the latest checkpoint or swap.
+	ReportCounts ReportCounts `json:"report_counts,omitzero"`
 	// CompleteBoot is the boot ID under which the node was last complete.
 	CompleteBoot string `json:"complete_boot"`
 	Checkpoint   uint64 `json:"checkpoint"`
@@ -109,7 +115,8 @@ const (
 
 // New returns the machine of a node that has just started from state.
 func New(config Config, state State, now time.Duration) *Machine {
-	return &Machine{config: config, state: state, stored: state, contactAt: now, leasedAt: now, witness: witnessView{swapAttempted: true}}
+	view := witnessView{swapAttempted: true, reportCounts: state.ReportCounts}
+	return &Machine{config: config, state: state, stored: state, contactAt: now, leasedAt: now, witness: view}
 }
 
 // GetState returns the state that must be durable before the node acts on it.
@@ -170,7 +177,10 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	if record.Term <= previous.Term || previous.Term > 0 && record.PairID != previous.PairID {
 		return
 	}
+	// Only a witness that has lost data lets the peer of a sole in-sync node become primary.
+	isFork := m.isSoleAuthority() && record.Primary != m.config.Self
 	m.state.Record, m.state.Pending, m.state.Sealed, m.state.NeedsTermIncrement = record, NoSwap, false, false
+	m.checkRestoredRecord(previous, now)
 	m.exclusion = notExcluding
 	if m.witness.record != record {
 		m.witness.isKnown = false // What the witness last showed is outdated.
@@ -178,7 +188,7 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	if record.Tenure != previous.Tenure || record.Degraded && !previous.Degraded || record.ForcedTerm != previous.ForcedTerm {
 		m.session, m.contactAt, m.urgentUntil, m.catchUpDeadline, m.hadSession = nil, now, 0, 0, false
 	}
-	if record.ForcedTerm != previous.ForcedTerm && previous.Term > 0 {
+	if isFork || record.ForcedTerm != previous.ForcedTerm && previous.Term > 0 {
 		m.state.Diverged = !m.IsPrimary() // Of two forced promotions, this node's own may prevail after all.
 	}
 	switch {
@@ -213,6 +223,7 @@ func (m *Machine) checkAge(known Checkpoint) {
 // ReachCheckpoint records that this node's disk durably holds the writes up to checkpoint number.
 func (m *Machine) ReachCheckpoint(number uint64) {
 	m.state.Checkpoint = max(m.state.Checkpoint, number)
+	m.retainReportCounts()
 }
 
 // SealForShutdown reports that the disconnected node has synced everything and will stop.

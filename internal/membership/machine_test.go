@@ -242,3 +242,17 @@ func TestPrevailingForcedPromotionIsNotDiverged(t *testing.T) {
 		require.Equal(t, Node(id) == NodeB, m.GetState().Diverged)
 	}
 }
+
+func TestOnlyLaterEchoConfirmsRecord(t *testing.T) {
+	f := newFixture(t)
+	m := f.machines[NodeB]
+	m.ObserveWitness(Snapshot{Record: f.record, ReportCounts: ReportCounts{1, 1}}, nil, f.now)
+	f.now += time.Second
+	f.observe(NodeB)
+	m.ConfirmRecord(f.now - time.Millisecond)
+	require.Equal(t, NoAction, f.getNextAction(NodeB).Kind)
+	require.Contains(t, m.ListProblems()[0], "the witness has lost data")
+	m.ConfirmRecord(f.now + time.Millisecond)
+	require.Empty(t, m.ListProblems())
+	require.Equal(t, f.record.Term+1, f.getNextAction(NodeB).Next.Term)
+}

@@ -57,11 +57,21 @@ type Checkpoint struct {
 	Number uint64 `json:"number"`
 }
 
+// ReportCounts holds how many status reports the witness has received from each node.
+// The counts fall only if the witness loses data.
+type ReportCounts [2]int64
+
+// Covers reports whether no count is below that in other.
+func (c ReportCounts) Covers(other ReportCounts) bool {
+	return c[NodeA] >= other[NodeA] && c[NodeB] >= other[NodeB]
+}
+
 // Snapshot is one linearizable read of a pair's keys at the witness.
 type Snapshot struct {
 	Record Record
 	// Checkpoints holds what each node last published.
-	Checkpoints [2]Checkpoint
+	Checkpoints  [2]Checkpoint
+	ReportCounts ReportCounts
 }
 
 // Witness is the tiebreaker of one pair. Its methods block for a bounded time,
@@ -69,9 +79,9 @@ type Snapshot struct {
 type Witness interface {
 	// Read returns the current snapshot.
 	Read() (Snapshot, error)
-	// Swap replaces the record with next if it equals expected, and returns the
-	// snapshot after the attempt. After an error the swap may still take effect.
-	Swap(expected, next Record) (Snapshot, error)
+	// Swap replaces the record with next if it equals expected and the report counts cover
+	// minCounts, and returns the snapshot after the attempt. After an error the swap may still take effect.
+	Swap(expected, next Record, minCounts ReportCounts) (Snapshot, error)
 	// PublishCheckpoint stores node's checkpoint under that node's own key.
 	PublishCheckpoint(node Node, checkpoint Checkpoint) error
 }

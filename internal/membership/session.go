@@ -174,8 +174,18 @@ func (m *Machine) RenewLease(sentAt time.Duration) time.Duration {
 	return m.session.leaseExpiry
 }
 
+// hasLease reports that the secondary cannot have taken over.
+func (m *Machine) hasLease(now time.Duration) bool {
+	return m.session != nil && m.session.isReady && now < m.session.leaseExpiry
+}
+
 // DiscountPause reports that this process did not run for delay, so the peer's silence meanwhile is no evidence.
-func (m *Machine) DiscountPause(delay, now time.Duration) { m.contactAt = min(m.contactAt+delay, now) }
+func (m *Machine) DiscountPause(delay, now time.Duration) {
+	m.contactAt = min(m.contactAt+delay, now)
+	if delay > minBlindPeriod {
+		m.startGracePeriod(now)
+	}
+}
 
 // ReportPeerDown reports that the peer's process has stopped. A secondary still
 // waits, so that restarting the primary's daemon restarts no VM.
@@ -201,7 +211,7 @@ func (m *Machine) HandOverDifferences() { m.state.IsOld = false }
 func (m *Machine) StartMirroring(now time.Duration) {
 	m.session.isReady, m.hadSession = true, true
 	m.liftSeal()
-	m.contactAt, m.urgentUntil = now, 0
+	m.contactAt, m.urgentUntil, m.witness.graceUntil = now, 0, 0
 }
 
 // BeginRejoin ends the permission to serve alone, before the last step of a resync.
@@ -213,6 +223,7 @@ func (m *Machine) FinishResync() {
 	m.state.Inconsistent, m.state.IsOld = false, false
 	m.liftSeal()
 	m.becomeComplete()
+	m.ConfirmRecord(m.session.startedAt) // A primary of release 0.1.0 returns no echo.
 }
 
 // LearnPeerCheckpoint records that the connected peer has durably reached checkpoint number.
@@ -227,7 +238,7 @@ func (m *Machine) isPeerDiskListed() bool {
 // IsInSync reports that the nodes are connected, and that either could serve alone after a swap.
 func (m *Machine) IsInSync() bool {
 	return m.session != nil && m.session.isReady && m.session.isSynced && m.complete && m.isListed() && m.isPeerDiskListed() &&
-		!m.state.Record.Degraded && m.state.Pending == NoSwap
+		!m.state.Record.Degraded && m.state.Pending == NoSwap && !m.state.IsUnconfirmed
 }
 
 // BeginHandover gives the primary role to the peer of a drained, in-sync primary.

@@ -27,19 +27,27 @@ const (
 type Action struct {
 	Kind           ActionKind
 	Expected, Next Record
+	MinCounts      ReportCounts
 }
 
 // witnessView is what the latest call to the witness showed.
 type witnessView struct {
 	isBusy, isKnown, isReachable bool
 	record                       Record
-	// answeredAt dates that call, and recoveredAt the end of the latest outage.
-	answeredAt, recoveredAt time.Duration
+	reportCounts                 ReportCounts
+	// answeredAt dates that call. failedAt and recoveredAt date the start and the end of the latest outage.
+	answeredAt, failedAt, recoveredAt time.Duration
+	// suspectedAt is the latest time at which the record was or may have been rolled back.
+	// Unless the peer confirms the record, no swap starts before graceUntil.
+	suspectedAt, graceUntil time.Duration
 	// swapAttempted means that the pending swap has been sent at least once.
 	swapAttempted bool
 }
 
-func (m *Machine) setPending(swap Swap) { m.state.Pending, m.witness.swapAttempted = swap, false }
+func (m *Machine) setPending(swap Swap) {
+	m.state.Pending, m.witness.swapAttempted = swap, false
+	m.retainReportCounts()
+}
 
 // Next returns the next action. The caller calls it after every event, and periodically.
 func (m *Machine) Next(now time.Duration) Action {
@@ -51,8 +59,8 @@ func (m *Machine) Next(now time.Duration) Action {
 		return Action{}
 	}
 	// A seal that hangs on the disk still polls, or the node would not learn of its demotion.
-	isDeciding := m.exclusion == notExcluding &&
-		(m.state.Pending != NoSwap || m.needsExclusion(now) || m.needsRejoin() || m.state.NeedsTermIncrement || m.mayWriteRecord(now))
+	needsSwap := m.state.Pending != NoSwap || m.needsExclusion(now) || m.needsRejoin() || m.state.NeedsTermIncrement
+	isDeciding := m.exclusion == notExcluding && (needsSwap && !m.state.IsUnconfirmed || m.mayWriteRecord(now))
 	age := now - m.witness.answeredAt
 	// A swap follows only a successful read, so that an outage leaves none pending.
 	if isDeciding && m.witness.isKnown && m.witness.isReachable && age < decisionPollInterval {
@@ -84,6 +92,8 @@ func (m *Machine) decide(now time.Duration) Action {
 		} else {
 			next.Term += restoredTermStep
 		}
+	case now < m.witness.graceUntil:
+		return Action{}
 	case m.state.Pending != NoSwap:
 		if m.stored.Pending != m.state.Pending || m.stored.Record != m.state.Record {
 			return Action{}
@@ -91,7 +101,7 @@ func (m *Machine) decide(now time.Duration) Action {
 		m.applyPending(&next)
 	case m.needsExclusion(now):
 		// After a witness outage the primary gets to swap first, which restarts no VM.
-		if m.IsPrimary() || now > m.witness.recoveredAt+troublePollInterval {
+		if m.IsPrimary() || now > max(m.witness.recoveredAt, m.witness.graceUntil)+troublePollInterval {
 			m.exclusion, m.session = awaitingLease, nil
 			return m.Next(now)
 		}
@@ -103,7 +113,7 @@ func (m *Machine) decide(now time.Duration) Action {
 		return Action{}
 	}
 	m.witness.isBusy = true
-	return Action{Kind: SwapRecord, Expected: m.witness.record, Next: next}
+	return Action{Kind: SwapRecord, Expected: m.witness.record, Next: next, MinCounts: m.witness.reportCounts}
 }
 
 // applyPending makes next the pending swap. If that is no longer justified, next
@@ -133,9 +143,11 @@ func (m *Machine) mayWriteRecord(now time.Duration) bool {
 		return seen.Term == 0 && m.blankPeer != "" && m.config.Self == NodeA
 	case seen == own || seen.Term > 0 && seen.PairID != own.PairID || !m.IsPrimary() || m.stored.Record != own:
 		return false
+	case m.isSoleAuthority():
+		return true
 	}
 	// The lease proves that the peer did not take over before the witness lost its record.
-	return own.Term == own.ForcedTerm || m.session != nil && m.session.isReady && now < m.session.leaseExpiry
+	return own.Term == own.ForcedTerm || m.hasLease(now)
 }
 
 func (m *Machine) needsRejoin() bool {
@@ -177,8 +189,14 @@ func (m *Machine) FinishSeal() {
 // ObserveWitness reports the result of ReadWitness or SwapRecord.
 func (m *Machine) ObserveWitness(snapshot Snapshot, err error, now time.Duration) {
 	view := &m.witness
+	if err != nil && (view.isReachable || view.answeredAt == 0) {
+		view.failedAt = now
+	}
 	if err == nil && view.isKnown && !view.isReachable {
 		view.recoveredAt = now
+	}
+	if err == nil && !view.isReachable && view.answeredAt != 0 && now > view.failedAt+minBlindPeriod {
+		m.startGracePeriod(now)
 	}
 	view.isBusy, view.isKnown, view.isReachable, view.answeredAt = false, true, err == nil, now
 	if err != nil {
@@ -187,14 +205,14 @@ func (m *Machine) ObserveWitness(snapshot Snapshot, err error, now time.Duration
 	view.record = snapshot.Record
 	m.Adopt(snapshot.Record, now)
 	m.checkAge(snapshot.Checkpoints[m.config.Self])
-	switch {
-	case snapshot.Record != m.state.Record:
-		// The outcome of a pending swap is lost with the record. Forgetting an exclusion or a
-		// handover only lets the nodes connect, but forgetting a rejoin would permit serving alone.
-		if m.state.Pending != Rejoin {
-			m.state.Pending = NoSwap
-		}
-	case m.IsPrimary() && m.state.Record.Degraded && m.isListed() && !m.state.Inconsistent:
+	m.checkReportCounts(snapshot, now)
+	isCurrent := snapshot.Record == m.state.Record
+	// The outcome of a pending swap is lost with the record. Forgetting an exclusion or a
+	// handover only lets the nodes connect, but forgetting a rejoin would permit serving alone.
+	if (!isCurrent || m.state.IsUnconfirmed) && m.state.Pending != Rejoin {
+		m.state.Pending = NoSwap
+	}
+	if isCurrent && m.IsPrimary() && m.state.Record.Degraded && m.isListed() && !m.state.Inconsistent {
 		m.becomeComplete() // The sole in-sync node has synced every write before acknowledging it.
 	}
 }
@@ -216,6 +234,8 @@ func (m *Machine) ListProblems() (problems []string) {
 	add(m.witness.isReachable && isForeign, "the witness's record belongs to another pair of this name: check the pair name, or empty this node's data directory if it is foreign")
 	add(m.witness.isReachable && m.witness.isKnown && isAlone && !isForeign && seen.Term < state.Record.Term,
 		"the witness's record is missing or old: connect the peer, which restores it, or run `twindisk promote --force` if the peer is lost")
+	add(state.IsUnconfirmed && !state.Record.Degraded,
+		"the witness has lost data, so its record may be old: connect the peer, which confirms it, or run `twindisk promote --force` if the peer is lost")
 	add(isAlone, "the peer is not connected: start it, or repair the link")
 	add(state.Diverged, "this node may hold writes that its forcibly promoted peer lacks: see `twindisk verify report`, then run `twindisk rejoin --discard-local-writes`")
 	add(state.Pending != NoSwap, "the outcome of a swap ("+string(state.Pending)+") is unknown until the witness answers")

@@ -187,7 +187,9 @@ func (p *Pair) step() {
 		p.callWitness(p.options.Witness.Read)
 	case membership.SwapRecord:
 		p.logger.Info("swapping the witness record", "term", action.Next.Term, "primary", action.Next.Primary, "degraded", action.Next.Degraded)
-		p.callWitness(func() (membership.Snapshot, error) { return p.options.Witness.Swap(action.Expected, action.Next) })
+		p.callWitness(func() (membership.Snapshot, error) {
+			return p.options.Witness.Swap(action.Expected, action.Next, action.MinCounts)
+		})
 	case membership.SealVolumes:
 		p.Go(p.sealForExclusion)
 	}

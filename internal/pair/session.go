@@ -33,7 +33,7 @@ type session struct {
 	receivedAt, echoedAt time.Duration
 	// repliedAt is a lower bound on the time of the latest reply on a volume's link.
 	repliedAt time.Duration
-	// echo is the SentAt of the primary's latest message.
+	// echo is the SentAt of the peer's latest message.
 	echo          time.Duration
 	peerDiskStall time.Duration
 	announcedTerm uint64
@@ -98,10 +98,7 @@ func (p *Pair) send(s *session, message *wire.Message) {
 	if s.err != nil || !s.isAccepted {
 		return
 	}
-	message.Echo, message.DiskStall = s.echo, p.diskStall
-	if p.machine.IsPrimary() {
-		message.SentAt = p.Now()
-	}
+	message.SentAt, message.Echo, message.DiskStall = p.Now(), s.echo, p.diskStall
 	s.channel.Send(message)
 }
 
@@ -167,9 +164,9 @@ func (p *Pair) handleMessage(s *session, message *wire.Message) error {
 		return errMembershipChanged
 	}
 	p.machine.RecordContact(p.Now())
-	s.peerDiskStall = message.DiskStall
+	p.machine.ConfirmRecord(message.Echo)
+	s.echo, s.peerDiskStall = message.SentAt, message.DiskStall
 	if !p.machine.IsPrimary() {
-		s.echo = message.SentAt
 		p.send(s, &wire.Message{})
 	} else if message.Echo > 0 {
 		s.echoedAt = max(s.echoedAt, message.Echo)

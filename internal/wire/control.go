@@ -19,7 +19,7 @@ const maxMessageSize = 2 << 30
 
 // Message is one message of the control connection. Each is also a heartbeat.
 type Message struct {
-	// SentAt is the primary's clock. The secondary returns the latest one in Echo, which grants a lease.
+	// SentAt is the sender's clock. The peer returns the latest one in Echo. The secondary's Echo grants a lease.
 	SentAt time.Duration `json:"sent_at,omitzero"`
 	Echo   time.Duration `json:"echo,omitzero"`
 	// DiskStall is the age of the sender's oldest unfinished disk operation.

@@ -57,7 +57,7 @@ func (c *Client) Read() (membership.Snapshot, error) {
 
 // Swap implements membership.Witness. It compares the stored value and not etcd's
 // revision, which starts again when a witness is recreated. The write is sent once.
-func (c *Client) Swap(expected, next membership.Record) (membership.Snapshot, error) {
+func (c *Client) Swap(expected, next membership.Record, minCounts membership.ReportCounts) (membership.Snapshot, error) {
 	if next.Term == 0 {
 		return membership.Snapshot{}, errors.New("the next witness record must have a term above 0")
 	}
@@ -78,8 +78,12 @@ func (c *Client) Swap(expected, next membership.Record) (membership.Snapshot, er
 	if stored == nil {
 		isUnchanged = clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
 	}
+	conditions := []clientv3.Cmp{isUnchanged}
+	for node, count := range minCounts {
+		conditions = append(conditions, clientv3.Compare(clientv3.Version(c.prefix+formatStatusKey(membership.Node(node))), ">", count-1))
+	}
 	response, err := c.pool.getPreferred().execute(ctx, clientv3.OpTxn(
-		[]clientv3.Cmp{isUnchanged},
+		conditions,
 		[]clientv3.Op{clientv3.OpPut(key, encoded), c.newSnapshotRead()},
 		[]clientv3.Op{c.newSnapshotRead()}))
 	if err != nil {
@@ -118,7 +122,7 @@ func (c *Client) put(key string, value any) error {
 }
 
 func (c *Client) newSnapshotRead() clientv3.Op {
-	return clientv3.OpGet(c.prefix+statePrefix, clientv3.WithPrefix())
+	return clientv3.OpGet(c.prefix+statePrefix, clientv3.WithRange(clientv3.GetPrefixRangeEnd(c.prefix+statusPrefix)))
 }
 
 // readSnapshot also returns the record's stored bytes, or nil if there is no record.
@@ -144,6 +148,10 @@ func (c *Client) decodeSnapshot(entries []*mvccpb.KeyValue) (snapshot membership
 			snapshot.Checkpoints[membership.NodeA], err = decodeValue[membership.Checkpoint](key, entry.Value)
 		case formatCheckpointKey(membership.NodeB):
 			snapshot.Checkpoints[membership.NodeB], err = decodeValue[membership.Checkpoint](key, entry.Value)
+		case formatStatusKey(membership.NodeA):
+			snapshot.ReportCounts[membership.NodeA] = entry.Version // etcd counts the writes of each key.
+		case formatStatusKey(membership.NodeB):
+			snapshot.ReportCounts[membership.NodeB] = entry.Version
 		}
 		if err != nil {
 			return membership.Snapshot{}, nil, err

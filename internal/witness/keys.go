@@ -7,11 +7,12 @@ import (
 	"twindisk/internal/membership"
 )
 
-// A pair's keys, below /twindisk/pairs/PAIR/. The record and the checkpoints share
-// a prefix, so that one range read returns a snapshot.
+// A pair's keys, below /twindisk/pairs/PAIR/. The record, the checkpoints and the
+// statuses are adjacent, so that one range read returns a snapshot.
 const (
 	fleetPrefix   = "/twindisk/pairs/"
 	statePrefix   = "state/"
+	statusPrefix  = "status/"
 	recordKey     = statePrefix + "record"
 	registeredKey = "registered"
 )
@@ -26,7 +27,7 @@ func formatCheckpointKey(node membership.Node) string {
 	return statePrefix + "checkpoint/" + node.String()
 }
 
-func formatStatusKey(node membership.Node) string { return "status/" + node.String() }
+func formatStatusKey(node membership.Node) string { return statusPrefix + node.String() }
 
 type envelope[T any] struct {
 	Version int `json:"version"`

@@ -18,6 +18,8 @@ import (
 type injector struct {
 	*guests
 	snapshots [2]*world.DiskSnapshot
+	// witnessBackup, unless it is nil, is older than what either node has read and stored.
+	witnessBackup *membership.Snapshot
 	// holdsOnlyCopy marks the peer of a node whose disk was replaced, until they are in sync again.
 	holdsOnlyCopy [2]bool
 	hadBadDisk    bool
@@ -47,6 +49,10 @@ func runRandomFaults(s *simulation) {
 	// Each run uses a random subset of the faults, so that rare combinations occur often.
 	faults := slices.DeleteFunc(f.listFaults(), func(func(membership.Node)) bool { return s.DrawBool(0.5) })
 	faults = append(faults, f.restart, f.restart, f.heal)
+	if s.DrawBool(0.2) {
+		f.backUpWitness()
+		faults = append(faults, f.restoreWitness, f.isolate)
+	}
 	for range 14 {
 		// Delays from microseconds to seconds hit every step of recovery, and both sides of each timeout.
 		delays := []time.Duration{time.Millisecond, 10 * time.Millisecond, 100 * time.Millisecond, time.Second, 5 * time.Second}
@@ -231,4 +237,24 @@ func (f *injector) replaceDisk(id membership.Node) {
 	} else {
 		f.Hosts[id].Disk.Wipe()
 	}
+}
+
+// backUpWitness takes a backup, and runs the healthy pair until that is outside the window of docs/witness.md.
+func (f *injector) backUpWitness() {
+	f.witnessBackup = new(f.Witness.GetSnapshot())
+	f.RunFor(4 * statusInterval)
+}
+
+// restoreWitness rolls the witness back, once.
+func (f *injector) restoreWitness(membership.Node) {
+	if f.witnessBackup != nil {
+		f.Witness.Restore(*f.witnessBackup)
+		f.witnessBackup = nil
+	}
+}
+
+// isolate cuts a node off from its peer and from the witness.
+func (f *injector) isolate(id membership.Node) {
+	f.Witness.SetReachable(id, false)
+	f.Network.Cut()
 }

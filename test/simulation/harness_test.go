@@ -37,6 +37,8 @@ const (
 	nodeA, nodeB = membership.NodeA, membership.NodeB
 	// recoveryTimeout is how long a pair without faults may take to be in sync again.
 	recoveryTimeout = 60 * time.Second
+	// statusInterval equals witness.StatusInterval, whose package would link etcd's client.
+	statusInterval = 5 * time.Second
 )
 
 func TestMain(m *testing.M) {
@@ -58,7 +60,7 @@ type simulation struct {
 	onExport func(*attachment)
 	// reports holds every divergence that a node has announced.
 	reports []divergence.Report
-	// record is the latest one that the witness has held, even if it was emptied since.
+	// record is the latest one that the witness has held, even if it was emptied or rolled back since.
 	record membership.Record
 	// excludedAt is when that record became degraded.
 	excludedAt time.Duration
@@ -114,6 +116,9 @@ func runSeed(seed uint64, scenario func(s *simulation)) (traceHash uint64, err e
 	}
 	s := &simulation{World: world.New(seed, config), configure: func(*pair.Options) {}, onExport: func(*attachment) {}}
 	s.Witness.OnSwap = func(_ membership.Node, _, next membership.Record) {
+		if next.Term <= s.record.Term {
+			return
+		}
 		if next.Degraded && !s.record.Degraded {
 			s.excludedAt = s.Now()
 		}
@@ -195,8 +200,16 @@ func (s *simulation) start(id membership.Node) {
 		if n.isStarted, n.startErr = err == nil, err; err != nil {
 			s.Tracef("node %s cannot start: %v", id, err)
 			s.After(0, n.exit)
+		} else {
+			n.publishStatus()
 		}
 	})
+}
+
+// publishStatus stands for the loop of that name in internal/node.
+func (n *node) publishStatus() {
+	n.sim.Witness.PublishStatus(n.id)
+	n.pair.After(statusInterval, n.publishStatus)
 }
 
 func (n *node) exit() {

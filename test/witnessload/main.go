@@ -113,7 +113,7 @@ func createPair(ctx context.Context, fleet provision.Fleet, name string, address
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	for {
-		if _, err = client.Swap(membership.Record{}, pair.record); err == nil || ctx.Err() != nil {
+		if _, err = client.Swap(membership.Record{}, pair.record, membership.ReportCounts{}); err == nil || ctx.Err() != nil {
 			return pair, err
 		}
 		time.Sleep(200 * time.Millisecond)
@@ -142,7 +142,7 @@ func measureSwaps(pairs []*simulatedPair) error {
 		pair := pairs[index]
 		next := membership.Record{Term: pair.record.Term + 1, Primary: pair.record.Primary.Peer()}
 		start := time.Now()
-		snapshot, err := pair.client.Swap(pair.record, next)
+		snapshot, err := pair.client.Swap(pair.record, next, membership.ReportCounts{})
 		latencies[index] = time.Since(start).Round(100 * time.Microsecond)
 		if err == nil && snapshot.Record != next {
 			err = fmt.Errorf("swap returned %+v, expected %+v", snapshot.Record, next)

@@ -103,7 +103,7 @@ func (w *testWitness) retryUntilSuccess(call func() error) {
 func (w *testWitness) swap(client *witness.Client, expected, next membership.Record) (snapshot membership.Snapshot) {
 	w.Helper()
 	w.retryUntilSuccess(func() (err error) {
-		snapshot, err = client.Swap(expected, next)
+		snapshot, err = client.Swap(expected, next, membership.ReportCounts{})
 		return err
 	})
 	return snapshot
@@ -147,6 +147,37 @@ func TestRecreatedWitnessComparesWholeRecord(t *testing.T) {
 	recreated := membership.Record{Term: firstRecord.Term, Primary: membership.NodeB}
 	w.swap(client, membership.Record{}, recreated)
 	require.Equal(t, recreated, w.swap(client, firstRecord, membership.Record{Term: 2}).Record)
+}
+
+func TestRestoredWitnessShowsLowerReportCounts(t *testing.T) {
+	w := startWitness(t, 1)
+	client := w.dial(w.createPair("pair1"), "pair1")
+	publishAndRead := func(node membership.Node) membership.ReportCounts {
+		w.retryUntilSuccess(func() error { return client.PublishStatus(admin.Status{Node: node}) })
+		return w.swap(client, membership.Record{}, firstRecord).ReportCounts
+	}
+	oldCounts := publishAndRead(membership.NodeA)
+	require.Positive(t, oldCounts[membership.NodeA])
+	dataDirectory, backupDirectory := w.members[0].DataDirectory, t.TempDir()
+	w.stops[0]()
+	require.NoError(t, os.CopyFS(backupDirectory, os.DirFS(dataDirectory)))
+	w.startMember(0)
+	newCounts := publishAndRead(membership.NodeB)
+	require.False(t, oldCounts.Covers(newCounts))
+
+	w.stops[0]()
+	require.NoError(t, os.RemoveAll(dataDirectory))
+	require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(backupDirectory)))
+	w.startMember(0)
+	swapWithCounts := func(minCounts membership.ReportCounts) (snapshot membership.Snapshot) {
+		w.retryUntilSuccess(func() (err error) {
+			snapshot, err = client.Swap(firstRecord, membership.Record{Term: 2}, minCounts)
+			return err
+		})
+		return snapshot
+	}
+	require.Equal(t, membership.Snapshot{Record: firstRecord, ReportCounts: oldCounts}, swapWithCounts(newCounts))
+	require.EqualValues(t, 2, swapWithCounts(oldCounts).Record.Term)
 }
 
 func TestPublicationsReachNodeAndOperator(t *testing.T) {

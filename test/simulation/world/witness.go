@@ -36,21 +36,26 @@ type Witness struct {
 	isUnreachable [2]bool
 	// delayedWrites holds the late commits that became due during an outage.
 	delayedWrites []func()
-	restoreCount  int
 }
 
 // GetSnapshot returns the witness's content, regardless of faults.
 func (t *Witness) GetSnapshot() membership.Snapshot { return t.snapshot }
 
-// Restore rolls the witness back to snapshot. That replaces its servers, so their late commits are lost.
+// Restore rolls the witness back to snapshot. Late commits survive that, as the requests of a paused client do.
 func (t *Witness) Restore(snapshot membership.Snapshot) {
 	t.world.Tracef("witness: restored to %+v", snapshot)
-	t.snapshot, t.delayedWrites = snapshot, nil
-	t.restoreCount++
+	t.snapshot = snapshot
 }
 
 // Wipe empties the witness.
 func (t *Witness) Wipe() { t.Restore(membership.Snapshot{}) }
+
+// PublishStatus counts a status report of node, if that can reach the witness.
+func (t *Witness) PublishStatus(node membership.Node) {
+	if !t.isDown && !t.isUnreachable[node] {
+		t.snapshot.ReportCounts[node]++
+	}
+}
 
 // SetDown starts or ends an outage for both nodes.
 func (t *Witness) SetDown(isDown bool) {
@@ -71,13 +76,10 @@ func (t *Witness) SetReachable(node membership.Node, isReachable bool) {
 }
 
 func (t *Witness) commitLate(delay Delay, write func()) {
-	restoreCount := t.restoreCount
 	t.world.After(t.world.DrawDelay(delay), func() {
-		switch {
-		case restoreCount != t.restoreCount:
-		case t.isDown:
+		if t.isDown {
 			t.delayedWrites = append(t.delayedWrites, write)
-		default:
+		} else {
 			write()
 		}
 	})
@@ -111,10 +113,10 @@ func (c witnessClient) call(write func()) (membership.Snapshot, error) {
 
 func (c witnessClient) Read() (membership.Snapshot, error) { return c.call(func() {}) }
 
-func (c witnessClient) Swap(expected, next membership.Record) (membership.Snapshot, error) {
+func (c witnessClient) Swap(expected, next membership.Record, minCounts membership.ReportCounts) (membership.Snapshot, error) {
 	w, t, node := c.process.world, c.process.world.Witness, c.process.Host.Node
 	return c.call(func() {
-		if t.snapshot.Record != expected {
+		if t.snapshot.Record != expected || !t.snapshot.ReportCounts.Covers(minCounts) {
 			w.Tracef("witness: swap from %s expects term %d, and fails at term %d", node, expected.Term, t.snapshot.Record.Term)
 			return
 		}

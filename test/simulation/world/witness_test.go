@@ -18,7 +18,7 @@ func TestSwapComparesTheRecord(t *testing.T) {
 	checkpoint := membership.Checkpoint{Disk: "disk", Number: 3}
 	require.NoError(t, client.PublishCheckpoint(membership.NodeB, checkpoint))
 	for _, next := range []membership.Record{firstRecord, {Term: 1, Degraded: true}} {
-		snapshot, err := client.Swap(membership.Record{}, next)
+		snapshot, err := client.Swap(membership.Record{}, next, membership.ReportCounts{})
 		require.NoError(t, err)
 		require.Equal(t, membership.Snapshot{Record: firstRecord, Checkpoints: [2]membership.Checkpoint{1: checkpoint}}, snapshot)
 	}
@@ -36,7 +36,7 @@ func TestFailedSwapMayTakeEffect(t *testing.T) {
 	} {
 		w, node := startWorld(1)
 		w.Witness.Faults = faults
-		_, err := node.process.Witness().Swap(membership.Record{}, firstRecord)
+		_, err := node.process.Witness().Swap(membership.Record{}, firstRecord, membership.ReportCounts{})
 		require.ErrorIs(t, err, world.ErrWitnessUnavailable)
 		node.process.Host.PowerOff()
 		w.Witness.SetDown(true)

@@ -1,0 +1,61 @@
+package membership
+
+import "time"
+
+// This file defends against a witness that was restored from a backup or a snapshot. Its
+// record may predate an exclusion, and the excluded node may never have learned of that.
+// docs/witness.md states the window that remains.
+
+const (
+	// gracePeriod is how long a node starts no swap after it may have missed a restore. It
+	// covers a poll, a reconnect and a swap by a sole in-sync peer, which rewrites the record.
+	gracePeriod = 3 * time.Second
+	// minBlindPeriod is the shortest outage or pause that can span an exclusion and a restore.
+	minBlindPeriod = time.Second
+)
+
+// checkReportCounts detects a witness that has lost reports which it once showed.
+func (m *Machine) checkReportCounts(snapshot Snapshot, now time.Duration) {
+	if !snapshot.ReportCounts.Covers(m.witness.reportCounts) {
+		m.requireConfirmation(now)
+		// A higher term makes every other backup of this term recognizable as old.
+		m.state.NeedsTermIncrement = m.state.NeedsTermIncrement || snapshot.Record == m.state.Record
+	}
+	m.witness.reportCounts = snapshot.ReportCounts
+}
+
+// checkRestoredRecord handles the adoption of a record that replaced a lost one. The swap
+// that wrote it expected no particular record, so it may have landed after later ones.
+func (m *Machine) checkRestoredRecord(previous Record, now time.Duration) {
+	if record := m.state.Record; previous.Term > 0 && record.Term > previous.Term+restoredTermStep {
+		m.witness.reportCounts = ReportCounts{}
+		if !record.Degraded {
+			m.requireConfirmation(now)
+		}
+	}
+}
+
+// retainReportCounts adds the counts to a state that is about to be stored for another reason.
+func (m *Machine) retainReportCounts() { m.state.ReportCounts = m.witness.reportCounts }
+
+func (m *Machine) requireConfirmation(now time.Duration) {
+	m.state.IsUnconfirmed, m.witness.suspectedAt = !m.hasLease(now), now
+}
+
+func (m *Machine) startGracePeriod(now time.Duration) {
+	m.witness.graceUntil, m.witness.suspectedAt = now+gracePeriod, now
+}
+
+// ConfirmRecord reports that the peer was still in the session after it had received the
+// message sent at sentAt. So it had made no exclusion by then that the witness could have lost.
+func (m *Machine) ConfirmRecord(sentAt time.Duration) {
+	if sentAt > m.witness.suspectedAt {
+		m.state.IsUnconfirmed, m.witness.graceUntil = false, 0
+	}
+}
+
+// isSoleAuthority reports that no other node can have changed the record: this one
+// has served alone without a restart, and has not begun to readmit its peer.
+func (m *Machine) isSoleAuthority() bool {
+	return m.IsPrimary() && m.state.Record.Degraded && m.complete && m.state.Pending == NoSwap
+}
