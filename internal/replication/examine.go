@@ -63,7 +63,7 @@ func (v *Volume) mapLocal(t *task.Task, blocks rangeset.Range) (wire.DataMap, er
 	if len(op.Extents) == store.MaxExtents {
 		dataMap.End = dataEnd
 	}
-	// Asking for the size syncs the image, so it is skipped where data shows that the image goes on.
+	// Data up to the end of the map shows that the image goes on.
 	if dataEnd < dataMap.End || dataMap.End == v.blockCount {
 		var err error
 		if dataMap.Missing, err = v.restoreSize(t); err != nil {
@@ -84,7 +84,11 @@ func (v *Volume) mapLocal(t *task.Task, blocks rangeset.Range) (wire.DataMap, er
 
 // restoreSize extends a truncated image, and reports and returns the blocks that were missing.
 func (v *Volume) restoreSize(t *task.Task) (missing rangeset.Range, err error) {
-	blockCount := v.blockCount
+	// Extending syncs the image, which stalls the guests' writes to the whole disk.
+	blockCount, query := v.blockCount, store.Op{Kind: store.GetSize}
+	if err := v.runOnImage(t, &query); err != nil || query.Offset >= blockCount*block.Size {
+		return missing, err
+	}
 	previousSize, err := v.extendImage(t, blockCount*block.Size)
 	if err == nil && previousSize < blockCount*block.Size {
 		missing = rangeset.Between(previousSize/block.Size, blockCount)

@@ -62,6 +62,10 @@ func (d *descriptor) dispatch(op *Op) error {
 		return d.listExtents(op)
 	case Extend:
 		return d.extend(op)
+	case GetSize:
+		size, err := d.getSize()
+		op.Offset = size
+		return err
 	}
 	return unix.EINVAL
 }

@@ -180,8 +180,8 @@ func TestEndOfFileReadsAsZeros(t *testing.T) {
 func TestExtendNeverShrinks(t *testing.T) {
 	f := newFixture(t)
 	image := f.openFile(filepath.Join(createTemporaryDirectory(t, "/var/tmp"), "image"), imageSize)
-	for range 2 {
-		op := &Op{Kind: Extend, Length: block.Size}
+	for _, kind := range []Kind{Extend, Extend, GetSize} {
+		op := &Op{Kind: kind, Length: block.Size}
 		f.requireSuccess(image, op)
 		require.EqualValues(t, imageSize, op.Offset)
 	}

@@ -29,6 +29,8 @@ const (
 	// Extend durably grows the file to at least Length bytes, and sets Offset to
 	// its previous size. It fails on a block device smaller than Length.
 	Extend
+	// GetSize sets Offset to the size of the file. Unlike Extend, it syncs nothing.
+	GetSize
 )
 
 // MaxExtents bounds the result of ListExtents.

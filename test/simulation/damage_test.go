@@ -6,10 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"twindisk/internal/admin"
 	"twindisk/internal/block"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
 	"twindisk/internal/pair"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
 	"twindisk/test/simulation/world"
 )
 
@@ -164,5 +167,20 @@ func TestDamageIsListedAfterTheClockIsSetBack(t *testing.T) {
 			}
 			g.writeFirstArea()
 		}
+	})
+}
+
+// A sync, and so an Extend, can stall every write to the disk.
+func TestVerifyOfIntactImageDoesNotExtendIt(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		countByKind := map[store.Kind]int{}
+		for _, host := range c.Hosts {
+			host.Disk.OnApply = func(_ string, op *store.Op) { countByKind[op.Kind]++ }
+		}
+		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error {
+			_, err := p.RunVerify(t, admin.Scope{}, pair.Operation{})
+			return err
+		}))
+		require(countByKind[store.ListExtents] > 0 && countByKind[store.Extend] == 0, "the operations by kind were %v", countByKind)
 	})
 }

@@ -13,7 +13,7 @@ import (
 
 var kindNames = map[store.Kind]string{
 	store.Read: "read", store.Write: "write", store.Sync: "sync", store.Discard: "discard",
-	store.WriteZeros: "write zeros", store.ListExtents: "list extents", store.Extend: "extend",
+	store.WriteZeros: "write zeros", store.ListExtents: "list extents", store.Extend: "extend", store.GetSize: "get size",
 }
 
 // operation is a store.Op in flight. It takes effect, and uses the caller's buffer,
@@ -99,6 +99,8 @@ func (o *operation) execute() error {
 		o.listExtents()
 	case store.Extend:
 		op.Offset, node.size = node.size, max(node.size, op.Length)
+	case store.GetSize:
+		op.Offset = node.size
 	default:
 		panic(fmt.Sprintf("world: unknown store.Kind %d", op.Kind))
 	}
