@@ -166,9 +166,17 @@ func (p *Pair) collectDifferences(t *task.Task, s *session, peerKnowsDifferences
 
 var errDial = errors.New("connect a volume's link")
 
+// backgroundLinkParallelism applies while guests are served without links. More TLS
+// handshakes at once would take the CPUs from them.
+const backgroundLinkParallelism = 2
+
 // linkVolumes connects each volume that has no link in this session.
 func (p *Pair) linkVolumes(t *task.Task, s *session) error {
-	return task.ForEach(t, p.listVolumes(), volumeParallelism, func(t *task.Task, v *volume) (err error) {
+	parallelism := volumeParallelism
+	if p.policy.Alone && !p.policy.RequiresPeer {
+		parallelism = backgroundLinkParallelism
+	}
+	return task.ForEach(t, p.listVolumes(), parallelism, func(t *task.Task, v *volume) (err error) {
 		if v.linkedIn == s {
 			return nil
 		}

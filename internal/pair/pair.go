@@ -146,7 +146,7 @@ func (p *Pair) tick() {
 		p.machine.DiscountPause(delay, now)
 		p.pausedTime += delay
 		if s := p.session; s != nil {
-			s.receivedAt, s.echoedAt = s.receivedAt+delay, s.echoedAt+delay
+			s.receivedAt, s.echoedAt, s.frameAt = s.receivedAt+delay, s.echoedAt+delay, s.frameAt+delay
 		}
 	}
 	p.lastTick = now
@@ -155,13 +155,12 @@ func (p *Pair) tick() {
 	var peerStall time.Duration
 	for _, v := range p.volumes {
 		p.diskStall, peerStall = max(p.diskStall, v.DiskStall.Measure(runningTime)), max(peerStall, v.PeerStall.Measure(runningTime))
-		if v.HasPeerReplied.Swap(false) && p.session != nil {
-			p.session.repliedAt = now - p.getTickInterval()
-		}
 	}
 	if p.session != nil {
 		p.watchSession(p.session, peerStall, now)
 	}
+	p.shared.GuestRequests.Age()
+	p.shared.LinkFrames.Age()
 	p.step()
 	p.After(p.getTickInterval(), p.tick)
 }

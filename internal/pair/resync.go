@@ -13,13 +13,8 @@ import (
 	"twindisk/internal/wire"
 )
 
-const (
-	// resyncParallelism is the number of volumes that resync at once. A primary that
-	// copies from its secondary keeps guests waiting, and so takes more.
-	resyncParallelism = 12
-	// relearnRate, in bytes per second, paces the scan that follows an unclean restart.
-	relearnRate = 55e6
-)
+// relearnRate, in bytes per second, paces the scan that follows an unclean restart.
+const relearnRate = 55e6
 
 type resyncProgress struct {
 	isRunning  bool
@@ -46,17 +41,14 @@ func (p *Pair) runResync(t *task.Task, s *session) error {
 
 func (p *Pair) scanUnsynced(t *task.Task, s *session, volumes []*volume, tally *scan.Tally) error {
 	spec := scan.Spec{Selection: scan.UnsyncedBlocks, Job: replication.Job{Seed: p.options.Random.Uint64()}}
-	parallelism := resyncParallelism
-	if !p.policy.Serve && !p.isSource(s) {
-		spec.Job.Pull, parallelism = true, volumeParallelism
-	}
+	spec.Job.Pull = !p.policy.Serve && !p.isSource(s)
 	if s.plan.TargetIsOld {
 		spec.Job.SuspectCause = divergence.OldDisk
 	} else if !p.machine.GetState().Record.Degraded {
 		// A node that served alone differs from its peer as a matter of course, whether or not it crashed.
 		spec.Job.SuspectCause = divergence.UncleanRestart
 	}
-	return task.ForEach(t, volumes, parallelism, func(t *task.Task, v *volume) error {
+	return task.ForEach(t, volumes, volumeParallelism, func(t *task.Task, v *volume) error {
 		return p.scanVolume(t, s, v, spec, tally)
 	})
 }

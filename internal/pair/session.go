@@ -31,8 +31,8 @@ type session struct {
 
 	// receivedAt dates the latest input, and echoedAt the latest message known to have reached the secondary.
 	receivedAt, echoedAt time.Duration
-	// repliedAt is a lower bound on the time of the latest reply on a volume's link.
-	repliedAt time.Duration
+	// frameAt is a lower bound on the time of the latest frame on a volume's link.
+	frameAt time.Duration
 	// echo is the SentAt of the peer's latest message.
 	echo          time.Duration
 	peerDiskStall time.Duration
@@ -116,15 +116,25 @@ func (p *Pair) watchSession(s *session, peerStall, now time.Duration) {
 	timeout := options.TakeoverTimeout
 	if isPrimary && s.isAccepted {
 		timeout = options.PeerTimeout
-		// A saturated link drops heartbeats, and two TCP retransmission timeouts exceed PeerTimeout.
-		if s.repliedAt > s.echoedAt && now-s.repliedAt <= timeout {
-			timeout = options.TakeoverTimeout / 2
-		}
 		p.send(s, &wire.Message{})
 	}
+	// A saturated link drops heartbeats, and TCP then delays them for seconds. Meanwhile the
+	// frames on the volumes' links show that the peer is alive, and postpone a takeover.
+	if s.isReady && p.shared.LinkFrames.IsCurrent() {
+		s.frameAt = now - p.getTickInterval()
+		if !isPrimary && s.receivedAt < s.frameAt {
+			p.machine.RecordContact(now)
+		}
+	}
+	overdue := now - s.receivedAt - timeout
+	if isPrimary && s.isAccepted {
+		overdue = max(overdue, now-s.echoedAt-2*timeout)
+	}
 	switch {
-	case now-s.receivedAt > timeout || s.isAccepted && isPrimary && now-s.echoedAt > 2*timeout:
+	case overdue > 0 && now-s.frameAt > timeout:
 		p.closeSession(s, fmt.Errorf("the peer has not answered for %v", timeout))
+	case overdue > options.DiskTimeout:
+		p.closeSession(s, fmt.Errorf("the control connection has been stuck for over %v", timeout+options.DiskTimeout))
 	// When both disks are slow, excluding one of them gains nothing.
 	case s.peerDiskStall > options.DiskTimeout && p.diskStall < options.DiskTimeout/5:
 		p.failSession(s, fmt.Errorf("%w: an operation has been pending for over %v", replication.ErrPeerFailure, options.DiskTimeout))

@@ -62,7 +62,7 @@ func attachBuffer(op *operation) {
 
 // Submit implements block.Device.
 func (v *Volume) Submit(request *block.Request) {
-	v.guestRequestCount++
+	v.shared.GuestRequests.Record()
 	op := request.DeviceState.(*operation)
 	if v.held.Len() > 0 || v.mustHold(op) {
 		v.held.Push(op)

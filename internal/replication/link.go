@@ -175,13 +175,11 @@ func (l *link) handleHeader() error {
 	if isReply != l.isPrimary || header.Blocks.End() > v.blockCount {
 		return fmt.Errorf("unexpected frame: type %d for blocks %d to %d", header.Type, header.Blocks.First, header.Blocks.End())
 	}
+	v.shared.LinkFrames.Record()
 	if isReply {
 		op := v.unfinished[header.Sequence]
 		if op == nil || op.link != l || !op.awaitsPeer {
 			return fmt.Errorf("unexpected frame: a reply to request %d", header.Sequence)
-		}
-		if !v.HasPeerReplied.Load() {
-			v.HasPeerReplied.Store(true)
 		}
 		l.op, op.reply = op, nil
 		if header.PayloadLength > 0 {

@@ -63,6 +63,8 @@ type Shared struct {
 	LeaseExpiry    atomic.Int64
 	DigestFailures atomic.Int64
 	DiskErrors     atomic.Int64
+	// GuestRequests makes scans yield, and LinkFrames shows that the peer is alive. The control loop ages both.
+	GuestRequests, LinkFrames Activity
 }
 
 // Policy is what the node's membership allows a volume to do.
@@ -82,8 +84,6 @@ type Volume struct {
 	*task.Scheduler
 	// DiskStall and PeerStall measure the operations that wait for the local disk and for the peer.
 	DiskStall, PeerStall store.StallMeter
-	// HasPeerReplied is set by every reply on the link. Any goroutine may clear it.
-	HasPeerReplied atomic.Bool
 	// KeepsAllocated makes resync and repair write zeros instead of punching holes. It is set before use.
 	KeepsAllocated bool
 
@@ -134,11 +134,9 @@ type Volume struct {
 	// abortCount increases to fail every operation that has already started.
 	abortCount uint64
 	// activeCount counts started operations and tasks, and changed announces their end.
-	activeCount int
-	changed     task.Condition
-	// guestRequestCount tells background scans whether guests are active.
-	guestRequestCount uint64
-	freeOperations    []*operation
+	activeCount    int
+	changed        task.Condition
+	freeOperations []*operation
 }
 
 // SetPolicy applies a change of the node's membership.
@@ -196,8 +194,8 @@ func (v *Volume) endActivity() {
 // CountLinks returns a number that changes with each new link.
 func (v *Volume) CountLinks() uint64 { return v.linkCount }
 
-// CountGuestRequests returns the number of guest requests so far.
-func (v *Volume) CountGuestRequests() uint64 { return v.guestRequestCount }
+// HasActiveGuests reports a recent guest request on any of the node's volumes.
+func (v *Volume) HasActiveGuests() bool { return v.shared.GuestRequests.IsRecent() }
 
 // GetBlocks returns the range of the whole volume.
 func (v *Volume) GetBlocks() rangeset.Range { return rangeset.Range{Count: v.blockCount} }

@@ -23,8 +23,6 @@ const (
 	mapBlocks = 4 << 30 / block.Size
 	// longRunBlocks is the length from which a run that awaits resync is searched for holes.
 	longRunBlocks = 256
-	// depth is the number of chunks in flight.
-	depth = 16
 	// relearnChunkTime is the least time that a chunk of UnknownSums takes, however small it is.
 	relearnChunkTime = 400 * time.Microsecond
 )
@@ -54,7 +52,7 @@ type Spec struct {
 	// for AllBlocks are whole chunks. Both are in bytes per second. Without either,
 	// the scan runs at full speed.
 	CoverRate, ReadRate float64
-	// Throttle slows a scan without either rate while guests are active.
+	// Throttle bounds the chunks in flight, and slows a scan without either rate while guests are active.
 	Throttle *Throttle
 	// IsCancelled runs on the volume's loop.
 	IsCancelled func() bool
@@ -101,13 +99,13 @@ type scanner struct {
 	truncations []divergence.Report
 
 	nextDueAt time.Duration
-	// guestRequests is the volume's request count at the previous chunk.
-	guestRequests uint64
 }
 
 // Run scans volume on its own loop. When it returns nil, every selected block was compared.
 func Run(t *task.Task, volume *replication.Volume, spec Spec, tally *Tally) error {
-	s := &scanner{Spec: spec, volume: volume, tally: tally, nextDueAt: volume.Now(), guestRequests: volume.CountGuestRequests()}
+	s := &scanner{Spec: spec, volume: volume, tally: tally, nextDueAt: volume.Now()}
+	s.Throttle.addScans(1)
+	defer s.Throttle.addScans(-1)
 	s.Blocks = spec.Blocks.Intersect(volume.GetBlocks())
 	// A later link belongs to a session with a plan of its own.
 	linkCount := volume.CountLinks()
@@ -203,8 +201,10 @@ func (s *scanner) scanData(t *task.Task, blocks rangeset.Range) error {
 func (s *scanner) startChunk(t *task.Task, chunk rangeset.Range) error {
 	if delay := s.schedule(chunk) - s.volume.Now(); delay > 0 {
 		t.Sleep(delay)
+	} else if s.volume.HasActiveGuests() {
+		t.Await(s.volume.Post) // One turn of the loop starts at most one chunk.
 	}
-	if !s.chunks.Go(t, depth, func(t *task.Task) error { return s.reconcile(t, chunk) }) {
+	if !s.chunks.Go(t, s.Throttle.getDepth(), func(t *task.Task) error { return s.reconcile(t, chunk) }) {
 		return ErrCancelled
 	}
 	return nil
@@ -220,10 +220,8 @@ func (s *scanner) schedule(chunk rangeset.Range) time.Duration {
 		s.nextDueAt += toDuration(block.MaxChunkSize, s.ReadRate)
 	case s.ReadRate > 0:
 		s.nextDueAt = max(dueAt, now-timerSlack) + max(relearnChunkTime, toDuration(chunk.Count*block.Size, s.ReadRate))
-	case !s.Job.Pull: // Guests wait for a pull, so it does not yield to them.
-		previous := s.guestRequests
-		s.guestRequests = s.volume.CountGuestRequests()
-		dueAt = s.Throttle.reserve(chunk.Count*block.Size, s.guestRequests != previous, now)
+	case !s.Job.Pull && s.volume.HasActiveGuests(): // Guests wait for a pull, so it does not yield to them.
+		dueAt = s.Throttle.reserve(chunk.Count*block.Size, now)
 	}
 	return dueAt
 }
@@ -235,7 +233,10 @@ func (s *scanner) reconcile(t *task.Task, chunk rangeset.Range) error {
 	buffer := buffers.Get().(*chunkBuffer)
 	job := s.Job
 	job.Blocks, job.Buffer = chunk, buffer[:chunk.Count*block.Size]
+	cost := computeCost(chunk.Count * block.Size)
+	s.Throttle.addBacklog(cost)
 	outcome, err := s.volume.Reconcile(t, job)
+	s.Throttle.addBacklog(-cost)
 	buffers.Put(buffer)
 	s.tally.ReadBytes.Add(chunk.Count * block.Size)
 	s.tally.CopiedBytes.Add(outcome.CopiedBlocks * block.Size)

@@ -5,37 +5,65 @@ import (
 	"time"
 )
 
-// Until guestQuietPeriod after a guest's request, a node's unpaced scans yield: together
-// they start one chunk per yieldChunkTime, plus its size at yieldRate bytes per second.
-// A rate, unlike a lower depth, does not make a resync slower on a longer link.
+// journal/resync.md has the measurements behind these values.
 const (
-	guestQuietPeriod = 100 * time.Millisecond
-	yieldChunkTime   = 100 * time.Microsecond
-	yieldRate        = 300e6
+	// While guests are active, a node's unpaced scans together start one chunk per
+	// chunk cost, which is yieldChunkTime plus the chunk's size at yieldRate bytes per second.
+	yieldChunkTime = 100 * time.Microsecond
+	yieldRate      = 300e6
+	// When the chunks in flight cost more than backlogLimit, they are queueing for a disk, the
+	// link or a CPU, as guest requests are. The scans then slow down in proportion, but by at
+	// most maxSlowdown, so that guests cannot keep a resync from finishing.
+	backlogLimit = 2 * time.Millisecond
+	maxSlowdown  = 8
 	// timerSlack is how much of a late wake-up a scan may make up for.
-	timerSlack = time.Millisecond
+	timerSlack = 300 * time.Microsecond
+
+	// The running scans share totalDepth chunks in flight, and each takes from minDepth to maxDepth.
+	totalDepth, minDepth, maxDepth = 192, 2, 16
 )
 
 // Throttle is shared by the scans of one node, whatever their number. Its zero value is ready.
 type Throttle struct {
-	mutex                 sync.Mutex
-	yieldUntil, nextDueAt time.Duration
+	mutex     sync.Mutex
+	nextDueAt time.Duration
+	// backlog is the cost of the chunks in flight.
+	backlog   time.Duration
+	scanCount int
 }
 
-// reserve returns the time at which a chunk of size bytes may start.
-func (t *Throttle) reserve(size int64, hasSeenGuest bool, now time.Duration) time.Duration {
+// reserve returns the time at which a chunk of size bytes may start beside active guests.
+func (t *Throttle) reserve(size int64, now time.Duration) time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if hasSeenGuest {
-		t.yieldUntil = now + guestQuietPeriod
-	}
-	if now >= t.yieldUntil {
-		return now
-	}
+	slowdown := min(max(float64(t.backlog)/float64(backlogLimit), 1), maxSlowdown)
 	dueAt := max(t.nextDueAt, now-timerSlack)
-	t.nextDueAt = dueAt + yieldChunkTime + toDuration(size, yieldRate)
+	t.nextDueAt = dueAt + time.Duration(slowdown*float64(computeCost(size)))
 	return dueAt
 }
+
+// addBacklog counts the start of a chunk, or its end if cost is negative.
+func (t *Throttle) addBacklog(cost time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.backlog += cost
+}
+
+// addScans counts the start of a scan, or its end if count is negative.
+func (t *Throttle) addScans(count int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.scanCount += count
+}
+
+// getDepth returns the number of chunks that a running scan may have in flight.
+func (t *Throttle) getDepth() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return min(max(totalDepth/t.scanCount, minDepth), maxDepth)
+}
+
+func computeCost(size int64) time.Duration { return yieldChunkTime + toDuration(size, yieldRate) }
 
 // toDuration returns how long size bytes take at rate bytes per second.
 func toDuration(size int64, rate float64) time.Duration {

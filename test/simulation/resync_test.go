@@ -203,3 +203,28 @@ func TestFailedDeletionReachesPeer(t *testing.T) {
 		c.requireRecovery()
 	})
 }
+
+// The guests use other volumes than the one that is copied, and are active before its first chunk.
+func TestResyncYieldsToGuestsFromItsStart(t *testing.T) {
+	const copiedCount, minChunkTime = 30, 100 * time.Microsecond
+	runScenario(t, func(c *scenario) {
+		isWriting := true
+		var keepBusy func()
+		keepBusy = func() {
+			if c.burst(1); isWriting {
+				c.After(20*time.Millisecond, keepBusy)
+			}
+		}
+		keepBusy()
+		var readTimes []time.Duration
+		c.Hosts[c.primary].Disk.OnApply = func(path string, op *store.Op) {
+			if path == getImagePath("bulk") && op.Kind == store.Read {
+				readTimes = append(readTimes, c.Now())
+			}
+		}
+		c.startLongResync(copiedCount)
+		isWriting = false
+		elapsed := readTimes[15] - readTimes[0]
+		require(elapsed > 10*minChunkTime, "the first 16 chunks were read within %v", elapsed)
+	})
+}

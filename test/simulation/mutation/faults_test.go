@@ -129,4 +129,8 @@ var faults = []fault{
 		"v.intent.Retain(blocks)", "if !MUTATED { v.intent.Retain(blocks) }"},
 	{"forced-terms-collide", "membership.TestPrevailingForcedPromotionIsNotDiverged", "membership/machine.go",
 		"| uint64(m.config.Self)", "| uint64(m.config.Self); if MUTATED { record.Term &^= 1 }"},
+	{"link-frames-are-no-heartbeat", "TestSaturatedLinkDelaysHeartbeatsWithoutExclusion", "pair/session.go",
+		"p.shared.LinkFrames.IsCurrent()", "!MUTATED && p.shared.LinkFrames.IsCurrent()"},
+	{"scans-ignore-guests", "TestResyncYieldsToGuestsFromItsStart", "replication/volume.go",
+		"v.shared.GuestRequests.IsRecent()", "!MUTATED && v.shared.GuestRequests.IsRecent()"},
 }

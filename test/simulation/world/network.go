@@ -19,8 +19,8 @@ type Network struct {
 	BitFlipCount int
 
 	world *World
-	// isCut is indexed by the sending node.
-	isCut [2]bool
+	// isCut and isControlCut are indexed by the sending node.
+	isCut, isControlCut [2]bool
 	// stalled holds the endpoints whose output waits for a cut to heal or a host to boot.
 	stalled []*endpoint
 }
@@ -38,10 +38,17 @@ func (n *Network) CutFrom(sender membership.Node) {
 	n.isCut[sender] = true
 }
 
+// CutControlFrom stops what sender sends on established control connections only, as TCP's
+// retransmission backoff does on a saturated link.
+func (n *Network) CutControlFrom(sender membership.Node) {
+	n.world.Tracef("network: control connection cut from %s", sender)
+	n.isControlCut[sender] = true
+}
+
 // Heal ends all cuts.
 func (n *Network) Heal() {
 	n.world.Tracef("network: healed")
-	n.isCut = [2]bool{}
+	n.isCut, n.isControlCut = [2]bool{}, [2]bool{}
 	n.retransmit()
 }
 

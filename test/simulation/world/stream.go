@@ -154,7 +154,8 @@ func (e *endpoint) isLost() bool {
 // arrive moves the bytes in transit, or a prefix of them, to the peer.
 func (e *endpoint) arrive() {
 	w, network, peer := e.world, e.world.Network, e.peer
-	if network.isCut[e.process.Host.Node] || !peer.process.Host.isOn {
+	sender := e.process.Host.Node
+	if network.isCut[sender] || network.isControlCut[sender] && e.greeting.Volume == 0 || !peer.process.Host.isOn {
 		if e.isLost() {
 			e.output, e.finalError, e.isSending = nil, nil, false
 		} else {
