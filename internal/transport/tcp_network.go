@@ -70,13 +70,15 @@ func Listen(options Options) (*TCPNetwork, error) {
 	if err != nil {
 		return nil, fmt.Errorf("resolve replication address %q: %w", options.ListenAddress, err)
 	}
-	listener, err := net.ListenTCP("tcp", address)
+	config := net.ListenConfig{Control: setTCPOptions}
+	config.SetMultipathTCP(false) // A multipath socket refuses most TCP options.
+	listener, err := config.Listen(context.Background(), "tcp", address.String())
 	if err != nil {
 		return nil, fmt.Errorf("listen for the peer: %w", err)
 	}
 	network := &TCPNetwork{
 		options:      options,
-		listener:     listener,
+		listener:     listener.(*net.TCPListener),
 		dialSlots:    make(chan struct{}, maxConcurrentDials),
 		rejectionLog: rate.Sometimes{Interval: time.Second},
 	}
@@ -127,7 +129,7 @@ func (n *TCPNetwork) dial(greeting Greeting) (*tcpConnection, error) {
 			return nil, ctx.Err()
 		}
 	}
-	dialer := net.Dialer{Timeout: connectTimeout}
+	dialer := net.Dialer{Timeout: connectTimeout, Control: setTCPOptions}
 	raw, err := dialer.DialContext(ctx, "tcp", n.options.PeerAddress)
 	if errors.Is(err, unix.ECONNREFUSED) {
 		return nil, ErrRefused
