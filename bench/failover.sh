@@ -14,6 +14,8 @@ get_time_ms() { echo $((${EPOCHREALTIME//[.,]/} / 1000)); }
 get_status() { "$BIN_DIRECTORY/twindisk" status --json --config "$pair/$1/node.toml" 2>/dev/null | jq --exit-status --raw-output "$2"; }
 signal_node() { kill "-$1" "$(<"$pair/$2/node.pid")"; }
 start_node() { ("$BIN_DIRECTORY/twindisk" node --config "$pair/$1/node.toml" &>>"$pair/$1/node.log" &); }
+count_resyncs() { grep --count 'resync finished' "$pair/$primary/node.log" || true; }
+has_more_resyncs() { (($(count_resyncs) > $1)); }
 is_measuring() { [[ $(<"$progress_file") =~ [0-9]/\ *[0-9]+\ s ]]; }
 
 wait_until() {
@@ -47,9 +49,12 @@ print_latency() {
 
 # rejoin_node NODE restarts NODE, and sets rejoin_ms to the time until $primary could fail over to it.
 rejoin_node() {
-  local start_ms
+  local start_ms resync_count
+  resync_count=$(count_resyncs)
   start_ms=$(get_time_ms)
   start_node "$1"
+  # Polling `status` throughout would take a core from the nodes.
+  wait_until has_more_resyncs "$resync_count"
   wait_until get_status "$primary" .can_fail_over
   rejoin_ms=$(($(get_time_ms) - start_ms))
 }
@@ -106,6 +111,7 @@ print_latency "secondary is silent (target 1000 ms)"
 
 signal_node KILL b
 run_load peak 100ms --prefill
+sleep 0.3 # Scans yield for up to 200 ms after the last guest request.
 rejoin_node b
 resync_ms=$(($(get_log_time_ms "resync finished") - $(get_log_time_ms "resync started")))
 echo "idle resync (target 80% of the limit): $(($(get_status a .resync.copied_bytes) / 1000 / resync_ms)) MB/s; mirrored 128 KiB writes reach $mirror_rate MB/s"
