@@ -16,9 +16,6 @@ const (
 	// most maxSlowdown, so that guests cannot keep a resync from finishing.
 	backlogLimit = 2 * time.Millisecond
 	maxSlowdown  = 8
-	// After a pause of rampDuration, the slowdown falls from maxSlowdown to 1 within as long
-	// again. A peer that has just started is slow, until it has touched its memory.
-	rampDuration = 500 * time.Millisecond
 	// timerSlack is how much of a late wake-up a scan may make up for.
 	timerSlack = time.Millisecond
 
@@ -28,8 +25,8 @@ const (
 
 // Throttle is shared by the scans of one node, whatever their number. Its zero value is ready.
 type Throttle struct {
-	mutex              sync.Mutex
-	nextDueAt, rampEnd time.Duration
+	mutex     sync.Mutex
+	nextDueAt time.Duration
 	// backlog is the cost of the chunks in flight.
 	backlog   time.Duration
 	scanCount int
@@ -39,11 +36,7 @@ type Throttle struct {
 func (t *Throttle) reserve(size int64, now time.Duration) time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if now > t.nextDueAt+rampDuration {
-		t.rampEnd = now + rampDuration
-	}
-	rampSlowdown := maxSlowdown * float64(t.rampEnd-now) / float64(rampDuration)
-	slowdown := min(max(float64(t.backlog)/float64(backlogLimit), rampSlowdown, 1), maxSlowdown)
+	slowdown := min(max(float64(t.backlog)/float64(backlogLimit), 1), maxSlowdown)
 	dueAt := max(t.nextDueAt, now-timerSlack)
 	t.nextDueAt = dueAt + time.Duration(slowdown*float64(computeCost(size)))
 	return dueAt

@@ -7,23 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const size, cost, now = 300_000, 1100 * time.Microsecond, time.Hour
-
-func TestThrottleStartsSlowlyAfterPause(t *testing.T) {
-	var throttle Throttle
-	for _, step := range []struct{ elapsed, expected time.Duration }{
-		{0, maxSlowdown * cost}, {rampDuration / 2, maxSlowdown / 2 * cost}, {rampDuration, cost}, {time.Minute, maxSlowdown * cost},
-	} {
-		first := throttle.reserve(size, now+step.elapsed)
-		require.Equal(t, step.expected, throttle.reserve(size, now+step.elapsed)-first, "after %v", step.elapsed)
-	}
-}
-
 func TestThrottleSpacesChunksByCostAndBacklog(t *testing.T) {
+	const size, cost, now = 300_000, 1100 * time.Microsecond, time.Hour
 	for backlog, expected := range map[time.Duration]time.Duration{
 		0: cost, backlogLimit: cost, 3 * backlogLimit: 3 * cost, time.Minute: maxSlowdown * cost,
 	} {
-		throttle := Throttle{nextDueAt: now - rampDuration}
+		var throttle Throttle
 		throttle.addBacklog(backlog)
 		first := throttle.reserve(size, now)
 		require.Equal(t, now-timerSlack, first, "idle time earns no credit beyond timerSlack")
