@@ -9,17 +9,22 @@ import (
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/eventloop"
+	"twindisk/internal/fifo"
 )
 
 const (
-	// aioDepth lets 256 processes share the default fs.aio-max-nr of 65,536.
-	aioDepth     = 256
-	aioBatchSize = 32
+	// aioDepth is well below a disk's usual 256 request tags. When those run out, io_submit
+	// blocks in spite of RWF_NOWAIT. maxSlotsPerFile leaves room beside a busy or slow file.
+	aioDepth, maxSlotsPerFile = 96, 32
+	aioBatchSize              = 32
 
 	aioCommandRead  = 0 // IOCB_CMD_PREAD
 	aioCommandWrite = 1 // IOCB_CMD_PWRITE
+	aioCommandSync  = 3 // IOCB_CMD_FDSYNC
 	aioFlagEventFD  = 1 // IOCB_FLAG_RESFD
 )
+
+var aioCommands = [...]uint16{Read: aioCommandRead, Write: aioCommandWrite, Sync: aioCommandSync}
 
 // aioControlBlock is struct iocb on a little-endian machine.
 type aioControlBlock struct {
@@ -55,6 +60,15 @@ type aioQueue struct {
 	mutex     sync.Mutex
 	slots     [aioDepth]*request
 	freeSlots []uint64
+	// backlog holds the files that have waiting requests and may take another slot.
+	backlog fifo.Queue[*aioShare]
+}
+
+// aioShare is one file's part of an aioQueue, whose mutex guards it.
+type aioShare struct {
+	waiting     requestList
+	slotCount   int
+	isScheduled bool
 }
 
 func newAIOQueue(group *eventloop.Group) (*aioQueue, error) {
@@ -95,46 +109,77 @@ func (q *aioQueue) close() error {
 	return err
 }
 
-// submit starts a prefix of the reads and writes in batch, and returns its
-// length. Each of them ends in onAIODone, with EAGAIN if it would have blocked.
-func (q *aioQueue) submit(batch []*request) (int, error) {
-	var controls [aioBatchSize]*aioControlBlock
+// enqueue moves the requests of f's batch to the queue. Each of them ends in
+// onAIODone, with EAGAIN if it would have blocked.
+func (q *aioQueue) enqueue(f *file) {
 	q.mutex.Lock()
-	batch = batch[:min(len(batch), len(controls), len(q.freeSlots))]
-	for index, r := range batch {
-		last := len(q.freeSlots) - 1
-		r.control = aioControlBlock{
-			slot: q.freeSlots[last], transferFlags: unix.RWF_NOWAIT, command: aioCommandRead,
-			fd: uint32(r.file.descriptor.fd), offset: r.op.Offset,
-			buffer: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(r.op.Data)))), length: uint64(len(r.op.Data)),
-			flags: aioFlagEventFD, eventFD: uint32(q.eventFD),
-		}
-		if r.op.Kind == Write {
-			r.control.command = aioCommandWrite
-		}
-		q.slots[r.control.slot], q.freeSlots, controls[index] = r, q.freeSlots[:last], &r.control
+	for r := f.batch.pop(); r != nil; r = f.batch.pop() {
+		f.share.waiting.push(r)
 	}
+	q.scheduleLocked(&f.share)
 	q.mutex.Unlock()
-	if len(batch) == 0 {
-		return 0, nil
-	}
-
-	var err error
-	count, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(batch)), uintptr(unsafe.Pointer(&controls)))
-	if errno != 0 {
-		count, err = 0, errno
-	}
-	for _, r := range batch[count:] {
-		q.releaseSlot(r.control.slot)
-	}
-	return int(count), err
+	q.submitWaiting()
 }
 
-func (q *aioQueue) releaseSlot(slot uint64) *request {
+func (q *aioQueue) scheduleLocked(share *aioShare) {
+	if !share.isScheduled && share.waiting.head != nil && share.slotCount < maxSlotsPerFile {
+		share.isScheduled = true
+		q.backlog.Push(share)
+	}
+}
+
+// submitWaiting fills the free slots, taking one request from each file in turn.
+func (q *aioQueue) submitWaiting() {
+	for {
+		var controls [aioBatchSize]*aioControlBlock
+		count := 0
+		q.mutex.Lock()
+		for ; count < len(controls) && len(q.freeSlots) > 0 && q.backlog.Len() > 0; count++ {
+			share := q.backlog.Pop()
+			controls[count] = q.assignSlotLocked(share.waiting.pop())
+			share.isScheduled = false
+			q.scheduleLocked(share)
+		}
+		q.mutex.Unlock()
+		if count == 0 {
+			return
+		}
+		for remaining := controls[:count]; len(remaining) > 0; {
+			accepted, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(remaining)), uintptr(unsafe.Pointer(&remaining[0])))
+			if errno != 0 { // The error belongs to the first request.
+				q.complete(remaining[0].slot, -int64(errno))
+				accepted = 1
+			}
+			remaining = remaining[accepted:]
+		}
+	}
+}
+
+func (q *aioQueue) assignSlotLocked(r *request) *aioControlBlock {
+	last := len(q.freeSlots) - 1
+	r.control = aioControlBlock{
+		slot: q.freeSlots[last], command: aioCommands[r.op.Kind], fd: uint32(r.file.descriptor.fd),
+		flags: aioFlagEventFD, eventFD: uint32(q.eventFD),
+	}
+	if r.op.Kind != Sync {
+		r.control.transferFlags, r.control.offset = unix.RWF_NOWAIT, r.op.Offset
+		r.control.buffer, r.control.length = uint64(uintptr(unsafe.Pointer(unsafe.SliceData(r.op.Data)))), uint64(len(r.op.Data))
+	}
+	q.slots[r.control.slot], q.freeSlots = r, q.freeSlots[:last]
+	r.file.share.slotCount++
+	return &r.control
+}
+
+// complete frees slot, and passes result to the request that held it.
+func (q *aioQueue) complete(slot uint64, result int64) {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
+	r := q.slots[slot]
 	q.freeSlots = append(q.freeSlots, slot)
-	return q.slots[slot]
+	r.file.share.slotCount--
+	q.scheduleLocked(&r.file.share)
+	q.mutex.Unlock()
+	r.aioResult = result
+	r.file.executor.Post(r.onAIODoneFn)
 }
 
 // reapEvents takes every completion. It never reads the eventfd, whose watcher is edge-triggered.
@@ -150,8 +195,7 @@ func (q *aioQueue) reapEvents() {
 		panic(fmt.Sprintf("io_getevents: %v", errno)) // Only invalid arguments cause other errors.
 	}
 	for _, event := range q.events[:count] {
-		r := q.releaseSlot(event.slot)
-		r.aioResult = event.result
-		r.file.executor.Post(r.onAIODoneFn)
+		q.complete(event.slot, event.result)
 	}
+	q.submitWaiting()
 }

@@ -126,11 +126,14 @@ func TestFailedSyncFailsThoseQueuedAndIsNotRetried(t *testing.T) {
 	f := newFixture(t)
 	image := f.openFile(filepath.Join(createTemporaryDirectory(t, "/var/tmp"), "image"), 0).(*file)
 	callCount := 0
-	image.syncer = newSyncer(f.loop, func() error {
+	image.syncer = newSyncer(func(op *Op) {
+		r := image.getRequest(op)
 		if callCount++; callCount == 1 {
-			return unix.ENOSPC
+			r.aioResult = -int64(unix.ENOSPC) // A transfer would be retried after this.
+			f.loop.Post(r.onAIODoneFn)
+		} else {
+			r.start()
 		}
-		return nil
 	})
 	ops := []*Op{{Kind: Sync}, {Kind: Sync}}
 	f.runOps(image, ops...)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -160,6 +161,24 @@ func listAllExtents(f *fixture, image File) []block.Extent {
 		last := op.Extents[MaxExtents-1]
 		offset = last.Offset + last.Length
 	}
+}
+
+func TestBusyFileLeavesQueueSlotsForOthers(t *testing.T) {
+	const backlogLength = 10 * aioDepth
+	f, directory := newFixture(t), createTemporaryDirectory(t, "/var/tmp")
+	busy, quiet := f.openFile(filepath.Join(directory, "busy"), imageSize), f.openFile(filepath.Join(directory, "quiet"), imageSize)
+	// Reads of holes complete in the order of their submission to the kernel.
+	buffer, completions := allocateBuffer(t, block.Size, 0), make(chan File, backlogLength+1)
+	f.loop.Call(func() {
+		for _, target := range append(slices.Repeat([]File{busy}, backlogLength), quiet) {
+			target.Submit(&Op{Kind: Read, Data: buffer, OnDone: func() { completions <- target }})
+		}
+	})
+	var order []File
+	for range cap(completions) {
+		order = append(order, <-completions)
+	}
+	require.Less(t, slices.Index(order, quiet), backlogLength/2)
 }
 
 func TestEndOfFileReadsAsZeros(t *testing.T) {

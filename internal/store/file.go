@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxBlockingCount bounds the threads that one file occupies, apart from one for syncs.
+	// maxBlockingCount bounds the threads that one file occupies.
 	maxBlockingCount = 4
 	// noSpaceTimeout bounds the sum of an operation's retry delays. Time spent queued does not
 	// count, so that a backlog cannot reduce the number of attempts.
@@ -28,13 +28,14 @@ var kindNames = [...]string{"read", "write", "sync", "discard", "write zeros to"
 type file struct {
 	path       string
 	descriptor *descriptor
-	queue      *aioQueue // Nil if reads and writes do not use AIO.
+	queue      *aioQueue // Nil if the file does not use AIO.
 	executor   eventloop.Executor
 
 	free []*request
 	// batch is submitted to the queue at the end of the executor's batch of events.
-	batch         []*request
+	batch         requestList
 	submitBatchFn func()
+	share         aioShare
 	// waiting holds the requests beyond maxBlockingCount.
 	waiting       requestList
 	blockingCount int
@@ -80,29 +81,17 @@ func (l *requestList) pop() *request {
 
 func newFile(path string, descriptor *descriptor, queue *aioQueue, executor eventloop.Executor) *file {
 	f := &file{path: path, descriptor: descriptor, queue: queue, executor: executor}
-	f.submitBatchFn = f.submitBatch
-	f.syncer = newSyncer(executor, func() error { return descriptor.perform(&Op{Kind: Sync}) })
+	f.submitBatchFn = func() { queue.enqueue(f) }
+	f.syncer = newSyncer(func(op *Op) { f.getRequest(op).start() })
 	return f
 }
 
 // Submit implements File.
 func (f *file) Submit(op *Op) {
-	r := f.getRequest(op)
-	isTransfer := op.Kind == Read || op.Kind == Write
-	switch {
-	case f.descriptor.medium == memoryFile && (isTransfer || op.Kind == Sync):
-		if isTransfer {
-			r.perform()
-		}
-		f.executor.Defer(r.onResultFn)
-	case op.Kind == Sync:
+	if r := f.getRequest(op); op.Kind == Sync {
 		f.syncer.add(r)
-	case isTransfer && f.queue != nil:
-		if f.batch = append(f.batch, r); len(f.batch) == 1 {
-			f.executor.Defer(f.submitBatchFn)
-		}
-	default:
-		r.startBlocking()
+	} else {
+		r.start()
 	}
 }
 
@@ -128,22 +117,22 @@ func (f *file) getRequest(op *Op) *request {
 	return r
 }
 
-func (f *file) submitBatch() {
-	for batch := f.batch; len(batch) > 0; {
-		var count int
-		if f.queue != nil {
-			var err error
-			if count, err = f.queue.submit(batch); errors.Is(err, unix.EOPNOTSUPP) {
-				f.queue = nil // The file system lacks RWF_NOWAIT.
-			}
+func (r *request) start() {
+	f, kind := r.file, r.op.Kind
+	switch {
+	case kind != Read && kind != Write && kind != Sync:
+		r.startBlocking()
+	case f.descriptor.medium == memoryFile:
+		r.perform()
+		f.executor.Defer(r.onResultFn)
+	case f.queue == nil:
+		r.startBlocking()
+	default:
+		if f.batch.head == nil {
+			f.executor.Defer(f.submitBatchFn)
 		}
-		if count == 0 {
-			batch[0].startBlocking()
-			count = 1
-		}
-		batch = batch[count:]
+		f.batch.push(r)
 	}
-	f.batch = f.batch[:0]
 }
 
 // onAIODone repeats the transfer on a thread if it would have blocked, was short or lacked space.
@@ -152,8 +141,16 @@ func (r *request) onAIODone() {
 		r.complete(nil)
 		return
 	}
-	switch errno := unix.Errno(max(-r.aioResult, 0)); errno {
-	case 0, unix.EAGAIN, unix.EINTR, unix.ENOSPC, unix.EOPNOTSUPP:
+	errno := unix.Errno(max(-r.aioResult, 0))
+	if r.op.Kind == Sync { // A second sync would not report the failure again.
+		r.complete(errno)
+		return
+	}
+	switch errno {
+	case unix.EOPNOTSUPP:
+		r.file.queue = nil // The file system lacks RWF_NOWAIT.
+		r.startBlocking()
+	case 0, unix.EAGAIN, unix.EINTR, unix.ENOSPC:
 		r.startBlocking()
 	default:
 		r.complete(errno)
@@ -183,7 +180,7 @@ func (r *request) onBlockingDone() {
 // onResult handles the result of perform.
 func (r *request) onResult() {
 	switch {
-	case errors.Is(r.err, unix.ENOSPC) && r.scheduleRetry():
+	case errors.Is(r.err, unix.ENOSPC) && r.op.Kind != Sync && r.scheduleRetry():
 	case r.err == nil && r.op.Kind == Extend:
 		r.file.syncer.add(r)
 	default:

@@ -1,11 +1,10 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 
 	"golang.org/x/sys/unix"
-
-	"twindisk/internal/eventloop"
 )
 
 // syncer runs the syncs of one file, one at a time. Linux reports a write-back
@@ -13,18 +12,15 @@ import (
 // succeed although data was lost. A failure therefore ends every sync submitted
 // so far. The caller must not trust a later sync for the earlier writes.
 type syncer struct {
-	executor eventloop.Executor
 	// running shares the sync in progress, and waiting will share the next one.
 	running, waiting requestList
-	result           error
-
-	performFn, onDoneFn func()
+	op               Op
+	start            func(*Op)
 }
 
-func newSyncer(executor eventloop.Executor, syncFile func() error) *syncer {
-	s := &syncer{executor: executor}
-	s.performFn = func() { s.result = syncFile() }
-	s.onDoneFn = s.onDone
+func newSyncer(start func(*Op)) *syncer {
+	s := &syncer{start: start}
+	s.op = Op{Kind: Sync, OnDone: s.onDone}
 	return s
 }
 
@@ -37,15 +33,15 @@ func (s *syncer) add(r *request) {
 func (s *syncer) startNext() {
 	if s.running.head == nil && s.waiting.head != nil {
 		s.running, s.waiting = s.waiting, requestList{}
-		s.executor.Offload(s.performFn, s.onDoneFn)
+		s.start(&s.op)
 	}
 }
 
 func (s *syncer) onDone() {
 	var err error
-	if s.result != nil {
+	if s.op.Err != nil {
 		// The cause is not wrapped, because callers treat ENOSPC as recoverable.
-		err = fmt.Errorf("%w: fdatasync failed: %s", unix.EIO, s.result.Error())
+		err = fmt.Errorf("%w: fdatasync failed: %s", unix.EIO, errors.Unwrap(s.op.Err).Error())
 		for r := s.waiting.pop(); r != nil; r = s.waiting.pop() {
 			s.running.push(r)
 		}
