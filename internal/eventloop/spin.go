@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"bytes"
+	"math"
 	"os"
 	"strconv"
 	"time"
@@ -20,9 +21,14 @@ const (
 	busyTurnRate, denseTurnRate = 2_000, 12_000
 	replyWindow, denseWindow    = 100 * time.Microsecond, 500 * time.Microsecond
 
-	// A worker is added when the workers spend workerLoad of their time in turns on
-	// average, or saturatedLoad in a single period.
-	workerLoad, saturatedLoad = 0.7, 0.95
+	// busyLoad is the load, in cores, from which a few long turns count as busy too.
+	busyLoad = 0.175
+
+	// A load of L cores gets L + spareFactor*sqrt(L) workers, which keeps the share of
+	// events that find them all in a turn about constant.
+	spareFactor = 0.75
+	// A worker is also added when they all spend saturatedLoad of a single period in turns.
+	saturatedLoad = 0.95
 	// shrinkMargin keeps the number of workers from oscillating.
 	shrinkMargin = 0.85
 )
@@ -40,12 +46,15 @@ type spinPolicy struct {
 	isBusy, isContended bool
 	// load is the average number of cores that turns occupy, and turnRate their average number per second.
 	load, turnRate float64
+	// loopCount is the recent average of the distinct loops that run in a period.
+	loopCount float64
 	// runnableCount is the average of countRunnable.
 	runnableCount float64
 
 	// The measurements of the current period.
 	periodStart, sampledAt, turnTime time.Duration
-	turnCount                        int
+	turnCount, periodLoopCount       int
+	period                           uint64
 }
 
 func (p *spinPolicy) update(now time.Duration) {
@@ -57,9 +66,11 @@ func (p *spinPolicy) update(now time.Duration) {
 	periodLoad := float64(p.turnTime) / float64(elapsed)
 	p.load += weight * (periodLoad - p.load)
 	p.turnRate += weight * (float64(p.turnCount)/elapsed.Seconds() - p.turnRate)
-	p.periodStart, p.turnTime, p.turnCount = now, 0, 0
+	p.loopCount += (float64(p.periodLoopCount) - p.loopCount) / 4
+	p.periodStart, p.turnTime, p.turnCount, p.periodLoopCount = now, 0, 0, 0
+	p.period++
 
-	p.isBusy = p.turnRate >= busyTurnRate || p.load > workerLoad/4
+	p.isBusy = p.turnRate >= busyTurnRate || p.load > busyLoad
 	if p.isBusy && now-p.sampledAt >= contentionPeriod {
 		p.sampledAt = now
 		p.runnableCount += (float64(min(p.countRunnable(), 2*p.cpuCount)) - p.runnableCount) / 4
@@ -77,18 +88,32 @@ func (p *spinPolicy) update(now time.Duration) {
 }
 
 func (p *spinPolicy) adaptWorkerCount(periodLoad float64) {
-	count := float64(p.workerCount)
-	switch {
-	case p.load > count*workerLoad || periodLoad > count*saturatedLoad:
+	if periodLoad > float64(p.workerCount)*saturatedLoad {
 		// The average catches up with a burst, and decays again if the burst was short.
-		p.workerCount, p.load = min(p.workerCount+1, p.cpuCount), max(p.load, count*workerLoad)
-	case p.load < (count-1)*workerLoad*shrinkMargin:
-		p.workerCount = max(1, int(p.load/workerLoad/shrinkMargin)+1)
+		p.load = max(p.load, getCapacity(p.workerCount))
 	}
+	if p.load >= getCapacity(p.workerCount) {
+		p.workerCount++
+	}
+	for p.load < getCapacity(p.workerCount-1)*shrinkMargin {
+		p.workerCount--
+	}
+	// A loop runs on one worker at a time. More workers than loops would only pass it between their caches.
+	p.workerCount = max(1, min(p.workerCount, p.cpuCount, int(p.loopCount+0.3)))
 }
 
-// addTurn records a turn. Clamping keeps a preemption from looking like load.
-func (p *spinPolicy) addTurn(duration time.Duration) {
+// getCapacity returns the highest load, in cores, for which workerCount workers suffice.
+func getCapacity(workerCount int) float64 {
+	root := (math.Sqrt(spareFactor*spareFactor+4*float64(workerCount)) - spareFactor) / 2
+	return root * root
+}
+
+// addTurn records a turn of the loop that owns countedPeriod. Clamping keeps a preemption from looking like load.
+func (p *spinPolicy) addTurn(duration time.Duration, countedPeriod *uint64) {
+	if *countedPeriod != p.period {
+		*countedPeriod = p.period
+		p.periodLoopCount++
+	}
 	p.turnCount++
 	p.turnTime += min(duration, spinPeriod/2)
 }

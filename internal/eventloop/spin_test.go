@@ -7,11 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// applyLoad feeds policy periods with turnCount turns of turnTime each.
-func applyLoad(policy *spinPolicy, periodCount, turnCount int, turnTime time.Duration) {
+// applyLoad feeds policy periods with turnCount turns of turnTime each, spread over loopCount loops.
+func applyLoad(policy *spinPolicy, periodCount, loopCount, turnCount int, turnTime time.Duration) {
+	countedPeriods := make([]uint64, loopCount)
 	for range periodCount {
-		for range turnCount {
-			policy.addTurn(turnTime)
+		for index := range turnCount {
+			policy.addTurn(turnTime, &countedPeriods[index%loopCount])
 		}
 		policy.update(policy.periodStart + spinPeriod)
 	}
@@ -31,7 +32,7 @@ func TestSpinPolicyFollowsTheLoad(t *testing.T) {
 		"saturated": {5000, 1, denseWindow, 8},
 	} {
 		policy := spinPolicy{workerCount: 1, cpuCount: 8, countRunnable: func() int { return test.runnableCount }}
-		applyLoad(&policy, 500, test.turnCount, 9*time.Microsecond)
+		applyLoad(&policy, 500, 40, test.turnCount, 9*time.Microsecond)
 		require.Equal(t, test.expectedWindow, policy.window, name)
 		require.Equal(t, test.expectedWorkerCount, policy.workerCount, name)
 	}
@@ -39,8 +40,17 @@ func TestSpinPolicyFollowsTheLoad(t *testing.T) {
 
 func TestBurstAddsAWorkerAtOnceAndNotForLong(t *testing.T) {
 	policy := spinPolicy{workerCount: 1, cpuCount: 8, countRunnable: func() int { return 1 }}
-	applyLoad(&policy, 1, 200, 10*time.Microsecond)
+	applyLoad(&policy, 10, 40, 20, 10*time.Microsecond)
+	applyLoad(&policy, 1, 40, 200, 10*time.Microsecond)
 	require.Equal(t, 2, policy.workerCount)
-	applyLoad(&policy, 20, 20, 10*time.Microsecond)
+	applyLoad(&policy, 30, 40, 20, 10*time.Microsecond)
 	require.Equal(t, 1, policy.workerCount)
+}
+
+func TestWorkersDoNotOutnumberBusyLoops(t *testing.T) {
+	for _, loopCount := range []int{1, 2} {
+		policy := spinPolicy{workerCount: 1, cpuCount: 8, countRunnable: func() int { return 1 }}
+		applyLoad(&policy, 500, loopCount, 20*loopCount, 100*time.Microsecond)
+		require.Equal(t, loopCount, policy.workerCount)
+	}
 }

@@ -91,7 +91,7 @@ func (w *worker) runTurn(loop *Loop, start time.Duration) {
 	duration := readMonotonic() - start
 	g.mutex.Lock()
 	loop.endTurnLocked()
-	g.spin.addTurn(duration)
+	g.spin.addTurn(duration, &loop.countedPeriod)
 	w.isInTurn = false
 	w.setState(active)
 	if isBusy {
@@ -161,7 +161,8 @@ func (w *worker) spinAsFollower(now time.Duration) bool {
 		return false
 	}
 	w.spinUntil(now, hasWork)
-	return hasWork()
+	// Before the end of the window, no work means that another follower was faster.
+	return hasWork() || readMonotonic() < now+g.spin.window
 }
 
 // waitUntilResumed returns false if the worker must exit.
