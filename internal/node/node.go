@@ -20,7 +20,6 @@ import (
 	"github.com/google/renameio/v2"
 
 	"twindisk/internal/admin"
-	"twindisk/internal/bufferpool"
 	"twindisk/internal/checksum"
 	"twindisk/internal/config"
 	"twindisk/internal/control"
@@ -135,7 +134,7 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 		return options, err
 	}
 	options.BootID = string(bootID)
-	if options.Pool, err = bufferpool.New(int64(settings.BufferPoolSize)); err != nil {
+	if err = options.CreatePools(int64(settings.BufferPoolSize)); err != nil {
 		return options, err
 	}
 	loops, err := eventloop.NewGroup()

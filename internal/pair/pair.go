@@ -48,12 +48,34 @@ type Options struct {
 	Network     transport.Network
 	Witness     membership.Witness
 	Frontend    Frontend
-	Pool        *bufferpool.Pool
-	Checksums   *checksum.Cache
-	Logger      *slog.Logger
-	Random      *rand.Rand
-	WallClock   func() time.Time
-	BootID      string
+	// Pool and ReadPool come from CreatePools.
+	Pool, ReadPool *bufferpool.Pool
+	Checksums      *checksum.Cache
+	Logger         *slog.Logger
+	Random         *rand.Rand
+	WallClock      func() time.Time
+	BootID         string
+}
+
+// CreatePools maps sizeBytes of buffers. With RequiresPeer, writes may be held while
+// reads are served, so a quarter forms the ReadPool. Otherwise that is nil.
+func (o *Options) CreatePools(sizeBytes int64) (err error) {
+	if o.RequiresPeer {
+		if o.ReadPool, err = bufferpool.New(sizeBytes / 4); err != nil {
+			return err
+		}
+		sizeBytes -= sizeBytes / 4
+	}
+	o.Pool, err = bufferpool.New(sizeBytes)
+	return err
+}
+
+// ListPools returns the pools that CreatePools has created.
+func (o *Options) ListPools() []*bufferpool.Pool {
+	if o.ReadPool == nil {
+		return []*bufferpool.Pool{o.Pool}
+	}
+	return []*bufferpool.Pool{o.Pool, o.ReadPool}
 }
 
 // Pair is a node's side of its pair. Only the control loop may use it. Methods with
@@ -115,7 +137,7 @@ type Pair struct {
 func New(options Options) *Pair {
 	p := &Pair{Scheduler: task.NewScheduler(options.Executor), options: options, logger: options.Logger}
 	p.shared = &replication.Shared{
-		Self: options.Self, Files: options.Files, Pool: options.Pool, Checksums: options.Checksums,
+		Self: options.Self, Files: options.Files, Pool: options.Pool, ReadPool: options.ReadPool, Checksums: options.Checksums,
 		Logger: options.Logger, WallClock: options.WallClock,
 		OnDiskFailure: func(err error) { p.Post(func() { p.failDisk(err) }) },
 		OnDivergence:  func(reports []divergence.Report) { p.Post(func() { p.queueReports(reports, true) }) },

@@ -38,7 +38,11 @@ func (p *Pair) GetStatus() admin.Status {
 	}
 	status.CanFailOver = len(status.Problems) == 0
 	status.Divergences, status.UnrepairedDivergences = p.log.Count()
-	status.PoolUsedBytes, status.PoolSizeBytes = p.options.Pool.GetUsage()
+	for _, pool := range p.options.ListPools() {
+		usedBytes, sizeBytes := pool.GetUsage()
+		status.PoolUsedBytes += usedBytes
+		status.PoolSizeBytes += sizeBytes
+	}
 	for _, v := range p.volumes {
 		status.Volumes = append(status.Volumes, admin.Volume{VolumeSpec: v.entry.VolumeSpec, ReadySize: v.entry.ReadySize})
 	}

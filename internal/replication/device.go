@@ -13,11 +13,22 @@ func (v *Volume) Size() int64 { return v.guestSize.Load() }
 // Admit implements block.Device.
 func (v *Volume) Admit(request *block.Request) bool {
 	op := v.prepareOperation(request)
-	if !v.account.Acquire(&op.claim) {
+	if !v.getAccount(request).Acquire(&op.claim) {
 		return false
 	}
 	attachBuffer(op)
 	return true
+}
+
+func (v *Volume) getAccount(request *block.Request) *bufferpool.Account {
+	if isRead(request) {
+		return v.readAccount
+	}
+	return v.account
+}
+
+func isRead(request *block.Request) bool {
+	return request.Op == block.OpRead || request.Op == block.OpExtents
 }
 
 // prepareOperation creates the operation for request, and sizes its buffer.
@@ -64,8 +75,13 @@ func attachBuffer(op *operation) {
 func (v *Volume) Submit(request *block.Request) {
 	v.shared.GuestRequests.Record()
 	op := request.DeviceState.(*operation)
-	if v.held.Len() > 0 || v.mustHold(op) {
-		v.held.Push(op)
+	// A read may pass a held write, even of its own blocks, since that is not acknowledged yet.
+	held := &v.heldWrites
+	if isRead(request) {
+		held = &v.heldReads
+	}
+	if held.Len() > 0 || v.mustHold(op) {
+		held.Push(op)
 		return
 	}
 	v.startOperation(op)
@@ -73,15 +89,18 @@ func (v *Volume) Submit(request *block.Request) {
 
 // Release implements block.Device.
 func (v *Volume) Release(request *block.Request) {
-	v.freeOperation(request.DeviceState.(*operation))
+	op := request.DeviceState.(*operation)
+	if account := v.getAccount(request); account != v.account {
+		account.Release(&op.claim)
+	}
+	v.freeOperation(op)
 	request.DeviceState, request.Data = nil, nil
 }
 
 func (v *Volume) mustHold(op *operation) bool { return !v.policy.Refusing && !v.canStart(op) }
 
 func (v *Volume) canStart(op *operation) bool {
-	isRead := op.request.Op == block.OpRead || op.request.Op == block.OpExtents
-	return !v.policy.Paused && (v.isWritable() || isRead && v.isServing())
+	return !v.policy.Paused && (v.isWritable() || isRead(op.request) && v.isServing())
 }
 
 func (v *Volume) startOperation(op *operation) {

@@ -21,6 +21,9 @@ type Paths struct{ Image, State, Checksums, Summary, Intent string }
 func New(shared *Shared, scheduler *task.Scheduler, id uint64, name string, paths Paths) *Volume {
 	v := &Volume{Scheduler: scheduler, shared: shared, id: id, name: name, paths: paths, unfinished: map[uint64]*operation{}}
 	v.account = shared.Pool.NewAccount(scheduler.Executor)
+	if v.readAccount = v.account; shared.ReadPool != nil {
+		v.readAccount = shared.ReadPool.NewAccount(scheduler.Executor)
+	}
 	v.sendOrder.Start, v.locks.Grant, v.diskOrder.Start = v.handleSendTurn, v.handleLock, v.handleDiskTurn
 	// An earlier process may have left unsynced writes.
 	v.syncer = syncer{volume: v, hasUnsynced: true, disk: store.Op{Kind: store.Sync, OnDone: v.syncer.handleDone}}
@@ -164,7 +167,7 @@ func (v *Volume) Open(t *task.Task, size int64) error {
 // Close closes the files of a detached volume that refuses requests. It stores nothing.
 func (v *Volume) Close(t *task.Task) error {
 	v.Drain(t)
-	for !v.account.IsIdle() {
+	for !v.account.IsIdle() || !v.readAccount.IsIdle() {
 		t.Sleep(leasePollInterval) // A buffer that the pool is handing over must not be lost with the loop.
 	}
 	if v.table != nil {

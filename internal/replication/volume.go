@@ -45,9 +45,11 @@ var (
 
 // Shared is what the volumes of a node have in common.
 type Shared struct {
-	Self       membership.Node
-	Files      store.FileSystem
-	Pool       *bufferpool.Pool
+	Self  membership.Node
+	Files store.FileSystem
+	Pool  *bufferpool.Pool
+	// ReadPool, unless it is nil, supplies guests' reads, so that held writes cannot take their buffers.
+	ReadPool   *bufferpool.Pool
 	Checksums  *checksum.Cache
 	Quarantine *divergence.Quarantine
 	Logger     *slog.Logger
@@ -115,11 +117,13 @@ type Volume struct {
 	policy    Policy
 	link      *link
 	linkCount uint64
-	account   *bufferpool.Account
+	// readAccount equals account unless the node has a ReadPool.
+	account, readAccount *bufferpool.Account
 	// failure makes every sync fail after a disk failure, until BeginResync.
 	failure error
 
-	held       fifo.Queue[*operation]
+	heldReads, heldWrites fifo.Queue[*operation]
+
 	sendOrder  ordering.Epochs[*operation]
 	locks      ordering.Locks[*operation]
 	diskOrder  ordering.Epochs[*operation]
@@ -160,10 +164,15 @@ func (v *Volume) isWritable() bool { return v.isServing() && (v.link != nil || !
 // resume moves every waiting operation on after a change of policy or link.
 func (v *Volume) resume() {
 	v.redispatch()
-	for v.held.Len() > 0 && !v.mustHold(v.held.Peek()) {
-		v.startOperation(v.held.Pop())
-	}
+	v.startHeld(&v.heldReads)
+	v.startHeld(&v.heldWrites)
 	v.changed.Notify()
+}
+
+func (v *Volume) startHeld(held *fifo.Queue[*operation]) {
+	for held.Len() > 0 && !v.mustHold(held.Peek()) {
+		v.startOperation(held.Pop())
+	}
 }
 
 // AbortStarted fails the guest requests that have started, as soon as the local disk is done with them.

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"twindisk/internal/admin"
-	"twindisk/internal/bufferpool"
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
 	"twindisk/internal/eventloop"
@@ -56,6 +55,7 @@ type simulation struct {
 	nodes [2]*node
 	// configure changes the options of each node that starts.
 	configure func(*pair.Options)
+	poolSize  int64
 	// onExport runs on a volume's loop when a node starts to offer the volume.
 	onExport func(*attachment)
 	// reports holds every divergence that a node has announced.
@@ -114,7 +114,7 @@ func runSeed(seed uint64, scenario func(s *simulation)) (traceHash uint64, err e
 	if *isTracing {
 		config.Trace = os.Stdout
 	}
-	s := &simulation{World: world.New(seed, config), configure: func(*pair.Options) {}, onExport: func(*attachment) {}}
+	s := &simulation{World: world.New(seed, config), poolSize: 64 << 20, configure: func(*pair.Options) {}, onExport: func(*attachment) {}}
 	s.Witness.OnSwap = func(_ membership.Node, _, next membership.Record) {
 		if next.Term <= s.record.Term {
 			return
@@ -178,8 +178,6 @@ func (s *simulation) start(id membership.Node) {
 	}
 	process := s.Hosts[id].StartProcess()
 	n := &node{sim: s, id: id, process: process, attachments: map[string]*attachment{}}
-	pool, err := bufferpool.New(64 << 20)
-	requireNoError(err)
 	options := pair.Options{
 		PairName: "pair0", Self: id, MetadataDirectory: "/metadata", VolumeDirectory: "/volumes",
 		PeerTimeout: 500 * time.Millisecond, TakeoverTimeout: 3 * time.Second, IOHoldTimeout: 15 * time.Second, DiskTimeout: 5 * time.Second,
@@ -189,13 +187,17 @@ func (s *simulation) start(id membership.Node) {
 			return executor, executor.Close, nil
 		},
 		Files: process.FileSystem(), Network: process.Network(), Witness: process.Witness(), Frontend: n,
-		Pool: pool, Checksums: checksum.NewCache(4 << 20), Logger: s.newLogger(id),
+		Checksums: checksum.NewCache(4 << 20), Logger: s.newLogger(id),
 		Random: rand.New(rand.NewPCG(s.Random.Uint64(), 0)), BootID: process.Host.BootID(),
 		WallClock: func() time.Time { return time.Unix(1_800_000_000, 0).Add(s.Now()) },
 	}
 	s.configure(&options)
+	requireNoError(options.CreatePools(s.poolSize))
 	n.pair, s.nodes[id] = pair.New(options), n
-	s.cleanUp = append(s.cleanUp, n.pair.Abandon, func() { requireNoError(pool.Close()) })
+	s.cleanUp = append(s.cleanUp, n.pair.Abandon)
+	for _, pool := range options.ListPools() {
+		s.cleanUp = append(s.cleanUp, func() { requireNoError(pool.Close()) })
+	}
 	n.run(n.pair.Start, func(err error) {
 		if n.isStarted, n.startErr = err == nil, err; err != nil {
 			s.Tracef("node %s cannot start: %v", id, err)

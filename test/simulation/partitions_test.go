@@ -264,6 +264,36 @@ func TestRefusedDegradedWrites(t *testing.T) {
 	})
 }
 
+// The held writes fill their volume's quota, and the pool's buffers of their size.
+func TestReadsPassHeldWrites(t *testing.T) {
+	forEachSeed(t, scenarioSeedCount, func(s *simulation) {
+		s.poolSize, s.configure = 16<<20, func(options *pair.Options) { options.RequiresPeer = true }
+		c := startScenario(s)
+		c.isIdle = true
+		c.RunFor(time.Second)
+		c.crash(c.secondary)
+		c.awaitSoleServer(c.primary, 2*time.Second)
+		const writeCount = 600
+		answerCount := c.answerCount
+		for _, name := range volumeNames {
+			a := c.nodes[c.primary].attachments[name]
+			for index := range int64(writeCount) {
+				a.Executor.Post(func() {
+					c.submit(a, &block.Request{Op: block.OpWrite, Offset: index * block.Size, Length: block.Size}, func() {})
+				})
+			}
+		}
+		startedAt := c.Now()
+		for _, name := range volumeNames {
+			c.requireReadable(name, 0, block.Size)
+		}
+		require(c.Now() < startedAt+time.Second, "the reads took %v", c.Now()-startedAt)
+		c.endFaults()
+		c.waitUntil(recoveryTimeout, "done with the held writes", func() bool { return c.answerCount == answerCount+len(volumeNames)*(writeCount+1) })
+		c.requireRecovery()
+	})
+}
+
 func TestSwitchoverMovesNoData(t *testing.T) {
 	runForEachRole(t, func(c *scenario, caller membership.Node) {
 		requireNoError(c.executeSwitchover(caller))

@@ -20,6 +20,10 @@ var faults = []fault{
 		"idle := v.intent.FindIdle()", "idle := v.intent.FindIdle(); if MUTATED { return v.intent.Clear(t, idle) }"},
 	{"intent-never-cleared", "TestClearedIntentKeepsDirtyBlocks", "pair/housekeeping.go",
 		"if isIntentDue {\n\t\t\treturn", "if !MUTATED && isIntentDue {\n\t\t\treturn"},
+	{"read-queues-behind-held-write", "TestReadsPassHeldWrites", "replication/device.go",
+		"held = &v.heldReads", "if !MUTATED { held = &v.heldReads }"},
+	{"read-shares-buffers-with-held-writes", "TestReadsPassHeldWrites", "replication/lifecycle.go",
+		"shared.ReadPool != nil", "!MUTATED && shared.ReadPool != nil"},
 	// The membership rules.
 	{"rule-1-no-degraded-sync", "TestRandomFaults", "membership/machine.go",
 		"Durable: record.Degraded ||", "Durable: !MUTATED && record.Degraded ||"},
