@@ -20,6 +20,8 @@ type VolumeState struct {
 	Dirty   []byte `json:"dirty"`
 	Suspect []byte `json:"suspect"`
 	Lost    []byte `json:"lost"`
+	// RecentBlocks is a sample of written blocks, oldest first, which exposes a restored image.
+	RecentBlocks []int64 `json:"recent_blocks,omitzero"`
 }
 
 // ReadVolumeState reads the state of the volume with volumeID from path.

@@ -59,7 +59,11 @@ func (p *Pair) handleCallLocked(t *task.Task, s *session, request *wire.Request,
 	switch request.Procedure {
 	case wire.Prepare:
 		reply.Catalog, reply.KnowsDifferences = p.catalog, p.knowsDifferences
-		return p.prepareSession(t, s, request.Catalog)
+		err := p.prepareSession(t, s, request.Catalog, request.Probes)
+		if err == nil {
+			reply.Probes = p.listProbes(t, s)
+		}
+		return err
 	case wire.ApplyCatalog:
 		return p.applyCatalog(t, request.Catalog, replication.Erased)
 	case wire.GetDifferences:

@@ -141,18 +141,22 @@ func (p *Pair) openVolume(t *task.Task, entry metadata.CatalogEntry) error {
 	v, err := p.loadVolume(t, entry, func(t *task.Task, v *volume, imageSize int64) error {
 		err := v.Open(t, entry.Size)
 		// A named image can be replaced without the metadata, which may be on another disk.
-		isLost = imageSize < entry.Size || err == nil && entry.Paths[p.options.Self] != "" && v.IsImageReplaced(t)
+		isLost = imageSize < entry.Size || err == nil && entry.Paths[p.options.Self] != "" && (v.IsImageReplaced(t) || v.FailsProbes(t, v.ListProbes(t)))
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	if isLost {
-		p.logger.Error("an image is missing, truncated or replaced", "volume", entry.Name, "path", p.getPaths(entry).Image)
-		p.machine.MarkOld()
+		p.markImageOld(entry)
 	}
 	p.addVolume(v)
 	return nil
+}
+
+func (p *Pair) markImageOld(entry metadata.CatalogEntry) {
+	p.logger.Error("an image is missing, truncated, replaced or restored", "volume", entry.Name, "path", p.getPaths(entry).Image)
+	p.machine.MarkOld()
 }
 
 func (p *Pair) closeVolume(t *task.Task, v *volume) error {

@@ -87,6 +87,7 @@ func (v *Volume) rotate(flags wire.Flags) {
 	if flags&wire.ClearDirty != 0 {
 		v.dirty.Clear()
 	}
+	v.rememberRecentBlocks(v.inDoubt[0])
 	v.inDoubt[0], v.inDoubt[1] = v.inDoubt[1], v.inDoubt[0][:0]
 	v.rotationCount++
 	v.pendingRotations.Store(max(v.pendingRotations.Load()-1, 0))

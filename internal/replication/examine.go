@@ -20,22 +20,27 @@ func (v *Volume) examineLocal(t *task.Task, blocks rangeset.Range, buffer []byte
 	}
 	states := make([]wire.BlockState, blocks.Count)
 	hasReadError := read(blocks) != nil
-	lookup := checksum.Lookup{First: blocks.First, Sums: make([]checksum.Sum, blocks.Count)}
-	t.Await(func(resume func()) {
-		if lookup.OnDone = resume; v.table.Lookup(&lookup) {
-			resume()
-		}
-	})
+	sums := v.lookUpSums(t, blocks)
 	for index := range states {
 		single := rangeset.Range{First: blocks.First + int64(index), Count: 1}
 		isUnusable := hasReadError && read(single) != nil || v.lost.Overlaps(single)
 		content := sliceBlocks(buffer, blocks.First, single)
 		states[index] = wire.BlockState{
 			Digest: xxh3.Hash128Seed(content, seed).Bytes(), Actual: checksum.Compute(content),
-			Stored: lookup.Sums[index], Unusable: isUnusable,
+			Stored: sums[index], Unusable: isUnusable,
 		}
 	}
 	return states
+}
+
+func (v *Volume) lookUpSums(t *task.Task, blocks rangeset.Range) []checksum.Sum {
+	lookup := checksum.Lookup{First: blocks.First, Sums: make([]checksum.Sum, blocks.Count)}
+	t.Await(func(resume func()) {
+		if lookup.OnDone = resume; v.table.Lookup(&lookup) {
+			resume()
+		}
+	})
+	return lookup.Sums
 }
 
 // canCheckOnPeer reports whether a read of blocks whose checksum is unknown can be

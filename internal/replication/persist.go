@@ -36,7 +36,7 @@ func (v *Volume) loadState(t *task.Task) error {
 	if v.table, err = checksum.Open(v.tableFile, v.Executor, v.shared.Checksums, v.id, summary); err != nil && !errors.Is(err, envelope.ErrNewerFormat) {
 		return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
 	}
-	v.savedUnsynced = v.CountUnsynced()
+	v.savedUnsynced, v.recentBlocks = v.CountUnsynced(), state.RecentBlocks
 	return err
 }
 
@@ -49,6 +49,7 @@ func (v *Volume) saveState(t *task.Task) error {
 	dirty.AddSet(&v.dirty)
 	addRanges(&dirty, v.inDoubt[:]...)
 	state := metadata.VolumeState{VolumeID: v.id, Dirty: dirty.Encode(), Suspect: v.suspect.Encode(), Lost: v.lost.Encode()}
+	state.RecentBlocks = slices.Clone(v.recentBlocks)
 	v.savedUnsynced = dirty.CountUnion(&v.suspect)
 	return t.Offload(func() error { return state.Write(v.shared.Files, v.paths.State) })
 }

@@ -111,6 +111,8 @@ type Volume struct {
 	savedUnsynced int64
 	// lost holds the blocks whose latest content this node is known to lack.
 	lost rangeset.Set
+	// recentBlocks is a sample of the blocks that have left the in-doubt set, oldest first.
+	recentBlocks []int64
 	// pendingRotations is the number of checkpoints until both in-doubt sets are empty.
 	pendingRotations atomic.Int32
 

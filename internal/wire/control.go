@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twindisk/internal/admin"
+	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
@@ -74,7 +75,17 @@ type Request struct {
 	Checkpoint uint64                `json:"checkpoint,omitzero"`
 	Cursor     metadata.VerifyCursor `json:"cursor,omitzero"`
 	Scope      admin.Scope           `json:"scope,omitzero"`
+	Probes     Probes                `json:"probes,omitzero"`
 }
+
+// Probe is the checksum of a block that both copies must hold.
+type Probe struct {
+	Block int64        `json:"block"`
+	Sum   checksum.Sum `json:"sum"`
+}
+
+// Probes is what the source of a resync sends with Prepare or its reply, by volume ID.
+type Probes map[uint64][]Probe
 
 // Reply answers the Request with the same ID.
 type Reply struct {
@@ -86,6 +97,7 @@ type Reply struct {
 	Dirty            []byte           `json:"dirty,omitzero"`
 	Suspect          []byte           `json:"suspect,omitzero"`
 	Scan             admin.ScanResult `json:"scan,omitzero"`
+	Probes           Probes           `json:"probes,omitzero"`
 }
 
 // Channel sends and receives length-prefixed messages on a stream.

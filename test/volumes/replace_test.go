@@ -2,12 +2,14 @@ package volumes
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
 	"twindisk/test/verify/pairtest"
 )
 
@@ -27,6 +29,44 @@ func TestBlankDeviceIsResyncedBeforeItCounts(t *testing.T) {
 			p.StartNodes(node)
 			primary := p.AwaitInSync()
 			requireImage(t, p, paths[node], data)
+			p.WaitUntil("the device is reported", func() bool { return len(p.ListReports(primary)) > 0 })
+			require.Equal(t, divergence.OldDisk, p.ListReports(primary)[0].Cause)
+		})
+	}
+}
+
+// The restored device matches nearly all of its checksums. After a crash only the peer has those of the latest writes.
+func TestRestoredDeviceIsResyncedBeforeItCounts(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		signal       syscall.Signal
+		stoppedNodes []membership.Node
+	}{
+		"crashed secondary": {syscall.SIGKILL, []membership.Node{nodeB}},
+		"crashed primary":   {syscall.SIGKILL, []membership.Node{nodeA}},
+		"stopped secondary": {syscall.SIGTERM, []membership.Node{nodeB}},
+		"stopped pair":      {syscall.SIGTERM, []membership.Node{nodeA, nodeB}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			backup, restoredNode := pairtest.GenerateData(1, imageSize), test.stoppedNodes[0]
+			paths := [2]string{createFile(t, backup), createFile(t, backup)}
+			p := pairtest.Start(t, 0, 0)
+			p.RunCommand(nodeA, 0, "volume", "adopt", "device", "--path-a", paths[nodeA], "--path-b", paths[nodeB])
+			const offset, length = 5<<20 + 256<<10, 16 << 10
+			expected := slices.Clone(backup)
+			copy(expected[offset:], pairtest.GenerateData(2, length))
+			p.WriteVolume(nodeA, "device", offset, expected[offset:][:length])
+			// A switchover makes the checkpoints after which the write is no longer in doubt.
+			for range 2 {
+				p.RunCommand(p.AwaitInSync(), 0, "switchover")
+			}
+			p.AwaitInSync()
+			p.StopNodes(test.signal, test.stoppedNodes...)
+			p.WriteImage(paths[restoredNode], 0, backup)
+			p.StartNodes(test.stoppedNodes...)
+			primary := p.AwaitInSync()
+			requireImage(t, p, paths[restoredNode], expected)
 			p.WaitUntil("the device is reported", func() bool { return len(p.ListReports(primary)) > 0 })
 			require.Equal(t, divergence.OldDisk, p.ListReports(primary)[0].Cause)
 		})
