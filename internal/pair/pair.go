@@ -234,6 +234,7 @@ func (p *Pair) sealForExclusion(t *task.Task) {
 	p.logger.Warn("excluding the peer")
 	p.exclusionCount++
 	exclusionCount := p.exclusionCount
+	p.Go(func(t *task.Task) { p.countUnsynced(t) }) // The first status of the sole node shows what the peer may lack.
 	if err := p.sealVolumes(t); err != nil {
 		p.failDisk(err)
 	} else if exclusionCount == p.exclusionCount { // An earlier exclusion's syncs do not cover the writes since.

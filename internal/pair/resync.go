@@ -83,7 +83,7 @@ func (p *Pair) finishResync() {
 // countUnsynced refreshes each volume's count of blocks that await resync, and returns their bytes.
 func (p *Pair) countUnsynced(t *task.Task) int64 {
 	_ = p.runOnVolumes(t, func(_ *task.Task, v *volume) error {
-		v.unsyncedBlocks.Store(v.CountUnsynced())
+		v.unsyncedBlocks.Store(v.CountAwaitingResync())
 		return nil
 	})
 	return p.getUnsyncedBytes()

@@ -208,6 +208,18 @@ func (v *Volume) CountLinks() uint64 { return v.linkCount }
 // HasActiveGuests reports a recent guest request on any of the node's volumes.
 func (v *Volume) HasActiveGuests() bool { return v.shared.GuestRequests.IsRecent() }
 
+// CountAwaitingResync returns the number of blocks that a resync would compare.
+// Without a link, that includes the blocks in doubt.
+func (v *Volume) CountAwaitingResync() int64 {
+	if v.link != nil {
+		return v.CountUnsynced()
+	}
+	var uncertain rangeset.Set
+	uncertain.AddSet(&v.suspect)
+	addRanges(&uncertain, v.inDoubt[:]...)
+	return v.dirty.CountUnion(&uncertain)
+}
+
 // GetBlocks returns the range of the whole volume.
 func (v *Volume) GetBlocks() rangeset.Range { return rangeset.Range{Count: v.blockCount} }
 

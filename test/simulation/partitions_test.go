@@ -225,6 +225,18 @@ func TestExclusionMakesEarlierWritesDurable(t *testing.T) {
 	})
 }
 
+func TestStatusOfNewSoleNodeCountsBlocksInDoubt(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.isIdle = true
+		requireNoError(c.writeBlocks(c.primary, volumeNames[0], areaBlocks, 20))
+		c.crash(c.primary)
+		require(c.RunUntil(5*time.Second, func() bool { return c.getStatus(c.secondary).Serving }), "the secondary did not take over")
+		dirtyBytes := c.getStatus(c.secondary).DirtyBytes
+		require(dirtyBytes >= 20*block.Size, "the status shows %d dirty bytes", dirtyBytes)
+		c.requireRecovery()
+	})
+}
+
 // The primary crashes after it has sent the swap that readmits its peer, which lands late.
 func TestLateRejoinLosesNoWrite(t *testing.T) {
 	forEachSeed(t, 5*scenarioSeedCount, func(s *simulation) {
