@@ -113,3 +113,8 @@ func ReadCatalog(files store.FileSystem, path string) (catalog Catalog, err erro
 func (c Catalog) Write(files store.FileSystem, path string) error {
 	return files.WriteFile(path, encodeJSON(catalogMagic, c))
 }
+
+// IsBeingAdopted reports that the volume's adoption is unfinished, so only the image on Origin has its content.
+func (e CatalogEntry) IsBeingAdopted() bool {
+	return e.Provisioning == admin.Adopted && e.ReadySize == 0
+}

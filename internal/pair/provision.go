@@ -187,7 +187,7 @@ func (p *Pair) initializeVolume(t *task.Task, name string, operation Operation) 
 	isCancelled, stop := p.watchOperation(operation, tally, entry.Size-entry.ReadySize)
 	defer stop()
 	var err error
-	if entry.Provisioning == admin.Adopted && entry.ReadySize == 0 {
+	if entry.IsBeingAdopted() {
 		err = p.mirrorAdopted(t, v, isCancelled, tally)
 	} else {
 		err = p.runOnVolume(t, v, func(t *task.Task) error {

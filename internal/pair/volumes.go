@@ -38,7 +38,7 @@ type volume struct {
 // getOrigin returns the node whose image an unfinished adoption must keep, whichever
 // node is the source of a resync. It is nil for any other volume.
 func (v *volume) getOrigin() *membership.Node {
-	if v.entry.Provisioning != admin.Adopted || v.entry.ReadySize > 0 {
+	if !v.entry.IsBeingAdopted() {
 		return nil
 	}
 	return new(v.entry.Origin)
@@ -246,8 +246,7 @@ func (p *Pair) finishDeletion(t *task.Task) {
 	}
 	p.catalog.Deleting = nil
 	// The image of an unfinished adoption still belongs to the operator.
-	isOurs := entry.Provisioning != admin.Adopted || entry.ReadySize > 0
-	if err := errors.Join(p.removeFiles(t, *entry, isOurs), p.storeCatalog(t, p.catalog)); err != nil {
+	if err := errors.Join(p.removeFiles(t, *entry, !entry.IsBeingAdopted()), p.storeCatalog(t, p.catalog)); err != nil {
 		p.logger.Warn("cannot remove the files of a deleted volume", "volume", entry.Name, "error", err)
 	}
 }
