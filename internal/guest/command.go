@@ -15,6 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	nodeconfig "twindisk/internal/config"
 	"twindisk/internal/guest/client"
 	"twindisk/internal/guest/workload"
 )
@@ -22,7 +23,7 @@ import (
 // ErrCheckFailed is the command's error after a run with a failed request or a wrong read.
 var ErrCheckFailed = errors.New("the run failed its checks")
 
-// byteSize is a flag value such as 4KiB or 100GB.
+// byteSize is a flag value such as 4KiB or 100G. Units are binary, as for twindisk.
 type byteSize int64
 
 func (s *byteSize) Type() string { return "size" }
@@ -35,7 +36,7 @@ func (s *byteSize) String() string {
 }
 
 func (s *byteSize) Set(text string) error {
-	value, err := humanize.ParseBytes(text)
+	value, err := nodeconfig.ParseSize(text)
 	*s = byteSize(value)
 	return err
 }
