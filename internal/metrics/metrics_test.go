@@ -101,6 +101,27 @@ func TestScrapeShowsStatusAndRequests(t *testing.T) {
 	runPromtool(t, text, "check", "metrics")
 }
 
+func TestIdleConnectionsGiveWayToScrape(t *testing.T) {
+	address := startServer(t, &config.Node{Pair: "p", MetricsAddress: "127.0.0.1:0"}, new(Recorder)).Addr().String()
+	var idleConnections []net.Conn
+	for range maxConnections {
+		connection, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		defer connection.Close()
+		idleConnections = append(idleConnections, connection)
+	}
+	_, err := fetchText(nil, "http://"+address+"/metrics")
+	require.NoError(t, err)
+
+	// The scrape has displaced the oldest connection, and has not waited for the others' timeout.
+	_, err = idleConnections[0].Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+	newest := idleConnections[maxConnections-1]
+	require.NoError(t, newest.SetReadDeadline(time.Now().Add(200*time.Millisecond)))
+	_, err = newest.Read(make([]byte, 1))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
 func TestRulesAndDashboardUseExportedMetrics(t *testing.T) {
 	text := scrape(t, new(Recorder))
 	for _, file := range []string{"alerts.yml", "dashboard.json"} {

@@ -14,10 +14,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 
 	"twindisk/internal/admin"
 	"twindisk/internal/config"
+	"twindisk/internal/connlimit"
 	"twindisk/internal/pki"
 )
 
@@ -54,7 +54,6 @@ func Listen(cfg *config.Node, sources Sources, logger *slog.Logger) (*Server, er
 	if err != nil {
 		return nil, fmt.Errorf("metrics_address: %w", err)
 	}
-	listener = netutil.LimitListener(listener, maxConnections)
 	if tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
 	}
@@ -69,6 +68,7 @@ func Listen(cfg *config.Node, sources Sources, logger *slog.Logger) (*Server, er
 	router.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	server := &http.Server{
 		Handler:        router,
+		ConnState:      limitConnections(),
 		ReadTimeout:    clientTimeout,
 		WriteTimeout:   clientTimeout,
 		MaxHeaderBytes: 16 << 10,
@@ -80,6 +80,22 @@ func Listen(cfg *config.Node, sources Sources, logger *slog.Logger) (*Server, er
 		}
 	}()
 	return &Server{server, listener.Addr()}, nil
+}
+
+// limitConnections returns an http.Server.ConnState that closes an old connection for each new one above maxConnections.
+func limitConnections() func(net.Conn, http.ConnState) {
+	connections := &connlimit.Set{Limit: maxConnections}
+	return func(connection net.Conn, state http.ConnState) {
+		if secured, ok := connection.(*tls.Conn); ok {
+			connection = secured.NetConn() // Closing a TLS connection may block.
+		}
+		switch state {
+		case http.StateNew:
+			connections.Add(connection)
+		case http.StateClosed:
+			connections.Remove(connection)
+		}
+	}
 }
 
 // Addr returns the address on which the server listens.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"twindisk/internal/connlimit"
 	"twindisk/internal/socket"
 )
 
@@ -24,6 +25,8 @@ const (
 	// maxConcurrentDials keeps a node's data connections well below the peer's
 	// maxPendingHandshakes, whatever the number of volumes.
 	maxConcurrentDials = 64
+	// maxPendingHandshakes bounds the accepted connections that are not yet authenticated.
+	maxPendingHandshakes = 512
 )
 
 // Options configures a TCPNetwork.
@@ -44,7 +47,7 @@ type Options struct {
 type TCPNetwork struct {
 	options   Options
 	listener  *net.TCPListener
-	pending   pendingHandshakes
+	pending   connlimit.Set
 	dialSlots chan struct{}
 	// rejectionLog keeps a connection flood from becoming a log flood.
 	rejectionLog rate.Sometimes
@@ -79,6 +82,7 @@ func Listen(options Options) (*TCPNetwork, error) {
 	network := &TCPNetwork{
 		options:      options,
 		listener:     listener.(*net.TCPListener),
+		pending:      connlimit.Set{Limit: maxPendingHandshakes},
 		dialSlots:    make(chan struct{}, maxConcurrentDials),
 		rejectionLog: rate.Sometimes{Interval: time.Second},
 	}
@@ -147,7 +151,7 @@ func (n *TCPNetwork) dial(greeting Greeting) (*tcpConnection, error) {
 func (n *TCPNetwork) Accept(receive func(Greeting, Connection)) {
 	n.goroutines.Go(func() {
 		socket.Serve(n.listener.AcceptTCP, n.options.Logger, func(tcp *net.TCPConn) {
-			n.pending.add(tcp)
+			n.pending.Add(tcp)
 			n.goroutines.Go(func() { n.authenticate(tcp, receive) })
 		})
 	})
@@ -156,7 +160,7 @@ func (n *TCPNetwork) Accept(receive func(Greeting, Connection)) {
 func (n *TCPNetwork) authenticate(tcp *net.TCPConn, receive func(Greeting, Connection)) {
 	var greeting Greeting
 	connection, err := establish(n.lifetime, tcp, func(h *handshake) (err error) {
-		defer n.pending.remove(tcp)
+		defer n.pending.Remove(tcp)
 		greeting, err = h.runServer(n.options.ServerTLS, hello{Version: ProtocolVersion, Plaintext: n.options.Plaintext})
 		return err
 	})
