@@ -25,7 +25,7 @@ go test ./test/simulation -run TestRandomFaults -first-seed SEED -seeds 1 -trace
 
 Random faults stay inside the promises: they never destroy the only good copy, and never force a promotion. The
 scenarios cover those cases. Where a rule matters only in a window that guests cannot observe within a few seeds,
-its planted fault points at a unit test of the membership machine.
+its planted fault points at a unit test of the membership machine or of `pair`.
 
 Two planted faults survived at first: an exclusion without a sync, and a failed sync taken as a success. Random
 faults rarely cut the survivor's power before the next checkpoint, and the failing-disk scenario was satisfied by the
@@ -54,12 +54,12 @@ that of the named scenario with the planted fault. The seeds of the first five w
 | reading; seed 1 | A crash between storing the diverged mark and its reports lost the reports. | They are made again at start. | `crash-loses-diverged-reports` |
 | random faults, original seed 22655 | A node that resumed from a pause reported the pause as a disk stall, and was excluded. | Stalls are measured in running time. | `pause-counts-as-disk-stall` |
 | random faults, original seed 83188 | The secondary cleared the intent bit of a write that was still in flight, so a crash left a stale checksum and a false alarm. | Regions in doubt keep their bits. | `intent-cleared-under-write` |
-| random faults, original seed 23828 | A stopping node closed the superblock during a write of it. | It waits for the write, and starts no other. | none |
+| random faults, original seed 23828 | A stopping node closed the superblock during a write of it. | It waits for the write, and starts no other. | `superblock-is-closed-during-write` |
 | random faults, original seed 91906 | A deletion that failed on a full secondary left the catalogs different while in sync. | The session ends, and the next one applies it (`TestFailedDeletionReachesPeer`). | none |
 | `TestTwoBadDisksRecover` | `status` did not name a failed disk. | It does. | none |
 | reading | A torn superblock copy stayed torn, so the next write could tear the other. | Reading repairs it (`TestSuperblockDamage`). | none |
-| reading | A slow seal of an abandoned exclusion could finish a later one early. | Exclusions are numbered. | none, and no test |
-| reading | Waiting for the stored state could return while a different state was being written. | It also waits for that write. | none, and no test |
+| reading | A slow seal of an abandoned exclusion could finish a later one early. | Exclusions are numbered. | `abandoned-seal-finishes-exclusion` |
+| reading | Waiting for the stored state could return while a different state was being written. | It also waits for that write. | `await-stored-ignores-write-in-progress` |
 
 ## Limits
 

@@ -1,5 +1,5 @@
 // Package mutation plants faults in the product, and requires a test of the
-// simulator or of membership to fail for each.
+// simulator, of membership or of pair to fail for each.
 package mutation
 
 import (
@@ -15,16 +15,18 @@ import (
 )
 
 const (
-	simulationPackage, membershipPackage = "./test/simulation", "./internal/membership"
+	simulationPackage = "./test/simulation"
 	// guardPlaceholder stands, in an edit's new text, for the condition that its fault is selected.
 	guardPlaceholder = "MUTATED"
 	faultVariable    = "TWINDISK_PLANTED_FAULT"
 )
 
+var unitTestPackages = []string{"./internal/membership", "./internal/pair"}
+
 // fault is one planted fault, and the test that must fail with it.
 type fault struct {
 	name string
-	// test is a test of the simulator, or one of membership if it has the prefix "membership.".
+	// test is a test of the simulator, or a unit test with its package's name as a prefix, such as "pair.TestName".
 	test string
 	// file is relative to internal/.
 	file string
@@ -49,7 +51,7 @@ func guardEdits() (edits []mutant.Edit) {
 
 func TestPlantedFaultsAreCaught(t *testing.T) {
 	executables := map[string]string{}
-	for _, packagePath := range []string{simulationPackage, membershipPackage} {
+	for _, packagePath := range append([]string{simulationPackage}, unitTestPackages...) {
 		executables[packagePath] = mutant.BuildTest(t, packagePath, guardEdits()...)
 	}
 	runTests := func(t *testing.T, packagePath, faultName string, arguments ...string) (string, error) {
@@ -61,15 +63,16 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 	t.Run("none", func(t *testing.T) {
 		output, err := runTests(t, simulationPackage, "", "-seeds=2")
 		require.NoError(t, err, output)
-		output, err = runTests(t, membershipPackage, "")
-		require.NoError(t, err, output)
+		for _, packagePath := range unitTestPackages {
+			output, err = runTests(t, packagePath, "")
+			require.NoError(t, err, output)
+		}
 	})
 	for _, f := range faults {
 		t.Run(f.name, func(t *testing.T) {
-			packagePath := simulationPackage
-			test, isMembership := strings.CutPrefix(f.test, "membership.")
-			if isMembership {
-				packagePath = membershipPackage
+			packagePath, test := simulationPackage, f.test
+			if packageName, unitTest, found := strings.Cut(f.test, "."); found {
+				packagePath, test = "./internal/"+packageName, unitTest
 			}
 			output, err := runTests(t, packagePath, f.name, "-test.run=^"+test+"$")
 			require.Error(t, err, "%s passes with the fault:\n%s", f.test, output)

@@ -1,0 +1,137 @@
+package pair
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/checksum"
+	"twindisk/internal/eventloop"
+	"twindisk/internal/membership"
+	"twindisk/internal/metadata"
+	"twindisk/internal/replication"
+	"twindisk/internal/task"
+	"twindisk/test/simulation/world"
+)
+
+// fixture is one node in a simulated world, for orders of events that a whole pair reaches too rarely.
+type fixture struct {
+	*testing.T
+	world *world.World
+	pair  *Pair
+}
+
+// nullFrontend accepts offers. These tests call none of its other methods.
+type nullFrontend struct{ Frontend }
+
+func (nullFrontend) Present(Offer) {}
+
+func startFixture(t *testing.T) *fixture {
+	w := world.New(1, world.DefaultConfig())
+	process := w.Hosts[membership.NodeA].StartProcess()
+	options := Options{
+		PairName: "pair0", MetadataDirectory: "/metadata", VolumeDirectory: "/volumes",
+		PeerTimeout: time.Second / 2, TakeoverTimeout: 3 * time.Second, IOHoldTimeout: time.Minute, DiskTimeout: time.Minute, VerifyPeriod: time.Hour,
+		Executor:    process.NewExecutor(),
+		NewExecutor: func() (eventloop.Executor, func(), error) { return process.NewExecutor(), func() {}, nil },
+		Files:       process.FileSystem(), Network: process.Network(), Witness: process.Witness(), Frontend: nullFrontend{},
+		Checksums: checksum.NewCache(1 << 20), Logger: slog.New(slog.DiscardHandler), Random: w.Random,
+		WallClock: func() time.Time { return time.Unix(1_800_000_000, 0).Add(w.Now()) },
+	}
+	require.NoError(t, options.CreatePools(4<<20))
+	f := &fixture{T: t, world: w, pair: New(options)}
+	t.Cleanup(func() {
+		f.pair.Abandon()
+		require.NoError(t, options.Pool.Close())
+	})
+	f.runTask(f.pair.Start)
+	f.createVolume(1, "vm00")
+	return f
+}
+
+// runTask runs body on the control loop, and advances the world until it has succeeded.
+func (f *fixture) runTask(body func(t *task.Task) error) {
+	var err error
+	var isDone bool
+	f.pair.Post(func() { f.pair.Go(func(t *task.Task) { err = body(t); isDone = true }) })
+	require.True(f, f.world.RunUntil(time.Minute, func() bool { return isDone }), "the task did not return")
+	require.NoError(f, err)
+}
+
+func (f *fixture) createVolume(id uint64, name string) {
+	entry := metadata.CatalogEntry{ID: id, VolumeSpec: admin.VolumeSpec{Name: name, Size: 1 << 20, Provisioning: admin.Sparse}}
+	f.runTask(func(t *task.Task) error { return f.pair.createVolume(t, entry, replication.Erased) })
+}
+
+// setDiskDelay applies to the operations that are submitted from now on.
+func (f *fixture) setDiskDelay(delay time.Duration) {
+	f.world.Hosts[membership.NodeA].Disk.Faults.ExtraDelay = world.Delay{Min: delay, Max: delay}
+}
+
+// setState replaces the membership machine with one whose peer timeout has expired.
+func (f *fixture) setState(state membership.State) {
+	f.pair.machine = membership.New(membership.Config{}, state, f.pair.Now()-time.Second)
+}
+
+func TestAwaitStoredOutlastsWriteOfOtherState(t *testing.T) {
+	f := startFixture(t)
+	f.setDiskDelay(10 * time.Millisecond)
+	p, original := f.pair, f.pair.machine.GetState()
+	f.runTask(func(t *task.Task) error {
+		p.machine.ReachCheckpoint(original.Checkpoint + 1)
+		p.step()
+		f.setState(original)
+		return p.awaitStored(t)
+	})
+	isChanged := f.world.RunUntil(time.Second, func() bool { return p.stored.Membership != original })
+	require.False(t, isChanged, "the state %+v became durable after awaitStored had returned for %+v", p.stored.Membership, original)
+}
+
+func TestAbandonedSealDoesNotFinishLaterExclusion(t *testing.T) {
+	f := startFixture(t)
+	p, state := f.pair, f.pair.machine.GetState()
+	state.Sealed, state.Record = true, membership.Record{PairID: "pair", Term: 1, Disks: [2]string{state.Disk, "disk-b"}}
+	f.world.Witness.Restore(membership.Snapshot{Record: state.Record})
+	startExclusion := func(syncDelay time.Duration) {
+		f.setDiskDelay(syncDelay)
+		exclusionCount := p.exclusionCount
+		f.setState(state)
+		require.True(t, f.world.RunUntil(time.Second, func() bool { return p.exclusionCount > exclusionCount }))
+		f.world.RunFor(50 * time.Millisecond)
+		f.setDiskDelay(0)
+	}
+	isSealed := func() bool { return p.machine.GetState().Pending == membership.Exclusion }
+
+	startExclusion(time.Second)
+	f.createVolume(2, "vm01") // It stands for the writes that the first seal does not cover.
+	startExclusion(10 * time.Second)
+	require.False(t, f.world.RunUntil(9*time.Second, isSealed), "the swap is pending before vm01 is synced")
+	require.True(t, f.world.RunUntil(time.Minute, isSealed))
+}
+
+// The world panics if a file is closed during a write, or written after that.
+func TestStopClosesSuperblockAfterItsLastWrite(t *testing.T) {
+	f := startFixture(t)
+	f.setDiskDelay(10 * time.Millisecond)
+	p, changeCount := f.pair, 0
+	var changeState func()
+	changeState = func() {
+		if len(p.volumes) == 0 { // Stop has stored its own state.
+			changeCount++
+			p.machine.ReachCheckpoint(p.machine.GetState().Checkpoint + 1)
+			p.step()
+		}
+		p.After(50*time.Microsecond, changeState)
+	}
+	require.NotPanics(t, func() {
+		f.runTask(func(t *task.Task) error {
+			changeState()
+			return p.Stop(t)
+		})
+		f.world.RunFor(100 * time.Millisecond)
+	})
+	require.Positive(t, changeCount)
+}
