@@ -53,6 +53,11 @@ func TestRestoredDeviceIsResyncedBeforeItCounts(t *testing.T) {
 			paths := [2]string{createFile(t, backup), createFile(t, backup)}
 			p := pairtest.Start(t, 0, 0)
 			p.RunCommand(nodeA, 0, "volume", "adopt", "device", "--path-a", paths[nodeA], "--path-b", paths[nodeB])
+			// A clean stop stores that the adoption has left no block dirty.
+			primary := p.RestartNodes(syscall.SIGTERM, pairtest.Nodes...)
+			if primary != nodeA {
+				p.RunCommand(primary, 0, "switchover")
+			}
 			const offset, length = 5<<20 + 256<<10, 16 << 10
 			expected := slices.Clone(backup)
 			copy(expected[offset:], pairtest.GenerateData(2, length))
@@ -65,7 +70,7 @@ func TestRestoredDeviceIsResyncedBeforeItCounts(t *testing.T) {
 			p.StopNodes(test.signal, test.stoppedNodes...)
 			p.WriteImage(paths[restoredNode], 0, backup)
 			p.StartNodes(test.stoppedNodes...)
-			primary := p.AwaitInSync()
+			primary = p.AwaitInSync()
 			requireImage(t, p, paths[restoredNode], expected)
 			p.WaitUntil("the device is reported", func() bool { return len(p.ListReports(primary)) > 0 })
 			require.Equal(t, divergence.OldDisk, p.ListReports(primary)[0].Cause)
