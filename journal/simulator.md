@@ -12,7 +12,7 @@ background work is coroutines on event loops. `test/simulation/world` implements
 clock, one event queue and one random number generator. So the product's code runs unchanged, and a seed replays a run:
 
 ```sh
-go test ./test/simulation -run TestRandomFaults -first-seed SEED -seeds 1 -trace
+go test ./test/simulation -run TestRandomFaults -args -first-seed SEED -seeds 1 -trace
 ```
 
 | Part | What it does |

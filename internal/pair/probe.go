@@ -9,9 +9,10 @@ import (
 // This file detects a named image that was restored without the metadata, which may be on
 // another disk. A crash loses the checksums of a node's latest writes, so its peer supplies them.
 
-// listProbes returns the probes for the target's named images, if this node is the source of a partial resync.
+// listProbes returns the probes for the target's named images, if this node is the source of a partial
+// resync. A source that has lost track of writes cannot tell which blocks the target must hold.
 func (p *Pair) listProbes(t *task.Task, s *session) wire.Probes {
-	if !s.plan.Resync || !p.isSource(s) || s.plan.TargetIsNew || s.plan.TargetIsOld {
+	if !s.plan.Resync || !p.isSource(s) || !p.knowsDifferences || s.plan.TargetIsNew || s.plan.TargetIsOld {
 		return nil
 	}
 	probes := wire.Probes{}
