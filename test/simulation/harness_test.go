@@ -116,7 +116,8 @@ func runSeed(seed uint64, scenario func(s *simulation)) (traceHash uint64, err e
 	}
 	s := &simulation{World: world.New(seed, config), poolSize: 64 << 20, configure: func(*pair.Options) {}, onExport: func(*attachment) {}}
 	s.Witness.OnSwap = func(_ membership.Node, _, next membership.Record) {
-		if next.Term <= s.record.Term {
+		// A late commit is older. A term recurs if a restore has erased a swap that no node saw.
+		if next.Term < s.record.Term {
 			return
 		}
 		if next.Degraded && !s.record.Degraded {
