@@ -53,6 +53,7 @@ type Spec struct {
 	// the scan runs at full speed.
 	CoverRate, ReadRate float64
 	// Throttle bounds the chunks in flight, and slows a scan without either rate while guests are active.
+	// It does neither to a pull, which guests wait for.
 	Throttle *Throttle
 	// IsCancelled runs on the volume's loop.
 	IsCancelled func() bool
@@ -204,7 +205,11 @@ func (s *scanner) startChunk(t *task.Task, chunk rangeset.Range) error {
 	} else if s.volume.HasActiveGuests() {
 		t.Await(s.volume.Post) // One turn of the loop starts at most one chunk.
 	}
-	if !s.chunks.Go(t, s.Throttle.getDepth(), func(t *task.Task) error { return s.reconcile(t, chunk) }) {
+	depth := maxDepth
+	if !s.Job.Pull {
+		depth = s.Throttle.getDepth()
+	}
+	if !s.chunks.Go(t, depth, func(t *task.Task) error { return s.reconcile(t, chunk) }) {
 		return ErrCancelled
 	}
 	return nil
@@ -220,7 +225,7 @@ func (s *scanner) schedule(chunk rangeset.Range) time.Duration {
 		s.nextDueAt += toDuration(block.MaxChunkSize, s.ReadRate)
 	case s.ReadRate > 0:
 		s.nextDueAt = max(dueAt, now-timerSlack) + max(relearnChunkTime, toDuration(chunk.Count*block.Size, s.ReadRate))
-	case !s.Job.Pull && s.volume.HasActiveGuests(): // Guests wait for a pull, so it does not yield to them.
+	case !s.Job.Pull && s.volume.HasActiveGuests():
 		dueAt = s.Throttle.reserve(chunk.Count*block.Size, now)
 	}
 	return dueAt
