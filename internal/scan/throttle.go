@@ -9,8 +9,8 @@ import (
 const (
 	// While guests are active, a node's unpaced scans together start one chunk per
 	// chunk cost, which is yieldChunkTime plus the chunk's size at yieldRate bytes per second.
-	yieldChunkTime = 100 * time.Microsecond
-	yieldRate      = 300e6
+	yieldChunkTime = 150 * time.Microsecond
+	yieldRate      = 200e6
 	// When the chunks in flight cost more than backlogLimit, they are queueing for a disk, the
 	// link or a CPU, as guest requests are. The scans then slow down in proportion, but by at
 	// most maxSlowdown, so that guests cannot keep a resync from finishing.

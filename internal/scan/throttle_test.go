@@ -8,7 +8,7 @@ import (
 )
 
 func TestThrottleSpacesChunksByCostAndBacklog(t *testing.T) {
-	const size, cost, now = 300_000, 1100 * time.Microsecond, time.Hour
+	const size, cost, now = 200_000, 1150 * time.Microsecond, time.Hour
 	for backlog, expected := range map[time.Duration]time.Duration{
 		0: cost, backlogLimit: cost, 3 * backlogLimit: 3 * cost, time.Minute: maxSlowdown * cost,
 	} {
