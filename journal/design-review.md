@@ -34,8 +34,7 @@ other packages were searched, and not read. No check, bound or expectation chang
 | NBD and vhost-user have separate servers | They share `socket` and `block`. One has many clients, and the other one front end with a tenure |
 | The guest client repeats the protocols' constants | It tests the servers, and a shared wrong constant would pass |
 | `socket.queue` and `store.requestList` are queues too | One holds bytes in pooled segments, and the other is an intrusive list |
-| `test/e2e`, `test/verify/pairtest` and `test/campaign` each start a pair | The first two overlap and should merge. That rewrites many tests, which was too risky just before the final campaign |
-| `go-units` and `go-humanize` both parse sizes | They read `1GB` as 2^30 and 10^9 bytes, so dropping one changes what existing arguments mean |
+| `test/pairtest` and `test/campaign` each start a pair | The campaign puts proxies between its processes. `test/e2e` had a third harness, and now uses `test/pairtest` |
 | `metadata` and `wire` import `admin` for its types | It has no cycle, but a change to `admin.VolumeSpec` changes the stored catalog. `test/format` guards that |
 | `Volume` and `Pair` each have many fields | Each belongs to one event loop. Dividing them is a redesign |
 | The superblock's key `owes_term` keeps its name | The on-disk format is frozen |

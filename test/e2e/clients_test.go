@@ -3,30 +3,17 @@ package e2e_test
 import (
 	"bytes"
 	"context"
-	"encoding/json"
-	"math/rand/v2"
-	"os"
-	"os/exec"
 	"path/filepath"
-	"strconv"
-	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/guest"
 	"twindisk/internal/guest/client"
+	"twindisk/test/pairtest"
 	"twindisk/test/qemuvm"
 )
 
-func generateData(seed byte, length int) []byte {
-	data := make([]byte, length)
-	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data) // It never fails.
-	return data
-}
-
-// disk is a client whose requests time out after waitTimeout.
+// disk is a client whose requests time out after pairtest.WaitTimeout.
 type disk struct {
 	*client.Disk
 	t *testing.T
@@ -47,7 +34,7 @@ func (n *node) formatNBDURI(volume string) string {
 }
 
 func (d disk) runRequest(request client.Request) error {
-	ctx, cancel := context.WithTimeout(d.t.Context(), waitTimeout)
+	ctx, cancel := context.WithTimeout(d.t.Context(), pairtest.WaitTimeout)
 	defer cancel()
 	return d.Do(ctx, request)
 }
@@ -79,56 +66,19 @@ func (d disk) submit(request client.Request) chan error {
 
 func (d disk) waitForResult(results chan error) error {
 	d.t.Helper()
-	waitUntil(d.t, "the request completes", func() bool { return len(results) > 0 })
+	pairtest.WaitUntil(d.t, "the request completes", func() bool { return len(results) > 0 })
 	return <-results
-}
-
-// load is a running twindisk-guest.
-type load struct {
-	t            *testing.T
-	command      *exec.Cmd
-	output       bytes.Buffer
-	progressPath string
 }
 
 // startLoad runs `peak`, or what flags select, on the first volumeCount volumes. It returns
 // once the measured time has begun.
-func (n *node) startLoad(volumeCount int, flags ...string) *load {
+func (n *node) startLoad(volumeCount int, flags ...string) *pairtest.Load {
 	n.t.Helper()
-	l := &load{t: n.t, progressPath: filepath.Join(n.t.TempDir(), "progress")}
-	progress, err := os.Create(l.progressPath)
-	require.NoError(n.t, err)
-	defer progress.Close()
-	l.command = exec.CommandContext(n.t.Context(), filepath.Join(binDirectory, "twindisk-guest"), append([]string{
-		"--node-dir", n.directory, "--volumes", strconv.Itoa(volumeCount), "--json", "--duration", "1h", "--warmup", "0s",
-		"--rate", selectSize("500", "20000"), "--touched", selectSize("32MiB", "1GiB"), "--wait", "sleep", "--threads", selectSize("1", "4"),
+	load := n.pair.StartGuests(n.id, volumeCount, append([]string{
+		"--rate", selectSize("500", "20000"), "--touched", selectSize("32MiB", "1GiB"), "--threads", selectSize("1", "4"),
 	}, flags...)...)
-	l.command.Stdout, l.command.Stderr = &l.output, progress
-	l.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	require.NoError(n.t, l.command.Start())
-	n.t.Cleanup(func() { _ = l.command.Wait() }) // The end of the test's context kills it.
-	l.waitForSeconds(1)
-	return l
-}
-
-// waitForSeconds waits for count more lines of progress.
-func (l *load) waitForSeconds(count int) {
-	l.t.Helper()
-	countLines := func() int { return strings.Count(readText(l.progressPath), "writes/s") }
-	expectedCount := countLines() + count
-	waitUntil(l.t, "twindisk-guest reports progress", func() bool { return countLines() >= expectedCount })
-}
-
-// finish ends the load, and requires that every guest made progress and read back
-// all that it wrote, with no I/O error and no wrong read.
-func (l *load) finish() (result guest.Result) {
-	l.t.Helper()
-	require.NoError(l.t, l.command.Process.Signal(syscall.SIGUSR1))
-	require.NoError(l.t, l.command.Wait(), "%s%s", readText(l.progressPath), &l.output)
-	require.NoError(l.t, json.Unmarshal(l.output.Bytes(), &result))
-	require.Positive(l.t, result.LeastGuestWrites)
-	require.Positive(l.t, result.ReadBackBytes)
-	return result
+	load.WaitForSeconds(1)
+	return load
 }
 
 func (n *node) startVM(volume, script string) *qemuvm.VM {

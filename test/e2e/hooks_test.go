@@ -15,6 +15,7 @@ import (
 
 	"twindisk/internal/cluster"
 	"twindisk/internal/config"
+	"twindisk/test/pairtest"
 	"twindisk/test/qemuvm"
 )
 
@@ -47,7 +48,7 @@ func TestServerDiesAndHookRestartsQEMUOnSurvivor(t *testing.T) {
 	runHook := func(n *node, event string) {
 		runCommand(t, "env", append([]string{"TWINDISK_EVENT=" + event, "TWINDISK_RUN_DIRECTORY=" + n.directory, "TWINDISK_VHOST_DIRECTORY=" + n.settings.VhostDirectory()}, hook...)...)
 	}
-	readConsole := func(n *node) string { return readText(filepath.Join(n.settings.VhostDirectory(), "console")) }
+	readConsole := func(n *node) string { return pairtest.ReadText(filepath.Join(n.settings.VhostDirectory(), "console")) }
 	t.Cleanup(func() {
 		runHook(p.a, "demote")
 		runHook(p.b, "demote")
@@ -57,12 +58,12 @@ func TestServerDiesAndHookRestartsQEMUOnSurvivor(t *testing.T) {
 	arguments[slices.Index(arguments, "stdio")] = "file:@VHOST_DIRECTORY@/console"
 	require.NoError(t, os.WriteFile(filepath.Join(definitionDirectory, "web.args"), []byte(strings.Join(arguments, "\n")), 0o600))
 	runHook(p.a, "promote")
-	waitUntil(t, "the guest syncs files", func() bool { return strings.Count(readConsole(p.a), "synced") >= selectSize(20, 300) })
+	pairtest.WaitUntil(t, "the guest syncs files", func() bool { return strings.Count(readConsole(p.a), "synced") >= selectSize(20, 300) })
 
 	p.waitForSync()
 	p.a.stop(syscall.SIGKILL)
-	require.NoError(t, syscall.Kill(readPID(t, filepath.Join(p.a.directory, "vms", "web.pid")), syscall.SIGKILL))
-	waitUntil(t, "the restarted guest lists its files", func() bool { return strings.Contains(readConsole(p.b), "listing complete") })
+	require.NoError(t, syscall.Kill(pairtest.ReadPID(t, filepath.Join(p.a.directory, "vms", "web.pid")), syscall.SIGKILL))
+	pairtest.WaitUntil(t, "the restarted guest lists its files", func() bool { return strings.Contains(readConsole(p.b), "listing complete") })
 	syncedFiles := regexp.MustCompile(`synced (.*) end`).FindAllStringSubmatch(readConsole(p.a), -1)
 	require.NotEmpty(t, syncedFiles)
 	for _, match := range syncedFiles {
@@ -91,7 +92,7 @@ func startLibvirt(t *testing.T, home string) (prefix []string) {
 		require.NoError(t, daemon.Process.Kill())
 		_ = daemon.Wait() // It reports the signal.
 	})
-	waitUntil(t, "libvirtd answers (`make test` installs it)", func() bool {
+	pairtest.WaitUntil(t, "libvirtd answers (`make test` installs it)", func() bool {
 		return exec.Command(prefix[0], slices.Concat(prefix[1:], []string{"virsh", "list"})...).Run() == nil
 	})
 	return slices.Clip(prefix)
@@ -99,14 +100,14 @@ func startLibvirt(t *testing.T, home string) (prefix []string) {
 
 func TestServerDiesAndHookMovesLibvirtDomain(t *testing.T) {
 	t.Parallel()
-	home := createDirectory(t)
+	home := pairtest.CreateDirectory(t)
 	prefix := startLibvirt(t, home)
 	runVirsh := func(arguments ...string) string {
 		return runCommand(t, prefix[0], slices.Concat(prefix[1:], []string{"virsh"}, arguments)...)
 	}
 	listDomains := func() []string { return strings.Fields(runVirsh("list", "--name")) }
 	waitForDomains := func(expected ...string) {
-		waitUntil(t, fmt.Sprint("the running domains are ", expected), func() bool { return slices.Equal(slices.Sorted(slices.Values(listDomains())), expected) })
+		pairtest.WaitUntil(t, fmt.Sprint("the running domains are ", expected), func() bool { return slices.Equal(slices.Sorted(slices.Values(listDomains())), expected) })
 	}
 	t.Cleanup(func() {
 		for _, domain := range listDomains() {
@@ -120,7 +121,7 @@ func TestServerDiesAndHookMovesLibvirtDomain(t *testing.T) {
 		settings.OnPromote = append(prefix, "bash", "libvirt-domains", definitionDirectory, "qemu:///session")
 		settings.OnDemote = settings.OnPromote
 	}})
-	runCommand(t, "chmod", "g+x", p.directory, filepath.Dir(p.a.directory), p.a.directory, p.b.directory)
+	runCommand(t, "chmod", "g+x", p.Directory, filepath.Dir(p.a.directory), p.a.directory, p.b.directory)
 	for _, n := range p.getNodes() {
 		// One libvirtd stands for both servers, so the domain has a name for each.
 		domain := fmt.Sprintf(`<domain type="qemu"><name>web-%s</name><memory unit="MiB">64</memory>
@@ -130,7 +131,7 @@ func TestServerDiesAndHookMovesLibvirtDomain(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(home, n.settings.Node.String(), "web.xml"), []byte(domain), 0o644))
 	}
 	waitForAttachment := func(n *node) {
-		waitUntil(t, "the domain attaches its volume", func() bool { return n.getStatus().Volumes[0].Attached })
+		pairtest.WaitUntil(t, "the domain attaches its volume", func() bool { return n.getStatus().Volumes[0].Attached })
 	}
 	p.a.stop(syscall.SIGTERM)
 	p.a.start()

@@ -16,6 +16,7 @@ import (
 	"twindisk/internal/guest/client"
 	"twindisk/internal/membership"
 	"twindisk/internal/wire"
+	"twindisk/test/pairtest"
 )
 
 // firstBlockOffset is the position of the first block's number in a frame header.
@@ -89,7 +90,7 @@ func TestNetworkFlipsBitsOnPlaintextLink(t *testing.T) {
 	}})
 	d := p.a.openDisk(client.VhostUser, "vm00", client.Options{})
 	for index, distance := range []int{7, firstBlockOffset - wire.HeaderSize} {
-		data, offset := generateData(byte(index), 4*kib), int64(index+1)*mib
+		data, offset := pairtest.GenerateData(uint64(index), 4*kib), int64(index+1)*mib
 		imageBefore, err := os.ReadFile(p.b.settings.ImagePath("vm00"))
 		require.NoError(t, err)
 		var result chan error
@@ -98,8 +99,8 @@ func TestNetworkFlipsBitsOnPlaintextLink(t *testing.T) {
 			defer proxy.connectGate.Unlock()
 			proxy.nextFlip.Store(&bitFlip{marker: data[:16], distance: distance})
 			result = d.submit(client.Request{Op: client.OpWrite, Offset: offset, Data: data})
-			waitUntil(t, "the flip is counted", func() bool { return p.b.getStatus().Counters.DigestFailures == int64(index+1) })
-			require.True(t, string(imageBefore) == readText(p.b.settings.ImagePath("vm00")), "the damaged frame reached the disk")
+			pairtest.WaitUntil(t, "the flip is counted", func() bool { return p.b.getStatus().Counters.DigestFailures == int64(index+1) })
+			require.True(t, string(imageBefore) == pairtest.ReadText(p.b.settings.ImagePath("vm00")), "the damaged frame reached the disk")
 		}()
 		require.NoError(t, d.waitForResult(result))
 		d.requireContent(offset, data)

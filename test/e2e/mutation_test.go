@@ -15,6 +15,7 @@ import (
 	"twindisk/internal/cluster"
 	"twindisk/internal/guest/client"
 	"twindisk/test/mutant"
+	"twindisk/test/pairtest"
 )
 
 var skipFreezeCopy = mutant.Edit{
@@ -84,9 +85,9 @@ func TestGuestChangesBuffersInFlight(t *testing.T) {
 	p := startPair(t, cluster.Options{Volumes: 5, Configure: setLongTimeouts})
 	guests := p.a.startLoad(4, "--touched", "32MiB")
 	d := p.a.openDisk(client.VhostUser, "vm04", client.Options{})
-	waitUntil(t, "the writes finish", startMutatedWrites(d, selectSize(2000, 100_000)))
+	pairtest.WaitUntil(t, "the writes finish", startMutatedWrites(d, selectSize(2000, 100_000)))
 	require.NoError(t, d.runRequest(client.Request{Op: client.OpFlush}))
-	require.True(t, guests.finish().Mutated)
+	require.True(t, guests.Finish().Mutated)
 	p.requireIdenticalCopies()
 	p.requireNoLinkFault()
 }
@@ -104,7 +105,7 @@ func TestBuildWithoutFreezeCopyIsDetected(t *testing.T) {
 			p := startPair(t, cluster.Options{Executable: executable, Volumes: 4, Configure: setLongTimeouts})
 			startTime := time.Now()
 			startGuests(p.a)
-			waitUntil(t, "a digest fails or a divergence is reported", func() bool {
+			pairtest.WaitUntil(t, "a digest fails or a divergence is reported", func() bool {
 				status := p.b.getStatus()
 				return status.Counters.DigestFailures > 0 || status.Divergences > 0
 			})
@@ -117,7 +118,7 @@ func TestBuildWithoutFreezeCopyIsDetected(t *testing.T) {
 func TestGuestReadsIntoAliasedChangingPages(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, cluster.Options{Volumes: 1, Configure: setLongTimeouts})
-	data := generateData(1, 4*mib)
+	data := pairtest.GenerateData(1, 4*mib)
 	p.a.openNBD("vm00").writeAndFlush(0, data)
 
 	d := p.a.openDisk(client.VhostUser, "vm00", client.Options{SegmentSize: 4 * kib, AliasSegments: true})

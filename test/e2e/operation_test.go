@@ -16,6 +16,7 @@ import (
 	"twindisk/internal/cluster"
 	"twindisk/internal/config"
 	"twindisk/internal/pki"
+	"twindisk/test/pairtest"
 )
 
 func TestVolumeGrowsUnderLinuxGuest(t *testing.T) {
@@ -35,7 +36,7 @@ func TestVolumeGrowsUnderLinuxGuest(t *testing.T) {
 	vm.RequireSuccess()
 	p.b.start()
 	p.requireIdenticalCopies()
-	image := readText(p.b.settings.ImagePath("vm00"))
+	image := pairtest.ReadText(p.b.settings.ImagePath("vm00"))
 	require.Equal(t, 96*mib, len(image))
 	require.Equal(t, "size 80 size 96", image[79*mib:][:7]+" "+image[95*mib:][:7])
 }
@@ -72,7 +73,7 @@ func TestMetricsFollowSecondaryOutage(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, cluster.Options{Volumes: 1, Configure: enableMetrics(t)})
 	d := p.a.openNBD("vm00")
-	d.writeAndFlush(0, generateData(1, mib))
+	d.writeAndFlush(0, pairtest.GenerateData(1, mib))
 	check := exec.Command("promtool", "check", "metrics")
 	check.Stdin = strings.NewReader(p.a.scrapeMetrics())
 	output, err := check.CombinedOutput()
@@ -84,20 +85,20 @@ func TestMetricsFollowSecondaryOutage(t *testing.T) {
 	require.EqualValues(t, 1, p.a.getMetric("can_fail_over", ""))
 
 	p.b.stop(syscall.SIGKILL)
-	d.writeAndFlush(8*mib, generateData(2, 2*mib))
+	d.writeAndFlush(8*mib, pairtest.GenerateData(2, 2*mib))
 	require.EqualValues(t, 1, p.a.getMetric("state", `state="degraded"`))
 	require.EqualValues(t, 0, p.a.getMetric("can_fail_over", ""))
-	waitUntil(t, "dirty_bytes covers the write", func() bool { return p.a.getMetric("dirty_bytes", "") >= 2*mib })
+	pairtest.WaitUntil(t, "dirty_bytes covers the write", func() bool { return p.a.getMetric("dirty_bytes", "") >= 2*mib })
 	p.b.start()
 	p.waitForSync()
-	waitUntil(t, "dirty_bytes is 0", func() bool { return p.a.getMetric("dirty_bytes", "") == 0 })
+	pairtest.WaitUntil(t, "dirty_bytes is 0", func() bool { return p.a.getMetric("dirty_bytes", "") == 0 })
 }
 
 func TestCertificatesAreRenewedUnderLoad(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, cluster.Options{Volumes: 2, Configure: enableMetrics(t)})
 	renew := func(validity string) time.Time {
-		runCommand(t, p.a.executable, "init", "renew", "--dir", p.directory, "--validity", validity)
+		runCommand(t, p.Executable, "init", "renew", "--dir", p.Directory, "--validity", validity)
 		expiry, err := pki.ReadExpiry(p.a.settings.TLS)
 		require.NoError(t, err)
 		require.EqualValues(t, expiry.Unix(), p.a.getMetric("certificate_expiry_timestamp_seconds", ""))
@@ -110,7 +111,7 @@ func TestCertificatesAreRenewedUnderLoad(t *testing.T) {
 	renew("240h")
 	time.Sleep(time.Until(oldExpiry.Add(time.Second)))
 	p.a.runCommand("volume", "create", "after", "--size", "1MiB")
-	require.Zero(t, guests.finish().Reconnects)
+	require.Zero(t, guests.Finish().Reconnects)
 	require.Zero(t, p.a.getStatus().Counters.Reconnects)
 	p.b.stop(syscall.SIGTERM)
 	p.b.start()

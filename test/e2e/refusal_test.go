@@ -26,6 +26,7 @@ import (
 	"twindisk/internal/pki"
 	"twindisk/internal/transport"
 	"twindisk/internal/witness"
+	"twindisk/test/pairtest"
 )
 
 // refusalTimeout is below NBD's negotiation timeout, which therefore cannot pass for a refusal.
@@ -42,7 +43,7 @@ func encodeFields(t *testing.T, order binary.ByteOrder, fields ...any) (encoded 
 
 func openConnection(t *testing.T, network, address string) (connection net.Conn) {
 	t.Helper()
-	waitUntil(t, "the listen queue of "+address+" has room", func() bool {
+	pairtest.WaitUntil(t, "the listen queue of "+address+" has room", func() bool {
 		var err error
 		connection, err = net.Dial(network, address)
 		return err == nil
@@ -74,7 +75,7 @@ func TestForeignCredentialsAreRefused(t *testing.T) {
 	require.NoError(t, err)
 	defer witnessClient.Close()
 	readRecord := func() (record membership.Record) {
-		waitUntil(t, "the witness answers", func() bool {
+		pairtest.WaitUntil(t, "the witness answers", func() bool {
 			snapshot, err := witnessClient.Read()
 			record = snapshot.Record
 			return err == nil
@@ -92,17 +93,17 @@ func TestForeignCredentialsAreRefused(t *testing.T) {
 		defer cancel()
 		return etcd.Do(ctx, operation)
 	}
-	response, err := callWitness(loadTLS(p.a.settings.TLS), clientv3.OpGet(recordKey), waitTimeout)
+	response, err := callWitness(loadTLS(p.a.settings.TLS), clientv3.OpGet(recordKey), pairtest.WaitTimeout)
 	require.NoError(t, err)
 	require.Len(t, response.Get().Kvs, 1, "the pair's own certificate reads recordKey")
 
-	otherPair, err := config.LoadNode(cluster.NodeConfigPath(p.directory, 1, membership.NodeA))
+	otherPair, err := config.LoadNode(cluster.NodeConfigPath(p.Directory, 1, membership.NodeA))
 	require.NoError(t, err)
 	anonymous := &tls.Config{RootCAs: loadTLS(p.a.settings.TLS).RootCAs}
 	for _, operation := range []clientv3.Op{
 		clientv3.OpGet(recordKey), clientv3.OpPut(recordKey, "{}"), clientv3.OpDelete(recordKey), clientv3.OpDelete("/twindisk/", clientv3.WithPrefix()),
 	} {
-		_, err = callWitness(loadTLS(otherPair.TLS), operation, waitTimeout)
+		_, err = callWitness(loadTLS(otherPair.TLS), operation, pairtest.WaitTimeout)
 		require.ErrorContains(t, err, "permission denied")
 		_, err = callWitness(anonymous, operation, 500*time.Millisecond) // etcd's client repeats a refused handshake.
 		require.Error(t, err)
@@ -121,7 +122,7 @@ func TestForeignCredentialsAreRefused(t *testing.T) {
 		require.Empty(t, greetSecondary(settings))
 	}
 
-	guests.finish()
+	guests.Finish()
 	require.Equal(t, recordBefore, readRecord())
 	p.requireIdenticalCopies()
 	p.requireNoLinkFault()
@@ -148,7 +149,7 @@ func TestOversizedRequestsAreRefused(t *testing.T) {
 		requireRefusal(t, openConnection(t, request.network, request.address), request.content)
 	}
 	p.a.openDisk(client.VhostUser, "vm02", client.Options{}).requireContent(0, make([]byte, mib))
-	guests.finish()
+	guests.Finish()
 	p.requireIdenticalCopies()
 	p.requireNoLinkFault()
 }
@@ -184,19 +185,19 @@ func TestConnectionFloodsLeaveGuestsRunning(t *testing.T) {
 
 	// The operator still reaches the node, and the node its peer, with new connections.
 	p.a.runCommand("volume", "create", "new", "--size", "1MiB")
-	nbdGuest.writeAndFlush(0, generateData(1, mib))
-	guests.waitForSeconds(1)
+	nbdGuest.writeAndFlush(0, pairtest.GenerateData(1, mib))
+	guests.WaitForSeconds(1)
 	for _, connection := range connections {
 		connection.Close()
 	}
-	waitUntil(t, "NBD accepts connections again", func() bool {
+	pairtest.WaitUntil(t, "NBD accepts connections again", func() bool {
 		d, err := client.Open(client.NodeTarget(client.NBD, p.a.directory, "vm02"), client.Options{})
 		if err == nil {
 			d.Close()
 		}
 		return err == nil
 	})
-	t.Logf("longest stall: %.0f ms", guests.finish().LongestStallMs)
+	t.Logf("longest stall: %.0f ms", guests.Finish().LongestStallMs)
 	p.requireIdenticalCopies()
 	p.requireNoLinkFault()
 }

@@ -13,6 +13,7 @@ import (
 	"twindisk/internal/cluster"
 	"twindisk/internal/config"
 	"twindisk/internal/guest/client"
+	"twindisk/test/pairtest"
 	"twindisk/test/qemuvm"
 )
 
@@ -79,7 +80,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	vm := p.a.startVM("linux", writerScript)
 	waitForWrite(t, vm)
 	guests := p.a.startLoad(volumeCount, "--reconnect")
-	guests.waitForSeconds(selectSize(0, 5))
+	guests.WaitForSeconds(selectSize(0, 5))
 	for _, n := range []*node{p.b, p.a} {
 		signalTime := time.Now()
 		n.stop(syscall.SIGTERM)
@@ -91,9 +92,9 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		require.Same(t, p.a, p.waitForSync(), "the VMs' node changed")
 		t.Logf("node %s, after SIGTERM: exit %v, started %v, primary serves %v, in sync %v", n.settings.Node, exitDelay, startDelay, serveDelay, time.Since(signalTime))
 		waitForWrite(t, vm)
-		guests.waitForSeconds(selectSize(1, 3))
+		guests.WaitForSeconds(selectSize(1, 3))
 	}
-	result := guests.finish()
+	result := guests.Finish()
 	require.GreaterOrEqual(t, result.Reconnects, int64(volumeCount))
 	t.Logf("longest stall: %.0f ms for the simulated guests, %v for Linux in QEMU", result.LongestStallMs, stopWriter(t, vm))
 	p.requireIdenticalCopies()
@@ -105,7 +106,9 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 func crashWithPendingWrites(p *pair, d disk, data []byte) (results []chan error) {
 	p.b.sendSignal(syscall.SIGSTOP)
 	defer p.b.sendSignal(syscall.SIGCONT)
-	waitUntil(p.t, "node b is paused", func() bool { return strings.Contains(readText(fmt.Sprintf("/proc/%d/stat", p.b.getPID())), ") T ") })
+	pairtest.WaitUntil(p.t, "node b is paused", func() bool {
+		return strings.Contains(pairtest.ReadText(fmt.Sprintf("/proc/%d/stat", p.b.getPID())), ") T ")
+	})
 	var readResults []chan error
 	for offset := 0; offset < len(data); offset += 4 * kib {
 		results = append(results, d.submit(client.Request{Op: client.OpWrite, Offset: int64(offset), Data: data[offset:][:4*kib]}))
@@ -126,8 +129,8 @@ func crashWithPendingWrites(p *pair, d disk, data []byte) (results []chan error)
 func TestDaemonCrashesWithPendingRequests(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, cluster.Options{Volumes: 1, Configure: setLongTimeouts})
-	d := p.a.openDisk(client.VhostUser, "vm00", client.Options{ReconnectTimeout: waitTimeout})
-	data := generateData(1, 128*4*kib)
+	d := p.a.openDisk(client.VhostUser, "vm00", client.Options{ReconnectTimeout: pairtest.WaitTimeout})
+	data := pairtest.GenerateData(1, 128*4*kib)
 	results := crashWithPendingWrites(p, d, data)
 	time.Sleep(time.Second)
 	p.a.start()
@@ -147,10 +150,10 @@ func TestStaleGuestsOutliveTakeoverAndFailback(t *testing.T) {
 	vm.WaitForLine("written")
 	staleDisk := p.a.openDisk(client.VhostUser, "vm00", client.Options{ReconnectTimeout: time.Hour})
 	p.waitForSync()
-	results := crashWithPendingWrites(p, staleDisk, generateData(1, 128*4*kib))
+	results := crashWithPendingWrites(p, staleDisk, pairtest.GenerateData(1, 128*4*kib))
 	restartTime := time.Now().Add(selectSize(0, 90*time.Second))
 	p.b.waitUntilServing()
-	newData, volumes := generateData(2, 128*4*kib), []string{"vm00", "vm01"}
+	newData, volumes := pairtest.GenerateData(2, 128*4*kib), []string{"vm00", "vm01"}
 	for _, volume := range volumes {
 		d := p.b.openNBD(volume)
 		d.writeAndFlush(0, newData)
@@ -163,7 +166,7 @@ func TestStaleGuestsOutliveTakeoverAndFailback(t *testing.T) {
 	require.Same(t, p.a, p.waitForSync())
 
 	for _, volume := range volumes {
-		waitUntil(t, "the stale guest of "+volume+" is refused", func() bool {
+		pairtest.WaitUntil(t, "the stale guest of "+volume+" is refused", func() bool {
 			for line := range strings.Lines(p.a.readLog()) {
 				if strings.Contains(line, "volume="+volume) && strings.Contains(line, "attached before the last failover") {
 					return true
@@ -177,7 +180,7 @@ func TestStaleGuestsOutliveTakeoverAndFailback(t *testing.T) {
 		require.Empty(t, result, "a stale write was answered")
 	}
 	// A restarted VM attaches although the stale one keeps reconnecting.
-	waitUntil(t, "a new guest attaches", func() bool {
+	pairtest.WaitUntil(t, "a new guest attaches", func() bool {
 		d, err := client.Open(client.NodeTarget(client.VhostUser, p.a.directory, "vm01"), client.Options{})
 		if err == nil {
 			defer d.Close()

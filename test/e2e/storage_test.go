@@ -16,6 +16,7 @@ import (
 	"twindisk/internal/cluster"
 	"twindisk/internal/config"
 	"twindisk/internal/guest/client"
+	"twindisk/test/pairtest"
 )
 
 func attachLoopDevice(t *testing.T, sectorSize string) string {
@@ -43,7 +44,7 @@ func TestSecondaryHasLargerSectorsThanPrimary(t *testing.T) {
 			require.NoError(t, d.waitForResult(result))
 		}
 	}
-	before, after := generateData(1, 256*kib), generateData(2, 256*kib)
+	before, after := pairtest.GenerateData(1, 256*kib), pairtest.GenerateData(2, 256*kib)
 	writeSectors(p.a, before)
 	p.waitForSync()
 	p.a.stop(syscall.SIGKILL)
@@ -62,7 +63,7 @@ func TestSecondaryHasLargerSectorsThanPrimary(t *testing.T) {
 
 // mountSmallFileSystem returns the root of an empty tmpfs or ext4 of 64 MiB.
 func mountSmallFileSystem(t *testing.T, kind string) string {
-	directory, source, options := createDirectory(t), "tmpfs", "size=64m"
+	directory, source, options := pairtest.CreateDirectory(t), "tmpfs", "size=64m"
 	if kind == "ext4" {
 		source, options = attachLoopDevice(t, "512"), ""
 		runCommand(t, "/sbin/mkfs.ext4", "-q", "-m", "0", "-b", "4096", source)
@@ -93,14 +94,14 @@ func (n *node) freeDisk() { require.NoError(n.t, os.Remove(n.getFillerPath())) }
 
 func TestDiskFillsUp(t *testing.T) {
 	t.Parallel()
-	oldData, newData := generateData(1, mib), generateData(2, mib)
+	oldData, newData := pairtest.GenerateData(1, mib), pairtest.GenerateData(2, mib)
 	// The write at newOffset needs new blocks of the sparse image.
 	const newOffset = 8 * mib
 	requireAlert := func(t *testing.T, p *pair, survivor, full *node) {
-		waitUntil(t, "the pair is degraded", func() bool { return survivor.pollStatus().State != admin.InSync })
+		pairtest.WaitUntil(t, "the pair is degraded", func() bool { return survivor.pollStatus().State != admin.InSync })
 		require.NotEmpty(t, survivor.getStatus().Problems)
 		require.Positive(t, full.getStatus().Counters.DiskErrors)
-		waitUntil(t, "a problem names the full disk", func() bool {
+		pairtest.WaitUntil(t, "a problem names the full disk", func() bool {
 			return slices.ContainsFunc(slices.Concat(p.a.getStatus().Problems, p.b.getStatus().Problems), func(problem string) bool {
 				return strings.Contains(problem, "space")
 			})
@@ -131,7 +132,7 @@ func TestDiskFillsUp(t *testing.T) {
 			require.Error(t, d.tryWrite(2*newOffset, newData))
 			p.a.freeDisk()
 			p.b.freeDisk()
-			waitUntil(t, "a write succeeds again", func() bool { return d.tryWrite(newOffset, newData) == nil })
+			pairtest.WaitUntil(t, "a write succeeds again", func() bool { return d.tryWrite(newOffset, newData) == nil })
 		},
 		"secondary, restarted under load": func(t *testing.T, p *pair, d disk) {
 			p.b.fillDisk()
@@ -140,12 +141,12 @@ func TestDiskFillsUp(t *testing.T) {
 			for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
 				p.b.stop(signal)
 				p.b.start()
-				guests.waitForSeconds(selectSize(1, 10))
+				guests.WaitForSeconds(selectSize(1, 10))
 				require.False(t, p.a.getStatus().CanFailOver)
 			}
 			p.b.freeDisk()
 			p.waitForSync()
-			t.Logf("longest stall: %.0f ms", guests.finish().LongestStallMs)
+			t.Logf("longest stall: %.0f ms", guests.Finish().LongestStallMs)
 		},
 		"both, restarted": func(t *testing.T, p *pair, d disk) {
 			p.a.fillDisk()
@@ -168,7 +169,7 @@ func TestDiskFillsUp(t *testing.T) {
 			require.ErrorIs(t, d.tryWrite(newOffset, newData), client.ErrServer)
 			d.requireContent(0, oldData)
 			p.a.freeDisk()
-			waitUntil(t, "a write succeeds again", func() bool { return d.tryWrite(newOffset, newData) == nil })
+			pairtest.WaitUntil(t, "a write succeeds again", func() bool { return d.tryWrite(newOffset, newData) == nil })
 			p.b.start()
 		},
 		"secondary, during volume creation": func(t *testing.T, p *pair, d disk) {

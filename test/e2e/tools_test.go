@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/cluster"
+	"twindisk/test/pairtest"
 )
 
 func TestLinuxGuestLeavesCleanExt4OnSecondary(t *testing.T) {
@@ -45,7 +46,7 @@ func TestOperatorUsesStockToolsOverNBD(t *testing.T) {
 	size := p.a.getStatus().Volumes[0].Size
 	directory := t.TempDir()
 	rawPath, qcow2Path := filepath.Join(directory, "raw"), filepath.Join(directory, "qcow2")
-	data := generateData(1, int(size))
+	data := pairtest.GenerateData(1, int(size))
 	clear(data[size/4 : size/2])
 	require.NoError(t, os.WriteFile(rawPath, data, 0o600))
 
@@ -78,9 +79,9 @@ func TestOperatorUsesStockToolsOverNBD(t *testing.T) {
 func TestOtherUsersCannotOpenSocketsOrImages(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, cluster.Options{Volumes: 1})
-	p.a.openNBD("vm00").writeAndFlush(0, generateData(1, mib))
+	p.a.openNBD("vm00").writeAndFlush(0, pairtest.GenerateData(1, mib))
 	var checkedNames []string
-	require.NoError(t, filepath.Walk(p.directory, func(path string, info fs.FileInfo, err error) error {
+	require.NoError(t, filepath.Walk(p.Directory, func(path string, info fs.FileInfo, err error) error {
 		if os.IsNotExist(err) {
 			return nil // A temporary file was renamed.
 		}
@@ -111,7 +112,7 @@ func TestGuestsQueueMoreWritesThanFitInMemory(t *testing.T) {
 			peakPoolBytes[index] = max(peakPoolBytes[index], n.getStatus().PoolUsedBytes)
 		}
 	}
-	result := guests.finish()
+	result := guests.Finish()
 	t.Logf("peak bytes of a and b: pool %d, process %d; %.0f MB/s, %d writes, of which the slowest guest has %d; longest stall %.0f ms",
 		peakPoolBytes, peakProcessBytes, result.WriteBytesPerSecond/1e6, result.Write.Count, result.LeastGuestWrites, result.LongestStallMs)
 	require.Positive(t, peakPoolBytes[0])

@@ -21,7 +21,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/cluster"
 	"twindisk/internal/membership"
-	"twindisk/test/verify/pairtest"
+	"twindisk/test/pairtest"
 )
 
 const nodeA, nodeB = pairtest.A, pairtest.B

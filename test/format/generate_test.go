@@ -11,7 +11,7 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/membership"
-	"twindisk/test/verify/pairtest"
+	"twindisk/test/pairtest"
 )
 
 // The frozen archives depend on these values and on generateBlocks. Never change them.

@@ -14,7 +14,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/cluster"
 	"twindisk/internal/guest/client"
-	"twindisk/test/verify/pairtest"
+	"twindisk/test/pairtest"
 )
 
 // startWriters keeps four overlapping requests from draw in flight on volume, on whichever node serves.

@@ -16,7 +16,7 @@ import (
 	"twindisk/internal/cluster"
 	"twindisk/internal/config"
 	"twindisk/internal/guest/client"
-	"twindisk/test/verify/pairtest"
+	"twindisk/test/pairtest"
 )
 
 func setPeriod(period time.Duration) func(*config.Node) {

@@ -17,7 +17,7 @@ import (
 	"twindisk/internal/divergence"
 	"twindisk/internal/guest/workload"
 	"twindisk/internal/membership"
-	"twindisk/test/verify/pairtest"
+	"twindisk/test/pairtest"
 )
 
 const loadSeed = 7

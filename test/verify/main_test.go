@@ -13,7 +13,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
-	"twindisk/test/verify/pairtest"
+	"twindisk/test/pairtest"
 )
 
 var isFullSize = flag.Bool("full", false, "run at the sizes that docs/verify.md reports")

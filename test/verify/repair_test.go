@@ -14,7 +14,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/config"
 	"twindisk/internal/membership"
-	"twindisk/test/verify/pairtest"
+	"twindisk/test/pairtest"
 )
 
 func requireReadFailure(t *testing.T, p *pairtest.Pair, node membership.Node, index int64) {

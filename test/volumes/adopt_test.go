@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/membership"
-	"twindisk/test/verify/pairtest"
+	"twindisk/test/pairtest"
 )
 
 func requireImage(t *testing.T, p *pairtest.Pair, path string, expected []byte) {

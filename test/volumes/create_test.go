@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/membership"
-	"twindisk/test/verify/pairtest"
+	"twindisk/test/pairtest"
 )
 
 func TestCreateAndDelete(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/membership"
-	"twindisk/test/verify/pairtest"
+	"twindisk/test/pairtest"
 )
 
 var isFullSize = flag.Bool("full", false, "run at the sizes that docs/volumes.md reports")

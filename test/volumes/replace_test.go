@@ -10,7 +10,7 @@ import (
 
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
-	"twindisk/test/verify/pairtest"
+	"twindisk/test/pairtest"
 )
 
 // A named device can be replaced while the metadata, on another disk, stays.

@@ -3,6 +3,7 @@ package pairtest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/admin"
@@ -34,7 +36,8 @@ const (
 // Nodes lists both nodes.
 var Nodes = []membership.Node{A, B}
 
-const waitTimeout = 90 * time.Second
+// WaitTimeout bounds each wait. It allows for a heavily loaded machine. Only TestMain may change it.
+var WaitTimeout = 90 * time.Second
 
 var binaryDirectory string
 
@@ -43,7 +46,7 @@ func RunTests(m *testing.M) {
 	var err error
 	var output []byte
 	if binaryDirectory, err = os.MkdirTemp("", "twindisk-bin"); err == nil {
-		output, err = exec.Command("go", "build", "-o", binaryDirectory, "twindisk/cmd/...").CombinedOutput()
+		output, err = exec.Command("go", "build", "-buildvcs=false", "-o", binaryDirectory, "twindisk/cmd/...").CombinedOutput()
 	}
 	code := 1
 	if err == nil {
@@ -60,35 +63,61 @@ func GetExecutable() string { return filepath.Join(binaryDirectory, "twindisk") 
 
 // Pair is a running pair with its witness, under $TMPDIR. Its methods fail the test on any error.
 type Pair struct {
-	Directory string
-	t         *testing.T
+	Directory, Executable string
+	t                     *testing.T
 }
 
-// Start returns an in-sync pair with sparse volumes vm00, vm01 and so on. It ends with the test.
-func Start(t *testing.T, volumeCount int, volumeSize int64, configure ...func(*config.Node)) *Pair {
-	directory, err := os.MkdirTemp("", "pair") // t.TempDir is too long for socket paths.
+// CreateDirectory replaces t.TempDir, whose paths can be too long for a socket.
+func CreateDirectory(t *testing.T) string {
+	directory, err := os.MkdirTemp("", "pair")
 	require.NoError(t, err)
-	p := &Pair{Directory: directory, t: t}
+	t.Cleanup(func() { assert.NoError(t, os.RemoveAll(directory)) })
+	return directory
+}
+
+// StartCluster returns the first pair of a new cluster, with node a as the primary. It ends with
+// the test. It sets options.Directory, and options.Executable defaults to GetExecutable.
+func StartCluster(t *testing.T, options cluster.Options) *Pair {
+	t.Helper()
+	options.Directory, options.Executable = CreateDirectory(t), cmp.Or(options.Executable, GetExecutable())
+	p := &Pair{Directory: options.Directory, Executable: options.Executable, t: t}
 	t.Cleanup(func() {
-		for _, node := range Nodes {
-			if log, _ := os.ReadFile(p.GetPath(node, "node.log")); t.Failed() {
-				t.Logf("the log of node %s ends with:\n%s", node, log[max(0, len(log)-2500):])
-			}
+		if t.Failed() {
+			p.LogState()
 		}
-		require.NoError(t, cluster.Down(context.Background(), directory))
-		require.NoError(t, os.RemoveAll(directory))
+		assert.NoError(t, cluster.Down(context.Background(), p.Directory))
 	})
-	require.NoError(t, cluster.Up(t.Context(), cluster.Options{
-		Directory: directory, Executable: GetExecutable(), Volumes: volumeCount, VolumeSize: volumeSize,
+	require.NoError(t, cluster.Up(t.Context(), options))
+	return p
+}
+
+// Start returns an in-sync pair with sparse volumes vm00, vm01 and so on, for tests that are not about failure detection.
+func Start(t *testing.T, volumeCount int, volumeSize int64, configure ...func(*config.Node)) *Pair {
+	return StartCluster(t, cluster.Options{
+		Volumes: volumeCount, VolumeSize: volumeSize,
 		Configure: func(node *config.Node) {
-			// These tests are not about failure detection, so a busy machine must not exclude a node.
+			// A busy machine must not exclude a node.
 			node.PeerTimeout, node.TakeoverTimeout, node.DiskTimeout = 2*time.Second, 4*time.Second, 30*time.Second
 			for _, edit := range configure {
 				edit(node)
 			}
 		},
-	}))
-	return p
+	})
+}
+
+// ReadText returns a file's content, or an empty string if it is missing.
+func ReadText(path string) string {
+	content, _ := os.ReadFile(path)
+	return string(content)
+}
+
+// LogState logs each node's status and the end of its log.
+func (p *Pair) LogState() {
+	for _, node := range Nodes {
+		status, lines := p.GetStatus(node), strings.Split(ReadText(p.GetPath(node, "node.log")), "\n")
+		status.Volumes = nil
+		p.t.Logf("node %s: %+v\n%s", node, status, strings.Join(lines[max(0, len(lines)-40):], "\n"))
+	}
 }
 
 // GetPath returns a path in node's directory.
@@ -116,7 +145,7 @@ func (c *Command) AwaitExitCode() int {
 // StartCommand starts `twindisk arguments...` for node.
 func (p *Pair) StartCommand(node membership.Node, arguments ...string) *Command {
 	arguments = append([]string{"--config=" + p.GetPath(node, "node.toml")}, arguments...)
-	command := &Command{Cmd: exec.CommandContext(p.t.Context(), GetExecutable(), arguments...)}
+	command := &Command{Cmd: exec.CommandContext(p.t.Context(), p.Executable, arguments...)}
 	command.Stdout, command.Stderr = &command.Output, &command.ErrorOutput
 	require.NoError(p.t, command.Start())
 	return command
@@ -157,18 +186,22 @@ func (p *Pair) GetService(node membership.Node) admin.Service {
 
 // GetStatus returns node's status, which is empty if it does not answer.
 func (p *Pair) GetStatus(node membership.Node) admin.Status {
-	status, _ := p.GetService(node).GetStatus(p.t.Context())
+	status, _ := p.GetService(node).GetStatus(context.Background()) // Clean-up functions call this too.
 	return status
 }
 
-// WaitUntil polls condition.
+// WaitUntil polls condition for at most WaitTimeout.
+func WaitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(WaitTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "timeout after %v: %s", WaitTimeout, description)
+	}
+}
+
+// WaitUntil is the function of that name for the pair's test.
 func (p *Pair) WaitUntil(description string, condition func() bool) {
 	p.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			p.t.Fatalf("timeout waiting until %s:\na: %.900s\nb: %.900s", description, fmt.Sprintf("%+v", p.GetStatus(A)), fmt.Sprintf("%+v", p.GetStatus(B)))
-		}
-	}
+	WaitUntil(p.t, description, condition)
 }
 
 // AwaitInSync waits until either node could take over, and returns the primary.
@@ -179,7 +212,7 @@ func (p *Pair) AwaitInSync() (primary membership.Node) {
 		if primary = A; b.Serving {
 			primary = B
 		}
-		return a.State == admin.InSync && b.State == admin.InSync && a.Term == b.Term && a.CanFailOver && b.CanFailOver
+		return a.State == admin.InSync && b.State == admin.InSync && a.Term == b.Term && a.CanFailOver && b.CanFailOver && a.Serving != b.Serving
 	})
 	return primary
 }
@@ -193,29 +226,42 @@ func (p *Pair) AwaitDegraded(node membership.Node) {
 	})
 }
 
-// StopNodes sends signal to nodes, and waits for their processes to end.
-func (p *Pair) StopNodes(signal syscall.Signal, nodes ...membership.Node) {
+// ReadPID returns the process ID in a PID file.
+func ReadPID(t *testing.T, path string) int {
+	t.Helper()
+	processID, err := strconv.Atoi(strings.TrimSpace(ReadText(path)))
+	require.NoError(t, err, path)
+	return processID
+}
+
+// StopProcesses sends signal to the processes of pidPaths, and waits for them to end.
+func (p *Pair) StopProcesses(signal syscall.Signal, pidPaths ...string) {
 	var processIDs []int
-	for _, node := range nodes {
-		content, err := os.ReadFile(p.GetPath(node, "node.pid"))
-		require.NoError(p.t, err)
-		processID, err := strconv.Atoi(strings.TrimSpace(string(content)))
-		require.NoError(p.t, err)
-		processIDs = append(processIDs, processID)
+	for _, path := range pidPaths {
+		processIDs = append(processIDs, ReadPID(p.t, path))
 	}
 	for _, processID := range processIDs {
 		require.NoError(p.t, syscall.Kill(processID, signal))
 	}
 	for _, processID := range processIDs {
-		p.WaitUntil("a node has exited", func() bool { return syscall.Kill(processID, 0) != nil })
+		p.WaitUntil("a process has exited", func() bool { return syscall.Kill(processID, 0) != nil })
 	}
+}
+
+// StopNodes sends signal to nodes, and waits for their processes to end.
+func (p *Pair) StopNodes(signal syscall.Signal, nodes ...membership.Node) {
+	var pidPaths []string
+	for _, node := range nodes {
+		pidPaths = append(pidPaths, p.GetPath(node, "node.pid"))
+	}
+	p.StopProcesses(signal, pidPaths...)
 }
 
 // StartNodes starts stopped nodes, and waits until they answer.
 func (p *Pair) StartNodes(nodes ...membership.Node) {
 	p.t.Helper()
 	for _, node := range nodes {
-		_, err := cluster.StartNode(GetExecutable(), p.GetPath(node, "node.toml"))
+		_, err := cluster.StartNode(p.Executable, p.GetPath(node, "node.toml"))
 		require.NoError(p.t, err)
 	}
 	for _, node := range nodes {

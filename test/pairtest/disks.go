@@ -2,19 +2,15 @@ package pairtest
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"strconv"
 	"syscall"
 
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/bufferpool"
-	"twindisk/internal/guest"
 	"twindisk/internal/guest/client"
 	"twindisk/internal/membership"
 )
@@ -95,24 +91,4 @@ func (p *Pair) RequireContent(node membership.Node, volume string, offset int64,
 	data, err := p.ReadVolume(node, volume, offset, len(expected))
 	require.NoError(p.t, err)
 	require.True(p.t, bytes.Equal(expected, data), "volume %s on node %s has wrong content within %d bytes at offset %d", volume, node, len(expected), offset)
-}
-
-// StartLoad runs the peak profile on the first volumeCount volumes of node a, and follows
-// failovers. stop ends it, and requires that no request failed and no read was wrong.
-func (p *Pair) StartLoad(volumeCount int, flags ...string) (stop func() guest.Result) {
-	command := exec.CommandContext(p.t.Context(), filepath.Join(binaryDirectory, "twindisk-guest"), append([]string{
-		"--node-dir", p.GetPath(A, ""), "--failover-dir", p.GetPath(B, ""), "--reconnect", "--volumes", strconv.Itoa(volumeCount),
-		"--profile", "peak", "--wait", "sleep", "--threads", "1", "--warmup", "0s", "--duration", "1h", "--json", "--quiet",
-	}, flags...)...)
-	var output, errorOutput bytes.Buffer
-	command.Stdout, command.Stderr = &output, &errorOutput
-	require.NoError(p.t, command.Start())
-	p.WaitUntil("the guests are attached", func() bool { return p.GetStatus(A).Volumes[volumeCount-1].Attached })
-	return func() (result guest.Result) {
-		require.NoError(p.t, command.Process.Signal(os.Interrupt))
-		require.NoError(p.t, command.Wait(), "%s%s", &output, &errorOutput)
-		require.NoError(p.t, json.Unmarshal(output.Bytes(), &result))
-		require.Positive(p.t, result.Write.Count)
-		return result
-	}
 }

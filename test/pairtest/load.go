@@ -1,0 +1,79 @@
+package pairtest
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/guest"
+	"twindisk/internal/membership"
+)
+
+// Load is a running twindisk-guest.
+type Load struct {
+	t            *testing.T
+	command      *exec.Cmd
+	output       bytes.Buffer
+	progressPath string
+}
+
+// StartGuests runs `peak`, or what flags select, on the first volumeCount volumes of node.
+func (p *Pair) StartGuests(node membership.Node, volumeCount int, flags ...string) *Load {
+	p.t.Helper()
+	l := &Load{t: p.t, progressPath: filepath.Join(p.t.TempDir(), "progress")}
+	progress, err := os.Create(l.progressPath)
+	require.NoError(p.t, err)
+	defer progress.Close()
+	l.command = exec.CommandContext(p.t.Context(), filepath.Join(binaryDirectory, "twindisk-guest"), append([]string{
+		"--node-dir", p.GetPath(node, ""), "--volumes", strconv.Itoa(volumeCount),
+		"--json", "--duration", "1h", "--warmup", "0s", "--wait", "sleep", "--threads", "1",
+	}, flags...)...)
+	l.command.Stdout, l.command.Stderr = &l.output, progress
+	l.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	require.NoError(p.t, l.command.Start())
+	p.t.Cleanup(func() { _ = l.command.Wait() }) // The end of the test's context kills it.
+	return l
+}
+
+// WaitForSeconds waits for count more lines of progress.
+func (l *Load) WaitForSeconds(count int) {
+	l.t.Helper()
+	countLines := func() int { return strings.Count(ReadText(l.progressPath), "writes/s") }
+	expectedCount := countLines() + count
+	WaitUntil(l.t, "twindisk-guest reports progress", func() bool { return countLines() >= expectedCount })
+}
+
+// Finish ends the load, and requires that every guest made progress and read back
+// all that it wrote, with no I/O error and no wrong read.
+func (l *Load) Finish() guest.Result {
+	l.t.Helper()
+	result := l.stop(syscall.SIGUSR1)
+	require.Positive(l.t, result.LeastGuestWrites)
+	require.Positive(l.t, result.ReadBackBytes)
+	return result
+}
+
+func (l *Load) stop(signal os.Signal) (result guest.Result) {
+	l.t.Helper()
+	require.NoError(l.t, l.command.Process.Signal(signal))
+	require.NoError(l.t, l.command.Wait(), "%s%s", ReadText(l.progressPath), &l.output)
+	require.NoError(l.t, json.Unmarshal(l.output.Bytes(), &result))
+	require.Positive(l.t, result.Write.Count)
+	return result
+}
+
+// StartLoad starts guests on node a that follow failovers. stop ends them without a
+// read-back, and requires that no request failed and no read was wrong.
+func (p *Pair) StartLoad(volumeCount int, flags ...string) (stop func() guest.Result) {
+	l := p.StartGuests(A, volumeCount, append([]string{"--failover-dir", p.GetPath(B, ""), "--reconnect", "--quiet"}, flags...)...)
+	p.WaitUntil("the guests are attached", func() bool { return p.GetStatus(A).Volumes[volumeCount-1].Attached })
+	return func() guest.Result { return l.stop(os.Interrupt) }
+}
