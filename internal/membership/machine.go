@@ -41,6 +41,8 @@ type State struct {
 	Inconsistent bool `json:"inconsistent"`
 	// IsOld means that the disk lacks writes which it had reported as durable, so no bitmap describes it.
 	IsOld bool `json:"is_old"`
+	// IsOldAfterRestart means that the node writes to an image which a restart would not open.
+	IsOldAfterRestart bool `json:"is_old_after_restart,omitzero"`
 	// Diverged means that the disk may hold writes which the primary lacks, because that was
 	// forcibly promoted or has served alone too.
 	Diverged bool `json:"diverged"`
@@ -116,7 +118,12 @@ const (
 // New returns the machine of a node that has just started from state.
 func New(config Config, state State, now time.Duration) *Machine {
 	view := witnessView{swapAttempted: true, reportCounts: state.ReportCounts}
-	return &Machine{config: config, state: state, stored: state, contactAt: now, leasedAt: now, witness: view}
+	m := &Machine{config: config, state: state, stored: state, contactAt: now, leasedAt: now, witness: view}
+	if state.IsOldAfterRestart {
+		m.MarkOld()
+		m.state.IsOldAfterRestart = false
+	}
+	return m
 }
 
 // GetState returns the state that must be durable before the node acts on it.
@@ -211,6 +218,9 @@ func (m *Machine) MarkOld() {
 	m.FailDisk()
 	m.state.Inconsistent, m.state.IsOld = true, true
 }
+
+// SetOldAfterRestart reports whether the next process will lack data that this one holds.
+func (m *Machine) SetOldAfterRestart(isOld bool) { m.state.IsOldAfterRestart = isOld }
 
 // checkAge marks the disk as old if someone knows of a later checkpoint on it.
 func (m *Machine) checkAge(known Checkpoint) {

@@ -128,6 +128,7 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 		PeerTimeout: settings.PeerTimeout, TakeoverTimeout: settings.TakeoverTimeout, IOHoldTimeout: settings.IOHoldTimeout, DiskTimeout: settings.DiskTimeout,
 		RequiresPeer: settings.DegradedWrites != config.AllowDegradedWrites, VerifyPeriod: settings.VerifyPeriod, VerifyRate: int64(settings.VerifyRate),
 		Checksums: checksum.NewCache(int64(settings.ChecksumCacheSize)), Logger: n.logger, Random: rand.New(rand.NewChaCha8(seed)), WallClock: time.Now,
+		Stat: os.Stat,
 	}
 	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {

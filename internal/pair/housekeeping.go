@@ -27,6 +27,7 @@ func (p *Pair) runHousekeeping(t *task.Task) {
 			continue
 		}
 		stateAt = p.Now()
+		p.checkImageLinks(t)
 		isIntentDue := stateAt > intentAt+cmp.Or(p.options.IntentInterval, defaultIntentInterval)
 		if isIntentDue {
 			intentAt = stateAt

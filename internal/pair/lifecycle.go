@@ -221,6 +221,7 @@ func (p *Pair) Stop(t *task.Task) error {
 	if err == nil {
 		p.machine.SealForShutdown()
 	}
+	p.checkImageLinks(t)
 	p.machine.ReachCheckpoint(p.machine.GetState().Checkpoint + 1) // Also stores the verify cursor.
 	err = errors.Join(err, p.awaitStored(t), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
 	p.awaitReports(t)

@@ -7,6 +7,7 @@
 package pair
 
 import (
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -45,9 +46,11 @@ type Options struct {
 	Executor    eventloop.Executor
 	NewExecutor func() (executor eventloop.Executor, stop func(), err error)
 	Files       store.FileSystem
-	Network     transport.Network
-	Witness     membership.Witness
-	Frontend    Frontend
+	// Stat, unless it is nil, lets the node notice an open image that is removed or replaced.
+	Stat     func(path string) (fs.FileInfo, error)
+	Network  transport.Network
+	Witness  membership.Witness
+	Frontend Frontend
 	// Pool and ReadPool come from CreatePools.
 	Pool, ReadPool *bufferpool.Pool
 	Checksums      *checksum.Cache

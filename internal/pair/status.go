@@ -36,6 +36,12 @@ func (p *Pair) GetStatus() admin.Status {
 	if p.diskStall > p.options.DiskTimeout {
 		status.Problems = append(status.Problems, fmt.Sprintf("a disk operation has been pending for %v: check the disk", p.diskStall.Round(time.Second)))
 	}
+	for _, v := range p.volumes {
+		if v.isUnlinked {
+			status.Problems = append(status.Problems, fmt.Sprintf(
+				"%s was removed or replaced, and a restart loses its content: move it back, or restart this node once its peer is in sync", p.getPaths(v.entry).Image))
+		}
+	}
 	status.CanFailOver = len(status.Problems) == 0
 	status.Divergences, status.UnrepairedDivergences = p.log.Count()
 	for _, pool := range p.options.ListPools() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -33,6 +34,9 @@ type volume struct {
 	// isInitializing means that a task fills the range above the entry's ReadySize.
 	isInitializing bool
 	compared       comparedPrefix
+	// imageInfo identifies the open image, and isUnlinked means that its path no longer leads to it.
+	imageInfo  fs.FileInfo
+	isUnlinked bool
 }
 
 // getOrigin returns the node whose image an unfinished adoption must keep, whichever
@@ -117,6 +121,9 @@ func (p *Pair) loadVolume(t *task.Task, entry metadata.CatalogEntry, load func(t
 	v.KeepsAllocated = entry.Provisioning == admin.Thick
 	err = p.runOnVolume(t, v, func(t *task.Task) error {
 		imageSize, err := v.OpenFiles(t, entry.Paths[p.options.Self] == "")
+		if err == nil && p.options.Stat != nil {
+			v.imageInfo, err = p.statImage(t, entry)
+		}
 		if err != nil {
 			return err
 		}

@@ -2,7 +2,9 @@ package volumes
 
 import (
 	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -76,4 +78,21 @@ func TestRestoredDeviceIsResyncedBeforeItCounts(t *testing.T) {
 			require.Equal(t, divergence.OldDisk, p.ListReports(primary)[0].Cause)
 		})
 	}
+}
+
+// The node goes on writing to the open file, so the file at the path falls behind.
+func TestImageReplacedByRenameIsReportedAndResynced(t *testing.T) {
+	t.Parallel()
+	p := pairtest.Start(t, 1, imageSize)
+	path := p.GetImagePath(nodeB, "vm00")
+	require.NoError(t, os.WriteFile(path+".new", make([]byte, imageSize), 0o600))
+	require.NoError(t, os.Rename(path+".new", path))
+	p.WriteVolume(nodeA, "vm00", 0, pairtest.GenerateData(1, 1<<20))
+	p.WaitUntil("status names the image", func() bool {
+		return strings.Contains(strings.Join(p.GetStatus(nodeB).Problems, "\n"), path+" was removed or replaced")
+	})
+	p.RestartNodes(syscall.SIGTERM, nodeB)
+	p.RequireIdentical("vm00")
+	p.RestartNodes(syscall.SIGTERM, nodeB)
+	require.Less(t, p.GetStatus(nodeA).Resync.TotalBytes, int64(imageSize), "the disk still counts as old")
 }

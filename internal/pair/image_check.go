@@ -1,13 +1,19 @@
 package pair
 
 import (
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+
 	"twindisk/internal/membership"
+	"twindisk/internal/metadata"
 	"twindisk/internal/task"
 	"twindisk/internal/wire"
 )
 
-// This file detects a named image that was restored without the metadata, which may be on
-// another disk. A crash loses the checksums of a node's latest writes, so its peer supplies them.
+// This file detects an image that was changed without its metadata. A crash loses the
+// checksums of a node's latest writes, so its peer supplies them as probes.
 
 // listProbes returns the probes for the target's named images, if this node is the source of a partial
 // resync. A source that has lost track of writes cannot tell which blocks the target must hold.
@@ -45,4 +51,27 @@ func (p *Pair) forEachNamedImage(t *task.Task, node membership.Node, body func(t
 		}
 		return body(t, v)
 	})
+}
+
+func (p *Pair) statImage(t *task.Task, entry metadata.CatalogEntry) (info fs.FileInfo, err error) {
+	err = t.Offload(func() (err error) {
+		info, err = p.options.Stat(p.getPaths(entry).Image)
+		return err
+	})
+	return info, err
+}
+
+// checkImageLinks notices image files that were removed, or replaced by a rename, while they are open.
+// The node carries on with the open file, which may be the only copy. A restart loses it.
+func (p *Pair) checkImageLinks(t *task.Task) {
+	for _, v := range p.listVolumes() {
+		if v.imageInfo == nil || !v.imageInfo.Mode().IsRegular() {
+			continue
+		}
+		info, err := p.statImage(t, v.entry)
+		v.isUnlinked = errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(info, v.imageInfo)
+	}
+	// Stop closes the volumes only after its own check, which a slower one must not undo.
+	isOld := p.stopping && p.machine.GetState().IsOldAfterRestart
+	p.machine.SetOldAfterRestart(isOld || slices.ContainsFunc(p.volumes, func(v *volume) bool { return v.isUnlinked }))
 }
