@@ -69,7 +69,7 @@ func (p *Pair) prepareSession(t *task.Task, s *session, catalog metadata.Catalog
 	case s.err != nil:
 		return s.err
 	case !s.plan.Resync:
-		err = p.applyCatalog(t, catalog, replication.Erased)
+		err = p.applyCatalog(t, catalog, replication.Erased, false)
 	case p.isSource(s):
 		err = p.becomeSource(t, s)
 	default:
@@ -113,7 +113,8 @@ func (p *Pair) becomeTarget(t *task.Task, s *session, catalog metadata.Catalog, 
 	if s.err != nil {
 		return s.err
 	}
-	if err := p.applyCatalog(t, catalog, replication.Outdated); err != nil {
+	// Only on a new or old disk can an unlisted image be an earlier copy of the volume.
+	if err := p.applyCatalog(t, catalog, replication.Outdated, s.plan.TargetIsNew || s.plan.TargetIsOld); err != nil {
 		return err
 	}
 	return p.checkProbes(t, probes)

@@ -63,7 +63,7 @@ func (f *fixture) runTask(body func(t *task.Task) error) {
 
 func (f *fixture) createVolume(id uint64, name string) {
 	entry := metadata.CatalogEntry{ID: id, VolumeSpec: admin.VolumeSpec{Name: name, Size: 1 << 20, Provisioning: admin.Sparse}}
-	f.runTask(func(t *task.Task) error { return f.pair.createVolume(t, entry, replication.Erased) })
+	f.runTask(func(t *task.Task) error { return f.pair.createVolume(t, entry, replication.Erased, false) })
 }
 
 // setDiskDelay applies to the operations that are submitted from now on.

@@ -65,7 +65,7 @@ func (p *Pair) handleCallLocked(t *task.Task, s *session, request *wire.Request,
 		}
 		return err
 	case wire.ApplyCatalog:
-		return p.applyCatalog(t, request.Catalog, replication.Erased)
+		return p.applyCatalog(t, request.Catalog, replication.Erased, false)
 	case wire.GetDifferences:
 		v := p.findVolume(request.VolumeID)
 		if v == nil {

@@ -150,7 +150,7 @@ func (p *Pair) commitCatalog(t *task.Task, change func() (metadata.Catalog, erro
 }
 
 func (p *Pair) applyEverywhere(t *task.Task, catalog metadata.Catalog) error {
-	if err := p.applyCatalog(t, catalog, replication.Erased); err != nil {
+	if err := p.applyCatalog(t, catalog, replication.Erased, false); err != nil {
 		return err
 	}
 	s := p.session

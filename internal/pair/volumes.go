@@ -204,8 +204,9 @@ func (p *Pair) storeCatalog(t *task.Task, catalog metadata.Catalog) error {
 
 // applyCatalog deletes, creates and resizes local volumes to match catalog. Files
 // exist before the stored catalog lists them, and are removed after it stops to.
-// content says whether new space is to be erased or will be resynced.
-func (p *Pair) applyCatalog(t *task.Task, catalog metadata.Catalog, content replication.Content) error {
+// content says whether new space is to be erased or will be resynced. Only with
+// mayOverwrite does a new volume take over an image that holds data.
+func (p *Pair) applyCatalog(t *task.Task, catalog metadata.Catalog, content replication.Content, mayOverwrite bool) error {
 	if err := catalog.Validate(); err != nil {
 		return err
 	}
@@ -219,7 +220,7 @@ func (p *Pair) applyCatalog(t *task.Task, catalog metadata.Catalog, content repl
 	for _, entry := range catalog.Volumes {
 		var err error
 		if v := p.findVolume(entry.ID); v == nil {
-			err = p.createVolume(t, entry, content)
+			err = p.createVolume(t, entry, content, mayOverwrite)
 		} else if v.entry != entry {
 			err = p.updateVolume(t, v, entry)
 		}
@@ -260,7 +261,7 @@ func (p *Pair) finishDeletion(t *task.Task) {
 
 // requireNoData keeps a new volume from erasing an image that is already in the data directory.
 func (p *Pair) requireNoData(t *task.Task, v *volume, imageSize int64) error {
-	if v.entry.Provisioning == admin.Adopted || v.entry.Paths[p.options.Self] != "" || imageSize == 0 {
+	if v.entry.Provisioning == admin.Adopted || v.entry.Paths[p.options.Self] != "" {
 		return nil
 	}
 	hasData, err := v.HasData(t, imageSize)
@@ -270,12 +271,18 @@ func (p *Pair) requireNoData(t *task.Task, v *volume, imageSize int64) error {
 	return err
 }
 
-func (p *Pair) createVolume(t *task.Task, entry metadata.CatalogEntry, content replication.Content) error {
+func (p *Pair) createVolume(t *task.Task, entry metadata.CatalogEntry, content replication.Content, mayOverwrite bool) error {
 	if content == replication.Erased && entry.Provisioning != admin.Sparse {
 		content = replication.Foreign // Its initialization writes or compares every block.
 	}
+	var isOwnImage bool
 	v, err := p.loadVolume(t, entry, func(t *task.Task, v *volume, imageSize int64) error {
-		if content != replication.Outdated {
+		// A crash during an earlier attempt leaves the state file, and an image that may be allocated.
+		isOwnImage = imageSize == 0 || entry.Provisioning != admin.Adopted && t.Offload(func() error {
+			_, err := p.options.Files.ReadFile(p.getPaths(entry).State)
+			return err
+		}) == nil
+		if !isOwnImage && !mayOverwrite {
 			if err := p.requireNoData(t, v, imageSize); err != nil {
 				return err
 			}
@@ -292,7 +299,7 @@ func (p *Pair) createVolume(t *task.Task, entry metadata.CatalogEntry, content r
 		}
 	}
 	if err != nil {
-		return errors.Join(err, p.removeFiles(t, entry, false))
+		return errors.Join(err, p.removeFiles(t, entry, isOwnImage))
 	}
 	if len(p.volumes) == 0 {
 		p.verify.cursor = metadata.VerifyCursor{CycleStart: p.options.WallClock().UTC().Round(0)}

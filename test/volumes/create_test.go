@@ -252,3 +252,20 @@ func TestManyVolumes(t *testing.T) {
 	logDuration("verify run", func() { requireClean(t, p) })
 	require.Len(t, p.GetStatus(nodeB).Volumes, count)
 }
+
+func TestResyncKeepsUnrelatedImageOfAbsentPeer(t *testing.T) {
+	t.Parallel()
+	p := pairtest.Start(t, 1, imageSize)
+	p.StopNodes(syscall.SIGTERM, nodeB)
+	p.AwaitDegraded(nodeA)
+	path, data := p.GetImagePath(nodeB, "staged"), pairtest.GenerateData(1, imageSize)
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	p.RunCommand(nodeA, 0, "volume", "create", "staged", "--size", "16M", "--sparse")
+	p.StartNodes(nodeB)
+	p.WaitUntil("status names the image", func() bool {
+		return strings.Contains(strings.Join(p.GetStatus(nodeA).Problems, "\n"), path+" exists and holds data")
+	})
+	requireImage(t, p, path, data)
+	require.NoError(t, os.Remove(path))
+	requireClean(t, p)
+}
