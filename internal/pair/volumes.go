@@ -278,7 +278,7 @@ func (p *Pair) createVolume(t *task.Task, entry metadata.CatalogEntry, content r
 	var isOwnImage bool
 	v, err := p.loadVolume(t, entry, func(t *task.Task, v *volume, imageSize int64) error {
 		// A crash during an earlier attempt leaves the state file, and an image that may be allocated.
-		isOwnImage = imageSize == 0 || entry.Provisioning != admin.Adopted && t.Offload(func() error {
+		isOwnImage = imageSize == 0 || !mayOverwrite && entry.Provisioning != admin.Adopted && t.Offload(func() error {
 			_, err := p.options.Files.ReadFile(p.getPaths(entry).State)
 			return err
 		}) == nil
@@ -299,7 +299,8 @@ func (p *Pair) createVolume(t *task.Task, entry metadata.CatalogEntry, content r
 		}
 	}
 	if err != nil {
-		return errors.Join(err, p.removeFiles(t, entry, isOwnImage))
+		// Only a resync target has allocated its image by now.
+		return errors.Join(err, p.removeFiles(t, entry, isOwnImage && content == replication.Outdated))
 	}
 	if len(p.volumes) == 0 {
 		p.verify.cursor = metadata.VerifyCursor{CycleStart: p.options.WallClock().UTC().Round(0)}
