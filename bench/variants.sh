@@ -31,7 +31,9 @@ if [[ ${1:-} == build ]]; then
     internal/replication/read.go 's/if v.table.Lookup(&op.lookup)/if true/; s/isGood = isGood && /isGood = isGood || /'
   # With the smallest cache, nearly every lookup reads the table and every update soon writes it, as from a cold start.
   build_variant small-cache internal/config/node.go 's/ChecksumCacheSize: 128/ChecksumCacheSize: 1/'
-  build_variant no-receipt internal/replication/primary.go 's/ && (op.received || !op.changesData())//'
+  # A primary that writes without a receipt may hold writes that its peer never heard of, so a rejoin compares its intent regions.
+  build_variant no-receipt internal/replication/primary.go 's/ && (op.received || !op.changesData())//' \
+    internal/pair/establish.go 's/isSource && p.knowsDifferences/false/'
   exit
 fi
 

@@ -80,6 +80,15 @@ func (a *Account) Release(claim *Claim) {
 // IsIdle reports that the account neither holds nor awaits a buffer.
 func (a *Account) IsIdle() bool { return a.usedBytes == 0 && !a.awaitsPool }
 
+// IsDominant reports that the account holds at least minBytes, and more than a third of the pool's bytes in use.
+func (a *Account) IsDominant(minBytes int) bool {
+	if a.usedBytes < minBytes {
+		return false
+	}
+	poolBytes, _ := a.pool.GetUsage()
+	return 3*int64(a.usedBytes) > poolBytes
+}
+
 func (a *Account) tryGrant(claim *Claim) bool {
 	if a.awaitsPool || a.usedBytes+claim.getCost() > accountQuota {
 		return false

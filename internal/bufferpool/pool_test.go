@@ -103,3 +103,14 @@ func TestAllocateAligned(t *testing.T) {
 		require.True(t, isAligned(buffer) && len(buffer) == size)
 	}
 }
+
+func TestDominantAccountHoldsOverAThirdOfTheBytesInUse(t *testing.T) {
+	_, process, pool := newTestPool(t, 0, 16<<20)
+	account, other := pool.NewAccount(process.NewExecutor()), pool.NewAccount(process.NewExecutor())
+	require.True(t, account.Acquire(&Claim{Size: block.Size}))
+	require.True(t, other.Acquire(&Claim{Size: block.Size}))
+	require.True(t, account.IsDominant(block.Size))
+	require.False(t, account.IsDominant(block.Size+1))
+	require.True(t, other.Acquire(&Claim{Size: block.Size}))
+	require.False(t, account.IsDominant(block.Size))
+}

@@ -36,6 +36,9 @@ func (g *Group) NewLoop() (*Loop, error) {
 	return &Loop{group: g}, nil
 }
 
+// NewSibling starts a loop in the same group. Once its watchers are closed, it needs no Close.
+func (l *Loop) NewSibling() *Loop { return &Loop{group: l.group} }
+
 // Close stops the loop after the callbacks already posted. Later posts are dropped.
 func (l *Loop) Close() {
 	l.group.mutex.Lock()

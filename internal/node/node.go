@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"time"
@@ -173,6 +174,7 @@ func (n *node) listenForPeer() (transport.Network, error) {
 		return nil, err
 	}
 	network, err := transport.Listen(transport.Options{
+		DialsLanes:    runtime.GOMAXPROCS(0) >= 2*transport.LaneCount,
 		ListenAddress: settings.ListenAddress, PeerAddress: settings.PeerAddress,
 		ServerTLS: serverTLS, ClientTLS: clientTLS, Plaintext: settings.Plaintext, Logger: n.logger,
 	})

@@ -14,6 +14,11 @@ import (
 // receives, so that a saturated volume delays neither replies nor other volumes for long.
 const turnBudget = 128 << 10
 
+// A payload of at least minLanePayload takes a lane while its volume has minLaneBacklog bytes in
+// flight and dominates the node's traffic. That spreads one volume over several cores. Otherwise the
+// change of cores would only add latency and cache misses. journal/large-writes.md has the measurements.
+const minLanePayload, minLaneBacklog = 32 << 10, 512 << 10
+
 // link carries one volume's frames. Flow control is TCP's own: the secondary stops
 // reading while the volume has no free buffer, which delays no other volume.
 type link struct {
@@ -111,8 +116,16 @@ func (l *link) send(header wire.Header, payload []byte) {
 }
 
 func (l *link) write(header *wire.Header, payload []byte) {
+	header.Lane = 0
+	if header.Type == wire.Write && len(payload) >= minLanePayload && l.volume.account.IsDominant(minLaneBacklog) {
+		header.Lane = uint8(l.stream.SelectLane())
+	}
 	header.Encode(&l.output, l.volume.id)
 	l.stream.Write(l.output[:])
+	if header.Lane != 0 {
+		l.stream.WriteLane(int(header.Lane), payload)
+		return
+	}
 	if len(payload) > 0 {
 		l.stream.Write(payload)
 	}
@@ -145,7 +158,7 @@ func (l *link) receive() {
 		switch {
 		case len(l.missing) > 0:
 			var count int
-			if count, err = l.stream.Read(l.missing); count == 0 && err == nil {
+			if count, err = l.readMissing(); count == 0 && err == nil {
 				return
 			}
 			l.missing, budget = l.missing[count:], budget-count
@@ -164,6 +177,13 @@ func (l *link) receive() {
 			l.fail(err)
 		}
 	}
+}
+
+func (l *link) readMissing() (int, error) {
+	if l.op != nil && l.header.Lane != 0 {
+		return l.stream.ReadLane(int(l.header.Lane), l.missing)
+	}
+	return l.stream.Read(l.missing)
 }
 
 func (l *link) handleHeader() error {

@@ -40,11 +40,14 @@ type handshake struct {
 	carrier *recordCarrier
 	// session is nil once the connection has switched to plaintext.
 	session *tls.Conn
+	// streamID is 0 unless the connection can have lanes.
+	streamID uint64
+	isLane   bool
 }
 
 // establish runs exchange within handshakeTimeout, then removes tcp from Go's network
 // poller. It always closes tcp. Package net has already set TCP_NODELAY.
-func establish(ctx context.Context, tcp *net.TCPConn, exchange func(*handshake) error) (*tcpConnection, error) {
+func (n *TCPNetwork) establish(ctx context.Context, tcp *net.TCPConn, exchange func(*handshake) error) (*tcpConnection, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	// The cancellation above closes tcp after a failure, too.
@@ -61,7 +64,7 @@ func establish(ctx context.Context, tcp *net.TCPConn, exchange func(*handshake) 
 	if err != nil {
 		return nil, err
 	}
-	return &tcpConnection{fd: fd, handshake: h}, nil
+	return &tcpConnection{fd: fd, handshake: h, network: n}, nil
 }
 
 func (h *handshake) runClient(config *tls.Config, local hello) error {
@@ -76,6 +79,7 @@ func (h *handshake) runClient(config *tls.Config, local hello) error {
 	if err := local.checkPeer(peer); err != nil {
 		return err
 	}
+	h.streamID = deriveStreamID(h.session.ConnectionState())
 	if !local.Plaintext || local.Greeting.Volume == 0 {
 		return nil
 	}
@@ -92,7 +96,9 @@ func (h *handshake) runServer(config *tls.Config, local hello) (Greeting, error)
 	if err := binary.Read(h.session, binary.BigEndian, &peer); err != nil {
 		return Greeting{}, err
 	}
-	if len(h.session.ConnectionState().PeerCertificates) == 0 {
+	state := h.session.ConnectionState()
+	h.streamID, h.isLane = deriveStreamID(state), state.NegotiatedProtocol == laneProtocol
+	if len(state.PeerCertificates) == 0 {
 		return Greeting{}, errors.New("the peer presented no certificate")
 	}
 	// The reply precedes the check, so that both nodes report a mismatch.

@@ -38,6 +38,8 @@ type Options struct {
 	// Plaintext leaves data connections unencrypted after mutual authentication.
 	// Both nodes must have the same setting.
 	Plaintext bool
+	// DialsLanes lets a Stream send on lanes, which gains only with idle CPUs. Lanes are accepted in any case.
+	DialsLanes bool
 	// Logger receives the reasons for rejected connections; nil selects slog.Default.
 	Logger *slog.Logger
 }
@@ -49,6 +51,8 @@ type TCPNetwork struct {
 	listener  *net.TCPListener
 	pending   connlimit.Set
 	dialSlots chan struct{}
+	// streams maps the ID of each open stream that accepts lanes to its *stripedStream.
+	streams sync.Map
 	// rejectionLog keeps a connection flood from becoming a log flood.
 	rejectionLog rate.Sometimes
 
@@ -63,6 +67,7 @@ func Listen(options Options) (*TCPNetwork, error) {
 		return nil, errors.New("ServerTLS and ClientTLS are required, also with Plaintext")
 	}
 	options.ServerTLS, options.ClientTLS = tuneTLS(options.ServerTLS), tuneTLS(options.ClientTLS)
+	options.ServerTLS.NextProtos = []string{streamProtocol, laneProtocol}
 	if options.ClientTLS.ServerName == "" {
 		options.ClientTLS.ServerName, _, _ = net.SplitHostPort(options.PeerAddress) // Dial reports an invalid address.
 	}
@@ -113,7 +118,7 @@ func (n *TCPNetwork) Close() {
 // Dial implements Network.
 func (n *TCPNetwork) Dial(greeting Greeting, done func(Connection, error)) {
 	go func() {
-		connection, err := n.dial(greeting)
+		connection, err := n.dial(greeting, streamProtocol)
 		if err != nil {
 			done(nil, fmt.Errorf("connect to peer %s: %w", n.options.PeerAddress, err))
 			return
@@ -122,7 +127,7 @@ func (n *TCPNetwork) Dial(greeting Greeting, done func(Connection, error)) {
 	}()
 }
 
-func (n *TCPNetwork) dial(greeting Greeting) (*tcpConnection, error) {
+func (n *TCPNetwork) dial(greeting Greeting, protocol string) (*tcpConnection, error) {
 	ctx, cancel := context.WithTimeout(n.lifetime, dialTimeout)
 	defer cancel()
 	if greeting.Volume != 0 {
@@ -142,8 +147,10 @@ func (n *TCPNetwork) dial(greeting Greeting) (*tcpConnection, error) {
 		return nil, err
 	}
 	tcp, _ := raw.(*net.TCPConn)
-	return establish(ctx, tcp, func(h *handshake) error {
-		return h.runClient(n.options.ClientTLS, hello{ProtocolVersion, n.options.Plaintext, greeting})
+	config := n.options.ClientTLS.Clone()
+	config.NextProtos = []string{protocol}
+	return n.establish(ctx, tcp, func(h *handshake) error {
+		return h.runClient(config, hello{ProtocolVersion, n.options.Plaintext, greeting})
 	})
 }
 
@@ -159,14 +166,17 @@ func (n *TCPNetwork) Accept(receive func(Greeting, Connection)) {
 
 func (n *TCPNetwork) authenticate(tcp *net.TCPConn, receive func(Greeting, Connection)) {
 	var greeting Greeting
-	connection, err := establish(n.lifetime, tcp, func(h *handshake) (err error) {
+	connection, err := n.establish(n.lifetime, tcp, func(h *handshake) (err error) {
 		defer n.pending.Remove(tcp)
 		greeting, err = h.runServer(n.options.ServerTLS, hello{Version: ProtocolVersion, Plaintext: n.options.Plaintext})
 		return err
 	})
-	if err == nil {
+	switch {
+	case err == nil && connection.isLane:
+		n.acceptLane(greeting, connection)
+	case err == nil:
 		receive(greeting, connection)
-	} else if n.lifetime.Err() == nil {
+	case n.lifetime.Err() == nil:
 		n.rejectionLog.Do(func() {
 			n.options.Logger.Warn("rejected a replication connection", "remote", tcp.RemoteAddr(), "error", err)
 		})

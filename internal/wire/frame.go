@@ -85,6 +85,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type Header struct {
 	Type  Type
 	Flags Flags
+	// Lane is the transport lane that carries the payload of a Write. With 0, the payload follows the header.
+	Lane uint8
 	// Sequence numbers the volume's requests. A reply repeats its request's.
 	Sequence      uint64
 	Blocks        rangeset.Range
@@ -95,7 +97,7 @@ type Header struct {
 
 // Encode writes the header, with a digest that also covers volumeID.
 func (h *Header) Encode(buffer *[HeaderSize]byte, volumeID uint64) {
-	binary.LittleEndian.PutUint32(buffer[0:], uint32(h.Type)|uint32(h.Flags)<<8)
+	binary.LittleEndian.PutUint32(buffer[0:], uint32(h.Type)|uint32(h.Flags)<<8|uint32(h.Lane)<<16)
 	binary.LittleEndian.PutUint32(buffer[4:], uint32(h.PayloadLength))
 	binary.LittleEndian.PutUint64(buffer[8:], h.Sequence)
 	binary.LittleEndian.PutUint32(buffer[16:], uint32(h.Blocks.First))
@@ -113,6 +115,7 @@ func (h *Header) Decode(buffer *[HeaderSize]byte, volumeID uint64) error {
 	*h = Header{
 		Type:          Type(buffer[0]),
 		Flags:         Flags(buffer[1]),
+		Lane:          buffer[2],
 		PayloadLength: int(binary.LittleEndian.Uint32(buffer[4:])),
 		Sequence:      binary.LittleEndian.Uint64(buffer[8:]),
 		Blocks: rangeset.Range{
@@ -131,6 +134,9 @@ func (h *Header) Decode(buffer *[HeaderSize]byte, volumeID uint64) error {
 func (h *Header) isWellFormed() bool {
 	count := int(h.Blocks.Count)
 	isChunk := count > 0 && count <= MaxBlockCount
+	if h.Lane != 0 && h.Type != Write {
+		return false
+	}
 	switch h.Type {
 	case Write:
 		return isChunk && h.PayloadLength == count*block.Size

@@ -17,7 +17,7 @@ import (
 
 const volumeID = 0x1234_5678_9abc_def1
 
-var writeHeader = Header{Type: Write, Flags: FUA, Sequence: 7, Blocks: rangeset.Range{First: 1<<32 - 9, Count: 2}, PayloadLength: 2 * block.Size, PayloadDigest: 3}
+var writeHeader = Header{Type: Write, Flags: FUA, Lane: 2, Sequence: 7, Blocks: rangeset.Range{First: 1<<32 - 9, Count: 2}, PayloadLength: 2 * block.Size, PayloadDigest: 3}
 
 func TestHeaderDetectsEveryBitFlipAndAnotherVolume(t *testing.T) {
 	var buffer [HeaderSize]byte
@@ -31,6 +31,13 @@ func TestHeaderDetectsEveryBitFlipAndAnotherVolume(t *testing.T) {
 		flipped[bit/8] ^= 1 << (bit % 8)
 		require.ErrorIs(t, decoded.Decode(&flipped, volumeID), ErrDigest)
 	}
+}
+
+func TestOnlyAWriteHasALane(t *testing.T) {
+	var buffer [HeaderSize]byte
+	header := Header{Type: Done, Lane: 1}
+	header.Encode(&buffer, volumeID)
+	require.ErrorContains(t, header.Decode(&buffer, volumeID), "malformed frame")
 }
 
 func TestPayloadDigestCoversEveryBlock(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"twindisk/internal/config"
 	"twindisk/internal/guest/client"
 	"twindisk/internal/membership"
+	"twindisk/internal/transport"
 	"twindisk/internal/wire"
 	"twindisk/test/pairtest"
 )
@@ -32,7 +33,8 @@ type bitFlip struct {
 type flippingProxy struct {
 	nextFlip atomic.Pointer[bitFlip]
 	// connectGate holds new connections while it is locked.
-	connectGate sync.RWMutex
+	connectGate     sync.RWMutex
+	connectionCount atomic.Int64
 }
 
 // listen returns the address that stands for target.
@@ -46,6 +48,7 @@ func (p *flippingProxy) listen(t *testing.T, target string) string {
 			if err != nil {
 				return
 			}
+			p.connectionCount.Add(1)
 			go p.forward(source, target)
 		}
 	}()
@@ -79,15 +82,49 @@ func (p *flippingProxy) forward(source net.Conn, target string) {
 	}
 }
 
+// startPair returns a pair with one volume, whose primary sends plaintext through the proxy.
+func (p *flippingProxy) startPair(t *testing.T) *pair {
+	return startPair(t, cluster.Options{Volumes: 1, Plaintext: true, Configure: func(settings *config.Node) {
+		setLongTimeouts(settings)
+		if settings.Node == membership.NodeA {
+			settings.PeerAddress = p.listen(t, settings.PeerAddress)
+		}
+	}})
+}
+
+func TestLargeWritesUseLanesAndSurviveABitFlip(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "4") // With fewer CPUs, a node dials no lanes.
+	var proxy flippingProxy
+	p := proxy.startPair(t)
+	d := p.a.openDisk(client.VhostUser, "vm00", client.Options{})
+	write := func(data []byte) {
+		var results []chan error
+		for offset := 0; offset < len(data); offset += 128 * kib {
+			results = append(results, d.submit(client.Request{Op: client.OpWrite, Offset: int64(offset), Data: data[offset:][:128*kib]}))
+		}
+		for _, result := range results {
+			require.NoError(t, d.waitForResult(result))
+		}
+	}
+	expectedCount := proxy.connectionCount.Load() + transport.LaneCount
+	waitUntil(t, "the lanes are dialed", func() bool {
+		write(generateData(0, 2*mib))
+		return proxy.connectionCount.Load() >= expectedCount
+	})
+	data := generateData(1, 2*mib)
+	proxy.nextFlip.Store(&bitFlip{marker: data[mib+4*kib:][:16]})
+	waitUntil(t, "the flip is counted", func() bool {
+		write(data)
+		return p.b.getStatus().Counters.DigestFailures == 1
+	})
+	d.requireContent(0, data[:128*kib])
+	p.requireIdenticalCopies()
+}
+
 func TestNetworkFlipsBitsOnPlaintextLink(t *testing.T) {
 	t.Parallel()
 	var proxy flippingProxy
-	p := startPair(t, cluster.Options{Volumes: 1, Plaintext: true, Configure: func(settings *config.Node) {
-		setLongTimeouts(settings)
-		if settings.Node == membership.NodeA {
-			settings.PeerAddress = proxy.listen(t, settings.PeerAddress)
-		}
-	}})
+	p := proxy.startPair(t)
 	d := p.a.openDisk(client.VhostUser, "vm00", client.Options{})
 	for index, distance := range []int{7, firstBlockOffset - wire.HeaderSize} {
 		data, offset := pairtest.GenerateData(uint64(index), 4*kib), int64(index+1)*mib

@@ -100,6 +100,13 @@ func (e *endpoint) Write(data []byte) {
 	e.send()
 }
 
+// SelectLane returns the only lane, which shares the connection: its bytes follow those that were written before.
+func (e *endpoint) SelectLane() int { return 1 }
+
+func (e *endpoint) WriteLane(_ int, data []byte) { e.Write(data) }
+
+func (e *endpoint) ReadLane(_ int, buffer []byte) (int, error) { return e.Read(buffer) }
+
 // Push does nothing: output leaves after a random delay in any case.
 func (e *endpoint) Push() {}
 
