@@ -49,3 +49,10 @@ emptied witness. A memory snapshot or a proxy also keeps a request.
 Delayed writes again survive an emptying or a restore. In the product, a node that adopts a recreated in-sync record needs a lease or its
 peer's confirmation before it swaps (`TestLateRestoreAfterSecondEmptyingIsNoPermission`). A paused primary confirms nothing. If a request
 survives although the pair has confirmed its record, it is a rollback like any other, with the same window.
+
+## After the change
+
+Seeds 20,001 to 50,000 of `TestRandomFaults` passed, with restores and surviving delayed writes. Seed 10180 had shown an error in the
+checker: a restore erased a handover that no node had seen, the term was used again, and the guests looked for the first primary of that term.
+The checker now follows the latest record of the highest term. A pair of one node of release 0.1.0 and one new node went through an emptied
+witness, a failover, an upgrade and a downgrade under load, once, without an error.
