@@ -61,6 +61,17 @@ start_system() {
   fi
 }
 
+# start_named_system qemu|plaintext|tls tmpfs|disk is start_system without progress messages.
+start_named_system() {
+  require_value SYSTEM "$1" 'qemu|plaintext|tls'
+  require_storage "$2"
+  case $1 in
+    qemu) start_system qemu "$2" ;;
+    plaintext) start_system twindisk "$2" --plaintext 2>/dev/null ;;
+    tls) start_system twindisk "$2" 2>/dev/null ;;
+  esac
+}
+
 # run_load PROFILE PROTOCOL [GUEST_FLAG...] loads the running system.
 run_load() {
   "$BIN_DIRECTORY/twindisk-guest" "${target_flags[@]}" --volumes "$VOLUMES" --profile "$1" --protocol "$2" \

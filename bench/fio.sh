@@ -7,13 +7,7 @@ set -euo pipefail
 # shellcheck source=bench/common.sh
 source "$(dirname -- "$0")/common.sh"
 
-require_value SYSTEM "${1:-}" 'qemu|plaintext|tls'
-require_storage "${2:-}"
-case $1 in
-  qemu) start_system qemu "$2" ;;
-  plaintext) start_system twindisk "$2" --plaintext 2>/dev/null ;;
-  tls) start_system twindisk "$2" 2>/dev/null ;;
-esac
+start_named_system "${1:-}" "${2:-}"
 jobs=()
 for ((index = 0; index < VOLUMES; index++)); do
   printf -v volume 'vm%02d' "$index"

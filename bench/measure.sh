@@ -6,15 +6,9 @@ set -euo pipefail
 # shellcheck source=bench/common.sh
 source "$(dirname -- "$0")/common.sh"
 
-require_value SYSTEM "${1:-}" 'qemu|plaintext|tls'
 require_value PROTOCOL "${2:-}" 'nbd|vhost-user'
-require_storage "${3:-}"
 require_profile "${4:-}"
-case $1 in
-  qemu) start_system qemu "$3" ;;
-  plaintext) start_system twindisk "$3" --plaintext 2>/dev/null ;;
-  tls) start_system twindisk "$3" 2>/dev/null ;;
-esac
+start_named_system "$1" "$3"
 run_load "$4" "$2" --json --quiet --read-back=false "${@:5}" | jq --raw-output --arg name "${*:1:4}" '
   def format: [.p50_us, .p99_us, .p999_us | . // 0 | round | tostring] | join("/");
   [ $name + ":", "w", (if .quiet_write.count > 0 then .quiet_write else .write end | format), "f", (.write_flush.p99_us // 0 | round), "r", (.read.p99_us // 0 | round),
