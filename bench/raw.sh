@@ -24,5 +24,5 @@ run_fio --rw=write --bs=1M >/dev/null
 paced=(--rate_process=poisson --rate_iops=$((20000 / VOLUMES)))
 run_row "raw fio" "${paced[@]}"
 run_row "raw peak-4k" "${paced[@]}" --fdatasync=32
-run_row "raw peak" "${paced[@]}" --fdatasync=32 --bssplit=4k/60:16k/22:32k/8:64k/6:128k/2:256k/2
+run_row "raw peak" "${paced[@]}" --fdatasync=32 --bs=20k # Its mean size: fio 3.33 crashes on paced mixed sizes with syncs.
 run_row "raw saturate"
