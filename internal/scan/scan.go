@@ -205,7 +205,7 @@ func (s *scanner) startChunk(t *task.Task, chunk rangeset.Range) error {
 	} else if s.volume.HasActiveGuests() {
 		t.Await(s.volume.Post) // One turn of the loop starts at most one chunk.
 	}
-	depth := maxDepth
+	depth := pullDepth
 	if !s.Job.Pull {
 		depth = s.Throttle.getDepth()
 	}
