@@ -9,13 +9,17 @@ import (
 // congestionControl backs off on loss, unlike BBR. It is the only one that Linux always permits.
 const congestionControl = "reno"
 
+// maxRetransmissionMilliseconds bounds the backoff, from Linux 6.15. The kernel accepts no lower value.
+const maxRetransmissionMilliseconds = 1000
+
 // setTCPOptions prepares a socket that dials or listens, whose accepted sockets inherit the options.
 // All volumes share one link, and when it is saturated, the defaults can leave single connections in
 // exponential backoff for seconds. journal/separate-machines.md has each option's effect.
 func setTCPOptions(_, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(fd uintptr) {
-		// Only latency depends on the options, so a sandbox may refuse them.
+		// Only latency depends on the options, so a sandbox or an older kernel may refuse them.
 		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, maxRetransmissionMilliseconds)
 	})
 }
