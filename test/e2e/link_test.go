@@ -107,13 +107,13 @@ func TestLargeWritesUseLanesAndSurviveABitFlip(t *testing.T) {
 		}
 	}
 	expectedCount := proxy.connectionCount.Load() + transport.LaneCount
-	waitUntil(t, "the lanes are dialed", func() bool {
-		write(generateData(0, 2*mib))
+	pairtest.WaitUntil(t, "the lanes are dialed", func() bool {
+		write(pairtest.GenerateData(0, 2*mib))
 		return proxy.connectionCount.Load() >= expectedCount
 	})
-	data := generateData(1, 2*mib)
+	data := pairtest.GenerateData(1, 2*mib)
 	proxy.nextFlip.Store(&bitFlip{marker: data[mib+4*kib:][:16]})
-	waitUntil(t, "the flip is counted", func() bool {
+	pairtest.WaitUntil(t, "the flip is counted", func() bool {
 		write(data)
 		return p.b.getStatus().Counters.DigestFailures == 1
 	})
