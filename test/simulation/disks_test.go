@@ -14,18 +14,35 @@ import (
 
 const superblockPath, catalogPath = "/metadata/superblock", "/metadata/catalog"
 
+// restoreOldDisk gives faultyNode a disk that is age old and lacks one write, and waits for the resync.
+func (c *scenario) restoreOldDisk(faultyNode membership.Node, age time.Duration) {
+	const coldSize = 1 << 20
+	c.createVolume("cold", coldSize)
+	c.takeSnapshot(faultyNode)
+	requireNoError(c.writeBlocks(c.primary, "cold", 0, 1))
+	c.RunFor(age)
+	c.stopWitness()
+	c.cutPower(faultyNode)
+	c.Hosts[faultyNode].Disk.Restore(*c.snapshots[faultyNode])
+	c.start(faultyNode)
+	c.awaitInSync()
+	c.requireIdentical("cold", 0, 1)
+	resyncBytes := c.getStatus(c.primary).Resync.TotalBytes
+	require(resyncBytes == int64(len(volumeNames))*volumeSize+coldSize, "the resync covered only %d bytes", resyncBytes)
+}
+
+// One checkpoint exposes the disk. The write may still be in doubt, and is then copied without a report.
 func TestOldDiskIsExposedByPeer(t *testing.T) {
 	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
-		c.createVolume("cold", 1<<20)
-		c.takeSnapshot(faultyNode)
-		requireNoError(c.writeBlocks(c.primary, "cold", 0, 1))
-		c.RunFor(3 * time.Second)
-		c.stopWitness()
-		c.cutPower(faultyNode)
-		c.Hosts[faultyNode].Disk.Restore(*c.snapshots[faultyNode])
-		c.start(faultyNode)
-		c.awaitInSync()
-		c.requireIdentical("cold", 0, 1)
+		c.restoreOldDisk(faultyNode, 3*time.Second)
+		c.requireRecovery(divergence.OldDisk)
+	})
+}
+
+// After two checkpoints, which are up to 2.5 s apart, only an old disk explains the missing write.
+func TestOldDiskIsReported(t *testing.T) {
+	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+		c.restoreOldDisk(faultyNode, 5500*time.Millisecond)
 		c.requireReport(divergence.OldDisk)
 		c.requireRecovery(divergence.OldDisk)
 	})
