@@ -173,21 +173,40 @@ func TestForcedOldDiskKeepsServing(t *testing.T) {
 	})
 }
 
+// forceBothPromotions leaves the partitioned nodes with different writes.
+func (c *scenario) forceBothPromotions() {
+	c.stopWitness()
+	c.Network.Cut()
+	c.RunFor(17 * time.Second) // The held requests fail.
+	c.isIdle = true
+	for _, id := range []membership.Node{nodeA, nodeB} {
+		c.hasBadDisk[id] = true // No disk is expected to hold the other side's writes.
+	}
+	for _, id := range []membership.Node{nodeA, nodeB} {
+		c.forcePromotion(id)
+		c.RunFor(time.Second)
+		requireNoError(c.writeBlocks(id, volumeNames[0], 0, 1))
+	}
+	c.acceptLoss()
+}
+
 func TestTwoForcedPromotionsLeaveOneDiverged(t *testing.T) {
 	runScenario(t, func(c *scenario) {
-		c.stopWitness()
-		c.Network.Cut()
-		c.RunFor(17 * time.Second) // The held requests fail.
-		c.isIdle = true
+		c.forceBothPromotions()
+		c.heal(nodeA)
+		c.RunFor(5 * time.Second)
+		c.requireDivergedUntilDiscard(c.record.Primary.Peer())
+	})
+}
+
+// A restarted node no longer knows that it has served alone, so only the forced terms show the fork.
+func TestTwoForcedPromotionsLeaveOneDivergedAfterRestarts(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.forceBothPromotions()
 		for _, id := range []membership.Node{nodeA, nodeB} {
-			c.hasBadDisk[id] = true // No disk is expected to hold the other side's writes.
+			c.crash(id)
+			c.start(id)
 		}
-		for _, id := range []membership.Node{nodeA, nodeB} {
-			c.forcePromotion(id)
-			c.RunFor(time.Second)
-			requireNoError(c.writeBlocks(id, volumeNames[0], 0, 1))
-		}
-		c.acceptLoss()
 		c.heal(nodeA)
 		c.RunFor(5 * time.Second)
 		c.requireDivergedUntilDiscard(c.record.Primary.Peer())

@@ -137,7 +137,7 @@ var faults = []fault{
 		"exclusionCount == p.exclusionCount", "MUTATED || exclusionCount == p.exclusionCount"},
 	{"await-stored-ignores-write-in-progress", "pair.TestAwaitStoredOutlastsWriteOfOtherState", "pair/lifecycle.go",
 		"!p.isStoring && p.stored", "(MUTATED || !p.isStoring) && p.stored"},
-	{"forced-terms-collide", "membership.TestPrevailingForcedPromotionIsNotDiverged", "membership/machine.go",
+	{"forced-terms-collide", "TestTwoForcedPromotionsLeaveOneDivergedAfterRestarts", "membership/machine.go",
 		"| uint64(m.config.Self)", "| uint64(m.config.Self); if MUTATED { record.Term &^= 1 }"},
 	{"link-frames-are-no-heartbeat", "TestSaturatedLinkDelaysHeartbeatsWithoutExclusion", "pair/session.go",
 		"p.shared.LinkFrames.IsCurrent()", "!MUTATED && p.shared.LinkFrames.IsCurrent()"},
