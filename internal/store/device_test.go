@@ -122,15 +122,24 @@ func TestNoSpaceIsRetriedThenReported(t *testing.T) {
 	require.True(t, bytes.Equal(data, read.Data))
 }
 
+// A transfer would be retried after ENOSPC, on either path.
 func TestFailedSyncFailsThoseQueuedAndIsNotRetried(t *testing.T) {
+	for name, fail := range map[string]func(r *request){
+		"AIO":    func(r *request) { r.aioResult = -int64(unix.ENOSPC); r.onAIODone() },
+		"thread": func(r *request) { r.err = unix.ENOSPC; r.onResult() },
+	} {
+		t.Run(name, func(t *testing.T) { testFailedSync(t, fail) })
+	}
+}
+
+func testFailedSync(t *testing.T, fail func(r *request)) {
 	f := newFixture(t)
 	image := f.openFile(filepath.Join(createTemporaryDirectory(t, "/var/tmp"), "image"), 0).(*file)
 	callCount := 0
 	image.syncer = newSyncer(func(op *Op) {
 		r := image.getRequest(op)
 		if callCount++; callCount == 1 {
-			r.aioResult = -int64(unix.ENOSPC) // A transfer would be retried after this.
-			f.loop.Post(r.onAIODoneFn)
+			f.loop.Post(func() { fail(r) })
 		} else {
 			r.start()
 		}
