@@ -58,6 +58,23 @@ func TestLoadNodeNamesInvalidKey(t *testing.T) {
 	require.ErrorContains(t, err, `missing key "node"`)
 }
 
+func TestKeyCanBeAppendedToSavedFile(t *testing.T) {
+	const appended = "on_promote = ['true']\n"
+	_, err := LoadNode(writeFile(t, nodeKeys+witnessTable+appended))
+	require.ErrorContains(t, err, "put top-level keys above")
+
+	path := writeFile(t, nodeKeys+witnessTable)
+	expected, err := LoadNode(path)
+	require.NoError(t, err)
+	require.NoError(t, Save(path, expected))
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	actual, err := LoadNode(writeFile(t, string(text)+appended))
+	require.NoError(t, err)
+	expected.OnPromote = []string{"true"}
+	require.Equal(t, expected, actual)
+}
+
 func TestParseSize(t *testing.T) {
 	for _, text := range []string{"100G", "100GB", "100GiB", " 100 gib ", "107374182400"} {
 		size, err := ParseSize(text)

@@ -48,7 +48,11 @@ func loadFile(path string, target document, requiredKeys ...string) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	if unknown := metadata.Undecoded(); len(unknown) > 0 {
-		return fmt.Errorf("%s: unknown key %q", path, unknown[0].String())
+		hint := ""
+		if len(unknown[0]) > 1 {
+			hint = " (a key below a [table] line belongs to that table: put top-level keys above the first one)"
+		}
+		return fmt.Errorf("%s: unknown key %q%s", path, unknown[0].String(), hint)
 	}
 	for _, key := range requiredKeys {
 		if !metadata.IsDefined(key) {
@@ -88,7 +92,29 @@ func Save(path string, content document) error {
 	if err := encoder.Encode(content); err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, text.Bytes(), 0o644, renameio.WithTempDir(filepath.Dir(path)))
+	return renameio.WriteFile(path, convertTablesToDottedKeys(text.String()), 0o644, renameio.WithTempDir(filepath.Dir(path)))
+}
+
+// convertTablesToDottedKeys replaces each [table] line of the encoder's output, which has one key
+// a line, with a prefix on its keys. A key that an operator appends is then a top-level key.
+// Arrays of tables have no dotted form, so the text from the first one on is kept.
+func convertTablesToDottedKeys(text string) []byte {
+	var output []byte
+	prefix := ""
+	for line := range strings.Lines(text) {
+		switch {
+		case strings.HasPrefix(line, "[["):
+			return append(output, text...)
+		case strings.HasPrefix(line, "["):
+			prefix = strings.Trim(line, "[]\n") + "."
+		case line == "\n":
+			output = append(output, line...)
+		default:
+			output = append(output, prefix+line...)
+		}
+		text = text[len(line):]
+	}
+	return output
 }
 
 // Create is Save, except that it keeps an existing file.
