@@ -91,7 +91,7 @@ func newVolumeImportCommand() *cobra.Command {
 		bar := newProgressBar(cmd, "initializing")
 		err := importer.Import(cmd.Context(), node, importer.Options{
 			Name: arguments[0], SourcePath: arguments[1], Format: importer.Format(format), Provisioning: getProvisioning(cmd),
-			NBDSocketPath: node.config.NBDSocketPath(), OnCreateProgress: bar.update, CopyProgress: getProgressWriter(cmd),
+			NBDSocketPath: node.config.NBDSocketPath(), OnCreateProgress: bar.update, CopyProgress: getProgressWriter(cmd), Warnings: cmd.ErrOrStderr(),
 		})
 		bar.clear()
 		if err != nil {

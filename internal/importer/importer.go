@@ -36,6 +36,8 @@ type Options struct {
 	// OnCreateProgress follows the creation of the volume, and CopyProgress receives qemu-img's percentage.
 	OnCreateProgress func(admin.Progress)
 	CopyProgress     io.Writer
+	// Warnings receives a line for each likely mistake that does not stop the import.
+	Warnings io.Writer
 }
 
 // IsUnfinished reports that an import into the volume called name is running or was interrupted.
@@ -53,6 +55,10 @@ func Import(ctx context.Context, service admin.Service, options Options) error {
 	defer image.file.Close()
 	if image.size == 0 {
 		return fmt.Errorf("%s is empty", options.SourcePath)
+	}
+	if image.hasUnexpectedHeader {
+		fmt.Fprintf(options.Warnings, "Warning: %s starts with a qcow2 header, which --format raw copies as data. If it is a qcow2 image, delete volume %s and use --format qcow2.\n",
+			options.SourcePath, options.Name)
 	}
 	if _, err := exec.LookPath("qemu-img"); err != nil {
 		return fmt.Errorf("%w: install the package qemu-utils", err)

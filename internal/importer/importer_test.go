@@ -104,7 +104,10 @@ func TestImageCannotReadOtherFiles(t *testing.T) {
 		require.Empty(t, f.service.ListCalls())
 
 		f.options.Format = Raw // The header is then only data.
+		var warnings bytes.Buffer
+		f.options.Warnings = &warnings
 		require.NoError(t, Import(t.Context(), f.service, f.options))
+		require.Contains(t, warnings.String(), "starts with a qcow2 header")
 		header, err := os.ReadFile(f.options.SourcePath)
 		require.NoError(t, err)
 		f.requireContent(t, header)

@@ -46,6 +46,8 @@ type source struct {
 	format Format
 	// size is the size of the disk that the image holds.
 	size int64
+	// hasUnexpectedHeader reports a raw image that starts as a qcow2 image does.
+	hasUnexpectedHeader bool
 }
 
 func openSource(path string, format Format) (*source, error) {
@@ -77,6 +79,9 @@ func (s *source) inspect() error {
 		return errors.New("another process has it open for writing: stop the VM or wait for the copy to finish")
 	}
 	if s.format == Raw {
+		var magic [len(qcow2Magic)]byte
+		_, _ = s.file.ReadAt(magic[:], 0) // A shorter image has no header, and the copy reports a read error.
+		s.hasUnexpectedHeader = string(magic[:]) == qcow2Magic
 		s.size, err = s.file.Seek(0, io.SeekEnd)
 		return err
 	}
