@@ -68,6 +68,13 @@ func (h host) runHook(event string) {
 	h.run("TWINDISK_EVENT="+event, "bash", "hook", ".", "qemu:///session")
 }
 
+// requireDemotionNamesMissingDirectory also stops the VMs.
+func (h host) requireDemotionNamesMissingDirectory() {
+	output, err := h.newCommand("TWINDISK_EVENT=demote", "bash", "hook", "missing", "qemu:///session").CombinedOutput()
+	require.Error(h.t, err)
+	require.Contains(h.t, string(output), "missing is not a directory")
+}
+
 // requirePlannedStopFails expects a timeout, because a VM with no operating system ignores the power button.
 func (h host) requirePlannedStopFails() {
 	output, err := h.newCommand("TWINDISK_EVENT=demote", "TWINDISK_PLANNED=1", "TWINDISK_SHUTDOWN_TIMEOUT=1", "bash", "hook", ".", "qemu:///session").CombinedOutput()
@@ -94,7 +101,7 @@ func TestQEMUHook(t *testing.T) {
 	h.requirePlannedStopFails()
 	require.Equal(t, pid, h.run("cat", "vms/web.pid"))
 	require.True(t, isRunning(pid))
-	h.runHook("demote")
+	h.requireDemotionNamesMissingDirectory()
 	require.False(t, isRunning(pid))
 
 	bystander := h.newCommand("sleep", "600")
@@ -142,6 +149,6 @@ func TestLibvirtHook(t *testing.T) {
 	h.runHook("promote")
 	h.requirePlannedStopFails()
 	require.Equal(t, id, h.run("virsh", "domid", "web"))
-	h.runHook("demote")
+	h.requireDemotionNamesMissingDirectory()
 	require.Equal(t, "unrelated", h.run("virsh", "list", "--all", "--name"))
 }
