@@ -7,11 +7,12 @@ import (
 	"os"
 
 	"twindisk/internal/guest"
+	"twindisk/internal/version"
 )
 
 func main() {
 	command := guest.NewCommand()
-	command.Use = "twindisk-guest"
+	command.Use, command.Version = "twindisk-guest", version.Get()
 	if err := command.Execute(); errors.Is(err, guest.ErrCheckFailed) {
 		os.Exit(1)
 	} else if err != nil {

@@ -16,6 +16,7 @@ import (
 	"twindisk/internal/control/controltest"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
+	"twindisk/internal/provision"
 )
 
 // startFakeNode returns the path of a node.toml whose control socket serves service, unless that is nil.
@@ -62,6 +63,8 @@ func TestCommands(t *testing.T) {
 		{line: "status --check", status: healthy, output: `Can fail over: +yes`},
 		{line: "status", status: degraded, output: `Can fail over: +no\nProblem: +node b is down`},
 		{line: "status --check", status: degraded, output: `degraded`, exitCode: 1},
+		{line: "status", output: `Version: +0.1.0 is running, and .* is installed`},
+		{line: "status --json", status: admin.Status{Version: "9.9"}, output: `"version": "9.9"`},
 		{line: "status --json", output: `(?s)"problems": \[\].*"volumes": \[\]`},
 		{line: "volume create new --size 1G", output: `new is ready: 1.0 GiB, thick`, calls: `CreateVolume new 1073741824 thick ["" ""]`},
 		{line: "volume create new --size 4K --sparse --json", output: `"state": "ready"`, calls: `CreateVolume new 4096 sparse ["" ""]`},
@@ -129,6 +132,29 @@ func TestErrorsExitWith2(t *testing.T) {
 		output, exitCode := runCommandLine(t, "", arguments...)
 		require.Equal(t, exitError, exitCode)
 		require.Contains(t, output, expected)
+	}
+}
+
+func TestNodeCheckNamesUnusableFile(t *testing.T) {
+	fleet := provision.Fleet(t.TempDir())
+	require.NoError(t, fleet.CreateWitness(provision.WitnessOptions{Addresses: []string{"127.0.0.1"}}))
+	require.NoError(t, fleet.CreatePair(provision.PairOptions{Name: "p", Addresses: [2]string{"127.0.0.2", "127.0.0.3"}}))
+	path := fleet.NodeConfigPath("p", membership.NodeA)
+	original, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for _, test := range []struct {
+		text, output string
+		exitCode     int
+	}{
+		{string(original) + "on_promote = ['true']", "are valid", 0},
+		{string(original) + "on_demote = ['./missing']", "on_demote: ", exitError},
+		{string(original) + "witness.tls = {ca = 'x', certificate = 'x', key = 'x'}", "witness.tls: ", exitError},
+		{strings.Replace(string(original), `node = "a"`, `node = "b"`, 1), "not valid for node b", exitError},
+	} {
+		require.NoError(t, os.WriteFile(path, []byte(test.text), 0o600))
+		output, exitCode := runCommandLine(t, "", "node", "--check", "--config", path)
+		require.Equal(t, test.exitCode, exitCode, output)
+		require.Contains(t, output, test.output)
 	}
 }
 

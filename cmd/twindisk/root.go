@@ -2,23 +2,20 @@ package main
 
 import (
 	"fmt"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"twindisk/internal/admin"
 	"twindisk/internal/config"
 	"twindisk/internal/control"
+	"twindisk/internal/version"
 )
-
-// version is set by the Makefile.
-var version string
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "twindisk",
 		Short:         "A two-node replicated block device for virtual machine disks",
-		Version:       getVersion(),
+		Version:       version.Get(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -50,16 +47,9 @@ func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "version", Short: "Print the version", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return printResult(cmd, map[string]string{"version": getVersion()}, "twindisk %s", getVersion())
+			return printResult(cmd, map[string]string{"version": version.Get()}, "twindisk %s", version.Get())
 		},
 	}
-}
-
-func getVersion() string {
-	if info, isKnown := debug.ReadBuildInfo(); version == "" && isKnown {
-		return info.Main.Version
-	}
-	return version
 }
 
 // newGroupCommand returns a command that only holds subcommands, and fails on an unknown one.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,12 +11,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"twindisk/internal/admin"
+	"twindisk/internal/version"
 )
 
 const (
 	statusTimeout = 10 * time.Second
 	watchInterval = time.Second
 	clearScreen   = "\x1b[H\x1b[2J"
+	// firstRelease is the only release that does not report its version.
+	firstRelease = "0.1.0"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -42,12 +46,13 @@ func newStatusCommand() *cobra.Command {
 	return cmd
 }
 
-// readStatus is GetStatus with a timeout, and without nil lists.
+// readStatus is GetStatus with a timeout, and without nil lists or an empty version.
 func (n localNode) readStatus(ctx context.Context) (admin.Status, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, statusTimeout, errors.New("the node produced no status within "+statusTimeout.String()))
 	defer cancel()
 	status, err := n.GetStatus(ctx)
 	status.Problems, status.Volumes = replaceNil(status.Problems), replaceNil(status.Volumes)
+	status.Version = cmp.Or(status.Version, firstRelease)
 	return status, err
 }
 
@@ -116,5 +121,14 @@ func printStatus(cmd *cobra.Command, status admin.Status) error {
 	writeVerifyRows(table, status)
 	counters := status.Counters
 	fmt.Fprintf(table, "Since start:\t%d digest failures, %d disk errors, %d reconnects\n", counters.DigestFailures, counters.DiskErrors, counters.Reconnects)
+	fmt.Fprintf(table, "Version:\t%s\n", formatDaemonVersion(status.Version))
 	return table.Flush()
+}
+
+// formatDaemonVersion points out a daemon that was not restarted after an installation.
+func formatDaemonVersion(running string) string {
+	if installed := version.Get(); running != installed {
+		return fmt.Sprintf("%s is running, and %s is installed", running, installed)
+	}
+	return running
 }

@@ -36,6 +36,8 @@ type Status struct {
 	Role  Role            `json:"role"`
 	State State           `json:"state"`
 	Term  uint64          `json:"term"`
+	// Version is that of the running daemon. Release 0.1.0 leaves it empty.
+	Version string `json:"version"`
 	// Serving reports that this node accepts guest requests now.
 	Serving          bool `json:"serving"`
 	PeerConnected    bool `json:"peer_connected"`

@@ -29,6 +29,21 @@ type invocation struct {
 	input       []byte
 }
 
+// CheckPrograms returns an error for each configured hook whose program the current user cannot execute.
+func CheckPrograms(cfg *config.Node) error {
+	return errors.Join(checkProgram("on_promote", cfg.OnPromote), checkProgram("on_demote", cfg.OnDemote), checkProgram("on_divergence", cfg.OnDivergence))
+}
+
+func checkProgram(key string, arguments []string) error {
+	if len(arguments) == 0 {
+		return nil
+	}
+	if _, err := exec.LookPath(arguments[0]); err != nil {
+		return fmt.Errorf("%s: %w", key, err)
+	}
+	return nil
+}
+
 // runProcess runs the hook in its own process group, which it kills when ctx ends
 // or hook_timeout passes. Processes that a finished hook left running stay.
 func runProcess(ctx context.Context, cfg *config.Node, hook invocation) error {

@@ -30,6 +30,7 @@ import (
 	"twindisk/internal/pki"
 	"twindisk/internal/store"
 	"twindisk/internal/transport"
+	"twindisk/internal/version"
 	"twindisk/internal/witness"
 )
 
@@ -62,7 +63,7 @@ func Run(ctx context.Context, settings *config.Node) error {
 	n := &node{config: settings, logger: logger}
 	err := n.start(ctx)
 	if err == nil {
-		logger.Info("started")
+		logger.Info("started", "version", version.Get())
 		_, _ = daemon.SdNotify(false, daemon.SdNotifyReady) // Without systemd this does nothing.
 		go n.publishStatus(ctx)
 		<-ctx.Done()

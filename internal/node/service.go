@@ -10,6 +10,7 @@ import (
 	"twindisk/internal/divergence"
 	"twindisk/internal/pair"
 	"twindisk/internal/task"
+	"twindisk/internal/version"
 )
 
 // service implements admin.Service by running each call as a task on the control loop.
@@ -50,6 +51,7 @@ func (s *service) GetStatus(ctx context.Context) (admin.Status, error) {
 	status, err := runForResult(ctx, s.pair, func(*task.Task) (admin.Status, error) { return s.pair.GetStatus(), nil })
 	slices.SortFunc(status.Volumes, func(a, b admin.Volume) int { return strings.Compare(a.Name, b.Name) })
 	s.frontend.fillStatus(&status)
+	status.Version = version.Get()
 	return status, err
 }
 
