@@ -4,12 +4,14 @@ package bufferpool
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/block"
+	"twindisk/internal/cpu"
 )
 
 // MaxBufferSize holds the largest request and the two blocks that merging an
@@ -22,12 +24,42 @@ var classLayout = [...]struct{ bufferSize, share int }{
 	{4 << 10, 2}, {8 << 10, 1}, {16 << 10, 1}, {32 << 10, 2}, {64 << 10, 2}, {MaxBufferSize, 8},
 }
 
+// From minCPULocalSize, take prefers a buffer that its CPU released, among the searchDepth latest.
+// Overwriting one that another CPU has cached costs more than the system call that names the CPU.
+const minCPULocalSize, searchDepth = 64 << 10, 64
+
+type freeBuffer struct {
+	buffer []byte
+	// cpuIndex is the CPU that released the buffer, or 0 in a class below minCPULocalSize.
+	cpuIndex int
+}
+
 type sizeClass struct {
+	bufferSize int
 	// free is a stack, so that a lightly loaded node keeps reusing cached memory.
-	free [][]byte
+	free []freeBuffer
 	// waiters is a FIFO queue with at most one entry per account, which makes
 	// admission round-robin between volumes.
 	waiters []*Account
+}
+
+func (c *sizeClass) getCPUIndex() int {
+	if c.bufferSize < minCPULocalSize {
+		return 0
+	}
+	return cpu.GetIndex()
+}
+
+// pop removes the latest buffer that cpuIndex released. Without one it removes the oldest
+// within searchDepth, and so leaves the other CPUs theirs.
+func (c *sizeClass) pop(cpuIndex int) []byte {
+	index := len(c.free) - 1
+	for index > max(0, len(c.free)-searchDepth) && c.free[index].cpuIndex != cpuIndex {
+		index--
+	}
+	buffer := c.free[index].buffer
+	c.free = slices.Delete(c.free, index, index+1)
+	return buffer
 }
 
 // Pool is safe for concurrent use.
@@ -53,8 +85,9 @@ func New(sizeBytes int64) (*Pool, error) {
 	}
 	pool := &Pool{memory: memory}
 	for index, layout := range classLayout {
+		pool.classes[index].bufferSize = layout.bufferSize
 		for range counts[index] {
-			pool.classes[index].free = append(pool.classes[index].free, memory[:layout.bufferSize:layout.bufferSize])
+			pool.classes[index].free = append(pool.classes[index].free, freeBuffer{buffer: memory[:layout.bufferSize:layout.bufferSize]})
 			memory = memory[layout.bufferSize:]
 		}
 	}
@@ -82,23 +115,24 @@ func (p *Pool) findClass(size int) *sizeClass {
 // take returns a buffer, or returns nil and later hands one to account.
 func (p *Pool) take(size int, account *Account) []byte {
 	class := p.findClass(size)
+	cpuIndex := class.getCPUIndex()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(class.free) == 0 {
 		class.waiters = append(class.waiters, account)
 		return nil
 	}
-	buffer := class.free[len(class.free)-1]
-	class.free = class.free[:len(class.free)-1]
+	buffer := class.pop(cpuIndex)
 	p.usedBytes += int64(len(buffer))
 	return buffer
 }
 
 func (p *Pool) put(buffer []byte) {
 	class := p.findClass(len(buffer))
+	cpuIndex := class.getCPUIndex()
 	p.mutex.Lock()
 	if len(class.waiters) == 0 {
-		class.free = append(class.free, buffer)
+		class.free = append(class.free, freeBuffer{buffer, cpuIndex})
 		p.usedBytes -= int64(len(buffer))
 		p.mutex.Unlock()
 		return

@@ -114,3 +114,14 @@ func TestDominantAccountHoldsOverAThirdOfTheBytesInUse(t *testing.T) {
 	require.True(t, other.Acquire(&Claim{Size: block.Size}))
 	require.False(t, account.IsDominant(block.Size))
 }
+
+func TestPopPrefersTheBufferThatItsCPUReleased(t *testing.T) {
+	var class sizeClass
+	for index, cpuIndex := range []int{3, 1, 2, 1, 2} {
+		class.free = append(class.free, freeBuffer{[]byte{byte(index)}, cpuIndex})
+	}
+	require.Equal(t, []byte{3}, class.pop(1))
+	require.Equal(t, []byte{1}, class.pop(1))
+	require.Equal(t, []byte{0}, class.pop(1))
+	require.Equal(t, []byte{4}, class.pop(2))
+}

@@ -32,7 +32,7 @@ func (s *Spinner) Relax() {
 	before := time.Since(start)
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 	if time.Since(start)-before > displacedAfter {
-		runWithAffinity(func(cpus *unix.CPUSet) { cpus.Clear(getCPU()) }, func() {})
+		runWithAffinity(func(cpus *unix.CPUSet) { cpus.Clear(GetIndex()) }, func() {})
 	}
 	s.Reschedule()
 }
@@ -45,7 +45,8 @@ func (s *Spinner) Reschedule() {
 	}
 }
 
-func getCPU() int {
+// GetIndex returns the CPU that runs the caller, which may change at any time.
+func GetIndex() int {
 	var cpu uint32
 	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&cpu)), 0, 0)
 	return int(cpu)
@@ -71,6 +72,6 @@ func runWithAffinity(restrict func(*unix.CPUSet), body func()) {
 func RunPinned(wait func()) {
 	runWithAffinity(func(cpus *unix.CPUSet) {
 		cpus.Zero()
-		cpus.Set(getCPU())
+		cpus.Set(GetIndex())
 	}, wait)
 }
