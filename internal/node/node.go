@@ -175,7 +175,7 @@ func (n *node) listenForPeer() (transport.Network, error) {
 		return nil, err
 	}
 	network, err := transport.Listen(transport.Options{
-		DialsLanes:    runtime.GOMAXPROCS(0) >= 2*transport.LaneCount,
+		DialsLanes:    !settings.Plaintext && runtime.GOMAXPROCS(0) >= 2*transport.LaneCount,
 		ListenAddress: settings.ListenAddress, PeerAddress: settings.PeerAddress,
 		ServerTLS: serverTLS, ClientTLS: clientTLS, Plaintext: settings.Plaintext, Logger: n.logger,
 	})

@@ -10,7 +10,8 @@ import (
 )
 
 // earlyReceiptSize is the payload from which Received is worth a packet of its own. The
-// primary then writes while this node still receives, checks and writes the payload.
+// primary then writes while this node still receives, checks and writes the payload. A payload on
+// a lane belongs to a saturated volume, whose loop has no time for that system call.
 const earlyReceiptSize = 32 << 10
 
 // confirmReceipt records the range of a write as in doubt, which lets the primary write
@@ -18,7 +19,7 @@ const earlyReceiptSize = 32 << 10
 func (v *Volume) confirmReceipt(op *operation) {
 	v.recordInDoubt(op.header.Blocks)
 	op.link.send(wire.Header{Type: wire.Received, Sequence: op.header.Sequence}, nil)
-	if op.header.PayloadLength >= earlyReceiptSize {
+	if op.header.PayloadLength >= earlyReceiptSize && op.header.Lane == 0 {
 		op.link.stream.Push()
 	}
 }

@@ -38,7 +38,8 @@ type Options struct {
 	// Plaintext leaves data connections unencrypted after mutual authentication.
 	// Both nodes must have the same setting.
 	Plaintext bool
-	// DialsLanes lets a Stream send on lanes, which gains only with idle CPUs. Lanes are accepted in any case.
+	// DialsLanes lets a Stream send on lanes, which gains only with TLS and idle CPUs (journal/large-writes.md).
+	// Lanes are accepted in any case.
 	DialsLanes bool
 	// Logger receives the reasons for rejected connections; nil selects slog.Default.
 	Logger *slog.Logger

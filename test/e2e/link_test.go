@@ -35,6 +35,8 @@ type flippingProxy struct {
 	// connectGate holds new connections while it is locked.
 	connectGate     sync.RWMutex
 	connectionCount atomic.Int64
+	// flipsLargeRead changes one byte of the next read of over 16 KiB, whatever its content.
+	flipsLargeRead atomic.Bool
 }
 
 // listen returns the address that stands for target.
@@ -78,13 +80,16 @@ func (p *flippingProxy) forward(source net.Conn, target string) {
 				buffer[index+flip.distance] ^= 1
 			}
 		}
+		if length > 16*kib && p.flipsLargeRead.CompareAndSwap(true, false) {
+			buffer[length/2] ^= 1
+		}
 		_, err = destination.Write(buffer[:length])
 	}
 }
 
-// startPair returns a pair with one volume, whose primary sends plaintext through the proxy.
-func (p *flippingProxy) startPair(t *testing.T) *pair {
-	return startPair(t, cluster.Options{Volumes: 1, Plaintext: true, Configure: func(settings *config.Node) {
+// startPair returns a pair with one volume, whose primary sends through the proxy.
+func (p *flippingProxy) startPair(t *testing.T, plaintext bool) *pair {
+	return startPair(t, cluster.Options{Volumes: 1, Plaintext: plaintext, Configure: func(settings *config.Node) {
 		setLongTimeouts(settings)
 		if settings.Node == membership.NodeA {
 			settings.PeerAddress = p.listen(t, settings.PeerAddress)
@@ -95,7 +100,7 @@ func (p *flippingProxy) startPair(t *testing.T) *pair {
 func TestLargeWritesUseLanesAndSurviveABitFlip(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "4") // With fewer CPUs, a node dials no lanes.
 	var proxy flippingProxy
-	p := proxy.startPair(t)
+	p := proxy.startPair(t, false)
 	d := p.a.openDisk(client.VhostUser, "vm00", client.Options{})
 	write := func(data []byte) {
 		var results []chan error
@@ -112,10 +117,10 @@ func TestLargeWritesUseLanesAndSurviveABitFlip(t *testing.T) {
 		return proxy.connectionCount.Load() >= expectedCount
 	})
 	data := pairtest.GenerateData(1, 2*mib)
-	proxy.nextFlip.Store(&bitFlip{marker: data[mib+4*kib:][:16]})
-	pairtest.WaitUntil(t, "the flip is counted", func() bool {
+	proxy.flipsLargeRead.Store(true)
+	pairtest.WaitUntil(t, "the primary reconnects", func() bool {
 		write(data)
-		return p.b.getStatus().Counters.DigestFailures == 1
+		return proxy.connectionCount.Load() > expectedCount
 	})
 	d.requireContent(0, data[:128*kib])
 	p.requireIdenticalCopies()
@@ -124,7 +129,7 @@ func TestLargeWritesUseLanesAndSurviveABitFlip(t *testing.T) {
 func TestNetworkFlipsBitsOnPlaintextLink(t *testing.T) {
 	t.Parallel()
 	var proxy flippingProxy
-	p := proxy.startPair(t)
+	p := proxy.startPair(t, true)
 	d := p.a.openDisk(client.VhostUser, "vm00", client.Options{})
 	for index, distance := range []int{7, firstBlockOffset - wire.HeaderSize} {
 		data, offset := pairtest.GenerateData(uint64(index), 4*kib), int64(index+1)*mib
