@@ -101,7 +101,7 @@ func TestScrapeShowsStatusAndRequests(t *testing.T) {
 	runPromtool(t, text, "check", "metrics")
 }
 
-func TestIdleConnectionsGiveWayToScrape(t *testing.T) {
+func TestScrapeEvictsIdleConnection(t *testing.T) {
 	address := startServer(t, &config.Node{Pair: "p", MetricsAddress: "127.0.0.1:0"}, new(Recorder)).Addr().String()
 	var idleConnections []net.Conn
 	for range maxConnections {
