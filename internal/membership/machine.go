@@ -184,8 +184,7 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	if record.Term <= previous.Term || previous.Term > 0 && record.PairID != previous.PairID {
 		return
 	}
-	// Only a witness that has lost data lets the peer of a sole in-sync node become primary.
-	isFork := m.isSoleAuthority() && record.Primary != m.config.Self
+	isFork := m.isFork(record)
 	m.state.Record, m.state.Pending, m.state.Sealed, m.state.NeedsTermIncrement = record, NoSwap, false, false
 	m.checkRestoredRecord(previous, now)
 	m.exclusion = notExcluding

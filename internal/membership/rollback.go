@@ -10,8 +10,8 @@ const (
 	// gracePeriod is how long a node starts no swap after it may have missed a restore. It
 	// covers a poll, a reconnect and a swap by a sole in-sync peer, which rewrites the record.
 	gracePeriod = 3 * time.Second
-	// minBlindPeriod is the shortest outage or pause that can span an exclusion and a restore.
-	minBlindPeriod = time.Second
+	// minUnobservedPeriod is the shortest outage or pause that can span an exclusion and a restore.
+	minUnobservedPeriod = time.Second
 )
 
 // checkReportCounts detects a witness that has lost reports which it once showed.
@@ -58,4 +58,12 @@ func (m *Machine) ConfirmRecord(sentAt time.Duration) {
 // has served alone without a restart, and has not begun to readmit its peer.
 func (m *Machine) isSoleAuthority() bool {
 	return m.IsPrimary() && m.state.Record.Degraded && m.complete && m.state.Pending == NoSwap
+}
+
+// isFork reports that record makes the peer primary although it was never readmitted, which only
+// a witness that has lost data allows. After a restart this node's disk may be old, and so predate
+// a readmission. But the peer's tenure would then have begun after this node's term.
+func (m *Machine) isFork(record Record) bool {
+	own := &m.state.Record
+	return record.Primary != m.config.Self && (m.isSoleAuthority() || m.IsPrimary() && own.Degraded && record.Tenure <= own.Term)
 }

@@ -182,7 +182,7 @@ func (m *Machine) hasLease(now time.Duration) bool {
 // DiscountPause reports that this process did not run for delay, so the peer's silence meanwhile is no evidence.
 func (m *Machine) DiscountPause(delay, now time.Duration) {
 	m.contactAt = min(m.contactAt+delay, now)
-	if delay > minBlindPeriod {
+	if delay > minUnobservedPeriod {
 		m.startGracePeriod(now)
 	}
 }

@@ -195,7 +195,7 @@ func (m *Machine) ObserveWitness(snapshot Snapshot, err error, now time.Duration
 	if err == nil && view.isKnown && !view.isReachable {
 		view.recoveredAt = now
 	}
-	if err == nil && !view.isReachable && view.answeredAt != 0 && now > view.failedAt+minBlindPeriod {
+	if err == nil && !view.isReachable && view.answeredAt != 0 && now > view.failedAt+minUnobservedPeriod {
 		m.startGracePeriod(now)
 	}
 	view.isBusy, view.isKnown, view.isReachable, view.answeredAt = false, true, err == nil, now

@@ -127,6 +127,12 @@ func (p *Pair) ForcePromote(t *task.Task) error {
 
 // DiscardLocalWrites lets this node rejoin after its peer's forced promotion.
 func (p *Pair) DiscardLocalWrites(t *task.Task) error {
+	if p.machine.GetState().Diverged {
+		// A source that has tracked its own writes ignores this node's suspect blocks.
+		if err := p.runOnVolumes(t, func(t *task.Task, v *volume) error { return v.MarkSuspectsDirty(t) }); err != nil {
+			return err
+		}
+	}
 	p.machine.DiscardLocalWrites()
 	return p.awaitStored(t)
 }

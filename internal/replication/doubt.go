@@ -124,6 +124,12 @@ func (v *Volume) MarkAllDirty(t *task.Task) error {
 	return v.saveState(t)
 }
 
+// MarkSuspectsDirty durably makes every block that this node may have written await resync.
+func (v *Volume) MarkSuspectsDirty(t *task.Task) error {
+	v.dirty.AddSet(&v.suspect)
+	return v.saveState(t)
+}
+
 // ForgetSuspects empties the suspect set, because the peer knows the exact differences.
 func (v *Volume) ForgetSuspects() { v.suspect.Clear() }
 

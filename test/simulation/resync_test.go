@@ -199,7 +199,17 @@ func TestTwoForcedPromotionsLeaveOneDiverged(t *testing.T) {
 	})
 }
 
-// A restarted node no longer knows that it has served alone, so only the forced terms show the fork.
+// Without the witness, only the order of the forced terms decides which node stops.
+func TestTwoForcedPromotionsAreResolvedWithoutWitness(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.forceBothPromotions()
+		c.Network.Heal()
+		c.RunFor(5 * time.Second)
+		require(!c.getStatus(nodeA).Serving && c.getStatus(nodeB).Serving, "node b is not the only one that serves")
+		c.requireDivergedUntilDiscard(nodeA)
+	})
+}
+
 func TestTwoForcedPromotionsLeaveOneDivergedAfterRestarts(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.forceBothPromotions()

@@ -85,29 +85,54 @@ func TestSoleNodeRewritesRecentWitnessBackup(t *testing.T) {
 }
 
 // This is the window that remains: a recent backup, and a sole in-sync node that cannot reach the witness.
+// After a crash, only its intent bits show which blocks the losing node has written.
 func TestForkAfterWitnessRestoreKeepsBothSidesWrites(t *testing.T) {
-	runForEachRole(t, func(c *scenario, staleNode membership.Node) {
-		c.isIdle = true
-		c.RunFor(time.Second)
-		backup := c.Witness.GetSnapshot()
-		endAbsence := c.excludeUnnoticed(staleNode)
-		backup.ReportCounts = c.Witness.GetSnapshot().ReportCounts
-		c.Witness.SetReachable(staleNode.Peer(), false)
-		c.Witness.Restore(backup)
-		endAbsence()
-		c.waitUntil(12*time.Second, "forked", func() bool { return c.isServingAlone(staleNode) })
-		c.record = c.Witness.GetSnapshot().Record // The guests' checks follow one primary.
-		requireNoError(c.writeBlocks(staleNode, volumeNames[0], 0, 1))
-		c.heal(staleNode)
-		c.RunFor(5 * time.Second)
-		require(!c.getStatus(staleNode).Serving && c.getStatus(staleNode.Peer()).Serving, "the fork continues")
-		c.requireProblems(staleNode, "rejoin --discard-local-writes")
-		isReported := slices.ContainsFunc(c.reports, func(report divergence.Report) bool { return report.Volume == volumeNames[0] && report.Offset == 0 })
-		require(isReported, "the write on node %s is not among the reports %+v", staleNode, c.reports)
-		c.acceptLoss()
-		c.discardLocalWrites(staleNode)
-		c.requireRecovery(divergence.ForcedPromotion)
-	})
+	for _, crashPoint := range []string{"never", "before the report", "before the discard"} {
+		t.Run("crash "+crashPoint, func(t *testing.T) {
+			runForEachRole(t, func(c *scenario, staleNode membership.Node) {
+				crashAt := func(point string) {
+					if point == crashPoint {
+						c.crash(staleNode)
+						c.Witness.SetReachable(staleNode.Peer(), true)
+						c.RunFor(2 * time.Second) // The peer replaces the record.
+						c.start(staleNode)
+					}
+				}
+				c.forkPair(staleNode)
+				crashAt("before the report")
+				c.heal(staleNode)
+				c.RunFor(5 * time.Second)
+				require(!c.getStatus(staleNode).Serving && c.getStatus(staleNode.Peer()).Serving, "the fork continues")
+				c.requireProblems(staleNode, "rejoin --discard-local-writes")
+				isReported := slices.ContainsFunc(c.reports, func(report divergence.Report) bool { return report.Volume == "cold" && report.Offset == 0 })
+				require(isReported, "the write on node %s is not among the reports %+v", staleNode, c.reports)
+				crashAt("before the discard")
+				c.RunFor(time.Second)
+				c.acceptLoss()
+				c.discardLocalWrites(staleNode)
+				c.awaitInSync()
+				c.requireIdentical("cold", 0, 1)
+				c.requireRecovery(divergence.ForcedPromotion)
+			})
+		})
+	}
+}
+
+// forkPair makes staleNode serve beside its peer, and write a block that the peer does not.
+func (c *scenario) forkPair(staleNode membership.Node) {
+	c.createVolume("cold", 1<<20)
+	c.isIdle = true
+	c.RunFor(time.Second)
+	backup := c.Witness.GetSnapshot()
+	endAbsence := c.excludeUnnoticed(staleNode)
+	backup.ReportCounts = c.Witness.GetSnapshot().ReportCounts
+	c.Witness.SetReachable(staleNode.Peer(), false)
+	c.Witness.Restore(backup)
+	endAbsence()
+	c.waitUntil(12*time.Second, "forked", func() bool { return c.isServingAlone(staleNode) })
+	c.record = c.Witness.GetSnapshot().Record // The guests' checks follow one primary.
+	requireNoError(c.writeBlocks(staleNode, volumeNames[0], 0, 1))
+	requireNoError(c.writeBlocks(staleNode, "cold", 0, 1))
 }
 
 // The swap that restored the record after the first emptying lands again after the second.
