@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -149,6 +150,16 @@ func checkFiles(table string, files pki.Files) error {
 		return fmt.Errorf("%[1]s.ca, %[1]s.certificate and %[1]s.key must all be set", table)
 	}
 	return nil
+}
+
+// GetBindAddress returns the address that a server binds to be reached at address. An IP address is bound
+// as it is. A host name binds all interfaces, because Debian resolves a host's own name to 127.0.1.1.
+func GetBindAddress(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	if _, err := netip.ParseAddr(host); err != nil && host != "localhost" {
+		host = net.IPv4zero.String()
+	}
+	return net.JoinHostPort(host, port)
 }
 
 // checkAddress accepts HOST:PORT. Only a listening address may have an empty host.

@@ -163,12 +163,9 @@ func (w *Witness) GetOwnMember() Member {
 }
 
 // GetListenAddress returns the address to bind for one of this member's addresses.
-// Without ListenIP, an IP address is bound as it is, and a host name binds all interfaces.
+// ListenIP replaces the host of GetBindAddress.
 func (w *Witness) GetListenAddress(address string) string {
-	host, port, _ := net.SplitHostPort(address)
-	if host != "localhost" && net.ParseIP(host) == nil {
-		host = net.IPv4zero.String()
-	}
+	host, port, _ := net.SplitHostPort(GetBindAddress(address))
 	return net.JoinHostPort(cmp.Or(w.ListenIP, host), port)
 }
 

@@ -159,6 +159,7 @@ func (f Fleet) CreatePair(options PairOptions) error {
 		if err := settings.Validate(); err != nil {
 			return err
 		}
+		settings.ListenAddress = config.GetBindAddress(settings.ListenAddress)
 		path := f.NodeConfigPath(options.Name, node)
 		if existing, err := config.LoadNode(path); err == nil && existing.PeerAddress != settings.PeerAddress {
 			return fmt.Errorf("pair %q already exists with other addresses: choose another name, or edit %s", options.Name, path)

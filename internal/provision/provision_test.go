@@ -12,6 +12,21 @@ import (
 	"twindisk/internal/pki"
 )
 
+func TestNodeWithHostNameListensOnAllInterfaces(t *testing.T) {
+	fleet := Fleet(t.TempDir())
+	require.NoError(t, fleet.CreateWitness(WitnessOptions{Addresses: []string{"w.example"}}))
+	require.ErrorContains(t, fleet.CreatePair(PairOptions{Name: "p", Addresses: [2]string{"a.example", "a.example"}}), "must differ")
+	require.NoError(t, fleet.CreatePair(PairOptions{Name: "p", Addresses: [2]string{"a.example", "192.0.2.11"}}))
+	for node, expected := range map[membership.Node][]string{
+		membership.NodeA: {"0.0.0.0:7420", "192.0.2.11:7420"},
+		membership.NodeB: {"192.0.2.11:7420", "a.example:7420"},
+	} {
+		settings, err := config.LoadNode(fleet.NodeConfigPath("p", node))
+		require.NoError(t, err)
+		require.Equal(t, expected, []string{settings.ListenAddress, settings.PeerAddress})
+	}
+}
+
 func TestRepeatedInitKeepsKeysAndEdits(t *testing.T) {
 	fleet := Fleet(t.TempDir())
 	witness := WitnessOptions{Addresses: []string{"w0.example", "2001:db8::1", "192.0.2.3:9000"}}
