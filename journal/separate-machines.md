@@ -34,7 +34,34 @@ twice with each variant, alternately:
 | Control connection only (eba1ff6) | 16 of 32 |
 | Replies on volume links count too | 3 of 32 |
 
-The remaining three were not analyzed. On a lossy link, raise `peer_timeout`.
+### The remaining timeouts, and single volumes' stalls
+
+Both reproduced on one pair with `saturate` at 256 KiB and depth 320, for 6 s on a link of 60 to 120 MB/s, where the median write waits 0.6 to 1 s.
+`ss -ti` showed the cause. The hosts use BBR, which ignores loss and keeps at least four segments in flight, and their tunnels have 60 kB segments. Forty
+connections thus need 9.6 MB of queue, and the link has about 4 MB. Busy connections retransmitted a quarter to two fifths of their bytes, `nstat`
+counted 60 to 180 retransmission timeouts a run, and single connections reached a backoff of 4: 0.25 + 0.5 + 1 + 2 + 4 = 7.75 s, the stall that guests saw.
+
+| Sockets | Runs | Longest stall of a volume, s |
+|---|---|---|
+| Defaults | 18 | 7.4 (2.0 to 8.7) |
+| Linear timeouts for thin streams; a timeout of at most 1 s | 1 each | 4.4; 4.0 |
+| A timeout of at least 20 ms in place of 200 | 3 | 6.7 (1.7 to 7.4) |
+| CUBIC | 4 | 2.9 (1.8 to 4.2) |
+| Reno | 3 | 2.1 (2.0 to 3.7) |
+| Reno and linear timeouts | 24 | 2.6 (1.8 to 7.9) |
+| **Reno, linear timeouts, at most 1 s (kept)** | 12 | 2.4 (1.3 to 6.0) |
+| The same and at least 20 ms (1dfbc78) | 6 | 1.6 (1.1 to 2.3) |
+| Segments of 8,960 bytes, as with jumbo frames: BBR | 3 | 2.0 (0.6 to 2.2) |
+| The same with Reno | 3 | 0.5 (0.4 to 0.6) |
+
+The link's speed drifted, and only the defaults, Reno with linear timeouts, and the kept variant alternated. Reno won over CUBIC because Linux permits it to every process. On loopback, `peak`
+at half its rate had a p99 of 669 to 743 µs with BBR, 695 to 724 with Reno and 629 to 794 with CUBIC. The low minimum was removed although it looks good here:
+a connection that is idle for one timeout restarts slow start, which would hit every quiet volume. That cost was not measured. With ordinary segments and Reno, a run had at most
+two retransmission timeouts, so the remaining stalls come from these tunnels.
+
+The control connection backs off like any other, so no limit of 1.5 s holds, and at 3 s the secondary would have taken over. Both nodes now accept any frame on a volume's link as
+a sign of life, and wait up to `disk_timeout` longer for the heartbeat. Reads still need the heartbeat's lease, and wait meanwhile. Alternately, with the socket
+options in the new version, 3 of 12 runs had a heartbeat timeout before, and none of 12 after; 31 further runs had none. The simulator covers it by cutting only the control connection.
 
 ## The first fleet run measured the harness
 
@@ -54,8 +81,6 @@ sweeps did not alternate, and the links' speeds drift, so neither difference is 
 
 ## Open
 
-- Single volumes sometimes stall for 2 to 8 s while their neighbors progress: under overload, and soon after a resync starts. The guests' own
-  connections had many retransmission timeouts, which would explain it, but starvation inside the node has not been ruled out.
 - An idle node used 1.3% of a core at 5340cd4, against a target of 1%. The fleet was not run again with the new scheduler.
 - When 400 pairs register at once, etcd rejects requests with "revision of auth store is old". Retries succeed within about 20 s, but each member logs 2.5 MB.
 - A primary that gets SIGTERM and stays down stalls guests for 3.2 s, as a crash does. `switchover` is the planned way.

@@ -61,4 +61,33 @@ Adopting 4 TB reads it all once, so adopting and then verifying takes two cycles
 With one loop device per node it reached about 2 GB/s, with four 2.9 GB/s; the fix of the hole search came in between.
 
 That cycle showed that yielding by rate is not enough: 40 scans with 16 chunks each in flight filled the loop devices' queues, and
-guests fell minutes behind. A bound on the bytes in flight over all volumes, or a pace that follows the guests' latency, has not been tried.
+guests fell minutes behind. The scans now share [one throttle](resync.md), which also slows down when its chunks queue.
+
+## The cost to guests
+
+Separate runs with and without verify differ by more than the 10% that is to be resolved. So a test build switched verify on and off, or between variants,
+every 130 ms (every second for `saturate`) within one run, and each write was counted for the phase in which it was due. The machines were 8-vCPU VMs
+on busy hosts, with both nodes and the load on each. Cells are the median and range of the runs' ratios to the phases without verify.
+
+| Load, with verify at 55 MB/s | Runs | p50 | p99 |
+|---|---|---|---|
+| `peak`, tmpfs, sparse | 12 | 1.13 (1.02 to 1.17) | 1.13 (0.92 to 1.47) |
+| `peak` at half its rate, tmpfs, sparse | 9 | 1.13 (1.03 to 1.19) | 1.06 (0.99 to 1.16) |
+| The same, fully written | 9 | 1.09 (1.01 to 1.24) | 1.00 (0.89 to 1.34) |
+| Only its timers, without any chunk | 9 | 1.06 (0.94 to 1.11) | 0.92 (0.85 to 1.13) |
+| `peak-4k` at half its rate, one disk, fully written | 9 | 1.15 (1.07 to 1.22) | 1.22 (0.88 to 1.90) |
+
+The guess was that a chunk is a turn of hundreds of microseconds. In a profile of the primary it takes 68 µs, which is 8% of what verify uses on an idle pair. Waking and
+parking threads takes over a third: each chunk waits for a Go timer, and each search for holes goes to another thread. The timers alone cause two
+thirds of the rise in p50. A timer inside the workers' poll has not been tried.
+
+| Attempt | Result | Kept |
+|---|---|---|
+| Ask for the image's size without a sync (2d16432). Each window that ended in a hole synced on both nodes | On disk, the syncs had added 6 to 17% to p50, in six runs. p99 did not resolve | yes |
+| Chunks of 64, 32 and 16 KiB, on disk | p50 rose further as chunks shrank: 382, 418, 434 and 455 µs from 128 KiB down, against 333 without verify. p99 was no better | no |
+| Chunks of 32 KiB, or a yield after the read and within the digests, on tmpfs | p50 422 to 430 µs and 421 to 429 µs, against 401 and 417 | no |
+| Windows of 4 GiB in place of 1 GiB | p50 205, 186 and 202 µs, against 190, 189 and 204 | no |
+| Four chunks for each timer | On tmpfs p50 1.03 in place of 1.09. On disk the typical phase's p99 was 1.18 in place of 1.15 | no |
+| 48 chunks in flight in place of 16 (c9d45c5) | Beside `saturate` on disk, where a write takes 40 ms, verify had fallen to 37 MB/s, too slow for 4 TB a day. It now keeps 53 MB/s | yes |
+
+At that full rate, verify cost `saturate` 4.5%, 6.4% and 7.5% of 35,000 writes/s, with both copies on one disk.

@@ -1,0 +1,80 @@
+# Pacing a resync beside guests
+
+## The problem
+
+During a resync, the write p99 of `peak` was 6.9 times the normal one, against a target of 2. The suspects were long turns on the
+shared workers, range locks over large chunks, and a pace that ignored the guests' latency.
+
+## How it was measured
+
+Both nodes and the load ran on one 8-vCPU AMD EPYC VM, on tmpfs, with the guest on one spinning thread. One guest run covers 3.5 s in sync,
+4 s after `kill -9` of the secondary, and the resync of about 530 MB, and records each write's time and latency. A *ratio* is the p99 from the
+secondary's restart to the end of the resync, over the p99 in sync. The VMs' hosts were busy: the p99 in sync drifted between 0.5 and 10 ms, which
+flatters ratios. Variants alternated on two or three VMs.
+
+## The cause
+
+The p99 per 100 ms showed one stall of 30 to 100 ms at the start, and 1 to 4 ms afterwards. The profile of those 100 ms had TLS handshakes
+(about 45 ms of CPU on the secondary) and page faults under the chunks' reads. A cold secondary was the obvious guess, and wrong: with the scan
+delayed by a second, the stall moved with the scan.
+
+A scan noticed guests by comparing its own volume's request count between two chunks. But it started its first 16 chunks in one turn, in
+which that count cannot change. So 12 volumes started 192 chunks at full speed, into 24 MB of untouched buffers on each node. For the same
+reason, a scan of a volume without a guest never yielded to the others.
+
+## What each change gains
+
+Each row includes the kept changes above it.
+
+| Change | Ratios | Resync, s | Kept |
+|---|---|---|---|
+| None | 2.2; 6.8; 6.9; 10.8; 11.8; 32 | 3.0 | |
+| Only: 40% of the pace, and one chunk per turn | 0.9; 2.0; 2.3 | 6.8 | no |
+| Only: slowing down with the backlog | 4.5; 4.9; 9.7 | 3.3 to 4.5 | no |
+| Guest activity is tracked for the whole node, also before a scan | 1.6; 1.8; 1.9; 3.2 | 3.0 | yes |
+| Slowing down with the backlog, and one chunk per turn | 1.7; 1.9; 2.0; 2.6 | 3.1 to 3.7 | yes, for slow links |
+| 64 volumes at once in place of 12, with the same 192 chunks in flight | 1.5; 1.9; 2.1; 2.5 | 3.1 to 3.8 | yes, for idle pairs |
+| Links connect two at a time while guests are served (d4aa027) | 0.9; 1.3; 2.0; 2.1 | 3.1 to 3.5 | yes |
+| The same, in a later series | 1.2; 1.2; 1.4; 1.6; 2.4; 3.1 | 3.6 to 4.4 | |
+| A slow start over 500 ms (6ce8797) | 0.9; 1.3; 1.7; 1.9; 1.9; 2.4 | 3.9 to 4.9 | no |
+| A chunk costs 150 µs and 200 MB/s, in place of 100 µs and 300 MB/s (d670a02) | 0.9; 0.9; 1.0; 1.7 | 5.0 to 5.8 | yes |
+
+The slow start lowered the p99 of the first 300 ms from 7 to 27 ms to 2 to 6 ms, but the tail came back later. One or two volumes at a time, which
+needs fewer timers, and a shorter catch-up after a late timer changed nothing above the noise. What remains includes one garbage collection
+on the primary, whose marking takes 10 ms.
+
+## The result
+
+| Measure | Before (14ccbf7) | After |
+|---|---|---|
+| Ratio, first VM (c9d45c5) | 7.2; 12.4; 13.9 | 1.2; 1.5; 3.6 |
+| Ratio, second VM | 4.1; 5.3; 6.2 | 0.8; 1.2; 2.1 |
+| Ratio in `bench/failover.sh` (d670a02) | 1.3; 1.9; 3.2 | 0.9; 1.0; 1.0 |
+| Its worst stall in the resync, ms | 29; 41; 42 | 8; 9; 12 |
+| Its old primary is in sync after, s | 2.4; 2.5; 2.6 | 3.8; 4.1; 4.3 |
+| Its idle resync, as a share of mirrored 128 KiB writes | 85%; 90%; 92% | 76%; 89%; 93% |
+
+The price is a resync that takes 1.6 times as long beside guests. `bench/failover.sh` also used to poll `status` throughout the resync,
+which starts two processes every 20 ms. Both columns are without that.
+
+## Slow links and disks
+
+A fixed pace of 240 MB/s saturates a slower link. A fixed bound on the chunks in flight was not built: behind guests that keep a queue of one
+second, it would copy about 1 MB/s. Instead the pace is divided by the cost in flight over 2 ms, but by at most 8. It thus falls with the square root of
+a chunk's latency, to no less than 20 MB/s or 800 small chunks a second.
+
+Between two machines, on a link of 60 to 120 MB/s:
+
+| `peak` at | Write p99 in the resync, ms: before | After | Resync, s: before | After |
+|---|---|---|---|---|
+| 25 MB/s (9 to 20 ms in sync) | 123; 290; 820 | 13; 32; 83 | 1.2 to 1.7 | 2.8 to 4.0 |
+| 50 MB/s (27 to 1,200 ms in sync) | 1,565; 1,993; 5,151 | 2,592; 3,691; 5,942 | 2.7 to 6.6 | 9.4 to 10.5 |
+
+In the second row the guests alone nearly fill the link. The resync finishes, and overloads it for longer than before.
+
+## Idle resync
+
+On 32 vCPUs it had reached 65% of the rate of mirrored writes. On 8 vCPUs both are bound by the CPUs, and the miss does not reproduce. The profile is
+data movement: CRC32C 9%, AES-GCM 15%, copies 15% of the machine. Against 2,100 MB/s of mirrored writes, 64 volumes at once gave 2,105 to 2,270 MB/s, 12 gave 1,866 to 2,117,
+and 80 chunks in flight in place of 192 gave 1,809 to 1,909. The old code gave 2,080 to 2,270, so no gain is shown. Twelve serial loops, and a last wave of
+only four volumes, are the likely limit on more cores; that has not been measured.
