@@ -25,6 +25,9 @@ func (c *scenario) startLongResync(copiedCount int) (writeCount *int) {
 	for index := range int64(bulkRangeCount) {
 		requireNoError(c.writeBlocks(c.primary, "bulk", index*bulkStride, 1))
 	}
+	if c.isIdle {
+		c.RunFor(time.Second) // The writes above no longer count as guest activity.
+	}
 	writeCount = new(int)
 	c.Hosts[c.secondary].Disk.OnApply = func(path string, op *store.Op) {
 		if path == getImagePath("bulk") && op.Kind == store.Write {
@@ -233,9 +236,22 @@ func TestFailedDeletionReachesPeer(t *testing.T) {
 	})
 }
 
+// measureResyncStart returns the time that the source takes to read a resync's first 16 chunks.
+func (c *scenario) measureResyncStart() time.Duration {
+	var readTimes []time.Duration
+	c.Hosts[c.primary].Disk.OnApply = func(path string, op *store.Op) {
+		// Verify reads too, while the secondary is down.
+		if path == getImagePath("bulk") && op.Kind == store.Read && c.getStatus(c.primary).Resync.Running {
+			readTimes = append(readTimes, c.Now())
+		}
+	}
+	c.startLongResync(30)
+	return readTimes[15] - readTimes[0]
+}
+
 // The guests use other volumes than the one that is copied, and are active before its first chunk.
 func TestResyncYieldsToGuestsFromItsStart(t *testing.T) {
-	const copiedCount, minChunkTime = 30, 100 * time.Microsecond
+	const minChunkTime = 100 * time.Microsecond
 	runScenario(t, func(c *scenario) {
 		isWriting := true
 		var keepBusy func()
@@ -245,15 +261,17 @@ func TestResyncYieldsToGuestsFromItsStart(t *testing.T) {
 			}
 		}
 		keepBusy()
-		var readTimes []time.Duration
-		c.Hosts[c.primary].Disk.OnApply = func(path string, op *store.Op) {
-			if path == getImagePath("bulk") && op.Kind == store.Read {
-				readTimes = append(readTimes, c.Now())
-			}
-		}
-		c.startLongResync(copiedCount)
+		elapsed := c.measureResyncStart()
 		isWriting = false
-		elapsed := readTimes[15] - readTimes[0]
 		require(elapsed > 10*minChunkTime, "the first 16 chunks were read within %v", elapsed)
+	})
+}
+
+func TestResyncIsUnthrottledWithoutGuests(t *testing.T) {
+	const throttledChunkTime = 150 * time.Microsecond
+	runScenario(t, func(c *scenario) {
+		c.isIdle = true
+		elapsed := c.measureResyncStart()
+		require(elapsed < 6*throttledChunkTime, "the first 16 chunks were read within %v", elapsed)
 	})
 }

@@ -145,6 +145,8 @@ var faults = []fault{
 		"| uint64(m.config.Self)", "| uint64(m.config.Self); if MUTATED { record.Term &^= 1 }"},
 	{"link-frames-are-no-heartbeat", "TestSaturatedLinkDelaysHeartbeatsWithoutExclusion", "pair/session.go",
 		"p.shared.LinkFrames.IsCurrent()", "!MUTATED && p.shared.LinkFrames.IsCurrent()"},
+	{"scans-yield-without-guests", "TestResyncIsUnthrottledWithoutGuests", "replication/volume.go",
+		"HasActiveGuests() bool {", "HasActiveGuests() bool { if MUTATED { return true };"},
 	{"scans-ignore-guests", "TestResyncYieldsToGuestsFromItsStart", "replication/volume.go",
 		"v.shared.GuestRequests.IsRecent()", "!MUTATED && v.shared.GuestRequests.IsRecent()"},
 }
