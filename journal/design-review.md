@@ -1,10 +1,67 @@
 # Design review
 
+Two reviews, each by a reader who wrote none of the code. The later one is first.
+
+## Release 0.2.0
+
+It read the changes to the product and its fault tests since 14ccbf7, and ran the searches for duplicates, dead code, names and
+upward imports on the whole tree. It timed nothing, and did not run a pair of an old and a new node.
+
+### Faults
+
+| Finding | Change |
+|---|---|
+| After a fork through a restored witness, a losing node that had crashed knew its own writes only as suspect blocks. The source ignores those, so after `rejoin --discard-local-writes` the pair counted as in sync with different copies | The command first stores the suspect blocks as dirty (`discard-keeps-suspect-writes`) |
+| A losing node that restarted before it saw the fork was resynced without a report, with the same result | A peer whose tenure is no later than the term that excluded it proves a fork, however old the disk is (`restart-hides-fork`) |
+| If `io_submit` refused a sync, the disk counted as failed, although no sync had run | A refused request runs on a thread, as in 0.1.0 |
+
+Seeds 100,001 to 115,000 of `TestRandomFaults` passed after the first two changes. No fault was found in the held reads, the probes of
+recent blocks, the scan throttle or the lanes.
+
+### Second reading of changed fault tests
+
+| Change | Verdict |
+|---|---|
+| The simulator's `OnSwap` ignores a swap below the highest term (seed 10180) | **As strict.** The record only says which disk need not hold a write. A node that serves under a lower term is still checked against the disk of the highest term's primary, and fails |
+| `forced-terms-collide` moved to a unit test | **Looser, and restored.** The new fork check hid the fault once the witness was back, so no scenario depended on the order of forced terms. `TestTwoForcedPromotionsAreResolvedWithoutWitness` does, and catches it |
+| `TestFailedSyncFailsThoseQueuedAndIsNotRetried` injects its error into the AIO path | **Looser, and restored.** A sync on a thread now passes the code that retries after `ENOSPC`, and nothing tested its exemption. The test runs on both paths |
+| The throttle's unit test was rewritten | **Looser, and restored.** It no longer checked that an idle pair runs at full speed (`scans-yield-without-guests`). `TestResyncYieldsToGuestsFromItsStart` also timed verify's reads on some seeds |
+| The simulated witness keeps delayed writes, and random faults restore it | Stricter |
+| `test/e2e` uses `test/pairtest` | As strict. The timeouts and loads are the same, and the wait for an in-sync pair has both harnesses' conditions |
+| The burst test of the spin policy allows 30 periods for the second worker to end, up from 20 | It follows the new sizing rule, and is no fault test |
+
+`TestOldDiskIsExposedByPeer` failed on 3 of 1,100 seeds. In each trace, only one checkpoint fell into the 3 s between the write and the
+power loss. The node found and logged its old disk, and every block was compared. But the write was still in doubt, where a current disk
+may lack it too, so it was copied without a report. That is no unreported divergence, and the test's expectation was wrong. It now requires
+the full comparison after 3 s, and `TestOldDiskIsReported` requires the report after two checkpoints. Both passed 1,200 seeds.
+
+### Structure
+
+| Finding | Change |
+|---|---|
+| `pair/volumes.go` also applied catalogs | `catalog.go` |
+| `socket.Conn.Push` only wrapped `Flush`, and the ballast had a redundant `KeepAlive` | Removed |
+| The table of layers lacked two packages, and `node` imported `importer` and `version` from the row above | Both import only lower rows, so the table was wrong |
+| `minBlindPeriod` | `minUnobservedPeriod` |
+
+The new code repeats only import lists, and has no dead function and no tuning switch. Of 28 variants of a `node.toml` (encodings,
+line ends, quoting), none was misread, and each rejection names its line or key.
+
+### Left, and why
+
+| Finding | Reason |
+|---|---|
+| Three hung files take all 96 AIO slots, and files on healthy disks then wait too | The bound keeps `io_submit` from blocking, and a node with a hung disk is excluded after `disk_timeout` anyway. A node that serves alone stalls more volumes than in 0.1.0 |
+| Damage to two recently written blocks of a named image looks like a restore at the next start | The node then waits for its peer or an operator, which loses nothing |
+| A fork is missed if the losing node has restarted, and the winner became primary at a later term than the loser's | An old disk sees the same records, and must rejoin without an operator |
+
+## Release 0.1.0
+
 A reader who wrote none of the code followed a write from `replication/device.go` to both disks, read most of
 `internal/pair` and the servers of both front ends, and searched the whole tree for duplicates, dead code and names. The
 other packages were searched, and not read. No check, bound or expectation changed.
 
-## What held
+### What held
 
 - The write path reads in the order of the package comment in `replication/volume.go`.
 - Imports point one way: `node`, `pair`, `scan`, `replication`, and then `ordering`, `store`, `metadata` and `wire`. The front ends
@@ -12,7 +69,7 @@ other packages were searched, and not read. No check, bound or expectation chang
 - `deadcode -test ./...` lists only `test/campaign/powerloss`, which a build overlay calls.
 - No tuning switch is left in the node's environment variables.
 
-## Changed
+### Changed
 
 | Finding | Change |
 |---|---|
@@ -26,7 +83,7 @@ other packages were searched, and not read. No check, bound or expectation chang
 | Tests cited numbered properties and scenarios that the repository does not list | Named in words |
 | `go.mod` marked every module indirect, and had an unused one | Tidied |
 
-## Left, and why
+### Left, and why
 
 | Finding | Reason |
 |---|---|
