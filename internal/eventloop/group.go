@@ -20,10 +20,12 @@ type Group struct {
 	offloader   offloader
 	loadAverage *os.File
 	// isPolling is true while a worker owns the poller. It is written under mutex.
-	isPolling atomic.Bool
+	isPolling    atomic.Bool
+	standbyFutex atomic.Int32
 
 	mutex      spinMutex
 	ready      loopQueue
+	timers     timerHeap
 	watchers   map[watcherKey]*Watcher
 	generation int32
 	watchdog   *watchdog

@@ -3,6 +3,7 @@ package eventloop
 import (
 	"sync/atomic"
 	"time"
+	"twindisk/internal/trace"
 )
 
 // Loop is an Executor that also reports file descriptor readiness. It has no
@@ -10,7 +11,8 @@ import (
 // the ready watchers, the posted callbacks and then the deferred callbacks.
 // A callback that blocks delays its own loop, and others by at most stallTimeout.
 type Loop struct {
-	group *Group
+	group               *Group
+	polled, scheduledAt int64
 
 	// Guarded by the group's mutex.
 	next        *Loop
@@ -70,7 +72,7 @@ func (l *Loop) postLocked(callback func()) {
 
 func (l *Loop) scheduleLocked() {
 	if !l.isScheduled {
-		l.isScheduled = true
+		l.isScheduled, l.scheduledAt = true, trace.Now()
 		l.group.ready.push(l)
 	}
 }
@@ -86,11 +88,6 @@ func (l *Loop) Call(callback func()) {
 // Defer implements Executor. A callback that a deferred callback defers runs in the same turn.
 func (l *Loop) Defer(callback func()) { l.deferred = append(l.deferred, callback) }
 
-// After implements Executor.
-func (l *Loop) After(delay time.Duration, callback func()) {
-	time.AfterFunc(delay, func() { l.Post(callback) })
-}
-
 // Offload implements Executor. Any goroutine may call it. Concurrency is not limited.
 func (l *Loop) Offload(work, done func()) { l.group.offloader.start(job{l, work, done}) }
 
@@ -99,7 +96,7 @@ func (l *Loop) Now() time.Duration { return systemClock.read() }
 
 // beginTurnLocked takes the pending input. What arrives later waits for the next turn.
 func (l *Loop) beginTurnLocked() {
-	l.current, l.pending = l.pending, l.current
+	l.current, l.pending, l.polled = l.pending, l.current, l.scheduledAt
 	for _, watcher := range l.current.watchers {
 		watcher.isPending = false
 	}
@@ -160,3 +157,5 @@ func (q *loopQueue) pop() *Loop {
 	}
 	return l
 }
+
+func (l *Loop) Polled() int64 { return l.polled }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -12,7 +13,7 @@ import (
 	"twindisk/internal/cpu"
 )
 
-// poller is the epoll instance of a group. Any goroutine may call interrupt,
+// poller is the epoll instance of a group. Any goroutine may call interrupt and setParkDeadline,
 // and one worker at a time may call its other methods.
 type poller struct {
 	epollFD, interruptFD int
@@ -79,10 +80,15 @@ func (p *poller) park() []unix.EpollEvent {
 	if err == nil {
 		err = p.parkConnection.Read(p.isParkOverFn)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		panic(fmt.Sprintf("wait for events: %v", err)) // Both descriptors outlive the workers.
 	}
 	return p.poll()
+}
+
+// setParkDeadline sets the monotonic time at which the current or next park ends.
+func (p *poller) setParkDeadline(deadline time.Duration) {
+	_ = p.parkFile.SetReadDeadline(processStart.Add(deadline)) // Fails only after close.
 }
 
 // interrupt ends the current or next wait or park. The eventfd is edge-triggered, and is never read.
