@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"twindisk/internal/tune"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -84,7 +83,6 @@ func New(sizeBytes int64) (*Pool, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map a buffer pool of %d bytes: %w", total, err)
 	}
-	tune.Arena = memory
 	pool := &Pool{memory: memory}
 	for index, layout := range classLayout {
 		pool.classes[index].bufferSize = layout.bufferSize

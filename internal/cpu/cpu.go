@@ -8,14 +8,13 @@ package cpu
 import (
 	"runtime"
 	"time"
-	"twindisk/internal/tune"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // displacedAfter is the absence from its CPU after which a spinning thread moves to another.
-var displacedAfter, tuneHigh = time.Duration(tune.Get("DISP", 200)) * time.Microsecond, tune.Get("HIGH", 0) != 0
+const displacedAfter = 200 * time.Microsecond
 
 // rescheduleInterval is shorter than the Go runtime's 10 ms time slice. A goroutine that
 // exceeds the slice loses its P in its next system call, after which the runtime's monitor
@@ -33,12 +32,7 @@ func (s *Spinner) Relax() {
 	before := time.Since(start)
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 	if time.Since(start)-before > displacedAfter {
-		runWithAffinity(func(cpus *unix.CPUSet) {
-			cpus.Clear(GetIndex())
-			for index, count := 0, cpus.Count()/2; tuneHigh && cpus.Count() > count; index++ {
-				cpus.Clear(index)
-			}
-		}, func() {})
+		runWithAffinity(func(cpus *unix.CPUSet) { cpus.Clear(GetIndex()) }, func() {})
 	}
 	s.Reschedule()
 }
@@ -48,16 +42,10 @@ func (s *Spinner) Reschedule() {
 	if now := time.Since(start); now-s.rescheduledAt > rescheduleInterval {
 		s.rescheduledAt = now
 		runtime.Gosched()
-		if tuneHigh && GetIndex() < runtime.NumCPU()/2 {
-			runWithAffinity(func(cpus *unix.CPUSet) {
-				for index, count := 0, cpus.Count()/2; cpus.Count() > count; index++ {
-					cpus.Clear(index)
-				}
-			}, func() {})
-		}
 	}
 }
 
+// GetIndex returns the CPU that runs the caller, which may change at any time.
 func GetIndex() int {
 	var cpu uint32
 	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&cpu)), 0, 0)

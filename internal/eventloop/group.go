@@ -20,12 +20,10 @@ type Group struct {
 	offloader   offloader
 	loadAverage *os.File
 	// isPolling is true while a worker owns the poller. It is written under mutex.
-	isPolling    atomic.Bool
-	standbyFutex atomic.Int32
+	isPolling atomic.Bool
 
 	mutex      spinMutex
 	ready      loopQueue
-	timers     timerHeap
 	watchers   map[watcherKey]*Watcher
 	generation int32
 	watchdog   *watchdog

@@ -3,7 +3,6 @@ package eventloop
 import (
 	"sync/atomic"
 	"time"
-	"twindisk/internal/trace"
 )
 
 // Loop is an Executor that also reports file descriptor readiness. It has no
@@ -11,8 +10,7 @@ import (
 // the ready watchers, the posted callbacks and then the deferred callbacks.
 // A callback that blocks delays its own loop, and others by at most stallTimeout.
 type Loop struct {
-	group               *Group
-	polled, scheduledAt int64
+	group *Group
 
 	// Guarded by the group's mutex.
 	next        *Loop
@@ -72,7 +70,7 @@ func (l *Loop) postLocked(callback func()) {
 
 func (l *Loop) scheduleLocked() {
 	if !l.isScheduled {
-		l.isScheduled, l.scheduledAt = true, trace.Now()
+		l.isScheduled = true
 		l.group.ready.push(l)
 	}
 }
@@ -88,6 +86,11 @@ func (l *Loop) Call(callback func()) {
 // Defer implements Executor. A callback that a deferred callback defers runs in the same turn.
 func (l *Loop) Defer(callback func()) { l.deferred = append(l.deferred, callback) }
 
+// After implements Executor.
+func (l *Loop) After(delay time.Duration, callback func()) {
+	time.AfterFunc(delay, func() { l.Post(callback) })
+}
+
 // Offload implements Executor. Any goroutine may call it. Concurrency is not limited.
 func (l *Loop) Offload(work, done func()) { l.group.offloader.start(job{l, work, done}) }
 
@@ -96,7 +99,7 @@ func (l *Loop) Now() time.Duration { return systemClock.read() }
 
 // beginTurnLocked takes the pending input. What arrives later waits for the next turn.
 func (l *Loop) beginTurnLocked() {
-	l.current, l.pending, l.polled = l.pending, l.current, l.scheduledAt
+	l.current, l.pending = l.pending, l.current
 	for _, watcher := range l.current.watchers {
 		watcher.isPending = false
 	}
@@ -157,5 +160,3 @@ func (q *loopQueue) pop() *Loop {
 	}
 	return l
 }
-
-func (l *Loop) Polled() int64 { return l.polled }

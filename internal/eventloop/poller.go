@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,7 +12,7 @@ import (
 	"twindisk/internal/cpu"
 )
 
-// poller is the epoll instance of a group. Any goroutine may call interrupt and setParkDeadline,
+// poller is the epoll instance of a group. Any goroutine may call interrupt,
 // and one worker at a time may call its other methods.
 type poller struct {
 	epollFD, interruptFD int
@@ -80,15 +79,10 @@ func (p *poller) park() []unix.EpollEvent {
 	if err == nil {
 		err = p.parkConnection.Read(p.isParkOverFn)
 	}
-	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+	if err != nil {
 		panic(fmt.Sprintf("wait for events: %v", err)) // Both descriptors outlive the workers.
 	}
 	return p.poll()
-}
-
-// setParkDeadline sets the monotonic time at which the current or next park ends.
-func (p *poller) setParkDeadline(deadline time.Duration) {
-	_ = p.parkFile.SetReadDeadline(processStart.Add(deadline)) // Fails only after close.
 }
 
 // interrupt ends the current or next wait or park. The eventfd is edge-triggered, and is never read.

@@ -6,7 +6,6 @@ import (
 	"os"
 	"strconv"
 	"time"
-	"twindisk/internal/tune"
 )
 
 // journal/event-loop.md has the measurements behind these values.
@@ -33,8 +32,6 @@ const (
 	// shrinkMargin keeps the number of workers from oscillating.
 	shrinkMargin = 0.85
 )
-
-var tuneAttack, tuneContend, tuneWorkers = tune.Get("ATTACK", 0) != 0, tune.Get("CONTEND", 1) != 0, int(tune.Get("WORKERS", 0))
 
 // spinPolicy decides how many workers run, and how long one without work spins
 // before it blocks. It adapts once per spinPeriod. The group's mutex guards it.
@@ -67,9 +64,6 @@ func (p *spinPolicy) update(now time.Duration) {
 	}
 	weight := min(1, float64(elapsed)/float64(loadSmoothing*spinPeriod))
 	periodLoad := float64(p.turnTime) / float64(elapsed)
-	if tuneAttack && float64(p.turnCount)/elapsed.Seconds() > 3*p.turnRate+busyTurnRate*2 {
-		weight = max(weight, 0.5)
-	}
 	p.load += weight * (periodLoad - p.load)
 	p.turnRate += weight * (float64(p.turnCount)/elapsed.Seconds() - p.turnRate)
 	p.loopCount += (float64(p.periodLoopCount) - p.loopCount) / 4
@@ -81,11 +75,8 @@ func (p *spinPolicy) update(now time.Duration) {
 		p.sampledAt = now
 		p.runnableCount += (float64(min(p.countRunnable(), 2*p.cpuCount)) - p.runnableCount) / 4
 	}
-	p.isContended = tuneContend && 4*p.runnableCount > 3*float64(p.cpuCount)
+	p.isContended = 4*p.runnableCount > 3*float64(p.cpuCount)
 	p.adaptWorkerCount(periodLoad)
-	if tuneWorkers > 0 {
-		p.workerCount = tuneWorkers
-	}
 	switch {
 	case !p.isBusy || p.isContended:
 		p.window = 0

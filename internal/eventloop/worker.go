@@ -2,8 +2,6 @@ package eventloop
 
 import (
 	"time"
-	"twindisk/internal/tune"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -62,7 +60,6 @@ func (w *worker) runStep() bool {
 	g := w.group
 	now := readMonotonic()
 	g.spin.update(now)
-	g.timers.fire(now)
 	if g.stateCounts[active] > g.getWorkerLimit() {
 		g.watchdog.postpone(now)
 		return w.waitUntilResumed()
@@ -80,22 +77,6 @@ func (w *worker) runStep() bool {
 	return w.spinAsFollower(now) || w.waitUntilResumed()
 }
 
-var tuneStandby = int32(tune.Get("STANDBY", 0))
-
-// sleepAsStandby sleeps on this CPU until another worker has a backlog.
-func (w *worker) sleepAsStandby() {
-	g := w.group
-	g.standbyFutex.Store(1)
-	g.mutex.Unlock()
-	cpu.RunPinned(func() {
-		timeout := unix.NsecToTimespec(4e6)
-		_, _, _ = unix.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&g.standbyFutex)), 128, 1, uintptr(unsafe.Pointer(&timeout)), 0, 0)
-	})
-	g.standbyFutex.Store(0)
-	w.spinner.Reschedule()
-	g.mutex.Lock()
-}
-
 func (w *worker) runTurn(loop *Loop, start time.Duration) {
 	g := w.group
 	w.isInTurn = true
@@ -104,9 +85,6 @@ func (w *worker) runTurn(loop *Loop, start time.Duration) {
 	wakeUp, isBusy, isSpinning := g.planWakeUp(), g.spin.isBusy, g.spin.window > 0
 	g.mutex.Unlock()
 	wakeUp.deliver()
-	if tuneStandby > 0 && g.ready.length.Load() >= tuneStandby && g.standbyFutex.CompareAndSwap(1, 0) {
-		_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&g.standbyFutex)), 129, 1)
-	}
 
 	loop.runTurn()
 
@@ -161,7 +139,6 @@ func (w *worker) sleepUntilEvent() (events []unix.EpollEvent) {
 	g.isPollerAsleep = true
 	switch {
 	case !g.spin.isBusy:
-		g.poller.setParkDeadline(g.timers.getDeadline())
 		if wait = g.poller.park; g.stateCounts[active] == 1 {
 			g.watchdog.disarm()
 		}
@@ -182,10 +159,6 @@ func (w *worker) spinAsFollower(now time.Duration) bool {
 	hasWork := func() bool { return !g.isPolling.Load() || g.ready.length.Load() > 0 }
 	if g.isClosed {
 		return false
-	}
-	if tuneStandby > 0 && g.spin.window > 0 && g.standbyFutex.Load() == 0 && g.stateCounts[active] == g.spin.workerCount {
-		w.sleepAsStandby()
-		return true
 	}
 	w.spinUntil(now, hasWork)
 	// Before the end of the window, no work means that another follower was faster.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"time"
-	"twindisk/internal/tune"
 
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
@@ -23,8 +22,6 @@ const (
 	publishInterval        = 5 * time.Second
 )
 
-var tuneSpread, tuneInterval, tuneCheckpoint = time.Duration(tune.Get("SPREAD", 0)) * time.Millisecond, time.Duration(tune.Get("IV", 0)) * time.Millisecond, tune.Get("CKPT", 1) != 0
-
 type checkpointer struct {
 	checkpointLock task.Mutex
 	checkpointedAt time.Duration
@@ -40,7 +37,7 @@ func (p *Pair) runCheckpoints(t *task.Task) {
 		isDue := isSpaced && slices.ContainsFunc(p.volumes, func(v *volume) bool { return v.NeedsCheckpoint() }) ||
 			p.verify.cursor != p.stored.Cursor && p.Now() > p.checkpointedAt+idleCheckpointInterval
 		s := p.session
-		if !tuneCheckpoint || !isDue || !p.policy.Serve {
+		if !isDue || !p.policy.Serve {
 			continue
 		}
 		if s != nil && s.isReady {
@@ -68,9 +65,6 @@ func (p *Pair) checkpoint(t *task.Task, s *session, includesIdle bool) error {
 	// Concurrent syncs share the disk's cache flushes.
 	startedAt := p.Now()
 	err := task.ForEach(t, volumes, volumeParallelism, func(t *task.Task, v *volume) error {
-		if tuneSpread > 0 && !includesIdle {
-			t.Sleep(tuneSpread * time.Duration(slices.Index(volumes, v)) / time.Duration(len(volumes)))
-		}
 		if s.err != nil {
 			return s.err
 		}
@@ -79,9 +73,7 @@ func (p *Pair) checkpoint(t *task.Task, s *session, includesIdle bool) error {
 	if err != nil || s.err != nil {
 		return errors.Join(err, s.err)
 	}
-	if p.syncDuration = p.Now() - startedAt; tuneInterval > 0 {
-		p.syncDuration = tuneInterval / syncSpacing
-	}
+	p.syncDuration = p.Now() - startedAt
 	number, err := p.advanceCheckpoint(t)
 	if err == nil {
 		_, err = p.callPeer(t, s, wire.Request{Procedure: wire.StoreCheckpoint, Checkpoint: number, Cursor: p.verify.cursor})
@@ -95,9 +87,6 @@ func (p *Pair) checkpoint(t *task.Task, s *session, includesIdle bool) error {
 	}
 	for _, v := range volumes {
 		v.Post(v.Rotate)
-		if tuneSpread > 0 && !includesIdle {
-			t.Sleep(time.Millisecond)
-		}
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"twindisk/internal/trace"
 
 	"golang.org/x/sys/unix"
 
@@ -62,11 +61,6 @@ func (v *Volume) submitAfterMetadata(op *operation) {
 }
 
 func (v *Volume) submitWrite(op *operation) {
-	if op.isReplica {
-		trace.Mark(v.id, op.header.Sequence, trace.ReplicaSubmit)
-	} else {
-		trace.Mark(v.id, op.header.Sequence, trace.LocalSubmit)
-	}
 	op.disk.Kind, op.disk.Data, op.syncFailureCount = store.Write, op.data, v.syncer.failureCount
 	op.disk.Offset, op.disk.Length = op.header.Blocks.First*block.Size, op.header.Blocks.Count*block.Size
 	if op.header.Type == wire.Zero {
@@ -88,11 +82,6 @@ func (v *Volume) handleDiskDone(op *operation) {
 	if op.disk.Kind == store.Read {
 		v.handleReadPart(op)
 		return
-	}
-	if op.isReplica {
-		trace.Mark(v.id, op.header.Sequence, trace.ReplicaDone)
-	} else {
-		trace.Mark(v.id, op.header.Sequence, trace.LocalDone)
 	}
 	v.syncer.hasUnsynced = true
 	blocks := op.header.Blocks

@@ -4,7 +4,6 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/task"
-	"twindisk/internal/trace"
 	"twindisk/internal/wire"
 )
 
@@ -74,11 +73,6 @@ func attachBuffer(op *operation) {
 
 // Submit implements block.Device.
 func (v *Volume) Submit(request *block.Request) {
-	op0 := request.DeviceState.(*operation)
-	op0.submitted = trace.Now()
-	if l, ok := v.Executor.(interface{ Polled() int64 }); ok {
-		op0.polled = l.Polled()
-	}
 	v.shared.GuestRequests.Record()
 	op := request.DeviceState.(*operation)
 	// A read may pass a held write, even of its own blocks, since that is not acknowledged yet.

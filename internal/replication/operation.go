@@ -22,8 +22,7 @@ type operation struct {
 
 // operationState is the part of an operation that is reset for each use.
 type operationState struct {
-	header            wire.Header
-	polled, submitted int64
+	header wire.Header
 	// data holds the whole blocks of a read or write, or the payload of a request.
 	data []byte
 	// request is set for a guest's operation, and onFinish for a scan's.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"twindisk/internal/trace"
 
 	"golang.org/x/sys/unix"
 
@@ -32,9 +31,6 @@ func (v *Volume) assignSequence(op *operation) {
 	op.header.Sequence = v.sequence
 	op.header.PayloadLength, op.header.PayloadDigest = len(op.data), op.computeDigest()
 	v.unfinished[v.sequence] = op
-	trace.Set(v.id, v.sequence, trace.Polled, op.polled)
-	trace.Set(v.id, v.sequence, trace.Submitted, op.submitted)
-	trace.Mark(v.id, v.sequence, trace.Sent)
 }
 
 // dispatch sends a guest's operation on the current link, or records it as dirty if
@@ -95,12 +91,8 @@ func (v *Volume) redispatch() {
 
 // handleReply processes a Received or Done frame.
 func (v *Volume) handleReply(op *operation, header *wire.Header) {
-	if !op.received {
-		trace.Mark(v.id, header.Sequence, trace.Received)
-	}
 	op.received = true
 	if header.Type == wire.Done {
-		trace.Mark(v.id, header.Sequence, trace.PeerDone)
 		op.peerDone, op.peerStatus = true, header.Argument
 		v.stopAwaitingPeer(op)
 	}
@@ -154,7 +146,6 @@ func (v *Volume) resolveResult(op *operation) {
 
 func (v *Volume) finish(op *operation, err error) {
 	delete(v.unfinished, op.header.Sequence)
-	trace.Mark(v.id, op.header.Sequence, trace.Complete)
 	if op.isFlush() && err == nil && op.link != nil {
 		v.flushedFrom = max(v.flushedFrom, op.generation+1)
 	}

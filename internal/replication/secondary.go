@@ -2,7 +2,6 @@ package replication
 
 import (
 	"errors"
-	"twindisk/internal/trace"
 
 	"golang.org/x/sys/unix"
 
@@ -18,7 +17,6 @@ const earlyReceiptSize = 32 << 10
 // confirmReceipt records the range of a write as in doubt, which lets the primary write
 // too. The header suffices: it has a digest of its own.
 func (v *Volume) confirmReceipt(op *operation) {
-	trace.Mark(v.id, op.header.Sequence, trace.ReplicaHeader)
 	v.recordInDoubt(op.header.Blocks)
 	op.link.send(wire.Header{Type: wire.Received, Sequence: op.header.Sequence}, nil)
 	if op.header.PayloadLength >= earlyReceiptSize && op.header.Lane == 0 {

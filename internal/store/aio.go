@@ -52,7 +52,6 @@ type aioEvent struct {
 // each completion to the executor of the request's file.
 type aioQueue struct {
 	context uintptr
-	ring    *ring
 	eventFD int
 	loop    *eventloop.Loop
 	watcher *eventloop.Watcher
@@ -83,9 +82,6 @@ func newAIOQueue(group *eventloop.Group) (*aioQueue, error) {
 	var err error
 	if q.eventFD, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err == nil {
 		q.loop, err = group.NewLoop()
-	}
-	if engine == "uring" {
-		q.ring = newRing(int32(q.eventFD))
 	}
 	if err == nil {
 		q.loop.Call(func() { q.watcher, err = q.loop.Watch(q.eventFD, q.reapEvents) })
@@ -148,10 +144,6 @@ func (q *aioQueue) submitWaiting() {
 		if count == 0 {
 			return
 		}
-		if q.ring != nil {
-			q.ring.submit(controls[:count])
-			continue
-		}
 		for remaining := controls[:count]; len(remaining) > 0; {
 			accepted, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(remaining)), uintptr(unsafe.Pointer(&remaining[0])))
 			if errno != 0 { // The error belongs to the first request.
@@ -192,10 +184,6 @@ func (q *aioQueue) complete(slot uint64, result int64) {
 
 // reapEvents takes every completion. It never reads the eventfd, whose watcher is edge-triggered.
 func (q *aioQueue) reapEvents() {
-	if q.ring != nil {
-		q.ring.reap(q)
-		return
-	}
 	var timeout unix.Timespec
 	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, aioDepth,
 		uintptr(unsafe.Pointer(&q.events)), uintptr(unsafe.Pointer(&timeout)), 0)

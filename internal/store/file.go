@@ -125,7 +125,7 @@ func (r *request) start() {
 	case f.descriptor.medium == memoryFile:
 		r.perform()
 		f.executor.Defer(r.onResultFn)
-	case f.queue == nil || engine == "threads":
+	case f.queue == nil:
 		r.startBlocking()
 	default:
 		if f.batch.head == nil {
