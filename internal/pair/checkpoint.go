@@ -17,15 +17,27 @@ const (
 	// bounds the in-doubt set, and the age up to which a restored backup goes unnoticed.
 	checkpointInterval, maxCheckpointInterval = 500 * time.Millisecond, 2 * time.Second
 	syncSpacing                               = 300
+	// syncStagger lets guest writes reach the disk between the syncs of a periodic checkpoint.
+	syncStagger, maxStaggerDuration = 2 * time.Millisecond, 100 * time.Millisecond
 	// idleCheckpointInterval bounds how much verify progress an idle pair loses in a crash.
 	idleCheckpointInterval = time.Minute
 	publishInterval        = 5 * time.Second
 )
 
+// checkpointScope selects the volumes of a checkpoint, and its pace.
+type checkpointScope uint8
+
+const (
+	// periodic is writtenVolumes, with staggered syncs.
+	periodic checkpointScope = iota
+	writtenVolumes
+	allVolumes
+)
+
 type checkpointer struct {
 	checkpointLock task.Mutex
 	checkpointedAt time.Duration
-	// syncDuration is how long the latest checkpoint took to sync the volumes.
+	// syncDuration is the total duration of the syncs of the latest checkpoint.
 	syncDuration time.Duration
 	// peerCheckpointFloor is the peer's number when it connected. Both continue above it.
 	peerCheckpointFloor uint64
@@ -41,7 +53,7 @@ func (p *Pair) runCheckpoints(t *task.Task) {
 			continue
 		}
 		if s != nil && s.isReady {
-			if err := p.checkpoint(t, s, false); err != nil {
+			if err := p.checkpoint(t, s, periodic); err != nil {
 				p.closeSession(s, err)
 			}
 			continue
@@ -58,22 +70,13 @@ func (p *Pair) runCheckpoints(t *task.Task) {
 // checkpoint syncs the older generation of writes on both nodes, has both store a
 // new number, and only then lets them forget those writes. A disk with that number
 // therefore holds every write that is no longer in doubt.
-func (p *Pair) checkpoint(t *task.Task, s *session, includesIdle bool) error {
+func (p *Pair) checkpoint(t *task.Task, s *session, scope checkpointScope) error {
 	p.checkpointLock.Lock(t)
 	defer p.checkpointLock.Unlock()
-	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return v.linkedIn != s || !includesIdle && !v.NeedsCheckpoint() })
-	// Concurrent syncs share the disk's cache flushes.
-	startedAt := p.Now()
-	err := task.ForEach(t, volumes, volumeParallelism, func(t *task.Task, v *volume) error {
-		if s.err != nil {
-			return s.err
-		}
-		return p.runOnVolume(t, v, v.SyncOlderGeneration)
-	})
-	if err != nil || s.err != nil {
+	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return v.linkedIn != s || scope != allVolumes && !v.NeedsCheckpoint() })
+	if err := p.syncVolumes(t, s, volumes, scope == periodic); err != nil || s.err != nil {
 		return errors.Join(err, s.err)
 	}
-	p.syncDuration = p.Now() - startedAt
 	number, err := p.advanceCheckpoint(t)
 	if err == nil {
 		_, err = p.callPeer(t, s, wire.Request{Procedure: wire.StoreCheckpoint, Checkpoint: number, Cursor: p.verify.cursor})
@@ -89,6 +92,27 @@ func (p *Pair) checkpoint(t *task.Task, s *session, includesIdle bool) error {
 		v.Post(v.Rotate)
 	}
 	return nil
+}
+
+// syncVolumes runs the syncs of a checkpoint. Slow ones overlap even if staggered, and so share the disk's cache flushes.
+func (p *Pair) syncVolumes(t *task.Task, s *session, volumes []*volume, isStaggered bool) error {
+	var group task.Group
+	p.syncDuration = 0
+	for index, v := range volumes {
+		if isStaggered && index > 0 {
+			t.Sleep(min(syncStagger, maxStaggerDuration/time.Duration(len(volumes))))
+		}
+		group.Go(t, volumeParallelism, func(t *task.Task) error {
+			if s.err != nil {
+				return s.err
+			}
+			startedAt := p.Now()
+			err := p.runOnVolume(t, v, v.SyncOlderGeneration)
+			p.syncDuration += p.Now() - startedAt
+			return err
+		})
+	}
+	return group.Wait(t)
 }
 
 func (p *Pair) advanceCheckpoint(t *task.Task) (uint64, error) {

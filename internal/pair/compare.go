@@ -129,7 +129,7 @@ func (p *Pair) restartCycleIfCovered(t *task.Task, s *session) {
 	}
 	p.verify.cursor = metadata.VerifyCursor{CycleStart: since, PreviousStart: since}
 	// The checkpoint stores the cursor on both nodes.
-	if err := p.checkpoint(t, s, false); err != nil {
+	if err := p.checkpoint(t, s, writtenVolumes); err != nil {
 		p.closeSession(s, err)
 	}
 }

@@ -182,7 +182,7 @@ func (p *Pair) quiesce(t *task.Task, s *session) error {
 	var err error
 	p.Go(func(t *task.Task) {
 		_ = p.runOnVolumes(t, func(t *task.Task, v *volume) error { v.Drain(t); return nil })
-		err, isDone = errors.Join(p.checkpoint(t, s, false), p.checkpoint(t, s, false)), true
+		err, isDone = errors.Join(p.checkpoint(t, s, writtenVolumes), p.checkpoint(t, s, writtenVolumes)), true
 		p.changed.Notify()
 	})
 	if !p.waitFor(t, drainTimeout, func() bool { return isDone }) {

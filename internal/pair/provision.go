@@ -162,7 +162,7 @@ func (p *Pair) applyEverywhere(t *task.Task, catalog metadata.Catalog) error {
 		return err
 	}
 	// The checkpoint makes a disk with an earlier catalog recognizable as old.
-	if err := errors.Join(p.linkVolumes(t, s), p.checkpoint(t, s, false)); err != nil {
+	if err := errors.Join(p.linkVolumes(t, s), p.checkpoint(t, s, writtenVolumes)); err != nil {
 		p.closeSession(s, err)
 	}
 	return nil
@@ -254,5 +254,5 @@ func (p *Pair) mirrorAdopted(t *task.Task, v *volume, isCancelled func() bool, t
 	if err := p.scanVolume(t, s, v, spec, tally); err != nil {
 		return err
 	}
-	return p.checkpoint(t, s, true)
+	return p.checkpoint(t, s, allVolumes)
 }

@@ -63,7 +63,7 @@ func (p *Pair) tryFinishResync(t *task.Task, s *session) (isFinished bool, err e
 	p.machine.BeginRejoin()
 	p.step()
 	// The checkpoint also proves that no volume has lost its link and written alone.
-	if err := p.checkpoint(t, s, true); err != nil || p.countUnsynced(t) > 0 {
+	if err := p.checkpoint(t, s, allVolumes); err != nil || p.countUnsynced(t) > 0 {
 		return false, err
 	}
 	if _, err := p.callPeer(t, s, wire.Request{Procedure: wire.FinishResync}); err != nil {
