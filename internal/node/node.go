@@ -192,7 +192,8 @@ func (n *node) publishStatus(ctx context.Context) {
 	var publishedAt time.Time
 	for ; ctx.Err() == nil; time.Sleep(statusCheckInterval) {
 		status, err := n.service.GetStatus(ctx)
-		hasChanged := status.State != published.State || status.Term != published.Term || status.CanFailOver != published.CanFailOver
+		hasChanged := status.State != published.State || status.Term != published.Term || status.CanFailOver != published.CanFailOver ||
+			status.WitnessReachable != published.WitnessReachable
 		// The control plane reports an unreachable witness.
 		if err == nil && (hasChanged || time.Since(publishedAt) > witness.StatusInterval) && n.witness.PublishStatus(status) == nil {
 			published, publishedAt = status, time.Now()

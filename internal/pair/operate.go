@@ -60,8 +60,8 @@ func (p *Pair) awaitServing(t *task.Task) error {
 // Switchover exchanges the roles of an in-sync pair. No data moves.
 func (p *Pair) Switchover(t *task.Task) error {
 	s, before := p.session, p.machine.GetState().Record
-	if !p.machine.IsInSync() || !p.machine.IsWitnessReachable() || p.isSwitching {
-		return errors.New("a switchover needs an in-sync pair, a reachable witness and no other switchover: see `twindisk status`")
+	if !p.machine.IsInSync() || !p.machine.IsWitnessReachable() || s.peerLacksWitness || p.isSwitching {
+		return errors.New("a switchover needs an in-sync pair, a witness that both nodes reach and no other switchover: see `twindisk status`")
 	}
 	var err error
 	if p.machine.IsPrimary() {

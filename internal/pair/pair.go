@@ -108,6 +108,8 @@ type Pair struct {
 	diskStall time.Duration
 	// diskErr is the latest disk failure since this node was last resynced.
 	diskErr error
+	// witnessErr is the result of the latest call to the witness.
+	witnessErr error
 
 	catalog metadata.Catalog
 	// catalogLock is held while volumes are added or removed, and while a session depends on their list.
@@ -223,8 +225,13 @@ func (p *Pair) callWitness(call func() (membership.Snapshot, error)) {
 	var snapshot membership.Snapshot
 	var err error
 	p.Offload(func() { snapshot, err = call() }, func() {
-		if err != nil && p.machine.IsWitnessReachable() {
+		hasChanged := (err == nil) != (p.witnessErr == nil)
+		p.witnessErr = err
+		if hasChanged && err != nil {
 			p.logger.Warn("the witness is unreachable", "error", err)
+		}
+		if hasChanged && p.session != nil {
+			p.send(p.session, &wire.Message{})
 		}
 		if !p.stopping {
 			p.machine.ObserveWitness(snapshot, err, p.Now())

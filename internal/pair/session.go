@@ -37,6 +37,8 @@ type session struct {
 	echo          time.Duration
 	peerDiskStall time.Duration
 	announcedTerm uint64
+	// peerLacksWitness is the LacksWitness of the peer's latest message.
+	peerLacksWitness bool
 
 	lastRequestID uint64
 	replies       map[uint64]*wire.Reply
@@ -99,6 +101,7 @@ func (p *Pair) send(s *session, message *wire.Message) {
 		return
 	}
 	message.SentAt, message.Echo, message.DiskStall = p.Now(), s.echo, p.diskStall
+	message.LacksWitness = p.witnessErr != nil
 	s.channel.Send(message)
 }
 
@@ -175,7 +178,7 @@ func (p *Pair) handleMessage(s *session, message *wire.Message) error {
 	}
 	p.machine.RecordContact(p.Now())
 	p.machine.ConfirmRecord(message.Echo)
-	s.echo, s.peerDiskStall = message.SentAt, message.DiskStall
+	s.echo, s.peerDiskStall, s.peerLacksWitness = message.SentAt, message.DiskStall, message.LacksWitness
 	if !p.machine.IsPrimary() {
 		p.send(s, &wire.Message{})
 	} else if message.Echo > 0 {

@@ -2,6 +2,7 @@ package pair
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"twindisk/internal/admin"
@@ -29,6 +30,12 @@ func (p *Pair) GetStatus() admin.Status {
 	}
 	if !status.PeerConnected && p.connectProblem != "" {
 		status.Problems = append(status.Problems, "the latest attempt to connect ended with: "+p.connectProblem)
+	}
+	if p.witnessErr != nil {
+		status.Problems = append(status.Problems, "the latest call to the witness ended with: "+strings.ReplaceAll(p.witnessErr.Error(), "\n", "; "))
+	}
+	if status.Role == admin.Primary && s != nil && s.peerLacksWitness {
+		status.Problems = append(status.Problems, "the secondary cannot reach the witness, so it could not take over: see its status")
 	}
 	if p.diskErr != nil && !p.machine.IsInSync() {
 		status.Problems = append(status.Problems, fmt.Sprintf("this node's disk has failed (%v): check the disk and its free space", p.diskErr))

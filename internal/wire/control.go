@@ -25,6 +25,8 @@ type Message struct {
 	Echo   time.Duration `json:"echo,omitzero"`
 	// DiskStall is the age of the sender's oldest unfinished disk operation.
 	DiskStall time.Duration `json:"disk_stall,omitzero"`
+	// LacksWitness means that the sender's latest call to the witness failed. Release 0.1.0 never sets it.
+	LacksWitness bool `json:"lacks_witness,omitzero"`
 
 	Hello      *membership.Hello   `json:"hello,omitzero"`
 	Record     *membership.Record  `json:"record,omitzero"`

@@ -8,6 +8,7 @@ import (
 	"twindisk/internal/admin"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
+	"twindisk/test/simulation/world"
 )
 
 // excludeUnnoticed has the peer exclude staleNode, which does not learn of it, and
@@ -152,5 +153,17 @@ func TestLateRestoreAfterSecondEmptyingIsNoPermission(t *testing.T) {
 		c.requireNeverServing(c.secondary)
 		c.requireProblems(c.secondary, "the witness has lost data")
 		c.requireRecovery()
+	})
+}
+
+func TestPrimaryReportsSecondaryWithoutWitness(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.Witness.SetReachable(c.secondary, false)
+		c.RunFor(10 * time.Second)
+		c.requireProblems(c.primary, "the secondary cannot reach the witness")
+		c.requireProblems(c.secondary, world.ErrWitnessUnavailable.Error())
+		requireErrorText(c.executeSwitchover(c.primary), "a witness that both nodes reach")
+		c.requireRecovery()
+		c.waitUntil(5*time.Second, "able to fail over", func() bool { return c.getStatus(c.primary).CanFailOver })
 	})
 }
