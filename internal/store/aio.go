@@ -15,8 +15,11 @@ import (
 const (
 	// aioDepth is well below a disk's usual 256 request tags. When those run out, io_submit
 	// blocks in spite of RWF_NOWAIT. maxSlotsPerFile leaves room beside a busy or slow file.
-	aioDepth, maxSlotsPerFile = 96, 32
-	aioBatchSize              = 32
+	aioDepth, maxSlotsPerFile = 112, 32
+	// The last reservedSlotCount slots go only to files that hold none, so that the files
+	// of a hung or slow disk cannot stop those of another.
+	reservedSlotCount = 24
+	aioBatchSize      = 32
 
 	aioCommandRead  = 0 // IOCB_CMD_PREAD
 	aioCommandWrite = 1 // IOCB_CMD_PWRITE
@@ -134,9 +137,14 @@ func (q *aioQueue) submitWaiting() {
 		var controls [aioBatchSize]*aioControlBlock
 		count := 0
 		q.mutex.Lock()
-		for ; count < len(controls) && len(q.freeSlots) > 0 && q.backlog.Len() > 0; count++ {
+		for skippedCount := 0; count < len(controls) && len(q.freeSlots) > 0 && skippedCount < q.backlog.Len(); {
 			share := q.backlog.Pop()
-			controls[count] = q.assignSlotLocked(share.waiting.pop())
+			if share.slotCount > 0 && len(q.freeSlots) <= reservedSlotCount {
+				skippedCount++
+			} else {
+				controls[count] = q.assignSlotLocked(share.waiting.pop())
+				count++
+			}
 			share.isScheduled = false
 			q.scheduleLocked(share)
 		}
@@ -147,7 +155,7 @@ func (q *aioQueue) submitWaiting() {
 		for remaining := controls[:count]; len(remaining) > 0; {
 			accepted, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(remaining)), uintptr(unsafe.Pointer(&remaining[0])))
 			if errno != 0 { // The error belongs to the first request.
-				q.complete(remaining[0].slot, -int64(errno))
+				q.complete(remaining[0].slot, -int64(errno), true)
 				accepted = 1
 			}
 			remaining = remaining[accepted:]
@@ -170,15 +178,15 @@ func (q *aioQueue) assignSlotLocked(r *request) *aioControlBlock {
 	return &r.control
 }
 
-// complete frees slot, and passes result to the request that held it.
-func (q *aioQueue) complete(slot uint64, result int64) {
+// complete frees slot, and passes result to the request that held it. isRefused means that it never started.
+func (q *aioQueue) complete(slot uint64, result int64, isRefused bool) {
 	q.mutex.Lock()
 	r := q.slots[slot]
 	q.freeSlots = append(q.freeSlots, slot)
 	r.file.share.slotCount--
 	q.scheduleLocked(&r.file.share)
 	q.mutex.Unlock()
-	r.aioResult = result
+	r.aioResult, r.isRefused = result, isRefused
 	r.file.executor.Post(r.onAIODoneFn)
 }
 
@@ -195,7 +203,7 @@ func (q *aioQueue) reapEvents() {
 		panic(fmt.Sprintf("io_getevents: %v", errno)) // Only invalid arguments cause other errors.
 	}
 	for _, event := range q.events[:count] {
-		q.complete(event.slot, event.result)
+		q.complete(event.slot, event.result, false)
 	}
 	q.submitWaiting()
 }

@@ -181,6 +181,17 @@ func TestBusyFileLeavesQueueSlotsForOthers(t *testing.T) {
 	require.Less(t, slices.Index(order, quiet), backlogLength/2)
 }
 
+func TestIdleFileGetsASlotWhileOthersHoldTheirLimit(t *testing.T) {
+	f := newFixture(t)
+	image := f.openFile(filepath.Join(createTemporaryDirectory(t, "/var/tmp"), "image"), imageSize)
+	queue := f.disk.getQueue()
+	queue.mutex.Lock()
+	queue.freeSlots = queue.freeSlots[:reservedSlotCount] // The others never complete.
+	queue.mutex.Unlock()
+	data := allocateBuffer(t, block.Size, 1)
+	f.requireSuccess(image, &Op{Kind: Write, Data: data}, &Op{Kind: Write, Data: data}, &Op{Kind: Sync})
+}
+
 func TestEndOfFileReadsAsZeros(t *testing.T) {
 	for _, parent := range []string{"/dev/shm", "/var/tmp"} {
 		path := filepath.Join(createTemporaryDirectory(t, parent), "image")

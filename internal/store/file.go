@@ -52,6 +52,7 @@ type request struct {
 
 	control   aioControlBlock
 	aioResult int64
+	isRefused bool
 
 	totalRetryDelay time.Duration
 
@@ -114,6 +115,7 @@ func (f *file) getRequest(op *Op) *request {
 		r.onResultFn, r.startBlockingFn = r.onResult, r.startBlocking
 	}
 	r.op, r.err, r.totalRetryDelay = op, nil, 0
+	r.isRefused = false
 	return r
 }
 
@@ -135,22 +137,18 @@ func (r *request) start() {
 	}
 }
 
-// onAIODone repeats the transfer on a thread if it would have blocked, was short or lacked space.
+// onAIODone repeats the operation on a thread if it was refused, would have blocked, was short or lacked space.
 func (r *request) onAIODone() {
-	if r.aioResult == int64(len(r.op.Data)) {
-		r.complete(nil)
-		return
-	}
 	errno := unix.Errno(max(-r.aioResult, 0))
-	if r.op.Kind == Sync { // A second sync would not report the failure again.
-		r.complete(errno)
-		return
-	}
-	switch errno {
-	case unix.EOPNOTSUPP:
+	switch {
+	case r.aioResult == int64(len(r.op.Data)):
+		r.complete(nil)
+	case r.op.Kind == Sync && !r.isRefused:
+		r.complete(errno) // A second sync would not report the failure again.
+	case errno == unix.EOPNOTSUPP:
 		r.file.queue = nil // The file system lacks RWF_NOWAIT.
 		r.startBlocking()
-	case 0, unix.EAGAIN, unix.EINTR, unix.ENOSPC:
+	case r.isRefused || errno == 0 || errno == unix.EAGAIN || errno == unix.EINTR || errno == unix.ENOSPC:
 		r.startBlocking()
 	default:
 		r.complete(errno)
