@@ -25,6 +25,13 @@ import (
 // MarkerSuffix makes the name of a volume's marker.
 const MarkerSuffix = ".importing"
 
+const (
+	// leakedClustersExitCode is the result of qemu-img check for an image that only wastes space.
+	leakedClustersExitCode = 3
+	// maxOutputBytes bounds the end of a tool's output that an error quotes.
+	maxOutputBytes = 400
+)
+
 // Options describes an import.
 type Options struct {
 	Name         string
@@ -38,6 +45,8 @@ type Options struct {
 	CopyProgress     io.Writer
 	// Warnings receives a line for each likely mistake that does not stop the import.
 	Warnings io.Writer
+	// CheckSpace may refuse the new volume before anything is created.
+	CheckSpace func(context.Context, admin.VolumeSpec) error
 }
 
 // IsUnfinished reports that an import into the volume called name is running or was interrupted.
@@ -62,6 +71,9 @@ func Import(ctx context.Context, service admin.Service, options Options) error {
 	}
 	if _, err := exec.LookPath("qemu-img"); err != nil {
 		return fmt.Errorf("%w: install the package qemu-utils", err)
+	}
+	if err := checkIntegrity(ctx, image); err != nil {
+		return fmt.Errorf("%s is truncated or damaged: copy it again, or repair a copy with `qemu-img check -r all`: %w", options.SourcePath, err)
 	}
 	if _, err := service.GetStatus(ctx); err != nil { // A node that is down may have no run directory for the lock.
 		return err
@@ -89,23 +101,26 @@ func Import(ctx context.Context, service admin.Service, options Options) error {
 		}
 		return nil
 	}
+	spec := admin.VolumeSpec{Name: options.Name, Size: (image.size + block.Size - 1) / block.Size * block.Size, Provisioning: options.Provisioning}
+	if err := options.CheckSpace(ctx, spec); err != nil {
+		return err
+	}
 	marker := admin.VolumeSpec{Name: options.Name + MarkerSuffix, Size: block.Size, Provisioning: admin.Sparse}
 	if err := service.CreateVolume(ctx, marker, func(admin.Progress) {}); err != nil {
 		return fmt.Errorf("create the import's marker: %w", err)
 	}
-	if err := copyImage(ctx, service, image, options, index >= 0); err != nil {
+	if err := copyImage(ctx, service, image, options, spec, index >= 0); err != nil {
 		return fmt.Errorf("%w; repeat the command to finish, or delete volume %s", err, options.Name)
 	}
 	return service.DeleteVolume(ctx, marker.Name)
 }
 
-func copyImage(ctx context.Context, service admin.Service, image *source, options Options, isRestart bool) error {
+func copyImage(ctx context.Context, service admin.Service, image *source, options Options, spec admin.VolumeSpec, isRestart bool) error {
 	if isRestart { // The copy skips zeros, so it needs a new volume.
 		if err := service.DeleteVolume(ctx, options.Name); err != nil {
 			return err
 		}
 	}
-	spec := admin.VolumeSpec{Name: options.Name, Size: (image.size + block.Size - 1) / block.Size * block.Size, Provisioning: options.Provisioning}
 	if err := service.CreateVolume(ctx, spec, options.OnCreateProgress); err != nil {
 		return err
 	}
@@ -115,6 +130,18 @@ func copyImage(ctx context.Context, service admin.Service, image *source, option
 	}
 	// qemu-img does not report a failure of its last flush.
 	return runTool(ctx, image, nil, "qemu-io", "-f", "raw", "-c", "flush", target)
+}
+
+// checkIntegrity checks a qcow2 image's tables. qemu-img convert reads clusters beyond the end of the file as zeros.
+func checkIntegrity(ctx context.Context, image *source) error {
+	if image.format != QCOW2 {
+		return nil
+	}
+	err := runTool(ctx, image, nil, "qemu-img", "check", image.formatName())
+	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit && exit.ExitCode() == leakedClustersExitCode {
+		return nil
+	}
+	return err
 }
 
 // lockVolume excludes other imports of the same name until the result is closed.
@@ -153,7 +180,7 @@ func runTool(ctx context.Context, image *source, progress io.Writer, name string
 	}
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := command.Run(); err != nil {
-		return fmt.Errorf("%s: %w: %s", name, err, bytes.TrimSpace(output.Bytes()))
+		return fmt.Errorf("%s: %w: %s", name, err, bytes.TrimSpace(output.Bytes()[max(0, output.Len()-maxOutputBytes):]))
 	}
 	return nil
 }

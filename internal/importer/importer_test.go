@@ -32,7 +32,7 @@ func newFixture(t *testing.T) fixture {
 	daemon := qemutest.NewDaemon(t, images)
 	daemon.Start()
 	f := fixture{&controltest.Service{Status: admin.Status{Serving: true}}, Options{
-		Name: "vm00", Format: Raw, Provisioning: admin.Sparse,
+		Name: "vm00", Format: Raw, Provisioning: admin.Sparse, CheckSpace: func(context.Context, admin.VolumeSpec) error { return nil },
 		SourcePath: filepath.Join(t.TempDir(), `a,b:"c" d.raw`), NBDSocketPath: filepath.Join(daemon.Directory, "nbd.sock"),
 	}, images[0]}
 	require.NoError(t, os.WriteFile(f.options.SourcePath, content, 0o600))
@@ -81,6 +81,18 @@ func TestFailedCopyStaysUnfinishedUntilRepeated(t *testing.T) {
 	require.False(t, IsUnfinished(f.service.Status.Volumes, "vm00"))
 	require.Contains(t, f.service.ListCalls(), "DeleteVolume vm00")
 	f.requireContent(t, content)
+}
+
+func TestTruncatedImageIsRefused(t *testing.T) {
+	f := newFixture(t)
+	options := f.options
+	options.Format, options.SourcePath = QCOW2, f.options.SourcePath+".qcow2"
+	runQEMUImg(t, "convert", "-f", "raw", "-O", "qcow2", f.options.SourcePath, options.SourcePath)
+	info, err := os.Stat(options.SourcePath)
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(options.SourcePath, info.Size()-128<<10))
+	require.ErrorContains(t, Import(t.Context(), f.service, options), "truncated or damaged")
+	require.Empty(t, f.service.ListCalls())
 }
 
 func TestConcurrentImportIsRefused(t *testing.T) {
