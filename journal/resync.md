@@ -63,7 +63,7 @@ A fixed pace of 240 MB/s saturates a slower link. A fixed bound on the chunks in
 second, it would copy about 1 MB/s. Instead the pace is divided by the cost in flight over 2 ms, but by at most 8. It thus falls with the square root of
 a chunk's latency, to no less than 20 MB/s or 800 small chunks a second.
 
-Between two machines, on a link of 60 to 120 MB/s:
+Between two machines, on a link of 60 to 120 MB/s (the later version also used Reno, [since removed](separate-machines.md)):
 
 | `peak` at | Write p99 in the resync, ms: before | After | Resync, s: before | After |
 |---|---|---|---|---|

@@ -49,19 +49,30 @@ counted 60 to 180 retransmission timeouts a run, and single connections reached 
 | CUBIC | 4 | 2.9 (1.8 to 4.2) |
 | Reno | 3 | 2.1 (2.0 to 3.7) |
 | Reno and linear timeouts | 24 | 2.6 (1.8 to 7.9) |
-| **Reno, linear timeouts, at most 1 s (kept)** | 12 | 2.4 (1.3 to 6.0) |
+| Reno, linear timeouts, at most 1 s (4ba8d3d) | 12 | 2.4 (1.3 to 6.0) |
 | The same and at least 20 ms (1dfbc78) | 6 | 1.6 (1.1 to 2.3) |
+| The same with BBR | 3 | 3.1 (1.4 to 5.2) |
 | Segments of 8,960 bytes, as with jumbo frames: BBR | 3 | 2.0 (0.6 to 2.2) |
 | The same with Reno | 3 | 0.5 (0.4 to 0.6) |
 
-The link's speed drifted, and only the defaults, Reno with linear timeouts, and the kept variant alternated. Reno won over CUBIC because Linux permits it to every process. On loopback, `peak`
+The link's speed drifted, and only the defaults, Reno with linear timeouts, and 4ba8d3d alternated. Reno was preferred to CUBIC because Linux permits it to every process. On loopback, `peak`
 at half its rate had a p99 of 669 to 743 µs with BBR, 695 to 724 with Reno and 629 to 794 with CUBIC. The low minimum was removed although it looks good here:
 a connection that is idle for one timeout restarts slow start, which would hit every quiet volume. That cost was not measured. With ordinary segments and Reno, a run had at most
 two retransmission timeouts, so the remaining stalls come from these tunnels.
 
+**Reno was then removed again.** Below saturation it made the tail worse on these links, and that is the main job. Write p99 of `peak-4k` in ms, at 0b53b4c, in runs
+that mostly alternated:
+
+| Writes/s | Reno | BBR | BBR at 14ccbf7 |
+|---|---|---|---|
+| 20,000, about the link's limit | 282 (67 to 4,500), 9 runs | 239 (10 to 2,113), 6 runs, three of them below 17 | 41 (16 to 5,931), 5 runs |
+| 10,000 | 23 (5.6 to 423); 6 of 13 runs over 100 | 12 (6.0 to 1,053); 1 of 10 | 13 (6.7 to 51); 0 of 9 |
+
+So the host chooses the congestion control, and the linear timeouts and the maximum of 1 s stay. That exact combination was not run on a saturated link.
+
 The control connection backs off like any other, so no limit of 1.5 s holds, and at 3 s the secondary would have taken over. Both nodes now accept any frame on a volume's link as
-a sign of life, and wait up to `disk_timeout` longer for the heartbeat. Reads still need the heartbeat's lease, and wait meanwhile. Alternately, with the socket
-options in the new version, 3 of 12 runs had a heartbeat timeout before, and none of 12 after; 31 further runs had none. The simulator covers it by cutting only the control connection.
+a sign of life, and wait up to `disk_timeout` longer for the heartbeat. Reads still need the heartbeat's lease, and wait meanwhile. Alternately, with Reno
+in the new version, 3 of 12 runs had a heartbeat timeout before, and none of 12 after; 31 further runs had none. The simulator covers it by cutting only the control connection.
 
 ## The first fleet run measured the harness
 
@@ -81,6 +92,7 @@ sweeps did not alternate, and the links' speeds drift, so neither difference is 
 
 ## Open
 
+- With BBR and very large segments, a saturated link can still stall single volumes for several seconds.
 - An idle node used 1.3% of a core at 5340cd4, against a target of 1%. The fleet was not run again with the new scheduler.
 - When 400 pairs register at once, etcd rejects requests with "revision of auth store is old". Retries succeed within about 20 s, but each member logs 2.5 MB.
 - A primary that gets SIGTERM and stays down stalls guests for 3.2 s, as a crash does. `switchover` is the planned way.

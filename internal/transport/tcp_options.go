@@ -6,9 +6,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// congestionControl backs off on loss, unlike BBR. It is the only one that Linux always permits.
-const congestionControl = "reno"
-
 // maxRetransmissionMilliseconds bounds the backoff, from Linux 6.15. The kernel accepts no lower value.
 const maxRetransmissionMilliseconds = 1000
 
@@ -18,7 +15,6 @@ const maxRetransmissionMilliseconds = 1000
 func setTCPOptions(_, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(fd uintptr) {
 		// Only latency depends on the options, so a sandbox or an older kernel may refuse them.
-		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, maxRetransmissionMilliseconds)
 	})

@@ -7,12 +7,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestBothEndsUseLossBasedCongestionControl(t *testing.T) {
+func TestBothEndsUseLinearTimeouts(t *testing.T) {
 	dialed, accepted := connectPair(t, false)
 	for _, connection := range []Connection{dialed, accepted} {
-		name, err := unix.GetsockoptString(connection.(*tcpConnection).fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+		isEnabled, err := unix.GetsockoptInt(connection.(*tcpConnection).fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS)
 		require.NoError(t, err)
-		require.Equal(t, congestionControl, name)
+		require.Equal(t, 1, isEnabled)
 		connection.Close()
 	}
 }
