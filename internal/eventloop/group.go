@@ -52,7 +52,10 @@ func NewGroup() (*Group, error) {
 	g := &Group{
 		poller: poller, watchdog: watchdog, loadAverage: loadAverage,
 		watchers: map[watcherKey]*Watcher{}, workers: map[*worker]struct{}{},
-		spin: spinPolicy{workerCount: 1, cpuCount: runtime.GOMAXPROCS(0), countRunnable: func() int { return countRunnable(loadAverage) }},
+		spin: spinPolicy{
+			workerCount: 1, cpuCount: runtime.GOMAXPROCS(0), sharedCPUCount: countSharedCPUs(),
+			countRunnable: func() int { return countRunnable(loadAverage) },
+		},
 	}
 	go watchdog.run(g.replaceStalledWorkers)
 	g.planWakeUp().deliver()

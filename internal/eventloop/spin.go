@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"math"
 	"os"
+	"path/filepath"
+	"runtime"
 	"strconv"
 	"time"
 )
@@ -36,7 +38,8 @@ const (
 // spinPolicy decides how many workers run, and how long one without work spins
 // before it blocks. It adapts once per spinPeriod. The group's mutex guards it.
 type spinPolicy struct {
-	cpuCount int
+	// cpuCount bounds the workers, and sharedCPUCount is what the runnable threads compete for.
+	cpuCount, sharedCPUCount int
 	// countRunnable returns the number of runnable threads on the machine.
 	countRunnable func() int
 
@@ -73,9 +76,9 @@ func (p *spinPolicy) update(now time.Duration) {
 	p.isBusy = p.turnRate >= busyTurnRate || p.load > busyLoad
 	if p.isBusy && now-p.sampledAt >= contentionPeriod {
 		p.sampledAt = now
-		p.runnableCount += (float64(min(p.countRunnable(), 2*p.cpuCount)) - p.runnableCount) / 4
+		p.runnableCount += (float64(min(p.countRunnable(), 2*p.sharedCPUCount)) - p.runnableCount) / 4
 	}
-	p.isContended = 4*p.runnableCount > 3*float64(p.cpuCount)
+	p.isContended = 4*p.runnableCount > 3*float64(p.sharedCPUCount)
 	p.adaptWorkerCount(periodLoad)
 	switch {
 	case !p.isBusy || p.isContended:
@@ -129,4 +132,14 @@ func countRunnable(loadAverage *os.File) int {
 		return 1 << 20
 	}
 	return count
+}
+
+// countSharedCPUs returns the machine's CPUs, also for a process that is pinned to a few: the
+// runnable count covers them all. Under a CPU quota, which spinning uses up, it returns the quota.
+func countSharedCPUs() int {
+	if quota := runtime.GOMAXPROCS(0); quota < runtime.NumCPU() {
+		return quota
+	}
+	cpus, _ := filepath.Glob("/sys/devices/system/cpu/cpu[0-9]*") // The pattern is valid.
+	return max(len(cpus), runtime.NumCPU())
 }

@@ -28,10 +28,11 @@ func TestSpinPolicyFollowsTheLoad(t *testing.T) {
 		"light":     {10, 1, replyWindow, 1},
 		"dense":     {100, 1, denseWindow, 1},
 		"heavy":     {250, 1, denseWindow, 2},
-		"contended": {100, 7, 0, 1},
+		"contended": {100, 28, 0, 1},
+		"pinned":    {100, 16, denseWindow, 1},
 		"saturated": {5000, 1, denseWindow, 8},
 	} {
-		policy := spinPolicy{workerCount: 1, cpuCount: 8, countRunnable: func() int { return test.runnableCount }}
+		policy := spinPolicy{workerCount: 1, cpuCount: 8, sharedCPUCount: 32, countRunnable: func() int { return test.runnableCount }}
 		applyLoad(&policy, 500, 40, test.turnCount, 9*time.Microsecond)
 		require.Equal(t, test.expectedWindow, policy.window, name)
 		require.Equal(t, test.expectedWorkerCount, policy.workerCount, name)
@@ -39,7 +40,7 @@ func TestSpinPolicyFollowsTheLoad(t *testing.T) {
 }
 
 func TestBurstAddsAWorkerAtOnceAndNotForLong(t *testing.T) {
-	policy := spinPolicy{workerCount: 1, cpuCount: 8, countRunnable: func() int { return 1 }}
+	policy := spinPolicy{workerCount: 1, cpuCount: 8, sharedCPUCount: 32, countRunnable: func() int { return 1 }}
 	applyLoad(&policy, 10, 40, 20, 10*time.Microsecond)
 	applyLoad(&policy, 1, 40, 200, 10*time.Microsecond)
 	require.Equal(t, 2, policy.workerCount)
@@ -49,7 +50,7 @@ func TestBurstAddsAWorkerAtOnceAndNotForLong(t *testing.T) {
 
 func TestWorkersDoNotOutnumberBusyLoops(t *testing.T) {
 	for _, loopCount := range []int{1, 2} {
-		policy := spinPolicy{workerCount: 1, cpuCount: 8, countRunnable: func() int { return 1 }}
+		policy := spinPolicy{workerCount: 1, cpuCount: 8, sharedCPUCount: 32, countRunnable: func() int { return 1 }}
 		applyLoad(&policy, 500, loopCount, 20*loopCount, 100*time.Microsecond)
 		require.Equal(t, loopCount, policy.workerCount)
 	}
