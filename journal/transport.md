@@ -26,7 +26,7 @@ The variants ran one after the other, not alternately.
 | Allocations per message, both ends | 4 | 0 |
 
 One TLS stream is well below the 2 GB/s target for a single volume: one thread per side does both
-the cipher and the system calls. Reaching it needs several streams on several threads.
+the cipher and the system calls. [Large writes](large-writes.md) adds streams on other threads.
 `crypto/tls` allocates a 24-byte reader whenever it reads from the connection below it.
 
 400 concurrent dials, with Ed25519 certificates and the handshake table full of idle connections,

@@ -7,11 +7,9 @@ others. Giving each volume a connection of its own removes the credits: the seco
 buffer, and TCP holds back that volume alone. It also lets any worker run any volume, since a volume shares nothing but the buffer
 pool. At 20,000 writes/s over 40 volumes there is nothing to batch across volumes anyway.
 
-The costs: 400 volumes mean 400 TLS handshakes on a reconnect (86 ms, see transport.md), and one volume cannot use more than one
-core. A single volume reaches 0.67 to 0.88 GB/s with TLS and 1.3 GB/s without, against 5.4 GB/s over 40 volumes (single runs).
-Two things were tried for it, and neither helps, because the loop is CPU-bound: confirming a write from its header, which overlaps
-the two disk writes, and shorter turns. Striping one volume over several streams would, and was not built. A sharded design was not
-built either, so this choice rests on reasoning, not on a comparison.
+The costs: 400 volumes mean 400 TLS handshakes on a reconnect (86 ms, see transport.md), and one volume's loop is limited to one
+core. [Large writes](large-writes.md) has the measurements, and the lanes that lift that limit. A sharded design was not built.
+[Waiting for Received](receipt.md) and [intent regions](intent.md) have entries of their own.
 
 ## Overlap is ordered on the primary only
 
@@ -19,12 +17,6 @@ The primary holds a write's block lock until both nodes have completed it. So at
 secondary needs no overlap order, a replay after a reconnect is idempotent, and verify needs no sequence point: it takes the same
 lock. Writes to one hot block cost a whole round trip each, which matters little: at `peak-4k` the hottest block of the busiest
 volume gets about 250 writes/s.
-
-## Received is sent on the header
-
-The invariant needs the secondary to know a write's range, not its bytes, and the header has a digest of its own. From 32 KiB the
-reply leaves at once, so the primary writes while the secondary still decrypts. For smaller writes it shares a packet with Done when
-the disk is that fast. This went in together with the second scheduler, so its gain by itself is unknown.
 
 ## Checkpoints
 
@@ -40,21 +32,8 @@ A mirrored write is in doubt until a checkpoint. When mirroring stops, the in-do
 back into the in-doubt set instead of clearing them, so "clear a bit only after the target has synced" needs no code of its own.
 A seal stores no bitmap, because the intent bits already cover it. That keeps an exclusion to one sync and two superblock writes.
 
-## Intent regions
-
-With a fixed region size, a cold start under `peak` waits for one bitmap write per region: 8,000 for 4 TB at 512 MiB. Instead, each
-miss within a second of the previous one marks twice as many regions, so a volume is covered after about eight. Loads that spread
-over the whole disk end up marking all of it under any policy, and the bitmap then only says that the volume was in use. After
-both nodes crash, such volumes are compared in full, beside guest I/O.
-
 ## The control plane as coroutines
 
 Handshake, resync and verify are long sequences of waits. As callbacks they would be unreadable, and as goroutines they would need
 locks and could not run in a deterministic simulator. `iter.Pull` gives sequential code on the event loop. Its price is that a
 worker may not lock its thread, and that a panic loses its stack unless the task records it.
-
-## Not yet measured
-
-`bench/variants.sh` can build a primary that writes without waiting for Received, but that comparison has no figures yet. Nor have
-other intent region sizes or connection counts been timed. On disk, `commit` and the 4 KiB maximum are worse than the peer's, and
-have not been profiled.
