@@ -14,6 +14,7 @@ upward imports on the whole tree. It timed nothing, and did not run a pair of an
 | After a fork through a restored witness, a losing node that had crashed knew its own writes only as suspect blocks. The source ignores those, so after `rejoin --discard-local-writes` the pair counted as in sync with different copies | The command first stores the suspect blocks as dirty (`discard-keeps-suspect-writes`) |
 | A losing node that restarted before it saw the fork was resynced without a report, with the same result | A peer whose tenure is no later than the term that excluded it proves a fork, however old the disk is (`restart-hides-fork`) |
 | If `io_submit` refused a sync, the disk counted as failed, although no sync had run | A refused request runs on a thread, as in 0.1.0 |
+| Three hung files took every AIO slot, so files on healthy disks waited too | The last 24 slots go only to files that hold none |
 
 Seeds 100,001 to 115,000 of `TestRandomFaults` passed after the first two changes. No fault was found in the held reads, the probes of
 recent blocks, the scan throttle or the lanes.
@@ -51,8 +52,8 @@ line ends, quoting), none was misread, and each rejection names its line or key.
 
 | Finding | Reason |
 |---|---|
-| Three hung files take all 96 AIO slots, and files on healthy disks then wait too | The bound keeps `io_submit` from blocking, and a node with a hung disk is excluded after `disk_timeout` anyway. A node that serves alone stalls more volumes than in 0.1.0 |
 | Damage to two recently written blocks of a named image looks like a restore at the next start | The node then waits for its peer or an operator, which loses nothing |
+| `volume delete` fails on a full data directory, since it stores the catalog before it frees the image | The order makes a deletion atomic. A reserve file would need its own fault tests. Freeing any other space is the way out |
 | A fork is missed if the losing node has restarted, and the winner became primary at a later term than the loser's | An old disk sees the same records, and must rejoin without an operator |
 
 ## Release 0.1.0

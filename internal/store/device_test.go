@@ -122,6 +122,19 @@ func TestNoSpaceIsRetriedThenReported(t *testing.T) {
 	require.True(t, bytes.Equal(data, read.Data))
 }
 
+func TestRequestsThatAIORefusesRunOnThreads(t *testing.T) {
+	f := newFixture(t)
+	image := f.openFile(filepath.Join(createTemporaryDirectory(t, "/var/tmp"), "image"), imageSize).(*file)
+	// io_submit fails with EINVAL for this queue, which has no context.
+	refusing := &aioQueue{freeSlots: []uint64{0}}
+	image.submitBatchFn = func() { refusing.enqueue(image) }
+	write, read := &Op{Kind: Write, Data: allocateBuffer(t, block.Size, 1)}, &Op{Kind: Read, Data: allocateBuffer(t, block.Size, 0)}
+	for _, op := range []*Op{write, {Kind: Sync}, read} {
+		f.requireSuccess(image, op)
+	}
+	require.Equal(t, write.Data, read.Data)
+}
+
 // A transfer would be retried after ENOSPC, on either path.
 func TestFailedSyncFailsThoseQueuedAndIsNotRetried(t *testing.T) {
 	for name, fail := range map[string]func(r *request){

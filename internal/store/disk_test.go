@@ -182,14 +182,18 @@ func TestBusyFileLeavesQueueSlotsForOthers(t *testing.T) {
 }
 
 func TestIdleFileGetsASlotWhileOthersHoldTheirLimit(t *testing.T) {
-	f := newFixture(t)
-	image := f.openFile(filepath.Join(createTemporaryDirectory(t, "/var/tmp"), "image"), imageSize)
+	f, directory := newFixture(t), createTemporaryDirectory(t, "/var/tmp")
+	hung, idle := f.openFile(filepath.Join(directory, "hung"), imageSize).(*file), f.openFile(filepath.Join(directory, "idle"), imageSize)
 	queue := f.disk.getQueue()
 	queue.mutex.Lock()
-	queue.freeSlots = queue.freeSlots[:reservedSlotCount] // The others never complete.
+	queue.freeSlots, hung.share.slotCount = queue.freeSlots[:reservedSlotCount], 1 // The others never complete.
 	queue.mutex.Unlock()
 	data := allocateBuffer(t, block.Size, 1)
-	f.requireSuccess(image, &Op{Kind: Write, Data: data}, &Op{Kind: Write, Data: data}, &Op{Kind: Sync})
+	f.loop.Call(func() { hung.Submit(&Op{Kind: Write, Data: data, OnDone: func() {}}) })
+	f.requireSuccess(idle, &Op{Kind: Write, Data: data}, &Op{Kind: Write, Data: data}, &Op{Kind: Sync})
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	require.NotNil(t, hung.share.waiting.head, "the hung file took a reserved slot")
 }
 
 func TestEndOfFileReadsAsZeros(t *testing.T) {
