@@ -20,7 +20,7 @@ func (v *Volume) confirmReceipt(op *operation) {
 	v.recordInDoubt(op.header.Blocks)
 	op.link.send(wire.Header{Type: wire.Received, Sequence: op.header.Sequence}, nil)
 	if op.header.PayloadLength >= earlyReceiptSize && op.header.Lane == 0 {
-		op.link.stream.Push()
+		op.link.stream.Flush()
 	}
 }
 

@@ -135,16 +135,13 @@ func (c *Conn) Write(data []byte) {
 	}
 }
 
-// Flush sends queued output now, and reports whether none remains.
+// Flush sends queued output now, as far as that does not block, and reports whether none remains.
 func (c *Conn) Flush() bool {
 	if !c.blocked {
 		c.send(nil)
 	}
 	return c.output.length == 0
 }
-
-// Push is Flush without its result.
-func (c *Conn) Push() { c.Flush() }
 
 // IsCongested reports that the caller should wait for onReady before writing more.
 func (c *Conn) IsCongested() bool { return c.output.length >= CongestionThreshold }

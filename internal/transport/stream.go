@@ -141,10 +141,10 @@ func (s *tlsStream) seal(plaintext []byte) {
 	}
 }
 
-// Push implements Stream.
-func (s *tlsStream) Push() {
+// Flush implements Stream.
+func (s *tlsStream) Flush() bool {
 	s.sealPartialRecord()
-	s.socket.Push()
+	return s.socket.Flush()
 }
 
 // IsCongested implements Stream.

@@ -66,8 +66,8 @@ type byteStream interface {
 	// Write copies all of data to the output, which is sent no later than the end
 	// of the executor's current batch of events.
 	Write(data []byte)
-	// Push sends the output now, as far as that does not block.
-	Push()
+	// Flush sends the output now, as far as that does not block, and reports whether none remains.
+	Flush() bool
 	// IsCongested reports that the output buffer is full. Write still succeeds, but
 	// the caller bounds memory by waiting for onReady.
 	IsCongested() bool

@@ -107,8 +107,8 @@ func (e *endpoint) WriteLane(_ int, data []byte) { e.Write(data) }
 
 func (e *endpoint) ReadLane(_ int, buffer []byte) (int, error) { return e.Read(buffer) }
 
-// Push does nothing: output leaves after a random delay in any case.
-func (e *endpoint) Push() {}
+// Flush sends nothing: output leaves after a random delay in any case.
+func (e *endpoint) Flush() bool { return len(e.output) == 0 }
 
 func (e *endpoint) IsCongested() bool {
 	e.executor.assertCurrent("Stream.IsCongested")
