@@ -5,7 +5,8 @@ Two reviews, each by a reader who wrote none of the code. The later one is first
 ## Release 0.2.0
 
 It read the changes to the product and its fault tests since 14ccbf7, and ran the searches for duplicates, dead code, names and
-upward imports on the whole tree. It timed nothing, and did not run a pair of an old and a new node.
+upward imports on the whole tree. It timed nothing. One pair on one machine went through an upgrade, a downgrade and an upgrade
+in the other order, under a light load, without an I/O error and with identical copies.
 
 ### Faults
 
