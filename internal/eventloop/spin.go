@@ -28,7 +28,7 @@ const (
 
 	// A load of L cores gets L + spareFactor*sqrt(L) workers, which keeps the share of
 	// events that find them all in a turn about constant.
-	spareFactor = 0.75
+	spareFactor = 0.55
 	// A worker is also added when they all spend saturatedLoad of a single period in turns.
 	saturatedLoad = 0.95
 	// shrinkMargin keeps the number of workers from oscillating.
