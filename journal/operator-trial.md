@@ -5,6 +5,8 @@
 The tests drive pairs that `cluster up` creates, as root, from a checkout. None of them shows that the package, the service
 user and the text of `docs/runbooks.md` work together. A model that had written none of the code wrote the runbooks and then followed them.
 
+There were two trials: one of release 0.1.0 on one machine, and [one on separate machines](#second-trial-separate-machines) before 0.2.0.
+
 ## Set-up
 
 Everything ran on **one machine, without systemd**. Each of seven hosts (an operator, three witness members, two nodes and a
@@ -49,3 +51,52 @@ foreign device for the cost of one read. It cannot catch an older snapshot of th
 `test/format/testdata/format-1.tar.gz` (130 KiB) holds both nodes' data directories: a degraded record, stored dirty bits, an intent bit,
 a lost block, three reports, checksum pages, and one damaged block that only the checksums expose. It is an archive because a table is
 written in pages only above 4,096 distinct checksums, which takes a 17 MB image. It holds no keys, no witness data and no quarantine file.
+
+## Second trial: separate machines
+
+Another model that had written none of the code followed the README and `docs/`. Five AMD EPYC virtual machines ran three witness members
+(2 vCPUs) and two nodes (8 vCPUs, ext4). **They did not boot systemd themselves,** so each ran Debian 12 with systemd 252 as PID 1 in a
+`systemd-nspawn` container on the host's network. There the package was installed with apt, and its own units ran. The guest was Linux 6.1
+under `qemu:///system` without KVM, started by the `libvirt-domains` hook; it fsynced a counter in a loop. The container needed libvirt's
+cgroups and namespaces turned off. The `qemu-vms` hook ran under systemd only in a rehearsal on one machine, as did most of the mistakes below.
+
+The old version was 14ccbf7, and the new one 1ad70d9. Each figure is one run. The network is tunneled: one plain TCP stream between the
+nodes carried 45 MB/s in a 3 s test after the replacement, and the disk took 2.3 GB/s. So the import and resync times probably measure the link.
+
+| Step | Result |
+|---|---|
+| Installation, witness, pair and certificates, with host names | Healthy within 2 s of `systemctl enable --now` |
+| Upgrade of the witness, under 2,000 writes/s of `peak` on 8 volumes | No error |
+| Upgrade of both nodes under that load and the VM, after a downgrade of the secondary | No error, wrong read or reboot. The longest stall was 0.32 s for the simulated guests, and 1.1 s for the VM, since QEMU retries once a second |
+| Import of 2 GiB of random data: raw into a thick volume; qcow2 into a sparse one | 18 s; 30 s. Both equal to the source |
+| Import of a sparse raw image of 1 TiB that holds 1 GiB | 8.5 s, and equal to the source |
+| A damaged block on the secondary; two on the primary | Found by `verify run`; by a read, which returned the right data. Both attributed and repaired |
+| The primary cut off, and then destroyed | The peer served after the 3 s timeout, and had started the VM 1.6 s later. The VM found its last synced counter, 3266 |
+| A new server with an empty disk | 6.7 GiB of data in 1 TiB of volumes took 145 s, with a restart of the new node in between. `verify run` then matched |
+| Switchover to the new server, with the VM stopped first | 0.2 s, and the VM started there |
+| A witness member with an emptied directory | Ready after 7 s |
+| `node.toml` with a BOM and CRLF, or as UTF-16 | Loaded. A Latin-1 comment or curly quotes give an error with the line number |
+
+Not tried: a host that boots systemd and is rebooted, KVM, AppArmor, and a guest that obeys the power button.
+
+### Faults found and fixed
+
+| Mistake or event | What happened | Now |
+|---|---|---|
+| A truncated qcow2 file | `qemu-img convert`, which does the import, succeeds on it | `qemu-img check` runs first |
+| A thick volume larger than the disk, which is the default for a large sparse image | It filled the data directory, and then `volume delete` failed too | Refused in 54 ms, from the primary's free space |
+| Only the secondary has a wrong witness address | The primary said `Can fail over: yes`, and neither the status nor the log gave a cause | The primary reports it, and the secondary gives the error |
+| No VM definitions on a new server | The hook looked for them only at a promotion, so the first sign would be a failover without VMs | The secondary's hook fails at its start, which `status` shows |
+| A hook appended to `node.toml` | `unknown key "witness.on_promote"` | `init` writes dotted keys, and no `[table]` line |
+| A typo in `node.toml` before a restart | Nothing could check the hooks or certificates first, and a primary that fails to start loses its role | `node --check` |
+| A qcow2 file with `--format raw` | Reported as ready | A warning. A refusal would let a guest block the import of its raw disk |
+| Host names in `init pair` (from reading the file; not reproduced) | The node bound its own name, which Debian's installer maps to 127.0.1.1 | It binds all interfaces, as the witness does |
+| An upgrade | Both builds called themselves 0.1.0, and nothing showed the running daemon's version | 0.2.0, and a `Version` line in `status` |
+
+### Left as it is
+
+- A failed hook stays in `status` until its next run succeeds, even if the VM is then started by hand. That blocks the upgrade runbook's
+  `status --check`, which is the safe side. A restart of the node runs the hook again.
+- The two nodes' timeouts and `degraded_writes` may differ without a warning. They must, briefly, during a rolling change.
+- A resync's progress counts holes, so it began with 933 GiB to go for under 7 GiB of data.
+- With a broken configuration, systemd restarts the node without end. In return it comes up by itself once the file is fixed.
