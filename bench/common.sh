@@ -45,6 +45,7 @@ start_system() {
   local parent=${TMPFS_DIRECTORY:-/dev/shm} node
   [[ $2 == tmpfs ]] || parent=${DISK_DIRECTORY:-/var/tmp}
   run_directory=$(mktemp --directory --tmpdir="$parent" twindisk-bench.XXXXXX)
+  sync --file-system -- "$run_directory" # The removal of the previous system's images must not disturb this run.
   running_system=$1
   if [[ $1 == qemu ]]; then
     "$BENCH_DIRECTORY/qemu-quorum.sh" up "$run_directory" "$VOLUMES" "$VOLUME_BYTES"
@@ -76,6 +77,12 @@ start_named_system() {
 run_load() {
   "$BIN_DIRECTORY/twindisk-guest" "${target_flags[@]}" --volumes "$VOLUMES" --profile "$1" --protocol "$2" \
     --prefill --duration "${MEASURED_SECONDS}s" "${@:3}" "${EXTRA_GUEST_FLAGS[@]}"
+}
+
+# count_server_ticks prints the CPU time of both nodes, in hundredths of a second.
+count_server_ticks() {
+  find "$run_directory" -name '*.pid' ! -name witness.pid -exec cat {} + |
+    while read -r pid; do cut -d' ' -f14,15 "/proc/$pid/stat"; done | awk '{ sum += $1 + $2 } END { print sum }'
 }
 
 verify_copies() {

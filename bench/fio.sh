@@ -8,6 +8,7 @@ set -euo pipefail
 source "$(dirname -- "$0")/common.sh"
 
 start_named_system "${1:-}" "${2:-}"
+readonly warmup_seconds=1
 jobs=()
 for ((index = 0; index < VOLUMES; index++)); do
   printf -v volume 'vm%02d' "$index"
@@ -18,18 +19,13 @@ done
 
 run_fio() { fio --ioengine=nbd --thread --size=32M --group_reporting --output-format=json --output="$run_directory/fio.json" "$@" "${jobs[@]}" >/dev/null; }
 
-count_server_ticks() {
-  find "$run_directory" -name '*.pid' ! -name witness.pid -exec cat {} + |
-    while read -r pid; do cut -d' ' -f14,15 "/proc/$pid/stat"; done | awk '{ sum += $1 + $2 } END { print sum }'
-}
-
 run_fio --rw=write --bs=1M
 ticks=$(count_server_ticks)
 run_fio --rw=randwrite --bs=4k --iodepth=4 --rate_iops=$((20000 / VOLUMES)) --rate_process=poisson --norandommap \
-  --refill_buffers --time_based --runtime="$MEASURED_SECONDS" --lat_percentiles=1 "${@:3}"
+  --refill_buffers --time_based --ramp_time="$warmup_seconds" --runtime="$MEASURED_SECONDS" --lat_percentiles=1 "${@:3}"
 ticks=$(($(count_server_ticks) - ticks))
 sed -i '/^{/,$!d' "$run_directory/fio.json" # The engine prints messages before the JSON.
-jq --raw-output --arg name "fio $*" --argjson cores "$((ticks / MEASURED_SECONDS))" '
+jq --raw-output --arg name "fio $*" --argjson cores "$((ticks / (MEASURED_SECONDS + warmup_seconds)))" '
   def format: [.lat_ns.percentile | .["50.000000"], .["99.000000"], .["99.900000"] | (. // 0) / 1000 | round | tostring] | join("/");
   .jobs[0] | "\($name): w \(.write | format) r \(.read | format) iops \(.write.iops + .read.iops | round)"
     + " MB/s \((.write.bw_bytes + .read.bw_bytes) / 1e6 | round) cores \($cores / 100)"' "$run_directory/fio.json"

@@ -42,11 +42,16 @@ if [[ $system == twindisk ]]; then
   for profile in peak-4k peak neighbor uniform; do
     run_guest_row "tls tmpfs $profile" tls vhost-user tmpfs "$profile"
   done
+  run_guest_row "tls tmpfs saturate" tls vhost-user tmpfs saturate
+  for profile in peak saturate; do
+    VERIFY_RATE=0 run_guest_row "unverified tmpfs $profile" tls vhost-user tmpfs "$profile"
+  done
   for profile in peak-4k peak; do
     run_guest_row "tls disk $profile" tls vhost-user disk "$profile"
   done
   run_guest_row "plaintext tmpfs 128k" plaintext vhost-user tmpfs saturate --block-size 128KiB --depth 320
   run_guest_row "tls tmpfs 128k" tls vhost-user tmpfs saturate --block-size 128KiB --depth 320
+  run_guest_row "tls tmpfs 2GB/s" tls vhost-user tmpfs uniform --block-size 128KiB --rate 15300
   VOLUMES=1 run_guest_row "tls tmpfs 128k single" tls vhost-user tmpfs saturate --block-size 128KiB --depth 32
 fi
 exit "$exit_status"
