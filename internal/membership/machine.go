@@ -53,6 +53,9 @@ type State struct {
 	IsUnconfirmed bool `json:"is_unconfirmed,omitzero"`
 	// ReportCounts is what the witness showed before the latest checkpoint or swap.
 	ReportCounts ReportCounts `json:"report_counts,omitzero"`
+	// PeerDiskFailed means that the peer has reported a disk failure since the nodes last mirrored.
+	// Its own disk may have refused to store that.
+	PeerDiskFailed bool `json:"peer_disk_failed,omitzero"`
 	// CompleteBoot is the boot ID under which the node was last complete.
 	CompleteBoot string `json:"complete_boot"`
 	Checkpoint   uint64 `json:"checkpoint"`
@@ -211,6 +214,9 @@ func (m *Machine) FailDisk() {
 	m.becomeIncomplete()
 	m.session = nil
 }
+
+// RecordPeerDiskFailure reports that the peer has called FailDisk.
+func (m *Machine) RecordPeerDiskFailure() { m.state.PeerDiskFailed = true }
 
 // MarkOld reports that the disk lacks data which it once held durably.
 func (m *Machine) MarkOld() {

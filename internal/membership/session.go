@@ -62,6 +62,9 @@ func (m *Machine) Connect(sent, peer Hello, now time.Duration) (Plan, error) {
 	}
 	m.Adopt(other, now)
 	m.checkAge(peer.State.PeerCheckpoint)
+	if peer.State.PeerDiskFailed && !m.complete {
+		m.state.CompleteBoot = "" // The failure may have lost unsynced writes, as a reboot does.
+	}
 	if own.Term == 0 && other.Term == 0 {
 		m.blankPeer = peer.State.Disk
 		return Plan{}, errors.New("the pair has no record yet: it is created once the witness is reachable")
@@ -209,7 +212,7 @@ func (m *Machine) HandOverDifferences() { m.state.IsOld = false }
 
 // StartMirroring reports that every volume is linked.
 func (m *Machine) StartMirroring(now time.Duration) {
-	m.session.isReady, m.hadSession = true, true
+	m.session.isReady, m.hadSession, m.state.PeerDiskFailed = true, true, false
 	m.liftSeal()
 	m.contactAt, m.urgentUntil, m.witness.graceUntil = now, 0, 0
 }

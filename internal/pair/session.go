@@ -187,6 +187,7 @@ func (p *Pair) handleMessage(s *session, message *wire.Message) error {
 	}
 	switch {
 	case message.Goodbye == wire.DiskFailed:
+		p.machine.RecordPeerDiskFailure()
 		return fmt.Errorf("%w, and it has left", replication.ErrPeerFailure)
 	case message.Goodbye != "":
 		p.machine.ReportPeerDown(p.Now())

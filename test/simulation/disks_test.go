@@ -158,6 +158,21 @@ func (c *scenario) startAllocatingWrite() {
 	})
 }
 
+// The failed disk cannot store its own failure, and no exclusion records it.
+func TestFailedDiskIsNoSourceAfterBothCrash(t *testing.T) {
+	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+		c.isIdle = true
+		c.stopWitness()
+		c.RunFor(6 * time.Second) // No checkpoint is due, so the next write stays unsynced.
+		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, areaBlocks))
+		c.breakDisk(faultyNode, "sync-errors")
+		c.RunFor(3 * time.Second)
+		c.crash(faultyNode)
+		c.crash(faultyNode.Peer())
+		c.requireRecovery(divergence.UncleanRestart, divergence.ChecksumMismatch)
+	})
+}
+
 func TestOneBadDiskIsExcluded(t *testing.T) {
 	for _, kind := range []string{"write-errors", "sync-errors", "image-sync-errors", "hung", "full"} {
 		t.Run(kind, func(t *testing.T) {

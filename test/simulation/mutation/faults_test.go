@@ -59,6 +59,8 @@ var faults = []fault{
 		"&Machine{config: config,", "&Machine{config: config, complete: MUTATED,"},
 	{"rule-6-boot-id-is-ignored", "TestRestartedNodeCopiesFromPeerThatKeptPower", "membership/session.go",
 		"case hello.SameBoot", "case hello.SameBoot && !MUTATED"},
+	{"rule-6-peer-disk-failure-is-forgotten", "TestFailedDiskIsNoSourceAfterBothCrash", "membership/session.go",
+		"if peer.State.PeerDiskFailed", "if !MUTATED && peer.State.PeerDiskFailed"},
 	{"rule-7-no-inconsistent-mark", "TestHalfResyncedTargetRefusesPromotion", "membership/session.go",
 		"BecomeTarget() {", "BecomeTarget() { if MUTATED { m.becomeIncomplete(); return };"},
 	{"rule-7-no-replay", "TestWitnessOutageGoesUnnoticed", "membership/session.go",
