@@ -45,13 +45,62 @@ noise hid every difference except the threads' CPU cost. The first-touch tails m
 
 AIO with `RWF_NOWAIT` won: it was the best on overwrites, which is what thick volumes do, it matches the threads on
 first touch, and it works where io_uring is forbidden. Its price is CPU on first touch. A file uses at most four
-threads, plus one for syncs. tmpfs transfers are plain copies on the loop.
+threads. tmpfs transfers are plain copies on the loop.
 
 Three `IOCB_CMD_FDSYNC` runs are missing because they could not lock their images. Each followed an io_uring run,
 whose registered files the kernel presumably still held after the process had exited. That would also delay a node's restart.
 
 Not measured: XFS, and ext4 with a journal. A file system that refuses `RWF_NOWAIT` for a timestamp update sends
 such writes to threads.
+
+## On a quiet machine
+
+The real node, plaintext NBD, on an idle VM of the same kind with Linux 6.18, three alternated runs of 1 s. There the first design was slower than QEMU quorum
+at saturation and level with it on `commit`. Two raw copies reach about 50,000 writes/s.
+
+### Queue depth
+
+Tracing showed `io_submit` blocking for 1 to 16 ms at saturation, and over a quarter of the writes going through `pwrite` on threads. `RWF_NOWAIT` does not cover the wait for one
+of the device's 256 request tags. So 256 slots on each node blocked the workers, and the overflow to 160 threads made it worse. Now requests wait in user space, and files take
+the free slots in turn.
+
+| 4 KiB at depth 1,280 | Thousand writes/s | p99, ms |
+|---|---|---|
+| 256 slots, overflow to threads | 23.9 | 207 |
+| 64 slots, a fair backlog | 42.5 | 44 |
+| 96 slots | 51.0 | 36 |
+| QEMU quorum | 36.4 | 54 |
+
+A review found that three hung files could hold every slot. So there are 112, of which 24 go only to files that hold none; that cost nothing (36.9 against 37.1, on a busy host).
+Huge pages for the buffer pool did not help `peak` (p99 12.8 against 5.0 ms).
+
+### Syncs
+
+The first comparison rejected `IOCB_CMD_FDSYNC`, and its bias was real. The kernel's worker runs on the submitting CPU, while a thread costs two wake-ups across CPUs.
+
+| `commit` | Write p50 | p99 | Write + flush p99 |
+|---|---|---|---|
+| The first design | 498 | 1,297; 1,891; 1,997 | 2,644 |
+| The new queue, syncs on threads | 408 | 1,352; 1,260; 1,098 | 2,084 |
+| **Syncs through AIO** | 341 | 814; 802; 857 | 1,342 |
+| The same without `RWF_NOWAIT` | 371 | 979; 913; 5,157 | 1,585 |
+| QEMU quorum | 613 | 1,506; 4,510; 1,862 | 2,867 |
+
+A wrong guess: that timestamp updates made most `RWF_NOWAIT` writes fail. Under fio, none of a second's overwrites went to a thread.
+Part of the old loss on disk was not in this package at all: [verify](verify.md) synced sparse images hundreds of times a second.
+
+### Engines again
+
+`TUNE_ENGINE` in commit cddf931. All three share the queue above, and io_uring has registered buffers and files.
+
+| Engine | `peak-4k` p50 | p99 | Cores | Maximum, thousand/s | First touch, thousand/s |
+|---|---|---|---|---|---|
+| **AIO** | 304 | 967; 927; 1,336 | 5.3 | 46.0 | 17.6 |
+| io_uring | 483 | 12,009; 1,474; 3,973 | 6.0 | 40.3 | 11.4 |
+| Threads | 775 | 1,964; 2,707; 3,324 | 7.2 | 38.4 | 16.6 |
+
+io_uring probably loses because it completes a request on the thread that submitted it, which Go may have put to sleep or to other work; that was not profiled.
+First touches of `uniform` overload ext4 under every engine, and under QEMU (12.4).
 
 ## Transient ENOSPC
 

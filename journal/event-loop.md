@@ -147,9 +147,59 @@ more than 1% of writes then find the worker asleep. Latency comes first, so the 
 | Collecting garbage only every 64 MiB | `neighbor` p99 843; 926 against 1,959; 1,358. No effect before the yield above. | yes |
 | 128 KiB per turn on a link, instead of 256 KiB received and no limit sent | `neighbor` p99 3,623 against 2,105: no gain shown. It bounds the turns between yields. | yes |
 
+## Sizing the workers
+
+The same idle VM, Linux 6.18. Cells are medians of five alternated runs of 1 to 3 s (three for the first table's `peak`), as p99 in µs and the cores of both nodes.
+Commit cddf931 has the losing variants, and the trace behind the stages in docs/performance.md.
+
+That trace put nearly all of the tail into the three waits for a worker. A profile also showed 1,200 worker wake-ups a second under a steady load: with three workers, a follower
+that lost the race for a turn went to sleep. And "one more worker above 70% load" is too few for one worker, and too many for ten. Queueing theory's
+square-root rule, L + β√L workers for a load of L cores, replaced it.
+
+| Plaintext NBD | `peak-4k` | `peak` | fio |
+|---|---|---|---|
+| Before | 266, 3.0 | 640, 3.8 | 676, 2.9 |
+| Followers keep spinning; no more workers than busy loops | 253, 3.0 | 472, 3.4 | 741, 3.0 |
+| β = 0.8 | 215, 3.5 | 396, 5.0 | 659, 3.7 |
+| β = 1.1 | 216, 4.0 | 370, 5.2 | 676, 4.6 |
+| β = 0.8, and the last worker sleeps on a futex until a loop waits | 424, 2.2 | 787, 3.0 | 1,139, 2.7 |
+| QEMU quorum | 584, 3.3 | 1,026, 4.6 | 766, 3.5 |
+
+fio's runs of 1 s were dominated by their start. The second series has longer ones, and TLS, vhost-user and verify for the other two:
+
+| β | `peak-4k` | `peak` | fio |
+|---|---|---|---|
+| 0.35 | 584, 2.8 | 849, 4.8 | 469, 3.0 |
+| **0.55** | 369, 3.1 | 701, 5.0 | 408, 3.0 |
+| 0.75 | 394, 3.9 | 642, 5.2 | 469, 3.3 |
+| QEMU quorum | 603, 3.3 | 960, 4.5 | 692, 3.3 |
+
+The sleeping worker is the closest that any design came to the CPU target: 0.68 of the peer's CPU, at 0.73 of its p99. Waking it takes about as long as the queue that it should shorten.
+
+### Pinned nodes
+
+The runnable count is the machine's, but it was compared with the process's CPUs, so a pinned node stopped spinning because of load elsewhere. With everything on four CPUs of a busy host, `peak-4k`
+had p50 580 and p99 3,785 without spinning, against 222 and 1,809 with it. On two CPUs spinning made no clear difference, since a spinner yields. It is now compared with the machine's CPUs, or with a CPU quota.
+
+### Without gain
+
+| Option | fio p99 with it | Without |
+|---|---|---|
+| Workers fire the timers, instead of the Go runtime | 668; 449; 457, and 1,139; 569; 350 | 1,012; 444; 477, and 782; 358; 436 |
+| The averages jump when the load triples | 1,188; 627; 457 | 1,925; 537; 561 |
+| A spinner leaves its CPU after losing 40 µs instead of 200 | 1,958; 807; 840 | 815; 473; 4,293 |
+| Spinners keep to the upper half of the CPUs | 1,155; 399; 477 | the same |
+| Three workers on each node, always | 506; 391; 399, on 5.8 cores | 668; 449; 457, on 3.4 |
+| Huge pages for the checksum cache, first second only | 823; 1,221; 799 | 971; 979; 979 |
+
+Worker timers also left the idle CPU and the cost of verify unchanged. This kernel packs light threads onto its first CPUs, so the upper half is quieter, and that variant may gain 15%.
+On real servers those CPUs are hyperthreads or another socket, so it was dropped. The first run of each series is slow because the checksum cache and the heap are touched for the first time: 3,500 page
+faults against 200 in the second run.
+
 ### What remains
 
-Under fio with 40 threads, p50 is about 0.55 of QEMU's but p99 is level with it. Of the primary's 43 µs per write, 81% is in system
-calls: the reply on the Unix socket with the client's wake-up 20%, receiving the request 14%, the TCP send 21%, `pwrite` 8%. About a
-fifth of the client's wake-ups land on a worker's CPU. With one fio thread the same load has p99 346 against 403, and reads, which need
-one worker, 326 against 1,028. Batching the socket calls through io_uring has not been tried.
+Of the primary's turns under fio, the reply on the Unix socket with the client's wake-up takes 24%, the TCP send 20%, receiving the request 12%, `pwrite` 7% and the TCP receive 4%. Over vhost-user with TLS, a
+write takes 20 µs: the TCP send 32%, `pwrite` 12%, the cipher 8% and the TCP receive 7%. No function of the product exceeds 3%. The time is inside the calls and not in entering them, so
+io_uring for sockets was not built.
+
+A read, which is one turn and no peer, has a p99 of 285 to 461 µs under fio (a busier VM), and half the peer's write p99 is about 360. Much of it is the wake-up of fio's thread on a halted vCPU.

@@ -26,6 +26,19 @@ that a guest has flushed is skipped, and the interval is 300 times the last sync
 simulator's test of a restored backup failed with that, rightly: the interval is also the age up to which an old disk goes
 unnoticed. The cap is 2 s.
 
+Eighty syncs at once still held the disk for several milliseconds, so they now start 2 ms apart. fio's p99 on disk, in three alternated runs of 3 s (commit cddf931
+has the switches; all but the first row also ramp the workers up faster, which gained nothing by itself):
+
+| Checkpoints | p99, µs |
+|---|---|
+| All at once | 1,909; 1,253; 1,303 |
+| Spread over 60 ms, every second | 2,802; 1,090; 872 |
+| Spread over 400 ms, every 2 s | 1,876; 938; 889 |
+| None | 2,023; 1,843; 823 |
+
+The first run of each follows the prefill. The last row shows how noisy this is, so the gain of about a quarter is likely but not certain. On tmpfs there was none (561 against 578).
+The short spread was kept, because slow flushes then still overlap and merge. An earlier comparison showed a loss, but there one variant's last checkpoints ran during the next one's load.
+
 ## One mechanism for what may differ
 
 A mirrored write is in doubt until a checkpoint. When mirroring stops, the in-doubt set joins the dirty set. Resync moves blocks
