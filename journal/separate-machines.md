@@ -9,12 +9,26 @@
 | 2af9b5c | 30 faults, shuffled by hand, about 17 s apart | 239 | 56 | 0 |
 | 81da0c4 | 33 drawn at random, 5 to 17 s apart, after two machine replacements | 266 | 105 | 0 |
 | 8402776 with the heartbeat change below | 26 faults, shuffled by hand, about 13 s apart | 208 | 64 | 0 |
+| [94af880](final-check.md) | Random for each of 8 pairs | 405 | 83 | 0 |
+| 769c657, a rehearsal | Random for each of 12 pairs, seed 90400, and one witness restore | 50 | 6 | 0 |
+| 8662590 | Seeds 90401 and 90402; guests 90421 to 90432 | 590 | 89 | 0 |
+| c75adf7 | Seeds 90411 to 90413, the last with witness faults; guests 90441 to 90452 | 605 | 102 | 0 |
 
-Injecting each fault into eight pairs at once gave 200 faults in 6 to 10 minutes. The price is that only 89 instants and kinds are
-distinct; the pairs differ in seed, speed, role and progress. In 24 cases the pair had not yet recovered from the previous fault.
+The first three runs injected each fault into eight pairs at once, so only 89 of their instants and kinds are distinct. The later ones draw a schedule for each pair.
+The run on c75adf7 followed a fix that the simulator prompted; no campaign here failed or was discarded.
 
-The checker saw 10 rollbacks of unflushed writes, each across a power loss of both nodes, which the promises allow. The only divergence
-reports were `unclean-restart`. An emptied disk was resynced without an `old-disk` report.
+- **Lanes.** With eight equally busy volumes, none dominates, and lanes carried under 1% of the bytes. Four pairs therefore got one or two volumes. Two of them
+  used a checker whose `drawRange` has the thresholds 100 and 150 in place of 3 and 50. Counters from `ss` showed 32 GB on lanes.
+- **A stricter check of crash images.** `judge` requires only the writes that were flushed before a power loss's time minus `--tolerance`. Its default of 2 s is nearly
+  a checkpoint interval. Each machine now stores its time every 20 ms, and the last three runs used 300 ms.
+- **That check can fail.** In the rehearsal, all six images were rejected when judged against a time 10 s too late.
+- On c75adf7 the checker saw 7 rollbacks of unflushed writes, each across a power loss of both nodes, which the promises allow. 27 random faults struck a pair that was not in sync.
+  Seven more were drawn but skipped, because no node had the required role or state.
+- With a stale backup, all 12 excluded nodes reported `the witness has lost data`, in both scenarios. The window that [remains](../docs/witness.md#a-restored-witness), a fresh backup and no
+  survivor at the witness, was not injected.
+- A primary that was killed within seconds of a restore stalled its guests for up to 7.3 s instead of 3.1.
+- The hypervisor keeps completed direct writes, so these runs say little about the syncs of image data. The simulated power loss on one machine covers them.
+- Not repeated on c75adf7: machine replacement, the fleet of 402 pairs, scaling and the saturated link.
 
 The simulated power loss leaves the kernel running, so a node would take it for a process crash and trust the page cache.
 `node.sh change-boot-id` mounts a new boot ID first, as a real reboot gives.
