@@ -17,7 +17,7 @@ import (
 )
 
 var testLoad = LoadOptions{
-	VolumeCount: 1, Layout: history.Layout{VolumeSize: 64 << 20, ExtentCount: 16}, WriteRate: 300, BurstLength: 10_000, Seed: 1,
+	VolumeCount: 2, Layout: history.Layout{VolumeSize: 64 << 20, ExtentCount: 16}, WriteRate: 300, BurstLength: 10_000, Seed: 1,
 }
 
 // createDirectory returns a path that is short enough for sockets, and remains if the test fails.
@@ -80,7 +80,7 @@ func TestRemoteCheckFollowsAFailoverAndFindsDamage(t *testing.T) {
 	driver.Go(func() { _, driveErr = Drive(ctx, options) })
 	dumpNode := func(server *node, name string) string {
 		path := filepath.Join(directory, name)
-		require.NoError(t, WriteDump(server.configPath, 1, path))
+		require.NoError(t, WriteDump(server.configPath, testLoad.VolumeCount, path))
 		return path
 	}
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -198,6 +199,13 @@ func (p *pair) checkReports() {
 		if p.hasOldDisk {
 			excusedCauses = append(excusedCauses, divergence.OldDisk)
 		}
+		for _, report := range newReports {
+			// A stored report of later damage may merge with this one.
+			for offset := report.Offset; p.isReportOfRestoredImage(report) && offset < report.Offset+report.Length; offset += history.BlockSize {
+				p.earlierDamage = append(p.earlierDamage, history.Damage{Volume: report.Volume, Node: p.restoredNode.name, Offset: offset})
+			}
+		}
+		newReports, p.reports = slices.DeleteFunc(newReports, p.isReportOfRestoredImage), slices.DeleteFunc(p.reports, p.isReportOfRestoredImage)
 		violations := history.CheckReports(newReports, p.damage, p.earlierDamage, excusedCauses)
 		// Verify's own result lacks what a read or the background cycle has repaired first.
 		for _, violation := range history.CheckReports(p.reports, p.damage, nil, excusedCauses) {
@@ -207,6 +215,13 @@ func (p *pair) checkReports() {
 		}
 		return joinViolations(violations[:min(len(violations), 10)])
 	})
+}
+
+// isReportOfRestoredImage reports that report blames a restored image for failing the checksums that it was restored under.
+func (p *pair) isReportOfRestoredImage(report divergence.Report) bool {
+	server := p.restoredNode
+	return server != nil && report.Cause == divergence.ChecksumMismatch && report.DamagedNode != nil && *report.DamagedNode == server.config.Node &&
+		slices.Contains(p.listNamedImages(server), server.config.ImagePath(report.Volume))
 }
 
 // checkPromises pauses the load, makes every check of a recovered pair, and returns the
@@ -224,5 +239,6 @@ func (p *pair) checkPromises() time.Duration {
 	p.checkReports()
 	p.earlierDamage = append(p.earlierDamage, p.damage...)
 	p.reports, p.damage, p.hasOldDisk, p.nodes[0].wasKilled, p.nodes[1].wasKilled = nil, nil, false, false, false
+	p.restoredNode = nil
 	return stall
 }

@@ -68,6 +68,8 @@ var nodeFaults = map[string]func(p *pair, victim *node){
 		p.startNodes(victim)
 	},
 	"old-disk":               restoreOldDisk,
+	"old-image":              restoreOldImages,
+	"kill-and-old-image":     killAndRestoreImages,
 	"second-fault-on-rejoin": injectSecondFault,
 }
 
@@ -92,6 +94,25 @@ var pairFaults = map[string]func(p *pair){
 			p.nodes[1].peerProxy.Reset()
 			p.sleepBetween(0, 200)
 		}
+	},
+	"reset-connection": func(p *pair) {
+		for range 1 + p.random.IntN(4) {
+			p.disturbConnection((*connection).reset)
+			p.sleepBetween(0, 200)
+		}
+	},
+	// The other connections between the nodes continue.
+	"cut-connection": func(p *pair) {
+		p.disturbConnection(func(victim *connection) {
+			victim.setBlocked(true)
+			if p.sleepBetween(20, 800); p.drawBool() {
+				p.waitForWrites()
+			}
+			if p.drawBool() {
+				victim.reset()
+			}
+			victim.setBlocked(false)
+		})
 	},
 	"cut-witness": func(p *pair) {
 		p.cutWitness(bothDirections, p.nodes[:]...)
@@ -122,22 +143,27 @@ var pairFaults = map[string]func(p *pair){
 		p.startProcess(&p.witness)
 		p.waitForWitnessRecord()
 	},
-	"empty-witness": func(p *pair) {
-		p.stopProcess(&p.witness, syscall.SIGKILL)
-		p.emptyWitness()
-		p.startProcess(&p.witness)
-		p.waitForWitnessRecord()
-	},
-	// The excluded node, which lacks writes, returns while the survivor is down.
-	"start-stale-node": func(p *pair) {
+	"empty-witness": func(p *pair) { p.restartWitness(p.removePaths) },
+	// The restored record predates an exclusion, and the excluded node returns without a link to the survivor.
+	"old-witness": func(p *pair) {
+		p.restartWitness(p.backUpPaths)
 		stale := p.drawNode()
 		p.crashNodes(p.drawStopSignal(), stale)
 		serveAlone(p)
-		p.stopNodes(p.drawStopSignal(), stale.peer)
+		p.cutLink()
+		p.restartWitness(p.restorePaths)
 		p.startNodes(stale)
-		p.requireNoWrites(func() { p.sleepBetween(4000, 5000) })
-		p.startNodes(stale.peer)
+		p.sleepBetween(4000, 5000)
+		p.waitForWrites()
+		p.healNetwork()
 	},
+	// The backup is older than the window in docs/witness.md, so the report counts expose it.
+	"old-witness-and-stale-node": func(p *pair) {
+		p.restartWitness(p.backUpPaths)
+		p.sleepBetween(18000, 19000)
+		startStaleNode(p, func() { p.restartWitness(p.restorePaths) })
+	},
+	"start-stale-node":     func(p *pair) { startStaleNode(p, func() {}) },
 	"isolate-long-timeout": isolateWithLongTimeout,
 	"switchover":           (*pair).switchOver,
 	"damage-read-blocks": func(p *pair) {
@@ -175,6 +201,7 @@ func ListFaultKinds() []string { return slices.Sorted(maps.Keys(faults)) }
 // runFault injects one fault under load, waits for recovery, and checks every promise. It
 // returns the longest guest stall.
 func (p *pair) runFault(kind string) time.Duration {
+	laneBytes := p.countLaneBytes()
 	p.sleepBetween(50, 300)
 	p.waitUntilInSync()
 	if p.ctx.Err() != nil {
@@ -182,6 +209,9 @@ func (p *pair) runFault(kind string) time.Duration {
 	}
 	p.logger.Info("=== " + kind)
 	p.startBurstSometimes()
+	if p.countLaneBytes() > laneBytes {
+		p.laneFaultCount++
+	}
 	faults[kind](p)
 	p.waitUntilInSync()
 	p.waitForWrites()
@@ -258,10 +288,23 @@ func pauseNode(p *pair, victim *node, during func()) {
 	p.signalProcess(&victim.process, syscall.SIGCONT)
 }
 
-func restoreOldDisk(p *pair, victim *node) {
+// startStaleNode starts the excluded node, which lacks writes, while the survivor is down.
+func startStaleNode(p *pair, whileStopped func()) {
+	stale := p.drawNode()
+	p.crashNodes(p.drawStopSignal(), stale)
+	serveAlone(p)
+	p.stopNodes(p.drawStopSignal(), stale.peer)
+	whileStopped()
+	p.startNodes(stale)
+	p.requireNoWrites(func() { p.sleepBetween(4000, 5000) })
+	p.startNodes(stale.peer)
+}
+
+// backUpAndRejoin backs up paths of victim, and returns when it has served for a few seconds in its former role.
+func backUpAndRejoin(p *pair, victim *node, paths []string) {
 	wasPrimary := victim == p.primary
 	p.crashNodes(p.drawStopSignal(), victim)
-	p.backUpDisk(victim)
+	p.backUpPaths(paths...)
 	p.startNodes(victim)
 	if p.waitUntilInSync(); (victim == p.primary) != wasPrimary {
 		p.switchOver()
@@ -269,13 +312,47 @@ func restoreOldDisk(p *pair, victim *node) {
 	p.waitForWrites()
 	// An old disk is recognized by its checkpoint number, which advances about once a second.
 	p.sleepBetween(2500, 3000)
+}
+
+func restoreOldDisk(p *pair, victim *node) {
+	backUpAndRejoin(p, victim, p.listDiskDirectories(victim))
 	p.startBurstSometimes()
 	p.crashNodes(p.drawStopSignal(), victim)
-	p.restoreDisk(victim)
+	p.restorePaths(p.listDiskDirectories(victim)...)
+	p.hasOldDisk = true
 	if p.drawBool() {
 		serveAlone(p)
 	}
 	p.startNodes(victim)
+}
+
+// restoreOldImages restores the named images of a node that was stopped cleanly while idle. Its
+// metadata stays intact and has no dirty block, so the probes must expose the restore.
+func restoreOldImages(p *pair, victim *node) {
+	backUpAndRejoin(p, victim, p.listNamedImages(victim))
+	p.runStep("drain the guests", p.load.pause)
+	// Two checkpoints empty the in-doubt set.
+	p.sleepBetween(5000, 5000)
+	p.longestStall.Store(0)
+	p.crashNodes(syscall.SIGTERM, victim)
+	p.restoreNamedImages(victim)
+	p.startNodes(victim)
+	p.load.resume()
+}
+
+// killAndRestoreImages restores the named images of a node that was killed under load. Its dirty
+// blocks can hide that from the probes (docs/format.md). Even so, every read must be correct,
+// and one verify cycle must repair the rest.
+func killAndRestoreImages(p *pair, victim *node) {
+	backUpAndRejoin(p, victim, p.listNamedImages(victim))
+	p.longestStall.Store(0)
+	p.crashNodes(syscall.SIGKILL, victim)
+	p.restoreNamedImages(victim)
+	if p.drawBool() {
+		serveAlone(p)
+	}
+	p.startNodes(victim)
+	p.runVerify()
 }
 
 // injectSecondFault disturbs the resync of target, which was excluded and may have lost its disk.

@@ -6,8 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
-	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -95,6 +94,31 @@ func (p *pair) cutFrom(senders ...*node) {
 
 func (p *pair) cutLink() { p.cutFrom(p.nodes[:]...) }
 
+func (p *pair) countLaneBytes() int64 {
+	return p.nodes[0].peerProxy.laneBytes.Load() + p.nodes[1].peerProxy.laneBytes.Load()
+}
+
+// disturbConnection calls disturb with one connection between the nodes. That is a lane in
+// three cases of four, if one is open.
+func (p *pair) disturbConnection(disturb func(*connection)) {
+	var candidates []*connection
+	p.waitUntil("the nodes have a connection", func(context.Context) error {
+		if candidates = append(p.nodes[0].peerProxy.listConnections(), p.nodes[1].peerProxy.listConnections()...); len(candidates) == 0 {
+			return errors.New("the proxies have no connection")
+		}
+		return nil
+	})
+	lanes := slices.DeleteFunc(slices.Clone(candidates), func(c *connection) bool { return !c.isLane.Load() })
+	if p.random.IntN(4) > 0 && len(lanes) > 0 {
+		candidates = lanes
+	}
+	if p.ctx.Err() == nil {
+		index := p.random.IntN(len(candidates))
+		p.logger.Info("disturb one connection", "index", index, "is_lane", candidates[index].isLane.Load())
+		disturb(candidates[index])
+	}
+}
+
 // cutWitness cuts nodes off the witness, or with only FromTarget loses just its replies.
 func (p *pair) cutWitness(directions []Direction, nodes ...*node) {
 	for _, server := range nodes {
@@ -123,59 +147,6 @@ func (p *pair) healNetwork() {
 func (p *pair) switchOver() {
 	target := p.drawNode()
 	p.runStep("switch over through "+target.name, target.admin.Switchover)
-}
-
-func (p *pair) listDiskDirectories(server *node) []string {
-	directories := []string{server.config.VolumeDirectory(), server.config.MetadataDirectory()}
-	if p.options.PowerLoss {
-		directories = append(directories, powerloss.GetDirectory(server.configPath))
-	}
-	return directories
-}
-
-func (p *pair) emptyDisk(server *node) {
-	for _, directory := range p.listDiskDirectories(server) {
-		p.runStep("remove "+directory, func(context.Context) error { return os.RemoveAll(directory) })
-	}
-	p.hasOldDisk = true
-}
-
-func (p *pair) getBackupPath(directory string) string {
-	return filepath.Join(p.directory, "backup-"+filepath.Base(directory))
-}
-
-func (p *pair) backUpDisk(server *node) {
-	for _, directory := range p.listDiskDirectories(server) {
-		p.runStep("back up "+directory, func(ctx context.Context) error {
-			output, err := exec.CommandContext(ctx, "cp", "-a", "--", directory, p.getBackupPath(directory)).CombinedOutput()
-			if err != nil {
-				return fmt.Errorf("%w: %s", err, output)
-			}
-			return nil
-		})
-	}
-}
-
-func (p *pair) restoreDisk(server *node) {
-	p.emptyDisk(server)
-	for _, directory := range p.listDiskDirectories(server) {
-		p.runStep("restore "+directory, func(context.Context) error { return os.Rename(p.getBackupPath(directory), directory) })
-	}
-}
-
-func (p *pair) emptyWitness() {
-	p.runStep("empty the witness", func(context.Context) error {
-		settings, err := config.LoadWitness(p.witness.configPath)
-		if err != nil {
-			return err
-		}
-		// etcd keeps all its state in a directory called member.
-		paths, _ := filepath.Glob(filepath.Join(settings.DataDirectory, "*", "member"))
-		if len(paths) != 1 {
-			return fmt.Errorf("found %d etcd data directories in %s, expected 1", len(paths), settings.DataDirectory)
-		}
-		return os.RemoveAll(filepath.Dir(paths[0]))
-	})
 }
 
 // damageBlocks overwrites up to four blocks within a range of a random node's image, or

@@ -20,13 +20,17 @@ type LoadOptions struct {
 	// WriteRate is in writes per second, and BurstLength in writes, over all volumes.
 	WriteRate   float64
 	BurstLength int
-	Seed        uint64
+	// LargePercent is the additional share of requests of up to 256 KiB, which make a primary use its lanes.
+	LargePercent int
+	Seed         uint64
 }
 
 func (o LoadOptions) validate() error {
 	switch {
 	case o.VolumeCount < 1 || o.WriteRate <= 0 || o.BurstLength < 0:
 		return errors.New("the volume count and the write rate must be positive, and the burst length not negative")
+	case o.LargePercent < 0 || o.LargePercent > 100:
+		return errors.New("the percentage of large requests must be 0 to 100")
 	case !o.Layout.IsValid():
 		return errors.New("the extent count must be positive, and the volume size at least 512 KiB for each extent")
 	}
@@ -61,8 +65,8 @@ func startLoad(directory string, options LoadOptions, listEndpoints func(volume 
 		checker := history.NewChecker(name, log)
 		guest := history.StartGuest(checker, history.GuestOptions{
 			Endpoints: listEndpoints(name), Layout: options.Layout, Seed: options.Seed<<16 + uint64(index),
-			WriteRate: options.WriteRate / float64(options.VolumeCount),
-			OnStall:   func(start, end time.Time) { onStall(name, start, end) },
+			WriteRate: options.WriteRate / float64(options.VolumeCount), LargePercent: options.LargePercent,
+			OnStall: func(start, end time.Time) { onStall(name, start, end) },
 		})
 		started.volumes = append(started.volumes, volumeLoad{name, log, checker, guest})
 	}

@@ -83,6 +83,21 @@ var plantedFaults = []plantedFault{
 		insertAfter("replication/read.go", "v.policy.Alone ||", " true ||"),
 		[]string{"isolate-long-timeout"}, `lost-(durable-)?write on \S+ \S+ read `,
 	},
+	{
+		"ignored-probes",
+		insertAfter("replication/sample.go", "probes []wire.Probe) bool {", "probes = nil"),
+		[]string{"old-image-secondary"}, "(different-copies|lost-(durable-)?write) on",
+	},
+	{
+		"trusted-old-witness",
+		insertAfter("membership/rollback.go", "if !snapshot.ReportCounts.Covers(m.witness.reportCounts)", " && false"),
+		[]string{"old-witness-and-stale-node"}, "lost-(durable-)?write on",
+	},
+	{
+		"sole-node-ignores-witness",
+		insertAfter("membership/rollback.go", "func (m *Machine) isSoleAuthority() bool {", "if true { return false }"),
+		[]string{"old-witness"}, "(two-writers|lost-(durable-)?write) on",
+	},
 }
 
 // Without -planted-faults this test checks only that each edit still matches the product's source.

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"twindisk/internal/admin"
 	"twindisk/internal/cluster"
 	"twindisk/internal/config"
 	"twindisk/internal/control"
@@ -67,14 +68,17 @@ type pair struct {
 	seenReports   map[string]bool
 	earlierDamage []history.Damage
 	// powerLosses holds the times at which both nodes lost power.
-	powerLosses []time.Time
-	lostBytes   int64
+	powerLosses    []time.Time
+	lostBytes      int64
+	laneFaultCount int64
 	// hasLostPower and haveBothLostPower describe the latest stop of nodes.
 	hasLostPower, haveBothLostPower bool
 	// The following describe the current fault.
 	reports    []divergence.Report
 	damage     []history.Damage
 	hasOldDisk bool
+	// restoredNode is the node whose named images were restored, or nil.
+	restoredNode *node
 }
 
 // startPair returns a pair that must be stopped, even if it has failed.
@@ -92,7 +96,28 @@ func startPair(ctx context.Context, options Options, directory string) *pair {
 	}
 	p.startNodes(p.nodes[:]...)
 	p.waitUntilInSync()
+	p.createVolumes()
 	return p
+}
+
+// hasNamedImage reports that the volume is created with the paths of existing files, which a node probes for a restore.
+func hasNamedImage(volumeIndex int) bool { return volumeIndex%2 == 1 }
+
+func (p *pair) createVolumes() {
+	for _, server := range p.nodes {
+		p.createNamedImages(server)
+	}
+	for index := range p.options.VolumeCount {
+		spec := admin.VolumeSpec{Name: cluster.FormatVolumeName(index), Size: p.options.Layout.VolumeSize, Provisioning: admin.Sparse}
+		if hasNamedImage(index) {
+			spec.Provisioning = admin.Thick
+			spec.Paths = [2]string{p.nodes[0].config.ImagePath(spec.Name), p.nodes[1].config.ImagePath(spec.Name)}
+		}
+		p.runStep("create "+spec.Name, func(ctx context.Context) error {
+			return p.primary.admin.CreateVolume(ctx, spec, func(admin.Progress) {})
+		})
+	}
+	p.waitUntilInSync()
 }
 
 // startGuests starts the load, and checks the pair once before any fault.
@@ -117,7 +142,6 @@ func (p *pair) createCluster() (err error) {
 	p.logger = slog.New(slog.NewTextHandler(p.logFile, nil))
 	err = cluster.Up(p.ctx, cluster.Options{
 		Directory: p.directory, Executable: p.options.Executable, VerifyRate: backgroundVerifyRate,
-		Volumes: p.options.VolumeCount, VolumeSize: p.options.Layout.VolumeSize,
 	})
 	if err != nil {
 		return err

@@ -1,9 +1,12 @@
 package campaign
 
 import (
+	"bytes"
 	"errors"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -24,10 +27,23 @@ const (
 	FromTarget
 )
 
+// laneProtocol is the ALPN name in the unencrypted ClientHello of a lane.
+var laneProtocol = []byte("twindisk-lane")
+
+// connection is one accepted connection of a Proxy.
+type connection struct {
+	proxy    *Proxy
+	accepted net.Conn
+	isLane   atomic.Bool
+	// isBlocked holds back both directions. The proxy's mutex guards it.
+	isBlocked bool
+}
+
 // Proxy copies bytes between each connection that it accepts and one fixed target. It
-// interprets none of them.
+// changes none of them.
 type Proxy struct {
 	address, target Address
+	laneBytes       atomic.Int64
 
 	mutex   sync.Mutex
 	changed *sync.Cond
@@ -35,7 +51,8 @@ type Proxy struct {
 	listener  net.Listener
 	isBlocked [2]bool
 	// sockets holds both ends of every connection.
-	sockets map[net.Conn]bool
+	sockets     map[net.Conn]bool
+	connections []*connection
 }
 
 // StartProxy listens on address. See GetAddress for a port of 0.
@@ -117,6 +134,34 @@ func (p *Proxy) Close() {
 	p.Reset()
 }
 
+func (p *Proxy) listConnections() []*connection {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Clone(p.connections)
+}
+
+func (c *connection) setBlocked(isBlocked bool) {
+	c.proxy.mutex.Lock()
+	defer c.proxy.mutex.Unlock()
+	c.isBlocked = isBlocked
+	c.proxy.changed.Broadcast()
+}
+
+// reset closes the connection, and drops the bytes held back.
+func (c *connection) reset() {
+	c.proxy.closeSocket(c.accepted)
+	c.setBlocked(false)
+}
+
+func (p *Proxy) addConnection(accepted net.Conn) *connection {
+	p.addSocket(accepted)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	added := &connection{proxy: p, accepted: accepted}
+	p.connections = append(p.connections, added)
+	return added
+}
+
 func (p *Proxy) addSocket(socket net.Conn) {
 	if tcp, ok := socket.(*net.TCPConn); ok {
 		_ = tcp.SetKeepAliveConfig(keepAlive) // It fails only for a connection that is already lost.
@@ -131,23 +176,24 @@ func (p *Proxy) closeSocket(socket net.Conn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	delete(p.sockets, socket)
+	p.connections = slices.DeleteFunc(p.connections, func(c *connection) bool { return c.accepted == socket })
 	p.changed.Broadcast()
 }
 
 // waitUntilUnblocked returns false if socket is closed first.
-func (p *Proxy) waitUntilUnblocked(socket net.Conn, direction Direction) bool {
+func (p *Proxy) waitUntilUnblocked(c *connection, socket net.Conn, direction Direction) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for p.isBlocked[direction] && p.sockets[socket] {
+	for (p.isBlocked[direction] || c.isBlocked) && p.sockets[socket] {
 		p.changed.Wait()
 	}
 	return p.sockets[socket]
 }
 
 func (p *Proxy) serveConnection(accepted net.Conn) {
-	p.addSocket(accepted)
+	c := p.addConnection(accepted)
 	defer p.closeSocket(accepted)
-	if !p.waitUntilUnblocked(accepted, ToTarget) || !p.waitUntilUnblocked(accepted, FromTarget) {
+	if !p.waitUntilUnblocked(c, accepted, ToTarget) || !p.waitUntilUnblocked(c, accepted, FromTarget) {
 		return
 	}
 	dialed, err := net.DialTimeout(p.target.Network, p.target.Address, time.Second)
@@ -157,19 +203,24 @@ func (p *Proxy) serveConnection(accepted net.Conn) {
 	p.addSocket(dialed)
 	defer p.closeSocket(dialed)
 	var copiers sync.WaitGroup
-	copiers.Go(func() { p.copyBytes(dialed, accepted, ToTarget) })
-	p.copyBytes(accepted, dialed, FromTarget)
+	copiers.Go(func() { p.copyBytes(c, dialed, accepted, ToTarget) })
+	p.copyBytes(c, accepted, dialed, FromTarget)
 	copiers.Wait()
 }
 
 // copyBytes passes the end of source on by closing destination.
-func (p *Proxy) copyBytes(destination, source net.Conn, direction Direction) {
+func (p *Proxy) copyBytes(c *connection, destination, source net.Conn, direction Direction) {
 	defer p.closeSocket(destination)
 	buffer := make([]byte, 128<<10)
-	for {
+	for isFirst := true; ; isFirst = false {
 		length, readErr := source.Read(buffer)
-		if !p.waitUntilUnblocked(destination, direction) {
+		if !p.waitUntilUnblocked(c, destination, direction) {
 			return
+		}
+		if c.isLane.Load() {
+			p.laneBytes.Add(int64(length))
+		} else if isFirst && bytes.Contains(buffer[:length], laneProtocol) {
+			c.isLane.Store(true)
 		}
 		if _, err := destination.Write(buffer[:length]); err != nil || readErr != nil {
 			return

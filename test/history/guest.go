@@ -38,7 +38,9 @@ type GuestOptions struct {
 	Layout    Layout
 	// WriteRate is the number of writes per second that the guest offers to a node.
 	WriteRate float64
-	Seed      uint64
+	// LargePercent is the additional share of requests whose length is uniform up to ExtentSize.
+	LargePercent int
+	Seed         uint64
 	// OnStall reports an interval without an acknowledged update. It must not block.
 	OnStall func(start, end time.Time)
 }

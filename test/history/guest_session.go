@@ -49,7 +49,7 @@ func newGuestSession(guest *Guest, endpoint Endpoint, disk *client.Disk, reconne
 	session := &guestSession{
 		guest: guest, endpoint: endpoint, disk: disk, reconnects: reconnects,
 		record:   guest.checker.OpenSession(endpoint.Node),
-		workload: workload{guest.options.Layout, rand.New(rand.NewPCG(seed, 0)), disk.Info()},
+		workload: workload{guest.options.Layout, rand.New(rand.NewPCG(seed, 0)), disk.Info(), guest.options.LargePercent},
 		replaced: make(chan struct{}), mutated: map[*client.Request]bool{}, wakeMutator: make(chan struct{}, 1),
 	}
 	session.markReplaced = sync.OnceFunc(func() { close(session.replaced) })

@@ -41,6 +41,8 @@ type workload struct {
 	Layout
 	random *rand.Rand
 	info   client.Info
+	// largePercent is GuestOptions.LargePercent.
+	largePercent int
 }
 
 // requestsPerWrite converts a rate of writes to a rate of requests from drawRequest.
@@ -92,7 +94,7 @@ func (w *workload) drawRange() (offset, length int64) {
 		start, span = 0, hotLength
 	}
 	switch permille := w.random.IntN(1000); {
-	case permille < 3:
+	case permille < 3 || w.random.IntN(100) < w.largePercent:
 		length, alignment = (1+w.random.Int64N(span/SectorSize))*SectorSize, SectorSize
 	case permille < 50:
 		length = (2 + w.random.Int64N(7)) * BlockSize

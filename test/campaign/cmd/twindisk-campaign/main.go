@@ -47,6 +47,7 @@ func addLoadFlags(command *cobra.Command, options *campaign.LoadOptions, writeRa
 	flags.Int64Var(&options.Layout.ExtentCount, "extents", 64, "number of 256 KiB extents that the guests use in each volume")
 	flags.Float64Var(&options.WriteRate, "rate", writeRate, "writes per second on a pair, besides bursts")
 	flags.IntVar(&options.BurstLength, "burst", 10_000, "writes that a burst submits at once on a pair")
+	flags.IntVar(&options.LargePercent, "large-percent", 0, "additional percentage of requests with a length of up to 256 KiB")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of all random choices")
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
 		options.Layout.VolumeSize, err = units.RAMInBytes(*volumeSize)

@@ -1,0 +1,102 @@
+package campaign
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+
+	"twindisk/internal/cluster"
+	"twindisk/internal/config"
+	"twindisk/test/campaign/powerloss"
+)
+
+// This file empties, backs up and restores the files of stopped processes.
+
+func (p *pair) listDiskDirectories(server *node) []string {
+	directories := []string{server.config.VolumeDirectory(), server.config.MetadataDirectory()}
+	if p.options.PowerLoss {
+		directories = append(directories, powerloss.GetDirectory(server.configPath))
+	}
+	return directories
+}
+
+func (p *pair) listNamedImages(server *node) (paths []string) {
+	for index := range p.options.VolumeCount {
+		if hasNamedImage(index) {
+			paths = append(paths, server.config.ImagePath(cluster.FormatVolumeName(index)))
+		}
+	}
+	return paths
+}
+
+func (p *pair) createNamedImages(server *node) {
+	for _, path := range p.listNamedImages(server) {
+		p.runStep("create "+path, func(context.Context) error {
+			return errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600), os.Truncate(path, p.options.Layout.VolumeSize))
+		})
+	}
+}
+
+func (p *pair) removePaths(paths ...string) {
+	for _, path := range paths {
+		p.runStep("remove "+path, func(context.Context) error { return os.RemoveAll(path) })
+	}
+}
+
+func (p *pair) emptyDisk(server *node) {
+	p.removePaths(p.listDiskDirectories(server)...)
+	p.createNamedImages(server)
+	p.hasOldDisk = true
+}
+
+func (p *pair) getBackupPath(path string) string {
+	return filepath.Join(p.directory, "backup-"+filepath.Base(path))
+}
+
+func (p *pair) backUpPaths(paths ...string) {
+	for _, path := range paths {
+		p.runStep("back up "+path, func(ctx context.Context) error {
+			output, err := exec.CommandContext(ctx, "cp", "-a", "--", path, p.getBackupPath(path)).CombinedOutput()
+			if err != nil {
+				return fmt.Errorf("%w: %s", err, output)
+			}
+			return nil
+		})
+	}
+}
+
+func (p *pair) restorePaths(paths ...string) {
+	p.removePaths(paths...)
+	for _, path := range paths {
+		p.runStep("restore "+path, func(context.Context) error { return os.Rename(p.getBackupPath(path), path) })
+	}
+}
+
+func (p *pair) restoreNamedImages(server *node) {
+	p.restorePaths(p.listNamedImages(server)...)
+	p.hasOldDisk, p.restoredNode = true, server
+}
+
+// restartWitness kills the witness, and passes its etcd data directory to change before the restart.
+func (p *pair) restartWitness(change func(paths ...string)) {
+	p.stopProcess(&p.witness, syscall.SIGKILL)
+	p.runStep("change the data of the witness", func(context.Context) error {
+		settings, err := config.LoadWitness(p.witness.configPath)
+		if err != nil {
+			return err
+		}
+		// etcd keeps all its state in a directory called member.
+		paths, _ := filepath.Glob(filepath.Join(settings.DataDirectory, "*", "member"))
+		if len(paths) != 1 {
+			return fmt.Errorf("found %d etcd data directories in %s, expected 1", len(paths), settings.DataDirectory)
+		}
+		change(filepath.Dir(paths[0]))
+		return nil
+	})
+	p.startProcess(&p.witness)
+	p.waitForWitnessRecord()
+}
