@@ -288,6 +288,24 @@ func TestPowerLossExcusesOnlyEarlierUnflushedWrites(t *testing.T) {
 	require.Equal(t, []Rule{LostDurableWrite}, s.listRules(loss))
 }
 
+func TestImageIsNotJudgedByWritesAcknowledgedAfterRetain(t *testing.T) {
+	for isAcknowledgedFirst, expected := range map[bool][]Rule{true: {LostWrite}, false: nil} {
+		s := newScript(t, nil)
+		s.writeBlock(s.a, 0)
+		loss := s.getTime()
+		later := s.submitWrite(s.a, 0)
+		if isAcknowledgedFirst {
+			s.acknowledge(later)
+		}
+		s.Retain()
+		if !isAcknowledgedFirst {
+			s.acknowledge(later)
+		}
+		s.CheckImage("b", s.createImage(), ImageOptions{})
+		require.Equal(t, expected, s.listRules(loss))
+	}
+}
+
 func TestMemoryDoesNotGrowWithTheHistory(t *testing.T) {
 	s, random := newScript(t, nil), rand.New(rand.NewPCG(1, 1))
 	// A request to a node that hangs must not hold later versions.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -53,6 +54,13 @@ func ReadImage(path, volume string) (Image, error) {
 type retention struct {
 	tick     Tick
 	versions map[int64][]*version
+	// successorTimes holds the former lastSuccessorTime of the versions that were superseded again since tick.
+	successorTimes map[*version]int64
+}
+
+// getSuccessorTime returns the lastSuccessorTime that v had at tick, if it was superseded by then.
+func (r *retention) getSuccessorTime(v *version) int64 {
+	return cmp.Or(r.successorTimes[v], v.lastSuccessorTime)
 }
 
 // Retain fixes the moment against which CheckImage judges, while guests continue. Memory
@@ -60,7 +68,7 @@ type retention struct {
 func (c *Checker) Retain() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.retention = &retention{c.clock, map[int64][]*version{}}
+	c.retention = &retention{c.clock, map[int64][]*version{}, map[*version]int64{}}
 }
 
 // Release undoes Retain.
@@ -125,7 +133,7 @@ func (c *Checker) CheckImage(node string, image Image, options ImageOptions) {
 			case stored == nil:
 				c.addViolation(LostDurableWrite, "%s", describe())
 			case !options.AfterPowerLoss && !stored.isCurrentAt(tick):
-				c.addRollback(LostWrite, stored.lastSuccessorTime, describe)
+				c.addRollback(LostWrite, c.retention.getSuccessorTime(stored), describe)
 			case !stored.isCurrentAt(barrier):
 				tick = barrier
 				c.addRollback(EpochOrder, stored.firstSuccessorTime, describe)

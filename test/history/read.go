@@ -47,7 +47,7 @@ func (c *Checker) checkRead(read *Operation, contents []Content) {
 		// The read has revealed the order of the concurrent updates that it followed.
 		for _, other := range candidates {
 			if other != observed && other.supersededAt == 0 && other.update.isAcknowledgedBefore(read.submittedAt) {
-				other.supersede(c.clock, read)
+				c.supersedeVersion(other, read)
 			}
 		}
 	}

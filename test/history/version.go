@@ -35,9 +35,11 @@ func (v *version) matches(content Content) bool {
 
 func (v *version) isCurrentAt(tick Tick) bool { return v.supersededAt == 0 || v.supersededAt > tick }
 
-func (v *version) supersede(tick Tick, successor *Operation) {
+func (c *Checker) supersedeVersion(v *version, successor *Operation) {
 	if v.supersededAt == 0 {
-		v.supersededAt, v.firstSuccessorTime = tick, successor.submitTime
+		v.supersededAt, v.firstSuccessorTime = c.clock, successor.submitTime
+	} else if c.retention != nil {
+		c.retention.successorTimes[v] = c.retention.getSuccessorTime(v)
 	}
 	v.lastSuccessorTime = max(v.lastSuccessorTime, successor.submitTime)
 }
@@ -111,7 +113,7 @@ func (c *Checker) supersedeVersions(update *Operation) {
 	for _, sector := range c.iterateSectors(update) {
 		for _, older := range sector.versions {
 			if older.update.hasEndedBefore(update.submittedAt) {
-				older.supersede(c.clock, update)
+				c.supersedeVersion(older, update)
 			}
 		}
 	}
@@ -147,7 +149,7 @@ func (c *Checker) markDurable(update *Operation) {
 				return false
 			}
 			if c.retention != nil {
-				older.supersede(c.clock, update)
+				c.supersedeVersion(older, update)
 				c.retention.versions[index] = append(c.retention.versions[index], older)
 			}
 			return true
