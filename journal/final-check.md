@@ -5,10 +5,41 @@
 The published campaign figures came from several commits, and the scheduler, the heartbeat and the start-up checks changed
 after some of them. On separate machines, only 89 of the 713 faults were distinct injections, and only 33 of those were random.
 
+## One machine, release 0.2.0
+
+The campaign did not reach three things that had changed: its requests were too small for lanes, none of its images was
+named and so probed, and it ran on tmpfs, which bypasses AIO. It gained `--large-percent`, a count of the bytes on lanes, named
+images, eight kinds of fault (`cut-connection`, `reset-connection`, `old-witness*`, `old-image-*`, `kill-and-old-image-*`) and three planted faults.
+
+### What failed
+
+| Where | Cause | Change |
+|---|---|---|
+| `TestRandomFaults`, seed 999087 of 900001 to 1000000, commit 8662590 | **A product fault, also in 0.1.0.** The primary's disk failed its syncs, and so could not store its own failure. The witness allowed no exclusion, and both daemons crashed. The primary then won the tie as the source, and overwrote an acknowledged, unflushed write. | c75adf7: the peer stores the failure too. `TestFailedDiskIsNoSourceAfterBothCrash`. The window remains if the peer never hears of it. |
+| A first form of `old-image-*`, 3 times in 80 faults | **The manual promised too much.** After a kill, the target's stored dirty set was outdated, and covered the probed blocks. The pair counted as in sync with stale blocks. | The product is unchanged, since a sample can always miss. The runbook again says to move the metadata away. `old-image-*` requires detection after a clean stop, and `kill-and-old-image-*` only correct reads and a repair by verify. |
+| `false-divergence` after a restored image, in trials and once on disk on 8662590 | The checker rejected correct `checksum-mismatch` reports of the restored blocks, and later reports that had merged with them. | It accepts those for the restored node and images. |
+| `lost-write`, once in 212 faults on disk with power loss and lanes, seed 90325, c75adf7 | The checker was wrong. Both nodes had lost power 4 ms after the unflushed write. A later write, acknowledged only after the checked node had stopped, made that loss look too early. | An image is judged by the writes acknowledged until `Retain`. `TestImageIsNotJudgedByWritesAcknowledgedAfterRetain` |
+| `bench/soak.sh` for 6 minutes, c75adf7 | Anonymous RSS peaked at 74, 78, 94 MiB (primary) and 71, 88, 100 MiB (secondary) in each third. It rose after 300 s, when intent bits are first cleared. The run had no error or divergence in 23 million writes. | None |
+
+### Runs on commit c75adf7
+
+The nodes were built from an archive of the commit. All campaigns used `--extents 16 --volume-size 32MiB`.
+
+| Run | Seeds | Size | Violations |
+|---|---|---|---|
+| 30 pairs | 90321 | 2,491 faults | 0 |
+| Simulated power loss, 24 pairs | 90322 | 1,007 faults | 0 |
+| On disk, 8 pairs | 90323 | 530 faults | 0 |
+| Lanes and simulated power loss, 8 pairs | 90324 | 424 faults | 0 |
+| The same on disk, 4 pairs | 90325 | 212 faults | 1, the checker's error above |
+| The same on disk, 7 pairs, with the corrected checker | 90326 | 371 faults | 0 |
+| `TestRandomFaults` | 1100001 to 1200000 | 100,000 seeds | 0 |
+| Planted faults of the campaign and of the simulator | | 10 and 73 | All caught |
+| Fuzzing | | 10 targets, 1 minute each | 0 |
+
 ## Runs on commit 94af880
 
 All were built from an archive of the commit, used new seeds, and ran once. No check was changed.
-[docs/guarantees.md](../docs/guarantees.md) and [docs/fleet.md](../docs/fleet.md) have the figures.
 
 | Run | Seeds | Size | Violations |
 |---|---|---|---|
