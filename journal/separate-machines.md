@@ -104,6 +104,12 @@ An earlier sweep at eba1ff6, on the same machines, gave 20,047, 79,946 and 309,5
 rate and a p99 of 18, 20 and 24 ms on the first pair. With the new scheduler the first pair's p99 halved, but only 34 of 48 runs kept the rate. The two
 sweeps did not alternate, and the links' speeds drift, so neither difference is established.
 
+## Is the tail worse than in 0.1.0?
+
+The table of congestion controls above has a p99 of 239 ms against 41 ms for 14ccbf7 at 20,000 writes/s, from six and five runs. With [70 alternated runs of each](../docs/fleet.md#against-release-010), that
+difference did not reproduce. At 5,000 writes/s the median p99 was 19 against 13 ms, and higher on 7 of 10 pairs, but the pairs' ratios range from 0.3 to 2.7. So a regression of about a quarter is neither shown
+nor excluded. A primary used 1.7 against 1.6 cores there, and 2.1 with both at 20,000. Each release had its own data directory, and the order changed with every round and pair.
+
 ## Open
 
 - With BBR and very large segments, a saturated link can still stall single volumes for several seconds.
