@@ -19,6 +19,8 @@ images, eight kinds of fault (`cut-connection`, `reset-connection`, `old-witness
 | A first form of `old-image-*`, 3 times in 80 faults | **The manual promised too much.** After a kill, the target's stored dirty set was outdated, and covered the probed blocks. The pair counted as in sync with stale blocks. | The product is unchanged, since a sample can always miss. The runbook again says to move the metadata away. `old-image-*` requires detection after a clean stop, and `kill-and-old-image-*` only correct reads and a repair by verify. |
 | `false-divergence` after a restored image, in trials and once on disk on 8662590 | The checker rejected correct `checksum-mismatch` reports of the restored blocks, and later reports that had merged with them. | It accepts those for the restored node and images. |
 | `lost-write`, once in 212 faults on disk with power loss and lanes, seed 90325, c75adf7 | The checker was wrong. Both nodes had lost power 4 ms after the unflushed write. A later write, acknowledged only after the checked node had stopped, made that loss look too early. | An image is judged by the writes acknowledged until `Retain`. `TestImageIsNotJudgedByWritesAcknowledgedAfterRetain` |
+| `TestRandomFaults`, seed 1250271, c75adf7 | **An open product fault**, by its trace. The witness was emptied and later rolled back to empty. Two of the primary's swaps that had timed out, a restoration and an exclusion, took effect after that. The primary had forgotten the exclusion, and mirrored without syncing each write, while the record listed it alone. Both disks held the writes. | None |
+| `TestRandomFaults`, seed 1253674, c75adf7 | By its trace, the checker's error. A sync failed and dropped a write on one disk 0.2 ms before its acknowledgement, and the injector had just forgotten that this disk was bad. The peer held the write. | None |
 | `bench/soak.sh` for 6 minutes, c75adf7 | Anonymous RSS peaked at 74, 78, 94 MiB (primary) and 71, 88, 100 MiB (secondary) in each third. It rose after 300 s, when intent bits are first cleared. The run had no error or divergence in 23 million writes. | None |
 
 ### Runs on commit c75adf7
@@ -34,6 +36,7 @@ The nodes were built from an archive of the commit. All campaigns used `--extent
 | The same on disk, 4 pairs | 90325 | 212 faults | 1, the checker's error above |
 | The same on disk, 7 pairs, with the corrected checker | 90326 | 371 faults | 0 |
 | `TestRandomFaults` | 1100001 to 1200000 | 100,000 seeds | 0 |
+| `TestRandomFaults` | 1200001 to 1400000 | 200,000 seeds | 2, above |
 | Planted faults of the campaign and of the simulator | | 10 and 73 | All caught |
 | Fuzzing | | 10 targets, 1 minute each | 0 |
 
