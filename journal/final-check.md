@@ -21,7 +21,7 @@ images, eight kinds of fault (`cut-connection`, `reset-connection`, `old-witness
 | `lost-write`, once in 212 faults on disk with power loss and lanes, seed 90325, c75adf7 | The checker was wrong. Both nodes had lost power 4 ms after the unflushed write. A later write, acknowledged only after the checked node had stopped, made that loss look too early. | An image is judged by the writes acknowledged until `Retain`. `TestImageIsNotJudgedByWritesAcknowledgedAfterRetain` |
 | `TestRandomFaults`, seed 1250271, c75adf7 | **An open product fault**, by its trace. The witness was emptied and later rolled back to empty. Two of the primary's swaps that had timed out, a restoration and an exclusion, took effect after that. The primary had forgotten the exclusion, and mirrored without syncing each write, while the record listed it alone. Both disks held the writes. | None |
 | `TestRandomFaults`, seed 1253674, c75adf7 | By its trace, the checker's error. A sync failed and dropped a write on one disk 0.2 ms before its acknowledgement, and the injector had just forgotten that this disk was bad. The peer held the write. | None |
-| `bench/soak.sh` for 6 minutes, c75adf7 | Anonymous RSS peaked at 74, 78, 94 MiB (primary) and 71, 88, 100 MiB (secondary) in each third. It rose after 300 s, when intent bits are first cleared. The run had no error or divergence in 23 million writes. | None |
+| `bench/soak.sh` for 6 minutes, c75adf7 | Anonymous RSS peaked at 74, 78, 94 MiB (primary) and 71, 88, 100 MiB (secondary) in each third. It rose after 300 s, when intent bits are first cleared. The run had no error or divergence in 23 million writes. | None. A run of 12 minutes passed, and its live heap stayed at 146 MB from the third minute on. A shorter run includes that step in its last third. |
 
 ### Runs on commit c75adf7
 
