@@ -79,3 +79,15 @@ saturation and fuzzing.
 | One machine, seed 5, 42 kinds | After the fixes in [promise-check.md](promise-check.md) | 2,100 faults, 8.9 million writes | 0 |
 | Simulated power loss, without `cut-everything-long` | Not recorded | 820 faults, 151 MB of unsynced changes destroyed | 0 |
 | Simulated power loss, seed 11, 45 kinds | a431e1f | 2,025 faults, 586 MB destroyed | 0 |
+
+## Second reading of the checker's changes for 0.2.0
+
+A model that wrote none of them read these changes, and ran nothing. The first three leave holes that are still open.
+
+| Change | Verdict |
+|---|---|
+| An image is judged only by the writes acknowledged until its node stopped (2454137) | The old check was wrong, and the new one is slightly less strict. `crashNodes` calls `Retain` before the stop. A write acknowledged in between, and missing from the image, passes if its sector already had an excused rollback. |
+| `checkReports` excuses reports on a restored image | Too broad. It accepts any `checksum-mismatch` on that image, also for blocks unchanged since the backup, and `old-disk` on both nodes and all volumes. The content checks are unchanged. |
+| `kill-and-old-image-*` | Verify runs before the images are checked, so it can repair a write that resync omitted. Nothing makes the restored node serve reads first; a switchover would. |
+| `old-image-*` | Strict, but it checks nothing with a single volume. |
+| The refactorings and the simulator's new scenarios | Nothing is weakened. |
