@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -260,7 +261,10 @@ func TestWhollyDifferentDisk(t *testing.T) {
 	hookOutput := filepath.Join(t.TempDir(), "hook")
 	p := pairtest.Start(t, 1, volumeSize, func(node *config.Node) {
 		node.OnDivergence = []string{"sh", "-c", `{ cat; echo; } >> "$0.$TWINDISK_NODE"`, hookOutput}
+		node.VerifyPeriod = 30 * 24 * time.Hour
 	})
+	// Continuous verify must not repair a block before `verify run` finds it. At this period, its second window is a minute away.
+	p.WaitUntil("continuous verify has finished its first window", func() bool { return p.GetStatus(nodeA).Verify.CycleDoneBytes > 0 })
 	data := writeData(p)
 	damageBlocks(p, nodeA, 0, volumeSize/block.Size)
 	expected := "0+16384 checksum-mismatch a repaired"
