@@ -38,9 +38,8 @@ if [[ ${1:-} == build ]]; then
 fi
 
 require_value VARIANT "${1:-}" 'default|no-checksums|small-cache|no-receipt'
-require_storage "${2:-}"
 require_profile "${3:-}"
-start_system twindisk "$2" 2>/dev/null
+start_named_system tls "$2"
 result=$(run_load "$3" vhost-user --json --quiet --read-back=false --touched 1GiB --warmup 1s "${@:4}")
 written_bytes=$(sed -n 's/^write_bytes: //p' "/proc/$(<"$run_directory/pair0/a/node.pid")/io")
 jq --raw-output --arg name "${*:1:3}" --argjson written "$written_bytes" '

@@ -274,9 +274,8 @@ func TestWhollyDifferentDisk(t *testing.T) {
 
 	for _, node := range pairtest.Nodes {
 		p.WaitUntil("the hook has received every block", func() bool {
-			content, _ := os.ReadFile(hookOutput + "." + node.String()) // It is missing until the first run.
 			var total int64
-			for line := range strings.Lines(string(content)) {
+			for line := range strings.Lines(pairtest.ReadText(hookOutput + "." + node.String())) {
 				var input admin.ScanResult
 				if json.Unmarshal([]byte(line), &input) == nil {
 					for _, report := range input.Divergences {
