@@ -17,8 +17,8 @@ type Loop struct {
 	pending     turnInput
 	isScheduled bool // The loop is queued or running.
 	isClosed    bool
-	// countedPeriod is the latest period of the spin policy in which the loop ran.
-	countedPeriod uint64
+	// countedPeriodStart identifies the latest period of the spin policy in which the loop ran.
+	countedPeriodStart time.Duration
 
 	// Owned by the running turn.
 	current  turnInput

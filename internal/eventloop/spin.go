@@ -57,7 +57,6 @@ type spinPolicy struct {
 	// The measurements of the current period.
 	periodStart, sampledAt, turnTime time.Duration
 	turnCount, periodLoopCount       int
-	period                           uint64
 }
 
 func (p *spinPolicy) update(now time.Duration) {
@@ -71,7 +70,6 @@ func (p *spinPolicy) update(now time.Duration) {
 	p.turnRate += weight * (float64(p.turnCount)/elapsed.Seconds() - p.turnRate)
 	p.loopCount += (float64(p.periodLoopCount) - p.loopCount) / 4
 	p.periodStart, p.turnTime, p.turnCount, p.periodLoopCount = now, 0, 0, 0
-	p.period++
 
 	p.isBusy = p.turnRate >= busyTurnRate || p.load > busyLoad
 	if p.isBusy && now-p.sampledAt >= contentionPeriod {
@@ -111,10 +109,10 @@ func getCapacity(workerCount int) float64 {
 	return root * root
 }
 
-// addTurn records a turn of the loop that owns countedPeriod. Clamping keeps a preemption from looking like load.
-func (p *spinPolicy) addTurn(duration time.Duration, countedPeriod *uint64) {
-	if *countedPeriod != p.period {
-		*countedPeriod = p.period
+// addTurn records a turn of the loop that owns countedPeriodStart. Clamping keeps a preemption from looking like load.
+func (p *spinPolicy) addTurn(duration time.Duration, countedPeriodStart *time.Duration) {
+	if *countedPeriodStart != p.periodStart {
+		*countedPeriodStart = p.periodStart
 		p.periodLoopCount++
 	}
 	p.turnCount++

@@ -9,10 +9,10 @@ import (
 
 // applyLoad feeds policy periods with turnCount turns of turnTime each, spread over loopCount loops.
 func applyLoad(policy *spinPolicy, periodCount, loopCount, turnCount int, turnTime time.Duration) {
-	countedPeriods := make([]uint64, loopCount)
+	countedPeriodStarts := make([]time.Duration, loopCount)
 	for range periodCount {
 		for index := range turnCount {
-			policy.addTurn(turnTime, &countedPeriods[index%loopCount])
+			policy.addTurn(turnTime, &countedPeriodStarts[index%loopCount])
 		}
 		policy.update(policy.periodStart + spinPeriod)
 	}

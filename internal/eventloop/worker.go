@@ -91,7 +91,7 @@ func (w *worker) runTurn(loop *Loop, start time.Duration) {
 	duration := readMonotonic() - start
 	g.mutex.Lock()
 	loop.endTurnLocked()
-	g.spin.addTurn(duration, &loop.countedPeriod)
+	g.spin.addTurn(duration, &loop.countedPeriodStart)
 	w.isInTurn = false
 	w.setState(active)
 	if isBusy {
