@@ -50,7 +50,6 @@ func TestCommands(t *testing.T) {
 	healthy := admin.Status{CanFailOver: true, Volumes: []admin.Volume{newVolume("vm", 4096)}}
 	degraded := admin.Status{State: admin.Degraded, Problems: []string{"node b is down"}}
 	importing := admin.Status{Volumes: []admin.Volume{newVolume("vm", 4096), newVolume("vm.importing", 4096)}}
-	serving := admin.Status{Serving: true, Volumes: []admin.Volume{{VolumeSpec: admin.VolumeSpec{Name: "vm", Provisioning: admin.Thick}}}}
 	repaired := []divergence.Report{{Volume: "vm", Offset: 8192, Length: 8192, FirstBlock: 2, BlockCount: 2, DamagedNode: new(membership.NodeB), Repaired: true}}
 	undecided := []divergence.Report{{Volume: "vm", Cause: divergence.Undecided}}
 	lost := []divergence.Report{{Volume: "vm", Cause: divergence.NoGoodCopy}}
@@ -71,10 +70,6 @@ func TestCommands(t *testing.T) {
 		{line: "status --json", output: `(?s)"problems": \[\].*"volumes": \[\]`},
 		{line: "volume create new --size 1G", output: `new is ready: 1.0 GiB, thick`, calls: `CreateVolume new 1073741824 thick ["" ""]`},
 		{line: "volume create new --size 4K --sparse --json", output: `"state": "ready"`, calls: `CreateVolume new 4096 sparse ["" ""]`},
-		{line: "volume create new --size 4K", status: serving, output: `new is ready`, calls: `CreateVolume new 4096 thick ["" ""]`},
-		{line: "volume create new --size 4P", status: serving, output: `needs 4.0 PiB .* can spare`, exitCode: 2},
-		{line: "volume create new --size 4P --sparse", status: serving, output: `sparse`, calls: `CreateVolume new 4503599627370496 sparse ["" ""]`},
-		{line: "volume resize vm --size 4P", status: serving, output: `can spare`, exitCode: 2},
 		{line: "volume create new", output: `"size" not set`, exitCode: 2},
 		{line: "volume create new --size big", output: `invalid size "big"`, exitCode: 2},
 		{line: "volume create x.importing --size 4K", output: `reserved`, exitCode: 2},

@@ -71,9 +71,6 @@ func createVolume(cmd *cobra.Command, node localNode, spec admin.VolumeSpec) err
 	if err := node.checkImportConflict(cmd.Context(), spec.Name, false); err != nil {
 		return err
 	}
-	if err := node.checkFreeSpace(cmd.Context(), spec); err != nil {
-		return err
-	}
 	bar := newProgressBar(cmd, "initializing")
 	err := node.CreateVolume(cmd.Context(), spec, bar.update)
 	bar.clear()
@@ -95,7 +92,6 @@ func newVolumeImportCommand() *cobra.Command {
 		err := importer.Import(cmd.Context(), node, importer.Options{
 			Name: arguments[0], SourcePath: arguments[1], Format: importer.Format(format), Provisioning: getProvisioning(cmd),
 			NBDSocketPath: node.config.NBDSocketPath(), OnCreateProgress: bar.update, CopyProgress: getProgressWriter(cmd), Warnings: cmd.ErrOrStderr(),
-			CheckSpace: node.checkFreeSpace,
 		})
 		bar.clear()
 		if err != nil {
@@ -134,9 +130,6 @@ func newVolumeResizeCommand() *cobra.Command {
 		Use: "resize NAME --size SIZE", Short: "Grow a volume, also while a guest uses it", Args: cobra.ExactArgs(1), ValidArgsFunction: completeVolumeName,
 	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
 		if err := node.checkImportConflict(cmd.Context(), arguments[0], false); err != nil {
-			return err
-		}
-		if err := node.checkFreeSpace(cmd.Context(), admin.VolumeSpec{Name: arguments[0], Size: int64(size)}); err != nil {
 			return err
 		}
 		bar := newProgressBar(cmd, "initializing")

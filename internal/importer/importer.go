@@ -45,13 +45,11 @@ type Options struct {
 	CopyProgress     io.Writer
 	// Warnings receives a line for each likely mistake that does not stop the import.
 	Warnings io.Writer
-	// CheckSpace may refuse the new volume before anything is created.
-	CheckSpace func(context.Context, admin.VolumeSpec) error
 }
 
 // IsUnfinished reports that an import into the volume called name is running or was interrupted.
 func IsUnfinished(volumes []admin.Volume, name string) bool {
-	return slices.ContainsFunc(volumes, func(volume admin.Volume) bool { return volume.Name == name+MarkerSuffix })
+	return findVolume(volumes, name+MarkerSuffix) >= 0
 }
 
 // Import creates the volume with the image's content. It restarts an interrupted
@@ -91,7 +89,7 @@ func Import(ctx context.Context, service admin.Service, options Options) error {
 	if !status.Serving {
 		return fmt.Errorf("node %s does not serve the volumes: import on the primary", status.Node)
 	}
-	index := slices.IndexFunc(status.Volumes, func(volume admin.Volume) bool { return volume.Name == options.Name })
+	index := findVolume(status.Volumes, options.Name)
 	switch {
 	case index >= 0 && status.Volumes[index].Attached:
 		return fmt.Errorf("volume %s exists and is in use", options.Name)
@@ -102,17 +100,28 @@ func Import(ctx context.Context, service admin.Service, options Options) error {
 		return nil
 	}
 	spec := admin.VolumeSpec{Name: options.Name, Size: (image.size + block.Size - 1) / block.Size * block.Size, Provisioning: options.Provisioning}
-	if err := options.CheckSpace(ctx, spec); err != nil {
-		return err
-	}
 	marker := admin.VolumeSpec{Name: options.Name + MarkerSuffix, Size: block.Size, Provisioning: admin.Sparse}
 	if err := service.CreateVolume(ctx, marker, func(admin.Progress) {}); err != nil {
 		return fmt.Errorf("create the import's marker: %w", err)
 	}
 	if err := copyImage(ctx, service, image, options, spec, index >= 0); err != nil {
+		if isVolumeAbsent(ctx, service, options.Name) && service.DeleteVolume(ctx, marker.Name) == nil {
+			return err // The node has refused the volume, so there is nothing to finish.
+		}
 		return fmt.Errorf("%w; repeat the command to finish, or delete volume %s", err, options.Name)
 	}
 	return service.DeleteVolume(ctx, marker.Name)
+}
+
+// isVolumeAbsent reports that the node serves, and has no volume called name.
+func isVolumeAbsent(ctx context.Context, service admin.Service, name string) bool {
+	status, err := service.GetStatus(ctx)
+	return err == nil && status.Serving && findVolume(status.Volumes, name) < 0
+}
+
+// findVolume returns the index of the volume called name, or -1.
+func findVolume(volumes []admin.Volume, name string) int {
+	return slices.IndexFunc(volumes, func(volume admin.Volume) bool { return volume.Name == name })
 }
 
 func copyImage(ctx context.Context, service admin.Service, image *source, options Options, spec admin.VolumeSpec, isRestart bool) error {

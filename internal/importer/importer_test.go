@@ -32,7 +32,7 @@ func newFixture(t *testing.T) fixture {
 	daemon := qemutest.NewDaemon(t, images)
 	daemon.Start()
 	f := fixture{&controltest.Service{Status: admin.Status{Serving: true}}, Options{
-		Name: "vm00", Format: Raw, Provisioning: admin.Sparse, CheckSpace: func(context.Context, admin.VolumeSpec) error { return nil },
+		Name: "vm00", Format: Raw, Provisioning: admin.Sparse,
 		SourcePath: filepath.Join(t.TempDir(), `a,b:"c" d.raw`), NBDSocketPath: filepath.Join(daemon.Directory, "nbd.sock"),
 	}, images[0]}
 	require.NoError(t, os.WriteFile(f.options.SourcePath, content, 0o600))

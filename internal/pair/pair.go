@@ -47,10 +47,12 @@ type Options struct {
 	NewExecutor func() (executor eventloop.Executor, stop func(), err error)
 	Files       store.FileSystem
 	// Stat, unless it is nil, lets the node notice an open image that is removed or replaced.
-	Stat     func(path string) (fs.FileInfo, error)
-	Network  transport.Network
-	Witness  membership.Witness
-	Frontend Frontend
+	Stat func(path string) (fs.FileInfo, error)
+	// GetFreeBytes, unless it is nil, lets the node refuse a thick volume that does not fit. It requires Stat.
+	GetFreeBytes func(directory string) (int64, error)
+	Network      transport.Network
+	Witness      membership.Witness
+	Frontend     Frontend
 	// Pool and ReadPool come from CreatePools.
 	Pool, ReadPool *bufferpool.Pool
 	Checksums      *checksum.Cache

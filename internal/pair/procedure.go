@@ -66,6 +66,11 @@ func (p *Pair) handleCallLocked(t *task.Task, s *session, request *wire.Request,
 		return err
 	case wire.ApplyCatalog:
 		return p.applyCatalog(t, request.Catalog, replication.Erased, false)
+	case wire.CheckSpace:
+		if err := p.checkSpace(t, request.Entry); err != nil {
+			reply.Refusal = err.Error()
+		}
+		return nil
 	case wire.GetDifferences:
 		v := p.findVolume(request.VolumeID)
 		if v == nil {

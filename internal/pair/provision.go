@@ -30,7 +30,7 @@ func (p *Pair) CreateVolume(t *task.Task, spec admin.VolumeSpec, operation Opera
 			if existing.VolumeSpec != spec {
 				return p.catalog, fmt.Errorf("volume %s exists already, %s with %d bytes", spec.Name, existing.Provisioning, existing.Size)
 			}
-			return p.catalog, nil
+			return p.catalog, p.checkSpaceEverywhere(t, existing)
 		}
 		entry, err := p.planVolume(t, spec)
 		return p.catalog.With(entry), err
@@ -51,6 +51,9 @@ func (p *Pair) planVolume(t *task.Task, spec admin.VolumeSpec) (metadata.Catalog
 		return entry, err
 	}
 	if err := p.checkPathsUnused(spec); err != nil {
+		return entry, err
+	}
+	if err := p.checkSpaceEverywhere(t, entry); err != nil {
 		return entry, err
 	}
 	path, isEmpty := p.getPaths(entry).Image, false
@@ -98,7 +101,10 @@ func (p *Pair) ResizeVolume(t *task.Task, name string, size int64, operation Ope
 		if entry.Size = size; entry.Provisioning == admin.Sparse {
 			entry.ReadySize = size
 		}
-		return p.catalog.With(entry), entry.Validate()
+		if err := entry.Validate(); err != nil {
+			return p.catalog, err
+		}
+		return p.catalog.With(entry), p.checkSpaceEverywhere(t, entry)
 	})
 	if err != nil {
 		return err

@@ -63,9 +63,11 @@ const (
 	ForgetDifferences Procedure = "forget-differences"
 	FinishResync      Procedure = "finish-resync"
 	ApplyCatalog      Procedure = "apply-catalog"
-	StoreCheckpoint   Procedure = "store-checkpoint"
-	Switchover        Procedure = "switchover"
-	RunVerify         Procedure = "run-verify"
+	// CheckSpace asks whether a thick volume fits. Releases before 0.2.1 answer with an Error.
+	CheckSpace      Procedure = "check-space"
+	StoreCheckpoint Procedure = "store-checkpoint"
+	Switchover      Procedure = "switchover"
+	RunVerify       Procedure = "run-verify"
 )
 
 // Request is a call, with the arguments that its procedure uses.
@@ -73,6 +75,7 @@ type Request struct {
 	ID         uint64                `json:"id"`
 	Procedure  Procedure             `json:"procedure"`
 	Catalog    metadata.Catalog      `json:"catalog,omitzero"`
+	Entry      metadata.CatalogEntry `json:"entry,omitzero"`
 	VolumeID   uint64                `json:"volume_id,omitzero"`
 	Checkpoint uint64                `json:"checkpoint,omitzero"`
 	Cursor     metadata.VerifyCursor `json:"cursor,omitzero"`
@@ -94,6 +97,8 @@ type Reply struct {
 	ID      uint64           `json:"id"`
 	Error   string           `json:"error,omitzero"`
 	Catalog metadata.Catalog `json:"catalog,omitzero"`
+	// Refusal is the negative answer to CheckSpace.
+	Refusal string `json:"refusal,omitzero"`
 	// KnowsDifferences means that the sender's dirty sets are exact, so the receiver's suspect sets are not needed.
 	KnowsDifferences bool             `json:"knows_differences,omitzero"`
 	Dirty            []byte           `json:"dirty,omitzero"`

@@ -1,0 +1,60 @@
+package e2e_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/cluster"
+	"twindisk/internal/config"
+	"twindisk/test/pairtest"
+)
+
+// listFileSizes returns the size of each image, and of each volume's metadata files.
+func (n *node) listFileSizes() map[string]int64 {
+	sizes := map[string]int64{}
+	for _, directory := range []string{n.settings.VolumeDirectory(), filepath.Join(n.settings.MetadataDirectory(), "volumes")} {
+		entries, err := os.ReadDir(directory)
+		require.NoError(n.t, err)
+		for _, entry := range entries {
+			info, err := entry.Info()
+			require.NoError(n.t, err)
+			sizes[entry.Name()] = info.Size()
+		}
+	}
+	return sizes
+}
+
+func TestThickVolumeMustFitOnBothNodes(t *testing.T) {
+	t.Parallel()
+	for _, smallNode := range pairtest.Nodes {
+		t.Run(smallNode.String(), func(t *testing.T) {
+			t.Parallel()
+			p := startPair(t, cluster.Options{Configure: func(settings *config.Node) {
+				if settings.Node == smallNode {
+					settings.DataDirectory = mountSmallFileSystem(t, "tmpfs")
+				}
+			}})
+			sourcePath := filepath.Join(t.TempDir(), "source.raw")
+			require.NoError(t, os.WriteFile(sourcePath, nil, 0o600))
+			require.NoError(t, os.Truncate(sourcePath, 32*mib))
+			p.a.runCommand("volume", "create", "first", "--size", "32M")
+			expectedSizes := []map[string]int64{p.a.listFileSizes(), p.b.listFileSizes()}
+			for _, arguments := range [][]string{
+				{"create", "second", "--size", "31M"}, // It fits only without the reserve.
+				{"resize", "first", "--size", "64M"},
+				{"import", "second", sourcePath, "--format", "raw"},
+			} {
+				p.RequireRefusal(p.a.id, "not enough space on node "+smallNode.String(), append([]string{"volume"}, arguments...)...)
+				require.Equal(t, expectedSizes, []map[string]int64{p.a.listFileSizes(), p.b.listFileSizes()}, arguments)
+				require.True(t, p.a.getStatus().CanFailOver)
+			}
+			p.a.runCommand("volume", "resize", "first", "--size", "56M")
+			p.a.runCommand("volume", "create", "first", "--size", "56M")
+			p.a.runCommand("volume", "create", "second", "--size", "1G", "--sparse")
+			p.requireIdenticalCopies()
+		})
+	}
+}
