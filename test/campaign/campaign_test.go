@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/config"
 	"twindisk/test/history"
 	"twindisk/test/mutant"
 )
@@ -113,4 +114,11 @@ func TestRemoteCheckFollowsAFailoverAndFindsDamage(t *testing.T) {
 	require.Len(t, violations, 2)
 	require.Equal(t, history.InventedData, violations[0].Rule)
 	require.Equal(t, history.DifferentCopies, violations[1].Rule)
+}
+
+func TestEveryVolumeCountHasANamedImageToRestore(t *testing.T) {
+	for volumeCount, expectedCount := range map[int]int{1: 1, 2: 1, 5: 2} {
+		p := &pair{options: Options{LoadOptions: LoadOptions{VolumeCount: volumeCount}}}
+		require.Len(t, p.listNamedImages(&node{config: &config.Node{}}), expectedCount)
+	}
 }

@@ -108,7 +108,7 @@ func Drive(ctx context.Context, options DriveOptions) (result DriveResult, err e
 	finalCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), operationTimeout)
 	defer cancel()
 	if err = load.pause(finalCtx); err == nil {
-		err = load.runOnVolumes(func(volume volumeLoad) error { return volume.guest.ReadWorkingSet(finalCtx) })
+		err = load.readWorkingSets(finalCtx)
 	}
 	if err != nil {
 		result.Error = err.Error()

@@ -300,61 +300,6 @@ func startStaleNode(p *pair, whileStopped func()) {
 	p.startNodes(stale.peer)
 }
 
-// backUpAndRejoin backs up paths of victim, and returns when it has served for a few seconds in its former role.
-func backUpAndRejoin(p *pair, victim *node, paths []string) {
-	wasPrimary := victim == p.primary
-	p.crashNodes(p.drawStopSignal(), victim)
-	p.backUpPaths(paths...)
-	p.startNodes(victim)
-	if p.waitUntilInSync(); (victim == p.primary) != wasPrimary {
-		p.switchOver()
-	}
-	p.waitForWrites()
-	// An old disk is recognized by its checkpoint number, which advances about once a second.
-	p.sleepBetween(2500, 3000)
-}
-
-func restoreOldDisk(p *pair, victim *node) {
-	backUpAndRejoin(p, victim, p.listDiskDirectories(victim))
-	p.startBurstSometimes()
-	p.crashNodes(p.drawStopSignal(), victim)
-	p.restorePaths(p.listDiskDirectories(victim)...)
-	p.hasOldDisk = true
-	if p.drawBool() {
-		serveAlone(p)
-	}
-	p.startNodes(victim)
-}
-
-// restoreOldImages restores the named images of a node that was stopped cleanly while idle. Its
-// metadata stays intact and has no dirty block, so the probes must expose the restore.
-func restoreOldImages(p *pair, victim *node) {
-	backUpAndRejoin(p, victim, p.listNamedImages(victim))
-	p.runStep("drain the guests", p.load.pause)
-	// Two checkpoints empty the in-doubt set.
-	p.sleepBetween(5000, 5000)
-	p.longestStall.Store(0)
-	p.crashNodes(syscall.SIGTERM, victim)
-	p.restoreNamedImages(victim)
-	p.startNodes(victim)
-	p.load.resume()
-}
-
-// killAndRestoreImages restores the named images of a node that was killed under load. Its dirty
-// blocks can hide that from the probes (docs/format.md). Even so, every read must be correct,
-// and one verify cycle must repair the rest.
-func killAndRestoreImages(p *pair, victim *node) {
-	backUpAndRejoin(p, victim, p.listNamedImages(victim))
-	p.longestStall.Store(0)
-	p.crashNodes(syscall.SIGKILL, victim)
-	p.restoreNamedImages(victim)
-	if p.drawBool() {
-		serveAlone(p)
-	}
-	p.startNodes(victim)
-	p.runVerify()
-}
-
 // injectSecondFault disturbs the resync of target, which was excluded and may have lost its disk.
 func injectSecondFault(p *pair, target *node) {
 	p.crashNodes(syscall.SIGKILL, target)

@@ -92,6 +92,10 @@ func (l *load) pause(ctx context.Context) error {
 	return l.runOnVolumes(func(volume volumeLoad) error { return volume.guest.Pause(ctx) })
 }
 
+func (l *load) readWorkingSets(ctx context.Context) error {
+	return l.runOnVolumes(func(volume volumeLoad) error { return volume.guest.ReadWorkingSet(ctx) })
+}
+
 func (l *load) resume() {
 	for _, volume := range l.volumes {
 		volume.guest.Resume()

@@ -101,7 +101,10 @@ func startPair(ctx context.Context, options Options, directory string) *pair {
 }
 
 // hasNamedImage reports that the volume is created with the paths of existing files, which a node probes for a restore.
-func hasNamedImage(volumeIndex int) bool { return volumeIndex%2 == 1 }
+// At least one volume is, so that the faults that restore named images always apply.
+func (o LoadOptions) hasNamedImage(volumeIndex int) bool {
+	return volumeIndex%2 == 1 || o.VolumeCount == 1
+}
 
 func (p *pair) createVolumes() {
 	for _, server := range p.nodes {
@@ -109,7 +112,7 @@ func (p *pair) createVolumes() {
 	}
 	for index := range p.options.VolumeCount {
 		spec := admin.VolumeSpec{Name: cluster.FormatVolumeName(index), Size: p.options.Layout.VolumeSize, Provisioning: admin.Sparse}
-		if hasNamedImage(index) {
+		if p.options.hasNamedImage(index) {
 			spec.Provisioning = admin.Thick
 			spec.Paths = [2]string{p.nodes[0].config.ImagePath(spec.Name), p.nodes[1].config.ImagePath(spec.Name)}
 		}

@@ -26,7 +26,7 @@ func (p *pair) listDiskDirectories(server *node) []string {
 
 func (p *pair) listNamedImages(server *node) (paths []string) {
 	for index := range p.options.VolumeCount {
-		if hasNamedImage(index) {
+		if p.options.hasNamedImage(index) {
 			paths = append(paths, server.config.ImagePath(cluster.FormatVolumeName(index)))
 		}
 	}

@@ -1,0 +1,73 @@
+package campaign
+
+import "syscall"
+
+// This file holds the faults in which a node returns with an earlier state of its disk or its images.
+
+// backUpAndRejoin backs up paths of victim, and returns when it has served for a few seconds in its former role.
+func backUpAndRejoin(p *pair, victim *node, paths []string) {
+	wasPrimary := victim == p.primary
+	p.crashNodes(p.drawStopSignal(), victim)
+	p.backUpPaths(paths...)
+	p.startNodes(victim)
+	if p.waitUntilInSync(); (victim == p.primary) != wasPrimary {
+		p.switchOver()
+	}
+	p.waitForWrites()
+	// An old disk is recognized by its checkpoint number, which advances about once a second.
+	p.sleepBetween(2500, 3000)
+}
+
+func restoreOldDisk(p *pair, victim *node) {
+	backUpAndRejoin(p, victim, p.listDiskDirectories(victim))
+	p.startBurstSometimes()
+	p.crashNodes(p.drawStopSignal(), victim)
+	p.restorePaths(p.listDiskDirectories(victim)...)
+	p.hasOldDisk = true
+	if p.drawBool() {
+		serveAlone(p)
+	}
+	p.startNodes(victim)
+}
+
+// restoreOldImages restores the named images of a node that was stopped cleanly while idle. Its
+// metadata stays intact and has no dirty block, so the probes must expose the restore.
+func restoreOldImages(p *pair, victim *node) {
+	backUpAndRejoin(p, victim, p.listNamedImages(victim))
+	p.runStep("drain the guests", p.load.pause)
+	// Two checkpoints empty the in-doubt set.
+	p.sleepBetween(5000, 5000)
+	p.longestStall.Store(0)
+	p.crashNodes(syscall.SIGTERM, victim)
+	p.restoreNamedImages(victim)
+	p.startNodes(victim)
+	p.load.resume()
+	checkRestoredNode(p, victim)
+}
+
+// killAndRestoreImages restores the named images of a node that was killed under load, and
+// whose stored dirty set is therefore outdated.
+func killAndRestoreImages(p *pair, victim *node) {
+	backUpAndRejoin(p, victim, p.listNamedImages(victim))
+	p.longestStall.Store(0)
+	p.crashNodes(syscall.SIGKILL, victim)
+	p.restoreNamedImages(victim)
+	if p.drawBool() {
+		serveAlone(p)
+	}
+	p.startNodes(victim)
+	checkRestoredNode(p, victim)
+}
+
+// checkRestoredNode requires correct images as soon as the pair is in sync, before any read or
+// requested verify can repair them. It then makes restored the primary, and reads the whole working set.
+func checkRestoredNode(p *pair, restored *node) {
+	p.waitUntilInSync()
+	p.runStep("drain the guests", p.load.pause)
+	p.checkImages()
+	for p.waitUntilInSync(); p.primary != restored && p.ctx.Err() == nil; p.waitUntilInSync() {
+		p.switchOver()
+	}
+	p.runStep("read the working set from "+restored.name, p.load.readWorkingSets)
+	p.load.resume()
+}
