@@ -17,6 +17,8 @@ import (
 const (
 	superblockMagic = "TWDSUPER"
 	superblockSlots = 2
+	// MaxTombstoneCount keeps the superblock within its block.
+	MaxTombstoneCount = 32
 )
 
 // ErrBlank reports a superblock file that has never been written.
@@ -28,6 +30,8 @@ type Superblock struct {
 	Node       membership.Node  `json:"node"`
 	Membership membership.State `json:"membership"`
 	Cursor     VerifyCursor     `json:"verify_cursor"`
+	// Tombstones holds the IDs of volumes that are deleted even if the catalog lists them.
+	Tombstones []uint64 `json:"tombstones,omitempty"`
 }
 
 // ReadSuperblock returns the first intact copy in file, and rewrites the other copy

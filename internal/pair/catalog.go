@@ -8,7 +8,6 @@ import (
 	"twindisk/internal/metadata"
 	"twindisk/internal/replication"
 	"twindisk/internal/task"
-	"twindisk/internal/wire"
 )
 
 // This file makes the local volumes and their files match a catalog.
@@ -32,7 +31,7 @@ func (p *Pair) storeCatalog(t *task.Task, catalog metadata.Catalog) error {
 	if err := t.Offload(func() error { return catalog.Write(p.options.Files, p.getMetadataPath("catalog")) }); err != nil {
 		return fmt.Errorf("write the volume catalog: %w", err)
 	}
-	p.catalog = catalog
+	p.catalog, p.tombstones = catalog, nil
 	return nil
 }
 
@@ -65,32 +64,12 @@ func (p *Pair) applyCatalog(t *task.Task, catalog metadata.Catalog, content repl
 	return nil
 }
 
-func (p *Pair) deleteVolume(t *task.Task, v *volume) error {
-	remaining := p.catalog.Without(v.entry.Name)
-	remaining.Deleting = new(v.entry)
-	if err := p.storeCatalog(t, remaining); err != nil {
+// checkStateFile returns nil if the state file of entry is readable.
+func (p *Pair) checkStateFile(t *task.Task, entry metadata.CatalogEntry) error {
+	return t.Offload(func() error {
+		_, err := p.options.Files.ReadFile(p.getPaths(entry).State)
 		return err
-	}
-	// No scan will ever find the volume's reported ranges equal.
-	p.queueResolution(wire.Resolution{Scope: admin.Scope{Volume: v.entry.Name, Length: v.entry.Size}, Before: p.stampReport(p.options.WallClock())})
-	if err := p.closeVolume(t, v); err != nil {
-		p.logger.Warn("cannot close a deleted volume", "volume", v.entry.Name, "error", err)
-	}
-	p.finishDeletion(t)
-	return nil
-}
-
-// finishDeletion removes the files of the volume that the catalog lists as being deleted, also after a crash.
-func (p *Pair) finishDeletion(t *task.Task) {
-	entry := p.catalog.Deleting
-	if entry == nil {
-		return
-	}
-	p.catalog.Deleting = nil
-	// The image of an unfinished adoption still belongs to the operator.
-	if err := errors.Join(p.removeFiles(t, *entry, !entry.IsBeingAdopted()), p.storeCatalog(t, p.catalog)); err != nil {
-		p.logger.Warn("cannot remove the files of a deleted volume", "volume", entry.Name, "error", err)
-	}
+	})
 }
 
 // requireNoData keeps a new volume from erasing an image that is already in the data directory.
@@ -109,13 +88,13 @@ func (p *Pair) createVolume(t *task.Task, entry metadata.CatalogEntry, content r
 	if content == replication.Erased && entry.Provisioning != admin.Sparse {
 		content = replication.Foreign // Its initialization writes or compares every block.
 	}
+	if err := p.clearTombstone(t, entry.ID); err != nil {
+		return err
+	}
 	var isOwnImage bool
 	v, err := p.loadVolume(t, entry, func(t *task.Task, v *volume, imageSize int64) error {
 		// A crash during an earlier attempt leaves the state file, and an image that may be allocated.
-		isOwnImage = imageSize == 0 || !mayOverwrite && entry.Provisioning != admin.Adopted && t.Offload(func() error {
-			_, err := p.options.Files.ReadFile(p.getPaths(entry).State)
-			return err
-		}) == nil
+		isOwnImage = imageSize == 0 || !mayOverwrite && entry.Provisioning != admin.Adopted && p.checkStateFile(t, entry) == nil
 		if !isOwnImage && !mayOverwrite {
 			if err := p.requireNoData(t, v, imageSize); err != nil {
 				return err

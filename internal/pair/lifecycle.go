@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"twindisk/internal/divergence"
@@ -34,7 +35,7 @@ func (p *Pair) Start(t *task.Task) error {
 		TakeoverTimeout: options.TakeoverTimeout, CatchUpTimeout: options.IOHoldTimeout * 2 / 3,
 	}, p.stored.Membership, p.Now())
 	p.verify.cursor = p.stored.Cursor
-	p.finishDeletion(t)
+	p.resumeDeletions(t)
 	if err := task.ForEach(t, p.catalog.Volumes, volumeParallelism, p.openVolume); err != nil {
 		return err
 	}
@@ -101,13 +102,17 @@ func (p *Pair) drawUUID() string {
 	return fmt.Sprintf("%016x%016x", p.options.Random.Uint64(), p.options.Random.Uint64())
 }
 
-// storeSuperblock starts to write the membership state if it has changed.
+func (p *Pair) isSuperblockCurrent() bool {
+	return p.stored.Membership == p.machine.GetState() && slices.Equal(p.stored.Tombstones, p.tombstones)
+}
+
+// storeSuperblock starts to write the membership state and the tombstones if they have changed.
 func (p *Pair) storeSuperblock() {
-	superblock := p.stored
-	superblock.Membership, superblock.Cursor = p.machine.GetState(), p.verify.cursor
-	if p.isStoring || p.isClosed || superblock.Membership == p.stored.Membership {
+	if p.isStoring || p.isClosed || p.isSuperblockCurrent() {
 		return
 	}
+	superblock := p.stored
+	superblock.Membership, superblock.Cursor, superblock.Tombstones = p.machine.GetState(), p.verify.cursor, p.tombstones
 	p.isStoring = true
 	p.Go(func(t *task.Task) {
 		token := p.metaStall.Begin()
@@ -146,12 +151,12 @@ func (p *Pair) reportDivergedWrites() {
 	}
 }
 
-// awaitStored returns once the current membership state is durable.
+// awaitStored returns once the current membership state and tombstones are durable.
 func (p *Pair) awaitStored(t *task.Task) error {
 	p.step()
 	// A write in progress may replace the stored state even if that equals the current one.
 	t.WaitUntil(&p.changed, func() bool {
-		return p.storeErr != nil || p.isClosed || !p.isStoring && p.stored.Membership == p.machine.GetState()
+		return p.storeErr != nil || p.isClosed || !p.isStoring && p.isSuperblockCurrent()
 	})
 	if p.isClosed {
 		return errNotServing

@@ -114,6 +114,8 @@ type Pair struct {
 	witnessErr error
 
 	catalog metadata.Catalog
+	// tombstones holds the IDs of the deleted volumes that the catalog file may still list. It is treated as immutable.
+	tombstones []uint64
 	// catalogLock is held while volumes are added or removed, and while a session depends on their list.
 	catalogLock task.Mutex
 	volumes     []*volume

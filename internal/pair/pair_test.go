@@ -135,3 +135,14 @@ func TestStopClosesSuperblockAfterItsLastWrite(t *testing.T) {
 	})
 	require.Positive(t, changeCount)
 }
+
+func TestTombstoneIsClearedBeforeItsVolumeReturns(t *testing.T) {
+	f := startFixture(t)
+	faults := &f.world.Hosts[membership.NodeA].Disk.Faults
+	faults.IsFull = true
+	f.runTask(func(t *task.Task) error { return f.pair.deleteVolume(t, f.pair.findVolume(1)) })
+	require.Equal(t, []uint64{1}, f.pair.stored.Tombstones)
+	faults.IsFull = false
+	f.createVolume(1, "vm00")
+	require.Empty(t, f.pair.stored.Tombstones, "a crash now would delete the volume")
+}

@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,6 +55,35 @@ func TestThickVolumeMustFitOnBothNodes(t *testing.T) {
 			p.a.runCommand("volume", "resize", "first", "--size", "56M")
 			p.a.runCommand("volume", "create", "first", "--size", "56M")
 			p.a.runCommand("volume", "create", "second", "--size", "1G", "--sparse")
+			p.requireIdenticalCopies()
+		})
+	}
+}
+
+func TestDeleteOnFullDisks(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"tmpfs", "ext4"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			p := startPair(t, cluster.Options{Volumes: 3, Configure: func(settings *config.Node) {
+				settings.DataDirectory = mountSmallFileSystem(t, kind)
+			}})
+			data := pairtest.GenerateData(1, 4*mib)
+			p.WriteVolume(p.a.id, "vm01", 0, data)
+			for _, name := range []string{"vm00", "vm01"} {
+				p.a.fillDisk()
+				p.b.fillDisk()
+				p.a.runCommand("volume", "delete", name)
+				for _, n := range p.getNodes() {
+					require.NoFileExists(t, n.settings.ImagePath(name))
+				}
+			}
+			p.WriteVolume(p.a.id, "vm02", 0, data[:mib])
+			primary := p.RestartNodes(syscall.SIGKILL, p.a.id, p.b.id)
+			for _, n := range p.getNodes() {
+				require.Len(t, n.getStatus().Volumes, 1)
+			}
+			p.RequireContent(primary, "vm02", 0, data[:mib])
 			p.requireIdenticalCopies()
 		})
 	}

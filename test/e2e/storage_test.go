@@ -77,7 +77,7 @@ func (n *node) getFillerPath() string { return filepath.Join(n.settings.DataDire
 
 // fillDisk allocates every free block of the file system that holds the images and the metadata.
 func (n *node) fillDisk() {
-	file, err := os.Create(n.getFillerPath())
+	file, err := os.OpenFile(n.getFillerPath(), os.O_WRONLY|os.O_CREATE, 0o600)
 	require.NoError(n.t, err)
 	defer file.Close()
 	for offset, length := int64(0), int64(16*mib); length >= 4*kib; {

@@ -10,6 +10,7 @@ import (
 	"twindisk/internal/membership"
 	"twindisk/internal/pair"
 	"twindisk/internal/task"
+	"twindisk/test/simulation/world"
 )
 
 func TestCrashDuringDeletionLeavesNoImage(t *testing.T) {
@@ -30,6 +31,35 @@ func TestCrashDuringDeletionLeavesNoImage(t *testing.T) {
 			hasImage := slices.Contains(host.Disk.ListPaths(), getImagePath("cold"))
 			require(hasImage == isListed(host.Node), "node %s has the image: %v, and lists the volume: %v", host.Node, hasImage, !hasImage)
 		}
+	})
+}
+
+func TestDeletionOnFullDisksSurvivesPowerLoss(t *testing.T) {
+	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+		names := []string{"cold0", "cold1"}
+		for _, name := range names {
+			c.createVolume(name, 1<<20)
+			requireNoError(c.writeBlocks(c.primary, name, 0, 1))
+		}
+		for _, host := range c.Hosts {
+			host.Disk.Faults = world.DiskFaults{IsFull: true, PathSuffix: catalogPath}
+		}
+		for _, name := range names {
+			requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.DeleteVolume(t, name) }))
+		}
+		// The operator reuses the name of one image.
+		disk := c.Hosts[faultyNode].Disk
+		disk.SetBlock(getImagePath(names[0]), 0, []byte{7})
+		for _, isFull := range []bool{true, false} {
+			disk.Faults.IsFull = isFull
+			c.cutPower(faultyNode)
+			c.start(faultyNode)
+			c.waitUntil(recoveryTimeout, "started", func() bool { return c.isUp(faultyNode) })
+			require(len(c.getStatus(faultyNode).Volumes) == len(volumeNames), "a deleted volume has returned")
+			c.awaitInSync()
+		}
+		require(slices.Contains(disk.ListPaths(), getImagePath(names[0])), "the operator's file was removed")
+		require(!slices.Contains(disk.ListPaths(), getImagePath(names[1])), "the image of a deleted volume exists")
 	})
 }
 

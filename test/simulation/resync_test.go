@@ -229,9 +229,9 @@ func TestTwoForcedPromotionsLeaveOneDivergedAfterRestarts(t *testing.T) {
 func TestFailedDeletionReachesPeer(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.createVolume("deleted", 1<<20)
-		c.breakDisk(c.secondary, "full")
+		c.breakDisk(c.secondary, "write-errors")
 		c.Hosts[c.secondary].Disk.Faults.PathSuffix = catalogPath
-		requireErrorText(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.DeleteVolume(t, "deleted") }), "no space")
+		requireErrorText(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.DeleteVolume(t, "deleted") }), "input/output error")
 		c.requireRecovery()
 	})
 }
