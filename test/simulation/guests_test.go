@@ -184,7 +184,12 @@ func (g *guests) checkAcknowledgement(a *attachment, request *block.Request, w *
 		g.unflushed[a.Name] = append(g.unflushed[a.Name], w)
 	}
 	for _, holder := range []membership.Node{id, id.Peer()} {
-		if !g.isExcluded(holder) && g.lostCacheAt[holder] < w.startedAt && (!g.hasBadDisk[holder] || g.isExcluded(holder.Peer()) && g.excludedAt < w.startedAt) {
+		if g.isExcluded(holder) || g.lostCacheAt[holder] >= w.startedAt {
+			continue
+		}
+		// A failed sync drops writes before its node sees the error. Only a sole node syncs each write itself.
+		mayHaveDropped := g.hasBadDisk[holder] || g.Hosts[holder].Disk.GetSyncFailureTime(getImagePath(a.Name)) > w.startedAt
+		if !mayHaveDropped || g.isExcluded(holder.Peer()) && g.excludedAt < w.startedAt {
 			isDurable := request.FUA || g.isExcluded(id.Peer()) && g.excludedAt < w.startedAt && g.Witness.GetSnapshot().Record == g.record
 			g.requireOnDisk("an acknowledged write", holder, a.Name, request.Offset, request.Length, isDurable, isThisWrite)
 		}

@@ -74,6 +74,9 @@ func (d *Disk) GetCurrentBlock(path string, index int64) []byte {
 	return d.findBlock(path, index).getCurrent().getBytes()
 }
 
+// GetSyncFailureTime returns when a sync of the file last failed and dropped its unsynced writes, or 0.
+func (d *Disk) GetSyncFailureTime(path string) time.Duration { return d.files[path].syncFailedAt }
+
 // GetDurableBlock is like GetCurrentBlock for the last synced content. A power loss
 // leaves that content or a later one.
 func (d *Disk) GetDurableBlock(path string, index int64) []byte {

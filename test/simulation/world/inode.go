@@ -2,6 +2,7 @@ package world
 
 import (
 	"slices"
+	"time"
 
 	"twindisk/internal/block"
 )
@@ -60,7 +61,8 @@ type inode struct {
 	size   int64
 	blocks map[int64]*blockState
 	// dirty holds the blocks that have unsynced versions.
-	dirty []*blockState
+	dirty        []*blockState
+	syncFailedAt time.Duration
 }
 
 func newInode() *inode { return &inode{blocks: map[int64]*blockState{}} }

@@ -92,6 +92,7 @@ func (o *operation) execute() error {
 	case store.Sync:
 		if disk.drawError(path, disk.Faults.SyncErrorRate) {
 			node.loseUnsynced(disk.world, 0)
+			node.syncFailedAt = disk.world.Now()
 			return unix.EIO
 		}
 		node.sync(o.priorCompletionCount)
