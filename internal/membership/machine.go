@@ -25,6 +25,9 @@ const (
 	Exclusion Swap = "exclusion"
 	Rejoin    Swap = "rejoin"
 	Handover  Swap = "handover"
+	// Lost is an exclusion or a handover whose outcome the witness has lost. A delayed
+	// request or a restored backup can still bring it back.
+	Lost Swap = "lost"
 )
 
 // State is the durable part of a node's membership.
@@ -194,7 +197,7 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	if m.witness.record != record {
 		m.witness.isKnown = false // What the witness last showed is outdated.
 	}
-	if record.Tenure != previous.Tenure || record.Degraded && !previous.Degraded || record.ForcedTerm != previous.ForcedTerm {
+	if record.Tenure != previous.Tenure || record.Degraded && !previous.Degraded || record.ForcedTerm != previous.ForcedTerm || m.awaitsNewTerm() {
 		m.session, m.contactAt, m.urgentUntil, m.catchUpDeadline, m.hadSession = nil, now, 0, 0, false
 	}
 	if isFork || record.ForcedTerm != previous.ForcedTerm && previous.Term > 0 {

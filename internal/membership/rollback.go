@@ -35,6 +35,17 @@ func (m *Machine) checkRestoredRecord(previous Record, now time.Duration) {
 	}
 }
 
+// checkPendingSwap handles a pending swap whose outcome the witness cannot tell. An exclusion or
+// a handover would keep the nodes from connecting, which they must do to restore the record.
+func (m *Machine) checkPendingSwap() {
+	isLost := m.witness.record != m.state.Record || m.state.IsUnconfirmed
+	if isLost && (m.state.Pending == Exclusion || m.state.Pending == Handover) {
+		m.state.Pending = Lost
+	}
+}
+
+func (m *Machine) awaitsNewTerm() bool { return m.session != nil && m.session.plan.AwaitsNewTerm }
+
 // retainReportCounts adds the counts to a state that is about to be stored for another reason.
 func (m *Machine) retainReportCounts() { m.state.ReportCounts = m.witness.reportCounts }
 

@@ -32,6 +32,9 @@ type Plan struct {
 	Source Node
 	// TargetIsOld and TargetIsNew require a comparison of every block.
 	TargetIsOld, TargetIsNew bool
+	// AwaitsNewTerm means that a Lost swap is pending, so that neither disk may change. The
+	// session only lets the nodes confirm their record and write it with a higher term, which ends it.
+	AwaitsNewTerm bool
 }
 
 type session struct {
@@ -122,7 +125,10 @@ func choosePlan(hellos [2]Hello) (Plan, error) {
 	}
 	target := hellos[source.Peer()].State
 	isNew := hellos[source].State.PeerCheckpoint.Disk != target.Disk
-	return Plan{Resync: needsResync, Source: source, TargetIsNew: needsResync && isNew, TargetIsOld: target.IsOld && !isNew}, nil
+	return Plan{
+		Resync: needsResync, Source: source, TargetIsNew: needsResync && isNew, TargetIsOld: target.IsOld && !isNew,
+		AwaitsNewTerm: hellos[NodeA].State.Pending == Lost || hellos[NodeB].State.Pending == Lost,
+	}, nil
 }
 
 // rankSource orders the nodes by how certain it is that they hold every acknowledged write.
@@ -179,7 +185,7 @@ func (m *Machine) RenewLease(sentAt time.Duration) time.Duration {
 
 // hasLease reports that the secondary cannot have taken over.
 func (m *Machine) hasLease(now time.Duration) bool {
-	return m.session != nil && m.session.isReady && now < m.session.leaseExpiry
+	return m.session != nil && (m.session.isReady || m.awaitsNewTerm()) && now < m.session.leaseExpiry
 }
 
 // DiscountPause reports that this process did not run for delay, so the peer's silence meanwhile is no evidence.

@@ -59,7 +59,7 @@ func (m *Machine) Next(now time.Duration) Action {
 		return Action{}
 	}
 	// A seal that hangs on the disk still polls, or the node would not learn of its demotion.
-	needsSwap := m.state.Pending != NoSwap || m.needsExclusion(now) || m.needsRejoin() || m.state.NeedsTermIncrement
+	needsSwap := m.needsResolution() || m.needsExclusion(now) || m.needsRejoin() || m.state.NeedsTermIncrement
 	isDeciding := m.exclusion == notExcluding && (needsSwap && !m.state.IsUnconfirmed || m.mayWriteRecord(now))
 	age := now - m.witness.answeredAt
 	// A swap follows only a successful read, so that an outage leaves none pending.
@@ -94,7 +94,7 @@ func (m *Machine) decide(now time.Duration) Action {
 		}
 	case now < m.witness.graceUntil:
 		return Action{}
-	case m.state.Pending != NoSwap:
+	case m.needsResolution():
 		if m.stored.Pending != m.state.Pending || m.stored.Record != m.state.Record {
 			return Action{}
 		}
@@ -114,6 +114,12 @@ func (m *Machine) decide(now time.Duration) Action {
 	}
 	m.witness.isBusy = true
 	return Action{Kind: SwapRecord, Expected: m.witness.record, Next: next, MinCounts: m.witness.reportCounts}
+}
+
+// needsResolution reports that a pending swap must be sent again, or be overtaken by a no-op. Without
+// a session, a Lost swap is left to the next exclusion, because a no-op would void the seal.
+func (m *Machine) needsResolution() bool {
+	return m.state.Pending != NoSwap && m.state.Pending != Lost || m.awaitsNewTerm()
 }
 
 // applyPending makes next the pending swap. If that is no longer justified, next
@@ -206,13 +212,8 @@ func (m *Machine) ObserveWitness(snapshot Snapshot, err error, now time.Duration
 	m.Adopt(snapshot.Record, now)
 	m.checkAge(snapshot.Checkpoints[m.config.Self])
 	m.checkReportCounts(snapshot, now)
-	isCurrent := snapshot.Record == m.state.Record
-	// The outcome of a pending swap is lost with the record. Forgetting an exclusion or a
-	// handover only lets the nodes connect, but forgetting a rejoin would permit serving alone.
-	if (!isCurrent || m.state.IsUnconfirmed) && m.state.Pending != Rejoin {
-		m.state.Pending = NoSwap
-	}
-	if isCurrent && m.IsPrimary() && m.state.Record.Degraded && m.isListed() && !m.state.Inconsistent {
+	m.checkPendingSwap()
+	if snapshot.Record == m.state.Record && m.IsPrimary() && m.state.Record.Degraded && m.isListed() && !m.state.Inconsistent {
 		m.becomeComplete() // The sole in-sync node has synced every write before acknowledging it.
 	}
 }
@@ -239,7 +240,8 @@ func (m *Machine) ListProblems() (problems []string) {
 	add(isAlone, "the peer is not connected: start it, or repair the link")
 	add(state.Diverged, "this node may hold writes that its forcibly promoted peer lacks: see `twindisk verify report`, then run `twindisk rejoin --discard-local-writes`")
 	add(state.Pending != NoSwap, "the outcome of a swap ("+string(state.Pending)+") is unknown until the witness answers")
-	add(!isAlone && !m.session.isSynced, "a resync is running: wait for it")
+	add(m.awaitsNewTerm(), "the witness has lost the outcome of a swap: guests wait until the primary reaches it")
+	add(!isAlone && !m.session.isSynced && !m.awaitsNewTerm(), "a resync is running: wait for it")
 	add(isAlone && state.IsOld, "this node's disk is older than it once was: start the peer, or run `twindisk promote --force` to accept the loss")
 	add(isAlone && state.Inconsistent && !state.IsOld, "this node's disk is empty or partly resynced: start the peer")
 	add(isAlone && !state.Inconsistent && !m.complete && !state.Sealed && !state.Diverged && state.Record.Term > 0,

@@ -214,7 +214,7 @@ func (p *Pair) handleHello(s *session, hello *membership.Hello) (err error) {
 	s.isAccepted, s.echoedAt, s.announcedTerm, p.connectProblem = true, p.Now(), s.hello.State.Record.Term, ""
 	p.peerCheckpointFloor = hello.State.Checkpoint
 	p.logger.Info("connected to the peer", "resync", s.plan.Resync, "source", s.plan.Source)
-	if p.machine.IsPrimary() {
+	if p.machine.IsPrimary() && !s.plan.AwaitsNewTerm {
 		p.Go(func(t *task.Task) { p.runPrimarySession(t, s) })
 	}
 	return nil

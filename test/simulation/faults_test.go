@@ -38,6 +38,31 @@ func TestSeedReplaysExactly(t *testing.T) {
 	}
 }
 
+// The witness loses its data repeatedly, while swaps time out and take effect later.
+func TestRandomWitnessLosses(t *testing.T) {
+	forEachSeed(t, 100, func(s *simulation) {
+		f := &injector{guests: startGuests(s)}
+		var backup membership.Snapshot
+		wipe := func(membership.Node) {
+			if snapshot := f.Witness.GetSnapshot(); snapshot.Record.Term > 0 {
+				backup = snapshot
+			}
+			f.Witness.Wipe()
+		}
+		undoWipe := func(membership.Node) {
+			if backup.Record == f.record { // An older record would be inside the window of docs/witness.md.
+				f.Witness.Restore(backup)
+			}
+		}
+		f.Witness.Faults = world.WitnessFaults{LostReplyRate: 0.3, LateCommitRate: 0.4}
+		f.injectAndRecover([]func(membership.Node){
+			wipe, wipe, undoWipe, undoWipe, f.switchOver, f.cutPower, f.stopCleanly, f.restart, f.restart,
+			func(membership.Node) { f.Network.Cut() },
+			func(membership.Node) { f.Network.Heal() },
+		})
+	})
+}
+
 func runRandomFaults(s *simulation) {
 	requiresPeer := s.DrawBool(0.1)
 	// Short intervals make intent bits clear and dirty sets get stored amid the faults.
@@ -53,6 +78,12 @@ func runRandomFaults(s *simulation) {
 		f.backUpWitness()
 		faults = append(faults, f.restoreWitness, f.isolate)
 	}
+	f.injectAndRecover(faults)
+}
+
+// injectAndRecover injects a random sequence of faults, and ends the run.
+func (f *injector) injectAndRecover(faults []func(membership.Node)) {
+	s := f.simulation
 	for range 14 {
 		// Delays from microseconds to seconds hit every step of recovery, and both sides of each timeout.
 		delays := []time.Duration{time.Millisecond, 10 * time.Millisecond, 100 * time.Millisecond, time.Second, 5 * time.Second}

@@ -156,6 +156,44 @@ func TestLateRestoreAfterSecondEmptyingIsNoPermission(t *testing.T) {
 	})
 }
 
+// loseExclusion has excluder exclude its peer without learning so, empties the witness, and returns its last content.
+func (c *scenario) loseExclusion(excluder membership.Node) (backup membership.Snapshot) {
+	recordSwap := c.Witness.OnSwap
+	c.Witness.OnSwap = func(sender membership.Node, previous, next membership.Record) {
+		recordSwap(sender, previous, next)
+		backup, c.Witness.OnSwap = c.Witness.GetSnapshot(), recordSwap
+		c.Witness.Wipe() // The reply shows the empty witness, as a read after a lost reply would.
+	}
+	c.isolate(excluder.Peer())
+	c.waitUntil(5*time.Second, "excluded", func() bool { return c.isExcluded(excluder.Peer()) })
+	if c.DrawBool(0.5) {
+		c.crashAndRestart(excluder)
+	}
+	c.RunFor(2 * time.Second)
+	return backup
+}
+
+func TestPairRecoversFromLostExclusion(t *testing.T) {
+	runForEachRole(t, func(c *scenario, excluder membership.Node) {
+		c.loseExclusion(excluder)
+		c.requireRecovery()
+	})
+}
+
+// The record that returns lists one node alone, which is right only if that node has synced every write.
+func TestLostExclusionThatReturnsLosesNoWrite(t *testing.T) {
+	runForEachRole(t, func(c *scenario, excluder membership.Node) {
+		backup := c.loseExclusion(excluder)
+		c.Witness.SetDown(true)
+		c.Network.Heal()
+		c.RunFor(3 * time.Second)
+		c.startBurst()
+		c.cutPower(excluder)
+		c.Witness.Restore(backup)
+		c.requireRecovery()
+	})
+}
+
 func TestPrimaryReportsSecondaryWithoutWitness(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.Witness.SetReachable(c.secondary, false)
