@@ -20,7 +20,10 @@ type VolumeState struct {
 	Dirty   []byte `json:"dirty"`
 	Suspect []byte `json:"suspect"`
 	Lost    []byte `json:"lost"`
-	// RecentBlocks is a sample of written blocks, oldest first, which exposes a restored image.
+	// LastWrites exposes a restored image. It holds the last written block of each zone, oldest
+	// first. If a crash has made that unknown, the entry is the complement of any block of the zone.
+	LastWrites []int64 `json:"last_writes,omitzero"`
+	// RecentBlocks is the sample of written blocks that release 0.2.0 stored instead. It is only read.
 	RecentBlocks []int64 `json:"recent_blocks,omitzero"`
 }
 

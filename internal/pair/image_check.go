@@ -17,6 +17,7 @@ import (
 
 // listProbes returns the probes for the target's named images, if this node is the source of a partial
 // resync. A source that has lost track of writes cannot tell which blocks the target must hold.
+// The target's suspect regions are then compared, and its start-up check has covered the rest.
 func (p *Pair) listProbes(t *task.Task, s *session) wire.Probes {
 	if !s.plan.Resync || !p.isSource(s) || !p.knowsDifferences || s.plan.TargetIsNew || s.plan.TargetIsOld {
 		return nil
@@ -24,9 +25,12 @@ func (p *Pair) listProbes(t *task.Task, s *session) wire.Probes {
 	probes := wire.Probes{}
 	_ = p.forEachNamedImage(t, p.options.Self.Peer(), func(t *task.Task, v *volume) error {
 		var list []wire.Probe
-		err := p.runOnVolume(t, v, func(t *task.Task) error { list = v.ListProbes(t); return nil })
+		if err := p.runOnVolume(t, v, func(t *task.Task) (err error) { list, err = v.PrepareProbes(t); return err }); err != nil {
+			// The blocks are dirty in memory, and a full disk must not prevent the resync.
+			p.logger.Warn("cannot store a volume's metadata", "volume", v.entry.Name, "error", err)
+		}
 		probes[v.entry.ID] = list
-		return err
+		return nil
 	})
 	return probes
 }

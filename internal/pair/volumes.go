@@ -118,6 +118,7 @@ func (p *Pair) loadVolume(t *task.Task, entry metadata.CatalogEntry, load func(t
 	v := &volume{entry: entry, stopLoop: stopLoop}
 	v.Volume = replication.New(p.shared, task.NewScheduler(executor), entry.ID, entry.Name, p.getPaths(entry))
 	v.KeepsAllocated = entry.Provisioning == admin.Thick
+	v.HasNamedImage = entry.Paths != [2]string{}
 	err = p.runOnVolume(t, v, func(t *task.Task) error {
 		imageSize, err := v.OpenFiles(t, entry.Paths[p.options.Self] == "")
 		if err == nil && p.options.Stat != nil {
@@ -147,7 +148,7 @@ func (p *Pair) openVolume(t *task.Task, entry metadata.CatalogEntry) error {
 	v, err := p.loadVolume(t, entry, func(t *task.Task, v *volume, imageSize int64) error {
 		err := v.Open(t, entry.Size)
 		// A named image can be replaced without the metadata, which may be on another disk.
-		isLost = imageSize < entry.Size || err == nil && entry.Paths[p.options.Self] != "" && (v.IsImageReplaced(t) || v.FailsProbes(t, v.ListProbes(t)))
+		isLost = imageSize < entry.Size || err == nil && entry.Paths[p.options.Self] != "" && (v.IsImageReplaced(t) || v.IsImageRestored(t))
 		return err
 	})
 	if err != nil {

@@ -166,7 +166,7 @@ func (v *Volume) forgetFailure() {
 		return
 	}
 	v.failure, v.syncer.hasUnsynced = nil, true
-	for _, blocks := range slices.Concat(v.inDoubt[:]...) {
+	for _, blocks := range slices.Concat(v.listInDoubt()...) {
 		v.table.Fill(blocks.First, blocks.Count, checksum.Unknown)
 	}
 }

@@ -14,14 +14,21 @@ import (
 // the in-doubt set joins the dirty set. Resync moves blocks back from the dirty set
 // to the in-doubt set, so they too are forgotten only after a checkpoint.
 
-func (v *Volume) recordInDoubt(blocks rangeset.Range) {
-	current := v.inDoubt[1]
+func (v *Volume) recordInDoubt(blocks rangeset.Range) { v.extendGeneration(&v.inDoubt[1], blocks) }
+
+func (v *Volume) extendGeneration(generation *[]rangeset.Range, blocks rangeset.Range) {
+	current := *generation
 	if last := len(current) - 1; last >= 0 && current[last].End() == blocks.First {
 		current[last].Count += blocks.Count
 	} else {
-		v.inDoubt[1] = append(current, blocks)
+		*generation = append(current, blocks)
 	}
 	v.scheduleRotations()
+}
+
+// listInDoubt returns the lists that form the in-doubt set.
+func (v *Volume) listInDoubt() [][]rangeset.Range {
+	return [][]rangeset.Range{v.inDoubt[0], v.inDoubt[1], v.resynced[0], v.resynced[1]}
 }
 
 func (v *Volume) scheduleRotations() {
@@ -82,13 +89,14 @@ func (v *Volume) choosePeerRotation() wire.Flags {
 
 func (v *Volume) rotate(flags wire.Flags) {
 	if flags&wire.KeepDirty != 0 {
-		addRanges(&v.dirty, v.inDoubt[0])
+		addRanges(&v.dirty, v.inDoubt[0], v.resynced[0])
 	}
 	if flags&wire.ClearDirty != 0 {
 		v.dirty.Clear()
 	}
-	v.rememberRecentBlocks(v.inDoubt[0])
+	v.rememberWrites()
 	v.inDoubt[0], v.inDoubt[1] = v.inDoubt[1], v.inDoubt[0][:0]
+	v.resynced[0], v.resynced[1] = v.resynced[1], v.resynced[0][:0]
 	v.rotationCount++
 	v.pendingRotations.Store(max(v.pendingRotations.Load()-1, 0))
 }
@@ -114,7 +122,7 @@ func (v *Volume) Seal(t *task.Task, isPrimary bool) error {
 // BeginResync turns the in-doubt set into dirty blocks. It also forgets a disk
 // failure, since the resync compares everything that the failure could have lost.
 func (v *Volume) BeginResync() {
-	addRanges(&v.dirty, v.inDoubt[:]...)
+	addRanges(&v.dirty, v.listInDoubt()...)
 	v.forgetFailure()
 }
 
@@ -135,7 +143,7 @@ func (v *Volume) ForgetSuspects() { v.suspect.Clear() }
 
 // ReportUnsynced reports every block that the peer may lack, with cause.
 func (v *Volume) ReportUnsynced(cause divergence.Cause) {
-	addRanges(&v.dirty, v.inDoubt[:]...)
+	addRanges(&v.dirty, v.listInDoubt()...)
 	var reports divergence.Set
 	for run := v.FindUnsynced(0, v.blockCount); run.Count > 0; run = v.FindUnsynced(run.End(), v.blockCount) {
 		reports.Add(v.newReport(run, cause, nil, false))
@@ -189,7 +197,7 @@ func (v *Volume) markResynced(blocks rangeset.Range) {
 	if v.dirty.Overlaps(blocks) || v.suspect.Overlaps(blocks) {
 		v.dirty.Remove(blocks)
 		v.suspect.Remove(blocks)
-		v.recordInDoubt(blocks)
+		v.extendGeneration(&v.resynced[1], blocks)
 		v.requireCheckpointSync()
 	}
 }

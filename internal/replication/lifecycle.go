@@ -156,6 +156,9 @@ func (v *Volume) Open(t *task.Task, size int64) error {
 	}
 	for _, blocks := range uncertain {
 		v.suspect.Add(blocks)
+		if v.HasNamedImage {
+			v.lastWrites.record(blocks, true)
+		}
 		v.table.Fill(blocks.First, blocks.Count, checksum.Unknown)
 	}
 	if isDamaged {

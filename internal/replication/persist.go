@@ -36,7 +36,8 @@ func (v *Volume) loadState(t *task.Task) error {
 	if v.table, err = checksum.Open(v.tableFile, v.Executor, v.shared.Checksums, v.id, summary); err != nil && !errors.Is(err, envelope.ErrNewerFormat) {
 		return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
 	}
-	v.savedUnsynced, v.recentBlocks = v.CountUnsynced(), state.RecentBlocks
+	v.savedUnsynced = v.CountUnsynced()
+	v.lastWrites.decode(slices.Concat(state.RecentBlocks, state.LastWrites), v.blockCount)
 	return err
 }
 
@@ -47,9 +48,11 @@ func (v *Volume) saveState(t *task.Task) error {
 	defer v.DiskStall.End(v.DiskStall.Begin())
 	var dirty rangeset.Set
 	dirty.AddSet(&v.dirty)
-	addRanges(&dirty, v.inDoubt[:]...)
+	addRanges(&dirty, v.listInDoubt()...)
 	state := metadata.VolumeState{VolumeID: v.id, Dirty: dirty.Encode(), Suspect: v.suspect.Encode(), Lost: v.lost.Encode()}
-	state.RecentBlocks = slices.Clone(v.recentBlocks)
+	if v.HasNamedImage {
+		state.LastWrites = v.lastWrites.encode(v.deferredWrites, v.inDoubt[0], v.inDoubt[1])
+	}
 	v.savedUnsynced = dirty.CountUnion(&v.suspect)
 	return t.Offload(func() error { return state.Write(v.shared.Files, v.paths.State) })
 }
@@ -95,7 +98,7 @@ func (v *Volume) ClearIdleIntent(t *task.Task, isFinal bool) error {
 		v.intent.FindIdle()
 	} else {
 		// On the secondary, a write in doubt may still be on its way to the disk.
-		for _, blocks := range slices.Concat(v.inDoubt[:]...) {
+		for _, blocks := range slices.Concat(v.listInDoubt()...) {
 			v.intent.Retain(blocks)
 		}
 	}

@@ -47,59 +47,90 @@ func (v *Volume) IsImageReplaced(t *task.Task) bool {
 	return mismatchCount > 1
 }
 
-// A restored image matches most checksums, but lacks the latest writes. So the volume
-// remembers up to maxRecentBlocks written blocks, and probeCount of them are checked.
-const maxRecentBlocks, probeCount = 128, 16
+// A restored image matches most checksums, but lacks the latest writes. One that holds a
+// write holds the earlier ones too, so the newest write that can be probed vouches for
+// every zone but those written after it. The other probes guard against writes that changed no byte.
+const probeCount = 32
 
-// rememberRecentBlocks samples the last of the writes that a checkpoint has made durable on both nodes.
-func (v *Volume) rememberRecentBlocks(writes []rangeset.Range) {
-	for _, blocks := range writes[max(0, len(writes)-4):] {
-		for _, index := range [...]int64{blocks.First, blocks.End() - 1} {
-			v.recentBlocks = append(slices.DeleteFunc(v.recentBlocks, func(other int64) bool { return other == index }), index)
-		}
-	}
-	// Dropping every other one of the older blocks keeps some of every age, in case the
-	// newer ones are all written again while the peer is away.
-	if len(v.recentBlocks) > maxRecentBlocks {
-		for index := 1; index <= maxRecentBlocks/4; index++ {
-			v.recentBlocks = slices.Delete(v.recentBlocks, index, index+1)
-		}
+// rememberWrites records the older generation of writes before it is dropped. Without a link they are
+// dirty, and would displace the writes that can be probed, so they are recorded at the next checkpoint.
+func (v *Volume) rememberWrites() {
+	switch {
+	case !v.HasNamedImage:
+	case v.link == nil:
+		v.deferredWrites = append(v.deferredWrites, v.inDoubt[0]...)
+	default:
+		v.lastWrites.recordLists(v.deferredWrites, v.inDoubt[0])
+		v.deferredWrites = nil
 	}
 }
 
-// ListProbes returns recently written blocks that both copies must hold, with their stored checksums.
-// Writes in doubt must have become dirty, as they do in Open and BeginResync.
-func (v *Volume) ListProbes(t *task.Task) (probes []wire.Probe) {
-	for _, index := range slices.Backward(slices.Clone(v.recentBlocks)) {
+// selectProbes returns the newest last writes that have a checksum and satisfy canProbe,
+// and the zones whose last write is newer than all of those.
+func (v *Volume) selectProbes(t *task.Task, canProbe func(index int64) bool) (probes []wire.Probe, unproven []rangeset.Range) {
+	for _, write := range slices.Backward(v.lastWrites.listWrites()) {
+		sum := checksum.Unknown
+		if !write.isUnknown && write.block < v.blockCount && !v.lost.Contains(write.block) && canProbe(write.block) {
+			sum = v.lookUpSums(t, rangeset.Range{First: write.block, Count: 1})[0]
+		}
+		// A guest may write the block during the lookup.
+		if sum != checksum.Unknown && canProbe(write.block) {
+			probes = append(probes, wire.Probe{Block: write.block, Sum: sum})
+		} else if len(probes) == 0 {
+			unproven = append(unproven, v.lastWrites.findZone(write.block).Intersect(v.GetBlocks()))
+		}
 		if len(probes) == probeCount {
 			break
 		}
-		if !v.isSettled(index) {
-			continue
-		}
-		// A guest may write the block during the lookup.
-		if sum := v.lookUpSums(t, rangeset.Range{First: index, Count: 1})[0]; sum != checksum.Unknown && v.isSettled(index) {
-			probes = append(probes, wire.Probe{Block: index, Sum: sum})
+	}
+	return probes, unproven
+}
+
+// IsImageRestored reports, after Open, whether several of the latest writes fail their checksums.
+// Otherwise it makes dirty what the image is not shown to hold. After a single mismatch, which may
+// be damage and must not stop a sole node, that is every written zone.
+func (v *Volume) IsImageRestored(t *task.Task) bool {
+	probes, unproven := v.selectProbes(t, func(int64) bool { return true })
+	mismatchCount := v.countMismatches(t, probes)
+	if mismatchCount == 1 {
+		for _, write := range v.lastWrites.listWrites() {
+			unproven = append(unproven, v.lastWrites.findZone(write.block).Intersect(v.GetBlocks()))
 		}
 	}
-	return probes
-}
-
-func (v *Volume) isSettled(index int64) bool {
-	return index < v.blockCount && !v.dirty.Contains(index) && !v.suspect.Contains(index) && !v.lost.Contains(index)
-}
-
-// FailsProbes reports whether several of the probed blocks have other content in the unserved image.
-func (v *Volume) FailsProbes(t *task.Task, probes []wire.Probe) bool {
-	buffer, mismatchCount := bufferpool.AllocateAligned(block.Size), 0
-	for _, probe := range probes {
-		// A suspect block is checked, since the peer that sent the probe knows that it was not written.
-		if probe.Block < 0 || probe.Block >= v.blockCount || v.dirty.Contains(probe.Block) {
-			continue
-		}
-		if state := v.examineLocal(t, rangeset.Range{First: probe.Block, Count: 1}, buffer, 0)[0]; !state.Unusable && state.Actual != probe.Sum {
-			mismatchCount++
+	for _, zone := range unproven {
+		// If this node becomes the source, only checksums keep its stale blocks from overwriting the peer's.
+		if !v.table.HasUnknown(zone.First, zone.Count) {
+			v.dirty.Add(zone)
 		}
 	}
 	return mismatchCount > 1
+}
+
+// PrepareProbes returns the latest writes that the target of a resync must hold, and durably makes
+// dirty the zones for which they do not vouch. It follows BeginResync on a source that has tracked every write.
+func (v *Volume) PrepareProbes(t *task.Task) ([]wire.Probe, error) {
+	probes, unproven := v.selectProbes(t, func(index int64) bool { return !v.awaitsResync(rangeset.Range{First: index, Count: 1}) })
+	var dirty rangeset.Set
+	addRanges(&dirty, unproven)
+	return probes, v.ImportDifferences(t, &dirty, &rangeset.Set{})
+}
+
+// FailsProbes reports whether the unserved image lacks any of the source's probes. This node's dirty and
+// suspect sets excuse none: after a crash they are outdated, and the source knows every block that may differ.
+func (v *Volume) FailsProbes(t *task.Task, probes []wire.Probe) bool {
+	return v.countMismatches(t, probes) > 0
+}
+
+// countMismatches counts the probed blocks that are unreadable or have other content.
+func (v *Volume) countMismatches(t *task.Task, probes []wire.Probe) (mismatchCount int) {
+	buffer := bufferpool.AllocateAligned(block.Size)
+	for _, probe := range probes {
+		if probe.Block < 0 || probe.Block >= v.blockCount {
+			continue
+		}
+		if state := v.examineLocal(t, rangeset.Range{First: probe.Block, Count: 1}, buffer, 0)[0]; state.Unusable || state.Actual != probe.Sum {
+			mismatchCount++
+		}
+	}
+	return mismatchCount
 }

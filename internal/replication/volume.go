@@ -88,6 +88,8 @@ type Volume struct {
 	DiskStall, PeerStall store.StallMeter
 	// KeepsAllocated makes resync and repair write zeros instead of punching holes. It is set before use.
 	KeepsAllocated bool
+	// HasNamedImage means that either node's image can be restored without its metadata. It is set before use.
+	HasNamedImage bool
 
 	shared *Shared
 	id     uint64
@@ -104,6 +106,8 @@ type Volume struct {
 
 	// inDoubt holds the ranges written since the last two checkpoints, older first.
 	inDoubt [2][]rangeset.Range
+	// resynced is the rest of the in-doubt set: the ranges that a resync has found or made equal in that time.
+	resynced [2][]rangeset.Range
 	// dirty and suspect hold the blocks that may differ from the peer's: because of
 	// known writes, or because a crash lost the record of them.
 	dirty, suspect rangeset.Set
@@ -111,8 +115,9 @@ type Volume struct {
 	savedUnsynced int64
 	// lost holds the blocks whose latest content this node is known to lack.
 	lost rangeset.Set
-	// recentBlocks is a sample of the blocks that have left the in-doubt set, oldest first.
-	recentBlocks []int64
+	// lastWrites and deferredWrites hold the writes that have left the in-doubt set, if HasNamedImage is set.
+	lastWrites     lastWrites
+	deferredWrites []rangeset.Range
 	// pendingRotations is the number of checkpoints until both in-doubt sets are empty.
 	pendingRotations atomic.Int32
 
@@ -216,7 +221,7 @@ func (v *Volume) CountAwaitingResync() int64 {
 	}
 	var uncertain rangeset.Set
 	uncertain.AddSet(&v.suspect)
-	addRanges(&uncertain, v.inDoubt[:]...)
+	addRanges(&uncertain, v.listInDoubt()...)
 	return v.dirty.CountUnion(&uncertain)
 }
 
