@@ -3,12 +3,14 @@ package metrics
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -137,6 +139,36 @@ func TestRulesAndDashboardUseExportedMetrics(t *testing.T) {
 
 func TestAlertRules(t *testing.T) {
 	runPromtool(t, "", "test", "rules", monitoringDirectory+"alerts_test.yml")
+}
+
+func TestDashboardCountsSilentPairAsUnableToFailOver(t *testing.T) {
+	content, err := os.ReadFile(monitoringDirectory + "dashboard.json")
+	require.NoError(t, err)
+	var dashboard struct {
+		Panels []struct {
+			Title   string
+			Targets []struct{ Expr string }
+		}
+	}
+	require.NoError(t, json.Unmarshal(content, &dashboard))
+	panel := dashboard.Panels[0]
+	require.Equal(t, "Pairs that cannot fail over", panel.Title)
+	path := filepath.Join(t.TempDir(), "dashboard_test.yml")
+	require.NoError(t, os.WriteFile(path, []byte(`tests:
+  - interval: 1m
+    input_series:
+      - { series: 'twindisk_status_available{pair="healthy"}', values: '1x20' }
+      - { series: 'twindisk_can_fail_over{pair="healthy"}', values: '1x20' }
+      - { series: 'twindisk_status_available{pair="degraded"}', values: '1x20' }
+      - { series: 'twindisk_can_fail_over{pair="degraded"}', values: '0x20' }
+      - { series: 'twindisk_status_available{pair="silent"}', values: '1x3 stale' }
+      - { series: 'twindisk_can_fail_over{pair="silent"}', values: '1x3 stale' }
+    promql_expr_test:
+      - expr: '`+strings.ReplaceAll(panel.Targets[0].Expr, "$pair", ".+")+`'
+        eval_time: 20m
+        exp_samples: [{ labels: '{}', value: 2 }]
+`), 0o600))
+	runPromtool(t, "", "test", "rules", path)
 }
 
 func TestOtherAddressesRequireAClientCertificate(t *testing.T) {
