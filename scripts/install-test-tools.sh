@@ -24,13 +24,15 @@ install_packages() {
 }
 
 # Installing Debian's prometheus package would start a server, so extract only promtool.
+# From Debian 13 on, it has a package of its own.
 install_promtool() {
 	[[ -x .cache/bin/promtool ]] || command -v promtool >/dev/null && return 0
-	echo "Extracting promtool from Debian's prometheus package" >&2
-	local directory
+	local directory package=promtool
 	directory=$(mktemp -d)
 	run_as_root apt-get update -qq
-	(cd "$directory" && apt-get download -qq prometheus && dpkg-deb -x ./*.deb .)
+	[[ $(apt-cache madison promtool) ]] || package=prometheus
+	echo "Extracting promtool from Debian's $package package" >&2
+	(cd "$directory" && apt-get download -qq "$package" && dpkg-deb -x ./*.deb .)
 	install -D "$directory/usr/bin/promtool" .cache/bin/promtool
 	rm -r "$directory"
 }

@@ -91,7 +91,7 @@ func TestQEMUHook(t *testing.T) {
 	h := newHost(t, "qemu-vms")
 	example, err := os.ReadFile("example.args")
 	require.NoError(t, err)
-	h.writeFile("web.args", string(example))
+	h.writeFile("web.args", strings.ReplaceAll(string(example), "\n", " \r\n\t")) // As a Windows editor may leave it.
 	h.runHook("demote")
 	t.Cleanup(func() { h.runHook("demote") })
 
