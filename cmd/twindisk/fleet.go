@@ -15,6 +15,9 @@ import (
 // fleetRequestTimeout bounds each operation of a fleet command.
 const fleetRequestTimeout = 10 * time.Second
 
+// removalSilencePeriod is how long `fleet remove` watches for reports. It allows for one failed publication.
+const removalSilencePeriod = 2*witness.StatusInterval + 2*witness.CallTimeout
+
 func newFleetCommand() *cobra.Command {
 	command := newGroupCommand("fleet", "Inspect and administer all pairs through the witness")
 	configPath := command.PersistentFlags().String("config", config.DefaultFleetPath, "the operator's configuration file")
@@ -32,7 +35,19 @@ func newFleetCommand() *cobra.Command {
 			return run(cmd, operator, arguments)
 		}
 	}
-	command.AddCommand(&cobra.Command{
+	var isForced bool
+	removeCommand := &cobra.Command{
+		Use:   "remove PAIR",
+		Short: "Remove a retired pair from `fleet status`, and refuse its certificates at the witness",
+		Long: fmt.Sprintf("Remove a retired pair from `fleet status`, and refuse its certificates at the witness until `fleet register PAIR`.\n"+
+			"The command first waits %v, and fails if a node of the pair reports meanwhile. It changes no node's disk.", removalSilencePeriod),
+		Args: cobra.ExactArgs(1),
+		RunE: withOperator(func(cmd *cobra.Command, operator *witness.Operator, arguments []string) error {
+			return removePair(cmd, operator, arguments[0], isForced)
+		}),
+	}
+	removeCommand.Flags().BoolVar(&isForced, "force", false, "remove the pair even if its nodes run; they can then no longer fail over")
+	command.AddCommand(removeCommand, &cobra.Command{
 		Use:   "status",
 		Short: "List every pair, worst first",
 		Long:  "List every pair, worst first. The exit code is 0 if all are healthy, 1 if not, and 2 on error.",
@@ -40,7 +55,7 @@ func newFleetCommand() *cobra.Command {
 		RunE:  withOperator(printFleetStatus),
 	}, &cobra.Command{
 		Use:   "register PAIR...",
-		Short: "Create the etcd users of pairs ahead of their first start",
+		Short: "Create the etcd users of pairs ahead of their first start, or after `fleet remove`",
 		Args:  cobra.MinimumNArgs(1),
 		RunE:  withOperator(registerPairs),
 	}, &cobra.Command{
@@ -85,6 +100,26 @@ func registerPairs(cmd *cobra.Command, operator *witness.Operator, pairs []strin
 	}
 	_, err := fmt.Fprintf(cmd.OutOrStdout(), "Pairs registered: %d.\n", len(pairs))
 	return err
+}
+
+func removePair(cmd *cobra.Command, operator *witness.Operator, pair string, isForced bool) error {
+	ctx, cancel := context.WithTimeout(cmd.Context(), removalSilencePeriod+fleetRequestTimeout)
+	defer cancel()
+	if !isForced {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Checking for %v that no node of pair %q reports.\n", removalSilencePeriod, pair)
+		if err := operator.CheckSilence(ctx, pair, removalSilencePeriod); err != nil {
+			return err
+		}
+	}
+	wasKnown, err := operator.RemovePair(ctx, pair)
+	if err != nil {
+		return err
+	}
+	if !wasKnown {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: the witness did not know pair %q. If the name is wrong, another pair keeps its access.\n", pair)
+	}
+	return printResult(cmd, map[string]any{"pair": pair, "was_known": wasKnown},
+		"Pair %s is removed, and the witness refuses its certificates.", pair)
 }
 
 func replaceWitnessMember(cmd *cobra.Command, operator *witness.Operator, arguments []string) error {

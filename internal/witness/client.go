@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"twindisk/internal/admin"
@@ -128,6 +129,9 @@ func (c *Client) newSnapshotRead() clientv3.Op {
 // readSnapshot also returns the record's stored bytes, or nil if there is no record.
 func (c *Client) readSnapshot(ctx context.Context) (membership.Snapshot, []byte, error) {
 	response, err := c.pool.read(ctx, c.newSnapshotRead())
+	if errors.Is(err, rpctypes.ErrPermissionDenied) {
+		err = fmt.Errorf("the pair is removed or not registered (see `twindisk fleet register`), or witness.tls.certificate is not the pair's: %w", err)
+	}
 	if err != nil {
 		return membership.Snapshot{}, nil, err
 	}

@@ -17,6 +17,9 @@ const (
 	registeredKey = "registered"
 )
 
+// removedValue replaces the empty value of registeredKey until the pair is registered again.
+const removedValue = "removed"
+
 // formatVersion is the version of every stored value.
 const formatVersion = 1
 

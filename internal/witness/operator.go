@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"twindisk/internal/config"
 	"twindisk/internal/membership"
+	"twindisk/internal/pki"
 )
 
 // Operator is a connection to the witness with credentials for the whole fleet.
@@ -27,6 +29,8 @@ type PairEntry struct {
 	Summaries [2]*Summary
 	// Err describes the values that could not be decoded.
 	Err error
+
+	isRemoved bool
 }
 
 // DialOperator returns an Operator that connects at its first call.
@@ -41,7 +45,7 @@ func DialOperator(settings config.WitnessClient) (*Operator, error) {
 // Close closes the connections.
 func (o *Operator) Close() error { return o.pool.close() }
 
-// ListPairs returns every pair, from one linearizable read.
+// ListPairs returns every pair that is not removed, from one linearizable read.
 func (o *Operator) ListPairs(ctx context.Context) ([]PairEntry, error) {
 	response, err := o.pool.read(ctx, clientv3.OpGet(fleetPrefix, clientv3.WithPrefix()))
 	if err != nil {
@@ -57,12 +61,15 @@ func (o *Operator) ListPairs(ctx context.Context) ([]PairEntry, error) {
 		entry := &entries[len(entries)-1]
 		entry.Err = errors.Join(entry.Err, entry.decodeKey(key, stored.Value))
 	}
-	return entries, nil
+	return slices.DeleteFunc(entries, func(entry PairEntry) bool { return entry.isRemoved }), nil
 }
 
 func (e *PairEntry) decodeKey(key string, value []byte) (err error) {
-	if key == recordKey {
+	switch key {
+	case recordKey:
 		e.Record, err = decodeValue[membership.Record](key, value)
+	case registeredKey:
+		e.isRemoved = string(value) == removedValue
 	}
 	for node := range e.Summaries {
 		if key == formatStatusKey(membership.Node(node)) {
@@ -72,13 +79,62 @@ func (e *PairEntry) decodeKey(key string, value []byte) (err error) {
 	return err
 }
 
-// RegisterPair creates the user of pair ahead of its first request.
+// RegisterPair creates the user of pair ahead of its first request, or restores its access after RemovePair.
 func (o *Operator) RegisterPair(ctx context.Context, pair string) error {
 	target, err := o.selectMember(ctx)
 	if err != nil {
 		return err
 	}
-	return RegisterPair(ctx, target.kv, clientv3.NewAuthFromAuthClient(pb.NewAuthClient(target.connection), nil), pair)
+	return RegisterPair(ctx, target.kv, target.newAuthClient(), pair)
+}
+
+// RemovePair revokes the access of pair, and hides it from ListPairs. It keeps the record and the
+// checkpoints, which still fence a stale node if RegisterPair undoes the removal. It is safe to
+// repeat, and also accepts a pair that the witness does not know.
+func (o *Operator) RemovePair(ctx context.Context, pair string) (wasKnown bool, err error) {
+	if err := pki.ValidatePairName(pair); err != nil {
+		return false, err
+	}
+	target, err := o.selectMember(ctx)
+	if err != nil {
+		return false, err
+	}
+	if err := revokePair(ctx, target.newAuthClient(), pair); err != nil {
+		return false, fmt.Errorf("revoke the access of pair %q: %w", pair, err)
+	}
+	response, err := target.execute(ctx, clientv3.OpPut(formatPairPrefix(pair)+registeredKey, removedValue, clientv3.WithPrevKV()))
+	if err != nil {
+		return false, fmt.Errorf("mark pair %q as removed (repeat this command to finish the removal): %w", pair, err)
+	}
+	return response.Put().PrevKv != nil, nil
+}
+
+// CheckSilence fails if a node of pair publishes its status within period. It compares
+// revisions, because a summary's time also looks old if the node's clock is wrong.
+func (o *Operator) CheckSilence(ctx context.Context, pair string, period time.Duration) error {
+	if err := pki.ValidatePairName(pair); err != nil {
+		return err
+	}
+	prefix := formatPairPrefix(pair) + statusPrefix
+	before, err := o.pool.read(ctx, clientv3.OpGet(prefix, clientv3.WithPrefix()))
+	if err != nil {
+		return err
+	}
+	select {
+	case <-time.After(period):
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	after, err := o.pool.read(ctx, clientv3.OpGet(prefix, clientv3.WithPrefix()))
+	if err != nil {
+		return err
+	}
+	for _, stored := range after.Get().Kvs {
+		if stored.ModRevision > before.Get().Header.Revision {
+			return fmt.Errorf("node %s of pair %q still reports to the witness: stop it first", strings.TrimPrefix(string(stored.Key), prefix), pair)
+		}
+	}
+	return nil
 }
 
 // ReplaceMember removes the member with the given peer address and adds a new one

@@ -116,6 +116,10 @@ func (p *memberPool) read(ctx context.Context, operation clientv3.Op) (clientv3.
 	return clientv3.OpResponse{}, errors.Join(problems...)
 }
 
+func (m *member) newAuthClient() clientv3.Auth {
+	return clientv3.NewAuthFromAuthClient(pb.NewAuthClient(m.connection), nil)
+}
+
 // execute runs operation, and repeats it after the two errors with which etcd
 // rejects a request without applying it: a change of users while the request was
 // queued, and a change of leader during a read.

@@ -34,6 +34,23 @@ func RegisterPair(ctx context.Context, kv clientv3.KV, auth clientv3.Auth, pair 
 	return nil
 }
 
+// revokePair leaves the user of pair with a role that permits nothing. Deleting them would
+// revoke nothing: a witness member registers any pair whose user lacks its role.
+func revokePair(ctx context.Context, auth clientv3.Auth, pair string) error {
+	name, prefix := pki.FormatPairCommonName(pair), formatPairPrefix(pair)
+	if err := AddUserAndRole(ctx, auth, name); err != nil {
+		return err
+	}
+	if _, err := auth.UserGrantRole(ctx, name, name); err != nil {
+		return err
+	}
+	_, err := auth.RoleRevokePermission(ctx, name, prefix, clientv3.GetPrefixRangeEnd(prefix))
+	if errors.Is(err, rpctypes.ErrPermissionNotGranted) {
+		return nil
+	}
+	return err
+}
+
 // AddUserAndRole creates a user without a password and a role, both called name, unless they exist.
 func AddUserAndRole(ctx context.Context, auth clientv3.Auth, name string) error {
 	if _, err := auth.RoleAdd(ctx, name); err != nil && !errors.Is(err, rpctypes.ErrRoleAlreadyExist) {

@@ -3,10 +3,12 @@ package server_test
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -197,6 +200,70 @@ func TestPublicationsReachNodeAndOperator(t *testing.T) {
 	require.Nil(t, entries[0].Summaries[membership.NodeA])
 	require.EqualValues(t, 4, entries[0].Summaries[membership.NodeB].Term)
 	require.Equal(t, witness.PairEntry{Pair: "pair10"}, entries[1])
+}
+
+func TestRemovedPairIsRefusedUntilRegistered(t *testing.T) {
+	w := startWitness(t, 1)
+	removed, kept, operator := w.dial(w.createPair("pair1"), "pair1"), w.dial(w.createPair("pair10"), "pair10"), w.dialOperator()
+	unregistered := w.dial(w.createPair("pair2"), "pair2")
+	w.swap(removed, membership.Record{}, firstRecord)
+	w.swap(kept, membership.Record{}, firstRecord)
+	requireRemoval := func(pair string, expectedKnown bool) {
+		wasKnown, err := operator.RemovePair(t.Context(), pair)
+		require.NoError(t, err)
+		require.Equal(t, expectedKnown, wasKnown)
+	}
+	requireRemoval("pair1", true)
+	requireRemoval("pair1", true)
+	requireRemoval("pair2", false)
+	_, err := operator.RemovePair(t.Context(), "pair10/state")
+	require.ErrorContains(t, err, "pair name")
+
+	// A restart empties the member's cache of registered pairs.
+	w.stops[0]()
+	w.startMember(0)
+	for _, client := range []*witness.Client{removed, unregistered} {
+		require.Eventually(t, func() bool {
+			_, err := client.Read()
+			return errors.Is(err, rpctypes.ErrPermissionDenied) && strings.Contains(err.Error(), "fleet register")
+		}, testTimeout, 50*time.Millisecond)
+		require.Error(t, client.PublishStatus(admin.Status{}))
+	}
+	w.retryUntilSuccess(func() error {
+		entries, err := operator.ListPairs(t.Context())
+		if err == nil {
+			require.Equal(t, []witness.PairEntry{{Pair: "pair10", Record: firstRecord}}, entries)
+		}
+		return err
+	})
+
+	require.NoError(t, operator.RegisterPair(t.Context(), "pair1"))
+	require.Equal(t, firstRecord, w.swap(removed, membership.Record{}, membership.Record{Term: 2}).Record)
+	entries, err := operator.ListPairs(t.Context())
+	require.NoError(t, err)
+	require.Len(t, entries, 2)
+}
+
+func TestSilenceCheckDetectsOnlyNewReports(t *testing.T) {
+	w := startWitness(t, 1)
+	client, operator := w.dial(w.createPair("pair10"), "pair10"), w.dialOperator()
+	w.retryUntilSuccess(func() error { return client.PublishStatus(admin.Status{Node: membership.NodeA}) })
+	require.NoError(t, operator.CheckSilence(t.Context(), "pair10", 0))
+
+	var publisher sync.WaitGroup
+	t.Cleanup(publisher.Wait)
+	publisher.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			_ = client.PublishStatus(admin.Status{Node: membership.NodeB}) // The next iteration repeats a failed call.
+		}
+	})
+	var err error
+	require.Eventually(t, func() bool {
+		err = operator.CheckSilence(t.Context(), "pair10", 200*time.Millisecond)
+		return err != nil
+	}, testTimeout, time.Millisecond)
+	require.ErrorContains(t, err, `node b of pair "pair10" still reports`)
+	require.NoError(t, operator.CheckSilence(t.Context(), "pair1", 200*time.Millisecond))
 }
 
 func TestPairIsConfinedFromFirstRequest(t *testing.T) {
