@@ -13,18 +13,11 @@ func (v *Volume) Size() int64 { return v.guestSize.Load() }
 // Admit implements block.Device.
 func (v *Volume) Admit(request *block.Request) bool {
 	op := v.prepareOperation(request)
-	if !v.getAccount(request).Acquire(&op.claim) {
+	if !op.account.Acquire(&op.claim) {
 		return false
 	}
 	attachBuffer(op)
 	return true
-}
-
-func (v *Volume) getAccount(request *block.Request) *bufferpool.Account {
-	if isRead(request) {
-		return v.readAccount
-	}
-	return v.account
 }
 
 func isRead(request *block.Request) bool {
@@ -35,6 +28,9 @@ func isRead(request *block.Request) bool {
 func (v *Volume) prepareOperation(request *block.Request) *operation {
 	op := v.newOperation()
 	op.request, request.DeviceState = request, op
+	if isRead(request) {
+		op.account = v.readAccount
+	}
 	op.claim.Size = 0
 	if request.Op == block.OpFlush {
 		op.header.Type = wire.Flush
@@ -89,11 +85,7 @@ func (v *Volume) Submit(request *block.Request) {
 
 // Release implements block.Device.
 func (v *Volume) Release(request *block.Request) {
-	op := request.DeviceState.(*operation)
-	if account := v.getAccount(request); account != v.account {
-		account.Release(&op.claim)
-	}
-	v.freeOperation(op)
+	v.freeOperation(request.DeviceState.(*operation))
 	request.DeviceState, request.Data = nil, nil
 }
 

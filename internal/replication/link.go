@@ -217,7 +217,7 @@ func (l *link) handleHeader() error {
 	if header.Type == wire.Examine || header.Type == wire.Fetch {
 		l.op.claim.Size = int(header.Blocks.Count) * block.Size
 	}
-	if l.awaitsBuffer = !v.account.Acquire(&l.op.claim); !l.awaitsBuffer {
+	if l.awaitsBuffer = !l.op.account.Acquire(&l.op.claim); !l.awaitsBuffer {
 		l.expectRequestPayload()
 	}
 	return nil

@@ -23,6 +23,8 @@ type operation struct {
 // operationState is the part of an operation that is reset for each use.
 type operationState struct {
 	header wire.Header
+	// account grants the claim.
+	account *bufferpool.Account
 	// data holds the whole blocks of a read or write, or the payload of a request.
 	data []byte
 	// request is set for a guest's operation, and onFinish for a scan's.
@@ -74,7 +76,7 @@ func (v *Volume) newOperation() *operation {
 		v.freeOperations = v.freeOperations[:count-1]
 		return op
 	}
-	op := &operation{}
+	op := &operation{operationState: operationState{account: v.account}}
 	op.claim.OnGrant = func() { v.handleGrant(op) }
 	op.disk.OnDone = func() { v.handleDiskDone(op) }
 	op.lookup.OnDone = func() { v.handleReadPart(op) }
@@ -82,8 +84,8 @@ func (v *Volume) newOperation() *operation {
 }
 
 func (v *Volume) freeOperation(op *operation) {
-	v.account.Release(&op.claim)
-	op.operationState = operationState{}
+	op.account.Release(&op.claim)
+	op.operationState = operationState{account: v.account}
 	v.freeOperations = append(v.freeOperations, op)
 }
 
