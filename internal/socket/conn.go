@@ -168,7 +168,7 @@ func (c *Conn) send(data []byte) {
 	for !full && c.output.length+len(data) > 0 {
 		vectorCount, offered := 0, 0
 		for ; vectorCount < min(len(c.output.segments), maxVectorCount-1); vectorCount++ {
-			offered += c.setVector(vectorCount, c.output.segments[vectorCount].getBytes())
+			offered += c.setVector(vectorCount, c.output.segments[vectorCount].GetBytes())
 		}
 		if offered == c.output.length && len(data) > 0 {
 			offered += c.setVector(vectorCount, data)

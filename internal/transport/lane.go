@@ -6,6 +6,7 @@ import (
 
 	"twindisk/internal/eventloop"
 	"twindisk/internal/fifo"
+	"twindisk/internal/socket"
 )
 
 const (
@@ -15,13 +16,7 @@ const (
 	maxQueuedSegments = 3
 )
 
-// segment holds the received bytes data[start:end].
-type segment struct {
-	start, end int
-	data       [segmentSize]byte
-}
-
-var segmentPool = sync.Pool{New: func() any { return new(segment) }}
+var segmentPool = socket.SegmentPool{Size: segmentSize}
 
 // lane is one end of an additional, unidirectional connection of a stream. Its cipher and
 // its system calls run on a loop of its own. Any goroutine may call attach, and only the
@@ -38,7 +33,7 @@ type lane struct {
 	borrowMutex sync.Mutex
 	mutex       sync.Mutex
 	payloads    fifo.Queue[[]byte]
-	segments    fifo.Queue[*segment]
+	segments    fifo.Queue[*socket.Segment]
 	err         error
 
 	isAttached, isScheduled bool
@@ -86,8 +81,8 @@ func (l *lane) read(buffer []byte) (int, error) {
 	head := l.segments.Peek()
 	l.mutex.Unlock()
 
-	count := copy(buffer, head.data[head.start:head.end])
-	if head.start += count; head.start == head.end {
+	count := copy(buffer, head.GetBytes())
+	if head.Consume(count); head.IsEmpty() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		if l.segments.Len() == maxQueuedSegments {
@@ -148,26 +143,25 @@ func (l *lane) receiveSegment() {
 	if !canReceive {
 		return
 	}
-	next, _ := segmentPool.Get().(*segment)
-	next.start, next.end = 0, 0
+	next := segmentPool.Get()
 	var err error
-	for count := 1; count > 0 && next.end < segmentSize; next.end += count {
-		count, err = l.stream.Read(next.data[next.end:])
+	for count := 1; count > 0 && !next.IsFull(); next.Commit(count) {
+		count, err = l.stream.Read(next.GetSpace())
 	}
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if err != nil || next.end > 0 && l.segments.Len() == 0 {
+	if err != nil || !next.IsEmpty() && l.segments.Len() == 0 {
 		l.notifyOwner()
 	}
 	if l.err == nil {
 		l.err = err
 	}
-	if next.end == 0 {
+	if next.IsEmpty() {
 		segmentPool.Put(next)
 		return
 	}
-	if l.segments.Push(next); next.end == segmentSize {
+	if l.segments.Push(next); next.IsFull() {
 		l.scheduleLocked()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"twindisk/internal/eventloop"
@@ -33,7 +34,8 @@ type stripedStream struct {
 	network *TCPNetwork
 	id      uint64
 
-	outgoing, incoming [LaneCount]*lane
+	// outgoing and incoming each hold LaneCount lanes, or none if the stream cannot have any.
+	outgoing, incoming []*lane
 	selectionCount     int
 	// hasInput proves that the peer has opened its end, and so accepts lanes.
 	hasInput, hasDialed, isClosed bool
@@ -49,6 +51,9 @@ func (c *tcpConnection) Open(executor eventloop.Executor, onReady func()) Stream
 		panic(fmt.Sprintf("transport: executor has type %T, expected *eventloop.Loop", executor))
 	}
 	s := &stripedStream{byteStream: c.openByteStream(loop, onReady), network: c.network, id: c.streamID}
+	if s.id == 0 {
+		return s
+	}
 	handleNotification := func() {
 		s.isNotified.Store(false)
 		if !s.isClosed {
@@ -61,12 +66,13 @@ func (c *tcpConnection) Open(executor eventloop.Executor, onReady func()) Stream
 			loop.Post(handleNotification)
 		}
 	}
-	for index := range LaneCount {
-		s.outgoing[index], s.incoming[index] = newLane(loop, notify), newLane(loop, notify)
+	for range LaneCount {
+		s.incoming = append(s.incoming, newLane(loop, notify))
+		if c.network.options.DialsLanes {
+			s.outgoing = append(s.outgoing, newLane(loop, notify))
+		}
 	}
-	if s.id != 0 {
-		c.network.streams.Store(s.id, s)
-	}
+	c.network.streams.Store(s.id, s)
 	return s
 }
 
@@ -90,7 +96,10 @@ func (s *stripedStream) Read(buffer []byte) (int, error) {
 
 // SelectLane implements Stream.
 func (s *stripedStream) SelectLane() int {
-	if !s.hasDialed && s.hasInput && s.id != 0 && s.network.options.DialsLanes {
+	if len(s.outgoing) == 0 {
+		return 0
+	}
+	if !s.hasDialed && s.hasInput {
 		s.hasDialed = true
 		for index, l := range s.outgoing {
 			go s.network.dialLane(s.id, index+1, l)
@@ -109,8 +118,8 @@ func (s *stripedStream) WriteLane(lane int, data []byte) { s.outgoing[lane-1].wr
 
 // ReadLane implements Stream.
 func (s *stripedStream) ReadLane(lane int, buffer []byte) (int, error) {
-	if lane < 1 || lane > LaneCount {
-		return 0, fmt.Errorf("lane %d is outside 1 to %d", lane, LaneCount)
+	if lane < 1 || lane > len(s.incoming) {
+		return 0, fmt.Errorf("lane %d is outside 1 to %d", lane, len(s.incoming))
 	}
 	return s.incoming[lane-1].read(buffer)
 }
@@ -119,9 +128,8 @@ func (s *stripedStream) ReadLane(lane int, buffer []byte) (int, error) {
 func (s *stripedStream) Close() {
 	s.isClosed = true
 	s.network.streams.Delete(s.id)
-	for index := range LaneCount {
-		s.outgoing[index].close()
-		s.incoming[index].close()
+	for _, l := range slices.Concat(s.outgoing, s.incoming) {
+		l.close()
 	}
 	s.byteStream.Close()
 }
