@@ -67,7 +67,7 @@ func TestCommands(t *testing.T) {
 		{line: "status --check", status: degraded, output: `degraded`, exitCode: 1},
 		{line: "status", output: `Version: +0.1.0 is running, and .* is installed`},
 		{line: "status --json", status: admin.Status{Version: "9.9"}, output: `"version": "9.9"`},
-		{line: "status --json", output: `(?s)"problems": \[\].*"volumes": \[\]`},
+		{line: "status --json", output: `(?s)"problems": \[\].*"warnings": \[\].*"volumes": \[\]`},
 		{line: "volume create new --size 1G", output: `new is ready: 1.0 GiB, thick`, calls: `CreateVolume new 1073741824 thick ["" ""]`},
 		{line: "volume create new --size 4K --sparse --json", output: `"state": "ready"`, calls: `CreateVolume new 4096 sparse ["" ""]`},
 		{line: "volume create new", output: `"size" not set`, exitCode: 2},

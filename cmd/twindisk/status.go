@@ -51,7 +51,7 @@ func (n localNode) readStatus(ctx context.Context) (admin.Status, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, statusTimeout, errors.New("the node produced no status within "+statusTimeout.String()))
 	defer cancel()
 	status, err := n.GetStatus(ctx)
-	status.Problems, status.Volumes = replaceNil(status.Problems), replaceNil(status.Volumes)
+	status.Problems, status.Warnings, status.Volumes = replaceNil(status.Problems), replaceNil(status.Warnings), replaceNil(status.Volumes)
 	status.Version = cmp.Or(status.Version, firstRelease)
 	return status, err
 }
@@ -98,6 +98,9 @@ func printStatus(cmd *cobra.Command, status admin.Status) error {
 	fmt.Fprintf(table, "Can fail over:\t%s\n", formatFlag(status.CanFailOver))
 	for _, problem := range status.Problems {
 		fmt.Fprintf(table, "Problem:\t%s\n", problem)
+	}
+	for _, warning := range status.Warnings {
+		fmt.Fprintf(table, "Warning:\t%s\n", warning)
 	}
 	fmt.Fprintf(table, "Serving guests:\t%s\n", formatFlag(status.Serving))
 	fmt.Fprintf(table, "Peer connected:\t%s\n", formatFlag(status.PeerConnected))

@@ -46,6 +46,8 @@ type Status struct {
 	CanFailOver bool `json:"can_fail_over"`
 	// Problems names each reason why not, with the way out.
 	Problems []string `json:"problems"`
+	// Warnings names likely mistakes that do not prevent a failover.
+	Warnings []string `json:"warnings"`
 	// DirtyBytes is the amount of data that awaits resync.
 	DirtyBytes int64        `json:"dirty_bytes"`
 	Resync     ResyncStatus `json:"resync"`

@@ -25,6 +25,8 @@ type connector struct {
 	// connectProblem says why the latest attempt failed.
 	connectProblem string
 	reconnectCount int64
+	// settingWarnings names the settings in which the peer differed when it last connected.
+	settingWarnings []string
 }
 
 func (p *Pair) dialIfDue(now time.Duration) {

@@ -47,7 +47,7 @@ type session struct {
 func (p *Pair) openSession(id uint64, connection transport.Connection) {
 	s := &session{id: id, hello: p.machine.GetHello(), receivedAt: p.Now(), replies: map[uint64]*wire.Reply{}}
 	s.channel.Stream = connection.Open(p.Executor, func() { p.receive(s) })
-	s.channel.Send(&wire.Message{Hello: &s.hello})
+	s.channel.Send(&wire.Message{Hello: &s.hello, Settings: p.listSharedSettings()})
 	p.session = s
 }
 
@@ -168,7 +168,7 @@ func (p *Pair) receive(s *session) {
 
 func (p *Pair) handleMessage(s *session, message *wire.Message) error {
 	if !s.isAccepted {
-		return p.handleHello(s, message.Hello)
+		return p.handleHello(s, message.Hello, message.Settings)
 	}
 	if message.Record != nil {
 		p.machine.Adopt(*message.Record, p.Now())
@@ -204,7 +204,7 @@ func (p *Pair) handleMessage(s *session, message *wire.Message) error {
 	return nil
 }
 
-func (p *Pair) handleHello(s *session, hello *membership.Hello) (err error) {
+func (p *Pair) handleHello(s *session, hello *membership.Hello, peerSettings map[string]string) (err error) {
 	if hello == nil || hello.Node != p.options.Self.Peer() {
 		return errors.New("the peer did not identify itself as the other node of the pair")
 	}
@@ -214,6 +214,7 @@ func (p *Pair) handleHello(s *session, hello *membership.Hello) (err error) {
 	s.isAccepted, s.echoedAt, s.announcedTerm, p.connectProblem = true, p.Now(), s.hello.State.Record.Term, ""
 	p.peerCheckpointFloor = hello.State.Checkpoint
 	p.logger.Info("connected to the peer", "resync", s.plan.Resync, "source", s.plan.Source)
+	p.compareSettings(peerSettings)
 	if p.machine.IsPrimary() && !s.plan.AwaitsNewTerm {
 		p.Go(func(t *task.Task) { p.runPrimarySession(t, s) })
 	}

@@ -2,6 +2,7 @@ package pair
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,7 +50,7 @@ func (p *Pair) GetStatus() admin.Status {
 				"%s was removed or replaced, and a restart loses its content: move it back, or restart this node once its peer is in sync", p.getPaths(v.entry).Image))
 		}
 	}
-	status.CanFailOver = len(status.Problems) == 0
+	status.CanFailOver, status.Warnings = len(status.Problems) == 0, slices.Clone(p.settingWarnings)
 	status.Divergences, status.UnrepairedDivergences = p.log.Count()
 	for _, pool := range p.options.ListPools() {
 		usedBytes, sizeBytes := pool.GetUsage()

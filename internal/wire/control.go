@@ -27,6 +27,8 @@ type Message struct {
 	DiskStall time.Duration `json:"disk_stall,omitzero"`
 	// LacksWitness means that the sender's latest call to the witness failed. Release 0.1.0 never sets it.
 	LacksWitness bool `json:"lacks_witness,omitzero"`
+	// Settings accompanies Hello, with the configuration values that should be equal on both nodes. Releases before 0.2.1 send none.
+	Settings map[string]string `json:"settings,omitzero"`
 
 	Hello      *membership.Hello   `json:"hello,omitzero"`
 	Record     *membership.Record  `json:"record,omitzero"`
