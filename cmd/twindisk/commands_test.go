@@ -49,6 +49,7 @@ func newVolume(name string, size int64) admin.Volume {
 func TestCommands(t *testing.T) {
 	healthy := admin.Status{CanFailOver: true, Volumes: []admin.Volume{newVolume("vm", 4096)}}
 	degraded := admin.Status{State: admin.Degraded, Problems: []string{"node b is down"}}
+	resyncing := admin.Status{Resync: admin.ResyncStatus{Running: true, CopiedBytes: 1 << 20, DoneBytes: 2 << 30, TotalBytes: 100 << 30}}
 	importing := admin.Status{Volumes: []admin.Volume{newVolume("vm", 4096), newVolume("vm.importing", 4096)}}
 	repaired := []divergence.Report{{Volume: "vm", Offset: 8192, Length: 8192, FirstBlock: 2, BlockCount: 2, DamagedNode: new(membership.NodeB), Repaired: true}}
 	undecided := []divergence.Report{{Volume: "vm", Cause: divergence.Undecided}}
@@ -66,6 +67,7 @@ func TestCommands(t *testing.T) {
 		{line: "status", status: degraded, output: `Can fail over: +no\nProblem: +node b is down`},
 		{line: "status --check", status: degraded, output: `degraded`, exitCode: 1},
 		{line: "status", output: `Version: +0.1.0 is running, and .* is installed`},
+		{line: "status", status: resyncing, output: `Resync: +1.0 MiB copied; 2.0 GiB of 100 GiB scanned, including holes`},
 		{line: "status --json", status: admin.Status{Version: "9.9"}, output: `"version": "9.9"`},
 		{line: "status --json", output: `(?s)"problems": \[\].*"warnings": \[\].*"volumes": \[\]`},
 		{line: "volume create new --size 1G", output: `new is ready: 1.0 GiB, thick`, calls: `CreateVolume new 1073741824 thick ["" ""]`},

@@ -109,7 +109,8 @@ func printStatus(cmd *cobra.Command, status admin.Status) error {
 		fmt.Fprintf(table, "Awaiting resync:\t%s\n", formatBytes(status.DirtyBytes))
 	}
 	if resync := status.Resync; resync.Running {
-		fmt.Fprintf(table, "Resync:\t%s of %s, %s left\n", formatBytes(resync.DoneBytes), formatBytes(resync.TotalBytes), formatSeconds(resync.ETASeconds))
+		fmt.Fprintf(table, "Resync:\t%s copied; %s of %s scanned, including holes; %s left at this rate\n",
+			formatBytes(resync.CopiedBytes), formatBytes(resync.DoneBytes), formatBytes(resync.TotalBytes), formatSeconds(resync.ETASeconds))
 	}
 	var totalSize int64
 	var attachedCount int
