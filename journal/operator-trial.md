@@ -5,7 +5,8 @@
 The tests drive pairs that `cluster up` creates, as root, from a checkout. None of them shows that the package, the service
 user and the text of `docs/runbooks.md` work together. A model that had written none of the code wrote the runbooks and then followed them.
 
-There were two trials: one of release 0.1.0 on one machine, and [one on separate machines](#second-trial-separate-machines) before 0.2.0.
+There were three trials: one of release 0.1.0 on one machine, [one on separate machines](#second-trial-separate-machines) before 0.2.0,
+and [one against other programs](#third-trial-other-programs) before 0.2.1.
 
 ## Set-up
 
@@ -100,3 +101,51 @@ Not tried: a host that boots systemd and is rebooted, KVM, AppArmor, and a guest
 - The two nodes' timeouts and `degraded_writes` may differ without a warning. They must, briefly, during a rolling change.
 - A resync's progress counts holes, so it began with 933 GiB to go for under 7 GiB of data.
 - With a broken configuration, systemd restarts the node without end. In return it comes up by itself once the file is fixed.
+
+## Third trial: other programs
+
+Some documented paths had never met the real program. All ran on one busy machine, over loopback. Each figure is one run.
+
+| Path | Programs | Result |
+|---|---|---|
+| An existing etcd cluster: three members, their own CA, authorization on | etcd 3.4.16 (conda-forge), 3.4.23 and 3.5.30 (Debian) | `fleet register`, `fleet status`, a switchover and `fleet remove` worked. With one member killed, the survivor served 3.0 to 3.2 s after the primary's death. A pair could not write outside its prefix |
+| Alerts, on four live pairs | Prometheus 2.42 and 3.5 | A damaged block, a lost block, a failed hook, a dead primary and a dead pair fired exactly the expected alerts, 7 of the 13. The other six have only `promtool test rules`. The documented TLS scrape worked as written |
+| The dashboard | The same | All 14 queries returned data. Neither Debian nor conda-forge supplied Grafana, so the layout is untested |
+| `test/qemuvm` and `test/e2e`, with `reconnect-ms` substituted | QEMU 11.1.3 with Linux 6.1 and 6.12; libvirt 11.3 | Passed, with daemon restarts, stale VMs, import and NBD. libvirt 9.0 could not start that QEMU |
+| The packages that run other programs, on Debian 13 | QEMU 10.0.13, Linux 6.12, libvirt 11.3 | **No guest booted:** see below |
+| `make demo` and `make test` in a fresh clone, on Debian 12 | | Passed, in 38 s and 174 s |
+| 70 variants of the three TOML files (encodings, line ends, typing errors) | | 45 loaded correctly, and 25 were refused with the cause or the line. None was misread |
+
+### Faults found
+
+| Step | What happened | Now |
+|---|---|---|
+| Setting up for an existing etcd | Only `init witness` created the CA, and it takes one or three members with two ports each. Every file then needed edits by hand | `init etcd` |
+| A pair that is not registered there | `the witness is unreachable`, and `permission denied` | `status` names `fleet register` |
+| A pair with both nodes down | The panel "Pairs that cannot fail over" left it out, since it has no series | It counts for a day, as in the alerts |
+| A trailing space in a VM's `.args` file | Passed on as part of the argument | Ignored |
+| The `qemu-vms` hook on QEMU 11.1 | A warning that `-mon` is deprecated | `-monitor chardev:`, which 7.2 also accepts |
+| `make test` on Debian 13 | `promtool` has moved to a package of its own | Either package is used |
+
+`example.args` and `test/qemuvm` still say `reconnect=1`, which QEMU 11.1 refuses by name. No spelling works in both 7.2 and 11.1.
+
+**QEMU 10.0.13 announces a smaller queue than it offers.** It requests an in-flight region for `queue-size`, 128 entries, but its monitor
+shows a default of 1,024. SeaBIOS then takes 256 and Linux 1,024, the log does not fit, and the daemon closes the connection at each retry.
+13 tests failed. 7.2 and 11.1.3 offer what they announce, so trying only the newest version would have missed it. With `queue-size=1024` the firmware starts the device.
+
+### Removing a pair
+
+A retired pair kept `fleet status` at exit code 1, and its certificates stayed valid for five years.
+
+| Option | Result |
+|---|---|
+| Delete the user and the role | Not built. A member registers any valid certificate whose user is missing, so a leftover or stolen node would return |
+| A list of removed pairs that registration consults | Not built. Members of 0.2.0 would ignore it |
+| Keep the user and the role, and revoke the permission | Chosen. Registration already skips a user that has its role, and a stock etcd behaves the same |
+| Also delete the pair's keys | Built first, and dropped before it was committed. Its test passed, since a missing record lets no excluded node serve. But by `mayWriteRecord`, a forcibly promoted node rewrites a missing record, so after two forced promotions and an undone removal, the stale one could serve |
+| Keep the keys, and mark the pair as removed | Chosen. Undoing a removal restores the exact state. The name cannot be used again, which the old certificates forbid anyway |
+
+The check for running nodes compares etcd revisions over 12 s. The `silent` health would not do: it also covers a live node with a wrong clock.
+
+For a stolen node, renaming the pair in place failed, because the metadata names its pair. Moving the survivor's images into a new pair worked, by
+import and by adoption. The witness and the survivor then both refused the old certificate. That costs downtime, which revoking single certificates would avoid; it is not built.
