@@ -82,12 +82,12 @@ saturation and fuzzing.
 
 ## Second reading of the checker's changes for 0.2.0
 
-A model that wrote none of them read these changes, and ran nothing. The first three leave holes that are still open.
+A model that wrote none of them read these changes, and ran nothing. The first four left holes, which were closed for 0.2.1.
 
-| Change | Verdict |
-|---|---|
-| An image is judged only by the writes acknowledged until its node stopped (2454137) | The old check was wrong, and the new one is slightly less strict. `crashNodes` calls `Retain` before the stop. A write acknowledged in between, and missing from the image, passes if its sector already had an excused rollback. |
-| `checkReports` excuses reports on a restored image | Too broad. It accepts any `checksum-mismatch` on that image, also for blocks unchanged since the backup, and `old-disk` on both nodes and all volumes. The content checks are unchanged. |
-| `kill-and-old-image-*` | Verify runs before the images are checked, so it can repair a write that resync omitted. Nothing makes the restored node serve reads first; a switchover would. |
-| `old-image-*` | Strict, but it checks nothing with a single volume. |
-| The refactorings and the simulator's new scenarios | Nothing is weakened. |
+| Change | Verdict | Correction, and the evidence that it can fail |
+|---|---|---|
+| An image is judged only by the writes acknowledged until its node stopped (2454137) | The old check was wrong, and the new one is slightly less strict. `crashNodes` calls `Retain` before the stop. A write acknowledged in between, and missing from the image, passes if its sector already had an excused rollback. | The witness proxy calls `Retain` just before it passes the next reply to the peer, which can exclude no node without one. Freezing the node or holding back the swap would have changed the fault. The planted fault `drop-writes-while-stopping` passed 45 faults of 45 with `Retain` before the stop, and now fails the first. |
+| `checkReports` excuses reports on a restored image | Too broad. It accepts any `checksum-mismatch` on that image, also for blocks unchanged since the backup, and `old-disk` on both nodes and all volumes. The content checks are unchanged. | The image is read before and after the restore. A report may cover only blocks that differ, and earlier reports of the same cause and node, and must predate in-sync. An emptied disk permits none. `TestReportsOfARestoreMustCoverOnlyOutdatedBlocks`, and the planted faults `equal-blocks-reported-as-old` and `old-disk-blames-no-node`. |
+| `kill-and-old-image-*` | Verify runs before the images are checked, so it can repair a write that resync omitted. Nothing makes the restored node serve reads first; a switchover would. | Every restore now checks the images at in-sync, switches over and reads the working set. Commit df235e5 failed that 2 times in 160 faults, and 2 times in 23 with power loss. One of those showed only as a report 7 ms after in-sync, because the stale blocks were repaired before the images were read. |
+| `old-image-*` | Strict, but it checks nothing with a single volume. | A single volume is a named image. `TestEveryVolumeCountHasANamedImageToRestore` |
+| The refactorings and the simulator's new scenarios | Nothing is weakened. | None needed |

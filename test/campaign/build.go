@@ -9,7 +9,7 @@ import (
 	"twindisk/test/mutant"
 )
 
-// PowerLossEdits put the write cache of package powerloss below a node's files. See Options.PowerLoss.
+// PowerLossEdits put the write cache and the disk faults of package powerloss below a node's files. See Options.PowerLoss.
 var PowerLossEdits = []mutant.Edit{
 	{File: "internal/store/disk.go", Old: "func (d *Disk) Open(", New: `func (d *Disk) Open(path string, create bool, executor eventloop.Executor) (File, error) {
 	opened, err := d.openUnwrapped(path, create, executor)
@@ -22,6 +22,16 @@ var PowerLossEdits = []mutant.Edit{
 var WrapFile func(File, string, eventloop.Executor) File
 
 func (d *Disk) openUnwrapped(`},
+	{File: "internal/store/disk.go", Old: "func (d *Disk) WriteFile(", New: `func (d *Disk) WriteFile(path string, content []byte) error {
+	if err := GetReplaceError(path); err != nil {
+		return err
+	}
+	return d.writeUnwrapped(path, content)
+}
+
+var GetReplaceError func(string) error
+
+func (d *Disk) writeUnwrapped(`},
 	{File: "cmd/twindisk/main.go", Old: "\npackage main\n", New: `
 package main
 
@@ -30,7 +40,7 @@ import (
 	"twindisk/test/campaign/powerloss"
 )
 `},
-	{File: "cmd/twindisk/main.go", Old: "func main() {", New: "func main() {\n\twrappedstore.WrapFile = powerloss.WrapFile"},
+	{File: "cmd/twindisk/main.go", Old: "func main() {", New: "func main() {\n\twrappedstore.WrapFile, wrappedstore.GetReplaceError = powerloss.WrapFile, powerloss.GetReplaceError"},
 }
 
 // BuildForPowerLoss builds twindisk with PowerLossEdits. The working directory must be the module's root.

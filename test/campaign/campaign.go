@@ -26,7 +26,8 @@ type Options struct {
 	LoadOptions
 	// Executable is the twindisk program under test.
 	Executable string
-	// PowerLoss makes most kills of a node lose unsynced data. Executable must be built with PowerLossEdits.
+	// PowerLoss makes most kills of a node lose unsynced data, and permits the disk faults.
+	// Executable must be built with PowerLossEdits.
 	PowerLoss bool
 	// Directory receives a subdirectory for each pair, which remains only after a violation.
 	Directory             string
@@ -73,12 +74,16 @@ type campaign struct {
 
 // Run runs the campaign until its faults are done or ctx ends. A failed pair is replaced by a new one.
 func Run(ctx context.Context, options Options) (Result, error) {
+	applicableKinds := ListFaultKinds(options.PowerLoss)
 	if len(options.Kinds) == 0 {
-		options.Kinds = ListFaultKinds()
+		options.Kinds = applicableKinds
 	}
 	for _, kind := range options.Kinds {
 		if faults[kind] == nil {
-			return Result{}, fmt.Errorf("unknown fault kind %q: expected one of %q", kind, ListFaultKinds())
+			return Result{}, fmt.Errorf("unknown fault kind %q: expected one of %q", kind, applicableKinds)
+		}
+		if !slices.Contains(applicableKinds, kind) {
+			return Result{}, fmt.Errorf("the fault kind %q needs --power-loss and the program from the build command", kind)
 		}
 	}
 	if options.PairCount < 1 || options.FaultCount < 1 || options.MaxFailures < 1 {

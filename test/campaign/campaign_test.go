@@ -36,7 +36,7 @@ func createDirectory(t *testing.T) string {
 func TestEveryFaultKeepsThePromises(t *testing.T) {
 	result, err := Run(t.Context(), Options{
 		LoadOptions: testLoad, Executable: mutant.Build(t, "./cmd/twindisk", PowerLossEdits...), PowerLoss: true,
-		Directory: createDirectory(t), PairCount: 6, FaultCount: len(faults), MaxFailures: 1,
+		Directory: createDirectory(t), PairCount: 8, FaultCount: len(faults), MaxFailures: 1,
 	})
 	require.NoError(t, err)
 	result.Print(t.Output())
@@ -121,4 +121,9 @@ func TestEveryVolumeCountHasANamedImageToRestore(t *testing.T) {
 		p := &pair{options: Options{LoadOptions: LoadOptions{VolumeCount: volumeCount}}}
 		require.Len(t, p.listNamedImages(&node{config: &config.Node{}}), expectedCount)
 	}
+}
+
+func TestDiskFaultIsRefusedWithoutItsBuild(t *testing.T) {
+	_, err := Run(t.Context(), Options{Kinds: []string{"full-disk-primary"}})
+	require.ErrorContains(t, err, "needs --power-loss")
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -14,6 +16,9 @@ import (
 	"twindisk/internal/witness"
 	"twindisk/test/history"
 )
+
+// acknowledgementDelay is the time that the guests get to receive the replies of a stopped node.
+const acknowledgementDelay = 5 * time.Millisecond
 
 // getSyncedStatus returns the primary's status if both nodes agree that they are in sync
 // and can fail over.
@@ -97,9 +102,7 @@ func (p *pair) waitForWitnessRecord() {
 func (p *pair) retainInSync() uint64 {
 	for {
 		term := p.waitUntilInSync()
-		for _, volume := range p.load.volumes {
-			volume.checker.Retain()
-		}
+		p.load.retainVersions()
 		if p.ctx.Err() != nil || p.isInSyncSince(term) {
 			return term
 		}
@@ -108,12 +111,37 @@ func (p *pair) retainInSync() uint64 {
 
 // crashNodes stops nodes of a pair that is in sync, and checks the images that they leave.
 func (p *pair) crashNodes(signal syscall.Signal, nodes ...*node) {
-	p.retainInSync()
-	p.stopNodes(signal, nodes...)
-	p.checkStoppedImages(nodes...)
+	p.checkImagesAfterStop(func() { p.stopNodes(signal, nodes...) }, nodes...)
 }
 
-func (p *pair) checkStoppedImages(nodes ...*node) {
+// retainBeforeExclusion waits until the pair is in sync, and calls Retain on every checker just before
+// the witness next answers a peer of nodes. Until then no peer can have excluded its node, so nodes must
+// hold every acknowledged write. The returned function calls Retain, unless that has happened.
+func (p *pair) retainBeforeExclusion(nodes []*node) func() {
+	for {
+		term := p.waitUntilInSync()
+		var isRetained atomic.Bool
+		retain := sync.OnceFunc(func() {
+			p.load.retainVersions()
+			isRetained.Store(true)
+		})
+		for _, server := range nodes {
+			server.peer.witnessProxy.setReplyHook(retain)
+		}
+		if p.ctx.Err() != nil || p.isInSyncSince(term) && !isRetained.Load() {
+			return retain
+		}
+	}
+}
+
+// checkImagesAfterStop calls stop, which must stop nodes, once the pair is in sync. It holds
+// their images against the writes acknowledged before, during and after that call.
+func (p *pair) checkImagesAfterStop(stop func(), nodes ...*node) {
+	retain := p.retainBeforeExclusion(nodes)
+	stop()
+	// Acknowledgements that were sent before the stop may still be on their way to the guests.
+	time.Sleep(acknowledgementDelay)
+	retain()
 	p.runStep("check the images of the stopped nodes", func(context.Context) error {
 		return p.load.runOnVolumes(func(volume volumeLoad) error {
 			defer volume.checker.Release()
@@ -175,7 +203,8 @@ func (p *pair) runVerify() {
 	}
 }
 
-// checkReports holds the reports that appeared during this fault against the injected damage.
+// checkReports holds the reports that appeared during this fault against the expected
+// ones, and resets those for the next fault.
 func (p *pair) checkReports() {
 	p.runStep("check the divergence reports", func(ctx context.Context) error {
 		var newReports []divergence.Report
@@ -192,36 +221,19 @@ func (p *pair) checkReports() {
 				}
 			}
 		}
-		var excusedCauses []divergence.Cause
-		if p.nodes[0].wasKilled && p.nodes[1].wasKilled {
-			excusedCauses = append(excusedCauses, divergence.UncleanRestart)
-		}
-		if p.hasOldDisk {
-			excusedCauses = append(excusedCauses, divergence.OldDisk)
-		}
-		for _, report := range newReports {
-			// A stored report of later damage may merge with this one.
-			for offset := report.Offset; p.isReportOfRestoredImage(report) && offset < report.Offset+report.Length; offset += history.BlockSize {
-				p.earlierDamage = append(p.earlierDamage, history.Damage{Volume: report.Volume, Node: p.restoredNode.name, Offset: offset})
-			}
-		}
-		newReports, p.reports = slices.DeleteFunc(newReports, p.isReportOfRestoredImage), slices.DeleteFunc(p.reports, p.isReportOfRestoredImage)
-		violations := history.CheckReports(newReports, p.damage, p.earlierDamage, excusedCauses)
-		// Verify's own result lacks what a read or the background cycle has repaired first.
-		for _, violation := range history.CheckReports(p.reports, p.damage, nil, excusedCauses) {
+		p.expected.AllowsUncleanRestart = p.nodes[0].wasKilled && p.nodes[1].wasKilled
+		violations := history.CheckReports(newReports, p.expected)
+		earlier := slices.Concat(p.expected.Earlier, newReports)
+		// Verify's own result is not merged, and lacks what a read or the background cycle has repaired first.
+		p.expected.Earlier = nil
+		for _, violation := range history.CheckReports(p.reports, p.expected) {
 			if violation.Rule == history.FalseDivergence {
 				violations = append(violations, violation)
 			}
 		}
+		p.reports, p.expected = nil, history.ExpectedReports{Earlier: earlier}
 		return joinViolations(violations[:min(len(violations), 10)])
 	})
-}
-
-// isReportOfRestoredImage reports that report blames a restored image for failing the checksums that it was restored under.
-func (p *pair) isReportOfRestoredImage(report divergence.Report) bool {
-	server := p.restoredNode
-	return server != nil && report.Cause == divergence.ChecksumMismatch && report.DamagedNode != nil && *report.DamagedNode == server.config.Node &&
-		slices.Contains(p.listNamedImages(server), server.config.ImagePath(report.Volume))
 }
 
 // checkPromises pauses the load, makes every check of a recovered pair, and returns the
@@ -237,8 +249,6 @@ func (p *pair) checkPromises() time.Duration {
 	p.load.resume()
 	p.runVerify()
 	p.checkReports()
-	p.earlierDamage = append(p.earlierDamage, p.damage...)
-	p.reports, p.damage, p.hasOldDisk, p.nodes[0].wasKilled, p.nodes[1].wasKilled = nil, nil, false, false, false
-	p.restoredNode = nil
+	p.nodes[0].wasKilled, p.nodes[1].wasKilled = false, false
 	return stall
 }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"twindisk/test/campaign/powerloss"
 	"twindisk/test/history"
 )
 
@@ -22,20 +23,20 @@ var nodeFaults = map[string]func(p *pair, victim *node){
 	"stop-late":  func(p *pair, victim *node) { restartLate(p, victim, syscall.SIGTERM) },
 	// The peer receives no reset, as when the victim's machine dies.
 	"kill-silent": func(p *pair, victim *node) {
-		p.retainInSync()
-		p.cutLink()
-		p.stopNodesSilently(syscall.SIGKILL, victim)
-		p.checkStoppedImages(victim)
+		p.checkImagesAfterStop(func() {
+			p.cutLink()
+			p.stopNodesSilently(syscall.SIGKILL, victim)
+		}, victim)
 		serveAlone(p)
 		p.healNetwork()
 		p.startNodes(victim)
 	},
 	// The victim dies amid a flush, behind which later writes wait.
 	"kill-amid-sync": func(p *pair, victim *node) {
-		p.slowSyncs(victim, func() {
-			p.sleepBetween(200, 600)
-			p.crashNodes(syscall.SIGKILL, victim)
-		})
+		p.setDiskFault(victim, powerloss.Fault{Kind: powerloss.SlowSyncs})
+		p.sleepBetween(200, 600)
+		p.crashNodes(syscall.SIGKILL, victim)
+		p.setDiskFault(victim, powerloss.Fault{})
 		p.startNodes(victim)
 	},
 	"pause-short": func(p *pair, victim *node) { pauseNode(p, victim, func() { p.sleepBetween(50, 1200) }) },
@@ -69,8 +70,22 @@ var nodeFaults = map[string]func(p *pair, victim *node){
 	},
 	"old-disk":               restoreOldDisk,
 	"old-image":              restoreOldImages,
-	"kill-and-old-image":     killAndRestoreImages,
 	"second-fault-on-rejoin": injectSecondFault,
+	"kill-and-old-image": func(p *pair, victim *node) {
+		killAndRestoreImages(p, victim, func() {
+			if p.drawBool() {
+				serveAlone(p)
+			}
+		})
+	},
+	// The peer loses what it held only in memory.
+	"peer-restart-and-old-image": func(p *pair, victim *node) {
+		killAndRestoreImages(p, victim, func() {
+			serveAlone(p)
+			p.stopNodes(syscall.SIGTERM, victim.peer)
+			p.startNodes(victim.peer)
+		})
+	},
 }
 
 var pairFaults = map[string]func(p *pair){
@@ -132,10 +147,10 @@ var pairFaults = map[string]func(p *pair){
 	},
 	"kill-witness-and-node": func(p *pair) {
 		victim := p.drawNode()
-		p.retainInSync()
-		p.stopProcess(&p.witness, syscall.SIGKILL)
-		p.stopNodes(syscall.SIGKILL, victim)
-		p.checkStoppedImages(victim)
+		p.checkImagesAfterStop(func() {
+			p.stopProcess(&p.witness, syscall.SIGKILL)
+			p.stopNodes(syscall.SIGKILL, victim)
+		}, victim)
 		p.requireNoWrites(func() { p.sleepBetween(500, 4000) })
 		p.startNodes(victim)
 		// Two nodes that reconnect resume without the witness.
@@ -184,19 +199,27 @@ var pairFaults = map[string]func(p *pair){
 	},
 }
 
-var faults = buildFaults()
+var faults = buildFaults(nodeFaults, diskFaults)
 
-func buildFaults() map[string]func(*pair) {
+// buildFaults returns pairFaults, and each fault of tables once for each role of its victim.
+func buildFaults(tables ...map[string]func(*pair, *node)) map[string]func(*pair) {
 	all := maps.Clone(pairFaults)
-	for kind, inject := range nodeFaults {
-		all[kind+"-primary"] = func(p *pair) { inject(p, p.primary) }
-		all[kind+"-secondary"] = func(p *pair) { inject(p, p.secondary) }
+	for _, table := range tables {
+		for kind, inject := range table {
+			all[kind+"-primary"] = func(p *pair) { inject(p, p.primary) }
+			all[kind+"-secondary"] = func(p *pair) { inject(p, p.secondary) }
+		}
 	}
 	return all
 }
 
-// ListFaultKinds returns the names of all faults, sorted.
-func ListFaultKinds() []string { return slices.Sorted(maps.Keys(faults)) }
+// ListFaultKinds returns the sorted names of the faults that apply with or without Options.PowerLoss.
+func ListFaultKinds(hasPowerLoss bool) []string {
+	if !hasPowerLoss {
+		return slices.Sorted(maps.Keys(buildFaults(nodeFaults)))
+	}
+	return slices.Sorted(maps.Keys(faults))
+}
 
 // runFault injects one fault under load, waits for recovery, and checks every promise. It
 // returns the longest guest stall.

@@ -1,6 +1,9 @@
 package campaign
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 // This file holds the faults in which a node returns with an earlier state of its disk or its images.
 
@@ -22,12 +25,12 @@ func restoreOldDisk(p *pair, victim *node) {
 	backUpAndRejoin(p, victim, p.listDiskDirectories(victim))
 	p.startBurstSometimes()
 	p.crashNodes(p.drawStopSignal(), victim)
-	p.restorePaths(p.listDiskDirectories(victim)...)
-	p.hasOldDisk = true
+	p.restoreNodePaths(victim, p.listDiskDirectories(victim))
 	if p.drawBool() {
 		serveAlone(p)
 	}
 	p.startNodes(victim)
+	checkRestoredNode(p, victim)
 }
 
 // restoreOldImages restores the named images of a node that was stopped cleanly while idle. Its
@@ -39,7 +42,7 @@ func restoreOldImages(p *pair, victim *node) {
 	p.sleepBetween(5000, 5000)
 	p.longestStall.Store(0)
 	p.crashNodes(syscall.SIGTERM, victim)
-	p.restoreNamedImages(victim)
+	p.restoreNodePaths(victim, p.listNamedImages(victim))
 	p.startNodes(victim)
 	p.load.resume()
 	checkRestoredNode(p, victim)
@@ -47,14 +50,12 @@ func restoreOldImages(p *pair, victim *node) {
 
 // killAndRestoreImages restores the named images of a node that was killed under load, and
 // whose stored dirty set is therefore outdated.
-func killAndRestoreImages(p *pair, victim *node) {
+func killAndRestoreImages(p *pair, victim *node, whileStopped func()) {
 	backUpAndRejoin(p, victim, p.listNamedImages(victim))
 	p.longestStall.Store(0)
 	p.crashNodes(syscall.SIGKILL, victim)
-	p.restoreNamedImages(victim)
-	if p.drawBool() {
-		serveAlone(p)
-	}
+	p.restoreNodePaths(victim, p.listNamedImages(victim))
+	whileStopped()
 	p.startNodes(victim)
 	checkRestoredNode(p, victim)
 }
@@ -63,6 +64,7 @@ func killAndRestoreImages(p *pair, victim *node) {
 // requested verify can repair them. It then makes restored the primary, and reads the whole working set.
 func checkRestoredNode(p *pair, restored *node) {
 	p.waitUntilInSync()
+	p.expected.InSyncTime = time.Now()
 	p.runStep("drain the guests", p.load.pause)
 	p.checkImages()
 	for p.waitUntilInSync(); p.primary != restored && p.ctx.Err() == nil; p.waitUntilInSync() {

@@ -45,14 +45,19 @@ func (p *pair) stopNodes(signal syscall.Signal, nodes ...*node) {
 	}
 }
 
-// stopNodesSilently turns three of four kills into power losses, if the options ask for those.
-func (p *pair) stopNodesSilently(signal syscall.Signal, nodes ...*node) {
+// stopDaemons stops the processes of nodes at the same time. Their unsynced writes remain.
+func (p *pair) stopDaemons(signal syscall.Signal, nodes ...*node) {
 	var stops sync.WaitGroup
 	for _, server := range nodes {
 		server.wasKilled = server.wasKilled || signal == syscall.SIGKILL
 		stops.Go(func() { p.stopProcess(&server.process, signal) })
 	}
 	stops.Wait()
+}
+
+// stopNodesSilently turns three of four kills into power losses, if the options ask for those.
+func (p *pair) stopNodesSilently(signal syscall.Signal, nodes ...*node) {
+	p.stopDaemons(signal, nodes...)
 	if p.hasLostPower = p.options.PowerLoss && signal == syscall.SIGKILL && p.random.IntN(4) > 0; !p.hasLostPower {
 		return
 	}
@@ -65,14 +70,6 @@ func (p *pair) stopNodesSilently(signal syscall.Signal, nodes ...*node) {
 			return err
 		})
 	}
-}
-
-// slowSyncs slows the syncs of server while during runs. Only a build with PowerLossEdits is affected.
-func (p *pair) slowSyncs(server *node, during func()) {
-	path := powerloss.GetSlowSyncPath(server.configPath)
-	p.runStep("slow the syncs of "+server.name, func(context.Context) error { return os.WriteFile(path, nil, 0o600) })
-	during()
-	p.runStep("remove "+path, func(context.Context) error { return os.Remove(path) })
 }
 
 // reconfigureNode restarts server with settings, and waits until the pair is in sync.
@@ -163,7 +160,7 @@ func (p *pair) damageBlocks(offset, length int64) {
 			continue
 		}
 		damage := history.Damage{Volume: volume.name, Node: server.name, Offset: block * history.BlockSize}
-		p.damage = append(p.damage, damage)
+		p.expected.Injected = append(p.expected.Injected, damage)
 		p.runStep(fmt.Sprintf("damage %+v", damage), func(context.Context) error {
 			return damageBlock(server.config.ImagePath(volume.name), damage.Offset, flipsOneBit, p.random)
 		})

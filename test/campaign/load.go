@@ -96,6 +96,12 @@ func (l *load) readWorkingSets(ctx context.Context) error {
 	return l.runOnVolumes(func(volume volumeLoad) error { return volume.guest.ReadWorkingSet(ctx) })
 }
 
+func (l *load) retainVersions() {
+	for _, volume := range l.volumes {
+		volume.checker.Retain()
+	}
+}
+
 func (l *load) resume() {
 	for _, volume := range l.volumes {
 		volume.guest.Resume()

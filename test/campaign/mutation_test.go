@@ -21,15 +21,15 @@ const maxFaultCount = 45
 // plantedFault is an edit of the product that a campaign of the given kinds must expose.
 type plantedFault struct {
 	name  string
-	edit  mutant.Edit
+	edits []mutant.Edit
 	kinds []string
 	// expectedError is a regular expression. It keeps a crash or a timeout from counting as a detection.
 	expectedError string
 }
 
 // insertAfter returns the edit that adds text after anchor in a file below internal/.
-func insertAfter(file, anchor, text string) mutant.Edit {
-	return mutant.Edit{File: "internal/" + file, Old: anchor, New: anchor + text}
+func insertAfter(file, anchor, text string) []mutant.Edit {
+	return []mutant.Edit{{File: "internal/" + file, Old: anchor, New: anchor + text}}
 }
 
 var plantedFaults = []plantedFault{
@@ -44,6 +44,35 @@ var plantedFaults = []plantedFault{
 		[]string{"kill-amid-sync-secondary"}, "lost-write on",
 	},
 	{
+		// The process ends without a checkpoint, so the resync hides the loss from every later check.
+		"drop-writes-while-stopping",
+		[]mutant.Edit{
+			{File: "cmd/twindisk/main.go", Old: "os.Exit(executeCommand(ctx, ", New: `
+				context.AfterFunc(ctx, powerloss.DropWritesAndExit)
+				os.Exit(executeCommand(context.Background(), `},
+			{File: "test/campaign/powerloss/file.go", Old: "func (f *file) submitVolatile(op *store.Op) {", New: `
+				var stopping = make(chan struct{})
+
+				func DropWritesAndExit() {
+					close(stopping)
+					time.Sleep(50 * time.Millisecond)
+					os.Exit(0)
+				}
+
+				func (f *file) submitVolatile(op *store.Op) {
+					select {
+					case <-stopping:
+						if strings.Contains(f.prefix, ".img@") && op.Kind == store.Write {
+							op.Err = nil
+							f.executor.Defer(op.OnDone)
+						}
+						return
+					default:
+					}`},
+		},
+		[]string{"stop-late-secondary"}, `lost-(durable-)?write on \S+ \S+ the image of node`,
+	},
+	{
 		"skip-peer-sync",
 		insertAfter("replication/secondary.go", "func (v *Volume) advanceSecondary(op *operation) {",
 			"if op.isFlush() && op.local == localReady { v.endLocal(op, localDone, nil); return }"),
@@ -56,12 +85,12 @@ var plantedFaults = []plantedFault{
 	},
 	{
 		"no-freeze-copy",
-		mutant.Edit{File: "internal/vhostuser/request.go", Old: "payload.CopyTo(c.Data, offset)", New: `
+		[]mutant.Edit{{File: "internal/vhostuser/request.go", Old: "payload.CopyTo(c.Data, offset)", New: `
 			if alias := payload.SliceFrom(offset); len(alias) >= len(c.Data) {
 				c.Data = alias[:len(c.Data)]
 			} else {
 				payload.CopyTo(c.Data, offset)
-			}`},
+			}`}},
 		[]string{"cut-link-short", "cut-witness"}, "(different-copies|unstable-data|false-divergence) on",
 	},
 	{
@@ -89,6 +118,27 @@ var plantedFaults = []plantedFault{
 		[]string{"old-image-secondary"}, "(different-copies|lost-(durable-)?write) on",
 	},
 	{
+		"equal-blocks-reported-as-old",
+		insertAfter("replication/verdict.go", "case !isBad(newest) && areEqual(states)", " && (cause != divergence.OldDisk || newest.Actual == checksum.Zero)"),
+		[]string{"old-disk-secondary"}, "false-divergence on .* cause old-disk",
+	},
+	{
+		"old-disk-blames-no-node",
+		insertAfter("replication/verdict.go", "blamesOther: cause == divergence.OldDisk", " && false"),
+		[]string{"old-image-secondary"}, "false-divergence on .* cause old-disk",
+	},
+	{
+		// The checksums usually expose the missing writes first, in reports that no injected damage explains.
+		"ignored-write-error",
+		insertAfter("replication/apply.go", "v.syncer.hasUnsynced = true\n\tblocks := op.header.Blocks", "; op.disk.Err = nil"),
+		[]string{"failing-writes-secondary"}, "(different-copies|lost-(durable-)?write|false-divergence) on",
+	},
+	{
+		"forgotten-peer-disk-failure",
+		insertAfter("membership/machine.go", "func (m *Machine) RecordPeerDiskFailure() {", " if true { return };"),
+		[]string{"failing-syncs-and-kill-both-primary"}, "lost-(durable-)?write on",
+	},
+	{
 		"trusted-old-witness",
 		insertAfter("membership/rollback.go", "if !snapshot.ReportCounts.Covers(m.witness.reportCounts)", " && false"),
 		[]string{"old-witness-and-stale-node"}, "lost-(durable-)?write on",
@@ -107,7 +157,7 @@ func TestCampaignFindsPlantedFaults(t *testing.T) {
 	}
 	for _, fault := range plantedFaults {
 		t.Run(fault.name, func(t *testing.T) {
-			edits := append(slices.Clone(PowerLossEdits), fault.edit)
+			edits := slices.Concat(PowerLossEdits, fault.edits)
 			if !*runsPlantedFaults {
 				_, err := mutant.WriteOverlay(filepath.Join("..", ".."), t.TempDir(), edits...)
 				require.NoError(t, err)

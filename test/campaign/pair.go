@@ -64,9 +64,8 @@ type pair struct {
 	proxies            []*Proxy
 	load               *load
 
-	longestStall  atomic.Int64
-	seenReports   map[string]bool
-	earlierDamage []history.Damage
+	longestStall atomic.Int64
+	seenReports  map[string]bool
 	// powerLosses holds the times at which both nodes lost power.
 	powerLosses    []time.Time
 	lostBytes      int64
@@ -74,11 +73,8 @@ type pair struct {
 	// hasLostPower and haveBothLostPower describe the latest stop of nodes.
 	hasLostPower, haveBothLostPower bool
 	// The following describe the current fault.
-	reports    []divergence.Report
-	damage     []history.Damage
-	hasOldDisk bool
-	// restoredNode is the node whose named images were restored, or nil.
-	restoredNode *node
+	reports  []divergence.Report
+	expected history.ExpectedReports
 }
 
 // startPair returns a pair that must be stopped, even if it has failed.

@@ -53,6 +53,7 @@ type Proxy struct {
 	// sockets holds both ends of every connection.
 	sockets     map[net.Conn]bool
 	connections []*connection
+	onReply     func()
 }
 
 // StartProxy listens on address. See GetAddress for a port of 0.
@@ -115,6 +116,22 @@ func (p *Proxy) SetBlocked(direction Direction, isBlocked bool) {
 	defer p.mutex.Unlock()
 	p.isBlocked[direction] = isBlocked
 	p.changed.Broadcast()
+}
+
+// setReplyHook makes the proxy call onReply before it passes on any bytes from the target.
+// onReply must not use the proxy. The previous hook is not running when this returns.
+func (p *Proxy) setReplyHook(onReply func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.onReply = onReply
+}
+
+func (p *Proxy) runReplyHook() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.onReply != nil {
+		p.onReply()
+	}
 }
 
 // Reset closes all connections, and drops the bytes held back.
@@ -216,6 +233,9 @@ func (p *Proxy) copyBytes(c *connection, destination, source net.Conn, direction
 		length, readErr := source.Read(buffer)
 		if !p.waitUntilUnblocked(c, destination, direction) {
 			return
+		}
+		if direction == FromTarget && length > 0 {
+			p.runReplyHook()
 		}
 		if c.isLane.Load() {
 			p.laneBytes.Add(int64(length))

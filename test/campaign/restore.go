@@ -12,6 +12,7 @@ import (
 	"twindisk/internal/cluster"
 	"twindisk/internal/config"
 	"twindisk/test/campaign/powerloss"
+	"twindisk/test/history"
 )
 
 // This file empties, backs up and restores the files of stopped processes.
@@ -50,7 +51,6 @@ func (p *pair) removePaths(paths ...string) {
 func (p *pair) emptyDisk(server *node) {
 	p.removePaths(p.listDiskDirectories(server)...)
 	p.createNamedImages(server)
-	p.hasOldDisk = true
 }
 
 func (p *pair) getBackupPath(path string) string {
@@ -76,9 +76,31 @@ func (p *pair) restorePaths(paths ...string) {
 	}
 }
 
-func (p *pair) restoreNamedImages(server *node) {
-	p.restorePaths(p.listNamedImages(server)...)
-	p.hasOldDisk, p.restoredNode = true, server
+// restoreNodePaths restores paths of the stopped server, and records the blocks of its images that this changes.
+func (p *pair) restoreNodePaths(server *node, paths []string) {
+	latest := p.readImages(server)
+	p.restorePaths(paths...)
+	p.expected.Outdated = map[history.Damage]bool{}
+	for volume, restored := range p.readImages(server) {
+		for index := range history.ListDifferentBlocks(latest[volume], restored) {
+			p.expected.Outdated[history.Damage{Volume: volume, Node: server.name, Offset: index * history.BlockSize}] = true
+		}
+	}
+	p.logger.Info("restored an earlier state", "outdated_block_count", len(p.expected.Outdated))
+}
+
+// readImages returns the images of server by volume name.
+func (p *pair) readImages(server *node) map[string]history.Image {
+	images := map[string]history.Image{}
+	p.runStep("read the images of "+server.name, func(context.Context) (err error) {
+		for _, volume := range p.load.volumes {
+			if images[volume.name], err = history.ReadImage(server.config.ImagePath(volume.name), volume.name); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return images
 }
 
 // restartWitness kills the witness, and passes its etcd data directory to change before the restart.

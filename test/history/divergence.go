@@ -3,44 +3,86 @@ package history
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"twindisk/internal/divergence"
 )
 
-// Damage is a block of one node's image that a test has overwritten.
+// Damage is a block of one node's image that a test has overwritten, or replaced by an earlier version.
 type Damage struct {
 	Volume, Node string
 	Offset       int64
 }
 
-// CheckReports holds the reports that appeared during one fault against the damage that
-// it injected. Together they must cover exactly the damaged blocks, and name the damaged
-// node. Since stored reports merge, one that covers new damage may extend over earlier damage
-// of the same node. Reports with one of excusedCauses need no damage.
-func CheckReports(reports []divergence.Report, injected, earlier []Damage, excusedCauses []divergence.Cause) []Violation {
-	reported := map[Damage]bool{}
-	var violations []Violation
-	for _, report := range reports {
-		if slices.Contains(excusedCauses, report.Cause) {
-			continue
-		}
-		reportedNode := "none"
-		if report.DamagedNode != nil {
-			reportedNode = report.DamagedNode.String()
-		}
-		isExact, coversNewDamage := report.Length%BlockSize == 0, false
-		for offset := report.Offset; isExact && offset < report.Offset+report.Length; offset += BlockSize {
-			block := Damage{report.Volume, reportedNode, offset}
-			reported[block] = slices.Contains(injected, block)
-			isExact, coversNewDamage = reported[block] || slices.Contains(earlier, block), coversNewDamage || reported[block]
-		}
-		if !isExact || !coversNewDamage {
-			violations = append(violations, Violation{FalseDivergence, report.Volume, fmt.Sprintf(
-				"report of %v with offset %d, length %d, cause %s and damaged node %s; injected damage: %+v",
-				report.Time.UTC().Format("15:04:05.000"), report.Offset, report.Length, report.Cause, reportedNode, injected)})
+// ExpectedReports says which divergence reports one fault requires and permits.
+type ExpectedReports struct {
+	// Injected holds the blocks that must be reported.
+	Injected []Damage
+	// Outdated holds the blocks that a restored backup has changed. They may be reported as
+	// old-disk or checksum-mismatch, but not after InSyncTime, when they must have been repaired.
+	Outdated   map[Damage]bool
+	InSyncTime time.Time
+	// Earlier holds the stored reports of earlier faults. A new report may have merged with
+	// those of the same cause and node.
+	Earlier []divergence.Report
+	// AllowsUncleanRestart permits every report with that cause.
+	AllowsUncleanRestart bool
+}
+
+// listBlocks returns the blocks that report overlaps. Their node is "none" if it blames none.
+func listBlocks(report divergence.Report) (blocks []Damage) {
+	node := "none"
+	if report.DamagedNode != nil {
+		node = report.DamagedNode.String()
+	}
+	for offset := report.Offset; offset < report.Offset+report.Length; offset += BlockSize {
+		blocks = append(blocks, Damage{report.Volume, node, offset})
+	}
+	return blocks
+}
+
+func (e ExpectedReports) isNewDivergence(report divergence.Report, block Damage) bool {
+	if e.Outdated[block] && !report.Time.After(e.InSyncTime) {
+		return report.Cause == divergence.OldDisk || report.Cause == divergence.ChecksumMismatch
+	}
+	return report.Cause == divergence.ChecksumMismatch && slices.Contains(e.Injected, block)
+}
+
+// CheckReports holds the reports that appeared during one fault against expected. Each must
+// name the right node and cause, and cover a new divergence and no block without one.
+func CheckReports(reports []divergence.Report, expected ExpectedReports) []Violation {
+	type reportedBlock struct {
+		Damage
+		cause divergence.Cause
+	}
+	earlier, reported := map[reportedBlock]bool{}, map[Damage]bool{}
+	for _, report := range expected.Earlier {
+		for _, block := range listBlocks(report) {
+			earlier[reportedBlock{block, report.Cause}] = true
 		}
 	}
-	for _, damage := range injected {
+	var violations []Violation
+	for _, report := range reports {
+		if report.Cause == divergence.UncleanRestart && expected.AllowsUncleanRestart {
+			continue
+		}
+		var intactBlocks []Damage
+		coversNewDivergence := false
+		for _, block := range listBlocks(report) {
+			if expected.isNewDivergence(report, block) {
+				reported[block], coversNewDivergence = true, true
+			} else if !earlier[reportedBlock{block, report.Cause}] {
+				intactBlocks = append(intactBlocks, block)
+			}
+		}
+		if report.Length%BlockSize != 0 || len(intactBlocks) > 0 || !coversNewDivergence {
+			violations = append(violations, Violation{FalseDivergence, report.Volume, fmt.Sprintf(
+				"report of %v with offset %d, length %d and cause %s; first unexpected blocks: %+v; injected damage: %+v",
+				report.Time.UTC().Format("15:04:05.000"), report.Offset, report.Length, report.Cause,
+				intactBlocks[:min(len(intactBlocks), 3)], expected.Injected)})
+		}
+	}
+	for _, damage := range expected.Injected {
 		if !reported[damage] {
 			violations = append(violations, Violation{UnreportedDivergence, damage.Volume, fmt.Sprintf("no report covers %+v", damage)})
 		}

@@ -142,18 +142,25 @@ func (c *Checker) CheckImage(node string, image Image, options ImageOptions) {
 	}
 }
 
-// CompareImages requires the two copies to be identical outside skipped.
-func (c *Checker) CompareImages(a, b Image, skipped BlockSet) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+// ListDifferentBlocks returns the blocks in which a and b differ.
+func ListDifferentBlocks(a, b Image) BlockSet {
 	different := BlockSet{}
 	for _, image := range []Image{a, b} {
 		for index := range image {
-			if a[index] != b[index] && !skipped[index] {
+			if a[index] != b[index] {
 				different[index] = true
 			}
 		}
 	}
+	return different
+}
+
+// CompareImages requires the two copies to be identical outside skipped.
+func (c *Checker) CompareImages(a, b Image, skipped BlockSet) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	different := ListDifferentBlocks(a, b)
+	maps.DeleteFunc(different, func(index int64, _ bool) bool { return skipped[index] })
 	if len(different) > 0 {
 		first := slices.Min(slices.Collect(maps.Keys(different)))
 		c.addViolation(DifferentCopies, "%d blocks differ; at offset %d node a holds %v and node b holds %v",

@@ -1,7 +1,7 @@
 // Package powerloss simulates a disk's volatile write cache for real node processes. A node
 // built with campaign.PowerLossEdits saves the old content of every range that it changes, and discards that
 // once a sync covers the change. After the node is killed, Apply restores some of the saved
-// ranges, as if the machine had lost power.
+// ranges, as if the machine had lost power. SetFault makes the disk of a running node fail or slow down.
 //
 // Only operations on open files are simulated. Atomic file replacement, file sizes and
 // directories stay durable, and the boot ID does not change.
@@ -20,6 +20,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"twindisk/internal/eventloop"
 	"twindisk/internal/store"
 )
@@ -29,8 +31,6 @@ const (
 	maxSavedLength = 4 << 20
 	// maxSyncDelay makes a sync slow enough for other operations to overtake it.
 	maxSyncDelay = 4 * time.Millisecond
-	// slowSyncDelay is added to each sync while the file at GetSlowSyncPath exists. It is far below disk_timeout.
-	slowSyncDelay = 400 * time.Millisecond
 	// A saved range is its offset and length, and then its bytes.
 	headerLength = 16
 )
@@ -39,12 +39,6 @@ const (
 // It is part of the node's disk.
 func GetDirectory(configPath string) string {
 	return filepath.Join(filepath.Dir(configPath), "unsynced")
-}
-
-// GetSlowSyncPath returns the path of a file whose existence slows the syncs of the node with
-// the configuration at configPath.
-func GetSlowSyncPath(configPath string) string {
-	return filepath.Join(filepath.Dir(configPath), "slow-sync")
 }
 
 func getConfigPath() string { return os.Args[len(os.Args)-1] }
@@ -61,6 +55,8 @@ type file struct {
 	segments []string
 	// current is the last segment, or nil once a sync has been submitted.
 	current *os.File
+	// lossCount counts the failed syncs that lost unsynced blocks.
+	lossCount int
 }
 
 // WrapFile is called by such a node, whose last argument is its configuration
@@ -89,7 +85,8 @@ func requireSuccess(err error) {
 	}
 }
 
-func (f *file) Submit(op *store.Op) {
+// submitVolatile submits op, and saves the content that it replaces.
+func (f *file) submitVolatile(op *store.Op) {
 	switch op.Kind {
 	case store.Write:
 		f.saveRange(op.Offset, int64(len(op.Data)))
@@ -126,8 +123,11 @@ func (f *file) saveRange(offset, length int64) {
 func (f *file) submitSync(op *store.Op) {
 	f.closeSegment()
 	covered, inner := slices.Clone(f.segments), &store.Op{Kind: store.Sync}
+	lossCount := f.lossCount
 	inner.OnDone = func() {
-		if op.Err = inner.Err; op.Err == nil {
+		if op.Err = inner.Err; f.lossCount != lossCount {
+			op.Err = newInjectedError(f.reader.Name(), unix.EIO)
+		} else if op.Err == nil {
 			f.segments = slices.DeleteFunc(f.segments, func(segment string) bool {
 				return slices.Contains(covered, segment) && os.Remove(segment) == nil
 			})
@@ -135,7 +135,7 @@ func (f *file) submitSync(op *store.Op) {
 		op.OnDone()
 	}
 	delay := rand.N(maxSyncDelay)
-	if _, err := os.Stat(GetSlowSyncPath(getConfigPath())); err == nil {
+	if getFaultKind(f.reader.Name()) == SlowSyncs {
 		delay += slowSyncDelay
 	}
 	f.executor.After(delay, func() { f.File.Submit(inner) })

@@ -59,7 +59,7 @@ func newRunCommand() *cobra.Command {
 	options := campaign.Options{OnFailure: func(failure campaign.Failure) { fmt.Println(failure) }}
 	command := &cobra.Command{
 		Use: "run", Short: "Run a fault campaign on this machine", Args: cobra.NoArgs,
-		Long: "Run a fault campaign on this machine. The kinds of fault are:\n  " + strings.Join(campaign.ListFaultKinds(), "\n  "),
+		Long: "Run a fault campaign on this machine. The kinds of fault are:\n  " + strings.Join(campaign.ListFaultKinds(true), "\n  "),
 		RunE: func(command *cobra.Command, _ []string) error {
 			result, err := campaign.Run(command.Context(), options)
 			if result.Stalls != nil {
@@ -74,7 +74,7 @@ func newRunCommand() *cobra.Command {
 	addLoadFlags(command, &options.LoadOptions, 1000)
 	flags := command.Flags()
 	flags.StringVar(&options.Executable, "twindisk", "bin/twindisk", "path of the program under test")
-	flags.BoolVar(&options.PowerLoss, "power-loss", false, "make most kills lose unsynced data; needs the program from the build command")
+	flags.BoolVar(&options.PowerLoss, "power-loss", false, "make most kills lose unsynced data, and add the disk faults; needs the program from the build command")
 	flags.StringVar(&options.Directory, "dir", "", "directory for the pairs; a failed pair's files remain there")
 	flags.IntVar(&options.PairCount, "pairs", 4, "number of pairs that run at once")
 	flags.IntVar(&options.FaultCount, "faults", 100, "number of faults over all pairs")

@@ -1,0 +1,138 @@
+package powerloss
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/block"
+	"twindisk/internal/store"
+)
+
+// FaultKind is a way in which a running node's disk misbehaves.
+type FaultKind string
+
+// The kinds of Fault.
+const (
+	// SlowSyncs adds slowSyncDelay to each sync.
+	SlowSyncs FaultKind = "slow-syncs"
+	// SlowDisk delays each operation by up to maxOperationDelay, and so reorders them.
+	SlowDisk FaultKind = "slow-disk"
+	// HungDisk starts no operation on an open file until the fault ends.
+	HungDisk FaultKind = "hung-disk"
+	// FailingWrites fails each change with EIO. Half of them take effect even so.
+	FailingWrites FaultKind = "failing-writes"
+	// FailingSyncs fails each sync with EIO, and loses half of the file's unsynced blocks.
+	FailingSyncs FaultKind = "failing-syncs"
+	// FullDisk fails each change that would allocate space with ENOSPC.
+	FullDisk FaultKind = "full-disk"
+)
+
+// Both delays are far below disk_timeout.
+const (
+	slowSyncDelay     = 400 * time.Millisecond
+	maxOperationDelay = 40 * time.Millisecond
+)
+
+// Fault is the state of a node's disk. The zero Fault is a healthy disk.
+type Fault struct {
+	Kind FaultKind
+	// ImagesOnly spares the metadata, as if the images had a device of their own.
+	ImagesOnly bool
+}
+
+func getFaultPath(configPath string) string {
+	return filepath.Join(filepath.Dir(configPath), "disk-fault.json")
+}
+
+// SetFault applies fault to the later operations of the node with the configuration at configPath.
+func SetFault(configPath string, fault Fault) error {
+	path := getFaultPath(configPath)
+	if fault == (Fault{}) {
+		return os.RemoveAll(path)
+	}
+	encoded, err := json.Marshal(fault)
+	return errors.Join(err, os.WriteFile(path+".new", encoded, 0o600), os.Rename(path+".new", path))
+}
+
+// getFaultKind returns the fault that applies to the file at path of this process, or "".
+func getFaultKind(path string) FaultKind {
+	encoded, err := os.ReadFile(getFaultPath(getConfigPath()))
+	if errors.Is(err, fs.ErrNotExist) {
+		return ""
+	}
+	var fault Fault
+	if requireSuccess(errors.Join(err, json.Unmarshal(encoded, &fault))); fault.ImagesOnly && filepath.Ext(path) != ".img" {
+		return ""
+	}
+	return fault.Kind
+}
+
+// GetReplaceError is called by a node before it atomically replaces path. It returns the injected error, or nil.
+func GetReplaceError(path string) error {
+	switch getFaultKind(path) {
+	case FailingWrites, FailingSyncs:
+		return newInjectedError(path, unix.EIO)
+	case FullDisk:
+		return newInjectedError(path, unix.ENOSPC)
+	default:
+		return nil
+	}
+}
+
+func newInjectedError(path string, errno unix.Errno) error {
+	return fmt.Errorf("injected fault of %s: %w", path, errno)
+}
+
+// Submit applies the current fault to op.
+func (f *file) Submit(op *store.Op) {
+	isChange := op.Kind == store.Write || op.Kind == store.Discard || op.Kind == store.WriteZeros
+	switch kind := getFaultKind(f.reader.Name()); {
+	case kind == HungDisk:
+		f.executor.After(maxOperationDelay, func() { f.Submit(op) })
+	case kind == SlowDisk:
+		f.executor.After(rand.N(maxOperationDelay), func() { f.submitVolatile(op) })
+	case kind == FailingWrites && isChange && rand.N(2) == 0:
+		inner := *op
+		inner.OnDone = func() { f.failOperation(op, unix.EIO) }
+		f.submitVolatile(&inner)
+	case kind == FailingWrites && isChange:
+		f.failOperation(op, unix.EIO)
+	case kind == FailingSyncs && op.Kind == store.Sync:
+		f.loseUnsyncedBlocks()
+		f.failOperation(op, unix.EIO)
+	case kind == FullDisk && op.Kind == store.Write && f.hasHole(op.Offset, int64(len(op.Data))),
+		kind == FullDisk && op.Kind == store.WriteZeros && f.hasHole(op.Offset, op.Length):
+		f.failOperation(op, unix.ENOSPC)
+	default:
+		f.submitVolatile(op)
+	}
+}
+
+func (f *file) failOperation(op *store.Op, errno unix.Errno) {
+	op.Err = newInjectedError(f.reader.Name(), errno)
+	f.executor.Defer(op.OnDone)
+}
+
+func (f *file) hasHole(offset, length int64) bool {
+	// The call fails only for an offset past the end of the file.
+	holeOffset, err := f.reader.Seek(offset, unix.SEEK_HOLE)
+	return err != nil || holeOffset < offset+length
+}
+
+func (f *file) loseUnsyncedBlocks() {
+	f.closeSegment()
+	f.lossCount++
+	for ; len(f.segments) > 0; f.segments = f.segments[:len(f.segments)-1] {
+		segment := f.segments[len(f.segments)-1]
+		requireSuccess(restoreSegment(segment, f.reader.Name(), block.Size, func() bool { return rand.N(2) == 0 }))
+		requireSuccess(os.Remove(segment))
+	}
+}
