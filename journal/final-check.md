@@ -91,3 +91,6 @@ A model that wrote none of them read these changes, and ran nothing. The first f
 | `kill-and-old-image-*` | Verify runs before the images are checked, so it can repair a write that resync omitted. Nothing makes the restored node serve reads first; a switchover would. | Every restore now checks the images at in-sync, switches over and reads the working set. Commit df235e5 failed that 2 times in 160 faults, and 2 times in 23 with power loss. One of those showed only as a report 7 ms after in-sync, because the stale blocks were repaired before the images were read. |
 | `old-image-*` | Strict, but it checks nothing with a single volume. | A single volume is a named image. `TestEveryVolumeCountHasANamedImageToRestore` |
 | The refactorings and the simulator's new scenarios | Nothing is weakened. | None needed |
+
+With these checks, the disk faults and `peer-restart-and-old-image-*`, commit 93525a5 passed 1,500 faults of 67 kinds with simulated
+power loss (seed 90401, 32 pairs, 6.7 million writes).
