@@ -41,9 +41,9 @@ func (p *Pair) establishSession(t *task.Task, s *session) error {
 			return err
 		}
 	}
-	reply, err := p.callPeer(t, s, wire.Request{Procedure: wire.Prepare, Catalog: p.catalog, Probes: p.listProbes(t, s)})
+	reply, err := p.callPeer(t, s, wire.Request{Procedure: wire.Prepare, Catalog: p.catalog, ImageCheck: p.prepareImageCheck(t, s)})
 	if err == nil && !p.isSource(s) {
-		err = p.becomeTarget(t, s, reply.Catalog, reply.Probes)
+		err = p.becomeTarget(t, s, reply.Catalog, reply.ImageCheck)
 	}
 	if err == nil && s.plan.Resync {
 		err = p.collectDifferences(t, s, reply.KnowsDifferences)
@@ -62,7 +62,7 @@ func (p *Pair) establishSession(t *task.Task, s *session) error {
 }
 
 // prepareSession is the secondary's part of establishSession.
-func (p *Pair) prepareSession(t *task.Task, s *session, catalog metadata.Catalog, probes wire.Probes) (err error) {
+func (p *Pair) prepareSession(t *task.Task, s *session, catalog metadata.Catalog, check wire.ImageCheck) (err error) {
 	// Writes of an earlier link must not overtake their replay.
 	_ = p.runOnVolumes(t, func(t *task.Task, v *volume) error { v.Drain(t); return nil })
 	switch {
@@ -73,7 +73,7 @@ func (p *Pair) prepareSession(t *task.Task, s *session, catalog metadata.Catalog
 	case p.isSource(s):
 		err = p.becomeSource(t, s)
 	default:
-		err = p.becomeTarget(t, s, catalog, probes)
+		err = p.becomeTarget(t, s, catalog, check)
 	}
 	if err == nil {
 		err = p.awaitStored(t)
@@ -100,7 +100,7 @@ func (p *Pair) becomeSource(t *task.Task, s *session) error {
 	return s.err
 }
 
-func (p *Pair) becomeTarget(t *task.Task, s *session, catalog metadata.Catalog, probes wire.Probes) error {
+func (p *Pair) becomeTarget(t *task.Task, s *session, catalog metadata.Catalog, check wire.ImageCheck) error {
 	if s.err != nil {
 		return s.err
 	}
@@ -117,7 +117,7 @@ func (p *Pair) becomeTarget(t *task.Task, s *session, catalog metadata.Catalog, 
 	if err := p.applyCatalog(t, catalog, replication.Outdated, s.plan.TargetIsNew || s.plan.TargetIsOld); err != nil {
 		return err
 	}
-	return p.checkProbes(t, probes)
+	return p.checkImages(t, check)
 }
 
 // abortAndBeginResync fails the guest requests that have started, and turns the blocks in doubt into dirty blocks.

@@ -6,7 +6,6 @@ import (
 	"os"
 	"slices"
 
-	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/task"
 	"twindisk/internal/wire"
@@ -15,31 +14,43 @@ import (
 // This file detects an image that was changed without its metadata. A crash loses the
 // checksums of a node's latest writes, so its peer supplies them as probes.
 
-// listProbes returns the probes for the target's named images, if this node is the source of a partial
+// prepareImageCheck returns the probes for the target's named images, if this node is the source of a partial
 // resync. A source that has lost track of writes cannot tell which blocks the target must hold.
 // The target's suspect regions are then compared, and its start-up check has covered the rest.
-func (p *Pair) listProbes(t *task.Task, s *session) wire.Probes {
+func (p *Pair) prepareImageCheck(t *task.Task, s *session) wire.ImageCheck {
 	if !s.plan.Resync || !p.isSource(s) || !p.knowsDifferences || s.plan.TargetIsNew || s.plan.TargetIsOld {
-		return nil
+		return wire.ImageCheck{}
 	}
-	probes := wire.Probes{}
-	_ = p.forEachNamedImage(t, p.options.Self.Peer(), func(t *task.Task, v *volume) error {
-		var list []wire.Probe
-		if err := p.runOnVolume(t, v, func(t *task.Task) (err error) { list, err = v.PrepareProbes(t); return err }); err != nil {
+	check := wire.ImageCheck{Probes: map[uint64][]wire.Probe{}, LastWrites: map[uint64][]int64{}}
+	_ = p.forEachNamedImage(t, func(t *task.Task, v *volume) error {
+		var probes []wire.Probe
+		var lastWrites []int64
+		isProbed := v.entry.Paths[p.options.Self.Peer()] != ""
+		if err := p.runOnVolume(t, v, func(t *task.Task) (err error) {
+			if lastWrites = v.ExportLastWrites(); isProbed {
+				probes, err = v.PrepareProbes(t)
+			}
+			return err
+		}); err != nil {
 			// The blocks are dirty in memory, and a full disk must not prevent the resync.
 			p.logger.Warn("cannot store a volume's metadata", "volume", v.entry.Name, "error", err)
 		}
-		probes[v.entry.ID] = list
+		check.Probes[v.entry.ID], check.LastWrites[v.entry.ID] = probes, lastWrites
 		return nil
 	})
-	return probes
+	return check
 }
 
-// checkProbes marks the disk as old if an image fails the source's probes. The next session then compares every block.
-func (p *Pair) checkProbes(t *task.Task, probes wire.Probes) error {
-	return p.forEachNamedImage(t, p.options.Self, func(t *task.Task, v *volume) error {
+// checkImages marks the disk as old if an image fails the source's probes. The next session then compares every block.
+func (p *Pair) checkImages(t *task.Task, check wire.ImageCheck) error {
+	return p.forEachNamedImage(t, func(t *task.Task, v *volume) error {
 		var isOld bool
-		err := p.runOnVolume(t, v, func(t *task.Task) error { isOld = v.FailsProbes(t, probes[v.entry.ID]); return nil })
+		id := v.entry.ID
+		err := p.runOnVolume(t, v, func(t *task.Task) error {
+			v.ImportLastWrites(check.LastWrites[id])
+			isOld = v.FailsProbes(t, check.Probes[id])
+			return nil
+		})
 		if !isOld {
 			return err
 		}
@@ -48,9 +59,10 @@ func (p *Pair) checkProbes(t *task.Task, probes wire.Probes) error {
 	})
 }
 
-func (p *Pair) forEachNamedImage(t *task.Task, node membership.Node, body func(t *task.Task, v *volume) error) error {
+// forEachNamedImage runs body for each ready volume that has a named image on either node.
+func (p *Pair) forEachNamedImage(t *task.Task, body func(t *task.Task, v *volume) error) error {
 	return task.ForEach(t, p.listVolumes(), volumeParallelism, func(t *task.Task, v *volume) error {
-		if v.entry.Paths[node] == "" || v.entry.ReadySize == 0 {
+		if !v.HasNamedImage || v.entry.ReadySize == 0 {
 			return nil
 		}
 		return body(t, v)

@@ -59,9 +59,9 @@ func (p *Pair) handleCallLocked(t *task.Task, s *session, request *wire.Request,
 	switch request.Procedure {
 	case wire.Prepare:
 		reply.Catalog, reply.KnowsDifferences = p.catalog, p.knowsDifferences
-		err := p.prepareSession(t, s, request.Catalog, request.Probes)
+		err := p.prepareSession(t, s, request.Catalog, request.ImageCheck)
 		if err == nil {
-			reply.Probes = p.listProbes(t, s)
+			reply.ImageCheck = p.prepareImageCheck(t, s)
 		}
 		return err
 	case wire.ApplyCatalog:

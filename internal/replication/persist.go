@@ -37,7 +37,7 @@ func (v *Volume) loadState(t *task.Task) error {
 		return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
 	}
 	v.savedUnsynced = v.CountUnsynced()
-	v.lastWrites.decode(slices.Concat(state.RecentBlocks, state.LastWrites), v.blockCount)
+	v.ImportLastWrites(slices.Concat(state.RecentBlocks, state.LastWrites))
 	return err
 }
 
@@ -51,7 +51,7 @@ func (v *Volume) saveState(t *task.Task) error {
 	addRanges(&dirty, v.listInDoubt()...)
 	state := metadata.VolumeState{VolumeID: v.id, Dirty: dirty.Encode(), Suspect: v.suspect.Encode(), Lost: v.lost.Encode()}
 	if v.HasNamedImage {
-		state.LastWrites = v.lastWrites.encode(v.deferredWrites, v.inDoubt[0], v.inDoubt[1])
+		state.LastWrites = v.ExportLastWrites()
 	}
 	v.savedUnsynced = dirty.CountUnion(&v.suspect)
 	return t.Offload(func() error { return state.Write(v.shared.Files, v.paths.State) })

@@ -65,6 +65,14 @@ func (v *Volume) rememberWrites() {
 	}
 }
 
+// ExportLastWrites returns the encoded last writes, including those in doubt.
+func (v *Volume) ExportLastWrites() []int64 {
+	return v.lastWrites.encode(v.deferredWrites, v.inDoubt[0], v.inDoubt[1])
+}
+
+// ImportLastWrites records the result of ExportLastWrites. The source's replaces what a crash has made unknown here.
+func (v *Volume) ImportLastWrites(encoded []int64) { v.lastWrites.decode(encoded, v.blockCount) }
+
 // selectProbes returns the newest last writes that have a checksum and satisfy canProbe,
 // and the zones whose last write is newer than all of those.
 func (v *Volume) selectProbes(t *task.Task, canProbe func(index int64) bool) (probes []wire.Probe, unproven []rangeset.Range) {

@@ -82,7 +82,7 @@ type Request struct {
 	Checkpoint uint64                `json:"checkpoint,omitzero"`
 	Cursor     metadata.VerifyCursor `json:"cursor,omitzero"`
 	Scope      admin.Scope           `json:"scope,omitzero"`
-	Probes     Probes                `json:"probes,omitzero"`
+	ImageCheck
 }
 
 // Probe is the checksum of a block that both copies must hold.
@@ -91,8 +91,12 @@ type Probe struct {
 	Sum   checksum.Sum `json:"sum"`
 }
 
-// Probes is what the source of a resync sends with Prepare or its reply, by volume ID.
-type Probes map[uint64][]Probe
+// ImageCheck is what the source of a resync sends with Prepare or its reply, by volume ID.
+type ImageCheck struct {
+	Probes map[uint64][]Probe `json:"probes,omitzero"`
+	// LastWrites is the source's metadata.VolumeState.LastWrites. Release 0.2.0 ignores it.
+	LastWrites map[uint64][]int64 `json:"last_writes,omitzero"`
+}
 
 // Reply answers the Request with the same ID.
 type Reply struct {
@@ -106,7 +110,7 @@ type Reply struct {
 	Dirty            []byte           `json:"dirty,omitzero"`
 	Suspect          []byte           `json:"suspect,omitzero"`
 	Scan             admin.ScanResult `json:"scan,omitzero"`
-	Probes           Probes           `json:"probes,omitzero"`
+	ImageCheck
 }
 
 // Channel sends and receives length-prefixed messages on a stream.
