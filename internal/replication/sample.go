@@ -73,16 +73,15 @@ func (v *Volume) ExportLastWrites() []int64 {
 // ImportLastWrites records the result of ExportLastWrites. The source's replaces what a crash has made unknown here.
 func (v *Volume) ImportLastWrites(encoded []int64) { v.lastWrites.decode(encoded, v.blockCount) }
 
-// selectProbes returns the newest last writes that have a checksum and satisfy canProbe,
+// selectProbes returns the newest last writes for which getSum has a checksum,
 // and the zones whose last write is newer than all of those.
-func (v *Volume) selectProbes(t *task.Task, canProbe func(index int64) bool) (probes []wire.Probe, unproven []rangeset.Range) {
+func (v *Volume) selectProbes(getSum func(single rangeset.Range) checksum.Sum) (probes []wire.Probe, unproven []rangeset.Range) {
 	for _, write := range slices.Backward(v.lastWrites.listWrites()) {
 		sum := checksum.Unknown
-		if !write.isUnknown && write.block < v.blockCount && !v.lost.Contains(write.block) && canProbe(write.block) {
-			sum = v.lookUpSums(t, rangeset.Range{First: write.block, Count: 1})[0]
+		if !write.isUnknown && write.block < v.blockCount && !v.lost.Contains(write.block) {
+			sum = getSum(rangeset.Range{First: write.block, Count: 1})
 		}
-		// A guest may write the block during the lookup.
-		if sum != checksum.Unknown && canProbe(write.block) {
+		if sum != checksum.Unknown {
 			probes = append(probes, wire.Probe{Block: write.block, Sum: sum})
 		} else if len(probes) == 0 {
 			unproven = append(unproven, v.lastWrites.findZone(write.block).Intersect(v.GetBlocks()))
@@ -98,7 +97,7 @@ func (v *Volume) selectProbes(t *task.Task, canProbe func(index int64) bool) (pr
 // Otherwise it makes dirty what the image is not shown to hold. After a single mismatch, which may
 // be damage and must not stop a sole node, that is every written zone.
 func (v *Volume) IsImageRestored(t *task.Task) bool {
-	probes, unproven := v.selectProbes(t, func(int64) bool { return true })
+	probes, unproven := v.selectProbes(func(single rangeset.Range) checksum.Sum { return v.lookUpSums(t, single)[0] })
 	mismatchCount := v.countMismatches(t, probes)
 	if mismatchCount == 1 {
 		for _, write := range v.lastWrites.listWrites() {
@@ -117,10 +116,27 @@ func (v *Volume) IsImageRestored(t *task.Task) bool {
 // PrepareProbes returns the latest writes that the target of a resync must hold, and durably makes
 // dirty the zones for which they do not vouch. It follows BeginResync on a source that has tracked every write.
 func (v *Volume) PrepareProbes(t *task.Task) ([]wire.Probe, error) {
-	probes, unproven := v.selectProbes(t, func(index int64) bool { return !v.awaitsResync(rangeset.Range{First: index, Count: 1}) })
+	probes, unproven := v.selectProbes(func(single rangeset.Range) checksum.Sum { return v.getSettledSum(t, single) })
 	var dirty rangeset.Set
 	addRanges(&dirty, unproven)
 	return probes, v.ImportDifferences(t, &dirty, &rangeset.Set{})
+}
+
+// getSettledSum returns the checksum of a block that both copies must hold, and Unknown for any other.
+func (v *Volume) getSettledSum(t *task.Task, single rangeset.Range) checksum.Sum {
+	if v.awaitsResync(single) {
+		return checksum.Unknown
+	}
+	sum := v.lookUpSums(t, single)[0]
+	if sum == checksum.Unknown { // An earlier crash has lost it.
+		if state := v.examineLocal(t, single, bufferpool.AllocateAligned(block.Size), 0)[0]; !state.Unusable {
+			sum = state.Actual
+		}
+	}
+	if v.awaitsResync(single) { // A guest has written it meanwhile.
+		return checksum.Unknown
+	}
+	return sum
 }
 
 // FailsProbes reports whether the unserved image lacks any of the source's probes. This node's dirty and
