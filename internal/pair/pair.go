@@ -191,6 +191,7 @@ func (p *Pair) tick() {
 		p.watchSession(p.session, peerStall, now)
 	}
 	p.shared.GuestRequests.Age()
+	p.shared.GuestBacklog.Age()
 	p.shared.LinkFrames.Age()
 	p.step()
 	p.After(p.getTickInterval(), p.tick)

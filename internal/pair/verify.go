@@ -18,6 +18,9 @@ const (
 	cycleShare = 5.0 / 6
 	// maxCatchUp bounds the pace of a late cycle, as a multiple of the planned one.
 	maxCatchUp = 8
+	// While guest requests queue, verify pauses for up to deferralShare of a cycle (144 s by default). That
+	// allowance refills at deferralRefillShare of the time spent verifying, so no load can stop a cycle.
+	deferralShare, deferralRefillShare = 1.0 / 500, 1.0 / 20
 	// windowDuration is how much of a cycle is planned at a time, after which the cursor moves.
 	windowDuration = 2 * time.Second
 	// rateWindowSize replaces it when verify runs at a fixed read rate.
@@ -29,6 +32,8 @@ type verifyProgress struct {
 	// the local copy, which replaces it while the peer is not in sync.
 	cursor, scrubCursor metadata.VerifyCursor
 	readBytes           int64
+	// deferredTime is the used part of the allowance for pauses.
+	deferredTime time.Duration
 	// recheckedIn is the latest session in which the unrepaired reports were checked again.
 	recheckedIn *session
 }
@@ -82,7 +87,8 @@ func (p *Pair) verifyWindow(t *task.Task, s *session, cursor *metadata.VerifyCur
 	spec := scan.Spec{Job: replication.Job{Seed: uint64(cursor.CycleStart.UnixNano()), LocalOnly: s == nil}, ReadRate: float64(p.options.VerifyRate)}
 	windowSize := int64(rateWindowSize)
 	if spec.ReadRate == 0 {
-		spec.CoverRate = p.choosePace(*cursor, now)
+		lateness := p.getLateness(*cursor, now)
+		spec.CoverRate, spec.MaxDeferral = p.choosePace(lateness), p.getMaxDeferral(lateness)
 		windowSize = max(int64(spec.CoverRate*windowDuration.Seconds()), block.Size)
 	}
 	volumeEnd := v.entry.ReadySize / block.Size
@@ -90,6 +96,7 @@ func (p *Pair) verifyWindow(t *task.Task, s *session, cursor *metadata.VerifyCur
 	tally, before := &scan.Tally{}, *cursor
 	if spec.Blocks.Count > 0 {
 		err := p.compareRange(t, s, v, spec, tally)
+		p.verify.deferredTime += time.Duration(tally.DeferredTime.Load())
 		if p.verify.readBytes += tally.ReadBytes.Load(); err != nil {
 			p.logger.Debug("verify will repeat a window", "volume", v.entry.Name, "error", err)
 			return windowDuration
@@ -105,19 +112,31 @@ func (p *Pair) verifyWindow(t *task.Task, s *session, cursor *metadata.VerifyCur
 	if spec.ReadRate == 0 {
 		seconds = float64(spec.Blocks.Count*block.Size) / spec.CoverRate
 	}
-	return min(time.Duration(seconds*float64(time.Second)), time.Minute)
+	duration := min(time.Duration(seconds*float64(time.Second)), time.Minute)
+	p.verify.deferredTime = max(p.verify.deferredTime-time.Duration(deferralRefillShare*float64(duration)), 0)
+	return duration
 }
 
 func (p *Pair) getPlannedCycle() time.Duration {
 	return time.Duration(float64(p.options.VerifyPeriod) * cycleShare)
 }
 
-// choosePace returns the rate, in bytes per second, that ends the cycle on time.
-func (p *Pair) choosePace(cursor metadata.VerifyCursor, now time.Time) float64 {
-	total, planned := float64(p.getTotalBytes()), p.getPlannedCycle().Seconds()
+// getLateness returns the part of the cycle by which cursor is behind its plan, or 0.
+func (p *Pair) getLateness(cursor metadata.VerifyCursor, now time.Time) float64 {
+	elapsedShare := now.Sub(cursor.CycleStart).Seconds() / p.getPlannedCycle().Seconds()
+	return max(elapsedShare-float64(p.getPosition(cursor))/float64(p.getTotalBytes()), 0)
+}
+
+// getMaxDeferral returns how long verify may pause for guests. Lateness from any cause uses up the allowance too.
+func (p *Pair) getMaxDeferral(lateness float64) time.Duration {
+	planned := float64(p.getPlannedCycle())
+	return time.Duration(max(deferralShare*planned-max(lateness*planned, float64(p.verify.deferredTime)), 0))
+}
+
+// choosePace returns the rate, in bytes per second, that ends a cycle with that lateness on time.
+func (p *Pair) choosePace(lateness float64) float64 {
 	// A late cycle catches up within a hundredth of its length, since each block has a deadline of its own.
-	behind := now.Sub(cursor.CycleStart).Seconds()/planned*total - float64(p.getPosition(cursor))
-	return total / planned * min(1+max(behind, 0)/(total/100), maxCatchUp)
+	return float64(p.getTotalBytes()) / p.getPlannedCycle().Seconds() * min(1+100*lateness, maxCatchUp)
 }
 
 func (p *Pair) getTotalBytes() (total int64) {

@@ -7,6 +7,9 @@ import (
 	"twindisk/internal/wire"
 )
 
+// backlogRequestCount is the number of a volume's guest requests in flight from which they count as queueing.
+const backlogRequestCount = 16
+
 // Size implements block.Device. Any goroutine may call it.
 func (v *Volume) Size() int64 { return v.guestSize.Load() }
 
@@ -95,8 +98,16 @@ func (v *Volume) canStart(op *operation) bool {
 	return !v.policy.Paused && (v.isWritable() || isRead(op.request) && v.isServing())
 }
 
-func (v *Volume) startOperation(op *operation) {
+// beginGuestOperation counts an operation that complete will end.
+func (v *Volume) beginGuestOperation() {
 	v.activeCount++
+	if v.guestRequestCount++; v.guestRequestCount >= backlogRequestCount {
+		v.shared.GuestBacklog.Record()
+	}
+}
+
+func (v *Volume) startOperation(op *operation) {
+	v.beginGuestOperation()
 	op.abortCount = v.abortCount
 	switch {
 	case !v.canStart(op):
@@ -150,6 +161,7 @@ func (v *Volume) complete(op *operation, err error) {
 	if op.holdsLock {
 		v.locks.Unlock(op)
 	}
+	v.guestRequestCount--
 	v.endActivity()
 	op.request.Err = err
 	op.request.OnDone()
@@ -168,7 +180,7 @@ func (v *Volume) zeroUnaligned(t *task.Task, parent *operation) {
 		}
 		op := v.prepareOperation(part)
 		op.abortCount = parent.abortCount
-		v.activeCount++
+		v.beginGuestOperation()
 		t.Await(func(resume func()) {
 			part.OnDone = resume
 			if part.Op == block.OpZero {

@@ -67,6 +67,8 @@ type Shared struct {
 	DiskErrors     atomic.Int64
 	// GuestRequests makes scans yield, and LinkFrames shows that the peer is alive. The control loop ages both.
 	GuestRequests, LinkFrames Activity
+	// GuestBacklog records that a volume had backlogRequestCount guest requests in flight. The control loop ages it.
+	GuestBacklog Activity
 }
 
 // Policy is what the node's membership allows a volume to do.
@@ -144,6 +146,8 @@ type Volume struct {
 	flushedFrom, unorderedUntil uint64
 	// abortCount increases to fail every operation that has already started.
 	abortCount uint64
+	// guestRequestCount is the part of activeCount that belongs to guests.
+	guestRequestCount int
 	// activeCount counts started operations and tasks, and changed announces their end.
 	activeCount    int
 	changed        task.Condition
@@ -212,6 +216,9 @@ func (v *Volume) CountLinks() uint64 { return v.linkCount }
 
 // HasActiveGuests reports a recent guest request on any of the node's volumes.
 func (v *Volume) HasActiveGuests() bool { return v.shared.GuestRequests.IsRecent() }
+
+// HasGuestBacklog reports that guest requests have recently queued on any of the node's volumes.
+func (v *Volume) HasGuestBacklog() bool { return v.shared.GuestBacklog.IsRecent() }
 
 // CountAwaitingResync returns the number of blocks that a resync would compare.
 // Without a link, that includes the blocks in doubt.

@@ -25,6 +25,8 @@ const (
 	longRunBlocks = 256
 	// relearnChunkTime is the least time that a chunk of UnknownSums takes, however small it is.
 	relearnChunkTime = 400 * time.Microsecond
+	// backlogPollInterval is how often a deferred scan checks whether guests still queue.
+	backlogPollInterval = 50 * time.Millisecond
 )
 
 // ErrCancelled ends a scan whose Spec.IsCancelled returned true.
@@ -52,6 +54,9 @@ type Spec struct {
 	// for AllBlocks are whole chunks. Both are in bytes per second. Without either,
 	// the scan runs at full speed.
 	CoverRate, ReadRate float64
+	// MaxDeferral is the total time for which a scan with a CoverRate may pause while guest
+	// requests queue. The scan then ends that much later.
+	MaxDeferral time.Duration
 	// Throttle bounds the chunks in flight, and slows a scan without either rate while guests are active.
 	// It does neither to a pull, which guests wait for.
 	Throttle *Throttle
@@ -62,6 +67,8 @@ type Spec struct {
 // Tally sums up scans, which may run on different loops.
 type Tally struct {
 	CoveredBytes, ReadBytes, CopiedBytes atomic.Int64
+	// DeferredTime is the time.Duration for which the scans paused under Spec.MaxDeferral.
+	DeferredTime atomic.Int64
 
 	mutex   sync.Mutex
 	reports divergence.Set
@@ -205,6 +212,7 @@ func (s *scanner) startChunk(t *task.Task, chunk rangeset.Range) error {
 	} else if s.volume.HasActiveGuests() {
 		t.Await(s.volume.Post) // One turn of the loop starts at most one chunk.
 	}
+	s.deferToGuests(t)
 	depth := pullDepth
 	if !s.Job.Pull {
 		depth = s.Throttle.getDepth()
@@ -213,6 +221,19 @@ func (s *scanner) startChunk(t *task.Task, chunk rangeset.Range) error {
 		return ErrCancelled
 	}
 	return nil
+}
+
+// deferToGuests pauses while guest requests queue, within MaxDeferral. It postpones the
+// later chunks too, which would otherwise all be due at once.
+func (s *scanner) deferToGuests(t *task.Task) {
+	for s.MaxDeferral > 0 && s.volume.HasGuestBacklog() && !s.IsCancelled() {
+		startedAt := s.volume.Now()
+		t.Sleep(min(backlogPollInterval, s.MaxDeferral))
+		elapsed := s.volume.Now() - startedAt
+		s.MaxDeferral -= elapsed
+		s.nextDueAt += elapsed
+		s.tally.DeferredTime.Add(int64(elapsed))
+	}
 }
 
 // schedule returns the time at which chunk may start.
