@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -37,18 +35,16 @@ func createDirectory(t *testing.T) string {
 
 func TestEveryFaultKeepsThePromises(t *testing.T) {
 	t.Parallel()
-	// The test is CPU-bound on two cores, so it injects the disk faults only on the primary.
-	kinds := slices.DeleteFunc(ListFaultKinds(true), func(kind string) bool { return diskFaults[strings.TrimSuffix(kind, "-secondary")] != nil })
 	result, err := Run(t.Context(), Options{
 		LoadOptions: testLoad, Executable: mutant.Build(t, "./cmd/twindisk", PowerLossEdits...), PowerLoss: true,
-		Directory: createDirectory(t), PairCount: 7, FaultCount: len(kinds), Kinds: kinds, MaxFailures: 1,
+		Directory: createDirectory(t), PairCount: 8, FaultCount: len(faults), MaxFailures: 1,
 	})
 	require.NoError(t, err)
 	result.Print(t.Output())
 	for _, failure := range result.Failures {
 		require.Fail(t, failure.String())
 	}
-	require.Len(t, result.Stalls, len(kinds))
+	require.Len(t, result.Stalls, len(faults))
 	require.Positive(t, result.Counts.Reads)
 	require.Positive(t, result.Counts.FencedRequests)
 	require.Positive(t, result.LostBytes)
