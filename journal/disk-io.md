@@ -102,6 +102,31 @@ Part of the old loss on disk was not in this package at all: [verify](verify.md)
 io_uring probably loses because it completes a request on the thread that submitted it, which Go may have put to sleep or to other work; that was not profiled.
 First touches of `uniform` overload ext4 under every engine, and under QEMU (12.4).
 
+## `peak` on one shared disk
+
+For 0.2.0, `bench/targets.sh` gave a write p99 of 790 ms with the defaults, 41 ms over plaintext NBD, and 350 ms for QEMU. The suspects were extra I/O (checksum tables,
+syncs, extent allocation), verify, and vhost-user's queue depth. But those rows run minutes apart. Here each system ran directly after the other, for 3 s, on the idle
+32-vCPU VM, while `/sys/block/vda/stat` was sampled.
+
+| | Write p99, ms, in the order of the rounds | Median | Device writes/s; MB/s | Device reads, MB/s |
+|---|---|---|---|---|
+| QEMU quorum | 1,215; 484; 352; 940; 1,518; 111 | 712 | 42,600; 850 | 255 |
+| Defaults, verify at 55 MB/s | 289; 18; 219; 369; 329; 26 | 254 | 42,500; 840 | 335 |
+| Plaintext NBD, the same verify | 279; 37; 32; 531; 262; 188 | 225 | 42,700; 845 | 335 |
+| Defaults without verify | 219; 4.6; 48 | 48 | 42,800; 845 | 235 |
+| Defaults, guests without flushes | 60; 222; 8 | 60 | 40,600; 840 | 335 |
+| Defaults, uniform offsets in place of Zipf | 746; 851; 49 | 746 | 43,000; 860 | 330 |
+
+The device columns are from a run that kept up with the load.
+
+- **The cause is the disk's varying capacity.** `peak` needs 58,000 I/Os and 1.1 to 1.2 GB/s, and the disk delivers about that: in the slower runs it took 650 to 830 MB/s of
+  writes, also from QEMU. An open-loop backlog turns a shortfall of 5% into hundreds of milliseconds. The defaults beat QEMU in all six rounds, and do not differ from NBD.
+- **There is no write amplification.** Both systems send the same writes. Only verify adds I/O: 100 MB/s, or 9% of the bytes. It [now yields](verify.md#yielding-to-queued-guests).
+- The whole shortfall falls on the four busiest volumes, under both systems. The other 36 completed their 10,000 writes/s in every run.
+- The 4 ms of two raw copies is no roofline for this load: it has no reads, which are 15,000 of the I/Os.
+
+A wrong guess: that range locks on hot blocks, or epochs, leave the device idle. Without hot blocks or without flushes the tail remains.
+
 ## Transient ENOSPC
 
 fio on 16 sparse 100 GiB files in an empty 40 GiB ext4 file system without a journal got ENOSPC with 2% of it used. Smaller

@@ -203,3 +203,27 @@ write takes 20 µs: the TCP send 32%, `pwrite` 12%, the cipher 8% and the TCP re
 io_uring for sockets was not built.
 
 A read, which is one turn and no peer, has a p99 of 285 to 461 µs under fio (a busier VM), and half the peer's write p99 is about 360. Much of it is the wake-up of fio's thread on a halted vCPU.
+
+## The tail at 50,000 writes/s
+
+`bench/sweep.sh` gave a p99 of 1,128 µs at this rate against QEMU's 524, and no such gap at 20,000 or 100,000. The suspects were the number of workers and a fresh node's page faults.
+Both were wrong. A test build logged each write over 700 µs, each turn over 1 ms with its page faults, and each garbage collection.
+
+In all eight runs, the primary's first collection after its start fell into the first second at 50,000 writes/s, because the steps before it always allocate about the same. It
+delayed 365 to 1,000 writes over 8 to 25 ms, and 500 writes are 1% of that second. The slow turns had up to 32 page faults, and many blocked or changed threads.
+
+| `peak-4k` at 50,000 writes/s, tmpfs | Runs | p99, µs | p99.9, µs |
+|---|---|---|---|
+| 1 s, as in the sweep | 8 | 1,479 (321 to 2,390) | 5,114 |
+| The same step again, on the same nodes | 8 | 394 (248 to 649) | 1,399 |
+| And again | 8 | 334 (276 to 506) | 740 |
+| 1 s, as in the sweep, with the collector off | 4 | 460 (333 to 679) | 1,616 |
+| 10 s on fresh nodes | 8 | 376 (292 to 1,523) | 2,560 |
+| QEMU quorum, 10 s, alternated with it | 8 | 522 (473 to 4,198) | 1,436 |
+
+Over 10 s the p99 is thus 0.72 times the peer's, but the p99.9 is 1.8 times. At this rate the primary allocates 5 MB/s, and so collects about every 12 s. A third of that is in
+`crypto/tls`, for each read, and most of the rest is verify's. Less garbage would move the collection out of that step of the sweep without shortening it, so nothing was changed.
+Why a collection of 14 MB of live data disturbs the workers for 10 ms was not profiled.
+
+fio's p99 in a fresh node's first 3 s was 1,384; 1,221; 1,221; 1,303 µs, and with the collector off 1,712 (a busy host); 979; 782; 758. The collector probably explains part of that too.
+Touching memory in advance was not tried.

@@ -91,3 +91,25 @@ thirds of the rise in p50. A timer inside the workers' poll has not been tried.
 | 48 chunks in flight in place of 16 (c9d45c5) | Beside `saturate` on disk, where a write takes 40 ms, verify had fallen to 37 MB/s, too slow for 4 TB a day. It now keeps 53 MB/s | yes |
 
 At that full rate, verify cost `saturate` 4.5%, 6.4% and 7.5% of 35,000 writes/s, with both copies on one disk.
+
+## Yielding to queued guests
+
+Continuous verify kept its pace however long guests queued, although a cycle has four hours of slack. On a disk at its limit, its reads are
+[9% of the bytes](disk-io.md#peak-on-one-shared-disk). Since d76faa8 it pauses before a chunk while any volume has recently had 16 guest requests in flight.
+
+The pauses need a bound. The first version allowed them until the cycle was 144 s behind its plan. But a new volume that sorts before the cursor puts the cycle hours
+*ahead* of its plan, and pausing for that long would miss the deadlines of the old blocks. So the allowance is also a token bucket, which refills at 1/20: at most an
+hour in a cycle. A pause between windows was not built, since it reacts only after 2 s. A fixed `verify_rate` never pauses, so the benchmarks, which use it, still pay for verify in full.
+
+`peak` for 3 s on one shared disk, with the default pace (55 MB/s) and the first GiB at the cursor written. Sixteen runs each, alternated in pairs, on two idle 32-vCPU VMs:
+
+| | Write p50, ms | p99, ms | Device reads, MB/s |
+|---|---|---|---|
+| Before | 3.8 (0.6 to 665) | 275 (14 to 1,187) | about 345 |
+| After | 1.2 (0.5 to 1,532) | 127 (2.9 to 2,791) | 230 to 330 |
+
+The reads show that it yields. The medians halve, but lie inside each other's ranges, so the size of the gain is not established. The worst run had a busy host, and a disk at half its speed.
+Sixteen more runs, in which the cursor was in a hole by mistake, had p99s of 9.5 to 440 ms: without any verify, this disk is still at its limit. A load that lasts
+beyond the allowance gains nothing.
+
+On tmpfs, with `verify_rate`, four alternated runs: `peak-4k` had a p99 of 311 µs on 4.0 cores before, and 302 on 3.7 after; `peak` had 609 on 5.1, and 566 on 4.9.
