@@ -25,8 +25,8 @@ const (
 	Exclusion Swap = "exclusion"
 	Rejoin    Swap = "rejoin"
 	Handover  Swap = "handover"
-	// Lost is an exclusion or a handover whose outcome the witness has lost. A delayed
-	// request or a restored backup can still bring it back.
+	// Lost is a swap whose outcome the witness has lost. A delayed request or a restored
+	// backup can still bring it back.
 	Lost Swap = "lost"
 )
 
@@ -54,6 +54,9 @@ type State struct {
 	// IsUnconfirmed means that the witness has lost data, and that the peer has not shown since
 	// that Record is current. The witness's record is then no permission, even if it equals Record.
 	IsUnconfirmed bool `json:"is_unconfirmed,omitzero"`
+	// RestoredTerm is the term with which either node may have tried to replace a lost record.
+	// That swap can take effect whenever the witness is emptied, so later swaps use higher terms.
+	RestoredTerm uint64 `json:"restored_term,omitzero"`
 	// ReportCounts is what the witness showed before the latest checkpoint or swap.
 	ReportCounts ReportCounts `json:"report_counts,omitzero"`
 	// PeerDiskFailed means that the peer has reported a disk failure since the nodes last mirrored.
@@ -123,7 +126,7 @@ const (
 
 // New returns the machine of a node that has just started from state.
 func New(config Config, state State, now time.Duration) *Machine {
-	view := witnessView{swapAttempted: true, reportCounts: state.ReportCounts}
+	view := witnessView{swapAttempted: true, requiredCounts: state.ReportCounts}
 	m := &Machine{config: config, state: state, stored: state, contactAt: now, leasedAt: now, witness: view}
 	if state.IsOldAfterRestart {
 		m.MarkOld()
@@ -197,7 +200,8 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	if m.witness.record != record {
 		m.witness.isKnown = false // What the witness last showed is outdated.
 	}
-	if record.Tenure != previous.Tenure || record.Degraded && !previous.Degraded || record.ForcedTerm != previous.ForcedTerm || m.awaitsNewTerm() {
+	if record.Tenure != previous.Tenure || record.Degraded && !previous.Degraded || record.ForcedTerm != previous.ForcedTerm ||
+		m.awaitsNewTerm() || m.state.Pending == Lost {
 		m.session, m.contactAt, m.urgentUntil, m.catchUpDeadline, m.hadSession = nil, now, 0, 0, false
 	}
 	if isFork || record.ForcedTerm != previous.ForcedTerm && previous.Term > 0 {

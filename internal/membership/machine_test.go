@@ -181,7 +181,10 @@ func TestRecordIsRestoredOnlyUnderLease(t *testing.T) {
 	f.machines[NodeA].RenewLease(f.now)
 	f.record, f.now = Record{}, f.now+time.Minute
 	require.Equal(t, NoAction, f.getNextAction(NodeA).Kind)
+	f.store(NodeA)
+	require.Equal(t, NoAction, f.getNextAction(NodeA).Kind)
 	f.machines[NodeA].RenewLease(f.now)
+	require.Equal(t, NoAction, f.getNextAction(NodeA).Kind, "the restoration's term must be stored first")
 	f.swap()
 	require.Greater(t, f.record.Term, inSyncRecord.Term)
 }
@@ -232,6 +235,8 @@ func TestPrevailingForcedPromotionIsNotDiverged(t *testing.T) {
 		m.ForcePromotion("", f.now)
 		f.store(Node(id))
 	}
+	f.getNextAction(NodeA)
+	f.store(NodeA)
 	swap := f.getNextAction(NodeA)
 	_, err := f.connect()
 	require.ErrorIs(t, err, ErrRetry)
@@ -254,5 +259,34 @@ func TestOnlyLaterEchoConfirmsRecord(t *testing.T) {
 	require.Contains(t, m.ListProblems()[0], "the witness has lost data")
 	m.ConfirmRecord(f.now + time.Millisecond)
 	require.Empty(t, m.ListProblems())
-	require.Equal(t, f.record.Term+1, f.getNextAction(NodeB).Next.Term)
+	require.Greater(t, f.getNextAction(NodeB).Next.Term, f.record.Term+restoredTermStep+1)
+}
+
+func TestExclusionOutranksUnansweredRestoration(t *testing.T) {
+	f := newFixture(t)
+	f.machines[NodeA].RenewLease(f.now)
+	f.record = Record{}
+	f.observe(NodeA)
+	f.getNextAction(NodeA)
+	f.store(NodeA)
+	restoration := f.getNextAction(NodeA)
+	require.Equal(t, SwapRecord, restoration.Kind)
+	f.record = inSyncRecord
+	f.observe(NodeA)
+	f.sealPrimary()
+	f.swap()
+	require.Greater(t, f.record.Term, restoration.Next.Term)
+}
+
+func TestEmptiedWitnessDoesNotExcuseOldBackup(t *testing.T) {
+	f := newFixture(t)
+	m := f.machines[NodeB]
+	m.ObserveWitness(Snapshot{Record: f.record, ReportCounts: ReportCounts{5, 5}}, nil, f.now)
+	m.ObserveWitness(Snapshot{}, nil, f.now)
+	m.ConfirmRecord(f.now + time.Millisecond)
+	f.disconnect()
+	f.now += time.Minute
+	m.ObserveWitness(Snapshot{Record: f.record, ReportCounts: ReportCounts{1, 1}}, nil, f.now)
+	require.Equal(t, NoAction, m.Next(f.now).Kind)
+	require.True(t, m.GetState().IsUnconfirmed)
 }

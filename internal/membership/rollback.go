@@ -16,19 +16,32 @@ const (
 
 // checkReportCounts detects a witness that has lost reports which it once showed.
 func (m *Machine) checkReportCounts(snapshot Snapshot, now time.Duration) {
-	if !snapshot.ReportCounts.Covers(m.witness.reportCounts) {
+	isCurrent := snapshot.Record == m.state.Record
+	if !snapshot.ReportCounts.Covers(m.witness.requiredCounts) {
 		m.requireConfirmation(now)
+		m.expectRestoration()
 		// A higher term makes every other backup of this term recognizable as old.
-		m.state.NeedsTermIncrement = m.state.NeedsTermIncrement || snapshot.Record == m.state.Record
+		m.state.NeedsTermIncrement = m.state.NeedsTermIncrement || isCurrent
 	}
-	m.witness.reportCounts = snapshot.ReportCounts
+	// The counts of an emptied witness would let any backup pass that follows it.
+	if isCurrent {
+		m.witness.requiredCounts = snapshot.ReportCounts
+	}
+}
+
+func (m *Machine) expectRestoration() {
+	m.state.RestoredTerm = m.state.Record.Term + restoredTermStep + 1
 }
 
 // checkRestoredRecord handles the adoption of a record that replaced a lost one. The swap
 // that wrote it expected no particular record, so it may have landed after later ones.
 func (m *Machine) checkRestoredRecord(previous Record, now time.Duration) {
-	if record := m.state.Record; previous.Term > 0 && record.Term > previous.Term+restoredTermStep {
-		m.witness.reportCounts = ReportCounts{}
+	record := m.state.Record
+	if record.Term < m.state.RestoredTerm {
+		m.state.Pending = Lost // A restoration of the previous record would still outrank this one.
+	}
+	if previous.Term > 0 && record.Term > previous.Term+restoredTermStep {
+		m.witness.requiredCounts = ReportCounts{}
 		if !record.Degraded {
 			m.requireConfirmation(now)
 		}
@@ -47,7 +60,7 @@ func (m *Machine) checkPendingSwap() {
 func (m *Machine) awaitsNewTerm() bool { return m.session != nil && m.session.plan.AwaitsNewTerm }
 
 // retainReportCounts adds the counts to a state that is about to be stored for another reason.
-func (m *Machine) retainReportCounts() { m.state.ReportCounts = m.witness.reportCounts }
+func (m *Machine) retainReportCounts() { m.state.ReportCounts = m.witness.requiredCounts }
 
 func (m *Machine) requireConfirmation(now time.Duration) {
 	m.state.IsUnconfirmed, m.witness.suspectedAt = !m.hasLease(now), now

@@ -34,7 +34,8 @@ type Action struct {
 type witnessView struct {
 	isBusy, isKnown, isReachable bool
 	record                       Record
-	reportCounts                 ReportCounts
+	// requiredCounts is the reportCounts of the latest call that showed this node's record.
+	reportCounts, requiredCounts ReportCounts
 	// answeredAt dates that call. failedAt and recoveredAt date the start and the end of the latest outage.
 	answeredAt, failedAt, recoveredAt time.Duration
 	// suspectedAt is the latest time at which the record was or may have been rolled back.
@@ -81,17 +82,18 @@ func (m *Machine) Next(now time.Duration) Action {
 
 func (m *Machine) decide(now time.Duration) Action {
 	next := m.state.Record
-	next.Term++
+	next.Term = max(next.Term, m.state.RestoredTerm) + 1
+	isMissing := m.witness.record != m.state.Record || m.state.Record.Term == 0
 	switch {
-	case m.witness.record != m.state.Record || next.Term == 1:
-		if !m.mayWriteRecord(now) {
+	case isMissing && !m.mayWriteRecord(now):
+		return Action{}
+	case m.state.Record.Term == 0:
+		next = Record{PairID: m.state.Disk, Term: 1, Tenure: 1, Primary: NodeA, Disks: [2]string{m.state.Disk, m.blankPeer}}
+	case isMissing:
+		if m.expectRestoration(); m.stored.RestoredTerm != m.state.RestoredTerm {
 			return Action{}
 		}
-		if next.Term == 1 {
-			next = Record{PairID: m.state.Disk, Term: 1, Tenure: 1, Primary: NodeA, Disks: [2]string{m.state.Disk, m.blankPeer}}
-		} else {
-			next.Term += restoredTermStep
-		}
+		next.Term = m.state.RestoredTerm
 	case now < m.witness.graceUntil:
 		return Action{}
 	case m.needsResolution():
@@ -116,10 +118,10 @@ func (m *Machine) decide(now time.Duration) Action {
 	return Action{Kind: SwapRecord, Expected: m.witness.record, Next: next, MinCounts: m.witness.reportCounts}
 }
 
-// needsResolution reports that a pending swap must be sent again, or be overtaken by a no-op. Without
-// a session, a Lost swap is left to the next exclusion, because a no-op would void the seal.
+// needsResolution reports that a pending swap must be sent again, or be overtaken by a no-op. That
+// voids a seal, so a sealed node without a session leaves a Lost swap to its next exclusion.
 func (m *Machine) needsResolution() bool {
-	return m.state.Pending != NoSwap && m.state.Pending != Lost || m.awaitsNewTerm()
+	return m.state.Pending != NoSwap && (m.state.Pending != Lost || !m.state.Sealed || m.session != nil)
 }
 
 // applyPending makes next the pending swap. If that is no longer justified, next
@@ -208,7 +210,7 @@ func (m *Machine) ObserveWitness(snapshot Snapshot, err error, now time.Duration
 	if err != nil {
 		return
 	}
-	view.record = snapshot.Record
+	view.record, view.reportCounts = snapshot.Record, snapshot.ReportCounts
 	m.Adopt(snapshot.Record, now)
 	m.checkAge(snapshot.Checkpoints[m.config.Self])
 	m.checkReportCounts(snapshot, now)
@@ -240,7 +242,7 @@ func (m *Machine) ListProblems() (problems []string) {
 	add(isAlone, "the peer is not connected: start it, or repair the link")
 	add(state.Diverged, "this node may hold writes that its forcibly promoted peer lacks: see `twindisk verify report`, then run `twindisk rejoin --discard-local-writes`")
 	add(state.Pending != NoSwap, "the outcome of a swap ("+string(state.Pending)+") is unknown until the witness answers")
-	add(m.awaitsNewTerm(), "the witness has lost the outcome of a swap: guests wait until the primary reaches it")
+	add(m.awaitsNewTerm(), "the witness has lost the outcome of a swap: replication waits until both nodes reach it")
 	add(!isAlone && !m.session.isSynced && !m.awaitsNewTerm(), "a resync is running: wait for it")
 	add(isAlone && state.IsOld, "this node's disk is older than it once was: start the peer, or run `twindisk promote --force` to accept the loss")
 	add(isAlone && state.Inconsistent && !state.IsOld, "this node's disk is empty or partly resynced: start the peer")

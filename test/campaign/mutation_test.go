@@ -140,7 +140,7 @@ var plantedFaults = []plantedFault{
 	},
 	{
 		"trusted-old-witness",
-		insertAfter("membership/rollback.go", "if !snapshot.ReportCounts.Covers(m.witness.reportCounts)", " && false"),
+		insertAfter("membership/rollback.go", "if !snapshot.ReportCounts.Covers(m.witness.requiredCounts)", " && false"),
 		[]string{"old-witness-and-stale-node"}, "lost-(durable-)?write on",
 	},
 	{
