@@ -132,6 +132,8 @@ Some documented paths had never met the real program. All ran on one busy machin
 **QEMU 10.0.13 announces a smaller queue than it offers.** It requests an in-flight region for `queue-size`, 128 entries, but its monitor
 shows a default of 1,024. SeaBIOS then takes 256 and Linux 1,024, the log does not fit, and the daemon closes the connection at each retry.
 13 tests failed. 7.2 and 11.1.3 offer what they announce, so trying only the newest version would have missed it. With `queue-size=1024` the firmware starts the device.
+Sizing every log for 1,024 entries would move the logs, which running VMs keep across an upgrade or a downgrade. So the region now has a second
+log of that size per queue, after the old ones, and the 13 tests pass.
 
 ### Removing a pair
 

@@ -43,6 +43,8 @@ type frontend struct {
 	*fixture
 	socket   *net.UnixConn
 	features uint64
+	// announcedQueueSize is the queue size for which the in-flight region is requested.
+	announcedQueueSize uint16
 
 	memoryFD, kickFD, callFD, inflightFD int
 	inflight                             inflightDescription
@@ -72,7 +74,7 @@ func (f *fixture) createMemory(size int) (fd int, data []byte) {
 }
 
 func (f *fixture) newFrontend() *frontend {
-	e := &frontend{fixture: f, features: offeredFeatures, inflightFD: noFD, nextBuffer: firstBufferOffset}
+	e := &frontend{fixture: f, features: offeredFeatures, announcedQueueSize: testQueueSize, inflightFD: noFD, nextBuffer: firstBufferOffset}
 	e.memoryFD, e.memory = f.createMemory(testMemorySize)
 	e.kickFD, e.callFD = f.adoptFD(unix.Eventfd(0, unix.EFD_CLOEXEC)), f.adoptFD(unix.Eventfd(0, unix.EFD_CLOEXEC))
 	return e
@@ -148,7 +150,7 @@ var baseRegion = regionDescription{Size: testMemorySize, UserAddress: testUserAd
 // startDevice follows QEMU, which passes the used index as the base after a disconnection.
 func (e *frontend) startDevice() error {
 	if e.inflightFD == noFD {
-		sendErr := e.send(messageGetInflightFD, noFD, inflightDescription{QueueCount: 1, QueueSize: testQueueSize})
+		sendErr := e.send(messageGetInflightFD, noFD, inflightDescription{QueueCount: 1, QueueSize: e.announcedQueueSize})
 		reply, err := e.receive(&e.inflight)
 		if err = errors.Join(sendErr, err); err != nil {
 			return err

@@ -13,6 +13,10 @@ import (
 // An in-flight region starts with a header, which holds inflightMagic and the
 // tenure, and continues with one virtqueue.InflightLog per queue. The magic's
 // last byte is the format version.
+//
+// One more log per queue follows, for virtqueue.MaxSize entries. It serves a queue that is larger
+// than the front end announced: QEMU 10.0.13 announces its queue-size, but offers the guest 1,024
+// entries. A region that release 0.2.0 or earlier created lacks these logs.
 const (
 	inflightMagic      = "twindisk-inflight\x00\x00\x00\x00\x00\x00\x01"
 	inflightHeaderSize = 64
@@ -31,7 +35,12 @@ func computeInflightSize(description inflightDescription) (uint64, error) {
 		return 0, fmt.Errorf("%d queues of %d entries: expected 1 to %d queues of 1 to %d entries",
 			queueCount, queueSize, maxQueueCount, virtqueue.MaxSize)
 	}
-	return uint64(inflightHeaderSize + queueCount*virtqueue.InflightLogSize(queueSize)), nil
+	return uint64(computeLargeLogOffset(description, queueCount)), nil
+}
+
+func computeLargeLogOffset(description inflightDescription, queueIndex int) int {
+	return inflightHeaderSize + int(description.QueueCount)*virtqueue.InflightLogSize(int(description.QueueSize)) +
+		queueIndex*virtqueue.InflightLogSize(virtqueue.MaxSize)
 }
 
 // createInflightFile returns a memfd of size bytes that is stamped with tenure.
@@ -56,6 +65,9 @@ func mapInflightRegion(fd int, description inflightDescription, tenure [16]byte)
 	if err != nil {
 		return nil, err
 	}
+	if description.Size < size {
+		size = uint64(computeLargeLogOffset(description, 0))
+	}
 	mapped, err := mapFile(fd, description.FileOffset, size)
 	if err != nil {
 		return nil, err
@@ -76,13 +88,16 @@ func mapInflightRegion(fd int, description inflightDescription, tenure [16]byte)
 	return &inflightRegion{mapping: mapped, description: description}, nil
 }
 
-// getLog returns the log of a queue, or nil if r is nil.
-func (r *inflightRegion) getLog(queueIndex int) (virtqueue.InflightLog, error) {
+// getLog returns the log of a queue of queueSize entries, or nil if r is nil.
+func (r *inflightRegion) getLog(queueIndex, queueSize int) (virtqueue.InflightLog, error) {
 	if r == nil {
 		return nil, nil
 	}
 	if queueIndex >= int(r.description.QueueCount) {
 		return nil, fmt.Errorf("queue %d is outside an in-flight region for %d queues", queueIndex, r.description.QueueCount)
+	}
+	if offset := computeLargeLogOffset(r.description, queueIndex); queueSize > int(r.description.QueueSize) && offset < len(r.data) {
+		return r.data[offset:][:virtqueue.InflightLogSize(virtqueue.MaxSize)], nil
 	}
 	size := virtqueue.InflightLogSize(int(r.description.QueueSize))
 	return r.data[inflightHeaderSize+queueIndex*size:][:size], nil

@@ -46,7 +46,7 @@ func (q *queue) start() error {
 	if d.isAborted {
 		return errors.New("the device has failed")
 	}
-	log, err := d.inflight.getLog(q.index)
+	log, err := d.inflight.getLog(q.index, int(q.config.Size))
 	if err != nil {
 		return err
 	}
