@@ -1,0 +1,223 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/block"
+	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
+	"twindisk/internal/pair"
+	"twindisk/internal/task"
+)
+
+const (
+	namedVolume = "named"
+	// settleDuration covers the two checkpoints after which a write is no longer in doubt.
+	settleDuration = 5500 * time.Millisecond
+	// lastArea is the first block of an area in another intent region than block 0.
+	lastArea = volumeSize/block.Size - 1000
+)
+
+// imageScenario adds a volume whose images have paths of their own, and are restored without the metadata.
+type imageScenario struct {
+	*scenario
+	// backup holds the content, at the time of the backup, of each block that was written since.
+	backup map[int64][]byte
+}
+
+func runImageScenario(t *testing.T, script func(c *imageScenario, faultyNode membership.Node)) {
+	runForEachRole(t, func(base *scenario, faultyNode membership.Node) {
+		c, path := &imageScenario{scenario: base, backup: map[int64][]byte{}}, getImagePath(namedVolume)
+		c.histories[namedVolume] = history{}
+		for _, host := range c.Hosts {
+			host.Disk.SetBlock(path, volumeSize/block.Size-1, make([]byte, block.Size))
+		}
+		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error {
+			spec := admin.VolumeSpec{Name: namedVolume, Provisioning: admin.Adopted, Paths: [2]string{path, path}}
+			return p.CreateVolume(t, spec, pair.Operation{})
+		}))
+		c.RunFor(settleDuration)
+		script(c, faultyNode)
+		c.requireRecovery(divergence.OldDisk, divergence.ChecksumMismatch, divergence.UncleanRestart)
+	})
+}
+
+// writeEach writes the blocks at indexes, one after the other.
+func (c *imageScenario) writeEach(indexes ...int64) {
+	for _, index := range indexes {
+		if c.backup[index] == nil {
+			c.backup[index] = c.Hosts[c.record.Primary].Disk.GetCurrentBlock(getImagePath(namedVolume), index)
+		}
+		requireNoError(c.writeBlocks(c.record.Primary, namedVolume, index, 1))
+	}
+}
+
+// writeSettled is writeEach, and waits until the writes are no longer in doubt.
+func (c *imageScenario) writeSettled(indexes ...int64) {
+	c.writeEach(indexes...)
+	c.RunFor(settleDuration)
+}
+
+func (c *imageScenario) stopAndWait(ids ...membership.Node) {
+	for _, id := range ids {
+		c.stop(id)
+	}
+	c.waitUntil(recoveryTimeout, "stopped", func() bool { return !slices.ContainsFunc(ids, c.isRunning) })
+}
+
+// restartCleanly stores the metadata of id, and gives it its former role.
+func (c *imageScenario) restartCleanly(id membership.Node) {
+	c.stopAndWait(id)
+	c.rejoin()
+}
+
+// rejoin starts the stopped nodes, and restores the roles of the scenario's start.
+func (c *imageScenario) rejoin() {
+	if c.endFaults(); c.record.Primary != c.primary {
+		requireNoError(c.executeSwitchover(c.record.Primary))
+		c.awaitInSync()
+	}
+}
+
+// requireCatchUp restores the image of the stopped node id, and requires the latest writes on both nodes once they are in sync.
+func (c *imageScenario) requireCatchUp(id membership.Node) {
+	for index := range int64(volumeSize / block.Size) {
+		if content := c.backup[index]; content != nil {
+			c.Hosts[id].Disk.SetBlock(getImagePath(namedVolume), index, content)
+		}
+	}
+	c.start(nodeA)
+	c.start(nodeB)
+	require(c.RunUntil(recoveryTimeout, c.isInSync), "the pair is not in sync")
+	for index := range c.backup {
+		for _, holder := range []membership.Node{nodeA, nodeB} {
+			c.requireOnDisk("the image of an in-sync pair", holder, namedVolume, index*block.Size, block.Size, false, anyWrite)
+		}
+	}
+}
+
+// listSpacedBlocks returns count indexes, of which no two are in one zone.
+func listSpacedBlocks(count int64) (indexes []int64) {
+	for index := range count {
+		indexes = append(indexes, 1000+index*200)
+	}
+	return indexes
+}
+
+func TestRestoredImageIsNotExcusedByOutdatedDirtySet(t *testing.T) {
+	runImageScenario(t, func(c *imageScenario, faultyNode membership.Node) {
+		c.configure = func(options *pair.Options) { options.StateInterval, options.IntentInterval = time.Second, time.Second }
+		c.restartCleanly(faultyNode)
+		writeRepeatedly := func(indexes ...int64) {
+			for deadline := c.Now() + settleDuration; c.Now() < deadline; c.RunFor(100 * time.Millisecond) {
+				c.writeEach(indexes...)
+			}
+		}
+		hotBlocks := listSpacedBlocks(8)
+		c.writeEach(append([]int64{500}, hotBlocks...)...)
+		writeRepeatedly(hotBlocks...)
+		// Clearing the intent bit of lastArea stores hotBlocks, which are in doubt, as dirty. No other region becomes idle.
+		c.writeEach(lastArea)
+		writeRepeatedly(hotBlocks...)
+		writeRepeatedly(0)
+		c.crash(faultyNode)
+		c.requireCatchUp(faultyNode)
+	})
+}
+
+func TestRestoredImageThatLacksOneWriteCatchesUp(t *testing.T) {
+	for name, stopNodes := range map[string]func(c *imageScenario, faultyNode membership.Node){
+		"crashed node": func(c *imageScenario, faultyNode membership.Node) { c.crash(faultyNode) },
+		"stopped node": func(c *imageScenario, faultyNode membership.Node) { c.stopAndWait(faultyNode) },
+		"stopped pair": func(c *imageScenario, _ membership.Node) { c.stopAndWait(nodeA, nodeB) },
+		"crashed pair, after the intent bit is cleared": func(c *imageScenario, faultyNode membership.Node) {
+			c.restartCleanly(faultyNode)
+			c.restartCleanly(faultyNode.Peer())
+			c.crash(nodeA)
+			c.crash(nodeB)
+		},
+		"crashed node, whose peer has crashed since the write": func(c *imageScenario, faultyNode membership.Node) {
+			c.crash(faultyNode.Peer())
+			c.rejoin()
+			c.RunFor(settleDuration)
+			c.crash(faultyNode)
+		},
+		"crashed node, whose peer restarts cleanly": func(c *imageScenario, faultyNode membership.Node) {
+			c.crash(faultyNode)
+			c.stopAndWait(faultyNode.Peer())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runImageScenario(t, func(c *imageScenario, faultyNode membership.Node) {
+				c.writeSettled(lastArea)
+				clear(c.backup)
+				c.writeSettled(7)
+				stopNodes(c, faultyNode)
+				c.requireCatchUp(faultyNode)
+			})
+		})
+	}
+}
+
+// Block 5 is stale, and each later write is overwritten while the node is away, so none of those can be probed.
+func TestRestoredImageCatchesUpIfLaterWritesAreDirty(t *testing.T) {
+	runImageScenario(t, func(c *imageScenario, faultyNode membership.Node) {
+		hotBlocks := append(listSpacedBlocks(40), 6, lastArea)
+		c.writeSettled(append([]int64{5}, hotBlocks...)...)
+		c.crash(faultyNode)
+		c.awaitSoleServer(faultyNode.Peer(), 10*time.Second)
+		c.writeEach(hotBlocks...)
+		c.requireCatchUp(faultyNode)
+	})
+}
+
+func TestIntactNamedImageIsNotComparedInFull(t *testing.T) {
+	runImageScenario(t, func(c *imageScenario, faultyNode membership.Node) {
+		hotBlocks := append(listSpacedBlocks(40), lastArea)
+		for _, stopNode := range []func(membership.Node){c.crash, c.cutPower, func(id membership.Node) { c.stopAndWait(id) }} {
+			c.writeSettled(hotBlocks...)
+			c.writeEach(hotBlocks[:30]...)
+			stopNode(faultyNode)
+			c.awaitSoleServer(faultyNode.Peer(), 10*time.Second)
+			c.writeEach(hotBlocks[35:]...)
+			c.endFaults()
+			// The last 6 writes cannot be probed, and a zone has 512 KiB.
+			resyncBytes := c.getStatus(faultyNode.Peer()).Resync.TotalBytes
+			require(resyncBytes < 4<<20, "the resync covered %d bytes", resyncBytes)
+		}
+		c.requireCauses()
+	})
+}
+
+// The crash makes the last writes of two regions unknown, and the only later write cannot be probed.
+func TestEarlierCrashOfSourceAddsNothingToResync(t *testing.T) {
+	runImageScenario(t, func(c *imageScenario, faultyNode membership.Node) {
+		c.writeSettled(lastArea, 7)
+		c.crash(faultyNode.Peer())
+		c.rejoin()
+		c.RunFor(settleDuration)
+		c.crash(faultyNode)
+		c.awaitSoleServer(faultyNode.Peer(), 10*time.Second)
+		c.writeEach(7)
+		c.endFaults()
+		resyncBytes := c.getStatus(faultyNode.Peer()).Resync.TotalBytes
+		require(resyncBytes < 1<<20, "the resync covered %d bytes", resyncBytes)
+	})
+}
+
+func TestOneDamagedProbeDoesNotStopSoleNode(t *testing.T) {
+	runImageScenario(t, func(c *imageScenario, faultyNode membership.Node) {
+		c.writeSettled(7, lastArea)
+		c.crash(faultyNode.Peer())
+		c.awaitSoleServer(faultyNode, 10*time.Second)
+		c.stopAndWait(faultyNode)
+		c.Hosts[faultyNode].Disk.DamageBlock(getImagePath(namedVolume), lastArea)
+		c.start(faultyNode)
+		c.awaitSoleServer(faultyNode, 10*time.Second)
+		c.endFaults()
+		c.requireReadable(namedVolume, lastArea*block.Size, block.Size)
+	})
+}
