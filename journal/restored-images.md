@@ -61,3 +61,18 @@ at one mismatch, did not panic in seeds 10,001 to 30,000.
 With detection required at the moment the pair is in sync, 0 of 200 `kill-and-old-image-*` and 0 of 200 `old-image-*` faults passed
 unnoticed; 0.2.0 had missed 2 of 120 kills. An earlier run of 240 had no miss, but two switchovers timed out while the overloaded machine
 stalled the campaign's proxies for 12 s.
+
+## Both nodes crash
+
+Both have suspect regions without checksums then, and the primary won the tie: a restored primary overwrote the good copy in 20 of 20 trials with 0.2.0.
+Each checkpoint now stores a few checksums, and each node sends in its greeting which of them its image holds. An unfinished write looks like
+a restore, so this only breaks a tie, where either source is correct. An earlier release sends none, and both nodes then derive the old plan.
+
+| Sample | Backup | Misses, with the primary and the secondary restored in turn |
+|---|---|---|
+| The last 4 writes of each checkpoint, 32 in all | 3 s old | 5 of 60. Once the restored secondary won, which passes old probes that the primary has overwritten |
+| 32 from each of the last two checkpoints, without zeros | 3 s old | 51 of 200, and 6 of 84. In the four examined, the sample was empty or older than the backup |
+| The same | 8 s old | 0 of 400 |
+
+The price: a secondary that is restored to within the last two checkpoints with writes can win a tie that it lost before. With intact images and simulated
+power loss, the counts differed in 18 of 200 crashes of both nodes. If that favors the secondary, the primary serves only after the comparison.

@@ -62,6 +62,7 @@ func (v *Volume) rememberWrites() {
 	default:
 		v.lastWrites.recordLists(v.deferredWrites, v.inDoubt[0])
 		v.deferredWrites = nil
+		v.sampleWrites(v.inDoubt[0])
 	}
 }
 

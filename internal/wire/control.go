@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"twindisk/internal/admin"
-	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
@@ -29,6 +28,8 @@ type Message struct {
 	LacksWitness bool `json:"lacks_witness,omitzero"`
 	// Settings accompanies Hello, with the configuration values that should be equal on both nodes. Releases before 0.2.1 send none.
 	Settings map[string]string `json:"settings,omitzero"`
+	// Evidence accompanies the Hello of a node that has not mirrored since its start, by volume ID. Release 0.2.0 ignores it.
+	Evidence map[uint64]Evidence `json:"evidence,omitzero"`
 
 	Hello      *membership.Hello   `json:"hello,omitzero"`
 	Record     *membership.Record  `json:"record,omitzero"`
@@ -86,9 +87,12 @@ type Request struct {
 }
 
 // Probe is the checksum of a block that both copies must hold.
-type Probe struct {
-	Block int64        `json:"block"`
-	Sum   checksum.Sum `json:"sum"`
+type Probe = metadata.Probe
+
+// Evidence divides the probes that a node stored at its last checkpoint by what its image held at start-up.
+type Evidence struct {
+	Passed []Probe `json:"passed,omitzero"`
+	Failed []Probe `json:"failed,omitzero"`
 }
 
 // ImageCheck is what the source of a resync sends with Prepare or its reply, by volume ID.
