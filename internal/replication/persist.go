@@ -94,6 +94,10 @@ func (v *Volume) flushMetadata(t *task.Task) error {
 // ClearIdleIntent clears the intent bits of the regions that have had no write
 // since its previous call. With isFinal, the volume is drained and all are cleared.
 func (v *Volume) ClearIdleIntent(t *task.Task, isFinal bool) error {
+	// A concurrent FindIdle would reset the record of the writes that follow this call's
+	// flushMetadata, and Clear would then unmark their regions.
+	v.clearingIntent.Lock(t)
+	defer v.clearingIntent.Unlock()
 	if isFinal {
 		v.intent.FindIdle()
 	} else {

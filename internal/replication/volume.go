@@ -101,10 +101,10 @@ type Volume struct {
 	blockCount int64
 	guestSize  atomic.Int64
 
-	image, tableFile, intentFile store.File
-	table                        *checksum.Table
-	intent                       *metadata.Intent
-	savingState, savingSummary   task.Mutex
+	image, tableFile, intentFile               store.File
+	table                                      *checksum.Table
+	intent                                     *metadata.Intent
+	savingState, savingSummary, clearingIntent task.Mutex
 
 	// inDoubt holds the ranges written since the last two checkpoints, older first.
 	inDoubt [2][]rangeset.Range
