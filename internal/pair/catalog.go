@@ -111,6 +111,9 @@ func (p *Pair) createVolume(t *task.Task, entry metadata.CatalogEntry, content r
 			err = errors.Join(err, p.closeVolume(t, v))
 		}
 	}
+	if err != nil && p.isInStoredCatalog(t, entry) {
+		return err // The next start opens the volume's files.
+	}
 	if err != nil {
 		// Only a resync target has allocated its image by now.
 		return errors.Join(err, p.removeFiles(t, entry, isOwnImage && content == replication.Outdated))
@@ -120,6 +123,18 @@ func (p *Pair) createVolume(t *task.Task, entry metadata.CatalogEntry, content r
 	}
 	p.addVolume(v)
 	return nil
+}
+
+// isInStoredCatalog reports whether the catalog file lists entry. It can differ from
+// p.catalog, because a write that returns an error may have replaced the file.
+func (p *Pair) isInStoredCatalog(t *task.Task, entry metadata.CatalogEntry) bool {
+	var stored metadata.Catalog
+	err := t.Offload(func() (err error) {
+		stored, err = metadata.ReadCatalog(p.options.Files, p.getMetadataPath("catalog"))
+		return err
+	})
+	storedEntry, _ := stored.Find(entry.Name)
+	return err == nil && storedEntry.ID == entry.ID
 }
 
 func (p *Pair) updateVolume(t *task.Task, v *volume, entry metadata.CatalogEntry) error {
