@@ -67,6 +67,7 @@ func (v *Volume) hasOlderWrite() bool {
 // Rotate drops the older generation on both nodes, after SyncOlderGeneration on the
 // same link. Without a link it drops nothing.
 func (v *Volume) Rotate() {
+	v.hasFailedMirroredWrite = v.hasFailedMirroredWrite && !v.dirty.IsEmpty()
 	flags := wire.KeepDirty
 	if v.link != nil {
 		v.link.send(wire.Header{Type: wire.Rotate, Flags: v.choosePeerRotation()}, nil)
@@ -75,11 +76,12 @@ func (v *Volume) Rotate() {
 	v.rotate(flags)
 }
 
-// choosePeerRotation makes an in-sync secondary remember failed writes, which stay
-// dirty on the primary, for as long as they are not reconciled.
+// choosePeerRotation makes the secondary remember failed writes, which stay dirty on
+// the primary, for as long as they are not reconciled. That includes a resynced
+// secondary that the witness record still excludes, since no further resync follows.
 func (v *Volume) choosePeerRotation() wire.Flags {
 	switch {
-	case !v.policy.Serve || v.policy.Durable:
+	case !v.policy.Serve || v.policy.Durable && !v.hasFailedMirroredWrite:
 		return 0
 	case v.dirty.IsEmpty():
 		return wire.ClearDirty

@@ -159,7 +159,7 @@ type Layout struct {
 func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (Layout, error) {
 	v.activeCount++
 	defer v.endActivity()
-	link, errorCount, abortCount := v.link, v.shared.DiskErrors.Load(), v.abortCount
+	link, errorCount, abortCount, failedWriteCount := v.link, v.shared.DiskErrors.Load(), v.abortCount, v.failedWriteCount
 	var local, peer wire.DataMap
 	var group task.Group
 	peer.End = blocks.End()
@@ -191,8 +191,8 @@ func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (L
 	case localOnly:
 	case v.link != link:
 		return Layout{}, errLinkLost
-	case v.shared.DiskErrors.Load() != errorCount || v.abortCount != abortCount:
-		// A write that failed meanwhile may have filled a hole on one node.
+	case v.shared.DiskErrors.Load() != errorCount || v.abortCount != abortCount || v.failedWriteCount != failedWriteCount:
+		// A write that failed meanwhile may have filled a hole on one node. Its disk error can precede this call.
 	case layout.HasUnknownSums || v.awaitsResync(layout.Covered):
 		v.acceptHoles(layout, peer.HasUnknownSums)
 	}

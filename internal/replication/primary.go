@@ -157,6 +157,8 @@ func (v *Volume) finish(op *operation, err error) {
 	if err != nil && op.dispatched && op.changesData() {
 		// Either node may hold the failed write, or a part of it.
 		v.dirty.Add(op.header.Blocks)
+		v.failedWriteCount++
+		v.hasFailedMirroredWrite = v.hasFailedMirroredWrite || op.link != nil
 	}
 	v.complete(op, err)
 }

@@ -149,6 +149,10 @@ type Volume struct {
 	flushedFrom, unorderedUntil uint64
 	// abortCount increases to fail every operation that has already started.
 	abortCount uint64
+	// failedWriteCount counts the guest writes whose failure has made their blocks dirty.
+	failedWriteCount uint64
+	// hasFailedMirroredWrite means that the dirty set may hold a failed write that was sent to the peer.
+	hasFailedMirroredWrite bool
 	// guestRequestCount is the part of activeCount that belongs to guests.
 	guestRequestCount int
 	// activeCount counts started operations and tasks, and changed announces their end.

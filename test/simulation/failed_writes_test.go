@@ -1,0 +1,63 @@
+package simulation
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"twindisk/internal/block"
+	"twindisk/internal/divergence"
+	"twindisk/test/simulation/world"
+)
+
+// The write fails on the primary before the resync, and its replay fills a hole on the secondary while the resync lists the holes.
+func TestReplayedFailedWriteIsResynced(t *testing.T) {
+	forEachSeed(t, 10*scenarioSeedCount, func(s *simulation) {
+		c := startScenario(s)
+		c.isIdle = true
+		c.takeSnapshot(c.secondary)
+		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, 1))
+		c.RunFor(3 * time.Second)
+		c.stopWitness()
+		c.RunFor(time.Second)
+		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, 1))
+		c.breakDisk(c.secondary, "hung")
+		faults := &c.Hosts[c.primary].Disk.Faults
+		*faults = world.DiskFaults{IsFull: true, PathSuffix: ".img"}
+		c.startAllocatingWrite()
+		c.RunFor(50 * time.Millisecond)
+		c.cutPower(c.secondary)
+		c.Hosts[c.secondary].Disk.SetHung(false)
+		c.Hosts[c.secondary].Disk.Restore(*c.snapshots[c.secondary])
+		*faults = world.DiskFaults{ExtraDelay: world.Delay{Min: 20 * time.Millisecond, Max: 30 * time.Millisecond}}
+		c.Hosts[c.secondary].Disk.Faults.ExtraDelay = world.Delay{Max: 10 * time.Millisecond} // Reorders the write and the listing.
+		c.start(c.secondary)
+		c.RunFor(5 * time.Second)
+		c.requireRecovery(divergence.OldDisk)
+		c.requireIdentical(volumeNames[0], areaBlocks, 1)
+	})
+}
+
+// The write fails after the resync, while the witness record still excludes the secondary. The primary then loses its dirty set.
+func TestSecondaryRemembersFailedWriteBeforeRejoin(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.isIdle = true
+		c.crash(c.secondary)
+		c.awaitSoleServer(c.primary, 5*time.Second)
+		c.stopWitness()
+		c.start(c.secondary)
+		c.RunFor(3 * time.Second)
+		faults := &c.Hosts[c.primary].Disk.Faults
+		*faults = world.DiskFaults{IsFull: true}
+		err := c.writeBlocks(c.primary, volumeNames[0], areaBlocks, 1)
+		require(errors.Is(err, block.ErrNoSpace), "a write that needs space ended with %v", err)
+		c.RunFor(5 * time.Second) // Two checkpoints drop the write from the in-doubt sets.
+		c.Witness.SetDown(false)
+		c.waitUntil(recoveryTimeout, "rejoined", func() bool { return !c.record.Degraded })
+		c.RunFor(100 * time.Millisecond)
+		c.cutPower(c.primary)
+		c.awaitSoleServer(c.secondary, 9*time.Second)
+		c.requireRecovery()
+		c.requireIdentical(volumeNames[0], areaBlocks, 1)
+	})
+}
