@@ -56,3 +56,34 @@ Seeds 20,001 to 50,000 of `TestRandomFaults` passed, with restores and surviving
 checker: a restore erased a handover that no node had seen, the term was used again, and the guests looked for the first primary of that term.
 The checker now follows the latest record of the highest term. A pair of one node of release 0.1.0 and one new node went through an emptied
 witness, a failover, an upgrade and a downgrade under load, once, without an error.
+
+## Swaps that outlive a loss
+
+Seed 1250271 of `TestRandomFaults` showed a primary that mirrored without syncing while the record listed it alone. A node forgot its pending
+exclusion when the witness was emptied, so that the nodes could connect and restore the record. The seed lost nothing, but a scripted form
+(`TestLostExclusionThatReturnsLosesNoWrite`) gave stale reads, and pairs whose only listed node had become a resync target. It needs no delayed
+request: the exclusion's reply is lost, the witness is emptied, and then its last backup is restored.
+
+| Option | Verdict |
+|---|---|
+| Sync each write until the term rises | Not built. It covers only the primary's own exclusion, and not a secondary's takeover |
+| Keep the swap pending, and let the greetings confirm the record | Not built. The no-op that follows voids a seal before the nodes have chosen a source |
+| Send the pending swap itself as the restoration | Not built. A late copy would name a sole node after a second emptying |
+| Connect and resync as usual, but serve nothing | Not built. The swap can return while its node is a resync target, and then no node may serve |
+| **A session that changes no disk, and ends with the new term** | Chosen: the swap becomes `Lost`, and the plan `AwaitsNewTerm` |
+
+`TestRandomWitnessLosses` was added to reach such states often. Its first form only emptied the witness, and passed 20,000 seeds without the fix.
+Once it also undid the emptying, 11 of 15,000 seeds failed without the fix and none with it.
+
+**That fix was not enough.** On 24 machines it failed 8 of 240,000 seeds of the new test, and 10 seeds of `TestRandomFaults`, which was stopped
+before it had finished 1.9 million. Three of those were [verify reports](simulator.md). The other 15 had two causes:
+
+| Cause | Example | Change |
+|---|---|---|
+| A restoration has the term t+101, but after a timeout the nodes went on with t+1. Landing after a second emptying, it outranked an exclusion | Seed 5176105 of the new test: a stale read | A node stores that term before it sends the swap, or when it detects a loss, and its later swaps are higher. A lower record from the peer makes the swap `Lost` |
+| A node that read the emptied witness took its counts of 0 as the new minimum, so a backup of any age then passed | Seed 4473507: two writers | The minimum falls only when the witness shows the node's own record |
+
+Six of the 15 lost nothing: the checker followed a restoration that no node had stored. The first change removes that state, so the checker was left as it is.
+
+Seed 1253674 was the checker's error. A sync failed and dropped a write just before its acknowledgement, and the injector forgot the bad disk
+before the node could see the error. The checker now excuses one disk if a sync of that image failed during the write, unless its node is the sole one.
