@@ -126,7 +126,7 @@ const (
 
 // New returns the machine of a node that has just started from state.
 func New(config Config, state State, now time.Duration) *Machine {
-	view := witnessView{swapAttempted: true, requiredCounts: state.ReportCounts}
+	view := witnessView{swapAttempted: true, mayHaveSwapped: true, requiredCounts: state.ReportCounts}
 	m := &Machine{config: config, state: state, stored: state, contactAt: now, leasedAt: now, witness: view}
 	if state.IsOldAfterRestart {
 		m.MarkOld()

@@ -258,8 +258,13 @@ func TestOnlyLaterEchoConfirmsRecord(t *testing.T) {
 	require.Equal(t, NoAction, f.getNextAction(NodeB).Kind)
 	require.Contains(t, m.ListProblems()[0], "the witness has lost data")
 	m.ConfirmRecord(f.now + time.Millisecond)
+	f.store(NodeB)
+	swap := f.getNextAction(NodeB)
+	require.Greater(t, swap.Next.Term, f.record.Term+restoredTermStep+1)
+	f.record = swap.Next
+	f.observe(NodeB)
+	m.ConfirmRecord(f.now + time.Millisecond)
 	require.Empty(t, m.ListProblems())
-	require.Greater(t, f.getNextAction(NodeB).Next.Term, f.record.Term+restoredTermStep+1)
 }
 
 func TestExclusionOutranksUnansweredRestoration(t *testing.T) {

@@ -16,29 +16,36 @@ const (
 
 // checkReportCounts detects a witness that has lost reports which it once showed.
 func (m *Machine) checkReportCounts(snapshot Snapshot, now time.Duration) {
-	isCurrent := snapshot.Record == m.state.Record
 	if !snapshot.ReportCounts.Covers(m.witness.requiredCounts) {
 		m.requireConfirmation(now)
 		m.expectRestoration()
-		// A higher term makes every other backup of this term recognizable as old.
-		m.state.NeedsTermIncrement = m.state.NeedsTermIncrement || isCurrent
 	}
 	// The counts of an emptied witness would let any backup pass that follows it.
-	if isCurrent {
+	if snapshot.Record == m.state.Record {
 		m.witness.requiredCounts = snapshot.ReportCounts
 	}
 }
 
+// expectRestoration puts RestoredTerm above every swap that this node may have sent.
 func (m *Machine) expectRestoration() {
-	m.state.RestoredTerm = m.state.Record.Term + restoredTermStep + 1
+	base := m.state.Record.Term
+	if m.witness.mayHaveSwapped {
+		base = max(base, m.state.RestoredTerm)
+	}
+	m.state.RestoredTerm, m.witness.mayHaveSwapped = max(m.state.RestoredTerm, base+restoredTermStep+1), false
 }
+
+// precedesRestoration reports that the witness has lost data during the current term. Only a
+// higher term outranks what was lost, and makes every backup of this term recognizable as old.
+func (m *Machine) precedesRestoration() bool { return m.state.Record.Term < m.state.RestoredTerm }
 
 // checkRestoredRecord handles the adoption of a record that replaced a lost one. The swap
 // that wrote it expected no particular record, so it may have landed after later ones.
 func (m *Machine) checkRestoredRecord(previous Record, now time.Duration) {
 	record := m.state.Record
-	if record.Term < m.state.RestoredTerm {
-		m.state.Pending = Lost // A restoration of the previous record would still outrank this one.
+	// A restoration of the previous record, or a swap that skipped its term, would still outrank this one.
+	if m.precedesRestoration() || record.Term == m.state.RestoredTerm && m.witness.mayHaveSwapped {
+		m.state.Pending = Lost
 	}
 	if previous.Term > 0 && record.Term > previous.Term+restoredTermStep {
 		m.witness.requiredCounts = ReportCounts{}
@@ -52,6 +59,9 @@ func (m *Machine) checkRestoredRecord(previous Record, now time.Duration) {
 // a handover would keep the nodes from connecting, which they must do to restore the record.
 func (m *Machine) checkPendingSwap() {
 	isLost := m.witness.record != m.state.Record || m.state.IsUnconfirmed
+	if isLost && m.state.Pending != NoSwap {
+		m.expectRestoration()
+	}
 	if isLost && (m.state.Pending == Exclusion || m.state.Pending == Handover) {
 		m.state.Pending = Lost
 	}

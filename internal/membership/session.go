@@ -252,7 +252,7 @@ func (m *Machine) isPeerDiskListed() bool {
 // IsInSync reports that the nodes are connected, and that either could serve alone after a swap.
 func (m *Machine) IsInSync() bool {
 	return m.session != nil && m.session.isReady && m.session.isSynced && m.complete && m.isListed() && m.isPeerDiskListed() &&
-		!m.state.Record.Degraded && m.state.Pending == NoSwap && !m.state.IsUnconfirmed
+		!m.state.Record.Degraded && m.state.Pending == NoSwap && !m.state.IsUnconfirmed && !m.precedesRestoration()
 }
 
 // BeginHandover gives the primary role to the peer of a drained, in-sync primary.

@@ -43,6 +43,8 @@ type witnessView struct {
 	suspectedAt, graceUntil time.Duration
 	// swapAttempted means that the pending swap has been sent at least once.
 	swapAttempted bool
+	// mayHaveSwapped means that a swap other than a restoration may have been sent since expectRestoration.
+	mayHaveSwapped bool
 }
 
 func (m *Machine) setPending(swap Swap) {
@@ -60,7 +62,7 @@ func (m *Machine) Next(now time.Duration) Action {
 		return Action{}
 	}
 	// A seal that hangs on the disk still polls, or the node would not learn of its demotion.
-	needsSwap := m.needsResolution() || m.needsExclusion(now) || m.needsRejoin() || m.state.NeedsTermIncrement
+	needsSwap := m.needsResolution() || m.needsExclusion(now) || m.needsRejoin() || m.needsTermIncrement()
 	isDeciding := m.exclusion == notExcluding && (needsSwap && !m.state.IsUnconfirmed || m.mayWriteRecord(now))
 	age := now - m.witness.answeredAt
 	// A swap follows only a successful read, so that an outage leaves none pending.
@@ -94,7 +96,7 @@ func (m *Machine) decide(now time.Duration) Action {
 			return Action{}
 		}
 		next.Term = m.state.RestoredTerm
-	case now < m.witness.graceUntil:
+	case now < m.witness.graceUntil || m.stored.RestoredTerm != m.state.RestoredTerm:
 		return Action{}
 	case m.needsResolution():
 		if m.stored.Pending != m.state.Pending || m.stored.Record != m.state.Record {
@@ -111,10 +113,10 @@ func (m *Machine) decide(now time.Duration) Action {
 	case m.needsRejoin():
 		m.setPending(Rejoin)
 		return Action{}
-	case !m.state.NeedsTermIncrement || m.state.Sealed || m.stored.Sealed:
+	case !m.needsTermIncrement() || m.state.Sealed || m.stored.Sealed:
 		return Action{}
 	}
-	m.witness.isBusy = true
+	m.witness.isBusy, m.witness.mayHaveSwapped = true, !isMissing
 	return Action{Kind: SwapRecord, Expected: m.witness.record, Next: next, MinCounts: m.witness.reportCounts}
 }
 
@@ -122,6 +124,10 @@ func (m *Machine) decide(now time.Duration) Action {
 // voids a seal, so a sealed node without a session leaves a Lost swap to its next exclusion.
 func (m *Machine) needsResolution() bool {
 	return m.state.Pending != NoSwap && (m.state.Pending != Lost || !m.state.Sealed || m.session != nil)
+}
+
+func (m *Machine) needsTermIncrement() bool {
+	return m.state.NeedsTermIncrement || m.precedesRestoration()
 }
 
 // applyPending makes next the pending swap. If that is no longer justified, next
