@@ -95,12 +95,12 @@ func (v *Volume) selectProbes(getSum func(single rangeset.Range) checksum.Sum) (
 }
 
 // IsImageRestored reports, after Open, whether several of the latest writes fail their checksums.
-// Otherwise it makes dirty what the image is not shown to hold. After a single mismatch, which may
-// be damage and must not stop a sole node, that is every written zone.
+// Otherwise it makes dirty what the image is not shown to hold. After a single mismatch or a read error,
+// which may be damage and must not stop a sole node, that is every written zone.
 func (v *Volume) IsImageRestored(t *task.Task) bool {
 	probes, unproven := v.selectProbes(func(single rangeset.Range) checksum.Sum { return v.lookUpSums(t, single)[0] })
-	mismatchCount := v.countMismatches(t, probes)
-	if mismatchCount == 1 {
+	mismatchCount, unreadableCount := v.countMismatches(t, probes)
+	if mismatchCount == 1 || unreadableCount > 0 {
 		for _, write := range v.lastWrites.listWrites() {
 			unproven = append(unproven, v.lastWrites.findZone(write.block).Intersect(v.GetBlocks()))
 		}
@@ -143,19 +143,22 @@ func (v *Volume) getSettledSum(t *task.Task, single rangeset.Range) checksum.Sum
 // FailsProbes reports whether the unserved image lacks any of the source's probes. This node's dirty and
 // suspect sets excuse none: after a crash they are outdated, and the source knows every block that may differ.
 func (v *Volume) FailsProbes(t *task.Task, probes []wire.Probe) bool {
-	return v.countMismatches(t, probes) > 0
+	mismatchCount, unreadableCount := v.countMismatches(t, probes)
+	return mismatchCount+unreadableCount > 0
 }
 
-// countMismatches counts the probed blocks that are unreadable or have other content.
-func (v *Volume) countMismatches(t *task.Task, probes []wire.Probe) (mismatchCount int) {
+// countMismatches counts the probed blocks that have other content, and those that are unreadable.
+func (v *Volume) countMismatches(t *task.Task, probes []wire.Probe) (mismatchCount, unreadableCount int) {
 	buffer := bufferpool.AllocateAligned(block.Size)
 	for _, probe := range probes {
 		if probe.Block < 0 || probe.Block >= v.blockCount {
 			continue
 		}
-		if state := v.examineLocal(t, rangeset.Range{First: probe.Block, Count: 1}, buffer, 0)[0]; state.Unusable || state.Actual != probe.Sum {
+		if state := v.examineLocal(t, rangeset.Range{First: probe.Block, Count: 1}, buffer, 0)[0]; state.Unusable {
+			unreadableCount++
+		} else if state.Actual != probe.Sum {
 			mismatchCount++
 		}
 	}
-	return mismatchCount
+	return mismatchCount, unreadableCount
 }

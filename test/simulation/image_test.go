@@ -238,3 +238,22 @@ func TestOneDamagedProbeDoesNotStopSoleNode(t *testing.T) {
 		c.requireReadable(namedVolume, lastArea*block.Size, block.Size)
 	})
 }
+
+func TestReadErrorsAtStartDoNotMakeSoleDiskOld(t *testing.T) {
+	runImageScenario(t, func(c *imageScenario, soleNode membership.Node) {
+		c.writeSettled(7, lastArea)
+		c.crash(soleNode.Peer())
+		c.awaitSoleServer(soleNode, 10*time.Second)
+		c.stopAndWait(soleNode)
+		c.Hosts[soleNode].Disk.Faults.ReadErrorRate, c.Hosts[soleNode].Disk.Faults.PathSuffix = 1, getImagePath(namedVolume)
+		c.start(soleNode)
+		c.RunFor(3 * time.Second)
+		c.Hosts[soleNode].Disk.Faults.ReadErrorRate = 0
+		c.stopAndWait(soleNode)
+		c.start(soleNode)
+		c.awaitSoleServer(soleNode, 20*time.Second)
+		c.reports = slices.DeleteFunc(c.reports, func(report divergence.Report) bool {
+			return report.Cause == divergence.NoGoodCopy // Verify has met the read errors too.
+		})
+	})
+}
