@@ -187,7 +187,12 @@ func (p *Pair) quiesce(t *task.Task, s *session) error {
 	var err error
 	p.Go(func(t *task.Task) {
 		_ = p.runOnVolumes(t, func(t *task.Task, v *volume) error { v.Drain(t); return nil })
-		err, isDone = errors.Join(p.checkpoint(t, s, writtenVolumes), p.checkpoint(t, s, writtenVolumes)), true
+		err = errors.Join(p.checkpoint(t, s, writtenVolumes), p.checkpoint(t, s, writtenVolumes))
+		if err == nil && p.countUnsynced(t) > 0 {
+			// The last Rotate makes failed writes dirty on the peer, but has no reply. A further sync proves its arrival.
+			err = p.checkpoint(t, s, allVolumes)
+		}
+		isDone = true
 		p.changed.Notify()
 	})
 	if !p.waitFor(t, drainTimeout, func() bool { return isDone }) {

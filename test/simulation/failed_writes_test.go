@@ -61,3 +61,27 @@ func TestSecondaryRemembersFailedWriteBeforeRejoin(t *testing.T) {
 		c.requireIdentical(volumeNames[0], areaBlocks, 1)
 	})
 }
+
+// The switchover ends the session right after the Rotate that makes the failed write dirty on the secondary.
+func TestFailedWriteStaysDirtyAfterSwitchover(t *testing.T) {
+	forEachSeed(t, 10*scenarioSeedCount, func(s *simulation) {
+		c := startScenario(s)
+		c.isIdle = true
+		c.crash(c.secondary)
+		c.awaitSoleServer(c.primary, 5*time.Second)
+		c.stopWitness()
+		c.start(c.secondary)
+		c.RunFor(3 * time.Second)
+		c.Witness.SetDown(false)
+		c.waitUntil(recoveryTimeout, "swapped", func() bool { return !c.record.Degraded })
+		faults := &c.Hosts[c.primary].Disk.Faults
+		*faults = world.DiskFaults{IsFull: true, PathSuffix: ".img"}
+		err := c.writeBlocks(c.primary, volumeNames[0], areaBlocks, 1)
+		require(err != nil, "a write that needs space succeeded")
+		*faults = world.DiskFaults{}
+		c.waitUntil(recoveryTimeout, "ready for a switchover", func() bool { return c.getStatus(nodeA).CanFailOver && c.getStatus(nodeB).CanFailOver })
+		requireNoError(c.executeSwitchover(c.record.Primary))
+		c.requireRecovery()
+		c.requireIdentical(volumeNames[0], areaBlocks, 1)
+	})
+}
