@@ -222,6 +222,13 @@ func (m *Machine) FailDisk() {
 	m.session = nil
 }
 
+// FailWrite reports that a full disk has refused a write. Like a crash, that loses no acknowledged one.
+func (m *Machine) FailWrite() {
+	completeBoot := m.state.CompleteBoot
+	m.FailDisk()
+	m.state.CompleteBoot = completeBoot
+}
+
 // RecordPeerDiskFailure reports that the peer has called FailDisk.
 func (m *Machine) RecordPeerDiskFailure() { m.state.PeerDiskFailed = true }
 

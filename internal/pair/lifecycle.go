@@ -219,7 +219,7 @@ func (p *Pair) Stop(t *task.Task) error {
 		// The secondary's takeover timeout starts at the goodbye, so a primary stores its
 		// metadata first. If it cannot quiesce, what remains in doubt is stored as dirty.
 		isStored = p.machine.IsPrimary() && p.machine.IsInSync() && p.quiesce(t, s) == nil && p.storeVolumes(t) == nil
-		p.leaveSession(s, wire.Stopping)
+		p.leaveSession(s, &wire.Message{Goodbye: wire.Stopping})
 	}
 	p.step()
 	p.catalogLock.Lock(t)

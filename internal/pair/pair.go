@@ -7,6 +7,7 @@
 package pair
 
 import (
+	"errors"
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
@@ -288,11 +289,16 @@ func (p *Pair) applyPolicy(now time.Duration) {
 // failDisk gives up this node's claim to hold every acknowledged write.
 func (p *Pair) failDisk(err error) {
 	p.logger.Error("the disk failed, so this node must resync from its peer", "error", err)
+	isFull := errors.Is(err, replication.ErrDiskFull)
 	if s := p.session; s != nil {
-		p.leaveSession(s, wire.DiskFailed)
+		p.leaveSession(s, &wire.Message{Goodbye: wire.DiskFailed, IsDiskFull: isFull})
 	}
 	p.diskErr = err
 	p.delayReconnect()
-	p.machine.FailDisk()
+	if isFull {
+		p.machine.FailWrite()
+	} else {
+		p.machine.FailDisk()
+	}
 	p.step()
 }

@@ -96,9 +96,9 @@ func (p *Pair) logLinkFailure(err error) {
 	p.logger.Log(context.Background(), level, "a volume's link failed", "error", err)
 }
 
-func (p *Pair) leaveSession(s *session, reason wire.Goodbye) {
-	p.send(s, &wire.Message{Goodbye: reason})
-	p.closeSession(s, fmt.Errorf("this node has left: %s", reason))
+func (p *Pair) leaveSession(s *session, message *wire.Message) {
+	p.send(s, message)
+	p.closeSession(s, fmt.Errorf("this node has left: %s", message.Goodbye))
 }
 
 func (p *Pair) send(s *session, message *wire.Message) {
@@ -192,7 +192,9 @@ func (p *Pair) handleMessage(s *session, message *wire.Message) error {
 	}
 	switch {
 	case message.Goodbye == wire.DiskFailed:
-		p.machine.RecordPeerDiskFailure()
+		if !message.IsDiskFull {
+			p.machine.RecordPeerDiskFailure()
+		}
 		return fmt.Errorf("%w, and it has left", replication.ErrPeerFailure)
 	case message.Goodbye != "":
 		p.machine.ReportPeerDown(p.Now())

@@ -151,12 +151,18 @@ func (v *Volume) countDiskError(err error) error {
 	return err
 }
 
-// failDisk declares that this copy may lack acknowledged writes.
+// failDisk stops using the disk. Unless that is only full, this copy may lack acknowledged writes.
 func (v *Volume) failDisk(err error) {
-	if v.failure == nil {
-		v.failure = fmt.Errorf("volume %s: %s", v.name, err.Error())
-		v.shared.OnDiskFailure(v.failure)
+	isFull := errors.Is(err, unix.ENOSPC) || errors.Is(err, ErrDiskFull)
+	if v.failure != nil && (isFull || !errors.Is(v.failure, ErrDiskFull)) {
+		return
 	}
+	cause := ErrDiskFull
+	if !isFull {
+		cause = errors.New(err.Error())
+	}
+	v.failure = fmt.Errorf("volume %s: %w", v.name, cause)
+	v.shared.OnDiskFailure(v.failure)
 }
 
 // forgetFailure lets the volume use its disk again. Like a power loss, the failure

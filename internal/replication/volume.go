@@ -41,6 +41,8 @@ import (
 var (
 	ErrNoLink      = errors.New("the peer is not connected")
 	ErrPeerFailure = errors.New("the peer's disk failed a write")
+	// ErrDiskFull is a disk failure that has lost no acknowledged write.
+	ErrDiskFull = errors.New("no space left on device")
 )
 
 // Shared is what the volumes of a node have in common.

@@ -26,6 +26,8 @@ type Message struct {
 	DiskStall time.Duration `json:"disk_stall,omitzero"`
 	// LacksWitness means that the sender's latest call to the witness failed. Release 0.1.0 never sets it.
 	LacksWitness bool `json:"lacks_witness,omitzero"`
+	// IsDiskFull accompanies DiskFailed if the sender has lost no acknowledged write.
+	IsDiskFull bool `json:"is_disk_full,omitzero"`
 	// Settings accompanies Hello, with the configuration values that should be equal on both nodes. Releases before 0.2.1 send none.
 	Settings map[string]string `json:"settings,omitzero"`
 	// Evidence accompanies the Hello of a node that has not mirrored since its start, by volume ID. Release 0.2.0 ignores it.

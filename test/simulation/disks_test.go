@@ -173,6 +173,25 @@ func TestFailedDiskIsNoSourceAfterBothCrash(t *testing.T) {
 	})
 }
 
+// The secondary drops an unsynced write, and can neither store that nor tell its peer.
+func TestFullDiskIsSourceRatherThanFailedOne(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.isIdle = true
+		c.stopWitness()
+		c.RunFor(6 * time.Second) // No checkpoint is due, so the next write stays unsynced.
+		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, areaBlocks))
+		c.breakDisk(c.primary, "full")
+		c.startAllocatingWrite()
+		c.waitUntil(time.Second, "disconnected", func() bool { return !c.getStatus(c.secondary).PeerConnected })
+		c.breakDisk(c.secondary, "sync-errors")
+		c.Witness.SetDown(false) // The secondary's takeover begins with a sync.
+		c.Network.Cut()
+		c.RunFor(6 * time.Second)
+		c.crash(c.secondary)
+		c.requireRecovery(divergence.UncleanRestart, divergence.ChecksumMismatch)
+	})
+}
+
 func TestOneBadDiskIsExcluded(t *testing.T) {
 	for _, kind := range []string{"write-errors", "sync-errors", "image-sync-errors", "hung", "full"} {
 		t.Run(kind, func(t *testing.T) {
