@@ -114,7 +114,7 @@ var plantedFaults = []plantedFault{
 	},
 	{
 		"ignored-probes",
-		insertAfter("replication/sample.go", "probes []wire.Probe) (mismatchCount int) {", "probes = nil"),
+		insertAfter("replication/sample.go", "probes []wire.Probe) (mismatchCount, unreadableCount int) {", "probes = nil"),
 		[]string{"old-image-secondary"}, "(different-copies|lost-(durable-)?write) on",
 	},
 	{

@@ -26,6 +26,8 @@ type imageScenario struct {
 	*scenario
 	// backup holds the content, at the time of the backup, of each block that was written since.
 	backup map[int64][]byte
+	// causes lists the reports that the run may raise.
+	causes []divergence.Cause
 }
 
 func runImageScenario(t *testing.T, script func(c *imageScenario, faultyNode membership.Node)) {
@@ -40,8 +42,9 @@ func runImageScenario(t *testing.T, script func(c *imageScenario, faultyNode mem
 			return p.CreateVolume(t, spec, pair.Operation{})
 		}))
 		c.RunFor(settleDuration)
+		c.causes = []divergence.Cause{divergence.OldDisk, divergence.ChecksumMismatch, divergence.UncleanRestart}
 		script(c, faultyNode)
-		c.requireRecovery(divergence.OldDisk, divergence.ChecksumMismatch, divergence.UncleanRestart)
+		c.requireRecovery(c.causes...)
 	})
 }
 
@@ -252,8 +255,6 @@ func TestReadErrorsAtStartDoNotMakeSoleDiskOld(t *testing.T) {
 		c.stopAndWait(soleNode)
 		c.start(soleNode)
 		c.awaitSoleServer(soleNode, 20*time.Second)
-		c.reports = slices.DeleteFunc(c.reports, func(report divergence.Report) bool {
-			return report.Cause == divergence.NoGoodCopy // Verify has met the read errors too.
-		})
+		c.causes = append(c.causes, divergence.NoGoodCopy) // Verify may have met the read errors too.
 	})
 }
