@@ -61,6 +61,28 @@ that of the named scenario with the planted fault. The seeds of the first five w
 | reading | A slow seal of an abandoned exclusion could finish a later one early. | Exclusions are numbered. | `abandoned-seal-finishes-exclusion` |
 | reading | Waiting for the stored state could return while a different state was being written. | It also waits for that write. | `await-stored-ignores-write-in-progress` |
 
+## Millions of seeds
+
+Each earlier release check ran 100,000 to 300,000 seeds, and each found one fault. For 0.2.1 the same test ran on up to 384 cores, at about 9,000 seeds/s.
+That found these faults, at rates of one in 300,000 to one in 2 million. Those of the witness are in [witness-rollback.md](witness-rollback.md).
+The seeds are those of the commits that had the fault.
+
+| Seed | Cause | Effect | Fix |
+|---|---|---|---|
+| 3302503 | The periodic clearing of intent bits overlapped that of a stop, which reset its record of later writes. The stop then failed to store the checksums. | `no-good-copy`; on a degraded pair, **a reverted write** | The two are serialized (`TestStopDuringIntentClearingKeepsBitOfLaterWrite`) |
+| 12510948, 13070885 | A full primary ranked as a failed disk. Its peer failed a sync, and crashed before it could store that or report it. | **A lost unflushed write** | A full disk ranks like a crashed node (`TestFullDiskIsSourceRatherThanFailedOne`) |
+| 3083773 | A write failed on a full primary while a resync listed the holes, which then cleared its dirty bit. | Different copies of a failed write | No holes are accepted after such a failure |
+| 4526857 | The secondary forgot a failed write before the record listed it again, and the primary lost power. | The same | It keeps the block dirty |
+| 1617 | A switchover closed the link before the frame that keeps a failed write dirty. | The same | One more checkpoint |
+| 6011970 | A catalog write failed but took effect, and the creation removed the image. | A `size-mismatch` report | The catalog is read back |
+
+Four more seeds gave false reports after a full or failing disk (6962493, 12254970, 12360225, 12473264). They were not diagnosed. The last three pass on the
+final code, but a fix changes the course of a seed, so that does not show their causes to be gone. In 12254970 the primary had failed a sync and the secondary
+had lost power, so its `no-good-copy` may be true. On the final code, 1,150,000 seeds passed: 46 ranges of 25,000, from 12000001 in steps of 50,000.
+The first 30 ranges had had five failures before.
+
+Five of the six faults involve a full disk, which the injector allows at any time. The test is far from exhausted, so a release should run millions of seeds and not 100,000.
+
 ## Limits
 
 - One thread runs everything. The world panics when a file, stream or `Defer` is used from the wrong loop, but it does

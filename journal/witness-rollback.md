@@ -87,7 +87,8 @@ Six of the 15 lost nothing: the checker followed a restoration that no node had 
 
 **The higher terms caused a new fault.** The same test then failed in about 30 of 700,000 seeds, three of them with a wrong record. A swap that skipped
 the restoration's term could itself be lost, and then outranked the next restoration. So each loss that follows a swap raises that term again, and a node does not
-count as in sync below it.
+count as in sync below it. After that, 1,710,000 seeds of this test passed. The cost: a sole node that crashes between
+restoring its record and storing that now needs its peer or a forced promotion.
 
 Seed 1253674 was the checker's error. A sync failed and dropped a write just before its acknowledgement, and the injector forgot the bad disk
 before the node could see the error. The checker now excuses one disk if a sync of that image failed during the write, unless its node is the sole one.
