@@ -1,6 +1,6 @@
 # Design review
 
-Two reviews, each by a reader who wrote none of the code. The later one is first.
+Three reviews, each by a reader who wrote none of the code: of 0.2.0, of 0.1.0 and, at the end, of 0.2.1.
 
 ## Release 0.2.0
 
@@ -97,3 +97,37 @@ other packages were searched, and not read. No check, bound or expectation chang
 | `metadata` and `wire` import `admin` for its types | It has no cycle, but a change to `admin.VolumeSpec` changes the stored catalog. `test/format` guards that |
 | `Volume` and `Pair` each have many fields | Each belongs to one event loop. Dividing them is a redesign |
 | The superblock's key `owes_term` keeps its name | The on-disk format is frozen |
+
+## Release 0.2.1
+
+It read the changes to the product and its fault tests from df235e5 to 826424b, and c75adf7. It ran directed simulations of restored
+images, and the simulator's planted faults at 330a920, which were all caught. Mixed pairs were checked only by reading.
+
+### Faults
+
+| Finding | Change |
+|---|---|
+| Read errors on two probes at start-up marked an intact sole disk as old, until `promote --force` | Unreadable probes only cause a comparison (8478ba0) |
+| After both nodes crash, a restored secondary can become the source and lose a flushed write. Its backup may have any age, if it lacks only the last two checkpoints' writes. 0.2.0 chose the primary | None: the probes cannot tell a later write from a restore. `docs/format.md` said "about 8 s old", and is corrected |
+| A sole primary that crashes before it stores its own restoration of the record adopts that as a lost swap | None: it waits for its peer or an operator, which loses nothing. Found by reading |
+
+### Second reading of changed fault tests
+
+| Change | Verdict |
+|---|---|
+| `checkAcknowledgement` excuses a disk whose sync failed after the write started (seed 1253674) | **Looser, and justified.** It extends the excuse of `hasBadDisk` to writes in flight when the fault ends. The other disk and a sole node are still checked |
+| `TestFailedDeletionReachesPeer` injects `EIO` | As strict. `ENOSPC` no longer fails a deletion, and three new tests cover it |
+| `TestRecordIsRestoredOnlyUnderLease`, `TestPrevailingForcedPromotionIsNotDiverged` | As strict. They store the restoration's term first, and the former checks the lease again after that |
+| `TestOnlyLaterEchoConfirmsRecord` expects a term above the restoration's, and no problems only after that swap | As strict. An unstored term now also explains its `NoAction`, but the listed problem still proves that the record is unconfirmed |
+| Campaign and history (353e8e8, 93525a5) | Stricter: images are checked before verify can repair them, and a report must match node, cause and block. A campaign with one volume no longer has a sparse one |
+| 23a32d2 omitted six fault kinds from the campaign's test | Looser, and restored by b0beba8 |
+| The command's free-space cases moved to `test/e2e` | Stricter: both nodes and real file systems. They now need root |
+| `TestReadErrorsAtStartDoNotMakeSoleDiskOld` allows `no-good-copy` | Justified: it injects read errors into the only copy. No other scenario allows more than before |
+
+### Structure, not changed
+
+- `replication/sample.go` has two jobs, replaced images and restored ones, and `evidence.go` uses "sample" for a third thing.
+- A witness loss is tracked in `Pending`, `IsUnconfirmed`, `RestoredTerm`, `requiredCounts` and `mayHaveSwapped`. Their invariants are spread over three files.
+- `Pair.failDisk` and `Volume.failDisk` both classify a full disk, and `ErrDiskFull` repeats the text of `ENOSPC` but must not match it.
+- `transport` imports `socket` for `Segment`, and `wire.Probe` is an alias of `metadata.Probe`. Both point downward, but the stored probes now define a wire format too.
+- The choice of the source after both nodes crash with a restored image has simulator tests, but no kind of fault in the campaign.
