@@ -38,15 +38,20 @@ func TestReplayedFailedWriteIsResynced(t *testing.T) {
 	})
 }
 
+// resyncWithoutWitness leaves an idle pair whose secondary has caught up, but is still excluded.
+func (c *scenario) resyncWithoutWitness() {
+	c.isIdle = true
+	c.crash(c.secondary)
+	c.awaitSoleServer(c.primary, 5*time.Second)
+	c.stopWitness()
+	c.start(c.secondary)
+	c.RunFor(3 * time.Second)
+}
+
 // The write fails after the resync, while the witness record still excludes the secondary. The primary then loses its dirty set.
 func TestSecondaryRemembersFailedWriteBeforeRejoin(t *testing.T) {
 	runScenario(t, func(c *scenario) {
-		c.isIdle = true
-		c.crash(c.secondary)
-		c.awaitSoleServer(c.primary, 5*time.Second)
-		c.stopWitness()
-		c.start(c.secondary)
-		c.RunFor(3 * time.Second)
+		c.resyncWithoutWitness()
 		faults := &c.Hosts[c.primary].Disk.Faults
 		*faults = world.DiskFaults{IsFull: true}
 		err := c.writeBlocks(c.primary, volumeNames[0], areaBlocks, 1)
@@ -66,12 +71,7 @@ func TestSecondaryRemembersFailedWriteBeforeRejoin(t *testing.T) {
 func TestFailedWriteStaysDirtyAfterSwitchover(t *testing.T) {
 	forEachSeed(t, 10*scenarioSeedCount, func(s *simulation) {
 		c := startScenario(s)
-		c.isIdle = true
-		c.crash(c.secondary)
-		c.awaitSoleServer(c.primary, 5*time.Second)
-		c.stopWitness()
-		c.start(c.secondary)
-		c.RunFor(3 * time.Second)
+		c.resyncWithoutWitness()
 		c.Witness.SetDown(false)
 		c.waitUntil(recoveryTimeout, "swapped", func() bool { return !c.record.Degraded })
 		faults := &c.Hosts[c.primary].Disk.Faults
