@@ -76,9 +76,10 @@ The seeds are those of the commits that had the fault.
 | 1617 | A switchover closed the link before the frame that keeps a failed write dirty. | The same | One more checkpoint |
 | 6011970 | A catalog write failed but took effect, and the creation removed the image. | A `size-mismatch` report | The catalog is read back |
 
-Four more seeds gave false reports after a full or failing disk (6962493, 12254970, 12360225, 12473264). They were not diagnosed. The last three pass on the
-final code, but a fix changes the course of a seed, so that does not show their causes to be gone. In 12254970 the primary had failed a sync and the secondary
-had lost power, so its `no-good-copy` may be true. On the final code, 1,150,000 seeds passed: 46 ranges of 25,000, from 12000001 in steps of 50,000.
+By their traces, seeds 6962493, 12360225 and 12473264 have the cause of 4526857: a write failed on a full primary between a resync and the rejoin.
+In seed 12254970 the primary failed a sync and the secondary lost power, so both lost an unflushed write, and its block was reported as `no-good-copy`.
+That is true, but after two power losses the block would have kept its old content and stayed readable. The product and the checker are unchanged, so such a seed can fail again.
+On the final code, 1,150,000 seeds passed: 46 ranges of 25,000, from 12000001 in steps of 50,000.
 The first 30 ranges had had five failures before.
 
 Five of the six faults involve a full disk, which the injector allows at any time. The test is far from exhausted, so a release should run millions of seeds and not 100,000.
