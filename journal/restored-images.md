@@ -62,17 +62,15 @@ With detection required at the moment the pair is in sync, 0 of 200 `kill-and-ol
 unnoticed; 0.2.0 had missed 2 of 120 kills. An earlier run of 240 had no miss, but two switchovers timed out while the overloaded machine
 stalled the campaign's proxies for 12 s.
 
-## Both nodes crash
+## A tie-break after both nodes crash: built and removed
 
-Both have suspect regions without checksums then, and the primary won the tie: a restored primary overwrote the good copy in 20 of 20 trials with 0.2.0.
-Each checkpoint now stores a few checksums, and each node sends in its greeting which of them its image holds. An unfinished write looks like
-a restore, so this only breaks a tie, where either source is correct. An earlier release sends none, and both nodes then derive the old plan.
+After both nodes crash, the primary wins the tie, so its restored image overwrites the good copy (20 of 20 trials). Commit 12a3aaa stored up to 64
+checksums at each checkpoint, and preferred the node that still matched more of them. That missed 0 of 400 restores of a backup that was 8 s old, and 57 of
+284 that were 3 s old. But a block that fails such a checksum can be newer as well as older, and that lost writes which the plain rule keeps:
 
-| Sample | Backup | Misses, with the primary and the secondary restored in turn |
-|---|---|---|
-| The last 4 writes of each checkpoint, 32 in all | 3 s old | 5 of 60. Once the restored secondary won, which passes old probes that the primary has overwritten |
-| 32 from each of the last two checkpoints, without zeros | 3 s old | 51 of 200, and 6 of 84. In the four examined, the sample was empty or older than the backup |
-| The same | 8 s old | 0 of 400 |
+- A restored **secondary** won if its backup lacked only the writes of the last two checkpoints, whatever its age. A reviewing model reproduced that in the simulator.
+- With no restore at all, a secondary that had failed a sync won against an intact primary (campaign seed 90522, commit 826424b). The primary had seen
+  a link's reset before the secondary's report of the failure, so both had the same rank. That it lost the tie by holding newer writes is inferred.
 
-The price: a secondary that is restored to within the last two checkpoints with writes can win a tie that it lost before. With intact images and simulated
-power loss, the counts differed in 18 of 200 crashes of both nodes. If that favors the secondary, the primary serves only after the comparison.
+A rule that loses a write without any mistake by an operator is worse than the gap that it closes, so it was removed. The race between the reset and the report
+remains. It is harmless while the primary wins ties, and a secondary always reads a failed primary's report, because only its control connection ends its session.

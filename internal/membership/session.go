@@ -23,9 +23,6 @@ type Hello struct {
 	// SameBoot means that the node has not rebooted since it was last complete.
 	SameBoot    bool `json:"same_boot"`
 	IsExcluding bool `json:"is_excluding"`
-	// LacksWrites means that the node's images seem older than its peer's, which breaks a tie between
-	// sources. It is not sent: the caller of Connect derives it, and both nodes must derive the same.
-	LacksWrites bool `json:"-"`
 }
 
 // Plan is how two connected nodes resume mirroring.
@@ -77,7 +74,6 @@ func (m *Machine) Connect(sent, peer Hello, now time.Duration) (Plan, error) {
 	}
 	current := m.GetHello()
 	current.State.Checkpoint = sent.State.Checkpoint // A node that serves alone keeps counting.
-	current.LacksWrites = sent.LacksWrites
 	known := sent.State.PeerCheckpoint
 	if current != sent || own.Term != other.Term || known.Disk == peer.State.Disk && known.Number > peer.State.Checkpoint {
 		return Plan{}, ErrRetry
@@ -121,8 +117,7 @@ func choosePlan(hellos [2]Hello) (Plan, error) {
 		needsResync = needsResync || !hello.CanReplay || state.Inconsistent || state.Pending == Rejoin || state.Disk != record.Disks[node]
 	}
 	source := record.Primary
-	primaryRank, secondaryRank := rankSource(hellos[source]), rankSource(hellos[source.Peer()])
-	if !record.Degraded && (secondaryRank > primaryRank || secondaryRank == primaryRank && hellos[source].LacksWrites) {
+	if !record.Degraded && rankSource(hellos[source.Peer()]) > rankSource(hellos[source]) {
 		source = source.Peer()
 	}
 	if hellos[source].State.Inconsistent {

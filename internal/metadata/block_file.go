@@ -28,14 +28,10 @@ func readBlock(t *task.Task, file store.File, index int64) ([]byte, error) {
 
 // writeBlock durably overwrites a block in place, which needs no free space.
 func writeBlock(t *task.Task, file store.File, index int64, content []byte) error {
-	if err := writeUnsyncedBlock(t, file, index, content); err != nil {
+	buffer := bufferpool.AllocateAligned(block.Size)
+	copy(buffer, content)
+	if err := RunOp(t, file, &store.Op{Kind: store.Write, Offset: index * block.Size, Data: buffer}); err != nil {
 		return err
 	}
 	return RunOp(t, file, &store.Op{Kind: store.Sync})
-}
-
-func writeUnsyncedBlock(t *task.Task, file store.File, index int64, content []byte) error {
-	buffer := bufferpool.AllocateAligned(block.Size)
-	copy(buffer, content)
-	return RunOp(t, file, &store.Op{Kind: store.Write, Offset: index * block.Size, Data: buffer})
 }

@@ -59,29 +59,6 @@ func (p *Pair) checkImages(t *task.Task, check wire.ImageCheck) error {
 	})
 }
 
-func (p *Pair) collectEvidence() map[uint64]wire.Evidence {
-	evidence := map[uint64]wire.Evidence{}
-	for _, v := range p.volumes {
-		if v.evidence != nil {
-			evidence[v.entry.ID] = *v.evidence
-		}
-	}
-	return evidence
-}
-
-// countMissingWrites counts the probes that one node fails and the other passes. A restore
-// causes those, but so does an unfinished write, so the count only breaks a tie.
-func countMissingWrites(subject, other map[uint64]wire.Evidence) (count int) {
-	for id, evidence := range subject {
-		for _, probe := range evidence.Failed {
-			if slices.Contains(other[id].Passed, probe) {
-				count++
-			}
-		}
-	}
-	return count
-}
-
 // forEachNamedImage runs body for each ready volume that has a named image on either node.
 func (p *Pair) forEachNamedImage(t *task.Task, body func(t *task.Task, v *volume) error) error {
 	return task.ForEach(t, p.listVolumes(), volumeParallelism, func(t *task.Task, v *volume) error {

@@ -22,9 +22,7 @@ type session struct {
 	id      uint64
 	channel wire.Channel
 	hello   membership.Hello
-	// evidence is what was sent with hello.
-	evidence map[uint64]wire.Evidence
-	plan     membership.Plan
+	plan    membership.Plan
 	// isAccepted means that the greetings led to a plan. isReady means that the
 	// primary has linked every volume, or that the secondary accepts links.
 	isAccepted, isReady bool
@@ -47,9 +45,9 @@ type session struct {
 }
 
 func (p *Pair) openSession(id uint64, connection transport.Connection) {
-	s := &session{id: id, hello: p.machine.GetHello(), evidence: p.collectEvidence(), receivedAt: p.Now(), replies: map[uint64]*wire.Reply{}}
+	s := &session{id: id, hello: p.machine.GetHello(), receivedAt: p.Now(), replies: map[uint64]*wire.Reply{}}
 	s.channel.Stream = connection.Open(p.Executor, func() { p.receive(s) })
-	s.channel.Send(&wire.Message{Hello: &s.hello, Settings: p.listSharedSettings(), Evidence: s.evidence})
+	s.channel.Send(&wire.Message{Hello: &s.hello, Settings: p.listSharedSettings()})
 	p.session = s
 }
 
@@ -63,9 +61,6 @@ func (p *Pair) closeSession(s *session, err error) {
 		p.machine.Disconnect()
 		for _, v := range p.volumes {
 			v.Post(v.Detach)
-			if s.isReady {
-				v.evidence = nil
-			}
 		}
 	}
 	if s.isReady {
@@ -173,7 +168,7 @@ func (p *Pair) receive(s *session) {
 
 func (p *Pair) handleMessage(s *session, message *wire.Message) error {
 	if !s.isAccepted {
-		return p.handleHello(s, message)
+		return p.handleHello(s, message.Hello, message.Settings)
 	}
 	if message.Record != nil {
 		p.machine.Adopt(*message.Record, p.Now())
@@ -211,20 +206,17 @@ func (p *Pair) handleMessage(s *session, message *wire.Message) error {
 	return nil
 }
 
-func (p *Pair) handleHello(s *session, message *wire.Message) (err error) {
-	hello := message.Hello
+func (p *Pair) handleHello(s *session, hello *membership.Hello, peerSettings map[string]string) (err error) {
 	if hello == nil || hello.Node != p.options.Self.Peer() {
 		return errors.New("the peer did not identify itself as the other node of the pair")
 	}
-	ownCount, peerCount := countMissingWrites(s.evidence, message.Evidence), countMissingWrites(message.Evidence, s.evidence)
-	s.hello.LacksWrites, hello.LacksWrites = ownCount > peerCount, peerCount > ownCount
 	if s.plan, err = p.machine.Connect(s.hello, *hello, p.Now()); err != nil {
 		return err
 	}
 	s.isAccepted, s.echoedAt, s.announcedTerm, p.connectProblem = true, p.Now(), s.hello.State.Record.Term, ""
 	p.peerCheckpointFloor = hello.State.Checkpoint
 	p.logger.Info("connected to the peer", "resync", s.plan.Resync, "source", s.plan.Source)
-	p.compareSettings(message.Settings)
+	p.compareSettings(peerSettings)
 	if p.machine.IsPrimary() && !s.plan.AwaitsNewTerm {
 		p.Go(func(t *task.Task) { p.runPrimarySession(t, s) })
 	}

@@ -14,7 +14,6 @@ import (
 	"twindisk/internal/metadata"
 	"twindisk/internal/replication"
 	"twindisk/internal/task"
-	"twindisk/internal/wire"
 )
 
 // volumeParallelism bounds the volumes on which one step of the control plane works at once.
@@ -37,8 +36,6 @@ type volume struct {
 	// imageInfo identifies the open image, and isUnlinked means that its path no longer leads to it.
 	imageInfo  fs.FileInfo
 	isUnlinked bool
-	// evidence describes a named image at start-up. It is nil once the node has been ready to mirror.
-	evidence *wire.Evidence
 }
 
 // getOrigin returns the node whose image an unfinished adoption must keep, whichever
@@ -152,9 +149,6 @@ func (p *Pair) openVolume(t *task.Task, entry metadata.CatalogEntry) error {
 		err := v.Open(t, entry.Size)
 		// A named image can be replaced without the metadata, which may be on another disk.
 		isLost = imageSize < entry.Size || err == nil && entry.Paths[p.options.Self] != "" && (v.IsImageReplaced(t) || v.IsImageRestored(t))
-		if err == nil && v.HasNamedImage {
-			v.evidence = new(v.LoadEvidence(t))
-		}
 		return err
 	})
 	if err != nil {

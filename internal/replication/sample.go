@@ -62,7 +62,6 @@ func (v *Volume) rememberWrites() {
 	default:
 		v.lastWrites.recordLists(v.deferredWrites, v.inDoubt[0])
 		v.deferredWrites = nil
-		v.sampleWrites(v.inDoubt[0])
 	}
 }
 

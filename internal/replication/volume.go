@@ -122,9 +122,6 @@ type Volume struct {
 	// lastWrites and deferredWrites hold the writes that have left the in-doubt set, if HasNamedImage is set.
 	lastWrites     lastWrites
 	deferredWrites []rangeset.Range
-	// samples holds the blocks whose checksums each checkpoint stores, older sample first.
-	samples         [2][]int64
-	isStoringSample bool
 	// pendingRotations is the number of checkpoints until both in-doubt sets are empty.
 	pendingRotations atomic.Int32
 

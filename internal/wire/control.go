@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twindisk/internal/admin"
+	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
@@ -30,8 +31,6 @@ type Message struct {
 	IsDiskFull bool `json:"is_disk_full,omitzero"`
 	// Settings accompanies Hello, with the configuration values that should be equal on both nodes. Releases before 0.2.1 send none.
 	Settings map[string]string `json:"settings,omitzero"`
-	// Evidence accompanies the Hello of a node that has not mirrored since its start, by volume ID. Release 0.2.0 ignores it.
-	Evidence map[uint64]Evidence `json:"evidence,omitzero"`
 
 	Hello      *membership.Hello   `json:"hello,omitzero"`
 	Record     *membership.Record  `json:"record,omitzero"`
@@ -89,12 +88,9 @@ type Request struct {
 }
 
 // Probe is the checksum of a block that both copies must hold.
-type Probe = metadata.Probe
-
-// Evidence divides the probes that a node stored at its last checkpoint by what its image held at start-up.
-type Evidence struct {
-	Passed []Probe `json:"passed,omitzero"`
-	Failed []Probe `json:"failed,omitzero"`
+type Probe struct {
+	Block int64        `json:"block"`
+	Sum   checksum.Sum `json:"sum"`
 }
 
 // ImageCheck is what the source of a resync sends with Prepare or its reply, by volume ID.

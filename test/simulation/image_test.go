@@ -136,10 +136,6 @@ func TestRestoredImageThatLacksOneWriteCatchesUp(t *testing.T) {
 		"crashed node": func(c *imageScenario, faultyNode membership.Node) { c.crash(faultyNode) },
 		"stopped node": func(c *imageScenario, faultyNode membership.Node) { c.stopAndWait(faultyNode) },
 		"stopped pair": func(c *imageScenario, _ membership.Node) { c.stopAndWait(nodeA, nodeB) },
-		"crashed pair": func(c *imageScenario, _ membership.Node) {
-			c.crash(nodeA)
-			c.crash(nodeB)
-		},
 		"crashed pair, after the intent bit is cleared": func(c *imageScenario, faultyNode membership.Node) {
 			c.restartCleanly(faultyNode)
 			c.restartCleanly(faultyNode.Peer())
@@ -167,19 +163,6 @@ func TestRestoredImageThatLacksOneWriteCatchesUp(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestRestoredImageIsNoSourceAfterBothLosePower(t *testing.T) {
-	runImageScenario(t, func(c *imageScenario, faultyNode membership.Node) {
-		c.writeSettled(listSpacedBlocks(8)...)
-		// The probes are not synced. The first write to a region syncs their file, as the kernel's write-back would.
-		c.writeEach(lastArea)
-		c.RunFor(100 * time.Millisecond)
-		requireNoError(c.execute(namedVolume, &block.Request{Op: block.OpFlush}))
-		c.cutPower(nodeA)
-		c.cutPower(nodeB)
-		c.requireCatchUp(faultyNode)
-	})
 }
 
 // Block 5 is stale, and each later write is overwritten while the node is away, so none of those can be probed.
