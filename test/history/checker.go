@@ -54,6 +54,8 @@ type Operation struct {
 	acknowledged             bool
 	// candidates holds, for each sector of a read, its versions at submission.
 	candidates [][]*version
+	// successorTimes holds the lastSuccessorTime of those that were superseded by then.
+	successorTimes map[*version]int64
 }
 
 func (o *Operation) String() string {

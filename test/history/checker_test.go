@@ -352,3 +352,21 @@ func TestReplayJudgesAnImageAtAnEarlierTime(t *testing.T) {
 	require.NoError(t, PrintSectorHistory(&output, path, 0))
 	require.Contains(t, output.String(), "4 submit on session 2: {Op:write Offset:0 Length:4096 FUA:true Mutated:true}")
 }
+
+func TestReadIsNotJudgedByWritesAcknowledgedAfterItsSubmission(t *testing.T) {
+	for isAcknowledgedFirst, expected := range map[bool][]Rule{true: {LostWrite}, false: nil} {
+		s := newScript(t, nil)
+		s.writeBlock(s.a, 0)
+		loss := s.getTime()
+		later := s.submitWrite(s.a, 0)
+		if isAcknowledgedFirst {
+			s.acknowledge(later)
+		}
+		read := s.submitRead(s.a, 0)
+		if !isAcknowledgedFirst {
+			s.acknowledge(later)
+		}
+		s.Complete(read, true, zeros)
+		require.Equal(t, expected, s.listRules(loss))
+	}
+}

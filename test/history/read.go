@@ -7,8 +7,14 @@ import (
 
 func (c *Checker) saveCandidates(read *Operation) {
 	read.candidates = make([][]*version, 0, read.Length/SectorSize)
+	read.successorTimes = map[*version]int64{}
 	for _, sector := range c.iterateSectors(read) {
 		read.candidates = append(read.candidates, slices.Clone(sector.versions))
+		for _, candidate := range sector.versions {
+			if candidate.supersededAt != 0 {
+				read.successorTimes[candidate] = candidate.lastSuccessorTime
+			}
+		}
 	}
 }
 
@@ -33,7 +39,7 @@ func (c *Checker) checkRead(read *Operation, contents []Content) {
 			continue
 		}
 		if !observed.isCurrentAt(read.submittedAt) {
-			c.addRollback(LostWrite, observed.lastSuccessorTime, describe)
+			c.addRollback(LostWrite, read.successorTimes[observed], describe)
 			// If a power loss explains this, the older version is the current one again.
 			observed.supersededAt = 0
 		}
