@@ -370,3 +370,15 @@ func TestReadIsNotJudgedByWritesAcknowledgedAfterItsSubmission(t *testing.T) {
 		require.Equal(t, expected, s.listRules(loss))
 	}
 }
+
+func TestExcusedReadDoesNotExcuseTheLossOfAConcurrentWrite(t *testing.T) {
+	s := newScript(t, nil)
+	s.writeBlock(s.a, 0)
+	loss := s.getTime()
+	read := s.submitRead(s.a, 0)
+	s.writeBlock(s.a, 0)
+	s.Complete(read, true, zeros)
+	require.Empty(t, s.listRules(loss))
+	s.readBlock(s.a, 0, zeros)
+	require.Equal(t, []Rule{LostWrite}, s.listRules(loss))
+}

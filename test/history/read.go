@@ -40,8 +40,11 @@ func (c *Checker) checkRead(read *Operation, contents []Content) {
 		}
 		if !observed.isCurrentAt(read.submittedAt) {
 			c.addRollback(LostWrite, read.successorTimes[observed], describe)
-			// If a power loss explains this, the older version is the current one again.
+			// If a power loss explains this, the older version is the current one again, unless a write has replaced it since.
 			observed.supersededAt = 0
+			if observed.lastSuccessorTime != read.successorTimes[observed] {
+				observed.supersededAt = c.clock
+			}
 		}
 		if matchCount > 1 || !observed.update.isAcknowledgedBefore(read.submittedAt) {
 			continue
