@@ -1,6 +1,58 @@
 # Repeating the promise check on the final code
 
-## Problem
+## One machine, release 0.2.1
+
+A model that wrote none of the code ran the check twice, because the first candidate, 826424b, lost a write. Each was built from an archive
+of its commit. All campaigns used `--extents 16 --volume-size 32MiB`, and each seed ran once.
+
+| Run | Size | 826424b: seed, violations | 6e5bf5b: seed, violations |
+|---|---|---|---|
+| 30 pairs | 2,530 faults | 90521, 0 | 90531, 0 |
+| Simulated power loss and disk faults, 24 pairs | 1,072 faults | 90522, **1** | 90532, 0 |
+| On disk, 8 pairs | 550 faults | 90523, 0 | 90533, 0 |
+| Lanes, simulated power loss and disk faults, 8 pairs | 469 faults | 90524, 0 | 90534, 0 |
+| The same on disk, 7 pairs | 402 faults | 90525, **1** | 90535, 0 |
+| Only `failing-syncs-and-kill-both-*` | 600 faults on 24 pairs, then 1,000 on 16 | 90527, **4** | 90537, 0 |
+| Rolling upgrade from 0.2.0 and downgrade, 6 pairs | 12 cycles | 90526, 0 | 90536, 0 |
+| `TestRandomFaults` | 100,000 seeds | From 9000001, **1** | From 9100001, 0 |
+| `TestRandomWitnessLosses` | 20,000 seeds | From 9000001, 0 | From 9100001, 0 |
+| Planted faults of the campaign | 15 | All caught | All caught |
+
+The runs overlapped. The load average peaked at 91 in the first check and at 138 in the second, where it was at most 52 during the run that gives the published stalls.
+
+An upgrade cycle replaces the witness, the secondary and then the other node, under load, and returns to 0.2.0 in the same way. While the pair is mixed,
+the primary is killed and the witness emptied once with each release as primary, and every check of the campaign follows each step. On 6e5bf5b the worst stall
+was 0.38 s for a replacement and 3.13 s for a failover. That kind of fault was added for these runs, and is not in the repository.
+
+### What failed
+
+| Where | Cause | Change |
+|---|---|---|
+| `lost-write` during `failing-syncs-and-kill-both-secondary`, seed 90522, and 4 times in 300 such faults with seed 90527 | **A product fault, not in any release.** The secondary failed a sync and could not store that. The primary saw a volume's link close before it read the report, and ended the session. Both daemons were killed, and the new tie-break chose the secondary as the source. Two of the four cited `lost-durable-write`, presumably because a resumed session flushed after the restart. | fce250b [removes the tie-break](restored-images.md). The primary can still miss the report, but it wins the tie. A secondary does not end its session for a link. |
+| `lost-write` during `kill-both`, seed 90525 | The checker was wrong. Both nodes had lost power 0.12 s after the unflushed write. A later write, acknowledged while the read was outstanding, made that loss look too early. | 6e5bf5b judges a read by the writes acknowledged before its submission. `TestReadIsNotJudgedByWritesAcknowledgedAfterItsSubmission` |
+| The second reading of that change | It left a hole: after such a read, the checker also accepted later reads of the old version, although the concurrent write had replaced it. | d6de369, after the runs above. With it, 240 `kill-both` faults with power loss and lanes passed (seed 90538). |
+| `TestRandomFaults`, seed 9081862, on both commits | **A stated limit of promise 1**, by its trace. The secondary's daemon crashed. The primary's sync failed 1.8 ms later and dropped an unflushed write, and its daemon crashed after another 0.14 ms. It won the tie, and overwrote the secondary's copy. | None. The simulator's checker does not excuse this limit, so the seed still fails. |
+
+The developers' 1,150,000 seeds of `TestRandomFaults` on the product code of 826424b had found neither loss. Seeds 1250271 and 1253674, below, [are fixed](witness-rollback.md).
+
+### Promises that the campaign does not check
+
+The campaign checks the five promises of the design and the twelve in [the manual](../docs/guarantees.md), except for these parts.
+
+| Promise | What the campaign lacks | Checked elsewhere |
+|---|---|---|
+| Continuous verify reports a divergence within one cycle | It requests a cycle, and sets `verify_rate`, so the new pause for queued requests never applies | `test/verify`, `test/simulation` |
+| Every divergence is reported, whatever its cause | Unreadable blocks, truncated images, and damage on both nodes | `test/verify`, `test/simulation` |
+| 4 TB are verified within 24 hours, for under 10% of throughput | Its volumes have 32 MiB | `bench/verify-4tb.sh` |
+| In-flight memory is bounded | It measures no memory | `bench/soak.sh` |
+| Held requests fail after `io_hold_timeout` | It requires only that no write is acknowledged | Not examined |
+| `degraded_writes = "refuse"`, forced promotion, and clocks that drift | It uses none | `test/simulation` |
+| Growing a volume under load, and the hooks that restart VMs | It uses neither | `test/volumes`, `test/e2e` |
+| A restored image catches up | A restore after both nodes crashed, which is a [stated limit](../docs/format.md#replaced-and-restored-images) | None |
+
+Fuzzing, saturation and the simulator's planted faults were not part of this check.
+
+## Why the check is repeated
 
 The published campaign figures came from several commits, and the scheduler, the heartbeat and the start-up checks changed
 after some of them. On separate machines, only 89 of the 713 faults were distinct injections, and only 33 of those were random.
