@@ -13,14 +13,17 @@
 | 769c657, a rehearsal | Random for each of 12 pairs, seed 90400, and one witness restore | 50 | 6 | 0 |
 | 8662590 | Seeds 90401 and 90402; guests 90421 to 90432 | 590 | 89 | 0 |
 | c75adf7 | Seeds 90411 to 90413, the last with witness faults; guests 90441 to 90452 | 605 | 102 | 0 |
+| 826424b | Seeds 90501, 90502, 90504 (witness faults) and 90505; guests 90521 to 90532 | 642 | 99 | 0 |
+| 6e5bf5b | Seeds 90503, 90506, 90507 (witness faults) and 90508; guests 90561 to 90572 | 634 | 102 | 0 |
 
 The first three runs injected each fault into eight pairs at once, so only 89 of their instants and kinds are distinct. The later ones draw a schedule for each pair.
-The run on c75adf7 followed a fix that the simulator prompted; no campaign here failed or was discarded.
+The run on c75adf7 followed a fix that the simulator prompted, and the run on 6e5bf5b a revert that the [one-machine campaign](final-check.md) prompted.
+No campaign here failed or was discarded.
 
 - **Lanes.** With eight equally busy volumes, none dominates, and lanes carried under 1% of the bytes. Four pairs therefore got one or two volumes. Two of them
   used a checker whose `drawRange` has the thresholds 100 and 150 in place of 3 and 50. Counters from `ss` showed 32 GB on lanes.
 - **A stricter check of crash images.** `judge` requires only the writes that were flushed before a power loss's time minus `--tolerance`. Its default of 2 s is nearly
-  a checkpoint interval. Each machine now stores its time every 20 ms, and the last three runs used 300 ms.
+  a checkpoint interval. Each machine now stores its time every 20 ms, and the runs from 769c657 on used 300 ms.
 - **That check can fail.** In the rehearsal, all six images were rejected when judged against a time 10 s too late.
 - On c75adf7 the checker saw 7 rollbacks of unflushed writes, each across a power loss of both nodes, which the promises allow. 27 random faults struck a pair that was not in sync.
   Seven more were drawn but skipped, because no node had the required role or state.
@@ -32,6 +35,25 @@ The run on c75adf7 followed a fix that the simulator prompted; no campaign here 
 
 The simulated power loss leaves the kernel running, so a node would take it for a process crash and trust the page cache.
 `node.sh change-boot-id` mounts a new boot ID first, as a real reboot gives.
+
+### The runs for 0.2.1
+
+The runs on 826424b and 6e5bf5b used the same machines, each once, with the checker of its own commit. They acknowledged 133 and 155 million writes, and each had 118 power losses of nodes.
+Seeds 90505 and 90508 are short schedules of local faults, added before judging so that the count would exceed 605 despite skipped faults.
+
+- **What changed.** `--large-percent 10` replaced the edited checker, and lanes carried 42 GB on 6e5bf5b. Four pairs got thick, named images, whose start-up check is new.
+  No image was restored here. The witness was emptied twice, 7 s apart.
+- **These runs cannot show the fault of 826424b** that the one-machine campaign found, since they inject no failing sync.
+- Each run saw 9 rollbacks of unflushed writes, all across a power loss of both nodes. On 6e5bf5b, 73 random faults struck a pair that was not in sync, and 16 more were skipped.
+  Of its 118 crash images, 15 belong to nodes that were not in sync, and one to a node that had been killed 3 s earlier. Those were not judged.
+- **Pairs stayed out of sync for longer**: up to 63 s on 826424b and 43 s on 6e5bf5b, against 22 s on c75adf7. Both maxima were pairs with named images, whose resyncs were interrupted
+  by further faults. One logged resync compared all 512 MiB in 9 s, and copied 9 MB. The other pairs' maximum was 30 s while the witness was healthy.
+- **Peak resident memory was higher**: 391 MiB with named images and 315 MiB without on 6e5bf5b, 376 and 264 on 826424b, and 253 on c75adf7. The cause was not examined.
+  The runs lasted 20, 17 and 13 minutes, and c75adf7 ran on other machines.
+- On 826424b a primary's disk was emptied just before the witness was. The secondary waited for its peer, as documented, and guests stalled for 13.4 s.
+- In both runs no excluded node served after a restore of the witness, and with a stale backup all 12 reported `the witness has lost data`.
+- The checker's correction d6de369 is later than both runs. It concerns only the sectors of those rollbacks.
+- Not repeated: machine replacement, the fleet of 402 pairs, scaling, latency and the saturated link.
 
 ## A saturated link excluded healthy secondaries
 
