@@ -79,7 +79,7 @@ The seeds are those of the commits that had the fault.
 By their traces, seeds 6962493, 12360225 and 12473264 have the cause of 4526857: a write failed on a full primary between a resync and the rejoin.
 In seed 12254970 the primary failed a sync and the secondary lost power, so both lost an unflushed write, and its block was reported as `no-good-copy`.
 That is true, but after two power losses the block would have kept its old content and stayed readable. The product and the checker are unchanged, so such a seed can fail again.
-On the final code, 1,150,000 seeds passed: 46 ranges of 25,000, from 12000001 in steps of 50,000.
+On 826424b, 1,150,000 seeds passed: 46 ranges of 25,000, from 12000001 in steps of 50,000.
 The first 30 ranges had had five failures before.
 
 Five of the six faults involve a full disk, which the injector allows at any time. The test is far from exhausted, so a release should run millions of seeds and not 100,000.
