@@ -146,3 +146,9 @@ A model that wrote none of them read these changes, and ran nothing. The first f
 
 With these checks, the disk faults and `peer-restart-and-old-image-*`, commit 93525a5 passed 1,500 faults of 67 kinds with simulated
 power loss (seed 90401, 32 pairs, 6.7 million writes).
+
+## A refused switchover on two cores
+
+With the whole test suite on two cores, `TestEveryFaultKeepsThePromises` failed on 0.2.1: the switchover that now follows a restore was refused, because the
+primary did not drain and reach two checkpoints within 3 s. The machine was starved: storing one term had taken 0.65 s. The pair stayed in sync, with its roles.
+That made the test a speed limit, which no promise states. It now tries that one refusal up to five times. The switchover must still succeed, and the same checks follow.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"strings"
 	"syscall"
 	"time"
 
@@ -141,9 +142,22 @@ func (p *pair) healNetwork() {
 	}
 }
 
+const maxSwitchoverAttempts = 5
+
 func (p *pair) switchOver() {
-	target := p.drawNode()
-	p.runStep("switch over through "+target.name, target.admin.Switchover)
+	target, attemptCount := p.drawNode(), 0
+	p.runStep("switch over through "+target.name, func(ctx context.Context) error {
+		for {
+			// On an overloaded machine the primary refuses and keeps its role. Any other error is a violation.
+			err := target.admin.Switchover(ctx)
+			if err == nil || !strings.Contains(err.Error(), "requests in flight did not finish") {
+				return err
+			}
+			if attemptCount++; attemptCount == maxSwitchoverAttempts {
+				return err
+			}
+		}
+	})
 }
 
 // damageBlocks overwrites up to four blocks within a range of a random node's image, or
