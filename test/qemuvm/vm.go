@@ -54,7 +54,7 @@ func BuildCommandLine(t testing.TB, options Options) []string {
 		"-object", "memory-backend-memfd,id=memory,size=256M,share=on",
 		"-nodefaults", "-nic", "none", "-display", "none", "-serial", "stdio",
 		"-kernel", filepath.Join(kernelDirectory, "vmlinux"), "-initrd", buildInitramfs(t, kernelDirectory, options.Script),
-		"-append", "console=ttyS0 quiet panic=-1 no_timer_check memhp_default_state=online_movable",
+		"-append", "console=ttyS0 cryptomgr.notests quiet panic=-1 no_timer_check memhp_default_state=online_movable",
 		"-chardev", "socket,id=disk,reconnect=1,path=" + escapeOption(options.Socket),
 		"-device", fmt.Sprintf("vhost-user-blk-pci,chardev=disk,num-queues=%d", cmp.Or(options.QueueCount, 2)),
 	}
