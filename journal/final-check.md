@@ -149,6 +149,7 @@ power loss (seed 90401, 32 pairs, 6.7 million writes).
 
 ## A refused switchover on two cores
 
-With the whole test suite on two cores, `TestEveryFaultKeepsThePromises` failed on 0.2.1: the switchover that now follows a restore was refused, because the
+With the whole test suite on two cores, `TestEveryFaultKeepsThePromises` failed on 0.2.1: a switchover of `old-disk-primary` was refused, because the
 primary did not drain and reach two checkpoints within 3 s. The machine was starved: storing one term had taken 0.65 s. The pair stayed in sync, with its roles.
 That made the test a speed limit, which no promise states. It now tries that one refusal up to five times. The switchover must still succeed, and the same checks follow.
+A second model accepted that, with a cost: an intermittent hang of the drain would now show only in `faults.log`, and the logs do not prove that this drain finished.

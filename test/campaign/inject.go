@@ -7,8 +7,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"sync"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -156,6 +156,7 @@ func (p *pair) switchOver() {
 			if attemptCount++; attemptCount == maxSwitchoverAttempts {
 				return err
 			}
+			p.logger.Warn("the switchover was refused", "attempt_count", attemptCount, "error", err)
 		}
 	})
 }
