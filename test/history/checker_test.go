@@ -288,7 +288,9 @@ func TestPowerLossExcusesOnlyEarlierUnflushedWrites(t *testing.T) {
 	require.Equal(t, []Rule{LostDurableWrite}, s.listRules(loss))
 }
 
-func TestImageIsNotJudgedByWritesAcknowledgedAfterRetain(t *testing.T) {
+// requireOnlyEarlierWritesCount observes zeros after a power loss. A write that follows the loss
+// makes that a violation only if it was acknowledged before beginObservation.
+func requireOnlyEarlierWritesCount(t *testing.T, beginObservation func(s *script) (finish func())) {
 	for isAcknowledgedFirst, expected := range map[bool][]Rule{true: {LostWrite}, false: nil} {
 		s := newScript(t, nil)
 		s.writeBlock(s.a, 0)
@@ -297,13 +299,20 @@ func TestImageIsNotJudgedByWritesAcknowledgedAfterRetain(t *testing.T) {
 		if isAcknowledgedFirst {
 			s.acknowledge(later)
 		}
-		s.Retain()
+		finishObservation := beginObservation(s)
 		if !isAcknowledgedFirst {
 			s.acknowledge(later)
 		}
-		s.CheckImage("b", s.createImage(), ImageOptions{})
+		finishObservation()
 		require.Equal(t, expected, s.listRules(loss))
 	}
+}
+
+func TestImageIsNotJudgedByWritesAcknowledgedAfterRetain(t *testing.T) {
+	requireOnlyEarlierWritesCount(t, func(s *script) func() {
+		s.Retain()
+		return func() { s.CheckImage("b", s.createImage(), ImageOptions{}) }
+	})
 }
 
 func TestMemoryDoesNotGrowWithTheHistory(t *testing.T) {
@@ -354,21 +363,10 @@ func TestReplayJudgesAnImageAtAnEarlierTime(t *testing.T) {
 }
 
 func TestReadIsNotJudgedByWritesAcknowledgedAfterItsSubmission(t *testing.T) {
-	for isAcknowledgedFirst, expected := range map[bool][]Rule{true: {LostWrite}, false: nil} {
-		s := newScript(t, nil)
-		s.writeBlock(s.a, 0)
-		loss := s.getTime()
-		later := s.submitWrite(s.a, 0)
-		if isAcknowledgedFirst {
-			s.acknowledge(later)
-		}
+	requireOnlyEarlierWritesCount(t, func(s *script) func() {
 		read := s.submitRead(s.a, 0)
-		if !isAcknowledgedFirst {
-			s.acknowledge(later)
-		}
-		s.Complete(read, true, zeros)
-		require.Equal(t, expected, s.listRules(loss))
-	}
+		return func() { s.Complete(read, true, zeros) }
+	})
 }
 
 func TestExcusedReadDoesNotExcuseTheLossOfAConcurrentWrite(t *testing.T) {
