@@ -178,6 +178,9 @@ func (n *Node) MetadataDirectory() string { return filepath.Join(n.DataDirectory
 // PIDPath returns the path of the file that holds the node's process ID.
 func (n *Node) PIDPath() string { return filepath.Join(n.RunDirectory, "node.pid") }
 
+// VolatileDirectory holds the state that outlives the daemon, but not the boot.
+func (n *Node) VolatileDirectory() string { return filepath.Join(n.RunDirectory, "volatile") }
+
 // NBDSocketPath returns the path of the NBD socket.
 func (n *Node) NBDSocketPath() string { return filepath.Join(n.RunDirectory, "nbd.sock") }
 

@@ -138,6 +138,7 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 		return options, err
 	}
 	options.BootID = string(bootID)
+	options.Volatile = store.RunDirectory{Path: settings.VolatileDirectory(), BootID: options.BootID}
 	if err = options.CreatePools(int64(settings.BufferPoolSize)); err != nil {
 		return options, err
 	}

@@ -47,6 +47,7 @@ type Options struct {
 	Executor    eventloop.Executor
 	NewExecutor func() (executor eventloop.Executor, stop func(), err error)
 	Files       store.FileSystem
+	Volatile    store.VolatileStore
 	// Stat, unless it is nil, lets the node notice an open image that is removed or replaced.
 	Stat func(path string) (fs.FileInfo, error)
 	// GetFreeBytes, unless it is nil, lets the node refuse a thick volume that does not fit. It requires Stat.

@@ -187,7 +187,7 @@ func (s *simulation) start(id membership.Node) {
 			executor := process.NewExecutor()
 			return executor, executor.Close, nil
 		},
-		Files: process.FileSystem(), Network: process.Network(), Witness: process.Witness(), Frontend: n,
+		Files: process.FileSystem(), Volatile: process.VolatileStore(), Network: process.Network(), Witness: process.Witness(), Frontend: n,
 		Checksums: checksum.NewCache(4 << 20), Logger: s.newLogger(id),
 		Random: rand.New(rand.NewPCG(s.Random.Uint64(), 0)), BootID: process.Host.BootID(),
 		WallClock: func() time.Time { return time.Unix(1_800_000_000, 0).Add(s.Now()) },

@@ -22,6 +22,8 @@ type Host struct {
 	// bootClock is the clock's value at bootTime.
 	bootClock time.Duration
 	driftPPM  int64
+	// volatileRegions holds the run directory of the current boot.
+	volatileRegions map[string][]byte
 }
 
 func newHost(w *World, node membership.Node) *Host {
@@ -57,6 +59,7 @@ func (h *Host) PowerOn() {
 	w := h.world
 	h.isOn, h.bootTime = true, w.now
 	h.bootCount++
+	h.volatileRegions = map[string][]byte{}
 	h.bootClock = w.DrawDelay(Delay{Min: time.Millisecond, Max: 20 * time.Second})
 	// Clamping puts half of the draws at the extremes, where a lease margin is tightest.
 	limit := w.config.MaxDriftPPM
