@@ -67,7 +67,7 @@ func (f *flush) sealContent() {
 		return
 	}
 	f.table.executor.Offload(
-		func() { f.content = envelope.Seal(summaryMagic, f.content) },
+		func() { f.content = envelope.Encode(summaryMagic, f.content) },
 		func() { f.finishFlush(f.content, nil) })
 }
 

@@ -59,7 +59,7 @@ func appendSegment(content []byte, index int, source *segment) []byte {
 }
 
 func (t *Table) decodeSummary(summary []byte) error {
-	content, err := envelope.Unseal(summaryMagic, summary)
+	content, _, err := envelope.Decode(summaryMagic, summary)
 	if err != nil {
 		return err
 	}

@@ -182,7 +182,7 @@ func FuzzSummaryAndPage(f *testing.F) {
 	table.Set(5, []Sum{6, 7})
 	table.FillUnknown(0, 3)
 	table.Fill(blocksPerSegment, blocksPerSegment, Unknown)
-	payload, err := envelope.Unseal(summaryMagic, flushTable(f, host, table))
+	payload, _, err := envelope.Decode(summaryMagic, flushTable(f, host, table))
 	require.NoError(f, err)
 	f.Add(payload, host.pages[0][:64], true)
 	f.Fuzz(func(t *testing.T, payload, pageContent []byte, isSealed bool) {
@@ -191,7 +191,7 @@ func FuzzSummaryAndPage(f *testing.F) {
 			content.writeHeader(testVolumeID, 0, content.getGeneration())
 		}
 		host.pages[0] = content
-		table, err := Open(host, host, cache, testVolumeID, envelope.Seal(summaryMagic, payload))
+		table, err := Open(host, host, cache, testVolumeID, envelope.Encode(summaryMagic, payload))
 		if err != nil {
 			require.Zero(t, cache.runBytes.Load())
 			return

@@ -19,7 +19,7 @@ var errDamaged = errors.New("file is damaged")
 func writeRecord(files store.FileSystem, path, magic string, record any) error {
 	payload, err := json.Marshal(record)
 	if err == nil {
-		err = files.WriteFile(path, envelope.Seal(magic, payload))
+		err = files.WriteFile(path, envelope.Encode(magic, payload))
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
@@ -39,7 +39,7 @@ func readRecord(files store.FileSystem, path, magic string, record any) error {
 		slog.Error("file is unreadable, and its content is ignored", "path", path, "error", err)
 		return errDamaged
 	}
-	payload, err := envelope.Unseal(magic, content)
+	payload, _, err := envelope.Decode(magic, content)
 	if errors.Is(err, envelope.ErrNewerFormat) {
 		return fmt.Errorf("read %s: %w", path, err)
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // FormatVersion is the version of every structure that this program writes.
-const FormatVersion = 1
+const FormatVersion = 2
 
 const (
 	magicSize      = 8
@@ -17,7 +17,7 @@ const (
 	envelopeSize   = envelopeHeader + 4
 )
 
-// The errors of Unseal.
+// The errors of Decode.
 var (
 	ErrDamaged     = errors.New("metadata is damaged")
 	ErrNewerFormat = errors.New("metadata was written by a newer twindisk")
@@ -25,8 +25,8 @@ var (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Seal wraps payload with an 8-byte magic, the format version, its length and a CRC32C.
-func Seal(magic string, payload []byte) []byte {
+// Encode wraps payload with an 8-byte magic, the format version, its length and a CRC32C.
+func Encode(magic string, payload []byte) []byte {
 	content := make([]byte, magicSize, envelopeSize+len(payload))
 	copy(content, magic)
 	content = binary.LittleEndian.AppendUint32(content, FormatVersion)
@@ -35,20 +35,20 @@ func Seal(magic string, payload []byte) []byte {
 	return binary.LittleEndian.AppendUint32(content, crc32.Checksum(content, castagnoli))
 }
 
-// Unseal returns the payload of content, which may be followed by padding.
-func Unseal(magic string, content []byte) ([]byte, error) {
+// Decode returns the payload and the format version of content, which may be followed by padding.
+func Decode(magic string, content []byte) (payload []byte, version uint32, err error) {
 	if len(content) < envelopeSize || string(content[:magicSize]) != magic {
-		return nil, fmt.Errorf("%w: it does not start with the magic %q", ErrDamaged, magic)
+		return nil, 0, fmt.Errorf("%w: it does not start with the magic %q", ErrDamaged, magic)
 	}
 	end := envelopeHeader + int64(binary.LittleEndian.Uint32(content[magicSize+4:]))
 	if end+4 > int64(len(content)) {
-		return nil, fmt.Errorf("%w: it has %d bytes, expected %d", ErrDamaged, len(content), end+4)
+		return nil, 0, fmt.Errorf("%w: it has %d bytes, expected %d", ErrDamaged, len(content), end+4)
 	}
 	if crc32.Checksum(content[:end], castagnoli) != binary.LittleEndian.Uint32(content[end:]) {
-		return nil, fmt.Errorf("%w: its checksum does not match", ErrDamaged)
+		return nil, 0, fmt.Errorf("%w: its checksum does not match", ErrDamaged)
 	}
-	if version := binary.LittleEndian.Uint32(content[magicSize:]); version > FormatVersion {
-		return nil, fmt.Errorf("%w: it has format version %d, and this program reads up to %d", ErrNewerFormat, version, FormatVersion)
+	if version = binary.LittleEndian.Uint32(content[magicSize:]); version > FormatVersion {
+		return nil, 0, fmt.Errorf("%w: it has format version %d, and this program reads up to %d", ErrNewerFormat, version, FormatVersion)
 	}
-	return content[envelopeHeader:end], nil
+	return content[envelopeHeader:end], version, nil
 }

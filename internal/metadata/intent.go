@@ -55,7 +55,7 @@ type Intent struct {
 
 // CreateIntent writes an empty bitmap to file.
 func CreateIntent(t *task.Task, file store.File) error {
-	return writeBlock(t, file, 0, envelope.Seal(intentMagic, new(Regions)[:]))
+	return writeBlock(t, file, 0, envelope.Encode(intentMagic, new(Regions)[:]))
 }
 
 // OpenIntent reads the bitmap. One that is unreadable or damaged counts as all set.
@@ -63,7 +63,7 @@ func OpenIntent(t *task.Task, file store.File, scheduler *task.Scheduler) *Inten
 	intent := &Intent{file: file, scheduler: scheduler}
 	content, err := readBlock(t, file, 0)
 	if err == nil {
-		content, err = envelope.Unseal(intentMagic, content)
+		content, _, err = envelope.Decode(intentMagic, content)
 	}
 	if err == nil && len(content) == len(intent.required) {
 		intent.required = Regions(content)
@@ -134,7 +134,7 @@ func (i *Intent) write(t *task.Task, always bool) error {
 		return nil
 	}
 	written := i.required
-	if err := writeBlock(t, i.file, 0, envelope.Seal(intentMagic, written[:])); err != nil {
+	if err := writeBlock(t, i.file, 0, envelope.Encode(intentMagic, written[:])); err != nil {
 		return fmt.Errorf("write the intent bitmap: %w", err)
 	}
 	for index := range written {

@@ -172,7 +172,7 @@ func TestCatalogRejectsBadEntries(t *testing.T) {
 // FuzzParsers seals its input, so that it reaches the parsers behind the checksum.
 func FuzzParsers(f *testing.F) {
 	for _, value := range []any{Catalog{}.With(validEntry), VolumeState{VolumeID: 1, Dirty: new(rangeset.Set).Encode()}, Superblock{Pair: "pair0"}} {
-		payload, err := envelope.Unseal(catalogMagic, encodeJSON(catalogMagic, value))
+		payload, _, err := envelope.Decode(catalogMagic, encodeJSON(catalogMagic, value))
 		require.NoError(f, err)
 		f.Add(payload)
 	}
@@ -180,25 +180,25 @@ func FuzzParsers(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		fixture := newFixture(t, 1)
 		files := fixture.host.StartProcess().FileSystem()
-		require.NoError(t, files.WriteFile(testPath, envelope.Seal(catalogMagic, payload)))
+		require.NoError(t, files.WriteFile(testPath, envelope.Encode(catalogMagic, payload)))
 		if catalog, err := ReadCatalog(files, testPath); err == nil {
 			require.NoError(t, catalog.Write(files, testPath))
 			again, err := ReadCatalog(files, testPath)
 			require.NoError(t, err)
 			require.True(t, catalog.Equal(again))
 		}
-		require.NoError(t, files.WriteFile(testPath, envelope.Seal(volumeStateMagic, payload)))
+		require.NoError(t, files.WriteFile(testPath, envelope.Encode(volumeStateMagic, payload)))
 		if state, err := ReadVolumeState(files, testPath, 1); err == nil {
 			require.EqualValues(t, 1, state.VolumeID)
 		} else {
 			require.ErrorIs(t, err, envelope.ErrDamaged)
 		}
 		fixture.host.PowerOff()
-		fixture.host.Disk.SetBlock(testPath, 0, envelope.Seal(superblockMagic, payload))
+		fixture.host.Disk.SetBlock(testPath, 0, envelope.Encode(superblockMagic, payload))
 		if superblock, err := fixture.readSuperblock(); err == nil {
 			require.LessOrEqual(t, superblock.Node, membership.NodeB)
 		}
-		fixture.host.Disk.SetBlock(testPath, 0, envelope.Seal(intentMagic, payload))
+		fixture.host.Disk.SetBlock(testPath, 0, envelope.Encode(intentMagic, payload))
 		require.True(t, len(fixture.listMarked()) == regionCount || len(payload) == len(Regions{}))
 	})
 }

@@ -52,11 +52,11 @@ func encodeJSON(magic string, value any) []byte {
 	if err != nil {
 		panic(err) // The structures of this package hold only encodable types.
 	}
-	return envelope.Seal(magic, payload)
+	return envelope.Encode(magic, payload)
 }
 
 func decodeJSON(magic string, content []byte, value any) error {
-	payload, err := envelope.Unseal(magic, content)
+	payload, _, err := envelope.Decode(magic, content)
 	if err != nil {
 		return err
 	}
