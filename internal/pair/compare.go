@@ -35,9 +35,9 @@ type comparedPrefix struct {
 }
 
 // compareRange scans a range, and marks earlier reports there as repaired if the copies now match.
-func (p *Pair) compareRange(t *task.Task, s *session, v *volume, spec scan.Spec, tally *scan.Tally) error {
+func (p *Pair) compareRange(t *task.Task, s *session, v *volume, spec scan.Spec, statistics *scan.Statistics) error {
 	startedAt := p.stampReport(p.options.WallClock())
-	if err := p.scanVolume(t, s, v, spec, tally); err != nil || s == nil || spec.Job.DryRun {
+	if err := p.scanVolume(t, s, v, spec, statistics); err != nil || s == nil || spec.Job.DryRun {
 		return err
 	}
 	if _, unrepaired := p.log.Count(); unrepaired == 0 {
@@ -50,7 +50,7 @@ func (p *Pair) compareRange(t *task.Task, s *session, v *volume, spec scan.Spec,
 			p.send(s, &wire.Message{Resolution: &resolution})
 		}
 	}
-	open := slices.DeleteFunc(tally.ListReports(), func(report divergence.Report) bool { return report.Repaired || report.Volume != v.entry.Name })
+	open := slices.DeleteFunc(statistics.ListReports(), func(report divergence.Report) bool { return report.Repaired || report.Volume != v.entry.Name })
 	slices.SortFunc(open, func(a, b divergence.Report) int { return int(a.FirstBlock - b.FirstBlock) })
 	first := spec.Blocks.First
 	for _, report := range open {
@@ -64,8 +64,8 @@ func (p *Pair) compareRange(t *task.Task, s *session, v *volume, spec scan.Spec,
 // RunVerify compares the copies within scope at full speed. A secondary asks its primary.
 func (p *Pair) RunVerify(t *task.Task, scope admin.Scope, operation Operation) (admin.ScanResult, error) {
 	if s := p.session; !p.machine.IsPrimary() && s != nil && s.isReady {
-		return p.scanScope(t, scope, operation, func(t *task.Task, part volumeRange, isCancelled func() bool, tally *scan.Tally) error {
-			return p.forwardVerify(t, s, part, isCancelled, tally)
+		return p.scanScope(t, scope, operation, func(t *task.Task, part volumeRange, isCancelled func() bool, statistics *scan.Statistics) error {
+			return p.forwardVerify(t, s, part, isCancelled, statistics)
 		})
 	}
 	s, err := p.awaitComparable(t)
@@ -73,9 +73,9 @@ func (p *Pair) RunVerify(t *task.Task, scope admin.Scope, operation Operation) (
 		return admin.ScanResult{}, err
 	}
 	job := replication.Job{Seed: p.options.Random.Uint64()}
-	result, err := p.scanScope(t, scope, operation, func(t *task.Task, part volumeRange, isCancelled func() bool, tally *scan.Tally) error {
+	result, err := p.scanScope(t, scope, operation, func(t *task.Task, part volumeRange, isCancelled func() bool, statistics *scan.Statistics) error {
 		startedAt := p.options.WallClock().UTC().Round(0)
-		err := p.compareRange(t, s, part.volume, scan.Spec{Blocks: part.blocks, Job: job, IsCancelled: isCancelled}, tally)
+		err := p.compareRange(t, s, part.volume, scan.Spec{Blocks: part.blocks, Job: job, IsCancelled: isCancelled}, statistics)
 		if compared := &part.volume.compared; err == nil && part.blocks.First == 0 {
 			*compared = comparedPrefix{part.blocks.End(), startedAt}
 		} else if err == nil && part.blocks.First <= compared.end {
@@ -90,7 +90,7 @@ func (p *Pair) RunVerify(t *task.Task, scope admin.Scope, operation Operation) (
 }
 
 // forwardVerify has the primary compare part.
-func (p *Pair) forwardVerify(t *task.Task, s *session, part volumeRange, isCancelled func() bool, tally *scan.Tally) error {
+func (p *Pair) forwardVerify(t *task.Task, s *session, part volumeRange, isCancelled func() bool, statistics *scan.Statistics) error {
 	offset, end := part.blocks.First*block.Size, part.blocks.End()*block.Size
 	for size := int64(minSliceSize); offset < end; {
 		if isCancelled() {
@@ -101,9 +101,9 @@ func (p *Pair) forwardVerify(t *task.Task, s *session, part volumeRange, isCance
 		if err != nil {
 			return err
 		}
-		tally.CoveredBytes.Add(reply.Scan.CoveredBytes)
-		tally.ReadBytes.Add(reply.Scan.ReadBytes)
-		tally.AddReports(reply.Scan.Divergences)
+		statistics.CoveredBytes.Add(reply.Scan.CoveredBytes)
+		statistics.ReadBytes.Add(reply.Scan.ReadBytes)
+		statistics.AddReports(reply.Scan.Divergences)
 		if offset += scope.Length; p.Now()-startedAt < sliceDuration {
 			size = min(2*size, maxSliceSize)
 		} else {
@@ -142,8 +142,8 @@ func (p *Pair) Repair(t *task.Task, spec admin.RepairSpec, operation Operation) 
 		return admin.ScanResult{}, err
 	}
 	job := replication.Job{Seed: p.options.Random.Uint64(), Chosen: &spec.Source, AcceptsLoss: spec.AcceptsLoss, DryRun: spec.DryRun}
-	return p.scanScope(t, spec.Scope, operation, func(t *task.Task, part volumeRange, isCancelled func() bool, tally *scan.Tally) error {
-		return p.compareRange(t, s, part.volume, scan.Spec{Blocks: part.blocks, Job: job, IsCancelled: isCancelled}, tally)
+	return p.scanScope(t, spec.Scope, operation, func(t *task.Task, part volumeRange, isCancelled func() bool, statistics *scan.Statistics) error {
+		return p.compareRange(t, s, part.volume, scan.Spec{Blocks: part.blocks, Job: job, IsCancelled: isCancelled}, statistics)
 	})
 }
 
@@ -160,24 +160,24 @@ func (p *Pair) awaitComparable(t *task.Task) (*session, error) {
 
 // scanScope runs scanRange on each volume's part of scope, and returns once the reports are stored.
 func (p *Pair) scanScope(t *task.Task, scope admin.Scope, operation Operation,
-	scanRange func(t *task.Task, part volumeRange, isCancelled func() bool, tally *scan.Tally) error) (admin.ScanResult, error) {
+	scanRange func(t *task.Task, part volumeRange, isCancelled func() bool, statistics *scan.Statistics) error) (admin.ScanResult, error) {
 	ranges, totalBytes, err := p.resolveScope(scope)
 	if err != nil {
 		return admin.ScanResult{}, err
 	}
-	startedAt, tally := p.Now(), &scan.Tally{}
-	isCancelled, stop := p.watchOperation(operation, tally, totalBytes)
+	startedAt, statistics := p.Now(), &scan.Statistics{}
+	isCancelled, stop := p.watchOperation(operation, statistics, totalBytes)
 	defer stop()
 	err = task.ForEach(t, ranges, verifyParallelism, func(t *task.Task, part volumeRange) error {
-		return scanRange(t, part, isCancelled, tally)
+		return scanRange(t, part, isCancelled, statistics)
 	})
 	p.awaitReports(t)
 	if err != nil {
 		return admin.ScanResult{}, fmt.Errorf("the scan stopped early, and `twindisk verify report` lists what it found: %w", err)
 	}
 	return admin.ScanResult{
-		Divergences: tally.ListReports(), CoveredBytes: tally.CoveredBytes.Load(),
-		ReadBytes: tally.ReadBytes.Load(), Seconds: (p.Now() - startedAt).Seconds(),
+		Divergences: statistics.ListReports(), CoveredBytes: statistics.CoveredBytes.Load(),
+		ReadBytes: statistics.ReadBytes.Load(), Seconds: (p.Now() - startedAt).Seconds(),
 	}, nil
 }
 

@@ -45,7 +45,7 @@ func (p *Pair) maintainVolume(t *task.Task, v *volume, isIntentDue bool) error {
 		return nil
 	}
 	if s := p.session; v.unsyncedBlocks.Load() > 0 && !v.isInitializing && p.policy.Serve && p.machine.IsInSync() {
-		_ = p.scanUnsynced(t, s, []*volume{v}, &scan.Tally{}) // What fails stays dirty, and is retried.
+		_ = p.scanUnsynced(t, s, []*volume{v}, &scan.Statistics{}) // What fails stays dirty, and is retried.
 	}
 	return p.runOnVolume(t, v, func(t *task.Task) error {
 		if isIntentDue {

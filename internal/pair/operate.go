@@ -26,8 +26,8 @@ type Operation struct {
 	OnProgress  func(admin.Progress)
 }
 
-// watchOperation reports tally's progress until stop. Any goroutine may call isCancelled.
-func (p *Pair) watchOperation(operation Operation, tally *scan.Tally, totalBytes int64) (isCancelled func() bool, stop func()) {
+// watchOperation reports statistics's progress until stop. Any goroutine may call isCancelled.
+func (p *Pair) watchOperation(operation Operation, statistics *scan.Statistics, totalBytes int64) (isCancelled func() bool, stop func()) {
 	var cancelled atomic.Bool
 	var stopped bool
 	var poll func()
@@ -37,7 +37,7 @@ func (p *Pair) watchOperation(operation Operation, tally *scan.Tally, totalBytes
 		}
 		cancelled.Store(p.stopping || operation.IsCancelled != nil && operation.IsCancelled())
 		if operation.OnProgress != nil {
-			operation.OnProgress(admin.Progress{Done: tally.CoveredBytes.Load(), Total: totalBytes})
+			operation.OnProgress(admin.Progress{Done: statistics.CoveredBytes.Load(), Total: totalBytes})
 		}
 		p.After(progressInterval, poll)
 	}

@@ -189,15 +189,15 @@ func (p *Pair) initializeVolume(t *task.Task, name string, operation Operation) 
 	}
 	v.isInitializing = true
 	defer func() { v.isInitializing = false }()
-	tally := &scan.Tally{}
-	isCancelled, stop := p.watchOperation(operation, tally, entry.Size-entry.ReadySize)
+	statistics := &scan.Statistics{}
+	isCancelled, stop := p.watchOperation(operation, statistics, entry.Size-entry.ReadySize)
 	defer stop()
 	var err error
 	if entry.IsBeingAdopted() {
-		err = p.mirrorAdopted(t, v, isCancelled, tally)
+		err = p.mirrorAdopted(t, v, isCancelled, statistics)
 	} else {
 		err = p.runOnVolume(t, v, func(t *task.Task) error {
-			return zeroRange(t, v, entry.ReadySize, entry.Size, func() bool { return isCancelled() || v.isClosing.Load() }, tally)
+			return zeroRange(t, v, entry.ReadySize, entry.Size, func() bool { return isCancelled() || v.isClosing.Load() }, statistics)
 		})
 	}
 	if err != nil {
@@ -214,7 +214,7 @@ func (p *Pair) initializeVolume(t *task.Task, name string, operation Operation) 
 }
 
 // zeroRange writes zeros and flushes, exactly as a guest would.
-func zeroRange(t *task.Task, v *volume, offset, end int64, isCancelled func() bool, tally *scan.Tally) error {
+func zeroRange(t *task.Task, v *volume, offset, end int64, isCancelled func() bool, statistics *scan.Statistics) error {
 	run := func(request *block.Request) error {
 		t.Await(func(resume func()) {
 			if request.OnAdmit = resume; v.Admit(request) {
@@ -236,13 +236,13 @@ func zeroRange(t *task.Task, v *volume, offset, end int64, isCancelled func() bo
 		if err := run(&block.Request{Op: block.OpZero, KeepAllocated: true, Offset: offset, Length: length}); err != nil {
 			return err
 		}
-		tally.CoveredBytes.Add(length)
+		statistics.CoveredBytes.Add(length)
 	}
 	return run(&block.Request{Op: block.OpFlush})
 }
 
 // mirrorAdopted makes the peer's image equal to the adopted one. Without a peer, the next resync does.
-func (p *Pair) mirrorAdopted(t *task.Task, v *volume, isCancelled func() bool, tally *scan.Tally) error {
+func (p *Pair) mirrorAdopted(t *task.Task, v *volume, isCancelled func() bool, statistics *scan.Statistics) error {
 	if v.entry.Origin != p.options.Self {
 		return fmt.Errorf("its content is on node %s, which must be the primary: run `twindisk switchover`", v.entry.Origin)
 	}
@@ -257,7 +257,7 @@ func (p *Pair) mirrorAdopted(t *task.Task, v *volume, isCancelled func() bool, t
 		return errNotServing
 	}
 	spec := scan.Spec{Selection: scan.UnsyncedBlocks, Job: replication.Job{Seed: p.options.Random.Uint64()}, IsCancelled: isCancelled}
-	if err := p.scanVolume(t, s, v, spec, tally); err != nil {
+	if err := p.scanVolume(t, s, v, spec, statistics); err != nil {
 		return err
 	}
 	return p.checkpoint(t, s, allVolumes)

@@ -20,17 +20,17 @@ type resyncProgress struct {
 	isRunning  bool
 	startedAt  time.Duration
 	totalBytes int64
-	tally      *scan.Tally
+	statistics *scan.Statistics
 }
 
 // runResync copies what the target lacks, beside guest I/O if the primary is the source.
 func (p *Pair) runResync(t *task.Task, s *session) error {
-	p.resync = resyncProgress{isRunning: true, startedAt: p.Now(), totalBytes: p.countUnsynced(t), tally: &scan.Tally{}}
-	tally := p.resync.tally
-	defer func() { p.resync.isRunning = p.resync.isRunning && p.resync.tally != tally }()
+	p.resync = resyncProgress{isRunning: true, startedAt: p.Now(), totalBytes: p.countUnsynced(t), statistics: &scan.Statistics{}}
+	statistics := p.resync.statistics
+	defer func() { p.resync.isRunning = p.resync.isRunning && p.resync.statistics != statistics }()
 	p.logger.Info("resync started", "bytes", p.resync.totalBytes, "source", s.plan.Source)
 	for {
-		if err := p.scanUnsynced(t, s, p.listVolumes(), tally); err != nil {
+		if err := p.scanUnsynced(t, s, p.listVolumes(), statistics); err != nil {
 			return err
 		}
 		if isFinished, err := p.tryFinishResync(t, s); isFinished || err != nil {
@@ -39,7 +39,7 @@ func (p *Pair) runResync(t *task.Task, s *session) error {
 	}
 }
 
-func (p *Pair) scanUnsynced(t *task.Task, s *session, volumes []*volume, tally *scan.Tally) error {
+func (p *Pair) scanUnsynced(t *task.Task, s *session, volumes []*volume, statistics *scan.Statistics) error {
 	spec := scan.Spec{Selection: scan.UnsyncedBlocks, Job: replication.Job{Seed: p.options.Random.Uint64()}}
 	spec.Job.Pull = !p.policy.Serve && !p.isSource(s)
 	if s.plan.TargetIsOld {
@@ -49,7 +49,7 @@ func (p *Pair) scanUnsynced(t *task.Task, s *session, volumes []*volume, tally *
 		spec.Job.SuspectCause = divergence.UncleanRestart
 	}
 	return task.ForEach(t, volumes, volumeParallelism, func(t *task.Task, v *volume) error {
-		return p.scanVolume(t, s, v, spec, tally)
+		return p.scanVolume(t, s, v, spec, statistics)
 	})
 }
 
@@ -70,7 +70,7 @@ func (p *Pair) tryFinishResync(t *task.Task, s *session) (isFinished bool, err e
 		return false, err
 	}
 	p.finishResync()
-	p.logger.Info("resync finished", "compared_bytes", p.resync.tally.ReadBytes.Load(), "copied_bytes", p.resync.tally.CopiedBytes.Load())
+	p.logger.Info("resync finished", "compared_bytes", p.resync.statistics.ReadBytes.Load(), "copied_bytes", p.resync.statistics.CopiedBytes.Load())
 	p.step()
 	return true, nil
 }
@@ -98,13 +98,13 @@ func (p *Pair) getUnsyncedBytes() (total int64) {
 
 func (p *Pair) getResyncStatus() admin.ResyncStatus {
 	progress := &p.resync
-	if progress.tally == nil {
+	if progress.statistics == nil {
 		return admin.ResyncStatus{}
 	}
 	remaining := min(p.getUnsyncedBytes(), progress.totalBytes)
 	status := admin.ResyncStatus{
 		Running: progress.isRunning, TotalBytes: progress.totalBytes,
-		DoneBytes: progress.totalBytes - remaining, CopiedBytes: progress.tally.CopiedBytes.Load(),
+		DoneBytes: progress.totalBytes - remaining, CopiedBytes: progress.statistics.CopiedBytes.Load(),
 	}
 	if status.Running && status.DoneBytes > 0 {
 		status.ETASeconds = (p.Now() - progress.startedAt).Seconds() * float64(remaining) / float64(status.DoneBytes)
@@ -117,7 +117,7 @@ func (p *Pair) getResyncStatus() admin.ResyncStatus {
 func (p *Pair) relearnChecksums(t *task.Task, s *session) {
 	spec := scan.Spec{Selection: scan.UnknownSums, ReadRate: relearnRate, Job: replication.Job{Seed: p.options.Random.Uint64()}}
 	for _, v := range p.listVolumes() {
-		if v.entry.ReadySize > 0 && p.scanVolume(t, s, v, spec, &scan.Tally{}) != nil {
+		if v.entry.ReadySize > 0 && p.scanVolume(t, s, v, spec, &scan.Statistics{}) != nil {
 			return
 		}
 	}
@@ -125,7 +125,7 @@ func (p *Pair) relearnChecksums(t *task.Task, s *session) {
 
 // scanVolume runs spec on v until the session ends. Without a session it runs until
 // the node stops. A zero spec.Blocks stands for the whole volume.
-func (p *Pair) scanVolume(t *task.Task, s *session, v *volume, spec scan.Spec, tally *scan.Tally) error {
+func (p *Pair) scanVolume(t *task.Task, s *session, v *volume, spec scan.Spec, statistics *scan.Statistics) error {
 	if s != nil && s.err != nil {
 		return s.err
 	}
@@ -139,7 +139,7 @@ func (p *Pair) scanVolume(t *task.Task, s *session, v *volume, spec scan.Spec, t
 	isCancelled := spec.IsCancelled
 	spec.IsCancelled = func() bool { return v.isClosing.Load() || p.isCancelled.Load() || isCancelled != nil && isCancelled() }
 	spec.Throttle = &p.scanThrottle
-	err := p.runOnVolume(t, v, func(t *task.Task) error { return scan.Run(t, v.Volume, spec, tally) })
+	err := p.runOnVolume(t, v, func(t *task.Task) error { return scan.Run(t, v.Volume, spec, statistics) })
 	if s != nil {
 		err = errors.Join(err, s.err)
 	}

@@ -65,7 +65,7 @@ func (p *Pair) recheckReports(t *task.Task, s *session) {
 		if report.Repaired || report.Cause == divergence.Undecided || blocks.Count == 0 || v == nil {
 			continue
 		}
-		if p.compareRange(t, s, v, scan.Spec{Blocks: blocks, Job: replication.Job{Seed: p.options.Random.Uint64()}}, &scan.Tally{}) != nil {
+		if p.compareRange(t, s, v, scan.Spec{Blocks: blocks, Job: replication.Job{Seed: p.options.Random.Uint64()}}, &scan.Statistics{}) != nil {
 			return // The next session, or else the cycle, gets there.
 		}
 	}
@@ -93,11 +93,11 @@ func (p *Pair) verifyWindow(t *task.Task, s *session, cursor *metadata.VerifyCur
 	}
 	volumeEnd := v.entry.ReadySize / block.Size
 	spec.Blocks = rangeset.Range{First: cursor.Block, Count: windowSize / block.Size}.Intersect(rangeset.Range{Count: volumeEnd})
-	tally, before := &scan.Tally{}, *cursor
+	statistics, before := &scan.Statistics{}, *cursor
 	if spec.Blocks.Count > 0 {
-		err := p.compareRange(t, s, v, spec, tally)
-		p.verify.deferredTime += time.Duration(tally.DeferredTime.Load())
-		if p.verify.readBytes += tally.ReadBytes.Load(); err != nil {
+		err := p.compareRange(t, s, v, spec, statistics)
+		p.verify.deferredTime += time.Duration(statistics.DeferredTime.Load())
+		if p.verify.readBytes += statistics.ReadBytes.Load(); err != nil {
 			p.logger.Debug("verify will repeat a window", "volume", v.entry.Name, "error", err)
 			return windowDuration
 		}
@@ -108,7 +108,7 @@ func (p *Pair) verifyWindow(t *task.Task, s *session, cursor *metadata.VerifyCur
 	if cursor.Block = spec.Blocks.End(); cursor.Block >= volumeEnd {
 		cursor.VolumeID, cursor.Block = v.entry.ID+1, 0
 	}
-	seconds := float64(max(tally.ReadBytes.Load(), block.MaxChunkSize)) / spec.ReadRate
+	seconds := float64(max(statistics.ReadBytes.Load(), block.MaxChunkSize)) / spec.ReadRate
 	if spec.ReadRate == 0 {
 		seconds = float64(spec.Blocks.Count*block.Size) / spec.CoverRate
 	}

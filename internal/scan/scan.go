@@ -64,8 +64,8 @@ type Spec struct {
 	IsCancelled func() bool
 }
 
-// Tally sums up scans, which may run on different loops.
-type Tally struct {
+// Statistics sums up scans, which may run on different loops.
+type Statistics struct {
 	CoveredBytes, ReadBytes, CopiedBytes atomic.Int64
 	// DeferredTime is the time.Duration for which the scans paused under Spec.MaxDeferral.
 	DeferredTime atomic.Int64
@@ -75,21 +75,21 @@ type Tally struct {
 }
 
 // ListReports returns the divergences found so far.
-func (t *Tally) ListReports() []divergence.Report {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.reports.List()
+func (s *Statistics) ListReports() []divergence.Report {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.reports.List()
 }
 
-// AddReports merges reports into the tally.
-func (t *Tally) AddReports(reports []divergence.Report) {
+// AddReports merges reports into the statistics.
+func (s *Statistics) AddReports(reports []divergence.Report) {
 	if len(reports) == 0 {
 		return
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for _, report := range reports {
-		t.reports.Add(report)
+		s.reports.Add(report)
 	}
 }
 
@@ -99,9 +99,9 @@ var buffers = sync.Pool{New: func() any { return (*chunkBuffer)(bufferpool.Alloc
 
 type scanner struct {
 	Spec
-	volume *replication.Volume
-	tally  *Tally
-	chunks task.Group
+	volume     *replication.Volume
+	statistics *Statistics
+	chunks     task.Group
 
 	// truncations holds the reports of images that were found too short.
 	truncations []divergence.Report
@@ -110,8 +110,8 @@ type scanner struct {
 }
 
 // Run scans volume on its own loop. When it returns nil, every selected block was compared.
-func Run(t *task.Task, volume *replication.Volume, spec Spec, tally *Tally) error {
-	s := &scanner{Spec: spec, volume: volume, tally: tally, nextDueAt: volume.Now()}
+func Run(t *task.Task, volume *replication.Volume, spec Spec, statistics *Statistics) error {
+	s := &scanner{Spec: spec, volume: volume, statistics: statistics, nextDueAt: volume.Now()}
 	s.Throttle.addScans(1)
 	defer s.Throttle.addScans(-1)
 	s.Blocks = spec.Blocks.Intersect(volume.GetBlocks())
@@ -137,14 +137,14 @@ func Run(t *task.Task, volume *replication.Volume, spec Spec, tally *Tally) erro
 
 // repairTruncation reconciles all that a truncation has removed, also outside the scan's range.
 func (s *scanner) repairTruncation(t *task.Task, truncation divergence.Report) error {
-	var tally Tally
+	var statistics Statistics
 	blocks := rangeset.Range{First: truncation.FirstBlock, Count: truncation.BlockCount}
-	err := Run(t, s.volume, Spec{Blocks: blocks, Job: s.Job, Throttle: s.Throttle, IsCancelled: s.IsCancelled}, &tally)
-	reports := tally.ListReports()
+	err := Run(t, s.volume, Spec{Blocks: blocks, Job: s.Job, Throttle: s.Throttle, IsCancelled: s.IsCancelled}, &statistics)
+	reports := statistics.ListReports()
 	if err == nil && !slices.ContainsFunc(reports, func(report divergence.Report) bool { return !report.Repaired }) {
 		reports = append(reports, s.volume.ReportRepair(truncation))
 	}
-	s.tally.AddReports(reports)
+	s.statistics.AddReports(reports)
 	return err
 }
 
@@ -183,7 +183,7 @@ func (s *scanner) scanData(t *task.Task, blocks rangeset.Range) error {
 		if err != nil {
 			return err
 		}
-		s.tally.AddReports(layout.Reports)
+		s.statistics.AddReports(layout.Reports)
 		s.truncations = append(s.truncations, layout.Reports...)
 		if s.Selection == UnknownSums && !layout.HasUnknownSums {
 			layout.Data.Clear()
@@ -196,10 +196,10 @@ func (s *scanner) scanData(t *task.Task, blocks rangeset.Range) error {
 			if err := s.startChunk(t, chunk); err != nil {
 				return err
 			}
-			s.tally.CoveredBytes.Add((chunk.End() - position) * block.Size)
+			s.statistics.CoveredBytes.Add((chunk.End() - position) * block.Size)
 			position = chunk.End()
 		}
-		s.tally.CoveredBytes.Add((layout.Covered.End() - position) * block.Size)
+		s.statistics.CoveredBytes.Add((layout.Covered.End() - position) * block.Size)
 		position = layout.Covered.End()
 	}
 	return nil
@@ -232,7 +232,7 @@ func (s *scanner) deferToGuests(t *task.Task) {
 		elapsed := s.volume.Now() - startedAt
 		s.MaxDeferral -= elapsed
 		s.nextDueAt += elapsed
-		s.tally.DeferredTime.Add(int64(elapsed))
+		s.statistics.DeferredTime.Add(int64(elapsed))
 	}
 }
 
@@ -264,8 +264,8 @@ func (s *scanner) reconcile(t *task.Task, chunk rangeset.Range) error {
 	outcome, err := s.volume.Reconcile(t, job)
 	s.Throttle.addBacklog(-cost)
 	buffers.Put(buffer)
-	s.tally.ReadBytes.Add(chunk.Count * block.Size)
-	s.tally.CopiedBytes.Add(outcome.CopiedBlocks * block.Size)
-	s.tally.AddReports(outcome.Reports)
+	s.statistics.ReadBytes.Add(chunk.Count * block.Size)
+	s.statistics.CopiedBytes.Add(outcome.CopiedBlocks * block.Size)
+	s.statistics.AddReports(outcome.Reports)
 	return err
 }
