@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/demo"
-	"twindisk/test/mutant"
+	"twindisk/test/program"
 )
 
 // newDemoProcess returns a demo command that must leave no file and no process behind.
@@ -35,8 +35,8 @@ func newDemoProcess(t *testing.T, executable string, arguments ...string) *exec.
 
 func TestPackagedDemo(t *testing.T) {
 	root := t.TempDir()
-	for _, program := range []string{"twindisk", "twindisk-guest"} {
-		require.NoError(t, os.Rename(mutant.Build(t, "./cmd/"+program), filepath.Join(root, program)))
+	for _, name := range []string{"twindisk", "twindisk-guest"} {
+		require.NoError(t, os.Rename(program.Build(t, name), filepath.Join(root, name)))
 	}
 	output, err := exec.Command("sh", "-c", `dpkg-deb -x "$(../../packaging/build-deb.sh 1.0 "$0" "$0")" "$0"`, root).CombinedOutput()
 	require.NoError(t, err, "%s", output)

@@ -156,6 +156,7 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 	if options.Files, err = store.NewDisk(loops); err != nil {
 		return options, err
 	}
+	options.Files = wrapFileSystem(options.Files, settings)
 	if options.Network, err = n.listenForPeer(); err != nil {
 		return options, err
 	}

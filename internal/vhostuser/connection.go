@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"twindisk/internal/faultpoint"
 )
 
 // connection handles the control messages of one front end on its own goroutine.
@@ -139,6 +141,9 @@ func (c *connection) dispatchMessage(m *message) error {
 	case messageGetFeatures:
 		return c.sendReply(m, nil, uint64(offeredFeatures))
 	case messageGetProtocolFeatures:
+		if faultpoint.IsActive("no-inflight-tracking") {
+			return c.sendReply(m, nil, uint64(offeredProtocolFeatures&^protocolInflight))
+		}
 		return c.sendReply(m, nil, uint64(offeredProtocolFeatures))
 	case messageGetQueueNum:
 		return c.sendReply(m, nil, uint64(maxQueueCount))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"twindisk/internal/block"
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/vhostuser/virtqueue"
 )
 
@@ -137,6 +138,10 @@ func (c *chunk) prepare(parent *request, isWriteThrough bool) {
 // freezePayload is the freeze copy: the only read of a write's payload from guest memory.
 func (c *chunk) freezePayload() {
 	payload, offset := &c.parent.chain.Readable, requestHeaderSize+c.Offset-c.parent.offset
+	if faultpoint.IsActive("no-freeze-copy") && len(payload.SliceFrom(offset)) >= len(c.Data) {
+		c.Data = payload.SliceFrom(offset)[:len(c.Data)]
+		return
+	}
 	payload.CopyTo(c.Data, offset)
 }
 

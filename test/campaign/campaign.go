@@ -17,6 +17,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"twindisk/test/campaign/powerloss"
 	"twindisk/test/history"
 )
 
@@ -27,8 +28,10 @@ type Options struct {
 	// Executable is the twindisk program under test.
 	Executable string
 	// PowerLoss makes most kills of a node lose unsynced data, and permits the disk faults.
-	// Executable must be built with PowerLossEdits.
+	// Executable must be built with the tag powerloss.
 	PowerLoss bool
+	// secondaryDiskFault is set on the secondary before each fault, to test the checkers.
+	secondaryDiskFault powerloss.Fault
 	// Directory receives a subdirectory for each pair, which remains only after a violation.
 	Directory             string
 	PairCount, FaultCount int
@@ -83,7 +86,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 			return Result{}, fmt.Errorf("unknown fault kind %q: expected one of %q", kind, applicableKinds)
 		}
 		if !slices.Contains(applicableKinds, kind) {
-			return Result{}, fmt.Errorf("the fault kind %q needs --power-loss and the program from the build command", kind)
+			return Result{}, fmt.Errorf("the fault kind %q needs --power-loss and a program built with -tags powerloss", kind)
 		}
 	}
 	if options.PairCount < 1 || options.FaultCount < 1 || options.MaxFailures < 1 {

@@ -13,13 +13,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/config"
+	"twindisk/test/campaign/powerloss"
 	"twindisk/test/history"
-	"twindisk/test/mutant"
+	"twindisk/test/pairtest"
+	"twindisk/test/program"
 )
 
 var testLoad = LoadOptions{
 	VolumeCount: 2, Layout: history.Layout{VolumeSize: 64 << 20, ExtentCount: 16}, WriteRate: 300, BurstLength: 10_000, Seed: 1,
 }
+
+func TestMain(m *testing.M) { pairtest.RunTests(m, program.PowerLoss) }
 
 // createDirectory returns a path that is short enough for sockets, and remains if the test fails.
 func createDirectory(t *testing.T) string {
@@ -36,7 +40,7 @@ func createDirectory(t *testing.T) string {
 func TestEveryFaultKeepsThePromises(t *testing.T) {
 	t.Parallel()
 	result, err := Run(t.Context(), Options{
-		LoadOptions: testLoad, Executable: mutant.Build(t, "./cmd/twindisk", PowerLossEdits...), PowerLoss: true,
+		LoadOptions: testLoad, Executable: pairtest.GetExecutable(), PowerLoss: true,
 		Directory: createDirectory(t), PairCount: 8, FaultCount: len(faults), MaxFailures: 1,
 	})
 	require.NoError(t, err)
@@ -50,22 +54,28 @@ func TestEveryFaultKeepsThePromises(t *testing.T) {
 	require.Positive(t, result.LostBytes)
 }
 
-func TestCampaignFindsADiskThatIgnoresSyncs(t *testing.T) {
+func TestCampaignFindsADiskThatLosesWrites(t *testing.T) {
 	t.Parallel()
-	ignoreSyncs := mutant.Edit{File: "test/campaign/powerloss/file.go", Old: "slices.Contains(covered, segment) &&", New: "len(covered) < 0 &&"}
-	result, err := Run(t.Context(), Options{
-		LoadOptions: testLoad, Executable: mutant.Build(t, "./cmd/twindisk", append(PowerLossEdits, ignoreSyncs)...), PowerLoss: true,
-		Directory: createDirectory(t), PairCount: 1, FaultCount: 10, Kinds: []string{"kill-late-secondary"}, MaxFailures: 1,
-	})
-	require.NoError(t, err)
-	require.Len(t, result.Failures, 1)
-	require.ErrorContains(t, result.Failures[0].Err, string(history.LostDurableWrite))
-	require.FileExists(t, GetLogPath(result.Failures[0].Directory, "vm00"))
+	for kind, expectedError := range map[powerloss.FaultKind]string{
+		powerloss.IgnoredSyncs:  string(history.LostDurableWrite),
+		powerloss.DroppedWrites: `lost-(durable-)?write on \S+ \S+ the image of node`,
+	} {
+		t.Run(string(kind), func(t *testing.T) {
+			result, err := Run(t.Context(), Options{
+				LoadOptions: testLoad, Executable: pairtest.GetExecutable(), PowerLoss: true, secondaryDiskFault: powerloss.Fault{Kind: kind, ImagesOnly: true},
+				Directory: createDirectory(t), PairCount: 1, FaultCount: 10, Kinds: []string{"kill-late-secondary"}, MaxFailures: 1,
+			})
+			require.NoError(t, err)
+			require.Len(t, result.Failures, 1)
+			require.Regexp(t, expectedError, result.Failures[0].Err.Error())
+			require.FileExists(t, GetLogPath(result.Failures[0].Directory, "vm00"))
+		})
+	}
 }
 
 func TestRemoteCheckFollowsAFailoverAndFindsDamage(t *testing.T) {
 	t.Parallel()
-	executable, directory := mutant.Build(t, "./cmd/twindisk"), createDirectory(t)
+	executable, directory := pairtest.GetExecutable(), createDirectory(t)
 	p := startPair(t.Context(), Options{LoadOptions: testLoad, Executable: executable}, filepath.Join(directory, "pair"))
 	defer func() { require.NoError(t, p.stop()) }()
 	require.NoError(t, context.Cause(p.ctx))
@@ -90,11 +100,11 @@ func TestRemoteCheckFollowsAFailoverAndFindsDamage(t *testing.T) {
 
 	p.sleepBetween(2000, 2000)
 	p.waitUntilInSync()
-	victim := p.primary
-	p.stopNodes(syscall.SIGKILL, victim)
-	crash := CrashDump{Time: time.Now(), Path: dumpNode(victim, "crash")}
+	faultyNode := p.primary
+	p.stopNodes(syscall.SIGKILL, faultyNode)
+	crash := CrashDump{Time: time.Now(), Path: dumpNode(faultyNode, "crash")}
 	p.sleepBetween(5000, 5000)
-	p.startNodes(victim)
+	p.startNodes(faultyNode)
 	p.waitUntilInSync()
 	stopDrive()
 	driver.Wait()

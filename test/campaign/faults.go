@@ -13,77 +13,77 @@ import (
 )
 
 // Durations in this file are milliseconds, chosen around the default peer_timeout (500)
-// and takeover_timeout (3,000). Every fault ends with all processes running and the network healed.
+// and takeover_timeout (3,000). Every fault ends with all processes running and the network restored.
 
-// nodeFaults are injected once with the primary as victim, and once with the secondary.
-var nodeFaults = map[string]func(p *pair, victim *node){
-	"kill-quick": func(p *pair, victim *node) { restartQuickly(p, victim, syscall.SIGKILL) },
-	"stop-quick": func(p *pair, victim *node) { restartQuickly(p, victim, syscall.SIGTERM) },
-	"kill-late":  func(p *pair, victim *node) { restartLate(p, victim, syscall.SIGKILL) },
-	"stop-late":  func(p *pair, victim *node) { restartLate(p, victim, syscall.SIGTERM) },
-	// The peer receives no reset, as when the victim's machine dies.
-	"kill-silent": func(p *pair, victim *node) {
+// nodeFaults are injected once with the primary as faulty node, and once with the secondary.
+var nodeFaults = map[string]func(p *pair, faultyNode *node){
+	"kill-quick": func(p *pair, faultyNode *node) { restartQuickly(p, faultyNode, syscall.SIGKILL) },
+	"stop-quick": func(p *pair, faultyNode *node) { restartQuickly(p, faultyNode, syscall.SIGTERM) },
+	"kill-late":  func(p *pair, faultyNode *node) { restartLate(p, faultyNode, syscall.SIGKILL) },
+	"stop-late":  func(p *pair, faultyNode *node) { restartLate(p, faultyNode, syscall.SIGTERM) },
+	// The peer receives no reset, as when the faulty node's machine dies.
+	"kill-silent": func(p *pair, faultyNode *node) {
 		p.checkImagesAfterStop(func() {
 			p.cutLink()
-			p.stopNodesSilently(syscall.SIGKILL, victim)
-		}, victim)
+			p.stopNodesSilently(syscall.SIGKILL, faultyNode)
+		}, faultyNode)
 		serveAlone(p)
-		p.healNetwork()
-		p.startNodes(victim)
+		p.restoreNetwork()
+		p.startNodes(faultyNode)
 	},
-	// The victim dies amid a flush, behind which later writes wait.
-	"kill-amid-sync": func(p *pair, victim *node) {
-		p.setDiskFault(victim, powerloss.Fault{Kind: powerloss.SlowSyncs})
+	// The faulty node dies amid a flush, behind which later writes wait.
+	"kill-amid-sync": func(p *pair, faultyNode *node) {
+		p.setDiskFault(faultyNode, powerloss.Fault{Kind: powerloss.SlowSyncs})
 		p.sleepBetween(200, 600)
-		p.crashNodes(syscall.SIGKILL, victim)
-		p.setDiskFault(victim, powerloss.Fault{})
-		p.startNodes(victim)
+		p.crashNodes(syscall.SIGKILL, faultyNode)
+		p.setDiskFault(faultyNode, powerloss.Fault{})
+		p.startNodes(faultyNode)
 	},
-	"pause-short": func(p *pair, victim *node) { pauseNode(p, victim, func() { p.sleepBetween(50, 1200) }) },
-	"pause-long":  func(p *pair, victim *node) { pauseNode(p, victim, func() { serveAlone(p) }) },
-	"cut-from": func(p *pair, victim *node) {
-		p.cutFrom(victim)
+	"pause-short": func(p *pair, faultyNode *node) { pauseNode(p, faultyNode, func() { p.sleepBetween(50, 1200) }) },
+	"pause-long":  func(p *pair, faultyNode *node) { pauseNode(p, faultyNode, func() { serveAlone(p) }) },
+	"cut-from": func(p *pair, faultyNode *node) {
+		p.cutFrom(faultyNode)
 		p.sleepBetween(100, 4000)
-		p.healNetwork()
+		p.restoreNetwork()
 	},
-	"isolate": func(p *pair, victim *node) {
-		p.cutWitness(bothDirections, victim)
+	"isolate": func(p *pair, faultyNode *node) {
+		p.cutWitness(bothDirections, faultyNode)
 		p.cutLink()
 		serveAlone(p)
-		p.healNetwork()
+		p.restoreNetwork()
 	},
-	// The victim's swap takes effect, but it does not learn so.
-	"lose-witness-replies": func(p *pair, victim *node) {
+	// The faulty node's swap takes effect, but it does not learn so.
+	"lose-witness-replies": func(p *pair, faultyNode *node) {
 		p.cutLink()
 		p.sleepBetween(350, 600)
-		p.cutWitness([]Direction{FromTarget}, victim)
+		p.cutWitness([]Direction{FromTarget}, faultyNode)
 		p.sleepBetween(200, 3500)
-		p.healNetwork()
+		p.restoreNetwork()
 	},
-	"empty-disk": func(p *pair, victim *node) {
-		p.crashNodes(p.drawStopSignal(), victim)
-		p.emptyDisk(victim)
+	"empty-disk": func(p *pair, faultyNode *node) {
+		p.crashNodes(p.drawStopSignal(), faultyNode)
+		p.emptyDisk(faultyNode)
 		if p.drawBool() {
 			serveAlone(p)
 		}
-		p.startNodes(victim)
+		p.startNodes(faultyNode)
 	},
 	"old-disk":               restoreOldDisk,
 	"old-image":              restoreOldImages,
 	"second-fault-on-rejoin": injectSecondFault,
-	"kill-and-old-image": func(p *pair, victim *node) {
-		killAndRestoreImages(p, victim, func() {
+	"kill-and-old-image": func(p *pair, faultyNode *node) {
+		killAndRestoreImages(p, faultyNode, func() {
 			if p.drawBool() {
 				serveAlone(p)
 			}
 		})
 	},
 	// The peer loses what it held only in memory.
-	"peer-restart-and-old-image": func(p *pair, victim *node) {
-		killAndRestoreImages(p, victim, func() {
+	"peer-restart-and-old-image": func(p *pair, faultyNode *node) {
+		killAndRestoreImages(p, faultyNode, func() {
 			serveAlone(p)
-			p.stopNodes(syscall.SIGTERM, victim.peer)
-			p.startNodes(victim.peer)
+			p.stopNodes(syscall.SIGTERM, faultyNode.peer)
+			p.startNodes(faultyNode.peer)
 		})
 	},
 }
@@ -94,13 +94,13 @@ var pairFaults = map[string]func(p *pair){
 	"cut-link-short": func(p *pair) {
 		p.cutLink()
 		p.sleepBetween(20, 800)
-		p.healNetwork()
+		p.restoreNetwork()
 	},
 	"cut-link-long": func(p *pair) {
 		p.cutLink()
 		p.waitForWrites()
 		p.sleepBetween(0, 3500)
-		p.healNetwork()
+		p.restoreNetwork()
 	},
 	"reset-link": func(p *pair) {
 		for range 1 + p.random.IntN(4) {
@@ -118,22 +118,22 @@ var pairFaults = map[string]func(p *pair){
 	},
 	// The other connections between the nodes continue.
 	"cut-connection": func(p *pair) {
-		p.disturbConnection(func(victim *connection) {
-			victim.setBlocked(true)
+		p.disturbConnection(func(target *connection) {
+			target.setBlocked(true)
 			if p.sleepBetween(20, 800); p.drawBool() {
 				p.waitForWrites()
 			}
 			if p.drawBool() {
-				victim.reset()
+				target.reset()
 			}
-			victim.setBlocked(false)
+			target.setBlocked(false)
 		})
 	},
 	"cut-witness": func(p *pair) {
 		p.cutWitness(bothDirections, p.nodes[:]...)
 		p.sleepBetween(500, 3000)
 		p.waitForWrites()
-		p.healNetwork()
+		p.restoreNetwork()
 	},
 	"cut-everything": func(p *pair) { cutEverything(p, 1000, 4500) },
 	// The cut outlasts io_hold_timeout, so that requests fail.
@@ -146,13 +146,13 @@ var pairFaults = map[string]func(p *pair){
 		p.waitForWitnessRecord()
 	},
 	"kill-witness-and-node": func(p *pair) {
-		victim := p.drawNode()
+		faultyNode := p.drawNode()
 		p.checkImagesAfterStop(func() {
 			p.stopProcess(&p.witness, syscall.SIGKILL)
-			p.stopNodes(syscall.SIGKILL, victim)
-		}, victim)
+			p.stopNodes(syscall.SIGKILL, faultyNode)
+		}, faultyNode)
 		p.requireNoWrites(func() { p.sleepBetween(500, 4000) })
-		p.startNodes(victim)
+		p.startNodes(faultyNode)
 		// Two nodes that reconnect resume without the witness.
 		p.waitForWrites()
 		p.startProcess(&p.witness)
@@ -170,7 +170,7 @@ var pairFaults = map[string]func(p *pair){
 		p.startNodes(stale)
 		p.sleepBetween(4000, 5000)
 		p.waitForWrites()
-		p.healNetwork()
+		p.restoreNetwork()
 	},
 	// The backup is older than the window in docs/witness.md, so the report counts expose it.
 	"old-witness-and-stale-node": func(p *pair) {
@@ -201,7 +201,7 @@ var pairFaults = map[string]func(p *pair){
 
 var faults = buildFaults(nodeFaults, diskFaults)
 
-// buildFaults returns pairFaults, and each fault of tables once for each role of its victim.
+// buildFaults returns pairFaults, and each fault of tables once for each role of its faulty node.
 func buildFaults(tables ...map[string]func(*pair, *node)) map[string]func(*pair) {
 	all := maps.Clone(pairFaults)
 	for _, table := range tables {
@@ -235,6 +235,10 @@ func (p *pair) runFault(kind string) time.Duration {
 	if p.countLaneBytes() > laneBytes {
 		p.laneFaultCount++
 	}
+	if fault := p.options.secondaryDiskFault; fault.Kind != "" {
+		p.setDiskFault(p.secondary, fault)
+		p.waitForWrites()
+	}
 	faults[kind](p)
 	p.waitUntilInSync()
 	p.waitForWrites()
@@ -257,16 +261,16 @@ func serveAlone(p *pair) {
 	p.sleepBetween(100, 800)
 }
 
-func restartQuickly(p *pair, victim *node, signal syscall.Signal) {
-	p.crashNodes(signal, victim)
+func restartQuickly(p *pair, faultyNode *node, signal syscall.Signal) {
+	p.crashNodes(signal, faultyNode)
 	p.sleepBetween(0, 500)
-	p.startNodes(victim)
+	p.startNodes(faultyNode)
 }
 
-func restartLate(p *pair, victim *node, signal syscall.Signal) {
-	p.crashNodes(signal, victim)
+func restartLate(p *pair, faultyNode *node, signal syscall.Signal) {
+	p.crashNodes(signal, faultyNode)
 	serveAlone(p)
-	p.startNodes(victim)
+	p.startNodes(faultyNode)
 }
 
 func restartBoth(p *pair, signal syscall.Signal) {
@@ -279,36 +283,36 @@ func restartBoth(p *pair, signal syscall.Signal) {
 
 // isolateWithLongTimeout gives the primary timeouts that outlast the takeover, so that only the lease stops its reads.
 func isolateWithLongTimeout(p *pair) {
-	victim := p.primary
-	settings := *victim.config
+	faultyNode := p.primary
+	settings := *faultyNode.config
 	settings.PeerTimeout, settings.TakeoverTimeout = 7*time.Second, 14*time.Second
-	if p.reconfigureNode(victim, &settings); victim != p.primary {
+	if p.reconfigureNode(faultyNode, &settings); faultyNode != p.primary {
 		p.switchOver()
 	}
 	p.waitUntilInSync()
 	p.waitForWrites()
-	// The guests pause until the takeover, or the victim's reads would wait behind its unfinished writes.
+	// The guests pause until the takeover, or the faulty node's reads would wait behind its unfinished writes.
 	p.runStep("drain the guests", p.load.pause)
-	p.cutWitness(bothDirections, victim)
+	p.cutWitness(bothDirections, faultyNode)
 	p.cutLink()
 	p.sleepBetween(3500, 3500)
 	p.load.resume()
 	serveAlone(p)
-	p.healNetwork()
-	p.reconfigureNode(victim, victim.config)
+	p.restoreNetwork()
+	p.reconfigureNode(faultyNode, faultyNode.config)
 }
 
 func cutEverything(p *pair, minimum, maximum int) {
 	p.cutWitness(bothDirections, p.nodes[:]...)
 	p.cutLink()
 	p.requireNoWrites(func() { p.sleepBetween(minimum, maximum) })
-	p.healNetwork()
+	p.restoreNetwork()
 }
 
-func pauseNode(p *pair, victim *node, during func()) {
-	p.signalProcess(&victim.process, syscall.SIGSTOP)
+func pauseNode(p *pair, faultyNode *node, during func()) {
+	p.signalProcess(&faultyNode.process, syscall.SIGSTOP)
 	during()
-	p.signalProcess(&victim.process, syscall.SIGCONT)
+	p.signalProcess(&faultyNode.process, syscall.SIGCONT)
 }
 
 // startStaleNode starts the excluded node, which lacks writes, while the survivor is down.
@@ -340,27 +344,27 @@ func injectSecondFault(p *pair, target *node) {
 		return err
 	})
 	p.sleepBetween(0, []int{10, 100}[p.random.IntN(2)])
-	switch victim := p.drawNode(); p.random.IntN(6) {
+	switch faultyNode := p.drawNode(); p.random.IntN(6) {
 	case 0, 1:
-		p.stopNodes(p.drawStopSignal(), victim)
+		p.stopNodes(p.drawStopSignal(), faultyNode)
 		p.sleepBetween(0, []int{300, 4000}[p.random.IntN(2)])
-		p.startNodes(victim)
+		p.startNodes(faultyNode)
 	case 2:
 		p.stopNodes(syscall.SIGKILL, p.nodes[:]...)
-		p.startNodes(victim)
+		p.startNodes(faultyNode)
 		p.sleepBetween(0, 4000)
-		p.startNodes(victim.peer)
+		p.startNodes(faultyNode.peer)
 	case 3:
-		pauseNode(p, victim, func() { p.sleepBetween(100, 4000) })
+		pauseNode(p, faultyNode, func() { p.sleepBetween(100, 4000) })
 	case 4:
 		p.cutLink()
 		p.sleepBetween(100, 4000)
-		p.healNetwork()
+		p.restoreNetwork()
 	case 5:
-		p.cutWitness(bothDirections[p.random.IntN(2):], victim)
+		p.cutWitness(bothDirections[p.random.IntN(2):], faultyNode)
 		p.sleepBetween(100, 1000)
 		p.cutLink()
 		p.sleepBetween(100, 4000)
-		p.healNetwork()
+		p.restoreNetwork()
 	}
 }

@@ -8,39 +8,39 @@ import (
 	"twindisk/test/campaign/powerloss"
 )
 
-// diskFaults are node faults that need a build with PowerLossEdits.
-var diskFaults = map[string]func(p *pair, victim *node){
-	"failing-writes":              func(p *pair, victim *node) { failDisk(p, victim, powerloss.FailingWrites) },
-	"failing-syncs":               func(p *pair, victim *node) { failDisk(p, victim, powerloss.FailingSyncs) },
-	"full-disk":                   func(p *pair, victim *node) { failDisk(p, victim, powerloss.FullDisk) },
-	"hung-disk":                   func(p *pair, victim *node) { failDisk(p, victim, powerloss.HungDisk) },
+// diskFaults are node faults that need a build with the tag powerloss.
+var diskFaults = map[string]func(p *pair, faultyNode *node){
+	"failing-writes":              func(p *pair, faultyNode *node) { failDisk(p, faultyNode, powerloss.FailingWrites) },
+	"failing-syncs":               func(p *pair, faultyNode *node) { failDisk(p, faultyNode, powerloss.FailingSyncs) },
+	"full-disk":                   func(p *pair, faultyNode *node) { failDisk(p, faultyNode, powerloss.FullDisk) },
+	"hung-disk":                   func(p *pair, faultyNode *node) { failDisk(p, faultyNode, powerloss.HungDisk) },
 	"failing-syncs-and-kill-both": failSyncsAndKillBoth,
 	// The image must hold the acknowledged writes in flush order, although the disk reorders its operations.
-	"slow-disk": func(p *pair, victim *node) {
-		p.setDiskFault(victim, powerloss.Fault{Kind: powerloss.SlowDisk})
+	"slow-disk": func(p *pair, faultyNode *node) {
+		p.setDiskFault(faultyNode, powerloss.Fault{Kind: powerloss.SlowDisk})
 		p.sleepBetween(200, 1000)
 		p.waitForWrites()
-		p.crashNodes(syscall.SIGKILL, victim)
-		p.startNodes(victim)
+		p.crashNodes(syscall.SIGKILL, faultyNode)
+		p.startNodes(faultyNode)
 		p.sleepBetween(0, 500)
-		p.setDiskFault(victim, powerloss.Fault{})
+		p.setDiskFault(faultyNode, powerloss.Fault{})
 	},
 }
 
-// setDiskFault affects only a build with PowerLossEdits.
+// setDiskFault affects only a build with the tag powerloss.
 func (p *pair) setDiskFault(server *node, fault powerloss.Fault) {
 	p.runStep(fmt.Sprintf("set the disk fault of %s to %+v", server.name, fault), func(context.Context) error {
-		return powerloss.SetFault(server.configPath, fault)
+		return powerloss.SetFault(server.config, fault)
 	})
 }
 
-// failDisk requires the peer to exclude victim and to serve while the fault lasts. The victim then
+// failDisk requires the peer to exclude faultyNode and to serve while the fault lasts. The faulty node then
 // returns without a restart, or is killed before its disk recovers, or is stopped after that.
-func failDisk(p *pair, victim *node, kind powerloss.FaultKind) {
+func failDisk(p *pair, faultyNode *node, kind powerloss.FaultKind) {
 	term := p.waitUntilInSync()
-	p.setDiskFault(victim, powerloss.Fault{Kind: kind, ImagesOnly: p.drawBool()})
-	p.waitUntil("the peer has excluded "+victim.name, func(ctx context.Context) error {
-		status, err := victim.peer.admin.GetStatus(ctx)
+	p.setDiskFault(faultyNode, powerloss.Fault{Kind: kind, ImagesOnly: p.drawBool()})
+	p.waitUntil("the peer has excluded "+faultyNode.name, func(ctx context.Context) error {
+		status, err := faultyNode.peer.admin.GetStatus(ctx)
 		if err == nil && (!status.Serving || status.Term == term) {
 			return fmt.Errorf("node %s is %s and %s in term %d, serving %t", status.Node, status.Role, status.State, status.Term, status.Serving)
 		}
@@ -49,25 +49,25 @@ func failDisk(p *pair, victim *node, kind powerloss.FaultKind) {
 	serveAlone(p)
 	switch p.random.IntN(3) {
 	case 0:
-		p.setDiskFault(victim, powerloss.Fault{})
+		p.setDiskFault(faultyNode, powerloss.Fault{})
 	case 1:
-		p.stopNodes(syscall.SIGKILL, victim)
-		p.setDiskFault(victim, powerloss.Fault{})
-		p.startNodes(victim)
+		p.stopNodes(syscall.SIGKILL, faultyNode)
+		p.setDiskFault(faultyNode, powerloss.Fault{})
+		p.startNodes(faultyNode)
 	case 2:
-		p.setDiskFault(victim, powerloss.Fault{})
-		p.stopNodes(syscall.SIGTERM, victim)
-		p.startNodes(victim)
+		p.setDiskFault(faultyNode, powerloss.Fault{})
+		p.stopNodes(syscall.SIGTERM, faultyNode)
+		p.startNodes(faultyNode)
 	}
 }
 
-// failSyncsAndKillBoth kills both daemons after victim has lost acknowledged writes. It could store
+// failSyncsAndKillBoth kills both daemons after faultyNode has lost acknowledged writes. It could store
 // that neither on its disk nor in the witness, so only its peer knows which copy is complete.
-func failSyncsAndKillBoth(p *pair, victim *node) {
+func failSyncsAndKillBoth(p *pair, faultyNode *node) {
 	p.cutWitness(bothDirections, p.nodes[:]...)
-	p.setDiskFault(victim, powerloss.Fault{Kind: powerloss.FailingSyncs})
+	p.setDiskFault(faultyNode, powerloss.Fault{Kind: powerloss.FailingSyncs})
 	p.waitUntil("the nodes have disconnected", func(ctx context.Context) error {
-		status, err := victim.peer.admin.GetStatus(ctx)
+		status, err := faultyNode.peer.admin.GetStatus(ctx)
 		if err == nil && status.PeerConnected {
 			return fmt.Errorf("node %s is still connected to its peer", status.Node)
 		}
@@ -76,7 +76,7 @@ func failSyncsAndKillBoth(p *pair, victim *node) {
 	// Promise 1 does not cover a crash before the peer has stored the failure.
 	p.sleepBetween(1000, 1500)
 	p.stopDaemons(syscall.SIGKILL, p.nodes[:]...)
-	p.setDiskFault(victim, powerloss.Fault{})
-	p.healNetwork()
+	p.setDiskFault(faultyNode, powerloss.Fault{})
+	p.restoreNetwork()
 	p.startNodes(p.nodes[:]...)
 }

@@ -7,13 +7,13 @@ import (
 
 // This file holds the faults in which a node returns with an earlier state of its disk or its images.
 
-// backUpAndRejoin backs up paths of victim, and returns when it has served for a few seconds in its former role.
-func backUpAndRejoin(p *pair, victim *node, paths []string) {
-	wasPrimary := victim == p.primary
-	p.crashNodes(p.drawStopSignal(), victim)
+// backUpAndRejoin backs up paths of faultyNode, and returns when it has served for a few seconds in its former role.
+func backUpAndRejoin(p *pair, faultyNode *node, paths []string) {
+	wasPrimary := faultyNode == p.primary
+	p.crashNodes(p.drawStopSignal(), faultyNode)
 	p.backUpPaths(paths...)
-	p.startNodes(victim)
-	if p.waitUntilInSync(); (victim == p.primary) != wasPrimary {
+	p.startNodes(faultyNode)
+	if p.waitUntilInSync(); (faultyNode == p.primary) != wasPrimary {
 		p.switchOver()
 	}
 	p.waitForWrites()
@@ -21,43 +21,43 @@ func backUpAndRejoin(p *pair, victim *node, paths []string) {
 	p.sleepBetween(2500, 3000)
 }
 
-func restoreOldDisk(p *pair, victim *node) {
-	backUpAndRejoin(p, victim, p.listDiskDirectories(victim))
+func restoreOldDisk(p *pair, faultyNode *node) {
+	backUpAndRejoin(p, faultyNode, p.listDiskDirectories(faultyNode))
 	p.startBurstSometimes()
-	p.crashNodes(p.drawStopSignal(), victim)
-	p.restoreNodePaths(victim, p.listDiskDirectories(victim))
+	p.crashNodes(p.drawStopSignal(), faultyNode)
+	p.restoreNodePaths(faultyNode, p.listDiskDirectories(faultyNode))
 	if p.drawBool() {
 		serveAlone(p)
 	}
-	p.startNodes(victim)
-	checkRestoredNode(p, victim)
+	p.startNodes(faultyNode)
+	checkRestoredNode(p, faultyNode)
 }
 
 // restoreOldImages restores the named images of a node that was stopped cleanly while idle. Its
 // metadata stays intact and has no dirty block, so the probes must expose the restore.
-func restoreOldImages(p *pair, victim *node) {
-	backUpAndRejoin(p, victim, p.listNamedImages(victim))
+func restoreOldImages(p *pair, faultyNode *node) {
+	backUpAndRejoin(p, faultyNode, p.listNamedImages(faultyNode))
 	p.runStep("drain the guests", p.load.pause)
 	// Two checkpoints empty the in-doubt set.
 	p.sleepBetween(5000, 5000)
 	p.longestStall.Store(0)
-	p.crashNodes(syscall.SIGTERM, victim)
-	p.restoreNodePaths(victim, p.listNamedImages(victim))
-	p.startNodes(victim)
+	p.crashNodes(syscall.SIGTERM, faultyNode)
+	p.restoreNodePaths(faultyNode, p.listNamedImages(faultyNode))
+	p.startNodes(faultyNode)
 	p.load.resume()
-	checkRestoredNode(p, victim)
+	checkRestoredNode(p, faultyNode)
 }
 
 // killAndRestoreImages restores the named images of a node that was killed under load, and
 // whose stored dirty set is therefore outdated.
-func killAndRestoreImages(p *pair, victim *node, whileStopped func()) {
-	backUpAndRejoin(p, victim, p.listNamedImages(victim))
+func killAndRestoreImages(p *pair, faultyNode *node, whileStopped func()) {
+	backUpAndRejoin(p, faultyNode, p.listNamedImages(faultyNode))
 	p.longestStall.Store(0)
-	p.crashNodes(syscall.SIGKILL, victim)
-	p.restoreNodePaths(victim, p.listNamedImages(victim))
+	p.crashNodes(syscall.SIGKILL, faultyNode)
+	p.restoreNodePaths(faultyNode, p.listNamedImages(faultyNode))
 	whileStopped()
-	p.startNodes(victim)
-	checkRestoredNode(p, victim)
+	p.startNodes(faultyNode)
+	checkRestoredNode(p, faultyNode)
 }
 
 // checkRestoredNode requires correct images as soon as the pair is in sync, before any read or

@@ -65,7 +65,7 @@ func (p *pair) stopNodesSilently(signal syscall.Signal, nodes ...*node) {
 	p.haveBothLostPower = len(nodes) == 2
 	for _, server := range nodes {
 		p.runStep("lose the power of "+server.name, func(context.Context) error {
-			lostBytes, err := powerloss.Apply(server.configPath, p.random)
+			lostBytes, err := powerloss.Apply(server.config, p.random)
 			p.logger.Info("lost unsynced changes", "bytes", lostBytes)
 			p.lostBytes += int64(lostBytes)
 			return err
@@ -129,10 +129,10 @@ func (p *pair) cutWitness(directions []Direction, nodes ...*node) {
 
 var bothDirections = []Direction{ToTarget, FromTarget}
 
-// healNetwork ends every cut. The bytes held back either arrive late or are lost.
-func (p *pair) healNetwork() {
+// restoreNetwork ends every cut. The bytes held back either arrive late or are lost.
+func (p *pair) restoreNetwork() {
 	losesBytes := p.drawBool()
-	p.logger.Info("heal the network", "reset_connections", losesBytes)
+	p.logger.Info("restore the network", "reset_connections", losesBytes)
 	for _, proxy := range p.proxies {
 		if losesBytes {
 			proxy.Reset()

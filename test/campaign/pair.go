@@ -145,10 +145,6 @@ func (p *pair) createCluster() (err error) {
 	if err != nil {
 		return err
 	}
-	_, err = os.Stat(powerloss.GetDirectory(cluster.NodeConfigPath(p.directory, 0, membership.NodeA)))
-	if p.options.PowerLoss && err != nil {
-		return errors.Join(fmt.Errorf("%s was not built for power loss: %w", p.options.Executable, err), cluster.Down(context.WithoutCancel(p.ctx), p.directory))
-	}
 	// The pair restarts the processes as its own children, which dial through its proxies.
 	if err := cluster.Down(context.WithoutCancel(p.ctx), p.directory); err != nil {
 		return err
@@ -157,6 +153,9 @@ func (p *pair) createCluster() (err error) {
 		if p.nodes[index], err = p.insertProxies(cluster.NodeConfigPath(p.directory, 0, membership.Node(index))); err != nil {
 			return err
 		}
+	}
+	if _, err = os.Stat(powerloss.GetDirectory(p.nodes[0].config)); p.options.PowerLoss && err != nil {
+		return fmt.Errorf("%s was not built with -tags powerloss: %w", p.options.Executable, err)
 	}
 	return nil
 }

@@ -20,7 +20,7 @@ import (
 func (p *pair) listDiskDirectories(server *node) []string {
 	directories := []string{server.config.VolumeDirectory(), server.config.MetadataDirectory()}
 	if p.options.PowerLoss {
-		directories = append(directories, powerloss.GetDirectory(server.configPath))
+		directories = append(directories, powerloss.GetDirectory(server.config))
 	}
 	return directories
 }

@@ -14,15 +14,9 @@ import (
 	"twindisk/internal/admin"
 	"twindisk/internal/cluster"
 	"twindisk/internal/guest/client"
-	"twindisk/test/mutant"
 	"twindisk/test/pairtest"
+	"twindisk/test/program"
 )
-
-var skipFreezeCopy = mutant.Edit{
-	File: "internal/vhostuser/request.go",
-	Old:  `payload.CopyTo(c.Data, offset)`,
-	New:  `if alias := payload.SliceFrom(offset); len(alias) >= len(c.Data) { c.Data = alias[:len(c.Data)] } else { payload.CopyTo(c.Data, offset) }`,
-}
 
 // startMutator keeps changing one byte in each sector of buffer, until stop is called or the test ends.
 func startMutator(t *testing.T, buffer []byte) (stop func()) {
@@ -94,7 +88,7 @@ func TestGuestChangesBuffersInFlight(t *testing.T) {
 
 func TestBuildWithoutFreezeCopyIsDetected(t *testing.T) {
 	t.Parallel()
-	executable := mutant.Build(t, "./cmd/twindisk", skipFreezeCopy)
+	executable := program.ActivateFaultPoint(t, program.Build(t, "twindisk", program.FaultPoints), "no-freeze-copy")
 	for name, startGuests := range map[string]func(*node){
 		"peak": func(n *node) { n.startLoad(4, "--touched", "32MiB") },
 		"large writes": func(n *node) {

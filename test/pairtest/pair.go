@@ -25,6 +25,7 @@ import (
 	"twindisk/internal/control"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
+	"twindisk/test/program"
 )
 
 // The nodes of a pair.
@@ -41,18 +42,21 @@ var WaitTimeout = 90 * time.Second
 
 var binaryDirectory string
 
-// RunTests builds the programs, runs the tests and exits. TestMain calls it.
-func RunTests(m *testing.M) {
+// RunTests builds the programs with tags, runs the tests and exits. TestMain calls it.
+// The programs inherit an active fault point from the test.
+func RunTests(m *testing.M, tags ...string) {
+	if os.Getenv("TWINDISK_FAULT_POINT") != "" {
+		tags = append(tags, program.FaultPoints)
+	}
 	var err error
-	var output []byte
 	if binaryDirectory, err = os.MkdirTemp("", "twindisk-bin"); err == nil {
-		output, err = exec.Command("go", "build", "-buildvcs=false", "-o", binaryDirectory, "twindisk/cmd/...").CombinedOutput()
+		err = program.Compile(binaryDirectory, "twindisk/cmd/...", tags...)
 	}
 	code := 1
 	if err == nil {
 		code = m.Run()
 	} else {
-		fmt.Fprintf(os.Stderr, "build the programs: %v\n%s", err, output)
+		fmt.Fprintln(os.Stderr, err)
 	}
 	os.RemoveAll(binaryDirectory)
 	os.Exit(code)

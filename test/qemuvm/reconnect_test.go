@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/block"
-	"twindisk/test/mutant"
 	"twindisk/test/qemuvm"
 )
 
@@ -67,13 +66,6 @@ func TestReconnectWithOutOfOrderCompletions(t *testing.T) {
 		require.Equal(t, fmt.Sprintf("round %d", round), string(b.disk.ReadBytes(round*block.Size, 7)))
 	}
 	require.Equal(t, 6, countWrites(), "each write is submitted once before and once after its restart")
-}
-
-func TestReconnectFailsWithoutInflightTracking(t *testing.T) {
-	t.Parallel()
-	output := mutant.RequireTestFails(t, "./test/qemuvm", "^TestReconnectWithOutOfOrderCompletions$",
-		mutant.Edit{File: "internal/vhostuser/config.go", Old: "protocolConfig | protocolInflight |", New: "protocolConfig |"})
-	require.Contains(t, output, lostWriteText)
 }
 
 func TestStaleVMIsRefusedAfterReset(t *testing.T) {

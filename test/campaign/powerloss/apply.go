@@ -10,12 +10,17 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"twindisk/internal/config"
 )
 
 // Apply loses all or a random part of the unsynced changes of a stopped node, by block or
-// by sector. It returns the number of bytes that it restored.
-func Apply(configPath string, random *rand.Rand) (restoredBytes int, err error) {
-	directory := GetDirectory(configPath)
+// by sector, and all its volatile state. It returns the number of bytes that it restored.
+func Apply(node *config.Node, random *rand.Rand) (restoredBytes int, err error) {
+	if err := os.RemoveAll(node.VolatileDirectory()); err != nil {
+		return 0, err
+	}
+	directory := GetDirectory(node)
 	entries, err := os.ReadDir(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
@@ -30,7 +35,7 @@ func Apply(configPath string, random *rand.Rand) (restoredBytes int, err error) 
 			return 0, err
 		}
 		segment := filepath.Join(directory, entry.Name())
-		err = restoreSegment(segment, filepath.Join(filepath.Dir(directory), relativePath), unit, func() bool {
+		err = restoreSegment(segment, filepath.Join(node.DataDirectory, relativePath), unit, func() bool {
 			isLost := random.Float64() < probability
 			if isLost {
 				restoredBytes += unit

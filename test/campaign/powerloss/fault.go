@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/block"
+	"twindisk/internal/config"
 	"twindisk/internal/store"
 )
 
@@ -33,6 +34,10 @@ const (
 	FailingSyncs FaultKind = "failing-syncs"
 	// FullDisk fails each change that would allocate space with ENOSPC.
 	FullDisk FaultKind = "full-disk"
+	// IgnoredSyncs confirms each sync, and makes nothing durable. No product can tolerate it, so it tests the checkers.
+	IgnoredSyncs FaultKind = "ignored-syncs"
+	// DroppedWrites confirms each write, and does not perform it.
+	DroppedWrites FaultKind = "dropped-writes"
 )
 
 // Both delays are far below disk_timeout.
@@ -48,13 +53,13 @@ type Fault struct {
 	ImagesOnly bool
 }
 
-func getFaultPath(configPath string) string {
-	return filepath.Join(filepath.Dir(configPath), "disk-fault.json")
+func getFaultPath(node *config.Node) string {
+	return filepath.Join(node.DataDirectory, "disk-fault.json")
 }
 
-// SetFault applies fault to the later operations of the node with the configuration at configPath.
-func SetFault(configPath string, fault Fault) error {
-	path := getFaultPath(configPath)
+// SetFault applies fault to the later operations of node.
+func SetFault(node *config.Node, fault Fault) error {
+	path := getFaultPath(node)
 	if fault == (Fault{}) {
 		return os.RemoveAll(path)
 	}
@@ -62,9 +67,9 @@ func SetFault(configPath string, fault Fault) error {
 	return errors.Join(err, os.WriteFile(path+".new", encoded, 0o600), os.Rename(path+".new", path))
 }
 
-// getFaultKind returns the fault that applies to the file at path of this process, or "".
-func getFaultKind(path string) FaultKind {
-	encoded, err := os.ReadFile(getFaultPath(getConfigPath()))
+// getFaultKind returns the fault that applies to the file at path, or "".
+func (d *disk) getFaultKind(path string) FaultKind {
+	encoded, err := os.ReadFile(getFaultPath(d.node))
 	if errors.Is(err, fs.ErrNotExist) {
 		return ""
 	}
@@ -75,9 +80,9 @@ func getFaultKind(path string) FaultKind {
 	return fault.Kind
 }
 
-// GetReplaceError is called by a node before it atomically replaces path. It returns the injected error, or nil.
-func GetReplaceError(path string) error {
-	switch getFaultKind(path) {
+// getReplaceError returns the injected error of an atomic replacement of path, or nil.
+func (d *disk) getReplaceError(path string) error {
+	switch d.getFaultKind(path) {
 	case FailingWrites, FailingSyncs:
 		return newInjectedError(path, unix.EIO)
 	case FullDisk:
@@ -94,7 +99,7 @@ func newInjectedError(path string, errno unix.Errno) error {
 // Submit applies the current fault to op.
 func (f *file) Submit(op *store.Op) {
 	isChange := op.Kind == store.Write || op.Kind == store.Discard || op.Kind == store.WriteZeros
-	switch kind := getFaultKind(f.reader.Name()); {
+	switch kind := f.disk.getFaultKind(f.reader.Name()); {
 	case kind == HungDisk:
 		f.executor.After(maxOperationDelay, func() { f.Submit(op) })
 	case kind == SlowDisk:
@@ -105,6 +110,9 @@ func (f *file) Submit(op *store.Op) {
 		f.submitVolatile(&inner)
 	case kind == FailingWrites && isChange:
 		f.failOperation(op, unix.EIO)
+	case kind == DroppedWrites && op.Kind == store.Write:
+		op.Err = nil
+		f.executor.Defer(op.OnDone)
 	case kind == FailingSyncs && op.Kind == store.Sync:
 		f.loseUnsyncedBlocks()
 		f.failOperation(op, unix.EIO)

@@ -1,10 +1,3 @@
-// Package powerloss simulates a disk's volatile write cache for real node processes. A node
-// built with campaign.PowerLossEdits saves the old content of every range that it changes, and discards that
-// once a sync covers the change. After the node is killed, Apply restores some of the saved
-// ranges, as if the machine had lost power. SetFault makes the disk of a running node fail or slow down.
-//
-// Only operations on open files are simulated. Atomic file replacement, file sizes and
-// directories stay durable, and the boot ID does not change.
 package powerloss
 
 import (
@@ -13,11 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net/url"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -35,19 +25,9 @@ const (
 	headerLength = 16
 )
 
-// GetDirectory returns where the node with the configuration at configPath saves old content.
-// It is part of the node's disk.
-func GetDirectory(configPath string) string {
-	return filepath.Join(filepath.Dir(configPath), "unsynced")
-}
-
-func getConfigPath() string { return os.Args[len(os.Args)-1] }
-
-// Segments are named ESCAPED_PATH@SEQUENCE. Paths are relative to the directory of node.toml.
-func getSegmentPrefix(relativePath string) string { return url.QueryEscape(relativePath) + "@" }
-
 type file struct {
 	store.File
+	disk     *disk
 	executor eventloop.Executor
 	reader   *os.File
 	// prefix starts the paths of the segments, which are listed oldest first.
@@ -57,26 +37,6 @@ type file struct {
 	current *os.File
 	// lossCount counts the failed syncs that lost unsynced blocks.
 	lossCount int
-}
-
-// WrapFile is called by such a node, whose last argument is its configuration
-// file. It panics on an I/O error.
-func WrapFile(inner store.File, path string, executor eventloop.Executor) store.File {
-	directory := GetDirectory(getConfigPath())
-	relativePath, err := filepath.Rel(filepath.Dir(directory), path)
-	requireSuccess(errors.Join(err, os.MkdirAll(directory, 0o700)))
-	wrapped := &file{File: inner, executor: executor, prefix: filepath.Join(directory, getSegmentPrefix(relativePath))}
-	wrapped.reader, err = os.Open(path)
-	requireSuccess(err)
-	// What an earlier process left unsynced is still volatile.
-	entries, err := os.ReadDir(directory)
-	requireSuccess(err)
-	for _, entry := range entries {
-		if segment := filepath.Join(directory, entry.Name()); strings.HasPrefix(segment, wrapped.prefix) {
-			wrapped.segments = append(wrapped.segments, segment)
-		}
-	}
-	return wrapped
 }
 
 func requireSuccess(err error) {
@@ -127,15 +87,15 @@ func (f *file) submitSync(op *store.Op) {
 	inner.OnDone = func() {
 		if op.Err = inner.Err; f.lossCount != lossCount {
 			op.Err = newInjectedError(f.reader.Name(), unix.EIO)
-		} else if op.Err == nil {
+		} else if op.Err == nil && f.disk.getFaultKind(f.reader.Name()) != IgnoredSyncs {
 			f.segments = slices.DeleteFunc(f.segments, func(segment string) bool {
-				return slices.Contains(covered, segment) && os.Remove(segment) == nil
+				return slices.Contains(covered, segment) && os.RemoveAll(segment) == nil
 			})
 		}
 		op.OnDone()
 	}
 	delay := rand.N(maxSyncDelay)
-	if getFaultKind(f.reader.Name()) == SlowSyncs {
+	if f.disk.getFaultKind(f.reader.Name()) == SlowSyncs {
 		delay += slowSyncDelay
 	}
 	f.executor.After(delay, func() { f.File.Submit(inner) })

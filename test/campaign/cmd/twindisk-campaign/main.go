@@ -22,7 +22,7 @@ var errViolation = errors.New("a promise was violated")
 
 func main() {
 	root := &cobra.Command{Use: "twindisk-campaign", Short: "Check twindisk's promises under load and faults", SilenceUsage: true}
-	root.AddCommand(newRunCommand(), newBuildCommand(), newHistoryCommand(), newRelayCommand(), newDriveCommand(), newDumpCommand(), newJudgeCommand())
+	root.AddCommand(newRunCommand(), newHistoryCommand(), newRelayCommand(), newDriveCommand(), newDumpCommand(), newJudgeCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()
@@ -74,22 +74,13 @@ func newRunCommand() *cobra.Command {
 	addLoadFlags(command, &options.LoadOptions, 1000)
 	flags := command.Flags()
 	flags.StringVar(&options.Executable, "twindisk", "bin/twindisk", "path of the program under test")
-	flags.BoolVar(&options.PowerLoss, "power-loss", false, "make most kills lose unsynced data, and add the disk faults; needs the program from the build command")
+	flags.BoolVar(&options.PowerLoss, "power-loss", false, "make most kills lose unsynced data, and add the disk faults; needs a program built with -tags powerloss")
 	flags.StringVar(&options.Directory, "dir", "", "directory for the pairs; a failed pair's files remain there")
 	flags.IntVar(&options.PairCount, "pairs", 4, "number of pairs that run at once")
 	flags.IntVar(&options.FaultCount, "faults", 100, "number of faults over all pairs")
 	flags.StringSliceVar(&options.Kinds, "kinds", nil, "kinds of fault (default all)")
 	flags.IntVar(&options.MaxFailures, "max-failures", 10, "number of failed pairs that ends the campaign")
 	return requireFlags(command, "dir")
-}
-
-func newBuildCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "build OUTPUT", Short: "Build twindisk, from the module's root, for run --power-loss", Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			return campaign.BuildForPowerLoss(command.Context(), arguments[0])
-		},
-	}
 }
 
 func newHistoryCommand() *cobra.Command {

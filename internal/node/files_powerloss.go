@@ -1,0 +1,7 @@
+//go:build powerloss
+
+package node
+
+import "twindisk/test/campaign/powerloss"
+
+var wrapFileSystem = powerloss.WrapFileSystem

@@ -1,0 +1,58 @@
+package campaign
+
+import (
+	"context"
+	"flag"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/test/program"
+)
+
+var runsPlantedFaults = flag.Bool("planted-faults", false, "run a campaign against each planted fault")
+
+// maxFaultCount ends the campaign of a planted fault that goes undetected.
+const maxFaultCount = 45
+
+// plantedFault is a fault point of the product that a campaign of the given kinds must expose.
+type plantedFault struct {
+	name  string
+	kinds []string
+	// expectedError is a regular expression. It keeps a crash or a timeout from counting as a detection.
+	expectedError string
+}
+
+var plantedFaults = []plantedFault{
+	{"no-freeze-copy", []string{"cut-link-short", "cut-witness"}, "(different-copies|unstable-data|false-divergence) on"},
+}
+
+func TestCampaignFindsPlantedFaults(t *testing.T) {
+	if !*runsPlantedFaults {
+		t.Skip("the campaigns take minutes: run `go test ./test/campaign -run PlantedFaults -planted-faults`")
+	}
+	executable := program.Build(t, "twindisk", program.PowerLoss, program.FaultPoints)
+	for _, fault := range plantedFaults {
+		t.Run(fault.name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			var detection string
+			result, err := Run(ctx, Options{
+				LoadOptions: testLoad, Executable: program.ActivateFaultPoint(t, executable, fault.name), PowerLoss: true,
+				Directory: createDirectory(t), PairCount: 3, FaultCount: maxFaultCount, Kinds: fault.kinds, MaxFailures: maxFaultCount,
+				OnFailure: func(failure Failure) {
+					if detection == "" {
+						if detection = regexp.MustCompile(fault.expectedError + ".*").FindString(failure.Err.Error()); detection != "" {
+							cancel()
+						}
+					}
+				},
+			})
+			result.Print(t.Output())
+			require.NotEmpty(t, detection, "no failure matches %q: error %v, failures %v", fault.expectedError, err, result.Failures)
+			t.Logf("%.300s", detection)
+		})
+	}
+}
