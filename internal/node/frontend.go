@@ -15,11 +15,11 @@ import (
 	"twindisk/internal/config"
 	"twindisk/internal/divergence"
 	"twindisk/internal/eventloop"
+	"twindisk/internal/export"
 	"twindisk/internal/hooks"
 	"twindisk/internal/importer"
 	"twindisk/internal/metrics"
 	"twindisk/internal/nbd"
-	"twindisk/internal/pair"
 	"twindisk/internal/vhostuser"
 )
 
@@ -36,13 +36,13 @@ type frontend struct {
 
 	// mutex guards the fields below. It is not held while a server closes, since that waits for clients to detach.
 	mutex       sync.Mutex
-	offer       pair.Offer
-	exports     map[string]*export
+	offer       export.Set
+	exports     map[string]*servedVolume
 	isSuspended bool
 }
 
-type export struct {
-	offered pair.Export
+type servedVolume struct {
+	offered export.Volume
 	loop    *eventloop.Loop
 	device  block.Device
 	// vhost is nil if its socket could not be created.
@@ -51,18 +51,18 @@ type export struct {
 }
 
 func openFrontend(settings *config.Node, logger *slog.Logger) (f *frontend, err error) {
-	f = &frontend{config: settings, logger: logger, hooks: hooks.NewRunner(settings, logger), exports: map[string]*export{}}
+	f = &frontend{config: settings, logger: logger, hooks: hooks.NewRunner(settings, logger), exports: map[string]*servedVolume{}}
 	f.nbd, err = nbd.Listen(settings.NBDSocketPath(), f, logger)
 	return f, err
 }
 
-// Present implements pair.Frontend.
-func (f *frontend) Present(offer pair.Offer) {
+// ApplyExports implements pair.Frontend.
+func (f *frontend) ApplyExports(offer export.Set) {
 	f.mutex.Lock()
 	previous := f.offer
 	f.offer = offer
-	var stale []*export
-	if offer.Tenure != previous.Tenure {
+	var stale []*servedVolume
+	if offer.PromotionTerm != previous.PromotionTerm {
 		stale = slices.Collect(maps.Values(f.exports))
 		clear(f.exports)
 	}
@@ -79,16 +79,16 @@ func (f *frontend) Present(offer pair.Offer) {
 		f.nbd.DisconnectAll()
 		closing.Wait()
 	}
-	for _, offered := range offer.Exports {
+	for _, offered := range offer.Volumes {
 		f.open(offered, offer)
 	}
-	if offer.Tenure != 0 && offer.Tenure != previous.Tenure {
-		f.logger.Info("this node serves as the primary", "tenure", offer.Tenure)
+	if offer.PromotionTerm != 0 && offer.PromotionTerm != previous.PromotionTerm {
+		f.logger.Info("this node serves as the primary", "tenure", offer.PromotionTerm)
 		f.hooks.NotifyPromoted(offer.Term)
 	}
 }
 
-func (f *frontend) open(offered pair.Export, offer pair.Offer) {
+func (f *frontend) open(offered export.Volume, offer export.Set) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if existing := f.exports[offered.Name]; existing != nil {
@@ -101,12 +101,12 @@ func (f *frontend) open(offered pair.Export, offer pair.Offer) {
 	if f.isSuspended {
 		return
 	}
-	e := &export{offered: offered, loop: offered.Executor.(*eventloop.Loop), device: offered.Device}
+	e := &servedVolume{offered: offered, loop: offered.Executor.(*eventloop.Loop), device: offered.Device}
 	if f.config.MetricsAddress != "" {
 		e.device = f.recorder.InstrumentDevice(offered.Name, offered.Device)
 	}
 	f.exports[offered.Name] = e
-	stamp := sha256.Sum256(fmt.Appendf(nil, "%s/%d", offer.PairID, offer.Tenure))
+	stamp := sha256.Sum256(fmt.Appendf(nil, "%s/%d", offer.PairID, offer.PromotionTerm))
 	var err error
 	e.vhost, err = vhostuser.Listen(vhostuser.Options{
 		Path: f.config.VhostSocketPath(offered.Name), Loop: e.loop, Device: e.device, Serial: offered.Name, Tenure: [16]byte(stamp[:]),
@@ -124,19 +124,19 @@ func (f *frontend) open(offered pair.Export, offer pair.Offer) {
 	}
 }
 
-func (e *export) closeVhost() {
+func (e *servedVolume) closeVhost() {
 	if e.vhost != nil {
 		e.vhost.Close()
 	}
 }
 
-func (f *frontend) attach(name string) (e *export, detach func(), err error) {
+func (f *frontend) attach(name string) (e *servedVolume, detach func(), err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	switch e = f.exports[name]; {
 	case f.offer.IsSecondary:
 		return nil, nil, fmt.Errorf("node %s is the secondary", f.config.Node)
-	case f.offer.Tenure == 0 || f.isSuspended:
+	case f.offer.PromotionTerm == 0 || f.isSuspended:
 		return nil, nil, fmt.Errorf("node %s is not serving", f.config.Node)
 	case e == nil:
 		return nil, nil, fmt.Errorf("volume %.60q does not exist", name)
@@ -149,8 +149,8 @@ func (f *frontend) attach(name string) (e *export, detach func(), err error) {
 	}, nil
 }
 
-// Withdraw implements pair.Frontend.
-func (f *frontend) Withdraw(name string) error {
+// RemoveExport implements pair.Frontend.
+func (f *frontend) RemoveExport(name string) error {
 	for deadline := time.Now().Add(detachGrace); time.Now().Before(deadline); time.Sleep(detachGrace / 50) {
 		f.mutex.Lock()
 		e := f.exports[name]
@@ -199,7 +199,7 @@ func (f *frontend) StopGuests() error {
 func (f *frontend) StartGuests() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.offer.Tenure != 0 {
+	if f.offer.PromotionTerm != 0 {
 		f.hooks.NotifyPromoted(f.offer.Term)
 	}
 }

@@ -223,7 +223,7 @@ func (p *Pair) Stop(t *task.Task) error {
 	}
 	p.step()
 	p.catalogLock.Lock(t)
-	p.withdrawExports(t)
+	p.exporter.RemoveAll(t)
 	var err error
 	if !isStored {
 		err = p.storeVolumes(t)

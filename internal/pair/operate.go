@@ -70,7 +70,7 @@ func (p *Pair) Switchover(t *task.Task) error {
 		err = nil // The handover ends the session before the reply.
 	}
 	hasSwitched := func() bool { return p.machine.GetState().Record.Primary != before.Primary }
-	if err == nil && !p.waitFor(t, commandTimeout, func() bool { return hasSwitched() && p.machine.IsInSync() && !p.isPresenting }) && !hasSwitched() {
+	if err == nil && !p.waitFor(t, commandTimeout, func() bool { return hasSwitched() && p.machine.IsInSync() && !p.exporter.IsApplying() }) && !hasSwitched() {
 		err = errors.New("the witness did not record the switchover: see `twindisk status`")
 	}
 	if err != nil && p.machine.IsPrimary() && !hasSwitched() {

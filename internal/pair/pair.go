@@ -18,6 +18,7 @@ import (
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
 	"twindisk/internal/eventloop"
+	"twindisk/internal/export"
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/replication"
@@ -135,7 +136,7 @@ type Pair struct {
 
 	connector
 	checkpointer
-	exporter
+	exporter *export.Exporter
 	reporter
 	scanThrottle scan.Throttle
 	resync       resyncProgress
@@ -147,6 +148,7 @@ type Pair struct {
 // New returns a pair that does nothing until Start.
 func New(options Options) *Pair {
 	p := &Pair{Scheduler: task.NewScheduler(options.Executor), options: options, logger: options.Logger}
+	p.exporter = export.NewExporter(p.Scheduler, options.Frontend, p.step)
 	p.shared = &replication.Shared{
 		Self: options.Self, Files: options.Files, Pool: options.Pool, ReadPool: options.ReadPool, Checksums: options.Checksums,
 		Logger: options.Logger, WallClock: options.WallClock,

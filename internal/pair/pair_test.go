@@ -10,6 +10,7 @@ import (
 	"twindisk/internal/admin"
 	"twindisk/internal/checksum"
 	"twindisk/internal/eventloop"
+	"twindisk/internal/export"
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/replication"
@@ -24,10 +25,10 @@ type fixture struct {
 	pair  *Pair
 }
 
-// nullFrontend accepts offers. These tests call none of its other methods.
+// nullFrontend accepts exports. These tests call none of its other methods.
 type nullFrontend struct{ Frontend }
 
-func (nullFrontend) Present(Offer) {}
+func (nullFrontend) ApplyExports(export.Set) {}
 
 func startFixture(t *testing.T) *fixture {
 	w := world.New(1, world.DefaultConfig())

@@ -114,7 +114,7 @@ func (p *Pair) ResizeVolume(t *task.Task, name string, size int64, operation Ope
 
 // DeleteVolume deletes a volume that no client uses.
 func (p *Pair) DeleteVolume(t *task.Task, name string) error {
-	return p.changeCatalog(t, func() (metadata.Catalog, error) { return p.catalog.Without(name), p.withdrawExport(t, name) })
+	return p.changeCatalog(t, func() (metadata.Catalog, error) { return p.catalog.Without(name), p.exporter.RemoveVolume(t, name) })
 }
 
 // changeCatalog applies the result of change on this node and then on the peer, and

@@ -19,6 +19,7 @@ import (
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
 	"twindisk/internal/eventloop"
+	"twindisk/internal/export"
 	"twindisk/internal/membership"
 	"twindisk/internal/pair"
 	"twindisk/internal/task"
@@ -77,13 +78,13 @@ type node struct {
 	startErr     error
 	isStopping   bool
 	commandCount int
-	offer        pair.Offer
+	offer        export.Set
 	attachments  map[string]*attachment
 }
 
 // attachment is a VM's use of a volume during one tenure.
 type attachment struct {
-	pair.Export
+	export.Volume
 	node     *node
 	isClosed bool
 }
@@ -298,25 +299,25 @@ func (s *simulation) runVerify() (result admin.ScanResult) {
 	return result
 }
 
-// Present implements pair.Frontend.
-func (n *node) Present(offer pair.Offer) {
-	if offer.Tenure != n.offer.Tenure {
+// ApplyExports implements pair.Frontend.
+func (n *node) ApplyExports(offer export.Set) {
+	if offer.PromotionTerm != n.offer.PromotionTerm {
 		for name := range n.attachments {
-			_ = n.Withdraw(name)
+			_ = n.RemoveExport(name)
 		}
 	}
 	n.offer = offer
-	for _, export := range offer.Exports {
-		if n.attachments[export.Name] == nil {
-			attached := &attachment{Export: export, node: n}
-			n.attachments[export.Name] = attached
-			export.Executor.Post(func() { n.sim.onExport(attached) })
+	for _, volume := range offer.Volumes {
+		if n.attachments[volume.Name] == nil {
+			attached := &attachment{Volume: volume, node: n}
+			n.attachments[volume.Name] = attached
+			volume.Executor.Post(func() { n.sim.onExport(attached) })
 		}
 	}
 }
 
-// Withdraw implements pair.Frontend.
-func (n *node) Withdraw(name string) error {
+// RemoveExport implements pair.Frontend.
+func (n *node) RemoveExport(name string) error {
 	if attached := n.attachments[name]; attached != nil {
 		attached.isClosed = true
 		delete(n.attachments, name)
