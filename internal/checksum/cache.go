@@ -30,12 +30,12 @@ type Cache struct {
 	lines                lineCache
 	softLimit, hardLimit int64
 	runBytes             atomic.Int64
-	// The pools hold *pageRead and *writeBack objects with their I/O buffers.
-	pageReads, writeBacks sync.Pool
+	// The pools hold *pageRead and *merge objects with their I/O buffers.
+	pageReads, merges sync.Pool
 
 	mutex        sync.Mutex
 	tables       []*Table
-	lastTableID  uint32
+	lastCacheID  uint32
 	requestCount int64
 	spareArrays  [len(runCapacities)][][]run
 }
@@ -48,8 +48,8 @@ func NewCache(sizeBytes int64) *Cache {
 func (c *Cache) addTable(table *Table) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.lastTableID++
-	table.id = c.lastTableID
+	c.lastCacheID++
+	table.cacheID = c.lastCacheID
 	c.tables = append(c.tables, table)
 }
 

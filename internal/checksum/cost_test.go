@@ -53,11 +53,14 @@ func (h *costHost) Offload(work, done func()) {
 	})
 }
 
+func (f costFile) Close() error { return nil }
+
 func (f costFile) Submit(op *store.Op) {
 	f.transferred += len(op.Data)
-	if op.Kind == store.Read {
+	switch op.Kind {
+	case store.Read:
 		f.readCount++
-	} else {
+	case store.Write:
 		f.writeCount++
 	}
 	f.completions = append(f.completions, func() {
@@ -181,7 +184,7 @@ func BenchmarkCost(b *testing.B) {
 		b.Run(profile, func(b *testing.B) {
 			cache := NewCache(DefaultCacheSize)
 			run := measureCost(b, profile, func(file costFile) costTable {
-				table, _ := Open(file, file.costHost, cache, testVolumeID, nil)
+				table, _ := Open([2]store.File{file, file}, file.costHost, cache, testVolumeID, nil)
 				table.generation = 1
 				for index := range benchmarkVolumeBlocks/blocksPerSegment + 1 {
 					stored := &segment{index: int32(index)}
@@ -194,7 +197,7 @@ func BenchmarkCost(b *testing.B) {
 			})
 			start, summarySize := time.Now(), 0
 			for _, table := range cache.tables {
-				table.Flush(func(summary []byte, _ error) { summarySize += len(summary) })
+				table.Flush(func(summary []byte) { summarySize += len(summary) })
 			}
 			run.host.drainCallbacks()
 			b.Logf("flush: %v, summaries %d MiB, longest callback %v", time.Since(start), summarySize>>20, slices.Max(run.host.callbackTimes))

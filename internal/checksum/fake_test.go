@@ -13,70 +13,89 @@ import (
 
 var errInjected = errors.New("injected I/O error")
 
-// fakeHost is an executor and a file. It completes operations in a random order,
-// tears reads that overlap writes, and loses unsynced pages in a crash.
+// fakeHost is an executor with two files. It completes operations in a random order.
 type fakeHost struct {
-	random        *rand.Rand
-	posted        []func()
-	inFlight      []func()
+	random   *rand.Rand
+	posted   []func()
+	inFlight []func()
+	timers   []func()
+	now      time.Duration
+	files    [fileCount]*fakeFile
+	opCounts map[store.Kind]int
+}
+
+// fakeFile tears reads that overlap writes, and loses unsynced pages in a power loss.
+type fakeFile struct {
+	host          *fakeHost
 	pages, synced map[int64][]byte
 	// errorPercent applies to reads, writes and syncs, and lostWritePercent to written pages.
 	errorPercent, lostWritePercent int
-	opCounts                       map[store.Kind]int
-	byteCount                      int
+	// isFailing selects operations that fail without any effect.
+	isFailing func(op *store.Op) bool
 }
 
 func newFakeHost(seed uint64) *fakeHost {
-	return &fakeHost{
-		random: rand.New(rand.NewPCG(seed, 0)), pages: map[int64][]byte{}, synced: map[int64][]byte{}, opCounts: map[store.Kind]int{},
+	host := &fakeHost{random: rand.New(rand.NewPCG(seed, 0)), opCounts: map[store.Kind]int{}}
+	for index := range host.files {
+		host.files[index] = &fakeFile{host: host, pages: map[int64][]byte{}, synced: map[int64][]byte{}}
 	}
+	return host
 }
+
+func (h *fakeHost) getFiles() [2]store.File { return [2]store.File{h.files[0], h.files[1]} }
 
 func (h *fakeHost) Post(callback func())                   { h.posted = append(h.posted, callback) }
 func (h *fakeHost) Defer(callback func())                  { h.Post(callback) }
-func (h *fakeHost) After(_ time.Duration, callback func()) { h.Post(callback) }
-func (h *fakeHost) Now() time.Duration                     { return 0 }
-func (h *fakeHost) Close() error                           { return nil }
+func (h *fakeHost) After(_ time.Duration, callback func()) { h.timers = append(h.timers, callback) }
+func (h *fakeHost) Now() time.Duration                     { return h.now }
+
+// expireTimers advances the clock, and posts the callback of every timer.
+func (h *fakeHost) expireTimers() {
+	h.posted, h.timers, h.now = append(h.posted, h.timers...), nil, h.now+retryDelay
+}
 
 func (h *fakeHost) Offload(work, done func()) {
 	h.inFlight = append(h.inFlight, func() { work(); h.Post(done) })
 }
 
-func (h *fakeHost) Submit(op *store.Op) {
-	h.opCounts[op.Kind]++
-	h.byteCount += len(op.Data)
+func (f *fakeFile) Close() error { return nil }
+
+func (f *fakeFile) Submit(op *store.Op) {
+	host := f.host
+	host.opCounts[op.Kind]++
 	op.Err = nil
-	if h.random.IntN(100) < h.errorPercent {
+	isRefused := f.isFailing != nil && f.isFailing(op)
+	if isRefused || host.random.IntN(100) < f.errorPercent {
 		op.Err = errInjected
 	}
 	var covered map[int64][]byte
 	if op.Kind == store.Sync {
-		covered = maps.Clone(h.pages)
+		covered = maps.Clone(f.pages)
 	}
-	if op.Kind == store.Write && h.random.IntN(4) == 0 {
-		h.pages[op.Offset] = h.tearPage(h.pages[op.Offset], op.Data)
+	if op.Kind == store.Write && !isRefused && host.random.IntN(4) == 0 {
+		f.pages[op.Offset] = host.tearPage(f.pages[op.Offset], op.Data)
 	}
-	h.inFlight = append(h.inFlight, func() {
+	host.inFlight = append(host.inFlight, func() {
 		switch {
-		case op.Kind != store.Sync:
-			h.transferPages(op)
-		case op.Err == nil:
-			h.synced = covered
-		default:
-			h.pages = maps.Clone(h.synced)
+		case op.Kind == store.Sync && op.Err == nil:
+			f.synced = covered
+		case op.Kind == store.Sync:
+			f.pages = maps.Clone(f.synced)
+		case !isRefused:
+			f.transferPages(op)
 		}
-		h.Post(op.OnDone)
+		host.Post(op.OnDone)
 	})
 }
 
-func (h *fakeHost) transferPages(op *store.Op) {
-	offset := op.Offset
+func (f *fakeFile) transferPages(op *store.Op) {
+	offset, random := op.Offset, f.host.random
 	for data := range slices.Chunk(op.Data, pageSize) {
-		isSkipped := op.Err != nil && h.random.IntN(2) == 0
+		isSkipped := op.Err != nil && random.IntN(2) == 0
 		if op.Kind == store.Read && !isSkipped {
-			clear(data[copy(data, h.pages[offset]):])
-		} else if op.Kind == store.Write && !isSkipped && h.random.IntN(100) >= h.lostWritePercent {
-			h.pages[offset] = bytes.Clone(data)
+			clear(data[copy(data, f.pages[offset]):])
+		} else if op.Kind == store.Write && !isSkipped && random.IntN(100) >= f.lostWritePercent {
+			f.pages[offset] = bytes.Clone(data)
 		}
 		offset += pageSize
 	}
@@ -114,16 +133,21 @@ func (h *fakeHost) runUntilIdle() {
 
 // crash drops all callbacks. After a power loss, each unsynced page is old, new or torn.
 func (h *fakeHost) crash(isPowerLoss bool) {
-	h.posted, h.inFlight = nil, nil
-	if !isPowerLoss {
-		return
-	}
-	for _, offset := range slices.Sorted(maps.Keys(h.pages)) {
-		if outcome := h.random.IntN(3); outcome == 0 || len(h.pages[offset]) == 0 {
-			h.pages[offset] = h.synced[offset]
-		} else if outcome == 1 {
-			h.pages[offset] = h.tearPage(h.synced[offset], h.pages[offset])
+	h.posted, h.inFlight, h.timers = nil, nil, nil
+	for _, file := range h.files {
+		if isPowerLoss {
+			file.dropUnsyncedPages()
 		}
 	}
-	h.synced = maps.Clone(h.pages)
+}
+
+func (f *fakeFile) dropUnsyncedPages() {
+	for _, offset := range slices.Sorted(maps.Keys(f.pages)) {
+		if outcome := f.host.random.IntN(3); outcome == 0 || len(f.pages[offset]) == 0 {
+			f.pages[offset] = f.synced[offset]
+		} else if outcome == 1 {
+			f.pages[offset] = f.host.tearPage(f.synced[offset], f.pages[offset])
+		}
+	}
+	f.synced = maps.Clone(f.pages)
 }

@@ -13,11 +13,11 @@ const (
 	maxSetsPerShard = 32
 )
 
-// lineKey identifies a line: sumsPerLine consecutive entries of a page. Table IDs start at 1.
-type lineKey struct{ tableID, line uint32 }
+// lineKey identifies a line: sumsPerLine consecutive entries of a page. Cache IDs of tables start at 1.
+type lineKey struct{ cacheID, line uint32 }
 
-func makeLineKey(tableID uint32, pageIndex, lineInPage int) lineKey {
-	return lineKey{tableID, uint32(pageIndex*linesPerPage + lineInPage)}
+func makeLineKey(cacheID uint32, pageIndex, lineInPage int) lineKey {
+	return lineKey{cacheID, uint32(pageIndex*linesPerPage + lineInPage)}
 }
 
 // lineSet holds the lines with one hash value, and replaces them by the CLOCK algorithm.
@@ -50,7 +50,7 @@ func makeLineCache(sizeBytes int64) lineCache {
 // lockSet returns the locked shard of key, its set, and its way, or -1 if it is absent.
 func (c *lineCache) lockSet(key lineKey) (shard *lineShard, set *lineSet, way int) {
 	const multiplier = 0x9e3779b97f4a7c15 // 2^64 divided by the golden ratio
-	hash := (uint64(key.tableID)<<32 | uint64(key.line)) * multiplier
+	hash := (uint64(key.cacheID)<<32 | uint64(key.line)) * multiplier
 	hash = (hash ^ hash>>32) * multiplier
 	shard = &c.shards[(hash>>32)*uint64(len(c.shards))>>32]
 	shard.mutex.Lock()
@@ -68,9 +68,9 @@ func (c *lineCache) lockSet(key lineKey) (shard *lineShard, set *lineSet, way in
 
 // readSums fills sums from the entries of a page that start at index first. It
 // returns false unless all of them are cached with at least minGeneration.
-func (c *lineCache) readSums(tableID uint32, pageIndex int, minGeneration uint64, sums []Sum, first int) bool {
+func (c *lineCache) readSums(cacheID uint32, pageIndex int, minGeneration uint64, sums []Sum, first int) bool {
 	for len(sums) > 0 {
-		shard, set, way := c.lockSet(makeLineKey(tableID, pageIndex, first/sumsPerLine))
+		shard, set, way := c.lockSet(makeLineKey(cacheID, pageIndex, first/sumsPerLine))
 		if way < 0 || set.generations[way] < minGeneration {
 			shard.mutex.Unlock()
 			return false
@@ -85,13 +85,13 @@ func (c *lineCache) readSums(tableID uint32, pageIndex int, minGeneration uint64
 
 // storeLines copies lines of content into the cache: those in the bit mask
 // inserted, and those in refreshed that are cached already. It returns their mask.
-func (c *lineCache) storeLines(tableID uint32, pageIndex int, content page, inserted, refreshed uint32) (stored uint32) {
+func (c *lineCache) storeLines(cacheID uint32, pageIndex int, content page, inserted, refreshed uint32) (stored uint32) {
 	for line := range linesPerPage {
 		bit := uint32(1) << line
 		if (inserted|refreshed)&bit == 0 {
 			continue
 		}
-		key := makeLineKey(tableID, pageIndex, line)
+		key := makeLineKey(cacheID, pageIndex, line)
 		shard, set, way := c.lockSet(key)
 		if way < 0 && inserted&bit != 0 {
 			way = set.evictLine()

@@ -29,24 +29,24 @@ type Lookup struct {
 
 // Lookup returns true if it has filled lookup.Sums. Otherwise it calls OnDone once
 // it has; the caller does not update those blocks meanwhile. It cannot fail: the
-// entries of an unusable page are Unknown.
+// entries of a page that is unusable in both files are Unknown.
 func (t *Table) Lookup(lookup *Lookup) bool {
 	checkRange(lookup.First, int64(len(lookup.Sums)))
 	if len(lookup.Sums) > MaxLookupCount {
 		panic(fmt.Sprintf("checksum: Lookup of %d sums exceeds the limit of %d", len(lookup.Sums), MaxLookupCount))
 	}
 	lookup.table, lookup.filledCount = t, 0
-	return lookup.fillSums(nil)
+	return lookup.fillSums(nil, false)
 }
 
-func (l *Lookup) resume(content page) {
-	if l.fillSums(content) {
+func (l *Lookup) resume(content page, isUnreadable bool) {
+	if l.fillSums(content, isUnreadable) {
 		l.OnDone()
 	}
 }
 
 // fillSums proceeds page by page until it must wait. If content is not nil, it is the next page.
-func (l *Lookup) fillSums(content page) bool {
+func (l *Lookup) fillSums(content page, isUnreadable bool) bool {
 	table := l.table
 	for l.filledCount < len(l.Sums) {
 		first := l.First + int64(l.filledCount)
@@ -56,7 +56,9 @@ func (l *Lookup) fillSums(content page) bool {
 		state := target.getPageState(pageIndex % pagesPerSegment)
 		if content != nil {
 			content.copySums(sums, entry)
-			table.cacheLines(pageIndex, content, entry, entry+len(sums))
+			if !isUnreadable {
+				table.cacheLines(pageIndex, content, entry, entry+len(sums))
+			}
 		} else if !state.isStored() {
 			for index := range sums {
 				sums[index] = state.getUniformSum()
@@ -65,13 +67,13 @@ func (l *Lookup) fillSums(content page) bool {
 			// During a write-back the cache may hold the next version of the page. Applying
 			// the runs to it again is harmless, except for zeroIfUnknown.
 			if isConditional && table.isWritingBack(target) ||
-				!table.cache.lines.readSums(table.id, pageIndex, state.generation, sums, entry) {
+				!table.cache.lines.readSums(table.cacheID, pageIndex, state.generation, sums, entry) {
 				table.fetchPage(pageIndex, l)
 				return false
 			}
 		}
-		target.applyRuns(sums, offset)
-		l.filledCount, content = l.filledCount+len(sums), nil
+		target.applyRuns(sums, offset, isUnreadable)
+		l.filledCount, content, isUnreadable = l.filledCount+len(sums), nil, false
 	}
 	return true
 }
@@ -80,9 +82,9 @@ func (l *Lookup) fillSums(content page) bool {
 func (t *Table) cacheLines(pageIndex int, content page, first, end int) {
 	state := &t.segments[pageIndex/pagesPerSegment].pages[pageIndex%pagesPerSegment]
 	lines := uint32(1)<<(first/sumsPerLine) | uint32(1)<<((end-1)/sumsPerLine)
-	state.cachedLines = t.cache.lines.storeLines(t.id, pageIndex, content, lines, state.cachedLines)
+	state.cachedLines = t.cache.lines.storeLines(t.cacheID, pageIndex, content, lines, state.cachedLines)
 	if bits.OnesCount32(state.cachedLines) >= localityLineCount {
-		state.cachedLines |= t.cache.lines.storeLines(t.id, pageIndex, content, allLines&^state.cachedLines, 0)
+		state.cachedLines |= t.cache.lines.storeLines(t.cacheID, pageIndex, content, allLines&^state.cachedLines, 0)
 	}
 }
 
@@ -106,10 +108,10 @@ func (t *Table) ListNonZero(first, count int64, limit int, done func(extents []b
 	}
 	list := &listing{table: t, first: first, next: first, end: first + count, limit: limit, done: done}
 	t.operationCount++
-	t.executor.Post(func() { list.resume(nil) })
+	t.executor.Post(func() { list.resume(nil, false) })
 }
 
-func (l *listing) resume(content page) {
+func (l *listing) resume(content page, _ bool) {
 	for steps := 0; l.next < l.end && steps < maxListSteps; steps++ {
 		pageIndex, offset := int(l.next/sumsPerPage), int(l.next%blocksPerSegment)
 		target := l.table.getSegment(pageIndex / pagesPerSegment)
@@ -142,7 +144,7 @@ func (l *listing) addPage(target *segment, content page, offset, count int) {
 	var buffer [sumsPerPage]Sum
 	sums := buffer[:count]
 	content.copySums(sums, offset%sumsPerPage)
-	target.applyRuns(sums, offset)
+	target.applyRuns(sums, offset, false)
 	for _, sum := range sums {
 		l.addBlocks(1, sum)
 	}

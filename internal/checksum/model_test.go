@@ -6,10 +6,12 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/block"
+	"twindisk/internal/store"
 )
 
 const (
@@ -30,7 +32,7 @@ type model struct {
 	t     *testing.T
 	host  *fakeHost
 	table *Table
-	// isExact means that no fault has occurred, so Unknown is not an acceptable substitute.
+	// isExact means that no page can be lost in both files, so Unknown is not an acceptable substitute.
 	isExact  bool
 	expected []Sum
 	// lookupCounts has the number of lookups in progress per block.
@@ -52,7 +54,7 @@ func newModel(t *testing.T, seed uint64) *model {
 
 func (m *model) openTable() {
 	var err error
-	m.table, err = Open(m.host, m.host, NewCache(1<<(8+m.host.random.IntN(13))), testVolumeID, m.summary)
+	m.table, err = Open(m.host.getFiles(), m.host, NewCache(1<<(8+m.host.random.IntN(13))), testVolumeID, m.summary)
 	require.NoError(m.t, err)
 	clear(m.lookupCounts)
 }
@@ -151,13 +153,7 @@ func (m *model) checkListing() {
 
 func (m *model) startFlush() {
 	updateCount := m.updateCount
-	m.table.Flush(func(summary []byte, err error) {
-		if err != nil {
-			require.ErrorIs(m.t, err, errInjected)
-			return
-		}
-		m.summary, m.flushedCount = summary, updateCount
-	})
+	m.table.Flush(func(summary []byte) { m.summary, m.flushedCount = summary, updateCount })
 }
 
 func (m *model) restartCleanly() {
@@ -182,9 +178,14 @@ func (m *model) recoverTable() {
 	}
 }
 
-func (m *model) damagePage() {
+func (m *model) damagePage(file *fakeFile) {
 	offset, other := m.host.random.Int64N(100)*pageSize, m.host.random.Int64N(100)*pageSize
-	m.host.pages[offset] = [][]byte{nil, m.host.pages[other], m.host.synced[offset]}[m.host.random.IntN(3)]
+	file.pages[offset] = [][]byte{nil, file.pages[other], file.synced[offset]}[m.host.random.IntN(3)]
+}
+
+func (m *model) crashAndRecover() {
+	m.host.crash(m.host.random.IntN(2) == 0)
+	m.recoverTable()
 }
 
 func (m *model) runOperations(injectFault func()) {
@@ -202,6 +203,10 @@ func (m *model) runOperations(injectFault func()) {
 			m.restartCleanly()
 		case choice < 590:
 			injectFault()
+		case choice < 640:
+			m.host.expireTimers()
+		case choice < 643:
+			m.table.Scrub(0, modelBlockCount, func(error) {})
 		default:
 			for range m.host.random.IntN(8) {
 				m.host.runStep()
@@ -218,20 +223,25 @@ func (m *model) runOperations(injectFault func()) {
 func TestTableMatchesModel(t *testing.T) {
 	scenarios := map[string]func(m *model){
 		"no faults": func(m *model) { m.runOperations(func() {}) },
-		"crashes": func(m *model) {
-			m.runOperations(func() {
-				m.isExact = false
-				m.host.crash(m.host.random.IntN(2) == 0)
-				m.recoverTable()
-			})
+		"crashes":   func(m *model) { m.runOperations(m.crashAndRecover) },
+		"one failing and damaged file": func(m *model) {
+			file := m.host.files[m.host.random.IntN(fileCount)]
+			file.errorPercent, file.lostWritePercent = 30, 10
+			m.runOperations(func() { m.damagePage(file) })
+		},
+		"full disk and crashes": func(m *model) {
+			for _, file := range m.host.files {
+				file.isFailing = func(op *store.Op) bool { return op.Kind == store.Write && m.host.now/time.Second%2 == 0 }
+			}
+			m.runOperations(func() { m.host.runUntilIdle(); m.crashAndRecover() })
 		},
 		"errors and crashes": func(m *model) {
-			m.isExact, m.host.errorPercent = false, 5
-			m.runOperations(func() { m.host.crash(true); m.recoverTable() })
+			m.isExact, m.host.files[0].errorPercent, m.host.files[1].errorPercent = false, 20, 20
+			m.runOperations(m.crashAndRecover)
 		},
 		"damage and lost writes": func(m *model) {
-			m.isExact, m.host.lostWritePercent = false, 5
-			m.runOperations(m.damagePage)
+			m.isExact, m.host.files[0].lostWritePercent, m.host.files[1].lostWritePercent = false, 20, 20
+			m.runOperations(func() { m.damagePage(m.host.files[0]); m.damagePage(m.host.files[1]) })
 		},
 	}
 	for name, runScenario := range scenarios {

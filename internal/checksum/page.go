@@ -12,7 +12,7 @@ import (
 const (
 	pageSize         = block.Size
 	indexOffset      = 4
-	volumeIDOffset   = 8
+	tableIDOffset    = 8
 	generationOffset = 16
 	originOffset     = 24
 	pageHeaderSize   = 32
@@ -40,6 +40,13 @@ func makeUniformState(sum Sum) pageState {
 }
 
 func (s pageState) isStored() bool { return s.generation != 0 }
+
+// prefers reports whether the valid copy candidate is a better choice than other. The version
+// that the state names is certain to fit the runs. A page that is not stored may still be
+// named by an earlier summary, which accepts any later version.
+func (s pageState) prefers(candidate, other page) bool {
+	return s.isStored() == (candidate.getGeneration() < other.getGeneration())
+}
 
 // getUniformSum returns the value of every entry of a page that is not stored.
 func (s pageState) getUniformSum() Sum {
@@ -87,17 +94,17 @@ func (p page) isDerivedFrom(generation uint64) bool {
 	return p.getGeneration() == generation || binary.LittleEndian.Uint64(p[originOffset:]) <= generation
 }
 
-func (p page) writeHeader(volumeID uint64, index int, generation uint64) {
+func (p page) writeHeader(tableID uint64, index int, generation uint64) {
 	binary.LittleEndian.PutUint32(p[indexOffset:], uint32(index))
-	binary.LittleEndian.PutUint64(p[volumeIDOffset:], volumeID)
+	binary.LittleEndian.PutUint64(p[tableIDOffset:], tableID)
 	binary.LittleEndian.PutUint64(p[generationOffset:], generation)
 	binary.LittleEndian.PutUint32(p, crc32.Checksum(p[indexOffset:], castagnoli))
 }
 
 // isValid reports whether p is an intact version of the given page, no older than minGeneration.
-func (p page) isValid(volumeID uint64, index int, minGeneration uint64) bool {
+func (p page) isValid(tableID uint64, index int, minGeneration uint64) bool {
 	return binary.LittleEndian.Uint32(p[indexOffset:]) == uint32(index) &&
-		binary.LittleEndian.Uint64(p[volumeIDOffset:]) == volumeID &&
+		binary.LittleEndian.Uint64(p[tableIDOffset:]) == tableID &&
 		p.getGeneration() >= minGeneration && p.getGeneration() <= maxGeneration &&
 		binary.LittleEndian.Uint32(p) == crc32.Checksum(p[indexOffset:], castagnoli)
 }

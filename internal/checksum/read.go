@@ -1,9 +1,11 @@
 package checksum
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/store"
 )
 
@@ -11,13 +13,22 @@ var errInvalidPage = errors.New("checksum page is damaged, misplaced or outdated
 
 // pageWaiter is an operation that needs the content of a stored page.
 type pageWaiter interface {
-	// resume continues the operation. If content is nil, the page's state has changed.
-	resume(content page)
+	// resume continues the operation. If content is nil, the page's state may have changed.
+	// With isUnreadable, content is all Unknown in place of a page that may be readable later.
+	resume(content page, isUnreadable bool)
 }
 
-// pageRead is one read of a page, shared by all of its waiters.
+// unknownPage is never modified.
+var unknownPage = func() page {
+	content := make(page, pageSize)
+	content.fillSums(0, sumsPerPage, Unknown)
+	return content
+}()
+
+// pageRead is one read of a page, shared by all of its waiters. It reads the second
+// file unless the first holds the version that the page's state names.
 type pageRead struct {
-	op        store.Op
+	ops       [fileCount]store.Op
 	table     *Table
 	pageIndex int
 	waiters   []pageWaiter
@@ -40,22 +51,85 @@ func (t *Table) fetchPage(pageIndex int, waiter pageWaiter) {
 	read, isReused := t.cache.pageReads.Get().(*pageRead)
 	if !isReused {
 		read = &pageRead{}
-		read.op = store.Op{Kind: store.Read, Length: pageSize, Data: allocatePages(1), OnDone: read.finishRead}
+		for index, onDone := range []func(){read.checkFirstCopy, read.checkBothCopies} {
+			read.ops[index] = store.Op{Kind: store.Read, Length: pageSize, Data: allocatePages(1), OnDone: onDone}
+		}
 	}
 	read.table, read.pageIndex, read.waiters = t, pageIndex, append(read.waiters, waiter)
 	read.next, target.reads = target.reads, read
-	read.op.Offset, read.op.Err = int64(pageIndex)*pageSize, nil
 	t.operationCount++
-	t.file.Submit(&read.op)
+	read.submitRead(0)
 }
 
-func (r *pageRead) finishRead() {
+func (r *pageRead) submitRead(fileIndex int) {
+	op := &r.ops[fileIndex]
+	op.Offset, op.Err = int64(r.pageIndex)*pageSize, nil
+	r.table.files[fileIndex].Submit(op)
+}
+
+func (r *pageRead) getTarget() (*segment, pageState) {
+	target := r.table.segments[r.pageIndex/pagesPerSegment]
+	return target, target.getPageState(r.pageIndex % pagesPerSegment)
+}
+
+// getValidCopy returns the page that was read from a file, or nil if it is unusable.
+func (r *pageRead) getValidCopy(fileIndex int, state pageState) page {
+	if op := &r.ops[fileIndex]; op.Err == nil && page(op.Data).isValid(r.table.tableID, r.pageIndex, state.generation) {
+		return op.Data
+	}
+	return nil
+}
+
+func (r *pageRead) checkFirstCopy() {
+	_, state := r.getTarget()
+	if content := r.getValidCopy(0, state); content != nil && content.getGeneration() == state.generation {
+		r.finishRead(content, false)
+	} else {
+		r.submitRead(1)
+	}
+}
+
+func (r *pageRead) checkBothCopies() {
+	target, state := r.getTarget()
+	content, mirror := r.getValidCopy(0, state), r.getValidCopy(1, state)
+	if mirror != nil && (content == nil || state.prefers(mirror, content)) && !faultpoint.IsActive("ignore-checksum-mirror") {
+		content = mirror
+	}
+	switch {
+	case content != nil:
+		if content.getGeneration() > state.generation {
+			r.acceptLaterVersion(content)
+		}
+		r.table.requestRepair(target)
+		r.finishRead(content, false)
+	case cmp.Or(r.ops[0].Err, r.ops[1].Err) != nil && !faultpoint.IsActive("discard-unreadable-checksum-page"):
+		r.finishRead(unknownPage, true)
+	default:
+		r.table.discardPage(target, r.pageIndex%pagesPerSegment, errInvalidPage)
+		r.finishRead(nil, false)
+	}
+}
+
+// acceptLaterVersion handles a page that was written before a crash, or by a failed
+// write-back. The state keeps its generation, because that version may not be durable.
+func (r *pageRead) acceptLaterVersion(content page) {
+	target, state := r.getTarget()
+	r.table.generation = max(r.table.generation, content.getGeneration())
+	if later := content.computeState(content.getGeneration()); later.unknownEnd > 0 {
+		state.unknownFirst, state.unknownEnd = min(state.unknownFirst, later.unknownFirst), max(state.unknownEnd, later.unknownEnd)
+		target.setPageState(r.pageIndex%pagesPerSegment, state)
+	}
+	if !content.isDerivedFrom(state.generation) {
+		target.dropConditionalRuns()
+	}
+}
+
+func (r *pageRead) finishRead(content page, isUnreadable bool) {
 	table, target := r.table, r.table.segments[r.pageIndex/pagesPerSegment]
-	content := r.validatePage(target)
 	// The read stays linked while waiters run, so that their callbacks cannot change
 	// the page's state. They may add waiters.
 	for index := 0; index < len(r.waiters); index++ {
-		r.waiters[index].resume(content)
+		r.waiters[index].resume(content, isUnreadable)
 	}
 	link := &target.reads
 	for *link != r {
@@ -68,28 +142,4 @@ func (r *pageRead) finishRead() {
 		table.writeBack.readPages()
 	}
 	table.finishOperation()
-}
-
-// validatePage updates the page's state from the read. It returns nil if the page is no longer stored.
-func (r *pageRead) validatePage(target *segment) page {
-	content, pageInSegment := page(r.op.Data), r.pageIndex%pagesPerSegment
-	state := target.getPageState(pageInSegment)
-	switch {
-	case !state.isStored():
-	case r.op.Err != nil:
-		r.table.discardPage(target, pageInSegment, r.op.Err)
-	case !content.isValid(r.table.volumeID, r.pageIndex, state.generation):
-		r.table.discardPage(target, pageInSegment, errInvalidPage)
-	case content.getGeneration() > state.generation:
-		// The page was written after the summary that Open received.
-		r.table.generation = max(r.table.generation, content.getGeneration())
-		target.setPageState(pageInSegment, content.computeState(content.getGeneration()))
-		if !content.isDerivedFrom(state.generation) {
-			target.dropConditionalRuns()
-		}
-	}
-	if !target.getPageState(pageInSegment).isStored() {
-		return nil
-	}
-	return content
 }

@@ -32,6 +32,10 @@ type segment struct {
 	reads *pageRead
 	// isQueued means that the segment is in Table.dirty, and isUrgent in Table.urgent.
 	isQueued, isUrgent bool
+	// awaitsRepair means that requestRepair has queued the segment.
+	awaitsRepair bool
+	// readFailureCount counts the consecutive write-backs that failed on an unreadable page.
+	readFailureCount uint8
 }
 
 // All tables share these two in place of segments without updates. They are never modified.
@@ -113,9 +117,13 @@ func (s *segment) inspectRuns(first, end int) (needsPage, isConditional bool) {
 }
 
 // applyRuns overlays the runs on sums, the pages' entries for the blocks from first.
-func (s *segment) applyRuns(sums []Sum, first int) {
+// With skipsConditional, it ignores the runs of FillUnknown.
+func (s *segment) applyRuns(sums []Sum, first int, skipsConditional bool) {
 	low, high := findRuns(s.runs, first, first+len(sums))
 	for _, update := range s.runs[low:high] {
+		if skipsConditional && update.sum == zeroIfUnknown {
+			continue
+		}
 		for index := max(int(update.first)-first, 0); index < min(int(update.end)-first, len(sums)); index++ {
 			sums[index] = update.applyTo(sums[index])
 		}

@@ -1,8 +1,8 @@
 // Package checksum stores one checksum per 4 KiB block of a volume.
 //
 // Updates accumulate in memory as sorted runs, which also answer lookups. Under
-// memory pressure the runs of one segment are merged into its pages with one
-// read and one write. Flush merges nothing: it returns the runs in the summary.
+// memory pressure the runs of one segment are merged into its pages, which two
+// files hold. Flush merges nothing: it returns the runs in the summary.
 // docs/format-checksums.md describes the formats and the crash consistency rules.
 package checksum
 

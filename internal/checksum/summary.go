@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	summaryMagic      = "TWDKSUMS"
-	summaryHeaderSize = 16
-	segmentHeaderSize = 7
+	format1SummaryMagic = "TWDKSUMS"
+	summaryHeaderSize   = 16
+	segmentHeaderSize   = 7
 	// maxGeneration keeps the generation counter far from overflow.
 	maxGeneration = math.MaxInt64
 )
@@ -27,7 +27,7 @@ const (
 var errTruncated = errors.New("content is truncated")
 
 func (t *Table) putSummaryHeader(content []byte) {
-	binary.LittleEndian.PutUint64(content, t.volumeID)
+	binary.LittleEndian.PutUint64(content, t.tableID)
 	binary.LittleEndian.PutUint64(content[8:], t.generation)
 }
 
@@ -58,17 +58,23 @@ func appendSegment(content []byte, index int, source *segment) []byte {
 	return content
 }
 
-func (t *Table) decodeSummary(summary []byte) error {
-	content, _, err := envelope.Decode(summaryMagic, summary)
+// DecodeFormat1Summary converts the content of a volume's summary file of format 1 into a summary for Open.
+func DecodeFormat1Summary(content []byte, volumeID uint64) ([]byte, error) {
+	summary, _, err := envelope.Decode(format1SummaryMagic, content)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	if len(summary) < summaryHeaderSize || binary.LittleEndian.Uint64(summary) != volumeID {
+		return nil, fmt.Errorf("%w: the checksum summary does not belong to volume %#x", envelope.ErrDamaged, volumeID)
+	}
+	return summary, nil
+}
+
+func (t *Table) decodeSummary(content []byte) (err error) {
 	if len(content) < summaryHeaderSize {
 		return errTruncated
 	}
-	if volumeID := binary.LittleEndian.Uint64(content); volumeID != t.volumeID {
-		return fmt.Errorf("content belongs to volume %#x", volumeID)
-	}
+	t.tableID = binary.LittleEndian.Uint64(content)
 	if t.generation = binary.LittleEndian.Uint64(content[8:]); t.generation > maxGeneration {
 		return fmt.Errorf("generation %d is out of range", t.generation)
 	}

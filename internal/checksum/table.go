@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"twindisk/internal/eventloop"
 	"twindisk/internal/store"
@@ -17,11 +18,12 @@ const urgentRunCount = 4096
 // callbacks run there, never inside the call that registers them. Ranges are in
 // blocks, and a range outside [0, 1<<32) panics.
 type Table struct {
-	file     store.File
+	files    [fileCount]store.File
 	executor eventloop.Executor
 	cache    *Cache
-	volumeID uint64
-	id       uint32
+	// tableID is in every page. cacheID distinguishes the tables within cache.
+	tableID uint64
+	cacheID uint32
 
 	// segments is indexed by segment index. Those past its end are zeroSegment.
 	segments []*segment
@@ -39,25 +41,36 @@ type Table struct {
 	isRequested, hasRequest bool
 	onRequest               func()
 	writeBack               *writeBack
-	reliefCallbacks         []func()
+	congestionCallbacks     []func()
 	flushes                 []*flush
 
+	// awaitsRetry holds for retryDelay after a write-back has failed with writeBackErr.
+	awaitsRetry    bool
+	writeBackErr   error
+	hasSyncedFiles bool
+
+	repairs      []repair
+	wasRepairing bool
+	nextRepairAt time.Duration
+
 	// operationCount counts the reads, write-backs, listings and flushes that Close waits for.
-	operationCount int
-	isClosing      bool
-	onClosed       func()
-	hasLoggedLoss  bool
+	operationCount                  int
+	isClosing                       bool
+	onClosed                        func()
+	hasLoggedLoss, hasLoggedIOError bool
 }
 
 // Open returns the table that summary, a result of Flush, describes. With a nil
-// summary every block is Zero. It performs no I/O, and does not retain summary.
-func Open(file store.File, executor eventloop.Executor, cache *Cache, volumeID uint64, summary []byte) (*Table, error) {
-	table := &Table{file: file, executor: executor, cache: cache, volumeID: volumeID}
+// summary every block is Zero, and newTableID becomes the ID that distinguishes the
+// table's pages from those of any other. Each of files holds every page, and either
+// may be empty or damaged. Open performs no I/O, and does not retain summary.
+func Open(files [2]store.File, executor eventloop.Executor, cache *Cache, newTableID uint64, summary []byte) (*Table, error) {
+	table := &Table{files: files, executor: executor, cache: cache, tableID: newTableID}
 	table.onRequest = table.handleRequest
 	if summary != nil {
 		if err := table.decodeSummary(summary); err != nil {
 			table.releaseMemory()
-			return nil, fmt.Errorf("checksum summary of volume %#x: %w", volumeID, err)
+			return nil, fmt.Errorf("decode the checksum summary: %w", err)
 		}
 	}
 	cache.addTable(table)
@@ -141,7 +154,7 @@ func (t *Table) FillUnknown(first, count int64) {
 
 // HasUnknown reports, without I/O, whether any of count blocks from first may be
 // Unknown. It errs towards true only for a range of less than a page (1,016 blocks)
-// or a partly updated page. A damaged page counts once it has been read.
+// or a partly updated page. A page that is damaged in both files counts once it has been read.
 func (t *Table) HasUnknown(first, count int64) bool {
 	checkRange(first, count)
 	for part := range splitRange(first, count) {
@@ -152,12 +165,15 @@ func (t *Table) HasUnknown(first, count int64) bool {
 	return false
 }
 
-// Close calls done once the lookups, listings, flushes and write-back in progress
-// are complete, and frees the table's memory. It does not flush, does not close
-// the file, and cancels OnRelief. The table must not be used after the call.
+// Close calls done once the lookups, listings, flushes, repairs and write-back in
+// progress are complete, and frees the table's memory. It does not flush, does not close
+// the files, and cancels OnCongestionCleared. The table must not be used after the call.
 func (t *Table) Close(done func()) {
-	t.isClosing, t.onClosed, t.reliefCallbacks = true, done, nil
+	t.isClosing, t.onClosed, t.congestionCallbacks = true, done, nil
 	t.cache.removeTable(t)
+	if t.awaitsRetry {
+		t.finishRequest()
+	}
 	t.operationCount++
 	t.executor.Post(t.finishOperation)
 }
@@ -262,6 +278,6 @@ func (t *Table) logLoss(cause error) {
 	if !t.hasLoggedLoss {
 		t.hasLoggedLoss = true
 		slog.Warn("stored checksums were lost, and are unknown until their blocks are verified or written",
-			"volume_id", t.volumeID, "error", cause)
+			"table_id", t.tableID, "error", cause)
 	}
 }

@@ -9,17 +9,16 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/envelope"
-	"twindisk/internal/store"
 )
 
 func openTable(t testing.TB, host *fakeHost, cache *Cache, summary []byte) *Table {
-	table, err := Open(host, host, cache, testVolumeID, summary)
+	table, err := Open(host.getFiles(), host, cache, testVolumeID, summary)
 	require.NoError(t, err)
 	return table
 }
 
-func flushTable(t testing.TB, host *fakeHost, table *Table) (summary []byte) {
-	table.Flush(func(result []byte, err error) { require.NoError(t, err); summary = result })
+func flushTable(host *fakeHost, table *Table) (summary []byte) {
+	table.Flush(func(result []byte) { summary = result })
 	host.runUntilIdle()
 	return summary
 }
@@ -38,7 +37,7 @@ func writeStoredPages(t testing.TB, host *fakeHost) []byte {
 	table.Set(0, []Sum{1, Unknown})
 	table.Set(sumsPerPage, []Sum{2})
 	host.runUntilIdle()
-	return flushTable(t, host, table)
+	return flushTable(host, table)
 }
 
 func TestFromCRCAvoidsReservedValues(t *testing.T) {
@@ -47,38 +46,12 @@ func TestFromCRCAvoidsReservedValues(t *testing.T) {
 	require.Less(t, FromCRC(^zeroBlockCRC), zeroIfUnknown)
 }
 
-func TestUnusablePageReadsAsUnknown(t *testing.T) {
-	for name, damage := range map[string]func(host *fakeHost){
-		"zeroed":     func(host *fakeHost) { clear(host.pages[0]) },
-		"truncated":  func(host *fakeHost) { clear(host.pages) },
-		"bit flip":   func(host *fakeHost) { host.pages[0][3000] ^= 1 },
-		"misplaced":  func(host *fakeHost) { host.pages[0] = host.pages[pageSize] },
-		"foreign":    func(host *fakeHost) { page(host.pages[0]).writeHeader(testVolumeID+1, 0, 9) },
-		"outdated":   func(host *fakeHost) { page(host.pages[0]).writeHeader(testVolumeID, 0, 0) },
-		"unreadable": func(host *fakeHost) { host.errorPercent = 100 },
-	} {
-		t.Run(name, func(t *testing.T) {
-			host := newFakeHost(1)
-			summary := writeStoredPages(t, host)
-			require.Equal(t, Sum(1), lookUpSum(host, openTable(t, host, NewCache(1<<20), summary), 0))
-			damage(host)
-			for _, cacheSize := range []int64{1 << 20, 0} { // A lookup finds the damage, or a write-back does.
-				table := openTable(t, host, NewCache(cacheSize), summary)
-				table.FillUnknown(0, 10)
-				host.runUntilIdle()
-				require.Equal(t, Unknown, lookUpSum(host, table, 0))
-				require.True(t, table.HasUnknown(0, 1))
-			}
-		})
-	}
-}
-
 func TestLargestVolumeNeedsNoIO(t *testing.T) {
 	host := newFakeHost(1)
 	table := openTable(t, host, NewCache(DefaultCacheSize), nil)
 	table.Fill(0, maxBlockCount, Unknown)
 	table.Set(maxBlockCount-1, []Sum{5})
-	table = openTable(t, host, NewCache(DefaultCacheSize), flushTable(t, host, table))
+	table = openTable(t, host, NewCache(DefaultCacheSize), flushTable(host, table))
 	require.Equal(t, Unknown, lookUpSum(host, table, 1<<31))
 	table.FillUnknown(0, maxBlockCount)
 	require.False(t, table.HasUnknown(0, maxBlockCount))
@@ -90,7 +63,7 @@ func TestLargestVolumeNeedsNoIO(t *testing.T) {
 		})
 	}
 	require.Equal(t, []block.Extent{{Offset: (maxBlockCount - 1) * block.Size, Length: block.Size}}, listed)
-	require.Equal(t, map[store.Kind]int{store.Sync: 1}, host.opCounts)
+	require.Empty(t, host.opCounts)
 }
 
 func TestHasUnknownIsFalseAfterWriteBack(t *testing.T) {
@@ -121,19 +94,19 @@ func TestCongestionBoundsMemory(t *testing.T) {
 	const cacheSize = 256 << 10
 	host := newFakeHost(1)
 	table := openTable(t, host, NewCache(cacheSize), nil)
-	reliefCount := 0
+	callbackCount := 0
 	for range 100_000 {
 		table.Set(host.random.Int64N(100*blocksPerSegment), []Sum{1})
 		require.Less(t, table.cache.runBytes.Load(), int64(cacheSize*3/4))
 		if table.IsCongested() {
-			expectedCount := reliefCount + 1
-			table.OnRelief(func() { reliefCount++ })
-			for reliefCount < expectedCount {
+			expectedCount := callbackCount + 1
+			table.OnCongestionCleared(func() { callbackCount++ })
+			for callbackCount < expectedCount {
 				require.True(t, host.runStep())
 			}
 		}
 	}
-	require.Positive(t, reliefCount)
+	require.Positive(t, callbackCount)
 }
 
 func TestFlushTerminatesUnderContinuousSets(t *testing.T) {
@@ -146,7 +119,7 @@ func TestFlushTerminatesUnderContinuousSets(t *testing.T) {
 	}
 	setRandomBlocks(50_000)
 	isDone := false
-	table.Flush(func([]byte, error) { isDone = true })
+	table.Flush(func([]byte) { isDone = true })
 	for step := 0; !isDone; step++ {
 		require.Less(t, step, 2000)
 		setRandomBlocks(100)
@@ -169,9 +142,11 @@ func TestHotBlocksNeedNoIOOrAllocation(t *testing.T) {
 func TestOpenRejectsInvalidSummary(t *testing.T) {
 	host := newFakeHost(1)
 	summary := writeStoredPages(t, host)
-	_, err := Open(host, host, NewCache(0), testVolumeID+1, summary)
-	require.ErrorContains(t, err, "belongs to volume")
-	_, err = Open(host, host, NewCache(0), testVolumeID, summary[:0])
+	_, err := Open(host.getFiles(), host, NewCache(0), testVolumeID, summary[:len(summary)-1])
+	require.ErrorIs(t, err, errTruncated)
+	_, err = DecodeFormat1Summary(envelope.Encode(format1SummaryMagic, summary), testVolumeID+1)
+	require.ErrorIs(t, err, envelope.ErrDamaged)
+	_, err = DecodeFormat1Summary(summary, testVolumeID)
 	require.ErrorIs(t, err, envelope.ErrDamaged)
 }
 
@@ -182,16 +157,14 @@ func FuzzSummaryAndPage(f *testing.F) {
 	table.Set(5, []Sum{6, 7})
 	table.FillUnknown(0, 3)
 	table.Fill(blocksPerSegment, blocksPerSegment, Unknown)
-	payload, _, err := envelope.Decode(summaryMagic, flushTable(f, host, table))
-	require.NoError(f, err)
-	f.Add(payload, host.pages[0][:64], true)
-	f.Fuzz(func(t *testing.T, payload, pageContent []byte, isSealed bool) {
+	f.Add(flushTable(host, table), host.files[0].pages[0][:64], true)
+	f.Fuzz(func(t *testing.T, payload, pageContent []byte, hasValidHeader bool) {
 		host, cache, content := newFakeHost(1), NewCache(4096), make(page, pageSize)
-		if copy(content, pageContent); isSealed {
+		if copy(content, pageContent); hasValidHeader {
 			content.writeHeader(testVolumeID, 0, content.getGeneration())
 		}
-		host.pages[0] = content
-		table, err := Open(host, host, cache, testVolumeID, envelope.Encode(summaryMagic, payload))
+		host.files[0].pages[0] = content
+		table, err := Open(host.getFiles(), host, cache, testVolumeID, payload)
 		if err != nil {
 			require.Zero(t, cache.runBytes.Load())
 			return
@@ -199,7 +172,7 @@ func FuzzSummaryAndPage(f *testing.F) {
 		expected := []Sum{lookUpSum(host, table, 0), 9}
 		table.Set(1, expected[1:])
 		host.runUntilIdle()
-		table = openTable(t, host, cache, flushTable(t, host, table))
+		table = openTable(t, host, cache, flushTable(host, table))
 		actual := []Sum{lookUpSum(host, table, 0), lookUpSum(host, table, 1)}
 		require.True(t, slices.Equal(expected, actual), "expected %x, got %x", expected, actual)
 	})

@@ -1,44 +1,34 @@
 package checksum
 
 import (
-	"cmp"
-	"slices"
+	"fmt"
+	"log/slog"
+	"time"
 
-	"twindisk/internal/store"
+	"twindisk/internal/faultpoint"
 )
 
 const (
 	// maxVictimCandidates bounds the search for a segment of at least the mean size.
 	maxVictimCandidates = 16
-	// denseRunCount is the number of runs in a page at which write-back caches the whole page.
-	denseRunCount = 64
+	// retryDelay is the time for which no write-back starts after one has failed.
+	retryDelay = 250 * time.Millisecond
+	// maxReadFailures is the number of consecutive write-backs of a segment that may fail
+	// on an unreadable page without a usable copy. The next one makes its entries Unknown.
+	maxReadFailures = uint8(time.Minute / retryDelay)
 )
 
-// writeBack merges the runs of one segment into its pages: one read, a merge
-// outside the loop, and one write. The runs stay in the segment until it is complete.
+// writeBack merges the runs of one segment into its pages: it reads both files,
+// merges outside the loop, and writes and syncs both files. The runs stay in the
+// segment until a file holds them durably.
 type writeBack struct {
 	table  *Table
 	target *segment
+	merge  *merge
+	// onRepaired is not nil for a repair, which merges no runs.
+	onRepaired func(error)
 	// waiters need a page of target.
 	waiters []pageWaiter
-	// syncErr is the error of a Sync that may have dropped this write.
-	syncErr error
-
-	// The remaining fields belong to mergePages while it runs.
-	op                 store.Op
-	buffer             []byte
-	runs               []run
-	generation         uint64
-	firstPage, endPage int
-	states             [pagesPerSegment]pageState
-	isChanged          [pagesPerSegment]bool
-	needsRead          bool
-	// lossErr is why a stored page was unusable.
-	lossErr error
-	// dropsConditional means that a page may have lost entries since FillUnknown.
-	dropsConditional bool
-
-	onRead, onMerge, onMerged, onWritten func()
 }
 
 // IsCongested reports whether the caller should delay updates, because write-back
@@ -47,9 +37,13 @@ func (t *Table) IsCongested() bool {
 	return t.cache.runBytes.Load() > t.cache.hardLimit && t.runBytes.Load() > 0
 }
 
-// OnRelief calls callback once, when the table is not congested.
-func (t *Table) OnRelief(callback func()) {
-	t.reliefCallbacks = append(t.reliefCallbacks, callback)
+// GetWriteBackError returns why the latest write-back kept its runs in memory, or nil.
+// Write-back is retried, and the table stays congested for as long as it fails.
+func (t *Table) GetWriteBackError() error { return t.writeBackErr }
+
+// OnCongestionCleared calls callback once, when the table is not congested.
+func (t *Table) OnCongestionCleared(callback func()) {
+	t.congestionCallbacks = append(t.congestionCallbacks, callback)
 	t.startWriteBack()
 }
 
@@ -72,38 +66,42 @@ func (t *Table) finishRequest() {
 // startWriteBack starts a write-back if one is due and none is in progress.
 func (t *Table) startWriteBack() {
 	if !t.IsCongested() {
-		for _, callback := range t.reliefCallbacks {
+		for _, callback := range t.congestionCallbacks {
 			t.executor.Post(func() {
 				if !t.isClosing {
 					callback()
 				}
 			})
 		}
-		t.reliefCallbacks = nil
+		t.congestionCallbacks = nil
 	}
 	if t.writeBack != nil {
 		return
 	}
-	target := t.selectVictim()
-	if target == nil {
-		t.finishRequest()
+	// Repairs and write-backs alternate, so that neither starves the other.
+	job := &writeBack{table: t}
+	if len(t.repairs) == 0 || t.wasRepairing {
+		job.target = t.selectVictim()
+	}
+	if len(t.repairs) > 0 && job.target == nil {
+		job.target, job.onRepaired, t.repairs = t.repairs[0].target, t.repairs[0].done, t.repairs[1:]
+	}
+	if job.target == nil {
+		if !t.awaitsRetry || t.isClosing {
+			t.finishRequest()
+		}
 		return
 	}
-	job, isReused := t.cache.writeBacks.Get().(*writeBack)
-	if !isReused {
-		job = &writeBack{buffer: allocatePages(pagesPerSegment)}
-		job.onRead, job.onMerge, job.onMerged, job.onWritten = job.startMerge, job.mergePages, job.writePages, job.finishWriteBack
-	}
-	job.table, job.target, t.writeBack = t, target, job
+	t.writeBack, t.wasRepairing = job, job.onRepaired != nil
 	t.operationCount++
-	if target.reads == nil {
+	if job.target.reads == nil {
 		job.readPages()
 	}
 }
 
 // selectVictim returns an urgent segment, or under memory pressure the oldest large one, or nil.
 func (t *Table) selectVictim() *segment {
-	if t.isClosing {
+	if t.isClosing || t.awaitsRetry {
 		return nil
 	}
 	for len(t.urgent) > 0 {
@@ -113,7 +111,7 @@ func (t *Table) selectVictim() *segment {
 			return target
 		}
 	}
-	if !t.hasRequest && len(t.reliefCallbacks) == 0 {
+	if !t.hasRequest && len(t.congestionCallbacks) == 0 {
 		return nil
 	}
 	for candidateCount := 0; len(t.dirty) > 0; {
@@ -131,118 +129,101 @@ func (t *Table) selectVictim() *segment {
 	return nil
 }
 
-// readPages copies the segment's runs and states, and reads the pages that the runs span.
+// readPages copies the segment's runs and states, and reads both copies of the pages that they span.
 func (w *writeBack) readPages() {
-	w.table.generation++
-	w.generation, w.runs = w.table.generation, append(w.runs[:0], w.target.runs...)
-	w.syncErr, w.lossErr, w.dropsConditional, w.needsRead = nil, nil, false, false
-	w.firstPage, w.endPage, w.isChanged = 0, 0, [pagesPerSegment]bool{}
-	if len(w.runs) > 0 {
-		w.firstPage, w.endPage = int(w.runs[0].first)/sumsPerPage, int(w.runs[len(w.runs)-1].end-1)/sumsPerPage+1
+	table := w.table
+	m, isReused := table.cache.merges.Get().(*merge)
+	if !isReused {
+		m = newMerge()
 	}
-	for index := w.firstPage; index < w.endPage; index++ {
-		w.states[index] = w.target.getPageState(index)
-		w.needsRead = w.needsRead || w.states[index].isStored()
+	w.merge = m
+	m.lines, m.tableID, m.cacheID, m.generation = &table.cache.lines, table.tableID, table.cacheID, table.generation+1
+	m.discardsUnreadable = w.target.readFailureCount >= maxReadFailures || faultpoint.IsActive("discard-unreadable-checksum-page")
+	if m.span, m.runs = w.target.findStoredSpan(), m.runs[:0]; w.onRepaired == nil {
+		m.span, m.runs = w.target.findRunSpan(), append(m.runs, w.target.runs...)
 	}
-	data := w.buffer[w.firstPage*pageSize : w.endPage*pageSize]
-	offset := int64(w.getPageIndex(w.firstPage)) * pageSize
-	w.op = store.Op{Kind: store.Read, Offset: offset, Length: int64(len(data)), Data: data, OnDone: w.onRead}
-	if w.needsRead {
-		w.table.file.Submit(&w.op)
-	} else {
-		w.startMerge()
+	for index := m.span.first; index < m.span.end; index++ {
+		m.states[index] = w.target.getPageState(index)
 	}
-}
-
-func (w *writeBack) getPageIndex(pageInSegment int) int {
-	return int(w.target.index)*pagesPerSegment + pageInSegment
-}
-
-func (w *writeBack) startMerge() { w.table.executor.Offload(w.onMerge, w.onMerged) }
-
-// mergePages runs outside the loop. Pages without runs are written back as they were read.
-func (w *writeBack) mergePages() {
-	if !w.needsRead || w.op.Err != nil {
-		clear(w.op.Data)
+	startMerge := func() { table.executor.Offload(m.mergePages, w.writePages) }
+	if m.span.first == m.span.end {
+		startMerge()
+		return
 	}
-	for index := w.firstPage; index < w.endPage; index++ {
-		low, high := findRuns(w.runs, index*sumsPerPage, (index+1)*sumsPerPage)
-		if low < high || w.op.Err != nil {
-			w.mergePage(index, w.runs[low:high])
+	table.syncInheritedWrites(func() {
+		finishRead := joinCallbacks(fileCount, startMerge)
+		for index, file := range table.files {
+			m.copies[index].readSpan(file, m.span, finishRead)
 		}
-	}
-}
-
-func (w *writeBack) mergePage(pageInSegment int, runs []run) {
-	table, state, pageIndex := w.table, w.states[pageInSegment], w.getPageIndex(pageInSegment)
-	content := page(w.buffer[pageInSegment*pageSize:][:pageSize])
-	isLossless := true
-	switch {
-	case !state.isStored():
-		content.initializeSums(state.getUniformSum(), w.generation)
-	case !content.isValid(table.volumeID, pageIndex, state.generation):
-		content.initializeSums(Unknown, w.generation)
-		w.lossErr, isLossless = cmp.Or(w.op.Err, errInvalidPage), false
-	case !content.isDerivedFrom(state.generation):
-		isLossless = false
-	}
-	w.dropsConditional = w.dropsConditional || !isLossless
-	pageStart := pageInSegment * sumsPerPage
-	for _, update := range runs {
-		if update.sum == zeroIfUnknown && !isLossless {
-			continue
-		}
-		for entry := max(int(update.first)-pageStart, 0); entry < min(int(update.end)-pageStart, sumsPerPage); entry++ {
-			content.setSum(entry, update.applyTo(content.getSum(entry)))
-		}
-	}
-	content.writeHeader(table.volumeID, pageIndex, w.generation)
-	merged := content.computeState(w.generation)
-	if merged.isStored() {
-		var inserted uint32
-		if len(runs) >= denseRunCount {
-			inserted = allLines
-		}
-		merged.cachedLines = table.cache.lines.storeLines(table.id, pageIndex, content, inserted, state.cachedLines)
-	}
-	w.states[pageInSegment], w.isChanged[pageInSegment] = merged, true
+	})
 }
 
 func (w *writeBack) writePages() {
-	w.op.Kind, w.op.Err, w.op.OnDone = store.Write, nil, w.onWritten
-	for index, isChanged := range w.isChanged {
-		if isChanged && w.states[index].isStored() {
-			w.table.file.Submit(&w.op)
-			return
+	table, m := w.table, w.merge
+	if m.readErr != nil {
+		if w.onRepaired == nil {
+			w.target.readFailureCount++
 		}
+		w.finishWriteBack(false, fmt.Errorf("read a checksum page of segment %d: %w", w.target.index, m.readErr))
+		return
 	}
-	w.finishWriteBack()
+	table.generation, w.target.readFailureCount = max(table.generation, m.generation), 0
+	table.writeSpan(m.listFilesToWrite(), m.span, m.output.buffer, func(durableCount int, err error) {
+		w.finishWriteBack(durableCount > 0 || !m.hasNewVersion || faultpoint.IsActive("drop-runs-after-failed-write-back"), err)
+	})
 }
 
-func (w *writeBack) finishWriteBack() {
-	table, target, writeErr := w.table, w.target, cmp.Or(w.op.Err, w.syncErr)
-	target.dropMergedRuns(w.runs)
-	for index, isChanged := range w.isChanged {
-		if isChanged && writeErr != nil && w.states[index].isStored() {
-			table.discardPage(target, index, writeErr)
-		} else if isChanged {
-			target.setPageState(index, w.states[index])
+// finishWriteBack applies the merge if isDurable. Otherwise the states still name the
+// previous versions, and the runs still cover every difference from the next ones.
+func (w *writeBack) finishWriteBack(isDurable bool, err error) {
+	table, target, m := w.table, w.target, w.merge
+	if isDurable {
+		target.dropMergedRuns(m.runs)
+		for index, isChanged := range m.isChanged {
+			if isChanged {
+				target.setPageState(index, m.states[index])
+			}
 		}
 	}
-	if w.dropsConditional {
+	if m.dropsConditional {
 		target.dropConditionalRuns()
 	}
-	if w.lossErr != nil {
-		table.logLoss(w.lossErr)
+	if m.lossErr != nil {
+		table.logLoss(m.lossErr)
 	}
+	if err != nil && !table.hasLoggedIOError {
+		slog.Warn("checksum pages cannot be stored in both files", "table_id", table.tableID, "error", err)
+	}
+	table.hasLoggedIOError = table.hasLoggedIOError || err != nil
+	table.cache.merges.Put(m)
 	table.shrinkRuns(target)
 	table.writeBack = nil
-	for _, waiter := range w.waiters {
-		waiter.resume(nil)
+	switch {
+	case w.onRepaired != nil:
+		table.operationCount++
+		table.executor.Post(func() { w.onRepaired(err); table.finishOperation() })
+	case isDurable:
+		table.writeBackErr = nil
+	default:
+		table.scheduleRetry(err)
 	}
-	w.table, w.target, w.waiters = nil, nil, slices.Delete(w.waiters, 0, len(w.waiters))
-	table.cache.writeBacks.Put(w)
-	table.finishRequest()
+	for _, waiter := range w.waiters {
+		waiter.resume(nil, false)
+	}
+	if !table.awaitsRetry {
+		table.finishRequest()
+	}
 	table.startWriteBack()
 	table.finishOperation()
+}
+
+// scheduleRetry suspends write-back for retryDelay. A request of the cache stays
+// unfinished meanwhile, or the cache would repeat it at once.
+func (t *Table) scheduleRetry(cause error) {
+	t.writeBackErr, t.awaitsRetry = cause, true
+	t.executor.After(retryDelay, func() {
+		if t.awaitsRetry = false; !t.isClosing {
+			t.startWriteBack()
+		}
+	})
 }

@@ -19,7 +19,7 @@ func (p *Pair) removeFiles(t *task.Task, entry metadata.CatalogEntry, includesIm
 		if includesImage && entry.Paths[p.options.Self] == "" {
 			err = p.options.Files.Remove(paths.Image)
 		}
-		for _, path := range []string{paths.State, paths.Checksums, paths.Summary, paths.Intent} {
+		for _, path := range []string{paths.State, paths.Checksums, paths.Checksums + metadata.MirrorSuffix, paths.Summary, paths.Intent} {
 			err = errors.Join(err, p.options.Files.Remove(path))
 		}
 		return err

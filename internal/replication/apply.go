@@ -49,7 +49,7 @@ func (v *Volume) submitAfterMetadata(op *operation) {
 		token := v.DiskStall.Begin()
 		err := v.intent.Persist(t)
 		if v.table.IsCongested() {
-			t.Await(v.table.OnRelief)
+			t.Await(v.table.OnCongestionCleared)
 		}
 		v.DiskStall.End(token)
 		if err != nil {

@@ -37,8 +37,10 @@ func (v *Volume) OpenFiles(t *task.Task, createImage bool) (imageSize int64, err
 		if v.image, err = v.shared.Files.Open(v.paths.Image, createImage, v.Executor); err != nil {
 			return err
 		}
-		if v.tableFile, err = v.shared.Files.Open(v.paths.Checksums, true, v.Executor); err != nil {
-			return err
+		for index, suffix := range []string{"", metadata.MirrorSuffix} {
+			if v.tableFiles[index], err = v.shared.Files.Open(v.paths.Checksums+suffix, true, v.Executor); err != nil {
+				return err
+			}
 		}
 		v.intentFile, err = v.shared.Files.Open(v.paths.Intent, true, v.Executor)
 		return err
@@ -86,7 +88,7 @@ func (v *Volume) Create(t *task.Task, size int64, content Content) (err error) {
 		return err
 	}
 	v.intent = metadata.OpenIntent(t, v.intentFile, v.Scheduler)
-	if v.table, err = checksum.Open(v.tableFile, v.Executor, v.shared.Checksums, v.id, nil); err != nil {
+	if v.table, err = checksum.Open(v.tableFiles, v.Executor, v.shared.Checksums, v.id, nil); err != nil {
 		return err
 	}
 	if err := v.Resize(t, size, content == Erased); err != nil {
@@ -149,7 +151,7 @@ func (v *Volume) Open(t *task.Task, size int64) error {
 	if isDamaged {
 		v.shared.Logger.Error("volume metadata is unusable, so the whole volume will be compared with the peer's", "volume", v.name, "error", err)
 		uncertain = []rangeset.Range{v.GetBlocks()}
-		v.table, err = checksum.Open(v.tableFile, v.Executor, v.shared.Checksums, v.id, nil)
+		v.table, err = checksum.Open(v.tableFiles, v.Executor, v.shared.Checksums, v.id, nil)
 	}
 	if err != nil {
 		return err
@@ -177,7 +179,7 @@ func (v *Volume) Close(t *task.Task) error {
 		t.Await(v.table.Close)
 	}
 	return t.Offload(func() (err error) {
-		for _, file := range []store.File{v.image, v.tableFile, v.intentFile} {
+		for _, file := range []store.File{v.image, v.tableFiles[0], v.tableFiles[1], v.intentFile} {
 			if file != nil {
 				err = errors.Join(err, file.Close())
 			}

@@ -21,6 +21,9 @@ func (v *Volume) loadState(t *task.Task) error {
 		if state, err = metadata.ReadVolumeState(v.shared.Files, v.paths.State, v.id); err == nil {
 			summary, err = v.shared.Files.ReadFile(v.paths.Summary)
 		}
+		if err == nil {
+			summary, err = checksum.DecodeFormat1Summary(summary, v.id)
+		}
 		return err
 	})
 	if err != nil {
@@ -33,7 +36,7 @@ func (v *Volume) loadState(t *task.Task) error {
 		}
 		set.AddSet(decoded)
 	}
-	if v.table, err = checksum.Open(v.tableFile, v.Executor, v.shared.Checksums, v.id, summary); err != nil && !errors.Is(err, envelope.ErrNewerFormat) {
+	if v.table, err = checksum.Open(v.tableFiles, v.Executor, v.shared.Checksums, v.id, summary); err != nil && !errors.Is(err, envelope.ErrNewerFormat) {
 		return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
 	}
 	v.savedUnsynced = v.CountUnsynced()
@@ -77,14 +80,12 @@ func (v *Volume) flushMetadata(t *task.Task) error {
 	defer v.savingSummary.Unlock()
 	var summary []byte
 	t.Await(func(resume func()) {
-		v.table.Flush(func(content []byte, flushErr error) {
-			summary, err = content, flushErr
+		v.table.Flush(func(content []byte) {
+			summary = content
 			resume()
 		})
 	})
-	if err == nil {
-		err = t.Offload(func() error { return v.shared.Files.WriteFile(v.paths.Summary, summary) })
-	}
+	err = t.Offload(func() error { return v.shared.Files.WriteFile(v.paths.Summary, envelope.Encode("TWDKSUMS", summary)) })
 	if err != nil {
 		return fmt.Errorf("write the checksum table of volume %s: %w", v.name, err)
 	}

@@ -103,7 +103,8 @@ type Volume struct {
 	blockCount int64
 	guestSize  atomic.Int64
 
-	image, tableFile, intentFile               store.File
+	tableFiles                                 [2]store.File
+	image, intentFile                          store.File
 	table                                      *checksum.Table
 	intent                                     *metadata.Intent
 	savingState, savingSummary, clearingIntent task.Mutex

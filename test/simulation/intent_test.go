@@ -11,6 +11,19 @@ import (
 	"twindisk/test/simulation/world"
 )
 
+// summaryObserver calls onWrite before each write of a checksum summary.
+type summaryObserver struct {
+	store.FileSystem
+	onWrite func()
+}
+
+func (o summaryObserver) WriteFile(path string, content []byte) error {
+	if strings.HasSuffix(path, ".summary") {
+		o.onWrite()
+	}
+	return o.FileSystem.WriteFile(path, content)
+}
+
 // A write and then a stop occur while the periodic clearing of intent bits stores the summary.
 // The stop fails to store its own metadata, so only the intent bit covers the write's checksum or dirty bit.
 func TestStopDuringIntentClearingKeepsBitOfLaterWrite(t *testing.T) {
@@ -20,7 +33,11 @@ func TestStopDuringIntentClearingKeepsBitOfLaterWrite(t *testing.T) {
 
 func testStopDuringIntentClearing(t *testing.T, failingSuffix string, blockIndex int64) {
 	forEachSeed(t, scenarioSeedCount, func(s *simulation) {
-		s.configure = func(options *pair.Options) { options.StateInterval, options.IntentInterval = time.Second, time.Second }
+		onSummaryWrite := func() {}
+		s.configure = func(options *pair.Options) {
+			options.StateInterval, options.IntentInterval = time.Second, time.Second
+			options.Files = summaryObserver{options.Files, func() { onSummaryWrite() }}
+		}
 		c := startScenario(s)
 		c.createVolume("cold", 1<<20)
 		c.crash(c.secondary)
@@ -30,13 +47,11 @@ func testStopDuringIntentClearing(t *testing.T, failingSuffix string, blockIndex
 		requireNoError(c.writeBlocks(c.primary, "cold", 0, 1))
 
 		disk, isSummaryEncoded := c.Hosts[c.primary].Disk, false
-		previousOnApply := disk.OnApply
-		disk.OnApply = func(path string, op *store.Op) {
-			isSummaryEncoded = isSummaryEncoded || op.Kind == store.Sync && strings.HasSuffix(path, ".checksums")
+		onSummaryWrite = func() {
+			disk.Faults.ExtraDelay = world.Delay{Min: 300 * time.Millisecond, Max: 300 * time.Millisecond}
+			isSummaryEncoded, onSummaryWrite = true, func() {}
 		}
 		require(c.RunUntil(10*time.Second, func() bool { return isSummaryEncoded }), "the checksum table was not flushed")
-		disk.OnApply = previousOnApply
-		disk.Faults.ExtraDelay = world.Delay{Min: 300 * time.Millisecond, Max: 300 * time.Millisecond}
 		c.RunFor(50 * time.Millisecond)
 		disk.Faults = world.DiskFaults{PathSuffix: failingSuffix, IsFull: true}
 
