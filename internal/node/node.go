@@ -153,7 +153,12 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 	if options.Executor, err = loops.NewLoop(); err != nil {
 		return options, err
 	}
-	if options.Files, err = store.NewDisk(loops); err != nil {
+	disk, err := store.NewDisk(loops)
+	if err != nil {
+		return options, err
+	}
+	options.Files = disk
+	if err = disk.PrepareMetadataDirectory(settings.MetadataDirectory()); err != nil {
 		return options, err
 	}
 	options.Files = wrapFileSystem(options.Files, settings)

@@ -32,6 +32,8 @@ type Disk struct {
 	// capacity counts against the machine-wide fs.aio-max-nr.
 	queueOnce sync.Once
 	queue     *aioQueue
+
+	reserve reserve
 }
 
 // NewDisk returns a Disk that receives its completions in group.
@@ -45,7 +47,7 @@ func NewDisk(group *eventloop.Group) (*Disk, error) {
 
 // Close releases the disk. Close its files before it, and its group after it.
 func (d *Disk) Close() error {
-	err := unix.Munmap(d.zeros)
+	err := errors.Join(unix.Munmap(d.zeros), d.reserve.close())
 	if d.queue != nil {
 		err = errors.Join(err, d.queue.close())
 	}
@@ -114,6 +116,9 @@ func prepareDescriptor(fd int) (medium, error) {
 			return 0, fmt.Errorf("lock: %w", err)
 		}
 	}
+	if err := lockAgainstQEMU(fd); err != nil {
+		return 0, err
+	}
 	// tmpfs has no cache to bypass, and rejects O_DIRECT before Linux 6.6.
 	if result != memoryFile {
 		if _, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, unix.O_DIRECT); err != nil {
@@ -128,6 +133,17 @@ func (d *Disk) ReadFile(path string) ([]byte, error) { return os.ReadFile(path) 
 
 // WriteFile implements FileSystem.
 func (d *Disk) WriteFile(path string, content []byte) error {
+	replace := func() error { return replaceFile(path, content) }
+	err := replace()
+	if err == nil {
+		d.reserve.refill(int64(len(content)))
+	} else if _, statErr := os.Stat(path); statErr == nil { // A new file would never return the space.
+		err = d.reserve.retryWithSpace(int64(len(content)), replace, err)
+	}
+	return err
+}
+
+func replaceFile(path string, content []byte) error {
 	directory := filepath.Dir(path)
 	if err := createDirectory(directory); err != nil {
 		return err
@@ -157,6 +173,14 @@ func (d *Disk) Remove(path string) error {
 		return nil
 	}
 	return err
+}
+
+// Rename implements FileSystem.
+func (d *Disk) Rename(oldPath, newPath string) error {
+	if err := os.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return syncPath(filepath.Dir(newPath))
 }
 
 // createFile makes path exist durably. It leaves an existing file unchanged.

@@ -68,7 +68,26 @@ type FileSystem interface {
 	// ReadFile returns the content of a small file.
 	ReadFile(path string) ([]byte, error)
 	// WriteFile atomically and durably replaces path, creating parent directories.
+	// On a full file system it can still replace an existing file, from a reserve.
 	WriteFile(path string, content []byte) error
 	// Remove durably removes path. A missing file is no error.
 	Remove(path string) error
+	// Rename durably moves a file within its directory, and replaces any file at newPath.
+	Rename(oldPath, newPath string) error
+	// Stat describes the file or block device at path, through symbolic links.
+	Stat(path string) (Info, error)
+	// EvalSymlinks returns path without symbolic links.
+	EvalSymlinks(path string) (string, error)
+	// GetFreeBytes returns the space that an unprivileged user may allocate in directory.
+	GetFreeBytes(directory string) (int64, error)
+}
+
+// Info describes a regular file or block device.
+type Info struct {
+	// Identity stays the same across renames and reboots, and differs in a copy. It is
+	// empty for a block device without a WWID, UUID or serial number.
+	Identity string
+	IsDevice bool
+	// AllocatedBytes is the space that a regular file occupies.
+	AllocatedBytes int64
 }

@@ -40,6 +40,7 @@ type Disk struct {
 	files           map[string]*inode
 	inFlight        []*operation
 	completionCount uint64
+	inodeCount      uint64
 	isHung          bool
 	hungCallbacks   []func()
 }

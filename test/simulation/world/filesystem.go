@@ -3,6 +3,7 @@ package world
 import (
 	"fmt"
 	"io/fs"
+	"math"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -104,6 +105,50 @@ func (f fileSystem) Remove(path string) error {
 		delete(disk.files, path)
 		return nil
 	})
+}
+
+func (f fileSystem) Rename(oldPath, newPath string) error {
+	return f.run("rename", oldPath, func(disk *Disk) error {
+		if disk.files[oldPath] == nil {
+			return fs.ErrNotExist
+		}
+		if disk.drawError(oldPath, disk.Faults.WriteErrorRate) {
+			return unix.EIO
+		}
+		disk.files[newPath] = disk.files[oldPath]
+		delete(disk.files, oldPath)
+		return nil
+	})
+}
+
+// Stat gives an identity that follows the inode, not the path.
+func (f fileSystem) Stat(path string) (info store.Info, err error) {
+	err = f.run("stat", path, func(disk *Disk) error {
+		node := disk.files[path]
+		if node == nil {
+			return fs.ErrNotExist
+		}
+		if node.number == 0 {
+			disk.inodeCount++
+			node.number = disk.inodeCount<<1 | uint64(disk.host.Node) // A clone of the peer's disk repeats no number.
+		}
+		info = store.Info{Identity: fmt.Sprint("inode:", node.number), AllocatedBytes: int64(len(node.blocks)) * block.Size}
+		return nil
+	})
+	return info, err
+}
+
+// EvalSymlinks returns path, because the simulated disk has no symbolic links.
+func (f fileSystem) EvalSymlinks(path string) (string, error) { return path, nil }
+
+func (f fileSystem) GetFreeBytes(directory string) (freeBytes int64, err error) {
+	err = f.run("statfs", directory, func(disk *Disk) error {
+		if !disk.isFull(directory) {
+			freeBytes = math.MaxInt64
+		}
+		return nil
+	})
+	return freeBytes, err
 }
 
 // file implements store.File.

@@ -58,6 +58,8 @@ func (b *blockState) drawVersion(w *World) *blockData {
 
 // inode is a sparse file. Its size is always durable.
 type inode struct {
+	// number identifies the file on its disk. Stat assigns it, and a snapshot keeps it.
+	number uint64
 	size   int64
 	blocks map[int64]*blockState
 	// dirty holds the blocks that have unsynced versions.
@@ -139,7 +141,7 @@ func (n *inode) loseUnsynced(w *World, tornRate float64) {
 
 // clone returns a file whose durable content is the current content of n.
 func (n *inode) clone() *inode {
-	copied := &inode{size: n.size, blocks: make(map[int64]*blockState, len(n.blocks))}
+	copied := &inode{number: n.number, size: n.size, blocks: make(map[int64]*blockState, len(n.blocks))}
 	for index, state := range n.blocks {
 		copied.blocks[index] = &blockState{durable: state.getCurrent()}
 	}

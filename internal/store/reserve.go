@@ -1,0 +1,119 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/faultpoint"
+)
+
+const (
+	reserveName = "reserve"
+	// reserveSlack covers the blocks that a replacement needs beyond its content, for the directory and the extent tree.
+	reserveSlack = 64 << 10
+	// minReserveSize is increased by twice the size of the largest file that was replaced, for a file and its mirror.
+	minReserveSize = 512 << 10
+)
+
+// temporaryNamePattern matches the files that replaceFile creates.
+var temporaryNamePattern = regexp.MustCompile(`^\..+\.[0-9]+$`)
+
+// reserve is an allocated file whose space WriteFile borrows on a full file system.
+type reserve struct {
+	mutex sync.Mutex
+	// file is nil before PrepareMetadataDirectory. It has size bytes, and should have targetSize.
+	file             *os.File
+	size, targetSize int64
+}
+
+// PrepareMetadataDirectory removes the temporary files that a crash has left below directory, and reserves
+// space there, with which WriteFile can replace a file on a full file system. It precedes the first WriteFile.
+func (d *Disk) PrepareMetadataDirectory(directory string) error {
+	err := filepath.WalkDir(directory+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
+		if errors.Is(err, fs.ErrPermission) {
+			return nil // Such as lost+found.
+		}
+		if err == nil && entry.Type().IsRegular() && temporaryNamePattern.MatchString(entry.Name()) {
+			err = os.Remove(path)
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("remove temporary files: %w", err)
+	}
+	file, err := os.OpenFile(filepath.Join(directory, reserveName), os.O_RDWR|os.O_CREATE, fileMode)
+	if errors.Is(err, unix.ENOSPC) {
+		return nil // A node must start on a full file system, in order to delete a volume.
+	} else if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	d.reserve.file, d.reserve.targetSize = file, max(minReserveSize, info.Size())
+	d.reserve.refill(0)
+	return nil
+}
+
+// refill allocates as much of the reserve as fits, after a file of contentSize bytes was written.
+func (r *reserve) refill(contentSize int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.targetSize = max(r.targetSize, minReserveSize+2*contentSize)
+	r.allocate()
+}
+
+func (r *reserve) allocate() {
+	if r.file == nil {
+		return
+	}
+	// The first call covers the existing bytes too, which are a hole in a copied data directory.
+	for step := r.targetSize - r.size; step > 0 && r.size < r.targetSize; {
+		step = min(step, r.targetSize-r.size)
+		if unix.Fallocate(int(r.file.Fd()), 0, r.size, step) == nil {
+			r.size += step
+		} else {
+			step = step / 2 &^ (1<<12 - 1)
+		}
+	}
+}
+
+// retryWithSpace frees space for contentSize bytes, runs replace, and takes back the space
+// that the replaced file has freed. It repeats that if another writer took the space first.
+func (r *reserve) retryWithSpace(contentSize int64, replace func() error, fullErr error) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	defer r.allocate()
+	err := fullErr
+	for errors.Is(err, unix.ENOSPC) && r.size > 0 && !faultpoint.IsActive("skip-metadata-reserve") {
+		size := max(0, r.size-contentSize-reserveSlack)
+		// A journaling file system reuses freed blocks only after a commit.
+		if releaseErr := errors.Join(r.file.Truncate(size), r.file.Sync()); releaseErr != nil {
+			return errors.Join(err, releaseErr)
+		}
+		r.size, err = size, replace()
+	}
+	return err
+}
+
+func (r *reserve) close() error {
+	if r.file == nil {
+		return nil
+	}
+	return r.file.Close()
+}
+
+// GetFreeBytes implements FileSystem.
+func (d *Disk) GetFreeBytes(directory string) (int64, error) {
+	var fileSystem unix.Statfs_t
+	err := unix.Statfs(directory, &fileSystem)
+	return int64(fileSystem.Bavail) * fileSystem.Bsize, err
+}
