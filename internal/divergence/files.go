@@ -12,10 +12,10 @@ import (
 	"twindisk/internal/store"
 )
 
-// errDamaged marks a file that readRecord has reported and set aside.
+// errDamaged marks a file that readRecord has logged and copied.
 var errDamaged = errors.New("file is damaged")
 
-// writeRecord durably replaces path with record as sealed JSON.
+// writeRecord durably replaces path with record as JSON in an envelope.
 func writeRecord(files store.FileSystem, path, magic string, record any) error {
 	payload, err := json.Marshal(record)
 	if err == nil {
@@ -28,11 +28,11 @@ func writeRecord(files store.FileSystem, path, magic string, record any) error {
 }
 
 // readRecord is the inverse of writeRecord. If the file is damaged or unreadable,
-// it logs the cause, saves a copy if possible, and returns errDamaged. Missing
-// files, permission errors and newer formats are returned as errors.
+// it logs the cause, saves a copy if possible, and returns errDamaged. A missing
+// file and a newer format are returned as errors.
 func readRecord(files store.FileSystem, path, magic string, record any) error {
 	content, err := files.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+	if errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err != nil {
@@ -50,6 +50,6 @@ func readRecord(files store.FileSystem, path, magic string, record any) error {
 	}
 	copyPath := fmt.Sprintf("%s.damaged-%08x", path, crc32.ChecksumIEEE(content))
 	err = errors.Join(err, files.WriteFile(copyPath, content))
-	slog.Error("file is damaged, and is set aside", "path", path, "copy", copyPath, "error", err)
+	slog.Error("file is damaged, and its content is ignored", "path", path, "copy", copyPath, "error", err)
 	return errDamaged
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/store"
 )
 
@@ -59,8 +60,8 @@ type Log struct {
 	set      Set
 }
 
-// OpenLog loads the log in directory, which need not exist. A damaged file is set
-// aside and reported in the process log.
+// OpenLog loads the log in directory, which need not exist. A damaged or unreadable
+// file is logged and skipped. Only a newer format is an error.
 func OpenLog(files store.FileSystem, directory string) (*Log, error) {
 	log := &Log{files: files, directory: directory, needsSnapshot: true}
 	snapshot, _, err := log.readFile(filepath.Join(directory, snapshotName))
@@ -156,6 +157,17 @@ func (l *Log) List() []Report {
 	return l.set.List()
 }
 
+// ListSpans returns the reports for another Log. Unlike List, it does not merge adjacent
+// ones whose times differ: a merged repair could supersede a report that this log has lost.
+func (l *Log) ListSpans() []Report {
+	l.setMutex.RLock()
+	defer l.setMutex.RUnlock()
+	if faultpoint.IsActive("share-merged-reports") {
+		return l.set.List()
+	}
+	return l.set.listSpans()
+}
+
 // Count returns the number of reports, and of unrepaired ones. It never waits for I/O.
 func (l *Log) Count() (total, unrepaired int) {
 	l.setMutex.RLock()
@@ -192,12 +204,8 @@ func (l *Log) writeChanges() error {
 	path, content := l.getUpdatePath(l.updateFileCount), logFile{Sequence: l.sequence, Operations: l.pending}
 	l.updateFileCount++
 	if l.needsSnapshot || l.updateFileCount > maxUpdateFiles || l.set.spanCount <= smallSpanCount {
-		path, content.Operations, l.updateFileCount = filepath.Join(l.directory, snapshotName), nil, 0
-		for _, source := range l.set.listGroups() {
-			for _, part := range source.spans {
-				content.Spans = append(content.Spans, makeReport(source.groupKey, part))
-			}
-		}
+		path, l.updateFileCount = filepath.Join(l.directory, snapshotName), 0
+		content.Operations, content.Spans = nil, l.set.listSpans()
 	}
 	err := writeRecord(l.files, path, logMagic, content)
 	l.pending, l.isDirty, l.needsSnapshot = nil, err != nil, err != nil

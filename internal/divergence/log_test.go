@@ -5,7 +5,9 @@ import (
 	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,6 +20,7 @@ type memoryFiles struct {
 	store.FileSystem
 	contents     map[string][]byte
 	writtenBytes int
+	readErr      error
 	onWrite      func() error
 }
 
@@ -25,7 +28,20 @@ func newMemoryFiles() *memoryFiles {
 	return &memoryFiles{contents: map[string][]byte{}, onWrite: func() error { return nil }}
 }
 
+func (f *memoryFiles) ListFiles(directory string) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	for path, content := range f.contents {
+		if filepath.Dir(path) == directory {
+			sizes[filepath.Base(path)] = int64(len(content))
+		}
+	}
+	return sizes, nil
+}
+
 func (f *memoryFiles) ReadFile(path string) ([]byte, error) {
+	if f.readErr != nil {
+		return nil, f.readErr
+	}
 	if content, exists := f.contents[path]; exists {
 		return content, nil
 	}
@@ -120,7 +136,7 @@ func TestInvalidReportDoesNotAffectOthers(t *testing.T) {
 	require.Len(t, added, 1)
 }
 
-func TestDamagedFileIsSetAside(t *testing.T) {
+func TestDamagedFileIsCopiedAndSkipped(t *testing.T) {
 	for path, expectedCount := range map[string]int{"log/reports": 10, "log/reports.003": smallSpanCount + 9} {
 		files := newMemoryFiles()
 		log := openLog(t, files)
@@ -136,19 +152,20 @@ func TestDamagedFileIsSetAside(t *testing.T) {
 	}
 }
 
-func TestQuarantineKeepsItsLimitAcrossRestarts(t *testing.T) {
-	files, data := newMemoryFiles(), bytes.Repeat([]byte{7}, block.Size)
-	keepData := func(volume string) bool {
-		quarantine, err := NewQuarantine(files, "kept", 2*block.Size)
-		require.NoError(t, err)
-		kept, err := quarantine.Keep(volume, 8192, data, getTime(0))
-		require.NoError(t, err)
-		return kept
+func TestUnreadableFileDoesNotPreventOpening(t *testing.T) {
+	for _, readErr := range []error{fs.ErrPermission, syscall.EIO, syscall.ENOTDIR} {
+		files := newMemoryFiles()
+		files.readErr = readErr
+		require.Empty(t, openLog(t, files).List())
 	}
-	require.Equal(t, []bool{true, true, false}, []bool{keepData("vm00"), keepData("../x"), keepData("vm00")})
-	const firstPath = "kept/vm00.offset-8192.20010909T014640Z.1.bin"
-	require.Equal(t, data, files.contents[firstPath])
-	require.Equal(t, data, files.contents["kept/..%2Fx.offset-8192.20010909T014640Z.2.bin"])
-	delete(files.contents, firstPath)
-	require.Equal(t, []bool{true, false}, []bool{keepData("vm00"), keepData("vm00")})
+}
+
+// The sender has lost a report that lies between two adjacent repairs in time.
+func TestSpansOfAnIncompleteLogSupersedeNoLaterReport(t *testing.T) {
+	sender, receiver := openLog(t, newMemoryFiles()), openLog(t, newMemoryFiles())
+	addReports(t, sender, newReport(5, 1, 1, true), newReport(6, 1, 3, true))
+	addReports(t, receiver, newReport(5, 1, 2, false))
+	addReports(t, receiver, sender.ListSpans()...)
+	_, unrepaired := receiver.Count()
+	require.Equal(t, 1, unrepaired)
 }

@@ -1,113 +1,272 @@
 package divergence
 
 import (
+	"archive/tar"
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"net/url"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
-	"twindisk/internal/block"
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/store"
 )
 
 const (
-	// DefaultQuarantineLimit is the default limit of a Quarantine, in bytes.
-	DefaultQuarantineLimit = 256 << 20
-
-	quarantineMagic = "TWDKQUAR"
-	indexName       = "index"
-	// maxQuarantineFiles bounds the index, which each Keep rewrites.
-	maxQuarantineFiles = 4096
 	// recountInterval is the minimum time between two searches for deleted files.
-	recountInterval = time.Minute
+	recountInterval = 5 * time.Second
+	// tarBlockSize is the size of a member's header, and the unit of its padding.
+	tarBlockSize, tarTrailerSize = 512, 1024
+	// format1IndexName is the file in which format 1 counted the others.
+	format1IndexName = "index"
 )
 
-type quarantineEntry struct {
-	Name string `json:"name"`
-	Size int64  `json:"size"`
+// Content is the bytes at Offset in a volume.
+type Content struct {
+	Offset int64
+	Data   []byte
 }
 
-// Quarantine saves bytes that are about to be overwritten, as plain files named
-// VOLUME.offset-OFFSET.TIME.NUMBER.bin. It never deletes one: an operator does,
-// which frees the space. It is safe for concurrent use.
+// QuarantineUsage describes a Quarantine, in bytes.
+type QuarantineUsage struct {
+	UsedBytes  int64 `json:"used_bytes"`
+	LimitBytes int64 `json:"limit_bytes"`
+	// RefusedBytes counts what could not be kept since this process started, once per attempt.
+	RefusedBytes int64 `json:"refused_bytes"`
+	// Refusal is the reason for the latest refusal, until there is room again.
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// Quarantine saves bytes that are about to be overwritten. One range becomes the file
+// VOLUME.offset-OFFSET.TIME.NUMBER.bin, and ranges that arrive together become such members
+// of one file, TIME.NUMBER.tar. It never deletes a file: an operator does, which frees
+// the space. The directory's listing is its only state. It is safe for concurrent use.
 type Quarantine struct {
-	files      store.FileSystem
-	directory  string
-	limitBytes int64
+	files     store.FileSystem
+	directory string
 
-	mutex       sync.Mutex
-	isLoaded    bool
-	lastRecount time.Time
-	index       quarantineIndex
+	// writeMutex is held during I/O, and guards the fields below it.
+	writeMutex sync.Mutex
+	countedAt  time.Time
+	lastNumber uint64
+
+	// mutex is never held during I/O.
+	mutex   sync.Mutex
+	pending []*keepRequest
+	usage   QuarantineUsage
 }
 
-type quarantineIndex struct {
-	LastNumber uint64            `json:"last_number"`
-	Entries    []quarantineEntry `json:"entries"`
+// keepRequest is one call of KeepAll. Its result belongs to writeMutex.
+type keepRequest struct {
+	volume   string
+	contents []Content
+	isKept   bool
+	err      error
 }
 
-// NewQuarantine returns the quarantine in directory, without I/O. It holds at most
-// limitBytes, or DefaultQuarantineLimit if that is 0, in at most 4,096 files.
-func NewQuarantine(files store.FileSystem, directory string, limitBytes int64) (*Quarantine, error) {
-	if limitBytes < 0 {
-		return nil, fmt.Errorf("quarantine limit must not be negative, got %d bytes", limitBytes)
-	}
-	if limitBytes == 0 {
-		limitBytes = DefaultQuarantineLimit
-	}
-	return &Quarantine{files: files, directory: directory, limitBytes: limitBytes}, nil
+// NewQuarantine returns the quarantine in directory, without I/O. Its files hold at most limitBytes.
+func NewQuarantine(files store.FileSystem, directory string, limitBytes int64) *Quarantine {
+	return &Quarantine{files: files, directory: directory, usage: QuarantineUsage{LimitBytes: limitBytes}}
 }
 
-// Keep durably saves data, the bytes at offset in volume. It blocks. It returns
-// false and no error if data does not fit within the limit.
-func (q *Quarantine) Keep(volume string, offset int64, data []byte, now time.Time) (kept bool, err error) {
+// GetUsage never waits for I/O.
+func (q *Quarantine) GetUsage() QuarantineUsage {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	indexPath := filepath.Join(q.directory, indexName)
-	if !q.isLoaded {
-		err := readRecord(q.files, indexPath, quarantineMagic, &q.index)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamaged) {
-			return false, fmt.Errorf("read quarantine index: %w", err)
-		}
-		q.isLoaded = true
+	return q.usage
+}
+
+// Keep is KeepAll for one range.
+func (q *Quarantine) Keep(volume string, offset int64, data []byte, now time.Time) (isKept bool, err error) {
+	return q.KeepAll(volume, []Content{{offset, data}}, now)
+}
+
+// KeepAll durably saves all of contents or none. It blocks, and concurrent calls share
+// one write. It returns false and no error if contents do not fit within the limit.
+func (q *Quarantine) KeepAll(volume string, contents []Content, now time.Time) (isKept bool, err error) {
+	if len(contents) == 0 {
+		return true, nil
 	}
-	size := (int64(len(data)) + block.Size - 1) / block.Size * block.Size
-	if !q.hasRoom(size) {
-		if q.dropDeletedEntries(now); !q.hasRoom(size) {
-			return false, nil
+	request := &keepRequest{volume: volume, contents: joinAdjacentContents(contents)}
+	q.mutex.Lock()
+	q.pending = append(q.pending, request)
+	q.mutex.Unlock()
+
+	q.writeMutex.Lock()
+	defer q.writeMutex.Unlock()
+	q.mutex.Lock()
+	var batch []*keepRequest
+	if slices.Contains(q.pending, request) {
+		batch, q.pending = q.pending, nil
+	}
+	q.mutex.Unlock()
+	if batch != nil {
+		q.storeBatch(batch, now)
+	}
+	return request.isKept, request.err
+}
+
+func joinAdjacentContents(contents []Content) (joined []Content) {
+	for _, next := range contents {
+		if last := len(joined) - 1; last >= 0 && joined[last].Offset+int64(len(joined[last].Data)) == next.Offset {
+			joined[last].Data = append(joined[last].Data, next.Data...)
+		} else {
+			joined = append(joined, Content{next.Offset, slices.Clip(next.Data)})
 		}
 	}
-	q.index.LastNumber++
-	name := fmt.Sprintf("%s.offset-%d.%s.%d.bin", url.PathEscape(volume), offset, now.UTC().Format("20060102T150405Z"), q.index.LastNumber)
-	q.index.Entries = append(q.index.Entries, quarantineEntry{name, size})
-	// The index goes first, so that a crash cannot leave a file that is not counted.
-	if err = writeRecord(q.files, indexPath, quarantineMagic, q.index); err == nil {
+	return joined
+}
+
+// Recount measures the directory, in which an operator may have deleted files. It blocks.
+func (q *Quarantine) Recount(now time.Time) error {
+	q.writeMutex.Lock()
+	defer q.writeMutex.Unlock()
+	return q.countFiles(now)
+}
+
+func (q *Quarantine) countFiles(now time.Time) error {
+	sizes, err := q.files.ListFiles(q.directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("list the quarantine: %w", err)
+	}
+	var usedBytes int64
+	for name, size := range sizes {
+		if name != format1IndexName {
+			usedBytes += size
+		}
+		suffix := filepath.Ext(strings.TrimSuffix(name, filepath.Ext(name)))
+		if number, err := strconv.ParseUint(strings.TrimPrefix(suffix, "."), 10, 63); err == nil {
+			q.lastNumber = max(q.lastNumber, number)
+		}
+	}
+	q.countedAt = now
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if usedBytes < q.usage.UsedBytes {
+		q.usage.Refusal = ""
+	}
+	q.usage.UsedBytes = usedBytes
+	return nil
+}
+
+// storeBatch writes the requests that fit, and sets the result of each.
+func (q *Quarantine) storeBatch(batch []*keepRequest, now time.Time) {
+	var err error
+	if q.countedAt.IsZero() || len(q.selectFitting(batch)) < len(batch) && now.Sub(q.countedAt).Abs() >= recountInterval {
+		err = q.countFiles(now)
+	}
+	fitting := q.selectFitting(batch)
+	var writtenBytes int64
+	if err == nil && len(fitting) > 0 {
+		writtenBytes, err = q.writeRequests(fitting, now)
+	}
+	var refusedBytes int64
+	for _, request := range batch {
+		if request.isKept, request.err = err == nil && slices.Contains(fitting, request), err; !request.isKept {
+			for _, content := range request.contents {
+				refusedBytes += int64(len(content.Data))
+			}
+		}
+	}
+	q.recordResult(writtenBytes, refusedBytes, err)
+}
+
+func (q *Quarantine) recordResult(writtenBytes, refusedBytes int64, err error) {
+	q.mutex.Lock()
+	previous := q.usage
+	q.usage.UsedBytes += writtenBytes
+	if refusedBytes == 0 {
+		q.usage.Refusal = ""
+	} else if !faultpoint.IsActive("hide-quarantine-refusal") {
+		q.usage.RefusedBytes += refusedBytes
+		if q.usage.Refusal = "it is full"; err != nil {
+			q.usage.Refusal = err.Error()
+		}
+	}
+	refusal := q.usage.Refusal
+	q.mutex.Unlock()
+	if refusal != "" && previous.Refusal == "" {
+		slog.Error("the quarantine cannot keep bytes that are about to be overwritten", "directory", q.directory, "bytes", refusedBytes, "reason", refusal)
+	}
+}
+
+// selectFitting returns the requests whose file fits within the limit.
+func (q *Quarantine) selectFitting(batch []*keepRequest) (fitting []*keepRequest) {
+	usage := q.GetUsage()
+	for _, request := range batch {
+		if computeFileSize(append(fitting, request)) <= usage.LimitBytes-usage.UsedBytes {
+			fitting = append(fitting, request)
+		}
+	}
+	return fitting
+}
+
+func isSingleRange(requests []*keepRequest) bool {
+	return len(requests) == 1 && len(requests[0].contents) == 1
+}
+
+// computeFileSize omits the extended headers of long names, so a last file may exceed the limit by those.
+func computeFileSize(requests []*keepRequest) int64 {
+	if isSingleRange(requests) {
+		return int64(len(requests[0].contents[0].Data))
+	}
+	size := int64(tarTrailerSize)
+	for _, request := range requests {
+		for _, content := range request.contents {
+			size += int64(len(content.Data)+2*tarBlockSize-1) / tarBlockSize * tarBlockSize
+		}
+	}
+	return size
+}
+
+// makeSuffix returns TIME.NUMBER, with a number that no file in the directory has.
+func (q *Quarantine) makeSuffix(now time.Time) string {
+	q.lastNumber++
+	return fmt.Sprintf("%s.%d", now.UTC().Format("20060102T150405Z"), q.lastNumber)
+}
+
+func (q *Quarantine) makeRangeName(volume string, offset int64, now time.Time) string {
+	return fmt.Sprintf("%s.offset-%d.%s.bin", url.PathEscape(volume), offset, q.makeSuffix(now))
+}
+
+func (q *Quarantine) writeRequests(requests []*keepRequest, now time.Time) (writtenBytes int64, err error) {
+	var name string
+	var data []byte
+	if first := requests[0]; isSingleRange(requests) {
+		name, data = q.makeRangeName(first.volume, first.contents[0].Offset, now), first.contents[0].Data
+	} else if data, err = q.encodeArchive(requests, now); err == nil {
+		name = q.makeSuffix(now) + ".tar"
+	}
+	if err == nil {
 		err = q.files.WriteFile(filepath.Join(q.directory, name), data)
 	}
 	if err != nil {
-		return false, fmt.Errorf("quarantine %d bytes at offset %d of volume %q: %w", len(data), offset, volume, err)
+		return 0, fmt.Errorf("write to the quarantine: %w", err)
 	}
-	return true, nil
+	return int64(len(data)), nil
 }
 
-func (q *Quarantine) hasRoom(size int64) bool {
-	for _, entry := range q.index.Entries {
-		size += entry.Size
+func (q *Quarantine) encodeArchive(requests []*keepRequest, now time.Time) ([]byte, error) {
+	var buffer bytes.Buffer
+	archive := tar.NewWriter(&buffer)
+	for _, request := range requests {
+		for _, content := range request.contents {
+			header := &tar.Header{Name: q.makeRangeName(request.volume, content.Offset, now), Mode: 0o600, Size: int64(len(content.Data)), ModTime: now}
+			if err := archive.WriteHeader(header); err != nil {
+				return nil, err
+			}
+			if _, err := archive.Write(content.Data); err != nil {
+				return nil, err
+			}
+		}
 	}
-	return size <= q.limitBytes && len(q.index.Entries) < maxQuarantineFiles
-}
-
-func (q *Quarantine) dropDeletedEntries(now time.Time) {
-	if now.Sub(q.lastRecount).Abs() < recountInterval {
-		return
-	}
-	q.lastRecount = now
-	q.index.Entries = slices.DeleteFunc(q.index.Entries, func(entry quarantineEntry) bool {
-		_, err := q.files.ReadFile(filepath.Join(q.directory, entry.Name))
-		return errors.Is(err, fs.ErrNotExist)
-	})
+	err := archive.Close()
+	return buffer.Bytes(), err
 }

@@ -197,6 +197,15 @@ func (s *Set) listGroups() (groups []*group) {
 	return groups
 }
 
+func (s *Set) listSpans() (reports []Report) {
+	for _, source := range s.listGroups() {
+		for _, part := range source.spans {
+			reports = append(reports, makeReport(source.groupKey, part))
+		}
+	}
+	return reports
+}
+
 // List returns the reports, sorted by volume and offset. The Time of each is its latest observation.
 func (s *Set) List() []Report {
 	reports := make([]Report, 0, s.reportCount)

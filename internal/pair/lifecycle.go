@@ -64,9 +64,7 @@ func (p *Pair) loadMetadata(t *task.Task) error {
 			return err
 		}
 		p.catalog, catalogErr = metadata.ReadCatalog(options.Files, p.getMetadataPath("catalog"))
-		if p.shared.Quarantine, err = divergence.NewQuarantine(options.Files, p.getMetadataPath("quarantine"), quarantineLimit); err != nil {
-			return err
-		}
+		p.shared.Quarantine = divergence.NewQuarantine(options.Files, p.getMetadataPath("quarantine"), quarantineLimit)
 		p.log, err = divergence.OpenLog(options.Files, p.getMetadataPath("reports"))
 		return err
 	})

@@ -175,6 +175,24 @@ func (d *Disk) Remove(path string) error {
 	return err
 }
 
+// ListFiles implements FileSystem.
+func (d *Disk) ListFiles(directory string) (map[string]int64, error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	sizes := map[string]int64{}
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err == nil && info.Mode().IsRegular() {
+			sizes[entry.Name()] = info.Size()
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return sizes, nil
+}
+
 // Rename implements FileSystem.
 func (d *Disk) Rename(oldPath, newPath string) error {
 	if err := os.Rename(oldPath, newPath); err != nil {

@@ -74,6 +74,8 @@ type FileSystem interface {
 	Remove(path string) error
 	// Rename durably moves a file within its directory, and replaces any file at newPath.
 	Rename(oldPath, newPath string) error
+	// ListFiles returns the size of each regular file in directory, by name.
+	ListFiles(directory string) (map[string]int64, error)
 	// Stat describes the file or block device at path, through symbolic links.
 	Stat(path string) (Info, error)
 	// EvalSymlinks returns path without symbolic links.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"path/filepath"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -95,6 +96,19 @@ func (f fileSystem) WriteFile(path string, content []byte) error {
 		disk.files[path].size = int64(len(content))
 		return err
 	})
+}
+
+func (f fileSystem) ListFiles(directory string) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	err := f.run("list", directory, func(disk *Disk) error {
+		for path := range disk.files {
+			if filepath.Dir(path) == directory {
+				sizes[filepath.Base(path)] = disk.GetSize(path)
+			}
+		}
+		return nil
+	})
+	return sizes, err
 }
 
 func (f fileSystem) Remove(path string) error {
