@@ -61,6 +61,12 @@ func (l *Load) Finish() guest.Result {
 	return result
 }
 
+// Kill ends the guests, as the power loss of their server does.
+func (l *Load) Kill() {
+	require.NoError(l.t, l.command.Process.Kill())
+	_ = l.command.Wait() // It reports the signal.
+}
+
 func (l *Load) stop(signal os.Signal) (result guest.Result) {
 	l.t.Helper()
 	require.NoError(l.t, l.command.Process.Signal(signal))

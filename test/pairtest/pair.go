@@ -79,20 +79,39 @@ func CreateDirectory(t *testing.T) string {
 	return directory
 }
 
-// StartCluster returns the first pair of a new cluster, with node a as the primary. It ends with
-// the test. It sets options.Directory, and options.Executable defaults to GetExecutable.
-func StartCluster(t *testing.T, options cluster.Options) *Pair {
-	t.Helper()
-	options.Directory, options.Executable = CreateDirectory(t), cmp.Or(options.Executable, GetExecutable())
-	p := &Pair{Directory: options.Directory, Executable: options.Executable, t: t}
+// NewPair returns the first pair of a cluster that the caller starts in its Directory. The cluster ends with the test.
+func NewPair(t *testing.T, executable string) *Pair {
+	p := &Pair{Directory: CreateDirectory(t), Executable: executable, t: t}
 	t.Cleanup(func() {
 		if t.Failed() {
 			p.LogState()
 		}
 		assert.NoError(t, cluster.Down(context.Background(), p.Directory))
 	})
+	return p
+}
+
+// StartCluster returns the first pair of a new cluster, with node a as the primary. It ends with
+// the test. It sets options.Directory, and options.Executable defaults to GetExecutable.
+func StartCluster(t *testing.T, options cluster.Options) *Pair {
+	t.Helper()
+	p := NewPair(t, cmp.Or(options.Executable, GetExecutable()))
+	options.Directory, options.Executable = p.Directory, p.Executable
 	require.NoError(t, cluster.Up(t.Context(), options))
 	return p
+}
+
+// StartRelease returns an in-sync pair without volumes, whose files and processes are those of another release's executable.
+func StartRelease(t *testing.T, executable string) *Pair {
+	p := NewPair(t, executable)
+	output, err := exec.Command(executable, "cluster", "up", "--dir", p.Directory, "--volumes", "0").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return p
+}
+
+// SetModerateTimeouts keeps a busy machine from excluding a node, but lets a test wait for a takeover.
+func SetModerateTimeouts(node *config.Node) {
+	node.PeerTimeout, node.TakeoverTimeout, node.DiskTimeout = 2*time.Second, 4*time.Second, 30*time.Second
 }
 
 // Start returns an in-sync pair with sparse volumes vm00, vm01 and so on, for tests that are not about failure detection.
@@ -100,8 +119,7 @@ func Start(t *testing.T, volumeCount int, volumeSize int64, configure ...func(*c
 	return StartCluster(t, cluster.Options{
 		Volumes: volumeCount, VolumeSize: volumeSize,
 		Configure: func(node *config.Node) {
-			// A busy machine must not exclude a node.
-			node.PeerTimeout, node.TakeoverTimeout, node.DiskTimeout = 2*time.Second, 4*time.Second, 30*time.Second
+			SetModerateTimeouts(node)
 			for _, edit := range configure {
 				edit(node)
 			}
@@ -208,17 +226,32 @@ func (p *Pair) WaitUntil(description string, condition func() bool) {
 	WaitUntil(p.t, description, condition)
 }
 
+// IsInSync reports that either node could take over.
+func (p *Pair) IsInSync() (primary membership.Node, isInSync bool) {
+	a, b := p.GetStatus(A), p.GetStatus(B)
+	if primary = A; b.Serving {
+		primary = B
+	}
+	return primary, a.State == admin.InSync && b.State == admin.InSync && a.Term == b.Term && a.CanFailOver && b.CanFailOver && a.Serving != b.Serving
+}
+
 // AwaitInSync waits until either node could take over, and returns the primary.
 func (p *Pair) AwaitInSync() (primary membership.Node) {
 	p.t.Helper()
-	p.WaitUntil("the pair is in sync", func() bool {
-		a, b := p.GetStatus(A), p.GetStatus(B)
-		if primary = A; b.Serving {
-			primary = B
-		}
-		return a.State == admin.InSync && b.State == admin.InSync && a.Term == b.Term && a.CanFailOver && b.CanFailOver && a.Serving != b.Serving
+	p.WaitUntil("the pair is in sync", func() (isInSync bool) {
+		primary, isInSync = p.IsInSync()
+		return isInSync
 	})
 	return primary
+}
+
+// MakePrimary waits until the pair is in sync, and switches over unless node is the primary.
+func (p *Pair) MakePrimary(node membership.Node) {
+	p.t.Helper()
+	if primary := p.AwaitInSync(); primary != node {
+		p.RunCommand(primary, 0, "switchover")
+		require.Equal(p.t, node, p.AwaitInSync())
+	}
 }
 
 // AwaitDegraded waits until node serves alone.
@@ -248,8 +281,14 @@ func (p *Pair) StopProcesses(signal syscall.Signal, pidPaths ...string) {
 		require.NoError(p.t, syscall.Kill(processID, signal))
 	}
 	for _, processID := range processIDs {
-		p.WaitUntil("a process has exited", func() bool { return syscall.Kill(processID, 0) != nil })
+		p.WaitUntil("a process has exited", func() bool { return hasExited(processID) })
 	}
+}
+
+// hasExited also accepts a zombie without threads, since init may be slow to reap another program's child.
+func hasExited(processID int) bool {
+	status := ReadText(fmt.Sprintf("/proc/%d/status", processID))
+	return status == "" || strings.Contains(status, "State:\tZ") && strings.Contains(status, "Threads:\t1\n")
 }
 
 // StopNodes sends signal to nodes, and waits for their processes to end.
