@@ -1,14 +1,12 @@
 package pair
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/task"
-	"twindisk/internal/wire"
 )
 
 const (
@@ -52,9 +50,9 @@ func (p *Pair) runCheckpoints(t *task.Task) {
 		if !isDue || !p.policy.Serve {
 			continue
 		}
-		if s != nil && s.isReady {
+		if s != nil && s.IsReady() {
 			if err := p.checkpoint(t, s, periodic); err != nil {
-				p.closeSession(s, err)
+				s.Close(err)
 			}
 			continue
 		}
@@ -71,22 +69,24 @@ func (p *Pair) runCheckpoints(t *task.Task) {
 // new number, and only then lets them forget those writes. A disk with that number
 // therefore holds every write that is no longer in doubt.
 func (p *Pair) checkpoint(t *task.Task, s *session, scope checkpointScope) error {
-	p.checkpointLock.Lock(t)
+	if err := s.Lock(t, &p.checkpointLock); err != nil {
+		return err
+	}
 	defer p.checkpointLock.Unlock()
 	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return v.linkedIn != s || scope != allVolumes && !v.NeedsCheckpoint() })
-	if err := p.syncVolumes(t, s, volumes, scope == periodic); err != nil || s.err != nil {
-		return errors.Join(err, s.err)
+	if err := s.Run(t, func(t *task.Task) error { return p.syncVolumes(t, s, volumes, scope == periodic) }); err != nil {
+		return err
 	}
 	number, err := p.advanceCheckpoint(t)
 	if err == nil {
-		_, err = p.callPeer(t, s, wire.Request{Procedure: wire.StoreCheckpoint, Checkpoint: number, Cursor: p.verify.cursor})
+		_, err = storeCheckpointProcedure.Call(t, s.Connection, checkpointRequest{Number: number, Cursor: p.verify.cursor})
 	}
 	if err != nil {
 		return err
 	}
 	p.machine.LearnPeerCheckpoint(number)
-	if err := p.awaitStored(t); err != nil || s.err != nil {
-		return errors.Join(err, s.err)
+	if err := s.Run(t, p.awaitStored); err != nil {
+		return err
 	}
 	for _, v := range volumes {
 		v.Post(v.Rotate)
@@ -103,11 +103,8 @@ func (p *Pair) syncVolumes(t *task.Task, s *session, volumes []*volume, isStagge
 			t.Sleep(min(syncStagger, maxStaggerDuration/time.Duration(len(volumes))))
 		}
 		group.Go(t, volumeParallelism, func(t *task.Task) error {
-			if s.err != nil {
-				return s.err
-			}
 			startedAt := p.Now()
-			err := p.runOnVolume(t, v, v.SyncOlderGeneration)
+			err := s.Run(t, func(t *task.Task) error { return p.runOnVolume(t, v, v.SyncOlderGeneration) })
 			p.syncDuration += p.Now() - startedAt
 			return err
 		})
@@ -123,10 +120,7 @@ func (p *Pair) advanceCheckpoint(t *task.Task) (uint64, error) {
 }
 
 // storeCheckpoint is the secondary's part of a checkpoint.
-func (p *Pair) storeCheckpoint(t *task.Task, s *session, number uint64, cursor metadata.VerifyCursor) error {
-	if s.err != nil {
-		return s.err
-	}
+func (p *Pair) storeCheckpoint(t *task.Task, number uint64, cursor metadata.VerifyCursor) error {
 	p.machine.ReachCheckpoint(number)
 	p.machine.LearnPeerCheckpoint(number)
 	p.verify.cursor = cursor

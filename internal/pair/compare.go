@@ -47,7 +47,7 @@ func (p *Pair) compareRange(t *task.Task, s *session, v *volume, spec scan.Spec,
 		if first < end {
 			resolution := wire.Resolution{Scope: admin.Scope{Volume: v.entry.Name, Offset: first * block.Size, Length: (end - first) * block.Size}, Before: startedAt}
 			p.queueResolution(resolution)
-			p.send(s, &wire.Message{Resolution: &resolution})
+			resolutionNotification.Send(s.Connection, resolution)
 		}
 	}
 	open := slices.DeleteFunc(statistics.ListReports(), func(report divergence.Report) bool { return report.Repaired || report.Volume != v.entry.Name })
@@ -63,7 +63,7 @@ func (p *Pair) compareRange(t *task.Task, s *session, v *volume, spec scan.Spec,
 
 // RunVerify compares the copies within scope at full speed. A secondary asks its primary.
 func (p *Pair) RunVerify(t *task.Task, scope admin.Scope, operation Operation) (admin.ScanResult, error) {
-	if s := p.session; !p.machine.IsPrimary() && s != nil && s.isReady {
+	if s := p.session; !p.machine.IsPrimary() && s != nil && s.IsReady() {
 		return p.scanScope(t, scope, operation, func(t *task.Task, part volumeRange, isCancelled func() bool, statistics *scan.Statistics) error {
 			return p.forwardVerify(t, s, part, isCancelled, statistics)
 		})
@@ -97,13 +97,13 @@ func (p *Pair) forwardVerify(t *task.Task, s *session, part volumeRange, isCance
 			return scan.ErrCancelled
 		}
 		startedAt, scope := p.Now(), admin.Scope{Volume: part.volume.entry.Name, Offset: offset, Length: min(size, end-offset)}
-		reply, err := p.callPeer(t, s, wire.Request{Procedure: wire.RunVerify, Scope: scope})
+		reply, err := runVerifyProcedure.Call(t, s.Connection, scope)
 		if err != nil {
 			return err
 		}
-		statistics.CoveredBytes.Add(reply.Scan.CoveredBytes)
-		statistics.ReadBytes.Add(reply.Scan.ReadBytes)
-		statistics.AddReports(reply.Scan.Divergences)
+		statistics.CoveredBytes.Add(reply.CoveredBytes)
+		statistics.ReadBytes.Add(reply.ReadBytes)
+		statistics.AddReports(reply.Divergences)
 		if offset += scope.Length; p.Now()-startedAt < sliceDuration {
 			size = min(2*size, maxSliceSize)
 		} else {
@@ -130,7 +130,7 @@ func (p *Pair) restartCycleIfCovered(t *task.Task, s *session) {
 	p.verify.cursor = metadata.VerifyCursor{CycleStart: since, PreviousStart: since}
 	// The checkpoint stores the cursor on both nodes.
 	if err := p.checkpoint(t, s, writtenVolumes); err != nil {
-		p.closeSession(s, err)
+		s.Close(err)
 	}
 }
 

@@ -2,13 +2,12 @@ package pair
 
 import (
 	"errors"
-	"fmt"
 
 	"twindisk/internal/metadata"
+	"twindisk/internal/peer"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/replication"
 	"twindisk/internal/task"
-	"twindisk/internal/transport"
 	"twindisk/internal/wire"
 )
 
@@ -20,10 +19,10 @@ func (p *Pair) runPrimarySession(t *task.Task, s *session) {
 	}
 	if err != nil {
 		// A session that fails by itself, and not with its connection, would fail again at once.
-		if s.err == nil && !errors.Is(err, replication.ErrNoLink) && !errors.Is(err, errDial) {
-			p.delayReconnect()
+		if s.Err() == nil && !errors.Is(err, replication.ErrNoLink) && !errors.Is(err, peer.ErrLinkDial) {
+			p.connector.DelayReconnect()
 		}
-		p.failSession(s, err)
+		s.Close(err)
 		return
 	}
 	p.relearnChecksums(t, s)
@@ -34,14 +33,16 @@ func (p *Pair) isSource(s *session) bool { return !s.plan.Resync || s.plan.Sourc
 // establishSession runs on the primary. The order matters: the source syncs, then the
 // target marks itself inconsistent, and only then does anything change on the target.
 func (p *Pair) establishSession(t *task.Task, s *session) error {
-	p.catalogLock.Lock(t)
+	if err := s.Lock(t, &p.catalogLock); err != nil {
+		return err
+	}
 	defer p.catalogLock.Unlock()
 	if s.plan.Resync && p.isSource(s) {
 		if err := p.becomeSource(t, s); err != nil {
 			return err
 		}
 	}
-	reply, err := p.callPeer(t, s, wire.Request{Procedure: wire.Prepare, Catalog: p.catalog, ImageCheck: p.prepareImageCheck(t, s)})
+	reply, err := prepareProcedure.Call(t, s.Connection, prepareRequest{Catalog: p.catalog, ImageCheck: p.prepareImageCheck(t, s)})
 	if err == nil && !p.isSource(s) {
 		err = p.becomeTarget(t, s, reply.Catalog, reply.ImageCheck)
 	}
@@ -49,12 +50,12 @@ func (p *Pair) establishSession(t *task.Task, s *session) error {
 		err = p.collectDifferences(t, s, reply.KnowsDifferences)
 	}
 	if err == nil {
-		err = p.linkVolumes(t, s)
+		err = s.Run(t, func(t *task.Task) error { return p.linkVolumes(t, s) })
 	}
-	if err != nil || s.err != nil {
-		return errors.Join(err, s.err)
+	if err != nil {
+		return err
 	}
-	s.isReady = true
+	s.MarkReady()
 	p.machine.StartMirroring(p.Now())
 	p.sendAllReports(s)
 	p.step()
@@ -66,8 +67,8 @@ func (p *Pair) prepareSession(t *task.Task, s *session, catalog metadata.Catalog
 	// Writes of an earlier link must not overtake their replay.
 	_ = p.runOnVolumes(t, func(t *task.Task, v *volume) error { v.Drain(t); return nil })
 	switch {
-	case s.err != nil:
-		return s.err
+	case s.Err() != nil:
+		return s.Err()
 	case !s.plan.Resync:
 		err = p.applyCatalog(t, catalog, replication.Erased, false)
 	case p.isSource(s):
@@ -76,12 +77,12 @@ func (p *Pair) prepareSession(t *task.Task, s *session, catalog metadata.Catalog
 		err = p.becomeTarget(t, s, catalog, check)
 	}
 	if err == nil {
-		err = p.awaitStored(t)
+		err = s.Run(t, p.awaitStored)
 	}
-	if err != nil || s.err != nil {
-		return errors.Join(err, s.err)
+	if err != nil {
+		return err
 	}
-	s.isReady = true
+	s.MarkReady()
 	if !s.plan.Resync {
 		p.machine.StartMirroring(p.Now())
 	}
@@ -97,12 +98,12 @@ func (p *Pair) becomeSource(t *task.Task, s *session) error {
 		}
 		return err
 	}
-	return s.err
+	return s.Err()
 }
 
 func (p *Pair) becomeTarget(t *task.Task, s *session, catalog metadata.Catalog, check wire.ImageCheck) error {
-	if s.err != nil {
-		return s.err
+	if s.Err() != nil {
+		return s.Err()
 	}
 	p.machine.BecomeTarget()
 	p.targetCount++
@@ -110,8 +111,8 @@ func (p *Pair) becomeTarget(t *task.Task, s *session, catalog metadata.Catalog, 
 		return err
 	}
 	p.abortAndBeginResync(t)
-	if s.err != nil {
-		return s.err
+	if s.Err() != nil {
+		return s.Err()
 	}
 	// Only on a new or old disk can an unlisted image be an earlier copy of the volume.
 	if err := p.applyCatalog(t, catalog, replication.Outdated, s.plan.TargetIsNew || s.plan.TargetIsOld); err != nil {
@@ -135,7 +136,7 @@ func (p *Pair) abortAndBeginResync(t *task.Task) {
 func (p *Pair) collectDifferences(t *task.Task, s *session, peerKnowsDifferences bool) error {
 	isSource := p.isSource(s)
 	err := task.ForEach(t, p.listVolumes(), 4, func(t *task.Task, v *volume) error {
-		reply, err := p.callPeer(t, s, wire.Request{Procedure: wire.GetDifferences, VolumeID: v.entry.ID})
+		reply, err := getDifferencesProcedure.Call(t, s.Connection, v.entry.ID)
 		if err != nil {
 			return err
 		}
@@ -162,13 +163,11 @@ func (p *Pair) collectDifferences(t *task.Task, s *session, peerKnowsDifferences
 	if err != nil || !isSource {
 		return err
 	}
-	if _, err = p.callPeer(t, s, wire.Request{Procedure: wire.ForgetDifferences}); err == nil {
+	if _, err = clearResyncSetsProcedure.Call(t, s.Connection, peer.Empty{}); err == nil {
 		p.knowsDifferences = true
 	}
 	return err
 }
-
-var errDial = errors.New("connect a volume's link")
 
 // backgroundLinkParallelism applies while guests are served without links. More TLS
 // handshakes at once would take the CPUs from them.
@@ -180,26 +179,17 @@ func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 	if p.policy.Alone && !p.policy.RequiresPeer {
 		parallelism = backgroundLinkParallelism
 	}
-	return task.ForEach(t, p.listVolumes(), parallelism, func(t *task.Task, v *volume) (err error) {
+	return task.ForEach(t, p.listVolumes(), parallelism, func(t *task.Task, v *volume) error {
 		if v.linkedIn == s {
 			return nil
 		}
-		var connection transport.Connection
-		t.Await(func(resume func()) {
-			p.options.Network.Dial(transport.Greeting{Session: s.id, Volume: v.entry.ID}, func(dialed transport.Connection, dialErr error) {
-				p.Post(func() { connection, err = dialed, dialErr; resume() })
-			})
-		})
+		connection, err := s.DialLink(t, v.entry.ID)
 		if err != nil {
-			return fmt.Errorf("%w: %w", errDial, err)
-		}
-		if s.err != nil {
-			connection.Close()
-			return s.err
+			return err
 		}
 		v.linkedIn = s
 		v.Post(func() {
-			v.Attach(connection, true, func(err error) { p.Post(func() { p.failSession(s, err) }) })
+			v.Attach(connection, true, func(err error) { p.Post(func() { s.Close(err) }) })
 		})
 		return nil
 	})

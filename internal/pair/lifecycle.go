@@ -12,8 +12,8 @@ import (
 	"twindisk/internal/envelope"
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
+	"twindisk/internal/peer"
 	"twindisk/internal/task"
-	"twindisk/internal/wire"
 )
 
 const (
@@ -44,7 +44,7 @@ func (p *Pair) Start(t *task.Task) error {
 	}
 	p.machine.DiscountPause(p.Now(), p.Now())
 	p.lastTick = p.Now()
-	options.Network.Accept(p.postAccepted)
+	p.connector.Start()
 	for _, background := range []func(*task.Task){p.runCheckpoints, p.runHousekeeping, p.runVerify, p.runReporter, p.runCheckpointPublisher} {
 		p.Go(background)
 	}
@@ -211,13 +211,14 @@ func (p *Pair) storeVolumes(t *task.Task) error {
 // clears the intent bits and seals the disk.
 func (p *Pair) Stop(t *task.Task) error {
 	p.stopping = true
+	p.connector.Stop()
 	p.isCancelled.Store(true)
 	var isStored bool
 	if s := p.session; s != nil {
-		// The secondary's takeover timeout starts at the goodbye, so a primary stores its
+		// The secondary's takeover timeout starts at the disconnect, so a primary stores its
 		// metadata first. If it cannot quiesce, what remains in doubt is stored as dirty.
 		isStored = p.machine.IsPrimary() && p.machine.IsInSync() && p.quiesce(t, s) == nil && p.storeVolumes(t) == nil
-		p.leaveSession(s, &wire.Message{Goodbye: wire.Stopping})
+		s.Disconnect(peer.Stopping)
 	}
 	p.step()
 	p.catalogLock.Lock(t)

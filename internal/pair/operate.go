@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"twindisk/internal/admin"
+	"twindisk/internal/peer"
 	"twindisk/internal/scan"
 	"twindisk/internal/task"
-	"twindisk/internal/wire"
 )
 
 const (
@@ -60,13 +60,13 @@ func (p *Pair) awaitServing(t *task.Task) error {
 // Switchover exchanges the roles of an in-sync pair. No data moves.
 func (p *Pair) Switchover(t *task.Task) error {
 	s, before := p.session, p.machine.GetState().Record
-	if !p.machine.IsInSync() || !p.machine.IsWitnessReachable() || s.peerLacksWitness || p.isSwitching {
+	if !p.machine.IsInSync() || !p.machine.IsWitnessReachable() || s.GetPeerHealth().LacksWitness || p.isSwitching {
 		return errors.New("a switchover needs an in-sync pair, a witness that both nodes reach and no other switchover: see `twindisk status`")
 	}
 	var err error
 	if p.machine.IsPrimary() {
 		err = p.handOver(t, s)
-	} else if _, err = p.callPeer(t, s, wire.Request{Procedure: wire.Switchover}); s.err != nil {
+	} else if _, err = switchoverProcedure.Call(t, s.Connection, peer.Empty{}); s.Err() != nil {
 		err = nil // The handover ends the session before the reply.
 	}
 	hasSwitched := func() bool { return p.machine.GetState().Record.Primary != before.Primary }
@@ -91,7 +91,7 @@ func (p *Pair) handOver(t *task.Task, s *session) error {
 	if err := p.quiesce(t, s); err != nil {
 		return err
 	}
-	if s.err != nil || !p.machine.IsInSync() {
+	if s.Err() != nil || !p.machine.IsInSync() {
 		return errors.New("the pair left the in-sync state during the switchover")
 	}
 	p.machine.BeginHandover()
@@ -108,7 +108,7 @@ func (p *Pair) ForcePromote(t *task.Task) error {
 	}
 	p.logger.Warn("forced promotion")
 	if s := p.session; s != nil {
-		p.closeSession(s, errMembershipChanged)
+		s.Close(errMembershipChanged)
 	}
 	p.abortAndBeginResync(t)
 	if p.machine.HasSession() {

@@ -21,12 +21,12 @@ import (
 	"twindisk/internal/export"
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
+	"twindisk/internal/peer"
 	"twindisk/internal/replication"
 	"twindisk/internal/scan"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/internal/transport"
-	"twindisk/internal/wire"
 )
 
 // Options configures a Pair and gives it its environment.
@@ -134,7 +134,13 @@ type Pair struct {
 	// isPaused holds new requests during a switchover or a shutdown.
 	isPaused, isSwitching bool
 
-	connector
+	connector *peer.Connector
+	registry  peer.Registry
+	// session is nil while there is no control connection.
+	session *session
+	// settingWarnings names the settings in which the peer differed when it last connected.
+	settingWarnings []string
+
 	checkpointer
 	exporter *export.Exporter
 	reporter
@@ -155,6 +161,8 @@ func New(options Options) *Pair {
 		OnDiskFailure: func(err error) { p.Post(func() { p.failDisk(err) }) },
 		OnDivergence:  func(reports []divergence.Report) { p.Post(func() { p.queueReports(reports, true) }) },
 	}
+	p.connector = p.newConnector()
+	p.registerHandlers()
 	return p
 }
 
@@ -180,8 +188,8 @@ func (p *Pair) tick() {
 	if delay := now - p.lastTick - p.getTickInterval(); delay > p.getTickInterval()/2 {
 		p.machine.DiscountPause(delay, now)
 		p.pausedTime += delay
-		if s := p.session; s != nil {
-			s.receivedAt, s.echoedAt, s.frameAt = s.receivedAt+delay, s.echoedAt+delay, s.frameAt+delay
+		if c := p.getConnection(); c != nil {
+			c.DiscountPause(delay)
 		}
 	}
 	p.lastTick = now
@@ -192,7 +200,7 @@ func (p *Pair) tick() {
 		p.diskStall, peerStall = max(p.diskStall, v.DiskStall.Measure(runningTime)), max(peerStall, v.PeerStall.Measure(runningTime))
 	}
 	if p.session != nil {
-		p.watchSession(p.session, peerStall, now)
+		p.session.Tick(peer.LinkActivity{HasFrames: p.shared.LinkFrames.IsCurrent(), Stall: peerStall})
 	}
 	p.shared.GuestRequests.Age()
 	p.shared.GuestBacklog.Age()
@@ -209,13 +217,15 @@ func (p *Pair) step() {
 		action = p.machine.Next(now)
 	}
 	p.applyPolicy(now)
-	if s := p.session; s != nil && s.isAccepted && !p.machine.HasSession() {
-		p.closeSession(s, errMembershipChanged)
+	if s := p.session; s != nil && s.IsAccepted() && !p.machine.HasSession() {
+		s.Close(errMembershipChanged)
 	}
 	p.storeSuperblock()
-	p.announceRecord()
+	if s := p.session; s != nil {
+		s.AnnounceRecord(p.stored.Membership.Record)
+	}
 	p.updateExports()
-	p.dialIfDue(now)
+	p.connector.DialIfDue()
 	p.changed.Notify()
 	switch action.Kind {
 	case membership.ReadWitness:
@@ -240,7 +250,7 @@ func (p *Pair) callWitness(call func() (membership.Snapshot, error)) {
 			p.logger.Warn("the witness is unreachable", "error", err)
 		}
 		if hasChanged && p.session != nil {
-			p.send(p.session, &wire.Message{})
+			p.session.SendHeartbeat()
 		}
 		if !p.stopping {
 			p.machine.ObserveWitness(snapshot, err, p.Now())
@@ -270,7 +280,7 @@ func (p *Pair) sealVolumes(t *task.Task) error {
 // applyPolicy tells the volumes what they may do.
 func (p *Pair) applyPolicy(now time.Duration) {
 	policy := replication.Policy{Permission: p.machine.GetPermission(), Paused: p.isPaused, RequiresPeer: p.options.RequiresPeer}
-	if policy.Serve && (!policy.RequiresPeer || p.machine.HasSession() && p.session.isReady) {
+	if policy.Serve && (!policy.RequiresPeer || p.machine.HasSession() && p.session.IsReady()) {
 		p.unwritableSince = 0
 	} else if p.unwritableSince == 0 || !p.machine.IsPrimary() {
 		p.unwritableSince = now
@@ -293,11 +303,13 @@ func (p *Pair) applyPolicy(now time.Duration) {
 func (p *Pair) failDisk(err error) {
 	p.logger.Error("the disk failed, so this node must resync from its peer", "error", err)
 	isFull := errors.Is(err, replication.ErrDiskFull)
-	if s := p.session; s != nil {
-		p.leaveSession(s, &wire.Message{Goodbye: wire.DiskFailed, IsDiskFull: isFull})
+	if s := p.session; s != nil && isFull {
+		s.Disconnect(peer.DiskFull)
+	} else if s != nil {
+		s.Disconnect(peer.DiskFailed)
 	}
 	p.diskErr = err
-	p.delayReconnect()
+	p.connector.DelayReconnect()
 	if isFull {
 		p.machine.FailWrite()
 	} else {

@@ -148,11 +148,13 @@ func TestTombstoneIsClearedBeforeItsVolumeReturns(t *testing.T) {
 	require.Empty(t, f.pair.stored.Tombstones, "a crash now would delete the volume")
 }
 
-func TestOnlySettingsThatBothNodesHaveAreCompared(t *testing.T) {
+func TestEachDifferingSettingIsAWarning(t *testing.T) {
 	p := startFixture(t).pair
-	p.compareSettings(map[string]string{"peer_timeout": "1s", "takeover_timeout": "3s", "later_key": "1"})
+	peerSettings := p.listSharedSettings()
+	peerSettings["peer_timeout"] = "1s"
+	p.compareSettings(peerSettings)
 	require.Len(t, p.settingWarnings, 1)
 	require.Contains(t, p.settingWarnings[0], `peer_timeout is "500ms" on this node and "1s" on node b`)
-	p.compareSettings(nil) // A peer of release 0.2.0.
+	p.compareSettings(p.listSharedSettings())
 	require.Empty(t, p.settingWarnings)
 }

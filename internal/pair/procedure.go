@@ -4,94 +4,148 @@ import (
 	"errors"
 	"fmt"
 
+	"twindisk/internal/admin"
+	"twindisk/internal/divergence"
+	"twindisk/internal/metadata"
+	"twindisk/internal/peer"
 	"twindisk/internal/replication"
 	"twindisk/internal/task"
 	"twindisk/internal/wire"
 )
 
-// This file implements the remote procedure calls of a session.
+// The primary calls these procedures.
+var (
+	// prepareProcedure makes the secondary ready for the volumes' links, according to the session's plan.
+	prepareProcedure         = peer.Procedure[prepareRequest, prepareReply]{Name: "pair.prepare"}
+	getDifferencesProcedure  = peer.Procedure[uint64, differencesReply]{Name: "pair.get-differences"}
+	clearResyncSetsProcedure = peer.Procedure[peer.Empty, peer.Empty]{Name: "pair.clear-resync-sets"}
+	finishResyncProcedure    = peer.Procedure[peer.Empty, peer.Empty]{Name: "pair.finish-resync"}
+	storeCheckpointProcedure = peer.Procedure[checkpointRequest, peer.Empty]{Name: "pair.store-checkpoint"}
 
-// callPeer runs a procedure on the peer.
-func (p *Pair) callPeer(t *task.Task, s *session, request wire.Request) (*wire.Reply, error) {
-	s.lastRequestID++
-	request.ID = s.lastRequestID
-	p.send(s, &wire.Message{Request: &request})
-	t.WaitUntil(&p.changed, func() bool { return s.err != nil || s.replies[request.ID] != nil })
-	if s.err != nil {
-		return nil, s.err
-	}
-	reply := s.replies[request.ID]
-	delete(s.replies, request.ID)
-	if reply.Error != "" {
-		return nil, fmt.Errorf("node %s: %s", p.options.Self.Peer(), reply.Error)
-	}
-	return reply, nil
+	applyCatalogProcedure = peer.Procedure[metadata.Catalog, peer.Empty]{Name: "pair.apply-catalog"}
+	checkSpaceProcedure   = peer.Procedure[metadata.CatalogEntry, peer.Empty]{Name: "pair.check-space"}
+)
+
+// These procedures forward an operator's command to the primary.
+var (
+	switchoverProcedure = peer.Procedure[peer.Empty, peer.Empty]{Name: "pair.switchover"}
+
+	runVerifyProcedure = peer.Procedure[admin.Scope, admin.ScanResult]{Name: "pair.run-verify"}
+)
+
+var (
+	reportsNotification    = peer.Notification[[]divergence.Report]{Name: "pair.reports"}
+	resolutionNotification = peer.Notification[wire.Resolution]{Name: "pair.resolution"}
+)
+
+type prepareRequest struct {
+	Catalog    metadata.Catalog `json:"catalog"`
+	ImageCheck wire.ImageCheck  `json:"image_check"`
 }
 
-// handleCall executes the peer's call.
-func (p *Pair) handleCall(t *task.Task, s *session, request *wire.Request) {
-	reply := &wire.Reply{ID: request.ID}
-	var err error
-	switch {
-	case request.Procedure == wire.Switchover:
-		err = p.Switchover(t)
-	case request.Procedure == wire.RunVerify:
-		reply.Scan, err = p.RunVerify(t, request.Scope, Operation{IsCancelled: func() bool { return s.err != nil }})
-	case p.machine.IsPrimary():
-		err = fmt.Errorf("the primary does not execute %q", request.Procedure)
-	case request.Procedure == wire.StoreCheckpoint:
-		err = p.storeCheckpoint(t, s, request.Checkpoint, request.Cursor)
-	default:
-		p.catalogLock.Lock(t)
-		if err = s.err; err == nil {
-			err = p.handleCallLocked(t, s, request, reply)
-		}
-		p.catalogLock.Unlock()
-	}
-	if err != nil {
-		reply.Error = err.Error()
-	}
-	p.send(s, &wire.Message{Reply: reply})
-	p.step()
+type prepareReply struct {
+	Catalog    metadata.Catalog `json:"catalog"`
+	ImageCheck wire.ImageCheck  `json:"image_check"`
+	// KnowsDifferences means that the sender's dirty sets are exact, so the receiver's suspect sets are not needed.
+	KnowsDifferences bool `json:"knows_differences"`
 }
 
-func (p *Pair) handleCallLocked(t *task.Task, s *session, request *wire.Request, reply *wire.Reply) error {
-	switch request.Procedure {
-	case wire.Prepare:
-		reply.Catalog, reply.KnowsDifferences = p.catalog, p.knowsDifferences
-		err := p.prepareSession(t, s, request.Catalog, request.ImageCheck)
-		if err == nil {
-			reply.ImageCheck = p.prepareImageCheck(t, s)
+type differencesReply struct {
+	Dirty   []byte `json:"dirty"`
+	Suspect []byte `json:"suspect"`
+}
+
+type checkpointRequest struct {
+	Number uint64                `json:"number"`
+	Cursor metadata.VerifyCursor `json:"cursor"`
+}
+
+func (p *Pair) registerHandlers() {
+	handleWithCatalogLock(p, prepareProcedure, p.handlePrepare)
+	handleWithCatalogLock(p, getDifferencesProcedure, p.handleGetDifferences)
+	handleWithCatalogLock(p, clearResyncSetsProcedure, p.handleClearResyncSets)
+	handleWithCatalogLock(p, finishResyncProcedure, p.handleFinishResync)
+	handleOnSecondary(p, storeCheckpointProcedure, func(t *task.Task, _ *session, request checkpointRequest) (peer.Empty, error) {
+		return peer.Empty{}, p.storeCheckpoint(t, request.Number, request.Cursor)
+	})
+
+	handleWithCatalogLock(p, applyCatalogProcedure, func(t *task.Task, _ *session, catalog metadata.Catalog) (peer.Empty, error) {
+		return peer.Empty{}, p.applyCatalog(t, catalog, replication.Erased, false)
+	})
+	handleWithCatalogLock(p, checkSpaceProcedure, func(t *task.Task, _ *session, entry metadata.CatalogEntry) (peer.Empty, error) {
+		return peer.Empty{}, p.checkSpace(t, entry)
+	})
+
+	switchoverProcedure.Handle(&p.registry, func(t *task.Task, _ *peer.Connection, _ peer.Empty) (peer.Empty, error) {
+		return peer.Empty{}, p.Switchover(t)
+	})
+
+	runVerifyProcedure.Handle(&p.registry, func(t *task.Task, c *peer.Connection, scope admin.Scope) (admin.ScanResult, error) {
+		return p.RunVerify(t, scope, Operation{IsCancelled: func() bool { return c.Err() != nil }})
+	})
+	reportsNotification.Handle(&p.registry, func(_ *peer.Connection, reports []divergence.Report) { p.queueReports(reports, false) })
+	resolutionNotification.Handle(&p.registry, func(_ *peer.Connection, resolution wire.Resolution) { p.queueResolution(resolution) })
+}
+
+// handleOnSecondary registers a handler that the primary refuses to run.
+func handleOnSecondary[Request, Reply any](p *Pair, procedure peer.Procedure[Request, Reply], handler func(*task.Task, *session, Request) (Reply, error)) {
+	procedure.Handle(&p.registry, func(t *task.Task, _ *peer.Connection, request Request) (reply Reply, err error) {
+		if p.machine.IsPrimary() {
+			return reply, errors.New("the primary does not execute " + procedure.Name)
 		}
-		return err
-	case wire.ApplyCatalog:
-		return p.applyCatalog(t, request.Catalog, replication.Erased, false)
-	case wire.CheckSpace:
-		if err := p.checkSpace(t, request.Entry); err != nil {
-			reply.Refusal = err.Error()
+		return handler(t, p.session, request)
+	})
+}
+
+// handleWithCatalogLock is handleOnSecondary for a handler that depends on the list of volumes.
+func handleWithCatalogLock[Request, Reply any](p *Pair, procedure peer.Procedure[Request, Reply], handler func(*task.Task, *session, Request) (Reply, error)) {
+	handleOnSecondary(p, procedure, func(t *task.Task, s *session, request Request) (reply Reply, err error) {
+		if err := s.Lock(t, &p.catalogLock); err != nil {
+			return reply, err
 		}
+		defer p.catalogLock.Unlock()
+		return handler(t, s, request)
+	})
+}
+
+func (p *Pair) handlePrepare(t *task.Task, s *session, request prepareRequest) (prepareReply, error) {
+	reply := prepareReply{Catalog: p.catalog, KnowsDifferences: p.knowsDifferences}
+	err := p.prepareSession(t, s, request.Catalog, request.ImageCheck)
+	if err == nil {
+		reply.ImageCheck = p.prepareImageCheck(t, s)
+	}
+	return reply, err
+}
+
+func (p *Pair) handleGetDifferences(t *task.Task, _ *session, volumeID uint64) (reply differencesReply, err error) {
+	v := p.findVolume(volumeID)
+	if v == nil {
+		return reply, fmt.Errorf("volume %x does not exist", volumeID)
+	}
+	err = p.runOnVolume(t, v, func(*task.Task) error {
+		reply.Dirty, reply.Suspect = v.ExportDifferences()
 		return nil
-	case wire.GetDifferences:
-		v := p.findVolume(request.VolumeID)
-		if v == nil {
-			return fmt.Errorf("volume %x does not exist", request.VolumeID)
-		}
-		return p.runOnVolume(t, v, func(*task.Task) error {
-			reply.Dirty, reply.Suspect = v.ExportDifferences()
-			return nil
-		})
-	case wire.ForgetDifferences, wire.FinishResync:
-		err := p.runOnVolumes(t, func(t *task.Task, v *volume) error { return v.ForgetDifferences(t) })
-		if err != nil || s.err != nil {
-			return errors.Join(err, s.err)
-		}
-		if request.Procedure == wire.ForgetDifferences {
-			p.machine.HandOverDifferences()
-		} else {
-			p.finishResync()
-			p.machine.StartMirroring(p.Now())
-		}
-		return p.awaitStored(t)
+	})
+	return reply, err
+}
+
+func (p *Pair) clearResyncSets(t *task.Task) error {
+	return p.runOnVolumes(t, func(t *task.Task, v *volume) error { return v.ForgetDifferences(t) })
+}
+
+func (p *Pair) handleClearResyncSets(t *task.Task, s *session, _ peer.Empty) (peer.Empty, error) {
+	if err := s.Run(t, p.clearResyncSets); err != nil {
+		return peer.Empty{}, err
 	}
-	return fmt.Errorf("unknown procedure %q", request.Procedure)
+	p.machine.HandOverDifferences()
+	return peer.Empty{}, p.awaitStored(t)
+}
+
+func (p *Pair) handleFinishResync(t *task.Task, s *session, _ peer.Empty) (peer.Empty, error) {
+	if err := s.Run(t, p.clearResyncSets); err != nil {
+		return peer.Empty{}, err
+	}
+	p.finishResync()
+	p.machine.StartMirroring(p.Now())
+	return peer.Empty{}, p.awaitStored(t)
 }

@@ -12,7 +12,6 @@ import (
 	"twindisk/internal/replication"
 	"twindisk/internal/scan"
 	"twindisk/internal/task"
-	"twindisk/internal/wire"
 )
 
 // initializeStep is the size of one zeroing of a thick volume. It is small enough
@@ -150,7 +149,7 @@ func (p *Pair) commitCatalog(t *task.Task, change func() (metadata.Catalog, erro
 		err = errors.Join(err, p.applyEverywhere(t, previous))
 	}
 	if s := p.session; err != nil && s != nil && !p.catalog.Equal(previous) {
-		p.closeSession(s, err) // The change cannot be undone, and the next session gives it to the peer.
+		s.Close(err) // The change cannot be undone, and the next session gives it to the peer.
 	}
 	return err
 }
@@ -160,16 +159,16 @@ func (p *Pair) applyEverywhere(t *task.Task, catalog metadata.Catalog) error {
 		return err
 	}
 	s := p.session
-	if s == nil || !s.isReady {
+	if s == nil || !s.IsReady() {
 		_, err := p.advanceCheckpoint(t)
 		return err
 	}
-	if _, err := p.callPeer(t, s, wire.Request{Procedure: wire.ApplyCatalog, Catalog: catalog}); err != nil && s.err == nil {
+	if _, err := applyCatalogProcedure.Call(t, s.Connection, catalog); err != nil && s.Err() == nil {
 		return err
 	}
 	// The checkpoint makes a disk with an earlier catalog recognizable as old.
 	if err := errors.Join(p.linkVolumes(t, s), p.checkpoint(t, s, writtenVolumes)); err != nil {
-		p.closeSession(s, err)
+		s.Close(err)
 	}
 	return nil
 }
@@ -253,7 +252,7 @@ func (p *Pair) mirrorAdopted(t *task.Task, v *volume, isCancelled func() bool, s
 	if err != nil || isAlone {
 		return err
 	}
-	if s == nil || !s.isReady {
+	if s == nil || !s.IsReady() {
 		return errNotServing
 	}
 	spec := scan.Spec{Selection: scan.UnsyncedBlocks, Job: replication.Job{Seed: p.options.Random.Uint64()}, IsCancelled: isCancelled}

@@ -62,7 +62,7 @@ func (p *Pair) queueResolution(resolution wire.Resolution) {
 
 func (p *Pair) sendReports(s *session, reports []divergence.Report) {
 	for batch := range slices.Chunk(reports, reportsPerMessage) {
-		p.send(s, &wire.Message{Reports: batch})
+		reportsNotification.Send(s.Connection, batch)
 	}
 }
 

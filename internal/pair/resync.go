@@ -7,10 +7,10 @@ import (
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
 	"twindisk/internal/divergence"
+	"twindisk/internal/peer"
 	"twindisk/internal/replication"
 	"twindisk/internal/scan"
 	"twindisk/internal/task"
-	"twindisk/internal/wire"
 )
 
 // relearnRate, in bytes per second, paces the scan that follows an unclean restart.
@@ -55,18 +55,17 @@ func (p *Pair) scanUnsynced(t *task.Task, s *session, volumes []*volume, statist
 
 // tryFinishResync syncs both nodes and declares the target complete, unless blocks have become dirty again.
 func (p *Pair) tryFinishResync(t *task.Task, s *session) (isFinished bool, err error) {
-	p.catalogLock.Lock(t)
-	defer p.catalogLock.Unlock()
-	if s.err != nil {
-		return false, s.err
+	if err := s.Lock(t, &p.catalogLock); err != nil {
+		return false, err
 	}
+	defer p.catalogLock.Unlock()
 	p.machine.BeginRejoin()
 	p.step()
 	// The checkpoint also proves that no volume has lost its link and written alone.
 	if err := p.checkpoint(t, s, allVolumes); err != nil || p.countUnsynced(t) > 0 {
 		return false, err
 	}
-	if _, err := p.callPeer(t, s, wire.Request{Procedure: wire.FinishResync}); err != nil {
+	if _, err := finishResyncProcedure.Call(t, s.Connection, peer.Empty{}); err != nil {
 		return false, err
 	}
 	p.finishResync()
@@ -126,8 +125,8 @@ func (p *Pair) relearnChecksums(t *task.Task, s *session) {
 // scanVolume runs spec on v until the session ends. Without a session it runs until
 // the node stops. A zero spec.Blocks stands for the whole volume.
 func (p *Pair) scanVolume(t *task.Task, s *session, v *volume, spec scan.Spec, statistics *scan.Statistics) error {
-	if s != nil && s.err != nil {
-		return s.err
+	if s != nil && s.Err() != nil {
+		return s.Err()
 	}
 	if s != nil && v.linkedIn != s {
 		return nil // The volume is being created, and holds nothing yet.
@@ -141,7 +140,7 @@ func (p *Pair) scanVolume(t *task.Task, s *session, v *volume, spec scan.Spec, s
 	spec.Throttle = &p.scanThrottle
 	err := p.runOnVolume(t, v, func(t *task.Task) error { return scan.Run(t, v.Volume, spec, statistics) })
 	if s != nil {
-		err = errors.Join(err, s.err)
+		err = errors.Join(err, s.Err())
 	}
 	return err
 }

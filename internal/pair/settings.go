@@ -19,13 +19,13 @@ func (p *Pair) listSharedSettings() map[string]string {
 	}
 }
 
-// compareSettings replaces the warnings about the peer's settings, and logs the new ones. It skips a key that either node lacks.
+// compareSettings replaces the warnings about the peer's settings, and logs the new ones.
 func (p *Pair) compareSettings(peerSettings map[string]string) {
 	var warnings []string
 	settings := p.listSharedSettings()
 	for _, key := range slices.Sorted(maps.Keys(settings)) {
-		peerValue, isKnown := peerSettings[key]
-		if !isKnown || peerValue == settings[key] {
+		peerValue := peerSettings[key]
+		if peerValue == settings[key] {
 			continue
 		}
 		warning := fmt.Sprintf("%s is %q on this node and %q on node %s, so a failover changes it: make node.toml equal on both",

@@ -9,8 +9,8 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/metadata"
+	"twindisk/internal/peer"
 	"twindisk/internal/task"
-	"twindisk/internal/wire"
 )
 
 // This file refuses a thick volume that would fill a data directory, where sparse volumes and
@@ -27,12 +27,13 @@ const (
 // checkSpaceEverywhere checks entry on this node and on a connected peer, before either changes a file.
 func (p *Pair) checkSpaceEverywhere(t *task.Task, entry metadata.CatalogEntry) error {
 	s := p.session
-	if err := p.checkSpace(t, entry); err != nil || s == nil || !s.isReady || !needsAllocation(entry) {
+	if err := p.checkSpace(t, entry); err != nil || s == nil || !s.IsReady() || !needsAllocation(entry) {
 		return err
 	}
-	// The call fails if the session ends, or if the peer is older than 0.2.1. Neither prevents the change.
-	if reply, err := p.callPeer(t, s, wire.Request{Procedure: wire.CheckSpace, Entry: entry}); err == nil && reply.Refusal != "" {
-		return errors.New(reply.Refusal)
+	// The end of the session does not prevent the change.
+	var refusal *peer.RemoteError
+	if _, err := checkSpaceProcedure.Call(t, s.Connection, entry); errors.As(err, &refusal) {
+		return errors.New(refusal.Message)
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ func (p *Pair) GetStatus() admin.Status {
 		Pair: p.options.PairName, Node: p.options.Self, Role: admin.Secondary, State: admin.NoQuorum, Term: record.Term,
 		Serving: p.policy.Serve && p.exporter.GetApplied().PromotionTerm == record.Tenure, PeerConnected: p.machine.HasSession(), WitnessReachable: p.machine.IsWitnessReachable(),
 		Problems: p.machine.ListProblems(), DirtyBytes: p.getUnsyncedBytes(), Resync: p.getResyncStatus(), Verify: p.getVerifyStatus(),
-		Counters: admin.Counters{DigestFailures: p.shared.DigestFailures.Load(), DiskErrors: p.shared.DiskErrors.Load(), Reconnects: p.reconnectCount},
+		Counters: admin.Counters{DigestFailures: p.shared.DigestFailures.Load(), DiskErrors: p.shared.DiskErrors.Load(), Reconnects: p.connector.GetReconnectCount()},
 	}
 	if p.machine.IsPrimary() {
 		status.Role = admin.Primary
@@ -24,18 +24,18 @@ func (p *Pair) GetStatus() admin.Status {
 	switch {
 	case p.machine.IsInSync() && (status.Serving || status.Role == admin.Secondary):
 		status.State = admin.InSync
-	case status.PeerConnected && (s.plan.Resync || s.isReady):
+	case status.PeerConnected && (s.plan.Resync || s.IsReady()):
 		status.State = admin.Resyncing
 	case status.Serving || record.Degraded && status.Role == admin.Secondary:
 		status.State = admin.Degraded
 	}
-	if !status.PeerConnected && p.connectProblem != "" {
-		status.Problems = append(status.Problems, "the latest attempt to connect ended with: "+p.connectProblem)
+	if !status.PeerConnected && p.connector.GetProblem() != "" {
+		status.Problems = append(status.Problems, "the latest attempt to connect ended with: "+p.connector.GetProblem())
 	}
 	if p.witnessErr != nil {
 		status.Problems = append(status.Problems, "the latest call to the witness ended with: "+strings.ReplaceAll(p.witnessErr.Error(), "\n", "; "))
 	}
-	if status.Role == admin.Primary && s != nil && s.peerLacksWitness {
+	if status.Role == admin.Primary && s != nil && s.GetPeerHealth().LacksWitness {
 		status.Problems = append(status.Problems, "the secondary cannot reach the witness, so it could not take over: see its status")
 	}
 	if p.diskErr != nil && !p.machine.IsInSync() {

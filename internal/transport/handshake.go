@@ -14,20 +14,20 @@ import (
 
 // ProtocolVersion identifies the format of everything that the two nodes exchange.
 // Nodes with different versions refuse to connect.
-const ProtocolVersion uint32 = 1
+const ProtocolVersion uint32 = 2
 
 // hello is the first message in each direction after the TLS handshake, in big-endian
 // byte order. Its layout is the same in every version, so a mismatch can be reported.
 type hello struct {
 	Version   uint32
 	Plaintext bool
-	// Greeting is zero in the accepting node's reply.
-	Greeting Greeting
+	// Header is zero in the accepting node's reply.
+	Header ConnectionHeader
 }
 
 func (local hello) checkPeer(peer hello) error {
 	if peer.Version != local.Version {
-		return fmt.Errorf("the peer has wire protocol version %d and this node has version %d", peer.Version, local.Version)
+		return fmt.Errorf("the peer has wire protocol version %d and this node has version %d: install the same release on both nodes, and restart the one that is older", peer.Version, local.Version)
 	}
 	if peer.Plaintext != local.Plaintext {
 		return fmt.Errorf("the peer has plaintext = %t and this node has plaintext = %t; the settings must be equal", peer.Plaintext, local.Plaintext)
@@ -40,7 +40,7 @@ type handshake struct {
 	carrier *recordCarrier
 	// session is nil once the connection has switched to plaintext.
 	session *tls.Conn
-	// streamID is 0 unless the connection can have lanes.
+	// streamID associates lanes with the connection.
 	streamID uint64
 	isLane   bool
 }
@@ -79,39 +79,44 @@ func (h *handshake) runClient(config *tls.Config, local hello) error {
 	if err := local.checkPeer(peer); err != nil {
 		return err
 	}
-	h.streamID = deriveStreamID(h.session.ConnectionState())
-	if !local.Plaintext || local.Greeting.Volume == 0 {
-		return nil
+	var err error
+	h.streamID, err = deriveStreamID(h.session.ConnectionState())
+	if err != nil || !local.Plaintext || local.Header.VolumeID == 0 {
+		return err
 	}
 	// crypto/tls reads ahead, so the server must send no plaintext until this byte
 	// tells it that the last record has been read.
 	h.session = nil
-	_, err := h.carrier.Write([]byte{0})
+	_, err = h.carrier.Write([]byte{0})
 	return err
 }
 
-func (h *handshake) runServer(config *tls.Config, local hello) (Greeting, error) {
+func (h *handshake) runServer(config *tls.Config, local hello) (ConnectionHeader, error) {
 	h.session = tls.Server(h.carrier, config)
 	var peer hello
 	if err := binary.Read(h.session, binary.BigEndian, &peer); err != nil {
-		return Greeting{}, err
+		return ConnectionHeader{}, err
 	}
 	state := h.session.ConnectionState()
-	h.streamID, h.isLane = deriveStreamID(state), state.NegotiatedProtocol == laneProtocol
+	streamID, err := deriveStreamID(state)
+	if err != nil {
+		return ConnectionHeader{}, err
+	}
+	h.streamID, h.isLane = streamID, state.NegotiatedProtocol == laneProtocol
 	if len(state.PeerCertificates) == 0 {
-		return Greeting{}, errors.New("the peer presented no certificate")
+		return ConnectionHeader{}, errors.New("the peer presented no certificate")
 	}
 	// The reply precedes the check, so that both nodes report a mismatch.
 	if err := binary.Write(h.session, binary.BigEndian, local); err != nil {
-		return Greeting{}, err
+		return ConnectionHeader{}, err
 	}
 	if err := local.checkPeer(peer); err != nil {
-		return Greeting{}, err
+		return ConnectionHeader{}, err
 	}
-	if !local.Plaintext || peer.Greeting.Volume == 0 {
-		return peer.Greeting, nil
+	if !local.Plaintext || peer.Header.VolumeID == 0 {
+		return peer.Header, nil
 	}
 	h.session = nil
-	_, err := io.ReadFull(h.carrier, make([]byte, 1))
-	return peer.Greeting, err
+	_, err = io.ReadFull(h.carrier, make([]byte, 1))
+	return peer.Header, err
 }

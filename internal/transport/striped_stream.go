@@ -10,21 +10,21 @@ import (
 	"twindisk/internal/eventloop"
 )
 
-// The ALPN protocols. A node of release 0.1.0 negotiates neither, and so gets no lanes.
+// The ALPN protocols.
 const (
-	// streamProtocol marks a connection whose two ends accept lanes.
+	// streamProtocol marks the main connection of a stream.
 	streamProtocol = "twindisk-stream"
-	// laneProtocol marks a lane. Its Greeting holds the stream's ID as Session, and the lane's number as Volume.
+	// laneProtocol marks a lane. Its ConnectionHeader holds the stream's ID as ControlID, and the lane's number as VolumeID.
 	laneProtocol = "twindisk-lane"
 )
 
-// deriveStreamID returns a number that both ends of a connection share, or 0 if it cannot have lanes.
-func deriveStreamID(state tls.ConnectionState) uint64 {
+// deriveStreamID returns a number that both ends of a connection share.
+func deriveStreamID(state tls.ConnectionState) (uint64, error) {
 	id, err := state.ExportKeyingMaterial("EXPERIMENTAL twindisk stream ID", nil, 8)
-	if err != nil || state.NegotiatedProtocol != streamProtocol {
-		return 0
+	if err != nil {
+		return 0, fmt.Errorf("derive the stream ID: %w", err)
 	}
-	return binary.BigEndian.Uint64(id)
+	return binary.BigEndian.Uint64(id), nil
 }
 
 // stripedStream is the Stream of a TCPNetwork. The node that sends on a lane dials it,
@@ -34,7 +34,7 @@ type stripedStream struct {
 	network *TCPNetwork
 	id      uint64
 
-	// outgoing and incoming each hold LaneCount lanes, or none if the stream cannot have any.
+	// outgoing and incoming each hold LaneCount lanes. Without DialsLanes, outgoing is empty.
 	outgoing, incoming []*lane
 	selectionCount     int
 	// hasInput proves that the peer has opened its end, and so accepts lanes.
@@ -51,9 +51,6 @@ func (c *tcpConnection) Open(executor eventloop.Executor, onReady func()) Stream
 		panic(fmt.Sprintf("transport: executor has type %T, expected *eventloop.Loop", executor))
 	}
 	s := &stripedStream{byteStream: c.openByteStream(loop, onReady), network: c.network, id: c.streamID}
-	if s.id == 0 {
-		return s
-	}
 	handleNotification := func() {
 		s.isNotified.Store(false)
 		if !s.isClosed {
@@ -136,7 +133,7 @@ func (s *stripedStream) Close() {
 
 // dialLane makes one attempt. After a failure, the stream's main connection carries the lane's share.
 func (n *TCPNetwork) dialLane(streamID uint64, number int, l *lane) {
-	connection, err := n.dial(Greeting{Session: streamID, Volume: uint64(number)}, laneProtocol)
+	connection, err := n.dial(ConnectionHeader{ControlID: streamID, VolumeID: uint64(number)}, laneProtocol)
 	if err == nil {
 		l.attach(connection)
 	} else if n.lifetime.Err() == nil {
@@ -144,10 +141,10 @@ func (n *TCPNetwork) dialLane(streamID uint64, number int, l *lane) {
 	}
 }
 
-func (n *TCPNetwork) acceptLane(greeting Greeting, connection *tcpConnection) {
-	value, _ := n.streams.Load(greeting.Session)
-	if s, isOpen := value.(*stripedStream); isOpen && greeting.Volume >= 1 && greeting.Volume <= LaneCount {
-		s.incoming[greeting.Volume-1].attach(connection)
+func (n *TCPNetwork) acceptLane(header ConnectionHeader, connection *tcpConnection) {
+	value, _ := n.streams.Load(header.ControlID)
+	if s, isOpen := value.(*stripedStream); isOpen && header.VolumeID >= 1 && header.VolumeID <= LaneCount {
+		s.incoming[header.VolumeID-1].attach(connection)
 	} else {
 		connection.Close()
 	}

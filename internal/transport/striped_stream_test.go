@@ -76,17 +76,16 @@ func (e *streamEnd) waitForLanes() {
 }
 
 // openStreamPair returns two ends that have each received a byte. configure runs before the first dial.
-func openStreamPair(t *testing.T, plaintext bool, configure func(client, server *TCPNetwork)) (dialed, accepted *streamEnd) {
+func openStreamPair(t *testing.T, plaintext bool) (dialed, accepted *streamEnd) {
 	config := newTLSConfig(t)
 	server := newNetwork(t, config, "", plaintext)
 	client := newNetwork(t, config, server.Addr().String(), plaintext)
 	server.options.PeerAddress = client.Addr().String()
 	client.options.DialsLanes, server.options.DialsLanes = true, true
-	configure(client, server)
 	connections := make(chan Connection, 1)
-	server.Accept(func(_ Greeting, connection Connection) { connections <- connection })
-	client.Accept(func(Greeting, Connection) { t.Error("a lane reached the receiver of connections") })
-	connection, err := dialOnce(client, Greeting{Session: 5, Volume: 9})
+	server.Accept(func(_ ConnectionHeader, connection Connection) { connections <- connection })
+	client.Accept(func(ConnectionHeader, Connection) { t.Error("a lane reached the receiver of connections") })
+	connection, err := dialOnce(client, ConnectionHeader{ControlID: 5, VolumeID: 9})
 	require.NoError(t, err)
 	dialed, accepted = openStreamEnd(t, connection), openStreamEnd(t, <-connections)
 	for _, ends := range [][2]*streamEnd{{dialed, accepted}, {accepted, dialed}} {
@@ -97,14 +96,12 @@ func openStreamPair(t *testing.T, plaintext bool, configure func(client, server 
 	return dialed, accepted
 }
 
-func keepDefaults(_, _ *TCPNetwork) {}
-
 func TestLanesDeliverPayloadsInBothDirections(t *testing.T) {
 	// The data exceeds the kernel's buffers, so the lanes become congested before the first read.
 	data := make([]byte, 24<<20)
 	_, _ = rand.Read(data)
 	for _, plaintext := range []bool{false, true} {
-		dialed, accepted := openStreamPair(t, plaintext, keepDefaults)
+		dialed, accepted := openStreamPair(t, plaintext)
 		for _, ends := range [][2]*streamEnd{{dialed, accepted}, {accepted, dialed}} {
 			sender, receiver := ends[0], ends[1]
 			sender.waitForLanes()
@@ -128,7 +125,7 @@ func TestLanesDeliverPayloadsInBothDirections(t *testing.T) {
 }
 
 func TestCloseReleasesQueuedPayloads(t *testing.T) {
-	sender, receiver := openStreamPair(t, false, keepDefaults)
+	sender, receiver := openStreamPair(t, false)
 	sender.waitForLanes()
 	const payloadCount = 1000
 	payload, err := unix.Mmap(-1, 0, 1<<20, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
@@ -150,7 +147,7 @@ func TestCloseReleasesQueuedPayloads(t *testing.T) {
 }
 
 func TestLaneFailureFailsTheStream(t *testing.T) {
-	sender, receiver := openStreamPair(t, false, keepDefaults)
+	sender, receiver := openStreamPair(t, false)
 	sender.waitForLanes()
 	receiver.loop.Call(receiver.stream.incoming[1].close)
 	_, err := sender.readFull(0, 1)
@@ -159,16 +156,8 @@ func TestLaneFailureFailsTheStream(t *testing.T) {
 	require.EqualError(t, err, "lane 3 is outside 1 to 2")
 }
 
-func TestNoLaneIsDialedToAPeerWithoutALPN(t *testing.T) {
-	dialed, accepted := openStreamPair(t, false, func(_, server *TCPNetwork) { server.options.ServerTLS.NextProtos = nil })
-	for _, end := range []*streamEnd{dialed, accepted} {
-		require.Zero(t, end.selectLane())
-		require.False(t, end.stream.hasDialed)
-	}
-}
-
 func TestStreamSurvivesARefusedLane(t *testing.T) {
-	sender, receiver := openStreamPair(t, false, keepDefaults)
+	sender, receiver := openStreamPair(t, false)
 	receiver.stream.network.Close()
 	sender.stream.network.dialLane(sender.stream.id, 1, sender.stream.outgoing[0])
 	for range LaneCount {

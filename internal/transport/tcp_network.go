@@ -117,9 +117,9 @@ func (n *TCPNetwork) Close() {
 }
 
 // Dial implements Network.
-func (n *TCPNetwork) Dial(greeting Greeting, done func(Connection, error)) {
+func (n *TCPNetwork) Dial(header ConnectionHeader, done func(Connection, error)) {
 	go func() {
-		connection, err := n.dial(greeting, streamProtocol)
+		connection, err := n.dial(header, streamProtocol)
 		if err != nil {
 			done(nil, fmt.Errorf("connect to peer %s: %w", n.options.PeerAddress, err))
 			return
@@ -128,10 +128,10 @@ func (n *TCPNetwork) Dial(greeting Greeting, done func(Connection, error)) {
 	}()
 }
 
-func (n *TCPNetwork) dial(greeting Greeting, protocol string) (*tcpConnection, error) {
+func (n *TCPNetwork) dial(header ConnectionHeader, protocol string) (*tcpConnection, error) {
 	ctx, cancel := context.WithTimeout(n.lifetime, dialTimeout)
 	defer cancel()
-	if greeting.Volume != 0 {
+	if header.VolumeID != 0 {
 		select {
 		case n.dialSlots <- struct{}{}:
 			defer func() { <-n.dialSlots }()
@@ -151,12 +151,12 @@ func (n *TCPNetwork) dial(greeting Greeting, protocol string) (*tcpConnection, e
 	config := n.options.ClientTLS.Clone()
 	config.NextProtos = []string{protocol}
 	return n.establish(ctx, tcp, func(h *handshake) error {
-		return h.runClient(config, hello{ProtocolVersion, n.options.Plaintext, greeting})
+		return h.runClient(config, hello{ProtocolVersion, n.options.Plaintext, header})
 	})
 }
 
 // Accept implements Network.
-func (n *TCPNetwork) Accept(receive func(Greeting, Connection)) {
+func (n *TCPNetwork) Accept(receive func(ConnectionHeader, Connection)) {
 	n.goroutines.Go(func() {
 		socket.Serve(n.listener.AcceptTCP, n.options.Logger, func(tcp *net.TCPConn) {
 			n.pending.Add(tcp)
@@ -165,18 +165,18 @@ func (n *TCPNetwork) Accept(receive func(Greeting, Connection)) {
 	})
 }
 
-func (n *TCPNetwork) authenticate(tcp *net.TCPConn, receive func(Greeting, Connection)) {
-	var greeting Greeting
+func (n *TCPNetwork) authenticate(tcp *net.TCPConn, receive func(ConnectionHeader, Connection)) {
+	var header ConnectionHeader
 	connection, err := n.establish(n.lifetime, tcp, func(h *handshake) (err error) {
 		defer n.pending.Remove(tcp)
-		greeting, err = h.runServer(n.options.ServerTLS, hello{Version: ProtocolVersion, Plaintext: n.options.Plaintext})
+		header, err = h.runServer(n.options.ServerTLS, hello{Version: ProtocolVersion, Plaintext: n.options.Plaintext})
 		return err
 	})
 	switch {
 	case err == nil && connection.isLane:
-		n.acceptLane(greeting, connection)
+		n.acceptLane(header, connection)
 	case err == nil:
-		receive(greeting, connection)
+		receive(header, connection)
 	case n.lifetime.Err() == nil:
 		n.rejectionLog.Do(func() {
 			n.options.Logger.Warn("rejected a replication connection", "remote", tcp.RemoteAddr(), "error", err)

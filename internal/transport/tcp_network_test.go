@@ -45,21 +45,21 @@ func newNetwork(t testing.TB, config *tls.Config, peer string, plaintext bool) *
 	return network
 }
 
-func dialOnce(network Network, greeting Greeting) (connection Connection, err error) {
+func dialOnce(network Network, header ConnectionHeader) (connection Connection, err error) {
 	done := make(chan struct{})
-	network.Dial(greeting, func(result Connection, failure error) { connection, err = result, failure; close(done) })
+	network.Dial(header, func(result Connection, failure error) { connection, err = result, failure; close(done) })
 	<-done
 	return connection, err
 }
 
 func connectPair(t testing.TB, plaintext bool) (dialed, accepted Connection) {
-	config, expected := newTLSConfig(t), Greeting{Session: 5, Volume: 9}
+	config, expected := newTLSConfig(t), ConnectionHeader{ControlID: 5, VolumeID: 9}
 	server := newNetwork(t, config, "", plaintext)
-	greetings := make(chan Greeting, 1)
-	server.Accept(func(greeting Greeting, connection Connection) { accepted = connection; greetings <- greeting })
+	headers := make(chan ConnectionHeader, 1)
+	server.Accept(func(header ConnectionHeader, connection Connection) { accepted = connection; headers <- header })
 	dialed, err := dialOnce(newNetwork(t, config, server.Addr().String(), plaintext), expected)
 	require.NoError(t, err)
-	require.Equal(t, expected, <-greetings)
+	require.Equal(t, expected, <-headers)
 	return dialed, accepted
 }
 
@@ -113,28 +113,27 @@ func TestStreamDeliversDataThenEOF(t *testing.T) {
 func TestDialFailuresNameTheirCause(t *testing.T) {
 	config := newTLSConfig(t)
 	server := newNetwork(t, config, "", false)
-	server.Accept(func(Greeting, Connection) { t.Error("an invalid peer was accepted") })
+	server.Accept(func(ConnectionHeader, Connection) { t.Error("an invalid peer was accepted") })
 	address := server.Addr().String()
-	_, err := dialOnce(newNetwork(t, config, address, true), Greeting{})
+	_, err := dialOnce(newNetwork(t, config, address, true), ConnectionHeader{})
 	require.ErrorContains(t, err, "the peer has plaintext = false and this node has plaintext = true")
 	for _, certificates := range [][]tls.Certificate{nil, newTLSConfig(t).Certificates} {
 		foreign := config.Clone()
 		foreign.Certificates = certificates
-		_, err = dialOnce(newNetwork(t, foreign, address, false), Greeting{})
+		_, err = dialOnce(newNetwork(t, foreign, address, false), ConnectionHeader{})
 		require.ErrorContains(t, err, "handshake")
 		require.NotErrorIs(t, err, ErrRefused)
 	}
-	require.ErrorContains(t, hello{Version: 1}.checkPeer(hello{Version: 2}), "version 2 and this node has version 1")
 	client := newNetwork(t, config, address, false)
 	server.Close()
-	_, err = dialOnce(client, Greeting{})
+	_, err = dialOnce(client, ConnectionHeader{})
 	require.ErrorIs(t, err, ErrRefused)
 }
 
 func TestConcurrentDialsSucceedAfterFlood(t *testing.T) {
 	config := newTLSConfig(t)
 	server := newNetwork(t, config, "", false)
-	server.Accept(func(_ Greeting, connection Connection) { connection.Close() })
+	server.Accept(func(_ ConnectionHeader, connection Connection) { connection.Close() })
 	for range maxPendingHandshakes + 50 {
 		idle, err := net.Dial("tcp", server.Addr().String())
 		require.NoError(t, err)
@@ -142,7 +141,7 @@ func TestConcurrentDialsSucceedAfterFlood(t *testing.T) {
 	}
 	client, results, start := newNetwork(t, config, server.Addr().String(), false), make(chan error, 400), time.Now()
 	for volume := range uint64(cap(results)) {
-		client.Dial(Greeting{Volume: volume}, func(connection Connection, err error) {
+		client.Dial(ConnectionHeader{VolumeID: volume}, func(connection Connection, err error) {
 			if err == nil {
 				connection.Close()
 			}
@@ -191,4 +190,37 @@ func BenchmarkStream(b *testing.B) {
 			})
 		}
 	}
+}
+
+// ErrRefused would tell a node that its peer has stopped, but a peer with another version may be serving.
+func TestEarlierProtocolVersionIsRejectedInBothDirections(t *testing.T) {
+	const expected = "the peer has wire protocol version 1 and this node has version 2"
+	config := newTLSConfig(t)
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", config)
+	require.NoError(t, err)
+	defer listener.Close()
+	// The hello of version 1 has a version, a flag and two 64-bit IDs.
+	earlierHello := append([]byte{0, 0, 0, 1}, make([]byte, 17)...)
+	go func() {
+		if connection, err := listener.Accept(); err == nil {
+			defer connection.Close()
+			_, _ = io.ReadFull(connection, make([]byte, len(earlierHello)))
+			_, _ = connection.Write(earlierHello)
+		}
+	}()
+	network := newNetwork(t, config, listener.Addr().String(), false)
+	_, err = dialOnce(network, ConnectionHeader{})
+	require.ErrorContains(t, err, expected)
+	require.NotErrorIs(t, err, ErrRefused)
+
+	network.Accept(func(ConnectionHeader, Connection) { t.Error("a peer of version 1 was accepted") })
+	connection, err := tls.Dial("tcp", network.Addr().String(), config)
+	require.NoError(t, err)
+	defer connection.Close()
+	require.NoError(t, connection.SetDeadline(time.Now().Add(time.Minute)))
+	_, err = connection.Write(earlierHello)
+	require.NoError(t, err)
+	reply, err := io.ReadAll(connection)
+	require.NoError(t, err)
+	require.Equal(t, append([]byte{0, 0, 0, 2}, make([]byte, 17)...), reply, "the earlier node can name both versions")
 }

@@ -11,21 +11,21 @@ import (
 // ErrRefused reports that the peer's host is up and no node listens there.
 var ErrRefused = errors.New("connection refused")
 
-// Greeting is what the dialing node tells the accepting node about a connection.
-type Greeting struct {
-	// Session identifies the control connection that this connection belongs to.
-	Session uint64
-	// Volume is the ID of the volume that the connection replicates, or 0 for the
+// ConnectionHeader is what the dialing node tells the accepting node about a connection.
+type ConnectionHeader struct {
+	// ControlID identifies the control connection that this connection belongs to.
+	ControlID uint64
+	// VolumeID identifies the volume that the connection replicates. It is 0 for the
 	// control connection.
-	Volume uint64
+	VolumeID uint64
 }
 
 // Network connects a node to its peer. Its callbacks run on any goroutine.
 type Network interface {
 	// Dial connects to the peer without blocking, and calls done once, within a timeout.
-	Dial(greeting Greeting, done func(Connection, error))
+	Dial(header ConnectionHeader, done func(Connection, error))
 	// Accept sets the receiver of the peer's connections. It is called once.
-	Accept(receive func(Greeting, Connection))
+	Accept(receive func(ConnectionHeader, Connection))
 }
 
 // Connection is an established connection that no executor owns yet. Exactly one

@@ -1,5 +1,4 @@
-// Package wire defines what the two nodes send each other: binary frames on each
-// volume's connection, and JSON messages on the control connection.
+// Package wire defines the binary frames that the two nodes send on each volume's connection.
 package wire
 
 import (

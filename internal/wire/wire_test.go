@@ -10,9 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/block"
-	"twindisk/internal/membership"
 	"twindisk/internal/rangeset"
-	"twindisk/internal/transport"
 )
 
 const volumeID = 0x1234_5678_9abc_def1
@@ -85,61 +83,6 @@ func FuzzFrame(f *testing.F) {
 			decoded, err := DecodeDataMap(dataMap.Encode(), requested)
 			require.NoError(t, err)
 			require.Equal(t, dataMap, decoded)
-		}
-	})
-}
-
-// loopbackStream returns what was written to it, at most fragmentSize bytes at a time.
-type loopbackStream struct {
-	transport.Stream
-	pending      []byte
-	fragmentSize int
-}
-
-func (s *loopbackStream) Write(data []byte) { s.pending = append(s.pending, data...) }
-
-func (s *loopbackStream) Read(buffer []byte) (int, error) {
-	count := copy(buffer, s.pending[:min(len(s.pending), s.fragmentSize)])
-	s.pending = s.pending[count:]
-	return count, nil
-}
-
-var sampleMessages = []*Message{
-	{SentAt: 5}, {Hello: &membership.Hello{Node: membership.NodeB, Complete: true}},
-	{Request: &Request{ID: 1, Procedure: Prepare}}, {Reply: &Reply{ID: 1, Dirty: []byte{1, 2}}},
-}
-
-func TestChannelReassemblesFragments(t *testing.T) {
-	messages := append([]*Message{{Reply: &Reply{Dirty: make([]byte, 100_000)}}}, sampleMessages...)
-	for _, fragmentSize := range []int{1, 7, 1 << 20} {
-		channel := Channel{Stream: &loopbackStream{fragmentSize: fragmentSize}}
-		for _, message := range messages {
-			channel.Send(message)
-		}
-		for _, expected := range append(messages, nil) {
-			message, err := channel.Receive()
-			require.NoError(t, err)
-			require.Equal(t, expected, message)
-		}
-	}
-}
-
-func FuzzControl(f *testing.F) {
-	for _, message := range sampleMessages {
-		stream := &loopbackStream{}
-		(&Channel{Stream: stream}).Send(message)
-		f.Add(stream.pending, uint8(9))
-	}
-	f.Add([]byte{0xff, 0xff, 0xff, 0x7f, '{'}, uint8(0))
-	f.Fuzz(func(t *testing.T, input []byte, fragmentSize uint8) {
-		channel := Channel{Stream: &loopbackStream{pending: input, fragmentSize: 1 + int(fragmentSize)}}
-		for {
-			message, err := channel.Receive()
-			require.LessOrEqual(t, cap(channel.input), 3*len(input)+16<<10)
-			if message == nil || err != nil {
-				return
-			}
-			(&Channel{Stream: &loopbackStream{}}).Send(message) // A node forwards reports and records.
 		}
 	})
 }

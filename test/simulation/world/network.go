@@ -66,7 +66,7 @@ func (n *Network) ResetRandomConnection() bool {
 		return false
 	}
 	end := candidates[n.world.Random.IntN(len(candidates))]
-	n.world.Tracef("%s: connection %+v is reset", end.process.Host.Node, end.greeting)
+	n.world.Tracef("%s: connection %+v is reset", end.process.Host.Node, end.header)
 	end.input = nil
 	end.fail(unix.ECONNRESET)
 	end.abort()
@@ -83,20 +83,20 @@ func (n *Network) retransmit() {
 // networkClient implements transport.Network.
 type networkClient struct{ process *Process }
 
-func (c networkClient) Accept(receive func(transport.Greeting, transport.Connection)) {
+func (c networkClient) Accept(receive func(transport.ConnectionHeader, transport.Connection)) {
 	c.process.receive = receive
 }
 
 // Dial fails with transport.ErrRefused if the peer's host is reachable and has no
 // process that has called Accept. It times out if that process is paused, as a TLS
 // handshake does.
-func (c networkClient) Dial(greeting transport.Greeting, done func(transport.Connection, error)) {
+func (c networkClient) Dial(header transport.ConnectionHeader, done func(transport.Connection, error)) {
 	w, dialer := c.process.world, c.process
 	peerHost := dialer.Host.getPeer()
 	deadline := w.now + w.config.DialTimeout
 	finish := func(connection transport.Connection, err error) {
 		if w.IsTracing() {
-			w.Tracef("%s: dial %+v: error %v", dialer.Host.Node, greeting, err)
+			w.Tracef("%s: dial %+v: error %v", dialer.Host.Node, header, err)
 		}
 		w.schedule(w.DrawDelay(w.config.NetworkDelay), event{process: dialer, callback: func() { done(connection, err) }})
 	}
@@ -112,9 +112,9 @@ func (c networkClient) Dial(greeting transport.Greeting, done func(transport.Con
 		case listener == nil || listener.receive == nil:
 			finish(nil, transport.ErrRefused)
 		default:
-			local, remote := newEndpoint(dialer, greeting), newEndpoint(listener, greeting)
+			local, remote := newEndpoint(dialer, header), newEndpoint(listener, header)
 			local.peer, remote.peer = remote, local
-			w.schedule(w.DrawDelay(w.config.NetworkDelay), event{process: listener, callback: func() { listener.receive(greeting, remote) }})
+			w.schedule(w.DrawDelay(w.config.NetworkDelay), event{process: listener, callback: func() { listener.receive(header, remote) }})
 			finish(local, nil)
 		}
 	}

@@ -40,9 +40,9 @@ func (e *testEnd) write(t *testing.T, data string) { e.run(t, func() { e.stream.
 
 func connectNodes(t testing.TB, w *world.World, volume uint64) [2]*testEnd {
 	a, b := &testEnd{testNode: startNode(w, membership.NodeA)}, &testEnd{testNode: startNode(w, membership.NodeB)}
-	expected := transport.Greeting{Session: 5, Volume: volume}
-	b.process.Network().Accept(func(greeting transport.Greeting, connection transport.Connection) {
-		require.Equal(t, expected, greeting)
+	expected := transport.ConnectionHeader{ControlID: 5, VolumeID: volume}
+	b.process.Network().Accept(func(header transport.ConnectionHeader, connection transport.Connection) {
+		require.Equal(t, expected, header)
 		b.open(connection)
 	})
 	a.process.Network().Dial(expected, func(connection transport.Connection, err error) {
@@ -108,7 +108,7 @@ func TestResetFailsBothEnds(t *testing.T) {
 func TestDialErrors(t *testing.T) {
 	w, node := startWorld(1)
 	dial := func() (result error) {
-		node.process.Network().Dial(transport.Greeting{}, func(_ transport.Connection, err error) { result = err })
+		node.process.Network().Dial(transport.ConnectionHeader{}, func(_ transport.Connection, err error) { result = err })
 		w.RunFor(2 * time.Second)
 		return result
 	}

@@ -26,7 +26,7 @@ type Process struct {
 	isPaused   bool
 	heldEvents []event
 	endpoints  []*endpoint
-	receive    func(transport.Greeting, transport.Connection)
+	receive    func(transport.ConnectionHeader, transport.Connection)
 }
 
 // FileSystem returns the process's view of its host's disk.

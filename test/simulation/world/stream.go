@@ -16,7 +16,7 @@ type endpoint struct {
 	world    *World
 	process  *Process
 	peer     *endpoint
-	greeting transport.Greeting
+	header   transport.ConnectionHeader
 	executor *Executor
 	onReady  func()
 
@@ -55,8 +55,8 @@ func (q *byteQueue) drop(count int) {
 	}
 }
 
-func newEndpoint(process *Process, greeting transport.Greeting) *endpoint {
-	end := &endpoint{world: process.world, process: process, greeting: greeting, bootCount: process.Host.bootCount}
+func newEndpoint(process *Process, header transport.ConnectionHeader) *endpoint {
+	end := &endpoint{world: process.world, process: process, header: header, bootCount: process.Host.bootCount}
 	end.boundArrive, end.boundNotify = end.arrive, end.runOnReady
 	process.endpoints = append(slices.DeleteFunc(process.endpoints, func(old *endpoint) bool { return old.isShutDown }), end)
 	return end
@@ -162,7 +162,7 @@ func (e *endpoint) isLost() bool {
 func (e *endpoint) arrive() {
 	w, network, peer := e.world, e.world.Network, e.peer
 	sender := e.process.Host.Node
-	if network.isCut[sender] || network.isControlCut[sender] && e.greeting.Volume == 0 || !peer.process.Host.isOn {
+	if network.isCut[sender] || network.isControlCut[sender] && e.header.VolumeID == 0 || !peer.process.Host.isOn {
 		if e.isLost() {
 			e.output, e.finalError, e.isSending = nil, nil, false
 		} else {
@@ -185,8 +185,8 @@ func (e *endpoint) arrive() {
 		count = 1 + w.Random.IntN(count-1)
 	}
 	if count > 0 {
-		if e.greeting.Volume != 0 && w.DrawBool(network.BitFlipRate) {
-			w.Tracef("network: bit flip on connection %+v from %s", e.greeting, e.process.Host.Node)
+		if e.header.VolumeID != 0 && w.DrawBool(network.BitFlipRate) {
+			w.Tracef("network: bit flip on connection %+v from %s", e.header, e.process.Host.Node)
 			network.BitFlipCount++
 			w.flipBit(e.output[:count])
 		}
@@ -202,7 +202,7 @@ func (e *endpoint) arrive() {
 
 func (e *endpoint) receive(data []byte) {
 	if e.world.IsTracing() {
-		e.world.Tracef("%s: %d bytes arrive on connection %+v", e.process.Host.Node, len(data), e.greeting)
+		e.world.Tracef("%s: %d bytes arrive on connection %+v", e.process.Host.Node, len(data), e.header)
 	}
 	e.input = append(e.input, data...)
 	if e.isInputAwaited {

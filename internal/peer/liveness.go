@@ -1,0 +1,64 @@
+package peer
+
+import (
+	"fmt"
+	"time"
+
+	"twindisk/internal/faultpoint"
+)
+
+// liveness holds the times from which a connection's timeouts count.
+type liveness struct {
+	// receivedAt dates the latest input, and echoedAt the latest message known to have reached the peer.
+	receivedAt, echoedAt time.Duration
+	// frameAt is a lower bound on the time of the latest frame on a volume's link.
+	frameAt time.Duration
+}
+
+// LinkActivity summarizes the volumes' links at a tick.
+type LinkActivity struct {
+	// HasFrames means that a frame has arrived since the previous tick.
+	HasFrames bool
+	// Stall is the age of the oldest request that the peer has not answered.
+	Stall time.Duration
+}
+
+// DiscountPause postpones the timeouts by the delay for which this process did
+// not run, because the peer's messages may be waiting unread.
+func (c *Connection) DiscountPause(delay time.Duration) {
+	c.receivedAt, c.echoedAt, c.frameAt = c.receivedAt+delay, c.echoedAt+delay, c.frameAt+delay
+}
+
+// Tick sends the primary's heartbeat, and closes the connection if a timeout has expired.
+func (c *Connection) Tick(links LinkActivity) {
+	options, now, isPrimary := c.options, c.connector.now(), c.options.Owner.IsPrimary()
+	timeout := options.TakeoverTimeout
+	if isPrimary && c.isAccepted {
+		timeout = options.PeerTimeout
+		c.SendHeartbeat()
+	}
+	// A saturated link drops heartbeats, and TCP then delays them for seconds. Meanwhile the
+	// frames on the volumes' links show that the peer is alive, and postpone a takeover.
+	if c.isReady && links.HasFrames && !faultpoint.IsActive("link-frames-are-no-heartbeat") {
+		c.frameAt = now - options.TickInterval
+		if !isPrimary && c.receivedAt < c.frameAt {
+			options.Owner.HandleLinkActivity()
+		}
+	}
+	overdue := now - c.receivedAt - timeout
+	if isPrimary && c.isAccepted {
+		overdue = max(overdue, now-c.echoedAt-2*timeout)
+	}
+	localStall, peerStall := options.Owner.GetHealth().DiskStall, c.peerHealth.DiskStall
+	switch {
+	case overdue > 0 && now-c.frameAt > timeout:
+		c.Close(fmt.Errorf("the peer has not answered for %v", timeout))
+	case overdue > options.DiskTimeout:
+		c.Close(fmt.Errorf("the control connection has stalled for over %v", timeout+options.DiskTimeout))
+	// When both disks are slow, excluding one of them gains nothing.
+	case peerStall > options.DiskTimeout && localStall < options.DiskTimeout/5 && !faultpoint.IsActive("hung-disk-is-not-excluded"):
+		c.Close(fmt.Errorf("%w: an operation has been pending for over %v", ErrDiskStalled, options.DiskTimeout))
+	case c.isReady && links.Stall > 2*options.DiskTimeout && peerStall == 0 && localStall == 0:
+		c.Close(fmt.Errorf("a volume's link has stalled for over %v", 2*options.DiskTimeout))
+	}
+}

@@ -1,0 +1,103 @@
+// Package peer maintains the control connection between the two nodes of a pair: dialing,
+// heartbeats, timeouts and typed remote procedure calls. It decides nothing about roles or
+// data, and reports every event to an Owner.
+//
+// All of it runs on the control loop, and reaches the network and the clock only through Options.
+package peer
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"twindisk/internal/membership"
+	"twindisk/internal/task"
+	"twindisk/internal/transport"
+)
+
+// A Connection ends with an error that wraps one of these if the peer has reported the cause.
+var (
+	ErrStopping = errors.New("the peer is stopping")
+	// ErrDiskFailed means that the peer may have lost acknowledged writes, and ErrDiskFull that it has lost none.
+	ErrDiskFailed  = errors.New("the peer's disk has failed")
+	ErrDiskFull    = errors.New("the peer's disk is full")
+	ErrDiskStalled = errors.New("the peer's disk has stalled")
+)
+
+// DisconnectReason tells the peer why this node ends the connection.
+type DisconnectReason string
+
+// The values of DisconnectReason.
+const (
+	Stopping   DisconnectReason = "stopping"
+	DiskFailed DisconnectReason = "disk-failed"
+	DiskFull   DisconnectReason = "disk-full"
+)
+
+var disconnectErrors = map[DisconnectReason]error{Stopping: ErrStopping, DiskFailed: ErrDiskFailed, DiskFull: ErrDiskFull}
+
+// Hello is the first message in each direction.
+type Hello struct {
+	Membership membership.Hello `json:"membership"`
+	// Settings holds the configuration values that should be equal on both nodes.
+	Settings map[string]string `json:"settings,omitzero"`
+}
+
+// Health accompanies every message.
+type Health struct {
+	// DiskStall is the age of the sender's oldest unfinished disk operation.
+	DiskStall time.Duration `json:"disk_stall,omitzero"`
+	// LacksWitness means that the sender's latest call to the witness failed.
+	LacksWitness bool `json:"lacks_witness,omitzero"`
+}
+
+// Heartbeat is the part of a received message that concerns membership.
+type Heartbeat struct {
+	// Echo is the time at which this node sent the latest message that the peer has
+	// accepted, or 0. The secondary's echo grants a lease that starts at that time.
+	Echo time.Duration
+	// Record, unless it is nil, is a record that the peer has stored.
+	Record *membership.Record
+}
+
+// Owner is the node that uses a Connector.
+type Owner interface {
+	IsPrimary() bool
+	GetHealth() Health
+	// HandleOpen returns the Hello to send on a new connection.
+	HandleOpen(c *Connection) Hello
+	// HandleHello accepts the connection, or ends it by returning an error. After
+	// membership.ErrRetry the next dial follows without backoff.
+	HandleHello(c *Connection, sent, received Hello) error
+	// HandleAccept follows a successful HandleHello. From now on, c carries calls.
+	HandleAccept(c *Connection)
+	// HandleHeartbeat precedes the echo and the handler of each message. An error prevents both, and ends the connection.
+	HandleHeartbeat(c *Connection, heartbeat Heartbeat) error
+	// HandleLinkActivity tells a secondary that the primary is alive although its heartbeats are late.
+	HandleLinkActivity()
+	// HandleLink receives a volume's connection that the peer has dialed for the ready connection c.
+	HandleLink(c *Connection, volumeID uint64, link transport.Connection)
+	// HandleClose is called once per HandleOpen. c.Err() is the reason.
+	HandleClose(c *Connection)
+	// HandleRefusedDial reports that the peer's host is up and its daemon is not.
+	HandleRefusedDial()
+	// HandleBatchEnd follows each batch of the other calls, and each procedure's handler.
+	HandleBatchEnd()
+}
+
+// Options configures a Connector.
+type Options struct {
+	Self      membership.Node
+	Owner     Owner
+	Registry  *Registry
+	Scheduler *task.Scheduler
+	Network   transport.Network
+	Random    *rand.Rand
+	Logger    *slog.Logger
+
+	// TickInterval is the interval at which the owner calls Tick.
+	TickInterval time.Duration
+	// PeerTimeout bounds the secondary's silence, and TakeoverTimeout the primary's.
+	PeerTimeout, TakeoverTimeout, DiskTimeout time.Duration
+}
