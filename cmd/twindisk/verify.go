@@ -21,7 +21,7 @@ func newVerifyRunCommand() *cobra.Command {
 	cmd := bindLocalNode(&cobra.Command{
 		Use:   "run [VOLUME]",
 		Short: "Compare the copies at full speed, and wait",
-		Long:  "Compare the copies at full speed, and wait. Exits with 0 if they matched,\n1 if they differed (even if that was repaired), and 2 on an error.",
+		Long:  "Compare the copies at full speed, and wait. Exits with 0 if they matched,\n1 if they differed (even if that was repaired), and 2 on an error,\nwhich includes a range that cannot be compared.",
 	}, func(cmd *cobra.Command, node localNode, _ []string) error {
 		bar := newProgressBar(cmd, "verifying")
 		result, err := node.RunVerify(cmd.Context(), scope, bar.update)
@@ -29,10 +29,13 @@ func newVerifyRunCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err = printScanResult(cmd, result, "the copies match"); err == nil && len(result.Divergences) > 0 {
+		if err = printScanResult(cmd, result, "the copies match"); err != nil || len(result.Divergences) == 0 {
+			return err
+		}
+		if countUnverifiable(result.Divergences) < len(result.Divergences) {
 			return exitCodeError(exitFinding)
 		}
-		return err
+		return errors.New("some ranges cannot be compared: see the node's log, and check both nodes' disks")
 	})
 	bindScope(cmd, &scope)
 	return cmd
@@ -150,6 +153,12 @@ func writeVerifyRows(table io.Writer, status admin.Status) {
 		fmt.Fprintf(table, "Oldest uncompared:\t%s ago\n", formatSeconds(time.Since(verify.OldestUncompared).Seconds()))
 	}
 	fmt.Fprintf(table, "Divergences:\t%d reported, %d not repaired\n", status.Divergences, status.UnrepairedDivergences)
+	if verify.UnverifiableBytes > 0 {
+		fmt.Fprintf(table, "Unverifiable:\t%s\n", formatBytes(verify.UnverifiableBytes))
+	}
+	if usage := verify.Quarantine; usage.UsedBytes > 0 || usage.RefusedBytes > 0 {
+		fmt.Fprintf(table, "Quarantine:\t%s of %s used, %s not kept\n", formatBytes(usage.UsedBytes), formatBytes(usage.LimitBytes), formatBytes(usage.RefusedBytes))
+	}
 }
 
 func printScanResult(cmd *cobra.Command, result admin.ScanResult, outcome string) error {
@@ -158,7 +167,11 @@ func printScanResult(cmd *cobra.Command, result admin.ScanResult, outcome string
 		if err := printReports(cmd, result.Divergences); err != nil {
 			return err
 		}
-		outcome = fmt.Sprintf("%d divergent ranges, %d not repaired", count, countUnrepaired(result.Divergences))
+		unverifiableCount := countUnverifiable(result.Divergences)
+		outcome = fmt.Sprintf("%d divergent ranges, %d not repaired", count-unverifiableCount, countUnrepaired(result.Divergences)-unverifiableCount)
+		if unverifiableCount > 0 {
+			outcome += fmt.Sprintf(", and %d unverifiable ranges", unverifiableCount)
+		}
 	}
 	return printResult(cmd, result, "Compared %s (%s read from each disk) in %.1f s: %s.", formatBytes(result.CoveredBytes), formatBytes(result.ReadBytes), result.Seconds, outcome)
 }
@@ -166,6 +179,15 @@ func printScanResult(cmd *cobra.Command, result admin.ScanResult, outcome string
 func countUnrepaired(reports []divergence.Report) (count int) {
 	for _, report := range reports {
 		if !report.Repaired {
+			count++
+		}
+	}
+	return count
+}
+
+func countUnverifiable(reports []divergence.Report) (count int) {
+	for _, report := range reports {
+		if report.Cause == divergence.Unverifiable {
 			count++
 		}
 	}

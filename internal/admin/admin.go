@@ -72,7 +72,7 @@ type ResyncStatus struct {
 
 // VerifyStatus describes continuous verify.
 type VerifyStatus struct {
-	// OldestUncompared is a time since which every block has been compared.
+	// OldestUncompared is a time since which every block has been compared, or reported as unverifiable.
 	OldestUncompared time.Time `json:"oldest_uncompared"`
 	PeriodSeconds    float64   `json:"period_seconds"`
 	// CycleTotalBytes and CycleDoneBytes give the position in the current cycle.
@@ -80,6 +80,10 @@ type VerifyStatus struct {
 	CycleDoneBytes  int64 `json:"cycle_done_bytes"`
 	// ReadBytes counts what verify has read from each disk since this process started.
 	ReadBytes int64 `json:"read_bytes"`
+	// UnverifiableBytes is the size of the ranges that cannot be compared, and Unverifiable lists the first few.
+	UnverifiableBytes int64                      `json:"unverifiable_bytes"`
+	Unverifiable      []divergence.Report        `json:"unverifiable,omitempty"`
+	Quarantine        divergence.QuarantineUsage `json:"quarantine"`
 }
 
 // Counters count events since this process started.
@@ -148,7 +152,7 @@ type Progress struct {
 // ScanResult is the outcome of a verify run or a repair.
 type ScanResult struct {
 	Divergences []divergence.Report `json:"divergences"`
-	// CoveredBytes includes holes; ReadBytes is what each node read from its disk.
+	// CoveredBytes includes holes, but no unverifiable range; ReadBytes is what each node read from its disk.
 	CoveredBytes int64   `json:"covered_bytes"`
 	ReadBytes    int64   `json:"read_bytes"`
 	Seconds      float64 `json:"seconds"`

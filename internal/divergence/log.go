@@ -58,6 +58,8 @@ type Log struct {
 	// setMutex is never held during I/O. Changing set requires both mutexes.
 	setMutex sync.RWMutex
 	set      Set
+	// changeCount counts the operations on set that were more than a repeat.
+	changeCount uint64
 }
 
 // OpenLog loads the log in directory, which need not exist. A damaged or unreadable
@@ -175,13 +177,25 @@ func (l *Log) Count() (total, unrepaired int) {
 	return l.set.reportCount, l.set.unrepairedCount
 }
 
+// CountChanges returns a number that grows whenever the reports change in more than their times.
+func (l *Log) CountChanges() uint64 {
+	l.setMutex.RLock()
+	defer l.setMutex.RUnlock()
+	return l.changeCount
+}
+
 func (l *Log) applyToSet(change operation) (isFresh bool) {
 	l.setMutex.Lock()
 	defer l.setMutex.Unlock()
 	if change.IsResolve {
-		return l.set.resolveRange(change.Volume, change.Offset, change.Length, change.Time)
+		isFresh = l.set.resolveRange(change.Volume, change.Offset, change.Length, change.Time)
+	} else {
+		isFresh = l.set.addReport(change.Report)
 	}
-	return l.set.addReport(change.Report)
+	if isFresh {
+		l.changeCount++
+	}
+	return isFresh
 }
 
 // applyOperation changes the set. A repeat only advances a time, so it is written with the next change.

@@ -28,6 +28,8 @@ const (
 	OldDisk Cause = "old-disk"
 	// ForcedPromotion: a node may hold writes that its forcibly promoted peer lacks.
 	ForcedPromotion Cause = "forced-promotion"
+	// Unverifiable: the copies cannot be compared, so they may differ.
+	Unverifiable Cause = "unverifiable"
 )
 
 // Report describes one range of a volume in which the copies differed.

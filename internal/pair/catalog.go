@@ -119,7 +119,7 @@ func (p *Pair) createVolume(t *task.Task, entry metadata.CatalogEntry, content r
 		return errors.Join(err, p.removeFiles(t, entry, isOwnImage && content == replication.Outdated))
 	}
 	if len(p.volumes) == 0 {
-		p.verify.cursor = metadata.VerifyCursor{CycleStart: p.options.WallClock().UTC().Round(0)}
+		p.verifier.SetCursor(metadata.VerifyCursor{CycleStart: p.options.WallClock().UTC().Round(0)})
 	}
 	p.addVolume(v)
 	return nil

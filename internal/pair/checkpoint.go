@@ -45,7 +45,7 @@ func (p *Pair) runCheckpoints(t *task.Task) {
 	for p.sleep(t, checkpointInterval) {
 		isSpaced := p.Now() >= p.checkpointedAt+min(syncSpacing*p.syncDuration, maxCheckpointInterval)
 		isDue := isSpaced && slices.ContainsFunc(p.volumes, func(v *volume) bool { return v.NeedsCheckpoint() }) ||
-			p.verify.cursor != p.stored.Cursor && p.Now() > p.checkpointedAt+idleCheckpointInterval
+			p.verifier.GetCursor() != p.stored.Cursor && p.Now() > p.checkpointedAt+idleCheckpointInterval
 		s := p.session
 		if !isDue || !p.policy.Serve {
 			continue
@@ -79,7 +79,7 @@ func (p *Pair) checkpoint(t *task.Task, s *session, scope checkpointScope) error
 	}
 	number, err := p.advanceCheckpoint(t)
 	if err == nil {
-		_, err = storeCheckpointProcedure.Call(t, s.Connection, checkpointRequest{Number: number, Cursor: p.verify.cursor})
+		_, err = storeCheckpointProcedure.Call(t, s.Connection, checkpointRequest{Number: number, Cursor: p.verifier.GetCursor()})
 	}
 	if err != nil {
 		return err
@@ -123,7 +123,7 @@ func (p *Pair) advanceCheckpoint(t *task.Task) (uint64, error) {
 func (p *Pair) storeCheckpoint(t *task.Task, number uint64, cursor metadata.VerifyCursor) error {
 	p.machine.ReachCheckpoint(number)
 	p.machine.LearnPeerCheckpoint(number)
-	p.verify.cursor = cursor
+	p.verifier.SetCursor(cursor)
 	return p.awaitStored(t)
 }
 

@@ -7,10 +7,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/admin"
 	"twindisk/internal/metadata"
 	"twindisk/internal/task"
-	"twindisk/internal/wire"
 )
 
 // This file deletes volumes. A deletion is durable before any file is removed: in the catalog, or on a
@@ -27,7 +25,7 @@ func (p *Pair) deleteVolume(t *task.Task, v *volume) error {
 		return err
 	}
 	// No scan will ever find the volume's reported ranges equal.
-	p.queueResolution(wire.Resolution{Scope: admin.Scope{Volume: v.entry.Name, Length: v.entry.Size}, Before: p.stampReport(p.options.WallClock())})
+	p.reporter.ResolveVolume(v.entry.Name, v.entry.Size)
 	if err := p.closeVolume(t, v); err != nil {
 		p.logger.Warn("cannot close a deleted volume", "volume", v.entry.Name, "error", err)
 	}

@@ -57,7 +57,7 @@ func (p *Pair) establishSession(t *task.Task, s *session) error {
 	}
 	s.MarkReady()
 	p.machine.StartMirroring(p.Now())
-	p.sendAllReports(s)
+	p.reporter.ShareReports(s.Connection)
 	p.step()
 	return nil
 }
@@ -86,7 +86,7 @@ func (p *Pair) prepareSession(t *task.Task, s *session, catalog metadata.Catalog
 	if !s.plan.Resync {
 		p.machine.StartMirroring(p.Now())
 	}
-	p.sendAllReports(s)
+	p.reporter.ShareReports(s.Connection)
 	return nil
 }
 

@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	quarantineLimit = 256 << 20
 	// storeRetryDelay separates attempts to write the superblock.
 	storeRetryDelay = time.Second
 	// drainTimeout bounds the wait for guests' requests before a shutdown or a switchover.
@@ -34,7 +33,7 @@ func (p *Pair) Start(t *task.Task) error {
 		Self: options.Self, BootID: options.BootID, PeerTimeout: options.PeerTimeout,
 		TakeoverTimeout: options.TakeoverTimeout, CatchUpTimeout: options.IOHoldTimeout * 2 / 3,
 	}, p.stored.Membership, p.Now())
-	p.verify.cursor = p.stored.Cursor
+	p.verifier.SetCursor(p.stored.Cursor)
 	p.resumeDeletions(t)
 	if err := task.ForEach(t, p.catalog.Volumes, volumeParallelism, p.openVolume); err != nil {
 		return err
@@ -45,9 +44,10 @@ func (p *Pair) Start(t *task.Task) error {
 	p.machine.DiscountPause(p.Now(), p.Now())
 	p.lastTick = p.Now()
 	p.connector.Start()
-	for _, background := range []func(*task.Task){p.runCheckpoints, p.runHousekeeping, p.runVerify, p.runReporter, p.runCheckpointPublisher} {
+	for _, background := range []func(*task.Task){p.runCheckpoints, p.runHousekeeping, p.runCheckpointPublisher} {
 		p.Go(background)
 	}
+	p.verifier.Start()
 	p.tick()
 	return nil
 }
@@ -64,10 +64,11 @@ func (p *Pair) loadMetadata(t *task.Task) error {
 			return err
 		}
 		p.catalog, catalogErr = metadata.ReadCatalog(options.Files, p.getMetadataPath("catalog"))
-		p.shared.Quarantine = divergence.NewQuarantine(options.Files, p.getMetadataPath("quarantine"), quarantineLimit)
-		p.log, err = divergence.OpenLog(options.Files, p.getMetadataPath("reports"))
-		return err
+		return nil
 	})
+	if err == nil {
+		err = p.reporter.Open(t)
+	}
 	if err != nil {
 		return err
 	}
@@ -110,7 +111,7 @@ func (p *Pair) storeSuperblock() {
 		return
 	}
 	superblock := p.stored
-	superblock.Membership, superblock.Cursor, superblock.Tombstones = p.machine.GetState(), p.verify.cursor, p.tombstones
+	superblock.Membership, superblock.Cursor, superblock.Tombstones = p.machine.GetState(), p.verifier.GetCursor(), p.tombstones
 	p.isStoring = true
 	p.Go(func(t *task.Task) {
 		token := p.metaStall.Begin()
@@ -211,6 +212,7 @@ func (p *Pair) storeVolumes(t *task.Task) error {
 // clears the intent bits and seals the disk.
 func (p *Pair) Stop(t *task.Task) error {
 	p.stopping = true
+	p.verifier.Stop()
 	p.connector.Stop()
 	p.isCancelled.Store(true)
 	var isStored bool
@@ -233,7 +235,7 @@ func (p *Pair) Stop(t *task.Task) error {
 	p.checkImageLinks(t)
 	p.machine.ReachCheckpoint(p.machine.GetState().Checkpoint + 1) // Also stores the verify cursor.
 	err = errors.Join(err, p.awaitStored(t), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
-	p.awaitReports(t)
+	p.reporter.AwaitStored(t)
 	p.isClosed = true
 	t.WaitUntil(&p.changed, func() bool { return !p.isStoring })
 	return errors.Join(err, t.Offload(p.superblockFile.Close))

@@ -3,7 +3,6 @@ package pair
 import (
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"twindisk/internal/admin"
@@ -13,36 +12,20 @@ import (
 )
 
 const (
-	progressInterval = 100 * time.Millisecond
 	// commandTimeout is how long a command waits for the pair to reach the state that it needs.
 	commandTimeout = 10 * time.Second
 )
 
 var errNotServing = errors.New("this node is not serving: see `twindisk status`")
 
-// Operation connects a long command to its caller. Both functions run on the control loop, and may be nil.
-type Operation struct {
-	IsCancelled func() bool
-	OnProgress  func(admin.Progress)
-}
+// Operation connects a long command to its caller.
+type Operation = admin.Operation
 
-// watchOperation reports statistics's progress until stop. Any goroutine may call isCancelled.
+// watchOperation reports the progress of statistics until stop. Any goroutine may call isCancelled.
 func (p *Pair) watchOperation(operation Operation, statistics *scan.Statistics, totalBytes int64) (isCancelled func() bool, stop func()) {
-	var cancelled atomic.Bool
-	var stopped bool
-	var poll func()
-	poll = func() {
-		if stopped {
-			return
-		}
-		cancelled.Store(p.stopping || operation.IsCancelled != nil && operation.IsCancelled())
-		if operation.OnProgress != nil {
-			operation.OnProgress(admin.Progress{Done: statistics.CoveredBytes.Load(), Total: totalBytes})
-		}
-		p.After(progressInterval, poll)
-	}
-	poll()
-	return cancelled.Load, func() { poll(); stopped = true }
+	isCallerGone := operation.IsCancelled
+	operation.IsCancelled = func() bool { return p.stopping || isCallerGone != nil && isCallerGone() }
+	return operation.Watch(p, func() admin.Progress { return admin.Progress{Done: statistics.CoveredBytes.Load(), Total: totalBytes} })
 }
 
 // awaitServing waits for the end of a reconnect or an exclusion.

@@ -27,6 +27,7 @@ import (
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/internal/transport"
+	"twindisk/internal/verify"
 )
 
 // Options configures a Pair and gives it its environment.
@@ -142,11 +143,11 @@ type Pair struct {
 	settingWarnings []string
 
 	checkpointer
-	exporter *export.Exporter
-	reporter
+	exporter     *export.Exporter
+	reporter     *verify.Reporter
+	verifier     *verify.Scheduler
 	scanThrottle scan.Throttle
 	resync       resyncProgress
-	verify       verifyProgress
 	// knowsDifferences means that this process has tracked every write since the copies were last compared.
 	knowsDifferences bool
 }
@@ -159,10 +160,11 @@ func New(options Options) *Pair {
 		Self: options.Self, Files: options.Files, Pool: options.Pool, ReadPool: options.ReadPool, Checksums: options.Checksums,
 		Logger: options.Logger, WallClock: options.WallClock,
 		OnDiskFailure: func(err error) { p.Post(func() { p.failDisk(err) }) },
-		OnDivergence:  func(reports []divergence.Report) { p.Post(func() { p.queueReports(reports, true) }) },
+		OnDivergence:  func(reports []divergence.Report) { p.Post(func() { p.reporter.AddReports(reports) }) },
 	}
 	p.connector = p.newConnector()
 	p.registerHandlers()
+	p.createVerifier()
 	return p
 }
 

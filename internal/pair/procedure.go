@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/divergence"
 	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
 	"twindisk/internal/replication"
@@ -29,13 +27,6 @@ var (
 // These procedures forward an operator's command to the primary.
 var (
 	switchoverProcedure = peer.Procedure[peer.Empty, peer.Empty]{Name: "pair.switchover"}
-
-	runVerifyProcedure = peer.Procedure[admin.Scope, admin.ScanResult]{Name: "pair.run-verify"}
-)
-
-var (
-	reportsNotification    = peer.Notification[[]divergence.Report]{Name: "pair.reports"}
-	resolutionNotification = peer.Notification[wire.Resolution]{Name: "pair.resolution"}
 )
 
 type prepareRequest struct {
@@ -79,12 +70,6 @@ func (p *Pair) registerHandlers() {
 	switchoverProcedure.Handle(&p.registry, func(t *task.Task, _ *peer.Connection, _ peer.Empty) (peer.Empty, error) {
 		return peer.Empty{}, p.Switchover(t)
 	})
-
-	runVerifyProcedure.Handle(&p.registry, func(t *task.Task, c *peer.Connection, scope admin.Scope) (admin.ScanResult, error) {
-		return p.RunVerify(t, scope, Operation{IsCancelled: func() bool { return c.Err() != nil }})
-	})
-	reportsNotification.Handle(&p.registry, func(_ *peer.Connection, reports []divergence.Report) { p.queueReports(reports, false) })
-	resolutionNotification.Handle(&p.registry, func(_ *peer.Connection, resolution wire.Resolution) { p.queueResolution(resolution) })
 }
 
 // handleOnSecondary registers a handler that the primary refuses to run.

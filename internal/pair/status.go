@@ -15,7 +15,7 @@ func (p *Pair) GetStatus() admin.Status {
 	status := admin.Status{
 		Pair: p.options.PairName, Node: p.options.Self, Role: admin.Secondary, State: admin.NoQuorum, Term: record.Term,
 		Serving: p.policy.Serve && p.exporter.GetApplied().PromotionTerm == record.Tenure, PeerConnected: p.machine.HasSession(), WitnessReachable: p.machine.IsWitnessReachable(),
-		Problems: p.machine.ListProblems(), DirtyBytes: p.getUnsyncedBytes(), Resync: p.getResyncStatus(), Verify: p.getVerifyStatus(),
+		Problems: p.machine.ListProblems(), DirtyBytes: p.getUnsyncedBytes(), Resync: p.getResyncStatus(), Verify: p.verifier.GetStatus(),
 		Counters: admin.Counters{DigestFailures: p.shared.DigestFailures.Load(), DiskErrors: p.shared.DiskErrors.Load(), Reconnects: p.connector.GetReconnectCount()},
 	}
 	if p.machine.IsPrimary() {
@@ -50,8 +50,8 @@ func (p *Pair) GetStatus() admin.Status {
 				"%s was removed or replaced, and a restart loses its content: move it back, or restart this node once its peer is in sync", p.getPaths(v.entry).Image))
 		}
 	}
-	status.CanFailOver, status.Warnings = len(status.Problems) == 0, slices.Clone(p.settingWarnings)
-	status.Divergences, status.UnrepairedDivergences = p.log.Count()
+	status.CanFailOver, status.Warnings = len(status.Problems) == 0, slices.Concat(p.settingWarnings, p.reporter.ListWarnings())
+	status.Divergences, status.UnrepairedDivergences = p.reporter.CountReports()
 	for _, pool := range p.options.ListPools() {
 		usedBytes, sizeBytes := pool.GetUsage()
 		status.PoolUsedBytes += usedBytes

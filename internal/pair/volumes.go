@@ -32,7 +32,6 @@ type volume struct {
 	unsyncedBlocks atomic.Int64
 	// isInitializing means that a task fills the range above the entry's ReadySize.
 	isInitializing bool
-	compared       comparedPrefix
 	// imageInfo identifies the open image, and isUnlinked means that its path no longer leads to it.
 	imageInfo  fs.FileInfo
 	isUnlinked bool

@@ -1,0 +1,49 @@
+package verify
+
+import (
+	"twindisk/internal/divergence"
+	"twindisk/internal/rangeset"
+)
+
+// maxListedUnverifiable bounds the unverifiable ranges in a status.
+const maxListedUnverifiable = 8
+
+// recheckRange is a range of adjacent or overlapping unrepaired reports.
+type recheckRange struct {
+	rangeset.Range
+	hasUnverifiable bool
+}
+
+// logSummary is what the loop needs to know about the unrepaired reports. It is immutable.
+type logSummary struct {
+	// recheckable has sorted, disjoint ranges by volume name.
+	recheckable       map[string][]recheckRange
+	unverifiable      []divergence.Report
+	unverifiableBytes int64
+}
+
+// summarizeReports requires reports that are sorted by volume and offset.
+func summarizeReports(reports []divergence.Report) logSummary {
+	summary := logSummary{recheckable: map[string][]recheckRange{}}
+	for _, report := range reports {
+		// Only an operator or a guest's write changes an undecided block, and the cycle notices the latter.
+		if report.Repaired || report.Cause == divergence.Undecided {
+			continue
+		}
+		ranges, blocks := summary.recheckable[report.Volume], rangeset.Range{First: report.FirstBlock, Count: report.BlockCount}
+		if last := len(ranges) - 1; last >= 0 && ranges[last].End() >= blocks.First {
+			ranges[last].Count = max(ranges[last].End(), blocks.End()) - ranges[last].First
+		} else {
+			ranges = append(ranges, recheckRange{Range: blocks})
+			summary.recheckable[report.Volume] = ranges
+		}
+		if report.Cause == divergence.Unverifiable {
+			ranges[len(ranges)-1].hasUnverifiable = true
+			summary.unverifiableBytes += report.Length
+			if len(summary.unverifiable) < maxListedUnverifiable {
+				summary.unverifiable = append(summary.unverifiable, report)
+			}
+		}
+	}
+	return summary
+}
