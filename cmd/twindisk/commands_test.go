@@ -52,6 +52,7 @@ func TestCommands(t *testing.T) {
 	resyncing := admin.Status{Resync: admin.ResyncStatus{Running: true, CopiedBytes: 1 << 20, DoneBytes: 2 << 30, TotalBytes: 100 << 30}}
 	importing := admin.Status{Volumes: []admin.Volume{newVolume("vm", 4096), newVolume("vm.importing", 4096)}}
 	repaired := []divergence.Report{{Volume: "vm", Offset: 8192, Length: 8192, FirstBlock: 2, BlockCount: 2, DamagedNode: new(membership.NodeB), Repaired: true}}
+	unverifiable := []divergence.Report{{Volume: "vm", Length: 4096, Cause: divergence.Unverifiable}}
 	undecided := []divergence.Report{{Volume: "vm", Cause: divergence.Undecided}}
 	lost := []divergence.Report{{Volume: "vm", Cause: divergence.NoGoodCopy}}
 	accepted := []divergence.Report{{Volume: "vm", Cause: divergence.NoGoodCopy, Repaired: true}}
@@ -88,6 +89,8 @@ func TestCommands(t *testing.T) {
 		{line: "volume xml vm", status: importing, output: `not ready`, exitCode: 2},
 		{line: "verify run --json", output: `"divergences": \[\]`, calls: "RunVerify { 0 0}"},
 		{line: "verify run vm --offset 4K --length 1M", reports: repaired, output: `vm +8192 +8192 +2-3 +b +yes`, calls: "RunVerify {vm 4096 1048576}", exitCode: 1},
+		{line: "verify run", reports: unverifiable, output: `0 divergent ranges, 0 not repaired, and 1 unverifiable`, calls: "RunVerify { 0 0}", exitCode: 2},
+		{line: "verify run", reports: append(unverifiable, repaired...), output: `1 divergent ranges`, calls: "RunVerify { 0 0}", exitCode: 1},
 		{line: "verify run --offset 4K", output: `require a VOLUME`, exitCode: 2},
 		{line: "verify status --json", output: `"unrepaired_divergence_count": 0`},
 		{line: "verify report --json", output: `"divergences": \[\]`, calls: "ListDivergences"},

@@ -229,6 +229,7 @@ func TestOperatorChoosesTheSource(t *testing.T) {
 	p.StopNodes(syscall.SIGTERM, nodeA, nodeB)
 	for _, node := range pairtest.Nodes {
 		damageMetadata(t, p, node, "*.checksums")
+		damageMetadata(t, p, node, "*.checksums.mirror")
 	}
 	damageBlocks(p, nodeA, 100, 2)
 	damageBlocks(p, nodeB, 200, 1)
