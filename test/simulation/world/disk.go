@@ -34,6 +34,11 @@ type Disk struct {
 	Faults DiskFaults
 	// OnApply, if set, follows the effect of each store.Op, with op.Err already set.
 	OnApply func(path string, op *store.Op)
+	// Observer is like OnApply, and precedes it. It is reserved for the checker of a run.
+	Observer func(path string, op *store.Op)
+	// RedirectWrite, if set, returns the index of the block that receives the data for
+	// block index, or DroppedWrite. The write succeeds either way.
+	RedirectWrite func(path string, index int64) int64
 
 	world           *World
 	host            *Host
@@ -58,6 +63,9 @@ func (d *Disk) SetHung(isHung bool) {
 	}
 }
 
+// IsHung reports whether a hang has started and not ended.
+func (d *Disk) IsHung() bool { return d.isHung }
+
 // ListPaths returns the sorted paths of all files.
 func (d *Disk) ListPaths() []string { return slices.Sorted(maps.Keys(d.files)) }
 
@@ -76,7 +84,12 @@ func (d *Disk) GetCurrentBlock(path string, index int64) []byte {
 }
 
 // GetSyncFailureTime returns when a sync of the file last failed and dropped its unsynced writes, or 0.
-func (d *Disk) GetSyncFailureTime(path string) time.Duration { return d.files[path].syncFailedAt }
+func (d *Disk) GetSyncFailureTime(path string) time.Duration {
+	if file := d.files[path]; file != nil {
+		return file.syncFailedAt
+	}
+	return 0
+}
 
 // GetDurableBlock is like GetCurrentBlock for the last synced content. A power loss
 // leaves that content or a later one.

@@ -13,10 +13,13 @@ const partsPerMillion = 1_000_000
 type Host struct {
 	Node membership.Node
 	Disk *Disk
+	// OnProcessEnd and OnPowerLoss, if set, follow the effects of those events on the disk.
+	OnProcessEnd, OnPowerLoss func()
 
 	world     *World
 	process   *Process
 	isOn      bool
+	isClone   bool
 	bootCount int
 	bootTime  time.Duration
 	// bootClock is the clock's value at bootTime.
@@ -31,6 +34,17 @@ func newHost(w *World, node membership.Node) *Host {
 	host.Disk = &Disk{world: w, host: host, files: map[string]*inode{}}
 	host.PowerOn()
 	return host
+}
+
+// Clone returns a further host with a copy of the disk, which has just booted. It
+// reaches the witness whenever the original does, but never the peer.
+func (h *Host) Clone() *Host {
+	const bootCountOffset = 1_000_000 // Keeps the boot IDs of the two hosts distinct.
+	clone := &Host{world: h.world, Node: h.Node, isClone: true, bootCount: h.bootCount + bootCountOffset}
+	clone.Disk = &Disk{world: h.world, host: clone, files: cloneFiles(h.Disk.files), inodeCount: h.Disk.inodeCount}
+	h.world.Tracef("%s: host is cloned", h.Node)
+	clone.PowerOn()
+	return clone
 }
 
 // IsOn reports whether the host has power.
@@ -80,6 +94,9 @@ func (h *Host) PowerOff() {
 		h.process.Crash()
 	}
 	h.Disk.losePower()
+	if h.OnPowerLoss != nil {
+		h.OnPowerLoss()
+	}
 }
 
 // StartProcess powers the host on if necessary, and returns a new process. The

@@ -107,7 +107,7 @@ func (c networkClient) Dial(header transport.ConnectionHeader, done func(transpo
 		case dialer.isDead:
 		case w.now >= deadline:
 			finish(nil, os.ErrDeadlineExceeded)
-		case w.Network.isCut != [2]bool{} || !peerHost.isOn || listener != nil && listener.isPaused:
+		case w.Network.isCut != [2]bool{} || dialer.Host.isClone || !peerHost.isOn || listener != nil && listener.isPaused:
 			w.After(min(w.DrawDelay(w.config.RetransmitDelay), deadline-w.now), attempt)
 		case listener == nil || listener.receive == nil:
 			finish(nil, transport.ErrRefused)

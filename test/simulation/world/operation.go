@@ -53,6 +53,9 @@ func (o *operation) apply() {
 		disk.world.Tracef("%s: %s %s offset %d, length %d, %d data bytes: error %v",
 			disk.host.Node, kindNames[op.Kind], o.file.path, op.Offset, op.Length, len(op.Data), op.Err)
 	}
+	if disk.Observer != nil {
+		disk.Observer(o.file.path, op)
+	}
 	if disk.OnApply != nil {
 		disk.OnApply(o.file.path, op)
 	}
@@ -151,9 +154,13 @@ func (o *operation) write(isPartial bool) error {
 		if isFull && node.blocks[index].getCurrent() == nil {
 			return unix.ENOSPC
 		}
-		if !isPartial || w.DrawBool(0.5) {
-			node.writeBlock(index, newBlockData(content), o)
-			node.size = max(node.size, (index+1)*block.Size)
+		target := index
+		if redirect := o.file.disk.RedirectWrite; redirect != nil && !isPartial {
+			target = redirect(o.file.path, index)
+		}
+		if target != DroppedWrite && (!isPartial || w.DrawBool(0.5)) {
+			node.writeBlock(target, newBlockData(content), o)
+			node.size = max(node.size, (target+1)*block.Size)
 		}
 		index++
 	}

@@ -2,6 +2,7 @@ package world
 
 import (
 	"errors"
+	"time"
 
 	"twindisk/internal/membership"
 	"twindisk/internal/store"
@@ -23,6 +24,7 @@ type Process struct {
 
 	world      *World
 	isDead     bool
+	endedAt    time.Duration
 	isPaused   bool
 	heldEvents []event
 	endpoints  []*endpoint
@@ -41,6 +43,9 @@ func (p *Process) Witness() membership.Witness { return witnessClient{p} }
 // IsAlive reports that the process is running or paused.
 func (p *Process) IsAlive() bool { return !p.isDead }
 
+// GetEndTime returns when the process ended, or 0.
+func (p *Process) GetEndTime() time.Duration { return p.endedAt }
+
 // IsPaused reports that the process is alive and paused.
 func (p *Process) IsPaused() bool { return p.isPaused && !p.isDead }
 
@@ -51,10 +56,13 @@ func (p *Process) Crash() {
 		return
 	}
 	p.world.Tracef("%s: process crashes", p.Host.Node)
-	p.isDead, p.Host.process = true, nil
+	p.isDead, p.endedAt, p.Host.process = true, p.world.now, nil
 	p.Host.Disk.abortOperations()
 	for _, end := range p.endpoints {
 		end.abort()
+	}
+	if p.Host.OnProcessEnd != nil {
+		p.Host.OnProcessEnd()
 	}
 }
 
