@@ -113,3 +113,48 @@ Sixteen more runs, in which the cursor was in a hole by mistake, had p99s of 9.5
 beyond the allowance gains nothing.
 
 On tmpfs, with `verify_rate`, four alternated runs: `peak-4k` had a p99 of 311 µs on 4.0 cores before, and 302 on 3.7 after; `peak` had 609 on 5.1, and 566 on 4.9.
+
+## Measurements of release 0.2.1
+
+The machine is a 32-vCPU AMD EPYC VM with one virtio disk. Other jobs kept its load average between 30 and 70, and each
+process here had 3 or 4 threads, so the speeds are lower bounds.
+
+| Test | Command | Result |
+|---|---|---|
+| Injected damage, on both nodes, under `peak` (17,600 writes/s achieved) | `go test ./test/verify -full -v -run Injections` | 10,234 injections reported within one cycle with exact blocks and the right node, and repaired. Guests overwrote 4,135 more first. None missed, no wrong read |
+| False alarms | `-run NoFalseAlarm` | None in 100 whole cycles over 41 x 100 GiB, beside 1.03 million mutating writes and 52,000 overlapping writes and discards, with 25 kills, restarts and failovers |
+| A million scattered blocks in 40 x 100 GiB | `-run Scattered` | 14.7 s from the primary, 14.3 s from the secondary |
+
+Those ran with `TMPDIR` on tmpfs. The reported injections were 1,659 bit flips, 1,816 lost writes, 1,768 misdirected writes, 1,660 torn
+blocks, 2,389 writes into holes, 906 flips among hot blocks, 18 truncations and 18 rolled-back images. Unreadable blocks,
+failed repairs and the loss of both nodes' power are tested on simulated disks: `go test ./test/simulation -run TestDamage`.
+
+### One cycle over 4 TB
+
+`bench/verify-4tb.sh` compared 40 x 100 GB of non-zero data in **1,549 s** (2.6 GB/s per node) without a report, and stored a
+checksum for every block. The images are reflinks in memory, so this shows the software's limit and not a disk's.
+
+| Memory | Primary | Secondary |
+|---|---|---|
+| Anonymous, at the end | 380 MiB | 303 MiB |
+| Peak resident, with mapped guest memory | 657 MiB | 360 MiB |
+
+Beside it, `peak` at 2,000 writes/s made 2.9 million writes without an error or a wrong read. That run had no shared throttle, and starved the guests.
+With the throttle, on 8 vCPUs and with `VOLUME_BYTES=536870912`, all 40 volumes at once took 70 and 72 s (300 MB/s). The guests' write p99 was 4.1 and 5.1 ms,
+and their longest stall 21 ms.
+
+### Cost
+
+`bench/verify-4tb.sh cost` uses 40 x 128 MiB of written data and direct I/O, with both copies on one disk. In three runs, `verify run` read
+1,471 to 1,618 MB/s on both nodes together, which is 85% to 103% of fio's rate.
+
+The cost to guests is smaller than the difference between two runs, so it was measured by [switching verify on and off within a run](#the-cost-to-guests),
+on 8 vCPUs. Cells are the median and range.
+
+| Continuous verify at 55 MB/s | Cost |
+|---|---|
+| Throughput of `saturate`, both copies on one disk | 6.4% (4.5% to 7.5%) |
+| Write p99 of `peak`, tmpfs | 13% (-8% to 47%) |
+| Write p99 of `peak-4k` at 10,000 writes/s, one disk | 22% (-12% to 90%) |
+
+Verify kept 53 MB/s beside `saturate`, so a cycle over 4 TB under that load would take 21 hours.
