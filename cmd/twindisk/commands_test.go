@@ -43,7 +43,7 @@ witness.endpoints = ["127.0.0.1:3"]
 }
 
 func newVolume(name string, size int64) admin.Volume {
-	return admin.Volume{VolumeSpec: admin.VolumeSpec{Name: name, Size: size}, ReadySize: size}
+	return admin.Volume{VolumeSpec: admin.VolumeSpec{Name: name, Size: size}, QualifiedName: name + "+0000002a", ReadySize: size}
 }
 
 func TestCommands(t *testing.T) {
@@ -84,7 +84,8 @@ func TestCommands(t *testing.T) {
 		{line: "volume resize vm --size 8K", status: healthy, output: `vm is ready`, calls: "ResizeVolume vm 8192"},
 		{line: "volume delete vm", status: importing, output: `Deleted`, calls: "DeleteVolume vm; DeleteVolume vm.importing"},
 		{line: "volume delete typo", output: `does not exist`, calls: "DeleteVolume typo"},
-		{line: "volume xml vm --target vdb", status: healthy, output: `(?s)vhost/vm.sock.*dev="vdb"`},
+		{line: "volume xml vm --target vdb", status: healthy, output: `(?s)vhost/vm\+0000002a.sock.*dev="vdb"`},
+		{line: "volume xml vm --nbd", status: healthy, output: `(?s)protocol="nbd" name="vm\+0000002a".*nbd.sock`},
 		{line: "volume xml vm --target sda", status: healthy, output: `virtio disk`, exitCode: 2},
 		{line: "volume xml vm", status: importing, output: `not ready`, exitCode: 2},
 		{line: "verify run --json", output: `"divergences": \[\]`, calls: "RunVerify { 0 0}"},

@@ -29,6 +29,7 @@ func newRootCommand() *cobra.Command {
 		newVerifyCommand(),
 		newRepairCommand(),
 		newSwitchoverCommand(),
+		newVMsCommand(),
 		newPromoteCommand(),
 		newRejoinCommand(),
 		newNodeCommand(),

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"twindisk/internal/admin"
+	"twindisk/internal/config"
 	"twindisk/internal/importer"
 	"twindisk/internal/libvirt"
 	"twindisk/internal/membership"
@@ -176,6 +177,7 @@ func newVolumeDeleteCommand() *cobra.Command {
 
 func newVolumeXMLCommand() *cobra.Command {
 	var target string
+	var usesNBD bool
 	cmd := bindLocalNode(&cobra.Command{
 		Use: "xml NAME", Short: "Print a volume's disk element for libvirt", Args: cobra.ExactArgs(1), ValidArgsFunction: completeVolumeName,
 	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
@@ -186,14 +188,27 @@ func newVolumeXMLCommand() *cobra.Command {
 		if volume.State == volumeImporting || volume.ReadySize == 0 {
 			return fmt.Errorf("volume %s is not ready: its state is %s", volume.Name, volume.State)
 		}
-		element, err := libvirt.FormatDisk(node.config.VhostSocketPath(volume.Name), target)
+		element, err := formatDiskElement(node.config, volume.Volume, target, usesNBD)
 		if err != nil {
 			return err
 		}
 		return printResult(cmd, map[string]string{"xml": element}, "%s", element)
 	})
 	cmd.Flags().StringVar(&target, "target", "vda", "the disk's `NAME` in the domain")
+	cmd.Flags().BoolVar(&usesNBD, "nbd", false, "attach the disk over NBD instead of vhost-user")
 	return cmd
+}
+
+// formatDiskElement uses the qualified name, so that the definition never attaches a later volume of the same name.
+func formatDiskElement(settings *config.Node, volume admin.Volume, target string, usesNBD bool) (string, error) {
+	if usesNBD {
+		return libvirt.FormatNBDDisk(settings.NBDSocketPath(), volume.QualifiedName, target)
+	}
+	path := settings.VhostSocketPath(volume.QualifiedName)
+	if err := config.CheckSocketPath(path); err != nil {
+		return "", err
+	}
+	return libvirt.FormatDisk(path, target)
 }
 
 func addSparseFlag(cmd *cobra.Command) {

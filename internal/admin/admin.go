@@ -120,6 +120,12 @@ type VolumeSpec struct {
 // Volume describes an existing volume.
 type Volume struct {
 	VolumeSpec
+	// ID differs between volumes that have had the same name.
+	ID uint64 `json:"id,string"`
+	// QualifiedName selects this volume, and no later one of its name, as a socket's or an NBD export's name.
+	QualifiedName string `json:"qualified_name"`
+	// IsNameReused means that a deleted volume had this name, so a VM must use QualifiedName.
+	IsNameReused bool `json:"name_reused"`
 	// ReadySize is the size that guests see. It is below Size while the rest is initialized.
 	ReadySize int64 `json:"ready_size"`
 	// Attached reports that a vhost-user or NBD client uses the volume.

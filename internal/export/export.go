@@ -33,8 +33,13 @@ type Set struct {
 	Term uint64
 }
 
+// HasSamePromotion reports that the node has been the primary of the same pair from other until s, or serves in neither.
+func (s Set) HasSamePromotion(other Set) bool {
+	return s.PairID == other.PairID && s.PromotionTerm == other.PromotionTerm
+}
+
 func (s Set) isEquivalent(other Set) bool {
-	return s.IsSecondary == other.IsSecondary && s.PairID == other.PairID && s.PromotionTerm == other.PromotionTerm && slices.Equal(s.Volumes, other.Volumes)
+	return s.IsSecondary == other.IsSecondary && s.HasSamePromotion(other) && slices.Equal(s.Volumes, other.Volumes)
 }
 
 // Frontend serves volumes to guests. Its methods may block, and are never called concurrently.

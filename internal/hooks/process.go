@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -18,7 +19,7 @@ import (
 	"twindisk/internal/config"
 )
 
-// maxOutputBytes bounds the end of a failed hook's output that its error quotes.
+// maxOutputBytes bounds the end of a hook's output that is quoted.
 const maxOutputBytes = 1024
 
 // invocation is one run of a hook.
@@ -27,6 +28,41 @@ type invocation struct {
 	arguments   []string
 	environment []string
 	input       []byte
+}
+
+// newPromotion returns a run of on_promote that leaves the VMs of poweredOffVolumes off.
+func newPromotion(cfg *config.Node, term uint64, poweredOffVolumes []string) invocation {
+	return invocation{event: promoteEvent, arguments: cfg.OnPromote, environment: []string{
+		formatTerm(term), "TWINDISK_POWERED_OFF_VOLUMES=" + strings.Join(poweredOffVolumes, " "),
+	}}
+}
+
+func newDemotion(cfg *config.Node, term uint64, isPlanned bool) invocation {
+	hook := invocation{event: demoteEvent, arguments: cfg.OnDemote, environment: []string{formatTerm(term)}}
+	if isPlanned {
+		hook.environment = append(hook.environment, "TWINDISK_PLANNED=1")
+	}
+	return hook
+}
+
+func formatTerm(term uint64) string { return "TWINDISK_TERM=" + strconv.FormatUint(term, 10) }
+
+// StartVM runs on_promote once for the VM called name, and returns the end of its output.
+func StartVM(ctx context.Context, cfg *config.Node, term uint64, name string) (string, error) {
+	if len(cfg.OnPromote) == 0 {
+		return "", errors.New("the configuration has no such hook")
+	}
+	hook := newPromotion(cfg, term, nil)
+	hook.environment = append(hook.environment, "TWINDISK_VM="+name)
+	return runProcess(ctx, cfg, hook)
+}
+
+// StopVMs runs a planned on_demote once, if there is one, and returns the end of its output.
+func StopVMs(ctx context.Context, cfg *config.Node, term uint64) (string, error) {
+	if len(cfg.OnDemote) == 0 {
+		return "", nil
+	}
+	return runProcess(ctx, cfg, newDemotion(cfg, term, true))
 }
 
 // CheckPrograms returns an error for each configured hook whose program the current user cannot execute.
@@ -46,11 +82,12 @@ func checkProgram(key string, arguments []string) error {
 
 // runProcess runs the hook in its own process group, which it kills when ctx ends
 // or hook_timeout passes. Processes that a finished hook left running stay.
-func runProcess(ctx context.Context, cfg *config.Node, hook invocation) error {
+// It returns the end of a successful hook's output.
+func runProcess(ctx context.Context, cfg *config.Node, hook invocation) (string, error) {
 	// With a pipe, a VM that inherited the output would get SIGPIPE after the node exits.
 	fd, err := unix.MemfdCreate("twindisk-hook-output", unix.MFD_CLOEXEC)
 	if err != nil {
-		return fmt.Errorf("create the output file: %w", err)
+		return "", fmt.Errorf("create the output file: %w", err)
 	}
 	output := os.NewFile(uintptr(fd), "hook output")
 	defer output.Close()
@@ -77,15 +114,15 @@ func runProcess(ctx context.Context, cfg *config.Node, hook invocation) error {
 
 	err = command.Run()
 	if err == nil || errors.Is(err, exec.ErrWaitDelay) {
-		return nil
+		return readTail(output), nil
 	}
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		err = fmt.Errorf("killed after hook_timeout (%v)", cfg.HookTimeout)
 	}
 	if tail := readTail(output); tail != "" {
-		return fmt.Errorf("%w, with output %q", err, tail)
+		return "", fmt.Errorf("%w, with output %q", err, tail)
 	}
-	return err
+	return "", err
 }
 
 func readTail(file *os.File) string {

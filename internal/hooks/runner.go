@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -34,7 +33,7 @@ var errInterrupted = errors.New("the hook was interrupted by a role change or a 
 //
 // Role hooks run one at a time. A role change kills the running hook of an earlier
 // change and cancels its retries. The exception is an unplanned on_demote:
-// it gets one whole attempt, so that no VM of the earlier tenure stays running.
+// it gets one whole attempt, so that no VM from before the demotion stays running.
 type Runner struct {
 	config *config.Node
 	logger *slog.Logger
@@ -55,8 +54,7 @@ type Runner struct {
 }
 
 type roleChange struct {
-	event string
-	term  uint64
+	invocation
 	// planned receives the result of a planned demotion, and is otherwise nil.
 	planned chan error
 }
@@ -74,18 +72,21 @@ func NewRunner(cfg *config.Node, logger *slog.Logger) *Runner {
 }
 
 // NotifyPromoted starts on_promote. Call it once the volumes are served.
-func (r *Runner) NotifyPromoted(term uint64) {
-	r.queueRole(roleChange{event: promoteEvent, term: term})
+// poweredOffVolumes names the volumes whose VMs the hook must not start.
+func (r *Runner) NotifyPromoted(term uint64, poweredOffVolumes ...string) {
+	r.queueRole(roleChange{invocation: newPromotion(r.config, term, poweredOffVolumes)})
 }
 
 // NotifyDemoted starts on_demote.
-func (r *Runner) NotifyDemoted(term uint64) { r.queueRole(roleChange{event: demoteEvent, term: term}) }
+func (r *Runner) NotifyDemoted(term uint64) {
+	r.queueRole(roleChange{invocation: newDemotion(r.config, term, false)})
+}
 
 // StopGuests runs on_demote once with TWINDISK_PLANNED=1, which asks for an orderly
 // shutdown before a switchover, and returns its result.
 func (r *Runner) StopGuests(term uint64) error {
 	result := make(chan error, 1)
-	r.queueRole(roleChange{event: demoteEvent, term: term, planned: result})
+	r.queueRole(roleChange{invocation: newDemotion(r.config, term, true), planned: result})
 	select {
 	case err := <-result:
 		return err
@@ -162,13 +163,9 @@ func (r *Runner) runRoleHooks() {
 		r.pendingRoles = r.pendingRoles[1:]
 		attemptContext, cancelAttempt := context.WithCancel(r.ctx)
 		retryContext, cancelRetries := context.WithCancel(attemptContext)
-		next := invocation{event: change.event, arguments: r.config.OnDemote, environment: []string{"TWINDISK_TERM=" + strconv.FormatUint(change.term, 10)}}
 		r.cancelAttempt, r.cancelRetries = nil, cancelRetries
-		if change.event == promoteEvent {
-			next.arguments, r.cancelAttempt = r.config.OnPromote, cancelAttempt
-		}
-		if change.planned != nil {
-			next.environment, r.cancelAttempt = append(next.environment, "TWINDISK_PLANNED=1"), cancelAttempt
+		if change.event == promoteEvent || change.planned != nil {
+			r.cancelAttempt = cancelAttempt
 		}
 		if len(r.pendingRoles) > 0 || change.planned != nil {
 			cancelRetries()
@@ -177,8 +174,8 @@ func (r *Runner) runRoleHooks() {
 		r.mutex.Unlock()
 
 		var err error
-		if len(next.arguments) > 0 {
-			err = r.runWithRetries(attemptContext, retryContext, "role", next)
+		if len(change.arguments) > 0 {
+			err = r.runWithRetries(attemptContext, retryContext, "role", change.invocation)
 		}
 		change.finish(err)
 		cancelAttempt()
@@ -210,7 +207,10 @@ func (r *Runner) runDivergenceHooks() {
 // runWithRetries kills the hook when attemptContext ends, and starts no retry after retryContext ends.
 func (r *Runner) runWithRetries(attemptContext, retryContext context.Context, group string, hook invocation) error {
 	for attempt, delay := 0, initialRetryDelay; ; attempt, delay = attempt+1, min(2*delay, maxRetryDelay) {
-		err := runProcess(attemptContext, r.config, hook)
+		output, err := runProcess(attemptContext, r.config, hook)
+		if output != "" {
+			r.logger.Warn("hook printed a message", "hook", "on_"+hook.event, "output", output)
+		}
 		if attemptContext.Err() != nil {
 			return errInterrupted
 		}

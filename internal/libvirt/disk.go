@@ -8,26 +8,45 @@ import (
 	"libvirt.org/go/libvirtxml"
 )
 
+const (
+	// queueCount replaces QEMU's default of one queue per virtual CPU, which can exceed what vhost-user can address.
+	queueCount = 4
+	// nbdReconnectDelaySeconds is how long QEMU holds requests while the daemon restarts.
+	nbdReconnectDelaySeconds = 60
+)
+
 var targetPattern = regexp.MustCompile(`^vd[a-z]{1,3}$`)
 
 // FormatDisk returns the <disk> element that attaches the vhost-user socket at
 // socketPath as the virtio disk target, such as "vda". QEMU reconnects to it
 // after a daemon restart. The domain's memory must be shared.
 func FormatDisk(socketPath, target string) (string, error) {
-	if !targetPattern.MatchString(target) {
-		return "", fmt.Errorf("the target must name a virtio disk, such as vda or vdb, got %q", target)
-	}
-	disk := libvirtxml.DomainDisk{
-		Device:   "disk",
-		Snapshot: "no",
-		Driver:   &libvirtxml.DomainDiskDriver{Name: "qemu", Type: "raw"},
+	return marshalDisk(target, libvirtxml.DomainDisk{
+		Driver: &libvirtxml.DomainDiskDriver{Name: "qemu", Type: "raw", Queues: new(uint(queueCount))},
 		Source: &libvirtxml.DomainDiskSource{VHostUser: &libvirtxml.DomainDiskSourceVHostUser{
 			UNIX: &libvirtxml.DomainChardevSourceUNIX{
 				Path:      socketPath,
 				Reconnect: &libvirtxml.DomainChardevSourceReconnect{Enabled: "yes", Timeout: new(uint(1))},
 			},
 		}},
-		Target: &libvirtxml.DomainDiskTarget{Dev: target, Bus: "virtio"},
+	})
+}
+
+// FormatNBDDisk returns the <disk> element that attaches exportName of the NBD socket at socketPath as the virtio disk target.
+func FormatNBDDisk(socketPath, exportName, target string) (string, error) {
+	return marshalDisk(target, libvirtxml.DomainDisk{
+		Driver: &libvirtxml.DomainDiskDriver{Name: "qemu", Type: "raw", Discard: "unmap"},
+		Source: &libvirtxml.DomainDiskSource{Network: &libvirtxml.DomainDiskSourceNetwork{
+			Protocol: "nbd", Name: exportName, Hosts: []libvirtxml.DomainDiskSourceHost{{Transport: "unix", Socket: socketPath}},
+			Reconnect: &libvirtxml.DomainDiskSourceNetworkReconnect{Delay: fmt.Sprint(nbdReconnectDelaySeconds)},
+		}},
+	})
+}
+
+func marshalDisk(target string, disk libvirtxml.DomainDisk) (string, error) {
+	if !targetPattern.MatchString(target) {
+		return "", fmt.Errorf("the target must name a virtio disk, such as vda or vdb, got %q", target)
 	}
+	disk.Device, disk.Snapshot, disk.Target = "disk", "no", &libvirtxml.DomainDiskTarget{Dev: target, Bus: "virtio"}
 	return disk.Marshal()
 }

@@ -66,9 +66,10 @@ type connection struct {
 
 	// inputEnded means that no request follows, and aborted that no reply does either.
 	inputEnded, aborted, ended bool
-	// err is the reason for an abnormal end. It may be read once finished is closed.
-	err      error
-	finished chan struct{}
+	// hasDetached is set by NBD_CMD_DISC, and err is the reason for an abnormal end. They may be read once finished is closed.
+	hasDetached bool
+	err         error
+	finished    chan struct{}
 }
 
 func newConnection(session session) *connection {

@@ -27,9 +27,10 @@ type session struct {
 // ahead, so requests that follow the last option stay in the socket.
 type negotiation struct {
 	session
-	conn     io.ReadWriter
-	exports  Exports
-	noZeroes bool
+	conn       io.ReadWriter
+	listNames  func() []string
+	openExport func(name string, isQuery bool) (Export, error)
+	noZeroes   bool
 	// contextExportName is the export for which the allocation context was selected.
 	contextExportName string
 	// selected is true once session.export is open.
@@ -41,8 +42,8 @@ type negotiation struct {
 
 // negotiate returns a session whose export the caller must release. It returns io.EOF
 // if the client leaves without choosing an export.
-func negotiate(conn io.ReadWriter, exports Exports) (session, error) {
-	n := negotiation{conn: conn, exports: exports}
+func negotiate(conn io.ReadWriter, listNames func() []string, openExport func(name string, isQuery bool) (Export, error)) (session, error) {
+	n := negotiation{conn: conn, listNames: listNames, openExport: openExport}
 	err := n.greet()
 	for err == nil && !n.selected {
 		err = n.receiveOption()
@@ -51,7 +52,7 @@ func negotiate(conn io.ReadWriter, exports Exports) (session, error) {
 		}
 	}
 	if err != nil && n.selected {
-		n.export.Release()
+		n.export.Release(false)
 	}
 	return n.session, err
 }
@@ -146,7 +147,7 @@ func (n *negotiation) handleOption(data []byte) error {
 		n.reply(replyAck)
 		return io.EOF
 	case optionList:
-		for _, name := range n.exports.ListNames() {
+		for _, name := range n.listNames() {
 			n.reply(replyServer, uint32(len(name)), name)
 		}
 		n.reply(replyAck)
@@ -163,6 +164,13 @@ func (n *negotiation) handleOption(data []byte) error {
 	return nil
 }
 
+func (e Export) getFlags() uint16 {
+	if !e.IsWritable() {
+		return exportFlags | exportReadOnly
+	}
+	return exportFlags
+}
+
 func (n *negotiation) selectExport(name string, export Export) {
 	n.name, n.export, n.selected = name, export, true
 	n.hasAllocationContext = n.hasAllocationContext && name == n.contextExportName
@@ -170,12 +178,12 @@ func (n *negotiation) selectExport(name string, export Export) {
 
 // handleExportName serves the one option that has no error reply.
 func (n *negotiation) handleExportName(name string) error {
-	export, err := n.exports.Open(name)
+	export, err := n.openExport(name, false)
 	if err != nil {
 		return fmt.Errorf("open export %q: %w", name, err)
 	}
 	n.selectExport(name, export)
-	n.output = encode(export.Size, uint16(exportFlags))
+	n.output = encode(export.Size, export.getFlags())
 	if !n.noZeroes {
 		n.output = append(n.output, make([]byte, exportNamePadding)...)
 	}
@@ -196,19 +204,17 @@ func (n *negotiation) handleInfo(input cryptobyte.String) {
 		n.refuse(replyErrInvalid, "the export name or the information requests have an invalid length")
 		return
 	}
-	export, err := n.exports.Open(name)
+	export, err := n.openExport(name, n.option == optionInfo)
 	if err != nil {
 		n.refuse(replyErrUnknown, err.Error())
 		return
 	}
-	n.reply(replyInfo, uint16(infoExport), export.Size, uint16(exportFlags))
+	n.reply(replyInfo, uint16(infoExport), export.Size, export.getFlags())
 	// These sizes are the protocol's defaults, so they bind no client that did not ask.
 	n.reply(replyInfo, uint16(infoBlockSize), uint32(1), uint32(block.Size), uint32(maxPayloadSize))
 	n.reply(replyAck)
 	if n.option == optionGo {
 		n.selectExport(name, export)
-	} else {
-		export.Release()
 	}
 }
 

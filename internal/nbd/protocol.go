@@ -35,6 +35,7 @@ const (
 	maxStringLength   = 4096
 
 	exportHasFlags        = 1 << 0
+	exportReadOnly        = 1 << 1
 	exportSendFlush       = 1 << 2
 	exportSendFUA         = 1 << 3
 	exportSendTrim        = 1 << 5
@@ -75,7 +76,8 @@ const (
 	stateHole = 1 << 0
 	stateZero = 1 << 1
 
-	errorIO      = 5
-	errorInvalid = 22
-	errorNoSpace = 28
+	errorPermission = 1
+	errorIO         = 5
+	errorInvalid    = 22
+	errorNoSpace    = 28
 )

@@ -1,12 +1,14 @@
 package nbd
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 
 	"twindisk/internal/block"
+	"twindisk/internal/faultpoint"
 )
 
 const (
@@ -84,7 +86,7 @@ func (c *connection) receiveHeader() bool {
 	next.parse(&c.header, &c.session)
 	switch {
 	case next.kind == commandDisconnect:
-		c.inputEnded = true
+		c.inputEnded, c.hasDetached = true, true
 		return false
 	case next.kind == commandWrite && next.remaining > maxDiscardedPayload:
 		c.abort(fmt.Errorf("a write has %d bytes, and the limit is %d", next.remaining, maxPayloadSize))
@@ -131,6 +133,11 @@ func (c *connection) submitIncoming() bool {
 	command.offset += request.Length
 	if command.remaining -= request.Length; command.remaining == 0 {
 		c.current = nil
+	}
+	if (request.Op == block.OpWrite || request.Op == block.OpZero) && !c.export.IsWritable() && !faultpoint.IsActive("write-to-read-only-export") {
+		command.errorCode = cmp.Or(command.errorCode, errorPermission)
+		c.retire(chunk)
+		return true
 	}
 	if command == c.exclusive {
 		c.queueResult(chunk) // Its results are sent in the order of submission.

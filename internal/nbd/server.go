@@ -5,6 +5,7 @@
 package nbd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,8 +36,17 @@ const (
 type Exports interface {
 	// ListNames returns the names of the exports.
 	ListNames() []string
-	// Open returns the export called name. The text of an error is sent to the client.
-	Open(name string) (Export, error)
+	// Open returns the export that request names. The text of an error is sent to the client.
+	Open(request OpenRequest) (Export, error)
+}
+
+// OpenRequest is a client's choice of an export.
+type OpenRequest struct {
+	Name string
+	// PID identifies the client's process. It is 0 for a process outside this PID namespace.
+	PID int
+	// IsQuery means that no transmission follows. Only Size and IsWritable of the Export are then used.
+	IsQuery bool
 }
 
 // Export is an open volume.
@@ -46,9 +56,13 @@ type Export struct {
 	Device block.Device
 	// Size is the capacity in bytes for the lifetime of the connection.
 	Size int64
+	// IsWritable decides the read-only flag, and is called on the loop before each write is submitted.
+	IsWritable func() bool
+	// Context ends the connection when it is cancelled.
+	Context context.Context
 	// Release is called once, outside the loop, when the connection is gone and its
-	// requests are finished.
-	Release func()
+	// requests are finished. hasDetached means that the client has sent NBD_CMD_DISC.
+	Release func(hasDetached bool)
 }
 
 // Server is a listening NBD server.
@@ -91,10 +105,10 @@ func Listen(path string, exports Exports, logger *slog.Logger) (*Server, error) 
 	return server, nil
 }
 
-// DisconnectAll closes every current connection, and waits until its submitted requests
+// disconnectAll closes every current connection, and waits until its submitted requests
 // are finished and its export is released. It must not be called on a loop, or with a
 // lock that Exports or Release takes.
-func (s *Server) DisconnectAll() {
+func (s *Server) disconnectAll() {
 	s.mutex.Lock()
 	finished := make([]chan struct{}, 0, len(s.clients))
 	for client := range s.clients {
@@ -107,11 +121,11 @@ func (s *Server) DisconnectAll() {
 	}
 }
 
-// Close removes the socket, then calls DisconnectAll.
+// Close removes the socket, closes every connection, and waits for their requests.
 func (s *Server) Close() {
 	_ = s.listener.Close() // Fails only if already closed.
 	<-s.acceptStopped
-	s.DisconnectAll()
+	s.disconnectAll()
 }
 
 func (s *Server) startClient(conn *net.UnixConn) {
@@ -128,7 +142,7 @@ func (s *Server) startClient(conn *net.UnixConn) {
 	go func() {
 		// Cancellation interrupts the negotiation, and closes conn after a failed one.
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
-		if err := s.serve(ctx, conn); err != nil && !errors.Is(err, io.EOF) && ctx.Err() == nil {
+		if err := s.serve(ctx, cancel, conn); err != nil && !errors.Is(err, io.EOF) && ctx.Err() == nil {
 			s.logFailure(err)
 		}
 		cancel()
@@ -144,21 +158,35 @@ func (s *Server) logFailure(err error) {
 }
 
 // serve returns when the connection has ended, or ctx is cancelled and its requests are finished.
-func (s *Server) serve(ctx context.Context, conn *net.UnixConn) error {
+func (s *Server) serve(ctx context.Context, disconnect context.CancelFunc, conn *net.UnixConn) error {
 	if err := errors.Join(conn.SetDeadline(time.Now().Add(negotiationTimeout)), conn.SetWriteBuffer(sendBufferSize)); err != nil {
 		return err
 	}
-	session, err := negotiate(conn, s.exports)
+	pid, err := socket.GetPeerPID(conn)
 	if err != nil {
-		return fmt.Errorf("negotiation: %w", err)
+		return err
 	}
-	defer session.export.Release()
+	var refusal error
+	stopWatching := func() bool { return false }
+	defer func() { stopWatching() }()
+	session, err := negotiate(conn, s.exports.ListNames, func(name string, isQuery bool) (Export, error) {
+		export, err := s.exports.Open(OpenRequest{Name: name, PID: pid, IsQuery: isQuery})
+		if err != nil {
+			refusal = fmt.Errorf("export %.70q: %w", name, err)
+		} else if !isQuery {
+			stopWatching = context.AfterFunc(export.Context, disconnect)
+		}
+		return export, err
+	})
+	if err != nil {
+		return fmt.Errorf("negotiation: %w", cmp.Or(refusal, err))
+	}
+	transmission := newConnection(session)
+	defer func() { session.export.Release(transmission.hasDetached) }()
 	fd, err := socket.Detach(conn)
 	if err != nil {
 		return err
 	}
-
-	transmission := newConnection(session)
 	session.export.Loop.Post(func() { transmission.start(fd) })
 	select {
 	case <-transmission.finished:

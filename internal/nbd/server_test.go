@@ -2,6 +2,7 @@ package nbd
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -27,20 +28,26 @@ const deviceSize = 64 << 20
 // fixture is a server with one export, "vm".
 type fixture struct {
 	*Server
-	path      string
-	loop      *eventloop.Loop
-	device    *blocktest.MemoryDevice
-	openCount atomic.Int64
+	path       string
+	loop       *eventloop.Loop
+	device     *blocktest.MemoryDevice
+	openCount  atomic.Int64
+	isReadOnly atomic.Bool
 }
 
 func (f *fixture) ListNames() []string { return []string{"vm"} }
 
-func (f *fixture) Open(name string) (Export, error) {
-	if name != "vm" {
+func (f *fixture) Open(request OpenRequest) (Export, error) {
+	if request.Name != "vm" {
 		return Export{}, errors.New("this node is the secondary")
 	}
-	f.openCount.Add(1)
-	return Export{Loop: f.loop, Device: f.device, Size: deviceSize, Release: func() { f.openCount.Add(-1) }}, nil
+	if !request.IsQuery {
+		f.openCount.Add(1)
+	}
+	return Export{
+		Loop: f.loop, Device: f.device, Size: deviceSize, Context: context.Background(),
+		IsWritable: func() bool { return !f.isReadOnly.Load() }, Release: func(bool) { f.openCount.Add(-1) },
+	}, nil
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -162,6 +169,23 @@ func TestErrorsKeepTheConnection(t *testing.T) {
 	}
 }
 
+func TestExportBecomesReadOnlyDuringAWrite(t *testing.T) {
+	f := newFixture(t)
+	conn, data := f.connect(t), generateData(3*block.MaxChunkSize)
+	send(t, conn, encodeRequest(commandWrite, 0, 0, uint32(len(data))), data[:block.MaxChunkSize+100])
+	require.Eventually(t, func() bool { return f.device.GetStatistics().Submitted[block.OpWrite] == 1 }, time.Minute, time.Millisecond)
+	f.isReadOnly.Store(true)
+	send(t, conn, data[block.MaxChunkSize+100:], encodeRequest(commandTrim, 0, 0, 4096), encodeRequest(commandWriteZeroes, 0, 0, 4096))
+	for range 3 {
+		require.Equal(t, errorPermission, receiveErrorCode(t, conn))
+	}
+	send(t, conn, encodeRequest(commandRead, 0, 0, uint32(len(data))))
+	require.Zero(t, receiveErrorCode(t, conn))
+	clear(data[block.MaxChunkSize:])
+	require.True(t, bytes.Equal(data, receive(t, conn, len(data))))
+	runTool(t, "nbdinfo", "--is", "read-only", "nbd+unix:///vm?socket="+f.path)
+}
+
 func TestStalledClientsDoNotKeepBuffers(t *testing.T) {
 	f := newFixture(t)
 	f.device.SetBufferLimit(1)
@@ -209,7 +233,7 @@ func TestDisconnectAllWaitsForSubmittedRequests(t *testing.T) {
 		_, _ = io.ReadAll(conn) // Returns once the server has closed the socket.
 		complete(nil)
 	}()
-	f.DisconnectAll()
+	f.disconnectAll()
 	f.requireNoLeak(t)
 }
 
@@ -261,7 +285,7 @@ func FuzzConnection(fuzzer *testing.F) {
 		}()
 		_, err := io.Copy(io.Discard, conn)
 		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
-		f.DisconnectAll()
+		f.disconnectAll()
 		f.requireNoLeak(t)
 	})
 }

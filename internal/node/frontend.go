@@ -1,17 +1,15 @@
 package node
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"twindisk/internal/admin"
-	"twindisk/internal/block"
+	"twindisk/internal/attachment"
 	"twindisk/internal/config"
 	"twindisk/internal/divergence"
 	"twindisk/internal/eventloop"
@@ -20,177 +18,167 @@ import (
 	"twindisk/internal/importer"
 	"twindisk/internal/metrics"
 	"twindisk/internal/nbd"
-	"twindisk/internal/vhostuser"
+	"twindisk/internal/store"
 )
 
 // detachGrace lets a client that has just disconnected finish its requests before its volume counts as attached.
 const detachGrace = 500 * time.Millisecond
 
-// frontend presents the volumes to guests, and tells the hooks about changes of role.
+// frontend serves the volumes to guests, and tells the hooks about changes of role.
 type frontend struct {
 	config   *config.Node
 	logger   *slog.Logger
+	volatile store.VolatileStore
 	nbd      *nbd.Server
 	hooks    *hooks.Runner
 	recorder metrics.Recorder
 
 	// mutex guards the fields below. It is not held while a server closes, since that waits for clients to detach.
 	mutex       sync.Mutex
-	offer       export.Set
-	exports     map[string]*servedVolume
+	exports     export.Set
+	servers     map[string]*volumeServer
 	isSuspended bool
 }
 
-type servedVolume struct {
-	offered export.Volume
-	loop    *eventloop.Loop
-	device  block.Device
-	// vhost is nil if its socket could not be created.
-	vhost       *vhostuser.Server
-	clientCount int
-}
-
-func openFrontend(settings *config.Node, logger *slog.Logger) (f *frontend, err error) {
-	f = &frontend{config: settings, logger: logger, hooks: hooks.NewRunner(settings, logger), exports: map[string]*servedVolume{}}
+func openFrontend(settings *config.Node, volatile store.VolatileStore, logger *slog.Logger) (f *frontend, err error) {
+	f = &frontend{config: settings, logger: logger, volatile: volatile, hooks: hooks.NewRunner(settings, logger), servers: map[string]*volumeServer{}}
 	f.nbd, err = nbd.Listen(settings.NBDSocketPath(), f, logger)
 	return f, err
 }
 
-// ApplyExports implements pair.Frontend.
-func (f *frontend) ApplyExports(offer export.Set) {
-	f.mutex.Lock()
-	previous := f.offer
-	f.offer = offer
-	var stale []*servedVolume
-	if offer.PromotionTerm != previous.PromotionTerm {
-		stale = slices.Collect(maps.Values(f.exports))
-		clear(f.exports)
-	}
-	f.mutex.Unlock()
-	if offer.IsSecondary && !previous.IsSecondary {
+// ApplyExports implements export.Frontend.
+func (f *frontend) ApplyExports(set export.Set) {
+	previous, obsolete := f.replaceExports(set)
+	if set.IsSecondary && !previous.IsSecondary {
 		f.logger.Info("this node is the secondary")
-		f.hooks.NotifyDemoted(offer.Term)
+		f.hooks.NotifyDemoted(set.Term)
 	}
-	if len(stale) > 0 {
-		var closing sync.WaitGroup
-		for _, export := range stale {
-			closing.Go(export.closeVhost)
-		}
-		f.nbd.DisconnectAll()
-		closing.Wait()
+	var closing sync.WaitGroup
+	for _, server := range obsolete {
+		closing.Go(server.close)
 	}
-	for _, offered := range offer.Volumes {
-		f.open(offered, offer)
-	}
-	if offer.PromotionTerm != 0 && offer.PromotionTerm != previous.PromotionTerm {
-		f.logger.Info("this node serves as the primary", "tenure", offer.PromotionTerm)
-		f.hooks.NotifyPromoted(offer.Term)
+	closing.Wait()
+	f.openServers()
+	if set.PromotionTerm != 0 && !set.HasSamePromotion(previous) {
+		f.logger.Info("this node serves as the primary", "promotion_term", set.PromotionTerm)
+		f.StartGuests()
 	}
 }
 
-func (f *frontend) open(offered export.Volume, offer export.Set) {
+// replaceExports returns the previous set, and the servers that the caller must close.
+func (f *frontend) replaceExports(set export.Set) (previous export.Set, obsolete []*volumeServer) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if existing := f.exports[offered.Name]; existing != nil {
-		if existing.offered.Size != offered.Size && existing.vhost != nil {
-			existing.vhost.NotifyResize()
+	previous, f.exports = f.exports, set
+	for name, server := range f.servers {
+		if !set.HasSamePromotion(previous) || !slices.ContainsFunc(set.Volumes, func(volume export.Volume) bool { return volume.Device == server.volume.Device }) {
+			obsolete = append(obsolete, server)
+			delete(f.servers, name)
 		}
-		existing.offered = offered
-		return
 	}
-	if f.isSuspended {
-		return
-	}
-	e := &servedVolume{offered: offered, loop: offered.Executor.(*eventloop.Loop), device: offered.Device}
-	if f.config.MetricsAddress != "" {
-		e.device = f.recorder.InstrumentDevice(offered.Name, offered.Device)
-	}
-	f.exports[offered.Name] = e
-	stamp := sha256.Sum256(fmt.Appendf(nil, "%s/%d", offer.PairID, offer.PromotionTerm))
-	var err error
-	e.vhost, err = vhostuser.Listen(vhostuser.Options{
-		Path: f.config.VhostSocketPath(offered.Name), Loop: e.loop, Device: e.device, Serial: offered.Name, Tenure: [16]byte(stamp[:]),
-		Logger: f.logger.With("volume", offered.Name),
-		Attach: func() (func(), error) {
-			if slices.Contains(f.ListNames(), offered.Name+importer.MarkerSuffix) {
-				return nil, fmt.Errorf("the import of volume %s is unfinished", offered.Name)
+	return previous, obsolete
+}
+
+// openServers holds the mutex throughout, so that no client sees a volume without the marker of its import.
+func (f *frontend) openServers() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, volume := range f.exports.Volumes {
+		if server := f.servers[volume.Name]; server != nil {
+			if server.volume.Size != volume.Size && server.vhost != nil {
+				server.vhost.NotifyResize()
 			}
-			_, detach, err := f.attach(offered.Name)
-			return detach, err
-		},
+			server.volume = volume
+		} else if !f.isSuspended {
+			f.servers[volume.Name] = f.openServer(volume)
+		}
+	}
+}
+
+func (f *frontend) openServer(volume export.Volume) *volumeServer {
+	logger := f.logger.With("volume", volume.Name)
+	server := &volumeServer{volume: volume, loop: volume.Executor.(*eventloop.Loop), device: volume.Device}
+	if f.config.MetricsAddress != "" {
+		server.device = f.recorder.InstrumentDevice(volume.Name, volume.Device)
+	}
+	server.registry = attachment.Open(attachment.Options{
+		PairID: f.exports.PairID, Term: f.exports.PromotionTerm, VolumeID: volume.ID, Name: volume.Name, IsNameReused: volume.IsNameReused,
+		Volatile: f.volatile, Logger: logger,
 	})
-	if err != nil {
-		f.logger.Error("cannot serve a volume over vhost-user", "volume", offered.Name, "error", err)
-	}
+	server.listenVhost(f.config, logger, func() error {
+		_, err := f.findServer(volume.Name, true)
+		return err
+	})
+	return server
 }
 
-func (e *servedVolume) closeVhost() {
-	if e.vhost != nil {
-		e.vhost.Close()
-	}
-}
-
-func (f *frontend) attach(name string) (e *servedVolume, detach func(), err error) {
+// findServer returns the server of the volume with name, if a client may attach to it now.
+func (f *frontend) findServer(name string, isVM bool) (*volumeServer, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	switch e = f.exports[name]; {
-	case f.offer.IsSecondary:
-		return nil, nil, fmt.Errorf("node %s is the secondary", f.config.Node)
-	case f.offer.PromotionTerm == 0 || f.isSuspended:
-		return nil, nil, fmt.Errorf("node %s is not serving", f.config.Node)
-	case e == nil:
-		return nil, nil, fmt.Errorf("volume %.60q does not exist", name)
+	switch {
+	case f.exports.IsSecondary:
+		return nil, fmt.Errorf("node %s is the secondary", f.config.Node)
+	case f.exports.PromotionTerm == 0 || f.isSuspended:
+		return nil, fmt.Errorf("node %s is not serving", f.config.Node)
+	case f.servers[name] == nil:
+		return nil, fmt.Errorf("volume %.60q does not exist", name)
+	case isVM && f.servers[name+importer.MarkerSuffix] != nil:
+		return nil, fmt.Errorf("the import of volume %s is unfinished", name)
 	}
-	e.clientCount++
-	return e, func() {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		e.clientCount--
-	}, nil
+	return f.servers[name], nil
 }
 
-// RemoveExport implements pair.Frontend.
+// RemoveExport implements export.Frontend.
 func (f *frontend) RemoveExport(name string) error {
-	for deadline := time.Now().Add(detachGrace); time.Now().Before(deadline); time.Sleep(detachGrace / 50) {
-		f.mutex.Lock()
-		e := f.exports[name]
-		isAttached := e != nil && e.clientCount > 0
-		if !isAttached {
-			delete(f.exports, name)
-		}
-		f.mutex.Unlock()
-		if e == nil {
-			return nil
-		}
-		if !isAttached {
-			e.closeVhost()
-			_ = os.Remove(f.config.VhostSocketPath(name) + vhostuser.AttachmentSuffix) // It exists only if a VM was attached.
-			return nil
-		}
+	f.mutex.Lock()
+	server := f.servers[name]
+	f.mutex.Unlock()
+	if server == nil {
+		return nil
 	}
-	return fmt.Errorf("volume %s is attached: stop its VM or its NBD clients first", name)
+	for deadline := time.Now().Add(detachGrace); server.registry.IsAttached() && time.Now().Before(deadline); {
+		time.Sleep(detachGrace / 50)
+	}
+	if err := server.registry.CloseForDeletion(); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	delete(f.servers, name)
+	f.mutex.Unlock()
+	server.close()
+	return nil
 }
 
 // ListNames implements nbd.Exports.
 func (f *frontend) ListNames() []string {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return slices.Sorted(maps.Keys(f.exports))
+	return slices.Sorted(maps.Keys(f.servers))
 }
 
 // Open implements nbd.Exports.
-func (f *frontend) Open(name string) (nbd.Export, error) {
-	e, detach, err := f.attach(name)
+func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
+	client := attachment.IdentifyClient(request.PID)
+	name, isQualified := attachment.ParseName(request.Name)
+	client.UsesQualifiedName = isQualified
+	server, err := f.findServer(name, client.IsVM())
 	if err != nil {
 		return nbd.Export{}, err
 	}
-	return nbd.Export{Loop: e.loop, Device: e.device, Size: e.device.Size(), Release: detach}, nil
+	if isQualified && request.Name != server.registry.GetQualifiedName() {
+		return nbd.Export{}, fmt.Errorf("volume %.70q does not exist: another volume now has its name", request.Name)
+	}
+	return server.openNBD(client, request.IsQuery)
 }
 
 // StopGuests implements pair.Frontend.
 func (f *frontend) StopGuests() error {
 	f.mutex.Lock()
-	term := f.offer.Term
+	term := f.exports.Term
+	for _, server := range f.servers {
+		server.registry.SetExpectsRestart(true)
+	}
 	f.mutex.Unlock()
 	return f.hooks.StopGuests(term)
 }
@@ -199,9 +187,17 @@ func (f *frontend) StopGuests() error {
 func (f *frontend) StartGuests() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.offer.PromotionTerm != 0 {
-		f.hooks.NotifyPromoted(f.offer.Term)
+	if f.exports.PromotionTerm == 0 {
+		return
 	}
+	var poweredOffVolumes []string
+	for name, server := range f.servers {
+		server.registry.SetExpectsRestart(false)
+		if server.registry.IsPoweredOff() {
+			poweredOffVolumes = append(poweredOffVolumes, name, server.registry.GetQualifiedName())
+		}
+	}
+	f.hooks.NotifyPromoted(f.exports.Term, poweredOffVolumes...)
 }
 
 // ReportDivergences implements pair.Frontend.
@@ -224,10 +220,13 @@ func (f *frontend) fillStatus(status *admin.Status) {
 	status.Problems = append(status.Problems, f.hooks.ListFailures()...)
 	for index := range status.Volumes {
 		volume := &status.Volumes[index]
-		volume.VhostSocket = f.config.VhostSocketPath(volume.Name)
-		if e := f.exports[volume.Name]; e != nil {
-			volume.Attached = e.clientCount > 0
-			if e.vhost == nil {
+		volume.QualifiedName = attachment.FormatQualifiedName(volume.Name, volume.ID)
+		if volume.VhostSocket = f.config.VhostSocketPath(volume.Name); volume.IsNameReused {
+			volume.VhostSocket = f.config.VhostSocketPath(volume.QualifiedName)
+		}
+		if server := f.servers[volume.Name]; server != nil {
+			volume.Attached = server.registry.IsAttached()
+			if server.vhost == nil {
 				status.Problems = append(status.Problems, fmt.Sprintf("the socket %s could not be created: see the log", volume.VhostSocket))
 			}
 		}
@@ -239,9 +238,9 @@ func (f *frontend) suspend() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.isSuspended = true
-	for _, e := range f.exports {
-		if e.vhost != nil {
-			e.vhost.Suspend()
+	for _, server := range f.servers {
+		if server.vhost != nil {
+			server.vhost.Suspend()
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"twindisk/internal/admin"
+	"twindisk/internal/attachment"
 	"twindisk/internal/config"
 	"twindisk/internal/divergence"
 	"twindisk/internal/pair"
@@ -56,7 +57,7 @@ func (s *service) GetStatus(ctx context.Context) (admin.Status, error) {
 }
 
 func (s *service) CreateVolume(ctx context.Context, spec admin.VolumeSpec, progress func(admin.Progress)) error {
-	if err := config.CheckSocketPath(s.frontend.config.VhostSocketPath(spec.Name)); err != nil {
+	if err := config.CheckSocketPath(s.frontend.config.VhostSocketPath(attachment.FormatQualifiedName(spec.Name, 0))); err != nil {
 		return err
 	}
 	return s.run(ctx, func(t *task.Task) error { return s.pair.CreateVolume(t, spec, newOperation(ctx, progress)) })

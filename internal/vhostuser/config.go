@@ -42,7 +42,8 @@ const (
 )
 
 const (
-	maxQueueCount = 128
+	// maxQueueCount is the protocol's limit: SET_VRING_KICK has 8 bits for the index.
+	maxQueueCount = 256
 	// maxDataSegments leaves two descriptors of QEMU's default queue for the header and the status.
 	maxDataSegments = 126
 	maxZeroSectors  = block.MaxZeroSize / block.SectorSize

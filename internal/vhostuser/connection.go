@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"twindisk/internal/attachment"
 	"twindisk/internal/faultpoint"
 )
 
@@ -17,16 +15,13 @@ import (
 // Whatever can block, such as socket I/O, mmap and close, happens there. It
 // reaches its device only through the loop.
 type connection struct {
-	options    *Options
+	session    attachment.VhostSession
 	socket     *net.UnixConn
 	device     *device
-	peerPID    int32
 	acceptTime time.Time
 	// disconnect ends the connection. Any goroutine may call it, and the first cause counts.
 	disconnect context.CancelCauseFunc
 	done       chan struct{}
-	// isCurrent is set once the front end is known to belong to this tenure.
-	isCurrent atomic.Bool
 
 	protocolFeatures uint64
 	regions          map[uint64]mapping // By guest address.
@@ -48,7 +43,6 @@ func (c *connection) serve(ctx context.Context) error {
 		close(isAborted)
 	})
 	d.loop.Call(func() { d.server.device = d })
-	c.checkAttachmentRecord()
 	for ctx.Err() == nil {
 		if err := c.handleNextMessage(); err != nil {
 			c.disconnect(err)
@@ -79,17 +73,6 @@ func (c *connection) releaseResources() {
 	if d.inflight != nil {
 		d.inflight.unmap()
 	}
-}
-
-// isEnding reports whether either side has closed the socket.
-func (c *connection) isEnding() bool {
-	isOpen := false
-	_ = controlSocket(c.socket, func(fd int) error {
-		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
-		isOpen = readyCount <= 0
-		return err
-	})
-	return !isOpen
 }
 
 // callOnLoop runs action on the loop, and waits for it.

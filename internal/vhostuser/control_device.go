@@ -38,7 +38,9 @@ func (c *connection) getConfig(m *message) error {
 	if err != nil {
 		return err
 	}
-	c.markCurrent()
+	if err := c.session.AttachNew(); err != nil {
+		return err
+	}
 	return c.sendReply(m, nil, header, space[header.Offset:][:header.Size])
 }
 
@@ -57,14 +59,14 @@ func (c *connection) getInflightFD(m *message) error {
 	if err := m.decode(&description); err != nil {
 		return err
 	}
-	if err := c.requireCurrent(); err != nil {
+	if err := c.requireGrant(); err != nil {
 		return err
 	}
 	size, err := computeInflightSize(description)
 	if err != nil {
 		return err
 	}
-	fd, err := createInflightFile(size, c.options.Tenure)
+	fd, err := createInflightFile(size, c.session.GetStamp())
 	if err != nil {
 		return err
 	}
@@ -86,16 +88,16 @@ func (c *connection) setInflightFD(m *message) error {
 		return err
 	}
 	defer closeFD(fd)
-	if err := c.adoptInflightRegion(fd, description); err != nil {
-		return err
-	}
-	c.markCurrent()
-	return nil
+	return c.adoptInflightRegion(fd, description)
 }
 
 func (c *connection) adoptInflightRegion(fd int, description inflightDescription) error {
-	region, err := mapInflightRegion(fd, description, c.options.Tenure)
+	region, err := mapInflightRegion(fd, description)
 	if err != nil {
+		return err
+	}
+	if err := c.session.Resume(region.stamp); err != nil {
+		region.unmap()
 		return err
 	}
 	err = c.callOnLoop(func() error {

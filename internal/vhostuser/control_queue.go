@@ -87,7 +87,7 @@ func (c *connection) setVringKick(m *message) error {
 	if fd == noFD {
 		return errors.New("polled queues are not supported")
 	}
-	if err := c.requireCurrent(); err != nil {
+	if err := c.requireGrant(); err != nil {
 		return err
 	}
 	return c.callOnQueue(index, func(q *queue) (err error) {

@@ -212,7 +212,7 @@ func (d *device) announceCapacity() {
 	if d.backendChannelFD == noFD || d.reportedSize == d.backend.Size() || len(d.queues) == 0 {
 		return
 	}
-	// Only a front end with a running queue has passed the tenure check.
+	// Only a front end with a running queue has been granted the volume.
 	if q := d.queues[0]; q.ring != nil && q.isEnabled {
 		// If the socket is full, the front end has yet to read an earlier announcement.
 		_ = unix.Send(d.backendChannelFD, encodeMessage(messageConfigChange, 0), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)

@@ -10,10 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/attachment"
 	"twindisk/internal/block"
 	"twindisk/internal/block/blocktest"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/logtest"
+	"twindisk/internal/store"
 )
 
 const (
@@ -23,10 +25,11 @@ const (
 
 // fixture is a server, on an in-memory disk, that can be restarted.
 type fixture struct {
-	t       testing.TB
-	options Options
-	disk    *blocktest.MemoryDevice
-	server  *Server
+	t               testing.TB
+	options         Options
+	registryOptions attachment.Options
+	disk            *blocktest.MemoryDevice
+	server          *Server
 
 	log logtest.Recorder
 }
@@ -44,12 +47,14 @@ func newFixture(t testing.TB) *fixture {
 
 	f := &fixture{t: t, disk: blocktest.NewMemoryDevice(loop, testDiskSize)}
 	f.options = Options{
-		Path: filepath.Join(directory, "disk.sock"), Loop: loop, Device: f.disk, Serial: "serial-number-over-20-bytes", Tenure: [16]byte{1},
+		Path: filepath.Join(directory, "disk.sock"), Loop: loop, Device: f.disk, Serial: "serial-number-over-20-bytes",
 		Logger: f.log.NewLogger(),
 	}
+	f.registryOptions = attachment.Options{Name: "disk", Term: 1, Volatile: store.RunDirectory{Path: directory}, Logger: f.options.Logger}
 	f.restartServer()
 	t.Cleanup(func() {
 		f.server.Close()
+		f.options.Registry.Close()
 		statistics := f.disk.GetStatistics()
 		require.Zero(t, statistics.Admitted+statistics.Waiting, "unreleased requests")
 	})
@@ -60,7 +65,9 @@ func newFixture(t testing.TB) *fixture {
 func (f *fixture) restartServer() {
 	if f.server != nil {
 		f.server.Close()
+		f.options.Registry.Close()
 	}
+	f.options.Registry = attachment.Open(f.registryOptions)
 	server, err := Listen(f.options)
 	require.NoError(f.t, err)
 	f.server = server

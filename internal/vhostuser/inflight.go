@@ -7,16 +7,17 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"twindisk/internal/attachment"
 	"twindisk/internal/vhostuser/virtqueue"
 )
 
 // An in-flight region starts with a header, which holds inflightMagic and the
-// tenure, and continues with one virtqueue.InflightLog per queue. The magic's
+// attachment.Stamp, and continues with one virtqueue.InflightLog per queue. The magic's
 // last byte is the format version.
 //
 // One more log per queue follows, for virtqueue.MaxSize entries. It serves a queue that is larger
 // than the front end announced: QEMU 10.0.13 announces its queue-size, but offers the guest 1,024
-// entries. A region that release 0.2.0 or earlier created lacks these logs.
+// entries. The region of a VM that has run since release 0.2.0 lacks these logs.
 const (
 	inflightMagic      = "twindisk-inflight\x00\x00\x00\x00\x00\x00\x01"
 	inflightHeaderSize = 64
@@ -26,6 +27,7 @@ const (
 type inflightRegion struct {
 	mapping
 	description inflightDescription
+	stamp       attachment.Stamp
 }
 
 // computeInflightSize validates the queue geometry, and returns the size of its region.
@@ -43,13 +45,13 @@ func computeLargeLogOffset(description inflightDescription, queueIndex int) int 
 		queueIndex*virtqueue.InflightLogSize(virtqueue.MaxSize)
 }
 
-// createInflightFile returns a memfd of size bytes that is stamped with tenure.
-func createInflightFile(size uint64, tenure [16]byte) (int, error) {
+// createInflightFile returns a memfd of size bytes that holds stamp.
+func createInflightFile(size uint64, stamp attachment.Stamp) (int, error) {
 	fd, err := unix.MemfdCreate("twindisk-inflight", unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
 	if err != nil {
 		return noFD, fmt.Errorf("create in-flight region: %w", err)
 	}
-	_, writeErr := unix.Pwrite(fd, append([]byte(inflightMagic), tenure[:]...), 0)
+	_, writeErr := unix.Pwrite(fd, append([]byte(inflightMagic), stamp[:]...), 0)
 	truncateErr := unix.Ftruncate(fd, int64(size))
 	_, sealErr := unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK|unix.F_SEAL_GROW|unix.F_SEAL_SEAL)
 	if err := errors.Join(writeErr, truncateErr, sealErr); err != nil {
@@ -59,8 +61,8 @@ func createInflightFile(size uint64, tenure [16]byte) (int, error) {
 	return fd, nil
 }
 
-// mapInflightRegion maps the region in fd, provided that it is stamped with tenure.
-func mapInflightRegion(fd int, description inflightDescription, tenure [16]byte) (*inflightRegion, error) {
+// mapInflightRegion maps the region in fd, and reads its stamp.
+func mapInflightRegion(fd int, description inflightDescription) (*inflightRegion, error) {
 	size, err := computeInflightSize(description)
 	if err != nil {
 		return nil, err
@@ -72,20 +74,19 @@ func mapInflightRegion(fd int, description inflightDescription, tenure [16]byte)
 	if err != nil {
 		return nil, err
 	}
+	region := &inflightRegion{mapping: mapped, description: description}
 	if err := catchFault(func() error {
-		stamp, hasMagic := bytes.CutPrefix(mapped.data, []byte(inflightMagic))
+		rest, hasMagic := bytes.CutPrefix(mapped.data, []byte(inflightMagic))
 		if !hasMagic {
 			return errors.New("the in-flight region is from another back end, or has an unknown format")
 		}
-		if !bytes.HasPrefix(stamp, tenure[:]) {
-			return errStaleTenure
-		}
+		copy(region.stamp[:], rest)
 		return nil
 	}); err != nil {
 		mapped.unmap()
 		return nil, err
 	}
-	return &inflightRegion{mapping: mapped, description: description}, nil
+	return region, nil
 }
 
 // getLog returns the log of a queue of queueSize entries, or nil if r is nil.

@@ -10,19 +10,19 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"twindisk/internal/attachment"
 	"twindisk/internal/block"
+	"twindisk/internal/store"
 )
 
 func TestOneFrontendAtATime(t *testing.T) {
 	f := newFixture(t)
-	var attachedCount atomic.Int32
 	var isRefusing atomic.Bool
-	f.options.Attach = func() (func(), error) {
+	f.options.CheckReady = func() error {
 		if isRefusing.Load() {
-			return nil, errors.New("the volume is being deleted")
+			return errors.New("the volume is being deleted")
 		}
-		attachedCount.Add(1)
-		return func() { attachedCount.Add(-1) }, nil
+		return nil
 	}
 	f.restartServer()
 	info, err := os.Stat(f.options.Path)
@@ -33,19 +33,19 @@ func TestOneFrontendAtATime(t *testing.T) {
 	second.dial()
 	second.requireDisconnected()
 	require.Equal(t, statusOK, first.executeRequest(typeFlush, 0))
-	require.EqualValues(t, 1, attachedCount.Load())
+	require.True(t, f.options.Registry.IsAttached())
 
 	isRefusing.Store(true)
 	first.socket.Close()
 	second.dial()
 	second.requireDisconnected()
 	f.waitForLog("being deleted")
-	require.Zero(t, attachedCount.Load())
+	require.False(t, f.options.Registry.IsAttached())
 	f.server.Close()
 	require.NoFileExists(t, f.options.Path)
 }
 
-func TestFrontendOfUnknownTenureIsReplaced(t *testing.T) {
+func TestFrontendWithoutGrantIsReplaced(t *testing.T) {
 	f := newFixture(t)
 	idle := f.newFrontend()
 	idle.connect()
@@ -114,30 +114,30 @@ func TestSuspendKeepsFailedAndPartialRequestsInFlight(t *testing.T) {
 	require.Equal(t, largeData, e.disk.ReadBytes(1024*512, int64(len(largeData))))
 }
 
-func TestStaleTenureIsRefused(t *testing.T) {
+func TestFrontendOfEarlierTermIsRefused(t *testing.T) {
 	e := newFixture(t).attachFrontend()
 	e.server.Close()
 	e.submitRequest(typeWrite, 0, e.allocate(make([]byte, 512)))
-	e.options.Tenure[15]++
+	e.registryOptions.Term++
 	e.restartServer()
 	e.connect()
 	require.Error(t, e.startDevice())
-	e.waitForLog(errStaleTenure.Error())
+	e.waitForLog(attachment.ErrFenced.Error())
 
 	e.inflightFD = noFD // The guest resets the device.
 	e.connect()
 	require.Error(t, e.startDevice())
-	e.waitForLog("message 31: " + errUnknownTenure.Error())
+	e.waitForLog("message 31: " + errNotGranted.Error())
 
 	e.connect()
 	require.Error(t, e.call(messageSetVringKick, e.kickFD, uint64(0)))
-	e.waitForLog("message 12: " + errUnknownTenure.Error())
+	e.waitForLog("message 12: " + errNotGranted.Error())
 	require.Zero(t, e.disk.GetStatistics().Submitted)
 }
 
 func TestStampSufficesWithoutAttachmentRecord(t *testing.T) {
 	e := newFixture(t).attachFrontend()
-	require.NoError(t, os.Remove(e.options.Path+AttachmentSuffix))
+	e.registryOptions.Volatile = store.RunDirectory{Path: t.TempDir()}
 	e.restartServer()
 	e.connect()
 	require.NoError(t, e.startDevice())

@@ -19,13 +19,14 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"twindisk/internal/attachment"
 	"twindisk/internal/block"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/socket"
 )
 
 const (
-	// handshakeTimeout is how long a front end of unknown tenure keeps others out.
+	// handshakeTimeout is how long a front end without a grant keeps others out.
 	// A stale VM whose guest has stopped the device would otherwise do so forever.
 	handshakeTimeout   = time.Second
 	socketMode         = 0o660
@@ -34,57 +35,66 @@ const (
 
 var (
 	errAlreadyAttached = errors.New("another front end is attached")
-	errReplaced        = errors.New("the front end did not show its tenure before another one connected")
+	errReplaced        = errors.New("the front end did not attach before another one connected")
 )
 
 // Options configures a Server.
 type Options struct {
-	// Path names the socket. Its directory must exist.
-	Path string
+	// Path and the optional QualifiedPath name the sockets of the volume's plain and qualified name. Their directory must exist.
+	Path, QualifiedPath string
 	// Loop is the loop of Device. It must stay open until Close returns.
 	Loop   *eventloop.Loop
 	Device block.Device
 	// Serial is the disk's serial number. Guests see its first 20 bytes.
 	Serial string
-	// Tenure identifies this node's unbroken period as primary. It must stay the
-	// same when the daemon restarts. A VM that attached under another one is refused.
-	Tenure [16]byte
-	// Attach, if not nil, is called off the loop for each connection, and its error
-	// refuses it. detach is called once the connection's last request is complete.
-	Attach func() (detach func(), err error)
+	// Registry decides which front end may attach.
+	Registry *attachment.Registry
+	// CheckReady, if not nil, is called off the loop for each connection, and its error refuses it.
+	CheckReady func() error
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
 
-// Server serves one front end at a time on a Unix socket.
+// Server serves one front end at a time on Unix sockets.
 type Server struct {
 	options     Options
 	serial      [serialLength]byte
-	listener    *net.UnixListener
+	listeners   []*net.UnixListener
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
 	isSuspended atomic.Bool
 
 	warningLimit rate.Sometimes
 
+	// acceptMutex guards latest, the connection that was accepted last on either socket.
+	acceptMutex sync.Mutex
+	latest      *connection
+
 	device *device // Belongs to the loop. Nil without a connection.
 }
 
-// Listen creates the socket with mode 0660, replacing a stale one, and starts to
+// Listen creates the sockets with mode 0660, replacing stale ones, and starts to
 // serve. It must be called off the loop.
 func Listen(options Options) (*Server, error) {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
 	options.Logger = options.Logger.With("socket", options.Path)
-	listener, err := socket.ListenUnix(options.Path, socketMode)
-	if err != nil {
-		return nil, fmt.Errorf("create vhost-user socket %s: %w", options.Path, err)
-	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Server{options: options, listener: listener, cancel: cancel, warningLimit: rate.Sometimes{Interval: minWarningInterval}}
+	s := &Server{options: options, cancel: cancel, warningLimit: rate.Sometimes{Interval: minWarningInterval}}
 	copy(s.serial[:], options.Serial)
-	s.goroutines.Go(func() { s.acceptConnections(ctx) })
+	for _, path := range []string{options.Path, options.QualifiedPath} {
+		if path == "" {
+			continue
+		}
+		listener, err := socket.ListenUnix(path, socketMode)
+		if err != nil {
+			s.Close()
+			return nil, fmt.Errorf("create vhost-user socket %s: %w", path, err)
+		}
+		s.listeners = append(s.listeners, listener)
+		s.goroutines.Go(func() { s.acceptConnections(ctx, listener, path == options.QualifiedPath) })
+	}
 	return s, nil
 }
 
@@ -109,20 +119,23 @@ func (s *Server) Suspend() {
 	})
 }
 
-// Close removes the socket, closes the connection and waits for the submitted
+// Close removes the sockets, closes the connection and waits for the submitted
 // requests, whose results the guest no longer receives. It must be called off the loop.
 func (s *Server) Close() {
 	s.cancel()
-	_ = s.listener.Close() // Fails only if it is already closed.
+	for _, listener := range s.listeners {
+		_ = listener.Close() // Fails only if it is already closed.
+	}
 	s.goroutines.Wait()
 }
 
-func (s *Server) acceptConnections(ctx context.Context) {
-	var previous *connection
-	socket.Serve(s.listener.AcceptUnix, s.options.Logger, func(accepted *net.UnixConn) {
-		err := awaitPreviousConnection(previous)
+func (s *Server) acceptConnections(ctx context.Context, listener *net.UnixListener, isQualified bool) {
+	socket.Serve(listener.AcceptUnix, s.options.Logger, func(accepted *net.UnixConn) {
+		s.acceptMutex.Lock()
+		defer s.acceptMutex.Unlock()
+		err := awaitPreviousConnection(s.latest)
 		if err == nil {
-			previous, err = s.startConnection(ctx, accepted)
+			s.latest, err = s.startConnection(ctx, accepted, isQualified)
 		}
 		if err != nil {
 			s.logWarning("refused a vhost-user front end", err)
@@ -137,8 +150,8 @@ func awaitPreviousConnection(previous *connection) error {
 	if previous == nil {
 		return nil
 	}
-	if !previous.isEnding() {
-		if previous.isCurrent.Load() || time.Since(previous.acceptTime) < handshakeTimeout {
+	if !socket.IsClosed(previous.socket) {
+		if previous.session.IsGranted() || time.Since(previous.acceptTime) < handshakeTimeout {
 			return errAlreadyAttached
 		}
 		previous.disconnect(errReplaced)
@@ -147,38 +160,37 @@ func awaitPreviousConnection(previous *connection) error {
 	return nil
 }
 
-func (s *Server) startConnection(ctx context.Context, accepted *net.UnixConn) (*connection, error) {
-	peerPID, err := getPeerPID(accepted)
+func (s *Server) startConnection(ctx context.Context, accepted *net.UnixConn, isQualified bool) (*connection, error) {
+	peerPID, err := socket.GetPeerPID(accepted)
+	if err == nil && s.options.CheckReady != nil {
+		err = s.options.CheckReady()
+	}
 	if err != nil {
 		return nil, err
 	}
-	detach := func() {}
-	if s.options.Attach != nil {
-		if detach, err = s.options.Attach(); err != nil {
-			return nil, err
-		}
+	client := attachment.IdentifyClient(peerPID)
+	client.UsesQualifiedName = isQualified
+	session, err := s.options.Registry.ConnectVhost(client, func() bool { return socket.IsClosed(accepted) })
+	if err != nil {
+		return nil, err
 	}
 	ctx, disconnect := context.WithCancelCause(ctx)
 	c := &connection{
-		options: &s.options, socket: accepted, device: newDevice(s, disconnect), peerPID: peerPID, acceptTime: time.Now(),
+		session: session, socket: accepted, device: newDevice(s, disconnect), acceptTime: time.Now(),
 		disconnect: disconnect, done: make(chan struct{}), regions: map[uint64]mapping{},
 	}
 	s.goroutines.Go(func() {
 		defer close(c.done)
-		defer detach()
-		s.logDisconnection(peerPID, c.serve(ctx))
+		cause := c.serve(ctx)
+		isClosedByPeer := errors.Is(cause, io.EOF) || errors.Is(cause, unix.ECONNRESET) || errors.Is(cause, unix.EPIPE)
+		session.Close(isClosedByPeer && !s.isSuspended.Load())
+		if isClosedByPeer || errors.Is(cause, context.Canceled) {
+			s.options.Logger.Debug("vhost-user connection closed", "pid", peerPID)
+		} else {
+			s.logWarning("disconnected a vhost-user front end", fmt.Errorf("process %d: %w", peerPID, cause))
+		}
 	})
 	return c, nil
-}
-
-func (s *Server) logDisconnection(peerPID int32, cause error) {
-	for _, normalCause := range []error{io.EOF, context.Canceled, unix.ECONNRESET, unix.EPIPE} {
-		if errors.Is(cause, normalCause) {
-			s.options.Logger.Debug("vhost-user connection closed", "pid", peerPID)
-			return
-		}
-	}
-	s.logWarning("disconnected a vhost-user front end", fmt.Errorf("process %d: %w", peerPID, cause))
 }
 
 // logWarning limits its rate, because a refused front end reconnects indefinitely.

@@ -53,7 +53,7 @@ func (h host) newCommand(arguments ...string) *exec.Cmd {
 	command.Env = []string{
 		"PATH=/usr/bin:/bin:/usr/sbin", "HOME=" + h.directory, "LIBVIRT_DEFAULT_URI=qemu:///session", "LIBVIRT_AUTOSTART=0",
 		"XDG_CONFIG_HOME=" + h.directory + "/c", "XDG_CACHE_HOME=" + h.directory + "/k", "XDG_RUNTIME_DIR=" + h.directory + "/r",
-		"TWINDISK_RUN_DIRECTORY=" + h.directory, "TWINDISK_VHOST_DIRECTORY=" + h.directory + "/vhost",
+		"TWINDISK_RUN_DIRECTORY=" + h.directory, "TWINDISK_VHOST_DIRECTORY=" + h.directory + "/vhost", "TWINDISK_NBD_SOCKET=" + h.directory + "/nbd.sock",
 	}
 	return command
 }
@@ -75,11 +75,16 @@ func (h host) requireDemotionNamesMissingDirectory() {
 	require.Contains(h.t, string(output), "missing is not a directory")
 }
 
-// requirePlannedStopFails expects a timeout, because a VM with no operating system ignores the power button.
-func (h host) requirePlannedStopFails() {
-	output, err := h.newCommand("TWINDISK_EVENT=demote", "TWINDISK_PLANNED=1", "TWINDISK_SHUTDOWN_TIMEOUT=1", "bash", "hook", ".", "qemu:///session").CombinedOutput()
-	require.Error(h.t, err)
-	require.Equal(h.t, "still running after 1 s: web", strings.TrimSpace(string(output)))
+// requirePlannedStopForcesOff expects a timeout, because a VM with no operating system ignores the power button.
+func (h host) requirePlannedStopForcesOff(names ...string) {
+	output := h.run("TWINDISK_EVENT=demote", "TWINDISK_PLANNED=1", "TWINDISK_SHUTDOWN_TIMEOUT=1", "bash", "hook", ".", "qemu:///session")
+	actual, hasPrefix := strings.CutPrefix(output, "forced off after ignoring the power button for 1 s: ")
+	require.True(h.t, hasPrefix, output)
+	require.ElementsMatch(h.t, names, strings.Fields(actual))
+}
+
+func (h host) promoteWithPoweredOff(volumes string) {
+	h.run("TWINDISK_EVENT=promote", "TWINDISK_POWERED_OFF_VOLUMES="+volumes, "bash", "hook", ".", "qemu:///session")
 }
 
 func isRunning(pid string) bool {
@@ -98,8 +103,14 @@ func TestQEMUHook(t *testing.T) {
 	h.runHook("promote")
 	pid := h.run("cat", "vms/web.pid")
 	h.runHook("promote")
-	h.requirePlannedStopFails()
 	require.Equal(t, pid, h.run("cat", "vms/web.pid"))
+	require.True(t, isRunning(pid))
+	h.requirePlannedStopForcesOff("web")
+	require.False(t, isRunning(pid))
+	h.promoteWithPoweredOff("vm01 vm00")
+	require.Equal(t, pid, h.run("cat", "vms/web.pid"))
+	h.promoteWithPoweredOff("vm0 m00 vm.0 disk0")
+	pid = h.run("cat", "vms/web.pid")
 	require.True(t, isRunning(pid))
 	h.requireDemotionNamesMissingDirectory()
 	require.False(t, isRunning(pid))
@@ -136,6 +147,12 @@ func TestLibvirtHook(t *testing.T) {
 	disk, err := libvirt.FormatDisk(h.directory+"/vhost/vm00.sock", "vda")
 	require.NoError(t, err)
 	h.writeFile("web.xml", formatDomain("web", disk))
+	h.run("ln", "-s", ".", "alias") // As /var/run is an alias of /run.
+	disk, err = libvirt.FormatNBDDisk(h.directory+"/alias/nbd.sock", "vm01", "vda")
+	require.NoError(t, err)
+	h.writeFile("nbd.xml", formatDomain("nbd", disk))
+	h.writeFile("passthrough.xml", strings.Replace(formatDomain("passthrough", ""), "</domain>", `<commandline xmlns="http://libvirt.org/schemas/domain/qemu/1.0">
+<arg value="-blockdev"/><arg value="nbd,node-name=disk,export=vm01,server.type=unix,server.path=`+h.directory+`/nbd.sock"/></commandline></domain>`, 1))
 	h.writeFile("unrelated.domain", formatDomain("unrelated", ""))
 	h.run("virsh", "create", "--validate", "--paused", "unrelated.domain")
 	t.Cleanup(func() {
@@ -147,8 +164,13 @@ func TestLibvirtHook(t *testing.T) {
 	id := h.run("virsh", "domid", "web")
 	require.Contains(t, h.run("virsh", "qemu-monitor-command", "web", "--hmp", "info qtree"), "vhost-user-blk-pci")
 	h.runHook("promote")
-	h.requirePlannedStopFails()
 	require.Equal(t, id, h.run("virsh", "domid", "web"))
+	h.requirePlannedStopForcesOff("web", "nbd", "passthrough")
+	h.promoteWithPoweredOff("vm00 vm01")
+	require.ElementsMatch(t, []string{"unrelated", "passthrough"}, strings.Fields(h.run("virsh", "list", "--name")))
+	h.run("TWINDISK_EVENT=promote", "TWINDISK_VM=nbd", "bash", "hook", ".", "qemu:///session")
+	require.ElementsMatch(t, []string{"unrelated", "passthrough", "nbd"}, strings.Fields(h.run("virsh", "list", "--name")))
+	h.runHook("promote")
 	h.requireDemotionNamesMissingDirectory()
 	require.Equal(t, "unrelated", h.run("virsh", "list", "--all", "--name"))
 }

@@ -198,10 +198,15 @@ func (p *pair) insertProxies(configPath string) (*node, error) {
 func (p *pair) listEndpoints(volume string) (endpoints []history.Endpoint) {
 	for _, server := range p.nodes {
 		nbd := client.NodeTarget(client.NBD, server.config.RunDirectory, volume)
-		endpoints = append(endpoints,
-			history.Endpoint{Node: server.name, Target: client.NodeTarget(client.VhostUser, server.config.RunDirectory, volume)},
-			history.Endpoint{Node: server.name, Target: nbd},
-			history.Endpoint{Node: server.name, Target: nbd, ReadOnly: true})
+		writers := []client.Target{nbd, nbd}
+		// A vhost-user client makes its volume read-only for NBD clients, so the volumes alternate.
+		if lastDigit := volume[len(volume)-1] - '0'; lastDigit%2 == 0 {
+			writers = []client.Target{client.NodeTarget(client.VhostUser, server.config.RunDirectory, volume)}
+		}
+		for _, target := range writers {
+			endpoints = append(endpoints, history.Endpoint{Node: server.name, Target: target})
+		}
+		endpoints = append(endpoints, history.Endpoint{Node: server.name, Target: nbd, ReadOnly: true})
 	}
 	return endpoints
 }

@@ -147,7 +147,10 @@ func TestServerDiesAndHookMovesLibvirtDomain(t *testing.T) {
 	require.Same(t, p.b, p.waitForSync())
 
 	// A domain without an operating system ignores the power button.
-	require.ErrorContains(t, p.b.service.Switchover(t.Context()), "still running")
-	require.Same(t, p.b, p.waitForSync())
-	waitForDomains("web-b")
+	require.NoError(t, p.b.service.Switchover(t.Context()))
+	require.Same(t, p.a, p.waitForSync())
+	require.Contains(t, p.b.readLog(), "forced off after ignoring the power button for 2 s: web-b")
+	waitForAttachment(p.a)
+	waitForDomains("web-a")
+	pairtest.WaitUntil(t, "the domain has started", func() bool { return runVirsh("domstate", "web-a") == "running" })
 }

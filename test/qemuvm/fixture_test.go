@@ -8,9 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/attachment"
 	"twindisk/internal/block/blocktest"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/logtest"
+	"twindisk/internal/store"
 	"twindisk/internal/vhostuser"
 	"twindisk/test/qemuvm"
 )
@@ -45,10 +47,11 @@ func startBackend(t *testing.T) *backend {
 }
 
 // listen starts a new server, and clears the log.
-func (b *backend) listen(tenure byte) {
+func (b *backend) listen(term uint64) {
 	b.log = &logtest.Recorder{}
+	registry := attachment.Open(attachment.Options{Name: "vm00", Term: term, Volatile: store.RunDirectory{Path: filepath.Dir(b.socket)}, Logger: b.log.NewLogger()})
 	server, err := vhostuser.Listen(vhostuser.Options{
-		Path: b.socket, Loop: b.loop, Device: b.disk, Serial: "vm00", Tenure: [16]byte{tenure},
+		Path: b.socket, Loop: b.loop, Device: b.disk, Serial: "vm00", Registry: registry,
 		Logger: b.log.NewLogger(),
 	})
 	require.NoError(b.t, err)

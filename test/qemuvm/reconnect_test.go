@@ -89,7 +89,7 @@ func TestStaleVMIsRefusedAfterReset(t *testing.T) {
 	b.waitForLog("attached before the last failover", 2)
 	// A reset makes QEMU discard the in-flight region with its stamp.
 	staleVM.RunMonitorCommand("system_reset")
-	b.waitForLog("neither read the configuration nor attached in this tenure", 2)
+	b.waitForLog("neither read the configuration nor owns the volume", 2)
 	require.Equal(t, submitted, b.disk.GetStatistics().Submitted)
 	staleVM.Kill()
 

@@ -55,13 +55,26 @@ func BuildCommandLine(t testing.TB, options Options) []string {
 		"-nodefaults", "-nic", "none", "-display", "none", "-serial", "stdio",
 		"-kernel", filepath.Join(kernelDirectory, "vmlinux"), "-initrd", buildInitramfs(t, kernelDirectory, options.Script),
 		"-append", "console=ttyS0 cryptomgr.notests quiet panic=-1 no_timer_check memhp_default_state=online_movable",
-		"-chardev", "socket,id=disk,reconnect=1,path=" + escapeOption(options.Socket),
+		"-chardev", "socket,id=disk," + getReconnectOption(t, executable) + ",path=" + escapeOption(options.Socket),
 		"-device", fmt.Sprintf("vhost-user-blk-pci,chardev=disk,num-queues=%d", cmp.Or(options.QueueCount, 2)),
 	}
 	if !options.AllowReboot {
 		arguments = append(arguments, "-no-reboot")
 	}
 	return arguments
+}
+
+// getReconnectOption depends on the version: QEMU 9.2 introduced reconnect-ms, and 10.2 removed reconnect.
+func getReconnectOption(t testing.TB, executable string) string {
+	output, err := exec.Command(executable, "--version").Output()
+	require.NoError(t, err)
+	var major, minor int
+	_, err = fmt.Sscanf(string(output), "QEMU emulator version %d.%d", &major, &minor)
+	require.NoError(t, err, "%s", output)
+	if 100*major+minor >= 902 {
+		return "reconnect-ms=1000"
+	}
+	return "reconnect=1"
 }
 
 func escapeOption(value string) string { return strings.ReplaceAll(value, ",", ",,") }
@@ -188,6 +201,9 @@ func (vm *VM) RunMonitorCommand(commandLine string) string {
 		}
 	}
 }
+
+// SendSignal signals the QEMU process.
+func (vm *VM) SendSignal(signal syscall.Signal) { require.NoError(vm.t, vm.process.Signal(signal)) }
 
 // Kill ends QEMU with SIGKILL, if it still runs, and waits for its last output.
 func (vm *VM) Kill() {

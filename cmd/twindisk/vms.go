@@ -1,0 +1,47 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"twindisk/internal/hooks"
+)
+
+func newVMsCommand() *cobra.Command {
+	return newGroupCommand("vms", "Run the hooks that start and stop the VMs, as the calling user", newVMsStartCommand(), newVMsStopCommand())
+}
+
+func newVMsStartCommand() *cobra.Command {
+	return bindLocalNode(&cobra.Command{
+		Use: "start NAME", Short: "Start one VM through on_promote", Args: cobra.ExactArgs(1),
+	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
+		status, err := node.readStatus(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if !status.Serving {
+			return fmt.Errorf("node %s does not serve the volumes: start the VM on the primary", status.Node)
+		}
+		output, err := hooks.StartVM(cmd.Context(), node.config, status.Term, arguments[0])
+		return printHookResult(cmd, "on_promote", output, err)
+	})
+}
+
+func newVMsStopCommand() *cobra.Command {
+	return bindLocalNode(&cobra.Command{
+		Use: "stop", Short: "Shut down all VMs through on_demote, as before a switchover",
+	}, func(cmd *cobra.Command, node localNode, _ []string) error {
+		status, _ := node.readStatus(cmd.Context()) // The VMs of a node that is down must stop too.
+		output, err := hooks.StopVMs(cmd.Context(), node.config, status.Term)
+		return printHookResult(cmd, "on_demote", output, err)
+	})
+}
+
+func printHookResult(cmd *cobra.Command, hook, output string, err error) error {
+	if err != nil {
+		return fmt.Errorf("%s: %w", hook, err)
+	}
+	return printResult(cmd, map[string]string{"output": output}, "%s", strings.TrimSpace(output+"\n"+hook+" succeeded."))
+}

@@ -1,0 +1,73 @@
+package attachment
+
+import (
+	"errors"
+	"path/filepath"
+	"regexp"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+var (
+	hypervisorPattern = regexp.MustCompile(`^(qemu-system-|qemu-kvm|qemu-storage-d|kvm$|cloud-hyperviso|crosvm|firecracker)`)
+	// Every program that is built on QEMU's block layer reconnects to an NBD server, and repeats its requests.
+	reconnectingPattern = regexp.MustCompile(`^qemu-`)
+)
+
+// Process identifies a process within one boot.
+type Process struct {
+	// PID is 0 for a process outside the daemon's PID namespace.
+	PID int `json:"pid"`
+	// StartTime is in clock ticks since the boot, or 0 if /proc hides the process.
+	StartTime uint64 `json:"start"`
+}
+
+func (p Process) isRunning() bool {
+	if p.PID == 0 || errors.Is(unix.Kill(p.PID, 0), unix.ESRCH) {
+		return false
+	}
+	process, err := procfs.NewProc(p.PID)
+	if err != nil {
+		return true
+	}
+	status, err := process.Stat()
+	return err != nil || status.State != "Z" && (p.StartTime == 0 || status.Starttime == p.StartTime)
+}
+
+// Client is the process at the other end of a connection.
+type Client struct {
+	Process
+	// IsHypervisor means that the program runs or serves a VM.
+	IsHypervisor bool
+	// Reconnects means that the program may reconnect without telling its user.
+	Reconnects bool
+	// UsesQualifiedName means that the client has named the volume by FormatQualifiedName.
+	UsesQualifiedName bool
+}
+
+// IdentifyClient classifies the process pid by the name of its program. A process that /proc hides may be QEMU.
+func IdentifyClient(pid int) Client {
+	client := Client{Process: Process{PID: pid}, Reconnects: pid != 0}
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return client
+	}
+	status, err := process.Stat()
+	if err != nil {
+		return client
+	}
+	client.StartTime, client.Reconnects = status.Starttime, false
+	// QEMU's -name option can change Comm, and only root can read the executable of another user.
+	executable, _ := process.Executable()
+	arguments, _ := process.CmdLine()
+	for _, path := range append([]string{status.Comm, executable}, arguments[:min(1, len(arguments))]...) {
+		name := filepath.Base(path)
+		client.IsHypervisor = client.IsHypervisor || hypervisorPattern.MatchString(name)
+		client.Reconnects = client.Reconnects || client.IsHypervisor || reconnectingPattern.MatchString(name)
+	}
+	return client
+}
+
+// IsVM reports that an NBD client needs the volume for itself. Every vhost-user client does.
+func (c Client) IsVM() bool { return c.IsHypervisor || c.UsesQualifiedName }

@@ -1,0 +1,84 @@
+package attachment
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"unsafe"
+)
+
+// A record's region holds the index of the valid slot, and then two slots of JSON.
+// A store fills the other slot and then changes the index, so a crash leaves a whole record.
+const (
+	slotIndexSize = 4
+	slotSize      = 8<<10 - slotIndexSize
+	regionSize    = slotIndexSize + 2*slotSize
+)
+
+// record is the state of a Registry that outlives the daemon. No client outlives the boot.
+type record struct {
+	PairID     string     `json:"pair_id"`
+	VolumeID   uint64     `json:"volume_id"`
+	Generation Generation `json:"generation"`
+	// Owner is the VM of Generation. Without one, the NBD clients share the volume.
+	Owner *owner `json:"owner"`
+	// StaysOff means that a VM has run on the volume in this term, and that the node has not asked it to stop.
+	StaysOff bool `json:"stays_off"`
+	// Writers lists the reconnecting NBD clients that have been admitted to Generation and have not disconnected by request.
+	Writers []Process `json:"writers"`
+	// Fenced lists the Writers of earlier generations.
+	Fenced []Process `json:"fenced"`
+}
+
+type owner struct {
+	Process
+	UsesNBD      bool `json:"uses_nbd"`
+	IsHypervisor bool `json:"is_hypervisor"`
+	// HasDetached means that the VM has closed the volume. It may resume until Generation ends.
+	HasDetached bool `json:"has_detached"`
+}
+
+func (r *record) removeExitedProcesses() {
+	hasExited := func(process Process) bool { return !process.isRunning() }
+	r.Writers, r.Fenced = slices.DeleteFunc(r.Writers, hasExited), slices.DeleteFunc(r.Fenced, hasExited)
+}
+
+// recordRegion is the volatile memory of one record. It is nil if it could not be mapped.
+type recordRegion []byte
+
+func (region recordRegion) getSlotIndex() *atomic.Uint32 {
+	return (*atomic.Uint32)(unsafe.Pointer(&region[0]))
+}
+
+func (region recordRegion) getSlot(index uint32) []byte {
+	return region[slotIndexSize+index%2*slotSize:][:slotSize]
+}
+
+// load returns the zero record for a new region.
+func (region recordRegion) load() (loaded record, err error) {
+	if content := bytes.TrimRight(region.getSlot(region.getSlotIndex().Load()), "\x00"); len(content) > 0 {
+		err = json.Unmarshal(content, &loaded)
+	}
+	return loaded, err
+}
+
+func (region recordRegion) store(value record) error {
+	if region == nil {
+		return errors.New("run_directory had no room for the attachment record: free some space and restart the node")
+	}
+	content, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	if len(content) > slotSize {
+		return fmt.Errorf("the attachment record has no room for %d client processes", len(value.Writers)+len(value.Fenced))
+	}
+	index := region.getSlotIndex().Load() + 1
+	slot := region.getSlot(index)
+	clear(slot[copy(slot, content):])
+	region.getSlotIndex().Store(index)
+	return nil
+}

@@ -1,0 +1,226 @@
+// Package attachment decides which clients may write to a volume.
+//
+// A volume is granted either to one VM, its owner, or to all other NBD clients together.
+// Each grant is a Generation. A client of an earlier generation may have cached data
+// that has since been overwritten, so it never writes again.
+package attachment
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/store"
+)
+
+const (
+	// reconnectTimeout is how long a disconnected owner keeps the volume, unless it is a
+	// hypervisor. That keeps it until it exits: QEMU reconnects to NBD only at its next request.
+	reconnectTimeout = 10 * time.Second
+	// drainTimeout bounds the wait for the requests of an owner that has closed its socket.
+	drainTimeout = 5 * time.Second
+)
+
+// ErrFenced refuses a client whose generation has ended.
+var ErrFenced = errors.New("the client attached before the last failover, or before another client took the volume, and must be restarted")
+
+var errClosed = errors.New("the volume is no longer exported")
+
+// Options describes the volume of a Registry.
+type Options struct {
+	PairID   string
+	VolumeID uint64
+	Name     string
+	// IsNameReused means that a deleted volume had this Name.
+	IsNameReused bool
+	// Term is the term in which this node became the volume's host. A daemon restart must not change it.
+	Term     uint64
+	Volatile store.VolatileStore
+	Logger   *slog.Logger
+}
+
+// Registry holds the attachments of one volume. Any goroutine may call its methods, which may block.
+type Registry struct {
+	options Options
+	ctx     context.Context
+	cancel  context.CancelFunc
+
+	mutex    sync.Mutex
+	region   recordRegion
+	record   record
+	sessions map[*session]struct{}
+	// reconnectDeadline ends the reservation of a disconnected owner that is no hypervisor.
+	reconnectDeadline time.Time
+	// isStoppingOwner holds the latest argument of SetExpectsRestart for the current owner.
+	isStoppingOwner bool
+}
+
+// Open resumes the generation that an earlier daemon has recorded for the same volume and term, or else begins one.
+func Open(options Options) *Registry {
+	r := &Registry{options: options, sessions: map[*session]struct{}{}, reconnectDeadline: time.Now().Add(reconnectTimeout)}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	region, err := options.Volatile.Map(r.getRegionName(), regionSize)
+	if err == nil {
+		r.region = region
+		r.record, err = r.region.load()
+	}
+	if err != nil {
+		options.Logger.Warn("cannot load the attachment record", "error", err)
+	}
+	if faultpoint.IsActive("forget-attachments-at-restart") {
+		r.record = record{}
+	}
+	if r.record.PairID != options.PairID || r.record.VolumeID != options.VolumeID || r.record.Generation.Term != options.Term {
+		r.record.PairID, r.record.VolumeID, r.record.StaysOff = options.PairID, options.VolumeID, false
+		r.beginGeneration(Generation{Term: options.Term}, nil)
+	}
+	return r
+}
+
+func (r *Registry) getRegionName() string { return r.options.Name + ".attachment" }
+
+// GetQualifiedName returns the name that selects this volume and no later one.
+func (r *Registry) GetQualifiedName() string {
+	return FormatQualifiedName(r.options.Name, r.options.VolumeID)
+}
+
+// IsAttached reports that a client is connected, or that the owner is expected to reconnect.
+func (r *Registry) IsAttached() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.sessions) > 0 || r.isOwned()
+}
+
+// IsPoweredOff reports that a VM has used the volume in this term, and has then stopped without SetExpectsRestart.
+func (r *Registry) IsPoweredOff() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.record.StaysOff && !r.isOwned()
+}
+
+// SetExpectsRestart says whether the attached VM, if there is one, is about to be stopped by the node, and not by its user.
+func (r *Registry) SetExpectsRestart(expectsRestart bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isOwned() {
+		r.record.StaysOff, r.isStoppingOwner = !expectsRestart, expectsRestart
+		r.storeOrWarn()
+	}
+}
+
+// CancelSessions refuses new clients, and cancels the context of each session.
+func (r *Registry) CancelSessions() { r.cancel() }
+
+// Close calls CancelSessions, and waits until all sessions are closed. The record stays.
+func (r *Registry) Close() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.cancel()
+	for s := range r.sessions {
+		r.mutex.Unlock()
+		<-s.closed
+		r.mutex.Lock()
+	}
+	r.unmapRegion()
+}
+
+// CloseForDeletion is Close for a volume that is not attached. It fails for any other.
+func (r *Registry) CloseForDeletion() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isOwned() {
+		return fmt.Errorf("volume %s is attached to the VM of process %d: stop it first", r.options.Name, r.record.Owner.PID)
+	}
+	if len(r.sessions) > 0 {
+		return fmt.Errorf("volume %s is attached: stop its VM or its NBD clients first", r.options.Name)
+	}
+	r.cancel()
+	r.unmapRegion()
+	// A client that may still reconnect must not reach the next volume of this name.
+	if r.record.removeExitedProcesses(); len(r.record.Writers)+len(r.record.Fenced) == 0 {
+		_ = r.options.Volatile.Remove(r.getRegionName()) // A remaining record names another volume ID.
+	}
+	return nil
+}
+
+func (r *Registry) unmapRegion() {
+	if r.region != nil {
+		_ = r.options.Volatile.Unmap(r.region) // It fails only for a slice that Map did not return.
+		r.region = nil
+	}
+}
+
+// beginGeneration ends the current generation, for its connected and its disconnected clients.
+func (r *Registry) beginGeneration(generation Generation, next *owner) {
+	if !faultpoint.IsActive("keep-earlier-nbd-writers") {
+		for s := range r.sessions {
+			s.isGranted.Store(false)
+		}
+	}
+	if !faultpoint.IsActive("readmit-stale-nbd-client") {
+		r.record.Fenced = append(r.record.Fenced, r.record.Writers...)
+	}
+	r.record.Generation, r.record.Owner, r.record.Writers, r.isStoppingOwner = generation, next, nil, false
+	r.storeOrWarn()
+}
+
+func (r *Registry) beginNextGeneration(next *owner) {
+	r.beginGeneration(Generation{Term: r.options.Term, Counter: r.record.Generation.Counter + 1}, next)
+}
+
+func (r *Registry) storeRecord() error {
+	r.record.removeExitedProcesses()
+	return r.region.store(r.record)
+}
+
+// storeOrWarn serves a change that needs no more room, or that a stamp also proves.
+func (r *Registry) storeOrWarn() {
+	if err := r.storeRecord(); err != nil {
+		r.options.Logger.Warn("cannot store the attachment record", "error", err)
+	}
+}
+
+// isOwned reports that the owner uses the volume, or is expected to reconnect.
+func (r *Registry) isOwned() bool {
+	current := r.record.Owner
+	if current == nil || current.HasDetached || faultpoint.IsActive("share-attached-volume") {
+		return false
+	}
+	session := r.findOwnerSession()
+	switch {
+	case session != nil && !current.UsesNBD: // Its queues are served until the session is closed.
+		return true
+	case current.PID != 0 && !current.isRunning():
+		return false
+	}
+	return session != nil || current.IsHypervisor || time.Now().Before(r.reconnectDeadline)
+}
+
+func (r *Registry) isOwner(client Client, usesNBD bool) bool {
+	current := r.record.Owner
+	return current != nil && client.PID != 0 && current.Process == client.Process && current.UsesNBD == usesNBD
+}
+
+func (r *Registry) findOwnerSession() *session {
+	for s := range r.sessions {
+		if r.record.Owner != nil && s.isGranted.Load() {
+			return s
+		}
+	}
+	return nil
+}
+
+// checkClient applies the rules that both protocols share.
+func (r *Registry) checkClient(client Client) error {
+	if r.ctx.Err() != nil {
+		return errClosed
+	}
+	if client.IsHypervisor && r.options.IsNameReused && !client.UsesQualifiedName && !faultpoint.IsActive("attach-reused-name") {
+		return fmt.Errorf("a deleted volume was also called %s, so a VM must attach this one as %s", r.options.Name, r.GetQualifiedName())
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"fmt"
+	"log/slog"
+
+	"twindisk/internal/attachment"
+	"twindisk/internal/block"
+	"twindisk/internal/config"
+	"twindisk/internal/eventloop"
+	"twindisk/internal/export"
+	"twindisk/internal/nbd"
+	"twindisk/internal/vhostuser"
+)
+
+// volumeServer serves one volume over both protocols.
+type volumeServer struct {
+	// volume is guarded by the mutex of the frontend.
+	volume   export.Volume
+	loop     *eventloop.Loop
+	device   block.Device
+	registry *attachment.Registry
+	// vhost is nil if its sockets could not be created.
+	vhost *vhostuser.Server
+}
+
+// listenVhost creates the vhost-user sockets. An error of checkReady refuses a VM.
+func (s *volumeServer) listenVhost(settings *config.Node, logger *slog.Logger, checkReady func() error) {
+	path := settings.VhostSocketPath(s.volume.Name)
+	s.registry.ImportFormat1Record(path + ".attachment")
+	options := vhostuser.Options{
+		Path: path, QualifiedPath: settings.VhostSocketPath(s.registry.GetQualifiedName()), Loop: s.loop, Device: s.device,
+		Serial: s.volume.Name, Registry: s.registry, CheckReady: checkReady, Logger: logger,
+	}
+	if config.CheckSocketPath(options.QualifiedPath) != nil { // A volume of format 1 may have room only for its plain name.
+		options.QualifiedPath = ""
+	}
+	var err error
+	if s.vhost, err = vhostuser.Listen(options); err != nil {
+		logger.Error("cannot serve a volume over vhost-user", "error", err)
+	}
+}
+
+func (s *volumeServer) openNBD(client attachment.Client, isQuery bool) (nbd.Export, error) {
+	opened := nbd.Export{Loop: s.loop, Device: s.device, Size: s.device.Size()}
+	if isQuery {
+		isWritable, err := s.registry.QueryNBD(client)
+		opened.IsWritable = func() bool { return isWritable }
+		return opened, err
+	}
+	session, err := s.registry.ConnectNBD(client)
+	if err != nil {
+		return nbd.Export{}, fmt.Errorf("volume %s: %w", s.registry.GetQualifiedName(), err)
+	}
+	opened.IsWritable, opened.Context, opened.Release = session.IsGranted, session.GetContext(), session.Close
+	return opened, nil
+}
+
+// close ends every connection, and waits for their requests.
+func (s *volumeServer) close() {
+	s.registry.CancelSessions()
+	if s.vhost != nil {
+		s.vhost.Close()
+	}
+	s.registry.Close()
+}

@@ -1,0 +1,44 @@
+package socket
+
+import (
+	"fmt"
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// controlConn runs action with the file descriptor of conn, if that is open.
+func controlConn(conn *net.UnixConn, action func(fd int) error) error {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	if controlErr := raw.Control(func(fd uintptr) { err = action(int(fd)) }); controlErr != nil {
+		return controlErr
+	}
+	return err
+}
+
+// GetPeerPID returns the ID of the process that made conn, or 0 if that is outside this PID namespace.
+func GetPeerPID(conn *net.UnixConn) (pid int, err error) {
+	err = controlConn(conn, func(fd int) error {
+		credentials, err := unix.GetsockoptUcred(fd, unix.SOL_SOCKET, unix.SO_PEERCRED)
+		if err != nil {
+			return fmt.Errorf("identify the client's process: %w", err)
+		}
+		pid = int(credentials.Pid)
+		return nil
+	})
+	return pid, err
+}
+
+// IsClosed reports whether either side has closed conn.
+func IsClosed(conn *net.UnixConn) bool {
+	isOpen := false
+	_ = controlConn(conn, func(fd int) error {
+		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+		isOpen = readyCount <= 0
+		return err
+	})
+	return !isOpen
+}

@@ -1,0 +1,69 @@
+// Package systemd_test checks the shipped units with systemd's own parser.
+package systemd_test
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// verifyWithOrder returns what systemd says about the units, if it must also start the unit first before the unit second.
+func verifyWithOrder(t *testing.T, first, second string) string {
+	directory := t.TempDir()
+	units := map[string]string{"test.target": "[Unit]\nRequires=twindisk.service twindisk-vms.service libvirtd.service virtqemud.service libvirt-guests.service\n"}
+	for _, name := range []string{"libvirtd.service", "virtqemud.service", "libvirt-guests.service"} {
+		units[name] = "[Service]\nExecStart=/bin/true\n"
+	}
+	for _, name := range []string{"twindisk.service", "twindisk-vms.service"} {
+		content, err := os.ReadFile(name)
+		require.NoError(t, err)
+		units[name] = strings.ReplaceAll(string(content), "/usr/bin/twindisk", "/bin/true")
+	}
+	units[first] += "[Unit]\nBefore=" + second + "\n"
+	for name, content := range units {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o644))
+	}
+	output, _ := exec.Command("systemd-analyze", "verify", filepath.Join(directory, "test.target")).CombinedOutput()
+	return string(output)
+}
+
+// systemd stops units in the reverse of their start order.
+func TestVMsStopBeforeLibvirtAndTheNode(t *testing.T) {
+	for _, order := range [][2]string{
+		{"twindisk.service", "libvirt-guests.service"}, {"twindisk.service", "libvirtd.service"}, {"twindisk.service", "virtqemud.service"},
+		{"twindisk.service", "twindisk-vms.service"}, {"libvirtd.service", "twindisk-vms.service"},
+	} {
+		require.NotContains(t, verifyWithOrder(t, order[0], order[1]), "twindisk", order)
+		require.Contains(t, verifyWithOrder(t, order[1], order[0]), "ordering cycle", order)
+	}
+}
+
+// QEMU needs the privileged qemu-bridge-helper to join a bridge.
+func TestHooksMayRunPrivilegedHelpers(t *testing.T) {
+	output, err := exec.Command("systemd-analyze", "security", "--offline=true", "--json=short", "./twindisk.service").Output()
+	require.NoError(t, err)
+	var settings []struct {
+		Name  string
+		IsSet bool `json:"set"`
+	}
+	require.NoError(t, json.Unmarshal(output, &settings))
+	// For a service without CAP_SYS_ADMIN, each of these implies NoNewPrivileges (systemd.exec(5)).
+	for _, prefix := range []string{
+		"NoNewPrivileges", "LockPersonality", "MemoryDenyWriteExecute", "PrivateDevices", "ProtectClock", "ProtectHostname", "ProtectKernel",
+		"RestrictAddressFamilies", "RestrictNamespaces", "RestrictRealtime", "RestrictSUIDSGID", "SystemCall",
+	} {
+		matchCount := 0
+		for _, setting := range settings {
+			if strings.HasPrefix(setting.Name, prefix) {
+				matchCount++
+				require.False(t, setting.IsSet, setting.Name)
+			}
+		}
+		require.NotZero(t, matchCount, "systemd-analyze does not list %s", prefix)
+	}
+}
