@@ -1,77 +1,25 @@
 package membership
 
-import "time"
+import (
+	"slices"
+	"time"
 
-// LeaseDuration is how long a secondary refrains from taking over after it has
-// heard the primary. The primary relies on nine tenths of it, which allows for
-// clock drift. It is part of the protocol, since both nodes must agree on it.
-const LeaseDuration = time.Second
+	"twindisk/internal/faultpoint"
+)
 
 const (
 	// forcedTermStep puts a forced promotion above any term that an unreachable peer may have reached.
 	forcedTermStep = 1 << 20
 	// forcedCheckpointStep puts a forcibly promoted disk above any checkpoint that others remember of it.
 	forcedCheckpointStep = 1 << 32
-	// restoredTermStep puts a restored record above any term that the peer saw before the witness lost it.
-	restoredTermStep = 100
 )
-
-// Swap is the kind of a compare-and-swap whose outcome changes who may serve.
-type Swap string
-
-// The kinds of Swap.
-const (
-	NoSwap    Swap = ""
-	Exclusion Swap = "exclusion"
-	Rejoin    Swap = "rejoin"
-	Handover  Swap = "handover"
-	// Lost is a swap whose outcome the witness has lost. A delayed request or a restored
-	// backup can still bring it back.
-	Lost Swap = "lost"
-)
-
-// State is the durable part of a node's membership.
-type State struct {
-	// Disk is the UUID of this node's store.
-	Disk string `json:"disk"`
-	// Record is the newest record that the node has seen.
-	Record Record `json:"record"`
-	// Pending is a swap that may have been sent. Only a higher term resolves it.
-	Pending Swap `json:"pending"`
-	// Sealed means that the disk durably holds every write acknowledged in this term.
-	Sealed bool `json:"sealed"`
-	// Inconsistent means that the disk is no valid state of the volumes.
-	Inconsistent bool `json:"inconsistent"`
-	// IsOld means that the disk lacks writes which it had reported as durable, so no bitmap describes it.
-	IsOld bool `json:"is_old"`
-	// IsOldAfterRestart means that the node writes to an image which a restart would not open.
-	IsOldAfterRestart bool `json:"is_old_after_restart,omitzero"`
-	// Diverged means that the disk may hold writes which the primary lacks, because that was
-	// forcibly promoted or has served alone too.
-	Diverged bool `json:"diverged"`
-	// NeedsTermIncrement means that a seal was lifted, and a copy of the sealed disk could still claim this term.
-	NeedsTermIncrement bool `json:"owes_term"`
-	// IsUnconfirmed means that the witness has lost data, and that the peer has not shown since
-	// that Record is current. The witness's record is then no permission, even if it equals Record.
-	IsUnconfirmed bool `json:"is_unconfirmed,omitzero"`
-	// RestoredTerm is the term with which either node may have tried to replace a lost record.
-	// That swap can take effect whenever the witness is emptied, so later swaps use higher terms.
-	RestoredTerm uint64 `json:"restored_term,omitzero"`
-	// ReportCounts is what the witness showed before the latest checkpoint or swap.
-	ReportCounts ReportCounts `json:"report_counts,omitzero"`
-	// PeerDiskFailed means that the peer has reported a disk failure since the nodes last mirrored.
-	// Its own disk may have refused to store that.
-	PeerDiskFailed bool `json:"peer_disk_failed,omitzero"`
-	// CompleteBoot is the boot ID under which the node was last complete.
-	CompleteBoot string `json:"complete_boot"`
-	Checkpoint   uint64 `json:"checkpoint"`
-	// PeerCheckpoint also names the disk to which the dirty sets refer.
-	PeerCheckpoint Checkpoint `json:"peer_checkpoint"`
-}
 
 // Config is the fixed input of a Machine.
 type Config struct {
-	Self   Node
+	Self Node
+	// NewInstance is random and not 0. It applies unless this process continues an instance.
+	NewInstance Instance
+	// BootID serves only the migration of a format 1 State.
 	BootID string
 	// PeerTimeout applies to the primary, and TakeoverTimeout to the secondary.
 	PeerTimeout, TakeoverTimeout time.Duration
@@ -83,54 +31,62 @@ type Config struct {
 type Permission struct {
 	// Serve allows guest requests.
 	Serve bool
-	// Alone allows them without the peer, and reads without a lease.
-	Alone bool
-	// Durable requires a local sync before each acknowledgement, because the peer could not take over.
-	Durable bool
+	// IsStandalone allows them without the peer.
+	IsStandalone bool
+	// RequiresSyncBeforeAck means that the peer could not take over, so each write must be durable here.
+	RequiresSyncBeforeAck bool
 }
 
-// Machine is the membership of one node. Its caller stores GetState whenever that
-// changes, reports so with SetStored, and executes what Next returns. Times are
-// durations since boot.
+// Machine is the membership of one node. After every event, its caller executes what Next
+// returns, saves GetVolatileState, and starts to store GetState if that has changed. It reports
+// the end of that with SetStored. Times are durations since boot.
 type Machine struct {
 	config        Config
 	state, stored State
-	// complete means that the node holds every acknowledged write.
-	complete bool
-	// hasMirrored means that this process has finished a resync, and so knows every unfinished write since.
-	hasMirrored bool
-	session     *session
+	volatile      VolatileState
+	// hasDiskError means that an operation has failed since the replica was last up to date.
+	hasDiskError bool
+	// wasStopped means that the previous process of this boot stopped cleanly.
+	wasStopped bool
+	// hasMirrored means that this process has finished a resync, and canReplay that it knows every unfinished write since.
+	hasMirrored, canReplay bool
 
-	// contactAt starts the peer or takeover timeout, and leasedAt the latest lease that this node granted.
-	contactAt, leasedAt time.Duration
-	// urgentUntil is the end of a period in which the peer is excluded without a timeout.
-	urgentUntil time.Duration
-	// catchUpDeadline, unless it is 0, is when a secondary takes over from a primary
-	// that has yet to finish copying from it. Reconnecting does not extend it.
-	catchUpDeadline time.Duration
-	// hadSession means that the peer has been connected since this node became primary.
-	hadSession bool
-	exclusion  exclusionStep
-	// blankPeer is the disk of a connected peer that, like this node, has no record.
-	blankPeer string
-	witness   witnessView
+	session *session
+	peer    peerView
+	witness witnessView
+	// witnessLeaseExpiry ends the time in which no other instance can acquire the witness lease.
+	witnessLeaseExpiry time.Duration
+	startedAt          time.Duration
+	exclusion          exclusionStep
+	proposal           proposal
 }
 
-type exclusionStep uint8
-
-const (
-	notExcluding exclusionStep = iota
-	awaitingLease
-	sealing
-)
-
-// New returns the machine of a node that has just started from state.
-func New(config Config, state State, now time.Duration) *Machine {
-	view := witnessView{swapAttempted: true, mayHaveSwapped: true, requiredCounts: state.ReportCounts}
-	m := &Machine{config: config, state: state, stored: state, contactAt: now, leasedAt: now, witness: view}
-	if state.IsOldAfterRestart {
-		m.MarkOld()
-		m.state.IsOldAfterRestart = false
+// New returns the machine of a node that has just started from state. After a reboot, volatile is zero.
+func New(config Config, state State, volatile VolatileState, now time.Duration) *Machine {
+	m := &Machine{
+		config: config, state: state, stored: state, volatile: volatile, startedAt: now,
+		peer: peerView{contactAt: now, leasedAt: now}, proposal: proposal{isSent: true},
+	}
+	m.wasStopped, m.volatile.IsStopped = volatile.IsStopped, false
+	if state.standaloneBootID != "" && state.standaloneBootID == config.BootID {
+		m.volatile.HasHeldLease = true
+	}
+	isRolledBack := state.Checkpoint < volatile.Checkpoint || state.getHighestTerm() < volatile.HighestTerm
+	isRolledBack = isRolledBack && !faultpoint.IsActive("ignore-volatile-bounds")
+	// A record from a backup may list this instance, and must not let it connect without the witness.
+	if volatile.Instance == 0 || isRolledBack && !faultpoint.IsActive("rolled-back-disk-keeps-instance") {
+		m.volatile.Instance = config.NewInstance
+	}
+	if state.IsOutdatedAfterRestart || isRolledBack {
+		m.MarkOutdated()
+		m.state.Checkpoint, m.state.ProposedTerm = max(state.Checkpoint, volatile.Checkpoint), max(state.ProposedTerm, volatile.HighestTerm)
+	}
+	m.state.IsOutdatedAfterRestart, m.state.standaloneBootID = false, ""
+	if faultpoint.IsActive("rebooted-node-is-up-to-date") {
+		m.volatile.Instance, m.volatile.IsUpToDate = max(state.Record.Instances[config.Self], 1), true
+	}
+	if !m.isListed() || m.state.Defect != NoDefect {
+		m.RevokeUpToDate()
 	}
 	return m
 }
@@ -138,152 +94,129 @@ func New(config Config, state State, now time.Duration) *Machine {
 // GetState returns the state that must be durable before the node acts on it.
 func (m *Machine) GetState() State { return m.state }
 
+// GetVolatileState returns the state that the next process of this boot starts from.
+func (m *Machine) GetVolatileState() VolatileState { return m.volatile }
+
 // SetStored reports that state is durable.
-func (m *Machine) SetStored(state State) { m.stored = state }
+func (m *Machine) SetStored(state State) {
+	m.stored, m.volatile.Checkpoint, m.volatile.HighestTerm = state, state.Checkpoint, state.getHighestTerm()
+}
 
 // IsPrimary reports whether the newest known record names this node as the primary.
 func (m *Machine) IsPrimary() bool {
 	return m.state.Record.Term > 0 && m.state.Record.Primary == m.config.Self
 }
 
-// GetPermission returns what both the current and the stored state allow.
-func (m *Machine) GetPermission() Permission {
-	current, stored := m.permit(&m.state), m.permit(&m.stored)
-	return Permission{Serve: current.Serve && stored.Serve, Alone: current.Alone && stored.Alone, Durable: current.Durable || stored.Durable}
+// isListed reports whether the record has this node's disk in sync.
+func (m *Machine) isListed() bool { return m.state.Record.lists(m.config.Self, m.state.Disk) }
+
+func (m *Machine) isInstanceListed() bool {
+	return m.state.Record.Instances[m.config.Self] == m.volatile.Instance
 }
 
-func (m *Machine) permit(state *State) Permission {
-	record, s := &state.Record, m.session
-	if record.Term == 0 || record.Primary != m.config.Self || record.Disks[record.Primary] != state.Disk || !m.complete || state.Inconsistent {
+// GetPermission returns what both the current and the stored state allow.
+func (m *Machine) GetPermission(now time.Duration) Permission {
+	current, stored := m.derivePermission(&m.state, now), m.derivePermission(&m.stored, now)
+	if faultpoint.IsActive("serve-before-record-is-stored") {
+		return current
+	}
+	return Permission{
+		Serve: current.Serve && stored.Serve, IsStandalone: current.IsStandalone && stored.IsStandalone,
+		RequiresSyncBeforeAck: current.RequiresSyncBeforeAck || stored.RequiresSyncBeforeAck,
+	}
+}
+
+func (m *Machine) derivePermission(state *State, now time.Duration) Permission {
+	record, self, s := &state.Record, m.config.Self, m.session
+	isListedPrimary := record.Primary == self && record.Disks[self] == state.Disk && record.Instances[self] == m.volatile.Instance
+	if !isListedPrimary || state.Defect != NoDefect || !m.isUpToDate() {
 		return Permission{}
 	}
-	permission := Permission{Durable: record.Degraded || s != nil && !s.isSynced}
-	if state.Sealed || m.exclusion != notExcluding || state.Pending == Exclusion || state.Pending == Handover {
+	permission := Permission{RequiresSyncBeforeAck: record.Degraded && !faultpoint.IsActive("skip-degraded-sync") || s != nil && !s.isSynced}
+	if m.exclusion != notExcluding || state.Pending == Exclusion || state.Pending == Handover {
 		return permission
 	}
-	permission.Alone = record.Degraded && state.Pending == NoSwap && (s == nil || !s.isJoining)
-	permission.Serve = permission.Alone || s != nil && s.isReady && (record.Degraded || m.isPeerDiskListed())
+	isSoleReplica := record.Degraded && state.Pending == NoSwap && (s == nil || !s.isJoining)
+	permission.IsStandalone = isSoleReplica && now < m.getWitnessLeaseExpiry() || s == nil && faultpoint.IsActive("serve-alone-while-peer-is-listed")
+	permission.Serve = permission.IsStandalone ||
+		s != nil && s.isReady && (record.Degraded || m.isPeerListed() || faultpoint.IsActive("serve-with-unlisted-peer-disk"))
 	return permission
 }
 
-// isListed reports whether the record has this node's disk in sync.
-func (m *Machine) isListed() bool {
-	record, self := &m.state.Record, m.config.Self
-	return record.Disks[self] == m.state.Disk && (!record.Degraded || record.Primary == self)
-}
-
-func (m *Machine) becomeComplete() {
-	m.complete, m.state.CompleteBoot = true, m.config.BootID
-}
-
-func (m *Machine) becomeIncomplete() {
-	m.complete, m.hasMirrored, m.state.CompleteBoot, m.exclusion = false, false, "", notExcluding
-	m.liftSeal()
-}
-
-// liftSeal withdraws a seal within its term. A backup of the sealed disk could still
-// use it, so the node moves the term on as soon as it can.
-func (m *Machine) liftSeal() {
-	m.state.Sealed, m.state.NeedsTermIncrement = false, m.state.NeedsTermIncrement || m.state.Sealed
-}
-
-// Adopt takes record if it is newer than the known one.
+// Adopt takes record if it is newer than the known one. Its source does not matter: a record
+// from a witness of any incarnation can exclude this node.
 func (m *Machine) Adopt(record Record, now time.Duration) {
 	previous := m.state.Record
 	if record.Term <= previous.Term || previous.Term > 0 && record.PairID != previous.PairID {
 		return
 	}
-	isFork := m.isFork(record)
-	m.state.Record, m.state.Pending, m.state.Sealed, m.state.NeedsTermIncrement = record, NoSwap, false, false
-	m.checkRestoredRecord(previous, now)
-	m.exclusion = notExcluding
-	if m.witness.record != record {
-		m.witness.isKnown = false // What the witness last showed is outdated.
+	isServedByCopy := m.isServedByCopy(record)
+	isForked, isForced := m.isForkedBy(record), record.ForcedTerm != previous.ForcedTerm && previous.Term > 0
+	m.state.Record, m.state.Pending, m.exclusion = record, NoSwap, notExcluding
+	m.witness.isCurrent = m.witness.isCurrent && m.witness.Record == record
+	if !record.grantsLease(m.volatile.Instance) {
+		m.volatile.HasHeldLease, m.witnessLeaseExpiry = false, 0
 	}
-	if record.Tenure != previous.Tenure || record.Degraded && !previous.Degraded || record.ForcedTerm != previous.ForcedTerm ||
-		m.awaitsNewTerm() || m.state.Pending == Lost {
-		m.session, m.contactAt, m.urgentUntil, m.catchUpDeadline, m.hadSession = nil, now, 0, 0, false
-	}
-	if isFork || record.ForcedTerm != previous.ForcedTerm && previous.Term > 0 {
-		m.state.Diverged = !m.IsPrimary() // Of two forced promotions, this node's own may prevail after all.
+	if record.PromotionTerm != previous.PromotionTerm || record.Degraded && !previous.Degraded || isForked || isForced || m.awaitsNewTerm() {
+		m.session = nil
+		m.peer.restartTimeouts(now)
 	}
 	switch {
+	case isForked || isForced && !m.IsPrimary():
+		m.markDefect(Diverged)
+	case isForced && m.state.Defect == Diverged && !faultpoint.IsActive("prevailing-forced-node-stays-diverged"):
+		m.state.Defect = NoDefect // Of two forced promotions, this node's own has prevailed.
+	case isServedByCopy:
+		m.MarkOutdated()
 	case m.isListed():
 	case previous.Term == 0:
-		m.state.Inconsistent = true
+		m.markDefect(Inconsistent)
 	case m.session == nil:
-		m.becomeIncomplete()
+		m.RevokeUpToDate()
 	}
 }
 
-// FailDisk reports a disk error, after which the node may lack acknowledged writes.
-func (m *Machine) FailDisk() {
-	m.becomeIncomplete()
-	m.session = nil
+// isForkedBy reports that record does not descend from what this instance has done. It lists a
+// copy of this node, or makes the peer primary although this node has served alone and never readmitted it.
+func (m *Machine) isForkedBy(record Record) bool {
+	self := m.config.Self
+	isReplaced := m.isInstanceListed() && record.Disks[self] == m.state.Disk && record.Instances[self] != m.volatile.Instance
+	return (isReplaced || m.isSoleAuthority() && record.Primary != self) && !faultpoint.IsActive("ignore-fork")
 }
 
-// FailWrite reports that a full disk has refused a write. Like a crash, that loses no acknowledged one.
-func (m *Machine) FailWrite() {
-	completeBoot := m.state.CompleteBoot
-	m.FailDisk()
-	m.state.CompleteBoot = completeBoot
-}
-
-// RecordPeerDiskFailure reports that the peer has called FailDisk.
-func (m *Machine) RecordPeerDiskFailure() { m.state.PeerDiskFailed = true }
-
-// MarkOld reports that the disk lacks data which it once held durably.
-func (m *Machine) MarkOld() {
-	m.FailDisk()
-	m.state.Inconsistent, m.state.IsOld = true, true
-}
-
-// SetOldAfterRestart reports whether the next process will lack data that this one holds.
-func (m *Machine) SetOldAfterRestart(isOld bool) { m.state.IsOldAfterRestart = isOld }
-
-// checkAge marks the disk as old if someone knows of a later checkpoint on it.
-func (m *Machine) checkAge(known Checkpoint) {
-	if known.Disk == m.state.Disk && known.Number > m.state.Checkpoint {
-		m.MarkOld()
-		m.state.Checkpoint = known.Number
-	}
-}
-
-// ReachCheckpoint records that this node's disk durably holds the writes up to checkpoint number.
-func (m *Machine) ReachCheckpoint(number uint64) {
-	m.state.Checkpoint = max(m.state.Checkpoint, number)
-	m.retainReportCounts()
-}
-
-// SealForShutdown reports that the disconnected node has synced everything and will stop.
-func (m *Machine) SealForShutdown() {
-	m.state.Sealed = m.state.Sealed || m.complete && !m.state.Record.Degraded && m.state.Pending == NoSwap
-	m.complete = false
+// isServedByCopy reports that record lists this disk alone, through a swap that was not sent from it.
+// Checkpoint numbers cannot show that, since a disk and its copy count independently.
+func (m *Machine) isServedByCopy(record Record) bool {
+	self := m.config.Self
+	instance := record.Instances[self]
+	isOwn := instance == m.volatile.Instance || instance == m.state.Record.Instances[self] || slices.Contains(m.state.Proposers[:], instance)
+	return record.Degraded && record.lists(self, m.state.Disk) && !isOwn && !faultpoint.IsActive("ignore-copy-that-served")
 }
 
 // ForcePromotion makes this node the sole primary on an operator's word that the peer is down.
 func (m *Machine) ForcePromotion(newPairID string, now time.Duration) {
-	record := m.state.Record
+	record, self := m.state.Record, m.config.Self
 	// Node a forces even terms and node b odd ones, so two forced promotions are never taken for one.
-	record.Term = (record.Term+forcedTermStep)&^1 | uint64(m.config.Self)
-	if !m.IsPrimary() || m.state.Inconsistent {
-		record.Tenure = record.Term
+	record.Term = (m.state.getHighestTerm() + forcedTermStep) &^ 1
+	if !faultpoint.IsActive("forced-terms-collide") {
+		record.Term |= uint64(self)
+	}
+	if !m.IsPrimary() || m.state.Defect != NoDefect {
+		record.PromotionTerm = record.Term
 	}
 	if record.PairID == "" {
 		record.PairID = newPairID
 	}
-	record.Primary, record.Degraded, record.ForcedTerm = m.config.Self, true, record.Term
-	record.Disks[m.config.Self] = m.state.Disk
+	record.Primary, record.Degraded, record.ForcedTerm, record.Incarnation = self, true, record.Term, ""
+	record.Disks[self], record.Instances[self] = m.state.Disk, m.volatile.Instance
 	m.Adopt(record, now)
 	// Forgetting the peer's disk makes the next resync compare everything.
-	m.state.Inconsistent, m.state.IsOld, m.state.Diverged, m.state.PeerCheckpoint = false, false, false, Checkpoint{}
-	m.state.Checkpoint += forcedCheckpointStep // The operator has accepted that the disk may be old.
-	m.becomeComplete()
+	m.state.Defect, m.state.PeerCheckpoint = NoDefect, Checkpoint{}
+	if !faultpoint.IsActive("forced-disk-stays-outdated") {
+		m.state.Checkpoint += forcedCheckpointStep
+	}
+	m.becomeUpToDate()
 }
 
-// DiscardLocalWrites lets a diverged node become a resync target.
-func (m *Machine) DiscardLocalWrites() {
-	if m.state.Diverged {
-		m.state.Diverged, m.state.Inconsistent = false, true
-	}
-}
+// Stop ends the permission to serve. The replica stays up to date for the next process of this boot.
+func (m *Machine) Stop() { m.volatile.IsStopped = true }

@@ -34,7 +34,11 @@ func (n *Node) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Record is the witness's view of a pair. The zero Record means that none exists.
+// Instance identifies one boot of a node. It is random and kept only in volatile
+// memory, so a restarted daemon has it, and a copy of the data directory does not.
+type Instance uint64
+
+// Record is the membership of a pair. The zero Record means that none exists.
 type Record struct {
 	// PairID is drawn when the record is first created, and tells a foreign disk or record from an old one.
 	PairID string `json:"pair_id"`
@@ -43,45 +47,28 @@ type Record struct {
 	Primary Node   `json:"primary"`
 	// Degraded means that only the primary is in sync. Otherwise both nodes are.
 	Degraded bool `json:"degraded"`
-	// Disks holds the UUID of each node's disk when it was last in sync.
-	Disks [2]string `json:"disks"`
-	// Tenure is the term in which Primary last became primary.
-	Tenure uint64 `json:"tenure"`
+	// Disks and Instances identify each node as it was when it was last in sync.
+	Disks     [2]string   `json:"disks"`
+	Instances [2]Instance `json:"instances"`
+	// PromotionTerm is the term in which Primary last became primary.
+	PromotionTerm uint64 `json:"promotion_term"`
 	// ForcedTerm is the term of the latest forced promotion, or 0.
 	ForcedTerm uint64 `json:"forced_term"`
+	// Incarnation is the witness incarnation in which the record was written, or empty.
+	Incarnation string `json:"incarnation"`
 }
 
-// Checkpoint states that a disk has durably reached a checkpoint number.
-type Checkpoint struct {
-	Disk   string `json:"disk"`
-	Number uint64 `json:"number"`
+// lists reports whether the record has disk in sync as node.
+func (r *Record) lists(node Node, disk string) bool {
+	return r.Disks[node] == disk && (!r.Degraded || r.Primary == node)
 }
 
-// ReportCounts holds how many status reports the witness has received from each node.
-// The counts fall only if the witness loses data.
-type ReportCounts [2]int64
-
-// Covers reports whether no count is below that in other.
-func (c ReportCounts) Covers(other ReportCounts) bool {
-	return c[NodeA] >= other[NodeA] && c[NodeB] >= other[NodeB]
+// grantsLease reports whether instance is the only one in sync.
+func (r *Record) grantsLease(instance Instance) bool {
+	return r.Degraded && r.Instances[r.Primary] == instance
 }
 
-// Snapshot is one linearizable read of a pair's keys at the witness.
-type Snapshot struct {
-	Record Record
-	// Checkpoints holds what each node last published.
-	Checkpoints  [2]Checkpoint
-	ReportCounts ReportCounts
-}
-
-// Witness is the tiebreaker of one pair. Its methods block for a bounded time,
-// and any goroutine may call them.
-type Witness interface {
-	// Read returns the current snapshot.
-	Read() (Snapshot, error)
-	// Swap replaces the record with next if it equals expected and the report counts cover
-	// minCounts, and returns the snapshot after the attempt. After an error the swap may still take effect.
-	Swap(expected, next Record, minCounts ReportCounts) (Snapshot, error)
-	// PublishCheckpoint stores node's checkpoint under that node's own key.
-	PublishCheckpoint(node Node, checkpoint Checkpoint) error
+// isUnwrittenForcedPromotion reports a record that an operator has created and no witness has held.
+func (r *Record) isUnwrittenForcedPromotion() bool {
+	return r.Term > 0 && r.Term == r.ForcedTerm && r.Incarnation == ""
 }

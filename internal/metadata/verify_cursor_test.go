@@ -49,8 +49,8 @@ func TestLargestSuperblockFitsItsBlock(t *testing.T) {
 		Pair:   name,
 		Cursor: VerifyCursor{math.MaxUint64, math.MaxUint32, now, now, marks, marks},
 		Membership: membership.State{
-			Disk: name, CompleteBoot: name, PeerCheckpoint: membership.Checkpoint{Disk: name},
-			Record: membership.Record{PairID: name, Disks: [2]string{name, name}},
+			Disk: name, PeerCheckpoint: membership.Checkpoint{Disk: name},
+			Record: membership.Record{PairID: name, Incarnation: name, Disks: [2]string{name, name}},
 		},
 	}
 	require.Less(t, len(encodeJSON(superblockMagic, superblock)), block.Size*3/4)

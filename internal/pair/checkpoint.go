@@ -134,7 +134,7 @@ func (p *Pair) runCheckpointPublisher(t *task.Task) {
 		state := p.stored.Membership
 		current := membership.Checkpoint{Disk: state.Disk, Number: state.Checkpoint}
 		// A node that has not yet compared its number with the witness's must not lower that.
-		if current == published || state.Inconsistent || !p.policy.Serve && !p.machine.IsInSync() {
+		if current == published || state.Defect != membership.NoDefect || !p.policy.Serve && !p.machine.IsInSync() {
 			continue
 		}
 		if t.Offload(func() error { return p.options.Witness.PublishCheckpoint(p.options.Self, current) }) == nil {

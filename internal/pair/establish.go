@@ -92,8 +92,8 @@ func (p *Pair) prepareSession(t *task.Task, s *session, catalog metadata.Catalog
 
 func (p *Pair) becomeSource(t *task.Task, s *session) error {
 	_ = p.runOnVolumes(t, func(_ *task.Task, v *volume) error { v.BeginResync(); return nil })
-	if err := p.sealVolumes(t); err != nil {
-		if !p.policy.Alone {
+	if err := p.syncForFailover(t); err != nil {
+		if !p.policy.IsStandalone {
 			p.failDisk(err)
 		}
 		return err
@@ -176,7 +176,7 @@ const backgroundLinkParallelism = 2
 // linkVolumes connects each volume that has no link in this session.
 func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 	parallelism := volumeParallelism
-	if p.policy.Alone && !p.policy.RequiresPeer {
+	if p.policy.IsStandalone && !p.policy.RequiresPeer {
 		parallelism = backgroundLinkParallelism
 	}
 	return task.ForEach(t, p.listVolumes(), parallelism, func(t *task.Task, v *volume) error {

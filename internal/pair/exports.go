@@ -24,11 +24,11 @@ func (p *Pair) updateExports() {
 	switch {
 	case p.stopping:
 		return
-	case !p.machine.IsPrimary() || desired.PromotionTerm != record.Tenure && !p.policy.Serve:
+	case !p.machine.IsPrimary() || desired.PromotionTerm != record.PromotionTerm && !p.policy.Serve:
 		desired = export.Set{IsSecondary: !p.machine.IsPrimary()}
 	// While the node serves, and no change is under way, every in-sync node has its catalog.
-	case p.policy.Serve && !p.isCatalogChanging && (desired.PromotionTerm != record.Tenure || !p.matchesReadyVolumes(desired.Volumes)):
-		desired = export.Set{PairID: record.PairID, PromotionTerm: record.Tenure, Volumes: p.listExports()}
+	case p.policy.Serve && !p.isCatalogChanging && (desired.PromotionTerm != record.PromotionTerm || !p.matchesReadyVolumes(desired.Volumes)):
+		desired = export.Set{PairID: record.PairID, PromotionTerm: record.PromotionTerm, Volumes: p.listExports()}
 	}
 	desired.Term = record.Term
 	p.exporter.SetDesired(desired)

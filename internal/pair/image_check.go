@@ -88,6 +88,6 @@ func (p *Pair) checkImageLinks(t *task.Task) {
 		v.isUnlinked = errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(info, v.imageInfo)
 	}
 	// Stop closes the volumes only after its own check, which a slower one must not undo.
-	isOld := p.stopping && p.machine.GetState().IsOldAfterRestart
-	p.machine.SetOldAfterRestart(isOld || slices.ContainsFunc(p.volumes, func(v *volume) bool { return v.isUnlinked }))
+	isOld := p.stopping && p.machine.GetState().IsOutdatedAfterRestart
+	p.machine.SetOutdatedAfterRestart(isOld || slices.ContainsFunc(p.volumes, func(v *volume) bool { return v.isUnlinked }))
 }

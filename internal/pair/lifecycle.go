@@ -10,6 +10,7 @@ import (
 
 	"twindisk/internal/divergence"
 	"twindisk/internal/envelope"
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
@@ -25,23 +26,21 @@ const (
 
 // Start loads the node's state, opens its volumes and begins to look for the peer.
 func (p *Pair) Start(t *task.Task) error {
-	options := &p.options
 	if err := p.loadMetadata(t); err != nil {
 		return err
 	}
-	p.machine = membership.New(membership.Config{
-		Self: options.Self, BootID: options.BootID, PeerTimeout: options.PeerTimeout,
-		TakeoverTimeout: options.TakeoverTimeout, CatchUpTimeout: options.IOHoldTimeout * 2 / 3,
-	}, p.stored.Membership, p.Now())
+	if err := p.startMembership(t); err != nil {
+		return err
+	}
 	p.verifier.SetCursor(p.stored.Cursor)
 	p.resumeDeletions(t)
 	if err := task.ForEach(t, p.catalog.Volumes, volumeParallelism, p.openVolume); err != nil {
 		return err
 	}
-	if p.stored.Membership.Diverged {
+	if p.stored.Membership.Defect == membership.Diverged && !faultpoint.IsActive("crash-loses-diverged-reports") {
 		p.reportDivergedWrites() // A crash may have preceded the storing of the reports.
 	}
-	p.machine.DiscountPause(p.Now(), p.Now())
+	p.machine.StartTimeouts(p.Now())
 	p.lastTick = p.Now()
 	p.connector.Start()
 	for _, background := range []func(*task.Task){p.runCheckpoints, p.runHousekeeping, p.runCheckpointPublisher} {
@@ -49,6 +48,23 @@ func (p *Pair) Start(t *task.Task) error {
 	}
 	p.verifier.Start()
 	p.tick()
+	return nil
+}
+
+func (p *Pair) startMembership(t *task.Task) error {
+	options := &p.options
+	err := t.Offload(func() (err error) {
+		p.volatileRegion, err = options.Volatile.Map("membership", membership.VolatileRegionSize)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	config := membership.Config{
+		Self: options.Self, NewInstance: membership.Instance(options.Random.Uint64() | 1), BootID: options.BootID, PeerTimeout: options.PeerTimeout,
+		TakeoverTimeout: options.TakeoverTimeout, CatchUpTimeout: options.IOHoldTimeout * 2 / 3,
+	}
+	p.machine = membership.New(config, p.stored.Membership, p.volatileRegion.Load(p.stored.Membership.Disk), p.Now())
 	return nil
 }
 
@@ -135,15 +151,15 @@ func (p *Pair) handleStored(superblock metadata.Superblock) {
 	if record := current.Record; record != previous.Record {
 		p.logger.Info("new term", "term", record.Term, "primary", record.Primary, "degraded", record.Degraded)
 	}
-	if current.IsOld && !previous.IsOld {
-		p.logger.Error("this node's disk is older than it once was, so every block will be compared with the peer's")
+	if current.Defect == membership.Outdated && previous.Defect != membership.Outdated {
+		p.logger.Error("this node's disk is outdated, so every block will be compared with the peer's", "checkpoint", previous.Checkpoint, "expected_checkpoint", current.Checkpoint)
 	}
-	if current.Diverged && !previous.Diverged {
+	if current.Defect == membership.Diverged && previous.Defect != membership.Diverged {
 		p.reportDivergedWrites()
 	}
 }
 
-// reportDivergedWrites reports the blocks that a forcibly promoted peer may lack.
+// reportDivergedWrites reports the blocks that the primary may lack.
 func (p *Pair) reportDivergedWrites() {
 	for _, v := range p.volumes {
 		v.Post(func() { v.ReportUnsynced(divergence.ForcedPromotion) })
@@ -155,7 +171,7 @@ func (p *Pair) awaitStored(t *task.Task) error {
 	p.step()
 	// A write in progress may replace the stored state even if that equals the current one.
 	t.WaitUntil(&p.changed, func() bool {
-		return p.storeErr != nil || p.isClosed || !p.isStoring && p.isSuperblockCurrent()
+		return p.storeErr != nil || p.isClosed || (!p.isStoring || faultpoint.IsActive("await-stored-ignores-write")) && p.isSuperblockCurrent()
 	})
 	if p.isClosed {
 		return errNotServing
@@ -209,7 +225,7 @@ func (p *Pair) storeVolumes(t *task.Task) error {
 }
 
 // Stop shuts the node down cleanly: it stores the checksums and the dirty sets,
-// clears the intent bits and seals the disk.
+// clears the intent bits and releases the witness lease.
 func (p *Pair) Stop(t *task.Task) error {
 	p.stopping = true
 	p.verifier.Stop()
@@ -229,14 +245,15 @@ func (p *Pair) Stop(t *task.Task) error {
 	if !isStored {
 		err = p.storeVolumes(t)
 	}
-	if err == nil {
-		p.machine.SealForShutdown()
+	if p.machine.Stop(); err != nil {
+		p.machine.RevokeUpToDate()
 	}
 	p.checkImageLinks(t)
 	p.machine.ReachCheckpoint(p.machine.GetState().Checkpoint + 1) // Also stores the verify cursor.
 	err = errors.Join(err, p.awaitStored(t), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
+	p.releaseLease(t)
 	p.reporter.AwaitStored(t)
 	p.isClosed = true
-	t.WaitUntil(&p.changed, func() bool { return !p.isStoring })
+	t.WaitUntil(&p.changed, func() bool { return !p.isStoring || faultpoint.IsActive("close-superblock-during-write") })
 	return errors.Join(err, t.Offload(p.superblockFile.Close))
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"twindisk/internal/admin"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/membership"
 	"twindisk/internal/peer"
 	"twindisk/internal/scan"
 	"twindisk/internal/task"
@@ -43,7 +45,7 @@ func (p *Pair) awaitServing(t *task.Task) error {
 // Switchover exchanges the roles of an in-sync pair. No data moves.
 func (p *Pair) Switchover(t *task.Task) error {
 	s, before := p.session, p.machine.GetState().Record
-	if !p.machine.IsInSync() || !p.machine.IsWitnessReachable() || s.GetPeerHealth().LacksWitness || p.isSwitching {
+	if !p.machine.IsInSync() || !p.machine.IsWitnessReachable() || !p.machine.IsConfirmed() || s.GetPeerHealth().LacksWitness || p.isSwitching {
 		return errors.New("a switchover needs an in-sync pair, a witness that both nodes reach and no other switchover: see `twindisk status`")
 	}
 	var err error
@@ -74,7 +76,7 @@ func (p *Pair) handOver(t *task.Task, s *session) error {
 	if err := p.quiesce(t, s); err != nil {
 		return err
 	}
-	if s.Err() != nil || !p.machine.IsInSync() {
+	if s.Err() != nil || !p.machine.IsInSync() || !p.machine.IsConfirmed() {
 		return errors.New("the pair left the in-sync state during the switchover")
 	}
 	p.machine.BeginHandover()
@@ -83,11 +85,8 @@ func (p *Pair) handOver(t *task.Task, s *session) error {
 
 // ForcePromote makes this node the sole primary, on the operator's word that the peer is down.
 func (p *Pair) ForcePromote(t *task.Task) error {
-	if p.policy.Serve {
-		return nil
-	}
-	if p.machine.HasSession() {
-		return errors.New("the peer is connected, so it is not down: use `twindisk switchover`, or wait for the resync")
+	if err := p.checkPeerIsDown(t); err != nil || p.policy.Serve {
+		return err
 	}
 	p.logger.Warn("forced promotion")
 	if s := p.session; s != nil {
@@ -108,9 +107,29 @@ func (p *Pair) ForcePromote(t *task.Task) error {
 	return nil
 }
 
+// checkPeerIsDown watches the peer's connection and the witness for signs of life, unless this node serves.
+func (p *Pair) checkPeerIsDown(t *task.Task) error {
+	startedAt := p.Now()
+	isOtherServing := func() bool {
+		return p.machine.IsLeaseRenewedByOther(startedAt) && !faultpoint.IsActive("promote-beside-lease-holder")
+	}
+	p.waitFor(t, membership.RenewalTimeout, func() bool { return p.policy.Serve || p.machine.HasSession() || isOtherServing() })
+	switch {
+	case p.stopping:
+		return errNotServing
+	case p.policy.Serve:
+		return nil
+	case p.machine.HasSession():
+		return errors.New("the peer is connected, so it is not down: use `twindisk switchover`, or wait for the resync")
+	case isOtherServing():
+		return fmt.Errorf("node %s serves alone and reports to the witness, so it is not down: repair the link, or stop that node first", p.machine.GetState().Record.Primary)
+	}
+	return nil
+}
+
 // DiscardLocalWrites lets this node rejoin after its peer's forced promotion.
 func (p *Pair) DiscardLocalWrites(t *task.Task) error {
-	if p.machine.GetState().Diverged {
+	if p.machine.GetReplicaState() == membership.Diverged {
 		// A source that has tracked its own writes ignores this node's suspect blocks.
 		if err := p.runOnVolumes(t, func(t *task.Task, v *volume) error { return v.MarkSuspectsDirty(t) }); err != nil {
 			return err

@@ -19,6 +19,7 @@ import (
 	"twindisk/internal/divergence"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/export"
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
@@ -95,12 +96,14 @@ type Pair struct {
 	logger  *slog.Logger
 	shared  *replication.Shared
 	machine *membership.Machine
+	// volatileRegion holds the machine's volatile state. It stays mapped until the process exits.
+	volatileRegion membership.VolatileRegion
 	// changed is notified after every event.
 	changed  task.Condition
 	stopping bool
 	// pausedTime is the total by which ticks have been late.
 	lastTick, pausedTime time.Duration
-	// exclusionCount counts the exclusions that have started to seal the volumes.
+	// exclusionCount counts the exclusions that have started to sync the volumes.
 	exclusionCount int
 
 	superblockFile store.File
@@ -189,7 +192,9 @@ func (p *Pair) tick() {
 	// If this process was paused or starved, the peer's messages may be waiting unread.
 	if delay := now - p.lastTick - p.getTickInterval(); delay > p.getTickInterval()/2 {
 		p.machine.DiscountPause(delay, now)
-		p.pausedTime += delay
+		if !faultpoint.IsActive("pause-counts-as-disk-stall") {
+			p.pausedTime += delay
+		}
 		if c := p.getConnection(); c != nil {
 			c.DiscountPause(delay)
 		}
@@ -218,6 +223,8 @@ func (p *Pair) step() {
 	if !p.stopping {
 		action = p.machine.Next(now)
 	}
+	p.volatileRegion.Store(p.machine.GetVolatileState())
+	p.shared.LeaseExpiry.Store(int64(p.machine.GetLeaseExpiry(now)))
 	p.applyPolicy(now)
 	if s := p.session; s != nil && s.IsAccepted() && !p.machine.HasSession() {
 		s.Close(errMembershipChanged)
@@ -229,66 +236,19 @@ func (p *Pair) step() {
 	p.updateExports()
 	p.connector.DialIfDue()
 	p.changed.Notify()
-	switch action.Kind {
-	case membership.ReadWitness:
-		p.callWitness(p.options.Witness.Read)
-	case membership.SwapRecord:
-		p.logger.Info("swapping the witness record", "term", action.Next.Term, "primary", action.Next.Primary, "degraded", action.Next.Degraded)
-		p.callWitness(func() (membership.Snapshot, error) {
-			return p.options.Witness.Swap(action.Expected, action.Next, action.MinCounts)
-		})
-	case membership.SealVolumes:
-		p.Go(p.sealForExclusion)
-	}
-}
-
-func (p *Pair) callWitness(call func() (membership.Snapshot, error)) {
-	var snapshot membership.Snapshot
-	var err error
-	p.Offload(func() { snapshot, err = call() }, func() {
-		hasChanged := (err == nil) != (p.witnessErr == nil)
-		p.witnessErr = err
-		if hasChanged && err != nil {
-			p.logger.Warn("the witness is unreachable", "error", err)
-		}
-		if hasChanged && p.session != nil {
-			p.session.SendHeartbeat()
-		}
-		if !p.stopping {
-			p.machine.ObserveWitness(snapshot, err, p.Now())
-			p.step()
-		}
-	})
-}
-
-func (p *Pair) sealForExclusion(t *task.Task) {
-	p.logger.Warn("excluding the peer")
-	p.exclusionCount++
-	exclusionCount := p.exclusionCount
-	p.Go(func(t *task.Task) { p.countUnsynced(t) }) // The first status of the sole node shows what the peer may lack.
-	if err := p.sealVolumes(t); err != nil {
-		p.failDisk(err)
-	} else if exclusionCount == p.exclusionCount { // An earlier exclusion's syncs do not cover the writes since.
-		p.machine.FinishSeal()
-		p.Defer(p.step)
-	}
-}
-
-func (p *Pair) sealVolumes(t *task.Task) error {
-	isPrimary := p.machine.IsPrimary()
-	return p.runOnVolumes(t, func(t *task.Task, v *volume) error { return v.Seal(t, isPrimary) })
+	p.executeAction(action)
 }
 
 // applyPolicy tells the volumes what they may do.
 func (p *Pair) applyPolicy(now time.Duration) {
-	policy := replication.Policy{Permission: p.machine.GetPermission(), Paused: p.isPaused, RequiresPeer: p.options.RequiresPeer}
+	policy := replication.Policy{Permission: p.machine.GetPermission(now), Paused: p.isPaused, RequiresPeer: p.options.RequiresPeer}
 	if policy.Serve && (!policy.RequiresPeer || p.machine.HasSession() && p.session.IsReady()) {
 		p.unwritableSince = 0
 	} else if p.unwritableSince == 0 || !p.machine.IsPrimary() {
 		p.unwritableSince = now
 	}
 	policy.Refusing = !p.machine.IsPrimary() || p.stopping && p.session == nil ||
-		p.unwritableSince != 0 && now > p.unwritableSince+p.options.IOHoldTimeout
+		p.unwritableSince != 0 && now > p.unwritableSince+p.options.IOHoldTimeout && !faultpoint.IsActive("no-io-hold-timeout")
 	if policy == p.policy {
 		return
 	}

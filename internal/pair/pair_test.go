@@ -38,7 +38,7 @@ func startFixture(t *testing.T) *fixture {
 		PeerTimeout: time.Second / 2, TakeoverTimeout: 3 * time.Second, IOHoldTimeout: time.Minute, DiskTimeout: time.Minute, VerifyPeriod: time.Hour,
 		Executor:    process.NewExecutor(),
 		NewExecutor: func() (eventloop.Executor, func(), error) { return process.NewExecutor(), func() {}, nil },
-		Files:       process.FileSystem(), Network: process.Network(), Witness: process.Witness(), Frontend: nullFrontend{},
+		Files:       process.FileSystem(), Volatile: process.VolatileStore(), Network: process.Network(), Witness: process.Witness(), Frontend: nullFrontend{},
 		Checksums: checksum.NewCache(1 << 20), Logger: slog.New(slog.DiscardHandler), Random: w.Random,
 		WallClock: func() time.Time { return time.Unix(1_800_000_000, 0).Add(w.Now()) },
 	}
@@ -74,7 +74,7 @@ func (f *fixture) setDiskDelay(delay time.Duration) {
 
 // setState replaces the membership machine with one whose peer timeout has expired.
 func (f *fixture) setState(state membership.State) {
-	f.pair.machine = membership.New(membership.Config{}, state, f.pair.Now()-time.Second)
+	f.pair.machine = membership.New(membership.Config{}, state, membership.VolatileState{Instance: 1, IsUpToDate: true}, f.pair.Now()-time.Second)
 }
 
 func TestAwaitStoredOutlastsWriteOfOtherState(t *testing.T) {
@@ -91,11 +91,14 @@ func TestAwaitStoredOutlastsWriteOfOtherState(t *testing.T) {
 	require.False(t, isChanged, "the state %+v became durable after awaitStored had returned for %+v", p.stored.Membership, original)
 }
 
-func TestAbandonedSealDoesNotFinishLaterExclusion(t *testing.T) {
+func TestAbandonedSyncDoesNotFinishLaterExclusion(t *testing.T) {
 	f := startFixture(t)
 	p, state := f.pair, f.pair.machine.GetState()
-	state.Sealed, state.Record = true, membership.Record{PairID: "pair", Term: 1, Disks: [2]string{state.Disk, "disk-b"}}
-	f.world.Witness.Restore(membership.Snapshot{Record: state.Record})
+	empty := f.world.Witness.GetSnapshot()
+	state.Record = membership.Record{PairID: "pair", Term: 1, Disks: [2]string{state.Disk, "disk-b"}, Instances: [2]membership.Instance{1, 2}, Incarnation: empty.Incarnation}
+	f.runTask(func(t *task.Task) error {
+		return t.Offload(func() error { _, err := p.options.Witness.Swap(empty, state.Record, membership.Lease{}); return err })
+	})
 	startExclusion := func(syncDelay time.Duration) {
 		f.setDiskDelay(syncDelay)
 		exclusionCount := p.exclusionCount
@@ -104,13 +107,13 @@ func TestAbandonedSealDoesNotFinishLaterExclusion(t *testing.T) {
 		f.world.RunFor(50 * time.Millisecond)
 		f.setDiskDelay(0)
 	}
-	isSealed := func() bool { return p.machine.GetState().Pending == membership.Exclusion }
+	isPending := func() bool { return p.machine.GetState().Pending == membership.Exclusion }
 
 	startExclusion(time.Second)
-	f.createVolume(2, "vm01") // It stands for the writes that the first seal does not cover.
+	f.createVolume(2, "vm01") // It stands for the writes that the first sync does not cover.
 	startExclusion(10 * time.Second)
-	require.False(t, f.world.RunUntil(9*time.Second, isSealed), "the swap is pending before vm01 is synced")
-	require.True(t, f.world.RunUntil(time.Minute, isSealed))
+	require.False(t, f.world.RunUntil(9*time.Second, isPending), "the swap is pending before vm01 is synced")
+	require.True(t, f.world.RunUntil(time.Minute, isPending))
 }
 
 // The world panics if a file is closed during a write, or written after that.

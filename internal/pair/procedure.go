@@ -122,7 +122,7 @@ func (p *Pair) handleClearResyncSets(t *task.Task, s *session, _ peer.Empty) (pe
 	if err := s.Run(t, p.clearResyncSets); err != nil {
 		return peer.Empty{}, err
 	}
-	p.machine.HandOverDifferences()
+	p.machine.ClearRollbackFlag()
 	return peer.Empty{}, p.awaitStored(t)
 }
 

@@ -247,7 +247,7 @@ func (p *Pair) mirrorAdopted(t *task.Task, v *volume, isCancelled func() bool, s
 	}
 	p.catalogLock.Lock(t) // No resync finishes between marking the volume and looking at the state.
 	err := p.runOnVolume(t, v, v.MarkAllDirty)
-	s, isAlone := p.session, p.policy.Alone
+	s, isAlone := p.session, p.policy.IsStandalone
 	p.catalogLock.Unlock()
 	if err != nil || isAlone {
 		return err

@@ -78,9 +78,8 @@ func (o connectionOwner) HandleHeartbeat(_ *peer.Connection, heartbeat peer.Hear
 		return errMembershipChanged
 	}
 	p.machine.RecordContact(p.Now())
-	p.machine.ConfirmRecord(heartbeat.Echo)
 	if p.machine.IsPrimary() && heartbeat.Echo > 0 {
-		p.shared.LeaseExpiry.Store(int64(p.machine.RenewLease(heartbeat.Echo)))
+		p.machine.RenewPeerLease(heartbeat.Echo)
 	}
 	return nil
 }
@@ -102,10 +101,7 @@ func (o connectionOwner) HandleClose(c *peer.Connection) {
 	switch {
 	case errors.Is(err, peer.ErrStopping):
 		p.machine.ReportPeerDown(p.Now())
-	case errors.Is(err, peer.ErrDiskFailed):
-		p.machine.RecordPeerDiskFailure()
-		fallthrough
-	case errors.Is(err, peer.ErrDiskFull), errors.Is(err, peer.ErrDiskStalled), errors.Is(err, replication.ErrPeerFailure):
+	case errors.Is(err, peer.ErrDiskFailed), errors.Is(err, peer.ErrDiskFull), errors.Is(err, peer.ErrDiskStalled), errors.Is(err, replication.ErrPeerFailure):
 		p.machine.ReportPeerFailure(p.Now())
 		p.connector.DelayReconnect()
 	}

@@ -14,8 +14,8 @@ func (p *Pair) GetStatus() admin.Status {
 	record, s := p.machine.GetState().Record, p.session
 	status := admin.Status{
 		Pair: p.options.PairName, Node: p.options.Self, Role: admin.Secondary, State: admin.NoQuorum, Term: record.Term,
-		Serving: p.policy.Serve && p.exporter.GetApplied().PromotionTerm == record.Tenure, PeerConnected: p.machine.HasSession(), WitnessReachable: p.machine.IsWitnessReachable(),
-		Problems: p.machine.ListProblems(), DirtyBytes: p.getUnsyncedBytes(), Resync: p.getResyncStatus(), Verify: p.verifier.GetStatus(),
+		Serving: p.policy.Serve && p.exporter.GetApplied().PromotionTerm == record.PromotionTerm, PeerConnected: p.machine.HasSession(), WitnessReachable: p.machine.IsWitnessReachable(),
+		Problems: p.machine.ListProblems(p.Now()), DirtyBytes: p.getUnsyncedBytes(), Resync: p.getResyncStatus(), Verify: p.verifier.GetStatus(),
 		Counters: admin.Counters{DigestFailures: p.shared.DigestFailures.Load(), DiskErrors: p.shared.DiskErrors.Load(), Reconnects: p.connector.GetReconnectCount()},
 	}
 	if p.machine.IsPrimary() {

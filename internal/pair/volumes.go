@@ -162,7 +162,7 @@ func (p *Pair) openVolume(t *task.Task, entry metadata.CatalogEntry) error {
 
 func (p *Pair) markImageOld(entry metadata.CatalogEntry) {
 	p.logger.Error("an image is missing, truncated, replaced or restored", "volume", entry.Name, "path", p.getPaths(entry).Image)
-	p.machine.MarkOld()
+	p.machine.MarkOutdated()
 }
 
 func (p *Pair) closeVolume(t *task.Task, v *volume) error {

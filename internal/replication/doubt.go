@@ -81,7 +81,7 @@ func (v *Volume) Rotate() {
 // secondary that the witness record still excludes, since no further resync follows.
 func (v *Volume) choosePeerRotation() wire.Flags {
 	switch {
-	case !v.policy.Serve || v.policy.Durable && !v.hasFailedMirroredWrite:
+	case !v.policy.Serve || v.policy.RequiresSyncBeforeAck && !v.hasFailedMirroredWrite:
 		return 0
 	case v.dirty.IsEmpty():
 		return wire.ClearDirty

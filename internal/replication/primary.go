@@ -83,9 +83,13 @@ func (v *Volume) redispatch() {
 	}
 	// Only now may an operation finish, since that starts new ones, which must be sent after the replay.
 	for _, sequence := range sequences {
-		if op := v.unfinished[sequence]; op != nil {
-			v.advance(op)
-		}
+		v.advanceSequence(sequence)
+	}
+}
+
+func (v *Volume) advanceSequence(sequence uint64) {
+	if op := v.unfinished[sequence]; op != nil {
+		v.advance(op)
 	}
 }
 
@@ -104,14 +108,14 @@ func (v *Volume) advancePrimary(op *operation) {
 	// A scan's request is not replayed: it fails with its link.
 	abandoned := v.isAborted(op) || op.request == nil && op.link != nil && op.link != v.link
 	canProceed := op.request == nil || v.isWritable() && op.dispatched && op.link == v.link
-	switch {
+	switch sequence := op.header.Sequence; {
 	case op.local == localReady && abandoned:
 		v.skipLocal(op)
 		return
 	case op.local == localReady && canProceed && (op.received || !op.changesData()):
 		v.startLocal(op)
 		return
-	case op.local == localWritten && (op.header.Flags&wire.FUA != 0 || op.request != nil && v.policy.Durable):
+	case op.local == localWritten && (op.header.Flags&wire.FUA != 0 || op.request != nil && v.policy.RequiresSyncBeforeAck):
 		v.syncLocal(op)
 		return
 	case op.local != localWritten && op.local != localDone:
@@ -120,6 +124,8 @@ func (v *Volume) advancePrimary(op *operation) {
 		return // The link may still refer to the operation. Its reply or its end comes next.
 	case abandoned:
 		v.finish(op, block.ErrUnavailable)
+	case canProceed && op.request != nil && op.link == nil && !v.hasLease():
+		v.After(leasePollInterval, func() { v.advanceSequence(sequence) })
 	case canProceed && op.peerDone:
 		v.resolveResult(op)
 	}
@@ -131,9 +137,9 @@ func (v *Volume) resolveResult(op *operation) {
 	switch {
 	case op.localErr == nil && op.peerStatus == wire.StatusOK:
 		v.finish(op, nil)
-	case isFull && (v.policy.Durable || op.peerStatus == wire.StatusNoSpace):
+	case isFull && (v.policy.RequiresSyncBeforeAck || op.peerStatus == wire.StatusNoSpace):
 		v.finish(op, block.ErrNoSpace)
-	case op.request == nil || op.localErr != nil && v.policy.Durable:
+	case op.request == nil || op.localErr != nil && v.policy.RequiresSyncBeforeAck:
 		v.finish(op, block.ErrIO)
 	case op.localErr != nil:
 		// The peer holds every acknowledged write, so it takes over, and that aborts the request.

@@ -77,12 +77,15 @@ func (v *Volume) completeRead(op *operation) {
 	switch {
 	case v.isAborted(op):
 		v.complete(op, block.ErrUnavailable)
-	case v.policy.Serve && (v.policy.Alone || v.Now() < time.Duration(v.shared.LeaseExpiry.Load())):
+	case v.policy.Serve && v.hasLease():
 		v.complete(op, nil)
 	default:
 		v.After(leasePollInterval, func() { v.completeRead(op) })
 	}
 }
+
+// hasLease reports that no other node can be serving.
+func (v *Volume) hasLease() bool { return v.Now() < time.Duration(v.shared.LeaseExpiry.Load()) }
 
 // readEdge reads the old content of the first block, at or after index, that a
 // write covers only partly. When none is left, it replicates the write.

@@ -53,7 +53,7 @@ func (s *syncer) handleDone() {
 		s.failureCount++
 		finished, s.next = append(finished, s.next...), s.next[:0]
 		err = volume.countDiskError(fmt.Errorf("sync failed: %s", err.Error()))
-		if !volume.policy.Durable {
+		if !volume.policy.RequiresSyncBeforeAck {
 			volume.failDisk(err)
 		}
 	}

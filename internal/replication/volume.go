@@ -63,7 +63,7 @@ type Shared struct {
 	OnDiskFailure func(error)
 	OnDivergence  func([]divergence.Report)
 
-	// LeaseExpiry is the time.Duration since boot until which the peer has promised not to take over.
+	// LeaseExpiry is the time.Duration since boot until which no other node can serve.
 	LeaseExpiry    atomic.Int64
 	DigestFailures atomic.Int64
 	DiskErrors     atomic.Int64
@@ -166,7 +166,7 @@ func (v *Volume) SetPolicy(policy Policy) {
 	if policy.Refusing && !v.policy.Refusing {
 		v.abortCount++
 	}
-	if policy.Alone {
+	if policy.IsStandalone {
 		v.forgetFailure() // The only copy carries on: it syncs each write, and fails those that it cannot.
 	}
 	v.policy = policy
@@ -174,7 +174,7 @@ func (v *Volume) SetPolicy(policy Policy) {
 }
 
 // isServing reports whether guest requests can make progress.
-func (v *Volume) isServing() bool { return v.policy.Serve && (v.link != nil || v.policy.Alone) }
+func (v *Volume) isServing() bool { return v.policy.Serve && (v.link != nil || v.policy.IsStandalone) }
 
 // isWritable reports whether guest writes can make progress.
 func (v *Volume) isWritable() bool { return v.isServing() && (v.link != nil || !v.policy.RequiresPeer) }

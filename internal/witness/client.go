@@ -10,12 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"twindisk/internal/admin"
 	"twindisk/internal/config"
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/membership"
 	"twindisk/internal/pki"
 )
@@ -56,42 +56,43 @@ func (c *Client) Read() (membership.Snapshot, error) {
 	return snapshot, err
 }
 
-// Swap implements membership.Witness. It compares the stored value and not etcd's
-// revision, which starts again when a witness is recreated. The write is sent once.
-func (c *Client) Swap(expected, next membership.Record, minCounts membership.ReportCounts) (membership.Snapshot, error) {
-	if next.Term == 0 {
+// Swap implements membership.Witness. It compares the stored values and not etcd's
+// revisions, which recur after a restore. The write is sent once.
+func (c *Client) Swap(expected membership.Snapshot, record membership.Record, lease membership.Lease) (membership.Snapshot, error) {
+	if record.Term == 0 {
 		return membership.Snapshot{}, errors.New("the next witness record must have a term above 0")
 	}
-	encoded, err := encodeValue(next)
-	if err != nil {
+	encodedRecord, recordErr := encodeVersion(recordVersion, record)
+	encodedLease, leaseErr := encodeValue(lease)
+	if err := errors.Join(recordErr, leaseErr); err != nil {
 		return membership.Snapshot{}, err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), CallTimeout)
 	defer cancel()
-	// The read selects a working member, and supplies the bytes to compare,
-	// whichever release encoded them.
+	// The read selects a working member, and supplies the bytes to compare.
 	snapshot, stored, err := c.readSnapshot(ctx)
-	if err != nil || snapshot.Record != expected {
+	if err != nil || snapshot.Record != expected.Record || snapshot.Lease != expected.Lease {
 		return snapshot, err
 	}
-	key := c.prefix + recordKey
-	isUnchanged := clientv3.Compare(clientv3.Value(key), "=", string(stored))
-	if stored == nil {
-		isUnchanged = clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
+	stored[IncarnationKey] = []byte(expected.Incarnation)
+	keys := []string{c.prefix + recordKey, c.prefix + leaseKey, IncarnationKey}
+	if faultpoint.IsActive("swap-in-any-incarnation") {
+		keys = keys[:2]
 	}
-	conditions := []clientv3.Cmp{isUnchanged}
-	for node, count := range minCounts {
-		conditions = append(conditions, clientv3.Compare(clientv3.Version(c.prefix+formatStatusKey(membership.Node(node))), ">", count-1))
+	var conditions []clientv3.Cmp
+	for _, key := range keys {
+		if value := stored[key]; value != nil {
+			conditions = append(conditions, clientv3.Compare(clientv3.Value(key), "=", string(value)))
+		} else {
+			conditions = append(conditions, clientv3.Compare(clientv3.CreateRevision(key), "=", 0))
+		}
 	}
-	response, err := c.pool.getPreferred().execute(ctx, clientv3.OpTxn(
-		conditions,
-		[]clientv3.Op{clientv3.OpPut(key, encoded), c.newSnapshotRead()},
-		[]clientv3.Op{c.newSnapshotRead()}))
+	writes := []clientv3.Op{clientv3.OpPut(c.prefix+recordKey, encodedRecord), clientv3.OpPut(c.prefix+leaseKey, encodedLease)}
+	response, err := c.pool.getPreferred().execute(ctx, clientv3.OpTxn(conditions, append(writes, c.listSnapshotReads()...), c.listSnapshotReads()))
 	if err != nil {
 		return membership.Snapshot{}, err
 	}
-	results := response.Txn().Responses
-	snapshot, _, err = c.decodeSnapshot(results[len(results)-1].GetResponseRange().GetKvs())
+	snapshot, _, err = c.decodeSnapshot(response.Txn())
 	return snapshot, err
 }
 
@@ -113,7 +114,7 @@ func (c *Client) put(key string, value any) error {
 	ctx, cancel := context.WithTimeout(context.Background(), CallTimeout)
 	defer cancel()
 	if !c.lastPutSucceeded.Load() {
-		if _, err := c.pool.read(ctx, c.newSnapshotRead()); err != nil {
+		if _, err := c.pool.read(ctx, clientv3.OpGet(c.prefix+registeredKey)); err != nil {
 			return err
 		}
 	}
@@ -122,44 +123,50 @@ func (c *Client) put(key string, value any) error {
 	return err
 }
 
-func (c *Client) newSnapshotRead() clientv3.Op {
-	return clientv3.OpGet(c.prefix+statePrefix, clientv3.WithRange(clientv3.GetPrefixRangeEnd(c.prefix+statusPrefix)))
+func (c *Client) listSnapshotReads() []clientv3.Op {
+	return []clientv3.Op{clientv3.OpGet(IncarnationKey), clientv3.OpGet(c.prefix+statePrefix, clientv3.WithPrefix())}
 }
 
-// readSnapshot also returns the record's stored bytes, or nil if there is no record.
-func (c *Client) readSnapshot(ctx context.Context) (membership.Snapshot, []byte, error) {
-	response, err := c.pool.read(ctx, c.newSnapshotRead())
+// readSnapshot also returns the stored bytes by key.
+func (c *Client) readSnapshot(ctx context.Context) (membership.Snapshot, map[string][]byte, error) {
+	response, err := c.pool.read(ctx, clientv3.OpTxn(nil, c.listSnapshotReads(), nil))
 	if errors.Is(err, rpctypes.ErrPermissionDenied) {
-		err = fmt.Errorf("the pair is removed or not registered (see `twindisk fleet register`), or witness.tls.certificate is not the pair's: %w", err)
+		err = fmt.Errorf("the pair is removed or not registered (see `twindisk fleet register`), the witness is not upgraded, or witness.tls.certificate is not the pair's: %w", err)
 	}
 	if err != nil {
 		return membership.Snapshot{}, nil, err
 	}
-	return c.decodeSnapshot(response.Get().Kvs)
+	return c.decodeSnapshot(response.Txn())
 }
 
-func (c *Client) decodeSnapshot(entries []*mvccpb.KeyValue) (snapshot membership.Snapshot, storedRecord []byte, err error) {
-	for _, entry := range entries {
-		key := string(entry.Key)
-		switch strings.TrimPrefix(key, c.prefix) {
-		case recordKey:
-			storedRecord = entry.Value
-			snapshot.Record, err = decodeValue[membership.Record](key, entry.Value)
-			if err == nil && snapshot.Record.Term == 0 {
-				err = fmt.Errorf("witness key %q holds a record without a term", key)
+func (c *Client) decodeSnapshot(response *clientv3.TxnResponse) (snapshot membership.Snapshot, stored map[string][]byte, err error) {
+	stored = map[string][]byte{}
+	for _, result := range response.Responses {
+		for _, entry := range result.GetResponseRange().GetKvs() {
+			stored[string(entry.Key)] = entry.Value
+			if err := c.decodeKey(&snapshot, string(entry.Key), entry.Value); err != nil {
+				return membership.Snapshot{}, nil, err
 			}
-		case formatCheckpointKey(membership.NodeA):
-			snapshot.Checkpoints[membership.NodeA], err = decodeValue[membership.Checkpoint](key, entry.Value)
-		case formatCheckpointKey(membership.NodeB):
-			snapshot.Checkpoints[membership.NodeB], err = decodeValue[membership.Checkpoint](key, entry.Value)
-		case formatStatusKey(membership.NodeA):
-			snapshot.ReportCounts[membership.NodeA] = entry.Version // etcd counts the writes of each key.
-		case formatStatusKey(membership.NodeB):
-			snapshot.ReportCounts[membership.NodeB] = entry.Version
-		}
-		if err != nil {
-			return membership.Snapshot{}, nil, err
 		}
 	}
-	return snapshot, storedRecord, nil
+	if snapshot.Incarnation == "" {
+		return membership.Snapshot{}, nil, errors.New("the witness has no incarnation ID yet: upgrade every member, or for an external etcd cluster, run `twindisk fleet renew-incarnation`")
+	}
+	return snapshot, stored, nil
+}
+
+func (c *Client) decodeKey(snapshot *membership.Snapshot, key string, value []byte) (err error) {
+	switch strings.TrimPrefix(key, c.prefix) {
+	case IncarnationKey:
+		snapshot.Incarnation = string(value)
+	case recordKey:
+		snapshot.Record, err = decodeRecord(key, value)
+	case leaseKey:
+		snapshot.Lease, err = decodeValue[membership.Lease](key, value)
+	case formatCheckpointKey(membership.NodeA):
+		snapshot.Checkpoints[membership.NodeA], err = decodeValue[membership.Checkpoint](key, value)
+	case formatCheckpointKey(membership.NodeB):
+		snapshot.Checkpoints[membership.NodeB], err = decodeValue[membership.Checkpoint](key, value)
+	}
+	return err
 }

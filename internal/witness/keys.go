@@ -7,21 +7,24 @@ import (
 	"twindisk/internal/membership"
 )
 
-// A pair's keys, below /twindisk/pairs/PAIR/. The record, the checkpoints and the
-// statuses are adjacent, so that one range read returns a snapshot.
+// IncarnationKey holds the witness's incarnation ID, as plain text. Every pair may read it.
+const IncarnationKey = "/twindisk/incarnation"
+
+// A pair's keys, below /twindisk/pairs/PAIR/.
 const (
 	fleetPrefix   = "/twindisk/pairs/"
 	statePrefix   = "state/"
 	statusPrefix  = "status/"
 	recordKey     = statePrefix + "record"
+	leaseKey      = statePrefix + "lease"
 	registeredKey = "registered"
 )
 
 // removedValue replaces the empty value of registeredKey until the pair is registered again.
 const removedValue = "removed"
 
-// formatVersion is the version of every stored value.
-const formatVersion = 1
+// recordVersion is the version of a stored record, and valueVersion that of every other value.
+const recordVersion, valueVersion = 2, 1
 
 // formatPairPrefix ends with a slash, so that the prefix of pair1 excludes pair10.
 func formatPairPrefix(pair string) string { return fleetPrefix + pair + "/" }
@@ -37,22 +40,43 @@ type envelope[T any] struct {
 	Value   T   `json:"value"`
 }
 
-func encodeValue[T any](value T) (string, error) {
-	encoded, err := json.Marshal(envelope[T]{Version: formatVersion, Value: value})
+func encodeValue(value any) (string, error) { return encodeVersion(valueVersion, value) }
+
+func encodeVersion(version int, value any) (string, error) {
+	encoded, err := json.Marshal(envelope[any]{Version: version, Value: value})
 	return string(encoded), err
 }
 
-// decodeValue refuses any other format version, since a node must not act on a
-// record that it understands only in part.
 func decodeValue[T any](key string, encoded []byte) (T, error) {
+	return decodeVersion[T](valueVersion, key, encoded)
+}
+
+// decodeVersion refuses any other version, since a node must not act on a value that it understands only in part.
+func decodeVersion[T any](version int, key string, encoded []byte) (T, error) {
 	var stored envelope[T]
 	err := json.Unmarshal(encoded, &stored)
-	if stored.Version != formatVersion && (err == nil || stored.Version != 0) {
-		err = fmt.Errorf("format version is %d, and this program reads version %d", stored.Version, formatVersion)
+	if stored.Version != version && (err == nil || stored.Version != 0) {
+		err = fmt.Errorf("format version is %d, and this program reads version %d", stored.Version, version)
 	}
 	if err != nil {
 		var zero T
 		return zero, fmt.Errorf("witness key %q: %w", key, err)
 	}
 	return stored.Value, nil
+}
+
+// decodeRecord also migrates a record of version 1.
+func decodeRecord(key string, encoded []byte) (membership.Record, error) {
+	record, err := decodeVersion[membership.Record](recordVersion, key, encoded)
+	if err != nil {
+		old, oldErr := decodeVersion[membership.Format1Record](1, key, encoded)
+		if oldErr != nil {
+			return record, err
+		}
+		record = old.Migrate()
+	}
+	if record.Term == 0 {
+		return record, fmt.Errorf("witness key %q holds a record without a term", key)
+	}
+	return record, nil
 }

@@ -26,6 +26,9 @@ func RegisterPair(ctx context.Context, kv clientv3.KV, auth clientv3.Auth, pair 
 		_, err = auth.RoleGrantPermission(ctx, name, prefix, clientv3.GetPrefixRangeEnd(prefix), clientv3.PermissionType(clientv3.PermReadWrite))
 	}
 	if err == nil {
+		err = GrantIncarnationRead(ctx, auth, name)
+	}
+	if err == nil {
 		_, err = auth.UserGrantRole(ctx, name, name)
 	}
 	if err != nil {
@@ -34,7 +37,13 @@ func RegisterPair(ctx context.Context, kv clientv3.KV, auth clientv3.Auth, pair 
 	return nil
 }
 
-// revokePair leaves the user of pair with a role that permits nothing. Deleting them would
+// GrantIncarnationRead lets role read IncarnationKey.
+func GrantIncarnationRead(ctx context.Context, auth clientv3.Auth, role string) error {
+	_, err := auth.RoleGrantPermission(ctx, role, IncarnationKey, "", clientv3.PermissionType(clientv3.PermRead))
+	return err
+}
+
+// revokePair leaves the user of pair with a role that permits none of its keys. Deleting them would
 // revoke nothing: a witness member registers any pair whose user lacks its role.
 func revokePair(ctx context.Context, auth clientv3.Auth, pair string) error {
 	name, prefix := pki.FormatPairCommonName(pair), formatPairPrefix(pair)

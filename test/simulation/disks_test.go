@@ -25,9 +25,11 @@ func (c *scenario) restoreOldDisk(faultyNode membership.Node, age time.Duration)
 	c.cutPower(faultyNode)
 	c.Hosts[faultyNode].Disk.Restore(*c.snapshots[faultyNode])
 	c.start(faultyNode)
+	c.waitUntil(5*time.Second, "connected", func() bool { return c.getStatus(faultyNode).PeerConnected })
+	c.Witness.SetDown(false) // The peer has exposed the disk. After a reboot, the pair needs the witness once.
 	c.awaitInSync()
 	c.requireIdentical("cold", 0, 1)
-	resyncBytes := c.getStatus(c.primary).Resync.TotalBytes
+	resyncBytes := c.getStatus(c.record.Primary).Resync.TotalBytes
 	require(resyncBytes == int64(len(volumeNames))*volumeSize+coldSize, "the resync covered only %d bytes", resyncBytes)
 }
 
@@ -57,7 +59,7 @@ func TestOldDiskIsExposedByWitness(t *testing.T) {
 		c.cutPower(c.primary)
 		c.Hosts[c.primary].Disk.Restore(*c.snapshots[c.primary])
 		c.start(c.primary)
-		c.requireRefusal(c.primary, "older than it once was", "promote --force")
+		c.requireRefusal(c.primary, "disk was rolled back", "promote --force")
 	})
 }
 
@@ -110,8 +112,8 @@ func TestCopyOfPeersDiskIsRefused(t *testing.T) {
 	})
 }
 
-// A backup of a sealed disk must not take over after the pair has written again.
-func TestBackupOfSealedDiskIsNotPromoted(t *testing.T) {
+// A backup of a cleanly stopped disk must not take over after the pair has written again.
+func TestBackupOfStoppedDiskIsNotPromoted(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.stopWitness()
 		c.stop(c.secondary)
@@ -263,7 +265,7 @@ func TestSecondaryTakesOverFromPrimaryThatCannotCatchUp(t *testing.T) {
 	})
 }
 
-func TestPrimaryWithHungSealIsDemoted(t *testing.T) {
+func TestPrimaryWithHungSyncIsDemoted(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.isIdle = true
 		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, 1))

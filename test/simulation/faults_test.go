@@ -17,9 +17,8 @@ import (
 // injector draws faults that the promises cover.
 type injector struct {
 	*guests
-	snapshots [2]*world.DiskSnapshot
-	// witnessBackup, unless it is nil, is older than what either node has read and stored.
-	witnessBackup *membership.Snapshot
+	snapshots     [2]*world.DiskSnapshot
+	witnessBackup membership.Snapshot
 	// holdsOnlyCopy marks the peer of a node whose disk was replaced, until they are in sync again.
 	holdsOnlyCopy [2]bool
 	hadBadDisk    bool
@@ -49,11 +48,7 @@ func TestRandomWitnessLosses(t *testing.T) {
 			}
 			f.Witness.Wipe()
 		}
-		undoWipe := func(membership.Node) {
-			if backup.Record == f.record { // An older record would be inside the window of docs/witness.md.
-				f.Witness.Restore(backup)
-			}
-		}
+		undoWipe := func(membership.Node) { f.Witness.Restore(backup) }
 		f.Witness.Faults = world.WitnessFaults{LostReplyRate: 0.3, LateCommitRate: 0.4}
 		f.injectAndRecover([]func(membership.Node){
 			wipe, wipe, undoWipe, undoWipe, f.switchOver, f.cutPower, f.stopCleanly, f.restart, f.restart,
@@ -75,8 +70,8 @@ func runRandomFaults(s *simulation) {
 	faults := slices.DeleteFunc(f.listFaults(), func(func(membership.Node)) bool { return s.DrawBool(0.5) })
 	faults = append(faults, f.restart, f.restart, f.heal)
 	if s.DrawBool(0.2) {
-		f.backUpWitness()
-		faults = append(faults, f.restoreWitness, f.isolate)
+		f.backUpWitness(nodeA)
+		faults = append(faults, f.backUpWitness, f.restoreWitness, f.isolate)
 	}
 	f.injectAndRecover(faults)
 }
@@ -139,6 +134,7 @@ func (f *injector) listFaults() []func(membership.Node) {
 			f.Witness.Faults = world.WitnessFaults{LostRequestRate: 0.1, LostReplyRate: 0.1, LateCommitRate: 0.3}
 		},
 		func(membership.Node) { f.Witness.Wipe() },
+		func(membership.Node) { f.Witness.Restart() },
 		func(membership.Node) { f.isIdle = !f.isIdle },
 		f.damageDisk, f.takeSnapshot, f.replaceDisk,
 	}
@@ -270,19 +266,9 @@ func (f *injector) replaceDisk(id membership.Node) {
 	}
 }
 
-// backUpWitness takes a backup, and runs the healthy pair until that is outside the window of docs/witness.md.
-func (f *injector) backUpWitness() {
-	f.witnessBackup = new(f.Witness.GetSnapshot())
-	f.RunFor(4 * statusInterval)
-}
+func (f *injector) backUpWitness(membership.Node) { f.witnessBackup = f.Witness.GetSnapshot() }
 
-// restoreWitness rolls the witness back, once.
-func (f *injector) restoreWitness(membership.Node) {
-	if f.witnessBackup != nil {
-		f.Witness.Restore(*f.witnessBackup)
-		f.witnessBackup = nil
-	}
-}
+func (f *injector) restoreWitness(membership.Node) { f.Witness.Restore(f.witnessBackup) }
 
 // isolate cuts a node off from its peer and from the witness.
 func (f *injector) isolate(id membership.Node) {

@@ -37,8 +37,6 @@ const (
 	nodeA, nodeB = membership.NodeA, membership.NodeB
 	// recoveryTimeout is how long a pair without faults may take to be in sync again.
 	recoveryTimeout = 60 * time.Second
-	// statusInterval equals witness.StatusInterval, whose package would link etcd's client.
-	statusInterval = 5 * time.Second
 )
 
 func TestMain(m *testing.M) {
@@ -204,16 +202,8 @@ func (s *simulation) start(id membership.Node) {
 		if n.isStarted, n.startErr = err == nil, err; err != nil {
 			s.Tracef("node %s cannot start: %v", id, err)
 			s.After(0, n.exit)
-		} else {
-			n.publishStatus()
 		}
 	})
-}
-
-// publishStatus stands for the loop of that name in internal/node.
-func (n *node) publishStatus() {
-	n.sim.Witness.PublishStatus(n.id)
-	n.pair.After(statusInterval, n.publishStatus)
 }
 
 func (n *node) exit() {
@@ -263,7 +253,8 @@ func (s *simulation) getStatus(id membership.Node) admin.Status {
 
 func (s *simulation) isInSync() bool {
 	a, b := s.getStatus(nodeA), s.getStatus(nodeB)
-	return a.State == admin.InSync && b.State == admin.InSync && a.Term == b.Term && a.Term == s.Witness.GetSnapshot().Record.Term
+	witness := s.Witness.GetSnapshot()
+	return a.State == admin.InSync && b.State == admin.InSync && a.Term == b.Term && a.Term == witness.Record.Term && witness.Record.Incarnation == witness.Incarnation
 }
 
 // waitUntil advances the world until condition holds, testing it every few milliseconds.

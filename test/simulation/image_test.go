@@ -64,7 +64,7 @@ func (c *imageScenario) writeSettled(indexes ...int64) {
 	c.RunFor(settleDuration)
 }
 
-func (c *imageScenario) stopAndWait(ids ...membership.Node) {
+func (c *scenario) stopAndWait(ids ...membership.Node) {
 	for _, id := range ids {
 		c.stop(id)
 	}

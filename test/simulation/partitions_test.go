@@ -20,7 +20,7 @@ func TestNoPeerAndNoWitnessHoldsThenFailsRequests(t *testing.T) {
 		// Writes still reach the secondary's disk, but the primary never learns of it.
 		c.Network.CutFrom(c.secondary)
 		c.startBurst()
-		c.RunFor(membership.LeaseDuration)
+		c.RunFor(membership.PeerLeaseDuration)
 		c.Network.Cut()
 		c.requireRefusal(c.primary, "the witness is unreachable", "the peer is not connected")
 		require(c.errorCount == 0, "%d requests failed before the I/O hold timeout", c.errorCount)
@@ -61,7 +61,7 @@ func TestWitnessOutageGoesUnnoticed(t *testing.T) {
 
 func TestCutLinkCausesNoFailover(t *testing.T) {
 	runScenario(t, func(c *scenario) {
-		tenure := c.record.Tenure
+		tenure := c.record.PromotionTerm
 		if c.DrawBool(0.5) {
 			c.Network.Cut()
 		} else {
@@ -70,18 +70,18 @@ func TestCutLinkCausesNoFailover(t *testing.T) {
 		c.awaitSoleServer(c.primary, 2*time.Second)
 		c.RunFor(10 * time.Second)
 		c.requireRecovery()
-		require(c.record.Tenure == tenure && c.errorCount == 0, "%d requests failed, and the record is %+v", c.errorCount, c.record)
+		require(c.record.PromotionTerm == tenure && c.errorCount == 0, "%d requests failed, and the record is %+v", c.errorCount, c.record)
 	})
 }
 
 func TestQuickRestartOfPrimaryCausesNoFailover(t *testing.T) {
 	runScenario(t, func(c *scenario) {
-		tenure := c.record.Tenure
+		tenure := c.record.PromotionTerm
 		c.crash(c.primary)
 		c.RunFor(1500 * time.Millisecond)
 		c.start(c.primary)
 		c.requireRecovery()
-		require(c.record.Tenure == tenure, "the record changed to %+v", c.record)
+		require(c.record.PromotionTerm == tenure, "the record changed to %+v", c.record)
 	})
 }
 
@@ -183,16 +183,30 @@ func TestRestartedNodeCopiesFromPeerThatKeptPower(t *testing.T) {
 	})
 }
 
-func TestSealedNodeServesWithoutPeer(t *testing.T) {
+func TestRestartedDaemonServesWithoutPeer(t *testing.T) {
 	runForEachRole(t, func(c *scenario, survivor membership.Node) {
 		c.stopWitness()
 		c.crash(survivor.Peer())
-		c.stop(survivor)
-		c.waitUntil(recoveryTimeout, "stopped", func() bool { return !c.isRunning(survivor) })
-		c.Hosts[survivor].PowerOff() // A seal makes even unflushed writes durable, so no loss is excused.
+		if c.DrawBool(0.5) {
+			c.stopAndWait(survivor)
+		}
+		c.crashAndRestart(survivor)
+		c.Witness.SetDown(false)
+		c.awaitSoleServer(survivor, 6*time.Second)
+		c.requireRecovery()
+	})
+}
+
+// The disk of a cleanly stopped node looks like any backup of it.
+func TestRebootedNodeNeedsPeerAfterCleanStop(t *testing.T) {
+	runForEachRole(t, func(c *scenario, survivor membership.Node) {
+		c.stopWitness()
+		c.crash(survivor.Peer())
+		c.stopAndWait(survivor)
+		c.Hosts[survivor].PowerOff() // A clean stop makes even unflushed writes durable, so no loss is excused.
 		c.Witness.SetDown(false)
 		c.start(survivor)
-		c.awaitSoleServer(survivor, 6*time.Second)
+		c.requireRefusal(survivor, "may lack acknowledged writes", "start the peer")
 		c.requireRecovery()
 	})
 }
@@ -209,7 +223,7 @@ func TestSurvivorLosesPowerWhileDegraded(t *testing.T) {
 		c.requireRefusal(faultyNode, "may lack acknowledged writes", "start the peer")
 		c.crash(faultyNode)
 		c.start(survivor)
-		c.awaitSoleServer(survivor, 2*time.Second)
+		c.awaitSoleServer(survivor, membership.WitnessLeaseDuration+3*time.Second)
 		c.requireRecovery()
 	})
 }
@@ -323,7 +337,7 @@ func TestEmptiedWitnessIsRestoredByConnectedNodes(t *testing.T) {
 		before := c.record
 		c.Witness.Wipe()
 		c.awaitInSync()
-		require(c.record.Term > before.Term && c.record.Tenure == before.Tenure && c.errorCount == 0, "the record %+v became %+v", before, c.record)
+		require(c.record.Term > before.Term && c.record.PromotionTerm == before.PromotionTerm && c.errorCount == 0, "the record %+v became %+v", before, c.record)
 		c.cutPower(c.primary)
 		c.awaitSoleServer(c.secondary, 5*time.Second)
 		c.requireRecovery()
@@ -334,8 +348,8 @@ func TestEmptiedWitnessIsNoPermission(t *testing.T) {
 	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
 		c.crash(faultyNode)
 		c.Witness.Wipe()
-		c.RunFor(membership.LeaseDuration)
-		c.requireRefusal(faultyNode.Peer(), "record is missing or old", "connect the peer", "promote --force")
+		c.RunFor(membership.PeerLeaseDuration)
+		c.requireRefusal(faultyNode.Peer(), "the witness has restarted or lost data", "connect the peer", "promote --force")
 		c.requireRecovery()
 	})
 }
@@ -363,7 +377,7 @@ func TestTakeoverWaitsForLease(t *testing.T) {
 		c.Network.Cut()
 		cutAt := c.Now()
 		c.awaitSoleServer(c.secondary, 3*time.Second)
-		require(c.excludedAt-cutAt > membership.LeaseDuration*8/10, "the secondary took over %v after the cut", c.excludedAt-cutAt)
+		require(c.excludedAt-cutAt > membership.PeerLeaseDuration*8/10, "the secondary took over %v after the cut", c.excludedAt-cutAt)
 		c.requireRecovery()
 	})
 }

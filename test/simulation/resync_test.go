@@ -144,14 +144,14 @@ func TestForcedPromotionKeepsOtherSidesWrites(t *testing.T) {
 func TestDivergedNodeReportsAfterCrash(t *testing.T) {
 	forEachSeed(t, 5*scenarioSeedCount, func(s *simulation) {
 		c := startScenario(s)
-		c.crash(nodeA)
-		c.crash(nodeB)
+		c.crash(c.primary)
+		c.cutPower(c.secondary) // After a crash alone, it would take over by itself.
 		c.start(c.secondary)
 		c.RunFor(time.Second)
 		c.forcePromotion(c.secondary)
 		c.awaitSoleServer(c.secondary, 2*time.Second)
 		c.start(c.primary)
-		require(c.RunUntil(time.Second, func() bool { return containsPhrase(c.getStatus(c.primary).Problems, "forcibly") }), "the node is not diverged")
+		require(c.RunUntil(time.Second, func() bool { return containsPhrase(c.getStatus(c.primary).Problems, "discard-local-writes") }), "the node is not diverged")
 		c.RunFor(time.Duration(c.Random.Int64N(int64(5 * time.Millisecond))))
 		c.crash(c.primary)
 		c.requireDivergedUntilDiscard(c.primary)

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -43,11 +42,11 @@ func (c *scenario) requireNeverServing(id membership.Node) {
 
 func TestHealthyPairSurvivesWitnessRestore(t *testing.T) {
 	runScenario(t, func(c *scenario) {
-		before := c.record
-		c.backUpWitness()
-		c.restoreWitness(c.primary)
-		c.RunFor(2 * statusInterval)
-		require(c.record.Term > before.Term && c.record.Tenure == before.Tenure && !c.record.Degraded, "the record %+v became %+v", before, c.record)
+		before, backup := c.record, c.Witness.GetSnapshot()
+		c.RunFor(10 * time.Second)
+		c.Witness.Restore(backup)
+		c.waitUntil(2*time.Second, "confirmed", c.isInSync)
+		require(c.record.Term > before.Term && c.record.PromotionTerm == before.PromotionTerm && !c.record.Degraded, "the record %+v became %+v", before, c.record)
 		require(c.errorCount == 0 && c.maxLatency < 300*time.Millisecond, "%d requests failed, and the slowest took %v", c.errorCount, c.maxLatency)
 		c.cutPower(c.primary)
 		c.awaitSoleServer(c.secondary, 5*time.Second)
@@ -55,103 +54,89 @@ func TestHealthyPairSurvivesWitnessRestore(t *testing.T) {
 	})
 }
 
-// The sole in-sync node cannot reach the witness, so only the report counts expose the backup.
-func TestOldWitnessBackupIsNoPermission(t *testing.T) {
-	runForEachRole(t, func(c *scenario, staleNode membership.Node) {
-		c.backUpWitness()
-		endAbsence := c.excludeUnnoticed(staleNode)
-		c.Witness.SetReachable(staleNode.Peer(), false)
-		c.restoreWitness(staleNode)
-		endAbsence()
-		c.requireNeverServing(staleNode)
-		c.requireProblems(staleNode, "the witness has lost data", "connect the peer", "promote --force")
-		c.requireRecovery()
-	})
-}
-
-// The backup holds all that the excluded node has seen, so only its peer can expose it.
-func TestSoleNodeRewritesRecentWitnessBackup(t *testing.T) {
-	runForEachRole(t, func(c *scenario, staleNode membership.Node) {
-		backup := c.Witness.GetSnapshot()
-		endAbsence := c.excludeUnnoticed(staleNode)
-		backup.ReportCounts = c.Witness.GetSnapshot().ReportCounts
-		c.Witness.SetDown(true)
-		c.RunFor(time.Duration(c.Random.Int64N(int64(3 * time.Second))))
-		c.Witness.Restore(backup)
-		c.Witness.SetDown(false)
-		endAbsence()
-		c.requireNeverServing(staleNode)
-		c.requireRecovery()
-	})
-}
-
-// This is the window that remains: a recent backup, and a sole in-sync node that cannot reach the witness.
-// After a crash, only its intent bits show which blocks the losing node has written.
-func TestForkAfterWitnessRestoreKeepsBothSidesWrites(t *testing.T) {
-	for _, crashPoint := range []string{"never", "before the report", "before the discard"} {
-		t.Run("crash "+crashPoint, func(t *testing.T) {
+// The backup holds all that the excluded node has seen, and the sole replica cannot replace it.
+func TestRestoredWitnessIsNoPermission(t *testing.T) {
+	for name, removeSoleNode := range map[string]func(c *scenario, id membership.Node){
+		"cut off": func(c *scenario, id membership.Node) { c.Witness.SetReachable(id, false) },
+		"crashed": (*scenario).crash,
+		"off":     (*scenario).cutPower,
+	} {
+		t.Run(name, func(t *testing.T) {
 			runForEachRole(t, func(c *scenario, staleNode membership.Node) {
-				crashAt := func(point string) {
-					if point == crashPoint {
-						c.crash(staleNode)
-						c.Witness.SetReachable(staleNode.Peer(), true)
-						c.RunFor(2 * time.Second) // The peer replaces the record.
-						c.start(staleNode)
-					}
-				}
-				c.forkPair(staleNode)
-				crashAt("before the report")
-				c.heal(staleNode)
-				c.RunFor(5 * time.Second)
-				require(!c.getStatus(staleNode).Serving && c.getStatus(staleNode.Peer()).Serving, "the fork continues")
-				c.requireProblems(staleNode, "rejoin --discard-local-writes")
-				isReported := slices.ContainsFunc(c.reports, func(report divergence.Report) bool { return report.Volume == "cold" && report.Offset == 0 })
-				require(isReported, "the write on node %s is not among the reports %+v", staleNode, c.reports)
-				crashAt("before the discard")
-				c.RunFor(time.Second)
-				c.acceptLoss()
-				c.discardLocalWrites(staleNode)
-				c.awaitInSync()
-				c.requireIdentical("cold", 0, 1)
-				c.requireRecovery(divergence.ForcedPromotion)
+				backup := c.Witness.GetSnapshot()
+				endAbsence := c.excludeUnnoticed(staleNode)
+				removeSoleNode(c, staleNode.Peer())
+				c.Witness.Restore(backup)
+				endAbsence()
+				c.requireNeverServing(staleNode)
+				c.requireProblems(staleNode, "the witness has restarted or lost data", "connect the peer", "promote --force")
+				c.requireRecovery()
 			})
 		})
 	}
 }
 
-// forkPair makes staleNode serve beside its peer, and write a block that the peer does not.
-func (c *scenario) forkPair(staleNode membership.Node) {
-	c.createVolume("cold", 1<<20)
-	c.isIdle = true
-	c.RunFor(time.Second)
-	backup := c.Witness.GetSnapshot()
-	endAbsence := c.excludeUnnoticed(staleNode)
-	backup.ReportCounts = c.Witness.GetSnapshot().ReportCounts
-	c.Witness.SetReachable(staleNode.Peer(), false)
-	c.Witness.Restore(backup)
-	endAbsence()
-	c.waitUntil(12*time.Second, "forked", func() bool { return c.isServingAlone(staleNode) })
-	c.record = c.Witness.GetSnapshot().Record // The guests' checks follow one primary.
-	requireNoError(c.writeBlocks(staleNode, volumeNames[0], 0, 1))
-	requireNoError(c.writeBlocks(staleNode, "cold", 0, 1))
+func TestSoleNodeConfirmsRecordAtRestoredWitness(t *testing.T) {
+	runForEachRole(t, func(c *scenario, staleNode membership.Node) {
+		backup := c.Witness.GetSnapshot()
+		endAbsence := c.excludeUnnoticed(staleNode)
+		c.Witness.SetDown(true)
+		c.RunFor(time.Duration(c.Random.Int64N(int64(14 * time.Second))))
+		if c.DrawBool(0.5) {
+			c.crashAndRestart(staleNode.Peer())
+		}
+		c.Witness.Restore(backup)
+		c.Witness.SetDown(false)
+		endAbsence()
+		c.requireNeverServing(staleNode)
+		requireNoError(c.writeBlocks(staleNode.Peer(), volumeNames[0], 0, 1))
+		c.requireRecovery()
+	})
 }
 
-// The swap that restored the record after the first emptying lands again after the second.
-func TestLateRestoreAfterSecondEmptyingIsNoPermission(t *testing.T) {
+// The witness is restored to the record that the pair confirmed after an earlier loss.
+func TestRecordOfEarlierIncarnationIsNoPermission(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.Witness.SetReachable(c.secondary, false)
 		c.Witness.Wipe()
 		term := c.record.Term
-		require(c.RunUntil(recoveryTimeout, func() bool { return c.record.Term > term }), "the record was not restored")
-		restored := c.record
-		c.Network.Cut() // The secondary never hears of the restored record.
+		require(c.RunUntil(recoveryTimeout, func() bool { return c.record.Term > term }), "the record was not confirmed")
+		backup := c.Witness.GetSnapshot()
+		c.Network.Cut() // The secondary never hears of the confirmed record.
 		c.awaitSoleServer(c.primary, 2*time.Second)
 		c.isolate(c.primary)
-		// High report counts leave the record's term as the only evidence.
-		c.Witness.Restore(membership.Snapshot{Record: restored, ReportCounts: membership.ReportCounts{100, 100}})
+		c.Witness.Restore(backup)
 		c.Witness.SetReachable(c.secondary, true)
 		c.requireNeverServing(c.secondary)
-		c.requireProblems(c.secondary, "the witness has lost data")
+		c.requireProblems(c.secondary, "the witness has restarted or lost data")
+		c.requireRecovery()
+	})
+}
+
+func TestPowerLossOfNodesAndWitnessNeedsNoOperator(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.cutPower(nodeA)
+		c.cutPower(nodeB)
+		c.Witness.SetDown(true)
+		c.Witness.Restart()
+		c.start(nodeA)
+		c.start(nodeB)
+		c.requireRefusal(c.primary, "the witness is unreachable", "replication waits")
+		c.requireRecovery(divergence.UncleanRestart)
+	})
+}
+
+// The witness may have lost that the peer rejoined and took over, and the disk may be a backup from before that.
+func TestRebootedSoleNodeNeedsPeerAfterWitnessRestart(t *testing.T) {
+	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+		survivor := faultyNode.Peer()
+		c.cutPower(faultyNode)
+		c.awaitSoleServer(survivor, 5*time.Second)
+		c.startBurst()
+		c.Hosts[survivor].PowerOff() // Every acknowledged write is durable, so no loss is excused.
+		c.Witness.Restart()
+		c.start(survivor)
+		c.requireRefusal(survivor, "the witness has restarted or lost data", "connect the peer")
 		c.requireRecovery()
 	})
 }

@@ -27,8 +27,8 @@ import (
 )
 
 type simulatedPair struct {
-	client *witness.Client
-	record membership.Record
+	client   *witness.Client
+	snapshot membership.Snapshot
 }
 
 func main() {
@@ -109,11 +109,14 @@ func createPair(ctx context.Context, fleet provision.Fleet, name string, address
 	if err != nil {
 		return nil, err
 	}
-	pair := &simulatedPair{client: client, record: membership.Record{Term: 1}}
+	pair := &simulatedPair{client: client}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	for {
-		if _, err = client.Swap(membership.Record{}, pair.record, membership.ReportCounts{}); err == nil || ctx.Err() != nil {
+		if pair.snapshot, err = client.Read(); err == nil {
+			pair.snapshot, err = client.Swap(pair.snapshot, membership.Record{Term: 1}, membership.Lease{})
+		}
+		if err == nil || ctx.Err() != nil {
 			return pair, err
 		}
 		time.Sleep(200 * time.Millisecond)
@@ -140,14 +143,14 @@ func measureSwaps(pairs []*simulatedPair) error {
 	latencies := make([]time.Duration, len(pairs))
 	err := runConcurrently(len(pairs), len(pairs), func(index int) error {
 		pair := pairs[index]
-		next := membership.Record{Term: pair.record.Term + 1, Primary: pair.record.Primary.Peer()}
+		next := membership.Record{Term: pair.snapshot.Record.Term + 1, Primary: pair.snapshot.Record.Primary.Peer()}
 		start := time.Now()
-		snapshot, err := pair.client.Swap(pair.record, next, membership.ReportCounts{})
+		snapshot, err := pair.client.Swap(pair.snapshot, next, membership.Lease{})
 		latencies[index] = time.Since(start).Round(100 * time.Microsecond)
 		if err == nil && snapshot.Record != next {
 			err = fmt.Errorf("swap returned %+v, expected %+v", snapshot.Record, next)
 		}
-		pair.record = next
+		pair.snapshot = snapshot
 		return err
 	})
 	slices.Sort(latencies)

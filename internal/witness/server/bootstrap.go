@@ -2,55 +2,32 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
-	"encoding/json"
 	"fmt"
-	"io"
 	"log/slog"
-	"net/http"
 	"slices"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"twindisk/internal/config"
 )
 
+// memberListPath is where etcd lists its members on the peer port.
+const memberListPath = "/members"
+
 // chooseClusterState decides how a member with an empty data directory starts.
 // It waits for an answer from every other member: a member that lost its disk
 // must not vote again under its old identity, and only the others can tell that
-// case from a first start. Meanwhile it answers them with an empty member list.
-func chooseClusterState(ctx context.Context, settings *config.Witness, peerTLS transport.TLSInfo) (string, error) {
+// case from a first start. Meanwhile port answers them with an empty member list.
+func chooseClusterState(ctx context.Context, settings *config.Witness, port *peerPort) (string, error) {
 	own := settings.GetOwnMember()
-	serverTLS, err := peerTLS.ServerConfig()
-	if err != nil {
-		return "", err
-	}
-	serverTLS.NextProtos = nil
-	clientTLS, err := peerTLS.ClientConfig()
-	if err != nil {
-		return "", err
-	}
-	listener, err := tls.Listen("tcp", settings.GetListenAddress(own.PeerAddress), serverTLS)
-	if err != nil {
-		return "", err
-	}
-	defer listener.Close()
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /members", func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "[]") })
-	responder := &http.Server{Handler: mux, ReadHeaderTimeout: 5 * time.Second}
-	go func() { _ = responder.Serve(listener) }()
-	defer responder.Close()
-
-	client := &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{TLSClientConfig: clientTLS, DisableKeepAlives: true}}
 	state := embed.ClusterStateFlagNew
 	for _, other := range settings.Members {
 		if other == own {
 			continue
 		}
-		members, err := waitForMemberList(ctx, client, other)
+		members, err := waitForMemberList(ctx, port, other)
 		if err != nil {
 			return "", err
 		}
@@ -71,9 +48,9 @@ func chooseClusterState(ctx context.Context, settings *config.Witness, peerTLS t
 	return state, nil
 }
 
-func waitForMemberList(ctx context.Context, client *http.Client, other config.Member) ([]membership.Member, error) {
+func waitForMemberList(ctx context.Context, port *peerPort, other config.Member) ([]membership.Member, error) {
 	for attempt := 0; ; attempt++ {
-		members, err := fetchMemberList(client, other.PeerAddress)
+		members, err := fetchMemberList(ctx, port, other.PeerAddress)
 		if err == nil {
 			return members, nil
 		}
@@ -86,13 +63,10 @@ func waitForMemberList(ctx context.Context, client *http.Client, other config.Me
 	}
 }
 
-func fetchMemberList(client *http.Client, peerAddress string) (members []membership.Member, err error) {
-	response, err := client.Get("https://" + peerAddress + "/members")
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	err = json.NewDecoder(response.Body).Decode(&members)
+func fetchMemberList(ctx context.Context, port *peerPort, peerAddress string) (members []membership.Member, err error) {
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	err = port.callMember(ctx, peerAddress, memberListPath, nil, &members)
 	return members, err
 }
 

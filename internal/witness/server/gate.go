@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -13,17 +14,24 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/pki"
+	"twindisk/internal/witness"
 )
 
-var errDenied = status.Error(codes.PermissionDenied, "this certificate may not call this witness method")
+var (
+	errDenied        = status.Error(codes.PermissionDenied, "this certificate may not call this witness method")
+	errNoIncarnation = status.Error(codes.Unavailable, "no quorum of the witness members holds the incarnation ID")
+)
 
 // gate runs before etcd's own authorization. It holds all requests until that is
 // enabled, limits pairs to the key-value service, and registers a pair at its first request.
+// It withholds every response that contains an invalid incarnation ID.
 type gate struct {
 	// opened is closed once etcd's authorization is on and register is set.
-	opened   chan struct{}
-	register func(pair string) error
+	opened      chan struct{}
+	register    func(pair string) error
+	incarnation *incarnation
 
 	registeredPairs sync.Map
 	registrations   singleflight.Group
@@ -33,7 +41,25 @@ func (g *gate) interceptUnary(ctx context.Context, request any, info *grpc.Unary
 	if err := g.admitRequest(ctx, info.FullMethod); err != nil {
 		return nil, err
 	}
-	return handler(ctx, request)
+	response, err := handler(ctx, request)
+	if transaction, isTransaction := response.(*pb.TxnResponse); isTransaction && err == nil {
+		// The check follows the transaction, so no member with a backup for a disk had started before that.
+		if id, isRead := findIncarnationID(transaction); isRead && !g.incarnation.isValid(ctx, id) && !faultpoint.IsActive("serve-revoked-incarnation") {
+			return nil, errNoIncarnation
+		}
+	}
+	return response, err
+}
+
+func findIncarnationID(transaction *pb.TxnResponse) (id string, isRead bool) {
+	for _, result := range transaction.GetResponses() {
+		for _, entry := range result.GetResponseRange().GetKvs() {
+			if string(entry.Key) == witness.IncarnationKey {
+				return string(entry.Value), true
+			}
+		}
+	}
+	return "", false
 }
 
 func (g *gate) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"github.com/gofrs/flock"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/auth"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -31,6 +33,9 @@ import (
 
 // setupTimeout bounds one change of users. A proposal sent during an election gets no answer.
 const setupTimeout = 3 * time.Second
+
+// maintenanceInterval is how often a member checks that the incarnation ID is valid.
+const maintenanceInterval = 250 * time.Millisecond
 
 // Run serves until ctx ends, and then returns nil. It holds a lock on the PID file meanwhile.
 func Run(ctx context.Context, settings *config.Witness) error {
@@ -57,15 +62,27 @@ func Run(ctx context.Context, settings *config.Witness) error {
 func serve(ctx context.Context, settings *config.Witness) (err error) {
 	requestGate := &gate{opened: make(chan struct{})}
 	etcdConfig := newEtcdConfig(settings, requestGate)
-	if !wal.Exist(datadir.ToWALDir(etcdConfig.Dir)) {
-		if etcdConfig.ClusterState, err = chooseClusterState(ctx, settings, etcdConfig.PeerTLSInfo); err != nil {
+	isEmpty := !wal.Exist(datadir.ToWALDir(etcdConfig.Dir))
+	port, servePort, err := listenOnPeerPort(settings, etcdConfig.PeerTLSInfo, isEmpty)
+	if err != nil {
+		return fmt.Errorf("listen on peer_address: %w", err)
+	}
+	defer port.close()
+	requestGate.incarnation = newIncarnation(settings, port)
+	go servePort()
+	if isEmpty {
+		if etcdConfig.ClusterState, err = chooseClusterState(ctx, settings, port); err != nil {
 			return err
 		}
+	}
+	if err := requestGate.incarnation.prepareStart(ctx); err != nil {
+		return err
 	}
 	etcd, err := embed.StartEtcd(etcdConfig)
 	if err != nil {
 		return fmt.Errorf("start etcd: %w", err)
 	}
+	port.forwardTo(etcd.Peers[0].Addr().String())
 	defer func() {
 		select {
 		case <-etcd.Server.ReadyNotify():
@@ -75,7 +92,13 @@ func serve(ctx context.Context, settings *config.Witness) (err error) {
 		}
 		etcd.Close()
 	}()
-	errStopped := errors.New("etcd stopped; if this member was replaced, empty its data_directory")
+	return runMember(ctx, settings, etcd, requestGate)
+}
+
+var errStopped = errors.New("etcd stopped; if this member was replaced, empty its data_directory")
+
+// runMember opens requestGate once etcd is ready, and maintains the incarnation ID until ctx ends.
+func runMember(ctx context.Context, settings *config.Witness, etcd *embed.Etcd, requestGate *gate) error {
 	select {
 	case <-etcd.Server.ReadyNotify():
 	case <-etcd.Server.StopNotify():
@@ -96,42 +119,60 @@ func serve(ctx context.Context, settings *config.Witness) (err error) {
 			}
 		}
 	}
-	// Each change of users costs time in proportion to their number. One at a time
-	// keeps a new fleet's registrations from delaying swaps.
-	var registrationMutex sync.Mutex
-	requestGate.register = func(pair string) error {
-		if name := pki.FormatPairCommonName(pair); authStore.HasRole(name, name) {
+	requestGate.register = newRegistrar(ctx, authStore, client)
+	maintainIncarnation := requestGate.incarnation.start(etcd.Server, client)
+	for isOpen := false; ; isOpen = true {
+		if err := maintainIncarnation(ctx); err != nil {
+			slog.Debug("the incarnation ID could not be checked or replaced", "error", err)
+		}
+		if !isOpen {
+			close(requestGate.opened)
+			slog.Info("witness is ready", "member", settings.Name, "address", settings.GetOwnMember().ClientAddress)
+		}
+		select {
+		case <-time.After(maintenanceInterval):
+		case err := <-etcd.Err():
+			return fmt.Errorf("etcd listener: %w", err)
+		case <-etcd.Server.StopNotify():
+			return errStopped
+		case <-ctx.Done():
 			return nil
 		}
-		registrationMutex.Lock()
-		defer registrationMutex.Unlock()
-		ctx, cancel := context.WithTimeout(ctx, setupTimeout)
-		defer cancel()
-		return witness.RegisterPair(authStore.WithRoot(ctx), client.KV, client.Auth, pair)
-	}
-	close(requestGate.opened)
-	slog.Info("witness is ready", "member", settings.Name, "address", settings.GetOwnMember().ClientAddress)
-
-	select {
-	case err := <-etcd.Err():
-		return fmt.Errorf("etcd listener: %w", err)
-	case <-etcd.Server.StopNotify():
-		return errStopped
-	case <-ctx.Done():
-		return nil
 	}
 }
 
-func enableAuthorization(ctx context.Context, auth clientv3.Auth) error {
+// newRegistrar returns a function that gives a pair its user and its permissions, unless it has them.
+func newRegistrar(ctx context.Context, authStore auth.AuthStore, client *clientv3.Client) func(pair string) error {
+	// Each change of users costs time in proportion to their number. One at a time
+	// keeps a new fleet's registrations from delaying swaps.
+	var mutex sync.Mutex
+	return func(pair string) error {
+		name := pki.FormatPairCommonName(pair)
+		hasRole := authStore.HasRole(name, name)
+		if hasRole && authStore.IsRangePermitted(&auth.AuthInfo{Username: name, Revision: math.MaxUint64}, []byte(witness.IncarnationKey), nil) == nil {
+			return nil
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+		defer cancel()
+		if hasRole { // The pair is removed, or was registered before the witness had incarnations.
+			return witness.GrantIncarnationRead(authStore.WithRoot(ctx), client.Auth, name)
+		}
+		return witness.RegisterPair(authStore.WithRoot(ctx), client.KV, client.Auth, pair)
+	}
+}
+
+func enableAuthorization(ctx context.Context, client clientv3.Auth) error {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	if err := witness.AddUserAndRole(ctx, auth, pki.OperatorCommonName); err != nil {
+	if err := witness.AddUserAndRole(ctx, client, pki.OperatorCommonName); err != nil {
 		return err
 	}
-	if _, err := auth.UserGrantRole(ctx, pki.OperatorCommonName, pki.OperatorCommonName); err != nil {
+	if _, err := client.UserGrantRole(ctx, pki.OperatorCommonName, pki.OperatorCommonName); err != nil {
 		return err
 	}
-	_, err := auth.AuthEnable(ctx)
+	_, err := client.AuthEnable(ctx)
 	return err
 }
 
@@ -143,7 +184,7 @@ func newEtcdConfig(settings *config.Witness, requestGate *gate) *embed.Config {
 	result.AdvertiseClientUrls = newURLs(own.ClientAddress)
 	result.AdvertisePeerUrls = newURLs(own.PeerAddress)
 	result.ListenClientUrls = newURLs(settings.GetListenAddress(own.ClientAddress))
-	result.ListenPeerUrls = newURLs(settings.GetListenAddress(own.PeerAddress))
+	result.ListenPeerUrls = newURLs("127.0.0.1:0") // Behind the peerPort.
 	// With a separate HTTP listener, the client port runs gRPC's own server, not net/http's.
 	result.ListenClientHttpUrls = newURLs("127.0.0.1:0")
 	if settings.MetricsAddress != "" {

@@ -103,10 +103,23 @@ func (w *testWitness) retryUntilSuccess(call func() error) {
 	}
 }
 
+func (w *testWitness) read(client *witness.Client) (snapshot membership.Snapshot) {
+	w.Helper()
+	w.retryUntilSuccess(func() (err error) {
+		snapshot, err = client.Read()
+		return err
+	})
+	return snapshot
+}
+
+// swap expects the record expected, in whichever incarnation is current.
 func (w *testWitness) swap(client *witness.Client, expected, next membership.Record) (snapshot membership.Snapshot) {
 	w.Helper()
 	w.retryUntilSuccess(func() (err error) {
-		snapshot, err = client.Swap(expected, next, membership.ReportCounts{})
+		incarnation := w.read(client).Incarnation
+		if snapshot, err = client.Swap(membership.Snapshot{Incarnation: incarnation, Record: expected}, next, membership.Lease{}); err == nil && snapshot.Incarnation != incarnation {
+			return errors.New("the incarnation has changed")
+		}
 		return err
 	})
 	return snapshot
@@ -122,7 +135,7 @@ func TestSwapHasOneWinner(t *testing.T) {
 		var group sync.WaitGroup
 		for contender := range uint64(8) {
 			group.Go(func() {
-				next := membership.Record{Term: current.Term + 1, Tenure: contender}
+				next := membership.Record{Term: current.Term + 1, PromotionTerm: contender}
 				if w.swap(client, current, next).Record == next {
 					winnerCount.Add(1)
 				}
@@ -150,37 +163,6 @@ func TestRecreatedWitnessComparesWholeRecord(t *testing.T) {
 	recreated := membership.Record{Term: firstRecord.Term, Primary: membership.NodeB}
 	w.swap(client, membership.Record{}, recreated)
 	require.Equal(t, recreated, w.swap(client, firstRecord, membership.Record{Term: 2}).Record)
-}
-
-func TestRestoredWitnessShowsLowerReportCounts(t *testing.T) {
-	w := startWitness(t, 1)
-	client := w.dial(w.createPair("pair1"), "pair1")
-	publishAndRead := func(node membership.Node) membership.ReportCounts {
-		w.retryUntilSuccess(func() error { return client.PublishStatus(admin.Status{Node: node}) })
-		return w.swap(client, membership.Record{}, firstRecord).ReportCounts
-	}
-	oldCounts := publishAndRead(membership.NodeA)
-	require.Positive(t, oldCounts[membership.NodeA])
-	dataDirectory, backupDirectory := w.members[0].DataDirectory, t.TempDir()
-	w.stops[0]()
-	require.NoError(t, os.CopyFS(backupDirectory, os.DirFS(dataDirectory)))
-	w.startMember(0)
-	newCounts := publishAndRead(membership.NodeB)
-	require.False(t, oldCounts.Covers(newCounts))
-
-	w.stops[0]()
-	require.NoError(t, os.RemoveAll(dataDirectory))
-	require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(backupDirectory)))
-	w.startMember(0)
-	swapWithCounts := func(minCounts membership.ReportCounts) (snapshot membership.Snapshot) {
-		w.retryUntilSuccess(func() (err error) {
-			snapshot, err = client.Swap(firstRecord, membership.Record{Term: 2}, minCounts)
-			return err
-		})
-		return snapshot
-	}
-	require.Equal(t, membership.Snapshot{Record: firstRecord, ReportCounts: oldCounts}, swapWithCounts(newCounts))
-	require.EqualValues(t, 2, swapWithCounts(oldCounts).Record.Term)
 }
 
 func TestPublicationsReachNodeAndOperator(t *testing.T) {

@@ -2,6 +2,7 @@ package world
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"twindisk/internal/membership"
@@ -27,13 +28,14 @@ type WitnessFaults struct {
 type Witness struct {
 	// Faults may be changed at any time.
 	Faults WitnessFaults
-	// OnSwap, if set, follows each successful swap.
+	// OnSwap, if set, follows each swap that changes the record.
 	OnSwap func(sender membership.Node, previous, next membership.Record)
 
-	world         *World
-	snapshot      membership.Snapshot
-	isDown        bool
-	isUnreachable [2]bool
+	world            *World
+	snapshot         membership.Snapshot
+	incarnationCount int
+	isDown           bool
+	isUnreachable    [2]bool
 	// delayedWrites holds the late commits that became due during an outage.
 	delayedWrites []func()
 }
@@ -41,21 +43,20 @@ type Witness struct {
 // GetSnapshot returns the witness's content, regardless of faults.
 func (t *Witness) GetSnapshot() membership.Snapshot { return t.snapshot }
 
-// Restore rolls the witness back to snapshot. Late commits survive that, as the requests of a paused client do.
-func (t *Witness) Restore(snapshot membership.Snapshot) {
-	t.world.Tracef("witness: restored to %+v", snapshot)
-	t.snapshot = snapshot
+// Restart starts a new incarnation with the same content, as a restart of every member does.
+func (t *Witness) Restart() { t.Restore(t.snapshot) }
+
+// Restore starts a new incarnation with the content of backup. Late commits
+// survive that, as the requests of a paused client do.
+func (t *Witness) Restore(backup membership.Snapshot) {
+	t.incarnationCount++
+	t.snapshot = backup
+	t.snapshot.Incarnation = fmt.Sprintf("incarnation-%d", t.incarnationCount)
+	t.world.Tracef("witness: restarts with %+v", t.snapshot)
 }
 
 // Wipe empties the witness.
 func (t *Witness) Wipe() { t.Restore(membership.Snapshot{}) }
-
-// PublishStatus counts a status report of node, if that can reach the witness.
-func (t *Witness) PublishStatus(node membership.Node) {
-	if !t.isDown && !t.isUnreachable[node] {
-		t.snapshot.ReportCounts[node]++
-	}
-}
 
 // SetDown starts or ends an outage for both nodes.
 func (t *Witness) SetDown(isDown bool) {
@@ -113,18 +114,19 @@ func (c witnessClient) call(write func()) (membership.Snapshot, error) {
 
 func (c witnessClient) Read() (membership.Snapshot, error) { return c.call(func() {}) }
 
-func (c witnessClient) Swap(expected, next membership.Record, minCounts membership.ReportCounts) (membership.Snapshot, error) {
+func (c witnessClient) Swap(expected membership.Snapshot, record membership.Record, lease membership.Lease) (membership.Snapshot, error) {
 	w, t, node := c.process.world, c.process.world.Witness, c.process.Host.Node
 	return c.call(func() {
-		if t.snapshot.Record != expected || !t.snapshot.ReportCounts.Covers(minCounts) {
-			w.Tracef("witness: swap from %s expects term %d, and fails at term %d", node, expected.Term, t.snapshot.Record.Term)
+		current := &t.snapshot
+		if current.Incarnation != expected.Incarnation || current.Record != expected.Record || current.Lease != expected.Lease {
+			w.Tracef("witness: swap from %s expects term %d, and fails at term %d", node, expected.Record.Term, current.Record.Term)
 			return
 		}
-		w.Tracef("witness: %s swaps to %+v", node, next)
-		w.AddToHash(next.Term<<1 | uint64(next.Primary))
-		t.snapshot.Record = next
-		if t.OnSwap != nil {
-			t.OnSwap(node, expected, next)
+		w.Tracef("witness: %s swaps to %+v and %+v", node, record, lease)
+		w.AddToHash(record.Term<<1 | uint64(record.Primary))
+		current.Record, current.Lease = record, lease
+		if t.OnSwap != nil && record != expected.Record {
+			t.OnSwap(node, expected.Record, record)
 		}
 	})
 }

@@ -12,20 +12,26 @@ import (
 
 var firstRecord = membership.Record{Term: 1}
 
-func TestSwapComparesTheRecord(t *testing.T) {
+func TestSwapComparesRecordLeaseAndIncarnation(t *testing.T) {
 	w, node := startWorld(1)
 	client := node.process.Witness()
 	checkpoint := membership.Checkpoint{Disk: "disk", Number: 3}
 	require.NoError(t, client.PublishCheckpoint(membership.NodeB, checkpoint))
-	for _, next := range []membership.Record{firstRecord, {Term: 1, Degraded: true}} {
-		snapshot, err := client.Swap(membership.Record{}, next, membership.ReportCounts{})
+	empty, lease := w.Witness.GetSnapshot(), membership.Lease{RenewedAt: time.Second}
+	expected := empty
+	expected.Record, expected.Lease = firstRecord, lease
+	for _, previous := range []membership.Snapshot{empty, empty, {Incarnation: empty.Incarnation, Record: firstRecord}} {
+		next := membership.Record{Term: w.Witness.GetSnapshot().Record.Term + 1}
+		snapshot, err := client.Swap(previous, next, lease)
 		require.NoError(t, err)
-		require.Equal(t, membership.Snapshot{Record: firstRecord, Checkpoints: [2]membership.Checkpoint{1: checkpoint}}, snapshot)
+		require.Equal(t, expected, snapshot)
 	}
+	require.Equal(t, checkpoint, expected.Checkpoints[membership.NodeB])
 	w.Witness.Wipe()
-	snapshot, err := client.Read()
+	snapshot, err := client.Swap(empty, firstRecord, lease)
 	require.NoError(t, err)
-	require.Zero(t, snapshot)
+	require.Zero(t, snapshot.Record)
+	require.NotEqual(t, empty.Incarnation, snapshot.Incarnation)
 }
 
 func TestFailedSwapMayTakeEffect(t *testing.T) {
@@ -36,7 +42,7 @@ func TestFailedSwapMayTakeEffect(t *testing.T) {
 	} {
 		w, node := startWorld(1)
 		w.Witness.Faults = faults
-		_, err := node.process.Witness().Swap(membership.Record{}, firstRecord, membership.ReportCounts{})
+		_, err := node.process.Witness().Swap(w.Witness.GetSnapshot(), firstRecord, membership.Lease{})
 		require.ErrorIs(t, err, world.ErrWitnessUnavailable)
 		node.process.Host.PowerOff()
 		w.Witness.SetDown(true)

@@ -48,6 +48,7 @@ func New(seed uint64, config Config) *World {
 	w := &World{config: config, Random: rand.New(rand.NewPCG(seed, hashMultiplier))} //nolint:gosec // A seed must replay.
 	w.Network = &Network{world: w}
 	w.Witness = &Witness{world: w}
+	w.Witness.Wipe()
 	for index := range w.Hosts {
 		w.Hosts[index] = newHost(w, membership.Node(index)) //nolint:gosec // index is 0 or 1.
 	}

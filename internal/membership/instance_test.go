@@ -1,0 +1,115 @@
+package membership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCopyOfSoleNodeWaitsForLease(t *testing.T) {
+	f := newDegradedFixture(t)
+	clone := f.a.clone()
+	f.requireNeverServes(clone, f.a)
+	require.Contains(t, clone.ListProblems(f.now)[0], "another copy of node a serves")
+	require.True(t, f.a.getPermission().IsStandalone)
+
+	for deadline := f.now + 2*WitnessLeaseDuration; !clone.getPermission().Serve; f.run(tickInterval, clone) {
+		require.Less(t, f.now, deadline)
+	}
+	require.False(t, f.a.getPermission().Serve)
+	require.Less(t, f.a.GetLeaseExpiry(f.now), f.now)
+	f.requireNeverServes(f.a, clone)
+	require.Equal(t, Diverged, f.a.GetReplicaState())
+}
+
+func TestOriginalIsOutdatedOnceItsCopyHasServed(t *testing.T) {
+	f := newDegradedFixture(t)
+	clone := f.a.clone()
+	f.a.ReachCheckpoint(f.a.state.Checkpoint + 100) // These were never published.
+	f.a.store()
+	f.run(2*WitnessLeaseDuration, clone)
+	require.True(t, clone.getPermission().IsStandalone)
+	f.requireNeverServes(f.a.clone())
+}
+
+func TestCopyOfSoleNodeCannotUseExcludedPeer(t *testing.T) {
+	f := newDegradedFixture(t)
+	clone := f.a.clone()
+	plan, err := f.connect(clone, f.b)
+	require.NoError(t, err)
+	require.True(t, plan.AwaitsNewTerm)
+	for range 600 {
+		f.run(tickInterval, clone, f.b)
+		f.run(tickInterval, f.a)
+		require.True(t, f.a.getPermission().IsStandalone && !clone.getPermission().Serve)
+	}
+}
+
+func TestCopyOfConnectedPrimaryReplacesOriginalAtWitness(t *testing.T) {
+	f := newFixture(t)
+	clone := f.a.clone()
+	_, err := f.connect(clone, f.b)
+	require.ErrorContains(t, err, "has yet to expire")
+	f.confirm(clone, f.b)
+	f.resync(clone, f.b)
+	require.True(t, clone.getPermission().Serve)
+	f.a.Disconnect()
+	f.requireNeverServes(f.a)
+	require.Equal(t, Diverged, f.a.GetReplicaState())
+}
+
+// Both disks show the record from before the exclusion, which only the witness still knows.
+func TestDiskRestoredWithinBootNeedsWitness(t *testing.T) {
+	f := newFixture(t)
+	backup := f.a.stored
+	f.disconnect()
+	f.run(2*time.Second, f.a)
+	f.a = f.start(NodeA, backup, f.a.volatile)
+	require.Equal(t, Outdated, f.a.GetState().Defect)
+	plan, err := f.connect(f.a, f.b)
+	require.NoError(t, err)
+	require.True(t, plan.AwaitsNewTerm)
+	f.requireNeverServes(f.b, f.a)
+}
+
+func TestLateReleaseCannotEndLeaseOfNextProcess(t *testing.T) {
+	f := newDegradedFixture(t)
+	f.a.Stop()
+	lateRelease := f.a.ReleaseLease(f.witness)
+	restarted, clone := f.a.restart(), f.a.clone()
+	restarted.observe()
+	f.applySwap(lateRelease)
+	f.run(time.Second, clone)
+	require.True(t, clone.getPermission().Serve)
+	require.False(t, restarted.getPermission().Serve)
+}
+
+// The backup shows a release, but node a has restarted and renewed its lease since.
+func TestReleaseInRestoredWitnessIsNotTrusted(t *testing.T) {
+	f := newDegradedFixture(t)
+	f.a.Stop()
+	f.applySwap(f.a.ReleaseLease(f.witness))
+	backup, clone := f.witness, f.a.clone()
+	f.a = f.a.restart()
+	f.run(time.Second, f.a)
+	f.restoreWitness(backup)
+	_, err := f.connect(clone, f.b)
+	require.NoError(t, err)
+	for f.a.getPermission().Serve {
+		require.Equal(t, backup.Record, f.witness.Record)
+		f.run(tickInterval, clone, f.b)
+	}
+	f.run(5*time.Second, clone, f.b)
+	require.True(t, clone.getPermission().IsStandalone)
+}
+
+func TestVolatileRegionBelongsToOneDisk(t *testing.T) {
+	region := make(VolatileRegion, VolatileRegionSize)
+	require.Zero(t, region.Load("disk"))
+	state := VolatileState{Instance: 7, IsUpToDate: true, HasHeldLease: true, IsStopped: true, Checkpoint: 8, HighestTerm: 9}
+	region.Store(state)
+	require.Equal(t, state, region.Load("disk"))
+	require.Zero(t, region.Load("other-disk"))
+	require.Zero(t, region.Load("disk"))
+}

@@ -1,0 +1,119 @@
+package membership
+
+import (
+	"math"
+	"time"
+
+	"twindisk/internal/faultpoint"
+)
+
+// The lease durations are part of the protocol, since both sides must agree on them.
+const (
+	// PeerLeaseDuration is how long a secondary refrains from taking over after it has heard the primary.
+	PeerLeaseDuration = time.Second
+	// WitnessLeaseDuration is how long another instance waits for a renewal before it acquires the witness lease.
+	WitnessLeaseDuration = 10 * time.Second
+
+	renewalInterval = time.Second
+	// RenewalTimeout is the time within which other nodes see a renewal by a holder that reaches the witness.
+	RenewalTimeout = 4 * renewalInterval
+)
+
+// computeExpiry returns until when the holder relies on a lease. The margin allows for clock drift.
+func computeExpiry(sentAt, duration time.Duration) time.Duration { return sentAt + duration*9/10 }
+
+// GetLeaseExpiry returns the time until which no other node can serve. A read, or a
+// write without the peer, may complete only before it.
+func (m *Machine) GetLeaseExpiry(now time.Duration) time.Duration {
+	switch {
+	case m.GetPermission(now).IsStandalone:
+		return m.getWitnessLeaseExpiry()
+	case m.session != nil && m.session.isReady:
+		return m.session.leaseExpiry
+	}
+	return 0
+}
+
+// RenewPeerLease reports that the secondary has heard the message sent at sentAt.
+func (m *Machine) RenewPeerLease(sentAt time.Duration) {
+	m.session.leaseExpiry = computeExpiry(sentAt, PeerLeaseDuration)
+}
+
+// hasPeerLease reports that the secondary cannot have taken over.
+func (m *Machine) hasPeerLease(now time.Duration) bool {
+	return m.session != nil && (m.session.isReady || m.awaitsNewTerm()) &&
+		(now < m.session.leaseExpiry || faultpoint.IsActive("confirm-without-peer-lease"))
+}
+
+// hasPeerLeaseExpired reports that the latest lease that this node has granted, in whichever role, is over.
+func (m *Machine) hasPeerLeaseExpired(now time.Duration) bool {
+	return now > m.peer.leasedAt+PeerLeaseDuration || faultpoint.IsActive("skip-peer-lease-wait")
+}
+
+func (m *Machine) getWitnessLeaseExpiry() time.Duration {
+	if m.state.Record.isUnwrittenForcedPromotion() || faultpoint.IsActive("serve-without-witness-lease") {
+		return math.MaxInt64
+	}
+	return m.witnessLeaseExpiry
+}
+
+// HoldsWitnessLease reports that the witness's lease, whether or not it has expired, is this instance's.
+func (m *Machine) HoldsWitnessLease() bool {
+	return m.IsConfirmed() && m.state.Record.grantsLease(m.volatile.Instance) && m.state.Defect == NoDefect
+}
+
+func (m *Machine) observeLease() {
+	if !m.HoldsWitnessLease() {
+		return
+	}
+	m.becomeUpToDate() // The sole replica has synced every write before acknowledging it.
+	m.volatile.HasHeldLease, m.witnessLeaseExpiry = true, 0
+	// An earlier process may have sent a release that has yet to take effect.
+	if renewedAt := m.witness.Lease.RenewedAt; renewedAt >= m.startedAt || faultpoint.IsActive("use-lease-of-earlier-process") {
+		m.witnessLeaseExpiry = computeExpiry(renewedAt, WitnessLeaseDuration)
+	}
+}
+
+// isSoleAuthority reports that no other node can have changed the record: this
+// instance has served alone, and has not begun to readmit its peer.
+func (m *Machine) isSoleAuthority() bool {
+	return m.volatile.HasHeldLease && (m.state.Pending == NoSwap || faultpoint.IsActive("confirm-alone-with-pending-rejoin"))
+}
+
+// mustAwaitLeaseExpiry reports that another instance may still serve under the witness lease.
+// A witness that may have lost state may also have lost that instance's renewals.
+func (m *Machine) mustAwaitLeaseExpiry(now time.Duration) bool {
+	own, view := &m.state.Record, &m.witness
+	isHeldByOther := own.Degraded && !m.isInstanceListed() && !m.volatile.HasHeldLease ||
+		view.isRecordConfirmed() && view.Record.Degraded && !view.Record.grantsLease(m.volatile.Instance) && !own.isUnwrittenForcedPromotion()
+	isReleased := view.Lease.RenewedAt == 0 && (m.IsConfirmed() || faultpoint.IsActive("trust-restored-release"))
+	return isHeldByOther && !isReleased && now <= view.leaseSeenAt+WitnessLeaseDuration && !faultpoint.IsActive("skip-witness-lease-wait")
+}
+
+func (m *Machine) needsRenewal(now time.Duration) bool {
+	return m.HoldsWitnessLease() && m.state.Pending == NoSwap && (m.witnessLeaseExpiry == 0 || now >= m.witness.Lease.RenewedAt+renewalInterval)
+}
+
+func (m *Machine) newLease(renewedAt time.Duration) Lease {
+	return Lease{RenewedAt: renewedAt, Checkpoint: Checkpoint{Disk: m.stored.Disk, Number: m.stored.Checkpoint}}
+}
+
+// ReleaseLease returns the swap, if any, with which a stopped node publishes its last
+// checkpoint, and spares its next boot the wait for the lease. current is a recent read.
+func (m *Machine) ReleaseLease(current Snapshot) Action {
+	release := m.newLease(0)
+	if !m.volatile.IsStopped || !m.HoldsWitnessLease() || current.Record != m.state.Record || current.Lease == release || faultpoint.IsActive("skip-lease-release") {
+		return Action{}
+	}
+	return Action{Kind: SwapRecord, Expected: current, Next: current.Record, Lease: release}
+}
+
+// IsLeaseRenewedByOther reports that another instance has renewed the witness lease after since, and so serves.
+func (m *Machine) IsLeaseRenewedByOther(since time.Duration) bool {
+	return m.isLeaseHeldByOther() && m.witness.leaseWrittenAfter > since
+}
+
+func (m *Machine) isLeaseHeldByOther() bool {
+	view := &m.witness
+	return view.isRecordConfirmed() && view.Record.Degraded && !view.Record.grantsLease(m.volatile.Instance) && view.Lease.RenewedAt != 0
+}

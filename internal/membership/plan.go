@@ -1,0 +1,117 @@
+package membership
+
+import (
+	"fmt"
+
+	"twindisk/internal/faultpoint"
+)
+
+// Hello is what a node tells its peer on connecting. Both derive the same Plan from the two.
+type Hello struct {
+	Node     Node         `json:"node"`
+	State    State        `json:"state"`
+	Instance Instance     `json:"instance"`
+	Replica  ReplicaState `json:"replica"`
+	// IsExcluding means that the node is about to send an exclusion.
+	IsExcluding bool `json:"is_excluding"`
+	// IsSwapExpired means that the pending swap can no longer take effect, although it may have done so:
+	// the witness has left the incarnation or the record that the swap is conditional on.
+	IsSwapExpired bool `json:"is_swap_expired"`
+	// SourceRank orders the nodes by how certain it is that they hold every acknowledged write.
+	SourceRank int `json:"source_rank"`
+	// CanReplay means that the node knows every write that either disk may lack.
+	CanReplay bool `json:"can_replay"`
+}
+
+// IsListed reports whether the sender's record has its disk in sync.
+func (h *Hello) IsListed() bool { return h.State.Record.lists(h.Node, h.State.Disk) }
+
+// Plan is how two connected nodes resume mirroring.
+type Plan struct {
+	// AwaitsNewTerm means that neither disk may change. The session only lets
+	// the primary confirm the record at the witness, which ends it.
+	AwaitsNewTerm bool
+	// Resync copies from Source. Without it, the primary replays its unfinished writes.
+	Resync bool
+	Source Node
+	// TargetIsOld and TargetIsNew require a comparison of every block.
+	TargetIsOld, TargetIsNew bool
+}
+
+// GetHello returns this node's greeting.
+func (m *Machine) GetHello() Hello {
+	return Hello{
+		Node: m.config.Self, State: m.state, Instance: m.volatile.Instance, Replica: m.GetReplicaState(),
+		IsExcluding: m.exclusion != notExcluding, IsSwapExpired: m.state.Pending != NoSwap && m.isUnconfirmed(),
+		SourceRank: m.getSourceRank(), CanReplay: m.isUpToDate() && m.hasMirrored && m.canReplay,
+	}
+}
+
+// checkHellos returns why the nodes, which have the same term, may not connect, or else whether they await a new term.
+func checkHellos(hellos [2]Hello) (awaitsNewTerm bool, err error) {
+	record := hellos[NodeA].State.Record
+	if record != hellos[NodeB].State.Record {
+		return false, fmt.Errorf("the nodes hold different records for term %d: run `twindisk promote --force` on the one to keep", record.Term)
+	}
+	for _, hello := range hellos {
+		state, peer := hello.State, hellos[hello.Node.Peer()]
+		// Of the pending swaps, only the rejoin of the connected instance allows mirroring with either outcome.
+		hasConflictingSwap := state.Pending != NoSwap && (state.Pending != Rejoin || state.ProposedPeer != peer.Instance && !faultpoint.IsActive("mirror-to-other-than-rejoining-peer"))
+		switch {
+		case state.Defect == Diverged && !faultpoint.IsActive("discard-diverged-writes"):
+			return false, fmt.Errorf("node %s may hold writes that the primary lacks: see `twindisk verify report` there, then run `twindisk rejoin --discard-local-writes`", hello.Node)
+		case (hello.IsExcluding || hasConflictingSwap && !hello.IsSwapExpired) && !faultpoint.IsActive("connect-with-unresolved-swap"):
+			return false, fmt.Errorf("node %s must learn the outcome of a swap from the witness", hello.Node)
+		case hasConflictingSwap && !faultpoint.IsActive("forget-expired-swap"):
+			awaitsNewTerm = true // A restored witness could still show the swap's record.
+		case hello.IsListed() && hello.Instance != record.Instances[hello.Node] && !faultpoint.IsActive("mirror-with-unlisted-instance"):
+			awaitsNewTerm = true // The node has rebooted, or is a copy of the listed instance.
+		}
+	}
+	return awaitsNewTerm, nil
+}
+
+func (m *Machine) getSourceRank() int {
+	switch {
+	case m.state.Defect != NoDefect:
+		return 0
+	case m.state.Disk != m.state.Record.Disks[m.config.Self]:
+		return 1
+	case !m.volatile.IsUpToDate:
+		return 2
+	case m.hasDiskError:
+		return 3
+	case m.hasMirrored:
+		return 6
+	case m.wasStopped:
+		return 5
+	}
+	return 4
+}
+
+// choosePlan sets every field but AwaitsNewTerm.
+func choosePlan(hellos [2]Hello) (Plan, error) {
+	record := hellos[NodeA].State.Record
+	source, needsResync := record.Primary, false
+	if !record.Degraded && hellos[source.Peer()].SourceRank > hellos[source].SourceRank {
+		source = source.Peer()
+	}
+	if hellos[source].State.Defect != NoDefect {
+		return Plan{}, fmt.Errorf("node %s should hold the latest writes, but its disk is old, empty or partly resynced: restore it, or run `twindisk promote --force` on the node to keep", source)
+	}
+	for _, hello := range hellos {
+		needsResync = needsResync || !hello.CanReplay || !hello.IsListed() || hello.State.Pending == Rejoin
+	}
+	target := hellos[source.Peer()].State
+	isNew := hellos[source].State.PeerCheckpoint.Disk != target.Disk
+	return Plan{Resync: needsResync, Source: source, TargetIsNew: needsResync && isNew, TargetIsOld: target.Defect == Outdated && !isNew}, nil
+}
+
+// AbandonReplay reports that the primary has failed its unfinished writes. Either
+// disk may hold them, so mirroring resumes only with a resync.
+func (m *Machine) AbandonReplay() {
+	m.canReplay = false
+	if m.session != nil && !m.session.plan.Resync {
+		m.session = nil
+	}
+}

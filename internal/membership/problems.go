@@ -1,0 +1,84 @@
+package membership
+
+import (
+	"fmt"
+	"time"
+)
+
+// ListProblems names what prevents a failover now, or this node from serving, and the way out.
+func (m *Machine) ListProblems(now time.Duration) (problems []string) {
+	for _, problem := range []string{m.describeOtherServer(now), m.describeWitness(), m.describeSession(), m.describeReplica(now)} {
+		if problem != "" {
+			problems = append(problems, problem)
+		}
+	}
+	if m.state.Pending != NoSwap {
+		problems = append(problems, fmt.Sprintf("the outcome of a swap (%s) is unknown until the witness holds a higher term", m.state.Pending))
+	}
+	if len(problems) == 0 && !m.IsInSync() {
+		problems = append(problems, "the witness has not yet recorded both nodes as in sync")
+	}
+	return problems
+}
+
+// mayOtherServe reports that no renewal of another instance's lease is overdue.
+func (m *Machine) mayOtherServe(now time.Duration) bool {
+	return m.witness.isReachable && m.isLeaseHeldByOther() && now < m.witness.leaseSeenAt+RenewalTimeout
+}
+
+func (m *Machine) describeOtherServer(now time.Duration) string {
+	switch primary := m.witness.Record.Primary; {
+	case m.session != nil || !m.mayOtherServe(now) || !m.IsLeaseRenewedByOther(0):
+		return ""
+	case primary == m.config.Self:
+		return fmt.Sprintf("another copy of node %s serves alone and reports to the witness: stop this one", primary)
+	default:
+		return fmt.Sprintf("node %s serves alone and reports to the witness: do not promote this node", primary)
+	}
+}
+
+func (m *Machine) describeWitness() string {
+	switch {
+	case !m.witness.isReachable:
+		return "the witness is unreachable: restore it or the network to it"
+	case m.isWitnessRecordForeign():
+		return "the witness's record belongs to another pair of this name: check the pair name, or empty this node's data directory if it is foreign"
+	case m.IsConfirmed() || !m.witness.isCurrent || m.state.Record.Term == 0:
+		return ""
+	case m.session != nil || m.isSoleAuthority():
+		return "the witness has restarted or lost data, and the primary has yet to confirm the record"
+	}
+	return "the witness has restarted or lost data, so its record may be old: connect the peer, which confirms it, or run `twindisk promote --force` if the peer is lost"
+}
+
+func (m *Machine) describeSession() string {
+	switch {
+	case m.session == nil:
+		return "the peer is not connected: start it, or repair the link"
+	case m.awaitsNewTerm():
+		return "a node or the witness has restarted: replication waits until the primary has confirmed the record at the witness"
+	case !m.session.isSynced:
+		return "a resync is running: wait for it"
+	}
+	return ""
+}
+
+func (m *Machine) describeReplica(now time.Duration) string {
+	advice := ": start the peer, or run `twindisk promote --force` to accept the loss"
+	if m.mayOtherServe(now) {
+		advice = ""
+	}
+	switch defect := m.state.Defect; {
+	case defect == Diverged:
+		return "this node may hold writes that the primary lacks: see `twindisk verify report`, then run `twindisk rejoin --discard-local-writes`"
+	case defect == NoDefect && m.IsPrimary() && m.witness.isReachable && m.mustAwaitLeaseExpiry(now):
+		return fmt.Sprintf("this node has rebooted, and waits until the witness lease has not been renewed for %v", WitnessLeaseDuration)
+	case m.session != nil || m.state.Record.Term == 0 || m.volatile.IsUpToDate && !m.hasDiskError:
+		return ""
+	case defect == Outdated:
+		return "this node's disk was rolled back, and lacks writes that it once held" + advice
+	case defect == Inconsistent:
+		return "this node's disk is empty or partly resynced: start the peer"
+	}
+	return "this node may lack acknowledged writes" + advice
+}

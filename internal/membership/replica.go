@@ -1,0 +1,103 @@
+package membership
+
+import (
+	"slices"
+
+	"twindisk/internal/faultpoint"
+)
+
+// This file holds the transitions between the states of this node's replica.
+
+// defectsBySeverity orders the values of State.Defect. A defect never replaces a more severe one.
+var defectsBySeverity = []ReplicaState{NoDefect, Inconsistent, Outdated, Diverged}
+
+// GetReplicaState returns the state of this node's replica.
+func (m *Machine) GetReplicaState() ReplicaState {
+	switch {
+	case m.state.Defect != NoDefect:
+		return m.state.Defect
+	case m.hasDiskError:
+		return Failed
+	case m.volatile.IsUpToDate:
+		return UpToDate
+	}
+	return Outdated
+}
+
+func (m *Machine) isUpToDate() bool { return m.GetReplicaState() == UpToDate && !m.volatile.IsStopped }
+
+func (m *Machine) becomeUpToDate() { m.volatile.IsUpToDate, m.hasDiskError = true, false }
+
+// RevokeUpToDate reports that the replica may lack acknowledged writes, as after a reboot. It then
+// needs its peer, unless the record lists it alone.
+func (m *Machine) RevokeUpToDate() {
+	m.volatile.IsUpToDate, m.hasMirrored, m.exclusion = false, false, notExcluding
+}
+
+func (m *Machine) markDefect(defect ReplicaState) {
+	m.RevokeUpToDate()
+	m.volatile.HasHeldLease = false
+	if slices.Index(defectsBySeverity, defect) > slices.Index(defectsBySeverity, m.state.Defect) {
+		m.state.Defect = defect
+	}
+}
+
+// FailWrite reports that a full disk has refused a write. Like a crash, that loses no acknowledged one.
+func (m *Machine) FailWrite() {
+	m.session, m.exclusion, m.hasMirrored = nil, notExcluding, false
+	m.hasDiskError = !faultpoint.IsActive("failed-disk-stays-up-to-date")
+}
+
+// FailDisk reports a disk error, after which the replica may lack acknowledged writes.
+func (m *Machine) FailDisk() {
+	m.FailWrite()
+	if !faultpoint.IsActive("forget-disk-failure") && !faultpoint.IsActive("failed-disk-stays-up-to-date") {
+		m.RevokeUpToDate()
+	}
+}
+
+// MarkOutdated reports that the disk lacks data which it once held durably. Only a resync or an operator ends that.
+func (m *Machine) MarkOutdated() {
+	m.markDefect(Outdated)
+	m.session = nil
+}
+
+// SetOutdatedAfterRestart reports whether the next process will lack data that this one holds.
+func (m *Machine) SetOutdatedAfterRestart(isOutdated bool) {
+	m.state.IsOutdatedAfterRestart = isOutdated
+}
+
+// detectRollback marks the disk as outdated if known is a later checkpoint of it.
+func (m *Machine) detectRollback(known Checkpoint) {
+	if known.Disk == m.state.Disk && known.Number > m.state.Checkpoint {
+		m.MarkOutdated()
+		m.state.Checkpoint = known.Number
+	}
+}
+
+// ReachCheckpoint records that this node's disk durably holds the writes up to checkpoint number.
+func (m *Machine) ReachCheckpoint(number uint64) {
+	m.state.Checkpoint = max(m.state.Checkpoint, number)
+}
+
+// BecomeTarget precedes the first write of a resync to this node. The source has synced.
+func (m *Machine) BecomeTarget() {
+	m.RevokeUpToDate()
+	if !faultpoint.IsActive("skip-inconsistent-mark") {
+		m.markDefect(Inconsistent)
+	}
+}
+
+// ClearRollbackFlag reports that the source durably knows what this outdated disk lacks.
+func (m *Machine) ClearRollbackFlag() {
+	if m.state.Defect == Outdated {
+		m.state.Defect = Inconsistent
+	}
+}
+
+// DiscardLocalWrites lets a diverged node become a resync target.
+func (m *Machine) DiscardLocalWrites() {
+	if m.state.Defect == Diverged {
+		m.state.Defect = Outdated
+	}
+}

@@ -1,0 +1,75 @@
+package membership
+
+// ReplicaState says how far a node's copy can be trusted.
+type ReplicaState string
+
+// The values of ReplicaState.
+const (
+	// UpToDate holds every acknowledged write.
+	UpToDate ReplicaState = "up-to-date"
+	// Outdated may lack acknowledged writes: the node has rebooted, is excluded, or its disk was rolled back.
+	Outdated ReplicaState = "outdated"
+	// Inconsistent is empty or partly resynced, and so no valid state of the volumes.
+	Inconsistent ReplicaState = "inconsistent"
+	// Diverged may hold writes that the primary lacks, after a forced promotion or beside a copy of this node.
+	Diverged ReplicaState = "diverged"
+	// Failed has had a disk error since it was last up to date.
+	Failed ReplicaState = "failed"
+
+	// NoDefect is the State.Defect of a replica against which nothing is known.
+	NoDefect ReplicaState = ""
+)
+
+// Swap is the kind of a compare-and-swap whose outcome changes who may serve.
+type Swap string
+
+// The kinds of Swap.
+const (
+	NoSwap    Swap = ""
+	Exclusion Swap = "exclusion"
+	Rejoin    Swap = "rejoin"
+	Handover  Swap = "handover"
+)
+
+// State is the durable part of a node's membership. It is also in every backup of the
+// disk, so nothing in it says that the replica is up to date.
+type State struct {
+	// Disk is the UUID of this node's store.
+	Disk string `json:"disk"`
+	// Record is the newest record that the node has seen.
+	Record Record `json:"record"`
+	// Pending is a swap that may have been sent. Only a record with a higher term resolves it.
+	Pending Swap `json:"pending,omitzero"`
+	// ProposedPeer is the instance that a pending Rejoin readmits.
+	ProposedPeer Instance `json:"proposed_peer,omitzero"`
+	// ProposedTerm is the highest term that this node may have sent to the witness.
+	ProposedTerm uint64 `json:"proposed_term"`
+	// Proposers holds the latest instances that have proposed a term from this disk, newest first.
+	Proposers [8]Instance `json:"proposers,omitzero"`
+	// Defect is NoDefect, Inconsistent, Diverged, or Outdated if the disk lacks writes that it once held durably.
+	Defect ReplicaState `json:"defect,omitzero"`
+	// IsOutdatedAfterRestart means that the node writes to an image which a restart would not open.
+	IsOutdatedAfterRestart bool   `json:"is_outdated_after_restart,omitzero"`
+	Checkpoint             uint64 `json:"checkpoint"`
+	// PeerCheckpoint also names the disk to which the dirty sets refer.
+	PeerCheckpoint Checkpoint `json:"peer_checkpoint"`
+
+	// standaloneBootID is the boot in which a node of format 1 served alone. It is never stored.
+	standaloneBootID string
+}
+
+// getHighestTerm returns the highest term that this node has seen or proposed.
+func (s *State) getHighestTerm() uint64 { return max(s.Record.Term, s.ProposedTerm) }
+
+// VolatileState is the part of a node's membership that outlives the daemon, but not the boot.
+type VolatileState struct {
+	Instance Instance
+	// IsUpToDate means that the disk and the kernel's cache together hold every acknowledged write.
+	IsUpToDate bool
+	// HasHeldLease means that this instance has held the witness lease, and is still listed alone.
+	HasHeldLease bool
+	// IsStopped means that the process has stopped serving, and has synced its volumes.
+	IsStopped bool
+	// Checkpoint and HighestTerm are lower bounds of the stored State.
+	Checkpoint, HighestTerm uint64
+}

@@ -1,0 +1,120 @@
+package membership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// syncForExclusion disconnects the nodes, and takes node a up to its exclusion swap, which is not yet stored.
+func (f *fixture) syncForExclusion() {
+	f.disconnect()
+	f.now += time.Second
+	f.a.observe()
+	require.Equal(f, SyncVolumes, f.a.Next(f.now).Kind)
+	f.a.FinishSync()
+}
+
+func TestSwapIsStoredBeforeItIsSent(t *testing.T) {
+	f := newFixture(t)
+	f.syncForExclusion()
+	require.Equal(t, NoAction, f.a.Next(f.now).Kind)
+	f.a.store()
+	require.True(t, f.a.Next(f.now).Next.Degraded)
+}
+
+func TestRecordIsStoredBeforeServing(t *testing.T) {
+	f := newFixture(t)
+	f.syncForExclusion()
+	f.applySwap(f.a.getNextSwap())
+	f.a.observe()
+	require.False(t, f.a.getPermission().Serve)
+	f.a.store()
+	require.True(t, f.a.getPermission().IsStandalone)
+}
+
+func TestUnresolvedExclusionPreventsConnecting(t *testing.T) {
+	f := newFixture(t)
+	f.syncForExclusion()
+	_, err := f.connect(f.a, f.b)
+	require.ErrorContains(t, err, "node a must learn the outcome of a swap")
+}
+
+func TestPrimaryExcludesStoppedPeerAtOnce(t *testing.T) {
+	f := newFixture(t)
+	f.disconnect()
+	f.b.ReportPeerDown(f.now)
+	f.run(2*time.Second, f.b)
+	require.False(t, f.witness.Record.Degraded)
+	f.resync(f.a, f.b)
+	f.disconnect()
+	f.a.ReportPeerDown(f.now)
+	f.run(tickInterval, f.a)
+	require.True(t, f.a.getPermission().IsStandalone)
+}
+
+func TestFailedDiskNeverExcludesPeer(t *testing.T) {
+	f := newFixture(t)
+	f.disconnect()
+	for _, n := range []*testNode{f.a, f.b} {
+		n.FailDisk()
+		require.Equal(t, Failed, n.GetReplicaState())
+		f.requireNeverServes(n)
+		f.requireNeverServes(n.restart())
+	}
+}
+
+func TestExclusionIsRepeatedOnlyWithinItsBoot(t *testing.T) {
+	f := newFixture(t)
+	f.syncForExclusion()
+	f.a.store()
+	require.True(t, f.a.restart().awaitNewRecord().Next.Degraded)
+	f.requireNeverServes(f.a.clone())
+}
+
+func TestUnresolvedRejoinSatisfiesBothOutcomes(t *testing.T) {
+	f := newDegradedFixture(t)
+	lateRejoin := f.beginRejoin()
+	require.Equal(t, Permission{Serve: true, RequiresSyncBeforeAck: true}, f.a.getPermission())
+	f.disconnect()
+	require.False(t, f.a.getPermission().Serve)
+	f.run(time.Second, f.a)
+	f.applySwap(lateRejoin)
+	require.True(t, f.witness.Record.Degraded, "a no-op swap must resolve the rejoin of a disconnected peer")
+	require.True(t, f.a.getPermission().IsStandalone)
+}
+
+// The rejoin could still list the original node b, which would lack what its copy receives.
+func TestPendingRejoinAllowsOnlyItsInstance(t *testing.T) {
+	f := newDegradedFixture(t)
+	f.beginRejoin()
+	f.resync(f.a, f.b)
+	f.now += time.Minute
+	_, err := f.connect(f.a, f.b.clone())
+	require.ErrorContains(t, err, "node a must learn the outcome of a swap")
+}
+
+func TestUnlistedPeerDiskPreventsServing(t *testing.T) {
+	f := newFixture(t)
+	f.resync(f.a, f.start(NodeB, State{Disk: "replacement"}, VolatileState{}))
+	require.False(t, f.a.getPermission().Serve)
+}
+
+// Node a hears of b's forced promotion while its own is on its way to the witness.
+func TestPrevailingForcedPromotionIsNotDiverged(t *testing.T) {
+	f := newFixture(t)
+	f.disconnect()
+	f.a.ForcePromotion("", f.now)
+	f.b.ForcePromotion("", f.now)
+	f.a.observe()
+	f.a.reserveTerm()
+	f.a = f.start(NodeA, f.a.state, f.a.volatile) // A second reservation puts a's swap above b's record.
+	swap := f.a.awaitNewRecord()
+	_, err := f.connect(f.a, f.b)
+	require.ErrorContains(t, err, "rejoin --discard-local-writes")
+	require.Equal(t, Diverged, f.a.GetReplicaState())
+	f.applySwap(swap)
+	f.run(2*time.Second, f.a, f.b)
+	require.Equal(t, []ReplicaState{UpToDate, Diverged}, []ReplicaState{f.a.GetReplicaState(), f.b.GetReplicaState()})
+}

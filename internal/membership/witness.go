@@ -1,0 +1,110 @@
+package membership
+
+import (
+	"time"
+
+	"twindisk/internal/faultpoint"
+)
+
+// Checkpoint states that a disk has durably reached a checkpoint number.
+type Checkpoint struct {
+	Disk   string `json:"disk"`
+	Number uint64 `json:"number"`
+}
+
+// Lease is the latest renewal by the instance that a degraded record lists as the primary.
+type Lease struct {
+	// RenewedAt is when the holder sent the renewal, on its own clock. It is 0 after a release.
+	RenewedAt  time.Duration `json:"renewed_at"`
+	Checkpoint Checkpoint    `json:"checkpoint"`
+}
+
+// Snapshot is one linearizable read of a pair's keys at the witness.
+type Snapshot struct {
+	// Incarnation is never empty. It changes whenever the witness may have lost state, and never recurs.
+	Incarnation string
+	Record      Record
+	Lease       Lease
+	// Checkpoints holds what each node last published.
+	Checkpoints [2]Checkpoint
+}
+
+// Witness is the tiebreaker of one pair. Its methods block for a bounded time,
+// and any goroutine may call them.
+type Witness interface {
+	// Read returns the current snapshot.
+	Read() (Snapshot, error)
+	// Swap stores record and lease if the incarnation, the record and the lease equal those in
+	// expected, and returns the snapshot after the attempt. After an error the swap may still take effect.
+	Swap(expected Snapshot, record Record, lease Lease) (Snapshot, error)
+	// PublishCheckpoint stores node's checkpoint under that node's own key.
+	PublishCheckpoint(node Node, checkpoint Checkpoint) error
+}
+
+// witnessView is what the calls to the witness have shown.
+type witnessView struct {
+	// Snapshot is the result of the latest successful call.
+	Snapshot
+	// isCurrent is false until a call has ended since this node's record last changed.
+	isBusy, isCurrent, isReachable bool
+	// calledAt and answeredAt date the latest call, and recoveredAt the end of the latest outage.
+	calledAt, answeredAt, recoveredAt time.Duration
+	// snapshotCalledAt is the calledAt of Snapshot.
+	snapshotCalledAt time.Duration
+	// Lease was written after leaseWrittenAfter, which is 0 for the first one seen, and before leaseSeenAt.
+	leaseWrittenAfter, leaseSeenAt time.Duration
+}
+
+func (v *witnessView) update(snapshot Snapshot, err error, now time.Duration) {
+	if err == nil && v.isCurrent && !v.isReachable {
+		v.recoveredAt = now
+	}
+	v.isBusy, v.isCurrent, v.isReachable, v.answeredAt = false, true, err == nil, now
+	if err != nil {
+		return
+	}
+	if snapshot.Incarnation != v.Incarnation {
+		v.leaseWrittenAfter, v.leaseSeenAt = 0, now
+	} else if snapshot.Lease != v.Lease {
+		v.leaseWrittenAfter, v.leaseSeenAt = v.snapshotCalledAt, now
+	}
+	v.Snapshot, v.snapshotCalledAt = snapshot, v.calledAt
+}
+
+// isRecordConfirmed reports that the witness has lost nothing since its record was written.
+func (v *witnessView) isRecordConfirmed() bool {
+	return v.Record.Term > 0 && (v.Record.Incarnation == v.Incarnation || faultpoint.IsActive("trust-restored-witness"))
+}
+
+// ObserveWitness reports the result of ReadWitness or SwapRecord.
+func (m *Machine) ObserveWitness(snapshot Snapshot, err error, now time.Duration) {
+	m.witness.update(snapshot, err, now)
+	if err != nil {
+		return
+	}
+	m.Adopt(snapshot.Record, now)
+	if !faultpoint.IsActive("ignore-published-checkpoint") {
+		m.detectRollback(snapshot.Checkpoints[m.config.Self])
+	}
+	if !faultpoint.IsActive("ignore-lease-checkpoint") {
+		m.detectRollback(snapshot.Lease.Checkpoint)
+	}
+	m.observeLease()
+}
+
+// IsWitnessReachable reports whether the latest call to the witness succeeded.
+func (m *Machine) IsWitnessReachable() bool { return m.witness.isReachable }
+
+// IsConfirmed reports that the witness holds this node's record, written in its current
+// incarnation. Only such a record permits an exclusion, a rejoin, a handover or a lease.
+func (m *Machine) IsConfirmed() bool {
+	return m.witness.Record == m.state.Record && m.witness.isRecordConfirmed()
+}
+
+// isUnconfirmed is the opposite of IsConfirmed once the witness has answered.
+func (m *Machine) isUnconfirmed() bool { return m.witness.Incarnation != "" && !m.IsConfirmed() }
+
+func (m *Machine) isWitnessRecordForeign() bool {
+	own, seen := &m.state.Record, &m.witness.Record
+	return own.Term > 0 && seen.Term > 0 && seen.PairID != own.PairID
+}

@@ -1,0 +1,89 @@
+package pair
+
+import (
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/membership"
+	"twindisk/internal/task"
+)
+
+// This file executes the actions of the membership machine.
+
+func (p *Pair) executeAction(action membership.Action) {
+	switch action.Kind {
+	case membership.ReadWitness:
+		p.callWitness(p.options.Witness.Read)
+	case membership.SwapRecord:
+		if !action.IsRenewal() {
+			p.logger.Info("swapping the witness record", "term", action.Next.Term, "primary", action.Next.Primary, "degraded", action.Next.Degraded)
+		}
+		p.callWitness(func() (membership.Snapshot, error) {
+			return p.options.Witness.Swap(action.Expected, action.Next, action.Lease)
+		})
+	case membership.SyncVolumes:
+		p.Go(p.syncForExclusion)
+	}
+}
+
+func (p *Pair) callWitness(call func() (membership.Snapshot, error)) {
+	var snapshot membership.Snapshot
+	var err error
+	p.Offload(func() { snapshot, err = call() }, func() {
+		hasChanged := (err == nil) != (p.witnessErr == nil)
+		p.witnessErr = err
+		if hasChanged && err != nil {
+			p.logger.Warn("the witness is unreachable", "error", err)
+		}
+		if hasChanged && p.session != nil {
+			p.session.SendHeartbeat()
+		}
+		if !p.stopping {
+			p.machine.ObserveWitness(snapshot, err, p.Now())
+			p.step()
+		}
+	})
+}
+
+func (p *Pair) syncForExclusion(t *task.Task) {
+	p.logger.Warn("excluding the peer")
+	p.exclusionCount++
+	exclusionCount := p.exclusionCount
+	p.Go(func(t *task.Task) { p.countUnsynced(t) }) // The first status of the sole node shows what the peer may lack.
+	if err := p.syncForFailover(t); err != nil {
+		p.failDisk(err)
+	} else if exclusionCount == p.exclusionCount || faultpoint.IsActive("earlier-sync-finishes-exclusion") {
+		// An earlier exclusion's syncs do not cover the writes since.
+		p.machine.FinishSync()
+		p.Defer(p.step)
+	}
+}
+
+func (p *Pair) syncForFailover(t *task.Task) error {
+	if faultpoint.IsActive("skip-sync-before-exclusion") {
+		return nil
+	}
+	isPrimary := p.machine.IsPrimary()
+	return p.runOnVolumes(t, func(t *task.Task, v *volume) error { return v.Seal(t, isPrimary) })
+}
+
+// releaseLease ends the witness lease of a stopped node. If that fails, the lease expires.
+func (p *Pair) releaseLease(t *task.Task) {
+	var current membership.Snapshot
+	if !p.machine.HoldsWitnessLease() || !p.machine.IsWitnessReachable() {
+		return
+	}
+	err := t.Offload(func() (err error) { current, err = p.options.Witness.Read(); return err })
+	// A renewal that was in flight can make the first swap fail.
+	for attemptCount := 0; err == nil && attemptCount < 2; attemptCount++ {
+		action := p.machine.ReleaseLease(current)
+		if action.Kind == membership.NoAction {
+			return
+		}
+		err = t.Offload(func() (err error) {
+			current, err = p.options.Witness.Swap(action.Expected, action.Next, action.Lease)
+			return err
+		})
+	}
+	if err != nil {
+		p.logger.Warn("cannot release the witness lease", "error", err)
+	}
+}

@@ -1,0 +1,220 @@
+package server
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"twindisk/internal/config"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/witness"
+)
+
+const (
+	// memberTimeout bounds a call to another member, and barrierTimeout one that commits an entry.
+	memberTimeout, barrierTimeout = 500 * time.Millisecond, 2 * time.Second
+	// inheritanceTimeout is how long a starting member tries to keep an ID that some members still hold.
+	inheritanceTimeout = 3 * time.Second
+	// barrierKey never exists. Deleting it is an entry in raft's log that needs no space in the database.
+	barrierKey = "/twindisk/barrier"
+)
+
+// incarnation keeps the rule that an ID is valid only as long as the witness has lost nothing.
+// The ID is in witness.IncarnationKey, where swaps compare it. It is valid only while a quorum of the
+// members also holds it in memory, which no backup contains. A member's disk may be a backup, so before
+// it starts raft, either a quorum of the others holds all that it ever acknowledged, or a quorum forgets the ID.
+type incarnation struct {
+	memory *incarnationMemory
+	port   *peerPort
+	// others holds the peer addresses of the other members.
+	others []string
+	quorum int
+
+	// checkSlot is held during a check. validID is the ID that was last found valid, at validAt or later.
+	checkSlot chan struct{}
+	validID   string
+	validAt   time.Time
+}
+
+// answer is the state of the member at address.
+type answer struct {
+	address string
+	memoryState
+}
+
+func newIncarnation(settings *config.Witness, port *peerPort) *incarnation {
+	n := &incarnation{memory: newIncarnationMemory(), port: port, quorum: len(settings.Members)/2 + 1, checkSlot: make(chan struct{}, 1)}
+	for _, member := range settings.Members {
+		if member != settings.GetOwnMember() {
+			n.others = append(n.others, member.PeerAddress)
+		}
+	}
+	n.memory.serve(port.ServeMux)
+	return n
+}
+
+// callOthers calls path on every other member, with its entry of inputs. It returns the answers
+// once isEnough accepts them, or every call has ended. isEnough may be nil.
+func (n *incarnation) callOthers(path string, inputs map[string]memoryState, isEnough func([]answer) bool) (answers []answer) {
+	timeout := memberTimeout
+	if path == barrierPath {
+		timeout = barrierTimeout
+	}
+	results := make(chan *answer, len(n.others))
+	for _, address := range n.others {
+		go func() {
+			// Cancelling a call that is no longer needed would close its connection.
+			ctx, cancel := context.WithTimeout(context.Background(), timeout)
+			defer cancel()
+			result := &answer{address: address}
+			// A member that lacks the path has yet to be upgraded, and holds no ID.
+			if err := n.port.callMember(ctx, address, path, inputs[address], &result.memoryState); err != nil && !errors.Is(err, statusError(http.StatusNotFound)) {
+				result = nil
+			}
+			results <- result
+		}()
+	}
+	for range n.others {
+		if isEnough != nil && isEnough(answers) {
+			break
+		}
+		if result := <-results; result != nil {
+			answers = append(answers, *result)
+		}
+	}
+	return answers
+}
+
+func countHolders(answers []answer, id string) (count int) {
+	for _, answer := range answers {
+		if answer.ID == id && id != "" {
+			count++
+		}
+	}
+	return count
+}
+
+// prepareStart returns once this member may start raft.
+func (n *incarnation) prepareStart(ctx context.Context) error {
+	var deadline time.Time
+	for attempt := 0; !n.tryInherit(); attempt++ {
+		answers, isHeld := n.callOthers(readPath, nil, nil), false
+		for _, answer := range answers {
+			isHeld = isHeld || answer.ID != ""
+		}
+		switch {
+		case len(answers)+1 < n.quorum:
+			if deadline = (time.Time{}); attempt%50 == 0 {
+				slog.Info("the start waits for a quorum of the witness members", "answer_count", len(answers)+1, "quorum", n.quorum)
+			}
+		case isHeld && deadline.IsZero():
+			deadline = time.Now().Add(inheritanceTimeout)
+		case isHeld && time.Now().Before(deadline):
+		case faultpoint.IsActive("start-without-revocation") || len(n.callOthers(revokePath, nil, nil))+1 >= n.quorum:
+			return nil
+		}
+		if err := waitForRetry(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tryInherit takes an ID that a quorum of the others holds. Their barriers give each of them
+// every entry that this member has acknowledged, so its vote cannot elect a leader that lacks one.
+func (n *incarnation) tryInherit() bool {
+	generation, minCount := n.memory.getState().Generation, n.quorum
+	path := barrierPath
+	if faultpoint.IsActive("inherit-from-minority") {
+		path, minCount = readPath, 1
+	}
+	answers := n.callOthers(path, nil, nil)
+	for _, answer := range answers {
+		if countHolders(answers, answer.ID) >= minCount && !faultpoint.IsActive("never-inherit-incarnation") {
+			return n.memory.adopt(answer.ID, generation)
+		}
+	}
+	return false
+}
+
+// isValid reports whether a quorum holds id, at some time after the call began.
+func (n *incarnation) isValid(ctx context.Context, id string) bool {
+	calledAt := time.Now()
+	select {
+	case n.checkSlot <- struct{}{}:
+		defer func() { <-n.checkSlot }()
+	case <-ctx.Done():
+		return false
+	}
+	if n.validID == id && n.validAt.After(calledAt) {
+		return true // One check serves all the requests that waited for it.
+	}
+	startedAt, own := time.Now(), answer{memoryState: n.memory.getState()}
+	hasQuorum := func(answers []answer) bool {
+		return countHolders(answers, id)+countHolders([]answer{own}, id) >= n.quorum
+	}
+	if !hasQuorum(n.callOthers(readPath, nil, hasQuorum)) {
+		return false
+	}
+	n.validID, n.validAt = id, startedAt
+	return true
+}
+
+// start reports that etcd is ready, and returns the function that keeps a valid ID in place. That is to be called periodically.
+func (n *incarnation) start(server *etcdserver.EtcdServer, kv clientv3.KV) (maintain func(ctx context.Context) error) {
+	n.memory.setRunning(func(ctx context.Context) error {
+		_, err := kv.Delete(server.AuthStore().WithRoot(ctx), barrierKey)
+		return err
+	})
+	return func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(server.AuthStore().WithRoot(ctx), setupTimeout)
+		defer cancel()
+		response, err := kv.Get(ctx, witness.IncarnationKey)
+		if err != nil {
+			return err
+		}
+		var id string
+		if len(response.Kvs) > 0 {
+			id = string(response.Kvs[0].Value)
+		}
+		if own := n.memory.getState(); id != "" && own.ID == "" && faultpoint.IsActive("keep-stored-incarnation") {
+			n.memory.adopt(id, own.Generation)
+		}
+		switch isValid := n.isValid(ctx, id); {
+		case isValid && n.memory.getState().ID != id:
+			n.tryInherit()
+		case !isValid && server.Leader() == server.MemberID():
+			return n.replaceID(ctx, kv, id)
+		}
+		return nil
+	}
+}
+
+// replaceID gives a quorum a new ID, and then stores it.
+func (n *incarnation) replaceID(ctx context.Context, kv clientv3.KV, oldID string) error {
+	id, own := rand.Text(), n.memory.getState()
+	answers, inputs := n.callOthers(readPath, nil, nil), map[string]memoryState{}
+	for _, answer := range answers {
+		if answer.IsRunning {
+			inputs[answer.address] = memoryState{ID: id, Generation: answer.Generation}
+		}
+	}
+	switch {
+	case countHolders(append(answers, answer{memoryState: own}), oldID) >= n.quorum:
+		return nil // The check had timed out.
+	case len(inputs)+1 < n.quorum || !n.memory.adopt(id, own.Generation) || countHolders(n.callOthers(adoptPath, inputs, nil), id)+1 < n.quorum:
+		return fmt.Errorf("fewer than %d members took a new incarnation ID", n.quorum)
+	}
+	if _, err := kv.Put(ctx, witness.IncarnationKey, id); err != nil {
+		return err
+	}
+	slog.Warn("the witness has a new incarnation: no pair can fail over until it has confirmed its record", "incarnation", id)
+	return nil
+}

@@ -1,0 +1,119 @@
+package server_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"twindisk/internal/config"
+	"twindisk/internal/membership"
+	"twindisk/internal/pki"
+	"twindisk/internal/witness"
+)
+
+// putAsOperator stores value under key, as only etcdctl could.
+func (w *testWitness) putAsOperator(key, value string) {
+	settings, err := config.LoadFleet(w.fleet.OperatorConfigPath())
+	require.NoError(w, err)
+	tlsConfig, err := pki.NewClientConfig(settings.Witness.TLS)
+	require.NoError(w, err)
+	connection, err := grpc.NewClient(settings.Witness.Endpoints[0], grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)))
+	require.NoError(w, err)
+	defer connection.Close()
+	_, err = pb.NewKVClient(connection).Put(w.Context(), &pb.PutRequest{Key: []byte(key), Value: []byte(value)}, grpc.WaitForReady(true))
+	require.NoError(w, err)
+}
+
+// readEachMember returns the incarnation that all the members at indexes show.
+func (w *testWitness) readEachMember(settings config.WitnessClient, indexes ...int) (incarnation string) {
+	for _, index := range indexes {
+		seen := w.read(w.dial(config.WitnessClient{Endpoints: settings.Endpoints[index : index+1], TLS: settings.TLS}, "pair1")).Incarnation
+		require.Contains(w, []string{"", seen}, incarnation)
+		incarnation = seen
+	}
+	return incarnation
+}
+
+func TestSwapIsConditionalOnLeaseAndIncarnation(t *testing.T) {
+	w := startWitness(t, 1)
+	client := w.dial(w.createPair("pair1"), "pair1")
+	swap := func(expected membership.Snapshot, lease membership.Lease) (snapshot membership.Snapshot) {
+		w.retryUntilSuccess(func() (err error) {
+			snapshot, err = client.Swap(expected, firstRecord, lease)
+			return err
+		})
+		return snapshot
+	}
+	unleased, lease := w.swap(client, membership.Record{}, firstRecord), membership.Lease{RenewedAt: time.Hour, Checkpoint: membership.Checkpoint{Disk: "disk-a", Number: 3}}
+	leased := swap(unleased, lease)
+	require.Equal(t, lease, leased.Lease)
+	require.Equal(t, leased, swap(unleased, membership.Lease{}))
+
+	w.stops[0]()
+	w.startMember(0)
+	restarted := swap(leased, membership.Lease{})
+	require.NotEqual(t, leased.Incarnation, restarted.Incarnation)
+	require.Equal(t, membership.Snapshot{Incarnation: restarted.Incarnation, Record: firstRecord, Lease: lease}, restarted)
+}
+
+func TestRollingRestartKeepsIncarnation(t *testing.T) {
+	w := startWitness(t, 3)
+	settings := w.createPair("pair1")
+	w.readEachMember(settings, 0)
+	time.Sleep(2 * time.Second) // A member that started last inherits the ID.
+	incarnation := w.readEachMember(settings, 0, 1, 2)
+	for index := range w.members {
+		w.stops[index]()
+		w.startMember(index)
+		require.Equal(t, incarnation, w.readEachMember(settings, 0, 1, 2))
+	}
+}
+
+// The member that runs on cannot know what the two others have committed without it.
+func TestRestartBesideOneMemberChangesIncarnation(t *testing.T) {
+	w := startWitness(t, 3)
+	settings := w.createPair("pair1")
+	w.readEachMember(settings, 0)
+	time.Sleep(2 * time.Second)
+	before := w.swap(w.dial(settings, "pair1"), membership.Record{}, firstRecord)
+	w.stops[0]()
+	w.stops[1]()
+	w.startMember(0)
+	incarnation := w.readEachMember(settings, 2, 0)
+	require.NotEqual(t, before.Incarnation, incarnation)
+	w.startMember(1)
+	require.Equal(t, incarnation, w.readEachMember(settings, 1, 0, 2))
+	require.Equal(t, firstRecord, w.read(w.dial(settings, "pair1")).Record)
+}
+
+func TestIncarnationThatNoMemberHoldsIsNeverServed(t *testing.T) {
+	w := startWitness(t, 1)
+	client := w.dial(w.createPair("pair1"), "pair1")
+	seen := []string{"restored", w.read(client).Incarnation}
+	for range 5 {
+		w.putAsOperator(witness.IncarnationKey, "restored")
+		incarnation := w.read(client).Incarnation
+		require.NotContains(t, seen, incarnation)
+		seen = append(seen, incarnation)
+	}
+	require.NoError(t, w.dialOperator().RenewIncarnation(t.Context()))
+	require.NotContains(t, seen, w.read(client).Incarnation)
+}
+
+func TestRecordOfFormat1IsMigratedAndReplaced(t *testing.T) {
+	w := startWitness(t, 1)
+	client := w.dial(w.createPair("pair1"), "pair1")
+	w.putAsOperator("/twindisk/pairs/pair1/state/record",
+		`{"version":1,"value":{"pair_id":"id","term":7,"primary":"b","degraded":true,"disks":["x","y"],"tenure":6,"forced_term":0}}`)
+	expected := membership.Record{PairID: "id", Term: 7, Primary: membership.NodeB, Degraded: true, Disks: [2]string{"x", "y"}, PromotionTerm: 6}
+	require.Equal(t, expected, w.read(client).Record)
+	require.Equal(t, firstRecord, w.swap(client, expected, firstRecord).Record)
+
+	w.putAsOperator("/twindisk/pairs/pair1/state/record", `{"version":3,"value":{"term":8}}`)
+	_, err := client.Read()
+	require.ErrorContains(t, err, "format version is 3")
+}

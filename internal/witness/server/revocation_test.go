@@ -1,0 +1,40 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/cluster"
+	"twindisk/internal/config"
+	"twindisk/internal/provision"
+)
+
+// Member 1 is cut off while member 0 starts from a disk that may be a backup. Raft may then lose what only those two had.
+func TestStartWithoutInheritanceInvalidatesIDOfUnreachableMember(t *testing.T) {
+	t.Parallel()
+	fleet := provision.Fleet(t.TempDir())
+	addresses, err := cluster.ChooseAddresses(3)
+	require.NoError(t, err)
+	require.NoError(t, fleet.CreateWitness(provision.WitnessOptions{Addresses: addresses, DataDirectory: "data", RunDirectory: "."}))
+	var members []*incarnation
+	var serveFunctions []func()
+	for _, name := range fleet.ListMembers() {
+		settings, err := config.LoadWitness(fleet.WitnessConfigPath(name))
+		require.NoError(t, err)
+		port, serve, err := listenOnPeerPort(settings, newEtcdConfig(settings, &gate{}).PeerTLSInfo, false)
+		require.NoError(t, err)
+		t.Cleanup(port.close)
+		members, serveFunctions = append(members, newIncarnation(settings, port)), append(serveFunctions, serve)
+	}
+	generation := members[2].memory.getState().Generation
+	require.True(t, members[1].memory.adopt("id", members[1].memory.getState().Generation) && members[2].memory.adopt("id", generation))
+	go serveFunctions[0]()
+	go serveFunctions[2]()
+	require.Eventually(t, func() bool { return members[1].isValid(t.Context(), "id") }, 10*setupTimeout, memberTimeout)
+
+	require.NoError(t, members[0].prepareStart(t.Context()))
+	go serveFunctions[1]()
+	require.False(t, members[1].isValid(t.Context(), "id"))
+	require.False(t, members[2].memory.adopt("id", generation), "a delayed adoption has undone the revocation")
+}

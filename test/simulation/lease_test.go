@@ -1,0 +1,158 @@
+package simulation
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"twindisk/internal/block"
+	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
+	"twindisk/internal/pair"
+	"twindisk/internal/task"
+)
+
+// runDegraded runs script with each role as the survivor of a crash of its peer.
+func runDegraded(t *testing.T, script func(c *scenario, survivor membership.Node)) {
+	runForEachRole(t, func(c *scenario, survivor membership.Node) {
+		c.crash(survivor.Peer())
+		c.awaitSoleServer(survivor, 5*time.Second)
+		c.RunFor(time.Duration(c.Random.Int64N(int64(3 * time.Second))))
+		c.errorCount = 0
+		c.startBurst()
+		script(c, survivor)
+	})
+}
+
+func TestSoleNodeStopsWithoutWitnessLease(t *testing.T) {
+	runDegraded(t, func(c *scenario, survivor membership.Node) {
+		c.Witness.SetReachable(survivor, false)
+		c.RunFor(membership.WitnessLeaseDuration / 2)
+		requireNoError(c.writeBlocks(survivor, volumeNames[0], 0, 1))
+		c.RunFor(membership.WitnessLeaseDuration / 2)
+		answerCount := c.answerCount
+		c.RunFor(5 * time.Second)
+		require(c.answerCount == answerCount && !c.getStatus(survivor).Serving, "%d requests succeeded without the lease", c.answerCount-answerCount)
+		c.Witness.SetReachable(survivor, true)
+		c.awaitSoleServer(survivor, 2*time.Second)
+		require(c.errorCount == 0, "%d requests failed before the I/O hold timeout", c.errorCount)
+		c.requireRecovery()
+	})
+}
+
+// The volumes' loops may run before the control loop has noticed the pause.
+func TestResumedSoleNodeAnswersNothingWithoutLease(t *testing.T) {
+	runDegraded(t, func(c *scenario, survivor membership.Node) {
+		c.pause(survivor)
+		c.Witness.SetReachable(survivor, false)
+		c.RunFor(membership.WitnessLeaseDuration)
+		c.restart(survivor)
+		c.requireRefusal(survivor, "the witness is unreachable")
+		c.requireRecovery()
+	})
+}
+
+func TestDegradedPairServesWithoutWitnessOnceConnected(t *testing.T) {
+	runDegraded(t, func(c *scenario, survivor membership.Node) {
+		c.Witness.SetDown(true)
+		c.RunFor(membership.WitnessLeaseDuration)
+		c.start(survivor.Peer())
+		c.RunFor(time.Minute)
+		requireNoError(c.writeBlocks(survivor, volumeNames[0], 0, 1))
+		c.requireReadable(volumeNames[0], 0, block.Size)
+		c.crash(survivor.Peer())
+		err := c.writeBlocks(survivor, volumeNames[0], 0, 1)
+		require(errors.Is(err, block.ErrUnavailable), "a write without the peer and the witness ended with %v", err)
+		c.requireRecovery()
+	})
+}
+
+func TestSoleNodeWaitsForLeaseOnlyAfterPowerLoss(t *testing.T) {
+	runDegraded(t, func(c *scenario, survivor membership.Node) {
+		c.crashAndRestart(survivor)
+		c.awaitSoleServer(survivor, time.Second)
+		c.stopAndWait(survivor)
+		c.Hosts[survivor].PowerOff()
+		c.start(survivor)
+		c.awaitSoleServer(survivor, time.Second)
+
+		c.Hosts[survivor].PowerOff()
+		c.start(survivor)
+		require(!c.RunUntil(membership.WitnessLeaseDuration*9/10, func() bool { return c.getStatus(survivor).Serving }), "the lease of the previous boot was ignored")
+		c.requireProblems(survivor, "waits until the witness lease")
+		c.awaitSoleServer(survivor, 4*time.Second)
+		c.requireRecovery()
+	})
+}
+
+func TestRolledBackSoleCopyIsRefused(t *testing.T) {
+	for name, endService := range map[string]func(c *scenario, id membership.Node){
+		"renewal":    func(c *scenario, _ membership.Node) { c.RunFor(2 * time.Second) },
+		"clean stop": func(c *scenario, id membership.Node) { c.stopAndWait(id) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runDegraded(t, func(c *scenario, survivor membership.Node) {
+				c.isIdle = true
+				c.stopAndWait(survivor)
+				backup := c.Hosts[survivor].Disk.TakeSnapshot()
+				c.start(survivor)
+				c.awaitSoleServer(survivor, time.Second)
+				requireNoError(c.writeBlocks(survivor, volumeNames[0], 0, areaBlocks))
+				endService(c, survivor)
+				c.Hosts[survivor].PowerOff()
+				current := c.Hosts[survivor].Disk.TakeSnapshot()
+				c.Hosts[survivor].Disk.Restore(backup)
+				c.start(survivor)
+				c.start(survivor.Peer())
+				c.requireRefusal(survivor, "disk was rolled back", "promote --force")
+
+				c.Hosts[survivor].PowerOff()
+				c.Hosts[survivor].Disk.Restore(current)
+				c.requireRecovery()
+			})
+		})
+	}
+}
+
+// Neither the witness nor the peer has seen the lost writes, but the run directory has.
+func TestDiskRestoredWithinBootIsRefused(t *testing.T) {
+	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+		c.stopWitness()
+		c.stopAndWait(c.primary, c.secondary)
+		backup := c.Hosts[faultyNode].Disk.TakeSnapshot()
+		c.startBothNodes()
+		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, areaBlocks))
+		c.stopAndWait(c.primary, c.secondary)
+		c.Hosts[faultyNode].Disk.Restore(backup)
+		c.noteLostCache(faultyNode)
+		c.Witness.SetDown(false)
+		c.start(faultyNode)
+		c.requireRefusal(faultyNode, "disk was rolled back")
+		c.requireRecovery(divergence.OldDisk)
+	})
+}
+
+func (c *scenario) startBothNodes() {
+	c.start(nodeA)
+	c.start(nodeB)
+	c.awaitInSync()
+}
+
+func TestPromotionIsRefusedWhilePrimaryRenewsLease(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		promote := func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }
+		c.Network.Cut()
+		c.waitUntil(5*time.Second, "disconnected", func() bool { return !c.getStatus(c.secondary).PeerConnected })
+		c.RunFor(time.Duration(c.Random.Int64N(int64(3 * time.Second))))
+		requireErrorText(c.runCommand(c.secondary, promote), "node "+c.primary.String()+" serves alone")
+		c.RunFor(2 * time.Second)
+		problems := c.getStatus(c.secondary).Problems
+		require(containsPhrase(problems[:1], "node "+c.primary.String()+" serves alone") && !containsPhrase(problems, "promote --force"), "the problems are %q", problems)
+		require(c.errorCount == 0 && c.record.ForcedTerm == 0, "%d requests failed, and the record is %+v", c.errorCount, c.record)
+
+		c.crash(c.primary)
+		c.RunFor(membership.RenewalTimeout + 2*time.Second)
+		c.requireProblems(c.secondary, "promote --force")
+		c.requireRecovery()
+	})
+}
