@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"twindisk/internal/admin"
+	"twindisk/internal/catalog"
 	"twindisk/internal/config"
 	"twindisk/internal/importer"
 	"twindisk/internal/libvirt"
@@ -32,7 +33,7 @@ type listedVolume struct {
 func newVolumeCommand() *cobra.Command {
 	return newGroupCommand("volume", "Manage the pair's volumes",
 		newVolumeCreateCommand(), newVolumeListCommand(), newVolumeResizeCommand(), newVolumeDeleteCommand(),
-		newVolumeImportCommand(), newVolumeAdoptCommand(), newVolumeXMLCommand())
+		newVolumeImportCommand(), newVolumeAdoptCommand(), newVolumeAcceptImageCommand(), newVolumeXMLCommand())
 }
 
 func newVolumeCreateCommand() *cobra.Command {
@@ -46,6 +47,7 @@ func newVolumeCreateCommand() *cobra.Command {
 	cmd.Flags().Var((*byteSize)(&spec.Size), "size", "the size, such as 100G; units are binary")
 	requireFlag(cmd, "size")
 	addSparseFlag(cmd)
+	addIfNotExistsFlag(cmd, &spec)
 	addPathFlags(cmd, &spec, "an existing file or block device on node %s, which is erased")
 	return cmd
 }
@@ -59,8 +61,25 @@ func newVolumeAdoptCommand() *cobra.Command {
 		spec.Name = arguments[0]
 		return createVolume(cmd, node, spec)
 	})
+	addIfNotExistsFlag(cmd, &spec)
 	addPathFlags(cmd, &spec, "the image on node %s")
 	return cmd
+}
+
+func newVolumeAcceptImageCommand() *cobra.Command {
+	return bindLocalNode(&cobra.Command{
+		Use: "accept-image PATH", Short: "Let this node overwrite an image that it has refused", Args: cobra.ExactArgs(1),
+		Long: "Let this node overwrite the file or block device at PATH with its volume's content.\nThe node need not be running.",
+	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
+		path, err := filepath.Abs(arguments[0])
+		if err == nil {
+			err = catalog.AcceptImage(node.config.MetadataDirectory(), path)
+		}
+		if err != nil {
+			return err
+		}
+		return printResult(cmd, map[string]string{"path": path}, "This node may overwrite %s when it next starts or connects.", path)
+	})
 }
 
 func createVolume(cmd *cobra.Command, node localNode, spec admin.VolumeSpec) error {
@@ -209,6 +228,10 @@ func formatDiskElement(settings *config.Node, volume admin.Volume, target string
 		return "", err
 	}
 	return libvirt.FormatDisk(path, target)
+}
+
+func addIfNotExistsFlag(cmd *cobra.Command, spec *admin.VolumeSpec) {
+	cmd.Flags().BoolVar(&spec.IfNotExists, "if-not-exists", false, "succeed if this volume exists already, and keep its content")
 }
 
 func addSparseFlag(cmd *cobra.Command) {

@@ -115,6 +115,8 @@ type VolumeSpec struct {
 	// Paths holds an existing file or block device for each node. An empty path
 	// stands for volumes/NAME.img in that node's data directory.
 	Paths [2]string `json:"paths"`
+	// IfNotExists makes the creation succeed if a volume with this spec exists. It is never stored.
+	IfNotExists bool `json:"if_not_exists,omitzero"`
 }
 
 // Volume describes an existing volume.
@@ -168,7 +170,7 @@ type ScanResult struct {
 // Progress callbacks may run on any goroutine and must not block.
 type Service interface {
 	GetStatus(ctx context.Context) (Status, error)
-	// CreateVolume returns once the volume is ready. Repeating it with the same spec succeeds.
+	// CreateVolume returns once the volume is ready. An existing name is an error, unless its creation is unfinished or spec has IfNotExists.
 	CreateVolume(ctx context.Context, spec VolumeSpec, progress func(Progress)) error
 	// ResizeVolume grows a volume to size bytes.
 	ResizeVolume(ctx context.Context, name string, size int64, progress func(Progress)) error

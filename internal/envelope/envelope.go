@@ -35,6 +35,11 @@ func Encode(magic string, payload []byte) []byte {
 	return binary.LittleEndian.AppendUint32(content, crc32.Checksum(content, castagnoli))
 }
 
+// GetSize returns the size of the envelope that starts with header, which has at least 16 bytes. It checks nothing.
+func GetSize(header []byte) int {
+	return envelopeSize + int(binary.LittleEndian.Uint32(header[magicSize+4:]))
+}
+
 // Decode returns the payload and the format version of content, which may be followed by padding.
 func Decode(magic string, content []byte) (payload []byte, version uint32, err error) {
 	if len(content) < envelopeSize || string(content[:magicSize]) != magic {

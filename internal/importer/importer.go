@@ -100,7 +100,7 @@ func Import(ctx context.Context, service admin.Service, options Options) error {
 		return nil
 	}
 	spec := admin.VolumeSpec{Name: options.Name, Size: (image.size + block.Size - 1) / block.Size * block.Size, Provisioning: options.Provisioning}
-	marker := admin.VolumeSpec{Name: options.Name + MarkerSuffix, Size: block.Size, Provisioning: admin.Sparse}
+	marker := admin.VolumeSpec{Name: options.Name + MarkerSuffix, Size: block.Size, Provisioning: admin.Sparse, IfNotExists: true}
 	if err := service.CreateVolume(ctx, marker, func(admin.Progress) {}); err != nil {
 		return fmt.Errorf("create the import's marker: %w", err)
 	}

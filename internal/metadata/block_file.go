@@ -1,6 +1,8 @@
 package metadata
 
 import (
+	"fmt"
+
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/store"
@@ -22,16 +24,35 @@ func readBlock(t *task.Task, file store.File, index int64) ([]byte, error) {
 	if err := RunOp(t, file, &store.Op{Kind: store.Sync}); err != nil {
 		return nil, err
 	}
-	buffer := bufferpool.AllocateAligned(block.Size)
-	return buffer, RunOp(t, file, &store.Op{Kind: store.Read, Offset: index * block.Size, Data: buffer})
+	return readBlocks(t, file, index*block.Size, block.Size)
 }
 
 // writeBlock durably overwrites a block in place, which needs no free space.
 func writeBlock(t *task.Task, file store.File, index int64, content []byte) error {
-	buffer := bufferpool.AllocateAligned(block.Size)
-	copy(buffer, content)
-	if err := RunOp(t, file, &store.Op{Kind: store.Write, Offset: index * block.Size, Data: buffer}); err != nil {
+	if len(content) > block.Size {
+		return fmt.Errorf("%d bytes do not fit a block of %d", len(content), block.Size)
+	}
+	return writeDurably(t, file, index*block.Size, padToBlocks(content))
+}
+
+func readBlocks(t *task.Task, file store.File, offset int64, length int) ([]byte, error) {
+	buffer := bufferpool.AllocateAligned(length)
+	return buffer, RunOp(t, file, &store.Op{Kind: store.Read, Offset: offset, Data: buffer})
+}
+
+// writeDurably writes and syncs content, which comes from padToBlocks.
+func writeDurably(t *task.Task, file store.File, offset int64, content []byte) error {
+	if err := RunOp(t, file, &store.Op{Kind: store.Write, Offset: offset, Data: content}); err != nil {
 		return err
 	}
 	return RunOp(t, file, &store.Op{Kind: store.Sync})
+}
+
+func roundUpToBlocks(size int) int { return (size + block.Size - 1) / block.Size * block.Size }
+
+// padToBlocks returns a copy of content that is fit for direct I/O.
+func padToBlocks(content []byte) []byte {
+	buffer := bufferpool.AllocateAligned(roundUpToBlocks(len(content)))
+	copy(buffer, content)
+	return buffer
 }

@@ -3,12 +3,14 @@ package metadata
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"regexp"
 	"slices"
 
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/membership"
 	"twindisk/internal/store"
 )
@@ -17,15 +19,43 @@ const (
 	catalogMagic = "TWDCATLG"
 	// MaxVolumeCount bounds the volumes of a pair.
 	MaxVolumeCount = 1024
+	// MaxTombstoneCount bounds the deletions that a catalog remembers. A volume whose
+	// tombstone was dropped can return from an old backup, but none is lost.
+	MaxTombstoneCount = 4096
 )
 
 var volumeNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,47}$`)
 
-// Catalog lists a pair's volumes by ascending ID. It is treated as immutable.
+// Generation orders the changes of a pair's catalog. Only the primary of Term makes them. Format 1 has generation zero.
+type Generation struct {
+	Term    uint64 `json:"term"`
+	Counter uint64 `json:"counter"`
+}
+
+// Compare returns a negative number if g precedes other, and a positive one if it follows.
+func (g Generation) Compare(other Generation) int {
+	return cmp.Or(cmp.Compare(g.Term, other.Term), cmp.Compare(g.Counter, other.Counter))
+}
+
+// Max returns the later of g and other.
+func (g Generation) Max(other Generation) Generation {
+	if g.Compare(other) < 0 {
+		return other
+	}
+	return g
+}
+
+func (g Generation) String() string { return fmt.Sprintf("%d.%d", g.Term, g.Counter) }
+
+// Catalog lists a pair's volumes. It is treated as immutable.
 type Catalog struct {
-	Volumes []CatalogEntry `json:"volumes"`
-	// Deleting is set only in the file, while a deleted volume's files are being removed.
-	Deleting *CatalogEntry `json:"deleting,omitempty"`
+	// Generation is that of the latest change that the catalog holds together with all earlier ones.
+	Generation Generation `json:"generation"`
+	// Volumes and Tombstones are sorted by ID, and share none.
+	Volumes    []CatalogEntry `json:"volumes"`
+	Tombstones []Tombstone    `json:"tombstones,omitempty"`
+	// IsMigrated means that the catalog descends from one of format 1, which deleted volumes without tombstones.
+	IsMigrated bool `json:"is_migrated,omitzero"`
 }
 
 // CatalogEntry describes one volume.
@@ -33,10 +63,22 @@ type CatalogEntry struct {
 	// ID is random, so a volume is never mistaken for an earlier one of its name.
 	ID uint64 `json:"id"`
 	admin.VolumeSpec
-	// ReadySize is the initialized part of Size.
+	// ReadySize is the initialized part of Size, which guests see.
 	ReadySize int64 `json:"ready_size"`
 	// Origin is the node whose image an adopted volume keeps.
 	Origin membership.Node `json:"origin"`
+	// Generation is that of the latest change to the fields above.
+	Generation Generation `json:"generation"`
+	// Identities holds the store.Info.Identity of each node's image, or "" if it is unknown. Only that node changes it.
+	Identities [2]string `json:"identities"`
+}
+
+// Tombstone deletes the entry with ID, unless that has a later generation.
+type Tombstone struct {
+	ID         uint64     `json:"id"`
+	Generation Generation `json:"generation"`
+	// KeepsImage means that no operator has deleted the volume, so its image is renamed instead of removed.
+	KeepsImage bool `json:"keeps_image,omitzero"`
 }
 
 // Validate checks what becomes a path or a size.
@@ -58,18 +100,26 @@ func (e CatalogEntry) Validate() error {
 	return nil
 }
 
+// IsBeingAdopted reports that the volume's adoption is unfinished, so only the image on Origin has its content.
+func (e CatalogEntry) IsBeingAdopted() bool {
+	return e.Provisioning == admin.Adopted && e.ReadySize == 0
+}
+
 // Validate checks every entry.
 func (c Catalog) Validate() error {
 	if len(c.Volumes) > MaxVolumeCount {
 		return fmt.Errorf("a pair has at most %d volumes", MaxVolumeCount)
 	}
-	for _, entry := range c.Volumes {
+	for index, entry := range c.Volumes {
 		if err := entry.Validate(); err != nil {
 			return err
 		}
+		if index > 0 && c.Volumes[index-1].ID >= entry.ID {
+			return fmt.Errorf("the ID %x of volume %s is out of order", entry.ID, entry.Name)
+		}
 	}
-	if c.Deleting != nil {
-		return c.Deleting.Validate()
+	if !slices.IsSortedFunc(c.Tombstones, func(a, b Tombstone) int { return cmp.Compare(a.ID, b.ID) }) {
+		return fmt.Errorf("the %d tombstones are out of order", len(c.Tombstones))
 	}
 	return nil
 }
@@ -82,39 +132,130 @@ func (c Catalog) Find(name string) (CatalogEntry, bool) {
 	return CatalogEntry{}, false
 }
 
-// Without returns the catalog without the volume with name.
-func (c Catalog) Without(name string) Catalog {
-	return Catalog{Volumes: slices.DeleteFunc(slices.Clone(c.Volumes), func(entry CatalogEntry) bool { return entry.Name == name })}
+func (c Catalog) searchEntry(id uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(c.Volumes, id, func(entry CatalogEntry, id uint64) int { return cmp.Compare(entry.ID, id) })
 }
 
-// With returns the catalog with entry in place of any volume of its name.
+func (c Catalog) searchTombstone(id uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(c.Tombstones, id, func(tombstone Tombstone, id uint64) int { return cmp.Compare(tombstone.ID, id) })
+}
+
+// FindByID returns the entry of the volume with id.
+func (c Catalog) FindByID(id uint64) (CatalogEntry, bool) {
+	if index, found := c.searchEntry(id); found {
+		return c.Volumes[index], true
+	}
+	return CatalogEntry{}, false
+}
+
+// FindTombstone returns the tombstone of the volume with id.
+func (c Catalog) FindTombstone(id uint64) (Tombstone, bool) {
+	if index, found := c.searchTombstone(id); found {
+		return c.Tombstones[index], true
+	}
+	return Tombstone{}, false
+}
+
+func (c Catalog) withoutID(id uint64) Catalog {
+	if index, found := c.searchEntry(id); found {
+		c.Volumes = slices.Concat(c.Volumes[:index], c.Volumes[index+1:])
+	}
+	if index, found := c.searchTombstone(id); found {
+		c.Tombstones = slices.Concat(c.Tombstones[:index], c.Tombstones[index+1:])
+	}
+	return c
+}
+
+// With returns the catalog with entry in place of any entry or tombstone of its ID.
 func (c Catalog) With(entry CatalogEntry) Catalog {
-	volumes := append(c.Without(entry.Name).Volumes, entry)
-	slices.SortFunc(volumes, func(a, b CatalogEntry) int { return cmp.Compare(a.ID, b.ID) })
-	return Catalog{Volumes: volumes}
+	c = c.withoutID(entry.ID)
+	index, _ := c.searchEntry(entry.ID)
+	c.Volumes = slices.Insert(slices.Clip(c.Volumes), index, entry)
+	return c
 }
 
-// Equal reports whether the catalogs have the same entries.
-func (c Catalog) Equal(other Catalog) bool { return slices.Equal(c.Volumes, other.Volumes) }
-
-// ReadCatalog reads the file at path.
-func ReadCatalog(files store.FileSystem, path string) (catalog Catalog, err error) {
-	content, err := files.ReadFile(path)
-	if err == nil {
-		err = decodeJSON(catalogMagic, content, &catalog)
+// WithTombstone returns the catalog with tombstone in place of any entry or tombstone of its ID.
+// At MaxTombstoneCount it drops the oldest one.
+func (c Catalog) WithTombstone(tombstone Tombstone) Catalog {
+	if c = c.withoutID(tombstone.ID); len(c.Tombstones) >= MaxTombstoneCount {
+		c = c.withoutID(slices.MinFunc(c.Tombstones, func(a, b Tombstone) int { return a.Generation.Compare(b.Generation) }).ID)
 	}
-	if err == nil {
-		err = catalog.Validate()
+	index, _ := c.searchTombstone(tombstone.ID)
+	c.Tombstones = slices.Insert(slices.Clip(c.Tombstones), index, tombstone)
+	return c
+}
+
+// GetNextGeneration returns a generation of at least term that follows everything in the catalog.
+func (c Catalog) GetNextGeneration(term uint64) Generation {
+	latest := c.Generation
+	for _, entry := range c.Volumes {
+		latest = latest.Max(entry.Generation)
 	}
-	return catalog, err
+	for _, tombstone := range c.Tombstones {
+		latest = latest.Max(tombstone.Generation)
+	}
+	return Generation{Term: max(term, latest.Term), Counter: latest.Counter + 1}
 }
 
-// Write atomically replaces the file at path.
-func (c Catalog) Write(files store.FileSystem, path string) error {
-	return files.WriteFile(path, encodeJSON(catalogMagic, c))
+// Equal reports whether the catalogs are the same.
+func (c Catalog) Equal(other Catalog) bool {
+	return c.Generation == other.Generation && c.IsMigrated == other.IsMigrated &&
+		slices.Equal(c.Volumes, other.Volumes) && slices.Equal(c.Tombstones, other.Tombstones)
 }
 
-// IsBeingAdopted reports that the volume's adoption is unfinished, so only the image on Origin has its content.
-func (e CatalogEntry) IsBeingAdopted() bool {
-	return e.Provisioning == admin.Adopted && e.ReadySize == 0
+// CatalogFile is one node's stored catalog, with what concerns only that node.
+type CatalogFile struct {
+	Catalog
+	// StoreID tells the file from that of another data directory. It is 0 in format 1.
+	StoreID uint64 `json:"store_id"`
+	// Sequence counts the attempts to write the file.
+	Sequence uint64 `json:"sequence"`
+	// Removals holds the deleted volumes whose files may still exist.
+	Removals []CatalogEntry `json:"removals,omitempty"`
+	// ImagePaths holds, by volume ID, each image that was found at another volume's path.
+	ImagePaths map[uint64]string `json:"image_paths,omitempty"`
+}
+
+// ReadCatalog returns the newest valid copy of the file at path, as ReadMirrored does.
+// Unless storeID is 0, a copy with another one is invalid.
+func ReadCatalog(files store.FileSystem, logger *slog.Logger, path string, storeID uint64) (file CatalogFile, needsRewrite bool, err error) {
+	return ReadMirrored(files, logger, path, func(content []byte) (CatalogFile, uint64, error) {
+		file, err := decodeCatalog(content)
+		if err == nil && storeID != 0 && file.StoreID != 0 && file.StoreID != storeID && !faultpoint.IsActive("accept-foreign-catalog") {
+			err = fmt.Errorf("it has store ID %x, expected %x", file.StoreID, storeID)
+		}
+		return file, file.Sequence, err
+	})
+}
+
+func decodeCatalog(content []byte) (CatalogFile, error) {
+	var stored struct {
+		CatalogFile
+		// Deleting is the only removal of format 1.
+		Deleting *CatalogEntry `json:"deleting"`
+	}
+	if err := decodeJSON(catalogMagic, content, &stored); err != nil {
+		return CatalogFile{}, err
+	}
+	file := stored.CatalogFile
+	file.IsMigrated = file.IsMigrated || file.StoreID == 0
+	if stored.Deleting != nil {
+		file.Catalog, file.Removals = file.WithTombstone(migrateTombstone(stored.Deleting.ID)), []CatalogEntry{*stored.Deleting}
+	}
+	for _, entry := range file.Removals {
+		if err := entry.Validate(); err != nil {
+			return file, err
+		}
+	}
+	return file, file.Validate()
+}
+
+// migrateTombstone returns a tombstone that follows every entry of format 1.
+func migrateTombstone(id uint64) Tombstone {
+	return Tombstone{ID: id, Generation: Generation{Counter: 1}}
+}
+
+// Write atomically replaces the file at path, and then its mirror.
+func (f CatalogFile) Write(files store.FileSystem, path string) error {
+	return WriteMirrored(files, path, encodeJSON(catalogMagic, f))
 }

@@ -25,6 +25,7 @@ type fixture struct {
 	world     *world.World
 	host      *world.Host
 	scheduler *task.Scheduler
+	files     store.FileSystem
 	file      store.File
 }
 
@@ -41,7 +42,8 @@ func (f *fixture) runFor(timeout time.Duration, body func(t *task.Task)) (isDone
 	process := f.host.StartProcess()
 	f.scheduler = task.NewScheduler(process.NewExecutor())
 	var err error
-	f.file, err = process.FileSystem().Open(testPath, true, f.scheduler.Executor)
+	f.files = process.FileSystem()
+	f.file, err = f.files.Open(testPath, true, f.scheduler.Executor)
 	require.NoError(f, err)
 	f.scheduler.Post(func() { f.scheduler.Go(func(t *task.Task) { body(t); isDone = true }) })
 	f.world.RunUntil(timeout, func() bool { return isDone })
@@ -51,52 +53,6 @@ func (f *fixture) runFor(timeout time.Duration, body func(t *task.Task)) (isDone
 }
 
 func (f *fixture) run(body func(t *task.Task)) { require.True(f, f.runFor(time.Hour, body)) }
-
-func (f *fixture) readSuperblock() (superblock Superblock, err error) {
-	f.run(func(t *task.Task) { superblock, err = ReadSuperblock(t, f.file) })
-	return superblock, err
-}
-
-func TestSuperblockSurvivesRepeatedPowerLoss(t *testing.T) {
-	for seed := range uint64(20) {
-		f, durableNumber := newFixture(t, seed), uint64(0)
-		f.run(func(main *task.Task) { require.NoError(t, Superblock{}.Write(main, f.file)) })
-		for range 200 {
-			f.runFor(f.world.DrawDelay(world.Delay{Max: 8 * time.Millisecond}), func(main *task.Task) {
-				superblock, err := ReadSuperblock(main, f.file)
-				require.NoError(t, err)
-				require.GreaterOrEqual(t, superblock.Membership.Checkpoint, durableNumber)
-				superblock.Membership.Checkpoint++
-				superblock.Cursor.Block = f.world.Random.Int64()
-				require.NoError(t, superblock.Write(main, f.file))
-				durableNumber = superblock.Membership.Checkpoint
-			})
-		}
-	}
-}
-
-func TestSuperblockDamage(t *testing.T) {
-	f := newFixture(t, 1)
-	_, err := f.readSuperblock()
-	require.ErrorIs(t, err, ErrBlank)
-	expected := Superblock{Pair: "pair0", Node: membership.NodeB}
-	f.run(func(main *task.Task) { require.NoError(t, expected.Write(main, f.file)) })
-	// Each read repairs the damaged copy, so the damage does not add up.
-	for _, slot := range []int64{0, 1, 0} {
-		f.host.Disk.SetBlock(testPath, slot, []byte("garbage"))
-		superblock, err := f.readSuperblock()
-		require.NoError(t, err)
-		require.Equal(t, expected, superblock)
-	}
-	f.host.Disk.SetBlock(testPath, 0, nil)
-	f.host.Disk.MarkUnreadable(testPath, 1)
-	_, err = f.readSuperblock()
-	require.Error(t, err)
-	require.NotErrorIs(t, err, ErrBlank)
-	f.host.Disk.SetBlock(testPath, 1, []byte("garbage"))
-	_, err = f.readSuperblock()
-	require.ErrorIs(t, err, envelope.ErrDamaged)
-}
 
 func getRegion(index int64) rangeset.Range {
 	return rangeset.Range{First: index * RegionBlocks, Count: RegionBlocks}
@@ -169,9 +125,9 @@ func TestCatalogRejectsBadEntries(t *testing.T) {
 	}
 }
 
-// FuzzParsers seals its input, so that it reaches the parsers behind the checksum.
+// FuzzParsers puts its input into an envelope, so that it reaches the parsers behind the checksum.
 func FuzzParsers(f *testing.F) {
-	for _, value := range []any{Catalog{}.With(validEntry), VolumeState{VolumeID: 1, Dirty: new(rangeset.Set).Encode()}, Superblock{Pair: "pair0"}} {
+	for _, value := range []any{Catalog{}.With(validEntry), VolumeState{VolumeID: 1, Dirty: new(rangeset.Set).Encode()}, testSuperblock} {
 		payload, _, err := envelope.Decode(catalogMagic, encodeJSON(catalogMagic, value))
 		require.NoError(f, err)
 		f.Add(payload)
@@ -181,11 +137,11 @@ func FuzzParsers(f *testing.F) {
 		fixture := newFixture(t, 1)
 		files := fixture.host.StartProcess().FileSystem()
 		require.NoError(t, files.WriteFile(testPath, envelope.Encode(catalogMagic, payload)))
-		if catalog, err := ReadCatalog(files, testPath); err == nil {
+		if catalog, _, err := ReadCatalog(files, discardLogger, testPath, 0); err == nil {
 			require.NoError(t, catalog.Write(files, testPath))
-			again, err := ReadCatalog(files, testPath)
+			again, _, err := ReadCatalog(files, discardLogger, testPath, 0)
 			require.NoError(t, err)
-			require.True(t, catalog.Equal(again))
+			require.True(t, catalog.Equal(again.Catalog))
 		}
 		require.NoError(t, files.WriteFile(testPath, envelope.Encode(volumeStateMagic, payload)))
 		if state, err := ReadVolumeState(files, testPath, 1); err == nil {
@@ -194,9 +150,9 @@ func FuzzParsers(f *testing.F) {
 			require.ErrorIs(t, err, envelope.ErrDamaged)
 		}
 		fixture.host.PowerOff()
-		fixture.host.Disk.SetBlock(testPath, 0, envelope.Encode(superblockMagic, payload))
+		fixture.host.Disk.SetBlock(superblockPath, 0, envelope.Encode(superblockMagic, payload))
 		if superblock, err := fixture.readSuperblock(); err == nil {
-			require.LessOrEqual(t, superblock.Node, membership.NodeB)
+			require.Equal(t, membership.NodeB, superblock.Node)
 		}
 		fixture.host.Disk.SetBlock(testPath, 0, envelope.Encode(intentMagic, payload))
 		require.True(t, len(fixture.listMarked()) == regionCount || len(payload) == len(Regions{}))

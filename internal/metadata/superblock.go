@@ -3,70 +3,50 @@
 package metadata
 
 import (
-	"bytes"
-	"errors"
-	"fmt"
 	"slices"
 
-	"twindisk/internal/envelope"
 	"twindisk/internal/membership"
-	"twindisk/internal/store"
-	"twindisk/internal/task"
 )
 
-const (
-	superblockMagic = "TWDSUPER"
-	superblockSlots = 2
-	// MaxTombstoneCount keeps the superblock within its block.
-	MaxTombstoneCount = 32
-)
+const superblockMagic = "TWDSUPER"
 
-// ErrBlank reports a superblock file that has never been written.
-var ErrBlank = errors.New("the superblock is blank")
-
-// Superblock is a node's identity and membership.
+// Superblock is a node's identity and membership, and what exposes its other metadata files as stale.
+// Its maps and slices are treated as immutable.
 type Superblock struct {
-	Pair       string           `json:"pair"`
-	Node       membership.Node  `json:"node"`
+	Pair string          `json:"pair"`
+	Node membership.Node `json:"node"`
+	// Generation counts the writes. SuperblockStore sets it.
+	Generation uint64           `json:"generation"`
 	Membership membership.State `json:"membership"`
 	Cursor     VerifyCursor     `json:"verify_cursor"`
-	// Tombstones holds the IDs of volumes that are deleted even if the catalog lists them.
-	Tombstones []uint64 `json:"tombstones,omitempty"`
+	Catalog    CatalogReference `json:"catalog"`
+	// LogOffsets holds, by volume ID, a lower bound for the end of the volume's durable write log.
+	LogOffsets map[uint64]uint64 `json:"log_offsets,omitempty"`
 }
 
-// ReadSuperblock returns the first intact copy in file, and rewrites the other copy
-// if it differs. Otherwise the next Write could tear the only intact one.
-func ReadSuperblock(t *task.Task, file store.File) (superblock Superblock, err error) {
-	var contents [superblockSlots][]byte
-	var readErrs [superblockSlots]error
-	for slot := range contents {
-		contents[slot], readErrs[slot] = readBlock(t, file, int64(slot))
-	}
-	for slot, content := range contents {
-		if err = readErrs[slot]; err == nil {
-			err = decodeJSON(superblockMagic, content, &superblock)
-		}
-		if other := 1 - slot; err == nil && (readErrs[other] != nil || !bytes.Equal(content, contents[other])) {
-			return superblock, writeBlock(t, file, int64(other), content)
-		}
-		if err == nil || errors.Is(err, envelope.ErrNewerFormat) {
-			return superblock, err
-		}
-	}
-	if last := superblockSlots - 1; readErrs[last] == nil && slices.Max(contents[last]) == 0 {
-		err = ErrBlank // The last copy is blank until the first Write has finished.
-	}
-	return Superblock{}, err
+// CatalogReference is what the superblock knows of the catalog file.
+type CatalogReference struct {
+	StoreID uint64 `json:"store_id"`
+	// MinGeneration is a lower bound for the catalog's generation.
+	MinGeneration Generation `json:"min_generation"`
+	// Tombstones holds the deletions that the catalog file could not store, as on a full disk.
+	Tombstones []Tombstone `json:"tombstones,omitempty"`
 }
 
-// Write stores both copies, one after the other. So a crash tears at most one, and
-// after Write returns, damage to one copy cannot bring back an earlier state.
-func (s Superblock) Write(t *task.Task, file store.File) error {
-	content := encodeJSON(superblockMagic, s)
-	for slot := range int64(superblockSlots) {
-		if err := writeBlock(t, file, slot, content); err != nil {
-			return fmt.Errorf("write the superblock: %w", err)
-		}
+// Equal reports whether the references are the same.
+func (r CatalogReference) Equal(other CatalogReference) bool {
+	return r.StoreID == other.StoreID && r.MinGeneration == other.MinGeneration && slices.Equal(r.Tombstones, other.Tombstones)
+}
+
+func decodeSuperblock(content []byte) (Superblock, error) {
+	var stored struct {
+		Superblock
+		// DeletedIDs holds the tombstones of format 1.
+		DeletedIDs []uint64 `json:"tombstones"`
 	}
-	return nil
+	err := decodeJSON(superblockMagic, content, &stored)
+	for _, id := range stored.DeletedIDs {
+		stored.Catalog.Tombstones = append(stored.Catalog.Tombstones, migrateTombstone(id))
+	}
+	return stored.Superblock, err
 }

@@ -54,6 +54,4 @@ func TestLargestSuperblockFitsItsBlock(t *testing.T) {
 		},
 	}
 	require.Less(t, len(encodeJSON(superblockMagic, superblock)), block.Size*3/4)
-	superblock.Tombstones = slices.Repeat([]uint64{math.MaxUint64}, MaxTombstoneCount)
-	require.Less(t, len(encodeJSON(superblockMagic, superblock)), block.Size*15/16)
 }

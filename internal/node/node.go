@@ -19,7 +19,6 @@ import (
 	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
-	"golang.org/x/sys/unix"
 
 	"twindisk/internal/admin"
 	"twindisk/internal/checksum"
@@ -131,7 +130,6 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 		PeerTimeout: settings.PeerTimeout, TakeoverTimeout: settings.TakeoverTimeout, IOHoldTimeout: settings.IOHoldTimeout, DiskTimeout: settings.DiskTimeout,
 		RequiresPeer: settings.DegradedWrites != config.AllowDegradedWrites, VerifyPeriod: settings.VerifyPeriod, VerifyRate: int64(settings.VerifyRate),
 		Checksums: checksum.NewCache(int64(settings.ChecksumCacheSize)), Logger: n.logger, Random: rand.New(rand.NewChaCha8(seed)), WallClock: time.Now,
-		Stat: os.Stat, GetFreeBytes: getFreeBytes,
 	}
 	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {
@@ -174,13 +172,6 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 	n.closers = append(n.closers, n.witness.Close, n.frontend.close)
 	options.Witness, options.Frontend = n.witness, n.frontend
 	return options, nil
-}
-
-// getFreeBytes returns the space that an unprivileged user may allocate in directory.
-func getFreeBytes(directory string) (int64, error) {
-	var fileSystem unix.Statfs_t
-	err := unix.Statfs(directory, &fileSystem)
-	return int64(fileSystem.Bavail) * fileSystem.Bsize, err
 }
 
 func (n *node) listenForPeer() (transport.Network, error) {

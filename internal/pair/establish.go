@@ -3,7 +3,6 @@ package pair
 import (
 	"errors"
 
-	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/replication"
@@ -37,14 +36,17 @@ func (p *Pair) establishSession(t *task.Task, s *session) error {
 		return err
 	}
 	defer p.catalogLock.Unlock()
+	if err := p.catalog.Merge(t, s.Connection, s.listed); err != nil {
+		return err
+	}
 	if s.plan.Resync && p.isSource(s) {
 		if err := p.becomeSource(t, s); err != nil {
 			return err
 		}
 	}
-	reply, err := prepareProcedure.Call(t, s.Connection, prepareRequest{Catalog: p.catalog, ImageCheck: p.prepareImageCheck(t, s)})
+	reply, err := prepareProcedure.Call(t, s.Connection, prepareRequest{ImageCheck: p.prepareImageCheck(t, s)})
 	if err == nil && !p.isSource(s) {
-		err = p.becomeTarget(t, s, reply.Catalog, reply.ImageCheck)
+		err = p.becomeTarget(t, s, reply.ImageCheck)
 	}
 	if err == nil && s.plan.Resync {
 		err = p.collectDifferences(t, s, reply.KnowsDifferences)
@@ -63,18 +65,17 @@ func (p *Pair) establishSession(t *task.Task, s *session) error {
 }
 
 // prepareSession is the secondary's part of establishSession.
-func (p *Pair) prepareSession(t *task.Task, s *session, catalog metadata.Catalog, check wire.ImageCheck) (err error) {
+func (p *Pair) prepareSession(t *task.Task, s *session, check wire.ImageCheck) (err error) {
 	// Writes of an earlier link must not overtake their replay.
 	_ = p.runOnVolumes(t, func(t *task.Task, v *volume) error { v.Drain(t); return nil })
 	switch {
 	case s.Err() != nil:
 		return s.Err()
 	case !s.plan.Resync:
-		err = p.applyCatalog(t, catalog, replication.Erased, false)
 	case p.isSource(s):
 		err = p.becomeSource(t, s)
 	default:
-		err = p.becomeTarget(t, s, catalog, check)
+		err = p.becomeTarget(t, s, check)
 	}
 	if err == nil {
 		err = s.Run(t, p.awaitStored)
@@ -101,22 +102,17 @@ func (p *Pair) becomeSource(t *task.Task, s *session) error {
 	return s.Err()
 }
 
-func (p *Pair) becomeTarget(t *task.Task, s *session, catalog metadata.Catalog, check wire.ImageCheck) error {
+func (p *Pair) becomeTarget(t *task.Task, s *session, check wire.ImageCheck) error {
 	if s.Err() != nil {
 		return s.Err()
 	}
 	p.machine.BecomeTarget()
-	p.targetCount++
 	if err := p.awaitStored(t); err != nil {
 		return err
 	}
 	p.abortAndBeginResync(t)
 	if s.Err() != nil {
 		return s.Err()
-	}
-	// Only on a new or old disk can an unlisted image be an earlier copy of the volume.
-	if err := p.applyCatalog(t, catalog, replication.Outdated, s.plan.TargetIsNew || s.plan.TargetIsOld); err != nil {
-		return err
 	}
 	return p.checkImages(t, check)
 }

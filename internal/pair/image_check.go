@@ -1,12 +1,8 @@
 package pair
 
 import (
-	"errors"
-	"io/fs"
-	"os"
 	"slices"
 
-	"twindisk/internal/metadata"
 	"twindisk/internal/task"
 	"twindisk/internal/wire"
 )
@@ -54,7 +50,8 @@ func (p *Pair) checkImages(t *task.Task, check wire.ImageCheck) error {
 		if !isOld {
 			return err
 		}
-		p.markImageOld(v.entry)
+		p.logger.Error("an image lacks writes that the peer has", "volume", v.entry.Name, "path", v.imagePath)
+		p.machine.MarkOutdated()
 		return errMembershipChanged
 	})
 }
@@ -69,23 +66,11 @@ func (p *Pair) forEachNamedImage(t *task.Task, body func(t *task.Task, v *volume
 	})
 }
 
-func (p *Pair) statImage(t *task.Task, entry metadata.CatalogEntry) (info fs.FileInfo, err error) {
-	err = t.Offload(func() (err error) {
-		info, err = p.options.Stat(p.getPaths(entry).Image)
-		return err
-	})
-	return info, err
-}
-
 // checkImageLinks notices image files that were removed, or replaced by a rename, while they are open.
 // The node carries on with the open file, which may be the only copy. A restart loses it.
 func (p *Pair) checkImageLinks(t *task.Task) {
 	for _, v := range p.listVolumes() {
-		if v.imageInfo == nil || !v.imageInfo.Mode().IsRegular() {
-			continue
-		}
-		info, err := p.statImage(t, v.entry)
-		v.isUnlinked = errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(info, v.imageInfo)
+		v.isUnlinked = p.catalog.IsImageUnlinked(t, v.entry, v.imagePath)
 	}
 	// Stop closes the volumes only after its own check, which a slower one must not undo.
 	isOld := p.stopping && p.machine.GetState().IsOutdatedAfterRestart

@@ -3,9 +3,7 @@ package pair
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"twindisk/internal/divergence"
@@ -33,8 +31,11 @@ func (p *Pair) Start(t *task.Task) error {
 		return err
 	}
 	p.verifier.SetCursor(p.stored.Cursor)
-	p.resumeDeletions(t)
-	if err := task.ForEach(t, p.catalog.Volumes, volumeParallelism, p.openVolume); err != nil {
+	if !p.catalog.IsTrusted() {
+		p.machine.RevokeUpToDate() // It opens no volume, so it could not sync them for an exclusion.
+	}
+	hello := p.machine.GetHello()
+	if err := p.catalog.OpenVolumes(t, hello.State.Record.Degraded && hello.IsListed()); err != nil {
 		return err
 	}
 	if p.stored.Membership.Defect == membership.Diverged && !faultpoint.IsActive("crash-loses-diverged-reports") {
@@ -74,13 +75,9 @@ func (p *Pair) getMetadataPath(name string) string {
 
 func (p *Pair) loadMetadata(t *task.Task) error {
 	options := &p.options
-	var catalogErr error
 	err := t.Offload(func() (err error) {
-		if p.superblockFile, err = options.Files.Open(p.getMetadataPath("superblock"), true, p.Executor); err != nil {
-			return err
-		}
-		p.catalog, catalogErr = metadata.ReadCatalog(options.Files, p.getMetadataPath("catalog"))
-		return nil
+		p.superblockStore, err = metadata.OpenSuperblockStore(options.Files, p.getMetadataPath("superblock"), p.Executor)
+		return err
 	})
 	if err == nil {
 		err = p.reporter.Open(t)
@@ -88,29 +85,29 @@ func (p *Pair) loadMetadata(t *task.Task) error {
 	if err != nil {
 		return err
 	}
-	p.stored, err = metadata.ReadSuperblock(t, p.superblockFile)
+	if p.stored, err = p.superblockStore.Read(t, p.logger, options.PairName, options.Self); errors.Is(err, metadata.ErrBlank) {
+		err = p.format(t)
+	} else if err == nil {
+		err = p.catalog.Load(t, &p.stored.Catalog)
+	}
 	switch {
-	case errors.Is(err, metadata.ErrBlank) && (catalogErr == nil || errors.Is(catalogErr, fs.ErrNotExist)):
-		return p.format(t)
-	case errors.Is(err, envelope.ErrNewerFormat) || errors.Is(catalogErr, envelope.ErrNewerFormat):
-		return fmt.Errorf("open %s: %w; install that version again", options.MetadataDirectory, errors.Join(err, catalogErr))
-	case err != nil || catalogErr != nil:
-		return fmt.Errorf("open %s: %w; if the peer is healthy, move that directory away, and this node rejoins as an empty one",
-			options.MetadataDirectory, errors.Join(err, catalogErr))
-	case p.stored.Pair != options.PairName || p.stored.Node != options.Self:
-		return fmt.Errorf("%s belongs to node %s of pair %s, but the configuration is for node %s of pair %s",
-			options.MetadataDirectory, p.stored.Node, p.stored.Pair, options.Self, options.PairName)
+	case errors.Is(err, envelope.ErrNewerFormat):
+		return fmt.Errorf("open %s: %w; install that version again", options.MetadataDirectory, err)
+	case errors.Is(err, envelope.ErrDamaged) && !errors.Is(err, metadata.ErrForeign):
+		return fmt.Errorf("open %s: %w; if the peer is healthy, remove both superblock files, and this node rejoins as a new one", options.MetadataDirectory, err)
+	case err != nil:
+		return fmt.Errorf("open %s: %w", options.MetadataDirectory, err)
 	}
 	return nil
 }
 
-// format gives a blank store a new identity. Its catalog exists before its superblock does.
+// format gives a store without a superblock a new disk UUID, which no record lists. It keeps the volumes that the store has.
 func (p *Pair) format(t *task.Task) error {
-	if err := p.storeCatalog(t, p.catalog); err != nil {
+	if err := p.catalog.Load(t, nil); err != nil {
 		return err
 	}
-	p.stored = metadata.Superblock{Pair: p.options.PairName, Node: p.options.Self, Membership: membership.State{Disk: p.drawUUID()}}
-	return p.stored.Write(t, p.superblockFile)
+	p.stored = metadata.Superblock{Pair: p.options.PairName, Node: p.options.Self, Membership: membership.State{Disk: p.drawUUID()}, Catalog: p.catalog.GetReference()}
+	return p.superblockStore.Format(t, p.stored)
 }
 
 func (p *Pair) drawUUID() string {
@@ -118,20 +115,20 @@ func (p *Pair) drawUUID() string {
 }
 
 func (p *Pair) isSuperblockCurrent() bool {
-	return p.stored.Membership == p.machine.GetState() && slices.Equal(p.stored.Tombstones, p.tombstones)
+	return p.stored.Membership == p.machine.GetState() && p.stored.Catalog.Equal(p.catalog.GetReference())
 }
 
-// storeSuperblock starts to write the membership state and the tombstones if they have changed.
+// storeSuperblock starts to write the membership state and the catalog's reference if they have changed.
 func (p *Pair) storeSuperblock() {
 	if p.isStoring || p.isClosed || p.isSuperblockCurrent() {
 		return
 	}
 	superblock := p.stored
-	superblock.Membership, superblock.Cursor, superblock.Tombstones = p.machine.GetState(), p.verifier.GetCursor(), p.tombstones
+	superblock.Membership, superblock.Cursor, superblock.Catalog = p.machine.GetState(), p.verifier.GetCursor(), p.catalog.GetReference()
 	p.isStoring = true
 	p.Go(func(t *task.Task) {
 		token := p.metaStall.Begin()
-		p.storeErr = superblock.Write(t, p.superblockFile)
+		p.storeErr = p.superblockStore.Write(t, superblock)
 		p.metaStall.End(token)
 		if p.storeErr != nil {
 			p.failDisk(p.storeErr)
@@ -166,7 +163,7 @@ func (p *Pair) reportDivergedWrites() {
 	}
 }
 
-// awaitStored returns once the current membership state and tombstones are durable.
+// awaitStored returns once the current membership state and catalog reference are durable.
 func (p *Pair) awaitStored(t *task.Task) error {
 	p.step()
 	// A write in progress may replace the stored state even if that equals the current one.
@@ -255,5 +252,5 @@ func (p *Pair) Stop(t *task.Task) error {
 	p.reporter.AwaitStored(t)
 	p.isClosed = true
 	t.WaitUntil(&p.changed, func() bool { return !p.isStoring || faultpoint.IsActive("close-superblock-during-write") })
-	return errors.Join(err, t.Offload(p.superblockFile.Close))
+	return errors.Join(err, t.Offload(p.superblockStore.Close))
 }

@@ -92,6 +92,12 @@ func (p *Pair) ForcePromote(t *task.Task) error {
 	if s := p.session; s != nil {
 		s.Close(errMembershipChanged)
 	}
+	p.catalogLock.Lock(t)
+	err := p.catalog.ForceTrust(t)
+	p.catalogLock.Unlock()
+	if err != nil {
+		return err
+	}
 	p.abortAndBeginResync(t)
 	if p.machine.HasSession() {
 		return errors.New("the peer has just connected")

@@ -8,13 +8,13 @@ package pair
 
 import (
 	"errors"
-	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"twindisk/internal/bufferpool"
+	"twindisk/internal/catalog"
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
 	"twindisk/internal/eventloop"
@@ -51,13 +51,9 @@ type Options struct {
 	NewExecutor func() (executor eventloop.Executor, stop func(), err error)
 	Files       store.FileSystem
 	Volatile    store.VolatileStore
-	// Stat, unless it is nil, lets the node notice an open image that is removed or replaced.
-	Stat func(path string) (fs.FileInfo, error)
-	// GetFreeBytes, unless it is nil, lets the node refuse a thick volume that does not fit. It requires Stat.
-	GetFreeBytes func(directory string) (int64, error)
-	Network      transport.Network
-	Witness      membership.Witness
-	Frontend     Frontend
+	Network     transport.Network
+	Witness     membership.Witness
+	Frontend    Frontend
 	// Pool and ReadPool come from CreatePools.
 	Pool, ReadPool *bufferpool.Pool
 	Checksums      *checksum.Cache
@@ -106,7 +102,7 @@ type Pair struct {
 	// exclusionCount counts the exclusions that have started to sync the volumes.
 	exclusionCount int
 
-	superblockFile store.File
+	superblockStore *metadata.SuperblockStore
 	// stored is the durable superblock, and storeErr the result of the latest attempt to write it.
 	stored    metadata.Superblock
 	storeErr  error
@@ -120,16 +116,12 @@ type Pair struct {
 	// witnessErr is the result of the latest call to the witness.
 	witnessErr error
 
-	catalog metadata.Catalog
-	// tombstones holds the IDs of the deleted volumes that the catalog file may still list. It is treated as immutable.
-	tombstones []uint64
+	catalog *catalog.Catalog
 	// catalogLock is held while volumes are added or removed, and while a session depends on their list.
 	catalogLock task.Mutex
 	volumes     []*volume
 	// isCatalogChanging hides a change from guests until the peer has it too.
 	isCatalogChanging bool
-	// targetCount counts the times that this node has taken over the peer's catalog.
-	targetCount int
 	// isCancelled tells scans on other loops that the node is stopping.
 	isCancelled atomic.Bool
 	policy      replication.Policy
@@ -166,6 +158,7 @@ func New(options Options) *Pair {
 		OnDivergence:  func(reports []divergence.Report) { p.Post(func() { p.reporter.AddReports(reports) }) },
 	}
 	p.connector = p.newConnector()
+	p.catalog = p.newCatalog()
 	p.registerHandlers()
 	p.createVerifier()
 	return p
@@ -242,6 +235,7 @@ func (p *Pair) step() {
 // applyPolicy tells the volumes what they may do.
 func (p *Pair) applyPolicy(now time.Duration) {
 	policy := replication.Policy{Permission: p.machine.GetPermission(now), Paused: p.isPaused, RequiresPeer: p.options.RequiresPeer}
+	policy.Serve = policy.Serve && p.catalog.IsTrusted()
 	if policy.Serve && (!policy.RequiresPeer || p.machine.HasSession() && p.session.IsReady()) {
 		p.unwritableSince = 0
 	} else if p.unwritableSince == 0 || !p.machine.IsPrimary() {

@@ -12,8 +12,6 @@ import (
 	"twindisk/internal/eventloop"
 	"twindisk/internal/export"
 	"twindisk/internal/membership"
-	"twindisk/internal/metadata"
-	"twindisk/internal/replication"
 	"twindisk/internal/task"
 	"twindisk/test/simulation/world"
 )
@@ -49,7 +47,7 @@ func startFixture(t *testing.T) *fixture {
 		require.NoError(t, options.Pool.Close())
 	})
 	f.runTask(f.pair.Start)
-	f.createVolume(1, "vm00")
+	f.createVolume("vm00")
 	return f
 }
 
@@ -62,9 +60,11 @@ func (f *fixture) runTask(body func(t *task.Task) error) {
 	require.NoError(f, err)
 }
 
-func (f *fixture) createVolume(id uint64, name string) {
-	entry := metadata.CatalogEntry{ID: id, VolumeSpec: admin.VolumeSpec{Name: name, Size: 1 << 20, Provisioning: admin.Sparse}}
-	f.runTask(func(t *task.Task) error { return f.pair.createVolume(t, entry, replication.Erased, false) })
+func (f *fixture) createVolume(name string) {
+	f.runTask(func(t *task.Task) error {
+		_, err := f.pair.catalog.Create(t, admin.VolumeSpec{Name: name, Size: 1 << 20, Provisioning: admin.Sparse})
+		return err
+	})
 }
 
 // setDiskDelay applies to the operations that are submitted from now on.
@@ -110,7 +110,7 @@ func TestAbandonedSyncDoesNotFinishLaterExclusion(t *testing.T) {
 	isPending := func() bool { return p.machine.GetState().Pending == membership.Exclusion }
 
 	startExclusion(time.Second)
-	f.createVolume(2, "vm01") // It stands for the writes that the first sync does not cover.
+	f.createVolume("vm01") // It stands for the writes that the first sync does not cover.
 	startExclusion(10 * time.Second)
 	require.False(t, f.world.RunUntil(9*time.Second, isPending), "the swap is pending before vm01 is synced")
 	require.True(t, f.world.RunUntil(time.Minute, isPending))
@@ -138,17 +138,6 @@ func TestStopClosesSuperblockAfterItsLastWrite(t *testing.T) {
 		f.world.RunFor(100 * time.Millisecond)
 	})
 	require.Positive(t, changeCount)
-}
-
-func TestTombstoneIsClearedBeforeItsVolumeReturns(t *testing.T) {
-	f := startFixture(t)
-	faults := &f.world.Hosts[membership.NodeA].Disk.Faults
-	faults.IsFull = true
-	f.runTask(func(t *task.Task) error { return f.pair.deleteVolume(t, f.pair.findVolume(1)) })
-	require.Equal(t, []uint64{1}, f.pair.stored.Tombstones)
-	faults.IsFull = false
-	f.createVolume(1, "vm00")
-	require.Empty(t, f.pair.stored.Tombstones, "a crash now would delete the volume")
 }
 
 func TestEachDifferingSettingIsAWarning(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 
 	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
-	"twindisk/internal/replication"
 	"twindisk/internal/task"
 	"twindisk/internal/wire"
 )
@@ -19,9 +18,6 @@ var (
 	clearResyncSetsProcedure = peer.Procedure[peer.Empty, peer.Empty]{Name: "pair.clear-resync-sets"}
 	finishResyncProcedure    = peer.Procedure[peer.Empty, peer.Empty]{Name: "pair.finish-resync"}
 	storeCheckpointProcedure = peer.Procedure[checkpointRequest, peer.Empty]{Name: "pair.store-checkpoint"}
-
-	applyCatalogProcedure = peer.Procedure[metadata.Catalog, peer.Empty]{Name: "pair.apply-catalog"}
-	checkSpaceProcedure   = peer.Procedure[metadata.CatalogEntry, peer.Empty]{Name: "pair.check-space"}
 )
 
 // These procedures forward an operator's command to the primary.
@@ -30,13 +26,11 @@ var (
 )
 
 type prepareRequest struct {
-	Catalog    metadata.Catalog `json:"catalog"`
-	ImageCheck wire.ImageCheck  `json:"image_check"`
+	ImageCheck wire.ImageCheck `json:"image_check"`
 }
 
 type prepareReply struct {
-	Catalog    metadata.Catalog `json:"catalog"`
-	ImageCheck wire.ImageCheck  `json:"image_check"`
+	ImageCheck wire.ImageCheck `json:"image_check"`
 	// KnowsDifferences means that the sender's dirty sets are exact, so the receiver's suspect sets are not needed.
 	KnowsDifferences bool `json:"knows_differences"`
 }
@@ -58,13 +52,6 @@ func (p *Pair) registerHandlers() {
 	handleWithCatalogLock(p, finishResyncProcedure, p.handleFinishResync)
 	handleOnSecondary(p, storeCheckpointProcedure, func(t *task.Task, _ *session, request checkpointRequest) (peer.Empty, error) {
 		return peer.Empty{}, p.storeCheckpoint(t, request.Number, request.Cursor)
-	})
-
-	handleWithCatalogLock(p, applyCatalogProcedure, func(t *task.Task, _ *session, catalog metadata.Catalog) (peer.Empty, error) {
-		return peer.Empty{}, p.applyCatalog(t, catalog, replication.Erased, false)
-	})
-	handleWithCatalogLock(p, checkSpaceProcedure, func(t *task.Task, _ *session, entry metadata.CatalogEntry) (peer.Empty, error) {
-		return peer.Empty{}, p.checkSpace(t, entry)
 	})
 
 	switchoverProcedure.Handle(&p.registry, func(t *task.Task, _ *peer.Connection, _ peer.Empty) (peer.Empty, error) {
@@ -94,8 +81,8 @@ func handleWithCatalogLock[Request, Reply any](p *Pair, procedure peer.Procedure
 }
 
 func (p *Pair) handlePrepare(t *task.Task, s *session, request prepareRequest) (prepareReply, error) {
-	reply := prepareReply{Catalog: p.catalog, KnowsDifferences: p.knowsDifferences}
-	err := p.prepareSession(t, s, request.Catalog, request.ImageCheck)
+	reply := prepareReply{KnowsDifferences: p.knowsDifferences}
+	err := p.prepareSession(t, s, request.ImageCheck)
 	if err == nil {
 		reply.ImageCheck = p.prepareImageCheck(t, s)
 	}

@@ -20,6 +20,8 @@ var errMembershipChanged = errors.New("the membership has changed")
 type session struct {
 	*peer.Connection
 	plan membership.Plan
+	// listed says which nodes the record listed as in sync when they connected.
+	listed [2]bool
 }
 
 func (p *Pair) newConnector() *peer.Connector {
@@ -56,6 +58,9 @@ func (o connectionOwner) HandleHello(_ *peer.Connection, sent, received peer.Hel
 	p, s := o.pair, o.pair.session
 	if s.plan, err = p.machine.Connect(sent.Membership, received.Membership, p.Now()); err != nil {
 		return err
+	}
+	for _, hello := range []membership.Hello{sent.Membership, received.Membership} {
+		s.listed[hello.Node] = hello.IsListed()
 	}
 	p.peerCheckpointFloor = received.Membership.State.Checkpoint
 	p.logger.Info("connected to the peer", "resync", s.plan.Resync, "source", s.plan.Source)

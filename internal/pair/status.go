@@ -47,10 +47,11 @@ func (p *Pair) GetStatus() admin.Status {
 	for _, v := range p.volumes {
 		if v.isUnlinked {
 			status.Problems = append(status.Problems, fmt.Sprintf(
-				"%s was removed or replaced, and a restart loses its content: move it back, or restart this node once its peer is in sync", p.getPaths(v.entry).Image))
+				"%s was removed or replaced, and a restart loses its content: move it back, or restart this node once its peer is in sync", v.imagePath))
 		}
 	}
-	status.CanFailOver, status.Warnings = len(status.Problems) == 0, slices.Concat(p.settingWarnings, p.reporter.ListWarnings())
+	status.Problems = append(status.Problems, p.catalog.ListProblems()...)
+	status.CanFailOver, status.Warnings = len(status.Problems) == 0, slices.Concat(p.settingWarnings, p.reporter.ListWarnings(), p.catalog.ListWarnings())
 	status.Divergences, status.UnrepairedDivergences = p.reporter.CountReports()
 	for _, pool := range p.options.ListPools() {
 		usedBytes, sizeBytes := pool.GetUsage()

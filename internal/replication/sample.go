@@ -16,10 +16,10 @@ import (
 // A sample is up to sampleBlocks blocks at the first data in one of sampleCount equal parts of a volume.
 const sampleCount, sampleBlocks = 16, 8
 
-// IsImageReplaced reports, after Open, whether the image is not the one that the checksums
-// describe: of the sampled blocks that should hold data, several differ and none matches.
+// SampleImage compares, after Open, sampled blocks that should hold data with their checksums.
+// isReplaced means that several differ and none matches.
 // The first match ends the check, so an intact image costs one read.
-func (v *Volume) IsImageReplaced(t *task.Task) bool {
+func (v *Volume) SampleImage(t *task.Task) (hasMatch, isReplaced bool) {
 	buffer, mismatchCount := bufferpool.AllocateAligned(sampleBlocks*block.Size), 0
 	for first, step := int64(0), v.blockCount/sampleCount+1; first < v.blockCount; first += step {
 		var sample rangeset.Range
@@ -38,13 +38,13 @@ func (v *Volume) IsImageReplaced(t *task.Task) bool {
 			switch {
 			case state.Unusable:
 			case state.Stored == state.Actual:
-				return false
+				return true, false
 			case isBad(state):
 				mismatchCount++
 			}
 		}
 	}
-	return mismatchCount > 1
+	return false, mismatchCount > 1
 }
 
 // A restored image matches most checksums, but lacks the latest writes. One that holds a

@@ -22,7 +22,7 @@ func Stat(path string) (Info, error) {
 	if status.Mode&unix.S_IFMT == unix.S_IFBLK {
 		return Info{IsDevice: true, Identity: readDeviceIdentity(fmt.Sprintf("/sys/dev/block/%d:%d", status.Rdev_major, status.Rdev_minor))}, nil
 	}
-	info := Info{AllocatedBytes: int64(status.Blocks) * statBlockSize}
+	info := Info{Size: int64(status.Size), AllocatedBytes: int64(status.Blocks) * statBlockSize}
 	// The birth time separates file systems, and files that reuse an inode number. Unlike
 	// the ID of an XFS file system, it does not change when a reboot renumbers the devices.
 	if status.Mask&unix.STATX_BTIME != 0 {
@@ -36,6 +36,9 @@ func Stat(path string) (Info, error) {
 	info.Identity = fmt.Sprintf("inode:%d,fsid:%08x%08x", status.Ino, uint32(fileSystem.Fsid.Val[0]), uint32(fileSystem.Fsid.Val[1]))
 	return info, nil
 }
+
+// IsFileIdentity reports whether identity is that of a regular file.
+func IsFileIdentity(identity string) bool { return strings.HasPrefix(identity, "inode:") }
 
 // readDeviceIdentity returns the identity of the block device with the sysfs directory, or "" if it has none.
 func readDeviceIdentity(directory string) string {

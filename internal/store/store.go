@@ -90,6 +90,6 @@ type Info struct {
 	// empty for a block device without a WWID, UUID or serial number.
 	Identity string
 	IsDevice bool
-	// AllocatedBytes is the space that a regular file occupies.
-	AllocatedBytes int64
+	// Size and AllocatedBytes are those of a regular file.
+	Size, AllocatedBytes int64
 }

@@ -53,7 +53,7 @@ func TestThickVolumeMustFitOnBothNodes(t *testing.T) {
 				require.True(t, p.a.getStatus().CanFailOver)
 			}
 			p.a.runCommand("volume", "resize", "first", "--size", "56M")
-			p.a.runCommand("volume", "create", "first", "--size", "56M")
+			p.a.runCommand("volume", "create", "first", "--size", "56M", "--if-not-exists")
 			p.a.runCommand("volume", "create", "second", "--size", "1G", "--sparse")
 			p.requireIdenticalCopies()
 		})

@@ -12,6 +12,7 @@ import (
 	"twindisk/internal/divergence"
 	"twindisk/internal/envelope"
 	"twindisk/internal/membership"
+	"twindisk/internal/metadata"
 	"twindisk/internal/pair"
 	"twindisk/internal/store"
 	"twindisk/test/simulation/world"
@@ -80,7 +81,6 @@ func TestUnusableMetadataStopsNode(t *testing.T) {
 		suffix, phrase string
 		edit           func([]byte)
 	}{
-		"damaged-catalog":  {catalogPath, "move that directory away", damageEnvelope},
 		"newer-catalog":    {catalogPath, "install that version again", raiseFormatVersion},
 		"newer-superblock": {superblockPath, "install that version again", raiseFormatVersion},
 		"newer-state":      {".state", "written by a newer twindisk", raiseFormatVersion},
@@ -137,8 +137,11 @@ func TestBlankSuperblockCausesFullComparison(t *testing.T) {
 		c.cutPower(c.secondary)
 		disk := c.Hosts[c.secondary].Disk
 		disk.Restore(*c.snapshots[c.secondary])
-		disk.SetBlock(superblockPath, 0, nil)
-		disk.SetBlock(superblockPath, 1, nil)
+		for _, path := range []string{superblockPath, superblockPath + metadata.MirrorSuffix} {
+			for index := range disk.GetSize(path) / block.Size {
+				disk.SetBlock(path, index, nil)
+			}
+		}
 		c.endFaults()
 		c.requireIdentical("cold", 0, 1)
 		c.requireRecovery()

@@ -226,13 +226,15 @@ func TestTwoForcedPromotionsLeaveOneDivergedAfterRestarts(t *testing.T) {
 	})
 }
 
-func TestFailedDeletionReachesPeer(t *testing.T) {
+func TestDeletionReachesPeerThatCannotWriteItsCatalog(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.createVolume("deleted", 1<<20)
 		c.breakDisk(c.secondary, "write-errors")
 		c.Hosts[c.secondary].Disk.Faults.PathSuffix = catalogPath
-		requireErrorText(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.DeleteVolume(t, "deleted") }), "input/output error")
+		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.DeleteVolume(t, "deleted") }))
+		c.cutPower(c.secondary)
 		c.requireRecovery()
+		require(len(c.getStatus(c.secondary).Volumes) == len(volumeNames), "the deleted volume has returned")
 	})
 }
 

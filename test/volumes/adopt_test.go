@@ -39,7 +39,7 @@ func TestAdoptedImageStaysUnchanged(t *testing.T) {
 				p.AwaitDegraded(nodeA)
 			}
 			for range 2 {
-				p.RunCommand(nodeA, 0, "volume", "adopt", "old", "--path-a", paths[nodeA], "--path-b", paths[nodeB])
+				p.RunCommand(nodeA, 0, "volume", "adopt", "old", "--if-not-exists", "--path-a", paths[nodeA], "--path-b", paths[nodeB])
 			}
 			if name == "file" {
 				p.StartNodes(nodeB)
@@ -69,7 +69,7 @@ func TestInterruptedAdoptionKeepsTheOriginal(t *testing.T) {
 	for _, faultyNode := range pairtest.Nodes {
 		original := createFile(t, data)
 		p := pairtest.Start(t, 0, 0)
-		adopt := []string{"volume", "adopt", "old", "--path-a", original}
+		adopt := []string{"volume", "adopt", "old", "--if-not-exists", "--path-a", original}
 		command := p.StartCommand(nodeA, adopt...)
 		p.WaitUntil("the copy has begun", func() bool {
 			return findVolume(p, nodeB, "old").Size > 0 && getAllocatedBytes(t, p.GetImagePath(nodeB, "old")) > 0

@@ -20,8 +20,8 @@ func TestCreateAndDelete(t *testing.T) {
 	t.Parallel()
 	p := pairtest.Start(t, 0, 0)
 	for range 2 {
-		p.RunCommand(nodeA, 0, "volume", "create", "thick", "--size", "16M")
-		p.RunCommand(nodeA, 0, "volume", "create", "sparse", "--size", "16M", "--sparse")
+		p.RunCommand(nodeA, 0, "volume", "create", "thick", "--size", "16M", "--if-not-exists")
+		p.RunCommand(nodeA, 0, "volume", "create", "sparse", "--size", "16M", "--sparse", "--if-not-exists")
 	}
 	for _, node := range pairtest.Nodes {
 		require.GreaterOrEqual(t, getAllocatedBytes(t, p.GetImagePath(node, "thick")), int64(imageSize))
@@ -29,7 +29,9 @@ func TestCreateAndDelete(t *testing.T) {
 	}
 	data := pairtest.GenerateData(1, imageSize)
 	p.WriteVolume(nodeA, "thick", 0, data)
-	p.RunCommand(nodeA, 0, "volume", "create", "thick", "--size", "16M")
+	p.RequireRefusal(nodeA, "exists already", "volume", "create", "thick", "--size", "16M")
+	p.RequireRefusal(nodeA, "exists already", "volume", "create", "thick", "--size", "32M", "--if-not-exists")
+	p.RunCommand(nodeA, 0, "volume", "create", "thick", "--size", "16M", "--if-not-exists")
 	p.RequireContent(nodeA, "thick", 0, data)
 
 	disk := p.OpenDisk(nodeA, "thick")
@@ -87,7 +89,7 @@ func TestOldBytesAreNeverExposed(t *testing.T) {
 	old := pairtest.GenerateData(1, size)
 	paths := [2]string{createDevice(t, old), createDevice(t, old)}
 	p := pairtest.Start(t, 0, 0)
-	create := []string{"volume", "create", "tenant", "--size", "64M", "--path-a", paths[nodeA], "--path-b", paths[nodeB]}
+	create := []string{"volume", "create", "tenant", "--if-not-exists", "--size", "64M", "--path-a", paths[nodeA], "--path-b", paths[nodeB]}
 	grow := []string{"volume", "resize", "tenant", "--size", "128M"}
 	for _, faultyNode := range pairtest.Nodes {
 		var primary membership.Node

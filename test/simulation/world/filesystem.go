@@ -146,7 +146,7 @@ func (f fileSystem) Stat(path string) (info store.Info, err error) {
 			disk.inodeCount++
 			node.number = disk.inodeCount<<1 | uint64(disk.host.Node) // A clone of the peer's disk repeats no number.
 		}
-		info = store.Info{Identity: fmt.Sprint("inode:", node.number), AllocatedBytes: int64(len(node.blocks)) * block.Size}
+		info = store.Info{Identity: fmt.Sprint("inode:", node.number), Size: node.size, AllocatedBytes: int64(len(node.blocks)) * block.Size}
 		return nil
 	})
 	return info, err

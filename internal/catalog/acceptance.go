@@ -1,0 +1,46 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/zeebo/xxh3"
+
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+)
+
+// AcceptImage permits the node with metadataDirectory to overwrite the file or device that is at path now, once.
+// It leaves an empty marker file, so that it works while a refused image keeps the node from starting.
+func AcceptImage(metadataDirectory, path string) error {
+	info, err := store.Stat(path)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(getAcceptancePath(metadataDirectory, path, info), nil, 0o600)
+}
+
+func getAcceptancePath(metadataDirectory, imagePath string, info store.Info) string {
+	return filepath.Join(metadataDirectory, fmt.Sprintf("accepted-image-%016x", xxh3.HashString(cmp.Or(info.Identity, imagePath))))
+}
+
+// consumeAcceptances follows the storing of the volumes' identities.
+func (c *Catalog) consumeAcceptances(t *task.Task, volumes []*openedVolume) {
+	if c.isStoreDue || len(volumes) == 0 {
+		return
+	}
+	_ = t.Offload(func() error {
+		for _, v := range volumes {
+			path := getAcceptancePath(c.MetadataDirectory, v.image.Path, v.image.Info)
+			if _, err := c.Files.Stat(path); err != nil {
+				continue
+			}
+			if err := c.Files.Remove(path); err != nil {
+				c.Logger.Warn("cannot remove the marker of an accepted image", "error", err)
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,182 @@
+// Package catalog keeps a pair's list of volumes, and makes a node's volumes and their files match it.
+//
+//	load.go       read the stored catalog, and open its volumes
+//	change.go     the operator's commands, on the primary
+//	protocol.go   the calls to the secondary, and the merge at each connection
+//	merge.go      the rules of that merge, as a pure function
+//	converge.go   create and resize local volumes
+//	deletion.go   delete local volumes
+//	image.go      find each image by its identity, and refuse a foreign one
+//	space.go      refuse a thick volume that does not fit
+//
+// Three invariants protect data. Only a tombstone deletes a volume. A volume's files exist before the stored
+// catalog lists it, and are removed after its tombstone is durable. Guests see a new range only in a second
+// change, after every replica that the witness lists has stored the first.
+package catalog
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+
+	"twindisk/internal/membership"
+	"twindisk/internal/metadata"
+	"twindisk/internal/peer"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+)
+
+// Entry describes one volume.
+type Entry = metadata.CatalogEntry
+
+// Content says what a new replica may assume about its image.
+type Content uint8
+
+// The kinds of Content.
+const (
+	// Zeroed discards whatever the image holds.
+	Zeroed Content = iota
+	// Unverified keeps the image's bytes, whose checksums are unknown.
+	Unverified
+	// Outdated is Unverified, and all of it awaits resync.
+	Outdated
+)
+
+// ImageMatch says whether an image has the content that its volume's metadata describes.
+type ImageMatch uint8
+
+// The kinds of ImageMatch.
+const (
+	// ImageUnproven means that no block with a known checksum, other than zeros, could be compared.
+	ImageUnproven ImageMatch = iota
+	ImageMatches
+	ImageDiffers
+)
+
+// Volume is a local volume whose files are open. Its methods run on the control loop.
+type Volume interface {
+	// CreateReplica initializes the metadata of a volume of size bytes.
+	CreateReplica(t *task.Task, size int64, content Content) error
+	// AllocateImage fills the image of a volume that was just created with written zeros.
+	AllocateImage(t *task.Task) error
+	// OpenReplica loads the metadata of a volume of size bytes, and compares the image with it. It never writes the image.
+	OpenReplica(t *task.Task, size int64) (ImageMatch, error)
+	// MarkOutdated follows OpenReplica if the image is used although it may lack acknowledged writes.
+	MarkOutdated(t *task.Task) error
+	// ResizeReplica sets the size. With isZeroed, an added range reads as zeros.
+	ResizeReplica(t *task.Task, size int64, isZeroed bool) error
+	// Publish makes the node use the volume, and is repeated for each change of entry.
+	Publish(entry Entry)
+	// CloseReplica makes the node stop using the volume, and closes its files.
+	CloseReplica(t *task.Task) error
+}
+
+// Owner is the node that uses a Catalog. Its methods run on the control loop.
+type Owner interface {
+	// OpenFiles opens the files of entry, and returns the size of its image. It creates those that are missing, except a named image.
+	OpenFiles(t *task.Task, entry Entry, image Image) (volume Volume, imageSize int64, err error)
+	// ListMetadataPaths returns every metadata file that the volume with id can have.
+	ListMetadataPaths(id uint64) []string
+	// StoreSuperblock returns once the result of GetReference is durable.
+	StoreSuperblock(t *task.Task) error
+	GetTerm() uint64
+	// GetConnection returns the connection to the peer, or nil.
+	GetConnection() *peer.Connection
+	// FinishChange follows a command's change on this node and on a connected peer.
+	FinishChange(t *task.Task) error
+	// HandleDeletion precedes the removal of a deleted volume's files.
+	HandleDeletion(entry Entry)
+}
+
+// Options gives a Catalog its environment.
+type Options struct {
+	Self                               membership.Node
+	MetadataDirectory, VolumeDirectory string
+	Owner                              Owner
+	// Lock is held while the list of volumes changes. The caller of a method holds it; a call from the peer takes it.
+	Lock      *task.Mutex
+	Scheduler *task.Scheduler
+	Registry  *peer.Registry
+	Files     store.FileSystem
+	// Stall measures the writes of the catalog file.
+	Stall  *store.StallMeter
+	Logger *slog.Logger
+	Random *rand.Rand
+}
+
+// Catalog is one node's catalog and open volumes. Only the control loop may use it.
+type Catalog struct {
+	Options
+	// file is the current state. Only what can be learned again, from the peer or the images, may be missing from the stored one.
+	file       metadata.CatalogFile
+	isStoreDue bool
+	reference  metadata.CatalogReference
+	// distrust is why file may lack changes that this node had stored. It keeps the stored file unchanged.
+	distrust error
+	volumes  map[uint64]Volume
+	// abandoned holds the volumes that were created and closed again, which the stored file may list.
+	abandoned map[uint64]Entry
+	// isSoleReplica means that the witness record does not list the peer, so no resync could repair a wrong image.
+	isSoleReplica bool
+}
+
+// New returns a catalog that is usable after Load.
+func New(options Options) *Catalog {
+	c := &Catalog{Options: options, volumes: map[uint64]Volume{}, abandoned: map[uint64]Entry{}}
+	c.registerHandlers()
+	return c
+}
+
+// Find returns the entry of the volume with name.
+func (c *Catalog) Find(name string) (Entry, bool) { return c.file.Find(name) }
+
+// GetReference returns what the superblock must hold.
+func (c *Catalog) GetReference() metadata.CatalogReference { return c.reference }
+
+// IsTrusted reports that the catalog has every change that this node has stored. Otherwise the node must neither
+// serve nor exclude its peer, because it has not opened its volumes. Merge or ForceTrust ends that.
+func (c *Catalog) IsTrusted() bool { return c.distrust == nil }
+
+// ListProblems returns what keeps the node from serving.
+func (c *Catalog) ListProblems() []string {
+	if c.IsTrusted() {
+		return nil
+	}
+	return []string{fmt.Sprintf("the volume catalog is unusable (%v): start the peer, which supplies it, or restore %s and restart; "+
+		"`twindisk promote --force` accepts it as it is", c.distrust, c.getFilePath())}
+}
+
+func (c *Catalog) getFilePath() string { return filepath.Join(c.MetadataDirectory, "catalog") }
+
+// storeFile makes next current, and durable if the catalog is trusted.
+func (c *Catalog) storeFile(t *task.Task, next metadata.CatalogFile) error {
+	if !c.IsTrusted() {
+		c.file, c.isStoreDue = next, true
+		return nil
+	}
+	return c.writeFile(t, next)
+}
+
+// writeFile makes next durable and current. After an error, either copy may hold it.
+func (c *Catalog) writeFile(t *task.Task, next metadata.CatalogFile) error {
+	defer c.Stall.End(c.Stall.Begin())
+	c.file.Sequence++
+	next.Sequence, c.isStoreDue = c.file.Sequence, true
+	if err := t.Offload(func() error { return next.Write(c.Files, c.getFilePath()) }); err != nil {
+		return fmt.Errorf("write the volume catalog: %w", err)
+	}
+	c.file, c.isStoreDue = next, false
+	c.reference = metadata.CatalogReference{StoreID: next.StoreID, MinGeneration: next.Generation}
+	return nil
+}
+
+// storeIfDue stores changes that must not fail on a full disk.
+func (c *Catalog) storeIfDue(t *task.Task) {
+	if !c.isStoreDue {
+		return
+	}
+	if err := c.storeFile(t, c.file); err != nil {
+		c.Logger.Warn("cannot rewrite the catalog; the next change, connection or start retries", "error", err)
+	}
+}

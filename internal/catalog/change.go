@@ -1,0 +1,154 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/block"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/metadata"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+)
+
+// The methods of this file run on a serving primary. A peer that is away gets the change with the next Merge.
+
+// Create adds a volume that guests do not see until MarkReady, or returns the one whose creation it repeats.
+func (c *Catalog) Create(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
+	ifNotExists := spec.IfNotExists
+	spec.IfNotExists = false
+	if existing, found := c.file.Find(spec.Name); found {
+		if spec.Provisioning == admin.Adopted {
+			spec.Size = existing.Size
+		}
+		if existing.VolumeSpec != spec {
+			return existing, fmt.Errorf("volume %s exists already, %s with %d bytes", spec.Name, existing.Provisioning, existing.Size)
+		}
+		if existing.ReadySize > 0 && !ifNotExists && !faultpoint.IsActive("create-returns-existing-volume") {
+			return existing, fmt.Errorf("volume %s exists already, and may hold data: delete it, choose another name, or pass --if-not-exists", spec.Name)
+		}
+		return existing, c.checkSpaceEverywhere(t, existing)
+	}
+	entry, err := c.planVolume(t, spec)
+	if err != nil {
+		return entry, err
+	}
+	if err = c.commitEntry(t, entry); err != nil {
+		err = errors.Join(err, c.disconnectOnError(c.commitTombstone(t, entry.ID)))
+	}
+	return entry, err
+}
+
+// planVolume checks spec, and measures the image of an adoption.
+func (c *Catalog) planVolume(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
+	entry := Entry{ID: c.Random.Uint64() | 1, VolumeSpec: spec, Origin: c.Self}
+	if spec.Provisioning == admin.Adopted {
+		entry.Size = block.Size // Until the image is measured.
+	}
+	// A node also locks its images, but the peer may be away.
+	if err := errors.Join(c.file.With(entry).Validate(), checkUnique(c.file.Catalog, entry)); err != nil {
+		return entry, err
+	}
+	if spec.Provisioning != admin.Adopted {
+		return entry, c.checkSpaceEverywhere(t, entry)
+	}
+	path := c.getConfiguredPath(entry)
+	entry.Size = 0
+	err := t.Offload(func() error { return c.checkOutsideMetadata(spec.Paths[c.Self]) })
+	if _, statErr := c.statFile(t, path); err == nil && (statErr == nil || spec.Paths[c.Self] != "") {
+		err = c.readImage(t, path, func(_ store.File, size int64) error { entry.Size = size; return nil })
+	}
+	if err != nil {
+		return entry, err
+	}
+	if entry.Size == 0 {
+		return entry, fmt.Errorf("%s is missing or empty, so there is nothing to adopt", path)
+	}
+	return entry, entry.Validate()
+}
+
+// Resize grows a volume by a range that guests do not see until MarkReady.
+func (c *Catalog) Resize(t *task.Task, name string, size int64) (Entry, error) {
+	previous, found := c.file.Find(name)
+	switch {
+	case !found:
+		return previous, fmt.Errorf("volume %q does not exist", name)
+	case size < previous.Size:
+		return previous, fmt.Errorf("volume %s has %d bytes, and cannot shrink to %d", name, previous.Size, size)
+	case size > previous.Size && previous.ReadySize == 0:
+		return previous, fmt.Errorf("volume %s is not ready: repeat the command that creates it first", name)
+	}
+	entry := previous
+	entry.Size = size
+	if err := entry.Validate(); err != nil {
+		return entry, err
+	}
+	if err := c.checkSpaceEverywhere(t, entry); err != nil || entry == previous {
+		return entry, err
+	}
+	return entry, c.updateEntry(t, previous, entry)
+}
+
+// MarkReady shows guests the first initialized.Size bytes of a volume. initialized is a result of Create or Resize.
+func (c *Catalog) MarkReady(t *task.Task, initialized Entry) error {
+	previous, found := c.file.FindByID(initialized.ID)
+	if !found || previous.Size < initialized.Size {
+		return fmt.Errorf("volume %s was changed or deleted meanwhile", initialized.Name)
+	}
+	if previous.ReadySize >= initialized.Size {
+		return nil
+	}
+	entry := previous
+	entry.ReadySize = initialized.Size
+	return c.updateEntry(t, previous, entry)
+}
+
+// Delete deletes a volume that no client can use any more. A missing volume is no error.
+func (c *Catalog) Delete(t *task.Task, name string) error {
+	entry, found := c.file.Find(name)
+	if !found {
+		return nil
+	}
+	return c.disconnectOnError(c.commitTombstone(t, entry.ID))
+}
+
+func (c *Catalog) updateEntry(t *task.Task, previous, entry Entry) error {
+	err := c.commitEntry(t, entry)
+	if err != nil {
+		err = errors.Join(err, c.disconnectOnError(c.commitEntry(t, previous)))
+	}
+	return err
+}
+
+// disconnectOnError ends the connection after a change that cannot be undone has failed. The next merge completes it.
+func (c *Catalog) disconnectOnError(err error) error {
+	if connection := c.Owner.GetConnection(); err != nil && connection != nil {
+		connection.Close(err)
+	}
+	return err
+}
+
+func (c *Catalog) commitEntry(t *task.Task, entry Entry) error {
+	entry.Generation = c.file.GetNextGeneration(c.Owner.GetTerm())
+	return c.commitChange(t, c.file.With(entry), entry.Generation)
+}
+
+func (c *Catalog) commitTombstone(t *task.Task, id uint64) error {
+	generation := c.file.GetNextGeneration(c.Owner.GetTerm())
+	return c.commitChange(t, c.file.WithTombstone(metadata.Tombstone{ID: id, Generation: generation}), generation)
+}
+
+// commitChange applies next on this node, and then on a connected peer. The end of the connection is no error.
+func (c *Catalog) commitChange(t *task.Task, next metadata.Catalog, generation metadata.Generation) error {
+	next.Generation, c.isSoleReplica = generation, false
+	if err := c.converge(t, next, true); err != nil {
+		return err
+	}
+	if connection := c.Owner.GetConnection(); connection.IsReady() {
+		if err := c.applyOnPeer(t, connection, nil); err != nil && connection.Err() == nil {
+			return err
+		}
+	}
+	return c.Owner.FinishChange(t)
+}

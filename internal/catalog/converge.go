@@ -1,0 +1,194 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/metadata"
+	"twindisk/internal/task"
+)
+
+// converge deletes, creates and resizes local volumes to match target, which is complete. isInSync
+// means that this node has missed no write, so a new volume that guests have not seen needs no resync.
+func (c *Catalog) converge(t *task.Task, target metadata.Catalog, isInSync bool) error {
+	if err := target.Validate(); err != nil {
+		return err
+	}
+	if err := c.deleteVolumes(t, target); err != nil {
+		return err
+	}
+	target.Volumes = slices.Clone(target.Volumes)
+	for index, entry := range target.Volumes {
+		if c.volumes[entry.ID] != nil {
+			local, _ := c.file.FindByID(entry.ID)
+			target.Volumes[index].Identities[c.Self] = local.Identities[c.Self]
+		}
+	}
+	step := convergence{Catalog: c, next: c.file}
+	err := step.prepareVolumes(t, target, isInSync)
+	if err == nil {
+		step.next.Generation, step.next.IsMigrated = target.Generation, target.IsMigrated
+	}
+	if storeErr := step.storeResult(t, err == nil); storeErr != nil {
+		return errors.Join(err, storeErr, step.rollBack(t))
+	}
+	step.publishResult()
+	if err == nil {
+		c.distrust = nil
+	}
+	c.consumeAcceptances(t, step.added)
+	return err
+}
+
+// convergence holds the changes to local volumes that the catalog file does not list yet.
+type convergence struct {
+	*Catalog
+	next  metadata.CatalogFile
+	added []*openedVolume
+	// resized holds the previous entries of the volumes whose Size or ReadySize has changed.
+	resized []Entry
+}
+
+// prepareVolumes stops at the first error. What it has done until then stays valid.
+func (s *convergence) prepareVolumes(t *task.Task, target metadata.Catalog, isInSync bool) error {
+	var images map[uint64]Image
+	for _, entry := range target.Volumes {
+		previous, _ := s.file.FindByID(entry.ID)
+		volume := s.volumes[entry.ID]
+		if volume == nil {
+			if images == nil {
+				images = s.locateImages(t, target)
+			}
+			v, err := s.addVolume(t, entry, images[entry.ID], isInSync)
+			if err != nil {
+				return err
+			}
+			s.next, s.added = s.recordVolume(s.next, v), append(s.added, v)
+			continue
+		}
+		if entry.Size != previous.Size {
+			if err := volume.ResizeReplica(t, entry.Size, entry.Provisioning == admin.Sparse); err != nil {
+				return errors.Join(err, volume.ResizeReplica(t, min(previous.Size, entry.Size), false))
+			}
+		}
+		if entry.Size != previous.Size || entry.ReadySize != previous.ReadySize {
+			s.resized = append(s.resized, previous)
+		}
+		if entry != previous {
+			s.next.Catalog = s.next.With(entry)
+		}
+	}
+	return nil
+}
+
+// storeResult fails only if the change must be durable before it is used.
+func (s *convergence) storeResult(t *task.Task, isComplete bool) error {
+	switch {
+	case isComplete && !s.IsTrusted():
+		return s.writeFile(t, s.next)
+	case len(s.added) > 0 || len(s.resized) > 0:
+		return s.storeFile(t, s.next)
+	}
+	s.file, s.isStoreDue = s.next, s.isStoreDue || !s.next.Equal(s.file.Catalog)
+	s.storeIfDue(t)
+	return nil
+}
+
+func (s *convergence) publishResult() {
+	for _, v := range s.added {
+		s.publishVolume(v)
+	}
+	for _, entry := range s.file.Volumes {
+		if volume := s.volumes[entry.ID]; volume != nil {
+			volume.Publish(entry)
+		}
+	}
+}
+
+// rollBack keeps the files of the added volumes, because a failed write may have replaced the catalog file.
+func (s *convergence) rollBack(t *task.Task) error {
+	err := closeVolumes(t, s.added)
+	for _, v := range s.added {
+		s.abandoned[v.entry.ID] = v.entry
+	}
+	for _, previous := range s.resized {
+		err = errors.Join(err, s.volumes[previous.ID].ResizeReplica(t, previous.Size, previous.Provisioning == admin.Sparse))
+	}
+	return err
+}
+
+// addVolume creates a volume, or opens it if its metadata has outlived its entry.
+func (c *Catalog) addVolume(t *task.Task, entry Entry, image Image, isInSync bool) (*openedVolume, error) {
+	hasMetadata, err := c.hasMetadata(t, entry.ID)
+	if err != nil {
+		return nil, err
+	}
+	// Otherwise the metadata is what an interrupted creation has left.
+	mayHoldData := (entry.ReadySize > 0 || entry.Identities[c.Self] != "") && (image.Size > 0 || image.IsDevice)
+	if hasMetadata && mayHoldData && !faultpoint.IsActive("recreate-existing-metadata") {
+		v, err := c.openVolume(t, entry, image, false)
+		if err != nil {
+			return nil, err
+		}
+		if err := c.markIfOutdated(t, v); err != nil {
+			return nil, errors.Join(err, v.CloseReplica(t))
+		}
+		return v, nil
+	}
+	content := Unverified // The volume's initialization writes or compares every block.
+	if (!isInSync || entry.ReadySize > 0) && !faultpoint.IsActive("gained-volume-is-current") {
+		content = Outdated
+	} else if entry.Provisioning == admin.Sparse {
+		content = Zeroed
+	}
+	return c.createVolume(t, entry, image, content, hasMetadata)
+}
+
+// createVolume creates the files of entry. With isRetry, it replaces the metadata of an earlier attempt.
+func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content Content, isRetry bool) (*openedVolume, error) {
+	check, err := c.inspectImage(t, entry, image, func(check imageCheck) bool { return check.decideCreate(entry) != nil })
+	if err != nil {
+		return nil, err
+	}
+	if err := check.decideCreate(entry); err != nil {
+		return nil, fmt.Errorf("volume %s: %w", entry.Name, err)
+	}
+	if isRetry {
+		if err := c.removeFiles(t, c.Owner.ListMetadataPaths(entry.ID)); err != nil {
+			return nil, err
+		}
+	}
+	v, err := c.loadVolume(t, entry, image, func(v *openedVolume, imageSize int64) error {
+		err := v.CreateReplica(t, entry.Size, content)
+		if err == nil && content == Outdated && imageSize == 0 && entry.Provisioning == admin.Thick {
+			err = v.AllocateImage(t)
+		}
+		return err
+	})
+	if err != nil {
+		paths := c.Owner.ListMetadataPaths(entry.ID)
+		if !image.exists && !image.IsNamed {
+			paths = append(paths, image.Path)
+		}
+		err = errors.Join(err, c.removeFiles(t, paths))
+	}
+	return v, err
+}
+
+func (c *Catalog) hasMetadata(t *task.Task, id uint64) (exists bool, err error) {
+	paths := c.Owner.ListMetadataPaths(id)
+	err = t.Offload(func() error {
+		for _, path := range paths {
+			if _, err := c.Files.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+				exists = err == nil
+				return err
+			}
+		}
+		return nil
+	})
+	return exists, err
+}

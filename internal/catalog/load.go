@@ -1,0 +1,194 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/block"
+	"twindisk/internal/envelope"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/metadata"
+	"twindisk/internal/task"
+)
+
+// openParallelism bounds the volumes that are opened at once.
+const openParallelism = 64
+
+// Load reads the catalog file, and checks it against the superblock's reference, which is nil
+// if the superblock is blank. In that case the file exists when Load returns.
+func (c *Catalog) Load(t *task.Task, reference *metadata.CatalogReference) error {
+	if reference != nil {
+		c.reference = *reference
+	}
+	var file metadata.CatalogFile
+	var needsRewrite bool
+	err := t.Offload(func() (err error) {
+		file, needsRewrite, err = metadata.ReadCatalog(c.Files, c.Logger, c.getFilePath(), c.reference.StoreID)
+		return err
+	})
+	if errors.Is(err, envelope.ErrNewerFormat) {
+		return err
+	}
+	c.file, c.isStoreDue = file, needsRewrite || file.StoreID == 0
+	c.file.StoreID = cmp.Or(file.StoreID, c.reference.StoreID, c.Random.Uint64()|1)
+	switch {
+	case reference == nil && (err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, envelope.ErrDamaged)):
+		return c.storeFile(t, c.file) // The node is a new replica, which the witness does not list.
+	case err != nil && (reference == nil || !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, envelope.ErrDamaged)):
+		return err // An unreadable copy may have a higher Sequence than a new one would get.
+	case err != nil:
+		c.distrust = err
+		c.reference.MinGeneration = c.reference.MinGeneration.Max(metadata.Generation{Counter: 1}) // An empty catalog must not satisfy it.
+	case file.Generation.Compare(reference.MinGeneration) < 0 && !faultpoint.IsActive("trust-stale-catalog"):
+		c.distrust = fmt.Errorf("it has generation %v, expected at least %v", file.Generation, reference.MinGeneration)
+	default:
+		c.reference.MinGeneration = file.Generation
+	}
+	if !c.IsTrusted() {
+		c.Logger.Error("the volume catalog is unusable, so this node waits for the peer's", "error", c.distrust)
+	}
+	for _, tombstone := range c.reference.Tombstones {
+		entry, found := c.file.FindByID(tombstone.ID)
+		if tombstone.Generation.Compare(entry.Generation) > 0 && !faultpoint.IsActive("start-ignores-tombstones") {
+			c.file.Catalog, c.isStoreDue = c.file.WithTombstone(tombstone), true
+			if found {
+				c.file.Removals = append(c.file.Removals, entry)
+			}
+		}
+	}
+	return nil
+}
+
+// OpenVolumes opens the volumes of a trusted catalog, and finishes interrupted deletions.
+// If it refuses an image, it has opened no volume and changed no stored state.
+func (c *Catalog) OpenVolumes(t *task.Task, isSoleReplica bool) error {
+	if c.isSoleReplica = isSoleReplica; !c.IsTrusted() {
+		return nil
+	}
+	return c.openListedVolumes(t, false)
+}
+
+// ForceTrust accepts an untrusted catalog, for a forced promotion. The volumes that it lacks keep their files, and return with the peer.
+func (c *Catalog) ForceTrust(t *task.Task) error {
+	if c.IsTrusted() {
+		return nil
+	}
+	c.isSoleReplica = true
+	if err := c.openListedVolumes(t, true); err != nil {
+		return err
+	}
+	next := c.file
+	next.Generation = next.Generation.Max(c.reference.MinGeneration)
+	err := c.writeFile(t, next)
+	if err == nil {
+		c.distrust = nil
+	}
+	return err
+}
+
+func (c *Catalog) openListedVolumes(t *task.Task, mayHaveGrown bool) error {
+	entries := slices.DeleteFunc(slices.Clone(c.file.Volumes), func(entry Entry) bool { return c.volumes[entry.ID] != nil })
+	images := c.locateImages(t, c.file.Catalog)
+	var opened []*openedVolume
+	err := task.ForEach(t, entries, openParallelism, func(t *task.Task, entry Entry) error {
+		volume, err := c.openVolume(t, entry, images[entry.ID], mayHaveGrown)
+		if err == nil {
+			opened = append(opened, volume)
+		}
+		return err
+	})
+	for index := 0; err == nil && index < len(opened); index++ {
+		err = c.markIfOutdated(t, opened[index])
+	}
+	if err != nil {
+		return errors.Join(err, closeVolumes(t, opened))
+	}
+	for _, volume := range opened {
+		next := c.recordVolume(c.file, volume)
+		c.file, c.isStoreDue = next, c.isStoreDue || !next.Equal(c.file.Catalog)
+		c.publishVolume(volume)
+	}
+	if c.IsTrusted() {
+		c.finishRemovals(t)
+	}
+	c.storeIfDue(t)
+	c.consumeAcceptances(t, opened)
+	return nil
+}
+
+// openedVolume is a volume that is not yet published.
+type openedVolume struct {
+	Volume
+	entry      Entry
+	image      Image
+	isOutdated bool
+}
+
+// openVolume opens a volume for which this node has had metadata. With mayHaveGrown, entry may predate a growth.
+func (c *Catalog) openVolume(t *task.Task, entry Entry, image Image, mayHaveGrown bool) (*openedVolume, error) {
+	check, err := c.inspectImage(t, entry, image, imageCheck.isUnrecognized)
+	if err != nil {
+		return nil, err
+	}
+	return c.loadVolume(t, entry, image, func(v *openedVolume, imageSize int64) error {
+		if mayHaveGrown && !image.IsNamed && entry.Provisioning != admin.Adopted && entry.ReadySize > 0 && imageSize > entry.Size {
+			v.entry.Size = imageSize / block.Size * block.Size
+			v.entry.ReadySize = v.entry.Size
+		}
+		match, err := v.OpenReplica(t, v.entry.Size)
+		if err != nil {
+			return err
+		}
+		if imageSize < entry.Size {
+			match = ImageDiffers
+		}
+		v.isOutdated, err = check.decideOpen(match)
+		return err
+	})
+}
+
+// loadVolume opens the files of entry, and runs load. It closes them again if that fails.
+func (c *Catalog) loadVolume(t *task.Task, entry Entry, image Image, load func(v *openedVolume, imageSize int64) error) (*openedVolume, error) {
+	volume, imageSize, err := c.Owner.OpenFiles(t, entry, image)
+	if err != nil {
+		return nil, fmt.Errorf("volume %s: %w", entry.Name, err)
+	}
+	v := &openedVolume{Volume: volume, entry: entry, image: image}
+	if !image.exists {
+		v.image.Info, err = c.statFile(t, image.Path)
+	}
+	if err == nil {
+		err = load(v, imageSize)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("volume %s: %w", entry.Name, err), volume.CloseReplica(t))
+	}
+	v.entry.Identities[c.Self] = v.image.Identity
+	return v, nil
+}
+
+func (c *Catalog) markIfOutdated(t *task.Task, v *openedVolume) error {
+	if !v.isOutdated || faultpoint.IsActive("trust-replaced-image") {
+		return nil
+	}
+	c.Logger.Error("an image is missing, truncated, replaced or restored", "volume", v.entry.Name, "path", v.image.Path)
+	return v.MarkOutdated(t)
+}
+
+func (c *Catalog) publishVolume(v *openedVolume) {
+	c.volumes[v.entry.ID] = v.Volume
+	delete(c.abandoned, v.entry.ID)
+	v.Publish(v.entry)
+}
+
+func closeVolumes(t *task.Task, volumes []*openedVolume) error {
+	var err error
+	for _, v := range volumes {
+		err = errors.Join(err, v.CloseReplica(t))
+	}
+	return err
+}

@@ -1,0 +1,145 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/membership"
+	"twindisk/internal/metadata"
+)
+
+// replica is one node's input to a merge.
+type replica struct {
+	Catalog   metadata.Catalog `json:"catalog"`
+	IsTrusted bool             `json:"is_trusted"`
+	// MinGeneration is the generation that the node had stored.
+	MinGeneration metadata.Generation `json:"min_generation"`
+	// isListed means that the witness record lists the node, so it has stored every change that a command has acknowledged.
+	isListed bool
+}
+
+// isAuthority reports that the catalog has every acknowledged change.
+func (r replica) isAuthority() bool { return r.isListed && r.IsTrusted }
+
+// merger combines two catalogs. preferred is the one that wins a conflict.
+type merger struct {
+	replicas  [2]replica
+	preferred membership.Node
+	// overrides means that the other node is not listed, so the changes that only it has were never acknowledged, or are discarded.
+	overrides bool
+	// generation follows every generation of both nodes.
+	generation metadata.Generation
+}
+
+// mergeCatalogs returns the catalog that both nodes adopt. It has every volume of either node that no valid tombstone deletes.
+func mergeCatalogs(replicas [2]replica, term uint64) (metadata.Catalog, error) {
+	m := merger{replicas: replicas}
+	if replicas[1].Catalog.Generation.Compare(replicas[0].Catalog.Generation) > 0 {
+		m.preferred = 1
+	}
+	newest := replicas[m.preferred].Catalog
+	floor := newest.Generation
+	for index, own := range replicas {
+		node, other := membership.Node(index), replicas[1-index]
+		if !own.IsTrusted && !other.isAuthority() && newest.Generation.Compare(own.MinGeneration) < 0 && !faultpoint.IsActive("merge-stale-catalogs") {
+			return metadata.Catalog{}, fmt.Errorf("node %s had stored catalog generation %v, and the newest that remains is %v: "+
+				"restore its metadata/catalog, or run `twindisk promote --force` on the node to keep", node, own.MinGeneration, newest.Generation)
+		}
+		if own.isAuthority() && !other.isListed && !faultpoint.IsActive("merge-ignores-witness-record") {
+			m.preferred, m.overrides = node, true
+		}
+		floor = floor.Max(own.MinGeneration)
+		m.generation = m.generation.Max(own.Catalog.GetNextGeneration(term))
+	}
+	m.generation = m.generation.Max(metadata.Catalog{Generation: floor}.GetNextGeneration(term))
+	merged := m.mergeVolumes()
+	isSame := func(a, b Entry) bool { return a.ID == b.ID && a.Generation == b.Generation }
+	merged.Generation = floor
+	if !slices.EqualFunc(merged.Volumes, newest.Volumes, isSame) || !slices.Equal(merged.Tombstones, newest.Tombstones) {
+		merged.Generation = m.generation
+	}
+	return merged, nil
+}
+
+func (m merger) mergeVolumes() metadata.Catalog {
+	preferred, other := m.replicas[m.preferred].Catalog, m.replicas[m.preferred.Peer()].Catalog
+	merged := preferred
+	for _, tombstone := range other.Tombstones {
+		entry, isLive := preferred.FindByID(tombstone.ID)
+		known, _ := preferred.FindTombstone(tombstone.ID)
+		switch {
+		case isLive && tombstone.Generation.Compare(entry.Generation) <= 0:
+		case isLive && m.overrides:
+			// The deletion was never acknowledged, and guests may have used the volume since.
+			entry.Generation = m.generation
+			merged = merged.With(entry)
+		case tombstone.Generation.Compare(known.Generation) > 0:
+			merged = merged.WithTombstone(tombstone)
+		}
+	}
+	for _, entry := range other.Volumes {
+		if own, found := preferred.FindByID(entry.ID); found {
+			if combined := m.mergeEntries(own, entry); combined != own {
+				merged = merged.With(combined)
+			}
+		} else if tombstone, found := preferred.FindTombstone(entry.ID); found && tombstone.Generation.Compare(entry.Generation) > 0 {
+			continue
+		} else if tombstone, isDropped := m.dropUnknownEntry(merged, entry); isDropped {
+			merged = merged.WithTombstone(tombstone)
+		} else {
+			merged = merged.With(entry)
+		}
+	}
+	return merged
+}
+
+// mergeEntries combines the two versions of one volume.
+func (m merger) mergeEntries(preferred, other Entry) Entry {
+	merged := preferred
+	if !m.overrides && other.Generation.Compare(preferred.Generation) > 0 {
+		merged = other
+	}
+	selected := merged
+	if readySize := max(preferred.ReadySize, other.ReadySize); !faultpoint.IsActive("merge-shrinks-volume") {
+		merged.Size = max(merged.Size, readySize)
+		if !m.overrides { // Otherwise the listed node has not initialized that range.
+			merged.ReadySize = readySize
+		}
+	}
+	if merged != selected || other.Generation.Compare(merged.Generation) > 0 {
+		merged.Generation = m.generation
+	}
+	node := m.preferred
+	merged.Identities[node] = cmp.Or(preferred.Identities[node], other.Identities[node])
+	merged.Identities[node.Peer()] = cmp.Or(other.Identities[node.Peer()], preferred.Identities[node.Peer()])
+	return merged
+}
+
+// dropUnknownEntry returns a tombstone for an entry that the preferred catalog lacks, if it must not join merged.
+func (m merger) dropUnknownEntry(merged metadata.Catalog, entry Entry) (tombstone metadata.Tombstone, isDropped bool) {
+	tombstone = metadata.Tombstone{ID: entry.ID, Generation: m.generation}
+	if m.overrides && entry.ReadySize == 0 || faultpoint.IsActive("delete-volume-without-tombstone") {
+		return tombstone, true // No guest has seen it, and the listed node has no copy from which to resync it.
+	}
+	tombstone.KeepsImage = true
+	wasDeletedInFormat1 := m.overrides && merged.IsMigrated && entry.Generation == metadata.Generation{}
+	return tombstone, wasDeletedInFormat1 || len(merged.Volumes) >= metadata.MaxVolumeCount || checkUnique(merged, entry) != nil
+}
+
+// checkUnique refuses an entry with another volume's name or path.
+func checkUnique(catalog metadata.Catalog, entry Entry) error {
+	for _, other := range catalog.Volumes {
+		if other.Name == entry.Name {
+			return fmt.Errorf("volume %s exists already", entry.Name)
+		}
+		for node, path := range entry.Paths {
+			if path != "" && filepath.Clean(path) == filepath.Clean(other.Paths[node]) {
+				return fmt.Errorf("%s on node %s is in use by volume %s", path, membership.Node(node), other.Name)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,192 @@
+package metadata
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"twindisk/internal/block"
+	"twindisk/internal/envelope"
+	"twindisk/internal/eventloop"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/membership"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+)
+
+// Each of the two superblock files holds two header blocks and two slots. Generation g is written to slot g%2
+// of both files at once. So a crash tears only the new generation, and either file alone survives that.
+// The header blocks are where format 1 stored its copies: they make an earlier twindisk refuse the file.
+const (
+	headerBlockCount, slotCount = 2, 2
+	// slotSize holds a log offset or a tombstone for each of MaxVolumeCount volumes.
+	slotSize           = 128 << 10
+	superblockFileSize = headerBlockCount*block.Size + slotCount*slotSize
+)
+
+var (
+	// ErrBlank reports that no superblock has ever been written, or that both files are lost.
+	ErrBlank = errors.New("the superblock is blank")
+	// ErrForeign reports the superblock of another pair or node.
+	ErrForeign = errors.New("the superblock is another node's")
+
+	superblockHeader = padToBlocks(envelope.Encode(superblockMagic, nil))
+)
+
+// SuperblockStore overwrites a superblock and its mirror in place, so that a full disk cannot block a change
+// of membership. Only one task at a time may use it.
+type SuperblockStore struct {
+	paths [2]string
+	files [2]store.File
+	// generation is the highest one that is known to be durable.
+	generation uint64
+}
+
+// OpenSuperblockStore opens or creates path and its mirror for executor. It blocks.
+func OpenSuperblockStore(files store.FileSystem, path string, executor eventloop.Executor) (*SuperblockStore, error) {
+	s := &SuperblockStore{paths: [2]string{path, path + MirrorSuffix}}
+	for index, path := range s.paths {
+		var err error
+		if s.files[index], err = files.Open(path, true, executor); err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+	}
+	return s, nil
+}
+
+// Close closes the files. It blocks.
+func (s *SuperblockStore) Close() (err error) {
+	for _, file := range s.files {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	return err
+}
+
+// superblockFile is what Read has found in one file.
+type superblockFile struct {
+	// slots holds the copies of format 2, and headers those of format 1.
+	slots, headers []storedCopy[Superblock]
+	// isFormatted means that the headers are of format 2 and that the file is allocated.
+	isFormatted bool
+	// isBlank means that the last header, which is written last, holds zeros.
+	isBlank bool
+}
+
+// Read returns the newest valid superblock of node in pair. It migrates format 1, and rewrites a file that is damaged or stale.
+func (s *SuperblockStore) Read(t *task.Task, logger *slog.Logger, pair string, node membership.Node) (Superblock, error) {
+	decode := func(content []byte) (Superblock, uint64, error) {
+		superblock, err := decodeSuperblock(content)
+		if err == nil && (superblock.Pair != pair || superblock.Node != node) {
+			err = fmt.Errorf("%w: it belongs to node %s of pair %s, but the configuration is for node %s of pair %s", ErrForeign, superblock.Node, superblock.Pair, node, pair)
+		}
+		return superblock, superblock.Generation, err
+	}
+	files := []superblockFile{s.readFile(t, 0, decode), s.readFile(t, 1, decode)}
+	newest, err := selectNewestCopy(slices.Concat(files[0].slots, files[1].slots, files[0].headers, files[1].headers))
+	if errors.Is(err, envelope.ErrDamaged) && !errors.Is(err, ErrForeign) && files[0].isBlank && files[1].isBlank {
+		return Superblock{}, ErrBlank
+	} else if err != nil {
+		return Superblock{}, err
+	}
+	s.generation = newest.generation
+	// After an interrupted migration, an earlier twindisk may have written format 1 again.
+	if old, err := selectNewestCopy(files[0].headers); err == nil && newest.generation <= slotCount {
+		logger.Info("migrating the superblock", "format", envelope.FormatVersion)
+		return old.value, s.Format(t, old.value)
+	}
+	needsRewrite := false
+	for index, file := range files {
+		reason := file.slots[newest.generation%slotCount].compareWith(newest)
+		if reason == nil && !file.isFormatted {
+			reason = errors.New("its header is damaged, or it is not allocated")
+		}
+		if reason != nil {
+			logger.Warn("a copy of a metadata file is unusable and will be rewritten", "path", s.paths[index], "error", reason)
+			needsRewrite = true
+		}
+	}
+	if needsRewrite && !faultpoint.IsActive("skip-superblock-repair") {
+		return newest.value, s.Format(t, newest.value)
+	}
+	return newest.value, nil
+}
+
+// readFile syncs first, because the caller relies on what it reads being durable, and a crashed process may have left a write that is not.
+func (s *SuperblockStore) readFile(t *task.Task, index int, decode func([]byte) (Superblock, uint64, error)) superblockFile {
+	file, path := s.files[index], s.paths[index]
+	syncErr := RunOp(t, file, &store.Op{Kind: store.Sync})
+	extents := store.Op{Kind: store.ListExtents, Length: superblockFileSize}
+	result := superblockFile{isFormatted: RunOp(t, file, &extents) == nil && slices.Equal(extents.Extents, []block.Extent{{Length: superblockFileSize}})}
+	for header := range int64(headerBlockCount) {
+		content, err := readBlocks(t, file, header*block.Size, block.Size)
+		err = errors.Join(syncErr, err)
+		result.isFormatted = result.isFormatted && err == nil && bytes.Equal(content, superblockHeader)
+		result.isBlank = err == nil && slices.Max(content) == 0
+		result.headers = append(result.headers, decodeCopy(path, content, err, decode))
+	}
+	for slot := range uint64(slotCount) {
+		content, err := readBlocks(t, file, getSlotOffset(slot), block.Size)
+		size := min(envelope.GetSize(content), slotSize)
+		if err == nil && size > block.Size {
+			content, err = readBlocks(t, file, getSlotOffset(slot), roundUpToBlocks(size))
+		}
+		result.slots = append(result.slots, decodeCopy(path, content[:size], errors.Join(syncErr, err), decode))
+	}
+	return result
+}
+
+func getSlotOffset(generation uint64) int64 {
+	return headerBlockCount*block.Size + int64(generation%slotCount)*slotSize
+}
+
+// Format allocates both files, and stores superblock in every slot. A crash leaves the previous superblock or this one.
+func (s *SuperblockStore) Format(t *task.Task, superblock Superblock) error {
+	for range slotCount {
+		if err := s.writeSlot(t, superblock, slotSize); err != nil {
+			return err
+		}
+	}
+	for header := range int64(headerBlockCount) {
+		if err := s.writeBoth(t, header*block.Size, superblockHeader); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Write stores superblock with the next generation. After it has returned nil, the loss of either file cannot bring back an earlier one.
+func (s *SuperblockStore) Write(t *task.Task, superblock Superblock) error {
+	return s.writeSlot(t, superblock, 0)
+}
+
+func (s *SuperblockStore) writeSlot(t *task.Task, superblock Superblock, minSize int) error {
+	superblock.Generation = s.generation + 1
+	content := encodeJSON(superblockMagic, superblock)
+	if len(content) > slotSize {
+		return fmt.Errorf("the superblock has %d bytes, and the limit is %d", len(content), slotSize)
+	}
+	content = append(content, make([]byte, max(0, minSize-len(content)))...)
+	// A failed write is repeated in the same slot, because the other holds the only durable generation.
+	err := s.writeBoth(t, getSlotOffset(superblock.Generation), padToBlocks(content))
+	if err == nil {
+		s.generation++
+	}
+	return err
+}
+
+func (s *SuperblockStore) writeBoth(t *task.Task, offset int64, content []byte) error {
+	indexes := []int{0, 1}
+	if faultpoint.IsActive("skip-superblock-mirror") {
+		indexes = indexes[:1]
+	}
+	return task.ForEach(t, indexes, len(indexes), func(t *task.Task, index int) error {
+		if err := writeDurably(t, s.files[index], offset, content); err != nil {
+			return fmt.Errorf("write the superblock %s: %w", s.paths[index], err)
+		}
+		return nil
+	})
+}
