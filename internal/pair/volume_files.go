@@ -7,6 +7,7 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/catalog"
+	"twindisk/internal/metadata"
 	"twindisk/internal/replication"
 	"twindisk/internal/task"
 )
@@ -20,7 +21,7 @@ func (p *Pair) getPaths(id uint64, imagePath string) replication.Paths {
 
 func (o catalogOwner) ListMetadataPaths(id uint64) []string {
 	paths := o.pair.getPaths(id, "")
-	return []string{paths.State, paths.Checksums, paths.Summary, paths.Intent}
+	return []string{paths.State, paths.Checksums, paths.Checksums + metadata.MirrorSuffix, paths.Summary, paths.Intent}
 }
 
 // OpenFiles starts the volume's loop.

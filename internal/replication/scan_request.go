@@ -50,6 +50,9 @@ func (v *Volume) runScanRequest(t *task.Task, targets target, header wire.Header
 		v.advance(op)
 	})
 	reply, err := op.reply, op.localErr
+	if err != nil && op.peerStatus == wire.StatusNoSpace {
+		err = fmt.Errorf("the peer has %w", block.ErrNoSpace)
+	}
 	v.freeOperation(op)
 	v.endActivity()
 	if errors.Is(err, block.ErrUnavailable) {
