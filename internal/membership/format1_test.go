@@ -69,7 +69,7 @@ func TestOtherNodesOfFormat1NeedTheirPeer(t *testing.T) {
 		f.requireNeverServes(f.a, f.b)
 		f.confirm(f.a, f.b)
 		f.resync(f.a, f.b)
-		f.run(time.Second, f.a, f.b)
+		f.run(2*time.Second, f.a, f.b)
 		require.True(t, f.a.IsInSync() && f.a.getPermission().Serve)
 		require.EqualValues(t, 3, f.witness.Record.PromotionTerm)
 	}

@@ -80,7 +80,7 @@ func TestLateReleaseCannotEndLeaseOfNextProcess(t *testing.T) {
 	restarted, clone := f.a.restart(), f.a.clone()
 	restarted.observe()
 	f.applySwap(lateRelease)
-	f.run(time.Second, clone)
+	f.run(2*time.Second, clone)
 	require.True(t, clone.getPermission().Serve)
 	require.False(t, restarted.getPermission().Serve)
 }

@@ -46,8 +46,10 @@ func (m *Machine) hasPeerLease(now time.Duration) bool {
 }
 
 // hasPeerLeaseExpired reports that the latest lease that this node has granted, in whichever role, is over.
+// A new process assumes one from its start, unless it continues to serve alone.
 func (m *Machine) hasPeerLeaseExpired(now time.Duration) bool {
-	return now > m.peer.leasedAt+PeerLeaseDuration || faultpoint.IsActive("skip-peer-lease-wait")
+	return now > m.peer.leasedAt+PeerLeaseDuration || m.volatile.HasHeldLease || m.state.Record.Term == 0 ||
+		faultpoint.IsActive("skip-peer-lease-wait")
 }
 
 func (m *Machine) getWitnessLeaseExpiry() time.Duration {
@@ -62,8 +64,8 @@ func (m *Machine) HoldsWitnessLease() bool {
 	return m.IsConfirmed() && m.state.Record.grantsLease(m.volatile.Instance) && m.state.Defect == NoDefect
 }
 
-func (m *Machine) observeLease() {
-	if !m.HoldsWitnessLease() {
+func (m *Machine) observeLease(now time.Duration) {
+	if !m.HoldsWitnessLease() || !m.hasPeerLeaseExpired(now) {
 		return
 	}
 	m.becomeUpToDate() // The sole replica has synced every write before acknowledging it.
@@ -91,7 +93,7 @@ func (m *Machine) mustAwaitLeaseExpiry(now time.Duration) bool {
 }
 
 func (m *Machine) needsRenewal(now time.Duration) bool {
-	return m.HoldsWitnessLease() && m.state.Pending == NoSwap && (m.witnessLeaseExpiry == 0 || now >= m.witness.Lease.RenewedAt+renewalInterval)
+	return m.HoldsWitnessLease() && m.volatile.HasHeldLease && m.state.Pending == NoSwap && (m.witnessLeaseExpiry == 0 || now >= m.witness.Lease.RenewedAt+renewalInterval)
 }
 
 func (m *Machine) newLease(renewedAt time.Duration) Lease {

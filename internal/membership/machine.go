@@ -154,6 +154,12 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	isForked, isForced := m.isForkedBy(record), record.ForcedTerm != previous.ForcedTerm && previous.Term > 0
 	m.state.Record, m.state.Pending, m.exclusion = record, NoSwap, notExcluding
 	m.witness.isCurrent = m.witness.isCurrent && m.witness.Record == record
+	if record.Term < m.state.ProposedTerm && !m.IsConfirmed() && !faultpoint.IsActive("forget-outranking-swap") {
+		m.state.Pending, m.session = Outranking, nil
+	}
+	if !m.isListed() {
+		m.state.Proposers = [proposerCount]Instance{} // A copy of this disk has the same ones, and may be readmitted in its place.
+	}
 	if !record.grantsLease(m.volatile.Instance) {
 		m.volatile.HasHeldLease, m.witnessLeaseExpiry = false, 0
 	}
@@ -189,7 +195,7 @@ func (m *Machine) isForkedBy(record Record) bool {
 func (m *Machine) isServedByCopy(record Record) bool {
 	self := m.config.Self
 	instance := record.Instances[self]
-	isOwn := instance == m.volatile.Instance || instance == m.state.Record.Instances[self] || slices.Contains(m.state.Proposers[:], instance)
+	isOwn := instance == m.volatile.Instance || m.isListed() && instance == m.state.Record.Instances[self] || slices.Contains(m.state.Proposers[:], instance)
 	return record.Degraded && record.lists(self, m.state.Disk) && !isOwn && !faultpoint.IsActive("ignore-copy-that-served")
 }
 

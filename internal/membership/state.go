@@ -29,7 +29,13 @@ const (
 	Exclusion Swap = "exclusion"
 	Rejoin    Swap = "rejoin"
 	Handover  Swap = "handover"
+	// Outranking is any swap whose term is above that of a record adopted after it was sent.
+	Outranking Swap = "outranking"
 )
+
+// proposerCount is how many boots may propose a term before one of them learns the outcome.
+// With more, the replica may be taken for outdated.
+const proposerCount = 8
 
 // State is the durable part of a node's membership. It is also in every backup of the
 // disk, so nothing in it says that the replica is up to date.
@@ -38,14 +44,14 @@ type State struct {
 	Disk string `json:"disk"`
 	// Record is the newest record that the node has seen.
 	Record Record `json:"record"`
-	// Pending is a swap that may have been sent. Only a record with a higher term resolves it.
+	// Pending is a swap that may have been sent. Only a later record resolves it.
 	Pending Swap `json:"pending,omitzero"`
 	// ProposedPeer is the instance that a pending Rejoin readmits.
 	ProposedPeer Instance `json:"proposed_peer,omitzero"`
 	// ProposedTerm is the highest term that this node may have sent to the witness.
 	ProposedTerm uint64 `json:"proposed_term"`
 	// Proposers holds the latest instances that have proposed a term from this disk, newest first.
-	Proposers [8]Instance `json:"proposers,omitzero"`
+	Proposers [proposerCount]Instance `json:"proposers,omitzero"`
 	// Defect is NoDefect, Inconsistent, Diverged, or Outdated if the disk lacks writes that it once held durably.
 	Defect ReplicaState `json:"defect,omitzero"`
 	// IsOutdatedAfterRestart means that the node writes to an image which a restart would not open.

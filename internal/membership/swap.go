@@ -112,11 +112,12 @@ func (m *Machine) chooseSwap(now time.Duration) Action {
 }
 
 // propose returns the swap that apply describes, once its term and the pending swap are stored.
+// The peer relies on there being no swap from this node during a lease that it has granted.
 func (m *Machine) propose(apply func(next *Record), now time.Duration) Action {
 	m.reserveTerm()
 	state, stored := &m.state, &m.stored
 	isStored := stored.ProposedTerm == state.ProposedTerm && stored.Pending == state.Pending && stored.Record == state.Record
-	if !isStored && !faultpoint.IsActive("swap-before-it-is-stored") {
+	if !isStored && !faultpoint.IsActive("swap-before-it-is-stored") || !m.hasPeerLeaseExpired(now) {
 		return Action{}
 	}
 	action := Action{Kind: SwapRecord, Expected: m.witness.Snapshot, Next: state.Record, Lease: m.witness.Lease}

@@ -89,7 +89,10 @@ func (m *Machine) ObserveWitness(snapshot Snapshot, err error, now time.Duration
 	if !faultpoint.IsActive("ignore-lease-checkpoint") {
 		m.detectRollback(snapshot.Lease.Checkpoint)
 	}
-	m.observeLease()
+	if m.state.Pending == Outranking && m.IsConfirmed() {
+		m.state.Pending = NoSwap // It expected another record or incarnation.
+	}
+	m.observeLease(now)
 }
 
 // IsWitnessReachable reports whether the latest call to the witness succeeded.

@@ -105,3 +105,27 @@ func TestExclusionExposesEarlierBackup(t *testing.T) {
 	f.run(2*time.Second, f.a)
 	f.requireNeverServes(backup)
 }
+
+func TestPeerCheckpointExposesBackup(t *testing.T) {
+	f := newFixture(t)
+	backup := f.b.clone()
+	f.a.LearnPeerCheckpoint(f.b.state.Checkpoint + 1)
+	_, err := f.connect(f.a, backup)
+	require.NoError(t, err)
+	require.Equal(t, Outdated, backup.GetState().Defect)
+}
+
+// Node a has sent a swap that can still take effect, so a lower record from its peer must not let it mirror.
+func TestAdoptionKeepsHigherSwapPending(t *testing.T) {
+	f := newDegradedFixture(t)
+	record := f.witness.Record
+	for range 2 {
+		f.restoreWitness(Snapshot{})
+		f.a.observe()
+		f.a.awaitNewRecord()
+	}
+	record.Term, record.Degraded = record.Term+1, false
+	f.b.Adopt(record, f.now)
+	f.confirm(f.a, f.b)
+	require.Equal(t, NoSwap, f.a.GetState().Pending)
+}

@@ -74,7 +74,7 @@ func TestSoleNodeWaitsForLeaseOnlyAfterPowerLoss(t *testing.T) {
 		c.stopAndWait(survivor)
 		c.Hosts[survivor].PowerOff()
 		c.start(survivor)
-		c.awaitSoleServer(survivor, time.Second)
+		c.awaitSoleServer(survivor, 2*time.Second)
 
 		c.Hosts[survivor].PowerOff()
 		c.start(survivor)
