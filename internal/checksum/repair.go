@@ -8,7 +8,7 @@ import (
 // repairInterval is the time for which lookups request no repair after a repair has failed.
 const repairInterval = 10 * time.Second
 
-// repair is a request for a write-back without runs, which makes both files hold
+// repair is a request for a write-back that makes both files hold
 // every stored page of a segment.
 type repair struct {
 	target *segment
@@ -60,26 +60,4 @@ func (t *Table) requestRepair(target *segment) {
 		}
 	}})
 	t.startWriteBack()
-}
-
-// findStoredSpan returns the span from the first to the last stored page. It may be empty.
-func (s *segment) findStoredSpan() pageSpan {
-	span := pageSpan{segmentIndex: int(s.index)}
-	for index := range pagesPerSegment {
-		if s.getPageState(index).isStored() {
-			if span.end == 0 {
-				span.first = index
-			}
-			span.end = index + 1
-		}
-	}
-	return span
-}
-
-// findRunSpan returns the span of the pages that the runs cover. It may be empty.
-func (s *segment) findRunSpan() pageSpan {
-	if len(s.runs) == 0 {
-		return pageSpan{}
-	}
-	return pageSpan{int(s.index), int(s.runs[0].first) / sumsPerPage, int(s.runs[len(s.runs)-1].end-1)/sumsPerPage + 1}
 }

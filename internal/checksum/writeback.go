@@ -25,7 +25,7 @@ type writeBack struct {
 	table  *Table
 	target *segment
 	merge  *merge
-	// onRepaired is not nil for a repair, which merges no runs.
+	// onRepaired is not nil for a repair, which merges only the runs of FillUnknown.
 	onRepaired func(error)
 	// waiters need a page of target.
 	waiters []pageWaiter
@@ -139,9 +139,7 @@ func (w *writeBack) readPages() {
 	w.merge = m
 	m.lines, m.tableID, m.cacheID, m.generation = &table.cache.lines, table.tableID, table.cacheID, table.generation+1
 	m.discardsUnreadable = w.target.readFailureCount >= maxReadFailures || faultpoint.IsActive("discard-unreadable-checksum-page")
-	if m.span, m.runs = w.target.findStoredSpan(), m.runs[:0]; w.onRepaired == nil {
-		m.span, m.runs = w.target.findRunSpan(), append(m.runs, w.target.runs...)
-	}
+	m.span, m.runs = w.target.selectWork(m.runs[:0], w.onRepaired != nil)
 	for index := m.span.first; index < m.span.end; index++ {
 		m.states[index] = w.target.getPageState(index)
 	}
@@ -156,6 +154,26 @@ func (w *writeBack) readPages() {
 			m.copies[index].readSpan(file, m.span, finishRead)
 		}
 	})
+}
+
+// selectWork appends to runs those that a write-back merges, and returns the pages that it
+// reads, which may be none. A repair reads every stored page. It merges only the runs of
+// FillUnknown, all of which the discovery of one lost page would cancel.
+func (s *segment) selectWork(runs []run, isRepair bool) (pageSpan, []run) {
+	span := pageSpan{int(s.index), pagesPerSegment, 0}
+	for _, update := range s.runs {
+		if !isRepair || update.sum == zeroIfUnknown {
+			runs = append(runs, update)
+			span.first, span.end = min(span.first, int(update.first)/sumsPerPage), int(update.end-1)/sumsPerPage+1
+		}
+	}
+	for index := range pagesPerSegment {
+		if isRepair && s.getPageState(index).isStored() {
+			span.first, span.end = min(span.first, index), max(span.end, index+1)
+		}
+	}
+	span.first = min(span.first, span.end)
+	return span, runs
 }
 
 func (w *writeBack) writePages() {
