@@ -17,6 +17,7 @@ const (
 	featureMultiQueue       = 1 << 12
 	featureDiscard          = 1 << 13
 	featureWriteZeroes      = 1 << 14
+	featureLogAll           = 1 << 26
 	featureIndirect         = 1 << 28
 	featureEventIndex       = 1 << 29
 	featureProtocolFeatures = 1 << 30
@@ -25,19 +26,20 @@ const (
 	featurePackedRing       = 1 << 34
 
 	offeredFeatures = featureSegMax | featureBlockSize | featureFlush | featureTopology | featureMultiQueue |
-		featureDiscard | featureWriteZeroes | featureIndirect | featureEventIndex | featureProtocolFeatures | featureVersion1
+		featureDiscard | featureWriteZeroes | featureLogAll | featureIndirect | featureEventIndex | featureProtocolFeatures | featureVersion1
 )
 
 // The vhost-user protocol features.
 const (
 	protocolMultiQueue     = 1 << 0
+	protocolLogFD          = 1 << 1
 	protocolReplyAck       = 1 << 3
 	protocolBackendChannel = 1 << 5
 	protocolConfig         = 1 << 9
 	protocolInflight       = 1 << 12
 	protocolMemorySlots    = 1 << 15
 
-	offeredProtocolFeatures = protocolMultiQueue | protocolReplyAck | protocolBackendChannel |
+	offeredProtocolFeatures = protocolMultiQueue | protocolLogFD | protocolReplyAck | protocolBackendChannel |
 		protocolConfig | protocolInflight | protocolMemorySlots
 )
 

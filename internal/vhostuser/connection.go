@@ -25,6 +25,7 @@ type connection struct {
 
 	protocolFeatures uint64
 	regions          map[uint64]mapping // By guest address.
+	dirtyLogMapping  mapping
 }
 
 // serve handles messages until the connection ends, releases its resources, and
@@ -70,6 +71,7 @@ func (c *connection) releaseResources() {
 	for _, region := range c.regions {
 		region.unmap()
 	}
+	c.dirtyLogMapping.unmap()
 	if d.inflight != nil {
 		d.inflight.unmap()
 	}
@@ -136,6 +138,8 @@ func (c *connection) dispatchMessage(m *message) error {
 		return c.getConfig(m)
 	case messageGetVringBase:
 		return c.getVringBase(m)
+	case messageSetLogBase:
+		return c.setLogBase(m)
 	case messageGetInflightFD:
 		return c.getInflightFD(m)
 	default:

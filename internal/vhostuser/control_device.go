@@ -15,7 +15,10 @@ func (c *connection) setFeatures(m *message) error {
 	if features&(featurePackedRing|featureAccessPlatform) != 0 {
 		return fmt.Errorf("features %#x include packed rings or an IOMMU, which are not supported", features)
 	}
-	c.device.loop.Call(func() { c.device.features = features })
+	c.device.loop.Call(func() {
+		c.device.features = features
+		c.device.updateLogging()
+	})
 	return nil
 }
 

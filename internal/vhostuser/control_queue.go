@@ -58,12 +58,15 @@ func (c *connection) setVringAddresses(m *message) error {
 		return err
 	}
 	return c.callOnQueue(addresses.Index, func(q *queue) error {
-		if err := q.requireStopped(); err != nil {
-			return err
+		config := q.config
+		config.DescriptorAddress, config.AvailableAddress, config.UsedAddress = addresses.Descriptors, addresses.Available, addresses.Used
+		if q.ring != nil && config != q.config { // Only the logging of a running queue may change.
+			return q.requireStopped()
 		}
-		q.config.DescriptorAddress = addresses.Descriptors
-		q.config.AvailableAddress = addresses.Available
-		q.config.UsedAddress = addresses.Used
+		config.LogsUsedRing, config.UsedLogAddress = addresses.Flags&vringFlagLog != 0, addresses.Log
+		if q.config = config; q.ring != nil {
+			q.ring.SetUsedLogging(config.LogsUsedRing, config.UsedLogAddress)
+		}
 		return nil
 	})
 }

@@ -40,13 +40,15 @@ type device struct {
 	features             uint64
 	memory               virtqueue.Memory
 	memoryChangeDeadline time.Duration
-	inflight             *inflightRegion // Nil if the front end has none.
+	inflight             *inflightRegion    // Nil if the front end has none.
+	dirtyLog             virtqueue.DirtyLog // The latest one, also while logging is off.
 	queues               []*queue
 	backendChannelFD     int
 	reportedSize         int64 // The capacity that the front end last read on this connection.
 
-	isPaused  bool // No request is fetched, because memory is about to be removed.
-	isAborted bool // Guest memory is never accessed again.
+	isPaused      bool // No request is fetched, because memory is about to be removed.
+	lacksDirtyLog bool // No request is fetched, because its stores could not be logged.
+	isAborted     bool // Guest memory is never accessed again.
 
 	pendingChunks   int
 	completedQueues []*queue

@@ -74,7 +74,7 @@ func (f *fixture) createMemory(size int) (fd int, data []byte) {
 }
 
 func (f *fixture) newFrontend() *frontend {
-	e := &frontend{fixture: f, features: offeredFeatures, announcedQueueSize: testQueueSize, inflightFD: noFD, nextBuffer: firstBufferOffset}
+	e := &frontend{fixture: f, features: offeredFeatures &^ featureLogAll, announcedQueueSize: testQueueSize, inflightFD: noFD, nextBuffer: firstBufferOffset}
 	e.memoryFD, e.memory = f.createMemory(testMemorySize)
 	e.kickFD, e.callFD = f.adoptFD(unix.Eventfd(0, unix.EFD_CLOEXEC)), f.adoptFD(unix.Eventfd(0, unix.EFD_CLOEXEC))
 	return e

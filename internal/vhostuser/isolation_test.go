@@ -85,7 +85,7 @@ func TestInvalidMessageEndsTheConnection(t *testing.T) {
 		"the limit is 4096":   func(e *frontend) error { return e.call(messageSetOwner, noFD, make([]byte, maxPayloadSize+1)) },
 		"bytes left":          func(e *frontend) error { return e.call(messageSetFeatures, noFD, uint32(0)) },
 		"packed rings":        func(e *frontend) error { return e.call(messageSetFeatures, noFD, uint64(featurePackedRing)) },
-		"is not below 128":    func(e *frontend) error { return e.call(messageSetVringNum, noFD, vringState{Index: maxQueueCount}) },
+		"is not below 256":    func(e *frontend) error { return e.call(messageSetVringNum, noFD, vringState{Index: maxQueueCount}) },
 		"queue 0 is running":  func(e *frontend) error { return e.call(messageSetInflightFD, e.inflightFD, e.inflight) },
 		"another back end":    func(e *frontend) error { return e.call(messageSetInflightFD, e.memoryFD, e.inflight) },
 		"is missing":          func(e *frontend) error { return e.call(messageSetVringKick, noFD, uint64(0)) },
@@ -157,7 +157,7 @@ func TestConnectionsLeakNoFileDescriptors(t *testing.T) {
 		for _, kind := range []messageType{messageSetVringKick, messageSetVringCall, messageSetVringErr, messageSetBackendReqFD, messageSetBackendReqFD} {
 			require.NoError(t, e.call(kind, e.kickFD, uint64(0)))
 		}
-		require.Error(t, e.call(messageSetVringCall, e.callFD, uint64(maxQueueCount)))
+		require.Error(t, e.call(messageSetVringKick, e.kickFD, uint64(1))) // Queue 1 has no size.
 		e.requireDisconnected()
 		e.socket.Close()
 	}

@@ -43,5 +43,5 @@ func mapFile(fd int, offset, size uint64) (mapping, error) {
 }
 
 func (m mapping) unmap() {
-	_ = unix.Munmap(m.pages) // Fails only for a slice that Mmap did not return.
+	_ = unix.Munmap(m.pages) // Fails only for the zero mapping.
 }

@@ -19,6 +19,7 @@ const (
 	messageSetOwner            messageType = 3
 	messageResetOwner          messageType = 4
 	messageSetMemTable         messageType = 5
+	messageSetLogBase          messageType = 6
 	messageSetVringNum         messageType = 8
 	messageSetVringAddr        messageType = 9
 	messageSetVringBase        messageType = 10
@@ -72,6 +73,8 @@ type (
 	}
 
 	memoryTableHeader struct{ RegionCount, _ uint32 }
+
+	logDescription struct{ Size, FileOffset uint64 }
 
 	configHeader struct{ Offset, Size, Flags uint32 }
 

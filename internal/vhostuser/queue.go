@@ -84,7 +84,7 @@ func (q *queue) closeKickWatcher() {
 func (q *queue) isIdle() bool { return q.current == nil && q.pendingChunks == 0 && !q.hasCompletions }
 
 func (q *queue) canFetch() bool {
-	return q.isEnabled && !q.isStopping && !q.device.isPaused && !q.device.server.isSuspended.Load()
+	return q.isEnabled && !q.isStopping && !q.device.isPaused && !q.device.lacksDirtyLog && !q.device.server.isSuspended.Load()
 }
 
 // process submits requests until the ring is empty or a limit is reached. It also
@@ -228,7 +228,11 @@ func (c *chunk) deliverResult() error {
 func (q *queue) finishRequest(r *request) {
 	d := q.device
 	if !r.isAbandoned {
-		q.ring.Complete(&r.chain, r.storeStatus())
+		usedLength := r.storeStatus()
+		if d.memory.DirtyLog != nil {
+			d.memory.LogWrites(&r.chain.Writable, r.getStoredLength())
+		}
+		q.ring.Complete(&r.chain, usedLength)
 		if !q.hasCompletions {
 			q.hasCompletions = true
 			d.completedQueues = append(d.completedQueues, q)

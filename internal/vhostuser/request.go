@@ -119,6 +119,14 @@ func (r *request) storeStatus() uint32 {
 	return uint32(r.replyLength) + 1
 }
 
+// getStoredLength bounds the data bytes that the request has stored in guest memory. A failed read may have stored some.
+func (r *request) getStoredLength() int64 {
+	if r.status != statusOK {
+		return min(r.replyLength, r.submittedLength)
+	}
+	return r.replyLength
+}
+
 // chunk is the part of a request that one block.Request covers.
 type chunk struct {
 	block.Request

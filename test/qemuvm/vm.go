@@ -40,6 +40,8 @@ type Options struct {
 	QueueCount int
 	// AllowReboot makes a reset restart the guest, instead of ending QEMU.
 	AllowReboot bool
+	// SavePath, if not empty, resumes the guest that StartSave has saved there with the same options.
+	SavePath string
 }
 
 // BuildCommandLine returns the QEMU command line of a guest, for a caller that starts
@@ -57,6 +59,9 @@ func BuildCommandLine(t testing.TB, options Options) []string {
 		"-append", "console=ttyS0 cryptomgr.notests quiet panic=-1 no_timer_check memhp_default_state=online_movable",
 		"-chardev", "socket,id=disk," + getReconnectOption(t, executable) + ",path=" + escapeOption(options.Socket),
 		"-device", fmt.Sprintf("vhost-user-blk-pci,chardev=disk,num-queues=%d", cmp.Or(options.QueueCount, 2)),
+	}
+	if options.SavePath != "" {
+		arguments = append(arguments, "-incoming", "exec:cat '"+options.SavePath+"'")
 	}
 	if !options.AllowReboot {
 		arguments = append(arguments, "-no-reboot")

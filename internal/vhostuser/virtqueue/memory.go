@@ -29,6 +29,8 @@ func (r *Region) endAddress() uint64 { return r.GuestAddress + uint64(len(r.Data
 // Memory is a guest's address space. The zero value has no regions.
 type Memory struct {
 	regions []Region // Sorted by GuestAddress, and disjoint.
+	// DirtyLog is nil while logging is off.
+	DirtyLog DirtyLog
 }
 
 // AddRegion inserts a region, unless it is empty, wraps around or overlaps another.

@@ -27,6 +27,9 @@ type Config struct {
 	BaseIndex uint16
 	// HasEventIndex is set if VIRTIO_F_EVENT_IDX was negotiated.
 	HasEventIndex bool
+	// LogsUsedRing marks each change of the used ring in the DirtyLog, at the guest address UsedLogAddress.
+	LogsUsedRing   bool
+	UsedLogAddress uint64
 }
 
 // Queue is a running virtqueue. A chain goes through Peek, Consume, Complete and
@@ -71,6 +74,7 @@ func Start(memory *Memory, config Config, log InflightLog) (*Queue, error) {
 	}
 	q.availableLimit = q.nextAvailable
 	storeUint16(q.used, 0) // Another back end may have left notifications suppressed.
+	q.LogUsedRing()
 	return q, nil
 }
 
@@ -130,6 +134,7 @@ func (q *Queue) refreshAvailableLimit() error {
 	limit := loadUint16(q.available[ringIndexOffset:])
 	if limit == q.nextAvailable && q.config.HasEventIndex {
 		storeUint16(q.used[len(q.used)-eventSize:], q.nextAvailable)
+		q.LogUsedRing()
 		// The guest may have added a chain before it saw the new event index.
 		limit = loadUint16(q.available[ringIndexOffset:])
 	}
@@ -166,6 +171,7 @@ func (q *Queue) Publish() (needsInterrupt bool, err error) {
 	batchSize := q.nextUsed - q.publishedUsed
 	q.publishedUsed = q.nextUsed
 	storeUint16(q.used[ringIndexOffset:], q.nextUsed)
+	q.LogUsedRing()
 	if err := q.log.clearBatch(q.size, q.nextUsed); err != nil {
 		return false, err
 	}
