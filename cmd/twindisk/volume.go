@@ -181,7 +181,7 @@ func newVolumeDeleteCommand() *cobra.Command {
 			return err
 		}
 		if importer.IsUnfinished(status.Volumes, name) {
-			if err := node.DeleteVolume(ctx, name+importer.MarkerSuffix); err != nil {
+			if err := node.DeleteVolume(ctx, name+admin.ImportMarkerSuffix); err != nil {
 				return err
 			}
 		}
@@ -257,7 +257,7 @@ func (n localNode) listVolumes(ctx context.Context) ([]listedVolume, error) {
 	volumes := []listedVolume{}
 	for _, volume := range status.Volumes {
 		state := volumeReady
-		if name, isMarker := strings.CutSuffix(volume.Name, importer.MarkerSuffix); isMarker {
+		if name, isMarker := strings.CutSuffix(volume.Name, admin.ImportMarkerSuffix); isMarker {
 			if slices.ContainsFunc(status.Volumes, func(other admin.Volume) bool { return other.Name == name }) {
 				continue
 			}
@@ -285,8 +285,8 @@ func (n localNode) findVolume(ctx context.Context, name string) (listedVolume, e
 
 // checkImportConflict refuses a marker's name and, unless allowUnfinished, a volume with an unfinished import.
 func (n localNode) checkImportConflict(ctx context.Context, name string, allowUnfinished bool) error {
-	if strings.HasSuffix(name, importer.MarkerSuffix) {
-		return fmt.Errorf("volume name %q ends in %s, which is reserved for imports", name, importer.MarkerSuffix)
+	if strings.HasSuffix(name, admin.ImportMarkerSuffix) {
+		return fmt.Errorf("volume name %q ends in %s, which is reserved for imports", name, admin.ImportMarkerSuffix)
 	}
 	if allowUnfinished {
 		return nil

@@ -106,6 +106,9 @@ const (
 	Adopted Provisioning = "adopted"
 )
 
+// ImportMarkerSuffix makes the name of the volume that marks an unfinished import.
+const ImportMarkerSuffix = ".importing"
+
 // VolumeSpec describes a volume to create.
 type VolumeSpec struct {
 	Name string `json:"name"`

@@ -42,7 +42,7 @@ func (c *Catalog) Create(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
 
 // planVolume checks spec, and measures the image of an adoption.
 func (c *Catalog) planVolume(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
-	entry := Entry{ID: c.Random.Uint64() | 1, VolumeSpec: spec, Origin: c.Self}
+	entry := Entry{ID: c.Random.Uint64() | 1, VolumeSpec: spec, Origin: c.Self, IsNameReused: c.file.HasDeletedName(spec.Name)}
 	if spec.Provisioning == admin.Adopted {
 		entry.Size = block.Size // Until the image is measured.
 	}
@@ -136,7 +136,12 @@ func (c *Catalog) commitEntry(t *task.Task, entry Entry) error {
 
 func (c *Catalog) commitTombstone(t *task.Task, id uint64) error {
 	generation := c.file.GetNextGeneration(c.Owner.GetTerm())
-	return c.commitChange(t, c.file.WithTombstone(metadata.Tombstone{ID: id, Generation: generation}), generation)
+	tombstone := metadata.Tombstone{ID: id, Generation: generation}
+	entry, _ := c.file.FindByID(id)
+	if _, isImporting := c.file.Find(entry.Name + admin.ImportMarkerSuffix); entry.ReadySize > 0 && !isImporting {
+		tombstone.NameDigest = metadata.DigestName(entry.Name)
+	}
+	return c.commitChange(t, c.file.WithTombstone(tombstone), generation)
 }
 
 // commitChange applies next on this node, and then on a connected peer. The end of the connection is no error.

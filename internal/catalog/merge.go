@@ -124,7 +124,7 @@ func (m merger) dropUnknownEntry(merged metadata.Catalog, entry Entry) (tombston
 	if m.overrides && entry.ReadySize == 0 || faultpoint.IsActive("delete-volume-without-tombstone") {
 		return tombstone, true // No guest has seen it, and the listed node has no copy from which to resync it.
 	}
-	tombstone.KeepsImage = true
+	tombstone.KeepsImage, tombstone.NameDigest = true, metadata.DigestName(entry.Name)
 	wasDeletedInFormat1 := m.overrides && merged.IsMigrated && entry.Generation == metadata.Generation{}
 	return tombstone, wasDeletedInFormat1 || len(merged.Volumes) >= metadata.MaxVolumeCount || checkUnique(merged, entry) != nil
 }

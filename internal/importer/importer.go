@@ -22,9 +22,6 @@ import (
 	"twindisk/internal/block"
 )
 
-// MarkerSuffix makes the name of a volume's marker.
-const MarkerSuffix = ".importing"
-
 const (
 	// leakedClustersExitCode is the result of qemu-img check for an image that only wastes space.
 	leakedClustersExitCode = 3
@@ -49,7 +46,7 @@ type Options struct {
 
 // IsUnfinished reports that an import into the volume called name is running or was interrupted.
 func IsUnfinished(volumes []admin.Volume, name string) bool {
-	return findVolume(volumes, name+MarkerSuffix) >= 0
+	return findVolume(volumes, name+admin.ImportMarkerSuffix) >= 0
 }
 
 // Import creates the volume with the image's content. It restarts an interrupted
@@ -100,7 +97,7 @@ func Import(ctx context.Context, service admin.Service, options Options) error {
 		return nil
 	}
 	spec := admin.VolumeSpec{Name: options.Name, Size: (image.size + block.Size - 1) / block.Size * block.Size, Provisioning: options.Provisioning}
-	marker := admin.VolumeSpec{Name: options.Name + MarkerSuffix, Size: block.Size, Provisioning: admin.Sparse, IfNotExists: true}
+	marker := admin.VolumeSpec{Name: options.Name + admin.ImportMarkerSuffix, Size: block.Size, Provisioning: admin.Sparse, IfNotExists: true}
 	if err := service.CreateVolume(ctx, marker, func(admin.Progress) {}); err != nil {
 		return fmt.Errorf("create the import's marker: %w", err)
 	}

@@ -3,6 +3,7 @@ package metadata
 import (
 	"cmp"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"path/filepath"
 	"regexp"
@@ -67,6 +68,8 @@ type CatalogEntry struct {
 	ReadySize int64 `json:"ready_size"`
 	// Origin is the node whose image an adopted volume keeps.
 	Origin membership.Node `json:"origin"`
+	// IsNameReused means that a VM may have been defined for a deleted volume of this name.
+	IsNameReused bool `json:"is_name_reused,omitzero"`
 	// Generation is that of the latest change to the fields above.
 	Generation Generation `json:"generation"`
 	// Identities holds the store.Info.Identity of each node's image, or "" if it is unknown. Only that node changes it.
@@ -79,6 +82,17 @@ type Tombstone struct {
 	Generation Generation `json:"generation"`
 	// KeepsImage means that no operator has deleted the volume, so its image is renamed instead of removed.
 	KeepsImage bool `json:"keeps_image,omitzero"`
+	// NameDigest is the DigestName of the volume, or 0 if no VM could attach it.
+	NameDigest uint32 `json:"name,omitzero"`
+}
+
+// DigestName returns a non-zero digest of a volume name. Whole names would not fit the superblock.
+func DigestName(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) | 1<<31 }
+
+// HasDeletedName reports that a tombstone has the digest of name.
+func (c Catalog) HasDeletedName(name string) bool {
+	digest := DigestName(name)
+	return slices.ContainsFunc(c.Tombstones, func(tombstone Tombstone) bool { return tombstone.NameDigest == digest })
 }
 
 // Validate checks what becomes a path or a size.

@@ -22,7 +22,7 @@ import (
 const (
 	headerBlockCount, slotCount = 2, 2
 	// slotSize holds a log offset or a tombstone for each of MaxVolumeCount volumes.
-	slotSize           = 128 << 10
+	slotSize           = 160 << 10
 	superblockFileSize = headerBlockCount*block.Size + slotCount*slotSize
 )
 

@@ -158,7 +158,7 @@ func TestLargestSuperblockFitsOnFullDisk(t *testing.T) {
 	expected.LogOffsets = map[uint64]uint64{}
 	for index := range uint64(MaxVolumeCount) {
 		expected.LogOffsets[math.MaxUint64-index] = math.MaxUint64
-		expected.Catalog.Tombstones = append(expected.Catalog.Tombstones, Tombstone{ID: math.MaxUint64 - index, Generation: Generation{Term: 1 << 30, Counter: 1 << 30}})
+		expected.Catalog.Tombstones = append(expected.Catalog.Tombstones, Tombstone{ID: math.MaxUint64 - index, Generation: Generation{Term: 1 << 30, Counter: 1 << 30}, NameDigest: math.MaxUint32})
 	}
 	require.NoError(t, f.writeSuperblock(expected))
 	tooLarge := expected

@@ -15,7 +15,6 @@ import (
 	"twindisk/internal/eventloop"
 	"twindisk/internal/export"
 	"twindisk/internal/hooks"
-	"twindisk/internal/importer"
 	"twindisk/internal/metrics"
 	"twindisk/internal/nbd"
 	"twindisk/internal/store"
@@ -123,7 +122,7 @@ func (f *frontend) findServer(name string, isVM bool) (*volumeServer, error) {
 		return nil, fmt.Errorf("node %s is not serving", f.config.Node)
 	case f.servers[name] == nil:
 		return nil, fmt.Errorf("volume %.60q does not exist", name)
-	case isVM && f.servers[name+importer.MarkerSuffix] != nil:
+	case isVM && f.servers[name+admin.ImportMarkerSuffix] != nil:
 		return nil, fmt.Errorf("the import of volume %s is unfinished", name)
 	}
 	return f.servers[name], nil

@@ -38,7 +38,9 @@ func (p *Pair) listExports() (exports []export.Volume) {
 	for _, v := range p.volumes {
 		if v.entry.ReadySize > 0 {
 			v.SetGuestSize(v.entry.ReadySize)
-			exports = append(exports, export.Volume{ID: v.entry.ID, Name: v.entry.Name, Executor: v.Executor, Device: v.Volume, Size: v.entry.ReadySize})
+			exports = append(exports, export.Volume{
+				ID: v.entry.ID, Name: v.entry.Name, IsNameReused: v.entry.IsNameReused, Executor: v.Executor, Device: v.Volume, Size: v.entry.ReadySize,
+			})
 		}
 	}
 	return exports
