@@ -3,15 +3,20 @@ package main
 import (
 	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/admin"
+	"twindisk/internal/cluster"
 	"twindisk/internal/control"
 	"twindisk/internal/control/controltest"
 	"twindisk/internal/divergence"
@@ -67,7 +72,7 @@ func TestCommands(t *testing.T) {
 		{line: "status --check", status: healthy, output: `Can fail over: +yes`},
 		{line: "status", status: degraded, output: `Can fail over: +no\nProblem: +node b is down`},
 		{line: "status --check", status: degraded, output: `degraded`, exitCode: 1},
-		{line: "status", output: `Version: +0.1.0 is running, and .* is installed`},
+		{line: "status", status: admin.Status{Version: "0.2.1"}, output: `Version: +0.2.1 is running, and .* is installed`},
 		{line: "status", status: resyncing, output: `Resync: +1.0 MiB copied; 2.0 GiB of 100 GiB scanned, including holes`},
 		{line: "status --json", status: admin.Status{Version: "9.9"}, output: `"version": "9.9"`},
 		{line: "status --json", output: `(?s)"problems": \[\].*"warnings": \[\].*"volumes": \[\]`},
@@ -124,11 +129,10 @@ func TestCommands(t *testing.T) {
 func runCommandLine(t *testing.T, input string, arguments ...string) (string, int) {
 	var output bytes.Buffer
 	root := newRootCommand()
-	root.SetArgs(arguments)
 	root.SetIn(strings.NewReader(input))
 	root.SetOut(&output)
 	root.SetErr(&output)
-	exitCode := executeCommand(t.Context(), root)
+	exitCode := executeCommand(t.Context(), root, arguments)
 	return output.String(), exitCode
 }
 
@@ -181,13 +185,68 @@ func TestWatchContinuesWhileTheNodeIsDown(t *testing.T) {
 	defer cancel()
 	var lines []string
 	root := newRootCommand()
-	root.SetArgs([]string{"status", "--watch", "--json", "--config", startFakeNode(t, nil)})
 	root.SetOut(writerFunc(func(data []byte) (int, error) {
 		if lines = append(lines, string(data)); len(lines) == 2 {
 			cancel()
 		}
 		return len(data), nil
 	}))
-	require.Zero(t, executeCommand(ctx, root))
+	require.Zero(t, executeCommand(ctx, root, []string{"status", "--watch", "--json", "--config", startFakeNode(t, nil)}))
 	require.Equal(t, 2, strings.Count(fmt.Sprint(lines), `{"error":"the node is not running`))
+}
+
+func TestErrorsAreJSONWithTheJSONFlag(t *testing.T) {
+	for expected, arguments := range map[string][]string{
+		"the node is not running":  {"status", "--json", "--config", startFakeNode(t, nil)},
+		"no such file":             {"--json=true", "fleet", "status", "--config", filepath.Join(t.TempDir(), "absent")},
+		`unknown command "stauts"`: {"stauts", "--json"},
+		"unknown flag: --typo":     {"status", "--typo", "--json"},
+		`"size" not set`:           {"volume", "create", "vm", "--json"},
+	} {
+		output, exitCode := runCommandLine(t, "", arguments...)
+		require.Equal(t, exitError, exitCode)
+		var result map[string]string
+		require.NoError(t, json.Unmarshal([]byte(output), &result), output)
+		require.Contains(t, result["error"], expected)
+	}
+	output, _ := runCommandLine(t, "", "stauts", "--json=false")
+	require.Regexp(t, "^twindisk: ", output)
+}
+
+func TestErrorAfterAJSONResultGoesToStandardError(t *testing.T) {
+	var output, errorOutput bytes.Buffer
+	root := newRootCommand()
+	root.AddCommand(&cobra.Command{Use: "partial", RunE: func(cmd *cobra.Command, _ []string) error {
+		return errors.Join(printJSON(cmd, map[string]int{"count": 1}), errors.New("late failure"))
+	}})
+	root.SetOut(&output)
+	root.SetErr(&errorOutput)
+	require.Equal(t, exitError, executeCommand(t.Context(), root, []string{"partial", "--json"}))
+	require.JSONEq(t, `{"count": 1}`, output.String())
+	require.JSONEq(t, `{"error": "late failure"}`, errorOutput.String())
+}
+
+func TestUnreachableWitnessIsOneSentence(t *testing.T) {
+	addresses, err := cluster.ChooseAddresses(3)
+	require.NoError(t, err)
+	fleet := provision.Fleet(t.TempDir())
+	require.NoError(t, fleet.CreateWitness(provision.WitnessOptions{Addresses: addresses}))
+	slices.Sort(addresses)
+	for _, arguments := range [][]string{{"status"}, {"register", "p"}, {"remove", "p", "--force"}, {"replace-member", addresses[0]}} {
+		output, exitCode := runCommandLine(t, "", slices.Concat([]string{"fleet", "--config", fleet.OperatorConfigPath()}, arguments)...)
+		require.Equal(t, exitError, exitCode)
+		require.Equal(t, "twindisk: cannot read from the witness at "+strings.Join(addresses, ", ")+" (connection refused)\n", output)
+	}
+}
+
+func TestWitnessRefusesCertificateOfAnotherAddress(t *testing.T) {
+	fleet := provision.Fleet(t.TempDir())
+	require.NoError(t, fleet.CreateWitness(provision.WitnessOptions{Addresses: []string{"127.0.0.4"}, DataDirectory: "data", RunDirectory: "."}))
+	path := fleet.WitnessConfigPath("witness")
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(text, []byte("127.0.0.4"), []byte("127.0.0.5")), 0o600))
+	output, exitCode := runCommandLine(t, "", "witness", "--config", path)
+	require.Equal(t, exitError, exitCode)
+	require.Contains(t, output, "is not valid for 127.0.0.5")
 }

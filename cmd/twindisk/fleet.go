@@ -7,8 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"twindisk/internal/admin"
 	"twindisk/internal/config"
 	"twindisk/internal/fleet"
+	"twindisk/internal/pki"
 	"twindisk/internal/witness"
 )
 
@@ -26,6 +28,11 @@ func newFleetCommand() *cobra.Command {
 			settings, err := config.LoadFleet(*configPath)
 			if err != nil {
 				return err
+			}
+			if expiry, err := pki.ReadExpiry(settings.Witness.TLS); err == nil { // DialOperator reports an unreadable file.
+				if warning := (admin.Certificate{Name: "the operator", ExpiresAt: expiry}).DescribeExpiry(time.Now()); warning != "" {
+					fmt.Fprintln(cmd.ErrOrStderr(), "Warning:", warning)
+				}
 			}
 			operator, err := witness.DialOperator(settings.Witness)
 			if err != nil {

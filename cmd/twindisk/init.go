@@ -98,7 +98,7 @@ func newInitRenewCommand(directory *provision.Fleet) *cobra.Command {
 	var validity time.Duration
 	command := &cobra.Command{
 		Use:   "renew",
-		Short: "Reissue every certificate, with the same keys",
+		Short: "Reissue every certificate, with the same keys and the witness's current addresses",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			paths, err := directory.Renew(validity)

@@ -41,6 +41,10 @@ func printJSON(cmd *cobra.Command, value any) error {
 	return encoder.Encode(value)
 }
 
+func printJSONError(output io.Writer, err error) error {
+	return json.NewEncoder(output).Encode(map[string]string{"error": err.Error()})
+}
+
 // printResult prints value with --json, and otherwise the formatted line.
 func printResult(cmd *cobra.Command, value any, format string, arguments ...any) error {
 	if isJSON(cmd) {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,8 +17,6 @@ const (
 	statusTimeout = 10 * time.Second
 	watchInterval = time.Second
 	clearScreen   = "\x1b[H\x1b[2J"
-	// firstRelease is the only release that does not report its version.
-	firstRelease = "0.1.0"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -46,13 +43,13 @@ func newStatusCommand() *cobra.Command {
 	return cmd
 }
 
-// readStatus is GetStatus with a timeout, and without nil lists or an empty version.
+// readStatus is GetStatus with a timeout, and without nil lists.
 func (n localNode) readStatus(ctx context.Context) (admin.Status, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, statusTimeout, errors.New("the node produced no status within "+statusTimeout.String()))
 	defer cancel()
 	status, err := n.GetStatus(ctx)
 	status.Problems, status.Warnings, status.Volumes = replaceNil(status.Problems), replaceNil(status.Warnings), replaceNil(status.Volumes)
-	status.Version = cmp.Or(status.Version, firstRelease)
+	status.Certificates = replaceNil(status.Certificates)
 	return status, err
 }
 
@@ -69,7 +66,7 @@ func watchStatus(cmd *cobra.Command, node localNode) error {
 		}
 		switch {
 		case err != nil && isJSON(cmd):
-			err = json.NewEncoder(output).Encode(map[string]string{"error": err.Error()})
+			err = printJSONError(output, err)
 		case err != nil:
 			_, err = fmt.Fprintln(output, err)
 		case isJSON(cmd):

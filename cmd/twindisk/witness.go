@@ -1,11 +1,14 @@
 package main
 
 import (
+	"fmt"
 	"log/slog"
 
 	"github.com/spf13/cobra"
 
 	"twindisk/internal/config"
+	"twindisk/internal/logging"
+	"twindisk/internal/pki"
 	"twindisk/internal/witness/server"
 )
 
@@ -20,7 +23,12 @@ func newWitnessCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			slog.SetDefault(slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: settings.LogLevel})))
+			if err := pki.CheckHosts(settings.TLS, settings.ListOwnHosts()); err != nil {
+				return fmt.Errorf("%w; after a change of address, run `twindisk init renew` with this witness.toml in the fleet directory", err)
+			}
+			logger := logging.New(cmd.ErrOrStderr(), logging.JSON, settings.LogLevel)
+			slog.SetDefault(logger)
+			defer logging.Flush(logger)
 			return server.Run(cmd.Context(), settings)
 		},
 	}

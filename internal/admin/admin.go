@@ -36,7 +36,7 @@ type Status struct {
 	Role  Role            `json:"role"`
 	State State           `json:"state"`
 	Term  uint64          `json:"term"`
-	// Version is that of the running daemon. Release 0.1.0 leaves it empty.
+	// Version is that of the running daemon.
 	Version string `json:"version"`
 	// Serving reports that this node accepts guest requests now.
 	Serving          bool `json:"serving"`
@@ -46,8 +46,9 @@ type Status struct {
 	CanFailOver bool `json:"can_fail_over"`
 	// Problems names each reason why not, with the way out.
 	Problems []string `json:"problems"`
-	// Warnings names likely mistakes that do not prevent a failover.
-	Warnings []string `json:"warnings"`
+	// Warnings names what needs attention, but does not prevent a failover.
+	Warnings     []string      `json:"warnings"`
+	Certificates []Certificate `json:"certificates"`
 	// DirtyBytes is the amount of data that awaits resync.
 	DirtyBytes int64        `json:"dirty_bytes"`
 	Resync     ResyncStatus `json:"resync"`

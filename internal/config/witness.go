@@ -162,6 +162,17 @@ func (w *Witness) GetOwnMember() Member {
 	return Member{}
 }
 
+// ListOwnHosts returns the hosts at which nodes and other members reach this member.
+func (w *Witness) ListOwnHosts() []string {
+	member := w.GetOwnMember()
+	clientHost, _, _ := net.SplitHostPort(member.ClientAddress) // Validate reports an invalid address.
+	peerHost, _, _ := net.SplitHostPort(member.PeerAddress)
+	if peerHost == clientHost || len(w.Members) == 1 {
+		return []string{clientHost}
+	}
+	return []string{clientHost, peerHost}
+}
+
 // GetListenAddress returns the address to bind for one of this member's addresses.
 // ListenIP replaces the host of GetBindAddress.
 func (w *Witness) GetListenAddress(address string) string {

@@ -24,7 +24,7 @@ type Server struct {
 }
 
 // Listen serves service at socketPath until Close. It replaces a stale socket,
-// and refuses one on which another process listens.
+// and refuses one on which another process listens. Audit records go to slog.Default.
 func Listen(socketPath string, service admin.Service) (*Server, error) {
 	listener, err := socket.ListenUnix(socketPath, 0o600)
 	if err != nil {
@@ -34,6 +34,7 @@ func Listen(socketPath string, service admin.Service) (*Server, error) {
 	s := &Server{
 		server: &http.Server{
 			Handler:           newHandler(ctx, service),
+			ConnContext:       addCaller,
 			ReadHeaderTimeout: idleTimeout,
 			IdleTimeout:       idleTimeout,
 			MaxHeaderBytes:    maxRequestBytes,
@@ -114,10 +115,12 @@ func addMethod[Argument, Result any](r router, method string, call func(context.
 		var latest atomic.Pointer[admin.Progress]
 		last := make(chan message, 1)
 		go func() {
+			finishAudit := beginAudit(ctx, method, argument)
 			result, err := call(ctx, argument, func(progress admin.Progress) { latest.Store(&progress) })
 			if errors.Is(err, context.Canceled) && r.serverContext.Err() != nil {
 				err = errors.New("the node is shutting down")
 			}
+			finishAudit(err)
 			last <- newLastMessage(result, err)
 		}()
 		streamMessages(writer, &latest, last, cancel)

@@ -122,6 +122,9 @@ func (p *Pair) assessSummary(summary *witness.Summary) {
 	if summary.VerifyOverdue {
 		p.addProblem(Warning, "verify is overdue")
 	}
+	if summary.CertificateWarning != "" {
+		p.addProblem(Warning, summary.CertificateWarning)
+	}
 	if summary.Problem != "" {
 		p.addProblem(Warning, summary.Problem)
 	} else if !summary.CanFailOver && p.Health == Healthy {

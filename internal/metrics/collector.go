@@ -12,10 +12,7 @@ import (
 const statusTimeout = 5 * time.Second
 
 // collector reads its Sources on each scrape. It describes nothing, which makes it an unchecked collector.
-type collector struct {
-	Sources
-	readCertificateExpiry func() (time.Time, error)
-}
+type collector struct{ Sources }
 
 func newDescription(name, help string, labels ...string) *prometheus.Desc {
 	return prometheus.NewDesc("twindisk_"+name, help, labels, nil)
@@ -27,12 +24,6 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	c.Recorder.collect(output)
 	emit := emitter(output)
 	emit.addGauge("failed_hooks", "Hooks whose last attempt failed.", float64(len(c.ListHookFailures())))
-
-	var expirySeconds float64
-	if expiry, err := c.readCertificateExpiry(); err == nil {
-		expirySeconds = float64(expiry.Unix())
-	}
-	emit.addGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires, or 0 if it is unreadable.", expirySeconds)
 
 	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
 	defer cancel()
@@ -78,6 +69,11 @@ func (e emitter) addStatus(status admin.Status) {
 	e.addCounter("digest_failures_total", "Replication frames whose digest did not match.", status.Counters.DigestFailures)
 	e.addCounter("disk_errors_total", "Failed operations of the local disk.", status.Counters.DiskErrors)
 	e.addCounter("reconnects_total", "Reconnections to the peer.", status.Counters.Reconnects)
+
+	expiryMetric := newDescription("certificate_expiry_timestamp_seconds", "When a certificate that the node depends on expires, or 0 if it is unreadable.", "certificate")
+	for _, certificate := range status.Certificates {
+		e <- prometheus.MustNewConstMetric(expiryMetric, prometheus.GaugeValue, float64(max(0, certificate.ExpiresAt.Unix())), certificate.Name)
+	}
 
 	var sizeBytes, attachedCount float64
 	for _, volume := range status.Volumes {

@@ -42,6 +42,7 @@ func runRequest(device block.Device, request *block.Request) {
 
 func startServer(t *testing.T, cfg *config.Node, recorder *Recorder) *Server {
 	status := admin.Status{Role: admin.Primary, State: admin.Degraded, DirtyBytes: 8192, Verify: admin.VerifyStatus{OldestUncompared: time.Now()}}
+	status.Certificates = []admin.Certificate{{Name: "node a", Error: "no such file"}, {Name: "witness w:1", ExpiresAt: time.Unix(1234, 0)}}
 	server, err := Listen(cfg, Sources{
 		GetStatus:        func(context.Context) (admin.Status, error) { return status, nil },
 		ListHookFailures: func() []string { return nil },
@@ -92,6 +93,8 @@ func TestScrapeShowsStatusAndRequests(t *testing.T) {
 	for _, line := range []string{
 		`state{node="a",pair="p",state="degraded"} 1`,
 		`state{node="a",pair="p",state="in-sync"} 0`,
+		`certificate_expiry_timestamp_seconds{certificate="node a",node="a",pair="p"} 0`,
+		`certificate_expiry_timestamp_seconds{certificate="witness w:1",node="a",pair="p"} 1234`,
 		`dirty_bytes{node="a",pair="p"} 8192`,
 		`request_duration_seconds_bucket{node="a",operation="write",pair="p",le="0.002048"} 0`,
 		`request_duration_seconds_count{node="a",operation="write",pair="p"} 1`,
@@ -189,7 +192,7 @@ func TestOtherAddressesRequireAClientCertificate(t *testing.T) {
 	require.Error(t, err)
 	text, err := fetchText(&tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{keyPair}}, url)
 	require.NoError(t, err)
-	require.Regexp(t, `twindisk_certificate_expiry_timestamp_seconds\S+ [1-9]`, text)
+	require.Regexp(t, `twindisk_certificate_expiry_timestamp_seconds\{.*\} [1-9]`, text)
 }
 
 func TestRecordingDoesNotAllocate(t *testing.T) {

@@ -60,7 +60,7 @@ func Listen(cfg *config.Node, sources Sources, logger *slog.Logger) (*Server, er
 
 	registry := prometheus.NewRegistry()
 	prometheus.WrapRegistererWith(prometheus.Labels{"pair": cfg.Pair, "node": cfg.Node.String()}, registry).MustRegister(
-		collector{sources, func() (time.Time, error) { return pki.ReadExpiry(cfg.TLS) }},
+		collector{sources},
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 	)

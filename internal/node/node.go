@@ -25,6 +25,7 @@ import (
 	"twindisk/internal/config"
 	"twindisk/internal/control"
 	"twindisk/internal/eventloop"
+	"twindisk/internal/logging"
 	"twindisk/internal/metrics"
 	"twindisk/internal/pair"
 	"twindisk/internal/pki"
@@ -57,8 +58,9 @@ type node struct {
 // Run serves the node that settings describes until ctx ends, then shuts it down
 // cleanly. The process should exit when it returns.
 func Run(ctx context.Context, settings *config.Node) error {
-	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel})).With("pair", settings.Pair, "node", settings.Node)
+	logger := logging.New(os.Stderr, logging.Text, settings.LogLevel).With("pair", settings.Pair, "node", settings.Node)
 	slog.SetDefault(logger)
+	defer logging.Flush(logger)
 	tuneRuntime()
 	n := &node{config: settings, logger: logger}
 	err := n.start(ctx)
@@ -83,7 +85,12 @@ func (n *node) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.service = &service{pair: pair.New(options), frontend: n.frontend}
+	certificates, err := startCertificateMonitor(ctx, n.config)
+	if err != nil {
+		return err
+	}
+	options.GetCertificateExpiry = certificates.ownExpiry.Load
+	n.service = &service{pair: pair.New(options), frontend: n.frontend, certificates: certificates}
 	if err := n.service.run(context.Background(), n.service.pair.Start); err != nil {
 		return err
 	}

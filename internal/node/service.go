@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"twindisk/internal/admin"
 	"twindisk/internal/attachment"
@@ -16,8 +17,9 @@ import (
 
 // service implements admin.Service by running each call as a task on the control loop.
 type service struct {
-	pair     *pair.Pair
-	frontend *frontend
+	pair         *pair.Pair
+	frontend     *frontend
+	certificates *certificateMonitor
 }
 
 // runForResult returns the result of body, or the error of ctx if that ends first.
@@ -49,7 +51,12 @@ func newOperation(ctx context.Context, progress func(admin.Progress)) pair.Opera
 }
 
 func (s *service) GetStatus(ctx context.Context) (admin.Status, error) {
-	status, err := runForResult(ctx, s.pair, func(*task.Task) (admin.Status, error) { return s.pair.GetStatus(), nil })
+	s.certificates.refreshFiles(ctx)
+	status, err := runForResult(ctx, s.pair, func(*task.Task) (admin.Status, error) {
+		status := s.pair.GetStatus()
+		status.AddCertificates(s.certificates.listCertificates(s.pair.GetPeerCertificateExpiry()), time.Now())
+		return status, nil
+	})
 	slices.SortFunc(status.Volumes, func(a, b admin.Volume) int { return strings.Compare(a.Name, b.Name) })
 	s.frontend.fillStatus(&status)
 	status.Version = version.Get()

@@ -54,6 +54,8 @@ type Options struct {
 	Network     transport.Network
 	Witness     membership.Witness
 	Frontend    Frontend
+	// GetCertificateExpiry, unless it is nil, supplies peer.Health.CertificateExpiry.
+	GetCertificateExpiry func() int64
 	// Pool and ReadPool come from CreatePools.
 	Pool, ReadPool *bufferpool.Pool
 	Checksums      *checksum.Cache

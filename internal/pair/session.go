@@ -36,6 +36,14 @@ func (p *Pair) newConnector() *peer.Connector {
 // getConnection returns the open control connection, or nil.
 func (p *Pair) getConnection() *peer.Connection { return p.connector.GetConnection() }
 
+// GetPeerCertificateExpiry returns the connected peer's Health.CertificateExpiry, or 0.
+func (p *Pair) GetPeerCertificateExpiry() int64 {
+	if c := p.getConnection(); c != nil {
+		return c.GetPeerHealth().CertificateExpiry
+	}
+	return 0
+}
+
 // connectionOwner passes the events of the control connection to the membership machine and the volumes.
 type connectionOwner struct{ pair *Pair }
 
@@ -45,7 +53,11 @@ func (o connectionOwner) HandleRefusedDial()  { o.pair.machine.ReportPeerDown(o.
 func (o connectionOwner) HandleBatchEnd()     { o.pair.step() }
 
 func (o connectionOwner) GetHealth() peer.Health {
-	return peer.Health{DiskStall: o.pair.diskStall, LacksWitness: o.pair.witnessErr != nil}
+	health := peer.Health{DiskStall: o.pair.diskStall, LacksWitness: o.pair.witnessErr != nil}
+	if getExpiry := o.pair.options.GetCertificateExpiry; getExpiry != nil {
+		health.CertificateExpiry = getExpiry()
+	}
+	return health
 }
 
 func (o connectionOwner) HandleOpen(c *peer.Connection) peer.Hello {

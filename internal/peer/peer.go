@@ -50,6 +50,8 @@ type Health struct {
 	DiskStall time.Duration `json:"disk_stall,omitzero"`
 	// LacksWitness means that the sender's latest call to the witness failed.
 	LacksWitness bool `json:"lacks_witness,omitzero"`
+	// CertificateExpiry is when the sender's certificate expires, in Unix seconds, or 0 if that is unknown.
+	CertificateExpiry int64 `json:"certificate_expiry,omitzero"`
 }
 
 // Heartbeat is the part of a received message that concerns membership.

@@ -100,9 +100,9 @@ func (a *Authority) Issue(files Files, identity Identity, validity time.Duration
 	return writePEM(files.Certificate, certificateBlock, encoded, 0o644)
 }
 
-// Renew replaces the certificate with one for the same identity and key. It
-// refuses a certificate that this authority did not sign.
-func (a *Authority) Renew(files Files, validity time.Duration) error {
+// Renew replaces the certificate with one for the same identity and key. Unless it is valid for all of
+// requiredHosts, they replace its hosts. It refuses a certificate that this authority did not sign.
+func (a *Authority) Renew(files Files, validity time.Duration, requiredHosts ...string) error {
 	keyPair, err := files.loadKeyPair()
 	if err != nil {
 		return err
@@ -113,6 +113,9 @@ func (a *Authority) Renew(files Files, validity time.Duration) error {
 	identity := Identity{CommonName: keyPair.Leaf.Subject.CommonName, Hosts: keyPair.Leaf.DNSNames}
 	for _, address := range keyPair.Leaf.IPAddresses {
 		identity.Hosts = append(identity.Hosts, address.String())
+	}
+	if CheckHosts(files, requiredHosts) != nil {
+		identity.Hosts = requiredHosts
 	}
 	return a.Issue(files, identity, validity)
 }

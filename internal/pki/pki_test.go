@@ -91,3 +91,25 @@ func TestRenewalNeedsNoRestart(t *testing.T) {
 		require.NoError(t, os.Truncate(a.files.Certificate, 10))
 	}
 }
+
+func TestExpiryOfAServerIsFetchedAlsoAfterItHasPassed(t *testing.T) {
+	authority := createAuthority(t)
+	a, b := createNode(t, authority, "p1", membership.NodeA), createNode(t, authority, "p1", membership.NodeB)
+	expected, err := ReadExpiry(a.files)
+	require.NoError(t, err)
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", a.server)
+	require.NoError(t, err)
+	defer listener.Close()
+	for _, now := range []time.Time{time.Now(), expected.Add(time.Second)} {
+		go func() {
+			if connection, err := listener.Accept(); err == nil {
+				_ = connection.(*tls.Conn).Handshake() // The client rejects the second one.
+				_ = connection.Close()
+			}
+		}()
+		b.client.Time = func() time.Time { return now }
+		expiry, err := FetchExpiry(t.Context(), b.client, listener.Addr().String())
+		require.NoError(t, err)
+		require.Equal(t, expected, expiry)
+	}
+}

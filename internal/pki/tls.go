@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
-	"time"
 
 	"twindisk/internal/membership"
 )
@@ -37,13 +36,18 @@ func (f Files) loadKeyPair() (*tls.Certificate, error) {
 	return &keyPair, nil
 }
 
-// ReadExpiry returns the time at which the certificate on disk expires.
-func ReadExpiry(files Files) (time.Time, error) {
+// CheckHosts fails unless the certificate in files is valid for each of hosts.
+func CheckHosts(files Files, hosts []string) error {
 	keyPair, err := files.loadKeyPair()
 	if err != nil {
-		return time.Time{}, err
+		return err
 	}
-	return keyPair.Leaf.NotAfter, nil
+	for _, host := range hosts {
+		if keyPair.Leaf.VerifyHostname(host) != nil {
+			return fmt.Errorf("certificate %s is not valid for %s", files.Certificate, host)
+		}
+	}
+	return nil
 }
 
 // NewReplicationConfigs returns the TLS configurations with which node accepts and

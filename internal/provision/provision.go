@@ -77,6 +77,7 @@ type WitnessOptions struct {
 }
 
 // CreateWitness creates the CA, the operator's and the metrics credentials, and a directory per member.
+// It reissues the certificate of a member whose address has changed.
 func (f Fleet) CreateWitness(options WitnessOptions) error {
 	members := make([]config.Member, len(options.Addresses))
 	var endpoints []string
@@ -93,22 +94,48 @@ func (f Fleet) CreateWitness(options WitnessOptions) error {
 	if err := config.ValidateMembers(members); err != nil {
 		return err
 	}
+	for _, member := range members {
+		path := f.WitnessConfigPath(member.Name)
+		if existing, err := config.LoadWitness(path); err == nil && !slices.EqualFunc(existing.Members, members, hasSameClientAddress) {
+			return fmt.Errorf("%s already has a witness at other addresses: to move it, first edit %s", f, path)
+		}
+	}
 	authority, err := f.createOperator(config.WitnessClient{Endpoints: endpoints})
 	if err != nil {
 		return err
 	}
 	for _, member := range members {
-		host, _, _ := net.SplitHostPort(member.ClientAddress)
-		identity := pki.Identity{CommonName: pki.WitnessCommonName, Hosts: []string{host}}
-		if err := issueIfMissing(authority, f.join(member.Name), "witness", identity); err != nil {
+		if err := os.MkdirAll(f.join(member.Name), 0o750); err != nil {
 			return err
 		}
 		settings := &config.Witness{Name: member.Name, DataDirectory: options.DataDirectory, RunDirectory: options.RunDirectory, Members: members}
 		if err := config.Create(f.WitnessConfigPath(member.Name), settings); err != nil {
 			return err
 		}
+		hosts, err := f.listMemberHosts(member.Name)
+		if err != nil {
+			return err
+		}
+		err = issueIfMissing(authority, f.join(member.Name), "witness", pki.Identity{CommonName: pki.WitnessCommonName, Hosts: hosts})
+		if files := pki.NewFiles(f.join(member.Name), "witness"); err == nil && pki.CheckHosts(files, hosts) != nil {
+			err = authority.Renew(files, pki.DefaultValidity, hosts...)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+func hasSameClientAddress(a, b config.Member) bool { return a.ClientAddress == b.ClientAddress }
+
+// listMemberHosts returns the hosts for which a member's certificate must be valid, according to its witness.toml.
+func (f Fleet) listMemberHosts(member string) ([]string, error) {
+	settings, err := config.LoadWitness(f.WitnessConfigPath(member))
+	if err != nil {
+		return nil, err
+	}
+	return settings.ListOwnHosts(), nil
 }
 
 // CreateForEtcd is CreateWitness for an existing etcd cluster, whose endpoints are HOST or HOST:PORT.
@@ -129,7 +156,7 @@ func (f Fleet) CreateForEtcd(endpoints []string) error {
 func (f Fleet) createOperator(witness config.WitnessClient) (*pki.Authority, error) {
 	if existing, err := config.LoadFleet(f.OperatorConfigPath()); err == nil &&
 		(!slices.Equal(existing.Witness.Endpoints, witness.Endpoints) || usesEtcdFiles(existing.Witness) != usesEtcdFiles(witness)) {
-		return nil, fmt.Errorf("%s already has a witness at %v", f, existing.Witness.Endpoints)
+		return nil, fmt.Errorf("%s already has a witness at %v: to move it, first edit %s", f, existing.Witness.Endpoints, f.OperatorConfigPath())
 	}
 	authority, err := pki.CreateAuthority(f.join("ca"))
 	if err != nil {
@@ -211,21 +238,27 @@ func (f Fleet) CreatePair(options PairOptions) error {
 }
 
 // Renew reissues every certificate with its existing key, and returns their paths.
+// A witness member's certificate follows the addresses in its witness.toml.
 func (f Fleet) Renew(validity time.Duration) ([]string, error) {
 	authority, err := pki.LoadAuthority(f.join("ca"))
 	if err != nil {
 		return nil, err
 	}
 	subjects := []pki.Files{pki.NewFiles(f.join("operator"), "operator"), pki.NewFiles(f.join("metrics"), "metrics")}
+	requiredHosts := map[pki.Files][]string{}
 	for _, member := range f.ListMembers() {
-		subjects = append(subjects, pki.NewFiles(f.join(member), "witness"))
+		files := pki.NewFiles(f.join(member), "witness")
+		if requiredHosts[files], err = f.listMemberHosts(member); err != nil {
+			return nil, err
+		}
+		subjects = append(subjects, files)
 	}
 	for _, pair := range f.ListPairs() {
 		subjects = append(subjects, pki.NewFiles(f.join(pair, "a"), "node"), pki.NewFiles(f.join(pair, "b"), "node"))
 	}
 	var paths []string
 	for _, files := range subjects {
-		if err := authority.Renew(files, validity); err != nil {
+		if err := authority.Renew(files, validity, requiredHosts[files]...); err != nil {
 			return paths, err
 		}
 		paths = append(paths, files.Certificate)

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"bytes"
 	"os"
 	"testing"
 	"time"
@@ -91,4 +92,29 @@ func TestExistingEtcdClusterHasItsOwnCredentials(t *testing.T) {
 	embedded := Fleet(t.TempDir())
 	require.NoError(t, embedded.CreateWitness(WitnessOptions{Addresses: []string{"w.example"}}))
 	require.ErrorContains(t, embedded.CreateForEtcd([]string{"w.example:7421"}), "already has a witness")
+}
+
+func TestCertificateFollowsTheWitnessAddress(t *testing.T) {
+	const oldHost, newHost = "192.0.2.3", "w.example"
+	createWitness := func(fleet Fleet) error { return fleet.CreateWitness(WitnessOptions{Addresses: []string{newHost}}) }
+	renew := func(fleet Fleet) error { _, err := fleet.Renew(time.Hour); return err }
+	for _, reissue := range []func(Fleet) error{createWitness, renew} {
+		fleet := Fleet(t.TempDir())
+		require.NoError(t, fleet.CreateWitness(WitnessOptions{Addresses: []string{oldHost}}))
+		files := pki.NewFiles(fleet.join("witness"), "witness")
+		key, err := os.ReadFile(files.Key)
+		require.NoError(t, err)
+		for _, path := range []string{fleet.WitnessConfigPath("witness"), fleet.OperatorConfigPath()} {
+			require.ErrorContains(t, createWitness(fleet), "first edit "+path)
+			text, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(text, []byte(oldHost), []byte(newHost)), 0o600))
+		}
+		require.NoError(t, reissue(fleet))
+		require.NoError(t, pki.CheckHosts(files, []string{newHost}))
+		require.Error(t, pki.CheckHosts(files, []string{oldHost}))
+		currentKey, err := os.ReadFile(files.Key)
+		require.NoError(t, err)
+		require.Equal(t, key, currentKey)
+	}
 }

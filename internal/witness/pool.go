@@ -113,7 +113,7 @@ func (p *memberPool) read(ctx context.Context, operation clientv3.Op) (clientv3.
 			problems = append(problems, result.err)
 		}
 	}
-	return clientv3.OpResponse{}, errors.Join(problems...)
+	return clientv3.OpResponse{}, poolError(problems)
 }
 
 func (m *member) newAuthClient() clientv3.Auth {
@@ -130,7 +130,7 @@ func (m *member) execute(ctx context.Context, operation clientv3.Op) (clientv3.O
 			return response, nil
 		}
 		if !errors.Is(err, rpctypes.ErrAuthOldRevision) && !errors.Is(err, rpctypes.ErrLeaderChanged) {
-			return response, fmt.Errorf("witness %s: %w", m.address, err)
+			return response, memberError{m.address, err}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -28,6 +29,8 @@ type Summary struct {
 	VerifyOverdue bool `json:"verify_overdue,omitzero"`
 	// Problem is the beginning of the first of the status's problems.
 	Problem string `json:"problem,omitzero"`
+	// CertificateWarning describes the certificate that expires first, if that is soon.
+	CertificateWarning string `json:"certificate_warning,omitzero"`
 }
 
 func summarizeStatus(status admin.Status, now time.Time) Summary {
@@ -45,8 +48,15 @@ func summarizeStatus(status admin.Status, now time.Time) Summary {
 		VerifyOverdue:         len(status.Volumes) > 0 && !oldest.IsZero() && now.Sub(oldest).Seconds() > status.Verify.PeriodSeconds,
 	}
 	if len(status.Problems) > 0 {
-		problem := status.Problems[0]
-		summary.Problem = strings.ToValidUTF8(problem[:min(len(problem), maxProblemLength)], "")
+		summary.Problem = truncateProblem(status.Problems[0])
+	}
+	if len(status.Certificates) > 0 {
+		first := slices.MinFunc(status.Certificates, func(a, b admin.Certificate) int { return a.ExpiresAt.Compare(b.ExpiresAt) })
+		summary.CertificateWarning = truncateProblem(first.DescribeExpiry(now))
 	}
 	return summary
+}
+
+func truncateProblem(problem string) string {
+	return strings.ToValidUTF8(problem[:min(len(problem), maxProblemLength)], "")
 }

@@ -214,15 +214,7 @@ func newEtcdConfig(settings *config.Witness, requestGate *gate) *embed.Config {
 	result.TickMs, result.ElectionMs = 50, 500
 	// Nothing reads history. Periodic compaction bounds it to a minute or two of publications.
 	result.AutoCompactionMode, result.AutoCompactionRetention = embed.CompactorModePeriodic, "1m"
-	// etcd logs every change of users and every compaction at its info level.
-	switch {
-	case settings.LogLevel < slog.LevelInfo:
-		result.LogLevel = "info"
-	case settings.LogLevel < slog.LevelError:
-		result.LogLevel = "warn"
-	default:
-		result.LogLevel = "error"
-	}
+	result.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(settings.LogLevel))
 	return result
 }
 
