@@ -36,6 +36,8 @@ type Status struct {
 	Role  Role            `json:"role"`
 	State State           `json:"state"`
 	Term  uint64          `json:"term"`
+	// Replica is the state of this node's copy of the volumes.
+	Replica membership.ReplicaState `json:"replica"`
 	// Version is that of the running daemon.
 	Version string `json:"version"`
 	// Serving reports that this node accepts guest requests now.

@@ -120,11 +120,15 @@ func (n *node) claimDirectories(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
 	defer cancel()
-	lock := flock.New(filepath.Join(settings.MetadataDirectory(), "lock"))
-	if _, err := lock.TryLockContext(ctx, 5*time.Millisecond); err != nil {
-		return fmt.Errorf("lock %s, which another twindisk node may be using: %w", settings.DataDirectory, err)
+	// Two processes with one run directory would be one instance to the witness.
+	for _, path := range []string{filepath.Join(settings.MetadataDirectory(), "lock"), filepath.Join(settings.RunDirectory, "node.lock")} {
+		lock := flock.New(path)
+		if _, err := lock.TryLockContext(ctx, 5*time.Millisecond); err != nil {
+			return fmt.Errorf("lock %s, which another twindisk node may be using: %w", filepath.Dir(path), err)
+		}
+		n.closers = append(n.closers, lock.Unlock)
 	}
-	n.closers = append(n.closers, lock.Unlock, func() error { return os.Remove(settings.PIDPath()) })
+	n.closers = append(n.closers, func() error { return os.Remove(settings.PIDPath()) })
 	return renameio.WriteFile(settings.PIDPath(), []byte(strconv.Itoa(os.Getpid())+"\n"), 0o644)
 }
 
