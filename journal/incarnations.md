@@ -1,0 +1,72 @@
+# Witness incarnations, instances and the lease
+
+This replaces the design of [witness-rollback.md](witness-rollback.md).
+
+## The problem
+
+Release 0.2.1 had four ways to two writers or to old data, each reproduced with real processes:
+
+| Fault | Cause |
+|---|---|
+| A copy of a degraded primary serves beside it | The record named a disk, and a copy has the same UUID. A sole node never needed the witness again |
+| An excluded node takes over from a restored witness | Report counts exposed only a backup that was older than what the node had read. A 3 s grace period covered the rest, if the sole node was there to use it |
+| A restored node excludes its peer | `Sealed` said on disk that the replica was complete, and so did every backup of it |
+| `promote --force` kills a healthy primary | The secondary could not tell a cut link from a dead peer, and `status` advised the command |
+
+Eleven fields tracked "was the witness rolled back?". All of them tried to *detect* a restore. The replacement assumes one at every restart that could hide it.
+
+## Where the incarnation ID lives
+
+| Option | Why not |
+|---|---|
+| An etcd key alone | It is in the backup |
+| An etcd lease | etcd stores leases, and renews them all after a restart |
+| The raft term, or the revision | A restored cluster counts through the same values again |
+| A key that each starting member replaces | Every rolling restart would change it. And between the start of raft and that write, a member that kept running serves the old ID over a log that has lost entries |
+| Memory, checked by a lease among the members | It works, but adds a clock and a wait to each start |
+| **A key, valid while a quorum holds it in memory** | Chosen |
+
+Swaps compare the key, so a late one cannot cross incarnations. The gate asks a quorum *after* each transaction that returns the ID, and one round serves all
+waiting requests. A member that cannot inherit makes a quorum forget the ID *before* it starts raft. The two quorums intersect, so no answer is based on that member's disk.
+
+"Catches up before it votes" cannot be built literally: etcd makes a member a learner only through a configuration change. What is needed is that its vote elects nobody who lacks an entry
+that it had acknowledged. So each member of a quorum of the others commits and applies a barrier first. In etcd 3.7.4 a write returns from `processInternalRaftRequestOnce` only after
+the local apply, and a read-only `Txn` takes `LinearizableReadNotify`. raft 3.7.0 panics in `commitTo` if a heartbeat commits beyond a restored member's log.
+
+Members must talk before their etcd runs, and `embed` builds the peer handler itself. A temporary listener that hands over to etcd can deadlock: etcd answers clients only with a quorum, which the
+asking member would complete. A third port would change every firewall. So twindisk serves the peer port, and passes raft's requests to etcd on loopback.
+
+## A read after a reboot is not enough
+
+The first design had a connected pair *read* the record once after a reboot. A copy of an in-sync primary passes that: it reads, and connects to the secondary, which drops the original. The original
+excludes the secondary, and both sides serve. So the record lists a random instance per boot, and the pair *swaps* it before either disk changes. The same field names the lease's holder, and the lease is only the
+holder's send time, which makes each renewal distinct and lets any later read give the expiry.
+
+A swap whose outcome was lost needed `Lost`, `RestoredTerm` and a step of 100 terms. Now each term is stored before it is proposed, and the greeting carries it, so a confirmation outranks whatever a backup can show.
+
+## What the model added
+
+Each of these was missing from the first rules, and has a test or is covered by one:
+
+- A release that lands late ends the lease that the next process has read. A process now relies only on a lease that it sent.
+- A backup from just before an exclusion had the checkpoint number that the exclusion published. Proposing a term raises the number.
+- A disk restored without a reboot kept its instance, and connected under the old record without the witness. It gets a new instance.
+- A disk and its copy count checkpoints independently. Adding 2^20 per swap was tried on paper: it fails when both propose at once. The disk stores the instances that have proposed from it.
+- A pending rejoin allowed a copy of the rejoining node to connect.
+- A node skipped the wait for a lease that it had granted if it had become the primary since.
+- Adopting a record cleared a pending swap with a higher term, which could still land.
+
+## What it costs
+
+| Case | Before | Now |
+|---|---|---|
+| The witness is down, and the pair is degraded | Serves | Stops after 9 s, unless the peer is connected |
+| A sole node loses power | Serves at its first read | 10 s later |
+| A cleanly stopped node reboots, and its peer is gone | Serves | Waits |
+| The whole witness restarts, and a node dies before the confirmation | Fails over after 3 s | Waits. The primary now polls every second instead of every 5 s, to keep that window short |
+
+A connected pair with a degraded record serves without the witness. Requiring the lease there too would close one window (a copy that starts while the original is connected but cut off from the witness),
+but a witness outage would then stop every pair that is resyncing, although both nodes are up.
+
+An upgrade from 0.2.1 under a Linux guest in QEMU (`go test ./test/e2e -run Upgrade -old-program ...`; in sync and degraded, each with clean stops and with kills) stalled that guest for 1.05 to 1.15 s, and
+simulated guests for 202 to 236 ms, with no restart. A sole node of format 1 has never held a lease, so the migration accepts its stored boot ID in place of one, once.
