@@ -45,9 +45,9 @@ func (m *Machine) hasPeerLease(now time.Duration) bool {
 		(now < m.session.leaseExpiry || faultpoint.IsActive("confirm-without-peer-lease"))
 }
 
-// hasPeerLeaseExpired reports that the latest lease that this node has granted, in whichever role, is over.
-// A new process assumes one from its start, unless it continues to serve alone.
-func (m *Machine) hasPeerLeaseExpired(now time.Duration) bool {
+// HasPeerLeaseExpired reports that the latest lease that this node has granted, in whichever role, is over.
+// A new process assumes one from its start, unless it continues to serve alone or has no record.
+func (m *Machine) HasPeerLeaseExpired(now time.Duration) bool {
 	return now > m.peer.leasedAt+PeerLeaseDuration || m.volatile.HasHeldLease || m.state.Record.Term == 0 ||
 		faultpoint.IsActive("skip-peer-lease-wait")
 }
@@ -65,7 +65,7 @@ func (m *Machine) HoldsWitnessLease() bool {
 }
 
 func (m *Machine) observeLease(now time.Duration) {
-	if !m.HoldsWitnessLease() || !m.hasPeerLeaseExpired(now) {
+	if !m.HoldsWitnessLease() || !m.HasPeerLeaseExpired(now) {
 		return
 	}
 	m.becomeUpToDate() // The sole replica has synced every write before acknowledging it.

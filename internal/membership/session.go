@@ -74,7 +74,7 @@ func (m *Machine) Connect(sent, peer Hello, now time.Duration) (Plan, error) {
 	}
 	plan.AwaitsNewTerm = awaitsNewTerm
 	isNewInstance := !m.IsPrimary() && peer.Instance != m.peer.leaseHolder && peer.Instance != m.state.Record.Instances[peer.Node]
-	if isNewInstance && !m.hasPeerLeaseExpired(now) && !faultpoint.IsActive("lease-to-two-instances") {
+	if isNewInstance && !m.HasPeerLeaseExpired(now) && !faultpoint.IsActive("lease-to-two-instances") {
 		return Plan{}, errors.New("the primary has rebooted, and the lease of its previous boot has yet to expire")
 	}
 	m.session, m.peer.leaseHolder = &session{plan: plan, peerHello: peer, startedAt: now, isSynced: !plan.Resync}, peer.Instance

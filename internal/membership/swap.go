@@ -56,7 +56,7 @@ type proposal struct {
 
 // Next returns the next action. The caller calls it after every event, and periodically.
 func (m *Machine) Next(now time.Duration) Action {
-	if m.exclusion == awaitingPeerLease && m.hasPeerLeaseExpired(now) {
+	if m.exclusion == awaitingPeerLease && m.HasPeerLeaseExpired(now) {
 		m.exclusion = syncing
 		return Action{Kind: SyncVolumes}
 	}
@@ -117,7 +117,7 @@ func (m *Machine) propose(apply func(next *Record), now time.Duration) Action {
 	m.reserveTerm()
 	state, stored := &m.state, &m.stored
 	isStored := stored.ProposedTerm == state.ProposedTerm && stored.Pending == state.Pending && stored.Record == state.Record
-	if !isStored && !faultpoint.IsActive("swap-before-it-is-stored") || !m.hasPeerLeaseExpired(now) {
+	if !isStored && !faultpoint.IsActive("swap-before-it-is-stored") || !m.HasPeerLeaseExpired(now) {
 		return Action{}
 	}
 	action := Action{Kind: SwapRecord, Expected: m.witness.Snapshot, Next: state.Record, Lease: m.witness.Lease}

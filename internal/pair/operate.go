@@ -70,6 +70,8 @@ func (p *Pair) handOver(t *task.Task, s *session) error {
 		p.isSwitching, p.isPaused = false, p.stopping
 		p.step()
 	}()
+	// The swap would otherwise wait for this after the connection has ended.
+	p.waitFor(t, 2*membership.PeerLeaseDuration, func() bool { return p.machine.HasPeerLeaseExpired(p.Now()) })
 	if err := t.Offload(p.options.Frontend.StopGuests); err != nil {
 		return fmt.Errorf("stop the VMs: %w", err)
 	}

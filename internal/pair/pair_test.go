@@ -93,7 +93,8 @@ func TestAwaitStoredOutlastsWriteOfOtherState(t *testing.T) {
 
 func TestAbandonedSyncDoesNotFinishLaterExclusion(t *testing.T) {
 	f := startFixture(t)
-	p, state := f.pair, f.pair.machine.GetState()
+	f.createVolume("vm01")
+	p, state, volumes := f.pair, f.pair.machine.GetState(), f.pair.volumes
 	empty := f.world.Witness.GetSnapshot()
 	state.Record = membership.Record{PairID: "pair", Term: 1, Disks: [2]string{state.Disk, "disk-b"}, Instances: [2]membership.Instance{1, 2}, Incarnation: empty.Incarnation}
 	f.runTask(func(t *task.Task) error {
@@ -109,8 +110,9 @@ func TestAbandonedSyncDoesNotFinishLaterExclusion(t *testing.T) {
 	}
 	isPending := func() bool { return p.machine.GetState().Pending == membership.Exclusion }
 
+	p.volumes = volumes[:1]
 	startExclusion(time.Second)
-	f.createVolume("vm01") // It stands for the writes that the first sync does not cover.
+	p.volumes = volumes // vm01 stands for the writes that the first sync does not cover.
 	startExclusion(10 * time.Second)
 	require.False(t, f.world.RunUntil(9*time.Second, isPending), "the swap is pending before vm01 is synced")
 	require.True(t, f.world.RunUntil(time.Minute, isPending))
