@@ -179,7 +179,7 @@ func (k imageCheck) decideCreate(entry Entry) error {
 }
 
 func (k imageCheck) getRefusal() error {
-	return fmt.Errorf("%s is not this volume's image: it has identity %q, expected %q, and does not hold the volume's content; "+
+	return fmt.Errorf("%s is not this volume's image: it has identity %q, expected %q, and its content does not prove it to be a copy; "+
 		"correct the path, or let twindisk overwrite it with `twindisk volume accept-image %s`", k.Path, k.Identity, k.recordedIdentity, k.Path)
 }
 

@@ -53,7 +53,8 @@ func (c *Catalog) Load(t *task.Task, reference *metadata.CatalogReference) error
 	}
 	for _, tombstone := range c.reference.Tombstones {
 		entry, found := c.file.FindByID(tombstone.ID)
-		if tombstone.Generation.Compare(entry.Generation) > 0 && !faultpoint.IsActive("start-ignores-tombstones") {
+		isNewer := tombstone.Generation.Compare(entry.Generation) > 0 || faultpoint.IsActive("tombstone-deletes-returned-volume")
+		if isNewer && !faultpoint.IsActive("start-ignores-tombstones") {
 			c.file.Catalog, c.isStoreDue = c.file.WithTombstone(tombstone), true
 			if found {
 				c.file.Removals = append(c.file.Removals, entry)

@@ -118,7 +118,10 @@ func (s *SuperblockStore) Read(t *task.Task, logger *slog.Logger, pair string, n
 // readFile syncs first, because the caller relies on what it reads being durable, and a crashed process may have left a write that is not.
 func (s *SuperblockStore) readFile(t *task.Task, index int, decode func([]byte) (Superblock, uint64, error)) superblockFile {
 	file, path := s.files[index], s.paths[index]
-	syncErr := RunOp(t, file, &store.Op{Kind: store.Sync})
+	var syncErr error
+	if !faultpoint.IsActive("read-superblock-without-sync") {
+		syncErr = RunOp(t, file, &store.Op{Kind: store.Sync})
+	}
 	extents := store.Op{Kind: store.ListExtents, Length: superblockFileSize}
 	result := superblockFile{isFormatted: RunOp(t, file, &extents) == nil && slices.Equal(extents.Extents, []block.Extent{{Length: superblockFileSize}})}
 	for header := range int64(headerBlockCount) {

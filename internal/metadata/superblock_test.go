@@ -13,6 +13,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/envelope"
 	"twindisk/internal/membership"
+	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/test/simulation/world"
 )
@@ -110,6 +111,27 @@ func TestSuperblockSurvivesPowerLossAndLossOfOneFile(t *testing.T) {
 			}
 		}
 		require.Positive(t, durableNumber)
+	}
+}
+
+// A process crashes between a write and its sync, and its successor relies on what it reads.
+func TestSuperblockIsDurableOnceRead(t *testing.T) {
+	for seed := range uint64(20) {
+		f, unsynced := newFixture(t, seed), withCheckpoint(2)
+		require.NoError(t, f.writeSuperblock(withCheckpoint(1)))
+		f.run(func(main *task.Task) {
+			s, superblock, err := f.openSuperblock(main)
+			require.NoError(t, err)
+			unsynced.Generation = superblock.Generation + 1
+			for _, file := range s.files {
+				write := store.Op{Kind: store.Write, Offset: getSlotOffset(unsynced.Generation), Data: padToBlocks(encodeJSON(superblockMagic, unsynced))}
+				require.NoError(t, RunOp(main, file, &write))
+			}
+			_, superblock, err = f.openSuperblock(main)
+			require.NoError(t, err)
+			require.Equal(t, unsynced, superblock)
+		})
+		f.requireCheckpoint(2)
 	}
 }
 

@@ -31,7 +31,7 @@ func (p *Pair) Start(t *task.Task) error {
 		return err
 	}
 	p.verifier.SetCursor(p.stored.Cursor)
-	if !p.catalog.IsTrusted() {
+	if !p.catalog.IsTrusted() && !faultpoint.IsActive("exclude-with-untrusted-catalog") {
 		p.machine.RevokeUpToDate() // It opens no volume, so it could not sync them for an exclusion.
 	}
 	hello := p.machine.GetHello()

@@ -237,7 +237,7 @@ func (p *Pair) step() {
 // applyPolicy tells the volumes what they may do.
 func (p *Pair) applyPolicy(now time.Duration) {
 	policy := replication.Policy{Permission: p.machine.GetPermission(now), Paused: p.isPaused, RequiresPeer: p.options.RequiresPeer}
-	policy.Serve = policy.Serve && p.catalog.IsTrusted()
+	policy.Serve = policy.Serve && (p.catalog.IsTrusted() || faultpoint.IsActive("serve-with-untrusted-catalog"))
 	if policy.Serve && (!policy.RequiresPeer || p.machine.HasSession() && p.session.IsReady()) {
 		p.unwritableSince = 0
 	} else if p.unwritableSince == 0 || !p.machine.IsPrimary() {

@@ -94,5 +94,5 @@ func TestImageReplacedByRenameIsReportedAndResynced(t *testing.T) {
 	p.RestartNodes(syscall.SIGTERM, nodeB)
 	p.RequireIdentical("vm00")
 	p.RestartNodes(syscall.SIGTERM, nodeB)
-	require.Equal(t, 1, strings.Count(pairtest.ReadText(p.GetPath(nodeB, "node.log")), "older than it once was"))
+	require.Equal(t, 1, strings.Count(pairtest.ReadText(p.GetPath(nodeB, "node.log")), "disk is outdated"))
 }

@@ -1,0 +1,88 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/block"
+	"twindisk/internal/membership"
+	"twindisk/internal/metadata"
+	"twindisk/internal/pair"
+	"twindisk/internal/task"
+	"twindisk/test/simulation/world"
+)
+
+const grownBlock = 300
+
+// changeCatalog grows one volume and adds another, and writes to both. It returns the earlier disk of id.
+func (c *scenario) changeCatalog(id membership.Node) world.DiskSnapshot {
+	c.createVolume("grown", 1<<20)
+	backup, primary := c.Hosts[id].Disk.TakeSnapshot(), c.record.Primary
+	requireNoError(c.runCommand(primary, func(t *task.Task, p *pair.Pair) error { return p.ResizeVolume(t, "grown", 2<<20, pair.Operation{}) }))
+	c.createVolume("added", 1<<20)
+	requireNoError(c.writeBlocks(primary, "grown", grownBlock, 1))
+	requireNoError(c.writeBlocks(primary, "added", 0, 1))
+	return backup
+}
+
+// loseCatalog restores or removes both copies.
+func (c *scenario) loseCatalog(id membership.Node, backup world.DiskSnapshot) {
+	for _, path := range []string{catalogPath, catalogPath + metadata.MirrorSuffix} {
+		if disk := c.Hosts[id].Disk; c.DrawBool(0.5) {
+			disk.RemoveFile(path)
+		} else {
+			disk.RestoreFile(backup, path)
+		}
+	}
+}
+
+func (c *scenario) requireCatalogChanges() {
+	c.endFaults()
+	c.requireIdentical("grown", grownBlock, 1)
+	c.requireIdentical("added", 0, 1)
+	c.requireReadable("grown", grownBlock*block.Size, block.Size)
+	c.requireRecovery()
+}
+
+func TestLostCatalogIsReplacedByPeers(t *testing.T) {
+	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+		backup := c.changeCatalog(faultyNode)
+		if c.crash(faultyNode); c.DrawBool(0.5) {
+			c.crash(faultyNode.Peer())
+		}
+		c.loseCatalog(faultyNode, backup)
+		c.requireCatalogChanges()
+	})
+}
+
+func TestNodeWithLostCatalogDoesNotExcludeItsPeer(t *testing.T) {
+	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+		backup := c.changeCatalog(faultyNode)
+		c.crash(nodeA)
+		c.crash(nodeB)
+		c.loseCatalog(faultyNode, backup)
+		c.start(faultyNode)
+		c.requireRefusal(faultyNode, "the volume catalog is unusable")
+		c.requireCatalogChanges()
+	})
+}
+
+func TestSoleNodeWithStaleCatalogServesOnlyWhenForced(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.crash(c.secondary)
+		c.awaitSoleServer(c.primary, 2*time.Second)
+		backup := c.changeCatalog(c.primary)
+		c.crash(c.primary)
+		disk := c.Hosts[c.primary].Disk
+		disk.RestoreFile(backup, catalogPath)
+		disk.RestoreFile(backup, catalogPath+metadata.MirrorSuffix)
+		c.start(c.primary)
+		c.requireRefusal(c.primary, "the volume catalog is unusable")
+		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }))
+		c.requireReadable("grown", grownBlock*block.Size, block.Size)
+		require(!slices.ContainsFunc(c.getStatus(c.primary).Volumes, func(v admin.Volume) bool { return v.Name == "added" }), "no catalog lists the volume")
+		c.requireOnDisk("the image of a volume that no catalog lists", c.primary, "added", 0, block.Size, false, anyWrite)
+	})
+}
