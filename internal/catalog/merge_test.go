@@ -43,6 +43,7 @@ func TestLostCatalogDeletesAndShrinksNothing(t *testing.T) {
 					require.NoError(t, f.merge(bothListed))
 					for _, n := range []*node{f.a, f.b} {
 						require.True(t, n.catalog.IsTrusted())
+						n.requireData("grown", "reused", "added")
 						require.NoError(t, n.start(false))
 						n.requireData("grown", "reused", "added")
 						require.EqualValues(t, 2*volumeSize, n.volumes["grown"].entry.ReadySize)
