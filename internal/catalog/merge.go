@@ -24,6 +24,17 @@ type replica struct {
 // isAuthority reports that the catalog has every acknowledged change.
 func (r replica) isAuthority() bool { return r.isListed && r.IsTrusted }
 
+// canReplace reports whether r can stand in for the untrusted catalog of other. An unlisted
+// node must be exactly where other was, because a later change of it was never acknowledged.
+func (r replica) canReplace(other replica) bool {
+	if r.isAuthority() {
+		return true
+	}
+	expected := metadata.Catalog{Generation: other.MinGeneration}
+	hasLaterChange := r.Catalog.GetNextGeneration(0) != expected.GetNextGeneration(0) && !faultpoint.IsActive("trust-unacknowledged-catalog")
+	return r.Catalog.Generation.Compare(expected.Generation) >= 0 && !hasLaterChange
+}
+
 // merger combines two catalogs. preferred is the one that wins a conflict.
 type merger struct {
 	replicas  [2]replica
@@ -44,9 +55,9 @@ func mergeCatalogs(replicas [2]replica, term uint64) (metadata.Catalog, error) {
 	floor := newest.Generation
 	for index, own := range replicas {
 		node, other := membership.Node(index), replicas[1-index]
-		if !own.IsTrusted && !other.isAuthority() && newest.Generation.Compare(own.MinGeneration) < 0 && !faultpoint.IsActive("merge-stale-catalogs") {
-			return metadata.Catalog{}, fmt.Errorf("node %s had stored catalog generation %v, and the newest that remains is %v: "+
-				"restore its metadata/catalog, or run `twindisk promote --force` on the node to keep", node, own.MinGeneration, newest.Generation)
+		if !own.IsTrusted && !other.canReplace(own) && !faultpoint.IsActive("merge-stale-catalogs") {
+			return metadata.Catalog{}, fmt.Errorf("node %s had stored catalog generation %v, and its peer has %v: "+
+				"restore its metadata/catalog, or run `twindisk promote --force` on the node to keep", node, own.MinGeneration, other.Catalog.Generation)
 		}
 		if own.isAuthority() && !other.isListed && !faultpoint.IsActive("merge-ignores-witness-record") {
 			m.preferred, m.overrides = node, true

@@ -103,6 +103,23 @@ func TestSoleNodeTakesLostCatalogOnlyFromPeerThatHasEveryChange(t *testing.T) {
 	}
 }
 
+// Node a stores a deletion and fails. Node b takes over, serves the volume, and loses its catalog.
+func TestLostCatalogIsNotReplacedByUnacknowledgedDeletion(t *testing.T) {
+	f := newFixture(t, 1)
+	f.a.createWithData("kept")
+	backup := f.b.disk.TakeSnapshot()
+	f.a.createWithData("later")
+	f.b.stop()
+	require.NoError(t, f.a.delete("kept"))
+	f.term++
+	f.b.restoreCatalog(backup)
+	require.NoError(t, f.b.start(true))
+	require.ErrorContains(t, f.merge(onlyBListed), "promote --force")
+	require.NoError(t, f.b.run(f.b.catalog.ForceTrust))
+	require.NoError(t, f.merge(onlyBListed))
+	f.b.requireData("kept", "later")
+}
+
 func TestForcedTrustKeepsGrownSize(t *testing.T) {
 	f := newFixture(t, 1)
 	f.a.createWithData("grown")
