@@ -108,7 +108,7 @@ func (f *fixture) exchangeHeartbeats(first, second *testNode) {
 	}
 }
 
-// connect repeats the greetings until they are current.
+// connect repeats the hellos until they are current.
 func (f *fixture) connect(first, second *testNode) (Plan, error) {
 	for {
 		first.Disconnect()

@@ -38,7 +38,7 @@ type Plan struct {
 	TargetIsOld, TargetIsNew bool
 }
 
-// GetHello returns this node's greeting.
+// GetHello returns this node's hello.
 func (m *Machine) GetHello() Hello {
 	return Hello{
 		Node: m.config.Self, State: m.state, Instance: m.volatile.Instance, Replica: m.GetReplicaState(),

@@ -8,7 +8,7 @@ import (
 	"twindisk/internal/faultpoint"
 )
 
-// ErrRetry rejects a connection whose greetings are outdated. The next one may succeed.
+// ErrRetry rejects a connection whose hellos are outdated. The next one may succeed.
 var ErrRetry = errors.New("the nodes' states have changed")
 
 const (
@@ -44,7 +44,7 @@ type peerView struct {
 	catchUpDeadline time.Duration
 	// wasReady means that the peer has mirrored since this node became primary.
 	wasReady bool
-	// blankHello is the greeting of a peer that, like this node, has no record.
+	// blankHello is the hello of a peer that, like this node, has no record.
 	blankHello *Hello
 }
 
@@ -57,7 +57,7 @@ func (m *Machine) StartTimeouts(now time.Duration) {
 	m.peer.contactAt, m.peer.firstTimeoutAt = now, now+startupTimeout
 }
 
-// Connect starts a session from the greetings that the nodes exchanged.
+// Connect starts a session from the hellos that the nodes exchanged.
 func (m *Machine) Connect(sent, peer Hello, now time.Duration) (Plan, error) {
 	if err := m.learnHello(sent, peer, now); err != nil {
 		return Plan{}, err
@@ -91,7 +91,7 @@ func (m *Machine) Connect(sent, peer Hello, now time.Duration) (Plan, error) {
 	return plan, nil
 }
 
-// learnHello applies what peer says, and returns an error unless both greetings are still true and of one term.
+// learnHello applies what peer says, and returns an error unless both hellos are still true and of one term.
 func (m *Machine) learnHello(sent, peer Hello, now time.Duration) error {
 	own, other := sent.State.Record, peer.State.Record
 	if own.Term > 0 && other.Term > 0 && own.PairID != other.PairID {
