@@ -245,6 +245,10 @@ func (p *Pair) applyPolicy(now time.Duration) {
 	}
 	policy.Refusing = !p.machine.IsPrimary() || p.stopping && p.session == nil ||
 		p.unwritableSince != 0 && now > p.unwritableSince+p.options.IOHoldTimeout && !faultpoint.IsActive("no-io-hold-timeout")
+	if p.stopping && p.session == nil && !faultpoint.IsActive("serve-while-stopping") {
+		// Nothing renews the lease any more, so a request that started now might wait for it forever.
+		policy.Serve, policy.IsStandalone = false, false
+	}
 	if policy == p.policy {
 		return
 	}

@@ -79,6 +79,8 @@ func (v *Volume) completeRead(op *operation) {
 		v.complete(op, block.ErrUnavailable)
 	case v.policy.Serve && v.hasLease():
 		v.complete(op, nil)
+	case v.policy.Refusing:
+		v.complete(op, block.ErrUnavailable)
 	default:
 		v.After(leasePollInterval, func() { v.completeRead(op) })
 	}

@@ -10,6 +10,7 @@ import (
 	"twindisk/internal/membership"
 	"twindisk/internal/pair"
 	"twindisk/internal/task"
+	"twindisk/test/simulation/world"
 )
 
 // runDegraded runs script with each role as the survivor of a crash of its peer.
@@ -48,6 +49,19 @@ func TestResumedSoleNodeAnswersNothingWithoutLease(t *testing.T) {
 		c.RunFor(membership.WitnessLeaseDuration)
 		c.restart(survivor)
 		c.requireRefusal(survivor, "the witness is unreachable")
+		c.requireRecovery()
+	})
+}
+
+func TestSoleNodeStopsCleanlyAsItsLeaseExpires(t *testing.T) {
+	runDegraded(t, func(c *scenario, survivor membership.Node) {
+		c.Witness.SetReachable(survivor, false)
+		expiry := c.Witness.GetSnapshot().Lease.RenewedAt + membership.WitnessLeaseDuration*9/10
+		c.RunFor(expiry - c.Hosts[survivor].Now() - 50*time.Millisecond)
+		c.Hosts[survivor].Disk.Faults.ExtraDelay = world.Delay{Min: 100 * time.Millisecond, Max: 200 * time.Millisecond}
+		c.stop(survivor)
+		c.burst(8)
+		c.waitUntil(recoveryTimeout, "stopped", func() bool { return !c.isRunning(survivor) })
 		c.requireRecovery()
 	})
 }
