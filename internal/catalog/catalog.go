@@ -62,8 +62,8 @@ type Volume interface {
 	AllocateImage(t *task.Task) error
 	// OpenReplica loads the metadata of a volume of size bytes, and compares the image with it. It never writes the image.
 	OpenReplica(t *task.Task, size int64) (ImageMatch, error)
-	// MarkOutdated follows OpenReplica if the image is used although it may lack acknowledged writes.
-	MarkOutdated(t *task.Task) error
+	// RecoverReplica follows OpenReplica once the image is accepted. isReplaced means that it is not the one that the metadata describes.
+	RecoverReplica(t *task.Task, isReplaced bool) error
 	// ResizeReplica sets the size. With isZeroed, an added range reads as zeros.
 	ResizeReplica(t *task.Task, size int64, isZeroed bool) error
 	// Publish makes the node use the volume, and is repeated for each change of entry.
@@ -133,6 +133,12 @@ func (c *Catalog) Find(name string) (Entry, bool) { return c.file.Find(name) }
 
 // GetReference returns what the superblock must hold.
 func (c *Catalog) GetReference() metadata.CatalogReference { return c.reference }
+
+// HasVolume reports whether the catalog lists the volume with id.
+func (c *Catalog) HasVolume(id uint64) bool {
+	_, found := c.file.FindByID(id)
+	return found
+}
 
 // IsTrusted reports that the catalog has every change that this node has stored. Otherwise the node must neither
 // serve nor exclude its peer, because it has not opened its volumes. Merge or ForceTrust ends that.

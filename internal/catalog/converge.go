@@ -134,7 +134,7 @@ func (c *Catalog) addVolume(t *task.Task, entry Entry, image Image, isInSync boo
 		if err != nil {
 			return nil, err
 		}
-		if err := c.markIfOutdated(t, v); err != nil {
+		if err := v.RecoverReplica(t, v.isReplaced); err != nil {
 			return nil, errors.Join(err, v.CloseReplica(t))
 		}
 		return v, nil

@@ -281,8 +281,13 @@ func (v *fakeVolume) ResizeReplica(t *task.Task, size int64, isZeroed bool) erro
 }
 
 func (v *fakeVolume) AllocateImage(*task.Task) error { return nil }
-func (v *fakeVolume) MarkOutdated(*task.Task) error  { v.isOutdated = true; return nil }
-func (v *fakeVolume) Publish(entry Entry)            { v.entry, v.node.volumes[entry.Name] = entry, v }
+
+func (v *fakeVolume) RecoverReplica(_ *task.Task, isReplaced bool) error {
+	v.isOutdated = v.isOutdated || isReplaced
+	return nil
+}
+
+func (v *fakeVolume) Publish(entry Entry) { v.entry, v.node.volumes[entry.Name] = entry, v }
 
 func (v *fakeVolume) CloseReplica(*task.Task) error {
 	if v.node.volumes[v.entry.Name] == v {

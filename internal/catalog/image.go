@@ -147,7 +147,7 @@ func (c *Catalog) inspectImage(t *task.Task, entry Entry, image Image, needsCont
 }
 
 // decideOpen accepts or refuses the image of a volume that has metadata.
-func (k imageCheck) decideOpen(match ImageMatch) (isOutdated bool, err error) {
+func (k imageCheck) decideOpen(match ImageMatch) (isReplaced bool, err error) {
 	switch {
 	case !k.isUnrecognized() || faultpoint.IsActive("accept-foreign-device"):
 	case match == ImageMatches: // It is a copy of the image.
@@ -158,7 +158,8 @@ func (k imageCheck) decideOpen(match ImageMatch) (isOutdated bool, err error) {
 	default:
 		return false, k.getRefusal()
 	}
-	return match == ImageDiffers, nil
+	// Writes that a power loss took out of the log also make an image differ, which the replica itself can tell.
+	return match == ImageDiffers && !k.hasRecordedIdentity() && !faultpoint.IsActive("trust-replaced-image"), nil
 }
 
 // decideCreate accepts or refuses the image of a volume that has no metadata, and which will be overwritten.

@@ -102,8 +102,8 @@ func (c *Catalog) openListedVolumes(t *task.Task, mayHaveGrown bool) error {
 		}
 		return err
 	})
-	for index := 0; err == nil && index < len(opened); index++ {
-		err = c.markIfOutdated(t, opened[index])
+	if err == nil {
+		err = task.ForEach(t, opened, len(opened), func(t *task.Task, v *openedVolume) error { return v.RecoverReplica(t, v.isReplaced) })
 	}
 	if err != nil {
 		return errors.Join(err, closeVolumes(t, opened))
@@ -126,7 +126,7 @@ type openedVolume struct {
 	Volume
 	entry      Entry
 	image      Image
-	isOutdated bool
+	isReplaced bool
 }
 
 // openVolume opens a volume for which this node has had metadata. With mayHaveGrown, entry may predate a growth.
@@ -147,7 +147,7 @@ func (c *Catalog) openVolume(t *task.Task, entry Entry, image Image, mayHaveGrow
 		if imageSize < entry.Size {
 			match = ImageDiffers
 		}
-		v.isOutdated, err = check.decideOpen(match)
+		v.isReplaced, err = check.decideOpen(match)
 		return err
 	})
 }
@@ -170,14 +170,6 @@ func (c *Catalog) loadVolume(t *task.Task, entry Entry, image Image, load func(v
 	}
 	v.entry.Identities[c.Self] = v.image.Identity
 	return v, nil
-}
-
-func (c *Catalog) markIfOutdated(t *task.Task, v *openedVolume) error {
-	if !v.isOutdated || faultpoint.IsActive("trust-replaced-image") {
-		return nil
-	}
-	c.Logger.Error("an image is missing, truncated, replaced or restored", "volume", v.entry.Name, "path", v.image.Path)
-	return v.MarkOutdated(t)
 }
 
 func (c *Catalog) publishVolume(v *openedVolume) {

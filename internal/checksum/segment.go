@@ -8,9 +8,11 @@ import (
 const (
 	pagesPerSegment  = 32
 	blocksPerSegment = pagesPerSegment * sumsPerPage
-	maxBlockCount    = 1 << 32
-	maxSegmentCount  = (maxBlockCount + blocksPerSegment - 1) / blocksPerSegment
-	runSize          = 8
+	// SegmentBlockCount is the unit in which Scrub works.
+	SegmentBlockCount = blocksPerSegment
+	maxBlockCount     = 1 << 32
+	maxSegmentCount   = (maxBlockCount + blocksPerSegment - 1) / blocksPerSegment
+	runSize           = 8
 )
 
 // run assigns sum to the blocks [first, end), counted from the start of a segment.

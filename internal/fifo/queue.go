@@ -15,10 +15,7 @@ func (q *Queue[T]) Items() []T { return q.items[q.head:] }
 
 // Push appends item.
 func (q *Queue[T]) Push(item T) {
-	if q.head > 0 && q.head >= len(q.items)/2 {
-		q.items = q.items[:copy(q.items, q.items[q.head:])]
-		q.head = 0
-	}
+	q.compact()
 	q.items = append(q.items, item)
 }
 
@@ -29,4 +26,20 @@ func (q *Queue[T]) Peek() T { return q.items[q.head] }
 func (q *Queue[T]) Pop() T {
 	q.head++
 	return q.items[q.head-1]
+}
+
+// PushAll appends items.
+func (q *Queue[T]) PushAll(items []T) {
+	q.compact()
+	q.items = append(q.items, items...)
+}
+
+// Drop removes the first count items.
+func (q *Queue[T]) Drop(count int) { q.head += count }
+
+func (q *Queue[T]) compact() {
+	if q.head > 0 && q.head >= len(q.items)/2 {
+		q.items = q.items[:copy(q.items, q.items[q.head:])]
+		q.head = 0
+	}
 }

@@ -23,7 +23,7 @@ type Config struct {
 	BootID string
 	// PeerTimeout applies to the primary, and TakeoverTimeout to the secondary.
 	PeerTimeout, TakeoverTimeout time.Duration
-	// CatchUpTimeout is how long a secondary lets a restarted primary copy from it before it takes over.
+	// CatchUpTimeout is how long a secondary waits for a connected primary to start mirroring before it takes over.
 	CatchUpTimeout time.Duration
 }
 
@@ -46,10 +46,8 @@ type Machine struct {
 	volatile      VolatileState
 	// hasDiskError means that an operation has failed since the replica was last up to date.
 	hasDiskError bool
-	// wasStopped means that the previous process of this boot stopped cleanly.
-	wasStopped bool
-	// hasMirrored means that this process has finished a resync, and canReplay that it knows every unfinished write since.
-	hasMirrored, canReplay bool
+	// requiresResync means that an image lacks writes, so not even a node that is listed alone is up to date.
+	requiresResync bool
 
 	session *session
 	peer    peerView
@@ -67,7 +65,7 @@ func New(config Config, state State, volatile VolatileState, now time.Duration) 
 		config: config, state: state, stored: state, volatile: volatile, startedAt: now,
 		peer: peerView{contactAt: now, leasedAt: now}, proposal: proposal{isSent: true},
 	}
-	m.wasStopped, m.volatile.IsStopped = volatile.IsStopped, false
+	m.volatile.IsStopped = false
 	if state.standaloneBootID != "" && state.standaloneBootID == config.BootID {
 		m.volatile.HasHeldLease = true
 	}
@@ -129,15 +127,16 @@ func (m *Machine) GetPermission(now time.Duration) Permission {
 func (m *Machine) derivePermission(state *State, now time.Duration) Permission {
 	record, self, s := &state.Record, m.config.Self, m.session
 	isListedPrimary := record.Primary == self && record.Disks[self] == state.Disk && record.Instances[self] == m.volatile.Instance
-	if !isListedPrimary || state.Defect != NoDefect || !m.isUpToDate() {
+	if !isListedPrimary || state.Defect != NoDefect || m.volatile.IsStopped {
 		return Permission{}
 	}
-	permission := Permission{RequiresSyncBeforeAck: record.Degraded && !faultpoint.IsActive("skip-degraded-sync") || s != nil && !s.isSynced}
+	permission := Permission{RequiresSyncBeforeAck: record.Degraded && !faultpoint.IsActive("skip-degraded-sync") || s != nil && !s.isSynced && !s.plan.IsAuthority[self.Peer()]}
 	if m.exclusion != notExcluding || state.Pending == Exclusion || state.Pending == Handover {
 		return permission
 	}
-	isSoleReplica := record.Degraded && state.Pending == NoSwap && (s == nil || !s.isJoining)
-	permission.IsStandalone = isSoleReplica && now < m.getWitnessLeaseExpiry() || s == nil && faultpoint.IsActive("serve-alone-while-peer-is-listed")
+	isSoleReplica := record.Degraded && m.isUpToDate() && state.Pending == NoSwap && (s == nil || !s.isJoining)
+	permission.IsStandalone = isSoleReplica && now < m.getWitnessLeaseExpiry() || s == nil && m.isUpToDate() && faultpoint.IsActive("serve-alone-while-peer-is-listed")
+	// Beside its peer a primary need not be up to date: it compares each block before it returns it.
 	permission.Serve = permission.IsStandalone ||
 		s != nil && s.isReady && (record.Degraded || m.isPeerListed() || faultpoint.IsActive("serve-with-unlisted-peer-disk"))
 	return permission
@@ -200,7 +199,8 @@ func (m *Machine) isServedByCopy(record Record) bool {
 }
 
 // ForcePromotion makes this node the sole primary on an operator's word that the peer is down.
-func (m *Machine) ForcePromotion(newPairID string, now time.Duration) {
+// isIntact means that no volume is known to lack writes which it once held.
+func (m *Machine) ForcePromotion(newPairID string, isIntact bool, now time.Duration) {
 	record, self := m.state.Record, m.config.Self
 	// Node a forces even terms and node b odd ones, so two forced promotions are never taken for one.
 	record.Term = (m.state.getHighestTerm() + forcedTermStep) &^ 1
@@ -215,13 +215,22 @@ func (m *Machine) ForcePromotion(newPairID string, now time.Duration) {
 	}
 	record.Primary, record.Degraded, record.ForcedTerm, record.Incarnation = self, true, record.Term, ""
 	record.Disks[self], record.Instances[self] = m.state.Disk, m.volatile.Instance
+	if record.IsForced, record.ForcedCheckpoint = true, 0; isIntact && m.state.Defect == NoDefect {
+		record.ForcedCheckpoint = m.state.Checkpoint
+	}
 	m.Adopt(record, now)
-	// Forgetting the peer's disk makes the next resync compare everything.
-	m.state.Defect, m.state.PeerCheckpoint = NoDefect, Checkpoint{}
+	m.state.Defect, m.state.PeerCheckpoint, m.requiresResync = NoDefect, Checkpoint{}, false
 	if !faultpoint.IsActive("forced-disk-stays-outdated") {
 		m.state.Checkpoint += forcedCheckpointStep
 	}
 	m.becomeUpToDate()
+}
+
+// IsForcedPeerIntact reports that the peer held everything that it had confirmed to this node when it was forcibly promoted.
+func (m *Machine) IsForcedPeerIntact() bool {
+	record, known := &m.state.Record, m.state.PeerCheckpoint
+	return !m.IsPrimary() && record.Disks[record.Primary] == known.Disk && record.ForcedCheckpoint >= max(known.Number, 1) ||
+		faultpoint.IsActive("report-only-dirty-blocks")
 }
 
 // Stop ends the permission to serve. The replica stays up to date for the next process of this boot.

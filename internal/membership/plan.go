@@ -17,10 +17,6 @@ type Hello struct {
 	// IsSwapExpired means that the pending swap can no longer take effect, although it may have done so:
 	// the witness has left the incarnation or the record that the swap is conditional on.
 	IsSwapExpired bool `json:"is_swap_expired"`
-	// SourceRank orders the nodes by how certain it is that they hold every acknowledged write.
-	SourceRank int `json:"source_rank"`
-	// CanReplay means that the node knows every write that either disk may lack.
-	CanReplay bool `json:"can_replay"`
 }
 
 // IsListed reports whether the sender's record has its disk in sync.
@@ -31,11 +27,9 @@ type Plan struct {
 	// AwaitsNewTerm means that neither disk may change. The session only lets
 	// the primary confirm the record at the witness, which ends it.
 	AwaitsNewTerm bool
-	// Resync copies from Source. Without it, the primary replays its unfinished writes.
-	Resync bool
-	Source Node
-	// TargetIsOld and TargetIsNew require a comparison of every block.
-	TargetIsOld, TargetIsNew bool
+	// IsAuthority marks the nodes whose checksums and logs say what each block must contain:
+	// those that the record lists, unless their disk is known to lack writes.
+	IsAuthority [2]bool
 }
 
 // GetHello returns this node's hello.
@@ -43,7 +37,6 @@ func (m *Machine) GetHello() Hello {
 	return Hello{
 		Node: m.config.Self, State: m.state, Instance: m.volatile.Instance, Replica: m.GetReplicaState(),
 		IsExcluding: m.exclusion != notExcluding, IsSwapExpired: m.state.Pending != NoSwap && m.isUnconfirmed(),
-		SourceRank: m.getSourceRank(), CanReplay: m.isUpToDate() && m.hasMirrored && m.canReplay,
 	}
 }
 
@@ -71,47 +64,14 @@ func checkHellos(hellos [2]Hello) (awaitsNewTerm bool, err error) {
 	return awaitsNewTerm, nil
 }
 
-func (m *Machine) getSourceRank() int {
-	switch {
-	case m.state.Defect != NoDefect:
-		return 0
-	case m.state.Disk != m.state.Record.Disks[m.config.Self]:
-		return 1
-	case !m.volatile.IsUpToDate:
-		return 2
-	case m.hasDiskError:
-		return 3
-	case m.hasMirrored:
-		return 6
-	case m.wasStopped:
-		return 5
+// findAuthorities returns Plan.IsAuthority, or an error if no node qualifies.
+func findAuthorities(hellos [2]Hello) (isAuthority [2]bool, err error) {
+	for node, hello := range hellos {
+		isAuthority[node] = hello.IsListed() && hello.State.Defect == NoDefect
 	}
-	return 4
-}
-
-// choosePlan sets every field but AwaitsNewTerm.
-func choosePlan(hellos [2]Hello) (Plan, error) {
-	record := hellos[NodeA].State.Record
-	source, needsResync := record.Primary, false
-	if !record.Degraded && hellos[source.Peer()].SourceRank > hellos[source].SourceRank {
-		source = source.Peer()
+	if isAuthority == [2]bool{} {
+		err = fmt.Errorf("node %s should hold the latest writes, but its disk is old, empty or partly resynced: restore it, or run `twindisk promote --force` on the node to keep",
+			hellos[NodeA].State.Record.Primary)
 	}
-	if hellos[source].State.Defect != NoDefect {
-		return Plan{}, fmt.Errorf("node %s should hold the latest writes, but its disk is old, empty or partly resynced: restore it, or run `twindisk promote --force` on the node to keep", source)
-	}
-	for _, hello := range hellos {
-		needsResync = needsResync || !hello.CanReplay || !hello.IsListed() || hello.State.Pending == Rejoin
-	}
-	target := hellos[source.Peer()].State
-	isNew := hellos[source].State.PeerCheckpoint.Disk != target.Disk
-	return Plan{Resync: needsResync, Source: source, TargetIsNew: needsResync && isNew, TargetIsOld: target.Defect == Outdated && !isNew}, nil
-}
-
-// AbandonReplay reports that the primary has failed its unfinished writes. Either
-// disk may hold them, so mirroring resumes only with a resync.
-func (m *Machine) AbandonReplay() {
-	m.canReplay = false
-	if m.session != nil && !m.session.plan.Resync {
-		m.session = nil
-	}
+	return isAuthority, err
 }

@@ -73,7 +73,7 @@ func (m *Machine) describeReplica(now time.Duration) string {
 		return "this node may hold writes that the primary lacks: see `twindisk verify report`, then run `twindisk rejoin --discard-local-writes`"
 	case defect == NoDefect && m.IsPrimary() && m.witness.isReachable && m.mustAwaitLeaseExpiry(now):
 		return fmt.Sprintf("this node has rebooted, and waits until the witness lease has not been renewed for %v", WitnessLeaseDuration)
-	case m.session != nil || m.state.Record.Term == 0 || m.volatile.IsUpToDate && !m.hasDiskError:
+	case m.session != nil || m.state.Record.Term == 0 || m.GetReplicaState() == UpToDate:
 		return ""
 	case defect == Outdated:
 		return "this node's disk was rolled back, and lacks writes that it once held" + advice

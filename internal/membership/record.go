@@ -54,6 +54,10 @@ type Record struct {
 	PromotionTerm uint64 `json:"promotion_term"`
 	// ForcedTerm is the term of the latest forced promotion, or 0.
 	ForcedTerm uint64 `json:"forced_term"`
+	// IsForced lasts from a forced promotion until the peer has rejoined. ForcedCheckpoint is the
+	// checkpoint that the promoted disk had reached, or 0 if that disk was known to lack writes.
+	IsForced         bool   `json:"is_forced,omitzero"`
+	ForcedCheckpoint uint64 `json:"forced_checkpoint,omitzero"`
 	// Incarnation is the witness incarnation in which the record was written, or empty.
 	Incarnation string `json:"incarnation"`
 }

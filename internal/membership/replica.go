@@ -18,7 +18,7 @@ func (m *Machine) GetReplicaState() ReplicaState {
 		return m.state.Defect
 	case m.hasDiskError:
 		return Failed
-	case m.volatile.IsUpToDate:
+	case m.volatile.IsUpToDate && !m.requiresResync:
 		return UpToDate
 	}
 	return Outdated
@@ -31,7 +31,7 @@ func (m *Machine) becomeUpToDate() { m.volatile.IsUpToDate, m.hasDiskError = tru
 // RevokeUpToDate reports that the replica may lack acknowledged writes, as after a reboot. It then
 // needs its peer, unless the record lists it alone.
 func (m *Machine) RevokeUpToDate() {
-	m.volatile.IsUpToDate, m.hasMirrored, m.exclusion = false, false, notExcluding
+	m.volatile.IsUpToDate, m.exclusion = false, notExcluding
 }
 
 func (m *Machine) markDefect(defect ReplicaState) {
@@ -44,7 +44,7 @@ func (m *Machine) markDefect(defect ReplicaState) {
 
 // FailWrite reports that a full disk has refused a write. Like a crash, that loses no acknowledged one.
 func (m *Machine) FailWrite() {
-	m.session, m.exclusion, m.hasMirrored = nil, notExcluding, false
+	m.session, m.exclusion = nil, notExcluding
 	m.hasDiskError = !faultpoint.IsActive("failed-disk-stays-up-to-date")
 }
 
@@ -80,17 +80,17 @@ func (m *Machine) ReachCheckpoint(number uint64) {
 	m.state.Checkpoint = max(m.state.Checkpoint, number)
 }
 
-// BecomeTarget precedes the first write of a resync to this node. The source has synced.
-func (m *Machine) BecomeTarget() {
+// RequireResync reports that an image lacks writes which it once held. The node then needs its peer even if the record lists it alone.
+func (m *Machine) RequireResync() {
 	m.RevokeUpToDate()
-	if !faultpoint.IsActive("skip-inconsistent-mark") {
-		m.markDefect(Inconsistent)
-	}
+	m.requiresResync = true
 }
 
-// ClearRollbackFlag reports that the source durably knows what this outdated disk lacks.
-func (m *Machine) ClearRollbackFlag() {
-	if m.state.Defect == Outdated {
+// BecomeTarget precedes the first write of a resync to a node that is no authority. If
+// its disk was rolled back, each volume durably awaits a full comparison by now.
+func (m *Machine) BecomeTarget() {
+	if m.state.Defect != Diverged && !faultpoint.IsActive("skip-inconsistent-mark") {
+		m.RevokeUpToDate()
 		m.state.Defect = Inconsistent
 	}
 }

@@ -40,7 +40,7 @@ type peerView struct {
 	// immediateExclusionDeadline ends a period in which the peer is excluded without a timeout.
 	immediateExclusionDeadline time.Duration
 	// catchUpDeadline, unless it is 0, is when a secondary takes over from a primary
-	// that has yet to finish copying from it. Reconnecting does not extend it.
+	// that connects, but never starts to mirror. Reconnecting does not extend it.
 	catchUpDeadline time.Duration
 	// wasReady means that the peer has mirrored since this node became primary.
 	wasReady bool
@@ -68,23 +68,16 @@ func (m *Machine) Connect(sent, peer Hello, now time.Duration) (Plan, error) {
 	if err != nil {
 		return Plan{}, err
 	}
-	plan, err := choosePlan(hellos)
-	if err != nil {
+	plan := Plan{AwaitsNewTerm: awaitsNewTerm}
+	if plan.IsAuthority, err = findAuthorities(hellos); err != nil {
 		return Plan{}, err
 	}
-	plan.AwaitsNewTerm = awaitsNewTerm
 	isNewInstance := !m.IsPrimary() && peer.Instance != m.peer.leaseHolder && peer.Instance != m.state.Record.Instances[peer.Node]
 	if isNewInstance && !m.HasPeerLeaseExpired(now) && !faultpoint.IsActive("lease-to-two-instances") {
 		return Plan{}, errors.New("the primary has rebooted, and the lease of its previous boot has yet to expire")
 	}
-	m.session, m.peer.leaseHolder = &session{plan: plan, peerHello: peer, startedAt: now, isSynced: !plan.Resync}, peer.Instance
-	isSource := plan.Resync && plan.Source == m.config.Self
-	if isSource && !awaitsNewTerm {
-		m.becomeUpToDate()
-	}
-	if m.IsPrimary() || !isSource {
-		m.peer.catchUpDeadline = 0
-	} else if m.peer.catchUpDeadline == 0 {
+	m.session, m.peer.leaseHolder = &session{plan: plan, peerHello: peer, startedAt: now}, peer.Instance
+	if !m.IsPrimary() && m.peer.catchUpDeadline == 0 {
 		m.peer.catchUpDeadline = now + m.config.CatchUpTimeout
 	}
 	m.RecordContact(now)
@@ -156,7 +149,7 @@ func (m *Machine) ReportPeerFailure(now time.Duration) {
 
 // StartMirroring reports that every volume is linked.
 func (m *Machine) StartMirroring(now time.Duration) {
-	m.session.isReady = true
+	m.session.isReady, m.peer.catchUpDeadline = true, 0
 	m.peer.wasReady, m.peer.contactAt, m.peer.firstTimeoutAt, m.peer.immediateExclusionDeadline = true, now, 0, 0
 }
 
@@ -165,8 +158,7 @@ func (m *Machine) BeginRejoin() { m.session.isJoining = true }
 
 // FinishResync reports that both disks durably hold every acknowledged write.
 func (m *Machine) FinishResync() {
-	m.session.isSynced, m.hasMirrored, m.canReplay, m.peer.catchUpDeadline = true, true, true, 0
-	m.state.Defect = NoDefect
+	m.session.isSynced, m.requiresResync, m.state.Defect = true, false, NoDefect
 	m.becomeUpToDate()
 }
 

@@ -57,7 +57,7 @@ type State struct {
 	// IsOutdatedAfterRestart means that the node writes to an image which a restart would not open.
 	IsOutdatedAfterRestart bool   `json:"is_outdated_after_restart,omitzero"`
 	Checkpoint             uint64 `json:"checkpoint"`
-	// PeerCheckpoint also names the disk to which the dirty sets refer.
+	// PeerCheckpoint is the latest checkpoint that the peer has confirmed.
 	PeerCheckpoint Checkpoint `json:"peer_checkpoint"`
 
 	// standaloneBootID is the boot in which a node of format 1 served alone. It is never stored.

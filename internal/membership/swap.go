@@ -167,6 +167,7 @@ func (m *Machine) applyPending(next *Record) {
 	case pending == Rejoin && m.needsRejoin():
 		peer := &m.session.peerHello
 		next.Degraded, next.Disks[peer.Node], next.Instances[peer.Node] = false, peer.State.Disk, peer.Instance
+		next.IsForced, next.ForcedCheckpoint = false, 0
 	case pending == Handover && !m.proposal.isSent:
 		next.Primary, next.PromotionTerm = self.Peer(), next.Term
 	}
@@ -240,12 +241,10 @@ func (m *Machine) needsExclusion(now time.Duration) bool {
 	case !m.isPeerListed():
 		// Guests cannot be served while the record lists a disk that is not the connected one.
 		return !m.needsRejoin()
-	case s.isSynced && s.isReady || s.plan.Source != m.config.Self:
-		return false
 	case m.IsPrimary():
 		return !s.isReady && now > s.startedAt+m.config.TakeoverTimeout
 	}
-	return s.plan.TargetIsOld
+	return !s.isSynced && !s.plan.IsAuthority[m.config.Self.Peer()] // Such a primary does not serve.
 }
 
 // FinishSync reports that the volumes are drained and synced.

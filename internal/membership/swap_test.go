@@ -105,8 +105,8 @@ func TestUnlistedPeerDiskPreventsServing(t *testing.T) {
 func TestPrevailingForcedPromotionIsNotDiverged(t *testing.T) {
 	f := newFixture(t)
 	f.disconnect()
-	f.a.ForcePromotion("", f.now)
-	f.b.ForcePromotion("", f.now)
+	f.a.ForcePromotion("", true, f.now)
+	f.b.ForcePromotion("", true, f.now)
 	f.a.observe()
 	f.a.reserveTerm()
 	f.a = f.start(NodeA, f.a.state, f.a.volatile) // A second reservation puts a's swap above b's record.

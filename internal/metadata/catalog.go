@@ -20,6 +20,8 @@ const (
 	catalogMagic = "TWDCATLG"
 	// MaxVolumeCount bounds the volumes of a pair.
 	MaxVolumeCount = 1024
+	// MaxVolumeSize keeps a block index within 32 bits.
+	MaxVolumeSize = 15 << 40
 	// MaxTombstoneCount bounds the deletions that a catalog remembers. A volume whose
 	// tombstone was dropped can return from an old backup, but none is lost.
 	MaxTombstoneCount = 4096

@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/envelope"
 	"twindisk/internal/membership"
-	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/test/simulation/world"
@@ -54,58 +52,6 @@ func (f *fixture) runFor(timeout time.Duration, body func(t *task.Task)) (isDone
 
 func (f *fixture) run(body func(t *task.Task)) { require.True(f, f.runFor(time.Hour, body)) }
 
-func getRegion(index int64) rangeset.Range {
-	return rangeset.Range{First: index * RegionBlocks, Count: RegionBlocks}
-}
-
-func (f *fixture) listMarked() (marked []rangeset.Range) {
-	f.run(func(t *task.Task) { marked = OpenIntent(t, f.file, f.scheduler).ListMarked(regionCount * RegionBlocks) })
-	return marked
-}
-
-func TestIntentClearsOnlyIdleRegions(t *testing.T) {
-	f := newFixture(t, 1)
-	require.Len(t, f.listMarked(), regionCount, "a bitmap that was never written must count as all set")
-	f.run(func(main *task.Task) {
-		require.NoError(t, CreateIntent(main, f.file))
-		intent := OpenIntent(main, f.file, f.scheduler)
-		for _, index := range []int64{1, 5, regionCount - 1} {
-			require.False(t, intent.Mark(getRegion(index)))
-			require.NoError(t, intent.Persist(main))
-			require.True(t, intent.Mark(getRegion(index)))
-			main.Sleep(2 * burstWindow)
-		}
-		require.True(t, intent.FindIdle().IsEmpty())
-		intent.Mark(getRegion(regionCount - 1))
-		idle := intent.FindIdle()
-		intent.Mark(getRegion(5)) // A write between FindIdle and Clear.
-		require.NoError(t, intent.Clear(main, idle))
-	})
-	require.Equal(t, []rangeset.Range{getRegion(5), getRegion(regionCount - 1)}, f.listMarked())
-}
-
-func TestIntentBitIsDurableWhenMarkAllowsWrite(t *testing.T) {
-	for seed := range uint64(100) {
-		f, written := newFixture(t, seed), []rangeset.Range{}
-		f.run(func(main *task.Task) { require.NoError(t, CreateIntent(main, f.file)) })
-		f.runFor(f.world.DrawDelay(world.Delay{Max: 10 * time.Millisecond}), func(main *task.Task) {
-			intent := OpenIntent(main, f.file, f.scheduler)
-			_ = task.ForEach(main, make([]int, 30), 3, func(child *task.Task, _ int) error {
-				region := getRegion(f.world.Random.Int64N(regionCount))
-				if !intent.Mark(region) {
-					require.NoError(t, intent.Persist(child))
-				}
-				written = append(written, region)
-				return nil
-			})
-		})
-		marked := f.listMarked()
-		for _, region := range written {
-			require.True(t, slices.Contains(marked, region), "seed %d", seed)
-		}
-	}
-}
-
 var validEntry = CatalogEntry{ID: 1, VolumeSpec: admin.VolumeSpec{Name: "vm00", Size: block.Size, Provisioning: admin.Thick}}
 
 func TestCatalogRejectsBadEntries(t *testing.T) {
@@ -127,12 +73,11 @@ func TestCatalogRejectsBadEntries(t *testing.T) {
 
 // FuzzParsers puts its input into an envelope, so that it reaches the parsers behind the checksum.
 func FuzzParsers(f *testing.F) {
-	for _, value := range []any{Catalog{}.With(validEntry), VolumeState{VolumeID: 1, Dirty: new(rangeset.Set).Encode()}, testSuperblock} {
+	for _, value := range []any{Catalog{}.With(validEntry), testSuperblock} {
 		payload, _, err := envelope.Decode(catalogMagic, encodeJSON(catalogMagic, value))
 		require.NoError(f, err)
 		f.Add(payload)
 	}
-	f.Add(new(Regions)[:])
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		fixture := newFixture(t, 1)
 		files := fixture.host.StartProcess().FileSystem()
@@ -143,18 +88,10 @@ func FuzzParsers(f *testing.F) {
 			require.NoError(t, err)
 			require.True(t, catalog.Equal(again.Catalog))
 		}
-		require.NoError(t, files.WriteFile(testPath, envelope.Encode(volumeStateMagic, payload)))
-		if state, err := ReadVolumeState(files, testPath, 1); err == nil {
-			require.EqualValues(t, 1, state.VolumeID)
-		} else {
-			require.ErrorIs(t, err, envelope.ErrDamaged)
-		}
 		fixture.host.PowerOff()
 		fixture.host.Disk.SetBlock(superblockPath, 0, envelope.Encode(superblockMagic, payload))
 		if superblock, err := fixture.readSuperblock(); err == nil {
 			require.Equal(t, membership.NodeB, superblock.Node)
 		}
-		fixture.host.Disk.SetBlock(testPath, 0, envelope.Encode(intentMagic, payload))
-		require.True(t, len(fixture.listMarked()) == regionCount || len(payload) == len(Regions{}))
 	})
 }

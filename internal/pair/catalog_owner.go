@@ -40,6 +40,7 @@ func (o catalogOwner) FinishChange(t *task.Task) error {
 
 // HandleDeletion resolves the volume's reports, whose ranges no scan will ever find equal.
 func (o catalogOwner) HandleDeletion(entry catalog.Entry) {
+	o.pair.removeTail(entry.ID)
 	o.pair.reporter.ResolveVolume(entry.Name, entry.Size)
 }
 

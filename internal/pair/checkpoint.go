@@ -12,7 +12,7 @@ import (
 const (
 	// A sync can stall the whole disk, so checkpoints are spaced such that their syncs take
 	// one part in syncSpacing of the time, and stay out of the 99th percentile. The maximum
-	// bounds the in-doubt set, and the age up to which a restored backup goes unnoticed.
+	// bounds the records that a crash leaves to compare, and the age up to which a restored backup goes unnoticed.
 	checkpointInterval, maxCheckpointInterval = 500 * time.Millisecond, 2 * time.Second
 	syncSpacing                               = 300
 	// syncStagger lets guest writes reach the disk between the syncs of a periodic checkpoint.
@@ -26,7 +26,7 @@ const (
 type checkpointScope uint8
 
 const (
-	// periodic is writtenVolumes, with staggered syncs.
+	// periodic selects the volumes whose guests have not flushed for a while, and staggers their syncs.
 	periodic checkpointScope = iota
 	writtenVolumes
 	allVolumes
@@ -43,8 +43,10 @@ type checkpointer struct {
 
 func (p *Pair) runCheckpoints(t *task.Task) {
 	for p.sleep(t, checkpointInterval) {
+		p.pollVolumes(t)
 		isSpaced := p.Now() >= p.checkpointedAt+min(syncSpacing*p.syncDuration, maxCheckpointInterval)
-		isDue := isSpaced && slices.ContainsFunc(p.volumes, func(v *volume) bool { return v.NeedsCheckpoint() }) ||
+		hasWritten := func(v *volume) bool { return v.polled.isCheckpointDue || v.polled.logOffset > v.getStoredLogOffset() }
+		isDue := isSpaced && slices.ContainsFunc(p.volumes, hasWritten) ||
 			p.verifier.GetCursor() != p.stored.Cursor && p.Now() > p.checkpointedAt+idleCheckpointInterval
 		s := p.session
 		if !isDue || !p.policy.Serve {
@@ -57,24 +59,19 @@ func (p *Pair) runCheckpoints(t *task.Task) {
 			continue
 		}
 		// Alone, every write is synced already. The number still counts, to expose an old disk.
-		if _, err := p.advanceCheckpoint(t); err == nil && p.session == nil {
-			for _, v := range p.volumes {
-				v.Post(v.Rotate)
-			}
-		}
+		_, _ = p.advanceCheckpoint(t)
 	}
 }
 
-// checkpoint syncs the older generation of writes on both nodes, has both store a
-// new number, and only then lets them forget those writes. A disk with that number
-// therefore holds every write that is no longer in doubt.
+// checkpoint syncs the volumes in scope on both nodes, and has both store a new number with
+// the offsets of their logs. A disk that shows a lower number has therefore been rolled back.
 func (p *Pair) checkpoint(t *task.Task, s *session, scope checkpointScope) error {
 	if err := s.Lock(t, &p.checkpointLock); err != nil {
 		return err
 	}
 	defer p.checkpointLock.Unlock()
-	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return v.linkedIn != s || scope != allVolumes && !v.NeedsCheckpoint() })
-	if err := s.Run(t, func(t *task.Task) error { return p.syncVolumes(t, s, volumes, scope == periodic) }); err != nil {
+	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return v.linkedIn != s || scope == periodic && !v.polled.isCheckpointDue })
+	if err := s.Run(t, func(t *task.Task) error { return p.syncVolumes(t, s, volumes, scope) }); err != nil {
 		return err
 	}
 	number, err := p.advanceCheckpoint(t)
@@ -84,27 +81,30 @@ func (p *Pair) checkpoint(t *task.Task, s *session, scope checkpointScope) error
 	if err != nil {
 		return err
 	}
-	p.machine.LearnPeerCheckpoint(number)
-	if err := s.Run(t, p.awaitStored); err != nil {
-		return err
+	if s.Err() == nil {
+		p.machine.LearnPeerCheckpoint(number)
 	}
-	for _, v := range volumes {
-		v.Post(v.Rotate)
-	}
-	return nil
+	return s.Run(t, p.awaitStored)
 }
 
 // syncVolumes runs the syncs of a checkpoint. Slow ones overlap even if staggered, and so share the disk's cache flushes.
-func (p *Pair) syncVolumes(t *task.Task, s *session, volumes []*volume, isStaggered bool) error {
+func (p *Pair) syncVolumes(t *task.Task, s *session, volumes []*volume, scope checkpointScope) error {
 	var group task.Group
 	p.syncDuration = 0
 	for index, v := range volumes {
-		if isStaggered && index > 0 {
+		if scope == periodic && index > 0 {
 			t.Sleep(min(syncStagger, maxStaggerDuration/time.Duration(len(volumes))))
 		}
 		group.Go(t, volumeParallelism, func(t *task.Task) error {
 			startedAt := p.Now()
-			err := s.Run(t, func(t *task.Task) error { return p.runOnVolume(t, v, v.SyncOlderGeneration) })
+			err := s.Run(t, func(t *task.Task) error {
+				return p.runOnVolume(t, v, func(t *task.Task) error {
+					if scope != allVolumes && !v.NeedsCheckpoint() {
+						return nil
+					}
+					return v.Checkpoint(t)
+				})
+			})
 			p.syncDuration += p.Now() - startedAt
 			return err
 		})

@@ -2,18 +2,26 @@ package pair
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/membership"
 	"twindisk/internal/peer"
 	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
+	"twindisk/internal/replica"
 	"twindisk/internal/replication"
 	"twindisk/internal/task"
-	"twindisk/internal/wire"
+	"twindisk/internal/writelog"
 )
 
-// runPrimarySession takes the primary through a session: it starts mirroring, and then resyncs if the plan says so.
+// This file starts a session. Both nodes sync each volume and exchange its summary, after which the primary
+// links it. The resync then compares the blocks that either summary lists, while guests are served.
+
 func (p *Pair) runPrimarySession(t *task.Task, s *session) {
 	err := p.establishSession(t, s)
-	if err == nil && s.plan.Resync {
+	if err == nil {
 		err = p.runResync(t, s)
 	}
 	if err != nil {
@@ -22,15 +30,9 @@ func (p *Pair) runPrimarySession(t *task.Task, s *session) {
 			p.connector.DelayReconnect()
 		}
 		s.Close(err)
-		return
 	}
-	p.relearnChecksums(t, s)
 }
 
-func (p *Pair) isSource(s *session) bool { return !s.plan.Resync || s.plan.Source == p.options.Self }
-
-// establishSession runs on the primary. The order matters: the source syncs, then the
-// target marks itself inconsistent, and only then does anything change on the target.
 func (p *Pair) establishSession(t *task.Task, s *session) error {
 	if err := s.Lock(t, &p.catalogLock); err != nil {
 		return err
@@ -39,145 +41,47 @@ func (p *Pair) establishSession(t *task.Task, s *session) error {
 	if err := p.catalog.Merge(t, s.Connection, s.listed); err != nil {
 		return err
 	}
-	if s.plan.Resync && p.isSource(s) {
-		if err := p.becomeSource(t, s); err != nil {
-			return err
-		}
-	}
-	reply, err := prepareProcedure.Call(t, s.Connection, prepareRequest{ImageCheck: p.prepareImageCheck(t, s)})
-	if err == nil && !p.isSource(s) {
-		err = p.becomeTarget(t, s, reply.ImageCheck)
-	}
-	if err == nil && s.plan.Resync {
-		err = p.collectDifferences(t, s, reply.KnowsDifferences)
-	}
-	if err == nil {
-		err = s.Run(t, func(t *task.Task) error { return p.linkVolumes(t, s) })
-	}
-	if err != nil {
+	if err := s.Run(t, func(t *task.Task) error { return p.linkVolumes(t, s) }); err != nil {
 		return err
 	}
+	p.startMirroring(s)
+	return nil
+}
+
+func (p *Pair) startMirroring(s *session) {
 	s.MarkReady()
 	p.machine.StartMirroring(p.Now())
 	p.reporter.ShareReports(s.Connection)
 	p.step()
-	return nil
-}
-
-// prepareSession is the secondary's part of establishSession.
-func (p *Pair) prepareSession(t *task.Task, s *session, check wire.ImageCheck) (err error) {
-	// Writes of an earlier link must not overtake their replay.
-	_ = p.runOnVolumes(t, func(t *task.Task, v *volume) error { v.Drain(t); return nil })
-	switch {
-	case s.Err() != nil:
-		return s.Err()
-	case !s.plan.Resync:
-	case p.isSource(s):
-		err = p.becomeSource(t, s)
-	default:
-		err = p.becomeTarget(t, s, check)
-	}
-	if err == nil {
-		err = s.Run(t, p.awaitStored)
-	}
-	if err != nil {
-		return err
-	}
-	s.MarkReady()
-	if !s.plan.Resync {
-		p.machine.StartMirroring(p.Now())
-	}
-	p.reporter.ShareReports(s.Connection)
-	return nil
-}
-
-func (p *Pair) becomeSource(t *task.Task, s *session) error {
-	_ = p.runOnVolumes(t, func(_ *task.Task, v *volume) error { v.BeginResync(); return nil })
-	if err := p.syncForFailover(t); err != nil {
-		if !p.policy.IsStandalone {
-			p.failDisk(err)
-		}
-		return err
-	}
-	return s.Err()
-}
-
-func (p *Pair) becomeTarget(t *task.Task, s *session, check wire.ImageCheck) error {
-	if s.Err() != nil {
-		return s.Err()
-	}
-	p.machine.BecomeTarget()
-	if err := p.awaitStored(t); err != nil {
-		return err
-	}
-	p.abortAndBeginResync(t)
-	if s.Err() != nil {
-		return s.Err()
-	}
-	return p.checkImages(t, check)
-}
-
-// abortAndBeginResync fails the guest requests that have started, and turns the blocks in doubt into dirty blocks.
-func (p *Pair) abortAndBeginResync(t *task.Task) {
-	_ = p.runOnVolumes(t, func(t *task.Task, v *volume) error {
-		v.AbortStarted()
-		v.Drain(t)
-		v.BeginResync()
-		return nil
-	})
-}
-
-// collectDifferences gives the primary, which drives the resync, the union of both
-// nodes' sets. A source that has tracked every write needs no suspect set of the target.
-func (p *Pair) collectDifferences(t *task.Task, s *session, peerKnowsDifferences bool) error {
-	isSource := p.isSource(s)
-	err := task.ForEach(t, p.listVolumes(), 4, func(t *task.Task, v *volume) error {
-		reply, err := getDifferencesProcedure.Call(t, s.Connection, v.entry.ID)
-		if err != nil {
-			return err
-		}
-		skipPeerSuspects := isSource && p.knowsDifferences
-		return p.runOnVolume(t, v, func(t *task.Task) error {
-			dirty, dirtyErr := rangeset.Decode(reply.Dirty)
-			suspect, suspectErr := rangeset.Decode(reply.Suspect)
-			if err := errors.Join(dirtyErr, suspectErr); err != nil {
-				return err
-			}
-			if skipPeerSuspects {
-				suspect.Clear()
-			} else if !isSource && peerKnowsDifferences {
-				v.ForgetSuspects()
-			}
-			if s.plan.TargetIsNew {
-				dirty.Add(v.GetBlocks())
-			} else if s.plan.TargetIsOld {
-				suspect.Add(v.GetBlocks())
-			}
-			return v.ImportDifferences(t, dirty, suspect)
-		})
-	})
-	if err != nil || !isSource {
-		return err
-	}
-	if _, err = clearResyncSetsProcedure.Call(t, s.Connection, peer.Empty{}); err == nil {
-		p.knowsDifferences = true
-	}
-	return err
 }
 
 // backgroundLinkParallelism applies while guests are served without links. More TLS
 // handshakes at once would take the CPUs from them.
 const backgroundLinkParallelism = 2
 
-// linkVolumes connects each volume that has no link in this session.
+// linkVolumes connects each volume that has no link in this session. The caller holds catalogLock.
 func (p *Pair) linkVolumes(t *task.Task, s *session) error {
+	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return v.linkedIn == s })
+	own, err := p.beginMerges(t, s, volumes)
+	if err != nil {
+		return err
+	}
+	other, err := prepareProcedure.Call(t, s.Connection, own)
+	if err != nil {
+		return err
+	}
+	// The secondary has chosen the era.
+	if own, err = p.joinPeer(t, s, volumes, other, func(id uint64) writelog.Position { return other[id].Position }); err != nil {
+		return err
+	}
 	parallelism := volumeParallelism
 	if p.policy.IsStandalone && !p.policy.RequiresPeer {
 		parallelism = backgroundLinkParallelism
 	}
-	return task.ForEach(t, p.listVolumes(), parallelism, func(t *task.Task, v *volume) error {
-		if v.linkedIn == s {
-			return nil
+	return task.ForEach(t, volumes, parallelism, func(t *task.Task, v *volume) (err error) {
+		merge := replication.Merge{Evidence: p.collectEvidence(s, own[v.entry.ID], other[v.entry.ID])}
+		if merge.PeerDifferences, err = rangeset.Decode(other[v.entry.ID].Differences); err != nil {
+			return err
 		}
 		connection, err := s.DialLink(t, v.entry.ID)
 		if err != nil {
@@ -185,8 +89,128 @@ func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 		}
 		v.linkedIn = s
 		v.Post(func() {
-			v.Attach(connection, true, func(err error) { p.Post(func() { s.Close(err) }) })
+			v.AttachPrimary(connection, merge, func(err error) { p.Post(func() { s.Close(err) }) })
 		})
 		return nil
 	})
+}
+
+// handlePrepare is the secondary's part of linkVolumes.
+func (p *Pair) handlePrepare(t *task.Task, s *session, other summaries) (summaries, error) {
+	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { _, isListed := other[v.entry.ID]; return !isListed })
+	own, err := p.beginMerges(t, s, volumes)
+	if err != nil {
+		return nil, err
+	}
+	before := own
+	own, err = p.joinPeer(t, s, volumes, other, func(id uint64) writelog.Position { return max(before[id].Position, other[id].Position).GetNextEra() })
+	if err == nil && !s.IsReady() {
+		p.startMirroring(s)
+	}
+	return own, err
+}
+
+// collectSummaries runs step on each volume's loop, as long as the session lasts.
+func (p *Pair) collectSummaries(t *task.Task, s *session, volumes []*volume, step func(*task.Task, *volume) (replica.Summary, error)) (summaries, error) {
+	result := summaries{}
+	return result, task.ForEach(t, volumes, volumeParallelism, func(t *task.Task, v *volume) error {
+		var summary replica.Summary
+		err := s.Run(t, func(t *task.Task) error {
+			return p.runOnVolume(t, v, func(t *task.Task) (err error) {
+				summary, err = step(t, v)
+				return err
+			})
+		})
+		result[v.entry.ID] = summary
+		return err
+	})
+}
+
+func (p *Pair) beginMerges(t *task.Task, s *session, volumes []*volume) (summaries, error) {
+	isRolledBack := p.machine.GetState().Defect == membership.Outdated
+	own, err := p.collectSummaries(t, s, volumes, func(t *task.Task, v *volume) (replica.Summary, error) {
+		if isRolledBack && !faultpoint.IsActive("rolled-back-disk-keeps-volumes") {
+			if err := v.Replica.MarkOutdated(t); err != nil {
+				return replica.Summary{}, err
+			}
+		}
+		return v.BeginMerge(t)
+	})
+	if err == nil && s.Err() == nil && !s.plan.IsAuthority[p.options.Self] && !s.IsReady() {
+		p.machine.BecomeTarget()
+	}
+	if err == nil {
+		err = s.Run(t, p.awaitStored)
+	}
+	return own, err
+}
+
+// joinPeer gives each volume the peer's summary, and returns its own.
+func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, other summaries, getEraStart func(id uint64) writelog.Position) (summaries, error) {
+	ids := map[*volume]uint64{} // A volume's loop must not read its entry.
+	for _, v := range volumes {
+		if _, found := other[v.entry.ID]; !found {
+			return nil, fmt.Errorf("the peer lacks volume %s", v.entry.Name)
+		}
+		ids[v] = v.entry.ID
+	}
+	isForced := p.machine.IsPrimary() && p.machine.GetState().Record.IsForced
+	own, err := p.collectSummaries(t, s, volumes, func(t *task.Task, v *volume) (replica.Summary, error) {
+		summary := other[ids[v]]
+		if isForced {
+			summary.Checkpoint = 0 // The operator has accepted that this node lacks writes.
+		}
+		return v.JoinPeer(t, summary, getEraStart(ids[v]))
+	})
+	if p.applyHealth(t); err != nil || s.Err() != nil {
+		return nil, errors.Join(err, s.Err())
+	}
+	for _, v := range volumes {
+		evidence := p.collectEvidence(s, own[v.entry.ID], other[v.entry.ID])
+		if v.entry.ReadySize > 0 && (!evidence[recovery.Local].IsListed || own[v.entry.ID].IsOutdated) && (!evidence[recovery.Peer].IsListed || other[v.entry.ID].IsOutdated) {
+			if s.plan.IsAuthority[p.options.Self] {
+				p.machine.MarkOutdated()
+			}
+			return nil, fmt.Errorf("no node is known to hold the latest writes of volume %s: restore its files, or run `twindisk promote --force` on the node to keep", v.entry.Name)
+		}
+	}
+	return own, nil
+}
+
+// collectEvidence returns what the summaries of one volume mean for each recovery.Side.
+func (p *Pair) collectEvidence(s *session, own, other replica.Summary) [2]recovery.VolumeEvidence {
+	// A forcibly promoted node that has never had the volume takes it from its peer.
+	isForced, self := p.machine.GetState().Record.IsForced, p.options.Self
+	isListed := func(node membership.Node, opposite replica.Summary) bool {
+		return s.plan.IsAuthority[node] || isForced && opposite.IsOutdated
+	}
+	return [2]recovery.VolumeEvidence{own.GetEvidence(isListed(self, other)), other.GetEvidence(isListed(self.Peer(), own))}
+}
+
+// getHealth returns the worst health of the volumes that guests may have used.
+func (p *Pair) getHealth(t *task.Task) (worst replica.Health) {
+	_ = task.ForEach(t, p.listVolumes(), volumeParallelism, func(t *task.Task, v *volume) error {
+		var health replica.Health
+		_ = p.runOnVolume(t, v, func(*task.Task) error { health = v.Replica.GetHealth(); return nil })
+		if v.entry.ReadySize > 0 {
+			worst.HasLostWrites = worst.HasLostWrites || health.HasLostWrites
+			worst.IsOutdated, worst.IsRestored = worst.IsOutdated || health.IsOutdated, worst.IsRestored || health.IsRestored
+		}
+		return nil
+	})
+	return worst
+}
+
+// applyHealth keeps the node from serving without its peer while a volume lacks acknowledged writes.
+func (p *Pair) applyHealth(t *task.Task) {
+	health := p.getHealth(t)
+	switch isListedAlone := p.machine.IsPrimary() && p.machine.GetState().Record.Degraded; {
+	case faultpoint.IsActive("ignore-volume-health"):
+	case health.IsOutdated && health.IsRestored && isListedAlone:
+		p.machine.MarkOutdated()
+	case health.IsOutdated || health.IsRestored:
+		p.machine.RequireResync()
+	case health.HasLostWrites && !isListedAlone:
+		p.machine.RevokeUpToDate()
+	}
 }

@@ -2,20 +2,65 @@ package pair
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"twindisk/internal/scan"
 	"twindisk/internal/task"
+	"twindisk/internal/writelog"
 )
 
 const (
-	// defaultIntentInterval is how long a region must be idle before its intent bit is cleared.
+	// defaultIntentInterval is how long a region must be idle before its intent mark is cleared.
 	defaultIntentInterval = 5 * time.Minute
-	// defaultStateInterval is how often shrinking dirty sets are stored, which preserves resync progress.
+	// defaultStateInterval is how often shrinking block sets are stored, which preserves resync progress.
 	defaultStateInterval = 10 * time.Second
 )
 
-// runHousekeeping keeps the lazily stored metadata in step, and retries the blocks of failed writes.
+// volumeStatus is what a poll of a volume's loop finds.
+type volumeStatus struct {
+	position  writelog.Position
+	logOffset writelog.Offset
+	// isCheckpointDue means that no flush has covered the writes that the previous poll saw.
+	isCheckpointDue bool
+	// isIdle means that the next poll would find the same, unless the replica changes.
+	isIdle bool
+}
+
+// pollVolumes refreshes the status of the volumes that are not idle.
+func (p *Pair) pollVolumes(t *task.Task) {
+	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return !v.Replica.HasChanged.Swap(false) && v.polled.isIdle })
+	_ = task.ForEach(t, volumes, volumeParallelism, func(t *task.Task, v *volume) error {
+		status := v.polled
+		err := p.runOnVolume(t, v, func(*task.Task) error {
+			local, needsCheckpoint := v.Replica, v.NeedsCheckpoint()
+			isCommitted := local.CommitIfIdle()
+			status = volumeStatus{
+				position: local.GetPosition(), logOffset: local.GetLogOffset(), isIdle: isCommitted && !needsCheckpoint,
+				isCheckpointDue: needsCheckpoint && (local.GetCheckpoint() < status.position || local.GetPosition() == status.position),
+			}
+			return nil
+		})
+		v.polled = status
+		return err
+	})
+}
+
+// collectLogOffsets returns the superblock's lower bounds. They outlast a catalog that is not trusted.
+func (p *Pair) collectLogOffsets() map[uint64]uint64 {
+	offsets := map[uint64]uint64{}
+	for id, offset := range p.stored.LogOffsets {
+		if !p.catalog.IsTrusted() || p.catalog.HasVolume(id) {
+			offsets[id] = offset
+		}
+	}
+	for _, v := range p.volumes {
+		offsets[v.entry.ID] = max(offsets[v.entry.ID], uint64(v.polled.logOffset))
+	}
+	return offsets
+}
+
+// runHousekeeping keeps the count of unsynced blocks and the lazily stored metadata in step.
 func (p *Pair) runHousekeeping(t *task.Task) {
 	stateAt, intentAt := p.Now(), p.Now()
 	for p.sleep(t, checkpointInterval) {
@@ -33,24 +78,37 @@ func (p *Pair) runHousekeeping(t *task.Task) {
 			intentAt = stateAt
 		}
 		for _, v := range p.listVolumes() {
-			if err := p.maintainVolume(t, v, isIntentDue); err != nil {
+			if p.stopping {
+				return
+			}
+			if err := p.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.StoreProgress(t, isIntentDue) }); err != nil {
 				p.logger.Warn("cannot store a volume's metadata", "volume", v.entry.Name, "error", err)
 			}
 		}
 	}
 }
 
-func (p *Pair) maintainVolume(t *task.Task, v *volume, isIntentDue bool) error {
-	if p.stopping {
-		return nil
-	}
-	if s := p.session; v.unsyncedBlocks.Load() > 0 && !v.isInitializing && p.policy.Serve && p.machine.IsInSync() {
-		_ = p.scanUnsynced(t, s, []*volume{v}, &scan.Statistics{}) // What fails stays dirty, and is retried.
-	}
-	return p.runOnVolume(t, v, func(t *task.Task) error {
-		if isIntentDue {
-			return v.ClearIdleIntent(t, false)
+// runRetries reconciles the blocks of failed and interrupted writes. What fails stays unsynced, and is retried.
+func (p *Pair) runRetries(t *task.Task) {
+	for p.sleep(t, checkpointInterval) {
+		s := p.session
+		if !p.policy.Serve || s != nil && !p.machine.IsInSync() {
+			continue
 		}
-		return v.SaveResyncProgress(t)
-	})
+		volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return v.unsyncedCount == 0 || v.isInitializing })
+		if p.scanUnsynced(t, s, volumes, false, &scan.Statistics{}) != nil {
+			t.Sleep(cmp.Or(p.options.StateInterval, defaultStateInterval))
+		}
+	}
+}
+
+// checkImageLinks notices image files that were removed, or replaced by a rename, while they are open.
+// The node carries on with the open file, which may be the only copy. A restart loses it.
+func (p *Pair) checkImageLinks(t *task.Task) {
+	for _, v := range p.listVolumes() {
+		v.isUnlinked = p.catalog.IsImageUnlinked(t, v.entry, v.imagePath)
+	}
+	// Stop closes the volumes only after its own check, which a slower one must not undo.
+	isOutdated := p.stopping && p.machine.GetState().IsOutdatedAfterRestart
+	p.machine.SetOutdatedAfterRestart(isOutdated || slices.ContainsFunc(p.volumes, func(v *volume) bool { return v.isUnlinked }))
 }

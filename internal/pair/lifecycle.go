@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"twindisk/internal/divergence"
 	"twindisk/internal/envelope"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/membership"
@@ -31,6 +30,7 @@ func (p *Pair) Start(t *task.Task) error {
 		return err
 	}
 	p.verifier.SetCursor(p.stored.Cursor)
+	p.shared.Replicas.DiskID = p.stored.Membership.Disk
 	if !p.catalog.IsTrusted() && !faultpoint.IsActive("exclude-with-untrusted-catalog") {
 		p.machine.RevokeUpToDate() // It opens no volume, so it could not sync them for an exclusion.
 	}
@@ -38,13 +38,14 @@ func (p *Pair) Start(t *task.Task) error {
 	if err := p.catalog.OpenVolumes(t, hello.State.Record.Degraded && hello.IsListed()); err != nil {
 		return err
 	}
+	p.applyHealth(t)
 	if p.stored.Membership.Defect == membership.Diverged && !faultpoint.IsActive("crash-loses-diverged-reports") {
 		p.reportDivergedWrites() // A crash may have preceded the storing of the reports.
 	}
 	p.machine.StartTimeouts(p.Now())
 	p.lastTick = p.Now()
 	p.connector.Start()
-	for _, background := range []func(*task.Task){p.runCheckpoints, p.runHousekeeping, p.runCheckpointPublisher} {
+	for _, background := range []func(*task.Task){p.runCheckpoints, p.runHousekeeping, p.runRetries, p.runCheckpointPublisher} {
 		p.Go(background)
 	}
 	p.verifier.Start()
@@ -125,6 +126,7 @@ func (p *Pair) storeSuperblock() {
 	}
 	superblock := p.stored
 	superblock.Membership, superblock.Cursor, superblock.Catalog = p.machine.GetState(), p.verifier.GetCursor(), p.catalog.GetReference()
+	superblock.LogOffsets = p.collectLogOffsets()
 	p.isStoring = true
 	p.Go(func(t *task.Task) {
 		token := p.metaStall.Begin()
@@ -158,8 +160,9 @@ func (p *Pair) handleStored(superblock metadata.Superblock) {
 
 // reportDivergedWrites reports the blocks that the primary may lack.
 func (p *Pair) reportDivergedWrites() {
+	isPeerIntact := p.machine.IsForcedPeerIntact()
 	for _, v := range p.volumes {
-		v.Post(func() { v.ReportUnsynced(divergence.ForcedPromotion) })
+		v.Post(func() { v.ReportForcedPromotion(isPeerIntact) })
 	}
 }
 
@@ -190,8 +193,8 @@ func (p *Pair) sleep(t *task.Task, delay time.Duration) bool {
 	return !p.stopping
 }
 
-// quiesce holds new requests, lets the started ones finish, and empties the in-doubt
-// sets, so that whichever node serves next has nothing to compare.
+// quiesce holds new requests, lets the started ones finish, and runs a
+// checkpoint, so that whichever node serves next has nothing to compare.
 func (p *Pair) quiesce(t *task.Task, s *session) error {
 	p.isPaused = true
 	p.step()
@@ -199,11 +202,7 @@ func (p *Pair) quiesce(t *task.Task, s *session) error {
 	var err error
 	p.Go(func(t *task.Task) {
 		_ = p.runOnVolumes(t, func(t *task.Task, v *volume) error { v.Drain(t); return nil })
-		err = errors.Join(p.checkpoint(t, s, writtenVolumes), p.checkpoint(t, s, writtenVolumes))
-		if err == nil && p.countUnsynced(t) > 0 {
-			// The last Rotate makes failed writes dirty on the peer, but has no reply. A further sync proves its arrival.
-			err = p.checkpoint(t, s, allVolumes)
-		}
+		err = p.checkpoint(t, s, writtenVolumes)
 		isDone = true
 		p.changed.Notify()
 	})
@@ -213,16 +212,19 @@ func (p *Pair) quiesce(t *task.Task, s *session) error {
 	return err
 }
 
-// storeVolumes makes the volumes, which get no more requests, durable with all their metadata.
-func (p *Pair) storeVolumes(t *task.Task) error {
-	return p.runOnVolumes(t, func(t *task.Task, v *volume) error {
+// storeSnapshots spares the next start the replay of the logs.
+func (p *Pair) storeSnapshots(t *task.Task) {
+	err := p.runOnVolumes(t, func(t *task.Task, v *volume) error {
 		v.Drain(t)
-		return v.ClearIdleIntent(t, true)
+		return v.Replica.StoreSnapshot(t)
 	})
+	if err != nil {
+		p.logger.Warn("cannot store a volume's snapshot, so the next start replays its log", "error", err)
+	}
 }
 
-// Stop shuts the node down cleanly: it stores the checksums and the dirty sets,
-// clears the intent bits and releases the witness lease.
+// Stop shuts the node down cleanly: it syncs the volumes, stores their
+// snapshots and releases the witness lease.
 func (p *Pair) Stop(t *task.Task) error {
 	p.stopping = true
 	p.verifier.Stop()
@@ -230,18 +232,23 @@ func (p *Pair) Stop(t *task.Task) error {
 	p.isCancelled.Store(true)
 	var isStored bool
 	if s := p.session; s != nil {
-		// The secondary's takeover timeout starts at the disconnect, so a primary stores its
-		// metadata first. If it cannot quiesce, what remains in doubt is stored as dirty.
-		isStored = p.machine.IsPrimary() && p.machine.IsInSync() && p.quiesce(t, s) == nil && p.storeVolumes(t) == nil
+		// The secondary's takeover timeout starts at the disconnect, so a primary does the slow part first.
+		if isStored = p.machine.IsPrimary() && p.machine.IsInSync() && p.quiesce(t, s) == nil; isStored {
+			p.storeSnapshots(t)
+		}
 		s.Disconnect(peer.Stopping)
 	}
 	p.step()
 	p.catalogLock.Lock(t)
 	p.exporter.RemoveAll(t)
-	var err error
-	if !isStored {
-		err = p.storeVolumes(t)
+	err := p.runOnVolumes(t, func(t *task.Task, v *volume) error {
+		v.Drain(t)
+		return v.Disconnect(t)
+	})
+	if !isStored && err == nil {
+		p.storeSnapshots(t)
 	}
+	p.pollVolumes(t)
 	if p.machine.Stop(); err != nil {
 		p.machine.RevokeUpToDate()
 	}

@@ -94,17 +94,14 @@ func (p *Pair) ForcePromote(t *task.Task) error {
 	if s := p.session; s != nil {
 		s.Close(errMembershipChanged)
 	}
-	p.catalogLock.Lock(t)
-	err := p.catalog.ForceTrust(t)
-	p.catalogLock.Unlock()
+	isIntact, err := p.acceptContent(t)
 	if err != nil {
 		return err
 	}
-	p.abortAndBeginResync(t)
 	if p.machine.HasSession() {
 		return errors.New("the peer has just connected")
 	}
-	p.machine.ForcePromotion(p.drawUUID(), p.Now())
+	p.machine.ForcePromotion(p.drawUUID(), isIntact, p.Now())
 	if err := p.awaitStored(t); err != nil {
 		return err
 	}
@@ -113,6 +110,25 @@ func (p *Pair) ForcePromote(t *task.Task) error {
 	}
 	p.awaitExports(t)
 	return nil
+}
+
+// acceptContent makes the catalog and the volumes authorities as they are. It reports whether they hold everything that they once did.
+func (p *Pair) acceptContent(t *task.Task) (isIntact bool, err error) {
+	p.catalogLock.Lock(t)
+	defer p.catalogLock.Unlock()
+	isIntact = p.catalog.IsTrusted()
+	if err := p.catalog.ForceTrust(t); err != nil {
+		return false, err
+	}
+	health := p.getHealth(t)
+	return isIntact && !health.IsOutdated && !health.IsRestored, p.runOnVolumes(t, func(t *task.Task, v *volume) error {
+		v.AbortStarted()
+		v.Drain(t)
+		if err := v.Replica.AcceptContent(t); err != nil {
+			return err
+		}
+		return v.Disconnect(t)
+	})
 }
 
 // checkPeerIsDown watches the peer's connection and the witness for signs of life, unless this node serves.
@@ -137,12 +153,6 @@ func (p *Pair) checkPeerIsDown(t *task.Task) error {
 
 // DiscardLocalWrites lets this node rejoin after its peer's forced promotion.
 func (p *Pair) DiscardLocalWrites(t *task.Task) error {
-	if p.machine.GetReplicaState() == membership.Diverged {
-		// A source that has tracked its own writes ignores this node's suspect blocks.
-		if err := p.runOnVolumes(t, func(t *task.Task, v *volume) error { return v.MarkSuspectsDirty(t) }); err != nil {
-			return err
-		}
-	}
 	p.machine.DiscardLocalWrites()
 	return p.awaitStored(t)
 }

@@ -23,6 +23,7 @@ import (
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
+	"twindisk/internal/replica"
 	"twindisk/internal/replication"
 	"twindisk/internal/scan"
 	"twindisk/internal/store"
@@ -145,8 +146,6 @@ type Pair struct {
 	verifier     *verify.Scheduler
 	scanThrottle scan.Throttle
 	resync       resyncProgress
-	// knowsDifferences means that this process has tracked every write since the copies were last compared.
-	knowsDifferences bool
 }
 
 // New returns a pair that does nothing until Start.
@@ -154,8 +153,9 @@ func New(options Options) *Pair {
 	p := &Pair{Scheduler: task.NewScheduler(options.Executor), options: options, logger: options.Logger}
 	p.exporter = export.NewExporter(p.Scheduler, options.Frontend, p.step)
 	p.shared = &replication.Shared{
-		Self: options.Self, Files: options.Files, Pool: options.Pool, ReadPool: options.ReadPool, Checksums: options.Checksums,
-		Logger: options.Logger, WallClock: options.WallClock,
+		Self: options.Self, Pool: options.Pool, ReadPool: options.ReadPool,
+		Replicas: &replica.Options{Files: options.Files, Volatile: options.Volatile, Checksums: options.Checksums, Logger: options.Logger},
+		Logger:   options.Logger, WallClock: options.WallClock,
 		OnDiskFailure: func(err error) { p.Post(func() { p.failDisk(err) }) },
 		OnDivergence:  func(reports []divergence.Report) { p.Post(func() { p.reporter.AddReports(reports) }) },
 	}
@@ -199,7 +199,7 @@ func (p *Pair) tick() {
 	p.diskStall = p.metaStall.Measure(runningTime)
 	var peerStall time.Duration
 	for _, v := range p.volumes {
-		p.diskStall, peerStall = max(p.diskStall, v.DiskStall.Measure(runningTime)), max(peerStall, v.PeerStall.Measure(runningTime))
+		p.diskStall, peerStall = max(p.diskStall, v.Replica.Stall.Measure(runningTime)), max(peerStall, v.PeerStall.Measure(runningTime))
 	}
 	if p.session != nil {
 		p.session.Tick(peer.LinkActivity{HasFrames: p.shared.LinkFrames.IsCurrent(), Stall: peerStall})
@@ -251,9 +251,6 @@ func (p *Pair) applyPolicy(now time.Duration) {
 	}
 	if policy == p.policy {
 		return
-	}
-	if policy.Refusing && !p.policy.Refusing && p.machine.IsPrimary() {
-		p.machine.AbandonReplay()
 	}
 	p.policy = policy
 	for _, v := range p.volumes {

@@ -145,7 +145,7 @@ func (p *Pair) mirrorAdopted(t *task.Task, v *volume, isCancelled func() bool, s
 		return fmt.Errorf("its content is on node %s, which must be the primary: run `twindisk switchover`", v.entry.Origin)
 	}
 	p.catalogLock.Lock(t) // No resync finishes between marking the volume and looking at the state.
-	err := p.runOnVolume(t, v, v.MarkAllDirty)
+	err := p.runOnVolume(t, v, v.MarkAllUnsynced)
 	s, isAlone := p.session, p.policy.IsStandalone
 	p.catalogLock.Unlock()
 	if err != nil || isAlone {

@@ -1,20 +1,23 @@
 package pair
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
-	"twindisk/internal/divergence"
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/peer"
 	"twindisk/internal/replication"
 	"twindisk/internal/scan"
 	"twindisk/internal/task"
 )
 
-// relearnRate, in bytes per second, paces the scan that follows an unclean restart.
-const relearnRate = 55e6
+const (
+	// A resync repeats the blocks that it cannot read for unreadableTimeout, and then finishes without them.
+	unreadableTimeout, resyncRetryDelay = 10 * time.Second, 250 * time.Millisecond
+)
 
 type resyncProgress struct {
 	isRunning  bool
@@ -23,74 +26,95 @@ type resyncProgress struct {
 	statistics *scan.Statistics
 }
 
-// runResync copies what the target lacks, beside guest I/O if the primary is the source.
+// runResync compares the blocks in which the copies may differ, beside the guests.
 func (p *Pair) runResync(t *task.Task, s *session) error {
 	p.resync = resyncProgress{isRunning: true, startedAt: p.Now(), totalBytes: p.countUnsynced(t), statistics: &scan.Statistics{}}
 	statistics := p.resync.statistics
 	defer func() { p.resync.isRunning = p.resync.isRunning && p.resync.statistics != statistics }()
-	p.logger.Info("resync started", "bytes", p.resync.totalBytes, "source", s.plan.Source)
+	p.logger.Info("resync started", "bytes", p.resync.totalBytes)
+	var lastAttemptAt time.Duration
 	for {
-		if err := p.scanUnsynced(t, s, p.listVolumes(), statistics); err != nil {
+		if err := p.scanUnsynced(t, s, p.listVolumes(), lastAttemptAt != 0 && p.Now() > lastAttemptAt, statistics); err != nil {
 			return err
 		}
 		if isFinished, err := p.tryFinishResync(t, s); isFinished || err != nil {
 			return err
 		}
+		lastAttemptAt = cmp.Or(lastAttemptAt, p.Now()+unreadableTimeout)
+		if err := s.Sleep(t, resyncRetryDelay); err != nil {
+			return err
+		}
 	}
 }
 
-func (p *Pair) scanUnsynced(t *task.Task, s *session, volumes []*volume, statistics *scan.Statistics) error {
-	spec := scan.Spec{Selection: scan.UnsyncedBlocks, Job: replication.Job{Seed: p.options.Random.Uint64()}}
-	spec.Job.Pull = !p.policy.Serve && !p.isSource(s)
-	if s.plan.TargetIsOld {
-		spec.Job.SuspectCause = divergence.OldDisk
-	} else if !p.machine.GetState().Record.Degraded {
-		// A node that served alone differs from its peer as a matter of course, whether or not it crashed.
-		spec.Job.SuspectCause = divergence.UncleanRestart
-	}
+// scanUnsynced reconciles the blocks that await it. Without a session, it checks them against the log.
+func (p *Pair) scanUnsynced(t *task.Task, s *session, volumes []*volume, isLastAttempt bool, statistics *scan.Statistics) error {
+	job := replication.Job{Seed: p.options.Random.Uint64(), LocalOnly: s == nil, IsLastAttempt: isLastAttempt}
+	spec := scan.Spec{Selection: scan.UnsyncedBlocks, Job: job, IsUrgent: !p.policy.Serve}
 	return task.ForEach(t, volumes, volumeParallelism, func(t *task.Task, v *volume) error {
 		return p.scanVolume(t, s, v, spec, statistics)
 	})
 }
 
-// tryFinishResync syncs both nodes and declares the target complete, unless blocks have become dirty again.
+// tryFinishResync syncs both nodes and declares both up to date, unless blocks still await a comparison.
 func (p *Pair) tryFinishResync(t *task.Task, s *session) (isFinished bool, err error) {
 	if err := s.Lock(t, &p.catalogLock); err != nil {
 		return false, err
 	}
 	defer p.catalogLock.Unlock()
+	if unsyncedBytes := p.countUnsynced(t); s.Err() != nil || unsyncedBytes > 0 && !faultpoint.IsActive("finish-resync-with-unsynced-blocks") {
+		return false, s.Err()
+	}
 	p.machine.BeginRejoin()
 	p.step()
 	// The checkpoint also proves that no volume has lost its link and written alone.
-	if err := p.checkpoint(t, s, allVolumes); err != nil || p.countUnsynced(t) > 0 {
+	if err := p.checkpoint(t, s, allVolumes); err != nil {
 		return false, err
 	}
 	if _, err := finishResyncProcedure.Call(t, s.Connection, peer.Empty{}); err != nil {
 		return false, err
 	}
-	p.finishResync()
+	if err := p.finishResync(t, s); err != nil {
+		return false, err
+	}
 	p.logger.Info("resync finished", "compared_bytes", p.resync.statistics.ReadBytes.Load(), "copied_bytes", p.resync.statistics.CopiedBytes.Load())
-	p.step()
 	return true, nil
 }
 
-func (p *Pair) finishResync() {
-	p.machine.FinishResync()
-	p.knowsDifferences, p.diskErr = true, nil
+func (p *Pair) handleFinishResync(t *task.Task, s *session, _ peer.Empty) (peer.Empty, error) {
+	if err := p.finishResync(t, s); err != nil {
+		return peer.Empty{}, err
+	}
+	return peer.Empty{}, p.awaitStored(t)
+}
+
+func (p *Pair) finishResync(t *task.Task, s *session) error {
+	err := s.Run(t, func(t *task.Task) error {
+		return p.runOnVolumes(t, func(t *task.Task, v *volume) error { return v.FinishMerge(t) })
+	})
+	if err == nil {
+		p.machine.FinishResync()
+		p.diskErr = nil
+		p.step()
+		p.countUnsynced(t)
+	}
+	return err
 }
 
 // countUnsynced refreshes each volume's count of blocks that await resync, and returns their bytes.
 func (p *Pair) countUnsynced(t *task.Task) int64 {
-	_ = p.runOnVolumes(t, func(_ *task.Task, v *volume) error {
-		v.unsyncedBlocks.Store(v.CountAwaitingResync())
-		return nil
+	_ = task.ForEach(t, p.listVolumes(), volumeParallelism, func(t *task.Task, v *volume) error {
+		var count int64
+		err := p.runOnVolume(t, v, func(*task.Task) error { count = v.CountUnsynced(); return nil })
+		v.unsyncedCount = count
+		return err
 	})
 	return p.getUnsyncedBytes()
 }
 
 func (p *Pair) getUnsyncedBytes() (total int64) {
 	for _, v := range p.volumes {
-		total += v.unsyncedBlocks.Load() * block.Size
+		total += v.unsyncedCount * block.Size
 	}
 	return total
 }
@@ -109,17 +133,6 @@ func (p *Pair) getResyncStatus() admin.ResyncStatus {
 		status.ETASeconds = (p.Now() - progress.startedAt).Seconds() * float64(remaining) / float64(status.DoneBytes)
 	}
 	return status
-}
-
-// relearnChecksums visits the regions whose checksums a crash has made unknown,
-// ahead of the regular verify cycle, so that reads there are checked again soon.
-func (p *Pair) relearnChecksums(t *task.Task, s *session) {
-	spec := scan.Spec{Selection: scan.UnknownSums, ReadRate: relearnRate, Job: replication.Job{Seed: p.options.Random.Uint64()}}
-	for _, v := range p.listVolumes() {
-		if v.entry.ReadySize > 0 && p.scanVolume(t, s, v, spec, &scan.Statistics{}) != nil {
-			return
-		}
-	}
 }
 
 // scanVolume runs spec on v until the session ends. Without a session it runs until

@@ -75,7 +75,7 @@ func (o connectionOwner) HandleHello(_ *peer.Connection, sent, received peer.Hel
 		s.listed[hello.Node] = hello.IsListed()
 	}
 	p.peerCheckpointFloor = received.Membership.State.Checkpoint
-	p.logger.Info("connected to the peer", "resync", s.plan.Resync, "source", s.plan.Source)
+	p.logger.Info("connected to the peer", "authorities", s.plan.IsAuthority)
 	p.compareSettings(received.Settings)
 	return nil
 }
@@ -109,7 +109,7 @@ func (o connectionOwner) HandleLink(_ *peer.Connection, volumeID uint64, link tr
 		return
 	}
 	// The primary notices a failed link too, and decides what follows.
-	v.Post(func() { v.Attach(link, false, p.logLinkFailure) })
+	v.Post(func() { v.AttachSecondary(link, p.logLinkFailure) })
 }
 
 func (o connectionOwner) HandleClose(c *peer.Connection) {

@@ -16,7 +16,7 @@ func (p *Pair) GetStatus() admin.Status {
 		Pair: p.options.PairName, Node: p.options.Self, Role: admin.Secondary, State: admin.NoQuorum, Term: record.Term, Replica: p.machine.GetReplicaState(),
 		Serving: p.policy.Serve && p.exporter.GetApplied().PromotionTerm == record.PromotionTerm, PeerConnected: p.machine.HasSession(), WitnessReachable: p.machine.IsWitnessReachable(),
 		Problems: p.machine.ListProblems(p.Now()), DirtyBytes: p.getUnsyncedBytes(), Resync: p.getResyncStatus(), Verify: p.verifier.GetStatus(),
-		Counters: admin.Counters{DigestFailures: p.shared.DigestFailures.Load(), DiskErrors: p.shared.DiskErrors.Load(), Reconnects: p.connector.GetReconnectCount()},
+		Counters: admin.Counters{DigestFailures: p.shared.DigestFailures.Load(), DiskErrors: p.shared.Replicas.DiskErrors.Load(), Reconnects: p.connector.GetReconnectCount()},
 	}
 	if p.machine.IsPrimary() {
 		status.Role = admin.Primary
@@ -24,7 +24,7 @@ func (p *Pair) GetStatus() admin.Status {
 	switch {
 	case p.machine.IsInSync() && (status.Serving || status.Role == admin.Secondary):
 		status.State = admin.InSync
-	case status.PeerConnected && !s.plan.AwaitsNewTerm && (s.plan.Resync || s.IsReady()):
+	case status.PeerConnected && !s.plan.AwaitsNewTerm:
 		status.State = admin.Resyncing
 	case status.Serving || record.Degraded && status.Role == admin.Secondary:
 		status.State = admin.Degraded

@@ -3,25 +3,25 @@ package pair
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"twindisk/internal/admin"
 	"twindisk/internal/catalog"
-	"twindisk/internal/metadata"
+	"twindisk/internal/replica"
 	"twindisk/internal/replication"
 	"twindisk/internal/task"
+	"twindisk/internal/writelog"
 )
 
 // This file gives the catalog its access to a volume's files.
 
-func (p *Pair) getPaths(id uint64, imagePath string) replication.Paths {
-	prefix := p.getMetadataPath(fmt.Sprintf("volumes/%016x", id))
-	return replication.Paths{Image: imagePath, State: prefix + ".state", Checksums: prefix + ".checksums", Summary: prefix + ".summary", Intent: prefix + ".intent"}
+func (p *Pair) getPaths(id uint64, imagePath string) replica.Paths {
+	return replica.Paths{Image: imagePath, MetadataPrefix: p.getMetadataPath(fmt.Sprintf("volumes/%016x", id))}
 }
 
 func (o catalogOwner) ListMetadataPaths(id uint64) []string {
-	paths := o.pair.getPaths(id, "")
-	return []string{paths.State, paths.Checksums, paths.Checksums + metadata.MirrorSuffix, paths.Summary, paths.Intent}
+	return o.pair.getPaths(id, "").ListMetadata()
 }
 
 // OpenFiles starts the volume's loop.
@@ -32,11 +32,11 @@ func (o catalogOwner) OpenFiles(t *task.Task, entry catalog.Entry, image catalog
 		return nil, 0, err
 	}
 	v := &volume{pair: p, entry: entry, imagePath: image.Path, stopLoop: stopLoop}
-	v.Volume = replication.New(p.shared, task.NewScheduler(executor), entry.ID, entry.Name, p.getPaths(entry.ID, image.Path))
+	_, v.isInitialized = p.stored.LogOffsets[entry.ID]
+	v.Volume = replication.New(p.shared, task.NewScheduler(executor), rand.New(rand.NewPCG(p.options.Random.Uint64(), entry.ID)), entry.ID, entry.Name, p.getPaths(entry.ID, image.Path))
 	v.KeepsAllocated = entry.Provisioning == admin.Thick
-	v.HasNamedImage = entry.Paths != [2]string{}
 	err = p.runOnVolume(t, v, func(t *task.Task) (err error) {
-		imageSize, err = v.OpenFiles(t, !image.IsNamed)
+		imageSize, err = v.Replica.OpenFiles(t, !image.IsNamed)
 		return err
 	})
 	if err != nil {
@@ -45,39 +45,50 @@ func (o catalogOwner) OpenFiles(t *task.Task, entry catalog.Entry, image catalog
 	return v, imageSize, nil
 }
 
-var replicationContents = map[catalog.Content]replication.Content{
-	catalog.Zeroed: replication.Erased, catalog.Unverified: replication.Foreign, catalog.Outdated: replication.Outdated,
+var (
+	replicaContents = map[catalog.Content]replica.Content{catalog.Zeroed: replica.Zeroed, catalog.Unverified: replica.Unverified, catalog.Outdated: replica.NeedsResync}
+	imageMatches    = map[replica.ImageMatch]catalog.ImageMatch{
+		replica.ImageUnproven: catalog.ImageUnproven, replica.ImageMatches: catalog.ImageMatches, replica.ImageDiffers: catalog.ImageDiffers,
+	}
+)
+
+// getStoredLogOffset returns the superblock's lower bound for the volume's log.
+func (v *volume) getStoredLogOffset() writelog.Offset {
+	return writelog.Offset(v.pair.stored.LogOffsets[v.entry.ID])
 }
 
 func (v *volume) CreateReplica(t *task.Task, size int64, content catalog.Content) error {
-	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Create(t, size, replicationContents[content]) })
-}
-
-func (v *volume) AllocateImage(t *task.Task) error { return v.pair.runOnVolume(t, v, v.Allocate) }
-
-func (v *volume) OpenReplica(t *task.Task, size int64) (match catalog.ImageMatch, err error) {
-	isNamed := v.entry.Paths[v.pair.options.Self] != ""
-	err = v.pair.runOnVolume(t, v, func(t *task.Task) error {
-		if err := v.Open(t, size); err != nil {
-			return err
-		}
-		if hasMatch, isReplaced := v.SampleImage(t); isReplaced || isNamed && v.IsImageRestored(t) {
-			match = catalog.ImageDiffers
-		} else if hasMatch {
-			match = catalog.ImageMatches
-		}
-		return nil
+	minOffset, allocatesLog := v.getStoredLogOffset(), v.entry.Provisioning != admin.Sparse
+	err := v.pair.runOnVolume(t, v, func(t *task.Task) error {
+		return v.Replica.Create(t, size, replicaContents[content], minOffset, allocatesLog)
 	})
-	return match, err
+	v.isInitialized = v.isInitialized || err == nil
+	return err
 }
 
-func (v *volume) MarkOutdated(*task.Task) error {
-	v.pair.machine.MarkOutdated()
-	return nil
+func (v *volume) AllocateImage(t *task.Task) error {
+	return v.pair.runOnVolume(t, v, v.Replica.Allocate)
+}
+
+func (v *volume) OpenReplica(t *task.Task, size int64) (catalog.ImageMatch, error) {
+	var match replica.ImageMatch
+	minOffset := v.getStoredLogOffset()
+	v.isInitialized = true
+	err := v.pair.runOnVolume(t, v, func(t *task.Task) (err error) {
+		match, err = v.Replica.Load(t, size, minOffset)
+		return err
+	})
+	return imageMatches[match], err
+}
+
+func (v *volume) RecoverReplica(t *task.Task, isReplaced bool) error {
+	return v.pair.runOnVolume(t, v, func(t *task.Task) error {
+		return v.Replica.Recover(t, isReplaced)
+	})
 }
 
 func (v *volume) ResizeReplica(t *task.Task, size int64, isZeroed bool) error {
-	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Resize(t, size, isZeroed) })
+	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Resize(t, size, isZeroed) })
 }
 
 func (v *volume) Publish(entry catalog.Entry) {

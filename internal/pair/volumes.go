@@ -7,6 +7,7 @@ import (
 
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
+	"twindisk/internal/replica"
 	"twindisk/internal/replication"
 	"twindisk/internal/task"
 )
@@ -22,9 +23,13 @@ type volume struct {
 	// linkedIn is the session in which the primary has connected the volume's link.
 	linkedIn *session
 	// userCount counts the calls in progress on the volume's loop, which must outlive them.
-	userCount      int
-	isClosing      atomic.Bool
-	unsyncedBlocks atomic.Int64
+	userCount     int
+	isClosing     atomic.Bool
+	unsyncedCount int64
+	// polled is what the latest poll found.
+	polled volumeStatus
+	// isInitialized means that the volume has had a write log, whose tail must outlast it.
+	isInitialized bool
 	// isInitializing means that a task fills the range above the entry's ReadySize.
 	isInitializing bool
 	pair           *Pair
@@ -77,6 +82,11 @@ func (p *Pair) runOnVolumes(t *task.Task, body func(t *task.Task, v *volume) err
 	})
 }
 
+// removeTail frees the volatile tail of a volume that does not exist. A reboot removes one that stays.
+func (p *Pair) removeTail(id uint64) {
+	p.Offload(func() { _ = p.options.Volatile.Remove(replica.GetTailName(id)) }, func() {})
+}
+
 func (p *Pair) closeVolume(t *task.Task, v *volume) error {
 	p.volumes = slices.DeleteFunc(p.volumes, func(other *volume) bool { return other == v })
 	v.isClosing.Store(true)
@@ -87,5 +97,8 @@ func (p *Pair) closeVolume(t *task.Task, v *volume) error {
 	t.WaitUntil(&p.changed, func() bool { return v.userCount == 0 })
 	err := t.Call(v.Scheduler, v.Close)
 	v.stopLoop()
+	if !v.isInitialized {
+		p.removeTail(v.entry.ID)
+	}
 	return err
 }

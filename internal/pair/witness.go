@@ -61,8 +61,7 @@ func (p *Pair) syncForFailover(t *task.Task) error {
 	if faultpoint.IsActive("skip-sync-before-exclusion") {
 		return nil
 	}
-	isPrimary := p.machine.IsPrimary()
-	return p.runOnVolumes(t, func(t *task.Task, v *volume) error { return v.Seal(t, isPrimary) })
+	return p.runOnVolumes(t, func(t *task.Task, v *volume) error { return v.Disconnect(t) })
 }
 
 // releaseLease ends the witness lease of a stopped node. If that fails, the lease expires.

@@ -3,6 +3,7 @@ package rangeset
 
 import (
 	"fmt"
+	"iter"
 
 	"github.com/RoaringBitmap/roaring/v2"
 )
@@ -15,6 +16,9 @@ func (r Range) End() int64 { return r.First + r.Count }
 
 // Overlaps reports whether the ranges share a block.
 func (r Range) Overlaps(other Range) bool { return r.First < other.End() && other.First < r.End() }
+
+// Contains reports whether the range has the block at index.
+func (r Range) Contains(index int64) bool { return r.First <= index && index < r.End() }
 
 // Between returns the range from first up to, and excluding, end.
 func Between(first, end int64) Range { return Range{first, end - first} }
@@ -30,6 +34,21 @@ func (s *Set) Remove(r Range) { s.bitmap.RemoveRange(uint64(r.First), uint64(r.E
 
 // AddSet inserts the blocks of other.
 func (s *Set) AddSet(other *Set) { s.bitmap.Or(&other.bitmap) }
+
+// RemoveSet deletes the blocks of other.
+func (s *Set) RemoveSet(other *Set) { s.bitmap.AndNot(&other.bitmap) }
+
+// RetainSet deletes the blocks that other lacks.
+func (s *Set) RetainSet(other *Set) { s.bitmap.And(&other.bitmap) }
+
+// Runs iterates over the runs of consecutive blocks within bounds.
+func (s *Set) Runs(bounds Range) iter.Seq[Range] {
+	return func(yield func(Range) bool) {
+		for run := s.FindRun(bounds.First, bounds.Count).Intersect(bounds); run.Count > 0 && yield(run); {
+			run = s.FindRun(run.End(), bounds.Count).Intersect(bounds)
+		}
+	}
+}
 
 // Clear deletes every block.
 func (s *Set) Clear() { s.bitmap.Clear() }
@@ -97,6 +116,3 @@ func (r Range) Intersect(other Range) Range {
 	first := max(r.First, other.First)
 	return Between(first, max(first, min(r.End(), other.End())))
 }
-
-// CountUnion returns the number of blocks that are in either set.
-func (s *Set) CountUnion(other *Set) int64 { return int64(s.bitmap.OrCardinality(&other.bitmap)) }

@@ -31,7 +31,7 @@ func TestSetMatchesModel(t *testing.T) {
 			}
 			decoded, err := Decode(set.Encode())
 			require.NoError(t, err, "seed %d", seed)
-			require.Equal(t, set.Count(), decoded.CountUnion(set))
+			require.Equal(t, slices.Collect(set.Runs(Range{Count: 1<<32 - 1})), slices.Collect(decoded.Runs(Range{Count: 1<<32 - 1})))
 			require.Equal(t, set.Count(), decoded.Count())
 
 			r, expected := drawRange(), Range{}

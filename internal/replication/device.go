@@ -3,6 +3,9 @@ package replication
 import (
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/replica"
 	"twindisk/internal/task"
 	"twindisk/internal/wire"
 )
@@ -39,7 +42,7 @@ func (v *Volume) prepareOperation(request *block.Request) *operation {
 		op.header.Type = wire.Flush
 		return op
 	}
-	op.header.Blocks = findBlocks(request.Offset, request.Length)
+	op.header.Blocks = replica.FindBlocks(request.Offset, request.Length)
 	switch request.Op {
 	case block.OpRead:
 		op.claim.Size = int(op.header.Blocks.Count) * block.Size
@@ -76,7 +79,7 @@ func (v *Volume) Submit(request *block.Request) {
 	op := request.DeviceState.(*operation)
 	// A read may pass a held write, even of its own blocks, since that is not acknowledged yet.
 	held := &v.heldWrites
-	if isRead(request) {
+	if isRead(request) && !faultpoint.IsActive("read-queues-behind-held-write") {
 		held = &v.heldReads
 	}
 	if held.Len() > 0 || v.mustHold(op) {
@@ -113,7 +116,7 @@ func (v *Volume) startOperation(op *operation) {
 	case !v.canStart(op):
 		v.complete(op, block.ErrUnavailable)
 	case op.request.Op == block.OpRead:
-		v.locks.Lock(op, op.header.Blocks)
+		v.locks.Lock(&op.lock, op.header.Blocks)
 	case op.request.Op == block.OpExtents:
 		v.Go(func(t *task.Task) { v.listExtents(t, op) })
 	default:
@@ -128,15 +131,13 @@ func (v *Volume) handleSendTurn(op *operation) {
 	if op.isFlush() {
 		v.replicate(op)
 	} else {
-		v.locks.Lock(op, op.header.Blocks)
+		v.locks.Lock(&op.lock, op.header.Blocks)
 	}
 }
 
 func (v *Volume) handleLock(op *operation) {
 	op.holdsLock = true
 	switch {
-	case op.request == nil:
-		op.onFinish()
 	case v.isAborted(op):
 		v.complete(op, block.ErrUnavailable)
 	case op.request.Op == block.OpRead:
@@ -153,13 +154,23 @@ func (v *Volume) handleLock(op *operation) {
 	}
 }
 
+// replicate passes a write, zeroing or flush to the primary, after which later operations may follow it.
+func (v *Volume) replicate(op *operation) {
+	// Submitting may finish op, so it is not used afterwards.
+	inSendOrder := op.inSendOrder
+	op.inSendOrder = false
+	if v.primary.submit(op); inSendOrder {
+		v.sendOrder.Leave()
+	}
+}
+
 // complete ends a guest's operation.
 func (v *Volume) complete(op *operation, err error) {
 	if op.inSendOrder {
 		v.sendOrder.Leave()
 	}
 	if op.holdsLock {
-		v.locks.Unlock(op)
+		v.locks.Unlock(&op.lock)
 	}
 	v.guestRequestCount--
 	v.endActivity()
@@ -206,10 +217,11 @@ func (v *Volume) listExtents(t *task.Task, op *operation) {
 		v.complete(op, block.ErrIO)
 		return
 	}
-	data := mergeMaps(op.header.Blocks, dataMap)
+	data := replica.MergeMaps(op.header.Blocks, dataMap)
+	data.AddSet(v.unsynced) // The peer may have data there.
 	// Whatever one map does not reach is reported as possibly holding data.
-	data.Add(findBlocks(dataMap.End*block.Size, (op.header.Blocks.End()-dataMap.End)*block.Size))
-	for run := data.FindRun(0, op.header.Blocks.Count); run.Count > 0; run = data.FindRun(run.End(), op.header.Blocks.Count) {
+	data.Add(rangeset.Between(dataMap.End, op.header.Blocks.End()))
+	for run := range data.Runs(op.header.Blocks) {
 		offset := max(run.First*block.Size, request.Offset)
 		end := min(run.End()*block.Size, request.Offset+request.Length)
 		request.Extents = append(request.Extents, block.Extent{Offset: offset, Length: end - offset})

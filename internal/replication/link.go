@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"twindisk/internal/block"
+	"twindisk/internal/checksum"
 	"twindisk/internal/fifo"
 	"twindisk/internal/transport"
 	"twindisk/internal/wire"
@@ -24,67 +24,46 @@ const minLanePayload, minLaneBacklog = 32 << 10, 512 << 10
 type link struct {
 	volume    *Volume
 	stream    transport.Stream
-	isPrimary bool
 	onFailure func(error)
 	onYield   func()
 
-	// backlog holds the frames that wait for the stream's congestion to end. Their
+	// backlog holds the requests that wait for the stream's congestion to end. Their
 	// payloads stay in the pool, which bounds them.
 	backlog fifo.Queue[frame]
-	// sentBytes counts towards turnBudget.
-	sentBytes int
-	output    [wire.HeaderSize]byte
-	crcs      wire.BlockCRCs
+	// sentBytes and receivedBytes count towards turnBudget.
+	sentBytes, receivedBytes int
+	output                   [wire.HeaderSize + 4*wire.MaxBlockCount]byte
 
 	input  [wire.HeaderSize]byte
 	header wire.Header
-	// op is the operation that the frame being received belongs to, and missing the
-	// part of its header or payload that has not arrived.
-	op      *operation
-	missing []byte
-	// awaitsBuffer means that op's claim is queued.
-	awaitsBuffer bool
+	// onHeader follows each header. Unless it calls expect or pause, the next header follows.
+	onHeader func(*wire.Header) error
+	// missing is the rest of the part of a frame that is being received from lane. onPart follows it, or is nil for a header.
+	missing  []byte
+	lane     uint8
+	onPart   func() error
+	isPaused bool
 }
 
 type frame struct {
 	header  wire.Header
+	sums    []checksum.Sum
 	payload []byte
 }
 
-// Attach replicates the volume over connection, until Detach or until onFailure is
-// called. As the primary, it first replays the unfinished operations. The caller
-// drains a secondary before, so that no write of an earlier link is overtaken.
-func (v *Volume) Attach(connection transport.Connection, isPrimary bool, onFailure func(error)) {
-	v.Detach()
-	l := &link{volume: v, isPrimary: isPrimary, onFailure: onFailure}
+func (v *Volume) openLink(connection transport.Connection, onFailure func(error)) *link {
+	l := &link{volume: v, onFailure: onFailure}
 	l.missing, l.onYield = l.input[:], l.handleReady
 	l.stream = connection.Open(v.Executor, l.onYield)
-	v.link = l
-	v.linkCount++
-	if isPrimary {
-		v.scheduleRotations() // The peer may have missed a Rotate.
-		v.requireCheckpointSync()
-	}
-	v.resume()
-}
-
-// Detach stops accepting the peer's frames. A secondary still applies the requests that it has received.
-func (v *Volume) Detach() {
-	l := v.link
-	if l == nil {
-		return
-	}
-	v.link = nil
-	l.stream.Close()
-	if l.op != nil && l.op.isReplica {
-		v.freeOperation(l.op)
-	}
-	v.resume()
+	return l
 }
 
 func (l *link) isClosed() bool { return l.volume.link != l }
 
 func (l *link) fail(err error) {
+	if l.isClosed() {
+		return
+	}
 	if errors.Is(err, wire.ErrDigest) {
 		l.volume.shared.DigestFailures.Add(1)
 	}
@@ -92,36 +71,35 @@ func (l *link) fail(err error) {
 	l.volume.Detach()
 }
 
-// sendRequest sends an operation whose digest is known and whose data outlives the reply.
-func (l *link) sendRequest(op *operation) {
-	if l.backlog.Len() > 0 || !l.canSend() {
-		l.backlog.Push(frame{op.header, op.data})
+// sendRequest sends a frame of the primary, whose sums and payload stay valid until its reply.
+func (l *link) sendRequest(header *wire.Header, sums []checksum.Sum, payload []byte) {
+	if l.backlog.Len() > 0 || len(payload) > 0 && !l.canSend() {
+		l.backlog.Push(frame{*header, sums, payload})
 	} else {
-		l.write(&op.header, op.data)
+		l.write(header, sums, payload)
 	}
 }
 
-// send sends a reply, or a request that gets none. Only the primary has a backlog,
-// and the payloads that it passes here are not reused.
-func (l *link) send(header wire.Header, payload []byte) {
-	if l.isClosed() {
-		return
-	}
-	header.PayloadLength, header.PayloadDigest = len(payload), wire.DigestPayload(payload, &l.crcs)
-	if l.backlog.Len() > 0 {
-		l.backlog.Push(frame{header, payload})
-	} else {
-		l.write(&header, payload)
+// sendReply sends a frame of the secondary, and copies its payload.
+func (l *link) sendReply(header wire.Header, payload []byte) {
+	if !l.isClosed() {
+		l.write(&header, nil, payload)
 	}
 }
 
-func (l *link) write(header *wire.Header, payload []byte) {
-	header.Lane = 0
+func (l *link) write(header *wire.Header, sums []checksum.Sum, payload []byte) {
+	output := wire.AppendSums(l.output[:wire.HeaderSize], sums)
+	header.Lane, header.PayloadLength = 0, len(payload)
+	if len(sums) > 0 {
+		header.PayloadDigest = wire.Digest(output[wire.HeaderSize:])
+	} else {
+		header.PayloadDigest = wire.Digest(payload)
+	}
 	if header.Type == wire.Write && len(payload) >= minLanePayload && l.volume.account.IsDominant(minLaneBacklog) {
 		header.Lane = uint8(l.stream.SelectLane())
 	}
-	header.Encode(&l.output, l.volume.id)
-	l.stream.Write(l.output[:])
+	header.Encode((*[wire.HeaderSize]byte)(output), l.volume.id)
+	l.stream.Write(output)
 	if header.Lane != 0 {
 		l.stream.WriteLane(int(header.Lane), payload)
 		return
@@ -140,108 +118,69 @@ func (l *link) handleReady() {
 	l.sentBytes = 0
 	for !l.isClosed() && l.backlog.Len() > 0 && l.canSend() {
 		next := l.backlog.Pop()
-		l.write(&next.header, next.payload)
+		l.write(&next.header, next.sums, next.payload)
 	}
-	if !l.awaitsBuffer {
-		l.receive()
-	}
+	l.receive()
 }
 
-// receive processes input until there is none, or until a request waits for a buffer.
+// expect makes the next bytes of lane fill buffer, and then calls onPart.
+func (l *link) expect(buffer []byte, lane uint8, onPart func() error) {
+	l.missing, l.lane, l.onPart = buffer, lane, onPart
+}
+
+// pause stops receiving until resume.
+func (l *link) pause() { l.isPaused = true }
+
+// resume continues with step, which acts as an onPart.
+func (l *link) resume(step func() error) {
+	l.isPaused = false
+	l.expect(nil, 0, step)
+	l.receive()
+}
+
+// receive processes input until there is none, or until the link is paused.
 func (l *link) receive() {
-	if l.awaitsBuffer {
-		l.awaitsBuffer = false
-		l.expectRequestPayload()
-	}
-	for budget := turnBudget; !l.isClosed() && !l.awaitsBuffer; {
+	for l.receivedBytes = 0; !l.isClosed() && !l.isPaused; {
 		var err error
-		switch {
-		case len(l.missing) > 0:
-			var count int
-			if count, err = l.readMissing(); count == 0 && err == nil {
-				return
-			}
-			l.missing, budget = l.missing[count:], budget-count
-		case l.op == nil:
-			err = l.handleHeader()
-		default:
-			if l.header.Type == wire.Received {
-				budget -= len(l.op.data) // It starts the local write.
-			}
-			if err = l.handleFrame(); err == nil && budget <= 0 {
-				l.volume.Post(l.onYield)
-				return
-			}
+		if len(l.missing) == 0 {
+			err = l.handlePart()
+		} else if l.receivedBytes >= turnBudget && l.onPart == nil {
+			l.volume.Post(l.onYield)
+			return
+		} else if count, readErr := l.readMissing(); count > 0 || readErr != nil {
+			l.missing, l.receivedBytes, err = l.missing[count:], l.receivedBytes+count, readErr
+		} else {
+			return
 		}
-		if err != nil && !l.isClosed() {
+		if err != nil {
 			l.fail(err)
 		}
 	}
 }
 
 func (l *link) readMissing() (int, error) {
-	if l.op != nil && l.header.Lane != 0 {
-		return l.stream.ReadLane(int(l.header.Lane), l.missing)
+	if l.lane != 0 {
+		return l.stream.ReadLane(int(l.lane), l.missing)
 	}
 	return l.stream.Read(l.missing)
 }
 
-func (l *link) handleHeader() error {
-	v, header := l.volume, &l.header
-	if err := header.Decode(&l.input, v.id); err != nil {
+func (l *link) handlePart() error {
+	onPart := l.onPart
+	if l.expect(l.input[:], 0, nil); onPart != nil {
+		return onPart()
+	}
+	if err := l.header.Decode(&l.input, l.volume.id); err != nil {
 		return err
 	}
-	isReply := header.Type == wire.Received || header.Type == wire.Done
-	if isReply != l.isPrimary || header.Blocks.End() > v.blockCount {
-		return fmt.Errorf("unexpected frame: type %d for blocks %d to %d", header.Type, header.Blocks.First, header.Blocks.End())
-	}
-	v.shared.LinkFrames.Record()
-	if isReply {
-		op := v.unfinished[header.Sequence]
-		if op == nil || op.link != l || !op.awaitsPeer {
-			return fmt.Errorf("unexpected frame: a reply to request %d", header.Sequence)
-		}
-		l.op, op.reply = op, nil
-		if header.PayloadLength > 0 {
-			op.reply = make([]byte, header.PayloadLength)
-		}
-		l.missing = op.reply
-		return nil
-	}
-	l.op = v.newOperation()
-	l.op.header, l.op.link, l.op.isReplica = *header, l, true
-	if l.op.changesData() {
-		v.confirmReceipt(l.op)
-	}
-	l.op.claim.Size = header.PayloadLength
-	if header.Type == wire.Examine || header.Type == wire.Fetch {
-		l.op.claim.Size = int(header.Blocks.Count) * block.Size
-	}
-	if l.awaitsBuffer = !l.op.account.Acquire(&l.op.claim); !l.awaitsBuffer {
-		l.expectRequestPayload()
-	}
-	return nil
+	l.volume.shared.LinkFrames.Record()
+	return l.onHeader(&l.header)
 }
 
-func (l *link) expectRequestPayload() {
-	l.op.data = l.op.claim.Buffer[:l.header.PayloadLength]
-	l.missing = l.op.data
+func newFrameError(header *wire.Header) error {
+	return fmt.Errorf("unexpected frame: type %d, request %d, position %#x, blocks %d to %d", header.Type, header.Sequence, header.Position, header.Blocks.First, header.Blocks.End())
 }
 
-func (l *link) handleFrame() error {
-	op := l.op
-	payload, crcs := op.data, &op.crcs
-	if l.isPrimary {
-		payload, crcs = op.reply, &l.crcs
-	}
-	if wire.DigestPayload(payload, crcs) != l.header.PayloadDigest {
-		return fmt.Errorf("%w in the payload for blocks %d to %d", wire.ErrDigest, op.header.Blocks.First, op.header.Blocks.End())
-	}
-	l.op, l.missing = nil, l.input[:]
-	if l.isPrimary {
-		l.volume.handleReply(op, &l.header)
-	} else {
-		l.volume.handleRequest(op)
-	}
-	return nil
+func newDigestError(header *wire.Header) error {
+	return fmt.Errorf("%w in the payload of request %d", wire.ErrDigest, header.Sequence)
 }

@@ -4,71 +4,46 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/checksum"
-	"twindisk/internal/store"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/replica"
 	"twindisk/internal/wire"
 )
 
-// operation is one guest request, one request from the primary, or one step of a
-// scan. Operations are reused, with their callbacks bound once.
+// operation is one guest request on the primary. Operations are reused, with their callbacks bound once.
 type operation struct {
 	operationState
-
-	claim  bufferpool.Claim
-	disk   store.Op
-	lookup checksum.Lookup
-	sums   [wire.MaxBlockCount]checksum.Sum
-	crcs   wire.BlockCRCs
+	claim bufferpool.Claim
+	lock  lockOwner
+	read  replica.Read
+	write replica.Write
+	sync  replica.Sync
+	call  peerCall
+	sums  [wire.MaxBlockCount]checksum.Sum
+	// onSynced receives the result of the sync of a write or a flush.
+	onSynced func(error)
 }
+
+// lockOwner holds or awaits a range lock.
+type lockOwner struct{ onGrant func() }
 
 // operationState is the part of an operation that is reset for each use.
 type operationState struct {
-	header wire.Header
+	attempt
+	request *block.Request
+	header  wire.Header
 	// account grants the claim.
 	account *bufferpool.Account
-	// data holds the whole blocks of a read or write, or the payload of a request.
+	// data holds the whole blocks of a read or write.
 	data []byte
-	// request is set for a guest's operation, and onFinish for a scan's.
-	request  *block.Request
-	onFinish func()
-	// isReplica marks a request that this node executes as the secondary.
-	isReplica bool
-	// link is the link on which the operation was sent or received.
-	link       *link
-	abortCount uint64
-	generation uint64
+	// readBlocks and readBuffer describe the latest checked read.
+	readBlocks rangeset.Range
+	readBuffer []byte
 
+	abortCount             uint64
 	holdsLock, inSendOrder bool
-	// dispatched means that the operation was either sent or recorded as dirty.
-	dispatched bool
-	// received allows the local write, and peerDone the acknowledgement.
-	received, peerDone bool
-	peerStatus         uint64
-	// reply receives the payload of the peer's Done.
-	reply []byte
-
-	local    localStep
-	localErr error
-	// syncFailureCount is the syncer's count when the write started.
-	syncFailureCount int
-	diskToken        uint32
-	peerToken        uint32
-	awaitsPeer       bool
-	// pendingReads counts the disk read and the checksum lookup of a read.
-	pendingReads int
+	// wasRecorded means that an attempt has reached the log, so either disk may hold the write.
+	wasRecorded bool
 }
-
-// localStep is the progress of an operation on this node's disk.
-type localStep uint8
-
-const (
-	localAwaitsEpoch localStep = iota
-	localReady
-	localRunning
-	localWritten
-	localSyncing
-	// localDone means durable, failed, or without local work.
-	localDone
-)
 
 func (v *Volume) newOperation() *operation {
 	if count := len(v.freeOperations); count > 0 {
@@ -76,10 +51,17 @@ func (v *Volume) newOperation() *operation {
 		v.freeOperations = v.freeOperations[:count-1]
 		return op
 	}
-	op := &operation{operationState: operationState{account: v.account}}
-	op.claim.OnGrant = func() { v.handleGrant(op) }
-	op.disk.OnDone = func() { v.handleDiskDone(op) }
-	op.lookup.OnDone = func() { v.handleReadPart(op) }
+	op, p := &operation{operationState: operationState{account: v.account}}, &v.primary
+	op.claim.OnGrant = func() {
+		attachBuffer(op)
+		op.request.OnAdmit()
+	}
+	op.lock.onGrant = func() { v.handleLock(op) }
+	op.call.onReply = func() { p.advance(op) }
+	op.onSynced = func(err error) { p.endLocal(op, err) }
+	op.read.Bind(v.Replica, func(result replica.ReadResult) { v.handleRead(op, result) })
+	op.write.Bind(v.Replica, func(err error) { p.handleWritten(op, err) })
+	op.sync.Bind(v.Replica, op.onSynced)
 	return op
 }
 
@@ -89,31 +71,16 @@ func (v *Volume) freeOperation(op *operation) {
 	v.freeOperations = append(v.freeOperations, op)
 }
 
-func (v *Volume) handleGrant(op *operation) {
-	if op.isReplica {
-		op.link.receive()
-		return
-	}
-	attachBuffer(op)
-	op.request.OnAdmit()
-}
-
-// isAborted reports whether a guest's operation must fail.
-func (v *Volume) isAborted(op *operation) bool {
-	return op.request != nil && op.abortCount != v.abortCount
-}
+// isAborted reports whether op must fail.
+func (v *Volume) isAborted(op *operation) bool { return op.abortCount != v.abortCount }
 
 func (op *operation) isFlush() bool { return op.header.Type == wire.Flush }
 
-// changesData reports whether the operation writes to the image.
-func (op *operation) changesData() bool {
-	return op.header.Type == wire.Write || op.header.Type == wire.Zero
-}
+// getSums returns the checksums of a write, and none for a zeroing or a flush.
+func (op *operation) getSums() []checksum.Sum { return op.sums[:len(op.data)/block.Size] }
 
-// isOrdered reports whether the operation takes part in the epoch order.
-func (op *operation) isOrdered() bool {
-	return op.isFlush() || op.changesData() && op.header.Flags&wire.Unordered == 0
+func computeSums(sums []checksum.Sum, data []byte) {
+	for index := range len(data) / block.Size {
+		sums[index] = checksum.Compute(data[index*block.Size:][:block.Size])
+	}
 }
-
-// computeDigest returns the digest of the operation's payload, and keeps the blocks' CRCs.
-func (op *operation) computeDigest() uint32 { return wire.DigestPayload(op.data, &op.crcs) }

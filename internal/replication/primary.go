@@ -1,170 +1,331 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
-	"maps"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/block"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/fifo"
+	"twindisk/internal/ordering"
 	"twindisk/internal/task"
 	"twindisk/internal/wire"
+	"twindisk/internal/writelog"
 )
 
-// replicate numbers a guest's write, zeroing or flush, and starts it on both nodes.
-func (v *Volume) replicate(op *operation) {
-	v.assignSequence(op)
-	v.dispatch(op)
-	// Entering the disk order may finish op, so it is not used afterwards.
-	inSendOrder := op.inSendOrder
-	op.inSendOrder = false
-	v.diskOrder.Enter(op, op.isFlush())
-	if inSendOrder {
-		v.sendOrder.Leave()
-	}
+// primary executes the guests' writes, zeroings and flushes on both nodes.
+//
+// Each is executed in attempts. An attempt belongs to one link, or to none on a node that
+// serves alone. When the link changes, every unfinished operation starts again, in its order.
+//
+// No write is applied on either node before both have synced the flushes that precede it.
+// So only the last epoch is ever uncertain, and recovery can decide each block by itself.
+type primary struct {
+	volume *Volume
+	// waiting holds the operations without an attempt, and started those with one.
+	waiting fifo.Queue[*operation]
+	started []*operation
+	// attemptCount numbers the attempts.
+	attemptCount uint64
+	// epochs orders the local disk operations. An operation leaves it only once both nodes are done with it.
+	epochs ordering.Epochs[*operation]
+	// unsyncedFlushCount counts the started flushes that this node has yet to sync. No write is sent meanwhile.
+	unsyncedFlushCount int
+	// diskOperationCount counts the writes and syncs on the local disk, including those of repairs.
+	diskOperationCount int
+	// isRestarting means that the started attempts are void, and wait for their disk operations.
+	isRestarting bool
+	isStarting   bool
+	// isMakingRoom and isPolling mean that a task or a timer will call startWaiting or resume.
+	isMakingRoom, isPolling bool
 }
 
-func (v *Volume) assignSequence(op *operation) {
-	v.sequence++
-	op.header.Sequence = v.sequence
-	op.header.PayloadLength, op.header.PayloadDigest = len(op.data), op.computeDigest()
-	v.unfinished[v.sequence] = op
+// attempt is one execution of an operation.
+type attempt struct {
+	number uint64
+	// startedIndex is the operation's index in primary.started.
+	startedIndex int
+	isMirrored   bool
+	local        localStep
+	localErr     error
 }
 
-// dispatch sends a guest's operation on the current link, or records it as dirty if
-// the node serves alone. After a change of link it does so again, which is the replay.
-func (v *Volume) dispatch(op *operation) {
-	if !v.isWritable() || v.isAborted(op) || op.dispatched && op.link == v.link {
+// localStep is the progress of an attempt on this node's disk.
+type localStep uint8
+
+const (
+	localAwaitsEpoch localStep = iota
+	localReady
+	localRunning
+	// localDone means written, synced as far as required, or failed.
+	localDone
+)
+
+// submit takes an operation whose blocks are locked and whose data is complete.
+func (p *primary) submit(op *operation) {
+	computeSums(op.sums[:], op.data)
+	p.waiting.Push(op)
+	p.startWaiting()
+}
+
+func (p *primary) startWaiting() {
+	if p.isStarting {
 		return
 	}
-	op.dispatched, op.link, op.peerStatus = true, v.link, wire.StatusOK
-	op.received, op.peerDone = v.link == nil, v.link == nil
-	if v.link != nil {
-		v.send(op)
-	} else if op.changesData() {
-		v.dirty.Add(op.header.Blocks)
-		v.scheduleRotations()
-	}
-	if op.changesData() && !v.intent.Mark(op.header.Blocks) {
-		// The bitmap is written while the frame travels. The local write waits for it, and sees its error.
-		v.startActiveTask(func(t *task.Task) { _ = v.intent.Persist(t) })
-	}
-}
-
-func (v *Volume) send(op *operation) {
-	op.link, op.generation = v.link, v.rotationCount
-	if op.changesData() {
-		v.recordInDoubt(op.header.Blocks)
-	}
-	op.awaitsPeer, op.peerToken = true, v.PeerStall.Begin()
-	v.link.sendRequest(op)
-}
-
-func (v *Volume) stopAwaitingPeer(op *operation) {
-	if op.awaitsPeer {
-		op.awaitsPeer = false
-		v.PeerStall.End(op.peerToken)
-	}
-}
-
-// redispatch gives each unfinished operation, in sequence order, the current link and policy.
-func (v *Volume) redispatch() {
-	sequences := slices.Sorted(maps.Keys(v.unfinished))
-	for _, sequence := range sequences {
-		op := v.unfinished[sequence]
-		if op.link != v.link {
-			v.stopAwaitingPeer(op)
+	p.isStarting = true
+	for p.waiting.Len() > 0 && !p.isRestarting {
+		v, op := p.volume, p.waiting.Peek()
+		if v.isAborted(op) {
+			p.complete(p.waiting.Pop(), block.ErrUnavailable)
+			continue
 		}
-		if op.request != nil {
-			v.dispatch(op)
+		if !v.isWritable() || !op.isFlush() && p.unsyncedFlushCount > 0 && !faultpoint.IsActive("send-before-primary-sync") {
+			break
 		}
+		if !v.Replica.HasRoom() {
+			p.makeRoom()
+			break
+		}
+		p.startAttempt(p.waiting.Pop())
 	}
-	// Only now may an operation finish, since that starts new ones, which must be sent after the replay.
-	for _, sequence := range sequences {
-		v.advanceSequence(sequence)
-	}
+	p.isStarting = false
 }
 
-func (v *Volume) advanceSequence(sequence uint64) {
-	if op := v.unfinished[sequence]; op != nil {
-		v.advance(op)
+func (p *primary) makeRoom() {
+	if p.isMakingRoom {
+		return
 	}
+	p.isMakingRoom = true
+	p.volume.startActiveTask(func(t *task.Task) {
+		t.Await(p.volume.Defer)
+		err := p.volume.Replica.MakeRoom(t)
+		if p.isMakingRoom = false; err != nil && !p.volume.policy.RequiresSyncBeforeAck {
+			p.volume.failDisk(err) // The peer takes over, and that aborts the requests.
+			return
+		}
+		for count := p.waiting.Len(); err != nil && count > 0 && p.waiting.Len() > 0; count-- {
+			p.complete(p.waiting.Pop(), convertError(err))
+		}
+		p.startWaiting()
+	})
 }
 
-// handleReply processes a Received or Done frame.
-func (v *Volume) handleReply(op *operation, header *wire.Header) {
-	op.received = true
-	if header.Type == wire.Done {
-		op.peerDone, op.peerStatus = true, header.Argument
-		v.stopAwaitingPeer(op)
+func convertError(err error) error {
+	if errors.Is(err, unix.ENOSPC) {
+		return block.ErrNoSpace
 	}
-	v.advance(op)
+	return block.ErrIO
 }
 
-// advancePrimary takes the next step of an operation that this node started.
-func (v *Volume) advancePrimary(op *operation) {
-	// A scan's request is not replayed: it fails with its link.
-	abandoned := v.isAborted(op) || op.request == nil && op.link != nil && op.link != v.link
-	canProceed := op.request == nil || v.isWritable() && op.dispatched && op.link == v.link
-	switch sequence := op.header.Sequence; {
-	case op.local == localReady && abandoned:
-		v.skipLocal(op)
-		return
-	case op.local == localReady && canProceed && (op.received || !op.changesData()):
-		v.startLocal(op)
-		return
-	case op.local == localWritten && (op.header.Flags&wire.FUA != 0 || op.request != nil && v.policy.RequiresSyncBeforeAck):
-		v.syncLocal(op)
-		return
-	case op.local != localWritten && op.local != localDone:
-		return
-	case abandoned && op.awaitsPeer:
-		return // The link may still refer to the operation. Its reply or its end comes next.
-	case abandoned:
-		v.finish(op, block.ErrUnavailable)
-	case canProceed && op.request != nil && op.link == nil && !v.hasLease():
-		v.After(leasePollInterval, func() { v.advanceSequence(sequence) })
-	case canProceed && op.peerDone:
-		v.resolveResult(op)
+func (p *primary) startAttempt(op *operation) {
+	v := p.volume
+	p.attemptCount++
+	op.attempt = attempt{number: p.attemptCount, startedIndex: len(p.started), isMirrored: v.caller != nil}
+	p.started = append(p.started, op)
+	if !op.isFlush() {
+		op.header.Position, op.wasRecorded = v.Replica.GetPosition()+1, true
+		op.write.Entry, op.write.Data = newEntry(&op.header, op.getSums()), op.data
+		op.write.KeepAllocated = op.header.Flags&wire.KeepAllocated != 0
+		op.write.Entry.Flags |= v.getRecordFlags()
+		v.Replica.Record(&op.write)
+	} else if p.unsyncedFlushCount++; op.isMirrored {
+		op.header.Position = v.Replica.ChooseCheckpoint()
+		v.Replica.BeginCheckpoint(op.header.Position)
 	}
+	if op.isMirrored {
+		v.caller.start(&op.call, &op.header, op.getSums(), op.data)
+	} else {
+		op.call.isReceived, op.call.isDone, op.call.status = true, true, wire.StatusOK
+	}
+	p.epochs.Enter(op, op.isFlush())
 }
 
-// resolveResult decides the result of an operation that both nodes have answered.
-func (v *Volume) resolveResult(op *operation) {
-	isFull := errors.Is(op.localErr, unix.ENOSPC)
+// getRecordFlags returns the flags of a write that starts now.
+func (v *Volume) getRecordFlags() (flags uint8) {
+	if v.caller == nil {
+		flags |= writelog.Unmirrored
+	}
+	if v.policy.RequiresSyncBeforeAck {
+		flags |= writelog.LogFirst
+	}
+	return flags
+}
+
+// handleEpoch is called when the operations of every earlier epoch have left.
+func (p *primary) handleEpoch(op *operation) {
+	op.local = localReady
+	p.advance(op)
+}
+
+// advance takes the next step of op's attempt. It may finish op.
+func (p *primary) advance(op *operation) {
+	v := p.volume
 	switch {
-	case op.localErr == nil && op.peerStatus == wire.StatusOK:
-		v.finish(op, nil)
-	case isFull && (v.policy.RequiresSyncBeforeAck || op.peerStatus == wire.StatusNoSpace):
-		v.finish(op, block.ErrNoSpace)
-	case op.request == nil || op.localErr != nil && v.policy.RequiresSyncBeforeAck:
-		v.finish(op, block.ErrIO)
-	case op.localErr != nil:
-		// The peer holds every acknowledged write, so it takes over, and that aborts the request.
-		v.failDisk(op.localErr)
-	default:
-		// The request completes on this node alone, once the peer is excluded.
-		v.link.fail(fmt.Errorf("%w on volume %s, with status %d", ErrPeerFailure, v.name, op.peerStatus))
+	case p.isRestarting || !v.isWritable():
+	// The peer's log has the record first, so whichever node survives knows every block that the other may have written.
+	case op.local == localReady && (op.call.isReceived || op.isFlush() || faultpoint.IsActive("write-before-received")):
+		op.local = localRunning
+		if p.diskOperationCount++; op.isFlush() {
+			op.sync.Start()
+		} else {
+			v.Replica.Apply(&op.write)
+		}
+	case op.local == localDone && op.call.isDone:
+		p.resolveAttempt(op)
 	}
 }
 
-func (v *Volume) finish(op *operation, err error) {
-	delete(v.unfinished, op.header.Sequence)
-	if op.isFlush() && err == nil && op.link != nil {
-		v.flushedFrom = max(v.flushedFrom, op.generation+1)
+func (p *primary) handleWritten(op *operation, err error) {
+	switch {
+	case err == nil && op.write.Entry.Flags&writelog.LogFirst != 0 && !faultpoint.IsActive("no-degraded-sync"):
+		p.volume.Replica.SyncImage(op.onSynced)
+	case err == nil && op.header.Flags&wire.FUA != 0:
+		op.sync.Start()
+	default:
+		p.endLocal(op, err)
 	}
-	if op.request == nil {
-		op.localErr = err
-		op.onFinish()
+}
+
+func (p *primary) endLocal(op *operation, err error) {
+	op.local, op.localErr = localDone, err
+	if p.isRestarting {
+		p.endDiskOperation()
 		return
 	}
-	if err != nil && op.dispatched && op.changesData() {
-		// Either node may hold the failed write, or a part of it.
-		v.dirty.Add(op.header.Blocks)
-		v.failedWriteCount++
-		v.hasFailedMirroredWrite = v.hasFailedMirroredWrite || op.link != nil
+	p.diskOperationCount--
+	if !op.isFlush() {
+		p.advance(op)
+		return
 	}
-	v.complete(op, err)
+	if err != nil && op.isMirrored {
+		p.failFlush(err)
+		return
+	}
+	if p.unsyncedFlushCount--; op.isMirrored {
+		p.volume.caller.notify(wire.Header{Type: wire.Synced, Position: op.header.Position})
+	}
+	if op.isMirrored && faultpoint.IsActive("write-before-secondary-sync") {
+		p.epochs.Leave()
+	}
+	p.advance(op)
+	p.startWaiting()
+}
+
+// failFlush ends the link, since the peer must apply no later write. A sole authority repeats the flush alone.
+func (p *primary) failFlush(err error) {
+	v := p.volume
+	if !v.policy.RequiresSyncBeforeAck {
+		v.failDisk(err)
+	}
+	if v.link != nil {
+		v.link.fail(err)
+	}
+}
+
+// resolveAttempt decides the result of an attempt that both nodes have answered.
+func (p *primary) resolveAttempt(op *operation) {
+	v, peerStatus := p.volume, op.call.status
+	isSoleAuthority := v.policy.RequiresSyncBeforeAck
+	switch {
+	case op.localErr == nil && peerStatus == wire.StatusOK:
+		if op.isMirrored || v.hasLease() {
+			p.finishAttempt(op, nil)
+		} else {
+			p.pollLease()
+		}
+	case op.localErr == nil || op.isFlush() && op.isMirrored:
+		v.caller.failPeer(peerStatus) // The request completes on this node alone, once the peer is excluded.
+	case isSoleAuthority || errors.Is(op.localErr, unix.ENOSPC) && peerStatus == wire.StatusNoSpace:
+		p.finishAttempt(op, convertError(op.localErr))
+	default:
+		v.failDisk(op.localErr) // The peer holds every acknowledged write, so it takes over, and that aborts the request.
+	}
+}
+
+func (p *primary) pollLease() {
+	if !p.isPolling {
+		p.isPolling = true
+		p.volume.After(leasePollInterval, func() {
+			p.isPolling = false
+			p.resume()
+		})
+	}
+}
+
+func (p *primary) finishAttempt(op *operation, err error) {
+	last := p.started[len(p.started)-1]
+	last.startedIndex, p.started[op.startedIndex] = op.startedIndex, last
+	p.started, op.number = p.started[:len(p.started)-1], 0
+	isCheckpoint := op.isFlush() && op.isMirrored
+	if isCheckpoint {
+		p.volume.Replica.FinishCheckpoint(op.header.Position)
+	}
+	if !isCheckpoint || !faultpoint.IsActive("write-before-secondary-sync") {
+		p.epochs.Leave()
+	}
+	p.complete(op, err)
+}
+
+func (p *primary) complete(op *operation, err error) {
+	if err != nil && op.wasRecorded {
+		p.volume.noteFailedWrite(op.header.Blocks)
+	}
+	p.volume.complete(op, err)
+}
+
+func (p *primary) listStarted() []*operation {
+	return slices.SortedFunc(slices.Values(p.started), func(a, b *operation) int { return cmp.Compare(a.number, b.number) })
+}
+
+// resume moves every operation on after a change of policy.
+func (p *primary) resume() {
+	lastNumber := p.attemptCount
+	for _, op := range p.listStarted() {
+		if op.number != 0 && op.number <= lastNumber { // Otherwise it has finished meanwhile.
+			p.advance(op)
+		}
+	}
+	p.startWaiting()
+}
+
+// restart voids the started attempts. The operations start again once the local disk is done with them.
+func (p *primary) restart() {
+	if !p.isRestarting {
+		p.isRestarting = true
+		p.diskOperationCount++
+		p.volume.Defer(p.endDiskOperation) // The caller may be a callback of any of them.
+	}
+}
+
+func (p *primary) endDiskOperation() {
+	if p.diskOperationCount--; p.diskOperationCount > 0 || !p.isRestarting {
+		return
+	}
+	p.volume.Defer(p.finishRestart)
+}
+
+func (p *primary) finishRestart() {
+	if p.diskOperationCount > 0 || !p.isRestarting {
+		return
+	}
+	var waiting fifo.Queue[*operation]
+	for _, op := range p.listStarted() {
+		if op.number = 0; !op.isFlush() && op.local != localDone {
+			p.volume.Replica.Abandon(&op.write)
+		}
+		waiting.Push(op)
+	}
+	waiting.PushAll(p.waiting.Items())
+	p.waiting, p.started, p.unsyncedFlushCount, p.isRestarting = waiting, p.started[:0], 0, false
+	p.epochs = ordering.Epochs[*operation]{Start: p.handleEpoch}
+	p.startWaiting()
+	p.volume.changed.Notify()
+}
+
+// hasWriteUpTo reports an unfinished write whose position is at most position.
+func (p *primary) hasWriteUpTo(position writelog.Position) bool {
+	return slices.ContainsFunc(p.started, func(op *operation) bool { return !op.isFlush() && op.header.Position <= position })
 }

@@ -4,9 +4,10 @@ import (
 	"time"
 
 	"twindisk/internal/block"
-	"twindisk/internal/checksum"
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
-	"twindisk/internal/store"
+	"twindisk/internal/recovery"
+	"twindisk/internal/replica"
 	"twindisk/internal/task"
 )
 
@@ -16,41 +17,30 @@ const leasePollInterval = 5 * time.Millisecond
 // readChecked reads locked blocks into buffer and checks them against the stored
 // checksums. It serves guest reads and the merging of partial writes.
 func (v *Volume) readChecked(op *operation, blocks rangeset.Range, buffer []byte) {
-	op.pendingReads = 2
-	op.disk.Kind, op.disk.Offset, op.disk.Data = store.Read, blocks.First*block.Size, buffer
-	v.submitDisk(op)
-	op.lookup.First, op.lookup.Sums = blocks.First, op.sums[:blocks.Count]
-	if v.table.Lookup(&op.lookup) {
-		v.handleReadPart(op)
-	}
+	op.readBlocks, op.readBuffer = blocks, buffer
+	op.read.Start(blocks, buffer)
 }
 
-func (v *Volume) handleReadPart(op *operation) {
-	if op.pendingReads--; op.pendingReads > 0 {
-		return
-	}
-	blocks := rangeset.Range{First: op.lookup.First, Count: int64(len(op.lookup.Sums))}
-	isGood := op.disk.Err == nil && !v.lost.Overlaps(blocks)
-	for index, stored := range op.lookup.Sums {
-		isGood = isGood && (stored == checksum.Unknown && !v.canCheckOnPeer(blocks) || stored == checksum.Compute(op.disk.Data[index*block.Size:][:block.Size]))
-	}
-	if isGood {
-		v.handleGoodRead(op)
+func (v *Volume) handleRead(op *operation, result replica.ReadResult) {
+	// The checksums of a block that awaits a comparison may be those of an older version, unless this node is its only authority.
+	isUndecided := v.unsynced.Overlaps(op.readBlocks) && (v.caller == nil || v.evidence[recovery.Peer].IsListed) && !faultpoint.IsActive("read-uncompared-block")
+	if isUndecided || result == replica.ReadFailed || result == replica.ReadUnchecked && !v.isStandalone() {
+		v.startReadRecovery(op)
 	} else {
-		v.startReadRecovery(op, blocks)
+		v.handleGoodRead(op)
 	}
 }
 
 // startReadRecovery fetches, repairs and reports the blocks that failed their check.
-func (v *Volume) startReadRecovery(op *operation, blocks rangeset.Range) {
+func (v *Volume) startReadRecovery(op *operation) {
 	v.Go(func(t *task.Task) {
 		for {
-			t.WaitUntil(&v.changed, func() bool { return v.isServing() || v.isAborted(op) })
+			t.WaitUntil(&v.changed, func() bool { return v.isServing() && !v.primary.isRestarting || v.isAborted(op) })
 			if v.isAborted(op) {
 				v.complete(op, block.ErrUnavailable)
 				return
 			}
-			outcome, err := v.reconcileLocked(t, Job{Blocks: blocks, Buffer: op.disk.Data, Seed: v.sequence})
+			outcome, err := v.reconcileLocked(t, Job{Blocks: op.readBlocks, Buffer: op.readBuffer, Seed: uint64(v.Now()), isForGuest: true})
 			switch {
 			case outcome.isReadable:
 				v.handleGoodRead(op)
@@ -77,7 +67,7 @@ func (v *Volume) completeRead(op *operation) {
 	switch {
 	case v.isAborted(op):
 		v.complete(op, block.ErrUnavailable)
-	case v.policy.Serve && v.hasLease():
+	case v.policy.Serve && (v.hasLease() || faultpoint.IsActive("read-without-lease")):
 		v.complete(op, nil)
 	case v.policy.Refusing:
 		v.complete(op, block.ErrUnavailable)
@@ -85,9 +75,6 @@ func (v *Volume) completeRead(op *operation) {
 		v.After(leasePollInterval, func() { v.completeRead(op) })
 	}
 }
-
-// hasLease reports that no other node can be serving.
-func (v *Volume) hasLease() bool { return v.Now() < time.Duration(v.shared.LeaseExpiry.Load()) }
 
 // readEdge reads the old content of the first block, at or after index, that a
 // write covers only partly. When none is left, it replicates the write.
@@ -106,7 +93,7 @@ func (v *Volume) readEdge(op *operation, index int64) {
 
 // mergeEdge copies the bytes that the write does not cover from the old block.
 func (v *Volume) mergeEdge(op *operation) {
-	index, old := op.lookup.First, op.disk.Data
+	index, old := op.readBlocks.First, op.readBuffer
 	merged := sliceBlocks(op.data, op.header.Blocks.First, rangeset.Range{First: index, Count: 1})
 	start := op.request.Offset - index*block.Size
 	copy(merged, old[:max(start, 0)])

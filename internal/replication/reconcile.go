@@ -1,19 +1,19 @@
 package replication
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
-	"slices"
 
 	"twindisk/internal/block"
+	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/membership"
 	"twindisk/internal/rangeset"
-	"twindisk/internal/store"
+	"twindisk/internal/recovery"
 	"twindisk/internal/task"
 	"twindisk/internal/wire"
+	"twindisk/internal/writelog"
 )
 
 // Job asks the primary to compare up to wire.MaxBlockCount blocks on both nodes'
@@ -25,12 +25,10 @@ type Job struct {
 	// Buffer is aligned, and has room for the blocks.
 	Buffer []byte
 	Seed   uint64
-	// LocalOnly checks this node's copy against its checksums, and does not ask the peer.
+	// LocalOnly checks the copy of a node that serves alone against its checksums and its log.
 	LocalOnly bool
-	// Pull makes the peer the source of the blocks that await resync.
-	Pull bool
-	// SuspectCause is reported for a suspect block that differs, unless it is empty.
-	SuspectCause divergence.Cause
+	// IsLastAttempt lets a resync pass the blocks that are unreadable, whose reads then fail on both nodes until they are repaired.
+	IsLastAttempt bool
 	// Origin, if set, is the source of every block, because only it holds the image that is being adopted.
 	Origin *membership.Node
 	// Chosen is the operator's source for the blocks that checksums cannot decide.
@@ -39,6 +37,8 @@ type Job struct {
 	AcceptsLoss bool
 	// DryRun changes and stores nothing.
 	DryRun bool
+	// isForGuest means that a guest waits for the content.
+	isForGuest bool
 }
 
 // Outcome is the result of a Job.
@@ -52,19 +52,16 @@ type Outcome struct {
 
 // Reconcile runs job.
 func (v *Volume) Reconcile(t *task.Task, job Job) (Outcome, error) {
-	if !job.LocalOnly && v.link == nil {
-		return Outcome{}, ErrNoLink
-	}
 	v.activeCount++
 	defer v.endActivity()
-	link, lock := v.link, v.newOperation()
-	defer v.freeOperation(lock)
+	c, lock := v.caller, &lockOwner{}
 	t.Await(func(resume func()) {
-		lock.onFinish = resume
+		lock.onGrant = resume
 		v.locks.Lock(lock, job.Blocks)
 	})
 	defer v.locks.Unlock(lock)
-	if !job.LocalOnly && v.link != link {
+	t.WaitUntil(&v.changed, func() bool { return !v.primary.isRestarting })
+	if v.caller != c || job.LocalOnly != (c == nil) {
 		return Outcome{}, errLinkLost
 	}
 	return v.reconcileLocked(t, job)
@@ -72,31 +69,40 @@ func (v *Volume) Reconcile(t *task.Task, job Job) (Outcome, error) {
 
 // reconciliation is the state of one running Job.
 type reconciliation struct {
-	*Volume
-	job  Job
-	link *link
-	// states holds the local and the peer's state of each block.
-	states  [2][]wire.BlockState
+	volume *Volume
+	job    Job
+	// caller is nil on a node that serves alone.
+	caller *caller
+	// copies and sums are indexed from the job's first block. sums holds what both tables must contain.
+	copies  [2][]recovery.Copy
+	sums    []checksum.Sum
 	outcome Outcome
 }
 
+// plan is what is done about a block. Adjacent blocks with equal plans are handled together.
+type plan struct {
+	recovery.Decision
+	awaitsMerge, hasSum bool
+	// needsSums marks the sides whose tables must change.
+	needsSums [2]bool
+}
+
 func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
-	r := &reconciliation{Volume: v, job: job, link: v.link}
-	r.job.LocalOnly = job.LocalOnly || v.link == nil
+	r := &reconciliation{volume: v, job: job, caller: v.caller, sums: make([]checksum.Sum, job.Blocks.Count)}
 	if err := r.examine(t); err != nil {
 		return Outcome{}, err
 	}
-	verdicts := make([]verdict, job.Blocks.Count)
-	for index := range verdicts {
-		verdicts[index] = r.judge(index)
+	plans := make([]plan, job.Blocks.Count)
+	for index := range plans {
+		plans[index] = r.planBlock(index)
 	}
 	var err error
 	isReadable := true
-	for start, end := 0, 0; start < len(verdicts) && !isLinkError(err); start = end {
-		for end < len(verdicts) && verdicts[end] == verdicts[start] {
+	for start, end := 0, 0; start < len(plans) && !isLinkError(err); start = end {
+		for end < len(plans) && plans[end] == plans[start] {
 			end++
 		}
-		hasContent, runErr := r.applyVerdict(t, verdicts[start], rangeset.Range{First: job.Blocks.First + int64(start), Count: int64(end - start)})
+		hasContent, runErr := r.executePlan(t, plans[start], rangeset.Range{First: job.Blocks.First + int64(start), Count: int64(end - start)})
 		isReadable, err = isReadable && hasContent, errors.Join(err, runErr)
 	}
 	if !job.DryRun {
@@ -106,213 +112,168 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	return r.outcome, err
 }
 
-// askPeer runs a request on the peer, on the link on which the job started.
-func (r *reconciliation) askPeer(t *task.Task, header wire.Header, data []byte) ([]byte, error) {
-	if r.Volume.link != r.link {
-		return nil, errLinkLost
+func isLinkError(err error) bool { return errors.Is(err, ErrNoLink) }
+
+// checkLink returns an error once the job may change nothing any more.
+func (r *reconciliation) checkLink() error {
+	if v := r.volume; v.caller != r.caller || r.caller == nil && !v.isStandalone() {
+		return errLinkLost
 	}
-	return r.runScanRequest(t, onPeer, header, data)
+	return nil
 }
 
 func (r *reconciliation) examine(t *task.Task) error {
 	var group task.Group
-	if !r.job.LocalOnly {
+	if r.caller != nil {
 		group.Go(t, 1, func(t *task.Task) error {
-			payload, err := r.askPeer(t, wire.Header{Type: wire.Examine, Blocks: r.job.Blocks, Argument: r.job.Seed}, nil)
+			payload, err := r.caller.run(t, wire.Header{Type: wire.Examine, Blocks: r.job.Blocks, Argument: r.job.Seed}, nil, nil)
 			if err == nil {
-				r.states[peerSide], err = wire.DecodeStates(payload, r.job.Blocks.Count)
+				r.copies[recovery.Peer], err = wire.DecodeCopies(payload, r.job.Blocks.Count)
 			}
 			return err
 		})
 	}
-	r.states[localSide] = r.examineLocal(t, r.job.Blocks, r.job.Buffer, r.job.Seed)
-	return group.Wait(t)
+	r.copies[recovery.Local] = r.volume.Replica.Examine(t, r.job.Blocks, r.job.Buffer, r.job.Seed)
+	return errors.Join(group.Wait(t), r.checkLink())
 }
 
-func (r *reconciliation) judge(index int) verdict {
-	if r.job.LocalOnly {
-		return judgeAlone(r.states[localSide][index])
-	}
-	states := [2]wire.BlockState{r.states[localSide][index], r.states[peerSide][index]}
-	source := localSide
-	if r.job.Pull {
-		source = peerSide
-	}
-	switch blockIndex := r.job.Blocks.First + int64(index); {
-	case r.job.Origin != nil:
-		return judgeUnsynced(states, r.getSide(*r.job.Origin), "")
-	case r.dirty.Contains(blockIndex):
-		return judgeUnsynced(states, source, "")
-	case r.suspect.Contains(blockIndex):
-		return judgeUnsynced(states, source, r.job.SuspectCause)
-	}
-	decision := judgeInSync(states)
-	if decision.action == reportOnly && r.job.Chosen != nil && (decision.cause == divergence.Undecided || r.job.AcceptsLoss) {
-		decision.action, decision.source, decision.keepsOld = overwriteCopy, r.getSide(*r.job.Chosen), true
-	}
-	return decision
+func (r *reconciliation) getSide(node membership.Node) recovery.Side {
+	return recovery.Side(node ^ r.volume.shared.Self)
 }
 
-func (r *reconciliation) getSide(node membership.Node) side { return side(node ^ r.shared.Self) }
+func (r *reconciliation) collectEvidence(index int) *recovery.Block {
+	v := r.volume
+	b := &recovery.Block{IsAlone: r.caller == nil, EraStart: v.Replica.GetPosition().GetEraStart(), IsLastAttempt: r.job.IsLastAttempt}
+	b.AwaitsMerge = v.unsynced.Contains(r.job.Blocks.First + int64(index))
+	for side, copies := range r.copies {
+		if copies == nil {
+			continue
+		}
+		evidence := &b.Sides[side]
+		evidence.Copy, evidence.VolumeEvidence = copies[index], v.evidence[side]
+		// An excluded node is in sync wherever no comparison is due.
+		evidence.IsListed = evidence.IsListed || !b.AwaitsMerge || b.IsAlone
+		if r.job.Origin != nil && !b.IsAlone {
+			evidence.IsListed, evidence.Sets = r.getSide(*r.job.Origin) == recovery.Side(side), evidence.Sets&^blockset.Untrusted|blockset.Dirty
+		}
+	}
+	b.AwaitsMerge = b.AwaitsMerge || r.job.Origin != nil
+	return b
+}
 
-// applyVerdict applies decision to blocks, and reports whether the buffer then holds their good content.
-func (r *reconciliation) applyVerdict(t *task.Task, decision verdict, blocks rangeset.Range) (hasContent bool, err error) {
+func (r *reconciliation) planBlock(index int) plan {
+	b := r.collectEvidence(index)
+	decision, sum := recovery.Decide(b)
+	isRefused := decision.Action == recovery.Reject || decision.Action == recovery.Retry
+	if r.job.Chosen != nil && (decision.Action == recovery.Refer || isRefused && r.job.AcceptsLoss) {
+		decision.Action, decision.Source, decision.KeepsOverwritten, decision.NamesOpposite = recovery.Overwrite, r.getSide(*r.job.Chosen), true, false
+		sum = b.Sides[decision.Source].Actual
+	}
+	result := plan{Decision: decision, awaitsMerge: b.AwaitsMerge, hasSum: sum != checksum.Unknown}
+	for side, copies := range r.copies {
+		if copies != nil && result.hasSum && decision.Action != recovery.Retry {
+			isRejected := copies[index].Sets.Has(blockset.Rejected)
+			result.needsSums[side] = copies[index].Stored != sum || isRejected != (decision.Action == recovery.Reject)
+		}
+	}
+	r.sums[index] = sum
+	return result
+}
+
+// executePlan handles blocks, and reports whether the buffer then holds their good content.
+func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range) (hasContent bool, err error) {
+	v := r.volume
+	isAssumption := p.Action == recovery.Keep && p.Cause == divergence.UncleanRestart
 	switch {
 	case r.job.DryRun:
-	case decision.action == keep:
-		hasContent, err = true, r.synchronizeSums(blocks)
-	case decision.action == overwriteCopy:
-		hasContent, err = r.copyBlocks(t, decision, blocks)
-		if err != nil && !isLinkError(err) && r.isAutomaticRepair(blocks) {
-			// The divergence is reported as unrepaired, and the scan goes on to the blocks after it.
-			r.shared.Logger.Error("cannot repair a divergence", "volume", r.name, "first_block", blocks.First, "error", err)
-			decision.action, err = reportOnly, nil
-		}
-	case decision.action == markBothLost:
-		if err = r.markLost(t, blocks); err == nil {
-			_, err = r.askPeer(t, wire.Header{Type: wire.MarkLost, Blocks: blocks}, nil)
-		}
-	case decision.cause == divergence.Undecided:
-		hasContent = true
-		for _, state := range r.getStates(localSide, blocks) {
-			hasContent = hasContent && !isBad(state)
-		}
+		r.addReport(p.Decision, blocks, false)
+		return false, nil
+	case isAssumption && !r.job.isForGuest:
+		// Until a guest reads it, a peer that returns may still supply a known version.
+		v.unsynced.Remove(blocks)
+		return false, nil
+	case p.Action == recovery.Retry && p.awaitsMerge && !r.job.isForGuest:
+		return false, nil
+	case p.Action == recovery.Overwrite:
+		hasContent, err = r.overwrite(t, p, blocks)
+	default:
+		hasContent = p.Action == recovery.Keep || p.Action == recovery.Refer && r.matchesLocalTable(blocks)
+		err = r.storeSums(t, p, blocks, isAssumption)
+		hasContent = hasContent && (err == nil || !p.awaitsMerge && !isAssumption)
 	}
-	if err == nil && !r.job.LocalOnly && r.Volume.link != r.link {
-		err = errLinkLost
+	if err == nil {
+		err = r.checkLink()
 	}
-	if err == nil && !r.job.LocalOnly && !r.job.DryRun {
-		r.markResynced(blocks)
+	if isLinkError(err) {
+		return false, err
 	}
-	if decision.cause != "" && !isLinkError(err) {
-		var damaged *membership.Node
-		if decision.blamesOther {
-			damaged = new(r.shared.Self ^ membership.Node(decision.source.getOpposite()))
-		}
-		repaired := decision.action == overwriteCopy && err == nil && !r.job.DryRun
-		r.outcome.Reports = append(r.outcome.Reports, r.newReport(blocks, decision.cause, damaged, repaired))
+	if errors.Is(err, errRetry) && p.awaitsMerge && r.job.Chosen == nil {
+		return false, nil
+	}
+	r.addReport(p.Decision, blocks, err == nil && (p.Action == recovery.Overwrite || isAssumption))
+	// Without a checksum, nothing would keep the peer from serving its copy after a failover.
+	isOpen := p.Action == recovery.Retry || p.Action == recovery.Reject && !p.hasSum && !v.evidence[recovery.Peer].IsListed
+	switch {
+	case err != nil && !p.awaitsMerge && r.job.Chosen == nil:
+		// The divergence is reported as unrepaired, and the scan goes on to the blocks after it.
+		v.shared.Logger.Error("cannot repair a divergence", "volume", v.name, "first_block", blocks.First, "error", err)
+		return hasContent, nil
+	case err != nil || isOpen || !p.awaitsMerge:
+	case r.caller == nil:
+		v.markCertain(blocks, v.Replica.GetPosition())
+	default:
+		v.markCompared(blocks, 0)
 	}
 	return hasContent, err
 }
 
-// isAutomaticRepair reports whether a copy of blocks is neither a resync nor an operator's choice.
-func (r *reconciliation) isAutomaticRepair(blocks rangeset.Range) bool {
-	return r.job.Chosen == nil && !r.awaitsResync(blocks)
+func (r *reconciliation) addReport(decision recovery.Decision, blocks rangeset.Range, isRepaired bool) {
+	if decision.Cause == "" {
+		return
+	}
+	var damaged *membership.Node
+	if decision.NamesOpposite {
+		damaged = new(r.volume.shared.Self ^ membership.Node(decision.Source.GetOpposite()))
+	}
+	r.outcome.Reports = append(r.outcome.Reports, r.volume.newReport(blocks, decision.Cause, damaged, isRepaired))
 }
 
-func (r *reconciliation) getStates(owner side, blocks rangeset.Range) []wire.BlockState {
-	return r.states[owner][blocks.First-r.job.Blocks.First:][:blocks.Count]
+func (r *reconciliation) getCopies(side recovery.Side, blocks rangeset.Range) []recovery.Copy {
+	return r.copies[side][blocks.First-r.job.Blocks.First:][:blocks.Count]
 }
 
-// synchronizeSums stores the checksums of equal blocks in each table that lacks them.
-func (r *reconciliation) synchronizeSums(blocks rangeset.Range) error {
-	if r.job.LocalOnly {
-		return nil // One copy alone does not prove an unknown checksum.
+func (r *reconciliation) getSums(blocks rangeset.Range) []checksum.Sum {
+	return r.sums[blocks.First-r.job.Blocks.First:][:blocks.Count]
+}
+
+func (r *reconciliation) matchesLocalTable(blocks rangeset.Range) bool {
+	for _, found := range r.getCopies(recovery.Local, blocks) {
+		if found.IsUnreadable || found.Actual != found.Stored {
+			return false
+		}
 	}
-	if r.Volume.link != r.link {
-		return errLinkLost
+	return true
+}
+
+// storeSums gives the decided checksums to each table that needs them.
+func (r *reconciliation) storeSums(t *task.Task, p plan, blocks rangeset.Range, isAssumption bool) error {
+	header, flags := wire.Header{Type: wire.SetSums, Blocks: blocks}, uint8(0)
+	if p.Action == recovery.Reject {
+		header.Flags = wire.Rejects | wire.FUA
+	} else if isAssumption {
+		flags = writelog.Assumes
 	}
-	for _, owner := range []side{localSide, peerSide} {
-		if slices.ContainsFunc(r.getStates(owner, blocks), func(state wire.BlockState) bool { return state.Stored != state.Actual }) {
-			r.storeSums(owner, owner, blocks)
+	for side, isNeeded := range p.needsSums {
+		if isNeeded && (p.Action != recovery.Reject || !faultpoint.IsActive("keep-checksum-of-rejected-block")) {
+			if err := r.write(t, recovery.Side(side), header, flags, nil); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// storeSums stores the checksums of source's content of blocks in target's table.
-func (r *reconciliation) storeSums(target, source side, blocks rangeset.Range) {
-	sums := make([]checksum.Sum, 0, blocks.Count)
-	for _, state := range r.getStates(source, blocks) {
-		sums = append(sums, state.Actual)
-	}
-	if target == localSide {
-		r.table.Set(blocks.First, sums)
-	} else {
-		r.link.send(wire.Header{Type: wire.SetSums, Blocks: blocks}, wire.EncodeSums(sums))
-	}
-}
-
-var zeroChunk [block.MaxChunkSize]byte
-
-func (r *reconciliation) copyBlocks(t *task.Task, decision verdict, blocks rangeset.Range) (hasContent bool, err error) {
-	content := sliceBlocks(r.job.Buffer, r.job.Blocks.First, blocks)
-	var fetched []byte
-	if decision.source == peerSide || decision.keepsOld {
-		fetched, err = r.fetch(t, blocks)
-		if isLinkError(err) || err != nil && decision.source == peerSide {
-			return false, err
-		}
-		err = nil // An unreadable target has no bytes to keep.
-	}
-	if old := [2][]byte{content, fetched}[decision.source.getOpposite()]; decision.keepsOld && old != nil {
-		if err := r.quarantine(t, blocks, old); err != nil {
-			return false, err
-		}
-	}
-	targets := onPeer
-	if decision.source == peerSide {
-		targets = onLocal
-		copy(content, fetched)
-	}
-	if r.job.Chosen != nil && decision.keepsOld {
-		targets = onLocal | onPeer // The source's checksum may be wrong too, or its blocks marked as lost.
-		if decision.source == localSide {
-			err = r.runOnImage(t, &store.Op{Kind: store.Read, Offset: blocks.First * block.Size, Data: content})
-		}
-	}
-	if r.Volume.link != r.link {
-		err = errLinkLost
-	}
-	if err != nil {
-		return false, err
-	}
-	header, data := wire.Header{Type: wire.Write, Blocks: blocks}, content
-	if bytes.Equal(content, zeroChunk[:len(content)]) {
-		header.Type, data = wire.Zero, nil
-		if r.KeepsAllocated {
-			header.Flags = wire.KeepAllocated
-		}
-	}
-	if !r.awaitsResync(blocks) {
-		header.Flags |= wire.FUA // A repair is durable when it is reported. A resync is synced by checkpoints.
-	}
-	if _, err = r.runScanRequest(t, targets, header, data); err == nil {
-		r.outcome.CopiedBlocks += blocks.Count
-	} else if !r.awaitsResync(blocks) {
-		// The failed write has made the target's checksums unknown, which would let reads return its damage.
-		r.storeSums(decision.source.getOpposite(), decision.source, blocks)
-	}
-	return true, err
-}
-
-// fetch returns the peer's content of blocks, which must be what it examined.
-func (r *reconciliation) fetch(t *task.Task, blocks rangeset.Range) ([]byte, error) {
-	content, err := r.askPeer(t, wire.Header{Type: wire.Fetch, Blocks: blocks}, nil)
-	if err != nil {
-		return nil, err
-	}
-	for index, state := range r.getStates(peerSide, blocks) {
-		if len(content) != int(blocks.Count)*block.Size || checksum.Compute(content[index*block.Size:][:block.Size]) != state.Actual {
-			return nil, fmt.Errorf("the peer's block %d of volume %s changed between two reads", blocks.First+int64(index), r.name)
-		}
-	}
-	return content, nil
-}
-
-// quarantine saves bytes that are about to be overwritten. An operator's repair
-// stops if that fails; a resync carries on, since redundancy matters more.
-func (r *reconciliation) quarantine(t *task.Task, blocks rangeset.Range, old []byte) error {
-	if bytes.Equal(old, zeroChunk[:len(old)]) {
-		return nil
-	}
-	now, kept := r.shared.WallClock(), false
-	err := t.Offload(func() (err error) {
-		kept, err = r.shared.Quarantine.Keep(r.name, blocks.First*block.Size, old, now)
-		return err
-	})
-	if r.job.Chosen == nil || err == nil && kept {
-		return nil
-	}
-	return errors.Join(errors.New("cannot keep the bytes that the repair would overwrite: make room in the quarantine directory"), err)
+// sliceBlocks returns the part of buffer, which starts at block first, that holds blocks.
+func sliceBlocks(buffer []byte, first int64, blocks rangeset.Range) []byte {
+	return buffer[(blocks.First-first)*block.Size : (blocks.End()-first)*block.Size]
 }

@@ -5,8 +5,16 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"twindisk/internal/block"
+	"twindisk/internal/bufferpool"
+	"twindisk/internal/checksum"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/ordering"
+	"twindisk/internal/replica"
 	"twindisk/internal/task"
+	"twindisk/internal/transport"
 	"twindisk/internal/wire"
+	"twindisk/internal/writelog"
 )
 
 // earlyReceiptSize is the payload from which Received is worth a packet of its own. The
@@ -14,70 +22,260 @@ import (
 // a lane belongs to a saturated volume, whose loop has no time for that system call.
 const earlyReceiptSize = 32 << 10
 
-// confirmReceipt records the range of a write as in doubt, which lets the primary write
-// too. The header suffices: it has a digest of its own.
-func (v *Volume) confirmReceipt(op *operation) {
-	v.recordInDoubt(op.header.Blocks)
-	op.link.send(wire.Header{Type: wire.Received, Sequence: op.header.Sequence}, nil)
-	if op.header.PayloadLength >= earlyReceiptSize && op.header.Lane == 0 {
-		op.link.stream.Flush()
+// secondary executes the requests that arrive on one link. After the link has ended, it still finishes those that it has received.
+type secondary struct {
+	volume *Volume
+	link   *link
+	epochs ordering.Epochs[*peerRequest]
+	// receiving is the request whose frame has not arrived in full.
+	receiving   *peerRequest
+	encodedSums [4 * wire.MaxBlockCount]byte
+	// A checkpoint is finished once both nodes have synced its position.
+	synced, primarySynced writelog.Position
+
+	free                          []*peerRequest
+	onSums, onGrant, onPayloadEnd func() error
+}
+
+// peerRequest is one request from the primary. It is reused, with its callbacks bound once.
+type peerRequest struct {
+	header     wire.Header
+	claim      bufferpool.Claim
+	write      replica.Write
+	sync       replica.Sync
+	sums       [wire.MaxBlockCount]checksum.Sum
+	isRecorded bool
+}
+
+func (r *peerRequest) isWrite() bool {
+	return r.header.Type == wire.Write || r.header.Type == wire.Zero || r.header.Type == wire.SetSums
+}
+
+func (r *peerRequest) isOrdered() bool {
+	return r.header.Type == wire.Flush || r.isWrite() && r.header.Flags&wire.Repair == 0
+}
+
+// AttachSecondary executes the primary's requests on connection, until Detach or until onFailure is called. It follows BeginMerge.
+func (v *Volume) AttachSecondary(connection transport.Connection, onFailure func(error)) {
+	v.Detach()
+	s := &secondary{volume: v, link: v.openLink(connection, onFailure)}
+	s.link.onHeader, s.epochs.Start = s.handleHeader, s.execute
+	s.onSums, s.onGrant, s.onPayloadEnd = s.handleSums, s.expectPayload, s.handlePayload
+	v.link, v.secondary = s.link, s
+}
+
+// detach gives up the request whose payload will not arrive.
+func (s *secondary) detach() {
+	if request := s.receiving; request != nil {
+		if s.receiving = nil; request.isRecorded {
+			s.volume.Replica.Abandon(&request.write)
+		}
+		s.release(request)
 	}
 }
 
-// handleRequest executes a frame from the primary, whose digests have been checked.
-func (v *Volume) handleRequest(op *operation) {
-	v.activeCount++
-	switch header := op.header; header.Type {
-	case wire.Write, wire.Zero, wire.Flush, wire.Sync:
-		if op.isOrdered() {
-			v.diskOrder.Enter(op, op.isFlush())
+func (s *secondary) newRequest() *peerRequest {
+	s.volume.activeCount++
+	s.volume.peerRequestCount++
+	if last := len(s.free) - 1; last >= 0 {
+		request := s.free[last]
+		s.free = s.free[:last]
+		return request
+	}
+	request := &peerRequest{}
+	request.claim.OnGrant = func() { s.link.resume(s.onGrant) }
+	request.write.Bind(s.volume.Replica, func(err error) { s.handleWritten(request, err) })
+	request.sync.Bind(s.volume.Replica, func(err error) { s.handleSynced(request, err) })
+	return request
+}
+
+func (s *secondary) release(request *peerRequest) {
+	s.volume.account.Release(&request.claim)
+	request.isRecorded, s.free = false, append(s.free, request)
+	s.volume.peerRequestCount--
+	s.volume.endActivity()
+}
+
+func (s *secondary) handleHeader(header *wire.Header) error {
+	if header.Type >= wire.Received || header.Blocks.End() > s.volume.GetBlocks().End() {
+		return newFrameError(header)
+	}
+	s.receiving = s.newRequest()
+	s.receiving.header = *header
+	s.link.expect(s.encodedSums[:header.GetSumsLength()], 0, s.onSums)
+	return nil
+}
+
+// handleSums records a write, which lets the primary write too. The payload need not have arrived.
+func (s *secondary) handleSums() error {
+	request, local := s.receiving, s.volume.Replica
+	header := &request.header
+	if needsRoom := request.isWrite() || header.Type == wire.Flush || header.Type == wire.Checkpoint; needsRoom && !local.HasRoom() {
+		s.awaitRoom()
+		return nil
+	}
+	if request.isWrite() {
+		encodedSums := s.encodedSums[:header.GetSumsLength()]
+		if wire.Digest(encodedSums) != header.PayloadDigest {
+			return newDigestError(header)
+		}
+		if header.Position <= local.GetPosition() {
+			return newFrameError(header)
+		}
+		request.write.Entry, request.isRecorded = newEntry(header, wire.DecodeSums(request.sums[:0], encodedSums)), true
+		local.Record(&request.write)
+		s.link.sendReply(wire.Header{Type: wire.Received, Sequence: header.Sequence}, nil)
+		if header.PayloadLength >= earlyReceiptSize && header.Lane == 0 {
+			s.link.stream.Flush()
+		}
+	}
+	switch request.claim.Size = header.PayloadLength; header.Type {
+	case wire.Flush, wire.Checkpoint:
+		local.BeginCheckpoint(header.Position)
+	case wire.Examine, wire.Fetch:
+		request.claim.Size = int(header.Blocks.Count) * block.Size
+	}
+	if !s.volume.account.Acquire(&request.claim) {
+		s.link.pause()
+		return nil
+	}
+	return s.expectPayload()
+}
+
+// newEntry returns the record of the write that header announces.
+func newEntry(header *wire.Header, sums []checksum.Sum) writelog.Entry {
+	entry := writelog.Entry{Position: header.Position, Blocks: header.Blocks, Sums: sums}
+	if header.Flags&wire.Repair != 0 {
+		entry.Flags |= writelog.Repair
+	}
+	if header.Flags&wire.Rejects != 0 {
+		entry.Flags |= writelog.Rejects
+	}
+	if header.Type == wire.SetSums {
+		entry.Flags |= writelog.ChecksumsOnly
+	}
+	return entry
+}
+
+func (s *secondary) awaitRoom() {
+	s.link.pause()
+	s.volume.startActiveTask(func(t *task.Task) {
+		if err := s.volume.Replica.MakeRoom(t); err != nil {
+			s.volume.failDisk(err)
+			s.link.fail(err)
+		} else if !s.link.isClosed() {
+			s.link.resume(s.onSums)
+		}
+	})
+}
+
+func (s *secondary) expectPayload() error {
+	request := s.receiving
+	request.write.Data = request.claim.Buffer[:request.header.PayloadLength]
+	s.link.expect(request.write.Data, request.header.Lane, s.onPayloadEnd)
+	return nil
+}
+
+func (s *secondary) handlePayload() error {
+	request := s.receiving
+	for index := range len(request.write.Data) / block.Size {
+		if checksum.Compute(request.write.Data[index*block.Size:][:block.Size]) != request.sums[index] && !faultpoint.IsActive("skip-payload-check") {
+			return newDigestError(&request.header)
+		}
+	}
+	if s.receiving = nil; request.isOrdered() {
+		s.epochs.Enter(request, request.header.Type == wire.Flush && !faultpoint.IsActive("no-epoch-wait"))
+	} else {
+		s.execute(request)
+	}
+	return nil
+}
+
+func (s *secondary) execute(request *peerRequest) {
+	local, header := s.volume.Replica, &request.header
+	switch header.Type {
+	case wire.Write, wire.Zero, wire.SetSums:
+		if faultpoint.IsActive("acknowledge-before-done") && header.Flags == 0 {
+			s.link.sendReply(wire.Header{Type: wire.Done, Sequence: header.Sequence}, nil)
+			header.Sequence = 0
+		}
+		request.write.KeepAllocated = header.Flags&wire.KeepAllocated != 0
+		local.Apply(&request.write)
+		return
+	case wire.Flush, wire.Sync:
+		if header.Type == wire.Flush && faultpoint.IsActive("skip-peer-sync") {
+			s.handleSynced(request, nil)
 		} else {
-			v.handleDiskTurn(op)
+			request.sync.Start()
 		}
 		return
-	case wire.Rotate:
-		v.rotate(header.Flags)
-	case wire.SetSums:
-		v.table.Set(header.Blocks.First, wire.DecodeSums(op.data))
-	case wire.SetHole:
-		v.table.FillUnknown(header.Blocks.First, header.Blocks.Count)
-	default:
-		v.Go(func(t *task.Task) {
-			payload, err := v.answerScan(t, op)
-			v.reply(op, payload, err)
+	case wire.Synced:
+		s.primarySynced = max(s.primarySynced, header.Position)
+		local.FinishCheckpoint(min(s.synced, s.primarySynced))
+	case wire.Compared:
+		if local.MarkCompared(header.Blocks); header.Flags&wire.Hole != 0 {
+			local.AcceptHole(header.Blocks)
+		}
+	case wire.Examine, wire.Fetch, wire.Map:
+		s.volume.Go(func(t *task.Task) {
+			payload, err := s.answerScan(t, request)
+			s.reply(request, payload, err)
 		})
 		return
 	}
-	v.endRequest(op)
+	s.release(request)
 }
 
-func (v *Volume) advanceSecondary(op *operation) {
-	switch {
-	case op.local == localReady:
-		v.startLocal(op)
-	case op.local == localWritten && op.header.Flags&wire.FUA != 0:
-		v.syncLocal(op)
-	default:
-		// A full disk has lost nothing. The primary decides what follows from it.
-		if op.localErr != nil && !errors.Is(op.localErr, unix.ENOSPC) {
-			v.failDisk(op.localErr)
-		}
-		v.reply(op, nil, op.localErr)
+func (s *secondary) handleWritten(request *peerRequest, err error) {
+	// A full disk has lost nothing. The primary decides what follows from it.
+	if err != nil && !errors.Is(err, unix.ENOSPC) {
+		s.volume.failDisk(err)
+	}
+	if request.isOrdered() {
+		s.epochs.Leave()
+	}
+	if err == nil && request.header.Flags&wire.FUA != 0 && !faultpoint.IsActive("skip-peer-fua") {
+		request.sync.Start()
+	} else {
+		s.reply(request, nil, err)
 	}
 }
 
-func (v *Volume) reply(op *operation, payload []byte, err error) {
-	header := wire.Header{Type: wire.Done, Sequence: op.header.Sequence}
+func (s *secondary) handleSynced(request *peerRequest, err error) {
+	if err != nil {
+		s.volume.failDisk(err) // No write of the next epoch may follow.
+	} else if !request.isWrite() {
+		s.synced = max(s.synced, request.header.Position)
+		s.volume.Replica.FinishCheckpoint(min(s.synced, s.primarySynced))
+	}
+	isFlush := request.header.Type == wire.Flush
+	if s.reply(request, nil, err); isFlush {
+		s.epochs.Leave()
+	}
+}
+
+func (s *secondary) answerScan(t *task.Task, request *peerRequest) ([]byte, error) {
+	local, blocks := s.volume.Replica, request.header.Blocks
+	switch request.header.Type {
+	case wire.Examine:
+		return wire.EncodeCopies(local.Examine(t, blocks, request.claim.Buffer, request.header.Argument)), nil
+	case wire.Fetch:
+		content := request.claim.Buffer[:blocks.Count*block.Size]
+		return content, local.ReadUnchecked(t, blocks.First, content)
+	}
+	dataMap, err := s.volume.mapForScan(t, blocks)
+	return wire.EncodeDataMap(dataMap), err
+}
+
+func (s *secondary) reply(request *peerRequest, payload []byte, err error) {
+	header := wire.Header{Type: wire.Done, Sequence: request.header.Sequence}
 	if errors.Is(err, unix.ENOSPC) {
 		header.Argument, payload = wire.StatusNoSpace, nil
 	} else if err != nil {
 		header.Argument, payload = wire.StatusIOError, nil
 	}
-	op.link.send(header, payload)
-	v.endRequest(op)
-}
-
-func (v *Volume) endRequest(op *operation) {
-	v.freeOperation(op)
-	v.endActivity()
+	if header.Sequence != 0 || !faultpoint.IsActive("acknowledge-before-done") {
+		s.link.sendReply(header, payload)
+	}
+	s.release(request)
 }

@@ -3,36 +3,39 @@
 // A guest's write passes through these steps, all on the volume's event loop:
 //
 //	device.go     admit it, let the front end freeze its payload, wait for earlier
-//	              flushes to be sent, and lock its blocks
+//	              flushes to be queued, and lock its blocks
 //	read.go       merge a partial write into whole blocks
-//	primary.go    digest and send it; on Received, write it locally; on Done and
+//	primary.go    record and send it; on Received, write it locally; on Done and
 //	              local completion, acknowledge it
 //	link.go       carry its frames
-//	secondary.go  check its digest, record it as in doubt, reply Received, write
-//	              it, and reply Done
-//	apply.go      on either node: epoch order, intent bit, disk write, checksums
-//	syncer.go     on either node: the sync of a flush or a FUA write
+//	secondary.go  record it, reply Received, check its payload, write it, and reply Done
 //
 // The primary holds a write's lock until both nodes have completed it. So at most
 // one version of a block is in flight, the secondary needs no overlap order, and
-// replaying unfinished writes after a reconnect is idempotent.
+// repeating unfinished writes after a reconnect is idempotent.
+//
+// reconcile.go compares blocks and repairs them, and connection.go starts and ends a link.
 package replication
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
-	"twindisk/internal/block"
+	"golang.org/x/sys/unix"
+
 	"twindisk/internal/bufferpool"
-	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/fifo"
 	"twindisk/internal/membership"
-	"twindisk/internal/metadata"
 	"twindisk/internal/ordering"
 	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
+	"twindisk/internal/replica"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 )
@@ -47,12 +50,11 @@ var (
 
 // Shared is what the volumes of a node have in common.
 type Shared struct {
-	Self  membership.Node
-	Files store.FileSystem
-	Pool  *bufferpool.Pool
+	Self     membership.Node
+	Replicas *replica.Options
+	Pool     *bufferpool.Pool
 	// ReadPool, unless it is nil, supplies guests' reads, so that held writes cannot take their buffers.
 	ReadPool   *bufferpool.Pool
-	Checksums  *checksum.Cache
 	Quarantine *divergence.Quarantine
 	Logger     *slog.Logger
 	// WallClock dates reports.
@@ -66,7 +68,6 @@ type Shared struct {
 	// LeaseExpiry is the time.Duration since boot until which no other node can serve.
 	LeaseExpiry    atomic.Int64
 	DigestFailures atomic.Int64
-	DiskErrors     atomic.Int64
 	// GuestRequests makes scans yield, and LinkFrames shows that the peer is alive. The control loop ages both.
 	GuestRequests, LinkFrames Activity
 	// GuestBacklog records that a volume had backlogRequestCount guest requests in flight. The control loop ages it.
@@ -88,100 +89,126 @@ type Policy struct {
 // otherwise, only its scheduler's executor may use it.
 type Volume struct {
 	*task.Scheduler
-	// DiskStall and PeerStall measure the operations that wait for the local disk and for the peer.
-	DiskStall, PeerStall store.StallMeter
+	Replica *replica.Replica
+	// PeerStall measures the requests that wait for the peer.
+	PeerStall store.StallMeter
 	// KeepsAllocated makes resync and repair write zeros instead of punching holes. It is set before use.
 	KeepsAllocated bool
-	// HasNamedImage means that either node's image can be restored without its metadata. It is set before use.
-	HasNamedImage bool
 
 	shared *Shared
 	id     uint64
 	name   string
-	paths  Paths
-	// blockCount covers the image, and guestSize the part that is initialized.
-	blockCount int64
-	guestSize  atomic.Int64
-
-	tableFiles                                 [2]store.File
-	image, intentFile                          store.File
-	table                                      *checksum.Table
-	intent                                     *metadata.Intent
-	savingState, savingSummary, clearingIntent task.Mutex
-
-	// inDoubt holds the ranges written since the last two checkpoints, older first.
-	inDoubt [2][]rangeset.Range
-	// resynced is the rest of the in-doubt set: the ranges that a resync has found or made equal in that time.
-	resynced [2][]rangeset.Range
-	// dirty and suspect hold the blocks that may differ from the peer's: because of
-	// known writes, or because a crash lost the record of them.
-	dirty, suspect rangeset.Set
-	// savedUnsynced is the size of those two sets in the state file.
-	savedUnsynced int64
-	// lost holds the blocks whose latest content this node is known to lack.
-	lost rangeset.Set
-	// lastWrites and deferredWrites hold the writes that have left the in-doubt set, if HasNamedImage is set.
-	lastWrites     lastWrites
-	deferredWrites []rangeset.Range
-	// pendingRotations is the number of checkpoints until both in-doubt sets are empty.
-	pendingRotations atomic.Int32
-
+	// guestSize is the part of the volume that is initialized.
+	guestSize atomic.Int64
 	policy    Policy
-	link      *link
-	linkCount uint64
 	// readAccount equals account unless the node has a ReadPool.
 	account, readAccount *bufferpool.Account
-	// failure makes every sync fail after a disk failure, until BeginResync.
-	failure error
 
+	guestQueues
+	primary primary
+
+	// While there is a link, either caller or secondary is set.
+	link      *link
+	caller    *caller
+	secondary *secondary
+	linkCount uint64
+
+	// unsynced holds the blocks that the primary has yet to compare with the peer's, given evidence. On a node
+	// that serves alone, once hasUncertain is set, it holds those that it has yet to check against its log.
+	unsynced     *rangeset.Set
+	evidence     [2]recovery.VolumeEvidence
+	hasUncertain bool
+	// failedWriteCount counts the failed guest writes that either node may hold.
+	failedWriteCount uint64
+
+	// activeCount counts started operations and tasks, and changed announces their end.
+	activeCount, peerRequestCount int
+	changed                       task.Condition
+}
+
+// guestQueues holds the guests' operations until they reach the primary.
+type guestQueues struct {
 	heldReads, heldWrites fifo.Queue[*operation]
-
-	sendOrder  ordering.Epochs[*operation]
-	locks      ordering.Locks[*operation]
-	diskOrder  ordering.Epochs[*operation]
-	syncer     syncer
-	unfinished map[uint64]*operation
-	sequence   uint64
-	// rotationCount numbers the current generation of the in-doubt set.
-	rotationCount uint64
-	// A checkpoint needs no sync of its own while rotationCount is below flushedFrom,
-	// which follows a guest's flush, unless it is also below unorderedUntil.
-	flushedFrom, unorderedUntil uint64
+	sendOrder             ordering.Epochs[*operation]
+	locks                 ordering.Locks[*lockOwner]
 	// abortCount increases to fail every operation that has already started.
 	abortCount uint64
-	// failedWriteCount counts the guest writes whose failure has made their blocks dirty.
-	failedWriteCount uint64
-	// hasFailedMirroredWrite means that the dirty set may hold a failed write that was sent to the peer.
-	hasFailedMirroredWrite bool
 	// guestRequestCount is the part of activeCount that belongs to guests.
 	guestRequestCount int
-	// activeCount counts started operations and tasks, and changed announces their end.
-	activeCount    int
-	changed        task.Condition
-	freeOperations []*operation
+	freeOperations    []*operation
+}
+
+// New returns a volume that holds every request, and is usable once its replica is.
+func New(shared *Shared, scheduler *task.Scheduler, random *rand.Rand, id uint64, name string, paths replica.Paths) *Volume {
+	v := &Volume{Scheduler: scheduler, Replica: replica.New(shared.Replicas, scheduler, random, id, paths), shared: shared, id: id, name: name, unsynced: &rangeset.Set{}}
+	v.account = shared.Pool.NewAccount(scheduler.Executor)
+	if v.readAccount = v.account; shared.ReadPool != nil && !faultpoint.IsActive("read-shares-buffers-with-held-writes") {
+		v.readAccount = shared.ReadPool.NewAccount(scheduler.Executor)
+	}
+	v.sendOrder.Start, v.locks.Grant = v.handleSendTurn, func(owner *lockOwner) { owner.onGrant() }
+	v.primary.volume, v.primary.epochs.Start = v, v.primary.handleEpoch
+	return v
+}
+
+// Close closes the files of a detached volume that refuses requests. It stores nothing.
+func (v *Volume) Close(t *task.Task) error {
+	v.Drain(t)
+	for !v.account.IsIdle() || !v.readAccount.IsIdle() {
+		t.Sleep(leasePollInterval) // A buffer that the pool is handing over must not be lost with the loop.
+	}
+	return v.Replica.Close(t)
 }
 
 // SetPolicy applies a change of the node's membership.
 func (v *Volume) SetPolicy(policy Policy) {
-	if policy.Refusing && !v.policy.Refusing {
-		v.abortCount++
+	v.Replica.OnSyncFailure = v.handleSyncFailure // Before the first policy, the replica's health reports a failure.
+	startsRefusing := policy.Refusing && !v.policy.Refusing
+	if v.policy = policy; policy.IsStandalone {
+		v.Replica.ClearFailure() // The only copy carries on: it syncs each write, and fails those that it cannot.
 	}
-	if policy.IsStandalone {
-		v.forgetFailure() // The only copy carries on: it syncs each write, and fails those that it cannot.
+	if startsRefusing {
+		v.AbortStarted()
 	}
-	v.policy = policy
 	v.resume()
 }
 
+func (v *Volume) handleSyncFailure(err error) {
+	v.Replica.ClearFailure()
+	_ = v.handleDiskError(err)
+}
+
+// failDisk stops using the disk. Unless that is only full, this copy may lack acknowledged writes.
+func (v *Volume) failDisk(err error) {
+	previous, isFull := v.Replica.GetFailure(), errors.Is(err, unix.ENOSPC) || errors.Is(err, ErrDiskFull)
+	if previous != nil && (isFull || !errors.Is(previous, ErrDiskFull)) {
+		return
+	}
+	cause := ErrDiskFull
+	if !isFull {
+		cause = errors.New(err.Error())
+	}
+	failure := fmt.Errorf("volume %s: %w", v.name, cause)
+	v.Replica.Fail(failure)
+	v.shared.OnDiskFailure(failure)
+}
+
+func (v *Volume) isStandalone() bool { return v.link == nil && v.policy.Serve && v.policy.IsStandalone }
+
+// hasLease reports that no other node can have become the primary.
+func (v *Volume) hasLease() bool { return v.Now() < time.Duration(v.shared.LeaseExpiry.Load()) }
+
 // isServing reports whether guest requests can make progress.
-func (v *Volume) isServing() bool { return v.policy.Serve && (v.link != nil || v.policy.IsStandalone) }
+func (v *Volume) isServing() bool { return v.policy.Serve && v.caller != nil || v.isStandalone() }
 
 // isWritable reports whether guest writes can make progress.
 func (v *Volume) isWritable() bool { return v.isServing() && (v.link != nil || !v.policy.RequiresPeer) }
 
 // resume moves every waiting operation on after a change of policy or link.
 func (v *Volume) resume() {
-	v.redispatch()
+	if v.isStandalone() && !v.hasUncertain {
+		v.unsynced, v.hasUncertain = v.Replica.CollectUncertain(), true
+	}
+	v.primary.resume()
 	v.startHeld(&v.heldReads)
 	v.startHeld(&v.heldWrites)
 	v.changed.Notify()
@@ -195,7 +222,11 @@ func (v *Volume) startHeld(held *fifo.Queue[*operation]) {
 
 // AbortStarted fails the guest requests that have started, as soon as the local disk is done with them.
 func (v *Volume) AbortStarted() {
-	v.abortCount++
+	if v.abortCount++; len(v.primary.started) > 0 {
+		if v.primary.restart(); v.caller != nil {
+			v.link.fail(errors.New("the unfinished writes have timed out"))
+		}
+	}
 	v.resume()
 }
 
@@ -227,30 +258,8 @@ func (v *Volume) HasActiveGuests() bool { return v.shared.GuestRequests.IsRecent
 // HasGuestBacklog reports that guest requests have recently queued on any of the node's volumes.
 func (v *Volume) HasGuestBacklog() bool { return v.shared.GuestBacklog.IsRecent() }
 
-// CountAwaitingResync returns the number of blocks that a resync would compare.
-// Without a link, that includes the blocks in doubt.
-func (v *Volume) CountAwaitingResync() int64 {
-	if v.link != nil {
-		return v.CountUnsynced()
-	}
-	var uncertain rangeset.Set
-	uncertain.AddSet(&v.suspect)
-	addRanges(&uncertain, v.listInDoubt()...)
-	return v.dirty.CountUnion(&uncertain)
-}
-
 // GetBlocks returns the range of the whole volume.
-func (v *Volume) GetBlocks() rangeset.Range { return rangeset.Range{Count: v.blockCount} }
+func (v *Volume) GetBlocks() rangeset.Range { return v.Replica.GetBlocks() }
 
 // SetGuestSize sets the size that guests see. Any goroutine may call it.
 func (v *Volume) SetGuestSize(size int64) { v.guestSize.Store(size) }
-
-// findBlocks returns the blocks that length bytes at offset touch.
-func findBlocks(offset, length int64) rangeset.Range {
-	return rangeset.Between(offset/block.Size, (offset+length+block.Size-1)/block.Size)
-}
-
-// sliceBlocks returns the part of buffer, which starts at block first, that holds blocks.
-func sliceBlocks(buffer []byte, first int64, blocks rangeset.Range) []byte {
-	return buffer[(blocks.First-first)*block.Size : (blocks.End()-first)*block.Size]
-}

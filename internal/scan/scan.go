@@ -23,8 +23,6 @@ const (
 	mapBlocks = 4 << 30 / block.Size
 	// longRunBlocks is the length from which a run that awaits resync is searched for holes.
 	longRunBlocks = 256
-	// relearnChunkTime is the least time that a chunk of UnknownSums takes, however small it is.
-	relearnChunkTime = 400 * time.Microsecond
 	// backlogPollInterval is how often a deferred scan checks whether guests still queue.
 	backlogPollInterval = 50 * time.Millisecond
 )
@@ -38,10 +36,8 @@ type Selection uint8
 // The kinds of Selection.
 const (
 	AllBlocks Selection = iota
-	// UnsyncedBlocks are those in the volume's dirty and suspect sets.
+	// UnsyncedBlocks are those that Volume.FindUnsynced returns.
 	UnsyncedBlocks
-	// UnknownSums are the surroundings of blocks whose checksum either node lacks.
-	UnknownSums
 )
 
 // Spec describes a scan of one volume.
@@ -50,16 +46,17 @@ type Spec struct {
 	Selection Selection
 	// Job is the template for each chunk.
 	Job replication.Job
-	// CoverRate paces the scan by its position, and ReadRate by the bytes read, which
-	// for AllBlocks are whole chunks. Both are in bytes per second. Without either,
+	// CoverRate paces the scan by its position, and ReadRate by the bytes read, in
+	// whole chunks. Both are in bytes per second. Without either,
 	// the scan runs at full speed.
 	CoverRate, ReadRate float64
 	// MaxDeferral is the total time for which a scan with a CoverRate may pause while guest
 	// requests queue. The scan then ends that much later.
 	MaxDeferral time.Duration
 	// Throttle bounds the chunks in flight, and slows a scan without either rate while guests are active.
-	// It does neither to a pull, which guests wait for.
 	Throttle *Throttle
+	// IsUrgent exempts a scan that guests wait for from Throttle.
+	IsUrgent bool
 	// IsCancelled runs on the volume's loop.
 	IsCancelled func() bool
 }
@@ -185,12 +182,9 @@ func (s *scanner) scanData(t *task.Task, blocks rangeset.Range) error {
 		}
 		s.statistics.AddReports(layout.Reports)
 		s.truncations = append(s.truncations, layout.Reports...)
-		if s.Selection == UnknownSums && !layout.HasUnknownSums {
-			layout.Data.Clear()
-		}
 		for run := layout.Data.FindRun(position, 1); run.Count > 0; run = layout.Data.FindRun(position, 1) {
 			chunk := gatherChunk(run.First, layout.Data.FindRun)
-			if s.ReadRate > 0 && s.Selection == AllBlocks {
+			if s.ReadRate > 0 {
 				chunk.Count = min(wire.MaxBlockCount, layout.Covered.End()-chunk.First)
 			}
 			if err := s.startChunk(t, chunk); err != nil {
@@ -213,8 +207,8 @@ func (s *scanner) startChunk(t *task.Task, chunk rangeset.Range) error {
 		t.Await(s.volume.Post) // One turn of the loop starts at most one chunk.
 	}
 	s.deferToGuests(t)
-	depth := pullDepth
-	if !s.Job.Pull {
+	depth := urgentDepth
+	if !s.IsUrgent {
 		depth = s.Throttle.getDepth()
 	}
 	if !s.chunks.Go(t, depth, func(t *task.Task) error { return s.reconcile(t, chunk) }) {
@@ -242,11 +236,9 @@ func (s *scanner) schedule(chunk rangeset.Range) time.Duration {
 	switch {
 	case s.CoverRate > 0:
 		dueAt += toDuration((chunk.First-s.Blocks.First)*block.Size, s.CoverRate)
-	case s.ReadRate > 0 && s.Selection == AllBlocks:
-		s.nextDueAt += toDuration(block.MaxChunkSize, s.ReadRate)
 	case s.ReadRate > 0:
-		s.nextDueAt = max(dueAt, now-timerSlack) + max(relearnChunkTime, toDuration(chunk.Count*block.Size, s.ReadRate))
-	case !s.Job.Pull && s.volume.HasActiveGuests():
+		s.nextDueAt += toDuration(block.MaxChunkSize, s.ReadRate)
+	case !s.IsUrgent && s.volume.HasActiveGuests():
 		dueAt = s.Throttle.reserve(chunk.Count*block.Size, now)
 	}
 	return dueAt

@@ -22,8 +22,8 @@ const (
 	// The running scans share totalDepth chunks in flight, and each takes from minDepth to maxDepth.
 	// At maxDepth, continuous verify keeps its pace on a disk that guests saturate.
 	totalDepth, minDepth, maxDepth = 192, 2, 48
-	// pullDepth is not shared.
-	pullDepth = 16
+	// urgentDepth is not shared.
+	urgentDepth = 16
 )
 
 // Throttle is shared by the scans of one node, whatever their number. Its zero value is ready.

@@ -9,6 +9,7 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/rangeset"
+	"twindisk/internal/writelog"
 )
 
 // Type is the type of a frame.
@@ -16,29 +17,30 @@ type Type uint8
 
 // The primary sends the request types, and the secondary the reply types.
 const (
-	// Write carries whole blocks. It gets Received, then Done.
+	// Write carries the checksums of whole blocks, and then their content. It gets Received, then Done.
 	Write Type = iota + 1
 	// Zero makes a range read as zeros. It gets Received, then Done.
 	Zero
-	// Flush closes an epoch.
+	// SetSums carries checksums that replace those in the table. It gets Received, then Done.
+	SetSums
+	// Flush closes an epoch, and starts a checkpoint at Position.
 	Flush
-	// Sync makes completed writes durable without closing an epoch.
+	// Checkpoint starts one at Position without closing an epoch, and a later Sync continues it. It gets no reply.
+	Checkpoint
+	// Sync makes the writes up to Position durable, all of which are done.
 	Sync
-	// Rotate drops the older generation of the in-doubt set. It gets no reply.
-	Rotate
-	// Examine asks for a BlockState of each block, with Argument as the digest seed.
+	// Synced states that the primary has synced the writes up to Position. It
+	// precedes every write of the next epoch, and gets no reply.
+	Synced
+	// Compared states that a range is equal on both nodes. It gets no reply.
+	Compared
+	// Examine asks for a description of each block, with Argument as the digest seed.
 	Examine
 	// Fetch asks for the content of blocks.
 	Fetch
 	// Map asks for the ranges that may hold data.
 	Map
-	// SetSums carries the checksums of blocks that are equal on both nodes. It gets no reply.
-	SetSums
-	// SetHole states that a range is a hole on both nodes. It gets no reply.
-	SetHole
-	// MarkLost states that the blocks' latest content exists on neither node.
-	MarkLost
-	// Received states that the secondary has recorded the request's range as in doubt.
+	// Received states that the secondary's log has the request's record.
 	Received
 	// Done completes a request, with a Status in Argument. It implies Received.
 	Done
@@ -49,16 +51,16 @@ type Flags uint8
 
 // The flags of a frame.
 const (
-	// FUA makes a Write or Zero durable before Done.
+	// FUA makes a write durable before Done.
 	FUA Flags = 1 << iota
 	// KeepAllocated forbids a Zero to deallocate.
 	KeepAllocated
-	// Unordered exempts a Write or Zero of resync or repair from the epoch order.
-	Unordered
-	// KeepDirty makes a Rotate move the older generation into the dirty set.
-	KeepDirty
-	// ClearDirty makes a Rotate empty the dirty set.
-	ClearDirty
+	// Repair marks a write of resync or repair, which is exempt from the epoch order.
+	Repair
+	// Rejects marks a SetSums for blocks without a good copy.
+	Rejects
+	// Hole marks a Compared for a range that is a hole on both nodes.
+	Hole
 )
 
 // The results that a Done frame carries.
@@ -70,7 +72,7 @@ const (
 
 const (
 	// HeaderSize is the length of an encoded Header.
-	HeaderSize = 40
+	HeaderSize = 48
 	// MaxBlockCount is the most blocks that one payload carries or describes.
 	MaxBlockCount = block.MaxChunkSize / block.Size
 )
@@ -87,10 +89,13 @@ type Header struct {
 	// Lane is the transport lane that carries the payload of a Write. With 0, the payload follows the header.
 	Lane uint8
 	// Sequence numbers the volume's requests. A reply repeats its request's.
-	Sequence      uint64
-	Blocks        rangeset.Range
-	Argument      uint64
+	Sequence uint64
+	Blocks   rangeset.Range
+	Position writelog.Position
+	Argument uint64
+	// PayloadLength excludes the checksums that follow the header of a Write or SetSums.
 	PayloadLength int
+	// PayloadDigest covers those checksums, which cover the payload, or else the payload itself.
 	PayloadDigest uint32
 }
 
@@ -103,12 +108,13 @@ func (h *Header) Encode(buffer *[HeaderSize]byte, volumeID uint64) {
 	binary.LittleEndian.PutUint32(buffer[20:], uint32(h.Blocks.Count))
 	binary.LittleEndian.PutUint64(buffer[24:], h.Argument)
 	binary.LittleEndian.PutUint32(buffer[32:], h.PayloadDigest)
-	binary.LittleEndian.PutUint32(buffer[36:], digestHeader(buffer, volumeID))
+	binary.LittleEndian.PutUint64(buffer[36:], uint64(h.Position))
+	binary.LittleEndian.PutUint32(buffer[44:], digestHeader(buffer, volumeID))
 }
 
 // Decode parses and validates what Encode wrote.
 func (h *Header) Decode(buffer *[HeaderSize]byte, volumeID uint64) error {
-	if binary.LittleEndian.Uint32(buffer[36:]) != digestHeader(buffer, volumeID) {
+	if binary.LittleEndian.Uint32(buffer[44:]) != digestHeader(buffer, volumeID) {
 		return fmt.Errorf("%w in a header", ErrDigest)
 	}
 	*h = Header{
@@ -121,6 +127,7 @@ func (h *Header) Decode(buffer *[HeaderSize]byte, volumeID uint64) error {
 			First: int64(binary.LittleEndian.Uint32(buffer[16:])),
 			Count: int64(binary.LittleEndian.Uint32(buffer[20:])),
 		},
+		Position:      writelog.Position(binary.LittleEndian.Uint64(buffer[36:])),
 		Argument:      binary.LittleEndian.Uint64(buffer[24:]),
 		PayloadDigest: binary.LittleEndian.Uint32(buffer[32:]),
 	}
@@ -139,13 +146,11 @@ func (h *Header) isWellFormed() bool {
 	switch h.Type {
 	case Write:
 		return isChunk && h.PayloadLength == count*block.Size
-	case SetSums:
-		return isChunk && h.PayloadLength == count*4
-	case Examine, Fetch, MarkLost:
+	case SetSums, Examine, Fetch:
 		return isChunk && h.PayloadLength == 0
-	case Zero, Map, SetHole:
+	case Zero, Map, Compared:
 		return count > 0 && h.PayloadLength == 0
-	case Flush, Sync, Rotate, Received:
+	case Flush, Checkpoint, Sync, Synced, Received:
 		return h.PayloadLength == 0
 	case Done:
 		return h.PayloadLength <= block.MaxChunkSize
@@ -157,20 +162,13 @@ func digestHeader(buffer *[HeaderSize]byte, volumeID uint64) uint32 {
 	return crc32.Update(uint32(volumeID)^uint32(volumeID>>32), castagnoli, buffer[:HeaderSize-4])
 }
 
-// BlockCRCs holds the little-endian CRC32C of each 4 KiB of a payload.
-type BlockCRCs [4 * MaxBlockCount]byte
+// Digest returns the PayloadDigest of content.
+func Digest(content []byte) uint32 { return crc32.Checksum(content, castagnoli) }
 
-// Get returns the CRC32C of the block at index.
-func (c *BlockCRCs) Get(index int) uint32 { return binary.LittleEndian.Uint32(c[4*index:]) }
-
-// DigestPayload fills crcs, and returns their CRC32C as the digest of payload. One
-// pass over the data so serves both the link and the checksum table.
-func DigestPayload(payload []byte, crcs *BlockCRCs) uint32 {
-	length := 0
-	for ; len(payload) > 0; length += 4 {
-		size := min(len(payload), block.Size)
-		binary.LittleEndian.PutUint32(crcs[length:], crc32.Checksum(payload[:size], castagnoli))
-		payload = payload[size:]
+// GetSumsLength returns the number of bytes of checksums between the header and the payload.
+func (h *Header) GetSumsLength() int {
+	if h.Type == Write || h.Type == SetSums {
+		return 4 * int(h.Blocks.Count)
 	}
-	return crc32.Checksum(crcs[:length], castagnoli)
+	return 0
 }

@@ -3,84 +3,80 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
+	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
+	"twindisk/internal/replica"
+	"twindisk/internal/writelog"
 )
 
-// BlockState is what one node finds when it reads a block from its media.
-type BlockState struct {
-	// Digest is the seeded 128-bit digest of the content.
-	Digest [16]byte
-	// Actual is the checksum of the content, and Stored the one in the checksum table.
-	Actual, Stored checksum.Sum
-	// Unusable means that the block is unreadable, or is marked as lost.
-	Unusable bool
-}
+const (
+	copySize    = 16 + 4 + 4 + 1 + 1 + 2
+	versionSize = 8 + 4 + 1
+)
 
-const blockStateSize = 16 + 4 + 4 + 1
-
-// EncodeStates returns the payload that answers Examine.
-func EncodeStates(states []BlockState) []byte {
-	payload := make([]byte, 0, len(states)*blockStateSize)
-	for _, state := range states {
-		payload = append(payload, state.Digest[:]...)
-		payload = binary.LittleEndian.AppendUint32(payload, uint32(state.Actual))
-		payload = binary.LittleEndian.AppendUint32(payload, uint32(state.Stored))
-		payload = append(payload, encodeBool(state.Unusable))
-	}
-	return payload
-}
-
-// DecodeStates parses the result of EncodeStates for count blocks.
-func DecodeStates(payload []byte, count int64) ([]BlockState, error) {
-	if int64(len(payload)) != count*blockStateSize {
-		return nil, fmt.Errorf("malformed frame: %d bytes of block states for %d blocks", len(payload), count)
-	}
-	states := make([]BlockState, count)
-	for index := range states {
-		entry := payload[index*blockStateSize:]
-		states[index] = BlockState{
-			Digest:   [16]byte(entry),
-			Actual:   checksum.Sum(binary.LittleEndian.Uint32(entry[16:])),
-			Stored:   checksum.Sum(binary.LittleEndian.Uint32(entry[20:])),
-			Unusable: entry[24] != 0,
+// EncodeCopies returns the payload that answers Examine.
+func EncodeCopies(copies []recovery.Copy) []byte {
+	payload := make([]byte, 0, len(copies)*copySize)
+	for _, found := range copies {
+		payload = AppendSums(append(payload, found.Digest[:]...), []checksum.Sum{found.Actual, found.Stored})
+		payload = binary.LittleEndian.AppendUint16(append(payload, encodeBool(found.IsUnreadable), byte(found.Sets)), uint16(len(found.Versions)))
+		for _, version := range found.Versions {
+			payload = binary.LittleEndian.AppendUint64(payload, uint64(version.Position))
+			payload = append(binary.LittleEndian.AppendUint32(payload, uint32(version.Sum)), byte(version.Outcome))
 		}
 	}
-	return states, nil
-}
-
-// EncodeSums returns the payload of SetSums.
-func EncodeSums(sums []checksum.Sum) []byte {
-	payload := make([]byte, 0, 4*len(sums))
-	for _, sum := range sums {
-		payload = binary.LittleEndian.AppendUint32(payload, uint32(sum))
-	}
 	return payload
 }
 
-// DecodeSums parses the result of EncodeSums.
-func DecodeSums(payload []byte) []checksum.Sum {
-	sums := make([]checksum.Sum, len(payload)/4)
-	for index := range sums {
-		sums[index] = checksum.Sum(binary.LittleEndian.Uint32(payload[4*index:]))
+// DecodeCopies parses the result of EncodeCopies for count blocks.
+func DecodeCopies(payload []byte, count int64) ([]recovery.Copy, error) {
+	copies := make([]recovery.Copy, 0, count)
+	for len(payload) >= copySize && int64(len(copies)) < count {
+		found := recovery.Copy{
+			Digest: [16]byte(payload), Actual: decodeSum(payload[16:]), Stored: decodeSum(payload[20:]),
+			IsUnreadable: payload[24] != 0, Sets: blockset.Kinds(payload[25]),
+		}
+		end := copySize + versionSize*int(binary.LittleEndian.Uint16(payload[26:]))
+		if len(payload) < end {
+			break
+		}
+		for version := range slices.Chunk(payload[copySize:end], versionSize) {
+			found.Versions = append(found.Versions, recovery.Version{
+				Position: writelog.Position(binary.LittleEndian.Uint64(version)), Sum: decodeSum(version[8:]), Outcome: recovery.Outcome(version[12]),
+			})
+		}
+		copies, payload = append(copies, found), payload[end:]
+	}
+	if int64(len(copies)) != count || len(payload) > 0 {
+		return nil, fmt.Errorf("malformed frame: descriptions of %d blocks and %d more bytes, expected %d blocks", len(copies), len(payload), count)
+	}
+	return copies, nil
+}
+
+// AppendSums appends the encoded sums to buffer.
+func AppendSums(buffer []byte, sums []checksum.Sum) []byte {
+	for _, sum := range sums {
+		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(sum))
+	}
+	return buffer
+}
+
+// DecodeSums appends the sums in a result of AppendSums to sums.
+func DecodeSums(sums []checksum.Sum, encoded []byte) []checksum.Sum {
+	for ; len(encoded) >= 4; encoded = encoded[4:] {
+		sums = append(sums, decodeSum(encoded))
 	}
 	return sums
 }
 
-// DataMap lists where one node may hold data. It answers Map.
-type DataMap struct {
-	// Ranges is complete from the start of the request up to End. They may overlap.
-	Ranges []rangeset.Range
-	End    int64
-	// HasUnknownSums reports that some checksum in the range may be unknown.
-	HasUnknownSums bool
-	// Missing is the end of the image that a truncation had removed, if any.
-	Missing rangeset.Range
-}
+func decodeSum(encoded []byte) checksum.Sum { return checksum.Sum(binary.LittleEndian.Uint32(encoded)) }
 
-// Encode returns the map as a payload.
-func (m *DataMap) Encode() []byte {
+// EncodeDataMap returns the payload that answers Map.
+func EncodeDataMap(m replica.DataMap) []byte {
 	summary := rangeset.Range{First: m.End, Count: int64(encodeBool(m.HasUnknownSums))}
 	var payload []byte
 	for _, r := range append([]rangeset.Range{summary, m.Missing}, m.Ranges...) {
@@ -90,8 +86,8 @@ func (m *DataMap) Encode() []byte {
 	return payload
 }
 
-// DecodeDataMap parses the result of DataMap.Encode for the requested blocks.
-func DecodeDataMap(payload []byte, requested rangeset.Range) (DataMap, error) {
+// DecodeDataMap parses the result of EncodeDataMap for the requested blocks.
+func DecodeDataMap(payload []byte, requested rangeset.Range) (replica.DataMap, error) {
 	var ranges []rangeset.Range
 	for ; len(payload) >= 8; payload = payload[8:] {
 		ranges = append(ranges, rangeset.Range{
@@ -100,9 +96,9 @@ func DecodeDataMap(payload []byte, requested rangeset.Range) (DataMap, error) {
 		})
 	}
 	if len(ranges) < 2 || ranges[0].First <= requested.First || ranges[0].First > requested.End() {
-		return DataMap{}, fmt.Errorf("malformed frame: the data map does not cover block %d", requested.First)
+		return replica.DataMap{}, fmt.Errorf("malformed frame: the data map does not cover block %d", requested.First)
 	}
-	return DataMap{End: ranges[0].First, HasUnknownSums: ranges[0].Count != 0, Missing: ranges[1], Ranges: ranges[2:]}, nil
+	return replica.DataMap{End: ranges[0].First, HasUnknownSums: ranges[0].Count != 0, Missing: ranges[1], Ranges: ranges[2:]}, nil
 }
 
 func encodeBool(value bool) byte {

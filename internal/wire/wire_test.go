@@ -3,19 +3,19 @@ package wire
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/crc32"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/block"
 	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
+	"twindisk/internal/replica"
 )
 
 const volumeID = 0x1234_5678_9abc_def1
 
-var writeHeader = Header{Type: Write, Flags: FUA, Lane: 2, Sequence: 7, Blocks: rangeset.Range{First: 1<<32 - 9, Count: 2}, PayloadLength: 2 * block.Size, PayloadDigest: 3}
+var writeHeader = Header{Type: Write, Flags: FUA, Lane: 2, Sequence: 7, Position: 1<<63 + 5, Blocks: rangeset.Range{First: 1<<32 - 9, Count: 2}, PayloadLength: 2 * block.Size, PayloadDigest: 3}
 
 func TestHeaderDetectsEveryBitFlipAndAnotherVolume(t *testing.T) {
 	var buffer [HeaderSize]byte
@@ -38,26 +38,13 @@ func TestOnlyAWriteHasALane(t *testing.T) {
 	require.ErrorContains(t, header.Decode(&buffer, volumeID), "malformed frame")
 }
 
-func TestPayloadDigestCoversEveryBlock(t *testing.T) {
-	payload := make([]byte, block.MaxChunkSize)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(payload)
-	var crcs BlockCRCs
-	digest := DigestPayload(payload, &crcs)
-	for index := range MaxBlockCount {
-		payload[index*block.Size+index] ^= 1
-		require.NotEqual(t, digest, DigestPayload(payload, &crcs))
-		require.Equal(t, crc32.Checksum(payload[index*block.Size:][:block.Size], castagnoli), crcs.Get(index))
-		payload[index*block.Size+index] ^= 1
-	}
-}
-
 // FuzzFrame gives its input a valid header digest, so that it reaches the validation behind it.
 func FuzzFrame(f *testing.F) {
 	var buffer [HeaderSize]byte
 	writeHeader.Encode(&buffer, volumeID)
-	dataMap := DataMap{End: 9, HasUnknownSums: true, Ranges: []rangeset.Range{{First: 1, Count: 2}}}
-	f.Add(buffer[:], dataMap.Encode())
-	f.Add([]byte{byte(Done), 0, 0, 0, 0xff, 0xff, 0xff, 0xff}, EncodeStates([]BlockState{{Digest: [16]byte{1}, Actual: 2, Stored: 3, Unusable: true}}))
+	dataMap := replica.DataMap{End: 9, HasUnknownSums: true, Ranges: []rangeset.Range{{First: 1, Count: 2}}}
+	f.Add(buffer[:], EncodeDataMap(dataMap))
+	f.Add([]byte{byte(Done), 0, 0, 0, 0xff, 0xff, 0xff, 0xff}, EncodeCopies([]recovery.Copy{{Actual: 2, Stored: 3, IsUnreadable: true, Versions: []recovery.Version{{Position: 4, Sum: 5}}}}))
 	f.Fuzz(func(t *testing.T, encodedHeader, payload []byte) {
 		var buffer [HeaderSize]byte
 		var header, again Header
@@ -70,17 +57,16 @@ func FuzzFrame(f *testing.F) {
 			require.NoError(t, again.Decode(&buffer, volumeID))
 			require.Equal(t, header, again)
 		}
-		count := int64(len(payload) / blockStateSize)
-		if states, err := DecodeStates(payload, count); err == nil {
-			decoded, err := DecodeStates(EncodeStates(states), count)
+		if copies, err := DecodeCopies(payload, 1); err == nil {
+			decoded, err := DecodeCopies(EncodeCopies(copies), 1)
 			require.NoError(t, err)
-			require.Equal(t, states, decoded)
+			require.Equal(t, copies, decoded)
 		}
-		require.True(t, bytes.Equal(payload[:len(payload)/4*4], EncodeSums(DecodeSums(payload))))
+		require.True(t, bytes.Equal(payload[:len(payload)/4*4], AppendSums(nil, DecodeSums(nil, payload))))
 		requested := rangeset.Range{Count: 1 << 20}
 		if dataMap, err := DecodeDataMap(payload, requested); err == nil {
 			require.True(t, dataMap.End > 0 && dataMap.End <= requested.End())
-			decoded, err := DecodeDataMap(dataMap.Encode(), requested)
+			decoded, err := DecodeDataMap(EncodeDataMap(dataMap), requested)
 			require.NoError(t, err)
 			require.Equal(t, dataMap, decoded)
 		}

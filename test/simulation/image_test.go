@@ -15,7 +15,7 @@ import (
 
 const (
 	namedVolume = "named"
-	// settleDuration covers the two checkpoints after which a write is no longer in doubt.
+	// settleDuration covers the checkpoint after which the nodes forget a write.
 	settleDuration = 5500 * time.Millisecond
 	// lastArea is the first block of an area in another intent region than block 0.
 	lastArea = volumeSize/block.Size - 1000
@@ -58,7 +58,7 @@ func (c *imageScenario) writeEach(indexes ...int64) {
 	}
 }
 
-// writeSettled is writeEach, and waits until the writes are no longer in doubt.
+// writeSettled is writeEach, and waits until a checkpoint has covered the writes.
 func (c *imageScenario) writeSettled(indexes ...int64) {
 	c.writeEach(indexes...)
 	c.RunFor(settleDuration)
@@ -102,7 +102,7 @@ func (c *imageScenario) requireCatchUp(id membership.Node) {
 	}
 }
 
-// listSpacedBlocks returns count indexes, of which no two are in one zone.
+// listSpacedBlocks returns count indexes, which lie far apart.
 func listSpacedBlocks(count int64) (indexes []int64) {
 	for index := range count {
 		indexes = append(indexes, 1000+index*200)
@@ -122,7 +122,7 @@ func TestRestoredImageIsNotExcusedByOutdatedDirtySet(t *testing.T) {
 		hotBlocks := listSpacedBlocks(8)
 		c.writeEach(append([]int64{500}, hotBlocks...)...)
 		writeRepeatedly(hotBlocks...)
-		// Clearing the intent bit of lastArea stores hotBlocks, which are in doubt, as dirty. No other region becomes idle.
+		// Clearing the intent mark of lastArea stores a snapshot with records of hotBlocks.
 		c.writeEach(lastArea)
 		writeRepeatedly(hotBlocks...)
 		writeRepeatedly(0)
@@ -187,7 +187,6 @@ func TestIntactNamedImageIsNotComparedInFull(t *testing.T) {
 			c.awaitSoleServer(faultyNode.Peer(), 10*time.Second)
 			c.writeEach(hotBlocks[35:]...)
 			c.endFaults()
-			// The last 6 writes cannot be probed, and a zone has 512 KiB.
 			resyncBytes := c.getStatus(faultyNode.Peer()).Resync.TotalBytes
 			require(resyncBytes < 4<<20, "the resync covered %d bytes", resyncBytes)
 		}
@@ -195,7 +194,6 @@ func TestIntactNamedImageIsNotComparedInFull(t *testing.T) {
 	})
 }
 
-// The crash makes the last writes of two regions unknown, and the only later write cannot be probed.
 func TestEarlierCrashOfSourceAddsNothingToResync(t *testing.T) {
 	runImageScenario(t, func(c *imageScenario, faultyNode membership.Node) {
 		c.writeSettled(lastArea, 7)
@@ -238,6 +236,6 @@ func TestReadErrorsAtStartDoNotMakeSoleDiskOld(t *testing.T) {
 		c.stopAndWait(soleNode)
 		c.start(soleNode)
 		c.awaitSoleServer(soleNode, 20*time.Second)
-		c.causes = append(c.causes, divergence.NoGoodCopy) // Verify may have met the read errors too.
+		c.causes = append(c.causes, divergence.ReadError) // Verify may have met the read errors too.
 	})
 }

@@ -14,7 +14,6 @@ import (
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/pair"
-	"twindisk/internal/store"
 	"twindisk/test/simulation/world"
 )
 
@@ -56,7 +55,7 @@ func raiseFormatVersion(content []byte) {
 
 // The survivor's record of its degraded writes is damaged, and must not be taken as clean.
 func TestDamagedVolumeMetadataIsNotClean(t *testing.T) {
-	for _, suffix := range []string{".state", ".intent", ".summary", superblockPath} {
+	for _, suffix := range []string{".state", ".state.mirror", ".log", ".log.mirror", superblockPath} {
 		t.Run(suffix[1:], func(t *testing.T) {
 			runScenario(t, func(c *scenario) {
 				c.createVolume("cold", 1<<20)
@@ -144,32 +143,7 @@ func TestBlankSuperblockCausesFullComparison(t *testing.T) {
 		}
 		c.endFaults()
 		c.requireIdentical("cold", 0, 1)
-		c.requireRecovery()
-	})
-}
-
-// A process crashes between the write of an intent bit and its sync, and its successor finds the bit set.
-func TestUnsyncedMetadataIsNotTrusted(t *testing.T) {
-	runScenario(t, func(c *scenario) {
-		c.createVolume("cold", 1<<20)
-		c.crash(c.secondary)
-		c.awaitSoleServer(c.primary, 2*time.Second)
-		c.isIdle = true
-		c.RunFor(time.Second)
-		disk, intentPath := c.Hosts[c.primary].Disk, ""
-		disk.OnApply = func(path string, op *store.Op) {
-			if strings.HasSuffix(path, ".intent") && op.Kind == store.Write {
-				intentPath = path
-			}
-		}
-		a := c.nodes[c.primary].attachments["cold"]
-		a.Executor.Post(func() { c.submit(a, &block.Request{Op: block.OpWrite, Length: block.Size}, func() {}) })
-		require(c.RunUntil(time.Second, func() bool { return intentPath != "" }), "no intent bit was written")
-		c.crashAndRestart(c.primary)
-		c.awaitSoleServer(c.primary, 2*time.Second)
-		requireNoError(c.writeBlocks(c.primary, "cold", 0, 1))
-		require(slices.Equal(disk.GetCurrentBlock(intentPath, 0), disk.GetDurableBlock(intentPath, 0)), "a write relied on an unsynced intent bit")
-		c.requireRecovery()
+		c.requireRecovery(divergence.OldDisk)
 	})
 }
 

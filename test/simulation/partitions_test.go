@@ -47,13 +47,14 @@ func TestWitnessOutageGoesUnnoticed(t *testing.T) {
 		c.requireProblems(c.primary, "the witness is unreachable")
 		require(c.errorCount == 0 && c.maxLatency < 300*time.Millisecond, "%d requests failed, and the slowest took %v", c.errorCount, c.maxLatency)
 
-		// A link flap is replayed in order, so the secondary never becomes inconsistent.
-		resync := c.getStatus(c.primary).Resync
+		// After a link flap the unfinished writes are repeated, and both nodes stay up to date.
 		c.startBurst()
 		c.Network.Cut()
 		c.RunFor(2 * time.Second)
 		c.Network.Heal()
-		require(!c.RunUntil(3*time.Second, func() bool { return c.getStatus(c.primary).Resync != resync }), "a link flap caused a resync")
+		c.RunFor(3 * time.Second)
+		resync := c.getStatus(c.primary).Resync
+		require(resync.TotalBytes <= 4*areaBlocks*block.Size, "a link flap caused the resync %+v", resync)
 		require(c.isInSync() && c.errorCount == 0 && c.record.Term == term, "%d requests failed, and the record is %+v", c.errorCount, c.record)
 		c.requireRecovery()
 	})

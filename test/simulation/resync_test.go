@@ -113,7 +113,7 @@ func TestPowerLossDuringResize(t *testing.T) {
 }
 
 // requireDivergedUntilDiscard checks that id reports its own writes, and keeps block 0 until the operator discards it.
-func (c *scenario) requireDivergedUntilDiscard(id membership.Node) {
+func (c *scenario) requireDivergedUntilDiscard(id membership.Node, otherCauses ...divergence.Cause) {
 	own := c.Hosts[id].Disk.GetCurrentBlock(getImagePath(volumeNames[0]), 0)
 	c.heal(id)
 	c.start(id)
@@ -123,7 +123,7 @@ func (c *scenario) requireDivergedUntilDiscard(id membership.Node) {
 	require(!c.getStatus(id).Serving && c.getStatus(id.Peer()).Serving, "node %s is not the only one that serves", id.Peer())
 	require(string(own) == string(c.Hosts[id].Disk.GetCurrentBlock(getImagePath(volumeNames[0]), 0)), "node %s lost its writes without a command", id)
 	c.discardLocalWrites(id)
-	c.requireRecovery(divergence.ForcedPromotion)
+	c.requireRecovery(append(otherCauses, divergence.ForcedPromotion)...)
 }
 
 func TestForcedPromotionKeepsOtherSidesWrites(t *testing.T) {
@@ -137,13 +137,15 @@ func TestForcedPromotionKeepsOtherSidesWrites(t *testing.T) {
 		c.forcePromotion(forced)
 		c.awaitSoleServer(forced, 2*time.Second)
 		requireNoError(c.writeBlocks(forced, volumeNames[0], 0, 2))
-		c.requireDivergedUntilDiscard(forced.Peer())
+		c.requireDivergedUntilDiscard(forced.Peer(), divergence.UncleanRestart)
 	})
 }
 
 func TestDivergedNodeReportsAfterCrash(t *testing.T) {
 	forEachSeed(t, 5*scenarioSeedCount, func(s *simulation) {
 		c := startScenario(s)
+		c.isIdle = true
+		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, 1))
 		c.crash(c.primary)
 		c.cutPower(c.secondary) // After a crash alone, it would take over by itself.
 		c.start(c.secondary)
@@ -154,7 +156,7 @@ func TestDivergedNodeReportsAfterCrash(t *testing.T) {
 		require(c.RunUntil(time.Second, func() bool { return containsPhrase(c.getStatus(c.primary).Problems, "discard-local-writes") }), "the node is not diverged")
 		c.RunFor(time.Duration(c.Random.Int64N(int64(5 * time.Millisecond))))
 		c.crash(c.primary)
-		c.requireDivergedUntilDiscard(c.primary)
+		c.requireDivergedUntilDiscard(c.primary, divergence.UncleanRestart) // The promoted node has no peer for its lost tail.
 	})
 }
 
@@ -172,7 +174,7 @@ func TestForcedOldDiskKeepsServing(t *testing.T) {
 		c.RunFor(time.Second)
 		c.forcePromotion(forced)
 		c.awaitSoleServer(forced, 2*time.Second)
-		c.requireDivergedUntilDiscard(forced.Peer())
+		c.requireDivergedUntilDiscard(forced.Peer(), divergence.UncleanRestart)
 	})
 }
 

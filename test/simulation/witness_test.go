@@ -137,7 +137,7 @@ func TestRebootedSoleNodeNeedsPeerAfterWitnessRestart(t *testing.T) {
 		c.Witness.Restart()
 		c.start(survivor)
 		c.requireRefusal(survivor, "the witness has restarted or lost data", "connect the peer")
-		c.requireRecovery()
+		c.requireRecovery(divergence.UncleanRestart) // The power loss may tear a write in flight.
 	})
 }
 

@@ -1,0 +1,291 @@
+package recovery
+
+import (
+	"twindisk/internal/blockset"
+	"twindisk/internal/checksum"
+	"twindisk/internal/divergence"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/writelog"
+)
+
+// Side is one of the two copies, as the primary sees them.
+type Side uint8
+
+// The values of Side.
+const (
+	Local Side = iota
+	Peer
+)
+
+// GetOpposite returns the other side.
+func (s Side) GetOpposite() Side { return 1 - s }
+
+// Action is what is done about one block.
+type Action uint8
+
+// The values of Action.
+const (
+	// Keep leaves the content, which is good on Source and on a connected other side.
+	Keep Action = iota
+	// Overwrite gives the other side the content of Source.
+	Overwrite
+	// Reject leaves both copies, neither of which is good. Both tables get the required checksum, so reads fail on both nodes.
+	Reject
+	// Refer leaves both copies and tables to the operator.
+	Refer
+	// Retry means that an unreadable copy may be good.
+	Retry
+)
+
+// Decision is the result of Decide. It is reported if it has a cause.
+type Decision struct {
+	Action Action
+	Source Side
+	Cause  divergence.Cause
+	// NamesOpposite means that the report names the side opposite to Source as the damaged one.
+	NamesOpposite bool
+	// KeepsOverwritten means that the overwritten bytes may be the only ones of their version.
+	KeepsOverwritten bool
+}
+
+// Block is the input of Decide.
+type Block struct {
+	// Sides is indexed by Side.
+	Sides [2]Evidence
+	// IsAlone means that the peer is not connected, so its side is empty.
+	IsAlone bool
+	// AwaitsMerge means that either node has a reason to expect a difference.
+	AwaitsMerge bool
+	// EraStart precedes the positions of the current connection, whose applied writes are not listed as versions.
+	EraStart writelog.Position
+	// IsLastAttempt gives up waiting for an unreadable copy.
+	IsLastAttempt bool
+}
+
+// Decide returns what to do about the block, and the checksum that both tables must then have, which may be Unknown.
+func Decide(b *Block) (Decision, checksum.Sum) {
+	required, claimCount := b.findRequired()
+	if claimCount < 0 {
+		return b.decideConflict()
+	}
+	var ranks [2]uint64
+	for side := range b.Sides {
+		ranks[side] = b.rankContent(&b.Sides[side], required, claimCount > 0)
+	}
+	source := Local
+	if ranks[Peer] > ranks[Local] && !faultpoint.IsActive("primary-is-always-source") {
+		source = Peer
+	}
+	// A sole authority may have served its version, so an unacknowledged later one must not replace it.
+	for side := range b.Sides {
+		if opposite := Side(side).GetOpposite(); ranks[side] > 0 && b.isAuthority(Side(side)) && !b.isAuthority(opposite) && !faultpoint.IsActive("revive-unacknowledged-write") {
+			source, ranks[opposite] = Side(side), 0
+		}
+	}
+	switch {
+	case ranks[source] == 0:
+		return b.decideWithoutGoodCopy(required, claimCount > 0)
+	case ranks[Local] == ranks[Peer] && !b.areEqual():
+		return Decision{Action: Refer, Cause: divergence.Undecided}, checksum.Unknown // The checksums collide.
+	}
+	return b.copyFrom(source), b.Sides[source].Actual
+}
+
+func (b *Block) areEqual() bool {
+	local, peer := &b.Sides[Local], &b.Sides[Peer]
+	return !b.IsAlone && !local.IsUnreadable && !peer.IsUnreadable && local.Digest == peer.Digest
+}
+
+func (b *Block) isAuthority(side Side) bool {
+	return (side == Local || !b.IsAlone) && b.Sides[side].isAuthority()
+}
+
+// findClaim returns the newest version that side, as an authority, requires to survive.
+func (b *Block) findClaim(side Side) (claim Version, isKnown bool) {
+	own, other := &b.Sides[side], &b.Sides[side.GetOpposite()]
+	if claim, isKnown = own.findNewestHeld(); !isKnown || !b.isAuthority(side) || !b.isAuthority(side.GetOpposite()) {
+		return claim, isKnown && b.isAuthority(side)
+	}
+	for _, version := range other.Versions {
+		// The other node may still have the record that this one has forgotten.
+		mayBeForgotten := version.Position <= own.Checkpoint || version.Position >= b.EraStart
+		if version.Sum == claim.Sum && mayBeForgotten && version.Position > claim.Position && other.Stored != own.Stored {
+			claim.Position = version.Position
+		}
+	}
+	isUnacknowledged := func(v Version) bool { return v.Position == claim.Position && v.Outcome == Incomplete }
+	return claim, !other.hasVersion(isUnacknowledged) || faultpoint.IsActive("require-unacknowledged-write")
+}
+
+// findRequired returns the newest version that must survive, and the number of
+// authorities that claim one. That is negative if their claims differ and have no order.
+func (b *Block) findRequired() (required Version, claimCount int) {
+	older, hasOlder := b.findClaim(Local)
+	newer, hasNewer := b.findClaim(Peer)
+	if !hasNewer || hasOlder && older.Position > newer.Position {
+		older, hasOlder, newer, hasNewer = newer, hasNewer, older, hasOlder
+	}
+	local, peer := &b.Sides[Local], &b.Sides[Peer]
+	switch {
+	case !hasNewer:
+		return Version{Sum: checksum.Unknown}, 0
+	case !hasOlder:
+		return newer, 1
+	case older.Position == newer.Position && older.Sum != newer.Sum:
+		return newer, -1
+	case local.HasLostWrites && peer.HasLostWrites && newer.Position > max(local.Checkpoint, peer.Checkpoint) && !faultpoint.IsActive("require-unflushed-write"):
+		return older, 2 // No flush covered the newer one, and neither node had to keep it.
+	}
+	return newer, 2
+}
+
+// rankContent returns 0 unless the copy holds the required version or a later one. A later one ranks higher.
+func (b *Block) rankContent(e *Evidence, required Version, isRequired bool) (rank uint64) {
+	if e == &b.Sides[Peer] && b.IsAlone {
+		return 0
+	}
+	if isRequired && e.holds(required.Sum) {
+		rank = uint64(required.Position) + 1
+	}
+	for side := range b.Sides {
+		for _, version := range b.Sides[side].Versions {
+			if b.isAuthority(Side(side)) && version.Position > required.Position && e.holds(version.Sum) && !faultpoint.IsActive("ignore-later-records") {
+				rank = max(rank, uint64(version.Position)+1)
+			}
+		}
+	}
+	return rank
+}
+
+// copyFrom decides that source is good, and names what explains a different opposite copy.
+func (b *Block) copyFrom(source Side) Decision {
+	if b.IsAlone || b.areEqual() {
+		return Decision{}
+	}
+	good, target := &b.Sides[source], &b.Sides[source.GetOpposite()]
+	decision := Decision{Action: Overwrite, Source: source, NamesOpposite: true}
+	isConsistent := target.knows(target.Actual) || target.Stored == checksum.Unknown
+	hasMissedWrite := b.AwaitsMerge && (good.Sets | target.Sets).Has(blockset.Dirty)
+	switch {
+	case target.IsUnreadable:
+		decision.Cause = divergence.ReadError
+	case good.Sets.Has(blockset.Assumed):
+		decision.Cause, decision.NamesOpposite, decision.KeepsOverwritten = divergence.UncleanRestart, false, true
+	case target.hasVersion(func(v Version) bool { return v.Outcome == Dropped }):
+		decision.Cause = divergence.ChecksumMismatch
+	case target.hasVersion(func(v Version) bool { return v.Outcome != Applied }), isConsistent && hasMissedWrite:
+	case target.Sets.Has(blockset.Restored):
+		decision.Cause = divergence.OldDisk
+	case isConsistent && b.AwaitsMerge, target.Sets.Has(blockset.Unresolved) && good.Sets.Has(blockset.Dirty):
+	case target.Sets.Has(blockset.Unresolved):
+		decision.Cause, decision.NamesOpposite, decision.KeepsOverwritten = divergence.UncleanRestart, false, true
+	case !b.AwaitsMerge || !faultpoint.IsActive("silent-merge-repair"):
+		decision.Cause = divergence.ChecksumMismatch
+	}
+	return decision
+}
+
+// decideConflict handles tables that disagree although no record explains it.
+func (b *Block) decideConflict() (Decision, checksum.Sum) {
+	local, peer := &b.Sides[Local], &b.Sides[Peer]
+	isKnown := func(e *Evidence) bool { return e.holds(local.Stored) || e.holds(peer.Stored) }
+	switch {
+	case isKnown(local) && b.areEqual():
+		return Decision{}, local.Actual
+	case isKnown(local) || isKnown(peer):
+		return Decision{Action: Refer, Cause: divergence.Undecided}, checksum.Unknown
+	}
+	return Decision{Action: Reject, Cause: divergence.NoGoodCopy}, checksum.Unknown
+}
+
+// holdsOlderVersion reports that a copy which is not good has the content of a known version.
+func (b *Block) holdsOlderVersion(side Side) bool {
+	own, opposite := &b.Sides[side], side.GetOpposite()
+	return own.knows(own.Actual) || b.isAuthority(opposite) && b.Sides[opposite].knows(own.Actual)
+}
+
+// isInterrupted reports that the copy may hold a torn write after required, or a write that no log lists.
+func (b *Block) isInterrupted(side Side, required Version) bool {
+	own, other := &b.Sides[side], &b.Sides[side.GetOpposite()]
+	isRejected := (own.Sets | other.Sets).Has(blockset.Rejected) && !faultpoint.IsActive("accept-rejected-block")
+	if !b.isAuthority(side) || own.IsUnreadable || isRejected || own.Sets.Has(blockset.Restored) || faultpoint.IsActive("reject-torn-block") {
+		return false
+	}
+	isUnresolved := own.Sets.Has(blockset.Unresolved)
+	if isUnresolved && (!b.isAuthority(side.GetOpposite()) || other.HasLostWrites) || faultpoint.IsActive("accept-any-content") {
+		return true // An unlisted write may have any content, including an earlier one.
+	}
+	if claim, isKnown := own.findNewestHeld(); isKnown && claim.Sum != required.Sum && claim.Position < required.Position {
+		return false // A tear may expose sectors from before the required version.
+	}
+	isLaterAndTorn := func(v Version) bool { return v.mayBeTorn() && v.Position > required.Position }
+	return !b.holdsOlderVersion(side) && (own.hasVersion(isLaterAndTorn) || isUnresolved && other.hasVersion(isLaterAndTorn))
+}
+
+// chooseInterrupted returns the copy that is less likely to have been rolled back.
+func (b *Block) chooseInterrupted() Side {
+	isOlder := [2]bool{b.holdsOlderVersion(Local), b.holdsOlderVersion(Peer)}
+	if isOlder[Local] && !isOlder[Peer] || isOlder[Local] == isOlder[Peer] && b.Sides[Peer].MismatchCount < b.Sides[Local].MismatchCount {
+		return Peer
+	}
+	return Local
+}
+
+func (b *Block) decideWithoutGoodCopy(required Version, isRequired bool) (Decision, checksum.Sum) {
+	local, peer := &b.Sides[Local], &b.Sides[Peer]
+	isInterrupted := [2]bool{b.isInterrupted(Local, required), b.isInterrupted(Peer, required)}
+	isCandidate := isInterrupted
+	if !isRequired && isInterrupted == [2]bool{} {
+		// Without any checksum, a copy that may have been restored counts only if the other may too.
+		for side := range b.Sides {
+			isCandidate[side] = b.isAuthority(Side(side)) && !b.Sides[side].IsUnreadable
+		}
+		if restored := [2]bool{local.Sets.Has(blockset.Restored), peer.Sets.Has(blockset.Restored)}; isCandidate == [2]bool{true, true} && restored[Local] != restored[Peer] {
+			isCandidate = [2]bool{restored[Peer], restored[Local]}
+		}
+	}
+	source := Local
+	if isCandidate[Peer] && (!isCandidate[Local] || b.chooseInterrupted() == Peer) {
+		source = Peer
+	}
+	opposite := source.GetOpposite()
+	switch mayBeGood := b.Sides[opposite].IsUnreadable && isRequired && b.isAuthority(opposite); {
+	case !isCandidate[source] || mayBeGood && !b.IsLastAttempt:
+		return b.rejectBoth(), required.Sum
+	case b.areEqual():
+		return Decision{}, local.Actual
+	case isInterrupted[source] && (isRequired || b.isAuthority(opposite) || len(b.Sides[source].Versions) > 0):
+		decision := Decision{Action: Overwrite, Source: source, Cause: divergence.UncleanRestart, KeepsOverwritten: true}
+		if b.IsAlone {
+			decision.Action = Keep
+		}
+		return decision, b.Sides[source].Actual
+	case b.IsAlone:
+		return Decision{}, checksum.Unknown // One copy alone does not prove an unknown checksum.
+	case isCandidate[opposite]:
+		return Decision{Action: Refer, Cause: divergence.Undecided}, checksum.Unknown
+	}
+	return b.copyFrom(source), b.Sides[source].Actual
+}
+
+// rejectBoth decides about a block of which no readable copy is acceptable.
+func (b *Block) rejectBoth() Decision {
+	local, peer := &b.Sides[Local], &b.Sides[Peer]
+	decision := Decision{Action: Reject, Cause: divergence.NoGoodCopy}
+	// The report names the damaged node if the other never had to hold the version.
+	if b.isAuthority(Local) != b.isAuthority(Peer) {
+		if decision.NamesOpposite = true; b.isAuthority(Local) {
+			decision.Source = Peer
+		}
+	}
+	if (local.IsUnreadable || peer.IsUnreadable) && !faultpoint.IsActive("read-error-is-a-verdict") {
+		decision = Decision{Action: Retry, Cause: divergence.ReadError, NamesOpposite: local.IsUnreadable != peer.IsUnreadable}
+		if local.IsUnreadable {
+			decision.Source = Peer
+		}
+		if b.IsLastAttempt {
+			decision.Action = Reject
+		}
+	}
+	return decision
+}

@@ -1,0 +1,98 @@
+// Package recovery decides what a block should contain, from what both nodes know about it.
+// It performs no I/O. Verify, resync, repair and the recovery of a failed read all use Decide.
+package recovery
+
+import (
+	"slices"
+
+	"twindisk/internal/blockset"
+	"twindisk/internal/checksum"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/writelog"
+)
+
+// Outcome is what a node knows about a write that it has recorded. The values are stored.
+type Outcome uint8
+
+// The values of Outcome.
+const (
+	// Applied means that the node completed the write.
+	Applied Outcome = iota
+	// Incomplete means that the node never completed the write, so no guest saw it acknowledged.
+	Incomplete
+	// Unconfirmed means that the node lost its volatile tail before the write was known to be synced.
+	Unconfirmed
+	// Dropped means that the node completed the write, and a sync then failed.
+	Dropped
+	// RepairInterrupted is any outcome but Applied of a write that copied existing content.
+	RepairInterrupted
+)
+
+// Version is one write to a block since the copies were last known to be equal.
+type Version struct {
+	Position writelog.Position
+	Sum      checksum.Sum
+	Outcome  Outcome
+}
+
+// mayBeTorn reports that the node may hold the old content, the new content or a mixture.
+func (v Version) mayBeTorn() bool { return v.Outcome != Applied && v.Outcome != RepairInterrupted }
+
+// Copy is what one node finds when it reads a block from its media.
+type Copy struct {
+	IsUnreadable bool
+	// Digest is the seeded 128-bit digest of the content.
+	Digest [16]byte
+	// Actual is the checksum of the content, and Stored the one in the checksum table.
+	Actual, Stored checksum.Sum
+	// Sets lists the node's block sets that contain the block.
+	Sets blockset.Kinds
+	// Versions is sorted by position.
+	Versions []Version
+}
+
+// VolumeEvidence is what holds for a node's whole volume during one connection.
+type VolumeEvidence struct {
+	// IsListed means that the witness record lists the node as in sync.
+	IsListed bool
+	// HasLostWrites means that the node's log may lack writes that either node holds.
+	HasLostWrites bool
+	// Checkpoint is the position up to which the node has forgotten its records.
+	Checkpoint writelog.Position
+	// MismatchCount is the number of the node's newest synced writes that its image does not hold.
+	MismatchCount int
+}
+
+// Evidence is all that is known about one node's copy of a block.
+type Evidence struct {
+	Copy
+	VolumeEvidence
+}
+
+// isAuthority reports that the node's checksums and records say what the block must contain.
+func (e *Evidence) isAuthority() bool {
+	return e.IsListed && (!e.Sets.Has(blockset.Outdated) || faultpoint.IsActive("trust-outdated-checksums")) || faultpoint.IsActive("trust-excluded-checksums")
+}
+
+func (e *Evidence) holds(sum checksum.Sum) bool { return !e.IsUnreadable && e.Actual == sum }
+
+func (e *Evidence) hasVersion(matches func(Version) bool) bool {
+	return slices.ContainsFunc(e.Versions, matches)
+}
+
+// knows reports that sum is that of a version in the node's table or log.
+func (e *Evidence) knows(sum checksum.Sum) bool {
+	return e.Stored == sum || e.hasVersion(func(v Version) bool { return v.Sum == sum })
+}
+
+// findNewestHeld returns the newest version that the node is certain to have held. Its position is 0 if the record is forgotten.
+func (e *Evidence) findNewestHeld() (claim Version, isKnown bool) {
+	// The table takes a write's checksum before its sync, which may then fail.
+	isKnown = e.Stored != checksum.Unknown && !e.hasVersion(func(v Version) bool { return v.Outcome == Dropped && v.Sum == e.Stored })
+	for _, version := range slices.Backward(e.Versions) {
+		if version.Outcome == Applied && (version.Sum == e.Stored || !isKnown) {
+			return version, true
+		}
+	}
+	return Version{Sum: e.Stored}, isKnown
+}

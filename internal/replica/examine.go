@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"twindisk/internal/block"
+	"twindisk/internal/bufferpool"
+	"twindisk/internal/checksum"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+)
+
+// maxVersionCount bounds the versions of a hot block that Examine returns beside those that explain its content or checksum.
+const maxVersionCount = 128
+
+// Read is one checked read of up to checksum.MaxLookupCount blocks. It is reusable once done.
+type Read struct {
+	replica      *Replica
+	onDone       func(ReadResult)
+	disk         store.Op
+	lookup       checksum.Lookup
+	sums         [checksum.MaxLookupCount]checksum.Sum
+	stallToken   uint32
+	pendingCount int
+}
+
+// ReadResult is the result of a Read.
+type ReadResult uint8
+
+// The values of ReadResult.
+const (
+	ReadMatches ReadResult = iota
+	// ReadUnchecked means that a block has no checksum, and the others match theirs.
+	ReadUnchecked
+	// ReadFailed means an error or a mismatch.
+	ReadFailed
+)
+
+// Bind prepares the read for r. onDone receives the result of each Start.
+func (d *Read) Bind(r *Replica, onDone func(ReadResult)) {
+	d.replica, d.onDone, d.lookup.OnDone = r, onDone, d.handlePartDone
+	d.disk.OnDone = func() {
+		r.Stall.End(d.stallToken)
+		d.handlePartDone()
+	}
+}
+
+// Start reads blocks, which no write may change meanwhile, into buffer.
+func (d *Read) Start(blocks rangeset.Range, buffer []byte) {
+	r := d.replica
+	d.pendingCount, d.stallToken = 2, r.Stall.Begin()
+	d.disk.Kind, d.disk.Offset, d.disk.Data = store.Read, blocks.First*block.Size, buffer
+	r.image.Submit(&d.disk)
+	if d.lookup.First, d.lookup.Sums = blocks.First, d.sums[:blocks.Count]; r.state.table.Lookup(&d.lookup) {
+		d.handlePartDone()
+	}
+}
+
+func (d *Read) handlePartDone() {
+	if d.pendingCount--; d.pendingCount > 0 {
+		return
+	}
+	result := ReadMatches
+	for index, stored := range d.lookup.Sums {
+		if d.disk.Err != nil || stored != checksum.Unknown && stored != checksum.Compute(d.disk.Data[index*block.Size:][:block.Size]) {
+			result = ReadFailed
+		} else if stored == checksum.Unknown {
+			result = max(result, ReadUnchecked)
+		}
+	}
+	d.onDone(result)
+}
+
+// ReadUnchecked reads whole blocks from first into buffer.
+func (r *Replica) ReadUnchecked(t *task.Task, first int64, buffer []byte) error {
+	return r.runOnImage(t, &store.Op{Kind: store.Read, Offset: first * block.Size, Data: buffer})
+}
+
+func (r *Replica) examineBlocks(t *task.Task, blocks rangeset.Range) []recovery.Copy {
+	return r.Examine(t, blocks, bufferpool.AllocateAligned(int(blocks.Count)*block.Size), 0)
+}
+
+// Examine reads blocks, which no write may change meanwhile, from the media into buffer, and describes each.
+func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64) []recovery.Copy {
+	hasReadError := r.ReadUnchecked(t, blocks.First, buffer[:blocks.Count*block.Size]) != nil
+	lookup := checksum.Lookup{First: blocks.First, Sums: make([]checksum.Sum, blocks.Count)}
+	t.Await(func(resume func()) {
+		if lookup.OnDone = resume; r.state.table.Lookup(&lookup) {
+			resume()
+		}
+	})
+	copies, versions, kinds := make([]recovery.Copy, blocks.Count), r.state.versions.find(blocks), r.state.sets.Find(blocks)
+	for offset := range copies {
+		found, index, content := &copies[offset], blocks.First+int64(offset), buffer[offset*block.Size:][:block.Size]
+		found.IsUnreadable = hasReadError && r.ReadUnchecked(t, index, content) != nil
+		found.Digest, found.Actual, found.Stored = xxh3.Hash128Seed(content, seed).Bytes(), checksum.Compute(content), lookup.Sums[offset]
+		if kinds != 0 {
+			found.Sets = r.state.sets.Find(rangeset.Range{First: index, Count: 1})
+		}
+		for _, write := range slices.Backward(versions) {
+			if !write.Blocks.Contains(index) {
+				continue
+			}
+			version := recovery.Version{Position: write.Position, Sum: write.GetSum(index), Outcome: recovery.Outcome(write.Flags)}
+			isRelevant := version.Outcome == recovery.Applied || version.Sum == found.Actual || version.Sum == found.Stored
+			if len(found.Versions) < maxVersionCount || isRelevant && len(found.Versions) < 2*maxVersionCount {
+				found.Versions = append(found.Versions, version)
+			}
+		}
+		slices.Reverse(found.Versions)
+	}
+	return copies
+}

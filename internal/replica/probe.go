@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"slices"
+
+	"twindisk/internal/block"
+	"twindisk/internal/blockset"
+	"twindisk/internal/checksum"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
+	"twindisk/internal/task"
+	"twindisk/internal/writelog"
+)
+
+// This file checks the image against the log: an image that was restored or exchanged lacks the newest writes.
+
+const (
+	probeSlotCount = 16
+	// sampleInterval selects the writes that stay probes for longer, in case the newest ones changed no byte.
+	sampleInterval = 256
+	// minProbeCount is reached with blocks from the checksum table, for a volume with few recorded writes.
+	minProbeCount = 4
+	// readParallelism bounds the reads of a check.
+	readParallelism = 32
+)
+
+// probes holds recently written blocks, plus 1: of the newest writes, of sampled ones and of the newest
+// zeroings. The slot follows from the block, so rewrites of a hot block displace no other.
+type probes [3][probeSlotCount]uint32
+
+func (p *probes) add(write *writelog.Entry) {
+	index := uint32(write.Blocks.First)
+	slot := index * 0x9e3779b1 >> 16 % probeSlotCount
+	if write.GetSum(write.Blocks.First) == checksum.Zero {
+		p[2][slot] = index + 1
+		return
+	}
+	if p[0][slot] = index + 1; write.Position%sampleInterval == 0 {
+		p[1][slot] = index + 1
+	}
+}
+
+// ImageMatch says whether an image is the one that the metadata describes.
+type ImageMatch uint8
+
+// The values of ImageMatch.
+const (
+	// ImageUnproven means that no checked block holds data.
+	ImageUnproven ImageMatch = iota
+	ImageMatches
+	ImageDiffers
+)
+
+func (r *Replica) listProbes(t *task.Task) (indexes []int64) {
+	for _, stored := range slices.Concat(r.state.Probes[0][:], r.state.Probes[1][:], r.state.Probes[2][:]) {
+		if index := int64(stored) - 1; r.GetBlocks().Contains(index) {
+			indexes = append(indexes, index)
+		}
+	}
+	for first, step := int64(0), r.blockCount/probeSlotCount+1; len(indexes) < minProbeCount && first < r.blockCount; first += step {
+		extents, _ := r.listNonZero(t, rangeset.Range{First: first, Count: step}.Intersect(r.GetBlocks()), 1)
+		for _, extent := range extents {
+			for offset := int64(0); offset < min(extent.Length, minProbeCount*block.Size); offset += block.Size {
+				indexes = append(indexes, (extent.Offset+offset)/block.Size)
+			}
+		}
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
+}
+
+// probeImage finds the probes whose content no record explains. An unreadable one is no evidence.
+func (r *Replica) probeImage(t *task.Task) ImageMatch {
+	unsettled := r.state.collectRecords(func(r *record) bool { return r.state < synced })
+	var hasMatchingData bool
+	r.mismatches = nil
+	_ = task.ForEach(t, r.listProbes(t), readParallelism, func(t *task.Task, index int64) error {
+		found := r.examineBlocks(t, rangeset.Range{First: index, Count: 1})[0]
+		switch {
+		case found.IsUnreadable || found.Stored == checksum.Unknown || faultpoint.IsActive("skip-image-check"):
+		case found.Actual == found.Stored:
+			hasMatchingData = hasMatchingData || found.Actual != checksum.Zero
+		case !unsettled.Contains(index) && !slices.ContainsFunc(found.Versions, func(v recovery.Version) bool { return v.Outcome != recovery.Applied }):
+			r.mismatches = append(r.mismatches, index)
+		}
+		return nil
+	})
+	slices.Sort(r.mismatches)
+	switch r.mismatchCount = len(r.mismatches); {
+	case hasMatchingData && r.mismatchCount <= 1:
+		return ImageMatches
+	case r.mismatchCount > 0:
+		return ImageDiffers
+	}
+	return ImageUnproven
+}
+
+func (r *Replica) isUnresolved(index int64) bool {
+	return r.state.sets.Find(rangeset.Range{First: index, Count: 1}).Has(blockset.Unresolved)
+}
+
+// markMismatches schedules the comparison of the mismatches that no lost write explains. One may be damage, and several mean a rollback.
+func (r *Replica) markMismatches() {
+	var unexplained []rangeset.Range
+	r.mismatches = slices.DeleteFunc(r.mismatches, func(index int64) bool {
+		if r.isUnresolved(index) {
+			return false
+		}
+		unexplained = append(unexplained, rangeset.Range{First: index, Count: 1})
+		return true
+	})
+	if len(unexplained) > 1 {
+		r.options.Logger.Error("the image lacks writes that it had synced, so every block will be compared with the peer's",
+			"path", r.paths.Image, "mismatch_count", len(unexplained))
+		r.mark(blockset.Restored, r.GetBlocks())
+	} else if len(unexplained) == 1 {
+		r.mark(blockset.Unverified, unexplained[0])
+	}
+}
+
+// holdsUnsynced reports whether the media hold every completed write whose sync has no recorded result.
+func (r *Replica) holdsUnsynced(t *task.Task) bool {
+	var parts []writelog.Entry
+	var overwritten rangeset.Set
+	for _, position := range slices.Backward(slices.Concat(r.state.syncing, r.state.unsynced)) {
+		write := r.state.getEntry(r.state.findRecord(position))
+		var remaining rangeset.Set
+		remaining.Add(write.Blocks)
+		remaining.RemoveSet(&overwritten)
+		for run := range remaining.Runs(write.Blocks.Intersect(r.GetBlocks())) {
+			if write.Flags&writelog.ChecksumsOnly == 0 {
+				parts = appendPart(parts, write, run)
+			}
+		}
+		overwritten.Add(write.Blocks)
+	}
+	return task.ForEach(t, parts, readParallelism, r.checkContent) == nil
+}
+
+// checkContent returns an error unless the image holds write, or a later one that never completed.
+func (r *Replica) checkContent(t *task.Task, write writelog.Entry) error {
+	for first := write.Blocks.First; first < write.Blocks.End(); {
+		chunk := rangeset.Range{First: first, Count: writelog.MaxSumCount}.Intersect(write.Blocks)
+		if len(write.Sums) == 0 {
+			extents, _, err := r.listExtents(t, rangeset.Between(first, write.Blocks.End()))
+			if err != nil || len(extents) == 0 {
+				return err
+			}
+			chunk = rangeset.Range{First: extents[0].First, Count: writelog.MaxSumCount}.Intersect(extents[0])
+		}
+		for index, found := range r.examineBlocks(t, chunk) {
+			isLater := func(v recovery.Version) bool { return v.Position > write.Position && v.Sum == found.Actual }
+			if found.IsUnreadable || found.Actual != write.GetSum(chunk.First+int64(index)) && !slices.ContainsFunc(found.Versions, isLater) {
+				return errLostWrite
+			}
+		}
+		first = chunk.End()
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+// Package replica is one node's copy of one volume: its image, its checksum table, its write
+// log and the blocks that await a comparison. A replica has no role, and knows no network.
+//
+// Its durable state is a snapshot plus the log since then:
+//
+//	write.go      record a write, apply it, and sync
+//	log_state.go  what the log's entries add up to
+//	snapshot.go   store that state, and trim the log
+//	open.go       load it, and account for a crash or a power loss
+//	merge.go      exchange it with the peer
+//	examine.go    describe blocks for package recovery
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/block"
+	"twindisk/internal/blockset"
+	"twindisk/internal/checksum"
+	"twindisk/internal/metadata"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+	"twindisk/internal/writelog"
+)
+
+var errLostWrite = errors.New("a sync has lost a completed write")
+
+// Options is what the replicas of a node have in common.
+type Options struct {
+	Files     store.FileSystem
+	Volatile  store.VolatileStore
+	Checksums *checksum.Cache
+	Logger    *slog.Logger
+	// DiskID identifies the node's store, so that no other store's files are taken for its own.
+	DiskID string
+	// DiskErrors counts the failed operations.
+	DiskErrors atomic.Int64
+}
+
+// Paths names the files of a replica.
+type Paths struct {
+	Image string
+	// MetadataPrefix is followed by each metadata file's suffix.
+	MetadataPrefix string
+}
+
+// The suffixes of the metadata files, each of which also has a mirror.
+const (
+	stateSuffix     = ".state"
+	logSuffix       = ".log"
+	checksumsSuffix = ".checksums"
+)
+
+// ListMetadata returns the paths of all metadata files, with those of format 1. The snapshot's come last.
+func (p Paths) ListMetadata() []string {
+	paths := []string{p.MetadataPrefix + format1SummarySuffix, p.MetadataPrefix + format1IntentSuffix}
+	for _, suffix := range []string{checksumsSuffix, logSuffix, stateSuffix} {
+		paths = append(paths, p.MetadataPrefix+suffix+metadata.MirrorSuffix, p.MetadataPrefix+suffix)
+	}
+	return paths
+}
+
+// GetTailName returns the name of a volume's region in the volatile store.
+func GetTailName(volumeID uint64) string { return fmt.Sprintf("%016x.tail", volumeID) }
+
+// Replica is one node's copy of a volume. Except where a comment says otherwise, only its scheduler's executor may use it.
+type Replica struct {
+	*task.Scheduler
+	// Stall measures the operations that wait for the disk. Any goroutine may read it.
+	Stall store.StallMeter
+	// HasChanged is set by each log entry. Any goroutine may read and clear it.
+	HasChanged atomic.Bool
+	// OnSyncFailure is called after a failed sync has set the failure. It may call ClearFailure.
+	OnSyncFailure func(error)
+
+	options    *Options
+	random     *rand.Rand
+	volumeID   uint64
+	paths      Paths
+	blockCount int64
+
+	image                store.File
+	tableFiles, logFiles [2]store.File
+	tail                 []byte
+	log                  *writelog.Log
+	state                logState
+	// recordOffset follows the last entry that a flush must make durable.
+	recordOffset writelog.Offset
+	marker       intentMarker
+	syncer       syncer
+	snapshots    snapshotter
+	// failure fails every write and sync until ClearFailure.
+	failure error
+	// mismatches holds the probes that an unresolved region may explain, of mismatchCount in all.
+	mismatches    []int64
+	mismatchCount int
+	// loaded is what Recover has yet to account for.
+	loaded loadResult
+	// taskCount counts the background tasks that Close waits for.
+	taskCount int
+	isClosing bool
+}
+
+// New returns a replica that is usable after OpenFiles and then Create, or Load and Recover.
+func New(options *Options, scheduler *task.Scheduler, random *rand.Rand, volumeID uint64, paths Paths) *Replica {
+	r := &Replica{Scheduler: scheduler, options: options, random: random, volumeID: volumeID, paths: paths, OnSyncFailure: func(error) {}}
+	r.syncer.initialize(r)
+	return r
+}
+
+// GetBlocks returns the range of the whole volume.
+func (r *Replica) GetBlocks() rangeset.Range { return rangeset.Range{Count: r.blockCount} }
+
+// GetPosition returns the highest position that the replica knows.
+func (r *Replica) GetPosition() writelog.Position { return r.state.Position }
+
+// GetCheckpoint returns the highest position that both nodes are known to have synced.
+func (r *Replica) GetCheckpoint() writelog.Position { return r.state.Checkpoint }
+
+// GetLogOffset returns an offset that the durable log has reached.
+func (r *Replica) GetLogOffset() writelog.Offset { return r.log.GetCommitted() }
+
+// GetFailure returns why the replica refuses writes and syncs, or nil.
+func (r *Replica) GetFailure() error { return r.failure }
+
+// Fail makes the replica refuse writes and syncs with err.
+func (r *Replica) Fail(err error) { r.failure = err }
+
+// ClearFailure lets the replica use its disk again. What a failed sync may have lost awaits a comparison.
+func (r *Replica) ClearFailure() { r.failure = nil }
+
+// append adds entry to the log and to the state.
+func (r *Replica) append(entry *writelog.Entry) {
+	r.log.Append(entry)
+	r.state.apply(entry)
+	if !r.HasChanged.Load() {
+		r.HasChanged.Store(true)
+	}
+}
+
+func (r *Replica) appendMark(kind writelog.Kind, position writelog.Position) {
+	r.append(&writelog.Entry{Kind: kind, Position: position})
+}
+
+func (r *Replica) mark(kinds blockset.Kinds, blocks rangeset.Range) {
+	r.append(&writelog.Entry{Kind: writelog.Mark, Flags: uint8(kinds), Blocks: blocks})
+}
+
+// startTask runs body as a task that Close waits for.
+func (r *Replica) startTask(body func(t *task.Task)) {
+	r.taskCount++
+	r.Go(func(t *task.Task) {
+		body(t)
+		r.taskCount--
+	})
+}
+
+func (r *Replica) runOnImage(t *task.Task, op *store.Op) error {
+	defer r.Stall.End(r.Stall.Begin())
+	return metadata.RunOp(t, r.image, op)
+}
+
+func (r *Replica) countDiskError(err error) error {
+	r.options.DiskErrors.Add(1)
+	if !errors.Is(err, unix.ENOSPC) {
+		r.options.Logger.Error("disk error", "path", r.paths.Image, "error", err)
+	}
+	return err
+}
+
+// FindBlocks returns the blocks that length bytes at offset touch.
+func FindBlocks(offset, length int64) rangeset.Range {
+	return rangeset.Between(offset/block.Size, (offset+length+block.Size-1)/block.Size)
+}

@@ -1,0 +1,201 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+	"twindisk/internal/writelog"
+)
+
+// resultCommitDelay bounds how long the log of a sole replica lacks the result of a sync.
+// Until then, a power loss makes damage to the last write look like a torn write.
+const resultCommitDelay = 10 * time.Millisecond
+
+// Sync is one request to make the completed writes and their records durable. It is reusable once done.
+type Sync struct {
+	replica      *Replica
+	onDone       func(error)
+	onPartDone   func(error)
+	pendingCount int
+	err          error
+}
+
+// Bind prepares s for r. onDone receives the result of each Start, possibly before Start returns.
+func (s *Sync) Bind(r *Replica, onDone func(error)) {
+	s.replica, s.onDone, s.onPartDone = r, onDone, s.handlePartDone
+}
+
+// Start syncs the image, and commits the log in parallel.
+func (s *Sync) Start() {
+	r := s.replica
+	offset := r.recordOffset
+	if faultpoint.IsActive("flush-without-log-commit") {
+		offset = 0
+	}
+	s.pendingCount, s.err = 2, nil
+	r.SyncImage(s.onPartDone)
+	r.log.Commit(offset, writelog.FirstFile, s.onPartDone)
+}
+
+func (s *Sync) handlePartDone(err error) {
+	s.err = cmp.Or(s.err, err)
+	if s.pendingCount--; s.pendingCount == 0 {
+		s.onDone(s.err)
+	}
+}
+
+// syncer merges the syncs of the image.
+type syncer struct {
+	replica    *Replica
+	disk       store.Op
+	stallToken uint32
+	// hasUnsynced means that a write has ended since the last sync started.
+	hasUnsynced, isRunning bool
+	// isLogged means that the log has an entry for the start of the running sync.
+	isLogged     bool
+	failureCount int
+	// covered waits for the running sync, and next for the one after it.
+	covered, next, spare []func(error)
+	// timerOffset is what the pending timer commits, or 0.
+	timerOffset writelog.Offset
+	onTimer     func()
+}
+
+func (s *syncer) initialize(r *Replica) {
+	// An earlier process may have left unsynced writes.
+	*s = syncer{replica: r, hasUnsynced: true, disk: store.Op{Kind: store.Sync, OnDone: s.handleDone}, onTimer: s.commitResult}
+}
+
+// SyncImage calls done once the completed writes are durable in the image, possibly before it returns.
+func (r *Replica) SyncImage(done func(error)) {
+	switch s := &r.syncer; {
+	case r.failure != nil:
+		done(r.failure)
+	case s.hasUnsynced:
+		s.next = append(s.next, done)
+		s.startNext()
+	case s.isRunning:
+		s.covered = append(s.covered, done)
+	default:
+		done(nil)
+	}
+}
+
+func (s *syncer) startNext() {
+	r := s.replica
+	if s.isRunning || len(s.next) == 0 {
+		return
+	}
+	if s.isLogged = len(r.state.unsynced)+len(r.state.syncing) > 0; s.isLogged && !faultpoint.IsActive("unlogged-sync-start") {
+		r.appendMark(writelog.SyncStarted, 0)
+	}
+	s.covered, s.next = s.next, s.covered
+	s.hasUnsynced, s.isRunning, s.stallToken = false, true, r.Stall.Begin()
+	r.image.Submit(&s.disk)
+}
+
+func (s *syncer) handleDone() {
+	r, err := s.replica, s.disk.Err
+	r.Stall.End(s.stallToken)
+	finished := s.covered
+	s.covered, s.spare, s.isRunning = s.spare[:0], nil, false
+	if err != nil {
+		// Linux may have dropped any unsynced write, so a later sync proves nothing about them.
+		finished, s.next = append(finished, s.next...), s.next[:0]
+		err = r.handleSyncFailure(err)
+	} else if s.isLogged {
+		isLogFirst := len(r.state.syncing) > 0 && r.state.findRecord(r.state.syncing[0]).flags&writelog.LogFirst != 0
+		if r.appendMark(writelog.Synced, 0); isLogFirst && s.timerOffset == 0 {
+			s.timerOffset = r.log.GetEnd()
+			r.After(resultCommitDelay, s.onTimer)
+		}
+	}
+	s.startNext()
+	for _, done := range finished {
+		done(err)
+	}
+	s.spare = finished
+}
+
+func (r *Replica) handleSyncFailure(cause error) error {
+	r.syncer.failureCount++
+	r.syncer.hasUnsynced = true
+	if len(r.state.unsynced)+len(r.state.syncing) > 0 {
+		r.appendMark(writelog.SyncFailed, 0)
+	}
+	// The cause is not wrapped, because a full disk counts as a failure that has lost nothing.
+	err := r.countDiskError(fmt.Errorf("sync failed: %s", cause.Error()))
+	r.failure = err
+	r.OnSyncFailure(err)
+	return err
+}
+
+// commitResult costs nothing under load, where the next write has committed the entry.
+func (s *syncer) commitResult() {
+	r := s.replica
+	if r.isClosing {
+		return
+	}
+	r.log.Commit(s.timerOffset, writelog.BothFiles, nil)
+	if end := r.log.GetEnd(); end > s.timerOffset {
+		s.timerOffset = end
+		r.After(resultCommitDelay, s.onTimer)
+	} else {
+		s.timerOffset = 0
+	}
+}
+
+// await returns the error that start passes to its callback.
+func await(t *task.Task, start func(done func(error))) (err error) {
+	t.Await(func(resume func()) {
+		start(func(result error) {
+			err = result
+			resume()
+		})
+	})
+	return err
+}
+
+// commit makes every entry durable in both files.
+func (r *Replica) commit(t *task.Task) error {
+	err := await(t, func(done func(error)) { r.log.Commit(r.log.GetEnd(), writelog.BothFiles, done) })
+	if err != nil {
+		return r.countDiskError(err)
+	}
+	return nil
+}
+
+// syncAll makes the completed writes durable, and then the entry that says so.
+func (r *Replica) syncAll(t *task.Task) error {
+	if err := await(t, r.SyncImage); err != nil {
+		return err
+	}
+	return r.commit(t)
+}
+
+// tableFile delays the writes of checksum pages until the writes that they describe are
+// synced. So after a power loss, the table has no checksum of a write that may be undone.
+type tableFile struct {
+	store.File
+	replica *Replica
+}
+
+func (f tableFile) Submit(op *store.Op) {
+	r := f.replica
+	// A replay puts only synced writes into the table.
+	if op.Kind != store.Write || r.state.isReplaying || faultpoint.IsActive("checksum-page-before-sync") {
+		f.File.Submit(op)
+		return
+	}
+	r.startTask(func(t *task.Task) {
+		if op.Err = r.syncAll(t); op.Err != nil {
+			r.Post(op.OnDone)
+		} else {
+			f.File.Submit(op)
+		}
+	})
+}

@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
+	"twindisk/internal/writelog"
+)
+
+const (
+	// A bucket holds the versions that start within bucketBlocks blocks. Longer ones are in longBucket.
+	bucketBlocks = writelog.MaxSumCount
+	longBucket   = -1
+)
+
+// versionIndex holds, by block, the writes that await a comparison with the peer.
+// Each is an entry of kind Version, whose Flags is a recovery.Outcome.
+type versionIndex struct {
+	buckets map[int64][]writelog.Entry
+	// blocks holds at least the blocks of every version.
+	blocks rangeset.Set
+}
+
+func findBucket(blocks rangeset.Range) int64 {
+	if blocks.Count > bucketBlocks {
+		return longBucket
+	}
+	return blocks.First / bucketBlocks
+}
+
+// add copies write.
+func (x *versionIndex) add(write *writelog.Entry, outcome recovery.Outcome) {
+	x.insert(writelog.Entry{Kind: writelog.Version, Flags: uint8(outcome), Position: write.Position, Blocks: write.Blocks, Sums: slices.Clone(write.Sums)})
+}
+
+func (x *versionIndex) insert(version writelog.Entry) {
+	if x.buckets == nil {
+		x.buckets = map[int64][]writelog.Entry{}
+	}
+	key := findBucket(version.Blocks)
+	x.buckets[key] = append(x.buckets[key], version)
+	x.blocks.Add(version.Blocks)
+}
+
+// listKeys returns the buckets that may overlap blocks.
+func (x *versionIndex) listKeys(blocks rangeset.Range) []int64 {
+	keys := []int64{longBucket}
+	for run := range x.blocks.Runs(blocks) {
+		if run.Count/bucketBlocks > int64(len(x.buckets)) {
+			return slices.Sorted(maps.Keys(x.buckets))
+		}
+		for key := max(run.First/bucketBlocks-1, keys[len(keys)-1]+1); key*bucketBlocks < run.End(); key++ {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// remove cuts blocks out of the versions whose position is at least first, and below end.
+func (x *versionIndex) remove(blocks rangeset.Range, first, end writelog.Position) {
+	if !x.blocks.Overlaps(blocks) {
+		return
+	}
+	var kept []writelog.Entry
+	for _, key := range x.listKeys(blocks) {
+		x.buckets[key] = slices.DeleteFunc(x.buckets[key], func(version writelog.Entry) bool {
+			switch {
+			case !version.Blocks.Overlaps(blocks):
+				return false
+			case version.Position < first || version.Position >= end:
+				kept = append(kept, version)
+			default:
+				kept = appendPart(kept, version, rangeset.Between(version.Blocks.First, blocks.First))
+				kept = appendPart(kept, version, rangeset.Between(blocks.End(), version.Blocks.End()))
+			}
+			return true
+		})
+		if len(x.buckets[key]) == 0 {
+			delete(x.buckets, key)
+		}
+	}
+	x.blocks.Remove(blocks)
+	for _, version := range kept {
+		x.insert(version)
+	}
+}
+
+func appendPart(versions []writelog.Entry, version writelog.Entry, part rangeset.Range) []writelog.Entry {
+	if part.Count <= 0 {
+		return versions
+	}
+	if len(version.Sums) > 0 {
+		version.Sums = version.Sums[part.First-version.Blocks.First:][:part.Count]
+	}
+	version.Blocks = part
+	return append(versions, version)
+}
+
+// find returns the versions that overlap blocks, by position.
+func (x *versionIndex) find(blocks rangeset.Range) (found []writelog.Entry) {
+	if !x.blocks.Overlaps(blocks) {
+		return nil
+	}
+	for _, key := range x.listKeys(blocks) {
+		for _, version := range x.buckets[key] {
+			if version.Blocks.Overlaps(blocks) {
+				found = append(found, version)
+			}
+		}
+	}
+	slices.SortStableFunc(found, func(a, b writelog.Entry) int { return cmp.Compare(a.Position, b.Position) })
+	return found
+}

@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"twindisk/internal/block"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+	"twindisk/internal/writelog"
+)
+
+// Write is one write or zeroing. Record starts it, and either Apply or Abandon ends it. It is then reusable.
+type Write struct {
+	// Entry has the write's position, blocks, checksums and flags.
+	Entry writelog.Entry
+	// Data is the content, unless Entry has no checksums or is ChecksumsOnly.
+	Data []byte
+	// KeepAllocated forbids a zeroing to deallocate.
+	KeepAllocated bool
+
+	replica *Replica
+	onDone  func(error)
+	// commitOffset must be committed before the data is written.
+	commitOffset     writelog.Offset
+	disk             store.Op
+	stallToken       uint32
+	syncFailureCount int
+	onCommitted      func(error)
+}
+
+// Bind prepares w for r. onDone receives the result of each Apply, possibly before Apply returns.
+func (w *Write) Bind(r *Replica, onDone func(error)) {
+	w.replica, w.onDone, w.onCommitted, w.disk.OnDone = r, onDone, w.handleCommitted, w.handleDiskDone
+}
+
+// HasRoom reports whether the log can take a Record or a BeginCheckpoint now. Otherwise MakeRoom must precede them.
+func (r *Replica) HasRoom() bool { return r.log.HasRoom() }
+
+// MakeRoom returns nil once HasRoom is true.
+func (r *Replica) MakeRoom(t *task.Task) error {
+	for !r.log.HasRoom() {
+		err := r.commit(t)
+		if err == nil && r.log.IsFull() {
+			err = r.storeSnapshotIf(t, r.log.IsFull)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Record adds w to the log. From then on a crash of the process cannot hide that its blocks may have changed.
+func (r *Replica) Record(w *Write) {
+	w.Entry.Kind, w.commitOffset = writelog.Write, 0
+	if w.Entry.Flags&(writelog.LogFirst|writelog.ChecksumsOnly) == 0 {
+		w.commitOffset = r.markIntent(w.Entry.Blocks)
+	}
+	r.append(&w.Entry)
+	if r.recordOffset = r.log.GetEnd(); w.isLogFirst() && !faultpoint.IsActive("data-before-record") {
+		w.commitOffset = r.recordOffset
+	}
+	r.log.Commit(w.commitOffset, w.getRedundancy(), nil) // It runs while the write travels to the peer.
+	r.startSnapshotIfDue()
+}
+
+func (w *Write) isLogFirst() bool { return w.Entry.Flags&writelog.LogFirst != 0 }
+
+// getRedundancy includes the log's mirror if no peer has the record.
+func (w *Write) getRedundancy() writelog.Redundancy {
+	if w.isLogFirst() && !faultpoint.IsActive("sole-log-without-mirror") {
+		return writelog.BothFiles
+	}
+	return writelog.FirstFile
+}
+
+// Apply writes w to the image.
+func (r *Replica) Apply(w *Write) {
+	if r.failure != nil {
+		w.finish(r.failure)
+		return
+	}
+	r.log.Commit(w.commitOffset, w.getRedundancy(), w.onCommitted)
+}
+
+// Abandon ends a recorded write that will not be applied.
+func (r *Replica) Abandon(w *Write) { r.appendMark(writelog.Failed, w.Entry.Position) }
+
+func (w *Write) handleCommitted(err error) {
+	switch r := w.replica; {
+	case err != nil:
+		w.finish(r.countDiskError(err))
+	case r.state.table.IsCongested():
+		w.awaitTable()
+	default:
+		w.submit()
+	}
+}
+
+func (w *Write) awaitTable() {
+	r := w.replica
+	r.Go(func(t *task.Task) {
+		token, table := r.Stall.Begin(), r.state.table
+		// Polling sees a write-back that fails, which clears no congestion.
+		for table.IsCongested() && table.GetWriteBackError() == nil {
+			t.Sleep(pollInterval)
+		}
+		if r.Stall.End(token); table.IsCongested() {
+			w.finish(r.countDiskError(table.GetWriteBackError()))
+		} else {
+			w.submit()
+		}
+	})
+}
+
+func (w *Write) submit() {
+	r, blocks := w.replica, w.Entry.Blocks
+	if w.syncFailureCount = r.syncer.failureCount; w.Entry.Flags&writelog.ChecksumsOnly != 0 {
+		r.syncer.hasUnsynced = true
+		w.finish(nil)
+		return
+	}
+	w.disk.Kind, w.disk.Data, w.disk.Offset, w.disk.Length = store.Write, w.Data, blocks.First*block.Size, blocks.Count*block.Size
+	if len(w.Entry.Sums) == 0 {
+		if w.disk.Kind, w.disk.Data = store.Discard, nil; w.KeepAllocated {
+			w.disk.Kind = store.WriteZeros
+		}
+	}
+	w.stallToken = r.Stall.Begin()
+	r.image.Submit(&w.disk)
+}
+
+func (w *Write) handleDiskDone() {
+	r := w.replica
+	r.Stall.End(w.stallToken)
+	switch r.syncer.hasUnsynced = true; {
+	case w.disk.Err != nil && !faultpoint.IsActive("ignored-write-error"):
+		w.finish(r.countDiskError(w.disk.Err))
+	case w.syncFailureCount != r.syncer.failureCount && !faultpoint.IsActive("ignore-sync-failure-in-flight"):
+		w.finish(errors.New("a sync failed while the write was in flight"))
+	default:
+		w.finish(nil)
+	}
+}
+
+func (w *Write) finish(err error) {
+	if err != nil {
+		w.replica.Abandon(w)
+		w.onDone(fmt.Errorf("write %d blocks at block %d: %w", w.Entry.Blocks.Count, w.Entry.Blocks.First, err))
+		return
+	}
+	w.replica.appendMark(writelog.Done, w.Entry.Position)
+	w.onDone(nil)
+}

@@ -1,0 +1,184 @@
+package replication
+
+import (
+	"twindisk/internal/blockset"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
+	"twindisk/internal/replica"
+	"twindisk/internal/task"
+	"twindisk/internal/transport"
+	"twindisk/internal/wire"
+	"twindisk/internal/writelog"
+)
+
+// This file starts and ends a volume's part of a connection, and runs its checkpoints.
+
+// Merge is what the primary knows about both replicas when it attaches a link.
+type Merge struct {
+	// Evidence is indexed by recovery.Side.
+	Evidence [2]recovery.VolumeEvidence
+	// PeerDifferences is the peer's set of blocks to compare. The peer keeps it until a checkpoint covers the comparison.
+	PeerDifferences *rangeset.Set
+}
+
+// BeginMerge waits for the disk operations of the previous link, and returns the replica's summary. A node that serves alone carries on.
+func (v *Volume) BeginMerge(t *task.Task) (replica.Summary, error) {
+	v.Detach()
+	v.awaitPreviousLink(t)
+	summary, err := v.Replica.BeginMerge(t)
+	return summary, v.handleDiskError(err)
+}
+
+// JoinPeer follows BeginMerge, and returns the replica's summary as it is after the peer's.
+func (v *Volume) JoinPeer(t *task.Task, peer replica.Summary, eraStart writelog.Position) (replica.Summary, error) {
+	err := v.Replica.JoinPeer(t, peer, eraStart)
+	return v.Replica.GetSummary(), v.handleDiskError(err)
+}
+
+func (v *Volume) awaitPreviousLink(t *task.Task) {
+	t.WaitUntil(&v.changed, func() bool { return !v.primary.isRestarting && v.peerRequestCount == 0 })
+}
+
+// AttachPrimary mirrors the guests' writes over connection, until Detach or until onFailure is called. It follows BeginMerge.
+func (v *Volume) AttachPrimary(connection transport.Connection, merge Merge, onFailure func(error)) {
+	v.Detach()
+	v.link = v.openLink(connection, onFailure)
+	v.caller, v.evidence, v.unsynced, v.hasUncertain = newCaller(v.link), merge.Evidence, v.Replica.CollectDifferences(), false
+	if !faultpoint.IsActive("ignore-peer-differences") {
+		v.unsynced.AddSet(merge.PeerDifferences)
+	}
+	v.linkCount++
+	v.primary.restart()
+	v.resume()
+}
+
+// Detach ends the link. A secondary still applies the requests that it has received.
+func (v *Volume) Detach() {
+	if v.link == nil {
+		return
+	}
+	l, c, s := v.link, v.caller, v.secondary
+	v.link, v.caller, v.secondary, v.hasUncertain = nil, nil, nil, false
+	l.stream.Close()
+	if c != nil {
+		v.primary.restart()
+		c.detach()
+	} else {
+		s.detach()
+	}
+	v.resume()
+}
+
+// Disconnect makes every write and record of a detached volume durable, so that the node can serve alone or stop.
+func (v *Volume) Disconnect(t *task.Task) error {
+	v.awaitPreviousLink(t)
+	if v.link != nil {
+		return nil // A later connection has begun, and the caller's exclusion is void.
+	}
+	return v.Replica.Disconnect(t)
+}
+
+// FinishMerge reports that every block was compared before the latest checkpoint of the current link.
+func (v *Volume) FinishMerge(t *task.Task) error {
+	if err := v.Replica.MakeRoom(t); err != nil {
+		return v.handleDiskError(err)
+	}
+	if v.link == nil {
+		return ErrNoLink // The node may have written alone since.
+	}
+	v.evidence = [2]recovery.VolumeEvidence{{IsListed: true}, {IsListed: true}}
+	return v.handleDiskError(v.Replica.FinishMerge(t))
+}
+
+// NeedsCheckpoint reports whether Checkpoint would let the nodes forget anything.
+func (v *Volume) NeedsCheckpoint() bool { return v.caller != nil && v.Replica.NeedsCheckpoint() }
+
+// Checkpoint makes the writes so far durable on both nodes, which then forget their
+// records. Unlike a guest's flush, which does the same, it delays no write.
+func (v *Volume) Checkpoint(t *task.Task) error {
+	c := v.caller
+	if c == nil {
+		return ErrNoLink
+	}
+	v.activeCount++
+	defer v.endActivity()
+	t.WaitUntil(&v.changed, func() bool { return !v.primary.isRestarting })
+	if err := v.Replica.MakeRoom(t); err != nil {
+		return v.handleDiskError(err)
+	}
+	if c.isClosed() {
+		return errLinkLost
+	}
+	position := v.Replica.ChooseCheckpoint()
+	v.Replica.BeginCheckpoint(position)
+	c.notify(wire.Header{Type: wire.Checkpoint, Position: position})
+	t.WaitUntil(&v.changed, func() bool {
+		return c.isClosed() || !v.primary.hasWriteUpTo(position) || faultpoint.IsActive("checkpoint-before-writes-end")
+	})
+	var group task.Group
+	group.Go(t, 1, func(t *task.Task) error {
+		_, err := c.run(t, wire.Header{Type: wire.Sync, Position: position}, nil, nil)
+		return err
+	})
+	err := v.syncLocal(t)
+	if peerErr := group.Wait(t); err != nil {
+		return v.handleDiskError(err)
+	} else if peerErr != nil || c.isClosed() {
+		return errLinkLost
+	}
+	v.Replica.FinishCheckpoint(position)
+	c.notify(wire.Header{Type: wire.Synced, Position: position})
+	return nil
+}
+
+// handleDiskError returns err, and gives up the disk unless this node is the only authority.
+func (v *Volume) handleDiskError(err error) error {
+	if err != nil && !v.policy.RequiresSyncBeforeAck {
+		v.failDisk(err)
+	}
+	return err
+}
+
+// syncLocal makes the completed writes and their records durable on this node.
+func (v *Volume) syncLocal(t *task.Task) (err error) {
+	t.Await(func(resume func()) {
+		var sync replica.Sync
+		sync.Bind(v.Replica, func(result error) {
+			err = result
+			v.Defer(resume)
+		})
+		sync.Start()
+	})
+	return err
+}
+
+// CountUnsynced returns the number of blocks that await a comparison. Without a link, that includes the writes since the last checkpoint.
+func (v *Volume) CountUnsynced() int64 {
+	if v.caller != nil {
+		return v.unsynced.Count()
+	}
+	if v.link != nil {
+		return v.Replica.CountAwaitingMerge()
+	}
+	return v.Replica.CollectDifferences().Count()
+}
+
+// FindUnsynced returns the first run of at most limit blocks, at or after from, that await a
+// comparison, or without a link a check against the log. Its Count is 0 if there is none.
+func (v *Volume) FindUnsynced(from, limit int64) rangeset.Range {
+	return v.unsynced.FindRun(from, limit).Intersect(v.GetBlocks())
+}
+
+// noteFailedWrite schedules the comparison of blocks, since either node may hold the write or a part of it.
+func (v *Volume) noteFailedWrite(blocks rangeset.Range) {
+	v.unsynced.Add(blocks)
+	v.failedWriteCount++
+}
+
+// MarkAllUnsynced durably makes the whole volume await a comparison.
+func (v *Volume) MarkAllUnsynced(t *task.Task) error {
+	err := v.Replica.MarkAll(t, blockset.Dirty)
+	v.noteFailedWrite(v.GetBlocks())
+	return err
+}

@@ -1,0 +1,117 @@
+package replication
+
+import (
+	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/replica"
+	"twindisk/internal/task"
+	"twindisk/internal/wire"
+	"twindisk/internal/writelog"
+)
+
+// Layout tells a scan which blocks it must read.
+type Layout struct {
+	// Covered starts at the requested block. All its blocks outside Data are holes on both nodes.
+	Covered rangeset.Range
+	Data    *rangeset.Set
+	Reports []divergence.Report
+}
+
+// mapLocal reports a truncated image, which it extends.
+func (v *Volume) mapLocal(t *task.Task, blocks rangeset.Range) (replica.DataMap, error) {
+	dataMap, err := v.Replica.MapData(t, blocks)
+	if dataMap.Missing.Count > 0 {
+		v.report([]divergence.Report{v.newReport(dataMap.Missing, divergence.SizeMismatch, &v.shared.Self, false)})
+	}
+	return dataMap, err
+}
+
+// mapForScan also checks the checksum table's two files, so that verify covers them too.
+func (v *Volume) mapForScan(t *task.Task, blocks rangeset.Range) (replica.DataMap, error) {
+	dataMap, err := v.mapLocal(t, blocks)
+	if err == nil {
+		v.Replica.ScrubTable(t, rangeset.Between(blocks.First, dataMap.End))
+	}
+	return dataMap, err
+}
+
+// MapData finds the data in a first part of blocks. The holes are thereby compared:
+// they need no lock, because a write that fills one meanwhile goes to both nodes.
+// With localOnly it does not ask the peer.
+func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (Layout, error) {
+	v.activeCount++
+	defer v.endActivity()
+	t.WaitUntil(&v.changed, func() bool { return !v.primary.isRestarting })
+	c, failedWriteCount, errorCount := v.caller, v.failedWriteCount, v.shared.Replicas.DiskErrors.Load()
+	if !localOnly && c == nil {
+		return Layout{}, ErrNoLink
+	}
+	position, local, peer := v.Replica.GetPosition(), replica.DataMap{}, replica.DataMap{End: blocks.End()}
+	var group task.Group
+	if !localOnly {
+		group.Go(t, 1, func(t *task.Task) error {
+			payload, err := c.run(t, wire.Header{Type: wire.Map, Blocks: blocks}, nil, nil)
+			if err == nil {
+				peer, err = wire.DecodeDataMap(payload, blocks)
+			}
+			return err
+		})
+	}
+	local, err := v.mapForScan(t, blocks)
+	if peerErr := group.Wait(t); peerErr != nil {
+		return Layout{}, peerErr
+	} else if err != nil {
+		return Layout{}, err
+	}
+	layout := Layout{Covered: rangeset.Between(blocks.First, min(local.End, peer.End))}
+	layout.Data = replica.MergeMaps(layout.Covered, local, peer)
+	for index, missing := range []rangeset.Range{local.Missing, peer.Missing} {
+		if node := v.shared.Self ^ membership.Node(index); missing.Count > 0 {
+			layout.Reports = append(layout.Reports, v.newReport(missing, divergence.SizeMismatch, &node, false))
+		}
+	}
+	v.report(layout.Reports)
+	switch {
+	case !localOnly && c.isClosed():
+		return Layout{}, errLinkLost
+	case v.failedWriteCount != failedWriteCount || v.shared.Replicas.DiskErrors.Load() != errorCount:
+		// A write that failed meanwhile may have filled a hole on one node.
+	case !localOnly || v.isStandalone():
+		v.acceptHoles(layout, local.HasUnknownSums || peer.HasUnknownSums, position)
+	}
+	return layout, nil
+}
+
+// acceptHoles records that the holes of layout are in sync and read as zeros, as of position.
+func (v *Volume) acceptHoles(layout Layout, hasUnknownSums bool, position writelog.Position) {
+	var holes rangeset.Set
+	holes.Add(layout.Covered)
+	holes.RemoveSet(layout.Data)
+	if !hasUnknownSums || v.caller == nil {
+		holes.RetainSet(v.unsynced)
+	}
+	for hole := range holes.Runs(layout.Covered) {
+		if v.caller == nil {
+			v.markCertain(hole, position)
+		} else {
+			v.Replica.AcceptHole(hole)
+			v.markCompared(hole, wire.Hole)
+		}
+	}
+}
+
+// markCompared tells both replicas that blocks are equal.
+func (v *Volume) markCompared(blocks rangeset.Range, flags wire.Flags) {
+	v.unsynced.Remove(blocks)
+	v.Replica.MarkCompared(blocks)
+	v.caller.notify(wire.Header{Type: wire.Compared, Flags: flags, Blocks: blocks})
+}
+
+// markCertain tells a sole replica that its table describes blocks, whatever the writes up to position did.
+func (v *Volume) markCertain(blocks rangeset.Range, position writelog.Position) {
+	for run := range v.unsynced.Runs(blocks) {
+		v.Replica.MarkCertain(run, position+1)
+	}
+	v.unsynced.Remove(blocks)
+}

@@ -1,0 +1,130 @@
+package replication
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"twindisk/internal/block"
+	"twindisk/internal/checksum"
+	"twindisk/internal/task"
+	"twindisk/internal/wire"
+)
+
+// errLinkLost fails a request whose link has ended.
+var errLinkLost = fmt.Errorf("%w any more", ErrNoLink)
+
+// peerCall is a request that awaits the secondary's replies.
+type peerCall struct {
+	// isReceived allows the local write, and isDone the acknowledgement.
+	isReceived, isDone bool
+	status             uint64
+	reply              []byte
+	// writeBytes is the size of the local write that Received starts.
+	writeBytes int
+	stallToken uint32
+	// onReply follows each reply, and the end of the link if that precedes Done.
+	onReply func()
+}
+
+// caller is the primary's end of one link.
+type caller struct {
+	*link
+	calls        map[uint64]*peerCall
+	lastSequence uint64
+	// receiving is the call whose reply payload has not arrived in full.
+	receiving *peerCall
+	onPayload func() error
+}
+
+func newCaller(l *link) *caller {
+	c := &caller{link: l, calls: map[uint64]*peerCall{}}
+	l.onHeader, c.onPayload = c.handleHeader, c.handlePayload
+	return c
+}
+
+// start sends a request, whose sums and payload stay valid until Done or until the link ends.
+func (c *caller) start(call *peerCall, header *wire.Header, sums []checksum.Sum, payload []byte) {
+	c.lastSequence++
+	*call = peerCall{onReply: call.onReply, writeBytes: len(payload), stallToken: c.volume.PeerStall.Begin()}
+	header.Sequence, c.calls[c.lastSequence] = c.lastSequence, call
+	c.sendRequest(header, sums, payload)
+}
+
+// notify sends a request that gets no reply.
+func (c *caller) notify(header wire.Header) {
+	if !c.isClosed() {
+		c.sendRequest(&header, nil, nil)
+	}
+}
+
+// run sends a request, and returns the payload of its Done.
+func (c *caller) run(t *task.Task, header wire.Header, sums []checksum.Sum, payload []byte) ([]byte, error) {
+	if c.isClosed() {
+		return nil, errLinkLost
+	}
+	var call peerCall
+	t.Await(func(resume func()) {
+		call.onReply = func() {
+			if call.isDone || c.isClosed() {
+				c.volume.Defer(resume)
+			}
+		}
+		c.start(&call, &header, sums, payload)
+	})
+	switch {
+	case !call.isDone:
+		return nil, errLinkLost
+	case call.status == wire.StatusOK:
+		return call.reply, nil
+	case header.Type == wire.Sync:
+		c.failPeer(call.status)
+		return nil, errLinkLost
+	case call.status == wire.StatusNoSpace:
+		return nil, fmt.Errorf("%w: the peer has %w", ErrPeerFailure, block.ErrNoSpace)
+	case header.Flags&wire.Repair != 0:
+		return nil, fmt.Errorf("%w, with status %d", ErrPeerFailure, call.status)
+	}
+	return nil, fmt.Errorf("%w on the peer, for blocks %d to %d", block.ErrIO, header.Blocks.First, header.Blocks.End())
+}
+
+func (c *caller) failPeer(status uint64) {
+	c.fail(fmt.Errorf("%w, with status %d", ErrPeerFailure, status))
+}
+
+func (c *caller) detach() {
+	for _, sequence := range slices.Sorted(maps.Keys(c.calls)) {
+		c.volume.PeerStall.End(c.calls[sequence].stallToken)
+		c.calls[sequence].onReply()
+	}
+}
+
+func (c *caller) handleHeader(header *wire.Header) error {
+	call := c.calls[header.Sequence]
+	if header.Type < wire.Received || call == nil {
+		return newFrameError(header)
+	}
+	if header.Type == wire.Received {
+		c.receivedBytes += call.writeBytes
+		call.isReceived = true
+		call.onReply()
+		return nil
+	}
+	if c.receiving = call; header.PayloadLength > 0 {
+		call.reply = make([]byte, header.PayloadLength)
+	}
+	c.expect(call.reply, 0, c.onPayload)
+	return nil
+}
+
+func (c *caller) handlePayload() error {
+	call := c.receiving
+	if wire.Digest(call.reply) != c.header.PayloadDigest {
+		return newDigestError(&c.header)
+	}
+	delete(c.calls, c.header.Sequence)
+	c.volume.PeerStall.End(call.stallToken)
+	call.isReceived, call.isDone, call.status = true, true, c.header.Argument
+	call.onReply()
+	return nil
+}

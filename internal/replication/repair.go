@@ -1,0 +1,137 @@
+package replication
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"twindisk/internal/block"
+	"twindisk/internal/checksum"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
+	"twindisk/internal/replica"
+	"twindisk/internal/task"
+	"twindisk/internal/wire"
+	"twindisk/internal/writelog"
+)
+
+// This file executes the writes of a reconciliation, each on one node.
+
+var zeroChunk [block.MaxChunkSize]byte
+
+// overwrite copies blocks from the plan's source to the other node, and reports whether the job's buffer has their content.
+func (r *reconciliation) overwrite(t *task.Task, p plan, blocks rangeset.Range) (hasContent bool, err error) {
+	v, target, content := r.volume, p.Source.GetOpposite(), sliceBlocks(r.job.Buffer, r.job.Blocks.First, blocks)
+	if slices.ContainsFunc(r.getCopies(p.Source, blocks), func(found recovery.Copy) bool { return found.IsUnreadable }) {
+		return false, fmt.Errorf("the chosen source cannot read blocks %d to %d of volume %s", blocks.First, blocks.End(), v.name)
+	}
+	var fetched []byte
+	if p.Source == recovery.Peer || p.KeepsOverwritten {
+		// An unreadable target has no bytes to keep.
+		if fetched, err = r.fetch(t, blocks); isLinkError(err) || err != nil && p.Source == recovery.Peer {
+			return false, err
+		}
+	}
+	if overwritten := [2][]byte{content, fetched}[target]; p.KeepsOverwritten && overwritten != nil {
+		if err := r.quarantine(t, blocks, overwritten); err != nil {
+			return false, err
+		}
+	}
+	if p.Source == recovery.Peer {
+		copy(content, fetched)
+	}
+	header, data := wire.Header{Type: wire.Write, Blocks: blocks}, content
+	if bytes.Equal(content, zeroChunk[:len(content)]) {
+		if header.Type, data = wire.Zero, nil; v.KeepsAllocated {
+			header.Flags = wire.KeepAllocated
+		}
+	}
+	if !p.awaitsMerge {
+		header.Flags |= wire.FUA // A repair is durable when it is reported. A resync is synced by checkpoints.
+	}
+	if err = r.write(t, target, header, 0, data); err == nil {
+		// A checksum on the source makes its version required, so it follows the second copy.
+		r.outcome.CopiedBlocks, p.needsSums[target] = r.outcome.CopiedBlocks+blocks.Count, false
+		err = r.storeSums(t, p, blocks, false)
+	} else if target == recovery.Local && p.awaitsMerge && !isLinkError(err) && !v.policy.RequiresSyncBeforeAck {
+		v.failDisk(err)
+	}
+	// A block that awaits a merge may still be decided otherwise.
+	return err == nil || !p.awaitsMerge, err
+}
+
+// write executes the request in header, with the decided checksums, on one side. flags adds to those of a local record.
+func (r *reconciliation) write(t *task.Task, side recovery.Side, header wire.Header, flags uint8, data []byte) error {
+	v := r.volume
+	if err := v.Replica.MakeRoom(t); err != nil {
+		return err
+	}
+	if err := r.checkLink(); err != nil {
+		return err
+	}
+	var sums []checksum.Sum
+	if header.Type != wire.Zero {
+		sums = r.getSums(header.Blocks)
+	}
+	header.Position = v.Replica.GetPosition() + 1
+	if header.Flags |= wire.Repair; side == recovery.Peer {
+		v.Replica.Reach(header.Position)
+		_, err := r.caller.run(t, header, sums, data)
+		return err
+	}
+	write := replica.Write{Entry: newEntry(&header, sums), Data: data, KeepAllocated: header.Flags&wire.KeepAllocated != 0}
+	if write.Entry.Flags |= flags | v.getRecordFlags(); header.Type == wire.SetSums && r.caller != nil {
+		write.Entry.Flags &^= writelog.LogFirst // No data changes, and the next merge would find the same checksums.
+	}
+	v.primary.diskOperationCount++
+	defer v.primary.endDiskOperation()
+	var err error
+	t.Await(func(resume func()) {
+		write.Bind(v.Replica, func(result error) {
+			err = result
+			v.Defer(resume)
+		})
+		v.Replica.Record(&write)
+		v.Replica.Apply(&write)
+	})
+	if err == nil && (header.Flags&wire.FUA != 0 || write.Entry.Flags&writelog.LogFirst != 0) {
+		err = v.syncLocal(t)
+	}
+	return err
+}
+
+// fetch returns the peer's content of blocks, which must be what it examined.
+func (r *reconciliation) fetch(t *task.Task, blocks rangeset.Range) ([]byte, error) {
+	content, err := r.caller.run(t, wire.Header{Type: wire.Fetch, Blocks: blocks}, nil, nil)
+	if err != nil {
+		return nil, errors.Join(errRetry, err)
+	}
+	for index, found := range r.getCopies(recovery.Peer, blocks) {
+		if len(content) != int(blocks.Count)*block.Size || checksum.Compute(content[index*block.Size:][:block.Size]) != found.Actual {
+			return nil, fmt.Errorf("%w: the peer's block %d of volume %s changed between two reads", errRetry, blocks.First+int64(index), r.volume.name)
+		}
+	}
+	return content, nil
+}
+
+// errRetry marks the failure of a read that has just succeeded. It leaves the blocks to the next pass.
+var errRetry = errors.New("the source could not be read again")
+
+// quarantine saves bytes that are about to be overwritten. An operator's repair
+// stops if that fails. A resync carries on, so that a rack outage needs no operator.
+func (r *reconciliation) quarantine(t *task.Task, blocks rangeset.Range, overwritten []byte) error {
+	if bytes.Equal(overwritten, zeroChunk[:len(overwritten)]) {
+		return nil
+	}
+	v := r.volume
+	now, isKept := v.shared.WallClock(), false
+	err := t.Offload(func() (err error) {
+		isKept, err = v.shared.Quarantine.Keep(v.name, blocks.First*block.Size, overwritten, now)
+		return err
+	})
+	if r.job.Chosen == nil || err == nil && isKept {
+		return nil
+	}
+	return errors.Join(errors.New("cannot keep the bytes that the repair would overwrite: make room in the quarantine directory"), err)
+}

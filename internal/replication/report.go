@@ -1,0 +1,43 @@
+package replication
+
+import (
+	"twindisk/internal/block"
+	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
+	"twindisk/internal/rangeset"
+)
+
+func (v *Volume) newReport(blocks rangeset.Range, cause divergence.Cause, damaged *membership.Node, repaired bool) divergence.Report {
+	return divergence.Report{
+		Volume: v.name, Offset: blocks.First * block.Size, Length: blocks.Count * block.Size,
+		FirstBlock: blocks.First, BlockCount: blocks.Count,
+		Time: v.shared.WallClock(), Cause: cause, DamagedNode: damaged, Repaired: repaired,
+	}
+}
+
+// ReportRepair reports that the divergence of an earlier report is repaired, and returns the new report.
+func (v *Volume) ReportRepair(report divergence.Report) divergence.Report {
+	report.Repaired, report.Time = true, v.shared.WallClock()
+	v.report([]divergence.Report{report})
+	return report
+}
+
+// ReportForcedPromotion reports the blocks that a forcibly promoted peer may lack. Unless
+// isPeerIntact says that it holds what it once confirmed, that is the whole volume.
+func (v *Volume) ReportForcedPromotion(isPeerIntact bool) {
+	differences := v.Replica.CollectDifferences()
+	if !isPeerIntact {
+		differences.Add(v.GetBlocks())
+	}
+	var reports divergence.Set
+	for run := range differences.Runs(v.GetBlocks()) {
+		reports.Add(v.newReport(run, divergence.ForcedPromotion, nil, false))
+	}
+	v.report(reports.List())
+}
+
+func (v *Volume) report(reports []divergence.Report) {
+	if len(reports) > 0 {
+		v.shared.OnDivergence(reports)
+	}
+}

@@ -1,0 +1,212 @@
+// Package writelog stores the events of one replica: each write's position, blocks and
+// checksums, its outcome, and each sync.
+//
+// An entry is appended to the volatile tail, with no system call, and survives a crash of
+// the process from then on. Commit makes it survive a power loss. The log has two files
+// with the same content, so that one damaged file loses nothing that both have committed.
+// docs/format.md describes the pages.
+package writelog
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"twindisk/internal/block"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+)
+
+const (
+	tailPageCount = 64
+	// TailSize is the size of the volatile tail. Its last block holds the log's ID while the tail lacks no entry.
+	TailSize = (tailPageCount + 1) * block.Size
+	// Both files are committed in the background once they lag by commitLag pages. At maxLag, HasRoom
+	// is false. The rest of the tail, and spareCount pages of the files, take the entries that cannot wait.
+	commitLag, maxLag, spareCount = 12, 32, 16
+)
+
+// Offset is a place in the log. It only grows.
+type Offset uint64
+
+func getPageOffset(index int64) Offset { return Offset(index * block.Size) }
+
+func (o Offset) getPageIndex() int64 { return int64(o / block.Size) }
+
+// Layout is what a snapshot stores about its log.
+type Layout struct {
+	// ID is random, and tells the log's pages from those of any other.
+	ID uint64 `json:"id"`
+	// PageCount is the capacity, a multiple of the tail's.
+	PageCount int64 `json:"page_count"`
+	// Start precedes the entries whose effect the snapshot lacks.
+	Start Offset `json:"start"`
+}
+
+// PlanLayout returns the layout of a new log for a volume of sizeBytes. It starts after minStart.
+func PlanLayout(id uint64, sizeBytes int64, minStart Offset) Layout {
+	const bytesPerTail, minTailCount, maxTailCount = 4 << 30, 2, 32
+	return Layout{ID: id, PageCount: tailPageCount * min(max(sizeBytes/bytesPerTail, minTailCount), maxTailCount), Start: getPageOffset(minStart.getPageIndex() + 1)}
+}
+
+// Redundancy is the number of files that a commit waits for.
+type Redundancy int
+
+// The values of Redundancy.
+const (
+	FirstFile Redundancy = 1
+	BothFiles Redundancy = 2
+)
+
+// Log is the write log of one replica. Only the executor of its files may use it.
+type Log struct {
+	layout Layout
+	tail   []byte
+	// current is the open page, in the tail.
+	current   page
+	openCount int64
+	files     [2]*logFile
+	waiters   []waiter
+	// finished is reused by handleCommit.
+	finished []waiter
+}
+
+type waiter struct {
+	offset     Offset
+	redundancy Redundancy
+	done       func(error)
+}
+
+// Append adds entry. A caller that can wait checks HasRoom first.
+func (l *Log) Append(entry *Entry) {
+	length := l.current.getLength()
+	if length+entry.getSize() > block.Size {
+		l.closePage()
+		length = headerSize
+	}
+	l.current.setLength(len(entry.AppendTo(l.current[:length]))) // The length follows the content, so a crash leaves no partial entry.
+}
+
+func (l *Log) closePage() {
+	index := l.current.getIndex() + 1
+	if index-l.getCommittedByBoth().getPageIndex() >= tailPageCount || index-l.layout.Start.getPageIndex() >= l.layout.PageCount {
+		panic("writelog: entries were appended although HasSpareRoom was false")
+	}
+	l.current.setField(committedOffset, int64(l.GetCommitted()))
+	l.current[closedOffset] = 1
+	l.current.updateCRC()
+	l.openPage(index)
+	if l.getLag() >= commitLag {
+		l.Commit(getPageOffset(index), BothFiles, nil)
+	}
+}
+
+func (l *Log) openPage(index int64) {
+	l.current = getPage(l.tail, index%tailPageCount)
+	l.current.setLength(0) // The page is invalid until its header is complete.
+	l.current[closedOffset] = 0
+	l.current.setField(logIDOffset, int64(l.layout.ID))
+	l.current.setField(indexOffset, index)
+	l.current.setField(openCountOffset, l.openCount)
+	l.current.setField(committedOffset, 0)
+	l.current.setLength(headerSize)
+}
+
+// MarkTailComplete makes the next Open in this boot report an intact tail. It follows the entry that records an earlier loss.
+func (l *Log) MarkTailComplete() {
+	binary.LittleEndian.PutUint64(getPage(l.tail, tailPageCount), l.layout.ID)
+}
+
+// GetLayout returns the current layout.
+func (l *Log) GetLayout() Layout { return l.layout }
+
+// GetEnd returns the offset after the last entry.
+func (l *Log) GetEnd() Offset { return l.current.getEnd() }
+
+// GetCommitted returns the offset up to which the first file is durable.
+func (l *Log) GetCommitted() Offset { return l.files[0].committed }
+
+func (l *Log) getCommittedByBoth() Offset { return min(l.files[0].committed, l.files[1].committed) }
+
+func (l *Log) getLag() int64 { return l.current.getIndex() - l.getCommittedByBoth().getPageIndex() }
+
+// GetUsage returns the bytes that Trim could free, and the capacity.
+func (l *Log) GetUsage() (usedBytes, capacityBytes int64) {
+	return int64(l.GetEnd() - l.layout.Start), l.layout.PageCount * block.Size
+}
+
+func (l *Log) countFreePages() int64 {
+	return l.layout.PageCount - (l.current.getIndex() - l.layout.Start.getPageIndex())
+}
+
+// IsFull reports that only Trim makes room.
+func (l *Log) IsFull() bool { return l.countFreePages() <= spareCount }
+
+// HasSpareRoom reports whether a rare entry may be appended although HasRoom is false.
+func (l *Log) HasSpareRoom() bool {
+	return l.getLag() < maxLag+spareCount && l.countFreePages() > spareCount/2
+}
+
+// HasRoom reports whether a new write may be recorded. Otherwise the log needs a commit of both files, or is full.
+func (l *Log) HasRoom() bool { return l.getLag() < maxLag && !l.IsFull() }
+
+// Trim frees the entries before start, a result of GetEnd, whose effect a durable snapshot holds.
+func (l *Log) Trim(start Offset) { l.layout.Start = start }
+
+// IsCommitted reports whether the entries before offset are durable.
+func (l *Log) IsCommitted(offset Offset, redundancy Redundancy) bool {
+	return l.files[0].committed >= offset && (redundancy == FirstFile || l.files[1].committed >= offset)
+}
+
+// Commit makes the entries before offset durable, and then calls done, unless that is nil. It may
+// do so before it returns. Concurrent commits share their writes. A failed one loses no entry.
+func (l *Log) Commit(offset Offset, redundancy Redundancy, done func(error)) {
+	if l.IsCommitted(offset, redundancy) {
+		if done != nil {
+			done(nil)
+		}
+		return
+	}
+	if done != nil {
+		l.waiters = append(l.waiters, waiter{offset, redundancy, done})
+	}
+	for _, file := range l.files[:redundancy] {
+		file.request(offset)
+	}
+}
+
+// handleCommit ends the waiters that the commit of file has satisfied or failed.
+func (l *Log) handleCommit(file *logFile, err error) {
+	finished := l.finished[:0]
+	l.waiters = slices.DeleteFunc(l.waiters, func(w waiter) bool {
+		hasFailed := err != nil && file.committed < w.offset && slices.Contains(l.files[:w.redundancy], file)
+		if hasFailed || l.IsCommitted(w.offset, w.redundancy) {
+			finished = append(finished, w)
+			return true
+		}
+		return false
+	})
+	l.finished = finished
+	for _, w := range finished {
+		if l.IsCommitted(w.offset, w.redundancy) {
+			w.done(nil)
+		} else {
+			w.done(err)
+		}
+	}
+}
+
+// IsBusy reports that a file has an operation in flight.
+func (l *Log) IsBusy() bool { return l.files[0].isBusy || l.files[1].isBusy }
+
+// Allocate reserves the whole capacity of a new log, so that a full disk cannot fail a commit.
+func (l *Log) Allocate(t *task.Task) error {
+	for _, f := range l.files {
+		if err := f.run(t, &store.Op{Kind: store.WriteZeros, Length: l.getFileSize()}); err != nil {
+			return err
+		}
+		f.size = l.getFileSize()
+	}
+	return nil
+}
+
+func (l *Log) getFileSize() int64 { return (slotCount + l.layout.PageCount) * block.Size }

@@ -1,0 +1,227 @@
+package writelog
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"twindisk/internal/block"
+	"twindisk/internal/bufferpool"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+)
+
+// Storage is where a log is kept.
+type Storage struct {
+	Files [2]store.File
+	// Tail has TailSize bytes.
+	Tail  []byte
+	Stall *store.StallMeter
+}
+
+// Recovered is what Open found.
+type Recovered struct {
+	// Entries holds the entries from the layout's start, for DecodeEntries.
+	Entries []byte
+	// HasTail means that Entries lacks no entry that was ever appended.
+	HasTail bool
+	// HasGap means that entries are missing which were committed, or which the tail continues.
+	HasGap bool
+	// End is the highest offset of which any trace was found.
+	End Offset
+}
+
+// Create writes an empty log. It is durable after the first commit.
+func Create(t *task.Task, storage Storage, layout Layout) (*Log, error) {
+	l := newLog(storage, layout)
+	clear(l.tail)
+	l.openPage(layout.Start.getPageIndex())
+	var err error
+	for _, f := range l.files {
+		size := store.Op{Kind: store.GetSize}
+		slots := store.Op{Kind: store.Write, Data: bufferpool.AllocateAligned(slotCount * block.Size)}
+		err = errors.Join(err, f.run(t, &slots), f.run(t, &size))
+		f.size, f.committed = size.Offset/block.Size*block.Size, layout.Start
+	}
+	return l, err
+}
+
+func newLog(storage Storage, layout Layout) *Log {
+	l := &Log{layout: layout, tail: storage.Tail}
+	buffers := bufferpool.AllocateAligned(len(l.files) * block.Size)
+	for index, file := range storage.Files {
+		l.files[index] = newLogFile(l, file, storage.Stall, getPage(buffers, int64(index)))
+	}
+	return l
+}
+
+func (f *logFile) run(t *task.Task, op *store.Op) error {
+	defer f.stall.End(f.stall.Begin())
+	t.Await(func(resume func()) {
+		op.OnDone = resume
+		f.file.Submit(op)
+	})
+	return op.Err
+}
+
+// reader collects the intact pages of one file or of the tail.
+type reader struct {
+	file  *logFile
+	pages map[int64]page
+	// readEnd is the first index whose block of the ring has not been read.
+	readEnd int64
+}
+
+func (r *reader) add(candidate page) {
+	if index := candidate.getIndex(); comparePages(candidate, r.pages[index]) > 0 {
+		r.pages[index] = candidate
+	}
+}
+
+// readBlocks returns the intact pages among count blocks at offset. An unreadable block counts as damaged.
+func (r *reader) readBlocks(t *task.Task, offset, count int64) []page {
+	pages := make([]page, count)
+	count = min(count, (r.file.size-offset)/block.Size)
+	if count <= 0 {
+		return pages
+	}
+	buffer := bufferpool.AllocateAligned(int(count) * block.Size)
+	hasError := r.file.run(t, &store.Op{Kind: store.Read, Offset: offset, Data: buffer}) != nil
+	for index := range count {
+		candidate := getPage(buffer, index)
+		isUnreadable := hasError && r.file.run(t, &store.Op{Kind: store.Read, Offset: offset + index*block.Size, Data: candidate}) != nil
+		if !isUnreadable && candidate.isIntact(r.file.log.layout.ID) {
+			pages[index] = candidate
+			r.add(candidate)
+		}
+	}
+	return pages
+}
+
+// readSlots syncs first, because a crashed process may have left writes that are not durable.
+func (r *reader) readSlots(t *task.Task) {
+	f, size := r.file, store.Op{Kind: store.GetSize}
+	_ = f.run(t, &store.Op{Kind: store.Sync}) // What a failure has dropped is then not read.
+	if f.size = f.log.getFileSize(); f.run(t, &size) == nil {
+		f.size = size.Offset / block.Size * block.Size
+	}
+	if slots := r.readBlocks(t, 0, slotCount); comparePages(slots[0], slots[1]) > 0 {
+		f.nextSlot = 1
+	}
+}
+
+func (r *reader) findPage(t *task.Task, index int64) page {
+	const readPageCount = 16
+	if r.file != nil && index >= r.readEnd {
+		r.readEnd = index - index%readPageCount + readPageCount
+		r.readBlocks(t, r.file.getFileOffset(index), r.readEnd-index)
+	}
+	return r.pages[index]
+}
+
+// Open reads the log from both files and the tail, and continues it. It commits nothing. minEnd is
+// an offset that is known to have been committed. After a gap it changes nothing, and returns no log.
+func Open(t *task.Task, storage Storage, layout Layout, minEnd Offset) (*Log, Recovered) {
+	l := newLog(storage, layout)
+	readers := []*reader{{file: l.files[0]}, {file: l.files[1]}, {}}
+	for _, r := range readers {
+		if r.pages = map[int64]page{}; r.file != nil {
+			r.readSlots(t)
+		}
+	}
+	tailEnd := l.readTail(readers[2])
+	chain := l.followPages(t, readers)
+
+	recovered, end := Recovered{}, getPageOffset(layout.Start.getPageIndex())
+	for _, p := range chain {
+		recovered.Entries, end = append(recovered.Entries, p[headerSize:p.getLength()]...), p.getEnd()
+	}
+	recovered.HasTail, recovered.HasGap = tailEnd == end, tailEnd > end || layout.Start > end || minEnd > end
+	for _, r := range readers {
+		for _, p := range r.pages {
+			l.openCount = max(l.openCount, p.getField(openCountOffset)+1)
+			recovered.End = max(recovered.End, p.getEnd())
+			recovered.HasGap = recovered.HasGap || Offset(p.getField(committedOffset)) > end
+		}
+	}
+	if recovered.HasGap {
+		return nil, recovered
+	}
+	recovered.Entries = recovered.Entries[layout.Start%block.Size:]
+	if !recovered.HasTail {
+		clear(getPage(l.tail, tailPageCount))
+		clear(l.tail)
+	}
+	l.continuePages(t, chain, end.getPageIndex(), readers)
+	return l, recovered
+}
+
+// readTail gives r copies of the tail's pages, and returns their end, or 0 if the tail was lost.
+func (l *Log) readTail(r *reader) (end Offset) {
+	if binary.LittleEndian.Uint64(getPage(l.tail, tailPageCount)) != l.layout.ID || faultpoint.IsActive("ignore-volatile-tail") {
+		return 0
+	}
+	for index := range int64(tailPageCount) {
+		if p := getPage(l.tail, index); p.belongsTo(l.layout.ID) {
+			r.add(slices.Clone(p))
+			end = max(end, p.getEnd())
+		}
+	}
+	return end
+}
+
+// followPages returns the consecutive pages from the start. A page of an earlier process than
+// its predecessor's is what a torn commit has left.
+func (l *Log) followPages(t *task.Task, readers []*reader) (chain []page) {
+	var openCount int64
+	for index := l.layout.Start.getPageIndex(); ; index++ {
+		var newest page
+		for number, r := range readers {
+			if candidate := r.findPage(t, index); comparePages(candidate, newest) > 0 && (number != 1 || !faultpoint.IsActive("ignore-log-mirror")) {
+				newest = candidate
+			}
+		}
+		if newest == nil || newest.getField(openCountOffset) < openCount {
+			return chain
+		}
+		if chain, openCount = append(chain, newest), newest.getField(openCountOffset); !newest.isClosed() {
+			return chain
+		}
+	}
+}
+
+// continuePages opens the page at endIndex, and arranges for each file to get the pages of chain that it lacks.
+func (l *Log) continuePages(t *task.Task, chain []page, endIndex int64, readers []*reader) {
+	tailStart := endIndex - maxLag - spareCount
+	for _, f := range l.files {
+		f.committed = getPageOffset(endIndex)
+	}
+	for _, p := range chain {
+		index := p.getIndex()
+		if p.updateCRC(); index >= tailStart {
+			copy(getPage(l.tail, index%tailPageCount), p)
+		}
+		for number, f := range l.files {
+			switch {
+			case comparePages(readers[number].pages[index], p) == 0:
+				if index == endIndex && f.committed.getPageIndex() == index {
+					f.committed = p.getEnd()
+				}
+			case index >= tailStart:
+				f.committed = min(f.committed, getPageOffset(index))
+			default:
+				buffer := bufferpool.AllocateAligned(block.Size)
+				copy(buffer, p)
+				f.size = max(f.size, f.getFileOffset(index)+block.Size)
+				_ = f.run(t, &store.Op{Kind: store.Write, Offset: f.getFileOffset(index), Data: buffer}) // The other file has the page.
+			}
+		}
+	}
+	if last := len(chain) - 1; last >= 0 && !chain[last].isClosed() {
+		l.current = getPage(l.tail, endIndex%tailPageCount)
+		l.current.setField(openCountOffset, l.openCount)
+	} else {
+		l.openPage(endIndex)
+	}
+}
