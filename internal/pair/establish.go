@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"twindisk/internal/blockset"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/membership"
 	"twindisk/internal/peer"
@@ -127,12 +128,18 @@ func (p *Pair) collectSummaries(t *task.Task, s *session, volumes []*volume, ste
 }
 
 func (p *Pair) beginMerges(t *task.Task, s *session, volumes []*volume) (summaries, error) {
-	isRolledBack := p.machine.GetState().Defect == membership.Outdated
-	own, err := p.collectSummaries(t, s, volumes, func(t *task.Task, v *volume) (replica.Summary, error) {
-		if isRolledBack && !faultpoint.IsActive("rolled-back-disk-keeps-volumes") {
-			if err := v.Replica.MarkOutdated(t); err != nil {
-				return replica.Summary{}, err
-			}
+	state := p.machine.GetState()
+	own, err := p.collectSummaries(t, s, volumes, func(t *task.Task, v *volume) (_ replica.Summary, err error) {
+		switch {
+		case state.Defect != membership.Outdated || faultpoint.IsActive("rolled-back-disk-keeps-volumes"):
+		case state.Record.IsForced:
+			// Its checksums stay valid for a volume that the promoted node has never had.
+			err = v.Replica.MarkAll(t, blockset.Restored)
+		default:
+			err = v.Replica.MarkOutdated(t)
+		}
+		if err != nil {
+			return replica.Summary{}, err
 		}
 		return v.BeginMerge(t)
 	})
@@ -178,13 +185,15 @@ func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, other summa
 }
 
 // collectEvidence returns what the summaries of one volume mean for each recovery.Side.
-func (p *Pair) collectEvidence(s *session, own, other replica.Summary) [2]recovery.VolumeEvidence {
-	// A forcibly promoted node that has never had the volume takes it from its peer.
-	isForced, self := p.machine.GetState().Record.IsForced, p.options.Self
-	isListed := func(node membership.Node, opposite replica.Summary) bool {
-		return s.plan.IsAuthority[node] || isForced && opposite.IsOutdated
+func (p *Pair) collectEvidence(s *session, own, other replica.Summary) (evidence [2]recovery.VolumeEvidence) {
+	record, summaries := p.machine.GetState().Record, [2]replica.Summary{own, other}
+	for side, node := range []membership.Node{p.options.Self, p.options.Self.Peer()} {
+		// A forcibly promoted node that has never had the volume takes it from its peer.
+		isDiverged := record.IsForced && node != record.Primary
+		evidence[side] = summaries[side].GetEvidence(s.plan.IsAuthority[node] || isDiverged && summaries[1-side].IsOutdated)
+		evidence[side].IsDiverged = isDiverged
 	}
-	return [2]recovery.VolumeEvidence{own.GetEvidence(isListed(self, other)), other.GetEvidence(isListed(self.Peer(), own))}
+	return evidence
 }
 
 // getHealth returns the worst health of the volumes that guests may have used.

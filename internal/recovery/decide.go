@@ -174,6 +174,8 @@ func (b *Block) copyFrom(source Side) Decision {
 	case target.hasVersion(func(v Version) bool { return v.Outcome == Dropped }):
 		decision.Cause = divergence.ChecksumMismatch
 	case target.hasVersion(func(v Version) bool { return v.Outcome != Applied }), isConsistent && hasMissedWrite:
+	case target.Sets.Has(blockset.Restored) && target.IsDiverged:
+		decision.Cause, decision.NamesOpposite = divergence.ForcedPromotion, false
 	case target.Sets.Has(blockset.Restored):
 		decision.Cause = divergence.OldDisk
 	case isConsistent && b.AwaitsMerge, target.Sets.Has(blockset.Unresolved) && good.Sets.Has(blockset.Dirty):

@@ -55,6 +55,8 @@ type Copy struct {
 type VolumeEvidence struct {
 	// IsListed means that the witness record lists the node as in sync.
 	IsListed bool
+	// IsDiverged means that the node's peer was forcibly promoted.
+	IsDiverged bool
 	// HasLostWrites means that the node's log may lack writes that either node holds.
 	HasLostWrites bool
 	// Checkpoint is the position up to which the node has forgotten its records.

@@ -164,7 +164,11 @@ func (r *Replica) MarkOutdated(t *task.Task) error {
 
 // MarkAll durably adds the whole volume to kinds.
 func (r *Replica) MarkAll(t *task.Task, kinds blockset.Kinds) error {
-	return r.appendDurably(t, writelog.Entry{Kind: writelog.Mark, Flags: uint8(kinds), Blocks: r.GetBlocks()})
+	if err := r.requireSpareRoom(t); err != nil {
+		return err
+	}
+	r.mark(kinds, r.GetBlocks())
+	return r.commit(t)
 }
 
 // AcceptContent makes the replica an authority on an operator's word. Where it was outdated or
