@@ -63,7 +63,7 @@ type Quarantine struct {
 	usage   QuarantineUsage
 }
 
-// keepRequest is one call of KeepAll. Its result belongs to writeMutex.
+// keepRequest is one call of Keep. Its result belongs to writeMutex.
 type keepRequest struct {
 	volume   string
 	contents []Content
@@ -83,14 +83,9 @@ func (q *Quarantine) GetUsage() QuarantineUsage {
 	return q.usage
 }
 
-// Keep is KeepAll for one range.
-func (q *Quarantine) Keep(volume string, offset int64, data []byte, now time.Time) (isKept bool, err error) {
-	return q.KeepAll(volume, []Content{{offset, data}}, now)
-}
-
-// KeepAll durably saves all of contents or none. It blocks, and concurrent calls share
+// Keep durably saves all of contents or none. It blocks, and concurrent calls share
 // one write. It returns false and no error if contents do not fit within the limit.
-func (q *Quarantine) KeepAll(volume string, contents []Content, now time.Time) (isKept bool, err error) {
+func (q *Quarantine) Keep(volume string, contents []Content, now time.Time) (isKept bool, err error) {
 	if len(contents) == 0 {
 		return true, nil
 	}

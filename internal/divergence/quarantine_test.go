@@ -42,7 +42,7 @@ func listKeptRanges(t *testing.T, files *memoryFiles) map[string][]byte {
 }
 
 func requireKeep(t *testing.T, quarantine *Quarantine, volume string, offset int64, now time.Time) bool {
-	isKept, err := quarantine.Keep(volume, offset, makeBlock(7), now)
+	isKept, err := quarantine.Keep(volume, []Content{{offset, makeBlock(7)}}, now)
 	require.NoError(t, err)
 	return isKept
 }
@@ -75,7 +75,7 @@ func TestQuarantineUsesItsWholeLimitAndCountsRefusals(t *testing.T) {
 	require.Equal(t, QuarantineUsage{block.Size, blockCount * block.Size, 3 * block.Size, ""}, quarantine.GetUsage())
 
 	files.onWrite = func() error { return fs.ErrPermission }
-	isKept, err := quarantine.Keep("vm00", 0, makeBlock(1), getTime(0))
+	isKept, err := quarantine.Keep("vm00", []Content{{0, makeBlock(1)}}, getTime(0))
 	require.False(t, isKept)
 	require.ErrorIs(t, err, fs.ErrPermission)
 	require.Contains(t, quarantine.GetUsage().Refusal, "permission denied")
@@ -85,7 +85,7 @@ func TestQuarantineUsesItsWholeLimitAndCountsRefusals(t *testing.T) {
 func TestQuarantineStoresRangesOfOneCallInOneFile(t *testing.T) {
 	files, buffer := newMemoryFiles(), append(makeBlock(1), makeBlock(9)...)
 	quarantine := NewQuarantine(files, "kept", 1<<20)
-	isKept, err := quarantine.KeepAll("vm00", []Content{{0, buffer[:block.Size]}, {4096, makeBlock(2)}, {16384, makeBlock(3)}}, getTime(0))
+	isKept, err := quarantine.Keep("vm00", []Content{{0, buffer[:block.Size]}, {4096, makeBlock(2)}, {16384, makeBlock(3)}}, getTime(0))
 	require.NoError(t, err)
 	require.True(t, isKept)
 	require.Len(t, files.contents, 1)
@@ -102,7 +102,9 @@ func TestConcurrentCallsShareOneQuarantineWrite(t *testing.T) {
 	var group sync.WaitGroup
 	var results [callCount]bool
 	for index := range int64(callCount) {
-		group.Go(func() { results[index], _ = quarantine.Keep("vm00", index*block.Size, makeBlock(1), getTime(0)) })
+		group.Go(func() {
+			results[index], _ = quarantine.Keep("vm00", []Content{{index * block.Size, makeBlock(1)}}, getTime(0))
+		})
 	}
 	require.Eventually(t, func() bool {
 		quarantine.mutex.Lock()

@@ -46,6 +46,8 @@ type Outcome struct {
 	Reports []divergence.Report
 	// CopiedBlocks counts the blocks written to either node.
 	CopiedBlocks int64
+	// HasUnsynced means that some of the blocks still await a merge, possibly without a report.
+	HasUnsynced bool
 	// isReadable means that the job's buffer holds good content for every block.
 	isReadable bool
 }
@@ -87,27 +89,33 @@ type plan struct {
 	needsSums [2]bool
 }
 
+// plannedRun is adjacent blocks with one plan.
+type plannedRun struct {
+	plan
+	blocks rangeset.Range
+}
+
 func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	r := &reconciliation{volume: v, job: job, caller: v.caller, sums: make([]checksum.Sum, job.Blocks.Count)}
 	if err := r.examine(t); err != nil {
 		return Outcome{}, err
 	}
-	plans := make([]plan, job.Blocks.Count)
-	for index := range plans {
-		plans[index] = r.planBlock(index)
+	runs := r.planRuns()
+	if err := r.keepOverwritten(t, runs); err != nil {
+		return Outcome{}, err
 	}
 	var err error
 	isReadable := true
-	for start, end := 0, 0; start < len(plans) && !isLinkError(err); start = end {
-		for end < len(plans) && plans[end] == plans[start] {
-			end++
+	for _, run := range runs {
+		hasContent, runErr := r.executePlan(t, run.plan, run.blocks)
+		if isReadable, err = isReadable && hasContent, errors.Join(err, runErr); isLinkError(err) {
+			break
 		}
-		hasContent, runErr := r.executePlan(t, plans[start], rangeset.Range{First: job.Blocks.First + int64(start), Count: int64(end - start)})
-		isReadable, err = isReadable && hasContent, errors.Join(err, runErr)
 	}
 	if !job.DryRun {
 		v.report(r.outcome.Reports)
 	}
+	r.outcome.HasUnsynced = v.unsynced.Overlaps(job.Blocks)
 	r.outcome.isReadable = isReadable && !isLinkError(err)
 	return r.outcome, err
 }
@@ -159,6 +167,18 @@ func (r *reconciliation) collectEvidence(index int) *recovery.Block {
 	}
 	b.AwaitsMerge = b.AwaitsMerge || r.job.Origin != nil
 	return b
+}
+
+func (r *reconciliation) planRuns() (runs []plannedRun) {
+	for index := range r.job.Blocks.Count {
+		next := r.planBlock(int(index))
+		if last := len(runs) - 1; last >= 0 && runs[last].plan == next {
+			runs[last].blocks.Count++
+		} else {
+			runs = append(runs, plannedRun{next, rangeset.Range{First: r.job.Blocks.First + index, Count: 1}})
+		}
+	}
+	return runs
 }
 
 func (r *reconciliation) planBlock(index int) plan {

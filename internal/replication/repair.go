@@ -8,6 +8,7 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/checksum"
+	"twindisk/internal/divergence"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
 	"twindisk/internal/replica"
@@ -23,22 +24,14 @@ var zeroChunk [block.MaxChunkSize]byte
 // overwrite copies blocks from the plan's source to the other node, and reports whether the job's buffer has their content.
 func (r *reconciliation) overwrite(t *task.Task, p plan, blocks rangeset.Range) (hasContent bool, err error) {
 	v, target, content := r.volume, p.Source.GetOpposite(), sliceBlocks(r.job.Buffer, r.job.Blocks.First, blocks)
-	if slices.ContainsFunc(r.getCopies(p.Source, blocks), func(found recovery.Copy) bool { return found.IsUnreadable }) {
+	if r.hasUnreadable(p.Source, blocks) {
 		return false, fmt.Errorf("the chosen source cannot read blocks %d to %d of volume %s", blocks.First, blocks.End(), v.name)
 	}
-	var fetched []byte
-	if p.Source == recovery.Peer || p.KeepsOverwritten {
-		// An unreadable target has no bytes to keep.
-		if fetched, err = r.fetch(t, blocks); isLinkError(err) || err != nil && p.Source == recovery.Peer {
-			return false, err
-		}
-	}
-	if overwritten := [2][]byte{content, fetched}[target]; p.KeepsOverwritten && overwritten != nil {
-		if err := r.quarantine(t, blocks, overwritten); err != nil {
-			return false, err
-		}
-	}
 	if p.Source == recovery.Peer {
+		fetched, err := r.fetch(t, blocks)
+		if err != nil {
+			return false, err
+		}
 		copy(content, fetched)
 	}
 	header, data := wire.Header{Type: wire.Write, Blocks: blocks}, content
@@ -118,16 +111,37 @@ func (r *reconciliation) fetch(t *task.Task, blocks rangeset.Range) ([]byte, err
 // errRetry marks the failure of a read that has just succeeded. It leaves the blocks to the next pass.
 var errRetry = errors.New("the source could not be read again")
 
-// quarantine saves bytes that are about to be overwritten. An operator's repair
-// stops if that fails. A resync carries on, so that a rack outage needs no operator.
-func (r *reconciliation) quarantine(t *task.Task, blocks rangeset.Range, overwritten []byte) error {
-	if bytes.Equal(overwritten, zeroChunk[:len(overwritten)]) {
+func (r *reconciliation) hasUnreadable(side recovery.Side, blocks rangeset.Range) bool {
+	return slices.ContainsFunc(r.getCopies(side, blocks), func(found recovery.Copy) bool { return found.IsUnreadable })
+}
+
+// keepOverwritten saves the bytes that runs are about to overwrite, with one write to the quarantine. An
+// operator's repair stops if that fails. A resync carries on, so that a rack outage needs no operator.
+func (r *reconciliation) keepOverwritten(t *task.Task, runs []plannedRun) error {
+	var contents []divergence.Content
+	for _, run := range runs {
+		if r.job.DryRun || run.Action != recovery.Overwrite || !run.KeepsOverwritten || r.hasUnreadable(run.Source, run.blocks) {
+			continue
+		}
+		overwritten := sliceBlocks(r.job.Buffer, r.job.Blocks.First, run.blocks)
+		if run.Source == recovery.Local {
+			// An unreadable target has no bytes to keep.
+			var err error
+			if overwritten, err = r.fetch(t, run.blocks); isLinkError(err) {
+				return err
+			}
+		}
+		if !bytes.Equal(overwritten, zeroChunk[:len(overwritten)]) {
+			contents = append(contents, divergence.Content{Offset: run.blocks.First * block.Size, Data: overwritten})
+		}
+	}
+	if len(contents) == 0 {
 		return nil
 	}
 	v := r.volume
 	now, isKept := v.shared.WallClock(), false
 	err := t.Offload(func() (err error) {
-		isKept, err = v.shared.Quarantine.Keep(v.name, blocks.First*block.Size, overwritten, now)
+		isKept, err = v.shared.Quarantine.Keep(v.name, contents, now)
 		return err
 	})
 	if r.job.Chosen == nil || err == nil && isKept {

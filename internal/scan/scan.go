@@ -66,6 +66,8 @@ type Statistics struct {
 	CoveredBytes, ReadBytes, CopiedBytes atomic.Int64
 	// DeferredTime is the time.Duration for which the scans paused under Spec.MaxDeferral.
 	DeferredTime atomic.Int64
+	// HasUnsynced means that some scanned blocks still await a merge, possibly without a report.
+	HasUnsynced atomic.Bool
 
 	mutex   sync.Mutex
 	reports divergence.Set
@@ -259,5 +261,8 @@ func (s *scanner) reconcile(t *task.Task, chunk rangeset.Range) error {
 	s.statistics.ReadBytes.Add(chunk.Count * block.Size)
 	s.statistics.CopiedBytes.Add(outcome.CopiedBlocks * block.Size)
 	s.statistics.AddReports(outcome.Reports)
+	if outcome.HasUnsynced {
+		s.statistics.HasUnsynced.Store(true)
+	}
 	return err
 }

@@ -179,7 +179,8 @@ func (c *comparer) compareRange(t *task.Task, job comparison) error {
 		return err
 	}
 	job.total.CoveredBytes.Add(statistics.CoveredBytes.Load())
-	if job.connection != nil && !job.spec.Job.DryRun {
+	isComplete := !statistics.HasUnsynced.Load() || faultpoint.IsActive("resolve-unsynced-blocks")
+	if job.connection != nil && !job.spec.Job.DryRun && isComplete {
 		c.resolveGoodRanges(job, reports, startedAt)
 	}
 	return err

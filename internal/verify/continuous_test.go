@@ -140,3 +140,16 @@ func TestUnrepairedReportIsRecheckedWithBackoff(t *testing.T) {
 		f.requireReports("vm2 5+1 no-good-copy repaired", "vm2 6+1 no-good-copy", "vm2 9+1 read-error repaired")
 	}
 }
+
+func TestRecheckOfUnsyncedBlockResolvesNoReport(t *testing.T) {
+	f := newFixture(t)
+	f.isResyncing = true
+	f.volumes[0].unsynced.Add(makeRange(5, 1))
+	f.primary.addReport(5, false, f.getWallTime())
+	f.startScheduler()
+	f.RunFor(10 * time.Second)
+	f.requireReports("vm0 5+1 read-error")
+	f.volumes[0].unsynced.Clear()
+	f.RunFor(maxRecheckDelay)
+	f.requireReports("vm0 5+1 read-error repaired")
+}

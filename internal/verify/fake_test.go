@@ -36,8 +36,10 @@ type fakeVolume struct {
 	// A scan stops with an error at a block in failing. It repairs those in damaged, and
 	// reports those in unreadable and undecided. A repair's job repairs the undecided ones.
 	failing, damaged, unreadable, undecided rangeset.Set
-	failureDelay                            time.Duration
-	isHung                                  bool
+	// A scan passes the blocks in unsynced without a report.
+	unsynced     rangeset.Set
+	failureDelay time.Duration
+	isHung       bool
 	// compared holds the blocks that a scan has compared.
 	compared  rangeset.Set
 	scanCount int
@@ -133,6 +135,7 @@ func (n *fakeNode) ScanVolume(t *task.Task, c *peer.Connection, id uint64, spec 
 		n.AddReports(reports)
 	}
 	statistics.AddReports(reports)
+	statistics.HasUnsynced.Store(volume.unsynced.Overlaps(blocks))
 	statistics.CoveredBytes.Add(blocks.Count * block.Size)
 	return err
 }

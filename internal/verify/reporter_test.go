@@ -90,7 +90,7 @@ func TestStatusShowsWhatTheQuarantineCouldNotKeep(t *testing.T) {
 	f.primary.Process.Host.Disk.Faults.IsFull = true
 	var err error
 	f.primary.runOnFiles(func() error {
-		_, err = f.primary.GetQuarantine().Keep("vm0", 0, make([]byte, 8192), f.getWallTime())
+		_, err = f.primary.GetQuarantine().Keep("vm0", []divergence.Content{{Data: make([]byte, 8192)}}, f.getWallTime())
 		return nil
 	})
 	require.Error(t, err)

@@ -2,8 +2,11 @@ package verify
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -193,24 +196,32 @@ func TestTruncationIsRepairedByOneScan(t *testing.T) {
 
 func TestDamagedChecksumTable(t *testing.T) {
 	t.Parallel()
-	for _, pattern := range []string{"*.checksums", "*.summary"} {
-		t.Run(pattern, func(t *testing.T) {
+	// Each pattern matches one file, or both copies if it ends with a star. The last is damaged once the others were repaired.
+	for _, patterns := range [][]string{
+		{"*.checksums", "*.checksums.mirror"}, {"*.checksums.mirror", "*.checksums"}, {"*.state", "*.state.mirror"},
+		{"*.checksums*"}, {"*.state*"},
+	} {
+		t.Run(patterns[0], func(t *testing.T) {
 			t.Parallel()
 			p := pairtest.Start(t, 1, volumeSize)
 			data := pairtest.GenerateData(1, 32<<20) // Enough for the table to write pages.
 			p.WriteVolume(nodeA, "vm00", 0, data)
-			p.StopNodes(syscall.SIGTERM, nodeA, nodeB)
-			damageMetadata(t, p, nodeA, pattern)
-			p.StartNodes(nodeA, nodeB)
-			primary := p.AwaitInSync()
-			requireFindings(t, p, primary)
-			p.RequireContent(primary, "vm00", 0, data)
-
-			// The table is whole again: alone, node a notices damage.
-			if primary != nodeA {
-				p.RunCommand(primary, 0, "switchover")
-				p.AwaitInSync()
+			for index, pattern := range patterns {
+				p.StopNodes(syscall.SIGTERM, nodeA, nodeB)
+				damageMetadata(t, p, nodeA, pattern)
+				p.StartNodes(nodeA, nodeB)
+				primary := p.AwaitInSync()
+				if index == 0 {
+					requireFindings(t, p, primary)
+					p.RequireContent(primary, "vm00", 0, data)
+				}
+				if primary != nodeA {
+					p.RunCommand(primary, 0, "switchover")
+					p.AwaitInSync()
+				}
 			}
+
+			// The table is whole: alone, node a notices damage.
 			awaitReports(t, p)
 			p.StopNodes(syscall.SIGKILL, nodeB)
 			p.AwaitDegraded(nodeA)
@@ -255,6 +266,46 @@ func TestOperatorChoosesTheSource(t *testing.T) {
 	awaitReports(t, p, "100+2 undecided ? repaired", "200+1 undecided ? repaired")
 	p.RequireContent(primary, "vm00", 0, data)
 	p.RequireIdentical("vm00")
+}
+
+// Release 0.2.1 kept at most 4,096 ranges.
+func TestRepairKeepsThousandsOfSmallRanges(t *testing.T) {
+	t.Parallel()
+	const rangeCount = 6000
+	p := pairtest.Start(t, 1, volumeSize)
+	data, other := pairtest.GenerateData(1, 2*rangeCount*block.Size), pairtest.GenerateData(2, 2*rangeCount*block.Size)
+	p.WriteVolume(nodeA, "vm00", 0, data[:len(data)/2])
+	p.WriteVolume(nodeA, "vm00", int64(len(data)/2), data[len(data)/2:])
+	p.StopNodes(syscall.SIGTERM, nodeA, nodeB)
+	for offset := 0; offset < len(data); offset += 2 * block.Size {
+		copy(other[offset:offset+block.Size], data[offset:])
+	}
+	p.WriteImage(p.GetImagePath(nodeB, "vm00"), 0, other)
+	p.WriteImage(p.GetImagePath(nodeA, "vm00"), 0, pairtest.GenerateData(3, len(data)))
+	p.StartNodes(nodeA, nodeB)
+	primary := p.AwaitInSync()
+	p.RunScan(primary, 0, "repair", "--source", "a", "vm00", "--length", strconv.Itoa(len(data)), "--accept-loss")
+	p.RequireIdentical("vm00")
+
+	usage := p.GetStatus(primary).Verify.Quarantine
+	require.Zero(t, usage.RefusedBytes)
+	paths, err := filepath.Glob(p.GetPath(primary, "metadata/quarantine/*"))
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(paths), len(data)/block.MaxChunkSize, "a chunk takes at most one file")
+	directory := t.TempDir()
+	for _, path := range paths {
+		output, err := exec.CommandContext(t.Context(), "tar", "-xf", path, "-C", directory).CombinedOutput()
+		require.NoError(t, err, string(output))
+	}
+	paths, err = filepath.Glob(filepath.Join(directory, "vm00.offset-*.bin"))
+	require.NoError(t, err)
+	require.Len(t, paths, rangeCount)
+	for _, path := range paths {
+		var offset int
+		_, err := fmt.Sscanf(filepath.Base(path), "vm00.offset-%d.", &offset)
+		require.NoError(t, err)
+		require.True(t, pairtest.ReadText(path) == string(other[offset:offset+block.Size]), "%s does not hold node b's bytes", path)
+	}
 }
 
 func TestWhollyDifferentDisk(t *testing.T) {
