@@ -23,9 +23,9 @@ lint: ## Run go vet, golangci-lint and shellcheck
 	golangci-lint run $(PACKAGES)
 	git ls-files -z '*.sh' .ci/run 'packaging/hooks/*-vms' 'packaging/hooks/*-domains' 'packaging/debian/p*' | xargs -0 shellcheck -x
 
-# make exports the variables of its command line, so bench/run.sh sees PROFILE and the others.
-bench: build ## Run a benchmark: make bench PROFILE=peak
-	@bench/run.sh
+# make exports the variables of its command line, so the scripts see PROFILE and the others.
+bench: build ## Run one profile (PROFILE=peak), or compare with QEMU and the targets (ROWS='T1 T2')
+	@$(if $(ROWS),bench/compare.sh,bench/run.sh)
 
 deb: build ## Build dist/twindisk_VERSION_ARCH.deb
 	packaging/build-deb.sh '$(VERSION)' bin dist

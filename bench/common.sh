@@ -1,8 +1,9 @@
 # shellcheck shell=bash
-# The settings and the single benchmark run that run.sh and compare.sh share. See docs/guest.md.
+# The settings and the systems that the benchmark scripts share. See docs/guest.md.
 
 BENCH_DIRECTORY=$(dirname -- "$(realpath -- "${BASH_SOURCE[0]}")")
 BIN_DIRECTORY=${BIN_DIRECTORY:-$BENCH_DIRECTORY/../bin}
+GUEST_PROGRAM=$BIN_DIRECTORY/twindisk-guest
 VOLUMES=${VOLUMES:-40}
 VOLUME_BYTES=${VOLUME_BYTES:-100000595968} # 100 GB, rounded up to a whole MiB
 VERIFY_RATE=${VERIFY_RATE:-55MB}
@@ -12,6 +13,7 @@ MEASURED_SECONDS=${MEASURED_SECONDS:-10}
 read -ra EXTRA_GUEST_FLAGS <<<"${GUEST_FLAGS:-}"
 
 run_directory=
+volatile_directory=
 running_system=
 
 exit_with_error() {
@@ -24,7 +26,6 @@ require_value() {
   [[ $2 =~ ^($3)$ ]] || exit_with_error "$1 is '$2', expected $3"
 }
 
-require_profile() { require_value PROFILE "$1" 'peak|peak-4k|uniform|commit|neighbor|saturate'; }
 require_storage() { require_value STORAGE "$1" 'tmpfs|disk'; }
 
 stop_system() {
@@ -33,19 +34,37 @@ stop_system() {
     qemu) "$BENCH_DIRECTORY/qemu-quorum.sh" down "$run_directory" || return ;;
   esac
   running_system=
-  if [[ -n $run_directory ]]; then
-    rm -rf -- "$run_directory"
-    run_directory=
-  fi
+  rm -rf -- "$run_directory" "$volatile_directory"
+  run_directory='' volatile_directory=''
+}
+
+# create_run_directory tmpfs|disk
+create_run_directory() {
+  local parent=${TMPFS_DIRECTORY:-/dev/shm}
+  [[ $1 == tmpfs ]] || parent=${DISK_DIRECTORY:-/var/tmp}
+  run_directory=$(mktemp --directory --tmpdir="$parent" twindisk-bench.XXXXXX)
+  sync --file-system -- "$run_directory" # The removal of the previous system's images must not disturb this run.
+}
+
+# link_volatile_directories [CLUSTER_FLAG...] creates a pair without volumes, and moves the mapped
+# files of its run directories to tmpfs, where they are in production.
+link_volatile_directories() {
+  local node
+  volatile_directory=$(mktemp --directory --tmpdir="${TMPFS_DIRECTORY:-/dev/shm}" twindisk-bench.XXXXXX)
+  "$BIN_DIRECTORY/twindisk" cluster up --dir "$run_directory" --volumes 0 "$@" >&2
+  "$BIN_DIRECTORY/twindisk" cluster down --dir "$run_directory" >&2
+  for node in a b; do
+    mkdir -p -- "$run_directory/pair0/$node/volatile"
+    mv -- "$run_directory/pair0/$node/volatile" "$volatile_directory/$node"
+    ln -s -- "$volatile_directory/$node" "$run_directory/pair0/$node/volatile"
+  done
 }
 
 # start_system twindisk|qemu tmpfs|disk [CLUSTER_FLAG...] starts a fresh system in
 # run_directory, and sets target_flags for twindisk-guest.
 start_system() {
-  local parent=${TMPFS_DIRECTORY:-/dev/shm} node
-  [[ $2 == tmpfs ]] || parent=${DISK_DIRECTORY:-/var/tmp}
-  run_directory=$(mktemp --directory --tmpdir="$parent" twindisk-bench.XXXXXX)
-  sync --file-system -- "$run_directory" # The removal of the previous system's images must not disturb this run.
+  local node
+  create_run_directory "$2"
   running_system=$1
   if [[ $1 == qemu ]]; then
     "$BENCH_DIRECTORY/qemu-quorum.sh" up "$run_directory" "$VOLUMES" "$VOLUME_BYTES"
@@ -54,6 +73,7 @@ start_system() {
       target_flags+=(--server-pid "$node=$(cat -- "$run_directory/$node"/*.pid | paste -sd,)")
     done
   else
+    [[ $2 == tmpfs ]] || link_volatile_directories --verify-rate "$VERIFY_RATE" "${@:3}"
     "$BIN_DIRECTORY/twindisk" cluster up --dir "$run_directory" --volumes "$VOLUMES" \
       --volume-size "$VOLUME_BYTES" --verify-rate "$VERIFY_RATE" "${@:3}" >&2
     target_flags=(--node-dir "$run_directory/pair0/a"
@@ -62,27 +82,31 @@ start_system() {
   fi
 }
 
-# start_named_system qemu|plaintext|tls tmpfs|disk is start_system without progress messages.
-start_named_system() {
-  require_value SYSTEM "$1" 'qemu|plaintext|tls'
-  require_storage "$2"
-  case $1 in
-    qemu) start_system qemu "$2" ;;
-    plaintext) start_system twindisk "$2" --plaintext 2>/dev/null ;;
-    tls) start_system twindisk "$2" 2>/dev/null ;;
-  esac
-}
-
 # run_load PROFILE PROTOCOL [GUEST_FLAG...] loads the running system.
 run_load() {
-  "$BIN_DIRECTORY/twindisk-guest" "${target_flags[@]}" --volumes "$VOLUMES" --profile "$1" --protocol "$2" \
+  "$GUEST_PROGRAM" "${target_flags[@]}" --volumes "$VOLUMES" --profile "$1" --protocol "$2" \
     --prefill --duration "${MEASURED_SECONDS}s" "${@:3}" "${EXTRA_GUEST_FLAGS[@]}"
 }
 
-# count_server_ticks prints the CPU time of both nodes, in hundredths of a second.
-count_server_ticks() {
-  find "$run_directory" -name '*.pid' ! -name witness.pid -exec cat {} + |
-    while read -r pid; do cut -d' ' -f14,15 "/proc/$pid/stat"; done | awk '{ sum += $1 + $2 } END { print sum }'
+get_time_ms() { echo $((${EPOCHREALTIME//[.,]/} / 1000)); }
+signal_node() { kill "-$1" "$(<"$run_directory/pair0/$2/node.pid")"; }
+start_node() { ("$BIN_DIRECTORY/twindisk" node --config "$run_directory/pair0/$1/node.toml" &>>"$run_directory/pair0/$1/node.log" &); }
+
+# get_status NODE JQ_FILTER fails if the result is false.
+get_status() {
+  "$BIN_DIRECTORY/twindisk" status --json --config "$run_directory/pair0/$1/node.toml" 2>/dev/null | jq --exit-status --raw-output "$2"
+}
+
+# is_measuring PROGRESS_FILE reports whether twindisk-guest has finished its warm-up.
+is_measuring() { [[ -e $1 && $(<"$1") =~ [0-9]/\ *[0-9]+\ s ]]; }
+
+wait_until() {
+  local timeout_ms=60000
+  local deadline=$(($(get_time_ms) + timeout_ms))
+  until "$@" >/dev/null; do
+    (($(get_time_ms) < deadline)) || exit_with_error "'$*' did not hold within $timeout_ms ms"
+    sleep 0.02
+  done
 }
 
 verify_copies() {

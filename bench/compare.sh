@@ -1,53 +1,56 @@
 #!/usr/bin/env bash
-# Times twindisk and QEMU quorum alternately, each on a fresh system for every run, and prints
-# a table of medians, ranges and ratios. docs/guest.md lists the environment variables.
+# Times systems alternately on rows of rows.txt, each run on a fresh system. It prints medians and
+# ranges, and then each build's ratios beside the targets. docs/guest.md lists the environment variables.
+#
+# Usage: compare.sh [qemu] [raw] [NAME=BIN_DIRECTORY]...      (default: qemu raw twindisk=bin)
 set -euo pipefail
 # shellcheck source=bench/common.sh
 source "$(dirname -- "$0")/common.sh"
 
-read -ra profiles <<<"${PROFILES:-peak peak-4k commit}"
-read -ra storages <<<"${STORAGE:-tmpfs}"
-read -ra systems <<<"${SYSTEMS:-qemu twindisk}"
+(($# > 0)) || set -- qemu raw "twindisk=$BIN_DIRECTORY"
+systems=("$@")
 run_count=${RUNS:-3}
-require_value RUNS "$run_count" '[3-9]|[1-9][0-9]+'
-for profile in "${profiles[@]}"; do require_profile "$profile"; done
-for storage in "${storages[@]}"; do require_storage "$storage"; done
-for system in "${systems[@]}"; do require_value SYSTEMS "$system" 'qemu|twindisk|twindisk-default'; done
-for tool in qemu-storage-daemon jq; do
+require_value RUNS "$run_count" '[0-9]+'
+for tool in qemu-storage-daemon fio jq; do
   command -v "$tool" >/dev/null || exit_with_error "$tool is missing: run 'make test-tools'"
 done
-results_file=${RESULTS_FILE:-$(mktemp --tmpdir twindisk-compare.XXXXXX.jsonl)}
-: >"$results_file"
 
-# measure_system SYSTEM STORAGE PROFILE SEED appends one result to results_file.
-measure_system() {
-  local protocol=nbd result
-  case $1 in
-    qemu) start_system qemu "$2" ;;
-    twindisk) start_system twindisk "$2" --plaintext ;;
-    twindisk-default)
-      protocol=vhost-user
-      start_system twindisk "$2"
-      ;;
-  esac
-  if ! result=$(run_load "$3" "$protocol" --seed "$4" --json --quiet); then
-    jq .problems <<<"$result" >&2
-    exit 1
+# An element of ROWS selects the row with that name, and those that start with it and a hyphen.
+read -ra patterns <<<"${ROWS:-T1 T2 T5}"
+rows=()
+for pattern in "${patterns[@]}"; do
+  [[ $pattern != all ]] || pattern='T[0-9]+'
+  selection=$(sed 's/ *| */|/g' "${ROWS_FILE:-$BENCH_DIRECTORY/rows.txt}" | grep -E "^$pattern(-[^|]*)?\|") ||
+    exit_with_error "ROWS has '$pattern', which selects no row"
+  mapfile -t -O "${#rows[@]}" rows <<<"$selection"
+done
+results_file=${RESULTS_FILE:-$(mktemp --tmpdir twindisk-compare.XXXXXX.jsonl)}
+log_file=$results_file.log
+touch -- "$results_file"
+exit_status=0
+
+# measure_row ROW SYSTEM appends one result to results_file. A system's nth run of a row has seed n.
+measure_row() {
+  local name variables load targets result seed system_name=${2%%=*}
+  IFS='|' read -r name variables load targets <<<"$1"
+  seed=$(jq --slurp --arg row "$name" --arg system "$system_name" 'map(select(.row == $row and .system == $system)) | length + 1' "$results_file")
+  # shellcheck disable=SC2086 # Both columns are lists of words.
+  if ! result=$(env SECONDS="$MEASURED_SECONDS" SEED="$seed" $variables "$BENCH_DIRECTORY/measure.sh" "${2#*=}" $load 2>"$log_file"); then
+    tail --lines=5 -- "$log_file" >&2
+    result='{"has_failed": true}' exit_status=1
   fi
-  jq --compact-output --arg system "$1" --arg storage "$2" '{$system, $storage} + del(.guests)' <<<"$result" >>"$results_file"
-  [[ $1 == qemu ]] || verify_copies >&2
-  stop_system
+  jq --compact-output --arg row "$name" --arg system "$system_name" --arg targets "$targets" '{$row, $system, $targets} + .' <<<"$result" >>"$results_file"
+  [[ -z $result ]] || echo "$name, run $seed: $system_name" >&2
 }
 
-for storage in "${storages[@]}"; do
-  for profile in "${profiles[@]}"; do
-    for ((run = 1; run <= run_count; run++)); do
-      for system in "${systems[@]}"; do
-        echo "$profile on $storage, run $run of $run_count: $system" >&2
-        measure_system "$system" "$storage" "$profile" "$run"
-      done
+for ((run = 0; run < run_count; run++)); do
+  for row in "${rows[@]}"; do
+    for system in "${systems[@]}"; do
+      measure_row "$row" "$system"
     done
   done
 done
+rm -f -- "$log_file"
 echo "Every run's result is in $results_file" >&2
-jq --slurp --raw-output --from-file "$BENCH_DIRECTORY/table.jq" "$results_file" --args "${systems[@]}"
+jq --slurp --raw-output --from-file "$BENCH_DIRECTORY/table.jq" "$results_file" --args "${rows[@]%%|*}"
+exit "$exit_status"

@@ -6,30 +6,16 @@ set -euo pipefail
 # shellcheck source=bench/common.sh
 source "$(dirname -- "$0")/common.sh"
 
-readonly wait_timeout_ms=30000
 storage=${STORAGE:-tmpfs}
 require_storage "$storage"
 
-get_time_ms() { echo $((${EPOCHREALTIME//[.,]/} / 1000)); }
-get_status() { "$BIN_DIRECTORY/twindisk" status --json --config "$pair/$1/node.toml" 2>/dev/null | jq --exit-status --raw-output "$2"; }
-signal_node() { kill "-$1" "$(<"$pair/$2/node.pid")"; }
-start_node() { ("$BIN_DIRECTORY/twindisk" node --config "$pair/$1/node.toml" &>>"$pair/$1/node.log" &); }
 count_resyncs() { grep --count 'resync finished' "$pair/$primary/node.log" || true; }
 has_more_resyncs() { (($(count_resyncs) > $1)); }
-is_measuring() { [[ $(<"$progress_file") =~ [0-9]/\ *[0-9]+\ s ]]; }
-
-wait_until() {
-  local deadline=$(($(get_time_ms) + wait_timeout_ms))
-  until "$@" >/dev/null; do
-    (($(get_time_ms) < deadline)) || exit_with_error "'$*' did not hold within $wait_timeout_ms ms"
-    sleep 0.02
-  done
-}
 
 # start_load PROFILE DURATION [GUEST_FLAG...] loads $primary in the background.
 start_load() {
   : >"$progress_file"
-  "$BIN_DIRECTORY/twindisk-guest" --node-dir "$pair/$primary" --volumes "$VOLUMES" --profile "$1" --duration "$2" \
+  "$GUEST_PROGRAM" --node-dir "$pair/$primary" --volumes "$VOLUMES" --profile "$1" --duration "$2" \
     --touched 1GiB --warmup 800ms --read-back=false --json "${@:3}" "${EXTRA_GUEST_FLAGS[@]}" >"$result_file" 2>"$progress_file" &
   guest_pid=$!
 }
@@ -89,25 +75,25 @@ run_load saturate 2s --block-size 128KiB --depth 320
 mirror_rate=$(jq '.write_bytes_per_second / 1e6 | round' "$result_file")
 
 start_load peak 3s
-wait_until is_measuring
+wait_until is_measuring "$progress_file"
 signal_node KILL b
 finish_load
-print_latency "secondary crashes (target 200 ms)"
+print_latency "secondary crashes (target 50 ms)"
 run_load peak 3s
 print_latency degraded
 
 start_load peak 1m
-wait_until is_measuring
+wait_until is_measuring "$progress_file"
 rejoin_node b
 stop_load
-print_latency "resync under load (target 2x p99)"
+print_latency "resync under load (target 1.5x p99)"
 echo "  in sync after $rejoin_ms ms; $(get_resync_size)"
 
 start_load peak 3s
-wait_until is_measuring
+wait_until is_measuring "$progress_file"
 signal_node STOP b
 finish_load
-print_latency "secondary is silent (target 1000 ms)"
+print_latency "secondary is silent (target 500 ms)"
 
 signal_node KILL b
 run_load peak 100ms --prefill
@@ -118,17 +104,17 @@ echo "idle resync (target 80% of the limit): $(($(get_status a .resync.copied_by
 echo "  in sync after $rejoin_ms ms; $(get_resync_size)"
 
 start_load peak 1m --failover-dir "$pair/b" --read-back=true
-wait_until is_measuring
+wait_until is_measuring "$progress_file"
 sleep 1
 kill_primary b
 sleep 2
 rejoin_node a
 stop_load
-print_latency "primary crashes (target 5000 ms)"
-echo "  survivor serves after $takeover_ms ms; old primary in sync $rejoin_ms ms after its restart (target 10000); $(get_resync_size)"
+print_latency "primary crashes (target 3500 ms)"
+echo "  survivor serves after $takeover_ms ms; old primary in sync $rejoin_ms ms after its restart; $(get_resync_size)"
 
 start_load uniform 1m --touched 512MiB --reconnect
-wait_until is_measuring
+wait_until is_measuring "$progress_file"
 sleep 4
 kill_primary a
 kill -KILL "$guest_pid"

@@ -6,7 +6,6 @@ set -euo pipefail
 source "$(dirname -- "$0")/common.sh"
 
 profile=${PROFILE:-peak} storage=${STORAGE:-tmpfs} protocol=${PROTOCOL:-vhost-user}
-require_profile "$profile"
 require_storage "$storage"
 require_value PROTOCOL "$protocol" 'vhost-user|nbd'
 require_value PLAINTEXT "${PLAINTEXT:-0}" '0|1'

@@ -1,33 +1,45 @@
-# Turns the results of compare.sh into a Markdown table. The positional arguments name the
-# systems. A cell is "median (minimum to maximum)", and a ratio divides by the first system's median.
+# Summarizes the results of compare.sh. The positional arguments name the rows.
 
 def get_median: sort | (.[(length - 1) / 2 | floor] + .[length / 2 | floor]) / 2;
-def format_number: if . >= 100 then round else (. * 100 | round) / 100 end | tostring;
-def format_cell: "\(get_median | format_number) (\(min | format_number) to \(max | format_number))";
-def format_row: "| " + join(" | ") + " |";
+def round_to($scale): (. * $scale | round) / $scale;
+def format_number:
+  if . >= 10000 then "\(. / 1000 | round_to(if . < 100 then 10 else 1 end))k"
+  else round_to(if . >= 100 then 1 elif . >= 0.1 then 100 else 10000 end) | tostring end;
+def format_median: if . == [] then "-" else get_median | format_number end;
+def format_range: format_median + if length > 1 then "(\(min | format_number)-\(max | format_number))" else "" end;
+def list_values($measure): map(.[$measure] | values);
+def select_runs($row; $system): map(select(.row == $row and .system == $system));
+def count_invalid: map(select(.has_failed or .is_overloaded)) | length;
 
-def get_measures: {
-  "write p50, µs": .write.p50_us,
-  "write p99, µs": .write.p99_us,
-  "write p99.9, µs": .write.p999_us,
-  "write + flush p99, µs": .write_flush.p99_us,
-  "quiet write p99, µs": .quiet_write.p99_us,
-  "read p99, µs": .read.p99_us,
-  "writes/s": .writes_per_second,
-  "written MB/s": (.write_bytes_per_second / 1e6),
-  "cores, both nodes": ([.servers[].cores] | add),
-  "generator lag p99, µs": .generator_lag.p99_us
-};
+def format_measures: [
+    .[0].system, (list_values("p50", "p99", "p999", "flush") | format_range), (list_values("iops") | format_median),
+    ([list_values("primary", "secondary") | select(. != []) | format_median] | join("+")),
+    (count_invalid | select(. > 0) as $count | "INVALID:\($count)")
+  ] | " " + join(" ");
 
-$ARGS.positional as $systems
-| (["Profile", "Storage", "Measure"] + $systems + [$systems[1:][] | "\(.) / \($systems[0])"]) as $header
-| ($header | format_row), ($header | map("---") | format_row),
-  ( group_by([.storage, .workload.profile])[] as $runs
-  | ($runs[0] | get_measures | keys_unsorted[]) as $measure
-  | [$systems[] as $system | [$runs[] | select(.system == $system) | get_measures[$measure]]] as $values
-  | ($values[0] | get_median) as $baseline
-  | select($baseline > 0)
-  | [$runs[0].workload.profile, $runs[0].storage, $measure]
-    + ($values | map(format_cell)) + ($values[1:] | map(get_median / $baseline | format_number))
-  | format_row
-  )
+# check_target(RESULTS; RUNS) turns one alternative into its text, and whether it is met (null without a limit or a result).
+def check_target($results; $runs):
+  capture("^(?<measure>\\w+)((?<operator>[<>]=)(?<limit>[0-9.]+)(\\*(?<reference>.+))?)?$") as {$measure, $operator, $limit, $reference}
+  | ($runs | list_values($measure)) as $values
+  | ($results | select_runs($runs[0].row; $reference) + select_runs($reference; $runs[0].system) | list_values($measure)) as $references
+  | def is_within_limit: ($runs | count_invalid) == 0 and if $operator == "<=" then . <= ($limit | tonumber) else . >= ($limit | tonumber) end;
+    if $values == [] or $operator == null or ($reference != null and $references == []) then
+      {text: "\($measure) \($values | format_range)"}
+    elif $reference == null then
+      {text: "\($measure) \($values | format_range)\($operator)\($limit)", is_met: ($values | get_median | is_within_limit)}
+    else
+      ($values | get_median) / ($references | get_median)
+      | {text: "\($measure) \(round_to(100))\($operator)\($limit)x\(if $reference == "qemu" then "" else " " + $reference end)", is_met: is_within_limit}
+    end;
+
+def format_target($results; $runs):
+  split(",") | map(check_target($results; $runs)) | (map(select(.is_met != null)) | if . == [] then null else . end) as $checked
+  | if $checked == null then .[0].text else ($checked | map(.text) | join(" or ")) + if $checked | any(.is_met) then " ok" else " MISS" end end;
+
+. as $results
+| [$ARGS.positional[] as $row | map(select(.row == $row)) | select(. != []) | group_by(.system)] as $rows
+| "Median(range): p50, p99, p99.9, write+flush p99 in us; IOPS; cores by node",
+  ($rows[] | "\(.[0][0].row), \(map(length) | min) runs", (.[] | format_measures)),
+  "Targets (x: ratio to qemu, or as named)",
+  ( $rows[][] | select(.[0].system | IN("qemu", "raw") | not) | . as $runs
+  | "\(.[0].row) \(.[0].system): " + (.[0].targets | split(" ") | map(format_target($results; $runs)) | join("; ")))

@@ -86,7 +86,7 @@ func (g *Generator) GetExtent(index int) Access {
 
 // DrawAccess returns the next access.
 func (g *Generator) DrawAccess() Access {
-	access := Access{IsWrite: true}
+	access := Access{IsWrite: !g.onlyReads}
 	if rate := g.WriteRate + g.ReadRate; g.Depth == 0 {
 		access.Gap = time.Duration(g.random.ExpFloat64() / rate * float64(time.Second))
 		access.IsWrite = g.random.Float64()*rate < g.WriteRate

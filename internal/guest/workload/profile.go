@@ -10,7 +10,7 @@ import (
 )
 
 // Profiles lists the profile names.
-var Profiles = []string{"peak", "peak-4k", "uniform", "commit", "neighbor", "saturate"}
+var Profiles = []string{"peak", "peak-4k", "uniform", "commit", "neighbor", "saturate", "saturate-read"}
 
 const (
 	sectorSize = 512
@@ -56,7 +56,7 @@ func (o Options) Validate() error {
 		return fmt.Errorf("block size %d is not a multiple of %d up to %d", o.BlockSize, sectorSize, maxBlockSize)
 	case o.Depth < 0 || o.Depth > maxDepth:
 		return fmt.Errorf("depth %d is outside 1 to %d", o.Depth, maxDepth)
-	case o.Profile == "saturate" && o.Depth != 0 && o.Depth < o.VolumeCount:
+	case strings.HasPrefix(o.Profile, "saturate") && o.Depth != 0 && o.Depth < o.VolumeCount:
 		return fmt.Errorf("depth %d is below the volume count %d", o.Depth, o.VolumeCount)
 	case o.TouchedBytes < 1 || o.TouchedBytes > 1<<40:
 		return fmt.Errorf("touched bytes %d is outside 1 to %d", o.TouchedBytes, int64(1)<<40)
@@ -86,7 +86,7 @@ type Spec struct {
 
 	// blockSize is 0 for the mixed sizes of peak.
 	blockSize, extentSize int64
-	uniform               bool
+	uniform, onlyReads    bool
 	flushInterval         int
 	flushProbability      float64
 }
@@ -116,8 +116,8 @@ func (o Options) GetSpec(index int) Spec {
 		if index == 0 {
 			spec = Spec{Role: Noisy, Depth: cmp.Or(o.Depth, closedDepth), blockSize: cmp.Or(o.BlockSize, extentSize), extentSize: extentSize, uniform: true}
 		}
-	case "saturate":
-		spec.WriteRate, spec.flushInterval, spec.uniform = 0, 0, true
+	case "saturate", "saturate-read":
+		spec.WriteRate, spec.flushInterval, spec.uniform, spec.onlyReads = 0, 0, true, o.Profile == "saturate-read"
 		spec.Depth = cmp.Or(shareDepth(o.Depth, count, index), closedDepth)
 	}
 	spec.extentSize = max(spec.extentSize, (spec.blockSize+blockSize-1)/blockSize*blockSize)
