@@ -25,7 +25,8 @@ const (
 	Outdated
 	// Restored holds the blocks of an image that lacks writes which it had synced.
 	Restored
-	// Assumed holds the blocks whose content a sole node has served although it matched no record.
+	// Assumed holds the blocks whose content counts although it may match no record: a sole node
+	// has served it, or an operator has promoted a node whose metadata was rolled back.
 	Assumed
 	// Rejected holds the blocks that were found without a good copy, so that no later
 	// crash makes their content acceptable. Only a write or a checksum match ends that.

@@ -88,7 +88,7 @@ func (v *volume) RecoverReplica(t *task.Task, isReplaced bool) error {
 }
 
 func (v *volume) ResizeReplica(t *task.Task, size int64, isZeroed bool) error {
-	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Resize(t, size, isZeroed) })
+	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Resize(t, size, isZeroed) })
 }
 
 func (v *volume) Publish(entry catalog.Entry) {

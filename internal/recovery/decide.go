@@ -70,7 +70,9 @@ func Decide(b *Block) (Decision, checksum.Sum) {
 	}
 	var ranks [2]uint64
 	for side := range b.Sides {
-		ranks[side] = b.rankContent(&b.Sides[side], required, claimCount > 0)
+		if ranks[side] = b.rankContent(&b.Sides[side], required, claimCount > 0); b.mayLackFlushedWrite(Side(side), ranks[side]) {
+			ranks[side] = 0
+		}
 	}
 	source := Local
 	if ranks[Peer] > ranks[Local] && !faultpoint.IsActive("primary-is-always-source") {
@@ -157,6 +159,16 @@ func (b *Block) rankContent(e *Evidence, required Version, isRequired bool) (ran
 	return rank
 }
 
+// mayLackFlushedWrite reports that a copy with rank may be older than a flushed write. An authority holds every
+// such write. Another copy proves nothing if the only authority does not know which of its writes were flushed.
+func (b *Block) mayLackFlushedWrite(side Side, rank uint64) bool {
+	other := &b.Sides[side.GetOpposite()]
+	if b.isAuthority(side) || !other.Sets.Has(blockset.Unresolved) || faultpoint.IsActive("excluded-copy-beats-unconfirmed-write") {
+		return false
+	}
+	return other.Sets.Has(blockset.Assumed) || other.hasVersion(func(v Version) bool { return v.Outcome == Unconfirmed && uint64(v.Position) >= rank })
+}
+
 // copyFrom decides that source is good, and names what explains a different opposite copy.
 func (b *Block) copyFrom(source Side) Decision {
 	if b.IsAlone || b.areEqual() {
@@ -166,11 +178,20 @@ func (b *Block) copyFrom(source Side) Decision {
 	decision := Decision{Action: Overwrite, Source: source, NamesOpposite: true}
 	isConsistent := target.knows(target.Actual) || target.Stored == checksum.Unknown
 	hasMissedWrite := b.AwaitsMerge && (good.Sets | target.Sets).Has(blockset.Dirty)
+	// The records and sets of a replica that was rolled back describe an earlier state, so only the good copy's explain anything.
+	isRolledBack := target.Sets.Has(blockset.Outdated) && target.Sets.Has(blockset.Restored) && !faultpoint.IsActive("rolled-back-records-explain")
+	// A sole node's last write is acknowledged before the entry of its sync is durable.
+	mayUndoWrite := !b.isAuthority(source) && target.hasVersion(func(v Version) bool { return v.Outcome == Unconfirmed && v.Sum != good.Actual }) &&
+		!target.knows(target.Actual) && !faultpoint.IsActive("silent-undo-of-unconfirmed-write")
 	switch {
 	case target.IsUnreadable:
 		decision.Cause = divergence.ReadError
-	case good.Sets.Has(blockset.Assumed):
+	case good.Sets.Has(blockset.Assumed) && target.IsDiverged:
+		decision.Cause, decision.NamesOpposite, decision.KeepsOverwritten = divergence.ForcedPromotion, false, true
+	case good.Sets.Has(blockset.Assumed), mayUndoWrite:
 		decision.Cause, decision.NamesOpposite, decision.KeepsOverwritten = divergence.UncleanRestart, false, true
+	case isRolledBack && !target.IsDiverged && !good.Sets.Has(blockset.Dirty):
+		decision.Cause = divergence.OldDisk
 	case target.hasVersion(func(v Version) bool { return v.Outcome == Dropped }):
 		decision.Cause = divergence.ChecksumMismatch
 	case target.hasVersion(func(v Version) bool { return v.Outcome != Applied }), isConsistent && hasMissedWrite:
@@ -254,6 +275,8 @@ func (b *Block) decideWithoutGoodCopy(required Version, isRequired bool) (Decisi
 	switch mayBeGood := b.Sides[opposite].IsUnreadable && isRequired && b.isAuthority(opposite); {
 	case !isCandidate[source] || mayBeGood && !b.IsLastAttempt:
 		return b.rejectBoth(), required.Sum
+	case b.areEqual() && isRequired && !b.isAuthority(opposite) && !faultpoint.IsActive("excluded-copy-confirms-content"):
+		return Decision{Cause: divergence.UncleanRestart}, local.Actual // An empty disk equals a zeroed block.
 	case b.areEqual():
 		return Decision{}, local.Actual
 	case isInterrupted[source] && (isRequired || b.isAuthority(opposite) || len(b.Sides[source].Versions) > 0):

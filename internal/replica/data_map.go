@@ -3,9 +3,11 @@ package replica
 import (
 	"twindisk/internal/block"
 	"twindisk/internal/checksum"
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
+	"twindisk/internal/writelog"
 )
 
 // maxTableListings bounds the table pages that one map reads.
@@ -119,8 +121,15 @@ func (r *Replica) mapChecksums(t *task.Task, first int64, dataMap *DataMap) {
 
 // AcceptHole records that blocks are a hole on both nodes, so their unknown checksums are those of zeros.
 func (r *Replica) AcceptHole(blocks rangeset.Range) {
-	if r.state.table.HasUnknown(blocks.First, blocks.Count) {
-		r.state.table.FillUnknown(blocks.First, blocks.Count)
+	entry := writelog.Entry{Kind: writelog.Hole, Blocks: blocks}
+	switch {
+	case !r.state.table.HasUnknown(blocks.First, blocks.Count):
+	case r.HasRoom() && !faultpoint.IsActive("unlogged-hole"):
+		r.append(&entry)
+		r.recordOffset = r.log.GetEnd()
+		r.startSnapshotIfDue()
+	default:
+		r.state.apply(&entry)
 		r.snapshots.isRequested = true
 	}
 }

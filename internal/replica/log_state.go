@@ -73,6 +73,16 @@ type logState struct {
 	isReplaying bool
 }
 
+func (s *logState) applyAll(entries []byte) error {
+	for entry, err := range writelog.DecodeEntries(entries) {
+		if err != nil {
+			return err
+		}
+		s.apply(entry)
+	}
+	return nil
+}
+
 func (s *logState) apply(entry *writelog.Entry) {
 	switch entry.Kind {
 	case writelog.Write:
@@ -97,7 +107,14 @@ func (s *logState) apply(entry *writelog.Entry) {
 		s.intent.add(entry.Blocks)
 	case writelog.Mark:
 		s.sets.Add(blockset.Kinds(entry.Flags), entry.Blocks)
+	case writelog.Hole:
+		s.table.FillUnknown(entry.Blocks.First, entry.Blocks.Count)
 	case writelog.Unresolve:
+		rolledBack := s.sets.Collect(blockset.Outdated)
+		rolledBack.RetainSet(s.sets.Collect(blockset.Restored))
+		for run := range rolledBack.Runs(entry.Blocks) {
+			s.sets.Add(blockset.Assumed, run) // The image may be newer than the checksums.
+		}
 		for run := range s.sets.Collect(blockset.Untrusted).Runs(entry.Blocks) {
 			s.sets.Add(blockset.Unresolved, run)
 		}

@@ -112,12 +112,14 @@ func (r *Replica) appendDurably(t *task.Task, entry writelog.Entry) error {
 // BeginMerge keeps the records since the last checkpoint as evidence, and returns the
 // summary for the peer. Only unmirrored writes may be in flight. It ends a failure.
 func (r *Replica) BeginMerge(t *task.Task) (Summary, error) {
-	hasFailed := r.failure != nil
-	r.failure = nil
+	r.ClearFailure()
 	err := r.appendDurably(t, writelog.Entry{Kind: writelog.Connected})
-	if err == nil && hasFailed {
+	if err == nil && r.needsProbe {
 		r.probeImage(t)
 		r.markMismatches()
+		if r.needsProbe && !faultpoint.IsActive("trust-unreadable-probes") {
+			r.mark(blockset.Unverified, r.GetBlocks()) // The image cannot prove that it is current.
+		}
 	}
 	return r.GetSummary(), err
 }
@@ -172,9 +174,15 @@ func (r *Replica) MarkAll(t *task.Task, kinds blockset.Kinds) error {
 }
 
 // AcceptContent makes the replica an authority on an operator's word. Where it was outdated or
-// restored, its content stands unless the peer has a copy that matches its checksum.
-func (r *Replica) AcceptContent(t *task.Task) error {
+// restored, its content stands. Only a checksum that cannot be outdated lets the peer's copy replace it.
+// isRolledBack means that the node's whole store may be an earlier state of itself.
+func (r *Replica) AcceptContent(t *task.Task, isRolledBack bool) error {
 	r.failure = nil
+	if isRolledBack {
+		if err := r.MarkOutdated(t); err != nil {
+			return err
+		}
+	}
 	return r.appendDurably(t, writelog.Entry{Kind: writelog.Unresolve, Blocks: r.GetBlocks()})
 }
 

@@ -154,7 +154,7 @@ func (r *Replica) loadSnapshot(t *task.Task, s *snapshot) error {
 	if s.format1 != nil {
 		return fmt.Errorf("%w: the state file has format 1, although the volume was upgraded", envelope.ErrDamaged)
 	}
-	if err := errors.Join(r.state.sets.Decode(s.Sets), r.openTable(s.summary)); err != nil {
+	if err := r.openTable(s.summary); err != nil {
 		return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
 	}
 	var recovered writelog.Recovered
@@ -163,13 +163,13 @@ func (r *Replica) loadSnapshot(t *task.Task, s *snapshot) error {
 	if recovered.HasGap {
 		return fmt.Errorf("%w: the write log lacks entries that it had stored", envelope.ErrDamaged)
 	}
-	for _, entries := range [][]byte{s.Entries, recovered.Entries} {
-		for entry, err := range writelog.DecodeEntries(entries) {
-			if err != nil {
-				return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
-			}
-			r.state.apply(entry)
-		}
+	// The snapshot's entries rebuild its records. Its sets already hold their effect, and that of later marks.
+	err := errors.Join(r.state.sets.Decode(s.Sets), r.state.applyAll(s.Entries))
+	if !faultpoint.IsActive("snapshot-records-clear-sets") {
+		err = errors.Join(err, r.state.sets.Decode(s.Sets))
+	}
+	if err = errors.Join(err, r.state.applyAll(recovered.Entries)); err != nil {
+		return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
 	}
 	if r.state.Generation > s.Generation && !faultpoint.IsActive("ignore-stale-snapshot") {
 		return fmt.Errorf("%w: the state file has generation %d, and the write log mentions %d", envelope.ErrDamaged, s.Generation, r.state.Generation)

@@ -74,11 +74,14 @@ func (r *Replica) listProbes(t *task.Task) (indexes []int64) {
 func (r *Replica) probeImage(t *task.Task) ImageMatch {
 	unsettled := r.state.collectRecords(func(r *record) bool { return r.state < synced })
 	var hasMatchingData bool
+	var unreadableCount int
 	r.mismatches = nil
 	_ = task.ForEach(t, r.listProbes(t), readParallelism, func(t *task.Task, index int64) error {
 		found := r.examineBlocks(t, rangeset.Range{First: index, Count: 1})[0]
 		switch {
-		case found.IsUnreadable || found.Stored == checksum.Unknown || faultpoint.IsActive("skip-image-check"):
+		case found.IsUnreadable:
+			unreadableCount++
+		case found.Stored == checksum.Unknown || faultpoint.IsActive("skip-image-check"):
 		case found.Actual == found.Stored:
 			hasMatchingData = hasMatchingData || found.Actual != checksum.Zero
 		case !unsettled.Contains(index) && !slices.ContainsFunc(found.Versions, func(v recovery.Version) bool { return v.Outcome != recovery.Applied }):
@@ -87,6 +90,7 @@ func (r *Replica) probeImage(t *task.Task) ImageMatch {
 		return nil
 	})
 	slices.Sort(r.mismatches)
+	r.needsProbe = unreadableCount > 0 && unreadableCount+len(r.mismatches) > 1
 	switch r.mismatchCount = len(r.mismatches); {
 	case hasMatchingData && r.mismatchCount <= 1:
 		return ImageMatches

@@ -101,6 +101,8 @@ type Replica struct {
 	// mismatches holds the probes that an unresolved region may explain, of mismatchCount in all.
 	mismatches    []int64
 	mismatchCount int
+	// needsProbe means that the disk has failed since the image was checked, or that the check could not read it.
+	needsProbe bool
 	// loaded is what Recover has yet to account for.
 	loaded loadResult
 	// taskCount counts the background tasks that Close waits for.
@@ -134,7 +136,7 @@ func (r *Replica) GetFailure() error { return r.failure }
 func (r *Replica) Fail(err error) { r.failure = err }
 
 // ClearFailure lets the replica use its disk again. What a failed sync may have lost awaits a comparison.
-func (r *Replica) ClearFailure() { r.failure = nil }
+func (r *Replica) ClearFailure() { r.needsProbe, r.failure = r.needsProbe || r.failure != nil, nil }
 
 // append adds entry to the log and to the state.
 func (r *Replica) append(entry *writelog.Entry) {

@@ -36,6 +36,15 @@ func (v *Volume) JoinPeer(t *task.Task, peer replica.Summary, eraStart writelog.
 	return v.Replica.GetSummary(), v.handleDiskError(err)
 }
 
+// Resize sets the replica's size. The catalogs are merged before BeginMerge, so it ends a failure too.
+func (v *Volume) Resize(t *task.Task, sizeBytes int64, erase bool) error {
+	if v.link == nil && v.Replica.GetFailure() != nil && !faultpoint.IsActive("failure-prevents-resize") {
+		v.awaitPreviousLink(t)
+		v.Replica.ClearFailure()
+	}
+	return v.Replica.Resize(t, sizeBytes, erase)
+}
+
 func (v *Volume) awaitPreviousLink(t *task.Task) {
 	t.WaitUntil(&v.changed, func() bool { return !v.primary.isRestarting && v.peerRequestCount == 0 })
 }

@@ -203,7 +203,8 @@ func (r *reconciliation) planBlock(index int) plan {
 // executePlan handles blocks, and reports whether the buffer then holds their good content.
 func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range) (hasContent bool, err error) {
 	v := r.volume
-	isAssumption := p.Action == recovery.Keep && p.Cause == divergence.UncleanRestart
+	isAccepted := p.Action == recovery.Keep && p.Cause == divergence.UncleanRestart
+	isAssumption := isAccepted && r.caller == nil
 	switch {
 	case r.job.DryRun:
 		r.addReport(p.Decision, blocks, false)
@@ -230,7 +231,7 @@ func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range
 	if errors.Is(err, errRetry) && p.awaitsMerge && r.job.Chosen == nil {
 		return false, nil
 	}
-	r.addReport(p.Decision, blocks, err == nil && (p.Action == recovery.Overwrite || isAssumption))
+	r.addReport(p.Decision, blocks, err == nil && (p.Action == recovery.Overwrite || isAccepted))
 	// Without a checksum, nothing would keep the peer from serving its copy after a failover.
 	isOpen := p.Action == recovery.Retry || p.Action == recovery.Reject && !p.hasSum && !v.evidence[recovery.Peer].IsListed
 	switch {

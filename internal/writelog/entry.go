@@ -33,6 +33,8 @@ const (
 	Intent
 	// Mark adds Blocks to the block sets in Flags.
 	Mark
+	// Hole states that Blocks are a hole on both nodes, so their unknown checksums are those of zeros.
+	Hole
 	// Unresolve makes the content of the untrusted blocks among Blocks acceptable, on an operator's command.
 	Unresolve
 	// Done and Failed end the write at Position.
