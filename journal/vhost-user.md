@@ -70,3 +70,15 @@ lets requests hold plain slices of guest memory and translate each address once.
 QEMU ignores a configuration change while the device is stopped, and keeps its copy of the capacity across connections. A
 resize during a daemon restart would be lost. So each start of queue 0 announces the capacity, unless the front end has read
 the current one on this connection. `TestDiscardAndResize` grows the disk while QEMU is disconnected.
+
+## The dirty log
+
+A request that is in flight when logging starts must be logged too, so keeping guest addresses only while logging does not work, and keeping them
+always costs a store per segment. Instead a completed request finds its guest addresses from its host addresses, by a scan of the regions.
+While logging is off, the data path has only untaken branches.
+
+When QEMU starts a device during a migration, as after a reconnection, it sends `SET_LOG_BASE` after it has started the queues. So no request is fetched
+while `VHOST_F_LOG_ALL` is set without a log, and a new log takes over the marks of the previous one.
+
+A guest that merely does I/O during a migration is a weak test, because its CPUs dirty most read buffers shortly before the read. The test therefore holds
+eight reads until QEMU has sent all memory and stops the queue. Without the log, the restored guest then computes a wrong digest.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -103,24 +104,29 @@ func createVolume(cmd *cobra.Command, node localNode, spec admin.VolumeSpec) err
 func newVolumeImportCommand() *cobra.Command {
 	var format string
 	cmd := bindLocalNode(&cobra.Command{
-		Use: "import NAME IMAGE --format raw|qcow2", Short: "Create a volume with the content of an image", Args: cobra.ExactArgs(2),
+		Use: "import NAME {IMAGE --format raw|qcow2 | NBD-URI}", Short: "Create a volume with the content of an image or an NBD export", Args: cobra.ExactArgs(2),
 	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
+		if format == "" && !importer.IsNBDURI(arguments[1]) {
+			return errors.New(`required flag "format" not set: the format of an image is never guessed`)
+		}
 		if err := node.checkImportConflict(cmd.Context(), arguments[0], true); err != nil {
 			return err
 		}
-		bar := newProgressBar(cmd, "initializing")
+		createBar, copyBar, compareBar := newProgressBar(cmd, "initializing"), newProgressBar(cmd, "copying"), newProgressBar(cmd, "comparing")
 		err := importer.Import(cmd.Context(), node, importer.Options{
-			Name: arguments[0], SourcePath: arguments[1], Format: importer.Format(format), Provisioning: getProvisioning(cmd),
-			NBDSocketPath: node.config.NBDSocketPath(), OnCreateProgress: bar.update, CopyProgress: getProgressWriter(cmd), Warnings: cmd.ErrOrStderr(),
+			Name: arguments[0], Source: arguments[1], Format: importer.Format(format), Provisioning: getProvisioning(cmd),
+			NBDSocketPath: node.config.NBDSocketPath(), Warnings: cmd.ErrOrStderr(),
+			OnCreateProgress: createBar.update, OnCopyProgress: copyBar.update, OnCompareProgress: compareBar.update,
 		})
-		bar.clear()
+		for _, bar := range []*progressBar{createBar, copyBar, compareBar} {
+			bar.clear()
+		}
 		if err != nil {
 			return err
 		}
 		return printVolume(cmd, node, arguments[0])
 	})
 	cmd.Flags().StringVar(&format, "format", "", "the `FORMAT` of IMAGE: raw or qcow2")
-	requireFlag(cmd, "format")
 	completeFlag(cmd, "format", string(importer.Raw), string(importer.QCOW2))
 	addSparseFlag(cmd)
 	return cmd

@@ -1,4 +1,4 @@
-// Package importer copies a raw or qcow2 image into a new volume, with qemu-img over NBD.
+// Package importer copies a raw or qcow2 image, or an NBD export, into a new volume, with qemu-img over NBD.
 //
 // A marker volume, NAME.importing, exists from before the volume is created until
 // its content is durable. Being a volume, it survives crashes and failovers.
@@ -20,6 +20,7 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
+	"twindisk/internal/faultpoint"
 )
 
 const (
@@ -31,15 +32,15 @@ const (
 
 // Options describes an import.
 type Options struct {
-	Name         string
-	SourcePath   string
+	Name string
+	// Source is the path of an image or an NBD URI. Only an image needs a Format.
+	Source       string
 	Format       Format
 	Provisioning admin.Provisioning
 	// NBDSocketPath is the primary's socket. Its directory also holds the import's lock file.
 	NBDSocketPath string
-	// OnCreateProgress follows the creation of the volume, and CopyProgress receives qemu-img's percentage.
-	OnCreateProgress func(admin.Progress)
-	CopyProgress     io.Writer
+	// These follow the creation of the volume, the copy, and the comparison with an NBD source. The last two may be nil.
+	OnCreateProgress, OnCopyProgress, OnCompareProgress func(admin.Progress)
 	// Warnings receives a line for each likely mistake that does not stop the import.
 	Warnings io.Writer
 }
@@ -52,23 +53,23 @@ func IsUnfinished(volumes []admin.Volume, name string) bool {
 // Import creates the volume with the image's content. It restarts an interrupted
 // import, succeeds if the volume already has that content, and changes no other existing volume.
 func Import(ctx context.Context, service admin.Service, options Options) error {
-	image, err := openSource(options.SourcePath, options.Format)
-	if err != nil {
-		return err
-	}
-	defer image.file.Close()
-	if image.size == 0 {
-		return fmt.Errorf("%s is empty", options.SourcePath)
-	}
-	if image.hasUnexpectedHeader {
-		fmt.Fprintf(options.Warnings, "Warning: %s starts with a qcow2 header, which --format raw copies as data. If it is a qcow2 image, delete volume %s and use --format qcow2.\n",
-			options.SourcePath, options.Name)
-	}
 	if _, err := exec.LookPath("qemu-img"); err != nil {
 		return fmt.Errorf("%w: install the package qemu-utils", err)
 	}
+	image, err := openSource(ctx, options.Source, options.Format)
+	if err != nil {
+		return err
+	}
+	defer image.close()
+	if image.size == 0 {
+		return fmt.Errorf("%s is empty", options.Source)
+	}
+	if image.hasUnexpectedHeader {
+		fmt.Fprintf(options.Warnings, "Warning: %s starts with a qcow2 header, which --format raw copies as data. If it is a qcow2 image, delete volume %s and use --format qcow2.\n",
+			options.Source, options.Name)
+	}
 	if err := checkIntegrity(ctx, image); err != nil {
-		return fmt.Errorf("%s is truncated or damaged: copy it again, or repair a copy with `qemu-img check -r all`: %w", options.SourcePath, err)
+		return fmt.Errorf("%s is truncated or damaged: copy it again, or repair a copy with `qemu-img check -r all`: %w", options.Source, err)
 	}
 	if _, err := service.GetStatus(ctx); err != nil { // A node that is down may have no run directory for the lock.
 		return err
@@ -91,7 +92,7 @@ func Import(ctx context.Context, service admin.Service, options Options) error {
 	case index >= 0 && status.Volumes[index].Attached:
 		return fmt.Errorf("volume %s exists and is in use", options.Name)
 	case index >= 0 && !IsUnfinished(status.Volumes, options.Name):
-		if err := runTool(ctx, image, nil, "qemu-img", "compare", image.formatName(), formatTargetName(options)); err != nil {
+		if err := compareImage(ctx, image, options); err != nil {
 			return fmt.Errorf("volume %s exists and does not match the image, so delete it or choose another name: %w", options.Name, err)
 		}
 		return nil
@@ -131,11 +132,31 @@ func copyImage(ctx context.Context, service admin.Service, image *source, option
 		return err
 	}
 	target := formatTargetName(options)
-	if err := runTool(ctx, image, options.CopyProgress, "qemu-img", "convert", "-p", "-n", "-W", "--target-is-zero", "-t", "writeback", "-O", "raw", image.formatName(), target); err != nil {
+	if err := runTool(ctx, image, &progressParser{totalBytes: image.size, onProgress: options.OnCopyProgress},
+		"qemu-img", "convert", "-p", "-n", "-W", "--target-is-zero", "-t", "writeback", "-O", "raw", image.name, target); err != nil {
 		return err
 	}
 	// qemu-img does not report a failure of its last flush.
-	return runTool(ctx, image, nil, "qemu-io", "-f", "raw", "-c", "flush", target)
+	if err := runTool(ctx, image, nil, "qemu-io", "-f", "raw", "-c", "flush", target); err != nil {
+		return err
+	}
+	// No lease keeps writers away from an NBD export.
+	if image.file != nil || faultpoint.IsActive("import-changing-source") {
+		return nil
+	}
+	if err := compareImage(ctx, image, options); err != nil {
+		return fmt.Errorf("%s has changed during the copy or is unreadable, so stop its VM first: %w", options.Source, err)
+	}
+	return nil
+}
+
+func compareImage(ctx context.Context, image *source, options Options) error {
+	progress := &progressParser{totalBytes: image.size, onProgress: options.OnCompareProgress}
+	err := runTool(ctx, image, progress, "qemu-img", "compare", "-p", image.name, formatTargetName(options))
+	if difference := bytes.TrimSpace(progress.partialLine); err != nil && len(difference) > 0 {
+		return errors.New(string(difference))
+	}
+	return err
 }
 
 // checkIntegrity checks a qcow2 image's tables. qemu-img convert reads clusters beyond the end of the file as zeros.
@@ -143,7 +164,7 @@ func checkIntegrity(ctx context.Context, image *source) error {
 	if image.format != QCOW2 {
 		return nil
 	}
-	err := runTool(ctx, image, nil, "qemu-img", "check", image.formatName())
+	err := runTool(ctx, image, nil, "qemu-img", "check", image.name)
 	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit && exit.ExitCode() == leakedClustersExitCode {
 		return nil
 	}
@@ -175,14 +196,16 @@ func formatImageName(options map[string]any) string {
 	return "json:" + string(text)
 }
 
-// runTool quotes the tool's output in its error, except what went to a non-nil progress.
-func runTool(ctx context.Context, image *source, progress io.Writer, name string, arguments ...string) error {
+// runTool quotes the tool's output in its error, except what went to a non-nil stdout.
+func runTool(ctx context.Context, image *source, stdout io.Writer, name string, arguments ...string) error {
 	var output bytes.Buffer
 	command := exec.CommandContext(ctx, name, arguments...)
-	command.ExtraFiles = []*os.File{image.file}
+	if image.file != nil {
+		command.ExtraFiles = []*os.File{image.file}
+	}
 	command.Stdout, command.Stderr = &output, &output
-	if progress != nil {
-		command.Stdout = progress
+	if stdout != nil {
+		command.Stdout = stdout
 	}
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := command.Run(); err != nil {

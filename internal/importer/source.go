@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -42,7 +43,10 @@ type qcow2Header struct {
 
 // source is an open, checked image.
 type source struct {
-	file   *os.File
+	// file is nil for an NBD export.
+	file *os.File
+	// name selects the image for qemu-img.
+	name   string
 	format Format
 	// size is the size of the disk that the image holds.
 	size int64
@@ -50,7 +54,10 @@ type source struct {
 	hasUnexpectedHeader bool
 }
 
-func openSource(path string, format Format) (*source, error) {
+func openSource(ctx context.Context, path string, format Format) (*source, error) {
+	if IsNBDURI(path) {
+		return openNBDSource(ctx, path, format)
+	}
 	if format != Raw && format != QCOW2 {
 		return nil, fmt.Errorf("the format must be raw or qcow2, got %q", format)
 	}
@@ -62,7 +69,14 @@ func openSource(path string, format Format) (*source, error) {
 	if err := s.inspect(); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 	}
+	s.name = s.formatFileName()
 	return s, nil
+}
+
+func (s *source) close() {
+	if s.file != nil {
+		_ = s.file.Close() // It was only read.
+	}
 }
 
 func (s *source) inspect() error {
@@ -102,8 +116,8 @@ func (s *source) inspect() error {
 	return nil
 }
 
-// formatName returns the image's name for a qemu-img that has the file as descriptor 3.
-func (s *source) formatName() string {
+// formatFileName returns the image's name for a qemu-img that has the file as descriptor 3.
+func (s *source) formatFileName() string {
 	driver := "file"
 	if info, err := s.file.Stat(); err == nil && !info.Mode().IsRegular() {
 		driver = "host_device"

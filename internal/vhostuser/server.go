@@ -93,7 +93,9 @@ func Listen(options Options) (*Server, error) {
 			return nil, fmt.Errorf("create vhost-user socket %s: %w", path, err)
 		}
 		s.listeners = append(s.listeners, listener)
-		s.goroutines.Go(func() { s.acceptConnections(ctx, listener, path == options.QualifiedPath) })
+	}
+	for _, listener := range s.listeners {
+		s.goroutines.Go(func() { s.acceptConnections(ctx, listener, listener.Addr().String() == options.QualifiedPath) })
 	}
 	return s, nil
 }

@@ -138,6 +138,11 @@ func TestServerDiesAndHookMovesLibvirtDomain(t *testing.T) {
 	waitForAttachment(p.a)
 	waitForDomains("web-a")
 	p.waitForSync()
+	pairtest.WaitUntil(t, "the domain has started", func() bool { return runVirsh("domstate", "web-a") == "running" })
+	runVirsh("save", "web-a", filepath.Join(home, "saved"))
+	waitForDomains()
+	runVirsh("restore", filepath.Join(home, "saved"))
+	waitForAttachment(p.a)
 
 	p.a.stop(syscall.SIGKILL)
 	waitForAttachment(p.b)
