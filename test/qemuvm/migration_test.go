@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/block"
@@ -23,6 +24,7 @@ func TestReadsThatCompleteDuringAMigrationReachTheDestination(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{1}).Read(data)
 	b.disk.WriteBytes(1<<20, data)
 	options := qemuvm.Options{Socket: b.socket, QueueCount: 1, Script: `
+		echo 2 >/sys/block/vda/queue/nomerges
 		echo ready
 		read line
 		for index in 0 1 2 3 4 5 6 7 8; do
@@ -35,21 +37,27 @@ func TestReadsThatCompleteDuringAMigrationReachTheDestination(t *testing.T) {
 	source.WaitForLine("ready")
 
 	held := make(chan func(error), heldCount)
+	releaseReads := func() {
+		b.disk.SetHook(nil)
+		for len(held) > 0 {
+			(<-held)(nil)
+		}
+	}
+	defer releaseReads() // After a failure, the server would wait for them.
 	b.disk.SetBufferLimit(heldCount)
 	b.disk.SetHook(func(_ *block.Request, complete func(error)) { held <- complete })
 	source.SendLine("")
 	waitForWaitingCount := func(expected int) {
-		require.Eventually(t, func() bool { return len(held) == heldCount && b.disk.GetStatistics().Waiting == expected }, qemuvm.Timeout, time.Millisecond)
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			assert.Equal(t, [2]int{heldCount, expected}, [2]int{len(held), b.disk.GetStatistics().Waiting}, "held and waiting reads")
+		}, qemuvm.Timeout, time.Millisecond)
 	}
 	waitForWaitingCount(1)
 	options.SavePath = filepath.Join(t.TempDir(), "saved")
 	source.StartSave(options.SavePath)
 	// QEMU has sent all memory once when it stops the queue, which cancels the admission of the last read.
 	waitForWaitingCount(0)
-	b.disk.SetHook(nil)
-	for range heldCount {
-		(<-held)(nil)
-	}
+	releaseReads()
 	source.FinishSave()
 
 	destination := qemuvm.Start(t, options)
