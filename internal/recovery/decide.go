@@ -163,10 +163,11 @@ func (b *Block) rankContent(e *Evidence, required Version, isRequired bool) (ran
 // such write. Another copy proves nothing if the only authority does not know which of its writes were flushed.
 func (b *Block) mayLackFlushedWrite(side Side, rank uint64) bool {
 	other := &b.Sides[side.GetOpposite()]
-	if b.isAuthority(side) || !other.Sets.Has(blockset.Unresolved) || faultpoint.IsActive("excluded-copy-beats-unconfirmed-write") {
+	if b.isAuthority(side) || !other.Sets.Has(blockset.Unresolved|blockset.Restored) || faultpoint.IsActive("excluded-copy-beats-unconfirmed-write") {
 		return false
 	}
-	return other.Sets.Has(blockset.Assumed) || other.hasVersion(func(v Version) bool { return v.Outcome == Unconfirmed && uint64(v.Position) >= rank })
+	return other.Sets.Has(blockset.Assumed) && other.Sets.Has(blockset.Unresolved) ||
+		other.hasVersion(func(v Version) bool { return v.Outcome == Unconfirmed && uint64(v.Position) >= rank })
 }
 
 // copyFrom decides that source is good, and names what explains a different opposite copy.
@@ -190,8 +191,10 @@ func (b *Block) copyFrom(source Side) Decision {
 		decision.Cause, decision.NamesOpposite, decision.KeepsOverwritten = divergence.ForcedPromotion, false, true
 	case good.Sets.Has(blockset.Assumed), mayUndoWrite:
 		decision.Cause, decision.NamesOpposite, decision.KeepsOverwritten = divergence.UncleanRestart, false, true
-	case isRolledBack && !target.IsDiverged && !good.Sets.Has(blockset.Dirty):
-		decision.Cause = divergence.OldDisk
+	case isRolledBack && !target.IsDiverged:
+		if !good.Sets.Has(blockset.Dirty) {
+			decision.Cause = divergence.OldDisk
+		}
 	case target.hasVersion(func(v Version) bool { return v.Outcome == Dropped }):
 		decision.Cause = divergence.ChecksumMismatch
 	case target.hasVersion(func(v Version) bool { return v.Outcome != Applied }), isConsistent && hasMissedWrite:

@@ -80,9 +80,13 @@ func (r *Replica) CollectUncertain() *rangeset.Set {
 }
 
 // MarkCertain reports that a sole replica has logged the content of blocks, or found that it matches the table.
-// They stay dirty, and any later mismatch is damage.
+// They still await a comparison, and any later mismatch is damage.
 func (r *Replica) MarkCertain(blocks rangeset.Range, end writelog.Position) {
-	r.state.sets.Add(blockset.Dirty, blocks)
+	kind := blockset.Unverified // Dirty would explain any difference in a whole intent region.
+	if faultpoint.IsActive("resolved-region-is-dirty") {
+		kind = blockset.Dirty
+	}
+	r.state.sets.Add(kind, blocks)
 	r.state.sets.Remove(blockset.Unresolved, blocks)
 	r.state.versions.remove(blocks, 0, end)
 	r.snapshots.isRequested = true

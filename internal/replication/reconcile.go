@@ -104,6 +104,7 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	if err := r.keepOverwritten(t, runs); err != nil {
 		return Outcome{}, err
 	}
+	r.storeProvisionalReports(t, runs)
 	var err error
 	isReadable := true
 	for _, run := range runs {
@@ -248,15 +249,32 @@ func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range
 	return hasContent, err
 }
 
-func (r *reconciliation) addReport(decision recovery.Decision, blocks rangeset.Range, isRepaired bool) {
-	if decision.Cause == "" {
-		return
+// storeProvisionalReports precedes the repairs, which erase the evidence. If one is interrupted, its range is checked again.
+func (r *reconciliation) storeProvisionalReports(t *task.Task, runs []plannedRun) {
+	var reports []divergence.Report
+	for _, run := range runs {
+		isAccepted := run.Action == recovery.Keep && (r.caller != nil || r.job.isForGuest)
+		if run.Cause != "" && (run.Action == recovery.Overwrite || isAccepted) {
+			reports = append(reports, r.newReport(run.Decision, run.blocks, false))
+		}
 	}
+	if store := r.volume.shared.BeforeRepair; len(reports) > 0 && store != nil && !r.job.DryRun && !faultpoint.IsActive("repair-before-report") {
+		store(t, reports)
+	}
+}
+
+func (r *reconciliation) addReport(decision recovery.Decision, blocks rangeset.Range, isRepaired bool) {
+	if decision.Cause != "" {
+		r.outcome.Reports = append(r.outcome.Reports, r.newReport(decision, blocks, isRepaired))
+	}
+}
+
+func (r *reconciliation) newReport(decision recovery.Decision, blocks rangeset.Range, isRepaired bool) divergence.Report {
 	var damaged *membership.Node
 	if decision.NamesOpposite {
 		damaged = new(r.volume.shared.Self ^ membership.Node(decision.Source.GetOpposite()))
 	}
-	r.outcome.Reports = append(r.outcome.Reports, r.volume.newReport(blocks, decision.Cause, damaged, isRepaired))
+	return r.volume.newReport(blocks, decision.Cause, damaged, isRepaired)
 }
 
 func (r *reconciliation) getCopies(side recovery.Side, blocks rangeset.Range) []recovery.Copy {

@@ -64,6 +64,8 @@ type Shared struct {
 	// write. It and OnDivergence run on the volume's loop.
 	OnDiskFailure func(error)
 	OnDivergence  func([]divergence.Report)
+	// BeforeRepair, unless it is nil, returns once the reports of ranges that are about to change are durable.
+	BeforeRepair func(*task.Task, []divergence.Report)
 
 	// LeaseExpiry is the time.Duration since boot until which no other node can serve.
 	LeaseExpiry    atomic.Int64

@@ -56,10 +56,15 @@ type Reporter struct {
 	log        *divergence.Log
 	quarantine *divergence.Quarantine
 
-	reports     []divergence.Report
+	reports []divergence.Report
+	// provisional holds the queued reports of StoreProvisional, and unannounced the ranges of those that were new.
+	provisional []divergence.Report
+	unannounced map[admin.Scope]bool
 	resolutions []resolution
 	isStoring   bool
 	stored      task.Condition
+	// batchCount counts the batches that were started, and storedBatchCount those that have ended.
+	batchCount, storedBatchCount int
 	// storeErr is the result of the latest attempt to store the log.
 	storeErr error
 	// latestTime is the latest time of any report or resolution that this node knows.
@@ -72,7 +77,7 @@ type Reporter struct {
 
 // NewReporter returns a reporter that must be opened before any other use.
 func NewReporter(options ReporterOptions) *Reporter {
-	r := &Reporter{options: options, unrepairedCounts: map[string]int{}}
+	r := &Reporter{options: options, unrepairedCounts: map[string]int{}, unannounced: map[admin.Scope]bool{}}
 	r.quarantine = divergence.NewQuarantine(options.Files, filepath.Join(options.Directory, "quarantine"), quarantineLimit)
 	reportsNotification.Handle(options.Registry, func(_ *peer.Connection, reports []divergence.Report) { r.queueReports(reports) })
 	resolutionNotification.Handle(options.Registry, func(_ *peer.Connection, received resolution) { r.queueResolution(received) })
@@ -116,6 +121,19 @@ func (r *Reporter) AddReports(reports []divergence.Report) {
 	}
 	r.queueReports(reports)
 	sendReports(r.options.GetConnection(), reports)
+}
+
+// StoreProvisional stores the reports of ranges that are about to be repaired, so that a crash cannot
+// erase both a divergence and its report. OnAdded receives only the final reports, which AddReports brings.
+func (r *Reporter) StoreProvisional(t *task.Task, reports []divergence.Report) {
+	for _, report := range reports {
+		report.Time = r.assignTime(report.Time)
+		r.provisional = append(r.provisional, report)
+	}
+	// A batch that is being stored lacks these reports.
+	batchCount := r.batchCount + 1
+	r.startStoring()
+	t.WaitUntil(&r.stored, func() bool { return r.storedBatchCount >= batchCount })
 }
 
 // ShareReports sends the whole log on a new connection, and so restores what the peer lacks.
@@ -190,7 +208,7 @@ func (r *Reporter) startStoring() {
 	r.isStoring = true
 	r.options.Tasks.Go(func(t *task.Task) {
 		r.storeBatch(t)
-		for len(r.reports)+len(r.resolutions) > 0 {
+		for len(r.reports)+len(r.provisional)+len(r.resolutions) > 0 {
 			r.storeBatch(t)
 		}
 		r.isStoring = false
@@ -199,12 +217,13 @@ func (r *Reporter) startStoring() {
 }
 
 func (r *Reporter) storeBatch(t *task.Task) {
-	reports, resolutions, summary := r.reports, r.resolutions, r.summary
-	r.reports, r.resolutions = nil, nil
+	reports, provisional, resolutions, summary := r.reports, r.provisional, r.resolutions, r.summary
+	r.reports, r.provisional, r.resolutions = nil, nil, nil
+	r.batchCount++
 	var added []divergence.Report
 	err := t.Offload(func() (err error) {
 		changeCount := r.log.CountChanges()
-		if added, err = r.log.Add(reports); len(added) > 0 {
+		if added, err = r.addToLog(reports, provisional); len(added) > 0 {
 			r.options.OnAdded(added)
 		}
 		for _, change := range resolutions {
@@ -220,12 +239,39 @@ func (r *Reporter) storeBatch(t *task.Task) {
 	if err != nil && r.storeErr == nil {
 		r.options.Logger.Error("cannot store divergence reports", "error", err)
 	}
-	r.storeErr, r.summary = err, summary
+	r.storeErr, r.summary, r.storedBatchCount = err, summary, r.batchCount
+	r.stored.Notify()
 	for _, report := range added {
 		if !report.Repaired {
 			r.unrepairedCounts[report.Volume]++
 		}
 	}
+}
+
+func getScope(report divergence.Report) admin.Scope {
+	return admin.Scope{Volume: report.Volume, Offset: report.Offset, Length: report.Length}
+}
+
+// addToLog returns the reports that are more than a repeat of any but their provisional report. It blocks.
+func (r *Reporter) addToLog(reports, provisional []divergence.Report) (added []divergence.Report, err error) {
+	added, err = r.log.Add(reports)
+	for _, report := range added {
+		delete(r.unannounced, getScope(report))
+	}
+	for _, report := range reports {
+		if r.unannounced[getScope(report)] {
+			delete(r.unannounced, getScope(report))
+			added = append(added, report)
+		}
+	}
+	if len(provisional) > 0 {
+		var stored []divergence.Report
+		stored, err = r.log.Add(provisional)
+		for _, report := range stored {
+			r.unannounced[getScope(report)] = true
+		}
+	}
+	return added, err
 }
 
 func (r *Reporter) runMaintenance(t *task.Task) {
