@@ -169,7 +169,8 @@ func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, other summa
 		}
 		return v.JoinPeer(t, summary, getEraStart(ids[v]))
 	})
-	if p.applyHealth(t); err != nil || s.Err() != nil {
+	p.applyHealth(t)
+	if p.step(); err != nil || s.Err() != nil {
 		return nil, errors.Join(err, s.Err())
 	}
 	for _, v := range volumes {

@@ -7,6 +7,7 @@ import (
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
 	"twindisk/internal/catalog"
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/replication"
 	"twindisk/internal/scan"
 	"twindisk/internal/task"
@@ -158,5 +159,9 @@ func (p *Pair) mirrorAdopted(t *task.Task, v *volume, isCancelled func() bool, s
 	if err := p.scanVolume(t, s, v, spec, statistics); err != nil {
 		return err
 	}
-	return p.checkpoint(t, s, allVolumes)
+	if err := p.checkpoint(t, s, allVolumes); err != nil || faultpoint.IsActive("adopted-volume-stays-dirty") {
+		return err
+	}
+	// The log alone would mark every block as dirty again, and that would explain any difference.
+	return p.runOnVolume(t, v, v.Replica.StoreSnapshot)
 }

@@ -69,9 +69,11 @@ func Decide(b *Block) (Decision, checksum.Sum) {
 		return b.decideConflict()
 	}
 	var ranks [2]uint64
+	rejectedSum := required.Sum
 	for side := range b.Sides {
-		if ranks[side] = b.rankContent(&b.Sides[side], required, claimCount > 0); b.mayLackFlushedWrite(Side(side), ranks[side]) {
-			ranks[side] = 0
+		if ranks[side] = b.rankContent(&b.Sides[side], required, claimCount > 0); ranks[side] > 0 && b.mayLackFlushedWrite(Side(side), ranks[side]) {
+			// That copy must not match the checksum of a rejected block.
+			ranks[side], rejectedSum = 0, b.Sides[Side(side).GetOpposite()].findUnconfirmedSum()
 		}
 	}
 	source := Local
@@ -86,7 +88,7 @@ func Decide(b *Block) (Decision, checksum.Sum) {
 	}
 	switch {
 	case ranks[source] == 0:
-		return b.decideWithoutGoodCopy(required, claimCount > 0)
+		return b.decideWithoutGoodCopy(required, claimCount > 0, rejectedSum)
 	case ranks[Local] == ranks[Peer] && !b.areEqual():
 		return Decision{Action: Refer, Cause: divergence.Undecided}, checksum.Unknown // The checksums collide.
 	}
@@ -178,7 +180,8 @@ func (b *Block) copyFrom(source Side) Decision {
 	good, target := &b.Sides[source], &b.Sides[source.GetOpposite()]
 	decision := Decision{Action: Overwrite, Source: source, NamesOpposite: true}
 	isConsistent := target.knows(target.Actual) || target.Stored == checksum.Unknown
-	hasMissedWrite := b.AwaitsMerge && (good.Sets | target.Sets).Has(blockset.Dirty)
+	isGoodDirty := good.Sets.Has(blockset.Dirty) && !good.Sets.Has(blockset.Outdated)
+	hasMissedWrite := b.AwaitsMerge && (isGoodDirty || target.Sets.Has(blockset.Dirty))
 	// The records and sets of a replica that was rolled back describe an earlier state, so only the good copy's explain anything.
 	isRolledBack := target.Sets.Has(blockset.Outdated) && target.Sets.Has(blockset.Restored) && !faultpoint.IsActive("rolled-back-records-explain")
 	// A sole node's last write is acknowledged before the entry of its sync is durable.
@@ -192,7 +195,7 @@ func (b *Block) copyFrom(source Side) Decision {
 	case good.Sets.Has(blockset.Assumed), mayUndoWrite:
 		decision.Cause, decision.NamesOpposite, decision.KeepsOverwritten = divergence.UncleanRestart, false, true
 	case isRolledBack && !target.IsDiverged:
-		if !good.Sets.Has(blockset.Dirty) {
+		if !isGoodDirty {
 			decision.Cause = divergence.OldDisk
 		}
 	case target.hasVersion(func(v Version) bool { return v.Outcome == Dropped }):
@@ -202,8 +205,8 @@ func (b *Block) copyFrom(source Side) Decision {
 		decision.Cause, decision.NamesOpposite = divergence.ForcedPromotion, false
 	case target.Sets.Has(blockset.Restored):
 		decision.Cause = divergence.OldDisk
-	case isConsistent && b.AwaitsMerge, target.Sets.Has(blockset.Unresolved) && good.Sets.Has(blockset.Dirty):
-	case target.Sets.Has(blockset.Unresolved):
+	case isConsistent && b.AwaitsMerge, target.Sets.Has(blockset.Unresolved) && isGoodDirty:
+	case target.Sets.Has(blockset.Unresolved) && good.HasLostWrites:
 		decision.Cause, decision.NamesOpposite, decision.KeepsOverwritten = divergence.UncleanRestart, false, true
 	case !b.AwaitsMerge || !faultpoint.IsActive("silent-merge-repair"):
 		decision.Cause = divergence.ChecksumMismatch
@@ -257,7 +260,7 @@ func (b *Block) chooseInterrupted() Side {
 	return Local
 }
 
-func (b *Block) decideWithoutGoodCopy(required Version, isRequired bool) (Decision, checksum.Sum) {
+func (b *Block) decideWithoutGoodCopy(required Version, isRequired bool, rejectedSum checksum.Sum) (Decision, checksum.Sum) {
 	local, peer := &b.Sides[Local], &b.Sides[Peer]
 	isInterrupted := [2]bool{b.isInterrupted(Local, required), b.isInterrupted(Peer, required)}
 	isCandidate := isInterrupted
@@ -277,8 +280,8 @@ func (b *Block) decideWithoutGoodCopy(required Version, isRequired bool) (Decisi
 	opposite := source.GetOpposite()
 	switch mayBeGood := b.Sides[opposite].IsUnreadable && isRequired && b.isAuthority(opposite); {
 	case !isCandidate[source] || mayBeGood && !b.IsLastAttempt:
-		return b.rejectBoth(), required.Sum
-	case b.areEqual() && isRequired && !b.isAuthority(opposite) && !faultpoint.IsActive("excluded-copy-confirms-content"):
+		return b.rejectBoth(), rejectedSum
+	case b.areEqual() && isRequired && (!b.isAuthority(opposite) || b.Sides[opposite].Sets.Has(blockset.Restored)) && !faultpoint.IsActive("excluded-copy-confirms-content"):
 		return Decision{Cause: divergence.UncleanRestart}, local.Actual // An empty disk equals a zeroed block.
 	case b.areEqual():
 		return Decision{}, local.Actual

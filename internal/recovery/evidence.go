@@ -87,6 +87,16 @@ func (e *Evidence) knows(sum checksum.Sum) bool {
 	return e.Stored == sum || e.hasVersion(func(v Version) bool { return v.Sum == sum })
 }
 
+// findUnconfirmedSum returns the checksum of the newest Unconfirmed version, or Unknown.
+func (e *Evidence) findUnconfirmedSum() checksum.Sum {
+	for _, version := range slices.Backward(e.Versions) {
+		if version.Outcome == Unconfirmed {
+			return version.Sum
+		}
+	}
+	return checksum.Unknown
+}
+
 // findNewestHeld returns the newest version that the node is certain to have held. Its position is 0 if the record is forgotten.
 func (e *Evidence) findNewestHeld() (claim Version, isKnown bool) {
 	// The table takes a write's checksum before its sync, which may then fail.

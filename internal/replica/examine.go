@@ -8,6 +8,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/checksum"
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
 	"twindisk/internal/store"
@@ -86,6 +87,9 @@ func (r *Replica) examineBlocks(t *task.Task, blocks rangeset.Range) []recovery.
 
 // Examine reads blocks, which no write may change meanwhile, from the media into buffer, and describes each.
 func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64) []recovery.Copy {
+	if (r.syncer.hasFailedWrite || r.syncer.coversFailedWrite) && !faultpoint.IsActive("examine-unsynced-failed-write") {
+		_ = await(t, r.SyncImage) // A later failure must not undo the content that is found. A failure here already has.
+	}
 	hasReadError := r.ReadUnchecked(t, blocks.First, buffer[:blocks.Count*block.Size]) != nil
 	lookup := checksum.Lookup{First: blocks.First, Sums: make([]checksum.Sum, blocks.Count)}
 	t.Await(func(resume func()) {

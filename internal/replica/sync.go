@@ -55,6 +55,8 @@ type syncer struct {
 	stallToken uint32
 	// hasUnsynced means that a write has ended since the last sync started.
 	hasUnsynced, isRunning bool
+	// hasFailedWrite and coversFailedWrite mean that the data of a failed write awaits the next and the running sync.
+	hasFailedWrite, coversFailedWrite bool
 	// isLogged means that the log has an entry for the start of the running sync.
 	isLogged     bool
 	failureCount int
@@ -94,6 +96,7 @@ func (s *syncer) startNext() {
 		r.appendMark(writelog.SyncStarted, 0)
 	}
 	s.covered, s.next = s.next, s.covered
+	s.coversFailedWrite, s.hasFailedWrite = s.hasFailedWrite, false
 	s.hasUnsynced, s.isRunning, s.stallToken = false, true, r.Stall.Begin()
 	r.image.Submit(&s.disk)
 }
@@ -102,6 +105,7 @@ func (s *syncer) handleDone() {
 	r, err := s.replica, s.disk.Err
 	r.Stall.End(s.stallToken)
 	finished := s.covered
+	s.coversFailedWrite = false
 	s.covered, s.spare, s.isRunning = s.spare[:0], nil, false
 	if err != nil {
 		// Linux may have dropped any unsynced write, so a later sync proves nothing about them.

@@ -147,6 +147,7 @@ func (w *Write) handleDiskDone() {
 
 func (w *Write) finish(err error) {
 	if err != nil {
+		w.replica.syncer.hasFailedWrite = true
 		w.replica.Abandon(w)
 		w.onDone(fmt.Errorf("write %d blocks at block %d: %w", w.Entry.Blocks.Count, w.Entry.Blocks.First, err))
 		return

@@ -69,6 +69,7 @@ func (f *logFile) run(t *task.Task, op *store.Op) error {
 type reader struct {
 	file  *logFile
 	pages map[int64]page
+	slots []page
 	// readEnd is the first index whose block of the ring has not been read.
 	readEnd int64
 }
@@ -106,8 +107,20 @@ func (r *reader) readSlots(t *task.Task) {
 	if f.size = f.log.getFileSize(); f.run(t, &size) == nil {
 		f.size = size.Offset / block.Size * block.Size
 	}
-	if slots := r.readBlocks(t, 0, slotCount); comparePages(slots[0], slots[1]) > 0 {
-		f.nextSlot = 1
+	r.slots = r.readBlocks(t, 0, slotCount)
+}
+
+// chooseSlot keeps the next commit from overwriting the page at which the file's durable entries end.
+// The other slot may hold a later page, from a commit that failed to write the ring.
+func (r *reader) chooseSlot() {
+	slots := slices.Clone(r.slots)
+	for index, p := range slots {
+		if p != nil && p.getIndex() > r.file.committed.getPageIndex() && !faultpoint.IsActive("keep-slot-of-failed-commit") {
+			slots[index] = nil
+		}
+	}
+	if comparePages(slots[0], slots[1]) > 0 {
+		r.file.nextSlot = 1
 	}
 }
 
@@ -154,6 +167,9 @@ func Open(t *task.Task, storage Storage, layout Layout, minEnd Offset) (*Log, Re
 		clear(l.tail)
 	}
 	l.continuePages(t, chain, end.getPageIndex(), readers)
+	for _, r := range readers[:len(l.files)] {
+		r.chooseSlot()
+	}
 	return l, recovered
 }
 
