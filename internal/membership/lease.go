@@ -23,15 +23,25 @@ const (
 func computeExpiry(sentAt, duration time.Duration) time.Duration { return sentAt + duration*9/10 }
 
 // GetLeaseExpiry returns the time until which no other node can serve. A read, or a
-// write without the peer, may complete only before it.
+// write that requires a sync before its acknowledgement, may complete only before it.
 func (m *Machine) GetLeaseExpiry(now time.Duration) time.Duration {
 	switch {
 	case m.GetPermission(now).IsStandalone:
 		return m.getWitnessLeaseExpiry()
 	case m.session != nil && m.session.isReady:
-		return m.session.leaseExpiry
+		return min(m.session.leaseExpiry, m.getMirroringDeadline())
 	}
 	return 0
+}
+
+// getMirroringDeadline returns until when a connected peer suffices for serving. While the record is
+// degraded, a copy of this node needs only the witness lease to serve, so the peer cannot prevent that.
+// A rejoin ends the risk as soon as it takes effect, which is why the stored record does not count.
+func (m *Machine) getMirroringDeadline() time.Duration {
+	if m.state.Record.Degraded && !faultpoint.IsActive("mirror-without-witness-lease") {
+		return m.getWitnessLeaseExpiry()
+	}
+	return math.MaxInt64
 }
 
 // RenewPeerLease reports that the secondary has heard the message sent at sentAt.
@@ -92,8 +102,14 @@ func (m *Machine) mustAwaitLeaseExpiry(now time.Duration) bool {
 	return isHeldByOther && !isReleased && now <= view.leaseSeenAt+WitnessLeaseDuration && !faultpoint.IsActive("skip-witness-lease-wait")
 }
 
+// needsRenewal also holds during a rejoin, whose swap may wait for a slow store of the superblock.
 func (m *Machine) needsRenewal(now time.Duration) bool {
-	return m.HoldsWitnessLease() && m.volatile.HasHeldLease && m.state.Pending == NoSwap && (m.witnessLeaseExpiry == 0 || now >= m.witness.Lease.RenewedAt+renewalInterval)
+	mayRenew := m.state.Pending == NoSwap || m.state.Pending == Rejoin && !faultpoint.IsActive("no-renewal-during-rejoin")
+	return m.HoldsWitnessLease() && m.volatile.HasHeldLease && mayRenew && (m.witnessLeaseExpiry == 0 || now >= m.witness.Lease.RenewedAt+renewalInterval)
+}
+
+func (m *Machine) newRenewal(now time.Duration) Action {
+	return Action{Kind: SwapRecord, Expected: m.witness.Snapshot, Next: m.witness.Record, Lease: m.newLease(now)}
 }
 
 func (m *Machine) newLease(renewedAt time.Duration) Lease {

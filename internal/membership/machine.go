@@ -137,8 +137,8 @@ func (m *Machine) derivePermission(state *State, now time.Duration) Permission {
 	isSoleReplica := record.Degraded && m.isUpToDate() && state.Pending == NoSwap && (s == nil || !s.isJoining)
 	permission.IsStandalone = isSoleReplica && now < m.getWitnessLeaseExpiry() || s == nil && m.isUpToDate() && faultpoint.IsActive("serve-alone-while-peer-is-listed")
 	// Beside its peer a primary need not be up to date: it compares each block before it returns it.
-	permission.Serve = permission.IsStandalone ||
-		s != nil && s.isReady && (record.Degraded || m.isPeerListed() || faultpoint.IsActive("serve-with-unlisted-peer-disk"))
+	isMirroring := s != nil && s.isReady && (record.Degraded || m.isPeerListed() || faultpoint.IsActive("serve-with-unlisted-peer-disk"))
+	permission.Serve = permission.IsStandalone || isMirroring && now < m.getMirroringDeadline()
 	return permission
 }
 

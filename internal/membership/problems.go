@@ -73,6 +73,8 @@ func (m *Machine) describeReplica(now time.Duration) string {
 		return "this node may hold writes that the primary lacks: see `twindisk verify report`, then run `twindisk rejoin --discard-local-writes`"
 	case defect == NoDefect && m.IsPrimary() && m.witness.isReachable && m.mustAwaitLeaseExpiry(now):
 		return fmt.Sprintf("this node has rebooted, and waits until the witness lease has not been renewed for %v", WitnessLeaseDuration)
+	case defect == NoDefect && m.IsPrimary() && !m.witness.isReachable && now >= m.getMirroringDeadline():
+		return "the pair is degraded and this node has no witness lease, so it holds requests until it reaches the witness"
 	case m.session != nil || m.state.Record.Term == 0 || m.GetReplicaState() == UpToDate:
 		return ""
 	case defect == Outdated:

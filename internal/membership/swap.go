@@ -80,11 +80,15 @@ func (m *Machine) chooseAction(now time.Duration) Action {
 	interval := defaultPollInterval
 	switch {
 	case needsSwap && isUsable && age < decisionPollInterval:
-		return m.chooseSwap(now) // It follows only a successful read, so that an outage leaves no swap pending.
+		// It follows only a successful read, so that an outage leaves no swap pending.
+		if action := m.chooseSwap(now); action.Kind != NoAction || !m.needsRenewal(now) {
+			return action
+		}
+		return m.newRenewal(now)
 	case needsSwap || m.needsRenewal(now) && !isUsable:
 		interval = decisionPollInterval
 	case m.needsRenewal(now):
-		return Action{Kind: SwapRecord, Expected: view.Snapshot, Next: view.Record, Lease: m.newLease(now)}
+		return m.newRenewal(now)
 	case m.IsInSync() && !m.IsPrimary() && view.isReachable && m.IsConfirmed():
 		interval = secondaryPollInterval
 	}

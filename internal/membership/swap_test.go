@@ -118,3 +118,18 @@ func TestPrevailingForcedPromotionIsNotDiverged(t *testing.T) {
 	f.run(2*time.Second, f.a, f.b)
 	require.Equal(t, []ReplicaState{UpToDate, Diverged}, []ReplicaState{f.a.GetReplicaState(), f.b.GetReplicaState()})
 }
+
+func TestLeaseIsRenewedWhileRejoinAwaitsStore(t *testing.T) {
+	f := newDegradedFixture(t)
+	f.resync(f.a, f.b)
+	for deadline := f.now + 2*WitnessLeaseDuration; f.now < deadline; f.now += tickInterval {
+		f.exchangeHeartbeats(f.a, f.b)
+		if action := f.a.Next(f.now); action.Kind != NoAction {
+			f.applySwap(action)
+			f.a.observe()
+		}
+		require.True(t, f.a.getPermission().Serve)
+	}
+	require.Equal(t, Rejoin, f.a.GetState().Pending)
+	require.True(t, f.witness.Record.Degraded)
+}

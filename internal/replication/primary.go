@@ -231,7 +231,8 @@ func (p *primary) resolveAttempt(op *operation) {
 	isSoleAuthority := v.policy.RequiresSyncBeforeAck
 	switch {
 	case op.localErr == nil && peerStatus == wire.StatusOK:
-		if op.isMirrored || v.hasLease() {
+		// A listed peer that has completed the write cannot have taken over. An excluded one proves nothing.
+		if op.isMirrored && (!isSoleAuthority || faultpoint.IsActive("acknowledge-mirrored-without-lease")) || v.hasLease() {
 			p.finishAttempt(op, nil)
 		} else {
 			p.pollLease()

@@ -173,10 +173,14 @@ func (s *simulation) isRunning(id membership.Node) bool { return s.Hosts[id].Pro
 
 // start starts the node's process unless it runs.
 func (s *simulation) start(id membership.Node) {
-	if s.isRunning(id) {
-		return
+	if !s.isRunning(id) {
+		s.nodes[id] = s.startOn(s.Hosts[id])
 	}
-	process := s.Hosts[id].StartProcess()
+}
+
+// startOn starts a process on host, which may be a clone.
+func (s *simulation) startOn(host *world.Host) *node {
+	id, process := host.Node, host.StartProcess()
 	n := &node{sim: s, id: id, process: process, attachments: map[string]*attachment{}}
 	options := pair.Options{
 		PairName: "pair0", Self: id, MetadataDirectory: "/metadata", VolumeDirectory: "/volumes",
@@ -193,7 +197,7 @@ func (s *simulation) start(id membership.Node) {
 	}
 	s.configure(&options)
 	requireNoError(options.CreatePools(s.poolSize))
-	n.pair, s.nodes[id] = pair.New(options), n
+	n.pair = pair.New(options)
 	s.cleanUp = append(s.cleanUp, n.pair.Abandon)
 	for _, pool := range options.ListPools() {
 		s.cleanUp = append(s.cleanUp, func() { requireNoError(pool.Close()) })
@@ -204,6 +208,7 @@ func (s *simulation) start(id membership.Node) {
 			s.After(0, n.exit)
 		}
 	})
+	return n
 }
 
 func (n *node) exit() {

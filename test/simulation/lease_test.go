@@ -66,19 +66,74 @@ func TestSoleNodeStopsCleanlyAsItsLeaseExpires(t *testing.T) {
 	})
 }
 
-func TestDegradedPairServesWithoutWitnessOnceConnected(t *testing.T) {
+// restartPeerWithoutWitness cuts both nodes off from the witness, and waits until the excluded one mirrors again.
+func (c *scenario) restartPeerWithoutWitness(survivor membership.Node) {
+	c.Witness.SetReachable(nodeA, false)
+	c.Witness.SetReachable(nodeB, false)
+	c.start(survivor.Peer())
+	c.waitUntil(5*time.Second, "resynced", func() bool { return c.getStatus(survivor.Peer()).Replica == membership.UpToDate })
+}
+
+func TestDegradedPairNeedsWitnessLeaseAlthoughConnected(t *testing.T) {
 	runDegraded(t, func(c *scenario, survivor membership.Node) {
-		c.Witness.SetDown(true)
-		c.RunFor(membership.WitnessLeaseDuration)
-		c.start(survivor.Peer())
-		c.RunFor(time.Minute)
+		c.restartPeerWithoutWitness(survivor)
 		requireNoError(c.writeBlocks(survivor, volumeNames[0], 0, 1))
 		c.requireReadable(volumeNames[0], 0, block.Size)
-		c.crash(survivor.Peer())
+		c.RunFor(c.Witness.GetSnapshot().Lease.RenewedAt + membership.WitnessLeaseDuration - c.Hosts[survivor].Now())
+		c.requireRefusal(survivor, "the witness is unreachable", "has no witness lease")
+		require(c.errorCount == 0 && c.getStatus(survivor).PeerConnected, "%d requests failed before the I/O hold timeout", c.errorCount)
 		err := c.writeBlocks(survivor, volumeNames[0], 0, 1)
-		require(errors.Is(err, block.ErrUnavailable), "a write without the peer and the witness ended with %v", err)
+		require(errors.Is(err, block.ErrUnavailable), "a write without the witness lease ended with %v", err)
 		c.requireRecovery()
 	})
+}
+
+func TestResyncNeedsNoWitnessLease(t *testing.T) {
+	runDegraded(t, func(c *scenario, survivor membership.Node) {
+		c.isIdle = true
+		c.Witness.SetDown(true)
+		c.RunFor(membership.WitnessLeaseDuration)
+		c.restartPeerWithoutWitness(survivor)
+		c.requireIdenticalAreas()
+		c.requireRecovery()
+	})
+}
+
+func TestRejoinDelaysNoRequest(t *testing.T) {
+	runDegraded(t, func(c *scenario, survivor membership.Node) {
+		c.start(survivor.Peer())
+		require(c.RunUntil(recoveryTimeout, func() bool { return containsPhrase(c.getStatus(survivor).Problems, string(membership.Rejoin)) }), "no rejoin began")
+		c.maxLatency = 0
+		c.startBurst()
+		require(c.RunUntil(recoveryTimeout, func() bool { return c.isInSync() || !c.getStatus(survivor).Serving }) && c.isInSync(), "the primary stopped serving")
+		require(c.errorCount == 0 && c.maxLatency < 300*time.Millisecond, "%d requests failed, and the slowest took %v", c.errorCount, c.maxLatency)
+		c.requireRecovery()
+	})
+}
+
+// Only the clone reaches the witness, and only the original reaches the peer.
+func TestCloneAndConnectedOriginalNeverServeTogether(t *testing.T) {
+	for name, isPaused := range map[string]bool{"running": false, "paused": true} {
+		t.Run(name, func(t *testing.T) {
+			runDegraded(t, func(c *scenario, original membership.Node) {
+				c.restartPeerWithoutWitness(original)
+				c.Witness.IsReachableFromClones, c.onExport = true, func(*attachment) {}
+				clone := c.startOn(c.Hosts[original].Clone())
+				// After a pause, the volumes' loops may see the peer's replies before the control loop runs.
+				if c.startBurst(); isPaused {
+					c.pause(original)
+				}
+				isCloneServing := func() bool { return clone.isStarted && clone.pair.GetStatus().Serving }
+				require(c.RunUntil(2*membership.WitnessLeaseDuration, isCloneServing), "the clone did not acquire the lease")
+				c.restart(original)
+				c.requireRefusal(original, "the witness is unreachable")
+				c.Witness.SetReachable(original, true)
+				c.RunFor(3 * time.Second)
+				c.requireProblems(original, "rejoin --discard-local-writes")
+				require(isCloneServing(), "the clone lost the lease")
+			})
+		})
+	}
 }
 
 func TestSoleNodeWaitsForLeaseOnlyAfterPowerLoss(t *testing.T) {

@@ -52,7 +52,10 @@ func TestWitnessOutageGoesUnnoticed(t *testing.T) {
 		c.Network.Cut()
 		c.RunFor(2 * time.Second)
 		c.Network.Heal()
-		c.RunFor(3 * time.Second)
+		isOutdated := func() bool {
+			return c.getStatus(nodeA).Replica != membership.UpToDate || c.getStatus(nodeB).Replica != membership.UpToDate
+		}
+		require(!c.RunUntil(3*time.Second, isOutdated), "a node is not up to date after a link flap")
 		resync := c.getStatus(c.primary).Resync
 		require(resync.TotalBytes <= 4*areaBlocks*block.Size, "a link flap caused the resync %+v", resync)
 		require(c.isInSync() && c.errorCount == 0 && c.record.Term == term, "%d requests failed, and the record is %+v", c.errorCount, c.record)
@@ -62,7 +65,7 @@ func TestWitnessOutageGoesUnnoticed(t *testing.T) {
 
 func TestCutLinkCausesNoFailover(t *testing.T) {
 	runScenario(t, func(c *scenario) {
-		tenure := c.record.PromotionTerm
+		promotionTerm := c.record.PromotionTerm
 		if c.DrawBool(0.5) {
 			c.Network.Cut()
 		} else {
@@ -71,18 +74,18 @@ func TestCutLinkCausesNoFailover(t *testing.T) {
 		c.awaitSoleServer(c.primary, 2*time.Second)
 		c.RunFor(10 * time.Second)
 		c.requireRecovery()
-		require(c.record.PromotionTerm == tenure && c.errorCount == 0, "%d requests failed, and the record is %+v", c.errorCount, c.record)
+		require(c.record.PromotionTerm == promotionTerm && c.errorCount == 0, "%d requests failed, and the record is %+v", c.errorCount, c.record)
 	})
 }
 
 func TestQuickRestartOfPrimaryCausesNoFailover(t *testing.T) {
 	runScenario(t, func(c *scenario) {
-		tenure := c.record.PromotionTerm
+		promotionTerm := c.record.PromotionTerm
 		c.crash(c.primary)
 		c.RunFor(1500 * time.Millisecond)
 		c.start(c.primary)
 		c.requireRecovery()
-		require(c.record.PromotionTerm == tenure, "the record changed to %+v", c.record)
+		require(c.record.PromotionTerm == promotionTerm, "the record changed to %+v", c.record)
 	})
 }
 

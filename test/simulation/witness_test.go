@@ -37,7 +37,7 @@ func (c *scenario) isServingAlone(id membership.Node) bool {
 }
 
 func (c *scenario) requireNeverServing(id membership.Node) {
-	require(!c.RunUntil(12*time.Second, func() bool { return c.isServingAlone(id) }), "the excluded node %s serves", id)
+	require(!c.RunUntil(2*membership.WitnessLeaseDuration, func() bool { return c.isServingAlone(id) }), "the excluded node %s serves", id)
 }
 
 func TestHealthyPairSurvivesWitnessRestore(t *testing.T) {

@@ -28,6 +28,8 @@ type WitnessFaults struct {
 type Witness struct {
 	// Faults may be changed at any time.
 	Faults WitnessFaults
+	// IsReachableFromClones exempts clones from SetReachable.
+	IsReachableFromClones bool
 	// OnSwap, if set, follows each swap that changes the record.
 	OnSwap func(sender membership.Node, previous, next membership.Record)
 
@@ -95,8 +97,9 @@ func (c witnessClient) call(write func()) (membership.Snapshot, error) {
 		return membership.Snapshot{}, err
 	}
 	w, t, node := c.process.world, c.process.world.Witness, c.process.Host.Node
+	isUnreachable := t.isUnreachable[node] && (!c.process.Host.isClone || !t.IsReachableFromClones)
 	switch {
-	case t.isDown || t.isUnreachable[node] || w.DrawBool(t.Faults.LostRequestRate):
+	case t.isDown || isUnreachable || w.DrawBool(t.Faults.LostRequestRate):
 	case w.DrawBool(t.Faults.LostReplyRate):
 		write()
 	case w.DrawBool(t.Faults.LateCommitRate):
