@@ -117,8 +117,10 @@ func (b *Block) findClaim(side Side) (claim Version, isKnown bool) {
 			claim.Position = version.Position
 		}
 	}
+	// Without this claim the other's applies, which must then cover every acknowledged write.
+	isLowerBound := !other.mayHaveLostWrite() || faultpoint.IsActive("fall-back-to-lossy-claim")
 	isUnacknowledged := func(v Version) bool { return v.Position == claim.Position && v.Outcome == Incomplete }
-	return claim, !other.hasVersion(isUnacknowledged) || faultpoint.IsActive("require-unacknowledged-write")
+	return claim, !isLowerBound || !other.hasVersion(isUnacknowledged) || faultpoint.IsActive("require-unacknowledged-write")
 }
 
 // findRequired returns the newest version that must survive, and the number of
@@ -130,15 +132,20 @@ func (b *Block) findRequired() (required Version, claimCount int) {
 		older, hasOlder, newer, hasNewer = newer, hasNewer, older, hasOlder
 	}
 	local, peer := &b.Sides[Local], &b.Sides[Peer]
+	// No flush has covered the newer version, and neither node had to keep it.
+	isOptional := b.isAuthority(Local) && b.isAuthority(Peer) && local.mayHaveLostWrite() && peer.mayHaveLostWrite() &&
+		newer.Position > max(local.Checkpoint, peer.Checkpoint) && !faultpoint.IsActive("require-unflushed-write")
 	switch {
 	case !hasNewer:
 		return Version{Sum: checksum.Unknown}, 0
+	case !hasOlder && isOptional && !faultpoint.IsActive("require-only-unflushed-claim"):
+		return Version{Sum: newer.Sum}, 1 // At position 0, every record counts as a later one.
 	case !hasOlder:
 		return newer, 1
 	case older.Position == newer.Position && older.Sum != newer.Sum:
 		return newer, -1
-	case local.HasLostWrites && peer.HasLostWrites && newer.Position > max(local.Checkpoint, peer.Checkpoint) && !faultpoint.IsActive("require-unflushed-write"):
-		return older, 2 // No flush covered the newer one, and neither node had to keep it.
+	case isOptional:
+		return older, 2
 	}
 	return newer, 2
 }
@@ -244,15 +251,18 @@ func (b *Block) isInterrupted(side Side, required Version) bool {
 	if isUnresolved && (!b.isAuthority(side.GetOpposite()) || other.HasLostWrites) || faultpoint.IsActive("accept-any-content") {
 		return true // An unlisted write may have any content, including an earlier one.
 	}
-	if claim, isKnown := own.findNewestHeld(); isKnown && claim.Sum != required.Sum && claim.Position < required.Position {
-		return false // A tear may expose sectors from before the required version.
-	}
 	isLaterAndTorn := func(v Version) bool { return v.mayBeTorn() && v.Position > required.Position }
-	return !b.holdsOlderVersion(side) && (own.hasVersion(isLaterAndTorn) || isUnresolved && other.hasVersion(isLaterAndTorn))
+	return !own.lacksVersion(required) && !b.holdsOlderVersion(side) && (own.hasVersion(isLaterAndTorn) || isUnresolved && other.hasVersion(isLaterAndTorn))
 }
 
 // chooseInterrupted returns the copy that is less likely to have been rolled back.
-func (b *Block) chooseInterrupted() Side {
+func (b *Block) chooseInterrupted(required Version) Side {
+	if lacksLocal := b.Sides[Local].lacksVersion(required); lacksLocal != b.Sides[Peer].lacksVersion(required) && !faultpoint.IsActive("prefer-copy-without-required-version") {
+		if lacksLocal {
+			return Peer
+		}
+		return Local
+	}
 	isOlder := [2]bool{b.holdsOlderVersion(Local), b.holdsOlderVersion(Peer)}
 	if isOlder[Local] && !isOlder[Peer] || isOlder[Local] == isOlder[Peer] && b.Sides[Peer].MismatchCount < b.Sides[Local].MismatchCount {
 		return Peer
@@ -274,7 +284,7 @@ func (b *Block) decideWithoutGoodCopy(required Version, isRequired bool, rejecte
 		}
 	}
 	source := Local
-	if isCandidate[Peer] && (!isCandidate[Local] || b.chooseInterrupted() == Peer) {
+	if isCandidate[Peer] && (!isCandidate[Local] || b.chooseInterrupted(required) == Peer) {
 		source = Peer
 	}
 	opposite := source.GetOpposite()

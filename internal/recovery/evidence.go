@@ -24,8 +24,9 @@ const (
 	Unconfirmed
 	// Dropped means that the node completed the write, and a sync then failed.
 	Dropped
-	// RepairInterrupted is any outcome but Applied of a write that copied existing content.
+	// RepairInterrupted is Incomplete, and RepairLost is Unconfirmed or Dropped, for a write that copied existing content.
 	RepairInterrupted
+	RepairLost
 )
 
 // Version is one write to a block since the copies were last known to be equal.
@@ -36,7 +37,9 @@ type Version struct {
 }
 
 // mayBeTorn reports that the node may hold the old content, the new content or a mixture.
-func (v Version) mayBeTorn() bool { return v.Outcome != Applied && v.Outcome != RepairInterrupted }
+func (v Version) mayBeTorn() bool {
+	return v.Outcome == Incomplete || v.Outcome == Unconfirmed || v.Outcome == Dropped
+}
 
 // Copy is what one node finds when it reads a block from its media.
 type Copy struct {
@@ -95,6 +98,25 @@ func (e *Evidence) findUnconfirmedSum() checksum.Sum {
 		}
 	}
 	return checksum.Unknown
+}
+
+// mayHaveLostWrite reports that a power loss or a failed sync may have undone an acknowledged write to this block.
+func (e *Evidence) mayHaveLostWrite() bool {
+	if faultpoint.IsActive("lost-writes-cover-every-block") {
+		return e.HasLostWrites
+	}
+	return e.Sets.Has(blockset.Unresolved) || e.hasVersion(func(v Version) bool {
+		return v.Outcome == Unconfirmed || v.Outcome == Dropped || v.Outcome == RepairLost
+	})
+}
+
+// lacksVersion reports that the node is not known to have held required, so a torn write may expose older sectors.
+func (e *Evidence) lacksVersion(required Version) bool {
+	claim, isKnown := e.findNewestHeld()
+	if !isKnown {
+		return required.Sum != checksum.Unknown && !faultpoint.IsActive("tear-after-dropped-write")
+	}
+	return claim.Sum != required.Sum && claim.Position < required.Position
 }
 
 // findNewestHeld returns the newest version that the node is certain to have held. Its position is 0 if the record is forgotten.

@@ -208,22 +208,25 @@ func (s *logState) storeSums(r *record) {
 	}
 }
 
+func (s *logState) markSynced(r *record) {
+	if r.state = synced; !r.isInTable {
+		s.storeSums(r)
+	}
+	s.versions.remove(r.getBlocks(), 0, r.position+1)
+	s.sets.Remove(blockset.Untrusted, r.getBlocks())
+	switch {
+	case r.flags&writelog.Rejects != 0:
+		s.sets.Add(blockset.Rejected, r.getBlocks())
+	case r.flags&writelog.Assumes != 0:
+		s.sets.Add(blockset.Assumed, r.getBlocks())
+	default:
+		s.sets.Remove(blockset.Rejected|blockset.Assumed, r.getBlocks())
+	}
+}
+
 func (s *logState) finishSync() {
 	for _, position := range s.syncing {
-		r := s.findRecord(position)
-		if r.state = synced; !r.isInTable {
-			s.storeSums(r)
-		}
-		s.versions.remove(r.getBlocks(), 0, r.position+1)
-		s.sets.Remove(blockset.Untrusted, r.getBlocks())
-		switch {
-		case r.flags&writelog.Rejects != 0:
-			s.sets.Add(blockset.Rejected, r.getBlocks())
-		case r.flags&writelog.Assumes != 0:
-			s.sets.Add(blockset.Assumed, r.getBlocks())
-		default:
-			s.sets.Remove(blockset.Rejected|blockset.Assumed, r.getBlocks())
-		}
+		s.markSynced(s.findRecord(position))
 	}
 	s.syncing, s.hasStartedSync = s.syncing[:0], false
 	s.dropRecords(func(r *record) bool { return r.flags&writelog.Unmirrored != 0 })
@@ -253,8 +256,10 @@ func (s *logState) retain(r *record, outcome recovery.Outcome) {
 		if r.state = failed; r.flags&writelog.ChecksumsOnly != 0 {
 			return
 		}
-		if r.flags&writelog.Repair != 0 {
+		if r.flags&writelog.Repair != 0 && outcome == recovery.Incomplete {
 			outcome = recovery.RepairInterrupted
+		} else if r.flags&writelog.Repair != 0 {
+			outcome = recovery.RepairLost
 		}
 	}
 	s.versions.add(&write, outcome)
@@ -263,7 +268,11 @@ func (s *logState) retain(r *record, outcome recovery.Outcome) {
 func (s *logState) retainUnsynced(outcome recovery.Outcome) {
 	for _, position := range slices.Concat(s.syncing, s.unsynced) {
 		r := s.findRecord(position)
-		s.HasLostWrites = s.HasLostWrites || r.flags&(writelog.LogFirst|writelog.Repair|writelog.ChecksumsOnly) == 0
+		if r.flags&writelog.ChecksumsOnly != 0 && !faultpoint.IsActive("drop-unsynced-checksum-write") {
+			s.markSynced(r) // It has no data to lose, and the peer may have forgotten its record.
+			continue
+		}
+		s.HasLostWrites = s.HasLostWrites || r.flags&(writelog.LogFirst|writelog.Repair) == 0
 		s.retain(r, outcome)
 	}
 	s.syncing, s.unsynced, s.hasStartedSync = s.syncing[:0], s.unsynced[:0], false

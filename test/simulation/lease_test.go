@@ -71,7 +71,10 @@ func (c *scenario) restartPeerWithoutWitness(survivor membership.Node) {
 	c.Witness.SetReachable(nodeA, false)
 	c.Witness.SetReachable(nodeB, false)
 	c.start(survivor.Peer())
-	c.waitUntil(5*time.Second, "resynced", func() bool { return c.getStatus(survivor.Peer()).Replica == membership.UpToDate })
+	c.waitUntil(5*time.Second, "resynced", func() bool {
+		status := c.getStatus(survivor.Peer())
+		return status.Term == c.record.Term && status.Replica == membership.UpToDate
+	})
 }
 
 func TestDegradedPairNeedsWitnessLeaseAlthoughConnected(t *testing.T) {
