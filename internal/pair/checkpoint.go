@@ -81,10 +81,10 @@ func (p *Pair) checkpoint(t *task.Task, s *session, scope checkpointScope) error
 	if err != nil {
 		return err
 	}
-	if s.Err() == nil {
+	return s.Run(t, func(t *task.Task) error {
 		p.machine.LearnPeerCheckpoint(number)
-	}
-	return s.Run(t, p.awaitStored)
+		return p.awaitStored(t)
+	})
 }
 
 // syncVolumes runs the syncs of a checkpoint. Slow ones overlap even if staggered, and so share the disk's cache flushes.

@@ -143,13 +143,15 @@ func (p *Pair) beginMerges(t *task.Task, s *session, volumes []*volume) (summari
 		}
 		return v.BeginMerge(t)
 	})
-	if err == nil && s.Err() == nil && !s.plan.IsAuthority[p.options.Self] && !s.IsReady() {
-		p.machine.BecomeTarget()
+	if err != nil {
+		return nil, err
 	}
-	if err == nil {
-		err = s.Run(t, p.awaitStored)
-	}
-	return own, err
+	return own, s.Run(t, func(t *task.Task) error {
+		if !s.plan.IsAuthority[p.options.Self] && !s.IsReady() {
+			p.machine.BecomeTarget()
+		}
+		return p.awaitStored(t)
+	})
 }
 
 // joinPeer gives each volume the peer's summary, and returns its own.

@@ -2,7 +2,6 @@ package pair
 
 import (
 	"cmp"
-	"errors"
 	"time"
 
 	"twindisk/internal/admin"
@@ -62,8 +61,10 @@ func (p *Pair) tryFinishResync(t *task.Task, s *session) (isFinished bool, err e
 		return false, err
 	}
 	defer p.catalogLock.Unlock()
-	if unsyncedBytes := p.countUnsynced(t); s.Err() != nil || unsyncedBytes > 0 && !faultpoint.IsActive("finish-resync-with-unsynced-blocks") {
-		return false, s.Err()
+	var unsyncedBytes int64
+	err = s.Run(t, func(t *task.Task) error { unsyncedBytes = p.countUnsynced(t); return nil })
+	if err != nil || unsyncedBytes > 0 && !faultpoint.IsActive("finish-resync-with-unsynced-blocks") {
+		return false, err
 	}
 	p.machine.BeginRejoin()
 	p.step()
@@ -138,12 +139,6 @@ func (p *Pair) getResyncStatus() admin.ResyncStatus {
 // scanVolume runs spec on v until the session ends. Without a session it runs until
 // the node stops. A zero spec.Blocks stands for the whole volume.
 func (p *Pair) scanVolume(t *task.Task, s *session, v *volume, spec scan.Spec, statistics *scan.Statistics) error {
-	if s != nil && s.Err() != nil {
-		return s.Err()
-	}
-	if s != nil && v.linkedIn != s {
-		return nil // The volume is being created, and holds nothing yet.
-	}
 	if spec.Blocks.Count == 0 {
 		spec.Blocks.Count = v.entry.Size / block.Size
 	}
@@ -151,9 +146,14 @@ func (p *Pair) scanVolume(t *task.Task, s *session, v *volume, spec scan.Spec, s
 	isCancelled := spec.IsCancelled
 	spec.IsCancelled = func() bool { return v.isClosing.Load() || p.isCancelled.Load() || isCancelled != nil && isCancelled() }
 	spec.Throttle = &p.scanThrottle
-	err := p.runOnVolume(t, v, func(t *task.Task) error { return scan.Run(t, v.Volume, spec, statistics) })
-	if s != nil {
-		err = errors.Join(err, s.Err())
+	runScan := func(t *task.Task) error {
+		if s != nil && v.linkedIn != s {
+			return nil // The volume is being created, and holds nothing yet.
+		}
+		return p.runOnVolume(t, v, func(t *task.Task) error { return scan.Run(t, v.Volume, spec, statistics) })
 	}
-	return err
+	if s == nil {
+		return runScan(t)
+	}
+	return s.Run(t, runScan)
 }
