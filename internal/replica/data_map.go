@@ -74,14 +74,13 @@ func (r *Replica) MapData(t *task.Task, blocks rangeset.Range) (dataMap DataMap,
 
 // restoreSize extends a truncated image, and returns the blocks that were missing.
 func (r *Replica) restoreSize(t *task.Task) (missing rangeset.Range, err error) {
-	// Extending syncs the image, which stalls the guests' writes to the whole disk.
 	blockCount := r.blockCount
 	if size, err := r.getImageSize(t); err != nil || size >= blockCount*block.Size {
 		return missing, err
 	}
 	op := store.Op{Kind: store.Extend, Length: blockCount * block.Size}
 	if err = r.runOnImage(t, &op); err == nil && op.Offset < op.Length {
-		missing = rangeset.Between(op.Offset/block.Size, blockCount)
+		missing, err = rangeset.Between(op.Offset/block.Size, blockCount), r.syncUnrecorded(t)
 	}
 	return missing, err
 }

@@ -265,6 +265,8 @@ func (s *logState) retain(r *record, outcome recovery.Outcome) {
 	s.versions.add(&write, outcome)
 }
 
+func (s *logState) hasUnsyncedRecords() bool { return len(s.unsynced)+len(s.syncing) > 0 }
+
 func (s *logState) retainUnsynced(outcome recovery.Outcome) {
 	for _, position := range slices.Concat(s.syncing, s.unsynced) {
 		r := s.findRecord(position)

@@ -134,7 +134,7 @@ func (r *Replica) JoinPeer(t *task.Task, peer Summary, eraStart writelog.Positio
 	if err != nil {
 		return err
 	}
-	if r.state.Position < peer.Checkpoint && !faultpoint.IsActive("ignore-peer-checkpoint") {
+	if r.state.Position < peer.Checkpoint && !faultpoint.IsActive("ignore-peer-log-checkpoint") {
 		r.markOutdated()
 	}
 	r.mismatches = slices.DeleteFunc(r.mismatches, func(index int64) bool { return !r.isUnresolved(index) }) // They were overwritten or accepted since.

@@ -228,7 +228,7 @@ func (r *Replica) replaceMetadata(t *task.Task) error {
 	if r.state.table != nil {
 		t.Await(r.state.table.Close)
 	}
-	r.state = logState{bounds: r.state.bounds, isReplaying: true, progress: progress{Generation: r.state.Generation, HasLostWrites: true}}
+	r.log, r.state = nil, logState{bounds: r.state.bounds, isReplaying: true, progress: progress{Generation: r.state.Generation, HasLostWrites: true}}
 	if err := r.openTable(nil); err != nil {
 		return err
 	}
@@ -253,18 +253,12 @@ func (r *Replica) Resize(t *task.Task, sizeBytes int64, erase bool) error {
 func (r *Replica) grow(t *task.Task, blockCount int64, erase bool) error {
 	added := rangeset.Between(r.state.bounds.Count, max(blockCount, r.state.bounds.Count))
 	extend := store.Op{Kind: store.Extend, Length: blockCount * block.Size}
-	var err error
-	if r.log != nil {
-		err = await(t, r.SyncImage) // Extending syncs too, and must not be the one to see a failure.
+	err := r.runOnImage(t, &extend)
+	if err == nil && erase && added.Count > 0 && extend.Offset > added.First*block.Size {
+		err = r.runOnImage(t, &store.Op{Kind: store.Discard, Offset: added.First * block.Size, Length: added.Count * block.Size})
 	}
 	if err == nil {
-		err = r.runOnImage(t, &extend)
-	}
-	if err == nil && erase && added.Count > 0 && extend.Offset > added.First*block.Size {
-		if err = r.runOnImage(t, &store.Op{Kind: store.Discard, Offset: added.First * block.Size, Length: added.Count * block.Size}); err == nil {
-			r.syncer.hasUnsynced = true
-			err = await(t, r.SyncImage)
-		}
+		err = r.syncUnrecorded(t)
 	}
 	if err != nil {
 		return fmt.Errorf("extend %s to %d bytes: %w", r.paths.Image, blockCount*block.Size, err)

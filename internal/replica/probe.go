@@ -72,7 +72,10 @@ func (r *Replica) listProbes(t *task.Task) (indexes []int64) {
 
 // probeImage finds the probes whose content no record explains. An unreadable one is no evidence.
 func (r *Replica) probeImage(t *task.Task) ImageMatch {
-	unsettled := r.state.collectRecords(func(r *record) bool { return r.state < synced })
+	r.probeMutex.Lock(t)
+	defer r.probeMutex.Unlock()
+	r.unsettled = r.state.collectRecords(func(r *record) bool { return r.state < synced })
+	defer func() { r.unsettled = nil }()
 	var hasMatchingData bool
 	var unreadableCount int
 	r.mismatches = nil
@@ -84,7 +87,7 @@ func (r *Replica) probeImage(t *task.Task) ImageMatch {
 		case found.Stored == checksum.Unknown || faultpoint.IsActive("skip-image-check"):
 		case found.Actual == found.Stored:
 			hasMatchingData = hasMatchingData || found.Actual != checksum.Zero
-		case !unsettled.Contains(index) && !slices.ContainsFunc(found.Versions, func(v recovery.Version) bool { return v.Outcome != recovery.Applied }):
+		case !r.unsettled.Contains(index) && !slices.ContainsFunc(found.Versions, func(v recovery.Version) bool { return v.Outcome != recovery.Applied }):
 			r.mismatches = append(r.mismatches, index)
 		}
 		return nil

@@ -101,6 +101,9 @@ type Replica struct {
 	// mismatches holds the probes that an unresolved region may explain, of mismatchCount in all.
 	mismatches    []int64
 	mismatchCount int
+	// While probeImage holds probeMutex, unsettled holds the blocks that were written since its start, or not synced by then.
+	probeMutex task.Mutex
+	unsettled  *rangeset.Set
 	// needsProbe means that the disk has failed since the image was checked, or that the check could not read it.
 	needsProbe bool
 	// loaded is what Recover has yet to account for.

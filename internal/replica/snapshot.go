@@ -59,7 +59,9 @@ func (r *Replica) decodeSnapshot(content []byte) (*snapshot, uint64, error) {
 	} else {
 		header, summary, _ := bytes.Cut(payload, []byte{'\n'})
 		s.summary = summary
-		err = json.Unmarshal(header, s)
+		if err = json.Unmarshal(header, s); err == nil && (!s.Log.IsValid() || s.BlockCount > maxBlocks.Count) {
+			err = fmt.Errorf("it has the invalid log layout %+v or block count %d", s.Log, s.BlockCount)
+		}
 	}
 	if err == nil && (s.VolumeID != r.volumeID || s.DiskID != r.options.DiskID) {
 		err = fmt.Errorf("it belongs to volume %x on disk %s, expected volume %x on disk %s", s.VolumeID, s.DiskID, r.volumeID, r.options.DiskID)

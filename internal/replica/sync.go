@@ -62,9 +62,9 @@ type syncer struct {
 	failureCount int
 	// covered waits for the running sync, and next for the one after it.
 	covered, next, spare []func(error)
-	// timerOffset is what the pending timer commits, or 0.
-	timerOffset writelog.Offset
-	onTimer     func()
+	// resultOffset follows the result of the latest sync of a LogFirst write. timerOffset is what the pending timer commits, or 0.
+	resultOffset, timerOffset writelog.Offset
+	onTimer                   func()
 }
 
 func (s *syncer) initialize(r *Replica) {
@@ -92,13 +92,21 @@ func (s *syncer) startNext() {
 	if s.isRunning || len(s.next) == 0 {
 		return
 	}
-	if s.isLogged = len(r.state.unsynced)+len(r.state.syncing) > 0; s.isLogged && !faultpoint.IsActive("unlogged-sync-start") {
-		r.appendMark(writelog.SyncStarted, 0)
-	}
 	s.covered, s.next = s.next, s.covered
 	s.coversFailedWrite, s.hasFailedWrite = s.hasFailedWrite, false
-	s.hasUnsynced, s.isRunning, s.stallToken = false, true, r.Stall.Begin()
+	s.hasUnsynced, s.isRunning, s.isLogged, s.stallToken = false, true, false, r.Stall.Begin()
+	if r.state.hasUnsyncedRecords() {
+		s.recordStart()
+	}
 	r.image.Submit(&s.disk)
+}
+
+// recordStart logs the start of the running sync, once. A sync that meets no completed write takes no room in the log.
+func (s *syncer) recordStart() {
+	if s.isRunning && !s.isLogged && !faultpoint.IsActive("unlogged-sync-start") {
+		s.isLogged = true
+		s.replica.appendMark(writelog.SyncStarted, 0)
+	}
 }
 
 func (s *syncer) handleDone() {
@@ -113,9 +121,9 @@ func (s *syncer) handleDone() {
 		err = r.handleSyncFailure(err)
 	} else if s.isLogged {
 		isLogFirst := len(r.state.syncing) > 0 && r.state.findRecord(r.state.syncing[0]).flags&writelog.LogFirst != 0
-		if r.appendMark(writelog.Synced, 0); isLogFirst && s.timerOffset == 0 {
-			s.timerOffset = r.log.GetEnd()
-			r.After(resultCommitDelay, s.onTimer)
+		if r.appendMark(writelog.Synced, 0); isLogFirst {
+			s.resultOffset = r.log.GetEnd()
+			s.scheduleResultCommit()
 		}
 	}
 	s.startNext()
@@ -128,7 +136,7 @@ func (s *syncer) handleDone() {
 func (r *Replica) handleSyncFailure(cause error) error {
 	r.syncer.failureCount++
 	r.syncer.hasUnsynced = true
-	if len(r.state.unsynced)+len(r.state.syncing) > 0 {
+	if r.state.hasUnsyncedRecords() {
 		r.appendMark(writelog.SyncFailed, 0)
 	}
 	// The cause is not wrapped, because a full disk counts as a failure that has lost nothing.
@@ -138,18 +146,21 @@ func (r *Replica) handleSyncFailure(cause error) error {
 	return err
 }
 
+func (s *syncer) scheduleResultCommit() {
+	if s.timerOffset == 0 && !s.replica.log.IsCommitted(s.resultOffset, writelog.BothFiles) {
+		s.timerOffset = s.resultOffset
+		s.replica.After(resultCommitDelay, s.onTimer)
+	}
+}
+
 // commitResult costs nothing under load, where the next write has committed the entry.
 func (s *syncer) commitResult() {
-	r := s.replica
-	if r.isClosing {
+	offset := s.timerOffset
+	if s.timerOffset = 0; s.replica.isClosing || faultpoint.IsActive("uncommitted-sync-result") {
 		return
 	}
-	r.log.Commit(s.timerOffset, writelog.BothFiles, nil)
-	if end := r.log.GetEnd(); end > s.timerOffset {
-		s.timerOffset = end
-		r.After(resultCommitDelay, s.onTimer)
-	} else {
-		s.timerOffset = 0
+	if s.replica.log.Commit(offset, writelog.BothFiles, nil); s.resultOffset > offset {
+		s.scheduleResultCommit()
 	}
 }
 
@@ -173,6 +184,12 @@ func (r *Replica) commit(t *task.Task) error {
 	return nil
 }
 
+// syncUnrecorded syncs a change of the image that no Write has made.
+func (r *Replica) syncUnrecorded(t *task.Task) error {
+	r.syncer.hasUnsynced = true
+	return await(t, r.SyncImage)
+}
+
 // syncAll makes the completed writes durable, and then the entry that says so.
 func (r *Replica) syncAll(t *task.Task) error {
 	if err := await(t, r.SyncImage); err != nil {
@@ -190,13 +207,16 @@ type tableFile struct {
 
 func (f tableFile) Submit(op *store.Op) {
 	r := f.replica
-	// A replay puts only synced writes into the table.
-	if op.Kind != store.Write || r.state.isReplaying || faultpoint.IsActive("checksum-page-before-sync") {
+	if op.Kind != store.Write || r.log == nil || faultpoint.IsActive("checksum-page-before-sync") {
 		f.File.Submit(op)
 		return
 	}
+	makeDurable := r.syncAll
+	if r.state.isReplaying {
+		makeDurable = r.commit // A replay puts only synced writes into the table, but only the tail may have their entries.
+	}
 	r.startTask(func(t *task.Task) {
-		if op.Err = r.syncAll(t); op.Err != nil {
+		if op.Err = makeDurable(t); op.Err != nil {
 			r.Post(op.OnDone)
 		} else {
 			f.File.Submit(op)

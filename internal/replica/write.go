@@ -58,7 +58,9 @@ func (r *Replica) Record(w *Write) {
 	if w.Entry.Flags&(writelog.LogFirst|writelog.ChecksumsOnly) == 0 {
 		w.commitOffset = r.markIntent(w.Entry.Blocks)
 	}
-	r.append(&w.Entry)
+	if r.append(&w.Entry); r.unsettled != nil && !faultpoint.IsActive("probe-ignores-concurrent-write") {
+		r.unsettled.Add(w.Entry.Blocks)
+	}
 	if r.recordOffset = r.log.GetEnd(); w.isLogFirst() && !faultpoint.IsActive("data-before-record") {
 		w.commitOffset = r.recordOffset
 	}
@@ -103,11 +105,14 @@ func (w *Write) awaitTable() {
 	r := w.replica
 	r.Go(func(t *task.Task) {
 		token, table := r.Stall.Begin(), r.state.table
+		// The call also starts a write-back, which nothing else does for a table that was opened congested.
+		isCleared := false
+		table.OnCongestionCleared(func() { isCleared = true })
 		// Polling sees a write-back that fails, which clears no congestion.
-		for table.IsCongested() && table.GetWriteBackError() == nil {
+		for !isCleared && table.IsCongested() && table.GetWriteBackError() == nil {
 			t.Sleep(pollInterval)
 		}
-		if r.Stall.End(token); table.IsCongested() {
+		if r.Stall.End(token); !isCleared && table.IsCongested() {
 			w.finish(r.countDiskError(table.GetWriteBackError()))
 		} else {
 			w.submit()
@@ -152,6 +157,7 @@ func (w *Write) finish(err error) {
 		w.onDone(fmt.Errorf("write %d blocks at block %d: %w", w.Entry.Blocks.Count, w.Entry.Blocks.First, err))
 		return
 	}
+	w.replica.syncer.recordStart() // A running sync may drop this write, and the process may then die before it sees the error.
 	w.replica.appendMark(writelog.Done, w.Entry.Position)
 	w.onDone(nil)
 }

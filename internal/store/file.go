@@ -177,11 +177,7 @@ func (r *request) onBlockingDone() {
 
 // onResult handles the result of perform.
 func (r *request) onResult() {
-	switch {
-	case errors.Is(r.err, unix.ENOSPC) && r.op.Kind != Sync && r.scheduleRetry():
-	case r.err == nil && r.op.Kind == Extend:
-		r.file.syncer.add(r)
-	default:
+	if !errors.Is(r.err, unix.ENOSPC) || r.op.Kind == Sync || !r.scheduleRetry() {
 		r.complete(r.err)
 	}
 }

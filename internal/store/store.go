@@ -26,10 +26,10 @@ const (
 	// ListExtents appends to Extents[:0] the block-aligned ranges within Length
 	// bytes at Offset that may hold data. It stops at MaxExtents ranges.
 	ListExtents
-	// Extend durably grows the file to at least Length bytes, and sets Offset to
+	// Extend grows the file to at least Length bytes, durably after the next Sync, and sets Offset to
 	// its previous size. It fails on a block device smaller than Length.
 	Extend
-	// GetSize sets Offset to the size of the file. Unlike Extend, it syncs nothing.
+	// GetSize sets Offset to the size of the file.
 	GetSize
 )
 

@@ -23,9 +23,11 @@ const (
 	// Both files are committed in the background once they lag by commitLag pages. At maxLag, HasRoom
 	// is false. The rest of the tail, and spareCount pages of the files, take the entries that cannot wait.
 	commitLag, maxLag, spareCount = 12, 32, 16
+	// minTailCount and maxTailCount bound the capacity, in multiples of the tail's.
+	minTailCount, maxTailCount = 2, 32
 )
 
-// Offset is a place in the log. It only grows.
+// Offset is a byte offset in the log. It only grows.
 type Offset uint64
 
 func getPageOffset(index int64) Offset { return Offset(index * block.Size) }
@@ -44,8 +46,14 @@ type Layout struct {
 
 // PlanLayout returns the layout of a new log for a volume of sizeBytes. It starts after minStart.
 func PlanLayout(id uint64, sizeBytes int64, minStart Offset) Layout {
-	const bytesPerTail, minTailCount, maxTailCount = 4 << 30, 2, 32
+	const bytesPerTail = 4 << 30
 	return Layout{ID: id, PageCount: tailPageCount * min(max(sizeBytes/bytesPerTail, minTailCount), maxTailCount), Start: getPageOffset(minStart.getPageIndex() + 1)}
+}
+
+// IsValid reports whether PlanLayout and Trim can produce l.
+func (l Layout) IsValid() bool {
+	return l.PageCount%tailPageCount == 0 && l.PageCount >= minTailCount*tailPageCount && l.PageCount <= maxTailCount*tailPageCount &&
+		l.Start >= block.Size && l.Start < 1<<62
 }
 
 // Redundancy is the number of files that a commit waits for.

@@ -110,18 +110,17 @@ func (r *reader) readSlots(t *task.Task) {
 	r.slots = r.readBlocks(t, 0, slotCount)
 }
 
-// chooseSlot keeps the next commit from overwriting the page at which the file's durable entries end.
-// The other slot may hold a later page, from a commit that failed to write the ring.
-func (r *reader) chooseSlot() {
-	slots := slices.Clone(r.slots)
-	for index, p := range slots {
-		if p != nil && p.getIndex() > r.file.committed.getPageIndex() && !faultpoint.IsActive("keep-slot-of-failed-commit") {
-			slots[index] = nil
-		}
+// findFreeSlot returns the slot that holds no committed entry by itself. That may be the newer
+// one, because a torn commit can store its open page without the closed page before it.
+func (r *reader) findFreeSlot() int64 {
+	isNeeded := func(p page) bool {
+		return p != nil && p.getIndex() >= r.file.log.layout.Start.getPageIndex() && comparePages(p, r.pages[p.getIndex()]) == 0
 	}
-	if comparePages(slots[0], slots[1]) > 0 {
-		r.file.nextSlot = 1
+	first, second := r.slots[0], r.slots[1]
+	if isNeeded(first) && (!isNeeded(second) || first.getIndex() < second.getIndex()) != faultpoint.IsActive("overwrite-committed-slot") {
+		return 1
 	}
+	return 0
 }
 
 func (r *reader) findPage(t *task.Task, index int64) page {
@@ -149,9 +148,14 @@ func Open(t *task.Task, storage Storage, layout Layout, minEnd Offset) (*Log, Re
 	recovered, end := Recovered{}, getPageOffset(layout.Start.getPageIndex())
 	for _, p := range chain {
 		recovered.Entries, end = append(recovered.Entries, p[headerSize:p.getLength()]...), p.getEnd()
+		p.updateCRC() // An open page of the tail has none.
 	}
 	recovered.HasTail, recovered.HasGap = tailEnd == end, tailEnd > end || layout.Start > end || minEnd > end
 	for _, r := range readers {
+		// A torn commit may have left any page that the tail held.
+		for distance := int64(0); distance < tailPageCount && !faultpoint.IsActive("reuse-open-count"); distance++ {
+			r.findPage(t, end.getPageIndex()+distance)
+		}
 		for _, p := range r.pages {
 			l.openCount = max(l.openCount, p.getField(openCountOffset)+1)
 			recovered.End = max(recovered.End, p.getEnd())
@@ -166,10 +170,10 @@ func Open(t *task.Task, storage Storage, layout Layout, minEnd Offset) (*Log, Re
 		clear(getPage(l.tail, tailPageCount))
 		clear(l.tail)
 	}
-	l.continuePages(t, chain, end.getPageIndex(), readers)
 	for _, r := range readers[:len(l.files)] {
-		r.chooseSlot()
+		r.continueFile(t, chain, end)
 	}
+	l.continueTail(chain, end.getPageIndex())
 	return l, recovered
 }
 
@@ -207,32 +211,31 @@ func (l *Log) followPages(t *task.Task, readers []*reader) (chain []page) {
 	}
 }
 
-// continuePages opens the page at endIndex, and arranges for each file to get the pages of chain that it lacks.
-func (l *Log) continuePages(t *task.Task, chain []page, endIndex int64, readers []*reader) {
-	tailStart := endIndex - maxLag - spareCount
-	for _, f := range l.files {
-		f.committed = getPageOffset(endIndex)
-	}
+// continueFile writes the pages of chain that the file lacks, or leaves them to the next commit if the tail has room for them.
+func (r *reader) continueFile(t *task.Task, chain []page, end Offset) {
+	f, hasWritten := r.file, false
+	f.committed, f.nextSlot = end, r.findFreeSlot()
 	for _, p := range chain {
-		index := p.getIndex()
-		if p.updateCRC(); index >= tailStart {
-			copy(getPage(l.tail, index%tailPageCount), p)
+		switch index := p.getIndex(); {
+		case comparePages(r.pages[index], p) == 0:
+		case index > end.getPageIndex()-tailPageCount:
+			f.committed = min(f.committed, getPageOffset(index))
+		default:
+			buffer := bufferpool.AllocateAligned(block.Size)
+			copy(buffer, p)
+			f.size, hasWritten = max(f.size, f.getFileOffset(index)+block.Size), true
+			_ = f.run(t, &store.Op{Kind: store.Write, Offset: f.getFileOffset(index), Data: buffer}) // The other file has the page.
 		}
-		for number, f := range l.files {
-			switch {
-			case comparePages(readers[number].pages[index], p) == 0:
-				if index == endIndex && f.committed.getPageIndex() == index {
-					f.committed = p.getEnd()
-				}
-			case index >= tailStart:
-				f.committed = min(f.committed, getPageOffset(index))
-			default:
-				buffer := bufferpool.AllocateAligned(block.Size)
-				copy(buffer, p)
-				f.size = max(f.size, f.getFileOffset(index)+block.Size)
-				_ = f.run(t, &store.Op{Kind: store.Write, Offset: f.getFileOffset(index), Data: buffer}) // The other file has the page.
-			}
-		}
+	}
+	if hasWritten && !faultpoint.IsActive("unsynced-log-repair") {
+		_ = f.run(t, &store.Op{Kind: store.Sync})
+	}
+}
+
+// continueTail fills the tail with the last pages of chain, and opens the page at endIndex.
+func (l *Log) continueTail(chain []page, endIndex int64) {
+	for _, p := range chain[max(len(chain)-tailPageCount, 0):] {
+		copy(getPage(l.tail, p.getIndex()%tailPageCount), p)
 	}
 	if last := len(chain) - 1; last >= 0 && !chain[last].isClosed() {
 		l.current = getPage(l.tail, endIndex%tailPageCount)

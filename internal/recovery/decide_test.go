@@ -1,0 +1,122 @@
+package recovery
+
+import (
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/blockset"
+	"twindisk/internal/checksum"
+	"twindisk/internal/writelog"
+)
+
+var (
+	// contentNames is indexed by checksum.
+	contentNames = []string{"v0", "v1", "v2", "v3", "v101", "junk1", "junk2"}
+	actionNames  = []string{Keep: "keep", Overwrite: "overwrite", Reject: "reject", Refer: "refer", Retry: "retry"}
+	outcomes     = map[string]Outcome{"applied": Applied, "incomplete": Incomplete, "unconfirmed": Unconfirmed, "dropped": Dropped, "repair-interrupted": RepairInterrupted}
+	setKinds     = map[string]blockset.Kinds{
+		"dirty": blockset.Dirty, "unverified": blockset.Unverified, "unresolved": blockset.Unresolved, "outdated": blockset.Outdated,
+		"restored": blockset.Restored, "assumed": blockset.Assumed, "rejected": blockset.Rejected,
+	}
+)
+
+const testEraStart = 100
+
+func parseSum(t *testing.T, name string) checksum.Sum {
+	if name == "unknown" {
+		return checksum.Unknown
+	}
+	require.Contains(t, contentNames, name)
+	return checksum.Sum(slices.Index(contentNames, name))
+}
+
+func parseNumber(t *testing.T, text string) int {
+	number, err := strconv.Atoi(text)
+	require.NoError(t, err)
+	return number
+}
+
+func parseEvidence(t *testing.T, line string) (e Evidence) {
+	e.IsListed = true
+	for _, word := range strings.Fields(line)[1:] {
+		switch key, value, _ := strings.Cut(word, ":"); {
+		case word == "holds:unreadable":
+			e.IsUnreadable = true
+		case key == "holds":
+			e.Actual = parseSum(t, value)
+			e.Digest[0] = byte(e.Actual)
+		case key == "collides":
+			e.Digest[1]++
+		case key == "table":
+			e.Stored = parseSum(t, value)
+		case key == "excluded":
+			e.IsListed = false
+		case key == "diverged":
+			e.IsDiverged = true
+		case key == "lost-writes":
+			e.HasLostWrites = true
+		case key == "checkpoint":
+			e.Checkpoint = writelog.Position(parseNumber(t, value))
+		case key == "mismatches":
+			e.MismatchCount = parseNumber(t, value)
+		case setKinds[key] != 0:
+			e.Sets |= setKinds[key]
+		default:
+			require.Contains(t, outcomes, value, "unknown word %q", word)
+			e.Versions = append(e.Versions, Version{Position: writelog.Position(parseNumber(t, key[1:])), Sum: parseSum(t, key), Outcome: outcomes[value]})
+		}
+	}
+	return e
+}
+
+// formatDecision returns the last line of a case. nodeNames is indexed by Side.
+func formatDecision(decision Decision, sum checksum.Sum, nodeNames [2]string) string {
+	text, opposite := actionNames[decision.Action], nodeNames[decision.Source.GetOpposite()]
+	switch {
+	case sum == checksum.Unknown:
+	case decision.Action == Keep:
+		text += " " + contentNames[sum]
+	case decision.Action == Overwrite:
+		text += " " + opposite + " with " + contentNames[sum]
+	default:
+		text += ", requiring " + contentNames[sum]
+	}
+	if decision.Action == Overwrite && decision.KeepsOverwritten {
+		text += ", saving the bytes"
+	}
+	if decision.Cause != "" {
+		if text += "; report " + string(decision.Cause); decision.NamesOpposite {
+			text += " of " + opposite
+		}
+	}
+	return text
+}
+
+func TestDecide(t *testing.T) {
+	content, err := os.ReadFile("testdata/decisions.txt")
+	require.NoError(t, err)
+	for paragraph := range strings.SplitSeq(strings.TrimSpace(string(content)), "\n\n") {
+		if strings.HasPrefix(paragraph, "#") {
+			continue
+		}
+		lines := strings.Split(paragraph, "\n")
+		title, situation, nodes, expected := lines[0], lines[1], lines[2:len(lines)-1], lines[len(lines)-1]
+		t.Run(title, func(t *testing.T) {
+			require.Contains(t, []string{"verify", "merge", "merge last-attempt"}, situation)
+			for primary := range nodes {
+				b := Block{IsAlone: len(nodes) == 1, AwaitsMerge: situation != "verify", IsLastAttempt: situation == "merge last-attempt", EraStart: testEraStart}
+				var nodeNames [2]string
+				for index, line := range nodes {
+					b.Sides[index^primary], nodeNames[index^primary] = parseEvidence(t, line), line[:1]
+				}
+				decision, sum := Decide(&b)
+				require.Equal(t, expected, formatDecision(decision, sum, nodeNames), "with %s as the primary", nodeNames[Local])
+			}
+		})
+	}
+}

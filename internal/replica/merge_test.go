@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/blockset"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
+	"twindisk/internal/task"
+)
+
+func TestCheckpointForgetsRecords(t *testing.T) {
+	f := newFixture(t)
+	f.writeDurably(1)
+	sum := f.write(0, 2)
+	require.True(t, f.replica.NeedsCheckpoint())
+	f.connect()
+	require.Empty(t, f.listOutcomes(1))
+	require.Equal(t, outcomes{sum: recovery.Applied}, f.listOutcomes(2))
+	require.EqualValues(t, 1, f.replica.CollectDifferences().Count())
+}
+
+func TestSoleWriteMakesEarlierRecordsDirty(t *testing.T) {
+	f := newFixture(t)
+	f.write(0, 1)
+	f.write(soleFlags, 2)
+	f.requireSuccess(f.applyFlush)
+	require.False(t, f.replica.NeedsCheckpoint())
+	require.Equal(t, blockset.Dirty, f.findSets(1))
+	require.Equal(t, blockset.Dirty, f.findSets(2))
+}
+
+func TestComparedBlockIsForgottenAfterCheckpointAndSnapshot(t *testing.T) {
+	f := newFixture(t)
+	f.write(0, 1)
+	f.connect()
+	f.replica.MarkCompared(getBlock(1))
+	f.connect()
+	f.requireSuccess(f.applyCheckpoint)
+	require.Equal(t, blockset.Dirty, f.findSets(1), "the peer may not have synced the earlier connection's copy")
+
+	f.replica.MarkCompared(getBlock(1))
+	f.requireSuccess(f.applyCheckpoint)
+	f.requireSuccess(func(t *task.Task) error { return f.replica.StoreProgress(t, false) })
+	f.restart()
+	require.Zero(t, f.findSets(1))
+	require.Empty(t, f.listOutcomes(1))
+}
+
+func TestOnlyCompletePeerLogResolvesRegions(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasLostWrites, isBehind bool
+		expectedCount           int64
+	}{
+		"complete":        {expectedCount: 1},
+		"lost its tail":   {hasLostWrites: true, expectedCount: RegionBlocks},
+		"was rolled back": {isBehind: true, expectedCount: RegionBlocks},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.writeDurably(1)
+			f.reboot()
+			peer := Summary{Position: f.replica.GetCheckpoint(), HasLostWrites: test.hasLostWrites}
+			if test.isBehind {
+				peer.Position--
+			}
+			var differences rangeset.Set
+			differences.Add(getBlock(5))
+			f.connectTo(peer, &differences)
+			require.Equal(t, test.expectedCount, f.replica.CollectUncertain().Count())
+		})
+	}
+}
+
+func TestPeerCheckpointExposesRollback(t *testing.T) {
+	f := newFixture(t)
+	f.writeDurably(1)
+	f.connectTo(Summary{Position: f.replica.GetPosition(), Checkpoint: f.replica.GetPosition()}, &rangeset.Set{})
+	require.Equal(t, Health{}, f.replica.GetHealth())
+	f.connectTo(Summary{Position: f.replica.GetPosition() + 1, Checkpoint: f.replica.GetPosition() + 1}, &rangeset.Set{})
+	f.restart()
+	require.Equal(t, Health{IsOutdated: true, IsRestored: true}, f.replica.GetHealth())
+}
+
+func TestFinishMergeKeepsWritesThatFailedDuringIt(t *testing.T) {
+	f := newFixture(t)
+	f.interruptWrite(0, 1)
+	f.restart()
+	f.connect()
+	f.disk.Faults.IsFull = true
+	require.Error(t, f.run(func(t *task.Task) error { return f.applyWrite(t, getBlock(2), 99, 0) }))
+	f.requireSuccess(f.replica.FinishMerge)
+	require.Zero(t, f.findSets(1))
+	require.Equal(t, blockset.Dirty, f.findSets(2))
+}

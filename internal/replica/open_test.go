@@ -1,0 +1,175 @@
+package replica
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/block"
+	"twindisk/internal/blockset"
+	"twindisk/internal/checksum"
+	"twindisk/internal/envelope"
+	"twindisk/internal/metadata"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/task"
+	"twindisk/internal/writelog"
+	"twindisk/test/simulation/world"
+)
+
+// newFixtureWithBackup returns a disconnected replica, a copy of its disk, and the checksum that blocks 1 to 3 have had since.
+func newFixtureWithBackup(t *testing.T) (f *fixture, backup world.DiskSnapshot, sum checksum.Sum) {
+	f = newFixture(t)
+	f.writeDurably(1, 2, 3)
+	backup = f.disk.TakeSnapshot()
+	sum = f.writeDurably(1, 2, 3)
+	f.requireSuccess(f.replica.StoreSnapshot)
+	f.requireSuccess(f.replica.Disconnect)
+	return f, backup, sum
+}
+
+func TestOneDamagedFileLosesNothing(t *testing.T) {
+	for _, path := range testPaths.ListMetadata() {
+		for name, damage := range map[string]func(*world.Disk, world.DiskSnapshot){
+			"missing": func(disk *world.Disk, _ world.DiskSnapshot) { disk.RemoveFile(path) },
+			"zeroed":  func(disk *world.Disk, _ world.DiskSnapshot) { disk.ZeroFile(path) },
+			"stale":   func(disk *world.Disk, backup world.DiskSnapshot) { disk.RestoreFile(backup, path) },
+		} {
+			t.Run(name+path, func(t *testing.T) {
+				f, backup, sum := newFixtureWithBackup(t)
+				f.host.PowerOff()
+				damage(f.disk, backup)
+				require.Equal(t, ImageMatches, f.load(f.replica.GetLogOffset()))
+				f.recover()
+				require.Equal(t, Health{}, f.replica.GetHealth())
+				require.Equal(t, sum, f.examine(1).Stored)
+			})
+		}
+	}
+}
+
+func TestLossOfBothCopiesMakesReplicaOutdated(t *testing.T) {
+	for name, damage := range map[string]func(f *fixture, backup world.DiskSnapshot) (minOffset writelog.Offset){
+		"missing snapshot": func(f *fixture, _ world.DiskSnapshot) writelog.Offset {
+			damageBoth(stateSuffix, f.disk.RemoveFile)
+			return 0
+		},
+		"stale snapshot": func(f *fixture, backup world.DiskSnapshot) writelog.Offset {
+			damageBoth(stateSuffix, func(path string) { f.disk.RestoreFile(backup, path) })
+			return 0
+		},
+		"stale log": func(f *fixture, backup world.DiskSnapshot) writelog.Offset {
+			damageBoth(logSuffix, func(path string) { f.disk.RestoreFile(backup, path) })
+			return 0
+		},
+		"stale disk": func(f *fixture, backup world.DiskSnapshot) writelog.Offset {
+			f.disk.Restore(backup)
+			return f.replica.GetLogOffset()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, backup, _ := newFixtureWithBackup(t)
+			f.host.PowerOff()
+			minOffset := damage(f, backup)
+			for range 2 {
+				f.load(minOffset)
+				f.recover()
+				require.Equal(t, Health{HasLostWrites: true, IsOutdated: true, IsRestored: true}, f.replica.GetHealth())
+				require.Equal(t, checksum.Unknown, f.examine(1).Stored)
+				require.Greater(t, f.replica.GetLogOffset(), minOffset)
+			}
+		})
+	}
+}
+
+func TestRestoredImageIsComparedInFull(t *testing.T) {
+	f, backup, sum := newFixtureWithBackup(t)
+	f.host.PowerOff()
+	f.disk.RestoreFile(backup, testPaths.Image)
+	require.Equal(t, ImageDiffers, f.load(0))
+	f.recover()
+	require.Equal(t, Health{IsRestored: true}, f.replica.GetHealth())
+	require.EqualValues(t, testBlockCount, f.replica.CountAwaitingMerge())
+	require.Equal(t, sum, f.examine(1).Stored, "the checksums stay valid")
+}
+
+func TestOneDamagedProbeIsNoRollback(t *testing.T) {
+	f, _, _ := newFixtureWithBackup(t)
+	f.disk.DamageBlock(testPaths.Image, 2)
+	require.Equal(t, ImageMatches, f.load(0))
+	f.recover()
+	require.Equal(t, blockset.Unverified, f.findSets(2))
+	require.EqualValues(t, 1, f.replica.CountAwaitingMerge())
+}
+
+func TestUnreadableProbesAreRepeatedAtConnection(t *testing.T) {
+	f, _, _ := newFixtureWithBackup(t)
+	f.disk.MarkUnreadable(testPaths.Image, 1)
+	f.disk.MarkUnreadable(testPaths.Image, 2)
+	f.restart()
+	require.Zero(t, f.replica.CountAwaitingMerge())
+	f.connect()
+	require.Equal(t, blockset.Unverified, f.findSets(100))
+}
+
+func TestWritesDuringProbeAreNoMismatches(t *testing.T) {
+	f, _, _ := newFixtureWithBackup(t)
+	f.writeDurably(4, 5) // With minProbeCount probes, the reads start at once.
+	f.requireSuccess(func(t *task.Task) error {
+		f.disk.Faults.ExtraDelay = world.Delay{Min: time.Second, Max: time.Second}
+		f.replica.Go(func(t *task.Task) { f.replica.probeImage(t) })
+		f.disk.Faults = world.DiskFaults{}
+		return f.applyWrite(t, rangeset.Between(1, 4), 99, soleFlags)
+	})
+	f.RunFor(time.Minute)
+	require.Zero(t, f.replica.mismatchCount)
+}
+
+func TestSnapshotKeepsSetsThatWereMarkedAfterItsRecords(t *testing.T) {
+	f := newFixture(t)
+	f.write(0, 1)
+	f.requireSuccess(f.replica.syncAll)
+	f.reboot()
+	f.requireSuccess(f.replica.StoreSnapshot)
+	f.restart()
+	require.True(t, f.findSets(1).Has(blockset.Unresolved))
+}
+
+func TestAcceptedHoleSurvivesPowerLoss(t *testing.T) {
+	f := newEmptyFixture(t, 1)
+	f.startProcess()
+	f.requireSuccess(func(t *task.Task) error { return f.replica.Create(t, testBlockCount*block.Size, Unverified, 0, false) })
+	f.requireSuccess(func(t *task.Task) error {
+		f.replica.AcceptHole(rangeset.Between(0, 10))
+		return f.applyFlush(t)
+	})
+	f.reboot()
+	require.Equal(t, checksum.Zero, f.examine(9).Stored)
+	require.Equal(t, checksum.Unknown, f.examine(10).Stored)
+}
+
+// FuzzLoad replaces the snapshot's JSON or its entries. The replica must refuse them, or be usable.
+func FuzzLoad(f *testing.F) {
+	f.Add([]byte(`"block_count":-1`), []byte{})
+	f.Add([]byte(`"log":{"page_count":0}`), []byte{})
+	for kind := range writelog.Snapshot + 1 {
+		entry := writelog.Entry{Kind: kind, Flags: 1, Position: 3, Blocks: rangeset.Between(1, 1<<20)}
+		f.Add([]byte(`"position":5`), entry.AppendTo(nil))
+	}
+	f.Fuzz(func(t *testing.T, fields, entries []byte) {
+		f := newFixture(t)
+		f.writeDurably(1)
+		f.requireSuccess(func(t *task.Task) error {
+			s := f.replica.captureSnapshot(t, f.replica.log.GetLayout())
+			s.Entries = entries
+			payload, _, _ := envelope.Decode(stateMagic, s.encode())
+			payload = bytes.Replace(payload, []byte("}\n"), append(append([]byte{','}, fields...), "}\n"...), 1)
+			return metadata.WriteMirrored(f.replica.options.Files, testPaths.MetadataPrefix+stateSuffix, envelope.Encode(stateMagic, payload))
+		})
+		f.load(0)
+		f.requireSuccess(func(t *task.Task) error { return f.replica.Recover(t, false) })
+		f.connect()
+		f.writeDurably(2)
+	})
+}

@@ -1,0 +1,218 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/checksum"
+	"twindisk/internal/metadata"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
+	"twindisk/internal/task"
+	"twindisk/internal/writelog"
+	"twindisk/test/simulation/world"
+)
+
+// The writes overlap within a few areas, which lie in different regions.
+var areas = []rangeset.Range{{Count: 6}, {First: RegionBlocks - 3, Count: 6}, {First: testBlockCount - 6, Count: 6}}
+
+// modelWrite is what the caller of a write knows about it.
+type modelWrite struct {
+	sum                    checksum.Sum
+	isCompleted, isFlushed bool
+}
+
+// workload uses a replica as a node does, and remembers each block's writes since the last merge.
+type workload struct {
+	*fixture
+	writes       map[int64][]*modelWrite
+	locked       rangeset.Set
+	unflushed    []*modelWrite
+	flags        uint8
+	runningCount int
+}
+
+func (w *workload) startTask(body func(t *task.Task)) {
+	w.runningCount++
+	w.start(func(t *task.Task) {
+		body(t)
+		w.runningCount--
+	})
+}
+
+func (w *workload) startWrite(blocks rangeset.Range, stamp uint64) {
+	write := &modelWrite{sum: computeSum(stamp)}
+	for index := blocks.First; index < blocks.End(); index++ {
+		w.writes[index] = append(w.writes[index], write)
+	}
+	w.locked.Add(blocks)
+	w.startTask(func(t *task.Task) {
+		err := w.applyWrite(t, blocks, stamp, w.flags)
+		if err == nil && w.flags == soleFlags {
+			err = await(t, w.replica.SyncImage)
+			write.isFlushed = err == nil
+		}
+		if w.locked.Remove(blocks); err == nil {
+			write.isCompleted, w.unflushed = true, append(w.unflushed, write)
+		}
+	})
+}
+
+func (w *workload) startFlush() {
+	w.startTask(func(t *task.Task) {
+		covered, flush := slices.Clone(w.unflushed), w.applyFlush
+		if w.locked.IsEmpty() && w.flags == 0 && w.replica.HasRoom() {
+			flush = w.applyCheckpoint
+		}
+		if flush(t) == nil {
+			for _, write := range covered {
+				write.isFlushed = true
+			}
+		}
+	})
+}
+
+// runRandomSteps returns with operations in flight.
+func (w *workload) runRandomSteps() {
+	for range w.Random.IntN(80) {
+		switch step := w.Random.IntN(20); {
+		case step < 13:
+			area := areas[w.Random.IntN(len(areas))]
+			blocks := rangeset.Range{First: area.First + w.Random.Int64N(area.Count), Count: 1 + w.Random.Int64N(3)}.Intersect(area)
+			if w.lastStamp++; !w.locked.Overlaps(blocks) {
+				w.startWrite(blocks, w.lastStamp*min(uint64(step), 1))
+			}
+		case step < 17:
+			w.startFlush()
+		case step == 17:
+			w.startTask(func(t *task.Task) { _ = w.replica.StoreSnapshot(t) })
+		case step == 18 && w.DrawBool(0.4):
+			w.disk.Faults = []world.DiskFaults{{WriteErrorRate: 0.2}, {SyncErrorRate: 0.3}, {IsFull: true}}[w.Random.IntN(3)]
+			w.disk.Faults.PathSuffix = []string{"", testPaths.Image}[w.Random.IntN(2)]
+		case w.flags == soleFlags:
+			w.replica.ClearFailure()
+		}
+		w.RunFor(time.Duration(w.Random.Int64N(int64(time.Millisecond))))
+	}
+}
+
+// merge writes every block again, and ends a merge.
+func (w *workload) merge() {
+	w.connect()
+	w.writes, w.locked, w.unflushed, w.flags, w.runningCount = map[int64][]*modelWrite{}, rangeset.Set{}, nil, 0, 0
+	for _, area := range areas {
+		w.lastStamp++
+		w.startWrite(area, w.lastStamp)
+	}
+	w.waitUntil(func() bool { return w.runningCount == 0 })
+	w.startFlush()
+	w.waitUntil(func() bool { return w.runningCount == 0 })
+	w.requireSuccess(w.replica.FinishMerge)
+	require.Zero(w.t, w.replica.CountAwaitingMerge())
+	if w.DrawBool(0.3) {
+		w.flags = soleFlags
+		w.requireSuccess(w.replica.Disconnect)
+	}
+}
+
+// stateSummary is the part of a logState that a replay must reproduce.
+type stateSummary struct {
+	Position, Checkpoint                       writelog.Position
+	IsConnected, HasLostWrites, HasStartedSync bool
+	Sets                                       []uint8
+	Intent                                     []rangeset.Range
+	Records, Unsynced                          []writelog.Position
+	Versions                                   [][]recovery.Version
+}
+
+func summarizeState(s *logState) stateSummary {
+	summary := stateSummary{
+		Position: s.Position, Checkpoint: s.Checkpoint, IsConnected: s.IsConnected, HasLostWrites: s.HasLostWrites, HasStartedSync: s.hasStartedSync,
+		Intent: slices.Collect(s.intent.listRanges(maxBlocks)), Unsynced: slices.Concat(s.syncing, []writelog.Position{0}, s.unsynced),
+	}
+	for _, r := range s.records.Items() {
+		if r.state < synced {
+			summary.Records = append(summary.Records, r.position)
+		}
+	}
+	for _, area := range areas {
+		for index := area.First; index < area.End(); index++ {
+			var versions []recovery.Version
+			for _, v := range s.versions.find(getBlock(index)) {
+				if !slices.Contains(summary.Unsynced, v.Position) { // A replay enters a completed write only at its sync.
+					versions = append(versions, recovery.Version{Position: v.Position, Sum: v.GetSum(index), Outcome: recovery.Outcome(v.Flags)})
+				}
+			}
+			summary.Sets, summary.Versions = append(summary.Sets, uint8(s.sets.Find(getBlock(index)))), append(summary.Versions, versions)
+		}
+	}
+	return summary
+}
+
+// checkBlock requires that the replica's evidence fits the block's content, and that the content is recent enough.
+func (w *workload) checkBlock(index int64) {
+	writes, health := w.writes[index], w.replica.GetHealth()
+	required := 0
+	for number, write := range writes {
+		if write.isFlushed || write.isCompleted && !health.HasLostWrites {
+			required = number
+		}
+	}
+	found := w.examine(index)
+	b := recovery.Block{IsAlone: true, AwaitsMerge: true}
+	b.Sides[recovery.Local] = recovery.Evidence{Copy: found, VolumeEvidence: recovery.VolumeEvidence{IsListed: true}}
+	decision, _ := recovery.Decide(&b)
+	require.Equal(w.t, recovery.Keep, decision.Action, "block %d is not damaged: %+v", index, found)
+
+	hasSum := func(sum checksum.Sum) func(*modelWrite) bool {
+		return func(write *modelWrite) bool { return write.sum == sum }
+	}
+	isTorn := !slices.ContainsFunc(writes, hasSum(found.Actual)) && required < len(writes)-1
+	require.True(w.t, isTorn || slices.ContainsFunc(writes[required:], hasSum(found.Actual)), "block %d has lost write %d of %d: %+v", index, required, len(writes), found)
+	isRecorded := slices.ContainsFunc(writes[required:], func(write *modelWrite) bool {
+		return found.Stored == write.sum || slices.ContainsFunc(found.Versions, func(v recovery.Version) bool { return v.Sum == write.sum })
+	})
+	require.True(w.t, isRecorded, "block %d has lost the record of write %d of %d: %+v", index, required, len(writes), found)
+	if w.flags == soleFlags && !isTorn {
+		require.Empty(w.t, decision.Cause, "a sole replica records each write first: block %d, %+v", index, found)
+	}
+}
+
+func TestReplicaSurvivesRandomFaults(t *testing.T) {
+	forEachSeed(t, func(f *fixture) {
+		f.cacheSize = []int64{0, 1 << 20}[f.Random.IntN(2)]
+		f.create()
+		w := &workload{fixture: f}
+		for range 8 {
+			w.merge()
+			w.runRandomSteps()
+			for count := range 1 + w.Random.IntN(2) {
+				live, hasPowerLoss := summarizeState(&w.replica.state), w.DrawBool(0.5)
+				if w.host.Process().Crash(); hasPowerLoss {
+					w.host.PowerOff()
+				}
+				if suffix := []string{stateSuffix, logSuffix, checksumsSuffix}[w.Random.IntN(3)]; count == 0 && w.DrawBool(0.3) {
+					// While the peer has the records, only the first log file is sure to have them.
+					if suffix == logSuffix && hasPowerLoss && w.flags == 0 || w.DrawBool(0.5) {
+						suffix += metadata.MirrorSuffix
+					}
+					w.disk.RemoveFile(testPaths.MetadataPrefix + suffix)
+				}
+				if w.load(0); !hasPowerLoss {
+					require.Equal(w.t, live, summarizeState(&w.replica.state))
+				}
+				w.recover()
+				require.Equal(w.t, Health{HasLostWrites: w.replica.state.HasLostWrites}, w.replica.GetHealth())
+				for _, area := range areas {
+					for index := area.First; index < area.End(); index++ {
+						w.checkBlock(index)
+					}
+				}
+				w.requireSuccess(func(t *task.Task) error { return w.replica.StoreProgress(t, false) })
+			}
+		}
+	})
+}

@@ -1,0 +1,156 @@
+package writelog
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/checksum"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+	"twindisk/test/simulation/world"
+)
+
+var testPaths = [2]string{"/log", "/log.mirror"}
+
+// fixture is one log on a simulated host, with a record of what was appended to it.
+type fixture struct {
+	*world.World
+	t         *testing.T
+	host      *world.Host
+	scheduler *task.Scheduler
+	log       *Log
+	layout    Layout
+	// appended holds the entries from the layout's start.
+	appended []appendedEntry
+	position Position
+}
+
+type appendedEntry struct {
+	content []byte
+	end     Offset
+}
+
+func newFixture(t *testing.T, seed uint64) *fixture {
+	config := world.DefaultConfig()
+	config.TornWriteRate = 0.5
+	f := &fixture{World: world.New(seed, config), t: t, layout: PlanLayout(seed+1, 0, 0)}
+	f.host = f.Hosts[0]
+	t.Cleanup(func() { f.scheduler.Abandon() })
+	storage := f.startProcess()
+	f.run(func(t *task.Task) {
+		var err error
+		f.log, err = Create(t, storage, f.layout)
+		require.NoError(f.t, err)
+		f.log.MarkTailComplete()
+	})
+	return f
+}
+
+func (f *fixture) startProcess() (storage Storage) {
+	if f.scheduler != nil {
+		f.scheduler.Abandon()
+	}
+	process, faults := f.host.StartProcess(), f.host.Disk.Faults
+	f.scheduler, f.host.Disk.Faults = task.NewScheduler(process.NewExecutor()), world.DiskFaults{}
+	var err error
+	for index, path := range testPaths {
+		storage.Files[index], err = process.FileSystem().Open(path, true, f.scheduler.Executor)
+		require.NoError(f.t, err)
+	}
+	storage.Tail, err = process.VolatileStore().Map("tail", TailSize)
+	require.NoError(f.t, err)
+	storage.Stall, f.host.Disk.Faults = &store.StallMeter{}, faults
+	return storage
+}
+
+// run advances the world until body has returned.
+func (f *fixture) run(body func(t *task.Task)) {
+	isDone := false
+	f.scheduler.Post(func() {
+		f.scheduler.Go(func(t *task.Task) {
+			body(t)
+			isDone = true
+		})
+	})
+	require.True(f.t, f.RunUntil(time.Minute, func() bool { return isDone }), "the task did not return")
+}
+
+// appendWrites appends count writes of random sizes, or as many as have room.
+func (f *fixture) appendWrites(count int) {
+	f.run(func(*task.Task) {
+		for ; count > 0 && f.log.HasRoom(); count-- {
+			f.position++
+			entry := Entry{Kind: Write, Position: f.position, Sums: make([]checksum.Sum, 1+f.Random.IntN(MaxSumCount))}
+			entry.Blocks = rangeset.Range{Count: int64(len(entry.Sums))}
+			f.log.Append(&entry)
+			f.appended = append(f.appended, appendedEntry{entry.AppendTo(nil), f.log.GetEnd()})
+		}
+	})
+}
+
+// appendPages appends until count more pages are closed.
+func (f *fixture) appendPages(count int64) {
+	for end := f.log.GetEnd().getPageIndex() + count; f.log.GetEnd().getPageIndex() < end; f.appendWrites(1) {
+		if !f.log.HasRoom() {
+			require.NoError(f.t, f.commit(BothFiles))
+			require.False(f.t, f.log.IsFull())
+		}
+	}
+}
+
+func (f *fixture) commit(redundancy Redundancy) (err error) {
+	f.run(func(t *task.Task) {
+		t.Await(func(resume func()) {
+			f.log.Commit(f.log.GetEnd(), redundancy, func(result error) {
+				err = result
+				resume()
+			})
+		})
+	})
+	return err
+}
+
+// trim frees the first count entries, which must be committed.
+func (f *fixture) trim(count int) {
+	if count > 0 {
+		f.log.Trim(f.appended[count-1].end)
+		f.layout, f.appended = f.log.GetLayout(), f.appended[count:]
+	}
+}
+
+// countUpTo returns the number of entries that end at or before offset.
+func (f *fixture) countUpTo(offset Offset) (count int) {
+	for count < len(f.appended) && f.appended[count].end <= offset {
+		count++
+	}
+	return count
+}
+
+// reopen starts a new process. Unless that finds a gap, it must recover a prefix of the entries, which then replaces them.
+func (f *fixture) reopen(minEnd Offset) (recovered Recovered) {
+	storage := f.startProcess()
+	f.run(func(t *task.Task) { f.log, recovered = Open(t, storage, f.layout, minEnd) })
+	if recovered.HasGap {
+		return recovered
+	}
+	count := 0
+	for remaining := recovered.Entries; len(remaining) > 0; count++ {
+		require.True(f.t, count < len(f.appended) && bytes.HasPrefix(remaining, f.appended[count].content), "entry %d was never appended there", count)
+		remaining = remaining[len(f.appended[count].content):]
+	}
+	f.appended = f.appended[:count]
+	f.log.MarkTailComplete()
+	return recovered
+}
+
+// requireRecovery reopens the log, and requires at least its first count entries.
+func (f *fixture) requireRecovery(count int) Recovered {
+	recovered := f.reopen(0)
+	require.False(f.t, recovered.HasGap, "the log has a gap")
+	require.GreaterOrEqual(f.t, len(f.appended), count, "entries were lost")
+	return recovered
+}

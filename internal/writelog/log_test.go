@@ -1,0 +1,288 @@
+package writelog
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/block"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+	"twindisk/test/simulation/world"
+)
+
+var seedCount = flag.Uint64("seeds", 40, "the number of seeds of each seeded test")
+
+func forEachSeed(t *testing.T, body func(f *fixture)) {
+	for seed := range *seedCount {
+		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { body(newFixture(t, seed)) }) {
+			return
+		}
+	}
+}
+
+// fileDamages lists the ways in which one file can be damaged. old is an earlier state of the disk.
+var fileDamages = []struct {
+	name  string
+	apply func(f *fixture, path string, old world.DiskSnapshot)
+}{
+	{"missing", func(f *fixture, path string, _ world.DiskSnapshot) { f.host.Disk.RemoveFile(path) }},
+	{"zeroed", func(f *fixture, path string, _ world.DiskSnapshot) { f.host.Disk.ZeroFile(path) }},
+	{"stale", func(f *fixture, path string, old world.DiskSnapshot) { f.host.Disk.RestoreFile(old, path) }},
+	{"truncated", func(f *fixture, path string, _ world.DiskSnapshot) {
+		f.host.Disk.TruncateFile(path, f.Random.Int64N(f.host.Disk.GetSize(path)+1))
+	}},
+	{"flipped", func(f *fixture, path string, _ world.DiskSnapshot) {
+		for _, index := range f.host.Disk.ListDataBlocks(path) {
+			if f.DrawBool(0.5) {
+				f.host.Disk.DamageBlock(path, index)
+			}
+		}
+	}},
+	{"unreadable", func(f *fixture, path string, _ world.DiskSnapshot) {
+		for _, index := range f.host.Disk.ListDataBlocks(path) {
+			if f.DrawBool(0.5) {
+				f.host.Disk.MarkUnreadable(path, index)
+			}
+		}
+	}},
+}
+
+// runRandomSteps uses the log, and returns with commits in flight.
+func (f *fixture) runRandomSteps() {
+	for range f.Random.IntN(12) {
+		switch f.Random.IntN(8) {
+		case 0, 1, 2:
+			f.appendWrites(1 + f.Random.IntN([]int{3, 60, 1500}[f.Random.IntN(3)]))
+		case 3, 4, 5:
+			f.run(func(*task.Task) {
+				log, end, redundancy := f.log, f.log.GetEnd(), Redundancy(1+f.Random.IntN(2))
+				log.Commit(end, redundancy, func(err error) { require.Equal(f.t, err == nil, log.IsCommitted(end, redundancy)) })
+			})
+		case 6:
+			f.trim(f.Random.IntN(f.countUpTo(f.log.getCommittedByBoth()) + 1))
+		case 7:
+			f.host.Disk.Faults = []world.DiskFaults{{}, {}, {WriteErrorRate: 0.3}, {SyncErrorRate: 0.5}, {IsFull: true}}[f.Random.IntN(5)]
+			f.host.Disk.Faults.PathSuffix = []string{"", testPaths[0], testPaths[1]}[f.Random.IntN(3)]
+		}
+		f.RunFor(time.Duration(f.Random.Int64N(int64(2 * time.Millisecond))))
+	}
+}
+
+func TestCommittedEntriesSurviveRandomFaults(t *testing.T) {
+	forEachSeed(t, func(f *fixture) {
+		old := f.host.Disk.TakeSnapshot()
+		for range 30 {
+			if f.DrawBool(0.1) {
+				old = f.host.Disk.TakeSnapshot()
+			}
+			f.runRandomSteps()
+			expectedCount, committed, mirrored := len(f.appended), f.log.GetCommitted(), f.log.files[1].committed
+			hasPowerLoss, damagedIndex := f.DrawBool(0.6), f.Random.IntN(10)
+			if f.host.Process().Crash(); hasPowerLoss {
+				f.host.PowerOff()
+				expectedCount = f.countUpTo(committed)
+			}
+			if damagedIndex >= len(testPaths) {
+				require.Equal(f.t, !hasPowerLoss, f.requireRecovery(expectedCount).HasTail)
+				continue
+			}
+			fileDamages[f.Random.IntN(len(fileDamages))].apply(f, testPaths[damagedIndex], old)
+			f.host.Disk.Faults = world.DiskFaults{}
+			if hasPowerLoss && damagedIndex == 0 && mirrored < committed {
+				// The mirror lagged, so the log may have lost entries, but it must say so.
+				if f.reopen(committed).HasGap {
+					return
+				}
+				require.GreaterOrEqual(f.t, len(f.appended), expectedCount)
+			} else {
+				f.requireRecovery(expectedCount)
+			}
+			f.appendWrites(1)
+			require.NoError(f.t, f.commit(BothFiles))
+		}
+	})
+}
+
+func TestEitherFileRestoresTheOther(t *testing.T) {
+	for _, damage := range fileDamages {
+		for first := range testPaths {
+			t.Run(damage.name+testPaths[first], func(t *testing.T) {
+				f := newFixture(t, 1)
+				f.appendPages(100)
+				require.NoError(t, f.commit(BothFiles))
+				f.trim(len(f.appended) - 1)
+				old := f.host.Disk.TakeSnapshot()
+				f.appendPages(100) // The ring wraps.
+				for _, path := range []string{testPaths[first], testPaths[1-first]} {
+					require.NoError(t, f.commit(BothFiles))
+					f.host.PowerOff()
+					damage.apply(f, path, old)
+					f.requireRecovery(len(f.appended))
+				}
+			})
+		}
+	}
+}
+
+func TestTailSurvivesCrashButNotPowerLoss(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendWrites(5)
+	require.NoError(t, f.commit(FirstFile))
+	f.appendPages(3)
+	f.host.Process().Crash()
+	require.True(t, f.requireRecovery(len(f.appended)).HasTail)
+	f.host.PowerOff()
+	require.False(t, f.requireRecovery(5).HasTail)
+	require.Len(t, f.appended, 5)
+}
+
+func TestLostTailIsReportedUntilItIsRecorded(t *testing.T) {
+	f := newFixture(t, 1)
+	f.host.PowerOff()
+	for range 2 {
+		storage := f.startProcess()
+		f.run(func(t *task.Task) {
+			_, recovered := Open(t, storage, f.layout, 0)
+			require.False(f.t, recovered.HasTail)
+		})
+		f.host.Process().Crash()
+	}
+}
+
+func TestGapIsDetected(t *testing.T) {
+	restoreBoth := func(f *fixture, old world.DiskSnapshot) {
+		for _, path := range testPaths {
+			f.host.Disk.RestoreFile(old, path)
+		}
+	}
+	for name, damage := range map[string]func(f *fixture, old world.DiskSnapshot) (minEnd Offset){
+		"by a later page": func(f *fixture, _ world.DiskSnapshot) Offset {
+			f.host.PowerOff()
+			for _, path := range testPaths {
+				f.host.Disk.SetBlock(path, slotCount+50, nil)
+			}
+			return 0
+		},
+		"by the lower bound": func(f *fixture, old world.DiskSnapshot) Offset {
+			f.host.PowerOff()
+			restoreBoth(f, old)
+			return f.log.GetCommitted()
+		},
+		"by the tail": func(f *fixture, old world.DiskSnapshot) Offset {
+			restoreBoth(f, old)
+			return 0
+		},
+		"by the layout's start": func(f *fixture, old world.DiskSnapshot) Offset {
+			f.host.PowerOff()
+			f.trim(len(f.appended))
+			restoreBoth(f, old)
+			return 0
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			f.appendPages(2)
+			require.NoError(t, f.commit(BothFiles))
+			old := f.host.Disk.TakeSnapshot()
+			f.appendPages(80)
+			require.NoError(t, f.commit(BothFiles))
+			f.host.Process().Crash()
+			require.True(t, f.reopen(damage(f, old)).HasGap)
+			require.Nil(t, f.log)
+		})
+	}
+}
+
+// A commit writes a closed page and the next open one at once. If only the latter is stored, the newest slot is the useless one.
+func TestCommitAfterTornCommitKeepsTheUsedSlot(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendWrites(5)
+	require.NoError(t, f.commit(FirstFile))
+	f.appendPages(1)
+	f.host.Disk.RedirectWrite = func(_ string, index int64) int64 {
+		if index >= slotCount {
+			return world.DroppedWrite
+		}
+		return index
+	}
+	require.NoError(t, f.commit(FirstFile))
+	f.host.PowerOff()
+	f.requireRecovery(5)
+
+	tornIndex := int64(-1)
+	f.host.Disk.OnApply = func(_ string, op *store.Op) {
+		if op.Kind == store.Write {
+			tornIndex = op.Offset / block.Size
+		}
+	}
+	f.appendWrites(1)
+	require.NoError(t, f.commit(FirstFile))
+	f.host.PowerOff()
+	f.host.Disk.SetBlock(testPaths[0], tornIndex, nil)
+	f.requireRecovery(5)
+}
+
+func TestFullDiskFailsCommitAndLosesNoEntry(t *testing.T) {
+	f := newFixture(t, 1)
+	f.host.Disk.Faults.IsFull = true
+	f.appendWrites(5)
+	require.NoError(t, f.commit(BothFiles), "the slots are allocated")
+	f.appendWrites(1 << 20)
+	require.False(t, f.log.IsFull())
+	require.True(t, f.log.HasSpareRoom())
+	require.ErrorIs(t, f.commit(BothFiles), unix.ENOSPC)
+
+	f.host.Disk.Faults.IsFull = false
+	require.True(t, f.RunUntil(time.Second, func() bool { return !f.log.IsBusy() }))
+	require.NoError(t, f.commit(BothFiles))
+	require.True(t, f.log.HasRoom())
+	f.host.PowerOff()
+	f.requireRecovery(len(f.appended))
+}
+
+func TestFullLogNeedsTrim(t *testing.T) {
+	f := newFixture(t, 1)
+	for !f.log.IsFull() {
+		f.appendWrites(100)
+		require.NoError(t, f.commit(BothFiles))
+	}
+	require.False(t, f.log.HasRoom())
+	require.True(t, f.log.HasSpareRoom())
+	f.trim(len(f.appended) / 2)
+	require.True(t, f.log.HasRoom())
+}
+
+func TestFailingMirrorDoesNotFailCommitOfFirstFile(t *testing.T) {
+	f := newFixture(t, 1)
+	f.host.Disk.Faults = world.DiskFaults{PathSuffix: testPaths[1], WriteErrorRate: 1}
+	f.appendPages(commitLag + 1) // That also commits the mirror in the background.
+	require.NoError(t, f.commit(FirstFile))
+	require.ErrorIs(t, f.commit(BothFiles), unix.EIO)
+}
+
+// A power loss can leave any page of a commit. No later process may take such a page for its own.
+func TestPageOfTornCommitIsNeverContinued(t *testing.T) {
+	f := newFixture(t, 1)
+	const strayIndex = 30
+	storeOnly := func(isStored func(index int64) bool) {
+		f.host.Disk.RedirectWrite = func(_ string, index int64) int64 {
+			if isStored(index) {
+				return index
+			}
+			return world.DroppedWrite
+		}
+		f.host.Disk.SetHung(true) // All pages are in one commit, with no committed offset that would show a gap.
+		f.appendPages(strayIndex)
+		f.host.Disk.SetHung(false)
+		require.NoError(t, f.commit(BothFiles))
+		f.host.PowerOff()
+		f.requireRecovery(0)
+	}
+	storeOnly(func(index int64) bool { return index == slotCount+strayIndex })
+	storeOnly(func(index int64) bool { return index >= slotCount && index < slotCount+strayIndex })
+}
