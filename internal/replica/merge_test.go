@@ -95,3 +95,12 @@ func TestFinishMergeKeepsWritesThatFailedDuringIt(t *testing.T) {
 	require.Zero(t, f.findSets(1))
 	require.Equal(t, blockset.Dirty, f.findSets(2))
 }
+
+func TestResolvedRegionAwaitsComparisonWithoutExplainingDamage(t *testing.T) {
+	f := newFixture(t)
+	f.writeDurably(1)
+	f.reboot()
+	f.replica.MarkCertain(rangeset.Range{Count: RegionBlocks}, f.replica.GetPosition())
+	require.True(t, f.replica.CollectUncertain().IsEmpty())
+	require.Equal(t, blockset.Unverified, f.findSets(1))
+}

@@ -33,6 +33,8 @@ type workload struct {
 	unflushed    []*modelWrite
 	flags        uint8
 	runningCount int
+	// hadMetadataFault means that one file may hold the only copy of a checksum page.
+	hadMetadataFault bool
 }
 
 func (w *workload) startTask(body func(t *task.Task)) {
@@ -92,6 +94,7 @@ func (w *workload) runRandomSteps() {
 		case step == 18 && w.DrawBool(0.4):
 			w.disk.Faults = []world.DiskFaults{{WriteErrorRate: 0.2}, {SyncErrorRate: 0.3}, {IsFull: true}}[w.Random.IntN(3)]
 			w.disk.Faults.PathSuffix = []string{"", testPaths.Image}[w.Random.IntN(2)]
+			w.hadMetadataFault = w.hadMetadataFault || w.disk.Faults.PathSuffix == ""
 		case w.flags == soleFlags:
 			w.replica.ClearFailure()
 		}
@@ -194,7 +197,7 @@ func TestReplicaSurvivesRandomFaults(t *testing.T) {
 				if w.host.Process().Crash(); hasPowerLoss {
 					w.host.PowerOff()
 				}
-				if suffix := []string{stateSuffix, logSuffix, checksumsSuffix}[w.Random.IntN(3)]; count == 0 && w.DrawBool(0.3) {
+				if suffix := []string{stateSuffix, logSuffix, checksumsSuffix}[w.Random.IntN(3)]; count == 0 && w.DrawBool(0.3) && (suffix != checksumsSuffix || !w.hadMetadataFault) {
 					// While the peer has the records, only the first log file is sure to have them.
 					if suffix == logSuffix && hasPowerLoss && w.flags == 0 || w.DrawBool(0.5) {
 						suffix += metadata.MirrorSuffix

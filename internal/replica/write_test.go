@@ -251,3 +251,15 @@ func TestFullLogFailsWritesUntilSnapshotIsStored(t *testing.T) {
 	f.restart()
 	require.Equal(t, sum, f.examine(1).Stored)
 }
+
+// A decision may rest on that content, so a later failed sync must not undo it.
+func TestExaminedContentOfFailedWriteIsDurable(t *testing.T) {
+	f := newFixture(t)
+	f.writeDurably(1)
+	f.disk.Faults = world.DiskFaults{PathSuffix: testPaths.Image, WriteErrorRate: 1}
+	require.Error(t, f.run(func(t *task.Task) error { return f.applyWrite(t, rangeset.Between(0, 16), 99, 0) }))
+	for index := range int64(16) {
+		actual := f.examine(index).Actual
+		require.Equal(t, checksum.Compute(f.disk.GetDurableBlock(testPaths.Image, index)), actual)
+	}
+}
