@@ -45,8 +45,9 @@ func (r *regions) covers(blocks rangeset.Range) bool {
 // listRanges iterates over the runs of marked regions, cut to bounds, which starts at block 0.
 func (r *regions) listRanges(bounds rangeset.Range) iter.Seq[rangeset.Range] {
 	return func(yield func(rangeset.Range) bool) {
-		for first, end := int64(0), int64(0); first < regionCount && first*RegionBlocks < bounds.End(); first = end + 1 {
-			for end = first; end < regionCount && r.has(end); {
+		for end := int64(0); end < regionCount && end*RegionBlocks < bounds.End(); end++ {
+			first := end
+			for end < regionCount && r.has(end) {
 				end++
 			}
 			if end > first && !yield(rangeset.Between(first*RegionBlocks, end*RegionBlocks).Intersect(bounds)) {
