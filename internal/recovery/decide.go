@@ -194,6 +194,8 @@ func (b *Block) copyFrom(source Side) Decision {
 	// A sole node's last write is acknowledged before the entry of its sync is durable.
 	mayUndoWrite := !b.isAuthority(source) && target.hasVersion(func(v Version) bool { return v.Outcome == Unconfirmed && v.Sum != good.Actual }) &&
 		!target.knows(target.Actual) && !faultpoint.IsActive("silent-undo-of-unconfirmed-write")
+	// After both nodes lost writes, neither knows whether a flush covered the block, so a tear and damage look the same.
+	isUnexplained := good.HasLostWrites && !target.IsDiverged && !target.knows(target.Actual) && !good.knows(target.Actual)
 	switch {
 	case target.IsUnreadable:
 		decision.Cause = divergence.ReadError
@@ -202,11 +204,15 @@ func (b *Block) copyFrom(source Side) Decision {
 	case good.Sets.Has(blockset.Assumed), mayUndoWrite:
 		decision.Cause, decision.NamesOpposite, decision.KeepsOverwritten = divergence.UncleanRestart, false, true
 	case isRolledBack && !target.IsDiverged:
-		if !isGoodDirty {
+		if !isGoodDirty || isUnexplained {
 			decision.Cause = divergence.OldDisk
 		}
-	case target.hasVersion(func(v Version) bool { return v.Outcome == Dropped }):
+	case target.lacksDroppedWrite(), b.lacksConfirmedWrite(source.GetOpposite()):
 		decision.Cause = divergence.ChecksumMismatch
+	case isUnexplained && target.Sets.Has(blockset.Restored):
+		decision.Cause = divergence.OldDisk
+	case isUnexplained && target.Sets.Has(blockset.Unresolved) && target.IsListed:
+		decision.Cause, decision.NamesOpposite, decision.KeepsOverwritten = divergence.UncleanRestart, false, true
 	case target.hasVersion(func(v Version) bool { return v.Outcome != Applied }), isConsistent && hasMissedWrite:
 	case target.Sets.Has(blockset.Restored) && target.IsDiverged:
 		decision.Cause, decision.NamesOpposite = divergence.ForcedPromotion, false
@@ -219,6 +225,17 @@ func (b *Block) copyFrom(source Side) Decision {
 		decision.Cause = divergence.ChecksumMismatch
 	}
 	return decision
+}
+
+// lacksConfirmedWrite reports that side has lost only the record of its sync, which the opposite
+// node's checkpoint proves, and that no later write can explain a different content.
+func (b *Block) lacksConfirmedWrite(side Side) bool {
+	own, other := &b.Sides[side], &b.Sides[side.GetOpposite()]
+	// The checkpoint of a later connection says nothing about the blocks that await a comparison.
+	isUnproven := func(v Version) bool {
+		return v.Outcome != Unconfirmed || v.Position > other.Checkpoint || v.Position < other.Checkpoint.GetEraStart()
+	}
+	return len(own.Versions) > 0 && !own.hasVersion(isUnproven) && !own.Sets.Has(blockset.Untrusted) && !other.Sets.Has(blockset.Dirty)
 }
 
 // decideConflict handles tables that disagree although no record explains it.

@@ -119,6 +119,16 @@ func (e *Evidence) lacksVersion(required Version) bool {
 	return claim.Sum != required.Sum && claim.Position < required.Position
 }
 
+// lacksDroppedWrite reports that a failed sync did lose the newest write that it covered.
+func (e *Evidence) lacksDroppedWrite() bool {
+	for _, version := range slices.Backward(e.Versions) {
+		if e.holds(version.Sum) || version.Outcome == Dropped {
+			return !e.holds(version.Sum)
+		}
+	}
+	return false
+}
+
 // findNewestHeld returns the newest version that the node is certain to have held. Its position is 0 if the record is forgotten.
 func (e *Evidence) findNewestHeld() (claim Version, isKnown bool) {
 	// The table takes a write's checksum before its sync, which may then fail.

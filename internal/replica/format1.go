@@ -8,6 +8,7 @@ import (
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/envelope"
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/task"
 )
@@ -62,6 +63,10 @@ func (r *Replica) loadFormat1(t *task.Task, stored *format1State) error {
 	}
 	for run := range suspect.Runs(r.GetBlocks()) {
 		r.state.sets.Add(blockset.Unresolved, run)
+		// A node of format 1 served alone without a record, so no peer's log can name these writes.
+		if !faultpoint.IsActive("format1-suspects-are-not-dirty") {
+			r.state.sets.Add(blockset.Dirty, run)
+		}
 		r.state.HasLostWrites = true
 	}
 	for run := range lost.Runs(r.GetBlocks()) {
