@@ -17,7 +17,7 @@ import (
 const (
 	// storeRetryDelay separates attempts to write the superblock.
 	storeRetryDelay = time.Second
-	// drainTimeout bounds the wait for guests' requests before a shutdown or a switchover.
+	// drainTimeout bounds the wait for guests' requests before a shutdown.
 	drainTimeout = 3 * time.Second
 )
 
@@ -195,7 +195,7 @@ func (p *Pair) sleep(t *task.Task, delay time.Duration) bool {
 
 // quiesce holds new requests, lets the started ones finish, and runs a
 // checkpoint, so that whichever node serves next has nothing to compare.
-func (p *Pair) quiesce(t *task.Task, s *session) error {
+func (p *Pair) quiesce(t *task.Task, s *session, timeout time.Duration) error {
 	p.isPaused = true
 	p.step()
 	var isDone bool
@@ -206,8 +206,8 @@ func (p *Pair) quiesce(t *task.Task, s *session) error {
 		isDone = true
 		p.changed.Notify()
 	})
-	if !p.waitFor(t, drainTimeout, func() bool { return isDone }) {
-		return fmt.Errorf("requests in flight did not finish within %v", drainTimeout)
+	if !p.waitFor(t, timeout, func() bool { return isDone }) {
+		return fmt.Errorf("requests in flight did not finish within %v", timeout)
 	}
 	return err
 }
@@ -233,7 +233,7 @@ func (p *Pair) Stop(t *task.Task) error {
 	var isStored bool
 	if s := p.session; s != nil {
 		// The secondary's takeover timeout starts at the disconnect, so a primary does the slow part first.
-		if isStored = p.machine.IsPrimary() && p.machine.IsInSync() && p.quiesce(t, s) == nil; isStored {
+		if isStored = p.machine.IsPrimary() && p.machine.IsInSync() && p.quiesce(t, s, drainTimeout) == nil; isStored {
 			p.storeSnapshots(t)
 		}
 		s.Disconnect(peer.Stopping)

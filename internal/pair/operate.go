@@ -70,12 +70,17 @@ func (p *Pair) handOver(t *task.Task, s *session) error {
 		p.isSwitching, p.isPaused = false, p.stopping
 		p.step()
 	}()
+	// A slow disk does most of its work, or fails, while the VMs still run.
+	if err := p.checkpoint(t, s, writtenVolumes); err != nil {
+		return err
+	}
 	// The swap would otherwise wait for this after the connection has ended.
 	p.waitFor(t, 2*membership.PeerLeaseDuration, func() bool { return p.machine.HasPeerLeaseExpired(p.Now()) })
 	if err := t.Offload(p.options.Frontend.StopGuests); err != nil {
 		return fmt.Errorf("stop the VMs: %w", err)
 	}
-	if err := p.quiesce(t, s); err != nil {
+	// A refusal would now restart the VMs in vain, so the requests and the sync may each take as long as a working disk may.
+	if err := p.quiesce(t, s, drainTimeout+2*p.options.DiskTimeout); err != nil {
 		return err
 	}
 	if s.Err() != nil || !p.machine.IsInSync() || !p.machine.IsConfirmed() {
