@@ -1,0 +1,62 @@
+/* A connection between machine m, which runs node 0, and machine 1. Connecting and merging are one step. */
+
+/* The rejoin of the connected instance allows mirroring with either outcome. */
+#ifdef NO_REJOIN_PEER_CHECK
+#define has_conflicting_swap(m, other) (machine[m].pending && machine[m].pending != REJOIN)
+#else
+#define has_conflicting_swap(m, other) (machine[m].pending && (machine[m].pending != REJOIN || machine[m].proposed_peer != (other)))
+#endif
+#define can_land(m, other) (has_conflicting_swap(m, other) && is_witness_confirmed)
+/* The peer's previous connection has ended, and with it the read lease. */
+#ifdef NO_LEASE_WAIT_FOR_CLONE
+#define is_idle(m, other) (!is_connected(m) && machine[other].peer != (m))
+#else
+#define is_idle(m, other) (!is_connected(m) && machine[0].peer != (m) && machine[1].peer != (m) && machine[COPY].peer != (m))
+#endif
+#define can_connect(m) (is_idle(m, 1) && is_idle(1, m) && term[m] == term[1] && record[m] == record[1] && \
+  !can_land(m, 1) && !can_land(1, m) && machine[m].defect != DIVERGED && machine[1].defect != DIVERGED && (is_authority(m) || is_authority(1)))
+#define is_authority(m) (is_node_listed(m) && !machine[m].defect)
+
+#ifdef NO_SWAP_AFTER_REBOOT
+#define has_unlisted_instance(m) false
+#else
+#define has_unlisted_instance(m) (is_node_listed(m) && !is_instance_listed(m))
+#endif
+#ifdef NO_NEW_TERM_FOR_EXPIRED_SWAP
+#define awaits_new_term(m, other) has_unlisted_instance(m)
+#else
+#define awaits_new_term(m, other) (has_unlisted_instance(m) || has_conflicting_swap(m, other))
+#endif
+
+inline finish_merge(m, is_current_after_merge) {
+  machine[m].is_current = is_current_after_merge;
+  machine[m].has_unsynced_writes = 0; machine[m].has_lost_cache = 0;
+  machine[m].defect = 0; machine[m].is_up_to_date = 1; machine[m].is_mirroring = 1
+}
+
+inline connect(m) {
+  machine[m].peer = 1; machine[m].peer_instance = 1;
+  machine[1].peer = m; machine[1].peer_instance = m;
+#ifndef NO_PEER_PROPOSED_TERM
+  term[PEER_PROPOSED + m] = term[PROPOSED + 1]; term[PEER_PROPOSED + 1] = term[PROPOSED + m];
+#endif
+  if
+  :: awaits_new_term(m, 1) || awaits_new_term(1, m)
+  :: else ->
+     finish_merge(m, is_authority(m) && machine[m].is_current || is_authority(1) && machine[1].is_current);
+     finish_merge(1, machine[m].is_current)
+  fi
+}
+
+/* Only the copies that receive a write stay current. */
+#define acknowledge_on(m, writer) \
+  machine[m].is_current = machine[m].is_current && ((m) == writer || (m) == machine[writer].peer)
+
+inline acknowledge_write(m) {
+  acknowledge_on(0, m); acknowledge_on(1, m); acknowledge_on(COPY, m);
+#ifdef CACHES
+  /* Under a degraded record, each write is synced first. */
+  if :: !is_degraded(m) -> machine[m].has_unsynced_writes = 1; machine[machine[m].peer].has_unsynced_writes = 1 :: else fi;
+#endif
+  skip
+}

@@ -1,0 +1,110 @@
+/* Crashes, reboots, backups and clones. A machine restarts at once: its downtime is a period without steps. */
+
+inline crash(m) {
+  disconnect(m);
+#ifndef NO_OWN_RENEWAL
+  machine[m].has_lease = 0;
+#endif
+  swap_sender = (swap_sender == m -> NONE : swap_sender)
+}
+
+inline reboot(m) {
+  crash(m);
+  machine[m].has_lease = 0; machine[m].has_held_lease = 0;
+#ifndef NO_PEER_AFTER_REBOOT
+  machine[m].is_up_to_date = 0;
+#else
+  machine[m].is_up_to_date = is_node_listed(m);
+#endif
+  machine[m].has_lost_cache = machine[m].has_lost_cache || machine[m].has_unsynced_writes;
+  machine[m].has_unsynced_writes = 0;
+  for (i : 0 .. WITNESS_BACKUP) {
+    record[i] = record[i] | (term[i] && get_instance(i, node_of(m)) == m -> EARLIER_BOOT << (2 + 3 * node_of(m)) : 0)
+  };
+  for (i : 0 .. COPY) {
+    machine[i].peer_instance = machine[i].peer_instance | (machine[i].peer == m -> EARLIER_BOOT : 0);
+    machine[i].proposed_peer = machine[i].proposed_peer |
+      (machine[i].pending == REJOIN && machine[i].proposed_peer == m -> EARLIER_BOOT : 0)
+  };
+  skip
+}
+
+inline copy_disk(to, from) {
+  copy_record(to, from); term[PROPOSED + to] = term[PROPOSED + from];
+  machine[to].pending = machine[from].pending; machine[to].proposed_peer = machine[from].proposed_peer;
+  machine[to].defect = machine[from].defect;
+  machine[to].is_current = machine[from].is_current;
+  machine[to].has_lost_cache = machine[from].has_lost_cache || machine[from].has_unsynced_writes;
+  machine[to].has_unsynced_writes = 0; checkpoint[to] = 0
+}
+
+inline back_up_disk() {
+  copy_disk(COPY, 0); has_clone_forked = !is_node_listed(0);
+  is_copy_of_sole_node = is_degraded(0) && is_primary(0) || machine[0].pending == EXCLUSION
+}
+
+inline restore_disk() {
+  copy_disk(0, COPY);
+  term[COPY] = 0; record[COPY] = 0; term[PROPOSED + COPY] = 0;
+  machine[COPY].pending = 0; machine[COPY].proposed_peer = 0; machine[COPY].defect = 0;
+  machine[COPY].is_current = 0; machine[COPY].has_lost_cache = 0;
+  copy_status = COPY_RESTORED;
+  renumber_terms()
+}
+
+/* What the run directory exposes after a restore without a reboot. Lost data is found by the write log's tail. */
+#ifdef NO_VOLATILE_BOUNDS
+#define is_restore_exposed false
+#else
+#define is_restore_exposed (!machine[COPY].is_current || machine[COPY].has_lost_cache || checkpoint[0] || \
+  term[COPY] != term[0] || term[PROPOSED + COPY] != term[PROPOSED] || machine[COPY].pending != machine[0].pending)
+#endif
+
+inline restart_witness() {
+  is_witness_confirmed = 0;
+  discard_swap();
+  renumber_terms()
+}
+
+#ifdef STRICT_COPY_AND_WITNESS_LOSS
+#define can_lose_witness_state true
+#else
+#define can_lose_witness_state (copy_status == NO_COPY)
+#endif
+
+proctype Operator() provided (!is_excused && !is_healing) {
+end:
+  do
+  :: false /* A configuration may enable none of the others. */
+#ifdef WITNESS_RESTART
+  :: d_step { restart_witness() }
+#endif
+#ifdef WITNESS_RESTORE
+  :: d_step { !term[WITNESS_BACKUP] ->
+       copy_record(WITNESS_BACKUP, WITNESS); checkpoint[WITNESS_BACKUP] = checkpoint[WITNESS] }
+  :: d_step { can_lose_witness_state && term[WITNESS_BACKUP] ->
+       copy_record(WITNESS, WITNESS_BACKUP); checkpoint[WITNESS] = checkpoint[WITNESS_BACKUP]; restart_witness() }
+#endif
+#ifdef WITNESS_WIPE
+  :: d_step { can_lose_witness_state -> term[WITNESS] = 0; record[WITNESS] = 0; checkpoint[WITNESS] = 0; restart_witness() }
+#endif
+#ifdef CLONE
+  :: atomic { copy_status == NO_COPY -> back_up_disk(); copy_status = COPY_STARTED; run Node(COPY) }
+#endif
+#ifdef DISK_RESTORE
+  :: d_step { copy_status == NO_COPY -> back_up_disk(); copy_status = COPY_TAKEN }
+  :: d_step { copy_status == COPY_TAKEN -> restore_disk(); reboot(0) }
+  :: d_step { copy_status == COPY_TAKEN && !is_restore_exposed -> restore_disk(); crash(0) }
+  :: d_step { copy_status == COPY_TAKEN && is_restore_exposed -> restore_disk(); set_defect(0, OUTDATED);
+#ifdef NO_NEW_INSTANCE_AFTER_ROLLBACK
+       crash(0)
+#else
+       reboot(0)
+#endif
+     }
+#endif
+#ifdef PROGRESS
+  :: is_healing = 1
+#endif
+  od
+}

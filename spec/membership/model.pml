@@ -1,0 +1,167 @@
+/* A Spin model of twindisk's membership. ../README.md lists the configurations.
+ * Each NO_ switch removes one rule.
+ *
+ * There is no time: a timeout may fire at any moment, and a step that is never
+ * scheduled is a pause, a cut link or a witness outage. */
+
+#include "state.pml"
+
+bit is_healing; /* faults and timeouts have ended for good */
+byte healing_swap_count;
+
+#include "properties.pml"
+#include "connection.pml"
+#include "faults.pml"
+
+#define own_node node_of(self)
+#define with_instances(primary, degraded, own, other) \
+  (own_node == 0 -> make_record(primary, degraded, own, other) : make_record(primary, degraded, other, own))
+#define listed_peer_instance get_instance(self, 1 - own_node)
+/* A degraded record's second instance has no meaning. */
+#define sole_record with_instances(own_node, 1, self, 0)
+#define pair_record with_instances(own_node, 0, self, machine[self].peer_instance)
+
+#ifdef NO_WITNESS_CHECKPOINT
+#define is_exposed false
+#else
+#define is_exposed (own_node == 0 && checkpoint[WITNESS] > checkpoint[self])
+#endif
+/* A swap follows a read of the witness, which the node has acted on. */
+#define has_read_witness (term[WITNESS] <= term[self] && !is_exposed)
+
+#define holds_read_lease(m) (machine[m].peer == self && is_primary(m))
+#ifdef NO_READ_LEASE_WAIT
+#define has_granted_lease false
+#elif defined(NO_READ_LEASE_WAIT_AS_PRIMARY)
+#define has_granted_lease (!is_primary(self) && (holds_read_lease(0) || holds_read_lease(1) || holds_read_lease(COPY)))
+#else
+#define has_granted_lease (holds_read_lease(0) || holds_read_lease(1) || holds_read_lease(COPY))
+#endif
+#define can_send (!term[SWAP] && !has_granted_lease)
+/* Having seen no renewal for a lease's duration, a node knows that no other process holds one. */
+#define has_lease_expired (!(self != 0 && machine[0].has_lease || self != 1 && machine[1].has_lease || self != COPY && machine[COPY].has_lease))
+#if defined(NO_ACQUISITION_WAIT)
+#define is_lease_free true
+#else
+#define is_lease_free (has_lease_expired || is_lease_released && is_witness_confirmed)
+#endif
+#if defined(NO_PEER_AFTER_REBOOT)
+#define can_exclude machine[self].is_up_to_date
+#elif defined(NO_UP_TO_DATE)
+#define can_exclude is_instance_listed(self)
+#else
+#define can_exclude (machine[self].is_up_to_date && is_instance_listed(self))
+#endif
+#ifdef NO_PENDING_CHECK_FOR_CONFIRMATION
+#define can_confirm_alone machine[self].has_held_lease
+#elif defined(NO_HELD_LEASE)
+#define can_confirm_alone (is_degraded(self) && is_primary(self) && !machine[self].pending)
+#else
+#define can_confirm_alone (machine[self].has_held_lease && !machine[self].pending)
+#endif
+
+/* A diverged node waits for an operator, and the other two machines are then a pair without a clone. */
+#define has_diverged (machine[0].defect == DIVERGED || machine[COPY].defect == DIVERGED)
+
+proctype Node(byte self) provided (!is_excused && !has_diverged) {
+end:
+  do
+  :: d_step { !is_healing && (serves_alone(self) || serves_mirrored(self) && is_link_up(self)) -> acknowledge_write(self) }
+  :: d_step { !is_healing && serves(self) && is_degraded(self) -> advance_checkpoint(self) }
+
+  /* The peer. */
+  :: d_step { is_connected(self) && (!is_healing || !is_link_up(self)) -> disconnect(self) }
+  :: d_step { own_node == 0 && can_connect(self) -> connect(self); check_replaced_primary(self) }
+#ifndef NO_TERM_EXCHANGE
+  :: d_step { own_node == 0 && term[1] > term[self] -> adopt_record(self, 1); renumber_terms() }
+  :: d_step { own_node == 0 && term[self] > term[1] -> adopt_record(1, self); renumber_terms() }
+#endif
+
+  /* Reading the witness. */
+  :: d_step { term[WITNESS] > term[self] || is_exposed ->
+       if :: is_exposed -> set_defect(self, OUTDATED); checkpoint[self] = 1 :: else fi;
+       if :: term[WITNESS] > term[self] -> adopt_record(self, WITNESS); renumber_terms() :: else fi;
+       skip }
+  :: d_step { has_read_witness && is_confirmed(self) && is_sole(self) && !machine[self].defect && !machine[self].has_held_lease && !has_granted_lease ->
+       machine[self].has_held_lease = 1; machine[self].is_up_to_date = 1 }
+
+  /* Exclusion, rejoin and switchover. Each is stored before it is sent. */
+  :: d_step { !is_healing && has_read_witness && is_confirmed(self) && !is_connected(self) && !is_degraded(self) &&
+       !machine[self].pending && can_exclude ->
+#ifndef NO_SYNC_BEFORE_EXCLUSION
+       machine[self].has_unsynced_writes = 0;
+#endif
+#ifndef NO_CHECKPOINT_AT_EXCLUSION
+       advance_checkpoint(self);
+#endif
+       machine[self].pending = EXCLUSION }
+  :: d_step { has_read_witness && is_confirmed(self) && serves_mirrored(self) && is_degraded(self) && !machine[self].pending ->
+       machine[self].pending = REJOIN; machine[self].proposed_peer = machine[self].peer_instance }
+#ifdef SWITCHOVER
+  :: d_step { !is_healing && has_read_witness && is_confirmed(self) && serves_mirrored(self) && !is_degraded(self) && !machine[self].pending ->
+       disconnect(self); machine[self].pending = HANDOVER;
+       if :: can_send -> next_record = record[self] ^ 1; send_swap(self) :: else fi;
+       skip }
+#endif
+  /* A swap that is no longer justified becomes a no-op, whose term keeps earlier attempts from landing. */
+  :: d_step { can_send && has_read_witness && is_confirmed(self) && machine[self].pending ->
+       next_record = record[self];
+       if
+       :: machine[self].pending == EXCLUSION && can_exclude -> next_record = sole_record
+       :: machine[self].pending == REJOIN && machine[self].is_mirroring -> next_record = pair_record
+       :: else
+       fi;
+       send_swap(self) }
+
+  /* The standalone lease: renewal, expiry, release at a clean stop, and acquisition by another instance. */
+  :: d_step { !is_healing && can_send && has_read_witness && is_confirmed(self) && is_sole(self) && !machine[self].pending && !machine[self].defect ->
+       send_renewal(self) }
+  :: d_step { machine[self].has_lease -> machine[self].has_lease = 0 }
+#ifdef CLEAN_STOP
+  :: d_step { can_send && serves_alone(self) && is_confirmed(self) ->
+       advance_checkpoint(self); send_renewal(self); is_swap_release = 1; crash(self) }
+#endif
+  :: d_step { can_send && has_read_witness && is_confirmed(self) && is_degraded(self) && is_primary(self) && !is_sole(self) &&
+       !machine[self].defect && is_lease_free -> next_record = sole_record; send_swap(self) }
+
+  /* Confirmation of a record in a new incarnation, or with new instances. */
+  :: d_step { can_send && has_read_witness && is_primary(self) && is_connected(self) && (!is_confirmed(self) || !machine[self].is_mirroring) &&
+       (!is_degraded(self) || !machine[self].defect && (is_sole(self) || is_lease_free)) ->
+       next_record = (is_degraded(self) -> sole_record : pair_record); send_swap(self) }
+  :: d_step { can_send && has_read_witness && !is_confirmed(self) && can_confirm_alone && is_primary(self) && !machine[self].defect ->
+       next_record = (is_degraded(self) -> sole_record : record[self]); send_swap(self) }
+
+#ifdef CRASH
+  :: d_step { !is_healing -> crash(self) }
+#endif
+#ifdef REBOOT
+  :: d_step { !is_healing -> reboot(self) }
+#endif
+  od
+}
+
+proctype Witness() provided (!is_excused) {
+end:
+  do
+  :: d_step { term[SWAP] ->
+       copy_record(WITNESS, SWAP); checkpoint[WITNESS] = checkpoint[SWAP];
+       is_witness_confirmed = 1; is_lease_released = is_swap_release;
+       if :: swap_sender != NONE -> machine[swap_sender].has_lease = 1 :: else fi;
+       check_acquisition();
+       healing_swap_count = healing_swap_count + is_healing;
+       discard_swap(); renumber_terms() }
+  od
+}
+
+init {
+  atomic {
+#ifdef START_DEGRADED
+    record[0] = make_record(0, 1, 0, 0);
+#else
+    record[0] = make_record(0, 0, 0, 1);
+#endif
+    term[0] = 1; copy_record(1, 0); copy_record(WITNESS, 0);
+    machine[0].is_current = 1; machine[1].is_current = 1;
+    run Monitor(); run Witness(); run Node(0); run Node(1); run Operator()
+  }
+}

@@ -1,0 +1,63 @@
+package spec_test
+
+import "testing"
+
+func TestMembership(t *testing.T) {
+	t.Parallel()
+	var (
+		oneWriter          = property{"has_one_writer", "PROPERTY=1"}
+		acknowledgedWrites = property{"acknowledged_writes_survive", "PROPERTY=2"}
+		progress           = property{"recovers_without_operator", "PROPERTY=3"}
+	)
+	const (
+		nodeFaults  = "CRASH REBOOT CACHES SWITCHOVER"
+		witnessLoss = "WITNESS_RESTORE WITNESS_WIPE"
+		soleClone   = "CLONE START_DEGRADED"
+	)
+	membership := model{
+		directory: "membership",
+		configurations: []string{
+			nodeFaults + " WITNESS_RESTART WITNESS_WIPE PROGRESS", witnessLoss + " SWITCHOVER PROGRESS", "DISK_RESTORE", "CLONE",
+		},
+		largeConfigurations: []string{
+			nodeFaults + " WITNESS_RESTART PROGRESS " + witnessLoss,
+			nodeFaults + " WITNESS_RESTART DISK_RESTORE",
+			"CLONE CRASH CLEAN_STOP WITNESS_RESTART",
+			"CLONE REBOOT",
+			"CLONE SWITCHOVER",
+		},
+		switches: map[string]counterexample{
+			"NO_READ_LEASE_WAIT":                {"", oneWriter},
+			"NO_PENDING_REJOIN":                 {"", acknowledgedWrites},
+			"NO_SYNC_BEFORE_EXCLUSION":          {"REBOOT CACHES", acknowledgedWrites},
+			"NO_UP_TO_DATE":                     {"REBOOT CACHES", acknowledgedWrites},
+			"NO_PEER_AFTER_REBOOT":              {"REBOOT CACHES", acknowledgedWrites},
+			"NO_INCARNATION":                    {witnessLoss, acknowledgedWrites},
+			"NO_HELD_LEASE":                     {witnessLoss, acknowledgedWrites},
+			"NO_HELD_LEASE_CLEARING":            {witnessLoss, acknowledgedWrites},
+			"NO_PENDING_CHECK_FOR_CONFIRMATION": {witnessLoss, acknowledgedWrites},
+			"NO_CONFIRMED_LEASE":                {witnessLoss, acknowledgedWrites},
+			"NO_NEW_TERM_FOR_EXPIRED_SWAP":      {witnessLoss + " REBOOT CACHES", acknowledgedWrites},
+			"NO_OVERTAKEN_SWAP":                 {witnessLoss + " REBOOT CACHES", acknowledgedWrites},
+			"NO_TERM_EXCHANGE":                  {witnessLoss + " PROGRESS", progress},
+			"NO_PROPOSED_TERM":                  {witnessLoss + " SWITCHOVER PROGRESS", progress},
+			"NO_PEER_PROPOSED_TERM":             {witnessLoss + " SWITCHOVER PROGRESS", progress},
+			"NO_READ_LEASE_WAIT_AS_PRIMARY":     {witnessLoss + " SWITCHOVER PROGRESS", progress},
+			"NO_WITNESS_CHECKPOINT":             {"DISK_RESTORE", acknowledgedWrites},
+			"NO_CHECKPOINT_AT_EXCLUSION":        {"DISK_RESTORE", acknowledgedWrites},
+			"NO_VOLATILE_BOUNDS":                {"DISK_RESTORE", acknowledgedWrites},
+			"NO_NEW_INSTANCE_AFTER_ROLLBACK":    {"DISK_RESTORE", acknowledgedWrites},
+			"NO_SWAP_AFTER_REBOOT":              {"CLONE", acknowledgedWrites},
+			"NO_LEASE_WAIT_FOR_CLONE":           {"CLONE", oneWriter},
+			"NO_REJOIN_PEER_CHECK":              {"CLONE", acknowledgedWrites},
+			"NO_INSTANCE_HISTORY":               {"CLONE", acknowledgedWrites},
+			"NO_STANDALONE_LEASE":               {soleClone, acknowledgedWrites},
+			"NO_ACQUISITION_WAIT":               {soleClone, oneWriter},
+			"NO_OWN_RENEWAL":                    {soleClone + " CLEAN_STOP", oneWriter},
+			"STRICT_UNPUBLISHED_CHECKPOINT":     {"DISK_RESTORE START_DEGRADED", acknowledgedWrites},
+			"STRICT_MIRRORING_WITHOUT_LEASE":    {soleClone, oneWriter},
+			"STRICT_COPY_AND_WITNESS_LOSS":      {"DISK_RESTORE WITNESS_WIPE", acknowledgedWrites},
+		},
+	}
+	membership.check(t)
+}
