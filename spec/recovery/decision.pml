@@ -1,135 +1,168 @@
-/* The per-block decision, for a merge and for a node that begins to serve alone. */
+/* The decision about one block: recovery.Decide. */
 
-hidden byte authorities, required_writes, candidates, good_nodes, uncertain_nodes, source, is_reported;
-hidden byte decided_source[2], decided_checksum[2];
+#define KEEP 0
+#define OVERWRITE 1
+#define REJECT 2
+#define REFER 3
+hidden byte action, source, decided_sum, is_reported;
+
+/* The evidence of each node, and what follows from it. */
+hidden byte authorities, stored[2], held_sum[2], held_position[2], claim_sum[2], claim_position[2];
+hidden byte rank[2], is_interrupted[2], knows_own[2], knows_other[2];
+hidden byte required_sum, required_position, has_conflict;
+hidden short block_versions[2], matching[2];
 
 #define is_authority(n) (authorities & BIT(n))
-#define authority_union(field) ((is_authority(0) -> node[0].tail.field : 0) | (is_authority(1) -> node[1].tail.field : 0))
+#define is_alone (mode == STANDALONE)
+#define is_present(n) ((n) == primary || !is_alone)
+#define actual(n, b) node[n].image[b]
+#define are_equal(b) (!is_alone && actual(0, b) == actual(1, b))
 
-#ifdef NO_FAILED_SYNC_MARK
-#define failed_sync(n) false
+/* Sets selected to the positions whose checksum is sum. */
+inline select_positions(sum) {
+  selected = 0;
+  for (j : 1 .. last_position) { selected = selected | (sum_at[j] == sum -> BIT(j) : 0) };
+  skip
+}
+
+/* A completed write is in the table of the running process before it is synced. */
+#ifdef NO_CHECKSUM_AFTER_SYNC
+#define unsynced_in_table(n) log[n].completed
 #else
-#define failed_sync(n) node[n].has_failed_sync
+#define unsynced_in_table(n) (log[n].completed & ~(n == primary -> log_first : 0))
 #endif
-#ifdef NO_SYNC_START_MARK
-#define unconfirmed_sync(n) false
+#define applied_versions(n) (block_versions[n] & (log[n].applied | log[n].completed))
+
+inline collect_evidence(n, b) {
+  find_newest(unsynced_in_table(n) & positions_of[b]);
+  stored[n] = (newest -> sum_at[newest] : log[n].table[b]);
+  block_versions[n] = versions(n) & positions_of[b];
+  block_versions[n] = (block_versions[n] -> block_versions[n] | unsynced_in_table(n) & positions_of[b] : 0);
+  select_positions(actual(n, b)); matching[n] = selected
+}
+
+/* The newest version that node n is certain to have held. Its position is 0 if the record is forgotten. */
+inline find_newest_held(n) {
+  select_positions(stored[n]);
+  held_sum[n] = (block_versions[n] & log[n].dropped & selected -> UNKNOWN : stored[n]);
+  find_newest(applied_versions(n) & (held_sum[n] == UNKNOWN -> -1 : selected));
+  held_position[n] = newest; held_sum[n] = (newest -> sum_at[newest] : held_sum[n])
+}
+
+/* The claim of such a node may be older than an acknowledged write. */
+#ifdef NO_LOSS_BY_BLOCK
+#define may_have_lost_write(n, b) (lost_write_nodes & BIT(n))
 #else
-#define unconfirmed_sync(n) node[n].has_unconfirmed_sync
+#define may_have_lost_write(n, b) ((log[n].unresolved & BIT(b)) || (block_versions[n] & (log[n].unconfirmed | log[n].dropped)))
 #endif
-/* The image may lack writes that the log marks as done. */
-#define may_have_lost_cache(n) (node[n].has_lost_tail || failed_sync(n) || unconfirmed_sync(n))
-#define has_kept_cache(n) (is_authority(n) && !may_have_lost_cache(n))
-
-#ifdef NO_CACHE_LOSS_FALLBACK
-#define applied_writes(n) (is_authority(n) -> node[n].tail.done : 0)
+#ifdef NO_LOST_WRITE_CHECK
+#define is_lower_bound(n, b) true
 #else
-#define applied_writes(n) (has_kept_cache(n) -> node[n].tail.done : 0)
+#define is_lower_bound(n, b) !may_have_lost_write(n, b)
 #endif
-#if defined(NO_COMPLETION_CHECK)
-#define completed_writes(n) 255
-#elif defined(NO_LOST_TAIL_MARK)
-#define completed_writes(n) (is_authority(n) -> node[n].tail.done : 255)
-#else
-#define completed_writes(n) (is_authority(n) && !node[n].has_lost_tail -> node[n].tail.done : 255)
-#endif
+#define is_incomplete(n, position) (block_versions[n] & log[n].incomplete & ~repairs & BIT(position))
 
-/* An unlogged write is possible only if no tail survived. */
-#define has_unlogged_writes (authorities == BOTH && node[0].has_lost_tail && node[1].has_lost_tail)
-#define is_unresolved(n) (has_unlogged_writes && node[n].has_intent)
-
-/* An interrupted write does not make a block readable that had no good copy before it. */
-#ifdef NO_FAILED_BLOCK_MEMORY
-#define was_unreadable(b) false
-#else
-#define was_unreadable(b) ((failed_blocks & BIT(b)) && !required_writes)
-#endif
-
-/* Whether a write explains content on node n that matches no checksum. */
-#ifdef NO_KEPT_CACHE_PREFERENCE
-#define is_outranked(n) false
-#else
-#define is_outranked(n) has_kept_cache(1 - n)
-#endif
-#define holds_recorded_version(n, b) (node[n].image[b] == table[b] || (authority_union(recorded) & BIT(node[n].image[b])))
-#define is_uncertain(n, b) (is_authority(n) && !was_unreadable(b) && !holds_recorded_version(n, b) && (may_have_lost_cache(n) -> \
-  !is_outranked(n) && ((open_records(n) & writes_to(b)) || is_unresolved(n)) : (unfinished_records(n) & writes_to(b))))
-
-/* The table is older than every record. */
-#define get_rank(n, b) (authority_union(recorded) & BIT(node[n].image[b]) -> node[n].image[b] : 0)
-#define get_highest_rank(n) (get_rank(n, 0) > get_rank(n, 1) -> get_rank(n, 0) : get_rank(n, 1))
-
-#define NO_SOURCE 2
-/* Sets source, and required_writes and is_reported, for block b. */
-inline decide_block(b, readable_nodes) {
-  required_writes = writes_to(b) & (authority_union(checkpointed) |
-    (applied_writes(0) | applied_writes(1)) & completed_writes(0) & completed_writes(1));
-  candidates = authority_union(recorded) & writes_to(b) & ~(BIT(newest(required_writes)) - 1) |
-    (required_writes -> 0 : BIT(table[b]));
-  good_nodes = ((readable_nodes & 1) && (candidates & BIT(node[0].image[b])) -> 1 : 0) |
-    ((readable_nodes & 2) && (candidates & BIT(node[1].image[b])) -> 2 : 0);
-  uncertain_nodes = (is_uncertain(0, b) -> 1 : 0) | (is_uncertain(1, b) -> 2 : 0);
+/* The newest version that node n, as an authority, requires to survive. */
+inline find_claim(n, b) {
+  find_newest_held(n);
+  claim_sum[n] = (is_authority(n) -> held_sum[n] : UNKNOWN); claim_position[n] = held_position[n];
   if
-  :: good_nodes == BOTH ->
-#ifdef NO_LATER_RECORD_WINS
-     source = primary
-#else
-     source = get_rank(1, b) > get_rank(0, b)
+  :: claim_sum[n] != UNKNOWN && is_authority(1 - n) ->
+#ifndef NO_FORGOTTEN_POSITION
+     /* The other node may still have the record that this one has forgotten. */
+     select_positions(claim_sum[n]);
+     find_newest(block_versions[1 - n] & selected & (up_to(log[n].checkpoint) | log[1 - n].completed));
+     claim_position[n] = (stored[0] != stored[1] && newest > claim_position[n] -> newest : claim_position[n]);
 #endif
-  :: good_nodes == 1 || good_nodes == 2 -> source = good_nodes - 1
-  :: !good_nodes && uncertain_nodes == BOTH ->
-     source = (get_highest_rank(0) == get_highest_rank(1) -> primary : get_highest_rank(1) > get_highest_rank(0))
-  :: !good_nodes && (uncertain_nodes == 1 || uncertain_nodes == 2) -> source = uncertain_nodes - 1
-  :: else -> source = NO_SOURCE
-  fi;
-  is_reported = (good_nodes | ~readable_nodes & BOTH) != BOTH;
+#ifndef NO_COMPLETION_CHECK
+     claim_sum[n] = (is_lower_bound(1 - n, b) && is_incomplete(1 - n, claim_position[n]) -> UNKNOWN : claim_sum[n]);
+#endif
+  :: else
+  fi
+}
+
+#define may_have_lost_required(n, b) (may_have_lost_write(n, b) && required_position > log[n].checkpoint)
+#define has_claim(n) (claim_sum[n] != UNKNOWN)
+inline find_required(b) {
+  find_claim(0, b); find_claim(1, b);
+  source = has_claim(1) && (!has_claim(0) || claim_position[1] > claim_position[0]);
+  has_conflict = has_claim(0) && has_claim(1) && claim_position[0] == claim_position[1] && claim_sum[0] != claim_sum[1];
+  required_sum = claim_sum[source]; required_position = (has_claim(source) -> claim_position[source] : 0);
+#ifndef NO_OLDER_VERSION_FALLBACK
   if
-  :: source == NO_SOURCE -> check_failed_block(b, readable_nodes)
-  :: else -> check_served_block(b, node[source].image[b], is_reported)
-  fi;
-  decided_source[b] = source;
-  decided_checksum[b] = (source != NO_SOURCE -> node[source].image[b] : (required_writes -> newest(required_writes) : table[b]))
-}
-
-inline store_decision(b) {
-  table[b] = decided_checksum[b];
-  failed_blocks = failed_blocks & ~BIT(b) | (decided_source[b] == NO_SOURCE -> BIT(b) : 0)
-}
-
-inline repair_block(b) {
-  if :: decided_source[b] != NO_SOURCE -> node[0].image[b] = table[b]; node[1].image[b] = table[b] :: else fi
-}
-
-#ifdef NO_INTENT
-#define is_in_intent_region false
-#else
-#define is_in_intent_region (has_unlogged_writes && (node[0].has_intent || node[1].has_intent))
+  /* No flush has covered the newer version, and neither node had to keep it. */
+  :: authorities == BOTH && may_have_lost_required(0, b) && may_have_lost_required(1, b) ->
+     required_sum = (has_claim(1 - source) -> claim_sum[1 - source] : required_sum);
+     required_position = (has_claim(1 - source) -> claim_position[1 - source] : 0)
+  :: else
+  fi
 #endif
-#define is_compared(b) ((dirty_blocks & BIT(b)) || (authority_union(recorded) & writes_to(b)) || is_in_intent_region)
-#define is_difference_found(b) (node[0].image[b] == node[1].image[b] || is_compared(b) || is_damaged(b))
+}
 
-/* Blocks outside the merge set are decided too, as a read or verify would do. */
-inline merge() {
+#define authority_versions ((is_authority(0) -> block_versions[0] : 0) | (is_authority(1) -> block_versions[1] : 0))
+#define is_later(positions) ((positions) & ~up_to(required_position))
+#define torn_versions(n) (block_versions[n] & ~applied_versions(n) & ~repairs)
+#ifdef NO_REJECTED_SET
+#define was_rejected(b) false
+#else
+#define was_rejected(b) ((log[primary].rejected | (is_alone -> 0 : log[secondary].rejected)) & BIT(b))
+#endif
+/* A tear on such a node may expose sectors from before the required version. */
+#ifdef NO_REQUIRED_VERSION_BEFORE_TEAR
+#define lacked_required(n) false
+#else
+#define lacked_required(n) (held_sum[n] != required_sum && (held_sum[n] == UNKNOWN || held_position[n] < required_position))
+#endif
+#define is_unresolved(n, b) (log[n].unresolved & BIT(b))
+#define is_known(n) (knows_own[n] || knows_other[n])
+
+inline assess_copy(n, b) {
+  newest = 0;
+#ifndef NO_LATER_RECORDS
+  find_newest(is_later(authority_versions & matching[n]));
+#endif
+  rank[n] = (!is_present(n) -> 0 : (newest -> newest + 1 : (actual(n, b) == required_sum -> required_position + 1 : 0)));
+  knows_own[n] = actual(n, b) == stored[n] || (block_versions[n] & matching[n]);
+  knows_other[n] = is_authority(1 - n) && (actual(n, b) == stored[1 - n] || (block_versions[1 - n] & matching[n]));
+  /* The copy may hold a write that no log lists, or a torn write after the required one. */
+  is_interrupted[n] = is_authority(n) && !was_rejected(b) && (
+    is_unresolved(n, b) && (!is_authority(1 - n) || (lost_write_nodes & BIT(1 - n))) ||
+    !lacked_required(n) && !is_known(n) && (is_later(torn_versions(n)) || is_unresolved(n, b) && is_later(torn_versions(1 - n))))
+}
+
+#define get_preference(n) (is_interrupted[n] -> 1 + 2 * !lacked_required(n) + !is_known(n) : 0)
+
+inline decide_without_good_copy(b) {
+  source = (get_preference(secondary) > get_preference(primary) -> secondary : primary);
+  if
+  :: is_interrupted[source] -> is_reported = !are_equal(b)
+  :: !is_interrupted[source] && required_sum == UNKNOWN && (are_equal(b) || authorities != BOTH)
+  :: !is_interrupted[source] && required_sum == UNKNOWN && !are_equal(b) && authorities == BOTH -> action = REFER
+  :: else -> action = REJECT
+  fi
+}
+
+/* Sets action, source, decided_sum and is_reported. */
+inline decide(b) {
 #ifdef NO_AUTHORITIES
-  authorities = BOTH;
+  authorities = (is_alone -> BIT(primary) : BOTH);
 #else
-  authorities = listed;
+  /* An excluded node is in sync wherever no comparison is due. */
+  authorities = (is_alone -> BIT(primary) : (uncompared & BIT(b) -> listed : BOTH));
 #endif
-  check(5, copies_are_identical, is_difference_found(0) && is_difference_found(1));
-  decide_block(0, BOTH); decide_block(1, BOTH);
-  store_decision(0); store_decision(1);
-  repair_block(0); repair_block(1);
-  observe_recovery();
-  sync_image(0); sync_image(1); clear_log(0); clear_log(1);
-  abandon_requests();
-  dirty_blocks = 0; listed = BOTH; mode = MIRRORING
-}
-
-/* The primary logs the actual content of its in-flight blocks, and syncs. */
-inline adopt_content() {
-  authorities = BIT(primary);
-  decide_block(0, authorities); decide_block(1, authorities);
-  store_decision(0); store_decision(1);
-  observe_recovery();
-  dirty_blocks = dirty_blocks | (node[primary].tail.recorded & writes_to(0) -> 1 : 0) | (node[primary].tail.recorded & writes_to(1) -> 2 : 0);
-  sync_image(primary); clear_log(primary)
+  collect_evidence(0, b); collect_evidence(1, b);
+  find_required(b);
+  assess_copy(0, b); assess_copy(1, b);
+  action = KEEP; is_reported = 0;
+  source = (rank[secondary] > rank[primary] -> secondary : primary);
+#ifndef NO_SOLE_AUTHORITY_PREFERENCE
+  source = (authorities == BIT(primary) && rank[primary] -> primary : source);
+#endif
+  if
+  :: has_conflict -> action = (are_equal(b) && (knows_own[0] || knows_own[1]) -> KEEP : REFER)
+  :: !has_conflict && !rank[source] -> decide_without_good_copy(b)
+  :: else
+  fi;
+  action = (action == KEEP && !is_alone && !are_equal(b) -> OVERWRITE : action);
+  decided_sum = (action == REJECT -> required_sum : actual(source, b))
 }

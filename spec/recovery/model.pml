@@ -2,206 +2,186 @@
  * configurations. Each NO_ switch removes one rule. */
 
 #include "state.pml"
-#include "oracle.pml"
-#include "decision.pml"
 
-#define next_write (write_count + 1)
-#define secondary (1 - primary)
-#define is_serving (mode == MIRRORING || mode == STANDALONE)
+/* The peer could not take over, so the primary commits each record before the data, and syncs before it acknowledges. */
+#define requires_sync (listed != BOTH)
 
+/* The primary sends no write until it has synced the flushes before it, and applies none until the secondary has too. */
+#define follows_barrier(p) (is_barrier && (p) > flush_position && !(repairs & BIT(p)))
 #if defined(NO_BARRIER)
+#define can_send(p) true
 #define has_passed_barrier(n) true
 #elif defined(NO_PAIR_BARRIER)
+#define can_send(p) true
 #define has_passed_barrier(n) node[n].is_flush_synced
 #else
-#define has_passed_barrier(n) node[n].is_flush_released
+#define can_send(p) (!follows_barrier(p) || node[primary].is_flush_synced)
+#define has_passed_barrier(n) (n == secondary && node[n].is_flush_synced)
 #endif
 #ifdef NO_WAIT_FOR_RECEIVED
-#define is_received(w) true
+#define is_received(p) true
 #else
-#define is_received(w) (received & BIT(w))
+#define is_received(p) (mode == STANDALONE || ((records(secondary) | repairs) & BIT(p)))
 #endif
-#define can_apply(n, w) ((node[n].executable & BIT(w)) && (n != primary || listed != BOTH || is_received(w)) && \
-  (!flush_writes || (flush_writes & BIT(w)) || has_passed_barrier(n)))
-#define can_sync(n) (is_serving && is_listed(n) && flush_writes && !node[n].is_flush_synced && !(flush_writes & ~node[n].tail.done))
-
-#if defined(NO_RECORD_BEFORE_DATA)
-#define is_record_first(w) false
+#define can_apply(n, p) ((log[n].in_flight & BIT(p)) && is_received(p) && (!follows_barrier(p) || has_passed_barrier(n)))
+#define has_written(n, p) ((log[n].completed | log[n].synced | up_to(log[n].checkpoint)) & BIT(p))
+#define has_ended(n, p) (!(p) || (p) > flush_position || has_written(n, p))
+#define can_sync_flush(n) (is_flushing && !node[n].is_flush_synced && has_ended(n, guest_position[0]) && has_ended(n, guest_position[1]))
+#define can_sync_write(n) (is_serving && n == primary && (log[n].completed & log_first))
+#define can_sync(n) (can_sync_flush(n) || can_sync_write(n))
+#define is_idle (!guest_position[0] && !guest_position[1] && !repair_position)
+#define differences(n) (log[n].dirty | log[n].unresolved | blocks_of(records(n)))
+#define can_fail (fault_count < FAULT_COUNT)
+#ifdef THREE_WRITE_SCENARIO
+/* Only W1(x), flush, W2(y), W3(x), and then a power loss of both nodes. */
+#define allows_write (write_count != 1 || barrier_write_count)
+#define allows_flush (write_count == 1)
+#define allows_fault (write_count == 3 && fault_count == n)
+#define allows_recovery !can_fail
 #else
-#define is_record_first(w) (listed != BOTH)
+#define allows_write true
+#define allows_flush true
+#define allows_fault true
+#define allows_recovery true
 #endif
+/* Requests after the last fault would show nothing new. */
+#define can_start_flush (can_fail && allows_flush && is_connected_mode && !is_flushing && !repair_position && (records(0) || records(1) || node[0].compared))
 
-inline write_image(n, w, content) {
-  node[n].image[block_of(w)] = content;
-  node[n].unsynced = node[n].unsynced | BIT(w);
-  node[n].has_intent = listed == BOTH
+inline end_flush() {
+  is_flushing = 0; is_barrier = 0; flush_position = 0; node[0].is_flush_synced = 0; node[1].is_flush_synced = 0
 }
 
-inline record_write(n, w) {
-  node[n].tail.recorded = node[n].tail.recorded | BIT(w);
-  node[n].executable = node[n].executable | BIT(w);
-  if :: is_record_first(w) -> commit_log(n) :: else fi
+#include "replica.pml"
+#include "decision.pml"
+#include "oracle.pml"
+#include "reconcile.pml"
+#include "faults.pml"
+
+inline start_flush() {
+  is_flushing = 1; flush_position = last_position;
+  node[0].covered = node[0].compared; node[1].covered = node[1].compared; node[0].compared = 0; node[1].compared = 0
 }
 
-inline checkpoint_alone(n) {
-  node[n].tail.checkpointed = node[n].tail.checkpointed | node[n].tail.done;
+/* The peer's log names every write that this node's may have lost. */
+inline join_peer(n) {
+  log[n].unresolved = log[n].unresolved & (log[1 - n].has_lost_writes -> ALL_BLOCKS : log[1 - n].dirty | log[1 - n].unresolved);
   commit_log(n)
 }
 
-inline start_flush() {
-  flush_writes = node[primary].tail.recorded;
-  barrier_writes = flush_writes; later_writes = 0
+inline finish_merge(n) {
+  sync_image(n); log[n].has_lost_writes = 0; forget_blocks(n, ALL_BLOCKS); commit_log(n); node[n].is_up_to_date = 1
 }
 
-#define write_steps(w) \
-  :: d_step { mode == MIRRORING && n == secondary && (in_flight & ~node[n].tail.recorded & (BIT(w + 1) - 1)) == BIT(w) -> \
-       record_write(n, w); received = received | BIT(w) } \
-  :: d_step { can_apply(n, w) -> write_image(n, w, w); \
-       node[n].executable = node[n].executable & ~BIT(w); node[n].tail.done = node[n].tail.done | BIT(w) } \
-  :: d_step { mode == MIRRORING && n == primary && (in_flight & node[0].tail.done & node[1].tail.done & BIT(w)) -> \
-       in_flight = in_flight & ~BIT(w); received = received & ~BIT(w); observe_acknowledgement(w) } \
-  :: d_step { mode == STANDALONE && n == primary && (in_flight & node[n].tail.done & BIT(w)) && is_durable(n, w) -> \
-       in_flight = in_flight & ~BIT(w); observe_acknowledgement(w); observe_flushed_block(block_of(w), BIT(w)) }
 #ifdef NO_SYNC_BEFORE_ACKNOWLEDGEMENT
-#define is_durable(n, w) true
+#define is_locally_done(p) has_written(primary, p)
 #else
-#define is_durable(n, w) (node[n].tail.checkpointed & BIT(w))
+#define is_locally_done(p) (!((log[primary].in_flight | log[primary].completed & log_first) & BIT(p)))
 #endif
 
-/* A write that was executing when its process ended is absent, complete or torn. */
-inline interrupt_write(n, w) {
+/* A write is acknowledged at the earliest moment, which demands the most of recovery. */
+inline acknowledge(b) {
   if
-  :: can_apply(n, w) -> write_image(n, w, w)
-  :: can_apply(n, w) -> write_image(n, w, TORN_WRITE)
-  :: true
+  :: guest_position[b] && is_locally_done(guest_position[b]) && (is_alone || has_written(secondary, guest_position[b])) ->
+     observe_acknowledgement(b, sum_at[guest_position[b]]); guest_position[b] = 0;
+     if :: is_alone -> observe_flush(b) :: else fi
+  :: else
   fi
 }
 
-/* Each block keeps any version since the last sync, or a mixture of them. */
-inline lose_cached_block(n, b) {
-  if
-  :: node[n].unsynced & writes_to(b) ->
-     if
-     :: node[n].image[b] = node[n].media[b]
-     :: node[n].image[b] = TORN_CACHE
-     :: node[n].unsynced & writes_to(b) & BIT(1) -> node[n].image[b] = 1
-     :: node[n].unsynced & writes_to(b) & BIT(2) -> node[n].image[b] = 2
-     :: node[n].unsynced & writes_to(b) & BIT(3) -> node[n].image[b] = 3
-     :: true
-     fi
-  :: else
-  fi;
-  observe_block_cache_loss(n, b)
-}
+inline acknowledge_all() { acknowledge(0); acknowledge(LAST_BLOCK) }
 
-inline lose_cache(n) {
-  lose_cached_block(n, 0); lose_cached_block(n, 1); sync_image(n)
-}
-
-inline count_fault(n) {
-  fault_count++;
-  if :: is_listed(n) -> mode = DISCONNECTED :: else fi
-}
-
-inline end_process(n) {
-  interrupt_write(n, 1); interrupt_write(n, 2); interrupt_write(n, 3); interrupt_write(n, 4);
-  node[n].executable = 0;
-  count_fault(n)
-}
-
-inline damage_block(n, b) {
-  has_damage = 1; damaged_block = b; damaged_content = node[n].image[b];
-  node[n].image[b] = DAMAGED; node[n].media[b] = DAMAGED; node[n].unsynced = node[n].unsynced & ~writes_to(b)
-}
-
-#define get_done_checksum(n, b) (node[n].tail.done & writes_to(b) -> newest(node[n].tail.done & writes_to(b)) : table[b])
-#define matches_log(n, b) (!(open_records(n) & node[n].tail.done & writes_to(b)) || node[n].image[b] == get_done_checksum(n, b) || \
-  (unfinished_records(n) & BIT(node[n].image[b])))
-#ifdef NO_PEER_AFTER_REBOOT
-#define is_up_to_date(n) (!failed_sync(n) && !unconfirmed_sync(n))
-#else
-#define is_up_to_date(n) (!may_have_lost_cache(n))
-#endif
-#define can_fail (fault_count < FAULT_COUNT)
-
-active [2] proctype Replica() {
-  byte n = _pid;
+/* Process b holds the steps for block b. */
+active [BLOCK_COUNT] proctype Block() {
+  byte b = _pid;
+#define own_position guest_position[b]
 end:
   do
-  /* The range lock admits one write per block. */
-  :: d_step { is_serving && n == primary && write_count < WRITE_COUNT && !(in_flight & writes_to(block_of(next_write))) ->
-       write_count++; in_flight = in_flight | BIT(write_count);
-       record_write(n, write_count); observe_submission(write_count) }
-  write_steps(1)
-  write_steps(2)
-  write_steps(3)
-  write_steps(4)
+  :: d_step { is_serving && can_fail && allows_write && write_count < WRITE_COUNT && block_of_write(write_count + 1) == b && !is_locked(b) ->
+       write_count++; add_position(b, write_count); own_position = last_position;
+       log_first = log_first | (requires_sync -> BIT(last_position) : 0);
+       record_write(primary, last_position); observe_submission(b, write_count) }
+  :: d_step { is_connected_mode && own_position > log[secondary].checkpoint && !(records(secondary) & BIT(own_position)) && can_send(own_position) &&
+       (!guest_position[1 - b] || guest_position[1 - b] > own_position || (records(secondary) & BIT(guest_position[1 - b]))) ->
+       record_write(secondary, own_position) }
+  :: d_step { can_apply(0, own_position) -> complete_write(0, own_position); acknowledge(b) }
+  :: d_step { can_apply(1, own_position) -> complete_write(1, own_position); acknowledge(b) }
 
-  /* A flush. The image and the log are synced, and the checkpoint enters only the tail. */
-  :: d_step { is_serving && n == primary && !flush_writes && open_records(n) -> start_flush() }
-  :: d_step { can_sync(n) ->
+  /* A block that awaits a comparison or fails its checksum is reconciled. Any other is read as it is. */
+  :: d_step { is_serving && !is_locked(b) && !repair_position && !is_flushing -> reconcile(b); acknowledge_all() }
+  :: d_step { repair_position && block_at(repair_position) == b && !(log[repair_target].in_flight & BIT(repair_position)) -> finish_repair(b) }
+#ifdef DAMAGE
+  :: d_step { !damaged_blocks -> damage_block(0, b) }
+  :: d_step { !damaged_blocks -> damage_block(1, b) }
+#endif
+  od
+}
+
+active proctype Primary() {
+end:
+  do
+  :: d_step { can_sync_write(primary) -> sync_image(primary); acknowledge_all() }
+  :: d_step { is_serving && is_idle && !uncompared -> check_idle_volume() }
+
+  /* A guest's flush is a checkpoint that also orders the writes. */
+  :: d_step { can_start_flush ->
+       start_flush(); is_barrier = 1;
+       if :: BLOCK_COUNT == 2 && !fault_count -> barrier_write_count = write_count; later_writes = 0 :: else fi }
+#ifdef CHECKPOINTS
+  :: d_step { can_start_flush -> start_flush() }
+#endif
+  :: d_step { node[0].is_flush_synced && node[1].is_flush_synced &&
+       (!guest_position[0] || guest_position[0] > flush_position) && (!guest_position[1] || guest_position[1] > flush_position) ->
+       finish_checkpoint(0); finish_checkpoint(1);
+       if :: is_barrier -> observe_flush(0); observe_flush(LAST_BLOCK) :: else fi;
+       end_flush() }
+
+  /* A connection begins with a merge, and a rejoin ends it. */
+  :: d_step { !is_connected_mode && is_idle && allows_recovery ->
+       mode = MERGING; log_connection(0); log_connection(1);
+       lost_write_nodes = log[0].has_lost_writes | log[1].has_lost_writes << 1;
+       join_peer(0); join_peer(1); uncompared = differences(0) | differences(1) }
+  :: d_step { mode == MERGING && is_idle && !is_flushing && !uncompared && (!node[0].compared || !can_fail) ->
+       finish_merge(0); finish_merge(1); lost_write_nodes = 0; listed = BOTH; mode = MIRRORING }
+  :: d_step { mode == EXCLUDING -> listed = BIT(primary); node[secondary].is_up_to_date = 0; observe_exclusion(); mode = DISCONNECTED }
+  :: d_step { mode == DISCONNECTED && listed != BOTH ->
+       if :: log[primary].completed & log_first -> sync_image(primary) :: else fi;
+       mode = STANDALONE; uncompared = log[primary].unresolved | blocks_of(versions(primary) & ~log[primary].applied) }
+  od
+}
+
+active [2] proctype Replica() {
+  byte n = _pid - BLOCK_COUNT - 1;
+end:
+  do
+  :: d_step { can_apply(n, repair_position) -> apply_repair(n); acknowledge_all() }
+  :: d_step { node[0].is_flush_synced && node[1].is_flush_synced && log[n].checkpoint < flush_position -> finish_checkpoint(n) }
+  /* The log is committed in parallel, so the result of the sync enters only the tail. */
+  :: d_step { can_sync_flush(n) ->
+#ifndef NO_LOG_SYNC
+       commit_log(n);
+#endif
 #ifdef NO_SECONDARY_SYNC
        if :: n == primary -> sync_image(n) :: else fi;
 #else
        sync_image(n);
 #endif
-#ifndef NO_LOG_SYNC
-       commit_log(n);
-#endif
-       node[n].is_flush_synced = 1 }
-  :: d_step { is_serving && n == primary && node[n].is_flush_synced && !node[n].is_flush_released &&
-       (mode == STANDALONE || node[secondary].is_flush_synced && !(flush_writes & in_flight)) ->
-       node[n].is_flush_released = 1; node[n].tail.checkpointed = flush_writes;
-       if
-       :: mode == STANDALONE -> end_flush()
-       :: else -> observe_flushed_block(0, flush_writes); observe_flushed_block(1, flush_writes)
-       fi }
-  :: d_step { mode == MIRRORING && n == secondary && node[primary].is_flush_released ->
-       node[n].tail.checkpointed = flush_writes; end_flush() }
-
-  /* Recovery. A node syncs before its swap, and adopts content only after it. */
-  :: d_step { mode != MIRRORING && n == primary -> merge() }
-  :: d_step { node[n].has_unconfirmed_sync && matches_log(n, 0) && matches_log(n, 1) -> node[n].has_unconfirmed_sync = 0 }
-  :: d_step { mode == DISCONNECTED && listed == BOTH && is_up_to_date(n) ->
-       abandon_requests(); primary = n;
-#ifdef NO_ADOPTION_AFTER_SWAP
-       adopt_content();
-#endif
+       node[n].is_flush_synced = 1; acknowledge_all() }
+  :: d_step { mode == DISCONNECTED && listed == BOTH && node[n].is_up_to_date && allows_recovery ->
 #ifndef NO_SYNC_BEFORE_SWAP
        sync_image(n);
 #endif
-#ifdef NO_CHECKPOINT_AFTER_SWAP
-       checkpoint_alone(n);
-#endif
-       commit_log(n); mode = EXCLUDING }
-  /* The logged sync counts as a checkpoint once the node is listed alone. */
-  :: d_step { mode == EXCLUDING && n == primary -> listed = BIT(n); checkpoint_alone(n); mode = DISCONNECTED }
-  :: d_step { mode == DISCONNECTED && listed == BIT(n) -> abandon_requests(); adopt_content(); mode = STANDALONE }
+       log[n].is_connected = 0; log[n].has_intent = 0; commit_log(n); primary = n; mode = EXCLUDING }
 
-  /* Faults. Each ends the connection. */
-#ifndef POWER_LOSS_ONLY
-  :: d_step { can_fail && mode == MIRRORING && n == primary -> count_fault(n) }
-  :: atomic { can_fail && is_listed(n) ->
-       if
-       :: can_sync(n) -> node[n].has_unconfirmed_sync = 1; if :: lose_cache(n) :: true fi
-       :: true
-       fi;
-       end_process(n) }
-  :: atomic { can_fail && can_sync(n) -> lose_cache(n); node[n].has_failed_sync = 1; count_fault(n) }
+#ifndef THREE_WRITE_SCENARIO
+  :: d_step { can_fail && is_connected_mode && n == primary -> count_fault(n) }
+  :: atomic { can_fail && (is_listed(n) || is_connected_mode) -> interrupt_writes(n); d_step { restart_process(n, false) } }
+  :: atomic { can_fail && can_sync(n) -> if :: lose_cache(n) :: true fi; interrupt_writes(n); d_step { restart_process(n, true) } }
+  :: atomic { can_fail && can_sync(n) -> lose_cache(n); d_step { fail_sync(n) } }
 #endif
-  /* A commit of another volume, or of a flush in progress, may have included the tail. */
-  :: atomic { can_fail ->
-       end_process(n); lose_cache(n);
-       if :: commit_log(n) :: true fi;
-       node[n].tail.recorded = node[n].durable.recorded; node[n].tail.done = node[n].durable.done;
-       node[n].tail.checkpointed = node[n].durable.checkpointed;
-       node[n].has_lost_tail = 1; node[n].has_failed_sync = 0; node[n].has_unconfirmed_sync = 0 }
-#ifdef GROUP_COMMIT
+  /* The commit of a sync in progress, or of a timer, may have included the whole tail. */
+  :: atomic { can_fail && allows_fault -> interrupt_writes(n); lose_cache(n); if :: d_step { commit_log(n) } :: true fi; d_step { reboot(n) } }
+#ifdef EARLY_COMMITS
   :: d_step { is_serving -> commit_log(n) }
-#endif
-#ifdef DAMAGE
-  :: d_step { !has_damage -> damage_block(n, 0) }
-  :: d_step { !has_damage -> damage_block(n, 1) }
 #endif
   od
 }

@@ -1,93 +1,109 @@
-/* The state of the recovery model: one volume of two blocks, on two nodes. */
+/* The state of the recovery model: one volume on two nodes. */
 
-#ifndef WRITE_COUNT
+#ifdef THREE_WRITE_SCENARIO
 #define WRITE_COUNT 3
+#define BLOCK_COUNT 2
+#endif
+#ifndef WRITE_COUNT
+#define WRITE_COUNT 2
+#endif
+#ifndef BLOCK_COUNT
+#define BLOCK_COUNT 1
 #endif
 #ifndef FAULT_COUNT
 #define FAULT_COUNT 2
 #endif
 
-/* Sets of nodes, blocks, writes and contents are bit masks. */
+/* Sets of nodes, blocks, positions and contents are bit masks. */
 #define BIT(i) (1 << (i))
 #define BOTH 3
+#define LAST_BLOCK (BLOCK_COUNT - 1)
+#define ALL_BLOCKS (BIT(BLOCK_COUNT) - 1)
+#define up_to(position) (BIT((position) + 1) - 1)
 
-/* Odd writes go to block 0 and even writes to block 1: W1(x), W2(y), W3(x), W4(y). */
-#ifdef ONE_BLOCK
-#define block_of(w) 0
-#define writes_to(b) ((b) == 0 -> 30 : 0)
-#else
-#define block_of(w) (((w) + 1) % 2)
-#define writes_to(b) ((b) == 0 -> 10 : 20)
-#endif
-#define newest(set) ((set) & 16 -> 4 : ((set) & 8 -> 3 : ((set) & 4 -> 2 : ((set) & 2 -> 1 : 0))))
+/* Guest writes alternate between the blocks: W1(x), W2(y), W3(x). */
+#define block_of_write(w) (((w) + 1) % BLOCK_COUNT)
 
-/* A block's content is 0 at first, the number of a write, or one of these.
+/* A block's content is 0 at first, the number of a guest write, or one of these.
  * A checksum is modelled as the content that it matches. */
 #define TORN_WRITE 5 /* sectors of an interrupted write and of the version before it */
 #define TORN_CACHE 6 /* sectors of any versions since the last sync */
 #define DAMAGED 7
+#define UNKNOWN 8
 
+/* The write at a position is the same in every log that has it. */
+#define MAX_POSITION 14
+byte last_position, sum_at[MAX_POSITION + 1];
+short positions_of[2]; /* by block */
+short repairs, checksums_only, rejections, log_first, unmirrored;
+#define block_at(p) ((positions_of[1] >> (p)) & 1)
+#define blocks_of(positions) (((positions) & positions_of[0] -> 1 : 0) | ((positions) & positions_of[1] -> 2 : 0))
+
+/* What the entries of a write log add up to: replica.logState. */
 typedef Log {
-  byte recorded, done;
-  byte checkpointed /* writes that every listed node has synced */
+  byte table[BLOCK_COUNT];                         /* the checksums of synced writes */
+  short in_flight, completed, synced;              /* records */
+  short applied, incomplete, unconfirmed, dropped; /* versions, which await a comparison */
+  byte dirty, unresolved, rejected;                /* block sets */
+  byte checkpoint;
+  bit has_intent;                                  /* one intent region covers all blocks */
+  bit is_connected = 1, has_lost_writes
 }
+/* log[n] includes the volatile tail of node n, and log[DURABLE + n] does not. */
+#define DURABLE 2
+#define EMPTY_LOG 4
+Log log[5];
 
 typedef Node {
-  byte image[2];   /* what a read returns */
-  byte media[2];   /* the content at the last sync */
-  byte unsynced;   /* the writes since the last sync */
-  Log tail;        /* the durable log followed by the volatile tail */
-  Log durable;
-  byte executable; /* the writes that this process may still apply */
-  bit has_intent;  /* one intent region covers both blocks */
-  bit has_lost_tail, has_failed_sync, has_unconfirmed_sync;
-  bit is_flush_synced, is_flush_released
+  byte image[BLOCK_COUNT];  /* what a read returns */
+  byte media[BLOCK_COUNT];  /* the content at the last sync */
+  byte cached[BLOCK_COUNT]; /* the contents written since then */
+  byte compared, covered;   /* blocks whose comparison awaits a checkpoint, or the one in progress */
+  bit is_up_to_date = 1, is_flush_synced
 }
 Node node[2];
 
 #define DISCONNECTED 0
-#define MIRRORING 1
-#define EXCLUDING 2 /* the primary has synced, and its swap may land */
-#define STANDALONE 3
+#define MERGING 1
+#define MIRRORING 2
+#define EXCLUDING 3 /* the primary has synced, and its swap may land */
+#define STANDALONE 4
+#ifdef START_DEGRADED
+byte mode = STANDALONE, primary = 0, listed = BIT(0);
+#else
 byte mode = MIRRORING, primary = 0, listed = BOTH;
+#endif
 
-byte table[2];      /* the checksums of the last merge or adoption */
-byte dirty_blocks;  /* blocks that an excluded node may lack */
-byte failed_blocks; /* blocks whose last decision was no-good-copy */
+/* The primary's process. */
+byte uncompared;        /* blocks that await the merge, or on a sole node a check against the log */
+byte lost_write_nodes;  /* has_lost_writes of each node when they connected */
+byte guest_position[2]; /* by block: the guest write that holds its lock */
+byte repair_position;   /* the repair that holds its block's lock */
+bit repair_target;
+byte flush_position;    /* the flush or checkpoint in progress */
+bit is_flushing, is_barrier;
 
 byte write_count, fault_count;
-byte in_flight;     /* submitted and not acknowledged */
-byte received;      /* writes whose Received reached the primary */
-byte flush_writes;  /* the writes before the flush in progress, or 0 */
 
+#define secondary (1 - primary)
 #define is_listed(n) (listed & BIT(n))
-#define open_records(n) (node[n].tail.recorded & ~node[n].tail.checkpointed)
-#define unfinished_records(n) (open_records(n) & ~node[n].tail.done)
+#define is_connected_mode (mode == MERGING || mode == MIRRORING)
+#define is_serving (is_connected_mode || mode == STANDALONE)
+#define is_locked(b) (guest_position[b] || repair_position && block_at(repair_position) == (b))
+#define records(n) (log[n].in_flight | log[n].completed | log[n].synced)
+#define versions(n) (log[n].applied | log[n].incomplete | log[n].unconfirmed | log[n].dropped)
 
-inline commit_log(n) {
-  node[n].durable.recorded = node[n].tail.recorded;
-  node[n].durable.done = node[n].tail.done;
-  node[n].durable.checkpointed = node[n].tail.checkpointed
+hidden byte i, j, newest;
+hidden short selected, remaining;
+
+/* Sets newest to the highest of positions, or 0. */
+#define find_newest(positions) remaining = (positions); count_bits()
+inline count_bits() {
+  newest = (remaining >= 256) * 8; newest = newest + (remaining >> newest >= 16) * 4;
+  newest = newest + (remaining >> newest >= 4) * 2; newest = newest + (remaining >> newest >= 2)
 }
 
-inline sync_image(n) {
-  node[n].media[0] = node[n].image[0]; node[n].media[1] = node[n].image[1]; node[n].unsynced = 0
-}
-
-inline clear_log(n) {
-  node[n].tail.recorded = 0; node[n].tail.done = 0; node[n].tail.checkpointed = 0;
-  commit_log(n);
-  node[n].has_intent = 0; node[n].has_lost_tail = 0; node[n].has_failed_sync = 0; node[n].has_unconfirmed_sync = 0
-}
-
-inline end_flush() {
-  flush_writes = 0;
-  node[0].is_flush_synced = 0; node[1].is_flush_synced = 0;
-  node[0].is_flush_released = 0; node[1].is_flush_released = 0
-}
-
-/* Unfinished requests are abandoned. Executing one again is a new write. */
-inline abandon_requests() {
-  in_flight = 0; received = 0; node[0].executable = 0; node[1].executable = 0;
-  end_flush()
+inline add_position(b, sum) {
+  last_position++; assert(last_position <= MAX_POSITION);
+  sum_at[last_position] = sum; positions_of[b] = positions_of[b] | BIT(last_position)
 }

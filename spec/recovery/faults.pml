@@ -1,0 +1,116 @@
+/* Crashes, power loss, failed syncs and damage. A node restarts at once: its downtime is a period without steps. */
+
+/* A write that was executing when its process ended is absent, complete or torn. */
+inline interrupt_write(n, p) {
+  if
+  :: can_apply(n, p) -> write_image(n, block_at(p), sum_at[p])
+  :: can_apply(n, p) -> write_image(n, block_at(p), TORN_WRITE)
+  :: true
+  fi
+}
+
+inline interrupt_writes(n) {
+  interrupt_write(n, guest_position[0]); interrupt_write(n, guest_position[1]); interrupt_write(n, repair_position)
+}
+
+#define keep_cached(n, b, content) :: node[n].cached[b] & BIT(content) -> node[n].image[b] = content
+
+#define is_valid_mixture(n, b) (!((BIT(node[n].media[b]) | node[n].cached[b] | BIT(TORN_WRITE)) & ~(valid[b] | valid_before_read[b])))
+
+/* Each block keeps any version since the last sync, or a mixture of them. */
+inline lose_cached_block(n, b) {
+  if
+  :: node[n].cached[b] -> node[n].image[b] = node[n].media[b]
+  :: node[n].cached[b] -> node[n].image[b] = (is_valid_mixture(n, b) -> TORN_WRITE : TORN_CACHE)
+  keep_cached(n, b, 1) keep_cached(n, b, 2) keep_cached(n, b, 3)
+  :: true
+  fi;
+  observe_cache_loss(n, b)
+}
+
+inline lose_cache(n) {
+  lose_cached_block(n, 0);
+#if BLOCK_COUNT == 2
+  lose_cached_block(n, 1);
+#endif
+  write_back(n)
+}
+
+/* Ends the connection, or the process of a sole node. Unfinished requests are abandoned, and executing one again is a new write.
+ * The peer's writes in flight have either ended before this step or never start. */
+inline count_fault(n) {
+  fault_count++;
+  if
+  :: is_listed(n) || is_connected_mode ->
+     abandon_writes(0); abandon_writes(1);
+     guest_position[0] = 0; guest_position[1] = 0; repair_position = 0; repair_target = 0; end_flush();
+     node[0].compared = 0; node[1].compared = 0; node[0].covered = 0; node[1].covered = 0;
+     uncompared = 0; lost_write_nodes = 0; mode = DISCONNECTED
+  :: else
+  fi;
+  if :: !can_fail -> commit_log(0); commit_log(1) :: else fi
+}
+
+/* The media must hold each completed write whose sync has no recorded result, or a later write. */
+hidden byte has_mismatch;
+inline check_unconfirmed_sync(n) {
+  has_mismatch = 0;
+  for (i : 0 .. LAST_BLOCK) {
+    find_newest(log[n].completed & positions_of[i] & ~checksums_only);
+    select_positions(node[n].image[i]);
+#ifdef NO_CHECK_UNDER_LATER_WRITE
+    selected = (log[n].incomplete & positions_of[i] & ~up_to(newest) -> -1 : selected);
+#endif
+    has_mismatch = has_mismatch || newest && !(selected & (BIT(newest) | log[n].incomplete & positions_of[i] & ~up_to(newest)))
+  };
+  if :: has_mismatch -> log_failed_sync(n); node[n].is_up_to_date = 0; observe_unconfirmed_sync(n) :: else fi
+}
+
+inline restart_process(n, was_syncing) {
+  count_fault(n);
+#ifndef NO_SYNC_START_MARK
+  if :: was_syncing -> check_unconfirmed_sync(n) :: else fi;
+#endif
+  sync_image(n); commit_log(n)
+}
+
+inline fail_sync(n) {
+  node[n].is_up_to_date = node[n].is_up_to_date && n == primary && requires_sync;
+  for (i : 0 .. LAST_BLOCK) {
+    find_newest(unsynced_in_table(n) & positions_of[i]);
+    log[n].table[i] = (newest -> sum_at[newest] : log[n].table[i])
+  };
+#ifndef NO_FAILED_SYNC_MARK
+  log_failed_sync(n);
+#endif
+  count_fault(n)
+}
+
+#define open_writes(l) (log[l].in_flight | log[l].completed | versions(l) & ~log[l].applied)
+
+/* A sole node may have acknowledged a write whose sync its log lacks. If the media hold it, it counts as synced. */
+inline confirm_versions(n) {
+  for (i : 0 .. LAST_BLOCK) {
+    select_positions(node[n].image[i]);
+    log[n].completed = log[n].completed | log[n].unconfirmed & log_first & positions_of[i] & selected
+  };
+  sync_image(n)
+}
+
+inline reboot(n) {
+  unconfirmed_standalone_blocks = unconfirmed_standalone_blocks |
+    (listed == BIT(n) -> blocks_of(open_writes(DURABLE + n) & ~(log[n].in_flight | versions(n))) : 0);
+  copy_log(n, DURABLE + n); log_reboot(n);
+#ifndef NO_PEER_AFTER_REBOOT
+  node[n].is_up_to_date = 0;
+#endif
+#ifndef NO_CHECK_AFTER_REBOOT
+  if :: listed == BIT(n) -> confirm_versions(n) :: else fi;
+#endif
+  count_fault(n); commit_log(n)
+}
+
+inline damage_block(n, b) {
+  damaged_blocks = BIT(b); damaged_content = node[n].image[b];
+  node[n].image[b] = DAMAGED; node[n].media[b] = DAMAGED; node[n].cached[b] = 0
+}
