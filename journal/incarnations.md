@@ -60,13 +60,20 @@ Each of these was missing from the first rules, and has a test or is covered by 
 
 | Case | Before | Now |
 |---|---|---|
-| The witness is down, and the pair is degraded | Serves | Stops after 9 s, unless the peer is connected |
+| The witness is down, and the pair is degraded | Serves | Stops after 9 s |
 | A sole node loses power | Serves at its first read | 10 s later |
 | A cleanly stopped node reboots, and its peer is gone | Serves | Waits |
 | The whole witness restarts, and a node dies before the confirmation | Fails over after 3 s | Waits. The primary now polls every second instead of every 5 s, to keep that window short |
 
-A connected pair with a degraded record serves without the witness. Requiring the lease there too would close one window (a copy that starts while the original is connected but cut off from the witness),
-but a witness outage would then stop every pair that is resyncing, although both nodes are up.
+At first a connected pair with a degraded record served without the witness, so that an outage would not stop a pair that is resyncing. That left two writers:
+a copy acquired the lease while the original was cut off from the witness but connected to its peer. In the simulator the original then answered about 270 requests
+in 12 s beside the copy. The excluded peer's lease protects nothing, since the copy never asks that peer. The lease is now required whenever the record is degraded.
+
+| Detail | Why |
+|---|---|
+| The current record decides, not the stored one | A rejoin that has landed ends the risk and the renewals at once. Waiting for the superblock would stall guests at every rejoin |
+| The lease is renewed while a rejoin is pending | Its swap waits for the superblock, which a slow disk can delay beyond the lease |
+| A mirrored write checks the lease on the volume's loop | After a pause, that loop can see the peer's reply before the control loop runs. With only the permission, single writes were acknowledged beside the copy |
 
 An upgrade from 0.2.1 under a Linux guest in QEMU (`go test ./test/e2e -run Upgrade -old-program ...`; in sync and degraded, each with clean stops and with kills) stalled that guest for 1.05 to 1.15 s, and
 simulated guests for 202 to 236 ms, with no restart. A sole node of format 1 has never held a lease, so the migration accepts its stored boot ID in place of one, once.

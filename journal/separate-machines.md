@@ -27,7 +27,7 @@ No campaign here failed or was discarded.
 - **That check can fail.** In the rehearsal, all six images were rejected when judged against a time 10 s too late.
 - On c75adf7 the checker saw 7 rollbacks of unflushed writes, each across a power loss of both nodes, which the promises allow. 27 random faults struck a pair that was not in sync.
   Seven more were drawn but skipped, because no node had the required role or state.
-- With a stale backup, all 12 excluded nodes reported `the witness has lost data`, in both scenarios. The window that [remains](../docs/witness.md#a-restored-witness), a fresh backup and no
+- With a stale backup, all 12 excluded nodes reported `the witness has lost data`, in both scenarios. The window that [remains](../docs/witness.md#incarnations), a fresh backup and no
   survivor at the witness, was not injected.
 - A primary that was killed within seconds of a restore stalled its guests for up to 7.3 s instead of 3.1.
 - The hypervisor keeps completed direct writes, so these runs say little about the syncs of image data. The simulated power loss on one machine covers them.
