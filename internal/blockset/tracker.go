@@ -133,8 +133,10 @@ func (t *Tracker) FinishCheckpoint(position writelog.Position) *rangeset.Set {
 
 // DiscardCompared voids the comparisons that no checkpoint has finished.
 func (t *Tracker) DiscardCompared() {
-	t.compared.Clear()
-	t.covered.Clear()
+	if !faultpoint.IsActive("comparison-outlives-connection") {
+		t.compared.Clear()
+		t.covered.Clear()
+	}
 }
 
 // Encode returns each set in the portable Roaring format.

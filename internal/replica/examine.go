@@ -67,7 +67,7 @@ func (d *Read) handlePartDone() {
 	}
 	result := ReadMatches
 	for index, stored := range d.lookup.Sums {
-		if d.disk.Err != nil || stored != checksum.Unknown && stored != checksum.Compute(d.disk.Data[index*block.Size:][:block.Size]) {
+		if d.disk.Err != nil || stored != checksum.Unknown && stored != checksum.Compute(d.disk.Data[index*block.Size:][:block.Size]) && !faultpoint.IsActive("unchecked-guest-read") {
 			result = ReadFailed
 		} else if stored == checksum.Unknown {
 			result = max(result, ReadUnchecked)

@@ -105,6 +105,8 @@ func (s *logState) apply(entry *writelog.Entry) {
 		s.versions.add(entry, recovery.Outcome(entry.Flags))
 	case writelog.Intent:
 		s.intent.add(entry.Blocks)
+		// A Disconnected of an abandoned exclusion may have followed Connected.
+		s.IsConnected = s.IsConnected || !faultpoint.IsActive("late-disconnect-hides-connection")
 	case writelog.Mark:
 		s.sets.Add(blockset.Kinds(entry.Flags), entry.Blocks)
 	case writelog.Hole:
@@ -123,7 +125,7 @@ func (s *logState) apply(entry *writelog.Entry) {
 		s.IsConnected = true
 		s.sets.DiscardCompared()
 		s.dropRecords(func(r *record) bool {
-			if r.state == synced && r.flags&writelog.Unmirrored == 0 {
+			if r.state == synced && r.flags&writelog.Unmirrored == 0 && !faultpoint.IsActive("connection-forgets-records") {
 				s.retain(r, recovery.Applied)
 			}
 			return true
@@ -316,7 +318,9 @@ func (s *logState) finishMerge(eraStart writelog.Position) {
 	s.sets.Remove(blockset.AwaitingMerge, maxBlocks)
 	s.versions.remove(maxBlocks, 0, eraStart)
 	for run := range s.versions.blocks.Runs(maxBlocks) {
-		s.sets.Add(blockset.Dirty, run)
+		if !faultpoint.IsActive("merge-forgets-failed-write") {
+			s.sets.Add(blockset.Dirty, run)
+		}
 	}
 }
 

@@ -103,7 +103,7 @@ func (r *Replica) requireSpareRoom(t *task.Task) error {
 // appendDurably adds entry after the completed writes are synced, and commits it.
 func (r *Replica) appendDurably(t *task.Task, entry writelog.Entry) error {
 	err := r.requireSpareRoom(t)
-	if err == nil {
+	if err == nil && !faultpoint.IsActive("change-connection-before-sync") {
 		err = await(t, r.SyncImage)
 	}
 	if err != nil {
@@ -223,7 +223,7 @@ func (r *Replica) NeedsCheckpoint() bool {
 // ChooseCheckpoint returns the position of a checkpoint that the primary starts now. One that covers
 // comparisons has a new position, so that a disk which lacks their result is recognized.
 func (r *Replica) ChooseCheckpoint() writelog.Position {
-	if r.state.sets.HasCompared() {
+	if r.state.sets.HasCompared() && !faultpoint.IsActive("comparison-keeps-position") {
 		return r.state.Position + 1
 	}
 	return r.state.Position

@@ -104,3 +104,21 @@ func TestResolvedRegionAwaitsComparisonWithoutExplainingDamage(t *testing.T) {
 	require.True(t, f.replica.CollectUncertain().IsEmpty())
 	require.Equal(t, blockset.Unverified, f.findSets(1))
 }
+
+func TestWriteAfterLateDisconnectMayBeLost(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess(f.replica.Disconnect)
+	f.write(0, 1)
+	f.reboot()
+	require.True(t, f.replica.GetHealth().HasLostWrites)
+}
+
+// A backup from before a comparison lacks its result, although no write has followed.
+func TestCheckpointOfComparisonHasNewPosition(t *testing.T) {
+	f := newFixture(t)
+	f.writeDurably(1)
+	position := f.replica.GetPosition()
+	f.replica.MarkCompared(getBlock(1))
+	f.requireSuccess(f.applyCheckpoint)
+	require.Greater(t, f.replica.GetCheckpoint(), position)
+}

@@ -191,7 +191,7 @@ func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
 		return err
 	}
 	r.markMismatches()
-	if size, err := r.getImageSize(t); isReplaced || err == nil && size < r.blockCount*block.Size {
+	if size, err := r.getImageSize(t); isReplaced || err == nil && size < r.blockCount*block.Size && !faultpoint.IsActive("trust-truncated-image") {
 		r.options.Logger.Error("the image is missing, truncated or replaced, so every block will be compared with the peer's", "path", r.paths.Image)
 		r.mark(blockset.Restored, r.GetBlocks())
 	}

@@ -173,3 +173,25 @@ func FuzzLoad(f *testing.F) {
 		f.writeDurably(2)
 	})
 }
+
+func TestSnapshotFollowsSyncOfItsWrites(t *testing.T) {
+	f := newFixture(t)
+	f.write(0, 1)
+	f.requireSuccess(f.replica.StoreSnapshot)
+	require.Equal(t, makeContent(f.lastStamp, 1), f.disk.GetDurableBlock(testPaths.Image, 1))
+}
+
+func TestSnapshotOfAnotherDiskIsNotUsed(t *testing.T) {
+	f, _, _ := newFixtureWithBackup(t)
+	f.replica.options.DiskID = "other"
+	f.requireSuccess(f.replica.StoreSnapshot)
+	f.restart()
+	require.True(t, f.replica.GetHealth().IsOutdated)
+}
+
+func TestTruncatedImageIsComparedInFull(t *testing.T) {
+	f, _, _ := newFixtureWithBackup(t)
+	f.disk.TruncateFile(testPaths.Image, 100*block.Size)
+	f.restart()
+	require.Equal(t, Health{IsRestored: true}, f.replica.GetHealth())
+}

@@ -136,7 +136,7 @@ func (s *syncer) handleDone() {
 func (r *Replica) handleSyncFailure(cause error) error {
 	r.syncer.failureCount++
 	r.syncer.hasUnsynced = true
-	if r.state.hasUnsyncedRecords() {
+	if r.state.hasUnsyncedRecords() && !faultpoint.IsActive("unlogged-sync-failure") {
 		r.appendMark(writelog.SyncFailed, 0)
 	}
 	// The cause is not wrapped, because a full disk counts as a failure that has lost nothing.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"twindisk/internal/block"
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/store"
 )
 
@@ -100,7 +101,7 @@ func (f *logFile) handleWrite(err error) {
 	f.err = cmp.Or(f.err, err)
 	switch f.pendingCount--; {
 	case f.pendingCount > 0:
-	case f.err != nil:
+	case f.err != nil || faultpoint.IsActive("commit-without-sync"):
 		f.finishCommit(f.err)
 	default:
 		f.file.Submit(&f.sync)

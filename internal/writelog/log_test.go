@@ -141,6 +141,16 @@ func TestTailSurvivesCrashButNotPowerLoss(t *testing.T) {
 	require.Len(t, f.appended, 5)
 }
 
+func TestDamagedTailCountsAsLost(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendWrites(5)
+	require.NoError(t, f.commit(FirstFile))
+	f.appendPages(3)
+	f.host.Process().Crash()
+	clear(getPage(f.log.tail, 2))
+	require.False(t, f.requireRecovery(5).HasTail)
+}
+
 func TestLostTailIsReportedUntilItIsRecorded(t *testing.T) {
 	f := newFixture(t, 1)
 	f.host.PowerOff()

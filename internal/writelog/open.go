@@ -26,7 +26,7 @@ type Recovered struct {
 	Entries []byte
 	// HasTail means that Entries lacks no entry that was ever appended.
 	HasTail bool
-	// HasGap means that entries are missing which were committed, or which the tail continues.
+	// HasGap means that entries are missing which were committed.
 	HasGap bool
 	// End is the highest offset of which any trace was found.
 	End Offset
@@ -150,7 +150,7 @@ func Open(t *task.Task, storage Storage, layout Layout, minEnd Offset) (*Log, Re
 		recovered.Entries, end = append(recovered.Entries, p[headerSize:p.getLength()]...), p.getEnd()
 		p.updateCRC() // An open page of the tail has none.
 	}
-	recovered.HasTail, recovered.HasGap = tailEnd == end, tailEnd > end || layout.Start > end || minEnd > end
+	recovered.HasTail, recovered.HasGap = tailEnd == end, layout.Start > end || minEnd > end
 	for _, r := range readers {
 		// A torn commit may have left any page that the tail held.
 		for distance := int64(0); distance < tailPageCount && !faultpoint.IsActive("reuse-open-count"); distance++ {
@@ -159,7 +159,7 @@ func Open(t *task.Task, storage Storage, layout Layout, minEnd Offset) (*Log, Re
 		for _, p := range r.pages {
 			l.openCount = max(l.openCount, p.getField(openCountOffset)+1)
 			recovered.End = max(recovered.End, p.getEnd())
-			recovered.HasGap = recovered.HasGap || Offset(p.getField(committedOffset)) > end
+			recovered.HasGap = recovered.HasGap || Offset(p.getField(committedOffset)) > end && !faultpoint.IsActive("ignore-committed-offset")
 		}
 	}
 	if recovered.HasGap {
@@ -202,7 +202,7 @@ func (l *Log) followPages(t *task.Task, readers []*reader) (chain []page) {
 				newest = candidate
 			}
 		}
-		if newest == nil || newest.getField(openCountOffset) < openCount {
+		if newest == nil || newest.getField(openCountOffset) < openCount && !faultpoint.IsActive("continue-page-of-earlier-process") {
 			return chain
 		}
 		if chain, openCount = append(chain, newest), newest.getField(openCountOffset); !newest.isClosed() {

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 
 	"twindisk/internal/block"
+	"twindisk/internal/faultpoint"
 )
 
 // The offsets of a page's header fields.
@@ -60,7 +61,7 @@ func (p page) belongsTo(logID uint64) bool {
 }
 
 func (p page) isIntact(logID uint64) bool {
-	return p.belongsTo(logID) && binary.LittleEndian.Uint32(p[crcOffset:]) == p.computeCRC()
+	return p.belongsTo(logID) && (binary.LittleEndian.Uint32(p[crcOffset:]) == p.computeCRC() || faultpoint.IsActive("ignore-page-crc"))
 }
 
 // comparePages orders pages by age. nil is the oldest.
