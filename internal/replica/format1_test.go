@@ -70,9 +70,9 @@ func (f *fixture) requireUpgraded() {
 	}{
 		cleanBlock:   {0, computeSum(1)},
 		dirtyBlock:   {blockset.Dirty, computeSum(1)},
-		suspectBlock: {blockset.Unresolved, computeSum(1)},
-		lostBlock:    {blockset.Unverified | blockset.Rejected, format1LostSum},
-		intentBlock:  {blockset.Unresolved, checksum.Unknown},
+		suspectBlock: {blockset.Dirty | blockset.Unresolved, computeSum(1)},
+		lostBlock:    {blockset.Dirty | blockset.Unverified | blockset.Rejected, format1LostSum},
+		intentBlock:  {blockset.Dirty | blockset.Unresolved, checksum.Unknown},
 	} {
 		found := f.examine(index)
 		require.Equal(f.t, expected.sets, found.Sets, "block %d", index)
@@ -104,7 +104,7 @@ func TestUpgradeWithoutIntentFileTrustsNoChecksum(t *testing.T) {
 	f.disk.RemoveFile(testPaths.MetadataPrefix + format1IntentSuffix)
 	f.restart()
 	require.Equal(t, checksum.Unknown, f.examine(cleanBlock).Stored)
-	require.Equal(t, blockset.Unresolved, f.findSets(cleanBlock))
+	require.Equal(t, blockset.Dirty|blockset.Unresolved, f.findSets(cleanBlock))
 	require.Equal(t, format1LostSum, f.examine(lostBlock).Stored)
 }
 

@@ -170,7 +170,7 @@ func TestDamageIsListedAfterTheClockIsSetBack(t *testing.T) {
 	})
 }
 
-// A sync, and so an Extend, can stall every write to the disk.
+// The sync that follows an Extend can stall every write to the disk.
 func TestVerifyOfIntactImageDoesNotExtendIt(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		countByKind := map[store.Kind]int{}

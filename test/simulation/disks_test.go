@@ -33,7 +33,7 @@ func (c *scenario) restoreOldDisk(faultyNode membership.Node, age time.Duration)
 	require(resyncBytes == int64(len(volumeNames))*volumeSize+coldSize, "the resync covered only %d bytes", resyncBytes)
 }
 
-// One checkpoint exposes the disk. The write may still be in doubt, and is then copied without a report.
+// One checkpoint exposes the disk. The peer may still have the record of the write, which is then copied without a report.
 func TestOldDiskIsExposedByPeer(t *testing.T) {
 	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
 		c.restoreOldDisk(faultyNode, 3*time.Second)

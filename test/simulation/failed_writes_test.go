@@ -10,8 +10,8 @@ import (
 	"twindisk/test/simulation/world"
 )
 
-// The write fails on the primary before the resync, and its replay fills a hole on the secondary while the resync lists the holes.
-func TestReplayedFailedWriteIsResynced(t *testing.T) {
+// The write fails on the primary before the resync, and its second attempt fills a hole on the secondary while the resync lists the holes.
+func TestRepeatedFailedWriteIsResynced(t *testing.T) {
 	forEachSeed(t, 10*scenarioSeedCount, func(s *simulation) {
 		c := startScenario(s)
 		c.isIdle = true
@@ -56,7 +56,7 @@ func TestSecondaryRemembersFailedWriteBeforeRejoin(t *testing.T) {
 		*faults = world.DiskFaults{IsFull: true}
 		err := c.writeBlocks(c.primary, volumeNames[0], areaBlocks, 1)
 		require(errors.Is(err, block.ErrNoSpace), "a write that needs space ended with %v", err)
-		c.RunFor(5 * time.Second) // Two checkpoints drop the write from the in-doubt sets.
+		c.RunFor(5 * time.Second) // A checkpoint covers the position of the write.
 		c.Witness.SetDown(false)
 		c.waitUntil(recoveryTimeout, "rejoined", func() bool { return !c.record.Degraded })
 		c.RunFor(100 * time.Millisecond)
@@ -67,7 +67,7 @@ func TestSecondaryRemembersFailedWriteBeforeRejoin(t *testing.T) {
 	})
 }
 
-// The switchover ends the session right after the Rotate that makes the failed write dirty on the secondary.
+// The switchover ends the session right after the checkpoint that covers the failed write.
 func TestFailedWriteStaysDirtyAfterSwitchover(t *testing.T) {
 	forEachSeed(t, 10*scenarioSeedCount, func(s *simulation) {
 		c := startScenario(s)

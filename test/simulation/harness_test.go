@@ -80,7 +80,7 @@ type node struct {
 	attachments  map[string]*attachment
 }
 
-// attachment is a VM's use of a volume during one tenure.
+// attachment is a VM's use of a volume during one promotion term.
 type attachment struct {
 	export.Volume
 	node     *node

@@ -40,12 +40,12 @@ func TestSaturatedLinkDelaysHeartbeatsWithoutExclusion(t *testing.T) {
 
 func TestStuckControlConnectionExcludesSecondary(t *testing.T) {
 	runForEachRole(t, func(c *scenario, sender membership.Node) {
-		tenure := c.record.PromotionTerm
+		promotionTerm := c.record.PromotionTerm
 		c.cutHeartbeats(sender)
 		c.keepLinkBusy(7 * time.Second)
 		c.isIdle = false
 		c.awaitSoleServer(c.primary, time.Second)
 		c.requireRecovery()
-		require(c.record.PromotionTerm == tenure && c.errorCount == 0, "%d requests failed, and the record is %+v", c.errorCount, c.record)
+		require(c.record.PromotionTerm == promotionTerm && c.errorCount == 0, "%d requests failed, and the record is %+v", c.errorCount, c.record)
 	})
 }

@@ -136,7 +136,7 @@ func TestRestoredImageThatLacksOneWriteCatchesUp(t *testing.T) {
 		"crashed node": func(c *imageScenario, faultyNode membership.Node) { c.crash(faultyNode) },
 		"stopped node": func(c *imageScenario, faultyNode membership.Node) { c.stopAndWait(faultyNode) },
 		"stopped pair": func(c *imageScenario, _ membership.Node) { c.stopAndWait(nodeA, nodeB) },
-		"crashed pair, after the intent bit is cleared": func(c *imageScenario, faultyNode membership.Node) {
+		"crashed pair, after the intent mark is cleared": func(c *imageScenario, faultyNode membership.Node) {
 			c.restartCleanly(faultyNode)
 			c.restartCleanly(faultyNode.Peer())
 			c.crash(nodeA)

@@ -99,7 +99,7 @@ func TestUnusableMetadataStopsNode(t *testing.T) {
 	}
 }
 
-// The default intervals apply: an intent bit is cleared after 5 to 10 idle minutes.
+// The default intervals apply: an intent mark is cleared after 5 to 10 idle minutes.
 func TestClearedIntentKeepsDirtyBlocks(t *testing.T) {
 	forEachSeed(t, 4, func(s *simulation) {
 		s.configure = func(options *pair.Options) { options.VerifyPeriod = 24 * time.Hour }
@@ -113,7 +113,7 @@ func TestClearedIntentKeepsDirtyBlocks(t *testing.T) {
 		c.endFaults()
 		c.requireIdentical(volumeNames[0], areaBlocks, 1)
 		resync := c.getStatus(c.primary).Resync
-		// Only the secondary's intent regions are compared whole, and the primary has forgotten what was in doubt.
+		// Only the secondary's intent regions are compared whole, and the primary has no record of the earlier writes.
 		require(resync.CopiedBytes <= (4*areaBlocks+1)*block.Size, "the resync was %+v", resync)
 
 		c.RunFor(11 * time.Minute)
@@ -164,7 +164,7 @@ func TestSoleNodeFailsWritesThatFailedSyncMayHaveLost(t *testing.T) {
 	})
 }
 
-func TestSecondaryKeepsIntentBitOfWriteInFlight(t *testing.T) {
+func TestSecondaryKeepsIntentMarkOfWriteInFlight(t *testing.T) {
 	forEachSeed(t, 5*scenarioSeedCount, func(s *simulation) {
 		s.configure = func(options *pair.Options) {
 			options.StateInterval, options.IntentInterval = time.Millisecond, time.Millisecond

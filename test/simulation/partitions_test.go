@@ -243,7 +243,7 @@ func TestExclusionMakesEarlierWritesDurable(t *testing.T) {
 	})
 }
 
-func TestStatusOfNewSoleNodeCountsBlocksInDoubt(t *testing.T) {
+func TestStatusOfNewSoleNodeCountsWritesSinceCheckpoint(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.isIdle = true
 		requireNoError(c.writeBlocks(c.primary, volumeNames[0], areaBlocks, 20))
