@@ -29,15 +29,15 @@ const (
 // zeroings. The slot follows from the block, so rewrites of a hot block displace no other.
 type probes [3][probeSlotCount]uint32
 
+// add keeps both ends of write, so that its rollback does not look like one damaged block.
 func (p *probes) add(write *writelog.Entry) {
-	index := uint32(write.Blocks.First)
-	slot := index * 0x9e3779b1 >> 16 % probeSlotCount
-	if write.GetSum(write.Blocks.First) == checksum.Zero {
-		p[2][slot] = index + 1
-		return
-	}
-	if p[0][slot] = index + 1; write.Position%sampleInterval == 0 {
-		p[1][slot] = index + 1
+	for _, index := range [2]int64{write.Blocks.First, write.Blocks.End() - 1} {
+		slot, stored := uint32(index)*0x9e3779b1>>16%probeSlotCount, uint32(index)+1
+		if write.GetSum(index) == checksum.Zero {
+			p[2][slot] = stored
+		} else if p[0][slot] = stored; write.Position%sampleInterval == 0 {
+			p[1][slot] = stored
+		}
 	}
 }
 
