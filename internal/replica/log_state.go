@@ -1,14 +1,12 @@
 package replica
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/faultpoint"
-	"twindisk/internal/fifo"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
 	"twindisk/internal/writelog"
@@ -16,27 +14,6 @@ import (
 
 // maxBlocks covers a volume of any size.
 var maxBlocks = rangeset.Range{Count: math.MaxUint32}
-
-// recordState is the progress of a write on this node.
-type recordState uint8
-
-const (
-	inFlight recordState = iota
-	completed
-	synced
-	failed
-)
-
-// record is a write that no checkpoint has covered. It holds no pointer, so the garbage collector skips it.
-type record struct {
-	position     writelog.Position
-	first, count uint32
-	// firstSum is the number of checksums that preceded the record's in logState.sums.
-	firstSum        uint64
-	sumCount, flags uint8
-	state           recordState
-	isInTable       bool
-}
 
 // progress is the part of logState that a snapshot stores as it is.
 type progress struct {
@@ -63,9 +40,7 @@ type logState struct {
 	versions versionIndex
 	intent   regions
 
-	records         fifo.Queue[record]
-	sums            fifo.Queue[checksum.Sum]
-	droppedSumCount uint64
+	recordQueue
 	// unsynced holds the completed writes that no sync covers yet, and syncing those that the started sync covers.
 	unsynced, syncing []writelog.Position
 	hasStartedSync    bool
@@ -154,35 +129,7 @@ func (s *logState) beginWrite(write *writelog.Entry) {
 		}
 		s.sets.Add(blockset.Dirty, write.Blocks)
 	}
-	s.records.Push(record{
-		position: write.Position, first: uint32(write.Blocks.First), count: uint32(write.Blocks.Count),
-		firstSum: s.droppedSumCount + uint64(s.sums.Len()), sumCount: uint8(len(write.Sums)), flags: write.Flags,
-	})
-	s.sums.PushAll(write.Sums)
-}
-
-func (r *record) getBlocks() rangeset.Range {
-	return rangeset.Range{First: int64(r.first), Count: int64(r.count)}
-}
-
-func (s *logState) getEntry(r *record) writelog.Entry {
-	sums := s.sums.Items()[r.firstSum-s.droppedSumCount:][:r.sumCount]
-	return writelog.Entry{Kind: writelog.Write, Flags: r.flags, Position: r.position, Blocks: r.getBlocks(), Sums: sums}
-}
-
-// findRecord returns the record at position. For a log that names an unknown one, it returns a record without blocks.
-func (s *logState) findRecord(position writelog.Position) *record {
-	records := s.records.Items()
-	if last := len(records) - 1; last >= 0 {
-		// Positions are mostly consecutive.
-		if distance := uint64(records[last].position - position); distance <= uint64(last) && records[last-int(distance)].position == position {
-			return &records[last-int(distance)]
-		}
-	}
-	if index, found := slices.BinarySearchFunc(records, position, func(r record, p writelog.Position) int { return cmp.Compare(r.position, p) }); found {
-		return &records[index]
-	}
-	return &record{firstSum: s.droppedSumCount}
+	s.addRecord(write)
 }
 
 func (s *logState) completeWrite(position writelog.Position) {
@@ -232,19 +179,6 @@ func (s *logState) finishSync() {
 	}
 	s.syncing, s.hasStartedSync = s.syncing[:0], false
 	s.dropRecords(func(r *record) bool { return r.flags&writelog.Unmirrored != 0 })
-}
-
-// dropRecords drops the oldest records, as long as they are synced or failed and mayDrop agrees.
-func (s *logState) dropRecords(mayDrop func(*record) bool) {
-	for s.records.Len() > 0 {
-		r := &s.records.Items()[0]
-		if r.state < synced || !mayDrop(r) {
-			return
-		}
-		s.sums.Drop(int(r.sumCount))
-		s.droppedSumCount += uint64(r.sumCount)
-		s.records.Drop(1)
-	}
 }
 
 // retain keeps r as a version until its blocks are compared.
@@ -322,17 +256,6 @@ func (s *logState) finishMerge(eraStart writelog.Position) {
 			s.sets.Add(blockset.Dirty, run)
 		}
 	}
-}
-
-// collectRecords returns the blocks of the records that isIncluded selects.
-func (s *logState) collectRecords(isIncluded func(*record) bool) *rangeset.Set {
-	var blocks rangeset.Set
-	for index := range s.records.Items() {
-		if r := &s.records.Items()[index]; isIncluded(r) {
-			blocks.Add(r.getBlocks())
-		}
-	}
-	return &blocks
 }
 
 // encodeEntries returns entries that rebuild the versions, the records and the intent marks.

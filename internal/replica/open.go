@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"time"
 
 	"twindisk/internal/block"
 	"twindisk/internal/blockset"
@@ -12,105 +11,9 @@ import (
 	"twindisk/internal/envelope"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/metadata"
-	"twindisk/internal/rangeset"
-	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
 )
-
-// pollInterval separates the checks of a rare wait that no callback ends.
-const pollInterval = time.Millisecond
-
-// OpenFiles opens the replica's files, and returns the size of its image. Only with createImage may that be missing.
-func (r *Replica) OpenFiles(t *task.Task, createImage bool) (imageSize int64, err error) {
-	err = t.Offload(func() (err error) {
-		open := func(path string, create bool) (file store.File) {
-			if err == nil {
-				file, err = r.options.Files.Open(path, create, r.Executor)
-			}
-			return file
-		}
-		r.image = open(r.paths.Image, createImage)
-		for index, mirror := range []string{"", metadata.MirrorSuffix} {
-			r.tableFiles[index] = open(r.paths.MetadataPrefix+checksumsSuffix+mirror, true)
-			r.logFiles[index] = open(r.paths.MetadataPrefix+logSuffix+mirror, true)
-		}
-		if err == nil {
-			r.tail, err = r.options.Volatile.Map(GetTailName(r.volumeID), writelog.TailSize)
-		}
-		return err
-	})
-	if err != nil {
-		return 0, err
-	}
-	return r.getImageSize(t)
-}
-
-func (r *Replica) getImageSize(t *task.Task) (int64, error) {
-	op := store.Op{Kind: store.GetSize}
-	err := r.runOnImage(t, &op)
-	return op.Offset, err
-}
-
-func (r *Replica) getLogStorage() writelog.Storage {
-	return writelog.Storage{Files: r.logFiles, Tail: r.tail, Stall: &r.Stall}
-}
-
-func (r *Replica) openTable(summary []byte) (err error) {
-	files := [2]store.File{tableFile{r.tableFiles[0], r}, tableFile{r.tableFiles[1], r}}
-	r.state.table, err = checksum.Open(files, r.Executor, r.options.Checksums, r.random.Uint64(), summary)
-	return err
-}
-
-// Content says what Create may assume about an image.
-type Content uint8
-
-// The kinds of Content.
-const (
-	// Zeroed discards whatever the image holds.
-	Zeroed Content = iota
-	// Unverified keeps the image's bytes, whose checksums are unknown.
-	Unverified
-	// NeedsResync is Unverified, and the peer has the volume's content.
-	NeedsResync
-)
-
-// Create initializes the metadata of a volume of sizeBytes, with a log that starts after minOffset.
-// With allocatesLog, a full disk will not fail that log.
-func (r *Replica) Create(t *task.Task, sizeBytes int64, content Content, minOffset writelog.Offset, allocatesLog bool) error {
-	// The snapshot of an earlier attempt must not outrank this one.
-	if err := t.Offload(func() error { return metadata.RemoveMirrored(r.options.Files, r.paths.MetadataPrefix+stateSuffix) }); err != nil {
-		return err
-	}
-	if err := r.openTable(nil); err != nil {
-		return err
-	}
-	if err := r.grow(t, sizeBytes/block.Size, content == Zeroed); err != nil {
-		return err
-	}
-	if content == NeedsResync {
-		r.state.sets.Add(blockset.Outdated, r.GetBlocks())
-	}
-	return r.startLog(t, minOffset, allocatesLog)
-}
-
-// startLog stores the state with a new, empty log whose offsets exceed minOffset.
-func (r *Replica) startLog(t *task.Task, minOffset writelog.Offset, allocates bool) (err error) {
-	layout := writelog.PlanLayout(r.random.Uint64(), r.blockCount*block.Size, minOffset)
-	// The snapshot comes first, because the old tail may be the only evidence of a rollback.
-	if err := r.writeSnapshot(t, r.captureSnapshot(t, layout)); err != nil {
-		return err
-	}
-	if r.log, err = writelog.Create(t, r.getLogStorage(), layout); err == nil && allocates {
-		err = r.log.Allocate(t)
-	}
-	if err != nil {
-		return fmt.Errorf("create the write log of %s: %w", r.paths.Image, err)
-	}
-	r.log.MarkTailComplete()
-	r.state.isReplaying = false
-	return nil
-}
 
 // loadResult is what Load passes to Recover.
 type loadResult struct {
@@ -235,71 +138,4 @@ func (r *Replica) replaceMetadata(t *task.Task) error {
 	r.state.table.Fill(0, r.state.bounds.Count, checksum.Unknown)
 	r.state.sets.Add(blockset.Outdated|blockset.Restored, r.state.bounds)
 	return r.startLog(t, r.loaded.minOffset, false)
-}
-
-// Resize sets the volume's size. With erase, a range that the volume never had reads as zeros; otherwise
-// its checksums are unknown until it is written or compared. It shrinks a volume only to undo a growth that guests never saw.
-func (r *Replica) Resize(t *task.Task, sizeBytes int64, erase bool) error {
-	if sizeBytes/block.Size <= r.blockCount {
-		r.blockCount = sizeBytes / block.Size
-		return nil
-	}
-	if err := r.grow(t, sizeBytes/block.Size, erase); err != nil {
-		return err
-	}
-	return r.StoreSnapshot(t)
-}
-
-func (r *Replica) grow(t *task.Task, blockCount int64, erase bool) error {
-	added := rangeset.Between(r.state.bounds.Count, max(blockCount, r.state.bounds.Count))
-	extend := store.Op{Kind: store.Extend, Length: blockCount * block.Size}
-	err := r.runOnImage(t, &extend)
-	if err == nil && erase && added.Count > 0 && extend.Offset > added.First*block.Size {
-		err = r.runOnImage(t, &store.Op{Kind: store.Discard, Offset: added.First * block.Size, Length: added.Count * block.Size})
-	}
-	if err == nil {
-		err = r.syncUnrecorded(t)
-	}
-	if err != nil {
-		return fmt.Errorf("extend %s to %d bytes: %w", r.paths.Image, blockCount*block.Size, err)
-	}
-	if r.blockCount, r.state.bounds.Count = blockCount, added.End(); !erase {
-		r.state.table.Fill(added.First, added.Count, checksum.Unknown)
-	}
-	return nil
-}
-
-// Allocate turns the holes of a new, unserved image into written zeros.
-func (r *Replica) Allocate(t *task.Task) error {
-	const stepBytes = 64 << 20
-	for offset, size := int64(0), r.blockCount*block.Size; offset < size; offset += stepBytes {
-		if err := r.runOnImage(t, &store.Op{Kind: store.WriteZeros, Offset: offset, Length: min(stepBytes, size-offset)}); err != nil {
-			return fmt.Errorf("allocate %s: %w", r.paths.Image, err)
-		}
-	}
-	return nil
-}
-
-// Close closes the files of a replica without writes in flight. It stores nothing.
-func (r *Replica) Close(t *task.Task) error {
-	if r.isClosing = true; r.state.table != nil {
-		for r.taskCount > 0 {
-			t.Sleep(pollInterval)
-		}
-		t.Await(r.state.table.Close)
-	}
-	for r.syncer.isRunning || r.log != nil && r.log.IsBusy() {
-		t.Sleep(pollInterval)
-	}
-	return t.Offload(func() (err error) {
-		for _, file := range []store.File{r.image, r.tableFiles[0], r.tableFiles[1], r.logFiles[0], r.logFiles[1]} {
-			if file != nil {
-				err = errors.Join(err, file.Close())
-			}
-		}
-		if r.tail != nil {
-			err = errors.Join(err, r.options.Volatile.Unmap(r.tail))
-		}
-		return err
-	})
 }

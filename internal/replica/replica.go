@@ -3,11 +3,11 @@
 //
 // Its durable state is a snapshot plus the log since then:
 //
-//	write.go      record a write, apply it, and sync
+//	write.go      record a write and apply it; sync.go makes it durable
 //	log_state.go  what the log's entries add up to
 //	snapshot.go   store that state, and trim the log
 //	open.go       load it, and account for a crash or a power loss
-//	merge.go      exchange it with the peer
+//	merge.go      exchange it with the peer; checkpoint.go forgets what both have synced
 //	examine.go    describe blocks for package recovery
 package replica
 

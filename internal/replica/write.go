@@ -105,14 +105,13 @@ func (w *Write) awaitTable() {
 	r := w.replica
 	r.Go(func(t *task.Task) {
 		token, table := r.Stall.Begin(), r.state.table
-		// The call also starts a write-back, which nothing else does for a table that was opened congested.
-		isCleared := false
-		table.OnCongestionCleared(func() { isCleared = true })
+		// The call starts a write-back, which nothing else does for a table that was opened congested.
+		table.OnCongestionCleared(func() {})
 		// Polling sees a write-back that fails, which clears no congestion.
-		for !isCleared && table.IsCongested() && table.GetWriteBackError() == nil {
+		for table.IsCongested() && table.GetWriteBackError() == nil {
 			t.Sleep(pollInterval)
 		}
-		if r.Stall.End(token); !isCleared && table.IsCongested() {
+		if r.Stall.End(token); table.IsCongested() {
 			w.finish(r.countDiskError(table.GetWriteBackError()))
 		} else {
 			w.submit()

@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/writelog"
+)
+
+// This file lets a replica forget the records and comparisons that both nodes have synced.
+
+// MarkCompared records that blocks are equal on both nodes. The next checkpoint removes them from the block sets.
+func (r *Replica) MarkCompared(blocks rangeset.Range) {
+	r.state.sets.MarkCompared(blocks)
+	r.HasChanged.Store(true)
+}
+
+// Reach records a position that the primary has given to a write on the other node.
+func (r *Replica) Reach(position writelog.Position) {
+	r.appendMark(writelog.Reached, position)
+	r.recordOffset = r.log.GetEnd()
+}
+
+// NeedsCheckpoint reports whether a checkpoint would let the replica forget anything.
+func (r *Replica) NeedsCheckpoint() bool {
+	return r.state.records.Len() > 0 || r.state.sets.HasCompared()
+}
+
+// ChooseCheckpoint returns the position of a checkpoint that the primary starts now. One that covers
+// comparisons has a new position, so that a disk which lacks their result is recognized.
+func (r *Replica) ChooseCheckpoint() writelog.Position {
+	if r.state.sets.HasCompared() && !faultpoint.IsActive("comparison-keeps-position") {
+		return r.state.Position + 1
+	}
+	return r.state.Position
+}
+
+// BeginCheckpoint precedes a Sync that starts on both nodes once their writes up to position have ended.
+func (r *Replica) BeginCheckpoint(position writelog.Position) {
+	if position > r.state.Position {
+		r.Reach(position)
+	}
+	r.state.sets.BeginCheckpoint(position)
+}
+
+// FinishCheckpoint reports that both nodes have finished that Sync.
+func (r *Replica) FinishCheckpoint(position writelog.Position) {
+	if position > r.state.Checkpoint {
+		r.snapshots.isRequested = r.snapshots.isRequested || r.state.sets.HasCompared()
+		r.appendMark(writelog.Checkpoint, position)
+	}
+}

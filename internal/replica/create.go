@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"fmt"
+
+	"twindisk/internal/block"
+	"twindisk/internal/blockset"
+	"twindisk/internal/checksum"
+	"twindisk/internal/metadata"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+	"twindisk/internal/writelog"
+)
+
+// This file creates and grows a replica.
+
+// Content says what Create may assume about an image.
+type Content uint8
+
+// The kinds of Content.
+const (
+	// Zeroed discards whatever the image holds.
+	Zeroed Content = iota
+	// Unverified keeps the image's bytes, whose checksums are unknown.
+	Unverified
+	// NeedsResync is Unverified, and the peer has the volume's content.
+	NeedsResync
+)
+
+// Create initializes the metadata of a volume of sizeBytes, with a log that starts after minOffset.
+// With allocatesLog, a full disk will not fail that log.
+func (r *Replica) Create(t *task.Task, sizeBytes int64, content Content, minOffset writelog.Offset, allocatesLog bool) error {
+	// The snapshot of an earlier attempt must not outrank this one.
+	if err := t.Offload(func() error { return metadata.RemoveMirrored(r.options.Files, r.paths.MetadataPrefix+stateSuffix) }); err != nil {
+		return err
+	}
+	if err := r.openTable(nil); err != nil {
+		return err
+	}
+	if err := r.grow(t, sizeBytes/block.Size, content == Zeroed); err != nil {
+		return err
+	}
+	if content == NeedsResync {
+		r.state.sets.Add(blockset.Outdated, r.GetBlocks())
+	}
+	return r.startLog(t, minOffset, allocatesLog)
+}
+
+// startLog stores the state with a new, empty log whose offsets exceed minOffset.
+func (r *Replica) startLog(t *task.Task, minOffset writelog.Offset, allocates bool) (err error) {
+	layout := writelog.PlanLayout(r.random.Uint64(), r.blockCount*block.Size, minOffset)
+	// The snapshot comes first, because the old tail may be the only evidence of a rollback.
+	if err := r.writeSnapshot(t, r.captureSnapshot(t, layout)); err != nil {
+		return err
+	}
+	if r.log, err = writelog.Create(t, r.getLogStorage(), layout); err == nil && allocates {
+		err = r.log.Allocate(t)
+	}
+	if err != nil {
+		return fmt.Errorf("create the write log of %s: %w", r.paths.Image, err)
+	}
+	r.log.MarkTailComplete()
+	r.state.isReplaying = false
+	return nil
+}
+
+// Resize sets the volume's size. With erase, a range that the volume never had reads as zeros; otherwise
+// its checksums are unknown until it is written or compared. It shrinks a volume only to undo a growth that guests never saw.
+func (r *Replica) Resize(t *task.Task, sizeBytes int64, erase bool) error {
+	if sizeBytes/block.Size <= r.blockCount {
+		r.blockCount = sizeBytes / block.Size
+		return nil
+	}
+	if err := r.grow(t, sizeBytes/block.Size, erase); err != nil {
+		return err
+	}
+	return r.StoreSnapshot(t)
+}
+
+func (r *Replica) grow(t *task.Task, blockCount int64, erase bool) error {
+	added := rangeset.Between(r.state.bounds.Count, max(blockCount, r.state.bounds.Count))
+	extend := store.Op{Kind: store.Extend, Length: blockCount * block.Size}
+	err := r.runOnImage(t, &extend)
+	if err == nil && erase && added.Count > 0 && extend.Offset > added.First*block.Size {
+		err = r.runOnImage(t, &store.Op{Kind: store.Discard, Offset: added.First * block.Size, Length: added.Count * block.Size})
+	}
+	if err == nil {
+		err = r.syncUnrecorded(t)
+	}
+	if err != nil {
+		return fmt.Errorf("extend %s to %d bytes: %w", r.paths.Image, blockCount*block.Size, err)
+	}
+	if r.blockCount, r.state.bounds.Count = blockCount, added.End(); !erase {
+		r.state.table.Fill(added.First, added.Count, checksum.Unknown)
+	}
+	return nil
+}
+
+// Allocate turns the holes of a new, unserved image into written zeros.
+func (r *Replica) Allocate(t *task.Task) error {
+	const stepBytes = 64 << 20
+	for offset, size := int64(0), r.blockCount*block.Size; offset < size; offset += stepBytes {
+		if err := r.runOnImage(t, &store.Op{Kind: store.WriteZeros, Offset: offset, Length: min(stepBytes, size-offset)}); err != nil {
+			return fmt.Errorf("allocate %s: %w", r.paths.Image, err)
+		}
+	}
+	return nil
+}

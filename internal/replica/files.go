@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"twindisk/internal/checksum"
+	"twindisk/internal/metadata"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+	"twindisk/internal/writelog"
+)
+
+// pollInterval separates the checks of a rare wait that no callback ends.
+const pollInterval = time.Millisecond
+
+// OpenFiles opens the replica's files, and returns the size of its image. Only with createImage may that be missing.
+func (r *Replica) OpenFiles(t *task.Task, createImage bool) (imageSize int64, err error) {
+	err = t.Offload(func() (err error) {
+		open := func(path string, create bool) (file store.File) {
+			if err == nil {
+				file, err = r.options.Files.Open(path, create, r.Executor)
+			}
+			return file
+		}
+		r.image = open(r.paths.Image, createImage)
+		for index, mirror := range []string{"", metadata.MirrorSuffix} {
+			r.tableFiles[index] = open(r.paths.MetadataPrefix+checksumsSuffix+mirror, true)
+			r.logFiles[index] = open(r.paths.MetadataPrefix+logSuffix+mirror, true)
+		}
+		if err == nil {
+			r.tail, err = r.options.Volatile.Map(GetTailName(r.volumeID), writelog.TailSize)
+		}
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	return r.getImageSize(t)
+}
+
+func (r *Replica) getImageSize(t *task.Task) (int64, error) {
+	op := store.Op{Kind: store.GetSize}
+	err := r.runOnImage(t, &op)
+	return op.Offset, err
+}
+
+func (r *Replica) getLogStorage() writelog.Storage {
+	return writelog.Storage{Files: r.logFiles, Tail: r.tail, Stall: &r.Stall}
+}
+
+func (r *Replica) openTable(summary []byte) (err error) {
+	files := [2]store.File{tableFile{r.tableFiles[0], r}, tableFile{r.tableFiles[1], r}}
+	r.state.table, err = checksum.Open(files, r.Executor, r.options.Checksums, r.random.Uint64(), summary)
+	return err
+}
+
+// Close closes the files of a replica without writes in flight. It stores nothing.
+func (r *Replica) Close(t *task.Task) error {
+	if r.isClosing = true; r.state.table != nil {
+		for r.taskCount > 0 {
+			t.Sleep(pollInterval)
+		}
+		t.Await(r.state.table.Close)
+	}
+	for r.syncer.isRunning || r.log != nil && r.log.IsBusy() {
+		t.Sleep(pollInterval)
+	}
+	return t.Offload(func() (err error) {
+		for _, file := range []store.File{r.image, r.tableFiles[0], r.tableFiles[1], r.logFiles[0], r.logFiles[1]} {
+			if file != nil {
+				err = errors.Join(err, file.Close())
+			}
+		}
+		if r.tail != nil {
+			err = errors.Join(err, r.options.Volatile.Unmap(r.tail))
+		}
+		return err
+	})
+}

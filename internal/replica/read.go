@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"twindisk/internal/block"
+	"twindisk/internal/checksum"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+)
+
+// Read is one checked read of up to checksum.MaxLookupCount blocks. It is reusable once done.
+type Read struct {
+	replica      *Replica
+	onDone       func(ReadResult)
+	disk         store.Op
+	lookup       checksum.Lookup
+	sums         [checksum.MaxLookupCount]checksum.Sum
+	stallToken   uint32
+	pendingCount int
+}
+
+// ReadResult is the result of a Read.
+type ReadResult uint8
+
+// The values of ReadResult.
+const (
+	ReadMatches ReadResult = iota
+	// ReadUnchecked means that a block has no checksum, and the others match theirs.
+	ReadUnchecked
+	// ReadFailed means an error or a mismatch.
+	ReadFailed
+)
+
+// Bind prepares the read for r. onDone receives the result of each Start.
+func (d *Read) Bind(r *Replica, onDone func(ReadResult)) {
+	d.replica, d.onDone, d.lookup.OnDone = r, onDone, d.handlePartDone
+	d.disk.OnDone = func() {
+		r.Stall.End(d.stallToken)
+		d.handlePartDone()
+	}
+}
+
+// Start reads blocks, which no write may change meanwhile, into buffer.
+func (d *Read) Start(blocks rangeset.Range, buffer []byte) {
+	r := d.replica
+	d.pendingCount, d.stallToken = 2, r.Stall.Begin()
+	d.disk.Kind, d.disk.Offset, d.disk.Data = store.Read, blocks.First*block.Size, buffer
+	r.image.Submit(&d.disk)
+	if d.lookup.First, d.lookup.Sums = blocks.First, d.sums[:blocks.Count]; r.state.table.Lookup(&d.lookup) {
+		d.handlePartDone()
+	}
+}
+
+func (d *Read) handlePartDone() {
+	if d.pendingCount--; d.pendingCount > 0 {
+		return
+	}
+	result := ReadMatches
+	for index, stored := range d.lookup.Sums {
+		if d.disk.Err != nil || stored != checksum.Unknown && stored != checksum.Compute(d.disk.Data[index*block.Size:][:block.Size]) && !faultpoint.IsActive("unchecked-guest-read") {
+			result = ReadFailed
+		} else if stored == checksum.Unknown {
+			result = max(result, ReadUnchecked)
+		}
+	}
+	d.onDone(result)
+}
+
+// ReadUnchecked reads whole blocks from first into buffer.
+func (r *Replica) ReadUnchecked(t *task.Task, first int64, buffer []byte) error {
+	return r.runOnImage(t, &store.Op{Kind: store.Read, Offset: first * block.Size, Data: buffer})
+}

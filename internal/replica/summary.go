@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"twindisk/internal/blockset"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
+	"twindisk/internal/writelog"
+)
+
+// This file says what a replica lacks, and where it may differ from its peer.
+
+// Summary is what a replica tells its peer when they connect.
+type Summary struct {
+	Position   writelog.Position `json:"position"`
+	Checkpoint writelog.Position `json:"checkpoint"`
+	// HasLostWrites means that Differences may lack a write that either node holds.
+	HasLostWrites bool `json:"has_lost_writes"`
+	// IsOutdated means that some of the replica's checksums count for nothing.
+	IsOutdated    bool `json:"is_outdated"`
+	MismatchCount int  `json:"mismatch_count"`
+	// Differences is the encoded set of the blocks that may differ from the peer's.
+	Differences []byte `json:"differences"`
+}
+
+// GetEvidence returns what s means for each block.
+func (s *Summary) GetEvidence(isListed bool) recovery.VolumeEvidence {
+	return recovery.VolumeEvidence{IsListed: isListed, HasLostWrites: s.HasLostWrites, Checkpoint: s.Checkpoint, MismatchCount: s.MismatchCount}
+}
+
+// Health says what keeps a replica from serving without its peer.
+type Health struct {
+	// HasLostWrites concerns only unsynced writes, of which a sole replica acknowledges none.
+	HasLostWrites bool
+	// IsOutdated means that checksums are missing or old, and IsRestored that the replica once held a later state.
+	IsOutdated, IsRestored bool
+}
+
+// GetHealth returns the replica's health.
+func (r *Replica) GetHealth() Health {
+	kinds := r.state.sets.Find(r.GetBlocks())
+	return Health{HasLostWrites: r.state.HasLostWrites, IsOutdated: kinds.Has(blockset.Outdated), IsRestored: kinds.Has(blockset.Restored)}
+}
+
+// GetSummary returns the current summary.
+func (r *Replica) GetSummary() Summary {
+	isOutdated := r.GetHealth().IsOutdated
+	return Summary{
+		Position: r.state.Position, Checkpoint: r.state.Checkpoint, HasLostWrites: r.state.HasLostWrites || isOutdated,
+		IsOutdated: isOutdated, MismatchCount: r.mismatchCount, Differences: r.CollectDifferences().Encode(),
+	}
+}
+
+// CollectDifferences returns the blocks that would be compared if the connection ended now.
+func (r *Replica) CollectDifferences() *rangeset.Set {
+	differences := r.state.sets.Collect(blockset.AwaitingMerge)
+	differences.AddSet(r.state.collectRecords(func(*record) bool { return true }))
+	differences.Remove(rangeset.Between(r.blockCount, maxBlocks.End()))
+	return differences
+}
+
+// CountAwaitingMerge returns the number of blocks in the block sets that a comparison ends.
+func (r *Replica) CountAwaitingMerge() int64 {
+	return r.state.sets.Collect(blockset.AwaitingMerge).Count()
+}
+
+// CollectUncertain returns the blocks whose content may be that of an interrupted write.
+func (r *Replica) CollectUncertain() *rangeset.Set {
+	uncertain := r.state.sets.Collect(blockset.Unresolved)
+	for _, version := range r.state.versions.find(r.GetBlocks()) {
+		if recovery.Outcome(version.Flags) != recovery.Applied {
+			uncertain.Add(version.Blocks)
+		}
+	}
+	return uncertain
+}
