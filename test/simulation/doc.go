@@ -2,5 +2,5 @@
 // deterministic world, under seeded faults, and checks each promise. A failure names
 // its seed, and this replays it with a trace:
 //
-//	go test ./test/simulation -run TestRandomFaults -first-seed SEED -seeds 1 -trace
+//	go test ./test/simulation -run TestRandomFaults -args -first-seed SEED -seeds 1 -trace
 package simulation
