@@ -16,6 +16,8 @@ import (
 const (
 	// commandTimeout is how long a command waits for the pair to reach the state that it needs.
 	commandTimeout = 10 * time.Second
+	// confirmationTimeout is how long a switchover waits for the witness to show the current record.
+	confirmationTimeout = time.Second
 )
 
 var errNotServing = errors.New("this node is not serving: see `twindisk status`")
@@ -44,6 +46,10 @@ func (p *Pair) awaitServing(t *task.Task) error {
 
 // Switchover exchanges the roles of an in-sync pair. No data moves.
 func (p *Pair) Switchover(t *task.Task) error {
+	// The peer's heartbeat may bring a new record before the witness's reply does.
+	if p.machine.IsInSync() && p.machine.IsWitnessReachable() && !p.machine.IsConfirmed() {
+		p.waitFor(t, confirmationTimeout, p.machine.IsConfirmed)
+	}
 	s, before := p.session, p.machine.GetState().Record
 	if !p.machine.IsInSync() || !p.machine.IsWitnessReachable() || !p.machine.IsConfirmed() || s.GetPeerHealth().LacksWitness || p.isSwitching {
 		return errors.New("a switchover needs an in-sync pair, a witness that both nodes reach and no other switchover: see `twindisk status`")
