@@ -202,7 +202,9 @@ func (p *Pair) quiesce(t *task.Task, s *session, timeout time.Duration) error {
 	var err error
 	p.Go(func(t *task.Task) {
 		_ = p.runOnVolumes(t, func(t *task.Task, v *volume) error { v.Drain(t); return nil })
-		err = p.checkpoint(t, s, writtenVolumes)
+		if err = p.checkpoint(t, s, writtenVolumes); err == nil {
+			err = p.runOnVolumes(t, func(t *task.Task, v *volume) error { return v.AwaitPeerCheckpoint(t) })
+		}
 		isDone = true
 		p.changed.Notify()
 	})

@@ -141,6 +141,14 @@ func (v *Volume) Checkpoint(t *task.Task) error {
 	return nil
 }
 
+// AwaitPeerCheckpoint returns once the peer has learned of the latest checkpoint, whose last frame has no reply.
+func (v *Volume) AwaitPeerCheckpoint(t *task.Task) (err error) {
+	if v.caller != nil {
+		_, err = v.caller.run(t, wire.Header{Type: wire.Sync, Position: v.Replica.GetCheckpoint()}, nil, nil)
+	}
+	return err
+}
+
 // handleDiskError returns err, and gives up the disk unless this node is the only authority.
 func (v *Volume) handleDiskError(err error) error {
 	if err != nil && !v.policy.RequiresSyncBeforeAck {
