@@ -73,7 +73,7 @@ func Decide(b *Block) (Decision, checksum.Sum) {
 	for side := range b.Sides {
 		if ranks[side] = b.rankContent(&b.Sides[side], required, claimCount > 0); ranks[side] > 0 && b.mayLackFlushedWrite(Side(side), ranks[side]) {
 			// That copy must not match the checksum of a rejected block.
-			ranks[side], rejectedSum = 0, b.Sides[Side(side).GetOpposite()].findUnconfirmedSum()
+			ranks[side], rejectedSum = 0, b.findSoleAuthority().findUnconfirmedSum()
 		}
 	}
 	source := Local
@@ -168,15 +168,28 @@ func (b *Block) rankContent(e *Evidence, required Version, isRequired bool) (ran
 	return rank
 }
 
-// mayLackFlushedWrite reports that a copy with rank may be older than a flushed write. An authority holds every
-// such write. Another copy proves nothing if the only authority does not know which of its writes were flushed.
+// findSoleAuthority returns nil if both sides are authorities.
+func (b *Block) findSoleAuthority() *Evidence {
+	switch {
+	case !b.isAuthority(Peer):
+		return &b.Sides[Local]
+	case !b.isAuthority(Local):
+		return &b.Sides[Peer]
+	}
+	return nil
+}
+
+// mayLackFlushedWrite reports that a copy with rank may be older than a flushed write. An authority holds every such write,
+// unless its image was restored. Another copy proves nothing if the only authority does not know which of its writes were flushed.
 func (b *Block) mayLackFlushedWrite(side Side, rank uint64) bool {
-	other := &b.Sides[side.GetOpposite()]
-	if b.isAuthority(side) || !other.Sets.Has(blockset.Unresolved|blockset.Restored) || faultpoint.IsActive("excluded-copy-beats-unconfirmed-write") {
+	other := b.findSoleAuthority()
+	if other == &b.Sides[side] {
+		return other.Sets.Has(blockset.Restored) && !faultpoint.IsActive("restored-copy-beats-unconfirmed-write") && other.hasUnconfirmedFrom(rank)
+	}
+	if other == nil || !other.Sets.Has(blockset.Unresolved|blockset.Restored) || faultpoint.IsActive("excluded-copy-beats-unconfirmed-write") {
 		return false
 	}
-	return other.Sets.Has(blockset.Assumed) && other.Sets.Has(blockset.Unresolved) ||
-		other.hasVersion(func(v Version) bool { return v.Outcome == Unconfirmed && uint64(v.Position) >= rank })
+	return other.Sets.Has(blockset.Assumed) && other.Sets.Has(blockset.Unresolved) || other.hasUnconfirmedFrom(rank)
 }
 
 // copyFrom decides that source is good, and names what explains a different opposite copy.

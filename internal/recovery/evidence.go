@@ -90,6 +90,10 @@ func (e *Evidence) knows(sum checksum.Sum) bool {
 	return e.Stored == sum || e.hasVersion(func(v Version) bool { return v.Sum == sum })
 }
 
+func (e *Evidence) hasUnconfirmedFrom(position uint64) bool {
+	return e.hasVersion(func(v Version) bool { return v.Outcome == Unconfirmed && uint64(v.Position) >= position })
+}
+
 // findUnconfirmedSum returns the checksum of the newest Unconfirmed version, or Unknown.
 func (e *Evidence) findUnconfirmedSum() checksum.Sum {
 	for _, version := range slices.Backward(e.Versions) {

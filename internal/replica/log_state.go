@@ -25,6 +25,8 @@ type progress struct {
 	// HasLostWrites means that a power loss or a failed sync may have undone an acknowledged write since the last merge.
 	HasLostWrites bool   `json:"has_lost_writes"`
 	Probes        probes `json:"probes"`
+	// ExpectsUnknownSums means that some blocks may never have had a checksum. Otherwise an unknown one is lost or unreadable.
+	ExpectsUnknownSums bool `json:"expects_unknown_sums"`
 	// Generation is that of the newest snapshot that the log mentions.
 	Generation uint64 `json:"generation"`
 }
@@ -87,6 +89,7 @@ func (s *logState) apply(entry *writelog.Entry) {
 	case writelog.Hole:
 		s.table.FillUnknown(entry.Blocks.First, entry.Blocks.Count)
 	case writelog.Unresolve:
+		s.ExpectsUnknownSums = true
 		rolledBack := s.sets.Collect(blockset.Outdated)
 		rolledBack.RetainSet(s.sets.Collect(blockset.Restored))
 		for run := range rolledBack.Runs(entry.Blocks) {

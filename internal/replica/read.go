@@ -58,13 +58,18 @@ func (d *Read) handlePartDone() {
 	}
 	result := ReadMatches
 	for index, stored := range d.lookup.Sums {
-		if d.disk.Err != nil || stored != checksum.Unknown && stored != checksum.Compute(d.disk.Data[index*block.Size:][:block.Size]) && !faultpoint.IsActive("unchecked-guest-read") {
+		if d.disk.Err != nil || d.replica.IsLostSum(stored) || stored != checksum.Unknown && stored != checksum.Compute(d.disk.Data[index*block.Size:][:block.Size]) && !faultpoint.IsActive("unchecked-guest-read") {
 			result = ReadFailed
 		} else if stored == checksum.Unknown {
 			result = max(result, ReadUnchecked)
 		}
 	}
 	d.onDone(result)
+}
+
+// IsLostSum reports that stored, a result of the checksum table, stands for a page that is unusable in both files.
+func (r *Replica) IsLostSum(stored checksum.Sum) bool {
+	return stored == checksum.Unknown && !r.state.ExpectsUnknownSums && !faultpoint.IsActive("serve-without-lost-checksum")
 }
 
 // ReadUnchecked reads whole blocks from first into buffer.

@@ -166,6 +166,11 @@ func (r *reconciliation) collectEvidence(index int) *recovery.Block {
 			evidence.IsListed, evidence.Sets = r.getSide(*r.job.Origin) == recovery.Side(side), evidence.Sets&^blockset.Untrusted|blockset.Dirty
 		}
 	}
+	// The only authority cannot tell its content from damage without the checksum, unless a record or an equal copy confirms it.
+	local, peer := &b.Sides[recovery.Local], &b.Sides[recovery.Peer]
+	if v.Replica.IsLostSum(local.Stored) && len(local.Versions) == 0 && !peer.IsListed && (b.IsAlone || local.Digest != peer.Digest) {
+		local.Sets |= blockset.Outdated
+	}
 	b.AwaitsMerge = b.AwaitsMerge || r.job.Origin != nil
 	return b
 }
