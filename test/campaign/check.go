@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -14,6 +16,7 @@ import (
 	"twindisk/internal/admin"
 	"twindisk/internal/divergence"
 	"twindisk/internal/witness"
+	"twindisk/test/campaign/powerloss"
 	"twindisk/test/history"
 )
 
@@ -93,6 +96,10 @@ func (p *pair) waitForWitnessRecord() {
 		if err == nil && snapshot.Record.Term == 0 {
 			return errors.New("the record is missing")
 		}
+		// Until a pair has confirmed its record, the loss of a node stops it.
+		if err == nil && snapshot.Record.Incarnation != snapshot.Incarnation && p.nodes[0].running.Load() != nil && p.nodes[1].running.Load() != nil {
+			return errors.New("the record is not confirmed in this incarnation")
+		}
 		return err
 	})
 }
@@ -137,8 +144,10 @@ func (p *pair) retainBeforeExclusion(nodes []*node) func() {
 // checkImagesAfterStop calls stop, which must stop nodes, once the pair is in sync. It holds
 // their images against the writes acknowledged before, during and after that call.
 func (p *pair) checkImagesAfterStop(stop func(), nodes ...*node) {
-	retain := p.retainBeforeExclusion(nodes)
+	retain, allowsUncleanRestart := p.retainBeforeExclusion(nodes), p.expected.AllowsUncleanRestart
 	stop()
+	// The log of a peer that keeps its power explains every torn block.
+	p.expected.AllowsUncleanRestart = allowsUncleanRestart || p.haveBothLostPower
 	// Acknowledgements that were sent before the stop may still be on their way to the guests.
 	time.Sleep(acknowledgementDelay)
 	retain()
@@ -210,8 +219,13 @@ func (p *pair) checkReports() {
 		var newReports []divergence.Report
 		for _, server := range p.nodes {
 			stored, err := server.admin.ListDivergences(ctx)
-			if err != nil {
+			lostBlocks, takeErr := powerloss.TakeLostBlocks(server.config)
+			if err = errors.Join(err, takeErr); err != nil {
 				return err
+			}
+			for _, lost := range lostBlocks {
+				volume := strings.TrimSuffix(filepath.Base(lost.Path), ".img")
+				p.expected.Dropped = append(p.expected.Dropped, history.Damage{Volume: volume, Node: server.name, Offset: lost.Offset})
 			}
 			for _, report := range stored {
 				// A later repair may update a report.
@@ -221,7 +235,6 @@ func (p *pair) checkReports() {
 				}
 			}
 		}
-		p.expected.AllowsUncleanRestart = p.nodes[0].wasKilled && p.nodes[1].wasKilled
 		violations := history.CheckReports(newReports, p.expected)
 		earlier := slices.Concat(p.expected.Earlier, newReports)
 		// Verify's own result is not merged, and lacks what a read or the background cycle has repaired first.
@@ -249,6 +262,5 @@ func (p *pair) checkPromises() time.Duration {
 	p.load.resume()
 	p.runVerify()
 	p.checkReports()
-	p.nodes[0].wasKilled, p.nodes[1].wasKilled = false, false
 	return stall
 }

@@ -153,15 +153,17 @@ var pairFaults = map[string]func(p *pair){
 		}, faultyNode)
 		p.requireNoWrites(func() { p.sleepBetween(500, 4000) })
 		p.startNodes(faultyNode)
-		// Two nodes that reconnect resume without the witness.
-		p.waitForWrites()
+		// Two nodes that reconnect resume without the witness, unless one has rebooted.
+		if !p.hasLostPower {
+			p.waitForWrites()
+		}
 		p.startProcess(&p.witness)
 		p.waitForWitnessRecord()
 	},
 	"empty-witness": func(p *pair) { p.restartWitness(p.removePaths) },
 	// The restored record predates an exclusion, and the excluded node returns without a link to the survivor.
 	"old-witness": func(p *pair) {
-		p.restartWitness(p.backUpPaths)
+		p.backUpWitness()
 		stale := p.drawNode()
 		p.crashNodes(p.drawStopSignal(), stale)
 		serveAlone(p)
@@ -172,13 +174,19 @@ var pairFaults = map[string]func(p *pair){
 		p.waitForWrites()
 		p.restoreNetwork()
 	},
-	// The backup is older than the window in docs/witness.md, so the report counts expose it.
+	// Only the restored record could let the excluded node serve.
 	"old-witness-and-stale-node": func(p *pair) {
-		p.restartWitness(p.backUpPaths)
-		p.sleepBetween(18000, 19000)
-		startStaleNode(p, func() { p.restartWitness(p.restorePaths) })
+		p.backUpWitness()
+		// A node that stops cleanly or loses power would need its peer anyway.
+		stale := p.drawNode()
+		p.checkImagesAfterStop(func() { p.stopDaemons(syscall.SIGKILL, stale) }, stale)
+		startStaleNode(p, stale, func() { p.restartWitness(p.restorePaths) })
 	},
-	"start-stale-node":     func(p *pair) { startStaleNode(p, func() {}) },
+	"start-stale-node": func(p *pair) {
+		stale := p.drawNode()
+		p.crashNodes(p.drawStopSignal(), stale)
+		startStaleNode(p, stale, func() {})
+	},
 	"isolate-long-timeout": isolateWithLongTimeout,
 	"switchover":           (*pair).switchOver,
 	"damage-read-blocks": func(p *pair) {
@@ -199,7 +207,11 @@ var pairFaults = map[string]func(p *pair){
 	},
 }
 
-var faults = buildFaults(nodeFaults, diskFaults)
+var faults = func() map[string]func(*pair) {
+	all := buildFaults(nodeFaults, diskFaults)
+	maps.Copy(all, powerFaults)
+	return all
+}()
 
 // buildFaults returns pairFaults, and each fault of tables once for each role of its faulty node.
 func buildFaults(tables ...map[string]func(*pair, *node)) map[string]func(*pair) {
@@ -315,10 +327,8 @@ func pauseNode(p *pair, faultyNode *node, during func()) {
 	p.signalProcess(&faultyNode.process, syscall.SIGCONT)
 }
 
-// startStaleNode starts the excluded node, which lacks writes, while the survivor is down.
-func startStaleNode(p *pair, whileStopped func()) {
-	stale := p.drawNode()
-	p.crashNodes(p.drawStopSignal(), stale)
+// startStaleNode starts the stopped node stale once it lacks writes, and while the survivor is down.
+func startStaleNode(p *pair, stale *node, whileStopped func()) {
 	serveAlone(p)
 	p.stopNodes(p.drawStopSignal(), stale.peer)
 	whileStopped()

@@ -27,6 +27,45 @@ var diskFaults = map[string]func(p *pair, faultyNode *node){
 	},
 }
 
+// powerFaults are pair faults that need a build with the tag powerloss.
+var powerFaults = map[string]func(p *pair){
+	"power-loss-everywhere": func(p *pair) {
+		p.checkImagesAfterStop(func() {
+			p.stopProcess(&p.witness, syscall.SIGKILL)
+			p.stopDaemons(syscall.SIGKILL, p.nodes[:]...)
+			p.losePower(p.nodes[:]...)
+		}, p.nodes[:]...)
+		restartInRandomOrder(p, true)
+	},
+	// The survivor syncs each write, so this power loss excuses no lost write.
+	"power-loss-degraded": func(p *pair) {
+		excluded, stopsWitness := p.drawNode(), p.drawBool()
+		p.crashNodes(p.drawStopSignal(), excluded)
+		serveAlone(p)
+		p.stopDaemons(syscall.SIGKILL, excluded.peer)
+		if p.losePower(excluded.peer); stopsWitness {
+			p.stopProcess(&p.witness, syscall.SIGKILL)
+		}
+		restartInRandomOrder(p, stopsWitness)
+	},
+}
+
+// restartInRandomOrder starts both nodes, and then requires that every written block is readable.
+func restartInRandomOrder(p *pair, startsWitness bool) {
+	starts := []func(){func() { p.startNodes(p.nodes[0]) }, func() { p.startNodes(p.nodes[1]) }}
+	if startsWitness {
+		starts = append(starts, func() { p.startProcess(&p.witness) })
+	}
+	for _, index := range p.random.Perm(len(starts)) {
+		p.sleepBetween(0, []int{100, 4000}[p.random.IntN(2)])
+		starts[index]()
+	}
+	p.waitUntilInSync()
+	p.runStep("drain the guests", p.load.pause)
+	p.runStep("read the working set", p.load.readWorkingSets)
+	p.load.resume()
+}
+
 // setDiskFault affects only a build with the tag powerloss.
 func (p *pair) setDiskFault(server *node, fault powerloss.Fault) {
 	p.runStep(fmt.Sprintf("set the disk fault of %s to %+v", server.name, fault), func(context.Context) error {

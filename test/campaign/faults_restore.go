@@ -34,11 +34,11 @@ func restoreOldDisk(p *pair, faultyNode *node) {
 }
 
 // restoreOldImages restores the named images of a node that was stopped cleanly while idle. Its
-// metadata stays intact and has no dirty block, so the probes must expose the restore.
+// metadata stays intact and has no dirty block, so the check of the image must expose the restore.
 func restoreOldImages(p *pair, faultyNode *node) {
 	backUpAndRejoin(p, faultyNode, p.listNamedImages(faultyNode))
 	p.runStep("drain the guests", p.load.pause)
-	// Two checkpoints empty the in-doubt set.
+	// After two checkpoints, neither node remembers a write as unfinished.
 	p.sleepBetween(5000, 5000)
 	p.longestStall.Store(0)
 	p.crashNodes(syscall.SIGTERM, faultyNode)

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -48,9 +47,9 @@ func (p *pair) stopNodes(signal syscall.Signal, nodes ...*node) {
 
 // stopDaemons stops the processes of nodes at the same time. Their unsynced writes remain.
 func (p *pair) stopDaemons(signal syscall.Signal, nodes ...*node) {
+	p.hasLostPower = false
 	var stops sync.WaitGroup
 	for _, server := range nodes {
-		server.wasKilled = server.wasKilled || signal == syscall.SIGKILL
 		stops.Go(func() { p.stopProcess(&server.process, signal) })
 	}
 	stops.Wait()
@@ -59,15 +58,21 @@ func (p *pair) stopDaemons(signal syscall.Signal, nodes ...*node) {
 // stopNodesSilently turns three of four kills into power losses, if the options ask for those.
 func (p *pair) stopNodesSilently(signal syscall.Signal, nodes ...*node) {
 	p.stopDaemons(signal, nodes...)
-	if p.hasLostPower = p.options.PowerLoss && signal == syscall.SIGKILL && p.random.IntN(4) > 0; !p.hasLostPower {
-		return
+	if p.options.PowerLoss && signal == syscall.SIGKILL && p.random.IntN(4) > 0 {
+		p.losePower(nodes...)
 	}
-	p.haveBothLostPower = len(nodes) == 2
+}
+
+// losePower takes the volatile state and some unsynced writes from the stopped nodes.
+func (p *pair) losePower(nodes ...*node) {
+	p.hasLostPower, p.haveBothLostPower = true, len(nodes) == 2
 	for _, server := range nodes {
 		p.runStep("lose the power of "+server.name, func(context.Context) error {
-			lostBytes, err := powerloss.Apply(server.config, p.random)
-			p.logger.Info("lost unsynced changes", "bytes", lostBytes)
-			p.lostBytes += int64(lostBytes)
+			loss, err := powerloss.Apply(server.config, p.random)
+			p.logger.Info("lost unsynced changes", "bytes", loss.Bytes, "tears_blocks", loss.TearsBlocks)
+			p.lostBytes += int64(loss.Bytes)
+			// A torn block of a node that served alone matches no record.
+			p.expected.AllowsUncleanRestart = p.expected.AllowsUncleanRestart || p.haveBothLostPower || loss.TearsBlocks
 			return err
 		})
 	}
@@ -142,23 +147,9 @@ func (p *pair) restoreNetwork() {
 	}
 }
 
-const maxSwitchoverAttempts = 5
-
 func (p *pair) switchOver() {
-	target, attemptCount := p.drawNode(), 0
-	p.runStep("switch over through "+target.name, func(ctx context.Context) error {
-		for {
-			// On an overloaded machine the primary refuses and keeps its role. Any other error is a violation.
-			err := target.admin.Switchover(ctx)
-			if err == nil || !strings.Contains(err.Error(), "requests in flight did not finish") {
-				return err
-			}
-			if attemptCount++; attemptCount == maxSwitchoverAttempts {
-				return err
-			}
-			p.logger.Warn("the switchover was refused", "attempt_count", attemptCount, "error", err)
-		}
-	})
+	target := p.drawNode()
+	p.runStep("switch over through "+target.name, target.admin.Switchover)
 }
 
 // damageBlocks overwrites up to four blocks within a range of a random node's image, or

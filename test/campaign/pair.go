@@ -40,8 +40,6 @@ type node struct {
 	admin                   *control.Client
 	peerProxy, witnessProxy *Proxy
 	peer                    *node
-	// wasKilled reports an unclean stop during the current fault.
-	wasKilled bool
 }
 
 // pair is two nodes with a witness of their own, so that its faults affect no other pair.
@@ -96,7 +94,7 @@ func startPair(ctx context.Context, options Options, directory string) *pair {
 	return p
 }
 
-// hasNamedImage reports that the volume is created with the paths of existing files, which a node probes for a restore.
+// hasNamedImage reports that the volume is created with the paths of existing files, whose identity a node records.
 // At least one volume is, so that the faults that restore named images always apply.
 func (o LoadOptions) hasNamedImage(volumeIndex int) bool {
 	return volumeIndex%2 == 1 || o.VolumeCount == 1

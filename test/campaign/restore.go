@@ -70,9 +70,15 @@ func (p *pair) backUpPaths(paths ...string) {
 }
 
 func (p *pair) restorePaths(paths ...string) {
-	p.removePaths(paths...)
 	for _, path := range paths {
-		p.runStep("restore "+path, func(context.Context) error { return os.Rename(p.getBackupPath(path), path) })
+		p.runStep("restore "+path, func(ctx context.Context) error {
+			backupPath := p.getBackupPath(path)
+			if filepath.Ext(path) != ".img" && filepath.Base(path) != "volumes" {
+				return errors.Join(os.RemoveAll(path), os.Rename(backupPath, path))
+			}
+			// An image keeps its inode, as a restored device keeps its identity. A node would refuse another file.
+			return errors.Join(exec.CommandContext(ctx, "cp", "-aT", "--", backupPath, path).Run(), os.RemoveAll(backupPath))
+		})
 	}
 }
 
@@ -106,7 +112,20 @@ func (p *pair) readImages(server *node) map[string]history.Image {
 // restartWitness kills the witness, and passes its etcd data directory to change before the restart.
 func (p *pair) restartWitness(change func(paths ...string)) {
 	p.stopProcess(&p.witness, syscall.SIGKILL)
-	p.runStep("change the data of the witness", func(context.Context) error {
+	p.accessWitnessData(change)
+	p.startProcess(&p.witness)
+	p.waitForWitnessRecord()
+}
+
+// backUpWitness pauses the witness for the copy. After a restart, the nodes would hold a newer term than the backup.
+func (p *pair) backUpWitness() {
+	p.signalProcess(&p.witness, syscall.SIGSTOP)
+	p.accessWitnessData(p.backUpPaths)
+	p.signalProcess(&p.witness, syscall.SIGCONT)
+}
+
+func (p *pair) accessWitnessData(access func(paths ...string)) {
+	p.runStep("access the data of the witness", func(context.Context) error {
 		settings, err := config.LoadWitness(p.witness.configPath)
 		if err != nil {
 			return err
@@ -116,9 +135,7 @@ func (p *pair) restartWitness(change func(paths ...string)) {
 		if len(paths) != 1 {
 			return fmt.Errorf("found %d etcd data directories in %s, expected 1", len(paths), settings.DataDirectory)
 		}
-		change(filepath.Dir(paths[0]))
+		access(filepath.Dir(paths[0]))
 		return nil
 	})
-	p.startProcess(&p.witness)
-	p.waitForWitnessRecord()
 }

@@ -22,6 +22,8 @@ type ExpectedReports struct {
 	// old-disk or checksum-mismatch, but not after InSyncTime, when they must have been repaired.
 	Outdated   map[Damage]bool
 	InSyncTime time.Time
+	// Dropped holds the blocks whose writes a failed sync has lost. They may be reported as checksum-mismatch.
+	Dropped []Damage
 	// Earlier holds the stored reports of earlier faults. A new report may have merged with
 	// those of the same cause and node.
 	Earlier []divergence.Report
@@ -45,7 +47,7 @@ func (e ExpectedReports) isNewDivergence(report divergence.Report, block Damage)
 	if e.Outdated[block] && !report.Time.After(e.InSyncTime) {
 		return report.Cause == divergence.OldDisk || report.Cause == divergence.ChecksumMismatch
 	}
-	return report.Cause == divergence.ChecksumMismatch && slices.Contains(e.Injected, block)
+	return report.Cause == divergence.ChecksumMismatch && (slices.Contains(e.Injected, block) || slices.Contains(e.Dropped, block))
 }
 
 // CheckReports holds the reports that appeared during one fault against expected. Each must

@@ -32,14 +32,14 @@ func (p *Pair) KillNodes(nodes ...membership.Node) {
 }
 
 // LosePower takes the volatile state from stopped nodes. In a build with program.PowerLoss,
-// seed also selects the unsynced changes that they lose. It returns the number of bytes lost.
-func (p *Pair) LosePower(seed uint64, nodes ...membership.Node) (totalBytes int) {
+// seed also selects the unsynced changes that they lose.
+func (p *Pair) LosePower(seed uint64, nodes ...membership.Node) (total powerloss.Loss) {
 	for _, node := range nodes {
-		lostBytes, err := powerloss.Apply(p.LoadConfig(node), rand.New(rand.NewPCG(seed, uint64(node))))
+		loss, err := powerloss.Apply(p.LoadConfig(node), rand.New(rand.NewPCG(seed, uint64(node))))
 		require.NoError(p.t, err)
-		totalBytes += lostBytes
+		total = powerloss.Loss{Bytes: total.Bytes + loss.Bytes, TearsBlocks: total.TearsBlocks || loss.TearsBlocks}
 	}
-	return totalBytes
+	return total
 }
 
 // ListWitnessDirectories returns the directory of each member of the witness.

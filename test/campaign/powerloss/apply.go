@@ -11,46 +11,55 @@ import (
 	"slices"
 	"strings"
 
+	"twindisk/internal/block"
 	"twindisk/internal/config"
 )
 
+// Loss describes the result of Apply.
+type Loss struct {
+	// Bytes counts the bytes that got an earlier content.
+	Bytes int
+	// TearsBlocks means that sectors were lost independently, so a block may mix two writes.
+	TearsBlocks bool
+}
+
 // Apply loses all or a random part of the unsynced changes of a stopped node, by block or
-// by sector, and all its volatile state. It returns the number of bytes that it restored.
-func Apply(node *config.Node, random *rand.Rand) (restoredBytes int, err error) {
+// by sector, and all its volatile state.
+func Apply(node *config.Node, random *rand.Rand) (loss Loss, err error) {
 	if err := os.RemoveAll(node.VolatileDirectory()); err != nil {
-		return 0, err
+		return loss, err
 	}
 	directory := GetDirectory(node)
 	entries, err := os.ReadDir(directory)
 	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
+		return loss, nil
 	} else if err != nil {
-		return 0, err
+		return loss, err
 	}
 	probability, unit := []float64{0.3, 0.7, 1}[random.IntN(3)], []int{512, 4096, 4096}[random.IntN(3)]
 	for _, entry := range slices.Backward(entries) {
 		escaped, _, _ := strings.Cut(entry.Name(), "@")
 		relativePath, err := url.QueryUnescape(escaped)
 		if err != nil {
-			return 0, err
+			return loss, err
 		}
 		segment := filepath.Join(directory, entry.Name())
-		err = restoreSegment(segment, filepath.Join(node.DataDirectory, relativePath), unit, func() bool {
+		err = restoreSegment(segment, filepath.Join(node.DataDirectory, relativePath), unit, func(int64) bool {
 			isLost := random.Float64() < probability
 			if isLost {
-				restoredBytes += unit
+				loss = Loss{loss.Bytes + unit, unit < block.Size && probability < 1}
 			}
 			return isLost
 		})
 		if err = errors.Join(err, os.Remove(segment)); err != nil {
-			return 0, err
+			return loss, err
 		}
 	}
-	return restoredBytes, nil
+	return loss, nil
 }
 
 // restoreSegment goes from the newest change to the oldest, so each unit ends up with one of its versions.
-func restoreSegment(segment, path string, unit int, drawIsLost func() bool) error {
+func restoreSegment(segment, path string, unit int, drawIsLost func(offset int64) bool) error {
 	content, err := os.ReadFile(segment)
 	if err != nil {
 		return err
@@ -74,7 +83,7 @@ func restoreSegment(segment, path string, unit int, drawIsLost func() bool) erro
 	for _, record := range slices.Backward(records) {
 		offset := int64(binary.LittleEndian.Uint64(record))
 		for data := range slices.Chunk(record[headerLength:], unit) {
-			if drawIsLost() {
+			if drawIsLost(offset) {
 				if _, err := target.WriteAt(data, offset); err != nil {
 					return err
 				}

@@ -1,6 +1,7 @@
 package powerloss
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -135,12 +136,44 @@ func (f *file) hasHole(offset, length int64) bool {
 	return err != nil || holeOffset < offset+length
 }
 
+// LostBlock is a block that FailingSyncs has given an earlier content.
+type LostBlock struct {
+	Path   string
+	Offset int64
+}
+
+func getLostBlocksPath(node *config.Node) string {
+	return filepath.Join(node.DataDirectory, "lost-blocks.jsonl")
+}
+
+// TakeLostBlocks returns the blocks that node's disk has lost since the previous call. The fault must have ended.
+func TakeLostBlocks(node *config.Node) (blocks []LostBlock, err error) {
+	content, err := os.ReadFile(getLostBlocksPath(node))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for decoder := json.NewDecoder(bytes.NewReader(content)); err == nil && decoder.More(); {
+		blocks = append(blocks, LostBlock{})
+		err = decoder.Decode(&blocks[len(blocks)-1])
+	}
+	return blocks, errors.Join(err, os.Remove(getLostBlocksPath(node)))
+}
+
 func (f *file) loseUnsyncedBlocks() {
 	f.closeSegment()
 	f.lossCount++
+	record, err := os.OpenFile(getLostBlocksPath(f.disk.node), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	requireSuccess(err)
+	defer record.Close()
 	for ; len(f.segments) > 0; f.segments = f.segments[:len(f.segments)-1] {
 		segment := f.segments[len(f.segments)-1]
-		requireSuccess(restoreSegment(segment, f.reader.Name(), block.Size, func() bool { return rand.N(2) == 0 }))
+		requireSuccess(restoreSegment(segment, f.reader.Name(), block.Size, func(offset int64) bool {
+			isLost := rand.N(2) == 0
+			if isLost {
+				requireSuccess(json.NewEncoder(record).Encode(LostBlock{f.reader.Name(), offset}))
+			}
+			return isLost
+		}))
 		requireSuccess(os.Remove(segment))
 	}
 }
