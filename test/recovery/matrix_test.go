@@ -1,0 +1,196 @@
+package recovery
+
+import (
+	"bytes"
+	"flag"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/cluster"
+	"twindisk/internal/membership"
+	"twindisk/test/pairtest"
+)
+
+var (
+	matrixSeed = flag.Uint64("seed", 1, "seed of the sample of cells, and of the damage")
+	sampleSize = flag.Int("cells", 8, "number of random cells that run without -full")
+)
+
+// outcome is how a cell ended that returned no wrong data and destroyed no good copy.
+type outcome string
+
+const (
+	servedEverything   outcome = "served every block"
+	failedLostBlocks   outcome = "failed only the reads of blocks with no good copy"
+	failedIntactBlocks outcome = "failed reads of blocks with a good copy"
+	neededOperator     outcome = "needed an operator"
+)
+
+// pinnedCells always run. Each has exposed a fault.
+var pinnedCells = []cell{
+	{situations[1], powerLoss, "metadata/catalog", missing, true},
+	{situations[2], powerLoss, "metadata/catalog", flipped, true},
+	{situations[3], powerLoss, "metadata/volumes/ID.state+mirror", stale, true},
+	{situations[4], kill, "metadata/volumes/ID.checksums+mirror", missing, true},
+	{situations[4], powerLoss, namedImageTarget, lagging, false},
+}
+
+// listCells returns the cells in a seeded random order.
+func listCells(targets []string) (cells []cell) {
+	for _, situation := range situations {
+		for _, stop := range stopMethods {
+			for _, target := range targets {
+				for _, damage := range damages {
+					cells = append(cells, cell{situation, stop, target, damage, false}, cell{situation, stop, target, damage, true})
+				}
+			}
+		}
+	}
+	rand.New(rand.NewPCG(*matrixSeed, 0)).Shuffle(len(cells), func(i, j int) { cells[i], cells[j] = cells[j], cells[i] })
+	return cells
+}
+
+// TestMatrix damages one file of a stopped node, or a file and its mirror. This runs one cell:
+//
+//	go test ./test/recovery -full -run 'Matrix/survivor,kill,metadata:catalog,stale,damaged-data=true'
+func TestMatrix(t *testing.T) {
+	t.Parallel()
+	targets := prepareScenario(t, cell{situation: situations[2], stop: cleanStop, target: defaultImageTarget}).listTargets()
+	cells := listCells(targets)
+	t.Logf("%d cells over the targets %q", len(cells), targets)
+	if !*isFull {
+		cells = slices.Concat(pinnedCells, cells[:min(len(cells), *sampleSize)])
+	}
+	var mutex sync.Mutex
+	cellCounts := map[outcome]int{}
+	t.Cleanup(func() {
+		for _, result := range slices.Sorted(maps.Keys(cellCounts)) {
+			t.Logf("%5d cells %s", cellCounts[result], result)
+		}
+	})
+	for _, c := range cells {
+		t.Run(strings.ReplaceAll(c.String(), "/", ":"), func(t *testing.T) {
+			t.Parallel()
+			result := prepareScenario(t, c).damageAndRecover()
+			t.Logf("%s: %s", c, result)
+			mutex.Lock()
+			defer mutex.Unlock()
+			cellCounts[result]++
+		})
+	}
+}
+
+// mayNeedOperator reports that the pair may stay out of sync, or fail reads of intact blocks.
+func (c cell) mayNeedOperator() bool {
+	isDeviceMissing := c.target == namedImageTarget && c.damage == missing
+	// The survivor is the only replica that the witness lists. So is a node whose clean stop comes just after its peer's.
+	isOnlyEvidenceLost := strings.HasSuffix(c.target, bothCopies) && (c.isDegraded || c.stopsPeer && c.stop == cleanStop)
+	// A node refuses the superblock of another node.
+	return isDeviceMissing || isOnlyEvidenceLost || c.damage == exchanged && strings.HasPrefix(c.target, "metadata/superblock")
+}
+
+// startNode returns a function that reports the end of the process. A node may refuse to start on damaged files.
+func (s *scenario) startNode(node membership.Node) (hasExited func() bool) {
+	process, err := cluster.StartNode(s.Executable, s.GetPath(node, "node.toml"))
+	require.NoError(s.t, err)
+	return func() bool {
+		select {
+		case <-process.Exited:
+			require.NotContains(s.t, pairtest.ReadText(process.LogPath), "panic: ")
+			return true
+		default:
+			return false
+		}
+	}
+}
+
+// restartNodes reads from whichever node serves first, and reports that the pair has returned to in-sync.
+func (s *scenario) restartNodes() (isInSync bool) {
+	hasExited := s.startNode(s.faultyNode)
+	if s.isDegraded && pollUntil(refusalDuration, func() bool { return s.GetStatus(nodeA).Serving || hasExited() }) {
+		s.readVolumes(nodeA)
+	}
+	if s.isDegraded || s.stopsPeer {
+		s.StartNodes(s.faultyNode.Peer())
+	}
+	timeout, hasRead := pairtest.WaitTimeout, [2]bool{}
+	if s.mayNeedOperator() {
+		timeout = refusalDuration
+	}
+	return pollUntil(timeout, func() bool {
+		for _, node := range pairtest.Nodes {
+			if !hasRead[node] && s.GetStatus(node).Serving {
+				s.readVolumes(node)
+				hasRead[node] = true
+			}
+		}
+		_, isInSync = s.IsInSync()
+		return isInSync
+	}) && !hasExited()
+}
+
+func (s *scenario) damageAndRecover() outcome {
+	if s.hasDamagedData {
+		for _, id := range damagedBlocks {
+			s.flipDataBit(s.faultyNode, id)
+		}
+	}
+	s.damageTarget()
+	before := s.readImages()
+
+	var failedBlocks []blockID
+	isInSync := s.restartNodes()
+	if isInSync {
+		primary := s.AwaitInSync()
+		failedBlocks = s.readVolumes(primary)
+		require.Contains(s.t, []int{0, 1}, s.StartCommand(primary, "verify", "run").AwaitExitCode())
+		s.MakePrimary(primary.Peer())
+		failedBlocks = append(failedBlocks, s.readVolumes(primary.Peer())...)
+	}
+	after := s.readImages()
+	s.requireNoBlocks(listBlocks(func(id blockID) bool { return s.isStored(before, id) && !s.isStored(after, id) }), "the only good copy was destroyed")
+	if !isInSync {
+		require.True(s.t, s.mayNeedOperator(), "the pair does not return to in-sync")
+		return neededOperator
+	}
+	s.checkReports(before)
+	intactBlocks := slices.DeleteFunc(slices.Clone(failedBlocks), func(id blockID) bool { return !s.hasGoodCopy(before, id) })
+	if !s.mayNeedOperator() {
+		s.requireNoBlocks(intactBlocks, "reads fail although a good copy existed")
+	}
+	switch {
+	case len(intactBlocks) > 0:
+		return failedIntactBlocks
+	case len(failedBlocks) > 0:
+		return failedLostBlocks
+	}
+	s.WaitUntil("every report is marked as repaired", func() bool {
+		return s.GetStatus(nodeA).UnrepairedDivergences+s.GetStatus(nodeB).UnrepairedDivergences == 0
+	})
+	s.RequireIdentical("vm00")
+	require.True(s.t, bytes.Equal(after[nodeA]["vm01"], after[nodeB]["vm01"]), "the copies of vm01 differ")
+	return servedEverything
+}
+
+// checkReports requires a report of each flipped data bit, and none of a block that was equal, correct and always readable.
+func (s *scenario) checkReports(before [2]images) {
+	reported := listReportedBlocks(append(s.ListReports(nodeA), s.ListReports(nodeB)...))
+	if s.hasDamagedData && !isImage(s.target) {
+		s.requireNoBlocks(slices.DeleteFunc(slices.Clone(damagedBlocks), func(id blockID) bool { return reported[id] }), "damage is not reported")
+	}
+	// An unflushed write that no log lists is confirmed only by an equal copy on a node whose evidence is intact.
+	mayLoseEvidence := isImage(s.target) || strings.HasSuffix(s.target, bothCopies) || strings.HasSuffix(s.target, ".log")
+	s.requireNoBlocks(listBlocks(func(id blockID) bool {
+		if mayLoseEvidence && s.isUnflushed(id) || s.hasFailedRead[id] {
+			return false
+		}
+		a, b := getBlock(before[nodeA][id.volume], id.index), getBlock(before[nodeB][id.volume], id.index)
+		return reported[id] && id != blockID{"vm00", repairedIndex} && bytes.Equal(a, b) && s.isCorrect(id, a)
+	}), "intact blocks are reported")
+}

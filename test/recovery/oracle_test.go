@@ -1,0 +1,108 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/block"
+	"twindisk/internal/guest/client"
+	"twindisk/internal/membership"
+	"twindisk/test/history"
+	"twindisk/test/pairtest"
+)
+
+// isUnflushed reports that the block's last write need not have survived.
+func (s *scenario) isUnflushed(id blockID) bool {
+	return s.stop == powerLoss && s.stopsPeer && id.index >= unflushedIndex && id.index < unflushedIndex+rangeLength
+}
+
+// isCorrect reports that a read of the block may return data.
+func (s *scenario) isCorrect(id blockID, data []byte) bool {
+	expected := getBlock(s.expected[id.volume], id.index)
+	if !s.isUnflushed(id) || data == nil {
+		return bytes.Equal(data, expected)
+	}
+	flushed := generateBlocks(id.volume, id.index, 1, "cold")
+	for offset := 0; offset < block.Size; offset += history.SectorSize {
+		if sector := data[offset:][:history.SectorSize]; !bytes.HasPrefix(expected[offset:], sector) && !bytes.HasPrefix(flushed[offset:], sector) {
+			return false
+		}
+	}
+	return true
+}
+
+// listBlocks returns the blocks of both volumes that match.
+func listBlocks(matches func(blockID) bool) (blocks []blockID) {
+	for _, volume := range volumes {
+		for index := range finalBlockCount {
+			if id := (blockID{volume, index}); matches(id) {
+				blocks = append(blocks, id)
+			}
+		}
+	}
+	return blocks
+}
+
+// images holds the content of a node's images by volume.
+type images map[string][]byte
+
+func (s *scenario) readImages() (all [2]images) {
+	for _, node := range pairtest.Nodes {
+		all[node] = images{}
+		for volume, target := range imageTargets {
+			all[node][volume] = readFile(s.t, s.GetPath(node, target))
+		}
+	}
+	return all
+}
+
+// hasGoodCopy reports that the block is correct in the image of its volume on one of the nodes.
+func (s *scenario) hasGoodCopy(nodes [2]images, id blockID) bool {
+	return slices.ContainsFunc(nodes[:], func(node images) bool { return s.isCorrect(id, getBlock(node[id.volume], id.index)) })
+}
+
+// isStored is like hasGoodCopy, but also looks in the other volume's images, which may have been exchanged.
+func (s *scenario) isStored(nodes [2]images, id blockID) bool {
+	return s.hasGoodCopy(nodes, id) || s.hasGoodCopy([2]images{{id.volume: nodes[s.faultyNode][volumes[0]]}, {id.volume: nodes[s.faultyNode][volumes[1]]}}, id)
+}
+
+func (s *scenario) requireNoBlocks(blocks []blockID, description string) {
+	s.t.Helper()
+	require.Zero(s.t, len(blocks), "%s; the first are %v", description, blocks[:min(len(blocks), 5)])
+}
+
+// readLength is in blocks. The server ends the connection if a much longer read fails after its reply has started.
+const readLength = 16
+
+// readVolumes requires that no read on node returns wrong data. It returns the blocks whose reads fail.
+func (s *scenario) readVolumes(node membership.Node) (failedBlocks []blockID) {
+	s.t.Helper()
+	ctx, cancel := context.WithTimeout(s.t.Context(), pairtest.WaitTimeout)
+	defer cancel()
+	for _, volume := range volumes {
+		disk, err := client.Open(client.NodeTarget(client.NBD, s.GetPath(node, ""), volume), client.Options{})
+		if err != nil {
+			failedBlocks = append(failedBlocks, listBlocks(func(id blockID) bool { return id.volume == volume })...)
+			continue
+		}
+		defer disk.Close()
+		buffer := make([]byte, readLength*block.Size)
+		for firstIndex := 0; firstIndex < finalBlockCount; firstIndex += readLength {
+			rangeErr := disk.Read(ctx, int64(firstIndex)*block.Size, buffer)
+			for index := range readLength {
+				id, data := blockID{volume, firstIndex + index}, getBlock(buffer, index)
+				if rangeErr != nil && disk.Read(ctx, int64(id.index)*block.Size, data) != nil {
+					require.NoError(s.t, ctx.Err(), "the read of %v on node %s hangs", id, node)
+					failedBlocks, s.hasFailedRead[id] = append(failedBlocks, id), true
+				} else if !s.isCorrect(id, data) {
+					require.FailNow(s.t, fmt.Sprintf("wrong data: node %s returns %.32q for %v, expected %.32q", node, data, id, getBlock(s.expected[volume], id.index)))
+				}
+			}
+		}
+	}
+	return failedBlocks
+}
