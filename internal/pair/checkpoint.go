@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/task"
@@ -48,18 +49,16 @@ func (p *Pair) runCheckpoints(t *task.Task) {
 		hasWritten := func(v *volume) bool { return v.polled.isCheckpointDue || v.polled.logOffset > v.getStoredLogOffset() }
 		isDue := isSpaced && slices.ContainsFunc(p.volumes, hasWritten) ||
 			p.verifier.GetCursor() != p.stored.Cursor && p.Now() > p.checkpointedAt+idleCheckpointInterval
-		s := p.session
-		if !isDue || !p.policy.Serve {
-			continue
-		}
-		if s != nil && s.IsReady() {
+		switch s := p.session; {
+		case !isDue:
+		case s != nil && s.IsReady() && (p.policy.Serve || p.resync.isRunning && !faultpoint.IsActive("checkpoint-only-while-serving")):
 			if err := p.checkpoint(t, s, periodic); err != nil {
 				s.Close(err)
 			}
-			continue
+		case p.policy.Serve:
+			// Alone, every write is synced already. The number still counts, to expose an old disk.
+			_, _ = p.advanceCheckpoint(t)
 		}
-		// Alone, every write is synced already. The number still counts, to expose an old disk.
-		_, _ = p.advanceCheckpoint(t)
 	}
 }
 
@@ -73,6 +72,11 @@ func (p *Pair) checkpoint(t *task.Task, s *session, scope checkpointScope) error
 	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return v.linkedIn != s || scope == periodic && !v.polled.isCheckpointDue })
 	if err := s.Run(t, func(t *task.Task) error { return p.syncVolumes(t, s, volumes, scope) }); err != nil {
 		return err
+	}
+	if scope == periodic && !p.policy.Serve {
+		// The node may have yet to compare its number with the witness's, and must not overtake that.
+		p.checkpointedAt = p.Now()
+		return nil
 	}
 	number, err := p.advanceCheckpoint(t)
 	if err == nil {

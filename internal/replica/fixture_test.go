@@ -109,7 +109,10 @@ func (f *fixture) load(minOffset writelog.Offset) (match ImageMatch) {
 
 func (f *fixture) recover() {
 	f.requireSuccess(func(t *task.Task) error { return f.replica.Recover(t, false) })
-	require.NoError(f.t, f.replica.GetFailure())
+	if err := f.replica.GetFailure(); err != nil {
+		require.ErrorContains(f.t, err, errLostWrite.Error())
+		f.replica.ClearFailure()
+	}
 }
 
 func (f *fixture) restart() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/block"
 	"twindisk/internal/checksum"
 	"twindisk/internal/metadata"
 	"twindisk/internal/rangeset"
@@ -184,6 +185,28 @@ func (w *workload) checkBlock(index int64) {
 	}
 }
 
+// interruptRestart ends a process at a random point of its start, and loads the replica in another.
+func (w *workload) interruptRestart() {
+	w.startProcess()
+	r := w.replica
+	w.start(func(t *task.Task) {
+		if _, err := r.Load(t, testBlockCount*block.Size, 0); err == nil {
+			_ = r.Recover(t, false)
+		}
+	})
+	if w.RunFor(time.Duration(w.Random.Int64N(int64(20 * time.Millisecond)))); w.DrawBool(0.5) {
+		w.host.PowerOff()
+	}
+	w.load(0)
+}
+
+// stop closes the replica while its background work may run.
+func (w *workload) stop() {
+	w.waitUntil(func() bool { return w.runningCount == 0 })
+	w.requireSuccess(w.replica.Close)
+	w.RunFor(2 * snapshotRetryDelay)
+}
+
 func TestReplicaSurvivesRandomFaults(t *testing.T) {
 	forEachSeed(t, func(f *fixture) {
 		f.cacheSize = []int64{0, 1 << 20}[f.Random.IntN(2)]
@@ -191,20 +214,24 @@ func TestReplicaSurvivesRandomFaults(t *testing.T) {
 		w := &workload{fixture: f}
 		for range 8 {
 			w.merge()
-			w.runRandomSteps()
+			if w.runRandomSteps(); w.DrawBool(0.1) {
+				w.stop()
+			}
 			for count := range 1 + w.Random.IntN(2) {
-				live, hasPowerLoss := summarizeState(&w.replica.state), w.DrawBool(0.5)
+				live, hasPowerLoss, isInterrupted := summarizeState(&w.replica.state), w.DrawBool(0.5), w.DrawBool(0.2)
 				if w.host.Process().Crash(); hasPowerLoss {
 					w.host.PowerOff()
 				}
 				if suffix := []string{stateSuffix, logSuffix, checksumsSuffix}[w.Random.IntN(3)]; count == 0 && w.DrawBool(0.3) && (suffix != checksumsSuffix || !w.hadMetadataFault) {
 					// While the peer has the records, only the first log file is sure to have them.
-					if suffix == logSuffix && hasPowerLoss && w.flags == 0 || w.DrawBool(0.5) {
+					if suffix == logSuffix && (hasPowerLoss || isInterrupted) && w.flags == 0 || w.DrawBool(0.5) {
 						suffix += metadata.MirrorSuffix
 					}
 					w.disk.RemoveFile(testPaths.MetadataPrefix + suffix)
 				}
-				if w.load(0); !hasPowerLoss {
+				if isInterrupted {
+					w.interruptRestart()
+				} else if w.load(0); !hasPowerLoss {
 					require.Equal(w.t, live, summarizeState(&w.replica.state))
 				}
 				w.recover()

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"twindisk/internal/block"
 	"twindisk/internal/faultpoint"
@@ -10,6 +11,9 @@ import (
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
 )
+
+// writeBackErrorDelay exceeds the table's retry delay, so a write does not fail for an error from before it started.
+const writeBackErrorDelay = 500 * time.Millisecond
 
 // Write is one write or zeroing. Record starts it, and either Apply or Abandon ends it. It is then reusable.
 type Write struct {
@@ -108,7 +112,7 @@ func (w *Write) awaitTable() {
 		// The call starts a write-back, which nothing else does for a table that was opened congested.
 		table.OnCongestionCleared(func() {})
 		// Polling sees a write-back that fails, which clears no congestion.
-		for table.IsCongested() && table.GetWriteBackError() == nil {
+		for deadline := r.Now() + writeBackErrorDelay; table.IsCongested() && (table.GetWriteBackError() == nil || r.Now() < deadline); {
 			t.Sleep(pollInterval)
 		}
 		if r.Stall.End(token); table.IsCongested() {

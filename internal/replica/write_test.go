@@ -208,8 +208,7 @@ func TestCrashDuringEmptySyncChecksTheImage(t *testing.T) {
 }
 
 func (f *fixture) requireLossAfterCrash(isLost bool) {
-	f.load(0)
-	f.requireSuccess(func(t *task.Task) error { return f.replica.Recover(t, false) })
+	f.restart()
 	require.Equal(f.t, isLost, f.replica.GetHealth().HasLostWrites)
 }
 
@@ -230,6 +229,22 @@ func TestWriteAfterRestartWithCongestedTableCompletes(t *testing.T) {
 	f.cacheSize = 0
 	f.restart()
 	f.write(0, 2)
+}
+
+func TestOnlyLastingWriteBackErrorFailsWrites(t *testing.T) {
+	f := newEmptyFixture(t, 1)
+	f.cacheSize = 0
+	f.create()
+	f.disk.Faults = world.DiskFaults{PathSuffix: testPaths.Image, SyncErrorRate: 1}
+	f.write(0, 1)
+	f.waitUntil(func() bool { return f.replica.state.table.GetWriteBackError() != nil })
+	f.disk.Faults = world.DiskFaults{}
+	f.connect()
+	f.write(0, 2)
+
+	f.write(0, RegionBlocks/2)
+	f.disk.Faults.IsFull = true // The table's files lack the page of that block.
+	require.ErrorIs(t, f.run(func(t *task.Task) error { return f.applyWrite(t, getBlock(1), 99, 0) }), unix.ENOSPC)
 }
 
 func TestFullLogFailsWritesUntilSnapshotIsStored(t *testing.T) {

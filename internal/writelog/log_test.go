@@ -75,13 +75,14 @@ func (f *fixture) runRandomSteps() {
 
 func TestCommittedEntriesSurviveRandomFaults(t *testing.T) {
 	forEachSeed(t, func(f *fixture) {
-		old := f.host.Disk.TakeSnapshot()
+		old, committed := f.host.Disk.TakeSnapshot(), Offset(0)
 		for range 30 {
 			if f.DrawBool(0.1) {
 				old = f.host.Disk.TakeSnapshot()
 			}
 			f.runRandomSteps()
-			expectedCount, committed, mirrored := len(f.appended), f.log.GetCommitted(), f.log.files[1].committed
+			expectedCount, mirrored := len(f.appended), f.log.files[1].committed
+			committed = max(committed, f.log.GetCommitted()) // A new process starts with a lower bound.
 			hasPowerLoss, damagedIndex := f.DrawBool(0.6), f.Random.IntN(10)
 			if f.host.Process().Crash(); hasPowerLoss {
 				f.host.PowerOff()

@@ -128,6 +128,28 @@ func TestPeerIsListedOnlyOnceEveryBlockIsCopied(t *testing.T) {
 	})
 }
 
+// Without checkpoints, the records of a long resync would fill the memory and every snapshot.
+func TestResyncWithoutPermissionToServeKeepsItsProgress(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		const writeCount = 1000
+		c.writeWithoutSecondary()
+		c.createVolume("bulk", writeCount*bulkStride*block.Size)
+		for index := range int64(writeCount) {
+			requireNoError(c.writeBlocks(c.primary, "bulk", index*bulkStride, 1))
+		}
+		c.stopWitness()
+		c.RunFor(12 * time.Second)
+		c.delayDisk(c.secondary, 200*time.Millisecond)
+		c.start(c.secondary)
+		c.waitUntil(recoveryTimeout, "mostly resynced", func() bool { return len(c.Hosts[c.secondary].Disk.ListDataBlocks(getImagePath("bulk"))) > writeCount*9/10 })
+		require(!c.getStatus(c.primary).Serving, "the primary serves without the witness")
+		c.crash(c.secondary)
+		c.RunFor(2 * time.Second)
+		dirtyBytes := c.getStatus(c.primary).DirtyBytes
+		require(dirtyBytes < writeCount*block.Size*3/4, "%d bytes are still dirty", dirtyBytes)
+	})
+}
+
 func TestNodeWithRestoredImageDoesNotExcludeItsPeer(t *testing.T) {
 	runForEachRole(t, func(c *scenario, survivor membership.Node) {
 		c.createColdVolume()
