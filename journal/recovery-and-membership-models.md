@@ -41,12 +41,15 @@ between the steps of a repair. It then found eight faults that the first could n
 | A failed sync, a crash | Of two interrupted copies, the one that had never held the required version won | `NO_REQUIRED_VERSION_BEFORE_TEAR` |
 | A lost cache, a lost link, damage | An unacknowledged claim gave way to the claim of a node that had lost writes | `NO_LOST_WRITE_CHECK` |
 | Two power losses | A checksum-only write was dropped at the reboot, after the peer had forgotten its record. The block was undecided | `NO_KEPT_CHECKSUM_WRITES` |
-| A power loss and a crash of a sole node | The excluded peer's stale copy matched the old checksum, and replaced an acknowledged write | `NO_CHECK_AFTER_REBOOT` |
+| A power loss and a crash of a sole node | The excluded peer's stale copy matched the old checksum, and replaced an acknowledged write | `NO_OVERWRITTEN_WRITE_CHECK` |
 | A failed sync, a power loss, damage | Damage was accepted over an intact, recorded copy whose node had no claim | `NO_OLDER_VERSION_FALLBACK` |
 | Two lost caches, damage | One flag for the whole volume and merge excused writes that came after the loss | `NO_LOSS_BY_BLOCK` |
 
 The first proposed fix for the last row was a position at which the loss ended. The model refuted it: the same flag was used in two other
 rules. Deriving "may have lost a write" for each block, from its unresolved mark and its versions, needs no new state.
+
+For the sole node, checking the unconfirmed writes against the media at start-up passed the model too, and decides one more case of damage. It would have to
+log new checksums before the node knows whether it is still listed alone. The decision instead refuses the excluded copy once the block was written again.
 
 Many counterexamples were faults of the oracle. Each demanded something that no node can know, such as whether a write that completed on
 both nodes was acknowledged. The model now acknowledges at the earliest moment, which is the strictest choice. The rest are the

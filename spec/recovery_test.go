@@ -34,7 +34,7 @@ func TestRecovery(t *testing.T) {
 			"NO_FAILED_SYNC_MARK":             {"", goodCopy},
 			"NO_SYNC_START_MARK":              {"", goodCopy},
 			"NO_CHECK_UNDER_LATER_WRITE":      {"", validReads},
-			"NO_CHECK_AFTER_REBOOT":           {"START_DEGRADED", validReads},
+			"NO_OVERWRITTEN_WRITE_CHECK":      {"START_DEGRADED", validReads},
 			"NO_LOST_WRITES_MARK":             {"WRITE_COUNT=1", goodCopy},
 			"NO_KEPT_CHECKSUM_WRITES":         {"", goodCopy},
 			"NO_RETAINED_RECORDS":             {"", goodCopy},

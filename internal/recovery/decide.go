@@ -186,6 +186,9 @@ func (b *Block) mayLackFlushedWrite(side Side, rank uint64) bool {
 	if other == &b.Sides[side] {
 		return other.Sets.Has(blockset.Restored) && !faultpoint.IsActive("restored-copy-beats-unconfirmed-write") && other.hasUnconfirmedFrom(rank)
 	}
+	if other != nil && other.hasOverwrittenUnconfirmedFrom(rank) && !faultpoint.IsActive("excluded-copy-beats-overwritten-write") {
+		return true
+	}
 	if other == nil || !other.Sets.Has(blockset.Unresolved|blockset.Restored) || faultpoint.IsActive("excluded-copy-beats-unconfirmed-write") {
 		return false
 	}

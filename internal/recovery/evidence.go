@@ -94,6 +94,13 @@ func (e *Evidence) hasUnconfirmedFrom(position uint64) bool {
 	return e.hasVersion(func(v Version) bool { return v.Outcome == Unconfirmed && uint64(v.Position) >= position })
 }
 
+// hasOverwrittenUnconfirmedFrom reports an Unconfirmed version at or after position that a later write may have torn.
+// A sole node may have acknowledged that version, although it no longer holds it.
+func (e *Evidence) hasOverwrittenUnconfirmedFrom(position uint64) bool {
+	index := slices.IndexFunc(e.Versions, func(v Version) bool { return v.Outcome == Unconfirmed && uint64(v.Position) >= position })
+	return index >= 0 && slices.ContainsFunc(e.Versions[index+1:], Version.mayBeTorn)
+}
+
 // findUnconfirmedSum returns the checksum of the newest Unconfirmed version, or Unknown.
 func (e *Evidence) findUnconfirmedSum() checksum.Sum {
 	for _, version := range slices.Backward(e.Versions) {

@@ -60,3 +60,19 @@ func TestDecideAfterLostWrites(t *testing.T) {
 		})
 	}
 }
+
+// The sole node lost power after it had acknowledged the first write, and a crash then tore the second.
+func TestExcludedCopyCannotUndoOverwrittenWrite(t *testing.T) {
+	const old, first, second, torn checksum.Sum = 10, 11, 12, 13
+	for excluded, expected := range map[checksum.Sum]checksum.Sum{old: torn, first: first, second: second} {
+		b := &Block{AwaitsMerge: true, EraStart: 100}
+		b.Sides[Local] = Evidence{
+			Copy{Actual: torn, Digest: [16]byte{byte(torn)}, Stored: old, Sets: blockset.Dirty, Versions: []Version{{1, first, Unconfirmed}, {2, second, Incomplete}}},
+			VolumeEvidence{IsListed: true},
+		}
+		b.Sides[Peer].Copy = Copy{Actual: excluded, Digest: [16]byte{byte(excluded)}, Stored: old}
+		decision, sum := Decide(b)
+		require.Equal(t, Overwrite, decision.Action)
+		require.Equal(t, expected, sum, "the excluded copy has checksum %d", excluded)
+	}
+}

@@ -122,6 +122,11 @@ inline assess_copy(n, b) {
   find_newest(is_later(authority_versions & matching[n]));
 #endif
   rank[n] = (!is_present(n) -> 0 : (newest -> newest + 1 : (actual(n, b) == required_sum -> required_position + 1 : 0)));
+#ifndef NO_OVERWRITTEN_WRITE_CHECK
+  /* The sole authority may have acknowledged an unconfirmed write, and torn it with a later one. */
+  find_newest(torn_versions(1 - n));
+  rank[n] = (rank[n] && !is_authority(n) && (torn_versions(1 - n) & log[1 - n].unconfirmed & (BIT(newest) - 1)) >> rank[n] -> 0 : rank[n]);
+#endif
   knows_own[n] = actual(n, b) == stored[n] || (block_versions[n] & matching[n]);
   knows_other[n] = is_authority(1 - n) && (actual(n, b) == stored[1 - n] || (block_versions[1 - n] & matching[n]));
   /* The copy may hold a write that no log lists, or a torn write after the required one. */

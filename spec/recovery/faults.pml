@@ -48,7 +48,8 @@ inline count_fault(n) {
      uncompared = 0; lost_write_nodes = 0; mode = DISCONNECTED
   :: else
   fi;
-  if :: !can_fail -> commit_log(0); commit_log(1) :: else fi
+  for (i : 0 .. 1) { if :: !can_fail -> commit_log(i) :: else fi };
+  skip
 }
 
 /* The media must hold each completed write whose sync has no recorded result, or a later write. */
@@ -88,24 +89,12 @@ inline fail_sync(n) {
 
 #define open_writes(l) (log[l].in_flight | log[l].completed | versions(l) & ~log[l].applied)
 
-/* A sole node may have acknowledged a write whose sync its log lacks. If the media hold it, it counts as synced. */
-inline confirm_versions(n) {
-  for (i : 0 .. LAST_BLOCK) {
-    select_positions(node[n].image[i]);
-    log[n].completed = log[n].completed | log[n].unconfirmed & log_first & positions_of[i] & selected
-  };
-  sync_image(n)
-}
-
 inline reboot(n) {
   unconfirmed_standalone_blocks = unconfirmed_standalone_blocks |
     (listed == BIT(n) -> blocks_of(open_writes(DURABLE + n) & ~(log[n].in_flight | versions(n))) : 0);
   copy_log(n, DURABLE + n); log_reboot(n);
 #ifndef NO_PEER_AFTER_REBOOT
   node[n].is_up_to_date = 0;
-#endif
-#ifndef NO_CHECK_AFTER_REBOOT
-  if :: listed == BIT(n) -> confirm_versions(n) :: else fi;
 #endif
   count_fault(n); commit_log(n)
 }

@@ -53,8 +53,11 @@ inline observe_cache_loss(n, b) {
 
 /* These read the evidence of the latest decision. */
 #define holds_known_version(n, b) (is_present(n) && is_valid(b, actual(n, b)) && (is_authority(n) && knows_own[n] || knows_other[n]))
-/* A node that has lost its cache cannot show that its peer's newer version was never acknowledged. */
-#define may_be_stale(n, b) (may_have_lost_write(n, b) && !may_have_lost_write(1 - n, b) && actual(n, b) < stored[1 - n])
+/* A node that has lost its cache cannot show that its peer's newer version was never acknowledged.
+ * Nor can a sole node show that of a write whose result it lost, once it has written the block again. */
+#define has_overwritten_unconfirmed_write(n) ((torn_versions(n) & log[n].unconfirmed) && (torn_versions(n) & (torn_versions(n) - 1)))
+#define may_be_stale(n, b) (may_have_lost_write(n, b) && !may_have_lost_write(1 - n, b) && actual(n, b) < stored[1 - n] || \
+  !is_authority(n) && has_overwritten_unconfirmed_write(1 - n))
 #define has_known_copy(b) (holds_known_version(0, b) && !may_be_stale(0, b) || holds_known_version(1, b) && !may_be_stale(1, b))
 
 /* The ambiguous cases of README.md. Each STRICT_ switch removes one from the oracle. */

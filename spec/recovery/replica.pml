@@ -11,7 +11,8 @@ inline copy_log(to, from) {
 }
 
 /* After the last fault the durable logs have no effect, and keeping them constant saves states. */
-inline commit_log(n) { if :: can_fail -> copy_log(DURABLE + n, n) :: else -> copy_log(DURABLE + n, EMPTY_LOG) fi }
+hidden byte committed;
+inline commit_log(n) { committed = (can_fail -> n : EMPTY_LOG); copy_log(DURABLE + n, committed) }
 
 #define remove_versions(n, positions) remaining = ~(positions); \
   log[n].applied = log[n].applied & remaining; log[n].incomplete = log[n].incomplete & remaining; \
