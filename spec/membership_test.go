@@ -12,7 +12,7 @@ func TestMembership(t *testing.T) {
 	const (
 		nodeFaults  = "CRASH REBOOT CACHES SWITCHOVER"
 		witnessLoss = "WITNESS_RESTORE WITNESS_WIPE"
-		soleClone   = "CLONE START_DEGRADED"
+		soleClone   = "CLONE STAY_DEGRADED"
 	)
 	membership := model{
 		directory: "membership",
@@ -38,7 +38,7 @@ func TestMembership(t *testing.T) {
 			"NO_PENDING_CHECK_FOR_CONFIRMATION": {witnessLoss, acknowledgedWrites},
 			"NO_CONFIRMED_LEASE":                {witnessLoss, acknowledgedWrites},
 			"NO_NEW_TERM_FOR_EXPIRED_SWAP":      {witnessLoss + " REBOOT CACHES", acknowledgedWrites},
-			"NO_OVERTAKEN_SWAP":                 {witnessLoss + " REBOOT CACHES", acknowledgedWrites},
+			"NO_OUTRANKING_SWAP":                {witnessLoss + " REBOOT CACHES", acknowledgedWrites},
 			"NO_TERM_EXCHANGE":                  {witnessLoss + " PROGRESS", progress},
 			"NO_PROPOSED_TERM":                  {witnessLoss + " SWITCHOVER PROGRESS", progress},
 			"NO_PEER_PROPOSED_TERM":             {witnessLoss + " SWITCHOVER PROGRESS", progress},
@@ -54,7 +54,7 @@ func TestMembership(t *testing.T) {
 			"NO_STANDALONE_LEASE":               {soleClone, acknowledgedWrites},
 			"NO_ACQUISITION_WAIT":               {soleClone, oneWriter},
 			"NO_OWN_RENEWAL":                    {soleClone + " CLEAN_STOP", oneWriter},
-			"STRICT_UNPUBLISHED_CHECKPOINT":     {"DISK_RESTORE START_DEGRADED", acknowledgedWrites},
+			"STRICT_UNPUBLISHED_CHECKPOINT":     {"DISK_RESTORE STAY_DEGRADED", acknowledgedWrites},
 			"STRICT_MIRRORING_WITHOUT_LEASE":    {soleClone, oneWriter},
 			"STRICT_COPY_AND_WITNESS_LOSS":      {"DISK_RESTORE WITNESS_WIPE", acknowledgedWrites},
 		},

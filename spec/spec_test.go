@@ -21,6 +21,9 @@ var modelFiles embed.FS
 
 var checksLargeBounds = flag.Bool("large", false, "also search the configurations that take minutes")
 
+// reversedSearch, added to definitions, tries the processes in the opposite order, which finds some counterexamples sooner.
+const reversedSearch = " P_REVERSE"
+
 // property is an assertion of a model, and the definition that selects it.
 type property struct{ name, definition string }
 
@@ -58,8 +61,12 @@ func (m *model) runVerifier(t *testing.T, definitions, optimization string) stri
 		arguments = append(arguments, "-D"+definition)
 	}
 	runCommand(t, directory, "spin", append(arguments, "-a", "model.pml")...)
-	runCommand(t, directory, "gcc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c")
-	return runCommand(t, directory, "./pan", "-m1000000", "-w23", "-n")
+	options := []string{optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"}
+	if strings.Contains(definitions, reversedSearch) {
+		options = append(options, "-DP_REVERSE")
+	}
+	runCommand(t, directory, "gcc", options...)
+	return runCommand(t, directory, "./pan", "-m300000", "-w21", "-n")
 }
 
 // listSwitches returns the switches that the model's source tests.
@@ -80,14 +87,15 @@ func (m *model) listSwitches(t *testing.T) (names []string) {
 
 func (m *model) check(t *testing.T) {
 	require.Equal(t, m.listSwitches(t), slices.Sorted(maps.Keys(m.switches)), "each switch needs a counterexample")
-	configurations := m.configurations
+	// Except with large bounds, optimizing takes longer than it saves.
+	configurations, optimization := m.configurations, "-O0"
 	if *checksLargeBounds {
-		configurations = slices.Concat(configurations, m.largeConfigurations)
+		configurations, optimization = slices.Concat(configurations, m.largeConfigurations), "-O2"
 	}
 	for _, definitions := range configurations {
 		t.Run(definitions, func(t *testing.T) {
 			t.Parallel()
-			report := m.runVerifier(t, definitions, "-O1")
+			report := m.runVerifier(t, definitions, optimization)
 			require.Contains(t, report, "errors: 0")
 			require.NotContains(t, report, "Search not completed")
 			require.NotContains(t, report, "search depth too small")
@@ -97,7 +105,6 @@ func (m *model) check(t *testing.T) {
 	for name, expected := range m.switches {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			// These searches are short, so compiling takes most of their time.
 			report := m.runVerifier(t, name+" "+expected.definitions+" "+expected.property.definition, "-O0")
 			require.Contains(t, report, "assertion violated "+expected.property.name)
 		})

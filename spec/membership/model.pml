@@ -84,6 +84,7 @@ end:
        skip }
   :: d_step { has_read_witness && is_confirmed(self) && is_sole(self) && !machine[self].defect && !machine[self].has_held_lease && !has_granted_lease ->
        machine[self].has_held_lease = 1; machine[self].is_up_to_date = 1 }
+  :: d_step { has_read_witness && is_confirmed(self) && machine[self].pending == OUTRANKING -> machine[self].pending = 0 }
 
   /* Exclusion, rejoin and switchover. Each is stored before it is sent. */
   :: d_step { !is_healing && has_read_witness && is_confirmed(self) && !is_connected(self) && !is_degraded(self) &&
@@ -95,8 +96,10 @@ end:
        advance_checkpoint(self);
 #endif
        machine[self].pending = EXCLUSION }
+#ifndef STAY_DEGRADED
   :: d_step { has_read_witness && is_confirmed(self) && serves_mirrored(self) && is_degraded(self) && !machine[self].pending ->
        machine[self].pending = REJOIN; machine[self].proposed_peer = machine[self].peer_instance }
+#endif
 #ifdef SWITCHOVER
   :: d_step { !is_healing && has_read_witness && is_confirmed(self) && serves_mirrored(self) && !is_degraded(self) && !machine[self].pending ->
        disconnect(self); machine[self].pending = HANDOVER;
@@ -155,7 +158,7 @@ end:
 
 init {
   atomic {
-#ifdef START_DEGRADED
+#ifdef STAY_DEGRADED
     record[0] = make_record(0, 1, 0, 0);
 #else
     record[0] = make_record(0, 0, 0, 1);

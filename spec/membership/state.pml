@@ -35,7 +35,7 @@ bit is_swap_release;
 #define EXCLUSION 1
 #define REJOIN 2
 #define HANDOVER 3
-#define OVERTAKEN 4 /* the node has adopted a record below a term that it proposed */
+#define OUTRANKING 4 /* the node has adopted a record below a term that it proposed */
 #define OUTDATED 1
 #define DIVERGED 2
 
@@ -147,10 +147,10 @@ inline adopt_record(m, r) {
   :: else -> copy_record(m, r); disconnect(m)
   fi;
   machine[m].proposed_peer = 0;
-#ifdef NO_OVERTAKEN_SWAP
+#ifdef NO_OUTRANKING_SWAP
   machine[m].pending = 0;
 #else
-  machine[m].pending = (term[m] < term[PROPOSED + m] && !(r == WITNESS && is_witness_confirmed) -> OVERTAKEN : 0);
+  machine[m].pending = (term[m] < term[PROPOSED + m] && !(r == WITNESS && is_witness_confirmed) -> OUTRANKING : 0);
   if :: machine[m].pending -> disconnect(m) :: else fi;
 #endif
   has_clone_forked = has_clone_forked || m == COPY && (lists_clone(m) || !is_node_listed(m));
