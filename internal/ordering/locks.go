@@ -42,19 +42,64 @@ func (l *Locks[T]) Lock(owner T, blocks rangeset.Range) {
 
 // Unlock releases the range that owner holds.
 func (l *Locks[T]) Unlock(owner T) {
-	position := 0
-	for l.entries[position].owner != owner {
-		position++
-	}
+	position := l.findEntry(owner)
 	blocks := l.entries[position].blocks
 	l.entries = slices.Delete(l.entries, position, position+1)
 	for index := position; index < len(l.entries); index++ {
 		if entry := &l.entries[index]; entry.blockerCount > 0 && entry.blocks.Overlaps(blocks) {
-			if entry.blockerCount--; entry.blockerCount == 0 {
-				l.granted.Push(entry.owner)
-			}
+			l.removeBlocker(entry)
 		}
 	}
+	l.grantReady()
+}
+
+// Shrink reduces the range that owner holds or awaits to blocks, which is a non-empty part of it.
+func (l *Locks[T]) Shrink(owner T, blocks rangeset.Range) {
+	position := l.findEntry(owner)
+	shrunk := &l.entries[position]
+	for index := range l.entries {
+		if other := l.entries[index].blocks; other.Overlaps(shrunk.blocks) && !other.Overlaps(blocks) {
+			l.removeBlocker(&l.entries[max(index, position)])
+		}
+	}
+	shrunk.blocks = blocks
+	l.grantReady()
+}
+
+// FindNext returns the first owner after owner whose range overlaps blocks, or the zero value.
+func (l *Locks[T]) FindNext(owner T, blocks rangeset.Range) (next T) {
+	for _, entry := range l.entries[l.findEntry(owner)+1:] {
+		if entry.blocks.Overlaps(blocks) {
+			return entry.owner
+		}
+	}
+	return next
+}
+
+// FindLast returns the latest owner whose range overlaps blocks, or the zero value.
+func (l *Locks[T]) FindLast(blocks rangeset.Range) (last T) {
+	for _, entry := range slices.Backward(l.entries) {
+		if entry.blocks.Overlaps(blocks) {
+			return entry.owner
+		}
+	}
+	return last
+}
+
+func (l *Locks[T]) findEntry(owner T) (position int) {
+	for l.entries[position].owner != owner {
+		position++
+	}
+	return position
+}
+
+func (l *Locks[T]) removeBlocker(entry *lockEntry[T]) {
+	if entry.blockerCount--; entry.blockerCount == 0 {
+		l.granted.Push(entry.owner)
+	}
+}
+
+func (l *Locks[T]) grantReady() {
 	if l.granting {
 		return
 	}

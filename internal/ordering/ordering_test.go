@@ -72,6 +72,7 @@ func TestEpochsSeparateWritesFromFlushes(t *testing.T) {
 func TestLocksOrderOverlappingRanges(t *testing.T) {
 	for seed := range uint64(seedCount) {
 		var masks [stepCount]uint64
+		var ranges [stepCount]rangeset.Range
 		m := &scheduleModel{T: t, random: rand.New(rand.NewPCG(seed, 0))}
 		locks := Locks[int]{Grant: m.handleStart}
 		m.conflicts = func(earlier, later int) bool { return masks[earlier]&masks[later] != 0 }
@@ -79,7 +80,16 @@ func TestLocksOrderOverlappingRanges(t *testing.T) {
 		m.runSteps(func(item int) {
 			blocks := rangeset.Range{First: m.random.Int64N(16), Count: 1 + m.random.Int64N(4)}
 			masks[item] = (1<<blocks.Count - 1) << blocks.First
+			ranges[item] = blocks
 			locks.Lock(item, blocks)
+			if len(m.remaining) == 0 {
+				return
+			}
+			if shrunk := m.remaining[m.random.IntN(len(m.remaining))]; ranges[shrunk].Count > 1 {
+				ranges[shrunk].Count--
+				masks[shrunk] &^= 1 << ranges[shrunk].End()
+				locks.Shrink(shrunk, ranges[shrunk])
+			}
 		})
 	}
 }

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"cmp"
+
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/faultpoint"
@@ -50,6 +52,7 @@ func (v *Volume) prepareOperation(request *block.Request) *operation {
 		op.header.Type = wire.Write
 		op.claim.Size = int(op.header.Blocks.Count) * block.Size
 		if isPartial(request) {
+			op.edges = findEdges(request)
 			op.claim.Size += block.Size // For the old content of the first and the last block, in turn.
 		}
 	case block.OpZero:
@@ -63,8 +66,6 @@ func (v *Volume) prepareOperation(request *block.Request) *operation {
 	}
 	return op
 }
-
-func isPartial(request *block.Request) bool { return (request.Offset|request.Length)%block.Size != 0 }
 
 func attachBuffer(op *operation) {
 	if op.claim.Size > 0 {
@@ -130,9 +131,12 @@ func (v *Volume) startOperation(op *operation) {
 func (v *Volume) handleSendTurn(op *operation) {
 	if op.isFlush() {
 		v.replicate(op)
-	} else {
-		v.locks.Lock(&op.lock, op.header.Blocks)
+		return
 	}
+	if op.lacksHead {
+		v.takeWaitingTail(op)
+	}
+	v.locks.Lock(&op.lock, op.header.Blocks)
 }
 
 func (v *Volume) handleLock(op *operation) {
@@ -148,7 +152,7 @@ func (v *Volume) handleLock(op *operation) {
 		}
 		v.replicate(op)
 	case op.request.Op == block.OpWrite:
-		v.readEdge(op, op.header.Blocks.First)
+		v.fillEdges(op)
 	default:
 		v.Go(func(t *task.Task) { v.zeroUnaligned(t, op) })
 	}
@@ -172,9 +176,21 @@ func (v *Volume) complete(op *operation, err error) {
 	if op.holdsLock {
 		v.locks.Unlock(&op.lock)
 	}
+	if op.donor != nil {
+		v.completePart(op.donor, err)
+	}
+	v.completePart(op, err)
+}
+
+// completePart acknowledges op, unless a write that holds some of its bytes has yet to end.
+func (v *Volume) completePart(op *operation, err error) {
+	if op.err = cmp.Or(op.err, err); op.awaitsRecipient {
+		op.awaitsRecipient = false
+		return
+	}
 	v.guestRequestCount--
 	v.endActivity()
-	op.request.Err = err
+	op.request.Err = op.err
 	op.request.OnDone()
 }
 
@@ -200,7 +216,7 @@ func (v *Volume) zeroUnaligned(t *task.Task, parent *operation) {
 			}
 			op.claim.Buffer = bufferpool.AllocateAligned(op.claim.Size)
 			attachBuffer(op)
-			v.readEdge(op, op.header.Blocks.First)
+			v.fillEdges(op)
 		})
 		offset, err = offset+part.Length, part.Err
 	}

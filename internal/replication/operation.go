@@ -20,15 +20,21 @@ type operation struct {
 	call  peerCall
 	sums  [wire.MaxBlockCount]checksum.Sum
 	// onSynced receives the result of the sync of a write or a flush.
-	onSynced func(error)
+	onSynced    func(error)
+	onFillEdges func()
 }
 
 // lockOwner holds or awaits a range lock.
-type lockOwner struct{ onGrant func() }
+type lockOwner struct {
+	onGrant func()
+	// op is nil unless the owner is a guest's operation.
+	op *operation
+}
 
 // operationState is the part of an operation that is reset for each use.
 type operationState struct {
 	attempt
+	edges
 	request *block.Request
 	header  wire.Header
 	// account grants the claim.
@@ -39,6 +45,8 @@ type operationState struct {
 	readBlocks rangeset.Range
 	readBuffer []byte
 
+	// err is the first failure of any part of the request.
+	err                    error
 	abortCount             uint64
 	holdsLock, inSendOrder bool
 	// wasRecorded means that an attempt has reached the log, so either disk may hold the write.
@@ -56,7 +64,8 @@ func (v *Volume) newOperation() *operation {
 		attachBuffer(op)
 		op.request.OnAdmit()
 	}
-	op.lock.onGrant = func() { v.handleLock(op) }
+	op.lock = lockOwner{onGrant: func() { v.handleLock(op) }, op: op}
+	op.onFillEdges = func() { v.fillEdges(op) }
 	op.call.onReply = func() { p.advance(op) }
 	op.onSynced = func(err error) { p.endLocal(op, err) }
 	op.read.Bind(v.Replica, func(result replica.ReadResult) { v.handleRead(op, result) })

@@ -46,7 +46,7 @@ func (v *Volume) startReadRecovery(op *operation) {
 				v.handleGoodRead(op)
 				return
 			case !isLinkError(err):
-				v.complete(op, block.ErrIO)
+				v.handleBadRead(op)
 				return
 			}
 		}
@@ -58,6 +58,14 @@ func (v *Volume) handleGoodRead(op *operation) {
 		v.completeRead(op)
 	} else {
 		v.mergeEdge(op)
+	}
+}
+
+func (v *Volume) handleBadRead(op *operation) {
+	if op.request.Op == block.OpRead {
+		v.complete(op, block.ErrIO)
+	} else {
+		v.failEdge(op)
 	}
 }
 
@@ -74,31 +82,4 @@ func (v *Volume) completeRead(op *operation) {
 	default:
 		v.After(leasePollInterval, func() { v.completeRead(op) })
 	}
-}
-
-// readEdge reads the old content of the first block, at or after index, that a
-// write covers only partly. When none is left, it replicates the write.
-func (v *Volume) readEdge(op *operation, index int64) {
-	blocks := op.header.Blocks
-	switch {
-	case index == blocks.First && op.request.Offset%block.Size != 0:
-	case index < blocks.End() && (op.request.Offset+op.request.Length)%block.Size != 0:
-		index = blocks.End() - 1
-	default:
-		v.replicate(op)
-		return
-	}
-	v.readChecked(op, rangeset.Range{First: index, Count: 1}, op.claim.Buffer[len(op.data):][:block.Size])
-}
-
-// mergeEdge copies the bytes that the write does not cover from the old block.
-func (v *Volume) mergeEdge(op *operation) {
-	index, old := op.readBlocks.First, op.readBuffer
-	merged := sliceBlocks(op.data, op.header.Blocks.First, rangeset.Range{First: index, Count: 1})
-	start := op.request.Offset - index*block.Size
-	copy(merged, old[:max(start, 0)])
-	if end := start + op.request.Length; end < block.Size {
-		copy(merged[end:], old[end:])
-	}
-	v.readEdge(op, index+1)
 }

@@ -2,13 +2,13 @@
 //
 // A guest's write passes through these steps, all on the volume's event loop:
 //
-//	device.go     admit it, let the front end freeze its payload, wait for earlier
-//	              flushes to be queued, and lock its blocks
-//	read.go       merge a partial write into whole blocks
-//	primary.go    record and send it; on Received, write it locally; on Done and
-//	              local completion, acknowledge it
-//	link.go       carry its frames
-//	secondary.go  record it, reply Received, check its payload, write it, and reply Done
+//	device.go         admit it, let the front end freeze its payload, wait for earlier
+//	                  flushes to be queued, and lock its blocks
+//	partial_write.go  fill a partial write up to whole blocks
+//	primary.go        record and send it; on Received, write it locally; on Done and
+//	                  local completion, acknowledge it
+//	link.go           carry its frames
+//	secondary.go      record it, reply Received, check its payload, write it, and reply Done
 //
 // The primary holds a write's lock until both nodes have completed it. So at most
 // one version of a block is in flight, the secondary needs no overlap order, and

@@ -69,6 +69,9 @@ func (g *guests) burst(requestCount int) {
 		for _, name := range volumeNames {
 			if a := n.attachments[name]; a != nil && n.process.IsAlive() {
 				a.Executor.Post(func() {
+					if g.DrawBool(0.3) {
+						g.submitRandomStream(a)
+					}
 					for range requestCount {
 						g.submitRandom(a, func() { a.Executor.Post(func() { g.submitRandom(a, func() {}) }) })
 					}
