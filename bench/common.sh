@@ -46,17 +46,20 @@ create_run_directory() {
   sync --file-system -- "$run_directory" # The removal of the previous system's images must not disturb this run.
 }
 
-# link_volatile_directories [CLUSTER_FLAG...] creates a pair without volumes, and moves the mapped
-# files of its run directories to tmpfs, where they are in production.
-link_volatile_directories() {
-  local node
+# prepare_nodes [CLUSTER_FLAG...] creates a stopped pair without volumes. It applies CHECKSUM_CACHE_SIZE,
+# and moves the mapped files of the run directories to tmpfs, where they are in production.
+prepare_nodes() {
+  local node node_directory
   volatile_directory=$(mktemp --directory --tmpdir="${TMPFS_DIRECTORY:-/dev/shm}" twindisk-bench.XXXXXX)
   "$BIN_DIRECTORY/twindisk" cluster up --dir "$run_directory" --volumes 0 "$@" >&2
   "$BIN_DIRECTORY/twindisk" cluster down --dir "$run_directory" >&2
   for node in a b; do
-    mkdir -p -- "$run_directory/pair0/$node/volatile"
-    mv -- "$run_directory/pair0/$node/volatile" "$volatile_directory/$node"
-    ln -s -- "$volatile_directory/$node" "$run_directory/pair0/$node/volatile"
+    node_directory=$run_directory/pair0/$node
+    [[ -z ${CHECKSUM_CACHE_SIZE:-} ]] ||
+      sed -i -e "1i checksum_cache_size = '$CHECKSUM_CACHE_SIZE'" -e '/^checksum_cache_size/d' "$node_directory/node.toml"
+    mkdir -p -- "$node_directory/volatile"
+    mv -- "$node_directory/volatile" "$volatile_directory/$node"
+    ln -s -- "$volatile_directory/$node" "$node_directory/volatile"
   done
 }
 
@@ -73,7 +76,7 @@ start_system() {
       target_flags+=(--server-pid "$node=$(cat -- "$run_directory/$node"/*.pid | paste -sd,)")
     done
   else
-    [[ $2 == tmpfs ]] || link_volatile_directories --verify-rate "$VERIFY_RATE" "${@:3}"
+    [[ $2 == tmpfs && -z ${CHECKSUM_CACHE_SIZE:-} ]] || prepare_nodes --verify-rate "$VERIFY_RATE" "${@:3}"
     "$BIN_DIRECTORY/twindisk" cluster up --dir "$run_directory" --volumes "$VOLUMES" \
       --volume-size "$VOLUME_BYTES" --verify-rate "$VERIFY_RATE" "${@:3}" >&2
     target_flags=(--node-dir "$run_directory/pair0/a"

@@ -17,6 +17,7 @@ def convert_guest_result:
     is_overloaded: (.generator_lag.count > 0 and $latency.p50_us > 50000),
     iops_per_core: (if $cores.cores > 0 then $iops / $cores.cores else null end),
     mb_per_second: ((.write_bytes_per_second + .read_bytes_per_second) / 1e6),
+    amplification: (if .write_bytes_per_second > 0 then (.servers[0].device_write_bytes_per_second // 0) / .write_bytes_per_second else null end),
     memory_mib: ([.servers[].private_rss_bytes / 1048576] | max), least_writes: .least_guest_writes
   } | drop_missing;
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -93,11 +94,19 @@ func TestProfilesPassOnACorrectServer(t *testing.T) {
 		for _, profile := range workload.Profiles {
 			result, err := startGuest(t, protocolFlag, "--node-dir", daemon.Directory, "--profile", profile, "--prefill")()
 			require.NoError(t, err, "%s: %v", profile, result.Problems)
-			require.Positive(t, result.Write.Count, profile)
-			require.EqualValues(t, 6<<20, result.ReadBackBytes, profile)
-			require.Equal(t, profile == "peak", result.Read.Count > 0, profile)
-			require.Equal(t, profile == "neighbor", result.QuietWrite.Count > 0, profile)
-			require.Equal(t, profile != "saturate", result.WriteFlush.Count > 0, profile)
+			isAnyOf := func(profiles ...string) bool { return slices.Contains(profiles, profile) }
+			expectedBytes := int64(6 << 20)
+			if profile == "full" {
+				expectedBytes = volumeCount * volumeSize
+			}
+			require.Equal(t, expectedBytes, result.ReadBackBytes, profile)
+			require.Equal(t, !isAnyOf("saturate-read"), result.Write.Count > 0, profile)
+			require.Equal(t, isAnyOf("peak", "full", "saturate-read"), result.Read.Count > 0, profile)
+			require.Equal(t, isAnyOf("neighbor", "burst"), result.QuietWrite.Count > 0, profile)
+			require.Equal(t, !isAnyOf("saturate", "saturate-read"), result.WriteFlush.Count > 0, profile)
+			if profile == "burst" {
+				require.Greater(t, result.Write.Count-result.QuietWrite.Count, int64(2000))
+			}
 		}
 	})
 }

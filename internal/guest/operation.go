@@ -43,7 +43,7 @@ func (vm *virtualMachine) newOperation(kind client.Op) *operation {
 		op.OnDone = op.complete
 	}
 	op.Op, op.Offset, op.Data, op.owner, op.writeID = kind, 0, nil, vm.conn, 0
-	op.isSweep, op.isLent = false, false
+	op.isSweep, op.isLent, op.UsesSideQueue = false, false, false
 	return op
 }
 
@@ -119,7 +119,7 @@ func (op *operation) complete(*client.Request) {
 		op.recordSuccess(now)
 		if op.Op == client.OpWrite && op.access.FlushAfter {
 			flush := vm.newOperation(client.OpFlush)
-			flush.scheduled, flush.isSweep = op.scheduled, op.isSweep
+			flush.scheduled, flush.isSweep, flush.UsesSideQueue = op.scheduled, op.isSweep, op.UsesSideQueue
 			flush.submit(now)
 		}
 	}

@@ -81,6 +81,10 @@ func (r *Result) formatHeadline() string {
 	switch profile := r.Workload.Profile; profile {
 	case "saturate":
 		return fmt.Sprintf("%s: %.0f MB/s, %.0f writes/s", profile, r.WriteBytesPerSecond/1e6, r.WritesPerSecond)
+	case "saturate-read":
+		return fmt.Sprintf("%s: %.0f MB/s, %.0f reads/s", profile, r.ReadBytesPerSecond/1e6, r.ReadsPerSecond)
+	case "burst":
+		return fmt.Sprintf("%s: quiet write p99 %.0f µs, bursting guests' write + flush p99 %.0f µs", profile, r.QuietWrite.P99, r.WriteFlush.P99)
 	case "commit":
 		return fmt.Sprintf("%s: at %.0f writes/s, write + flush p99 %.0f µs", profile, r.WritesPerSecond, r.WriteFlush.P99)
 	case "neighbor":

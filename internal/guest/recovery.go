@@ -88,7 +88,7 @@ func (vm *virtualMachine) superviseConnection(now time.Duration) {
 		vm.reconnectResult = startAttempt(vm.conn.Reconnect)
 	}
 	if (vm.isDisconnected || stall > silenceTimeout) && len(vm.targets) > 1 && vm.probeResult == nil {
-		target, options := vm.targets[1-vm.targetIndex], vm.config.Client
+		target, options := vm.targets[1-vm.targetIndex], vm.clientOptions
 		vm.probeResult = startAttempt(func() client.Conn { return probeNode(target, options) })
 	}
 }

@@ -18,16 +18,19 @@ type ServerResult struct {
 	PeakRSSBytes uint64 `json:"peak_rss_bytes"`
 	// PrivateRSSBytes is the anonymous memory at the end of the window, without guest memory.
 	PrivateRSSBytes uint64 `json:"private_rss_bytes"`
+	// DeviceWriteBytesPerSecond is what the processes sent to block devices in the measured window. It is 0 on tmpfs.
+	DeviceWriteBytesPerSecond float64 `json:"device_write_bytes_per_second"`
 	// Exited reports that a process ended early, so that the figures are missing.
 	Exited bool `json:"exited"`
 }
 
 // serverGroup measures processes between two calls of sample.
 type serverGroup struct {
-	processes  []procfs.Proc
-	sampleTime time.Duration
-	cpuSeconds float64
-	result     ServerResult
+	processes        []procfs.Proc
+	sampleTime       time.Duration
+	cpuSeconds       float64
+	deviceWriteBytes uint64
+	result           ServerResult
 }
 
 // parseServerGroup parses [NAME=]PID[,PID...].
@@ -53,6 +56,7 @@ func parseServerGroup(text string) (*serverGroup, error) {
 
 func (g *serverGroup) sample() {
 	now, cpuSeconds, result := readClock(), 0.0, ServerResult{Name: g.result.Name}
+	var deviceWriteBytes uint64
 	for _, process := range g.processes {
 		stat, statErr := process.Stat()
 		status, statusErr := process.NewStatus()
@@ -60,12 +64,16 @@ func (g *serverGroup) sample() {
 			g.result = ServerResult{Name: result.Name, Exited: true}
 			return
 		}
+		if counters, err := process.IO(); err == nil { // Only a process's owner may read them.
+			deviceWriteBytes += counters.WriteBytes
+		}
 		cpuSeconds += stat.CPUTime()
 		result.PeakRSSBytes += status.VmHWM
 		result.PrivateRSSBytes += status.RssAnon
 	}
 	if g.sampleTime != 0 {
-		result.Cores = (cpuSeconds - g.cpuSeconds) / (now - g.sampleTime).Seconds()
+		seconds := (now - g.sampleTime).Seconds()
+		result.Cores, result.DeviceWriteBytesPerSecond = (cpuSeconds-g.cpuSeconds)/seconds, float64(deviceWriteBytes-g.deviceWriteBytes)/seconds
 	}
-	g.sampleTime, g.cpuSeconds, g.result = now, cpuSeconds, result
+	g.sampleTime, g.cpuSeconds, g.deviceWriteBytes, g.result = now, cpuSeconds, deviceWriteBytes, result
 }

@@ -14,10 +14,10 @@ import (
 const (
 	// maxOpenLoopDepth bounds a guest's memory. Later arrivals wait, and keep their scheduled time.
 	maxOpenLoopDepth = 1024
-	// maxBurst bounds one guest's submissions in a turn of its loop.
-	maxBurst   = 16
-	sweepDepth = 4
-	never      = time.Duration(math.MaxInt64)
+	// maxTurnSubmitCount bounds one guest's submissions in a turn of its loop.
+	maxTurnSubmitCount = 16
+	sweepDepth         = 4
+	never              = time.Duration(math.MaxInt64)
 )
 
 // phase is a part of a run. All virtual machines of a loop are in the same phase.
@@ -35,6 +35,7 @@ type virtualMachine struct {
 	loop                     *eventLoop
 	config                   *config
 	conn                     client.Conn
+	clientOptions            client.Options
 	generator                *workload.Generator
 	model                    *content.Model
 	isQuiet, measuresFlushes bool
@@ -44,6 +45,7 @@ type virtualMachine struct {
 	// next is the next arrival, built ahead of its scheduled time.
 	next        *operation
 	lastArrival time.Duration
+	bursts      burstSchedule
 	// A sweep writes or reads the touched set from sweepIndex on. The load waits for it.
 	isSweeping, sweepWrites bool
 	sweepIndex              int
@@ -58,8 +60,10 @@ type virtualMachine struct {
 func newVirtualMachine(config *config, loop *eventLoop, index int) (*virtualMachine, error) {
 	vm := &virtualMachine{name: formatVolumeName(index), loop: loop, config: config}
 	vm.targets = config.getTargets(vm.name)
+	vm.clientOptions = config.Client
+	vm.clientOptions.HasSideQueue = config.Workload.GetSpec(index).Role == workload.Burster
 	var err error
-	if vm.conn, err = client.Dial(vm.targets[0], config.Client); err != nil {
+	if vm.conn, err = client.Dial(vm.targets[0], vm.clientOptions); err != nil {
 		return nil, fmt.Errorf("%s: %w", vm.name, err)
 	}
 	if vm.generator, err = workload.NewGenerator(config.Workload, index, vm.conn.Info().Size); err != nil {
@@ -67,14 +71,22 @@ func newVirtualMachine(config *config, loop *eventLoop, index int) (*virtualMach
 		return nil, fmt.Errorf("%s: %w", vm.name, err)
 	}
 	vm.model = content.NewModel(vm.name, config.RunID, vm.generator.TouchedBytes(), config.Tolerance)
-	vm.isQuiet = config.Workload.Profile == "neighbor" && vm.generator.Role != workload.Noisy
-	vm.measuresFlushes = config.Workload.Profile != "commit" || vm.generator.Role == workload.Committer
+	profile, isOrdinary := config.Workload.Profile, vm.generator.Role == workload.Ordinary
+	vm.isQuiet = isOrdinary && (profile == "neighbor" || profile == "burst")
+	vm.measuresFlushes = !isOrdinary || profile != "commit" && profile != "burst"
 	return vm, nil
 }
 
 func (vm *virtualMachine) beginPhase(phase phase) {
-	vm.phase, vm.lastArrival, vm.sweepWrites = phase, vm.loop.window.Start, phase == phasePrefill
+	vm.phase, vm.sweepWrites = phase, phase == phasePrefill
 	vm.isSweeping, vm.sweepIndex = phase != phaseLoad, 0
+	vm.startArrivals(vm.loop.window.Start)
+}
+
+func (vm *virtualMachine) startArrivals(start time.Duration) {
+	if vm.lastArrival = start; vm.generator.Role == workload.Burster {
+		vm.scheduleBursts(start)
+	}
 }
 
 // advance submits what is due. It returns when more will be due, and whether the phase is over.
@@ -114,16 +126,20 @@ func (vm *virtualMachine) advanceSweep(now time.Duration) {
 	}
 	if vm.sweepIndex == extentCount && vm.outstandingCount == 0 {
 		// A guest that restarted does not make up for the arrivals that it missed.
-		vm.isSweeping, vm.lastArrival = false, now
+		vm.isSweeping = false
+		vm.startArrivals(now)
 	}
 }
 
 func (vm *virtualMachine) advanceLoad(now time.Duration) (due time.Duration, isFinished bool) {
+	if vm.generator.Role == workload.Burster {
+		return vm.advanceBursts(now)
+	}
 	depth, isOpenLoop := vm.generator.Depth, vm.generator.Depth == 0
 	if isOpenLoop {
 		depth = maxOpenLoopDepth
 	}
-	for range maxBurst {
+	for range maxTurnSubmitCount {
 		if vm.next == nil {
 			if vm.next = vm.prepareAccess(vm.generator.DrawAccess()); vm.next == nil {
 				return never, true

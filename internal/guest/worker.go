@@ -87,12 +87,13 @@ func (w *worker) receiveWindow(decoder *gob.Decoder, windows chan<- window) {
 	close(windows)
 }
 
-// createLoops connects this worker's share of the volumes. A noisy guest gets an extra
+// createLoops connects this worker's share of the volumes. A noisy or bursting guest gets an extra
 // loop, so that generating its data delays no quiet guest.
 func (w *worker) createLoops(workerIndex int) error {
 	groups := make([][]int, w.config.ThreadCount)
 	for index := workerIndex; index < w.config.Workload.VolumeCount; index += w.config.ProcessCount {
-		if group := index / w.config.ProcessCount % w.config.ThreadCount; w.config.Workload.GetSpec(index).Role == workload.Noisy {
+		group, role := index/w.config.ProcessCount%w.config.ThreadCount, w.config.Workload.GetSpec(index).Role
+		if role == workload.Noisy || role == workload.Burster {
 			groups = append(groups, []int{index})
 		} else {
 			groups[group] = append(groups[group], index)

@@ -63,6 +63,9 @@ type Options struct {
 
 	// QueueCount is the number of virtqueues, if the device has that many. The default is 1.
 	QueueCount int
+	// HasSideQueue adds a virtqueue, or an NBD connection, for the requests with UsesSideQueue.
+	// On a device with one virtqueue they share that, but pass the requests that wait for room.
+	HasSideQueue bool
 	// QueueSize is the descriptor count of a virtqueue, a power of two. The default is 256.
 	// Requests that do not fit wait in the client.
 	QueueSize int
@@ -113,6 +116,8 @@ type Request struct {
 	FUA bool
 	// KeepAllocated forbids OpWriteZeroes to deallocate its range.
 	KeepAllocated bool
+	// UsesSideQueue keeps the request from waiting behind the others. It needs Options.HasSideQueue.
+	UsesSideQueue bool
 	// Offset is in bytes. Ranges past the end of the disk are sent, for the server to refuse.
 	Offset int64
 	// Length is the byte count of OpDiscard and OpWriteZeroes.
@@ -241,7 +246,12 @@ func Dial(target Target, options Options) (Conn, error) {
 	base := connBase{guestMemory: memory, target: target, options: options, socket: -1}
 	var conn Conn = &nbdConn{connBase: base}
 	if target.Protocol == VhostUser {
+		if options.HasSideQueue {
+			base.options.QueueCount++
+		}
 		conn = &vhostConn{connBase: base, callFD: -1, inflightFD: -1}
+	} else if options.HasSideQueue {
+		conn = &dualNBDConn{nbdConn: &nbdConn{connBase: base}, side: &nbdConn{connBase: base}}
 	}
 	if err := conn.Reconnect(); err != nil {
 		conn.Close()

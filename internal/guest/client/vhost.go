@@ -6,6 +6,8 @@ import (
 	"io"
 
 	"golang.org/x/sys/unix"
+
+	"twindisk/internal/fifo"
 )
 
 const (
@@ -30,6 +32,8 @@ type vhostConn struct {
 	rings                               *sharedRegion
 	queues                              []*virtqueue
 	nextQueue                           int
+	// sideBacklog holds the requests that wait for the last queue.
+	sideBacklog fifo.Queue[*Request]
 	// callFD carries the interrupts of all queues.
 	callFD     int
 	inflightFD int
@@ -41,10 +45,25 @@ func (c *vhostConn) AppendPollFDs(fds []unix.PollFd) []unix.PollFd {
 	return append(fds, unix.PollFd{Fd: int32(c.callFD), Events: unix.POLLIN}, unix.PollFd{Fd: int32(c.socket), Events: unix.POLLIN})
 }
 
+func (c *vhostConn) Submit(request *Request) {
+	if request.UsesSideQueue && c.abortErr == nil && c.info.validateRequest(request) == nil {
+		c.sideBacklog.Push(request)
+	} else {
+		c.connBase.Submit(request)
+	}
+}
+
 func (c *vhostConn) Send() error {
-	for fullCount := 0; c.backlog.Len() > 0 && fullCount < len(c.queues); {
+	queueCount := len(c.queues)
+	for c.sideBacklog.Len() > 0 && len(c.queues[queueCount-1].freeSlots) > 0 {
+		c.addRequest(c.queues[queueCount-1], c.sideBacklog.Pop())
+	}
+	if c.options.HasSideQueue {
+		queueCount = max(1, queueCount-1)
+	}
+	for fullCount := 0; c.backlog.Len() > 0 && fullCount < queueCount; {
 		queue := c.queues[c.nextQueue]
-		c.nextQueue = (c.nextQueue + 1) % len(c.queues)
+		c.nextQueue = (c.nextQueue + 1) % queueCount
 		if len(queue.freeSlots) == 0 {
 			fullCount++
 			continue
@@ -183,6 +202,9 @@ func (c *vhostConn) Abort(err error) {
 	c.abortErr = err
 	closeFD(&c.socket)
 	c.requeueSent()
+	for c.sideBacklog.Len() > 0 {
+		c.backlog.Push(c.sideBacklog.Pop())
+	}
 	c.failBacklog(err)
 }
 

@@ -42,6 +42,8 @@ type Generator struct {
 	// rankMultiplier is coprime to blockCount, and scatters the Zipf ranks over the blocks.
 	rankMultiplier, rankOffset uint64
 	writeCount                 int
+	// burstWriteCount selects the position of the next write of a burst.
+	burstWriteCount int64
 }
 
 // NewGenerator returns the generator for the volume with index, of diskSize bytes.
@@ -52,6 +54,9 @@ func NewGenerator(options Options, index int, diskSize int64) (*Generator, error
 		return nil, fmt.Errorf("disk size %d is below the profile's extent size %d", diskSize, g.extentSize)
 	}
 	count := min(capacity, max(1, options.TouchedBytes/int64(options.VolumeCount)/g.extentSize))
+	if options.Profile == "full" {
+		count = capacity
+	}
 	g.extentOffsets = make([]int64, count)
 	partSize := float64(capacity) / float64(count)
 	for extent := range count {
@@ -100,11 +105,30 @@ func (g *Generator) DrawAccess() Access {
 	if !g.uniform {
 		block = (g.zipf.Uint64()*g.rankMultiplier + g.rankOffset) % g.blockCount
 	}
+	if g.Role == Burster {
+		block = uint64(g.writeCount) % uint64(g.extentSize/blockSize) // The first extent is the guest's journal.
+	}
 	extent, start := int64(block)*blockSize/g.extentSize, int64(block)*blockSize%g.extentSize
 	length, misalignment := g.drawLength()
 	start = min(start+misalignment, g.extentSize-length)
 	access.Position, access.Offset, access.Length = extent*g.extentSize+start, g.extentOffsets[extent]+start, length
 	return access
+}
+
+// DrawBurstGap returns the time from one burst's start to the next one's.
+func (g *Generator) DrawBurstGap() time.Duration {
+	return burstInterval/2 + time.Duration(g.random.Int64N(int64(burstInterval)))
+}
+
+// DrawBurstWrite returns the next write of a burst. As in a page cache's write-back, no block
+// repeats before all have been written. Consecutive writes go to different extents.
+func (g *Generator) DrawBurstWrite() Access {
+	extentCount := int64(len(g.extentOffsets))
+	first := min(1, extentCount-1)
+	extent := first + g.burstWriteCount%(extentCount-first)
+	start := g.burstWriteCount / (extentCount - first) % (g.extentSize / g.burstBlockSize) * g.burstBlockSize
+	g.burstWriteCount++
+	return Access{IsWrite: true, Position: extent*g.extentSize + start, Offset: g.extentOffsets[extent] + start, Length: g.burstBlockSize}
 }
 
 func (g *Generator) drawLength() (length, misalignment int64) {

@@ -48,7 +48,11 @@ func TestAccessesStayInATouchedSetThatSpansTheDisk(t *testing.T) {
 			options := Options{Profile: profile, VolumeCount: 2, BlockSize: blockSize, TouchedBytes: 64 << 20}
 			generator, err := NewGenerator(options, 0, diskSize)
 			require.NoError(t, err)
-			require.LessOrEqual(t, generator.TouchedBytes(), options.TouchedBytes/2)
+			if profile == "full" {
+				require.InDelta(t, diskSize, generator.TouchedBytes(), float64(generator.extentSize))
+			} else {
+				require.LessOrEqual(t, generator.TouchedBytes(), options.TouchedBytes/2)
+			}
 			var end int64
 			for index := range generator.ExtentCount() {
 				extent := generator.GetExtent(index)
@@ -72,4 +76,19 @@ func TestSaturateSharesTheDepth(t *testing.T) {
 		total += options.GetSpec(index).Depth
 	}
 	require.Equal(t, options.Depth, total)
+}
+
+func TestBurstOverlapsNeitherItselfNorTheCommits(t *testing.T) {
+	generator, err := NewGenerator(Options{Profile: "burst", VolumeCount: 40, TouchedBytes: 1 << 30}, 0, diskSize)
+	require.NoError(t, err)
+	require.Equal(t, burstLength, generator.BurstLength)
+	isWritten := map[int64]bool{}
+	for range generator.BurstLength {
+		commit, write := generator.DrawAccess(), generator.DrawBurstWrite()
+		require.True(t, commit.FlushAfter)
+		require.Less(t, commit.Position, generator.extentSize)
+		require.GreaterOrEqual(t, write.Position, generator.extentSize)
+		require.False(t, isWritten[write.Offset/burstBlockSize])
+		isWritten[write.Offset/burstBlockSize] = true
+	}
 }

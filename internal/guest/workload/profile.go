@@ -7,10 +7,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Profiles lists the profile names.
-var Profiles = []string{"peak", "peak-4k", "uniform", "commit", "neighbor", "saturate", "saturate-read"}
+var Profiles = []string{"peak", "peak-4k", "uniform", "commit", "neighbor", "burst", "full", "saturate", "saturate-read"}
 
 const (
 	sectorSize = 512
@@ -26,6 +27,9 @@ const (
 	flushInterval  = 32
 	closedDepth    = 32
 	maxDepth       = 100000
+
+	// A bursting guest submits burstLength writes of burstBlockSize about every burstInterval, and commits at commitRate.
+	burstLength, burstBlockSize, burstInterval, commitRate = 2000, 8 << 10, time.Second, 200
 )
 
 // Options selects a profile. A zero WriteRate, BlockSize or Depth keeps the profile's own.
@@ -34,9 +38,9 @@ type Options struct {
 	VolumeCount int    `json:"volume_count"`
 	// WriteRate is the open-loop writes per second over all volumes.
 	WriteRate float64 `json:"write_rate"`
-	// BlockSize is the length of every request, or in neighbor of the noisy guest's.
+	// BlockSize is the length of every request, or in neighbor and burst of the noisy or bursting writes.
 	BlockSize int64 `json:"block_size"`
-	// Depth is the outstanding writes over all closed-loop guests.
+	// Depth is the outstanding writes over all closed-loop guests, or the length of a burst.
 	Depth int `json:"depth"`
 	// TouchedBytes bounds the distinct bytes over all volumes.
 	TouchedBytes int64  `json:"touched_bytes"`
@@ -74,6 +78,8 @@ const (
 	Committer
 	// Noisy writes large blocks as fast as it can.
 	Noisy
+	// Burster submits bursts of writes, and commits on another queue or connection meanwhile.
+	Burster
 )
 
 // Spec is one guest's load.
@@ -83,12 +89,14 @@ type Spec struct {
 	Depth int
 	// WriteRate and ReadRate are per second.
 	WriteRate, ReadRate float64
+	// BurstLength is the number of writes in each burst of a Burster.
+	BurstLength int
 
 	// blockSize is 0 for the mixed sizes of peak.
-	blockSize, extentSize int64
-	uniform, onlyReads    bool
-	flushInterval         int
-	flushProbability      float64
+	blockSize, extentSize, burstBlockSize int64
+	uniform, onlyReads                    bool
+	flushInterval                         int
+	flushProbability                      float64
 }
 
 // GetSpec returns the load of the guest on the volume with index.
@@ -97,7 +105,7 @@ func (o Options) GetSpec(index int) Spec {
 	rate := cmp.Or(o.WriteRate, defaultWriteRate)
 	spec := Spec{WriteRate: rate / float64(count), blockSize: cmp.Or(o.BlockSize, blockSize), extentSize: extentSize, flushInterval: flushInterval}
 	switch o.Profile {
-	case "peak":
+	case "peak", "full":
 		if index >= tenth {
 			spec.WriteRate = rate / 2 / float64(count-tenth)
 		} else if count > 1 {
@@ -116,11 +124,17 @@ func (o Options) GetSpec(index int) Spec {
 		if index == 0 {
 			spec = Spec{Role: Noisy, Depth: cmp.Or(o.Depth, closedDepth), blockSize: cmp.Or(o.BlockSize, extentSize), extentSize: extentSize, uniform: true}
 		}
+	case "burst":
+		spec.blockSize = blockSize
+		if index < tenth {
+			spec.Role, spec.WriteRate, spec.flushInterval = Burster, commitRate, 1
+			spec.BurstLength, spec.burstBlockSize = cmp.Or(o.Depth, burstLength), cmp.Or(o.BlockSize, burstBlockSize)
+		}
 	case "saturate", "saturate-read":
 		spec.WriteRate, spec.flushInterval, spec.uniform, spec.onlyReads = 0, 0, true, o.Profile == "saturate-read"
 		spec.Depth = cmp.Or(shareDepth(o.Depth, count, index), closedDepth)
 	}
-	spec.extentSize = max(spec.extentSize, (spec.blockSize+blockSize-1)/blockSize*blockSize)
+	spec.extentSize = max(spec.extentSize, (max(spec.blockSize, spec.burstBlockSize)+blockSize-1)/blockSize*blockSize)
 	return spec
 }
 
