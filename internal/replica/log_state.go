@@ -213,6 +213,10 @@ func (s *logState) retainUnsynced(outcome recovery.Outcome) {
 			s.markSynced(r) // It has no data to lose, and the peer may have forgotten its record.
 			continue
 		}
+		// A running replica has entered the write already. A comparison that found it kept has then logged no checksum.
+		if outcome == recovery.Dropped && !r.isInTable && r.flags&writelog.LogFirst == 0 && !faultpoint.IsActive("replay-omits-dropped-checksum") {
+			s.storeSums(r)
+		}
 		s.HasLostWrites = s.HasLostWrites || r.flags&(writelog.LogFirst|writelog.Repair) == 0
 		s.retain(r, outcome)
 	}

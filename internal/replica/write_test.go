@@ -152,6 +152,7 @@ func TestFailedSyncDropsUnsyncedWrites(t *testing.T) {
 	require.Error(t, f.run(f.replica.StoreSnapshot))
 	for range 2 {
 		require.Equal(t, outcomes{sum: recovery.Dropped}, f.listOutcomes(1))
+		require.Equal(t, sum, f.examine(1).Stored, "a replay must rebuild the same table")
 		require.True(t, f.replica.GetHealth().HasLostWrites)
 		f.restart()
 	}
