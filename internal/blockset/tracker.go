@@ -43,6 +43,9 @@ const (
 // Has reports whether k includes any of kinds.
 func (k Kinds) Has(kinds Kinds) bool { return k&kinds != 0 }
 
+// HasAll reports whether k includes each of kinds.
+func (k Kinds) HasAll(kinds Kinds) bool { return k&kinds == kinds }
+
 // Tracker holds the block sets of one replica. A compared block leaves them only once a
 // checkpoint has made the result durable on both nodes. The zero value is empty.
 type Tracker struct {

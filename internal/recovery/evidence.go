@@ -1,5 +1,6 @@
 // Package recovery decides what a block should contain, from what both nodes know about it.
 // It performs no I/O. Verify, resync, repair and the recovery of a failed read all use Decide.
+// testdata/decisions.txt specifies it by example.
 package recovery
 
 import (

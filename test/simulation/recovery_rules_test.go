@@ -141,7 +141,9 @@ func TestResyncWithoutPermissionToServeKeepsItsProgress(t *testing.T) {
 		c.RunFor(12 * time.Second)
 		c.delayDisk(c.secondary, 200*time.Millisecond)
 		c.start(c.secondary)
-		c.waitUntil(recoveryTimeout, "mostly resynced", func() bool { return len(c.Hosts[c.secondary].Disk.ListDataBlocks(getImagePath("bulk"))) > writeCount*9/10 })
+		c.waitUntil(recoveryTimeout, "mostly resynced", func() bool {
+			return len(c.Hosts[c.secondary].Disk.ListDataBlocks(getImagePath("bulk"))) > writeCount*9/10
+		})
 		require(!c.getStatus(c.primary).Serving, "the primary serves without the witness")
 		c.crash(c.secondary)
 		c.RunFor(2 * time.Second)
