@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"twindisk/internal/block"
 	"twindisk/internal/envelope"
 	"twindisk/internal/eventloop"
@@ -90,6 +92,11 @@ func (s *SuperblockStore) Read(t *task.Task, logger *slog.Logger, pair string, n
 	if errors.Is(err, envelope.ErrDamaged) && !errors.Is(err, ErrForeign) && files[0].isBlank && files[1].isBlank {
 		return Superblock{}, ErrBlank
 	} else if err != nil {
+		return Superblock{}, err
+	}
+	// The other slot may hold the next generation, and a read error is no proof that it does not.
+	next := (newest.generation + 1) % slotCount
+	if _, err := selectNewestCopy([]storedCopy[Superblock]{files[0].slots[next], files[1].slots[next]}); errors.Is(err, unix.EIO) && !faultpoint.IsActive("skip-unreadable-superblock-slot") {
 		return Superblock{}, err
 	}
 	s.generation = newest.generation

@@ -252,3 +252,18 @@ func TestOldestTombstoneIsDropped(t *testing.T) {
 	_, found := catalog.FindTombstone(10000)
 	require.False(t, found)
 }
+
+func TestUnreadableSlotDoesNotBringBackEarlierSuperblock(t *testing.T) {
+	f := newFixture(t, 1)
+	require.NoError(t, f.writeSuperblock(withCheckpoint(1)))
+	require.NoError(t, f.writeSuperblock(withCheckpoint(2)))
+	intact := f.host.Disk.TakeSnapshot()
+	for slot := range uint64(slotCount) {
+		for _, path := range []string{superblockPath, superblockPath + MirrorSuffix} {
+			f.host.Disk.RestoreFile(intact, path)
+			f.host.Disk.MarkUnreadable(path, getSlotOffset(slot)/block.Size)
+		}
+		_, err := f.readSuperblock()
+		require.Error(t, err, "slot %d", slot)
+	}
+}

@@ -63,6 +63,9 @@ func (r *Replica) loadSnapshot(t *task.Task, s *snapshot) error {
 	var recovered writelog.Recovered
 	r.log, recovered = writelog.Open(t, r.getLogStorage(), s.Log, r.loaded.minOffset)
 	r.loaded.hasTail, r.loaded.minOffset = recovered.HasTail, max(r.loaded.minOffset, recovered.End, s.Log.Start)
+	if recovered.IsUnreadable {
+		return fmt.Errorf("cannot read either file of the write log %s: check the disk", r.paths.MetadataPrefix+logSuffix)
+	}
 	if recovered.HasGap {
 		return fmt.Errorf("%w: the write log lacks entries that it had stored", envelope.ErrDamaged)
 	}

@@ -84,6 +84,7 @@ func (r *Replica) probeImage(t *task.Task) ImageMatch {
 		switch {
 		case found.IsUnreadable:
 			unreadableCount++
+		case found.Sets.Has(blockset.Rejected) && !faultpoint.IsActive("probe-rejected-block"): // It is known not to match.
 		case found.Stored == checksum.Unknown || faultpoint.IsActive("skip-image-check"):
 		case found.Actual == found.Stored:
 			hasMatchingData = hasMatchingData || found.Actual != checksum.Zero

@@ -135,6 +135,7 @@ func (s *syncer) handleDone() {
 
 func (r *Replica) handleSyncFailure(cause error) error {
 	r.syncer.failureCount++
+	r.syncer.hasFailedWrite = true // A write that counts as dropped may have landed after the failure.
 	r.syncer.hasUnsynced = true
 	if r.state.hasUnsyncedRecords() && !faultpoint.IsActive("unlogged-sync-failure") {
 		r.appendMark(writelog.SyncFailed, 0)

@@ -134,7 +134,7 @@ func (f *fixture) countUpTo(offset Offset) (count int) {
 func (f *fixture) reopen(minEnd Offset) (recovered Recovered) {
 	storage := f.startProcess()
 	f.run(func(t *task.Task) { f.log, recovered = Open(t, storage, f.layout, minEnd) })
-	if recovered.HasGap {
+	if recovered.HasGap || recovered.IsUnreadable {
 		return recovered
 	}
 	count := 0

@@ -297,3 +297,15 @@ func TestPageOfTornCommitIsNeverContinued(t *testing.T) {
 	storeOnly(func(index int64) bool { return index == slotCount+strayIndex })
 	storeOnly(func(index int64) bool { return index >= slotCount && index < slotCount+strayIndex })
 }
+
+func TestReadErrorsInBothFilesLoseNoEntry(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendWrites(5)
+	require.NoError(t, f.commit(BothFiles))
+	f.host.PowerOff()
+	f.host.Disk.Faults.ReadErrorRate = 1
+	require.True(t, f.reopen(0).IsUnreadable)
+	f.host.PowerOff()
+	f.host.Disk.Faults.ReadErrorRate = 0
+	f.requireRecovery(5)
+}

@@ -28,6 +28,8 @@ type Recovered struct {
 	HasTail bool
 	// HasGap means that entries are missing which were committed.
 	HasGap bool
+	// IsUnreadable means that both files have blocks that could not be read, and may hold the missing entries.
+	IsUnreadable bool
 	// End is the highest offset of which any trace was found.
 	End Offset
 }
@@ -71,7 +73,9 @@ type reader struct {
 	pages map[int64]page
 	slots []page
 	// readEnd is the first index whose block of the ring has not been read.
-	readEnd int64
+	readEnd         int64
+	hasReadError    bool
+	unreadableSlots []int64
 }
 
 func (r *reader) add(candidate page) {
@@ -92,6 +96,9 @@ func (r *reader) readBlocks(t *task.Task, offset, count int64) []page {
 	for index := range count {
 		candidate := getPage(buffer, index)
 		isUnreadable := hasError && r.file.run(t, &store.Op{Kind: store.Read, Offset: offset + index*block.Size, Data: candidate}) != nil
+		if r.hasReadError = r.hasReadError || isUnreadable; isUnreadable && offset == 0 {
+			r.unreadableSlots = append(r.unreadableSlots, index)
+		}
 		if !isUnreadable && candidate.isIntact(r.file.log.layout.ID) {
 			pages[index] = candidate
 			r.add(candidate)
@@ -133,7 +140,7 @@ func (r *reader) findPage(t *task.Task, index int64) page {
 }
 
 // Open reads the log from both files and the tail, and continues it. It commits nothing. minEnd is
-// an offset that is known to have been committed. After a gap it changes nothing, and returns no log.
+// an offset that is known to have been committed. After a gap or read errors it changes nothing, and returns no log.
 func Open(t *task.Task, storage Storage, layout Layout, minEnd Offset) (*Log, Recovered) {
 	l := newLog(storage, layout)
 	readers := []*reader{{file: l.files[0]}, {file: l.files[1]}, {}}
@@ -162,7 +169,12 @@ func Open(t *task.Task, storage Storage, layout Layout, minEnd Offset) (*Log, Re
 			recovered.HasGap = recovered.HasGap || Offset(p.getField(committedOffset)) > end && !faultpoint.IsActive("ignore-committed-offset")
 		}
 	}
-	if recovered.HasGap {
+	// A slot tells where its file ends, so without the tail an unreadable one can hide the last commit.
+	isUnreadable := func(r *reader) bool {
+		return r.hasReadError && recovered.HasGap || len(r.unreadableSlots) > 0 && !recovered.HasTail
+	}
+	recovered.IsUnreadable = isUnreadable(readers[0]) && isUnreadable(readers[1]) && !faultpoint.IsActive("unreadable-log-is-lost")
+	if recovered.HasGap || recovered.IsUnreadable {
 		return nil, recovered
 	}
 	recovered.Entries = recovered.Entries[layout.Start%block.Size:]
@@ -226,6 +238,14 @@ func (r *reader) continueFile(t *task.Task, chain []page, end Offset) {
 			f.size, hasWritten = max(f.size, f.getFileOffset(index)+block.Size), true
 			_ = f.run(t, &store.Op{Kind: store.Write, Offset: f.getFileOffset(index), Data: buffer}) // The other file has the page.
 		}
+	}
+	for _, index := range r.unreadableSlots {
+		// The write makes the disk replace the sector. If the error was transient, the slot has lost nothing.
+		buffer := bufferpool.AllocateAligned(block.Size)
+		if len(chain) > 0 {
+			copy(buffer, chain[len(chain)-1])
+		}
+		_ = f.run(t, &store.Op{Kind: store.Write, Offset: index * block.Size, Data: buffer})
 	}
 	if hasWritten && !faultpoint.IsActive("unsynced-log-repair") {
 		_ = f.run(t, &store.Op{Kind: store.Sync})
