@@ -84,6 +84,80 @@ The first 30 ranges had had five failures before.
 
 Five of the six faults involve a full disk, which the injector allows at any time. The test is far from exhausted, so a release should run millions of seeds and not 100,000.
 
+## A crash plus a disk fault
+
+Millions of seeds had passed on release 0.2.1, and yet one crash plus one flipped bit destroyed the good copy. The random test could not
+find that, for five reasons: its guests touched 12 blocks per volume, it had no read errors, damage or named images, it never hit the source of a
+resync, it restored only old witness backups, and it accepted `unclean-restart` and `old-disk` reports in every run.
+
+| Option | Assessment |
+|---|---|
+| Inject only faults that leave an intact copy, and require every read to succeed | Simple, but that is how the old test came to spare the source of a resync. It never checks that a read fails instead of returning wrong bytes. |
+| Ask the product which blocks it considers lost or unresolved | The product's mistake would excuse itself. |
+| Derive what is excusable from the disks and the history (chosen) | Faults need almost no preconditions. The oracle is about 600 lines, and needs tests of its own. |
+
+After each fault, the oracle looks at both simulated disks. If neither holds the required version of a block, reads of that block may fail from then on.
+*Before* each fault, it requires that one of them does, so a later fault cannot excuse a copy that the product has overwritten.
+A report needs a fault on each of its blocks, on the node that it names. The simulated operator acts only if the only listed replica has lost its
+metadata, if a node has lost both twins of a file, or to correct exchanged device names.
+
+The oracle excuses wrong bytes in three cases, each limited to the blocks and the exact content concerned:
+
+| Case | Why no node can know better |
+|---|---|
+| A block is damaged while a write to it is in flight or unflushed, or after both tails are lost, and no listed replica holds a known version | The damage looks like a torn or unlogged write. A read that returns it requires an `unclean-restart` report. |
+| A node that serves alone is rolled back by less than 15 s, and reboots | The witness has not heard of the lost writes yet. |
+| `promote --force`, for the blocks that the promoted node does not hold | The operator accepted that. |
+
+The generator has two preconditions left. Only one node at a time loses its metadata, and not a sole node together with the witness, since no member would
+then know of the loss. A clone runs only beside an original that reaches the witness, since it may otherwise take over, like a restored node.
+
+The history became stricter too. A write that failed, or whose process died, could formerly take effect at any later time, which hid stale reads.
+A degraded write was excused if both nodes lost power, and so was an unflushed write that was submitted after the first of the two losses.
+
+### What it finds in release 0.2.1
+
+These runs used commit 90d4486, whose recovery is that of 0.2.1, with 40 seeds for each variant of `known_faults_test.go`.
+
+| Test | Variants | Failed seeds | Usual violation |
+|---|---|---|---|
+| L01 flipped bit on a crashed primary | 4 | 160 of 160 | The last intact copy is overwritten, or a read returns the damage |
+| L02 unreadable block on a crashed primary | 4 | 160 of 160 | Unreadable, although an intact copy was left |
+| L03 read errors during a resync | 2 | 80 of 80 | In sync without the blocks |
+| L04 one metadata file and a data bit | 3 | 99 of 120 | The last intact copy is overwritten |
+| L05 stale file on the survivor | 1 | 14 of 40 | A stale read, or no recovery |
+| L06 stale catalog | 2 | 80 of 80 | The volume is gone or has shrunk |
+| L07 restored image | 4 | 124 of 160 | In sync without the blocks, or a stale read |
+| L08 exchanged images | 4 | 121 of 160 | The foreign image is read or written |
+| L09 full survivor, empty peer | 1 | 8 of 40 | In sync without the blocks |
+| L10 clone | 1 | 40 of 40 | The clone answers requests |
+| L11 restored witness | 2 | 80 of 80 | The excluded node serves |
+| L12 restored store | 3 | 101 of 120 | A stale read |
+| L13 forced promotion | 2 | 40 of 80 (all with an empty peer) | Blocks are discarded without a report |
+| L14 dropped write, then a crash | 2 | 80 of 80 | No report |
+| L16, the sequence of seed 9081862 | 1 | 17 of 40 | A lost write |
+| L16, the sequence of seed 12254970 | 1 | 6 of 40 | A false `no-good-copy`, or an unreadable block |
+
+Three first attempts found nothing. L09 needs more ranges than the resync has in flight. L13 needs intent bits that have cleared, since the report covered
+their regions. Seed 12254970 fails on commit 8478ba0 and no longer on 2fc8806; one failed sync beside the power loss was not enough, since its trace has a
+second one after the nodes have reconnected. A seed's meaning changes with the code, so both seeds are pinned as fault sequences as well as numbers.
+
+`TestRandomFaults` failed 1,757 of 5,000 seeds. A run stops at its first violation:
+
+| Violation | Seeds |
+|---|---|
+| Damage was not reported, or was served as adopted content without a report | 443 |
+| A false report (`unclean-restart` 313, `old-disk` 52, `no-good-copy` 22, others 3) | 390 |
+| The pair did not recover without an operator, or refused a command | 246 |
+| A read returned wrong bytes | 183 |
+| An exchanged image was written, which the oracle then forbade altogether | 158 |
+| A clone answered a request | 138 |
+| The last intact copy was overwritten | 103 |
+| A block was unreadable, although an intact copy was left | 57 |
+| A listed or in-sync node lacked a write | 39 |
+
+Without the storage faults, 219 of 3,000 seeds failed, 214 of them by an `unclean-restart` report that the oracle does not accept.
+
 ## Limits
 
 - One thread runs everything. The world panics when a file, stream or `Defer` is used from the wrong loop, but it does

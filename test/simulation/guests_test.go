@@ -27,6 +27,10 @@ var (
 type guests struct {
 	*simulation
 	histories map[string]history
+	// oracle is nil in a scenario that lists the causes of its reports instead.
+	oracle *oracle
+	// Random requests also read coldBlocks, and read and write warmBlocks, one block at a time.
+	coldBlocks, warmBlocks []int64
 	// unflushed holds each volume's writes that are not yet known to be durable.
 	unflushed map[string][]*write
 	lastStamp uint64
@@ -43,6 +47,13 @@ type guests struct {
 }
 
 func startGuests(s *simulation) *guests {
+	g := newGuests(s)
+	s.setUp(volumeSize, volumeNames...)
+	return g
+}
+
+// newGuests returns guests that start once their volumes exist.
+func newGuests(s *simulation) *guests {
 	g := &guests{simulation: s, histories: map[string]history{}, unflushed: map[string][]*write{}}
 	for _, name := range volumeNames {
 		g.histories[name] = history{}
@@ -52,7 +63,6 @@ func startGuests(s *simulation) *guests {
 			g.runGuest(a)
 		}
 	}
-	s.setUp(volumeSize, volumeNames...)
 	return g
 }
 
@@ -96,6 +106,13 @@ func (g *guests) submitRandom(a *attachment, done func()) {
 		Offset: areaOffsets[g.Random.IntN(len(areaOffsets))] + first*unit,
 		Length: (1 + g.Random.Int64N(min(unitCount-first, 3*block.Size/unit))) * unit,
 	}
+	if len(g.coldBlocks) > 0 && g.DrawBool(0.15) {
+		indexes := g.warmBlocks
+		if request.Op == block.OpRead && g.DrawBool(0.7) {
+			indexes = g.coldBlocks
+		}
+		request.Offset, request.Length = drawElement(g.simulation, indexes)*block.Size, unit
+	}
 	request.FUA = (request.Op == block.OpWrite || request.Op == block.OpZero) && g.DrawBool(0.1)
 	g.submit(a, request, done)
 }
@@ -105,6 +122,7 @@ func (g *guests) submit(a *attachment, request *block.Request, done func()) {
 		check, startedAt := g.begin(a, request), g.Now()
 		request.OnDone = func() {
 			g.Tracef("guest on %s %s: op %d at %d+%d ends with %v", a.node.id, a.Name, request.Op, request.Offset, request.Length, request.Err)
+			require(request.Err != nil || a.node.process.Host == g.Hosts[a.node.id], "a clone of node %s has answered a request", a.node.id)
 			check()
 			g.maxLatency = max(g.maxLatency, g.Now()-startedAt)
 			if request.Err == nil {
@@ -130,6 +148,7 @@ func (g *guests) begin(a *attachment, request *block.Request) (check func()) {
 		return func() {
 			if request.Err == nil {
 				g.requireAllowed("a read on "+id.String(), a.Name, request.Offset, request.Data, startedAt, anyWrite)
+				g.oracle.noteRead(a.Name, request, startedAt)
 			}
 		}
 	case block.OpFlush:
@@ -139,26 +158,30 @@ func (g *guests) begin(a *attachment, request *block.Request) (check func()) {
 			}
 		}
 	}
-	w := &write{startedAt: startedAt, endedAt: never}
+	w := &write{offset: request.Offset, length: request.Length, startedAt: startedAt, endedAt: never, process: a.node.process}
 	if request.Op == block.OpWrite {
 		g.lastStamp++
 		w.stamp = g.lastStamp
 		fillStamp(request.Data, w.stamp)
 	}
 	g.Tracef("guest on %s %s: stamp %d at %d+%d", id, a.Name, w.stamp, request.Offset, request.Length)
-	g.histories[a.Name].add(request.Offset, request.Length, w)
+	g.histories[a.Name].add(w)
+	g.oracle.noteWriteStart(a.Name, w)
 	return func() {
-		if request.Err == nil {
-			w.endedAt, w.isSaved, w.isFlushed = g.Now(), true, request.FUA
+		if w.endedAt = g.Now(); request.Err == nil {
+			// An unaligned zeroing has several parts, and both nodes may lose an unflushed one before the last ends.
+			isPartLost := request.Op == block.OpZero && !request.FUA && (request.Offset|request.Length)%block.Size != 0 && startedAt <= min(g.lostCacheAt[nodeA], g.lostCacheAt[nodeB])
+			w.isSaved, w.isFlushed = !isPartLost, request.FUA
 			g.checkAcknowledgement(a, request, w)
 		}
+		g.oracle.noteWriteEnd(a.Name, w)
 	}
 }
 
 func (g *guests) requireAllowed(subject, volume string, offset int64, data []byte, asOf time.Duration, counts func(*write) bool) {
 	for position := int64(0); position < int64(len(data)); position += block.SectorSize {
 		sector := (offset + position) / block.SectorSize
-		if !g.histories[volume].allows(sector, data[position:], asOf, counts) {
+		if g.histories[volume].find(sector, data[position:], asOf, counts) == nil {
 			require(false, "%s has stamp %d in sector %d of %s, which is stale or was never written", subject, binary.LittleEndian.Uint64(data[position:]), sector, volume)
 		}
 	}
@@ -171,7 +194,9 @@ func (g *guests) requireOnDisk(subject string, id membership.Node, volume string
 		getBlock = g.Hosts[id].Disk.GetDurableBlock
 	}
 	for index := offset / block.Size; index*block.Size < offset+length; index++ {
-		g.requireAllowed(subject+" on "+id.String(), volume, index*block.Size, getBlock(getImagePath(volume), index), g.Now(), counts)
+		if !g.oracle.mayBeDamaged(id, volume, index) {
+			g.requireAllowed(subject+" on "+id.String(), volume, index*block.Size, getBlock(g.oracle.getPath(id, volume), index), g.Now(), counts)
+		}
 	}
 }
 
@@ -183,7 +208,9 @@ func (g *guests) isExcluded(id membership.Node) bool {
 // checkAcknowledgement requires that both disks hold the write, or the witness has excluded the peer and the write is durable.
 func (g *guests) checkAcknowledgement(a *attachment, request *block.Request, w *write) {
 	id, isThisWrite := a.node.id, func(other *write) bool { return other == w }
-	if !w.isFlushed {
+	w.isDegraded = g.isExcluded(id.Peer()) && g.excludedAt < w.startedAt && g.Witness.GetSnapshot().Record == g.record
+	// A peer that is about to rejoin syncs the write only with the next flush.
+	if w.isFlushed = w.isFlushed || w.isDegraded && !a.node.pair.GetStatus().PeerConnected; !w.isFlushed {
 		g.unflushed[a.Name] = append(g.unflushed[a.Name], w)
 	}
 	for _, holder := range []membership.Node{id, id.Peer()} {
@@ -191,10 +218,9 @@ func (g *guests) checkAcknowledgement(a *attachment, request *block.Request, w *
 			continue
 		}
 		// A failed sync drops writes before its node sees the error. Only a sole node syncs each write itself.
-		mayHaveDropped := g.hasBadDisk[holder] || g.Hosts[holder].Disk.GetSyncFailureTime(getImagePath(a.Name)) > w.startedAt
+		mayHaveDropped := g.hasBadDisk[holder] || g.Hosts[holder].Disk.GetSyncFailureTime(g.oracle.getPath(holder, a.Name)) > w.startedAt
 		if !mayHaveDropped || g.isExcluded(holder.Peer()) && g.excludedAt < w.startedAt {
-			isDurable := request.FUA || g.isExcluded(id.Peer()) && g.excludedAt < w.startedAt && g.Witness.GetSnapshot().Record == g.record
-			g.requireOnDisk("an acknowledged write", holder, a.Name, request.Offset, request.Length, isDurable, isThisWrite)
+			g.requireOnDisk("an acknowledged write", holder, a.Name, request.Offset, request.Length, request.FUA || w.isDegraded, isThisWrite)
 		}
 	}
 }
@@ -203,6 +229,7 @@ func (g *guests) checkAcknowledgement(a *attachment, request *block.Request, w *
 func (g *guests) checkFlush(a *attachment, startedAt time.Duration) {
 	g.unflushed[a.Name] = slices.DeleteFunc(g.unflushed[a.Name], func(w *write) bool {
 		w.isFlushed = w.endedAt < startedAt
+		w.isMirrored, w.flushedAt = w.isFlushed && g.oracle.isUndisturbedSince(w.startedAt), g.Now()
 		return w.isFlushed
 	})
 	for _, id := range []membership.Node{nodeA, nodeB} {
@@ -215,18 +242,18 @@ func (g *guests) checkFlush(a *attachment, startedAt time.Duration) {
 	}
 }
 
-// noteLostCache records that a node loses unsynced data. If its peer has too, and
-// has not caught up since, only flushed writes must survive.
+// noteLostCache records that a node loses unsynced data. An unflushed write need not survive if the peer has
+// lost it too, and has not caught up since. A node that the witness lists alone has synced every write.
 func (g *guests) noteLostCache(id membership.Node) {
 	g.lostCacheAt[id] = g.Now()
-	if g.lostCacheAt[id.Peer()] == 0 {
+	if g.record.Degraded {
 		return
 	}
 	for _, name := range volumeNames {
-		for _, w := range g.unflushed[name] {
-			w.isSaved = false
-		}
-		g.unflushed[name] = nil
+		g.unflushed[name] = slices.DeleteFunc(g.unflushed[name], func(w *write) bool {
+			w.isSaved = w.isSaved && w.startedAt > g.lostCacheAt[id.Peer()]
+			return !w.isSaved
+		})
 	}
 }
 

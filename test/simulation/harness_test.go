@@ -152,6 +152,8 @@ func require(condition bool, format string, arguments ...any) {
 
 func requireNoError(err error) { require(err == nil, "unexpected error: %v", err) }
 
+func drawElement[T any](s *simulation, elements []T) T { return elements[s.Random.IntN(len(elements))] }
+
 type traceWriter struct{ *world.World }
 
 func (w traceWriter) Write(line []byte) (int, error) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twindisk/internal/block"
+	"twindisk/test/simulation/world"
 )
 
 const never = time.Duration(math.MaxInt64)
@@ -16,41 +17,81 @@ const never = time.Duration(math.MaxInt64)
 type write struct {
 	// stamp fills each of its sectors. It is 0 for a zeroing.
 	stamp uint64
-	// endedAt is when it was acknowledged. A write that never was may take effect at any time.
+	// content, unless it is nil, replaces stamp. It is a damaged block that a node may have had to adopt.
+	content        []byte
+	offset, length int64
+	// endedAt is when it was answered, or never.
 	startedAt, endedAt time.Duration
+	// process received it.
+	process *world.Process
 	// isSaved means that it was acknowledged, and that no excusable loss has happened since.
 	isSaved bool
 	// isFlushed means that it was acknowledged as durable.
 	isFlushed bool
+	// isMirrored means that both nodes wrote and flushed it, with no fault in between.
+	isMirrored bool
+	flushedAt  time.Duration
+	// isDegraded means that it was acknowledged as durable by a node whose peer was excluded.
+	isDegraded bool
+	// mayLookUnflushed marks the nodes that may have lost the log entry which says that they synced it.
+	mayLookUnflushed [2]bool
+}
+
+// getEndTime returns the time after which a later write supersedes w.
+func (w *write) getEndTime() time.Duration {
+	if w.endedAt == never && !w.process.IsAlive() {
+		return w.process.GetEndTime()
+	}
+	return w.endedAt
+}
+
+// matches reports whether w gives sector the 512 bytes of content.
+func (w *write) matches(sector int64, content []byte) bool {
+	if w.content != nil {
+		return bytes.HasPrefix(w.content[sector*block.SectorSize%block.Size:], content)
+	}
+	return binary.LittleEndian.Uint64(content) == w.stamp && bytes.Equal(content[8:], content[:block.SectorSize-8])
 }
 
 // history holds the writes of one volume, by sector, and knows which content each sector may have.
 type history map[int64][]*write
 
-func (h history) add(offset, length int64, w *write) {
-	for sector := offset / block.SectorSize; sector < (offset+length)/block.SectorSize; sector++ {
-		if h[sector] == nil {
-			h[sector] = []*write{{isSaved: true, isFlushed: true}} // A new volume reads as zeros.
-		}
-		h[sector] = append(h[sector], w)
+// newInitialWrite stands for the zeros of a new volume.
+func newInitialWrite() *write { return &write{isSaved: true, isFlushed: true, isMirrored: true} }
+
+func (h history) add(w *write) {
+	for sector := w.offset / block.SectorSize; sector < (w.offset+w.length)/block.SectorSize; sector++ {
+		h[sector] = append(h.list(sector), w)
 	}
 }
 
-// allows reports whether sector may hold content, given the writes that were
-// acknowledged until asOf and that satisfy counts.
-func (h history) allows(sector int64, content []byte, asOf time.Duration, counts func(*write) bool) bool {
-	stamp := binary.LittleEndian.Uint64(content)
-	if !bytes.Equal(content[8:block.SectorSize], content[:block.SectorSize-8]) {
-		return false
+// list returns the writes of sector in the order of their submission.
+func (h history) list(sector int64) []*write {
+	if h[sector] == nil {
+		return []*write{newInitialWrite()}
 	}
+	return h[sector]
+}
+
+// find returns the earliest write that may have given sector its content, else such a damaged block, or nil. The writes
+// that were acknowledged until asOf and that satisfy counts supersede those that ended before their start.
+func (h history) find(sector int64, content []byte, asOf time.Duration, counts func(*write) bool) (found *write) {
+	writes := h.list(sector)
 	var latestStart time.Duration
-	for _, w := range h[sector] {
+	for _, w := range slices.Backward(writes) {
 		if w.isSaved && w.endedAt <= asOf && counts(w) {
-			latestStart = max(latestStart, w.startedAt)
+			latestStart = w.startedAt
+			break
 		}
 	}
-	return h[sector] == nil && stamp == 0 ||
-		slices.ContainsFunc(h[sector], func(w *write) bool { return w.stamp == stamp && w.endedAt >= latestStart })
+	for _, w := range writes {
+		if w.getEndTime() >= latestStart && w.matches(sector, content[:block.SectorSize]) {
+			if found = w; w.content == nil {
+				break
+			}
+		}
+	}
+	return found
 }
 
 func anyWrite(*write) bool { return true }

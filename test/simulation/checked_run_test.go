@@ -1,0 +1,180 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/block"
+	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
+	"twindisk/internal/pair"
+	"twindisk/internal/task"
+)
+
+const (
+	// wideVolumeSize holds many intent regions, of which the hot areas keep only two marked.
+	wideVolumeSize = 6 << 30
+	regionBlocks   = 512 << 20 / block.Size
+	// unwrittenBlock is a hole that only faults change.
+	unwrittenBlock = 3*regionBlocks + 5000
+)
+
+// checkedRun is a pair with cold data beside its hot blocks, whose outcome an oracle decides.
+type checkedRun struct {
+	*scenario
+	// namedVolumes have images with paths of their own, as on separate devices.
+	namedVolumes []string
+	backups      [2][]backup
+	// isWitnessRolledBack means that the witness has lost data since the pair was last in sync.
+	isWitnessRolledBack bool
+	extraVolumes        extraVolumes
+}
+
+// startCheckedRun returns an in-sync pair under guest load. Each disk has a backup that lacks the last write of some cold blocks.
+func startCheckedRun(s *simulation, namedVolumes ...string) *checkedRun {
+	s.poolSize = 8 << 20 // A large pool would dominate the cost of each start.
+	g := newGuests(s)
+	g.isIdle = true
+	for region := range int64(wideVolumeSize / block.Size / regionBlocks) {
+		g.coldBlocks = append(g.coldBlocks, region*regionBlocks+areaBlocks+s.Random.Int64N(1000))
+	}
+	g.warmBlocks = []int64{2000, regionBlocks - 1, regionBlocks, 6*regionBlocks + 2000}
+	g.coldBlocks = append(g.coldBlocks, unwrittenBlock)
+	indexes := slices.Concat(g.coldBlocks, g.warmBlocks)
+	for index := range int64(areaBlocks) {
+		indexes = append(indexes, areaOffsets[0]/block.Size+index, areaOffsets[1]/block.Size+index)
+	}
+	g.oracle = newOracle(g, indexes)
+	r := &checkedRun{scenario: &scenario{injector: &injector{guests: g}}, namedVolumes: namedVolumes}
+	s.setUp(0)
+	for _, name := range volumeNames {
+		r.createWideVolume(name)
+	}
+	if s.DrawBool(0.5) {
+		requireNoError(r.executeSwitchover(nodeA))
+	}
+	r.awaitInSync()
+	r.primary, r.secondary = r.record.Primary, r.record.Primary.Peer()
+	writtenBlocks := r.listWrittenColdBlocks()
+	r.writeAndFlush(slices.Concat(writtenBlocks, g.warmBlocks)...)
+	r.takeBackup(nodeA)
+	r.takeBackup(nodeB)
+	r.writeAndFlush(writtenBlocks[:len(writtenBlocks)/2]...)
+	g.isIdle = false
+	return r
+}
+
+func (r *checkedRun) listWrittenColdBlocks() []int64 { return r.coldBlocks[:len(r.coldBlocks)-1] }
+
+func (r *checkedRun) createWideVolume(name string) {
+	spec := admin.VolumeSpec{Name: name, Size: wideVolumeSize, Provisioning: admin.Sparse}
+	if slices.Contains(r.namedVolumes, name) {
+		path := getImagePath(name)
+		spec = admin.VolumeSpec{Name: name, Provisioning: admin.Adopted, Paths: [2]string{path, path}}
+		for _, host := range r.Hosts {
+			host.Disk.TruncateFile(path, wideVolumeSize)
+		}
+	}
+	requireNoError(r.runCommand(nodeA, func(t *task.Task, p *pair.Pair) error { return p.CreateVolume(t, spec, pair.Operation{}) }))
+}
+
+// executeAll runs requests of every volume at once on the primary, and calls check with each reply.
+func (r *checkedRun) executeAll(op block.Op, indexes []int64, check func(volume string, request *block.Request)) {
+	remaining := len(volumeNames) * len(indexes)
+	for _, name := range volumeNames {
+		a := r.nodes[r.record.Primary].attachments[name]
+		require(a != nil, "node %s does not export %s", r.record.Primary, name)
+		a.Executor.Post(func() {
+			for _, index := range indexes {
+				request := &block.Request{Op: op, Offset: index * block.Size, Length: block.Size}
+				r.submit(a, request, func() { remaining--; check(name, request) })
+			}
+		})
+	}
+	require(r.RunUntil(recoveryTimeout, func() bool { return remaining == 0 }), "%d requests were never answered", remaining)
+}
+
+// writeAndFlush writes the blocks at indexes of every volume.
+func (r *checkedRun) writeAndFlush(indexes ...int64) {
+	requireSuccess := func(_ string, request *block.Request) { requireNoError(request.Err) }
+	r.executeAll(block.OpWrite, indexes, requireSuccess)
+	r.executeAll(block.OpFlush, []int64{0}, requireSuccess)
+}
+
+// readAllBlocks returns the blocks that are unreadable, each of which must have lost its last intact copy.
+func (r *checkedRun) readAllBlocks() (lostBlocks []*blockState) {
+	var indexes []int64
+	for _, b := range r.oracle.blocks[volumeNames[0]] {
+		indexes = append(indexes, b.index)
+	}
+	r.executeAll(block.OpRead, indexes, func(volume string, request *block.Request) {
+		if b := r.oracle.getBlock(volume, request.Offset/block.Size); request.Err != nil {
+			require(r.oracle.mayBeLost(b), "block %d of %s is unreadable on node %s, although an intact copy was left: %v", b.index, volume, r.record.Primary, request.Err)
+			lostBlocks = append(lostBlocks, b)
+		}
+	})
+	return lostBlocks
+}
+
+// listReports returns the reports that either node has announced or stored.
+func (r *checkedRun) listReports() []divergence.Report {
+	return slices.Concat(r.reports, r.nodes[nodeA].pair.ListDivergences(), r.nodes[nodeB].pair.ListDivergences())
+}
+
+// requireCorrectOutcome ends all faults, and checks every block and every report against the oracle.
+func (r *checkedRun) requireCorrectOutcome() {
+	r.recoverPair()
+	r.isStopped = true
+	r.waitUntil(recoveryTimeout, "idle", func() bool { return r.isInSync() && r.getStatus(r.record.Primary).PoolUsedBytes == 0 })
+	r.oracle.requireIntactCopies()
+	if r.DrawBool(0.5) {
+		r.readAllBlocks() // Reads find the damage, instead of verify.
+	}
+	result := r.runVerify()
+	require(result.CoveredBytes >= wideVolumeSize*int64(len(volumeNames)), "verify covered only %d bytes", result.CoveredBytes)
+	r.repairUndecidedBlocks()
+	if r.DrawBool(0.3) {
+		r.readAllBlocks()
+		r.waitUntil(recoveryTimeout, "ready for a switchover", func() bool { return r.getStatus(nodeA).CanFailOver && r.getStatus(nodeB).CanFailOver })
+		requireNoError(r.executeSwitchover(r.record.Primary))
+		r.awaitInSync()
+	}
+	lostBlocks := r.readAllBlocks()
+	reports := r.listReports()
+	r.oracle.requireNoFalseReport(reports)
+	r.oracle.requireCompleteReports(reports)
+	for _, b := range lostBlocks {
+		require(isReported(reports, b), "block %d of %s is unreadable without a report", b.index, b.volume)
+		requireNoError(r.writeBlocks(r.record.Primary, b.volume, b.index, 1))
+	}
+	if len(result.Divergences) > 0 {
+		result = r.runVerify()
+		require(len(result.Divergences) == 0, "a second verify reports %+v", result.Divergences)
+	}
+	for b := range r.oracle.iterateBlocks() {
+		r.requireIdentical(b.volume, b.index, 1)
+		require(r.oracle.isValid(b, r.oracle.getCopy(r.record.Primary.Peer(), b)), "block %d of %s is wrong on both disks", b.index, b.volume)
+	}
+	r.requireExtraVolumes()
+}
+
+// inject runs one fault under the oracle.
+func (r *checkedRun) inject(fault func(membership.Node), id membership.Node) {
+	r.oracle.requireIntactCopies()
+	fault(id)
+	r.oracle.noteFault()
+}
+
+// stopAndWait stops id cleanly, or kills it if that takes longer than systemd would wait.
+func (r *checkedRun) stopAndWait(id membership.Node) {
+	r.stop(id)
+	r.RunUntil(8*time.Second, func() bool { return !r.isRunning(id) })
+	r.oracle.requireIntactCopies()
+	r.crash(id)
+}
+
+// endProcess ends the process of id by a crash, a power loss or a clean stop.
+func (r *checkedRun) endProcess(id membership.Node) {
+	drawElement(r.simulation, []func(membership.Node){r.crash, r.cutPower, r.stopAndWait})(id)
+}

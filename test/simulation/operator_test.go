@@ -1,0 +1,138 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/block"
+	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
+	"twindisk/internal/pair"
+	"twindisk/internal/task"
+)
+
+// This file is the operator, who acts only after a fault for which the design needs one.
+
+// operatorDelay is how long the operator waits for the pair to recover by itself. It outlasts a witness lease.
+const operatorDelay = 25 * time.Second
+
+// recoverPair ends every fault, and waits until the pair is in sync.
+func (r *checkedRun) recoverPair() {
+	r.oracle.requireIntactCopies()
+	r.healAll(nodeA)
+	for _, id := range bothNodes {
+		r.correctImages(id)
+		r.restart(id)
+	}
+	r.RunFor(time.Second)
+	for _, id := range bothNodes {
+		r.restart(id) // An error of the disk may have ended its start.
+		r.RunUntil(time.Second, func() bool { return !r.isRunning(id) || r.nodes[id].isStarted })
+		if r.nodes[id].startErr != nil && r.oracle.replicas[id].hasLostEvidence {
+			r.removeMetadata(id)
+		}
+	}
+	// If the witness has lost the record of a rejoin, the peer may know only the one that excludes it.
+	if r.isWitnessRolledBack && (r.oracle.replicas[nodeA].hasLostEvidence || r.oracle.replicas[nodeB].hasLostEvidence) && !r.runUntilInSync(operatorDelay) {
+		r.oracle.mayNeedOperator = true
+	}
+	if r.oracle.mayNeedOperator {
+		r.forcePromotionUnlessInSync()
+	}
+	r.overwriteBlocksThatStallResync()
+	r.endFaults()
+}
+
+// overwriteBlocksThatStallResync replaces each lost block that is unreadable on the primary, and reported as such.
+// If no node has its checksum, a resync waits for it, since nothing would keep the peer from serving its own copy.
+func (r *checkedRun) overwriteBlocksThatStallResync() {
+	for b := range r.oracle.iterateBlocks() {
+		id := r.record.Primary
+		if r.oracle.mayNeedOperator && r.oracle.getCopy(id, b) == nil && !r.runUntilInSync(operatorDelay) && isReported(r.listReports(), b, divergence.ReadError) {
+			require(r.oracle.mayBeLost(b), "the resync waits for block %d of %s, although an intact copy was left", b.index, b.volume)
+			requireNoError(r.writeBlocks(id, b.volume, b.index, 1))
+		}
+	}
+}
+
+// removeMetadata follows the advice of a node that cannot read its metadata.
+func (r *checkedRun) removeMetadata(id membership.Node) {
+	for _, path := range r.listMetadataPaths(id) {
+		r.Hosts[id].Disk.RemoveFile(path)
+	}
+	r.oracle.noteEvidenceLoss(id, 0)
+}
+
+// runUntilInSync restarts nodes that exit, and reports whether the pair is in sync within timeout.
+func (r *checkedRun) runUntilInSync(timeout time.Duration) bool {
+	for deadline := r.Now() + timeout; r.Now() < deadline && !r.isInSync(); r.RunFor(100 * time.Millisecond) {
+		r.restart(nodeA)
+		r.restart(nodeB)
+	}
+	return r.isInSync()
+}
+
+// forcePromotionUnlessInSync promotes the node that holds more valid blocks, and lets its peer rejoin.
+func (r *checkedRun) forcePromotionUnlessInSync() {
+	if r.runUntilInSync(operatorDelay) {
+		return
+	}
+	r.isIdle = true
+	r.oracle.requireIntactCopies()
+	var validCounts [2]int
+	for b := range r.oracle.iterateBlocks() {
+		for _, id := range bothNodes {
+			if r.oracle.isValid(b, r.oracle.getCopy(id, b)) {
+				validCounts[id]++
+			}
+		}
+	}
+	id := r.record.Primary
+	if validCounts[id] < validCounts[id.Peer()] || len(r.getStatus(id).Volumes) < len(volumeNames) {
+		id = id.Peer()
+	}
+	r.Tracef("operator: promotes %s", id)
+	r.stopAndWait(id.Peer())
+	r.RunFor(operatorDelay) // The peer's lease and its last status expire.
+	r.oracle.noteForcedPromotion(id)
+	r.extraVolumes = extraVolumes{}
+	requireNoError(r.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }))
+	if !r.runUntilInSync(5*time.Second) && containsPhrase(r.getStatus(id.Peer()).Problems, "discard-local-writes") {
+		r.discardLocalWrites(id.Peer())
+	}
+}
+
+// repairUndecidedBlocks chooses the valid copy of each block that the nodes have reported as undecided.
+func (r *checkedRun) repairUndecidedBlocks() {
+	reports := r.nodes[r.record.Primary].pair.ListDivergences()
+	reports = slices.DeleteFunc(slices.Clone(reports), func(report divergence.Report) bool { return report.Repaired })
+	for b := range r.oracle.iterateBlocks() {
+		if !r.oracle.mayNeedOperator || !isReported(reports, b, divergence.Undecided) {
+			continue
+		}
+		spec := admin.RepairSpec{Scope: admin.Scope{Volume: b.volume, Offset: b.index * block.Size, Length: block.Size}, Source: r.record.Primary}
+		if !r.oracle.isValid(b, r.oracle.getCopy(spec.Source, b)) {
+			spec.Source = spec.Source.Peer()
+		}
+		if r.oracle.isValid(b, r.oracle.getCopy(spec.Source, b)) {
+			requireNoError(r.runCommand(r.record.Primary, func(t *task.Task, p *pair.Pair) error {
+				_, err := p.Repair(t, spec, pair.Operation{})
+				return err
+			}))
+		}
+	}
+}
+
+// correctImages stops id and undoes exchangeImages, if that is necessary.
+func (r *checkedRun) correctImages(id membership.Node) {
+	if r.oracle.replicas[id].hasExchangedImages {
+		r.stopAndWait(id)
+		r.exchangeImages(id)
+	}
+}
+
+func (r *checkedRun) listMetadataPaths(id membership.Node) []string {
+	return slices.DeleteFunc(r.Hosts[id].Disk.ListPaths(), func(path string) bool { return !strings.HasPrefix(path, metadataDirectory) })
+}

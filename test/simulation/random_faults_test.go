@@ -1,0 +1,247 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"twindisk/internal/membership"
+	"twindisk/test/simulation/world"
+)
+
+// This file draws the parameters of each fault of TestRandomFaults.
+
+// listProcessFaults returns the faults that destroy no synced data.
+func (r *checkedRun) listProcessFaults() []fault {
+	var witnessBackups []membership.Snapshot
+	backUpWitness := func(membership.Node) { witnessBackups = append(witnessBackups, r.Witness.GetSnapshot()) }
+	backUpWitness(nodeA)
+	return []fault{
+		r.crash, r.crashAndRestart, r.cutPower, r.stop, r.pause, r.switchOver, r.changeExtraVolume, r.isolate,
+		r.failBothNodes, r.failDisk, r.restartAll, backUpWitness,
+		func(membership.Node) { r.Network.Cut() },
+		r.Network.CutFrom,
+		func(membership.Node) { r.Network.ResetRandomConnection() },
+		func(membership.Node) { r.Network.BitFlipRate = 0.02 },
+		func(membership.Node) { r.Witness.SetDown(true) },
+		func(id membership.Node) { r.Witness.SetReachable(id, false) },
+		func(membership.Node) {
+			r.Witness.Faults = world.WitnessFaults{LostRequestRate: 0.1, LostReplyRate: 0.1, LateCommitRate: 0.3}
+		},
+		func(membership.Node) { r.Witness.Restart() },
+		func(membership.Node) { r.rollBackWitness(r.Witness.Wipe) },
+		func(membership.Node) {
+			r.rollBackWitness(func() { r.Witness.Restore(drawElement(r.simulation, witnessBackups)) })
+		},
+		func(membership.Node) { r.isIdle = !r.isIdle },
+		func(id membership.Node) {
+			if !r.oracle.replicas[id].hasExchangedImages {
+				r.takeBackup(id)
+			}
+		},
+	}
+}
+
+func (r *checkedRun) listStorageFaults() []fault {
+	return []fault{
+		r.damageRandomBlocks, r.damageRandomBlocks, r.damageRandomBlocks, r.failRandomReads, r.redirectRandomWrites,
+		r.replaceRandomImage, r.replaceRandomStore, r.replaceRandomStore, r.damageRandomFile, r.damageRandomFile, r.damageRandomFile,
+		r.exchangeImagesAndRestart, r.runRandomClone,
+	}
+}
+
+// healAll ends the faults of the network, the witness and the disks. Damage stays.
+func (r *checkedRun) healAll(id membership.Node) {
+	r.heal(id)
+	for _, host := range r.Hosts {
+		host.Disk.RedirectWrite = nil
+	}
+}
+
+// restartAll gives the next faults a pair that is catching up or in sync.
+func (r *checkedRun) restartAll(id membership.Node) {
+	r.healAll(id)
+	r.correctImages(id)
+	r.restart(id)
+	r.restart(id.Peer())
+}
+
+// failBothNodes ends both processes at about the same time, each in its own way.
+func (r *checkedRun) failBothNodes(id membership.Node) {
+	endings := []fault{r.crash, r.cutPower}
+	r.inject(drawElement(r.simulation, endings), id)
+	r.RunFor(time.Duration(r.Random.Int64N(int64(time.Millisecond))))
+	r.inject(drawElement(r.simulation, endings), id.Peer())
+}
+
+// failDisk makes a disk hang, slow down, fill up, or fail writes or syncs.
+func (r *checkedRun) failDisk(id membership.Node) {
+	disk := r.Hosts[id].Disk
+	switch r.Random.IntN(5) {
+	case 0:
+		disk.SetHung(true)
+	case 1:
+		disk.Faults.ExtraDelay = world.Delay{Min: time.Millisecond, Max: 100 * time.Millisecond}
+	case 2:
+		disk.Faults.IsFull = true
+	case 3:
+		disk.Faults.WriteErrorRate = 0.05
+	case 4:
+		disk.Faults.SyncErrorRate = 0.05
+	}
+	r.Tracef("%s: the disk has the faults %+v", id, disk.Faults)
+}
+
+// rollBackWitness runs rollBack, unless the witness holds the last evidence of a degraded period.
+func (r *checkedRun) rollBackWitness(rollBack func()) {
+	if !r.oracle.mayNeedOperator {
+		rollBack()
+		r.isWitnessRolledBack = true
+	}
+}
+
+// canImpair reports whether another member is left that knows what the loss of the metadata of id would erase.
+func (r *checkedRun) canImpair(id membership.Node) bool {
+	if r.isWitnessRolledBack && r.isInSync() {
+		r.isWitnessRolledBack = false
+	}
+	return !r.oracle.replicas[id.Peer()].isImpaired && !r.oracle.replicas[id].hasExchangedImages && (!r.isExcluded(id.Peer()) || !r.isWitnessRolledBack)
+}
+
+// damageStopped ends the process of id, and runs damage.
+func (r *checkedRun) damageStopped(id membership.Node, damage func()) {
+	r.endProcess(id)
+	if r.DrawBool(0.2) {
+		r.endProcess(id.Peer())
+	}
+	if damage(); r.DrawBool(0.6) {
+		r.restart(id)
+	}
+}
+
+func (r *checkedRun) damageRandomBlocks(id membership.Node) {
+	damage := func() {
+		for range 1 + r.Random.IntN(3) {
+			b := drawElement(r.simulation, r.oracle.blocks[drawElement(r.simulation, volumeNames)])
+			for _, holder := range []membership.Node{id, id.Peer()} {
+				if r.Hosts[holder].Disk.GetSize(r.oracle.getPath(holder, b.volume)) == wideVolumeSize && (holder == id || r.DrawBool(0.1)) {
+					drawElement(r.simulation, []func(membership.Node, *blockState){r.flipBit, r.flipBit, r.markUnreadable})(holder, b)
+				}
+			}
+		}
+	}
+	if r.DrawBool(0.5) {
+		damage()
+	} else {
+		r.damageStopped(id, damage)
+	}
+}
+
+func (r *checkedRun) failRandomReads(id membership.Node) {
+	pathSuffix, rate := drawElement(r.simulation, []string{".img", ".img", ""}), drawElement(r.simulation, []float64{0.1, 1})
+	r.failReads(id, pathSuffix, rate, time.Duration(r.Random.Int64N(int64(3*time.Second))))
+	if r.DrawBool(0.5) {
+		r.crashAndRestart(drawElement(r.simulation, bothNodes))
+	}
+}
+
+func (r *checkedRun) redirectRandomWrites(id membership.Node) {
+	r.redirectWrites(id, 1+r.Random.IntN(4), r.DrawBool(0.4))
+}
+
+func (r *checkedRun) replaceRandomImage(id membership.Node) {
+	r.damageStopped(id, func() {
+		volume, choice := drawElement(r.simulation, volumeNames), r.Random.IntN(6)
+		switch {
+		case r.oracle.replicas[id].hasExchangedImages || r.Hosts[id].Disk.GetSize(getImagePath(volume)) < wideVolumeSize:
+		case choice == 0:
+			r.replaceImage(id, volume, 0, (*world.Disk).ZeroFile)
+		case choice > 2 || slices.Contains(r.namedVolumes, volume): // Only an operator can replace a device that is missing or too small.
+			r.restoreImage(id, volume, drawElement(r.simulation, r.backups[id]))
+		case choice == 1:
+			r.replaceImage(id, volume, 0, (*world.Disk).RemoveFile)
+		default:
+			r.replaceImage(id, volume, 0, func(disk *world.Disk, path string) { disk.TruncateFile(path, wideVolumeSize/4) })
+		}
+	})
+}
+
+func (r *checkedRun) replaceRandomStore(id membership.Node) {
+	r.damageStopped(id, func() {
+		b := drawElement(r.simulation, r.backups[id])
+		switch choice := r.Random.IntN(5); {
+		case !r.canImpair(id):
+		case choice == 0:
+			r.restoreMetadata(id, b)
+		case choice <= 2:
+			r.restoreStore(id, b)
+		default:
+			r.wipeStore(id, r.DrawBool(0.5))
+		}
+	})
+}
+
+func (r *checkedRun) damageRandomFile(id membership.Node) {
+	kind := drawElement(r.simulation, fileDamages)
+	damage := func() {
+		existing := r.listMetadataPaths(id)
+		if len(existing) == 0 {
+			return
+		}
+		paths := []string{drawElement(r.simulation, existing)}
+		if kind == exchangedFile {
+			paths = append(paths, r.drawExchangePartner(existing, paths[0]))
+		} else if twin := getTwinPath(paths[0]); slices.Contains(existing, twin) && r.DrawBool(0.15) {
+			paths = append(paths, twin)
+		}
+		if r.canImpair(id) || !r.oracle.replicas[id].wouldImpair(paths...) {
+			r.damageFiles(id, kind, paths...)
+		}
+	}
+	if kind == flippedFile && r.DrawBool(0.5) {
+		damage()
+	} else {
+		r.damageStopped(id, damage)
+	}
+}
+
+// drawExchangePartner prefers the file of another volume that has the type of path, since only its content is wrong.
+func (r *checkedRun) drawExchangePartner(existing []string, path string) string {
+	_, extension, _ := strings.Cut(path, ".")
+	candidates := slices.DeleteFunc(slices.Clone(existing), func(other string) bool {
+		_, otherExtension, _ := strings.Cut(other, ".")
+		return other == path || otherExtension != extension
+	})
+	if len(candidates) == 0 {
+		candidates = existing
+	}
+	return drawElement(r.simulation, candidates)
+}
+
+func (r *checkedRun) exchangeImagesAndRestart(id membership.Node) {
+	r.damageStopped(id, func() {
+		// A node without metadata or without an image cannot know which is which.
+		hasImages := !slices.ContainsFunc(volumeNames, func(name string) bool { return r.Hosts[id].Disk.GetSize(getImagePath(name)) < wideVolumeSize })
+		if hasImages && !r.oracle.replicas[id].hasLostEvidence {
+			r.exchangeImages(id)
+		}
+	})
+}
+
+// runRandomClone starts a clone beside a node that keeps its access to the witness.
+func (r *checkedRun) runRandomClone(id membership.Node) {
+	r.healAll(id)
+	r.restart(id)
+	if r.DrawBool(0.7) {
+		r.crash(id.Peer())
+	}
+	answerCount := r.answerCount
+	r.RunFor(time.Duration(r.Random.Int64N(int64(5 * time.Second))))
+	if status := r.getStatus(id); r.isInSync() || status.Serving && r.answerCount > answerCount {
+		r.runClone(id, func() {
+			r.runRandomDelay()
+			drawElement(r.simulation, []fault{r.crashAndRestart, r.restart, func(id membership.Node) { r.crash(id.Peer()) }})(id)
+			r.RunFor(time.Duration(r.Random.Int64N(int64(15 * time.Second))))
+		})
+	}
+}

@@ -1,0 +1,112 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"twindisk/internal/membership"
+	"twindisk/internal/pair"
+	"twindisk/test/simulation/world"
+)
+
+const (
+	randomStepCount = 14
+	// maxStorageFaultCount bounds the faults of a run that destroy data, so that most blocks keep an intact copy.
+	maxStorageFaultCount = 3
+)
+
+type fault = func(id membership.Node)
+
+func TestRandomFaults(t *testing.T) { forEachSeed(t, 400, runRandomFaults) }
+
+// These seeds have failed once. Their meaning changes with the code, so the TestL16 scenarios have their fault sequences.
+func TestPinnedSeeds(t *testing.T) {
+	for _, seed := range []uint64{9081862, 12254970} {
+		if _, err := runSeed(seed, runRandomFaults); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(10) {
+		first, firstErr := runSeed(seed, runRandomFaults)
+		second, secondErr := runSeed(seed, runRandomFaults)
+		if first != second || first == 0 {
+			t.Errorf("seed %d: trace hashes %x and %x, errors %v and %v", seed, first, second, firstErr, secondErr)
+		}
+	}
+}
+
+// The witness loses its data repeatedly, while swaps time out and take effect later.
+func TestRandomWitnessLosses(t *testing.T) {
+	forEachSeed(t, 100, func(s *simulation) {
+		r := startCheckedRun(s)
+		wipe := func(id membership.Node) {
+			if r.Witness.GetSnapshot().Record.Term > 0 {
+				r.backUpWitness(id)
+			}
+			r.Witness.Wipe()
+		}
+		r.Witness.Faults = world.WitnessFaults{LostReplyRate: 0.3, LateCommitRate: 0.4}
+		r.runSteps(r.drawSteps([]fault{
+			wipe, wipe, r.restoreWitness, r.restoreWitness, r.switchOver, r.cutPower, r.stop, r.restart, r.restart,
+			func(membership.Node) { r.Network.Cut() },
+			func(membership.Node) { r.Network.Heal() },
+		}))
+	})
+}
+
+func runRandomFaults(s *simulation) {
+	requiresPeer := s.DrawBool(0.1)
+	// Short intervals make intent marks clear and logs get trimmed amid the faults.
+	interval := drawElement(s, []time.Duration{0, time.Millisecond, time.Second})
+	// With a long period, damage stays until a read or the final verify finds it.
+	verifyPeriod := drawElement(s, []time.Duration{20 * time.Second, 24 * time.Hour, 24 * time.Hour})
+	s.configure = func(options *pair.Options) {
+		options.RequiresPeer, options.StateInterval, options.IntentInterval, options.VerifyPeriod = requiresPeer, interval, interval, verifyPeriod
+	}
+	r := startCheckedRun(s, volumeNames[:s.Random.IntN(len(volumeNames)+1)]...)
+	if s.DrawBool(0.5) {
+		r.RunFor(logCommitTime) // Otherwise the cold data is recent.
+	}
+	// Each run uses a random subset of the faults, so that rare combinations occur often.
+	faults := slices.DeleteFunc(r.listProcessFaults(), func(fault) bool { return s.DrawBool(0.5) })
+	steps := r.drawSteps(append(faults, r.restart, r.restart, r.healAll))
+	// The storage faults are close together, so that each meets the others' damage.
+	storageFaults, first := r.listStorageFaults(), s.Random.IntN(randomStepCount)
+	for range s.Random.IntN(maxStorageFaultCount + 1) {
+		steps = slices.Insert(steps, min(first+s.Random.IntN(4), len(steps)), drawElement(s, storageFaults))
+	}
+	r.runSteps(steps)
+}
+
+func (r *checkedRun) drawSteps(faults []fault) []fault {
+	steps := make([]fault, randomStepCount)
+	for index := range steps {
+		steps[index] = drawElement(r.simulation, faults)
+	}
+	return steps
+}
+
+// runSteps injects each fault into a random node while requests are in flight, and ends the run.
+func (r *checkedRun) runSteps(steps []fault) {
+	for _, step := range steps {
+		r.runRandomDelay()
+		r.burst(4)
+		r.RunFor(time.Duration(r.Random.Int64N(int64(time.Millisecond))))
+		r.noteRecovery()
+		r.inject(step, drawElement(r.simulation, bothNodes))
+	}
+	r.requireCorrectOutcome()
+}
+
+// runRandomDelay runs from microseconds to seconds, which hits every step of recovery and both sides of each timeout.
+func (f *injector) runRandomDelay() {
+	limit := drawElement(f.simulation, []time.Duration{time.Millisecond, 10 * time.Millisecond, 100 * time.Millisecond, time.Second, 5 * time.Second})
+	f.RunFor(time.Duration(f.Random.Int64N(int64(limit))))
+	if f.DrawBool(0.01) {
+		f.RunFor(16 * time.Second) // Outlasts the I/O hold timeout.
+	}
+}
