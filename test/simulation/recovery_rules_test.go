@@ -68,6 +68,18 @@ func TestWriteFollowsSyncOfEarlierFlushOnBothNodes(t *testing.T) {
 	})
 }
 
+func TestCorruptedPayloadIsNeverWritten(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.createColdVolume()
+		c.Network.BitFlipRate = 0.05
+		for range 30 {
+			requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 16)) // Each acknowledgement checks both disks.
+			c.waitUntil(recoveryTimeout, "in sync", c.isInSync)
+		}
+		c.requireRecovery()
+	})
+}
+
 // A checkpoint that passed the write would make it required, although only the damaged copy ever had it.
 func TestCheckpointWaitsForWriteInFlight(t *testing.T) {
 	runScenario(t, func(c *scenario) {
