@@ -65,7 +65,11 @@ func (s *logState) apply(entry *writelog.Entry) {
 	case writelog.Write:
 		s.beginWrite(entry)
 	case writelog.Done:
-		s.completeWrite(entry.Position)
+		if entry.Flags&writelog.InSnapshot == 0 || faultpoint.IsActive("snapshot-repeats-synced-writes") {
+			s.completeWrite(entry.Position)
+		} else {
+			s.findRecord(entry.Position).state = synced // Repeating its effect would undo that of later entries.
+		}
 	case writelog.Failed:
 		s.retain(s.findRecord(entry.Position), recovery.Incomplete)
 	case writelog.SyncStarted:
@@ -279,11 +283,9 @@ func (s *logState) encodeEntries() (content []byte) {
 			add(s.getEntry(&r))
 		}
 		if r.state == synced {
-			add(writelog.Entry{Kind: writelog.Done, Position: r.position})
+			add(writelog.Entry{Kind: writelog.Done, Flags: writelog.InSnapshot, Position: r.position})
 		}
 	}
-	add(writelog.Entry{Kind: writelog.SyncStarted})
-	add(writelog.Entry{Kind: writelog.Synced})
 	for _, position := range s.syncing {
 		add(writelog.Entry{Kind: writelog.Done, Position: position})
 	}

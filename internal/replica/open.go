@@ -69,12 +69,7 @@ func (r *Replica) loadSnapshot(t *task.Task, s *snapshot) error {
 	if recovered.HasGap {
 		return fmt.Errorf("%w: the write log lacks entries that it had stored", envelope.ErrDamaged)
 	}
-	// The snapshot's entries rebuild its records. Its sets already hold their effect, and that of later marks.
-	err := errors.Join(r.state.sets.Decode(s.Sets), r.state.applyAll(s.Entries))
-	if !faultpoint.IsActive("snapshot-records-clear-sets") {
-		err = errors.Join(err, r.state.sets.Decode(s.Sets))
-	}
-	if err = errors.Join(err, r.state.applyAll(recovered.Entries)); err != nil {
+	if err := errors.Join(r.state.sets.Decode(s.Sets), r.state.applyAll(s.Entries), r.state.applyAll(recovered.Entries)); err != nil {
 		return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
 	}
 	if r.state.Generation > s.Generation && !faultpoint.IsActive("ignore-stale-snapshot") {

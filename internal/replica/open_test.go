@@ -195,3 +195,17 @@ func TestTruncatedImageIsComparedInFull(t *testing.T) {
 	f.restart()
 	require.Equal(t, Health{IsRestored: true}, f.replica.GetHealth())
 }
+
+// A comparison that finds the dropped write kept logs nothing, so the table must not return to the earlier checksum.
+func TestSnapshotKeepsChecksumThatFollowedItsRecords(t *testing.T) {
+	f := newFixture(t)
+	f.write(0, 1)
+	f.requireSuccess(f.replica.syncAll)
+	dropped := f.write(0, 1)
+	f.failImageSyncs()
+	require.Error(t, f.run(f.applyFlush))
+	f.restart()
+	f.requireSuccess(f.replica.StoreSnapshot)
+	f.restart()
+	require.Equal(t, dropped, f.examine(1).Stored)
+}

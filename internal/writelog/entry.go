@@ -76,6 +76,9 @@ const (
 	Assumes
 )
 
+// InSnapshot is the flag of a Done whose write is synced, and whose effect the snapshot with this entry already holds.
+const InSnapshot uint8 = 1
+
 // MaxSumCount bounds the Sums of an Entry.
 const MaxSumCount = block.MaxChunkSize / block.Size
 
