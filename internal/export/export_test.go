@@ -28,11 +28,10 @@ func (f *fixture) RemoveExport(name string) error {
 }
 
 func newFixture(t *testing.T) *fixture {
-	group, err := eventloop.NewGroup()
+	group, err := eventloop.NewGroup(2)
 	require.NoError(t, err)
 	t.Cleanup(group.Close)
-	loop, err := group.NewLoop()
-	require.NoError(t, err)
+	loop := group.NewLoop()
 	t.Cleanup(loop.Close)
 	f := &fixture{loop: loop, appliedSets: make(chan Set)}
 	f.Exporter = NewExporter(task.NewScheduler(loop), f, func() {})

@@ -31,11 +31,8 @@ type file struct {
 	queue      *aioQueue // Nil if the file does not use AIO.
 	executor   eventloop.Executor
 
-	free []*request
-	// batch is submitted to the queue at the end of the executor's batch of events.
-	batch         requestList
-	submitBatchFn func()
-	share         aioShare
+	free  []*request
+	share aioShare
 	// waiting holds the requests beyond maxBlockingCount.
 	waiting       requestList
 	blockingCount int
@@ -82,7 +79,6 @@ func (l *requestList) pop() *request {
 
 func newFile(path string, descriptor *descriptor, queue *aioQueue, executor eventloop.Executor) *file {
 	f := &file{path: path, descriptor: descriptor, queue: queue, executor: executor}
-	f.submitBatchFn = func() { queue.enqueue(f) }
 	f.syncer = newSyncer(func(op *Op) { f.getRequest(op).start() })
 	return f
 }
@@ -124,16 +120,13 @@ func (r *request) start() {
 	switch {
 	case kind != Read && kind != Write && kind != Sync:
 		r.startBlocking()
-	case f.descriptor.medium == memoryFile:
+	case f.descriptor.medium == memoryFile && !r.op.IsBackground:
 		r.perform()
 		f.executor.Defer(r.onResultFn)
 	case f.queue == nil:
 		r.startBlocking()
 	default:
-		if f.batch.head == nil {
-			f.executor.Defer(f.submitBatchFn)
-		}
-		f.batch.push(r)
+		f.queue.enqueue(r)
 	}
 }
 

@@ -35,11 +35,10 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB) *fixture {
-	group, err := eventloop.NewGroup()
+	group, err := eventloop.NewGroup(2)
 	require.NoError(t, err)
 	t.Cleanup(group.Close)
-	loop, err := group.NewLoop()
-	require.NoError(t, err)
+	loop := group.NewLoop()
 	t.Cleanup(loop.Close)
 	directory, err := os.MkdirTemp("", "vhost") // t.TempDir can be too long for a socket path.
 	require.NoError(t, err)

@@ -31,11 +31,10 @@ type backend struct {
 }
 
 func startBackend(t *testing.T) *backend {
-	group, err := eventloop.NewGroup()
+	group, err := eventloop.NewGroup(2)
 	require.NoError(t, err)
 	t.Cleanup(group.Close)
-	loop, err := group.NewLoop()
-	require.NoError(t, err)
+	loop := group.NewLoop()
 	t.Cleanup(loop.Close)
 	b := &backend{t: t, socket: filepath.Join(t.TempDir(), "s"), loop: loop, disk: blocktest.NewMemoryDevice(loop, diskSize)}
 	b.listen(1)
