@@ -1,7 +1,7 @@
 // Package eventloop runs callbacks serially, so that the state they share needs no locks.
 //
-// Each shard has one Loop, which owns the front-end connections, the replication
-// link and the disk operations of the shard's volumes.
+// Each volume has one Loop, which owns the volume's front-end connections, its
+// replication link and its disk operations.
 package eventloop
 
 import "time"

@@ -1,59 +1,169 @@
 package eventloop
 
 import (
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
-// Group runs loops on the fewest workers that their load allows. A loop stays on its worker,
-// and so in one CPU's cache, until that worker is overloaded or two workers' loads fit one.
+// Group runs the loops of one process on a few workers that share one epoll
+// instance. Waking a thread costs more than a turn, so the number of workers follows
+// the load over tens of milliseconds, and never a single event. At moderate load one
+// worker polls and runs every turn.
+//
+// Invariant: if a loop is ready or nobody polls, then a worker is active or being
+// interrupted, or the armed watchdog will start one.
 type Group struct {
-	offloader offloader
-	// workers has a fixed length. A worker starts when it gets its first loop.
-	workers []*worker
-	// isPolling lets busy workers poll instead of sleeping.
-	isPolling  atomic.Bool
-	isClosed   atomic.Bool
-	contention contentionMonitor
-	running    sync.WaitGroup
+	poller      *poller
+	offloader   offloader
+	loadAverage *os.File
+	// isPolling is true while a worker owns the poller. It is written under mutex.
+	isPolling atomic.Bool
+
+	mutex      spinMutex
+	ready      loopQueue
+	watchers   map[watcherKey]*Watcher
+	generation int32
+	watchdog   *watchdog
+	spin       spinPolicy
+
+	workers     map[*worker]struct{}
+	idleWorkers []*worker
+	stateCounts [workerStateCount]int
+
+	isPollerAsleep, isClosed, isReleased bool
+	pollTime                             time.Duration
 }
 
-// NewGroup returns a group without loops, which uses at most maxWorkerCount threads.
-func NewGroup(maxWorkerCount int) (*Group, error) {
-	g := &Group{}
-	g.contention.open()
-	for index := range max(min(maxWorkerCount, runtime.GOMAXPROCS(0)), 1) {
-		g.workers = append(g.workers, &worker{group: g, index: index})
-	}
-	if err := g.workers[0].start(); err != nil {
-		g.contention.close()
+// NewGroup returns a group without loops.
+func NewGroup() (*Group, error) {
+	poller, err := newPoller()
+	if err != nil {
 		return nil, err
 	}
+	watchdog, err := newWatchdog()
+	if err != nil {
+		poller.close()
+		return nil, err
+	}
+	loadAverage, _ := os.Open("/proc/loadavg") // Without it, workers do not spin.
+	g := &Group{
+		poller: poller, watchdog: watchdog, loadAverage: loadAverage,
+		watchers: map[watcherKey]*Watcher{}, workers: map[*worker]struct{}{},
+		spin: spinPolicy{
+			workerCount: 1, cpuCount: runtime.GOMAXPROCS(0), sharedCPUCount: countSharedCPUs(),
+			countRunnable: func() int { return countRunnable(loadAverage) },
+		},
+	}
+	go watchdog.run(g.replaceStalledWorkers)
+	g.planWakeUp().deliver()
 	return g, nil
 }
-
-// SetPolling selects whether a busy worker polls for its next event. That saves a wake-up of tens of
-// microseconds, at the cost of the rest of its core. Any goroutine may call it.
-func (g *Group) SetPolling(isPolling bool) { g.isPolling.Store(isPolling) }
 
 // Close waits for the callbacks already posted, but not for offloaded work, and
 // releases the group. Its loops must be closed first. A callback must not call it.
 func (g *Group) Close() {
-	if g.isClosed.Swap(true) {
+	g.mutex.Lock()
+	if g.isClosed {
+		g.mutex.Unlock()
 		return
 	}
-	for _, w := range g.workers {
-		if w.isStarted.Load() {
-			w.poller.interrupt()
-		}
+	g.isClosed = true
+	g.poller.interrupt()
+	for len(g.idleWorkers) > 0 {
+		g.activateWorker().deliver()
 	}
-	g.running.Wait()
-	for _, w := range g.workers {
-		if w.isStarted.Load() {
-			w.poller.close()
-		}
+	for len(g.workers) > 0 {
+		g.mutex.Unlock()
+		time.Sleep(100 * time.Microsecond)
+		g.mutex.Lock()
 	}
+	g.isReleased = true
 	g.offloader.close()
-	g.contention.close()
+	g.poller.close()
+	_, _ = g.watchdog.file.Close(), g.loadAverage.Close()
+	g.mutex.Unlock()
+}
+
+// wakeUp is a worker to resume or a poller to interrupt, once the mutex is released.
+type wakeUp struct {
+	worker *worker
+	poller *poller
+}
+
+func (w wakeUp) deliver() {
+	if w.worker != nil {
+		w.worker.resume <- struct{}{}
+	} else if w.poller != nil {
+		w.poller.interrupt()
+	}
+}
+
+// planWakeUp restores the group's invariant, and adds a worker if the load calls for one.
+func (g *Group) planWakeUp() wakeUp {
+	switch {
+	case g.isReleased:
+	case g.isPolling.Load():
+		// A spinning poller sees the queue by itself.
+		if g.ready.head != nil && g.isPollerAsleep && !g.isClosed {
+			g.isPollerAsleep = false
+			return wakeUp{poller: g.poller}
+		}
+	case g.stateCounts[active] < g.getWorkerLimit() && (g.ready.head != nil || !g.spin.isContended || g.stateCounts[active] == 0):
+		return g.activateWorker()
+	}
+	return wakeUp{}
+}
+
+// getWorkerLimit grows with the stalled workers, so that the number of workers
+// doubles on each watchdog expiry when a hung disk blocks every turn.
+func (g *Group) getWorkerLimit() int { return max(g.spin.workerCount, g.stateCounts[stalled]) }
+
+// activateWorker prefers the worker that became idle last.
+func (g *Group) activateWorker() wakeUp {
+	var w *worker
+	if last := len(g.idleWorkers) - 1; last >= 0 {
+		w, g.idleWorkers = g.idleWorkers[last], g.idleWorkers[:last]
+	} else {
+		w = &worker{group: g, resume: make(chan struct{}, 1)}
+		g.workers[w] = struct{}{}
+		g.stateCounts[idle]++
+		go w.run()
+	}
+	w.setState(active)
+	return wakeUp{worker: w}
+}
+
+// replaceStalledWorkers runs when no turn has started for about stallTimeout.
+func (g *Group) replaceStalledWorkers() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.watchdog.isArmed = false
+	if g.isReleased {
+		return
+	}
+	for w := range g.workers {
+		if w.isInTurn {
+			w.setState(stalled)
+		}
+	}
+	g.planWakeUp().deliver()
+	for range min(int(g.ready.length.Load())-1, g.getWorkerLimit()-g.stateCounts[active]) {
+		g.activateWorker().deliver()
+	}
+}
+
+// spinMutex is a mutex whose holders never block. It spins longer than sync.Mutex,
+// because a worker that parks comes back late, and on another thread.
+type spinMutex struct{ sync.Mutex }
+
+func (m *spinMutex) Lock() {
+	for range 20_000 {
+		if m.TryLock() {
+			return
+		}
+	}
+	m.Mutex.Lock()
 }

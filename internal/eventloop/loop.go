@@ -1,68 +1,82 @@
 package eventloop
 
 import (
-	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// Loop is an Executor that also reports file descriptor readiness. One worker of its group owns
-// it, and runs its turns: the ready watchers, the posted callbacks and then the deferred callbacks.
-// A callback that blocks delays every loop of that worker.
+// Loop is an Executor that also reports file descriptor readiness. It has no
+// goroutine: a worker of its group runs one turn at a time, which consists of
+// the ready watchers, the posted callbacks and then the deferred callbacks.
+// A callback that blocks delays its own loop, and others by at most stallTimeout.
 type Loop struct {
 	group *Group
 
-	mutex    sync.Mutex
-	worker   *worker
-	posted   []func()
-	isQueued bool // The loop is in its worker's inbox.
-	isClosed bool
+	// Guarded by the group's mutex.
+	next        *Loop
+	pending     turnInput
+	isScheduled bool // The loop is queued or running.
+	isClosed    bool
+	// countedPeriodStart identifies the latest period of the spin policy in which the loop ran.
+	countedPeriodStart time.Duration
 
-	// The fields below belong to the worker.
-	watchers          map[*Watcher]struct{}
-	ready             []*Watcher
-	running, deferred []func()
-	// owner is the worker that has registered the watchers, or nil while the loop moves.
-	owner    *worker
-	isInTurn bool
-	meter    loadMeter
+	// Owned by the running turn.
+	current  turnInput
+	deferred []func()
+}
+
+// turnInput is the work that arrives from outside a loop.
+type turnInput struct {
+	watchers  []*Watcher
+	callbacks []func()
 }
 
 // NewLoop starts a loop.
-func (g *Group) NewLoop() *Loop {
-	return &Loop{group: g, worker: g.workers[0], watchers: map[*Watcher]struct{}{}}
+func (g *Group) NewLoop() (*Loop, error) {
+	return &Loop{group: g}, nil
 }
 
-// NewSibling starts a loop in the same group.
-func (l *Loop) NewSibling() *Loop { return l.group.NewLoop() }
+// NewSibling starts a loop in the same group. Once its watchers are closed, it needs no Close.
+func (l *Loop) NewSibling() *Loop { return &Loop{group: l.group} }
 
-// Close stops the loop after the callbacks already posted. Later posts and events are dropped.
+// Close stops the loop after the callbacks already posted. Later posts are dropped.
 func (l *Loop) Close() {
-	l.Post(func() {
-		for watcher := range l.watchers {
-			watcher.Close()
-		}
-	})
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.group.mutex.Lock()
+	defer l.group.mutex.Unlock()
 	l.isClosed = true
+	for key, watcher := range l.group.watchers {
+		if watcher.loop == l {
+			delete(l.group.watchers, key)
+		}
+	}
 }
 
 // Post implements Executor.
 func (l *Loop) Post(callback func()) {
-	l.mutex.Lock()
-	if l.isClosed {
-		l.mutex.Unlock()
-		return
-	}
-	w, wasQueued := l.worker, l.isQueued
-	l.posted, l.isQueued = append(l.posted, callback), true
-	l.mutex.Unlock()
-	if !wasQueued {
-		w.enqueue(l)
+	g := l.group
+	g.mutex.Lock()
+	l.postLocked(callback)
+	wakeUp := g.planWakeUp()
+	g.mutex.Unlock()
+	wakeUp.deliver()
+}
+
+func (l *Loop) postLocked(callback func()) {
+	if !l.isClosed {
+		l.pending.callbacks = append(l.pending.callbacks, callback)
+		l.scheduleLocked()
 	}
 }
 
-// Call runs callback on the loop, which must be open, and waits for it. No loop of the same group may use it.
+func (l *Loop) scheduleLocked() {
+	if !l.isScheduled {
+		l.isScheduled = true
+		l.group.ready.push(l)
+	}
+}
+
+// Call runs callback on the loop, which must be open, and waits for it. The
+// loop's own callbacks must not use it.
 func (l *Loop) Call(callback func()) {
 	done := make(chan struct{})
 	l.Post(func() { callback(); close(done) })
@@ -83,46 +97,66 @@ func (l *Loop) Offload(work, done func()) { l.group.offloader.start(job{l, work,
 // Now implements Executor.
 func (l *Loop) Now() time.Duration { return systemClock.read() }
 
-// takePosted makes the posted callbacks part of the next turn, unless the loop has left w.
-func (l *Loop) takePosted(w *worker) (isOwned bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.worker != w {
-		return false
+// beginTurnLocked takes the pending input. What arrives later waits for the next turn.
+func (l *Loop) beginTurnLocked() {
+	l.current, l.pending = l.pending, l.current
+	for _, watcher := range l.current.watchers {
+		watcher.isPending = false
 	}
-	l.running, l.posted, l.isQueued = append(l.running, l.posted...), clearSlice(l.posted), false
-	return true
 }
 
 func (l *Loop) runTurn() {
-	for _, watcher := range l.ready {
+	for _, watcher := range l.current.watchers {
 		if !watcher.isClosed {
-			traceCall(watcher.onReady)
+			watcher.onReady()
 		}
 	}
-	for _, callback := range l.running {
-		traceCall(callback)
+	for _, callback := range l.current.callbacks {
+		callback()
 	}
 	for index := 0; index < len(l.deferred); index++ {
-		traceCall(l.deferred[index])
+		l.deferred[index]()
 	}
-	l.ready, l.running, l.deferred, l.isInTurn = clearSlice(l.ready), clearSlice(l.running), clearSlice(l.deferred), false
+	l.current = turnInput{clearSlice(l.current.watchers), clearSlice(l.current.callbacks)}
+	l.deferred = clearSlice(l.deferred)
 }
 
-// moveTo passes the loop to target. Its owner calls it between two turns.
-func (l *Loop) moveTo(target *worker) {
-	for watcher := range l.watchers {
-		l.owner.poller.remove(watcher)
+// endTurnLocked queues the loop again if it has more input.
+func (l *Loop) endTurnLocked() {
+	l.isScheduled = false
+	if len(l.pending.watchers)+len(l.pending.callbacks) > 0 {
+		l.scheduleLocked()
 	}
-	l.owner = nil
-	l.mutex.Lock()
-	l.worker, l.isQueued = target, true
-	l.mutex.Unlock()
-	target.enqueue(l)
 }
 
 // clearSlice empties slice and releases what it references.
 func clearSlice[T any](slice []T) []T {
 	clear(slice)
 	return slice[:0]
+}
+
+// loopQueue is a FIFO queue. Only length may be read without the group's mutex.
+type loopQueue struct {
+	head, tail *Loop
+	length     atomic.Int32
+}
+
+func (q *loopQueue) push(l *Loop) {
+	if q.head == nil {
+		q.head = l
+	} else {
+		q.tail.next = l
+	}
+	q.tail = l
+	q.length.Add(1)
+}
+
+// pop returns nil if the queue is empty.
+func (q *loopQueue) pop() *Loop {
+	l := q.head
+	if l != nil {
+		q.head, l.next = l.next, nil
+		q.length.Add(-1)
+	}
+	return l
 }

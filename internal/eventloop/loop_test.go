@@ -13,12 +13,13 @@ import (
 )
 
 func newLoops(t testing.TB, count int) []*Loop {
-	group, err := NewGroup(4)
+	group, err := NewGroup()
 	require.NoError(t, err)
 	t.Cleanup(group.Close)
 	loops := make([]*Loop, count)
 	for index := range loops {
-		loops[index] = group.NewLoop()
+		loops[index], err = group.NewLoop()
+		require.NoError(t, err)
 		t.Cleanup(loops[index].Close)
 	}
 	return loops
@@ -102,7 +103,6 @@ func TestDeferredCallbacksEndTheTurn(t *testing.T) {
 // Each round trip races a wake-up with the poller going to sleep, at gaps that cover every kind of wait.
 func TestNoWakeUpIsLost(t *testing.T) {
 	loop, fds := newLoops(t, 1)[0], newSocketPair(t)
-	loop.group.SetPolling(true)
 	replies := make(chan struct{}, 1)
 	reply := func() { replies <- struct{}{} }
 	watchDescriptor(t, loop, fds[0], func(*Watcher) {
@@ -114,7 +114,7 @@ func TestNoWakeUpIsLost(t *testing.T) {
 		for start := time.Now(); time.Since(start) < time.Duration(round%250)*time.Microsecond; {
 		}
 		if round%1000 < 8 {
-			time.Sleep(2 * loadPeriod)
+			time.Sleep(2 * spinPeriod)
 		}
 		switch round % 4 {
 		case 0:
@@ -131,57 +131,29 @@ func TestNoWakeUpIsLost(t *testing.T) {
 	}
 }
 
-// keepBusy makes loop use a whole core until isStopped.
-func keepBusy(loop *Loop, isStopped *atomic.Bool) {
-	var spin func()
-	spin = func() {
-		for start := time.Now(); time.Since(start) < 100*time.Microsecond; {
-		}
-		if !isStopped.Load() {
-			loop.Post(spin)
-		}
-	}
-	loop.Post(spin)
-}
+// The state of a node whose disk hangs: every volume is blocked in a system call.
+func TestBlockedLoopsDoNotBlockOthers(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	loops, fds := newLoops(t, 401), newSocketPair(t)
+	var pipe [2]int
+	require.NoError(t, unix.Pipe2(pipe[:], unix.O_CLOEXEC))
+	var blocked sync.WaitGroup
+	blockThread := func() { _, _ = unix.Read(pipe[0], make([]byte, 1)); blocked.Done() }
+	defer func() { _ = unix.Close(pipe[1]); blocked.Wait(); _ = unix.Close(pipe[0]) }()
 
-func getWorker(loop *Loop) *worker {
-	loop.mutex.Lock()
-	defer loop.mutex.Unlock()
-	return loop.worker
-}
-
-func TestLoopsSpreadUnderLoadAndReturnWithTheirWatchers(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
-	loops, pairs := newLoops(t, 2), [][2]int{newSocketPair(t), newSocketPair(t)}
-	received := make(chan int, 2)
-	var isStopped atomic.Bool
-	defer isStopped.Store(true)
-	for index, loop := range loops {
-		watchDescriptor(t, loop, pairs[index][0], func(*Watcher) {
-			if count, _ := unix.Read(pairs[index][0], make([]byte, 8)); count > 0 {
-				received <- index
-			}
-		})
-		keepBusy(loop, &isStopped)
+	heartbeats := make(chan struct{}, 8)
+	watchDescriptor(t, loops[0], fds[0], func(*Watcher) { heartbeats <- struct{}{} })
+	start := time.Now()
+	for _, loop := range loops[1:] {
+		blocked.Add(1)
+		loop.Post(blockThread)
 	}
-	exchangeUntil := func(isShared bool) {
-		for deadline := time.Now().Add(time.Minute); ; {
-			isDone := (getWorker(loops[0]) == getWorker(loops[1])) == isShared
-			for index, fds := range pairs {
-				_, err := unix.Write(fds[1], []byte{1})
-				require.NoError(t, err)
-				require.Equal(t, index, receive(t, received))
-			}
-			if isDone {
-				return
-			}
-			require.True(t, time.Now().Before(deadline), "expected loops that share a worker: %v", isShared)
-			time.Sleep(time.Millisecond)
-		}
-	}
-	exchangeUntil(false)
-	isStopped.Store(true)
-	exchangeUntil(true)
+	_, err := unix.Write(fds[1], []byte{1})
+	require.NoError(t, err)
+	receive(t, heartbeats)
+	t.Logf("the heartbeat waited %v", time.Since(start))
+	loops[0].After(time.Millisecond, func() { heartbeats <- struct{}{} })
+	receive(t, heartbeats)
 }
 
 func TestSelfPostingLoopsYieldToEvents(t *testing.T) {
@@ -202,21 +174,22 @@ func TestSelfPostingLoopsYieldToEvents(t *testing.T) {
 }
 
 func TestClosedWatcherDropsItsPendingEvent(t *testing.T) {
-	loop, pairs := newLoops(t, 1)[0], [][2]int{newSocketPair(t), newSocketPair(t)}
-	calls := make(chan struct{}, 2)
-	var watchers []*Watcher
-	for _, fds := range pairs {
-		watchers = append(watchers, watchDescriptor(t, loop, fds[0], func(*Watcher) {
-			watchers[0].Close()
-			watchers[1].Close()
-			calls <- struct{}{}
-		}))
-	}
-	// Both events arrive in one turn.
-	loop.Call(func() { _, _ = unix.Write(pairs[0][1], []byte{1}); _, _ = unix.Write(pairs[1][1], []byte{1}) })
-	receive(t, calls)
+	loop, fds := newLoops(t, 1)[0], newSocketPair(t)
+	callCount := 0
+	watcher := watchDescriptor(t, loop, fds[0], func(*Watcher) { callCount++ })
+	var err error
+	loop.Call(func() {
+		err = watcher.WatchOutput(true)
+		for isPending := false; err == nil && !isPending; time.Sleep(time.Millisecond) {
+			loop.group.mutex.Lock()
+			isPending = watcher.isPending
+			loop.group.mutex.Unlock()
+		}
+		watcher.Close()
+	})
+	require.NoError(t, err)
 	loop.Call(func() {})
-	require.Empty(t, calls)
+	require.Zero(t, callCount)
 }
 
 func TestCloseRunsEarlierPostsOnly(t *testing.T) {
@@ -225,7 +198,7 @@ func TestCloseRunsEarlierPostsOnly(t *testing.T) {
 	release := make(chan struct{})
 	defer close(release)
 	loop.Offload(func() { <-release }, func() { calls = append(calls, "offloaded") })
-	loop.Post(func() { time.Sleep(2 * loadPeriod) })
+	loop.Post(func() { time.Sleep(2 * stallTimeout) })
 	loop.Post(func() { calls = append(calls, "earlier") })
 	loop.Close()
 	loop.Post(func() { calls = append(calls, "later") })

@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,44 +12,86 @@ const (
 	hangUpEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 )
 
+// watcherKey identifies a registration in epoll events. The generation tells
+// apart a stale event from one for a reused file descriptor number.
+type watcherKey struct{ fd, generation int32 }
+
+func (k watcherKey) makeEvent(events uint32) *unix.EpollEvent {
+	return &unix.EpollEvent{Events: events, Fd: k.fd, Pad: k.generation}
+}
+
 // Watcher is the registration of one file descriptor. Only its loop may use it.
 type Watcher struct {
-	loop               *Loop
-	fd                 int
-	events             uint32
-	onReady            func()
-	isClosed, isHungUp bool
+	loop      *Loop
+	key       watcherKey
+	onReady   func()
+	isClosed  bool
+	isPending bool // Guarded by the group's mutex.
+	isHungUp  atomic.Bool
 }
 
 // Watch calls onReady, edge-triggered, when fd receives input, is closed by its
 // peer or fails. Calls may be spurious. Only the loop's callbacks may call it.
 // A group can watch each file descriptor only once.
 func (l *Loop) Watch(fd int, onReady func()) (*Watcher, error) {
-	watcher := &Watcher{loop: l, fd: fd, events: readEvents, onReady: onReady}
-	if err := l.owner.poller.add(watcher); err != nil {
+	g := l.group
+	g.mutex.Lock()
+	g.generation++
+	watcher := &Watcher{loop: l, key: watcherKey{int32(fd), g.generation}, onReady: onReady}
+	if !l.isClosed {
+		g.watchers[watcher.key] = watcher
+	}
+	g.mutex.Unlock()
+	if err := unix.EpollCtl(g.poller.epollFD, unix.EPOLL_CTL_ADD, fd, watcher.key.makeEvent(readEvents)); err != nil {
+		watcher.unregister()
 		return nil, fmt.Errorf("watch file descriptor %d: %w", fd, err)
 	}
-	l.watchers[watcher] = struct{}{}
 	return watcher, nil
 }
 
 // WatchOutput selects whether onReady is also called when fd becomes writable.
 func (w *Watcher) WatchOutput(enabled bool) error {
-	if w.events = readEvents; enabled {
-		w.events |= unix.EPOLLOUT
+	event := w.key.makeEvent(readEvents)
+	if enabled {
+		event.Events |= unix.EPOLLOUT
 	}
-	return w.loop.owner.poller.control(unix.EPOLL_CTL_MOD, w)
+	return unix.EpollCtl(w.loop.group.poller.epollFD, unix.EPOLL_CTL_MOD, int(w.key.fd), event)
 }
 
 // IsHungUp reports whether the peer has closed fd, or fd has failed. Once it is
 // true it stays true, and a call to onReady is running, pending or past.
-func (w *Watcher) IsHungUp() bool { return w.isHungUp }
+func (w *Watcher) IsHungUp() bool { return w.isHungUp.Load() }
 
 // Close ends the calls to onReady. Call it before closing the file descriptor.
 func (w *Watcher) Close() {
 	if !w.isClosed {
-		w.isClosed = true
-		w.loop.owner.poller.remove(w)
-		delete(w.loop.watchers, w)
+		w.unregister()
+		_ = unix.EpollCtl(w.loop.group.poller.epollFD, unix.EPOLL_CTL_DEL, int(w.key.fd), nil)
+	}
+}
+
+func (w *Watcher) unregister() {
+	w.isClosed = true
+	g := w.loop.group
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	delete(g.watchers, w.key)
+}
+
+// dispatchLocked schedules the loops that watch the sources of events.
+func (g *Group) dispatchLocked(events []unix.EpollEvent) {
+	for _, event := range events {
+		watcher := g.watchers[watcherKey{event.Fd, event.Pad}]
+		if watcher == nil {
+			continue
+		}
+		if event.Events&hangUpEvents != 0 {
+			watcher.isHungUp.Store(true)
+		}
+		if loop := watcher.loop; !watcher.isPending {
+			watcher.isPending = true
+			loop.pending.watchers = append(loop.pending.watchers, watcher)
+			loop.scheduleLocked()
+		}
 	}
 }

@@ -1,9 +1,6 @@
 package eventloop
 
 import (
-	"runtime"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,161 +8,173 @@ import (
 	"twindisk/internal/cpu"
 )
 
-// journal/shards.md has the measurements behind these values.
-var (
-	// From busyTurnRate turns per second, a polling worker spins for replyWindow, which spans a round
-	// trip to the peer. From denseTurnRate it spins for denseWindow, and so hardly ever sleeps.
-	busyTurnRate, denseTurnRate                 = tune("BUSY", 1_000), tune("DENSE", 12_000)
-	replyWindow, denseWindow                    = time.Duration(tune("REPLY", 100)) * time.Microsecond, time.Duration(tune("WINDOW", 500)) * time.Microsecond
-	tuneAlwaysPoll, tunePin, tuneRaw, tuneYield = tune("POLL", 0) == 1, tune("PIN", 0) == 1, tune("RAW", 1) == 1, time.Duration(tune("YIELD", 20)) * time.Microsecond
+const (
+	// pollInterval bounds how long a non-empty ready queue postpones polling.
+	pollInterval = 30 * time.Microsecond
+	// After a longTurn a worker yields its CPU, since it may never reach its spin loop.
+	// Yielding after short turns as well made p99 worse under fio.
+	longTurn = 100 * time.Microsecond
 )
 
-// worker is a goroutine with an epoll instance of its own, which runs the turns of its
-// loops. It is never locked to a thread, because callbacks resume coroutines.
+type workerState uint8
+
+const (
+	// idle workers wait on their resume channel.
+	idle workerState = iota
+	// active workers poll, wait to poll, or run a turn.
+	active
+	// stalled workers are in a turn that outlasted the watchdog.
+	stalled
+	workerStateCount
+)
+
+// worker is a goroutine that polls and runs turns. It is never locked to a thread,
+// because callbacks resume coroutines. Its methods hold the group's mutex on entry and exit.
 type worker struct {
-	group     *Group
-	index     int
-	poller    *poller
-	startOnce sync.Once
-	startErr  error
-	isStarted atomic.Bool
-
-	// inbox holds the loops that have posted callbacks, or that are moving here.
-	mutex              sync.Mutex
-	inbox              []*Loop
-	hasInbox, isAsleep atomic.Bool
-	// sharedLoad is the load that other workers see, in millionths of a core.
-	sharedLoad atomic.Int64
-
-	// The fields below belong to the worker's goroutine.
-	loops, turn, taken []*Loop
-	meter              loadMeter
-	balancer
-	spinner cpu.Spinner
-	// workedAt is the end of the latest turn.
-	workedAt time.Duration
+	group    *Group
+	resume   chan struct{}
+	state    workerState
+	isInTurn bool
+	spinner  cpu.Spinner
 }
 
-func (w *worker) start() error {
-	w.startOnce.Do(func() {
-		if w.poller, w.startErr = newPoller(); w.startErr == nil {
-			w.isStarted.Store(true)
-			w.group.running.Go(w.run)
-		}
-	})
-	return w.startErr
-}
-
-func (w *worker) enqueue(l *Loop) {
-	w.mutex.Lock()
-	w.inbox = append(w.inbox, l)
-	w.hasInbox.Store(true)
-	w.mutex.Unlock()
-	if w.isAsleep.Load() && w.isAsleep.Swap(false) {
-		w.poller.interrupt()
-	}
+func (w *worker) setState(state workerState) {
+	w.group.stateCounts[w.state]--
+	w.group.stateCounts[state]++
+	w.state = state
 }
 
 func (w *worker) run() {
-	for !w.group.isClosed.Load() || w.hasInbox.Load() {
-		for _, event := range w.awaitEvents() {
-			if event.Fd >= 0 {
-				watcher := w.poller.watchers[event.Fd]
-				watcher.isHungUp = watcher.isHungUp || event.Events&hangUpEvents != 0
-				watcher.loop.ready = append(watcher.loop.ready, watcher)
-				w.addToTurn(watcher.loop)
-			}
-		}
-		if w.hasInbox.Load() {
-			w.takeInbox()
-		}
-		now := readMonotonic()
-		for _, l := range w.turn {
-			l.runTurn()
-			w.workedAt = readMonotonic()
-			l.meter.addTurn(w.workedAt - now)
-			w.meter.addTurn(w.workedAt - now)
-			now = w.workedAt
-		}
-		if w.turn = clearSlice(w.turn); now-w.periodStart >= loadPeriod {
-			w.endPeriod(now)
-		}
+	g := w.group
+	<-w.resume
+	g.mutex.Lock()
+	for !g.isReleased && w.runStep() {
 	}
+	g.stateCounts[w.state]--
+	delete(g.workers, w)
+	g.mutex.Unlock()
 }
 
-func (w *worker) addToTurn(l *Loop) {
-	if !l.isInTurn {
-		l.isInTurn, w.turn = true, append(w.turn, l)
+// runStep returns false if the worker must exit.
+func (w *worker) runStep() bool {
+	g := w.group
+	now := readMonotonic()
+	g.spin.update(now)
+	if g.stateCounts[active] > g.getWorkerLimit() {
+		g.watchdog.postpone(now)
+		return w.waitUntilResumed()
 	}
-	if !l.meter.isListed {
-		l.meter.isListed, w.loops = true, append(w.loops, l)
-	}
-}
-
-func (w *worker) takeInbox() {
-	w.mutex.Lock()
-	w.taken, w.inbox = w.inbox, w.taken
-	w.hasInbox.Store(false)
-	w.mutex.Unlock()
-	for _, l := range w.taken {
-		if l.takePosted(w) {
-			w.adopt(l)
-			w.addToTurn(l)
+	if !g.isPolling.Load() && !g.isClosed && (g.ready.head == nil || now-g.pollTime > pollInterval) {
+		now = w.pollEvents(now)
+		if g.ready.head == nil {
+			return true
 		}
 	}
-	w.taken = clearSlice(w.taken)
+	if loop := g.ready.pop(); loop != nil {
+		w.runTurn(loop, now)
+		return true
+	}
+	return w.spinAsFollower(now) || w.waitUntilResumed()
 }
 
-func (w *worker) adopt(l *Loop) {
-	if l.owner == w {
-		return
-	}
-	w.movedAt = readMonotonic()
-	l.owner, w.meter.load, w.meter.turnRate = w, w.meter.load+l.meter.load, w.meter.turnRate+l.meter.turnRate
-	for watcher := range l.watchers {
-		// Without memory for the registration, the descriptor's owner sees a failure.
-		if w.poller.add(watcher) != nil {
-			_ = unix.Shutdown(watcher.fd, unix.SHUT_RDWR)
-			watcher.isHungUp, l.ready = true, append(l.ready, watcher)
-		}
-	}
-}
+func (w *worker) runTurn(loop *Loop, start time.Duration) {
+	g := w.group
+	w.isInTurn = true
+	loop.beginTurnLocked()
+	g.watchdog.postpone(start)
+	wakeUp, isBusy, isSpinning := g.planWakeUp(), g.spin.isBusy, g.spin.window > 0
+	g.mutex.Unlock()
+	wakeUp.deliver()
 
-// awaitEvents returns once there is an event or a post, and sometimes earlier.
-func (w *worker) awaitEvents() []unix.EpollEvent {
-	isBusy, isContended := w.meter.turnRate >= busyTurnRate, w.group.contention.isContended.Load()
+	loop.runTurn()
+
+	duration := readMonotonic() - start
+	g.mutex.Lock()
+	loop.endTurnLocked()
+	g.spin.addTurn(duration, &loop.countedPeriodStart)
+	w.isInTurn = false
+	w.setState(active)
 	if isBusy {
-		traceCall(w.spinner.Reschedule)
-	}
-	if w.hasInbox.Load() {
-		return w.poller.poll()
-	}
-	if isBusy && !isContended && (w.group.isPolling.Load() || tuneAlwaysPoll) {
-		deadline := w.workedAt + replyWindow
-		if w.meter.turnRate >= denseTurnRate {
-			deadline = w.workedAt + denseWindow
+		g.mutex.Unlock()
+		if isSpinning && duration > longTurn {
+			w.spinner.Relax()
 		}
-		for now, yieldedAt := w.workedAt, w.workedAt-tuneYield; now < deadline; now = readMonotonic() {
-			if events := w.poller.poll(); len(events) > 0 || w.hasInbox.Load() {
-				return events
-			}
-			if now-yieldedAt >= tuneYield {
-				traceCall(w.spinner.Relax)
-				yieldedAt = now
-			}
-		}
+		w.spinner.Reschedule()
+		g.mutex.Lock()
 	}
-	w.isAsleep.Store(true)
-	defer w.isAsleep.Store(false)
+}
+
+// spinUntil spins, without the mutex, until isReady holds or the spin window has passed since start.
+func (w *worker) spinUntil(start time.Duration, isReady func() bool) {
+	deadline := start + w.group.spin.window
+	w.group.mutex.Unlock()
+	for !isReady() && readMonotonic() < deadline {
+		w.spinner.Relax()
+	}
+	w.group.mutex.Lock()
+}
+
+// pollEvents dispatches the available events, waiting for one if no loop is ready. It returns the time.
+func (w *worker) pollEvents(now time.Duration) time.Duration {
+	g := w.group
+	g.isPolling.Store(true)
+	var events []unix.EpollEvent
+	w.spinUntil(now, func() bool {
+		events = g.poller.poll()
+		return len(events) > 0 || g.ready.length.Load() > 0
+	})
+	if len(events) == 0 && g.ready.head == nil && !g.isClosed {
+		events = w.sleepUntilEvent()
+	}
+	g.dispatchLocked(events)
+	g.isPolling.Store(false)
+	g.pollTime = readMonotonic()
+	return g.pollTime
+}
+
+// sleepUntilEvent may return no events.
+func (w *worker) sleepUntilEvent() (events []unix.EpollEvent) {
+	g := w.group
+	wait := g.poller.wait
+	g.isPollerAsleep = true
 	switch {
-	case w.hasInbox.Load() || w.group.isClosed.Load():
-		return w.poller.poll()
-	case !isBusy && (w.index == 0 || len(w.loops) == 0):
-		return w.poller.park()
-	case tunePin && !isContended:
-		var events []unix.EpollEvent
-		cpu.RunPinned(func() { events = w.poller.wait(tuneRaw) })
-		return events
+	case !g.spin.isBusy:
+		if wait = g.poller.park; g.stateCounts[active] == 1 {
+			g.watchdog.disarm()
+		}
+	case !g.spin.isContended:
+		wait = g.poller.waitOnThisCPU
 	}
-	return w.poller.wait(tuneRaw && w.index+2 < runtime.GOMAXPROCS(0))
+	g.mutex.Unlock()
+	events = wait()
+	g.mutex.Lock()
+	g.isPollerAsleep = false
+	return events
+}
+
+// spinAsFollower waits to replace the poller as soon as that starts a turn. It
+// returns false if the worker should become idle instead.
+func (w *worker) spinAsFollower(now time.Duration) bool {
+	g := w.group
+	hasWork := func() bool { return !g.isPolling.Load() || g.ready.length.Load() > 0 }
+	if g.isClosed {
+		return false
+	}
+	w.spinUntil(now, hasWork)
+	// Before the end of the window, no work means that another follower was faster.
+	return hasWork() || readMonotonic() < now+g.spin.window
+}
+
+// waitUntilResumed returns false if the worker must exit.
+func (w *worker) waitUntilResumed() bool {
+	g := w.group
+	if g.isClosed {
+		return false
+	}
+	w.setState(idle)
+	g.idleWorkers = append(g.idleWorkers, w)
+	g.mutex.Unlock()
+	<-w.resume
+	g.mutex.Lock()
+	return true
 }

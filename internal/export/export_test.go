@@ -28,10 +28,11 @@ func (f *fixture) RemoveExport(name string) error {
 }
 
 func newFixture(t *testing.T) *fixture {
-	group, err := eventloop.NewGroup(2)
+	group, err := eventloop.NewGroup()
 	require.NoError(t, err)
 	t.Cleanup(group.Close)
-	loop := group.NewLoop()
+	loop, err := group.NewLoop()
+	require.NoError(t, err)
 	t.Cleanup(loop.Close)
 	f := &fixture{loop: loop, appliedSets: make(chan Set)}
 	f.Exporter = NewExporter(task.NewScheduler(loop), f, func() {})

@@ -51,9 +51,10 @@ func (f *fixture) Open(request OpenRequest) (Export, error) {
 }
 
 func newFixture(t testing.TB) *fixture {
-	group, err := eventloop.NewGroup(2)
+	group, err := eventloop.NewGroup()
 	require.NoError(t, err)
-	loop := group.NewLoop()
+	loop, err := group.NewLoop()
+	require.NoError(t, err)
 	f := &fixture{path: filepath.Join(t.TempDir(), "s"), loop: loop, device: blocktest.NewMemoryDevice(loop, deviceSize)}
 	f.Server, err = Listen(f.path, f, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)

@@ -25,14 +25,12 @@ const detachGrace = 500 * time.Millisecond
 
 // frontend serves the volumes to guests, and tells the hooks about changes of role.
 type frontend struct {
-	// setPolling selects whether busy shards poll. Only a primary's gain enough from it.
-	setPolling func(bool)
-	config     *config.Node
-	logger     *slog.Logger
-	volatile   store.VolatileStore
-	nbd        *nbd.Server
-	hooks      *hooks.Runner
-	recorder   metrics.Recorder
+	config   *config.Node
+	logger   *slog.Logger
+	volatile store.VolatileStore
+	nbd      *nbd.Server
+	hooks    *hooks.Runner
+	recorder metrics.Recorder
 
 	// mutex guards the fields below. It is not held while a server closes, since that waits for clients to detach.
 	mutex       sync.Mutex
@@ -50,7 +48,6 @@ func openFrontend(settings *config.Node, volatile store.VolatileStore, logger *s
 // ApplyExports implements export.Frontend.
 func (f *frontend) ApplyExports(set export.Set) {
 	previous, obsolete := f.replaceExports(set)
-	f.setPolling(!set.IsSecondary)
 	if set.IsSecondary && !previous.IsSecondary {
 		f.logger.Info("this node is the secondary")
 		f.hooks.NotifyDemoted(set.Term)

@@ -26,7 +26,6 @@ import (
 	"twindisk/internal/control"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/logging"
-	"twindisk/internal/metadata"
 	"twindisk/internal/metrics"
 	"twindisk/internal/pair"
 	"twindisk/internal/pki"
@@ -152,18 +151,18 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 	if err = options.CreatePools(int64(settings.BufferPoolSize)); err != nil {
 		return options, err
 	}
-	// The control loop has a thread of its own, so that no load delays a heartbeat.
-	controlGroup, err := eventloop.NewGroup(1)
+	loops, err := eventloop.NewGroup()
 	if err != nil {
 		return options, err
 	}
-	shardGroup, err := eventloop.NewGroup(metadata.ShardCount + transport.LaneCount)
-	if err != nil {
+	options.NewExecutor = func() (eventloop.Executor, func(), error) {
+		loop, err := loops.NewLoop()
+		return loop, loop.Close, err
+	}
+	if options.Executor, err = loops.NewLoop(); err != nil {
 		return options, err
 	}
-	options.Executor = controlGroup.NewLoop()
-	options.NewExecutor = func() eventloop.Executor { return shardGroup.NewLoop() }
-	disk, err := store.NewDisk()
+	disk, err := store.NewDisk(loops)
 	if err != nil {
 		return options, err
 	}
@@ -181,7 +180,6 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 	if n.frontend, err = openFrontend(settings, options.Volatile, n.logger); err != nil {
 		return options, err
 	}
-	n.frontend.setPolling = shardGroup.SetPolling
 	n.closers = append(n.closers, n.witness.Close, n.frontend.close)
 	options.Witness, options.Frontend = n.witness, n.frontend
 	return options, nil

@@ -47,9 +47,9 @@ type Options struct {
 	// StateInterval and IntentInterval replace defaultStateInterval and defaultIntentInterval unless they are 0.
 	StateInterval, IntentInterval time.Duration
 
-	// Executor is the control loop. NewExecutor starts a shard's loop.
+	// Executor is the control loop. NewExecutor starts a volume's loop.
 	Executor    eventloop.Executor
-	NewExecutor func() eventloop.Executor
+	NewExecutor func() (executor eventloop.Executor, stop func(), err error)
 	Files       store.FileSystem
 	Volatile    store.VolatileStore
 	Network     transport.Network
@@ -123,7 +123,6 @@ type Pair struct {
 	// catalogLock is held while volumes are added or removed, and while a session depends on their list.
 	catalogLock task.Mutex
 	volumes     []*volume
-	shards      [metadata.ShardCount]*task.Scheduler
 	// isCatalogChanging hides a change from guests until the peer has it too.
 	isCatalogChanging bool
 	// isCancelled tells scans on other loops that the node is stopping.
@@ -163,9 +162,6 @@ func New(options Options) *Pair {
 			_ = t.Call(p.Scheduler, func(t *task.Task) error { p.reporter.StoreProvisional(t, reports); return nil })
 		},
 	}
-	for index := range p.shards {
-		p.shards[index] = task.NewScheduler(options.NewExecutor())
-	}
 	p.connector = p.newConnector()
 	p.catalog = p.newCatalog()
 	p.registerHandlers()
@@ -176,8 +172,8 @@ func New(options Options) *Pair {
 // Abandon frees the tasks of a pair whose loops run no more callbacks.
 func (p *Pair) Abandon() {
 	p.Scheduler.Abandon()
-	for _, shard := range p.shards {
-		shard.Abandon()
+	for _, v := range p.volumes {
+		v.Abandon()
 	}
 }
 

@@ -17,9 +17,6 @@ import (
 // maxVersionCount bounds the versions of a hot block that Examine returns beside those that explain its content or checksum.
 const maxVersionCount = 128
 
-// maxInlineBlockCount is the most blocks that are read and hashed on the loop, where guests would wait for them.
-const maxInlineBlockCount = 8
-
 func (r *Replica) examineBlocks(t *task.Task, blocks rangeset.Range) []recovery.Copy {
 	return r.Examine(t, blocks, bufferpool.AllocateAligned(int(blocks.Count)*block.Size), 0)
 }
@@ -29,17 +26,18 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 	if (r.syncer.hasFailedWrite || r.syncer.coversFailedWrite) && !faultpoint.IsActive("examine-unsynced-failed-write") {
 		_ = await(t, r.SyncImage) // A later failure must not undo the content that is found. A failure here already has.
 	}
-	copies := r.hashBlocks(t, blocks, buffer, seed)
+	hasReadError := r.ReadUnchecked(t, blocks.First, buffer[:blocks.Count*block.Size]) != nil
 	lookup := checksum.Lookup{First: blocks.First, Sums: make([]checksum.Sum, blocks.Count)}
 	t.Await(func(resume func()) {
 		if lookup.OnDone = resume; r.state.table.Lookup(&lookup) {
 			resume()
 		}
 	})
-	versions, kinds := r.state.versions.find(blocks), r.state.sets.Find(blocks)
+	copies, versions, kinds := make([]recovery.Copy, blocks.Count), r.state.versions.find(blocks), r.state.sets.Find(blocks)
 	for offset := range copies {
-		found, index := &copies[offset], blocks.First+int64(offset)
-		found.Stored = lookup.Sums[offset]
+		found, index, content := &copies[offset], blocks.First+int64(offset), buffer[offset*block.Size:][:block.Size]
+		found.IsUnreadable = hasReadError && r.ReadUnchecked(t, index, content) != nil
+		found.Digest, found.Actual, found.Stored = xxh3.Hash128Seed(content, seed).Bytes(), checksum.Compute(content), lookup.Sums[offset]
 		if kinds != 0 {
 			found.Sets = r.state.sets.Find(rangeset.Range{First: index, Count: 1})
 		}
@@ -54,33 +52,6 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 			}
 		}
 		slices.Reverse(found.Versions)
-	}
-	return copies
-}
-
-// hashBlocks reads blocks into buffer, and returns what their content alone tells.
-func (r *Replica) hashBlocks(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64) (copies []recovery.Copy) {
-	getContent := func(offset int64) []byte { return buffer[offset*block.Size:][:block.Size] }
-	var unreadable rangeset.Set
-	if r.ReadUnchecked(t, blocks.First, buffer[:blocks.Count*block.Size]) != nil {
-		for offset := range blocks.Count {
-			if r.ReadUnchecked(t, blocks.First+offset, getContent(offset)) != nil {
-				unreadable.Add(rangeset.Range{First: offset, Count: 1})
-			}
-		}
-	}
-	hash := func() error {
-		copies = make([]recovery.Copy, blocks.Count)
-		for offset := range blocks.Count {
-			found, content := &copies[offset], getContent(offset)
-			found.Digest, found.Actual, found.IsUnreadable = xxh3.Hash128Seed(content, seed).Bytes(), checksum.Compute(content), unreadable.Contains(offset)
-		}
-		return nil
-	}
-	if blocks.Count > maxInlineBlockCount {
-		_ = t.Offload(hash)
-	} else {
-		_ = hash()
 	}
 	return copies
 }

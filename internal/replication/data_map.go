@@ -73,7 +73,7 @@ func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (L
 	}
 	v.report(layout.Reports)
 	switch {
-	case !localOnly && c.isDetached():
+	case !localOnly && c.isClosed():
 		return Layout{}, errLinkLost
 	case v.failedWriteCount != failedWriteCount || v.shared.Replicas.DiskErrors.Load() != errorCount:
 		// A write that failed meanwhile may have filled a hole on one node.

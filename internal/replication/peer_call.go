@@ -29,7 +29,7 @@ type peerCall struct {
 
 // caller is the primary's end of one link.
 type caller struct {
-	*channel
+	*link
 	calls        map[uint64]*peerCall
 	lastSequence uint64
 	// receiving is the call whose reply payload has not arrived in full.
@@ -37,8 +37,8 @@ type caller struct {
 	onPayload func() error
 }
 
-func newCaller(l *channel) *caller {
-	c := &caller{channel: l, calls: map[uint64]*peerCall{}}
+func newCaller(l *link) *caller {
+	c := &caller{link: l, calls: map[uint64]*peerCall{}}
 	l.onHeader, c.onPayload = c.handleHeader, c.handlePayload
 	return c
 }
@@ -53,20 +53,20 @@ func (c *caller) start(call *peerCall, header *wire.Header, sums []checksum.Sum,
 
 // notify sends a request that gets no reply.
 func (c *caller) notify(header wire.Header) {
-	if !c.isDetached() {
+	if !c.isClosed() {
 		c.sendRequest(&header, nil, nil)
 	}
 }
 
 // run sends a request, and returns the payload of its Done.
 func (c *caller) run(t *task.Task, header wire.Header, sums []checksum.Sum, payload []byte) ([]byte, error) {
-	if c.isDetached() {
+	if c.isClosed() {
 		return nil, errLinkLost
 	}
 	var call peerCall
 	t.Await(func(resume func()) {
 		call.onReply = func() {
-			if call.isDone || c.isDetached() {
+			if call.isDone || c.isClosed() {
 				c.volume.Defer(resume)
 			}
 		}
@@ -90,15 +90,6 @@ func (c *caller) run(t *task.Task, header wire.Header, sums []checksum.Sum, payl
 
 func (c *caller) failPeer(status uint64) {
 	c.fail(fmt.Errorf("%w, with status %d", ErrPeerFailure, status))
-}
-
-func (c *caller) hasWrites() bool {
-	for _, call := range c.calls {
-		if call.writeBytes > 0 {
-			return true
-		}
-	}
-	return false
 }
 
 func (c *caller) detach() {

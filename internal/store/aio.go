@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -12,10 +13,13 @@ import (
 )
 
 const (
-	// The shards' aioDepth adds up to a disk's usual 256 request tags. When those run out, io_submit
-	// blocks in spite of RWF_NOWAIT. The last reservedSlotCount slots go only to files that
-	// hold none, so that the files of a hung or slow disk cannot stop those of another.
-	aioDepth, reservedSlotCount = 32, 6
+	// aioDepth is well below a disk's usual 256 request tags. When those run out, io_submit
+	// blocks in spite of RWF_NOWAIT. maxSlotsPerFile leaves room beside a busy or slow file.
+	aioDepth, maxSlotsPerFile = 112, 32
+	// The last reservedSlotCount slots go only to files that hold none, so that the files
+	// of a hung or slow disk cannot stop those of another.
+	reservedSlotCount = 24
+	aioBatchSize      = 32
 
 	aioCommandRead  = 0 // IOCB_CMD_PREAD
 	aioCommandWrite = 1 // IOCB_CMD_PWRITE
@@ -47,7 +51,8 @@ type aioEvent struct {
 	_      int64
 }
 
-// aioQueue is a Linux AIO context that the files of one loop share. Only that loop uses it.
+// aioQueue is a Linux AIO context that all files share. Its own loop passes
+// each completion to the executor of the request's file.
 type aioQueue struct {
 	context uintptr
 	eventFD int
@@ -55,24 +60,22 @@ type aioQueue struct {
 	watcher *eventloop.Watcher
 	events  [aioDepth]aioEvent
 
-	isSubmitScheduled bool
-	onSubmit          func()
-	slots             [aioDepth]*request
-	freeSlots         []uint64
+	mutex     sync.Mutex
+	slots     [aioDepth]*request
+	freeSlots []uint64
 	// backlog holds the files that have waiting requests and may take another slot.
 	backlog fifo.Queue[*aioShare]
 }
 
-// aioShare is one file's part of an aioQueue.
+// aioShare is one file's part of an aioQueue, whose mutex guards it.
 type aioShare struct {
 	waiting     requestList
 	slotCount   int
 	isScheduled bool
 }
 
-func newAIOQueue(loop *eventloop.Loop) (*aioQueue, error) {
-	q := &aioQueue{eventFD: -1, loop: loop}
-	q.onSubmit = q.submitWaiting
+func newAIOQueue(group *eventloop.Group) (*aioQueue, error) {
+	q := &aioQueue{eventFD: -1}
 	for slot := range uint64(aioDepth) {
 		q.freeSlots = append(q.freeSlots, slot)
 	}
@@ -81,7 +84,10 @@ func newAIOQueue(loop *eventloop.Loop) (*aioQueue, error) {
 	}
 	var err error
 	if q.eventFD, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err == nil {
-		loop.Call(func() { q.watcher, err = loop.Watch(q.eventFD, q.reapEvents) })
+		q.loop, err = group.NewLoop()
+	}
+	if err == nil {
+		q.loop.Call(func() { q.watcher, err = q.loop.Watch(q.eventFD, q.reapEvents) })
 	}
 	if err != nil {
 		return nil, errors.Join(err, q.close())
@@ -89,8 +95,13 @@ func newAIOQueue(loop *eventloop.Loop) (*aioQueue, error) {
 	return q, nil
 }
 
-// close follows that of the loop.
 func (q *aioQueue) close() error {
+	if q.watcher != nil {
+		q.loop.Call(q.watcher.Close)
+	}
+	if q.loop != nil {
+		q.loop.Close()
+	}
 	var err error
 	if q.eventFD >= 0 {
 		err = unix.Close(q.eventFD)
@@ -101,17 +112,20 @@ func (q *aioQueue) close() error {
 	return err
 }
 
-// enqueue submits r at the end of the turn. It ends in onAIODone, with EAGAIN if it would have blocked.
-func (q *aioQueue) enqueue(r *request) {
-	r.file.share.waiting.push(r)
-	if q.schedule(&r.file.share); !q.isSubmitScheduled {
-		q.isSubmitScheduled = true
-		q.loop.Defer(q.onSubmit)
+// enqueue moves the requests of f's batch to the queue. Each of them ends in
+// onAIODone, with EAGAIN if it would have blocked.
+func (q *aioQueue) enqueue(f *file) {
+	q.mutex.Lock()
+	for r := f.batch.pop(); r != nil; r = f.batch.pop() {
+		f.share.waiting.push(r)
 	}
+	q.scheduleLocked(&f.share)
+	q.mutex.Unlock()
+	q.submitWaiting()
 }
 
-func (q *aioQueue) schedule(share *aioShare) {
-	if !share.isScheduled && share.waiting.head != nil {
+func (q *aioQueue) scheduleLocked(share *aioShare) {
+	if !share.isScheduled && share.waiting.head != nil && share.slotCount < maxSlotsPerFile {
 		share.isScheduled = true
 		q.backlog.Push(share)
 	}
@@ -119,21 +133,22 @@ func (q *aioQueue) schedule(share *aioShare) {
 
 // submitWaiting fills the free slots, taking one request from each file in turn.
 func (q *aioQueue) submitWaiting() {
-	q.isSubmitScheduled = false
 	for {
-		var controls [aioDepth]*aioControlBlock
+		var controls [aioBatchSize]*aioControlBlock
 		count := 0
+		q.mutex.Lock()
 		for skippedCount := 0; count < len(controls) && len(q.freeSlots) > 0 && skippedCount < q.backlog.Len(); {
 			share := q.backlog.Pop()
 			if share.slotCount > 0 && len(q.freeSlots) <= reservedSlotCount {
 				skippedCount++
 			} else {
-				controls[count] = q.assignSlot(share.waiting.pop())
+				controls[count] = q.assignSlotLocked(share.waiting.pop())
 				count++
 			}
 			share.isScheduled = false
-			q.schedule(share)
+			q.scheduleLocked(share)
 		}
+		q.mutex.Unlock()
 		if count == 0 {
 			return
 		}
@@ -148,7 +163,7 @@ func (q *aioQueue) submitWaiting() {
 	}
 }
 
-func (q *aioQueue) assignSlot(r *request) *aioControlBlock {
+func (q *aioQueue) assignSlotLocked(r *request) *aioControlBlock {
 	last := len(q.freeSlots) - 1
 	r.control = aioControlBlock{
 		slot: q.freeSlots[last], command: aioCommands[r.op.Kind], fd: uint32(r.file.descriptor.fd),
@@ -165,12 +180,14 @@ func (q *aioQueue) assignSlot(r *request) *aioControlBlock {
 
 // complete frees slot, and passes result to the request that held it. isRefused means that it never started.
 func (q *aioQueue) complete(slot uint64, result int64, isRefused bool) {
+	q.mutex.Lock()
 	r := q.slots[slot]
 	q.freeSlots = append(q.freeSlots, slot)
 	r.file.share.slotCount--
-	q.schedule(&r.file.share)
+	q.scheduleLocked(&r.file.share)
+	q.mutex.Unlock()
 	r.aioResult, r.isRefused = result, isRefused
-	q.loop.Defer(r.onAIODoneFn)
+	r.file.executor.Post(r.onAIODoneFn)
 }
 
 // reapEvents takes every completion. It never reads the eventfd, whose watcher is edge-triggered.
@@ -188,7 +205,5 @@ func (q *aioQueue) reapEvents() {
 	for _, event := range q.events[:count] {
 		q.complete(event.slot, event.result, false)
 	}
-	if q.backlog.Len() > 0 {
-		q.submitWaiting()
-	}
+	q.submitWaiting()
 }

@@ -29,16 +29,18 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB) *fixture {
-	group, err := eventloop.NewGroup(2)
+	group, err := eventloop.NewGroup()
 	require.NoError(t, err)
-	disk, err := NewDisk()
+	t.Cleanup(group.Close)
+	disk, err := NewDisk(group)
 	require.NoError(t, err)
-	t.Cleanup(func() { group.Close(); require.NoError(t, disk.Close()) })
+	t.Cleanup(func() { require.NoError(t, disk.Close()) })
 	return (&fixture{TB: t, group: group, disk: disk}).withNewLoop()
 }
 
 func (f *fixture) withNewLoop() *fixture {
-	loop := f.group.NewLoop()
+	loop, err := f.group.NewLoop()
+	require.NoError(f, err)
 	f.Cleanup(loop.Close)
 	return &fixture{TB: f.TB, group: f.group, disk: f.disk, loop: loop}
 }
@@ -182,14 +184,16 @@ func TestBusyFileLeavesQueueSlotsForOthers(t *testing.T) {
 func TestIdleFileGetsASlotWhileOthersHoldTheirLimit(t *testing.T) {
 	f, directory := newFixture(t), createTemporaryDirectory(t, "/var/tmp")
 	hung, idle := f.openFile(filepath.Join(directory, "hung"), imageSize).(*file), f.openFile(filepath.Join(directory, "idle"), imageSize)
-	queue := f.disk.getQueue(f.loop)
-	f.loop.Call(func() { queue.freeSlots, hung.share.slotCount = queue.freeSlots[:reservedSlotCount], 1 }) // The others never complete.
+	queue := f.disk.getQueue()
+	queue.mutex.Lock()
+	queue.freeSlots, hung.share.slotCount = queue.freeSlots[:reservedSlotCount], 1 // The others never complete.
+	queue.mutex.Unlock()
 	data := allocateBuffer(t, block.Size, 1)
 	f.loop.Call(func() { hung.Submit(&Op{Kind: Write, Data: data, OnDone: func() {}}) })
 	f.requireSuccess(idle, &Op{Kind: Write, Data: data}, &Op{Kind: Write, Data: data}, &Op{Kind: Sync})
-	var waiting *request
-	f.loop.Call(func() { waiting = hung.share.waiting.head })
-	require.NotNil(t, waiting, "the hung file took a reserved slot")
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	require.NotNil(t, hung.share.waiting.head, "the hung file took a reserved slot")
 }
 
 func TestEndOfFileReadsAsZeros(t *testing.T) {

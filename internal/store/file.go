@@ -31,8 +31,11 @@ type file struct {
 	queue      *aioQueue // Nil if the file does not use AIO.
 	executor   eventloop.Executor
 
-	free  []*request
-	share aioShare
+	free []*request
+	// batch is submitted to the queue at the end of the executor's batch of events.
+	batch         requestList
+	submitBatchFn func()
+	share         aioShare
 	// waiting holds the requests beyond maxBlockingCount.
 	waiting       requestList
 	blockingCount int
@@ -79,6 +82,7 @@ func (l *requestList) pop() *request {
 
 func newFile(path string, descriptor *descriptor, queue *aioQueue, executor eventloop.Executor) *file {
 	f := &file{path: path, descriptor: descriptor, queue: queue, executor: executor}
+	f.submitBatchFn = func() { queue.enqueue(f) }
 	f.syncer = newSyncer(func(op *Op) { f.getRequest(op).start() })
 	return f
 }
@@ -120,13 +124,16 @@ func (r *request) start() {
 	switch {
 	case kind != Read && kind != Write && kind != Sync:
 		r.startBlocking()
-	case f.descriptor.medium == memoryFile && !r.op.IsBackground:
+	case f.descriptor.medium == memoryFile:
 		r.perform()
 		f.executor.Defer(r.onResultFn)
 	case f.queue == nil:
 		r.startBlocking()
 	default:
-		f.queue.enqueue(r)
+		if f.batch.head == nil {
+			f.executor.Defer(f.submitBatchFn)
+		}
+		f.batch.push(r)
 	}
 }
 

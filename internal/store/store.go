@@ -43,8 +43,6 @@ type Op struct {
 	Offset, Length int64
 	Data           []byte
 	Extents        []block.Extent
-	// IsBackground means that no guest waits for the operation, so it must not take its loop's time.
-	IsBackground bool
 	// Err is the result. It matches unix.ENOSPC only if space remained
 	// unavailable through the store's retries.
 	Err error

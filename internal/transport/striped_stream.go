@@ -14,7 +14,7 @@ import (
 const (
 	// streamProtocol marks the main connection of a stream.
 	streamProtocol = "twindisk-stream"
-	// laneProtocol marks a lane. Its ConnectionHeader holds the stream's ID as ControlID, and the lane's number as LinkID.
+	// laneProtocol marks a lane. Its ConnectionHeader holds the stream's ID as ControlID, and the lane's number as VolumeID.
 	laneProtocol = "twindisk-lane"
 )
 
@@ -133,7 +133,7 @@ func (s *stripedStream) Close() {
 
 // dialLane makes one attempt. After a failure, the stream's main connection carries the lane's share.
 func (n *TCPNetwork) dialLane(streamID uint64, number int, l *lane) {
-	connection, err := n.dial(ConnectionHeader{ControlID: streamID, LinkID: uint64(number)}, laneProtocol)
+	connection, err := n.dial(ConnectionHeader{ControlID: streamID, VolumeID: uint64(number)}, laneProtocol)
 	if err == nil {
 		l.attach(connection)
 	} else if n.lifetime.Err() == nil {
@@ -143,8 +143,8 @@ func (n *TCPNetwork) dialLane(streamID uint64, number int, l *lane) {
 
 func (n *TCPNetwork) acceptLane(header ConnectionHeader, connection *tcpConnection) {
 	value, _ := n.streams.Load(header.ControlID)
-	if s, isOpen := value.(*stripedStream); isOpen && header.LinkID >= 1 && header.LinkID <= LaneCount {
-		s.incoming[header.LinkID-1].attach(connection)
+	if s, isOpen := value.(*stripedStream); isOpen && header.VolumeID >= 1 && header.VolumeID <= LaneCount {
+		s.incoming[header.VolumeID-1].attach(connection)
 	} else {
 		connection.Close()
 	}

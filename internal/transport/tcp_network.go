@@ -20,6 +20,11 @@ import (
 const (
 	connectTimeout   = time.Second
 	handshakeTimeout = 5 * time.Second
+	// dialTimeout also covers the wait for one of the maxConcurrentDials.
+	dialTimeout = 15 * time.Second
+	// maxConcurrentDials keeps a node's data connections well below the peer's
+	// maxPendingHandshakes, whatever the number of volumes.
+	maxConcurrentDials = 64
 	// maxPendingHandshakes bounds the accepted connections that are not yet authenticated.
 	maxPendingHandshakes = 512
 )
@@ -43,9 +48,10 @@ type Options struct {
 // TCPNetwork is the Network of a real node. Its connections must be opened on an
 // *eventloop.Loop.
 type TCPNetwork struct {
-	options  Options
-	listener *net.TCPListener
-	pending  connlimit.Set
+	options   Options
+	listener  *net.TCPListener
+	pending   connlimit.Set
+	dialSlots chan struct{}
 	// streams maps the ID of each open stream that accepts lanes to its *stripedStream.
 	streams sync.Map
 	// rejectionLog keeps a connection flood from becoming a log flood.
@@ -83,6 +89,7 @@ func Listen(options Options) (*TCPNetwork, error) {
 		options:      options,
 		listener:     listener.(*net.TCPListener),
 		pending:      connlimit.Set{Limit: maxPendingHandshakes},
+		dialSlots:    make(chan struct{}, maxConcurrentDials),
 		rejectionLog: rate.Sometimes{Interval: time.Second},
 	}
 	network.lifetime, network.cancel = context.WithCancel(context.Background())
@@ -122,7 +129,16 @@ func (n *TCPNetwork) Dial(header ConnectionHeader, done func(Connection, error))
 }
 
 func (n *TCPNetwork) dial(header ConnectionHeader, protocol string) (*tcpConnection, error) {
-	ctx := n.lifetime
+	ctx, cancel := context.WithTimeout(n.lifetime, dialTimeout)
+	defer cancel()
+	if header.VolumeID != 0 {
+		select {
+		case n.dialSlots <- struct{}{}:
+			defer func() { <-n.dialSlots }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 	dialer := net.Dialer{Timeout: connectTimeout, Control: setTCPOptions}
 	raw, err := dialer.DialContext(ctx, "tcp", n.options.PeerAddress)
 	if errors.Is(err, unix.ECONNREFUSED) {

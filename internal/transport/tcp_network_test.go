@@ -53,7 +53,7 @@ func dialOnce(network Network, header ConnectionHeader) (connection Connection, 
 }
 
 func connectPair(t testing.TB, plaintext bool) (dialed, accepted Connection) {
-	config, expected := newTLSConfig(t), ConnectionHeader{ControlID: 5, LinkID: 9}
+	config, expected := newTLSConfig(t), ConnectionHeader{ControlID: 5, VolumeID: 9}
 	server := newNetwork(t, config, "", plaintext)
 	headers := make(chan ConnectionHeader, 1)
 	server.Accept(func(header ConnectionHeader, connection Connection) { accepted = connection; headers <- header })
@@ -65,9 +65,10 @@ func connectPair(t testing.TB, plaintext bool) (dialed, accepted Connection) {
 
 // runStream opens connection on a new loop, and calls onReady there.
 func runStream(t testing.TB, connection Connection, onReady func(Stream)) {
-	group, err := eventloop.NewGroup(2)
+	group, err := eventloop.NewGroup()
 	require.NoError(t, err)
-	loop := group.NewLoop()
+	loop, err := group.NewLoop()
+	require.NoError(t, err)
 	var stream Stream
 	loop.Call(func() { stream = connection.Open(loop, func() { onReady(stream) }) })
 	t.Cleanup(func() { loop.Call(stream.Close); loop.Close(); group.Close() })
@@ -140,7 +141,7 @@ func TestConcurrentDialsSucceedAfterFlood(t *testing.T) {
 	}
 	client, results, start := newNetwork(t, config, server.Addr().String(), false), make(chan error, 400), time.Now()
 	for volume := range uint64(cap(results)) {
-		client.Dial(ConnectionHeader{LinkID: volume}, func(connection Connection, err error) {
+		client.Dial(ConnectionHeader{VolumeID: volume}, func(connection Connection, err error) {
 			if err == nil {
 				connection.Close()
 			}

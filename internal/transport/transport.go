@@ -15,8 +15,9 @@ var ErrRefused = errors.New("connection refused")
 type ConnectionHeader struct {
 	// ControlID identifies the control connection that this connection belongs to.
 	ControlID uint64
-	// LinkID is 0 for the control connection, and otherwise identifies the shard whose volumes the connection replicates.
-	LinkID uint64
+	// VolumeID identifies the volume that the connection replicates. It is 0 for the
+	// control connection.
+	VolumeID uint64
 }
 
 // Network connects a node to its peer. Its callbacks run on any goroutine.

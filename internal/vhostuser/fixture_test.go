@@ -35,10 +35,11 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB) *fixture {
-	group, err := eventloop.NewGroup(2)
+	group, err := eventloop.NewGroup()
 	require.NoError(t, err)
 	t.Cleanup(group.Close)
-	loop := group.NewLoop()
+	loop, err := group.NewLoop()
+	require.NoError(t, err)
 	t.Cleanup(loop.Close)
 	directory, err := os.MkdirTemp("", "vhost") // t.TempDir can be too long for a socket path.
 	require.NoError(t, err)

@@ -15,32 +15,33 @@ import (
 
 const volumeID = 0x1234_5678_9abc_def1
 
-var writeHeader = Header{Type: Write, Flags: FUA, Lane: 2, VolumeID: volumeID, Sequence: 7, Position: 1<<63 + 5, Blocks: rangeset.Range{First: 1<<32 - 9, Count: 2}, PayloadLength: 2 * block.Size, PayloadDigest: 3}
+var writeHeader = Header{Type: Write, Flags: FUA, Lane: 2, Sequence: 7, Position: 1<<63 + 5, Blocks: rangeset.Range{First: 1<<32 - 9, Count: 2}, PayloadLength: 2 * block.Size, PayloadDigest: 3}
 
-func TestHeaderDetectsEveryBitFlip(t *testing.T) {
+func TestHeaderDetectsEveryBitFlipAndAnotherVolume(t *testing.T) {
 	var buffer [HeaderSize]byte
 	var decoded Header
-	writeHeader.Encode(&buffer)
-	require.NoError(t, decoded.Decode(&buffer))
+	writeHeader.Encode(&buffer, volumeID)
+	require.NoError(t, decoded.Decode(&buffer, volumeID))
 	require.Equal(t, writeHeader, decoded)
+	require.ErrorIs(t, decoded.Decode(&buffer, volumeID+2), ErrDigest)
 	for bit := range 8 * HeaderSize {
 		flipped := buffer
 		flipped[bit/8] ^= 1 << (bit % 8)
-		require.ErrorIs(t, decoded.Decode(&flipped), ErrDigest)
+		require.ErrorIs(t, decoded.Decode(&flipped, volumeID), ErrDigest)
 	}
 }
 
 func TestOnlyAWriteHasALane(t *testing.T) {
 	var buffer [HeaderSize]byte
 	header := Header{Type: Done, Lane: 1}
-	header.Encode(&buffer)
-	require.ErrorContains(t, header.Decode(&buffer), "malformed frame")
+	header.Encode(&buffer, volumeID)
+	require.ErrorContains(t, header.Decode(&buffer, volumeID), "malformed frame")
 }
 
 // FuzzFrame gives its input a valid header digest, so that it reaches the validation behind it.
 func FuzzFrame(f *testing.F) {
 	var buffer [HeaderSize]byte
-	writeHeader.Encode(&buffer)
+	writeHeader.Encode(&buffer, volumeID)
 	dataMap := replica.DataMap{End: 9, HasUnknownSums: true, Ranges: []rangeset.Range{{First: 1, Count: 2}}}
 	f.Add(buffer[:], EncodeDataMap(dataMap))
 	f.Add([]byte{byte(Done), 0, 0, 0, 0xff, 0xff, 0xff, 0xff}, EncodeCopies([]recovery.Copy{{Actual: 2, Stored: 3, IsUnreadable: true, Versions: []recovery.Version{{Position: 4, Sum: 5}}}}))
@@ -48,12 +49,12 @@ func FuzzFrame(f *testing.F) {
 		var buffer [HeaderSize]byte
 		var header, again Header
 		copy(buffer[:], encodedHeader)
-		binary.LittleEndian.PutUint32(buffer[HeaderSize-4:], digestHeader(&buffer))
-		if header.Decode(&buffer) == nil {
+		binary.LittleEndian.PutUint32(buffer[HeaderSize-4:], digestHeader(&buffer, volumeID))
+		if header.Decode(&buffer, volumeID) == nil {
 			require.LessOrEqual(t, header.PayloadLength, block.MaxChunkSize)
 			require.True(t, header.Type != Write || int64(header.PayloadLength) == header.Blocks.Count*block.Size)
-			header.Encode(&buffer)
-			require.NoError(t, again.Decode(&buffer))
+			header.Encode(&buffer, volumeID)
+			require.NoError(t, again.Decode(&buffer, volumeID))
 			require.Equal(t, header, again)
 		}
 		if copies, err := DecodeCopies(payload, 1); err == nil {

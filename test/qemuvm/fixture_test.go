@@ -31,10 +31,11 @@ type backend struct {
 }
 
 func startBackend(t *testing.T) *backend {
-	group, err := eventloop.NewGroup(2)
+	group, err := eventloop.NewGroup()
 	require.NoError(t, err)
 	t.Cleanup(group.Close)
-	loop := group.NewLoop()
+	loop, err := group.NewLoop()
+	require.NoError(t, err)
 	t.Cleanup(loop.Close)
 	b := &backend{t: t, socket: filepath.Join(t.TempDir(), "s"), loop: loop, disk: blocktest.NewMemoryDevice(loop, diskSize)}
 	b.listen(1)

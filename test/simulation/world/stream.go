@@ -162,7 +162,7 @@ func (e *endpoint) isLost() bool {
 func (e *endpoint) arrive() {
 	w, network, peer := e.world, e.world.Network, e.peer
 	sender := e.process.Host.Node
-	if network.isCut[sender] || network.isControlCut[sender] && e.header.LinkID == 0 || !peer.process.Host.isOn {
+	if network.isCut[sender] || network.isControlCut[sender] && e.header.VolumeID == 0 || !peer.process.Host.isOn {
 		if e.isLost() {
 			e.output, e.finalError, e.isSending = nil, nil, false
 		} else {
@@ -185,7 +185,7 @@ func (e *endpoint) arrive() {
 		count = 1 + w.Random.IntN(count-1)
 	}
 	if count > 0 {
-		if e.header.LinkID != 0 && w.DrawBool(network.BitFlipRate) {
+		if e.header.VolumeID != 0 && w.DrawBool(network.BitFlipRate) {
 			w.Tracef("network: bit flip on connection %+v from %s", e.header, e.process.Host.Node)
 			network.BitFlipCount++
 			w.flipBit(e.output[:count])
