@@ -55,13 +55,6 @@ type Copy struct {
 	Versions []Version
 }
 
-// HasLoggedSum reports that the table has sum, and would also after a restart. A running
-// node takes a write's checksum before its sync, and a replay of the log only if that succeeded.
-func (c *Copy) HasLoggedSum(sum checksum.Sum) bool {
-	isUnsynced := func(v Version) bool { return v.Sum == sum && (v.Outcome == Dropped || v.Outcome == RepairInterrupted) }
-	return c.Stored == sum && (!slices.ContainsFunc(c.Versions, isUnsynced) || faultpoint.IsActive("trust-checksum-of-failed-sync"))
-}
-
 // VolumeEvidence is what holds for a node's whole volume during one connection.
 type VolumeEvidence struct {
 	// IsListed means that the witness record lists the node as in sync.

@@ -199,7 +199,7 @@ func (r *reconciliation) planBlock(index int) plan {
 	for side, copies := range r.copies {
 		if copies != nil && result.hasSum && decision.Action != recovery.Retry {
 			isRejected := copies[index].Sets.Has(blockset.Rejected)
-			result.needsSums[side] = !copies[index].HasLoggedSum(sum) || isRejected != (decision.Action == recovery.Reject)
+			result.needsSums[side] = copies[index].Stored != sum || isRejected != (decision.Action == recovery.Reject)
 		}
 	}
 	r.sums[index] = sum
