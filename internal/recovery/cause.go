@@ -53,7 +53,8 @@ func (b *Block) findCause(source Side) divergence.Cause {
 		return divergence.OldDisk
 
 	// The target has a record of a write, which does not explain its content.
-	case target.lacksDroppedWrite(), b.lacksConfirmedWrite(source.GetOpposite()) && !faultpoint.IsActive("confirmed-write-explains-damage"):
+	case target.lacksDroppedWrite() && !b.mayHoldUnlistedWrite(source.GetOpposite()),
+		b.lacksConfirmedWrite(source.GetOpposite()) && !faultpoint.IsActive("confirmed-write-explains-damage"):
 		return divergence.ChecksumMismatch
 	case isUnexplained && isRestored:
 		return divergence.OldDisk
@@ -85,6 +86,13 @@ func (b *Block) mayUndoWrite(source Side) bool {
 	good, target := &b.Sides[source], &b.Sides[source.GetOpposite()]
 	isUndone := func(v Version) bool { return v.Outcome == Unconfirmed && v.Sum != good.Actual }
 	return !b.isAuthority(source) && target.hasVersion(isUndone) && !target.knows(target.Actual) && !faultpoint.IsActive("silent-undo-of-unconfirmed-write")
+}
+
+// mayHoldUnlistedWrite reports that the opposite node names a write after all of side's records, which side may have lost with its tail.
+func (b *Block) mayHoldUnlistedWrite(side Side) bool {
+	own, other := &b.Sides[side], &b.Sides[side.GetOpposite()]
+	isUnlisted := func(v Version) bool { return !own.hasVersion(func(w Version) bool { return w.Position >= v.Position }) }
+	return own.Sets.Has(blockset.Unresolved) && other.hasVersion(isUnlisted)
 }
 
 // lacksConfirmedWrite reports that side has lost only the record of its sync, which the opposite
