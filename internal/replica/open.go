@@ -11,6 +11,7 @@ import (
 	"twindisk/internal/envelope"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/metadata"
+	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
 )
@@ -115,6 +116,8 @@ func (r *Replica) recordRestart(t *task.Task) error {
 	r.log.MarkTailComplete()
 	// The previous process may have died before it saw its sync fail.
 	if r.state.hasStartedSync && !faultpoint.IsActive("trust-unconfirmed-sync") && !r.holdsUnsynced(t) {
+		// The other writes count as dropped too. A power loss must not tear them afterwards, which would look like damage.
+		_ = r.runOnImage(t, &store.Op{Kind: store.Sync})
 		_ = r.handleSyncFailure(errLostWrite)
 	}
 	_ = await(t, r.SyncImage) // It stores its own failure.

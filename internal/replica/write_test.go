@@ -194,6 +194,19 @@ func TestCrashDuringSyncChecksTheImage(t *testing.T) {
 	}
 }
 
+func TestRestartSyncsKeptWritesBesideLostOne(t *testing.T) {
+	f := newFixture(t)
+	f.write(0, 1, 2)
+	f.start(func(t *task.Task) {
+		f.disk.Faults.ExtraDelay = world.Delay{Min: time.Second, Max: time.Second}
+		f.replica.SyncImage(func(error) {})
+	})
+	f.RunFor(time.Millisecond)
+	f.disk.SetBlock(testPaths.Image, 1, nil)
+	f.requireLossAfterCrash(true)
+	require.Equal(t, makeContent(f.lastStamp, 1), f.disk.GetDurableBlock(testPaths.Image, 2))
+}
+
 // A sync that began with no write to cover can still fail, and drop one that completes meanwhile.
 func TestCrashDuringEmptySyncChecksTheImage(t *testing.T) {
 	f := newFixture(t)
