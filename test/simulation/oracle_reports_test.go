@@ -29,6 +29,22 @@ func (o *oracle) noteRollback(id membership.Node, volume string, backupTime time
 	}
 }
 
+// watchImageSizes returns a function that records which images of id have been removed or shortened since.
+func (o *oracle) watchImageSizes(id membership.Node) func() {
+	names := append(slices.Clone(volumeNames), getExtraName(0), getExtraName(1))
+	disk, sizes := o.g.Hosts[id].Disk, map[string]int64{}
+	for _, name := range names {
+		sizes[name] = disk.GetSize(getImagePath(name))
+	}
+	return func() {
+		for _, name := range names {
+			if disk.GetSize(getImagePath(name)) < sizes[name] {
+				o.replicas[id].truncatedVolumes = append(o.replicas[id].truncatedVolumes, name)
+			}
+		}
+	}
+}
+
 // volumeBackup is the time of the state to which a fault has returned a volume's image or metadata.
 type volumeBackup struct {
 	volume string

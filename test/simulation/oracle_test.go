@@ -510,7 +510,8 @@ func (o *oracle) noteInSync() {
 		return
 	}
 	o.syncFailedAt = 0
-	if !slices.ContainsFunc(o.g.Hosts[:], isImpeded) {
+	// A node that has just resumed has yet to commit its log.
+	if o.observeHosts(); o.g.Now() > max(o.replicas[nodeA].impededAt, o.replicas[nodeB].impededAt)+resultCommitTime {
 		o.healthyAt = o.g.Now()
 	}
 	for b := range o.iterateBlocks() {

@@ -61,6 +61,7 @@ func (r *checkedRun) replaceStore(id membership.Node, b backup, replace func()) 
 	o.requireIntactCopies()
 	wasImpaired := o.replicas[id].isImpaired
 	o.noteEvidenceLoss(id, b.time)
+	defer o.watchImageSizes(id)()
 	for _, d := range o.recordDamage(id, replace, divergence.OldDisk, divergence.ChecksumMismatch) {
 		d.needsResync, d.needsReport = true, b.isComplete && !wasImpaired && !o.mayNeedOperator && o.isValid(d.block, d.original)
 	}
