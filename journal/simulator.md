@@ -21,10 +21,10 @@ go test ./test/simulation -run TestRandomFaults -args -first-seed SEED -seeds 1 
 | `TestRandomFaults` | 14 faults from a random subset of the kinds, at gaps from microseconds to 21 s, with requests in flight. Two runs in three shorten the metadata intervals, so intent bits clear amid the faults. |
 | `TestSecondaryKeepsEpochOrder` | Epoch order: 1,000 power losses with 10,000 writes outstanding. |
 | Scenarios | One incident each, with either node as the primary. Each ends in identical copies unattended, or in a refusal whose text names the cause and the way out. |
-| `mutation/` | Planted faults, each with the test that must fail. One overlay build holds them all, each behind an environment variable. |
+| `test/faultpoint` | Named fault points in the product, each with the test that must fail. They replaced patches of the source text. |
 
-Random faults stay inside the promises: they never destroy the only good copy, and never force a promotion. The
-scenarios cover those cases. Where a rule matters only in a window that guests cannot observe within a few seeds,
+Until release 0.2.1, random faults never destroyed the only good copy, and never forced a promotion ([now they do](#a-crash-plus-a-disk-fault)). The
+scenarios covered those cases. Where a rule matters only in a window that guests cannot observe within a few seeds,
 its planted fault points at a unit test of the membership machine or of `pair`.
 
 Two planted faults survived at first: an exclusion without a sync, and a failed sync taken as a success. Random
@@ -94,18 +94,19 @@ resync, it restored only old witness backups, and it accepted `unclean-restart` 
 |---|---|
 | Inject only faults that leave an intact copy, and require every read to succeed | Simple, but that is how the old test came to spare the source of a resync. It never checks that a read fails instead of returning wrong bytes. |
 | Ask the product which blocks it considers lost or unresolved | The product's mistake would excuse itself. |
-| Derive what is excusable from the disks and the history (chosen) | Faults need almost no preconditions. The oracle is about 600 lines, and needs tests of its own. |
+| Derive what is excusable from the disks and the history (chosen) | Faults need almost no preconditions. The oracle is about 900 lines, and needs tests of its own. |
 
 After each fault, the oracle looks at both simulated disks. If neither holds the required version of a block, reads of that block may fail from then on.
 *Before* each fault, it requires that one of them does, so a later fault cannot excuse a copy that the product has overwritten.
 A report needs a fault on each of its blocks, on the node that it names. The simulated operator acts only if the only listed replica has lost its
 metadata, if a node has lost both twins of a file, or to correct exchanged device names.
 
-The oracle excuses wrong bytes in three cases, each limited to the blocks and the exact content concerned:
+The oracle excuses wrong bytes in four cases, each limited to the blocks and the exact content concerned:
 
 | Case | Why no node can know better |
 |---|---|
-| A block is damaged while a write to it is in flight or unflushed, or after both tails are lost, and no listed replica holds a known version | The damage looks like a torn or unlogged write. A read that returns it requires an `unclean-restart` report. |
+| A block is damaged while a write to it is in flight or unflushed, or after both tails are lost, and no listed replica holds a known version | The damage looks like a torn or unlogged write. A read that returns it requires an `unclean-restart` report, unless both copies have the same damage. |
+| The same, for a write that was flushed less than 2 s before its node lost power, or 100 ms on a node that served alone | The log entry of the sync is committed after the acknowledgement, so the write looks unflushed. If the damage restores the previous version, nothing is reported. |
 | A node that serves alone is rolled back by less than 15 s, and reboots | The witness has not heard of the lost writes yet. |
 | `promote --force`, for the blocks that the promoted node does not hold | The operator accepted that. |
 
@@ -118,6 +119,7 @@ A degraded write was excused if both nodes lost power, and so was an unflushed w
 ### What it finds in release 0.2.1
 
 These runs used commit 90d4486, whose recovery is that of 0.2.1, with 40 seeds for each variant of `known_faults_test.go`.
+The oracle was corrected afterwards, as the next section lists. Its final version, on commit 92c3d81, still failed every row: in 5 to 160 seeds, 1,180 of 1,480 in all.
 
 | Test | Variants | Failed seeds | Usual violation |
 |---|---|---|---|
@@ -158,10 +160,44 @@ second one after the nodes have reconnected. A seed's meaning changes with the c
 
 Without the storage faults, 219 of 3,000 seeds failed, 214 of them by an `unclean-restart` report that the oracle does not accept.
 
+### What it finds in the new recovery
+
+The first version with the write log passed the old random test, and failed 9% of the new one's seeds. Many of those were mistakes of the oracle.
+The product's were these, the frequent ones first:
+
+| Cause | Effect | Fault point |
+|---|---|---|
+| A rolled-back replica's own old records explained its differences | No `old-disk` report | `rolled-back-records-explain` |
+| A report was stored after its repair | A crash or a lost link erased both the damage and its report | `repair-before-report` |
+| An adopted volume stayed dirty in its log, and a sole node marked whole resolved regions as dirty | Any damage there was repaired without a report | `adopted-volume-stays-dirty`, `resolved-region-is-dirty` |
+| Replaying a snapshot's records cleared the block sets that were marked after them | A second restart forgot a power loss or a rollback | `snapshot-repeats-synced-writes` |
+| `promote --force` kept the checksums of rolled-back metadata | **The stale peer overwrote the promoted node's writes** | `excluded-copy-beats-unconfirmed-write` |
+| An excluded copy of an older version beat a torn copy of a flushed one | **A lost flushed write** | The same |
+| An empty disk confirmed a zeroed block | Wrong bytes without a report | `excluded-copy-confirms-content` |
+| Accepted holes were not in the log | **Damage was served** after a power loss | `unlogged-hole` |
+| A failed replica could not be resized, which precedes the merge | The pair never reconnected | `failure-prevents-resize` |
+| Unreadable probes were not repeated | A restored image became in-sync | `trust-unreadable-probes` |
+| A restart after a failed commit overwrote the slot with the log's last durable page | **A sole node lost its log** | `overwrite-committed-slot` |
+| A sole node logged the checksum of a failed write, which a failing sync then dropped | **A block without damage became unreadable** | `examine-unsynced-failed-write` |
+| The checksum of a write that outlived a failed sync was in the table, but not in the log | The block looked damaged after a restart | none (`TestWriteThatOutlivesFailedSyncMatchesItsChecksumAfterCrash`) |
+| Transient read errors in both superblock files or both log files counted as their loss | A sole node needed an operator | `skip-unreadable-superblock-slot`, `unreadable-log-is-lost` |
+| Blocks without a good copy counted as probe mismatches | A false `old-disk` report | `probe-rejected-block` |
+| A session was used after a volume's health had ended it | A panic | none |
+
+The oracle's first version demanded what no node can know. It now accepts these, each only on the blocks concerned:
+
+- An `unclean-restart` report for damage in an intent region after both tails are lost, and a `checksum-mismatch` for a write that a failed sync dropped.
+- A write that was flushed just before a power loss, as the table above says. The first version also assumed that a sole node settles its interrupted writes before it serves.
+- Unreadable blocks where an interrupted write meets several damaged ones, since those look like a rollback.
+- Writes to exchanged images, since the node follows them by their identities. The data must still be the volume's own.
+- The loss of one part of an unaligned zeroing that was in flight while both nodes lost their caches.
+
+One state needs a guest or an operator: if a block is unreadable on the only listed node and no node has its checksum, the resync waits for it. The alternative was to give both
+tables a checksum that matches nothing. Then a read outage of 10 s during the resync of an adopted volume would make every block unreadable for good.
+
 ## Limits
 
 - One thread runs everything. The world panics when a file, stream or `Defer` is used from the wrong loop, but it does
   not see other data races.
 - The front ends, TLS, etcd and the kernel are not in it, and so neither is the refusal of stale guests.
-- Random faults restore only a witness backup that is outside the documented window. Scenarios cover the window itself.
-  [witness-rollback.md](witness-rollback.md) has that design, and the second reading of the change made for seed 59983.
+- A clone never connects to the peer, and named images are never missing, too small or replaced by another device.
