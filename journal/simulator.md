@@ -179,7 +179,7 @@ The product's were these, the frequent ones first:
 | Unreadable probes were not repeated | A restored image became in-sync | `trust-unreadable-probes` |
 | A restart after a failed commit overwrote the slot with the log's last durable page | **A sole node lost its log** | `overwrite-committed-slot` |
 | A sole node logged the checksum of a failed write, which a failing sync then dropped | **A block without damage became unreadable** | `examine-unsynced-failed-write` |
-| The checksum of a write that outlived a failed sync was in the table, but not in the log | The block looked damaged after a restart | none (`TestWriteThatOutlivesFailedSyncMatchesItsChecksumAfterCrash`) |
+| The checksum of a write that outlived a failed sync was in the table, but not in the log | The block looked damaged after a restart | `replay-omits-dropped-checksum` |
 | Transient read errors in both superblock files or both log files counted as their loss | A sole node needed an operator | `skip-unreadable-superblock-slot`, `unreadable-log-is-lost` |
 | Blocks without a good copy counted as probe mismatches | A false `old-disk` report | `probe-rejected-block` |
 | A session was used after a volume's health had ended it | A panic | none |
