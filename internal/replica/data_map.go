@@ -56,7 +56,7 @@ func (r *Replica) HasData(t *task.Task, sizeBytes int64) (bool, error) {
 	return len(extents) > 0, err
 }
 
-// MapData lists the blocks that the image or the checksum table says may hold data. It extends a truncated image.
+// MapData lists the blocks that the image, the checksum table or the log says may hold data. It extends a truncated image.
 func (r *Replica) MapData(t *task.Task, blocks rangeset.Range) (dataMap DataMap, err error) {
 	dataMap.HasUnknownSums = r.state.table.HasUnknown(blocks.First, blocks.Count)
 	if dataMap.Ranges, dataMap.End, err = r.listExtents(t, blocks); err != nil {
@@ -69,7 +69,29 @@ func (r *Replica) MapData(t *task.Task, blocks rangeset.Range) (dataMap DataMap,
 		}
 	}
 	r.mapChecksums(t, blocks.First, &dataMap)
+	r.mapVersions(blocks.First, &dataMap)
 	return dataMap, nil
+}
+
+// mapVersions adds the blocks from first that have a version with data. Neither the table
+// nor a restored image shows a write whose sync is unconfirmed. It may lower dataMap.End.
+func (r *Replica) mapVersions(first int64, dataMap *DataMap) {
+	bounds := rangeset.Between(first, dataMap.End)
+	var unlisted rangeset.Set
+	for _, version := range r.state.versions.find(bounds) {
+		if len(version.Sums) > 0 && !faultpoint.IsActive("hole-hides-version") {
+			unlisted.Add(version.Blocks)
+		}
+	}
+	unlisted.RemoveSet(MergeMaps(bounds, *dataMap))
+	maxRangeCount := len(dataMap.Ranges) + store.MaxExtents
+	for run := range unlisted.Runs(bounds) {
+		if len(dataMap.Ranges) == maxRangeCount {
+			dataMap.End = run.First
+			return
+		}
+		dataMap.Ranges = append(dataMap.Ranges, run)
+	}
 }
 
 // restoreSize extends a truncated image, and returns the blocks that were missing.
