@@ -17,7 +17,12 @@ func (b *Block) decideWithoutGoodCopy(required Version, rejectedSum checksum.Sum
 	if !isRequired && isInterrupted == [2]bool{} {
 		// Without any checksum, a copy that may have been restored counts only if the other may too.
 		for side := range b.Sides {
-			isCandidate[side] = b.isAuthority(Side(side)) && !b.Sides[side].IsUnreadable
+			e := &b.Sides[side]
+			isCandidate[side] = b.isAuthority(Side(side)) && !e.IsUnreadable
+			// The checksum of a dropped write has replaced that of the flushed version, which a restored image may lack.
+			if isCandidate[side] && e.Sets.Has(blockset.Restored) && e.Stored != checksum.Unknown && !faultpoint.IsActive("restored-copy-replaces-dropped-write") {
+				isCandidate[side], rejectedSum = false, e.Stored
+			}
 		}
 		if restored := [2]bool{local.Sets.Has(blockset.Restored), peer.Sets.Has(blockset.Restored)}; isCandidate == [2]bool{true, true} && restored[Local] != restored[Peer] {
 			isCandidate = [2]bool{restored[Peer], restored[Local]}
