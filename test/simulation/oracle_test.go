@@ -305,7 +305,22 @@ func (o *oracle) isAmbiguous(b *blockState, d *damage, hasIntactCopy bool) bool 
 		return !hasIntactCopy && !g.record.Degraded && g.lostCacheAt[nodeA] != 0 && g.lostCacheAt[nodeB] != 0
 	}
 	return !hasIntactCopy || !o.isListed(peer) ||
-		g.lostCacheAt[peer] != 0 && !o.matchesWrites(b, o.getCopy(peer, b), func(w *write) bool { return w.isFlushed })
+		g.lostCacheAt[peer] != 0 && !o.holdsFlushedVersion(peer, b)
+}
+
+// holdsFlushedVersion reports whether only flushed writes can have given the copy of b on id its content. Unlike stamps, zeros can stem from several.
+func (o *oracle) holdsFlushedVersion(id membership.Node, b *blockState) bool {
+	content, history := o.getCopy(id, b), o.g.histories[b.volume]
+	for offset := int64(0); offset < int64(len(content)); offset += block.SectorSize {
+		sector := (b.index*block.Size + offset) / block.SectorSize
+		earliest := history.find(sector, content[offset:], o.g.Now(), anyWrite)
+		if earliest == nil || !earliest.isFlushed || slices.ContainsFunc(history.list(sector), func(w *write) bool {
+			return !w.isFlushed && w.content == nil && w.startedAt > earliest.startedAt && w.matches(sector, content[offset:][:block.SectorSize])
+		}) {
+			return false
+		}
+	}
+	return content != nil
 }
 
 // acceptAmbiguity lets the nodes take d for a torn write. If the peer has lost them too, it may also
