@@ -91,8 +91,16 @@ func (m *Machine) RequireResync() {
 func (m *Machine) BecomeTarget() {
 	if m.state.Defect != Diverged && !faultpoint.IsActive("skip-inconsistent-mark") {
 		m.RevokeUpToDate()
-		m.state.Defect = Inconsistent
+		if m.state.Defect != NoDefect || !m.isBeingReadmitted() {
+			m.state.Defect = Inconsistent
+		}
 	}
+}
+
+// isBeingReadmitted reports that the primary's pending rejoin names this instance. The primary has acknowledged
+// no write alone since the last resync, so this disk lacks none, and the witness may already list it.
+func (m *Machine) isBeingReadmitted() bool {
+	return m.session != nil && m.session.peerHello.State.Pending == Rejoin && m.session.peerHello.State.ProposedPeer == m.volatile.Instance
 }
 
 // DiscardLocalWrites lets a diverged node become a resync target.

@@ -85,6 +85,20 @@ func TestUnresolvedRejoinSatisfiesBothOutcomes(t *testing.T) {
 	require.True(t, f.a.getPermission().IsStandalone)
 }
 
+func TestReconnectDuringRejoinKeepsPeerAnAuthority(t *testing.T) {
+	f := newDegradedFixture(t)
+	f.applySwap(f.beginRejoin())
+	_, err := f.connect(f.a, f.b)
+	require.NoError(t, err)
+	f.b.BecomeTarget()
+	f.disconnect()
+	f.a.MarkOutdated()
+	f.a.observe()
+	plan, err := f.connect(f.a, f.b)
+	require.NoError(t, err)
+	require.Equal(t, [2]bool{false, true}, plan.IsAuthority)
+}
+
 // The rejoin could still list the original node b, which would lack what its copy receives.
 func TestPendingRejoinAllowsOnlyItsInstance(t *testing.T) {
 	f := newDegradedFixture(t)
