@@ -85,6 +85,8 @@ type Owner interface {
 	GetConnection() *peer.Connection
 	// FinishChange follows a command's change on this node and on a connected peer.
 	FinishChange(t *task.Task) error
+	// CheckVolumeHealth follows the opening or creation of volumes that guests may have used, before the catalog becomes trusted.
+	CheckVolumeHealth(t *task.Task)
 	// HandleDeletion precedes the removal of a deleted volume's files.
 	HandleDeletion(entry Entry)
 }

@@ -37,6 +37,9 @@ func (c *Catalog) converge(t *task.Task, target metadata.Catalog, isInSync bool)
 		return errors.Join(err, storeErr, step.rollBack(t))
 	}
 	step.publishResult()
+	if slices.ContainsFunc(step.added, func(v *openedVolume) bool { return v.entry.ReadySize > 0 }) {
+		c.Owner.CheckVolumeHealth(t)
+	}
 	if err == nil {
 		c.distrust = nil
 	}

@@ -218,6 +218,7 @@ func (n *node) ListMetadataPaths(id uint64) []string { return []string{getStateP
 func (n *node) GetTerm() uint64                      { return n.term }
 func (n *node) GetConnection() *peer.Connection      { return n.Connection() }
 func (n *node) FinishChange(t *task.Task) error      { return n.StoreSuperblock(t) }
+func (n *node) CheckVolumeHealth(*task.Task)         {}
 func (n *node) HandleDeletion(Entry)                 {}
 
 func (n *node) StoreSuperblock(t *task.Task) error {

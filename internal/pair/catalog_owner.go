@@ -38,6 +38,11 @@ func (o catalogOwner) FinishChange(t *task.Task) error {
 	return nil
 }
 
+func (o catalogOwner) CheckVolumeHealth(t *task.Task) {
+	o.pair.applyHealth(t)
+	o.pair.step()
+}
+
 // HandleDeletion resolves the volume's reports, whose ranges no scan will ever find equal.
 func (o catalogOwner) HandleDeletion(entry catalog.Entry) {
 	o.pair.removeTail(entry.ID)

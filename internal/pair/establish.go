@@ -163,13 +163,18 @@ func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, other summa
 		}
 		ids[v] = v.entry.ID
 	}
-	isForced := p.machine.IsPrimary() && p.machine.GetState().Record.IsForced
+	isForced, isPrimary := p.machine.GetState().Record.IsForced, p.machine.IsPrimary()
 	own, err := p.collectSummaries(t, s, volumes, func(t *task.Task, v *volume) (replica.Summary, error) {
 		summary := other[ids[v]]
-		if isForced {
+		if isForced && isPrimary {
 			summary.Checkpoint = 0 // The operator has accepted that this node lacks writes.
 		}
-		return v.JoinPeer(t, summary, getEraStart(ids[v]))
+		own, err := v.JoinPeer(t, summary, getEraStart(ids[v]))
+		if err == nil && isForced && !isPrimary && own.IsOutdated && summary.IsOutdated {
+			// The promoted node has never had the volume, so the operator has accepted the loss of all its writes.
+			return v.AcceptOutdatedContent(t)
+		}
+		return own, err
 	})
 	p.applyHealth(t)
 	if p.step(); err != nil || s.Err() != nil {

@@ -36,6 +36,13 @@ func (v *Volume) JoinPeer(t *task.Task, peer replica.Summary, eraStart writelog.
 	return v.Replica.GetSummary(), v.handleDiskError(err)
 }
 
+// AcceptOutdatedContent follows JoinPeer. It makes the replica the source of a volume that no node holds in full, and returns the new summary.
+func (v *Volume) AcceptOutdatedContent(t *task.Task) (replica.Summary, error) {
+	v.shared.Logger.Error("the promoted node has never had the volume, and this node's copy may lack acknowledged writes", "volume", v.name)
+	err := v.Replica.AcceptContent(t, false)
+	return v.Replica.GetSummary(), v.handleDiskError(err)
+}
+
 // Resize sets the replica's size. The catalogs are merged before BeginMerge, so it ends a failure too.
 func (v *Volume) Resize(t *task.Task, sizeBytes int64, erase bool) error {
 	if v.link == nil && v.Replica.GetFailure() != nil && !faultpoint.IsActive("failure-prevents-resize") {

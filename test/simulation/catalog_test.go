@@ -86,3 +86,44 @@ func TestSoleNodeWithStaleCatalogServesOnlyWhenForced(t *testing.T) {
 		c.requireOnDisk("the image of a volume that no catalog lists", c.primary, "added", 0, block.Size, false, anyWrite)
 	})
 }
+
+func TestSoleNodeThatLostCatalogAndVolumeMetadataServesOnlyWhenForced(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.crash(c.secondary)
+		c.awaitSoleServer(c.primary, 2*time.Second)
+		c.crash(c.primary)
+		for _, suffix := range []string{catalogPath, ".state"} {
+			c.editFirstBlock(c.primary, suffix, damageEnvelope)
+			c.editFirstBlock(c.primary, suffix+metadata.MirrorSuffix, damageEnvelope)
+		}
+		c.start(c.primary)
+		c.start(c.secondary)
+		c.requireRefusal(c.primary, "promote --force")
+	})
+}
+
+func TestVolumeThatOnlyOutdatedPeerHasReturnsAfterForcedPromotion(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		backup := c.Hosts[c.primary].Disk.TakeSnapshot()
+		c.createVolume("added", 1<<20)
+		requireNoError(c.writeBlocks(c.primary, "added", 0, 1))
+		c.stop(c.secondary)
+		c.waitUntil(recoveryTimeout, "stopped", func() bool { return !c.isRunning(c.secondary) })
+		c.awaitSoleServer(c.primary, 2*time.Second)
+		c.editFirstBlock(c.secondary, ".state", damageEnvelope)
+		c.editFirstBlock(c.secondary, ".state"+metadata.MirrorSuffix, damageEnvelope)
+		c.crash(c.primary)
+		c.Hosts[c.primary].Disk.Restore(backup)
+		c.isIdle = true
+		c.start(c.primary)
+		c.requireRefusal(c.primary, "rolled back")
+		c.forcePromotion(c.primary)
+		c.start(c.secondary)
+		c.RunFor(time.Second)
+		c.requireProblems(c.secondary, "discard-local-writes")
+		c.discardLocalWrites(c.secondary)
+		c.awaitInSync()
+		c.requireIdentical("added", 0, 1)
+		c.requireOnDisk("the returned volume", c.primary, "added", 0, block.Size, false, anyWrite)
+	})
+}
