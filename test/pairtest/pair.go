@@ -6,10 +6,12 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -60,6 +62,14 @@ func RunTests(m *testing.M, tags ...string) {
 	}
 	os.RemoveAll(binaryDirectory)
 	os.Exit(code)
+}
+
+// RaiseParallelism lets at least testCount tests run at once, unless -parallel is given. It suits
+// tests that mostly wait for timeouts. TestMain calls it before the flags are parsed.
+func RaiseParallelism(testCount int) {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(testCount, runtime.GOMAXPROCS(0)))); err != nil {
+		panic(err)
+	}
 }
 
 // GetExecutable returns the path of the twindisk program that RunTests has built.

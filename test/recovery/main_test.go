@@ -27,7 +27,10 @@ const (
 
 var isFull = flag.Bool("full", false, "run every cell of the matrix, and the outages at the full peak load")
 
-func TestMain(m *testing.M) { pairtest.RunTests(m, program.PowerLoss) }
+func TestMain(m *testing.M) {
+	pairtest.RaiseParallelism(10)
+	pairtest.RunTests(m, program.PowerLoss)
+}
 
 // blockID names one block of a volume.
 type blockID struct {

@@ -24,7 +24,10 @@ import (
 
 const nodeA, nodeB = pairtest.A, pairtest.B
 
-func TestMain(m *testing.M) { pairtest.RunTests(m) }
+func TestMain(m *testing.M) {
+	pairtest.RaiseParallelism(len(states))
+	pairtest.RunTests(m)
+}
 
 func TestArchivesUpgradeWhole(t *testing.T) {
 	t.Parallel()
