@@ -127,8 +127,12 @@ func (r *Replica) recordRestart(t *task.Task) error {
 
 // replaceMetadata starts again without checksums. The replica is outdated until it is compared in full.
 func (r *Replica) replaceMetadata(t *task.Task) error {
-	r.options.Logger.Error("both copies of a volume's metadata are unusable, so every block will be compared with the peer's",
-		"path", r.paths.Image, "error", r.loaded.loss)
+	kinds := blockset.Outdated
+	if !r.wasNeverCreated(t) {
+		kinds |= blockset.Restored
+		r.options.Logger.Error("both copies of a volume's metadata are unusable, so every block will be compared with the peer's",
+			"path", r.paths.Image, "error", r.loaded.loss)
+	}
 	if r.state.table != nil {
 		t.Await(r.state.table.Close)
 	}
@@ -137,6 +141,12 @@ func (r *Replica) replaceMetadata(t *task.Task) error {
 		return err
 	}
 	r.state.table.Fill(0, r.state.bounds.Count, checksum.Unknown)
-	r.state.sets.Add(blockset.Outdated|blockset.Restored, r.state.bounds)
+	r.state.sets.Add(kinds, r.state.bounds)
 	return r.startLog(t, r.loaded.minOffset, false)
+}
+
+// wasNeverCreated reports that a crash came between OpenFiles and the first snapshot, so the image has lost nothing.
+func (r *Replica) wasNeverCreated(t *task.Task) bool {
+	op := store.Op{Kind: store.GetSize}
+	return errors.Is(r.loaded.loss, fs.ErrNotExist) && r.loaded.minOffset == 0 && metadata.RunOp(t, r.logFiles[0], &op) == nil && op.Offset == 0
 }

@@ -49,6 +49,14 @@ func TestOneDamagedFileLosesNothing(t *testing.T) {
 	}
 }
 
+func TestCrashBeforeCreationIsNoRollback(t *testing.T) {
+	f := newEmptyFixture(t, 1)
+	f.startProcess()
+	f.disk.SetBlock(testPaths.Image, testBlockCount-1, makeContent(1, 1))
+	f.restart()
+	require.Equal(t, Health{HasLostWrites: true, IsOutdated: true}, f.replica.GetHealth())
+}
+
 func TestLossOfBothCopiesMakesReplicaOutdated(t *testing.T) {
 	for name, damage := range map[string]func(f *fixture, backup world.DiskSnapshot) (minOffset writelog.Offset){
 		"missing snapshot": func(f *fixture, _ world.DiskSnapshot) writelog.Offset {

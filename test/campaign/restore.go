@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -88,11 +89,30 @@ func (p *pair) restoreNodePaths(server *node, paths []string) {
 	p.restorePaths(paths...)
 	p.expected.Outdated = map[history.Damage]bool{}
 	for volume, restored := range p.readImages(server) {
-		for index := range history.ListDifferentBlocks(latest[volume], restored) {
+		outdated := history.ListDifferentBlocks(latest[volume], restored)
+		if p.hasLostPower {
+			maps.Copy(outdated, p.listZeroedWorkingSet(restored))
+		}
+		for index := range outdated {
 			p.expected.Outdated[history.Damage{Volume: volume, Node: server.name, Offset: index * history.BlockSize}] = true
 		}
 	}
 	p.logger.Info("restored an earlier state", "outdated_block_count", len(p.expected.Outdated))
+}
+
+// listZeroedWorkingSet returns the blocks of the guests' extents that are zeros in image. If a power loss has taken
+// the record of a discard, a node cannot tell that discard from a restored block of zeros.
+func (p *pair) listZeroedWorkingSet(image history.Image) history.BlockSet {
+	blocks := history.BlockSet{}
+	for extent := range p.options.Layout.ExtentCount {
+		for offset := range int64(history.ExtentSize / history.BlockSize) {
+			index := p.options.Layout.GetExtentOffset(extent)/history.BlockSize + offset
+			if _, hasData := image[index]; !hasData {
+				blocks[index] = true
+			}
+		}
+	}
+	return blocks
 }
 
 // readImages returns the images of server by volume name.

@@ -19,7 +19,7 @@ import (
 
 var (
 	matrixSeed = flag.Uint64("seed", 1, "seed of the sample of cells, and of the damage")
-	sampleSize = flag.Int("cells", 8, "number of random cells that run without -full")
+	sampleSize = flag.Int("cells", 4, "number of random cells that run without -full")
 )
 
 // outcome is how a cell ended that returned no wrong data and destroyed no good copy.

@@ -1,0 +1,38 @@
+# The damage matrix on real processes
+
+## Problem
+
+Release 0.2.1 passed its campaign, and still lost data when a crash met one damaged file. The campaign never combined the two, and it
+accepted any `unclean-restart` report once both daemons had been killed. The simulator has no real files, identities or etcd.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More kinds of fault in the campaign | Its guests overwrite their working set within seconds, which hides damage. It gained only the two outages, and stricter rules for reports |
+| One test for each known fault | These exist for exchanged devices, clones, restored witnesses and forced promotion. They find nothing new |
+| A matrix of idle pairs with known content | Chosen. The oracle is a comparison of bytes, and the files are found by listing, so a new file is covered without an edit |
+
+The matrix has 3,990 cells. Of 60 random cells, 22 failed on the code before the write log, 11 of them with wrong data.
+
+## What it found in the new recovery
+
+| Found by | Fault |
+|---|---|
+| Frozen archives of 0.2.1 | A survivor that had crashed lost its degraded writes: the excluded peer's log was taken to name every write in its intent regions |
+| Matrix | With both checksum files damaged, a sole node served a damaged block, since a lost checksum looked like one that was never known |
+| Matrix | A sole node whose image was restored after a power loss served the content from before its last write |
+| Matrix | Damage to a block of the last flush was repaired without a report, because the entry of its sync was only in the volatile tail |
+| Campaign, 1 of 1,040 faults | After a failed sync, a merge and a crash, the replay built another checksum table than the running node had had |
+| Campaign | A crash while an empty disk created its volumes was reported as `old-disk` |
+
+For the lost checksums, a third state in the table was rejected: it would have changed the pages, the summary and the write-back. One flag per volume says
+instead whether any checksum may never have been known. Until verify has covered an adopted volume, it therefore lacks this protection.
+
+## What the checks permit, and why
+
+- A sole node loses power, and both files of its log go back to just before its last writes. Nothing else names those writes until the next checkpoint,
+  so they look like damage and are undone. Only a third synchronous copy would close that. The matrix waits for a checkpoint in these cells.
+- A block that a power loss tore on a sole node is reported as `unclean-restart`. The simulated disk says whether it tore any, and only then is that accepted.
+- The first version expected a node to refuse exchanged device names. It finds each image by its identity instead, so the tests require the right data and
+  unchanged images, and a refusal only for a foreign device.
