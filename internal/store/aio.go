@@ -173,6 +173,9 @@ func (q *aioQueue) assignSlotLocked(r *request) *aioControlBlock {
 		r.control.transferFlags, r.control.offset = unix.RWF_NOWAIT, r.op.Offset
 		r.control.buffer, r.control.length = uint64(uintptr(unsafe.Pointer(unsafe.SliceData(r.op.Data)))), uint64(len(r.op.Data))
 	}
+	if r.file.descriptor.overwrites.isOverwrite(r.op) {
+		r.control.transferFlags = 0
+	}
 	q.slots[r.control.slot], q.freeSlots = r, q.freeSlots[:last]
 	r.file.share.slotCount++
 	return &r.control

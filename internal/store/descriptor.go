@@ -33,6 +33,8 @@ type descriptor struct {
 	fd     int
 	medium medium
 	zeros  []byte
+	// overwrites is nil except on XFS.
+	overwrites *overwriteDetector
 	// sizeMutex keeps one Extend from truncating what another has added.
 	sizeMutex sync.Mutex
 }

@@ -89,7 +89,7 @@ func (d *Disk) Open(path string, create bool, executor eventloop.Executor) (File
 	if medium != memoryFile {
 		queue = d.getQueue()
 	}
-	return newFile(path, &descriptor{fd: fd, medium: medium, zeros: d.zeros}, queue, executor), nil
+	return newFile(path, &descriptor{fd: fd, medium: medium, zeros: d.zeros, overwrites: newOverwriteDetector(fd, medium)}, queue, executor), nil
 }
 
 // prepareDescriptor locks fd, enables direct I/O and returns the kind of storage behind it.

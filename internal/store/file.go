@@ -162,6 +162,7 @@ func (r *request) startBlocking() {
 		return
 	}
 	f.blockingCount++
+	f.descriptor.overwrites.countThreadOperation(r.op, 1)
 	f.executor.Offload(r.performFn, r.onBlockingDoneFn)
 }
 
@@ -169,6 +170,7 @@ func (r *request) perform() { r.err = r.file.descriptor.perform(r.op) }
 
 func (r *request) onBlockingDone() {
 	r.file.blockingCount--
+	r.file.descriptor.overwrites.countThreadOperation(r.op, -1)
 	if next := r.file.waiting.pop(); next != nil {
 		next.startBlocking()
 	}
