@@ -47,42 +47,29 @@ create_file_system() {
   truncate --size "$VOLUME_BYTES" "$images/template"
 }
 
-# replace_images NODE gives a stopped node non-zero images whose checksums are unknown. Adopting
-# them would take a whole cycle too. docs/format-checksums.md describes the summary.
-replace_images() {
-  local index=0 volume images
+# adopt_images gives the pair volumes with non-zero images. Their first comparison stores the checksums.
+adopt_images() {
+  local index=0 volume node images paths
   for volume in $(list_volumes); do
-    images=$run_directory/images-$1$((index % FILE_SYSTEMS))
-    [[ -d $images ]] || create_file_system "$1$index"
-    cp --reflink=always "$images/template" "$images/$volume.img"
-    ln --symbolic --force "$images/$volume.img" "$run_directory/pair0/$1/volumes/$volume.img"
+    paths=()
+    for node in a b; do
+      images=$run_directory/images-$node$((index % FILE_SYSTEMS))
+      [[ -d $images ]] || create_file_system "$node$index"
+      cp --reflink=always "$images/template" "$images/$volume.img"
+      paths+=("--path-$node" "$images/$volume.img")
+    done
+    "$twindisk" volume adopt "$volume" "${paths[@]}" --config "$config" >&2
     index=$((index + 1))
   done
-  python3 - "$VOLUME_BYTES" "$run_directory/pair0/$1"/metadata/volumes/*.summary <<'END'
-import pathlib, struct, sys
-
-for path in map(pathlib.Path, sys.argv[2:]):
-    segments = range(int(sys.argv[1]) // (127 << 20) + 1)
-    payload = struct.pack("<QQ", int(path.stem, 16), 0) + b"".join(struct.pack("<IHB", index, 0, 1) for index in segments)
-    content = b"TWDKSUMS" + struct.pack("<II", 1, len(payload)) + payload
-    crc = 0xFFFFFFFF
-    for byte in content:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
-    path.write_bytes(content + struct.pack("<I", crc ^ 0xFFFFFFFF))
-END
+  until get_status a .can_fail_over >/dev/null; do sleep 5; done
 }
 
 start_pair() { "$twindisk" cluster up --dir "$run_directory" --volumes "$VOLUMES" --volume-size "$VOLUME_BYTES" >&2; }
 
 measure_cycle() {
-  start_pair
-  "$twindisk" cluster down --dir "$run_directory" >&2
+  VOLUMES=0 start_pair
   head --bytes "$SEED_BYTES" /dev/urandom >"$backing_directory/seed"
-  replace_images a
-  replace_images b
-  start_pair
+  adopt_images
 
   "$BIN_DIRECTORY/twindisk-guest" --node-dir "$run_directory/pair0/a" --volumes "$VOLUMES" --profile peak --rate "$WRITE_RATE" \
     --touched 512MiB --any-initial-data --wait sleep --threads 1 --duration 24h --quiet &
