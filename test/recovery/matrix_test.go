@@ -91,8 +91,9 @@ func (c cell) mayNeedOperator() bool {
 	isDeviceMissing := c.target == namedImageTarget && c.damage == missing
 	// The survivor is the only replica that the witness lists. So is a node whose clean stop comes just after its peer's.
 	isOnlyEvidenceLost := strings.HasSuffix(c.target, bothCopies) && (c.isDegraded || c.stopsPeer && c.stop == cleanStop)
-	// A node refuses the superblock of another node.
-	return isDeviceMissing || isOnlyEvidenceLost || c.damage == exchanged && strings.HasPrefix(c.target, "metadata/superblock")
+	// A node does not start with another node's superblock, or with every copy of its own invalid.
+	isSuperblockRefused := strings.HasPrefix(c.target, "metadata/superblock") && (c.damage == exchanged || c.damage == flipped && strings.HasSuffix(c.target, bothCopies))
+	return isDeviceMissing || isOnlyEvidenceLost || isSuperblockRefused
 }
 
 // startNode returns a function that reports the end of the process. A node may refuse to start on damaged files.
