@@ -262,9 +262,10 @@ func (s *logState) finishMerge(eraStart writelog.Position) {
 	s.HasLostWrites = false
 	s.sets.Remove(blockset.AwaitingMerge, maxBlocks)
 	s.versions.remove(maxBlocks, 0, eraStart)
-	for run := range s.versions.blocks.Runs(maxBlocks) {
-		if !faultpoint.IsActive("merge-forgets-failed-write") {
-			s.sets.Add(blockset.Dirty, run)
+	for _, version := range s.versions.find(maxBlocks) {
+		// An Applied version only awaits its sync. No comparison would follow it, so Dirty would explain any later damage.
+		if recovery.Outcome(version.Flags) != recovery.Applied && !faultpoint.IsActive("merge-forgets-failed-write") {
+			s.sets.Add(blockset.Dirty, version.Blocks)
 		}
 	}
 }

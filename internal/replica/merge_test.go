@@ -122,3 +122,12 @@ func TestCheckpointOfComparisonHasNewPosition(t *testing.T) {
 	f.requireSuccess(f.applyCheckpoint)
 	require.Greater(t, f.replica.GetCheckpoint(), position)
 }
+
+func TestMergeLeavesUnsyncedWriteClean(t *testing.T) {
+	f := newFixture(t)
+	f.write(0, 1)
+	f.connect()
+	f.write(0, 1)
+	f.requireSuccess(f.replica.FinishMerge)
+	require.Zero(t, f.findSets(1))
+}
