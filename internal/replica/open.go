@@ -11,6 +11,7 @@ import (
 	"twindisk/internal/envelope"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/metadata"
+	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
@@ -19,6 +20,8 @@ import (
 // loadResult is what Load passes to Recover.
 type loadResult struct {
 	hasTail, needsSnapshot, isFormat1 bool
+	// missedGrowth holds the blocks that the volume has gained since the snapshot.
+	missedGrowth rangeset.Range
 	// loss is why the metadata is unusable, and minOffset then bounds the offsets of the lost log.
 	loss      error
 	minOffset writelog.Offset
@@ -55,6 +58,7 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 
 func (r *Replica) loadSnapshot(t *task.Task, s *snapshot) error {
 	r.state.progress, r.state.bounds.Count, r.snapshots.sizeBytes = s.progress, max(r.blockCount, s.BlockCount), int64(len(s.summary))
+	r.loaded.missedGrowth = rangeset.Between(s.BlockCount, r.state.bounds.Count)
 	if s.format1 != nil {
 		return fmt.Errorf("%w: the state file has format 1, although the volume was upgraded", envelope.ErrDamaged)
 	}
@@ -93,6 +97,7 @@ func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
 		return err
 	}
 	r.markMismatches()
+	r.applyMissedGrowth(t)
 	if size, err := r.getImageSize(t); isReplaced || err == nil && size < r.blockCount*block.Size && !faultpoint.IsActive("trust-truncated-image") {
 		r.options.Logger.Error("the image is missing, truncated or replaced, so every block will be compared with the peer's", "path", r.paths.Image)
 		r.mark(blockset.Restored, r.GetBlocks())
@@ -102,6 +107,18 @@ func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
 		r.failure = err
 	}
 	return nil
+}
+
+// applyMissedGrowth extends an image that is short only because the volume grew while the replica was closed. After an error it stays short.
+func (r *Replica) applyMissedGrowth(t *task.Task) {
+	added := r.loaded.missedGrowth
+	if added.Count == 0 {
+		return
+	}
+	if size, err := r.getImageSize(t); err == nil && size >= added.First*block.Size && size < added.End()*block.Size {
+		r.mark(blockset.Unverified, added)
+		_, _ = r.restoreSize(t)
+	}
 }
 
 func (r *Replica) recordRestart(t *task.Task) error {

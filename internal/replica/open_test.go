@@ -217,3 +217,17 @@ func TestSnapshotKeepsChecksumThatFollowedItsRecords(t *testing.T) {
 	f.restart()
 	require.Equal(t, dropped, f.examine(1).Stored)
 }
+
+func TestMissedGrowthIsNoTruncation(t *testing.T) {
+	const sizeBytes = 2 * testBlockCount * block.Size
+	f, _, _ := newFixtureWithBackup(t)
+	f.startProcess()
+	f.requireSuccess(func(t *task.Task) error {
+		_, err := f.replica.Load(t, sizeBytes, 0)
+		return err
+	})
+	f.recover()
+	require.Equal(t, Health{}, f.replica.GetHealth())
+	require.EqualValues(t, sizeBytes, f.disk.GetSize(testPaths.Image))
+	require.Equal(t, blockset.Unverified, f.findSets(testBlockCount))
+}
