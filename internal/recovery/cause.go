@@ -47,7 +47,9 @@ func (b *Block) findCause(source Side) divergence.Cause {
 
 	// The records and sets of a replica that was rolled back describe an earlier state, so only the good copy's explain anything.
 	case target.Sets.HasAll(blockset.Outdated|blockset.Restored) && !target.IsDiverged && !faultpoint.IsActive("rolled-back-records-explain"):
-		if isGoodDirty && !isUnexplained {
+		// Without its checksum, a copy that has only missed a degraded write matches no known version either.
+		hasMissedWrite := target.Stored == checksum.Unknown && !target.IsListed && len(good.Versions) == 0
+		if isGoodDirty && (!isUnexplained || hasMissedWrite) {
 			return noCause
 		}
 		return divergence.OldDisk
