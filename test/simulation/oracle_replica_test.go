@@ -36,6 +36,8 @@ type replicaState struct {
 	// wasImpaired stays set after the node has caught up.
 	wasImpaired bool
 	backupTimes []volumeBackup
+	// apparentRollbacks lists the volumes that have had several damaged blocks since the pair was last in sync.
+	apparentRollbacks []string
 	// truncatedVolumes lists the volumes whose images were too short.
 	truncatedVolumes []string
 	hadDiskError     bool
@@ -124,6 +126,7 @@ func (r *replicaState) wouldLoseEvidence(paths ...string) bool {
 
 // noteInSync forgets the damage that the node must have found and repaired at its start.
 func (r *replicaState) noteInSync() {
+	r.apparentRollbacks = nil
 	maps.DeleteFunc(r.damagedFiles, func(_ string, isLatent bool) bool { return !isLatent })
 	paths := slices.Collect(maps.Keys(r.damagedFiles))
 	r.isImpaired, r.hasLostEvidence = r.wouldImpair(paths...), r.wouldLoseEvidence(paths...)
@@ -161,6 +164,17 @@ func (o *oracle) noteEvidenceLoss(id membership.Node, rolledBackTo time.Duration
 		}
 	}
 	o.noteCacheLoss(id)
+}
+
+// noteApparentRollbacks updates apparentRollbacks. A node distrusts such an image until its resync ends, even if the damage is repaired earlier.
+func (o *oracle) noteApparentRollbacks() {
+	for _, id := range bothNodes {
+		for _, name := range volumeNames {
+			if r := &o.replicas[id]; !slices.Contains(r.apparentRollbacks, name) && o.countDamagedBlocks(id, name) > 1 {
+				r.apparentRollbacks = append(r.apparentRollbacks, name)
+			}
+		}
+	}
 }
 
 func (o *oracle) observeHosts() {

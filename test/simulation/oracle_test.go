@@ -16,8 +16,8 @@ import (
 	"twindisk/test/simulation/world"
 )
 
-// logCommitTime bounds how long the newest entries of a healthy node's log stay volatile.
-const logCommitTime = 2 * time.Second
+// logCommitTime bounds how long the newest entries of a healthy node's log stay volatile: until the next periodic checkpoint.
+const logCommitTime = 3 * time.Second
 
 var (
 	bothNodes   = []membership.Node{nodeA, nodeB}
@@ -57,6 +57,8 @@ type blockState struct {
 	damages []*damage
 	// isUncertain means that a fault has left open which writes the block holds, and the pair has not been in sync since.
 	isUncertain bool
+	// isUnsynced means, for each node, that its disk has written the block since its latest sync.
+	isUnsynced [2]bool
 	// lateWriter, unless it is nil, may still apply a write that it received before its exclusion.
 	lateWriter *world.Process
 	// lostAt is the latest time at which no disk was known to hold the required version, or 0.
@@ -220,6 +222,7 @@ func (o *oracle) noteFault() {
 	mayReportUnclean := areTailsLost || slices.ContainsFunc(bothNodes, func(id membership.Node) bool {
 		return g.lostCacheAt[id.Peer()] != 0 && o.mayMissUnsyncedWrites(id)
 	})
+	o.noteApparentRollbacks()
 	for b := range o.iterateBlocks() {
 		if b.isUncertain && mayReportUnclean {
 			b.allowCauses(bothNodes, divergence.UncleanRestart)
@@ -229,8 +232,8 @@ func (o *oracle) noteFault() {
 				b.allowCauses([]membership.Node{id}, divergence.OldDisk, divergence.ChecksumMismatch) // The node has lost the records of these writes.
 			}
 			// Several damaged blocks look like a rollback, after which a torn or unlogged write is no longer accepted.
-			if b.isUncertain && o.countDamagedBlocks(id, b.volume) > 1 {
-				if b.allowCauses([]membership.Node{id}, divergence.OldDisk); areTailsLost && !g.isExcluded(id) {
+			if b.isUncertain && slices.Contains(o.replicas[id].apparentRollbacks, b.volume) {
+				if b.allowCauses([]membership.Node{id}, divergence.OldDisk); areTailsLost && !g.isExcluded(id) && o.countDamagedBlocks(id, b.volume) > 1 {
 					o.markLost(b)
 				}
 			}
@@ -393,9 +396,13 @@ func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op)
 		o.syncFailedAt = o.g.Now()
 		o.noteCacheLoss(id)
 		for _, b := range o.blocks[volume] {
-			if b.isUncertain {
+			if b.isUncertain || b.isUnsynced[id] {
 				b.allowCauses([]membership.Node{id}, divergence.ChecksumMismatch) // The sync may have dropped a write.
 			}
+		}
+	case op.Kind == store.Sync:
+		for _, b := range o.blocks[volume] {
+			b.isUnsynced[id] = false
 		}
 	case op.Kind == store.Read && op.Err != nil:
 		name := cmp.Or(volume, strings.TrimSuffix(filepath.Base(path), ".img"))
@@ -407,7 +414,7 @@ func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op)
 			length = int64(len(op.Data))
 		}
 		for _, b := range o.listBlocks(volume, op.Offset, length) {
-			if op.Err == nil {
+			if b.isUnsynced[id] = true; op.Err == nil {
 				b.newest = o.g.Hosts[id].Disk.GetCurrentBlock(path, b.index)
 			}
 			if replica.hasExchangedImages && len(replica.redirections) == 0 {
