@@ -24,6 +24,10 @@ func (b *Block) decideWithoutGoodCopy(required Version, rejectedSum checksum.Sum
 				isCandidate[side], rejectedSum = false, e.Stored
 			}
 		}
+		// A rejection needs a checksum that keeps the other node from serving its copy, even if it is that of a dropped write.
+		if e := b.findSoleAuthority(); e != nil && e.IsUnreadable && e.isAuthority() && rejectedSum == checksum.Unknown && !local.holds(e.Stored) && !peer.holds(e.Stored) {
+			rejectedSum = e.Stored
+		}
 		if restored := [2]bool{local.Sets.Has(blockset.Restored), peer.Sets.Has(blockset.Restored)}; isCandidate == [2]bool{true, true} && restored[Local] != restored[Peer] {
 			isCandidate = [2]bool{restored[Peer], restored[Local]}
 		}
