@@ -34,9 +34,11 @@ func (v *Volume) handleRead(op *operation, result replica.ReadResult) {
 // startReadRecovery fetches, repairs and reports the blocks that failed their check.
 func (v *Volume) startReadRecovery(op *operation) {
 	v.Go(func(t *task.Task) {
+		// A volume that refuses only writes still starts reads, which no later abort would end.
+		isRefused := func() bool { return v.isAborted(op) || v.policy.Refusing && !v.isServing() }
 		for {
-			t.WaitUntil(&v.changed, func() bool { return v.isServing() && !v.primary.isRestarting || v.isAborted(op) })
-			if v.isAborted(op) {
+			t.WaitUntil(&v.changed, func() bool { return v.isServing() && !v.primary.isRestarting || isRefused() })
+			if isRefused() {
 				v.complete(op, block.ErrUnavailable)
 				return
 			}

@@ -294,6 +294,23 @@ func TestRefusedDegradedWrites(t *testing.T) {
 	})
 }
 
+func TestNodeThatRefusesWritesStopsDuringFailedRead(t *testing.T) {
+	forEachSeed(t, scenarioSeedCount, func(s *simulation) {
+		s.configure = func(options *pair.Options) { options.RequiresPeer = true }
+		c := startScenario(s)
+		c.isIdle = true
+		c.crash(c.secondary)
+		c.waitUntil(5*time.Second, "serving", func() bool { return c.isExcluded(c.secondary) && c.getStatus(c.primary).Serving })
+		require(c.writeBlocks(c.primary, volumeNames[0], 0, 1) != nil, "a write without the peer succeeded")
+		c.Hosts[c.primary].Disk.Faults = world.DiskFaults{PathSuffix: ".img", ReadErrorRate: 1, ExtraDelay: world.Delay{Min: 50 * time.Millisecond, Max: 50 * time.Millisecond}}
+		a := c.nodes[c.primary].attachments[volumeNames[0]]
+		a.Executor.Post(func() { c.submit(a, &block.Request{Op: block.OpRead, Length: block.Size}, func() {}) })
+		c.RunFor(time.Millisecond)
+		c.stop(c.primary)
+		c.waitUntil(recoveryTimeout, "stopped", func() bool { return !c.isRunning(c.primary) })
+	})
+}
+
 // The held writes fill their volume's quota, and the pool's buffers of their size.
 func TestReadsPassHeldWrites(t *testing.T) {
 	forEachSeed(t, scenarioSeedCount, func(s *simulation) {
