@@ -34,9 +34,9 @@ func (r *checkedRun) recoverPair() {
 			r.removeMetadata(id)
 		}
 	}
-	// If the witness has lost the record of a rejoin, the peer may know only the one that excludes it.
-	if r.isWitnessRolledBack && (r.oracle.replicas[nodeA].hasLostEvidence || r.oracle.replicas[nodeB].hasLostEvidence) && !r.runUntilInSync(operatorDelay) {
-		r.oracle.mayNeedOperator = true
+	// During this wait a late swap may take effect, and list only the node that has since lost its evidence.
+	if (r.oracle.replicas[nodeA].hasLostEvidence || r.oracle.replicas[nodeB].hasLostEvidence) && !r.runUntilInSync(operatorDelay) && r.isWitnessRolledBack {
+		r.oracle.mayNeedOperator = true // If the witness has lost the record of a rejoin, the peer may know only the one that excludes it.
 	}
 	if r.oracle.mayNeedOperator {
 		r.forcePromotionUnlessInSync()

@@ -249,7 +249,9 @@ func (o *oracle) noteFault() {
 				continue
 			}
 			hasIntactCopy := o.holdsIntactCopy(nodeA, b, d) || o.holdsIntactCopy(nodeB, b, d)
-			if !hasIntactCopy {
+			// Without its tail and its copy, the only listed replica cannot tell whether the peer's copy is the newest flushed version.
+			isUnprovable := d.content == nil && b.isUncertain && g.lostCacheAt[d.node] != 0 && !o.isListed(d.node.Peer())
+			if !hasIntactCopy || isUnprovable {
 				o.markLost(b)
 			}
 			if o.isAmbiguous(b, d, hasIntactCopy) {
