@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"twindisk/internal/blockset"
+	"twindisk/internal/catalog"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/membership"
 	"twindisk/internal/peer"
@@ -156,22 +157,28 @@ func (p *Pair) beginMerges(t *task.Task, s *session, volumes []*volume) (summari
 
 // joinPeer gives each volume the peer's summary, and returns its own.
 func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, other summaries, getEraStart func(id uint64) writelog.Position) (summaries, error) {
-	ids := map[*volume]uint64{} // A volume's loop must not read its entry.
+	entries := map[*volume]catalog.Entry{} // A volume's loop must not read its entry.
 	for _, v := range volumes {
 		if _, found := other[v.entry.ID]; !found {
 			return nil, fmt.Errorf("the peer lacks volume %s", v.entry.Name)
 		}
-		ids[v] = v.entry.ID
+		entries[v] = v.entry
 	}
 	isForced, isPrimary := p.machine.GetState().Record.IsForced, p.machine.IsPrimary()
 	own, err := p.collectSummaries(t, s, volumes, func(t *task.Task, v *volume) (replica.Summary, error) {
-		summary := other[ids[v]]
+		entry := entries[v]
+		summary := other[entry.ID]
 		if isForced && isPrimary {
 			summary.Checkpoint = 0 // The operator has accepted that this node lacks writes.
 		}
-		own, err := v.JoinPeer(t, summary, getEraStart(ids[v]))
-		if err == nil && isForced && !isPrimary && own.IsOutdated && summary.IsOutdated {
-			// The promoted node has never had the volume, so the operator has accepted the loss of all its writes.
+		own, err := v.JoinPeer(t, summary, getEraStart(entry.ID))
+		switch hasPeerSource := s.plan.IsAuthority[p.options.Self.Peer()] && !summary.IsOutdated; {
+		case err != nil || !own.IsOutdated || hasPeerSource:
+		case entry.ReadySize == 0 && s.plan.IsAuthority[p.options.Self]:
+			return v.AcceptOutdatedContent(t) // No guest has used the volume, so it lacks no write.
+		case isForced && !isPrimary:
+			// The operator has accepted the loss of all its writes.
+			p.logger.Error("the promoted node has never had the volume, and this node's copy may lack acknowledged writes", "volume", entry.Name)
 			return v.AcceptOutdatedContent(t)
 		}
 		return own, err

@@ -94,10 +94,10 @@ func (p *Pair) initializeVolume(t *task.Task, entry catalog.Entry, operation Ope
 	statistics := &scan.Statistics{}
 	isCancelled, stop := p.watchOperation(operation, statistics, entry.Size-entry.ReadySize)
 	defer stop()
-	var err error
-	if entry.IsBeingAdopted() {
+	err := p.acceptUnusedVolume(t, v)
+	if err == nil && entry.IsBeingAdopted() {
 		err = p.mirrorAdopted(t, v, isCancelled, statistics)
-	} else if entry.Provisioning != admin.Sparse {
+	} else if err == nil && entry.Provisioning != admin.Sparse {
 		err = p.runOnVolume(t, v, func(t *task.Task) error {
 			return zeroRange(t, v, entry.ReadySize, entry.Size, func() bool { return isCancelled() || v.isClosing.Load() }, statistics)
 		})
@@ -110,6 +110,19 @@ func (p *Pair) initializeVolume(t *task.Task, entry catalog.Entry, operation Ope
 		return errStateChanged
 	}
 	return err
+}
+
+// acceptUnusedVolume lets a node that serves alone finish the creation of a volume whose metadata it has lost since.
+func (p *Pair) acceptUnusedVolume(t *task.Task, v *volume) error {
+	if v.entry.ReadySize > 0 || !p.policy.IsStandalone {
+		return nil
+	}
+	return p.runOnVolume(t, v, func(t *task.Task) (err error) {
+		if v.Replica.GetHealth().IsOutdated {
+			_, err = v.AcceptOutdatedContent(t)
+		}
+		return err
+	})
 }
 
 // zeroRange writes zeros and flushes, exactly as a guest would.

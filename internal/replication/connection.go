@@ -36,9 +36,8 @@ func (v *Volume) JoinPeer(t *task.Task, peer replica.Summary, eraStart writelog.
 	return v.Replica.GetSummary(), v.handleDiskError(err)
 }
 
-// AcceptOutdatedContent follows JoinPeer. It makes the replica the source of a volume that no node holds in full, and returns the new summary.
+// AcceptOutdatedContent makes the replica the source of a volume that is outdated on both nodes, and returns the new summary.
 func (v *Volume) AcceptOutdatedContent(t *task.Task) (replica.Summary, error) {
-	v.shared.Logger.Error("the promoted node has never had the volume, and this node's copy may lack acknowledged writes", "volume", v.name)
 	err := v.Replica.AcceptContent(t, false)
 	return v.Replica.GetSummary(), v.handleDiskError(err)
 }

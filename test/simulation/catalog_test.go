@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -125,5 +126,33 @@ func TestVolumeThatOnlyOutdatedPeerHasReturnsAfterForcedPromotion(t *testing.T) 
 		c.awaitInSync()
 		c.requireIdentical("added", 0, 1)
 		c.requireOnDisk("the returned volume", c.primary, "added", 0, block.Size, false, anyWrite)
+	})
+}
+
+func TestUnfinishedVolumeWithLostMetadataNeedsNoOperator(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.crash(c.secondary)
+		c.awaitSoleServer(c.primary, 2*time.Second)
+		disk, spec := c.Hosts[c.primary].Disk, admin.VolumeSpec{Name: "unfinished", Size: 1 << 16, Provisioning: admin.Thick}
+		createVolume := func(isCancelled bool) error {
+			operation := pair.Operation{IsCancelled: func() bool { return isCancelled }}
+			return c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.CreateVolume(t, spec, operation) })
+		}
+		earlierPaths := disk.ListPaths()
+		requireErrorText(createVolume(true), "repeat the command")
+		c.crash(c.primary)
+		for _, path := range disk.ListPaths() {
+			if !slices.Contains(earlierPaths, path) && strings.Contains(path, ".state") {
+				disk.RemoveFile(path)
+			}
+		}
+		if c.start(c.primary); c.DrawBool(0.5) {
+			c.endFaults()
+		} else {
+			c.awaitSoleServer(c.primary, 2*time.Second)
+		}
+		requireNoError(createVolume(false))
+		c.requireReadable(spec.Name, 0, block.Size)
+		c.requireRecovery()
 	})
 }
