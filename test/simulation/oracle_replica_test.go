@@ -195,8 +195,9 @@ func (o *oracle) markLastDegradedWrites(id membership.Node) {
 	}
 	for b := range o.iterateBlocks() {
 		for w := range o.iterateWrites(b) {
-			if w.isDegraded && w.endedAt > o.replicas[id].committedUntil {
-				b.isUncertain, w.mayLookUnflushed[id] = true, true
+			// A write may have started before the exclusion, and still have reached only this node.
+			if w.isSaved && w.endedAt > max(o.g.excludedAt, o.replicas[id].committedUntil) {
+				b.isUncertain, w.mayLookUnflushed[id], w.mayLookUnacknowledged = true, true, true
 			}
 		}
 	}

@@ -337,7 +337,7 @@ func (o *oracle) acceptAmbiguity(b *blockState, d *damage) {
 	}
 	peer := d.node.Peer()
 	for w := range o.iterateWrites(b) {
-		isLostOnPeer := w.startedAt <= o.g.lostCacheAt[peer] || w.isDegraded && o.g.isExcluded(peer)
+		isLostOnPeer := w.startedAt <= o.g.lostCacheAt[peer] || (w.isDegraded || w.mayLookUnacknowledged) && o.g.isExcluded(peer)
 		w.isSaved = w.isSaved && (w.isFlushed && !w.mayLookUnflushed[d.node] || !isLostOnPeer)
 	}
 }
