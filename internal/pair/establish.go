@@ -206,7 +206,7 @@ func (p *Pair) collectEvidence(s *session, own, other replica.Summary) (evidence
 		// A forcibly promoted node that has never had the volume takes it from its peer.
 		isDiverged := record.IsForced && node != record.Primary
 		evidence[side] = summaries[side].GetEvidence(s.plan.IsAuthority[node] || isDiverged && summaries[1-side].IsOutdated)
-		evidence[side].IsDiverged = isDiverged
+		evidence[side].IsDiverged, evidence[side].IsRecordInSync = isDiverged, !record.Degraded
 	}
 	return evidence
 }

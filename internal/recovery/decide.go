@@ -79,9 +79,10 @@ func Decide(b *Block) (Decision, checksum.Sum) {
 	if ranks[Peer] > ranks[Local] && !faultpoint.IsActive("primary-is-always-source") {
 		source = Peer
 	}
-	// A sole authority may have served its version, so an unacknowledged later one must not replace it.
+	// A node that has served alone may have returned its version, so an unacknowledged later one must not replace it.
 	for side := range b.Sides {
-		if opposite := Side(side).GetOpposite(); ranks[side] > 0 && b.isAuthority(Side(side)) && !b.isAuthority(opposite) && !faultpoint.IsActive("revive-unacknowledged-write") {
+		hasServedAlone := !b.Sides[side].IsRecordInSync || faultpoint.IsActive("lost-write-beats-outdated-copy")
+		if opposite := Side(side).GetOpposite(); ranks[side] > 0 && hasServedAlone && b.isAuthority(Side(side)) && !b.isAuthority(opposite) && !faultpoint.IsActive("revive-unacknowledged-write") {
 			source, ranks[opposite] = Side(side), 0
 		}
 	}

@@ -56,9 +56,13 @@ func parseEvidence(t *testing.T, line string) (e Evidence) {
 			e.Stored = parseSum(t, value)
 		case key == "excluded":
 			e.IsListed = false
+		case key == "record-in-sync":
+			e.IsRecordInSync = true
 		case key == "diverged":
 			e.IsDiverged = true
 		case key == "lost-writes":
+			e.HasLostWrites, e.HasLostRecords = true, true
+		case key == "failed-sync":
 			e.HasLostWrites = true
 		case key == "checkpoint":
 			e.Checkpoint = writelog.Position(parseNumber(t, value))

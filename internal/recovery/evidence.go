@@ -57,12 +57,16 @@ type Copy struct {
 
 // VolumeEvidence is what holds for a node's whole volume during one connection.
 type VolumeEvidence struct {
-	// IsListed means that the witness record lists the node as in sync.
+	// IsListed means that the witness record lists the node as in sync, with the disk that it has now.
 	IsListed bool
+	// IsRecordInSync means that the witness record is not degraded, so neither node has served alone since the last resync.
+	IsRecordInSync bool
 	// IsDiverged means that the node's peer was forcibly promoted.
 	IsDiverged bool
-	// HasLostWrites means that the node's log may lack writes that either node holds.
+	// HasLostWrites means that a power loss or a failed sync may have undone writes on the node.
 	HasLostWrites bool
+	// HasLostRecords means that its log may also lack writes that either node holds.
+	HasLostRecords bool
 	// Checkpoint is the position up to which the node has forgotten its records.
 	Checkpoint writelog.Position
 	// MismatchCount is the number of the node's newest synced writes that its image does not hold.

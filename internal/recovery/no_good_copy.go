@@ -66,7 +66,10 @@ func (b *Block) isInterrupted(side Side, required Version) bool {
 		return false
 	}
 	isUnresolved := own.Sets.Has(blockset.Unresolved)
-	if isUnresolved && (!b.isAuthority(side.GetOpposite()) || other.HasLostWrites) || faultpoint.IsActive("accept-any-content") {
+	hasLostRecords := other.HasLostRecords || other.HasLostWrites && faultpoint.IsActive("failed-sync-loses-records")
+	// A known older version is no unlisted write, and the other node may have held the required one until it was damaged.
+	mayBeUnlisted := hasLostRecords && (other.mayHaveLostWrite() || !b.holdsOlderVersion(side) || faultpoint.IsActive("older-version-counts-as-unlisted"))
+	if isUnresolved && (!b.isAuthority(side.GetOpposite()) || mayBeUnlisted) || faultpoint.IsActive("accept-any-content") {
 		return true // An unlisted write may have any content, including an earlier one.
 	}
 	isLaterAndTorn := func(v Version) bool { return v.mayBeTorn() && v.Position > required.Position }

@@ -95,6 +95,8 @@ func (b *Block) mayLackFlushedWrite(side Side, rank uint64) bool {
 		return authority.Sets.Has(blockset.Restored) && authority.hasUnconfirmedFrom(rank) && !faultpoint.IsActive("restored-copy-beats-unconfirmed-write")
 	case authority.hasOverwrittenUnconfirmedFrom(rank) && !faultpoint.IsActive("excluded-copy-beats-overwritten-write"):
 		return true
+	case authority.IsUnreadable && authority.hasUnconfirmedFrom(rank) && !faultpoint.IsActive("excluded-copy-beats-unreadable-write"):
+		return true // Nothing suggests that the write was interrupted.
 	case faultpoint.IsActive("excluded-copy-beats-unconfirmed-write"):
 		return false
 	}

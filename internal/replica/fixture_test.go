@@ -145,7 +145,7 @@ func (f *fixture) run(body func(t *task.Task) error) (err error) {
 func (f *fixture) requireSuccess(body func(t *task.Task) error) { require.NoError(f.t, f.run(body)) }
 
 // connect starts a connection to a peer that has lost its log too, and so proves nothing.
-func (f *fixture) connect() { f.connectTo(Summary{HasLostWrites: true}, &rangeset.Set{}) }
+func (f *fixture) connect() { f.connectTo(Summary{HasLostRecords: true}, &rangeset.Set{}) }
 
 func (f *fixture) connectTo(peer Summary, differences *rangeset.Set) {
 	peer.Differences = differences.Encode()

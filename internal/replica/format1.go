@@ -68,7 +68,7 @@ func (r *Replica) loadFormat1(t *task.Task, stored *format1State) error {
 		if !faultpoint.IsActive("format1-suspects-are-not-dirty") {
 			r.state.sets.Add(blockset.Dirty, run)
 		}
-		r.state.HasLostWrites = true
+		r.state.HasLostWrites, r.state.HasLostRecords = true, true
 	}
 	for run := range lost.Runs(r.GetBlocks()) {
 		r.state.sets.Remove(blockset.Unresolved, run)

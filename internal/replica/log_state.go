@@ -23,8 +23,10 @@ type progress struct {
 	// IsConnected means that the peer may hold writes whose entries are not durable here.
 	IsConnected bool `json:"is_connected"`
 	// HasLostWrites means that a power loss or a failed sync may have undone an acknowledged write since the last merge.
-	HasLostWrites bool   `json:"has_lost_writes"`
-	Probes        probes `json:"probes"`
+	HasLostWrites bool `json:"has_lost_writes"`
+	// HasLostRecords means that the log may also lack writes that either node holds. A failed sync loses no record.
+	HasLostRecords bool   `json:"has_lost_records"`
+	Probes         probes `json:"probes"`
 	// ExpectsUnknownSums means that some blocks may never have had a checksum. Otherwise an unknown one is lost or unreadable.
 	ExpectsUnknownSums bool `json:"expects_unknown_sums"`
 	// Generation is that of the newest snapshot that the log mentions.
@@ -244,6 +246,7 @@ func (s *logState) handleReboot() {
 		}
 	}
 	s.HasLostWrites, s.intent = s.HasLostWrites || s.IsConnected, regions{}
+	s.HasLostRecords = s.HasLostWrites
 }
 
 func (s *logState) finishCheckpoint(position writelog.Position) {
@@ -259,7 +262,7 @@ func (s *logState) finishCheckpoint(position writelog.Position) {
 
 // finishMerge leaves only the writes that have failed since eraStart.
 func (s *logState) finishMerge(eraStart writelog.Position) {
-	s.HasLostWrites = false
+	s.HasLostWrites, s.HasLostRecords = false, false
 	s.sets.Remove(blockset.AwaitingMerge, maxBlocks)
 	s.versions.remove(maxBlocks, 0, eraStart)
 	for _, version := range s.versions.find(maxBlocks) {

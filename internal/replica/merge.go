@@ -73,7 +73,7 @@ func (r *Replica) JoinPeer(t *task.Task, peer Summary, eraStart writelog.Positio
 	}
 	r.mismatches = slices.DeleteFunc(r.mismatches, func(index int64) bool { return !r.isUnresolved(index) }) // They were overwritten or accepted since.
 	// The peer's log names every write that this replica's may have lost.
-	if hasPeerRecords := !peer.HasLostWrites && peer.Position >= r.state.Checkpoint; hasPeerRecords || faultpoint.IsActive("trust-incomplete-peer-log") {
+	if hasPeerRecords := !peer.HasLostRecords && peer.Position >= r.state.Checkpoint; hasPeerRecords || faultpoint.IsActive("trust-incomplete-peer-log") {
 		r.state.sets.Retain(blockset.Unresolved, differences)
 	} else if len(r.mismatches) > 1 {
 		r.mark(blockset.Unverified, r.GetBlocks()) // Lost writes explain the mismatches, but so does a rollback.

@@ -51,18 +51,18 @@ func TestComparedBlockIsForgottenAfterCheckpointAndSnapshot(t *testing.T) {
 
 func TestOnlyCompletePeerLogResolvesRegions(t *testing.T) {
 	for name, test := range map[string]struct {
-		hasLostWrites, isBehind bool
-		expectedCount           int64
+		hasLostRecords, isBehind bool
+		expectedCount            int64
 	}{
 		"complete":        {expectedCount: 1},
-		"lost its tail":   {hasLostWrites: true, expectedCount: RegionBlocks},
+		"lost its tail":   {hasLostRecords: true, expectedCount: RegionBlocks},
 		"was rolled back": {isBehind: true, expectedCount: RegionBlocks},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.writeDurably(1)
 			f.reboot()
-			peer := Summary{Position: f.replica.GetCheckpoint(), HasLostWrites: test.hasLostWrites}
+			peer := Summary{Position: f.replica.GetCheckpoint(), HasLostRecords: test.hasLostRecords}
 			if test.isBehind {
 				peer.Position--
 			}
@@ -130,4 +130,17 @@ func TestMergeLeavesUnsyncedWriteClean(t *testing.T) {
 	f.write(0, 1)
 	f.requireSuccess(f.replica.FinishMerge)
 	require.Zero(t, f.findSets(1))
+}
+
+func TestUnexplainedMismatchBesideOthersComparesWholeVolume(t *testing.T) {
+	f := newFixture(t)
+	f.writeDurably(1, 5)
+	f.requireSuccess(f.replica.syncAll)
+	f.reboot()
+	f.disk.ZeroFile(testPaths.Image)
+	f.restart()
+	var differences rangeset.Set
+	differences.Add(getBlock(5))
+	f.connectTo(Summary{Position: f.replica.GetPosition()}, &differences)
+	require.Equal(t, blockset.Unverified, f.findSets(3*RegionBlocks))
 }

@@ -122,6 +122,8 @@ func (r *Replica) markMismatches() {
 		r.options.Logger.Error("the image lacks writes that it had synced, so every block will be compared with the peer's",
 			"path", r.paths.Image, "mismatch_count", len(unexplained))
 		r.mark(blockset.Restored, r.GetBlocks())
+	} else if len(unexplained) == 1 && len(r.mismatches) > 0 && !faultpoint.IsActive("explained-mismatches-hide-rollback") {
+		r.mark(blockset.Unverified, r.GetBlocks()) // Damage and lost writes explain the mismatches, but so does a rollback.
 	} else if len(unexplained) == 1 {
 		r.mark(blockset.Unverified, unexplained[0])
 	}

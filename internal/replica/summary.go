@@ -13,8 +13,9 @@ import (
 type Summary struct {
 	Position   writelog.Position `json:"position"`
 	Checkpoint writelog.Position `json:"checkpoint"`
-	// HasLostWrites means that Differences may lack a write that either node holds.
-	HasLostWrites bool `json:"has_lost_writes"`
+	// HasLostWrites means that the image may lack acknowledged writes, and HasLostRecords that Differences may lack a write that either node holds.
+	HasLostWrites  bool `json:"has_lost_writes"`
+	HasLostRecords bool `json:"has_lost_records"`
 	// IsOutdated means that some of the replica's checksums count for nothing.
 	IsOutdated    bool `json:"is_outdated"`
 	MismatchCount int  `json:"mismatch_count"`
@@ -24,7 +25,9 @@ type Summary struct {
 
 // GetEvidence returns what s means for each block.
 func (s *Summary) GetEvidence(isListed bool) recovery.VolumeEvidence {
-	return recovery.VolumeEvidence{IsListed: isListed, HasLostWrites: s.HasLostWrites, Checkpoint: s.Checkpoint, MismatchCount: s.MismatchCount}
+	return recovery.VolumeEvidence{
+		IsListed: isListed, HasLostWrites: s.HasLostWrites, HasLostRecords: s.HasLostRecords, Checkpoint: s.Checkpoint, MismatchCount: s.MismatchCount,
+	}
 }
 
 // Health says what keeps a replica from serving without its peer.
@@ -46,7 +49,8 @@ func (r *Replica) GetSummary() Summary {
 	isOutdated := r.GetHealth().IsOutdated
 	return Summary{
 		Position: r.state.Position, Checkpoint: r.state.Checkpoint, HasLostWrites: r.state.HasLostWrites || isOutdated,
-		IsOutdated: isOutdated, MismatchCount: r.mismatchCount, Differences: r.CollectDifferences().Encode(),
+		HasLostRecords: r.state.HasLostRecords || isOutdated,
+		IsOutdated:     isOutdated, MismatchCount: r.mismatchCount, Differences: r.CollectDifferences().Encode(),
 	}
 }
 

@@ -131,7 +131,7 @@ inline assess_copy(n, b) {
   knows_other[n] = is_authority(1 - n) && (actual(n, b) == stored[1 - n] || (block_versions[1 - n] & matching[n]));
   /* The copy may hold a write that no log lists, or a torn write after the required one. */
   is_interrupted[n] = is_authority(n) && !was_rejected(b) && (
-    is_unresolved(n, b) && (!is_authority(1 - n) || (lost_write_nodes & BIT(1 - n))) ||
+    is_unresolved(n, b) && (!is_authority(1 - n) || log[1 - n].has_lost_records && (may_have_lost_write(1 - n, b) || !is_known(n))) ||
     !lacked_required(n) && !is_known(n) && (is_later(torn_versions(n)) || is_unresolved(n, b) && is_later(torn_versions(1 - n))))
 }
 

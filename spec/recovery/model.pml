@@ -64,12 +64,12 @@ inline start_flush() {
 
 /* The peer's log names every write that this node's may have lost. */
 inline join_peer(n) {
-  log[n].unresolved = log[n].unresolved & (log[1 - n].has_lost_writes -> ALL_BLOCKS : log[1 - n].dirty | log[1 - n].unresolved);
+  log[n].unresolved = log[n].unresolved & (log[1 - n].has_lost_records -> ALL_BLOCKS : log[1 - n].dirty | log[1 - n].unresolved);
   commit_log(n)
 }
 
 inline finish_merge(n) {
-  sync_image(n); log[n].has_lost_writes = 0; forget_blocks(n, ALL_BLOCKS); commit_log(n); node[n].is_up_to_date = 1
+  sync_image(n); log[n].has_lost_writes = 0; log[n].has_lost_records = 0; forget_blocks(n, ALL_BLOCKS); commit_log(n); node[n].is_up_to_date = 1
 }
 
 #ifdef NO_SYNC_BEFORE_ACKNOWLEDGEMENT

@@ -7,7 +7,8 @@ inline copy_log(to, from) {
   log[to].unconfirmed = log[from].unconfirmed; log[to].dropped = log[from].dropped;
   log[to].dirty = log[from].dirty; log[to].unresolved = log[from].unresolved; log[to].rejected = log[from].rejected;
   log[to].checkpoint = log[from].checkpoint; log[to].has_intent = log[from].has_intent;
-  log[to].is_connected = log[from].is_connected; log[to].has_lost_writes = log[from].has_lost_writes
+  log[to].is_connected = log[from].is_connected; log[to].has_lost_writes = log[from].has_lost_writes;
+  log[to].has_lost_records = log[from].has_lost_records
 }
 
 /* After the last fault the durable logs have no effect, and keeping them constant saves states. */
@@ -106,6 +107,7 @@ inline log_reboot(n) {
   log[n].has_lost_writes = log[n].has_lost_writes || has_acknowledged_unsynced(n);
 #ifndef NO_LOST_WRITES_MARK
   log[n].has_lost_writes = log[n].has_lost_writes || log[n].is_connected;
+  log[n].has_lost_records = log[n].has_lost_writes;
 #endif
   retain(n, log[n].completed | log[n].in_flight, unconfirmed);
   log[n].completed = 0; log[n].in_flight = 0;

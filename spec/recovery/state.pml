@@ -47,7 +47,7 @@ typedef Log {
   byte dirty, unresolved, rejected;                /* block sets */
   byte checkpoint;
   bit has_intent;                                  /* one intent region covers all blocks */
-  bit is_connected = 1, has_lost_writes
+  bit is_connected = 1, has_lost_writes, has_lost_records
 }
 /* log[n] includes the volatile tail of node n, and log[DURABLE + n] does not. */
 #define DURABLE 2
