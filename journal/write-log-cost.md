@@ -36,9 +36,10 @@ env SECONDS=7 ROWS='T1 commit degraded T12 T3-4k T3-commit T13' bench/compare.sh
 | | until it can fail over, ms | 329 (327 to 747) | 404 (400 to 438) |
 
 - In sync on tmpfs, the log does not move the write p99. It adds 8% to a write plus its flush in `commit`, and some CPU.
-- In sync on disk the medians lie within each other's ranges, but no run of `peak-4k` with the log came near the best one without.
-  The next section does not reproduce that, and the cause is not established. One candidate: volumes with equal rates allocate the next
-  256 KiB of their log files in the same second.
+- In sync on disk the first round hides a cost. Repeated on a quiet host with commit 40b5a08, `peak-4k` had a write p99 of 1,084 (771 to 4,571)
+  against 734 (660 to 893), a write + flush p99 of 2,537 (1,912 to 7,041) against 1,622 (1,260 to 1,704), and a p99.9 of 7,614 against 2,091.
+  A flush now also commits the log, whose cost is below. The cause of the write tail is not established. One candidate:
+  volumes with equal rates allocate the next 256 KiB of their log files in the same second.
 - A degraded write's p99 is twice as long on tmpfs, and 3.3 times on disk.
 - A restarted daemon serves about as soon as before, and can fail over 75 ms later.
 
