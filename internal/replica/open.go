@@ -19,7 +19,7 @@ import (
 
 // loadResult is what Load passes to Recover.
 type loadResult struct {
-	hasTail, needsSnapshot, isFormat1 bool
+	hasTail, isLogRolledBack, needsSnapshot, isFormat1 bool
 	// missedGrowth holds the blocks that the volume has gained since the snapshot.
 	missedGrowth rangeset.Range
 	// loss is why the metadata is unusable, and minOffset then bounds the offsets of the lost log.
@@ -68,6 +68,7 @@ func (r *Replica) loadSnapshot(t *task.Task, s *snapshot) error {
 	var recovered writelog.Recovered
 	r.log, recovered = writelog.Open(t, r.getLogStorage(), s.Log, r.loaded.minOffset)
 	r.loaded.hasTail, r.loaded.minOffset = recovered.HasTail, max(r.loaded.minOffset, recovered.End, s.Log.Start)
+	r.loaded.isLogRolledBack = recovered.IsRolledBack
 	if recovered.IsUnreadable {
 		return fmt.Errorf("cannot read either file of the write log %s: check the disk", r.paths.MetadataPrefix+logSuffix)
 	}
@@ -131,6 +132,11 @@ func (r *Replica) recordRestart(t *task.Task) error {
 	}
 	r.appendMark(kind, 0)
 	r.log.MarkTailComplete()
+	if r.loaded.isLogRolledBack {
+		// The tail has repaired the log, but the image may have been restored with it.
+		r.options.Logger.Error("the write log's file was rolled back, so every block will be compared with the peer's", "path", r.paths.Image)
+		r.mark(blockset.Unverified, r.GetBlocks())
+	}
 	// The previous process may have died before it saw its sync fail.
 	if r.state.hasStartedSync && !faultpoint.IsActive("trust-unconfirmed-sync") && !r.holdsUnsynced(t) {
 		// The other writes count as dropped too. A power loss must not tear them afterwards, which would look like damage.

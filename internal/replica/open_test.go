@@ -49,6 +49,20 @@ func TestOneDamagedFileLosesNothing(t *testing.T) {
 	}
 }
 
+func TestRollbackThatTailRepairsCausesFullComparison(t *testing.T) {
+	f := newFixture(t)
+	f.writeDurably(1)
+	f.writeDurably(2)
+	backup := f.disk.TakeSnapshot()
+	f.writeDurably(3)
+	f.restart()
+	require.False(t, f.findSets(testBlockCount-1).Has(blockset.Unverified))
+	f.host.Process().Crash()
+	f.disk.Restore(backup)
+	f.restart()
+	require.True(t, f.findSets(testBlockCount-1).Has(blockset.Unverified))
+}
+
 func TestCrashBeforeCreationIsNoRollback(t *testing.T) {
 	f := newEmptyFixture(t, 1)
 	f.startProcess()

@@ -124,6 +124,17 @@ func (l *Log) MarkTailComplete() {
 	binary.LittleEndian.PutUint64(getPage(l.tail, tailPageCount), l.layout.ID)
 }
 
+// tailCommittedOffset is where the tail's last block holds the end of the first file's latest commit.
+const tailCommittedOffset = 8
+
+func (l *Log) storeTailCommitted() {
+	binary.LittleEndian.PutUint64(getPage(l.tail, tailPageCount)[tailCommittedOffset:], uint64(l.GetCommitted()))
+}
+
+func (l *Log) loadTailCommitted() Offset {
+	return Offset(binary.LittleEndian.Uint64(getPage(l.tail, tailPageCount)[tailCommittedOffset:]))
+}
+
 // GetLayout returns the current layout.
 func (l *Log) GetLayout() Layout { return l.layout }
 
@@ -184,6 +195,9 @@ func (l *Log) Commit(offset Offset, redundancy Redundancy, done func(error)) {
 
 // handleCommit ends the waiters that the commit of file has satisfied or failed.
 func (l *Log) handleCommit(file *logFile, err error) {
+	if err == nil && file == l.files[0] {
+		l.storeTailCommitted()
+	}
 	finished := l.finished[:0]
 	l.waiters = slices.DeleteFunc(l.waiters, func(w waiter) bool {
 		hasFailed := err != nil && file.committed < w.offset && slices.Contains(l.files[:w.redundancy], file)

@@ -30,6 +30,8 @@ type Recovered struct {
 	HasGap bool
 	// IsUnreadable means that both files have blocks that could not be read, and may hold the missing entries.
 	IsUnreadable bool
+	// IsRolledBack means that the first file is intact, but older than a commit that the tail remembers.
+	IsRolledBack bool
 	// End is the highest offset of which any trace was found.
 	End Offset
 }
@@ -158,6 +160,8 @@ func Open(t *task.Task, storage Storage, layout Layout, minEnd Offset) (*Log, Re
 		p.updateCRC() // An open page of the tail has none.
 	}
 	recovered.HasTail, recovered.HasGap = tailEnd == end, layout.Start > end || minEnd > end
+	isNotOlder := func(slot page) bool { return slot == nil || slot.getEnd() >= l.loadTailCommitted() }
+	recovered.IsRolledBack = recovered.HasTail && !slices.ContainsFunc(readers[0].slots, isNotOlder)
 	for _, r := range readers {
 		// A torn commit may have left any page that the tail held.
 		for distance := int64(0); distance < tailPageCount && !faultpoint.IsActive("reuse-open-count"); distance++ {
