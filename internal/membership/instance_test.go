@@ -33,6 +33,21 @@ func TestOriginalIsOutdatedOnceItsCopyHasServed(t *testing.T) {
 	f.requireNeverServes(f.a.clone())
 }
 
+// The copy learns of the original's rejoin, and then that the original has served alone.
+func TestCopyIsOutdatedOnceReadmittedOriginalHasServed(t *testing.T) {
+	f := newDegradedFixture(t)
+	clone := f.b.clone()
+	clone.observe()
+	f.applySwap(f.beginRejoin())
+	f.run(time.Second, f.a, f.b)
+	clone.observe()
+	f.disconnect()
+	f.run(5*time.Second, f.b)
+	require.True(t, f.b.getPermission().IsStandalone)
+	clone.ReachCheckpoint(f.b.state.Checkpoint + 100)
+	f.requireNeverServes(clone)
+}
+
 func TestCopyOfSoleNodeCannotUseExcludedPeer(t *testing.T) {
 	f := newDegradedFixture(t)
 	clone := f.a.clone()

@@ -194,7 +194,7 @@ func (m *Machine) isForkedBy(record Record) bool {
 func (m *Machine) isServedByCopy(record Record) bool {
 	self := m.config.Self
 	instance := record.Instances[self]
-	isOwn := instance == m.volatile.Instance || m.isListed() && instance == m.state.Record.Instances[self] || slices.Contains(m.state.Proposers[:], instance)
+	isOwn := instance == m.volatile.Instance || slices.Contains(m.state.Proposers[:], instance)
 	return record.Degraded && record.lists(self, m.state.Disk) && !isOwn && !faultpoint.IsActive("ignore-copy-that-served")
 }
 
