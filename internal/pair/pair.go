@@ -123,6 +123,8 @@ type Pair struct {
 	// catalogLock is held while volumes are added or removed, and while a session depends on their list.
 	catalogLock task.Mutex
 	volumes     []*volume
+	// running holds the volumes that have a loop, which includes those that are being opened or closed.
+	running map[*volume]struct{}
 	// isCatalogChanging hides a change from guests until the peer has it too.
 	isCatalogChanging bool
 	// isCancelled tells scans on other loops that the node is stopping.
@@ -150,7 +152,7 @@ type Pair struct {
 
 // New returns a pair that does nothing until Start.
 func New(options Options) *Pair {
-	p := &Pair{Scheduler: task.NewScheduler(options.Executor), options: options, logger: options.Logger}
+	p := &Pair{Scheduler: task.NewScheduler(options.Executor), options: options, logger: options.Logger, running: map[*volume]struct{}{}}
 	p.exporter = export.NewExporter(p.Scheduler, options.Frontend, p.step)
 	p.shared = &replication.Shared{
 		Self: options.Self, Pool: options.Pool, ReadPool: options.ReadPool,
@@ -172,7 +174,7 @@ func New(options Options) *Pair {
 // Abandon frees the tasks of a pair whose loops run no more callbacks.
 func (p *Pair) Abandon() {
 	p.Scheduler.Abandon()
-	for _, v := range p.volumes {
+	for v := range p.running {
 		v.Abandon()
 	}
 }

@@ -31,7 +31,8 @@ func (o catalogOwner) OpenFiles(t *task.Task, entry catalog.Entry, image catalog
 	if err != nil {
 		return nil, 0, err
 	}
-	v := &volume{pair: p, entry: entry, imagePath: image.Path, stopLoop: stopLoop}
+	v := &volume{pair: p, entry: entry, imagePath: image.Path}
+	p.running[v], v.stopLoop = struct{}{}, func() { delete(p.running, v); stopLoop() }
 	_, v.isInitialized = p.stored.LogOffsets[entry.ID]
 	v.Volume = replication.New(p.shared, task.NewScheduler(executor), rand.New(rand.NewPCG(p.options.Random.Uint64(), entry.ID)), entry.ID, entry.Name, p.getPaths(entry.ID, image.Path))
 	v.KeepsAllocated = entry.Provisioning == admin.Thick
