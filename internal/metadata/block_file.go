@@ -1,8 +1,6 @@
 package metadata
 
 import (
-	"fmt"
-
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/store"
@@ -16,23 +14,6 @@ func RunOp(t *task.Task, file store.File, op *store.Op) error {
 		file.Submit(op)
 	})
 	return op.Err
-}
-
-// readBlock syncs first, because the caller relies on what it reads being durable,
-// and a crashed process may have left a write that is not.
-func readBlock(t *task.Task, file store.File, index int64) ([]byte, error) {
-	if err := RunOp(t, file, &store.Op{Kind: store.Sync}); err != nil {
-		return nil, err
-	}
-	return readBlocks(t, file, index*block.Size, block.Size)
-}
-
-// writeBlock durably overwrites a block in place, which needs no free space.
-func writeBlock(t *task.Task, file store.File, index int64, content []byte) error {
-	if len(content) > block.Size {
-		return fmt.Errorf("%d bytes do not fit a block of %d", len(content), block.Size)
-	}
-	return writeDurably(t, file, index*block.Size, padToBlocks(content))
 }
 
 func readBlocks(t *task.Task, file store.File, offset int64, length int) ([]byte, error) {

@@ -47,7 +47,7 @@ func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (L
 	if !localOnly && c == nil {
 		return Layout{}, ErrNoLink
 	}
-	position, local, peer := v.Replica.GetPosition(), replica.DataMap{}, replica.DataMap{End: blocks.End()}
+	position, peer := v.Replica.GetPosition(), replica.DataMap{End: blocks.End()}
 	var group task.Group
 	if !localOnly {
 		group.Go(t, 1, func(t *task.Task) error {
