@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -151,6 +152,13 @@ func (s *SuperblockStore) readFile(t *task.Task, index int, decode func([]byte) 
 
 func getSlotOffset(generation uint64) int64 {
 	return headerBlockCount*block.Size + int64(generation%slotCount)*slotSize
+}
+
+// Create formats a blank store. Its generations start at createdAt in microseconds, so that
+// a restored file of an earlier store in the same directory does not outrank them.
+func (s *SuperblockStore) Create(t *task.Task, superblock Superblock, createdAt time.Time) error {
+	s.generation = uint64(max(createdAt.UnixMicro(), 0))
+	return s.Format(t, superblock)
 }
 
 // Format allocates both files, and stores superblock in every slot. A crash leaves the previous superblock or this one.

@@ -267,3 +267,18 @@ func TestUnreadableSlotDoesNotBringBackEarlierSuperblock(t *testing.T) {
 		require.Error(t, err, "slot %d", slot)
 	}
 }
+
+func TestFileOfReplacedStoreDoesNotOutrankSuperblock(t *testing.T) {
+	f := newFixture(t, 1)
+	for number := range uint64(10) {
+		require.NoError(t, f.writeSuperblock(withCheckpoint(number)))
+	}
+	backup := f.host.Disk.TakeSnapshot()
+	f.host.Disk.Wipe()
+	f.run(func(t *task.Task) {
+		s, _, _ := f.openSuperblock(t)
+		require.NoError(f, s.Create(t, withCheckpoint(1), time.Unix(1, 0)))
+	})
+	f.host.Disk.RestoreFile(backup, superblockPath)
+	f.requireCheckpoint(1)
+}

@@ -108,7 +108,7 @@ func (p *Pair) format(t *task.Task) error {
 		return err
 	}
 	p.stored = metadata.Superblock{Pair: p.options.PairName, Node: p.options.Self, Membership: membership.State{Disk: p.drawUUID()}, Catalog: p.catalog.GetReference()}
-	return p.superblockStore.Format(t, p.stored)
+	return p.superblockStore.Create(t, p.stored, p.options.WallClock())
 }
 
 func (p *Pair) drawUUID() string {
