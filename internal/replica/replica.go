@@ -93,9 +93,11 @@ type Replica struct {
 	state                logState
 	// recordOffset follows the last entry that a flush must make durable.
 	recordOffset writelog.Offset
-	marker       intentMarker
-	syncer       syncer
-	snapshots    snapshotter
+	// reachOffset follows the last entry that a flush must make durable in both files of the log.
+	reachOffset writelog.Offset
+	marker      intentMarker
+	syncer      syncer
+	snapshots   snapshotter
 	// failure fails every write and sync until ClearFailure.
 	failure error
 	// mismatches holds the probes that an unresolved region may explain, of mismatchCount in all.

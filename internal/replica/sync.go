@@ -32,13 +32,17 @@ func (s *Sync) Bind(r *Replica, onDone func(error)) {
 // Start syncs the image, and commits the log in parallel.
 func (s *Sync) Start() {
 	r := s.replica
-	offset := r.recordOffset
+	offset, redundancy := r.recordOffset, writelog.FirstFile
+	// A sole replica whose log lacks a position that its peer has checkpointed would count as rolled back.
+	if !r.log.IsCommitted(r.reachOffset, writelog.BothFiles) {
+		redundancy = writelog.BothFiles
+	}
 	if faultpoint.IsActive("flush-without-log-commit") {
 		offset = 0
 	}
 	s.pendingCount, s.err = 2, nil
 	r.SyncImage(s.onPartDone)
-	r.log.Commit(offset, writelog.FirstFile, s.onPartDone)
+	r.log.Commit(offset, redundancy, s.onPartDone)
 }
 
 func (s *Sync) handlePartDone(err error) {
