@@ -56,6 +56,23 @@ func ReadMirrored[T any](files store.FileSystem, logger *slog.Logger, path strin
 	return newest.value, needsRewrite, nil
 }
 
+// ReadErrorRecorder passes calls on to FileSystem. A caller of ReadMirrored that finds its value
+// stale must not declare it lost while Err is set, since the unreadable copy may be current.
+type ReadErrorRecorder struct {
+	store.FileSystem
+	// Err is the latest error of ReadFile for a file that may exist.
+	Err error
+}
+
+// ReadFile implements store.FileSystem.
+func (r *ReadErrorRecorder) ReadFile(path string) ([]byte, error) {
+	content, err := r.FileSystem.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		r.Err = err
+	}
+	return content, err
+}
+
 // storedCopy is the result of reading one copy of a structure.
 type storedCopy[T any] struct {
 	path       string

@@ -37,8 +37,9 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 	}
 	r.loaded = loadResult{minOffset: minOffset}
 	var stored *snapshot
+	files := &metadata.ReadErrorRecorder{FileSystem: r.options.Files}
 	err := t.Offload(func() (err error) {
-		stored, r.loaded.needsSnapshot, err = metadata.ReadMirrored(r.options.Files, r.options.Logger, r.paths.MetadataPrefix+stateSuffix, r.decodeSnapshot)
+		stored, r.loaded.needsSnapshot, err = metadata.ReadMirrored(files, r.options.Logger, r.paths.MetadataPrefix+stateSuffix, r.decodeSnapshot)
 		return err
 	})
 	if err == nil && stored.format1 != nil && minOffset == 0 {
@@ -47,7 +48,9 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 	} else if err == nil {
 		err = r.loadSnapshot(t, stored)
 	}
-	if errors.Is(err, envelope.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, envelope.ErrDamaged) && files.Err != nil {
+		return 0, fmt.Errorf("one state file is unreadable, and the other is unusable (%s): %w", err.Error(), files.Err)
+	} else if errors.Is(err, envelope.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
 		r.loaded.loss = err
 		return ImageUnproven, nil
 	} else if err != nil {

@@ -63,6 +63,31 @@ func TestRollbackThatTailRepairsCausesFullComparison(t *testing.T) {
 	require.True(t, f.findSets(testBlockCount-1).Has(blockset.Unverified))
 }
 
+func TestPositionOfCheckpointSurvivesLossOfFirstLogFile(t *testing.T) {
+	f := newFixture(t)
+	position := f.replica.GetPosition() + 1
+	f.replica.BeginCheckpoint(position)
+	f.requireSuccess(f.applyFlush)
+	f.host.PowerOff()
+	f.disk.RemoveFile(testPaths.MetadataPrefix + logSuffix)
+	f.restart()
+	require.Equal(t, position, f.replica.GetPosition())
+}
+
+func TestStaleStateFileBesideUnreadableOneLosesNothing(t *testing.T) {
+	f, backup, sum := newFixtureWithBackup(t)
+	f.startProcess()
+	path := testPaths.MetadataPrefix + stateSuffix
+	f.disk.RestoreFile(backup, path)
+	f.disk.Faults = world.DiskFaults{PathSuffix: path + metadata.MirrorSuffix, ReadErrorRate: 1}
+	require.ErrorContains(t, f.run(func(t *task.Task) error {
+		_, err := f.replica.Load(t, testBlockCount*block.Size, 0)
+		return err
+	}), "one state file is unreadable")
+	f.restart()
+	require.Equal(t, sum, f.examine(1).Stored)
+}
+
 func TestCrashBeforeCreationIsNoRollback(t *testing.T) {
 	f := newEmptyFixture(t, 1)
 	f.startProcess()
