@@ -18,7 +18,7 @@ var (
 	// contentNames is indexed by checksum.
 	contentNames = []string{"v0", "v1", "v2", "junk1", "junk2"}
 	actionNames  = []string{Keep: "keep", Overwrite: "overwrite", Reject: "reject", Refer: "refer", Retry: "retry"}
-	outcomes     = map[string]Outcome{"applied": Applied, "incomplete": Incomplete, "unconfirmed": Unconfirmed, "dropped": Dropped, "repair-interrupted": RepairInterrupted, "repair-lost": RepairLost}
+	outcomes     = map[string]Outcome{"applied": Applied, "incomplete": Incomplete, "skipped": Skipped, "unconfirmed": Unconfirmed, "dropped": Dropped, "repair-interrupted": RepairInterrupted, "repair-lost": RepairLost}
 	setKinds     = map[string]blockset.Kinds{
 		"dirty": blockset.Dirty, "unverified": blockset.Unverified, "unresolved": blockset.Unresolved, "outdated": blockset.Outdated,
 		"restored": blockset.Restored, "assumed": blockset.Assumed, "rejected": blockset.Rejected,

@@ -28,6 +28,8 @@ const (
 	// RepairInterrupted is Incomplete, and RepairLost is Unconfirmed or Dropped, for a write that copied existing content.
 	RepairInterrupted
 	RepairLost
+	// Skipped is Incomplete for a write that the node never submitted to its disk.
+	Skipped
 )
 
 // Version is one write to a block since the copies were last known to be equal.

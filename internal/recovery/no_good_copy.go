@@ -73,7 +73,9 @@ func (b *Block) isInterrupted(side Side, required Version) bool {
 		return true // An unlisted write may have any content, including an earlier one.
 	}
 	isLaterAndTorn := func(v Version) bool { return v.mayBeTorn() && v.Position > required.Position }
-	return !own.lacksVersion(required) && !b.holdsOlderVersion(side) && (own.hasVersion(isLaterAndTorn) || isUnresolved && other.hasVersion(isLaterAndTorn))
+	// A node that has lost its tail may have begun a write that the other has only recorded.
+	mayBeBegun := func(v Version) bool { return (v.mayBeTorn() || v.Outcome == Skipped) && v.Position > required.Position }
+	return !own.lacksVersion(required) && !b.holdsOlderVersion(side) && (own.hasVersion(isLaterAndTorn) || isUnresolved && other.hasVersion(mayBeBegun))
 }
 
 // holdsOlderVersion reports that a copy which is not good has the content of a known version.

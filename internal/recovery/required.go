@@ -23,7 +23,9 @@ func (b *Block) findClaim(side Side) (claim Version, isKnown bool) {
 	}
 	// Without this claim the other's applies, which must then cover every acknowledged write.
 	isLowerBound := !other.mayHaveLostWrite() || faultpoint.IsActive("fall-back-to-lossy-claim")
-	isUnacknowledged := func(v Version) bool { return v.Position == claim.Position && v.Outcome == Incomplete }
+	isUnacknowledged := func(v Version) bool {
+		return v.Position == claim.Position && (v.Outcome == Incomplete || v.Outcome == Skipped)
+	}
 	return claim, !isLowerBound || !other.hasVersion(isUnacknowledged) || faultpoint.IsActive("require-unacknowledged-write")
 }
 

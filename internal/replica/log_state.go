@@ -73,7 +73,11 @@ func (s *logState) apply(entry *writelog.Entry) {
 			s.findRecord(entry.Position).state = synced // Repeating its effect would undo that of later entries.
 		}
 	case writelog.Failed:
-		s.retain(s.findRecord(entry.Position), recovery.Incomplete)
+		outcome := recovery.Incomplete
+		if entry.Flags&writelog.Unsubmitted != 0 {
+			outcome = recovery.Skipped
+		}
+		s.retain(s.findRecord(entry.Position), outcome)
 	case writelog.SyncStarted:
 		s.syncing, s.unsynced, s.hasStartedSync = append(s.syncing, s.unsynced...), s.unsynced[:0], true
 	case writelog.Synced:
@@ -201,7 +205,7 @@ func (s *logState) retain(r *record, outcome recovery.Outcome) {
 		if r.state = failed; r.flags&writelog.ChecksumsOnly != 0 {
 			return
 		}
-		if r.flags&writelog.Repair != 0 && outcome == recovery.Incomplete {
+		if r.flags&writelog.Repair != 0 && (outcome == recovery.Incomplete || outcome == recovery.Skipped) {
 			outcome = recovery.RepairInterrupted
 		} else if r.flags&writelog.Repair != 0 {
 			outcome = recovery.RepairLost

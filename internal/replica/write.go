@@ -15,7 +15,7 @@ import (
 // writeBackErrorDelay exceeds the table's retry delay, so a write does not fail for an error from before it started.
 const writeBackErrorDelay = 500 * time.Millisecond
 
-// Write is one write or zeroing. Record starts it, and either Apply or Abandon ends it. It is then reusable.
+// Write is one write or zeroing. Record starts it, and Apply, Abandon or Skip ends it. It is then reusable.
 type Write struct {
 	// Entry has the write's position, blocks, checksums and flags.
 	Entry writelog.Entry
@@ -93,6 +93,11 @@ func (r *Replica) Apply(w *Write) {
 
 // Abandon ends a recorded write that will not be applied.
 func (r *Replica) Abandon(w *Write) { r.appendMark(writelog.Failed, w.Entry.Position) }
+
+// Skip is Abandon for a write that was never passed to Apply, and so cannot have torn its blocks.
+func (r *Replica) Skip(w *Write) {
+	r.append(&writelog.Entry{Kind: writelog.Failed, Flags: writelog.Unsubmitted, Position: w.Entry.Position})
+}
 
 func (w *Write) handleCommitted(err error) {
 	switch r := w.replica; {

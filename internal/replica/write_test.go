@@ -132,6 +132,18 @@ func TestMirroredWritesAfterSoleOnesCommitNothing(t *testing.T) {
 	require.Equal(t, committed, f.replica.GetLogOffset())
 }
 
+func TestSkippedWriteKeepsItsOutcomeAfterRestart(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess(func(*task.Task) error {
+		write := Write{Entry: writelog.Entry{Position: f.replica.GetPosition() + 1, Blocks: getBlock(1)}}
+		f.replica.Record(&write)
+		f.replica.Skip(&write)
+		return nil
+	})
+	f.restart()
+	require.Equal(t, outcomes{checksum.Zero: recovery.Skipped}, f.listOutcomes(1))
+}
+
 func TestFailedWriteIsIncomplete(t *testing.T) {
 	f := newFixture(t)
 	old := f.writeDurably(1)

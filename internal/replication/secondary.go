@@ -68,7 +68,7 @@ func (v *Volume) AttachSecondary(connection transport.Connection, onFailure func
 func (s *secondary) detach() {
 	if request := s.receiving; request != nil {
 		if s.receiving = nil; request.isRecorded {
-			s.volume.Replica.Abandon(&request.write)
+			s.volume.Replica.Skip(&request.write)
 		}
 		s.release(request)
 	}

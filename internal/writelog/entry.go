@@ -79,6 +79,9 @@ const (
 // InSnapshot is the flag of a Done whose write is synced, and whose effect the snapshot with this entry already holds.
 const InSnapshot uint8 = 1
 
+// Unsubmitted is the flag of a Failed whose write was never submitted to the disk.
+const Unsubmitted uint8 = 1
+
 // MaxSumCount bounds the Sums of an Entry.
 const MaxSumCount = block.MaxChunkSize / block.Size
 
