@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"time"
 
 	"twindisk/internal/block"
@@ -41,6 +42,37 @@ func (o *oracle) watchImageSizes(id membership.Node) func() {
 			if disk.GetSize(getImagePath(name)) < sizes[name] {
 				o.replicas[id].truncatedVolumes = append(o.replicas[id].truncatedVolumes, name)
 			}
+		}
+	}
+}
+
+// noteBlockWrite follows a write to b on the disk of id. A write that is repeated after a lost link replaces the damage of its first attempt.
+func (o *oracle) noteBlockWrite(id membership.Node, b *blockState) {
+	b.isUnsynced[id], b.writtenAt[id] = true, o.g.Now()
+	for _, d := range b.damages {
+		for w, volume := range o.inFlight {
+			if d.node == id && d.time < o.g.Now() && slices.Contains(o.listBlocks(volume, w.offset, w.length), b) {
+				d.needsReport = false
+			}
+		}
+	}
+}
+
+// noteMetadataRollback lets a report name each block that the image of id holds in a later version than metadata of backupTime.
+func (o *oracle) noteMetadataRollback(id membership.Node, backupTime time.Duration) {
+	for b := range o.iterateBlocks() {
+		if b.writtenAt[id] > backupTime {
+			b.allowCauses([]membership.Node{id}, divergence.OldDisk, divergence.ChecksumMismatch)
+		}
+	}
+}
+
+// noteFailedMetadataRead lets reports follow from an unreadable file as from a damaged one, if its twin may be older.
+func (o *oracle) noteFailedMetadataRead(id membership.Node, path string) {
+	if r := &o.replicas[id]; strings.HasPrefix(path, metadataDirectory) && r.wouldImpair(path) {
+		r.wasImpaired = true
+		for _, name := range volumeNames {
+			r.backupTimes = append(r.backupTimes, volumeBackup{name, o.healthyAt - logCommitTime})
 		}
 	}
 }

@@ -59,6 +59,8 @@ type blockState struct {
 	isUncertain bool
 	// isUnsynced means, for each node, that its disk has written the block since its latest sync.
 	isUnsynced [2]bool
+	// writtenAt is, for each node, the time at which its disk last wrote the block.
+	writtenAt [2]time.Duration
 	// lateWriter, unless it is nil, may still apply a write that it received before its exclusion.
 	lateWriter *world.Process
 	// lostAt is the latest time at which no disk was known to hold the required version, or 0.
@@ -409,6 +411,7 @@ func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op)
 	case op.Kind == store.Read && op.Err != nil:
 		name := cmp.Or(volume, strings.TrimSuffix(filepath.Base(path), ".img"))
 		replica.failedReads = append(replica.failedReads, volumeRange{name, op.Offset, int64(len(op.Data))})
+		o.noteFailedMetadataRead(id, path)
 	case volume == "":
 	case op.Kind == store.Write || op.Kind == store.Discard || op.Kind == store.WriteZeros:
 		length := op.Length
@@ -416,7 +419,8 @@ func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op)
 			length = int64(len(op.Data))
 		}
 		for _, b := range o.listBlocks(volume, op.Offset, length) {
-			if b.isUnsynced[id] = true; op.Err == nil {
+			o.noteBlockWrite(id, b)
+			if op.Err == nil {
 				b.newest = o.g.Hosts[id].Disk.GetCurrentBlock(path, b.index)
 			}
 			if replica.hasExchangedImages && len(replica.redirections) == 0 {

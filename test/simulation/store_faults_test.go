@@ -33,6 +33,7 @@ func (r *checkedRun) restoreStore(id membership.Node, b backup) {
 
 // restoreMetadata is like restoreStore for images on other disks, which keep their content.
 func (r *checkedRun) restoreMetadata(id membership.Node, b backup) {
+	r.oracle.noteMetadataRollback(id, b.time)
 	r.replaceStore(id, b, func() {
 		for _, path := range r.listMetadataPaths(id) {
 			if !r.Hosts[id].Disk.RestoreFile(b.snapshot, path) {
