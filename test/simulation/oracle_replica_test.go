@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strings"
@@ -242,11 +243,24 @@ func (o *oracle) acceptLoss(b *blockState) {
 	}
 }
 
+func (o *oracle) hasWriteSince(b *blockState, since time.Duration) bool {
+	for w := range o.iterateWrites(b) {
+		if w.startedAt > since {
+			return true
+		}
+	}
+	return false
+}
+
 // noteForcedPromotion gives up the blocks that the promoted node id does not hold. All others must stay correct.
 func (o *oracle) noteForcedPromotion(id membership.Node) {
 	for b := range o.iterateBlocks() {
 		b.allowCauses(bothNodes, divergence.ForcedPromotion, divergence.Undecided, divergence.UncleanRestart)
-		if o.isValid(b, o.getCopy(id, b)) {
+		if content := o.getCopy(id, b); o.isValid(b, content) {
+			// An excluded node cannot know that the zeros under a write which it has lost are valid again.
+			if o.g.isExcluded(id) && o.g.lostCacheAt[id] != 0 && bytes.Equal(content, zeroContent) && o.hasWriteSince(b, o.g.excludedAt) {
+				o.markLost(b)
+			}
 			continue
 		}
 		o.acceptLoss(b)

@@ -61,6 +61,8 @@ type blockState struct {
 	isUnsynced [2]bool
 	// writtenAt is, for each node, the time at which its disk last wrote the block.
 	writtenAt [2]time.Duration
+	// mayLookDropped marks the nodes that have crashed during the sync of a write, since the pair was last in sync.
+	mayLookDropped [2]bool
 	// lateWriter, unless it is nil, may still apply a write that it received before its exclusion.
 	lateWriter *world.Process
 	// lostAt is the latest time at which no disk was known to hold the required version, or 0.
@@ -107,6 +109,7 @@ func newOracle(g *guests, indexes []int64) *oracle {
 		for w, volume := range o.inFlight {
 			for _, b := range o.listBlocks(volume, w.offset, w.length) {
 				b.lateWriter = g.Hosts[next.Primary.Peer()].Process()
+				b.isUncertain = b.isUncertain || next.Degraded && w.process == b.lateWriter // The takeover interrupts w.
 			}
 		}
 		o.noteFault()
@@ -309,7 +312,7 @@ func (o *oracle) isAmbiguous(b *blockState, d *damage, hasIntactCopy bool) bool 
 	g, peer := o.g, d.node.Peer()
 	if !b.isUncertain {
 		// Once both tails are lost, any block of an intent region may hold an unlogged write.
-		return !hasIntactCopy && !g.record.Degraded && g.lostCacheAt[nodeA] != 0 && g.lostCacheAt[nodeB] != 0
+		return !hasIntactCopy && (b.mayLookDropped[d.node] || !g.record.Degraded && g.lostCacheAt[nodeA] != 0 && g.lostCacheAt[nodeB] != 0)
 	}
 	return !hasIntactCopy || !o.isListed(peer) ||
 		g.lostCacheAt[peer] != 0 && !o.holdsFlushedVersion(peer, b)
@@ -318,6 +321,11 @@ func (o *oracle) isAmbiguous(b *blockState, d *damage, hasIntactCopy bool) bool 
 // holdsFlushedVersion reports whether only flushed writes can have given the copy of b on id its content. Unlike stamps, zeros can stem from several.
 func (o *oracle) holdsFlushedVersion(id membership.Node, b *blockState) bool {
 	content, history := o.getCopy(id, b), o.g.histories[b.volume]
+	if slices.ContainsFunc(b.damages, func(d *damage) bool {
+		return d.node == id && d.isAdoptable && bytes.Equal(d.content, content) && !d.isRepaired
+	}) {
+		return false // A restored image holds a flushed version, of which no log has a record any more.
+	}
 	for offset := int64(0); offset < int64(len(content)); offset += block.SectorSize {
 		sector := (b.index*block.Size + offset) / block.SectorSize
 		earliest := history.find(sector, content[offset:], o.g.Now(), anyWrite)
@@ -447,6 +455,14 @@ func (o *oracle) noteProcessEnd(id membership.Node) {
 			delete(o.inFlight, w)
 		}
 	}
+	for _, path := range o.g.Hosts[id].Disk.InterruptedSyncs {
+		volume := o.getVolume(id, path)
+		for _, w := range o.g.unflushed[volume] {
+			for _, b := range o.listBlocks(volume, w.offset, w.length) {
+				b.mayLookDropped[id] = true
+			}
+		}
+	}
 	o.noteFault()
 }
 
@@ -543,7 +559,7 @@ func (o *oracle) noteInSync() {
 		o.healthyAt = o.g.Now()
 	}
 	for b := range o.iterateBlocks() {
-		b.isUncertain, b.lateWriter = false, nil
+		b.isUncertain, b.mayLookDropped, b.lateWriter = false, [2]bool{}, nil
 		if len(b.damages) == 1 && b.damages[0].needsResync && !o.mayBeLost(b) {
 			id := b.damages[0].node
 			require(o.isValid(b, o.getCopy(id, b)), "the pair is in sync, but node %s lacks block %d of %s", id, b.index, b.volume)
