@@ -128,3 +128,24 @@ func TestVolatileRegionBelongsToOneDisk(t *testing.T) {
 	require.Zero(t, region.Load("other-disk"))
 	require.Zero(t, region.Load("disk"))
 }
+
+// The excluded node still believes that both are in sync, so a resync from it would undo the degraded writes.
+func TestNewDiskReadsWitnessBeforeResync(t *testing.T) {
+	f := newDegradedFixture(t)
+	replacement := f.start(NodeA, State{Disk: "new-disk"}, VolatileState{})
+	f.now += 2 * PeerLeaseDuration
+	_, err := f.connect(replacement, f.b)
+	require.ErrorContains(t, err, "must learn from the witness")
+	replacement.observe()
+	_, err = f.connect(replacement, f.b)
+	require.ErrorContains(t, err, "should hold the latest writes")
+}
+
+func TestReplacedDiskIsOutdated(t *testing.T) {
+	f := newDegradedFixture(t)
+	backup := f.b.clone()
+	f.b = f.start(NodeB, State{Disk: "new-disk"}, VolatileState{})
+	f.applySwap(f.beginRejoin())
+	backup.observe()
+	require.Equal(t, Outdated, backup.state.Defect)
+}

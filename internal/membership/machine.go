@@ -145,7 +145,7 @@ func (m *Machine) derivePermission(state *State, now time.Duration) Permission {
 // Adopt takes record if it is newer than the known one. Its source does not matter: a record
 // from a witness of any incarnation can exclude this node.
 func (m *Machine) Adopt(record Record, now time.Duration) {
-	previous := m.state.Record
+	previous, self := m.state.Record, m.config.Self
 	if record.Term <= previous.Term || previous.Term > 0 && record.PairID != previous.PairID {
 		return
 	}
@@ -174,6 +174,8 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	case isServedByCopy:
 		m.MarkOutdated()
 	case m.isListed():
+	case previous.Disks[self] == m.state.Disk && record.Disks[self] != m.state.Disk && !faultpoint.IsActive("replaced-disk-is-not-outdated"):
+		m.MarkOutdated() // Another disk has served in its place, possibly with the same images.
 	case previous.Term == 0:
 		m.markDefect(Inconsistent)
 	case m.session == nil:

@@ -111,7 +111,9 @@ func TestPendingRejoinAllowsOnlyItsInstance(t *testing.T) {
 
 func TestUnlistedPeerDiskPreventsServing(t *testing.T) {
 	f := newFixture(t)
-	f.resync(f.a, f.start(NodeB, State{Disk: "replacement"}, VolatileState{}))
+	replacement := f.start(NodeB, State{Disk: "replacement"}, VolatileState{})
+	replacement.observe()
+	f.resync(f.a, replacement)
 	require.False(t, f.a.getPermission().Serve)
 }
 

@@ -47,6 +47,8 @@ type witnessView struct {
 	Snapshot
 	// isCurrent is false until a call has ended since this node's record last changed.
 	isBusy, isCurrent, isReachable bool
+	// hasAnswered means that a call of this process has succeeded.
+	hasAnswered bool
 	// calledAt and answeredAt date the latest call, and recoveredAt the end of the latest outage.
 	calledAt, answeredAt, recoveredAt time.Duration
 	// snapshotCalledAt is the calledAt of Snapshot.
@@ -68,7 +70,7 @@ func (v *witnessView) update(snapshot Snapshot, err error, now time.Duration) {
 	} else if snapshot.Lease != v.Lease {
 		v.leaseWrittenAfter, v.leaseSeenAt = v.snapshotCalledAt, now
 	}
-	v.Snapshot, v.snapshotCalledAt = snapshot, v.calledAt
+	v.Snapshot, v.snapshotCalledAt, v.hasAnswered = snapshot, v.calledAt, true
 }
 
 // isRecordConfirmed reports that the witness has lost nothing since its record was written.
