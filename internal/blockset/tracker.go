@@ -63,6 +63,12 @@ func (t *Tracker) forEach(kinds Kinds, visit func(kind Kinds, set *rangeset.Set)
 	}
 }
 
+// Overlaps reports whether any of kinds contains one of blocks.
+func (t *Tracker) Overlaps(kinds Kinds, blocks rangeset.Range) (overlaps bool) {
+	t.forEach(kinds, func(_ Kinds, set *rangeset.Set) { overlaps = overlaps || set.Overlaps(blocks) })
+	return overlaps
+}
+
 // Add inserts blocks into each of kinds, which voids an earlier comparison.
 func (t *Tracker) Add(kinds Kinds, blocks rangeset.Range) {
 	t.forEach(kinds, func(_ Kinds, set *rangeset.Set) { set.Add(blocks) })

@@ -37,7 +37,8 @@ func (b *Block) decideWithoutGoodCopy(required Version, rejectedSum checksum.Sum
 		source = Peer
 	}
 	opposite := source.GetOpposite()
-	switch mayBeGood := b.Sides[opposite].IsUnreadable && isRequired && b.isAuthority(opposite); {
+	hasChecksum := isRequired || len(b.Sides[opposite].Versions) > 0 && !faultpoint.IsActive("tear-beats-unreadable-dropped-write")
+	switch mayBeGood := b.Sides[opposite].IsUnreadable && hasChecksum && b.isAuthority(opposite); {
 	case !isCandidate[source] || mayBeGood && !b.IsLastAttempt:
 		return b.rejectBoth(), rejectedSum
 	case b.areEqual() && isRequired && (!b.isAuthority(opposite) || b.Sides[opposite].Sets.Has(blockset.Restored)) && !faultpoint.IsActive("excluded-copy-confirms-content"):

@@ -48,6 +48,8 @@ type logState struct {
 	// unsynced holds the completed writes that no sync covers yet, and syncing those that the started sync covers.
 	unsynced, syncing []writelog.Position
 	hasStartedSync    bool
+	// hasEndedRejection means that the latest Synced entry has removed a block from the Rejected set.
+	hasEndedRejection bool
 	// isReplaying keeps the old checksums of a write in the table until its sync, since a power loss may have undone it.
 	isReplaying bool
 }
@@ -182,11 +184,13 @@ func (s *logState) markSynced(r *record) {
 	case r.flags&writelog.Assumes != 0:
 		s.sets.Add(blockset.Assumed, r.getBlocks())
 	default:
+		s.hasEndedRejection = s.hasEndedRejection || s.sets.Overlaps(blockset.Rejected, r.getBlocks())
 		s.sets.Remove(blockset.Rejected|blockset.Assumed, r.getBlocks())
 	}
 }
 
 func (s *logState) finishSync() {
+	s.hasEndedRejection = false
 	for _, position := range s.syncing {
 		s.markSynced(s.findRecord(position))
 	}

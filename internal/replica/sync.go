@@ -47,7 +47,12 @@ func (s *Sync) Start() {
 
 func (s *Sync) handlePartDone(err error) {
 	s.err = cmp.Or(s.err, err)
-	if s.pendingCount--; s.pendingCount == 0 {
+	switch s.pendingCount--; {
+	case s.pendingCount > 0:
+	case s.err == nil && !s.replica.log.IsCommitted(s.replica.syncer.requiredOffset, writelog.FirstFile):
+		s.pendingCount = 1
+		s.replica.log.Commit(s.replica.syncer.requiredOffset, writelog.FirstFile, s.onPartDone)
+	default:
 		s.onDone(s.err)
 	}
 }
@@ -68,7 +73,10 @@ type syncer struct {
 	covered, next, spare []func(error)
 	// resultOffset follows the result of the latest sync of a LogFirst write. timerOffset is what the pending timer commits, or 0.
 	resultOffset, timerOffset writelog.Offset
-	onTimer                   func()
+	// requiredOffset follows the result of the latest sync that ended a rejection. If a power loss
+	// erased that result, a later write that tears the flushed block would leave it unreadable.
+	requiredOffset writelog.Offset
+	onTimer        func()
 }
 
 func (s *syncer) initialize(r *Replica) {
@@ -128,6 +136,9 @@ func (s *syncer) handleDone() {
 		if r.appendMark(writelog.Synced, 0); isLogFirst {
 			s.resultOffset = r.log.GetEnd()
 			s.scheduleResultCommit()
+		}
+		if r.state.hasEndedRejection && !faultpoint.IsActive("uncommitted-end-of-rejection") {
+			s.requiredOffset = r.log.GetEnd()
 		}
 	}
 	s.startNext()

@@ -304,3 +304,12 @@ func TestExaminedContentOfFailedWriteIsDurable(t *testing.T) {
 		require.Equal(t, checksum.Compute(f.disk.GetDurableBlock(testPaths.Image, index)), actual)
 	}
 }
+
+func TestFlushDurablyEndsRejection(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess(func(t *task.Task) error { return f.replica.MarkAll(t, blockset.Rejected) })
+	f.write(0, 1)
+	f.requireSuccess(f.applyFlush)
+	f.reboot()
+	require.False(t, f.findSets(1).Has(blockset.Rejected))
+}
