@@ -161,7 +161,10 @@ func (r *Replica) checkContent(t *task.Task, write writelog.Entry) error {
 		}
 		for index, found := range r.examineBlocks(t, chunk) {
 			isLater := func(v recovery.Version) bool { return v.Position > write.Position && v.Sum == found.Actual }
-			if found.IsUnreadable || found.Actual != write.GetSum(chunk.First+int64(index)) && !slices.ContainsFunc(found.Versions, isLater) {
+			// A read error is no proof of a loss, which would let an older version replace the write.
+			if found.IsUnreadable {
+				r.mark(blockset.Unverified, rangeset.Range{First: chunk.First + int64(index), Count: 1})
+			} else if found.Actual != write.GetSum(chunk.First+int64(index)) && !slices.ContainsFunc(found.Versions, isLater) {
 				return errLostWrite
 			}
 		}

@@ -206,6 +206,16 @@ func TestCrashDuringSyncChecksTheImage(t *testing.T) {
 	}
 }
 
+func TestUnreadableBlockIsNoProofOfLostWrite(t *testing.T) {
+	f := newFixture(t)
+	sum := f.write(0, 1)
+	f.runUntilOp(testPaths.Image, store.Sync, f.applyFlush)
+	f.disk.MarkUnreadable(testPaths.Image, 1)
+	f.restart()
+	require.Equal(t, recovery.Applied, f.listOutcomes(1)[sum])
+	require.True(t, f.findSets(1).Has(blockset.Unverified))
+}
+
 func TestRestartSyncsKeptWritesBesideLostOne(t *testing.T) {
 	f := newFixture(t)
 	f.write(0, 1, 2)
