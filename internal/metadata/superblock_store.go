@@ -27,6 +27,7 @@ const (
 	// slotSize holds a log offset or a tombstone for each of MaxVolumeCount volumes.
 	slotSize           = 160 << 10
 	superblockFileSize = headerBlockCount*block.Size + slotCount*slotSize
+	readAttemptCount   = 8
 )
 
 var (
@@ -123,8 +124,18 @@ func (s *SuperblockStore) Read(t *task.Task, logger *slog.Logger, pair string, n
 	return newest.value, nil
 }
 
-// readFile syncs first, because the caller relies on what it reads being durable, and a crashed process may have left a write that is not.
+// readFile repeats a read that meets an I/O error, because the other file may be stale.
 func (s *SuperblockStore) readFile(t *task.Task, index int, decode func([]byte) (Superblock, uint64, error)) superblockFile {
+	hasIOError := func(slot storedCopy[Superblock]) bool { return errors.Is(slot.err, unix.EIO) }
+	for attempt := 1; ; attempt++ {
+		if file := s.readFileOnce(t, index, decode); attempt == readAttemptCount || !slices.ContainsFunc(file.slots, hasIOError) {
+			return file
+		}
+	}
+}
+
+// readFileOnce syncs first, because the caller relies on what it reads being durable, and a crashed process may have left a write that is not.
+func (s *SuperblockStore) readFileOnce(t *task.Task, index int, decode func([]byte) (Superblock, uint64, error)) superblockFile {
 	file, path := s.files[index], s.paths[index]
 	var syncErr error
 	if !faultpoint.IsActive("read-superblock-without-sync") {

@@ -282,3 +282,15 @@ func TestFileOfReplacedStoreDoesNotOutrankSuperblock(t *testing.T) {
 	f.host.Disk.RestoreFile(backup, superblockPath)
 	f.requireCheckpoint(1)
 }
+
+func TestBriefReadErrorDoesNotSelectStaleMirror(t *testing.T) {
+	for seed := range uint64(40) {
+		f := newFixture(t, seed)
+		require.NoError(t, f.writeSuperblock(withCheckpoint(1)))
+		stale := f.host.Disk.TakeSnapshot()
+		require.NoError(t, f.writeSuperblock(withCheckpoint(2)))
+		f.host.Disk.RestoreFile(stale, superblockPath+MirrorSuffix)
+		f.host.Disk.Faults.ReadErrorRate = 0.1
+		f.requireCheckpoint(2)
+	}
+}
