@@ -22,6 +22,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// memorySize is not a multiple of 256 KiB. For a multiple, QEMU before 9.0 misses stores of a TCG guest during a migration.
+const memorySize = "262152K"
+
 // Timeout bounds each wait for the guest. It allows for a heavily loaded machine.
 const Timeout = 2 * time.Minute
 
@@ -52,8 +55,8 @@ func BuildCommandLine(t testing.TB, options Options) []string {
 	require.NoError(t, err, "QEMU is missing: run `make test`")
 	kernelDirectory := findKernelDirectory(t)
 	arguments := []string{
-		executable, "-accel", "tcg", "-machine", "q35,memory-backend=memory", "-smp", "2", "-m", "256M,slots=16,maxmem=4G",
-		"-object", "memory-backend-memfd,id=memory,size=256M,share=on",
+		executable, "-accel", "tcg", "-machine", "q35,memory-backend=memory", "-smp", "2", "-m", memorySize + ",slots=16,maxmem=4G",
+		"-object", "memory-backend-memfd,id=memory,size=" + memorySize + ",share=on",
 		"-nodefaults", "-nic", "none", "-display", "none", "-serial", "stdio",
 		"-kernel", filepath.Join(kernelDirectory, "vmlinux"), "-initrd", buildInitramfs(t, kernelDirectory, options.Script),
 		"-append", "console=ttyS0 cryptomgr.notests quiet panic=-1 no_timer_check memhp_default_state=online_movable",
