@@ -109,6 +109,9 @@ func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
 	r.snapshots.isRequested = r.loaded.needsSnapshot
 	if err := r.commit(t); err != nil {
 		r.failure = err
+	} else if r.loaded.needsSnapshot {
+		// Until then, damage to the other copy would lose the metadata. After an error, StoreProgress tries again.
+		_ = r.StoreSnapshot(t)
 	}
 	return nil
 }

@@ -270,3 +270,14 @@ func TestMissedGrowthIsNoTruncation(t *testing.T) {
 	require.EqualValues(t, sizeBytes, f.disk.GetSize(testPaths.Image))
 	require.Equal(t, blockset.Unverified, f.findSets(testBlockCount))
 }
+
+func TestRecoverRewritesLostStateFile(t *testing.T) {
+	f, _, sum := newFixtureWithBackup(t)
+	for _, suffix := range []string{stateSuffix, stateSuffix + metadata.MirrorSuffix} {
+		f.host.PowerOff()
+		f.disk.RemoveFile(testPaths.MetadataPrefix + suffix)
+		f.restart()
+	}
+	require.Equal(t, Health{}, f.replica.GetHealth())
+	require.Equal(t, sum, f.examine(1).Stored)
+}
