@@ -88,6 +88,20 @@ func TestStaleStateFileBesideUnreadableOneLosesNothing(t *testing.T) {
 	require.Equal(t, sum, f.examine(1).Stored)
 }
 
+func TestSoleReplicaSurvivesLossOfFirstLogFileAfterFailedCommitOfMirror(t *testing.T) {
+	f, _, sum := newFixtureWithBackup(t)
+	path := testPaths.MetadataPrefix + logSuffix
+	f.disk.Faults = world.DiskFaults{PathSuffix: path + metadata.MirrorSuffix, WriteErrorRate: 1}
+	require.Error(t, f.run(f.replica.Disconnect))
+	f.RunFor(time.Second)
+	minOffset := f.replica.GetLogOffset()
+	f.host.PowerOff()
+	f.disk.RemoveFile(path)
+	f.load(minOffset)
+	f.recover()
+	require.Equal(t, sum, f.examine(1).Stored)
+}
+
 func TestCrashBeforeCreationIsNoRollback(t *testing.T) {
 	f := newEmptyFixture(t, 1)
 	f.startProcess()

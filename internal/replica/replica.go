@@ -131,8 +131,14 @@ func (r *Replica) GetPosition() writelog.Position { return r.state.Position }
 // GetCheckpoint returns the highest position that both nodes are known to have synced.
 func (r *Replica) GetCheckpoint() writelog.Position { return r.state.Checkpoint }
 
-// GetLogOffset returns an offset that the durable log has reached.
-func (r *Replica) GetLogOffset() writelog.Offset { return r.log.GetCommitted() }
+// GetLogOffset returns an offset that the durable log has reached. Without a peer, no acknowledged write
+// depends on an entry that only the first file has, so the loss of that file must not count as a gap.
+func (r *Replica) GetLogOffset() writelog.Offset {
+	if !r.state.IsConnected {
+		return r.log.GetCommittedByBoth()
+	}
+	return r.log.GetCommitted()
+}
 
 // GetFailure returns why the replica refuses writes and syncs, or nil.
 func (r *Replica) GetFailure() error { return r.failure }

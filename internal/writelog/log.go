@@ -96,7 +96,7 @@ func (l *Log) Append(entry *Entry) {
 
 func (l *Log) closePage() {
 	index := l.current.getIndex() + 1
-	if index-l.getCommittedByBoth().getPageIndex() >= tailPageCount || index-l.layout.Start.getPageIndex() >= l.layout.PageCount {
+	if index-l.GetCommittedByBoth().getPageIndex() >= tailPageCount || index-l.layout.Start.getPageIndex() >= l.layout.PageCount {
 		panic("writelog: entries were appended although HasSpareRoom was false")
 	}
 	l.current.setField(committedOffset, int64(l.GetCommitted()))
@@ -144,9 +144,10 @@ func (l *Log) GetEnd() Offset { return l.current.getEnd() }
 // GetCommitted returns the offset up to which the first file is durable.
 func (l *Log) GetCommitted() Offset { return l.files[0].committed }
 
-func (l *Log) getCommittedByBoth() Offset { return min(l.files[0].committed, l.files[1].committed) }
+// GetCommittedByBoth returns the offset up to which both files are durable.
+func (l *Log) GetCommittedByBoth() Offset { return min(l.files[0].committed, l.files[1].committed) }
 
-func (l *Log) getLag() int64 { return l.current.getIndex() - l.getCommittedByBoth().getPageIndex() }
+func (l *Log) getLag() int64 { return l.current.getIndex() - l.GetCommittedByBoth().getPageIndex() }
 
 // GetUsage returns the bytes that Trim could free, and the capacity.
 func (l *Log) GetUsage() (usedBytes, capacityBytes int64) {

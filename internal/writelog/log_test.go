@@ -64,7 +64,7 @@ func (f *fixture) runRandomSteps() {
 				log.Commit(end, redundancy, func(err error) { require.Equal(f.t, err == nil, log.IsCommitted(end, redundancy)) })
 			})
 		case 6:
-			f.trim(f.Random.IntN(f.countUpTo(f.log.getCommittedByBoth()) + 1))
+			f.trim(f.Random.IntN(f.countUpTo(f.log.GetCommittedByBoth()) + 1))
 		case 7:
 			f.host.Disk.Faults = []world.DiskFaults{{}, {}, {WriteErrorRate: 0.3}, {SyncErrorRate: 0.5}, {IsFull: true}}[f.Random.IntN(5)]
 			f.host.Disk.Faults.PathSuffix = []string{"", testPaths[0], testPaths[1]}[f.Random.IntN(3)]
