@@ -5,4 +5,4 @@ guests and the benchmark scripts. Failover and stored checksums were built toget
 The tests with real clients and the planted faults were committed shortly after it, and ran on later commits only.
 
 Its load generator spins without yielding, which inflates the tail of whatever it measures (see event-loop.md). So time it with
-the current generator and scripts, and only its own `twindisk` binary. docs/performance.md has the figures.
+the current generator and scripts, and only its own `twindisk` binary. [results-0.2.md](results-0.2.md#performance) has the figures.

@@ -108,7 +108,7 @@ looks available, and in a VM a halted CPU does not. So every hand-off to another
 generator's own spinning threads did the same to both systems: once they yielded too, QEMU's p99 fell to about 600 µs.
 
 Every figure below is **one run of 3 or 4 s** unless several are given, in µs, on tmpfs, plaintext NBD, without verify. They
-guided the design; docs/performance.md has the repeated measurements. Commit 310d3d1 has the variants as `TUNE_` variables.
+guided the design; [results-0.2.md](results-0.2.md#performance) has the repeated measurements. Commit 310d3d1 has the variants as `TUNE_` variables.
 
 ### Design
 
@@ -150,7 +150,7 @@ more than 1% of writes then find the worker asleep. Latency comes first, so the 
 ## Sizing the workers
 
 The same idle VM, Linux 6.18. Cells are medians of five alternated runs of 1 to 3 s (three for the first table's `peak`), as p99 in µs and the cores of both nodes.
-Commit cddf931 has the losing variants, and the trace behind the stages in docs/performance.md.
+Commit cddf931 has the losing variants, and the trace behind the stages in [results-0.2.md](results-0.2.md#one-write-by-stage).
 
 That trace put nearly all of the tail into the three waits for a worker. A profile also showed 1,200 worker wake-ups a second under a steady load: with three workers, a follower
 that lost the race for a turn went to sleep. And "one more worker above 70% load" is too few for one worker, and too many for ten. Queueing theory's

@@ -31,7 +31,7 @@ several thread wake-ups, of about 40 µs each, to every sample.
 ## Measurements
 
 On an idle 32-vCPU VM, the lag p99 against twindisk over vhost-user was 23 to 26 µs in `peak-4k` and 33 to 42 µs in `peak`
-(three runs each). [Performance](../docs/performance.md) has QEMU quorum's figures from that machine.
+(three runs each). [The results of 0.2](results-0.2.md#performance) have QEMU quorum's figures from that machine.
 
 The figures below were taken on a 32-vCPU VM that was compiling and testing at the same time, with a load average of 20 to 130. **The
 tails below measure that contention, and are no baseline.**

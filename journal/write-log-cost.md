@@ -43,6 +43,36 @@ env SECONDS=7 ROWS='T1 commit degraded T12 T3-4k T3-commit T13' bench/compare.sh
 - A degraded write's p99 is twice as long on tmpfs, and 3.3 times on disk.
 - A restarted daemon serves about as soon as before, and can fail over 75 ms later.
 
+## Repeated for release 0.3.0
+
+Commit 8778683 against 2fc8806, on two VMs of the same kind: three alternated runs of 5 s, with the rows of `bench/rows.txt`. A dagger (†) marks
+rows during which the host was busy: the vCPUs waited for 16 to 178 s in all, against at most 4.4 s in the others. No run was dropped.
+
+| Row | Measure | 2fc8806 | 8778683 |
+|---|---|---|---|
+| T1 | write p99 | 298 (267 to 372) | 324 (317 to 546) |
+| | write p99.9 | 2,249 (675 to 3,639) | 1,987 (1,356 to 4,940) |
+| | write + flush p99 | 518 (400 to 578) | 664 (616 to 926) |
+| | cores | 2.0 + 1.2 | 2.0 + 1.8 |
+| T1† | write p99 | 301 (290 to 6,693) | 418 (285 to 293,000) |
+| | write p99.9 | 723 (535 to 12,500) | 11,300 (1,108 to 338,000) |
+| | cores | 2.0 + 1.7 | 2.1 + 1.9 |
+| T2 | write p99 | 685 (641 to 703) | 624 (607 to 2,920) |
+| | write + flush p99 | 989 (834 to 1,026) | 938 (899 to 4,119) |
+| | cores | 3.0 + 2.1 | 3.0 + 2.2 |
+| T2† | write p99 | 1,346 (650 to 6,529) | 1,305 (691 to 154,000) |
+| T3-4k | write p99 | 918 (872 to 1,140) | 1,074 (716 to 1,452) |
+| | write p99.9 | 7,258 (7,000 to 7,410) | 2,554 (1,936 to 5,419) |
+| | write + flush p99 | 1,796 (1,567 to 2,044) | 2,804 (1,625 to 3,695) |
+| T4-4k† | write p99 | 3,416 (303 to 11,000) | 3,019 (386 to 5,853) |
+| T5-peak | write p99 | 686 (637 to 690) | 736 (729 to 837) |
+| T12-restart† | guests' longest stall, ms | 1,029 (383 to 1,193) | 336 (334 to 382) |
+| T13-degraded† | write p50 | 385 (362 to 415) | 1,704 (1,328 to 7,873) |
+| | write p99 | 890 (881 to 901) | 9,429 (3,002 to 127,000) |
+| | cores | 1.6 | 2.3 |
+
+The degraded p99 is 10.6 times as long, and 3.4 times in the best runs. On tmpfs, a write plus its flush in T1 takes 28% longer, which the first comparison did not show.
+
 ## Why degraded writes are slower on disk
 
 A node that serves alone writes and syncs both log files, and then the image. At 250 writes/s per volume few commits are shared:
