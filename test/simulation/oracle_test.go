@@ -255,7 +255,7 @@ func (o *oracle) noteFault() {
 			}
 			hasIntactCopy := o.holdsIntactCopy(nodeA, b, d) || o.holdsIntactCopy(nodeB, b, d)
 			// Without its tail and its copy, the only listed replica cannot tell whether the peer's copy is the newest flushed version.
-			isUnprovable := d.content == nil && b.isUncertain && g.lostCacheAt[d.node] != 0 && !o.isListed(d.node.Peer())
+			isUnprovable := d.content == nil && b.isUncertain && g.lostCacheAt[d.node] != 0 && (!o.isListed(d.node.Peer()) || o.replicas[d.node.Peer()].isImpaired)
 			if !hasIntactCopy || isUnprovable {
 				o.markLost(b)
 			}
@@ -314,7 +314,8 @@ func (o *oracle) isAmbiguous(b *blockState, d *damage, hasIntactCopy bool) bool 
 		// Once both tails are lost, any block of an intent region may hold an unlogged write.
 		return !hasIntactCopy && (b.mayLookDropped[d.node] || !g.record.Degraded && g.lostCacheAt[nodeA] != 0 && g.lostCacheAt[nodeB] != 0)
 	}
-	return !hasIntactCopy || !o.isListed(peer) ||
+	// A peer whose log may be rolled back cannot tell which of the writes that d.node has lost were flushed.
+	return !hasIntactCopy || !o.isListed(peer) || o.replicas[peer].isImpaired && g.lostCacheAt[d.node] != 0 ||
 		g.lostCacheAt[peer] != 0 && !o.holdsFlushedVersion(peer, b)
 }
 
