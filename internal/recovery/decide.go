@@ -89,6 +89,8 @@ func Decide(b *Block) (Decision, checksum.Sum) {
 	switch {
 	case ranks[source] == 0:
 		return b.decideWithoutGoodCopy(required, rejectedSum)
+	case b.mayOverwriteLaterWrite(source, ranks[source]):
+		return b.rejectBoth(), checksum.Unknown
 	case ranks[Local] == ranks[Peer] && !b.areEqual():
 		return Decision{Action: Refer, Cause: divergence.Undecided}, checksum.Unknown // The checksums collide.
 	}

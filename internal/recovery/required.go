@@ -75,6 +75,17 @@ func (b *Block) rankContent(holder Side, required Version) (rank uint64) {
 	return rank
 }
 
+// mayOverwriteLaterWrite reports that source, whose copy has rank, may have lost an acknowledged write
+// that the opposite copy still holds, although it is unreadable for now.
+func (b *Block) mayOverwriteLaterWrite(source Side, rank uint64) bool {
+	opposite := source.GetOpposite()
+	isLater := func(v Version) bool {
+		return (v.Outcome == Unconfirmed || v.Outcome == Dropped) && uint64(v.Position) >= rank
+	}
+	return b.Sides[opposite].IsUnreadable && !b.IsLastAttempt && b.isAuthority(opposite) && b.Sides[opposite].hasVersion(isLater) &&
+		b.Sides[source].mayHaveLostWrite() && !faultpoint.IsActive("older-copy-beats-unreadable-write")
+}
+
 // findSoleAuthority returns nil if both sides are authorities.
 func (b *Block) findSoleAuthority() *Evidence {
 	switch {
