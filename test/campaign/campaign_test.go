@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"syscall"
 	"testing"
@@ -41,7 +42,7 @@ func TestEveryFaultKeepsThePromises(t *testing.T) {
 	t.Parallel()
 	result, err := Run(t.Context(), Options{
 		LoadOptions: testLoad, Executable: pairtest.GetExecutable(), PowerLoss: true,
-		Directory: createDirectory(t), PairCount: 8, FaultCount: len(faults), MaxFailures: 1,
+		Directory: createDirectory(t), PairCount: min(8, runtime.NumCPU()), FaultCount: len(faults), MaxFailures: 1,
 	})
 	require.NoError(t, err)
 	result.Print(t.Output())
