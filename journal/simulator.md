@@ -201,3 +201,27 @@ tables a checksum that matches nothing. Then a read outage of 10 s during the re
   not see other data races.
 - The front ends, TLS, etcd and the kernel are not in it, and so neither is the refusal of stale guests.
 - A clone never connects to the peer, and named images are never missing, too small or replaced by another device.
+
+## Runs of one million seeds
+
+Each run used fresh seeds, after the failures of the previous one had been fixed. A change to the product changes what a seed means, so replay a seed at its commit.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| d4f0a06 | 144,000 | 11 |
+| 8778683 | 3,000,000 to 3,999,999 | 20 |
+| 8596615 | 4,000,000 to 4,999,999 | 10 |
+| 347a076 | 5,000,000 to 5,999,999 | 7 |
+
+Some failures were errors of the oracle. Those who fixed the product also changed the oracle, and nobody else has reviewed these changes.
+The failures at 347a076 are open:
+
+| Seed | Failure |
+|---|---|
+| 5536728, 5740368 | A read returns a stale version |
+| 5508018 | A deleted volume returns |
+| 5088827 | A resync does not end |
+| 5303761, 5411955, 5121951 | A false report of `checksum-mismatch`, `no-good-copy` and `old-disk` |
+
+One hole is known from reading. If a node has served alone, its metadata is then rolled back, and the witness loses its data too, nothing records the exclusion.
+The pair then forms from the stale peer, although the rolled-back node knows that it is outdated and its image still holds the degraded writes.

@@ -22,9 +22,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// memorySize is not a multiple of 256 KiB. For a multiple, QEMU before 9.0 misses stores of a TCG guest during a migration.
-const memorySize = "262152K"
-
 // Timeout bounds each wait for the guest. It allows for a heavily loaded machine.
 const Timeout = 2 * time.Minute
 
@@ -43,6 +40,8 @@ type Options struct {
 	QueueCount int
 	// AllowReboot makes a reset restart the guest, instead of ending QEMU.
 	AllowReboot bool
+	// IsMigratable must be set for a guest that is saved.
+	IsMigratable bool
 	// SavePath, if not empty, resumes the guest that StartSave has saved there with the same options.
 	SavePath string
 }
@@ -54,6 +53,11 @@ func BuildCommandLine(t testing.TB, options Options) []string {
 	executable, err := exec.LookPath("qemu-system-x86_64")
 	require.NoError(t, err, "QEMU is missing: run `make test`")
 	kernelDirectory := findKernelDirectory(t)
+	memorySize := "256M"
+	if options.IsMigratable {
+		// With a multiple of 256 KiB, QEMU before 9.0 misses stores of a TCG guest during a migration.
+		memorySize = "262152K"
+	}
 	arguments := []string{
 		executable, "-accel", "tcg", "-machine", "q35,memory-backend=memory", "-smp", "2", "-m", memorySize + ",slots=16,maxmem=4G",
 		"-object", "memory-backend-memfd,id=memory,size=" + memorySize + ",share=on",
