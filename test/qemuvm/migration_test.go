@@ -23,7 +23,7 @@ func TestReadsThatCompleteDuringAMigrationReachTheDestination(t *testing.T) {
 	data := make([]byte, (heldCount+1)*readSize)
 	_, _ = rand.NewChaCha8([32]byte{1}).Read(data)
 	b.disk.WriteBytes(1<<20, data)
-	options := qemuvm.Options{Socket: b.socket, QueueCount: 1, Script: `
+	options := qemuvm.Options{IsMigratable: true, Socket: b.socket, QueueCount: 1, Script: `
 		echo 2 >/sys/block/vda/queue/nomerges
 		echo ready
 		read line
