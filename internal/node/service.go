@@ -46,8 +46,8 @@ func (s *service) run(ctx context.Context, body func(t *task.Task) error) error 
 	return err
 }
 
-func newOperation(ctx context.Context, progress func(admin.Progress)) pair.Operation {
-	return pair.Operation{IsCancelled: func() bool { return ctx.Err() != nil }, OnProgress: progress}
+func newOperation(ctx context.Context, progress func(admin.Progress)) admin.Operation {
+	return admin.Operation{IsCancelled: func() bool { return ctx.Err() != nil }, OnProgress: progress}
 }
 
 func (s *service) GetStatus(ctx context.Context) (admin.Status, error) {

@@ -22,11 +22,8 @@ const (
 
 var errNotServing = errors.New("this node is not serving: see `twindisk status`")
 
-// Operation connects a long command to its caller.
-type Operation = admin.Operation
-
 // watchOperation reports the progress of statistics until stop. Any goroutine may call isCancelled.
-func (p *Pair) watchOperation(operation Operation, statistics *scan.Statistics, totalBytes int64) (isCancelled func() bool, stop func()) {
+func (p *Pair) watchOperation(operation admin.Operation, statistics *scan.Statistics, totalBytes int64) (isCancelled func() bool, stop func()) {
 	isCallerGone := operation.IsCancelled
 	operation.IsCancelled = func() bool { return p.stopping || isCallerGone != nil && isCallerGone() }
 	return operation.Watch(p, func() admin.Progress { return admin.Progress{Done: statistics.CoveredBytes.Load(), Total: totalBytes} })

@@ -21,7 +21,7 @@ var errStateChanged = errors.New("the pair changed its state meanwhile, so repea
 
 // CreateVolume creates a volume on both nodes, and returns once guests can use it.
 // Repeating it finishes an interrupted creation.
-func (p *Pair) CreateVolume(t *task.Task, spec admin.VolumeSpec, operation Operation) error {
+func (p *Pair) CreateVolume(t *task.Task, spec admin.VolumeSpec, operation admin.Operation) error {
 	var entry catalog.Entry
 	if err := p.changeCatalog(t, func() (err error) { entry, err = p.catalog.Create(t, spec); return err }); err != nil {
 		return err
@@ -30,7 +30,7 @@ func (p *Pair) CreateVolume(t *task.Task, spec admin.VolumeSpec, operation Opera
 }
 
 // ResizeVolume grows a volume to size bytes, and returns once guests see the new size.
-func (p *Pair) ResizeVolume(t *task.Task, name string, size int64, operation Operation) error {
+func (p *Pair) ResizeVolume(t *task.Task, name string, size int64, operation admin.Operation) error {
 	var entry catalog.Entry
 	if err := p.changeCatalog(t, func() (err error) { entry, err = p.catalog.Resize(t, name, size); return err }); err != nil {
 		return err
@@ -77,7 +77,7 @@ func (p *Pair) changeCatalog(t *task.Task, change func() error) error {
 }
 
 // initializeVolume fills the range of entry that guests do not see yet, and then shows it to them.
-func (p *Pair) initializeVolume(t *task.Task, entry catalog.Entry, operation Operation) error {
+func (p *Pair) initializeVolume(t *task.Task, entry catalog.Entry, operation admin.Operation) error {
 	name, v := entry.Name, p.findVolume(entry.ID)
 	if v == nil || v.entry.Size < entry.Size {
 		return errStateChanged

@@ -50,12 +50,6 @@ func (r *Replica) listExtents(t *task.Task, blocks rangeset.Range) (extents []ra
 	return extents, blocks.End(), nil
 }
 
-// HasData reports whether the first sizeBytes of the image may hold data.
-func (r *Replica) HasData(t *task.Task, sizeBytes int64) (bool, error) {
-	extents, _, err := r.listExtents(t, FindBlocks(0, sizeBytes))
-	return len(extents) > 0, err
-}
-
 // MapData lists the blocks that the image, the checksum table or the log says may hold data. It extends a truncated image.
 func (r *Replica) MapData(t *task.Task, blocks rangeset.Range) (dataMap DataMap, err error) {
 	dataMap.HasUnknownSums = r.state.table.HasUnknown(blocks.First, blocks.Count)

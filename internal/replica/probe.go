@@ -105,7 +105,7 @@ func (r *Replica) probeImage(t *task.Task) ImageMatch {
 }
 
 func (r *Replica) isUnresolved(index int64) bool {
-	return r.state.sets.Find(rangeset.Range{First: index, Count: 1}).Has(blockset.Unresolved)
+	return r.state.sets.Overlaps(blockset.Unresolved, rangeset.Range{First: index, Count: 1})
 }
 
 // markMismatches schedules the comparison of the mismatches that no lost write explains. One may be damage, and several mean a rollback.

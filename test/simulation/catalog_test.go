@@ -21,7 +21,7 @@ const grownBlock = 300
 func (c *scenario) changeCatalog(id membership.Node) world.DiskSnapshot {
 	c.createVolume("grown", 1<<20)
 	backup, primary := c.Hosts[id].Disk.TakeSnapshot(), c.record.Primary
-	requireNoError(c.runCommand(primary, func(t *task.Task, p *pair.Pair) error { return p.ResizeVolume(t, "grown", 2<<20, pair.Operation{}) }))
+	requireNoError(c.runCommand(primary, func(t *task.Task, p *pair.Pair) error { return p.ResizeVolume(t, "grown", 2<<20, admin.Operation{}) }))
 	c.createVolume("added", 1<<20)
 	requireNoError(c.writeBlocks(primary, "grown", grownBlock, 1))
 	requireNoError(c.writeBlocks(primary, "added", 0, 1))
@@ -135,7 +135,7 @@ func TestUnfinishedVolumeWithLostMetadataNeedsNoOperator(t *testing.T) {
 		c.awaitSoleServer(c.primary, 2*time.Second)
 		disk, spec := c.Hosts[c.primary].Disk, admin.VolumeSpec{Name: "unfinished", Size: 1 << 16, Provisioning: admin.Thick}
 		createVolume := func(isCancelled bool) error {
-			operation := pair.Operation{IsCancelled: func() bool { return isCancelled }}
+			operation := admin.Operation{IsCancelled: func() bool { return isCancelled }}
 			return c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.CreateVolume(t, spec, operation) })
 		}
 		earlierPaths := disk.ListPaths()

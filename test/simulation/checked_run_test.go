@@ -76,7 +76,7 @@ func (r *checkedRun) createWideVolume(name string) {
 			host.Disk.TruncateFile(path, wideVolumeSize)
 		}
 	}
-	requireNoError(r.runCommand(nodeA, func(t *task.Task, p *pair.Pair) error { return p.CreateVolume(t, spec, pair.Operation{}) }))
+	requireNoError(r.runCommand(nodeA, func(t *task.Task, p *pair.Pair) error { return p.CreateVolume(t, spec, admin.Operation{}) }))
 }
 
 // executeAll runs requests of every volume at once on the primary, and calls check with each reply.

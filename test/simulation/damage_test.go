@@ -178,7 +178,7 @@ func TestVerifyOfIntactImageDoesNotExtendIt(t *testing.T) {
 			host.Disk.OnApply = func(_ string, op *store.Op) { countByKind[op.Kind]++ }
 		}
 		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error {
-			_, err := p.RunVerify(t, admin.Scope{}, pair.Operation{})
+			_, err := p.RunVerify(t, admin.Scope{}, admin.Operation{})
 			return err
 		}))
 		require(countByKind[store.ListExtents] > 0 && countByKind[store.Extend] == 0, "the operations by kind were %v", countByKind)

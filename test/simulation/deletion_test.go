@@ -68,7 +68,7 @@ func TestCreationErasesNoImageOnEitherNode(t *testing.T) {
 		content := bytes.Repeat([]byte{7}, block.Size)
 		c.Hosts[owner].Disk.SetBlock(getImagePath("cold"), 0, content)
 		requireErrorText(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error {
-			return p.CreateVolume(t, admin.VolumeSpec{Name: "cold", Size: 1 << 20, Provisioning: admin.Sparse}, pair.Operation{})
+			return p.CreateVolume(t, admin.VolumeSpec{Name: "cold", Size: 1 << 20, Provisioning: admin.Sparse}, admin.Operation{})
 		}), "exists and holds data")
 		require(bytes.Equal(c.Hosts[owner].Disk.GetCurrentBlock(getImagePath("cold"), 0), content), "the image on %s was erased", owner)
 		c.awaitInSync()

@@ -6,7 +6,6 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/membership"
-	"twindisk/internal/pair"
 	"twindisk/internal/task"
 )
 
@@ -29,7 +28,7 @@ func (r *checkedRun) changeExtraVolume(membership.Node) {
 		return
 	}
 	n, size := r.nodes[id], int64(1+r.Random.IntN(8))<<16
-	command := func(t *task.Task) error { return n.pair.ResizeVolume(t, name, size, pair.Operation{}) }
+	command := func(t *task.Task) error { return n.pair.ResizeVolume(t, name, size, admin.Operation{}) }
 	switch choice := r.Random.IntN(4); choice {
 	case 0:
 		expected.minSize, size = 0, 0
@@ -37,7 +36,7 @@ func (r *checkedRun) changeExtraVolume(membership.Node) {
 	case 1, 2:
 		expected.isDeleted, size = false, 1<<16
 		spec := admin.VolumeSpec{Name: name, Size: size, Provisioning: []admin.Provisioning{admin.Sparse, admin.Thick}[choice-1]}
-		command = func(t *task.Task) error { return n.pair.CreateVolume(t, spec, pair.Operation{}) }
+		command = func(t *task.Task) error { return n.pair.CreateVolume(t, spec, admin.Operation{}) }
 	}
 	r.Tracef("operator: changes %s to %d bytes on %s", name, size, id)
 	expected.pendingOn = n

@@ -284,14 +284,14 @@ func (s *simulation) setUp(size int64, names ...string) {
 	s.awaitInSync()
 	for _, name := range names {
 		requireNoError(s.runCommand(nodeA, func(t *task.Task, p *pair.Pair) error {
-			return p.CreateVolume(t, admin.VolumeSpec{Name: name, Size: size, Provisioning: admin.Sparse}, pair.Operation{})
+			return p.CreateVolume(t, admin.VolumeSpec{Name: name, Size: size, Provisioning: admin.Sparse}, admin.Operation{})
 		}))
 	}
 }
 
 func (s *simulation) runVerify() (result admin.ScanResult) {
 	requireNoError(s.runCommand(s.record.Primary, func(t *task.Task, p *pair.Pair) (err error) {
-		result, err = p.RunVerify(t, admin.Scope{}, pair.Operation{})
+		result, err = p.RunVerify(t, admin.Scope{}, admin.Operation{})
 		return err
 	}))
 	return result

@@ -39,7 +39,7 @@ func runImageScenario(t *testing.T, script func(c *imageScenario, faultyNode mem
 		}
 		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error {
 			spec := admin.VolumeSpec{Name: namedVolume, Provisioning: admin.Adopted, Paths: [2]string{path, path}}
-			return p.CreateVolume(t, spec, pair.Operation{})
+			return p.CreateVolume(t, spec, admin.Operation{})
 		}))
 		c.RunFor(settleDuration)
 		c.causes = []divergence.Cause{divergence.OldDisk, divergence.ChecksumMismatch, divergence.UncleanRestart}

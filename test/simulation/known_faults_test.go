@@ -139,9 +139,9 @@ func TestL06StaleCatalogUndoesNoChange(t *testing.T) {
 		name, exists := getExtraName(0), r.extraVolumes[0].minSize > 0
 		requireNoError(r.runCommand(r.primary, func(t *task.Task, p *pair.Pair) error {
 			if exists {
-				return p.ResizeVolume(t, name, size, pair.Operation{})
+				return p.ResizeVolume(t, name, size, admin.Operation{})
 			}
-			return p.CreateVolume(t, admin.VolumeSpec{Name: name, Size: size, Provisioning: admin.Sparse}, pair.Operation{})
+			return p.CreateVolume(t, admin.VolumeSpec{Name: name, Size: size, Provisioning: admin.Sparse}, admin.Operation{})
 		}))
 		r.extraVolumes[0].minSize = size
 	}

@@ -118,7 +118,7 @@ func (r *checkedRun) repairUndecidedBlocks() {
 		}
 		if r.oracle.isValid(b, r.oracle.getCopy(spec.Source, b)) {
 			requireNoError(r.runCommand(r.record.Primary, func(t *task.Task, p *pair.Pair) error {
-				_, err := p.Repair(t, spec, pair.Operation{})
+				_, err := p.Repair(t, spec, admin.Operation{})
 				return err
 			}))
 		}

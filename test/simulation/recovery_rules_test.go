@@ -231,7 +231,7 @@ func TestNodeWithFailedDiskRejoinsAfterResize(t *testing.T) {
 		c.Hosts[c.secondary].Disk.Faults = world.DiskFaults{PathSuffix: coldPath, WriteErrorRate: 1}
 		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
 		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error {
-			return p.ResizeVolume(t, coldVolume, 2*coldBlockCount*block.Size, pair.Operation{})
+			return p.ResizeVolume(t, coldVolume, 2*coldBlockCount*block.Size, admin.Operation{})
 		}))
 		c.endFaults()
 		c.requireIdentical(coldVolume, 0, 1)
@@ -260,7 +260,7 @@ func TestAdoptedVolumeIsNotComparedAgainAfterCrash(t *testing.T) {
 			host.Disk.SetBlock(coldPath, coldBlockCount-1, []byte{1})
 		}
 		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error {
-			return p.CreateVolume(t, admin.VolumeSpec{Name: coldVolume, Provisioning: admin.Adopted, Paths: [2]string{coldPath, coldPath}}, pair.Operation{})
+			return p.CreateVolume(t, admin.VolumeSpec{Name: coldVolume, Provisioning: admin.Adopted, Paths: [2]string{coldPath, coldPath}}, admin.Operation{})
 		}))
 		c.crashAndRestart(faultyNode)
 		c.endFaults()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"twindisk/internal/admin"
 	"twindisk/internal/block"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
@@ -96,7 +97,7 @@ func TestPowerLossDuringResize(t *testing.T) {
 		c.createVolume("grown", oldSize)
 		requireNoError(c.writeBlocks(c.primary, "grown", 0, 1))
 		n, isAcknowledged := c.nodes[c.primary], false
-		n.run(func(t *task.Task) error { return n.pair.ResizeVolume(t, "grown", newSize, pair.Operation{}) }, func(err error) { isAcknowledged = err == nil })
+		n.run(func(t *task.Task) error { return n.pair.ResizeVolume(t, "grown", newSize, admin.Operation{}) }, func(err error) { isAcknowledged = err == nil })
 		c.RunUntil(time.Duration(c.Random.Int64N(int64(40*time.Millisecond))), func() bool { return isAcknowledged })
 		c.cutPower(membership.Node(c.Random.IntN(2)))
 		if c.DrawBool(0.5) {

@@ -64,7 +64,7 @@ func (c *scenario) executeSwitchover(id membership.Node) error {
 func (c *scenario) createVolume(name string, size int64) {
 	c.histories[name] = history{}
 	requireNoError(c.runCommand(c.record.Primary, func(t *task.Task, p *pair.Pair) error {
-		return p.CreateVolume(t, admin.VolumeSpec{Name: name, Size: size, Provisioning: admin.Sparse}, pair.Operation{})
+		return p.CreateVolume(t, admin.VolumeSpec{Name: name, Size: size, Provisioning: admin.Sparse}, admin.Operation{})
 	}))
 }
 
