@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -167,18 +168,27 @@ func TestBusyFileLeavesQueueSlotsForOthers(t *testing.T) {
 	const backlogLength = 10 * aioDepth
 	f, directory := newFixture(t), createTemporaryDirectory(t, "/var/tmp")
 	busy, quiet := f.openFile(filepath.Join(directory, "busy"), imageSize), f.openFile(filepath.Join(directory, "quiet"), imageSize)
-	// Reads of holes complete in the order of their submission to the kernel.
-	buffer, completions := allocateBuffer(t, block.Size, 0), make(chan File, backlogLength+1)
-	f.loop.Call(func() {
-		for _, target := range append(slices.Repeat([]File{busy}, backlogLength), quiet) {
-			target.Submit(&Op{Kind: Read, Data: buffer, OnDone: func() { completions <- target }})
-		}
+	buffer, queue := allocateBuffer(t, block.Size, 0), f.disk.getQueue()
+	var pending sync.WaitGroup
+	var busySlotCount, quietSlotCount int
+	// No slot is freed while this occupies the queue's loop, whichever requests the kernel completes.
+	queue.loop.Call(func() {
+		f.loop.Call(func() {
+			for _, target := range append(slices.Repeat([]File{busy}, backlogLength), slices.Repeat([]File{quiet}, maxSlotsPerFile)...) {
+				pending.Add(1)
+				target.Submit(&Op{Kind: Read, Data: buffer, OnDone: pending.Done})
+			}
+		})
+		isSubmitted := make(chan struct{})
+		f.loop.Call(func() { f.loop.Defer(func() { close(isSubmitted) }) })
+		<-isSubmitted
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		busySlotCount, quietSlotCount = busy.(*file).share.slotCount, quiet.(*file).share.slotCount
 	})
-	var order []File
-	for range cap(completions) {
-		order = append(order, <-completions)
-	}
-	require.Less(t, slices.Index(order, quiet), backlogLength/2)
+	pending.Wait()
+	require.Equal(t, maxSlotsPerFile, busySlotCount)
+	require.Equal(t, maxSlotsPerFile, quietSlotCount, "the quiet file waited for a request of the busy file to complete")
 }
 
 func TestIdleFileGetsASlotWhileOthersHoldTheirLimit(t *testing.T) {
