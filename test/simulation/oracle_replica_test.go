@@ -1,17 +1,15 @@
 package simulation
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
-	"twindisk/internal/block"
-	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
-	"twindisk/internal/store"
 )
+
+// This file tracks what the faults have done to each node's metadata.
 
 const (
 	metadataDirectory = "/metadata/"
@@ -44,62 +42,6 @@ type replicaState struct {
 	hadDiskError     bool
 	failedReads      []volumeRange
 	redirections     []redirection
-}
-
-// volumeRange is in bytes.
-type volumeRange struct {
-	volume         string
-	offset, length int64
-}
-
-// redirection is a block of a write that the disk is about to drop, or to write to target.
-type redirection struct {
-	source, target *blockState
-	targetContent  []byte
-}
-
-// getPath returns where the image of volume is on node id.
-func (o *oracle) getPath(id membership.Node, volume string) string {
-	if o != nil && o.replicas[id].hasExchangedImages {
-		volume = volumeNames[1-slices.Index(volumeNames, volume)]
-	}
-	return getImagePath(volume)
-}
-
-// requireOwnData requires that a node whose images are exchanged has written only data of b to it.
-func (o *oracle) requireOwnData(id membership.Node, b *blockState) {
-	for offset := int64(0); offset < block.Size && len(b.damages) == 0; offset += block.SectorSize {
-		sector := (b.index*block.Size + offset) / block.SectorSize
-		isOwn := slices.ContainsFunc(o.g.histories[b.volume].list(sector), func(w *write) bool { return w.matches(sector, b.newest[offset:][:block.SectorSize]) })
-		require(isOwn, "node %s has written another volume's data to block %d of the image of %s", id, b.index, b.volume)
-	}
-}
-
-// getVolume is the inverse of getPath. It returns "" for any other file.
-func (o *oracle) getVolume(id membership.Node, path string) string {
-	for _, name := range volumeNames {
-		if o.getPath(id, name) == path {
-			return name
-		}
-	}
-	return ""
-}
-
-// recordRedirections follows a write of which the disk has dropped or misdirected blocks.
-func (o *oracle) recordRedirections(id membership.Node, op *store.Op) {
-	redirections := o.replicas[id].redirections
-	o.replicas[id].redirections = nil
-	for _, r := range redirections {
-		r.source.newest = slices.Clone(op.Data[r.source.index*block.Size-op.Offset:][:block.Size])
-		o.addDamage(id, r.source, r.source.newest, divergence.ChecksumMismatch, divergence.OldDisk)
-		if r.target != nil {
-			o.addDamage(id, r.target, r.targetContent, divergence.ChecksumMismatch)
-		}
-	}
-	if disturbedAt := o.disturbedAt; len(redirections) > 0 {
-		o.noteFault()
-		o.disturbedAt = disturbedAt // No node notices, so the write still counts as mirrored.
-	}
 }
 
 func getTwinPath(path string) string {
@@ -165,107 +107,4 @@ func (o *oracle) noteEvidenceLoss(id membership.Node, rolledBackTo time.Duration
 		}
 	}
 	o.noteCacheLoss(id)
-}
-
-// noteApparentRollbacks updates apparentRollbacks. A node distrusts such an image until its resync ends, even if the damage is repaired earlier.
-func (o *oracle) noteApparentRollbacks() {
-	for _, id := range bothNodes {
-		for _, name := range volumeNames {
-			if r := &o.replicas[id]; !slices.Contains(r.apparentRollbacks, name) && o.countDamagedBlocks(id, name) > 1 {
-				r.apparentRollbacks = append(r.apparentRollbacks, name)
-			}
-		}
-	}
-}
-
-func (o *oracle) observeHosts() {
-	for _, host := range o.g.Hosts {
-		if r, now := &o.replicas[host.Node], o.g.Now(); isImpeded(host) {
-			r.impededAt = now
-		} else if now > r.impededAt+3*resultCommitTime {
-			r.committedUntil = now - resultCommitTime
-		}
-	}
-}
-
-// markLastDegradedWrites follows a power loss of id. A node that serves alone acknowledges a write once its data
-// is synced, and logs that afterwards. Until then, damage to the block looks like a tear of an unacknowledged write.
-func (o *oracle) markLastDegradedWrites(id membership.Node) {
-	if !o.g.isExcluded(id.Peer()) {
-		return
-	}
-	for b := range o.iterateBlocks() {
-		for w := range o.iterateWrites(b) {
-			// A write may have started before the exclusion, and still have reached only this node.
-			if w.isSaved && w.endedAt > max(o.g.excludedAt, o.replicas[id].committedUntil) {
-				b.isUncertain, w.mayLookUnflushed[id], w.mayLookUnacknowledged = true, true, true
-			}
-		}
-	}
-}
-
-// checkSoleReplica excuses what is inherent when the only listed replica loses its metadata: the need for
-// an operator and, if it has also rebooted, the degraded writes of which the witness cannot know yet.
-func (o *oracle) checkSoleReplica() {
-	g := o.g
-	r := &o.replicas[g.record.Primary]
-	if !g.record.Degraded || !r.hasLostEvidence {
-		return
-	}
-	o.mayNeedOperator = true
-	if r.rolledBackTo < g.excludedAt || r.powerLostAt < g.excludedAt {
-		return
-	}
-	var lastAcknowledgedAt time.Duration
-	for b := range o.iterateBlocks() {
-		for w := range o.iterateWrites(b) {
-			if w.isFlushed && w.endedAt <= max(r.evidenceLostAt, r.powerLostAt) {
-				lastAcknowledgedAt = max(lastAcknowledgedAt, w.endedAt)
-			}
-		}
-	}
-	for b := range o.iterateBlocks() {
-		for w := range o.iterateWrites(b) {
-			if w.getEndTime() > max(g.excludedAt, lastAcknowledgedAt-rollbackWindow) && w.startedAt <= max(r.evidenceLostAt, r.powerLostAt) {
-				w.isSaved = false
-				o.acceptLoss(b)
-			}
-		}
-	}
-}
-
-// acceptLoss lets reads of b fail, and lets the nodes disagree about its version.
-func (o *oracle) acceptLoss(b *blockState) {
-	o.markLost(b)
-	b.allowCauses(bothNodes, divergence.Undecided, divergence.OldDisk, divergence.UncleanRestart)
-	for _, d := range b.damages {
-		d.needsReport = false
-	}
-}
-
-func (o *oracle) hasWriteSince(b *blockState, since time.Duration) bool {
-	for w := range o.iterateWrites(b) {
-		if w.startedAt > since {
-			return true
-		}
-	}
-	return false
-}
-
-// noteForcedPromotion gives up the blocks that the promoted node id does not hold. All others must stay correct.
-func (o *oracle) noteForcedPromotion(id membership.Node) {
-	for b := range o.iterateBlocks() {
-		b.allowCauses(bothNodes, divergence.ForcedPromotion, divergence.Undecided, divergence.UncleanRestart)
-		if content := o.getCopy(id, b); o.isValid(b, content) {
-			// An excluded node cannot know that the zeros under a write which it has lost are valid again.
-			if o.g.isExcluded(id) && o.g.lostCacheAt[id] != 0 && bytes.Equal(content, zeroContent) && o.hasWriteSince(b, o.g.excludedAt) {
-				o.markLost(b)
-			}
-			continue
-		}
-		o.acceptLoss(b)
-		for _, holder := range bothNodes {
-			o.allowAdoption(b, o.getCopy(holder, b))
-		}
-	}
 }

@@ -1,0 +1,231 @@
+package simulation
+
+import (
+	"bytes"
+	"cmp"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"twindisk/internal/block"
+	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
+	"twindisk/internal/store"
+	"twindisk/test/simulation/world"
+)
+
+// This file follows the guests' requests, the disks' operations and the state of the hosts.
+
+// logCommitTime bounds how long the newest entries of a healthy node's log stay volatile: until the next periodic checkpoint.
+const logCommitTime = 3 * time.Second
+
+// observeOperation follows the effect of each disk operation of id.
+func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op) {
+	volume, replica := o.getVolume(id, path), &o.replicas[id]
+	replica.hadDiskError = replica.hadDiskError || op.Err != nil
+	switch {
+	case op.Kind == store.Sync && op.Err != nil:
+		o.syncFailedAt = o.g.Now()
+		o.noteCacheLoss(id)
+		for _, b := range o.blocks[volume] {
+			if b.isUncertain || b.isUnsynced[id] {
+				b.allowCauses([]membership.Node{id}, divergence.ChecksumMismatch) // The sync may have dropped a write.
+			}
+		}
+	case op.Kind == store.Sync:
+		for _, b := range o.blocks[volume] {
+			b.isUnsynced[id] = false
+		}
+	case op.Kind == store.Read && op.Err != nil:
+		name := cmp.Or(volume, strings.TrimSuffix(filepath.Base(path), ".img"))
+		replica.failedReads = append(replica.failedReads, volumeRange{name, op.Offset, int64(len(op.Data))})
+		o.noteFailedMetadataRead(id, path)
+	case volume == "":
+	case op.Kind == store.Write || op.Kind == store.Discard || op.Kind == store.WriteZeros:
+		length := op.Length
+		if op.Kind == store.Write {
+			length = int64(len(op.Data))
+		}
+		for _, b := range o.listBlocks(volume, op.Offset, length) {
+			o.noteBlockWrite(id, b)
+			if op.Err == nil {
+				b.newest = o.g.Hosts[id].Disk.GetCurrentBlock(path, b.index)
+			}
+			if replica.hasExchangedImages && len(replica.redirections) == 0 {
+				o.requireOwnData(id, b)
+			}
+		}
+		o.recordRedirections(id, op)
+	}
+}
+
+// noteBlockWrite follows a write to b on the disk of id. A write that is repeated after a lost link replaces the damage of its first attempt.
+func (o *oracle) noteBlockWrite(id membership.Node, b *blockState) {
+	b.isUnsynced[id], b.writtenAt[id] = true, o.g.Now()
+	for _, d := range b.damages {
+		for w, volume := range o.inFlight {
+			if d.node == id && d.time < o.g.Now() && slices.Contains(o.listBlocks(volume, w.offset, w.length), b) {
+				d.needsReport = false
+			}
+		}
+	}
+}
+
+func (o *oracle) markUncertain(volume string, w *write) {
+	for _, b := range o.listBlocks(volume, w.offset, w.length) {
+		b.isUncertain = true
+	}
+}
+
+func (o *oracle) noteProcessEnd(id membership.Node) {
+	// A later fault may destroy the file of a report that no repair has followed yet.
+	if n := o.g.nodes[id]; n.isStarted {
+		o.g.reports = append(o.g.reports, n.pair.ListDivergences()...)
+	}
+	for w, volume := range o.inFlight {
+		if o.markUncertain(volume, w); !w.process.IsAlive() {
+			delete(o.inFlight, w)
+		}
+	}
+	for _, path := range o.g.Hosts[id].Disk.InterruptedSyncs {
+		volume := o.getVolume(id, path)
+		for _, w := range o.g.unflushed[volume] {
+			for _, b := range o.listBlocks(volume, w.offset, w.length) {
+				b.mayLookDropped[id] = true
+			}
+		}
+	}
+	o.noteFault()
+}
+
+// noteCacheLoss follows a power loss, a failed sync, or the loss of the records of unsynced writes.
+func (o *oracle) noteCacheLoss(id membership.Node) {
+	for w, volume := range o.inFlight {
+		o.markUncertain(volume, w)
+	}
+	for _, name := range volumeNames {
+		for _, w := range o.g.unflushed[name] {
+			o.markUncertain(name, w)
+		}
+	}
+	for b := range o.iterateBlocks() {
+		for w := range o.iterateWrites(b) {
+			// The entry that a flush has ended becomes durable only later. Until then, the write explains a difference.
+			if w.isFlushed && w.startedAt > 0 && !w.isDegraded && max(w.endedAt, w.flushedAt)+logCommitTime > o.healthyAt {
+				w.isMirrored, w.mayLookUnflushed[id], b.isUncertain = false, true, true
+			}
+		}
+		for _, d := range b.damages {
+			// A misdirected write that was not synced is undone.
+			d.needsReport = d.needsReport && (d.node != id || d.isDurable || bytes.Equal(o.getCopy(id, b), d.content))
+		}
+	}
+	if o.replicas[id.Peer()].isImpaired {
+		o.g.noteLostCache(id.Peer())
+	}
+	o.g.noteLostCache(id)
+	o.noteFault()
+}
+
+// markLastDegradedWrites follows a power loss of id. A node that serves alone acknowledges a write once its data
+// is synced, and logs that afterwards. Until then, damage to the block looks like a tear of an unacknowledged write.
+func (o *oracle) markLastDegradedWrites(id membership.Node) {
+	if !o.g.isExcluded(id.Peer()) {
+		return
+	}
+	for b := range o.iterateBlocks() {
+		for w := range o.iterateWrites(b) {
+			// A write may have started before the exclusion, and still have reached only this node.
+			if w.isSaved && w.endedAt > max(o.g.excludedAt, o.replicas[id].committedUntil) {
+				b.isUncertain, w.mayLookUnflushed[id], w.mayLookUnacknowledged = true, true, true
+			}
+		}
+	}
+}
+
+func (o *oracle) noteWriteStart(volume string, w *write) {
+	if o != nil {
+		o.inFlight[w] = volume
+	}
+}
+
+func (o *oracle) noteWriteEnd(volume string, w *write) {
+	if o == nil {
+		return
+	}
+	delete(o.inFlight, w)
+	if !w.isSaved {
+		o.markUncertain(volume, w)
+		o.noteFault()
+	}
+}
+
+// noteRead follows a read whose data the history allows.
+func (o *oracle) noteRead(volume string, request *block.Request, startedAt time.Duration) {
+	if o == nil {
+		return
+	}
+	for _, b := range o.listBlocks(volume, request.Offset, request.Length) {
+		end := min(request.Offset+request.Length, (b.index+1)*block.Size)
+		for offset := max(request.Offset, b.index*block.Size); offset < end && len(b.damages) > 0; offset += block.SectorSize {
+			w := o.g.histories[volume].find(offset/block.SectorSize, request.Data[offset-request.Offset:], startedAt, anyWrite)
+			b.isAdoptionObserved = b.isAdoptionObserved || w.content != nil
+		}
+	}
+}
+
+// isUndisturbedSince reports whether the pair has been in sync, and without a fault, since startedAt.
+func (o *oracle) isUndisturbedSince(startedAt time.Duration) bool {
+	return o != nil && o.disturbedAt < startedAt && !o.g.record.Degraded && o.g.lostCacheAt == [2]time.Duration{}
+}
+
+// mayHaveUnseenSyncFailure reports whether a status of in-sync may predate a failed sync.
+func (o *oracle) mayHaveUnseenSyncFailure() bool {
+	if o == nil || o.syncFailedAt == 0 {
+		return false
+	}
+	for _, host := range o.g.Hosts {
+		if host.Disk.IsHung() || host.Process().IsPaused() {
+			o.syncFailedAt = o.g.Now()
+		}
+	}
+	return o.g.Now() < o.syncFailedAt+time.Second
+}
+
+func isImpeded(host *world.Host) bool {
+	return host.Disk.IsHung() || host.Disk.Faults != world.DiskFaults{} || host.Process() == nil || host.Process().IsPaused()
+}
+
+func (o *oracle) observeHosts() {
+	for _, host := range o.g.Hosts {
+		if r, now := &o.replicas[host.Node], o.g.Now(); isImpeded(host) {
+			r.impededAt = now
+		} else if now > r.impededAt+3*resultCommitTime {
+			r.committedUntil = now - resultCommitTime
+		}
+	}
+}
+
+// noteInSync follows a status of in-sync from both nodes.
+func (o *oracle) noteInSync() {
+	if o == nil {
+		return
+	}
+	o.syncFailedAt = 0
+	// A node that has just resumed has yet to commit its log.
+	if o.observeHosts(); o.g.Now() > max(o.replicas[nodeA].impededAt, o.replicas[nodeB].impededAt)+resultCommitTime {
+		o.healthyAt = o.g.Now()
+	}
+	for b := range o.iterateBlocks() {
+		b.isUncertain, b.mayLookDropped, b.lateWriter = false, [2]bool{}, nil
+		if len(b.damages) == 1 && b.damages[0].needsResync && !o.mayBeLost(b) {
+			id := b.damages[0].node
+			require(o.isValid(b, o.getCopy(id, b)), "the pair is in sync, but node %s lacks block %d of %s", id, b.index, b.volume)
+			b.damages[0].needsResync = false
+		}
+	}
+	for index := range o.replicas {
+		o.replicas[index].noteInSync()
+	}
+}
