@@ -21,6 +21,7 @@ mount -t sysfs sysfs /sys
 mount -t devtmpfs devtmpfs /dev
 stty -echo
 for module in /modules/*.ko; do insmod "$module"; done
+echo 1 >/sys/devices/system/cpu/cpu1/online
 sh -e /script
 echo "` + exitPrefix + `$?"
 poweroff -f

@@ -63,7 +63,9 @@ func BuildCommandLine(t testing.TB, options Options) []string {
 		"-object", "memory-backend-memfd,id=memory,size=" + memorySize + ",share=on",
 		"-nodefaults", "-nic", "none", "-display", "none", "-serial", "stdio",
 		"-kernel", filepath.Join(kernelDirectory, "vmlinux"), "-initrd", buildInitramfs(t, kernelDirectory, options.Script),
-		"-append", "console=ttyS0 cryptomgr.notests quiet panic=-1 no_timer_check memhp_default_state=online_movable",
+		// Under TCG, QEMU 7.2 sends one CPU's MMIO access to the wrong device, or crashes, while another
+		// CPU maps or unmaps a PCI BAR. So the second CPU stays offline until initScript has loaded the drivers.
+		"-append", "maxcpus=1 console=ttyS0 cryptomgr.notests quiet panic=-1 no_timer_check memhp_default_state=online_movable",
 		"-chardev", "socket,id=disk," + getReconnectOption(t, executable) + ",path=" + escapeOption(options.Socket),
 		"-device", fmt.Sprintf("vhost-user-blk-pci,chardev=disk,num-queues=%d", cmp.Or(options.QueueCount, 2)),
 	}
