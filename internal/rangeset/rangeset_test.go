@@ -31,7 +31,7 @@ func TestSetMatchesModel(t *testing.T) {
 			}
 			decoded, err := Decode(set.Encode())
 			require.NoError(t, err, "seed %d", seed)
-			require.Equal(t, slices.Collect(set.Runs(Range{Count: 1<<32 - 1})), slices.Collect(decoded.Runs(Range{Count: 1<<32 - 1})))
+			require.True(t, set.bitmap.Equals(&decoded.bitmap), "seed %d", seed)
 			require.Equal(t, set.Count(), decoded.Count())
 
 			r, expected := drawRange(), Range{}
@@ -46,6 +46,11 @@ func TestSetMatchesModel(t *testing.T) {
 			}
 			require.Equal(t, expected, set.FindRun(base+r.First, r.Count), "seed %d", seed)
 		}
+		listed := make([]bool, size)
+		for run := range set.Runs(Range{Count: 1 << 32}) {
+			copy(listed[run.First-base:], slices.Repeat([]bool{true}, int(run.Count)))
+		}
+		require.True(t, slices.Equal(model, listed), "seed %d", seed)
 	}
 }
 
