@@ -153,3 +153,4 @@ With the whole test suite on two cores, `TestEveryFaultKeepsThePromises` failed 
 primary did not drain and reach two checkpoints within 3 s. The machine was starved: storing one term had taken 0.65 s. The pair stayed in sync, with its roles.
 That made the test a speed limit, which no promise states. It now tries that one refusal up to five times. The switchover must still succeed, and the same checks follow.
 A second model accepted that, with a cost: an intermittent hang of the drain would now show only in `faults.log`, and the logs do not prove that this drain finished.
+The retry is gone in 0.3: the drain and the sync of a switchover may now each take as long as a working disk may.

@@ -17,7 +17,7 @@ import (
 //
 // One more log per queue follows, for virtqueue.MaxSize entries. It serves a queue that is larger
 // than the front end announced: QEMU 10.0.13 announces its queue-size, but offers the guest 1,024
-// entries. The region of a VM that has run since release 0.2.0 lacks these logs.
+// entries.
 const (
 	inflightMagic      = "twindisk-inflight\x00\x00\x00\x00\x00\x00\x01"
 	inflightHeaderSize = 64
@@ -67,9 +67,6 @@ func mapInflightRegion(fd int, description inflightDescription) (*inflightRegion
 	if err != nil {
 		return nil, err
 	}
-	if description.Size < size {
-		size = uint64(computeLargeLogOffset(description, 0))
-	}
 	mapped, err := mapFile(fd, description.FileOffset, size)
 	if err != nil {
 		return nil, err
@@ -97,8 +94,8 @@ func (r *inflightRegion) getLog(queueIndex, queueSize int) (virtqueue.InflightLo
 	if queueIndex >= int(r.description.QueueCount) {
 		return nil, fmt.Errorf("queue %d is outside an in-flight region for %d queues", queueIndex, r.description.QueueCount)
 	}
-	if offset := computeLargeLogOffset(r.description, queueIndex); queueSize > int(r.description.QueueSize) && offset < len(r.data) {
-		return r.data[offset:][:virtqueue.InflightLogSize(virtqueue.MaxSize)], nil
+	if queueSize > int(r.description.QueueSize) {
+		return r.data[computeLargeLogOffset(r.description, queueIndex):][:virtqueue.InflightLogSize(virtqueue.MaxSize)], nil
 	}
 	size := virtqueue.InflightLogSize(int(r.description.QueueSize))
 	return r.data[inflightHeaderSize+queueIndex*size:][:size], nil
