@@ -117,7 +117,9 @@ func Start(t testing.TB, options Options) *VM {
 
 	arguments := append(BuildCommandLine(t, options), "-qmp", "unix:"+escapeOption(vm.monitorPath)+",server=on,wait=off")
 	command := exec.Command(arguments[0], arguments[1:]...)
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	// Linux's autogroup scheduling shares the CPUs equally among sessions, and each daemon has its own.
+	// In the session of `go test`, a guest would split one share with the compiler and all other tests.
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	vm.console, err = command.StdinPipe()
 	require.NoError(t, err)
 	output, err := command.StdoutPipe()
