@@ -85,7 +85,7 @@ func TestCommands(t *testing.T) {
 		{line: "volume adopt old --path-b /b.img", output: `adopted`, calls: `CreateVolume old 0 adopted ["" "/b.img"]`},
 		{line: "volume adopt old --path-a a.img", output: `must be absolute`, exitCode: 2},
 		{line: "volume list --json", output: `"volumes": \[\]`},
-		{line: "volume list", status: importing, output: `SOCKET\nvm +4.0 KiB +importing +no *\n$`},
+		{line: "volume list", status: importing, output: `LIMITS\nvm +4.0 KiB +importing +no +none\n$`},
 		{line: "volume resize vm --size 8K", status: healthy, output: `vm is ready`, calls: "ResizeVolume vm 8192"},
 		{line: "volume delete vm", status: importing, output: `Deleted`, calls: "DeleteVolume vm; DeleteVolume vm.importing"},
 		{line: "volume delete typo", output: `does not exist`, calls: "DeleteVolume typo"},

@@ -25,6 +25,7 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newStatusCommand(),
+		newTopCommand(),
 		newVolumeCommand(),
 		newVerifyCommand(),
 		newRepairCommand(),

@@ -33,7 +33,7 @@ type listedVolume struct {
 
 func newVolumeCommand() *cobra.Command {
 	return newGroupCommand("volume", "Manage the pair's volumes",
-		newVolumeCreateCommand(), newVolumeListCommand(), newVolumeResizeCommand(), newVolumeDeleteCommand(),
+		newVolumeCreateCommand(), newVolumeListCommand(), newVolumeResizeCommand(), newVolumeSetCommand(), newVolumeDeleteCommand(),
 		newVolumeImportCommand(), newVolumeAdoptCommand(), newVolumeAcceptImageCommand(), newVolumeXMLCommand())
 }
 
@@ -142,9 +142,10 @@ func newVolumeListCommand() *cobra.Command {
 			return printJSON(cmd, map[string]any{"volumes": volumes})
 		}
 		table := newTableWriter(cmd)
-		fmt.Fprintln(table, "NAME\tSIZE\tPROVISIONING\tSTATE\tATTACHED\tVHOST SOCKET")
+		fmt.Fprintln(table, "NAME\tSIZE\tPROVISIONING\tSTATE\tATTACHED\tVHOST SOCKET\tLIMITS")
 		for _, volume := range volumes {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", volume.Name, formatBytes(volume.Size), volume.Provisioning, volume.State, formatFlag(volume.Attached), volume.VhostSocket)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+				volume.Name, formatBytes(volume.Size), volume.Provisioning, volume.State, formatFlag(volume.Attached), volume.VhostSocket, formatLimits(volume.Limits))
 		}
 		return table.Flush()
 	})

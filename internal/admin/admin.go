@@ -139,6 +139,7 @@ type Volume struct {
 	// Attached reports that a vhost-user or NBD client uses the volume.
 	Attached    bool   `json:"attached"`
 	VhostSocket string `json:"vhost_socket"`
+	Limits      Limits `json:"limits"`
 }
 
 // Scope selects blocks. An empty Volume means all volumes, and a zero Length the rest of the volume.
@@ -182,6 +183,10 @@ type Service interface {
 	ResizeVolume(ctx context.Context, name string, size int64, progress func(Progress)) error
 	// DeleteVolume refuses an attached volume. Deleting a missing volume succeeds.
 	DeleteVolume(ctx context.Context, name string) error
+	// SetVolumeLimits changes a volume's limits on both nodes.
+	SetVolumeLimits(ctx context.Context, change LimitChange) error
+	// GetStatistics returns the counters of the volumes that this node serves, sorted by name.
+	GetStatistics(ctx context.Context) ([]VolumeStatistics, error)
 	// RunVerify compares the copies within scope at full speed.
 	RunVerify(ctx context.Context, scope Scope, progress func(Progress)) (ScanResult, error)
 	// ListDivergences returns the stored reports.

@@ -104,6 +104,19 @@ func (c *Catalog) MarkReady(t *task.Task, initialized Entry) error {
 	return c.updateEntry(t, previous, entry)
 }
 
+// SetLimits applies change to the limits of its volume.
+func (c *Catalog) SetLimits(t *task.Task, change admin.LimitChange) (err error) {
+	previous, found := c.file.Find(change.Name)
+	if !found {
+		return fmt.Errorf("volume %q does not exist", change.Name)
+	}
+	entry := previous
+	if entry.Limits, err = change.Apply(previous.Limits); err != nil || entry == previous {
+		return err
+	}
+	return c.updateEntry(t, previous, entry)
+}
+
 // Delete deletes a volume that no client can use any more. A missing volume is no error.
 func (c *Catalog) Delete(t *task.Task, name string) error {
 	entry, found := c.file.Find(name)

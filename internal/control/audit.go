@@ -13,7 +13,7 @@ import (
 )
 
 // readOnlyMethods get no audit records. Every other method does, including run-verify, which repairs.
-var readOnlyMethods = map[string]bool{methodGetStatus: true, methodListDivergences: true}
+var readOnlyMethods = map[string]bool{methodGetStatus: true, methodGetStatistics: true, methodListDivergences: true}
 
 // callerKey is the context key of a connection's *unix.Ucred.
 type callerKey struct{}

@@ -63,6 +63,17 @@ func (c *Client) DeleteVolume(ctx context.Context, name string) error {
 	return c.call(ctx, methodDeleteVolume, volumeArguments{Name: name}, nil, &empty{})
 }
 
+// SetVolumeLimits implements admin.Service.
+func (c *Client) SetVolumeLimits(ctx context.Context, change admin.LimitChange) error {
+	return c.call(ctx, methodSetVolumeLimits, change, nil, &empty{})
+}
+
+// GetStatistics implements admin.Service.
+func (c *Client) GetStatistics(ctx context.Context) (volumes []admin.VolumeStatistics, err error) {
+	err = c.call(ctx, methodGetStatistics, empty{}, nil, &volumes)
+	return volumes, err
+}
+
 // RunVerify implements admin.Service.
 func (c *Client) RunVerify(ctx context.Context, scope admin.Scope, progress func(admin.Progress)) (result admin.ScanResult, err error) {
 	err = c.call(ctx, methodRunVerify, scope, progress, &result)

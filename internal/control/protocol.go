@@ -19,6 +19,8 @@ const (
 	methodCreateVolume       = "create-volume"
 	methodResizeVolume       = "resize-volume"
 	methodDeleteVolume       = "delete-volume"
+	methodSetVolumeLimits    = "set-volume-limits"
+	methodGetStatistics      = "get-statistics"
 	methodRunVerify          = "run-verify"
 	methodListDivergences    = "list-divergences"
 	methodRepair             = "repair"

@@ -84,6 +84,12 @@ func newHandler(ctx context.Context, service admin.Service) http.Handler {
 	addMethod(r, methodDeleteVolume, func(ctx context.Context, volume volumeArguments, _ progressFunc) (empty, error) {
 		return empty{}, service.DeleteVolume(ctx, volume.Name)
 	})
+	addMethod(r, methodSetVolumeLimits, func(ctx context.Context, change admin.LimitChange, _ progressFunc) (empty, error) {
+		return empty{}, service.SetVolumeLimits(ctx, change)
+	})
+	addMethod(r, methodGetStatistics, func(ctx context.Context, _ empty, _ progressFunc) ([]admin.VolumeStatistics, error) {
+		return service.GetStatistics(ctx)
+	})
 	addMethod(r, methodRunVerify, service.RunVerify)
 	addMethod(r, methodListDivergences, func(ctx context.Context, _ empty, _ progressFunc) ([]divergence.Report, error) {
 		return service.ListDivergences(ctx)

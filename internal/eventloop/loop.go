@@ -23,6 +23,7 @@ type Loop struct {
 	// Owned by the running turn.
 	current  turnInput
 	deferred []func()
+	turnTime time.Duration
 }
 
 // turnInput is the work that arrives from outside a loop.
@@ -96,6 +97,10 @@ func (l *Loop) Offload(work, done func()) { l.group.offloader.start(job{l, work,
 
 // Now implements Executor.
 func (l *Loop) Now() time.Duration { return systemClock.read() }
+
+// GetTurnTime returns the monotonic time at which the current turn started, without reading a clock.
+// Its origin differs from that of Now. Only the loop's callbacks may call it.
+func (l *Loop) GetTurnTime() time.Duration { return l.turnTime }
 
 // beginTurnLocked takes the pending input. What arrives later waits for the next turn.
 func (l *Loop) beginTurnLocked() {

@@ -81,6 +81,7 @@ func (w *worker) runTurn(loop *Loop, start time.Duration) {
 	g := w.group
 	w.isInTurn = true
 	loop.beginTurnLocked()
+	loop.turnTime = max(loop.turnTime, start)
 	g.watchdog.postpone(start)
 	wakeUp, isBusy, isSpinning := g.planWakeUp(), g.spin.isBusy, g.spin.window > 0
 	g.mutex.Unlock()

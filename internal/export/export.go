@@ -4,6 +4,7 @@ package export
 import (
 	"slices"
 
+	"twindisk/internal/admin"
 	"twindisk/internal/block"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/task"
@@ -19,6 +20,7 @@ type Volume struct {
 	Executor     eventloop.Executor
 	Device       block.Device
 	Size         int64
+	Limits       admin.Limits
 }
 
 // Set is what the front ends serve. It is treated as immutable.
@@ -45,7 +47,7 @@ func (s Set) isEquivalent(other Set) bool {
 // Frontend serves volumes to guests. Its methods may block, and are never called concurrently.
 type Frontend interface {
 	// ApplyExports closes each export whose Device set lacks, or all if PromotionTerm has changed, and
-	// waits for their requests. It then opens the missing exports, and announces new sizes.
+	// waits for their requests. It then opens the missing exports, announces new sizes and applies new limits.
 	ApplyExports(set Set)
 	// RemoveExport closes the export with name, unless a client is attached to it.
 	RemoveExport(name string) error

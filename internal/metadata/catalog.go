@@ -71,7 +71,8 @@ type CatalogEntry struct {
 	// Origin is the node whose image an adopted volume keeps.
 	Origin membership.Node `json:"origin"`
 	// IsNameReused means that a VM may have been defined for a deleted volume of this name.
-	IsNameReused bool `json:"is_name_reused,omitzero"`
+	IsNameReused bool         `json:"is_name_reused,omitzero"`
+	Limits       admin.Limits `json:"limits,omitzero"`
 	// Generation is that of the latest change to the fields above.
 	Generation Generation `json:"generation"`
 	// Identities holds the store.Info.Identity of each node's image, or "" if it is unknown. Only that node changes it.

@@ -21,8 +21,12 @@ func newDescription(name, help string, labels ...string) *prometheus.Desc {
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(output chan<- prometheus.Metric) {
-	c.Recorder.collect(output)
 	emit := emitter(output)
+	volumes, totals := c.Recorder.ReadStatistics()
+	emit.addRequestTotals(&totals)
+	for index := range volumes {
+		emit.addVolumeStatistics(&volumes[index])
+	}
 	emit.addGauge("failed_hooks", "Hooks whose last attempt failed.", float64(len(c.ListHookFailures())))
 
 	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)

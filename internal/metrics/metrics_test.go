@@ -21,7 +21,9 @@ import (
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
 	"twindisk/internal/config"
+	"twindisk/internal/eventloop"
 	"twindisk/internal/pki"
+	"twindisk/internal/throttle"
 )
 
 const monitoringDirectory = "../../packaging/monitoring/"
@@ -38,6 +40,19 @@ func runRequest(device block.Device, request *block.Request) {
 	device.Admit(request)
 	device.Submit(request)
 	device.Release(request)
+}
+
+func startLoop(t testing.TB) *eventloop.Loop {
+	group, err := eventloop.NewGroup()
+	require.NoError(t, err)
+	t.Cleanup(group.Close)
+	loop, err := group.NewLoop()
+	require.NoError(t, err)
+	return loop
+}
+
+func addMeter(recorder *Recorder, volumeName string, loop *eventloop.Loop) *Meter {
+	return recorder.AddMeter(volumeName, loop, throttle.NewDevice(nullDevice{}, loop))
 }
 
 func startServer(t *testing.T, cfg *config.Node, recorder *Recorder) *Server {
@@ -79,15 +94,22 @@ func runPromtool(t *testing.T, input string, arguments ...string) {
 }
 
 func TestScrapeShowsStatusAndRequests(t *testing.T) {
-	recorder := new(Recorder)
-	device, request := recorder.InstrumentDevice("vm00", nullDevice{}), &block.Request{Op: block.OpWrite, Length: 4096}
-	device.Admit(request)
-	device.Submit(request)
+	recorder, loop := new(Recorder), startLoop(t)
+	device, removed, request := addMeter(recorder, "vm00", loop), addMeter(recorder, "vm01", loop), &block.Request{Op: block.OpWrite, Length: 4096}
+	loop.Call(func() {
+		device.Admit(request)
+		device.Submit(request)
+	})
 	time.Sleep(3 * time.Millisecond)
-	device.Release(request)
-	device.Admit(request)
-	device.Release(request) // Never submitted, so not counted.
-	runRequest(recorder.InstrumentDevice("vm01", nullDevice{}), &block.Request{Op: block.OpRead, Length: 512, Err: block.ErrIO})
+	loop.Call(func() {
+		device.Release(request)
+		device.Admit(request)
+		device.Release(request) // Never submitted, so not counted.
+		device.Admit(request)
+		device.device.SetLimits(admin.Limits{IOPS: 100, BurstSeconds: 1})
+		runRequest(removed, &block.Request{Op: block.OpRead, Length: 512, Err: block.ErrIO})
+	})
+	recorder.RemoveMeter(removed)
 
 	text := scrape(t, recorder)
 	for _, line := range []string{
@@ -100,9 +122,14 @@ func TestScrapeShowsStatusAndRequests(t *testing.T) {
 		`request_duration_seconds_count{node="a",operation="write",pair="p"} 1`,
 		`request_bytes_total{node="a",operation="write",pair="p"} 4096`,
 		`request_errors_total{node="a",operation="read",pair="p"} 1`,
+		`volume_requests_total{node="a",operation="write",pair="p",volume="vm00"} 1`,
+		`volume_request_bytes_total{node="a",operation="write",pair="p",volume="vm00"} 4096`,
+		`volume_requests_in_flight{node="a",pair="p",volume="vm00"} 1`,
+		`volume_limit_requests_per_second{node="a",pair="p",volume="vm00"} 100`,
 	} {
 		require.Contains(t, text, "twindisk_"+line+"\n")
 	}
+	require.NotContains(t, text, "vm01")
 	runPromtool(t, text, "check", "metrics")
 }
 
@@ -128,7 +155,9 @@ func TestScrapeEvictsIdleConnection(t *testing.T) {
 }
 
 func TestRulesAndDashboardUseExportedMetrics(t *testing.T) {
-	text := scrape(t, new(Recorder))
+	recorder := new(Recorder)
+	addMeter(recorder, "vm00", startLoop(t))
+	text := scrape(t, recorder)
 	for _, file := range []string{"alerts.yml", "dashboard.json"} {
 		content, err := os.ReadFile(monitoringDirectory + file)
 		require.NoError(t, err)
@@ -195,14 +224,41 @@ func TestOtherAddressesRequireAClientCertificate(t *testing.T) {
 	require.Regexp(t, `twindisk_certificate_expiry_timestamp_seconds\{.*\} [1-9]`, text)
 }
 
+func TestBlockedLoopDoesNotBlockStatistics(t *testing.T) {
+	recorder, loop, unblock := new(Recorder), startLoop(t), make(chan struct{})
+	defer close(unblock)
+	addMeter(recorder, "vm00", loop)
+	loop.Post(func() { <-unblock })
+	volumes, _ := recorder.ReadStatistics()
+	require.Len(t, volumes, 1)
+}
+
+func TestRatesCoverTheTimeBetweenSamples(t *testing.T) {
+	start := admin.VolumeStatistics{Name: "vm00", StartedAt: time.Second, SampledAt: 3 * time.Second, ThrottledTime: time.Second}
+	start.Operations[block.OpWrite] = admin.RequestCounters{Bytes: 4096, LatencySum: 1, Buckets: [admin.LatencyBucketCount]uint64{0: 1}}
+	end := start
+	end.SampledAt, end.ThrottledTime = 5*time.Second, 1500*time.Millisecond
+	end.Operations[block.OpWrite].Add(&admin.RequestCounters{Bytes: 100 * 4096, LatencySum: 1e9, Buckets: [admin.LatencyBucketCount]uint64{6: 98, 15: 2}})
+	rates := ComputeRates([]admin.VolumeStatistics{start}, []admin.VolumeStatistics{end})[0]
+	require.InDelta(t, 0.393216, rates.Write.P99LatencySeconds, 1e-9, "the middle of the bucket from 262 to 524 ms")
+	expected := OperationRates{RequestsPerSecond: 50, BytesPerSecond: 50 * 4096, MeanLatencySeconds: 0.01, P99LatencySeconds: rates.Write.P99LatencySeconds}
+	require.Equal(t, VolumeRates{Name: "vm00", Write: expected, Total: expected, QueueDepth: 0.5, ThrottledFraction: 0.25}, rates)
+
+	end.StartedAt = 4 * time.Second // The counters have restarted.
+	require.InDelta(t, 101, ComputeRates([]admin.VolumeStatistics{start}, []admin.VolumeStatistics{end})[0].Write.RequestsPerSecond, 1e-9)
+}
+
 func TestRecordingDoesNotAllocate(t *testing.T) {
-	device, request := new(Recorder).InstrumentDevice("vm00", nullDevice{}), &block.Request{Op: block.OpWrite}
+	device, request := addMeter(new(Recorder), "vm00", startLoop(t)), &block.Request{Op: block.OpWrite}
 	require.Zero(t, testing.AllocsPerRun(100, func() { runRequest(device, request) }))
 }
 
-func BenchmarkInstrumentedRequest(b *testing.B) {
-	device, request := new(Recorder).InstrumentDevice("vm00", nullDevice{}), &block.Request{Op: block.OpWrite}
-	for b.Loop() {
-		runRequest(device, request)
+func BenchmarkRequest(b *testing.B) {
+	for name, device := range map[string]block.Device{"plain": nullDevice{}, "metered": addMeter(new(Recorder), "vm00", startLoop(b))} {
+		b.Run(name, func(b *testing.B) {
+			for request := (&block.Request{Op: block.OpWrite}); b.Loop(); {
+				runRequest(device, request)
+			}
+		})
 	}
 }

@@ -1,4 +1,4 @@
-// Package metrics serves a node's Prometheus metrics.
+// Package metrics counts the guests' requests, and serves a node's Prometheus metrics.
 package metrics
 
 import (

@@ -87,6 +87,9 @@ func (f *frontend) openServers() {
 			if server.volume.Size != volume.Size && server.vhost != nil {
 				server.vhost.NotifyResize()
 			}
+			if server.volume.Limits != volume.Limits {
+				server.setLimits(volume.Limits)
+			}
 			server.volume = volume
 		} else if !f.isSuspended {
 			f.servers[volume.Name] = f.openServer(volume)
@@ -96,10 +99,8 @@ func (f *frontend) openServers() {
 
 func (f *frontend) openServer(volume export.Volume) *volumeServer {
 	logger := f.logger.With("volume", volume.Name)
-	server := &volumeServer{volume: volume, loop: volume.Executor.(*eventloop.Loop), device: volume.Device}
-	if f.config.MetricsAddress != "" {
-		server.device = f.recorder.InstrumentDevice(volume.Name, volume.Device)
-	}
+	server := &volumeServer{volume: volume, loop: volume.Executor.(*eventloop.Loop), recorder: &f.recorder}
+	server.wrapDevice(volume.Device)
 	server.registry = attachment.Open(attachment.Options{
 		PairID: f.exports.PairID, Term: f.exports.PromotionTerm, VolumeID: volume.ID, Name: volume.Name, IsNameReused: volume.IsNameReused,
 		Volatile: f.volatile, Logger: logger,

@@ -78,6 +78,15 @@ func (s *service) DeleteVolume(ctx context.Context, name string) error {
 	return s.run(ctx, func(t *task.Task) error { return s.pair.DeleteVolume(t, name) })
 }
 
+func (s *service) SetVolumeLimits(ctx context.Context, change admin.LimitChange) error {
+	return s.run(ctx, func(t *task.Task) error { return s.pair.SetVolumeLimits(t, change) })
+}
+
+func (s *service) GetStatistics(context.Context) ([]admin.VolumeStatistics, error) {
+	volumes, _ := s.frontend.recorder.ReadStatistics()
+	return volumes, nil
+}
+
 func (s *service) RunVerify(ctx context.Context, scope admin.Scope, progress func(admin.Progress)) (admin.ScanResult, error) {
 	return runForResult(ctx, s.pair, func(t *task.Task) (admin.ScanResult, error) {
 		return s.pair.RunVerify(t, scope, newOperation(ctx, progress))

@@ -4,24 +4,41 @@ import (
 	"fmt"
 	"log/slog"
 
+	"twindisk/internal/admin"
 	"twindisk/internal/attachment"
 	"twindisk/internal/block"
 	"twindisk/internal/config"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/export"
+	"twindisk/internal/metrics"
 	"twindisk/internal/nbd"
+	"twindisk/internal/throttle"
 	"twindisk/internal/vhostuser"
 )
 
 // volumeServer serves one volume over both protocols.
 type volumeServer struct {
 	// volume is guarded by the mutex of the frontend.
-	volume   export.Volume
-	loop     *eventloop.Loop
-	device   block.Device
+	volume export.Volume
+	loop   *eventloop.Loop
+	// device is what the front ends use. It counts their requests, and passes them through throttle.
+	device   *metrics.Meter
+	throttle *throttle.Device
+	recorder *metrics.Recorder
 	registry *attachment.Registry
 	// vhost is nil if its sockets could not be created.
 	vhost *vhostuser.Server
+}
+
+// wrapDevice puts the volume's limits and statistics in front of backend.
+func (s *volumeServer) wrapDevice(backend block.Device) {
+	s.throttle = throttle.NewDevice(backend, s.loop)
+	s.setLimits(s.volume.Limits)
+	s.device = s.recorder.AddMeter(s.volume.Name, s.loop, s.throttle)
+}
+
+func (s *volumeServer) setLimits(limits admin.Limits) {
+	s.loop.Post(func() { s.throttle.SetLimits(limits) })
 }
 
 // listenVhost creates the vhost-user sockets. An error of checkReady refuses a VM.
@@ -63,4 +80,5 @@ func (s *volumeServer) close() {
 		s.vhost.Close()
 	}
 	s.registry.Close()
+	s.recorder.RemoveMeter(s.device)
 }

@@ -40,6 +40,7 @@ func (p *Pair) listExports() (exports []export.Volume) {
 			v.SetGuestSize(v.entry.ReadySize)
 			exports = append(exports, export.Volume{
 				ID: v.entry.ID, Name: v.entry.Name, IsNameReused: v.entry.IsNameReused, Executor: v.Executor, Device: v.Volume, Size: v.entry.ReadySize,
+				Limits: v.entry.Limits,
 			})
 		}
 	}
@@ -51,7 +52,7 @@ func (p *Pair) matchesReadyVolumes(exports []export.Volume) bool {
 		if v.entry.ReadySize == 0 {
 			continue
 		}
-		if len(exports) == 0 || exports[0].Device != block.Device(v.Volume) || exports[0].Size != v.entry.ReadySize {
+		if len(exports) == 0 || exports[0].Device != block.Device(v.Volume) || exports[0].Size != v.entry.ReadySize || exports[0].Limits != v.entry.Limits {
 			return false
 		}
 		exports = exports[1:]

@@ -38,6 +38,18 @@ func (p *Pair) ResizeVolume(t *task.Task, name string, size int64, operation adm
 	return p.initializeVolume(t, entry, operation)
 }
 
+// SetVolumeLimits changes a volume's limits, and returns once the front ends have them.
+func (p *Pair) SetVolumeLimits(t *task.Task, change admin.LimitChange) error {
+	if err := p.changeCatalog(t, func() error { return p.catalog.SetLimits(t, change) }); err != nil {
+		return err
+	}
+	entry, _ := p.catalog.Find(change.Name)
+	if limits, err := change.Apply(entry.Limits); err != nil || limits != entry.Limits {
+		return errStateChanged
+	}
+	return nil
+}
+
 // DeleteVolume deletes a volume that no client uses.
 func (p *Pair) DeleteVolume(t *task.Task, name string) error {
 	var entry catalog.Entry

@@ -59,7 +59,7 @@ func (p *Pair) GetStatus() admin.Status {
 		status.PoolSizeBytes += sizeBytes
 	}
 	for _, v := range p.volumes {
-		status.Volumes = append(status.Volumes, admin.Volume{VolumeSpec: v.entry.VolumeSpec, ID: v.entry.ID, IsNameReused: v.entry.IsNameReused, ReadySize: v.entry.ReadySize})
+		status.Volumes = append(status.Volumes, admin.Volume{VolumeSpec: v.entry.VolumeSpec, ID: v.entry.ID, IsNameReused: v.entry.IsNameReused, ReadySize: v.entry.ReadySize, Limits: v.entry.Limits})
 	}
 	return status
 }

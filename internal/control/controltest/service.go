@@ -73,6 +73,16 @@ func (s *Service) DeleteVolume(ctx context.Context, name string) error {
 	return s.recordCall(ctx, "DeleteVolume "+name, nil, func() { s.removeVolume(name) })
 }
 
+// SetVolumeLimits implements admin.Service.
+func (s *Service) SetVolumeLimits(ctx context.Context, change admin.LimitChange) error {
+	return s.recordCall(ctx, "SetVolumeLimits "+change.Name, nil, nil)
+}
+
+// GetStatistics implements admin.Service.
+func (s *Service) GetStatistics(ctx context.Context) ([]admin.VolumeStatistics, error) {
+	return nil, s.recordCall(ctx, "GetStatistics", nil, nil)
+}
+
 // RunVerify implements admin.Service.
 func (s *Service) RunVerify(ctx context.Context, scope admin.Scope, progress func(admin.Progress)) (admin.ScanResult, error) {
 	return s.Result, s.recordCall(ctx, fmt.Sprintf("RunVerify %v", scope), progress, nil)
