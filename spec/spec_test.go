@@ -50,8 +50,8 @@ func runCommand(t *testing.T, directory, program string, arguments ...string) st
 	return string(output)
 }
 
-// runVerifier searches the model under definitions, and returns the report. optimization is an option of gcc.
-func (m *model) runVerifier(t *testing.T, definitions, optimization string) string {
+// runVerifier searches the model under definitions, and returns the report. compiler is the command of a C compiler.
+func (m *model) runVerifier(t *testing.T, definitions, compiler string) string {
 	files, err := fs.Sub(modelFiles, m.directory)
 	require.NoError(t, err)
 	directory := t.TempDir()
@@ -61,11 +61,11 @@ func (m *model) runVerifier(t *testing.T, definitions, optimization string) stri
 		arguments = append(arguments, "-D"+definition)
 	}
 	runCommand(t, directory, "spin", append(arguments, "-a", "model.pml")...)
-	options := []string{optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"}
+	options := []string{"-O2", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"}
 	if strings.Contains(definitions, reversedSearch) {
 		options = append(options, "-DP_REVERSE")
 	}
-	runCommand(t, directory, "gcc", options...)
+	runCommand(t, directory, compiler, options...)
 	return runCommand(t, directory, "./pan", "-m300000", "-w21", "-n")
 }
 
@@ -87,15 +87,15 @@ func (m *model) listSwitches(t *testing.T) (names []string) {
 
 func (m *model) check(t *testing.T) {
 	require.Equal(t, m.listSwitches(t), slices.Sorted(maps.Keys(m.switches)), "each switch needs a counterexample")
-	// Except with large bounds, optimizing takes longer than it saves.
-	configurations, optimization := m.configurations, "-O0"
+	// Except with large bounds, gcc takes longer to compile a verifier than it saves. tcc ignores -O2.
+	configurations, compiler := m.configurations, "tcc"
 	if *checksLargeBounds {
-		configurations, optimization = slices.Concat(configurations, m.largeConfigurations), "-O2"
+		configurations, compiler = slices.Concat(configurations, m.largeConfigurations), "gcc"
 	}
 	for _, definitions := range configurations {
 		t.Run(definitions, func(t *testing.T) {
 			t.Parallel()
-			report := m.runVerifier(t, definitions, optimization)
+			report := m.runVerifier(t, definitions, compiler)
 			require.Contains(t, report, "errors: 0")
 			require.NotContains(t, report, "Search not completed")
 			require.NotContains(t, report, "search depth too small")
@@ -105,7 +105,7 @@ func (m *model) check(t *testing.T) {
 	for name, expected := range m.switches {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			report := m.runVerifier(t, name+" "+expected.definitions+" "+expected.property.definition, "-O0")
+			report := m.runVerifier(t, name+" "+expected.definitions+" "+expected.property.definition, "tcc")
 			require.Contains(t, report, "assertion violated "+expected.property.name)
 		})
 	}
