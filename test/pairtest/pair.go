@@ -52,7 +52,7 @@ func RunTests(m *testing.M, tags ...string) {
 	}
 	var err error
 	if binaryDirectory, err = os.MkdirTemp("", "twindisk-bin"); err == nil {
-		err = program.Compile(binaryDirectory, "twindisk/cmd/...", tags...)
+		err = program.Compile(binaryDirectory, tags...)
 	}
 	code := 1
 	if err == nil {

@@ -21,12 +21,33 @@ const (
 	PowerLoss = "powerloss"
 )
 
-// Compile builds the main packages that match pattern, such as "twindisk/cmd/...", into outputDirectory.
-func Compile(outputDirectory, pattern string, tags ...string) error {
+// FindCacheDirectory returns the repository's .cache, which keeps files between runs of the tests.
+func FindCacheDirectory() (string, error) {
+	modulePath, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("go env GOMOD: %w", err)
+	}
+	return filepath.Join(filepath.Dir(strings.TrimSpace(string(modulePath))), ".cache"), nil
+}
+
+// Compile builds the programs of cmd/ with tags, and copies them into outputDirectory.
+// All test packages build in one directory, since go build does not link a program that is up to date.
+func Compile(outputDirectory string, tags ...string) error {
+	cacheDirectory, err := FindCacheDirectory()
+	if err != nil {
+		return err
+	}
+	tagsFlag := "-tags=" + strings.Join(tags, ",")
+	buildDirectory := filepath.Join(cacheDirectory, "test-programs"+tagsFlag)
+	if err := os.MkdirAll(buildDirectory, 0o755); err != nil {
+		return err
+	}
 	// Without DWARF data, linking takes about half as long.
-	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-tags="+strings.Join(tags, ","), "-o", outputDirectory, pattern)
+	const script = `go build -buildvcs=false -ldflags=-w "$1" -o . twindisk/cmd/... && cp ./* "$2"`
+	command := exec.Command("flock", "--close", ".", "sh", "-c", script, "sh", tagsFlag, outputDirectory)
+	command.Dir = buildDirectory
 	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("build %s: %w\n%s", pattern, err, output)
+		return fmt.Errorf("build the programs with %s: %w\n%s", tagsFlag, err, output)
 	}
 	return nil
 }
@@ -35,7 +56,7 @@ func Compile(outputDirectory, pattern string, tags ...string) error {
 func Build(t testing.TB, name string, tags ...string) string {
 	t.Helper()
 	outputDirectory := t.TempDir()
-	require.NoError(t, Compile(outputDirectory, "twindisk/cmd/"+name, tags...))
+	require.NoError(t, Compile(outputDirectory, tags...))
 	return filepath.Join(outputDirectory, name)
 }
 

@@ -4,10 +4,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"twindisk/test/program"
 )
 
 // exitPrefix starts the console line that gives the script's exit status.
@@ -30,9 +31,9 @@ poweroff -f
 // findKernelDirectory returns the output of scripts/fetch-test-kernel.sh.
 func findKernelDirectory(t testing.TB) string {
 	t.Helper()
-	modulePath, err := exec.Command("go", "env", "GOMOD").Output()
+	cacheDirectory, err := program.FindCacheDirectory()
 	require.NoError(t, err)
-	directory := filepath.Join(filepath.Dir(strings.TrimSpace(string(modulePath))), ".cache", "test-kernel")
+	directory := filepath.Join(cacheDirectory, "test-kernel")
 	require.FileExists(t, filepath.Join(directory, "vmlinux"), "the guest kernel is missing: run `make test`")
 	return directory
 }
