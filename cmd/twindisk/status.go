@@ -49,7 +49,7 @@ func (n localNode) readStatus(ctx context.Context) (admin.Status, error) {
 	defer cancel()
 	status, err := n.GetStatus(ctx)
 	status.Problems, status.Warnings, status.Volumes = replaceNil(status.Problems), replaceNil(status.Warnings), replaceNil(status.Volumes)
-	status.Certificates = replaceNil(status.Certificates)
+	status.Certificates, status.Snapshots = replaceNil(status.Certificates), replaceNil(status.Snapshots)
 	return status, err
 }
 
@@ -118,6 +118,7 @@ func printStatus(cmd *cobra.Command, status admin.Status) error {
 		}
 	}
 	fmt.Fprintf(table, "Volumes:\t%d with %s, %d attached\n", len(status.Volumes), formatBytes(totalSize), attachedCount)
+	writeSnapshotRow(table, status.Snapshots)
 	fmt.Fprintf(table, "Buffer pool:\t%s of %s in use\n", formatBytes(status.PoolUsedBytes), formatBytes(status.PoolSizeBytes))
 	writeVerifyRows(table, status)
 	counters := status.Counters

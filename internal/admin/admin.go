@@ -56,12 +56,13 @@ type Status struct {
 	Resync     ResyncStatus `json:"resync"`
 	Verify     VerifyStatus `json:"verify"`
 	// Divergences counts the stored reports, and UnrepairedDivergences those not repaired.
-	Divergences           int      `json:"divergence_count"`
-	UnrepairedDivergences int      `json:"unrepaired_divergence_count"`
-	Counters              Counters `json:"counters"`
-	PoolUsedBytes         int64    `json:"pool_used_bytes"`
-	PoolSizeBytes         int64    `json:"pool_size_bytes"`
-	Volumes               []Volume `json:"volumes"`
+	Divergences           int        `json:"divergence_count"`
+	UnrepairedDivergences int        `json:"unrepaired_divergence_count"`
+	Counters              Counters   `json:"counters"`
+	PoolUsedBytes         int64      `json:"pool_used_bytes"`
+	PoolSizeBytes         int64      `json:"pool_size_bytes"`
+	Volumes               []Volume   `json:"volumes"`
+	Snapshots             []Snapshot `json:"snapshots"`
 }
 
 // ResyncStatus describes the running resync, or else the last one.
@@ -187,6 +188,10 @@ type Service interface {
 	SetVolumeLimits(ctx context.Context, change LimitChange) error
 	// GetStatistics returns the counters of the volumes that this node serves, sorted by name.
 	GetStatistics(ctx context.Context) ([]VolumeStatistics, error)
+	// CreateSnapshots fixes the volumes of spec at one instant.
+	CreateSnapshots(ctx context.Context, spec SnapshotSpec) ([]Snapshot, error)
+	// DeleteSnapshots disconnects the snapshots' clients, and returns the snapshots that existed.
+	DeleteSnapshots(ctx context.Context, spec SnapshotSpec) ([]Snapshot, error)
 	// RunVerify compares the copies within scope at full speed.
 	RunVerify(ctx context.Context, scope Scope, progress func(Progress)) (ScanResult, error)
 	// ListDivergences returns the stored reports.

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -39,8 +40,10 @@ type Node struct {
 	Node          membership.Node `toml:"node"`
 	DataDirectory string          `toml:"data_directory,omitempty"`
 	RunDirectory  string          `toml:"run_directory,omitempty"`
-	ListenAddress string          `toml:"listen_address"`
-	PeerAddress   string          `toml:"peer_address"`
+	// SnapshotDirectory is empty for the default. See GetSnapshotDirectory.
+	SnapshotDirectory string `toml:"snapshot_directory,omitempty"`
+	ListenAddress     string `toml:"listen_address"`
+	PeerAddress       string `toml:"peer_address"`
 	// Plaintext turns off encryption of the replication link.
 	Plaintext bool `toml:"plaintext,omitempty"`
 
@@ -102,7 +105,7 @@ func LoadNode(path string) (*Node, error) {
 }
 
 func (n *Node) resolvePaths(directory string) {
-	resolve(directory, &n.DataDirectory, &n.RunDirectory)
+	resolve(directory, &n.DataDirectory, &n.RunDirectory, &n.SnapshotDirectory)
 	resolveFiles(directory, &n.TLS)
 	if n.Witness.TLS == (pki.Files{}) {
 		n.Witness.TLS = n.TLS
@@ -174,6 +177,11 @@ func (n *Node) ImagePath(volume string) string {
 
 // MetadataDirectory returns the directory of the node's metadata.
 func (n *Node) MetadataDirectory() string { return filepath.Join(n.DataDirectory, "metadata") }
+
+// GetSnapshotDirectory returns the directory of the snapshots' scratch files.
+func (n *Node) GetSnapshotDirectory() string {
+	return cmp.Or(n.SnapshotDirectory, filepath.Join(n.DataDirectory, "snapshots"))
+}
 
 // PIDPath returns the path of the file that holds the node's process ID.
 func (n *Node) PIDPath() string { return filepath.Join(n.RunDirectory, "node.pid") }

@@ -74,6 +74,18 @@ func (c *Client) GetStatistics(ctx context.Context) (volumes []admin.VolumeStati
 	return volumes, err
 }
 
+// CreateSnapshots implements admin.Service.
+func (c *Client) CreateSnapshots(ctx context.Context, spec admin.SnapshotSpec) (snapshots []admin.Snapshot, err error) {
+	err = c.call(ctx, methodCreateSnapshots, spec, nil, &snapshots)
+	return snapshots, err
+}
+
+// DeleteSnapshots implements admin.Service.
+func (c *Client) DeleteSnapshots(ctx context.Context, spec admin.SnapshotSpec) (snapshots []admin.Snapshot, err error) {
+	err = c.call(ctx, methodDeleteSnapshots, spec, nil, &snapshots)
+	return snapshots, err
+}
+
 // RunVerify implements admin.Service.
 func (c *Client) RunVerify(ctx context.Context, scope admin.Scope, progress func(admin.Progress)) (result admin.ScanResult, err error) {
 	err = c.call(ctx, methodRunVerify, scope, progress, &result)

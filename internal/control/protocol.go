@@ -21,6 +21,8 @@ const (
 	methodDeleteVolume       = "delete-volume"
 	methodSetVolumeLimits    = "set-volume-limits"
 	methodGetStatistics      = "get-statistics"
+	methodCreateSnapshots    = "create-snapshots"
+	methodDeleteSnapshots    = "delete-snapshots"
 	methodRunVerify          = "run-verify"
 	methodListDivergences    = "list-divergences"
 	methodRepair             = "repair"

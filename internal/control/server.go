@@ -90,6 +90,12 @@ func newHandler(ctx context.Context, service admin.Service) http.Handler {
 	addMethod(r, methodGetStatistics, func(ctx context.Context, _ empty, _ progressFunc) ([]admin.VolumeStatistics, error) {
 		return service.GetStatistics(ctx)
 	})
+	addMethod(r, methodCreateSnapshots, func(ctx context.Context, spec admin.SnapshotSpec, _ progressFunc) ([]admin.Snapshot, error) {
+		return service.CreateSnapshots(ctx, spec)
+	})
+	addMethod(r, methodDeleteSnapshots, func(ctx context.Context, spec admin.SnapshotSpec, _ progressFunc) ([]admin.Snapshot, error) {
+		return service.DeleteSnapshots(ctx, spec)
+	})
 	addMethod(r, methodRunVerify, service.RunVerify)
 	addMethod(r, methodListDivergences, func(ctx context.Context, _ empty, _ progressFunc) ([]divergence.Report, error) {
 		return service.ListDivergences(ctx)

@@ -87,6 +87,20 @@ func (e emitter) addStatus(status admin.Status) {
 	e.addGauge("volumes", "Volumes of the pair.", float64(len(status.Volumes)))
 	e.addGauge("attached_volumes", "Volumes that a client uses.", attachedCount)
 	e.addGauge("volume_size_bytes", "Sum of the volumes' sizes.", sizeBytes)
+	e.addSnapshots(status.Snapshots)
+}
+
+func (e emitter) addSnapshots(snapshots []admin.Snapshot) {
+	var failedCount, usedBytes, maxAge float64
+	for _, snapshot := range snapshots {
+		failedCount += toFloat(snapshot.State == admin.SnapshotFailed)
+		usedBytes += float64(snapshot.UsedBytes)
+		maxAge = max(maxAge, time.Since(snapshot.CreationTime).Seconds())
+	}
+	e.addGauge("snapshots", "Snapshots that have not been deleted.", float64(len(snapshots)))
+	e.addGauge("failed_snapshots", "Snapshots that can no longer be read.", failedCount)
+	e.addGauge("snapshot_used_bytes", "Scratch space that the snapshots use.", usedBytes)
+	e.addGauge("snapshot_age_seconds", "Age of the oldest snapshot, or 0.", maxAge)
 }
 
 func (e emitter) addGauge(name, help string, value float64) {

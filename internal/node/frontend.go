@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 	"twindisk/internal/hooks"
 	"twindisk/internal/metrics"
 	"twindisk/internal/nbd"
+	"twindisk/internal/snapshot"
 	"twindisk/internal/store"
 )
 
@@ -32,6 +35,9 @@ type frontend struct {
 	hooks    *hooks.Runner
 	recorder metrics.Recorder
 
+	snapshots       *snapshot.Manager
+	snapshotReaders attachment.SnapshotReaders
+
 	// mutex guards the fields below. It is not held while a server closes, since that waits for clients to detach.
 	mutex       sync.Mutex
 	exports     export.Set
@@ -39,8 +45,10 @@ type frontend struct {
 	isSuspended bool
 }
 
-func openFrontend(settings *config.Node, volatile store.VolatileStore, logger *slog.Logger) (f *frontend, err error) {
+func openFrontend(settings *config.Node, volatile store.VolatileStore, scratchFiles store.FileSystem, logger *slog.Logger) (f *frontend, err error) {
 	f = &frontend{config: settings, logger: logger, volatile: volatile, hooks: hooks.NewRunner(settings, logger), servers: map[string]*volumeServer{}}
+	f.snapshots = snapshot.NewManager(scratchFiles, settings.GetSnapshotDirectory(), logger)
+	f.snapshotReaders.Path = filepath.Join(settings.RunDirectory, "snapshot-readers.json")
 	f.nbd, err = nbd.Listen(settings.NBDSocketPath(), f, logger)
 	return f, err
 }
@@ -100,7 +108,8 @@ func (f *frontend) openServers() {
 func (f *frontend) openServer(volume export.Volume) *volumeServer {
 	logger := f.logger.With("volume", volume.Name)
 	server := &volumeServer{volume: volume, loop: volume.Executor.(*eventloop.Loop), recorder: &f.recorder}
-	server.wrapDevice(volume.Device)
+	server.wrapDevice(f.snapshots.AddVolume(volume.Name, volume.Executor, volume.Device))
+	server.removeSnapshots = func() { f.snapshots.RemoveVolume(volume.Name) }
 	server.registry = attachment.Open(attachment.Options{
 		PairID: f.exports.PairID, Term: f.exports.PromotionTerm, VolumeID: volume.ID, Name: volume.Name, IsNameReused: volume.IsNameReused,
 		Volatile: f.volatile, Logger: logger,
@@ -154,20 +163,30 @@ func (f *frontend) RemoveExport(name string) error {
 func (f *frontend) ListNames() []string {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return slices.Sorted(maps.Keys(f.servers))
+	names := slices.Sorted(maps.Keys(f.servers))
+	for _, listed := range f.snapshots.List() {
+		if listed.State == admin.SnapshotReady {
+			names = append(names, listed.GetExportName())
+		}
+	}
+	return names
 }
 
 // Open implements nbd.Exports.
 func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
 	client := attachment.IdentifyClient(request.PID)
-	name, isQualified := attachment.ParseName(request.Name)
+	volumeName, snapshotName, isSnapshot := strings.Cut(request.Name, admin.SnapshotSeparator)
+	name, isQualified := attachment.ParseName(volumeName)
 	client.UsesQualifiedName = isQualified
 	server, err := f.findServer(name, client.IsVM())
 	if err != nil {
 		return nbd.Export{}, err
 	}
-	if isQualified && request.Name != server.registry.GetQualifiedName() {
-		return nbd.Export{}, fmt.Errorf("volume %.70q does not exist: another volume now has its name", request.Name)
+	if isQualified && volumeName != server.registry.GetQualifiedName() {
+		return nbd.Export{}, fmt.Errorf("volume %.70q does not exist: another volume now has its name", volumeName)
+	}
+	if isSnapshot {
+		return f.openSnapshot(name, snapshotName, client, request.IsQuery)
 	}
 	return server.openNBD(client, request.IsQuery)
 }
@@ -218,6 +237,7 @@ func (f *frontend) fillStatus(status *admin.Status) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	status.Problems = append(status.Problems, f.hooks.ListFailures()...)
+	f.fillSnapshotStatus(status)
 	for index := range status.Volumes {
 		volume := &status.Volumes[index]
 		volume.QualifiedName = attachment.FormatQualifiedName(volume.Name, volume.ID)

@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"log/slog"
+	"sync"
 
 	"twindisk/internal/admin"
 	"twindisk/internal/attachment"
@@ -26,6 +27,8 @@ type volumeServer struct {
 	throttle *throttle.Device
 	recorder *metrics.Recorder
 	registry *attachment.Registry
+	// removeSnapshots deletes the volume's snapshots, and waits for their clients.
+	removeSnapshots func()
 	// vhost is nil if its sockets could not be created.
 	vhost *vhostuser.Server
 }
@@ -76,6 +79,9 @@ func (s *volumeServer) openNBD(client attachment.Client, isQuery bool) (nbd.Expo
 // close ends every connection, and waits for their requests.
 func (s *volumeServer) close() {
 	s.registry.CancelSessions()
+	var removal sync.WaitGroup
+	removal.Go(s.removeSnapshots)
+	defer removal.Wait()
 	if s.vhost != nil {
 		s.vhost.Close()
 	}

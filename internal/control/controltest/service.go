@@ -83,6 +83,16 @@ func (s *Service) GetStatistics(ctx context.Context) ([]admin.VolumeStatistics, 
 	return nil, s.recordCall(ctx, "GetStatistics", nil, nil)
 }
 
+// CreateSnapshots implements admin.Service.
+func (s *Service) CreateSnapshots(ctx context.Context, spec admin.SnapshotSpec) ([]admin.Snapshot, error) {
+	return s.Status.Snapshots, s.recordCall(ctx, fmt.Sprintf("CreateSnapshots %v", spec), nil, nil)
+}
+
+// DeleteSnapshots implements admin.Service.
+func (s *Service) DeleteSnapshots(ctx context.Context, spec admin.SnapshotSpec) ([]admin.Snapshot, error) {
+	return s.Status.Snapshots, s.recordCall(ctx, fmt.Sprintf("DeleteSnapshots %v", spec), nil, nil)
+}
+
 // RunVerify implements admin.Service.
 func (s *Service) RunVerify(ctx context.Context, scope admin.Scope, progress func(admin.Progress)) (admin.ScanResult, error) {
 	return s.Result, s.recordCall(ctx, fmt.Sprintf("RunVerify %v", scope), progress, nil)

@@ -1,0 +1,124 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/snapshot"
+)
+
+// listedSnapshot is a snapshot as commands print it.
+type listedSnapshot struct {
+	admin.Snapshot
+	URI string `json:"uri"`
+}
+
+func newSnapshotCommand() *cobra.Command {
+	return newGroupCommand("snapshot", "Manage temporary point-in-time views of volumes, for backups",
+		newSnapshotCreateCommand(), newSnapshotListCommand(), newSnapshotDeleteCommand())
+}
+
+func newSnapshotCreateCommand() *cobra.Command {
+	var spec admin.SnapshotSpec
+	cmd := bindLocalNode(&cobra.Command{
+		Use: "create NAME... SNAPSHOT", Short: "Fix volumes at one instant, and export each read-only over NBD as NAME@SNAPSHOT",
+		Long: "Fix volumes at one instant, and export each read-only over NBD as NAME@SNAPSHOT.\n" +
+			"A snapshot is no backup: it ends when this node restarts or stops being the primary. Copy it, and then delete it.",
+		Args: cobra.MinimumNArgs(2), ValidArgsFunction: completeVolumeName,
+	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
+		spec.Volumes, spec.Name = splitSnapshotArguments(arguments)
+		created, err := node.CreateSnapshots(cmd.Context(), spec)
+		if err != nil {
+			return err
+		}
+		return printSnapshots(cmd, node, created)
+	})
+	cmd.Flags().Var((*byteSize)(&spec.SpaceBytes), "space", "the scratch space for each volume's overwritten data (default: a tenth of the volume, at least 1G)")
+	cmd.Flags().DurationVar(&spec.MaxDelay, "max-delay", snapshot.DefaultMaxDelay, "the snapshot fails rather than delay a guest's request for longer")
+	return cmd
+}
+
+func newSnapshotListCommand() *cobra.Command {
+	return bindLocalNode(&cobra.Command{
+		Use: "list [NAME...]", Short: "List the snapshots of all volumes, or of some", Args: cobra.ArbitraryArgs, ValidArgsFunction: completeVolumeName,
+	}, func(cmd *cobra.Command, node localNode, names []string) error {
+		status, err := node.readStatus(cmd.Context())
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			if !slices.ContainsFunc(status.Volumes, func(volume admin.Volume) bool { return volume.Name == name }) {
+				return fmt.Errorf("volume %q does not exist", name)
+			}
+		}
+		return printSnapshots(cmd, node, slices.DeleteFunc(status.Snapshots, func(listed admin.Snapshot) bool {
+			return len(names) > 0 && !slices.Contains(names, listed.Volume)
+		}))
+	})
+}
+
+func newSnapshotDeleteCommand() *cobra.Command {
+	return bindLocalNode(&cobra.Command{
+		Use: "delete NAME... SNAPSHOT", Short: "Delete the snapshots of volumes, and disconnect their clients",
+		Args: cobra.MinimumNArgs(2), ValidArgsFunction: completeVolumeName,
+	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
+		var spec admin.SnapshotSpec
+		spec.Volumes, spec.Name = splitSnapshotArguments(arguments)
+		deleted, err := node.DeleteSnapshots(cmd.Context(), spec)
+		if err != nil {
+			return err
+		}
+		var lines []string
+		for _, name := range spec.Volumes {
+			format := "Snapshot %s does not exist on this node."
+			if slices.ContainsFunc(deleted, func(listed admin.Snapshot) bool { return listed.Volume == name }) {
+				format = "Deleted snapshot %s."
+			}
+			lines = append(lines, fmt.Sprintf(format, name+admin.SnapshotSeparator+spec.Name))
+		}
+		return printResult(cmd, map[string]any{"deleted": replaceNil(deleted)}, "%s", strings.Join(lines, "\n"))
+	})
+}
+
+func splitSnapshotArguments(arguments []string) (volumes []string, name string) {
+	return arguments[:len(arguments)-1], arguments[len(arguments)-1]
+}
+
+func printSnapshots(cmd *cobra.Command, node localNode, snapshots []admin.Snapshot) error {
+	socket := strings.ReplaceAll((&url.URL{Path: node.config.NBDSocketPath()}).EscapedPath(), "&", "%26")
+	listed := []listedSnapshot{}
+	for _, next := range snapshots {
+		listed = append(listed, listedSnapshot{next, "nbd+unix:///" + next.GetExportName() + "?socket=" + socket})
+	}
+	if isJSON(cmd) {
+		return printJSON(cmd, map[string]any{"snapshots": listed})
+	}
+	table := newTableWriter(cmd)
+	fmt.Fprintln(table, "SNAPSHOT\tSTATE\tCREATED\tSIZE\tSPACE USED\tURI")
+	for _, row := range listed {
+		if row.State == admin.SnapshotFailed {
+			row.URI = "none: " + row.Failure
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s of %s\t%s\n", row.GetExportName(), row.State, row.CreationTime.Format(time.RFC3339),
+			formatBytes(row.Size), formatBytes(row.UsedBytes), formatBytes(row.SpaceBytes), row.URI)
+	}
+	return table.Flush()
+}
+
+// writeSnapshotRow adds a row to the status, if there is a snapshot.
+func writeSnapshotRow(table io.Writer, snapshots []admin.Snapshot) {
+	var usedBytes int64
+	for _, listed := range snapshots {
+		usedBytes += listed.UsedBytes
+	}
+	if len(snapshots) > 0 {
+		fmt.Fprintf(table, "Snapshots:\t%d, which use %s of scratch space\n", len(snapshots), formatBytes(usedBytes))
+	}
+}

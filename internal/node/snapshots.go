@@ -1,0 +1,51 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/attachment"
+	"twindisk/internal/eventloop"
+	"twindisk/internal/nbd"
+)
+
+func (s *service) CreateSnapshots(ctx context.Context, spec admin.SnapshotSpec) ([]admin.Snapshot, error) {
+	for _, name := range spec.Volumes {
+		if _, err := s.frontend.findServer(name, true); err != nil {
+			return nil, err
+		}
+	}
+	return s.frontend.snapshots.Create(ctx, spec)
+}
+
+func (s *service) DeleteSnapshots(_ context.Context, spec admin.SnapshotSpec) ([]admin.Snapshot, error) {
+	return s.frontend.snapshots.Delete(spec), nil
+}
+
+// openSnapshot returns a read-only export, whose client does not count as attached to the volume.
+func (f *frontend) openSnapshot(volumeName, name string, client attachment.Client, isQuery bool) (nbd.Export, error) {
+	opened, err := f.snapshots.Open(volumeName, name)
+	if err != nil {
+		return nbd.Export{}, err
+	}
+	if !isQuery {
+		err = f.snapshotReaders.AdmitClient(client, volumeName+admin.SnapshotSeparator+name, opened.ID)
+	}
+	if isQuery || err != nil {
+		opened.Release()
+	}
+	return nbd.Export{
+		Loop: opened.Executor.(*eventloop.Loop), Device: opened.Device, Size: opened.Device.Size(),
+		IsWritable: func() bool { return false }, Context: opened.Context, Release: func(bool) { opened.Release() },
+	}, err
+}
+
+func (f *frontend) fillSnapshotStatus(status *admin.Status) {
+	status.Snapshots = f.snapshots.List()
+	for _, snapshot := range status.Snapshots {
+		if snapshot.State == admin.SnapshotFailed {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("snapshot %s has failed, because %s: delete it, and repeat the backup", snapshot.GetExportName(), snapshot.Failure))
+		}
+	}
+}
