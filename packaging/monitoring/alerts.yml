@@ -76,3 +76,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A certificate of pair {{ $labels.pair }} is unreadable or expires within 30 days"
+      - alert: TwindiskSnapshotAbandoned
+        expr: max by (pair) (twindisk_failed_snapshots > 0 or twindisk_snapshot_age_seconds > 86400)
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "A snapshot of pair {{ $labels.pair }} has failed or is older than a day, so a backup may be missing"

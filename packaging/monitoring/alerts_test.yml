@@ -168,3 +168,17 @@ tests:
         exp_alerts:
           - exp_labels: { pair: bad, severity: warning }
             exp_annotations: { summary: "A certificate of pair bad is unreadable or expires within 30 days" }
+  - interval: 1m
+    input_series:
+      - { series: 'twindisk_failed_snapshots{pair="good",node="a"}', values: '0x20' }
+      - { series: 'twindisk_snapshot_age_seconds{pair="good",node="a"}', values: '0+60x20' }
+      - { series: 'twindisk_failed_snapshots{pair="failed",node="a"}', values: '1x20' }
+      - { series: 'twindisk_snapshot_age_seconds{pair="old",node="a"}', values: '90000+60x20' }
+    alert_rule_test:
+      - alertname: TwindiskSnapshotAbandoned
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { pair: failed, severity: warning }
+            exp_annotations: { summary: "A snapshot of pair failed has failed or is older than a day, so a backup may be missing" }
+          - exp_labels: { pair: old, severity: warning }
+            exp_annotations: { summary: "A snapshot of pair old has failed or is older than a day, so a backup may be missing" }
