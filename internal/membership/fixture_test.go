@@ -182,7 +182,9 @@ func (n *testNode) store()                    { n.SetStored(n.GetState()) }
 func (n *testNode) observe()                  { n.ObserveWitness(n.f.witness, nil, n.f.now) }
 
 // restart returns the next process of the same boot.
-func (n *testNode) restart() *testNode { return n.f.start(n.config.Self, n.stored, n.volatile) }
+func (n *testNode) restart() *testNode {
+	return n.f.start(n.config.Self, n.stored, n.GetVolatileState())
+}
 
 // clone returns a process with a copy of the disk. To the others it looks like the node after a reboot.
 func (n *testNode) clone() *testNode { return n.f.start(n.config.Self, n.stored, VolatileState{}) }

@@ -14,6 +14,7 @@ func TestCopyOfSoleNodeWaitsForLease(t *testing.T) {
 	require.Contains(t, clone.ListProblems(f.now)[0], "another copy of node a serves")
 	require.True(t, f.a.getPermission().IsStandalone)
 
+	clone = f.a.clone() // The renewals have exposed the earlier one.
 	for deadline := f.now + 2*WitnessLeaseDuration; !clone.getPermission().Serve; f.run(tickInterval, clone) {
 		require.Less(t, f.now, deadline)
 	}
@@ -82,10 +83,76 @@ func TestDiskRestoredWithinBootNeedsWitness(t *testing.T) {
 	f.run(2*time.Second, f.a)
 	f.a = f.start(NodeA, backup, f.a.volatile)
 	require.Equal(t, Outdated, f.a.GetState().Defect)
-	plan, err := f.connect(f.a, f.b)
-	require.NoError(t, err)
-	require.True(t, plan.AwaitsNewTerm)
+	_, err := f.connect(f.a, f.b)
+	require.ErrorContains(t, err, "must learn from the witness")
 	f.requireNeverServes(f.b, f.a)
+}
+
+// The restored disk has forgotten an exclusion that can still take effect.
+func TestDiskRestoredWithinBootAwaitsNewTerm(t *testing.T) {
+	f := newFixture(t)
+	backup := f.a.stored
+	f.disconnect()
+	lateExclusion := f.a.awaitNewRecord()
+	f.a = f.start(NodeA, backup, f.a.GetVolatileState())
+	f.a.observe()
+	f.confirm(f.a, f.b)
+	f.applySwap(lateExclusion)
+	require.False(t, f.witness.Record.Degraded)
+}
+
+// The peer exposes the rollback, and the disk is then restored again before the node has stored that.
+func TestRunDirectoryKeepsForgottenTerm(t *testing.T) {
+	f := newFixture(t)
+	backup := f.a.clone()
+	state := backup.stored
+	f.b.LearnPeerCheckpoint(state.Checkpoint + 1)
+	_, err := f.connect(backup, f.b)
+	require.Error(t, err)
+	require.True(t, f.start(NodeA, state, backup.GetVolatileState()).GetHello().MustReadWitness)
+}
+
+// A copy has taken over from node a, and the witness is restored to before that.
+func TestNewIncarnationGrantsNothingBesideLeaseHolder(t *testing.T) {
+	for name, isCopyCutOff := range map[string]bool{"copy is cut off": true, "copy's lease has lapsed": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newDegradedFixture(t)
+			backup, clone := f.witness, f.a.clone()
+			f.run(WitnessLeaseDuration+2*time.Second, clone)
+			require.True(t, clone.getPermission().Serve)
+			f.restoreWitness(backup)
+			if isCopyCutOff {
+				for ; clone.getPermission().Serve; f.run(tickInterval, f.a) {
+					require.False(t, f.a.getPermission().Serve)
+				}
+				return
+			}
+			f.now += WitnessLeaseDuration
+			f.run(time.Second, f.a)
+			f.requireNeverServes(f.a, clone)
+			require.Equal(t, Diverged, f.a.GetReplicaState())
+			require.True(t, clone.getPermission().Serve)
+		})
+	}
+}
+
+// A copy from before the exclusion meets the excluded node at a witness from before it.
+func TestRebootedPairAwaitsLeaseOfEarlierIncarnation(t *testing.T) {
+	f := newFixture(t)
+	backup, clone := f.witness, f.a.clone()
+	f.disconnect()
+	f.run(2*time.Second, f.a)
+	f.restoreWitness(backup)
+	f.confirm(clone, f.b)
+	require.False(t, f.a.getPermission().Serve)
+}
+
+func TestLeaseHolderConfirmsWithoutPause(t *testing.T) {
+	f := newDegradedFixture(t)
+	f.restoreWitness(Snapshot{})
+	for deadline := f.now + 2*WitnessLeaseDuration; f.now < deadline; f.run(tickInterval, f.a) {
+		require.True(t, f.a.getPermission().Serve)
+	}
 }
 
 func TestLateReleaseCannotEndLeaseOfNextProcess(t *testing.T) {
@@ -122,7 +189,7 @@ func TestReleaseInRestoredWitnessIsNotTrusted(t *testing.T) {
 func TestVolatileRegionBelongsToOneDisk(t *testing.T) {
 	region := make(VolatileRegion, VolatileRegionSize)
 	require.Zero(t, region.Load("disk"))
-	state := VolatileState{Instance: 7, IsUpToDate: true, HasHeldLease: true, IsStopped: true, Checkpoint: 8, HighestTerm: 9}
+	state := VolatileState{Instance: 7, IsUpToDate: true, HasHeldLease: true, IsStopped: true, Checkpoint: 8, HighestTerm: 9, ForgottenTerm: 10}
 	region.Store(state)
 	require.Equal(t, state, region.Load("disk"))
 	require.Zero(t, region.Load("other-disk"))

@@ -92,11 +92,19 @@ func (m *Machine) isSoleAuthority() bool {
 	return m.volatile.HasHeldLease && (m.state.Pending == NoSwap || faultpoint.IsActive("confirm-alone-with-pending-rejoin"))
 }
 
+// mayHaveLostLease reports that the witness may have lost the record under which another instance holds the lease. That takes
+// a lapse of this node's own lease, or a reboot or swap that the pair's record does not show. A record of no incarnation has an operator's word, or predates the lease.
+func (m *Machine) mayHaveLostLease(now time.Duration) bool {
+	own := &m.state.Record
+	return m.isUnconfirmed() && own.Incarnation != "" && (m.awaitsNewTerm() || own.Degraded && now >= m.witnessLeaseExpiry) &&
+		!faultpoint.IsActive("new-incarnation-grants-at-once")
+}
+
 // mustAwaitLeaseExpiry reports that another instance may still serve under the witness lease.
 // A witness that may have lost state may also have lost that instance's renewals.
 func (m *Machine) mustAwaitLeaseExpiry(now time.Duration) bool {
 	own, view := &m.state.Record, &m.witness
-	isHeldByOther := own.Degraded && !m.isInstanceListed() && !m.volatile.HasHeldLease ||
+	isHeldByOther := own.Degraded && !m.isInstanceListed() && !m.volatile.HasHeldLease || m.mayHaveLostLease(now) ||
 		view.isRecordConfirmed() && view.Record.Degraded && !view.Record.grantsLease(m.volatile.Instance) && !own.isUnwrittenForcedPromotion()
 	isReleased := view.Lease.RenewedAt == 0 && (m.IsConfirmed() || faultpoint.IsActive("trust-restored-release"))
 	return isHeldByOther && !isReleased && now <= view.leaseSeenAt+WitnessLeaseDuration && !faultpoint.IsActive("skip-witness-lease-wait")
@@ -108,7 +116,22 @@ func (m *Machine) needsRenewal(now time.Duration) bool {
 	return m.HoldsWitnessLease() && m.volatile.HasHeldLease && mayRenew && (m.witnessLeaseExpiry == 0 || now >= m.witness.Lease.RenewedAt+renewalInterval)
 }
 
-func (m *Machine) newRenewal(now time.Duration) Action {
+// renewal is the next renewal of the witness lease, which waits until checkpoint is stored, but not beyond deadline.
+type renewal struct {
+	checkpoint uint64
+	deadline   time.Duration
+}
+
+// renewLease returns the renewal once a new checkpoint number is stored. Publishing that exposes every earlier copy of the disk.
+func (m *Machine) renewLease(now time.Duration) Action {
+	if m.renewal.checkpoint == 0 && !faultpoint.IsActive("renewal-keeps-checkpoint") {
+		m.state.Checkpoint++
+		m.renewal = renewal{checkpoint: m.state.Checkpoint, deadline: now + renewalInterval}
+	}
+	if m.stored.Checkpoint < m.renewal.checkpoint && now < m.renewal.deadline {
+		return Action{}
+	}
+	m.renewal = renewal{}
 	return Action{Kind: SwapRecord, Expected: m.witness.Snapshot, Next: m.witness.Record, Lease: m.newLease(now)}
 }
 

@@ -21,6 +21,8 @@ type Config struct {
 	NewInstance Instance
 	// BootID serves only the migration of a format 1 State.
 	BootID string
+	// Files identifies the files from which the State was read.
+	Files FileIDs
 	// PeerTimeout applies to the primary, and TakeoverTimeout to the secondary.
 	PeerTimeout, TakeoverTimeout time.Duration
 	// CatchUpTimeout is how long a secondary waits for a connected primary to start mirroring before it takes over.
@@ -57,6 +59,7 @@ type Machine struct {
 	startedAt          time.Duration
 	exclusion          exclusionStep
 	proposal           proposal
+	renewal            renewal
 }
 
 // New returns the machine of a node that has just started from state. After a reboot, volatile is zero.
@@ -79,7 +82,17 @@ func New(config Config, state State, volatile VolatileState, now time.Duration) 
 		m.MarkOutdated()
 		m.state.Checkpoint, m.state.ProposedTerm = max(state.Checkpoint, volatile.Checkpoint), max(state.ProposedTerm, volatile.HighestTerm)
 	}
-	m.state.IsOutdatedAfterRestart, m.state.standaloneBootID = false, ""
+	if isRolledBack {
+		m.state.ForgottenTerm = max(state.ForgottenTerm, volatile.HighestTerm)
+	}
+	if !faultpoint.IsActive("second-rollback-hides-first") {
+		m.state.ForgottenTerm = max(m.state.ForgottenTerm, volatile.ForgottenTerm)
+	}
+	// Only the run directory can prove that the original files never reached a later state.
+	if volatile.Instance == 0 && state.Record.Term > 0 && config.Files.isCopyOf(state.Files) && !faultpoint.IsActive("trust-copied-files") {
+		m.markStateLost()
+	}
+	m.state.IsOutdatedAfterRestart, m.state.standaloneBootID, m.state.Files = false, "", config.Files
 	if faultpoint.IsActive("rebooted-node-is-up-to-date") {
 		m.volatile.Instance, m.volatile.IsUpToDate = max(state.Record.Instances[config.Self], 1), true
 	}
@@ -93,7 +106,11 @@ func New(config Config, state State, volatile VolatileState, now time.Duration) 
 func (m *Machine) GetState() State { return m.state }
 
 // GetVolatileState returns the state that the next process of this boot starts from.
-func (m *Machine) GetVolatileState() VolatileState { return m.volatile }
+func (m *Machine) GetVolatileState() VolatileState {
+	volatile := m.volatile
+	volatile.ForgottenTerm = m.state.ForgottenTerm
+	return volatile
+}
 
 // SetStored reports that state is durable.
 func (m *Machine) SetStored(state State) {
@@ -172,12 +189,13 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	case isForced && m.state.Defect == Diverged && !faultpoint.IsActive("prevailing-forced-node-stays-diverged"):
 		m.state.Defect = NoDefect // Of two forced promotions, this node's own has prevailed.
 	case isServedByCopy:
-		m.MarkOutdated()
+		m.markStateLost()
 	case m.isListed():
 	case previous.Disks[self] == m.state.Disk && record.Disks[self] != m.state.Disk && !faultpoint.IsActive("replaced-disk-is-not-outdated"):
-		m.MarkOutdated() // Another disk has served in its place, possibly with the same images.
+		m.markStateLost() // Another disk has served in its place, possibly with the same images.
 	case previous.Term == 0:
 		m.markDefect(Inconsistent)
+		m.state.ForgottenTerm = unknownTerm // The node's previous disk may have served alone.
 	case m.session == nil:
 		m.RevokeUpToDate()
 	}
@@ -221,7 +239,7 @@ func (m *Machine) ForcePromotion(newPairID string, isIntact bool, now time.Durat
 		record.ForcedCheckpoint = m.state.Checkpoint
 	}
 	m.Adopt(record, now)
-	m.state.Defect, m.state.PeerCheckpoint, m.requiresResync = NoDefect, Checkpoint{}, false
+	m.state.Defect, m.state.PeerCheckpoint, m.state.ForgottenTerm, m.requiresResync = NoDefect, Checkpoint{}, 0, false
 	if !faultpoint.IsActive("forced-disk-stays-outdated") {
 		m.state.Checkpoint += forcedCheckpointStep
 	}

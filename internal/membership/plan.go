@@ -17,8 +17,8 @@ type Hello struct {
 	// IsSwapExpired means that the pending swap can no longer take effect, although it may have done so:
 	// the witness has left the incarnation or the record that the swap is conditional on.
 	IsSwapExpired bool `json:"is_swap_expired"`
-	// MustReadWitness means that the record lists a previous disk of the node beside the peer,
-	// and that only the witness can tell whether that disk has served alone since.
+	// MustReadWitness means that the node has lost state, and has not seen a confirmed record since.
+	// It may have excluded its peer, and its image may hold the writes that it then acknowledged alone.
 	MustReadWitness bool `json:"must_read_witness"`
 }
 
@@ -40,7 +40,7 @@ func (m *Machine) GetHello() Hello {
 	return Hello{
 		Node: m.config.Self, State: m.state, Instance: m.volatile.Instance, Replica: m.GetReplicaState(),
 		IsExcluding: m.exclusion != notExcluding, IsSwapExpired: m.state.Pending != NoSwap && m.isUnconfirmed(),
-		MustReadWitness: m.state.Record.Term > 0 && !m.state.Record.Degraded && !m.isListed() && !m.witness.hasAnswered,
+		MustReadWitness: m.mayHaveForgottenSwap(),
 	}
 }
 
@@ -59,8 +59,10 @@ func checkHellos(hellos [2]Hello) (awaitsNewTerm bool, err error) {
 			return false, fmt.Errorf("node %s may hold writes that the primary lacks: see `twindisk verify report` there, then run `twindisk rejoin --discard-local-writes`", hello.Node)
 		case (hello.IsExcluding || hasConflictingSwap && !hello.IsSwapExpired) && !faultpoint.IsActive("connect-with-unresolved-swap"):
 			return false, fmt.Errorf("node %s must learn the outcome of a swap from the witness", hello.Node)
-		case hello.MustReadWitness && !faultpoint.IsActive("resync-new-disk-without-witness"):
-			return false, fmt.Errorf("node %s has a new disk, and must learn from the witness whether the previous one has served alone", hello.Node)
+		// Under a degraded record, a node can have served alone only if its peer has begun to readmit it.
+		case hello.MustReadWitness && (!record.Degraded || peer.State.Pending != NoSwap) && !faultpoint.IsActive("resync-new-disk-without-witness"):
+			return false, fmt.Errorf("node %s has new or restored metadata, and must learn from the witness whether it has served alone: "+
+				"if the witness has restarted too, restore that metadata, or run `twindisk promote --force` on the node to keep", hello.Node)
 		case hasConflictingSwap && !faultpoint.IsActive("forget-expired-swap"):
 			awaitsNewTerm = true // A restored witness could still show the swap's record.
 		case hello.IsListed() && hello.Instance != record.Instances[hello.Node] && !faultpoint.IsActive("mirror-with-unlisted-instance"):

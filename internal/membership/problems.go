@@ -72,13 +72,13 @@ func (m *Machine) describeReplica(now time.Duration) string {
 	case defect == Diverged:
 		return "this node may hold writes that the primary lacks: see `twindisk verify report`, then run `twindisk rejoin --discard-local-writes`"
 	case defect == NoDefect && m.IsPrimary() && m.witness.isReachable && m.mustAwaitLeaseExpiry(now):
-		return fmt.Sprintf("this node has rebooted, and waits until the witness lease has not been renewed for %v", WitnessLeaseDuration)
+		return fmt.Sprintf("this node or the witness has restarted, so this node waits until the witness lease has not been renewed for %v", WitnessLeaseDuration)
 	case defect == NoDefect && m.IsPrimary() && !m.witness.isReachable && now >= m.getMirroringDeadline():
 		return "the pair is degraded and this node has no witness lease, so it holds requests until it reaches the witness"
 	case m.session != nil || m.state.Record.Term == 0 || m.GetReplicaState() == UpToDate:
 		return ""
 	case defect == Outdated:
-		return "this node's disk was rolled back, and lacks writes that it once held" + advice
+		return "this node's disk was rolled back or copied, and may lack writes that it once held" + advice
 	case defect == Inconsistent:
 		return "this node's disk is empty or partly resynced: start the peer"
 	}

@@ -70,9 +70,21 @@ func (m *Machine) SetOutdatedAfterRestart(isOutdated bool) {
 // detectRollback marks the disk as outdated if known is a later checkpoint of it.
 func (m *Machine) detectRollback(known Checkpoint) {
 	if known.Disk == m.state.Disk && known.Number > m.state.Checkpoint {
-		m.MarkOutdated()
+		m.markStateLost()
 		m.state.Checkpoint = known.Number
 	}
+}
+
+// markStateLost marks the disk as outdated because this node has had a later State, of unknown content.
+func (m *Machine) markStateLost() {
+	m.MarkOutdated()
+	m.state.ForgottenTerm = unknownTerm
+}
+
+// mayHaveForgottenSwap reports that only a confirmed record can rule out that this node has excluded its peer.
+func (m *Machine) mayHaveForgottenSwap() bool {
+	hasRecord := m.IsConfirmed() || m.witness.hasAnswered && faultpoint.IsActive("any-witness-vouches-for-lost-state")
+	return m.state.ForgottenTerm > m.state.Record.Term && !hasRecord
 }
 
 // ReachCheckpoint records that this node's disk durably holds the writes up to checkpoint number.
@@ -89,6 +101,7 @@ func (m *Machine) RequireResync() {
 // BecomeTarget precedes the first write of a resync to a node that is no authority. If
 // its disk was rolled back, each volume durably awaits a full comparison by now.
 func (m *Machine) BecomeTarget() {
+	m.state.ForgottenTerm = 0
 	if m.state.Defect != Diverged && !faultpoint.IsActive("skip-inconsistent-mark") {
 		m.RevokeUpToDate()
 		if m.state.Defect != NoDefect || !m.isBeingReadmitted() {

@@ -1,5 +1,10 @@
 package membership
 
+import (
+	"math"
+	"slices"
+)
+
 // ReplicaState says how far a node's copy can be trusted.
 type ReplicaState string
 
@@ -37,11 +42,24 @@ const (
 // With more, the replica may be taken for outdated.
 const proposerCount = 8
 
+// unknownTerm is the ForgottenTerm of a node that cannot tell how much it has lost.
+const unknownTerm = math.MaxUint64
+
+// FileIDs identifies a file and its mirror. A file-by-file copy has other values. 0 means that the file system provides none.
+type FileIDs [2]uint64
+
+// isCopyOf reports that both files are known to be other ones. One alone may have been lost and rewritten.
+func (f FileIDs) isCopyOf(original FileIDs) bool {
+	return !slices.Contains(original[:], 0) && !slices.ContainsFunc(f[:], func(id uint64) bool { return id == 0 || slices.Contains(original[:], id) })
+}
+
 // State is the durable part of a node's membership. It is also in every backup of the
 // disk, so nothing in it says that the replica is up to date.
 type State struct {
 	// Disk is the UUID of this node's store.
 	Disk string `json:"disk"`
+	// Files identifies the files that hold this State.
+	Files FileIDs `json:"files,omitzero"`
 	// Record is the newest record that the node has seen.
 	Record Record `json:"record"`
 	// Pending is a swap that may have been sent. Only a later record resolves it.
@@ -50,6 +68,9 @@ type State struct {
 	ProposedPeer Instance `json:"proposed_peer,omitzero"`
 	// ProposedTerm is the highest term that this node may have sent to the witness.
 	ProposedTerm uint64 `json:"proposed_term"`
+	// ForgottenTerm is the highest term that this node may have proposed from a state that it has lost, or unknownTerm.
+	// Below it, the node cannot rule out that it has excluded its peer and served alone.
+	ForgottenTerm uint64 `json:"forgotten_term,omitzero"`
 	// Proposers holds the latest instances that have proposed a term from this disk, newest first.
 	Proposers [proposerCount]Instance `json:"proposers,omitzero"`
 	// Defect is NoDefect, Inconsistent, Diverged, or Outdated if the disk lacks writes that it once held durably.
@@ -78,4 +99,6 @@ type VolatileState struct {
 	IsStopped bool
 	// Checkpoint and HighestTerm are lower bounds of the stored State.
 	Checkpoint, HighestTerm uint64
+	// ForgottenTerm is that of the State, which a further rollback would lose.
+	ForgottenTerm uint64
 }

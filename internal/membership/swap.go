@@ -60,6 +60,7 @@ func (m *Machine) Next(now time.Duration) Action {
 		m.exclusion = syncing
 		return Action{Kind: SyncVolumes}
 	}
+	m.detectPeerRollback()
 	view := &m.witness
 	if view.isBusy {
 		return Action{}
@@ -84,11 +85,13 @@ func (m *Machine) chooseAction(now time.Duration) Action {
 		if action := m.chooseSwap(now); action.Kind != NoAction || !m.needsRenewal(now) {
 			return action
 		}
-		return m.newRenewal(now)
+		return m.renewLease(now)
 	case needsSwap || m.needsRenewal(now) && !isUsable:
 		interval = decisionPollInterval
 	case m.needsRenewal(now):
-		return m.newRenewal(now)
+		return m.renewLease(now)
+	case m.needsRecordRestored() && isUsable && age < decisionPollInterval:
+		return Action{Kind: SwapRecord, Expected: view.Snapshot, Next: m.state.Record, Lease: view.Lease}
 	case m.IsInSync() && !m.IsPrimary() && view.isReachable && m.IsConfirmed():
 		interval = secondaryPollInterval
 	}
@@ -196,6 +199,14 @@ func (m *Machine) needsConfirmation(now time.Duration) bool {
 	return m.hasPeerLease(now) || m.isSoleAuthority() && !faultpoint.IsActive("sole-node-never-confirms") ||
 		own.isUnwrittenForcedPromotion() && m.state.Defect == NoDefect ||
 		own.Degraded && faultpoint.IsActive("confirm-alone-after-reboot")
+}
+
+// needsRecordRestored reports that the witness has lost a degraded record, which this node may not confirm yet. Written
+// back with its old incarnation it permits nothing, but it stops an instance that this one has replaced from confirming its own.
+func (m *Machine) needsRecordRestored() bool {
+	own, view := &m.state.Record, &m.witness
+	return m.volatile.HasHeldLease && view.Record.Term < own.Term && own.Incarnation != view.Incarnation && !view.isRecordConfirmed() &&
+		!m.isWitnessRecordForeign() && !faultpoint.IsActive("never-restore-record")
 }
 
 func (m *Machine) applyConfirmation(next *Record) {

@@ -12,6 +12,7 @@ const (
 	flagsOffset
 	checkpointOffset
 	termOffset
+	forgottenTermOffset
 	// VolatileRegionSize is the size of a VolatileRegion in bytes.
 	VolatileRegionSize
 )
@@ -39,6 +40,7 @@ func (r VolatileRegion) Load(disk string) VolatileState {
 	return VolatileState{
 		Instance: Instance(r.loadWord(instanceOffset)), IsUpToDate: flags&upToDateFlag != 0, HasHeldLease: flags&heldLeaseFlag != 0,
 		IsStopped: flags&stoppedFlag != 0, Checkpoint: r.loadWord(checkpointOffset), HighestTerm: r.loadWord(termOffset),
+		ForgottenTerm: r.loadWord(forgottenTermOffset),
 	}
 }
 
@@ -54,6 +56,7 @@ func (r VolatileRegion) Store(state VolatileState) {
 	if state.IsStopped {
 		flags |= stoppedFlag
 	}
+	r.storeWord(forgottenTermOffset, state.ForgottenTerm) // It precedes the instance, which makes the next process trust copied files.
 	r.storeWord(instanceOffset, uint64(state.Instance))
 	r.storeWord(flagsOffset, flags)
 	r.storeWord(checkpointOffset, state.Checkpoint)

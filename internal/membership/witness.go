@@ -25,7 +25,7 @@ type Snapshot struct {
 	Incarnation string
 	Record      Record
 	Lease       Lease
-	// Checkpoints holds what each node last published.
+	// Checkpoints holds what was last published for each node.
 	Checkpoints [2]Checkpoint
 }
 
@@ -37,8 +37,8 @@ type Witness interface {
 	// Swap stores record and lease if the incarnation, the record and the lease equal those in
 	// expected, and returns the snapshot after the attempt. After an error the swap may still take effect.
 	Swap(expected Snapshot, record Record, lease Lease) (Snapshot, error)
-	// PublishCheckpoint stores node's checkpoint under that node's own key.
-	PublishCheckpoint(node Node, checkpoint Checkpoint) error
+	// PublishCheckpoints stores the checkpoints of both nodes at once. It skips one that names no disk.
+	PublishCheckpoints(checkpoints [2]Checkpoint) error
 }
 
 // witnessView is what the calls to the witness have shown.
@@ -94,7 +94,28 @@ func (m *Machine) ObserveWitness(snapshot Snapshot, err error, now time.Duration
 	if m.state.Pending == Outranking && m.IsConfirmed() {
 		m.state.Pending = NoSwap // It expected another record or incarnation.
 	}
+	if m.IsConfirmed() {
+		m.state.ForgottenTerm = 0
+	}
 	m.observeLease(now)
+}
+
+// GetCheckpoints returns the checkpoints that both disks are known to have stored.
+func (m *Machine) GetCheckpoints() (checkpoints [2]Checkpoint) {
+	self := m.config.Self
+	checkpoints[self], checkpoints[self.Peer()] = Checkpoint{Disk: m.stored.Disk, Number: m.stored.Checkpoint}, m.stored.PeerCheckpoint
+	return checkpoints
+}
+
+// detectPeerRollback ends a session that awaits a new term if the witness knows a later checkpoint
+// of the secondary, which may not reach the witness itself. The next hello passes that on.
+func (m *Machine) detectPeerRollback() {
+	if !m.IsPrimary() || !m.awaitsNewTerm() || faultpoint.IsActive("ignore-published-peer-checkpoint") {
+		return
+	}
+	if known, peer := m.witness.Checkpoints[m.config.Self.Peer()], &m.session.peerHello.State; known.Disk == peer.Disk && known.Number > peer.Checkpoint {
+		m.state.PeerCheckpoint, m.session = known, nil
+	}
 }
 
 // IsWitnessReachable reports whether the latest call to the witness succeeded.

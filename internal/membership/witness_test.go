@@ -47,7 +47,7 @@ func TestPendingRejoinPreventsConfirmingAlone(t *testing.T) {
 	require.True(t, f.b.getPermission().IsStandalone)
 	f.restoreWitness(Snapshot{})
 	f.requireNeverServes(f.a)
-	require.Zero(t, f.witness.Record)
+	require.NotEqual(t, f.witness.Incarnation, f.witness.Record.Incarnation)
 }
 
 // The excluder never learned that its swap took effect, and a later restore shows that swap again.
@@ -102,7 +102,7 @@ func TestExclusionExposesEarlierBackup(t *testing.T) {
 	f := newFixture(t)
 	backup := f.a.clone()
 	f.disconnect()
-	f.run(2*time.Second, f.a)
+	f.applySwap(f.a.awaitNewRecord())
 	f.requireNeverServes(backup)
 }
 
@@ -111,7 +111,7 @@ func TestPeerCheckpointExposesBackup(t *testing.T) {
 	backup := f.b.clone()
 	f.a.LearnPeerCheckpoint(f.b.state.Checkpoint + 1)
 	_, err := f.connect(f.a, backup)
-	require.NoError(t, err)
+	require.ErrorContains(t, err, "must learn from the witness")
 	require.Equal(t, Outdated, backup.GetState().Defect)
 }
 

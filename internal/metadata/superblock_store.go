@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc64"
 	"log/slog"
 	"slices"
 	"time"
@@ -68,6 +69,20 @@ func (s *SuperblockStore) Close() (err error) {
 		}
 	}
 	return err
+}
+
+// IdentifyFiles returns what tells the two files from copies of them. It blocks.
+func (s *SuperblockStore) IdentifyFiles(files store.FileSystem) (ids membership.FileIDs, err error) {
+	for index, path := range s.paths {
+		info, err := files.Stat(path)
+		if err != nil {
+			return ids, err
+		}
+		if store.SurvivesReboot(info.Identity) {
+			ids[index] = crc64.Checksum([]byte(info.Identity), crc64.MakeTable(crc64.ECMA))
+		}
+	}
+	return ids, nil
 }
 
 // superblockFile is what Read has found in one file.

@@ -18,9 +18,11 @@ const (
 	syncSpacing                               = 300
 	// syncStagger lets guest writes reach the disk between the syncs of a periodic checkpoint.
 	syncStagger, maxStaggerDuration = 2 * time.Millisecond, 100 * time.Millisecond
-	// idleCheckpointInterval bounds how much verify progress an idle pair loses in a crash.
-	idleCheckpointInterval = time.Minute
-	publishInterval        = 5 * time.Second
+	// idleCheckpointInterval bounds the age of an idle pair's backup that still has the current number.
+	idleCheckpointInterval = 5 * time.Second
+	// publishInterval adds to the age up to which a restore of both nodes goes unnoticed. The secondary
+	// publishes less often, only in case the primary cannot reach the witness.
+	publishInterval, secondaryPublishInterval = time.Second, 5 * time.Second
 )
 
 // checkpointScope selects the volumes of a checkpoint, and its pace.
@@ -40,6 +42,8 @@ type checkpointer struct {
 	syncDuration time.Duration
 	// peerCheckpointFloor is the peer's number when it connected. Both continue above it.
 	peerCheckpointFloor uint64
+	// published is what the witness last accepted from this process.
+	published [2]membership.Checkpoint
 }
 
 func (p *Pair) runCheckpoints(t *task.Task) {
@@ -48,7 +52,7 @@ func (p *Pair) runCheckpoints(t *task.Task) {
 		isSpaced := p.Now() >= p.checkpointedAt+min(syncSpacing*p.syncDuration, maxCheckpointInterval)
 		hasWritten := func(v *volume) bool { return v.polled.isCheckpointDue || v.polled.logOffset > v.getStoredLogOffset() }
 		isDue := isSpaced && slices.ContainsFunc(p.volumes, hasWritten) ||
-			p.verifier.GetCursor() != p.stored.Cursor && p.Now() > p.checkpointedAt+idleCheckpointInterval
+			p.Now() > p.checkpointedAt+idleCheckpointInterval && !faultpoint.IsActive("idle-pair-keeps-checkpoint")
 		switch s := p.session; {
 		case !isDue:
 		case s != nil && s.IsReady() && (p.policy.Serve || p.resync.isRunning && !faultpoint.IsActive("checkpoint-only-while-serving")):
@@ -56,7 +60,7 @@ func (p *Pair) runCheckpoints(t *task.Task) {
 				s.Close(err)
 			}
 		case p.policy.Serve:
-			// Alone, every write is synced already. The number still counts, to expose an old disk.
+			// Alone, every write is synced already. The superblock still takes the logs' offsets.
 			_, _ = p.advanceCheckpoint(t)
 		}
 	}
@@ -131,18 +135,23 @@ func (p *Pair) storeCheckpoint(t *task.Task, number uint64, cursor metadata.Veri
 	return p.awaitStored(t)
 }
 
-// runCheckpointPublisher lets the witness expose an old disk even while the peer is away.
+// runCheckpointPublisher lets the witness expose an old disk even while the peer is away, or is old too.
 func (p *Pair) runCheckpointPublisher(t *task.Task) {
-	var published membership.Checkpoint
 	for p.sleep(t, publishInterval) {
-		state := p.stored.Membership
-		current := membership.Checkpoint{Disk: state.Disk, Number: state.Checkpoint}
 		// A node that has not yet compared its number with the witness's must not lower that.
-		if current == published || state.Defect != membership.NoDefect || !p.policy.Serve && !p.machine.IsInSync() {
-			continue
+		if p.policy.Serve && p.stored.Membership.Defect == membership.NoDefect || p.machine.IsInSync() {
+			p.publishCheckpoints(t)
 		}
-		if t.Offload(func() error { return p.options.Witness.PublishCheckpoint(p.options.Self, current) }) == nil {
-			published = current
+		if !p.machine.IsPrimary() {
+			t.Sleep(secondaryPublishInterval - publishInterval)
 		}
+	}
+}
+
+// publishCheckpoints passes the checkpoints of both nodes to the witness, if they have changed.
+func (p *Pair) publishCheckpoints(t *task.Task) {
+	current := p.machine.GetCheckpoints()
+	if current != p.published && t.Offload(func() error { return p.options.Witness.PublishCheckpoints(current) }) == nil {
+		p.published = current
 	}
 }

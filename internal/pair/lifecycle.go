@@ -55,16 +55,19 @@ func (p *Pair) Start(t *task.Task) error {
 
 func (p *Pair) startMembership(t *task.Task) error {
 	options := &p.options
+	var files membership.FileIDs
 	err := t.Offload(func() (err error) {
-		p.volatileRegion, err = options.Volatile.Map("membership", membership.VolatileRegionSize)
+		if files, err = p.superblockStore.IdentifyFiles(options.Files); err == nil {
+			p.volatileRegion, err = options.Volatile.Map("membership", membership.VolatileRegionSize)
+		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	config := membership.Config{
-		Self: options.Self, NewInstance: membership.Instance(options.Random.Uint64() | 1), BootID: options.BootID, PeerTimeout: options.PeerTimeout,
-		TakeoverTimeout: options.TakeoverTimeout, CatchUpTimeout: options.IOHoldTimeout * 2 / 3,
+		Self: options.Self, NewInstance: membership.Instance(options.Random.Uint64() | 1), BootID: options.BootID, Files: files,
+		PeerTimeout: options.PeerTimeout, TakeoverTimeout: options.TakeoverTimeout, CatchUpTimeout: options.IOHoldTimeout * 2 / 3,
 	}
 	p.machine = membership.New(config, p.stored.Membership, p.volatileRegion.Load(p.stored.Membership.Disk), p.Now())
 	return nil
@@ -257,6 +260,9 @@ func (p *Pair) Stop(t *task.Task) error {
 	p.checkImageLinks(t)
 	p.machine.ReachCheckpoint(p.machine.GetState().Checkpoint + 1) // Also stores the verify cursor.
 	err = errors.Join(err, p.awaitStored(t), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
+	if isStored && p.machine.IsWitnessReachable() && !faultpoint.IsActive("stop-without-publishing") {
+		p.publishCheckpoints(t)
+	}
 	p.releaseLease(t)
 	p.reporter.AwaitStored(t)
 	p.isClosed = true

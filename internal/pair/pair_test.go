@@ -74,7 +74,7 @@ func (f *fixture) setDiskDelay(delay time.Duration) {
 
 // setState replaces the membership machine with one whose peer timeout has expired.
 func (f *fixture) setState(state membership.State) {
-	f.pair.machine = membership.New(membership.Config{}, state, membership.VolatileState{Instance: 1, IsUpToDate: true}, f.pair.Now()-time.Second)
+	f.pair.machine = membership.New(membership.Config{Files: state.Files}, state, membership.VolatileState{Instance: 1, IsUpToDate: true}, f.pair.Now()-time.Second)
 }
 
 func TestAwaitStoredOutlastsWriteOfOtherState(t *testing.T) {

@@ -40,6 +40,11 @@ func Stat(path string) (Info, error) {
 // IsFileIdentity reports whether identity is that of a regular file.
 func IsFileIdentity(identity string) bool { return strings.HasPrefix(identity, "inode:") }
 
+// SurvivesReboot reports whether identity is certain to be the same after a reboot, which the ID of a file system is not.
+func SurvivesReboot(identity string) bool {
+	return identity != "" && !strings.Contains(identity, ",fsid:")
+}
+
 // readDeviceIdentity returns the identity of the block device with the sysfs directory, or "" if it has none.
 func readDeviceIdentity(directory string) string {
 	readAttribute := func(name string) string {

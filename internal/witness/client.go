@@ -96,21 +96,31 @@ func (c *Client) Swap(expected membership.Snapshot, record membership.Record, le
 	return snapshot, err
 }
 
-// PublishCheckpoint implements membership.Witness.
-func (c *Client) PublishCheckpoint(node membership.Node, checkpoint membership.Checkpoint) error {
-	return c.put(formatCheckpointKey(node), checkpoint)
+// PublishCheckpoints implements membership.Witness.
+func (c *Client) PublishCheckpoints(checkpoints [2]membership.Checkpoint) error {
+	var writes []clientv3.Op
+	for node, checkpoint := range checkpoints {
+		encoded, err := encodeValue(checkpoint)
+		if err != nil {
+			return err
+		}
+		if checkpoint.Disk != "" {
+			writes = append(writes, clientv3.OpPut(c.prefix+formatCheckpointKey(membership.Node(node)), encoded))
+		}
+	}
+	return c.put(clientv3.OpTxn(nil, writes, nil))
 }
 
 // PublishStatus stores a Summary of status under the key of status.Node.
 func (c *Client) PublishStatus(status admin.Status) error {
-	return c.put(formatStatusKey(status.Node), summarizeStatus(status, time.Now()))
-}
-
-func (c *Client) put(key string, value any) error {
-	encoded, err := encodeValue(value)
+	encoded, err := encodeValue(summarizeStatus(status, time.Now()))
 	if err != nil {
 		return err
 	}
+	return c.put(clientv3.OpPut(c.prefix+formatStatusKey(status.Node), encoded))
+}
+
+func (c *Client) put(write clientv3.Op) error {
 	ctx, cancel := context.WithTimeout(context.Background(), CallTimeout)
 	defer cancel()
 	if !c.lastPutSucceeded.Load() {
@@ -118,7 +128,7 @@ func (c *Client) put(key string, value any) error {
 			return err
 		}
 	}
-	_, err = c.pool.getPreferred().execute(ctx, clientv3.OpPut(c.prefix+key, encoded))
+	_, err := c.pool.getPreferred().execute(ctx, write)
 	c.lastPutSucceeded.Store(err == nil)
 	return err
 }

@@ -4,12 +4,14 @@ import (
 	"encoding/binary"
 	"os"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/block"
+	"twindisk/internal/envelope"
 	"twindisk/internal/membership"
 	"twindisk/test/pairtest"
 )
@@ -94,6 +96,25 @@ func writeArchive(t *testing.T, archivePath string) {
 		tableBytes += info.Size()
 	}
 	require.Positive(t, tableBytes, "the archive must hold pages of a checksum table")
+	paths, err := filepath.Glob(p.GetPath(nodeA, "../?/metadata/superblock*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		removeFileIDs(t, path)
+	}
 	runTar(t, p, "--create", "--gzip", "--file", archivePath, "--owner=0", "--group=0", "--numeric-owner", "--sort=name",
 		"a/metadata", "a/volumes", "b/metadata", "b/volumes")
+}
+
+// removeFileIDs makes the extracted superblock stand for the original. A node refuses one that it knows to be a copy.
+func removeFileIDs(t *testing.T, superblockPath string) {
+	const magic = "TWDSUPER"
+	fileIDs := regexp.MustCompile(`"files":\[\d+,\d+\],`)
+	content, err := os.ReadFile(superblockPath)
+	require.NoError(t, err)
+	for offset := 0; offset < len(content); offset += block.Size {
+		if payload, _, err := envelope.Decode(magic, content[offset:]); err == nil {
+			copy(content[offset:], envelope.Encode(magic, fileIDs.ReplaceAll(payload, nil)))
+		}
+	}
+	require.NoError(t, os.WriteFile(superblockPath, content, 0o600)) //nolint:gosec // The path is in the test's directory.
 }

@@ -25,7 +25,7 @@ func (c *scenario) restoreOldDisk(faultyNode membership.Node, age time.Duration)
 	c.cutPower(faultyNode)
 	c.Hosts[faultyNode].Disk.Restore(*c.snapshots[faultyNode])
 	c.start(faultyNode)
-	c.waitUntil(5*time.Second, "connected", func() bool { return c.getStatus(faultyNode).PeerConnected })
+	c.waitUntil(5*time.Second, "exposed", func() bool { return containsPhrase(c.getStatus(faultyNode).Problems, "rolled back") })
 	c.Witness.SetDown(false) // The peer has exposed the disk. After a reboot, the pair needs the witness once.
 	c.awaitInSync()
 	c.requireIdentical("cold", 0, 1)

@@ -35,8 +35,10 @@ func (r *checkedRun) recoverPair() {
 		}
 	}
 	// During this wait a late swap may take effect, and list only the node that has since lost its evidence.
-	if (r.oracle.replicas[nodeA].hasLostEvidence || r.oracle.replicas[nodeB].hasLostEvidence) && !r.runUntilInSync(operatorDelay) && r.isWitnessRolledBack {
-		r.oracle.mayNeedOperator = true // If the witness has lost the record of a rejoin, the peer may know only the one that excludes it.
+	if (r.oracle.replicas[nodeA].hasLostEvidence || r.oracle.replicas[nodeB].hasLostEvidence) && !r.runUntilInSync(operatorDelay) {
+		// Without a confirmed record, nothing shows whether that node has served alone.
+		witness := r.Witness.GetSnapshot()
+		r.oracle.mayNeedOperator = r.oracle.mayNeedOperator || witness.Record.Incarnation != witness.Incarnation
 	}
 	if r.oracle.mayNeedOperator {
 		r.forcePromotionUnlessInSync()
@@ -90,7 +92,11 @@ func (r *checkedRun) forcePromotionUnlessInSync() {
 		}
 	}
 	id := r.record.Primary
-	if validCounts[id] < validCounts[id.Peer()] || len(r.getStatus(id).Volumes) < len(volumeNames) {
+	if !r.record.Degraded && r.oracle.replicas[id].hasLostEvidence {
+		id = id.Peer() // It was never excluded, and has its metadata.
+	}
+	hasVolumes := func(id membership.Node) bool { return len(r.getStatus(id).Volumes) >= len(volumeNames) }
+	if validCounts[id] < validCounts[id.Peer()] && hasVolumes(id.Peer()) || !hasVolumes(id) {
 		id = id.Peer()
 	}
 	r.Tracef("operator: promotes %s", id)
@@ -133,6 +139,6 @@ func (r *checkedRun) correctImages(id membership.Node) {
 	}
 }
 
-func (r *checkedRun) listMetadataPaths(id membership.Node) []string {
-	return slices.DeleteFunc(r.Hosts[id].Disk.ListPaths(), func(path string) bool { return !strings.HasPrefix(path, metadataDirectory) })
+func (s *simulation) listMetadataPaths(id membership.Node) []string {
+	return slices.DeleteFunc(s.Hosts[id].Disk.ListPaths(), func(path string) bool { return !strings.HasPrefix(path, metadataDirectory) })
 }

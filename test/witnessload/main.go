@@ -130,7 +130,7 @@ func (p *simulatedPair) publishPeriodically(ctx context.Context, failureCount *a
 		if errors.Join(
 			p.client.PublishStatus(admin.Status{Node: membership.NodeA, Role: admin.Primary, State: admin.InSync, Serving: true, CanFailOver: true}),
 			p.client.PublishStatus(admin.Status{Node: membership.NodeB, Role: admin.Secondary, State: admin.InSync, CanFailOver: true}),
-			p.client.PublishCheckpoint(membership.NodeA, membership.Checkpoint{Disk: "disk", Number: number}),
+			p.client.PublishCheckpoints([2]membership.Checkpoint{{Disk: "disk-a", Number: number}, {Disk: "disk-b", Number: number}}),
 		) != nil {
 			failureCount.Add(1)
 		}

@@ -169,7 +169,7 @@ func TestPublicationsReachNodeAndOperator(t *testing.T) {
 	w := startWitness(t, 1)
 	client, operator := w.dial(w.createPair("pair1"), "pair1"), w.dialOperator()
 	checkpoint := membership.Checkpoint{Disk: "disk-b", Number: 7}
-	w.retryUntilSuccess(func() error { return client.PublishCheckpoint(membership.NodeB, checkpoint) })
+	w.retryUntilSuccess(func() error { return client.PublishCheckpoints([2]membership.Checkpoint{membership.NodeB: checkpoint}) })
 	w.retryUntilSuccess(func() error { return client.PublishStatus(admin.Status{Node: membership.NodeB, Term: 4}) })
 	require.Equal(t, [2]membership.Checkpoint{{}, checkpoint}, w.swap(client, membership.Record{}, firstRecord).Checkpoints)
 	require.NoError(t, operator.RegisterPair(t.Context(), "pair10"))

@@ -134,11 +134,14 @@ func (c witnessClient) Swap(expected membership.Snapshot, record membership.Reco
 	})
 }
 
-func (c witnessClient) PublishCheckpoint(node membership.Node, checkpoint membership.Checkpoint) error {
+func (c witnessClient) PublishCheckpoints(checkpoints [2]membership.Checkpoint) error {
 	w := c.process.world
 	_, err := c.call(func() {
-		w.AddToHash(checkpoint.Number)
-		w.Witness.snapshot.Checkpoints[node] = checkpoint
+		for node, checkpoint := range checkpoints {
+			if w.AddToHash(checkpoint.Number); checkpoint.Disk != "" {
+				w.Witness.snapshot.Checkpoints[node] = checkpoint
+			}
+		}
 	})
 	return err
 }

@@ -16,7 +16,7 @@ func TestSwapComparesRecordLeaseAndIncarnation(t *testing.T) {
 	w, node := startWorld(1)
 	client := node.process.Witness()
 	checkpoint := membership.Checkpoint{Disk: "disk", Number: 3}
-	require.NoError(t, client.PublishCheckpoint(membership.NodeB, checkpoint))
+	require.NoError(t, client.PublishCheckpoints([2]membership.Checkpoint{membership.NodeB: checkpoint}))
 	empty, lease := w.Witness.GetSnapshot(), membership.Lease{RenewedAt: time.Second}
 	expected := empty
 	expected.Record, expected.Lease = firstRecord, lease

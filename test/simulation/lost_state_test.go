@@ -1,0 +1,203 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
+	"twindisk/internal/pair"
+	"twindisk/internal/task"
+	"twindisk/test/simulation/world"
+)
+
+// In these tests a node's state is replaced by an earlier one, and little else remembers the later one.
+
+// restoreMetadataFiles returns the metadata of the stopped node id to the state of snapshot, in place. The images stay.
+func (c *scenario) restoreMetadataFiles(id membership.Node, snapshot world.DiskSnapshot) {
+	for _, path := range c.listMetadataPaths(id) {
+		c.Hosts[id].Disk.RestoreFile(snapshot, path)
+	}
+}
+
+// takeIdleSnapshot writes, and returns a snapshot that has the checkpoint of that write.
+func (c *scenario) takeIdleSnapshot(id membership.Node) world.DiskSnapshot {
+	c.isIdle = true
+	requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, areaBlocks))
+	c.RunFor(3 * time.Second)
+	return c.Hosts[id].Disk.TakeSnapshot()
+}
+
+// Only the image of the sole node still shows that it has served alone.
+func TestSoleNodeKeepsWritesAfterLossOfMetadataAndWitness(t *testing.T) {
+	for name, test := range map[string]struct {
+		isRebooted, isIdleBackup, isRemoved, isCopied bool
+		idleDuration                                  time.Duration
+	}{
+		"same boot":               {isIdleBackup: true},
+		"exposed by the peer":     {isRebooted: true},
+		"idle after the backup":   {isRebooted: true, isIdleBackup: true, idleDuration: 6 * time.Second},
+		"exposed as a copy":       {isRebooted: true, isIdleBackup: true, isCopied: true},
+		"superblocks are removed": {isRebooted: true, isRemoved: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runForEachRole(t, func(c *scenario, survivor membership.Node) {
+				disk := c.Hosts[survivor].Disk
+				backup := disk.TakeSnapshot()
+				if idleBackup := c.takeIdleSnapshot(survivor); test.isIdleBackup {
+					backup = idleBackup
+				}
+				c.RunFor(test.idleDuration)
+				witnessBackup := c.Witness.GetSnapshot()
+				c.isolate(survivor.Peer())
+				c.awaitSoleServer(survivor, 5*time.Second)
+				requireNoError(c.writeBlocks(survivor, volumeNames[0], 0, areaBlocks))
+
+				if c.crash(survivor); test.isRebooted {
+					c.Hosts[survivor].PowerOff()
+				}
+				for _, path := range listSuperblockPaths() {
+					if test.isRemoved || test.isCopied {
+						disk.RemoveFile(path)
+					}
+				}
+				if !test.isRemoved {
+					disk.RestoreFile(backup, superblockPath)
+					disk.RestoreFile(backup, superblockPath+mirrorSuffix)
+					c.restoreMetadataFiles(survivor, backup)
+				}
+				if c.Witness.Restore(witnessBackup); c.DrawBool(0.5) {
+					c.Witness.Wipe()
+				}
+				c.heal(survivor)
+				c.start(survivor)
+				require(!c.RunUntil(3*membership.WitnessLeaseDuration, func() bool { return c.getStatus(nodeA).Serving || c.getStatus(nodeB).Serving }), "the pair has formed from the excluded node")
+				c.requireProblems(survivor.Peer(), "node "+survivor.String()+" has new or restored metadata", "promote --force")
+
+				// The guests accept no loss.
+				requireNoError(c.runCommand(survivor, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }))
+				c.waitUntil(5*time.Second, "diverged", func() bool { return c.getStatus(survivor.Peer()).Replica == membership.Diverged })
+				c.discardLocalWrites(survivor.Peer())
+				c.requireRecovery(divergence.ForcedPromotion, divergence.OldDisk, divergence.UncleanRestart)
+			})
+		})
+	}
+}
+
+func listSuperblockPaths() []string { return []string{superblockPath, superblockPath + mirrorSuffix} }
+
+// The run directory shows that the lost state had no later term.
+func TestDiskRestoredWithinBootCatchesUpAfterWitnessRestart(t *testing.T) {
+	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+		backup := c.Hosts[faultyNode].Disk.TakeSnapshot()
+		c.takeIdleSnapshot(faultyNode)
+		c.stopWitness()
+		c.crash(faultyNode)
+		c.Hosts[faultyNode].Disk.Restore(backup)
+		c.noteLostCache(faultyNode)
+		c.Witness.Restart()
+		c.requireRecovery(divergence.OldDisk)
+	})
+}
+
+// The node has written nothing between the backup and the last renewal of its lease.
+func TestRenewalExposesBackupOfIdleSoleNode(t *testing.T) {
+	for name, awaitRenewal := range map[string]func(c *scenario, id membership.Node){
+		"periodic": func(c *scenario, _ membership.Node) { c.RunFor(1300 * time.Millisecond) },
+		"first of a process": func(c *scenario, id membership.Node) {
+			c.crashAndRestart(id)
+			c.awaitSoleServer(id, time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runDegraded(t, func(c *scenario, survivor membership.Node) {
+				c.isIdle = true
+				c.RunFor(5 * time.Second)
+				backup := c.Hosts[survivor].Disk.TakeSnapshot()
+				awaitRenewal(c, survivor)
+				requireNoError(c.writeBlocks(survivor, volumeNames[0], 0, areaBlocks))
+				c.Hosts[survivor].PowerOff()
+				c.Hosts[survivor].Disk.Restore(backup)
+				c.start(survivor)
+				c.requireRefusal(survivor, "disk was rolled back")
+			})
+		})
+	}
+}
+
+// restoreAsCopy reboots id with new files that have the content of snapshot.
+func (c *scenario) restoreAsCopy(id membership.Node, snapshot world.DiskSnapshot) {
+	c.Hosts[id].PowerOff()
+	disk := c.Hosts[id].Disk
+	disk.Restore(snapshot)
+	for _, path := range listSuperblockPaths() {
+		disk.RemoveFile(path)
+		disk.RestoreFile(snapshot, path)
+	}
+	c.start(id)
+}
+
+// The witness has heard of nothing since the copy was made.
+func TestCopiedFilesOfSoleNodeAreRefused(t *testing.T) {
+	runDegraded(t, func(c *scenario, survivor membership.Node) {
+		c.stopWitness()
+		backup := c.Hosts[survivor].Disk.TakeSnapshot()
+		requireNoError(c.writeBlocks(survivor, volumeNames[0], 0, areaBlocks))
+		c.restoreAsCopy(survivor, backup)
+		c.Witness.SetDown(false)
+		c.requireRefusal(survivor, "rolled back or copied")
+	})
+}
+
+func TestCopiedFilesOfBothNodesAndWitnessAreRefused(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		backups, witnessBackup := [2]world.DiskSnapshot{c.Hosts[nodeA].Disk.TakeSnapshot(), c.Hosts[nodeB].Disk.TakeSnapshot()}, c.Witness.GetSnapshot()
+		c.takeIdleSnapshot(nodeA)
+		c.restoreAsCopy(nodeA, backups[nodeA])
+		c.restoreAsCopy(nodeB, backups[nodeB])
+		c.Witness.Restore(witnessBackup)
+		c.requireRefusal(c.primary, "rolled back or copied")
+	})
+}
+
+// An operator moves the data directory while the daemon is stopped.
+func TestFilesCopiedWithinBootStayCurrent(t *testing.T) {
+	runDegraded(t, func(c *scenario, survivor membership.Node) {
+		c.stopAndWait(survivor)
+		disk := c.Hosts[survivor].Disk
+		snapshot := disk.TakeSnapshot()
+		for _, path := range listSuperblockPaths() {
+			disk.RemoveFile(path)
+			disk.RestoreFile(snapshot, path)
+		}
+		c.start(survivor)
+		c.awaitSoleServer(survivor, 2*time.Second)
+		c.Hosts[survivor].PowerOff()
+		c.requireRecovery(divergence.UncleanRestart)
+	})
+}
+
+// The secondary never reaches the witness, so the primary must publish and check the checkpoints of both.
+func TestBothNodesRestoredToOneMomentAreRefused(t *testing.T) {
+	for name, endService := range map[string]func(c *scenario){
+		"published":  func(c *scenario) { c.RunFor(4 * time.Second) },
+		"clean stop": func(c *scenario) { c.stopAndWait(c.primary) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(c *scenario) {
+				c.Witness.SetReachable(c.secondary, false)
+				c.takeIdleSnapshot(nodeA)
+				backups := [2]world.DiskSnapshot{c.Hosts[nodeA].Disk.TakeSnapshot(), c.Hosts[nodeB].Disk.TakeSnapshot()}
+				requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, areaBlocks))
+				endService(c)
+				for _, id := range bothNodes {
+					c.Hosts[id].PowerOff()
+					c.Hosts[id].Disk.Restore(backups[id])
+				}
+				c.start(nodeA)
+				c.start(nodeB)
+				c.requireRefusal(c.secondary, "disk was rolled back")
+			})
+		})
+	}
+}
