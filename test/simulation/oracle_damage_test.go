@@ -19,6 +19,8 @@ type damage struct {
 	block             *blockState
 	time              time.Duration
 	original, content []byte
+	// settledUntil is that of the oracle at time.
+	settledUntil time.Duration
 	// isRepaired means that the node has durably replaced content with a valid version.
 	isRepaired bool
 	// isDurable means that no loss of a cache can undo it.
@@ -50,21 +52,20 @@ func (o *oracle) recordDamage(id membership.Node, inject func(), causes ...diver
 
 // addDamage records that the copy of b on id differs from original, or else returns nil.
 func (o *oracle) addDamage(id membership.Node, b *blockState, original []byte, causes ...divergence.Cause) *damage {
-	d := &damage{node: id, block: b, time: o.g.Now(), original: original, content: o.getCopy(id, b)}
+	d := &damage{node: id, block: b, time: o.g.Now(), settledUntil: o.settledUntil, original: original, content: o.getCopy(id, b)}
 	if bytes.Equal(d.content, original) {
 		return nil
 	}
 	o.g.Tracef("oracle: block %d of %s is damaged on %s", b.index, b.volume, id)
 	d.needsReport = o.isValid(b, original) && !o.replicas[id].hasLostEvidence
 	for _, earlier := range b.damages {
-		if earlier.node == id && !earlier.isRepaired {
-			earlier.needsReport = false // d may have undone it.
+		if earlier.node == id && !earlier.isRepaired && o.isValid(b, d.content) {
+			earlier.needsReport = false // d has undone it.
 		}
 	}
 	d.isDurable = d.content == nil || bytes.Equal(d.content, o.g.Hosts[id].Disk.GetDurableBlock(o.getPath(id, b.volume), b.index))
 	b.damages = append(b.damages, d)
 	b.allowCauses([]membership.Node{id}, causes...)
-	b.allowCauses(bothNodes, divergence.NoGoodCopy)
 	return d
 }
 

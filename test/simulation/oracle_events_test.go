@@ -27,6 +27,10 @@ func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op)
 	switch {
 	case op.Kind == store.Sync && op.Err != nil:
 		o.syncFailedAt = o.g.Now()
+		if volume == "" {
+			o.noteFault() // A metadata file's sync drops no data.
+			return
+		}
 		o.noteCacheLoss(id)
 		for _, b := range o.blocks[volume] {
 			if b.isUncertain || b.isUnsynced[id] {
@@ -99,7 +103,21 @@ func (o *oracle) noteProcessEnd(id membership.Node) {
 	o.noteFault()
 }
 
-// noteCacheLoss follows a power loss, a failed sync, or the loss of the records of unsynced writes.
+// noteTailLoss follows a power loss of id, or the loss of the newest records of its log.
+func (o *oracle) noteTailLoss(id membership.Node) {
+	o.replicas[id].hasLostTail = true
+	for b := range o.iterateBlocks() {
+		for w := range o.iterateWrites(b) {
+			// The entry that a flush has ended becomes durable only later. Until then, the write explains a difference.
+			if w.isFlushed && w.startedAt > 0 && !w.isDegraded && max(w.endedAt, w.flushedAt)+logCommitTime > o.healthyAt {
+				w.isMirrored, w.mayLookUnflushed[id], b.isUncertain = false, true, true
+			}
+		}
+	}
+	o.noteCacheLoss(id)
+}
+
+// noteCacheLoss follows the loss of a tail, or a failed sync of an image.
 func (o *oracle) noteCacheLoss(id membership.Node) {
 	for w, volume := range o.inFlight {
 		o.markUncertain(volume, w)
@@ -110,18 +128,12 @@ func (o *oracle) noteCacheLoss(id membership.Node) {
 		}
 	}
 	for b := range o.iterateBlocks() {
-		for w := range o.iterateWrites(b) {
-			// The entry that a flush has ended becomes durable only later. Until then, the write explains a difference.
-			if w.isFlushed && w.startedAt > 0 && !w.isDegraded && max(w.endedAt, w.flushedAt)+logCommitTime > o.healthyAt {
-				w.isMirrored, w.mayLookUnflushed[id], b.isUncertain = false, true, true
-			}
-		}
 		for _, d := range b.damages {
 			// A misdirected write that was not synced is undone.
 			d.needsReport = d.needsReport && (d.node != id || d.isDurable || bytes.Equal(o.getCopy(id, b), d.content))
 		}
 	}
-	if o.replicas[id.Peer()].isImpaired {
+	if o.replicas[id.Peer()].mayLackCommittedRecords() {
 		o.g.noteLostCache(id.Peer())
 	}
 	o.g.noteLostCache(id)
@@ -216,6 +228,9 @@ func (o *oracle) noteInSync() {
 	// A node that has just resumed has yet to commit its log.
 	if o.observeHosts(); o.g.Now() > max(o.replicas[nodeA].impededAt, o.replicas[nodeB].impededAt)+resultCommitTime {
 		o.healthyAt = o.g.Now()
+		if o.g.Now() > max(o.disturbedAt, o.replicas[nodeA].impededAt, o.replicas[nodeB].impededAt)+logCommitTime {
+			o.settledUntil = o.g.Now() - logCommitTime
+		}
 	}
 	for b := range o.iterateBlocks() {
 		b.isUncertain, b.mayLookDropped, b.lateWriter = false, [2]bool{}, nil

@@ -30,7 +30,7 @@ func (o *oracle) noteFault() {
 			b.allowCauses(bothNodes, divergence.UncleanRestart)
 		}
 		for _, id := range bothNodes {
-			if b.isUncertain && o.replicas[id].isImpaired {
+			if b.isUncertain && o.replicas[id].mayLackCommittedRecords() {
 				b.allowCauses([]membership.Node{id}, divergence.OldDisk, divergence.ChecksumMismatch) // The node has lost the records of these writes.
 			}
 			// Several damaged blocks look like a rollback, after which a torn or unlogged write is no longer accepted.
@@ -50,9 +50,12 @@ func (o *oracle) noteFault() {
 			if g.isExcluded(d.node) {
 				continue
 			}
+			if g.record.Degraded {
+				b.allowCauses(bothNodes, divergence.NoGoodCopy) // The intact copy may be out of reach.
+			}
 			hasIntactCopy := o.holdsIntactCopy(nodeA, b, d) || o.holdsIntactCopy(nodeB, b, d)
 			// Without its tail and its copy, the only listed replica cannot tell whether the peer's copy is the newest flushed version.
-			isUnprovable := d.content == nil && b.isUncertain && g.lostCacheAt[d.node] != 0 && (!o.isListed(d.node.Peer()) || o.replicas[d.node.Peer()].isImpaired)
+			isUnprovable := d.content == nil && b.isUncertain && g.lostCacheAt[d.node] != 0 && !o.isListed(d.node.Peer()) && !o.holdsLastWrites(d.node.Peer(), b)
 			if !hasIntactCopy || isUnprovable {
 				o.markLost(b)
 			}
@@ -82,12 +85,13 @@ func (o *oracle) isListed(id membership.Node) bool {
 }
 
 // holdsIntactCopy reports whether id holds the version that d destroyed, or is listed and holds the newest version.
+// An older version will do if it is flushed, and the log of id can prove that no later one was acknowledged.
 func (o *oracle) holdsIntactCopy(id membership.Node, b *blockState, d *damage) bool {
 	content := o.getCopy(id, b)
 	if id == d.node && bytes.Equal(content, d.content) || o.g.isExcluded(id) && b.lateWriter != nil && b.lateWriter == o.g.Hosts[id].Process() {
 		return false
 	}
-	return (bytes.Equal(content, d.original) || bytes.Equal(content, b.newest) && o.isListed(id)) &&
+	return (bytes.Equal(content, d.original) || (bytes.Equal(content, b.newest) || o.g.lostCacheAt[id] == 0 && o.holdsFlushedVersion(id, b)) && o.isListed(id)) &&
 		o.matchesWrites(b, content, func(w *write) bool { return w.content == nil })
 }
 
@@ -97,11 +101,9 @@ func (o *oracle) isAmbiguous(b *blockState, d *damage, hasIntactCopy bool) bool 
 	g, peer := o.g, d.node.Peer()
 	if !b.isUncertain {
 		// Once both tails are lost, any block of an intent region may hold an unlogged write.
-		return !hasIntactCopy && (b.mayLookDropped[d.node] || !g.record.Degraded && g.lostCacheAt[nodeA] != 0 && g.lostCacheAt[nodeB] != 0)
+		return !hasIntactCopy && (b.mayLookDropped[d.node] || !g.record.Degraded && o.replicas[nodeA].hasLostTail && o.replicas[nodeB].hasLostTail)
 	}
-	// A peer whose log may be rolled back cannot tell which of the writes that d.node has lost were flushed.
-	return !hasIntactCopy || !o.isListed(peer) || o.replicas[peer].isImpaired && g.lostCacheAt[d.node] != 0 ||
-		g.lostCacheAt[peer] != 0 && !o.holdsFlushedVersion(peer, b)
+	return !hasIntactCopy || !o.isListed(peer) || g.lostCacheAt[peer] != 0 && !o.holdsFlushedVersion(peer, b)
 }
 
 // holdsFlushedVersion reports whether only flushed writes can have given the copy of b on id its content. Unlike stamps, zeros can stem from several.
@@ -167,9 +169,12 @@ func (o *oracle) checkSoleReplica() {
 			}
 		}
 	}
+	if r.rolledBackTo < lastAcknowledgedAt-rollbackWindow {
+		return
+	}
 	for b := range o.iterateBlocks() {
 		for w := range o.iterateWrites(b) {
-			if w.getEndTime() > max(g.excludedAt, lastAcknowledgedAt-rollbackWindow) && w.startedAt <= max(r.evidenceLostAt, r.powerLostAt) {
+			if w.getEndTime() > max(g.excludedAt, r.rolledBackTo-resultCommitTime) && w.startedAt <= max(r.evidenceLostAt, r.powerLostAt) {
 				w.isSaved = false
 				o.acceptLoss(b)
 			}
@@ -188,13 +193,10 @@ func (o *oracle) acceptLoss(b *blockState) {
 
 // noteForcedPromotion gives up the blocks that the promoted node id does not hold. All others must stay correct.
 func (o *oracle) noteForcedPromotion(id membership.Node) {
+	o.hasForcedPromotion = true
 	for b := range o.iterateBlocks() {
 		b.allowCauses(bothNodes, divergence.ForcedPromotion, divergence.Undecided, divergence.UncleanRestart)
-		if content := o.getCopy(id, b); o.isValid(b, content) {
-			// An excluded node cannot know that the zeros under a write which it has lost are valid again.
-			if o.g.isExcluded(id) && o.g.lostCacheAt[id] != 0 && bytes.Equal(content, zeroContent) && o.hasWriteSince(b, o.g.excludedAt) {
-				o.markLost(b)
-			}
+		if o.isValid(b, o.getCopy(id, b)) {
 			continue
 		}
 		o.acceptLoss(b)
@@ -202,4 +204,16 @@ func (o *oracle) noteForcedPromotion(id membership.Node) {
 			o.allowAdoption(b, o.getCopy(holder, b))
 		}
 	}
+}
+
+// holdsLastWrites reports whether each sector of the copy of b on id holds the last write that a guest has submitted.
+func (o *oracle) holdsLastWrites(id membership.Node, b *blockState) bool {
+	content := o.getCopy(id, b)
+	for offset := int64(0); offset < int64(len(content)); offset += block.SectorSize {
+		sector := (b.index*block.Size + offset) / block.SectorSize
+		if writes := o.g.histories[b.volume].list(sector); !writes[len(writes)-1].matches(sector, content[offset:][:block.SectorSize]) {
+			return false
+		}
+	}
+	return content != nil
 }

@@ -14,8 +14,8 @@ import (
 const (
 	metadataDirectory = "/metadata/"
 	mirrorSuffix      = ".mirror"
-	// rollbackWindow bounds the age of the position that a node which serves alone has last given the witness.
-	rollbackWindow = 15 * time.Second
+	// rollbackWindow bounds the age of the position that a node which serves alone has last given the witness: 4 s, and a lease of 9 s.
+	rollbackWindow = 13 * time.Second
 	// resultCommitTime bounds how long the log of a healthy node that serves alone lacks the result of a sync.
 	resultCommitTime = 100 * time.Millisecond
 )
@@ -32,6 +32,8 @@ type replicaState struct {
 	impededAt, committedUntil time.Duration
 	powerLostAt               time.Duration
 	hasExchangedImages        bool
+	// hasLostTail means that the node has lost power or its metadata since the pair was last in sync.
+	hasLostTail bool
 	// wasImpaired stays set after the node has caught up.
 	wasImpaired bool
 	backupTimes []volumeBackup
@@ -73,10 +75,11 @@ func (r *replicaState) noteInSync() {
 	maps.DeleteFunc(r.damagedFiles, func(_ string, isLatent bool) bool { return !isLatent })
 	paths := slices.Collect(maps.Keys(r.damagedFiles))
 	r.isImpaired, r.hasLostEvidence = r.wouldImpair(paths...), r.wouldLoseEvidence(paths...)
+	r.hasLostTail = r.hasLostEvidence
 }
 
-// noteMetadataDamage follows damage to paths on node id.
-func (o *oracle) noteMetadataDamage(id membership.Node, paths ...string) {
+// noteMetadataDamage follows damage to paths on node id. rolledBackTo is the time of their state if they are intact, and otherwise 0.
+func (o *oracle) noteMetadataDamage(id membership.Node, rolledBackTo time.Duration, paths ...string) {
 	r := &o.replicas[id]
 	losesEvidence, impairs := r.wouldLoseEvidence(paths...), r.wouldImpair(paths...)
 	if r.damagedFiles == nil {
@@ -87,13 +90,25 @@ func (o *oracle) noteMetadataDamage(id membership.Node, paths ...string) {
 		r.damagedFiles[path] = r.damagedFiles[path] || o.g.isRunning(id) || strings.Contains(path, ".checksums")
 	}
 	if losesEvidence {
-		o.noteEvidenceLoss(id, o.g.Now())
+		o.noteEvidenceLoss(id, rolledBackTo)
 	} else if impairs {
 		r.isImpaired, r.wasImpaired = true, true
+		o.noteLogLoss(id)
+	}
+}
+
+// mayLackCommittedRecords reports whether the node may have lost records that it had committed. The tail has all that the log's mirror lacks.
+func (r *replicaState) mayLackCommittedRecords() bool {
+	return r.hasLostEvidence || r.isImpaired && r.hasLostTail
+}
+
+// noteLogLoss follows a power loss of id or damage to its log. After both, the log may end where its mirror does.
+func (o *oracle) noteLogLoss(id membership.Node) {
+	if r := &o.replicas[id]; r.isImpaired && r.hasLostTail && !r.hasLostEvidence {
 		for _, name := range volumeNames {
-			o.noteRollback(id, name, o.healthyAt-logCommitTime) // The log's mirror may end there.
+			o.noteRollback(id, name, o.healthyAt-logCommitTime)
 		}
-		o.noteCacheLoss(id)
+		o.noteTailLoss(id)
 	}
 }
 
@@ -106,5 +121,5 @@ func (o *oracle) noteEvidenceLoss(id membership.Node, rolledBackTo time.Duration
 			d.needsReport = d.needsReport && d.node != id // The node may come back as a new one.
 		}
 	}
-	o.noteCacheLoss(id)
+	o.noteTailLoss(id)
 }

@@ -53,7 +53,7 @@ func (b *blockState) hasEqualDamage() bool {
 // requireCompleteReports requires a report for each damaged block that no write explains, and for each adoption.
 func (o *oracle) requireCompleteReports(reports []divergence.Report) {
 	for b := range o.iterateBlocks() {
-		if b.isAdoptionObserved && !o.mayNeedOperator && !b.hasEqualDamage() {
+		if b.isAdoptionObserved && !o.hasForcedPromotion && !b.hasEqualDamage() {
 			require(isReported(reports, b, divergence.UncleanRestart), "damaged content of block %d of %s was served without a report of unclean-restart", b.index, b.volume)
 		}
 		for _, d := range b.damages {
@@ -66,6 +66,9 @@ func (o *oracle) requireCompleteReports(reports []divergence.Report) {
 
 // mayBeExplainedByWrite reports whether a guest's write, or the resync of one, may have replaced d unnoticed.
 func (o *oracle) mayBeExplainedByWrite(b *blockState, d *damage) bool {
+	if !slices.ContainsFunc(slices.Collect(o.iterateWrites(b)), func(w *write) bool { return w.getEndTime() >= d.settledUntil }) {
+		return false
+	}
 	var last *write
 	for w := range o.iterateWrites(b) {
 		if last == nil || w.startedAt > last.startedAt {

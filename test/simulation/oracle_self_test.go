@@ -38,6 +38,10 @@ func TestOracleFindsEachViolation(t *testing.T) {
 			r.flipBit(nodeA, b)
 			addReport(r, b, divergence.OldDisk)
 		},
+		"false report of no-good-copy": func(r *checkedRun, b *blockState) {
+			r.flipBit(nodeA, b)
+			addReport(r, b, divergence.NoGoodCopy)
+		},
 		"false report of checksum-mismatch": func(r *checkedRun, b *blockState) {
 			r.flipBit(nodeB, b)
 			addReport(r, b, divergence.ChecksumMismatch)

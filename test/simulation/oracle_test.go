@@ -35,10 +35,13 @@ type oracle struct {
 	disturbedAt time.Duration
 	// healthyAt is the latest time at which the pair was seen in sync, with no process paused and no disk failing.
 	healthyAt time.Duration
+	// settledUntil is a time before which every write is known to be durable on both nodes, and forgotten by their logs.
+	settledUntil time.Duration
 	// syncFailedAt is the latest time at which a node may not have seen the failure of a sync yet.
 	syncFailedAt time.Duration
 	// mayNeedOperator means that the only listed replica has lost its metadata.
-	mayNeedOperator bool
+	mayNeedOperator    bool
+	hasForcedPromotion bool
 }
 
 // blockState is the ground truth about one block of a volume.
@@ -75,7 +78,8 @@ func newOracle(g *guests, indexes []int64) *oracle {
 		host.OnPowerLoss = func() {
 			o.replicas[host.Node].powerLostAt = g.Now()
 			o.markLastDegradedWrites(host.Node)
-			o.noteCacheLoss(host.Node)
+			o.noteTailLoss(host.Node)
+			o.noteLogLoss(host.Node)
 		}
 		host.Disk.Observer = func(path string, op *store.Op) { o.observeOperation(host.Node, path, op) }
 	}
@@ -140,15 +144,6 @@ func (o *oracle) iterateWrites(b *blockState) iter.Seq[*write] {
 			}
 		}
 	}
-}
-
-func (o *oracle) hasWriteSince(b *blockState, since time.Duration) bool {
-	for w := range o.iterateWrites(b) {
-		if w.startedAt > since {
-			return true
-		}
-	}
-	return false
 }
 
 // getPath returns where the image of volume is on node id.

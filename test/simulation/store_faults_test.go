@@ -60,6 +60,7 @@ func (r *checkedRun) wipeStore(id membership.Node, zeroesNamedImages bool) {
 func (r *checkedRun) replaceStore(id membership.Node, b backup, replace func()) {
 	o := r.oracle
 	o.requireIntactCopies()
+	r.Tracef("%s: the store returns to the state of %v", id, b.time)
 	wasImpaired := o.replicas[id].isImpaired
 	o.noteEvidenceLoss(id, b.time)
 	defer o.watchImageSizes(id)()
@@ -92,6 +93,7 @@ var fileDamages = []fileDamage{flippedFile, truncatedFile, zeroedFile, missingFi
 func (r *checkedRun) damageFiles(id membership.Node, kind fileDamage, paths ...string) {
 	disk, b := r.Hosts[id].Disk, drawElement(r.simulation, r.backups[id])
 	r.oracle.requireIntactCopies()
+	r.Tracef("%s: the files %q are %s, with a backup of %v", id, paths, kind, b.time)
 	for _, path := range paths {
 		switch kind {
 		case flippedFile:
@@ -109,7 +111,13 @@ func (r *checkedRun) damageFiles(id membership.Node, kind fileDamage, paths ...s
 	if kind == exchangedFile {
 		disk.ExchangeFiles(paths[0], paths[1])
 	}
-	r.oracle.noteMetadataDamage(id, paths...)
+	var rolledBackTo time.Duration
+	if kind == staleFile {
+		rolledBackTo = b.time
+	} else if kind == truncatedFile {
+		rolledBackTo = max(r.excludedAt, r.Now()-logCommitTime) // A log that is cut short passes for an older one.
+	}
+	r.oracle.noteMetadataDamage(id, rolledBackTo, paths...)
 }
 
 // flipFileBit inverts a bit among the bytes of a file that are in use.

@@ -1,0 +1,47 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"twindisk/internal/membership"
+)
+
+// The oracle's limits all concern damage to blocks with recent writes, which TestRandomFaults rarely combines with an outage of both nodes.
+func TestOutageWithDamageToRecentWrites(t *testing.T) { forEachSeed(t, 100, runOutageWithDamage) }
+
+func runOutageWithDamage(s *simulation) {
+	r := startCheckedRun(s, volumeNames[:s.Random.IntN(len(volumeNames)+1)]...)
+	r.runRandomDelay()
+	r.noteRecovery()
+	if s.DrawBool(0.3) {
+		r.inject(r.endProcess, drawElement(s, bothNodes))
+		r.RunFor(3 * time.Second)
+		r.runRandomDelay()
+	}
+	if s.DrawBool(0.2) {
+		r.inject(r.failDisk, drawElement(s, bothNodes))
+	}
+	r.burst(4)
+	r.RunFor(time.Duration(r.Random.Int64N(int64(drawElement(s, []time.Duration{time.Millisecond, 20 * time.Millisecond})))))
+	r.inject(r.failBothNodes, drawElement(s, bothNodes))
+	if s.DrawBool(0.6) {
+		r.inject(r.damageRandomLog, drawElement(s, bothNodes))
+	}
+	for range 1 + s.Random.IntN(3) {
+		b := drawElement(s, r.oracle.blocks[drawElement(s, volumeNames)])
+		drawElement(s, []func(membership.Node, *blockState){r.flipBit, r.markUnreadable})(drawElement(s, bothNodes), b)
+	}
+	if s.DrawBool(0.5) {
+		r.inject(r.restart, drawElement(s, bothNodes))
+		r.runRandomDelay()
+	}
+	r.requireCorrectOutcome()
+}
+
+// damageRandomLog damages the first file of one log of the stopped node id.
+func (r *checkedRun) damageRandomLog(id membership.Node) {
+	paths := slices.DeleteFunc(r.listMetadataPaths(id), func(path string) bool { return !isLog(path) })
+	r.damageFiles(id, drawElement(r.simulation, []fileDamage{flippedFile, truncatedFile, zeroedFile, missingFile, staleFile}), drawElement(r.simulation, paths))
+}
