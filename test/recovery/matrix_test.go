@@ -112,10 +112,13 @@ func (s *scenario) startNode(node membership.Node) (hasExited func() bool) {
 }
 
 // restartNodes reads from whichever node serves first, and reports that the pair has returned to in-sync.
-func (s *scenario) restartNodes() (isInSync bool) {
+func (s *scenario) restartNodes(before [2]images) (isInSync bool) {
 	hasExited := s.startNode(s.faultyNode)
 	if s.isDegraded && pollUntil(refusalDuration, func() bool { return s.GetStatus(nodeA).Serving || hasExited() }) {
-		s.readVolumes(nodeA)
+		failedBlocks := slices.DeleteFunc(s.readVolumes(nodeA), func(id blockID) bool { return !s.isCorrect(id, getBlock(before[nodeA][id.volume], id.index)) })
+		if !isImage(s.target) && !strings.HasSuffix(s.target, bothCopies) && !hasExited() {
+			s.requireNoBlocks(failedBlocks, "the survivor fails reads of its intact blocks")
+		}
 	}
 	if s.isDegraded || s.stopsPeer {
 		s.StartNodes(s.faultyNode.Peer())
@@ -146,7 +149,7 @@ func (s *scenario) damageAndRecover() outcome {
 	before := s.readImages()
 
 	var failedBlocks []blockID
-	isInSync := s.restartNodes()
+	isInSync := s.restartNodes(before)
 	if isInSync {
 		primary := s.AwaitInSync()
 		failedBlocks = s.readVolumes(primary)
@@ -177,21 +180,4 @@ func (s *scenario) damageAndRecover() outcome {
 	s.RequireIdentical("vm00")
 	require.True(s.t, bytes.Equal(after[nodeA]["vm01"], after[nodeB]["vm01"]), "the copies of vm01 differ")
 	return servedEverything
-}
-
-// checkReports requires a report of each flipped data bit, and none of a block that was equal, correct and always readable.
-func (s *scenario) checkReports(before [2]images) {
-	reported := listReportedBlocks(append(s.ListReports(nodeA), s.ListReports(nodeB)...))
-	if s.hasDamagedData && !isImage(s.target) {
-		s.requireNoBlocks(slices.DeleteFunc(slices.Clone(damagedBlocks), func(id blockID) bool { return reported[id] }), "damage is not reported")
-	}
-	// An unflushed write that no log lists is confirmed only by an equal copy on a node whose evidence is intact.
-	mayLoseEvidence := isImage(s.target) || strings.HasSuffix(s.target, bothCopies) || strings.HasSuffix(s.target, ".log")
-	s.requireNoBlocks(listBlocks(func(id blockID) bool {
-		if mayLoseEvidence && s.isUnflushed(id) || s.hasFailedRead[id] {
-			return false
-		}
-		a, b := getBlock(before[nodeA][id.volume], id.index), getBlock(before[nodeB][id.volume], id.index)
-		return reported[id] && id != blockID{"vm00", repairedIndex} && bytes.Equal(a, b) && s.isCorrect(id, a)
-	}), "intact blocks are reported")
 }

@@ -17,7 +17,11 @@ import (
 
 // isUnflushed reports that the block's last write need not have survived.
 func (s *scenario) isUnflushed(id blockID) bool {
-	return s.stop == powerLoss && s.stopsPeer && id.index >= unflushedIndex && id.index < unflushedIndex+rangeLength
+	return s.stop == powerLoss && s.stopsPeer && isInUnflushedRange(id)
+}
+
+func isInUnflushedRange(id blockID) bool {
+	return id.index >= unflushedIndex && id.index < unflushedIndex+rangeLength
 }
 
 // isCorrect reports that a read of the block may return data.

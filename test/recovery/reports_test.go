@@ -1,0 +1,43 @@
+package recovery
+
+import (
+	"bytes"
+	"strings"
+
+	"twindisk/internal/block"
+)
+
+// checkReports requires a report of each damaged block that no write explains, and none of any other block.
+func (s *scenario) checkReports(before [2]images) {
+	reported := listReportedBlocks(append(s.ListReports(nodeA), s.ListReports(nodeB)...))
+	isDamaged := func(id blockID) bool {
+		data := getBlock(before[s.faultyNode][id.volume], id.index)
+		if data == nil {
+			data = make([]byte, block.Size) // The image is too short, and is extended with zeros.
+		}
+		return !s.isCorrect(id, data)
+	}
+	s.requireNoBlocks(listBlocks(func(id blockID) bool {
+		// The records of the last writes explain an older image of a node that has lost the entries of their syncs.
+		isLastFlushed := isImage(s.target) && id.index >= lastFlushedIndex && id.index < lastFlushedIndex+rangeLength
+		isExplained := s.stop == powerLoss && !s.isDegraded && (isInUnflushedRange(id) || isLastFlushed)
+		return isDamaged(id) && !reported[id] && !isExplained
+	}), "damage is not reported")
+
+	// An unflushed write that no log lists is confirmed only by an equal copy on a node whose evidence is intact.
+	mayLoseEvidence := isImage(s.target) || strings.HasSuffix(s.target, bothCopies) || strings.HasSuffix(s.target, ".log")
+	s.requireNoBlocks(listBlocks(func(id blockID) bool {
+		if !reported[id] || id == (blockID{"vm00", repairedIndex}) || s.hasFailedRead[id] {
+			return false
+		}
+		a, b := getBlock(before[nodeA][id.volume], id.index), getBlock(before[nodeB][id.volume], id.index)
+		switch {
+		case s.isUnflushed(id):
+			return !mayLoseEvidence && bytes.Equal(a, b)
+		case bytes.Equal(a, b):
+			return s.isCorrect(id, a)
+		}
+		// A write that the peer has missed, or that a power loss has undone, is no divergence.
+		return !mayLoseEvidence && (!isDamaged(id) || s.stop == powerLoss && !s.isDegraded && isInUnflushedRange(id))
+	}), "intact blocks are reported")
+}
