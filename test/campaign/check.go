@@ -144,10 +144,12 @@ func (p *pair) retainBeforeExclusion(nodes []*node) func() {
 // checkImagesAfterStop calls stop, which must stop nodes, once the pair is in sync. It holds
 // their images against the writes acknowledged before, during and after that call.
 func (p *pair) checkImagesAfterStop(stop func(), nodes ...*node) {
-	retain, allowsUncleanRestart := p.retainBeforeExclusion(nodes), p.expected.AllowsUncleanRestart
+	retain, torn := p.retainBeforeExclusion(nodes), p.expected.Torn
 	stop()
 	// The log of a peer that keeps its power explains every torn block.
-	p.expected.AllowsUncleanRestart = allowsUncleanRestart || p.haveBothLostPower
+	if !p.haveBothLostPower {
+		p.expected.Torn = torn
+	}
 	// Acknowledgements that were sent before the stop may still be on their way to the guests.
 	time.Sleep(acknowledgementDelay)
 	retain()

@@ -101,7 +101,7 @@ func failDisk(p *pair, faultyNode *node, kind powerloss.FaultKind) {
 }
 
 // failSyncsAndKillBoth kills both daemons after faultyNode has lost acknowledged writes. It could store
-// that neither on its disk nor in the witness, so only its peer knows which copy is complete.
+// that neither on its disk nor in the witness, so only the tails of the logs say which copy is complete.
 func failSyncsAndKillBoth(p *pair, faultyNode *node) {
 	p.cutWitness(bothDirections, p.nodes[:]...)
 	p.setDiskFault(faultyNode, powerloss.Fault{Kind: powerloss.FailingSyncs})
@@ -112,8 +112,7 @@ func failSyncsAndKillBoth(p *pair, faultyNode *node) {
 		}
 		return err
 	})
-	// Promise 1 does not cover a crash before the peer has stored the failure.
-	p.sleepBetween(1000, 1500)
+	p.sleepBetween(0, []int{10, 1500}[p.random.IntN(2)])
 	p.stopDaemons(syscall.SIGKILL, p.nodes[:]...)
 	p.setDiskFault(faultyNode, powerloss.Fault{})
 	p.restoreNetwork()

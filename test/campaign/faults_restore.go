@@ -7,7 +7,7 @@ import (
 
 // This file holds the faults in which a node returns with an earlier state of its disk or its images.
 
-// backUpAndRejoin backs up paths of faultyNode, and returns when it has served for a few seconds in its former role.
+// backUpAndRejoin backs up paths of faultyNode, and returns when it has served for up to 3 s in its former role.
 func backUpAndRejoin(p *pair, faultyNode *node, paths []string) {
 	wasPrimary := faultyNode == p.primary
 	p.crashNodes(p.drawStopSignal(), faultyNode)
@@ -17,8 +17,7 @@ func backUpAndRejoin(p *pair, faultyNode *node, paths []string) {
 		p.switchOver()
 	}
 	p.waitForWrites()
-	// An old disk is recognized by its checkpoint number, which advances about once a second.
-	p.sleepBetween(2500, 3000)
+	p.sleepBetween(0, []int{100, 3000}[p.random.IntN(2)])
 }
 
 func restoreOldDisk(p *pair, faultyNode *node) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -66,16 +67,30 @@ func (p *pair) stopNodesSilently(signal syscall.Signal, nodes ...*node) {
 // losePower takes the volatile state and some unsynced writes from the stopped nodes.
 func (p *pair) losePower(nodes ...*node) {
 	p.hasLostPower, p.haveBothLostPower = true, len(nodes) == 2
+	hasTornBlocks := false
 	for _, server := range nodes {
 		p.runStep("lose the power of "+server.name, func(context.Context) error {
 			loss, err := powerloss.Apply(server.config, p.random)
 			p.logger.Info("lost unsynced changes", "bytes", loss.Bytes, "tears_blocks", loss.TearsBlocks)
 			p.lostBytes += int64(loss.Bytes)
-			// A torn block of a node that served alone matches no record.
-			p.expected.AllowsUncleanRestart = p.expected.AllowsUncleanRestart || p.haveBothLostPower || loss.TearsBlocks
+			hasTornBlocks = hasTornBlocks || loss.TearsBlocks
 			return err
 		})
 	}
+	// A torn block of a node that served alone matches no record.
+	if p.haveBothLostPower || hasTornBlocks {
+		p.recordTornBlocks()
+	}
+}
+
+// recordTornBlocks adds the blocks that differ between the nodes to a new p.expected.Torn.
+func (p *pair) recordTornBlocks() {
+	torn, peerImages := map[string]history.BlockSet{}, p.readImages(p.nodes[1])
+	for volume, image := range p.readImages(p.nodes[0]) {
+		torn[volume] = history.ListDifferentBlocks(image, peerImages[volume])
+		maps.Copy(torn[volume], p.expected.Torn[volume])
+	}
+	p.expected.Torn = torn
 }
 
 // reconfigureNode restarts server with settings, and waits until the pair is in sync.

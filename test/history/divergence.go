@@ -27,8 +27,9 @@ type ExpectedReports struct {
 	// Earlier holds the stored reports of earlier faults. A new report may have merged with
 	// those of the same cause and node.
 	Earlier []divergence.Report
-	// AllowsUncleanRestart permits every report with that cause.
-	AllowsUncleanRestart bool
+	// Torn holds, by volume, the blocks that differed between the nodes after a power loss that no log explains.
+	// They may be reported as unclean-restart.
+	Torn map[string]BlockSet
 }
 
 // listBlocks returns the blocks that report overlaps. Their node is "none" if it blames none.
@@ -44,6 +45,9 @@ func listBlocks(report divergence.Report) (blocks []Damage) {
 }
 
 func (e ExpectedReports) isNewDivergence(report divergence.Report, block Damage) bool {
+	if report.Cause == divergence.UncleanRestart {
+		return e.Torn[block.Volume][block.Offset/BlockSize]
+	}
 	if e.Outdated[block] && !report.Time.After(e.InSyncTime) {
 		return report.Cause == divergence.OldDisk || report.Cause == divergence.ChecksumMismatch
 	}
@@ -65,15 +69,12 @@ func CheckReports(reports []divergence.Report, expected ExpectedReports) []Viola
 	}
 	var violations []Violation
 	for _, report := range reports {
-		if report.Cause == divergence.UncleanRestart && expected.AllowsUncleanRestart {
-			continue
-		}
 		var intactBlocks []Damage
 		coversNewDivergence := false
 		for _, block := range listBlocks(report) {
 			if expected.isNewDivergence(report, block) {
 				reported[block], coversNewDivergence = true, true
-			} else if !earlier[reportedBlock{block, report.Cause}] {
+			} else if !earlier[reportedBlock{block, report.Cause}] && (!report.Coarse || report.Cause != divergence.UncleanRestart) {
 				intactBlocks = append(intactBlocks, block)
 			}
 		}

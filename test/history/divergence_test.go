@@ -53,12 +53,13 @@ func TestReportsOfARestoreMustCoverOnlyOutdatedBlocks(t *testing.T) {
 	otherVolume.Volume, late.Time = "vm01", inSyncTime.Add(time.Millisecond)
 	runReportTests(t, ExpectedReports{
 		Outdated:   map[Damage]bool{{"vm00", "b", 2 * BlockSize}: true, {"vm00", "b", 3 * BlockSize}: true},
-		InSyncTime: inSyncTime, Earlier: []divergence.Report{newReport(1, 1, nodeB, oldDisk)}, AllowsUncleanRestart: true,
+		InSyncTime: inSyncTime, Earlier: []divergence.Report{newReport(1, 1, nodeB, oldDisk)}, Torn: map[string]BlockSet{"vm00": {9: true}},
 	}, map[string]reportTest{
 		"none":                      {nil, nil},
 		"exact":                     {[]divergence.Report{exact}, nil},
 		"checksum mismatch":         {[]divergence.Report{newReport(3, 1, nodeB, mismatch)}, nil},
 		"unclean restart":           {[]divergence.Report{newReport(9, 1, nodeA, divergence.UncleanRestart)}, nil},
+		"unclean restart, not torn": {[]divergence.Report{newReport(9, 2, nodeA, divergence.UncleanRestart)}, []Rule{FalseDivergence}},
 		"merged":                    {[]divergence.Report{newReport(1, 2, nodeB, oldDisk)}, nil},
 		"merged with another cause": {[]divergence.Report{newReport(1, 2, nodeB, mismatch)}, []Rule{FalseDivergence}},
 		"unchanged block":           {[]divergence.Report{newReport(2, 3, nodeB, oldDisk)}, []Rule{FalseDivergence}},
