@@ -112,9 +112,10 @@ func (r *checkedRun) damageFiles(id membership.Node, kind fileDamage, paths ...s
 		disk.ExchangeFiles(paths[0], paths[1])
 	}
 	var rolledBackTo time.Duration
-	if kind == staleFile {
+	switch kind {
+	case staleFile:
 		rolledBackTo = b.time
-	} else if kind == truncatedFile {
+	case truncatedFile:
 		rolledBackTo = max(r.excludedAt, r.Now()-logCommitTime) // A log that is cut short passes for an older one.
 	}
 	r.oracle.noteMetadataDamage(id, rolledBackTo, paths...)
