@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -61,6 +62,11 @@ func newFleetCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  withOperator(printFleetStatus),
 	}, &cobra.Command{
+		Use:   "volumes [PATTERN...]",
+		Short: "Find the pair and the primary of volumes",
+		Long:  "List the volumes whose names match a pattern such as 'web*', or all volumes. The exit code is 1 if patterns are given and none matches.",
+		RunE:  withOperator(printFleetVolumes),
+	}, &cobra.Command{
 		Use:   "register PAIR...",
 		Short: "Create the etcd users of pairs ahead of their first start, or after `fleet remove`",
 		Args:  cobra.MinimumNArgs(1),
@@ -94,6 +100,31 @@ func printFleetStatus(cmd *cobra.Command, operator *witness.Operator, _ []string
 	}
 	if err == nil && report.UnhealthyCount > 0 {
 		return exitCodeError(1)
+	}
+	return err
+}
+
+func printFleetVolumes(cmd *cobra.Command, operator *witness.Operator, patterns []string) error {
+	ctx, cancel := context.WithTimeout(cmd.Context(), fleetRequestTimeout)
+	defer cancel()
+	entries, err := operator.ListPairs(ctx)
+	if err != nil {
+		return err
+	}
+	report, err := fleet.FindVolumes(entries, patterns, time.Now())
+	if err != nil {
+		return err
+	}
+	if len(report.UnlistedPairs) > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: these pairs have not published their volumes: %s.\n", strings.Join(report.UnlistedPairs, ", "))
+	}
+	if isJSON(cmd) {
+		err = printJSON(cmd, report)
+	} else {
+		err = report.WriteTable(cmd.OutOrStdout())
+	}
+	if err == nil && len(patterns) > 0 && len(report.Volumes) == 0 {
+		return exitCodeError(exitFinding)
 	}
 	return err
 }

@@ -97,14 +97,33 @@ type progressBar struct {
 	writer      io.Writer
 	description string
 	bar         *progressbar.ProgressBar
+	// lineWriter, if not nil, receives a line for each tenth instead of the bar.
+	lineWriter    io.Writer
+	printedTenths int64
 }
 
 func newProgressBar(cmd *cobra.Command, description string) *progressBar {
 	return &progressBar{writer: getProgressWriter(cmd), description: description}
 }
 
+// newLoggedProgressBar is newProgressBar for a step whose progress also belongs in the log of a script, unless that uses --json.
+func newLoggedProgressBar(cmd *cobra.Command, description string) *progressBar {
+	bar := newProgressBar(cmd, description)
+	if !isTerminal(cmd.ErrOrStderr()) && !isJSON(cmd) {
+		bar.lineWriter = cmd.ErrOrStderr()
+	}
+	return bar
+}
+
 func (p *progressBar) update(progress admin.Progress) {
 	if progress.Total <= 0 {
+		return
+	}
+	if p.lineWriter != nil {
+		if tenths := 10 * progress.Done / progress.Total; tenths > p.printedTenths {
+			p.printedTenths = tenths
+			fmt.Fprintf(p.lineWriter, "%s: %d%% of %s\n", p.description, 10*tenths, formatBytes(progress.Total))
+		}
 		return
 	}
 	if p.bar == nil {

@@ -112,7 +112,7 @@ func newVolumeImportCommand() *cobra.Command {
 		if err := node.checkImportConflict(cmd.Context(), arguments[0], true); err != nil {
 			return err
 		}
-		createBar, copyBar, compareBar := newProgressBar(cmd, "initializing"), newProgressBar(cmd, "copying"), newProgressBar(cmd, "comparing")
+		createBar, copyBar, compareBar := newLoggedProgressBar(cmd, "initializing"), newLoggedProgressBar(cmd, "copying"), newLoggedProgressBar(cmd, "comparing")
 		err := importer.Import(cmd.Context(), node, importer.Options{
 			Name: arguments[0], Source: arguments[1], Format: importer.Format(format), Provisioning: getProvisioning(cmd),
 			NBDSocketPath: node.config.NBDSocketPath(), Warnings: cmd.ErrOrStderr(),

@@ -38,6 +38,9 @@ type Status struct {
 	Term  uint64          `json:"term"`
 	// Replica is the state of this node's copy of the volumes.
 	Replica membership.ReplicaState `json:"replica"`
+	// ListenAddress and PeerAddress are the node's settings.
+	ListenAddress string `json:"listen_address"`
+	PeerAddress   string `json:"peer_address"`
 	// Version is that of the running daemon.
 	Version string `json:"version"`
 	// Serving reports that this node accepts guest requests now.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"strconv"
 	"strings"
@@ -42,8 +43,10 @@ type Pair struct {
 	Health Health `json:"health"`
 	Term   uint64 `json:"term"`
 	// Primary is nil if the witness has no record of the pair.
-	Primary  *membership.Node `json:"primary"`
-	Problems []string         `json:"problems"`
+	Primary *membership.Node `json:"primary"`
+	// PrimaryAddress is the primary's host name or IP address, or empty if no node has reported it.
+	PrimaryAddress string   `json:"primary_address"`
+	Problems       []string `json:"problems"`
 	// Nodes holds the last summaries of a and b, or nil.
 	Nodes [2]*witness.Summary `json:"nodes"`
 }
@@ -92,7 +95,7 @@ func assessPair(entry witness.PairEntry, now time.Time) Pair {
 		}
 	}
 	if entry.Record.Term != 0 {
-		pair.Primary = &entry.Record.Primary
+		pair.Primary, pair.PrimaryAddress = &entry.Record.Primary, findHost(entry.Summaries, entry.Record.Primary)
 	}
 	if len(current) == 0 {
 		pair.Health = Silent
@@ -113,6 +116,20 @@ func assessPair(entry witness.PairEntry, now time.Time) Pair {
 		pair.assessSummary(summary)
 	}
 	return pair
+}
+
+// findHost returns the host at which node listens or, if it listens on every address, the one that its peer dials.
+func findHost(summaries [2]*witness.Summary, node membership.Node) string {
+	if own := summaries[node]; own != nil {
+		if host, _, _ := net.SplitHostPort(own.ListenAddress); host != "" && !net.ParseIP(host).IsUnspecified() {
+			return host
+		}
+	}
+	if peer := summaries[node.Peer()]; peer != nil {
+		host, _, _ := net.SplitHostPort(peer.PeerAddress)
+		return host
+	}
+	return ""
 }
 
 func (p *Pair) assessSummary(summary *witness.Summary) {
@@ -144,16 +161,24 @@ func (p *Pair) addProblem(health Health, problem string) {
 // WriteTable writes one line per pair, and a total.
 func (r Report) WriteTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "PAIR\tHEALTH\tPRIMARY\tTERM\tPROBLEMS")
+	fmt.Fprintln(table, "PAIR\tHEALTH\tPRIMARY\tADDRESS\tTERM\tPROBLEMS")
 	for _, pair := range r.Pairs {
-		primary := "-"
-		if pair.Primary != nil {
-			primary = pair.Primary.String()
-		}
-		// The text comes from other hosts, so its control characters are escaped.
-		problems := strings.ReplaceAll(strconv.Quote(cmp.Or(strings.Join(pair.Problems, "; "), "-")), `\"`, `"`)
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\n", pair.Name, pair.Health, primary, pair.Term, problems[1:len(problems)-1])
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\n", pair.Name, pair.Health, formatNode(pair.Primary), escapeCell(pair.PrimaryAddress), pair.Term,
+			escapeCell(strings.Join(pair.Problems, "; ")))
 	}
 	fmt.Fprintf(table, "\n%d of %d pairs are healthy.\n", len(r.Pairs)-r.UnhealthyCount, len(r.Pairs))
 	return table.Flush()
+}
+
+func formatNode(node *membership.Node) string {
+	if node == nil {
+		return "-"
+	}
+	return node.String()
+}
+
+// escapeCell escapes the control characters of a text that comes from another host. An empty text becomes "-".
+func escapeCell(text string) string {
+	quoted := strings.ReplaceAll(strconv.Quote(cmp.Or(text, "-")), `\"`, `"`)
+	return quoted[1 : len(quoted)-1]
 }

@@ -40,3 +40,37 @@ func TestReportListsWorstFirst(t *testing.T) {
 	require.Contains(t, table.String(), "node b has been silent for 1m0s")
 	require.Contains(t, table.String(), `two\nlines`)
 }
+
+func TestPrimaryAddress(t *testing.T) {
+	secondary := &witness.Summary{ListenAddress: "192.0.2.10:7420", PeerAddress: "b.example:7420"}
+	for _, test := range []struct {
+		summaries [2]*witness.Summary
+		expected  string
+	}{
+		{[2]*witness.Summary{secondary, {ListenAddress: "[2001:db8::1]:7420"}}, "2001:db8::1"},
+		{[2]*witness.Summary{secondary, {ListenAddress: "0.0.0.0:7420"}}, "b.example"},
+		{[2]*witness.Summary{secondary, nil}, "b.example"},
+		{[2]*witness.Summary{nil, {ListenAddress: ":7420"}}, ""},
+	} {
+		entry := witness.PairEntry{Record: membership.Record{Term: 1, Primary: membership.NodeB}, Summaries: test.summaries}
+		require.Equal(t, test.expected, BuildReport([]witness.PairEntry{entry}, time.Now()).Pairs[0].PrimaryAddress)
+	}
+}
+
+func TestFindVolumesPrefersThePrimarysList(t *testing.T) {
+	record := membership.Record{Term: 1, Primary: membership.NodeB}
+	entries := []witness.PairEntry{
+		{Pair: "both", Record: record, Volumes: [2][]witness.ListedVolume{{{Name: "web-deleted"}}, {{Name: "web\n2"}, {Name: "db"}, {Name: "web1.importing"}}}},
+		{Pair: "empty", Record: record, Volumes: [2][]witness.ListedVolume{{{Name: "web-deleted"}}, {}}},
+		{Pair: "secondary", Record: record, Volumes: [2][]witness.ListedVolume{{{Name: "web", Size: 1 << 30}}, nil}},
+		{Pair: "unlisted"},
+	}
+	report, err := FindVolumes(entries, []string{"mail", "web*"}, time.Now())
+	require.NoError(t, err)
+	require.Equal(t, []string{"unlisted"}, report.UnlistedPairs)
+	var table strings.Builder
+	require.NoError(t, report.WriteTable(&table))
+	require.Regexp(t, `^VOLUME.*\nweb +1.0 GiB +secondary +silent +b +-\nweb\\n2 +0 B +both .*\n$`, table.String())
+	_, err = FindVolumes(entries, []string{"web["}, time.Now())
+	require.ErrorContains(t, err, `invalid pattern "web["`)
+}

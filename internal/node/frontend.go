@@ -237,6 +237,7 @@ func (f *frontend) fillStatus(status *admin.Status) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	status.Problems = append(status.Problems, f.hooks.ListFailures()...)
+	status.ListenAddress, status.PeerAddress = f.config.ListenAddress, f.config.PeerAddress
 	f.fillSnapshotStatus(status)
 	for index := range status.Volumes {
 		volume := &status.Volumes[index]

@@ -29,6 +29,7 @@ type Client struct {
 	prefix string
 	// lastPutSucceeded is false while the preferred member has yet to be confirmed by a read.
 	lastPutSucceeded atomic.Bool
+	publishedVolumes atomic.Pointer[volumeList]
 }
 
 var _ membership.Witness = (*Client)(nil)
@@ -111,13 +112,24 @@ func (c *Client) PublishCheckpoints(checkpoints [2]membership.Checkpoint) error 
 	return c.put(clientv3.OpTxn(nil, writes, nil))
 }
 
-// PublishStatus stores a Summary of status under the key of status.Node.
+// PublishStatus stores a Summary of status, and the list of its volumes, under the keys of status.Node.
 func (c *Client) PublishStatus(status admin.Status) error {
-	encoded, err := encodeValue(summarizeStatus(status, time.Now()))
+	err := c.putValue(formatStatusKey(status.Node), summarizeStatus(status, time.Now()))
+	if err == nil {
+		err = c.publishVolumes(status)
+	}
+	if err != nil {
+		c.publishedVolumes.Store(nil) // The witness may return without its data.
+	}
+	return err
+}
+
+func (c *Client) putValue(key string, value any) error {
+	encoded, err := encodeValue(value)
 	if err != nil {
 		return err
 	}
-	return c.put(clientv3.OpPut(c.prefix+formatStatusKey(status.Node), encoded))
+	return c.put(clientv3.OpPut(c.prefix+key, encoded))
 }
 
 func (c *Client) put(write clientv3.Op) error {

@@ -28,6 +28,8 @@ type PairEntry struct {
 	Record membership.Record
 	// Summaries holds nil for a node that has never published its status.
 	Summaries [2]*Summary
+	// Volumes holds nil for a node that has never published its volumes.
+	Volumes [2][]ListedVolume
 	// Err describes the values that could not be decoded.
 	Err error
 
@@ -75,6 +77,8 @@ func (e *PairEntry) decodeKey(key string, value []byte) (err error) {
 	for node := range e.Summaries {
 		if key == formatStatusKey(membership.Node(node)) {
 			e.Summaries[node], err = decodeValue[*Summary](key, value)
+		} else if key == formatVolumesKey(membership.Node(node)) {
+			e.Volumes[node], err = decodeValue[[]ListedVolume](key, value)
 		}
 	}
 	return err

@@ -51,6 +51,8 @@ func newMemberPool(settings config.WitnessClient) (*memberPool, error) {
 		connection, err := grpc.NewClient("passthrough:///"+address,
 			grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
 			grpc.WithNoProxy(),
+			// The operator reads every pair's volumes in one response, and the default is 4 MiB.
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(256<<20)),
 			// The jitter spreads a fleet's reconnections over 0.3 to 0.9 s.
 			grpc.WithConnectParams(grpc.ConnectParams{
 				Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 2, Jitter: 0.5, MaxDelay: 600 * time.Millisecond},

@@ -25,6 +25,9 @@ type Summary struct {
 	VolumeCount           int         `json:"volume_count"`
 	DirtyBytes            int64       `json:"dirty_bytes,omitzero"`
 	UnrepairedDivergences int         `json:"unrepaired_divergence_count,omitzero"`
+	// ListenAddress and PeerAddress are the node's settings.
+	ListenAddress string `json:"listen_address,omitzero"`
+	PeerAddress   string `json:"peer_address,omitzero"`
 	// VerifyOverdue reports that some block has not been compared for a whole verify period.
 	VerifyOverdue bool `json:"verify_overdue,omitzero"`
 	// Problem is the beginning of the first of the status's problems.
@@ -42,6 +45,8 @@ func summarizeStatus(status admin.Status, now time.Time) Summary {
 		Term:                  status.Term,
 		Serving:               status.Serving,
 		CanFailOver:           status.CanFailOver,
+		ListenAddress:         status.ListenAddress,
+		PeerAddress:           status.PeerAddress,
 		VolumeCount:           len(status.Volumes),
 		DirtyBytes:            status.DirtyBytes,
 		UnrepairedDivergences: status.UnrepairedDivergences,

@@ -3,6 +3,8 @@ package attach_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"twindisk/test/pairtest"
 )
 
@@ -12,7 +14,9 @@ func TestImportFromNBDClonesAndMovesAVolume(t *testing.T) {
 	f.WriteVolume(nodeA, "vm00", 5<<20, data)
 	expected := append(make([]byte, 5<<20), data...)
 	for _, target := range []*pairtest.Pair{f.Pair, pairtest.Start(t, 0, 1<<20)} {
-		target.RunCommand(nodeA, 0, "volume", "import", "copy", f.formatURI(nodeA, "vm00"), "--sparse")
+		command := target.StartCommand(nodeA, "volume", "import", "copy", f.formatURI(nodeA, "vm00"), "--sparse")
+		require.Zero(t, command.AwaitExitCode(), "%s", &command.ErrorOutput)
+		require.Regexp(t, `(?s)copying: 100% of 16 MiB\n.*comparing: 100% of 16 MiB\n$`, command.ErrorOutput.String())
 		target.RequireContent(nodeA, "copy", 0, expected)
 		target.RequireIdentical("copy")
 	}
