@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// PeerNotConnected is the problem that a known cause replaces.
+const PeerNotConnected = "the peer is not connected: start it, or repair the link"
+
 // ListProblems names what prevents a failover now, or this node from serving, and the way out.
 func (m *Machine) ListProblems(now time.Duration) (problems []string) {
 	for _, problem := range []string{m.describeOtherServer(now), m.describeWitness(), m.describeSession(), m.describeReplica(now)} {
@@ -54,7 +57,7 @@ func (m *Machine) describeWitness() string {
 func (m *Machine) describeSession() string {
 	switch {
 	case m.session == nil:
-		return "the peer is not connected: start it, or repair the link"
+		return PeerNotConnected
 	case m.awaitsNewTerm():
 		return "a node or the witness has restarted: replication waits until the primary has confirmed the record at the witness"
 	case !m.session.isSynced:

@@ -166,7 +166,7 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 	if err != nil {
 		return options, err
 	}
-	options.Files = disk
+	options.Files, disk.ControlLoop = disk, options.Executor
 	if err = disk.PrepareMetadataDirectory(settings.MetadataDirectory()); err != nil {
 		return options, err
 	}

@@ -113,9 +113,7 @@ type Pair struct {
 	// isClosed means that Stop permits no more writes of the superblock.
 	isClosed  bool
 	metaStall store.StallMeter
-	diskStall time.Duration
-	// diskErr is the latest disk failure since this node was last resynced.
-	diskErr error
+	faults    faults
 	// witnessErr is the result of the latest call to the witness.
 	witnessErr error
 
@@ -201,11 +199,7 @@ func (p *Pair) tick() {
 	}
 	p.lastTick = now
 	runningTime := now - p.pausedTime // Completions, too, may be waiting unread.
-	p.diskStall = p.metaStall.Measure(runningTime)
-	var peerStall time.Duration
-	for _, v := range p.volumes {
-		p.diskStall, peerStall = max(p.diskStall, v.Replica.Stall.Measure(runningTime)), max(peerStall, v.PeerStall.Measure(runningTime))
-	}
+	peerStall := p.measureFaults(runningTime)
 	if p.session != nil {
 		p.session.Tick(peer.LinkActivity{HasFrames: p.shared.LinkFrames.IsCurrent(), Stall: peerStall})
 	}
@@ -272,7 +266,7 @@ func (p *Pair) failDisk(err error) {
 	} else if s != nil {
 		s.Disconnect(peer.DiskFailed)
 	}
-	p.diskErr = err
+	p.faults.diskErr = err
 	p.connector.DelayReconnect()
 	if isFull {
 		p.machine.FailWrite()

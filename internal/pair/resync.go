@@ -95,7 +95,7 @@ func (p *Pair) finishResync(t *task.Task, s *session) error {
 	})
 	if err == nil {
 		p.machine.FinishResync()
-		p.diskErr = nil
+		p.clearFaults()
 		p.step()
 		p.countUnsynced(t)
 	}

@@ -49,11 +49,15 @@ type connectionOwner struct{ pair *Pair }
 
 func (o connectionOwner) IsPrimary() bool     { return o.pair.machine.IsPrimary() }
 func (o connectionOwner) HandleLinkActivity() { o.pair.machine.RecordContact(o.pair.Now()) }
-func (o connectionOwner) HandleRefusedDial()  { o.pair.machine.ReportPeerDown(o.pair.Now()) }
 func (o connectionOwner) HandleBatchEnd()     { o.pair.step() }
 
+func (o connectionOwner) HandleRefusedDial() {
+	o.pair.faults.peerFault = ""
+	o.pair.machine.ReportPeerDown(o.pair.Now())
+}
+
 func (o connectionOwner) GetHealth() peer.Health {
-	health := peer.Health{DiskStall: o.pair.diskStall, LacksWitness: o.pair.witnessErr != nil}
+	health := peer.Health{DiskStall: o.pair.faults.diskStall.Duration, IsDiskBusy: o.pair.faults.diskStall.IsBusy, LacksWitness: o.pair.witnessErr != nil}
 	if getExpiry := o.pair.options.GetCertificateExpiry; getExpiry != nil {
 		health.CertificateExpiry = getExpiry()
 	}
@@ -121,7 +125,10 @@ func (o connectionOwner) HandleClose(c *peer.Connection) {
 	case errors.Is(err, peer.ErrDiskFailed), errors.Is(err, peer.ErrDiskFull), errors.Is(err, peer.ErrDiskStalled), errors.Is(err, replication.ErrPeerFailure):
 		p.machine.ReportPeerFailure(p.Now())
 		p.connector.DelayReconnect()
+	case errors.Is(err, peer.ErrLinkStalled):
+		p.connector.DelayReconnect()
 	}
+	p.recordPeerFault(err)
 	if c.IsAccepted() {
 		p.machine.Disconnect()
 		for _, v := range p.volumes {

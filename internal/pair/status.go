@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"twindisk/internal/admin"
 )
@@ -15,7 +14,7 @@ func (p *Pair) GetStatus() admin.Status {
 	status := admin.Status{
 		Pair: p.options.PairName, Node: p.options.Self, Role: admin.Secondary, State: admin.NoQuorum, Term: record.Term, Replica: p.machine.GetReplicaState(),
 		Serving: p.policy.Serve && p.exporter.GetApplied().PromotionTerm == record.PromotionTerm, PeerConnected: p.machine.HasSession(), WitnessReachable: p.machine.IsWitnessReachable(),
-		Problems: p.machine.ListProblems(p.Now()), DirtyBytes: p.getUnsyncedBytes(), Resync: p.getResyncStatus(), Verify: p.verifier.GetStatus(),
+		Problems: p.listProblems(), DirtyBytes: p.getUnsyncedBytes(), Resync: p.getResyncStatus(), Verify: p.verifier.GetStatus(),
 		Counters: admin.Counters{DigestFailures: p.shared.DigestFailures.Load(), DiskErrors: p.shared.Replicas.DiskErrors.Load(), Reconnects: p.connector.GetReconnectCount()},
 	}
 	if p.machine.IsPrimary() {
@@ -29,20 +28,11 @@ func (p *Pair) GetStatus() admin.Status {
 	case status.Serving || record.Degraded && status.Role == admin.Secondary:
 		status.State = admin.Degraded
 	}
-	if !status.PeerConnected && p.connector.GetProblem() != "" {
-		status.Problems = append(status.Problems, "the latest attempt to connect ended with: "+p.connector.GetProblem())
-	}
 	if p.witnessErr != nil {
 		status.Problems = append(status.Problems, "the latest call to the witness ended with: "+strings.ReplaceAll(p.witnessErr.Error(), "\n", "; "))
 	}
 	if status.Role == admin.Primary && s != nil && s.GetPeerHealth().LacksWitness {
 		status.Problems = append(status.Problems, "the secondary cannot reach the witness, so it could not take over: see its status")
-	}
-	if p.diskErr != nil && !p.machine.IsInSync() {
-		status.Problems = append(status.Problems, fmt.Sprintf("this node's disk has failed (%v): check the disk and its free space", p.diskErr))
-	}
-	if p.diskStall > p.options.DiskTimeout {
-		status.Problems = append(status.Problems, fmt.Sprintf("a disk operation has been pending for %v: check the disk", p.diskStall.Round(time.Second)))
 	}
 	for _, v := range p.volumes {
 		if v.isUnlinked {
@@ -50,9 +40,13 @@ func (p *Pair) GetStatus() admin.Status {
 				"%s was removed or replaced, and a restart loses its content: move it back, or restart this node once its peer is in sync", v.imagePath))
 		}
 	}
-	status.Problems = append(status.Problems, p.catalog.ListProblems()...)
 	status.CanFailOver, status.Warnings = len(status.Problems) == 0, slices.Concat(p.settingWarnings, p.reporter.ListWarnings(), p.catalog.ListWarnings())
 	status.Divergences, status.UnrepairedDivergences = p.reporter.CountReports()
+	if status.UnrepairedDivergences > 0 {
+		status.Problems = append(status.Problems, fmt.Sprintf(
+			"the copies differ or cannot be compared in %d ranges: see `twindisk verify report`, and check the damaged node's disk", status.UnrepairedDivergences))
+	}
+	p.addFaults(&status)
 	for _, pool := range p.options.ListPools() {
 		usedBytes, sizeBytes := pool.GetUsage()
 		status.PoolUsedBytes += usedBytes

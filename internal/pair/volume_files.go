@@ -35,7 +35,7 @@ func (o catalogOwner) OpenFiles(t *task.Task, entry catalog.Entry, image catalog
 	p.running[v], v.stopLoop = struct{}{}, func() { delete(p.running, v); stopLoop() }
 	_, v.isInitialized = p.stored.LogOffsets[entry.ID]
 	v.Volume = replication.New(p.shared, task.NewScheduler(executor), rand.New(rand.NewPCG(p.options.Random.Uint64(), entry.ID)), entry.ID, entry.Name, p.getPaths(entry.ID, image.Path))
-	v.KeepsAllocated = entry.Provisioning == admin.Thick
+	v.Replica.IsThick = entry.Provisioning == admin.Thick
 	err = p.runOnVolume(t, v, func(t *task.Task) (err error) {
 		imageSize, err = v.Replica.OpenFiles(t, !image.IsNamed)
 		return err

@@ -11,8 +11,8 @@ import (
 
 const (
 	minRedialDelay, maxRedialDelay = 10 * time.Millisecond, 400 * time.Millisecond
-	// failureRedialDelay keeps a peer with a bad disk from delaying guests again and again.
-	failureRedialDelay = 2 * time.Second
+	// The failure delay keeps a peer with a bad disk or link from delaying guests again and again.
+	minFailureDelay, maxFailureDelay = 2 * time.Second, 16 * time.Second
 )
 
 // Connector keeps at most one Connection open. Node a dials it. Node b dials only
@@ -22,10 +22,10 @@ type Connector struct {
 	current              *Connection
 	isDialing, isStopped bool
 	// dialAt is the time of the next dial, and acceptAt the end of DelayReconnect.
-	dialAt, acceptAt time.Duration
-	redialDelay      time.Duration
-	problem          string
-	reconnectCount   int64
+	dialAt, acceptAt          time.Duration
+	redialDelay, failureDelay time.Duration
+	problem                   string
+	reconnectCount            int64
 }
 
 // NewConnector returns a connector that does nothing until Start.
@@ -57,8 +57,17 @@ func (c *Connector) GetProblem() string { return c.problem }
 // GetReconnectCount returns how many ready connections have ended.
 func (c *Connector) GetReconnectCount() int64 { return c.reconnectCount }
 
-// DelayReconnect prevents new connections for failureRedialDelay.
-func (c *Connector) DelayReconnect() { c.acceptAt = c.now() + failureRedialDelay }
+// DelayReconnect prevents new connections for a delay that doubles with each failure, until ResetFailureDelay.
+// Calls during the delay belong to the same failure.
+func (c *Connector) DelayReconnect() {
+	if now := c.now(); now >= c.acceptAt {
+		c.failureDelay = min(max(2*c.failureDelay, minFailureDelay), maxFailureDelay)
+		c.acceptAt = now + c.failureDelay
+	}
+}
+
+// ResetFailureDelay follows a successful rejoin.
+func (c *Connector) ResetFailureDelay() { c.failureDelay = 0 }
 
 // DialIfDue dials unless a connection is open, a dial is in progress or a delay applies.
 func (c *Connector) DialIfDue() {

@@ -13,13 +13,15 @@ type liveness struct {
 	receivedAt, echoedAt time.Duration
 	// frameAt is a lower bound on the time of the latest frame on a volume's link.
 	frameAt time.Duration
+	// diskBusyAt is the latest time at which either disk explained late replies.
+	diskBusyAt time.Duration
 }
 
 // LinkActivity summarizes the volumes' links at a tick.
 type LinkActivity struct {
 	// HasFrames means that a frame has arrived since the previous tick.
 	HasFrames bool
-	// Stall is the age of the oldest request that the peer has not answered.
+	// Stall is how long the oldest requests to the peer have made no progress.
 	Stall time.Duration
 }
 
@@ -49,7 +51,11 @@ func (c *Connection) Tick(links LinkActivity) {
 	if isPrimary && c.isAccepted {
 		overdue = max(overdue, now-c.echoedAt-2*timeout)
 	}
-	localStall, peerStall := options.Owner.GetHealth().DiskStall, c.peerHealth.DiskStall
+	health := options.Owner.GetHealth()
+	localStall, peerStall := health.DiskStall, c.peerHealth.DiskStall
+	if health.IsDiskBusy || c.peerHealth.IsDiskBusy {
+		c.diskBusyAt = now
+	}
 	switch {
 	case overdue > 0 && now-c.frameAt > timeout:
 		c.Close(fmt.Errorf("the peer has not answered for %v", timeout))
@@ -57,8 +63,9 @@ func (c *Connection) Tick(links LinkActivity) {
 		c.Close(fmt.Errorf("the control connection has stalled for over %v", timeout+options.DiskTimeout))
 	// When both disks are slow, excluding one of them gains nothing.
 	case peerStall > options.DiskTimeout && localStall < options.DiskTimeout/5 && !faultpoint.IsActive("hung-disk-is-not-excluded"):
-		c.Close(fmt.Errorf("%w: an operation has been pending for over %v", ErrDiskStalled, options.DiskTimeout))
-	case c.isReady && links.Stall > 2*options.DiskTimeout && peerStall == 0 && localStall == 0:
-		c.Close(fmt.Errorf("a volume's link has stalled for over %v", 2*options.DiskTimeout))
+		c.Close(fmt.Errorf("%w: it has made no progress for over %v", ErrDiskStalled, options.DiskTimeout))
+	// The reply to a long operation may still be on its way when the disk is no longer busy.
+	case c.isReady && links.Stall > options.DiskTimeout && now-c.diskBusyAt > options.PeerTimeout:
+		c.Close(fmt.Errorf("%w for over %v", ErrLinkStalled, options.DiskTimeout))
 	}
 }

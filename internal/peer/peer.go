@@ -25,6 +25,9 @@ var (
 	ErrDiskStalled = errors.New("the peer's disk has stalled")
 )
 
+// ErrLinkStalled ends a connection whose heartbeats arrive, but whose requests get no reply.
+var ErrLinkStalled = errors.New("a volume's link has stalled")
+
 // DisconnectReason tells the peer why this node ends the connection.
 type DisconnectReason string
 
@@ -46,8 +49,9 @@ type Hello struct {
 
 // Health accompanies every message.
 type Health struct {
-	// DiskStall is the age of the sender's oldest unfinished disk operation.
-	DiskStall time.Duration `json:"disk_stall,omitzero"`
+	// DiskStall is how long the sender's disk has made no progress. IsDiskBusy means that it is slow enough to explain late replies.
+	DiskStall  time.Duration `json:"disk_stall,omitzero"`
+	IsDiskBusy bool          `json:"is_disk_busy,omitzero"`
 	// LacksWitness means that the sender's latest call to the witness failed.
 	LacksWitness bool `json:"lacks_witness,omitzero"`
 	// CertificateExpiry is when the sender's certificate expires, in Unix seconds, or 0 if that is unknown.

@@ -196,9 +196,9 @@ func TestStalledDiskEndsTheConnectionUnlessBothStall(t *testing.T) {
 
 func TestStalledLinkEndsTheConnectionUnlessADiskExplainsIt(t *testing.T) {
 	runConnected(t, func(f *fixture) {
-		f.primary.Links.Stall, f.primary.Health.DiskStall = 3*peertest.DiskTimeout, time.Second
+		f.primary.Links.Stall, f.primary.Health.IsDiskBusy = 3*peertest.DiskTimeout, true
 		f.requireOpenFor(t, time.Second)
-		f.primary.Health.DiskStall = 0
+		f.primary.Health.IsDiskBusy = false
 		require.ErrorContains(t, f.waitForClose(t, f.primary, time.Second), "a volume's link has stalled")
 	})
 }
@@ -263,5 +263,23 @@ func TestOnlyLinksOfTheCurrentConnectionAreAccepted(t *testing.T) {
 			require.Nil(t, link)
 		})
 		require.Equal(t, []uint64{7}, f.secondary.LinkedVolumeIDs)
+	})
+}
+
+func TestFailureDelayDoublesUntilItIsReset(t *testing.T) {
+	runConnected(t, func(f *fixture) {
+		for index, seconds := range []int{2, 4, 8, 16, 16, 2} {
+			f.primary.RunTask(t, func(*task.Task) {
+				if index == 5 {
+					f.primary.Connector.ResetFailureDelay()
+				}
+				f.primary.Connector.DelayReconnect()
+				f.primary.Connector.DelayReconnect()
+				f.primary.Connection().Close(errInjected)
+			})
+			isConnected := func() bool { return f.primary.Connection() != nil }
+			require.False(t, f.RunUntil(time.Duration(seconds)*time.Second-100*time.Millisecond, isConnected))
+			require.True(t, f.RunUntil(time.Second, isConnected))
+		}
 	})
 }

@@ -42,6 +42,8 @@ type Options struct {
 	DiskID string
 	// DiskErrors counts the failed operations.
 	DiskErrors atomic.Int64
+	// HasRunOutOfSpace is set by each of those that fails with ENOSPC. Any goroutine may read and clear it.
+	HasRunOutOfSpace atomic.Bool
 }
 
 // Paths names the files of a replica.
@@ -75,6 +77,8 @@ type Replica struct {
 	*task.Scheduler
 	// Stall measures the operations that wait for the disk. Any goroutine may read it.
 	Stall store.StallMeter
+	// IsThick keeps the image allocated through discards, resyncs and repairs. It is set before use.
+	IsThick bool
 	// HasChanged is set by each log entry. Any goroutine may read and clear it.
 	HasChanged atomic.Bool
 	// OnSyncFailure is called after a failed sync has set the failure. It may call ClearFailure.
@@ -182,7 +186,9 @@ func (r *Replica) runOnImage(t *task.Task, op *store.Op) error {
 
 func (r *Replica) countDiskError(err error) error {
 	r.options.DiskErrors.Add(1)
-	if !errors.Is(err, unix.ENOSPC) {
+	if errors.Is(err, unix.ENOSPC) {
+		r.options.HasRunOutOfSpace.Store(true)
+	} else {
 		r.options.Logger.Error("disk error", "path", r.paths.Image, "error", err)
 	}
 	return err

@@ -89,6 +89,10 @@ func (c *caller) run(t *task.Task, header wire.Header, sums []checksum.Sum, payl
 }
 
 func (c *caller) failPeer(status uint64) {
+	if status == wire.StatusNoSpace {
+		c.fail(fmt.Errorf("%w: the peer has %w", ErrPeerFailure, block.ErrNoSpace))
+		return
+	}
 	c.fail(fmt.Errorf("%w, with status %d", ErrPeerFailure, status))
 }
 

@@ -36,7 +36,7 @@ func (r *reconciliation) overwrite(t *task.Task, p plan, blocks rangeset.Range) 
 	}
 	header, data := wire.Header{Type: wire.Write, Blocks: blocks}, content
 	if bytes.Equal(content, zeroChunk[:len(content)]) {
-		if header.Type, data = wire.Zero, nil; v.KeepsAllocated {
+		if header.Type, data = wire.Zero, nil; v.Replica.IsThick {
 			header.Flags = wire.KeepAllocated
 		}
 	}

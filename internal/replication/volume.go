@@ -94,8 +94,6 @@ type Volume struct {
 	Replica *replica.Replica
 	// PeerStall measures the requests that wait for the peer.
 	PeerStall store.StallMeter
-	// KeepsAllocated makes resync and repair write zeros instead of punching holes. It is set before use.
-	KeepsAllocated bool
 
 	shared *Shared
 	id     uint64

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/block"
+	"twindisk/internal/faultpoint"
 )
 
 // medium is the kind of storage behind a descriptor.
@@ -18,13 +20,6 @@ const (
 	diskFile medium = iota
 	memoryFile
 	blockDevice
-)
-
-const (
-	zeroChunkSize = 8 << 20
-	// fallocateWriteZeroes is FALLOC_FL_WRITE_ZEROES (Linux 6.17). Unlike
-	// FALLOC_FL_ZERO_RANGE, it leaves written extents.
-	fallocateWriteZeroes = 0x80
 )
 
 // descriptor performs operations with blocking system calls. Its methods are
@@ -37,15 +32,39 @@ type descriptor struct {
 	overwrites *overwriteDetector
 	// sizeMutex keeps one Extend from truncating what another has added.
 	sizeMutex sync.Mutex
+	zeroMutex sync.Mutex
+	// wasFull is shared by the files of a Disk. It means that retries have ended with ENOSPC.
+	wasFull *atomic.Bool
+	// reserve is nil except for metadata.
+	reserve *reserve
 }
 
 // perform executes op. For Extend, it leaves the sync to the caller.
 func (d *descriptor) perform(op *Op) error {
 	for {
-		if err := d.dispatch(op); !errors.Is(err, unix.EINTR) {
+		err := d.dispatch(op)
+		if errors.Is(err, unix.ENOSPC) && d.reserve != nil && (op.Kind == Write || op.Kind == WriteZeros) && !faultpoint.IsActive("metadata-cannot-grow-on-full-disk") {
+			err = d.reserve.retryWithSpace(max(op.Length, int64(len(op.Data))), true, func() error { return d.dispatch(op) }, err)
+		}
+		if errors.Is(err, unix.ENOSPC) && d.isStillFull() {
+			return errStillFull
+		} else if !errors.Is(err, unix.EINTR) {
 			return err
 		}
 	}
+}
+
+// errStillFull is an ENOSPC that is not retried, so that a full disk stalls the guests once, and not in each attempt to rejoin.
+var errStillFull = fmt.Errorf("%w", unix.ENOSPC)
+
+// isStillFull reports that retries have failed before, and that no space has appeared since.
+func (d *descriptor) isStillFull() bool {
+	const minFreeBytes = 64 << 20
+	var fileSystem unix.Statfs_t
+	if !d.wasFull.Load() || faultpoint.IsActive("retry-on-full-disk") {
+		return false
+	}
+	return d.medium == blockDevice || unix.Fstatfs(d.fd, &fileSystem) != nil || int64(fileSystem.Bavail)*fileSystem.Bsize < minFreeBytes
 }
 
 func (d *descriptor) dispatch(op *Op) error {
@@ -57,9 +76,9 @@ func (d *descriptor) dispatch(op *Op) error {
 	case Sync:
 		return unix.Fdatasync(d.fd)
 	case Discard:
-		return d.discard(op.Offset, op.Length)
+		return d.discard(op)
 	case WriteZeros:
-		return d.writeZeros(op.Offset, op.Length)
+		return d.zeroInSteps(op, op.Length, d.writeZeros)
 	case ListExtents:
 		return d.listExtents(op)
 	case Extend:
@@ -109,40 +128,6 @@ func (d *descriptor) write(data []byte, offset int64) error {
 			return io.ErrShortWrite
 		}
 		data, offset = data[count:], offset+int64(count)
-	}
-	return nil
-}
-
-// discard punches a hole. On a block device that is a write-zeroes command that
-// may unmap, never a discard command, whose result is unspecified.
-func (d *descriptor) discard(offset, length int64) error {
-	size, err := d.getSize()
-	if length = min(length, size-offset); err != nil || length <= 0 {
-		return err
-	}
-	err = unix.Fallocate(d.fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
-	if errors.Is(err, unix.EOPNOTSUPP) {
-		return d.writeZeros(offset, length)
-	}
-	return err
-}
-
-func (d *descriptor) writeZeros(offset, length int64) error {
-	if length == 0 {
-		return nil
-	}
-	mode := uint32(fallocateWriteZeroes)
-	if d.medium == blockDevice {
-		mode = unix.FALLOC_FL_ZERO_RANGE // The same as BLKZEROOUT.
-	}
-	err := unix.Fallocate(d.fd, mode, offset, length)
-	if !errors.Is(err, unix.EOPNOTSUPP) {
-		return err
-	}
-	for end := offset + length; offset < end; offset += zeroChunkSize {
-		if err := d.write(d.zeros[:min(zeroChunkSize, end-offset)], offset); err != nil {
-			return err
-		}
 	}
 	return nil
 }

@@ -111,15 +111,16 @@ func TestNoSpaceIsRetriedThenReported(t *testing.T) {
 	f.requireSuccess(image, &Op{Kind: Write, Data: data})
 
 	// The first attempt is a short write.
-	write, start := &Op{Kind: Write, Offset: 1 << 20, Data: data}, time.Now()
-	f.runOps(image, write)
-	require.ErrorIs(t, write.Err, unix.ENOSPC)
-	require.GreaterOrEqual(t, time.Since(start), noSpaceTimeout)
-
+	write := &Op{Kind: Write, Offset: 1 << 20, Data: data}
 	f.requireSuccess(image, write, &Op{Kind: Discard, Length: 1 << 20})
 	read := &Op{Kind: Read, Offset: write.Offset, Data: allocateBuffer(t, len(data), 0)}
 	f.requireSuccess(image, read)
 	require.True(t, bytes.Equal(data, read.Data))
+
+	write, start := &Op{Kind: Write, Data: data}, time.Now()
+	f.runOps(image, write)
+	require.ErrorIs(t, write.Err, unix.ENOSPC)
+	require.GreaterOrEqual(t, time.Since(start), noSpaceTimeout)
 }
 
 func TestRequestsThatAIORefusesRunOnThreads(t *testing.T) {

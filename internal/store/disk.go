@@ -8,10 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/eventloop"
+	"twindisk/internal/faultpoint"
 )
 
 const (
@@ -34,6 +36,10 @@ type Disk struct {
 	queue     *aioQueue
 
 	reserve reserve
+	wasFull atomic.Bool
+
+	// ControlLoop is an executor that must never block. Its files use threads, because io_submit waits on a frozen file system.
+	ControlLoop eventloop.Executor
 }
 
 // NewDisk returns a Disk that receives its completions in group.
@@ -86,10 +92,10 @@ func (d *Disk) Open(path string, create bool, executor eventloop.Executor) (File
 		return nil, errors.Join(&fs.PathError{Op: "open", Path: path, Err: err}, unix.Close(fd))
 	}
 	var queue *aioQueue
-	if medium != memoryFile {
+	if medium != memoryFile && (executor != d.ControlLoop || faultpoint.IsActive("control-loop-submits-io")) {
 		queue = d.getQueue()
 	}
-	return newFile(path, &descriptor{fd: fd, medium: medium, zeros: d.zeros, overwrites: newOverwriteDetector(fd, medium)}, queue, executor), nil
+	return newFile(path, &descriptor{fd: fd, medium: medium, zeros: d.zeros, wasFull: &d.wasFull, reserve: d.reserve.addFile(path), overwrites: newOverwriteDetector(fd, medium)}, queue, executor), nil
 }
 
 // prepareDescriptor locks fd, enables direct I/O and returns the kind of storage behind it.
@@ -138,7 +144,7 @@ func (d *Disk) WriteFile(path string, content []byte) error {
 	if err == nil {
 		d.reserve.refill(int64(len(content)))
 	} else if _, statErr := os.Stat(path); statErr == nil { // A new file would never return the space.
-		err = d.reserve.retryWithSpace(int64(len(content)), replace, err)
+		err = d.reserve.retryWithSpace(int64(len(content)), false, replace, err)
 	}
 	return err
 }

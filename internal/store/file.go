@@ -98,6 +98,7 @@ func (f *file) Submit(op *Op) {
 
 // Close implements File.
 func (f *file) Close() error {
+	f.descriptor.reserve.removeFile()
 	// A child process between fork and exec would otherwise keep the lock.
 	if err := errors.Join(unix.Flock(f.descriptor.fd, unix.LOCK_UN), unix.Close(f.descriptor.fd)); err != nil {
 		return fmt.Errorf("close %s: %w", f.path, err)
@@ -187,7 +188,8 @@ func (r *request) onResult() {
 // scheduleRetry returns false once noSpaceTimeout has elapsed. ext4 reports ENOSPC
 // while its free blocks are preallocated to other parts of sparse files.
 func (r *request) scheduleRetry() bool {
-	if r.totalRetryDelay >= noSpaceTimeout {
+	if r.totalRetryDelay >= noSpaceTimeout || errors.Is(r.err, errStillFull) {
+		r.file.descriptor.wasFull.Store(true)
 		return false
 	}
 	delay := min(max(r.totalRetryDelay, minRetryDelay), maxRetryDelay)

@@ -7,7 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -20,17 +22,22 @@ const (
 	reserveSlack = 64 << 10
 	// minReserveSize is increased by twice the size of the largest file that was replaced, for a file and its mirror.
 	minReserveSize = 512 << 10
+	// Each open file in the metadata directory adds growthAllowance, so that a full node can log the resync that frees its space.
+	growthAllowance, maxGrowthReserve = 512 << 10, 256 << 20
 )
 
 // temporaryNamePattern matches the files that replaceFile creates.
 var temporaryNamePattern = regexp.MustCompile(`^\..+\.[0-9]+$`)
 
-// reserve is an allocated file whose space WriteFile borrows on a full file system.
+// reserve is an allocated file whose space the metadata gets on a full file system. WriteFile only borrows it.
 type reserve struct {
 	mutex sync.Mutex
-	// file is nil before PrepareMetadataDirectory. It has size bytes, and should have targetSize.
-	file             *os.File
-	size, targetSize int64
+	// file is nil before PrepareMetadataDirectory. It has size bytes, of which only WriteFile may use replacementSize.
+	file                  *os.File
+	size, replacementSize int64
+	// directory does not change once files are open, and openCount counts those within it.
+	directory string
+	openCount atomic.Int64
 }
 
 // PrepareMetadataDirectory removes the temporary files that a crash has left below directory, and reserves
@@ -58,26 +65,48 @@ func (d *Disk) PrepareMetadataDirectory(directory string) error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	d.reserve.file, d.reserve.targetSize = file, max(minReserveSize, info.Size())
+	d.reserve.file, d.reserve.directory = file, filepath.Clean(directory)+string(filepath.Separator)
+	d.reserve.allocate(info.Size())
 	d.reserve.refill(0)
 	return nil
+}
+
+// addFile returns the reserve for a file that is being opened, or nil if that is no metadata.
+func (r *reserve) addFile(path string) *reserve {
+	if r.directory == "" || !strings.HasPrefix(filepath.Clean(path), r.directory) {
+		return nil
+	}
+	r.openCount.Add(1)
+	r.refill(0)
+	return r
+}
+
+// removeFile follows addFile. r may be nil.
+func (r *reserve) removeFile() {
+	if r != nil {
+		r.openCount.Add(-1)
+	}
+}
+
+func (r *reserve) getTargetSize() int64 {
+	return r.replacementSize + min(r.openCount.Load()*growthAllowance, maxGrowthReserve)
 }
 
 // refill allocates as much of the reserve as fits, after a file of contentSize bytes was written.
 func (r *reserve) refill(contentSize int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.targetSize = max(r.targetSize, minReserveSize+2*contentSize)
-	r.allocate()
+	r.replacementSize = max(r.replacementSize, minReserveSize+2*contentSize)
+	r.allocate(r.getTargetSize())
 }
 
-func (r *reserve) allocate() {
+func (r *reserve) allocate(targetSize int64) {
 	if r.file == nil {
 		return
 	}
 	// The first call covers the existing bytes too, which are a hole in a copied data directory.
-	for step := r.targetSize - r.size; step > 0 && r.size < r.targetSize; {
-		step = min(step, r.targetSize-r.size)
+	for step := targetSize - r.size; step > 0 && r.size < targetSize; {
+		step = min(step, targetSize-r.size)
 		if unix.Fallocate(int(r.file.Fd()), 0, r.size, step) == nil {
 			r.size += step
 		} else {
@@ -88,13 +117,18 @@ func (r *reserve) allocate() {
 
 // retryWithSpace frees space for contentSize bytes, runs replace, and takes back the space
 // that the replaced file has freed. It repeats that if another writer took the space first.
-func (r *reserve) retryWithSpace(contentSize int64, replace func() error, fullErr error) error {
+// With isGrowth, the space does not return, so enough for the replacements stays.
+func (r *reserve) retryWithSpace(contentSize int64, isGrowth bool, replace func() error, fullErr error) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	defer r.allocate()
+	defer r.allocate(r.getTargetSize())
+	var minSize int64
+	if isGrowth {
+		minSize = r.replacementSize
+	}
 	err := fullErr
-	for errors.Is(err, unix.ENOSPC) && r.size > 0 && !faultpoint.IsActive("skip-metadata-reserve") {
-		size := max(0, r.size-contentSize-reserveSlack)
+	for errors.Is(err, unix.ENOSPC) && r.size > minSize && !faultpoint.IsActive("skip-metadata-reserve") {
+		size := max(minSize, r.size-contentSize-reserveSlack)
 		// A journaling file system reuses freed blocks only after a commit.
 		if releaseErr := errors.Join(r.file.Truncate(size), r.file.Sync()); releaseErr != nil {
 			return errors.Join(err, releaseErr)

@@ -18,7 +18,8 @@ const (
 	Write
 	// Sync makes every operation that completed before its submission durable.
 	Sync
-	// Discard makes Length bytes at Offset read as zeros, and deallocates them if possible.
+	// Discard makes Length bytes at Offset read as zeros, and deallocates them if possible, unless the Op has
+	// KeepAllocated. It needs no free space.
 	Discard
 	// WriteZeros makes Length bytes at Offset read as zeros, and leaves them
 	// allocated and initialized, so that later writes are plain overwrites.
@@ -48,6 +49,10 @@ type Op struct {
 	Err error
 	// OnDone runs on the file's executor, never inside Submit.
 	OnDone func()
+	// KeepAllocated makes a Discard keep the space of its range reserved.
+	KeepAllocated bool
+	// OnProgress, unless it is nil, runs on any goroutine after each step of a Discard or WriteZeros.
+	OnProgress func()
 }
 
 // File is an open regular file or block device.

@@ -44,7 +44,7 @@ func TestThickVolumeMustFitOnBothNodes(t *testing.T) {
 			p.a.runCommand("volume", "create", "first", "--size", "32M")
 			expectedSizes := []map[string]int64{p.a.listFileSizes(), p.b.listFileSizes()}
 			for _, arguments := range [][]string{
-				{"create", "second", "--size", "31M"}, // It fits only without the reserve.
+				{"create", "second", "--size", "28M"}, // It fits only without the reserve.
 				{"resize", "first", "--size", "64M"},
 				{"import", "second", sourcePath, "--format", "raw"},
 			} {
@@ -52,8 +52,8 @@ func TestThickVolumeMustFitOnBothNodes(t *testing.T) {
 				require.Equal(t, expectedSizes, []map[string]int64{p.a.listFileSizes(), p.b.listFileSizes()}, arguments)
 				require.True(t, p.a.getStatus().CanFailOver)
 			}
-			p.a.runCommand("volume", "resize", "first", "--size", "56M")
-			p.a.runCommand("volume", "create", "first", "--size", "56M", "--if-not-exists")
+			p.a.runCommand("volume", "resize", "first", "--size", "52M")
+			p.a.runCommand("volume", "create", "first", "--size", "52M", "--if-not-exists")
 			p.a.runCommand("volume", "create", "second", "--size", "1G", "--sparse")
 			p.requireIdenticalCopies()
 		})

@@ -1,0 +1,138 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/block"
+	"twindisk/internal/faultpoint"
+)
+
+// This file executes Discard and WriteZeros. Their cost is unknown in advance: microseconds for a
+// hole, seconds for the same length of data. So they run in steps, whose size adapts to their duration.
+
+const (
+	zeroChunkSize = 8 << 20
+	// scanChunkSize is the size of the reads that look for non-zero blocks.
+	scanChunkSize                           = 1 << 20
+	minStepSize, firstStepSize, maxStepSize = 128 << 10, 1 << 20, 64 << 20
+	// maxStepDuration is roughly how long another request waits for the disk, or for the file's lock.
+	maxStepDuration = 10 * time.Millisecond
+	// fallocateWriteZeroes is FALLOC_FL_WRITE_ZEROES (Linux 6.17). Unlike
+	// FALLOC_FL_ZERO_RANGE, it leaves written extents.
+	fallocateWriteZeroes = 0x80
+)
+
+// zeroInSteps calls zero for consecutive parts of length bytes at op.Offset. A file runs one step at a time.
+func (d *descriptor) zeroInSteps(op *Op, length int64, zero func(offset, length int64) error) error {
+	for offset, end, stepSize := op.Offset, op.Offset+length, int64(firstStepSize); offset < end; {
+		stepLength := min(stepSize, end-offset)
+		d.zeroMutex.Lock()
+		start := time.Now()
+		err := zero(offset, stepLength)
+		duration := time.Since(start)
+		d.zeroMutex.Unlock()
+		if err != nil {
+			return err
+		}
+		if offset += stepLength; op.OnProgress != nil {
+			op.OnProgress()
+		}
+		if duration > maxStepDuration {
+			stepSize = max(stepSize/2, minStepSize)
+		} else if duration < maxStepDuration/2 {
+			stepSize = min(stepSize*2, maxStepSize)
+		}
+	}
+	return nil
+}
+
+// discard never sends a device a discard command, after which the content is unspecified and the copies could differ.
+func (d *descriptor) discard(op *Op) error {
+	size, err := d.getSize()
+	if err != nil {
+		return err
+	}
+	// On a block device, both modes are a write-zeroes command, and only the first may unmap.
+	mode, isSupported := uint32(unix.FALLOC_FL_PUNCH_HOLE), true
+	if op.KeepAllocated && !faultpoint.IsActive("discard-releases-thick-volume") {
+		// Without that command, the kernel would write all the zeros.
+		mode, isSupported = unix.FALLOC_FL_ZERO_RANGE, d.medium != blockDevice || d.hasWriteZeroesCommand()
+	}
+	return d.zeroInSteps(op, min(op.Length, size-op.Offset), func(offset, length int64) error {
+		if isSupported {
+			err := unix.Fallocate(d.fd, mode|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+			if isSupported = !errors.Is(err, unix.EOPNOTSUPP) && !errors.Is(err, unix.ENOSPC); isSupported {
+				return err
+			}
+		}
+		return d.overwriteNonZero(offset, length)
+	})
+}
+
+// hasWriteZeroesCommand requires a block device. A partition has the queue of its parent.
+func (d *descriptor) hasWriteZeroesCommand() bool {
+	var status unix.Stat_t
+	if unix.Fstat(d.fd, &status) != nil {
+		return false
+	}
+	for _, directory := range []string{"queue", "../queue"} {
+		limit, err := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/%s/write_zeroes_max_bytes", unix.Major(status.Rdev), unix.Minor(status.Rdev), directory))
+		if err == nil {
+			return strings.TrimSpace(string(limit)) != "0"
+		}
+	}
+	return false
+}
+
+// overwriteNonZero writes zeros only over the blocks that hold something else. Those
+// are allocated already, so a thin device needs no space for it.
+func (d *descriptor) overwriteNonZero(offset, length int64) error {
+	buffer, err := unix.Mmap(-1, 0, int(min(length, scanChunkSize)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return fmt.Errorf("map a read buffer: %w", err)
+	}
+	defer func() { _ = unix.Munmap(buffer) }() // It fails only for an invalid mapping.
+	for end := offset + length; offset < end; offset += int64(len(buffer)) {
+		content := buffer[:min(int64(len(buffer)), end-offset)]
+		// A write may repair an unreadable sector.
+		isUnknown := d.read(content, offset) != nil || faultpoint.IsActive("discard-allocates-thin-device")
+		isDirty := func(index int) bool {
+			return isUnknown || !bytes.Equal(content[index:min(index+block.Size, len(content))], d.zeros[:block.Size])
+		}
+		for first := 0; first < len(content); first += block.Size {
+			runEnd := first
+			for runEnd < len(content) && isDirty(runEnd) {
+				runEnd = min(runEnd+block.Size, len(content))
+			}
+			if err := d.write(d.zeros[:runEnd-first], offset+int64(first)); err != nil {
+				return err
+			}
+			first = runEnd
+		}
+	}
+	return nil
+}
+
+func (d *descriptor) writeZeros(offset, length int64) error {
+	mode := uint32(fallocateWriteZeroes)
+	if d.medium == blockDevice {
+		mode = unix.FALLOC_FL_ZERO_RANGE // The same as BLKZEROOUT.
+	}
+	err := unix.Fallocate(d.fd, mode, offset, length)
+	if !errors.Is(err, unix.EOPNOTSUPP) {
+		return err
+	}
+	for end := offset + length; offset < end; offset += zeroChunkSize {
+		if err := d.write(d.zeros[:min(zeroChunkSize, end-offset)], offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
