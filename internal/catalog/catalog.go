@@ -142,6 +142,14 @@ func (c *Catalog) HasVolume(id uint64) bool {
 	return found
 }
 
+// ListVolumeIDs returns the sorted IDs of the volumes that the catalog lists.
+func (c *Catalog) ListVolumeIDs() (ids []uint64) {
+	for _, entry := range c.file.Volumes {
+		ids = append(ids, entry.ID)
+	}
+	return ids
+}
+
 // IsTrusted reports that the catalog has every change that this node has stored. Otherwise the node must neither
 // serve nor exclude its peer, because it has not opened its volumes. Merge or ForceTrust ends that.
 func (c *Catalog) IsTrusted() bool { return c.distrust == nil }

@@ -31,6 +31,9 @@ func (p *Pair) Start(t *task.Task) error {
 	}
 	p.verifier.SetCursor(p.stored.Cursor)
 	p.shared.Replicas.DiskID = p.stored.Membership.Disk
+	if err := p.openGroupLog(t); err != nil {
+		return err
+	}
 	if !p.catalog.IsTrusted() && !faultpoint.IsActive("exclude-with-untrusted-catalog") {
 		p.machine.RevokeUpToDate() // It opens no volume, so it could not sync them for an exclusion.
 	}
@@ -267,5 +270,5 @@ func (p *Pair) Stop(t *task.Task) error {
 	p.reporter.AwaitStored(t)
 	p.isClosed = true
 	t.WaitUntil(&p.changed, func() bool { return !p.isStoring || faultpoint.IsActive("close-superblock-during-write") })
-	return errors.Join(err, t.Offload(p.superblockStore.Close))
+	return errors.Join(err, p.closeGroupLog(t), t.Offload(p.superblockStore.Close))
 }

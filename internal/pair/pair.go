@@ -105,6 +105,7 @@ type Pair struct {
 	// exclusionCount counts the exclusions that have started to sync the volumes.
 	exclusionCount int
 
+	stopGroupLoop   func()
 	superblockStore *metadata.SuperblockStore
 	// stored is the durable superblock, and storeErr the result of the latest attempt to write it.
 	stored    metadata.Superblock
@@ -172,6 +173,9 @@ func New(options Options) *Pair {
 // Abandon frees the tasks of a pair whose loops run no more callbacks.
 func (p *Pair) Abandon() {
 	p.Scheduler.Abandon()
+	if group := p.shared.Replicas.GroupLog; group != nil {
+		group.Abandon()
+	}
 	for v := range p.running {
 		v.Abandon()
 	}

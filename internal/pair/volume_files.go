@@ -59,9 +59,9 @@ func (v *volume) getStoredLogOffset() writelog.Offset {
 }
 
 func (v *volume) CreateReplica(t *task.Task, size int64, content catalog.Content) error {
-	minOffset, allocatesLog := v.getStoredLogOffset(), v.entry.Provisioning != admin.Sparse
+	minOffset := v.getStoredLogOffset()
 	err := v.pair.runOnVolume(t, v, func(t *task.Task) error {
-		return v.Replica.Create(t, size, replicaContents[content], minOffset, allocatesLog)
+		return v.Replica.Create(t, size, replicaContents[content], minOffset)
 	})
 	v.isInitialized = v.isInitialized || err == nil
 	return err
@@ -99,6 +99,7 @@ func (v *volume) Publish(entry catalog.Entry) {
 		p.volumes = slices.Insert(p.volumes, index, v)
 		policy := p.policy
 		v.Post(func() { v.SetPolicy(policy) })
+		p.updateGroupLog()
 		p.handleNewVolume()
 	}
 }

@@ -29,8 +29,7 @@ const (
 )
 
 // Create initializes the metadata of a volume of sizeBytes, with a log that starts after minOffset.
-// With allocatesLog, a full disk will not fail that log.
-func (r *Replica) Create(t *task.Task, sizeBytes int64, content Content, minOffset writelog.Offset, allocatesLog bool) error {
+func (r *Replica) Create(t *task.Task, sizeBytes int64, content Content, minOffset writelog.Offset) error {
 	// The snapshot of an earlier attempt must not outrank this one.
 	if err := t.Offload(func() error { return metadata.RemoveMirrored(r.options.Files, r.paths.MetadataPrefix+stateSuffix) }); err != nil {
 		return err
@@ -44,20 +43,17 @@ func (r *Replica) Create(t *task.Task, sizeBytes int64, content Content, minOffs
 	if content == NeedsResync {
 		r.state.sets.Add(blockset.Outdated, r.GetBlocks())
 	}
-	return r.startLog(t, minOffset, allocatesLog)
+	return r.startLog(t, minOffset)
 }
 
 // startLog stores the state with a new, empty log whose offsets exceed minOffset.
-func (r *Replica) startLog(t *task.Task, minOffset writelog.Offset, allocates bool) (err error) {
+func (r *Replica) startLog(t *task.Task, minOffset writelog.Offset) (err error) {
 	layout := writelog.PlanLayout(r.random.Uint64(), r.blockCount*block.Size, minOffset)
 	// The snapshot comes first, because the old tail may be the only evidence of a rollback.
 	if err := r.writeSnapshot(t, r.captureSnapshot(t, layout)); err != nil {
 		return err
 	}
-	if r.log, err = writelog.Create(t, r.getLogStorage(), layout); err == nil && allocates {
-		err = r.log.Allocate(t)
-	}
-	if err != nil {
+	if r.log, err = writelog.Create(t, r.getLogStorage(), layout); err != nil {
 		return fmt.Errorf("create the write log of %s: %w", r.paths.Image, err)
 	}
 	r.log.MarkTailComplete()

@@ -46,7 +46,7 @@ func (r *Replica) getImageSize(t *task.Task) (int64, error) {
 }
 
 func (r *Replica) getLogStorage() writelog.Storage {
-	return writelog.Storage{Files: r.logFiles, Tail: r.tail, Stall: &r.Stall}
+	return writelog.Storage{Files: r.logFiles, Tail: r.tail, Stall: &r.Stall, Executor: r.Executor, Group: r.options.GroupLog, VolumeID: r.volumeID}
 }
 
 func (r *Replica) openTable(summary []byte) (err error) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -27,6 +28,7 @@ var seedCount = flag.Uint64("seeds", 40, "the number of seeds of each seeded tes
 
 const (
 	testVolumeID   = 7
+	testGroupPath  = "/group"
 	testBlockCount = 4 * RegionBlocks
 	soleFlags      = writelog.Unmirrored | writelog.LogFirst
 )
@@ -73,7 +75,7 @@ func newFixture(t *testing.T) *fixture {
 
 func (f *fixture) create() {
 	f.startProcess()
-	f.requireSuccess(func(t *task.Task) error { return f.replica.Create(t, testBlockCount*block.Size, Zeroed, 0, false) })
+	f.requireSuccess(func(t *task.Task) error { return f.replica.Create(t, testBlockCount*block.Size, Zeroed, 0) })
 	f.connect()
 }
 
@@ -86,15 +88,16 @@ func (f *fixture) startProcess() {
 		f.replica.Scheduler.Abandon()
 	}
 	process := f.host.StartProcess()
+	scheduler := task.NewScheduler(process.NewExecutor())
 	options := &Options{
 		Files: process.FileSystem(), Volatile: process.VolatileStore(), Checksums: checksum.NewCache(f.cacheSize),
-		Logger: slog.New(slog.DiscardHandler), DiskID: "disk",
+		Logger: slog.New(slog.DiscardHandler), DiskID: "disk", GroupLog: writelog.NewGroup(scheduler),
 	}
 	f.disk.Faults, f.disk.OnApply = world.DiskFaults{}, nil
-	f.replica = New(options, task.NewScheduler(process.NewExecutor()), rand.New(rand.NewPCG(f.Random.Uint64(), 0)), testVolumeID, testPaths)
+	f.replica = New(options, scheduler, rand.New(rand.NewPCG(f.Random.Uint64(), 0)), testVolumeID, testPaths)
 	f.requireSuccess(func(t *task.Task) error {
 		_, err := f.replica.OpenFiles(t, true)
-		return err
+		return errors.Join(err, options.GroupLog.Open(t, options.Files, testGroupPath, options.DiskID, time.Unix(1, int64(f.Now()))))
 	})
 }
 

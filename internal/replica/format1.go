@@ -85,7 +85,7 @@ func (r *Replica) upgradeFormat1(t *task.Task) error {
 	if err := await(t, r.SyncImage); err != nil {
 		return err
 	}
-	if err := r.startLog(t, 0, false); err != nil {
+	if err := r.startLog(t, 0); err != nil {
 		return err
 	}
 	r.startTask(r.fillTableMirror)

@@ -50,6 +50,8 @@ type logState struct {
 	hasStartedSync    bool
 	// hasEndedRejection means that the latest Synced entry has removed a block from the Rejected set.
 	hasEndedRejection bool
+	// hasSyncedLogFirst means that the latest Synced entry covers a LogFirst write.
+	hasSyncedLogFirst bool
 	// isReplaying keeps the old checksums of a write in the table until its sync, since a power loss may have undone it.
 	isReplaying bool
 }
@@ -176,6 +178,7 @@ func (s *logState) markSynced(r *record) {
 	if r.state = synced; !r.isInTable {
 		s.storeSums(r)
 	}
+	s.hasSyncedLogFirst = s.hasSyncedLogFirst || r.flags&writelog.LogFirst != 0
 	s.versions.remove(r.getBlocks(), 0, r.position+1)
 	s.sets.Remove(blockset.Untrusted, r.getBlocks())
 	switch {
@@ -190,7 +193,7 @@ func (s *logState) markSynced(r *record) {
 }
 
 func (s *logState) finishSync() {
-	s.hasEndedRejection = false
+	s.hasEndedRejection, s.hasSyncedLogFirst = false, false
 	for _, position := range s.syncing {
 		s.markSynced(s.findRecord(position))
 	}
@@ -202,6 +205,9 @@ func (s *logState) finishSync() {
 func (s *logState) retain(r *record, outcome recovery.Outcome) {
 	write := s.getEntry(r)
 	s.sets.Add(blockset.Dirty, write.Blocks)
+	if outcome == recovery.Unconfirmed && r.flags&writelog.LogFirst != 0 {
+		outcome = recovery.Incomplete // Its acknowledgement follows a durable Synced.
+	}
 	if outcome == recovery.Applied {
 		s.versions.remove(write.Blocks, 0, r.position)
 	} else {

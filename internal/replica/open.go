@@ -171,7 +171,7 @@ func (r *Replica) replaceMetadata(t *task.Task) error {
 	}
 	r.state.table.Fill(0, r.state.bounds.Count, checksum.Unknown)
 	r.state.sets.Add(kinds, r.state.bounds)
-	return r.startLog(t, r.loaded.minOffset, false)
+	return r.startLog(t, r.loaded.minOffset)
 }
 
 // wasNeverCreated reports that a crash came between OpenFiles and the first snapshot, so the image has lost nothing.

@@ -200,7 +200,7 @@ func TestSnapshotKeepsSetsThatWereMarkedAfterItsRecords(t *testing.T) {
 func TestAcceptedHoleSurvivesPowerLoss(t *testing.T) {
 	f := newEmptyFixture(t, 1)
 	f.startProcess()
-	f.requireSuccess(func(t *task.Task) error { return f.replica.Create(t, testBlockCount*block.Size, Unverified, 0, false) })
+	f.requireSuccess(func(t *task.Task) error { return f.replica.Create(t, testBlockCount*block.Size, Unverified, 0) })
 	f.requireSuccess(func(t *task.Task) error {
 		f.replica.AcceptHole(rangeset.Between(0, 10))
 		return f.applyFlush(t)

@@ -37,6 +37,7 @@ type Options struct {
 	Files     store.FileSystem
 	Volatile  store.VolatileStore
 	Checksums *checksum.Cache
+	GroupLog  *writelog.Group
 	Logger    *slog.Logger
 	// DiskID identifies the node's store, so that no other store's files are taken for its own.
 	DiskID string

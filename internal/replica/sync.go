@@ -3,17 +3,12 @@ package replica
 import (
 	"cmp"
 	"fmt"
-	"time"
 
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
 )
-
-// resultCommitDelay bounds how long the log of a sole replica lacks the result of a sync.
-// Until then, a power loss makes damage to the last write look like a torn write.
-const resultCommitDelay = 10 * time.Millisecond
 
 // Sync is one request to make the completed writes and their records durable. It is reusable once done.
 type Sync struct {
@@ -71,17 +66,17 @@ type syncer struct {
 	failureCount int
 	// covered waits for the running sync, and next for the one after it.
 	covered, next, spare []func(error)
-	// resultOffset follows the result of the latest sync of a LogFirst write. timerOffset is what the pending timer commits, or 0.
-	resultOffset, timerOffset writelog.Offset
+	// resultOffset follows the result of the latest sync of a LogFirst write. No sync ends before that is durable:
+	// otherwise a power loss would make damage to an acknowledged write look like an interrupted one.
+	resultOffset writelog.Offset
 	// requiredOffset follows the result of the latest sync that ended a rejection. If a power loss
 	// erased that result, a later write that tears the flushed block would leave it unreadable.
 	requiredOffset writelog.Offset
-	onTimer        func()
 }
 
 func (s *syncer) initialize(r *Replica) {
 	// An earlier process may have left unsynced writes.
-	*s = syncer{replica: r, hasUnsynced: true, disk: store.Op{Kind: store.Sync, OnDone: s.handleDone}, onTimer: s.commitResult}
+	*s = syncer{replica: r, hasUnsynced: true, disk: store.Op{Kind: store.Sync, OnDone: s.handleDone}}
 }
 
 // SyncImage calls done once the completed writes are durable in the image, possibly before it returns.
@@ -95,7 +90,15 @@ func (r *Replica) SyncImage(done func(error)) {
 	case s.isRunning:
 		s.covered = append(s.covered, done)
 	default:
+		s.awaitResult(done)
+	}
+}
+
+func (s *syncer) awaitResult(done func(error)) {
+	if s.resultOffset == 0 { // The log may not exist yet.
 		done(nil)
+	} else {
+		s.replica.log.Commit(s.resultOffset, writelog.Grouped, done)
 	}
 }
 
@@ -132,10 +135,8 @@ func (s *syncer) handleDone() {
 		finished, s.next = append(finished, s.next...), s.next[:0]
 		err = r.handleSyncFailure(err)
 	} else if s.isLogged {
-		isLogFirst := len(r.state.syncing) > 0 && r.state.findRecord(r.state.syncing[0]).flags&writelog.LogFirst != 0
-		if r.appendMark(writelog.Synced, 0); isLogFirst {
+		if r.appendMark(writelog.Synced, 0); r.state.hasSyncedLogFirst && !faultpoint.IsActive("uncommitted-sync-result") {
 			s.resultOffset = r.log.GetEnd()
-			s.scheduleResultCommit()
 		}
 		if r.state.hasEndedRejection && !faultpoint.IsActive("uncommitted-end-of-rejection") {
 			s.requiredOffset = r.log.GetEnd()
@@ -143,7 +144,11 @@ func (s *syncer) handleDone() {
 	}
 	s.startNext()
 	for _, done := range finished {
-		done(err)
+		if err != nil {
+			done(err)
+		} else {
+			s.awaitResult(done)
+		}
 	}
 	s.spare = finished
 }
@@ -160,24 +165,6 @@ func (r *Replica) handleSyncFailure(cause error) error {
 	r.failure = err
 	r.OnSyncFailure(err)
 	return err
-}
-
-func (s *syncer) scheduleResultCommit() {
-	if s.timerOffset == 0 && !s.replica.log.IsCommitted(s.resultOffset, writelog.BothFiles) {
-		s.timerOffset = s.resultOffset
-		s.replica.After(resultCommitDelay, s.onTimer)
-	}
-}
-
-// commitResult costs nothing under load, where the next write has committed the entry.
-func (s *syncer) commitResult() {
-	offset := s.timerOffset
-	if s.timerOffset = 0; s.replica.isClosing || faultpoint.IsActive("uncommitted-sync-result") {
-		return
-	}
-	if s.replica.log.Commit(offset, writelog.BothFiles, nil); s.resultOffset > offset {
-		s.scheduleResultCommit()
-	}
 }
 
 // await returns the error that start passes to its callback.

@@ -75,10 +75,10 @@ func (r *Replica) Record(w *Write) {
 
 func (w *Write) isLogFirst() bool { return w.Entry.Flags&writelog.LogFirst != 0 }
 
-// getRedundancy includes the log's mirror if no peer has the record.
+// getRedundancy selects the group log if no peer has the record.
 func (w *Write) getRedundancy() writelog.Redundancy {
 	if w.isLogFirst() && !faultpoint.IsActive("sole-log-without-mirror") {
-		return writelog.BothFiles
+		return writelog.Grouped
 	}
 	return writelog.FirstFile
 }

@@ -89,29 +89,29 @@ func TestFlushMakesRecordDurable(t *testing.T) {
 	require.Equal(t, sum, f.examine(2).Actual)
 }
 
-func TestSoleReplicaRecordsWriteInBothFilesFirst(t *testing.T) {
-	for _, suffix := range []string{logSuffix, logSuffix + metadata.MirrorSuffix} {
+func TestSoleReplicaRecordsWriteRedundantlyFirst(t *testing.T) {
+	for _, path := range []string{testPaths.MetadataPrefix + logSuffix, testPaths.MetadataPrefix + logSuffix + metadata.MirrorSuffix, testGroupPath} {
 		f := newFixture(t)
 		f.requireSuccess(f.replica.Disconnect)
 		sum := f.interruptWrite(soleFlags, 1)
 		f.host.PowerOff()
-		f.disk.RemoveFile(testPaths.MetadataPrefix + suffix)
+		f.disk.RemoveFile(path)
 		f.restart()
-		require.Equal(t, outcomes{sum: recovery.Unconfirmed}, f.listOutcomes(1))
+		require.Equal(t, outcomes{sum: recovery.Incomplete}, f.listOutcomes(1))
 		require.Equal(t, Health{}, f.replica.GetHealth())
 	}
 }
 
-func TestSoleReplicaCommitsResultOfItsLastSync(t *testing.T) {
+// Damage to the block then cannot look like an interrupted write, even if both files of the log are rolled back.
+func TestSoleReplicaCommitsResultBeforeItsSyncEnds(t *testing.T) {
 	f := newFixture(t)
 	f.requireSuccess(f.replica.Disconnect)
-	var sum checksum.Sum
-	for range 2 {
-		sum = f.write(soleFlags, 1)
-		f.requireSuccess(f.applyFlush)
-	}
-	f.RunFor(5 * resultCommitDelay)
-	f.reboot()
+	backup := f.disk.TakeSnapshot()
+	sum := f.write(soleFlags, 1)
+	f.requireSuccess(func(t *task.Task) error { return await(t, f.replica.SyncImage) })
+	f.host.PowerOff()
+	damageBoth(logSuffix, func(path string) { f.disk.RestoreFile(backup, path) })
+	f.restart()
 	require.Equal(t, sum, f.examine(1).Stored)
 	require.True(t, f.replica.CollectUncertain().IsEmpty())
 	require.Equal(t, blockset.Dirty, f.findSets(1))

@@ -65,7 +65,7 @@ const (
 const (
 	// Unmirrored marks a write that is not sent to the peer.
 	Unmirrored uint8 = 1 << iota
-	// LogFirst marks a write whose entry is durable before its data is written, and whose data is before it is acknowledged.
+	// LogFirst marks a write whose entry is durable before its data is written, and whose data and Synced entry are before it is acknowledged.
 	LogFirst
 	// Repair marks a copy of existing content.
 	Repair

@@ -15,23 +15,23 @@ const slotCount = 2
 
 // logFile commits the tail to one file.
 type logFile struct {
-	log   *Log
-	file  store.File
-	stall *store.StallMeter
-	// size is the allocated part of the file.
-	size     int64
+	log      *Log
+	file     store.File
+	stall    *store.StallMeter
 	nextSlot int64
 	// committed is durable, running is being committed, and requested is what the next commit must reach.
 	committed, running, requested Offset
 	isBusy                        bool
-	stallToken                    uint32
+	// hasCommitted means that the file has a page of this process.
+	hasCommitted bool
+	stallToken   uint32
 
 	openPage page
 	// writes has one operation on each side of the ring's end, and one for the open page.
-	writes           [3]store.Op
-	allocation, sync store.Op
-	pendingCount     int
-	err              error
+	writes       [3]store.Op
+	sync         store.Op
+	pendingCount int
+	err          error
 }
 
 func newLogFile(log *Log, file store.File, stall *store.StallMeter, buffer []byte) *logFile {
@@ -40,7 +40,6 @@ func newLogFile(log *Log, file store.File, stall *store.StallMeter, buffer []byt
 		op := &f.writes[index]
 		op.Kind, op.OnDone = store.Write, func() { f.handleWrite(op.Err) }
 	}
-	f.allocation = store.Op{Kind: store.WriteZeros, OnDone: f.handleAllocation}
 	f.sync = store.Op{Kind: store.Sync, OnDone: func() { f.finishCommit(f.sync.Err) }}
 	return f
 }
@@ -52,29 +51,8 @@ func (f *logFile) getFileOffset(index int64) int64 {
 func (f *logFile) request(offset Offset) {
 	if f.requested = max(f.requested, offset); !f.isBusy && f.requested > f.committed {
 		f.isBusy, f.stallToken = true, f.stall.Begin()
-		f.startCommit()
+		f.writePages()
 	}
-}
-
-// startCommit allocates ahead on the ring's first lap, because the sync of a write to a hole also commits the file system's journal.
-func (f *logFile) startCommit() {
-	last := f.log.current.getIndex() - 1
-	if end := f.getFileOffset(last - last%tailPageCount + tailPageCount - 1); f.size <= end && f.committed.getPageIndex() <= last {
-		f.allocation.Offset = max(f.size, slotCount*block.Size)
-		f.allocation.Length = end + block.Size - f.allocation.Offset
-		f.file.Submit(&f.allocation)
-		return
-	}
-	f.writePages()
-}
-
-func (f *logFile) handleAllocation() {
-	if f.allocation.Err != nil {
-		f.finishCommit(f.allocation.Err)
-		return
-	}
-	f.size = f.allocation.Offset + f.allocation.Length
-	f.writePages()
 }
 
 func (f *logFile) writePages() {
@@ -84,7 +62,7 @@ func (f *logFile) writePages() {
 		writes = writes[:len(writes)+1]
 		op := &writes[len(writes)-1]
 		op.Offset, op.Data = f.getFileOffset(index), f.log.tail[index%tailPageCount*block.Size:][:count*block.Size]
-		f.size, index = max(f.size, op.Offset+count*block.Size), index+count
+		index += count
 	}
 	copy(f.openPage, current[:current.getLength()])
 	f.openPage.setField(committedOffset, int64(f.log.GetCommitted()))
@@ -113,7 +91,7 @@ func (f *logFile) finishCommit(err error) {
 	if f.isBusy = false; err != nil {
 		f.requested, err = f.committed, fmt.Errorf("commit the write log: %w", err)
 	} else {
-		f.committed, f.nextSlot = f.running, (f.nextSlot+1)%slotCount
+		f.committed, f.nextSlot, f.hasCommitted = f.running, (f.nextSlot+1)%slotCount, true
 	}
 	f.log.handleCommit(f, err)
 	f.request(0)

@@ -2,6 +2,7 @@ package writelog
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +15,12 @@ import (
 	"twindisk/test/simulation/world"
 )
 
-var testPaths = [2]string{"/log", "/log.mirror"}
+const testGroupPath, testVolumeID = "/group", 7
+
+var (
+	testPaths  = [2]string{"/log", "/log.mirror"}
+	groupPaths = []string{testGroupPath + GroupSuffixes[0], testGroupPath + GroupSuffixes[1], testGroupPath + GroupSuffixes[2]}
+)
 
 // fixture is one log on a simulated host, with a record of what was appended to it.
 type fixture struct {
@@ -23,9 +29,12 @@ type fixture struct {
 	host      *world.Host
 	scheduler *task.Scheduler
 	log       *Log
+	group     *Group
 	layout    Layout
 	// appended holds the entries from the layout's start.
 	appended []appendedEntry
+	// alternatives holds the entries of earlier processes. A restored file may bring them back until a later process has committed both files.
+	alternatives [][]appendedEntry
 	position Position
 }
 
@@ -50,21 +59,33 @@ func newFixture(t *testing.T, seed uint64) *fixture {
 	return f
 }
 
-func (f *fixture) startProcess() (storage Storage) {
+func (f *fixture) startProcess() Storage {
+	storage, err := f.tryStartProcess(world.DiskFaults{})
+	require.NoError(f.t, err)
+	return storage
+}
+
+// tryStartProcess returns the result of opening the group log under groupFaults. The group shares the log's executor.
+func (f *fixture) tryStartProcess(groupFaults world.DiskFaults) (storage Storage, err error) {
 	if f.scheduler != nil {
 		f.scheduler.Abandon()
 	}
 	process, faults := f.host.StartProcess(), f.host.Disk.Faults
 	f.scheduler, f.host.Disk.Faults = task.NewScheduler(process.NewExecutor()), world.DiskFaults{}
-	var err error
 	for index, path := range testPaths {
 		storage.Files[index], err = process.FileSystem().Open(path, true, f.scheduler.Executor)
 		require.NoError(f.t, err)
 	}
 	storage.Tail, err = process.VolatileStore().Map("tail", TailSize)
 	require.NoError(f.t, err)
+	f.group, f.host.Disk.Faults = NewGroup(f.scheduler), groupFaults
+	f.run(func(t *task.Task) {
+		err = f.group.Open(t, process.FileSystem(), testGroupPath, "disk", time.Unix(1, int64(f.Now())))
+	})
+	require.True(f.t, f.RunUntil(time.Second, func() bool { return !f.group.isBusy }))
+	storage.Executor, storage.Group, storage.VolumeID = f.scheduler.Executor, f.group, testVolumeID
 	storage.Stall, f.host.Disk.Faults = &store.StallMeter{}, faults
-	return storage
+	return storage, err
 }
 
 // run advances the world until body has returned.
@@ -132,17 +153,29 @@ func (f *fixture) countUpTo(offset Offset) (count int) {
 
 // reopen starts a new process. Unless that finds a gap, it must recover a prefix of the entries, which then replaces them.
 func (f *fixture) reopen(minEnd Offset) (recovered Recovered) {
+	if f.log != nil && f.log.hasCommittedBoth() {
+		f.alternatives = nil
+	}
 	storage := f.startProcess()
 	f.run(func(t *task.Task) { f.log, recovered = Open(t, storage, f.layout, minEnd) })
 	if recovered.HasGap || recovered.IsUnreadable {
 		return recovered
 	}
-	count := 0
-	for remaining := recovered.Entries; len(remaining) > 0; count++ {
-		require.True(f.t, count < len(f.appended) && bytes.HasPrefix(remaining, f.appended[count].content), "entry %d was never appended there", count)
-		remaining = remaining[len(f.appended[count].content):]
-	}
-	f.appended = f.appended[:count]
+	f.alternatives = slices.Insert(f.alternatives, 0, slices.Clone(f.appended))
+	require.True(f.t, slices.ContainsFunc(f.alternatives, func(entries []appendedEntry) bool {
+		f.appended = nil
+		remaining := recovered.Entries
+		for _, entry := range entries {
+			if entry.end <= f.layout.Start {
+				continue
+			}
+			if !bytes.HasPrefix(remaining, entry.content) {
+				break
+			}
+			f.appended, remaining = append(f.appended, entry), remaining[len(entry.content):]
+		}
+		return len(remaining) == 0
+	}), "the recovered entries were never appended in this order")
 	f.log.MarkTailComplete()
 	return recovered
 }

@@ -4,6 +4,7 @@
 // An entry is appended to the volatile tail, with no system call, and survives a crash of
 // the process from then on. Commit makes it survive a power loss. The log has two files
 // with the same content, so that one damaged file loses nothing that both have committed.
+// A node that serves alone commits to the Group that all its logs share instead.
 // docs/format.md describes the pages.
 package writelog
 
@@ -12,8 +13,7 @@ import (
 	"slices"
 
 	"twindisk/internal/block"
-	"twindisk/internal/store"
-	"twindisk/internal/task"
+	"twindisk/internal/faultpoint"
 )
 
 const (
@@ -56,13 +56,17 @@ func (l Layout) IsValid() bool {
 		l.Start >= block.Size && l.Start < 1<<62
 }
 
-// Redundancy is the number of files that a commit waits for.
+// Redundancy selects the files that a commit waits for.
 type Redundancy int
 
 // The values of Redundancy.
 const (
-	FirstFile Redundancy = 1
-	BothFiles Redundancy = 2
+	// FirstFile survives a power loss. What is Grouped counts too.
+	FirstFile Redundancy = iota + 1
+	// BothFiles also survives the loss of either file, and makes room in the tail.
+	BothFiles
+	// Grouped survives the loss of any one metadata file, and no two that are rolled back can hide it.
+	Grouped
 )
 
 // Log is the write log of one replica. Only the executor of its files may use it.
@@ -72,9 +76,11 @@ type Log struct {
 	// current is the open page, in the tail.
 	current   page
 	openCount int64
+	groupID   int64
 	files     [2]*logFile
+	member    *groupMember
 	waiters   []waiter
-	// finished is reused by handleCommit.
+	// finished is reused by finishWaiters.
 	finished []waiter
 }
 
@@ -116,6 +122,7 @@ func (l *Log) openPage(index int64) {
 	l.current.setField(indexOffset, index)
 	l.current.setField(openCountOffset, l.openCount)
 	l.current.setField(committedOffset, 0)
+	l.current.setField(groupIDOffset, l.groupID)
 	l.current.setLength(headerSize)
 }
 
@@ -141,8 +148,20 @@ func (l *Log) GetLayout() Layout { return l.layout }
 // GetEnd returns the offset after the last entry.
 func (l *Log) GetEnd() Offset { return l.current.getEnd() }
 
-// GetCommitted returns the offset up to which the first file is durable.
-func (l *Log) GetCommitted() Offset { return l.files[0].committed }
+// GetCommitted returns the offset up to which the first file is durable. Until the mirror has a page of this process, that
+// counts only as far as the mirror does: a first file that is restored with other entries of an earlier process would outrank it.
+func (l *Log) GetCommitted() Offset {
+	if l.needsMirror() {
+		return l.GetCommittedByBoth()
+	}
+	return l.files[0].committed
+}
+
+func (l *Log) needsMirror() bool {
+	return !l.files[1].hasCommitted && !faultpoint.IsActive("commit-before-mirror-knows-process")
+}
+
+func (l *Log) hasCommittedBoth() bool { return l.files[0].hasCommitted && l.files[1].hasCommitted }
 
 // GetCommittedByBoth returns the offset up to which both files are durable.
 func (l *Log) GetCommittedByBoth() Offset { return min(l.files[0].committed, l.files[1].committed) }
@@ -174,7 +193,13 @@ func (l *Log) Trim(start Offset) { l.layout.Start = start }
 
 // IsCommitted reports whether the entries before offset are durable.
 func (l *Log) IsCommitted(offset Offset, redundancy Redundancy) bool {
-	return l.files[0].committed >= offset && (redundancy == FirstFile || l.files[1].committed >= offset)
+	switch redundancy {
+	case FirstFile:
+		return l.GetCommitted() >= offset || l.member.committed >= offset
+	case BothFiles:
+		return l.GetCommittedByBoth() >= offset
+	}
+	return l.member.committed >= offset
 }
 
 // Commit makes the entries before offset durable, and then calls done, unless that is nil. It may
@@ -189,26 +214,46 @@ func (l *Log) Commit(offset Offset, redundancy Redundancy, done func(error)) {
 	if done != nil {
 		l.waiters = append(l.waiters, waiter{offset, redundancy, done})
 	}
-	for _, file := range l.files[:redundancy] {
+	if redundancy == Grouped {
+		l.member.request(offset)
+	}
+	for _, file := range l.listFiles(redundancy) {
 		file.request(offset)
 	}
 }
 
-// handleCommit ends the waiters that the commit of file has satisfied or failed.
+// listFiles returns the log's own files that a commit with redundancy writes.
+func (l *Log) listFiles(redundancy Redundancy) []*logFile {
+	switch {
+	case redundancy == Grouped:
+		return nil
+	case redundancy == FirstFile && !l.needsMirror():
+		return l.files[:1]
+	}
+	return l.files[:]
+}
+
+// handleCommit follows a commit of file.
 func (l *Log) handleCommit(file *logFile, err error) {
-	if err == nil && file == l.files[0] {
+	if err == nil {
 		l.storeTailCommitted()
 	}
+	l.finishWaiters(err, func(w waiter) bool {
+		return file.committed < w.offset && slices.Contains(l.listFiles(w.redundancy), file)
+	})
+}
+
+// finishWaiters ends the waiters that are satisfied, and after an error those that depend on the failed commit.
+func (l *Log) finishWaiters(err error, isDependent func(waiter) bool) {
 	finished := l.finished[:0]
+	l.finished = nil // A callback may fail a commit of the group.
 	l.waiters = slices.DeleteFunc(l.waiters, func(w waiter) bool {
-		hasFailed := err != nil && file.committed < w.offset && slices.Contains(l.files[:w.redundancy], file)
-		if hasFailed || l.IsCommitted(w.offset, w.redundancy) {
+		if err != nil && isDependent(w) || l.IsCommitted(w.offset, w.redundancy) {
 			finished = append(finished, w)
 			return true
 		}
 		return false
 	})
-	l.finished = finished
 	for _, w := range finished {
 		if l.IsCommitted(w.offset, w.redundancy) {
 			w.done(nil)
@@ -216,20 +261,10 @@ func (l *Log) handleCommit(file *logFile, err error) {
 			w.done(err)
 		}
 	}
+	l.finished = finished
 }
 
 // IsBusy reports that a file has an operation in flight.
-func (l *Log) IsBusy() bool { return l.files[0].isBusy || l.files[1].isBusy }
-
-// Allocate reserves the whole capacity of a new log, so that a full disk cannot fail a commit.
-func (l *Log) Allocate(t *task.Task) error {
-	for _, f := range l.files {
-		if err := f.run(t, &store.Op{Kind: store.WriteZeros, Length: l.getFileSize()}); err != nil {
-			return err
-		}
-		f.size = l.getFileSize()
-	}
-	return nil
-}
+func (l *Log) IsBusy() bool { return l.files[0].isBusy || l.files[1].isBusy || l.member.isBusy }
 
 func (l *Log) getFileSize() int64 { return (slotCount + l.layout.PageCount) * block.Size }

@@ -1,8 +1,10 @@
 package writelog
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,14 +62,14 @@ func (f *fixture) runRandomSteps() {
 			f.appendWrites(1 + f.Random.IntN([]int{3, 60, 1500}[f.Random.IntN(3)]))
 		case 3, 4, 5:
 			f.run(func(*task.Task) {
-				log, end, redundancy := f.log, f.log.GetEnd(), Redundancy(1+f.Random.IntN(2))
+				log, end, redundancy := f.log, f.log.GetEnd(), Redundancy(1+f.Random.IntN(3))
 				log.Commit(end, redundancy, func(err error) { require.Equal(f.t, err == nil, log.IsCommitted(end, redundancy)) })
 			})
 		case 6:
 			f.trim(f.Random.IntN(f.countUpTo(f.log.GetCommittedByBoth()) + 1))
 		case 7:
 			f.host.Disk.Faults = []world.DiskFaults{{}, {}, {WriteErrorRate: 0.3}, {SyncErrorRate: 0.5}, {IsFull: true}}[f.Random.IntN(5)]
-			f.host.Disk.Faults.PathSuffix = []string{"", testPaths[0], testPaths[1]}[f.Random.IntN(3)]
+			f.host.Disk.Faults.PathSuffix = []string{"", testPaths[0], testPaths[1], groupPaths[f.Random.IntN(len(groupPaths))]}[f.Random.IntN(4)]
 		}
 		f.RunFor(time.Duration(f.Random.Int64N(int64(2 * time.Millisecond))))
 	}
@@ -75,24 +77,27 @@ func (f *fixture) runRandomSteps() {
 
 func TestCommittedEntriesSurviveRandomFaults(t *testing.T) {
 	forEachSeed(t, func(f *fixture) {
-		old, committed := f.host.Disk.TakeSnapshot(), Offset(0)
+		old, committed, paths := f.host.Disk.TakeSnapshot(), Offset(0), slices.Concat(testPaths[:], groupPaths)
 		for range 30 {
 			if f.DrawBool(0.1) {
 				old = f.host.Disk.TakeSnapshot()
 			}
-			f.runRandomSteps()
-			expectedCount, mirrored := len(f.appended), f.log.files[1].committed
-			committed = max(committed, f.log.GetCommitted()) // A new process starts with a lower bound.
-			hasPowerLoss, damagedIndex := f.DrawBool(0.6), f.Random.IntN(10)
+			if f.runRandomSteps(); f.DrawBool(0.3) {
+				old = f.host.Disk.TakeSnapshot() // It may hold a commit that the power loss tears.
+			}
+			appended, expectedCount, mirrored := f.appended, len(f.appended), max(f.log.files[1].committed, f.log.member.committed)
+			committed = max(committed, f.log.GetCommitted(), f.log.member.committed) // A new process starts with a lower bound.
+			hasPowerLoss, damagedIndex := f.DrawBool(0.6), f.Random.IntN(3*len(paths))
 			if f.host.Process().Crash(); hasPowerLoss {
 				f.host.PowerOff()
 				expectedCount = f.countUpTo(committed)
 			}
-			if damagedIndex >= len(testPaths) {
+			if damagedIndex >= len(paths) {
 				require.Equal(f.t, !hasPowerLoss, f.requireRecovery(expectedCount).HasTail)
+				requireEqualPrefix(f, appended[:expectedCount])
 				continue
 			}
-			fileDamages[f.Random.IntN(len(fileDamages))].apply(f, testPaths[damagedIndex], old)
+			fileDamages[f.Random.IntN(len(fileDamages))].apply(f, paths[damagedIndex], old)
 			f.host.Disk.Faults = world.DiskFaults{}
 			if hasPowerLoss && damagedIndex == 0 && mirrored < committed {
 				// The mirror lagged, so the log may have lost entries, but it must say so.
@@ -103,10 +108,16 @@ func TestCommittedEntriesSurviveRandomFaults(t *testing.T) {
 			} else {
 				f.requireRecovery(expectedCount)
 			}
+			requireEqualPrefix(f, appended[:expectedCount])
 			f.appendWrites(1)
 			require.NoError(f.t, f.commit(BothFiles))
 		}
 	})
+}
+
+func requireEqualPrefix(f *fixture, expected []appendedEntry) {
+	isEqual := func(a, b appendedEntry) bool { return bytes.Equal(a.content, b.content) }
+	require.True(f.t, slices.EqualFunc(expected, f.appended[:len(expected)], isEqual), "other entries have replaced committed ones")
 }
 
 func TestEitherFileRestoresTheOther(t *testing.T) {
@@ -127,6 +138,19 @@ func TestEitherFileRestoresTheOther(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestRepairOfOldPagesIsDurable(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendPages(100)
+	require.NoError(t, f.commit(BothFiles))
+	for _, path := range testPaths {
+		f.host.PowerOff()
+		for index := range int64(20) {
+			f.host.Disk.SetBlock(path, slotCount+index, nil)
+		}
+		f.requireRecovery(len(f.appended))
 	}
 }
 
@@ -215,8 +239,8 @@ func TestCommitAfterTornCommitKeepsTheUsedSlot(t *testing.T) {
 	f.appendWrites(5)
 	require.NoError(t, f.commit(FirstFile))
 	f.appendPages(1)
-	f.host.Disk.RedirectWrite = func(_ string, index int64) int64 {
-		if index >= slotCount {
+	f.host.Disk.RedirectWrite = func(path string, index int64) int64 {
+		if path == testPaths[0] && index >= slotCount {
 			return world.DroppedWrite
 		}
 		return index
@@ -226,8 +250,8 @@ func TestCommitAfterTornCommitKeepsTheUsedSlot(t *testing.T) {
 	f.requireRecovery(5)
 
 	tornIndex := int64(-1)
-	f.host.Disk.OnApply = func(_ string, op *store.Op) {
-		if op.Kind == store.Write {
+	f.host.Disk.OnApply = func(path string, op *store.Op) {
+		if path == testPaths[0] && op.Kind == store.Write {
 			tornIndex = op.Offset / block.Size
 		}
 	}
@@ -235,25 +259,65 @@ func TestCommitAfterTornCommitKeepsTheUsedSlot(t *testing.T) {
 	require.NoError(t, f.commit(FirstFile))
 	f.host.PowerOff()
 	f.host.Disk.SetBlock(testPaths[0], tornIndex, nil)
+	f.host.Disk.RemoveFile(testPaths[1])
 	f.requireRecovery(5)
 }
 
-func TestFullDiskFailsCommitAndLosesNoEntry(t *testing.T) {
+func TestFullDiskFailsNoCommit(t *testing.T) {
 	f := newFixture(t, 1)
 	f.host.Disk.Faults.IsFull = true
-	f.appendWrites(5)
-	require.NoError(t, f.commit(BothFiles), "the slots are allocated")
+	for !f.log.IsFull() {
+		f.appendWrites(5)
+		require.NoError(t, f.commit(Grouped))
+	}
+	require.NoError(t, f.commit(BothFiles))
+}
+
+func TestFailedCommitLosesNoEntry(t *testing.T) {
+	f := newFixture(t, 1)
+	f.host.Disk.Faults.WriteErrorRate = 1
 	f.appendWrites(1 << 20)
 	require.False(t, f.log.IsFull())
 	require.True(t, f.log.HasSpareRoom())
-	require.ErrorIs(t, f.commit(BothFiles), unix.ENOSPC)
+	require.ErrorIs(t, f.commit(BothFiles), unix.EIO)
+	require.ErrorIs(t, f.commit(Grouped), unix.EIO)
 
-	f.host.Disk.Faults.IsFull = false
+	f.host.Disk.Faults.WriteErrorRate = 0
 	require.True(t, f.RunUntil(time.Second, func() bool { return !f.log.IsBusy() }))
 	require.NoError(t, f.commit(BothFiles))
 	require.True(t, f.log.HasRoom())
 	f.host.PowerOff()
 	f.requireRecovery(len(f.appended))
+}
+
+// A backup holds entries that a power loss then takes, and a later process puts others at their offsets.
+func TestFirstFileRestoredFromLostCommitIsNotContinued(t *testing.T) {
+	for name, restartCount := range map[string]int{"commit of an earlier process": 0, "only commit of a process": 1} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			f.appendWrites(1)
+			require.NoError(t, f.commit(BothFiles))
+			for range restartCount {
+				f.host.PowerOff()
+				f.requireRecovery(1)
+			}
+			durable := f.host.Disk.TakeSnapshot()
+			f.appendPages(1)
+			require.NoError(t, f.commit(FirstFile))
+			backup := f.host.Disk.TakeSnapshot()
+			f.host.PowerOff()
+			for _, path := range testPaths {
+				f.host.Disk.RestoreFile(durable, path)
+			}
+			f.requireRecovery(1)
+			f.appendWrites(2)
+			require.NoError(t, f.commit(FirstFile))
+			f.host.PowerOff()
+			f.host.Disk.RestoreFile(backup, testPaths[0])
+			f.requireRecovery(3)
+			require.Len(t, f.appended, 3)
+		})
+	}
 }
 
 func TestFullLogNeedsTrim(t *testing.T) {
@@ -270,6 +334,8 @@ func TestFullLogNeedsTrim(t *testing.T) {
 
 func TestFailingMirrorDoesNotFailCommitOfFirstFile(t *testing.T) {
 	f := newFixture(t, 1)
+	f.appendWrites(1)
+	require.NoError(t, f.commit(BothFiles))
 	f.host.Disk.Faults = world.DiskFaults{PathSuffix: testPaths[1], WriteErrorRate: 1}
 	f.appendPages(commitLag + 1) // That also commits the mirror in the background.
 	require.NoError(t, f.commit(FirstFile))
@@ -281,8 +347,8 @@ func TestPageOfTornCommitIsNeverContinued(t *testing.T) {
 	f := newFixture(t, 1)
 	const strayIndex = 30
 	storeOnly := func(isStored func(index int64) bool) {
-		f.host.Disk.RedirectWrite = func(_ string, index int64) int64 {
-			if isStored(index) {
+		f.host.Disk.RedirectWrite = func(path string, index int64) int64 {
+			if isStored(index) || !slices.Contains(testPaths[:], path) {
 				return index
 			}
 			return world.DroppedWrite

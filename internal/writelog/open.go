@@ -7,6 +7,7 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
+	"twindisk/internal/eventloop"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
@@ -18,6 +19,10 @@ type Storage struct {
 	// Tail has TailSize bytes.
 	Tail  []byte
 	Stall *store.StallMeter
+	// Executor is that of Files. VolumeID identifies the log in Group.
+	Executor eventloop.Executor
+	Group    *Group
+	VolumeID uint64
 }
 
 // Recovered is what Open found.
@@ -36,23 +41,25 @@ type Recovered struct {
 	End Offset
 }
 
-// Create writes an empty log. It is durable after the first commit.
+// Create writes an empty log, and allocates it so that a full disk cannot fail a commit. It is durable after the first one.
 func Create(t *task.Task, storage Storage, layout Layout) (*Log, error) {
 	l := newLog(storage, layout)
 	clear(l.tail)
 	l.openPage(layout.Start.getPageIndex())
 	var err error
 	for _, f := range l.files {
-		size := store.Op{Kind: store.GetSize}
-		slots := store.Op{Kind: store.Write, Data: bufferpool.AllocateAligned(slotCount * block.Size)}
-		err = errors.Join(err, f.run(t, &slots), f.run(t, &size))
-		f.size, f.committed = size.Offset/block.Size*block.Size, layout.Start
+		length := l.getFileSize()
+		if faultpoint.IsActive("unallocated-log") {
+			length = slotCount * block.Size
+		}
+		f.committed, err = layout.Start, errors.Join(err, f.run(t, &store.Op{Kind: store.WriteZeros, Length: length}))
 	}
 	return l, err
 }
 
 func newLog(storage Storage, layout Layout) *Log {
-	l := &Log{layout: layout, tail: storage.Tail}
+	l := &Log{layout: layout, tail: storage.Tail, groupID: int64(storage.Group.header.groupID)}
+	l.member = newGroupMember(l, storage)
 	buffers := bufferpool.AllocateAligned(len(l.files) * block.Size)
 	for index, file := range storage.Files {
 		l.files[index] = newLogFile(l, file, storage.Stall, getPage(buffers, int64(index)))
@@ -62,16 +69,21 @@ func newLog(storage Storage, layout Layout) *Log {
 
 func (f *logFile) run(t *task.Task, op *store.Op) error {
 	defer f.stall.End(f.stall.Begin())
+	return runOp(t, f.file, op)
+}
+
+func runOp(t *task.Task, file store.File, op *store.Op) error {
 	t.Await(func(resume func()) {
 		op.OnDone = resume
-		f.file.Submit(op)
+		file.Submit(op)
 	})
 	return op.Err
 }
 
-// reader collects the intact pages of one file or of the tail.
+// reader collects the intact pages of one file, of the tail or of the group.
 type reader struct {
 	file  *logFile
+	size  int64
 	pages map[int64]page
 	slots []page
 	// readEnd is the first index whose block of the ring has not been read.
@@ -89,7 +101,7 @@ func (r *reader) add(candidate page) {
 // readBlocks returns the intact pages among count blocks at offset. An unreadable block counts as damaged.
 func (r *reader) readBlocks(t *task.Task, offset, count int64) []page {
 	pages := make([]page, count)
-	count = min(count, (r.file.size-offset)/block.Size)
+	count = min(count, (r.size-offset)/block.Size)
 	if count <= 0 {
 		return pages
 	}
@@ -113,8 +125,8 @@ func (r *reader) readBlocks(t *task.Task, offset, count int64) []page {
 func (r *reader) readSlots(t *task.Task) {
 	f, size := r.file, store.Op{Kind: store.GetSize}
 	_ = f.run(t, &store.Op{Kind: store.Sync}) // What a failure has dropped is then not read.
-	if f.size = f.log.getFileSize(); f.run(t, &size) == nil {
-		f.size = size.Offset / block.Size * block.Size
+	if r.size = f.log.getFileSize(); f.run(t, &size) == nil {
+		r.size = size.Offset / block.Size * block.Size
 	}
 	r.slots = r.readBlocks(t, 0, slotCount)
 }
@@ -141,30 +153,42 @@ func (r *reader) findPage(t *task.Task, index int64) page {
 	return r.pages[index]
 }
 
-// Open reads the log from both files and the tail, and continues it. It commits nothing. minEnd is
+// Open reads the log from both files, the tail and the group, and continues it. It commits nothing. minEnd is
 // an offset that is known to have been committed. After a gap or read errors it changes nothing, and returns no log.
 func Open(t *task.Task, storage Storage, layout Layout, minEnd Offset) (*Log, Recovered) {
 	l := newLog(storage, layout)
-	readers := []*reader{{file: l.files[0]}, {file: l.files[1]}, {}}
+	readers := []*reader{{file: l.files[0]}, {file: l.files[1]}, {}, {}}
 	for _, r := range readers {
 		if r.pages = map[int64]page{}; r.file != nil {
 			r.readSlots(t)
 		}
 	}
 	tailEnd := l.readTail(readers[2])
+	mirroredEnd, groupPages := l.member.loadState(t)
+	for _, p := range groupPages {
+		readers[3].add(p)
+	}
 	chain := l.followPages(t, readers)
 
-	recovered, end := Recovered{}, getPageOffset(layout.Start.getPageIndex())
+	recovered, end := Recovered{End: mirroredEnd}, getPageOffset(layout.Start.getPageIndex())
 	for _, p := range chain {
 		recovered.Entries, end = append(recovered.Entries, p[headerSize:p.getLength()]...), p.getEnd()
 		p.updateCRC() // An open page of the tail has none.
 	}
-	recovered.HasTail, recovered.HasGap = tailEnd == end, layout.Start > end || minEnd > end
+	recovered.HasTail, recovered.HasGap = tailEnd == end, max(layout.Start, minEnd, mirroredEnd) > end
+	// The group log that may have held later entries is lost.
+	if len(chain) > 0 && chain[len(chain)-1].getField(groupIDOffset) != l.groupID && !faultpoint.IsActive("ignore-lost-group") {
+		recovered.HasGap = recovered.HasGap || !recovered.HasTail
+	}
+	// A torn commit or a backup may hold pages of a process that the chain does not show.
+	if !faultpoint.IsActive("open-count-ignores-group") {
+		l.openCount = storage.Group.openCount
+	}
 	isNotOlder := func(slot page) bool { return slot == nil || slot.getEnd() >= l.loadTailCommitted() }
 	recovered.IsRolledBack = recovered.HasTail && !slices.ContainsFunc(readers[0].slots, isNotOlder)
 	for _, r := range readers {
-		// A torn commit may have left any page that the tail held.
-		for distance := int64(0); distance < tailPageCount && !faultpoint.IsActive("reuse-open-count"); distance++ {
+		// Any page that the tail held may follow a gap.
+		for distance := range int64(tailPageCount) {
 			r.findPage(t, end.getPageIndex()+distance)
 		}
 		for _, p := range r.pages {
@@ -231,6 +255,9 @@ func (l *Log) followPages(t *task.Task, readers []*reader) (chain []page) {
 func (r *reader) continueFile(t *task.Task, chain []page, end Offset) {
 	f, hasWritten := r.file, false
 	f.committed, f.nextSlot = end, r.findFreeSlot()
+	if missingSize := f.log.getFileSize() - r.size; missingSize > 0 {
+		_ = f.run(t, &store.Op{Kind: store.WriteZeros, Offset: r.size, Length: missingSize}) // A commit that lacks space fails by itself.
+	}
 	for _, p := range chain {
 		switch index := p.getIndex(); {
 		case comparePages(r.pages[index], p) == 0:
@@ -239,7 +266,7 @@ func (r *reader) continueFile(t *task.Task, chain []page, end Offset) {
 		default:
 			buffer := bufferpool.AllocateAligned(block.Size)
 			copy(buffer, p)
-			f.size, hasWritten = max(f.size, f.getFileOffset(index)+block.Size), true
+			hasWritten = true
 			_ = f.run(t, &store.Op{Kind: store.Write, Offset: f.getFileOffset(index), Data: buffer}) // The other file has the page.
 		}
 	}
@@ -264,6 +291,7 @@ func (l *Log) continueTail(chain []page, endIndex int64) {
 	if last := len(chain) - 1; last >= 0 && !chain[last].isClosed() {
 		l.current = getPage(l.tail, endIndex%tailPageCount)
 		l.current.setField(openCountOffset, l.openCount)
+		l.current.setField(groupIDOffset, l.groupID)
 	} else {
 		l.openPage(endIndex)
 	}

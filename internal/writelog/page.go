@@ -18,7 +18,8 @@ const (
 	indexOffset     = 16
 	openCountOffset = 24
 	committedOffset = 32
-	headerSize      = 40
+	groupIDOffset   = 40
+	headerSize      = 48
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

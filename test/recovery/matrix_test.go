@@ -38,6 +38,8 @@ var pinnedCells = []cell{
 	{situations[2], powerLoss, "metadata/catalog", flipped, true},
 	{situations[3], powerLoss, "metadata/volumes/ID.state+mirror", stale, true},
 	{situations[4], kill, "metadata/volumes/ID.checksums+mirror", missing, true},
+	{situations[4], powerLoss, "metadata/volumes/ID.log+mirror", lagging, false},
+	{situations[4], powerLoss, "metadata/group-log+mirror", lagging, true},
 	{situations[4], powerLoss, namedImageTarget, lagging, false},
 }
 
@@ -90,7 +92,8 @@ func TestMatrix(t *testing.T) {
 func (c cell) mayNeedOperator() bool {
 	isDeviceMissing := c.target == namedImageTarget && c.damage == missing
 	// The survivor is the only replica that the witness lists. So is a node whose clean stop comes just after its peer's.
-	isOnlyEvidenceLost := strings.HasSuffix(c.target, bothCopies) && (c.isDegraded || c.stopsPeer && c.stop == cleanStop)
+	// The group log has a third file.
+	isOnlyEvidenceLost := strings.HasSuffix(c.target, bothCopies) && !strings.Contains(c.target, "group-log") && (c.isDegraded || c.stopsPeer && c.stop == cleanStop)
 	// A node does not start with another node's superblock, or with every copy of its own invalid.
 	isSuperblockRefused := strings.HasPrefix(c.target, "metadata/superblock") && (c.damage == exchanged || c.damage == flipped && strings.HasSuffix(c.target, bothCopies))
 	return isDeviceMissing || isOnlyEvidenceLost || isSuperblockRefused

@@ -6,10 +6,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"strconv"
-	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -121,10 +119,6 @@ func prepareScenario(t *testing.T, c cell) *scenario {
 	}
 	s.writeBlocks(lastFlushedIndex, rangeLength, "last-flushed", true)
 	s.writeBlocks(unflushedIndex, rangeLength, "unflushed", false)
-	if s.isDegraded && s.stop == powerLoss && s.damage == lagging && strings.HasSuffix(s.target, ".log"+bothCopies) {
-		// No other file names these writes until the next checkpoint. docs/guarantees.md lists that limit.
-		time.Sleep(4 * time.Second)
-	}
 	s.stopNodes()
 	return s
 }

@@ -44,7 +44,7 @@ func (d *Disk) TruncateFile(path string, size int64) {
 		d.SetBlock(path, index, d.GetCurrentBlock(path, index)[:size%block.Size])
 	}
 	maps.DeleteFunc(file.blocks, func(index int64, _ *blockState) bool { return index*block.Size >= size })
-	file.size = size
+	file.size, file.allocated = size, nil
 }
 
 // ZeroFile makes a file read as zeros. Its size and its identity stay.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"twindisk/internal/block"
+	"twindisk/internal/rangeset"
 )
 
 // blockData is the content of a block. It is immutable, so snapshots share it. A
@@ -62,6 +63,8 @@ type inode struct {
 	number uint64
 	size   int64
 	blocks map[int64]*blockState
+	// allocated holds the ranges of WriteZeros, whose blocks a full disk can still write.
+	allocated []rangeset.Range
 	// dirty holds the blocks that have unsynced versions.
 	dirty        []*blockState
 	syncFailedAt time.Duration
@@ -141,9 +144,14 @@ func (n *inode) loseUnsynced(w *World, tornRate float64) {
 
 // clone returns a file whose durable content is the current content of n.
 func (n *inode) clone() *inode {
-	copied := &inode{number: n.number, size: n.size, blocks: make(map[int64]*blockState, len(n.blocks))}
+	copied := &inode{number: n.number, size: n.size, allocated: slices.Clone(n.allocated), blocks: make(map[int64]*blockState, len(n.blocks))}
 	for index, state := range n.blocks {
 		copied.blocks[index] = &blockState{durable: state.getCurrent()}
 	}
 	return copied
+}
+
+// isAllocated reports whether an earlier WriteZeros has covered blocks.
+func (n *inode) isAllocated(blocks rangeset.Range) bool {
+	return slices.ContainsFunc(n.allocated, func(r rangeset.Range) bool { return r.Intersect(blocks) == blocks })
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/block"
+	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
 )
 
@@ -127,17 +128,22 @@ func (o *operation) read() error {
 }
 
 // write applies a Write, Discard or WriteZeros. With isPartial, each block is
-// written with probability 1/2. WriteZeros leaves holes unallocated, so that large
+// written with probability 1/2. WriteZeros only notes its holes as allocated, so that large
 // ranges cost nothing.
 func (o *operation) write(isPartial bool) error {
 	w, node, op := o.file.disk.world, o.file.inode, o.op
 	isFull := o.file.disk.isFull(o.file.path)
 	if op.Kind != store.Write {
 		var data *blockData
-		indexes := node.listBlocks(op.Offset, op.Length)
-		if op.Kind == store.WriteZeros {
-			if isFull && int64(len(indexes)) < op.Length/block.Size {
-				return unix.ENOSPC
+		indexes, blocks := node.listBlocks(op.Offset, op.Length), rangeset.Range{First: op.Offset / block.Size, Count: op.Length / block.Size}
+		if op.Kind == store.Discard {
+			node.allocated = slices.DeleteFunc(node.allocated, blocks.Overlaps)
+		} else {
+			if !node.isAllocated(blocks) {
+				if isFull && int64(len(indexes)) < blocks.Count {
+					return unix.ENOSPC
+				}
+				node.allocated = append(node.allocated, blocks)
 			}
 			data, node.size = &zeroBlock, max(node.size, op.Offset+op.Length)
 		}
@@ -151,7 +157,7 @@ func (o *operation) write(isPartial bool) error {
 	w.AddToHash(xxh3.Hash(op.Data) ^ uint64(op.Offset)) //nolint:gosec // Only the bits matter.
 	index := op.Offset / block.Size
 	for content := range slices.Chunk(op.Data, block.Size) {
-		if isFull && node.blocks[index].getCurrent() == nil {
+		if isFull && node.blocks[index].getCurrent() == nil && !node.isAllocated(rangeset.Range{First: index, Count: 1}) {
 			return unix.ENOSPC
 		}
 		target := index

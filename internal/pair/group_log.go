@@ -1,0 +1,36 @@
+package pair
+
+import (
+	"twindisk/internal/task"
+	"twindisk/internal/writelog"
+)
+
+// This file runs the group log on a loop of its own, because a sole node's writes wait for it.
+
+func (p *Pair) openGroupLog(t *task.Task) error {
+	executor, stopLoop, err := p.options.NewExecutor()
+	if err != nil {
+		return err
+	}
+	group, path, diskID, now := writelog.NewGroup(task.NewScheduler(executor)), p.getMetadataPath("group-log"), p.stored.Membership.Disk, p.options.WallClock()
+	p.shared.Replicas.GroupLog, p.stopGroupLoop = group, stopLoop
+	if err := t.Call(group.Scheduler, func(t *task.Task) error { return group.Open(t, p.options.Files, path, diskID, now) }); err != nil {
+		return err
+	}
+	p.updateGroupLog()
+	return nil
+}
+
+// updateGroupLog tells the group log which volumes exist.
+func (p *Pair) updateGroupLog() {
+	if p.catalog.IsTrusted() {
+		group, volumeIDs := p.shared.Replicas.GroupLog, p.catalog.ListVolumeIDs()
+		group.Post(func() { group.SetVolumes(volumeIDs) })
+	}
+}
+
+func (p *Pair) closeGroupLog(t *task.Task) error {
+	defer p.stopGroupLoop()
+	group := p.shared.Replicas.GroupLog
+	return t.Call(group.Scheduler, group.Close)
+}
