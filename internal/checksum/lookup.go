@@ -29,7 +29,7 @@ type Lookup struct {
 
 // Lookup returns true if it has filled lookup.Sums. Otherwise it calls OnDone once
 // it has; the caller does not update those blocks meanwhile. It cannot fail: the
-// entries of a page that is unusable in both files are Unknown.
+// entries of a page that is unusable in both files are Lost.
 func (t *Table) Lookup(lookup *Lookup) bool {
 	checkRange(lookup.First, int64(len(lookup.Sums)))
 	if len(lookup.Sums) > MaxLookupCount {
@@ -98,7 +98,7 @@ type listing struct {
 }
 
 // ListNonZero passes to done at most limit sorted byte extents of the blocks whose
-// sum is neither Zero nor Unknown. They are complete for the blocks [first, end),
+// sum is not Zero, Unknown or Lost. They are complete for the blocks [first, end),
 // where first < end <= first+count. It reads at most one page, and caches nothing.
 // count and limit must be positive.
 func (t *Table) ListNonZero(first, count int64, limit int, done func(extents []block.Extent, end int64)) {
@@ -155,7 +155,7 @@ func (l *listing) addBlocks(count int64, sum Sum) {
 	if l.next == l.end {
 		return
 	}
-	if sum != Zero && sum < zeroIfUnknown {
+	if sum != Zero && sum < Lost {
 		last := len(l.extents) - 1
 		switch {
 		case last >= 0 && l.extents[last].Offset+l.extents[last].Length == l.next*block.Size:

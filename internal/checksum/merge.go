@@ -107,7 +107,7 @@ func (m *merge) mergePage(pageInSegment int, hasCopy bool, runs []run) {
 	case !state.isStored():
 		content.initializeSums(state.getUniformSum(), m.generation)
 	case !hasCopy:
-		content.initializeSums(Unknown, m.generation)
+		content.initializeSums(Lost, m.generation)
 		m.lossErr = cmp.Or(m.copies[0].readErrors[pageInSegment], m.copies[1].readErrors[pageInSegment], errInvalidPage)
 		isLossless = false
 	case !content.isDerivedFrom(state.generation):

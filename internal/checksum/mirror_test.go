@@ -62,7 +62,7 @@ func TestDamagedFileIsRepairedFromTheOther(t *testing.T) {
 	}
 }
 
-func TestPageDamagedInBothFilesReadsAsUnknown(t *testing.T) {
+func TestPageDamagedInBothFilesReadsAsLost(t *testing.T) {
 	for name, damage := range pageDamages {
 		for _, cacheSize := range []int64{1 << 20, 0} { // A lookup finds the damage, or a write-back does.
 			host := newFakeHost(1)
@@ -71,7 +71,7 @@ func TestPageDamagedInBothFilesReadsAsUnknown(t *testing.T) {
 			damage(host.files[1])
 			table.FillUnknown(0, 10)
 			host.runUntilIdle()
-			require.Equal(t, Unknown, lookUpSum(host, table, 0), name)
+			require.Equal(t, Lost, lookUpSum(host, table, 0), name)
 			require.True(t, table.HasUnknown(0, 1), name)
 		}
 	}
@@ -83,8 +83,8 @@ func TestTransientReadErrorLosesNoSum(t *testing.T) {
 	clearFault := failOperations(store.Read, host.files[:]...)
 	table.FillUnknown(0, 2)
 	table.Set(5, []Sum{6})
-	require.Equal(t, Unknown, lookUpSum(host, table, 0))
-	require.Equal(t, Unknown, lookUpSum(host, table, 1))
+	require.Equal(t, Lost, lookUpSum(host, table, 0))
+	require.Equal(t, Lost, lookUpSum(host, table, 1))
 	require.ErrorIs(t, table.GetWriteBackError(), errInjected)
 	clearFault()
 	host.expireTimers()
@@ -109,7 +109,7 @@ func TestPageThatStaysUnreadableIsReplaced(t *testing.T) {
 	}
 	require.False(t, table.IsCongested())
 	host.files[0].isFailing = nil
-	for index, expected := range map[int64]Sum{0: Unknown, 5: 6, sumsPerPage: 2, sumsPerPage + 1: 7} {
+	for index, expected := range map[int64]Sum{0: Lost, 5: 6, sumsPerPage: 2, sumsPerPage + 1: 7} {
 		require.Equal(t, expected, lookUpSum(host, table, index))
 	}
 }

@@ -32,7 +32,7 @@ type model struct {
 	t     *testing.T
 	host  *fakeHost
 	table *Table
-	// isExact means that no page can be lost in both files, so Unknown is not an acceptable substitute.
+	// isExact means that no page can be lost in both files, so Lost is not an acceptable substitute.
 	isExact  bool
 	expected []Sum
 	// lookupCounts has the number of lookups in progress per block.
@@ -87,7 +87,7 @@ func (m *model) updateRange() {
 		m.table.Fill(int64(first), int64(len(sums)), sum)
 		copy(sums, slices.Repeat([]Sum{sum}, len(sums)))
 	case kind < 4:
-		// After a fault any entry may be Unknown, so FillUnknown applies only to blocks of zeros.
+		// After a fault any entry may be Lost, so FillUnknown applies only to blocks of zeros.
 		if index := slices.IndexFunc(sums, isNonZero); !m.isExact && index >= 0 {
 			sums = sums[:index]
 		}
@@ -109,14 +109,15 @@ func (m *model) updateRange() {
 	}
 }
 
-func isNonZero(sum Sum) bool { return sum != Zero && sum != Unknown }
+func isNonZero(sum Sum) bool { return sum != Zero && sum < Lost }
 
 func (m *model) checkLookup(first, end int) {
 	lookup := &Lookup{First: int64(first), Sums: make([]Sum, end-first)}
 	lookup.OnDone = func() {
 		for index, sum := range lookup.Sums {
 			m.lookupCounts[first+index]--
-			if expected := m.expected[first+index]; sum != expected && (m.isExact || sum != Unknown) {
+			// The loss of a page also cancels FillUnknown in the rest of its segment.
+			if expected := m.expected[first+index]; sum != expected && (m.isExact || sum != Lost && (sum != Unknown || expected != Zero)) {
 				m.t.Fatalf("block %d has sum %#x, expected %#x", first+index, sum, expected)
 			}
 		}

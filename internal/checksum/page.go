@@ -23,18 +23,24 @@ const (
 // pageState is what the table knows about a page without reading it.
 type pageState struct {
 	// generation is the lowest generation that the page in the file may have. If it
-	// is 0, the file is ignored, and the entries are all Zero or all Unknown.
+	// is 0, the file is ignored, and the entries are all Zero, all Unknown or all Lost.
 	generation uint64
 	// cachedLines has a bit for each line that may be in the line cache.
 	cachedLines uint32
-	// Every Unknown entry has an index in [unknownFirst, unknownEnd).
+	// Every Unknown or Lost entry has an index in [unknownFirst, unknownEnd).
 	unknownFirst, unknownEnd uint16
 }
 
-// makeUniformState returns the state of a page whose entries all equal sum, Zero or Unknown.
+// lostEnd is the unknownEnd of a page that is not stored, and whose entries are all Lost.
+const lostEnd = sumsPerPage + 1
+
+// makeUniformState returns the state of a page whose entries all equal sum: Zero, Unknown or Lost.
 func makeUniformState(sum Sum) pageState {
-	if sum == Zero {
+	switch sum {
+	case Zero:
 		return pageState{}
+	case Lost:
+		return pageState{unknownEnd: lostEnd}
 	}
 	return pageState{unknownEnd: sumsPerPage}
 }
@@ -50,8 +56,11 @@ func (s pageState) prefers(candidate, other page) bool {
 
 // getUniformSum returns the value of every entry of a page that is not stored.
 func (s pageState) getUniformSum() Sum {
-	if s.unknownEnd == 0 {
+	switch s.unknownEnd {
+	case 0:
 		return Zero
+	case lostEnd:
+		return Lost
 	}
 	return Unknown
 }
@@ -112,20 +121,18 @@ func (p page) isValid(tableID uint64, index int, minGeneration uint64) bool {
 // computeState returns the state that describes p. A uniform page needs no storage.
 func (p page) computeState(generation uint64) pageState {
 	state := pageState{generation: generation}
-	zeroCount, unknownCount := 0, 0
+	firstSum, isUniform := p.getSum(0), true
 	for entry := range sumsPerPage {
-		if sum := p.getSum(entry); sum == Zero {
-			zeroCount++
-		} else if sum == Unknown {
-			if unknownCount == 0 {
+		sum := p.getSum(entry)
+		if isUniform = isUniform && sum == firstSum; sum >= Lost {
+			if state.unknownEnd == 0 {
 				state.unknownFirst = uint16(entry)
 			}
 			state.unknownEnd = uint16(entry + 1)
-			unknownCount++
 		}
 	}
-	if zeroCount == sumsPerPage || unknownCount == sumsPerPage {
-		state.generation = 0
+	if isUniform && (firstSum == Zero || firstSum >= Lost) {
+		return makeUniformState(firstSum)
 	}
 	return state
 }

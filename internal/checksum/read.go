@@ -14,14 +14,14 @@ var errInvalidPage = errors.New("checksum page is damaged, misplaced or outdated
 // pageWaiter is an operation that needs the content of a stored page.
 type pageWaiter interface {
 	// resume continues the operation. If content is nil, the page's state may have changed.
-	// With isUnreadable, content is all Unknown in place of a page that may be readable later.
+	// With isUnreadable, content is all Lost in place of a page that may be readable later.
 	resume(content page, isUnreadable bool)
 }
 
-// unknownPage is never modified.
-var unknownPage = func() page {
+// lostPage is never modified.
+var lostPage = func() page {
 	content := make(page, pageSize)
-	content.fillSums(0, sumsPerPage, Unknown)
+	content.fillSums(0, sumsPerPage, Lost)
 	return content
 }()
 
@@ -103,7 +103,7 @@ func (r *pageRead) checkBothCopies() {
 		r.table.requestRepair(target)
 		r.finishRead(content, false)
 	case cmp.Or(r.ops[0].Err, r.ops[1].Err) != nil && !faultpoint.IsActive("discard-unreadable-checksum-page"):
-		r.finishRead(unknownPage, true)
+		r.finishRead(lostPage, true)
 	default:
 		r.table.discardPage(target, r.pageIndex%pagesPerSegment, errInvalidPage)
 		r.finishRead(nil, false)
@@ -116,7 +116,7 @@ func (r *pageRead) acceptLaterVersion(content page) {
 	target, state := r.getTarget()
 	r.table.generation = max(r.table.generation, content.getGeneration())
 	if later := content.computeState(content.getGeneration()); later.unknownEnd > 0 {
-		state.unknownFirst, state.unknownEnd = min(state.unknownFirst, later.unknownFirst), max(state.unknownEnd, later.unknownEnd)
+		state.unknownFirst, state.unknownEnd = min(state.unknownFirst, later.unknownFirst), min(max(state.unknownEnd, later.unknownEnd), sumsPerPage)
 		target.setPageState(r.pageIndex%pagesPerSegment, state)
 	}
 	if !content.isDerivedFrom(state.generation) {

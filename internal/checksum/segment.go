@@ -137,7 +137,7 @@ func (r run) applyTo(stored Sum) Sum {
 	switch {
 	case r.sum != zeroIfUnknown:
 		return r.sum
-	case stored == Unknown:
+	case stored >= Lost:
 		return Zero
 	default:
 		return stored

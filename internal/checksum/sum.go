@@ -21,9 +21,10 @@ const (
 	Zero Sum = 0
 	// Unknown means that no checksum is stored. It is never evidence of damage.
 	Unknown Sum = math.MaxUint32
-	// zeroIfUnknown is the value of a run that FillUnknown added over a stored page.
-	// It is never returned, and never written to a page.
-	zeroIfUnknown = Unknown - 1
+	// Lost is like Unknown, for a block whose page was unusable in both files, so it may have had a checksum. Only pages and lookups have it.
+	Lost = Unknown - 1
+	// zeroIfUnknown is the value of a run that FillUnknown added over a stored page. Only runs have it.
+	zeroIfUnknown = Lost
 )
 
 var (
@@ -31,9 +32,9 @@ var (
 	zeroBlockCRC = crc32.Checksum(make([]byte, block.Size), castagnoli)
 )
 
-// FromCRC converts the CRC32C of a block. It never returns Unknown.
+// FromCRC converts the CRC32C of a block. It never returns Unknown or Lost.
 func FromCRC(crc uint32) Sum {
-	return min(Sum(crc^zeroBlockCRC), zeroIfUnknown-1)
+	return min(Sum(crc^zeroBlockCRC), Lost-1)
 }
 
 // Compute returns the checksum of one block of block.Size bytes.

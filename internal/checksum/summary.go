@@ -136,7 +136,7 @@ func decodePageState(content []byte, tableGeneration uint64) (state pageState, r
 	}
 	generation, unknownFirst, unknownEnd := fields[0], fields[1], fields[2]
 	state = pageState{generation: generation, unknownFirst: uint16(unknownFirst), unknownEnd: uint16(unknownEnd)}
-	if generation > tableGeneration || unknownFirst > unknownEnd || unknownEnd > sumsPerPage ||
+	if generation > tableGeneration || unknownFirst > unknownEnd || unknownEnd > lostEnd || unknownEnd == lostEnd && state.isStored() ||
 		!state.isStored() && state != makeUniformState(state.getUniformSum()) {
 		return state, nil, fmt.Errorf("invalid state: generation %d, unknown entries [%d, %d)", generation, unknownFirst, unknownEnd)
 	}

@@ -122,8 +122,8 @@ func (t *Table) fillSegment(part segmentRange, sum Sum) {
 	}
 }
 
-// FillUnknown sets the Unknown entries among count blocks from first to Zero. The
-// caller knows that those blocks are zeros now. Entries stay Unknown if a page of
+// FillUnknown sets the Unknown and Lost entries among count blocks from first to Zero. The
+// caller knows that those blocks are zeros now. Entries stay so if a page of
 // their segment is found to be damaged before the update is merged.
 func (t *Table) FillUnknown(first, count int64) {
 	checkRange(first, count)
@@ -153,7 +153,7 @@ func (t *Table) FillUnknown(first, count int64) {
 }
 
 // HasUnknown reports, without I/O, whether any of count blocks from first may be
-// Unknown. It errs towards true only for a range of less than a page (1,016 blocks)
+// Unknown or Lost. It errs towards true only for a range of less than a page (1,016 blocks)
 // or a partly updated page. A page that is damaged in both files counts once it has been read.
 func (t *Table) HasUnknown(first, count int64) bool {
 	checkRange(first, count)
@@ -266,9 +266,9 @@ func (t *Table) shrinkRuns(target *segment) { t.resizeRuns(target, len(target.ru
 // getMeanRunBytes returns the mean size of the run arrays. Any goroutine may call it.
 func (t *Table) getMeanRunBytes() int64 { return t.runBytes.Load() / max(1, t.arrayCount.Load()) }
 
-// discardPage makes the entries of a page Unknown. Its runs still apply.
+// discardPage makes the entries of a page Lost. Its runs still apply.
 func (t *Table) discardPage(target *segment, pageInSegment int, cause error) {
-	target.setPageState(pageInSegment, makeUniformState(Unknown))
+	target.setPageState(pageInSegment, makeUniformState(Lost))
 	target.dropConditionalRuns()
 	t.logLoss(cause)
 }

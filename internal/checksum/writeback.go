@@ -14,7 +14,7 @@ const (
 	// retryDelay is the time for which no write-back starts after one has failed.
 	retryDelay = 250 * time.Millisecond
 	// maxReadFailures is the number of consecutive write-backs of a segment that may fail
-	// on an unreadable page without a usable copy. The next one makes its entries Unknown.
+	// on an unreadable page without a usable copy. The next one makes its entries Lost.
 	maxReadFailures = uint8(time.Minute / retryDelay)
 )
 

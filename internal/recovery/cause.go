@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"slices"
+
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
@@ -106,4 +108,21 @@ func (b *Block) lacksConfirmedWrite(side Side) bool {
 		return v.Outcome != Unconfirmed || v.Position > other.Checkpoint || v.Position < other.Checkpoint.GetEraStart()
 	}
 	return len(own.Versions) > 0 && !own.hasVersion(isUnproven) && !own.Sets.Has(blockset.Untrusted) && !other.Sets.Has(blockset.Dirty)
+}
+
+// mayDiscardFlushedWrite reports that an authority has a durable record of a completed write which is newer than the content with the checksum kept, and that
+// no authority knows to be unacknowledged. A power loss has erased the result of its sync, so damage may have undone a flushed write.
+func (b *Block) mayDiscardFlushedWrite(kept checksum.Sum) bool {
+	var versions []Version
+	for side := range b.Sides {
+		if b.isAuthority(Side(side)) {
+			versions = append(versions, b.Sides[side].Versions...)
+		}
+	}
+	return slices.ContainsFunc(versions, func(discarded Version) bool {
+		return discarded.Outcome == Unconfirmed && !discarded.WasInFlight && !slices.ContainsFunc(versions, func(v Version) bool {
+			isUnacknowledged := v.Position == discarded.Position && (v.Outcome == Incomplete || v.Outcome == Skipped)
+			return isUnacknowledged || v.Position >= discarded.Position && v.Sum == kept
+		})
+	})
 }

@@ -63,6 +63,15 @@ type Block struct {
 
 // Decide returns what to do about the block, and the checksum that both tables must then have, which may be Unknown.
 func Decide(b *Block) (Decision, checksum.Sum) {
+	decision, sum := b.chooseContent()
+	isSilent := decision.Cause == noCause && (decision.Action == Keep || decision.Action == Overwrite)
+	if isSilent && b.mayDiscardFlushedWrite(b.Sides[decision.Source].Actual) && !faultpoint.IsActive("silent-discard-of-durable-record") {
+		decision.Cause, decision.NamesOpposite, decision.KeepsOverwritten = divergence.UncleanRestart, false, decision.Action == Overwrite
+	}
+	return decision, sum
+}
+
+func (b *Block) chooseContent() (Decision, checksum.Sum) {
 	required, hasConflict := b.findRequired()
 	if hasConflict {
 		return b.decideConflict()

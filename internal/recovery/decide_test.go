@@ -70,6 +70,8 @@ func parseEvidence(t *testing.T, line string) (e Evidence) {
 			e.MismatchCount = parseNumber(t, value)
 		case setKinds[key] != 0:
 			e.Sets |= setKinds[key]
+		case value == "in-flight":
+			e.Versions = append(e.Versions, DecodeVersion(writelog.Position(parseNumber(t, key[1:])), parseSum(t, key), uint8(Unconfirmed)|InFlightFlag))
 		default:
 			require.Contains(t, outcomes, value, "unknown word %q", word)
 			e.Versions = append(e.Versions, Version{Position: writelog.Position(parseNumber(t, key[1:])), Sum: parseSum(t, key), Outcome: outcomes[value]})

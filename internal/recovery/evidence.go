@@ -37,6 +37,24 @@ type Version struct {
 	Position writelog.Position
 	Sum      checksum.Sum
 	Outcome  Outcome
+	// WasInFlight means that the durable log lacks the end of an Unconfirmed write, so no flush has covered it.
+	WasInFlight bool
+}
+
+// InFlightFlag joins an Outcome in the stored and transmitted byte of a version that WasInFlight.
+const InFlightFlag = 0x80
+
+// DecodeVersion returns the version whose Outcome and WasInFlight are in flags.
+func DecodeVersion(position writelog.Position, sum checksum.Sum, flags uint8) Version {
+	return Version{Position: position, Sum: sum, Outcome: Outcome(flags &^ InFlightFlag), WasInFlight: flags&InFlightFlag != 0}
+}
+
+// EncodeFlags returns the flags for DecodeVersion.
+func (v Version) EncodeFlags() uint8 {
+	if v.WasInFlight {
+		return uint8(v.Outcome) | InFlightFlag
+	}
+	return uint8(v.Outcome)
 }
 
 // mayBeTorn reports that the node may hold the old content, the new content or a mixture.
@@ -51,6 +69,8 @@ type Copy struct {
 	Digest [16]byte
 	// Actual is the checksum of the content, and Stored the one in the checksum table.
 	Actual, Stored checksum.Sum
+	// HasLostSum means that Stored is Unknown because its page is unusable in both files. It is not sent to the peer.
+	HasLostSum bool
 	// Sets lists the node's block sets that contain the block.
 	Sets blockset.Kinds
 	// Versions is sorted by position.

@@ -17,7 +17,7 @@ func (r *Replica) MarkCompared(blocks rangeset.Range) {
 // Reach records a position that the primary has given to a write on the other node.
 func (r *Replica) Reach(position writelog.Position) {
 	r.appendMark(writelog.Reached, position)
-	r.recordOffset, r.reachOffset = r.log.GetEnd(), r.log.GetEnd()
+	r.reachOffset = r.log.GetEnd()
 }
 
 // NeedsCheckpoint reports whether a checkpoint would let the replica forget anything.

@@ -89,7 +89,6 @@ func (r *Replica) grow(t *task.Task, blockCount int64, erase bool) error {
 	}
 	if r.blockCount, r.state.bounds.Count = blockCount, added.End(); !erase {
 		r.state.table.Fill(added.First, added.Count, checksum.Unknown)
-		r.state.ExpectsUnknownSums = true
 	}
 	return nil
 }

@@ -141,7 +141,6 @@ func (r *Replica) AcceptHole(blocks rangeset.Range) {
 	case !r.state.table.HasUnknown(blocks.First, blocks.Count):
 	case r.HasRoom() && !faultpoint.IsActive("unlogged-hole"):
 		r.append(&entry)
-		r.recordOffset = r.log.GetEnd()
 		r.startSnapshotIfDue()
 	default:
 		r.state.apply(&entry)

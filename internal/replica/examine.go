@@ -38,6 +38,9 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 		found, index, content := &copies[offset], blocks.First+int64(offset), buffer[offset*block.Size:][:block.Size]
 		found.IsUnreadable = hasReadError && r.ReadUnchecked(t, index, content) != nil
 		found.Digest, found.Actual, found.Stored = xxh3.Hash128Seed(content, seed).Bytes(), checksum.Compute(content), lookup.Sums[offset]
+		if found.Stored == checksum.Lost {
+			found.Stored, found.HasLostSum = checksum.Unknown, r.requiresLostSums()
+		}
 		if kinds != 0 {
 			found.Sets = r.state.sets.Find(rangeset.Range{First: index, Count: 1})
 		}
@@ -45,7 +48,7 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 			if !write.Blocks.Contains(index) {
 				continue
 			}
-			version := recovery.Version{Position: write.Position, Sum: write.GetSum(index), Outcome: recovery.Outcome(write.Flags)}
+			version := recovery.DecodeVersion(write.Position, write.GetSum(index), write.Flags)
 			isRelevant := version.Outcome == recovery.Applied || version.Sum == found.Actual || version.Sum == found.Stored
 			if len(found.Versions) < maxVersionCount || isRelevant && len(found.Versions) < 2*maxVersionCount {
 				found.Versions = append(found.Versions, version)

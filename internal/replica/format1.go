@@ -50,7 +50,6 @@ func (r *Replica) loadFormat1(t *task.Task, stored *format1State) error {
 	if err := errors.Join(dirtyErr, suspectErr, lostErr, r.openTable(summary)); err != nil {
 		return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
 	}
-	r.state.ExpectsUnknownSums = true
 	var marked regions
 	if copy(marked[:], intent) != len(marked) {
 		marked.add(r.GetBlocks())

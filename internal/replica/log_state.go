@@ -27,8 +27,8 @@ type progress struct {
 	// HasLostRecords means that the log may also lack writes that either node holds. A failed sync loses no record.
 	HasLostRecords bool   `json:"has_lost_records"`
 	Probes         probes `json:"probes"`
-	// ExpectsUnknownSums means that some blocks may never have had a checksum. Otherwise an unknown one is lost or unreadable.
-	ExpectsUnknownSums bool `json:"expects_unknown_sums"`
+	// AcceptsLostSums means that an operator has promoted the replica since the last merge, so it serves blocks whose checksums are lost.
+	AcceptsLostSums bool `json:"accepts_lost_sums"`
 	// Generation is that of the newest snapshot that the log mentions.
 	Generation uint64 `json:"generation"`
 }
@@ -103,7 +103,7 @@ func (s *logState) apply(entry *writelog.Entry) {
 	case writelog.Hole:
 		s.table.FillUnknown(entry.Blocks.First, entry.Blocks.Count)
 	case writelog.Unresolve:
-		s.ExpectsUnknownSums = true
+		s.AcceptsLostSums = true
 		rolledBack := s.sets.Collect(blockset.Outdated)
 		rolledBack.RetainSet(s.sets.Collect(blockset.Restored))
 		for run := range rolledBack.Runs(entry.Blocks) {
@@ -212,6 +212,7 @@ func (s *logState) retain(r *record, outcome recovery.Outcome) {
 		s.versions.remove(write.Blocks, 0, r.position)
 	} else {
 		s.versions.remove(write.Blocks, r.position, r.position+1)
+		wasInFlight := r.state == inFlight
 		if r.state = failed; r.flags&writelog.ChecksumsOnly != 0 {
 			return
 		}
@@ -219,6 +220,8 @@ func (s *logState) retain(r *record, outcome recovery.Outcome) {
 			outcome = recovery.RepairInterrupted
 		} else if r.flags&writelog.Repair != 0 {
 			outcome = recovery.RepairLost
+		} else if outcome == recovery.Unconfirmed && wasInFlight {
+			outcome |= recovery.InFlightFlag
 		}
 	}
 	s.versions.add(&write, outcome)
@@ -276,7 +279,7 @@ func (s *logState) finishCheckpoint(position writelog.Position) {
 
 // finishMerge leaves only the writes that have failed since eraStart.
 func (s *logState) finishMerge(eraStart writelog.Position) {
-	s.HasLostWrites, s.HasLostRecords = false, false
+	s.HasLostWrites, s.HasLostRecords, s.AcceptsLostSums = false, false, false
 	s.sets.Remove(blockset.AwaitingMerge, maxBlocks)
 	s.versions.remove(maxBlocks, 0, eraStart)
 	for _, version := range s.versions.find(maxBlocks) {

@@ -165,7 +165,7 @@ func (r *Replica) replaceMetadata(t *task.Task) error {
 	if r.state.table != nil {
 		t.Await(r.state.table.Close)
 	}
-	r.log, r.state = nil, logState{bounds: r.state.bounds, isReplaying: true, progress: progress{Generation: r.state.Generation, HasLostWrites: true, HasLostRecords: true, ExpectsUnknownSums: true}}
+	r.log, r.state = nil, logState{bounds: r.state.bounds, isReplaying: true, progress: progress{Generation: r.state.Generation, HasLostWrites: true, HasLostRecords: true}}
 	if err := r.openTable(nil); err != nil {
 		return err
 	}

@@ -161,14 +161,28 @@ func (r *Replica) checkContent(t *task.Task, write writelog.Entry) error {
 		}
 		for index, found := range r.examineBlocks(t, chunk) {
 			isLater := func(v recovery.Version) bool { return v.Position > write.Position && v.Sum == found.Actual }
-			// A read error is no proof of a loss, which would let an older version replace the write.
-			if found.IsUnreadable {
-				r.mark(blockset.Unverified, rangeset.Range{First: chunk.First + int64(index), Count: 1})
-			} else if found.Actual != write.GetSum(chunk.First+int64(index)) && !slices.ContainsFunc(found.Versions, isLater) {
+			switch blockIndex := chunk.First + int64(index); {
+			case !found.IsUnreadable && (found.Actual == write.GetSum(blockIndex) || slices.ContainsFunc(found.Versions, isLater)):
+			case !found.IsUnreadable && (r.mayBeEarlierContent(blockIndex, found) || faultpoint.IsActive("damage-counts-as-dropped-write")):
 				return errLostWrite
+			default:
+				// A read error or damage is no proof of a loss, which would make other content acceptable.
+				r.mark(blockset.Unverified, rangeset.Range{First: blockIndex, Count: 1})
 			}
 		}
 		first = chunk.End()
 	}
 	return nil
+}
+
+// mayBeEarlierContent reports that a block which lacks its last completed write may hold what a failed sync leaves: the
+// flushed version, which the table still has during a replay, or a later one. Only an interrupted write explains any other content.
+func (r *Replica) mayBeEarlierContent(index int64, found recovery.Copy) bool {
+	isHeld := func(position writelog.Position) bool {
+		write := r.state.getEntry(r.state.findRecord(position))
+		return write.Blocks.Contains(index) && write.GetSum(index) == found.Actual
+	}
+	return found.Stored == found.Actual || found.Stored == checksum.Unknown || r.isUnresolved(index) ||
+		slices.ContainsFunc(found.Versions, func(v recovery.Version) bool { return v.Outcome != recovery.Applied }) ||
+		slices.ContainsFunc(r.state.syncing, isHeld) || slices.ContainsFunc(r.state.unsynced, isHeld)
 }

@@ -58,18 +58,21 @@ func (d *Read) handlePartDone() {
 	}
 	result := ReadMatches
 	for index, stored := range d.lookup.Sums {
-		if d.disk.Err != nil || d.replica.IsLostSum(stored) || stored != checksum.Unknown && stored != checksum.Compute(d.disk.Data[index*block.Size:][:block.Size]) && !faultpoint.IsActive("unchecked-guest-read") {
+		switch {
+		case d.disk.Err != nil || stored == checksum.Lost && d.replica.requiresLostSums():
 			result = ReadFailed
-		} else if stored == checksum.Unknown {
+		case stored == checksum.Unknown || stored == checksum.Lost:
 			result = max(result, ReadUnchecked)
+		case stored != checksum.Compute(d.disk.Data[index*block.Size:][:block.Size]) && !faultpoint.IsActive("unchecked-guest-read"):
+			result = ReadFailed
 		}
 	}
 	d.onDone(result)
 }
 
-// IsLostSum reports that stored, a result of the checksum table, stands for a page that is unusable in both files.
-func (r *Replica) IsLostSum(stored checksum.Sum) bool {
-	return stored == checksum.Unknown && !r.state.ExpectsUnknownSums && !faultpoint.IsActive("serve-without-lost-checksum")
+// requiresLostSums reports that a block whose checksum is Lost must not be served on this replica's word alone.
+func (r *Replica) requiresLostSums() bool {
+	return !r.state.AcceptsLostSums && !faultpoint.IsActive("serve-without-lost-checksum")
 }
 
 // ReadUnchecked reads whole blocks from first into buffer.

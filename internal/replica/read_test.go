@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,15 +25,46 @@ func TestReadChecksEveryBlock(t *testing.T) {
 		{First: testBlockCount - 1, Count: 2}: ReadUnchecked,
 		{First: testBlockCount - 2, Count: 3}: ReadFailed,
 	} {
-		var read Read
-		f.requireSuccess(func(t *task.Task) error {
-			return await(t, func(done func(error)) {
-				read.Bind(f.replica, func(result ReadResult) {
-					require.Equal(f.t, expected, result, "blocks %+v", blocks)
-					done(nil)
-				})
-				read.Start(blocks, make([]byte, blocks.Count*block.Size))
-			})
-		})
+		require.Equal(t, expected, f.read(blocks), "blocks %+v", blocks)
 	}
+}
+
+// An adopted volume has blocks that never had a checksum, which must not excuse those that have lost theirs.
+func TestLostChecksumFailsReadOfAdoptedVolume(t *testing.T) {
+	f := newEmptyFixture(t, 1)
+	f.cacheSize = 0
+	f.startProcess()
+	f.requireSuccess(func(t *task.Task) error { return f.replica.Create(t, testBlockCount*block.Size, Unverified, 0) })
+	f.writeDurably(1)
+	f.RunFor(time.Second)
+	f.requireSuccess(f.replica.StoreSnapshot)
+	f.host.Process().Crash()
+	damageBoth(checksumsSuffix, f.disk.ZeroFile)
+	for index := range int64(3) {
+		f.restart()
+		require.Equal(t, ReadFailed, f.read(getBlock(1)))
+		require.True(t, f.examine(1).HasLostSum)
+		require.Equal(t, ReadUnchecked, f.read(getBlock(RegionBlocks)))
+		if index > 0 {
+			f.writeDurably(2) // The page is stored again.
+			f.RunFor(time.Second)
+		}
+		f.requireSuccess(f.replica.StoreSnapshot)
+	}
+	f.requireSuccess(func(t *task.Task) error { return f.replica.AcceptContent(t, false) })
+	require.Equal(t, ReadUnchecked, f.read(getBlock(1)))
+}
+
+func (f *fixture) read(blocks rangeset.Range) (result ReadResult) {
+	f.requireSuccess(func(t *task.Task) error {
+		return await(t, func(done func(error)) {
+			var read Read
+			read.Bind(f.replica, func(found ReadResult) {
+				result = found
+				done(nil)
+			})
+			read.Start(blocks, make([]byte, blocks.Count*block.Size))
+		})
+	})
+	return result
 }

@@ -96,8 +96,6 @@ type Replica struct {
 	tail                 []byte
 	log                  *writelog.Log
 	state                logState
-	// recordOffset follows the last entry that a flush must make durable.
-	recordOffset writelog.Offset
 	// reachOffset follows the last entry that a flush must make durable in both files of the log.
 	reachOffset writelog.Offset
 	marker      intentMarker

@@ -27,7 +27,7 @@ func (s *Sync) Bind(r *Replica, onDone func(error)) {
 // Start syncs the image, and commits the log in parallel.
 func (s *Sync) Start() {
 	r := s.replica
-	offset, redundancy := r.recordOffset, writelog.FirstFile
+	offset, redundancy := r.log.GetEnd(), writelog.FirstFile
 	// A sole replica whose log lacks a position that its peer has checkpointed would count as rolled back.
 	if !r.log.IsCommitted(r.reachOffset, writelog.BothFiles) {
 		redundancy = writelog.BothFiles

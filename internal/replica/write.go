@@ -66,8 +66,8 @@ func (r *Replica) Record(w *Write) {
 	if r.append(&w.Entry); r.unsettled != nil && !faultpoint.IsActive("probe-ignores-concurrent-write") {
 		r.unsettled.Add(w.Entry.Blocks)
 	}
-	if r.recordOffset = r.log.GetEnd(); w.isLogFirst() && !faultpoint.IsActive("data-before-record") {
-		w.commitOffset = r.recordOffset
+	if w.isLogFirst() && !faultpoint.IsActive("data-before-record") {
+		w.commitOffset = r.log.GetEnd()
 	}
 	r.log.Commit(w.commitOffset, w.getRedundancy(), nil) // It runs while the write travels to the peer.
 	r.startSnapshotIfDue()

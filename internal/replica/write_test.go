@@ -87,6 +87,17 @@ func TestFlushMakesRecordDurable(t *testing.T) {
 	f.reboot()
 	require.Equal(t, outcomes{sum: recovery.Unconfirmed}, f.listOutcomes(2))
 	require.Equal(t, sum, f.examine(2).Actual)
+	require.False(t, f.examine(2).Versions[0].WasInFlight)
+}
+
+func TestLogTellsWriteInFlightFromCompletedOne(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess(func(t *task.Task) error {
+		f.replica.Record(&Write{Entry: writelog.Entry{Position: f.replica.GetPosition() + 1, Blocks: getBlock(1)}})
+		return f.replica.commit(t)
+	})
+	f.reboot()
+	require.True(t, f.examine(1).Versions[0].WasInFlight)
 }
 
 func TestSoleReplicaRecordsWriteRedundantlyFirst(t *testing.T) {
@@ -214,6 +225,16 @@ func TestUnreadableBlockIsNoProofOfLostWrite(t *testing.T) {
 	f.restart()
 	require.Equal(t, recovery.Applied, f.listOutcomes(1)[sum])
 	require.True(t, f.findSets(1).Has(blockset.Unverified))
+}
+
+func TestDamageIsNoProofOfLostWrite(t *testing.T) {
+	f := newFixture(t)
+	sum := f.write(0, 1)
+	f.runUntilOp(testPaths.Image, store.Sync, f.applyFlush)
+	f.disk.DamageBlock(testPaths.Image, 1)
+	f.requireLossAfterCrash(false)
+	require.Equal(t, sum, f.examine(1).Stored)
+	require.True(t, f.replica.CollectUncertain().IsEmpty())
 }
 
 func TestRestartSyncsKeptWritesBesideLostOne(t *testing.T) {

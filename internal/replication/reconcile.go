@@ -85,6 +85,8 @@ type reconciliation struct {
 type plan struct {
 	recovery.Decision
 	awaitsMerge, hasSum bool
+	// isAssumption means that a sole node accepts content which fails its stored checksum, and so a guest's read.
+	isAssumption bool
 	// needsSums marks the sides whose tables must change.
 	needsSums [2]bool
 }
@@ -168,7 +170,7 @@ func (r *reconciliation) collectEvidence(index int) *recovery.Block {
 	}
 	// The only authority cannot tell its content from damage without the checksum, unless a record or an equal copy confirms it.
 	local, peer := &b.Sides[recovery.Local], &b.Sides[recovery.Peer]
-	if v.Replica.IsLostSum(local.Stored) && len(local.Versions) == 0 && !peer.IsListed && (b.IsAlone || local.Digest != peer.Digest) {
+	if local.HasLostSum && len(local.Versions) == 0 && !peer.IsListed && (b.IsAlone || local.Digest != peer.Digest) {
 		local.Sets |= blockset.Outdated
 	}
 	b.AwaitsMerge = b.AwaitsMerge || r.job.Origin != nil
@@ -196,6 +198,9 @@ func (r *reconciliation) planBlock(index int) plan {
 		sum = b.Sides[decision.Source].Actual
 	}
 	result := plan{Decision: decision, awaitsMerge: b.AwaitsMerge, hasSum: sum != checksum.Unknown}
+	stored := b.Sides[recovery.Local].Stored
+	result.isAssumption = b.IsAlone && decision.Action == recovery.Keep && decision.Cause == divergence.UncleanRestart &&
+		(stored != sum && stored != checksum.Unknown || faultpoint.IsActive("defer-report-of-readable-block"))
 	for side, copies := range r.copies {
 		if copies != nil && result.hasSum && decision.Action != recovery.Retry {
 			isRejected := copies[index].Sets.Has(blockset.Rejected)
@@ -210,12 +215,11 @@ func (r *reconciliation) planBlock(index int) plan {
 func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range) (hasContent bool, err error) {
 	v := r.volume
 	isAccepted := p.Action == recovery.Keep && p.Cause == divergence.UncleanRestart
-	isAssumption := isAccepted && r.caller == nil
 	switch {
 	case r.job.DryRun:
 		r.addReport(p.Decision, blocks, false)
 		return false, nil
-	case isAssumption && !r.job.isForGuest:
+	case p.isAssumption && !r.job.isForGuest:
 		// Until a guest reads it, a peer that returns may still supply a known version.
 		v.unsynced.Remove(blocks)
 		return false, nil
@@ -225,8 +229,8 @@ func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range
 		hasContent, err = r.overwrite(t, p, blocks)
 	default:
 		hasContent = p.Action == recovery.Keep || p.Action == recovery.Refer && r.matchesLocalTable(blocks)
-		err = r.storeSums(t, p, blocks, isAssumption)
-		hasContent = hasContent && (err == nil || !p.awaitsMerge && !isAssumption)
+		err = r.storeSums(t, p, blocks, isAccepted && r.caller == nil)
+		hasContent = hasContent && (err == nil || !p.awaitsMerge && !p.isAssumption)
 	}
 	if err == nil {
 		err = r.checkLink()
@@ -258,7 +262,7 @@ func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range
 func (r *reconciliation) storeProvisionalReports(t *task.Task, runs []plannedRun) {
 	var reports []divergence.Report
 	for _, run := range runs {
-		isAccepted := run.Action == recovery.Keep && (r.caller != nil || r.job.isForGuest)
+		isAccepted := run.Action == recovery.Keep && (!run.isAssumption || r.job.isForGuest)
 		if run.Cause != "" && (run.Action == recovery.Overwrite || isAccepted) {
 			reports = append(reports, r.newReport(run.Decision, run.blocks, false))
 		}

@@ -26,7 +26,7 @@ func EncodeCopies(copies []recovery.Copy) []byte {
 		payload = binary.LittleEndian.AppendUint16(append(payload, encodeBool(found.IsUnreadable), byte(found.Sets)), uint16(len(found.Versions)))
 		for _, version := range found.Versions {
 			payload = binary.LittleEndian.AppendUint64(payload, uint64(version.Position))
-			payload = append(binary.LittleEndian.AppendUint32(payload, uint32(version.Sum)), byte(version.Outcome))
+			payload = append(binary.LittleEndian.AppendUint32(payload, uint32(version.Sum)), version.EncodeFlags())
 		}
 	}
 	return payload
@@ -45,9 +45,7 @@ func DecodeCopies(payload []byte, count int64) ([]recovery.Copy, error) {
 			break
 		}
 		for version := range slices.Chunk(payload[copySize:end], versionSize) {
-			found.Versions = append(found.Versions, recovery.Version{
-				Position: writelog.Position(binary.LittleEndian.Uint64(version)), Sum: decodeSum(version[8:]), Outcome: recovery.Outcome(version[12]),
-			})
+			found.Versions = append(found.Versions, recovery.DecodeVersion(writelog.Position(binary.LittleEndian.Uint64(version)), decodeSum(version[8:]), version[12]))
 		}
 		copies, payload = append(copies, found), payload[end:]
 	}

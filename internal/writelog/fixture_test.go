@@ -35,7 +35,7 @@ type fixture struct {
 	appended []appendedEntry
 	// alternatives holds the entries of earlier processes. A restored file may bring them back until a later process has committed both files.
 	alternatives [][]appendedEntry
-	position Position
+	position     Position
 }
 
 type appendedEntry struct {

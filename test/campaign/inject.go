@@ -68,6 +68,13 @@ func (p *pair) stopNodesSilently(signal syscall.Signal, nodes ...*node) {
 func (p *pair) losePower(nodes ...*node) {
 	p.hasLostPower, p.haveBothLostPower = true, len(nodes) == 2
 	hasTornBlocks := false
+	// A completed write that neither image keeps may have been flushed, so it is reported like a torn one.
+	var before []map[string]history.Image
+	for _, server := range nodes {
+		if p.haveBothLostPower {
+			before = append(before, p.readImages(server))
+		}
+	}
 	for _, server := range nodes {
 		p.runStep("lose the power of "+server.name, func(context.Context) error {
 			loss, err := powerloss.Apply(server.config, p.random)
@@ -79,16 +86,19 @@ func (p *pair) losePower(nodes ...*node) {
 	}
 	// A torn block of a node that served alone matches no record.
 	if p.haveBothLostPower || hasTornBlocks {
-		p.recordTornBlocks()
+		p.recordTornBlocks(before...)
 	}
 }
 
-// recordTornBlocks adds the blocks that differ between the nodes to a new p.expected.Torn.
-func (p *pair) recordTornBlocks() {
-	torn, peerImages := map[string]history.BlockSet{}, p.readImages(p.nodes[1])
+// recordTornBlocks adds the blocks that differ between the nodes, or from those in earlier, to a new p.expected.Torn.
+func (p *pair) recordTornBlocks(earlier ...map[string]history.Image) {
+	torn, others := map[string]history.BlockSet{}, append(earlier, p.readImages(p.nodes[1]))
 	for volume, image := range p.readImages(p.nodes[0]) {
-		torn[volume] = history.ListDifferentBlocks(image, peerImages[volume])
+		torn[volume] = history.BlockSet{}
 		maps.Copy(torn[volume], p.expected.Torn[volume])
+		for _, images := range others {
+			maps.Copy(torn[volume], history.ListDifferentBlocks(image, images[volume]))
+		}
 	}
 	p.expected.Torn = torn
 }

@@ -27,7 +27,7 @@ type ExpectedReports struct {
 	// Earlier holds the stored reports of earlier faults. A new report may have merged with
 	// those of the same cause and node.
 	Earlier []divergence.Report
-	// Torn holds, by volume, the blocks that differed between the nodes after a power loss that no log explains.
+	// Torn holds, by volume, the blocks that differed between the nodes after a power loss that no log explains, or that it changed on both.
 	// They may be reported as unclean-restart.
 	Torn map[string]BlockSet
 }

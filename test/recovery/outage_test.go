@@ -3,6 +3,7 @@ package recovery
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"syscall"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/cluster"
 	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
 	"twindisk/test/pairtest"
 )
 
@@ -54,10 +56,18 @@ func (p *peakPair) requireRecovery() []divergence.Report {
 	return append(p.ListReports(nodeA), p.ListReports(nodeB)...)
 }
 
-func (p *peakPair) listDifferentBlocks() map[blockID]bool {
-	different := map[blockID]bool{}
+func (p *peakPair) readImages(node membership.Node) images {
+	all := images{}
 	for _, volume := range p.volumes {
-		a, b := readFile(p.t, p.GetImagePath(nodeA, volume)), readFile(p.t, p.GetImagePath(nodeB, volume))
+		all[volume] = readFile(p.t, p.GetImagePath(node, volume))
+	}
+	return all
+}
+
+func listDifferentBlocks(first, second images) map[blockID]bool {
+	different := map[blockID]bool{}
+	for volume, a := range first {
+		b := second[volume]
 		for index := range peakVolumeSize / block.Size {
 			if !bytes.Equal(getBlock(a, index), getBlock(b, index)) {
 				different[blockID{volume, index}] = true
@@ -73,8 +83,13 @@ func TestBothNodesAndWholeWitnessLosePowerAtPeak(t *testing.T) {
 	p.KillNodes(pairtest.Nodes...)
 	p.StopWitness(syscall.SIGKILL)
 	p.guests.Kill()
+	before := p.readImages(nodeA)
+	different := listDifferentBlocks(before, p.readImages(nodeB))
 	loss := p.LosePower(*matrixSeed, pairtest.Nodes...)
-	different := p.listDifferentBlocks()
+	// A completed write that neither image has kept may have been flushed, so it is reported too.
+	undone := listDifferentBlocks(before, p.readImages(nodeA))
+	maps.Copy(undone, different)
+	different = listDifferentBlocks(p.readImages(nodeA), p.readImages(nodeB))
 
 	p.StartNodes(pairtest.Nodes...)
 	p.StartWitness()
@@ -85,7 +100,7 @@ func TestBothNodesAndWholeWitnessLosePowerAtPeak(t *testing.T) {
 	}
 	reported := listReportedBlocks(reports)
 	for id := range reported {
-		require.True(t, different[id], "%v is reported, but was equal on both nodes", id)
+		require.True(t, different[id] || undone[id], "%v is reported, but was equal on both nodes, and has lost no write", id)
 	}
 	t.Logf("%d unsynced bytes lost, %d blocks differed, %d reported", loss.Bytes, len(different), len(reported))
 }

@@ -1,0 +1,71 @@
+package simulation
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"twindisk/internal/block"
+	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
+	"twindisk/internal/pair"
+	"twindisk/internal/task"
+)
+
+// Each test here undoes the last acknowledged write to block 0 of coldVolume, during a power loss that follows it at once.
+
+func (c *scenario) undoColdWrite(ids ...membership.Node) {
+	for _, id := range ids {
+		c.cutPower(id)
+	}
+	for _, id := range ids {
+		c.Hosts[id].Disk.SetBlock(coldPath, 0, nil)
+	}
+}
+
+func (c *scenario) requireColdReport(cause divergence.Cause) {
+	c.waitUntil(recoveryTimeout, "reported as "+string(cause), func() bool {
+		return slices.ContainsFunc(c.reports, func(report divergence.Report) bool {
+			return report.Cause == cause && report.Volume == coldVolume && report.FirstBlock == 0 && report.BlockCount == 1
+		})
+	})
+}
+
+func TestUndoneDegradedWriteIsNeverServed(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.writeWithoutSecondary()
+		c.undoColdWrite(c.primary)
+		c.start(c.primary)
+		c.awaitSoleServer(c.primary, recoveryTimeout)
+		require(c.readColdBlock(0) != nil, "the previous version of an acknowledged write was served")
+		c.requireColdReport(divergence.NoGoodCopy)
+	})
+}
+
+func (c *scenario) undoFlushedWriteOnBothNodes() {
+	c.createColdVolume()
+	requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
+	requireNoError(c.execute(coldVolume, &block.Request{Op: block.OpFlush}))
+	require(!bytes.Equal(c.Hosts[c.primary].Disk.GetDurableBlock(coldPath, 0), zeroContent), "the write is not durable")
+	c.undoColdWrite(nodeA, nodeB)
+}
+
+func TestUndoneFlushedWriteIsReported(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.undoFlushedWriteOnBothNodes()
+		c.endFaults()
+		c.requireColdReport(divergence.UncleanRestart)
+	})
+}
+
+// The previous version passes the check of a guest's read, so the report cannot wait for one.
+func TestPromotedNodeReportsUndoneFlushedWrite(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.undoFlushedWriteOnBothNodes()
+		c.start(c.primary)
+		c.RunFor(5 * time.Second)
+		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }))
+		c.requireColdReport(divergence.UncleanRestart)
+	})
+}
