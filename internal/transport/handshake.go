@@ -45,10 +45,10 @@ type handshake struct {
 	isLane   bool
 }
 
-// establish runs exchange within handshakeTimeout, then removes tcp from Go's network
+// establish runs exchange within timeouts.handshake, then removes tcp from Go's network
 // poller. It always closes tcp. Package net has already set TCP_NODELAY.
 func (n *TCPNetwork) establish(ctx context.Context, tcp *net.TCPConn, exchange func(*handshake) error) (*tcpConnection, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, n.timeouts.handshake)
 	defer cancel()
 	// The cancellation above closes tcp after a failure, too.
 	context.AfterFunc(ctx, func() { _ = tcp.Close() })

@@ -18,16 +18,15 @@ import (
 )
 
 const (
-	connectTimeout   = time.Second
-	handshakeTimeout = 5 * time.Second
-	// dialTimeout also covers the wait for one of the maxConcurrentDials.
-	dialTimeout = 15 * time.Second
 	// maxConcurrentDials keeps a node's data connections well below the peer's
 	// maxPendingHandshakes, whatever the number of volumes.
 	maxConcurrentDials = 64
 	// maxPendingHandshakes bounds the accepted connections that are not yet authenticated.
 	maxPendingHandshakes = 512
 )
+
+// timeouts bounds the steps of a new connection. dial also covers the wait for one of the maxConcurrentDials.
+type timeouts struct{ connect, handshake, dial time.Duration }
 
 // Options configures a TCPNetwork.
 type Options struct {
@@ -49,6 +48,7 @@ type Options struct {
 // *eventloop.Loop.
 type TCPNetwork struct {
 	options   Options
+	timeouts  timeouts
 	listener  *net.TCPListener
 	pending   connlimit.Set
 	dialSlots chan struct{}
@@ -87,6 +87,7 @@ func Listen(options Options) (*TCPNetwork, error) {
 	}
 	network := &TCPNetwork{
 		options:      options,
+		timeouts:     timeouts{connect: time.Second, handshake: 5 * time.Second, dial: 15 * time.Second},
 		listener:     listener.(*net.TCPListener),
 		pending:      connlimit.Set{Limit: maxPendingHandshakes},
 		dialSlots:    make(chan struct{}, maxConcurrentDials),
@@ -129,7 +130,7 @@ func (n *TCPNetwork) Dial(header ConnectionHeader, done func(Connection, error))
 }
 
 func (n *TCPNetwork) dial(header ConnectionHeader, protocol string) (*tcpConnection, error) {
-	ctx, cancel := context.WithTimeout(n.lifetime, dialTimeout)
+	ctx, cancel := context.WithTimeout(n.lifetime, n.timeouts.dial)
 	defer cancel()
 	if header.VolumeID != 0 {
 		select {
@@ -139,7 +140,7 @@ func (n *TCPNetwork) dial(header ConnectionHeader, protocol string) (*tcpConnect
 			return nil, ctx.Err()
 		}
 	}
-	dialer := net.Dialer{Timeout: connectTimeout, Control: setTCPOptions}
+	dialer := net.Dialer{Timeout: n.timeouts.connect, Control: setTCPOptions}
 	raw, err := dialer.DialContext(ctx, "tcp", n.options.PeerAddress)
 	if errors.Is(err, unix.ECONNREFUSED) {
 		return nil, ErrRefused

@@ -41,6 +41,8 @@ func newNetwork(t testing.TB, config *tls.Config, peer string, plaintext bool) *
 		Plaintext: plaintext, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
+	// No test passes because an idle connection has expired, or fails because the machine is busy.
+	network.timeouts = timeouts{connect: eventTimeout, handshake: time.Hour, dial: eventTimeout}
 	t.Cleanup(network.Close)
 	return network
 }
