@@ -20,11 +20,12 @@ import (
 const (
 	// memberTimeout bounds a call to another member, and barrierTimeout one that commits an entry.
 	memberTimeout, barrierTimeout = 500 * time.Millisecond, 2 * time.Second
-	// inheritanceTimeout is how long a starting member tries to keep an ID that some members still hold.
-	inheritanceTimeout = 3 * time.Second
 	// barrierKey never exists. Deleting it is an entry in raft's log that needs no space in the database.
 	barrierKey = "/twindisk/barrier"
 )
+
+// inheritanceTimeout is how long a starting member tries to keep an ID that some members still hold. Only a test changes it.
+var inheritanceTimeout = 3 * time.Second
 
 // incarnation keeps the rule that an ID is valid only as long as the witness has lost nothing.
 // The ID is in witness.IncarnationKey, where swaps compare it. It is valid only while a quorum of the

@@ -1,6 +1,11 @@
 package server_test
 
 import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +18,7 @@ import (
 	"twindisk/internal/membership"
 	"twindisk/internal/pki"
 	"twindisk/internal/witness"
+	"twindisk/internal/witness/server"
 )
 
 // putAsOperator stores value under key, as only etcdctl could.
@@ -35,6 +41,31 @@ func (w *testWitness) readEachMember(settings config.WitnessClient, indexes ...i
 		require.Contains(w, []string{"", seen}, incarnation)
 		incarnation = seen
 	}
+	return incarnation
+}
+
+// waitForSharedIncarnation returns the incarnation once every member holds it in memory, also one that started last.
+func (w *testWitness) waitForSharedIncarnation(settings config.WitnessClient) (incarnation string) {
+	tlsConfig, err := pki.NewClientConfig(w.members[0].TLS)
+	require.NoError(w, err)
+	peerClient, client := http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}, w.dial(settings, "pair1")
+	w.retryUntilSuccess(func() error {
+		incarnation = w.read(client).Incarnation
+		for _, member := range w.members[0].Members {
+			response, err := peerClient.Post("https://"+member.PeerAddress+server.ReadPath, "", strings.NewReader("{}"))
+			if err != nil {
+				return err
+			}
+			var state struct{ ID string }
+			if err := errors.Join(json.NewDecoder(response.Body).Decode(&state), response.Body.Close()); err != nil {
+				return err
+			}
+			if state.ID != incarnation {
+				return fmt.Errorf("member %s holds incarnation %q, expected %q", member.PeerAddress, state.ID, incarnation)
+			}
+		}
+		return nil
+	})
 	return incarnation
 }
 
@@ -61,11 +92,11 @@ func TestSwapIsConditionalOnLeaseAndIncarnation(t *testing.T) {
 }
 
 func TestRollingRestartKeepsIncarnation(t *testing.T) {
-	w := startWitness(t, 3)
+	w := startMembers(t, 3)
 	settings := w.createPair("pair1")
-	w.readEachMember(settings, 0)
-	time.Sleep(2 * time.Second) // A member that started last inherits the ID.
-	incarnation := w.readEachMember(settings, 0, 1, 2)
+	incarnation := w.waitForSharedIncarnation(settings)
+	require.Equal(t, incarnation, w.readEachMember(settings, 0, 1, 2))
+	server.SetInheritanceTimeout(t, testTimeout/2) // On a busy machine, the others may need seconds to elect a leader.
 	for index := range w.members {
 		w.stops[index]()
 		w.startMember(index)
@@ -77,8 +108,7 @@ func TestRollingRestartKeepsIncarnation(t *testing.T) {
 func TestRestartBesideOneMemberChangesIncarnation(t *testing.T) {
 	w := startWitness(t, 3)
 	settings := w.createPair("pair1")
-	w.readEachMember(settings, 0)
-	time.Sleep(2 * time.Second)
+	w.waitForSharedIncarnation(settings)
 	before := w.swap(w.dial(settings, "pair1"), membership.Record{}, firstRecord)
 	w.stops[0]()
 	w.stops[1]()

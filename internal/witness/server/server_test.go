@@ -45,6 +45,10 @@ type testWitness struct {
 
 func startWitness(t *testing.T, memberCount int) *testWitness {
 	t.Parallel()
+	return startMembers(t, memberCount)
+}
+
+func startMembers(t *testing.T, memberCount int) *testWitness {
 	w := &testWitness{T: t, fleet: provision.Fleet(t.TempDir()), stops: make([]func(), memberCount)}
 	addresses, err := cluster.ChooseAddresses(memberCount)
 	require.NoError(t, err)
