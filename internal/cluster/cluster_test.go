@@ -49,6 +49,11 @@ func TestDownStopsPausedNodeAndIgnoresStalePIDFile(t *testing.T) {
 	own, other := createCluster(t), createCluster(t)
 	paused, err := StartNode(own.Executable, NodeConfigPath(own.Directory, 0, membership.NodeA))
 	require.NoError(t, err)
+	// StartNode can return before the kernel has set the command line, by which Down finds the process.
+	require.Eventually(t, func() bool {
+		commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", paused.Pid))
+		return len(commandLine) > 0
+	}, time.Minute, time.Millisecond)
 	require.NoError(t, paused.Signal(syscall.SIGSTOP))
 	unrelated, err := StartNode(other.Executable, NodeConfigPath(other.Directory, 0, membership.NodeB))
 	require.NoError(t, err)

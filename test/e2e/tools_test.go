@@ -100,6 +100,7 @@ func TestGuestsQueueMoreWritesThanFitInMemory(t *testing.T) {
 	const volumeCount, poolLimit, processLimit = 40, 128 * mib, 256 * mib
 	p := startPair(t, cluster.Options{Volumes: volumeCount, VolumeSize: selectSize[int64](64*mib, 100<<30), Configure: setLongTimeouts})
 	guests := p.a.startLoad(volumeCount, "--profile", "saturate", "--block-size", "128KiB", "--depth", selectSize("4000", "10000"))
+	p.WaitUntil("the guests have queued writes", func() bool { return p.a.getStatus().PoolUsedBytes > 0 })
 	var peakPoolBytes, peakProcessBytes [2]int64
 	for deadline := time.Now().Add(selectSize(2*time.Second, 20*time.Second)); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		for index, n := range p.getNodes() {
