@@ -15,7 +15,7 @@ demo: build ## Run a pair under load, damage a block, and kill the primary
 	bin/twindisk demo
 
 test: test-tools ## Install the test tools, then run every test
-	$(GO) test -count 1 -vet off -timeout 20m $(TESTFLAGS) $(PACKAGES)
+	GO='$(GO)' PACKAGES='$(PACKAGES)' scripts/run-tests.sh $(TESTFLAGS)
 
 lint: ## Run go vet, golangci-lint and shellcheck
 	scripts/install-test-tools.sh packages linter

@@ -34,7 +34,7 @@ func TestFaultPointsAreCaught(t *testing.T) {
 			require.NoError(t, err, "build the tests of %s:\n%s", e.directory, output)
 
 			pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(e.testName), "/", "$/^") + "$"
-			command := exec.CommandContext(t.Context(), executable, "-test.run="+pattern, "-test.failfast", "-test.timeout=5m")
+			command := exec.CommandContext(t.Context(), executable, "-test.run="+pattern, "-test.failfast", "-test.timeout=20m")
 			command.Dir, command.Env = directory, append(os.Environ(), "TWINDISK_FAULT_POINT="+e.faultName)
 			output, err = command.CombinedOutput()
 			require.Error(t, err, "%s of %s passes with the fault:\n%s", e.testName, e.directory, output)

@@ -1,0 +1,39 @@
+#!/bin/bash
+# Runs the tests of PACKAGES (default: ./...), and passes its arguments to `go test`.
+#
+# Most tests wait for real timeouts, and suffer from a busy machine. The simulator, the Spin
+# models and the fault points need only CPU time, so they run beside those at a low priority.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+readonly go=${GO:-go}
+read -ra patterns <<<"${PACKAGES:-./...}"
+cpu_count=$(nproc)
+packages=$("$go" list "${patterns[@]}")
+batch_packages=() system_packages=() unit_packages=()
+for package in $packages; do
+	case $package in
+	*/spec | */test/simulation* | */test/faultpoint) batch_packages+=("$package") ;;
+	*/test/campaign) system_packages=("$package" "${system_packages[@]}") ;; # It takes longest.
+	*/test/*) system_packages+=("$package") ;;
+	*) unit_packages+=("$package") ;;
+	esac
+done
+real_time_packages=("${system_packages[@]}" "${unit_packages[@]}")
+
+# Otherwise both commands would compile the dependencies. `make lint` runs go vet.
+"$go" list -export "${patterns[@]}" >/dev/null
+readonly command=("$go" test -count 1 -vet off -timeout 40m)
+exit_status=0
+if ((${#batch_packages[@]})); then
+	# A background command would otherwise ignore Ctrl-C.
+	env --default-signal=INT nice -n 10 "${command[@]}" "${batch_packages[@]}" "$@" &
+fi
+if ((${#real_time_packages[@]})); then
+	# Each package runs one test per CPU, so more packages at once would only overload the machine.
+	"${command[@]}" -p $((cpu_count < 6 ? cpu_count : 6)) "${real_time_packages[@]}" "$@" || exit_status=1
+fi
+if ((${#batch_packages[@]})); then
+	wait $! || exit_status=1
+fi
+exit $exit_status
