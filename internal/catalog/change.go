@@ -3,6 +3,8 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
@@ -119,11 +121,21 @@ func (c *Catalog) SetLimits(t *task.Task, change admin.LimitChange) (err error) 
 
 // Delete deletes a volume that no client can use any more. A missing volume is no error.
 func (c *Catalog) Delete(t *task.Task, name string) error {
-	entry, found := c.file.Find(name)
-	if !found {
+	if entry, found := c.file.Find(name); found {
+		return c.disconnectOnError(c.commitTombstone(t, entry.ID))
+	}
+	if faultpoint.IsActive("delete-ignores-stored-catalog") {
 		return nil
 	}
-	return c.disconnectOnError(c.commitTombstone(t, entry.ID))
+	// After a failed write, the stored catalog may list a volume whose creation was undone, or lack a tombstone.
+	for _, id := range slices.Sorted(maps.Keys(c.abandoned)) {
+		if c.abandoned[id].Name == name {
+			if err := c.disconnectOnError(c.commitTombstone(t, id)); err != nil {
+				return err
+			}
+		}
+	}
+	return c.deleteVolumes(t, c.file.Catalog)
 }
 
 func (c *Catalog) updateEntry(t *task.Task, previous, entry Entry) error {

@@ -171,3 +171,29 @@ func (m commandModel) check(f *fixture, seed uint64) {
 		}
 	}
 }
+
+func TestAcknowledgedDeletionOutlastsFailedCatalogWrite(t *testing.T) {
+	t.Run("after a failed creation", func(t *testing.T) {
+		f := newFixture(t, 1)
+		f.a.disk.Faults = world.DiskFaults{PathSuffix: "catalog.mirror", WriteErrorRate: 1}
+		entry := Entry{ID: 1, VolumeSpec: newSpec("one")}
+		require.Error(t, f.a.run(func(t *task.Task) error { return f.a.catalog.converge(t, f.a.catalog.file.With(entry), true) }))
+		requireDeletionOutlastsRestart(t, f.a)
+	})
+	t.Run("after a failed deletion", func(t *testing.T) {
+		f := newFixture(t, 1)
+		f.a.createWithData("one")
+		f.a.disk.Faults.IsFull, f.a.superblockErr = true, unix.EIO
+		require.Error(t, f.a.delete("one"))
+		requireDeletionOutlastsRestart(t, f.a)
+	})
+}
+
+func requireDeletionOutlastsRestart(t *testing.T, n *node) {
+	n.disk.Faults, n.superblockErr = world.DiskFaults{}, nil
+	require.NoError(t, n.delete("one"))
+	require.NoError(t, n.start(false))
+	_, found := n.catalog.Find("one")
+	require.False(t, found)
+	require.False(t, n.hasFile(getImagePath("one")))
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/scan"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
@@ -31,13 +32,16 @@ type volumeStatus struct {
 func (p *Pair) pollVolumes(t *task.Task) {
 	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return !v.Replica.HasChanged.Swap(false) && v.polled.isIdle })
 	_ = task.ForEach(t, volumes, volumeParallelism, func(t *task.Task, v *volume) error {
-		status := v.polled
+		status, isDegraded := v.polled, p.machine.GetState().Record.Degraded
 		err := p.runOnVolume(t, v, func(*task.Task) error {
 			local, needsCheckpoint := v.Replica, v.NeedsCheckpoint()
 			isCommitted := local.CommitIfIdle()
 			status = volumeStatus{
 				position: local.GetPosition(), logOffset: local.GetLogOffset(), isIdle: isCommitted && !needsCheckpoint,
 				isCheckpointDue: needsCheckpoint && (local.GetCheckpoint() < status.position || local.GetPosition() == status.position),
+			}
+			if isDegraded && !faultpoint.IsActive("bound-degraded-log-by-first-file") {
+				status.logOffset = local.GetMirroredLogOffset() // No peer could replace the metadata after the loss of that file.
 			}
 			return nil
 		})

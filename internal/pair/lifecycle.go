@@ -238,6 +238,8 @@ func (p *Pair) Stop(t *task.Task) error {
 	p.verifier.Stop()
 	p.connector.Stop()
 	p.isCancelled.Store(true)
+	// Any other node may have yet to compare its checkpoint number with the witness's, and must not overtake that.
+	wasUpToDate := p.policy.Serve || p.machine.IsInSync()
 	var isStored bool
 	if s := p.session; s != nil {
 		// The secondary's takeover timeout starts at the disconnect, so a primary does the slow part first.
@@ -261,7 +263,9 @@ func (p *Pair) Stop(t *task.Task) error {
 		p.machine.RevokeUpToDate()
 	}
 	p.checkImageLinks(t)
-	p.machine.ReachCheckpoint(p.machine.GetState().Checkpoint + 1) // Also stores the verify cursor.
+	if wasUpToDate || faultpoint.IsActive("stop-overtakes-witness-checkpoint") {
+		p.machine.ReachCheckpoint(p.machine.GetState().Checkpoint + 1) // Also stores the verify cursor.
+	}
 	err = errors.Join(err, p.awaitStored(t), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
 	if isStored && p.machine.IsWitnessReachable() && !faultpoint.IsActive("stop-without-publishing") {
 		p.publishCheckpoints(t)

@@ -7,6 +7,7 @@ import (
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
 	"twindisk/internal/faultpoint"
+	"twindisk/internal/writelog"
 )
 
 // This file explains why a copy differs from a good one. It never changes which copy wins.
@@ -29,85 +30,77 @@ func (b *Block) copyFrom(source Side) Decision {
 // noCause means that a logged or missed write explains a difference, which is then not reported.
 const noCause divergence.Cause = ""
 
-// findCause returns why the copy opposite to source differs from it. The first explanation that fits applies.
+// findCause returns why the copy opposite to source differs from it.
 func (b *Block) findCause(source Side) divergence.Cause {
-	good, target := &b.Sides[source], &b.Sides[source.GetOpposite()]
-	isRestored, isUnresolved := target.Sets.Has(blockset.Restored), target.Sets.Has(blockset.Unresolved)
-	// isConsistent means that the target holds what its own node expects.
-	isConsistent := target.knows(target.Actual) || target.Stored == checksum.Unknown
-	isGoodDirty := good.Sets.Has(blockset.Dirty) && !good.Sets.Has(blockset.Outdated)
-	// After both nodes lost writes, neither knows whether a flush covered the block, so a tear and damage look the same.
-	isUnexplained := good.HasLostWrites && !target.IsDiverged && !target.knows(target.Actual) && !good.knows(target.Actual) &&
-		!faultpoint.IsActive("silent-repair-after-outage")
+	good, target := b.getSides(source)
+	isAssumed, isRestored := good.Sets.Has(blockset.Assumed), target.Sets.Has(blockset.Restored)
 	switch {
 	case target.IsUnreadable:
 		return divergence.ReadError
-	case good.Sets.Has(blockset.Assumed) && target.IsDiverged:
+	case isAssumed && target.IsDiverged:
 		return divergence.ForcedPromotion
-	case good.Sets.Has(blockset.Assumed), b.mayUndoWrite(source):
+	case isAssumed || b.mayUndoWrite(source):
 		return divergence.UncleanRestart
-
-	// The records and sets of a replica that was rolled back describe an earlier state, so only the good copy's explain anything.
-	case target.Sets.HasAll(blockset.Outdated|blockset.Restored) && !target.IsDiverged && !faultpoint.IsActive("rolled-back-records-explain"):
-		// Without its checksum, a copy that has only missed a degraded write matches no known version either.
-		hasMissedWrite := target.Stored == checksum.Unknown && !target.IsListed && len(good.Versions) == 0
-		if isGoodDirty && (!isUnexplained || hasMissedWrite) {
-			return noCause
-		}
-		return divergence.OldDisk
-
-	// The target has a record of a write, which does not explain its content.
-	case target.lacksDroppedWrite() && !b.mayHoldUnlistedWrite(source.GetOpposite()),
-		b.lacksConfirmedWrite(source.GetOpposite()) && !faultpoint.IsActive("confirmed-write-explains-damage"):
-		return divergence.ChecksumMismatch
-	case isUnexplained && isRestored:
-		return divergence.OldDisk
-	case isUnexplained && isUnresolved && target.IsListed:
-		return divergence.UncleanRestart
-
-	// The target has not completed a write, or has missed one.
-	case target.hasVersion(func(v Version) bool { return v.Outcome != Applied }),
-		isConsistent && b.AwaitsMerge && (isGoodDirty || target.Sets.Has(blockset.Dirty)):
+	case b.isExplainedByWrite(source.GetOpposite()):
 		return noCause
-
-	// No write is known, so only the target's block sets can explain it.
 	case isRestored && target.IsDiverged:
 		return divergence.ForcedPromotion
 	case isRestored:
 		return divergence.OldDisk
-	case isConsistent && b.AwaitsMerge, isUnresolved && isGoodDirty:
-		return noCause
-	case isUnresolved && good.HasLostWrites:
+	case target.Sets.Has(blockset.Unresolved) && good.HasLostWrites:
 		return divergence.UncleanRestart
-	case b.AwaitsMerge && faultpoint.IsActive("silent-merge-repair"):
-		return noCause
 	}
 	return divergence.ChecksumMismatch
 }
 
 // mayUndoWrite reports that the copy of source may replace a sole node's last write, which is acknowledged before the entry of its sync is durable.
 func (b *Block) mayUndoWrite(source Side) bool {
-	good, target := &b.Sides[source], &b.Sides[source.GetOpposite()]
+	good, target := b.getSides(source)
 	isUndone := func(v Version) bool { return v.Outcome == Unconfirmed && v.Sum != good.Actual }
-	return !b.isAuthority(source) && target.hasVersion(isUndone) && !target.knows(target.Actual) && !faultpoint.IsActive("silent-undo-of-unconfirmed-write")
+	return !good.isAuthority && target.hasVersion(isUndone) && !target.knows(target.Actual) && !faultpoint.IsActive("silent-undo-of-unconfirmed-write")
 }
 
-// mayHoldUnlistedWrite reports that the opposite node names a write after all of side's records, which side may have lost with its tail.
-func (b *Block) mayHoldUnlistedWrite(side Side) bool {
-	own, other := &b.Sides[side], &b.Sides[side.GetOpposite()]
-	isUnlisted := func(v Version) bool { return !own.hasVersion(func(w Version) bool { return w.Position >= v.Position }) }
-	return own.Sets.Has(blockset.Unresolved) && other.hasVersion(isUnlisted)
-}
-
-// lacksConfirmedWrite reports that side has lost only the record of its sync, which the opposite
-// node's checkpoint proves, and that no later write can explain a different content.
-func (b *Block) lacksConfirmedWrite(side Side) bool {
-	own, other := &b.Sides[side], &b.Sides[side.GetOpposite()]
-	// The checkpoint of a later connection says nothing about the blocks that await a comparison.
-	isUnproven := func(v Version) bool {
-		return v.Outcome != Unconfirmed || v.Position > other.Checkpoint || v.Position < other.Checkpoint.GetEraStart()
+// isExplainedByWrite reports that side has missed a write, or has not completed one.
+func (b *Block) isExplainedByWrite(side Side) bool {
+	own, other := b.getSides(side)
+	isOtherDirty := other.Sets.Has(blockset.Dirty) && !other.Sets.Has(blockset.Outdated)
+	isKnown := own.knows(own.Actual) || other.knows(own.Actual)
+	switch {
+	case own.IsListed && own.Sets.Has(blockset.Unresolved|blockset.Restored) && other.HasLostWrites && !isKnown && !faultpoint.IsActive("silent-repair-after-outage"):
+		return false // Neither node knows whether a flush covered the block, so a tear and damage look the same.
+	case own.Sets.HasAll(blockset.Outdated|blockset.Restored) && !own.IsDiverged && !faultpoint.IsActive("rolled-back-records-explain"):
+		return isOtherDirty // Its own records describe an earlier state.
+	case own.Sets.Has(blockset.Restored):
+		return own.hasOpenWrite(other.Checkpoint) || own.holdsExpectedContent() && (isOtherDirty || own.Sets.Has(blockset.Dirty))
 	}
-	return len(own.Versions) > 0 && !own.hasVersion(isUnproven) && !own.Sets.Has(blockset.Untrusted) && !other.Sets.Has(blockset.Dirty)
+	mayHoldUnlistedWrite := own.Sets.Has(blockset.Unresolved) && isOtherDirty && !faultpoint.IsActive("report-unlisted-write")
+	return own.hasOpenWrite(other.Checkpoint) || mayHoldUnlistedWrite || b.AwaitsMerge && (own.holdsExpectedContent() || faultpoint.IsActive("silent-merge-repair"))
+}
+
+// holdsExpectedContent reports that the node has no reason to consider its copy damaged, or has reported that already.
+func (e *Evidence) holdsExpectedContent() bool {
+	if e.Stored == checksum.Unknown || e.holds(e.Stored) || e.Sets.Has(blockset.Rejected) && !faultpoint.IsActive("report-rejected-copy-again") {
+		return true
+	}
+	for _, version := range slices.Backward(e.Versions) {
+		if e.holds(version.Sum) || version.isCompleted() && !faultpoint.IsActive("superseded-version-is-expected") {
+			return e.holds(version.Sum)
+		}
+	}
+	return false
+}
+
+// hasOpenWrite reports that the node's last write may have left any content. peerCheckpoint proves a sync whose own entry was lost.
+func (e *Evidence) hasOpenWrite(peerCheckpoint writelog.Position) bool {
+	for _, version := range slices.Backward(e.Versions) {
+		// The checkpoint of a later connection says nothing about the blocks that await a comparison.
+		isSynced := version.Outcome == Unconfirmed && peerCheckpoint.GetEraStart() <= version.Position && version.Position <= peerCheckpoint &&
+			!e.Sets.Has(blockset.Untrusted) && !faultpoint.IsActive("confirmed-write-explains-damage")
+		if version.Outcome != Skipped {
+			return !version.isCompleted() && !isSynced
+		}
+	}
+	return false
 }
 
 // mayDiscardFlushedWrite reports that an authority has a durable record of a completed write which is newer than the content with the checksum kept, and that
@@ -115,7 +108,7 @@ func (b *Block) lacksConfirmedWrite(side Side) bool {
 func (b *Block) mayDiscardFlushedWrite(kept checksum.Sum) bool {
 	var versions []Version
 	for side := range b.Sides {
-		if b.isAuthority(Side(side)) {
+		if b.Sides[side].isAuthority {
 			versions = append(versions, b.Sides[side].Versions...)
 		}
 	}

@@ -16,6 +16,8 @@ const (
 	Peer
 )
 
+var bothSides = [2]Side{Local, Peer}
+
 // GetOpposite returns the other side.
 func (s Side) GetOpposite() Side { return 1 - s }
 
@@ -57,12 +59,15 @@ type Block struct {
 	AwaitsMerge bool
 	// EraStart precedes the positions of the current connection, whose applied writes are not listed as versions.
 	EraStart writelog.Position
+	// Origin, if set, is the side whose image is being adopted. No guest has used the volume yet.
+	Origin *Side
 	// IsLastAttempt gives up waiting for an unreadable copy.
 	IsLastAttempt bool
 }
 
 // Decide returns what to do about the block, and the checksum that both tables must then have, which may be Unknown.
-func Decide(b *Block) (Decision, checksum.Sum) {
+func Decide(b Block) (Decision, checksum.Sum) {
+	b.findAuthorities()
 	decision, sum := b.chooseContent()
 	isSilent := decision.Cause == noCause && (decision.Action == Keep || decision.Action == Overwrite)
 	if isSilent && b.mayDiscardFlushedWrite(b.Sides[decision.Source].Actual) && !faultpoint.IsActive("silent-discard-of-durable-record") {
@@ -76,29 +81,15 @@ func (b *Block) chooseContent() (Decision, checksum.Sum) {
 	if hasConflict {
 		return b.decideConflict()
 	}
-	var ranks [2]uint64
-	rejectedSum := required.Sum
-	for side := range b.Sides {
-		if ranks[side] = b.rankContent(Side(side), required); ranks[side] > 0 && b.mayLackFlushedWrite(Side(side), ranks[side]) {
-			// That copy must not match the checksum of a rejected block.
-			ranks[side], rejectedSum = 0, b.findSoleAuthority().findUnconfirmedSum()
-		}
-	}
+	ranks := b.rankCopies(required)
 	source := Local
 	if ranks[Peer] > ranks[Local] && !faultpoint.IsActive("primary-is-always-source") {
 		source = Peer
 	}
-	// A node that has served alone may have returned its version, so an unacknowledged later one must not replace it.
-	for side := range b.Sides {
-		hasServedAlone := !b.Sides[side].IsRecordInSync || faultpoint.IsActive("lost-write-beats-outdated-copy")
-		if opposite := Side(side).GetOpposite(); ranks[side] > 0 && hasServedAlone && b.isAuthority(Side(side)) && !b.isAuthority(opposite) && !faultpoint.IsActive("revive-unacknowledged-write") {
-			source, ranks[opposite] = Side(side), 0
-		}
-	}
 	switch {
 	case ranks[source] == 0:
-		return b.decideWithoutGoodCopy(required, rejectedSum)
-	case b.mayOverwriteLaterWrite(source, ranks[source]):
+		return b.decideWithoutGoodCopy(required)
+	case b.mustAwaitRead(source.GetOpposite(), ranks[source], required):
 		return b.rejectBoth(), checksum.Unknown
 	case ranks[Local] == ranks[Peer] && !b.areEqual():
 		return Decision{Action: Refer, Cause: divergence.Undecided}, checksum.Unknown // The checksums collide.
@@ -106,18 +97,32 @@ func (b *Block) chooseContent() (Decision, checksum.Sum) {
 	return b.copyFrom(source), b.Sides[source].Actual
 }
 
-func (b *Block) areEqual() bool {
-	local, peer := &b.Sides[Local], &b.Sides[Peer]
-	return !b.IsAlone && !local.IsUnreadable && !peer.IsUnreadable && local.Digest == peer.Digest
+// mustAwaitRead reports that side is unreadable for now, and may hold a better copy than the opposite one, which has rank.
+func (b *Block) mustAwaitRead(side Side, rank uint64, required Version) bool {
+	own, other := b.getSides(side)
+	switch {
+	case !own.IsUnreadable || b.IsLastAttempt:
+		return false
+	case rank == 0:
+		// Any checksum could prove it good.
+		return (required.Sum != checksum.Unknown || len(own.Versions) > 0) && !faultpoint.IsActive("tear-beats-unreadable-copy")
+	}
+	isLater := func(v Version) bool { return v.mayBeAcknowledged() && uint64(v.Position) >= rank }
+	return own.isAuthority && own.hasVersion(isLater) && other.mayHaveLostWrite() && !faultpoint.IsActive("older-copy-beats-unreadable-write")
 }
 
-func (b *Block) isAuthority(side Side) bool {
-	return (side == Local || !b.IsAlone) && b.Sides[side].isAuthority()
+func (b *Block) getSides(side Side) (own, other *Evidence) {
+	return &b.Sides[side], &b.Sides[side.GetOpposite()]
+}
+
+func (b *Block) areEqual() bool {
+	local, peer := b.getSides(Local)
+	return !b.IsAlone && !local.IsUnreadable && !peer.IsUnreadable && local.Digest == peer.Digest
 }
 
 // decideConflict handles tables that disagree although no record explains it.
 func (b *Block) decideConflict() (Decision, checksum.Sum) {
-	local, peer := &b.Sides[Local], &b.Sides[Peer]
+	local, peer := b.getSides(Local)
 	isKnown := func(e *Evidence) bool { return e.holds(local.Stored) || e.holds(peer.Stored) }
 	switch {
 	case isKnown(local) && b.areEqual():

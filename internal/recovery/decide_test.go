@@ -50,8 +50,11 @@ func parseEvidence(t *testing.T, line string) (e Evidence) {
 		case key == "holds":
 			e.Actual = parseSum(t, value)
 			e.Digest[0] = byte(e.Actual)
+		case key == "origin":
 		case key == "collides":
 			e.Digest[1]++
+		case word == "table:lost":
+			e.Stored, e.HasLostSum = checksum.Unknown, true
 		case key == "table":
 			e.Stored = parseSum(t, value)
 		case key == "excluded":
@@ -66,6 +69,8 @@ func parseEvidence(t *testing.T, line string) (e Evidence) {
 			e.HasLostWrites = true
 		case key == "checkpoint":
 			e.Checkpoint = writelog.Position(parseNumber(t, value))
+		case key == "restored-at":
+			e.RestoredAt = writelog.Position(parseNumber(t, value))
 		case key == "mismatches":
 			e.MismatchCount = parseNumber(t, value)
 		case setKinds[key] != 0:
@@ -119,8 +124,11 @@ func TestDecide(t *testing.T) {
 				var nodeNames [2]string
 				for index, line := range nodes {
 					b.Sides[index^primary], nodeNames[index^primary] = parseEvidence(t, line), line[:1]
+					if strings.Contains(line, " origin") {
+						b.Origin = new(Side(index ^ primary))
+					}
 				}
-				decision, sum := Decide(&b)
+				decision, sum := Decide(b)
 				require.Equal(t, expected, formatDecision(decision, sum, nodeNames), "with %s as the primary", nodeNames[Local])
 			}
 		})

@@ -1,6 +1,11 @@
 // Package recovery decides what a block should contain, from what both nodes know about it.
 // It performs no I/O. Verify, resync, repair and the recovery of a failed read all use Decide.
-// testdata/decisions.txt specifies it by example.
+// testdata/decisions.txt specifies it by example. Each file answers one question:
+//
+//	authority.go     whose checksums and records count?
+//	required.go      which version must survive, and which copies hold it or a later one?
+//	no_good_copy.go  if none does, may an interrupted write stand?
+//	cause.go         does a write explain the difference, or is it reported?
 package recovery
 
 import (
@@ -59,8 +64,14 @@ func (v Version) EncodeFlags() uint8 {
 
 // mayBeTorn reports that the node may hold the old content, the new content or a mixture.
 func (v Version) mayBeTorn() bool {
-	return v.Outcome == Incomplete || v.Outcome == Unconfirmed || v.Outcome == Dropped
+	return v.Outcome == Incomplete || v.mayBeAcknowledged()
 }
+
+// mayBeAcknowledged reports that a guest may have seen the write end, although the node does not know that it is durable.
+func (v Version) mayBeAcknowledged() bool { return v.Outcome == Unconfirmed || v.Outcome == Dropped }
+
+// isCompleted reports that the node saw the write end.
+func (v Version) isCompleted() bool { return v.Outcome == Applied || v.Outcome == Dropped }
 
 // Copy is what one node finds when it reads a block from its media.
 type Copy struct {
@@ -69,7 +80,7 @@ type Copy struct {
 	Digest [16]byte
 	// Actual is the checksum of the content, and Stored the one in the checksum table.
 	Actual, Stored checksum.Sum
-	// HasLostSum means that Stored is Unknown because its page is unusable in both files. It is not sent to the peer.
+	// HasLostSum means that Stored is Unknown because its page is unusable in both files.
 	HasLostSum bool
 	// Sets lists the node's block sets that contain the block.
 	Sets blockset.Kinds
@@ -91,6 +102,8 @@ type VolumeEvidence struct {
 	HasLostRecords bool
 	// Checkpoint is the position up to which the node has forgotten its records.
 	Checkpoint writelog.Position
+	// RestoredAt is the node's position when it last found its image restored.
+	RestoredAt writelog.Position
 	// MismatchCount is the number of the node's newest synced writes that its image does not hold.
 	MismatchCount int
 }
@@ -99,11 +112,8 @@ type VolumeEvidence struct {
 type Evidence struct {
 	Copy
 	VolumeEvidence
-}
-
-// isAuthority reports that the node's checksums and records say what the block must contain.
-func (e *Evidence) isAuthority() bool {
-	return e.IsListed && (!e.Sets.Has(blockset.Outdated) || faultpoint.IsActive("trust-outdated-checksums")) || faultpoint.IsActive("trust-excluded-checksums")
+	// isAuthority means that the node's checksums and records say what the block must contain.
+	isAuthority bool
 }
 
 func (e *Evidence) holds(sum checksum.Sum) bool { return !e.IsUnreadable && e.Actual == sum }
@@ -117,35 +127,12 @@ func (e *Evidence) knows(sum checksum.Sum) bool {
 	return e.Stored == sum || e.hasVersion(func(v Version) bool { return v.Sum == sum })
 }
 
-func (e *Evidence) hasUnconfirmedFrom(position uint64) bool {
-	return e.hasVersion(func(v Version) bool { return v.Outcome == Unconfirmed && uint64(v.Position) >= position })
-}
-
-// hasOverwrittenUnconfirmedFrom reports an Unconfirmed version at or after position that a later write may have torn.
-// A sole node may have acknowledged that version, although it no longer holds it.
-func (e *Evidence) hasOverwrittenUnconfirmedFrom(position uint64) bool {
-	index := slices.IndexFunc(e.Versions, func(v Version) bool { return v.Outcome == Unconfirmed && uint64(v.Position) >= position })
-	return index >= 0 && slices.ContainsFunc(e.Versions[index+1:], Version.mayBeTorn)
-}
-
-// findUnconfirmedSum returns the checksum of the newest Unconfirmed version, or Unknown.
-func (e *Evidence) findUnconfirmedSum() checksum.Sum {
-	for _, version := range slices.Backward(e.Versions) {
-		if version.Outcome == Unconfirmed {
-			return version.Sum
-		}
-	}
-	return checksum.Unknown
-}
-
 // mayHaveLostWrite reports that a power loss or a failed sync may have undone an acknowledged write to this block.
 func (e *Evidence) mayHaveLostWrite() bool {
 	if faultpoint.IsActive("lost-writes-cover-every-block") {
 		return e.HasLostWrites
 	}
-	return e.Sets.Has(blockset.Unresolved) || e.hasVersion(func(v Version) bool {
-		return v.Outcome == Unconfirmed || v.Outcome == Dropped || v.Outcome == RepairLost
-	})
+	return e.Sets.Has(blockset.Unresolved) || e.hasVersion(func(v Version) bool { return v.mayBeAcknowledged() || v.Outcome == RepairLost })
 }
 
 // lacksVersion reports that the node is not known to have held required, so a torn write may expose older sectors.
@@ -155,16 +142,6 @@ func (e *Evidence) lacksVersion(required Version) bool {
 		return required.Sum != checksum.Unknown && !faultpoint.IsActive("tear-after-dropped-write")
 	}
 	return claim.Sum != required.Sum && claim.Position < required.Position
-}
-
-// lacksDroppedWrite reports that a failed sync did lose the newest write that it covered.
-func (e *Evidence) lacksDroppedWrite() bool {
-	for _, version := range slices.Backward(e.Versions) {
-		if e.holds(version.Sum) || version.Outcome == Dropped {
-			return !e.holds(version.Sum)
-		}
-	}
-	return false
 }
 
 // findNewestHeld returns the newest version that the node is certain to have held. Its position is 0 if the record is forgotten.

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"slices"
+
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/faultpoint"
@@ -10,9 +12,9 @@ import (
 
 // findClaim returns the newest version that side, as an authority, requires to survive.
 func (b *Block) findClaim(side Side) (claim Version, isKnown bool) {
-	own, other := &b.Sides[side], &b.Sides[side.GetOpposite()]
-	if claim, isKnown = own.findNewestHeld(); !isKnown || !b.isAuthority(side) || !b.isAuthority(side.GetOpposite()) {
-		return claim, isKnown && b.isAuthority(side)
+	own, other := b.getSides(side)
+	if claim, isKnown = own.findNewestHeld(); !isKnown || !own.isAuthority || !other.isAuthority {
+		return claim, isKnown && own.isAuthority
 	}
 	for _, version := range other.Versions {
 		// The other node may still have the record that this one has forgotten.
@@ -37,9 +39,9 @@ func (b *Block) findRequired() (required Version, hasConflict bool) {
 	if !hasNewer || hasOlder && older.Position > newer.Position {
 		older, hasOlder, newer, hasNewer = newer, hasNewer, older, hasOlder
 	}
-	local, peer := &b.Sides[Local], &b.Sides[Peer]
+	local, peer := b.getSides(Local)
 	// No flush has covered the newer version, and neither node had to keep it.
-	isOptional := b.isAuthority(Local) && b.isAuthority(Peer) && local.mayHaveLostWrite() && peer.mayHaveLostWrite() &&
+	isOptional := local.isAuthority && peer.isAuthority && local.mayHaveLostWrite() && peer.mayHaveLostWrite() &&
 		newer.Position > max(local.Checkpoint, peer.Checkpoint) && !faultpoint.IsActive("require-unflushed-write")
 	switch {
 	case !hasNewer:
@@ -56,7 +58,25 @@ func (b *Block) findRequired() (required Version, hasConflict bool) {
 	return newer, false
 }
 
-// rankContent returns 0 unless the copy holds the required version or a later one. A later one ranks higher.
+// rankCopies returns 0 for a copy that is not good. Of two good ones, the source ranks higher.
+func (b *Block) rankCopies(required Version) (ranks [2]uint64) {
+	for _, side := range bothSides {
+		if rank := b.rankContent(side, required); rank > 0 && !b.mayLackAcknowledgedWrite(side, rank) {
+			ranks[side] = rank
+		}
+	}
+	// A node that has served alone may have returned its version, so an unacknowledged later one must not replace it.
+	for _, side := range bothSides {
+		own, other := b.getSides(side)
+		hasServedAlone := !own.IsRecordInSync || faultpoint.IsActive("lost-write-beats-outdated-copy")
+		if ranks[side] > 0 && hasServedAlone && own.isAuthority && !other.isAuthority && !faultpoint.IsActive("revive-unacknowledged-write") {
+			ranks[side.GetOpposite()] = 0
+		}
+	}
+	return ranks
+}
+
+// rankContent returns 0 unless the copy holds the required version or a later record. Otherwise it returns that position plus 1.
 func (b *Block) rankContent(holder Side, required Version) (rank uint64) {
 	if holder == Peer && b.IsAlone {
 		return 0
@@ -67,7 +87,7 @@ func (b *Block) rankContent(holder Side, required Version) (rank uint64) {
 	}
 	for side := range b.Sides {
 		for _, version := range b.Sides[side].Versions {
-			if b.isAuthority(Side(side)) && version.Position > required.Position && e.holds(version.Sum) && !faultpoint.IsActive("ignore-later-records") {
+			if b.Sides[side].isAuthority && version.Position > required.Position && e.holds(version.Sum) && !faultpoint.IsActive("ignore-later-records") {
 				rank = max(rank, uint64(version.Position)+1)
 			}
 		}
@@ -75,44 +95,27 @@ func (b *Block) rankContent(holder Side, required Version) (rank uint64) {
 	return rank
 }
 
-// mayOverwriteLaterWrite reports that source, whose copy has rank, may have lost an acknowledged write
-// that the opposite copy still holds, although it is unreadable for now.
-func (b *Block) mayOverwriteLaterWrite(source Side, rank uint64) bool {
-	opposite := source.GetOpposite()
-	isLater := func(v Version) bool {
-		return (v.Outcome == Unconfirmed || v.Outcome == Dropped) && uint64(v.Position) >= rank
-	}
-	return b.Sides[opposite].IsUnreadable && !b.IsLastAttempt && b.isAuthority(opposite) && b.Sides[opposite].hasVersion(isLater) &&
-		b.Sides[source].mayHaveLostWrite() && !faultpoint.IsActive("older-copy-beats-unreadable-write")
-}
-
-// findSoleAuthority returns nil if both sides are authorities.
-func (b *Block) findSoleAuthority() *Evidence {
-	switch {
-	case !b.isAuthority(Peer):
-		return &b.Sides[Local]
-	case !b.isAuthority(Local):
-		return &b.Sides[Peer]
-	}
-	return nil
-}
-
-// mayLackFlushedWrite reports that a copy with rank may be older than a flushed write. An authority holds every such write,
-// unless its image was restored. Another copy proves nothing if the only authority does not know which of its writes were flushed.
-func (b *Block) mayLackFlushedWrite(side Side, rank uint64) bool {
+// mayLackAcknowledgedWrite reports that the only authority may have acknowledged a write after the copy with rank.
+// Such a node syncs a write before it acknowledges it, and logs that afterwards. So if the write is Unconfirmed,
+// only the authority's image can prove that it was interrupted.
+func (b *Block) mayLackAcknowledgedWrite(side Side, rank uint64) bool {
 	authority := b.findSoleAuthority()
-	switch {
-	case authority == nil:
-		return false
-	case authority == &b.Sides[side]:
-		return authority.Sets.Has(blockset.Restored) && authority.hasUnconfirmedFrom(rank) && !faultpoint.IsActive("restored-copy-beats-unconfirmed-write")
-	case authority.hasOverwrittenUnconfirmedFrom(rank) && !faultpoint.IsActive("excluded-copy-beats-overwritten-write"):
-		return true
-	case authority.IsUnreadable && authority.hasUnconfirmedFrom(rank) && !faultpoint.IsActive("excluded-copy-beats-unreadable-write"):
-		return true // Nothing suggests that the write was interrupted.
-	case faultpoint.IsActive("excluded-copy-beats-unconfirmed-write"):
+	if authority == nil {
 		return false
 	}
-	return authority.Sets.HasAll(blockset.Assumed|blockset.Unresolved) ||
-		authority.Sets.Has(blockset.Unresolved|blockset.Restored) && authority.hasUnconfirmedFrom(rank)
+	isOwnCopy := authority == &b.Sides[side]
+	if !isOwnCopy && authority.Sets.HasAll(blockset.Assumed|blockset.Unresolved) && !faultpoint.IsActive("excluded-copy-beats-promoted-image") {
+		return true // Its log is older than its image.
+	}
+	index := slices.IndexFunc(authority.Versions, func(v Version) bool { return v.Outcome == Unconfirmed && uint64(v.Position) >= rank })
+	switch {
+	case index < 0:
+		return false
+	case isOwnCopy:
+		mayBeUndone := authority.Versions[index].Position <= authority.RestoredAt || faultpoint.IsActive("restore-undoes-later-write")
+		return authority.Sets.Has(blockset.Restored) && mayBeUndone && !faultpoint.IsActive("restored-copy-beats-unconfirmed-write")
+	}
+	// The image must show a tear that nothing but this write explains.
+	hasOtherCause := authority.IsUnreadable || authority.Sets.Has(blockset.Untrusted) || slices.ContainsFunc(authority.Versions[index+1:], Version.mayBeTorn)
+	return hasOtherCause && !faultpoint.IsActive("excluded-copy-beats-unconfirmed-write")
 }

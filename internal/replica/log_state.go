@@ -29,6 +29,8 @@ type progress struct {
 	Probes         probes `json:"probes"`
 	// AcceptsLostSums means that an operator has promoted the replica since the last merge, so it serves blocks whose checksums are lost.
 	AcceptsLostSums bool `json:"accepts_lost_sums"`
+	// RestoredAt is the position at which the image was last found to be restored. That has undone no later write.
+	RestoredAt writelog.Position `json:"restored_at,omitzero"`
 	// Generation is that of the newest snapshot that the log mentions.
 	Generation uint64 `json:"generation"`
 }
@@ -99,7 +101,9 @@ func (s *logState) apply(entry *writelog.Entry) {
 		// A Disconnected of an abandoned exclusion may have followed Connected.
 		s.IsConnected = s.IsConnected || !faultpoint.IsActive("late-disconnect-hides-connection")
 	case writelog.Mark:
-		s.sets.Add(blockset.Kinds(entry.Flags), entry.Blocks)
+		if s.sets.Add(blockset.Kinds(entry.Flags), entry.Blocks); blockset.Kinds(entry.Flags).Has(blockset.Restored) {
+			s.RestoredAt = s.Position
+		}
 	case writelog.Hole:
 		s.table.FillUnknown(entry.Blocks.First, entry.Blocks.Count)
 	case writelog.Unresolve:
@@ -108,6 +112,7 @@ func (s *logState) apply(entry *writelog.Entry) {
 		rolledBack.RetainSet(s.sets.Collect(blockset.Restored))
 		for run := range rolledBack.Runs(entry.Blocks) {
 			s.sets.Add(blockset.Assumed, run) // The image may be newer than the checksums.
+			s.sets.Remove(blockset.Rejected, run)
 		}
 		for run := range s.sets.Collect(blockset.Untrusted).Runs(entry.Blocks) {
 			s.sets.Add(blockset.Unresolved, run)

@@ -168,7 +168,7 @@ func (w *workload) checkBlock(index int64) {
 	found := w.examine(index)
 	b := recovery.Block{IsAlone: true, AwaitsMerge: true}
 	b.Sides[recovery.Local] = recovery.Evidence{Copy: found, VolumeEvidence: recovery.VolumeEvidence{IsListed: true}}
-	decision, _ := recovery.Decide(&b)
+	decision, _ := recovery.Decide(b)
 	require.Equal(w.t, recovery.Keep, decision.Action, "block %d is not damaged: %+v", index, found)
 
 	hasSum := func(sum checksum.Sum) func(*modelWrite) bool {

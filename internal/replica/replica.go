@@ -143,6 +143,9 @@ func (r *Replica) GetLogOffset() writelog.Offset {
 	return r.log.GetCommitted()
 }
 
+// GetMirroredLogOffset is GetLogOffset for a replica whose peer is connected, but is no authority.
+func (r *Replica) GetMirroredLogOffset() writelog.Offset { return r.log.GetCommittedByBoth() }
+
 // GetFailure returns why the replica refuses writes and syncs, or nil.
 func (r *Replica) GetFailure() error { return r.failure }
 

@@ -13,6 +13,7 @@ import (
 type Summary struct {
 	Position   writelog.Position `json:"position"`
 	Checkpoint writelog.Position `json:"checkpoint"`
+	RestoredAt writelog.Position `json:"restored_at,omitzero"`
 	// HasLostWrites means that the image may lack acknowledged writes, and HasLostRecords that Differences may lack a write that either node holds.
 	HasLostWrites  bool `json:"has_lost_writes"`
 	HasLostRecords bool `json:"has_lost_records"`
@@ -27,6 +28,7 @@ type Summary struct {
 func (s *Summary) GetEvidence(isListed bool) recovery.VolumeEvidence {
 	return recovery.VolumeEvidence{
 		IsListed: isListed, HasLostWrites: s.HasLostWrites, HasLostRecords: s.HasLostRecords, Checkpoint: s.Checkpoint, MismatchCount: s.MismatchCount,
+		RestoredAt: s.RestoredAt,
 	}
 }
 
@@ -49,8 +51,8 @@ func (r *Replica) GetSummary() Summary {
 	isOutdated := r.GetHealth().IsOutdated
 	return Summary{
 		Position: r.state.Position, Checkpoint: r.state.Checkpoint, HasLostWrites: r.state.HasLostWrites || isOutdated,
-		HasLostRecords: r.state.HasLostRecords || isOutdated,
-		IsOutdated:     isOutdated, MismatchCount: r.mismatchCount, Differences: r.CollectDifferences().Encode(),
+		HasLostRecords: r.state.HasLostRecords || isOutdated, RestoredAt: r.state.RestoredAt,
+		IsOutdated: isOutdated, MismatchCount: r.mismatchCount, Differences: r.CollectDifferences().Encode(),
 	}
 }
 

@@ -63,6 +63,9 @@ func (v *Volume) AttachPrimary(connection transport.Connection, merge Merge, onF
 	if !faultpoint.IsActive("ignore-peer-differences") {
 		v.unsynced.AddSet(merge.PeerDifferences)
 	}
+	if merge.Evidence[recovery.Local].HasLostWrites && merge.Evidence[recovery.Peer].HasLostWrites {
+		v.lossCount++
+	}
 	v.linkCount++
 	v.primary.restart()
 	v.resume()

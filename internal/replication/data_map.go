@@ -71,7 +71,9 @@ func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (L
 			layout.Reports = append(layout.Reports, v.newReport(missing, divergence.SizeMismatch, &node, false))
 		}
 	}
-	v.report(layout.Reports)
+	if peer.Missing.Count > 0 {
+		v.report(layout.Reports[len(layout.Reports)-1:]) // mapLocal has reported this node's.
+	}
 	switch {
 	case !localOnly && c.isClosed():
 		return Layout{}, errLinkLost

@@ -188,6 +188,9 @@ func (v *Volume) completePart(op *operation, err error) {
 		op.awaitsRecipient = false
 		return
 	}
+	if op.isSplit && op.lossCount != v.lossCount {
+		op.err = cmp.Or(op.err, block.ErrIO)
+	}
 	v.guestRequestCount--
 	v.endActivity()
 	op.request.Err = op.err
@@ -198,6 +201,7 @@ func (v *Volume) completePart(op *operation, err error) {
 // zeroing for the rest. They run under the lock and the send order of parent.
 func (v *Volume) zeroUnaligned(t *task.Task, parent *operation) {
 	var err error
+	v.markSplit(parent)
 	offset, end := parent.request.Offset, parent.request.Offset+parent.request.Length
 	for offset < end && err == nil {
 		part := &block.Request{Op: block.OpZero, FUA: parent.request.FUA, KeepAllocated: parent.request.KeepAllocated,

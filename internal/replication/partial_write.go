@@ -104,8 +104,14 @@ func (v *Volume) handOverTail(donor, recipient *operation) {
 	if faultpoint.IsActive("acknowledge-before-recipient") {
 		recipient.donor, donor.awaitsRecipient = nil, false
 	}
+	v.markSplit(donor)
 	donor.dropLastBlock()
 	v.locks.Shrink(&donor.lock, donor.header.Blocks)
+}
+
+// markSplit makes op fail if both nodes may lose one of its parts before the last one ends.
+func (v *Volume) markSplit(op *operation) {
+	op.isSplit, op.lossCount = !faultpoint.IsActive("acknowledge-lost-part"), v.lossCount
 }
 
 func (op *operation) dropLastBlock() {

@@ -152,28 +152,20 @@ func (r *reconciliation) getSide(node membership.Node) recovery.Side {
 	return recovery.Side(node ^ r.volume.shared.Self)
 }
 
-func (r *reconciliation) collectEvidence(index int) *recovery.Block {
+func (r *reconciliation) collectEvidence(index int) recovery.Block {
 	v := r.volume
-	b := &recovery.Block{IsAlone: r.caller == nil, EraStart: v.Replica.GetPosition().GetEraStart(), IsLastAttempt: r.job.IsLastAttempt}
-	b.AwaitsMerge = v.unsynced.Contains(r.job.Blocks.First + int64(index))
+	b := recovery.Block{
+		IsAlone: r.caller == nil, AwaitsMerge: v.unsynced.Contains(r.job.Blocks.First + int64(index)),
+		EraStart: v.Replica.GetPosition().GetEraStart(), IsLastAttempt: r.job.IsLastAttempt,
+	}
+	if r.job.Origin != nil {
+		b.Origin = new(r.getSide(*r.job.Origin))
+	}
 	for side, copies := range r.copies {
-		if copies == nil {
-			continue
-		}
-		evidence := &b.Sides[side]
-		evidence.Copy, evidence.VolumeEvidence = copies[index], v.evidence[side]
-		// An excluded node is in sync wherever no comparison is due.
-		evidence.IsListed = evidence.IsListed || !b.AwaitsMerge || b.IsAlone
-		if r.job.Origin != nil && !b.IsAlone {
-			evidence.IsListed, evidence.Sets = r.getSide(*r.job.Origin) == recovery.Side(side), evidence.Sets&^blockset.Untrusted|blockset.Dirty
+		if copies != nil {
+			b.Sides[side] = recovery.Evidence{Copy: copies[index], VolumeEvidence: v.evidence[side]}
 		}
 	}
-	// The only authority cannot tell its content from damage without the checksum, unless a record or an equal copy confirms it.
-	local, peer := &b.Sides[recovery.Local], &b.Sides[recovery.Peer]
-	if local.HasLostSum && len(local.Versions) == 0 && !peer.IsListed && (b.IsAlone || local.Digest != peer.Digest) {
-		local.Sets |= blockset.Outdated
-	}
-	b.AwaitsMerge = b.AwaitsMerge || r.job.Origin != nil
 	return b
 }
 
@@ -197,7 +189,7 @@ func (r *reconciliation) planBlock(index int) plan {
 		decision.Action, decision.Source, decision.KeepsOverwritten, decision.NamesOpposite = recovery.Overwrite, r.getSide(*r.job.Chosen), true, false
 		sum = b.Sides[decision.Source].Actual
 	}
-	result := plan{Decision: decision, awaitsMerge: b.AwaitsMerge, hasSum: sum != checksum.Unknown}
+	result := plan{Decision: decision, awaitsMerge: b.AwaitsMerge || b.Origin != nil, hasSum: sum != checksum.Unknown}
 	stored := b.Sides[recovery.Local].Stored
 	result.isAssumption = b.IsAlone && decision.Action == recovery.Keep && decision.Cause == divergence.UncleanRestart &&
 		(stored != sum && stored != checksum.Unknown || faultpoint.IsActive("defer-report-of-readable-block"))

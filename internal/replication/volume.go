@@ -133,6 +133,8 @@ type guestQueues struct {
 	locks                 ordering.Locks[*lockOwner]
 	// abortCount increases to fail every operation that has already started.
 	abortCount uint64
+	// lossCount counts the links before which both nodes may have lost unflushed writes.
+	lossCount uint64
 	// guestRequestCount is the part of activeCount that belongs to guests.
 	guestRequestCount int
 	freeOperations    []*operation

@@ -375,3 +375,20 @@ func TestReadErrorsInBothFilesLoseNoEntry(t *testing.T) {
 	f.host.Disk.Faults.ReadErrorRate = 0
 	f.requireRecovery(5)
 }
+
+func TestTransientReadErrorKeepsEntriesThatMirrorLacks(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendWrites(5)
+	require.NoError(t, f.commit(FirstFile))
+	f.host.PowerOff()
+	disk, errorCount := f.host.Disk, 0
+	disk.Faults.PathSuffix, disk.Faults.ReadErrorRate = testPaths[0], 1
+	disk.OnApply = func(_ string, op *store.Op) {
+		if op.Err != nil {
+			if errorCount++; errorCount == 1+slotCount {
+				disk.Faults.ReadErrorRate = 0
+			}
+		}
+	}
+	f.requireRecovery(5)
+}

@@ -13,6 +13,9 @@ import (
 	"twindisk/internal/task"
 )
 
+// readAttemptCount is how often a single block is read before it counts as damaged.
+const readAttemptCount = 4
+
 // Storage is where a log is kept.
 type Storage struct {
 	Files [2]store.File
@@ -109,7 +112,11 @@ func (r *reader) readBlocks(t *task.Task, offset, count int64) []page {
 	hasError := r.file.run(t, &store.Op{Kind: store.Read, Offset: offset, Data: buffer}) != nil
 	for index := range count {
 		candidate := getPage(buffer, index)
-		isUnreadable := hasError && r.file.run(t, &store.Op{Kind: store.Read, Offset: offset + index*block.Size, Data: candidate}) != nil
+		isUnreadable := hasError
+		// After a transient error, the other file would replace this one's later entries.
+		for attempt := 0; isUnreadable && attempt < readAttemptCount && (attempt == 0 || !faultpoint.IsActive("single-log-read-attempt")); attempt++ {
+			isUnreadable = r.file.run(t, &store.Op{Kind: store.Read, Offset: offset + index*block.Size, Data: candidate}) != nil
+		}
 		if r.hasReadError = r.hasReadError || isUnreadable; isUnreadable && offset == 0 {
 			r.unreadableSlots = append(r.unreadableSlots, index)
 		}

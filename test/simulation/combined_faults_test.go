@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"twindisk/internal/block"
+	"twindisk/internal/divergence"
 	"twindisk/test/simulation/world"
 )
 
@@ -63,5 +64,84 @@ func TestTransientReadErrorsOfMetadataNeedNoOperator(t *testing.T) {
 			r.RunFor(100 * time.Millisecond)
 			r.cutPower(r.primary)
 		}
+	})
+}
+
+func TestRestartsDoNotHideRollbackOfSoleNode(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.createColdVolume()
+		c.RunFor(settleTime)
+		c.takeSnapshot(c.primary)
+		c.crash(c.secondary)
+		c.awaitSoleServer(c.primary, 2*time.Second)
+		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
+		c.cutPower(c.primary)
+		c.Hosts[c.primary].Disk.Restore(*c.snapshots[c.primary])
+		c.Witness.SetDown(true)
+		for range 5 {
+			c.start(c.primary)
+			c.waitUntil(recoveryTimeout, "started", func() bool { return c.isUp(c.primary) })
+			c.stop(c.primary)
+			c.waitUntil(recoveryTimeout, "stopped", func() bool { return !c.isRunning(c.primary) })
+		}
+		c.Witness.SetDown(false)
+		c.start(c.primary)
+		c.requireRefusal(c.primary, "rolled back")
+	})
+}
+
+// The superblock must not name a log offset that only the first file has reached.
+func TestSoleNodeSurvivesLossOfFirstLogFileAfterConnection(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.writeWithoutSecondary()
+		disk := c.Hosts[c.primary].Disk
+		disk.Faults = world.DiskFaults{PathSuffix: coldPath, ReadErrorRate: 1} // The resync cannot end.
+		c.start(c.secondary)
+		c.RunFor(2 * time.Second)
+		c.crash(c.secondary)
+		c.RunFor(2 * time.Second)
+		disk.Faults = world.DiskFaults{PathSuffix: ".log" + mirrorSuffix, WriteErrorRate: 1}
+		_ = c.writeBlocks(c.primary, coldVolume, 1, 1) // It fails, unless another file holds its record.
+		c.RunFor(3 * time.Second)
+		c.cutPower(c.primary)
+		for _, path := range disk.ListPaths() {
+			if isLog(path) {
+				disk.ZeroFile(path)
+			}
+		}
+		c.requireRecovery(divergence.ReadError)
+	})
+}
+
+// The first write's last block is written with the second one, while its first block waits for the lock of a read.
+func TestSplitWriteFailsIfBothNodesLoseOnePart(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.createColdVolume()
+		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
+		c.RunFor(settleTime)
+		a, disk := c.nodes[c.primary].attachments[coldVolume], c.Hosts[c.primary].Disk
+		submit := func(request *block.Request) (isDone *bool) {
+			isDone = new(bool)
+			a.Executor.Post(func() { c.submit(a, request, func() { *isDone = true }) })
+			return isDone
+		}
+		disk.Faults.ExtraDelay = world.Delay{Min: 2 * time.Second, Max: 2 * time.Second}
+		submit(&block.Request{Op: block.OpRead, Length: block.Size})
+		c.RunFor(30 * time.Millisecond)
+		disk.Faults = world.DiskFaults{}
+		requests := listStream(0, block.Size+block.SectorSize, 2)
+		isFirstDone, isSecondDone := submit(requests[0]), submit(requests[1])
+		require(c.RunUntil(time.Second, func() bool { return *isSecondDone }) && !*isFirstDone, "the second write did not pass the first")
+		disk.Faults = world.DiskFaults{PathSuffix: coldPath, SyncErrorRate: 1}
+		c.cutPower(c.secondary)
+		c.noteLostCache(c.primary)
+		c.start(c.secondary)
+		require(c.RunUntil(recoveryTimeout, func() bool { return disk.GetSyncFailureTime(coldPath) > 0 }), "the primary did not sync")
+		disk.Faults = world.DiskFaults{}
+		for _, host := range c.Hosts {
+			host.Disk.SetBlock(coldPath, 1, nil)
+		}
+		require(c.RunUntil(recoveryTimeout, func() bool { return *isFirstDone }), "the first write was never answered")
+		require(requests[0].Err != nil, "the first write was acknowledged without its last block")
 	})
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"flag"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +16,8 @@ const (
 	// maxStorageFaultCount bounds the faults of a run that destroy data, so that most blocks keep an intact copy.
 	maxStorageFaultCount = 3
 )
+
+var minStorageFaultCount = flag.Int("min-storage-faults", 0, "the least number of storage faults in a run of TestRandomFaults")
 
 type fault = func(id membership.Node)
 
@@ -76,7 +79,7 @@ func runRandomFaults(s *simulation) {
 	steps := r.drawSteps(append(faults, r.restart, r.restart, r.healAll))
 	// The storage faults are close together, so that each meets the others' damage.
 	storageFaults, first := r.listStorageFaults(), s.Random.IntN(randomStepCount)
-	for range s.Random.IntN(maxStorageFaultCount + 1) {
+	for range max(s.Random.IntN(maxStorageFaultCount+1), *minStorageFaultCount) {
 		steps = slices.Insert(steps, min(first+s.Random.IntN(4), len(steps)), drawElement(s, storageFaults))
 	}
 	r.runSteps(steps)
