@@ -190,7 +190,6 @@ The oracle's first version demanded what no node can know. It now accepts these,
 - A write that was flushed just before a power loss, as the table above says. The first version also assumed that a sole node settles its interrupted writes before it serves.
 - Unreadable blocks where an interrupted write meets several damaged ones, since those look like a rollback.
 - Writes to exchanged images, since the node follows them by their identities. The data must still be the volume's own.
-- The loss of one part of an unaligned zeroing that was in flight while both nodes lost their caches.
 
 One state needs a guest or an operator: if a block is unreadable on the only listed node and no node has its checksum, the resync waits for it. The alternative was to give both
 tables a checksum that matches nothing. Then a read outage of 10 s during the resync of an adopted volume would make every block unreadable for good.

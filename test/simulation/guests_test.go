@@ -169,9 +169,7 @@ func (g *guests) begin(a *attachment, request *block.Request) (check func()) {
 	g.oracle.noteWriteStart(a.Name, w)
 	return func() {
 		if w.endedAt = g.Now(); request.Err == nil {
-			// An unaligned zeroing has several parts, and both nodes may lose an unflushed one before the last ends.
-			isPartLost := request.Op == block.OpZero && !request.FUA && (request.Offset|request.Length)%block.Size != 0 && startedAt <= min(g.lostCacheAt[nodeA], g.lostCacheAt[nodeB])
-			w.isSaved, w.isFlushed = !isPartLost, request.FUA
+			w.isSaved, w.isFlushed = true, request.FUA
 			g.checkAcknowledgement(a, request, w)
 		}
 		g.oracle.noteWriteEnd(a.Name, w)

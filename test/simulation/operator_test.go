@@ -41,7 +41,10 @@ func (r *checkedRun) recoverPair() {
 		r.oracle.mayNeedOperator = r.oracle.mayNeedOperator || witness.Record.Incarnation != witness.Incarnation
 	}
 	if r.oracle.mayNeedOperator {
-		r.forcePromotionUnlessInSync()
+		// A promotion accepts only the volumes in the node's catalog, which may then gain one whose files it has lost too.
+		if id, volumeCount := r.forcePromotionUnlessInSync(); volumeCount >= 0 && !r.runUntilInSync(operatorDelay) && len(r.getStatus(id).Volumes) > volumeCount {
+			r.forcePromotionUnlessInSync()
+		}
 	}
 	r.overwriteBlocksThatStallResync()
 	r.endFaults()
@@ -77,9 +80,10 @@ func (r *checkedRun) runUntilInSync(timeout time.Duration) bool {
 }
 
 // forcePromotionUnlessInSync promotes the node that holds more valid blocks, and lets its peer rejoin.
-func (r *checkedRun) forcePromotionUnlessInSync() {
+// volumeCount is the size of that node's catalog at the promotion, or -1 without one.
+func (r *checkedRun) forcePromotionUnlessInSync() (id membership.Node, volumeCount int) {
 	if r.runUntilInSync(operatorDelay) {
-		return
+		return id, -1
 	}
 	r.isIdle = true
 	r.oracle.requireIntactCopies()
@@ -91,7 +95,7 @@ func (r *checkedRun) forcePromotionUnlessInSync() {
 			}
 		}
 	}
-	id := r.record.Primary
+	id = r.record.Primary
 	if !r.record.Degraded && r.oracle.replicas[id].hasLostEvidence {
 		id = id.Peer() // It was never excluded, and has its metadata.
 	}
@@ -105,9 +109,11 @@ func (r *checkedRun) forcePromotionUnlessInSync() {
 	r.oracle.noteForcedPromotion(id)
 	r.extraVolumes = extraVolumes{}
 	requireNoError(r.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }))
+	volumeCount = len(r.getStatus(id).Volumes)
 	if !r.runUntilInSync(5*time.Second) && containsPhrase(r.getStatus(id.Peer()).Problems, "discard-local-writes") {
 		r.discardLocalWrites(id.Peer())
 	}
+	return id, volumeCount
 }
 
 // repairUndecidedBlocks chooses the valid copy of each block that the nodes have reported as undecided.

@@ -129,8 +129,12 @@ func (o *oracle) noteCacheLoss(id membership.Node) {
 	}
 	for b := range o.iterateBlocks() {
 		for _, d := range b.damages {
-			// A misdirected write that was not synced is undone.
-			d.needsReport = d.needsReport && (d.node != id || d.isDurable || bytes.Equal(o.getCopy(id, b), d.content))
+			// A misdirected write that was not synced is undone, or gives way to an earlier one.
+			if content := o.getCopy(id, b); d.node == id && !d.isDurable && !bytes.Equal(content, d.content) {
+				if d.needsReport = false; !d.isRepaired && b.writtenAt[id] < d.time && !o.isValid(b, content) {
+					d.content, d.isAdoptable = content, false
+				}
+			}
 		}
 	}
 	if o.replicas[id.Peer()].mayLackCommittedRecords() {

@@ -86,6 +86,10 @@ func newOracle(g *guests, indexes []int64) *oracle {
 	recordSwap := g.Witness.OnSwap
 	g.Witness.OnSwap = func(sender membership.Node, previous, next membership.Record) {
 		recordSwap(sender, previous, next)
+		// A late rejoin lists the peer, which has synced no unflushed write, after the primary has lost its store.
+		if previous.Degraded && !next.Degraded && o.replicas[next.Primary].evidenceLostAt > g.excludedAt && !previous.IsForced {
+			o.noteCacheLoss(next.Primary)
+		}
 		for w, volume := range o.inFlight {
 			for _, b := range o.listBlocks(volume, w.offset, w.length) {
 				b.lateWriter = g.Hosts[next.Primary.Peer()].Process()

@@ -18,10 +18,15 @@ type backup struct {
 	time     time.Duration
 	// isComplete means that the node was in sync, and so had missed no write.
 	isComplete bool
+	// extraSizes holds the sizes of the images of extraVolumes.
+	extraSizes [2]int64
 }
 
 func (r *checkedRun) takeBackup(id membership.Node) backup {
-	b := backup{r.Hosts[id].Disk.TakeSnapshot(), r.Now(), r.isInSync() && r.lostCacheAt[id] == 0}
+	b := backup{snapshot: r.Hosts[id].Disk.TakeSnapshot(), time: r.Now(), isComplete: r.isInSync() && r.lostCacheAt[id] == 0}
+	for index := range b.extraSizes {
+		b.extraSizes[index] = r.Hosts[id].Disk.GetSize(getImagePath(getExtraName(index)))
+	}
 	r.backups[id] = append(r.backups[id], b)
 	return b
 }
@@ -41,6 +46,16 @@ func (r *checkedRun) restoreMetadata(id membership.Node, b backup) {
 			}
 		}
 	})
+	r.noteCatalogRollback(id, b)
+}
+
+// noteCatalogRollback lets a report name the images that the catalog of b lists, and that a deletion has removed since.
+func (r *checkedRun) noteCatalogRollback(id membership.Node, b backup) {
+	for index, size := range b.extraSizes {
+		if name, replica := getExtraName(index), &r.oracle.replicas[id]; r.Hosts[id].Disk.GetSize(getImagePath(name)) < size {
+			replica.truncatedVolumes = append(replica.truncatedVolumes, name)
+		}
+	}
 }
 
 // wipeStore gives the stopped node id an empty data directory. Its named images are zeroed, or keep their content.
@@ -107,6 +122,9 @@ func (r *checkedRun) damageFiles(id membership.Node, kind fileDamage, paths ...s
 		case staleFile:
 			disk.RestoreFile(b.snapshot, path)
 		}
+	}
+	if kind == staleFile && slices.Contains(paths, catalogPath) && len(paths) > 1 {
+		r.noteCatalogRollback(id, b)
 	}
 	if kind == exchangedFile {
 		disk.ExchangeFiles(paths[0], paths[1])
