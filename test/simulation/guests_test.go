@@ -3,12 +3,14 @@ package simulation
 import (
 	"bytes"
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"twindisk/internal/block"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
+	"twindisk/test/simulation/world"
 )
 
 const (
@@ -26,7 +28,9 @@ var (
 // only believes to be the primary, and checks each reply against the promises.
 type guests struct {
 	*simulation
-	histories map[string]history
+	// requestRandom draws the requests, whose number depends on the product's timing.
+	requestRandom *rand.Rand
+	histories     map[string]history
 	// oracle is nil in a scenario that lists the causes of its reports instead.
 	oracle *oracle
 	// Random requests also read coldBlocks, and read and write warmBlocks, one block at a time.
@@ -54,7 +58,7 @@ func startGuests(s *simulation) *guests {
 
 // newGuests returns guests that start once their volumes exist.
 func newGuests(s *simulation) *guests {
-	g := &guests{simulation: s, histories: map[string]history{}, unflushed: map[string][]*write{}}
+	g := &guests{simulation: s, requestRandom: world.NewRandom(s.Random.Uint64()), histories: map[string]history{}, unflushed: map[string][]*write{}}
 	for _, name := range volumeNames {
 		g.histories[name] = history{}
 	}
@@ -69,7 +73,7 @@ func newGuests(s *simulation) *guests {
 func (g *guests) runGuest(a *attachment) {
 	g.submitRandom(a, func() {})
 	if !a.isClosed && !g.isStopped {
-		a.Executor.After(time.Duration(g.Random.Int64N(int64(200*time.Millisecond))), func() { g.runGuest(a) })
+		a.Executor.After(time.Duration(g.requestRandom.Int64N(int64(200*time.Millisecond))), func() { g.runGuest(a) })
 	}
 }
 
@@ -79,7 +83,7 @@ func (g *guests) burst(requestCount int) {
 		for _, name := range volumeNames {
 			if a := n.attachments[name]; a != nil && n.process.IsAlive() {
 				a.Executor.Post(func() {
-					if g.DrawBool(0.3) {
+					if g.requestRandom.Float64() < 0.3 {
 						g.submitRandomStream(a)
 					}
 					for range requestCount {
@@ -96,24 +100,24 @@ func (g *guests) submitRandom(a *attachment, done func()) {
 		return
 	}
 	unit := int64(block.Size)
-	if g.DrawBool(0.3) {
+	if g.requestRandom.Float64() < 0.3 {
 		unit = block.SectorSize
 	}
 	unitCount := areaBlocks * block.Size / unit
-	first := g.Random.Int64N(unitCount)
+	first := g.requestRandom.Int64N(unitCount)
 	request := &block.Request{
-		Op:     []block.Op{block.OpWrite, block.OpWrite, block.OpWrite, block.OpWrite, block.OpRead, block.OpRead, block.OpRead, block.OpZero, block.OpFlush}[g.Random.IntN(9)],
-		Offset: areaOffsets[g.Random.IntN(len(areaOffsets))] + first*unit,
-		Length: (1 + g.Random.Int64N(min(unitCount-first, 3*block.Size/unit))) * unit,
+		Op:     []block.Op{block.OpWrite, block.OpWrite, block.OpWrite, block.OpWrite, block.OpRead, block.OpRead, block.OpRead, block.OpZero, block.OpFlush}[g.requestRandom.IntN(9)],
+		Offset: areaOffsets[g.requestRandom.IntN(len(areaOffsets))] + first*unit,
+		Length: (1 + g.requestRandom.Int64N(min(unitCount-first, 3*block.Size/unit))) * unit,
 	}
-	if len(g.coldBlocks) > 0 && g.DrawBool(0.15) {
+	if len(g.coldBlocks) > 0 && g.requestRandom.Float64() < 0.15 {
 		indexes := g.warmBlocks
-		if request.Op == block.OpRead && g.DrawBool(0.7) {
+		if request.Op == block.OpRead && g.requestRandom.Float64() < 0.7 {
 			indexes = g.coldBlocks
 		}
-		request.Offset, request.Length = drawElement(g.simulation, indexes)*block.Size, unit
+		request.Offset, request.Length = indexes[g.requestRandom.IntN(len(indexes))]*block.Size, unit
 	}
-	request.FUA = (request.Op == block.OpWrite || request.Op == block.OpZero) && g.DrawBool(0.1)
+	request.FUA = (request.Op == block.OpWrite || request.Op == block.OpZero) && g.requestRandom.Float64() < 0.1
 	g.submit(a, request, done)
 }
 

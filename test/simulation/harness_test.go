@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -194,7 +193,7 @@ func (s *simulation) startOn(host *world.Host) *node {
 		},
 		Files: process.FileSystem(), Volatile: process.VolatileStore(), Network: process.Network(), Witness: process.Witness(), Frontend: n,
 		Checksums: checksum.NewCache(4 << 20), Logger: s.newLogger(id),
-		Random: rand.New(rand.NewPCG(s.Random.Uint64(), 0)), BootID: process.Host.BootID(),
+		Random: s.NewProcessRandom(), BootID: process.Host.BootID(),
 		WallClock: func() time.Time { return time.Unix(1_800_000_000, 0).Add(s.Now()) },
 	}
 	s.configure(&options)

@@ -30,21 +30,21 @@ func (g *guests) executeTogether(requests []*block.Request) time.Duration {
 // submitRandomStream starts consecutive writes across a hot area, with random boundaries, gaps and FUA flags.
 func (g *guests) submitRandomStream(a *attachment) {
 	const areaSize = areaBlocks * block.Size
-	area := areaOffsets[g.Random.IntN(len(areaOffsets))]
+	area := areaOffsets[g.requestRandom.IntN(len(areaOffsets))]
 	var submitFrom func(offset int64)
 	submitFrom = func(offset int64) {
 		for offset < areaSize && !a.isClosed && !g.isStopped && !g.isIdle {
-			length := min(areaSize-offset, (1+g.Random.Int64N(14))*block.SectorSize)
-			g.submit(a, &block.Request{Op: block.OpWrite, Offset: area + offset, Length: length, FUA: g.DrawBool(0.1)}, func() {})
-			if offset += length; g.DrawBool(0.2) {
-				a.Executor.After(time.Duration(g.Random.Int64N(int64(time.Millisecond))), func() { submitFrom(offset) })
+			length := min(areaSize-offset, (1+g.requestRandom.Int64N(14))*block.SectorSize)
+			g.submit(a, &block.Request{Op: block.OpWrite, Offset: area + offset, Length: length, FUA: g.requestRandom.Float64() < 0.1}, func() {})
+			if offset += length; g.requestRandom.Float64() < 0.2 {
+				a.Executor.After(time.Duration(g.requestRandom.Int64N(int64(time.Millisecond))), func() { submitFrom(offset) })
 				return
-			} else if g.DrawBool(0.2) {
+			} else if g.requestRandom.Float64() < 0.2 {
 				g.submitRandom(a, func() {})
 			}
 		}
 	}
-	submitFrom(g.Random.Int64N(8) * block.SectorSize)
+	submitFrom(g.requestRandom.Int64N(8) * block.SectorSize)
 }
 
 func startIdleGuests(s *simulation) *guests {

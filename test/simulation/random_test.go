@@ -95,7 +95,9 @@ func (r *checkedRun) drawSteps(faults []fault) []fault {
 
 // runSteps injects each fault into a random node while requests are in flight, and ends the run.
 func (r *checkedRun) runSteps(steps []fault) {
+	stepRandom := r.Random
 	for _, step := range steps {
+		r.Random = world.NewRandom(stepRandom.Uint64()) // How often one step draws changes no later step.
 		r.runRandomDelay()
 		r.burst(4)
 		r.RunFor(time.Duration(r.Random.Int64N(int64(time.Millisecond))))

@@ -174,7 +174,7 @@ func (d *Disk) drawDelay() time.Duration {
 }
 
 func (d *Disk) drawError(path string, rate float64) bool {
-	return strings.HasSuffix(path, d.Faults.PathSuffix) && d.world.DrawBool(rate)
+	return strings.HasSuffix(path, d.Faults.PathSuffix) && d.world.drawNoise(rate)
 }
 
 func (d *Disk) isFull(path string) bool {
@@ -204,5 +204,5 @@ func (d *Disk) losePower() {
 }
 
 func (w *World) flipBit(data []byte) {
-	data[w.Random.IntN(len(data))] ^= 1 << w.Random.IntN(8)
+	data[w.noise.IntN(len(data))] ^= 1 << w.noise.IntN(8)
 }

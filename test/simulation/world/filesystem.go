@@ -84,7 +84,7 @@ func (f fileSystem) WriteFile(path string, content []byte) error {
 		}
 		var err error
 		if disk.drawError(path, disk.Faults.SyncErrorRate) {
-			if err = unix.EIO; disk.world.DrawBool(0.5) {
+			if err = unix.EIO; disk.world.drawNoise(0.5) {
 				return err
 			}
 		}

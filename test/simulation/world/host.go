@@ -77,7 +77,7 @@ func (h *Host) PowerOn() {
 	h.bootClock = w.DrawDelay(Delay{Min: time.Millisecond, Max: 20 * time.Second})
 	// Clamping puts half of the draws at the extremes, where a lease margin is tightest.
 	limit := w.config.MaxDriftPPM
-	h.driftPPM = min(max(w.Random.Int64N(4*limit+1)-2*limit, -limit), limit)
+	h.driftPPM = min(max(w.noise.Int64N(4*limit+1)-2*limit, -limit), limit)
 	w.Tracef("%s: power on, drift %d ppm", h.Node, h.driftPPM)
 	w.Network.retransmit()
 }

@@ -51,7 +51,7 @@ func (b *blockState) getCurrent() *blockData {
 }
 
 func (b *blockState) drawVersion(w *World) *blockData {
-	if index := w.Random.IntN(len(b.unsynced) + 1); index < len(b.unsynced) {
+	if index := w.noise.IntN(len(b.unsynced) + 1); index < len(b.unsynced) {
 		return b.unsynced[index].data
 	}
 	return b.durable
@@ -131,7 +131,7 @@ func (n *inode) sync(completionCount uint64) {
 func (n *inode) loseUnsynced(w *World, tornRate float64) {
 	for _, state := range n.dirty {
 		data := state.drawVersion(w)
-		if w.DrawBool(tornRate) {
+		if w.drawNoise(tornRate) {
 			data = new(blockData)
 			for offset := 0; offset < block.Size; offset += block.SectorSize {
 				copy(data[offset:offset+block.SectorSize], state.drawVersion(w).getBytes()[offset:])

@@ -65,7 +65,7 @@ func (n *Network) ResetRandomConnection() bool {
 	if len(candidates) == 0 {
 		return false
 	}
-	end := candidates[n.world.Random.IntN(len(candidates))]
+	end := candidates[n.world.noise.IntN(len(candidates))]
 	n.world.Tracef("%s: connection %+v is reset", end.process.Host.Node, end.header)
 	end.input = nil
 	end.fail(unix.ECONNRESET)

@@ -148,7 +148,7 @@ func (o *operation) write(isPartial bool) error {
 			data, node.size = &zeroBlock, max(node.size, op.Offset+op.Length)
 		}
 		for _, index := range indexes {
-			if !isPartial || w.DrawBool(0.5) {
+			if !isPartial || w.drawNoise(0.5) {
 				node.writeBlock(index, data, o)
 			}
 		}
@@ -164,7 +164,7 @@ func (o *operation) write(isPartial bool) error {
 		if redirect := o.file.disk.RedirectWrite; redirect != nil && !isPartial {
 			target = redirect(o.file.path, index)
 		}
-		if target != DroppedWrite && (!isPartial || w.DrawBool(0.5)) {
+		if target != DroppedWrite && (!isPartial || w.drawNoise(0.5)) {
 			node.writeBlock(target, newBlockData(content), o)
 			node.size = max(node.size, (target+1)*block.Size)
 		}

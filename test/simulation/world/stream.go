@@ -133,7 +133,7 @@ func (e *endpoint) abort() {
 	if e.process.Host.isOn {
 		finalError = unix.ECONNRESET
 	}
-	e.shutDown(e.world.Random.IntN(2*len(e.output)+1), finalError)
+	e.shutDown(e.world.noise.IntN(2*len(e.output)+1), finalError)
 }
 
 // shutDown keeps at most keptCount bytes of the output, and sends finalError after them.
@@ -181,11 +181,11 @@ func (e *endpoint) arrive() {
 		return
 	}
 	count := min(e.sentCount, len(e.output))
-	if count > 1 && w.DrawBool(w.config.FragmentRate) {
-		count = 1 + w.Random.IntN(count-1)
+	if count > 1 && w.drawNoise(w.config.FragmentRate) {
+		count = 1 + w.noise.IntN(count-1)
 	}
 	if count > 0 {
-		if e.header.VolumeID != 0 && w.DrawBool(network.BitFlipRate) {
+		if e.header.VolumeID != 0 && w.drawNoise(network.BitFlipRate) {
 			w.Tracef("network: bit flip on connection %+v from %s", e.header, e.process.Host.Node)
 			network.BitFlipCount++
 			w.flipBit(e.output[:count])

@@ -99,10 +99,10 @@ func (c witnessClient) call(write func()) (membership.Snapshot, error) {
 	w, t, node := c.process.world, c.process.world.Witness, c.process.Host.Node
 	isUnreachable := t.isUnreachable[node] && (!c.process.Host.isClone || !t.IsReachableFromClones)
 	switch {
-	case t.isDown || isUnreachable || w.DrawBool(t.Faults.LostRequestRate):
-	case w.DrawBool(t.Faults.LostReplyRate):
+	case t.isDown || isUnreachable || w.drawNoise(t.Faults.LostRequestRate):
+	case w.drawNoise(t.Faults.LostReplyRate):
 		write()
-	case w.DrawBool(t.Faults.LateCommitRate):
+	case w.drawNoise(t.Faults.LateCommitRate):
 		t.commitLate(w.config.LateCommitDelay, write)
 	default:
 		write()

@@ -1,7 +1,7 @@
 // Package world is the deterministic environment in which the simulator runs the
 // real node code: two hosts, their disks, the network between them and a witness.
 //
-// A World has one virtual clock, one event queue and one random number generator,
+// A World has one virtual clock, one event queue and seeded random number generators,
 // and uses no goroutines, so a seed and a Config determine the whole run. Separate
 // worlds share no mutable state and may run in parallel.
 //
@@ -25,9 +25,11 @@ type World struct {
 	Hosts   [2]*Host
 	Network *Network
 	Witness *Witness
-	// Random is the only source of randomness that a simulation may use.
+	// Random is for a simulation's own choices. The world draws its delays and errors from noise,
+	// so a change in the product's operations does not change those choices.
 	Random *rand.Rand
 
+	noise      *rand.Rand
 	config     Config
 	now        time.Duration
 	queue      eventQueue
@@ -45,7 +47,8 @@ type World struct {
 
 // New returns a world at time 0.
 func New(seed uint64, config Config) *World {
-	w := &World{config: config, Random: rand.New(rand.NewPCG(seed, hashMultiplier))} //nolint:gosec // A seed must replay.
+	w := &World{config: config, Random: NewRandom(seed)}
+	w.noise = NewRandom(w.Random.Uint64())
 	w.Network = &Network{world: w}
 	w.Witness = &Witness{world: w}
 	w.Witness.Wipe()
@@ -54,6 +57,14 @@ func New(seed uint64, config Config) *World {
 	}
 	return w
 }
+
+// NewRandom returns the generator for seed.
+func NewRandom(seed uint64) *rand.Rand {
+	return rand.New(rand.NewPCG(seed, hashMultiplier)) //nolint:gosec // A seed must replay.
+}
+
+// NewProcessRandom returns a generator for the product, without a draw from Random.
+func (w *World) NewProcessRandom() *rand.Rand { return NewRandom(w.noise.Uint64()) }
 
 // Now returns the true time, which no host can observe.
 func (w *World) Now() time.Duration { return w.now }
@@ -133,11 +144,15 @@ func (w *World) DrawBool(probability float64) bool {
 	return probability > 0 && w.Random.Float64() < probability
 }
 
+func (w *World) drawNoise(probability float64) bool {
+	return probability > 0 && w.noise.Float64() < probability
+}
+
 // DrawDelay returns a sample of delay.
 func (w *World) DrawDelay(delay Delay) time.Duration {
 	limit := delay.Max
-	if w.DrawBool(delay.SpikeRate) {
+	if w.drawNoise(delay.SpikeRate) {
 		limit = delay.SpikeMax
 	}
-	return delay.Min + time.Duration(w.Random.Int64N(int64(max(limit-delay.Min, 0))+1))
+	return delay.Min + time.Duration(w.noise.Int64N(int64(max(limit-delay.Min, 0))+1))
 }
