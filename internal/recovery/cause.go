@@ -70,6 +70,8 @@ func (b *Block) isExplainedByWrite(side Side) bool {
 		return false // Neither node knows whether a flush covered the block, so a tear and damage look the same.
 	case own.Sets.HasAll(blockset.Outdated|blockset.Restored) && !own.IsDiverged && !faultpoint.IsActive("rolled-back-records-explain"):
 		return isOtherDirty // Its own records describe an earlier state.
+	case own.Sets.Has(blockset.Rejected) && isOtherDirty && other.Stored != own.Stored && !faultpoint.IsActive("report-rejected-copy-again"):
+		return true // It has missed the write that ended the rejection.
 	case own.Sets.Has(blockset.Restored):
 		return own.hasOpenWrite(other.Checkpoint) || own.holdsExpectedContent() && (isOtherDirty || own.Sets.Has(blockset.Dirty))
 	}
@@ -77,9 +79,9 @@ func (b *Block) isExplainedByWrite(side Side) bool {
 	return own.hasOpenWrite(other.Checkpoint) || mayHoldUnlistedWrite || b.AwaitsMerge && (own.holdsExpectedContent() || faultpoint.IsActive("silent-merge-repair"))
 }
 
-// holdsExpectedContent reports that the node has no reason to consider its copy damaged, or has reported that already.
+// holdsExpectedContent reports that the node has no reason to consider its copy damaged.
 func (e *Evidence) holdsExpectedContent() bool {
-	if e.Stored == checksum.Unknown || e.holds(e.Stored) || e.Sets.Has(blockset.Rejected) && !faultpoint.IsActive("report-rejected-copy-again") {
+	if e.Stored == checksum.Unknown || e.holds(e.Stored) {
 		return true
 	}
 	for _, version := range slices.Backward(e.Versions) {
