@@ -72,9 +72,10 @@ func (b *Block) mayHoldUnlistedWrite(side Side, required Version) bool {
 func (b *Block) mayHoldTornWrite(side Side, required Version) bool {
 	own, other := b.getSides(side)
 	isTorn := func(v Version) bool { return v.mayBeTorn() && v.Position > required.Position }
-	// A node that has lost its tail may have begun a write that the other has only recorded.
 	mayBeBegun := func(v Version) bool { return isTorn(v) || v.Outcome == Skipped && v.Position > required.Position }
-	hasRecord := own.hasVersion(isTorn) || own.Sets.Has(blockset.Unresolved) && other.hasVersion(mayBeBegun)
+	// A skipped write may have begun on a node that has lost its tail, or as a repair.
+	hasRepair := own.hasVersion(func(v Version) bool { return v.Outcome == RepairInterrupted || v.Outcome == RepairLost }) && !faultpoint.IsActive("reject-torn-copy-of-skipped-write")
+	hasRecord := own.hasVersion(isTorn) || own.Sets.Has(blockset.Unresolved) && other.hasVersion(mayBeBegun) || hasRepair && own.hasVersion(mayBeBegun)
 	return hasRecord && !own.lacksVersion(required) && !b.holdsOlderVersion(side)
 }
 
