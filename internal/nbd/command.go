@@ -94,12 +94,13 @@ const (
 
 // chunk is one block.Request of a command.
 type chunk struct {
-	request block.Request
-	command *command
-	state   chunkState
+	request    block.Request
+	connection *connection
+	command    *command
+	state      chunkState
 	// queued is true while the chunk is in connection.replies.
 	queued bool
-	// heldSince is the connection's evictionTick when the chunk began to wait for the client.
+	// heldSince is the connection's evictionTick when the chunk was admitted.
 	heldSince uint64
 }
 
@@ -108,7 +109,19 @@ func (c *chunk) hasResultData() bool {
 	return c.request.Op == block.OpRead || c.request.Op == block.OpExtents
 }
 
-// freeList recycles the objects of one connection.
+// getResultLimit returns the largest size that the chunk's result data can have.
+func (c *chunk) getResultLimit() int {
+	switch c.request.Op {
+	case block.OpRead:
+		return int(c.request.Length)
+	case block.OpExtents:
+		return maxDescriptorCount * descriptorSize
+	default:
+		return 0
+	}
+}
+
+// freeList recycles the objects of one export.
 type freeList[T any] []*T
 
 // get returns a recycled object, or nil.

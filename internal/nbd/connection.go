@@ -5,20 +5,24 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/eventloop"
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/socket"
 )
 
 const (
-	// maxChunkCount and maxReadBytes bound a connection's unretired chunks.
-	maxChunkCount = 1024
-	maxReadBytes  = 4 << 20
+	// chunkCost is the memory of a chunk and its command, without data.
+	chunkCost = 512
+	// A socket's send buffer grows once the client has received more than the initial one holds. The larger one
+	// lets a turn's large read replies fit, as far as net.core.wmem_max allows. Linux doubles both values.
+	initialSendBufferSize = 32 << 10
+	sendBufferSize        = 1 << 20
 	// turnBudget bounds the bytes that a connection moves before it yields the loop.
 	// Each command counts as commandCost bytes besides its data.
 	turnBudget  = 512 << 10
 	commandCost = 4 << 10
 	// evictionInterval is the minimum, and half the maximum, of the time for which a
-	// device buffer waits for a client.
-	evictionInterval = 100 * time.Millisecond
+	// device buffer waits for the rest of a payload.
+	evictionInterval = 5 * time.Millisecond
 )
 
 // connection is the transmission phase. Only its loop uses it.
@@ -26,14 +30,16 @@ const (
 // Device callbacks only record an event and schedule run, so no method is reentered,
 // and all replies of a turn leave in one write.
 //
-// Device buffers are shared with other connections, so a client must not be able to
-// keep one. A buffer that waits for the client is evicted: a partial payload moves to
-// private memory, and an unsent read result is dropped and later read again.
+// Device buffers are shared with other volumes, so a client must not be able to keep one. A result
+// that the socket does not take, and a payload that arrives slowly, move to private memory, which the account bounds.
 type connection struct {
 	session
-	loop   *eventloop.Loop
-	device block.Device
-	socket *socket.Conn
+	loop    *eventloop.Loop
+	device  block.Device
+	socket  *socket.Conn
+	fd      int
+	account *account
+	share
 
 	header       [requestHeaderSize]byte
 	headerLength int
@@ -54,10 +60,11 @@ type connection struct {
 	replies     []*chunk
 	replyBuffer []byte
 	chunkCount  int
-	readBytes   int64
-
-	freeCommands freeList[command]
-	freeChunks   freeList[chunk]
+	// resultBytes bounds the results of the unretired chunks.
+	resultBytes int
+	// sentBytes counts the results that were passed to the socket.
+	sentBytes          int
+	hasLargeSendBuffer bool
 
 	budget                                    int
 	evictionTick                              uint64
@@ -72,8 +79,8 @@ type connection struct {
 	finished    chan struct{}
 }
 
-func newConnection(session session) *connection {
-	c := &connection{session: session, loop: session.export.Loop, device: session.export.Device, finished: make(chan struct{})}
+func newConnection(session session, account *account) *connection {
+	c := &connection{session: session, account: account, loop: session.export.Loop, device: session.export.Device, finished: make(chan struct{})}
 	c.deferredRun = func() {
 		c.runDeferred = false
 		c.run()
@@ -82,11 +89,38 @@ func newConnection(session session) *connection {
 		c.resumePosted = false
 		c.resume()
 	}
-	c.evictionExpiry = c.evictBuffers
+	c.evictionExpiry = c.evictPayload
 	return c
 }
 
-func (c *connection) start(fd int) { c.socket = socket.Open(c.loop, fd, c.resume) }
+func (c *connection) start(fd int) {
+	c.account.connections[c] = struct{}{}
+	c.fd, c.socket = fd, socket.Open(c.loop, fd, c.handleSocketEvent)
+}
+
+func (c *connection) handleSocketEvent() {
+	if c.countHeldBytes() < c.chargedBytes { // The client has received output.
+		c.stallTickCount = 0
+	}
+	c.resume()
+}
+
+// countHeldBytes returns the memory that the connection holds, or has been promised, for its client.
+func (c *connection) countHeldBytes() int {
+	heldBytes := c.chunkCount*chunkCost + c.resultBytes + len(c.spill)
+	if c.spill == nil && c.incoming != nil && c.incoming.request.Op == block.OpWrite {
+		heldBytes += int(c.incoming.request.Length)
+	}
+	if c.socket.IsCongested() { // Less output may leave without an event.
+		heldBytes += c.socket.GetOutputLength()
+	}
+	return heldBytes
+}
+
+// isWaitingForClient reports that the connection holds memory which only its client can free.
+func (c *connection) isWaitingForClient() bool {
+	return c.socket.IsCongested() || c.spill != nil && (c.incoming == nil || c.payloadLength < len(c.spill))
+}
 
 // resume runs with a new budget. Completions do not renew it, because a device that
 // completes requests within the turn would then never let the turn end.
@@ -121,8 +155,12 @@ func (c *connection) run() {
 	if c.inputEnded && c.chunkCount == 0 && c.socket.Flush() {
 		c.socket.Close()
 		c.ended = true
+		c.account.remove(c)
 		close(c.finished)
-	} else if !c.evictionArmed && (c.incoming != nil || len(c.replies) > 0) && c.hasEvictableBuffer() {
+		return
+	}
+	c.account.charge(c)
+	if !c.evictionArmed && c.hasPartialPayload() {
 		c.evictionArmed = true
 		c.loop.After(evictionInterval, c.evictionExpiry)
 	}
@@ -144,35 +182,35 @@ func (c *connection) abort(err error) {
 			c.retire(chunk)
 		}
 	}
-	c.replies = nil
+	c.replies, c.spill = nil, nil
 }
 
 // newChunk returns the next chunk of command.
 func (c *connection) newChunk(command *command) *chunk {
-	next := c.freeChunks.get()
+	next := c.account.freeChunks.get()
 	if next == nil {
-		next = c.allocateChunk()
+		next = allocateChunk()
 	}
-	next.command, next.queued = command, false
+	next.connection, next.command, next.queued = c, command, false
 	request := &next.request
 	request.Op, request.Offset, request.Length = command.op, command.offset, command.getChunkLength()
 	request.FUA = command.flags&flagFUA != 0 && (command.op == block.OpWrite || command.op == block.OpZero)
 	request.KeepAllocated = command.flags&flagNoHole != 0
 	command.chunkCount++
 	c.chunkCount++
-	if command.op == block.OpRead {
-		c.readBytes += request.Length
-	}
+	c.resultBytes += next.getResultLimit()
 	return next
 }
 
-func (c *connection) allocateChunk() *chunk {
+func allocateChunk() *chunk {
 	allocated := &chunk{}
 	allocated.request.OnAdmit = func() {
+		c := allocated.connection
 		allocated.state, allocated.heldSince = chunkAdmitted, c.evictionTick
 		c.deferRun()
 	}
 	allocated.request.OnDone = func() {
+		c := allocated.connection
 		c.completed = append(c.completed, allocated)
 		c.deferRun()
 	}
@@ -191,7 +229,7 @@ func (c *connection) admit(chunk *chunk) bool {
 }
 
 func (c *connection) submit(chunk *chunk) {
-	chunk.state = chunkSubmitted
+	chunk.state, c.stallTickCount = chunkSubmitted, 0
 	c.device.Submit(&chunk.request)
 }
 
@@ -206,7 +244,7 @@ func (c *connection) handleCompletions() {
 	// Release may complete another request, which extends the list.
 	for index := 0; index < len(c.completed); index++ {
 		chunk := c.completed[index]
-		chunk.state, chunk.heldSince = chunkComplete, c.evictionTick
+		chunk.state = chunkComplete
 		switch {
 		case chunk.queued:
 		case chunk.hasResultData() && !c.aborted:
@@ -221,11 +259,9 @@ func (c *connection) handleCompletions() {
 
 // retire recycles a chunk that is not in progress on the device.
 func (c *connection) retire(chunk *chunk) {
-	if chunk.request.Op == block.OpRead {
-		c.readBytes -= chunk.request.Length
-	}
+	c.resultBytes -= chunk.getResultLimit()
 	c.release(chunk)
-	c.freeChunks.put(chunk)
+	c.account.freeChunks.put(chunk)
 	c.chunkCount--
 	chunk.command.chunkCount--
 	c.finishIfDone(chunk.command)
@@ -240,36 +276,21 @@ func (c *connection) finishIfDone(command *command) {
 	if command == c.exclusive {
 		c.exclusive = nil
 	}
-	c.freeCommands.put(command)
+	c.account.freeCommands.put(command)
 }
 
-func (c *connection) hasEvictableBuffer() bool {
-	if c.incoming != nil && c.incoming.state == chunkAdmitted {
-		return true
-	}
-	for _, chunk := range c.replies {
-		if chunk.state == chunkComplete {
-			return true
-		}
-	}
-	return false
+// hasPartialPayload reports, between turns, that a device buffer waits for the client.
+func (c *connection) hasPartialPayload() bool {
+	return c.incoming != nil && c.incoming.state == chunkAdmitted && c.incoming.request.Op == block.OpWrite && c.spill == nil
 }
 
-// evictBuffers releases the buffers that have waited since before the previous call.
-func (c *connection) evictBuffers() {
+// evictPayload releases a buffer that has waited since before the previous call.
+func (c *connection) evictPayload() {
 	c.evictionArmed = false
-	if chunk := c.incoming; chunk != nil && chunk.state == chunkAdmitted && chunk.heldSince < c.evictionTick &&
-		chunk.request.Op == block.OpWrite && c.spill == nil {
+	if chunk := c.incoming; c.hasPartialPayload() && chunk.heldSince < c.evictionTick && !faultpoint.IsActive("payload-keeps-device-buffer") {
 		c.spill = make([]byte, chunk.request.Length)
 		copy(c.spill, chunk.request.Data[:c.payloadLength])
 		c.release(chunk)
-	}
-	for _, chunk := range c.replies {
-		// Repeating a read is safe, because its command has not been answered.
-		if chunk.state == chunkComplete && chunk.heldSince < c.evictionTick {
-			chunk.command.recordResult(chunk.request.Err)
-			c.release(chunk)
-		}
 	}
 	c.evictionTick++
 	c.run()

@@ -41,12 +41,8 @@ func (c *connection) advanceInput() bool {
 	}
 }
 
-// canAddChunk applies back pressure. While a result waits for the client or is read
-// again, new chunks would only compete with it for buffers.
-func (c *connection) canAddChunk() bool {
-	isRereading := len(c.replies) > 0 && (c.exclusive == nil || c.replies[0].state != chunkSubmitted)
-	return c.chunkCount < maxChunkCount && c.readBytes < maxReadBytes && !c.socket.IsCongested() && !isRereading
-}
+// canAddChunk applies back pressure.
+func (c *connection) canAddChunk() bool { return !c.socket.IsCongested() && c.account.permitGrowth(c) }
 
 // fill reads into buffer[*length:] and reports whether buffer is full.
 func (c *connection) fill(buffer []byte, length *int) bool {
@@ -79,7 +75,7 @@ func (c *connection) receiveHeader() bool {
 		c.abort(fmt.Errorf("invalid request magic %#x", magic))
 		return false
 	}
-	next := c.freeCommands.get()
+	next := c.account.freeCommands.get()
 	if next == nil {
 		next = &command{}
 	}

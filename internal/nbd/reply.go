@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"twindisk/internal/block"
 )
 
 const (
 	// maxDescriptorCount bounds a block status reply. The client asks again for the rest.
 	maxDescriptorCount   = 4096
+	descriptorSize       = 8
 	structuredHeaderSize = 20
 )
 
@@ -19,30 +22,21 @@ func (c *connection) queueResult(chunk *chunk) {
 	c.replies = append(c.replies, chunk)
 }
 
-// sendResults sends queued read and block status results until the socket is congested
-// or the next result is not available.
+// sendResults passes queued read and block status results to the socket, until the next one is not available.
 func (c *connection) sendResults() {
 	sentCount := 0
 	var failure error
 	for _, chunk := range c.replies {
-		command := chunk.command
-		if chunk.state == chunkComplete {
-			command.recordResult(chunk.request.Err)
+		if chunk.state == chunkSubmitted {
+			break
 		}
-		if command.errorCode != 0 && command.replyStarted {
+		command := chunk.command
+		if command.recordResult(chunk.request.Err); command.errorCode == 0 {
+			c.sendResult(chunk)
+		} else if command.replyStarted {
 			// The header reported success, so the protocol leaves only a disconnect.
 			failure = fmt.Errorf("a read failed with error %d after its simple reply had started", command.errorCode)
 			break
-		}
-		if chunk.state != chunkComplete && chunk.state != chunkSubmitted && command.errorCode == 0 {
-			c.reread(chunk)
-			break
-		}
-		if chunk.state == chunkSubmitted || c.socket.IsCongested() {
-			break
-		}
-		if command.errorCode == 0 {
-			c.sendResult(chunk)
 		}
 		c.retire(chunk)
 		sentCount++
@@ -50,13 +44,9 @@ func (c *connection) sendResults() {
 	c.replies = slices.Delete(c.replies, 0, sentCount)
 	if failure != nil {
 		c.abort(failure)
-	}
-}
-
-// reread repeats an evicted chunk once the client accepts output again.
-func (c *connection) reread(chunk *chunk) {
-	if (chunk.state != chunkUnadmitted || !c.socket.IsCongested()) && c.admit(chunk) {
-		c.submit(chunk)
+	} else if !c.hasLargeSendBuffer && !c.aborted && c.sentBytes-c.socket.GetOutputLength() > 8*initialSendBufferSize {
+		c.hasLargeSendBuffer = true
+		_ = unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBufferSize) // A small buffer only costs speed.
 	}
 }
 
@@ -75,6 +65,7 @@ func (c *connection) sendResult(chunk *chunk) {
 		c.sendSimpleHeader(command)
 	}
 	c.socket.Write(request.Data[:request.Length])
+	c.sentBytes += int(request.Length)
 }
 
 // sendStatus ends the reply to command, unless its data has ended it.

@@ -12,7 +12,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -23,13 +22,10 @@ import (
 )
 
 const (
-	// MaxConnections bounds the connections of a Server. Further ones are closed at once.
+	// MaxConnections bounds the connections of a Server. A further one replaces a connection of the export that has the most.
 	MaxConnections     = 4096
 	negotiationTimeout = 10 * time.Second
 	socketMode         = 0o660
-	// sendBufferSize lets a turn's large read replies fit the kernel's buffer, as
-	// far as net.core.wmem_max allows.
-	sendBufferSize = 1 << 20
 )
 
 // Exports is the set of volumes that a Server offers. Any goroutine may call it.
@@ -74,14 +70,7 @@ type Server struct {
 	// warningLog keeps a connection flood from becoming a log flood.
 	warningLog rate.Sometimes
 
-	mutex   sync.Mutex
-	clients map[*client]struct{}
-}
-
-// client is the handle through which a connection is ended.
-type client struct {
-	disconnect context.CancelFunc
-	finished   chan struct{}
+	clients clientSet
 }
 
 // Listen serves exports on the Unix socket path, replacing a stale socket file.
@@ -96,7 +85,6 @@ func Listen(path string, exports Exports, logger *slog.Logger) (*Server, error) 
 		listener:      listener,
 		acceptStopped: make(chan struct{}),
 		warningLog:    rate.Sometimes{First: 10, Interval: time.Second},
-		clients:       map[*client]struct{}{},
 	}
 	go func() {
 		defer close(server.acceptStopped)
@@ -109,15 +97,12 @@ func Listen(path string, exports Exports, logger *slog.Logger) (*Server, error) 
 // are finished and its export is released. It must not be called on a loop, or with a
 // lock that Exports or Release takes.
 func (s *Server) disconnectAll() {
-	s.mutex.Lock()
-	finished := make([]chan struct{}, 0, len(s.clients))
-	for client := range s.clients {
+	clients := s.clients.list()
+	for _, client := range clients {
 		client.disconnect()
-		finished = append(finished, client.finished)
 	}
-	s.mutex.Unlock()
-	for _, channel := range finished {
-		<-channel
+	for _, client := range clients {
+		<-client.finished
 	}
 }
 
@@ -129,26 +114,19 @@ func (s *Server) Close() {
 }
 
 func (s *Server) startClient(conn *net.UnixConn) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.clients) >= MaxConnections {
-		_ = conn.Close()
-		s.logFailure(fmt.Errorf("the limit of %d connections is reached", MaxConnections))
-		return
-	}
 	ctx, cancel := context.WithCancel(context.Background())
 	handle := &client{disconnect: cancel, finished: make(chan struct{})}
-	s.clients[handle] = struct{}{}
+	if hasEvicted := s.clients.add(handle); hasEvicted {
+		s.logFailure(fmt.Errorf("the limit of %d connections is reached, and its export has the most", MaxConnections))
+	}
 	go func() {
 		// Cancellation interrupts the negotiation, and closes conn after a failed one.
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
-		if err := s.serve(ctx, cancel, conn); err != nil && !errors.Is(err, io.EOF) && ctx.Err() == nil {
+		if err := s.serve(ctx, handle, conn); err != nil && !errors.Is(err, io.EOF) && ctx.Err() == nil {
 			s.logFailure(err)
 		}
 		cancel()
-		s.mutex.Lock()
-		delete(s.clients, handle)
-		s.mutex.Unlock()
+		s.clients.remove(handle)
 		close(handle.finished)
 	}()
 }
@@ -158,8 +136,8 @@ func (s *Server) logFailure(err error) {
 }
 
 // serve returns when the connection has ended, or ctx is cancelled and its requests are finished.
-func (s *Server) serve(ctx context.Context, disconnect context.CancelFunc, conn *net.UnixConn) error {
-	if err := errors.Join(conn.SetDeadline(time.Now().Add(negotiationTimeout)), conn.SetWriteBuffer(sendBufferSize)); err != nil {
+func (s *Server) serve(ctx context.Context, handle *client, conn *net.UnixConn) error {
+	if err := errors.Join(conn.SetDeadline(time.Now().Add(negotiationTimeout)), conn.SetWriteBuffer(initialSendBufferSize)); err != nil {
 		return err
 	}
 	pid, err := socket.GetPeerPID(conn)
@@ -174,14 +152,14 @@ func (s *Server) serve(ctx context.Context, disconnect context.CancelFunc, conn 
 		if err != nil {
 			refusal = fmt.Errorf("export %.70q: %w", name, err)
 		} else if !isQuery {
-			stopWatching = context.AfterFunc(export.Context, disconnect)
+			stopWatching = context.AfterFunc(export.Context, handle.disconnect)
 		}
 		return export, err
 	})
 	if err != nil {
 		return fmt.Errorf("negotiation: %w", cmp.Or(refusal, err))
 	}
-	transmission := newConnection(session)
+	transmission := newConnection(session, s.clients.joinExport(handle, session.export))
 	defer func() { session.export.Release(transmission.hasDetached) }()
 	fd, err := socket.Detach(conn)
 	if err != nil {

@@ -211,7 +211,7 @@ func TestStalledClientsDoNotKeepBuffers(t *testing.T) {
 	require.True(t, bytes.Equal(data, receive(t, reader, len(data))))
 }
 
-func TestEvictedReadsAreRepeated(t *testing.T) {
+func TestUnsentResultsHoldNoBuffer(t *testing.T) {
 	f := newFixture(t)
 	data := generateData(8 << 20)
 	f.device.WriteBytes(0, data)

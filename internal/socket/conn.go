@@ -143,6 +143,9 @@ func (c *Conn) Flush() bool {
 	return c.output.length == 0
 }
 
+// GetOutputLength returns the bytes that are queued, and not yet with the kernel.
+func (c *Conn) GetOutputLength() int { return c.output.length }
+
 // IsCongested reports that the caller should wait for onReady before writing more.
 func (c *Conn) IsCongested() bool { return c.output.length >= CongestionThreshold }
 
