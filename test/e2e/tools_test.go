@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -15,6 +16,8 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/admin"
+	"twindisk/internal/block"
 	"twindisk/internal/cluster"
 	"twindisk/test/pairtest"
 )
@@ -100,9 +103,8 @@ func TestGuestsQueueMoreWritesThanFitInMemory(t *testing.T) {
 	const volumeCount, poolLimit, processLimit = 40, 128 * mib, 256 * mib
 	p := startPair(t, cluster.Options{Volumes: volumeCount, VolumeSize: selectSize[int64](64*mib, 100<<30), Configure: setLongTimeouts})
 	guests := p.a.startLoad(volumeCount, "--profile", "saturate", "--block-size", "128KiB", "--depth", selectSize("4000", "10000"))
-	p.WaitUntil("the guests have queued writes", func() bool { return p.a.getStatus().PoolUsedBytes > 0 })
 	var peakPoolBytes, peakProcessBytes [2]int64
-	for deadline := time.Now().Add(selectSize(2*time.Second, 20*time.Second)); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+	sampleMemory := func() {
 		for index, n := range p.getNodes() {
 			process, err := procfs.NewProc(n.getPID())
 			require.NoError(t, err)
@@ -112,6 +114,15 @@ func TestGuestsQueueMoreWritesThanFitInMemory(t *testing.T) {
 			peakProcessBytes[index] = max(peakProcessBytes[index], int64(memory.RssAnon+memory.RssFile))
 			peakPoolBytes[index] = max(peakPoolBytes[index], n.getStatus().PoolUsedBytes)
 		}
+	}
+	p.WaitUntil("every volume has completed a write", func() bool {
+		sampleMemory()
+		volumes, err := p.a.service.GetStatistics(t.Context())
+		require.NoError(t, err)
+		return !slices.ContainsFunc(volumes, func(volume admin.VolumeStatistics) bool { return volume.Operations[block.OpWrite].Bytes == 0 })
+	})
+	for deadline := time.Now().Add(selectSize(2*time.Second, 20*time.Second)); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		sampleMemory()
 	}
 	result := guests.Finish()
 	t.Logf("peak bytes of a and b: pool %d, process %d; %.0f MB/s, %d writes, of which the slowest guest has %d; longest stall %.0f ms",
