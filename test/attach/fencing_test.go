@@ -10,16 +10,26 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/config"
 	"twindisk/test/pairtest"
 )
 
 const writeSuccessText = "wrote 4096/4096"
+
+func (f fixture) reconfigureSecondary(configure func(*config.Node)) {
+	settings := f.LoadConfig(nodeB)
+	configure(settings)
+	require.NoError(f.t, config.Save(f.GetPath(nodeB, "node.toml"), settings))
+	f.RestartNodes(syscall.SIGTERM, nodeB)
+}
 
 // failOverAndBack writes pattern while node b is the primary.
 func (f fixture) failOverAndBack(isPlanned bool, pattern int) {
 	if isPlanned {
 		f.RunCommand(nodeA, 0, "switchover")
 	} else {
+		f.reconfigureSecondary(pairtest.SetModerateTimeouts)
+		defer f.reconfigureSecondary(pairtest.DelayTakeover)
 		f.StopNodes(syscall.SIGKILL, nodeA)
 		f.AwaitDegraded(nodeB)
 		f.StartNodes(nodeA)

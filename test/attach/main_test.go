@@ -29,9 +29,10 @@ type fixture struct {
 	t *testing.T
 }
 
+// startFixture returns a pair whose secondary does not take over.
 func startFixture(t *testing.T, configure ...func(*config.Node)) fixture {
 	t.Parallel()
-	return fixture{pairtest.Start(t, 1, 16<<20, configure...), t}
+	return fixture{pairtest.Start(t, 1, 16<<20, append([]func(*config.Node){pairtest.DelayTakeover}, configure...)...), t}
 }
 
 func (f fixture) formatURI(node membership.Node, exportName string) string {

@@ -124,6 +124,11 @@ func SetModerateTimeouts(node *config.Node) {
 	node.PeerTimeout, node.TakeoverTimeout, node.DiskTimeout = 2*time.Second, 4*time.Second, 30*time.Second
 }
 
+// DelayTakeover keeps the secondary from taking over while a test restarts the primary, even on a busy machine.
+func DelayTakeover(node *config.Node) {
+	node.TakeoverTimeout, node.IOHoldTimeout = time.Minute, time.Minute
+}
+
 // Start returns an in-sync pair with sparse volumes vm00, vm01 and so on, for tests that are not about failure detection.
 func Start(t *testing.T, volumeCount int, volumeSize int64, configure ...func(*config.Node)) *Pair {
 	return StartCluster(t, cluster.Options{

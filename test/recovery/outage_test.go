@@ -11,6 +11,7 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/cluster"
+	"twindisk/internal/config"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
 	"twindisk/test/pairtest"
@@ -34,7 +35,11 @@ func startPeakLoad(t *testing.T, witnessMemberCount int) *peakPair {
 		volumeCount, writeRate = 40, 20_000
 	}
 	p := &peakPair{t: t, Pair: pairtest.StartCluster(t, cluster.Options{
-		Volumes: volumeCount, VolumeSize: peakVolumeSize, WitnessMembers: witnessMemberCount, Configure: pairtest.SetModerateTimeouts,
+		Volumes: volumeCount, VolumeSize: peakVolumeSize, WitnessMembers: witnessMemberCount,
+		Configure: func(node *config.Node) {
+			pairtest.SetModerateTimeouts(node)
+			pairtest.DelayTakeover(node)
+		},
 	})}
 	for index := range volumeCount {
 		p.volumes = append(p.volumes, cluster.FormatVolumeName(index))
