@@ -147,7 +147,9 @@ func (n *node) runCommand(arguments ...string) string {
 
 func (n *node) getStatus() admin.Status {
 	n.t.Helper()
-	status, err := n.service.GetStatus(n.t.Context())
+	ctx, cancel := context.WithTimeout(n.t.Context(), pairtest.WaitTimeout)
+	defer cancel()
+	status, err := n.service.GetStatus(ctx)
 	require.NoError(n.t, err)
 	return status
 }

@@ -223,7 +223,9 @@ func (p *Pair) GetService(node membership.Node) admin.Service {
 
 // GetStatus returns node's status, which is empty if it does not answer.
 func (p *Pair) GetStatus(node membership.Node) admin.Status {
-	status, _ := p.GetService(node).GetStatus(context.Background()) // Clean-up functions call this too.
+	ctx, cancel := context.WithTimeout(context.Background(), WaitTimeout) // Clean-up functions call this too.
+	defer cancel()
+	status, _ := p.GetService(node).GetStatus(ctx)
 	return status
 }
 
