@@ -1,0 +1,81 @@
+# Review of the checkers
+
+## Problem
+
+The simulator's oracle, the damage matrix and the campaign were written and then loosened by those whose code they check, mostly to
+make a failing seed pass. An excuse that is too wide hides a loss as well as no test does. This is a review by a reader who wrote none of them.
+
+The required oracle: if an intact copy of the required version exists, it is served and survives; otherwise the read fails; wrong bytes never
+come back; every unexplained difference is reported. An excuse must follow from one of these rules of the design:
+
+| Rule | Says |
+|---|---|
+| R2 | Only when both tails are gone can a block hold a write that no log lists. An unconfirmed sync may have failed |
+| R3 | The listed replicas give the required checksum. With no good copy, the content stands in an unresolved region or under a write in flight. A logged or missed write explains a difference |
+| R4 | Lost tails explain one `unclean-restart` event |
+| Limits | A degraded write has one copy. An unflushed write can be lost when neither node keeps it |
+
+## Method
+
+Reading alone cannot tell a needed excuse from a habit. So each candidate got a switch, all were switched off together, and each failing seed was replayed with
+one switch restored at a time. `TestRandomFaults` reaches most excuses once in thousands of seeds, so `TestOutageWithDamageToRecentWrites` was added: it always ends both
+processes amid writes, and then damages a log and recently written blocks. The tightened oracle ran 25,000 seeds of the first and 31,000 of the second before it landed.
+
+## The simulator: lost data, wrong bytes and failed reads
+
+| Excuse | Verdict |
+|---|---|
+| Any damage to a peer's log makes a block ambiguous or unreadable | **Deleted.** The other node's own record proves the peer's copy. No seed needed it |
+| Damage to a log's first file counts as a power loss | **Narrowed** to a node that has also lost its tail, which has all that the mirror lacks |
+| A failed sync makes the flushed writes of the last 3 s look unflushed | **Deleted.** The tail survives it |
+| A failed sync of a metadata file counts as a loss of data | **Deleted** |
+| Any block may hold an unlogged write once both nodes have lost their caches | **Narrowed** to lost tails (R2). Narrowing it to the regions written lately failed in 3 of 12,000 seeds, in which both images were restored or damaged: a burst of writes also marks regions that it does not touch |
+| Only the destroyed or the newest version counts as an intact copy | **Narrowed.** A flushed older version on a listed node counts too, if that node's tail proves that no later write was acknowledged. Without that condition, 13 of 6,000 seeds failed, rightly |
+| A sole node that is rolled back and reboots may lose the writes of its last 15 s | **Narrowed** to 13 s, to backups that are younger than that, and to the writes that the backup lacks. What remains is beyond the design's three limits, and is in the manual |
+| The same for any damage to both files of a pair | **Deleted** unless they are intact older versions. That exposed a fault of the product: see below |
+| Zeros on a forcibly promoted node may be unreadable | **Deleted** |
+| Changes of the catalog may be lost whenever an operator might be needed | **Narrowed** to an actual forced promotion |
+| An unreadable block of a sole node that lost power may stay unreadable | **Narrowed:** not if the peer holds the last write that was submitted. Otherwise R3 |
+| A block with no intact copy may be unreadable until it is overwritten and flushed | Kept: it is the required oracle |
+| Damage under a write in flight, a failed write or a takeover is adopted if no listed node has a known version | Kept: R3 |
+| The same while the peer is excluded or has lost its metadata, although it has a copy | Kept: R3, "without a peer, the content stands" |
+| The same after a crash during a sync | Kept: R2 |
+| A write that was flushed less than 3 s before a power loss looks unflushed | Kept: R3, since the entry of its sync is in the tail. 1.5 s failed once in 10,000 seeds, so the manual's "about a second" was wrong |
+| A restored image does not prove a flushed version | Kept: R3, as no record names it |
+| An excluded process may still overwrite its copy | Kept: a degraded write has one copy |
+| After a power loss, interrupted writes beside several damaged blocks may be unreadable | Kept: 8 of 6,000 seeds need it. It follows from the check for rollbacks, not from R2 to R4. The alternative is to serve a restored image |
+| An unflushed write that both nodes lost | Kept: a limit |
+| Blocks that a forcibly promoted node lacks | Kept: the operator's word. The blocks that it holds stay checked |
+
+## The simulator: reports
+
+| Excuse | Verdict |
+|---|---|
+| A block needs no report if its last write ever met a fault or overlapped another | **Narrowed:** not once the pair has been in sync for 3 s after it |
+| A second damage cancels the report of the first | **Narrowed** to one that restores valid content |
+| Any damaged block may be reported as `no-good-copy` | **Narrowed** to lost blocks and degraded pairs |
+| Adopted content needs no report whenever an operator might be needed | **Narrowed** to an actual forced promotion |
+| `old-disk` or `checksum-mismatch` for recent blocks after damage to a log | **Narrowed** to a lost tail, as above |
+| No report for a node that has lost its metadata, a repeated write, an undone misdirected write, or equal damage on both nodes | Kept: no difference is left, or nothing tells it from a missed write |
+| `unclean-restart` after lost tails; `checksum-mismatch` after a failed sync | Kept: R4 and R2 |
+| `old-disk` for several damaged blocks or restored metadata; `size-mismatch` for a short image; `unverifiable` and `read-error` after a disk error; coarse ranges | Kept. Each needs a fault on that node, and only names a cause |
+
+## The matrix and the campaign
+
+| Excuse | Verdict |
+|---|---|
+| A damaged image needs no report | **Deleted.** Every wrong block needs one, except those of the last flush after a power loss (R3) |
+| Blocks that the peer has only missed may be reported | **Deleted**, unless an image, a log or both files of a pair are damaged |
+| Reads of a survivor may fail before the resync | **Narrowed** to its damaged blocks, with the same exceptions for images and pairs of files |
+| A cell ends unchecked where an operator is needed | Kept, since it still requires every good copy. `combined_test.go` follows the runbook |
+| A wait of 4 s before both files of a survivor's log go back | **Not justified:** it kept a loss out of the test |
+| `unclean-restart` on any block after a power loss | **Narrowed** to the blocks that differed then |
+| A wait of 1 s between a failed sync and the kill of both nodes | **Deleted:** R2 covers that window |
+| A backup is at least 2.5 s old | **Deleted** |
+| Reports of blocks that a failed sync dropped, and of zeroed blocks after a restore with a power loss | Kept: R2 |
+| No writes after a reboot without the witness; a wait until a new witness is confirmed | Kept: both are the stated price of the membership rules |
+
+## What it found
+
+If a sole node lost power and both files of a log were truncated, the log passed for an older one, and the excluded peer undid acknowledged writes.
+The oracle had taken that for a rollback.
