@@ -31,8 +31,8 @@ processes amid writes, and then damages a log and recently written blocks. The t
 | A failed sync of a metadata file counts as a loss of data | **Deleted** |
 | Any block may hold an unlogged write once both nodes have lost their caches | **Narrowed** to lost tails (R2). Narrowing it to the regions written lately failed in 3 of 12,000 seeds, in which both images were restored or damaged: a burst of writes also marks regions that it does not touch |
 | Only the destroyed or the newest version counts as an intact copy | **Narrowed.** A flushed older version on a listed node counts too, if that node's tail proves that no later write was acknowledged. Without that condition, 13 of 6,000 seeds failed, rightly |
-| A sole node that is rolled back and reboots may lose the writes of its last 15 s | **Narrowed** to 13 s, to backups that are younger than that, and to the writes that the backup lacks. What remains is beyond the design's three limits, and is in the manual |
-| The same for any damage to both files of a pair | **Deleted** unless they are intact older versions. That exposed a fault of the product: see below |
+| A sole node that is rolled back and reboots may lose the writes of its last 15 s | **Narrowed** to 11 s, to backups that are younger than that, and to the writes that the backup lacks. What remains is beyond the design's three limits, and is in the manual |
+| The same for any damage to both files of a pair | **Deleted.** That exposed a fault of the product: see below |
 | Zeros on a forcibly promoted node may be unreadable | **Deleted** |
 | Changes of the catalog may be lost whenever an operator might be needed | **Narrowed** to an actual forced promotion |
 | An unreadable block of a sole node that lost power may stay unreadable | **Narrowed:** not if the peer holds the last write that was submitted. Otherwise R3 |
@@ -68,7 +68,7 @@ processes amid writes, and then damages a log and recently written blocks. The t
 | Blocks that the peer has only missed may be reported | **Deleted**, unless an image, a log or both files of a pair are damaged |
 | Reads of a survivor may fail before the resync | **Narrowed** to its damaged blocks, with the same exceptions for images and pairs of files |
 | A cell ends unchecked where an operator is needed | Kept, since it still requires every good copy. `combined_test.go` follows the runbook |
-| A wait of 4 s before both files of a survivor's log go back | **Not justified:** it kept a loss out of the test |
+| A wait of 4 s before both files of a survivor's log go back | **Deleted,** once the group log had closed the loss that it kept out of the test |
 | `unclean-restart` on any block after a power loss | **Narrowed** to the blocks that differed then |
 | A wait of 1 s between a failed sync and the kill of both nodes | **Deleted:** R2 covers that window |
 | A backup is at least 2.5 s old | **Deleted** |
@@ -78,4 +78,4 @@ processes amid writes, and then damages a log and recently written blocks. The t
 ## What it found
 
 If a sole node lost power and both files of a log were truncated, the log passed for an older one, and the excluded peer undid acknowledged writes.
-The oracle had taken that for a rollback.
+The oracle had taken that for a rollback. It showed in 1 of 10,000 random seeds and 5 of 600 aimed ones, and in none of 1,500 with the group log.

@@ -215,8 +215,8 @@ func TestSurvivorStartsOnceFromABackup(t *testing.T) {
 
 	// This is the first step of the runbook "A sole node is outdated".
 	p.StopNodes(syscall.SIGTERM, nodeA)
-	exchangeDirectories()
 	p.LosePower(*matrixSeed, nodeA)
+	exchangeDirectories()
 	p.StartNodes(nodeA)
 	require.Empty(t, p.requireBlocks(0, 0))
 }

@@ -14,8 +14,8 @@ import (
 const (
 	metadataDirectory = "/metadata/"
 	mirrorSuffix      = ".mirror"
-	// rollbackWindow bounds the age of the position that a node which serves alone has last given the witness: 4 s, and a lease of 9 s.
-	rollbackWindow = 13 * time.Second
+	// rollbackWindow bounds the age of the position that a node which serves alone has last given the witness: 2 s between renewals, and a lease of 9 s.
+	rollbackWindow = 11 * time.Second
 	// resultCommitTime bounds how long the log of a healthy node that serves alone lacks the result of a sync.
 	resultCommitTime = 100 * time.Millisecond
 )
@@ -78,8 +78,8 @@ func (r *replicaState) noteInSync() {
 	r.hasLostTail = r.hasLostEvidence
 }
 
-// noteMetadataDamage follows damage to paths on node id. rolledBackTo is the time of their state if they are intact, and otherwise 0.
-func (o *oracle) noteMetadataDamage(id membership.Node, rolledBackTo time.Duration, paths ...string) {
+// noteMetadataDamage follows damage to paths on node id.
+func (o *oracle) noteMetadataDamage(id membership.Node, paths ...string) {
 	r := &o.replicas[id]
 	losesEvidence, impairs := r.wouldLoseEvidence(paths...), r.wouldImpair(paths...)
 	if r.damagedFiles == nil {
@@ -90,7 +90,7 @@ func (o *oracle) noteMetadataDamage(id membership.Node, rolledBackTo time.Durati
 		r.damagedFiles[path] = r.damagedFiles[path] || o.g.isRunning(id) || strings.Contains(path, ".checksums")
 	}
 	if losesEvidence {
-		o.noteEvidenceLoss(id, rolledBackTo)
+		o.noteEvidenceLoss(id, 0) // The other files expose even an intact older version.
 	} else if impairs {
 		r.isImpaired, r.wasImpaired = true, true
 		o.noteLogLoss(id)

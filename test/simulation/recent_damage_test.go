@@ -45,3 +45,19 @@ func (r *checkedRun) damageRandomLog(id membership.Node) {
 	paths := slices.DeleteFunc(r.listMetadataPaths(id), func(path string) bool { return !isLog(path) })
 	r.damageFiles(id, drawElement(r.simulation, []fileDamage{flippedFile, truncatedFile, zeroedFile, missingFile, staleFile}), drawElement(r.simulation, paths))
 }
+
+// A log that is cut short or old must not pass for the current one, since the excluded peer would then undo acknowledged writes.
+func TestSurvivorLosesPowerAndTwoOfItsFilesGoBack(t *testing.T) {
+	runChecked(t, 40, func(r *checkedRun) {
+		r.degrade()
+		r.burst(8)
+		r.runRandomDelay()
+		r.backups[r.primary] = []backup{r.takeBackup(r.primary)}
+		r.burst(8)
+		r.runRandomDelay()
+		r.cutPower(r.primary)
+		paths := r.listMetadataPaths(r.primary)
+		path := drawElement(r.simulation, slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !slices.Contains(paths, getTwinPath(path)) }))
+		r.damageFiles(r.primary, drawElement(r.simulation, []fileDamage{truncatedFile, staleFile}), path, getTwinPath(path))
+	})
+}

@@ -129,14 +129,7 @@ func (r *checkedRun) damageFiles(id membership.Node, kind fileDamage, paths ...s
 	if kind == exchangedFile {
 		disk.ExchangeFiles(paths[0], paths[1])
 	}
-	var rolledBackTo time.Duration
-	switch kind {
-	case staleFile:
-		rolledBackTo = b.time
-	case truncatedFile:
-		rolledBackTo = max(r.excludedAt, r.Now()-logCommitTime) // A log that is cut short passes for an older one.
-	}
-	r.oracle.noteMetadataDamage(id, rolledBackTo, paths...)
+	r.oracle.noteMetadataDamage(id, paths...)
 }
 
 // flipFileBit inverts a bit among the bytes of a file that are in use.
