@@ -29,6 +29,7 @@ func newRootCommand() *cobra.Command {
 		newVolumeCommand(),
 		newVerifyCommand(),
 		newRepairCommand(),
+		newAcknowledgeCommand(),
 		newSwitchoverCommand(),
 		newVMsCommand(),
 		newPromoteCommand(),

@@ -43,6 +43,17 @@ func newStatusCommand() *cobra.Command {
 	return cmd
 }
 
+func newAcknowledgeCommand() *cobra.Command {
+	return bindLocalNode(&cobra.Command{
+		Use: "acknowledge", Short: "End the warnings about repaired divergences and rebuilt disks, on both nodes",
+	}, func(cmd *cobra.Command, node localNode, _ []string) error {
+		if err := node.Acknowledge(cmd.Context()); err != nil {
+			return err
+		}
+		return printResult(cmd, map[string]bool{"acknowledged": true}, "Acknowledged. Unrepaired divergences stay a problem.")
+	})
+}
+
 // readStatus is GetStatus with a timeout, and without nil lists.
 func (n localNode) readStatus(ctx context.Context) (admin.Status, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, statusTimeout, errors.New("the node produced no status within "+statusTimeout.String()))
@@ -119,6 +130,10 @@ func printStatus(cmd *cobra.Command, status admin.Status) error {
 	}
 	fmt.Fprintf(table, "Volumes:\t%d with %s, %d attached\n", len(status.Volumes), formatBytes(totalSize), attachedCount)
 	writeSnapshotRow(table, status.Snapshots)
+	if space := status.Space; space.TotalBytes > 0 {
+		fmt.Fprintf(table, "Data directory:\t%s of %s free; images occupy %s, and can grow by %s\n",
+			formatBytes(space.FreeBytes), formatBytes(space.TotalBytes), formatBytes(space.AllocatedBytes), formatBytes(space.UnallocatedBytes))
+	}
 	fmt.Fprintf(table, "Buffer pool:\t%s of %s in use\n", formatBytes(status.PoolUsedBytes), formatBytes(status.PoolSizeBytes))
 	writeVerifyRows(table, status)
 	counters := status.Counters

@@ -51,6 +51,8 @@ type Status struct {
 	CanFailOver bool `json:"can_fail_over"`
 	// Problems names each reason why not, with the way out.
 	Problems []string `json:"problems"`
+	// HasVMProblem means that one of Problems keeps a VM from running, now or after a failover.
+	HasVMProblem bool `json:"has_vm_problem"`
 	// Warnings names what needs attention, but does not prevent a failover.
 	Warnings     []string      `json:"warnings"`
 	Certificates []Certificate `json:"certificates"`
@@ -59,13 +61,16 @@ type Status struct {
 	Resync     ResyncStatus `json:"resync"`
 	Verify     VerifyStatus `json:"verify"`
 	// Divergences counts the stored reports, and UnrepairedDivergences those not repaired.
-	Divergences           int        `json:"divergence_count"`
-	UnrepairedDivergences int        `json:"unrepaired_divergence_count"`
-	Counters              Counters   `json:"counters"`
-	PoolUsedBytes         int64      `json:"pool_used_bytes"`
-	PoolSizeBytes         int64      `json:"pool_size_bytes"`
-	Volumes               []Volume   `json:"volumes"`
-	Snapshots             []Snapshot `json:"snapshots"`
+	Divergences           int `json:"divergence_count"`
+	UnrepairedDivergences int `json:"unrepaired_divergence_count"`
+	// UnacknowledgedDivergences counts the repaired reports that no operator has acknowledged.
+	UnacknowledgedDivergences int        `json:"unacknowledged_divergence_count"`
+	Space                     Space      `json:"space"`
+	Counters                  Counters   `json:"counters"`
+	PoolUsedBytes             int64      `json:"pool_used_bytes"`
+	PoolSizeBytes             int64      `json:"pool_size_bytes"`
+	Volumes                   []Volume   `json:"volumes"`
+	Snapshots                 []Snapshot `json:"snapshots"`
 }
 
 // ResyncStatus describes the running resync, or else the last one.
@@ -140,6 +145,8 @@ type Volume struct {
 	IsNameReused bool `json:"name_reused"`
 	// ReadySize is the size that guests see. It is below Size while the rest is initialized.
 	ReadySize int64 `json:"ready_size"`
+	// AllocatedBytes is the space of this node's image, or 0 for a block device.
+	AllocatedBytes int64 `json:"allocated_bytes"`
 	// Attached reports that a vhost-user or NBD client uses the volume.
 	Attached    bool   `json:"attached"`
 	VhostSocket string `json:"vhost_socket"`
@@ -200,6 +207,8 @@ type Service interface {
 	// ListDivergences returns the stored reports.
 	ListDivergences(ctx context.Context) ([]divergence.Report, error)
 	Repair(ctx context.Context, spec RepairSpec, progress func(Progress)) (ScanResult, error)
+	// Acknowledge ends the warnings about repaired divergences and rebuilt disks, on both nodes.
+	Acknowledge(ctx context.Context) error
 	// Switchover exchanges the roles of an in-sync pair. Either node accepts it.
 	Switchover(ctx context.Context) error
 	// ForcePromote makes this node the sole primary, even if it lacks acknowledged writes.

@@ -63,6 +63,8 @@ type Node struct {
 	// Each hook is an argument vector, or empty.
 	OnPromote    []string      `toml:"on_promote,omitempty"`
 	OnDemote     []string      `toml:"on_demote,omitempty"`
+	OnCheck      []string      `toml:"on_check,omitempty"`
+	OnQuorum     []string      `toml:"on_quorum,omitempty"`
 	OnDivergence []string      `toml:"on_divergence,omitempty"`
 	HookTimeout  time.Duration `toml:"hook_timeout,omitzero"`
 	// HookRetries counts the attempts after the first. It is always encoded, since 0 is not its default.
@@ -111,12 +113,17 @@ func (n *Node) resolvePaths(directory string) {
 		n.Witness.TLS = n.TLS
 	}
 	resolveFiles(directory, &n.Witness.TLS)
-	for _, hook := range [][]string{n.OnPromote, n.OnDemote, n.OnDivergence} {
+	for _, hook := range n.ListHooks() {
 		// As in a shell, a program name without a slash is looked up in PATH.
 		if len(hook) > 0 && strings.Contains(hook[0], "/") {
 			resolve(directory, &hook[0])
 		}
 	}
+}
+
+// ListHooks returns the argument vector of each hook, by its key.
+func (n *Node) ListHooks() map[string][]string {
+	return map[string][]string{"on_promote": n.OnPromote, "on_demote": n.OnDemote, "on_check": n.OnCheck, "on_quorum": n.OnQuorum, "on_divergence": n.OnDivergence}
 }
 
 // Validate returns an error that names each invalid key.
@@ -138,6 +145,8 @@ func (n *Node) Validate() error {
 		checkSize("checksum_cache_size", n.ChecksumCacheSize, units.MiB),
 		checkHook("on_promote", n.OnPromote),
 		checkHook("on_demote", n.OnDemote),
+		checkHook("on_check", n.OnCheck),
+		checkHook("on_quorum", n.OnQuorum),
 		checkHook("on_divergence", n.OnDivergence),
 		checkFiles("tls", n.TLS),
 		n.Witness.validate(),

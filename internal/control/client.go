@@ -104,6 +104,11 @@ func (c *Client) Repair(ctx context.Context, spec admin.RepairSpec, progress fun
 	return result, err
 }
 
+// Acknowledge implements admin.Service.
+func (c *Client) Acknowledge(ctx context.Context) error {
+	return c.call(ctx, methodAcknowledge, empty{}, nil, &empty{})
+}
+
 // Switchover implements admin.Service.
 func (c *Client) Switchover(ctx context.Context) error {
 	return c.call(ctx, methodSwitchover, empty{}, nil, &empty{})

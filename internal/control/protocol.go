@@ -26,6 +26,7 @@ const (
 	methodRunVerify          = "run-verify"
 	methodListDivergences    = "list-divergences"
 	methodRepair             = "repair"
+	methodAcknowledge        = "acknowledge"
 	methodSwitchover         = "switchover"
 	methodForcePromote       = "force-promote"
 	methodDiscardLocalWrites = "discard-local-writes"

@@ -102,6 +102,7 @@ func newHandler(ctx context.Context, service admin.Service) http.Handler {
 	})
 	addMethod(r, methodRepair, service.Repair)
 	for method, action := range map[string]func(context.Context) error{
+		methodAcknowledge:        service.Acknowledge,
 		methodSwitchover:         service.Switchover,
 		methodForcePromote:       service.ForcePromote,
 		methodDiscardLocalWrites: service.DiscardLocalWrites,

@@ -29,13 +29,14 @@ const (
 	Silent     Health = "silent"
 	NotServing Health = "not-serving"
 	Diverged   Health = "diverged"
+	VMFault    Health = "vm-fault"
 	Degraded   Health = "degraded"
 	Resyncing  Health = "resyncing"
 	Warning    Health = "warning"
 	Healthy    Health = "healthy"
 )
 
-var worstFirst = []Health{Silent, NotServing, Diverged, Degraded, Resyncing, Warning, Healthy}
+var worstFirst = []Health{Silent, NotServing, Diverged, VMFault, Degraded, Resyncing, Warning, Healthy}
 
 // Pair is the state of one pair.
 type Pair struct {
@@ -142,7 +143,9 @@ func (p *Pair) assessSummary(summary *witness.Summary) {
 	if summary.CertificateWarning != "" {
 		p.addProblem(Warning, summary.CertificateWarning)
 	}
-	if summary.Problem != "" {
+	if summary.HasVMProblem {
+		p.addProblem(VMFault, summary.Problem)
+	} else if summary.Problem != "" {
 		p.addProblem(Warning, summary.Problem)
 	} else if !summary.CanFailOver && p.Health == Healthy {
 		p.addProblem(Warning, "cannot fail over")

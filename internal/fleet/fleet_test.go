@@ -21,6 +21,7 @@ func TestReportListsWorstFirst(t *testing.T) {
 		Warning:    func(a, _ *witness.Summary) { a.Problem = "two\nlines" },
 		Resyncing:  func(_, b *witness.Summary) { b.State = admin.Resyncing },
 		Degraded:   func(_, b *witness.Summary) { b.Time = now.Add(-time.Minute) },
+		VMFault:    func(_, b *witness.Summary) { b.Problem, b.HasVMProblem = "no hooks", true },
 		Diverged:   func(_, b *witness.Summary) { b.UnrepairedDivergences = 1 },
 		NotServing: func(a, _ *witness.Summary) { a.Time = now.Add(-time.Minute) },
 		Silent:     func(a, b *witness.Summary) { a.Time, b.Time = now.Add(-time.Minute), now.Add(time.Hour) },
@@ -31,7 +32,7 @@ func TestReportListsWorstFirst(t *testing.T) {
 		entries = append(entries, witness.PairEntry{Pair: string(health), Record: membership.Record{Term: 1}, Summaries: [2]*witness.Summary{a, b}})
 	}
 	report := BuildReport(entries, now)
-	require.Equal(t, 6, report.UnhealthyCount)
+	require.Equal(t, 7, report.UnhealthyCount)
 	require.True(t, slices.EqualFunc(report.Pairs, worstFirst, func(pair Pair, expected Health) bool {
 		return pair.Health == expected && pair.Name == string(expected)
 	}), "%+v", report.Pairs)

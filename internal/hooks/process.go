@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
 	"slices"
@@ -28,13 +29,17 @@ type invocation struct {
 	arguments   []string
 	environment []string
 	input       []byte
+	// result, unless it is nil, receives the standard output.
+	result io.Writer
 }
 
 // newPromotion returns a run of on_promote that leaves the VMs of poweredOffVolumes off.
 func newPromotion(cfg *config.Node, term uint64, poweredOffVolumes []string) invocation {
-	return invocation{event: promoteEvent, arguments: cfg.OnPromote, environment: []string{
-		formatTerm(term), "TWINDISK_POWERED_OFF_VOLUMES=" + strings.Join(poweredOffVolumes, " "),
-	}}
+	return invocation{event: promoteEvent, arguments: cfg.OnPromote, environment: []string{formatTerm(term), formatPoweredOff(poweredOffVolumes)}}
+}
+
+func formatPoweredOff(volumes []string) string {
+	return "TWINDISK_POWERED_OFF_VOLUMES=" + strings.Join(volumes, " ")
 }
 
 func newDemotion(cfg *config.Node, term uint64, isPlanned bool) invocation {
@@ -66,8 +71,12 @@ func StopVMs(ctx context.Context, cfg *config.Node, term uint64) (string, error)
 }
 
 // CheckPrograms returns an error for each configured hook whose program the current user cannot execute.
-func CheckPrograms(cfg *config.Node) error {
-	return errors.Join(checkProgram("on_promote", cfg.OnPromote), checkProgram("on_demote", cfg.OnDemote), checkProgram("on_divergence", cfg.OnDivergence))
+func CheckPrograms(cfg *config.Node) (err error) {
+	hooks := cfg.ListHooks()
+	for _, key := range slices.Sorted(maps.Keys(hooks)) {
+		err = errors.Join(err, checkProgram(key, hooks[key]))
+	}
+	return err
 }
 
 func checkProgram(key string, arguments []string) error {
@@ -108,6 +117,9 @@ func runProcess(ctx context.Context, cfg *config.Node, hook invocation) (string,
 		},
 		hook.environment)
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(hook.input), output, output
+	if hook.result != nil {
+		command.Stdout = hook.result
+	}
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	command.WaitDelay = time.Second

@@ -1,4 +1,4 @@
-// Package hooks runs the operator's programs on role changes and divergences.
+// Package hooks runs the operator's programs that start, stop, suspend and list VMs, and announce divergences.
 package hooks
 
 import (
@@ -50,7 +50,12 @@ type Runner struct {
 	pendingReports []divergence.Report
 	droppedCount   int
 	isReporting    bool
-	failures       map[string]string // By hook group: "role" or divergenceEvent.
+	failures       map[string]string // By hook group: "role", quorumGroup, checkEvent or divergenceEvent.
+	// roleCount counts the role changes, and isPromoted describes the latest.
+	roleCount  int
+	isPromoted bool
+	vmList     vmList
+	quorum     quorumState
 }
 
 type roleChange struct {
@@ -112,7 +117,7 @@ func (r *Runner) NotifyDivergences(reports ...divergence.Report) {
 	}
 }
 
-// ListFailures describes the latest role hook and the latest on_divergence, each only if its last attempt failed.
+// ListFailures describes the latest role hook and each other hook, if its last attempt failed.
 func (r *Runner) ListFailures() []string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -133,6 +138,7 @@ func (r *Runner) queueRole(change roleChange) {
 	if r.ctx.Err() != nil {
 		return
 	}
+	r.roleCount, r.isPromoted = r.roleCount+1, change.event == promoteEvent
 	r.pendingRoles = append(slices.DeleteFunc(r.pendingRoles, func(pending roleChange) bool {
 		if pending.planned != nil || pending.event == promoteEvent {
 			pending.finish(errInterrupted)
@@ -209,7 +215,7 @@ func (r *Runner) runWithRetries(attemptContext, retryContext context.Context, gr
 	for attempt, delay := 0, initialRetryDelay; ; attempt, delay = attempt+1, min(2*delay, maxRetryDelay) {
 		output, err := runProcess(attemptContext, r.config, hook)
 		if output != "" {
-			r.logger.Warn("hook printed a message", "hook", "on_"+hook.event, "output", output)
+			r.logger.Warn("hook printed a message", "hook", formatHookName(hook.event), "output", output)
 		}
 		if attemptContext.Err() != nil {
 			return errInterrupted
@@ -230,12 +236,19 @@ func (r *Runner) recordResult(group, event string, err error) {
 	r.mutex.Lock()
 	delete(r.failures, group)
 	if err != nil {
-		r.failures[group] = fmt.Sprintf("on_%s failed: %v", event, err)
+		r.failures[group] = fmt.Sprintf("%s failed: %v", formatHookName(event), err)
 	}
 	r.mutex.Unlock()
 	if err != nil {
-		r.logger.Error("hook failed", "hook", "on_"+event, "error", err)
+		r.logger.Error("hook failed", "hook", formatHookName(event), "error", err)
 	} else {
-		r.logger.Info("hook succeeded", "hook", "on_"+event)
+		r.logger.Info("hook succeeded", "hook", formatHookName(event))
 	}
+}
+
+func formatHookName(event string) string {
+	if event == suspendEvent || event == resumeEvent {
+		return "on_quorum (" + event + ")"
+	}
+	return "on_" + event
 }

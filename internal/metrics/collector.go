@@ -51,6 +51,13 @@ func (e emitter) addStatus(status admin.Status) {
 	e.addFlag("can_fail_over", "1 if the secondary would take over now.", status.CanFailOver)
 	e.addFlag("peer_connected", "1 if the peer is connected.", status.PeerConnected)
 	e.addFlag("witness_reachable", "1 if the witness answers.", status.WitnessReachable)
+	e.addFlag("vm_problem", "1 if a VM does not run, or would not after a failover.", status.HasVMProblem)
+	e.addGauge("disk_size_bytes", "Size of the data directory's file system.", float64(status.Space.TotalBytes))
+	e.addGauge("disk_free_bytes", "Free space of the data directory.", float64(status.Space.FreeBytes))
+	e.addGauge("disk_allocated_bytes", "Space that the images in the data directory occupy.", float64(status.Space.AllocatedBytes))
+	e.addGauge("disk_unallocated_bytes", "Space by which the images in the data directory can grow.", float64(status.Space.UnallocatedBytes))
+	e.addFlag("disk_space_low", "1 if under a tenth of the data directory is free, and the images could fill that.", status.Space.IsLow())
+	e.addGauge("unacknowledged_divergences", "Repaired divergence reports that no operator has acknowledged.", float64(status.UnacknowledgedDivergences))
 	e.addGauge("pool_used_bytes", "Bytes of the buffer pool in use.", float64(status.PoolUsedBytes))
 	e.addGauge("pool_size_bytes", "Size of the buffer pool.", float64(status.PoolSizeBytes))
 	e.addGauge("dirty_bytes", "Data that awaits resync.", float64(status.DirtyBytes))
@@ -79,8 +86,10 @@ func (e emitter) addStatus(status admin.Status) {
 		e <- prometheus.MustNewConstMetric(expiryMetric, prometheus.GaugeValue, float64(max(0, certificate.ExpiresAt.Unix())), certificate.Name)
 	}
 
+	allocatedMetric := newDescription("volume_allocated_bytes", "Space that this node's image occupies, or 0 for a block device.", "volume")
 	var sizeBytes, attachedCount float64
 	for _, volume := range status.Volumes {
+		e <- prometheus.MustNewConstMetric(allocatedMetric, prometheus.GaugeValue, float64(volume.AllocatedBytes), volume.Name)
 		sizeBytes += float64(volume.Size)
 		attachedCount += toFloat(volume.Attached)
 	}

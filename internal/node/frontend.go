@@ -209,14 +209,27 @@ func (f *frontend) StartGuests() {
 	if f.exports.PromotionTerm == 0 {
 		return
 	}
-	var poweredOffVolumes []string
-	for name, server := range f.servers {
+	for _, server := range f.servers {
 		server.registry.SetExpectsRestart(false)
+	}
+	f.hooks.NotifyPromoted(f.exports.Term, f.listPoweredOffLocked()...)
+}
+
+// listPoweredOffVolumes returns both names of each volume whose VM has powered off, sorted.
+func (f *frontend) listPoweredOffVolumes() []string {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.listPoweredOffLocked()
+}
+
+func (f *frontend) listPoweredOffLocked() (names []string) {
+	for name, server := range f.servers {
 		if server.registry.IsPoweredOff() {
-			poweredOffVolumes = append(poweredOffVolumes, name, server.registry.GetQualifiedName())
+			names = append(names, name, server.registry.GetQualifiedName())
 		}
 	}
-	f.hooks.NotifyPromoted(f.exports.Term, poweredOffVolumes...)
+	slices.Sort(names)
+	return names
 }
 
 // ReportDivergences implements pair.Frontend.
@@ -236,7 +249,6 @@ func (f *frontend) ReportDivergences(reports []divergence.Report) {
 func (f *frontend) fillStatus(status *admin.Status) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	status.Problems = append(status.Problems, f.hooks.ListFailures()...)
 	status.ListenAddress, status.PeerAddress = f.config.ListenAddress, f.config.PeerAddress
 	f.fillSnapshotStatus(status)
 	for index := range status.Volumes {
@@ -248,7 +260,7 @@ func (f *frontend) fillStatus(status *admin.Status) {
 		if server := f.servers[volume.Name]; server != nil {
 			volume.Attached = server.registry.IsAttached()
 			if server.vhost == nil {
-				status.Problems = append(status.Problems, fmt.Sprintf("the socket %s could not be created: see the log", volume.VhostSocket))
+				status.AddVMProblem(fmt.Sprintf("the socket %s could not be created: see the log", volume.VhostSocket))
 			}
 		}
 	}

@@ -90,10 +90,14 @@ func (n *node) start(ctx context.Context) error {
 		return err
 	}
 	options.GetCertificateExpiry = certificates.ownExpiry.Load
-	n.service = &service{pair: pair.New(options), frontend: n.frontend, certificates: certificates}
+	space := &spaceMonitor{}
+	options.Host = host{n.frontend.hooks, space}
+	n.service = &service{space: space, pair: pair.New(options), frontend: n.frontend, certificates: certificates}
 	if err := n.service.run(context.Background(), n.service.pair.Start); err != nil {
 		return err
 	}
+	go space.run(ctx, n.config, n.service.GetStatus)
+	n.frontend.hooks.StartChecks(n.frontend.listPoweredOffVolumes)
 	server, err := control.Listen(n.config.ControlSocketPath(), n.service)
 	if err != nil {
 		return err
@@ -210,7 +214,7 @@ func (n *node) publishStatus(ctx context.Context) {
 	for ; ctx.Err() == nil; time.Sleep(statusCheckInterval) {
 		status, err := n.service.GetStatus(ctx)
 		hasChanged := status.State != published.State || status.Term != published.Term || status.CanFailOver != published.CanFailOver ||
-			status.WitnessReachable != published.WitnessReachable
+			status.WitnessReachable != published.WitnessReachable || status.HasVMProblem != published.HasVMProblem
 		// The control plane reports an unreachable witness.
 		if err == nil && (hasChanged || time.Since(publishedAt) > witness.StatusInterval) && n.witness.PublishStatus(status) == nil {
 			published, publishedAt = status, time.Now()

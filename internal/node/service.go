@@ -20,6 +20,7 @@ type service struct {
 	pair         *pair.Pair
 	frontend     *frontend
 	certificates *certificateMonitor
+	space        *spaceMonitor
 }
 
 // runForResult returns the result of body, or the error of ctx if that ends first.
@@ -54,11 +55,16 @@ func (s *service) GetStatus(ctx context.Context) (admin.Status, error) {
 	s.certificates.refreshFiles(ctx)
 	status, err := runForResult(ctx, s.pair, func(*task.Task) (admin.Status, error) {
 		status := s.pair.GetStatus()
+		for _, failure := range s.frontend.hooks.ListFailures() {
+			status.AddVMProblem(failure)
+		}
+		s.pair.AddHosts(&status)
 		status.AddCertificates(s.certificates.listCertificates(s.pair.GetPeerCertificateExpiry()), time.Now())
 		return status, nil
 	})
 	slices.SortFunc(status.Volumes, func(a, b admin.Volume) int { return strings.Compare(a.Name, b.Name) })
 	s.frontend.fillStatus(&status)
+	s.space.fillVolumes(status.Volumes)
 	status.Version = version.Get()
 	return status, err
 }
@@ -102,6 +108,8 @@ func (s *service) Repair(ctx context.Context, spec admin.RepairSpec, progress fu
 		return s.pair.Repair(t, spec, newOperation(ctx, progress))
 	})
 }
+
+func (s *service) Acknowledge(ctx context.Context) error { return s.run(ctx, s.pair.Acknowledge) }
 
 func (s *service) Switchover(ctx context.Context) error { return s.run(ctx, s.pair.Switchover) }
 

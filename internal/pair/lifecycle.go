@@ -156,12 +156,21 @@ func (p *Pair) handleStored(superblock metadata.Superblock) {
 	if record := current.Record; record != previous.Record {
 		p.logger.Info("new term", "term", record.Term, "primary", record.Primary, "degraded", record.Degraded)
 	}
+	if isDiskReplaced(current, p.options.Self) && !isDiskReplaced(previous, p.options.Self) {
+		p.reportLostData("has found none of its data in " + filepath.Dir(p.options.MetadataDirectory))
+	}
 	if current.Defect == membership.Outdated && previous.Defect != membership.Outdated {
+		p.reportLostData("has found an earlier state of its data")
 		p.logger.Error("this node's disk is outdated, so every block will be compared with the peer's", "checkpoint", previous.Checkpoint, "expected_checkpoint", current.Checkpoint)
 	}
 	if current.Defect == membership.Diverged && previous.Defect != membership.Diverged {
 		p.reportDivergedWrites()
 	}
+}
+
+// isDiskReplaced reports that node was in sync with a disk other than that of state.
+func isDiskReplaced(state membership.State, node membership.Node) bool {
+	return state.Record.Disks[node] != "" && state.Record.Disks[node] != state.Disk
 }
 
 // reportDivergedWrites reports the blocks that the primary may lack.

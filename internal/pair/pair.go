@@ -55,6 +55,8 @@ type Options struct {
 	Network     transport.Network
 	Witness     membership.Witness
 	Frontend    Frontend
+	// Host may be nil.
+	Host Host
 	// GetCertificateExpiry, unless it is nil, supplies peer.Health.CertificateExpiry.
 	GetCertificateExpiry func() int64
 	// Pool and ReadPool come from CreatePools.
@@ -115,6 +117,7 @@ type Pair struct {
 	isClosed  bool
 	metaStall store.StallMeter
 	faults    faults
+	host      hostState
 	// witnessErr is the result of the latest call to the witness.
 	witnessErr error
 
@@ -166,6 +169,7 @@ func New(options Options) *Pair {
 	p.connector = p.newConnector()
 	p.catalog = p.newCatalog()
 	p.registerHandlers()
+	p.registerHostHandlers()
 	p.createVerifier()
 	return p
 }
@@ -211,6 +215,7 @@ func (p *Pair) tick() {
 	p.shared.GuestBacklog.Age()
 	p.shared.LinkFrames.Age()
 	p.step()
+	p.tickHost(now)
 	p.After(p.getTickInterval(), p.tick)
 }
 
@@ -247,7 +252,7 @@ func (p *Pair) applyPolicy(now time.Duration) {
 		p.unwritableSince = now
 	}
 	policy.Refusing = !p.machine.IsPrimary() || p.stopping && p.session == nil ||
-		p.unwritableSince != 0 && now > p.unwritableSince+p.options.IOHoldTimeout && !faultpoint.IsActive("no-io-hold-timeout")
+		p.unwritableSince != 0 && now > p.unwritableSince+p.options.IOHoldTimeout && (policy.Serve || !p.areGuestsSuspended()) && !faultpoint.IsActive("no-io-hold-timeout")
 	if p.stopping && p.session == nil && !faultpoint.IsActive("serve-while-stopping") {
 		// Nothing renews the lease any more, so a request that started now might wait for it forever.
 		policy.Serve, policy.IsStandalone = false, false

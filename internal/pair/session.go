@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
+	"twindisk/internal/admin"
 	"twindisk/internal/membership"
 	"twindisk/internal/peer"
 	"twindisk/internal/replication"
@@ -22,6 +24,9 @@ type session struct {
 	plan membership.Plan
 	// listed says which nodes the record listed as in sync when they connected.
 	listed [2]bool
+	// sentHost and peerHost are nil until the first notification in that direction.
+	sentHost, peerHost *admin.Host
+	hostDueAt          time.Duration
 }
 
 func (p *Pair) newConnector() *peer.Connector {

@@ -59,6 +59,9 @@ func (v *volume) getStoredLogOffset() writelog.Offset {
 }
 
 func (v *volume) CreateReplica(t *task.Task, size int64, content catalog.Content) error {
+	if content == catalog.Outdated && v.entry.ReadySize > 0 && v.entry.Identities[v.pair.options.Self] != "" {
+		v.pair.reportLostData("has found no metadata of volume " + v.entry.Name)
+	}
 	minOffset := v.getStoredLogOffset()
 	err := v.pair.runOnVolume(t, v, func(t *task.Task) error {
 		return v.Replica.Create(t, size, replicaContents[content], minOffset)
@@ -83,6 +86,9 @@ func (v *volume) OpenReplica(t *task.Task, size int64) (catalog.ImageMatch, erro
 }
 
 func (v *volume) RecoverReplica(t *task.Task, isReplaced bool) error {
+	if isReplaced {
+		v.pair.reportLostData("has found a missing or different image of volume " + v.entry.Name)
+	}
 	return v.pair.runOnVolume(t, v, func(t *task.Task) error {
 		return v.Replica.Recover(t, isReplaced)
 	})

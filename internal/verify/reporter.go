@@ -70,6 +70,9 @@ type Reporter struct {
 	// latestTime is the latest time of any report or resolution that this node knows.
 	latestTime time.Time
 
+	acknowledgedUntil   time.Time
+	acknowledgementLock task.Mutex
+
 	summary logSummary
 	// unrepairedCounts counts the unrepaired reports that were added, by volume name.
 	unrepairedCounts map[string]int
@@ -81,6 +84,7 @@ func NewReporter(options ReporterOptions) *Reporter {
 	r.quarantine = divergence.NewQuarantine(options.Files, filepath.Join(options.Directory, "quarantine"), quarantineLimit)
 	reportsNotification.Handle(options.Registry, func(_ *peer.Connection, reports []divergence.Report) { r.queueReports(reports) })
 	resolutionNotification.Handle(options.Registry, func(_ *peer.Connection, received resolution) { r.queueResolution(received) })
+	acknowledgementNotification.Handle(options.Registry, r.handleAcknowledgement)
 	return r
 }
 
@@ -89,7 +93,9 @@ func (r *Reporter) Open(t *task.Task) error {
 	var reports []divergence.Report
 	err := t.Offload(func() (err error) {
 		if r.log, err = divergence.OpenLog(r.options.Files, filepath.Join(r.options.Directory, "reports")); err == nil {
-			reports = r.log.List()
+			if reports = r.log.List(); len(reports) > 0 {
+				r.acknowledgedUntil = r.log.ReadAcknowledgement()
+			}
 		}
 		return err
 	})
@@ -142,6 +148,7 @@ func (r *Reporter) ShareReports(c *peer.Connection) {
 		// A report that was queued before the connection existed has not been sent.
 		r.AwaitStored(t)
 		sendReports(c, r.log.ListSpans())
+		r.shareAcknowledgement(c)
 	})
 }
 

@@ -1,6 +1,9 @@
 package verify
 
 import (
+	"slices"
+	"time"
+
 	"twindisk/internal/divergence"
 	"twindisk/internal/rangeset"
 )
@@ -14,18 +17,23 @@ type recheckRange struct {
 	hasUnverifiable bool
 }
 
-// logSummary is what the loop needs to know about the unrepaired reports. It is immutable.
+// logSummary is what the loop needs to know about the reports. It is immutable.
 type logSummary struct {
 	// recheckable has sorted, disjoint ranges by volume name.
 	recheckable       map[string][]recheckRange
 	unverifiable      []divergence.Report
 	unverifiableBytes int64
+	// repairTimes holds the sorted times of the repaired reports.
+	repairTimes []time.Time
 }
 
 // summarizeReports requires reports that are sorted by volume and offset.
 func summarizeReports(reports []divergence.Report) logSummary {
 	summary := logSummary{recheckable: map[string][]recheckRange{}}
 	for _, report := range reports {
+		if report.Repaired {
+			summary.repairTimes = append(summary.repairTimes, report.Time)
+		}
 		// Only an operator or a guest's write changes an undecided block, and the cycle notices the latter.
 		if report.Repaired || report.Cause == divergence.Undecided {
 			continue
@@ -45,5 +53,6 @@ func summarizeReports(reports []divergence.Report) logSummary {
 			}
 		}
 	}
+	slices.SortFunc(summary.repairTimes, time.Time.Compare)
 	return summary
 }

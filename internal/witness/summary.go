@@ -30,6 +30,7 @@ type Summary struct {
 	PeerAddress   string `json:"peer_address,omitzero"`
 	// VerifyOverdue reports that some block has not been compared for a whole verify period.
 	VerifyOverdue bool `json:"verify_overdue,omitzero"`
+	HasVMProblem  bool `json:"has_vm_problem,omitzero"`
 	// Problem is the beginning of the first of the status's problems.
 	Problem string `json:"problem,omitzero"`
 	// CertificateWarning describes the certificate that expires first, if that is soon.
@@ -47,6 +48,7 @@ func summarizeStatus(status admin.Status, now time.Time) Summary {
 		CanFailOver:           status.CanFailOver,
 		ListenAddress:         status.ListenAddress,
 		PeerAddress:           status.PeerAddress,
+		HasVMProblem:          status.HasVMProblem,
 		VolumeCount:           len(status.Volumes),
 		DirtyBytes:            status.DirtyBytes,
 		UnrepairedDivergences: status.UnrepairedDivergences,

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -87,6 +88,12 @@ func (h host) promoteWithPoweredOff(volumes string) {
 	h.run("TWINDISK_EVENT=promote", "TWINDISK_POWERED_OFF_VOLUMES="+volumes, "bash", "hook", ".", "qemu:///session")
 }
 
+// check returns the output of the event check, without the digests.
+func (h host) check(poweredOffVolumes string) string {
+	output := h.run("TWINDISK_EVENT=check", "TWINDISK_POWERED_OFF_VOLUMES="+poweredOffVolumes, "bash", "hook", ".", "qemu:///session")
+	return regexp.MustCompile(` [0-9a-f]{16} `).ReplaceAllString(output, " ")
+}
+
 func isRunning(pid string) bool {
 	commandLine, _ := os.ReadFile("/proc/" + pid + "/cmdline")
 	return len(commandLine) > 0
@@ -105,7 +112,10 @@ func TestQEMUHook(t *testing.T) {
 	h.runHook("promote")
 	require.Equal(t, pid, h.run("cat", "vms/web.pid"))
 	require.True(t, isRunning(pid))
+	require.Equal(t, "running web", h.check(""))
 	h.requirePlannedStopForcesOff("web")
+	require.Equal(t, "stopped web", h.check("vm01"))
+	require.Equal(t, "off web", h.check("vm00"))
 	require.False(t, isRunning(pid))
 	h.promoteWithPoweredOff("vm01 vm00")
 	require.Equal(t, pid, h.run("cat", "vms/web.pid"))
@@ -165,7 +175,17 @@ func TestLibvirtHook(t *testing.T) {
 	require.Contains(t, h.run("virsh", "qemu-monitor-command", "web", "--hmp", "info qtree"), "vhost-user-blk-pci")
 	h.runHook("promote")
 	require.Equal(t, id, h.run("virsh", "domid", "web"))
+	require.Equal(t, "running nbd\nrunning passthrough\nrunning web", h.check(""))
+	listPaused := func() []string { return strings.Fields(h.run("virsh", "list", "--name", "--state-paused")) }
+	h.run("virsh", "suspend", "passthrough")
+	h.runHook("suspend")
+	require.Eventually(t, func() bool { return len(listPaused()) == 4 }, time.Minute, 50*time.Millisecond)
+	h.runHook("resume")
+	h.runHook("resume")
+	require.ElementsMatch(t, []string{"unrelated", "passthrough"}, listPaused())
+	h.run("virsh", "resume", "passthrough")
 	h.requirePlannedStopForcesOff("web", "nbd", "passthrough")
+	require.Equal(t, "stopped nbd\nstopped passthrough\noff web", h.check("vm00"))
 	h.promoteWithPoweredOff("vm00 vm01")
 	require.ElementsMatch(t, []string{"unrelated", "passthrough"}, strings.Fields(h.run("virsh", "list", "--name")))
 	h.run("TWINDISK_EVENT=promote", "TWINDISK_VM=nbd", "bash", "hook", ".", "qemu:///session")

@@ -70,6 +70,18 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "A hook of pair {{ $labels.pair }} failed, so VMs may be down"
+      - alert: TwindiskVMProblem
+        expr: max by (pair) (twindisk_vm_problem) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A VM of pair {{ $labels.pair }} does not run, or would not after a failover: see twindisk status"
+      - alert: TwindiskDiskFillingUp
+        expr: count by (pair) (twindisk_disk_space_low == 1 or (twindisk_disk_free_bytes < twindisk_disk_unallocated_bytes and twindisk_disk_free_bytes < twindisk_disk_size_bytes / 2 and predict_linear(twindisk_disk_free_bytes[6h], 86400) < 0))
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A data directory of pair {{ $labels.pair }} is nearly full, or will be within a day"
       - alert: TwindiskCertificateExpiring
         expr: min by (pair) (twindisk_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         for: 10m

@@ -182,3 +182,28 @@ tests:
             exp_annotations: { summary: "A snapshot of pair failed has failed or is older than a day, so a backup may be missing" }
           - exp_labels: { pair: old, severity: warning }
             exp_annotations: { summary: "A snapshot of pair old has failed or is older than a day, so a backup may be missing" }
+  - interval: 1m
+    input_series:
+      - { series: 'twindisk_vm_problem{pair="good",node="a"}', values: '0x20' }
+      - { series: 'twindisk_vm_problem{pair="bad",node="a"}', values: '1x20' }
+      - { series: 'twindisk_disk_space_low{pair="good",node="a"}', values: '0x20' }
+      - { series: 'twindisk_disk_space_low{pair="bad",node="a"}', values: '1x20' }
+      - { series: 'twindisk_disk_free_bytes{pair="growing",node="a"}', values: '400-1x20' }
+      - { series: 'twindisk_disk_size_bytes{pair="growing",node="a"}', values: '1000x20' }
+      - { series: 'twindisk_disk_unallocated_bytes{pair="growing",node="a"}', values: '5000x20' }
+      - { series: 'twindisk_disk_free_bytes{pair="thick",node="a"}', values: '400-1x20' }
+      - { series: 'twindisk_disk_size_bytes{pair="thick",node="a"}', values: '1000x20' }
+      - { series: 'twindisk_disk_unallocated_bytes{pair="thick",node="a"}', values: '0x20' }
+    alert_rule_test:
+      - alertname: TwindiskVMProblem
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { pair: bad, severity: warning }
+            exp_annotations: { summary: "A VM of pair bad does not run, or would not after a failover: see twindisk status" }
+      - alertname: TwindiskDiskFillingUp
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { pair: bad, severity: warning }
+            exp_annotations: { summary: "A data directory of pair bad is nearly full, or will be within a day" }
+          - exp_labels: { pair: growing, severity: warning }
+            exp_annotations: { summary: "A data directory of pair growing is nearly full, or will be within a day" }

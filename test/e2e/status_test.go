@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -63,7 +64,8 @@ func TestStatusNamesFrozenDisk(t *testing.T) {
 		d.submit(client.Request{Op: client.OpWrite, Data: pairtest.GenerateData(1, 4*kib)})
 		p.AwaitDegraded(healthy.id)
 		// The faulty node then tries to store the new term.
-		p.WaitUntil("the faulty node learns of its exclusion", func() bool { return faulty.getStatus().Term == healthy.getStatus().Term })
+		term := fmt.Sprintf(", term %d\n", healthy.getStatus().Term)
+		p.WaitUntil("the faulty node learns of its exclusion", func() bool { return strings.Contains(faulty.runCommand("status"), term) })
 		faulty.waitForFirstProblem("this node's disk has made no progress")
 		healthy.waitForFirstProblem("node " + faulty.id.String() + "'s disk has stopped responding")
 		unfreeze()

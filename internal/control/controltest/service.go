@@ -108,6 +108,11 @@ func (s *Service) Repair(ctx context.Context, spec admin.RepairSpec, progress fu
 	return s.Result, s.recordCall(ctx, fmt.Sprintf("Repair %v", spec), progress, nil)
 }
 
+// Acknowledge implements admin.Service.
+func (s *Service) Acknowledge(ctx context.Context) error {
+	return s.recordCall(ctx, "Acknowledge", nil, nil)
+}
+
 // Switchover implements admin.Service.
 func (s *Service) Switchover(ctx context.Context) error {
 	return s.recordCall(ctx, "Switchover", nil, nil)
