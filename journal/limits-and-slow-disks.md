@@ -46,7 +46,7 @@ Each attempt to rejoin stalled guests for the 0.8 s of ENOSPC retries: 10 stalls
 the retries while the disk is still full removes them: the longest stall in those 30 s was 0.05 s.
 
 A full node then still could not rejoin after the guest had discarded everything, because the sparse volume's log had to grow to record the
-discard. Preallocating every log costs up to 20 MiB per sparse volume, so metadata files take space from the shared reserve instead.
+discard. Metadata files now take space from the shared reserve. Logs have since become preallocated, but checksum tables still grow.
 
 ## A frozen disk
 

@@ -67,7 +67,7 @@ func (p *Pair) wasRecentlyFull() bool {
 }
 
 // recordPeerFault keeps the cause of a connection's end, unless that says nothing about the peer.
-func (p *Pair) recordPeerFault(err error) {
+func (p *Pair) recordPeerFault(err error, reported peer.DisconnectReason) {
 	switch f := &p.faults; {
 	case faultpoint.IsActive("status-omits-peer-fault"):
 	case errors.Is(err, peer.ErrDiskFull), errors.Is(err, replication.ErrPeerFailure) && errors.Is(err, block.ErrNoSpace):
@@ -80,7 +80,21 @@ func (p *Pair) recordPeerFault(err error) {
 		f.peerFault = peerLinkStalled
 	case errors.Is(err, peer.ErrStopping):
 		f.peerFault = ""
+	case reported == peer.DiskFull:
+		f.peerFault = peerDiskFull
+	case reported == peer.DiskFailed:
+		f.peerFault = peerDiskFailed
 	}
+}
+
+func (f *faults) getDiskFault() peer.DisconnectReason {
+	switch {
+	case f.diskErr == nil:
+		return ""
+	case errors.Is(f.diskErr, replication.ErrDiskFull):
+		return peer.DiskFull
+	}
+	return peer.DiskFailed
 }
 
 // clearFaults follows a resync.

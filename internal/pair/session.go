@@ -63,6 +63,7 @@ func (o connectionOwner) HandleRefusedDial() {
 
 func (o connectionOwner) GetHealth() peer.Health {
 	health := peer.Health{DiskStall: o.pair.faults.diskStall.Duration, IsDiskBusy: o.pair.faults.diskStall.IsBusy, LacksWitness: o.pair.witnessErr != nil}
+	health.DiskFault = o.pair.faults.getDiskFault()
 	if getExpiry := o.pair.options.GetCertificateExpiry; getExpiry != nil {
 		health.CertificateExpiry = getExpiry()
 	}
@@ -133,7 +134,7 @@ func (o connectionOwner) HandleClose(c *peer.Connection) {
 	case errors.Is(err, peer.ErrLinkStalled):
 		p.connector.DelayReconnect()
 	}
-	p.recordPeerFault(err)
+	p.recordPeerFault(err, c.GetPeerHealth().DiskFault)
 	if c.IsAccepted() {
 		p.machine.Disconnect()
 		for _, v := range p.volumes {

@@ -140,6 +140,7 @@ func (c *Connection) handleHello(hello *Hello) error {
 
 func (c *Connection) handleMessage(m *message) error {
 	if !c.isAccepted {
+		c.peerHealth = m.Health
 		return c.handleHello(m.Hello)
 	}
 	owner := c.options.Owner

@@ -18,9 +18,9 @@ const (
 // Connector keeps at most one Connection open. Node a dials it. Node b dials only
 // to learn whether a is down, and to tell a that b has no connection.
 type Connector struct {
-	options              Options
-	current              *Connection
-	isDialing, isStopped bool
+	options                          Options
+	current                          *Connection
+	isDialing, isStopped, hasDelayed bool
 	// dialAt is the time of the next dial, and acceptAt the end of DelayReconnect.
 	dialAt, acceptAt          time.Duration
 	redialDelay, failureDelay time.Duration
@@ -58,11 +58,11 @@ func (c *Connector) GetProblem() string { return c.problem }
 func (c *Connector) GetReconnectCount() int64 { return c.reconnectCount }
 
 // DelayReconnect prevents new connections for a delay that doubles with each failure, until ResetFailureDelay.
-// Calls during the delay belong to the same failure.
+// Calls before the next connection belong to the same failure. That connection tells the peer of it.
 func (c *Connector) DelayReconnect() {
-	if now := c.now(); now >= c.acceptAt {
+	if !c.hasDelayed {
 		c.failureDelay = min(max(2*c.failureDelay, minFailureDelay), maxFailureDelay)
-		c.acceptAt = now + c.failureDelay
+		c.acceptAt, c.hasDelayed = c.now()+c.failureDelay, true
 	}
 }
 
@@ -142,10 +142,10 @@ func (c *Connector) acceptLink(header transport.ConnectionHeader, link transport
 
 func (c *Connector) open(id uint64, connection transport.Connection) {
 	opened := &Connection{connector: c, options: &c.options, id: id, liveness: liveness{receivedAt: c.now()}, calls: map[uint64]*pendingCall{}}
-	c.current = opened
+	c.current, c.hasDelayed = opened, false
 	opened.channel.stream = connection.Open(c.options.Scheduler.Executor, opened.receive)
 	opened.hello = c.options.Owner.HandleOpen(opened)
-	opened.channel.send(&message{Hello: &opened.hello})
+	opened.channel.send(&message{Hello: &opened.hello, Health: c.options.Owner.GetHealth()})
 }
 
 func (c *Connector) handleClosed(closed *Connection) {

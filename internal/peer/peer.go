@@ -52,6 +52,8 @@ type Health struct {
 	// DiskStall is how long the sender's disk has made no progress. IsDiskBusy means that it is slow enough to explain late replies.
 	DiskStall  time.Duration `json:"disk_stall,omitzero"`
 	IsDiskBusy bool          `json:"is_disk_busy,omitzero"`
+	// DiskFault repeats the reason of an earlier Disconnect until the sender is in sync again, because the end of a link may have overtaken that.
+	DiskFault DisconnectReason `json:"disk_fault,omitzero"`
 	// LacksWitness means that the sender's latest call to the witness failed.
 	LacksWitness bool `json:"lacks_witness,omitzero"`
 	// CertificateExpiry is when the sender's certificate expires, in Unix seconds, or 0 if that is unknown.

@@ -22,7 +22,7 @@ const (
 	reserveSlack = 64 << 10
 	// minReserveSize is increased by twice the size of the largest file that was replaced, for a file and its mirror.
 	minReserveSize = 512 << 10
-	// Each open file in the metadata directory adds growthAllowance, so that a full node can log the resync that frees its space.
+	// Each open file in the metadata directory adds growthAllowance, so that a full node can store the checksums of the resync that frees its space.
 	growthAllowance, maxGrowthReserve = 512 << 10, 256 << 20
 )
 

@@ -22,7 +22,7 @@ func TestStatusNamesDiskFaultOnBothNodes(t *testing.T) {
 					problems := c.getStatus(id).Problems
 					return len(problems) > 0 && strings.HasPrefix(problems[0], prefix)
 				}
-				c.waitUntil(time.Second, "explained on both nodes", func() bool {
+				c.waitUntil(4*time.Second, "explained on both nodes", func() bool {
 					return hasFirstProblem(faultyNode, "this node's disk "+causes.own) && hasFirstProblem(faultyNode.Peer(), "node "+faultyNode.String()+"'s disk "+causes.peer)
 				})
 				c.requireRecovery()
