@@ -35,8 +35,6 @@ type write struct {
 	isDegraded bool
 	// mayLookUnflushed marks the nodes that may have lost the log entry which says that they synced it.
 	mayLookUnflushed [2]bool
-	// mayLookUnacknowledged means that a node which served alone has lost power before its log was certain to have the result.
-	mayLookUnacknowledged bool
 }
 
 // getEndTime returns the time after which a later write supersedes w.

@@ -92,14 +92,6 @@ func (o *oracle) noteProcessEnd(id membership.Node) {
 			delete(o.inFlight, w)
 		}
 	}
-	for _, path := range o.g.Hosts[id].Disk.InterruptedSyncs {
-		volume := o.getVolume(id, path)
-		for _, w := range o.g.unflushed[volume] {
-			for _, b := range o.listBlocks(volume, w.offset, w.length) {
-				b.mayLookDropped[id] = true
-			}
-		}
-	}
 	o.noteFault()
 }
 
@@ -142,22 +134,6 @@ func (o *oracle) noteCacheLoss(id membership.Node) {
 	}
 	o.g.noteLostCache(id)
 	o.noteFault()
-}
-
-// markLastDegradedWrites follows a power loss of id. A node that serves alone acknowledges a write once its data
-// is synced, and logs that afterwards. Until then, damage to the block looks like a tear of an unacknowledged write.
-func (o *oracle) markLastDegradedWrites(id membership.Node) {
-	if !o.g.isExcluded(id.Peer()) {
-		return
-	}
-	for b := range o.iterateBlocks() {
-		for w := range o.iterateWrites(b) {
-			// A write may have started before the exclusion, and still have reached only this node.
-			if w.isSaved && w.endedAt > max(o.g.excludedAt, o.replicas[id].committedUntil) {
-				b.isUncertain, w.mayLookUnflushed[id], w.mayLookUnacknowledged = true, true, true
-			}
-		}
-	}
 }
 
 func (o *oracle) noteWriteStart(volume string, w *write) {
@@ -217,8 +193,6 @@ func (o *oracle) observeHosts() {
 	for _, host := range o.g.Hosts {
 		if r, now := &o.replicas[host.Node], o.g.Now(); isImpeded(host) {
 			r.impededAt = now
-		} else if now > r.impededAt+3*resultCommitTime {
-			r.committedUntil = now - resultCommitTime
 		}
 	}
 }
@@ -237,7 +211,7 @@ func (o *oracle) noteInSync() {
 		}
 	}
 	for b := range o.iterateBlocks() {
-		b.isUncertain, b.mayLookDropped, b.lateWriter = false, [2]bool{}, nil
+		b.isUncertain, b.lateWriter = false, nil
 		if len(b.damages) == 1 && b.damages[0].needsResync && !o.mayBeLost(b) {
 			id := b.damages[0].node
 			require(o.isValid(b, o.getCopy(id, b)), "the pair is in sync, but node %s lacks block %d of %s", id, b.index, b.volume)

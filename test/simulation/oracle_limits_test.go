@@ -101,7 +101,7 @@ func (o *oracle) isAmbiguous(b *blockState, d *damage, hasIntactCopy bool) bool 
 	g, peer := o.g, d.node.Peer()
 	if !b.isUncertain {
 		// Once both tails are lost, any block of an intent region may hold an unlogged write.
-		return !hasIntactCopy && (b.mayLookDropped[d.node] || !g.record.Degraded && o.replicas[nodeA].hasLostTail && o.replicas[nodeB].hasLostTail)
+		return !hasIntactCopy && !g.record.Degraded && o.replicas[nodeA].hasLostTail && o.replicas[nodeB].hasLostTail
 	}
 	return !hasIntactCopy || !o.isListed(peer) || g.lostCacheAt[peer] != 0 && !o.holdsFlushedVersion(peer, b)
 }
@@ -135,7 +135,7 @@ func (o *oracle) acceptAmbiguity(b *blockState, d *damage) {
 	}
 	peer := d.node.Peer()
 	for w := range o.iterateWrites(b) {
-		isLostOnPeer := w.startedAt <= o.g.lostCacheAt[peer] || (w.isDegraded || w.mayLookUnacknowledged) && o.g.isExcluded(peer)
+		isLostOnPeer := w.startedAt <= o.g.lostCacheAt[peer] || w.isDegraded && o.g.isExcluded(peer)
 		w.isSaved = w.isSaved && (w.isFlushed && !w.mayLookUnflushed[d.node] || !isLostOnPeer)
 	}
 }

@@ -16,7 +16,7 @@ const (
 	mirrorSuffix      = ".mirror"
 	// rollbackWindow bounds the age of the position that a node which serves alone has last given the witness: 2 s between renewals, and a lease of 9 s.
 	rollbackWindow = 11 * time.Second
-	// resultCommitTime bounds how long the log of a healthy node that serves alone lacks the result of a sync.
+	// resultCommitTime bounds how long a healthy node takes to commit its log.
 	resultCommitTime = 100 * time.Millisecond
 )
 
@@ -28,10 +28,10 @@ type replicaState struct {
 	isImpaired, hasLostEvidence bool
 	// rolledBackTo is the time of the state to which its metadata has returned, and evidenceLostAt that of the fault.
 	rolledBackTo, evidenceLostAt time.Duration
-	// impededAt is the latest time at which its process or disk was seen not to work. The log has the results of the syncs before committedUntil.
-	impededAt, committedUntil time.Duration
-	powerLostAt               time.Duration
-	hasExchangedImages        bool
+	// impededAt is the latest time at which its process or disk was seen not to work.
+	impededAt          time.Duration
+	powerLostAt        time.Duration
+	hasExchangedImages bool
 	// hasLostTail means that the node has lost power or its metadata since the pair was last in sync.
 	hasLostTail bool
 	// wasImpaired stays set after the node has caught up.

@@ -57,8 +57,6 @@ type blockState struct {
 	isUnsynced [2]bool
 	// writtenAt is, for each node, the time at which its disk last wrote the block.
 	writtenAt [2]time.Duration
-	// mayLookDropped marks the nodes that have crashed during the sync of a write, since the pair was last in sync.
-	mayLookDropped [2]bool
 	// lateWriter, unless it is nil, may still apply a write that it received before its exclusion.
 	lateWriter *world.Process
 	// lostAt is the latest time at which no disk was known to hold the required version, or 0.
@@ -77,7 +75,6 @@ func newOracle(g *guests, indexes []int64) *oracle {
 		host.OnProcessEnd = func() { o.noteProcessEnd(host.Node) }
 		host.OnPowerLoss = func() {
 			o.replicas[host.Node].powerLostAt = g.Now()
-			o.markLastDegradedWrites(host.Node)
 			o.noteTailLoss(host.Node)
 			o.noteLogLoss(host.Node)
 		}

@@ -39,8 +39,6 @@ type Disk struct {
 	// RedirectWrite, if set, returns the index of the block that receives the data for
 	// block index, or DroppedWrite. The write succeeds either way.
 	RedirectWrite func(path string, index int64) int64
-	// InterruptedSyncs lists the paths of the syncs whose results the latest process that ended never received.
-	InterruptedSyncs []string
 
 	world           *World
 	host            *Host
@@ -183,11 +181,7 @@ func (d *Disk) isFull(path string) bool {
 
 // abortOperations settles the operations of a process that has ended.
 func (d *Disk) abortOperations() {
-	d.InterruptedSyncs = nil
 	for _, aborted := range d.inFlight {
-		if aborted.op.Kind == store.Sync {
-			d.InterruptedSyncs = append(d.InterruptedSyncs, aborted.file.path)
-		}
 		if !aborted.isApplied && !d.isHung && aborted.isWrite() {
 			_ = aborted.write(true) // No process is left to receive the result.
 		}
