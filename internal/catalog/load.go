@@ -26,9 +26,9 @@ func (c *Catalog) Load(t *task.Task, reference *metadata.CatalogReference) error
 	}
 	var file metadata.CatalogFile
 	var needsRewrite bool
-	files := &metadata.ReadErrorRecorder{FileSystem: c.Files}
+	var readErrors metadata.ReadErrors
 	err := t.Offload(func() (err error) {
-		file, needsRewrite, err = metadata.ReadCatalog(files, c.Logger, c.getFilePath(), c.reference.StoreID)
+		file, needsRewrite, err = metadata.ReadCatalog(c.Files, &readErrors, c.Logger, c.getFilePath(), c.reference.StoreID)
 		return err
 	})
 	if errors.Is(err, envelope.ErrNewerFormat) {
@@ -44,9 +44,10 @@ func (c *Catalog) Load(t *task.Task, reference *metadata.CatalogReference) error
 	case err != nil:
 		c.distrust = err
 		c.reference.MinGeneration = c.reference.MinGeneration.Max(metadata.Generation{Counter: 1}) // An empty catalog must not satisfy it.
-	case file.Generation.Compare(reference.MinGeneration) < 0 && files.Err != nil:
-		return fmt.Errorf("one catalog file is unreadable, and the other is stale: %w", files.Err)
 	case file.Generation.Compare(reference.MinGeneration) < 0 && !faultpoint.IsActive("trust-stale-catalog"):
+		if err := readErrors.CheckLoss("one catalog file is stale"); err != nil {
+			return err
+		}
 		c.distrust = fmt.Errorf("it has generation %v, expected at least %v", file.Generation, reference.MinGeneration)
 	default:
 		c.reference.MinGeneration = file.Generation

@@ -16,11 +16,6 @@ func RunOp(t *task.Task, file store.File, op *store.Op) error {
 	return op.Err
 }
 
-func readBlocks(t *task.Task, file store.File, offset int64, length int) ([]byte, error) {
-	buffer := bufferpool.AllocateAligned(length)
-	return buffer, RunOp(t, file, &store.Op{Kind: store.Read, Offset: offset, Data: buffer})
-}
-
 // writeDurably writes and syncs content, which comes from padToBlocks.
 func writeDurably(t *task.Task, file store.File, offset int64, content []byte) error {
 	if err := RunOp(t, file, &store.Op{Kind: store.Write, Offset: offset, Data: content}); err != nil {

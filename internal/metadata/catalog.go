@@ -235,8 +235,8 @@ type CatalogFile struct {
 
 // ReadCatalog returns the newest valid copy of the file at path, as ReadMirrored does.
 // Unless storeID is 0, a copy with another one is invalid.
-func ReadCatalog(files store.FileSystem, logger *slog.Logger, path string, storeID uint64) (file CatalogFile, needsRewrite bool, err error) {
-	return ReadMirrored(files, logger, path, func(content []byte) (CatalogFile, uint64, error) {
+func ReadCatalog(files store.FileSystem, readErrors *ReadErrors, logger *slog.Logger, path string, storeID uint64) (file CatalogFile, needsRewrite bool, err error) {
+	return ReadMirrored(files, readErrors, logger, path, func(content []byte) (CatalogFile, uint64, error) {
 		file, err := decodeCatalog(content)
 		if err == nil && storeID != 0 && file.StoreID != 0 && file.StoreID != storeID && !faultpoint.IsActive("accept-foreign-catalog") {
 			err = fmt.Errorf("it has store ID %x, expected %x", file.StoreID, storeID)

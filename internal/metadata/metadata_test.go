@@ -82,9 +82,9 @@ func FuzzParsers(f *testing.F) {
 		fixture := newFixture(t, 1)
 		files := fixture.host.StartProcess().FileSystem()
 		require.NoError(t, files.WriteFile(testPath, envelope.Encode(catalogMagic, payload)))
-		if catalog, _, err := ReadCatalog(files, discardLogger, testPath, 0); err == nil {
+		if catalog, _, err := ReadCatalog(files, &ReadErrors{}, discardLogger, testPath, 0); err == nil {
 			require.NoError(t, catalog.Write(files, testPath))
-			again, _, err := ReadCatalog(files, discardLogger, testPath, 0)
+			again, _, err := ReadCatalog(files, &ReadErrors{}, discardLogger, testPath, 0)
 			require.NoError(t, err)
 			require.True(t, catalog.Equal(again.Catalog))
 		}

@@ -35,12 +35,16 @@ func RemoveMirrored(files store.FileSystem, path string) error {
 // The error matches envelope.ErrNewerFormat if either copy does, and fs.ErrNotExist only if both
 // are missing. It matches envelope.ErrDamaged only if both were missing or rejected by decode;
 // after an I/O error, a later attempt may still succeed.
-func ReadMirrored[T any](files store.FileSystem, logger *slog.Logger, path string,
+func ReadMirrored[T any](files store.FileSystem, readErrors *ReadErrors, logger *slog.Logger, path string,
 	decode func(content []byte) (value T, generation uint64, err error),
 ) (value T, needsRewrite bool, err error) {
 	var copies []storedCopy[T]
 	for _, copyPath := range []string{path, path + MirrorSuffix} {
-		content, err := files.ReadFile(copyPath)
+		var content []byte
+		err := readErrors.Retry(func() (err error) {
+			content, err = files.ReadFile(copyPath)
+			return err
+		})
 		copies = append(copies, decodeCopy(copyPath, content, err, decode))
 	}
 	newest, err := selectNewestCopy(copies)
@@ -54,23 +58,6 @@ func ReadMirrored[T any](files store.FileSystem, logger *slog.Logger, path strin
 		}
 	}
 	return newest.value, needsRewrite, nil
-}
-
-// ReadErrorRecorder passes calls on to FileSystem. A caller of ReadMirrored that finds its value
-// stale must not declare it lost while Err is set, since the unreadable copy may be current.
-type ReadErrorRecorder struct {
-	store.FileSystem
-	// Err is the latest error of ReadFile for a file that may exist.
-	Err error
-}
-
-// ReadFile implements store.FileSystem.
-func (r *ReadErrorRecorder) ReadFile(path string) ([]byte, error) {
-	content, err := r.FileSystem.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		r.Err = err
-	}
-	return content, err
 }
 
 // storedCopy is the result of reading one copy of a structure.

@@ -63,7 +63,7 @@ func TestReadMirroredSelectsNewestValidCopy(t *testing.T) {
 		for _, copies := range [][2]string{{test.first, test.mirror}, {test.mirror, test.first}} {
 			var log logtest.Recorder
 			files := textFiles{contents: map[string]string{testPath: copies[0], testPath + MirrorSuffix: copies[1]}}
-			value, needsRewrite, err := ReadMirrored(files, log.NewLogger(), testPath, decodeDigit)
+			value, needsRewrite, err := ReadMirrored(files, &ReadErrors{}, log.NewLogger(), testPath, decodeDigit)
 			require.ErrorIs(t, err, test.expectedErr, copies)
 			require.Equal(t, test.expected, value, copies)
 			require.Equal(t, err == nil && copies[0] != copies[1], needsRewrite, copies)

@@ -9,9 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"twindisk/internal/block"
+	"twindisk/internal/bufferpool"
 	"twindisk/internal/envelope"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/faultpoint"
@@ -28,7 +27,6 @@ const (
 	// slotSize holds a log offset or a tombstone for each of MaxVolumeCount volumes.
 	slotSize           = 160 << 10
 	superblockFileSize = headerBlockCount*block.Size + slotCount*slotSize
-	readAttemptCount   = 8
 )
 
 var (
@@ -89,6 +87,8 @@ func (s *SuperblockStore) IdentifyFiles(files store.FileSystem) (ids membership.
 type superblockFile struct {
 	// slots holds the copies of format 2, and headers those of format 1.
 	slots, headers []storedCopy[Superblock]
+	// slotErrors is indexed like slots.
+	slotErrors [slotCount]ReadErrors
 	// isFormatted means that the headers are of format 2 and that the file is allocated.
 	isFormatted bool
 	// isBlank means that the last header, which is written last, holds zeros.
@@ -111,10 +111,12 @@ func (s *SuperblockStore) Read(t *task.Task, logger *slog.Logger, pair string, n
 	} else if err != nil {
 		return Superblock{}, err
 	}
-	// The other slot may hold the next generation, and a read error is no proof that it does not.
-	next := (newest.generation + 1) % slotCount
-	if _, err := selectNewestCopy([]storedCopy[Superblock]{files[0].slots[next], files[1].slots[next]}); errors.Is(err, unix.EIO) && !faultpoint.IsActive("skip-unreadable-superblock-slot") {
-		return Superblock{}, err
+	// The other slot may hold the next generation.
+	if next := (newest.generation + 1) % slotCount; files[0].slots[next].err != nil && files[1].slots[next].err != nil {
+		const loss = "the superblock's other slot is unusable"
+		if err := errors.Join(files[0].slotErrors[next].CheckLoss(loss), files[1].slotErrors[next].CheckLoss(loss)); err != nil {
+			return Superblock{}, err
+		}
 	}
 	s.generation = newest.generation
 	// After an interrupted migration, an earlier twindisk may have written format 1 again.
@@ -139,39 +141,35 @@ func (s *SuperblockStore) Read(t *task.Task, logger *slog.Logger, pair string, n
 	return newest.value, nil
 }
 
-// readFile repeats a read that meets an I/O error, because the other file may be stale.
+// readFile syncs first, because the caller relies on what it reads being durable, and a crashed process may have left a write that is not.
 func (s *SuperblockStore) readFile(t *task.Task, index int, decode func([]byte) (Superblock, uint64, error)) superblockFile {
-	hasIOError := func(slot storedCopy[Superblock]) bool { return errors.Is(slot.err, unix.EIO) }
-	for attempt := 1; ; attempt++ {
-		if file := s.readFileOnce(t, index, decode); attempt == readAttemptCount || !slices.ContainsFunc(file.slots, hasIOError) {
-			return file
-		}
-	}
-}
-
-// readFileOnce syncs first, because the caller relies on what it reads being durable, and a crashed process may have left a write that is not.
-func (s *SuperblockStore) readFileOnce(t *task.Task, index int, decode func([]byte) (Superblock, uint64, error)) superblockFile {
 	file, path := s.files[index], s.paths[index]
+	var otherErrors ReadErrors
 	var syncErr error
 	if !faultpoint.IsActive("read-superblock-without-sync") {
-		syncErr = RunOp(t, file, &store.Op{Kind: store.Sync})
+		syncErr = otherErrors.Retry(func() error { return RunOp(t, file, &store.Op{Kind: store.Sync}) })
+	}
+	read := func(readErrors *ReadErrors, offset int64, length int) ([]byte, error) {
+		buffer := bufferpool.AllocateAligned(length)
+		return buffer, readErrors.Retry(func() error {
+			return errors.Join(syncErr, RunOp(t, file, &store.Op{Kind: store.Read, Offset: offset, Data: buffer}))
+		})
 	}
 	extents := store.Op{Kind: store.ListExtents, Length: superblockFileSize}
 	result := superblockFile{isFormatted: RunOp(t, file, &extents) == nil && slices.Equal(extents.Extents, []block.Extent{{Length: superblockFileSize}})}
 	for header := range int64(headerBlockCount) {
-		content, err := readBlocks(t, file, header*block.Size, block.Size)
-		err = errors.Join(syncErr, err)
+		content, err := read(&otherErrors, header*block.Size, block.Size)
 		result.isFormatted = result.isFormatted && err == nil && bytes.Equal(content, superblockHeader)
 		result.isBlank = err == nil && slices.Max(content) == 0
 		result.headers = append(result.headers, decodeCopy(path, content, err, decode))
 	}
 	for slot := range uint64(slotCount) {
-		content, err := readBlocks(t, file, getSlotOffset(slot), block.Size)
+		content, err := read(&result.slotErrors[slot], getSlotOffset(slot), block.Size)
 		size := min(envelope.GetSize(content), slotSize)
 		if err == nil && size > block.Size {
-			content, err = readBlocks(t, file, getSlotOffset(slot), roundUpToBlocks(size))
+			content, err = read(&result.slotErrors[slot], getSlotOffset(slot), roundUpToBlocks(size))
 		}
-		result.slots = append(result.slots, decodeCopy(path, content[:size], errors.Join(syncErr, err), decode))
+		result.slots = append(result.slots, decodeCopy(path, content[:size], err, decode))
 	}
 	return result
 }

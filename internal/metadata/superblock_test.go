@@ -227,7 +227,7 @@ func TestFormat1CatalogMigrates(t *testing.T) {
 	files := textFiles{contents: map[string]string{testPath: string(encodeVersion(catalogMagic, 1,
 		`{"volumes":[{"id":1,"name":"vm00","size":4096,"provisioning":"thick","paths":["",""],"ready_size":0,"origin":"a"}],
 		"deleting":{"id":3,"name":"vm01","size":4096,"provisioning":"thick"}}`))}}
-	file, needsRewrite, err := ReadCatalog(files, discardLogger, testPath, 5)
+	file, needsRewrite, err := ReadCatalog(files, &ReadErrors{}, discardLogger, testPath, 5)
 	require.NoError(t, err)
 	require.True(t, needsRewrite)
 	require.Equal(t, Catalog{Volumes: []CatalogEntry{validEntry}, Tombstones: []Tombstone{migrateTombstone(3)}, IsMigrated: true}, file.Catalog)
@@ -238,7 +238,7 @@ func TestCatalogOfAnotherStoreIsIgnored(t *testing.T) {
 	files, expected := textFiles{contents: map[string]string{}}, CatalogFile{StoreID: 5, Sequence: 1}
 	require.NoError(t, expected.Write(files, testPath))
 	files.contents[testPath] = string(encodeJSON(catalogMagic, CatalogFile{StoreID: 7, Sequence: 2}))
-	file, _, err := ReadCatalog(files, discardLogger, testPath, 5)
+	file, _, err := ReadCatalog(files, &ReadErrors{}, discardLogger, testPath, 5)
 	require.NoError(t, err)
 	require.Equal(t, expected, file)
 }

@@ -37,9 +37,9 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 	}
 	r.loaded = loadResult{minOffset: minOffset}
 	var stored *snapshot
-	files := &metadata.ReadErrorRecorder{FileSystem: r.options.Files}
+	var readErrors metadata.ReadErrors
 	err := t.Offload(func() (err error) {
-		stored, r.loaded.needsSnapshot, err = metadata.ReadMirrored(files, r.options.Logger, r.paths.MetadataPrefix+stateSuffix, r.decodeSnapshot)
+		stored, r.loaded.needsSnapshot, err = metadata.ReadMirrored(r.options.Files, &readErrors, r.options.Logger, r.paths.MetadataPrefix+stateSuffix, r.decodeSnapshot)
 		return err
 	})
 	if err == nil && stored.format1 != nil && minOffset == 0 {
@@ -48,9 +48,10 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 	} else if err == nil {
 		err = r.loadSnapshot(t, stored)
 	}
-	if errors.Is(err, envelope.ErrDamaged) && files.Err != nil {
-		return 0, fmt.Errorf("one state file is unreadable, and the other is unusable (%s): %w", err.Error(), files.Err)
-	} else if errors.Is(err, envelope.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, envelope.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+		if err := readErrors.CheckLoss(fmt.Sprintf("one state file is unusable (%s)", err.Error())); err != nil {
+			return 0, err
+		}
 		r.loaded.loss = err
 		return ImageUnproven, nil
 	} else if err != nil {
@@ -72,8 +73,8 @@ func (r *Replica) loadSnapshot(t *task.Task, s *snapshot) error {
 	r.log, recovered = writelog.Open(t, r.getLogStorage(), s.Log, r.loaded.minOffset)
 	r.loaded.hasTail, r.loaded.minOffset = recovered.HasTail, max(r.loaded.minOffset, recovered.End, s.Log.Start)
 	r.loaded.isLogRolledBack = recovered.IsRolledBack
-	if recovered.IsUnreadable {
-		return fmt.Errorf("cannot read either file of the write log %s: check the disk", r.paths.MetadataPrefix+logSuffix)
+	if recovered.ReadErr != nil {
+		return fmt.Errorf("read %s: %w", r.paths.MetadataPrefix+logSuffix, recovered.ReadErr)
 	}
 	if recovered.HasGap {
 		return fmt.Errorf("%w: the write log lacks entries that it had stored", envelope.ErrDamaged)

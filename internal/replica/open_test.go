@@ -83,7 +83,7 @@ func TestStaleStateFileBesideUnreadableOneLosesNothing(t *testing.T) {
 	require.ErrorContains(t, f.run(func(t *task.Task) error {
 		_, err := f.replica.Load(t, testBlockCount*block.Size, 0)
 		return err
-	}), "one state file is unreadable")
+	}), "an unreadable copy may be intact")
 	f.restart()
 	require.Equal(t, sum, f.examine(1).Stored)
 }

@@ -158,7 +158,7 @@ func (f *fixture) reopen(minEnd Offset) (recovered Recovered) {
 	}
 	storage := f.startProcess()
 	f.run(func(t *task.Task) { f.log, recovered = Open(t, storage, f.layout, minEnd) })
-	if recovered.HasGap || recovered.IsUnreadable {
+	if recovered.HasGap || recovered.ReadErr != nil {
 		return recovered
 	}
 	f.alternatives = slices.Insert(f.alternatives, 0, slices.Clone(f.appended))

@@ -9,6 +9,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/faultpoint"
+	"twindisk/internal/metadata"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 )
@@ -106,7 +107,7 @@ func (g *Group) allocate(t *task.Task) {
 		g.usedSizes[half] = g.capacity
 		zeros := store.Op{Kind: store.WriteZeros, Offset: getHalfOffset(uint64(half)) + size, Length: g.capacity - size}
 		for index := range g.files {
-			if runOp(t, g.files[index].file, &zeros) != nil {
+			if metadata.RunOp(t, g.files[index].file, &zeros) != nil {
 				return
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/faultpoint"
+	"twindisk/internal/metadata"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 )
@@ -73,7 +74,7 @@ func (g *Group) readNewestCopy(t *task.Task) (groupCopy, error) {
 		}
 		readErr = cmp.Or(readErr, err)
 	}
-	if newestComplete.states != nil && compareGroupCopies(newestComplete, newest) == 0 || faultpoint.IsActive("unreadable-group-is-lost") {
+	if newestComplete.states != nil && compareGroupCopies(newestComplete, newest) == 0 {
 		readErr = nil
 	}
 	return newest, readErr
@@ -81,11 +82,11 @@ func (g *Group) readNewestCopy(t *task.Task) (groupCopy, error) {
 
 // readNewestCopy syncs first, because a crashed process may have left writes that are not durable.
 func (f *groupFile) readNewestCopy(t *task.Task, owner uint64) (newest groupCopy, err error) {
-	_ = runOp(t, f.file, &store.Op{Kind: store.Sync}) // What a failure has dropped is then not read.
+	_ = metadata.RunOp(t, f.file, &store.Op{Kind: store.Sync}) // What a failure has dropped is then not read.
 	for half := range uint64(2) {
 		r := halfReader{file: f.file, start: getHalfOffset(half)}
 		found := r.readCopy(t, owner)
-		newest, err = slices.MaxFunc([]groupCopy{newest, found}, compareGroupCopies), cmp.Or(err, r.err)
+		newest, err = slices.MaxFunc([]groupCopy{newest, found}, compareGroupCopies), cmp.Or(err, r.readErrors.CheckLoss("the group log may lack batches"))
 	}
 	return newest, err
 }
@@ -95,19 +96,22 @@ type halfReader struct {
 	file    store.File
 	start   int64
 	content []byte
-	// err is why content ends before a block that was needed.
-	err error
+	// readErrors concerns only the blocks that were needed.
+	readErrors metadata.ReadErrors
 }
 
 // readUpTo reports whether content has size bytes. It reads ahead by as much as it has.
 func (r *halfReader) readUpTo(t *task.Task, size int64) bool {
-	for _, end := range []int64{min(max(size, 2*int64(len(r.content))), groupHalfSize), size} {
-		if offset := int64(len(r.content)); offset < size && size <= groupHalfSize {
-			buffer := bufferpool.AllocateAligned(int(end - offset))
-			if r.err = runOp(t, r.file, &store.Op{Kind: store.Read, Offset: r.start + offset, Data: buffer}); r.err == nil {
-				r.content = append(r.content, buffer...)
-			}
+	read := func(end int64) error {
+		offset := int64(len(r.content))
+		op := store.Op{Kind: store.Read, Offset: r.start + offset, Data: bufferpool.AllocateAligned(int(end - offset))}
+		if metadata.RunOp(t, r.file, &op) == nil {
+			r.content = append(r.content, op.Data...)
 		}
+		return op.Err
+	}
+	if oldSize := int64(len(r.content)); oldSize < size && size <= groupHalfSize && read(min(max(size, 2*oldSize), groupHalfSize)) != nil {
+		_ = r.readErrors.Retry(func() error { return read(size) }) // It remembers the error.
 	}
 	return int64(len(r.content)) >= size
 }
@@ -136,7 +140,7 @@ func (g *Group) rewriteFiles(t *task.Task) (err error) {
 	content, offset := g.encodeNextBatch()
 	for index := range g.files {
 		f := &g.files[index]
-		err = errors.Join(err, runOp(t, f.file, &store.Op{Kind: store.Write, Offset: offset, Data: content}), runOp(t, f.file, &store.Op{Kind: store.Sync}))
+		err = errors.Join(err, metadata.RunOp(t, f.file, &store.Op{Kind: store.Write, Offset: offset, Data: content}), metadata.RunOp(t, f.file, &store.Op{Kind: store.Sync}))
 	}
 	g.handleBatchResult(err)
 	return err

@@ -39,7 +39,7 @@ func TestAnyTwoDamagedFilesLoseNoGroupedEntry(t *testing.T) {
 					damage.apply(f, second, old)
 					if second != testPaths[1] {
 						f.requireRecovery(len(f.appended))
-					} else if recovered := f.reopen(0); !recovered.HasGap && !recovered.IsUnreadable {
+					} else if recovered := f.reopen(0); !recovered.HasGap && recovered.ReadErr == nil {
 						require.Len(t, f.appended, 120, "entries were lost without a gap")
 					}
 				})

@@ -370,7 +370,7 @@ func TestReadErrorsInBothFilesLoseNoEntry(t *testing.T) {
 	require.NoError(t, f.commit(BothFiles))
 	f.host.PowerOff()
 	f.host.Disk.Faults.ReadErrorRate = 1
-	require.True(t, f.reopen(0).IsUnreadable)
+	require.ErrorIs(t, f.reopen(0).ReadErr, unix.EIO)
 	f.host.PowerOff()
 	f.host.Disk.Faults.ReadErrorRate = 0
 	f.requireRecovery(5)

@@ -9,12 +9,10 @@ import (
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/faultpoint"
+	"twindisk/internal/metadata"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 )
-
-// readAttemptCount is how often a single block is read before it counts as damaged.
-const readAttemptCount = 4
 
 // Storage is where a log is kept.
 type Storage struct {
@@ -36,8 +34,8 @@ type Recovered struct {
 	HasTail bool
 	// HasGap means that entries are missing which were committed.
 	HasGap bool
-	// IsUnreadable means that both files have blocks that could not be read, and may hold the missing entries.
-	IsUnreadable bool
+	// ReadErr means that both files have blocks that could not be read, and may hold the missing entries.
+	ReadErr error
 	// IsRolledBack means that the first file is intact, but older than a commit that the tail remembers.
 	IsRolledBack bool
 	// End is the highest offset of which any trace was found.
@@ -72,15 +70,7 @@ func newLog(storage Storage, layout Layout) *Log {
 
 func (f *logFile) run(t *task.Task, op *store.Op) error {
 	defer f.stall.End(f.stall.Begin())
-	return runOp(t, f.file, op)
-}
-
-func runOp(t *task.Task, file store.File, op *store.Op) error {
-	t.Await(func(resume func()) {
-		op.OnDone = resume
-		file.Submit(op)
-	})
-	return op.Err
+	return metadata.RunOp(t, f.file, op)
 }
 
 // reader collects the intact pages of one file, of the tail or of the group.
@@ -91,7 +81,7 @@ type reader struct {
 	slots []page
 	// readEnd is the first index whose block of the ring has not been read.
 	readEnd         int64
-	hasReadError    bool
+	readErrors      metadata.ReadErrors
 	unreadableSlots []int64
 }
 
@@ -112,12 +102,9 @@ func (r *reader) readBlocks(t *task.Task, offset, count int64) []page {
 	hasError := r.file.run(t, &store.Op{Kind: store.Read, Offset: offset, Data: buffer}) != nil
 	for index := range count {
 		candidate := getPage(buffer, index)
-		isUnreadable := hasError
-		// After a transient error, the other file would replace this one's later entries.
-		for attempt := 0; isUnreadable && attempt < readAttemptCount && (attempt == 0 || !faultpoint.IsActive("single-log-read-attempt")); attempt++ {
-			isUnreadable = r.file.run(t, &store.Op{Kind: store.Read, Offset: offset + index*block.Size, Data: candidate}) != nil
-		}
-		if r.hasReadError = r.hasReadError || isUnreadable; isUnreadable && offset == 0 {
+		read := store.Op{Kind: store.Read, Offset: offset + index*block.Size, Data: candidate}
+		isUnreadable := hasError && r.readErrors.Retry(func() error { return r.file.run(t, &read) }) != nil
+		if isUnreadable && offset == 0 {
 			r.unreadableSlots = append(r.unreadableSlots, index)
 		}
 		if !isUnreadable && candidate.isIntact(r.file.log.layout.ID) {
@@ -205,11 +192,16 @@ func Open(t *task.Task, storage Storage, layout Layout, minEnd Offset) (*Log, Re
 		}
 	}
 	// A slot tells where its file ends, so without the tail an unreadable one can hide the last commit.
-	isUnreadable := func(r *reader) bool {
-		return r.hasReadError && recovered.HasGap || len(r.unreadableSlots) > 0 && !recovered.HasTail
+	checkLoss := func(r *reader) error {
+		if recovered.HasGap || len(r.unreadableSlots) > 0 && !recovered.HasTail {
+			return r.readErrors.CheckLoss("the write log may lack entries")
+		}
+		return nil
 	}
-	recovered.IsUnreadable = isUnreadable(readers[0]) && isUnreadable(readers[1]) && !faultpoint.IsActive("unreadable-log-is-lost")
-	if recovered.HasGap || recovered.IsUnreadable {
+	if checkLoss(readers[1]) != nil {
+		recovered.ReadErr = checkLoss(readers[0])
+	}
+	if recovered.HasGap || recovered.ReadErr != nil {
 		return nil, recovered
 	}
 	recovered.Entries = recovered.Entries[layout.Start%block.Size:]
