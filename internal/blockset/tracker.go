@@ -167,3 +167,24 @@ func (t *Tracker) Decode(encoded [][]byte) (err error) {
 	}
 	return err
 }
+
+// IsEmpty reports that no set has a block.
+func (t *Tracker) IsEmpty() bool {
+	for index := range t.sets {
+		if !t.sets[index].IsEmpty() {
+			return false
+		}
+	}
+	return true
+}
+
+// Clone returns the sets without their comparisons. It is as cheap as rangeset.Set.Clone, and another goroutine may encode the result.
+func (t *Tracker) Clone() *Tracker {
+	clone := &Tracker{}
+	for index := range t.sets {
+		if !t.sets[index].IsEmpty() {
+			clone.sets[index] = *t.sets[index].Clone()
+		}
+	}
+	return clone
+}

@@ -91,6 +91,15 @@ func (s *Set) FindRun(from, limit int64) Range {
 	return run
 }
 
+// Clone shares the memory of each 65,536 blocks with s until either set changes them. Another goroutine may use the result.
+func (s *Set) Clone() *Set {
+	s.bitmap.SetCopyOnWrite(true)
+	clone := &Set{bitmap: *s.bitmap.Clone()}
+	s.bitmap.SetCopyOnWrite(false)
+	clone.bitmap.SetCopyOnWrite(false)
+	return clone
+}
+
 // Encode returns the set in the portable Roaring format.
 func (s *Set) Encode() []byte {
 	s.bitmap.RunOptimize()

@@ -98,3 +98,35 @@ func FuzzDecode(f *testing.F) {
 		require.Equal(t, decoded.Count(), again.Count())
 	})
 }
+
+func TestCloneIsIndependentOfLaterChanges(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	drawRange := func() Range {
+		return Range{random.Int64N(400_000), 1 + random.Int64N([]int64{1, 40, 70_000}[random.IntN(3)])}
+	}
+	drawSet := func() *Set {
+		set := &Set{}
+		for range random.IntN(20) {
+			set.Add(drawRange())
+		}
+		return set
+	}
+	set := &Set{}
+	for range 100 {
+		for range random.IntN(3000) {
+			set.Add(Range{random.Int64N(400_000), 1})
+		}
+		expected, err := Decode(set.Encode())
+		require.NoError(t, err)
+		clone, union := set.Clone(), &Set{}
+		union.AddSet(set)
+		for range 3 {
+			target := []*Set{set, union}[random.IntN(2)]
+			[]func(){
+				func() { target.Add(drawRange()) }, func() { target.Remove(drawRange()) }, func() { target.AddSet(drawSet()) },
+				func() { target.RemoveSet(drawSet()) }, func() { target.RetainSet(drawSet()) },
+			}[random.IntN(5)]()
+		}
+		require.True(t, expected.bitmap.Equals(&clone.bitmap))
+	}
+}

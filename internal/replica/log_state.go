@@ -199,8 +199,14 @@ func (s *logState) markSynced(r *record) {
 
 func (s *logState) finishSync() {
 	s.hasEndedRejection, s.hasSyncedLogFirst = false, false
+	isClean := s.sets.IsEmpty() && s.versions.blocks.IsEmpty()
 	for _, position := range s.syncing {
-		s.markSynced(s.findRecord(position))
+		if r := s.findRecord(position); isClean && r.isInTable && r.flags == 0 {
+			r.state = synced // That is all that markSynced would change.
+		} else {
+			s.markSynced(r)
+			isClean = false
+		}
 	}
 	s.syncing, s.hasStartedSync = s.syncing[:0], false
 	s.dropRecords(func(r *record) bool { return r.flags&writelog.Unmirrored != 0 })
@@ -293,33 +299,4 @@ func (s *logState) finishMerge(eraStart writelog.Position) {
 			s.sets.Add(blockset.Dirty, version.Blocks)
 		}
 	}
-}
-
-// encodeEntries returns entries that rebuild the versions, the records and the intent marks.
-func (s *logState) encodeEntries() (content []byte) {
-	add := func(entry writelog.Entry) { content = entry.AppendTo(content) }
-	for _, version := range s.versions.find(maxBlocks) {
-		add(version)
-	}
-	for run := range s.intent.listRanges(maxBlocks) {
-		add(writelog.Entry{Kind: writelog.Intent, Blocks: run})
-	}
-	for _, r := range s.records.Items() {
-		if r.state != failed {
-			add(s.getEntry(&r))
-		}
-		if r.state == synced {
-			add(writelog.Entry{Kind: writelog.Done, Flags: writelog.InSnapshot, Position: r.position})
-		}
-	}
-	for _, position := range s.syncing {
-		add(writelog.Entry{Kind: writelog.Done, Position: position})
-	}
-	if s.hasStartedSync {
-		add(writelog.Entry{Kind: writelog.SyncStarted})
-	}
-	for _, position := range s.unsynced {
-		add(writelog.Entry{Kind: writelog.Done, Position: position})
-	}
-	return content
 }

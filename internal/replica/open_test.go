@@ -223,6 +223,7 @@ func FuzzLoad(f *testing.F) {
 		f.writeDurably(1)
 		f.requireSuccess(func(t *task.Task) error {
 			s := f.replica.captureSnapshot(t, f.replica.log.GetLayout())
+			s.encode()
 			s.Entries = entries
 			payload, _, _ := envelope.Decode(stateMagic, s.encode())
 			payload = bytes.Replace(payload, []byte("}\n"), append(append([]byte{','}, fields...), "}\n"...), 1)

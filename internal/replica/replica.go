@@ -84,6 +84,8 @@ type Replica struct {
 	HasChanged atomic.Bool
 	// OnSyncFailure is called after a failed sync has set the failure. It may call ClearFailure.
 	OnSyncFailure func(error)
+	// OnCheckpointDue is called inside each Record while many records await a checkpoint.
+	OnCheckpointDue func()
 
 	options    *Options
 	random     *rand.Rand
@@ -120,7 +122,7 @@ type Replica struct {
 
 // New returns a replica that is usable after OpenFiles and then Create, or Load and Recover.
 func New(options *Options, scheduler *task.Scheduler, random *rand.Rand, volumeID uint64, paths Paths) *Replica {
-	r := &Replica{Scheduler: scheduler, options: options, random: random, volumeID: volumeID, paths: paths, OnSyncFailure: func(error) {}}
+	r := &Replica{Scheduler: scheduler, options: options, random: random, volumeID: volumeID, paths: paths, OnSyncFailure: func(error) {}, OnCheckpointDue: func() {}}
 	r.syncer.initialize(r)
 	return r
 }

@@ -20,6 +20,8 @@ const (
 	// or is half full. That bounds both the replay after a crash and the share of snapshots in the writes.
 	minTrimBytes, trimRatio = 512 << 10, 4
 	snapshotRetryDelay      = time.Second
+	// maxRecordCount makes a checkpoint due. It bounds the size of a snapshot, and the loop's work for one and for a sync.
+	maxRecordCount = 4096
 )
 
 // snapshot is the content of a state file: a line of JSON, and then the checksum table's summary.
@@ -34,11 +36,17 @@ type snapshot struct {
 	Entries []byte `json:"entries"`
 
 	summary []byte
+	// state is what encode turns into Sets and Entries.
+	state *stateCopy
 	// format1 is the only field of a state file of format 1.
 	format1 *format1State
 }
 
 func (s *snapshot) encode() []byte {
+	if s.state != nil {
+		s.Sets, s.Entries, s.state.sets, s.state.versions = s.state.sets.Encode(), s.state.encodeEntries(), nil, nil
+		s.state = nil
+	}
 	header, err := json.Marshal(s)
 	if err != nil {
 		panic(err) // A snapshot holds only encodable types.
@@ -72,6 +80,8 @@ func (r *Replica) decodeSnapshot(content []byte) (*snapshot, uint64, error) {
 
 type snapshotter struct {
 	mutex task.Mutex
+	// state belongs to the snapshot that is being stored.
+	state stateCopy
 	// sizeBytes is the size of the latest snapshot.
 	sizeBytes int64
 	// isStarted covers a background snapshot, and the delay after its failure.
@@ -88,6 +98,9 @@ func (r *Replica) isSnapshotDue() bool {
 }
 
 func (r *Replica) startSnapshotIfDue() {
+	if r.state.records.Len() >= maxRecordCount {
+		r.OnCheckpointDue()
+	}
 	if r.snapshots.isStarted || !r.isSnapshotDue() {
 		return
 	}
@@ -169,8 +182,9 @@ func (r *Replica) captureSnapshot(t *task.Task, layout writelog.Layout) *snapsho
 	r.state.AcceptsLostSums = r.state.AcceptsLostSums && r.state.table.HasUnknown(0, r.state.bounds.Count)
 	s := &snapshot{
 		progress: r.state.progress, VolumeID: r.volumeID, DiskID: r.options.DiskID, BlockCount: r.state.bounds.Count,
-		Log: layout, Sets: r.state.sets.Encode(), Entries: r.state.encodeEntries(),
+		Log: layout, state: &r.snapshots.state,
 	}
+	s.state.copyFrom(&r.state)
 	t.Await(func(resume func()) {
 		r.state.table.Flush(func(summary []byte) {
 			s.summary = summary

@@ -150,6 +150,24 @@ func (v *Volume) Checkpoint(t *task.Task) error {
 	return nil
 }
 
+// startCheckpoint runs a checkpoint for a guest that writes much and does not flush, unless one is running.
+func (v *Volume) startCheckpoint() {
+	c := v.caller
+	if c == nil || v.isCheckpointing {
+		return
+	}
+	v.isCheckpointing = true
+	v.startActiveTask(func(t *task.Task) {
+		t.Await(v.Defer) // The caller has yet to send its write.
+		if v.caller == c {
+			if err := v.Checkpoint(t); err != nil && v.caller == c {
+				v.link.fail(err)
+			}
+		}
+		v.isCheckpointing = false
+	})
+}
+
 // AwaitPeerCheckpoint returns once the peer has learned of the latest checkpoint, whose last frame has no reply.
 func (v *Volume) AwaitPeerCheckpoint(t *task.Task) (err error) {
 	if v.caller != nil {

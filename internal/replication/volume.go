@@ -121,6 +121,8 @@ type Volume struct {
 	// failedWriteCount counts the failed guest writes that either node may hold.
 	failedWriteCount uint64
 
+	// isCheckpointing covers a checkpoint that the volume has started by itself.
+	isCheckpointing bool
 	// activeCount counts started operations and tasks, and changed announces their end.
 	activeCount, peerRequestCount int
 	changed                       task.Condition
@@ -163,6 +165,7 @@ func (v *Volume) Close(t *task.Task) error {
 
 // SetPolicy applies a change of the node's membership.
 func (v *Volume) SetPolicy(policy Policy) {
+	v.Replica.OnCheckpointDue = v.startCheckpoint
 	v.Replica.OnSyncFailure = v.handleSyncFailure // Before the first policy, the replica's health reports a failure.
 	startsRefusing := policy.Refusing && !v.policy.Refusing
 	if v.policy = policy; policy.IsStandalone {

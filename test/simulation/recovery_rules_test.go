@@ -68,6 +68,23 @@ func TestWriteFollowsSyncOfEarlierFlushOnBothNodes(t *testing.T) {
 	})
 }
 
+func TestManyWritesWithoutFlushCauseCheckpoints(t *testing.T) {
+	const writeCount, maxRecordCount = 10_000, 4096
+	forEachSeed(t, 2, func(s *simulation) {
+		c := startScenario(s)
+		c.isIdle = true
+		c.createVolume(coldVolume, writeCount*block.Size)
+		a, disk := c.nodes[c.primary].attachments[coldVolume], c.Hosts[c.secondary].Disk
+		a.Executor.Post(func() { submitEpochs(a.Device, slices.Repeat([]uint64{1}, writeCount)) })
+		require(c.RunUntil(recoveryTimeout, func() bool { return disk.GetCurrentBlock(coldPath, writeCount-1)[0] != 0 }), "the writes stalled")
+		c.crash(nodeA)
+		c.crash(nodeB)
+		c.endFaults()
+		resync := c.getStatus(c.record.Primary).Resync
+		require(resync.TotalBytes < 3*maxRecordCount/2*block.Size, "the records left %d bytes to compare", resync.TotalBytes)
+	})
+}
+
 func TestCorruptedPayloadIsNeverWritten(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.createColdVolume()

@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"testing"
+
+	"twindisk/internal/blockset"
+	"twindisk/internal/checksum"
+	"twindisk/internal/writelog"
+)
+
+// newBusyState returns a state with maxRecordCount completed writes.
+func newBusyState() *logState {
+	s := &logState{}
+	for position := range writelog.Position(maxRecordCount) {
+		s.addRecord(&writelog.Entry{Position: position, Blocks: getBlock(int64(position)), Sums: []checksum.Sum{1}})
+		r := s.findRecord(position)
+		r.state, r.isInTable, s.unsynced = completed, true, append(s.unsynced, position)
+	}
+	return s
+}
+
+// BenchmarkSnapshot compares the loop's part of a snapshot with the other goroutine's, for 100 GiB with a million dirty blocks.
+func BenchmarkSnapshot(b *testing.B) {
+	s, c := newBusyState(), &stateCopy{}
+	for index := range int64(1 << 20) {
+		s.sets.Add(blockset.Dirty, getBlock(25*index))
+	}
+	b.Run("copy", func(b *testing.B) {
+		for b.Loop() {
+			c.copyFrom(s)
+		}
+	})
+	b.Run("encode", func(b *testing.B) {
+		for c.copyFrom(s); b.Loop(); {
+			c.sets.Encode()
+			c.encodeEntries()
+		}
+	})
+}
+
+func BenchmarkFinishSync(b *testing.B) {
+	s := newBusyState()
+	for b.Loop() {
+		s.syncing = s.unsynced
+		s.finishSync()
+	}
+}
