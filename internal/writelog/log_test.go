@@ -378,7 +378,9 @@ func TestReadErrorsInBothFilesLoseNoEntry(t *testing.T) {
 
 func TestTransientReadErrorKeepsEntriesThatMirrorLacks(t *testing.T) {
 	f := newFixture(t, 1)
-	f.appendWrites(5)
+	f.appendWrites(1)
+	require.NoError(t, f.commit(BothFiles))
+	f.appendWrites(4)
 	require.NoError(t, f.commit(FirstFile))
 	f.host.PowerOff()
 	disk, errorCount := f.host.Disk, 0
