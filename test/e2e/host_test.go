@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -161,22 +162,55 @@ const tickingScript = `
 	echo "write failed"
 	wait`
 
-func TestGuestIsSuspendedWithoutQuorum(t *testing.T) {
+const holdTimeout = 8 * time.Second
+
+func setShortHoldTimeout(settings *config.Node) {
+	settings.PeerTimeout, settings.TakeoverTimeout, settings.IOHoldTimeout = 2*time.Second, holdTimeout, holdTimeout
+}
+
+func TestQEMUGuestIsSuspendedWithoutQuorum(t *testing.T) {
 	t.Parallel()
-	const holdTimeout = 8 * time.Second
-	p, directories := startPairWithHooks(t, true, func(settings *config.Node) {
-		settings.PeerTimeout, settings.TakeoverTimeout, settings.IOHoldTimeout = 2*time.Second, holdTimeout, holdTimeout
-	})
-	p.a.formatExt4("vm00")
+	p, directories := startPairWithHooks(t, true, setShortHoldTimeout)
 	arguments := qemuvm.BuildCommandLine(t, qemuvm.Options{Socket: "@VHOST_DIRECTORY@/vm00.sock", Script: tickingScript})
 	arguments[slices.Index(arguments, "stdio")] = "file:@VHOST_DIRECTORY@/console"
+	p.WaitUntil("on_promote has finished", func() bool { return strings.Contains(p.a.readLog(), "hook=on_promote") })
 	for _, directory := range directories {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "web.args"), []byte(strings.Join(arguments, "\n")), 0o600))
 	}
+	p.requireGuestOutlastsLossOfQuorum(filepath.Join(p.a.settings.VhostDirectory(), "console"))
+}
+
+func TestLibvirtGuestIsSuspendedWithoutQuorum(t *testing.T) {
+	t.Parallel()
+	home := pairtest.CreateDirectory(t)
+	prefix := startLibvirt(t, home)
+	// One libvirtd stands for both servers, and each node's hook touches only domains with its own disks.
+	hook := append(prefix, "TWINDISK_RUN_DIRECTORY="+home, "bash", "libvirt-domains", home, "qemu:///session")
+	p := startPair(t, cluster.Options{Volumes: 2, Configure: func(settings *config.Node) {
+		setShortHoldTimeout(settings)
+		settings.OnPromote, settings.OnDemote, settings.OnCheck, settings.OnQuorum = hook, hook, hook, hook
+	}})
+	t.Cleanup(func() { p.a.runCommand("vms", "stop") })
+	runCommand(t, "chmod", "g+x", p.Directory, filepath.Dir(p.a.directory), p.a.directory)
+	arguments := qemuvm.BuildCommandLine(t, qemuvm.Options{Script: tickingScript})
+	getArgument := func(flag string) string { return arguments[slices.Index(arguments, flag)+1] }
+	runCommand(t, "install", "--owner=65534", getArgument("-kernel"), getArgument("-initrd"), home)
+	domain := fmt.Sprintf(`<domain type="qemu"><name>web</name><memory unit="MiB">256</memory>
+		<memoryBacking><source type="memfd"/><access mode="shared"/></memoryBacking>
+		<os><type arch="x86_64" machine="q35">hvm</type><kernel>%[1]s/vmlinux</kernel><initrd>%[1]s/initramfs.cpio</initrd><cmdline>%[2]s</cmdline></os>
+		<features><acpi/></features><devices>%[3]s<serial type="file"><source path="%[1]s/console"/></serial></devices></domain>`,
+		home, getArgument("-append"), p.a.runCommand("volume", "xml", "vm00"))
+	p.WaitUntil("on_promote has finished", func() bool { return strings.Contains(p.a.readLog(), "hook=on_promote") })
+	require.NoError(t, os.WriteFile(filepath.Join(home, "web.xml"), []byte(domain), 0o644))
+	p.requireGuestOutlastsLossOfQuorum(filepath.Join(home, "console"))
+}
+
+// requireGuestOutlastsLossOfQuorum starts the VM web, which runs tickingScript on vm00.
+func (p *pair) requireGuestOutlastsLossOfQuorum(consolePath string) {
+	t := p.t
+	p.a.formatExt4("vm00")
 	p.a.runCommand("vms", "start", "web")
-	countLines := func(text string) int {
-		return strings.Count(pairtest.ReadText(filepath.Join(p.a.settings.VhostDirectory(), "console")), text)
-	}
+	countLines := func(text string) int { return strings.Count(pairtest.ReadText(consolePath), text) }
 	waitForWrites := func() {
 		expectedCount := countLines("synced") + 10
 		p.WaitUntil("the guest syncs files", func() bool {
