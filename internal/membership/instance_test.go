@@ -216,3 +216,60 @@ func TestReplacedDiskIsOutdated(t *testing.T) {
 	backup.observe()
 	require.Equal(t, Outdated, backup.state.Defect)
 }
+
+// requireNewDiskRefused empties the witness, and requires that a new disk in place of id cannot connect to peer.
+func (f *fixture) requireNewDiskRefused(id Node, peer *testNode) {
+	f.restoreWitness(Snapshot{})
+	replacement := f.start(id, State{Disk: "new-disk"}, VolatileState{})
+	replacement.observe()
+	f.now += 2 * PeerLeaseDuration
+	_, err := f.connect(replacement, peer)
+	require.ErrorContains(f, err, "must learn from the witness")
+}
+
+func TestSoleNodeResyncsNewDiskAfterWitnessLoss(t *testing.T) {
+	f := newDegradedFixture(t)
+	f.restoreWitness(Snapshot{})
+	f.a, f.b = f.a.clone(), f.start(NodeB, State{Disk: "new-disk"}, VolatileState{})
+	f.now += 2 * PeerLeaseDuration
+	_, err := f.connect(f.a, f.b)
+	require.NoError(t, err)
+	f.run(WitnessLeaseDuration+2*time.Second, f.a, f.b)
+	f.resync(f.a, f.b)
+	f.run(3*time.Second, f.a, f.b)
+	require.True(t, f.a.IsInSync())
+}
+
+// The rejoin may have taken effect, and the lost disk may have taken over.
+func TestPendingRejoinDoesNotVouchForLostDisk(t *testing.T) {
+	f := newDegradedFixture(t)
+	f.applySwap(f.beginRejoin())
+	f.restoreWitness(Snapshot{})
+	f.a.observe()
+	f.requireNewDiskRefused(NodeB, f.a)
+}
+
+// Node b learns of its own exclusion of node a only from a restored witness. Node a has served alone since.
+func TestUnconfirmedExclusionDoesNotVouchForLostDisk(t *testing.T) {
+	f := newFixture(t)
+	f.disconnect()
+	f.applySwap(f.b.awaitNewRecord())
+	f.restoreWitness(f.witness)
+	f.b.observe()
+	f.requireNewDiskRefused(NodeA, f.b)
+}
+
+// The rejoin takes effect while the nodes resync again. Node b lacks no write, so its checksums must count.
+func TestReconnectDuringPendingRejoinLeavesNoDefect(t *testing.T) {
+	f := newDegradedFixture(t)
+	rejoin := f.beginRejoin()
+	_, err := f.connect(f.a, f.b)
+	require.NoError(t, err)
+	f.b.BecomeTarget()
+	f.applySwap(rejoin)
+	f.a.observe()
+	f.b.observe()
+	plan, err := f.connect(f.a, f.b)
+	require.NoError(t, err)
+	require.Equal(t, [2]bool{true, true}, plan.IsAuthority)
+}

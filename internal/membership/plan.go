@@ -59,8 +59,7 @@ func checkHellos(hellos [2]Hello) (awaitsNewTerm bool, err error) {
 			return false, fmt.Errorf("node %s may hold writes that the primary lacks: see `twindisk verify report` there, then run `twindisk rejoin --discard-local-writes`", hello.Node)
 		case (hello.IsExcluding || hasConflictingSwap && !hello.IsSwapExpired) && !faultpoint.IsActive("connect-with-unresolved-swap"):
 			return false, fmt.Errorf("node %s must learn the outcome of a swap from the witness", hello.Node)
-		// Under a degraded record, a node can have served alone only if its peer has begun to readmit it.
-		case hello.MustReadWitness && (!record.Degraded || peer.State.Pending != NoSwap) && !faultpoint.IsActive("resync-new-disk-without-witness"):
+		case hello.MustReadWitness && !peer.State.provesPeerExcluded() && !faultpoint.IsActive("resync-new-disk-without-witness"):
 			return false, fmt.Errorf("node %s has new or restored metadata, and must learn from the witness whether it has served alone: "+
 				"if the witness has restarted too, restore that metadata, or run `twindisk promote --force` on the node to keep", hello.Node)
 		case hasConflictingSwap && !faultpoint.IsActive("forget-expired-swap"):

@@ -113,7 +113,8 @@ func (m *Machine) BecomeTarget() {
 // isBeingReadmitted reports that the primary's pending rejoin names this instance. The primary has acknowledged
 // no write alone since the last resync, so this disk lacks none, and the witness may already list it.
 func (m *Machine) isBeingReadmitted() bool {
-	return m.session != nil && m.session.peerHello.State.Pending == Rejoin && m.session.peerHello.State.ProposedPeer == m.volatile.Instance
+	return m.session != nil && m.session.peerHello.State.Pending == Rejoin && m.session.peerHello.State.ProposedPeer == m.volatile.Instance &&
+		!faultpoint.IsActive("readmitted-node-becomes-inconsistent")
 }
 
 // DiscardLocalWrites lets a diverged node become a resync target.

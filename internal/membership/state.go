@@ -3,6 +3,8 @@ package membership
 import (
 	"math"
 	"slices"
+
+	"twindisk/internal/faultpoint"
 )
 
 // ReplicaState says how far a node's copy can be trusted.
@@ -62,6 +64,8 @@ type State struct {
 	Files FileIDs `json:"files,omitzero"`
 	// Record is the newest record that the node has seen.
 	Record Record `json:"record"`
+	// ConfirmedTerm is the term of the latest record that the witness has shown as confirmed.
+	ConfirmedTerm uint64 `json:"confirmed_term,omitzero"`
 	// Pending is a swap that may have been sent. Only a later record resolves it.
 	Pending Swap `json:"pending,omitzero"`
 	// ProposedPeer is the instance that a pending Rejoin readmits.
@@ -87,6 +91,13 @@ type State struct {
 
 // getHighestTerm returns the highest term that this node has seen or proposed.
 func (s *State) getHighestTerm() uint64 { return max(s.Record.Term, s.ProposedTerm) }
+
+// provesPeerExcluded reports that the peer cannot have served since it was excluded. A record that was never seen confirmed
+// may be an exclusion that the witness had lost, and that a later term has replaced. One of no incarnation has an operator's word, or predates them.
+func (s *State) provesPeerExcluded() bool {
+	isCurrent := s.ConfirmedTerm == s.Record.Term || s.Record.Incarnation == "" || faultpoint.IsActive("unconfirmed-exclusion-vouches")
+	return s.Record.Degraded && isCurrent && (s.Pending == NoSwap || faultpoint.IsActive("pending-rejoin-vouches"))
+}
 
 // VolatileState is the part of a node's membership that outlives the daemon, but not the boot.
 type VolatileState struct {

@@ -95,7 +95,7 @@ func (m *Machine) ObserveWitness(snapshot Snapshot, err error, now time.Duration
 		m.state.Pending = NoSwap // It expected another record or incarnation.
 	}
 	if m.IsConfirmed() {
-		m.state.ForgottenTerm = 0
+		m.state.ConfirmedTerm, m.state.ForgottenTerm = m.state.Record.Term, 0
 	}
 	m.observeLease(now)
 }
