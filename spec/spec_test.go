@@ -38,7 +38,7 @@ type model struct {
 	directory                           string
 	configurations, largeConfigurations []string
 	// switches maps each NO_ and STRICT_ definition to its counterexample.
-	switches map[string]counterexample
+	switches, largeSwitches map[string]counterexample
 }
 
 func runCommand(t *testing.T, directory, program string, arguments ...string) string {
@@ -86,11 +86,15 @@ func (m *model) listSwitches(t *testing.T) (names []string) {
 }
 
 func (m *model) check(t *testing.T) {
-	require.Equal(t, m.listSwitches(t), slices.Sorted(maps.Keys(m.switches)), "each switch needs a counterexample")
+	switches := maps.Clone(m.switches)
+	maps.Copy(switches, m.largeSwitches)
+	require.Equal(t, m.listSwitches(t), slices.Sorted(maps.Keys(switches)), "each switch needs a counterexample")
 	// Except with large bounds, gcc takes longer to compile a verifier than it saves. tcc ignores -O2.
 	configurations, compiler := m.configurations, "tcc"
 	if *checksLargeBounds {
 		configurations, compiler = slices.Concat(configurations, m.largeConfigurations), "gcc"
+	} else {
+		switches = m.switches
 	}
 	for _, definitions := range configurations {
 		t.Run(definitions, func(t *testing.T) {
@@ -102,10 +106,10 @@ func (m *model) check(t *testing.T) {
 			t.Log(regexp.MustCompile(`\S+ states, stored`).FindString(report))
 		})
 	}
-	for name, expected := range m.switches {
+	for name, expected := range switches {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			report := m.runVerifier(t, name+" "+expected.definitions+" "+expected.property.definition, "tcc")
+			report := m.runVerifier(t, name+" "+expected.definitions+" "+expected.property.definition, compiler)
 			require.Contains(t, report, "assertion violated "+expected.property.name)
 		})
 	}

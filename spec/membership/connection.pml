@@ -1,4 +1,5 @@
-/* A connection between machine m, which runs node 0, and machine 1. Connecting and merging are one step. */
+/* A connection between machine m, which runs node 0, and machine 1. Connecting and merging are one step,
+ * except for the resync of an excluded node with RESYNC_STEPS. */
 
 /* The rejoin of the connected instance allows mirroring with either outcome. */
 #ifdef NO_REJOIN_PEER_CHECK
@@ -13,7 +14,18 @@
 #else
 #define is_idle(m, other) (!is_connected(m) && machine[0].peer != (m) && machine[1].peer != (m) && machine[COPY].peer != (m))
 #endif
-#define can_connect(m) (is_idle(m, 1) && is_idle(1, m) && term[m] == term[1] && record[m] == record[1] && \
+/* Hello.MustReadWitness. Under a degraded record that its peer has seen confirmed, a node can have served alone only if its peer has begun to readmit it. */
+#ifdef NO_WITNESS_AFTER_LOST_STATE
+#define must_read_witness(m, other) false
+#elif defined(NO_WITNESS_DURING_REJOIN)
+#define must_read_witness(m, other) (machine[m].has_lost_state && !machine[other].has_seen_confirmed)
+#elif defined(NO_CONFIRMED_TERM)
+#define must_read_witness(m, other) (machine[m].has_lost_state && (!is_degraded(m) || machine[other].pending))
+#else
+#define must_read_witness(m, other) (machine[m].has_lost_state && (!machine[other].has_seen_confirmed || machine[other].pending))
+#endif
+#define can_connect(m) (!must_read_witness(m, 1) && \
+  is_idle(m, 1) && is_idle(1, m) && term[m] == term[1] && record[m] == record[1] && \
   !can_land(m, 1) && !can_land(1, m) && machine[m].defect != DIVERGED && machine[1].defect != DIVERGED && (is_authority(m) || is_authority(1)))
 #define is_authority(m) (is_node_listed(m) && !machine[m].defect)
 
@@ -31,8 +43,32 @@
 inline finish_merge(m, is_current_after_merge) {
   machine[m].is_current = is_current_after_merge;
   machine[m].has_unsynced_writes = 0; machine[m].has_lost_cache = 0;
-  machine[m].defect = 0; machine[m].is_up_to_date = 1; machine[m].is_mirroring = 1
+  machine[m].defect = 0; machine[m].has_lost_state = 0; machine[m].is_up_to_date = 1; machine[m].is_mirroring = 1; machine[m].is_resyncing = 0
 }
+
+inline finish_merges(m) {
+  finish_merge(m, is_authority(m) && machine[m].is_current || is_authority(1) && machine[1].is_current);
+  finish_merge(1, machine[m].is_current)
+}
+
+/* The primary has acknowledged nothing alone since the last resync, and the witness may already list the target. */
+#ifdef NO_READMITTED_AUTHORITY
+#define is_being_readmitted(source) false
+#else
+#define is_being_readmitted(source) (machine[source].pending == REJOIN)
+#endif
+inline begin_resync(source, target) {
+  machine[source].has_unsynced_writes = 0; machine[source].has_lost_cache = 0;
+  machine[target].is_up_to_date = 0; machine[target].has_lost_state = 0;
+  machine[target].defect = (machine[target].defect || !is_being_readmitted(source) -> INCONSISTENT : 0);
+  machine[source].is_mirroring = 1; machine[target].is_mirroring = 1; machine[source].is_resyncing = 1; machine[target].is_resyncing = 1
+}
+
+#ifdef RESYNC_STEPS
+#define needs_resync_steps(m) is_degraded(m)
+#else
+#define needs_resync_steps(m) false
+#endif
 
 inline connect(m) {
   machine[m].peer = 1; machine[m].peer_instance = 1;
@@ -43,8 +79,11 @@ inline connect(m) {
   if
   :: awaits_new_term(m, 1) || awaits_new_term(1, m)
   :: else ->
-     finish_merge(m, is_authority(m) && machine[m].is_current || is_authority(1) && machine[1].is_current);
-     finish_merge(1, machine[m].is_current)
+     if
+     :: needs_resync_steps(m) && is_primary(m) -> begin_resync(m, 1)
+     :: needs_resync_steps(m) && is_primary(1) -> begin_resync(1, m)
+     :: else -> finish_merges(m)
+     fi
   fi
 }
 

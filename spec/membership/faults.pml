@@ -32,7 +32,7 @@ inline reboot(m) {
 inline copy_disk(to, from) {
   copy_record(to, from); term[PROPOSED + to] = term[PROPOSED + from];
   machine[to].pending = machine[from].pending; machine[to].proposed_peer = machine[from].proposed_peer;
-  machine[to].defect = machine[from].defect;
+  machine[to].defect = machine[from].defect; machine[to].has_lost_state = machine[from].has_lost_state;
   machine[to].is_current = machine[from].is_current;
   machine[to].has_lost_cache = machine[from].has_lost_cache || machine[from].has_unsynced_writes;
   machine[to].has_unsynced_writes = 0; checkpoint[to] = 0
@@ -66,10 +66,13 @@ inline restart_witness() {
   renumber_terms()
 }
 
-#ifdef STRICT_COPY_AND_WITNESS_LOSS
-#define can_lose_witness_state true
+/* The peer, the run directory or the files' identity exposes the rollback, or the disk is a new one. */
+inline expose_rollback() { set_defect(0, OUTDATED); machine[0].has_lost_state = 1 }
+
+#ifdef EXPOSED_RESTORE
+#define note_witness_loss skip
 #else
-#define can_lose_witness_state (copy_status == NO_COPY)
+#define note_witness_loss has_lost_evidence = has_lost_evidence || copy_status != NO_COPY
 #endif
 
 proctype Operator() provided (!is_excused && !is_healing) {
@@ -82,11 +85,11 @@ end:
 #ifdef WITNESS_RESTORE
   :: d_step { !term[WITNESS_BACKUP] ->
        copy_record(WITNESS_BACKUP, WITNESS); checkpoint[WITNESS_BACKUP] = checkpoint[WITNESS] }
-  :: d_step { can_lose_witness_state && term[WITNESS_BACKUP] ->
+  :: d_step { term[WITNESS_BACKUP] -> note_witness_loss;
        copy_record(WITNESS, WITNESS_BACKUP); checkpoint[WITNESS] = checkpoint[WITNESS_BACKUP]; restart_witness() }
 #endif
 #ifdef WITNESS_WIPE
-  :: d_step { can_lose_witness_state -> term[WITNESS] = 0; record[WITNESS] = 0; checkpoint[WITNESS] = 0; restart_witness() }
+  :: d_step { note_witness_loss; term[WITNESS] = 0; record[WITNESS] = 0; checkpoint[WITNESS] = 0; restart_witness() }
 #endif
 #ifdef CLONE
   :: atomic { copy_status == NO_COPY -> back_up_disk(); copy_status = COPY_STARTED; run Node(COPY) }
@@ -95,13 +98,17 @@ end:
   :: d_step { copy_status == NO_COPY -> back_up_disk(); copy_status = COPY_TAKEN }
   :: d_step { copy_status == COPY_TAKEN -> restore_disk(); reboot(0) }
   :: d_step { copy_status == COPY_TAKEN && !is_restore_exposed -> restore_disk(); crash(0) }
-  :: d_step { copy_status == COPY_TAKEN && is_restore_exposed -> restore_disk(); set_defect(0, OUTDATED);
+  :: d_step { copy_status == COPY_TAKEN && is_restore_exposed -> restore_disk(); expose_rollback();
 #ifdef NO_NEW_INSTANCE_AFTER_ROLLBACK
        crash(0)
 #else
        reboot(0)
 #endif
      }
+#endif
+#ifdef EXPOSED_RESTORE
+  :: d_step { copy_status == NO_COPY -> back_up_disk(); copy_status = COPY_TAKEN }
+  :: d_step { copy_status == COPY_TAKEN -> restore_disk(); expose_rollback(); reboot(0) }
 #endif
 #ifdef PROGRESS
   :: is_healing = 1

@@ -45,6 +45,13 @@ byte healing_swap_count;
 #else
 #define is_lease_free (has_lease_expired || is_lease_released && is_witness_confirmed)
 #endif
+/* A new incarnation may have lost the record under which another process holds the lease. */
+#ifdef NO_WAIT_IN_NEW_INCARNATION
+#define may_have_lost_lease false
+#else
+#define may_have_lost_lease (!is_confirmed(self) && (is_connected(self) && !machine[self].is_mirroring || is_degraded(self) && !machine[self].has_lease))
+#endif
+#define can_confirm (can_send && has_read_witness && is_primary(self) && (!may_have_lost_lease || has_lease_expired))
 #if defined(NO_PEER_AFTER_REBOOT)
 #define can_exclude machine[self].is_up_to_date
 #elif defined(NO_UP_TO_DATE)
@@ -60,6 +67,13 @@ byte healing_swap_count;
 #define can_confirm_alone (machine[self].has_held_lease && !machine[self].pending)
 #endif
 
+#if defined(EXPOSED_RESTORE) || defined(DISK_RESTORE)
+#define can_lose_state true
+#else
+#define can_lose_state false /* which saves states */
+#endif
+#define is_resynced (leads_mirroring(self) && !machine[self].is_resyncing)
+
 /* A diverged node waits for an operator, and the other two machines are then a pair without a clone. */
 #define has_diverged (machine[0].defect == DIVERGED || machine[COPY].defect == DIVERGED)
 
@@ -71,7 +85,10 @@ end:
 
   /* The peer. */
   :: d_step { is_connected(self) && (!is_healing || !is_link_up(self)) -> disconnect(self) }
-  :: d_step { own_node == 0 && can_connect(self) -> connect(self); check_replaced_primary(self) }
+  :: d_step { own_node == 0 && can_connect(self) -> connect(self) }
+#ifdef RESYNC_STEPS
+  :: d_step { own_node == 0 && machine[self].is_resyncing && is_link_up(self) -> finish_merges(self) }
+#endif
 #ifndef NO_TERM_EXCHANGE
   :: d_step { own_node == 0 && term[1] > term[self] -> adopt_record(self, 1); renumber_terms() }
   :: d_step { own_node == 0 && term[self] > term[1] -> adopt_record(1, self); renumber_terms() }
@@ -79,12 +96,17 @@ end:
 
   /* Reading the witness. */
   :: d_step { term[WITNESS] > term[self] || is_exposed ->
-       if :: is_exposed -> set_defect(self, OUTDATED); checkpoint[self] = 1 :: else fi;
+       if :: is_exposed -> set_defect(self, OUTDATED); machine[self].has_lost_state = 1; checkpoint[self] = 1 :: else fi;
        if :: term[WITNESS] > term[self] -> adopt_record(self, WITNESS); renumber_terms() :: else fi;
        skip }
   :: d_step { has_read_witness && is_confirmed(self) && is_sole(self) && !machine[self].defect && !machine[self].has_held_lease && !has_granted_lease ->
-       machine[self].has_held_lease = 1; machine[self].is_up_to_date = 1 }
+       machine[self].has_held_lease = 1; machine[self].is_up_to_date = 1; machine[self].has_seen_confirmed = self == 1 && can_lose_state }
   :: d_step { has_read_witness && is_confirmed(self) && machine[self].pending == OUTRANKING -> machine[self].pending = 0 }
+#ifdef NO_CONFIRMED_RECORD_AFTER_LOST_STATE
+  :: d_step { has_read_witness && machine[self].has_lost_state -> machine[self].has_lost_state = 0 }
+#else
+  :: d_step { has_read_witness && is_confirmed(self) && machine[self].has_lost_state -> machine[self].has_lost_state = 0 }
+#endif
 
   /* Exclusion, rejoin and switchover. Each is stored before it is sent. */
   :: d_step { !is_healing && has_read_witness && is_confirmed(self) && !is_connected(self) && !is_degraded(self) &&
@@ -97,7 +119,7 @@ end:
 #endif
        machine[self].pending = EXCLUSION }
 #ifndef STAY_DEGRADED
-  :: d_step { has_read_witness && is_confirmed(self) && serves_mirrored(self) && is_degraded(self) && !machine[self].pending ->
+  :: d_step { has_read_witness && is_confirmed(self) && is_resynced && is_degraded(self) && !machine[self].pending ->
        machine[self].pending = REJOIN; machine[self].proposed_peer = machine[self].peer_instance }
 #endif
 #ifdef SWITCHOVER
@@ -111,14 +133,14 @@ end:
        next_record = record[self];
        if
        :: machine[self].pending == EXCLUSION && can_exclude -> next_record = sole_record
-       :: machine[self].pending == REJOIN && machine[self].is_mirroring -> next_record = pair_record
+       :: machine[self].pending == REJOIN && is_resynced -> next_record = pair_record
        :: else
        fi;
        send_swap(self) }
 
   /* The standalone lease: renewal, expiry, release at a clean stop, and acquisition by another instance. */
-  :: d_step { !is_healing && can_send && has_read_witness && is_confirmed(self) && is_sole(self) && !machine[self].pending && !machine[self].defect ->
-       send_renewal(self) }
+  :: d_step { !is_healing && can_send && has_read_witness && is_confirmed(self) && is_sole(self) && !machine[self].defect &&
+       (!machine[self].pending || machine[self].pending == REJOIN) -> send_renewal(self) }
   :: d_step { machine[self].has_lease -> machine[self].has_lease = 0 }
 #ifdef CLEAN_STOP
   :: d_step { can_send && serves_alone(self) && is_confirmed(self) ->
@@ -128,11 +150,13 @@ end:
        !machine[self].defect && is_lease_free -> next_record = sole_record; send_swap(self) }
 
   /* Confirmation of a record in a new incarnation, or with new instances. */
-  :: d_step { can_send && has_read_witness && is_primary(self) && is_connected(self) && (!is_confirmed(self) || !machine[self].is_mirroring) &&
+  :: d_step { can_confirm && is_connected(self) && (!is_confirmed(self) || !machine[self].is_mirroring) &&
        (!is_degraded(self) || !machine[self].defect && (is_sole(self) || is_lease_free)) ->
        next_record = (is_degraded(self) -> sole_record : pair_record); send_swap(self) }
-  :: d_step { can_send && has_read_witness && !is_confirmed(self) && can_confirm_alone && is_primary(self) && !machine[self].defect ->
+  :: d_step { can_confirm && !is_confirmed(self) && can_confirm_alone && !machine[self].defect ->
        next_record = (is_degraded(self) -> sole_record : record[self]); send_swap(self) }
+  /* Meanwhile the lost record is written back, unconfirmed. A late write of it is a restore of the witness. */
+  :: d_step { !is_witness_confirmed && !term[SWAP] && machine[self].has_held_lease && term[WITNESS] < term[self] -> copy_record(WITNESS, self); renumber_terms() }
 
 #ifdef CRASH
   :: d_step { !is_healing -> crash(self) }

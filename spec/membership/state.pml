@@ -36,17 +36,21 @@ bit is_swap_release;
 #define REJOIN 2
 #define HANDOVER 3
 #define OUTRANKING 4 /* the node has adopted a record below a term that it proposed */
-#define OUTDATED 1
-#define DIVERGED 2
+#define INCONSISTENT 1
+#define OUTDATED 2
+#define DIVERGED 3
 
 typedef Machine {
   /* Durable. */
   byte pending, proposed_peer, defect;
+  bit has_lost_state; /* it may have forgotten a swap: State.ForgottenTerm */
+  bit has_seen_confirmed; /* only of machine 1, and of a record that lists it alone: State.ConfirmedTerm */
   /* In the run directory. */
   bit is_up_to_date, has_held_lease;
   /* In the process. A primary's connection ends no later than the peer's read lease. */
   byte peer = NONE, peer_instance;
   bit is_mirroring; /* without it, a connection awaits a new term */
+  bit is_resyncing;
   bit has_lease;
   /* History, which no node can read. */
   bit is_current;   /* the disk holds every acknowledged write, unless it has lost its cache */
@@ -60,6 +64,7 @@ Machine machine[3];
 #define COPY_RESTORED 3
 byte copy_status;
 bit is_copy_of_sole_node, has_clone_forked;
+bit has_lost_evidence; /* the witness has lost state beside a copy that nothing exposes */
 bit is_excused; /* the run has entered a limit of README.md */
 
 #define is_running(m) ((m) != COPY || copy_status == COPY_STARTED)
@@ -89,7 +94,12 @@ bit is_excused; /* the run has entered a limit of README.md */
 #define blocks_standalone(m) machine[m].pending
 #endif
 #define serves_alone(m) (!is_connected(m) && is_sole(m) && holds_lease(m) && !blocks_standalone(m) && !machine[m].defect)
-#define serves_mirrored(m) (is_primary(m) && machine[m].is_mirroring)
+#define leads_mirroring(m) (is_primary(m) && machine[m].is_mirroring)
+#ifdef NO_LEASE_WHILE_MIRRORING
+#define serves_mirrored(m) leads_mirroring(m)
+#else
+#define serves_mirrored(m) (leads_mirroring(m) && (!is_degraded(m) || holds_lease(m)))
+#endif
 #define serves(m) (is_running(m) && (serves_alone(m) || serves_mirrored(m)))
 
 #define maximum(a, b) ((a) > (b) -> (a) : (b))
@@ -117,7 +127,7 @@ inline copy_record(to, from) {
 }
 
 inline disconnect(m) {
-  machine[m].peer = NONE; machine[m].peer_instance = 0; machine[m].is_mirroring = 0; term[PEER_PROPOSED + m] = 0;
+  machine[m].peer = NONE; machine[m].peer_instance = 0; machine[m].is_mirroring = 0; machine[m].is_resyncing = 0; term[PEER_PROPOSED + m] = 0;
   machine[m].is_up_to_date = machine[m].is_up_to_date && is_instance_listed(m)
 }
 
@@ -146,7 +156,7 @@ inline adopt_record(m, r) {
   :: keeps_connection(m, r) -> copy_record(m, r)
   :: else -> copy_record(m, r); disconnect(m)
   fi;
-  machine[m].proposed_peer = 0;
+  machine[m].proposed_peer = 0; machine[m].has_seen_confirmed = 0;
 #ifdef NO_OUTRANKING_SWAP
   machine[m].pending = 0;
 #else

@@ -101,7 +101,16 @@ inline find_required(b) {
 
 #define authority_versions ((is_authority(0) -> block_versions[0] : 0) | (is_authority(1) -> block_versions[1] : 0))
 #define is_later(positions) ((positions) & ~up_to(required_position))
-#define torn_versions(n) (block_versions[n] & ~applied_versions(n) & ~repairs)
+#define open_versions(n) (block_versions[n] & ~applied_versions(n) & ~repairs)
+/* A repair may have been bringing the skipped write. */
+#define has_open_repair(n) (block_versions[n] & ~applied_versions(n) & repairs)
+#ifdef NO_SKIPPED_OUTCOME
+#define torn_versions(n) open_versions(n)
+#elif defined(NO_TEAR_BY_REPAIR)
+#define torn_versions(n) (open_versions(n) & ~log[n].skipped)
+#else
+#define torn_versions(n) (open_versions(n) & ~(has_open_repair(n) -> 0 : log[n].skipped))
+#endif
 #ifdef NO_REJECTED_SET
 #define was_rejected(b) false
 #else
@@ -122,17 +131,12 @@ inline assess_copy(n, b) {
   find_newest(is_later(authority_versions & matching[n]));
 #endif
   rank[n] = (!is_present(n) -> 0 : (newest -> newest + 1 : (actual(n, b) == required_sum -> required_position + 1 : 0)));
-#ifndef NO_OVERWRITTEN_WRITE_CHECK
-  /* The sole authority may have acknowledged an unconfirmed write, and torn it with a later one. */
-  find_newest(torn_versions(1 - n));
-  rank[n] = (rank[n] && !is_authority(n) && (torn_versions(1 - n) & log[1 - n].unconfirmed & (BIT(newest) - 1)) >> rank[n] -> 0 : rank[n]);
-#endif
   knows_own[n] = actual(n, b) == stored[n] || (block_versions[n] & matching[n]);
   knows_other[n] = is_authority(1 - n) && (actual(n, b) == stored[1 - n] || (block_versions[1 - n] & matching[n]));
   /* The copy may hold a write that no log lists, or a torn write after the required one. */
   is_interrupted[n] = is_authority(n) && !was_rejected(b) && (
     is_unresolved(n, b) && (!is_authority(1 - n) || log[1 - n].has_lost_records && (may_have_lost_write(1 - n, b) || !is_known(n))) ||
-    !lacked_required(n) && !is_known(n) && (is_later(torn_versions(n)) || is_unresolved(n, b) && is_later(torn_versions(1 - n))))
+    !lacked_required(n) && !is_known(n) && (is_later(torn_versions(n)) || is_unresolved(n, b) && is_later(open_versions(1 - n))))
 }
 
 #define get_preference(n) (is_interrupted[n] -> 1 + 2 * !lacked_required(n) + !is_known(n) : 0)

@@ -42,6 +42,8 @@ inline count_fault(n) {
   fault_count++;
   if
   :: is_listed(n) || is_connected_mode ->
+     /* A secondary that outlives its link gives up the writes whose payload has not arrived. */
+     log[secondary].skipped = log[secondary].skipped | (n == primary -> log[secondary].in_flight & ~repairs : 0);
      abandon_writes(0); abandon_writes(1);
      guest_position[0] = 0; guest_position[1] = 0; repair_position = 0; repair_target = 0; end_flush();
      node[0].compared = 0; node[1].compared = 0; node[0].covered = 0; node[1].covered = 0;
@@ -87,11 +89,10 @@ inline fail_sync(n) {
   count_fault(n)
 }
 
-#define open_writes(l) (log[l].in_flight | log[l].completed | versions(l) & ~log[l].applied)
+#define open_writes(l) ((log[l].in_flight | log[l].completed) & ~log_first | versions(l) & ~log[l].applied)
 
 inline reboot(n) {
-  unconfirmed_standalone_blocks = unconfirmed_standalone_blocks |
-    (listed == BIT(n) -> blocks_of(open_writes(DURABLE + n) & ~(log[n].in_flight | versions(n))) : 0);
+  reopened_blocks = reopened_blocks | (listed == BIT(n) -> blocks_of(open_writes(DURABLE + n) & ~(log[n].in_flight | versions(n))) : 0);
   copy_log(n, DURABLE + n); log_reboot(n);
 #ifndef NO_PEER_AFTER_REBOOT
   node[n].is_up_to_date = 0;

@@ -8,11 +8,11 @@ byte barrier_write_count;            /* the writes before the latest flush that 
 byte later_writes;                   /* the writes after it */
 byte damaged_blocks, damaged_content;
 bit has_lost_cache;
-byte unconfirmed_standalone_blocks;  /* a sole node lost the entry that a write to them was synced */
+byte reopened_blocks;                /* a sole node lost the entry that a comparison has ended their interrupted write */
 
 #define is_valid(b, content) (valid[b] & BIT(content))
 #define is_damaged(b) (damaged_blocks & BIT(b))
-#define has_unflushed_write(b) ((valid_flushed[b] & (valid_flushed[b] - 1)) || valid_before_read[b])
+#define has_unflushed_write(b) ((valid_flushed[b] & (valid_flushed[b] - 1)) || valid_before_read[b] || (reopened_blocks & BIT(b)))
 
 #ifndef PROPERTY
 #define PROPERTY 0
@@ -53,24 +53,17 @@ inline observe_cache_loss(n, b) {
 
 /* These read the evidence of the latest decision. */
 #define holds_known_version(n, b) (is_present(n) && is_valid(b, actual(n, b)) && (is_authority(n) && knows_own[n] || knows_other[n]))
-/* A node that has lost its cache cannot show that its peer's newer version was never acknowledged.
- * Nor can a sole node show that of a write whose result it lost, once it has written the block again. */
-#define has_overwritten_unconfirmed_write(n) ((torn_versions(n) & log[n].unconfirmed) && (torn_versions(n) & (torn_versions(n) - 1)))
-#define may_be_stale(n, b) (may_have_lost_write(n, b) && !may_have_lost_write(1 - n, b) && actual(n, b) < stored[1 - n] || \
-  !is_authority(n) && has_overwritten_unconfirmed_write(1 - n))
+/* A node that has lost its cache cannot show that its peer's newer version was never acknowledged. */
+#define may_be_stale(n, b) (may_have_lost_write(n, b) && !may_have_lost_write(1 - n, b) && actual(n, b) < stored[1 - n])
 #define has_known_copy(b) (holds_known_version(0, b) && !may_be_stale(0, b) || holds_known_version(1, b) && !may_be_stale(1, b))
 
 /* The ambiguous cases of README.md. Each STRICT_ switch removes one from the oracle. */
 #ifdef STRICT_UNFLUSHED_DAMAGE
 #define is_unflushed_damage(b) false
 #else
-#define is_unflushed_damage(b) (has_unflushed_write(b) && !has_known_copy(b) && \
+#define has_only_skipped_writes(n, b) (open_versions(n) && !(open_versions(n) & ~log[n].skipped) && !has_open_repair(n) && !is_unresolved(n, b))
+#define is_unflushed_damage(b) (has_unflushed_write(b) && !has_known_copy(b) && !has_only_skipped_writes(source, b) && \
   (actual(source, b) >= TORN_WRITE || (valid_flushed[b] & BIT(actual(source, b)))))
-#endif
-#ifdef STRICT_STANDALONE_DAMAGE
-#define is_standalone_damage(b) false
-#else
-#define is_standalone_damage(b) (unconfirmed_standalone_blocks & BIT(b))
 #endif
 /* Damage or a tear that is found after a sync without a result looks like a loss in that sync. */
 inline observe_unconfirmed_sync(n) {
@@ -84,7 +77,7 @@ inline observe_unconfirmed_sync(n) {
 inline check_served_content(b) {
   check(1, reads_are_valid, is_valid(b, actual(source, b)) ||
     (is_damaged(b) || is_valid(b, TORN_WRITE)) && (valid_before_read[b] & BIT(actual(source, b))) ||
-    is_damaged(b) && (is_reported && is_unflushed_damage(b) || is_standalone_damage(b)))
+    is_damaged(b) && is_reported && is_unflushed_damage(b))
 }
 
 /* A read may fail only if damage destroyed the last copy of a version that was, or
@@ -96,8 +89,7 @@ inline check_failed_read(b) {
 
 #define newest_barrier_write(b) (barrier_write_count - (block_of_write(barrier_write_count) != (b)))
 /* If block b holds a write from after the flush, the other block holds nothing older than the flush. */
-#define is_ordered(b) (!(later_writes & BIT(node[primary].image[b])) || is_damaged(1 - b) && is_standalone_damage(1 - b) || \
-  node[primary].image[1 - b] >= newest_barrier_write(1 - b))
+#define is_ordered(b) (!(later_writes & BIT(node[primary].image[b])) || node[primary].image[1 - b] >= newest_barrier_write(1 - b))
 #define is_identical(b) (mode != MIRRORING || is_damaged(b) || node[0].image[b] == node[1].image[b])
 
 inline check_idle_volume() {

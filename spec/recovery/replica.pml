@@ -4,7 +4,7 @@ inline copy_log(to, from) {
   log[to].table[0] = log[from].table[0]; log[to].table[LAST_BLOCK] = log[from].table[LAST_BLOCK];
   log[to].in_flight = log[from].in_flight; log[to].completed = log[from].completed; log[to].synced = log[from].synced;
   log[to].applied = log[from].applied; log[to].incomplete = log[from].incomplete;
-  log[to].unconfirmed = log[from].unconfirmed; log[to].dropped = log[from].dropped;
+  log[to].unconfirmed = log[from].unconfirmed; log[to].dropped = log[from].dropped; log[to].skipped = log[from].skipped;
   log[to].dirty = log[from].dirty; log[to].unresolved = log[from].unresolved; log[to].rejected = log[from].rejected;
   log[to].checkpoint = log[from].checkpoint; log[to].has_intent = log[from].has_intent;
   log[to].is_connected = log[from].is_connected; log[to].has_lost_writes = log[from].has_lost_writes;
@@ -17,7 +17,7 @@ inline commit_log(n) { committed = (can_fail -> n : EMPTY_LOG); copy_log(DURABLE
 
 #define remove_versions(n, positions) remaining = ~(positions); \
   log[n].applied = log[n].applied & remaining; log[n].incomplete = log[n].incomplete & remaining; \
-  log[n].unconfirmed = log[n].unconfirmed & remaining; log[n].dropped = log[n].dropped & remaining
+  log[n].unconfirmed = log[n].unconfirmed & remaining; log[n].dropped = log[n].dropped & remaining; log[n].skipped = log[n].skipped & remaining
 
 inline record_write(n, p) {
   if
@@ -76,7 +76,15 @@ inline finish_sync(n) {
   log[n].synced = (log[n].synced | log[n].completed) & ~(n == primary -> unmirrored : 0); log[n].completed = 0
 }
 
-inline sync_image(n) { write_back(n); finish_sync(n) }
+inline sync_image(n) {
+  write_back(n);
+#ifndef NO_RESULT_BEFORE_ACKNOWLEDGEMENT
+  /* The sync of a write that has no second copy ends only when its result is durable. */
+  if :: n == primary && (log[n].completed & log_first) -> finish_sync(n); commit_log(n) :: else -> finish_sync(n) fi
+#else
+  finish_sync(n)
+#endif
+}
 
 /* Turns records into versions of the given outcome. */
 #define retain(n, positions, outcome) \
@@ -109,7 +117,9 @@ inline log_reboot(n) {
   log[n].has_lost_writes = log[n].has_lost_writes || log[n].is_connected;
   log[n].has_lost_records = log[n].has_lost_writes;
 #endif
-  retain(n, log[n].completed | log[n].in_flight, unconfirmed);
+  /* No guest has seen such a write end. */
+  selected = (log[n].completed | log[n].in_flight) & (n == primary -> log_first : 0);
+  retain(n, selected, incomplete); retain(n, (log[n].completed | log[n].in_flight) & ~selected, unconfirmed);
   log[n].completed = 0; log[n].in_flight = 0;
   log[n].unresolved = log[n].unresolved | (log[n].has_intent -> ALL_BLOCKS : 0); log[n].has_intent = 0
 }

@@ -44,6 +44,7 @@ typedef Log {
   byte table[BLOCK_COUNT];                         /* the checksums of synced writes */
   short in_flight, completed, synced;              /* records */
   short applied, incomplete, unconfirmed, dropped; /* versions, which await a comparison */
+  short skipped;                                   /* the incomplete ones that never reached the disk */
   byte dirty, unresolved, rejected;                /* block sets */
   byte checkpoint;
   bit has_intent;                                  /* one intent region covers all blocks */
