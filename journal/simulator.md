@@ -224,3 +224,4 @@ The failures at 347a076 are open:
 
 One hole is known from reading. If a node has served alone, its metadata is then rolled back, and the witness loses its data too, nothing records the exclusion.
 The pair then forms from the stale peer, although the rolled-back node knows that it is outdated and its image still holds the degraded writes.
+[lost-state.md](lost-state.md) closes it.
