@@ -75,6 +75,9 @@ inline expose_rollback() { set_defect(0, OUTDATED); machine[0].has_lost_state = 
 #define note_witness_loss has_lost_evidence = has_lost_evidence || copy_status != NO_COPY
 #endif
 
+bit has_wiped_witness;
+inline wipe_witness() { note_witness_loss; term[WITNESS] = 0; record[WITNESS] = 0; checkpoint[WITNESS] = 0; restart_witness() }
+
 proctype Operator() provided (!is_excused && !is_healing) {
 end:
   do
@@ -89,7 +92,10 @@ end:
        copy_record(WITNESS, WITNESS_BACKUP); checkpoint[WITNESS] = checkpoint[WITNESS_BACKUP]; restart_witness() }
 #endif
 #ifdef WITNESS_WIPE
-  :: d_step { note_witness_loss; term[WITNESS] = 0; record[WITNESS] = 0; checkpoint[WITNESS] = 0; restart_witness() }
+  :: d_step { wipe_witness() }
+#endif
+#ifdef ONE_WITNESS_WIPE
+  :: d_step { copy_status != NO_COPY && !has_wiped_witness -> has_wiped_witness = 1; wipe_witness() }
 #endif
 #ifdef CLONE
   :: atomic { copy_status == NO_COPY -> back_up_disk(); copy_status = COPY_STARTED; run Node(COPY) }
