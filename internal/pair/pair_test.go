@@ -100,6 +100,7 @@ func TestAbandonedSyncDoesNotFinishLaterExclusion(t *testing.T) {
 	f.runTask(func(t *task.Task) error {
 		return t.Offload(func() error { _, err := p.options.Witness.Swap(empty, state.Record, membership.Lease{}); return err })
 	})
+	f.world.RunFor(100 * time.Millisecond) // A read from before the swap must not reach the next machine.
 	startExclusion := func(syncDelay time.Duration) {
 		f.setDiskDelay(syncDelay)
 		exclusionCount := p.exclusionCount
