@@ -122,7 +122,8 @@ func (p *Pair) drawUUID() string {
 }
 
 func (p *Pair) isSuperblockCurrent() bool {
-	return p.stored.Membership == p.machine.GetState() && p.stored.Catalog.Equal(p.catalog.GetReference())
+	return p.stored.Membership == p.machine.GetState() && p.stored.Catalog.Equal(p.catalog.GetReference()) &&
+		(!p.stopping || p.stored.Cursor == p.verifier.GetCursor()) // Until then the cursor waits for another change.
 }
 
 // storeSuperblock starts to write the membership state and the catalog's reference if they have changed.
@@ -273,7 +274,7 @@ func (p *Pair) Stop(t *task.Task) error {
 	}
 	p.checkImageLinks(t)
 	if wasUpToDate || faultpoint.IsActive("stop-overtakes-witness-checkpoint") {
-		p.machine.ReachCheckpoint(p.machine.GetState().Checkpoint + 1) // Also stores the verify cursor.
+		p.machine.ReachCheckpoint(p.machine.GetState().Checkpoint + 1)
 	}
 	err = errors.Join(err, p.awaitStored(t), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
 	if isStored && p.machine.IsWitnessReachable() && !faultpoint.IsActive("stop-without-publishing") {

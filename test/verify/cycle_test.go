@@ -63,6 +63,20 @@ func TestCursorSurvivesRestartAndFailover(t *testing.T) {
 	require.Equal(t, before.OldestUncompared, last.OldestUncompared)
 }
 
+// A node is also in that state for a moment if its peer's stop comes just before its own.
+func TestCursorSurvivesRestartOfNodeThatDoesNotServe(t *testing.T) {
+	t.Parallel()
+	p := pairtest.Start(t, 1, volumeSize, setPeriod(10*time.Minute))
+	p.WaitUntil("the cursor has moved", func() bool { return p.GetStatus(nodeA).Verify.CycleDoneBytes > 400<<10 })
+	p.StopWitness(syscall.SIGKILL)
+	p.StopNodes(syscall.SIGKILL, nodeB)
+	p.WaitUntil("node a stops serving", func() bool { return !p.GetStatus(nodeA).Serving })
+	before := p.GetStatus(nodeA).Verify
+	p.StopNodes(syscall.SIGTERM, nodeA)
+	p.StartNodes(nodeA)
+	require.Equal(t, before.CycleDoneBytes, p.GetStatus(nodeA).Verify.CycleDoneBytes)
+}
+
 func TestVerifyRunResetsTheAge(t *testing.T) {
 	t.Parallel()
 	p := pairtest.Start(t, 2, volumeSize)
