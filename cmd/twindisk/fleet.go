@@ -18,6 +18,9 @@ import (
 // fleetRequestTimeout bounds each operation of a fleet command.
 const fleetRequestTimeout = 10 * time.Second
 
+// reclaimTimeout allows each member to rewrite a full database.
+const reclaimTimeout = 10 * time.Minute
+
 // removalSilencePeriod is how long `fleet remove` watches for reports. It allows for one failed publication.
 const removalSilencePeriod = 2*witness.StatusInterval + 2*witness.CallTimeout
 
@@ -77,6 +80,11 @@ func newFleetCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  withOperator(renewIncarnation),
 	}, &cobra.Command{
+		Use:   "reclaim-space",
+		Short: "Shrink the witness's database, and let a full witness accept writes again",
+		Args:  cobra.NoArgs,
+		RunE:  withOperator(reclaimWitnessSpace),
+	}, &cobra.Command{
 		Use:   "replace-member PEER_ADDRESS",
 		Short: "Let a witness member that lost its disk join again",
 		Args:  cobra.ExactArgs(1),
@@ -93,12 +101,17 @@ func printFleetStatus(cmd *cobra.Command, operator *witness.Operator, _ []string
 		return err
 	}
 	report := fleet.BuildReport(entries, time.Now())
+	if report.IsWitnessFull, err = operator.IsFull(ctx); err != nil {
+		fmt.Fprintln(cmd.ErrOrStderr(), "Warning: cannot read the witness's alarms:", err)
+	} else if report.IsWitnessFull {
+		fmt.Fprintln(cmd.ErrOrStderr(), "Problem:", witness.FullWitnessProblem)
+	}
 	if isJSON(cmd) {
 		err = printJSON(cmd, report)
 	} else {
 		err = report.WriteTable(cmd.OutOrStdout())
 	}
-	if err == nil && report.UnhealthyCount > 0 {
+	if err == nil && (report.UnhealthyCount > 0 || report.IsWitnessFull) {
 		return exitCodeError(1)
 	}
 	return err
@@ -172,6 +185,15 @@ func renewIncarnation(cmd *cobra.Command, operator *witness.Operator, _ []string
 		return err
 	}
 	return printResult(cmd, map[string]bool{"is_renewed": true}, "The witness has a new incarnation. Each pair can fail over again once it has confirmed its record.")
+}
+
+func reclaimWitnessSpace(cmd *cobra.Command, operator *witness.Operator, _ []string) error {
+	ctx, cancel := context.WithTimeout(cmd.Context(), reclaimTimeout)
+	defer cancel()
+	if err := operator.ReclaimSpace(ctx); err != nil {
+		return err
+	}
+	return printResult(cmd, map[string]bool{"is_reclaimed": true}, "The witness has shrunk its database, and accepts writes.")
 }
 
 func replaceWitnessMember(cmd *cobra.Command, operator *witness.Operator, arguments []string) error {

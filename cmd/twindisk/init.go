@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,10 +17,10 @@ import (
 func newInitCommand() *cobra.Command {
 	command := newGroupCommand("init", "Write configuration and certificates for real hosts")
 	command.Long = "Write configuration and certificates into a fleet directory, one subdirectory per host.\n" +
-		"Copy a host's files to /etc/twindisk on that host. Keys and configuration files are never replaced."
+		"Copy a host's files to /etc/twindisk on that host. Configuration files are never replaced, and keys only by `init rekey`."
 	directory := new(provision.Fleet)
 	command.PersistentFlags().StringVar((*string)(directory), "dir", "twindisk-fleet", "fleet directory, which holds the CA")
-	command.AddCommand(newInitWitnessCommand(directory), newInitEtcdCommand(directory), newInitPairCommand(directory), newInitRenewCommand(directory))
+	command.AddCommand(newInitWitnessCommand(directory), newInitEtcdCommand(directory), newInitPairCommand(directory), newInitRenewCommand(directory), newInitRekeyCommand(directory))
 	return command
 }
 
@@ -115,6 +116,27 @@ func newInitRenewCommand(directory *provision.Fleet) *cobra.Command {
 	}
 	command.Flags().DurationVar(&validity, "validity", pki.DefaultValidity, "lifetime of the new certificates")
 	return command
+}
+
+func newInitRekeyCommand(directory *provision.Fleet) *cobra.Command {
+	return &cobra.Command{
+		Use:   "rekey PAIR a|b",
+		Short: "Revoke a node's key, and issue a new key and certificate",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			var node membership.Node
+			if err := node.UnmarshalText([]byte(arguments[1])); err != nil {
+				return err
+			}
+			paths, err := directory.RekeyNode(arguments[0], node)
+			if err != nil {
+				return err
+			}
+			return printResult(cmd, map[string][]string{"directories": paths},
+				"Copy node.key and node.crt from %s to that node, unless it is stolen. Then copy %s to the host of each of these directories:\n%s\n"+
+					"A host refuses the old key once it has that file. No restart is needed.", paths[0], pki.RevocationFileName, strings.Join(paths, "\n"))
+		},
+	}
 }
 
 func printHostDirectories(cmd *cobra.Command, directories, hosts []string) error {

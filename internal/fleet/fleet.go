@@ -56,6 +56,8 @@ type Pair struct {
 type Report struct {
 	Pairs          []Pair `json:"pairs"`
 	UnhealthyCount int    `json:"unhealthy_count"`
+	// IsWitnessFull means that the witness refuses writes, so the summaries are old and no pair can fail over.
+	IsWitnessFull bool `json:"is_witness_full"`
 }
 
 // BuildReport judges entries at the time now.

@@ -81,6 +81,10 @@ func (n *node) start(ctx context.Context) error {
 	if err := n.claimDirectories(ctx); err != nil {
 		return err
 	}
+	revoked, err := pki.LoadRevocationList(n.config.TLS)
+	if err != nil {
+		return err
+	}
 	options, err := n.openEnvironment()
 	if err != nil {
 		return err
@@ -96,6 +100,7 @@ func (n *node) start(ctx context.Context) error {
 	if err := n.service.run(context.Background(), n.service.pair.Start); err != nil {
 		return err
 	}
+	go n.watchRevocations(ctx, revoked)
 	go space.run(ctx, n.config, n.service.GetStatus)
 	n.frontend.hooks.StartChecks(n.frontend.listPoweredOffVolumes)
 	server, err := control.Listen(n.config.ControlSocketPath(), n.service)

@@ -23,6 +23,8 @@ const (
 	// publishInterval adds to the age up to which a restore of both nodes goes unnoticed. The secondary
 	// publishes less often, only in case the primary cannot reach the witness.
 	publishInterval, secondaryPublishInterval = time.Second, 5 * time.Second
+	// readOnlyFailureCount publications outlast an election at the witness.
+	readOnlyFailureCount = 3
 )
 
 // checkpointScope selects the volumes of a checkpoint, and its pace.
@@ -44,6 +46,9 @@ type checkpointer struct {
 	peerCheckpointFloor uint64
 	// published is what the witness last accepted from this process.
 	published [2]membership.Checkpoint
+	// publishErr is the latest of publishFailureCount consecutive failures while the witness answered reads.
+	publishErr          error
+	publishFailureCount int
 }
 
 func (p *Pair) runCheckpoints(t *task.Task) {
@@ -142,7 +147,7 @@ func (p *Pair) runCheckpointPublisher(t *task.Task) {
 		if p.policy.Serve && p.stored.Membership.Defect == membership.NoDefect || p.machine.IsInSync() {
 			p.publishCheckpoints(t)
 		}
-		if !p.machine.IsPrimary() {
+		if !p.machine.IsPrimary() && p.publishErr == nil {
 			t.Sleep(secondaryPublishInterval - publishInterval)
 		}
 	}
@@ -151,7 +156,19 @@ func (p *Pair) runCheckpointPublisher(t *task.Task) {
 // publishCheckpoints passes the checkpoints of both nodes to the witness, if they have changed.
 func (p *Pair) publishCheckpoints(t *task.Task) {
 	current := p.machine.GetCheckpoints()
-	if current != p.published && t.Offload(func() error { return p.options.Witness.PublishCheckpoints(current) }) == nil {
+	if current == p.published {
+		return
+	}
+	p.publishErr = t.Offload(func() error { return p.options.Witness.PublishCheckpoints(current) })
+	if p.publishErr == nil {
 		p.published = current
 	}
+	if p.publishFailureCount++; p.publishErr == nil || p.witnessErr != nil {
+		p.publishFailureCount = 0
+	}
+}
+
+// isWitnessReadOnly reports that a swap would fail although reads succeed. The number changes even on an idle pair, so publishing it tests that.
+func (p *Pair) isWitnessReadOnly() bool {
+	return p.publishFailureCount >= readOnlyFailureCount && p.witnessErr == nil
 }

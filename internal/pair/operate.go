@@ -164,3 +164,11 @@ func (p *Pair) DiscardLocalWrites(t *task.Task) error {
 	p.machine.DiscardLocalWrites()
 	return p.awaitStored(t)
 }
+
+// DisconnectPeer ends the control connection and its links because of reason. The nodes then connect again.
+func (p *Pair) DisconnectPeer(reason error) {
+	if s := p.session; s != nil {
+		s.Close(reason)
+		p.step()
+	}
+}

@@ -31,6 +31,9 @@ func (p *Pair) GetStatus() admin.Status {
 	if p.witnessErr != nil {
 		status.Problems = append(status.Problems, "the latest call to the witness ended with: "+strings.ReplaceAll(p.witnessErr.Error(), "\n", "; "))
 	}
+	if p.isWitnessReadOnly() {
+		status.Problems = append(status.Problems, "the witness refuses writes, so no node could take over: "+p.publishErr.Error())
+	}
 	if status.Role == admin.Primary && s != nil && s.GetPeerHealth().LacksWitness {
 		status.Problems = append(status.Problems, "the secondary cannot reach the witness, so it could not take over: see its status")
 	}

@@ -3,6 +3,7 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -94,10 +95,11 @@ func NewClientConfig(files Files) (*tls.Config, error) {
 	return source.newClientConfig(), nil
 }
 
-// credentials reads the certificate and key at every handshake, and the CA once.
+// credentials reads the certificate, the key and the revoked keys at every handshake, and the CA once.
 type credentials struct {
 	files   Files
 	roots   *x509.CertPool
+	revoked *RevocationList
 	current atomic.Pointer[tls.Certificate]
 }
 
@@ -109,6 +111,9 @@ func loadCredentials(files Files) (*credentials, error) {
 	source := &credentials{files: files, roots: x509.NewCertPool()}
 	if !source.roots.AppendCertsFromPEM(text) {
 		return nil, fmt.Errorf("CA file %s holds no PEM certificate", files.CA)
+	}
+	if source.revoked, err = LoadRevocationList(files); err != nil {
+		return nil, err
 	}
 	keyPair, err := files.loadKeyPair()
 	if err != nil {
@@ -133,6 +138,7 @@ func (c *credentials) newClientConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:           tls.VersionTLS12,
 		RootCAs:              c.roots,
+		VerifyConnection:     c.revoked.checkConnection,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.reload(), nil },
 	}
 }
@@ -144,6 +150,8 @@ func (c *credentials) newServerConfig(authorize func(peer *x509.Certificate) err
 		ClientCAs:              c.roots,
 		SessionTicketsDisabled: true,
 		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.reload(), nil },
-		VerifyConnection:       func(state tls.ConnectionState) error { return authorize(state.PeerCertificates[0]) },
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return errors.Join(c.revoked.checkConnection(state), authorize(state.PeerCertificates[0]))
+		},
 	}
 }

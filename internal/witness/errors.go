@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -48,6 +49,9 @@ func (e memberError) describeCause() string {
 	code := status.Code(e.err)
 	if errors.Is(e.err, context.DeadlineExceeded) || code == codes.DeadlineExceeded {
 		return noAnswer
+	}
+	if errors.Is(e.err, rpctypes.ErrNoSpace) {
+		return "its database is full: run `twindisk fleet reclaim-space`"
 	}
 	text := status.Convert(e.err).Message()
 	if code != codes.Unavailable {

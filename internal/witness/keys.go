@@ -3,6 +3,7 @@ package witness
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"twindisk/internal/membership"
 )
@@ -28,6 +29,18 @@ const recordVersion, valueVersion = 2, 1
 
 // formatPairPrefix ends with a slash, so that the prefix of pair1 excludes pair10.
 func formatPairPrefix(pair string) string { return fleetPrefix + pair + "/" }
+
+// FormatStatePrefix returns the prefix of the keys that decide the membership of pair.
+func FormatStatePrefix(pair string) string { return formatPairPrefix(pair) + statePrefix }
+
+// IsNodeKey reports whether key is one that the nodes of pair write.
+func IsNodeKey(pair, key string) bool {
+	name, hasPrefix := strings.CutPrefix(key, formatPairPrefix(pair))
+	isKeyOf := func(node membership.Node) bool {
+		return name == formatCheckpointKey(node) || name == formatStatusKey(node) || name == formatVolumesKey(node)
+	}
+	return hasPrefix && (name == recordKey || name == leaseKey || isKeyOf(membership.NodeA) || isKeyOf(membership.NodeB))
+}
 
 func formatCheckpointKey(node membership.Node) string {
 	return statePrefix + "checkpoint/" + node.String()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -13,8 +14,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
 
 	"twindisk/internal/config"
 	"twindisk/internal/pki"
@@ -28,6 +31,16 @@ type member struct {
 	address    string
 	connection *grpc.ClientConn
 	kv         clientv3.KV
+	// socket is the latest one that gRPC has dialed.
+	socket atomic.Pointer[net.Conn]
+}
+
+func (m *member) dialSocket(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err == nil {
+		m.socket.Store(&socket)
+	}
+	return socket, err
 }
 
 // memberPool sends requests to the member that last answered a linearizable read.
@@ -48,7 +61,9 @@ func newMemberPool(settings config.WitnessClient) (*memberPool, error) {
 	}
 	pool := &memberPool{}
 	for _, address := range settings.ListAddresses() {
+		target := &member{address: address}
 		connection, err := grpc.NewClient("passthrough:///"+address,
+			grpc.WithContextDialer(target.dialSocket),
 			grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
 			grpc.WithNoProxy(),
 			// The operator reads every pair's volumes in one response, and the default is 4 MiB.
@@ -64,8 +79,8 @@ func newMemberPool(settings config.WitnessClient) (*memberPool, error) {
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("witness endpoint %q: %w", address, err), pool.close())
 		}
-		kv := clientv3.NewKVFromKVClient(pb.NewKVClient(connection), nil)
-		pool.members = append(pool.members, &member{address: address, connection: connection, kv: kv})
+		target.connection, target.kv = connection, clientv3.NewKVFromKVClient(pb.NewKVClient(connection), nil)
+		pool.members = append(pool.members, target)
 	}
 	pool.preferred.Store(rand.Int32N(int32(len(pool.members))))
 	return pool, nil
@@ -130,6 +145,9 @@ func (m *member) execute(ctx context.Context, operation clientv3.Op) (clientv3.O
 		response, err := m.kv.Do(ctx, operation)
 		if err == nil {
 			return response, nil
+		}
+		if status.Code(err) == codes.Unauthenticated {
+			_ = (*m.socket.Load()).Close() // The key is revoked, and only a new handshake presents its replacement.
 		}
 		if !errors.Is(err, rpctypes.ErrAuthOldRevision) && !errors.Is(err, rpctypes.ErrLeaderChanged) {
 			return response, memberError{m.address, err}

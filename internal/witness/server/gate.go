@@ -2,9 +2,11 @@ package server
 
 import (
 	"context"
+	"crypto/x509"
 	"log/slog"
 	"strings"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/singleflight"
@@ -25,13 +27,15 @@ var (
 )
 
 // gate runs before etcd's own authorization. It holds all requests until that is
-// enabled, limits pairs to the key-value service, and registers a pair at its first request.
+// enabled, refuses revoked keys, limits pairs to the key-value service and their quota, and registers a pair at its first request.
 // It withholds every response that contains an invalid incarnation ID.
 type gate struct {
 	// opened is closed once etcd's authorization is on and register is set.
 	opened      chan struct{}
 	register    func(pair string) error
 	incarnation *incarnation
+	revoked     *pki.RevocationList
+	quota       quota
 
 	registeredPairs sync.Map
 	registrations   singleflight.Group
@@ -40,6 +44,11 @@ type gate struct {
 func (g *gate) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	if err := g.admitRequest(ctx, info.FullMethod); err != nil {
 		return nil, err
+	}
+	if pair, isPair := pki.ParsePairCommonName(getCertificate(ctx).Subject.CommonName); isPair {
+		if err := g.quota.admitRequest(pair, request, time.Now()); err != nil {
+			return nil, err
+		}
 	}
 	response, err := handler(ctx, request)
 	if transaction, isTransaction := response.(*pb.TxnResponse); isTransaction && err == nil {
@@ -75,7 +84,11 @@ func (g *gate) admitRequest(ctx context.Context, method string) error {
 	case <-ctx.Done():
 		return status.FromContextError(ctx.Err()).Err()
 	}
-	commonName := getCommonName(ctx)
+	certificate := getCertificate(ctx)
+	if err := g.revoked.CheckCertificate(certificate); err != nil {
+		return status.Error(codes.Unauthenticated, err.Error())
+	}
+	commonName := certificate.Subject.CommonName
 	if commonName == pki.OperatorCommonName {
 		return nil
 	}
@@ -103,12 +116,12 @@ func (g *gate) admitRequest(ctx context.Context, method string) error {
 	}
 }
 
-// getCommonName returns the name in the caller's verified certificate, or "".
-func getCommonName(ctx context.Context) string {
+// getCertificate returns the caller's verified certificate, or an empty one.
+func getCertificate(ctx context.Context) *x509.Certificate {
 	if caller, ok := peer.FromContext(ctx); ok {
 		if info, ok := caller.AuthInfo.(credentials.TLSInfo); ok && len(info.State.VerifiedChains) > 0 {
-			return info.State.VerifiedChains[0][0].Subject.CommonName
+			return info.State.VerifiedChains[0][0]
 		}
 	}
-	return ""
+	return &x509.Certificate{}
 }

@@ -34,7 +34,7 @@ import (
 // setupTimeout bounds one change of users. A proposal sent during an election gets no answer.
 const setupTimeout = 3 * time.Second
 
-// maintenanceInterval is how often a member checks that the incarnation ID is valid.
+// maintenanceInterval is how often a member checks that the incarnation ID is valid, and reads the list of revoked keys.
 const maintenanceInterval = 250 * time.Millisecond
 
 // Run serves until ctx ends, and then returns nil. It holds a lock on the PID file meanwhile.
@@ -61,6 +61,9 @@ func Run(ctx context.Context, settings *config.Witness) error {
 
 func serve(ctx context.Context, settings *config.Witness) (err error) {
 	requestGate := &gate{opened: make(chan struct{})}
+	if requestGate.revoked, err = pki.LoadRevocationList(settings.TLS); err != nil {
+		return err
+	}
 	etcdConfig := newEtcdConfig(settings, requestGate)
 	isEmpty := !wal.Exist(datadir.ToWALDir(etcdConfig.Dir))
 	port, servePort, err := listenOnPeerPort(settings, etcdConfig.PeerTLSInfo, isEmpty)
@@ -121,7 +124,12 @@ func runMember(ctx context.Context, settings *config.Witness, etcd *embed.Etcd, 
 	}
 	requestGate.register = newRegistrar(ctx, authStore, client)
 	maintainIncarnation := requestGate.incarnation.start(etcd.Server, client)
+	var revocationErr error
 	for isOpen := false; ; isOpen = true {
+		hadError := revocationErr != nil
+		if revocationErr = requestGate.revoked.Reload(); revocationErr != nil && !hadError {
+			slog.Error("cannot read the list of revoked keys", "error", revocationErr)
+		}
 		if err := maintainIncarnation(ctx); err != nil {
 			slog.Debug("the incarnation ID could not be checked or replaced", "error", err)
 		}

@@ -1,0 +1,79 @@
+package server
+
+import (
+	"strings"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"twindisk/internal/witness"
+)
+
+// The witness stores the current value of each key, and a minute or two of earlier ones.
+// A fixed set of keys bounds the first for each pair, and a rate of writes the second.
+const (
+	quotaBytesPerSecond, quotaBurstBytes = 32 << 10, 512 << 10
+	// revisionOverheadBytes is about what etcd stores beside each key and value.
+	revisionOverheadBytes = 128
+)
+
+// quota limits what each pair may write through this member.
+type quota struct {
+	// limiters maps a quotaAccount to its *rate.Limiter.
+	limiters sync.Map
+}
+
+// quotaAccount separates a pair's membership from its reports, so that those never delay a swap.
+type quotaAccount struct {
+	pair         string
+	isMembership bool
+}
+
+// admitRequest charges pair for the writes in request. It refuses any request that a node does not send.
+func (q *quota) admitRequest(pair string, request any, now time.Time) error {
+	switch request := request.(type) {
+	case *pb.RangeRequest:
+		return nil
+	case *pb.PutRequest:
+		return q.admitPut(pair, request, now)
+	case *pb.TxnRequest:
+		return q.admitTransaction(pair, request, now)
+	}
+	return errDenied
+}
+
+func (q *quota) admitTransaction(pair string, transaction *pb.TxnRequest, now time.Time) error {
+	for _, branch := range [][]*pb.RequestOp{transaction.Success, transaction.Failure} {
+		for _, operation := range branch {
+			if put := operation.GetRequestPut(); put != nil {
+				if err := q.admitPut(pair, put, now); err != nil {
+					return err
+				}
+			} else if operation.GetRequestRange() == nil {
+				return errDenied
+			}
+		}
+	}
+	return nil
+}
+
+func (q *quota) admitPut(pair string, put *pb.PutRequest, now time.Time) error {
+	key := string(put.Key)
+	// IgnoreValue would store the previous value again, free of charge.
+	if !witness.IsNodeKey(pair, key) || put.IgnoreValue {
+		return status.Errorf(codes.PermissionDenied, "pair %q may not write the key %q", pair, key)
+	}
+	account := quotaAccount{pair, strings.HasPrefix(key, witness.FormatStatePrefix(pair))}
+	limiter, isKnown := q.limiters.Load(account)
+	if !isKnown {
+		limiter, _ = q.limiters.LoadOrStore(account, rate.NewLimiter(quotaBytesPerSecond, quotaBurstBytes))
+	}
+	if !limiter.(*rate.Limiter).AllowN(now, len(put.Key)+len(put.Value)+revisionOverheadBytes) {
+		return status.Errorf(codes.ResourceExhausted, "pair %q writes more than its quota of %d bytes per second", pair, quotaBytesPerSecond)
+	}
+	return nil
+}
