@@ -21,6 +21,12 @@ func (p *Pair) openGroupLog(t *task.Task) error {
 	return nil
 }
 
+// startGroupLog follows the check of the images, and precedes the first change of a log.
+func (p *Pair) startGroupLog(t *task.Task) {
+	group := p.shared.Replicas.GroupLog
+	_ = t.Call(group.Scheduler, func(t *task.Task) error { group.Start(t); return nil })
+}
+
 // updateGroupLog tells the group log which volumes exist.
 func (p *Pair) updateGroupLog() {
 	if p.catalog.IsTrusted() {

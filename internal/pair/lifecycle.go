@@ -41,6 +41,7 @@ func (p *Pair) Start(t *task.Task) error {
 	if err := p.catalog.OpenVolumes(t, hello.State.Record.Degraded && hello.IsListed()); err != nil {
 		return err
 	}
+	p.startGroupLog(t)
 	p.applyHealth(t)
 	if p.stored.Membership.Defect == membership.Diverged && !faultpoint.IsActive("crash-loses-diverged-reports") {
 		p.reportDivergedWrites() // A crash may have preceded the storing of the reports.

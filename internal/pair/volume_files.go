@@ -86,6 +86,7 @@ func (v *volume) OpenReplica(t *task.Task, size int64) (catalog.ImageMatch, erro
 }
 
 func (v *volume) RecoverReplica(t *task.Task, isReplaced bool) error {
+	v.pair.startGroupLog(t)
 	if isReplaced {
 		v.pair.reportLostData("has found a missing or different image of volume " + v.entry.Name)
 	}

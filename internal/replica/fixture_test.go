@@ -97,7 +97,10 @@ func (f *fixture) startProcess() {
 	f.replica = New(options, scheduler, rand.New(rand.NewPCG(f.Random.Uint64(), 0)), testVolumeID, testPaths)
 	f.requireSuccess(func(t *task.Task) error {
 		_, err := f.replica.OpenFiles(t, true)
-		return errors.Join(err, options.GroupLog.Open(t, options.Files, testGroupPath, options.DiskID, time.Unix(1, int64(f.Now()))))
+		if err = errors.Join(err, options.GroupLog.Open(t, options.Files, testGroupPath, options.DiskID, time.Unix(1, int64(f.Now())))); err == nil {
+			options.GroupLog.Start(t)
+		}
+		return err
 	})
 }
 

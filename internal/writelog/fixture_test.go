@@ -80,7 +80,9 @@ func (f *fixture) tryStartProcess(groupFaults world.DiskFaults) (storage Storage
 	require.NoError(f.t, err)
 	f.group, f.host.Disk.Faults = NewGroup(f.scheduler), groupFaults
 	f.run(func(t *task.Task) {
-		err = f.group.Open(t, process.FileSystem(), testGroupPath, "disk", time.Unix(1, int64(f.Now())))
+		if err = f.group.Open(t, process.FileSystem(), testGroupPath, "disk", time.Unix(1, int64(f.Now()))); err == nil {
+			f.group.Start(t)
+		}
 	})
 	require.True(f.t, f.RunUntil(time.Second, func() bool { return !f.group.isBusy }))
 	storage.Executor, storage.Group, storage.VolumeID = f.scheduler.Executor, f.group, testVolumeID

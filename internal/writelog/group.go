@@ -35,6 +35,9 @@ type Group struct {
 	states    groupStates
 	// offset is where the next batch goes in the generation's half, or 0 if it must start a generation.
 	offset int64
+	// isRewritten means that rewriteFiles has begun. startMutex lets each Start wait for its end.
+	isRewritten bool
+	startMutex  task.Mutex
 	// durableGeneration is in the half that the next generation must spare.
 	durableGeneration uint64
 	// capacity is the size to which each half must be allocated.
@@ -60,7 +63,7 @@ type groupFile struct {
 	write, sync store.Op
 }
 
-// NewGroup returns a group that is usable after Open.
+// NewGroup returns a group that is usable after Open and Start.
 func NewGroup(scheduler *task.Scheduler) *Group {
 	g := &Group{Scheduler: scheduler, states: groupStates{}}
 	for index := range g.files {

@@ -29,7 +29,7 @@ func compareGroupCopies(a, b groupCopy) int {
 	return cmp.Or(cmp.Compare(a.header.generation, b.header.generation), cmp.Compare(a.end, b.end))
 }
 
-// Open reads the files at path, and rewrites them. If none holds a group log of the store diskID, it creates
+// Open reads the files at path. If none holds a group log of the store diskID, it creates
 // one. Its generations start at now in microseconds, so that no file of an earlier group log outranks them.
 func (g *Group) Open(t *task.Task, files store.FileSystem, path, diskID string, now time.Time) error {
 	err := t.Offload(func() (err error) {
@@ -52,12 +52,22 @@ func (g *Group) Open(t *task.Task, files store.FileSystem, path, diskID string, 
 		g.states = newest.states
 	}
 	g.setCapacity(len(g.states))
-	// After an error the first commit tries again, but no log may name a group that no file holds.
-	if err := g.rewriteFiles(t); err != nil && newest.states == nil {
-		return fmt.Errorf("create the group log %s: %w", path, err)
+	if newest.states == nil { // No log may name a group that no file holds.
+		if err := g.rewriteFiles(t); err != nil {
+			return fmt.Errorf("create the group log %s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+// Start rewrites the files once, before the first commit. It is apart from Open, so that a node which refuses to start leaves them unchanged.
+func (g *Group) Start(t *task.Task) {
+	g.startMutex.Lock(t)
+	defer g.startMutex.Unlock()
+	if !g.isRewritten {
+		_ = g.rewriteFiles(t) // After an error the first commit tries again.
 	}
 	g.startNext()
-	return nil
 }
 
 // readNewestCopy fails if a read error may hide a committed batch. Each file has every such batch, so one file without errors suffices, unless it is stale.
@@ -137,6 +147,7 @@ func (r *halfReader) readCopy(t *task.Task, owner uint64) (found groupCopy) {
 
 // rewriteFiles starts a generation in one file after the other, because a stale file has its newest generation in the half that is overwritten.
 func (g *Group) rewriteFiles(t *task.Task) (err error) {
+	g.isRewritten = true
 	content, offset := g.encodeNextBatch()
 	for index := range g.files {
 		f := &g.files[index]
