@@ -27,12 +27,12 @@ The matrix has 3,990 cells. Of 60 random cells, 22 failed on the code before the
 | Campaign | A crash while an empty disk created its volumes was reported as `old-disk` |
 
 For the lost checksums, a third state in the table was rejected: it would have changed the pages, the summary and the write-back. One flag per volume says
-instead whether any checksum may never have been known. Until verify has covered an adopted volume, it therefore lacks this protection.
+instead whether any checksum may never have been known. That left an adopted volume unprotected until verify had covered it, so the third state
+was [built after all](group-log.md#other-cases-closed-with-it).
 
 ## What the checks permit, and why
 
-- A sole node loses power, and both files of its log go back to just before its last writes. Nothing else names those writes until the next checkpoint,
-  so they look like damage and are undone. Only a third synchronous copy would close that. The matrix waits for a checkpoint in these cells.
+- At first, the matrix waited for a checkpoint before it rolled back both files of a sole node's log. That hid a loss, which the [group log](group-log.md) has closed.
 - A block that a power loss tore on a sole node is reported as `unclean-restart`. The simulated disk says whether it tore any, and only then is that accepted.
 - The first version expected a node to refuse exchanged device names. It finds each image by its identity instead, so the tests require the right data and
   unchanged images, and a refusal only for a foreign device.

@@ -20,7 +20,7 @@ These were decided by reasoning, the models or the simulator. The rejected optio
 | Question | Choice | Rejected, and why |
 |---|---|---|
 | One log per shard or per volume | Per volume. A damaged log affects one volume, and a volume can be created, deleted or adopted alone. | Per shard would let flushes of several volumes share one commit. That is the first thing to try if flushes on a disk need to be faster. |
-| A damaged metadata file | Each has a mirror, and the newest valid copy wins. The log's mirror is synchronous only on a sole node, because otherwise the peer is the second copy. | Recomputing lost checksums from the image accepts any damage that it has. |
+| A damaged metadata file | Each has a mirror, and the newest valid copy wins. The log's mirror lags, because the peer is the second copy, or on a sole node the [group log](group-log.md). | Recomputing lost checksums from the image accepts any damage that it has. |
 | Both copies lost on a sole node | It refuses to serve until `promote --force`. | Serving unchecked data. |
 | Order after a flush | Neither node applies a later write until both have synced. Only the last epoch is then uncertain, and blocks can be decided independently. | A barrier on each node alone. The model breaks flush order with it: W1(x), flush, W2(y), W3(x), and one damaged block. |
 | When records are forgotten | A completed flush is a checkpoint, and a timer makes one for guests that never flush. | A separate protocol for checkpoints. |
@@ -40,4 +40,4 @@ These were decided by reasoning, the models or the simulator. The rejected optio
 ## What remains
 
 Damage to a block with a write in flight, when no known version is left on either node, cannot be told from a torn write.
-It is reported as `unclean-restart`, and the overwritten bytes are kept. A sparse volume's log is allocated on its first pass, so that pass can meet a full disk.
+It is reported as `unclean-restart`, and the overwritten bytes are kept. [The group log](group-log.md#what-no-evidence-can-decide) has the argument.
