@@ -47,10 +47,12 @@ type candidate struct {
 // modelSnapshot holds the states that the volume had during the creation, and that no read has contradicted.
 type modelSnapshot struct {
 	*Snapshot
-	volume              *modelVolume
-	file                *fakeFile
-	candidates          []candidate
-	mayFail             bool
+	volume     *modelVolume
+	file       *fakeFile
+	candidates []candidate
+	mayFail    bool
+	// isAborted means that it was deleted before it became active, so that its group is never exported.
+	isAborted           bool
 	activeCount         int
 	successfulReadCount int
 }
@@ -203,7 +205,10 @@ func (m *modelSnapshot) injectFault(all []*modelSnapshot) {
 	case 2:
 		m.file.isCorrupting = true
 	case 3:
-		m.volume.device.executor.Post(func() { m.end(errDeleted) })
+		m.volume.device.executor.Post(func() {
+			m.isAborted = m.isAborted || !isSettled(m.Snapshot)
+			m.end(errDeleted)
+		})
 	case 4:
 		m.scratch.spaceBytes = 1 << 20
 	default:
@@ -289,7 +294,9 @@ func runModel(s *simulation, hasFaults bool) {
 		require.True(s.t, m.mayFail || m.getFailure() == nil && m.successfulReadCount > 0, "%v", m.getFailure())
 	}
 	for _, group := range groups {
-		requireConsistentCut(s.t, group)
+		if !slices.ContainsFunc(group, func(m *modelSnapshot) bool { return m.isAborted }) {
+			requireConsistentCut(s.t, group)
+		}
 	}
 	for _, m := range all {
 		m.end(errDeleted)
