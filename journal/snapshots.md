@@ -28,6 +28,9 @@ machine, and failed the snapshot; one of 128 MiB took 0.7 s. Ignoring discards i
 - Writes that one snapshot delays already hold buffers when a second snapshot starts. They now count as earlier than the second, whose flush queues behind them.
 - QEMU's tools reconnect silently, and would continue with a later snapshot of the same name. Refusing processes that are older than the snapshot is wrong,
   because `sh -c` runs its last command in its own process. The node records which snapshot each such process has opened.
+- The scratch file was first a `store.File` like an image. With its file system frozen, the guest stalled until the thaw and the node lost its role, although
+  the model's hung disk passed: the store submits on the loop, and `RWF_NOWAIT` does not cover a freeze. Scratch I/O now runs on other threads. The same
+  experiment then delayed one write by 2.1 s, and failed only the snapshot. The measurements below predate this change.
 - The model failed 12 or more of 4,000 seeds on groups with a member that was deleted before it became active. Such a group is never exported, which a test of the manager now checks.
 
 ## Measurements

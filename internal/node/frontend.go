@@ -45,9 +45,9 @@ type frontend struct {
 	isSuspended bool
 }
 
-func openFrontend(settings *config.Node, volatile store.VolatileStore, scratchFiles store.FileSystem, logger *slog.Logger) (f *frontend, err error) {
+func openFrontend(settings *config.Node, volatile store.VolatileStore, logger *slog.Logger) (f *frontend, err error) {
 	f = &frontend{config: settings, logger: logger, volatile: volatile, hooks: hooks.NewRunner(settings, logger), servers: map[string]*volumeServer{}}
-	f.snapshots = snapshot.NewManager(scratchFiles, settings.GetSnapshotDirectory(), logger)
+	f.snapshots = snapshot.NewManager(settings.GetSnapshotDirectory(), logger)
 	f.snapshotReaders.Path = filepath.Join(settings.RunDirectory, "snapshot-readers.json")
 	f.nbd, err = nbd.Listen(settings.NBDSocketPath(), f, logger)
 	return f, err

@@ -16,7 +16,6 @@ import (
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
 	"twindisk/internal/eventloop"
-	"twindisk/internal/store"
 )
 
 const (
@@ -32,7 +31,6 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
 // Manager holds the snapshots of a node. Any goroutine may call its methods, but no event loop.
 type Manager struct {
-	files     store.FileSystem
 	directory string
 	logger    *slog.Logger
 
@@ -66,8 +64,8 @@ type Export struct {
 }
 
 // NewManager returns a Manager that creates its scratch files in directory.
-func NewManager(files store.FileSystem, directory string, logger *slog.Logger) *Manager {
-	return &Manager{files: files, directory: directory, logger: logger, devices: map[string]*Device{}}
+func NewManager(directory string, logger *slog.Logger) *Manager {
+	return &Manager{directory: directory, logger: logger, devices: map[string]*Device{}}
 }
 
 // AddVolume returns the device that the front ends must use instead of volume, whose Size any goroutine may call.

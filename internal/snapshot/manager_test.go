@@ -11,7 +11,6 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/block/blocktest"
 	"twindisk/internal/eventloop"
-	"twindisk/internal/store"
 )
 
 // TestInterruptedCreationLeavesNoSnapshot interrupts a creation while the second of its two volumes flushes.
@@ -30,10 +29,7 @@ func TestInterruptedCreationLeavesNoSnapshot(t *testing.T) {
 			defer group.Close()
 			loop, err := group.NewLoop()
 			require.NoError(t, err)
-			disk, err := store.NewDisk(group)
-			require.NoError(t, err)
-			defer disk.Close()
-			m, second := NewManager(disk, t.TempDir(), slog.New(slog.DiscardHandler)), blocktest.NewMemoryDevice(loop, 1<<20)
+			m, second := NewManager(t.TempDir(), slog.New(slog.DiscardHandler)), blocktest.NewMemoryDevice(loop, 1<<20)
 			m.AddVolume("first", loop, blocktest.NewMemoryDevice(loop, 1<<20))
 			m.AddVolume("second", loop, second)
 			ctx, cancel := context.WithCancel(t.Context())

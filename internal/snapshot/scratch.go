@@ -23,7 +23,7 @@ const (
 	segmentBlockCount = (256 << 10) / block.Size
 	// maxBufferedBlockCount bounds the blocks that are in memory, and not yet in the file.
 	maxBufferedBlockCount = (8 << 20) / block.Size
-	// maxOperationCount bounds the reads in flight, and separately the writes. The volumes use the same I/O queue.
+	// maxOperationCount bounds the reads in flight, and separately the writes. Each occupies a thread.
 	maxOperationCount = 2
 )
 

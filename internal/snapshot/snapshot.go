@@ -194,7 +194,7 @@ func (s *Snapshot) checkFreeSpace() {
 	s.device.executor.Offload(func() { freeBytes, err = s.getFreeBytes() }, func() {
 		s.isCheckingSpace = false
 		if err != nil {
-			s.end(fmt.Errorf("read the free space of snapshot_directory: %w", err))
+			s.end(err)
 		} else if freeBytes < s.minFreeBytes && !faultpoint.IsActive("snapshot-fills-disk") {
 			s.end(fmt.Errorf("the file system of snapshot_directory had less than %s free", humanize.IBytes(uint64(s.minFreeBytes))))
 		}

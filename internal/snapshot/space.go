@@ -2,14 +2,9 @@ package snapshot
 
 import (
 	"cmp"
-	"crypto/rand"
-	"errors"
 	"fmt"
-	"path/filepath"
 
 	"github.com/dustin/go-humanize"
-
-	"twindisk/internal/store"
 )
 
 const (
@@ -26,7 +21,7 @@ const (
 func (m *Manager) openScratchFiles(devices []*Device, spaceBytes int64) (allOptions []options, err error) {
 	var totalBytes int64
 	for _, device := range devices {
-		file, err := m.openScratchFile(device)
+		file, err := createScratchFile(m.directory, device.executor)
 		if err != nil {
 			closeScratchFiles(allOptions)
 			return nil, fmt.Errorf("create a scratch file in snapshot_directory: %w", err)
@@ -51,17 +46,7 @@ func (m *Manager) openScratchFiles(devices []*Device, spaceBytes int64) (allOpti
 	return allOptions, nil
 }
 
-func (m *Manager) getFreeBytes() (int64, error) { return m.files.GetFreeBytes(m.directory) }
-
-// openScratchFile returns a file without a name, so that the end of the process frees its space and leaves no guest's data.
-func (m *Manager) openScratchFile(device *Device) (store.File, error) {
-	path := filepath.Join(m.directory, rand.Text()+".scratch")
-	file, err := m.files.Open(path, true, device.executor)
-	if removeErr := m.files.Remove(path); err == nil && removeErr != nil {
-		return nil, errors.Join(removeErr, file.Close())
-	}
-	return file, err
-}
+func (m *Manager) getFreeBytes() (int64, error) { return readFreeBytes(m.directory) }
 
 func closeScratchFiles(allOptions []options) {
 	for _, unused := range allOptions {
