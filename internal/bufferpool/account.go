@@ -1,6 +1,7 @@
 package bufferpool
 
 import (
+	"math"
 	"slices"
 
 	"twindisk/internal/block"
@@ -28,10 +29,10 @@ func (c *Claim) getCost() int { return max(c.Size, block.Size) }
 
 // Account grants one volume's claims in FIFO order. Only its executor may use it.
 type Account struct {
-	pool      *Pool
-	executor  eventloop.Executor
-	usedBytes int
-	queue     []*Claim
+	pool             *Pool
+	executor         eventloop.Executor
+	usedBytes, quota int
+	queue            []*Claim
 	// awaitsPool is true while the account is in one of the pool's waiter queues.
 	awaitsPool     bool
 	handedOver     []byte
@@ -42,12 +43,19 @@ type Account struct {
 
 // NewAccount returns an account whose callbacks run on executor.
 func (p *Pool) NewAccount(executor eventloop.Executor) *Account {
-	account := &Account{pool: p, executor: executor}
+	account := &Account{pool: p, executor: executor, quota: accountQuota}
 	account.onHandOver = account.acceptBuffer
 	account.onRelease = func() {
 		account.grantScheduled = false
 		account.grantQueued()
 	}
+	return account
+}
+
+// NewUnlimitedAccount is NewAccount without a quota, for claims that another node's account has bounded.
+func (p *Pool) NewUnlimitedAccount(executor eventloop.Executor) *Account {
+	account := p.NewAccount(executor)
+	account.quota = math.MaxInt
 	return account
 }
 
@@ -90,7 +98,7 @@ func (a *Account) IsDominant(minBytes int) bool {
 }
 
 func (a *Account) tryGrant(claim *Claim) bool {
-	if a.awaitsPool || a.usedBytes+claim.getCost() > accountQuota {
+	if a.awaitsPool || a.usedBytes+claim.getCost() > a.quota {
 		return false
 	}
 	if claim.Size > 0 && claim.Buffer == nil {
@@ -108,7 +116,7 @@ func (a *Account) acceptBuffer() {
 	buffer := a.handedOver
 	a.handedOver, a.awaitsPool = nil, false
 	// The claim that waited may have been cancelled since.
-	if len(a.queue) > 0 && a.queue[0].Size > 0 && a.usedBytes+a.queue[0].getCost() <= accountQuota &&
+	if len(a.queue) > 0 && a.queue[0].Size > 0 && a.usedBytes+a.queue[0].getCost() <= a.quota &&
 		a.pool.findClass(a.queue[0].Size) == a.pool.findClass(len(buffer)) {
 		a.queue[0].Buffer = buffer
 	} else {

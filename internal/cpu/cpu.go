@@ -6,6 +6,7 @@
 package cpu
 
 import (
+	"os"
 	"runtime"
 	"time"
 	"unsafe"
@@ -23,27 +24,40 @@ const rescheduleInterval = 8 * time.Millisecond
 
 var start = time.Now()
 
-// Spinner belongs to one goroutine that never blocks. The zero value is ready.
-type Spinner struct{ rescheduledAt time.Duration }
+// Spinner belongs to one goroutine that never blocks in the Go runtime. The zero value is ready.
+type Spinner struct {
+	rescheduledAt time.Duration
+	// allowed is the affinity of the process's threads, if isAllowedKnown. It is read again after each rescheduling.
+	allowed        unix.CPUSet
+	isAllowedKnown bool
+}
 
-// Relax belongs in the body of a spin loop. It lets a thread that waits for this CPU
-// run, and moves the caller to another CPU if that thread keeps it for long.
+// Relax belongs in the body of a spin loop. It lets a thread that waits for this CPU run, and moves the
+// caller to another CPU if that thread keeps it for long. It also passes through Go's scheduler when that is due.
 func (s *Spinner) Relax() {
-	before := time.Since(start)
+	before := ReadClock()
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-	if time.Since(start)-before > displacedAfter {
-		runWithAffinity(func(cpus *unix.CPUSet) { cpus.Clear(GetIndex()) }, func() {})
+	now := ReadClock()
+	if now-before > displacedAfter {
+		s.runWithAffinity(func(cpus unix.CPUSet) unix.CPUSet { cpus.Clear(GetIndex()); return cpus }, func() {})
 	}
-	s.Reschedule()
+	if s.IsRescheduleDue(now) {
+		s.rescheduledAt, s.isAllowedKnown = now, false
+		if tuneGosched {
+			runtime.Gosched()
+		} else {
+			rescheduleLocally()
+		}
+	}
 }
 
-// Reschedule passes through Go's scheduler when that is due.
-func (s *Spinner) Reschedule() {
-	if now := time.Since(start); now-s.rescheduledAt > rescheduleInterval {
-		s.rescheduledAt = now
-		runtime.Gosched()
-	}
+// IsRescheduleDue reports whether a goroutine that has no time to spin must call Relax. now is a result of ReadClock.
+func (s *Spinner) IsRescheduleDue(now time.Duration) bool {
+	return now-s.rescheduledAt > rescheduleInterval
 }
+
+// ReadClock returns the monotonic time since the start of the process.
+func ReadClock() time.Duration { return time.Since(start) }
 
 // GetIndex returns the CPU that runs the caller, which may change at any time.
 func GetIndex() int {
@@ -54,24 +68,20 @@ func GetIndex() int {
 
 // runWithAffinity runs body with this thread's affinity narrowed by restrict. If the
 // affinity cannot be changed, body runs all the same.
-func runWithAffinity(restrict func(*unix.CPUSet), body func()) {
-	thread := unix.Gettid() // The goroutine may be preempted and continue on another thread.
-	var allowed unix.CPUSet
-	err := unix.SchedGetaffinity(thread, &allowed)
-	narrowed := allowed
-	if restrict(&narrowed); err == nil {
-		err = unix.SchedSetaffinity(thread, &narrowed)
+func (s *Spinner) runWithAffinity(restrict func(unix.CPUSet) unix.CPUSet, body func()) {
+	runtime.LockOSThread() // A preemption must not leave the thread to another goroutine.
+	s.isAllowedKnown = s.isAllowedKnown || unix.SchedGetaffinity(0, &s.allowed) == nil
+	narrowed := restrict(s.allowed)
+	isNarrowed := s.isAllowedKnown && unix.SchedSetaffinity(0, &narrowed) == nil
+	if body(); isNarrowed {
+		_ = unix.SchedSetaffinity(0, &s.allowed)
 	}
-	body()
-	if err == nil {
-		_ = unix.SchedSetaffinity(thread, &allowed)
-	}
+	runtime.UnlockOSThread()
 }
 
 // RunPinned runs wait, which blocks briefly, such that the thread wakes on its own CPU and not on its waker's.
-func RunPinned(wait func()) {
-	runWithAffinity(func(cpus *unix.CPUSet) {
-		cpus.Zero()
-		cpus.Set(GetIndex())
-	}, wait)
+func (s *Spinner) RunPinned(wait func()) {
+	s.runWithAffinity(func(unix.CPUSet) (cpus unix.CPUSet) { cpus.Set(GetIndex()); return cpus }, wait)
 }
+
+var tuneGosched = os.Getenv("TUNE_GOSCHED") != ""

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"twindisk/internal/cpu"
 )
 
 const (
@@ -42,7 +44,7 @@ var systemClock = bootClock{
 }
 
 // readMonotonic is cheaper than Loop.Now, and excludes time spent suspended.
-func readMonotonic() time.Duration { return time.Since(processStart) }
+func readMonotonic() time.Duration { return cpu.ReadClock() }
 
 // read never returns less than an earlier call did.
 func (c *bootClock) read() time.Duration {

@@ -8,10 +8,10 @@ import (
 	"time"
 )
 
-// Group runs the loops of one process on a few workers that share one epoll
-// instance. Waking a thread costs more than a turn, so the number of workers follows
-// the load over tens of milliseconds, and never a single event. At moderate load one
-// worker polls and runs every turn.
+// Group runs loops on the fewest workers that their load allows, which share one epoll instance. Waking
+// a thread costs more than a turn, so the number of workers follows the load over tens of milliseconds,
+// and never a single event. A loop stays on its worker, and so in one CPU's cache, unless it has to
+// wait for that worker while another has nothing to do.
 //
 // Invariant: if a loop is ready or nobody polls, then a worker is active or being
 // interrupted, or the armed watchdog will start one.
@@ -20,14 +20,17 @@ type Group struct {
 	offloader   offloader
 	loadAverage *os.File
 	// isPolling is true while a worker owns the poller. It is written under mutex.
-	isPolling atomic.Bool
+	isPolling       atomic.Bool
+	hasSpareWorkers atomic.Bool
 
-	mutex      spinMutex
-	ready      loopQueue
-	watchers   map[watcherKey]*Watcher
+	mutex  spinMutex
+	ready  readyQueue
+	timers timers
+	// watchers is indexed by file descriptor.
+	watchers   []*Watcher
 	generation int32
 	watchdog   *watchdog
-	spin       spinPolicy
+	policy     policy
 
 	workers     map[*worker]struct{}
 	idleWorkers []*worker
@@ -49,17 +52,25 @@ func NewGroup() (*Group, error) {
 		return nil, err
 	}
 	loadAverage, _ := os.Open("/proc/loadavg") // Without it, workers do not spin.
+	buffer := make([]byte, 128)
 	g := &Group{
-		poller: poller, watchdog: watchdog, loadAverage: loadAverage,
-		watchers: map[watcherKey]*Watcher{}, workers: map[*worker]struct{}{},
-		spin: spinPolicy{
+		poller: poller, watchdog: watchdog, loadAverage: loadAverage, timers: timers{alarm: poller.alarm}, workers: map[*worker]struct{}{},
+		policy: policy{
 			workerCount: 1, cpuCount: runtime.GOMAXPROCS(0), sharedCPUCount: countSharedCPUs(),
-			countRunnable: func() int { return countRunnable(loadAverage) },
+			countRunnable: func() int { return countRunnable(loadAverage, buffer) },
 		},
 	}
 	go watchdog.run(g.replaceStalledWorkers)
 	g.planWakeUp().deliver()
 	return g, nil
+}
+
+// SetPrefersSleep selects whether a worker under light load sleeps at once, instead of
+// spinning for the reply to what it has sent. Any goroutine may call it.
+func (g *Group) SetPrefersSleep(prefersSleep bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.policy.prefersSleep = prefersSleep
 }
 
 // Close waits for the callbacks already posted, but not for offloaded work, and
@@ -107,11 +118,11 @@ func (g *Group) planWakeUp() wakeUp {
 	case g.isReleased:
 	case g.isPolling.Load():
 		// A spinning poller sees the queue by itself.
-		if g.ready.head != nil && g.isPollerAsleep && !g.isClosed {
+		if !g.ready.isEmpty() && g.isPollerAsleep && !g.isClosed {
 			g.isPollerAsleep = false
 			return wakeUp{poller: g.poller}
 		}
-	case g.stateCounts[active] < g.getWorkerLimit() && (g.ready.head != nil || !g.spin.isContended || g.stateCounts[active] == 0):
+	case g.stateCounts[active] < g.getWorkerLimit() && (!g.ready.isEmpty() || !g.policy.isContended || g.stateCounts[active] == 0):
 		return g.activateWorker()
 	}
 	return wakeUp{}
@@ -119,7 +130,7 @@ func (g *Group) planWakeUp() wakeUp {
 
 // getWorkerLimit grows with the stalled workers, so that the number of workers
 // doubles on each watchdog expiry when a hung disk blocks every turn.
-func (g *Group) getWorkerLimit() int { return max(g.spin.workerCount, g.stateCounts[stalled]) }
+func (g *Group) getWorkerLimit() int { return max(g.policy.workerCount, g.stateCounts[stalled]) }
 
 // activateWorker prefers the worker that became idle last.
 func (g *Group) activateWorker() wakeUp {
@@ -150,7 +161,7 @@ func (g *Group) replaceStalledWorkers() {
 		}
 	}
 	g.planWakeUp().deliver()
-	for range min(int(g.ready.length.Load())-1, g.getWorkerLimit()-g.stateCounts[active]) {
+	for range min(len(g.ready.loops)-1, g.getWorkerLimit()-g.stateCounts[active]) {
 		g.activateWorker().deliver()
 	}
 }

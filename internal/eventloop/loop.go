@@ -1,7 +1,7 @@
 package eventloop
 
 import (
-	"sync/atomic"
+	"container/heap"
 	"time"
 )
 
@@ -13,11 +13,13 @@ type Loop struct {
 	group *Group
 
 	// Guarded by the group's mutex.
-	next        *Loop
+	// worker has run the latest turn.
+	worker      *worker
+	readyTime   time.Duration
 	pending     turnInput
 	isScheduled bool // The loop is queued or running.
 	isClosed    bool
-	// countedPeriodStart identifies the latest period of the spin policy in which the loop ran.
+	// countedPeriodStart identifies the latest period of the policy in which the loop ran.
 	countedPeriodStart time.Duration
 
 	// Owned by the running turn.
@@ -33,9 +35,7 @@ type turnInput struct {
 }
 
 // NewLoop starts a loop.
-func (g *Group) NewLoop() (*Loop, error) {
-	return &Loop{group: g}, nil
-}
+func (g *Group) NewLoop() *Loop { return &Loop{group: g} }
 
 // NewSibling starts a loop in the same group. Once its watchers are closed, it needs no Close.
 func (l *Loop) NewSibling() *Loop { return &Loop{group: l.group} }
@@ -45,9 +45,9 @@ func (l *Loop) Close() {
 	l.group.mutex.Lock()
 	defer l.group.mutex.Unlock()
 	l.isClosed = true
-	for key, watcher := range l.group.watchers {
-		if watcher.loop == l {
-			delete(l.group.watchers, key)
+	for fd, watcher := range l.group.watchers {
+		if watcher != nil && watcher.loop == l {
+			l.group.watchers[fd] = nil
 		}
 	}
 }
@@ -56,25 +56,38 @@ func (l *Loop) Close() {
 func (l *Loop) Post(callback func()) {
 	g := l.group
 	g.mutex.Lock()
-	l.postLocked(callback)
+	l.postLocked(callback, g.pollTime)
 	wakeUp := g.planWakeUp()
 	g.mutex.Unlock()
 	wakeUp.deliver()
 }
 
-func (l *Loop) postLocked(callback func()) {
+func (l *Loop) postLocked(callback func(), now time.Duration) {
 	if !l.isClosed {
 		l.pending.callbacks = append(l.pending.callbacks, callback)
-		l.scheduleLocked()
+		l.scheduleLocked(now)
 	}
 }
 
-func (l *Loop) scheduleLocked() {
+func (l *Loop) scheduleLocked(now time.Duration) {
 	if !l.isScheduled {
 		l.isScheduled = true
-		l.group.ready.push(l)
+		l.group.ready.push(l, now)
 	}
 }
+
+// PostIdle implements Executor. Only the loop's callbacks may call it.
+func (l *Loop) PostIdle(callback func()) {
+	g, deadline := l.group, l.turnTime+maxIdleWait
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.timers.idle.Push(timer{deadline, l, callback}); g.isPollerAsleep && !g.isClosed {
+		g.timers.setAlarm(deadline, readMonotonic()) // This turn's worker may be about to become idle.
+	}
+}
+
+// HasSpareWorkers reports that the group runs several workers, so that a sibling can work in parallel.
+func (l *Loop) HasSpareWorkers() bool { return l.group.hasSpareWorkers.Load() }
 
 // Call runs callback on the loop, which must be open, and waits for it. The
 // loop's own callbacks must not use it.
@@ -89,7 +102,13 @@ func (l *Loop) Defer(callback func()) { l.deferred = append(l.deferred, callback
 
 // After implements Executor.
 func (l *Loop) After(delay time.Duration, callback func()) {
-	time.AfterFunc(delay, func() { l.Post(callback) })
+	g, now := l.group, readMonotonic()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	heap.Push(&g.timers.pending, &timer{now + min(delay, never-now), l, callback})
+	if g.isPollerAsleep && !g.isClosed {
+		g.timers.setAlarm(never, now)
+	}
 }
 
 // Offload implements Executor. Any goroutine may call it. Concurrency is not limited.
@@ -103,7 +122,8 @@ func (l *Loop) Now() time.Duration { return systemClock.read() }
 func (l *Loop) GetTurnTime() time.Duration { return l.turnTime }
 
 // beginTurnLocked takes the pending input. What arrives later waits for the next turn.
-func (l *Loop) beginTurnLocked() {
+func (l *Loop) beginTurnLocked(now time.Duration) {
+	l.turnTime = max(l.turnTime, now)
 	l.current, l.pending = l.pending, l.current
 	for _, watcher := range l.current.watchers {
 		watcher.isPending = false
@@ -113,24 +133,24 @@ func (l *Loop) beginTurnLocked() {
 func (l *Loop) runTurn() {
 	for _, watcher := range l.current.watchers {
 		if !watcher.isClosed {
-			watcher.onReady()
+			l.worker.tracer.call(watcher.onReady)
 		}
 	}
 	for _, callback := range l.current.callbacks {
-		callback()
+		l.worker.tracer.call(callback)
 	}
 	for index := 0; index < len(l.deferred); index++ {
-		l.deferred[index]()
+		l.worker.tracer.call(l.deferred[index])
 	}
 	l.current = turnInput{clearSlice(l.current.watchers), clearSlice(l.current.callbacks)}
 	l.deferred = clearSlice(l.deferred)
 }
 
 // endTurnLocked queues the loop again if it has more input.
-func (l *Loop) endTurnLocked() {
+func (l *Loop) endTurnLocked(now time.Duration) {
 	l.isScheduled = false
 	if len(l.pending.watchers)+len(l.pending.callbacks) > 0 {
-		l.scheduleLocked()
+		l.scheduleLocked(now)
 	}
 }
 
@@ -138,30 +158,4 @@ func (l *Loop) endTurnLocked() {
 func clearSlice[T any](slice []T) []T {
 	clear(slice)
 	return slice[:0]
-}
-
-// loopQueue is a FIFO queue. Only length may be read without the group's mutex.
-type loopQueue struct {
-	head, tail *Loop
-	length     atomic.Int32
-}
-
-func (q *loopQueue) push(l *Loop) {
-	if q.head == nil {
-		q.head = l
-	} else {
-		q.tail.next = l
-	}
-	q.tail = l
-	q.length.Add(1)
-}
-
-// pop returns nil if the queue is empty.
-func (q *loopQueue) pop() *Loop {
-	l := q.head
-	if l != nil {
-		q.head, l.next = l.next, nil
-		q.length.Add(-1)
-	}
-	return l
 }

@@ -18,8 +18,7 @@ func newLoops(t testing.TB, count int) []*Loop {
 	t.Cleanup(group.Close)
 	loops := make([]*Loop, count)
 	for index := range loops {
-		loops[index], err = group.NewLoop()
-		require.NoError(t, err)
+		loops[index] = group.NewLoop()
 		t.Cleanup(loops[index].Close)
 	}
 	return loops
@@ -114,7 +113,7 @@ func TestNoWakeUpIsLost(t *testing.T) {
 		for start := time.Now(); time.Since(start) < time.Duration(round%250)*time.Microsecond; {
 		}
 		if round%1000 < 8 {
-			time.Sleep(2 * spinPeriod)
+			time.Sleep(2 * policyPeriod)
 		}
 		switch round % 4 {
 		case 0:

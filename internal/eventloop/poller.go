@@ -8,14 +8,13 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"twindisk/internal/cpu"
 )
 
 // poller is the epoll instance of a group. Any goroutine may call interrupt,
 // and one worker at a time may call its other methods.
 type poller struct {
 	epollFD, interruptFD int
+	alarm                timerFD
 	events               [128]unix.EpollEvent
 
 	// parkFile is a second epoll instance, registered with Go's netpoller, that
@@ -29,15 +28,17 @@ type poller struct {
 
 func newPoller() (*poller, error) {
 	p := new(poller)
-	var errs [3]error
+	var errs [4]error
 	p.epollFD, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.parkFD, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.interruptFD, errs[2] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	p.alarm, errs[3] = newTimerFD()
 	err := errors.Join(errs[:]...)
 	if err == nil {
 		err = errors.Join(
 			unix.SetNonblock(p.parkFD, true),
 			unix.EpollCtl(p.epollFD, unix.EPOLL_CTL_ADD, p.interruptFD, watcherKey{fd: -1}.makeEvent(readEvents)),
+			unix.EpollCtl(p.epollFD, unix.EPOLL_CTL_ADD, int(p.alarm), watcherKey{fd: -1}.makeEvent(readEvents)),
 			unix.EpollCtl(p.parkFD, unix.EPOLL_CTL_ADD, p.epollFD, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
 	}
 	p.parkFile = os.NewFile(uintptr(p.parkFD), "epoll")
@@ -48,30 +49,34 @@ func newPoller() (*poller, error) {
 		p.close()
 		return nil, fmt.Errorf("create the event poller: %w", err)
 	}
-	p.isParkOverFn = func(uintptr) bool { return len(p.pollInstance(p.parkFD)) > 0 }
+	p.isParkOverFn = func(uintptr) bool { return len(p.waitOnInstance(p.parkFD, 0)) > 0 }
 	return p, nil
 }
 
 func (p *poller) close() {
-	_, _, _ = p.parkFile.Close(), unix.Close(p.epollFD), unix.Close(p.interruptFD)
+	_, _, _, _ = p.parkFile.Close(), unix.Close(int(p.alarm)), unix.Close(p.epollFD), unix.Close(p.interruptFD)
 }
 
 // poll returns the available events without blocking. They are valid until the next call.
-func (p *poller) poll() []unix.EpollEvent { return p.pollInstance(p.epollFD) }
+func (p *poller) poll() []unix.EpollEvent { return p.waitOnInstance(p.epollFD, 0) }
 
-func (p *poller) pollInstance(fd int) []unix.EpollEvent {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(fd), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), 0, 0, 0)
+func (p *poller) waitOnInstance(fd, timeoutMilliseconds int) []unix.EpollEvent {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(fd), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), uintptr(timeoutMilliseconds), 0, 0)
 	if errno != 0 {
 		return nil
 	}
 	return p.events[:count]
 }
 
-// wait blocks the thread for at most a millisecond. It has the lowest wake-up latency.
+// wait blocks the thread until an event, the alarm or a signal.
 func (p *poller) wait() []unix.EpollEvent {
-	count, _ := unix.EpollWait(p.epollFD, p.events[:], 1) // EINTR counts as a timeout.
+	count, _ := unix.EpollWait(p.epollFD, p.events[:], -1)
 	return p.events[:max(count, 0)]
 }
+
+// waitUnannounced is wait without notice to the Go runtime, whose monitor thread would take the goroutine's
+// processor, and then wake every 20 µs. A preemption ends it. It has the lowest wake-up latency.
+func (p *poller) waitUnannounced() []unix.EpollEvent { return p.waitOnInstance(p.epollFD, -1) }
 
 // park blocks only the goroutine, which lets the runtime's monitor thread sleep too.
 func (p *poller) park() []unix.EpollEvent {
@@ -89,10 +94,4 @@ func (p *poller) park() []unix.EpollEvent {
 func (p *poller) interrupt() {
 	increment := uint64(1)
 	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(p.interruptFD), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
-}
-
-// waitOnThisCPU is wait, for a machine with CPUs to spare.
-func (p *poller) waitOnThisCPU() (events []unix.EpollEvent) {
-	cpu.RunPinned(func() { events = p.wait() })
-	return events
 }

@@ -3,6 +3,7 @@ package eventloop
 import (
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,15 +37,15 @@ type Watcher struct {
 func (l *Loop) Watch(fd int, onReady func()) (*Watcher, error) {
 	g := l.group
 	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	g.generation++
 	watcher := &Watcher{loop: l, key: watcherKey{int32(fd), g.generation}, onReady: onReady}
-	if !l.isClosed {
-		g.watchers[watcher.key] = watcher
-	}
-	g.mutex.Unlock()
 	if err := unix.EpollCtl(g.poller.epollFD, unix.EPOLL_CTL_ADD, fd, watcher.key.makeEvent(readEvents)); err != nil {
-		watcher.unregister()
 		return nil, fmt.Errorf("watch file descriptor %d: %w", fd, err)
+	}
+	if !l.isClosed {
+		g.watchers = append(g.watchers, make([]*Watcher, max(fd+1-len(g.watchers), 0))...)
+		g.watchers[fd] = watcher
 	}
 	return watcher, nil
 }
@@ -75,13 +76,24 @@ func (w *Watcher) unregister() {
 	g := w.loop.group
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	delete(g.watchers, w.key)
+	if g.findWatcher(w.key) != nil {
+		g.watchers[w.key.fd] = nil
+	}
+}
+
+// findWatcher returns nil if the registration has ended.
+func (g *Group) findWatcher(key watcherKey) *Watcher {
+	if uint(key.fd) < uint(len(g.watchers)) && g.watchers[key.fd] != nil && g.watchers[key.fd].key == key {
+		return g.watchers[key.fd]
+	}
+	return nil
 }
 
 // dispatchLocked schedules the loops that watch the sources of events.
-func (g *Group) dispatchLocked(events []unix.EpollEvent) {
+func (g *Group) dispatchLocked(events []unix.EpollEvent, now time.Duration) {
+	g.pollTime = max(g.pollTime, now)
 	for _, event := range events {
-		watcher := g.watchers[watcherKey{event.Fd, event.Pad}]
+		watcher := g.findWatcher(watcherKey{event.Fd, event.Pad})
 		if watcher == nil {
 			continue
 		}
@@ -91,7 +103,7 @@ func (g *Group) dispatchLocked(events []unix.EpollEvent) {
 		if loop := watcher.loop; !watcher.isPending {
 			watcher.isPending = true
 			loop.pending.watchers = append(loop.pending.watchers, watcher)
-			loop.scheduleLocked()
+			loop.scheduleLocked(now)
 		}
 	}
 }

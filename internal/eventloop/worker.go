@@ -9,12 +9,16 @@ import (
 )
 
 const (
-	// pollInterval bounds how long a non-empty ready queue postpones polling.
-	pollInterval = 30 * time.Microsecond
 	// After a longTurn a worker yields its CPU, since it may never reach its spin loop.
 	// Yielding after short turns as well made p99 worse under fio.
 	longTurn = 100 * time.Microsecond
+	// maxBusySleep bounds a sleep that the Go runtime does not know of.
+	maxBusySleep = 4 * time.Millisecond
 )
+
+// pollInterval bounds how long ready loops postpone polling.
+var pollInterval = time.Duration(tune("POLLINTERVAL", 5)) * time.Microsecond
+var tunePin = tune("PIN", 1) == 1
 
 type workerState uint8
 
@@ -28,7 +32,7 @@ const (
 	workerStateCount
 )
 
-// worker is a goroutine that polls and runs turns. It is never locked to a thread,
+// worker is a goroutine that polls and runs turns. It is not locked to a thread,
 // because callbacks resume coroutines. Its methods hold the group's mutex on entry and exit.
 type worker struct {
 	group    *Group
@@ -36,6 +40,9 @@ type worker struct {
 	state    workerState
 	isInTurn bool
 	spinner  cpu.Spinner
+	tracer   tracer
+	// now is the latest reading of the monotonic clock, and turnEnd the end of the latest turn.
+	now, turnEnd time.Duration
 }
 
 func (w *worker) setState(state workerState) {
@@ -48,9 +55,10 @@ func (w *worker) run() {
 	g := w.group
 	<-w.resume
 	g.mutex.Lock()
-	for !g.isReleased && w.runStep() {
+	for w.now = readMonotonic(); !g.isReleased && w.runStep(); {
 	}
-	g.stateCounts[w.state]--
+	w.setState(idle)
+	g.stateCounts[idle]--
 	delete(g.workers, w)
 	g.mutex.Unlock()
 }
@@ -58,112 +66,143 @@ func (w *worker) run() {
 // runStep returns false if the worker must exit.
 func (w *worker) runStep() bool {
 	g := w.group
-	now := readMonotonic()
-	g.spin.update(now)
+	if g.policy.update(w.now) {
+		g.hasSpareWorkers.Store(g.policy.workerCount > 1 && g.policy.window > 0)
+	}
+	w.tracer.check(&g.policy, w.now)
 	if g.stateCounts[active] > g.getWorkerLimit() {
-		g.watchdog.postpone(now)
+		g.watchdog.postpone(w.now)
 		return w.waitUntilResumed()
 	}
-	if !g.isPolling.Load() && !g.isClosed && (g.ready.head == nil || now-g.pollTime > pollInterval) {
-		now = w.pollEvents(now)
-		if g.ready.head == nil {
-			return true
-		}
+	g.timers.postExpired(w.now)
+	canPoll := !g.isPolling.Load() && !g.isClosed
+	if canPoll && (!g.ready.isEmpty() && w.now-g.pollTime > pollInterval || g.ready.isEmpty() && g.timers.idle.Len() > 0) {
+		g.isPolling.Store(true)
+		g.mutex.Unlock()
+		events := g.poller.poll()
+		g.mutex.Lock()
+		g.dispatchLocked(events, w.now)
+		g.isPolling.Store(false)
 	}
-	if loop := g.ready.pop(); loop != nil {
-		w.runTurn(loop, now)
-		return true
+	isIdle := g.ready.isEmpty() && g.timers.idle.Len() > 0 && !g.isClosed
+	if isIdle {
+		g.timers.postIdle(w.now)
 	}
-	return w.spinAsFollower(now) || w.waitUntilResumed()
+	switch loop := g.ready.take(w, w.now); {
+	case loop != nil:
+		w.runTurn(loop, isIdle)
+	case isIdle:
+	case canPoll:
+		w.awaitEvents()
+	case g.ready.isEmpty() && (g.isClosed || w.now-max(w.turnEnd, g.pollTime) >= g.policy.window):
+		return w.waitUntilResumed()
+	default:
+		w.spinUntil(max(w.turnEnd, g.pollTime)+g.policy.window, func() bool { return !g.isPolling.Load() })
+	}
+	return true
 }
 
-func (w *worker) runTurn(loop *Loop, start time.Duration) {
-	g := w.group
+// runTurn does not count an idle turn as load, since it only replaces spinning or sleep.
+func (w *worker) runTurn(loop *Loop, isIdle bool) {
+	g, start := w.group, w.now
 	w.isInTurn = true
-	loop.beginTurnLocked()
-	loop.turnTime = max(loop.turnTime, start)
+	loop.beginTurnLocked(start)
 	g.watchdog.postpone(start)
-	wakeUp, isBusy, isSpinning := g.planWakeUp(), g.spin.isBusy, g.spin.window > 0
+	wakeUp, isBusy, isSpinning := g.planWakeUp(), g.policy.isBusy, g.policy.window > 0
 	g.mutex.Unlock()
 	wakeUp.deliver()
 
 	loop.runTurn()
 
-	duration := readMonotonic() - start
+	w.now = readMonotonic()
 	g.mutex.Lock()
-	loop.endTurnLocked()
-	g.spin.addTurn(duration, &loop.countedPeriodStart)
-	w.isInTurn = false
+	loop.endTurnLocked(w.now)
+	if w.isInTurn = false; !isIdle {
+		g.policy.addTurn(w.now-start, &loop.countedPeriodStart)
+		w.turnEnd = w.now
+	}
 	w.setState(active)
-	if isBusy {
+	if isLong := isSpinning && w.now-start > longTurn; isLong || (isBusy || isIdle) && w.spinner.IsRescheduleDue(w.now) {
 		g.mutex.Unlock()
-		if isSpinning && duration > longTurn {
-			w.spinner.Relax()
-		}
-		w.spinner.Reschedule()
+		w.tracer.call(w.spinner.Relax)
+		w.now = readMonotonic()
 		g.mutex.Lock()
 	}
 }
 
-// spinUntil spins, without the mutex, until isReady holds or the spin window has passed since start.
-func (w *worker) spinUntil(start time.Duration, isReady func() bool) {
-	deadline := start + w.group.spin.window
-	w.group.mutex.Unlock()
-	for !isReady() && readMonotonic() < deadline {
-		w.spinner.Relax()
+// yieldInterval is how often a spinning worker offers its CPU to other threads.
+var yieldInterval = time.Duration(tune("YIELD", 10)) * time.Microsecond
+
+// spinUntil releases the mutex until isDone holds, a loop becomes ready or may be stolen, a timer
+// expires, or deadline passes. It tests isDone at least once.
+func (w *worker) spinUntil(deadline time.Duration, isDone func() bool) {
+	g := w.group
+	if !g.ready.isEmpty() {
+		deadline = g.ready.getStealTime()
 	}
-	w.group.mutex.Lock()
+	deadline = min(deadline, g.timers.getEarliest())
+	pushCount := g.ready.pushCount.Load()
+	g.mutex.Unlock()
+	for yieldTime := w.now; ; {
+		isOver := isDone() || g.ready.pushCount.Load() != pushCount
+		if w.now = readMonotonic(); isOver || w.now >= deadline {
+			break
+		}
+		w.tracer.check(&g.policy, w.now)
+		if w.now >= yieldTime {
+			w.tracer.call(w.spinner.Relax)
+			yieldTime = w.now + yieldInterval
+		}
+	}
+	g.mutex.Lock()
 }
 
-// pollEvents dispatches the available events, waiting for one if no loop is ready. It returns the time.
-func (w *worker) pollEvents(now time.Duration) time.Duration {
+// awaitEvents makes the worker the poller until it has events or other work, and sometimes returns earlier.
+func (w *worker) awaitEvents() {
 	g := w.group
 	g.isPolling.Store(true)
 	var events []unix.EpollEvent
-	w.spinUntil(now, func() bool {
-		events = g.poller.poll()
-		return len(events) > 0 || g.ready.length.Load() > 0
-	})
-	if len(events) == 0 && g.ready.head == nil && !g.isClosed {
+	if deadline := w.turnEnd + g.policy.window; w.now < deadline || !g.ready.isEmpty() {
+		w.spinUntil(deadline, func() bool {
+			events = g.poller.poll()
+			return len(events) > 0
+		})
+	} else {
 		events = w.sleepUntilEvent()
 	}
-	g.dispatchLocked(events)
+	g.dispatchLocked(events, w.now)
 	g.isPolling.Store(false)
-	g.pollTime = readMonotonic()
-	return g.pollTime
 }
 
 // sleepUntilEvent may return no events.
 func (w *worker) sleepUntilEvent() (events []unix.EpollEvent) {
 	g := w.group
-	wait := g.poller.wait
-	g.isPollerAsleep = true
-	switch {
-	case !g.spin.isBusy:
-		if wait = g.poller.park; g.stateCounts[active] == 1 {
-			g.watchdog.disarm()
-		}
-	case !g.spin.isContended:
-		wait = g.poller.waitOnThisCPU
+	isBusy, deadline := g.policy.isBusy, never
+	// The runtime needs a processor for its other goroutines.
+	hasSpareCPUs := !g.policy.isContended && g.stateCounts[active]+g.stateCounts[stalled]+2 <= g.policy.cpuCount
+	if isBusy {
+		deadline = w.now + maxBusySleep
+	} else if g.stateCounts[active] == 1 {
+		g.watchdog.disarm()
 	}
+	g.timers.setAlarm(deadline, w.now)
+	g.isPollerAsleep = true
 	g.mutex.Unlock()
-	events = wait()
+	switch {
+	case !isBusy:
+		events = g.poller.park()
+	case hasSpareCPUs && tunePin:
+		w.spinner.RunPinned(func() { events = g.poller.waitUnannounced() })
+	case hasSpareCPUs:
+		events = g.poller.waitUnannounced()
+	default:
+		events = g.poller.wait()
+	}
+	w.now = readMonotonic()
+	w.tracer.last = w.now
 	g.mutex.Lock()
 	g.isPollerAsleep = false
 	return events
-}
-
-// spinAsFollower waits to replace the poller as soon as that starts a turn. It
-// returns false if the worker should become idle instead.
-func (w *worker) spinAsFollower(now time.Duration) bool {
-	g := w.group
-	hasWork := func() bool { return !g.isPolling.Load() || g.ready.length.Load() > 0 }
-	if g.isClosed {
-		return false
-	}
-	w.spinUntil(now, hasWork)
-	// Before the end of the window, no work means that another follower was faster.
-	return hasWork() || readMonotonic() < now+g.spin.window
 }
 
 // waitUntilResumed returns false if the worker must exit.
@@ -176,6 +215,8 @@ func (w *worker) waitUntilResumed() bool {
 	g.idleWorkers = append(g.idleWorkers, w)
 	g.mutex.Unlock()
 	<-w.resume
+	w.now = readMonotonic()
+	w.tracer.last = w.now
 	g.mutex.Lock()
 	return true
 }

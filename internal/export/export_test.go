@@ -31,8 +31,7 @@ func newFixture(t *testing.T) *fixture {
 	group, err := eventloop.NewGroup()
 	require.NoError(t, err)
 	t.Cleanup(group.Close)
-	loop, err := group.NewLoop()
-	require.NoError(t, err)
+	loop := group.NewLoop()
 	t.Cleanup(loop.Close)
 	f := &fixture{loop: loop, appliedSets: make(chan Set)}
 	f.Exporter = NewExporter(task.NewScheduler(loop), f, func() {})

@@ -20,6 +20,8 @@ const (
 	catalogMagic = "TWDCATLG"
 	// MaxVolumeCount bounds the volumes of a pair.
 	MaxVolumeCount = 1024
+	// ShardCount is the number of event loops and links among which the volumes are divided. Both nodes must agree on it.
+	ShardCount = 16
 	// MaxVolumeSize keeps a block index within 32 bits.
 	MaxVolumeSize = 15 << 40
 	// MaxTombstoneCount bounds the deletions that a catalog remembers. A volume whose
@@ -115,6 +117,19 @@ func (e CatalogEntry) Validate() error {
 		}
 	}
 	return nil
+}
+
+// GetShard returns the index of the volume's shard.
+func (e CatalogEntry) GetShard() int { return int(e.ID >> 1 % tuneShards) }
+
+// ChooseID returns the ID of a new volume, from random bits, such that it joins a shard with the fewest volumes.
+func (c Catalog) ChooseID(random uint64) uint64 {
+	var counts [ShardCount]int
+	for _, entry := range c.Volumes {
+		counts[entry.GetShard()]++
+	}
+	shard := uint64(slices.Index(counts[:tuneShards], slices.Min(counts[:tuneShards])))
+	return random - random%(2*ShardCount) + 2*shard + 1
 }
 
 // IsBeingAdopted reports that the volume's adoption is unfinished, so only the image on Origin has its content.

@@ -46,9 +46,7 @@ func startLoop(t testing.TB) *eventloop.Loop {
 	group, err := eventloop.NewGroup()
 	require.NoError(t, err)
 	t.Cleanup(group.Close)
-	loop, err := group.NewLoop()
-	require.NoError(t, err)
-	return loop
+	return group.NewLoop()
 }
 
 func addMeter(recorder *Recorder, volumeName string, loop *eventloop.Loop) *Meter {

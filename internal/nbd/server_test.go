@@ -53,8 +53,7 @@ func (f *fixture) Open(request OpenRequest) (Export, error) {
 func newFixture(t testing.TB) *fixture {
 	group, err := eventloop.NewGroup()
 	require.NoError(t, err)
-	loop, err := group.NewLoop()
-	require.NoError(t, err)
+	loop := group.NewLoop()
 	f := &fixture{path: filepath.Join(t.TempDir(), "s"), loop: loop, device: blocktest.NewMemoryDevice(loop, deviceSize)}
 	f.Server, err = Listen(f.path, f, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)

@@ -164,14 +164,9 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 	if err != nil {
 		return options, err
 	}
-	options.NewExecutor = func() (eventloop.Executor, func(), error) {
-		loop, err := loops.NewLoop()
-		return loop, loop.Close, err
-	}
-	if options.Executor, err = loops.NewLoop(); err != nil {
-		return options, err
-	}
-	disk, err := store.NewDisk(loops)
+	options.Executor = loops.NewLoop()
+	options.NewExecutor = func() eventloop.Executor { return loops.NewLoop() }
+	disk, err := store.NewDisk()
 	if err != nil {
 		return options, err
 	}
@@ -189,6 +184,7 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 	if n.frontend, err = openFrontend(settings, options.Volatile, n.logger); err != nil {
 		return options, err
 	}
+	n.frontend.setPrefersSleep = loops.SetPrefersSleep
 	n.closers = append(n.closers, n.witness.Close, n.frontend.close)
 	options.Witness, options.Frontend = n.witness, n.frontend
 	return options, nil

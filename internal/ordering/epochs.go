@@ -24,7 +24,11 @@ type epochEntry[T any] struct {
 
 // Enter adds item, and starts it if nothing earlier holds it back.
 func (e *Epochs[T]) Enter(item T, isFlush bool) {
-	e.waiting.Push(epochEntry[T]{item, isFlush})
+	if e.starting || e.waiting.Len() > 0 || !e.canStart(isFlush) {
+		e.waiting.Push(epochEntry[T]{item, isFlush})
+		return
+	}
+	e.start(item, isFlush)
 	e.startWaiting()
 }
 
@@ -35,15 +39,19 @@ func (e *Epochs[T]) Leave() {
 }
 
 func (e *Epochs[T]) startWaiting() {
-	if e.starting {
-		return
-	}
-	e.starting = true
-	for e.waiting.Len() > 0 && (e.activeCount == 0 || e.waiting.Peek().isFlush == e.activeIsFlush) {
+	for !e.starting && e.waiting.Len() > 0 && e.canStart(e.waiting.Peek().isFlush) {
 		entry := e.waiting.Pop()
-		e.activeCount++
-		e.activeIsFlush = entry.isFlush
-		e.Start(entry.item)
+		e.start(entry.item, entry.isFlush)
 	}
+}
+
+func (e *Epochs[T]) canStart(isFlush bool) bool {
+	return e.activeCount == 0 || isFlush == e.activeIsFlush
+}
+
+func (e *Epochs[T]) start(item T, isFlush bool) {
+	e.activeCount++
+	e.activeIsFlush, e.starting = isFlush, true
+	e.Start(item)
 	e.starting = false
 }

@@ -57,10 +57,6 @@ func (p *Pair) startMirroring(s *session) {
 	p.step()
 }
 
-// backgroundLinkParallelism applies while guests are served without links. More TLS
-// handshakes at once would take the CPUs from them.
-const backgroundLinkParallelism = 2
-
 // linkVolumes connects each volume that has no link in this session. The caller holds catalogLock.
 func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return v.linkedIn == s })
@@ -76,25 +72,18 @@ func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 	if own, err = p.joinPeer(t, s, volumes, other, func(id uint64) writelog.Position { return other[id].Position }); err != nil {
 		return err
 	}
-	parallelism := volumeParallelism
-	if p.policy.IsStandalone && !p.policy.RequiresPeer {
-		parallelism = backgroundLinkParallelism
+	if err := s.Run(t, func(t *task.Task) error { return p.dialLinks(t, s, volumes) }); err != nil {
+		return err
 	}
-	return task.ForEach(t, volumes, parallelism, func(t *task.Task, v *volume) (err error) {
-		merge := replication.Merge{Evidence: p.collectEvidence(s, own[v.entry.ID], other[v.entry.ID])}
+	for _, v := range volumes {
+		link, merge := p.getLink(s, v.entry.GetShard()), replication.Merge{Evidence: p.collectEvidence(s, own[v.entry.ID], other[v.entry.ID])}
 		if merge.PeerDifferences, err = rangeset.Decode(other[v.entry.ID].Differences); err != nil {
 			return err
 		}
-		connection, err := s.DialLink(t, v.entry.ID)
-		if err != nil {
-			return err
-		}
 		v.linkedIn = s
-		v.Post(func() {
-			v.AttachPrimary(connection, merge, func(err error) { p.Post(func() { s.Close(err) }) })
-		})
-		return nil
-	})
+		v.Post(func() { v.AttachPrimary(link, merge) })
+	}
+	return nil
 }
 
 // handlePrepare is the secondary's part of linkVolumes.
@@ -106,6 +95,18 @@ func (p *Pair) handlePrepare(t *task.Task, s *session, other summaries) (summari
 	}
 	before := own
 	own, err = p.joinPeer(t, s, volumes, other, func(id uint64) writelog.Position { return max(before[id].Position, other[id].Position).GetNextEra() })
+	if err != nil {
+		return nil, err
+	}
+	// The volumes are attached before the reply, after which their frames may arrive on an existing link.
+	links := map[*volume]*replication.Link{}
+	for _, v := range volumes {
+		links[v] = p.getLink(s, v.entry.GetShard())
+	}
+	_, err = p.collectSummaries(t, s, volumes, func(_ *task.Task, v *volume) (replica.Summary, error) {
+		v.AttachSecondary(links[v])
+		return replica.Summary{}, nil
+	})
 	if err == nil && !s.IsReady() {
 		p.startMirroring(s)
 	}

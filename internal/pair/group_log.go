@@ -8,12 +8,8 @@ import (
 // This file runs the group log on a loop of its own, because a sole node's writes wait for it.
 
 func (p *Pair) openGroupLog(t *task.Task) error {
-	executor, stopLoop, err := p.options.NewExecutor()
-	if err != nil {
-		return err
-	}
-	group, path, diskID, now := writelog.NewGroup(task.NewScheduler(executor)), p.getMetadataPath("group-log"), p.stored.Membership.Disk, p.options.WallClock()
-	p.shared.Replicas.GroupLog, p.stopGroupLoop = group, stopLoop
+	group, path, diskID, now := writelog.NewGroup(task.NewScheduler(p.options.NewExecutor())), p.getMetadataPath("group-log"), p.stored.Membership.Disk, p.options.WallClock()
+	p.shared.Replicas.GroupLog = group
 	if err := t.Call(group.Scheduler, func(t *task.Task) error { return group.Open(t, p.options.Files, path, diskID, now) }); err != nil {
 		return err
 	}
@@ -36,7 +32,6 @@ func (p *Pair) updateGroupLog() {
 }
 
 func (p *Pair) closeGroupLog(t *task.Task) error {
-	defer p.stopGroupLoop()
 	group := p.shared.Replicas.GroupLog
 	return t.Call(group.Scheduler, group.Close)
 }

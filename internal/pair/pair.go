@@ -47,9 +47,9 @@ type Options struct {
 	// StateInterval and IntentInterval replace defaultStateInterval and defaultIntentInterval unless they are 0.
 	StateInterval, IntentInterval time.Duration
 
-	// Executor is the control loop. NewExecutor starts a volume's loop.
+	// Executor is the control loop. NewExecutor starts a shard's loop.
 	Executor    eventloop.Executor
-	NewExecutor func() (executor eventloop.Executor, stop func(), err error)
+	NewExecutor func() eventloop.Executor
 	Files       store.FileSystem
 	Volatile    store.VolatileStore
 	Network     transport.Network
@@ -107,7 +107,6 @@ type Pair struct {
 	// exclusionCount counts the exclusions that have started to sync the volumes.
 	exclusionCount int
 
-	stopGroupLoop   func()
 	superblockStore *metadata.SuperblockStore
 	// stored is the durable superblock, and storeErr the result of the latest attempt to write it.
 	stored    metadata.Superblock
@@ -125,8 +124,7 @@ type Pair struct {
 	// catalogLock is held while volumes are added or removed, and while a session depends on their list.
 	catalogLock task.Mutex
 	volumes     []*volume
-	// running holds the volumes that have a loop, which includes those that are being opened or closed.
-	running map[*volume]struct{}
+	shards      [metadata.ShardCount]*task.Scheduler
 	// isCatalogChanging hides a change from guests until the peer has it too.
 	isCatalogChanging bool
 	// isCancelled tells scans on other loops that the node is stopping.
@@ -154,7 +152,7 @@ type Pair struct {
 
 // New returns a pair that does nothing until Start.
 func New(options Options) *Pair {
-	p := &Pair{Scheduler: task.NewScheduler(options.Executor), options: options, logger: options.Logger, running: map[*volume]struct{}{}}
+	p := &Pair{Scheduler: task.NewScheduler(options.Executor), options: options, logger: options.Logger}
 	p.exporter = export.NewExporter(p.Scheduler, options.Frontend, p.step)
 	p.shared = &replication.Shared{
 		Self: options.Self, Pool: options.Pool, ReadPool: options.ReadPool,
@@ -165,6 +163,9 @@ func New(options Options) *Pair {
 		BeforeRepair: func(t *task.Task, reports []divergence.Report) {
 			_ = t.Call(p.Scheduler, func(t *task.Task) error { p.reporter.StoreProvisional(t, reports); return nil })
 		},
+	}
+	for index := range p.shards {
+		p.shards[index] = task.NewScheduler(options.NewExecutor())
 	}
 	p.connector = p.newConnector()
 	p.catalog = p.newCatalog()
@@ -180,8 +181,8 @@ func (p *Pair) Abandon() {
 	if group := p.shared.Replicas.GroupLog; group != nil {
 		group.Abandon()
 	}
-	for v := range p.running {
-		v.Abandon()
+	for _, shard := range p.shards {
+		shard.Abandon()
 	}
 }
 

@@ -35,7 +35,7 @@ func startFixture(t *testing.T) *fixture {
 		PairName: "pair0", MetadataDirectory: "/metadata", VolumeDirectory: "/volumes",
 		PeerTimeout: time.Second / 2, TakeoverTimeout: 3 * time.Second, IOHoldTimeout: time.Minute, DiskTimeout: time.Minute, VerifyPeriod: time.Hour,
 		Executor:    process.NewExecutor(),
-		NewExecutor: func() (eventloop.Executor, func(), error) { return process.NewExecutor(), func() {}, nil },
+		NewExecutor: func() eventloop.Executor { return process.NewExecutor() },
 		Files:       process.FileSystem(), Volatile: process.VolatileStore(), Network: process.Network(), Witness: process.Witness(), Frontend: nullFrontend{},
 		Checksums: checksum.NewCache(1 << 20), Logger: slog.New(slog.DiscardHandler), Random: w.Random,
 		WallClock: func() time.Time { return time.Unix(1_800_000_000, 0).Add(w.Now()) },

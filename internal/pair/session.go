@@ -1,29 +1,28 @@
 package pair
 
 import (
-	"context"
 	"errors"
-	"log/slog"
 	"time"
 
 	"twindisk/internal/admin"
 	"twindisk/internal/membership"
+	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
 	"twindisk/internal/replication"
 	"twindisk/internal/task"
 	"twindisk/internal/transport"
-	"twindisk/internal/wire"
 )
 
 var errMembershipChanged = errors.New("the membership has changed")
 
-// session is one control connection with its plan. The volumes' links belong
+// session is one control connection with its plan. The shards' links belong
 // to it, and a failure of any of them ends all of them.
 type session struct {
 	*peer.Connection
 	plan membership.Plan
 	// listed says which nodes the record listed as in sync when they connected.
 	listed [2]bool
+	links  [metadata.ShardCount]*replication.Link
 	// sentHost and peerHost are nil until the first notification in that direction.
 	sentHost, peerHost *admin.Host
 	hostDueAt          time.Duration
@@ -111,19 +110,17 @@ func (o connectionOwner) HandleHeartbeat(_ *peer.Connection, heartbeat peer.Hear
 	return nil
 }
 
-func (o connectionOwner) HandleLink(_ *peer.Connection, volumeID uint64, link transport.Connection) {
-	p := o.pair
-	v := p.findVolume(volumeID)
-	if v == nil || p.machine.IsPrimary() {
-		link.Close()
-		return
+func (o connectionOwner) HandleLink(_ *peer.Connection, linkID uint64, connection transport.Connection) {
+	if p := o.pair; p.machine.IsPrimary() || linkID > metadata.ShardCount {
+		connection.Close()
+	} else {
+		p.openLink(p.session, int(linkID-1), connection)
 	}
-	// The primary notices a failed link too, and decides what follows.
-	v.Post(func() { v.AttachSecondary(link, p.logLinkFailure) })
 }
 
 func (o connectionOwner) HandleClose(c *peer.Connection) {
 	p, err := o.pair, c.Err()
+	p.closeLinks(p.session)
 	p.session = nil
 	switch {
 	case errors.Is(err, peer.ErrStopping):
@@ -137,16 +134,5 @@ func (o connectionOwner) HandleClose(c *peer.Connection) {
 	p.recordPeerFault(err, c.GetPeerHealth().DiskFault)
 	if c.IsAccepted() {
 		p.machine.Disconnect()
-		for _, v := range p.volumes {
-			v.Post(v.Detach)
-		}
 	}
-}
-
-func (p *Pair) logLinkFailure(err error) {
-	level := slog.LevelDebug
-	if errors.Is(err, wire.ErrDigest) {
-		level = slog.LevelError
-	}
-	p.logger.Log(context.Background(), level, "a volume's link failed", "error", err)
 }

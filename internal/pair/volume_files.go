@@ -24,17 +24,11 @@ func (o catalogOwner) ListMetadataPaths(id uint64) []string {
 	return o.pair.getPaths(id, "").ListMetadata()
 }
 
-// OpenFiles starts the volume's loop.
 func (o catalogOwner) OpenFiles(t *task.Task, entry catalog.Entry, image catalog.Image) (_ catalog.Volume, imageSize int64, err error) {
 	p := o.pair
-	executor, stopLoop, err := p.options.NewExecutor()
-	if err != nil {
-		return nil, 0, err
-	}
 	v := &volume{pair: p, entry: entry, imagePath: image.Path}
-	p.running[v], v.stopLoop = struct{}{}, func() { delete(p.running, v); stopLoop() }
 	_, v.isInitialized = p.stored.LogOffsets[entry.ID]
-	v.Volume = replication.New(p.shared, task.NewScheduler(executor), rand.New(rand.NewPCG(p.options.Random.Uint64(), entry.ID)), entry.ID, entry.Name, p.getPaths(entry.ID, image.Path))
+	v.Volume = replication.New(p.shared, p.shards[entry.GetShard()], rand.New(rand.NewPCG(p.options.Random.Uint64(), entry.ID)), entry.ID, entry.Name, p.getPaths(entry.ID, image.Path))
 	v.Replica.IsThick = entry.Provisioning == admin.Thick
 	err = p.runOnVolume(t, v, func(t *task.Task) (err error) {
 		imageSize, err = v.Replica.OpenFiles(t, !image.IsNamed)

@@ -18,8 +18,7 @@ const volumeParallelism = 64
 // volume is an open volume, with the control loop's bookkeeping for it.
 type volume struct {
 	*replication.Volume
-	entry    metadata.CatalogEntry
-	stopLoop func()
+	entry metadata.CatalogEntry
 	// linkedIn is the session in which the primary has connected the volume's link.
 	linkedIn *session
 	// userCount counts the calls in progress on the volume's loop, which must outlive them.
@@ -96,7 +95,6 @@ func (p *Pair) closeVolume(t *task.Task, v *volume) error {
 	})
 	t.WaitUntil(&p.changed, func() bool { return v.userCount == 0 })
 	err := t.Call(v.Scheduler, v.Close)
-	v.stopLoop()
 	if !v.isInitialized {
 		p.removeTail(v.entry.ID)
 	}

@@ -77,11 +77,11 @@ func (c *Connection) AnnounceRecord(record membership.Record) {
 }
 
 // DialLink connects a volume's link, which the peer accepts only while this connection is its current one.
-func (c *Connection) DialLink(t *task.Task, volumeID uint64) (transport.Connection, error) {
+func (c *Connection) DialLink(t *task.Task, linkID uint64) (transport.Connection, error) {
 	var link transport.Connection
 	err := c.Run(t, func(t *task.Task) (err error) {
 		t.Await(func(resume func()) {
-			c.options.Network.Dial(transport.ConnectionHeader{ControlID: c.id, VolumeID: volumeID}, func(dialed transport.Connection, dialErr error) {
+			c.options.Network.Dial(transport.ConnectionHeader{ControlID: c.id, LinkID: linkID}, func(dialed transport.Connection, dialErr error) {
 				c.options.Scheduler.Post(func() { link, err = dialed, dialErr; resume() })
 			})
 		})

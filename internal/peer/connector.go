@@ -35,7 +35,7 @@ func NewConnector(options Options) *Connector { return &Connector{options: optio
 func (c *Connector) Start() {
 	c.options.Network.Accept(func(header transport.ConnectionHeader, connection transport.Connection) {
 		c.options.Scheduler.Post(func() {
-			if header.VolumeID != 0 {
+			if header.LinkID != 0 {
 				c.acceptLink(header, connection)
 				return
 			}
@@ -137,7 +137,7 @@ func (c *Connector) acceptLink(header transport.ConnectionHeader, link transport
 		link.Close()
 		return
 	}
-	c.options.Owner.HandleLink(c.current, header.VolumeID, link)
+	c.options.Owner.HandleLink(c.current, header.LinkID, link)
 }
 
 func (c *Connector) open(id uint64, connection transport.Connection) {

@@ -85,7 +85,7 @@ type Owner interface {
 	// HandleLinkActivity tells a secondary that the primary is alive although its heartbeats are late.
 	HandleLinkActivity()
 	// HandleLink receives a volume's connection that the peer has dialed for the ready connection c.
-	HandleLink(c *Connection, volumeID uint64, link transport.Connection)
+	HandleLink(c *Connection, linkID uint64, link transport.Connection)
 	// HandleClose is called once per HandleOpen. c.Err() is the reason.
 	HandleClose(c *Connection)
 	// HandleRefusedDial reports that the peer's host is up and its daemon is not.

@@ -251,7 +251,7 @@ func TestDelayReconnectAppliesToBothNodes(t *testing.T) {
 func TestOnlyLinksOfTheCurrentConnectionAreAccepted(t *testing.T) {
 	runConnected(t, func(f *fixture) {
 		f.primary.RunTask(t, func(caller *task.Task) {
-			f.primary.Process.Network().Dial(transport.ConnectionHeader{ControlID: 1, VolumeID: 6}, func(_ transport.Connection, err error) { require.NoError(t, err) })
+			f.primary.Process.Network().Dial(transport.ConnectionHeader{ControlID: 1, LinkID: 6}, func(_ transport.Connection, err error) { require.NoError(t, err) })
 			c := f.primary.Connection()
 			_, err := c.DialLink(caller, 7)
 			require.NoError(t, err)
@@ -262,7 +262,7 @@ func TestOnlyLinksOfTheCurrentConnectionAreAccepted(t *testing.T) {
 			require.ErrorIs(t, err, errInjected)
 			require.Nil(t, link)
 		})
-		require.Equal(t, []uint64{7}, f.secondary.LinkedVolumeIDs)
+		require.Equal(t, []uint64{7}, f.secondary.LinkIDs)
 	})
 }
 

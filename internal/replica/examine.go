@@ -26,19 +26,17 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 	if (r.syncer.hasFailedWrite || r.syncer.coversFailedWrite) && !faultpoint.IsActive("examine-unsynced-failed-write") {
 		_ = await(t, r.SyncImage) // A later failure must not undo the content that is found. A failure here already has.
 	}
-	hasReadError := r.ReadUnchecked(t, blocks.First, buffer[:blocks.Count*block.Size]) != nil
+	copies := r.hashBlocks(t, blocks, buffer, seed)
 	lookup := checksum.Lookup{First: blocks.First, Sums: make([]checksum.Sum, blocks.Count)}
 	t.Await(func(resume func()) {
 		if lookup.OnDone = resume; r.state.table.Lookup(&lookup) {
 			resume()
 		}
 	})
-	copies, versions, kinds := make([]recovery.Copy, blocks.Count), r.state.versions.find(blocks), r.state.sets.Find(blocks)
+	versions, kinds := r.state.versions.find(blocks), r.state.sets.Find(blocks)
 	for offset := range copies {
-		found, index, content := &copies[offset], blocks.First+int64(offset), buffer[offset*block.Size:][:block.Size]
-		found.IsUnreadable = hasReadError && r.ReadUnchecked(t, index, content) != nil
-		found.Digest, found.Actual, found.Stored = xxh3.Hash128Seed(content, seed).Bytes(), checksum.Compute(content), lookup.Sums[offset]
-		if found.Stored == checksum.Lost {
+		found, index := &copies[offset], blocks.First+int64(offset)
+		if found.Stored = lookup.Sums[offset]; found.Stored == checksum.Lost {
 			found.Stored, found.HasLostSum = checksum.Unknown, r.requiresLostSums()
 		}
 		if kinds != 0 {
@@ -55,6 +53,21 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 			}
 		}
 		slices.Reverse(found.Versions)
+	}
+	return copies
+}
+
+// hashBlocks reads blocks into buffer, and returns what their content alone tells.
+func (r *Replica) hashBlocks(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64) []recovery.Copy {
+	hasReadError := r.ReadUnchecked(t, blocks.First, buffer[:blocks.Count*block.Size]) != nil
+	copies := make([]recovery.Copy, blocks.Count)
+	for offset := range copies {
+		if len(copies)*block.Size > block.BackgroundStepSize && offset*block.Size%block.BackgroundStepSize == 0 {
+			t.AwaitIdle()
+		}
+		found, content := &copies[offset], buffer[offset*block.Size:][:block.Size]
+		found.IsUnreadable = hasReadError && r.ReadUnchecked(t, blocks.First+int64(offset), content) != nil
+		found.Digest, found.Actual = xxh3.Hash128Seed(content, seed).Bytes(), checksum.Compute(content)
 	}
 	return copies
 }

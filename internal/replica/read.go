@@ -77,5 +77,5 @@ func (r *Replica) requiresLostSums() bool {
 
 // ReadUnchecked reads whole blocks from first into buffer.
 func (r *Replica) ReadUnchecked(t *task.Task, first int64, buffer []byte) error {
-	return r.runOnImage(t, &store.Op{Kind: store.Read, Offset: first * block.Size, Data: buffer})
+	return r.runOnImage(t, &store.Op{Kind: store.Read, Offset: first * block.Size, Data: buffer, IsBackground: len(buffer) > block.BackgroundStepSize})
 }

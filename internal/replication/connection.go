@@ -7,7 +7,6 @@ import (
 	"twindisk/internal/recovery"
 	"twindisk/internal/replica"
 	"twindisk/internal/task"
-	"twindisk/internal/transport"
 	"twindisk/internal/wire"
 	"twindisk/internal/writelog"
 )
@@ -55,10 +54,12 @@ func (v *Volume) awaitPreviousLink(t *task.Task) {
 	t.WaitUntil(&v.changed, func() bool { return !v.primary.isRestarting && v.peerRequestCount == 0 })
 }
 
-// AttachPrimary mirrors the guests' writes over connection, until Detach or until onFailure is called. It follows BeginMerge.
-func (v *Volume) AttachPrimary(connection transport.Connection, merge Merge, onFailure func(error)) {
-	v.Detach()
-	v.link = v.openLink(connection, onFailure)
+// AttachPrimary mirrors the guests' writes over link, until Detach or the end of the link. It follows BeginMerge.
+func (v *Volume) AttachPrimary(link *Link, merge Merge) {
+	if v.Detach(); link.isClosed {
+		return
+	}
+	v.link = link.openChannel(v)
 	v.caller, v.evidence, v.unsynced, v.hasUncertain = newCaller(v.link), merge.Evidence, v.Replica.CollectDifferences(), false
 	if !faultpoint.IsActive("ignore-peer-differences") {
 		v.unsynced.AddSet(merge.PeerDifferences)
@@ -71,14 +72,14 @@ func (v *Volume) AttachPrimary(connection transport.Connection, merge Merge, onF
 	v.resume()
 }
 
-// Detach ends the link. A secondary still applies the requests that it has received.
+// Detach takes the volume off its link. A secondary still applies the requests that it has received.
 func (v *Volume) Detach() {
 	if v.link == nil {
 		return
 	}
 	l, c, s := v.link, v.caller, v.secondary
 	v.link, v.caller, v.secondary, v.hasUncertain = nil, nil, nil, false
-	l.stream.Close()
+	l.close(c != nil && c.hasWrites())
 	if c != nil {
 		v.primary.restart()
 		c.detach()
@@ -125,14 +126,14 @@ func (v *Volume) Checkpoint(t *task.Task) error {
 	if err := v.Replica.MakeRoom(t); err != nil {
 		return v.handleDiskError(err)
 	}
-	if c.isClosed() {
+	if c.isDetached() {
 		return errLinkLost
 	}
 	position := v.Replica.ChooseCheckpoint()
 	v.Replica.BeginCheckpoint(position)
 	c.notify(wire.Header{Type: wire.Checkpoint, Position: position})
 	t.WaitUntil(&v.changed, func() bool {
-		return c.isClosed() || !v.primary.hasWriteUpTo(position) || faultpoint.IsActive("checkpoint-before-writes-end")
+		return c.isDetached() || !v.primary.hasWriteUpTo(position) || faultpoint.IsActive("checkpoint-before-writes-end")
 	})
 	var group task.Group
 	group.Go(t, 1, func(t *task.Task) error {
@@ -142,7 +143,7 @@ func (v *Volume) Checkpoint(t *task.Task) error {
 	err := v.syncLocal(t)
 	if peerErr := group.Wait(t); err != nil {
 		return v.handleDiskError(err)
-	} else if peerErr != nil || c.isClosed() {
+	} else if peerErr != nil || c.isDetached() {
 		return errLinkLost
 	}
 	v.Replica.FinishCheckpoint(position)

@@ -75,7 +75,7 @@ func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (L
 		v.report(layout.Reports[len(layout.Reports)-1:]) // mapLocal has reported this node's.
 	}
 	switch {
-	case !localOnly && c.isClosed():
+	case !localOnly && c.isDetached():
 		return Layout{}, errLinkLost
 	case v.failedWriteCount != failedWriteCount || v.shared.Replicas.DiskErrors.Load() != errorCount:
 		// A write that failed meanwhile may have filled a hole on one node.

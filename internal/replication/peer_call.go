@@ -2,11 +2,11 @@ package replication
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"twindisk/internal/block"
 	"twindisk/internal/checksum"
+	"twindisk/internal/fifo"
 	"twindisk/internal/task"
 	"twindisk/internal/wire"
 )
@@ -29,16 +29,17 @@ type peerCall struct {
 
 // caller is the primary's end of one link.
 type caller struct {
-	*link
-	calls        map[uint64]*peerCall
+	*channel
+	// calls ends with the request of lastSequence. An answered request is nil until those before it are answered too.
+	calls        fifo.Queue[*peerCall]
 	lastSequence uint64
 	// receiving is the call whose reply payload has not arrived in full.
 	receiving *peerCall
 	onPayload func() error
 }
 
-func newCaller(l *link) *caller {
-	c := &caller{link: l, calls: map[uint64]*peerCall{}}
+func newCaller(l *channel) *caller {
+	c := &caller{channel: l}
 	l.onHeader, c.onPayload = c.handleHeader, c.handlePayload
 	return c
 }
@@ -47,26 +48,27 @@ func newCaller(l *link) *caller {
 func (c *caller) start(call *peerCall, header *wire.Header, sums []checksum.Sum, payload []byte) {
 	c.lastSequence++
 	*call = peerCall{onReply: call.onReply, writeBytes: len(payload), stallToken: c.volume.PeerStall.Begin()}
-	header.Sequence, c.calls[c.lastSequence] = c.lastSequence, call
+	header.Sequence = c.lastSequence
+	c.calls.Push(call)
 	c.sendRequest(header, sums, payload)
 }
 
 // notify sends a request that gets no reply.
 func (c *caller) notify(header wire.Header) {
-	if !c.isClosed() {
+	if !c.isDetached() {
 		c.sendRequest(&header, nil, nil)
 	}
 }
 
 // run sends a request, and returns the payload of its Done.
 func (c *caller) run(t *task.Task, header wire.Header, sums []checksum.Sum, payload []byte) ([]byte, error) {
-	if c.isClosed() {
+	if c.isDetached() {
 		return nil, errLinkLost
 	}
 	var call peerCall
 	t.Await(func(resume func()) {
 		call.onReply = func() {
-			if call.isDone || c.isClosed() {
+			if call.isDone || c.isDetached() {
 				c.volume.Defer(resume)
 			}
 		}
@@ -96,15 +98,37 @@ func (c *caller) failPeer(status uint64) {
 	c.fail(fmt.Errorf("%w, with status %d", ErrPeerFailure, status))
 }
 
+func (c *caller) hasWrites() bool {
+	return slices.ContainsFunc(c.calls.Items(), func(call *peerCall) bool { return call != nil && call.writeBytes > 0 })
+}
+
 func (c *caller) detach() {
-	for _, sequence := range slices.Sorted(maps.Keys(c.calls)) {
-		c.volume.PeerStall.End(c.calls[sequence].stallToken)
-		c.calls[sequence].onReply()
+	for _, call := range c.calls.Items() {
+		if call != nil {
+			c.volume.PeerStall.End(call.stallToken)
+			call.onReply()
+		}
+	}
+}
+
+// findCall returns nil unless the request of sequence awaits its Done.
+func (c *caller) findCall(sequence uint64) *peerCall {
+	calls := c.calls.Items()
+	if age := c.lastSequence - sequence; age < uint64(len(calls)) {
+		return calls[len(calls)-1-int(age)]
+	}
+	return nil
+}
+
+func (c *caller) removeCall(sequence uint64) {
+	c.calls.Items()[c.calls.Len()-1-int(c.lastSequence-sequence)] = nil
+	for c.calls.Len() > 0 && c.calls.Peek() == nil {
+		c.calls.Drop(1)
 	}
 }
 
 func (c *caller) handleHeader(header *wire.Header) error {
-	call := c.calls[header.Sequence]
+	call := c.findCall(header.Sequence)
 	if header.Type < wire.Received || call == nil {
 		return newFrameError(header)
 	}
@@ -126,7 +150,7 @@ func (c *caller) handlePayload() error {
 	if wire.Digest(call.reply) != c.header.PayloadDigest {
 		return newDigestError(&c.header)
 	}
-	delete(c.calls, c.header.Sequence)
+	c.removeCall(c.header.Sequence)
 	c.volume.PeerStall.End(call.stallToken)
 	call.isReceived, call.isDone, call.status = true, true, c.header.Argument
 	call.onReply()

@@ -145,7 +145,11 @@ func (r *reconciliation) examine(t *task.Task) error {
 		})
 	}
 	r.copies[recovery.Local] = r.volume.Replica.Examine(t, r.job.Blocks, r.job.Buffer, r.job.Seed)
-	return errors.Join(group.Wait(t), r.checkLink())
+	err := group.Wait(t)
+	if r.job.Blocks.Count*block.Size > block.BackgroundStepSize {
+		t.AwaitIdle()
+	}
+	return errors.Join(err, r.checkLink())
 }
 
 func (r *reconciliation) getSide(node membership.Node) recovery.Side {

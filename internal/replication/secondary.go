@@ -12,20 +12,18 @@ import (
 	"twindisk/internal/ordering"
 	"twindisk/internal/replica"
 	"twindisk/internal/task"
-	"twindisk/internal/transport"
 	"twindisk/internal/wire"
 	"twindisk/internal/writelog"
 )
 
 // earlyReceiptSize is the payload from which Received is worth a packet of its own. The
-// primary then writes while this node still receives, checks and writes the payload. A payload on
-// a lane belongs to a saturated volume, whose loop has no time for that system call.
+// primary then writes while this node still receives, checks and writes the payload.
 const earlyReceiptSize = 32 << 10
 
 // secondary executes the requests that arrive on one link. After the link has ended, it still finishes those that it has received.
 type secondary struct {
 	volume *Volume
-	link   *link
+	link   *channel
 	epochs ordering.Epochs[*peerRequest]
 	// receiving is the request whose frame has not arrived in full.
 	receiving   *peerRequest
@@ -55,10 +53,12 @@ func (r *peerRequest) isOrdered() bool {
 	return r.header.Type == wire.Flush || r.isWrite() && r.header.Flags&wire.Repair == 0
 }
 
-// AttachSecondary executes the primary's requests on connection, until Detach or until onFailure is called. It follows BeginMerge.
-func (v *Volume) AttachSecondary(connection transport.Connection, onFailure func(error)) {
-	v.Detach()
-	s := &secondary{volume: v, link: v.openLink(connection, onFailure)}
+// AttachSecondary executes the primary's requests on link, until Detach or the end of the link. It follows BeginMerge.
+func (v *Volume) AttachSecondary(link *Link) {
+	if v.Detach(); link.isClosed {
+		return
+	}
+	s := &secondary{volume: v, link: link.openChannel(v)}
 	s.link.onHeader, s.epochs.Start = s.handleHeader, s.execute
 	s.onSums, s.onGrant, s.onPayloadEnd = s.handleSums, s.expectPayload, s.handlePayload
 	v.link, v.secondary = s.link, s
@@ -90,7 +90,7 @@ func (s *secondary) newRequest() *peerRequest {
 }
 
 func (s *secondary) release(request *peerRequest) {
-	s.volume.account.Release(&request.claim)
+	s.volume.peerAccount.Release(&request.claim)
 	request.isRecorded, s.free = false, append(s.free, request)
 	s.volume.peerRequestCount--
 	s.volume.endActivity()
@@ -125,7 +125,7 @@ func (s *secondary) handleSums() error {
 		request.write.Entry, request.isRecorded = newEntry(header, wire.DecodeSums(request.sums[:0], encodedSums)), true
 		local.Record(&request.write)
 		s.link.sendReply(wire.Header{Type: wire.Received, Sequence: header.Sequence}, nil)
-		if header.PayloadLength >= earlyReceiptSize && header.Lane == 0 {
+		if header.PayloadLength >= earlyReceiptSize {
 			s.link.stream.Flush()
 		}
 	}
@@ -135,7 +135,7 @@ func (s *secondary) handleSums() error {
 	case wire.Examine, wire.Fetch:
 		request.claim.Size = int(header.Blocks.Count) * block.Size
 	}
-	if !s.volume.account.Acquire(&request.claim) {
+	if !s.volume.peerAccount.Acquire(&request.claim) {
 		s.link.pause()
 		return nil
 	}
@@ -163,7 +163,7 @@ func (s *secondary) awaitRoom() {
 		if err := s.volume.Replica.MakeRoom(t); err != nil {
 			s.volume.failDisk(err)
 			s.link.fail(err)
-		} else if !s.link.isClosed() {
+		} else if !s.link.isDetached() {
 			s.link.resume(s.onSums)
 		}
 	})

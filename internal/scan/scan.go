@@ -20,7 +20,7 @@ import (
 
 const (
 	// mapBlocks bounds the range of one search for data.
-	mapBlocks = 4 << 30 / block.Size
+	mapBlocks = 32 << 30 / block.Size
 	// longRunBlocks is the length from which a run that awaits resync is searched for holes.
 	longRunBlocks = 256
 	// backlogPollInterval is how often a deferred scan checks whether guests still queue.
@@ -206,7 +206,7 @@ func (s *scanner) startChunk(t *task.Task, chunk rangeset.Range) error {
 	if delay := s.schedule(chunk) - s.volume.Now(); delay > 0 {
 		t.Sleep(delay)
 	} else if s.volume.HasActiveGuests() {
-		t.Await(s.volume.Post) // One turn of the loop starts at most one chunk.
+		t.Yield() // One turn of the loop starts at most one chunk.
 	}
 	s.deferToGuests(t)
 	depth := urgentDepth

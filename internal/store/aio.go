@@ -3,7 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
-	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,13 +13,12 @@ import (
 )
 
 const (
-	// aioDepth is well below a disk's usual 256 request tags. When those run out, io_submit
-	// blocks in spite of RWF_NOWAIT. maxSlotsPerFile leaves room beside a busy or slow file.
-	aioDepth, maxSlotsPerFile = 112, 32
-	// The last reservedSlotCount slots go only to files that hold none, so that the files
-	// of a hung or slow disk cannot stop those of another.
-	reservedSlotCount = 24
-	aioBatchSize      = 32
+	// The last reservedSlotCount of a queue's aioDepth slots go only to files that hold
+	// none, so that the files of a hung or slow disk cannot stop those of another.
+	aioDepth, reservedSlotCount = 64, 16
+	// maxNodeSlotCount is well below a disk's usual 256 request tags. When those run out, io_submit
+	// blocks in spite of RWF_NOWAIT. Each file may hold minSlotsPerFile whatever the others do.
+	maxNodeSlotCount, minSlotsPerFile, maxSlotsPerFile = 88, 2, 32
 
 	aioCommandRead  = 0 // IOCB_CMD_PREAD
 	aioCommandWrite = 1 // IOCB_CMD_PWRITE
@@ -51,31 +50,34 @@ type aioEvent struct {
 	_      int64
 }
 
-// aioQueue is a Linux AIO context that all files share. Its own loop passes
-// each completion to the executor of the request's file.
+// aioQueue is a Linux AIO context that the files of one loop share. Only that loop uses it.
 type aioQueue struct {
 	context uintptr
 	eventFD int
 	loop    *eventloop.Loop
 	watcher *eventloop.Watcher
 	events  [aioDepth]aioEvent
+	// nodeSlotCount counts the slots in use in all queues of the Disk.
+	nodeSlotCount *atomic.Int32
 
-	mutex     sync.Mutex
-	slots     [aioDepth]*request
-	freeSlots []uint64
+	isSubmitScheduled bool
+	onSubmit          func()
+	slots             [aioDepth]*request
+	freeSlots         []uint64
 	// backlog holds the files that have waiting requests and may take another slot.
 	backlog fifo.Queue[*aioShare]
 }
 
-// aioShare is one file's part of an aioQueue, whose mutex guards it.
+// aioShare is one file's part of an aioQueue.
 type aioShare struct {
 	waiting     requestList
 	slotCount   int
 	isScheduled bool
 }
 
-func newAIOQueue(group *eventloop.Group) (*aioQueue, error) {
-	q := &aioQueue{eventFD: -1}
+func newAIOQueue(loop *eventloop.Loop, nodeSlotCount *atomic.Int32) (*aioQueue, error) {
+	q := &aioQueue{eventFD: -1, loop: loop, nodeSlotCount: nodeSlotCount}
+	q.onSubmit = q.submitWaiting
 	for slot := range uint64(aioDepth) {
 		q.freeSlots = append(q.freeSlots, slot)
 	}
@@ -84,10 +86,7 @@ func newAIOQueue(group *eventloop.Group) (*aioQueue, error) {
 	}
 	var err error
 	if q.eventFD, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err == nil {
-		q.loop, err = group.NewLoop()
-	}
-	if err == nil {
-		q.loop.Call(func() { q.watcher, err = q.loop.Watch(q.eventFD, q.reapEvents) })
+		loop.Call(func() { q.watcher, err = loop.Watch(q.eventFD, q.reapEvents) })
 	}
 	if err != nil {
 		return nil, errors.Join(err, q.close())
@@ -95,13 +94,8 @@ func newAIOQueue(group *eventloop.Group) (*aioQueue, error) {
 	return q, nil
 }
 
+// close follows that of the loop.
 func (q *aioQueue) close() error {
-	if q.watcher != nil {
-		q.loop.Call(q.watcher.Close)
-	}
-	if q.loop != nil {
-		q.loop.Close()
-	}
 	var err error
 	if q.eventFD >= 0 {
 		err = unix.Close(q.eventFD)
@@ -112,20 +106,17 @@ func (q *aioQueue) close() error {
 	return err
 }
 
-// enqueue moves the requests of f's batch to the queue. Each of them ends in
-// onAIODone, with EAGAIN if it would have blocked.
-func (q *aioQueue) enqueue(f *file) {
-	q.mutex.Lock()
-	for r := f.batch.pop(); r != nil; r = f.batch.pop() {
-		f.share.waiting.push(r)
+// enqueue submits r at the end of the turn. It ends in onAIODone, with EAGAIN if it would have blocked.
+func (q *aioQueue) enqueue(r *request) {
+	r.file.share.waiting.push(r)
+	if q.schedule(&r.file.share); !q.isSubmitScheduled {
+		q.isSubmitScheduled = true
+		q.loop.Defer(q.onSubmit)
 	}
-	q.scheduleLocked(&f.share)
-	q.mutex.Unlock()
-	q.submitWaiting()
 }
 
-func (q *aioQueue) scheduleLocked(share *aioShare) {
-	if !share.isScheduled && share.waiting.head != nil && share.slotCount < maxSlotsPerFile {
+func (q *aioQueue) schedule(share *aioShare) {
+	if !share.isScheduled && share.waiting.head != nil {
 		share.isScheduled = true
 		q.backlog.Push(share)
 	}
@@ -133,22 +124,21 @@ func (q *aioQueue) scheduleLocked(share *aioShare) {
 
 // submitWaiting fills the free slots, taking one request from each file in turn.
 func (q *aioQueue) submitWaiting() {
+	q.isSubmitScheduled = false
 	for {
-		var controls [aioBatchSize]*aioControlBlock
+		var controls [aioDepth]*aioControlBlock
 		count := 0
-		q.mutex.Lock()
 		for skippedCount := 0; count < len(controls) && len(q.freeSlots) > 0 && skippedCount < q.backlog.Len(); {
 			share := q.backlog.Pop()
-			if share.slotCount > 0 && len(q.freeSlots) <= reservedSlotCount {
+			if !q.mayTakeSlot(share) {
 				skippedCount++
 			} else {
-				controls[count] = q.assignSlotLocked(share.waiting.pop())
+				controls[count] = q.assignSlot(share.waiting.pop())
 				count++
 			}
 			share.isScheduled = false
-			q.scheduleLocked(share)
+			q.schedule(share)
 		}
-		q.mutex.Unlock()
 		if count == 0 {
 			return
 		}
@@ -163,7 +153,13 @@ func (q *aioQueue) submitWaiting() {
 	}
 }
 
-func (q *aioQueue) assignSlotLocked(r *request) *aioControlBlock {
+// mayTakeSlot refuses only a file that holds a slot, whose completion brings the next attempt.
+func (q *aioQueue) mayTakeSlot(share *aioShare) bool {
+	return share.slotCount == 0 || len(q.freeSlots) > reservedSlotCount &&
+		(share.slotCount < minSlotsPerFile || share.slotCount < maxSlotsPerFile && q.nodeSlotCount.Load() < maxNodeSlotCount)
+}
+
+func (q *aioQueue) assignSlot(r *request) *aioControlBlock {
 	last := len(q.freeSlots) - 1
 	r.control = aioControlBlock{
 		slot: q.freeSlots[last], command: aioCommands[r.op.Kind], fd: uint32(r.file.descriptor.fd),
@@ -178,19 +174,19 @@ func (q *aioQueue) assignSlotLocked(r *request) *aioControlBlock {
 	}
 	q.slots[r.control.slot], q.freeSlots = r, q.freeSlots[:last]
 	r.file.share.slotCount++
+	q.nodeSlotCount.Add(1)
 	return &r.control
 }
 
 // complete frees slot, and passes result to the request that held it. isRefused means that it never started.
 func (q *aioQueue) complete(slot uint64, result int64, isRefused bool) {
-	q.mutex.Lock()
 	r := q.slots[slot]
 	q.freeSlots = append(q.freeSlots, slot)
 	r.file.share.slotCount--
-	q.scheduleLocked(&r.file.share)
-	q.mutex.Unlock()
+	q.nodeSlotCount.Add(-1)
+	q.schedule(&r.file.share)
 	r.aioResult, r.isRefused = result, isRefused
-	r.file.executor.Post(r.onAIODoneFn)
+	q.loop.Defer(r.onAIODoneFn)
 }
 
 // reapEvents takes every completion. It never reads the eventfd, whose watcher is edge-triggered.
@@ -208,5 +204,7 @@ func (q *aioQueue) reapEvents() {
 	for _, event := range q.events[:count] {
 		q.complete(event.slot, event.result, false)
 	}
-	q.submitWaiting()
+	if q.backlog.Len() > 0 {
+		q.submitWaiting()
+	}
 }

@@ -127,8 +127,8 @@ func TestRequestsThatAIORefusesRunOnThreads(t *testing.T) {
 	f := newFixture(t)
 	image := f.openFile(filepath.Join(createTemporaryDirectory(t, "/var/tmp"), "image"), imageSize).(*file)
 	// io_submit fails with EINVAL for this queue, which has no context.
-	refusing := &aioQueue{freeSlots: []uint64{0}}
-	image.submitBatchFn = func() { refusing.enqueue(image) }
+	image.queue = &aioQueue{loop: f.loop, freeSlots: []uint64{0}, nodeSlotCount: &f.disk.slotCount}
+	image.queue.onSubmit = image.queue.submitWaiting
 	write, read := &Op{Kind: Write, Data: allocateBuffer(t, block.Size, 1)}, &Op{Kind: Read, Data: allocateBuffer(t, block.Size, 0)}
 	for _, op := range []*Op{write, {Kind: Sync}, read} {
 		f.requireSuccess(image, op)
@@ -171,10 +171,11 @@ func testFailedSync(t *testing.T, fail func(r *request)) {
 	require.Equal(t, 3, callCount)
 }
 
-func TestFrozenFileSystemDoesNotBlockOtherLoops(t *testing.T) {
+// A write to a frozen file system blocks in io_submit. The control loop, which reports that, has a group of its own.
+func TestFrozenFileSystemDoesNotBlockOtherGroups(t *testing.T) {
 	directory, f := mountNewFileSystem(t, "ext4", 64<<20), newFixture(t)
 	frozen := f.openFile(filepath.Join(directory, "image"), imageSize)
-	neighbor := f.withNewLoop()
+	neighbor := newFixture(t)
 	other := neighbor.openFile(filepath.Join(createTemporaryDirectory(t, "/var/tmp"), "image"), imageSize)
 	data, done := allocateBuffer(t, block.Size, 1), make(chan struct{})
 	write := &Op{Kind: Write, Data: data, OnDone: func() { close(done) }}

@@ -26,14 +26,14 @@ var ErrInUse = errors.New("in use by another volume, process or mount")
 
 // Disk is the FileSystem of the operating system.
 type Disk struct {
-	group *eventloop.Group
 	// zeros is a read-only mapping of the kernel's zero page.
 	zeros []byte
 
-	// The queue is created with the first file that needs it, because its
+	// A loop's queue is created with its first file that needs one, because its
 	// capacity counts against the machine-wide fs.aio-max-nr.
-	queueOnce sync.Once
-	queue     *aioQueue
+	mutex     sync.Mutex
+	queues    map[*eventloop.Loop]*aioQueue
+	slotCount atomic.Int32
 
 	reserve reserve
 	wasFull atomic.Bool
@@ -42,33 +42,39 @@ type Disk struct {
 	ControlLoop eventloop.Executor
 }
 
-// NewDisk returns a Disk that receives its completions in group.
-func NewDisk(group *eventloop.Group) (*Disk, error) {
+// NewDisk returns a Disk, whose files' executors must be of type *eventloop.Loop.
+func NewDisk() (*Disk, error) {
 	zeros, err := unix.Mmap(-1, 0, zeroChunkSize, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		return nil, fmt.Errorf("map the zero buffer: %w", err)
 	}
-	return &Disk{group: group, zeros: zeros}, nil
+	return &Disk{zeros: zeros, queues: map[*eventloop.Loop]*aioQueue{}}, nil
 }
 
-// Close releases the disk. Close its files before it, and its group after it.
+// Close releases the disk. Close its files and their loops before it.
 func (d *Disk) Close() error {
 	err := errors.Join(unix.Munmap(d.zeros), d.reserve.close())
-	if d.queue != nil {
-		err = errors.Join(err, d.queue.close())
+	for _, queue := range d.queues {
+		if queue != nil {
+			err = errors.Join(err, queue.close())
+		}
 	}
 	return err
 }
 
 // getQueue returns nil if the kernel refuses an AIO context.
-func (d *Disk) getQueue() *aioQueue {
-	d.queueOnce.Do(func() {
+func (d *Disk) getQueue(loop *eventloop.Loop) *aioQueue {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	queue, isKnown := d.queues[loop]
+	if !isKnown {
 		var err error
-		if d.queue, err = newAIOQueue(d.group); err != nil {
+		if queue, err = newAIOQueue(loop, &d.slotCount); err != nil {
 			slog.Warn("disk I/O uses threads, which is slower; check the sysctl fs.aio-max-nr", "error", err)
 		}
-	})
-	return d.queue
+		d.queues[loop] = queue
+	}
+	return queue
 }
 
 // Open implements FileSystem. It holds an exclusive lock until the file is
@@ -93,7 +99,7 @@ func (d *Disk) Open(path string, create bool, executor eventloop.Executor) (File
 	}
 	var queue *aioQueue
 	if medium != memoryFile && (executor != d.ControlLoop || faultpoint.IsActive("control-loop-submits-io")) {
-		queue = d.getQueue()
+		queue = d.getQueue(executor.(*eventloop.Loop))
 	}
 	return newFile(path, &descriptor{fd: fd, medium: medium, zeros: d.zeros, wasFull: &d.wasFull, reserve: d.reserve.addFile(path), overwrites: newOverwriteDetector(fd, medium)}, queue, executor), nil
 }

@@ -32,16 +32,14 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	group, err := eventloop.NewGroup()
 	require.NoError(t, err)
-	t.Cleanup(group.Close)
-	disk, err := NewDisk(group)
+	disk, err := NewDisk()
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, disk.Close()) })
+	t.Cleanup(func() { group.Close(); require.NoError(t, disk.Close()) })
 	return (&fixture{TB: t, group: group, disk: disk}).withNewLoop()
 }
 
 func (f *fixture) withNewLoop() *fixture {
-	loop, err := f.group.NewLoop()
-	require.NoError(f, err)
+	loop := f.group.NewLoop()
 	f.Cleanup(loop.Close)
 	return &fixture{TB: f.TB, group: f.group, disk: f.disk, loop: loop}
 }
@@ -165,45 +163,36 @@ func listAllExtents(f *fixture, image File) []block.Extent {
 }
 
 func TestBusyFileLeavesQueueSlotsForOthers(t *testing.T) {
-	const backlogLength = 10 * aioDepth
+	const backlogLength, quietLength = 10 * aioDepth, aioDepth - reservedSlotCount - maxSlotsPerFile
 	f, directory := newFixture(t), createTemporaryDirectory(t, "/var/tmp")
 	busy, quiet := f.openFile(filepath.Join(directory, "busy"), imageSize), f.openFile(filepath.Join(directory, "quiet"), imageSize)
-	buffer, queue := allocateBuffer(t, block.Size, 0), f.disk.getQueue()
+	buffer := allocateBuffer(t, block.Size, 0)
 	var pending sync.WaitGroup
 	var busySlotCount, quietSlotCount int
-	// No slot is freed while this occupies the queue's loop, whichever requests the kernel completes.
-	queue.loop.Call(func() {
-		f.loop.Call(func() {
-			for _, target := range append(slices.Repeat([]File{busy}, backlogLength), slices.Repeat([]File{quiet}, maxSlotsPerFile)...) {
-				pending.Add(1)
-				target.Submit(&Op{Kind: Read, Data: buffer, OnDone: pending.Done})
-			}
-		})
-		isSubmitted := make(chan struct{})
-		f.loop.Call(func() { f.loop.Defer(func() { close(isSubmitted) }) })
-		<-isSubmitted
-		queue.mutex.Lock()
-		defer queue.mutex.Unlock()
-		busySlotCount, quietSlotCount = busy.(*file).share.slotCount, quiet.(*file).share.slotCount
+	// No slot is freed during this turn, whichever requests the kernel completes.
+	f.loop.Call(func() {
+		for _, target := range append(slices.Repeat([]File{busy}, backlogLength), slices.Repeat([]File{quiet}, quietLength)...) {
+			pending.Add(1)
+			target.Submit(&Op{Kind: Read, Data: buffer, OnDone: pending.Done})
+		}
+		f.loop.Defer(func() { busySlotCount, quietSlotCount = busy.(*file).share.slotCount, quiet.(*file).share.slotCount })
 	})
 	pending.Wait()
 	require.Equal(t, maxSlotsPerFile, busySlotCount)
-	require.Equal(t, maxSlotsPerFile, quietSlotCount, "the quiet file waited for a request of the busy file to complete")
+	require.Equal(t, quietLength, quietSlotCount, "the quiet file waited for a request of the busy file to complete")
 }
 
 func TestIdleFileGetsASlotWhileOthersHoldTheirLimit(t *testing.T) {
 	f, directory := newFixture(t), createTemporaryDirectory(t, "/var/tmp")
 	hung, idle := f.openFile(filepath.Join(directory, "hung"), imageSize).(*file), f.openFile(filepath.Join(directory, "idle"), imageSize)
-	queue := f.disk.getQueue()
-	queue.mutex.Lock()
-	queue.freeSlots, hung.share.slotCount = queue.freeSlots[:reservedSlotCount], 1 // The others never complete.
-	queue.mutex.Unlock()
+	queue := f.disk.getQueue(f.loop)
+	f.loop.Call(func() { queue.freeSlots, hung.share.slotCount = queue.freeSlots[:reservedSlotCount], 1 }) // The others never complete.
 	data := allocateBuffer(t, block.Size, 1)
 	f.loop.Call(func() { hung.Submit(&Op{Kind: Write, Data: data, OnDone: func() {}}) })
 	f.requireSuccess(idle, &Op{Kind: Write, Data: data}, &Op{Kind: Write, Data: data}, &Op{Kind: Sync})
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	require.NotNil(t, hung.share.waiting.head, "the hung file took a reserved slot")
+	var waiting *request
+	f.loop.Call(func() { waiting = hung.share.waiting.head })
+	require.NotNil(t, waiting, "the hung file took a reserved slot")
 }
 
 func TestEndOfFileReadsAsZeros(t *testing.T) {

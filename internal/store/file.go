@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"twindisk/internal/block"
 	"twindisk/internal/eventloop"
 )
 
@@ -31,11 +32,8 @@ type file struct {
 	queue      *aioQueue // Nil if the file does not use AIO.
 	executor   eventloop.Executor
 
-	free []*request
-	// batch is submitted to the queue at the end of the executor's batch of events.
-	batch         requestList
-	submitBatchFn func()
-	share         aioShare
+	free  []*request
+	share aioShare
 	// waiting holds the requests beyond maxBlockingCount.
 	waiting       requestList
 	blockingCount int
@@ -55,8 +53,10 @@ type request struct {
 	isRefused bool
 
 	totalRetryDelay time.Duration
+	// readLength is the progress of readStep.
+	readLength int
 
-	performFn, onBlockingDoneFn, onAIODoneFn, onResultFn, startBlockingFn func()
+	performFn, onBlockingDoneFn, onAIODoneFn, onResultFn, startBlockingFn, readStepFn func()
 }
 
 // requestList is a FIFO queue.
@@ -82,7 +82,6 @@ func (l *requestList) pop() *request {
 
 func newFile(path string, descriptor *descriptor, queue *aioQueue, executor eventloop.Executor) *file {
 	f := &file{path: path, descriptor: descriptor, queue: queue, executor: executor}
-	f.submitBatchFn = func() { queue.enqueue(f) }
 	f.syncer = newSyncer(func(op *Op) { f.getRequest(op).start() })
 	return f
 }
@@ -113,7 +112,7 @@ func (f *file) getRequest(op *Op) *request {
 	} else {
 		r = &request{file: f}
 		r.performFn, r.onBlockingDoneFn, r.onAIODoneFn = r.perform, r.onBlockingDone, r.onAIODone
-		r.onResultFn, r.startBlockingFn = r.onResult, r.startBlocking
+		r.onResultFn, r.startBlockingFn, r.readStepFn = r.onResult, r.startBlocking, r.readStep
 	}
 	r.op, r.err, r.totalRetryDelay = op, nil, 0
 	r.isRefused = false
@@ -125,16 +124,28 @@ func (r *request) start() {
 	switch {
 	case kind != Read && kind != Write && kind != Sync:
 		r.startBlocking()
+	case f.descriptor.medium == memoryFile && r.op.IsBackground && kind == Read:
+		r.readLength = 0
+		f.executor.PostIdle(r.readStepFn)
 	case f.descriptor.medium == memoryFile:
 		r.perform()
 		f.executor.Defer(r.onResultFn)
 	case f.queue == nil:
 		r.startBlocking()
 	default:
-		if f.batch.head == nil {
-			f.executor.Defer(f.submitBatchFn)
-		}
-		f.batch.push(r)
+		f.queue.enqueue(r)
+	}
+}
+
+// readStep copies the next part of a background read from tmpfs, and leaves the rest to later turns.
+func (r *request) readStep() {
+	part := r.op.Data[r.readLength:]
+	part = part[:min(len(part), block.BackgroundStepSize)]
+	r.err = r.file.descriptor.perform(&Op{Kind: Read, Offset: r.op.Offset + int64(r.readLength), Data: part})
+	if r.readLength += len(part); r.err == nil && r.readLength < len(r.op.Data) {
+		r.file.executor.PostIdle(r.readStepFn)
+	} else {
+		r.onResult()
 	}
 }
 

@@ -44,6 +44,8 @@ type Op struct {
 	Offset, Length int64
 	Data           []byte
 	Extents        []block.Extent
+	// IsBackground means that no guest waits for the operation, so it takes its loop's time only in short steps.
+	IsBackground bool
 	// Err is the result. It matches unix.ENOSPC only if space remained
 	// unavailable through the store's retries.
 	Err error

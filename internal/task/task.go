@@ -14,72 +14,105 @@ import (
 	"twindisk/internal/eventloop"
 )
 
+// maxIdleTaskCount bounds the coroutines that a scheduler keeps for reuse, with their grown stacks.
+const maxIdleTaskCount = 16
+
 // Scheduler starts tasks on one executor. Only that executor may use it.
 type Scheduler struct {
 	eventloop.Executor
-	running map[*Task]struct{}
+	tasks map[*Task]struct{}
+	idle  []*Task
 }
 
 // NewScheduler returns a scheduler for executor.
 func NewScheduler(executor eventloop.Executor) *Scheduler {
-	return &Scheduler{Executor: executor, running: map[*Task]struct{}{}}
+	return &Scheduler{Executor: executor, tasks: map[*Task]struct{}{}}
 }
 
-// Task is a running coroutine. Other callbacks of the loop run only while it waits.
+// Task is a running coroutine. Other callbacks of the loop run only while it waits. It is invalid once its body has returned.
 type Task struct {
 	scheduler *Scheduler
+	body      func(t *Task)
 	yield     func(struct{}) bool
 	next      func() (struct{}, bool)
 	stop      func()
+	// onResume ends the current Await.
+	onResume             func()
+	isResumed, isWaiting bool
 }
 
 var errAbandoned = errors.New("task abandoned")
 
 // Go runs body as a new task, and returns when it first waits.
 func (s *Scheduler) Go(body func(t *Task)) {
-	t := &Task{scheduler: s}
-	t.next, t.stop = iter.Pull(func(yield func(struct{}) bool) {
-		defer func() {
-			delete(s.running, t)
-			failure := recover()
-			if _, isRuntimeError := failure.(runtime.Error); isRuntimeError {
-				// iter.Pull raises the panic again in the resuming goroutine, without this stack.
-				failure = fmt.Sprintf("%v\n%s", failure, debug.Stack())
-			}
-			if failure != nil && t.yield != nil {
-				panic(failure)
-			}
-		}()
-		t.yield = yield
-		body(t)
-	})
-	s.running[t] = struct{}{}
+	var t *Task
+	if last := len(s.idle) - 1; last >= 0 {
+		t, s.idle = s.idle[last], s.idle[:last]
+	} else {
+		t = &Task{scheduler: s}
+		t.next, t.stop = iter.Pull(t.runBodies)
+		t.onResume, s.tasks[t] = t.resume, struct{}{}
+	}
+	t.body = body
 	t.next()
+}
+
+func (t *Task) runBodies(yield func(struct{}) bool) {
+	s := t.scheduler
+	defer func() {
+		delete(s.tasks, t)
+		failure := recover()
+		if _, isRuntimeError := failure.(runtime.Error); isRuntimeError {
+			// iter.Pull raises the panic again in the resuming goroutine, without this stack.
+			failure = fmt.Sprintf("%v\n%s", failure, debug.Stack())
+		}
+		if failure != nil && t.yield != nil {
+			panic(failure)
+		}
+	}()
+	t.yield = yield
+	for isReused := true; isReused; isReused = yield(struct{}{}) {
+		if t.body(t); len(s.idle) == maxIdleTaskCount || t.yield == nil {
+			return
+		}
+		t.body, s.idle = nil, append(s.idle, t)
+	}
 }
 
 // Abandon unwinds the waiting tasks, which frees their stacks. The executor must
 // run no more callbacks.
 func (s *Scheduler) Abandon() {
-	for t := range s.running {
+	for t := range s.tasks {
 		t.stop()
 	}
 }
 
-// Await calls start, and waits until resume has been called once on the loop,
-// which may happen inside start.
+// Await calls start, and waits until resume has been called on the loop. That must
+// happen exactly once, and may happen inside start.
 func (t *Task) Await(start func(resume func())) {
-	var resumed, waiting bool
-	start(func() {
-		resumed = true
-		if waiting {
-			t.next()
-		}
-	})
-	if waiting = !resumed; waiting && (t.yield == nil || !t.yield(struct{}{})) {
-		t.yield = nil
+	t.isResumed = false
+	start(t.onResume)
+	if t.isWaiting = !t.isResumed; t.isWaiting && (t.yield == nil || !t.yield(struct{}{})) {
+		t.yield, t.isWaiting = nil, false
 		panic(errAbandoned)
 	}
 }
+
+func (t *Task) resume() {
+	if t.isResumed {
+		panic("task: resume was called twice for one Await")
+	}
+	if t.isResumed = true; t.isWaiting {
+		t.isWaiting = false
+		t.next()
+	}
+}
+
+// Yield lets the loop handle its other events.
+func (t *Task) Yield() { t.Await(t.scheduler.Post) }
+
+// AwaitIdle waits for a moment at which the next step of background work delays nobody.
+func (t *Task) AwaitIdle() { t.Await(t.scheduler.PostIdle) }
 
 // Sleep waits for delay.
 func (t *Task) Sleep(delay time.Duration) {

@@ -81,7 +81,7 @@ func (h *handshake) runClient(config *tls.Config, local hello) error {
 	}
 	var err error
 	h.streamID, err = deriveStreamID(h.session.ConnectionState())
-	if err != nil || !local.Plaintext || local.Header.VolumeID == 0 {
+	if err != nil || !local.Plaintext || local.Header.LinkID == 0 {
 		return err
 	}
 	// crypto/tls reads ahead, so the server must send no plaintext until this byte
@@ -113,7 +113,7 @@ func (h *handshake) runServer(config *tls.Config, local hello) (ConnectionHeader
 	if err := local.checkPeer(peer); err != nil {
 		return ConnectionHeader{}, err
 	}
-	if !local.Plaintext || peer.Header.VolumeID == 0 {
+	if !local.Plaintext || peer.Header.LinkID == 0 {
 		return peer.Header, nil
 	}
 	h.session = nil

@@ -14,7 +14,7 @@ import (
 const (
 	// streamProtocol marks the main connection of a stream.
 	streamProtocol = "twindisk-stream"
-	// laneProtocol marks a lane. Its ConnectionHeader holds the stream's ID as ControlID, and the lane's number as VolumeID.
+	// laneProtocol marks a lane. Its ConnectionHeader holds the stream's ID as ControlID, and the lane's number as LinkID.
 	laneProtocol = "twindisk-lane"
 )
 
@@ -31,6 +31,7 @@ func deriveStreamID(state tls.ConnectionState) (uint64, error) {
 // when SelectLane is first called, so a stream that never asks for a lane has one connection.
 type stripedStream struct {
 	byteStream
+	loop    *eventloop.Loop
 	network *TCPNetwork
 	id      uint64
 
@@ -50,7 +51,7 @@ func (c *tcpConnection) Open(executor eventloop.Executor, onReady func()) Stream
 	if !ok {
 		panic(fmt.Sprintf("transport: executor has type %T, expected *eventloop.Loop", executor))
 	}
-	s := &stripedStream{byteStream: c.openByteStream(loop, onReady), network: c.network, id: c.streamID}
+	s := &stripedStream{byteStream: c.openByteStream(loop, onReady), loop: loop, network: c.network, id: c.streamID}
 	handleNotification := func() {
 		s.isNotified.Store(false)
 		if !s.isClosed {
@@ -90,6 +91,9 @@ func (s *stripedStream) Read(buffer []byte) (int, error) {
 	s.hasInput = true
 	return count, err
 }
+
+// HasSpareCore implements Stream.
+func (s *stripedStream) HasSpareCore() bool { return s.loop.HasSpareWorkers() }
 
 // SelectLane implements Stream.
 func (s *stripedStream) SelectLane() int {
@@ -133,7 +137,7 @@ func (s *stripedStream) Close() {
 
 // dialLane makes one attempt. After a failure, the stream's main connection carries the lane's share.
 func (n *TCPNetwork) dialLane(streamID uint64, number int, l *lane) {
-	connection, err := n.dial(ConnectionHeader{ControlID: streamID, VolumeID: uint64(number)}, laneProtocol)
+	connection, err := n.dial(ConnectionHeader{ControlID: streamID, LinkID: uint64(number)}, laneProtocol)
 	if err == nil {
 		l.attach(connection)
 	} else if n.lifetime.Err() == nil {
@@ -143,8 +147,8 @@ func (n *TCPNetwork) dialLane(streamID uint64, number int, l *lane) {
 
 func (n *TCPNetwork) acceptLane(header ConnectionHeader, connection *tcpConnection) {
 	value, _ := n.streams.Load(header.ControlID)
-	if s, isOpen := value.(*stripedStream); isOpen && header.VolumeID >= 1 && header.VolumeID <= LaneCount {
-		s.incoming[header.VolumeID-1].attach(connection)
+	if s, isOpen := value.(*stripedStream); isOpen && header.LinkID >= 1 && header.LinkID <= LaneCount {
+		s.incoming[header.LinkID-1].attach(connection)
 	} else {
 		connection.Close()
 	}

@@ -26,8 +26,7 @@ func openStreamEnd(t *testing.T, connection Connection) *streamEnd {
 	group, err := eventloop.NewGroup()
 	require.NoError(t, err)
 	end := &streamEnd{t: t, isReady: make(chan struct{}, 1)}
-	end.loop, err = group.NewLoop()
-	require.NoError(t, err)
+	end.loop = group.NewLoop()
 	end.loop.Call(func() {
 		end.stream, _ = connection.Open(end.loop, func() {
 			select {
@@ -85,7 +84,7 @@ func openStreamPair(t *testing.T, plaintext bool) (dialed, accepted *streamEnd) 
 	connections := make(chan Connection, 1)
 	server.Accept(func(_ ConnectionHeader, connection Connection) { connections <- connection })
 	client.Accept(func(ConnectionHeader, Connection) { t.Error("a lane reached the receiver of connections") })
-	connection, err := dialOnce(client, ConnectionHeader{ControlID: 5, VolumeID: 9})
+	connection, err := dialOnce(client, ConnectionHeader{ControlID: 5, LinkID: 9})
 	require.NoError(t, err)
 	dialed, accepted = openStreamEnd(t, connection), openStreamEnd(t, <-connections)
 	for _, ends := range [][2]*streamEnd{{dialed, accepted}, {accepted, dialed}} {

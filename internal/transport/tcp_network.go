@@ -18,15 +18,12 @@ import (
 )
 
 const (
-	// maxConcurrentDials keeps a node's data connections well below the peer's
-	// maxPendingHandshakes, whatever the number of volumes.
-	maxConcurrentDials = 64
 	// maxPendingHandshakes bounds the accepted connections that are not yet authenticated.
 	maxPendingHandshakes = 512
 )
 
-// timeouts bounds the steps of a new connection. dial also covers the wait for one of the maxConcurrentDials.
-type timeouts struct{ connect, handshake, dial time.Duration }
+// timeouts bounds the steps of a new connection.
+type timeouts struct{ connect, handshake time.Duration }
 
 // Options configures a TCPNetwork.
 type Options struct {
@@ -47,11 +44,10 @@ type Options struct {
 // TCPNetwork is the Network of a real node. Its connections must be opened on an
 // *eventloop.Loop.
 type TCPNetwork struct {
-	options   Options
-	timeouts  timeouts
-	listener  *net.TCPListener
-	pending   connlimit.Set
-	dialSlots chan struct{}
+	timeouts timeouts
+	options  Options
+	listener *net.TCPListener
+	pending  connlimit.Set
 	// streams maps the ID of each open stream that accepts lanes to its *stripedStream.
 	streams sync.Map
 	// rejectionLog keeps a connection flood from becoming a log flood.
@@ -87,10 +83,9 @@ func Listen(options Options) (*TCPNetwork, error) {
 	}
 	network := &TCPNetwork{
 		options:      options,
-		timeouts:     timeouts{connect: time.Second, handshake: 5 * time.Second, dial: 15 * time.Second},
+		timeouts:     timeouts{connect: time.Second, handshake: 5 * time.Second},
 		listener:     listener.(*net.TCPListener),
 		pending:      connlimit.Set{Limit: maxPendingHandshakes},
-		dialSlots:    make(chan struct{}, maxConcurrentDials),
 		rejectionLog: rate.Sometimes{Interval: time.Second},
 	}
 	network.lifetime, network.cancel = context.WithCancel(context.Background())
@@ -130,16 +125,7 @@ func (n *TCPNetwork) Dial(header ConnectionHeader, done func(Connection, error))
 }
 
 func (n *TCPNetwork) dial(header ConnectionHeader, protocol string) (*tcpConnection, error) {
-	ctx, cancel := context.WithTimeout(n.lifetime, n.timeouts.dial)
-	defer cancel()
-	if header.VolumeID != 0 {
-		select {
-		case n.dialSlots <- struct{}{}:
-			defer func() { <-n.dialSlots }()
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
+	ctx := n.lifetime
 	dialer := net.Dialer{Timeout: n.timeouts.connect, Control: setTCPOptions}
 	raw, err := dialer.DialContext(ctx, "tcp", n.options.PeerAddress)
 	if errors.Is(err, unix.ECONNREFUSED) {

@@ -42,7 +42,7 @@ func newNetwork(t testing.TB, config *tls.Config, peer string, plaintext bool) *
 	})
 	require.NoError(t, err)
 	// No test passes because an idle connection has expired, or fails because the machine is busy.
-	network.timeouts = timeouts{connect: eventTimeout, handshake: time.Hour, dial: eventTimeout}
+	network.timeouts = timeouts{connect: eventTimeout, handshake: time.Hour}
 	t.Cleanup(network.Close)
 	return network
 }
@@ -55,7 +55,7 @@ func dialOnce(network Network, header ConnectionHeader) (connection Connection, 
 }
 
 func connectPair(t testing.TB, plaintext bool) (dialed, accepted Connection) {
-	config, expected := newTLSConfig(t), ConnectionHeader{ControlID: 5, VolumeID: 9}
+	config, expected := newTLSConfig(t), ConnectionHeader{ControlID: 5, LinkID: 9}
 	server := newNetwork(t, config, "", plaintext)
 	headers := make(chan ConnectionHeader, 1)
 	server.Accept(func(header ConnectionHeader, connection Connection) { accepted = connection; headers <- header })
@@ -69,8 +69,7 @@ func connectPair(t testing.TB, plaintext bool) (dialed, accepted Connection) {
 func runStream(t testing.TB, connection Connection, onReady func(Stream)) {
 	group, err := eventloop.NewGroup()
 	require.NoError(t, err)
-	loop, err := group.NewLoop()
-	require.NoError(t, err)
+	loop := group.NewLoop()
 	var stream Stream
 	loop.Call(func() { stream = connection.Open(loop, func() { onReady(stream) }) })
 	t.Cleanup(func() { loop.Call(stream.Close); loop.Close(); group.Close() })
@@ -143,7 +142,7 @@ func TestConcurrentDialsSucceedAfterFlood(t *testing.T) {
 	}
 	client, results, start := newNetwork(t, config, server.Addr().String(), false), make(chan error, 400), time.Now()
 	for volume := range uint64(cap(results)) {
-		client.Dial(ConnectionHeader{VolumeID: volume}, func(connection Connection, err error) {
+		client.Dial(ConnectionHeader{LinkID: volume}, func(connection Connection, err error) {
 			if err == nil {
 				connection.Close()
 			}

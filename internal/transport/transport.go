@@ -15,9 +15,8 @@ var ErrRefused = errors.New("connection refused")
 type ConnectionHeader struct {
 	// ControlID identifies the control connection that this connection belongs to.
 	ControlID uint64
-	// VolumeID identifies the volume that the connection replicates. It is 0 for the
-	// control connection.
-	VolumeID uint64
+	// LinkID is 0 for the control connection, and otherwise identifies the shard whose volumes the connection replicates.
+	LinkID uint64
 }
 
 // Network connects a node to its peer. Its callbacks run on any goroutine.
@@ -48,6 +47,8 @@ const LaneCount = 2
 // encrypt and transfer. Bytes are ordered within a lane, but not between lanes.
 type Stream interface {
 	byteStream
+	// HasSpareCore reports that a lane would run in parallel, without waking a thread.
+	HasSpareCore() bool
 	// SelectLane returns the lane for the next WriteLane, or 0 if none is connected.
 	SelectLane() int
 	// WriteLane queues data without copying it. data must not change until the peer has

@@ -15,8 +15,8 @@ import (
 const (
 	// windowDuration is how much of a cycle is planned at a time, after which the cursor moves.
 	windowDuration = 2 * time.Second
-	// rateWindowSize replaces it when verify runs at a fixed read rate.
-	rateWindowSize = 1 << 30
+	// rateWindowDuration replaces it when verify runs at a fixed read rate. It is long, because holes take no time.
+	rateWindowDuration = 10 * time.Minute
 	// maxWindowDoublings bounds the growth of the windows of a volume in which nothing can be verified.
 	maxWindowDoublings = 20
 	// resyncPriorityTime is how long the cycle waits for a resync. One that cannot finish must not stop the other volumes' verify.
@@ -106,7 +106,7 @@ func (c *continuous) verifyWindow(t *task.Task, connection *peer.Connection, vol
 func (c *continuous) planWindow(volumes volumeList, current cycle, now time.Time) scan.Spec {
 	cursor := current.cursor
 	spec := scan.Spec{Job: replication.Job{Seed: uint64(cursor.CycleStart.UnixNano())}, ReadRate: float64(c.Rate)}
-	windowSize := int64(rateWindowSize)
+	windowSize := max(int64(spec.ReadRate*rateWindowDuration.Seconds()), block.MaxChunkSize)
 	if c.Rate == 0 {
 		plan := cyclePlan{length: getPlannedCycle(c.Period), totalBytes: volumes.getTotalBytes()}
 		lateness := plan.getLateness(now.Sub(cursor.CycleStart), volumes.getPosition(cursor))

@@ -38,8 +38,7 @@ func newFixture(t testing.TB) *fixture {
 	group, err := eventloop.NewGroup()
 	require.NoError(t, err)
 	t.Cleanup(group.Close)
-	loop, err := group.NewLoop()
-	require.NoError(t, err)
+	loop := group.NewLoop()
 	t.Cleanup(loop.Close)
 	directory, err := os.MkdirTemp("", "vhost") // t.TempDir can be too long for a socket path.
 	require.NoError(t, err)

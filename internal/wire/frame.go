@@ -1,4 +1,4 @@
-// Package wire defines the binary frames that the two nodes send on each volume's connection.
+// Package wire defines the binary frames that the two nodes send on each shard's connection.
 package wire
 
 import (
@@ -72,7 +72,7 @@ const (
 
 const (
 	// HeaderSize is the length of an encoded Header.
-	HeaderSize = 48
+	HeaderSize = 56
 	// MaxBlockCount is the most blocks that one payload carries or describes.
 	MaxBlockCount = block.MaxChunkSize / block.Size
 )
@@ -87,7 +87,8 @@ type Header struct {
 	Type  Type
 	Flags Flags
 	// Lane is the transport lane that carries the payload of a Write. With 0, the payload follows the header.
-	Lane uint8
+	Lane     uint8
+	VolumeID uint64
 	// Sequence numbers the volume's requests. A reply repeats its request's.
 	Sequence uint64
 	Blocks   rangeset.Range
@@ -99,8 +100,8 @@ type Header struct {
 	PayloadDigest uint32
 }
 
-// Encode writes the header, with a digest that also covers volumeID.
-func (h *Header) Encode(buffer *[HeaderSize]byte, volumeID uint64) {
+// Encode writes the header, with a digest of its own.
+func (h *Header) Encode(buffer *[HeaderSize]byte) {
 	binary.LittleEndian.PutUint32(buffer[0:], uint32(h.Type)|uint32(h.Flags)<<8|uint32(h.Lane)<<16)
 	binary.LittleEndian.PutUint32(buffer[4:], uint32(h.PayloadLength))
 	binary.LittleEndian.PutUint64(buffer[8:], h.Sequence)
@@ -109,12 +110,13 @@ func (h *Header) Encode(buffer *[HeaderSize]byte, volumeID uint64) {
 	binary.LittleEndian.PutUint64(buffer[24:], h.Argument)
 	binary.LittleEndian.PutUint32(buffer[32:], h.PayloadDigest)
 	binary.LittleEndian.PutUint64(buffer[36:], uint64(h.Position))
-	binary.LittleEndian.PutUint32(buffer[44:], digestHeader(buffer, volumeID))
+	binary.LittleEndian.PutUint64(buffer[44:], h.VolumeID)
+	binary.LittleEndian.PutUint32(buffer[52:], digestHeader(buffer))
 }
 
 // Decode parses and validates what Encode wrote.
-func (h *Header) Decode(buffer *[HeaderSize]byte, volumeID uint64) error {
-	if binary.LittleEndian.Uint32(buffer[44:]) != digestHeader(buffer, volumeID) {
+func (h *Header) Decode(buffer *[HeaderSize]byte) error {
+	if binary.LittleEndian.Uint32(buffer[52:]) != digestHeader(buffer) {
 		return fmt.Errorf("%w in a header", ErrDigest)
 	}
 	*h = Header{
@@ -122,6 +124,7 @@ func (h *Header) Decode(buffer *[HeaderSize]byte, volumeID uint64) error {
 		Flags:         Flags(buffer[1]),
 		Lane:          buffer[2],
 		PayloadLength: int(binary.LittleEndian.Uint32(buffer[4:])),
+		VolumeID:      binary.LittleEndian.Uint64(buffer[44:]),
 		Sequence:      binary.LittleEndian.Uint64(buffer[8:]),
 		Blocks: rangeset.Range{
 			First: int64(binary.LittleEndian.Uint32(buffer[16:])),
@@ -158,8 +161,8 @@ func (h *Header) isWellFormed() bool {
 	return false
 }
 
-func digestHeader(buffer *[HeaderSize]byte, volumeID uint64) uint32 {
-	return crc32.Update(uint32(volumeID)^uint32(volumeID>>32), castagnoli, buffer[:HeaderSize-4])
+func digestHeader(buffer *[HeaderSize]byte) uint32 {
+	return Digest(buffer[:HeaderSize-4])
 }
 
 // Digest returns the PayloadDigest of content.

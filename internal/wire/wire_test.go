@@ -15,33 +15,32 @@ import (
 
 const volumeID = 0x1234_5678_9abc_def1
 
-var writeHeader = Header{Type: Write, Flags: FUA, Lane: 2, Sequence: 7, Position: 1<<63 + 5, Blocks: rangeset.Range{First: 1<<32 - 9, Count: 2}, PayloadLength: 2 * block.Size, PayloadDigest: 3}
+var writeHeader = Header{Type: Write, Flags: FUA, Lane: 2, VolumeID: volumeID, Sequence: 7, Position: 1<<63 + 5, Blocks: rangeset.Range{First: 1<<32 - 9, Count: 2}, PayloadLength: 2 * block.Size, PayloadDigest: 3}
 
-func TestHeaderDetectsEveryBitFlipAndAnotherVolume(t *testing.T) {
+func TestHeaderDetectsEveryBitFlip(t *testing.T) {
 	var buffer [HeaderSize]byte
 	var decoded Header
-	writeHeader.Encode(&buffer, volumeID)
-	require.NoError(t, decoded.Decode(&buffer, volumeID))
+	writeHeader.Encode(&buffer)
+	require.NoError(t, decoded.Decode(&buffer))
 	require.Equal(t, writeHeader, decoded)
-	require.ErrorIs(t, decoded.Decode(&buffer, volumeID+2), ErrDigest)
 	for bit := range 8 * HeaderSize {
 		flipped := buffer
 		flipped[bit/8] ^= 1 << (bit % 8)
-		require.ErrorIs(t, decoded.Decode(&flipped, volumeID), ErrDigest)
+		require.ErrorIs(t, decoded.Decode(&flipped), ErrDigest)
 	}
 }
 
 func TestOnlyAWriteHasALane(t *testing.T) {
 	var buffer [HeaderSize]byte
 	header := Header{Type: Done, Lane: 1}
-	header.Encode(&buffer, volumeID)
-	require.ErrorContains(t, header.Decode(&buffer, volumeID), "malformed frame")
+	header.Encode(&buffer)
+	require.ErrorContains(t, header.Decode(&buffer), "malformed frame")
 }
 
 // FuzzFrame gives its input a valid header digest, so that it reaches the validation behind it.
 func FuzzFrame(f *testing.F) {
 	var buffer [HeaderSize]byte
-	writeHeader.Encode(&buffer, volumeID)
+	writeHeader.Encode(&buffer)
 	dataMap := replica.DataMap{End: 9, HasUnknownSums: true, Ranges: []rangeset.Range{{First: 1, Count: 2}}}
 	f.Add(buffer[:], EncodeDataMap(dataMap))
 	f.Add([]byte{byte(Done), 0, 0, 0, 0xff, 0xff, 0xff, 0xff}, EncodeCopies([]recovery.Copy{{Actual: 2, Stored: 3, IsUnreadable: true, Versions: []recovery.Version{{Position: 4, Sum: 5}}}}))
@@ -49,12 +48,12 @@ func FuzzFrame(f *testing.F) {
 		var buffer [HeaderSize]byte
 		var header, again Header
 		copy(buffer[:], encodedHeader)
-		binary.LittleEndian.PutUint32(buffer[HeaderSize-4:], digestHeader(&buffer, volumeID))
-		if header.Decode(&buffer, volumeID) == nil {
+		binary.LittleEndian.PutUint32(buffer[HeaderSize-4:], digestHeader(&buffer))
+		if header.Decode(&buffer) == nil {
 			require.LessOrEqual(t, header.PayloadLength, block.MaxChunkSize)
 			require.True(t, header.Type != Write || int64(header.PayloadLength) == header.Blocks.Count*block.Size)
-			header.Encode(&buffer, volumeID)
-			require.NoError(t, again.Decode(&buffer, volumeID))
+			header.Encode(&buffer)
+			require.NoError(t, again.Decode(&buffer))
 			require.Equal(t, header, again)
 		}
 		if copies, err := DecodeCopies(payload, 1); err == nil {

@@ -110,7 +110,7 @@ func TestForeignCredentialsAreRefused(t *testing.T) {
 	}
 
 	// The header names no current session, so that the accepted one has no effect either.
-	hello := encodeFields(t, binary.BigEndian, transport.ProtocolVersion, false, transport.ConnectionHeader{ControlID: 1, VolumeID: 1})
+	hello := encodeFields(t, binary.BigEndian, transport.ProtocolVersion, false, transport.ConnectionHeader{ControlID: 1, LinkID: 1})
 	_, peerTLS, err := pki.NewReplicationConfigs(p.a.settings.TLS, "pair0", membership.NodeA)
 	require.NoError(t, err)
 	greetSecondary := func(settings *tls.Config) (reply string) {

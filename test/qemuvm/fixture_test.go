@@ -34,8 +34,7 @@ func startBackend(t *testing.T) *backend {
 	group, err := eventloop.NewGroup()
 	require.NoError(t, err)
 	t.Cleanup(group.Close)
-	loop, err := group.NewLoop()
-	require.NoError(t, err)
+	loop := group.NewLoop()
 	t.Cleanup(loop.Close)
 	b := &backend{t: t, socket: filepath.Join(t.TempDir(), "s"), loop: loop, disk: blocktest.NewMemoryDevice(loop, diskSize)}
 	b.listen(1)

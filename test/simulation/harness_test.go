@@ -187,10 +187,7 @@ func (s *simulation) startOn(host *world.Host) *node {
 		PairName: "pair0", Self: id, MetadataDirectory: "/metadata", VolumeDirectory: "/volumes",
 		PeerTimeout: 500 * time.Millisecond, TakeoverTimeout: 3 * time.Second, IOHoldTimeout: 15 * time.Second, DiskTimeout: 5 * time.Second,
 		VerifyPeriod: 20 * time.Second, Executor: process.NewExecutor(),
-		NewExecutor: func() (eventloop.Executor, func(), error) {
-			executor := process.NewExecutor()
-			return executor, executor.Close, nil
-		},
+		NewExecutor: func() eventloop.Executor { return process.NewExecutor() },
 		Files: process.FileSystem(), Volatile: process.VolatileStore(), Network: process.Network(), Witness: process.Witness(), Frontend: n,
 		Checksums: checksum.NewCache(4 << 20), Logger: s.newLogger(id),
 		Random: s.NewProcessRandom(), BootID: process.Host.BootID(),

@@ -36,7 +36,7 @@ type Node struct {
 
 	LatestEcho                          time.Duration
 	Records                             []membership.Record
-	LinkedVolumeIDs                     []uint64
+	LinkIDs                             []uint64
 	CloseErrors                         []error
 	RefusedDialCount, LinkActivityCount int
 
@@ -114,7 +114,7 @@ func (o owner) HandleHeartbeat(_ *peer.Connection, heartbeat peer.Heartbeat) err
 	return o.HeartbeatErr
 }
 
-func (o owner) HandleLink(_ *peer.Connection, volumeID uint64, link transport.Connection) {
-	o.LinkedVolumeIDs = append(o.LinkedVolumeIDs, volumeID)
+func (o owner) HandleLink(_ *peer.Connection, linkID uint64, link transport.Connection) {
+	o.LinkIDs = append(o.LinkIDs, linkID)
 	link.Close()
 }

@@ -31,6 +31,9 @@ func (e *Executor) Post(callback func()) {
 	}
 }
 
+// PostIdle implements eventloop.Executor.
+func (e *Executor) PostIdle(callback func()) { e.Post(callback) }
+
 // Defer implements eventloop.Executor.
 func (e *Executor) Defer(callback func()) {
 	e.assertCurrent("Executor.Defer")

@@ -40,7 +40,7 @@ func (e *testEnd) write(t *testing.T, data string) { e.run(t, func() { e.stream.
 
 func connectNodes(t testing.TB, w *world.World, volume uint64) [2]*testEnd {
 	a, b := &testEnd{testNode: startNode(w, membership.NodeA)}, &testEnd{testNode: startNode(w, membership.NodeB)}
-	expected := transport.ConnectionHeader{ControlID: 5, VolumeID: volume}
+	expected := transport.ConnectionHeader{ControlID: 5, LinkID: volume}
 	b.process.Network().Accept(func(header transport.ConnectionHeader, connection transport.Connection) {
 		require.Equal(t, expected, header)
 		b.open(connection)

@@ -100,6 +100,9 @@ func (e *endpoint) Write(data []byte) {
 	e.send()
 }
 
+// HasSpareCore varies, so that payloads take both ways.
+func (e *endpoint) HasSpareCore() bool { return e.world.drawNoise(0.5) }
+
 // SelectLane returns the only lane, which shares the connection: its bytes follow those that were written before.
 func (e *endpoint) SelectLane() int { return 1 }
 
@@ -162,7 +165,7 @@ func (e *endpoint) isLost() bool {
 func (e *endpoint) arrive() {
 	w, network, peer := e.world, e.world.Network, e.peer
 	sender := e.process.Host.Node
-	if network.isCut[sender] || network.isControlCut[sender] && e.header.VolumeID == 0 || !peer.process.Host.isOn {
+	if network.isCut[sender] || network.isControlCut[sender] && e.header.LinkID == 0 || !peer.process.Host.isOn {
 		if e.isLost() {
 			e.output, e.finalError, e.isSending = nil, nil, false
 		} else {
@@ -185,7 +188,7 @@ func (e *endpoint) arrive() {
 		count = 1 + w.noise.IntN(count-1)
 	}
 	if count > 0 {
-		if e.header.VolumeID != 0 && w.drawNoise(network.BitFlipRate) {
+		if e.header.LinkID != 0 && w.drawNoise(network.BitFlipRate) {
 			w.Tracef("network: bit flip on connection %+v from %s", e.header, e.process.Host.Node)
 			network.BitFlipCount++
 			w.flipBit(e.output[:count])

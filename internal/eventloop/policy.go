@@ -1,47 +1,47 @@
 package eventloop
 
 import (
-	"bytes"
 	"math"
-	"os"
-	"path/filepath"
-	"runtime"
-	"strconv"
 	"time"
 )
 
-// journal/event-loop.md has the measurements behind these values.
+// journal/shards.md has the measurements behind these values.
 const (
-	spinPeriod = 2 * time.Millisecond
+	policyPeriod = 2 * time.Millisecond
 	// contentionPeriod is how often the machine's load is read.
-	contentionPeriod = 10 * time.Millisecond
+	contentionPeriod = 20 * time.Millisecond
 	// loadSmoothing is the number of periods over which load and turn rate are averaged.
 	loadSmoothing = 32
-
-	// From busyTurnRate turns per second, a worker spins for replyWindow, which spans a round
-	// trip to the peer. From denseTurnRate it spins for denseWindow, and so hardly ever sleeps.
-	busyTurnRate, denseTurnRate = 2_000, 12_000
-	replyWindow, denseWindow    = 100 * time.Microsecond, 500 * time.Microsecond
 
 	// busyLoad is the load, in cores, from which a few long turns count as busy too.
 	busyLoad = 0.175
 
-	// A load of L cores gets L + spareFactor*sqrt(L) workers, which keeps the share of
-	// events that find them all in a turn about constant.
-	spareFactor = 0.55
-	// A worker is also added when they all spend saturatedLoad of a single period in turns.
+	// A worker is also added when they all spend saturatedLoad of saturatedPeriodCount periods in turns.
 	saturatedLoad = 0.95
 	// shrinkMargin keeps the number of workers from oscillating.
-	shrinkMargin = 0.85
+	shrinkMargin = 0.9
 )
 
-// spinPolicy decides how many workers run, and how long one without work spins
-// before it blocks. It adapts once per spinPeriod. The group's mutex guards it.
-type spinPolicy struct {
+var (
+	// From busyTurnRate turns per second, a worker spins for replyWindow, which spans a round
+	// trip to the peer. From denseTurnRate or denseLoad it spins for denseWindow, and so hardly ever sleeps.
+	busyTurnRate, denseTurnRate = tune("BUSY", 1_000), tune("DENSE", 12_000)
+	replyWindow, denseWindow    = time.Duration(tune("REPLY", 100)) * time.Microsecond, 500 * time.Microsecond
+	denseLoad                   = tune("DENSELOAD", 0.45)
+	// One worker serves up to singleWorkerLoad cores. Beyond that, a load of L cores gets L + spareFactor*sqrt(L)
+	// workers, which keeps the share of events that find them all in a turn about constant.
+	singleWorkerLoad, spareFactor = tune("SINGLE", 0.7), tune("SPARE", 0.7)
+	saturatedPeriodCount          = int(tune("SATURATED", 2))
+)
+
+// policy decides how many workers run, and how long one without work spins
+// before it blocks. It adapts once per policyPeriod. The group's mutex guards it.
+type policy struct {
 	// cpuCount bounds the workers, and sharedCPUCount is what the runnable threads compete for.
 	cpuCount, sharedCPUCount int
 	// countRunnable returns the number of runnable threads on the machine.
 	countRunnable func() int
+	prefersSleep  bool
 
 	workerCount int
 	window      time.Duration
@@ -52,19 +52,21 @@ type spinPolicy struct {
 	// loopCount is the recent average of the distinct loops that run in a period.
 	loopCount float64
 	// runnableCount is the average of countRunnable.
-	runnableCount float64
+	runnableCount  float64
+	saturatedCount int
 
 	// The measurements of the current period.
 	periodStart, sampledAt, turnTime time.Duration
 	turnCount, periodLoopCount       int
 }
 
-func (p *spinPolicy) update(now time.Duration) {
+// update reports whether a period has ended.
+func (p *policy) update(now time.Duration) bool {
 	elapsed := now - p.periodStart
-	if elapsed < spinPeriod {
-		return
+	if elapsed < policyPeriod {
+		return false
 	}
-	weight := min(1, float64(elapsed)/float64(loadSmoothing*spinPeriod))
+	weight := min(1, float64(elapsed)/float64(loadSmoothing*policyPeriod))
 	periodLoad := float64(p.turnTime) / float64(elapsed)
 	p.load += weight * (periodLoad - p.load)
 	p.turnRate += weight * (float64(p.turnCount)/elapsed.Seconds() - p.turnRate)
@@ -74,22 +76,28 @@ func (p *spinPolicy) update(now time.Duration) {
 	p.isBusy = p.turnRate >= busyTurnRate || p.load > busyLoad
 	if p.isBusy && now-p.sampledAt >= contentionPeriod {
 		p.sampledAt = now
-		p.runnableCount += (float64(min(p.countRunnable(), 2*p.sharedCPUCount)) - p.runnableCount) / 4
+		p.runnableCount += (float64(min(p.countRunnable(), 2*p.sharedCPUCount)) - p.runnableCount) / 3
 	}
-	p.isContended = 4*p.runnableCount > 3*float64(p.sharedCPUCount)
+	p.isContended = 4*p.runnableCount > 3*float64(p.sharedCPUCount) && tuneContend
 	p.adaptWorkerCount(periodLoad)
 	switch {
 	case !p.isBusy || p.isContended:
 		p.window = 0
-	case p.turnRate < denseTurnRate:
-		p.window = replyWindow
-	default:
+	case p.turnRate >= denseTurnRate || p.load >= denseLoad:
 		p.window = denseWindow
+	case p.prefersSleep:
+		p.window = 0
+	default:
+		p.window = replyWindow
 	}
+	return true
 }
 
-func (p *spinPolicy) adaptWorkerCount(periodLoad float64) {
-	if periodLoad > float64(p.workerCount)*saturatedLoad {
+func (p *policy) adaptWorkerCount(periodLoad float64) {
+	if p.saturatedCount++; periodLoad < float64(p.workerCount)*saturatedLoad {
+		p.saturatedCount = 0
+	}
+	if p.saturatedCount >= saturatedPeriodCount {
 		// The average catches up with a burst, and decays again if the burst was short.
 		p.load = max(p.load, getCapacity(p.workerCount))
 	}
@@ -105,39 +113,19 @@ func (p *spinPolicy) adaptWorkerCount(periodLoad float64) {
 
 // getCapacity returns the highest load, in cores, for which workerCount workers suffice.
 func getCapacity(workerCount int) float64 {
+	if workerCount == 1 {
+		return singleWorkerLoad
+	}
 	root := (math.Sqrt(spareFactor*spareFactor+4*float64(workerCount)) - spareFactor) / 2
 	return root * root
 }
 
 // addTurn records a turn of the loop that owns countedPeriodStart. Clamping keeps a preemption from looking like load.
-func (p *spinPolicy) addTurn(duration time.Duration, countedPeriodStart *time.Duration) {
+func (p *policy) addTurn(duration time.Duration, countedPeriodStart *time.Duration) {
 	if *countedPeriodStart != p.periodStart {
 		*countedPeriodStart = p.periodStart
 		p.periodLoopCount++
 	}
 	p.turnCount++
-	p.turnTime += min(duration, spinPeriod/2)
-}
-
-// countRunnable parses the fourth field of /proc/loadavg, "runnable/total". If
-// that fails, it returns a count high enough to disable spinning.
-func countRunnable(loadAverage *os.File) int {
-	var buffer [128]byte
-	length, _ := loadAverage.ReadAt(buffer[:], 0)
-	text, _, _ := bytes.Cut(buffer[:length], []byte("/"))
-	count, err := strconv.Atoi(string(text[bytes.LastIndexByte(text, ' ')+1:]))
-	if err != nil {
-		return 1 << 20
-	}
-	return count
-}
-
-// countSharedCPUs returns the machine's CPUs, also for a process that is pinned to a few: the
-// runnable count covers them all. Under a CPU quota, which spinning uses up, it returns the quota.
-func countSharedCPUs() int {
-	if quota := runtime.GOMAXPROCS(0); quota < runtime.NumCPU() {
-		return quota
-	}
-	cpus, _ := filepath.Glob("/sys/devices/system/cpu/cpu[0-9]*") // The pattern is valid.
-	return max(len(cpus), runtime.NumCPU())
+	p.turnTime += min(duration, policyPeriod/2)
 }

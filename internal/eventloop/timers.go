@@ -1,0 +1,100 @@
+package eventloop
+
+import (
+	"container/heap"
+	"fmt"
+	"math"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/fifo"
+)
+
+// never is later than any deadline.
+const never = time.Duration(math.MaxInt64)
+
+// maxIdleWait is how long a callback of PostIdle waits for a worker without other work.
+var maxIdleWait = time.Duration(tune("IDLE", 200)) * time.Microsecond
+
+// timerFD is a kernel timer that makes its descriptor readable.
+type timerFD int
+
+func newTimerFD() (timerFD, error) {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	if err != nil {
+		return -1, fmt.Errorf("create a timer: %w", err)
+	}
+	return timerFD(fd), nil
+}
+
+// setDelay starts the timer anew, or stops it if delay is 0.
+func (fd timerFD) setDelay(delay time.Duration) {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
+	// The call cannot block, and fails only for invalid arguments.
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(fd), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+}
+
+// timer is one call of After or PostIdle.
+type timer struct {
+	deadline time.Duration
+	loop     *Loop
+	callback func()
+}
+
+// timerHeap implements heap.Interface.
+type timerHeap []*timer
+
+func (h timerHeap) Len() int           { return len(h) }
+func (h timerHeap) Less(i, j int) bool { return h[i].deadline < h[j].deadline }
+func (h timerHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *timerHeap) Push(item any)     { *h = append(*h, item.(*timer)) }
+
+func (h *timerHeap) Pop() any {
+	last := len(*h) - 1
+	item := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return item
+}
+
+// timers holds a group's deadlines. Workers check them between turns, since a timer of the Go
+// runtime would wake two threads. The group's mutex guards it.
+type timers struct {
+	pending timerHeap
+	// idle holds the timers that a worker without other work fires early.
+	idle fifo.Queue[timer]
+	// alarm ends the poller's sleep at alarmTime.
+	alarm     timerFD
+	alarmTime time.Duration
+}
+
+func (t *timers) getEarliest() time.Duration {
+	if len(t.pending) == 0 {
+		return never
+	}
+	return t.pending[0].deadline
+}
+
+func (t *timers) postExpired(now time.Duration) {
+	for t.getEarliest() <= now {
+		expired := heap.Pop(&t.pending).(*timer)
+		expired.loop.postLocked(expired.callback, now)
+	}
+	for t.idle.Len() > 0 && t.idle.Peek().deadline <= now {
+		t.postIdle(now)
+	}
+}
+
+func (t *timers) postIdle(now time.Duration) {
+	next := t.idle.Pop()
+	next.loop.postLocked(next.callback, now)
+}
+
+// setAlarm makes the alarm expire no later than deadline and the earliest timer.
+func (t *timers) setAlarm(deadline, now time.Duration) {
+	if deadline = min(deadline, t.getEarliest()); deadline != never && (deadline < t.alarmTime || t.alarmTime <= now) {
+		t.alarmTime = deadline
+		t.alarm.setDelay(max(deadline-now, 1))
+	}
+}
