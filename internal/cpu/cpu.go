@@ -6,7 +6,6 @@
 package cpu
 
 import (
-	"os"
 	"runtime"
 	"time"
 	"unsafe"
@@ -43,11 +42,7 @@ func (s *Spinner) Relax() {
 	}
 	if s.IsRescheduleDue(now) {
 		s.rescheduledAt, s.isAllowedKnown = now, false
-		if tuneGosched {
-			runtime.Gosched()
-		} else {
-			rescheduleLocally()
-		}
+		rescheduleLocally()
 	}
 }
 
@@ -83,5 +78,3 @@ func (s *Spinner) runWithAffinity(restrict func(unix.CPUSet) unix.CPUSet, body f
 func (s *Spinner) RunPinned(wait func()) {
 	s.runWithAffinity(func(unix.CPUSet) (cpus unix.CPUSet) { cpus.Set(GetIndex()); return cpus }, wait)
 }
-
-var tuneGosched = os.Getenv("TUNE_GOSCHED") != ""

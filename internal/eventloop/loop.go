@@ -133,14 +133,14 @@ func (l *Loop) beginTurnLocked(now time.Duration) {
 func (l *Loop) runTurn() {
 	for _, watcher := range l.current.watchers {
 		if !watcher.isClosed {
-			l.worker.tracer.call(watcher.onReady)
+			watcher.onReady()
 		}
 	}
 	for _, callback := range l.current.callbacks {
-		l.worker.tracer.call(callback)
+		callback()
 	}
 	for index := 0; index < len(l.deferred); index++ {
-		l.worker.tracer.call(l.deferred[index])
+		l.deferred[index]()
 	}
 	l.current = turnInput{clearSlice(l.current.watchers), clearSlice(l.current.callbacks)}
 	l.deferred = clearSlice(l.deferred)

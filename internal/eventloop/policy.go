@@ -13,25 +13,19 @@ const (
 	// loadSmoothing is the number of periods over which load and turn rate are averaged.
 	loadSmoothing = 32
 
-	// busyLoad is the load, in cores, from which a few long turns count as busy too.
-	busyLoad = 0.175
+	// From busyTurnRate turns per second or a load of busyLoad cores, a worker spins for replyWindow, which
+	// spans a round trip to the peer. From denseTurnRate or denseLoad it spins for denseWindow, and so hardly ever sleeps.
+	busyTurnRate, denseTurnRate = 1_000, 12_000
+	busyLoad, denseLoad         = 0.175, 0.45
+	replyWindow, denseWindow    = 100 * time.Microsecond, 500 * time.Microsecond
 
-	// A worker is also added when they all spend saturatedLoad of saturatedPeriodCount periods in turns.
-	saturatedLoad = 0.95
-	// shrinkMargin keeps the number of workers from oscillating.
-	shrinkMargin = 0.9
-)
-
-var (
-	// From busyTurnRate turns per second, a worker spins for replyWindow, which spans a round
-	// trip to the peer. From denseTurnRate or denseLoad it spins for denseWindow, and so hardly ever sleeps.
-	busyTurnRate, denseTurnRate = tune("BUSY", 1_000), tune("DENSE", 12_000)
-	replyWindow, denseWindow    = time.Duration(tune("REPLY", 100)) * time.Microsecond, 500 * time.Microsecond
-	denseLoad                   = tune("DENSELOAD", 0.45)
 	// One worker serves up to singleWorkerLoad cores. Beyond that, a load of L cores gets L + spareFactor*sqrt(L)
 	// workers, which keeps the share of events that find them all in a turn about constant.
-	singleWorkerLoad, spareFactor = tune("SINGLE", 0.7), tune("SPARE", 0.7)
-	saturatedPeriodCount          = int(tune("SATURATED", 2))
+	singleWorkerLoad, spareFactor = 0.65, 0.7
+	// A worker is also added when they all spend saturatedLoad of saturatedPeriodCount periods in turns.
+	saturatedLoad, saturatedPeriodCount = 0.95, 2
+	// shrinkMargin keeps the number of workers from oscillating.
+	shrinkMargin = 0.9
 )
 
 // policy decides how many workers run, and how long one without work spins
@@ -78,7 +72,7 @@ func (p *policy) update(now time.Duration) bool {
 		p.sampledAt = now
 		p.runnableCount += (float64(min(p.countRunnable(), 2*p.sharedCPUCount)) - p.runnableCount) / 3
 	}
-	p.isContended = 4*p.runnableCount > 3*float64(p.sharedCPUCount) && tuneContend
+	p.isContended = 4*p.runnableCount > 3*float64(p.sharedCPUCount)
 	p.adaptWorkerCount(periodLoad)
 	switch {
 	case !p.isBusy || p.isContended:

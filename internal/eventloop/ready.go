@@ -7,7 +7,7 @@ import (
 )
 
 // stealDelay is how long a ready loop waits for the worker whose cache holds its state, before any other may run it.
-var stealDelay = time.Duration(tune("STEAL", 3)) * time.Microsecond
+const stealDelay = 3 * time.Microsecond
 
 // readyQueue holds the loops that have input, oldest first. The group's mutex guards it.
 type readyQueue struct {

@@ -16,7 +16,7 @@ import (
 const never = time.Duration(math.MaxInt64)
 
 // maxIdleWait is how long a callback of PostIdle waits for a worker without other work.
-var maxIdleWait = time.Duration(tune("IDLE", 200)) * time.Microsecond
+const maxIdleWait = 200 * time.Microsecond
 
 // timerFD is a kernel timer that makes its descriptor readable.
 type timerFD int

@@ -9,16 +9,16 @@ import (
 )
 
 const (
+	// pollInterval bounds how long ready loops postpone polling.
+	pollInterval = 5 * time.Microsecond
+	// yieldInterval is how often a spinning worker offers its CPU to other threads.
+	yieldInterval = 10 * time.Microsecond
 	// After a longTurn a worker yields its CPU, since it may never reach its spin loop.
 	// Yielding after short turns as well made p99 worse under fio.
 	longTurn = 100 * time.Microsecond
 	// maxBusySleep bounds a sleep that the Go runtime does not know of.
 	maxBusySleep = 4 * time.Millisecond
 )
-
-// pollInterval bounds how long ready loops postpone polling.
-var pollInterval = time.Duration(tune("POLLINTERVAL", 5)) * time.Microsecond
-var tunePin = tune("PIN", 1) == 1
 
 type workerState uint8
 
@@ -40,7 +40,6 @@ type worker struct {
 	state    workerState
 	isInTurn bool
 	spinner  cpu.Spinner
-	tracer   tracer
 	// now is the latest reading of the monotonic clock, and turnEnd the end of the latest turn.
 	now, turnEnd time.Duration
 }
@@ -69,7 +68,6 @@ func (w *worker) runStep() bool {
 	if g.policy.update(w.now) {
 		g.hasSpareWorkers.Store(g.policy.workerCount > 1 && g.policy.window > 0)
 	}
-	w.tracer.check(&g.policy, w.now)
 	if g.stateCounts[active] > g.getWorkerLimit() {
 		g.watchdog.postpone(w.now)
 		return w.waitUntilResumed()
@@ -124,14 +122,11 @@ func (w *worker) runTurn(loop *Loop, isIdle bool) {
 	w.setState(active)
 	if isLong := isSpinning && w.now-start > longTurn; isLong || (isBusy || isIdle) && w.spinner.IsRescheduleDue(w.now) {
 		g.mutex.Unlock()
-		w.tracer.call(w.spinner.Relax)
+		w.spinner.Relax()
 		w.now = readMonotonic()
 		g.mutex.Lock()
 	}
 }
-
-// yieldInterval is how often a spinning worker offers its CPU to other threads.
-var yieldInterval = time.Duration(tune("YIELD", 10)) * time.Microsecond
 
 // spinUntil releases the mutex until isDone holds, a loop becomes ready or may be stolen, a timer
 // expires, or deadline passes. It tests isDone at least once.
@@ -148,9 +143,8 @@ func (w *worker) spinUntil(deadline time.Duration, isDone func() bool) {
 		if w.now = readMonotonic(); isOver || w.now >= deadline {
 			break
 		}
-		w.tracer.check(&g.policy, w.now)
 		if w.now >= yieldTime {
-			w.tracer.call(w.spinner.Relax)
+			w.spinner.Relax()
 			yieldTime = w.now + yieldInterval
 		}
 	}
@@ -191,15 +185,12 @@ func (w *worker) sleepUntilEvent() (events []unix.EpollEvent) {
 	switch {
 	case !isBusy:
 		events = g.poller.park()
-	case hasSpareCPUs && tunePin:
-		w.spinner.RunPinned(func() { events = g.poller.waitUnannounced() })
 	case hasSpareCPUs:
-		events = g.poller.waitUnannounced()
+		w.spinner.RunPinned(func() { events = g.poller.waitUnannounced() })
 	default:
 		events = g.poller.wait()
 	}
 	w.now = readMonotonic()
-	w.tracer.last = w.now
 	g.mutex.Lock()
 	g.isPollerAsleep = false
 	return events
@@ -216,7 +207,6 @@ func (w *worker) waitUntilResumed() bool {
 	g.mutex.Unlock()
 	<-w.resume
 	w.now = readMonotonic()
-	w.tracer.last = w.now
 	g.mutex.Lock()
 	return true
 }

@@ -120,7 +120,7 @@ func (e CatalogEntry) Validate() error {
 }
 
 // GetShard returns the index of the volume's shard.
-func (e CatalogEntry) GetShard() int { return int(e.ID >> 1 % tuneShards) }
+func (e CatalogEntry) GetShard() int { return int(e.ID >> 1 % ShardCount) }
 
 // ChooseID returns the ID of a new volume, from random bits, such that it joins a shard with the fewest volumes.
 func (c Catalog) ChooseID(random uint64) uint64 {
@@ -128,7 +128,7 @@ func (c Catalog) ChooseID(random uint64) uint64 {
 	for _, entry := range c.Volumes {
 		counts[entry.GetShard()]++
 	}
-	shard := uint64(slices.Index(counts[:tuneShards], slices.Min(counts[:tuneShards])))
+	shard := uint64(slices.Index(counts[:], slices.Min(counts[:])))
 	return random - random%(2*ShardCount) + 2*shard + 1
 }
 

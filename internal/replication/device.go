@@ -35,8 +35,6 @@ func isRead(request *block.Request) bool {
 // prepareOperation creates the operation for request, and sizes its buffer.
 func (v *Volume) prepareOperation(request *block.Request) *operation {
 	op := v.newOperation()
-	op.stamps.mark(0)
-	op.stamps.size = request.Length
 	op.request, request.DeviceState = request, op
 	if isRead(request) {
 		op.account = v.readAccount
@@ -194,7 +192,6 @@ func (v *Volume) completePart(op *operation, err error) {
 		op.err = cmp.Or(op.err, block.ErrIO)
 	}
 	v.guestRequestCount--
-	op.stamps.mark(4)
 	v.endActivity()
 	op.request.Err = op.err
 	op.request.OnDone()

@@ -15,8 +15,7 @@ import (
 
 // turnBudget bounds the bytes that one turn of the loop sends, and those that it
 // receives, so that a saturated volume delays neither replies nor other volumes for long.
-var turnBudget = int(eventloop.Tune("BUDGET", 256)) << 10
-var tuneLane = int(eventloop.Tune("LANE", 64)) << 10
+const turnBudget = 256 << 10
 
 // minBulkPayload is the size from which a payload waits for the turn's budget. Smaller ones pass other volumes' backlogs.
 const minBulkPayload = 32 << 10
@@ -24,7 +23,7 @@ const minBulkPayload = 32 << 10
 // A payload of minLanePayload takes a lane if a core is waiting for work, which then encrypts it beside the shard's copies and
 // disk writes. Any bulk payload does so while its volume has minLaneBacklog bytes in flight and dominates the node's traffic.
 // Otherwise the change of cores would only add latency. journal/large-writes.md has the measurements.
-const minLaneBacklog = 512 << 10
+const minLanePayload, minLaneBacklog = 64 << 10, 512 << 10
 
 // Link carries the frames of one shard's volumes during one connection to the peer. Only the shard's executor may use it.
 //
@@ -169,7 +168,7 @@ func (c *channel) write(header *wire.Header, sums []checksum.Sum, payload []byte
 		header.PayloadDigest = wire.Digest(payload)
 	}
 	if header.Type == wire.Write && len(payload) >= minBulkPayload &&
-		(len(payload) >= tuneLane && c.stream.HasSpareCore() || c.volume.account.IsDominant(minLaneBacklog)) {
+		(len(payload) >= minLanePayload && c.stream.HasSpareCore() || c.volume.account.IsDominant(minLaneBacklog)) {
 		header.Lane = uint8(c.stream.SelectLane())
 	}
 	header.Encode((*[wire.HeaderSize]byte)(output))

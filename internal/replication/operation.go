@@ -34,7 +34,6 @@ type lockOwner struct {
 // operationState is the part of an operation that is reset for each use.
 type operationState struct {
 	attempt
-	stamps stamps
 	edges
 	request *block.Request
 	header  wire.Header

@@ -123,7 +123,6 @@ func convertError(err error) error {
 func (p *primary) startAttempt(op *operation) {
 	v := p.volume
 	p.attemptCount++
-	op.stamps.mark(1)
 	op.attempt = attempt{number: p.attemptCount, startedIndex: len(p.started), isMirrored: v.caller != nil}
 	p.started = append(p.started, op)
 	if !op.isFlush() {
@@ -172,7 +171,6 @@ func (p *primary) advance(op *operation) {
 		if p.diskOperationCount++; op.isFlush() {
 			op.sync.Start()
 		} else {
-			op.stamps.mark(2)
 			v.Replica.Apply(&op.write)
 		}
 	case op.local == localDone && op.call.isDone:
@@ -181,7 +179,6 @@ func (p *primary) advance(op *operation) {
 }
 
 func (p *primary) handleWritten(op *operation, err error) {
-	op.stamps.mark(3)
 	switch {
 	case err == nil && op.write.Entry.Flags&writelog.LogFirst != 0 && !faultpoint.IsActive("no-degraded-sync"):
 		p.volume.Replica.SyncImage(op.onSynced)

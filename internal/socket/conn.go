@@ -124,7 +124,7 @@ func (c *Conn) Write(data []byte) {
 	case c.writeErr != nil:
 	case c.blocked:
 		c.output.write(data)
-	case c.output.length+len(data) >= tuneSend:
+	case c.output.length+len(data) >= CongestionThreshold:
 		c.send(data)
 	default:
 		c.output.write(data)
@@ -242,5 +242,3 @@ func Detach(connection Detachable) (int, error) {
 	}
 	return fd, nil
 }
-
-var tuneSend = int(eventloop.Tune("SEND", 64)) << 10

@@ -188,7 +188,7 @@ func (s *simulation) startOn(host *world.Host) *node {
 		PeerTimeout: 500 * time.Millisecond, TakeoverTimeout: 3 * time.Second, IOHoldTimeout: 15 * time.Second, DiskTimeout: 5 * time.Second,
 		VerifyPeriod: 20 * time.Second, Executor: process.NewExecutor(),
 		NewExecutor: func() eventloop.Executor { return process.NewExecutor() },
-		Files: process.FileSystem(), Volatile: process.VolatileStore(), Network: process.Network(), Witness: process.Witness(), Frontend: n,
+		Files:       process.FileSystem(), Volatile: process.VolatileStore(), Network: process.Network(), Witness: process.Witness(), Frontend: n,
 		Checksums: checksum.NewCache(4 << 20), Logger: s.newLogger(id),
 		Random: s.NewProcessRandom(), BootID: process.Host.BootID(),
 		WallClock: func() time.Time { return time.Unix(1_800_000_000, 0).Add(s.Now()) },
