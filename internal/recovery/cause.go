@@ -65,10 +65,13 @@ func (b *Block) isExplainedByWrite(side Side) bool {
 	own, other := b.getSides(side)
 	isOtherDirty := other.Sets.Has(blockset.Dirty) && !other.Sets.Has(blockset.Outdated)
 	isKnown := own.knows(own.Actual) || other.knows(own.Actual)
+	isRolledBack := own.Sets.HasAll(blockset.Outdated|blockset.Restored) && !own.IsDiverged
+	// Without its checksum, a copy that has only missed a degraded write matches no known version either.
+	mayBeDamaged := own.IsListed || isRolledBack && (own.IsRecordInSync || own.Stored != checksum.Unknown)
 	switch {
-	case own.IsListed && own.Sets.Has(blockset.Unresolved|blockset.Restored) && other.HasLostWrites && !isKnown && !faultpoint.IsActive("silent-repair-after-outage"):
+	case mayBeDamaged && own.Sets.Has(blockset.Unresolved|blockset.Restored) && other.HasLostWrites && !isKnown && !faultpoint.IsActive("silent-repair-after-outage"):
 		return false // Neither node knows whether a flush covered the block, so a tear and damage look the same.
-	case own.Sets.HasAll(blockset.Outdated|blockset.Restored) && !own.IsDiverged && !faultpoint.IsActive("rolled-back-records-explain"):
+	case isRolledBack && !faultpoint.IsActive("rolled-back-records-explain"):
 		return isOtherDirty // Its own records describe an earlier state.
 	case own.Sets.Has(blockset.Rejected) && isOtherDirty && other.Stored != own.Stored && !faultpoint.IsActive("report-rejected-copy-again"):
 		return true // It has missed the write that ended the rejection.

@@ -70,7 +70,10 @@ func Decide(b Block) (Decision, checksum.Sum) {
 	b.findAuthorities()
 	decision, sum := b.chooseContent()
 	isSilent := decision.Cause == noCause && (decision.Action == Keep || decision.Action == Overwrite)
-	if isSilent && b.mayDiscardFlushedWrite(b.Sides[decision.Source].Actual) && !faultpoint.IsActive("silent-discard-of-durable-record") {
+	kept := b.Sides[decision.Source].Actual
+	// Equal copies that match no record hold a later write, which reached both nodes and neither durable log.
+	isUnlistedWrite := b.areEqual() && !b.Sides[Local].knows(kept) && !b.Sides[Peer].knows(kept) && !faultpoint.IsActive("report-equal-unlisted-write")
+	if isSilent && !isUnlistedWrite && b.mayDiscardFlushedWrite(kept) && !faultpoint.IsActive("silent-discard-of-durable-record") {
 		decision.Cause, decision.NamesOpposite, decision.KeepsOverwritten = divergence.UncleanRestart, false, decision.Action == Overwrite
 	}
 	return decision, sum

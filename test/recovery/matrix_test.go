@@ -37,6 +37,7 @@ var pinnedCells = []cell{
 	{situations[1], powerLoss, "metadata/catalog", missing, true},
 	{situations[2], powerLoss, "metadata/catalog", flipped, true},
 	{situations[3], powerLoss, "metadata/volumes/ID.state+mirror", stale, true},
+	{situations[3], powerLoss, "metadata/superblock+mirror", missing, true},
 	{situations[4], kill, "metadata/volumes/ID.checksums+mirror", missing, true},
 	{situations[4], powerLoss, "metadata/volumes/ID.log+mirror", lagging, false},
 	{situations[4], powerLoss, "metadata/group-log+mirror", lagging, true},
