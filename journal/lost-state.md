@@ -24,6 +24,8 @@ or `internal/membership/instance_test.go`, which fails with its fault point.
 The price: if the whole witness restarts and a node returns without its metadata before the pair has confirmed its record, an operator must choose.
 In 6,000 seeds of `TestRandomFaults` the operator then twice promoted a node without a volume list, which was the test's error.
 
+`TestRandomLossOfStoreAndWitness` draws both losses together. It passed 4,000 seeds with the rule, and about 45 of 1,000 failed without it.
+
 ## Making a backup stale sooner
 
 | Change | Window before | After |

@@ -201,3 +201,20 @@ func TestBothNodesRestoredToOneMomentAreRefused(t *testing.T) {
 		})
 	}
 }
+
+// TestRandomFaults never combines these two losses on a sole node. Here every backup predates a checkpoint, so something exposes it.
+func TestRandomLossOfStoreAndWitness(t *testing.T) {
+	forEachSeed(t, 40, func(s *simulation) {
+		const checkpointDelay = 6 * time.Second
+		r := startCheckedRun(s, volumeNames[:s.Random.IntN(len(volumeNames)+1)]...)
+		r.RunFor(checkpointDelay)
+		r.backUpWitness(nodeA)
+		r.takeBackup(nodeA)
+		r.takeBackup(nodeB)
+		r.RunFor(checkpointDelay)
+		wipe := func(membership.Node) { r.Witness.Wipe() }
+		steps := r.drawSteps([]fault{wipe, r.restoreWitness, r.backUpWitness, r.switchOver, r.cutPower, r.crash, r.isolate, r.restart, r.restart, r.healAll, r.restartAll})
+		steps[3+s.Random.IntN(10)] = r.replaceRandomStore
+		r.runSteps(steps)
+	})
+}
