@@ -39,7 +39,7 @@ processes amid writes, and then damages a log and recently written blocks. The t
 | A block with no intact copy may be unreadable until it is overwritten and flushed | Kept: it is the required oracle |
 | Damage under a write in flight, a failed write or a takeover is adopted if no listed node has a known version | Kept: R3 |
 | The same while the peer is excluded or has lost its metadata, although it has a copy | Kept: R3, "without a peer, the content stands" |
-| The same after a crash during a sync | Kept: R2 |
+| The same after a crash during a sync, or for the last acknowledged writes of a sole node | **Deleted,** once the product could tell these from damage |
 | A write that was flushed less than 3 s before a power loss looks unflushed | Kept: R3, since the entry of its sync is in the tail. 1.5 s failed once in 10,000 seeds, so the manual's "about a second" was wrong |
 | A restored image does not prove a flushed version | Kept: R3, as no record names it |
 | An excluded process may still overwrite its copy | Kept: a degraded write has one copy |
@@ -75,7 +75,20 @@ processes amid writes, and then damages a log and recently written blocks. The t
 | Reports of blocks that a failed sync dropped, and of zeroed blocks after a restore with a power loss | Kept: R2 |
 | No writes after a reboot without the witness; a wait until a new witness is confirmed | Kept: both are the stated price of the membership rules |
 
+## Later changes by others
+
+| Change | Verdict |
+|---|---|
+| An operator may act if a node has lost its metadata and the witness has no confirmed record | Accepted: nothing shows whether that node served alone. The promoted node's blocks stay checked |
+| The operator promotes again if the catalog has gained a volume | Accepted: it loses nothing, but is a rough edge |
+| A late rejoin after the primary has lost its store counts as a lost cache | Accepted: an unflushed write that neither node keeps |
+| Damage is read again after a power loss; a restored catalog may cause `size-mismatch` | Accepted: they correct the ground truth |
+| After both nodes lose power, a write that both have lost may be reported | Accepted, although the copies are equal: it may have been flushed |
+| Tests of a restart get a long `takeover_timeout`; a test samples until every guest has progressed | Accepted: no limit changed |
+
 ## What it found
+
+After both nodes lost power, equal copies of a write that no log listed were reported as `unclean-restart`. The campaign had accepted that report on any block.
 
 If a sole node lost power and both files of a log were truncated, the log passed for an older one, and the excluded peer undid acknowledged writes.
 The oracle had taken that for a rollback. It showed in 1 of 10,000 random seeds and 5 of 600 aimed ones, and in none of 1,500 with the group log.
