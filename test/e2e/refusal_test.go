@@ -15,8 +15,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"twindisk/internal/cluster"
 	"twindisk/internal/config"
@@ -104,7 +107,7 @@ func TestForeignCredentialsAreRefused(t *testing.T) {
 		clientv3.OpGet(recordKey), clientv3.OpPut(recordKey, "{}"), clientv3.OpDelete(recordKey), clientv3.OpDelete("/twindisk/", clientv3.WithPrefix()),
 	} {
 		_, err = callWitness(loadTLS(otherPair.TLS), operation, pairtest.WaitTimeout)
-		require.ErrorContains(t, err, "permission denied")
+		require.True(t, errors.Is(err, rpctypes.ErrPermissionDenied) || status.Code(err) == codes.PermissionDenied, "neither etcd nor the quota denied the request: %v", err)
 		_, err = callWitness(anonymous, operation, 500*time.Millisecond) // etcd's client repeats a refused handshake.
 		require.Error(t, err)
 	}
