@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/admin"
 	"twindisk/internal/guest"
 	"twindisk/internal/membership"
 )
@@ -81,5 +83,15 @@ func (l *Load) stop(signal os.Signal) (result guest.Result) {
 func (p *Pair) StartLoad(volumeCount int, flags ...string) (stop func() guest.Result) {
 	l := p.StartGuests(A, volumeCount, append([]string{"--failover-dir", p.GetPath(B, ""), "--reconnect", "--quiet"}, flags...)...)
 	p.WaitUntil("the guests are attached", func() bool { return p.GetStatus(A).Volumes[volumeCount-1].Attached })
-	return func() guest.Result { return l.stop(os.Interrupt) }
+	return func() guest.Result {
+		result, primary := l.stop(os.Interrupt), p.AwaitInSync()
+		// The guests leave writes in flight, during which the images differ.
+		p.WaitUntil("the guests' last requests have completed", func() bool {
+			isAttached := slices.ContainsFunc(p.GetStatus(primary).Volumes[:volumeCount], func(volume admin.Volume) bool { return volume.Attached })
+			volumes, err := p.GetService(primary).GetStatistics(p.t.Context())
+			require.NoError(p.t, err)
+			return !isAttached && !slices.ContainsFunc(volumes, func(volume admin.VolumeStatistics) bool { return volume.InFlightCount > 0 })
+		})
+		return result
+	}
 }

@@ -35,6 +35,14 @@ func forceCheckpoints(t *testing.T, p *pairtest.Pair) {
 	}
 }
 
+// startBetweenWindows returns a pair with one volume, in which continuous verify finds no damage before
+// `verify run` does: its first window has ended, and the second is a minute away.
+func startBetweenWindows(t *testing.T, configure ...func(*config.Node)) *pairtest.Pair {
+	p := pairtest.Start(t, 1, volumeSize, append(configure, setPeriod(30*24*time.Hour))...)
+	p.WaitUntil("continuous verify has finished its first window", func() bool { return p.GetStatus(nodeA).Verify.CycleDoneBytes > 0 })
+	return p
+}
+
 func TestReadsAreChecked(t *testing.T) {
 	t.Parallel()
 	p := pairtest.Start(t, 1, volumeSize)
@@ -184,7 +192,7 @@ func TestImageDamagedWhileStopped(t *testing.T) {
 
 func TestTruncationIsRepairedByOneScan(t *testing.T) {
 	t.Parallel()
-	p := pairtest.Start(t, 1, volumeSize)
+	p := startBetweenWindows(t)
 	writeData(p)
 	require.NoError(t, os.Truncate(p.GetImagePath(nodeB, "vm00"), 200*block.Size))
 	// The range ends before the last data, which the scan must restore all the same.
@@ -311,12 +319,9 @@ func TestRepairKeepsThousandsOfSmallRanges(t *testing.T) {
 func TestWhollyDifferentDisk(t *testing.T) {
 	t.Parallel()
 	hookOutput := filepath.Join(t.TempDir(), "hook")
-	p := pairtest.Start(t, 1, volumeSize, func(node *config.Node) {
+	p := startBetweenWindows(t, func(node *config.Node) {
 		node.OnDivergence = []string{"sh", "-c", `{ cat; echo; } >> "$0.$TWINDISK_NODE"`, hookOutput}
-		node.VerifyPeriod = 30 * 24 * time.Hour
 	})
-	// Continuous verify must not repair a block before `verify run` finds it. At this period, its second window is a minute away.
-	p.WaitUntil("continuous verify has finished its first window", func() bool { return p.GetStatus(nodeA).Verify.CycleDoneBytes > 0 })
 	data := writeData(p)
 	damageBlocks(p, nodeA, 0, volumeSize/block.Size)
 	expected := "0+16384 checksum-mismatch a repaired"
