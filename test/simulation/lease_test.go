@@ -16,13 +16,18 @@ import (
 // runDegraded runs script with each role as the survivor of a crash of its peer.
 func runDegraded(t *testing.T, script func(c *scenario, survivor membership.Node)) {
 	runForEachRole(t, func(c *scenario, survivor membership.Node) {
-		c.crash(survivor.Peer())
-		c.awaitSoleServer(survivor, 5*time.Second)
-		c.RunFor(time.Duration(c.Random.Int64N(int64(3 * time.Second))))
-		c.errorCount = 0
-		c.startBurst()
+		c.degrade(survivor)
 		script(c, survivor)
 	})
+}
+
+// degrade returns while survivor serves alone, with requests in flight.
+func (c *scenario) degrade(survivor membership.Node) {
+	c.crash(survivor.Peer())
+	c.awaitSoleServer(survivor, 5*time.Second)
+	c.RunFor(time.Duration(c.Random.Int64N(int64(3 * time.Second))))
+	c.errorCount = 0
+	c.startBurst()
 }
 
 func TestSoleNodeStopsWithoutWitnessLease(t *testing.T) {
@@ -118,7 +123,9 @@ func TestRejoinDelaysNoRequest(t *testing.T) {
 func TestCloneAndConnectedOriginalNeverServeTogether(t *testing.T) {
 	for name, isPaused := range map[string]bool{"running": false, "paused": true} {
 		t.Run(name, func(t *testing.T) {
-			runDegraded(t, func(c *scenario, original membership.Node) {
+			forEachSeed(t, 2*rareScenarioSeedCount, func(s *simulation) {
+				c, original := startScenario(s), drawElement(s, bothNodes)
+				c.degrade(original)
 				c.restartPeerWithoutWitness(original)
 				c.Witness.IsReachableFromClones, c.onExport = true, func(*attachment) {}
 				clone := c.startOn(c.Hosts[original].Clone())

@@ -376,7 +376,8 @@ func TestEmptiedWitnessIsNoPermission(t *testing.T) {
 }
 
 func TestIsolatedPrimaryWritesNothing(t *testing.T) {
-	runScenario(t, func(c *scenario) {
+	forEachSeed(t, rareScenarioSeedCount, func(s *simulation) {
+		c := startScenario(s)
 		c.stopWitness()
 		c.Network.Cut()
 		c.startAllocatingWrite()

@@ -16,6 +16,9 @@ import (
 // scenarioSeedCount is the default number of seeds of a scripted scenario.
 const scenarioSeedCount = 8
 
+// rareScenarioSeedCount is for a scenario in which few seeds expose a fault point. Any change of the code changes which ones do.
+const rareScenarioSeedCount = 48
+
 // scenario is a scripted run. It starts from an in-sync pair under guest load, with either node as the primary.
 type scenario struct {
 	*injector
