@@ -80,6 +80,9 @@ func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 		if merge.PeerDifferences, err = rangeset.Decode(other[v.entry.ID].Differences); err != nil {
 			return err
 		}
+		if merge.PeerRecorded, err = rangeset.Decode(other[v.entry.ID].Recorded); err != nil {
+			return err
+		}
 		v.linkedIn = s
 		v.Post(func() { v.AttachPrimary(link, merge) })
 	}

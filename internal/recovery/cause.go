@@ -39,7 +39,7 @@ func (b *Block) findCause(source Side) divergence.Cause {
 		return divergence.ReadError
 	case isAssumed && target.IsDiverged:
 		return divergence.ForcedPromotion
-	case isAssumed || b.mayUndoWrite(source):
+	case isAssumed:
 		return divergence.UncleanRestart
 	case b.isExplainedByWrite(source.GetOpposite()):
 		return noCause
@@ -51,13 +51,6 @@ func (b *Block) findCause(source Side) divergence.Cause {
 		return divergence.UncleanRestart
 	}
 	return divergence.ChecksumMismatch
-}
-
-// mayUndoWrite reports that the copy of source may replace a sole node's last write, which is acknowledged before the entry of its sync is durable.
-func (b *Block) mayUndoWrite(source Side) bool {
-	good, target := b.getSides(source)
-	isUndone := func(v Version) bool { return v.Outcome == Unconfirmed && v.Sum != good.Actual }
-	return !good.isAuthority && target.hasVersion(isUndone) && !target.knows(target.Actual) && !faultpoint.IsActive("silent-undo-of-unconfirmed-write")
 }
 
 // isExplainedByWrite reports that side has missed a write, or has not completed one.

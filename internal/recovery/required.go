@@ -6,6 +6,7 @@ import (
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/faultpoint"
+	"twindisk/internal/writelog"
 )
 
 // This file finds the version that must survive, and the copies that hold it or a later one.
@@ -16,12 +17,8 @@ func (b *Block) findClaim(side Side) (claim Version, isKnown bool) {
 	if claim, isKnown = own.findNewestHeld(); !isKnown || !own.isAuthority || !other.isAuthority {
 		return claim, isKnown && own.isAuthority
 	}
-	for _, version := range other.Versions {
-		// The other node may still have the record that this one has forgotten.
-		mayBeForgotten := version.Position <= own.Checkpoint || version.Position >= b.EraStart
-		if version.Sum == claim.Sum && mayBeForgotten && version.Position > claim.Position && other.Stored != own.Stored {
-			claim.Position = version.Position
-		}
+	if other.Stored != own.Stored {
+		claim.Position = b.findPosition(side, claim)
 	}
 	// Without this claim the other's applies, which must then cover every acknowledged write.
 	isLowerBound := !other.mayHaveLostWrite() || faultpoint.IsActive("fall-back-to-lossy-claim")
@@ -29,6 +26,24 @@ func (b *Block) findClaim(side Side) (claim Version, isKnown bool) {
 		return v.Position == claim.Position && (v.Outcome == Incomplete || v.Outcome == Skipped)
 	}
 	return claim, !isLowerBound || !other.hasVersion(isUnacknowledged) || faultpoint.IsActive("require-unacknowledged-write")
+}
+
+// findPosition orders a claim of side that differs from the opposite table, since a table holds no position.
+func (b *Block) findPosition(side Side, claim Version) writelog.Position {
+	own, other := b.getSides(side)
+	for _, version := range other.Versions {
+		// The other node may still have the record that this one has forgotten.
+		if version.Sum == claim.Sum && (version.Position <= own.Checkpoint || version.Position >= b.EraStart) {
+			claim.Position = max(claim.Position, version.Position)
+		}
+	}
+	for _, version := range own.Versions {
+		// This one may have lost only the entry of the write's sync. The other has forgotten no later write.
+		if version.Sum == claim.Sum && version.Position > other.Checkpoint && claim.Position == 0 && len(other.Versions) == 0 && !faultpoint.IsActive("ignore-record-of-stored-checksum") {
+			claim.Position = version.Position
+		}
+	}
+	return claim.Position
 }
 
 // findRequired returns the newest version that must survive, whose checksum is Unknown if no
@@ -95,27 +110,19 @@ func (b *Block) rankContent(holder Side, required Version) (rank uint64) {
 	return rank
 }
 
-// mayLackAcknowledgedWrite reports that the only authority may have acknowledged a write after the copy with rank.
-// Such a node syncs a write before it acknowledges it, and logs that afterwards. So if the write is Unconfirmed,
-// only the authority's image can prove that it was interrupted.
+// mayLackAcknowledgedWrite reports that the only authority may have flushed a write after the copy with rank.
+// Only its own image can prove the opposite, and only if no restore has followed the write.
 func (b *Block) mayLackAcknowledgedWrite(side Side, rank uint64) bool {
 	authority := b.findSoleAuthority()
 	if authority == nil {
 		return false
 	}
-	isOwnCopy := authority == &b.Sides[side]
-	if !isOwnCopy && authority.Sets.HasAll(blockset.Assumed|blockset.Unresolved) && !faultpoint.IsActive("excluded-copy-beats-promoted-image") {
-		return true // Its log is older than its image.
-	}
 	index := slices.IndexFunc(authority.Versions, func(v Version) bool { return v.Outcome == Unconfirmed && uint64(v.Position) >= rank })
-	switch {
-	case index < 0:
-		return false
-	case isOwnCopy:
-		mayBeUndone := authority.Versions[index].Position <= authority.RestoredAt || faultpoint.IsActive("restore-undoes-later-write")
-		return authority.Sets.Has(blockset.Restored) && mayBeUndone && !faultpoint.IsActive("restored-copy-beats-unconfirmed-write")
+	if authority != &b.Sides[side] {
+		// The log of a promoted node that was rolled back is older than its image.
+		return index >= 0 && !faultpoint.IsActive("excluded-copy-beats-unconfirmed-write") ||
+			authority.Sets.HasAll(blockset.Assumed|blockset.Unresolved) && !faultpoint.IsActive("excluded-copy-beats-promoted-image")
 	}
-	// The image must show a tear that nothing but this write explains.
-	hasOtherCause := authority.IsUnreadable || authority.Sets.Has(blockset.Untrusted) || slices.ContainsFunc(authority.Versions[index+1:], Version.mayBeTorn)
-	return hasOtherCause && !faultpoint.IsActive("excluded-copy-beats-unconfirmed-write")
+	return index >= 0 && authority.Sets.Has(blockset.Restored) && !faultpoint.IsActive("restored-copy-beats-unconfirmed-write") &&
+		(authority.Versions[index].Position <= authority.RestoredAt || faultpoint.IsActive("restore-undoes-later-write"))
 }

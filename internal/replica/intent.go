@@ -68,11 +68,19 @@ type intentMarker struct {
 	missSpan int64
 }
 
+// getIntentRedundancy includes the mirror, since the loss of the first file must leave a region unresolved.
+func getIntentRedundancy() writelog.Redundancy {
+	if faultpoint.IsActive("intent-without-mirror") {
+		return writelog.FirstFile
+	}
+	return writelog.BothFiles
+}
+
 // markIntent returns the log offset that must be committed before a write to blocks starts.
 func (r *Replica) markIntent(blocks rangeset.Range) writelog.Offset {
 	m := &r.marker
 	m.touched.add(blocks)
-	if m.pendingOffset != 0 && r.log.IsCommitted(m.pendingOffset, writelog.FirstFile) {
+	if m.pendingOffset != 0 && r.log.IsCommitted(m.pendingOffset, getIntentRedundancy()) {
 		m.pending, m.pendingOffset = regions{}, 0
 	}
 	if !r.state.intent.covers(blocks) && !faultpoint.IsActive("no-intent-mark") {

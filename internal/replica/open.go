@@ -158,7 +158,11 @@ func (r *Replica) recordRestart(t *task.Task) error {
 // replaceMetadata starts again without checksums. The replica is outdated until it is compared in full.
 func (r *Replica) replaceMetadata(t *task.Task) error {
 	kinds := blockset.Outdated
-	if !r.wasNeverCreated(t) {
+	if r.wasNeverCreated(t) {
+		if !faultpoint.IsActive("unfinished-creation-keeps-size") {
+			_, _ = r.restoreSize(t) // The volume may have grown since. After an error, a scan extends the image.
+		}
+	} else {
 		kinds |= blockset.Restored
 		r.options.Logger.Error("both copies of a volume's metadata are unusable, so every block will be compared with the peer's",
 			"path", r.paths.Image, "error", r.loaded.loss)

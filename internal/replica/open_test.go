@@ -102,6 +102,23 @@ func TestSoleReplicaSurvivesLossOfFirstLogFileAfterFailedCommitOfMirror(t *testi
 	require.Equal(t, sum, f.examine(1).Stored)
 }
 
+func TestIntentSurvivesLossOfFirstLogFile(t *testing.T) {
+	f := newFixture(t)
+	f.write(0, 3*RegionBlocks)
+	f.host.PowerOff()
+	f.disk.RemoveFile(testPaths.MetadataPrefix + logSuffix)
+	f.restart()
+	require.True(t, f.findSets(3*RegionBlocks).Has(blockset.Unresolved))
+}
+
+func TestGrowthAfterCrashBeforeCreationIsNoTruncation(t *testing.T) {
+	f := newEmptyFixture(t, 1)
+	f.startProcess()
+	f.disk.TruncateFile(testPaths.Image, block.Size)
+	f.restart()
+	require.EqualValues(t, testBlockCount*block.Size, f.disk.GetSize(testPaths.Image))
+}
+
 func TestCrashBeforeCreationIsNoRollback(t *testing.T) {
 	f := newEmptyFixture(t, 1)
 	f.startProcess()

@@ -22,6 +22,8 @@ type Summary struct {
 	MismatchCount int  `json:"mismatch_count"`
 	// Differences is the encoded set of the blocks that may differ from the peer's.
 	Differences []byte `json:"differences"`
+	// Recorded is the encoded result of CollectRecorded.
+	Recorded []byte `json:"recorded"`
 }
 
 // GetEvidence returns what s means for each block.
@@ -52,7 +54,7 @@ func (r *Replica) GetSummary() Summary {
 	return Summary{
 		Position: r.state.Position, Checkpoint: r.state.Checkpoint, HasLostWrites: r.state.HasLostWrites || isOutdated,
 		HasLostRecords: r.state.HasLostRecords || isOutdated, RestoredAt: r.state.RestoredAt,
-		IsOutdated: isOutdated, MismatchCount: r.mismatchCount, Differences: r.CollectDifferences().Encode(),
+		IsOutdated: isOutdated, MismatchCount: r.mismatchCount, Differences: r.CollectDifferences().Encode(), Recorded: r.CollectRecorded().Encode(),
 	}
 }
 
@@ -62,6 +64,13 @@ func (r *Replica) CollectDifferences() *rangeset.Set {
 	differences.AddSet(r.state.collectRecords(func(*record) bool { return true }))
 	differences.Remove(rangeset.Between(r.blockCount, maxBlocks.End()))
 	return differences
+}
+
+// CollectRecorded returns the blocks of the writes whose records await a comparison.
+func (r *Replica) CollectRecorded() *rangeset.Set {
+	var recorded rangeset.Set
+	recorded.AddSet(&r.state.versions.blocks)
+	return &recorded
 }
 
 // CountAwaitingMerge returns the number of blocks in the block sets that a comparison ends.

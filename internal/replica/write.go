@@ -77,10 +77,13 @@ func (w *Write) isLogFirst() bool { return w.Entry.Flags&writelog.LogFirst != 0 
 
 // getRedundancy selects the group log if no peer has the record.
 func (w *Write) getRedundancy() writelog.Redundancy {
-	if w.isLogFirst() && !faultpoint.IsActive("sole-log-without-mirror") {
-		return writelog.Grouped
+	switch {
+	case !w.isLogFirst():
+		return getIntentRedundancy()
+	case faultpoint.IsActive("sole-log-without-mirror"):
+		return writelog.FirstFile
 	}
-	return writelog.FirstFile
+	return writelog.Grouped
 }
 
 // Apply writes w to the image.

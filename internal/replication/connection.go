@@ -19,6 +19,8 @@ type Merge struct {
 	Evidence [2]recovery.VolumeEvidence
 	// PeerDifferences is the peer's set of blocks to compare. The peer keeps it until a checkpoint covers the comparison.
 	PeerDifferences *rangeset.Set
+	// PeerRecorded is the part of it for which the peer has records.
+	PeerRecorded *rangeset.Set
 }
 
 // BeginMerge waits for the disk operations of the previous link, and returns the replica's summary. A node that serves alone carries on.
@@ -64,9 +66,7 @@ func (v *Volume) AttachPrimary(link *Link, merge Merge) {
 	if !faultpoint.IsActive("ignore-peer-differences") {
 		v.unsynced.AddSet(merge.PeerDifferences)
 	}
-	if merge.Evidence[recovery.Local].HasLostWrites && merge.Evidence[recovery.Peer].HasLostWrites {
-		v.lossCount++
-	}
+	v.noteLostWrites(&merge)
 	v.linkCount++
 	v.primary.restart()
 	v.resume()

@@ -179,6 +179,10 @@ func (v *Volume) complete(op *operation, err error) {
 	if op.donor != nil {
 		v.completePart(op.donor, err)
 	}
+	if v.lostBlocks != nil && op.isFlush() && err == nil {
+		v.Go(func(t *task.Task) { v.completeFlushAfterLostWrites(t, op) })
+		return
+	}
 	v.completePart(op, err)
 }
 

@@ -109,11 +109,6 @@ func (v *Volume) handOverTail(donor, recipient *operation) {
 	v.locks.Shrink(&donor.lock, donor.header.Blocks)
 }
 
-// markSplit makes op fail if both nodes may lose one of its parts before the last one ends.
-func (v *Volume) markSplit(op *operation) {
-	op.isSplit, op.lossCount = !faultpoint.IsActive("acknowledge-lost-part"), v.lossCount
-}
-
 func (op *operation) dropLastBlock() {
 	op.header.Blocks.Count--
 	op.data, op.lacksTail = op.data[:len(op.data)-block.Size], false

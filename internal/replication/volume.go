@@ -107,6 +107,7 @@ type Volume struct {
 	peerAccount *bufferpool.Account
 
 	guestQueues
+	lostWrites
 	primary primary
 
 	// While there is a link, either caller or secondary is set.
@@ -137,8 +138,6 @@ type guestQueues struct {
 	locks                 ordering.Locks[*lockOwner]
 	// abortCount increases to fail every operation that has already started.
 	abortCount uint64
-	// lossCount counts the links before which both nodes may have lost unflushed writes.
-	lossCount uint64
 	// guestRequestCount is the part of activeCount that belongs to guests.
 	guestRequestCount int
 	freeOperations    []*operation

@@ -65,7 +65,7 @@ func (f *logFile) writePages() {
 		index += count
 	}
 	copy(f.openPage, current[:current.getLength()])
-	f.openPage.setField(committedOffset, int64(f.log.GetCommitted()))
+	f.log.storeCommitted(f.openPage)
 	f.openPage.updateCRC()
 	writes = writes[:len(writes)+1]
 	writes[len(writes)-1].Offset, writes[len(writes)-1].Data = f.nextSlot*block.Size, f.openPage

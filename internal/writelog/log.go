@@ -105,13 +105,22 @@ func (l *Log) closePage() {
 	if index-l.GetCommittedByBoth().getPageIndex() >= tailPageCount || index-l.layout.Start.getPageIndex() >= l.layout.PageCount {
 		panic("writelog: entries were appended although HasSpareRoom was false")
 	}
-	l.current.setField(committedOffset, int64(l.GetCommitted()))
+	l.storeCommitted(l.current)
 	l.current[closedOffset] = 1
 	l.current.updateCRC()
 	l.openPage(index)
 	if l.getLag() >= commitLag {
 		l.Commit(getPageOffset(index), BothFiles, nil)
 	}
+}
+
+// storeCommitted makes p name only what both files hold. Otherwise a page of the mirror would make the loss of the first file a gap.
+func (l *Log) storeCommitted(p page) {
+	committed := l.GetCommittedByBoth()
+	if faultpoint.IsActive("page-names-first-file-offset") {
+		committed = l.GetCommitted()
+	}
+	p.setField(committedOffset, int64(committed))
 }
 
 func (l *Log) openPage(index int64) {

@@ -189,6 +189,18 @@ func TestLostTailIsReportedUntilItIsRecorded(t *testing.T) {
 	}
 }
 
+func TestTornCommitOfMirrorIsNoGapAfterLossOfFirstFile(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendPages(3)
+	require.NoError(t, f.commit(FirstFile))
+	f.appendPages(2)
+	require.NoError(t, f.commit(BothFiles))
+	f.host.PowerOff()
+	f.host.Disk.SetBlock(testPaths[1], slotCount+1, nil)
+	f.host.Disk.RemoveFile(testPaths[0])
+	f.requireRecovery(0)
+}
+
 func TestGapIsDetected(t *testing.T) {
 	restoreBoth := func(f *fixture, old world.DiskSnapshot) {
 		for _, path := range testPaths {

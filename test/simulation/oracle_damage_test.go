@@ -37,7 +37,10 @@ func (o *oracle) recordDamage(id membership.Node, inject func(), causes ...diver
 	o.requireIntactCopies()
 	var originals [][]byte
 	for b := range o.iterateBlocks() {
-		originals = append(originals, o.getCopy(id, b))
+		content := o.getCopy(id, b)
+		if originals = append(originals, content); bytes.Equal(content, o.getCopy(id.Peer(), b)) && o.isValid(b, content) {
+			b.newest = content // A write that ends with its process reaches the disk unobserved.
+		}
 	}
 	inject()
 	for b := range o.iterateBlocks() {

@@ -45,6 +45,8 @@ func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op)
 		name := cmp.Or(volume, strings.TrimSuffix(filepath.Base(path), ".img"))
 		replica.failedReads = append(replica.failedReads, volumeRange{name, op.Offset, int64(len(op.Data))})
 		o.noteFailedMetadataRead(id, path)
+	case op.Kind == store.Write && path == superblockPath:
+		replica.superblockWrittenAt = o.g.Now()
 	case volume == "":
 	case op.Kind == store.Write || op.Kind == store.Discard || op.Kind == store.WriteZeros:
 		length := op.Length
@@ -150,6 +152,13 @@ func (o *oracle) noteWriteEnd(volume string, w *write) {
 	if !w.isSaved {
 		o.markUncertain(volume, w)
 		o.noteFault()
+	} else if slices.ContainsFunc(o.listBlocks(volume, w.offset, w.length), func(b *blockState) bool {
+		return slices.ContainsFunc(b.damages, func(d *damage) bool { return d.time > w.startedAt })
+	}) {
+		// A copy of the previous version is no longer intact, and a fault may have taken w from both disks.
+		disturbedAt := o.disturbedAt
+		o.noteFault()
+		o.disturbedAt = disturbedAt
 	}
 }
 

@@ -35,7 +35,7 @@ func (o *oracle) noteFault() {
 			}
 			// Several damaged blocks look like a rollback, after which a torn or unlogged write is no longer accepted.
 			if b.isUncertain && slices.Contains(o.replicas[id].apparentRollbacks, b.volume) {
-				if b.allowCauses([]membership.Node{id}, divergence.OldDisk); areTailsLost && !g.isExcluded(id) && o.countDamagedBlocks(id, b.volume) > 1 {
+				if b.allowCauses([]membership.Node{id}, divergence.OldDisk); areTailsLost && !g.isExcluded(id) {
 					o.markLost(b)
 				}
 			}
@@ -158,7 +158,7 @@ func (o *oracle) checkSoleReplica() {
 		return
 	}
 	o.mayNeedOperator = true
-	if r.rolledBackTo < g.excludedAt || r.powerLostAt < g.excludedAt {
+	if r.rolledBackTo < o.exclusionStoredAt || r.powerLostAt < g.excludedAt {
 		return
 	}
 	var lastAcknowledgedAt time.Duration
@@ -196,7 +196,11 @@ func (o *oracle) noteForcedPromotion(id membership.Node) {
 	o.hasForcedPromotion = true
 	for b := range o.iterateBlocks() {
 		b.allowCauses(bothNodes, divergence.ForcedPromotion, divergence.Undecided, divergence.UncleanRestart)
-		if o.isValid(b, o.getCopy(id, b)) {
+		if content := o.getCopy(id, b); o.isValid(b, content) {
+			// The excluded node has the checksum of a rejection, and cannot know that a later write has made its zeros valid again.
+			if o.g.isExcluded(id) && b.lostAt > o.g.excludedAt && bytes.Equal(content, zeroContent) {
+				o.markLost(b)
+			}
 			continue
 		}
 		o.acceptLoss(b)

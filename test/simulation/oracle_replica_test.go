@@ -29,9 +29,10 @@ type replicaState struct {
 	// rolledBackTo is the time of the state to which its metadata has returned, and evidenceLostAt that of the fault.
 	rolledBackTo, evidenceLostAt time.Duration
 	// impededAt is the latest time at which its process or disk was seen not to work.
-	impededAt          time.Duration
-	powerLostAt        time.Duration
-	hasExchangedImages bool
+	impededAt           time.Duration
+	powerLostAt         time.Duration
+	hasExchangedImages  bool
+	superblockWrittenAt time.Duration
 	// hasLostTail means that the node has lost power or its metadata since the pair was last in sync.
 	hasLostTail bool
 	// wasImpaired stays set after the node has caught up.
@@ -108,6 +109,7 @@ func (o *oracle) noteLogLoss(id membership.Node) {
 		for _, name := range volumeNames {
 			o.noteRollback(id, name, o.healthyAt-logCommitTime)
 		}
+		o.noteMetadataRollback(id, o.healthyAt-logCommitTime)
 		o.noteTailLoss(id)
 	}
 }

@@ -39,6 +39,8 @@ type oracle struct {
 	settledUntil time.Duration
 	// syncFailedAt is the latest time at which a node may not have seen the failure of a sync yet.
 	syncFailedAt time.Duration
+	// exclusionStoredAt is when the sole node stored its intention to exclude the peer. A later backup differs from it only by writes.
+	exclusionStoredAt time.Duration
 	// mayNeedOperator means that the only listed replica has lost its metadata.
 	mayNeedOperator    bool
 	hasForcedPromotion bool
@@ -83,6 +85,9 @@ func newOracle(g *guests, indexes []int64) *oracle {
 	recordSwap := g.Witness.OnSwap
 	g.Witness.OnSwap = func(sender membership.Node, previous, next membership.Record) {
 		recordSwap(sender, previous, next)
+		if next.Degraded && !previous.Degraded && g.excludedAt == g.Now() {
+			o.exclusionStoredAt = o.replicas[next.Primary].superblockWrittenAt
+		}
 		// A late rejoin lists the peer, which has synced no unflushed write, after the primary has lost its store.
 		if previous.Degraded && !next.Degraded && o.replicas[next.Primary].evidenceLostAt > g.excludedAt && !previous.IsForced {
 			o.noteCacheLoss(next.Primary)

@@ -1,0 +1,86 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"twindisk/internal/block"
+	"twindisk/internal/bufferpool"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
+	"twindisk/internal/task"
+	"twindisk/internal/wire"
+)
+
+// This file keeps the promises of a flush and of a split write across a power loss or a failed sync.
+
+const (
+	lostWriteParallelism = 16
+	lostWriteRetryDelay  = 100 * time.Millisecond
+)
+
+// lostWrites is what the primary knows about acknowledged writes that a listed node may lack.
+type lostWrites struct {
+	// lostBlocks, unless it is nil, holds the blocks of those writes until both nodes have synced them.
+	lostBlocks *rangeset.Set
+	// lossCount counts the links before which both nodes may have lost writes.
+	lossCount uint64
+}
+
+// noteLostWrites follows the start of a link.
+func (v *Volume) noteLostWrites(merge *Merge) {
+	local, peer := &merge.Evidence[recovery.Local], &merge.Evidence[recovery.Peer]
+	if local.HasLostWrites && peer.HasLostWrites {
+		v.lossCount++
+	}
+	if v.lostBlocks = nil; local.IsListed && peer.IsListed && (local.HasLostWrites || peer.HasLostWrites) && !faultpoint.IsActive("flush-skips-lost-write") {
+		v.lostBlocks = v.Replica.CollectRecorded()
+		v.lostBlocks.AddSet(merge.PeerRecorded)
+	}
+}
+
+// markSplit makes op fail if both nodes may lose one of its parts before the last one ends.
+func (v *Volume) markSplit(op *operation) {
+	op.isSplit, op.lossCount = !faultpoint.IsActive("acknowledge-lost-part"), v.lossCount
+}
+
+// completeFlushAfterLostWrites delays the reply to a flush that both nodes have executed. It holds no lock, so later writes go on.
+func (v *Volume) completeFlushAfterLostWrites(t *task.Task, op *operation) {
+	for v.lostBlocks != nil {
+		if v.isAborted(op) || v.policy.Refusing && !v.isServing() {
+			v.completePart(op, block.ErrUnavailable)
+			return
+		}
+		// A node that has excluded its peer holds and has synced every write.
+		if blocks := v.lostBlocks; !v.isStandalone() && !v.copyLostWrites(t, blocks) {
+			t.Sleep(lostWriteRetryDelay)
+		} else if v.lostBlocks == blocks {
+			v.lostBlocks = nil
+		}
+	}
+	v.completePart(op, nil)
+}
+
+// copyLostWrites reports whether blocks are compared and durable on both nodes. The resync handles any error.
+func (v *Volume) copyLostWrites(t *task.Task, blocks *rangeset.Set) bool {
+	c := v.caller
+	if c == nil {
+		return false
+	}
+	blocks.RetainSet(v.unsynced)
+	var chunks []rangeset.Range
+	for run := range blocks.Runs(v.GetBlocks()) {
+		for first := run.First; first < run.End(); first += wire.MaxBlockCount {
+			chunks = append(chunks, rangeset.Range{First: first, Count: wire.MaxBlockCount}.Intersect(run))
+		}
+	}
+	err := task.ForEach(t, chunks, lostWriteParallelism, func(t *task.Task, chunk rangeset.Range) error {
+		if !v.unsynced.Overlaps(chunk) {
+			return nil
+		}
+		_, err := v.Reconcile(t, Job{Blocks: chunk, Buffer: bufferpool.AllocateAligned(int(chunk.Count) * block.Size), Seed: uint64(v.Now())})
+		return err
+	})
+	return err == nil && v.caller == c && !slices.ContainsFunc(chunks, v.unsynced.Overlaps) && v.Checkpoint(t) == nil
+}
