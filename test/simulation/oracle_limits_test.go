@@ -91,7 +91,9 @@ func (o *oracle) holdsIntactCopy(id membership.Node, b *blockState, d *damage) b
 	if id == d.node && bytes.Equal(content, d.content) || o.g.isExcluded(id) && b.lateWriter != nil && b.lateWriter == o.g.Hosts[id].Process() {
 		return false
 	}
-	return (bytes.Equal(content, d.original) || (bytes.Equal(content, b.newest) || o.g.lostCacheAt[id] == 0 && o.holdsFlushedVersion(id, b)) && o.isListed(id)) &&
+	// A fault may have replaced a later version that both nodes had completed.
+	isUndamaged := !slices.ContainsFunc(b.damages, func(d *damage) bool { return d.node == id && !d.isRepaired && bytes.Equal(d.content, content) })
+	return (bytes.Equal(content, d.original) || (bytes.Equal(content, b.newest) || isUndamaged && o.g.lostCacheAt[id] == 0 && o.holdsFlushedVersion(id, b)) && o.isListed(id)) &&
 		o.matchesWrites(b, content, func(w *write) bool { return w.content == nil })
 }
 
