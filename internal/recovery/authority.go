@@ -19,13 +19,25 @@ func (b *Block) findAuthorities() {
 			e.IsListed = side == Local && b.IsAlone || !b.IsAlone && (e.IsListed || !b.AwaitsMerge)
 		}
 	}
-	b.AwaitsMerge = b.AwaitsMerge || b.Origin != nil
+	if b.AwaitsMerge = b.AwaitsMerge || b.Origin != nil; !b.AwaitsMerge && !b.IsAlone && !faultpoint.IsActive("compared-evidence-counts") {
+		b.dropComparedEvidence()
+	}
 	for _, side := range bothSides {
 		own, other := b.getSides(side)
 		// Without its checksum, only a record, a listed peer or an equal copy can tell the content from damage.
 		isUnprovable := own.HasLostSum && len(own.Versions) == 0 && !other.IsListed && !b.areEqual() && !faultpoint.IsActive("lost-checksum-keeps-authority")
 		isOutdated := own.Sets.Has(blockset.Outdated) && !faultpoint.IsActive("trust-outdated-checksums")
 		own.isAuthority = (own.IsListed || !b.IsAlone && faultpoint.IsActive("trust-excluded-checksums")) && !isOutdated && !isUnprovable
+	}
+}
+
+// dropComparedEvidence removes the records and sets that a comparison has settled, and that a node keeps until the next checkpoint.
+func (b *Block) dropComparedEvidence() {
+	for side := range b.Sides {
+		e := &b.Sides[side]
+		for e.Sets &^= blockset.AwaitingMerge; len(e.Versions) > 0 && e.Versions[0].Position < b.EraStart; {
+			e.Versions = e.Versions[1:]
+		}
 	}
 }
 

@@ -122,6 +122,11 @@ func (e *Evidence) hasVersion(matches func(Version) bool) bool {
 	return slices.ContainsFunc(e.Versions, matches)
 }
 
+// HasDroppedWrite reports that a failed sync may have undone a write to the block.
+func (e *Evidence) HasDroppedWrite() bool {
+	return e.hasVersion(func(v Version) bool { return v.Outcome == Dropped })
+}
+
 // knows reports that sum is that of a version in the node's table or log.
 func (e *Evidence) knows(sum checksum.Sum) bool {
 	return e.Stored == sum || e.hasVersion(func(v Version) bool { return v.Sum == sum })

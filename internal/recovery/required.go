@@ -37,10 +37,15 @@ func (b *Block) findPosition(side Side, claim Version) writelog.Position {
 			claim.Position = max(claim.Position, version.Position)
 		}
 	}
+	return claim.Position
+}
+
+// findOwnRecord orders a claim of side by a record that has lost only the entry of its sync. The opposite node has forgotten no later write.
+func (b *Block) findOwnRecord(side Side, claim Version) writelog.Position {
+	own, other := b.getSides(side)
 	for _, version := range own.Versions {
-		// This one may have lost only the entry of the write's sync. The other has forgotten no later write.
-		if version.Sum == claim.Sum && version.Position > other.Checkpoint && claim.Position == 0 && len(other.Versions) == 0 && !faultpoint.IsActive("ignore-record-of-stored-checksum") {
-			claim.Position = version.Position
+		if version.Sum == claim.Sum && version.Position > other.Checkpoint {
+			claim.Position = max(claim.Position, version.Position)
 		}
 	}
 	return claim.Position
@@ -51,6 +56,9 @@ func (b *Block) findPosition(side Side, claim Version) writelog.Position {
 func (b *Block) findRequired() (required Version, hasConflict bool) {
 	older, hasOlder := b.findClaim(Local)
 	newer, hasNewer := b.findClaim(Peer)
+	if hasOlder && hasNewer && older.Position == newer.Position && older.Sum != newer.Sum && !faultpoint.IsActive("ignore-record-of-stored-checksum") {
+		older.Position, newer.Position = b.findOwnRecord(Local, older), b.findOwnRecord(Peer, newer)
+	}
 	if !hasNewer || hasOlder && older.Position > newer.Position {
 		older, hasOlder, newer, hasNewer = newer, hasNewer, older, hasOlder
 	}
@@ -117,7 +125,9 @@ func (b *Block) mayLackAcknowledgedWrite(side Side, rank uint64) bool {
 	if authority == nil {
 		return false
 	}
-	index := slices.IndexFunc(authority.Versions, func(v Version) bool { return v.Outcome == Unconfirmed && uint64(v.Position) >= rank })
+	index := slices.IndexFunc(authority.Versions, func(v Version) bool {
+		return v.Outcome == Unconfirmed && uint64(v.Position) >= rank && (!v.WasInFlight || faultpoint.IsActive("write-in-flight-may-be-flushed"))
+	})
 	if authority != &b.Sides[side] {
 		// The log of a promoted node that was rolled back is older than its image.
 		return index >= 0 && !faultpoint.IsActive("excluded-copy-beats-unconfirmed-write") ||

@@ -140,13 +140,13 @@ func (r *Replica) GetCheckpoint() writelog.Position { return r.state.Checkpoint 
 // depends on an entry that only the first file has, so the loss of that file must not count as a gap.
 func (r *Replica) GetLogOffset() writelog.Offset {
 	if !r.state.IsConnected {
-		return r.log.GetCommittedByBoth()
+		return r.log.GetRedundant()
 	}
 	return r.log.GetCommitted()
 }
 
 // GetMirroredLogOffset is GetLogOffset for a replica whose peer is connected, but is no authority.
-func (r *Replica) GetMirroredLogOffset() writelog.Offset { return r.log.GetCommittedByBoth() }
+func (r *Replica) GetMirroredLogOffset() writelog.Offset { return r.log.GetRedundant() }
 
 // GetFailure returns why the replica refuses writes and syncs, or nil.
 func (r *Replica) GetFailure() error { return r.failure }

@@ -66,6 +66,7 @@ func (v *Volume) AttachPrimary(link *Link, merge Merge) {
 	if !faultpoint.IsActive("ignore-peer-differences") {
 		v.unsynced.AddSet(merge.PeerDifferences)
 	}
+	v.damage = damageCounter{isMerging: true}
 	v.noteLostWrites(&merge)
 	v.linkCount++
 	v.primary.restart()
@@ -106,7 +107,7 @@ func (v *Volume) FinishMerge(t *task.Task) error {
 	if v.link == nil {
 		return ErrNoLink // The node may have written alone since.
 	}
-	v.evidence = [2]recovery.VolumeEvidence{{IsListed: true}, {IsListed: true}}
+	v.evidence, v.damage = [2]recovery.VolumeEvidence{{IsListed: true}, {IsListed: true}}, damageCounter{}
 	return v.handleDiskError(v.Replica.FinishMerge(t))
 }
 

@@ -103,6 +103,9 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 		return Outcome{}, err
 	}
 	runs := r.planRuns()
+	if err := v.escalateMerge(t); err != nil {
+		return Outcome{}, err
+	}
 	if err := r.keepOverwritten(t, runs); err != nil {
 		return Outcome{}, err
 	}
@@ -188,6 +191,7 @@ func (r *reconciliation) planRuns() (runs []plannedRun) {
 func (r *reconciliation) planBlock(index int) plan {
 	b := r.collectEvidence(index)
 	decision, sum := recovery.Decide(b)
+	r.volume.damage.countDamage(&b, decision)
 	isRefused := decision.Action == recovery.Reject || decision.Action == recovery.Retry
 	if r.job.Chosen != nil && (decision.Action == recovery.Refer || isRefused && r.job.AcceptsLoss) {
 		decision.Action, decision.Source, decision.KeepsOverwritten, decision.NamesOpposite = recovery.Overwrite, r.getSide(*r.job.Chosen), true, false

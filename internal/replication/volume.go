@@ -121,6 +121,7 @@ type Volume struct {
 	unsynced     *rangeset.Set
 	evidence     [2]recovery.VolumeEvidence
 	hasUncertain bool
+	damage       damageCounter
 	// failedWriteCount counts the failed guest writes that either node may hold.
 	failedWriteCount uint64
 

@@ -175,6 +175,14 @@ func (l *Log) hasCommittedBoth() bool { return l.files[0].hasCommitted && l.file
 // GetCommittedByBoth returns the offset up to which both files are durable.
 func (l *Log) GetCommittedByBoth() Offset { return min(l.files[0].committed, l.files[1].committed) }
 
+// GetRedundant returns the offset up to which the entries survive the loss of either file.
+func (l *Log) GetRedundant() Offset {
+	if faultpoint.IsActive("unbounded-group-log") {
+		return l.GetCommittedByBoth()
+	}
+	return max(l.GetCommittedByBoth(), l.member.committed)
+}
+
 func (l *Log) getLag() int64 { return l.current.getIndex() - l.GetCommittedByBoth().getPageIndex() }
 
 // GetUsage returns the bytes that Trim could free, and the capacity.

@@ -191,6 +191,8 @@ func TestLostTailIsReportedUntilItIsRecorded(t *testing.T) {
 
 func TestTornCommitOfMirrorIsNoGapAfterLossOfFirstFile(t *testing.T) {
 	f := newFixture(t, 1)
+	f.appendWrites(1)
+	require.NoError(t, f.commit(BothFiles))
 	f.appendPages(3)
 	require.NoError(t, f.commit(FirstFile))
 	f.appendPages(2)

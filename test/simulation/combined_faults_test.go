@@ -7,6 +7,7 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/membership"
+	"twindisk/internal/writelog"
 	"twindisk/test/simulation/world"
 )
 
@@ -163,5 +164,45 @@ func TestFlushWaitsUntilLostWriteIsOnBothDisks(t *testing.T) {
 		requireNoError(c.execute(coldVolume, &block.Request{Op: block.OpFlush}))
 		isDurable := bytes.Equal(disk.GetDurableBlock(coldPath, 0), peerDisk.GetDurableBlock(coldPath, 0))
 		require(isDurable || c.isExcluded(faultyNode), "node %s is listed, and lacks a flushed write", faultyNode)
+	})
+}
+
+func TestStaleGroupLogOfBusySoleNodeIsNoticed(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.writeWithoutSecondary()
+		c.RunFor(settleTime)
+		disk := c.Hosts[c.primary].Disk
+		backup := disk.TakeSnapshot()
+		for index := range int64(12) {
+			requireNoError(c.writeBlocks(c.primary, coldVolume, index, 1))
+			c.RunFor(200 * time.Millisecond) // The volume is never idle, so only the group log has these records.
+		}
+		c.cutPower(c.primary)
+		for _, suffix := range writelog.GroupSuffixes {
+			disk.RestoreFile(backup, groupLogPath+suffix)
+		}
+		c.start(c.primary)
+		c.start(c.secondary)
+		c.requireRefusal(c.primary, "promote --force")
+	})
+}
+
+// The blocks that the node checks at its start are intact, and only the merge meets the old ones.
+func TestMergeThatFindsSeveralOldBlocksComparesWholeVolume(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		const blockCount, oldIndex = 8, 100
+		c.createColdVolume()
+		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, blockCount))
+		requireNoError(c.writeBlocks(c.primary, coldVolume, oldIndex-1, 3))
+		c.RunFor(settleTime)
+		c.crash(c.secondary)
+		c.awaitSoleServer(c.primary, 2*time.Second)
+		requireNoError(c.writeBlocks(c.primary, coldVolume, 1, 2))
+		for _, index := range []int64{1, 2, oldIndex} {
+			c.Hosts[c.secondary].Disk.SetBlock(coldPath, index, nil)
+		}
+		c.start(c.secondary)
+		c.awaitInSync()
+		c.requireIdentical(coldVolume, oldIndex, 1)
 	})
 }

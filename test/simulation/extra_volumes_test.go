@@ -52,6 +52,9 @@ func (r *checkedRun) changeExtraVolume(membership.Node) {
 func (r *checkedRun) requireExtraVolumes() {
 	volumes, peerVolumes := r.getStatus(nodeA).Volumes, r.getStatus(nodeB).Volumes
 	require(slices.Equal(volumes, peerVolumes), "the catalogs differ: %+v and %+v", volumes, peerVolumes)
+	if r.oracle.mayLoseCatalogChange {
+		return
+	}
 	for index, expected := range r.extraVolumes {
 		name := getExtraName(index)
 		position := slices.IndexFunc(volumes, func(v admin.Volume) bool { return v.Name == name })

@@ -38,7 +38,7 @@ func (o *oracle) recordDamage(id membership.Node, inject func(), causes ...diver
 	var originals [][]byte
 	for b := range o.iterateBlocks() {
 		content := o.getCopy(id, b)
-		if originals = append(originals, content); bytes.Equal(content, o.getCopy(id.Peer(), b)) && o.isValid(b, content) {
+		if originals = append(originals, content); bytes.Equal(content, o.getCopy(id.Peer(), b)) && len(b.damages) == 0 {
 			b.newest = content // A write that ends with its process reaches the disk unobserved.
 		}
 	}

@@ -39,7 +39,9 @@ func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op)
 		}
 	case op.Kind == store.Sync:
 		for _, b := range o.blocks[volume] {
-			b.isUnsynced[id] = false
+			// A sync covers only the writes that had ended at its start.
+			disk := o.g.Hosts[id].Disk
+			b.isUnsynced[id] = b.isUnsynced[id] && !bytes.Equal(disk.GetDurableBlock(path, b.index), disk.GetCurrentBlock(path, b.index))
 		}
 	case op.Kind == store.Read && op.Err != nil:
 		name := cmp.Or(volume, strings.TrimSuffix(filepath.Base(path), ".img"))

@@ -55,7 +55,7 @@ func (o *oracle) noteFault() {
 			}
 			hasIntactCopy := o.holdsIntactCopy(nodeA, b, d) || o.holdsIntactCopy(nodeB, b, d)
 			// Without its tail and its copy, the only listed replica cannot tell whether the peer's copy is the newest flushed version.
-			isUnprovable := d.content == nil && b.isUncertain && g.lostCacheAt[d.node] != 0 && !o.isListed(d.node.Peer()) && !o.holdsLastWrites(d.node.Peer(), b)
+			isUnprovable := d.content == nil && b.isUncertain && g.lostCacheAt[d.node] != 0 && !o.hasEvidence(d.node.Peer()) && !o.holdsLastFlushedWrites(d.node.Peer(), b)
 			if !hasIntactCopy || isUnprovable {
 				o.markLost(b)
 			}
@@ -84,6 +84,11 @@ func (o *oracle) isListed(id membership.Node) bool {
 	return !o.g.isExcluded(id) && !o.replicas[id].hasLostEvidence
 }
 
+// hasEvidence is isListed for a node whose log is also complete.
+func (o *oracle) hasEvidence(id membership.Node) bool {
+	return o.isListed(id) && !o.replicas[id].mayLackCommittedRecords()
+}
+
 // holdsIntactCopy reports whether id holds the version that d destroyed, or is listed and holds the newest version.
 // An older version will do if it is flushed, and the log of id can prove that no later one was acknowledged.
 func (o *oracle) holdsIntactCopy(id membership.Node, b *blockState, d *damage) bool {
@@ -105,7 +110,9 @@ func (o *oracle) isAmbiguous(b *blockState, d *damage, hasIntactCopy bool) bool 
 		// Once both tails are lost, any block of an intent region may hold an unlogged write.
 		return !hasIntactCopy && !g.record.Degraded && o.replicas[nodeA].hasLostTail && o.replicas[nodeB].hasLostTail
 	}
-	return !hasIntactCopy || !o.isListed(peer) || g.lostCacheAt[peer] != 0 && !o.holdsFlushedVersion(peer, b)
+	// A peer that cannot prove its image current is no evidence against a later write that d.node may have flushed.
+	isUnproven := !o.hasEvidence(peer) && g.lostCacheAt[d.node] != 0 && !o.holdsLastFlushedWrites(peer, b)
+	return !hasIntactCopy || !o.isListed(peer) || isUnproven || g.lostCacheAt[peer] != 0 && !o.holdsFlushedVersion(peer, b)
 }
 
 // holdsFlushedVersion reports whether only flushed writes can have given the copy of b on id its content. Unlike stamps, zeros can stem from several.
@@ -174,6 +181,7 @@ func (o *oracle) checkSoleReplica() {
 	if r.rolledBackTo < lastAcknowledgedAt-rollbackWindow {
 		return
 	}
+	o.mayLoseCatalogChange = true
 	for b := range o.iterateBlocks() {
 		for w := range o.iterateWrites(b) {
 			if w.getEndTime() > max(g.excludedAt, r.rolledBackTo-resultCommitTime) && w.startedAt <= max(r.evidenceLostAt, r.powerLostAt) {
@@ -212,12 +220,13 @@ func (o *oracle) noteForcedPromotion(id membership.Node) {
 	}
 }
 
-// holdsLastWrites reports whether each sector of the copy of b on id holds the last write that a guest has submitted.
-func (o *oracle) holdsLastWrites(id membership.Node, b *blockState) bool {
+// holdsLastFlushedWrites reports whether each sector of the copy of b on id holds the last write that a guest has submitted.
+// That write must be flushed, since otherwise no log need have its checksum.
+func (o *oracle) holdsLastFlushedWrites(id membership.Node, b *blockState) bool {
 	content := o.getCopy(id, b)
 	for offset := int64(0); offset < int64(len(content)); offset += block.SectorSize {
 		sector := (b.index*block.Size + offset) / block.SectorSize
-		if writes := o.g.histories[b.volume].list(sector); !writes[len(writes)-1].matches(sector, content[offset:][:block.SectorSize]) {
+		if writes := o.g.histories[b.volume].list(sector); !writes[len(writes)-1].isFlushed || !writes[len(writes)-1].matches(sector, content[offset:][:block.SectorSize]) {
 			return false
 		}
 	}

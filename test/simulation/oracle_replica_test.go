@@ -13,6 +13,7 @@ import (
 
 const (
 	metadataDirectory = "/metadata/"
+	groupLogPath      = metadataDirectory + "group-log"
 	mirrorSuffix      = ".mirror"
 	// rollbackWindow bounds the age of the position that a node which serves alone has last given the witness: 2 s between renewals, and a lease of 9 s.
 	rollbackWindow = 11 * time.Second
@@ -90,7 +91,11 @@ func (o *oracle) noteMetadataDamage(id membership.Node, paths ...string) {
 		// A node reads its checksums on demand, and its other files when it starts.
 		r.damagedFiles[path] = r.damagedFiles[path] || o.g.isRunning(id) || strings.Contains(path, ".checksums")
 	}
-	if losesEvidence {
+	isDamaged := func(suffix string) bool { _, isListed := r.damagedFiles[groupLogPath+suffix]; return isListed }
+	if slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(path, groupLogPath) }) && isDamaged("") && isDamaged(mirrorSuffix) && isDamaged(mirrorSuffix+"2") {
+		// The superblock exposes the loss of any older entry.
+		o.noteEvidenceLoss(id, max(o.exclusionStoredAt, r.superblockWrittenAt-logCommitTime))
+	} else if losesEvidence {
 		o.noteEvidenceLoss(id, 0) // The other files expose even an intact older version.
 	} else if impairs {
 		r.isImpaired, r.wasImpaired = true, true
@@ -117,6 +122,9 @@ func (o *oracle) noteLogLoss(id membership.Node) {
 // noteEvidenceLoss records that the metadata of id is gone, or is that of the time rolledBackTo.
 func (o *oracle) noteEvidenceLoss(id membership.Node, rolledBackTo time.Duration) {
 	r := &o.replicas[id]
+	if r.hasLostEvidence && r.evidenceLostAt < o.g.Now() {
+		r.powerLostAt = o.g.Now() // A node that has replaced its metadata has replaced its tails too.
+	}
 	r.isImpaired, r.hasLostEvidence, r.wasImpaired, r.rolledBackTo, r.evidenceLostAt = true, true, true, rolledBackTo, o.g.Now()
 	for b := range o.iterateBlocks() {
 		for _, d := range b.damages {

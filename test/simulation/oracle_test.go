@@ -44,6 +44,8 @@ type oracle struct {
 	// mayNeedOperator means that the only listed replica has lost its metadata.
 	mayNeedOperator    bool
 	hasForcedPromotion bool
+	// mayLoseCatalogChange means that it was rolled back by less than the witness can notice.
+	mayLoseCatalogChange bool
 }
 
 // blockState is the ground truth about one block of a volume.
