@@ -194,6 +194,9 @@ func TestMergeThatFindsSeveralOldBlocksComparesWholeVolume(t *testing.T) {
 		c.createColdVolume()
 		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, blockCount))
 		requireNoError(c.writeBlocks(c.primary, coldVolume, oldIndex-1, 3))
+		for index := range int64(8) {
+			requireNoError(c.writeBlocks(c.primary, coldVolume, 200+index, 1))
+		}
 		c.RunFor(settleTime)
 		c.crash(c.secondary)
 		c.awaitSoleServer(c.primary, 2*time.Second)

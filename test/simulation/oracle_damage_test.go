@@ -60,7 +60,7 @@ func (o *oracle) addDamage(id membership.Node, b *blockState, original []byte, c
 		return nil
 	}
 	o.g.Tracef("oracle: block %d of %s is damaged on %s", b.index, b.volume, id)
-	d.needsReport = o.isValid(b, original) && !o.replicas[id].hasLostEvidence
+	d.needsReport = o.isDetectable(d) && !o.replicas[id].hasLostEvidence
 	for _, earlier := range b.damages {
 		if earlier.node == id && !earlier.isRepaired && o.isValid(b, d.content) {
 			earlier.needsReport = false // d has undone it.
@@ -70,6 +70,12 @@ func (o *oracle) addDamage(id membership.Node, b *blockState, original []byte, c
 	b.damages = append(b.damages, d)
 	b.allowCauses([]membership.Node{id}, causes...)
 	return d
+}
+
+// isDetectable reports whether d has destroyed a valid copy. A restore may instead undo earlier damage, and leave two equal valid copies.
+func (o *oracle) isDetectable(d *damage) bool {
+	b := d.block
+	return o.isValid(b, d.original) && (!o.isValid(b, d.content) || !bytes.Equal(d.content, o.getCopy(d.node.Peer(), b)) || len(b.damages) == 0 || b.damages[0] == d)
 }
 
 // redirection is a block of a write that the disk is about to drop, or to write to target.

@@ -20,6 +20,9 @@ import (
 // logCommitTime bounds how long the newest entries of a healthy node's log stay volatile: until the next periodic checkpoint.
 const logCommitTime = 3 * time.Second
 
+// repairRetryTime bounds how long an in-sync pair waits before it repeats a repair that a full disk has refused.
+const repairRetryTime = 11 * time.Second
+
 // observeOperation follows the effect of each disk operation of id.
 func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op) {
 	volume, replica := o.getVolume(id, path), &o.replicas[id]
@@ -152,6 +155,9 @@ func (o *oracle) noteWriteEnd(volume string, w *write) {
 	}
 	delete(o.inFlight, w)
 	if !w.isSaved {
+		for _, b := range o.listBlocks(volume, w.offset, w.length) {
+			b.hasFailedInSync = b.hasFailedInSync || o.g.Hosts[nodeA].Disk.Faults.IsFull && o.g.Hosts[nodeB].Disk.Faults.IsFull
+		}
 		o.markUncertain(volume, w)
 		o.noteFault()
 	} else if slices.ContainsFunc(o.listBlocks(volume, w.offset, w.length), func(b *blockState) bool {
@@ -222,7 +228,8 @@ func (o *oracle) noteInSync() {
 		}
 	}
 	for b := range o.iterateBlocks() {
-		b.isUncertain, b.lateWriter = false, nil
+		b.hasFailedInSync = b.hasFailedInSync && o.g.Now() < max(o.replicas[nodeA].impededAt, o.replicas[nodeB].impededAt)+repairRetryTime
+		b.isUncertain, b.lateWriter = b.hasFailedInSync, nil
 		if len(b.damages) == 1 && b.damages[0].needsResync && !o.mayBeLost(b) {
 			id := b.damages[0].node
 			require(o.isValid(b, o.getCopy(id, b)), "the pair is in sync, but node %s lacks block %d of %s", id, b.index, b.volume)

@@ -57,6 +57,8 @@ type blockState struct {
 	damages []*damage
 	// isUncertain means that a fault has left open which writes the block holds, and the pair has not been in sync since.
 	isUncertain bool
+	// hasFailedInSync means that both disks have refused a write, which the nodes compare only once a repair succeeds.
+	hasFailedInSync bool
 	// isUnsynced means, for each node, that its disk has written the block since its latest sync.
 	isUnsynced [2]bool
 	// writtenAt is, for each node, the time at which its disk last wrote the block.

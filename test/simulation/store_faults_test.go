@@ -80,7 +80,7 @@ func (r *checkedRun) replaceStore(id membership.Node, b backup, replace func()) 
 	o.noteEvidenceLoss(id, b.time)
 	defer o.watchImageSizes(id)()
 	for _, d := range o.recordDamage(id, replace, divergence.OldDisk, divergence.ChecksumMismatch) {
-		d.needsResync, d.needsReport = true, b.isComplete && !wasImpaired && !o.mayNeedOperator && o.isValid(d.block, d.original)
+		d.needsResync, d.needsReport = true, b.isComplete && !wasImpaired && !o.mayNeedOperator && o.isDetectable(d)
 	}
 	for _, name := range volumeNames {
 		if b.time > 0 {
