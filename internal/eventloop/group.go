@@ -16,11 +16,9 @@ import (
 // Invariant: if a loop is ready or nobody polls, then a worker is active or being
 // interrupted, or the armed watchdog will start one.
 type Group struct {
-	poller      *poller
-	offloader   offloader
-	loadAverage *os.File
-	// isPolling is true while a worker owns the poller. It is written under mutex.
-	isPolling       atomic.Bool
+	poller          *poller
+	offloader       offloader
+	loadAverage     *os.File
 	hasSpareWorkers atomic.Bool
 
 	mutex  spinMutex
@@ -36,8 +34,12 @@ type Group struct {
 	idleWorkers []*worker
 	stateCounts [workerStateCount]int
 
-	isPollerAsleep, isClosed, isReleased bool
-	pollTime                             time.Duration
+	// spinnerCount counts the workers that spin. hasSleeper means that one sleeps for events, and isInterrupted that it is being woken.
+	spinnerCount              int
+	hasSleeper, isInterrupted bool
+	isClosed, isReleased      bool
+	// pollTime is the time of the latest poll, and turnEnd the end of the latest turn.
+	pollTime, turnEnd time.Duration
 }
 
 // NewGroup returns a group without loops.
@@ -115,11 +117,10 @@ func (w wakeUp) deliver() {
 // planWakeUp restores the group's invariant, and adds a worker if the load calls for one.
 func (g *Group) planWakeUp() wakeUp {
 	switch {
-	case g.isReleased:
-	case g.isPolling.Load():
-		// A spinning poller sees the queue by itself.
-		if !g.ready.isEmpty() && g.isPollerAsleep && !g.isClosed {
-			g.isPollerAsleep = false
+	case g.isReleased, g.spinnerCount > 0: // A spinning worker sees the queue by itself.
+	case g.hasSleeper:
+		if !g.ready.isEmpty() && !g.isInterrupted && !g.isClosed {
+			g.isInterrupted = true
 			return wakeUp{poller: g.poller}
 		}
 	case g.stateCounts[active] < g.getWorkerLimit() && (!g.ready.isEmpty() || !g.policy.isContended || g.stateCounts[active] == 0):

@@ -81,7 +81,7 @@ func (l *Loop) PostIdle(callback func()) {
 	g, deadline := l.group, l.turnTime+maxIdleWait
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.timers.idle.Push(timer{deadline, l, callback}); g.isPollerAsleep && !g.isClosed {
+	if g.timers.idle.Push(timer{deadline, l, callback}); g.hasSleeper && !g.isClosed {
 		g.timers.setAlarm(deadline, readMonotonic()) // This turn's worker may be about to become idle.
 	}
 }
@@ -106,7 +106,7 @@ func (l *Loop) After(delay time.Duration, callback func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	heap.Push(&g.timers.pending, &timer{now + min(delay, never-now), l, callback})
-	if g.isPollerAsleep && !g.isClosed {
+	if g.hasSleeper && !g.isClosed {
 		g.timers.setAlarm(never, now)
 	}
 }

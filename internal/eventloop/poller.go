@@ -10,12 +10,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// poller is the epoll instance of a group. Any goroutine may call interrupt,
-// and one worker at a time may call its other methods.
+// eventBuffer receives the events of one poll.
+type eventBuffer [64]unix.EpollEvent
+
+// poller is the epoll instance of a group. Any goroutine may call interrupt and
+// poll, and one worker at a time may call its other methods.
 type poller struct {
 	epollFD, interruptFD int
 	alarm                timerFD
-	events               [128]unix.EpollEvent
 
 	// parkFile is a second epoll instance, registered with Go's netpoller, that
 	// watches epollFD only during park. If the netpoller watched epollFD itself,
@@ -23,6 +25,7 @@ type poller struct {
 	parkFD         int
 	parkFile       *os.File
 	parkConnection syscall.RawConn
+	parkEvents     [1]unix.EpollEvent
 	isParkOverFn   func(uintptr) bool
 }
 
@@ -49,7 +52,7 @@ func newPoller() (*poller, error) {
 		p.close()
 		return nil, fmt.Errorf("create the event poller: %w", err)
 	}
-	p.isParkOverFn = func(uintptr) bool { return len(p.waitOnInstance(p.parkFD, 0)) > 0 }
+	p.isParkOverFn = func(uintptr) bool { return len(waitOnInstance(p.parkFD, p.parkEvents[:], 0)) > 0 }
 	return p, nil
 }
 
@@ -57,29 +60,33 @@ func (p *poller) close() {
 	_, _, _, _ = p.parkFile.Close(), unix.Close(int(p.alarm)), unix.Close(p.epollFD), unix.Close(p.interruptFD)
 }
 
-// poll returns the available events without blocking. They are valid until the next call.
-func (p *poller) poll() []unix.EpollEvent { return p.waitOnInstance(p.epollFD, 0) }
+// poll returns the available events without blocking.
+func (p *poller) poll(buffer *eventBuffer) []unix.EpollEvent {
+	return waitOnInstance(p.epollFD, buffer[:], 0)
+}
 
-func (p *poller) waitOnInstance(fd, timeoutMilliseconds int) []unix.EpollEvent {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(fd), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), uintptr(timeoutMilliseconds), 0, 0)
+func waitOnInstance(fd int, buffer []unix.EpollEvent, timeoutMilliseconds int) []unix.EpollEvent {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(fd), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), uintptr(timeoutMilliseconds), 0, 0)
 	if errno != 0 {
 		return nil
 	}
-	return p.events[:count]
+	return buffer[:count]
 }
 
 // wait blocks the thread until an event, the alarm or a signal.
-func (p *poller) wait() []unix.EpollEvent {
-	count, _ := unix.EpollWait(p.epollFD, p.events[:], -1)
-	return p.events[:max(count, 0)]
+func (p *poller) wait(buffer *eventBuffer) []unix.EpollEvent {
+	count, _ := unix.EpollWait(p.epollFD, buffer[:], -1)
+	return buffer[:max(count, 0)]
 }
 
 // waitUnannounced is wait without notice to the Go runtime, whose monitor thread would take the goroutine's
 // processor, and then wake every 20 µs. A preemption ends it. It has the lowest wake-up latency.
-func (p *poller) waitUnannounced() []unix.EpollEvent { return p.waitOnInstance(p.epollFD, -1) }
+func (p *poller) waitUnannounced(buffer *eventBuffer) []unix.EpollEvent {
+	return waitOnInstance(p.epollFD, buffer[:], -1)
+}
 
 // park blocks only the goroutine, which lets the runtime's monitor thread sleep too.
-func (p *poller) park() []unix.EpollEvent {
+func (p *poller) park(buffer *eventBuffer) []unix.EpollEvent {
 	err := unix.EpollCtl(p.parkFD, unix.EPOLL_CTL_MOD, p.epollFD, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
 	if err == nil {
 		err = p.parkConnection.Read(p.isParkOverFn)
@@ -87,7 +94,7 @@ func (p *poller) park() []unix.EpollEvent {
 	if err != nil {
 		panic(fmt.Sprintf("wait for events: %v", err)) // Both descriptors outlive the workers.
 	}
-	return p.poll()
+	return p.poll(buffer)
 }
 
 // interrupt ends the current or next wait or park. The eventfd is edge-triggered, and is never read.

@@ -25,7 +25,7 @@ type workerState uint8
 const (
 	// idle workers wait on their resume channel.
 	idle workerState = iota
-	// active workers poll, wait to poll, or run a turn.
+	// active workers spin, sleep for events, or run a turn.
 	active
 	// stalled workers are in a turn that outlasted the watchdog.
 	stalled
@@ -40,8 +40,9 @@ type worker struct {
 	state    workerState
 	isInTurn bool
 	spinner  cpu.Spinner
-	// now is the latest reading of the monotonic clock, and turnEnd the end of the latest turn.
-	now, turnEnd time.Duration
+	// now is the latest reading of the monotonic clock.
+	now    time.Duration
+	events eventBuffer
 }
 
 func (w *worker) setState(state workerState) {
@@ -73,14 +74,9 @@ func (w *worker) runStep() bool {
 		return w.waitUntilResumed()
 	}
 	g.timers.postExpired(w.now)
-	canPoll := !g.isPolling.Load() && !g.isClosed
+	canPoll := !g.hasSleeper && !g.isClosed
 	if canPoll && (!g.ready.isEmpty() && w.now-g.pollTime > pollInterval || g.ready.isEmpty() && g.timers.idle.Len() > 0) {
-		g.isPolling.Store(true)
-		g.mutex.Unlock()
-		events := g.poller.poll()
-		g.mutex.Lock()
-		g.dispatchLocked(events, w.now)
-		g.isPolling.Store(false)
+		w.spinUntil(0)
 	}
 	isIdle := g.ready.isEmpty() && g.timers.idle.Len() > 0 && !g.isClosed
 	if isIdle {
@@ -90,12 +86,14 @@ func (w *worker) runStep() bool {
 	case loop != nil:
 		w.runTurn(loop, isIdle)
 	case isIdle:
-	case canPoll:
-		w.awaitEvents()
-	case g.ready.isEmpty() && (g.isClosed || w.now-max(w.turnEnd, g.pollTime) >= g.policy.window):
-		return w.waitUntilResumed()
+	case !g.ready.isEmpty():
+		w.spinUntil(g.ready.getStealTime())
+	case canPoll && w.now < g.turnEnd+g.policy.window:
+		w.spinUntil(g.turnEnd + g.policy.window)
+	case !g.hasSleeper && !g.isClosed && g.spinnerCount == 0:
+		w.sleepUntilEvent()
 	default:
-		w.spinUntil(max(w.turnEnd, g.pollTime)+g.policy.window, func() bool { return !g.isPolling.Load() })
+		return w.waitUntilResumed()
 	}
 	return true
 }
@@ -117,7 +115,7 @@ func (w *worker) runTurn(loop *Loop, isIdle bool) {
 	loop.endTurnLocked(w.now)
 	if w.isInTurn = false; !isIdle {
 		g.policy.addTurn(w.now-start, &loop.countedPeriodStart)
-		w.turnEnd = w.now
+		g.turnEnd = max(g.turnEnd, w.now)
 	}
 	w.setState(active)
 	if isLong := isSpinning && w.now-start > longTurn; isLong || (isBusy || isIdle) && w.spinner.IsRescheduleDue(w.now) {
@@ -128,19 +126,20 @@ func (w *worker) runTurn(loop *Loop, isIdle bool) {
 	}
 }
 
-// spinUntil releases the mutex until isDone holds, a loop becomes ready or may be stolen, a timer
-// expires, or deadline passes. It tests isDone at least once.
-func (w *worker) spinUntil(deadline time.Duration, isDone func() bool) {
+// spinUntil releases the mutex until there are events, a loop becomes ready, a timer expires or deadline passes. It polls
+// at least once, unless another worker sleeps for the events. Spinning workers never wait for each other, since any may lose its CPU.
+func (w *worker) spinUntil(deadline time.Duration) {
 	g := w.group
-	if !g.ready.isEmpty() {
-		deadline = g.ready.getStealTime()
-	}
 	deadline = min(deadline, g.timers.getEarliest())
-	pushCount := g.ready.pushCount.Load()
+	pushCount, canPoll := g.ready.pushCount.Load(), !g.hasSleeper
+	g.spinnerCount++
 	g.mutex.Unlock()
-	for yieldTime := w.now; ; {
-		isOver := isDone() || g.ready.pushCount.Load() != pushCount
-		if w.now = readMonotonic(); isOver || w.now >= deadline {
+	var events []unix.EpollEvent
+	for yieldTime := w.now + yieldInterval/4; ; {
+		if canPoll {
+			events = g.poller.poll(&w.events)
+		}
+		if w.now = readMonotonic(); len(events) > 0 || g.ready.pushCount.Load() != pushCount || w.now >= deadline {
 			break
 		}
 		if w.now >= yieldTime {
@@ -149,27 +148,12 @@ func (w *worker) spinUntil(deadline time.Duration, isDone func() bool) {
 		}
 	}
 	g.mutex.Lock()
-}
-
-// awaitEvents makes the worker the poller until it has events or other work, and sometimes returns earlier.
-func (w *worker) awaitEvents() {
-	g := w.group
-	g.isPolling.Store(true)
-	var events []unix.EpollEvent
-	if deadline := w.turnEnd + g.policy.window; w.now < deadline || !g.ready.isEmpty() {
-		w.spinUntil(deadline, func() bool {
-			events = g.poller.poll()
-			return len(events) > 0
-		})
-	} else {
-		events = w.sleepUntilEvent()
-	}
+	g.spinnerCount--
 	g.dispatchLocked(events, w.now)
-	g.isPolling.Store(false)
 }
 
-// sleepUntilEvent may return no events.
-func (w *worker) sleepUntilEvent() (events []unix.EpollEvent) {
+// sleepUntilEvent makes the worker the only one that polls, so that no other takes the event that must wake it.
+func (w *worker) sleepUntilEvent() {
 	g := w.group
 	isBusy, deadline := g.policy.isBusy, never
 	// The runtime needs a processor for its other goroutines.
@@ -180,20 +164,21 @@ func (w *worker) sleepUntilEvent() (events []unix.EpollEvent) {
 		g.watchdog.disarm()
 	}
 	g.timers.setAlarm(deadline, w.now)
-	g.isPollerAsleep = true
+	g.hasSleeper, g.isInterrupted = true, false
 	g.mutex.Unlock()
+	var events []unix.EpollEvent
 	switch {
 	case !isBusy:
-		events = g.poller.park()
+		events = g.poller.park(&w.events)
 	case hasSpareCPUs:
-		w.spinner.RunPinned(func() { events = g.poller.waitUnannounced() })
+		w.spinner.RunPinned(func() { events = g.poller.waitUnannounced(&w.events) })
 	default:
-		events = g.poller.wait()
+		events = g.poller.wait(&w.events)
 	}
 	w.now = readMonotonic()
 	g.mutex.Lock()
-	g.isPollerAsleep = false
-	return events
+	g.hasSleeper = false
+	g.dispatchLocked(events, w.now)
 }
 
 // waitUntilResumed returns false if the worker must exit.
@@ -204,7 +189,9 @@ func (w *worker) waitUntilResumed() bool {
 	}
 	w.setState(idle)
 	g.idleWorkers = append(g.idleWorkers, w)
+	wakeUp := g.planWakeUp() // A loop may have become ready while this worker was spinning.
 	g.mutex.Unlock()
+	wakeUp.deliver()
 	<-w.resume
 	w.now = readMonotonic()
 	g.mutex.Lock()
