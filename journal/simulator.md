@@ -9,7 +9,7 @@ recovery too rarely. The faults that matter need two or three events within a mi
 
 The control plane and the volumes reach disks, network, witness and clocks only through `pair.Options`, and their
 background work is coroutines on event loops. `test/simulation/world` implements those interfaces with one virtual
-clock, one event queue and one random number generator. So the product's code runs unchanged, and a seed replays a run:
+clock, one event queue and seeded random number generators. So the product's code runs unchanged, and a seed replays a run:
 
 ```sh
 go test ./test/simulation -run TestRandomFaults -args -first-seed SEED -seeds 1 -trace
@@ -203,24 +203,70 @@ tables a checksum that matches nothing. Then a read outage of 10 s during the re
 
 ## Runs of one million seeds
 
-Each run used fresh seeds, after the failures of the previous one had been fixed. A change to the product changes what a seed means, so replay a seed at its commit.
+Each run used fresh seeds, after the failures of the previous one had been fixed. Replay a seed at its commit.
+All seven failures at 347a076 had two or three storage faults, which only half of the runs draw. So the later searches passed `-min-storage-faults 3`.
+They ran for a fixed time on 50 machines, each from its own multiple of 100,000, and a machine stopped after two to four failures.
 
-| Commit | Seeds | Failed |
+| Commit | Seeds | Storage faults | Failed |
+|---|---|---|---|
+| d4f0a06 | 144,000 | 0 to 3 | 11 |
+| 8778683 | 3,000,000 to 3,999,999 | 0 to 3 | 20 |
+| 8596615 | 4,000,000 to 4,999,999 | 0 to 3 | 10 |
+| 347a076 | 5,000,000 to 5,999,999 | 0 to 3 | 7 |
+| 5ce782d | 6,000,000 to 7,199,999 | 3 | 11 |
+| 02ab716, before a rebase | 1.69 million from 10,000,000 | 3 | 77, of which 65 were unreported damage, by one mistake of the rewrite |
+| 13f0137, before a rebase | 0.95 million from 20,000,000 | 3 | 61, after the oracle was tightened and the group log added |
+| 51cb01b, before a rebase | 1.00 million from 30,000,000 | 3 | 4, all of the oracle |
+| 51cb01b, before the shards | 1.43 million from 40,000,000 | 3 | 1, of the oracle |
+
+A seed now draws its faults, its requests and the world's delays from separate generators, and each step has its own. So a change of the product's
+timing leaves a seed's faults as they are, although it still moves the window that they must hit.
+
+### The rules of Decide
+
+`Decide` had gained one predicate for each failing seed, and its caller edited the evidence. Most failures in it had one of four causes, each now one rule:
+
+| Cause | Seeds | Rule |
 |---|---|---|
-| d4f0a06 | 144,000 | 11 |
-| 8778683 | 3,000,000 to 3,999,999 | 20 |
-| 8596615 | 4,000,000 to 4,999,999 | 10 |
-| 347a076 | 5,000,000 to 5,999,999 | 7 |
+| Evidence counted although its node was no authority, or a comparison had settled it | 5088827, 6068756, 6875741, 20403879 | `authority.go` alone decides what counts. An excluded node's rejection does not, nor does a compared block's old record |
+| A rejected block got a checksum that one copy matched, so the next verify copied it | 6875741 | The checksum of a rejection matches no readable copy |
+| Unknown content replaced an unreadable copy | 6319513 | Any unreadable copy that could be better is awaited |
+| Twelve ordered cases said when a write explains a difference, and any record did | 5303761, 5121951, 6176611 | Only the node's last write, a missed one or a lost tail does |
 
-Some failures were errors of the oracle. Those who fixed the product also changed the oracle, and nobody else has reviewed these changes.
-The failures at 347a076 are open:
+A restore now undoes only the writes before it (5411955, 6411983), and a record orders two tables that disagree (10617066). The rules for a sole node's last
+write went with the group log. A test of invariants on random evidence found one more case: a copy that failed its own checksum was presumed good.
 
-| Seed | Failure |
+One attempt failed. It took a rejected block as reported already, but a crash can come between the rejection and its report.
+
+### Faults outside Decide
+
+| Seed | Cause | Effect | Fault point |
+|---|---|---|---|
+| 6904543 | A clean stop raised the checkpoint number of a node that had not served | **A rolled-back sole node served** after one restart | `stop-overtakes-witness-checkpoint` |
+| 12523227, 14626065 | A flush did not wait for a write that a listed node had lost | **A flushed write had one copy**, and was lost with it | `flush-skips-lost-write` |
+| 5536728 | Both nodes lost the first part of a split write before its last part ended | **An acknowledged write lacked a block** | `acknowledge-lost-part` |
+| 22012010, 23607982 | Nothing bounded the group log | **Stale files undid a sole node's writes** | `unbounded-group-log` |
+| 5508018 | Deleting a volume that only the stored catalog listed stored nothing | The volume returned | `delete-ignores-stored-catalog` |
+| 6823963, 12703407 | The superblock, or a page of the mirror, named an offset that only the log's first file had | A sole node needed an operator after the loss of that file | `bound-degraded-log-by-first-file`, `page-names-first-file-offset` |
+| 12609281 | Only the first file had an intent mark | An unlisted write looked like a rollback, and was unreadable | `intent-without-mirror` |
+| 6563767 | Two transient read errors made the log's mirror win | The node counted as rolled back | now `metadata.ReadErrors` retries |
+| 13909722 | A volume grew after a crash in its creation | A false `size-mismatch` | `unfinished-creation-keeps-size` |
+| fault campaign | The probes missed a restored image | In sync with old blocks, until verify found them | `merge-ignores-several-damaged-blocks` |
+
+### Errors of the oracle
+
+| Seeds | What it had required, or missed |
 |---|---|
-| 5536728, 5740368 | A read returns a stale version |
-| 5508018 | A deleted volume returns |
-| 5088827 | A resync does not end |
-| 5303761, 5411955, 5121951 | A false report of `checksum-mismatch`, `no-good-copy` and `old-disk` |
+| 5740368 | An unflushed write, although the peer had lost power, the primary its store, and a late swap listed the peer |
+| 6149061, 14905121, 20403316 | Content that reached a disk unobserved: at a power loss, or during a sync |
+| 6528559, 14503972 | No report of an image that a restored catalog lists, or of a write whose record a damaged log has lost. Both reports are true |
+| 6681123 | That one `promote --force` covers a volume which the promoted catalog lacks |
+| 10634155 | That a node knows an unsynced repair of a restored image to be durable |
+| 11409280 | That an excluded node knows its zeros to be valid again, after the block was rejected |
+| 12824312, 21004548, 24020055 | That the witness notices a rollback within its window: to a state after the exclusion was stored, of a catalog change, or a second one |
+| 20117282, 20213601 | That the copy of a node without a log is used although no record names its content, or although a later write may have been flushed |
+| 31017490, 43228241 | A report of a restore that undid earlier damage |
+| 32714901 | That a write which both full disks refused is settled as soon as the status says in-sync |
 
 One hole is known from reading. If a node has served alone, its metadata is then rolled back, and the witness loses its data too, nothing records the exclusion.
 The pair then forms from the stale peer, although the rolled-back node knows that it is outdated and its image still holds the degraded writes.

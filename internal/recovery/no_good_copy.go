@@ -88,7 +88,10 @@ func (b *Block) holdsOlderVersion(side Side) bool {
 // isPresumedGood applies if no version is required. A restored image then counts only if nothing better is known.
 func (b *Block) isPresumedGood(side Side) bool {
 	own, other := b.getSides(side)
-	// Stored can only be the checksum of a dropped write, which has replaced that of a flushed version.
+	if held, isKnown := own.findNewestHeld(); isKnown && !own.holds(held.Sum) && !faultpoint.IsActive("presume-damaged-copy-good") {
+		return false // Its last write need not survive, but does not explain this content.
+	}
+	// Stored may be the checksum of a dropped write, which has replaced that of a flushed version.
 	hasBetter := own.Stored != checksum.Unknown && !faultpoint.IsActive("restored-copy-replaces-dropped-write") ||
 		other.isAuthority && !other.IsUnreadable && !other.Sets.Has(blockset.Restored)
 	return own.isAuthority && !own.IsUnreadable && (!own.Sets.Has(blockset.Restored) || !hasBetter)
