@@ -19,9 +19,9 @@ const (
 	busyLoad, denseLoad         = 0.175, 0.45
 	replyWindow, denseWindow    = 100 * time.Microsecond, 500 * time.Microsecond
 
-	// One worker serves up to singleWorkerLoad cores. Beyond that, a load of L cores gets L + spareFactor*sqrt(L)
-	// workers, which keeps the share of events that find them all in a turn about constant.
-	singleWorkerLoad, spareFactor = 0.65, 0.7
+	// A load of L cores gets L + spareFactor*sqrt(L) workers, which keeps the share of
+	// events that find them all in a turn about constant. One worker serves half a core.
+	spareFactor = 0.7
 	// A worker is also added when they all spend saturatedLoad of saturatedPeriodCount periods in turns.
 	saturatedLoad, saturatedPeriodCount = 0.95, 2
 	// shrinkMargin keeps the number of workers from oscillating.
@@ -107,9 +107,6 @@ func (p *policy) adaptWorkerCount(periodLoad float64) {
 
 // getCapacity returns the highest load, in cores, for which workerCount workers suffice.
 func getCapacity(workerCount int) float64 {
-	if workerCount == 1 {
-		return singleWorkerLoad
-	}
 	root := (math.Sqrt(spareFactor*spareFactor+4*float64(workerCount)) - spareFactor) / 2
 	return root * root
 }

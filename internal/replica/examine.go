@@ -17,17 +17,25 @@ import (
 // maxVersionCount bounds the versions of a hot block that Examine returns beside those that explain its content or checksum.
 const maxVersionCount = 128
 
-func (r *Replica) examineBlocks(t *task.Task, blocks rangeset.Range) []recovery.Copy {
-	return r.Examine(t, blocks, bufferpool.AllocateAligned(int(blocks.Count)*block.Size), 0)
+// Examination is the memory of one Examine, which continuous verify reuses.
+type Examination struct {
+	copies [checksum.MaxLookupCount]recovery.Copy
+	sums   [checksum.MaxLookupCount]checksum.Sum
 }
 
-// Examine reads blocks, which no write may change meanwhile, from the media into buffer, and describes each.
-func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64) []recovery.Copy {
+func (r *Replica) examineBlocks(t *task.Task, blocks rangeset.Range) []recovery.Copy {
+	return r.Examine(t, blocks, bufferpool.AllocateAligned(int(blocks.Count)*block.Size), 0, &Examination{})
+}
+
+// Examine reads blocks, which no write may change meanwhile, from the media into buffer, and describes each in memory.
+func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64, memory *Examination) []recovery.Copy {
 	if (r.syncer.hasFailedWrite || r.syncer.coversFailedWrite) && !faultpoint.IsActive("examine-unsynced-failed-write") {
 		_ = await(t, r.SyncImage) // A later failure must not undo the content that is found. A failure here already has.
 	}
-	copies := r.hashBlocks(t, blocks, buffer, seed)
-	lookup := checksum.Lookup{First: blocks.First, Sums: make([]checksum.Sum, blocks.Count)}
+	copies := memory.copies[:blocks.Count]
+	clear(copies)
+	r.hashBlocks(t, blocks, buffer, seed, copies)
+	lookup := checksum.Lookup{First: blocks.First, Sums: memory.sums[:blocks.Count]}
 	t.Await(func(resume func()) {
 		if lookup.OnDone = resume; r.state.table.Lookup(&lookup) {
 			resume()
@@ -57,10 +65,9 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 	return copies
 }
 
-// hashBlocks reads blocks into buffer, and returns what their content alone tells.
-func (r *Replica) hashBlocks(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64) []recovery.Copy {
+// hashBlocks reads blocks into buffer, and enters in copies what their content alone tells.
+func (r *Replica) hashBlocks(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64, copies []recovery.Copy) {
 	hasReadError := r.ReadUnchecked(t, blocks.First, buffer[:blocks.Count*block.Size]) != nil
-	copies := make([]recovery.Copy, blocks.Count)
 	for offset := range copies {
 		if len(copies)*block.Size > block.BackgroundStepSize && offset*block.Size%block.BackgroundStepSize == 0 {
 			t.AwaitIdle()
@@ -69,5 +76,4 @@ func (r *Replica) hashBlocks(t *task.Task, blocks rangeset.Range, buffer []byte,
 		found.IsUnreadable = hasReadError && r.ReadUnchecked(t, blocks.First+int64(offset), content) != nil
 		found.Digest, found.Actual = xxh3.Hash128Seed(content, seed).Bytes(), checksum.Compute(content)
 	}
-	return copies
 }

@@ -47,7 +47,7 @@ func newCaller(l *channel) *caller {
 // start sends a request, whose sums and payload stay valid until Done or until the link ends.
 func (c *caller) start(call *peerCall, header *wire.Header, sums []checksum.Sum, payload []byte) {
 	c.lastSequence++
-	*call = peerCall{onReply: call.onReply, writeBytes: len(payload), stallToken: c.volume.PeerStall.Begin()}
+	*call = peerCall{onReply: call.onReply, reply: call.reply[:0], writeBytes: len(payload), stallToken: c.volume.PeerStall.Begin()}
 	header.Sequence = c.lastSequence
 	c.calls.Push(call)
 	c.sendRequest(header, sums, payload)
@@ -62,17 +62,21 @@ func (c *caller) notify(header wire.Header) {
 
 // run sends a request, and returns the payload of its Done.
 func (c *caller) run(t *task.Task, header wire.Header, sums []checksum.Sum, payload []byte) ([]byte, error) {
+	return c.runCall(t, &peerCall{}, header, sums, payload)
+}
+
+// runCall is run for a call that has memory for its reply.
+func (c *caller) runCall(t *task.Task, call *peerCall, header wire.Header, sums []checksum.Sum, payload []byte) ([]byte, error) {
 	if c.isDetached() {
 		return nil, errLinkLost
 	}
-	var call peerCall
 	t.Await(func(resume func()) {
 		call.onReply = func() {
 			if call.isDone || c.isDetached() {
 				c.volume.Defer(resume)
 			}
 		}
-		c.start(&call, &header, sums, payload)
+		c.start(call, &header, sums, payload)
 	})
 	switch {
 	case !call.isDone:
@@ -138,9 +142,7 @@ func (c *caller) handleHeader(header *wire.Header) error {
 		call.onReply()
 		return nil
 	}
-	if c.receiving = call; header.PayloadLength > 0 {
-		call.reply = make([]byte, header.PayloadLength)
-	}
+	c.receiving, call.reply = call, slices.Grow(call.reply[:0], header.PayloadLength)[:header.PayloadLength]
 	c.expect(call.reply, 0, c.onPayload)
 	return nil
 }

@@ -98,8 +98,10 @@ type plannedRun struct {
 }
 
 func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
-	r := &reconciliation{volume: v, job: job, caller: v.caller, sums: make([]checksum.Sum, job.Blocks.Count)}
-	if err := r.examine(t); err != nil {
+	memory := scanMemories.Get().(*scanMemory)
+	defer scanMemories.Put(memory)
+	r := &reconciliation{volume: v, job: job, caller: v.caller, sums: memory.sums[:job.Blocks.Count]}
+	if err := r.examine(t, memory); err != nil {
 		return Outcome{}, err
 	}
 	runs := r.planRuns()
@@ -136,18 +138,18 @@ func (r *reconciliation) checkLink() error {
 	return nil
 }
 
-func (r *reconciliation) examine(t *task.Task) error {
+func (r *reconciliation) examine(t *task.Task, memory *scanMemory) error {
 	var group task.Group
 	if r.caller != nil {
 		group.Go(t, 1, func(t *task.Task) error {
-			payload, err := r.caller.run(t, wire.Header{Type: wire.Examine, Blocks: r.job.Blocks, Argument: r.job.Seed}, nil, nil)
+			payload, err := r.caller.runCall(t, &peerCall{reply: memory.payload[:0]}, wire.Header{Type: wire.Examine, Blocks: r.job.Blocks, Argument: r.job.Seed}, nil, nil)
 			if err == nil {
-				r.copies[recovery.Peer], err = wire.DecodeCopies(payload, r.job.Blocks.Count)
+				r.copies[recovery.Peer], err = wire.DecodeCopies(memory.peer[:], payload, r.job.Blocks.Count)
 			}
 			return err
 		})
 	}
-	r.copies[recovery.Local] = r.volume.Replica.Examine(t, r.job.Blocks, r.job.Buffer, r.job.Seed)
+	r.copies[recovery.Local] = r.volume.Replica.Examine(t, r.job.Blocks, r.job.Buffer, r.job.Seed, &memory.local)
 	err := group.Wait(t)
 	if r.job.Blocks.Count*block.Size > block.BackgroundStepSize {
 		t.AwaitIdle()

@@ -218,8 +218,10 @@ func (s *secondary) execute(request *peerRequest) {
 		}
 	case wire.Examine, wire.Fetch, wire.Map:
 		s.volume.Go(func(t *task.Task) {
-			payload, err := s.answerScan(t, request)
+			memory := scanMemories.Get().(*scanMemory)
+			payload, err := s.answerScan(t, request, memory)
 			s.reply(request, payload, err)
+			scanMemories.Put(memory)
 		})
 		return
 	}
@@ -254,11 +256,11 @@ func (s *secondary) handleSynced(request *peerRequest, err error) {
 	}
 }
 
-func (s *secondary) answerScan(t *task.Task, request *peerRequest) ([]byte, error) {
+func (s *secondary) answerScan(t *task.Task, request *peerRequest, memory *scanMemory) ([]byte, error) {
 	local, blocks := s.volume.Replica, request.header.Blocks
 	switch request.header.Type {
 	case wire.Examine:
-		return wire.EncodeCopies(local.Examine(t, blocks, request.claim.Buffer, request.header.Argument)), nil
+		return wire.AppendCopies(memory.payload[:0], local.Examine(t, blocks, request.claim.Buffer, request.header.Argument, &memory.local)), nil
 	case wire.Fetch:
 		content := request.claim.Buffer[:blocks.Count*block.Size]
 		return content, local.ReadUnchecked(t, blocks.First, content)

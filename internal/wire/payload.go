@@ -18,9 +18,8 @@ const (
 	versionSize = 8 + 4 + 1
 )
 
-// EncodeCopies returns the payload that answers Examine.
-func EncodeCopies(copies []recovery.Copy) []byte {
-	payload := make([]byte, 0, len(copies)*copySize)
+// AppendCopies appends the payload that answers Examine.
+func AppendCopies(payload []byte, copies []recovery.Copy) []byte {
 	for _, found := range copies {
 		payload = AppendSums(append(payload, found.Digest[:]...), []checksum.Sum{found.Actual, found.Stored})
 		payload = binary.LittleEndian.AppendUint16(append(payload, encodeBool(found.IsUnreadable)|encodeBool(found.HasLostSum)<<1, byte(found.Sets)), uint16(len(found.Versions)))
@@ -32,9 +31,9 @@ func EncodeCopies(copies []recovery.Copy) []byte {
 	return payload
 }
 
-// DecodeCopies parses the result of EncodeCopies for count blocks.
-func DecodeCopies(payload []byte, count int64) ([]recovery.Copy, error) {
-	copies := make([]recovery.Copy, 0, count)
+// DecodeCopies parses the result of AppendCopies for count blocks. It reuses the memory of copies.
+func DecodeCopies(copies []recovery.Copy, payload []byte, count int64) ([]recovery.Copy, error) {
+	copies = copies[:0]
 	for len(payload) >= copySize && int64(len(copies)) < count {
 		found := recovery.Copy{
 			Digest: [16]byte(payload), Actual: decodeSum(payload[16:]), Stored: decodeSum(payload[20:]),

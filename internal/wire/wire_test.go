@@ -43,7 +43,7 @@ func FuzzFrame(f *testing.F) {
 	writeHeader.Encode(&buffer)
 	dataMap := replica.DataMap{End: 9, HasUnknownSums: true, Ranges: []rangeset.Range{{First: 1, Count: 2}}}
 	f.Add(buffer[:], EncodeDataMap(dataMap))
-	f.Add([]byte{byte(Done), 0, 0, 0, 0xff, 0xff, 0xff, 0xff}, EncodeCopies([]recovery.Copy{{Actual: 2, Stored: 3, IsUnreadable: true, Versions: []recovery.Version{{Position: 4, Sum: 5}}}}))
+	f.Add([]byte{byte(Done), 0, 0, 0, 0xff, 0xff, 0xff, 0xff}, AppendCopies(nil, []recovery.Copy{{Actual: 2, Stored: 3, IsUnreadable: true, Versions: []recovery.Version{{Position: 4, Sum: 5}}}}))
 	f.Fuzz(func(t *testing.T, encodedHeader, payload []byte) {
 		var buffer [HeaderSize]byte
 		var header, again Header
@@ -56,8 +56,8 @@ func FuzzFrame(f *testing.F) {
 			require.NoError(t, again.Decode(&buffer))
 			require.Equal(t, header, again)
 		}
-		if copies, err := DecodeCopies(payload, 1); err == nil {
-			decoded, err := DecodeCopies(EncodeCopies(copies), 1)
+		if copies, err := DecodeCopies(nil, payload, 1); err == nil {
+			decoded, err := DecodeCopies(nil, AppendCopies(nil, copies), 1)
 			require.NoError(t, err)
 			require.Equal(t, copies, decoded)
 		}
