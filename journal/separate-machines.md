@@ -1,6 +1,6 @@
 # Tests on separate machines
 
-[docs/fleet.md](../docs/fleet.md) has the method and the current figures. This file has the runs, and what they exposed.
+[docs/fleet.md](../docs/fleet.md) has the method, and [separate-machines-0.2.md](separate-machines-0.2.md) the tables of release 0.2. This file has the runs, and what they exposed.
 
 ## Fault campaigns
 
@@ -128,7 +128,7 @@ sweeps did not alternate, and the links' speeds drift, so neither difference is 
 
 ## Is the tail worse than in 0.1.0?
 
-The table of congestion controls above has a p99 of 239 ms against 41 ms for 14ccbf7 at 20,000 writes/s, from six and five runs. With [70 alternated runs of each](../docs/fleet.md#against-release-010), that
+The table of congestion controls above has a p99 of 239 ms against 41 ms for 14ccbf7 at 20,000 writes/s, from six and five runs. With [70 alternated runs of each](separate-machines-0.2.md#against-release-010), that
 difference did not reproduce. At 5,000 writes/s the median p99 was 19 against 13 ms, and higher on 7 of 10 pairs, but the pairs' ratios range from 0.3 to 2.7. So a regression of about a quarter is neither shown
 nor excluded. A primary used 1.7 against 1.6 cores there, and 2.1 with both at 20,000. Each release had its own data directory, and the order changed with every round and pair.
 
