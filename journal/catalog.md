@@ -53,3 +53,16 @@ calling the daemon, because a refused image keeps the daemon from starting.
 `WriteFile` frees part of an allocated file, replaces its target, and takes the old target's space back. A guest's write can take the freed space first; the
 call then frees more, until the reserve is empty. Exchanging each file with a permanent spare has no such race, but doubles the metadata. New files get no
 reserve, since they never return it. With the reserve, a full secondary reached the data phase of its resync, where its `ENOSPC` had been reported as `EIO`.
+
+## Times of the volume commands
+
+`go test ./test/volumes -full -v -run 'Many|Import'`, once, on a 32-vCPU AMD EPYC VM. Both nodes shared one virtio disk with ext4
+with other jobs, at a load average of 50 to 70.
+
+| Operation | Time |
+|---|---|
+| Creating 400 sparse volumes of 100 GiB, one command after the other | 49 s |
+| With 400 volumes: `status` | 32 ms |
+| With 400 volumes: from `kill -9` of the secondary until it is in sync | 1.1 s |
+| With 400 empty volumes: `verify run` | 2.9 s |
+| Importing 1 GiB: raw into a thick volume; qcow2 into a sparse one | 7.5 s; 5.5 s |

@@ -47,3 +47,17 @@ Probing for free ports races with other clusters, and a killed node's port looks
 the first. Each cluster instead takes a random address in 127.0.0.0/8. `cluster down` matches command lines and
 signals through pidfds, because a PID file can be stale or not yet written. Stopping three members at once took
 6 s, presumably the leader's handover to a member that was also stopping, so they stop one at a time.
+
+## Load measurements
+
+`go run ./test/witnessload -twindisk bin/twindisk -pairs N` starts three members on loopback, with their data
+on one ext4 virtual disk. Each simulated pair has its own certificate and connection, and publishes three values
+every 5 s. Then a tenth of the pairs swap at once, three times. The machine was a 32-core AMD EPYC virtual
+machine that was also compiling and testing. Ranges cover the three rounds.
+
+| Pairs | Swaps at once | p50 | p99 | Maximum | `fleet status` | Creating and registering all |
+|---|---|---|---|---|---|---|
+| 400 | 40 | 22 to 36 ms | 33 to 46 ms | 46 ms | 108 to 129 ms | 8.8 s |
+| 4,000 | 400 | 55 to 104 ms | 77 to 133 ms | 135 ms | 269 to 323 ms | 327 s |
+
+No swap and no publication failed. Registration is a one-time cost, and grows with the square of the number of pairs.
