@@ -140,7 +140,7 @@ func (w *Write) submit() {
 		return
 	}
 	w.disk.Kind, w.disk.Data, w.disk.Offset, w.disk.Length = store.Write, w.Data, blocks.First*block.Size, blocks.Count*block.Size
-	if len(w.Entry.Sums) == 0 {
+	if w.disk.PrecedesSync = w.isLogFirst(); len(w.Entry.Sums) == 0 {
 		if w.disk.Kind, w.disk.Data = store.Discard, nil; w.KeepAllocated {
 			w.disk.Kind = store.WriteZeros
 		}

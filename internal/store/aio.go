@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/eventloop"
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/fifo"
 )
 
@@ -171,6 +172,9 @@ func (q *aioQueue) assignSlot(r *request) *aioControlBlock {
 	}
 	if r.file.descriptor.overwrites.isOverwrite(r.op) {
 		r.control.transferFlags = 0
+	}
+	if r.op.Kind == Write && r.op.PrecedesSync && !faultpoint.IsActive("write-without-dsync") {
+		r.control.transferFlags |= unix.RWF_DSYNC
 	}
 	q.slots[r.control.slot], q.freeSlots = r, q.freeSlots[:last]
 	r.file.share.slotCount++

@@ -51,6 +51,8 @@ type request struct {
 	control   aioControlBlock
 	aioResult int64
 	isRefused bool
+	// isDurable means that the kernel has synced the write.
+	isDurable bool
 
 	totalRetryDelay time.Duration
 	// readLength is the progress of readStep.
@@ -115,7 +117,7 @@ func (f *file) getRequest(op *Op) *request {
 		r.onResultFn, r.startBlockingFn, r.readStepFn = r.onResult, r.startBlocking, r.readStep
 	}
 	r.op, r.err, r.totalRetryDelay = op, nil, 0
-	r.isRefused = false
+	r.isRefused, r.isDurable = false, false
 	return r
 }
 
@@ -154,6 +156,7 @@ func (r *request) onAIODone() {
 	errno := unix.Errno(max(-r.aioResult, 0))
 	switch {
 	case r.aioResult == int64(len(r.op.Data)):
+		r.isDurable = r.op.PrecedesSync
 		r.complete(nil)
 	case r.op.Kind == Sync && !r.isRefused:
 		r.complete(errno) // A second sync would not report the failure again.
@@ -215,6 +218,9 @@ func (r *request) complete(err error) {
 		err = fmt.Errorf("%s %s at offset %d: %w", kindNames[op.Kind], f.path, op.Offset, err)
 	} else if err != nil {
 		err = fmt.Errorf("%s %s: %w", kindNames[op.Kind], f.path, err)
+	}
+	if !r.isDurable && op.Kind != Read && op.Kind != Sync && op.Kind != ListExtents && op.Kind != GetSize {
+		f.syncer.noteChange(op, err)
 	}
 	op.Err, r.op = err, nil
 	f.free = append(f.free, r)

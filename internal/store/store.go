@@ -46,6 +46,9 @@ type Op struct {
 	Extents        []block.Extent
 	// IsBackground means that no guest waits for the operation, so it takes its loop's time only in short steps.
 	IsBackground bool
+	// PrecedesSync says that a Sync will follow this Write at once. The store may then make
+	// the write durable by itself, which saves that Sync its round trip to the kernel.
+	PrecedesSync bool
 	// Err is the result. It matches unix.ENOSPC only if space remained
 	// unavailable through the store's retries.
 	Err error

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
 	"golang.org/x/sys/unix"
+
+	"twindisk/internal/faultpoint"
 )
 
 // syncer runs the syncs of one file, one at a time. Linux reports a write-back
@@ -16,6 +19,10 @@ type syncer struct {
 	running, waiting requestList
 	op               Op
 	start            func(*Op)
+	// isClean means that every change that has completed is durable, or covered by the running sync.
+	isClean bool
+	// writeErr is that of a write whose own sync may have failed and lost earlier changes. It fails the next sync.
+	writeErr error
 }
 
 func newSyncer(start func(*Op)) *syncer {
@@ -24,24 +31,37 @@ func newSyncer(start func(*Op)) *syncer {
 	return s
 }
 
-// add completes r after a sync that starts no earlier than this call.
+// add completes r after a sync that starts no earlier than this call, or without one if the file is clean.
 func (s *syncer) add(r *request) {
+	if s.isClean && s.running.head == nil {
+		r.file.executor.Defer(r.onResultFn)
+		return
+	}
 	s.waiting.push(r)
 	s.startNext()
 }
 
+// noteChange follows an operation that may have changed the file, and has not made that durable.
+func (s *syncer) noteChange(op *Op, err error) {
+	if op.PrecedesSync && errors.Is(err, unix.EIO) && !s.isClean {
+		s.writeErr = err
+	}
+	s.isClean = s.isClean && faultpoint.IsActive("skip-sync-after-change")
+}
+
 func (s *syncer) startNext() {
 	if s.running.head == nil && s.waiting.head != nil {
-		s.running, s.waiting = s.waiting, requestList{}
+		s.running, s.waiting, s.isClean = s.waiting, requestList{}, true
 		s.start(&s.op)
 	}
 }
 
 func (s *syncer) onDone() {
 	var err error
-	if s.op.Err != nil {
+	if cause := cmp.Or(s.op.Err, s.writeErr); cause != nil {
+		s.isClean, s.writeErr = false, nil
 		// The cause is not wrapped, because callers treat ENOSPC as recoverable.
-		err = fmt.Errorf("%w: fdatasync failed: %s", unix.EIO, errors.Unwrap(s.op.Err).Error())
+		err = fmt.Errorf("%w: fdatasync failed: %s", unix.EIO, errors.Unwrap(cause).Error())
 		for r := s.waiting.pop(); r != nil; r = s.waiting.pop() {
 			s.running.push(r)
 		}

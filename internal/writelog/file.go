@@ -71,6 +71,7 @@ func (f *logFile) writePages() {
 	writes[len(writes)-1].Offset, writes[len(writes)-1].Data = f.nextSlot*block.Size, f.openPage
 	f.running, f.pendingCount, f.err = current.getEnd(), len(writes), nil
 	for index := range writes {
+		writes[index].PrecedesSync = len(writes) == 1 // Several writes share one sync.
 		f.file.Submit(&writes[index])
 	}
 }

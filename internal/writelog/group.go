@@ -69,7 +69,7 @@ func NewGroup(scheduler *task.Scheduler) *Group {
 	for index := range g.files {
 		f := &g.files[index]
 		f.sync = store.Op{Kind: store.Sync, OnDone: func() { g.handleFileDone(f.sync.Err) }}
-		f.write = store.Op{Kind: store.Write, OnDone: func() {
+		f.write = store.Op{Kind: store.Write, PrecedesSync: true, OnDone: func() {
 			if f.write.Err != nil || faultpoint.IsActive("group-commit-without-sync") {
 				g.handleFileDone(f.write.Err)
 			} else {
