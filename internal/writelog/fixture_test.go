@@ -36,6 +36,8 @@ type fixture struct {
 	// alternatives holds the entries of earlier processes. A restored file may bring them back until a later process has committed both files.
 	alternatives [][]appendedEntry
 	position     Position
+	// pendingCount counts the commits of runRandomSteps in flight.
+	pendingCount int
 }
 
 type appendedEntry struct {
@@ -46,6 +48,10 @@ type appendedEntry struct {
 func newFixture(t *testing.T, seed uint64) *fixture {
 	config := world.DefaultConfig()
 	config.TornWriteRate = 0.5
+	return newFixtureInWorld(t, seed, config)
+}
+
+func newFixtureInWorld(t *testing.T, seed uint64, config world.Config) *fixture {
 	f := &fixture{World: world.New(seed, config), t: t, layout: PlanLayout(seed+1, 0, 0)}
 	f.host = f.Hosts[0]
 	t.Cleanup(func() { f.scheduler.Abandon() })

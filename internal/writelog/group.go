@@ -47,8 +47,8 @@ type Group struct {
 	usedSizes     [2]int64
 	hasGeneration bool
 
-	// waiting holds the members of the next batch, and running those of the batch in flight.
-	waiting, running []*groupMember
+	// waiting holds the commits of the next batch, and running those of the batch in flight.
+	waiting, running []*groupCommit
 	buffer           []byte
 	isBusy           bool
 	pendingCount     int
@@ -117,14 +117,14 @@ func (g *Group) allocate(t *task.Task) {
 	}
 }
 
-// submit adds the record of member to the next batch.
-func (g *Group) submit(member *groupMember) {
-	if _, isValid := g.states.applyRecord(member.record); !isValid {
+// submit adds the record of commit to the next batch.
+func (g *Group) submit(commit *groupCommit) {
+	if _, isValid := g.states.applyRecord(commit.record); !isValid {
 		// SetVolumes has dropped the state that the record continues.
-		member.finish(fmt.Errorf("volume %x is not in the catalog", member.volumeID))
+		commit.finish(fmt.Errorf("volume %x is not in the catalog", commit.member.volumeID))
 		return
 	}
-	if g.waiting = append(g.waiting, member); len(g.waiting) == 1 {
+	if g.waiting = append(g.waiting, commit); len(g.waiting) == 1 {
 		g.startNext()
 	}
 }
@@ -153,11 +153,11 @@ func (g *Group) startNext() {
 	}
 }
 
-// encodeNextBatch returns the batch of the running members, and its offset in the files.
+// encodeNextBatch returns the batch of the running commits, and its offset in the files.
 func (g *Group) encodeNextBatch() (content []byte, offset int64) {
 	size := batchHeaderSize
-	for _, member := range g.running {
-		size += len(member.record)
+	for _, commit := range g.running {
+		size += len(commit.record)
 	}
 	if g.offset == 0 || g.offset+roundUpToBlocks(size) > g.capacity {
 		g.offset, g.header.generation = 0, g.header.generation+1
@@ -167,8 +167,8 @@ func (g *Group) encodeNextBatch() (content []byte, offset int64) {
 		content = g.states.appendRecords(g.reserveBuffer(batchHeaderSize + len(g.states)*maxGroupRecordSize))
 	} else {
 		content = g.reserveBuffer(size)
-		for _, member := range g.running {
-			content = append(content, member.record...)
+		for _, commit := range g.running {
+			content = append(content, commit.record...)
 		}
 	}
 	g.header.offset = uint32(g.offset)
@@ -191,8 +191,8 @@ func (g *Group) handleFileDone(err error) {
 		return
 	}
 	g.handleBatchResult(g.err)
-	for _, member := range g.running {
-		member.finish(g.err)
+	for _, commit := range g.running {
+		commit.finish(g.err)
 	}
 	g.isBusy = false
 	g.startNext()

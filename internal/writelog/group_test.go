@@ -1,7 +1,6 @@
 package writelog
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/block"
-	"twindisk/internal/bufferpool"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/test/simulation/world"
@@ -123,26 +121,7 @@ func TestFailedBatchesLoseNoEntry(t *testing.T) {
 func TestConcurrentCommitsOfAllLogsShareBatches(t *testing.T) {
 	const logCount = 40
 	f := newFixture(t, 1)
-	var logs []*Log
-	f.run(func(t *task.Task) {
-		for id := range uint64(logCount) {
-			storage := Storage{Tail: bufferpool.AllocateAligned(TailSize), Stall: &store.StallMeter{}, Executor: f.scheduler.Executor, Group: f.group, VolumeID: id}
-			for index, path := range testPaths {
-				storage.Files[index], _ = f.host.Process().FileSystem().Open(fmt.Sprint(path, id), true, storage.Executor)
-			}
-			log, err := Create(t, storage, PlanLayout(id, 0, 0))
-			require.NoError(f.t, err)
-			logs = append(logs, log)
-		}
-	})
-	commitAll := func(t *task.Task) {
-		require.NoError(f.t, task.ForEach(t, logs, logCount, func(t *task.Task, log *Log) (err error) {
-			log.Append(&Entry{Kind: Synced})
-			t.Await(func(resume func()) { log.Commit(log.GetEnd(), Grouped, func(result error) { err = result; resume() }) })
-			return err
-		}))
-	}
-	f.run(commitAll)
+	logs := f.createLogs(logCount)
 	syncCount := 0
 	f.host.Disk.OnApply = func(path string, op *store.Op) {
 		require.True(t, strings.HasPrefix(path, testGroupPath), path)
@@ -150,7 +129,12 @@ func TestConcurrentCommitsOfAllLogsShareBatches(t *testing.T) {
 			syncCount++
 		}
 	}
-	f.run(commitAll)
+	f.run(func(t *task.Task) {
+		_ = task.ForEach(t, logs, logCount, func(t *task.Task, log *Log) error {
+			commitEntry(f, t, log)
+			return nil
+		})
+	})
 	require.LessOrEqual(t, syncCount, 2*len(groupPaths))
 
 	f.host.PowerOff()

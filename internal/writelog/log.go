@@ -282,6 +282,6 @@ func (l *Log) finishWaiters(err error, isDependent func(waiter) bool) {
 }
 
 // IsBusy reports that a file has an operation in flight.
-func (l *Log) IsBusy() bool { return l.files[0].isBusy || l.files[1].isBusy || l.member.isBusy }
+func (l *Log) IsBusy() bool { return l.files[0].isBusy || l.files[1].isBusy || l.member.isBusy() }
 
 func (l *Log) getFileSize() int64 { return (slotCount + l.layout.PageCount) * block.Size }

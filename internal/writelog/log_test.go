@@ -63,7 +63,11 @@ func (f *fixture) runRandomSteps() {
 		case 3, 4, 5:
 			f.run(func(*task.Task) {
 				log, end, redundancy := f.log, f.log.GetEnd(), Redundancy(1+f.Random.IntN(3))
-				log.Commit(end, redundancy, func(err error) { require.Equal(f.t, err == nil, log.IsCommitted(end, redundancy)) })
+				f.pendingCount++
+				log.Commit(end, redundancy, func(err error) {
+					f.pendingCount--
+					require.Equal(f.t, err == nil, log.IsCommitted(end, redundancy))
+				})
 			})
 		case 6:
 			f.trim(f.Random.IntN(f.countUpTo(f.log.GetCommittedByBoth()) + 1))
@@ -82,7 +86,10 @@ func TestCommittedEntriesSurviveRandomFaults(t *testing.T) {
 			if f.DrawBool(0.1) {
 				old = f.host.Disk.TakeSnapshot()
 			}
-			if f.runRandomSteps(); f.DrawBool(0.3) {
+			if f.runRandomSteps(); f.DrawBool(0.2) {
+				require.True(f.t, f.RunUntil(time.Minute, func() bool { return f.pendingCount == 0 && !f.log.IsBusy() }), "a commit never ended")
+			}
+			if f.pendingCount = 0; f.DrawBool(0.3) {
 				old = f.host.Disk.TakeSnapshot() // It may hold a commit that the power loss tears.
 			}
 			appended, expectedCount, mirrored := f.appended, len(f.appended), max(f.log.files[1].committed, f.log.member.committed)
