@@ -151,3 +151,18 @@ The check for running nodes compares etcd revisions over 12 s. The `silent` heal
 
 For a stolen node, renaming the pair in place failed, because the metadata names its pair. Moving the survivor's images into a new pair worked, by
 import and by adoption. The witness and the survivor then both refused the old certificate. That costs downtime, which revoking single certificates would avoid; it is not built.
+
+## The runbooks for a slow pair, host maintenance and a stolen key
+
+A model wrote these, and followed them once on a `twindisk cluster up` pair (commit 9c2f2b3), with one QEMU under the `qemu-vms` hook and `twindisk-guest` as the load.
+There was no systemd or libvirt: signals replaced `systemctl`, and removing the run directory's `volatile/` replaced a reboot.
+
+| Runbook | Result |
+|---|---|
+| A slow pair | `top` showed the `neighbor` guest at 521 MiB/s. A limit of 20 MiB/s lowered the other volume's p99 in `top` from 14 to 2 ms. No slow disk or link was injected |
+| Host maintenance | The switchover moved the VM, and the stopped node was healthy again within 2 s of its start. After both were stopped, the secondary first, the former primary served alone |
+| A stolen key, server kept | The primary's key was replaced under load, with two reconnects and no change of term |
+| A stolen key, server lost | Peer and witness both refused the secondary's old key. It rejoined with the new key and an empty disk. Over both cases the guests had no error, and stalled for at most 0.5 s |
+
+The trial found two faults in the text. "Change the configuration" waited for `status --check` after the secondary's restart, which never passes while only one node has
+a new hook: it now waits for `Can fail over`. And "Replace a disk" and "Replace a server" left a warning that only `twindisk acknowledge` ends.
