@@ -36,6 +36,8 @@ type replicaState struct {
 	superblockWrittenAt time.Duration
 	// hasLostTail means that the node has lost power or its metadata since the pair was last in sync.
 	hasLostTail bool
+	// mayHaveOldGroupLog means that damage may have left a group log file with only its earlier batches.
+	mayHaveOldGroupLog bool
 	// wasImpaired stays set after the node has caught up.
 	wasImpaired bool
 	backupTimes []volumeBackup
@@ -81,7 +83,7 @@ func (r *replicaState) noteInSync() {
 }
 
 // noteMetadataDamage follows damage to paths on node id.
-func (o *oracle) noteMetadataDamage(id membership.Node, paths ...string) {
+func (o *oracle) noteMetadataDamage(id membership.Node, kind fileDamage, paths ...string) {
 	r := &o.replicas[id]
 	losesEvidence, impairs := r.wouldLoseEvidence(paths...), r.wouldImpair(paths...)
 	if r.damagedFiles == nil {
@@ -92,7 +94,9 @@ func (o *oracle) noteMetadataDamage(id membership.Node, paths ...string) {
 		r.damagedFiles[path] = r.damagedFiles[path] || o.g.isRunning(id) || strings.Contains(path, ".checksums")
 	}
 	isDamaged := func(suffix string) bool { _, isListed := r.damagedFiles[groupLogPath+suffix]; return isListed }
-	if slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(path, groupLogPath) }) && isDamaged("") && isDamaged(mirrorSuffix) && isDamaged(mirrorSuffix+"2") {
+	isGroupLog := slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(path, groupLogPath) })
+	r.mayHaveOldGroupLog = r.mayHaveOldGroupLog || isGroupLog && kind != zeroedFile && kind != missingFile
+	if isGroupLog && r.mayHaveOldGroupLog && isDamaged("") && isDamaged(mirrorSuffix) && isDamaged(mirrorSuffix+"2") {
 		// The superblock exposes the loss of any older entry.
 		o.noteEvidenceLoss(id, max(o.exclusionStoredAt, r.superblockWrittenAt-logCommitTime))
 	} else if losesEvidence {

@@ -129,7 +129,7 @@ func (r *checkedRun) damageFiles(id membership.Node, kind fileDamage, paths ...s
 	if kind == exchangedFile {
 		disk.ExchangeFiles(paths[0], paths[1])
 	}
-	r.oracle.noteMetadataDamage(id, paths...)
+	r.oracle.noteMetadataDamage(id, kind, paths...)
 }
 
 // flipFileBit inverts a bit among the bytes of a file that are in use.
