@@ -26,6 +26,46 @@ Each generation starts with the whole state. A ring would have had to wait for e
 The first version allocated only what was missing. The property test then accumulated unreadable sectors behind the end of all three files, and the node could not start.
 Each start now zeroes the unused part.
 
+## What it costs
+
+A degraded write now has three steps in series instead of two: the record, the data, the result. It makes half as many requests of the disk.
+The counts are those of a private loop device with ext4, under `degraded peak-4k --rate 10000`: the difference between runs of 6 s and 2 s.
+
+| Per guest write | 2fc8806 | Two log files (5ce782d) | Group log (2f306ec), two runs |
+|---|---|---|---|
+| Write and sync requests | 2.6 | 7.1 | 3.5 and 3.8 |
+| KiB written | 6.5 | 16.7 | 8.4 and 9.0 |
+
+**The latency on a real disk is not established.** The machine was shared, with a load of 35 to 290, and one build's p99 varied 17-fold between alternated runs.
+In the last three rounds even 2fc8806 had a p99 of 17, 644 and 457 ms, against 403, 796 and 2,720 for two log files, and 1,467, 5,528 and 1,204 for the group log.
+So on a disk that is that slow, the third step may cost more than the shared commits save.
+
+`TestGroupCommitCost` models a disk on which each write and each sync takes 200 µs, however many run at once. A write with its sync alone takes 400 µs there.
+
+| Step | Degraded write p50 | p99 | Syncs of the group log per write |
+|---|---|---|---|
+| A log starts a commit once its previous one has ended | 2,059 | 3,160 | 0.77 |
+| It starts one at once, and the group orders them | 1,797 | 1,997 | 0.77 |
+
+That is 4.5 to 5 times a write with its sync, so this design cannot meet T13. Only the payload in the group log could.
+
+| Also tried | Result |
+|---|---|
+| `RWF_DSYNC` for a commit's write and a sole node's data, after which the store skips the sync | Kept. It removes a round trip to the kernel from each step, and from a flush's commit. Its gain was within the noise |
+| Three batches in flight | Dropped. In the calmer runs it wrote 1.8 to 2.3 times the guests' bytes instead of 1.4 to 1.8, and no gain showed through the noise |
+| The group log for flushes in sync | Not built. At 312 flushes/s few would share a batch, and each would write three files instead of one |
+
+### On the event loop
+
+`go test -run '^$' -bench . ./internal/replica`, with 4,096 records, and for the snapshot a million dirty blocks:
+
+| Work in one turn, µs | Before | After | How |
+|---|---|---|---|
+| A snapshot | 5,748 | 17 | The loop copies the records, and shares the block sets until they change. Another goroutine encodes them |
+| The end of a sync | 152 | 21 | It skips the block sets while they are empty |
+
+Both grew with the records since the last checkpoint, up to 2.5 s of writes. The primary now starts a checkpoint at 4,096.
+
 ## Other cases closed with it
 
 | Case | Mechanism |

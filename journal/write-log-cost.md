@@ -95,6 +95,6 @@ The variants below are experimental builds of one commit, alternated three times
 
 ## Decision
 
-Nothing changes. Without FUA, `RWF_DSYNC` makes the kernel issue the same cache flush. It saves some CPU and may shorten the median,
+[The group log](group-log.md) has since replaced this design. At the time, nothing changed. Without FUA, `RWF_DSYNC` makes the kernel issue the same cache flush. It saves some CPU and may shorten the median,
 but no p99 improves beyond its range. On a disk with FUA or without a volatile cache it should halve the device's operations, so it
 is worth measuring there. The mirror is half of the degraded latency, and stays: it is all that protects a sole node from one damaged log file.
