@@ -85,8 +85,39 @@ processes amid writes, and then damages a log and recently written blocks. The t
 | Damage is read again after a power loss; a restored catalog may cause `size-mismatch` | Accepted: they correct the ground truth |
 | After both nodes lose power, a write that both have lost may be reported | Accepted, although the copies are equal: it may have been flushed |
 | Tests of a restart get a long `takeover_timeout`; a test samples until every guest has progressed | Accepted: no limit changed |
+| Several damaged blocks excuse unreadable interrupted writes until the pair is in sync | Accepted: the node cannot know that its repair is durable |
+| A peer that has lost its tail and its log's first file, and lacks the last flushed write, proves nothing | Accepted: R3. It is the deleted excuse, with the conditions that it lacked |
+| A rollback within the witness's window may lose a change of the catalog; zeros of a rejected block after a forced promotion; a write that both full disks refused; a restore that undoes damage | Accepted |
+| Damage to all three files of the group log counts as a rollback | Accepted for older or truncated files. It is wider than needed for zeroed or missing ones |
+
+The generator still never lets a sole node lose its metadata together with the witness, or both nodes theirs. `docs/guarantees.md` lists what a block-level snapshot can lose there.
+
+## New cases on real processes
+
+The promises are the 13 of `docs/guarantees.md`, which include the five of the brief. Each case below is of the kind of a known fault, and no test had it.
+Those with a star are now in `test/recovery/combined_test.go`.
+
+| Promises | Case | Result |
+|---|---|---|
+| 5, 7, 13 | A survivor and its excluded peer have different damaged blocks, and one in common * | Repaired in both directions. The common one fails, and is not overwritten |
+| 5, 12 | Both images are restored; a survivor's image is replaced by its peer's * | Exactly the newer blocks fail |
+| 1, 8 | A degraded discard, then a power loss * | Zeros, and no report |
+| 11, 12 | An empty node catches up while a full survivor crashes twice * | Identical copies |
+| 2, 7 | The primary drops writes, and both nodes lose power * | Repaired and reported |
+| 12 | A stale catalog lists the earlier volume of a name * | The later volume stays |
+| 12 | A survivor starts once from a backup; it loses its logs and is promoted * | It waits, and the runbook loses no write |
+| 12 | Both nodes are restored, with and without a reboot | Neither serves |
+| 1, 12 | A survivor's metadata is restored, and the witness is emptied | The peer undid flushed writes. Since the node waits for a confirmed record, neither serves |
+| 4 | A copy takes over from a paused survivor, which resumes and restarts | The original writes nothing |
+| 7 | A forced promotion of a node that lacks a volume and a resize | Both are reported, and the image is kept |
+| 6 | NBD discards, zeroing and a deletion while a VM is attached | Refused |
+| 13 | Adoption through a link, or of a file that QEMU has open on the secondary; QEMU writes to a live image | Refused |
+
+Failing reads (three of the known faults) got no new case on real processes.
 
 ## What it found
+
+After both nodes lost power, damage on a node without a superblock was repaired without a report. That was a regression, which the sampled matrix missed.
 
 After both nodes lost power, equal copies of a write that no log listed were reported as `unclean-restart`. The campaign had accepted that report on any block.
 

@@ -55,6 +55,15 @@ Seeds 90505 and 90508 are short schedules of local faults, added before judging 
 - The checker's correction d6de369 is later than both runs. It concerns only the sectors of those rollbacks.
 - Not repeated: machine replacement, the fleet of 402 pairs, scaling, latency and the saturated link.
 
+### Outages with the write log
+
+Commit 23e3047 ran on four pairs, with guest seeds 7100 to 7103. [docs/fleet.md](../docs/fleet.md#results) has the results. All 24 images that were dumped after a
+power loss of the whole rack held every flushed write, with a tolerance of 500 ms. Eight unflushed writes were rolled back, each across such a power loss.
+The reports' causes and times were checked, but not each of their blocks against the dumps.
+
+After a failover, the two pairs with 40 volumes acknowledged nothing for 14 s, although the new primary served. That was the checker: its attempts to reach the secondary had left
+16,281 sockets in `TIME_WAIT`, and no client arrived at the node until they expired. With `tcp_tw_reuse` the stall was 3 to 4 s, and the power loss of the survivor and the witness was repeated under load.
+
 ## A saturated link excluded healthy secondaries
 
 When 16 pairs prefilled 40 volumes with 256 KiB writes, 11 logged "the peer has not answered for 500ms" and ran degraded, one for 22 s.
