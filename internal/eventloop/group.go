@@ -67,12 +67,12 @@ func NewGroup() (*Group, error) {
 	return g, nil
 }
 
-// SetPrefersSleep selects whether a worker under light load sleeps at once, instead of
-// spinning for the reply to what it has sent. Any goroutine may call it.
-func (g *Group) SetPrefersSleep(prefersSleep bool) {
+// SetSavesCPU selects whether a worker under light load sleeps at once, instead of spinning for the
+// reply to what it has sent, and whether a second worker starts later. Any goroutine may call it.
+func (g *Group) SetSavesCPU(savesCPU bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.policy.prefersSleep = prefersSleep
+	g.policy.savesCPU = savesCPU
 }
 
 // Close waits for the callbacks already posted, but not for offloaded work, and

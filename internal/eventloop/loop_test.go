@@ -172,6 +172,40 @@ func TestSelfPostingLoopsYieldToEvents(t *testing.T) {
 	require.True(t, receive(t, hangUps))
 }
 
+func TestTimersFireInOrderOfTheirDeadlines(t *testing.T) {
+	loop, order := newLoops(t, 1)[0], make(chan time.Duration, 3)
+	start := time.Now()
+	for _, delay := range []time.Duration{time.Hour, time.Millisecond, 20 * time.Millisecond} {
+		loop.After(delay, func() { order <- delay })
+	}
+	require.Equal(t, time.Millisecond, receive(t, order))
+	require.Equal(t, 20*time.Millisecond, receive(t, order))
+	require.GreaterOrEqual(t, time.Since(start), 20*time.Millisecond)
+}
+
+func TestIdleCallbacksRunOnAQuietAndOnABusyGroup(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	loops, steps := newLoops(t, 2), make(chan int)
+	runSteps := func() {
+		var step func()
+		count := 0
+		step = func() {
+			if count++; count < 100 {
+				loops[0].PostIdle(step)
+			} else {
+				go func() { steps <- count }()
+			}
+		}
+		loops[0].Post(step)
+		require.Equal(t, 100, receive(t, steps))
+	}
+	runSteps()
+	var repost func()
+	repost = func() { loops[1].Post(repost) }
+	repost()
+	runSteps()
+}
+
 func TestClosedWatcherDropsItsPendingEvent(t *testing.T) {
 	loop, fds := newLoops(t, 1)[0], newSocketPair(t)
 	callCount := 0

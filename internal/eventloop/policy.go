@@ -22,6 +22,8 @@ const (
 	// A load of L cores gets L + spareFactor*sqrt(L) workers, which keeps the share of
 	// events that find them all in a turn about constant. One worker serves half a core.
 	spareFactor = 0.7
+	// With savesCPU, one worker serves up to singleWorkerCapacity cores.
+	singleWorkerCapacity = 0.7
 	// A worker is also added when they all spend saturatedLoad of saturatedPeriodCount periods in turns.
 	saturatedLoad, saturatedPeriodCount = 0.95, 2
 	// shrinkMargin keeps the number of workers from oscillating.
@@ -35,7 +37,7 @@ type policy struct {
 	cpuCount, sharedCPUCount int
 	// countRunnable returns the number of runnable threads on the machine.
 	countRunnable func() int
-	prefersSleep  bool
+	savesCPU      bool
 
 	workerCount int
 	window      time.Duration
@@ -79,7 +81,7 @@ func (p *policy) update(now time.Duration) bool {
 		p.window = 0
 	case p.turnRate >= denseTurnRate || p.load >= denseLoad:
 		p.window = denseWindow
-	case p.prefersSleep:
+	case p.savesCPU:
 		p.window = 0
 	default:
 		p.window = replyWindow
@@ -93,12 +95,12 @@ func (p *policy) adaptWorkerCount(periodLoad float64) {
 	}
 	if p.saturatedCount >= saturatedPeriodCount {
 		// The average catches up with a burst, and decays again if the burst was short.
-		p.load = max(p.load, getCapacity(p.workerCount))
+		p.load = max(p.load, p.getCapacity(p.workerCount))
 	}
-	if p.load >= getCapacity(p.workerCount) {
+	if p.load >= p.getCapacity(p.workerCount) {
 		p.workerCount++
 	}
-	for p.load < getCapacity(p.workerCount-1)*shrinkMargin {
+	for p.load < p.getCapacity(p.workerCount-1)*shrinkMargin {
 		p.workerCount--
 	}
 	// A loop runs on one worker at a time. More workers than loops would only pass it between their caches.
@@ -106,7 +108,10 @@ func (p *policy) adaptWorkerCount(periodLoad float64) {
 }
 
 // getCapacity returns the highest load, in cores, for which workerCount workers suffice.
-func getCapacity(workerCount int) float64 {
+func (p *policy) getCapacity(workerCount int) float64 {
+	if workerCount == 1 && p.savesCPU {
+		return singleWorkerCapacity
+	}
 	root := (math.Sqrt(spareFactor*spareFactor+4*float64(workerCount)) - spareFactor) / 2
 	return root * root
 }

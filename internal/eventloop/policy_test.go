@@ -39,6 +39,16 @@ func TestSpinPolicyFollowsTheLoad(t *testing.T) {
 	}
 }
 
+func TestSavingCPUDelaysSpinningAndTheSecondWorker(t *testing.T) {
+	for savesCPU, expected := range map[bool]policy{false: {window: replyWindow, workerCount: 2}, true: {workerCount: 1}} {
+		subject := policy{savesCPU: savesCPU, workerCount: 1, cpuCount: 8, sharedCPUCount: 32, countRunnable: func() int { return 1 }}
+		applyLoad(&subject, 500, 40, 10, 10*time.Microsecond)
+		require.Equal(t, expected.window, subject.window)
+		applyLoad(&subject, 500, 40, 120, 10*time.Microsecond)
+		require.Equal(t, expected.workerCount, subject.workerCount)
+	}
+}
+
 func TestBurstAddsAWorkerAtOnceAndNotForLong(t *testing.T) {
 	subject := policy{workerCount: 1, cpuCount: 8, sharedCPUCount: 32, countRunnable: func() int { return 1 }}
 	applyLoad(&subject, 10, 40, 20, 10*time.Microsecond)

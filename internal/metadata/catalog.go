@@ -20,8 +20,9 @@ const (
 	catalogMagic = "TWDCATLG"
 	// MaxVolumeCount bounds the volumes of a pair.
 	MaxVolumeCount = 1024
-	// ShardCount is the number of event loops and links among which the volumes are divided. Both nodes must agree on it.
-	ShardCount = 16
+	// ShardCount is the number of event loops and links among which the volumes are divided. Both nodes must agree
+	// on it. It exceeds a usual pair's volumes, because a guest that writes flat out delays the others of its shard.
+	ShardCount = 64
 	// MaxVolumeSize keeps a block index within 32 bits.
 	MaxVolumeSize = 15 << 40
 	// MaxTombstoneCount bounds the deletions that a catalog remembers. A volume whose

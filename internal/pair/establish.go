@@ -76,7 +76,7 @@ func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 		return err
 	}
 	for _, v := range volumes {
-		link, merge := p.getLink(s, v.entry.GetShard()), replication.Merge{Evidence: p.collectEvidence(s, own[v.entry.ID], other[v.entry.ID])}
+		link, merge := p.getLink(s, p.getShard(v.entry)), replication.Merge{Evidence: p.collectEvidence(s, own[v.entry.ID], other[v.entry.ID])}
 		if merge.PeerDifferences, err = rangeset.Decode(other[v.entry.ID].Differences); err != nil {
 			return err
 		}
@@ -104,7 +104,7 @@ func (p *Pair) handlePrepare(t *task.Task, s *session, other summaries) (summari
 	// The volumes are attached before the reply, after which their frames may arrive on an existing link.
 	links := map[*volume]*replication.Link{}
 	for _, v := range volumes {
-		links[v] = p.getLink(s, v.entry.GetShard())
+		links[v] = p.getLink(s, p.getShard(v.entry))
 	}
 	_, err = p.collectSummaries(t, s, volumes, func(_ *task.Task, v *volume) (replica.Summary, error) {
 		v.AttachSecondary(links[v])

@@ -7,6 +7,7 @@
 package pair
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -50,11 +51,13 @@ type Options struct {
 	// Executor is the control loop. NewExecutor starts a shard's loop.
 	Executor    eventloop.Executor
 	NewExecutor func() eventloop.Executor
-	Files       store.FileSystem
-	Volatile    store.VolatileStore
-	Network     transport.Network
-	Witness     membership.Witness
-	Frontend    Frontend
+	// ShardCount replaces metadata.ShardCount by a smaller number unless it is 0. Both nodes need the same.
+	ShardCount int
+	Files      store.FileSystem
+	Volatile   store.VolatileStore
+	Network    transport.Network
+	Witness    membership.Witness
+	Frontend   Frontend
 	// Host may be nil.
 	Host Host
 	// GetCertificateExpiry, unless it is nil, supplies peer.Health.CertificateExpiry.
@@ -124,7 +127,7 @@ type Pair struct {
 	// catalogLock is held while volumes are added or removed, and while a session depends on their list.
 	catalogLock task.Mutex
 	volumes     []*volume
-	shards      [metadata.ShardCount]*task.Scheduler
+	shards      []*task.Scheduler
 	// isCatalogChanging hides a change from guests until the peer has it too.
 	isCatalogChanging bool
 	// isCancelled tells scans on other loops that the node is stopping.
@@ -164,8 +167,8 @@ func New(options Options) *Pair {
 			_ = t.Call(p.Scheduler, func(t *task.Task) error { p.reporter.StoreProvisional(t, reports); return nil })
 		},
 	}
-	for index := range p.shards {
-		p.shards[index] = task.NewScheduler(options.NewExecutor())
+	for range cmp.Or(options.ShardCount, metadata.ShardCount) {
+		p.shards = append(p.shards, task.NewScheduler(options.NewExecutor()))
 	}
 	p.connector = p.newConnector()
 	p.catalog = p.newCatalog()

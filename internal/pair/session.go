@@ -111,7 +111,7 @@ func (o connectionOwner) HandleHeartbeat(_ *peer.Connection, heartbeat peer.Hear
 }
 
 func (o connectionOwner) HandleLink(_ *peer.Connection, linkID uint64, connection transport.Connection) {
-	if p := o.pair; p.machine.IsPrimary() || linkID > metadata.ShardCount {
+	if p := o.pair; p.machine.IsPrimary() || linkID > uint64(len(p.shards)) {
 		connection.Close()
 	} else {
 		p.openLink(p.session, int(linkID-1), connection)

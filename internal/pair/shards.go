@@ -15,6 +15,12 @@ import (
 
 // This file gives each shard its link for one session. A shard is one event loop with a fixed set of volumes.
 
+// backgroundLinkParallelism applies while guests are served without links. More TLS
+// handshakes at once would take the CPUs from them.
+const backgroundLinkParallelism = 2
+
+func (p *Pair) getShard(entry metadata.CatalogEntry) int { return entry.GetShard() % len(p.shards) }
+
 // getLink returns the link of a shard, which may have no connection yet.
 func (p *Pair) getLink(s *session, shard int) *replication.Link {
 	if s.links[shard] == nil {
@@ -32,12 +38,16 @@ func (p *Pair) getLink(s *session, shard int) *replication.Link {
 func (p *Pair) dialLinks(t *task.Task, s *session, volumes []*volume) error {
 	var shards []int
 	for _, v := range volumes {
-		if shard := v.entry.GetShard(); s.links[shard] == nil && s.Err() == nil {
+		if shard := p.getShard(v.entry); s.links[shard] == nil && s.Err() == nil {
 			p.getLink(s, shard)
 			shards = append(shards, shard)
 		}
 	}
-	return task.ForEach(t, shards, metadata.ShardCount, func(t *task.Task, shard int) error {
+	parallelism := len(p.shards)
+	if p.policy.IsStandalone && !p.policy.RequiresPeer {
+		parallelism = backgroundLinkParallelism
+	}
+	return task.ForEach(t, shards, parallelism, func(t *task.Task, shard int) error {
 		connection, err := s.DialLink(t, uint64(shard)+1)
 		if err == nil {
 			p.openLink(s, shard, connection)

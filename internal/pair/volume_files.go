@@ -28,7 +28,7 @@ func (o catalogOwner) OpenFiles(t *task.Task, entry catalog.Entry, image catalog
 	p := o.pair
 	v := &volume{pair: p, entry: entry, imagePath: image.Path}
 	_, v.isInitialized = p.stored.LogOffsets[entry.ID]
-	v.Volume = replication.New(p.shared, p.shards[entry.GetShard()], rand.New(rand.NewPCG(p.options.Random.Uint64(), entry.ID)), entry.ID, entry.Name, p.getPaths(entry.ID, image.Path))
+	v.Volume = replication.New(p.shared, p.shards[p.getShard(entry)], rand.New(rand.NewPCG(p.options.Random.Uint64(), entry.ID)), entry.ID, entry.Name, p.getPaths(entry.ID, image.Path))
 	v.Replica.IsThick = entry.Provisioning == admin.Thick
 	err = p.runOnVolume(t, v, func(t *task.Task) (err error) {
 		imageSize, err = v.Replica.OpenFiles(t, !image.IsNamed)

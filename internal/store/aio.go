@@ -16,7 +16,7 @@ import (
 const (
 	// The last reservedSlotCount of a queue's aioDepth slots go only to files that hold
 	// none, so that the files of a hung or slow disk cannot stop those of another.
-	aioDepth, reservedSlotCount = 64, 16
+	aioDepth, reservedSlotCount = 48, 8
 	// maxNodeSlotCount is well below a disk's usual 256 request tags. When those run out, io_submit
 	// blocks in spite of RWF_NOWAIT. Each file may hold minSlotsPerFile whatever the others do.
 	maxNodeSlotCount, minSlotsPerFile, maxSlotsPerFile = 88, 2, 32
