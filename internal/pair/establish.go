@@ -110,6 +110,9 @@ func (p *Pair) handlePrepare(t *task.Task, s *session, other summaries) (summari
 		v.AttachSecondary(links[v])
 		return replica.Summary{}, nil
 	})
+	if !faultpoint.IsActive("mirror-after-end-of-session") {
+		err = errors.Join(err, s.Err()) // The session may end between the last volume's step and this one.
+	}
 	if err == nil && !s.IsReady() {
 		p.startMirroring(s)
 	}

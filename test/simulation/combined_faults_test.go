@@ -2,11 +2,13 @@ package simulation
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"time"
 
 	"twindisk/internal/block"
 	"twindisk/internal/membership"
+	"twindisk/internal/store"
 	"twindisk/internal/writelog"
 	"twindisk/test/simulation/world"
 )
@@ -207,5 +209,28 @@ func TestMergeThatFindsSeveralOldBlocksComparesWholeVolume(t *testing.T) {
 		c.start(c.secondary)
 		c.awaitInSync()
 		c.requireIdentical(coldVolume, oldIndex, 1)
+	})
+}
+
+// Each round resets the connection a few events after one of the secondary's log commits, the last of which precedes its start of mirroring.
+func TestConnectionEndsAtEachStepOfItsStart(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.isIdle = true
+		c.Witness.SetDown(true)
+		syncCount := 0
+		c.Hosts[c.secondary].Disk.OnApply = func(path string, op *store.Op) {
+			if op.Kind == store.Sync && strings.Contains(path, ".log") {
+				syncCount++
+			}
+		}
+		for range 300 {
+			syncCount = 0
+			c.Network.ResetRandomConnection()
+			lastCount := 6 + c.Random.IntN(3)
+			c.RunUntil(time.Second, func() bool { return syncCount >= lastCount })
+			lastEvent := c.EventCount() + c.Random.Uint64N(20)
+			c.RunUntil(time.Second, func() bool { return c.EventCount() >= lastEvent })
+		}
+		c.requireRecovery()
 	})
 }
