@@ -49,5 +49,7 @@ One remains a limit of the test. At a load of 230 its guests had opened 37 NBD s
 | The programs are linked once per set of build tags | About 4 s per package |
 | The set's model test lists the runs once per seed | 11 s to 3 s |
 
-`make test` takes about 15 minutes on two cores, and keeps both busy. The campaign is a quarter of that, and its profile is flat. A larger GC percentage
+On two otherwise idle virtual CPUs of the busy machine, `make test` passed in 23 minutes, and kept both busy. An earlier run, whose campaign failed after 56 of 69 faults, took 15.
+The same Spin searches took 62 to 90 s of CPU time from run to run, so the machine explains a part of that difference. The campaign is a third of the time, and its profile is flat.
+A larger GC percentage
 gains nothing in the simulator. Data directories on tmpfs would be cheaper, but would leave Linux AIO untested.
