@@ -77,7 +77,9 @@ func (b *Block) isExplainedByWrite(side Side) bool {
 
 // holdsExpectedContent reports that the node has no reason to consider its copy damaged.
 func (e *Evidence) holdsExpectedContent() bool {
-	if e.Stored == checksum.Unknown || e.holds(e.Stored) {
+	// Without a checksum, only the record of a write says what to expect.
+	hasRecord := e.hasVersion(func(v Version) bool { return v.Outcome != Skipped })
+	if e.Stored == checksum.Unknown && !hasRecord || e.holds(e.Stored) {
 		return true
 	}
 	for _, version := range slices.Backward(e.Versions) {

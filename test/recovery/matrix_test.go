@@ -34,6 +34,7 @@ const (
 
 // pinnedCells always run. Each has exposed a fault.
 var pinnedCells = []cell{
+	{situations[0], powerLoss, "metadata/volumes/ID.checksums+mirror", missing, true},
 	{situations[1], powerLoss, "metadata/catalog", missing, true},
 	{situations[2], powerLoss, "metadata/catalog", flipped, true},
 	{situations[3], powerLoss, "metadata/volumes/ID.state+mirror", stale, true},
