@@ -87,6 +87,8 @@ func (s *scenario) readVolumes(node membership.Node) (failedBlocks []blockID) {
 	s.t.Helper()
 	ctx, cancel := context.WithTimeout(s.t.Context(), pairtest.WaitTimeout)
 	defer cancel()
+	// If the peer connects meanwhile, a block can fail as part of a range, and then succeed alone.
+	_, isInSync := s.IsInSync()
 	for _, volume := range volumes {
 		disk, err := client.Open(client.NodeTarget(client.NBD, s.GetPath(node, ""), volume), client.Options{})
 		if err != nil {
@@ -99,6 +101,9 @@ func (s *scenario) readVolumes(node membership.Node) (failedBlocks []blockID) {
 			rangeErr := disk.Read(ctx, int64(firstIndex)*block.Size, buffer)
 			for index := range readLength {
 				id, data := blockID{volume, firstIndex + index}, getBlock(buffer, index)
+				if rangeErr != nil && !isInSync {
+					s.hasFailedRead[id] = true
+				}
 				if rangeErr != nil && disk.Read(ctx, int64(id.index)*block.Size, data) != nil {
 					require.NoError(s.t, ctx.Err(), "the read of %v on node %s hangs", id, node)
 					failedBlocks, s.hasFailedRead[id] = append(failedBlocks, id), true
