@@ -68,11 +68,12 @@ func (b *Block) isExplainedByWrite(side Side) bool {
 		return isOtherDirty // Its own records describe an earlier state.
 	case own.Sets.Has(blockset.Rejected) && isOtherDirty && other.Stored != own.Stored && !faultpoint.IsActive("report-rejected-copy-again"):
 		return true // It has missed the write that ended the rejection.
+	case own.Sets.Has(blockset.Unresolved) && isOtherDirty && (!own.IsListed || !own.Sets.Has(blockset.Restored)) && !faultpoint.IsActive("report-unlisted-write"):
+		return true // It has lost the record of that write, or of its repair.
 	case own.Sets.Has(blockset.Restored):
 		return own.hasOpenWrite(other.Checkpoint) || own.holdsExpectedContent() && (isOtherDirty || own.Sets.Has(blockset.Dirty))
 	}
-	mayHoldUnlistedWrite := own.Sets.Has(blockset.Unresolved) && isOtherDirty && !faultpoint.IsActive("report-unlisted-write")
-	return own.hasOpenWrite(other.Checkpoint) || mayHoldUnlistedWrite || b.AwaitsMerge && (own.holdsExpectedContent() || faultpoint.IsActive("silent-merge-repair"))
+	return own.hasOpenWrite(other.Checkpoint) || b.AwaitsMerge && (own.holdsExpectedContent() || faultpoint.IsActive("silent-merge-repair"))
 }
 
 // holdsExpectedContent reports that the node has no reason to consider its copy damaged.

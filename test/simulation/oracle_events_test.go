@@ -97,6 +97,12 @@ func (o *oracle) noteProcessEnd(id membership.Node) {
 	for w, volume := range o.inFlight {
 		if o.markUncertain(volume, w); !w.process.IsAlive() {
 			delete(o.inFlight, w)
+			// A paused peer applies the write when it resumes.
+			if peer := o.g.Hosts[id.Peer()].Process(); peer != nil && peer.IsPaused() {
+				for _, b := range o.listBlocks(volume, w.offset, w.length) {
+					b.lateWriter = peer
+				}
+			}
 		}
 	}
 	o.noteFault()
