@@ -205,7 +205,7 @@ tables a checksum that matches nothing. Then a read outage of 10 s during the re
 
 Each run used fresh seeds, after the failures of the previous one had been fixed. Replay a seed at its commit.
 All seven failures at 347a076 had two or three storage faults, which only half of the runs draw. So the later searches passed `-min-storage-faults 3`.
-They ran for a fixed time on 50 machines, each from its own multiple of 100,000, and a machine stopped after two to four failures.
+Those without a range ran for a fixed time on 50 machines, each from its own multiple of 100,000, and a machine stopped after two to four failures.
 
 | Commit | Seeds | Storage faults | Failed |
 |---|---|---|---|
@@ -218,6 +218,12 @@ They ran for a fixed time on 50 machines, each from its own multiple of 100,000,
 | 13f0137, before a rebase | 0.95 million from 20,000,000 | 3 | 61, after the oracle was tightened and the group log added |
 | 51cb01b, before a rebase | 1.00 million from 30,000,000 | 3 | 4, all of the oracle |
 | 51cb01b, before the shards | 1.43 million from 40,000,000 | 3 | 1, of the oracle |
+| 73e165e | 60,000,000 to 60,999,999 | 0 to 3 | 33, all by one panic that came with the shards |
+| 5be0874 | 70,000,000 to 70,999,999 | 0 to 3 | **0** |
+| 5be0874 | 80,000,000 to 80,999,999 | 3 | 2: a false `old-disk` (80335482), and one of the oracle |
+| 08f47c4 | 90,000,000 to 90,999,999 | 0 to 3 | 1, of the oracle |
+
+Each of these failures is fixed. The tail is not exhausted: expect about one failure per million seeds, and more after a change of the oracle.
 
 A seed now draws its faults, its requests and the world's delays from separate generators, and each step has its own. So a change of the product's
 timing leaves a seed's faults as they are, although it still moves the window that they must hit.
@@ -251,6 +257,7 @@ One attempt failed. It took a rejected block as reported already, but a crash ca
 | 12609281 | Only the first file had an intent mark | An unlisted write looked like a rollback, and was unreadable | `intent-without-mirror` |
 | 6563767 | Two transient read errors made the log's mirror win | The node counted as rolled back | now `metadata.ReadErrors` retries |
 | 13909722 | A volume grew after a crash in its creation | A false `size-mismatch` | `unfinished-creation-keeps-size` |
+| 60993259 | A connection ended just after the secondary had attached its volumes | A panic | `mirror-after-end-of-session` |
 | fault campaign | The probes missed a restored image | In sync with old blocks, until verify found them | `merge-ignores-several-damaged-blocks` |
 
 ### Errors of the oracle
@@ -266,6 +273,8 @@ One attempt failed. It took a rejected block as reported already, but a crash ca
 | 12824312, 21004548, 24020055 | That the witness notices a rollback within its window: to a state after the exclusion was stored, of a catalog change, or a second one |
 | 20117282, 20213601 | That the copy of a node without a log is used although no record names its content, or although a later write may have been flushed |
 | 31017490, 43228241 | A report of a restore that undid earlier damage |
+| 80407052 | That a paused peer keeps its copy, although it has received a write of a primary that died |
+| 90324480 | That a write is settled 3 s after its end, although a flush had replaced its periodic checkpoint |
 | 32714901 | That a write which both full disks refused is settled as soon as the status says in-sync |
 
 One hole is known from reading. If a node has served alone, its metadata is then rolled back, and the witness loses its data too, nothing records the exclusion.

@@ -66,7 +66,11 @@ func (o *oracle) requireCompleteReports(reports []divergence.Report) {
 
 // mayBeExplainedByWrite reports whether a guest's write, or the resync of one, may have replaced d unnoticed.
 func (o *oracle) mayBeExplainedByWrite(b *blockState, d *damage) bool {
-	if !slices.ContainsFunc(slices.Collect(o.iterateWrites(b)), func(w *write) bool { return w.getEndTime() >= d.settledUntil }) {
+	// A flush that precedes the periodic checkpoint replaces it, and its own end is logged as late.
+	isUnsettled := func(w *write) bool {
+		return w.getEndTime() >= d.settledUntil || w.flushedAt >= d.settledUntil && w.flushedAt < w.endedAt+logCommitTime
+	}
+	if !slices.ContainsFunc(slices.Collect(o.iterateWrites(b)), isUnsettled) {
 		return false
 	}
 	var last *write
