@@ -221,7 +221,8 @@ Those without a range ran for a fixed time on 50 machines, each from its own mul
 | 73e165e | 60,000,000 to 60,999,999 | 0 to 3 | 33, all by one panic that came with the shards |
 | 5be0874 | 70,000,000 to 70,999,999 | 0 to 3 | **0** |
 | 5be0874 | 80,000,000 to 80,999,999 | 3 | 2: a false `old-disk` (80335482), and one of the oracle |
-| 08f47c4 | 90,000,000 to 90,999,999 | 0 to 3 | 1, of the oracle |
+| 1a4bde7, before a rebase | 90,000,000 to 90,999,999 | 0 to 3 | 1, of the oracle |
+| 5453cc2 | 100,000,000 to 100,499,999 | 0 to 3 | 1, of the oracle |
 
 Each of these failures is fixed. The tail is not exhausted: expect about one failure per million seeds, and more after a change of the oracle.
 
@@ -275,6 +276,7 @@ One attempt failed. It took a rejected block as reported already, but a crash ca
 | 31017490, 43228241 | A report of a restore that undid earlier damage |
 | 80407052 | That a paused peer keeps its copy, although it has received a write of a primary that died |
 | 90324480 | That a write is settled 3 s after its end, although a flush had replaced its periodic checkpoint |
+| 100450339 | That damage stays repaired, although neither it nor its repair was synced before a power loss |
 | 32714901 | That a write which both full disks refused is settled as soon as the status says in-sync |
 
 One hole is known from reading. If a node has served alone, its metadata is then rolled back, and the witness loses its data too, nothing records the exclusion.

@@ -134,6 +134,10 @@ func (o *oracle) noteCacheLoss(id membership.Node) {
 	}
 	for b := range o.iterateBlocks() {
 		for _, d := range b.damages {
+			// The loss of an unsynced repair may expose an unsynced misdirected write again.
+			if content := o.getCopy(id, b); d.node == id && !d.isDurable && bytes.Equal(content, d.content) && !o.isValid(b, content) {
+				d.isRepaired = false
+			}
 			// A misdirected write that was not synced is undone, or gives way to an earlier one.
 			if content := o.getCopy(id, b); d.node == id && !d.isDurable && !bytes.Equal(content, d.content) {
 				if d.needsReport = false; !d.isRepaired && b.writtenAt[id] < d.time && !o.isValid(b, content) {
