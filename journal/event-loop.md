@@ -8,7 +8,7 @@ of three such events. A wake-up costs more than the work: a 4 KiB loopback TCP r
 (p99 191) between blocking threads and 17 µs (p99 51) between polling ones.
 
 The first half of this entry describes a first scheduler, tuned on a busy machine. On a quiet one it was worse than the
-peer, and "The second scheduler" below replaced it.
+peer, and "The second scheduler" below replaced it. [Shards](shards.md#the-second-attempt) has the changes since.
 
 ## How it was measured
 
