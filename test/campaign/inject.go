@@ -92,12 +92,15 @@ func (p *pair) losePower(nodes ...*node) {
 
 // recordTornBlocks adds the blocks that differ between the nodes, or from those in earlier, to a new p.expected.Torn.
 func (p *pair) recordTornBlocks(earlier ...map[string]history.Image) {
-	torn, others := map[string]history.BlockSet{}, append(earlier, p.readImages(p.nodes[1]))
-	for volume, image := range p.readImages(p.nodes[0]) {
-		torn[volume] = history.BlockSet{}
-		maps.Copy(torn[volume], p.expected.Torn[volume])
+	torn, first := map[string]history.BlockSet{}, p.readImages(p.nodes[0])
+	others := append(earlier, p.readImages(p.nodes[1]))
+	for _, volume := range p.load.volumes {
+		torn[volume.name] = history.BlockSet{}
+		maps.Copy(torn[volume.name], p.expected.Torn[volume.name])
 		for _, images := range others {
-			maps.Copy(torn[volume], history.ListDifferentBlocks(image, images[volume]))
+			if first[volume.name] != nil && images[volume.name] != nil { // A missing image has no torn block.
+				maps.Copy(torn[volume.name], history.ListDifferentBlocks(first[volume.name], images[volume.name]))
+			}
 		}
 	}
 	p.expected.Torn = torn

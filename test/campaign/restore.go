@@ -115,12 +115,14 @@ func (p *pair) listZeroedWorkingSet(image history.Image) history.BlockSet {
 	return blocks
 }
 
-// readImages returns the images of server by volume name.
+// readImages returns the images of server by volume name. A node that has lost its disk may not have created each one yet.
 func (p *pair) readImages(server *node) map[string]history.Image {
 	images := map[string]history.Image{}
-	p.runStep("read the images of "+server.name, func(context.Context) (err error) {
+	p.runStep("read the images of "+server.name, func(context.Context) error {
 		for _, volume := range p.load.volumes {
-			if images[volume.name], err = history.ReadImage(server.config.ImagePath(volume.name), volume.name); err != nil {
+			if image, err := history.ReadImage(server.config.ImagePath(volume.name), volume.name); err == nil {
+				images[volume.name] = image
+			} else if !errors.Is(err, os.ErrNotExist) {
 				return err
 			}
 		}
