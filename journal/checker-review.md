@@ -88,7 +88,8 @@ processes amid writes, and then damages a log and recently written blocks. The t
 | Several damaged blocks excuse unreadable interrupted writes until the pair is in sync | Accepted: the node cannot know that its repair is durable |
 | A peer that has lost its tail and its log's first file, and lacks the last flushed write, proves nothing | Accepted: R3. It is the deleted excuse, with the conditions that it lacked |
 | A rollback within the witness's window may lose a change of the catalog; zeros of a rejected block after a forced promotion; a write that both full disks refused; a restore that undoes damage | Accepted |
-| Damage to all three files of the group log counts as a rollback | Accepted for older or truncated files. It is wider than needed for zeroed or missing ones |
+| Damage to all three files of the group log counts as a rollback | Accepted, once it no longer covered zeroed or missing files |
+| A paused peer may apply a write late; a power loss may expose repaired damage again; a write is settled 3 s after its flush | Accepted: they correct the ground truth |
 
 The generator still never lets a sole node lose its metadata together with the witness, or both nodes theirs. `docs/guarantees.md` lists what a block-level snapshot can lose there.
 
@@ -123,3 +124,19 @@ After both nodes lost power, equal copies of a write that no log listed were rep
 
 If a sole node lost power and both files of a log were truncated, the log passed for an older one, and the excluded peer undid acknowledged writes.
 The oracle had taken that for a rollback. It showed in 1 of 10,000 random seeds and 5 of 600 aimed ones, and in none of 1,500 with the group log.
+
+## The long checks
+
+All ran at once on 22 shared cores.
+
+| Check | Commit | Result |
+|---|---|---|
+| Campaign, seed 163101 | ea8bf75 | 1,040 faults, no violation |
+| Upgrade from 2fc8806 | ea8bf75 | All four states passed |
+| Scripts of the known faults | ea8bf75 | All 200 variants passed |
+| Full matrix, seed 1631 | ea8bf75 | 4,220 cells served everything, 480 failed only lost blocks, 123 needed an operator, and **7 failed** |
+| The 210 cells that damage both checksum files | 7e06529 | All passed |
+| Campaign, seed 165701 | 7e06529 | 207 faults, no violation |
+
+In six of the seven, damage to a block of the last flush was repaired without a report: without a checksum, any content counted as expected, even against a record.
+The seventh was a race in the test, which took the true report of a failed range for a false one. Both are fixed. The other cells were not repeated.
