@@ -223,6 +223,7 @@ Those without a range ran for a fixed time on 50 machines, each from its own mul
 | 5be0874 | 80,000,000 to 80,999,999 | 3 | 2: a false `old-disk` (80335482), and one of the oracle |
 | 1a4bde7, before a rebase | 90,000,000 to 90,999,999 | 0 to 3 | 1, of the oracle |
 | 5453cc2 | 100,000,000 to 100,499,999 | 0 to 3 | 1, of the oracle |
+| 7e06529 | 90,000,000 to 90,999,999 again | 0 to 3 | **0** |
 
 Each of these failures is fixed. The tail is not exhausted: expect about one failure per million seeds, and more after a change of the oracle.
 
