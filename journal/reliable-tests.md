@@ -35,6 +35,7 @@ CPU time run under `nice`. A test process can still stall for seconds, so a test
 | 40 saturating guests | Each completes a write within 2 s | It samples until each has |
 | Comparisons after a load | No write is in flight once the guests have exited | They wait for the last one |
 | A truncation is found by `verify run` | Continuous verify is not first | It starts between two windows |
+| The same | The recheck of its report repairs no block first | It checks the stored reports, and that the images are equal when the command returns |
 | Two fault points in the simulator | One of 8 seeds exposes them, although only 8% and 29% do | 96 seeds for each variant, and 48 |
 | The verify cursor survives a restart | Nothing: a node that was not serving did not store it | The product stores it |
 

@@ -197,9 +197,11 @@ func TestTruncationIsRepairedByOneScan(t *testing.T) {
 	require.NoError(t, os.Truncate(p.GetImagePath(nodeB, "vm00"), 200*block.Size))
 	// The range ends before the last data, which the scan must restore all the same.
 	result := p.RunScan(nodeA, 1, "verify", "run", "vm00", "--length", "900K")
-	require.ElementsMatch(t, []string{"200+56 checksum-mismatch b repaired", "200+16184 size-mismatch b repaired"}, formatReports(result.Divergences))
-	p.RunCommand(nodeA, 0, "status", "--check")
+	require.Contains(t, formatReports(result.Divergences), "200+16184 size-mismatch b repaired")
 	p.RequireIdentical("vm00")
+	p.RunCommand(nodeA, 0, "status", "--check")
+	// The recheck of the open size-mismatch report may repair some blocks first, which are then not in the result.
+	awaitReports(t, p, "200+56 checksum-mismatch b repaired", "200+16184 size-mismatch b repaired")
 }
 
 func TestDamagedChecksumTable(t *testing.T) {
