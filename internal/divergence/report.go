@@ -24,6 +24,8 @@ const (
 	NoGoodCopy Cause = "no-good-copy"
 	// UncleanRestart: the copies differed in a region that was being written when both nodes stopped.
 	UncleanRestart Cause = "unclean-restart"
+	// Unverified: no copy matched a checksum, and one was accepted because an interrupted write may explain it.
+	Unverified Cause = "unverified"
 	// OldDisk: a node returned with an earlier state of its disk.
 	OldDisk Cause = "old-disk"
 	// ForcedPromotion: a node may hold writes that its forcibly promoted peer lacks.
