@@ -25,8 +25,8 @@ type progress struct {
 	// HasLostWrites means that a power loss or a failed sync may have undone an acknowledged write since the last merge.
 	HasLostWrites bool `json:"has_lost_writes"`
 	// HasLostRecords means that the log may also lack writes that either node holds. A failed sync loses no record.
-	HasLostRecords bool   `json:"has_lost_records"`
-	Probes         probes `json:"probes"`
+	HasLostRecords bool `json:"has_lost_records"`
+	imageProgress
 	// AcceptsLostSums means that an operator has promoted the replica since the last merge, so it serves blocks whose checksums are lost.
 	AcceptsLostSums bool `json:"accepts_lost_sums"`
 	// RestoredAt is the position at which the image was last found to be restored. That has undone no later write.
@@ -175,7 +175,7 @@ func (s *logState) storeSums(r *record) {
 		s.table.Set(write.Blocks.First, write.Sums)
 	}
 	if r.flags&writelog.ChecksumsOnly == 0 {
-		s.Probes.add(&write)
+		s.noteWrite(&write)
 	}
 }
 

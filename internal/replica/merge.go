@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"twindisk/internal/blockset"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
@@ -52,12 +50,8 @@ func (r *Replica) appendDurably(t *task.Task, entry writelog.Entry) error {
 func (r *Replica) BeginMerge(t *task.Task) (Summary, error) {
 	r.ClearFailure()
 	err := r.appendDurably(t, writelog.Entry{Kind: writelog.Connected})
-	if err == nil && r.needsProbe {
-		r.probeImage(t)
-		r.markMismatches()
-		if r.needsProbe && !faultpoint.IsActive("trust-unreadable-probes") {
-			r.mark(blockset.Unverified, r.GetBlocks()) // The image cannot prove that it is current.
-		}
+	if err == nil {
+		r.checkImageBeforeMerge(t)
 	}
 	return r.GetSummary(), err
 }
@@ -71,15 +65,11 @@ func (r *Replica) JoinPeer(t *task.Task, peer Summary, eraStart writelog.Positio
 	if r.state.Position < peer.Checkpoint && !faultpoint.IsActive("ignore-peer-log-checkpoint") {
 		r.markOutdated()
 	}
-	r.mismatches = slices.DeleteFunc(r.mismatches, func(index int64) bool { return !r.isUnresolved(index) }) // They were overwritten or accepted since.
 	// The peer's log names every write that this replica's may have lost.
 	if hasPeerRecords := !peer.HasLostRecords && peer.Position >= r.state.Checkpoint; hasPeerRecords || faultpoint.IsActive("trust-incomplete-peer-log") {
 		r.state.sets.Retain(blockset.Unresolved, differences)
-	} else if len(r.mismatches) > 1 {
-		r.mark(blockset.Unverified, r.GetBlocks()) // Lost writes explain the mismatches, but so does a rollback.
 	}
-	r.markMismatches()
-	r.mismatches = nil
+	r.joinPeerImage(&peer)
 	r.Reach(eraStart)
 	return r.commit(t)
 }
@@ -132,7 +122,6 @@ func (r *Replica) Disconnect(t *task.Task) error {
 // FinishMerge durably records that every block of both nodes' summaries was compared before the
 // latest checkpoint. HasRoom must be true, and the connection still open.
 func (r *Replica) FinishMerge(t *task.Task) error {
-	r.mismatchCount = 0
 	r.appendMark(writelog.Merged, r.state.Position)
 	return r.commit(t)
 }

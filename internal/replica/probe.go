@@ -186,3 +186,39 @@ func (r *Replica) mayBeEarlierContent(index int64, found recovery.Copy) bool {
 		slices.ContainsFunc(found.Versions, func(v recovery.Version) bool { return v.Outcome != recovery.Applied }) ||
 		slices.ContainsFunc(r.state.syncing, isHeld) || slices.ContainsFunc(r.state.unsynced, isHeld)
 }
+
+// imageProgress is what a state file stores about the image.
+type imageProgress struct {
+	Probes probes `json:"probes"`
+}
+
+// noteWrite follows each write of data whose checksums enter the table.
+func (p *imageProgress) noteWrite(write *writelog.Entry) { p.Probes.add(write) }
+
+// ImageSummary is the part of a Summary that describes the image.
+type ImageSummary struct {
+	MismatchCount int `json:"mismatch_count"`
+}
+
+func (r *Replica) getImageSummary() ImageSummary { return ImageSummary{MismatchCount: r.mismatchCount} }
+
+// checkImageBeforeMerge ends BeginMerge.
+func (r *Replica) checkImageBeforeMerge(t *task.Task) {
+	if !r.needsProbe {
+		return
+	}
+	r.probeImage(t)
+	r.markMismatches()
+	if r.needsProbe && !faultpoint.IsActive("trust-unreadable-probes") {
+		r.mark(blockset.Unverified, r.GetBlocks()) // The image cannot prove that it is current.
+	}
+}
+
+// joinPeerImage is the image's part of JoinPeer.
+func (r *Replica) joinPeerImage(peer *Summary) {
+	if peer.HasLostRecords && len(r.mismatches) > 1 {
+		r.mark(blockset.Unverified, r.GetBlocks()) // Lost writes explain the mismatches, but so does a rollback.
+	}
+	r.markMismatches()
+	r.mismatches = nil
+}

@@ -18,8 +18,8 @@ type Summary struct {
 	HasLostWrites  bool `json:"has_lost_writes"`
 	HasLostRecords bool `json:"has_lost_records"`
 	// IsOutdated means that some of the replica's checksums count for nothing.
-	IsOutdated    bool `json:"is_outdated"`
-	MismatchCount int  `json:"mismatch_count"`
+	IsOutdated bool `json:"is_outdated"`
+	ImageSummary
 	// Differences is the encoded set of the blocks that may differ from the peer's.
 	Differences []byte `json:"differences"`
 	// Recorded is the encoded result of CollectRecorded.
@@ -54,7 +54,7 @@ func (r *Replica) GetSummary() Summary {
 	return Summary{
 		Position: r.state.Position, Checkpoint: r.state.Checkpoint, HasLostWrites: r.state.HasLostWrites || isOutdated,
 		HasLostRecords: r.state.HasLostRecords || isOutdated, RestoredAt: r.state.RestoredAt,
-		IsOutdated: isOutdated, MismatchCount: r.mismatchCount, Differences: r.CollectDifferences().Encode(), Recorded: r.CollectRecorded().Encode(),
+		IsOutdated: isOutdated, ImageSummary: r.getImageSummary(), Differences: r.CollectDifferences().Encode(), Recorded: r.CollectRecorded().Encode(),
 	}
 }
 
