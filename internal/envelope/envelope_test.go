@@ -13,7 +13,7 @@ const testMagic = "TWDTESTS"
 
 func TestFormatIsStable(t *testing.T) {
 	content := Encode(testMagic, []byte("abc"))
-	require.Equal(t, "TWDTESTS\x02\x00\x00\x00\x03\x00\x00\x00abc", string(content[:len(content)-4]))
+	require.Equal(t, "TWDTESTS\x03\x00\x00\x00\x03\x00\x00\x00abc", string(content[:len(content)-4]))
 	payload, _, err := Decode(testMagic, append(content, 0, 0, 0))
 	require.NoError(t, err)
 	require.Equal(t, "abc", string(payload))
@@ -40,7 +40,7 @@ func encodeVersion(version uint32) []byte {
 }
 
 func TestDecodeReturnsStoredVersion(t *testing.T) {
-	for _, expected := range []uint32{1, FormatVersion} {
+	for _, expected := range []uint32{1, 2, FormatVersion} {
 		_, version, err := Decode(testMagic, encodeVersion(expected))
 		require.NoError(t, err)
 		require.Equal(t, expected, version)

@@ -85,17 +85,20 @@ func (s *SuperblockStore) IdentifyFiles(files store.FileSystem) (ids membership.
 
 // superblockFile is what Read has found in one file.
 type superblockFile struct {
-	// slots holds the copies of format 2, and headers those of format 1.
+	// slots holds the copies of format 2 and later, and headers those of format 1.
 	slots, headers []storedCopy[Superblock]
 	// slotErrors is indexed like slots.
 	slotErrors [slotCount]ReadErrors
-	// isFormatted means that the headers are of format 2 and that the file is allocated.
+	// isFormatted means that the headers are of the current format and that the file is allocated.
 	isFormatted bool
+	// hasEarlierHeader means that a header is valid, and of an earlier format.
+	hasEarlierHeader bool
 	// isBlank means that the last header, which is written last, holds zeros.
 	isBlank bool
 }
 
-// Read returns the newest valid superblock of node in pair. It migrates format 1, and rewrites a file that is damaged or stale.
+// Read returns the newest valid superblock of node in pair. It migrates an earlier format, and
+// rewrites a file that is damaged or stale.
 func (s *SuperblockStore) Read(t *task.Task, logger *slog.Logger, pair string, node membership.Node) (Superblock, error) {
 	decode := func(content []byte) (Superblock, uint64, error) {
 		superblock, err := decodeSuperblock(content)
@@ -123,6 +126,11 @@ func (s *SuperblockStore) Read(t *task.Task, logger *slog.Logger, pair string, n
 	if old, err := selectNewestCopy(files[0].headers); err == nil && newest.generation <= slotCount {
 		logger.Info("migrating the superblock", "format", envelope.FormatVersion)
 		return old.value, s.Format(t, old.value)
+	}
+	// From here on an earlier twindisk refuses the directory, so the other files may change their format.
+	if files[0].hasEarlierHeader && files[1].hasEarlierHeader {
+		logger.Info("migrating the superblock", "format", envelope.FormatVersion)
+		return newest.value, s.Format(t, newest.value)
 	}
 	needsRewrite := false
 	for index, file := range files {
@@ -160,6 +168,8 @@ func (s *SuperblockStore) readFile(t *task.Task, index int, decode func([]byte) 
 	for header := range int64(headerBlockCount) {
 		content, err := read(&otherErrors, header*block.Size, block.Size)
 		result.isFormatted = result.isFormatted && err == nil && bytes.Equal(content, superblockHeader)
+		_, version, headerErr := envelope.Decode(superblockMagic, content)
+		result.hasEarlierHeader = result.hasEarlierHeader || headerErr == nil && version < envelope.FormatVersion
 		result.isBlank = err == nil && slices.Max(content) == 0
 		result.headers = append(result.headers, decodeCopy(path, content, err, decode))
 	}

@@ -160,7 +160,7 @@ func TestSuperblockWithoutValidCopy(t *testing.T) {
 	for _, test := range []struct {
 		content  []byte
 		expected error
-	}{{nil, ErrBlank}, {[]byte("garbage"), envelope.ErrDamaged}, {foreignContent, ErrForeign}, {encodeVersion(superblockMagic, 3, ""), envelope.ErrNewerFormat}} {
+	}{{nil, ErrBlank}, {[]byte("garbage"), envelope.ErrDamaged}, {foreignContent, ErrForeign}, {encodeVersion(superblockMagic, envelope.FormatVersion+1, ""), envelope.ErrNewerFormat}} {
 		f.editBlocks(superblockPath, func(path string, index int64) { f.host.Disk.SetBlock(path, index, test.content) })
 		_, err := f.readSuperblock()
 		require.ErrorIs(t, err, test.expected)
@@ -214,12 +214,34 @@ func TestFormat1SuperblockMigratesAcrossPowerLoss(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, superblock.Membership.Checkpoint, "seed %d", seed)
 		require.Equal(t, []Tombstone{migrateTombstone(9)}, superblock.Catalog.Tombstones)
-		require.Equal(t, []uint32{2, 2}, []uint32{getVersion(f, 0), getVersion(f, 1)}, "an earlier twindisk must refuse both blocks")
+		require.Equal(t, []uint32{3, 3}, []uint32{getVersion(f, 0), getVersion(f, 1)}, "an earlier twindisk must refuse both blocks")
 
 		require.NoError(t, f.writeSuperblock(withCheckpoint(10)))
 		f.editBlocks(superblockPath, f.zeroBlock)
 		writeFormat1(f, "7") // One file is restored from before the upgrade.
 		f.requireCheckpoint(10)
+	}
+}
+
+func TestFormat2SuperblockMigratesAcrossPowerLoss(t *testing.T) {
+	const stored = `{"pair":"pair0","node":"b","generation":1000,"membership":{"checkpoint":7}}`
+	for seed := range uint64(200) {
+		f := newFixture(t, seed)
+		for _, path := range []string{superblockPath, superblockPath + MirrorSuffix} {
+			for index := range int64(headerBlockCount) {
+				f.host.Disk.SetBlock(path, index, encodeVersion(superblockMagic, 2, ""))
+			}
+			f.host.Disk.SetBlock(path, getSlotOffset(1000)/block.Size, encodeVersion(superblockMagic, 2, stored))
+		}
+		f.runFor(f.world.DrawDelay(world.Delay{Max: 20 * time.Millisecond}), func(main *task.Task) { _, _, _ = f.openSuperblock(main) })
+		f.requireCheckpoint(7)
+		for _, path := range []string{superblockPath, superblockPath + MirrorSuffix} {
+			for _, index := range []int64{0, 1, getSlotOffset(0) / block.Size, getSlotOffset(1) / block.Size} {
+				_, version, err := envelope.Decode(superblockMagic, f.host.Disk.GetCurrentBlock(path, index))
+				require.NoError(t, err)
+				require.EqualValues(t, envelope.FormatVersion, version, "an earlier twindisk must refuse block %d of %s", index, path)
+			}
+		}
 	}
 }
 
