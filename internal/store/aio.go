@@ -173,7 +173,7 @@ func (q *aioQueue) assignSlot(r *request) *aioControlBlock {
 	if r.file.descriptor.overwrites.isOverwrite(r.op) {
 		r.control.transferFlags = 0
 	}
-	if r.op.Kind == Write && r.op.PrecedesSync && !faultpoint.IsActive("write-without-dsync") {
+	if r.op.isSyncingWrite() && !faultpoint.IsActive("write-without-dsync") {
 		r.control.transferFlags |= unix.RWF_DSYNC
 	}
 	q.slots[r.control.slot], q.freeSlots = r, q.freeSlots[:last]

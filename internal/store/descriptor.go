@@ -72,7 +72,10 @@ func (d *descriptor) dispatch(op *Op) error {
 	case Read:
 		return d.read(op.Data, op.Offset)
 	case Write:
-		return d.write(op.Data, op.Offset)
+		if op.IsDurable {
+			return d.write(op.Data, op.Offset, unix.RWF_DSYNC)
+		}
+		return d.write(op.Data, op.Offset, 0)
 	case Sync:
 		return unix.Fdatasync(d.fd)
 	case Discard:
@@ -118,9 +121,10 @@ func (d *descriptor) read(data []byte, offset int64) error {
 	return nil
 }
 
-func (d *descriptor) write(data []byte, offset int64) error {
+// write writes all of data. flags are those of pwritev2.
+func (d *descriptor) write(data []byte, offset int64, flags int) error {
 	for len(data) > 0 {
-		count, err := unix.Pwrite(d.fd, data, offset)
+		count, err := unix.Pwritev2(d.fd, [][]byte{data}, offset, flags)
 		if err != nil {
 			return err
 		}

@@ -156,7 +156,7 @@ func (r *request) onAIODone() {
 	errno := unix.Errno(max(-r.aioResult, 0))
 	switch {
 	case r.aioResult == int64(len(r.op.Data)):
-		r.isDurable = r.op.PrecedesSync
+		r.isDurable = r.op.isSyncingWrite()
 		r.complete(nil)
 	case r.op.Kind == Sync && !r.isRefused:
 		r.complete(errno) // A second sync would not report the failure again.
@@ -181,7 +181,10 @@ func (r *request) startBlocking() {
 	f.executor.Offload(r.performFn, r.onBlockingDoneFn)
 }
 
-func (r *request) perform() { r.err = r.file.descriptor.perform(r.op) }
+func (r *request) perform() {
+	r.err = r.file.descriptor.perform(r.op)
+	r.isDurable = r.err == nil && r.op.Kind == Write && r.op.IsDurable
+}
 
 func (r *request) onBlockingDone() {
 	r.file.blockingCount--

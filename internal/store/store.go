@@ -14,7 +14,7 @@ type Kind uint8
 const (
 	// Read fills Data from Offset. Bytes past the end of the file read as zeros.
 	Read Kind = iota
-	// Write writes all of Data at Offset. It is durable only after a later Sync.
+	// Write writes all of Data at Offset. It is durable only after a later Sync, unless the Op has IsDurable.
 	Write
 	// Sync makes every operation that completed before its submission durable.
 	Sync
@@ -46,6 +46,10 @@ type Op struct {
 	Extents        []block.Extent
 	// IsBackground means that no guest waits for the operation, so it takes its loop's time only in short steps.
 	IsBackground bool
+	// IsDurable makes a Write durable before it completes (RWF_DSYNC), with the metadata that is needed to read it.
+	// It promises nothing about other writes. If it fails with EIO, unsynced writes may be lost, and the next Sync
+	// reports that.
+	IsDurable bool
 	// PrecedesSync says that a Sync will follow this Write at once. The store may then make
 	// the write durable by itself, which saves that Sync its round trip to the kernel.
 	PrecedesSync bool
@@ -59,6 +63,9 @@ type Op struct {
 	// OnProgress, unless it is nil, runs on any goroutine after each step of a Discard or WriteZeros.
 	OnProgress func()
 }
+
+// isSyncingWrite reports whether op is submitted to the AIO queue with RWF_DSYNC.
+func (op *Op) isSyncingWrite() bool { return op.Kind == Write && (op.IsDurable || op.PrecedesSync) }
 
 // File is an open regular file or block device.
 type File interface {

@@ -43,7 +43,7 @@ func (s *syncer) add(r *request) {
 
 // noteChange follows an operation that may have changed the file, and has not made that durable.
 func (s *syncer) noteChange(op *Op, err error) {
-	if op.PrecedesSync && errors.Is(err, unix.EIO) && !s.isClean {
+	if op.isSyncingWrite() && errors.Is(err, unix.EIO) && (!s.isClean || s.running.head != nil) {
 		s.writeErr = err
 	}
 	s.isClean = s.isClean && faultpoint.IsActive("skip-sync-after-change")

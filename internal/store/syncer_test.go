@@ -69,3 +69,14 @@ func TestSyncIsSkippedOnlyAfterDurableWrites(t *testing.T) {
 	require.ErrorIs(t, sync.Err, unix.EIO)
 	f.requireSuccess(image, sync)
 }
+
+func TestDurableWriteIsFlushedWithoutSync(t *testing.T) {
+	f, device := newFixture(t), attachLoopDevice(t, createTemporaryDirectory(t, "/dev/shm"), imageSize)
+	image, data := f.openFile(device, imageSize).(*file), allocateBuffer(t, block.Size, 1)
+	for _, queue := range []*aioQueue{image.queue, nil} {
+		f.loop.Call(func() { image.queue = queue })
+		flushCount := countFlushes(t, device)
+		f.requireSuccess(image, &Op{Kind: Write, Data: data, IsDurable: true})
+		require.Greater(t, countFlushes(t, device), flushCount, "uses AIO: %t", queue != nil)
+	}
+}

@@ -37,6 +37,7 @@ func Apply(node *config.Node, random *rand.Rand) (loss Loss, err error) {
 		return loss, err
 	}
 	probability, unit := []float64{0.3, 0.7, 1}[random.IntN(3)], []int{512, 4096, 4096}[random.IntN(3)]
+	durableBlocks := blockSet{}
 	for _, entry := range slices.Backward(entries) {
 		escaped, _, _ := strings.Cut(entry.Name(), "@")
 		relativePath, err := url.QueryUnescape(escaped)
@@ -44,7 +45,7 @@ func Apply(node *config.Node, random *rand.Rand) (loss Loss, err error) {
 			return loss, err
 		}
 		segment := filepath.Join(directory, entry.Name())
-		err = restoreSegment(segment, filepath.Join(node.DataDirectory, relativePath), unit, func(int64) bool {
+		err = restoreSegment(segment, filepath.Join(node.DataDirectory, relativePath), unit, durableBlocks, func(int64) bool {
 			isLost := random.Float64() < probability
 			if isLost {
 				loss = Loss{loss.Bytes + unit, unit < block.Size && probability < 1}
@@ -58,8 +59,17 @@ func Apply(node *config.Node, random *rand.Rand) (loss Loss, err error) {
 	return loss, nil
 }
 
+// blockSet holds blocks by the path of their file and their index.
+type blockSet map[blockKey]bool
+
+type blockKey struct {
+	path  string
+	index int64
+}
+
 // restoreSegment goes from the newest change to the oldest, so each unit ends up with one of its versions.
-func restoreSegment(segment, path string, unit int, drawIsLost func(offset int64) bool) error {
+// It adds the blocks of durable writes to durableBlocks, and restores no older content of those.
+func restoreSegment(segment, path string, unit int, durableBlocks blockSet, drawIsLost func(offset int64) bool) error {
 	content, err := os.ReadFile(segment)
 	if err != nil {
 		return err
@@ -74,7 +84,7 @@ func restoreSegment(segment, path string, unit int, drawIsLost func(offset int64
 	var records [][]byte
 	// The change of a truncated record was never submitted.
 	for len(content) >= headerLength {
-		length := headerLength + int(binary.LittleEndian.Uint64(content[8:]))
+		length := headerLength + max(int(binary.LittleEndian.Uint64(content[8:])), 0)
 		if length > len(content) {
 			break
 		}
@@ -82,8 +92,12 @@ func restoreSegment(segment, path string, unit int, drawIsLost func(offset int64
 	}
 	for _, record := range slices.Backward(records) {
 		offset := int64(binary.LittleEndian.Uint64(record))
+		durableLength := -int64(binary.LittleEndian.Uint64(record[8:]))
+		for index := range durableLength / block.Size {
+			durableBlocks[blockKey{path, offset/block.Size + index}] = true
+		}
 		for data := range slices.Chunk(record[headerLength:], unit) {
-			if drawIsLost(offset) {
+			if !durableBlocks[blockKey{path, offset / block.Size}] && drawIsLost(offset) {
 				if _, err := target.WriteAt(data, offset); err != nil {
 					return err
 				}

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -165,15 +166,19 @@ func (f *file) loseUnsyncedBlocks() {
 	record, err := os.OpenFile(getLostBlocksPath(f.disk.node), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	requireSuccess(err)
 	defer record.Close()
-	for ; len(f.segments) > 0; f.segments = f.segments[:len(f.segments)-1] {
-		segment := f.segments[len(f.segments)-1]
-		requireSuccess(restoreSegment(segment, f.reader.Name(), block.Size, func(offset int64) bool {
+	durableBlocks := blockSet{}
+	for _, segment := range slices.Backward(f.segments) {
+		requireSuccess(restoreSegment(segment, f.reader.Name(), block.Size, durableBlocks, func(offset int64) bool {
 			isLost := rand.N(2) == 0
 			if isLost {
 				requireSuccess(json.NewEncoder(record).Encode(LostBlock{f.reader.Name(), offset}))
 			}
 			return isLost
 		}))
+	}
+	// The oldest goes first, so that a kill leaves no saved range without the mark of a later durable write.
+	for _, segment := range f.segments {
 		requireSuccess(os.Remove(segment))
 	}
+	f.segments = nil
 }

@@ -174,6 +174,8 @@ type file struct {
 	inode         *inode
 	inFlightCount int
 	isClosed      bool
+	// hasLostWrites means that the sync of a durable write has failed, which the next Sync reports.
+	hasLostWrites bool
 }
 
 func (f *file) Submit(op *store.Op) {

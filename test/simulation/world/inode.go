@@ -114,9 +114,16 @@ func (n *inode) listBlocks(offset, length int64) []int64 {
 // sync makes the versions durable whose writers were among the disk's first
 // completionCount completions, and no others.
 func (n *inode) sync(completionCount uint64) {
+	n.syncVersions(func(writer *operation) bool {
+		return writer.completionNumber != 0 && writer.completionNumber <= completionCount
+	})
+}
+
+// syncVersions makes durable, in each block, the latest version whose writer isCovered accepts.
+func (n *inode) syncVersions(isCovered func(writer *operation) bool) {
 	n.dirty = slices.DeleteFunc(n.dirty, func(state *blockState) bool {
 		for index, candidate := range slices.Backward(state.unsynced) {
-			if number := candidate.writer.completionNumber; number != 0 && number <= completionCount {
+			if isCovered(candidate.writer) {
 				state.durable = candidate.data
 				state.unsynced = slices.Delete(state.unsynced, 0, index+1)
 				break

@@ -92,12 +92,14 @@ func (o *operation) execute() error {
 			_ = o.write(true) // EIO takes precedence over ENOSPC.
 			return unix.EIO
 		}
+		if op.Kind == store.Write && op.IsDurable {
+			return o.writeDurably()
+		}
 		return o.write(false)
 	case store.Sync:
-		if disk.drawError(path, disk.Faults.SyncErrorRate) {
-			node.loseUnsynced(disk.world, 0)
-			node.syncFailedAt = disk.world.Now()
-			return unix.EIO
+		if o.file.hasLostWrites || disk.drawError(path, disk.Faults.SyncErrorRate) {
+			o.file.hasLostWrites = false
+			return o.failSync()
 		}
 		node.sync(o.priorCompletionCount)
 	case store.ListExtents:
@@ -109,6 +111,29 @@ func (o *operation) execute() error {
 	default:
 		panic(fmt.Sprintf("world: unknown store.Kind %d", op.Kind))
 	}
+	return nil
+}
+
+// failSync loses a random subset of the file's unsynced writes, and returns EIO.
+func (o *operation) failSync() error {
+	w, node := o.file.disk.world, o.file.inode
+	node.loseUnsynced(w, 0)
+	node.syncFailedAt = w.Now()
+	return unix.EIO
+}
+
+// writeDurably applies a Write with IsDurable. Its own sync can fail like any other.
+func (o *operation) writeDurably() error {
+	disk, node := o.file.disk, o.file.inode
+	hasUnsyncedWrites := len(node.dirty) > 0
+	if err := o.write(false); err != nil {
+		return err
+	}
+	if disk.drawError(o.file.path, disk.Faults.SyncErrorRate) {
+		o.file.hasLostWrites = o.file.hasLostWrites || hasUnsyncedWrites
+		return o.failSync()
+	}
+	node.syncVersions(func(writer *operation) bool { return writer == o })
 	return nil
 }
 
