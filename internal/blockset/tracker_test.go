@@ -8,6 +8,8 @@ import (
 	"twindisk/internal/rangeset"
 )
 
+const every = AwaitingMerge | Rejected
+
 func findBlock(tracker *Tracker, index int64) Kinds {
 	return tracker.Find(rangeset.Range{First: index, Count: 1})
 }
@@ -71,17 +73,45 @@ func TestLaterEventVoidsComparison(t *testing.T) {
 	}
 }
 
+func TestDefectEndsWithLastUnresolvedBlock(t *testing.T) {
+	var tracker Tracker
+	tracker.Add(Outdated, rangeset.Between(0, 2))
+	tracker.Remove(Unresolved, rangeset.Between(0, 1))
+	require.Zero(t, findBlock(&tracker, 0))
+	require.Equal(t, Unresolved|Outdated, findBlock(&tracker, 1))
+
+	tracker.Remove(Unresolved, rangeset.Between(1, 2))
+	require.Zero(t, tracker.GetDefects())
+	tracker.Add(Unresolved, rangeset.Between(0, 2))
+	require.Equal(t, Unresolved, findBlock(&tracker, 1))
+}
+
 func TestDecodeRestoresEncodedSets(t *testing.T) {
 	var original, decoded Tracker
-	for index := range int64(kindCount) {
-		original.Add(1<<index, rangeset.Range{First: index << 28, Count: 1})
+	kinds := []Kinds{Dirty, Unresolved | Restored, Accepted, Rejected}
+	for index, kind := range kinds {
+		original.Add(kind, rangeset.Range{First: int64(index) << 28, Count: 1})
 	}
 	encoded := original.Encode()
 	require.NoError(t, decoded.Decode(encoded))
-	for index := range int64(kindCount) {
-		require.Equal(t, Kinds(1<<index), findBlock(&decoded, index<<28))
+	for index, kind := range kinds {
+		require.Equal(t, kind, findBlock(&decoded, int64(index)<<28))
 	}
 	require.ErrorContains(t, decoded.Decode(encoded[1:]), "block sets, expected")
 	encoded[2] = encoded[2][:5]
 	require.Error(t, decoded.Decode(encoded))
+}
+
+func TestDecodeConvertsSetsOfFormat2(t *testing.T) {
+	var encoded [][]byte
+	for index := range int64(format2SetCount) {
+		var set rangeset.Set
+		set.Add(rangeset.Range{First: index, Count: 1})
+		encoded = append(encoded, set.Encode())
+	}
+	var tracker Tracker
+	require.NoError(t, tracker.Decode(encoded))
+	for index, expected := range []Kinds{Dirty, Dirty, Unresolved | Defects, Unresolved | Defects, Unresolved | Defects, Accepted, Rejected} {
+		require.Equal(t, expected, findBlock(&tracker, int64(index)), "block %d", index)
+	}
 }

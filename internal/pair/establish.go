@@ -80,6 +80,9 @@ func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 		if merge.PeerDifferences, err = rangeset.Decode(other[v.entry.ID].Differences); err != nil {
 			return err
 		}
+		if merge.PeerMarked, err = rangeset.Decode(other[v.entry.ID].Marked); err != nil {
+			return err
+		}
 		if merge.PeerRecorded, err = rangeset.Decode(other[v.entry.ID].Recorded); err != nil {
 			return err
 		}
@@ -213,7 +216,7 @@ func (p *Pair) collectEvidence(s *session, own, other replica.Summary) (evidence
 		// A forcibly promoted node that has never had the volume takes it from its peer.
 		isDiverged := record.IsForced && node != record.Primary
 		evidence[side] = summaries[side].GetEvidence(s.plan.IsAuthority[node] || isDiverged && summaries[1-side].IsOutdated)
-		evidence[side].IsDiverged, evidence[side].IsRecordInSync = isDiverged, !record.Degraded
+		evidence[side].IsDiverged, evidence[side].HasServedAlone = isDiverged, record.Degraded && node == record.Primary
 	}
 	return evidence
 }

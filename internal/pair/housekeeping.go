@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"twindisk/internal/faultpoint"
+	"twindisk/internal/replication"
 	"twindisk/internal/scan"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
@@ -16,6 +17,8 @@ const (
 	defaultIntentInterval = 5 * time.Minute
 	// defaultStateInterval is how often shrinking block sets are stored, which preserves resync progress.
 	defaultStateInterval = 10 * time.Second
+	// deferredParallelism bounds the volumes whose deferred blocks are compared at once, and deferredRetryDelay separates the attempts to read one.
+	deferredParallelism, deferredRetryDelay = 4, 2 * time.Second
 )
 
 // volumeStatus is what a poll of a volume's loop finds.
@@ -100,8 +103,27 @@ func (p *Pair) runRetries(t *task.Task) {
 			continue
 		}
 		volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return v.unsyncedCount == 0 || v.isInitializing })
-		if p.scanUnsynced(t, s, volumes, false, &scan.Statistics{}) != nil {
+		if p.scanUnsynced(t, s, volumes, true, &scan.Statistics{}) != nil {
 			t.Sleep(cmp.Or(p.options.StateInterval, defaultStateInterval))
+		}
+	}
+}
+
+// runDeferredComparisons compares what a resync has left to the background: the regions that were marked when both nodes lost power, and unreadable blocks.
+func (p *Pair) runDeferredComparisons(t *task.Task) {
+	for p.sleep(t, checkpointInterval) {
+		s, volumes := p.session, slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return !v.hasDeferred })
+		if len(volumes) == 0 || !p.policy.Serve || !p.machine.IsInSync() {
+			continue
+		}
+		spec := scan.Spec{Selection: scan.DeferredBlocks, Job: replication.Job{Seed: p.options.Random.Uint64()}}
+		err := task.ForEach(t, volumes, deferredParallelism, func(t *task.Task, v *volume) error { return p.scanVolume(t, s, v, spec, &scan.Statistics{}) })
+		if err != nil && s.Err() == nil && !p.stopping {
+			p.logger.Warn("cannot compare the deferred blocks", "error", err)
+		}
+		p.countUnsynced(t)
+		if slices.ContainsFunc(volumes, func(v *volume) bool { return v.hasDeferred }) {
+			_ = s.Sleep(t, deferredRetryDelay) // A new session starts at once.
 		}
 	}
 }

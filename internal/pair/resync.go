@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A resync repeats the blocks that it cannot read for unreadableTimeout, and then finishes without them.
+	// A resync repeats the blocks that it cannot read for unreadableTimeout, and then defers them.
 	unreadableTimeout, resyncRetryDelay = 10 * time.Second, 250 * time.Millisecond
 )
 
@@ -106,8 +106,12 @@ func (p *Pair) finishResync(t *task.Task, s *session) error {
 func (p *Pair) countUnsynced(t *task.Task) int64 {
 	_ = task.ForEach(t, p.listVolumes(), volumeParallelism, func(t *task.Task, v *volume) error {
 		var count int64
-		err := p.runOnVolume(t, v, func(*task.Task) error { count = v.CountUnsynced(); return nil })
-		v.unsyncedCount = count
+		var hasDeferred bool
+		err := p.runOnVolume(t, v, func(*task.Task) error {
+			count, hasDeferred = v.CountUnsynced(), v.FindDeferred(0, 1).Count > 0
+			return nil
+		})
+		v.unsyncedCount, v.hasDeferred = count, hasDeferred
 		return err
 	})
 	return p.getUnsyncedBytes()

@@ -25,6 +25,8 @@ type volume struct {
 	userCount     int
 	isClosing     atomic.Bool
 	unsyncedCount int64
+	// hasDeferred means that the latest count found blocks that await a comparison in the background.
+	hasDeferred bool
 	// polled is what the latest poll found.
 	polled volumeStatus
 	// isInitialized means that the volume has had a write log, whose tail must outlast it.

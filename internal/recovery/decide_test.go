@@ -18,10 +18,10 @@ var (
 	// contentNames is indexed by checksum.
 	contentNames = []string{"v0", "v1", "v2", "junk1", "junk2"}
 	actionNames  = []string{Keep: "keep", Overwrite: "overwrite", Reject: "reject", Refer: "refer", Retry: "retry"}
-	outcomes     = map[string]Outcome{"applied": Applied, "incomplete": Incomplete, "skipped": Skipped, "unconfirmed": Unconfirmed, "dropped": Dropped, "repair-interrupted": RepairInterrupted, "repair-lost": RepairLost}
+	outcomes     = map[string]Outcome{"applied": Applied, "unacknowledged": Unacknowledged, "uncertain": Uncertain}
 	setKinds     = map[string]blockset.Kinds{
-		"dirty": blockset.Dirty, "unverified": blockset.Unverified, "unresolved": blockset.Unresolved, "outdated": blockset.Outdated,
-		"restored": blockset.Restored, "assumed": blockset.Assumed, "rejected": blockset.Rejected,
+		"dirty": blockset.Dirty, "unresolved": blockset.Unresolved, "accepted": blockset.Accepted, "rejected": blockset.Rejected,
+		"outdated": blockset.Outdated | blockset.Unresolved, "restored": blockset.Restored | blockset.Unresolved,
 	}
 )
 
@@ -50,33 +50,22 @@ func parseEvidence(t *testing.T, line string) (e Evidence) {
 		case key == "holds":
 			e.Actual = parseSum(t, value)
 			e.Digest[0] = byte(e.Actual)
-		case key == "origin":
 		case key == "collides":
 			e.Digest[1]++
-		case word == "table:lost":
-			e.Stored, e.HasLostSum = checksum.Unknown, true
 		case key == "table":
 			e.Stored = parseSum(t, value)
 		case key == "excluded":
 			e.IsListed = false
-		case key == "record-in-sync":
-			e.IsRecordInSync = true
+		case key == "served-alone":
+			e.HasServedAlone = true
 		case key == "diverged":
 			e.IsDiverged = true
 		case key == "lost-writes":
-			e.HasLostWrites, e.HasLostRecords = true, true
-		case key == "failed-sync":
 			e.HasLostWrites = true
 		case key == "checkpoint":
 			e.Checkpoint = writelog.Position(parseNumber(t, value))
-		case key == "restored-at":
-			e.RestoredAt = writelog.Position(parseNumber(t, value))
-		case key == "mismatches":
-			e.MismatchCount = parseNumber(t, value)
 		case setKinds[key] != 0:
 			e.Sets |= setKinds[key]
-		case value == "in-flight":
-			e.Versions = append(e.Versions, DecodeVersion(writelog.Position(parseNumber(t, key[1:])), parseSum(t, key), uint8(Unconfirmed)|InFlightFlag))
 		default:
 			require.Contains(t, outcomes, value, "unknown word %q", word)
 			e.Versions = append(e.Versions, Version{Position: writelog.Position(parseNumber(t, key[1:])), Sum: parseSum(t, key), Outcome: outcomes[value]})
@@ -101,8 +90,9 @@ func formatDecision(decision Decision, sum checksum.Sum, nodeNames [2]string) st
 		text += ", saving the bytes"
 	}
 	if decision.Cause != "" {
-		if text += "; report " + string(decision.Cause); decision.NamesOpposite {
-			text += " of " + opposite
+		text += "; report " + string(decision.Cause)
+		if decision.IsDamaged[Local] != decision.IsDamaged[Peer] {
+			text += " of " + nodeNames[slices.Index(decision.IsDamaged[:], true)]
 		}
 	}
 	return text
@@ -116,19 +106,20 @@ func TestDecide(t *testing.T) {
 			continue
 		}
 		lines := strings.Split(paragraph, "\n")
-		title, situation, nodes, expected := lines[0], lines[1], lines[2:len(lines)-1], lines[len(lines)-1]
+		title, nodes, expected := lines[0], lines[1:len(lines)-1], lines[len(lines)-1]
 		t.Run(title, func(t *testing.T) {
-			require.Contains(t, []string{"verify", "merge", "merge last-attempt"}, situation)
-			for primary := range nodes {
-				b := Block{IsAlone: len(nodes) == 1, AwaitsMerge: situation != "verify", IsLastAttempt: situation == "merge last-attempt", EraStart: testEraStart}
+			// A case in which the primary matters is checked only with a as the primary.
+			primaryCount := len(nodes)
+			if strings.Contains(title, "primary's") {
+				primaryCount = 1
+			}
+			for primary := range primaryCount {
+				b := Block{IsAlone: len(nodes) == 1, EraStart: testEraStart}
 				var nodeNames [2]string
 				for index, line := range nodes {
 					b.Sides[index^primary], nodeNames[index^primary] = parseEvidence(t, line), line[:1]
-					if strings.Contains(line, " origin") {
-						b.Origin = new(Side(index ^ primary))
-					}
 				}
-				decision, sum := Decide(b)
+				decision, sum := Decide(&b)
 				require.Equal(t, expected, formatDecision(decision, sum, nodeNames), "with %s as the primary", nodeNames[Local])
 			}
 		})

@@ -1,138 +1,100 @@
 package recovery
 
 import (
+	"math"
 	"slices"
 
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/faultpoint"
-	"twindisk/internal/writelog"
 )
 
 // This file finds the version that must survive, and the copies that hold it or a later one.
 
-// findClaim returns the newest version that side, as an authority, requires to survive.
-func (b *Block) findClaim(side Side) (claim Version, isKnown bool) {
+// findClaim returns the newest version that side, as an authority, is certain to have held. Its position is 0 if
+// no node has its record any more, and its checksum is Unknown if there is none.
+func (b *Block) findClaim(side Side) Version {
 	own, other := b.getSides(side)
-	if claim, isKnown = own.findNewestHeld(); !isKnown || !own.isAuthority || !other.isAuthority {
-		return claim, isKnown && own.isAuthority
+	if !own.IsAuthority() {
+		return Version{Sum: checksum.Unknown}
 	}
-	if other.Stored != own.Stored {
-		claim.Position = b.findPosition(side, claim)
+	claim := Version{Sum: own.Stored}
+	for _, version := range slices.Backward(own.Versions) {
+		if version.Outcome == Applied && (version.Sum == own.Stored || own.Stored == checksum.Unknown) {
+			claim = version
+			break
+		}
 	}
-	// Without this claim the other's applies, which must then cover every acknowledged write.
-	isLowerBound := !other.mayHaveLostWrite() || faultpoint.IsActive("fall-back-to-lossy-claim")
-	isUnacknowledged := func(v Version) bool {
-		return v.Position == claim.Position && (v.Outcome == Incomplete || v.Outcome == Skipped)
+	if !other.IsAuthority() || other.Stored == own.Stored {
+		return claim
 	}
-	return claim, !isLowerBound || !other.hasVersion(isUnacknowledged) || faultpoint.IsActive("require-unacknowledged-write")
-}
-
-// findPosition orders a claim of side that differs from the opposite table, since a table holds no position.
-func (b *Block) findPosition(side Side, claim Version) writelog.Position {
-	own, other := b.getSides(side)
+	// A table holds no position, but the other node may still have the record that this one has forgotten.
 	for _, version := range other.Versions {
-		// The other node may still have the record that this one has forgotten.
 		if version.Sum == claim.Sum && (version.Position <= own.Checkpoint || version.Position >= b.EraStart) {
 			claim.Position = max(claim.Position, version.Position)
 		}
 	}
-	return claim.Position
+	return claim
 }
 
-// findOwnRecord orders a claim of side by a record that has lost only the entry of its sync. The opposite node has forgotten no later write.
-func (b *Block) findOwnRecord(side Side, claim Version) writelog.Position {
-	own, other := b.getSides(side)
-	for _, version := range own.Versions {
-		if version.Sum == claim.Sum && version.Position > other.Checkpoint {
-			claim.Position = max(claim.Position, version.Position)
-		}
-	}
-	return claim.Position
-}
-
-// findRequired returns the newest version that must survive, whose checksum is Unknown if no
+// findRequired returns the newest version that a guest may rely on, whose checksum is Unknown if no
 // authority claims one. hasConflict means that their claims differ and have no order.
 func (b *Block) findRequired() (required Version, hasConflict bool) {
-	older, hasOlder := b.findClaim(Local)
-	newer, hasNewer := b.findClaim(Peer)
-	if hasOlder && hasNewer && older.Position == newer.Position && older.Sum != newer.Sum && !faultpoint.IsActive("ignore-record-of-stored-checksum") {
-		older.Position, newer.Position = b.findOwnRecord(Local, older), b.findOwnRecord(Peer, newer)
+	claims := [2]Version{b.findClaim(Local), b.findClaim(Peer)}
+	newer := Local
+	if claims[Local].Sum == checksum.Unknown || claims[Peer].Sum != checksum.Unknown && claims[Peer].Position > claims[Local].Position {
+		newer = Peer
 	}
-	if !hasNewer || hasOlder && older.Position > newer.Position {
-		older, hasOlder, newer, hasNewer = newer, hasNewer, older, hasOlder
-	}
-	local, peer := b.getSides(Local)
-	// No flush has covered the newer version, and neither node had to keep it.
-	isOptional := local.isAuthority && peer.isAuthority && local.mayHaveLostWrite() && peer.mayHaveLostWrite() &&
-		newer.Position > max(local.Checkpoint, peer.Checkpoint) && !faultpoint.IsActive("require-unflushed-write")
-	switch {
-	case !hasNewer:
-		return Version{Sum: checksum.Unknown}, false
-	case !hasOlder && isOptional && !faultpoint.IsActive("require-only-unflushed-claim"):
-		return Version{Sum: newer.Sum}, false // At position 0, every record counts as a later one.
-	case !hasOlder:
-		return newer, false
-	case older.Position == newer.Position && older.Sum != newer.Sum:
-		return newer, true
-	case isOptional:
+	newest, older := claims[newer], claims[newer.GetOpposite()]
+	if b.isOptional(newer, newest) {
 		return older, false
 	}
-	return newer, false
+	return newest, older.Sum != checksum.Unknown && older.Position == newest.Position && older.Sum != newest.Sum
 }
 
-// rankCopies returns 0 for a copy that is not good. Of two good ones, the source ranks higher.
-func (b *Block) rankCopies(required Version) (ranks [2]uint64) {
-	for _, side := range bothSides {
-		if rank := b.rankContent(side, required); rank > 0 && !b.mayLackAcknowledgedWrite(side, rank) {
-			ranks[side] = rank
-		}
+// isOptional reports that no guest may rely on the claim of side, so that the other authority's claim applies.
+func (b *Block) isOptional(side Side, claim Version) bool {
+	own, other := b.getSides(side)
+	switch {
+	case !other.IsAuthority():
+		return false
+	case !other.mayHaveLostWrite():
+		return other.hasVersion(func(v Version) bool { return v.Position == claim.Position && v.Outcome == Unacknowledged })
 	}
-	// A node that has served alone may have returned its version, so an unacknowledged later one must not replace it.
-	for _, side := range bothSides {
-		own, other := b.getSides(side)
-		hasServedAlone := !own.IsRecordInSync || faultpoint.IsActive("lost-write-beats-outdated-copy")
-		if ranks[side] > 0 && hasServedAlone && own.isAuthority && !other.isAuthority && !faultpoint.IsActive("revive-unacknowledged-write") {
-			ranks[side.GetOpposite()] = 0
-		}
-	}
-	return ranks
+	// Neither node had to keep a write that no flush has covered.
+	return own.mayHaveLostWrite() && claim.Position > max(own.Checkpoint, other.Checkpoint)
 }
 
-// rankContent returns 0 unless the copy holds the required version or a later record. Otherwise it returns that position plus 1.
-func (b *Block) rankContent(holder Side, required Version) (rank uint64) {
-	if holder == Peer && b.IsAlone {
+// rankCopy returns 0 for a copy that is not good. Of two good ones, the source ranks higher: the rank is 1 more than the position of the content.
+func (b *Block) rankCopy(side Side, required Version) (rank uint64) {
+	own := &b.Sides[side]
+	if side == Peer && b.IsAlone || own.IsUnreadable {
 		return 0
 	}
-	e := &b.Sides[holder]
-	if e.holds(required.Sum) {
+	if own.Actual == required.Sum || required.Sum == checksum.Unknown && b.needsNoChecksum(side) {
 		rank = uint64(required.Position) + 1
 	}
-	for side := range b.Sides {
-		for _, version := range b.Sides[side].Versions {
-			if b.Sides[side].isAuthority && version.Position > required.Position && e.holds(version.Sum) && !faultpoint.IsActive("ignore-later-records") {
+	for _, recorder := range bothSides {
+		for _, version := range b.Sides[recorder].Versions {
+			if b.Sides[recorder].IsAuthority() && version.Position > required.Position && version.Sum == own.Actual {
 				rank = max(rank, uint64(version.Position)+1)
 			}
 		}
 	}
+	// A guest may have read this copy, so an unacknowledged later write must not replace it.
+	if rank > 0 && own.HasServedAlone && own.IsAuthority() && !faultpoint.IsActive("revive-unacknowledged-write") {
+		return math.MaxUint64
+	}
 	return rank
 }
 
-// mayLackAcknowledgedWrite reports that the only authority may have flushed a write after the copy with rank.
-// Only its own image can prove the opposite, and only if no restore has followed the write.
-func (b *Block) mayLackAcknowledgedWrite(side Side, rank uint64) bool {
-	authority := b.findSoleAuthority()
-	if authority == nil {
-		return false
+// needsNoChecksum reports that the copy of side is good where no checksum is known: it equals the
+// other, or it is that of the only listed node that has kept its writes.
+func (b *Block) needsNoChecksum(side Side) bool {
+	own, other := b.getSides(side)
+	if b.areEqual() {
+		return own.isIntact() || other.isIntact()
 	}
-	index := slices.IndexFunc(authority.Versions, func(v Version) bool {
-		return v.Outcome == Unconfirmed && uint64(v.Position) >= rank && (!v.WasInFlight || faultpoint.IsActive("write-in-flight-may-be-flushed"))
-	})
-	if authority != &b.Sides[side] {
-		// The log of a promoted node that was rolled back is older than its image.
-		return index >= 0 && !faultpoint.IsActive("excluded-copy-beats-unconfirmed-write") ||
-			authority.Sets.HasAll(blockset.Assumed|blockset.Unresolved) && !faultpoint.IsActive("excluded-copy-beats-promoted-image")
-	}
-	return index >= 0 && authority.Sets.Has(blockset.Restored) && !faultpoint.IsActive("restored-copy-beats-unconfirmed-write") &&
-		(authority.Versions[index].Position <= authority.RestoredAt || faultpoint.IsActive("restore-undoes-later-write"))
+	isOnlyIntact := own.isIntact() && (!other.isIntact() || other.HasLostWrites && !own.HasLostWrites)
+	return isOnlyIntact && !own.hasOpenWrite() && !own.Sets.Has(blockset.Rejected)
 }

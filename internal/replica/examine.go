@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"twindisk/internal/block"
+	"twindisk/internal/blockset"
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/checksum"
 	"twindisk/internal/faultpoint"
@@ -44,17 +45,21 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 	versions, kinds := r.state.versions.find(blocks), r.state.sets.Find(blocks)
 	for offset := range copies {
 		found, index := &copies[offset], blocks.First+int64(offset)
-		if found.Stored = lookup.Sums[offset]; found.Stored == checksum.Lost {
-			found.Stored, found.HasLostSum = checksum.Unknown, r.requiresLostSums()
-		}
 		if kinds != 0 {
 			found.Sets = r.state.sets.Find(rangeset.Range{First: index, Count: 1})
+		}
+		found.Stored = lookup.Sums[offset]
+		if found.Stored == checksum.Lost && !faultpoint.IsActive("serve-without-lost-checksum") {
+			found.Sets |= blockset.Rejected // The block had a checksum, so its content does not stand on this node's word alone.
+		}
+		if found.Stored == checksum.Lost {
+			found.Stored = checksum.Unknown
 		}
 		for _, write := range slices.Backward(versions) {
 			if !write.Blocks.Contains(index) {
 				continue
 			}
-			version := recovery.DecodeVersion(write.Position, write.GetSum(index), write.Flags)
+			version := recovery.Version{Position: write.Position, Sum: write.GetSum(index), Outcome: recovery.Outcome(write.Flags)}
 			isRelevant := version.Outcome == recovery.Applied || version.Sum == found.Actual || version.Sum == found.Stored
 			if len(found.Versions) < maxVersionCount || isRelevant && len(found.Versions) < 2*maxVersionCount {
 				found.Versions = append(found.Versions, version)

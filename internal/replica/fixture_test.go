@@ -155,6 +155,9 @@ func (f *fixture) connect() { f.connectTo(Summary{HasLostRecords: true}, &ranges
 
 func (f *fixture) connectTo(peer Summary, differences *rangeset.Set) {
 	peer.Differences = differences.Encode()
+	if peer.Marked == nil {
+		peer.Marked = new(rangeset.Set).Encode()
+	}
 	f.requireSuccess(func(t *task.Task) error {
 		if _, err := f.replica.BeginMerge(t); err != nil {
 			return err

@@ -71,7 +71,7 @@ func (r *Replica) loadFormat1(t *task.Task, stored *format1State) error {
 	}
 	for run := range lost.Runs(r.GetBlocks()) {
 		r.state.sets.Remove(blockset.Unresolved, run)
-		r.state.sets.Add(blockset.Unverified|blockset.Rejected, run)
+		r.state.sets.Add(blockset.Dirty|blockset.Rejected, run)
 		for index := run.First; index < run.End(); index++ {
 			r.state.table.Set(index, []checksum.Sum{format1LostSum})
 		}

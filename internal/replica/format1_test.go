@@ -71,7 +71,7 @@ func (f *fixture) requireUpgraded() {
 		cleanBlock:   {0, computeSum(1)},
 		dirtyBlock:   {blockset.Dirty, computeSum(1)},
 		suspectBlock: {blockset.Dirty | blockset.Unresolved, computeSum(1)},
-		lostBlock:    {blockset.Dirty | blockset.Unverified | blockset.Rejected, format1LostSum},
+		lostBlock:    {blockset.Dirty | blockset.Dirty | blockset.Rejected, format1LostSum},
 		intentBlock:  {blockset.Dirty | blockset.Unresolved, checksum.Unknown},
 	} {
 		found := f.examine(index)

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"math"
-	"slices"
 
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
@@ -27,10 +26,6 @@ type progress struct {
 	// HasLostRecords means that the log may also lack writes that either node holds. A failed sync loses no record.
 	HasLostRecords bool `json:"has_lost_records"`
 	imageProgress
-	// AcceptsLostSums means that an operator has promoted the replica since the last merge, so it serves blocks whose checksums are lost.
-	AcceptsLostSums bool `json:"accepts_lost_sums"`
-	// RestoredAt is the position at which the image was last found to be restored. That has undone no later write.
-	RestoredAt writelog.Position `json:"restored_at,omitzero"`
 	// Generation is that of the newest snapshot that the log mentions.
 	Generation uint64 `json:"generation"`
 }
@@ -79,45 +74,30 @@ func (s *logState) apply(entry *writelog.Entry) {
 			s.findRecord(entry.Position).state = synced // Repeating its effect would undo that of later entries.
 		}
 	case writelog.Failed:
-		outcome := recovery.Incomplete
-		if entry.Flags&writelog.Unsubmitted != 0 {
-			outcome = recovery.Skipped
-		}
-		s.retain(s.findRecord(entry.Position), outcome)
+		s.retain(s.findRecord(entry.Position), recovery.Unacknowledged)
+		s.dropRecords(func(r *record) bool { return r.state == failed })
 	case writelog.SyncStarted:
 		s.syncing, s.unsynced, s.hasStartedSync = append(s.syncing, s.unsynced...), s.unsynced[:0], true
 	case writelog.Synced:
 		s.finishSync()
 	case writelog.SyncFailed:
-		s.retainUnsynced(recovery.Dropped)
+		s.handleSyncFailure()
 	case writelog.Reached:
 		s.Position = max(s.Position, entry.Position)
 	case writelog.Checkpoint:
 		s.finishCheckpoint(entry.Position)
 	case writelog.Version:
-		s.versions.add(entry, recovery.Outcome(entry.Flags))
+		s.loadVersion(entry)
 	case writelog.Intent:
 		s.intent.add(entry.Blocks)
 		// A Disconnected of an abandoned exclusion may have followed Connected.
 		s.IsConnected = s.IsConnected || !faultpoint.IsActive("late-disconnect-hides-connection")
 	case writelog.Mark:
-		if s.sets.Add(blockset.Kinds(entry.Flags), entry.Blocks); blockset.Kinds(entry.Flags).Has(blockset.Restored) {
-			s.RestoredAt = s.Position
-		}
+		s.sets.Add(blockset.Kinds(entry.Flags), entry.Blocks)
 	case writelog.Hole:
 		s.table.FillUnknown(entry.Blocks.First, entry.Blocks.Count)
 	case writelog.Unresolve:
-		s.AcceptsLostSums = true
-		rolledBack := s.sets.Collect(blockset.Outdated)
-		rolledBack.RetainSet(s.sets.Collect(blockset.Restored))
-		for run := range rolledBack.Runs(entry.Blocks) {
-			s.sets.Add(blockset.Assumed, run) // The image may be newer than the checksums.
-			s.sets.Remove(blockset.Rejected, run)
-		}
-		for run := range s.sets.Collect(blockset.Untrusted).Runs(entry.Blocks) {
-			s.sets.Add(blockset.Unresolved, run)
-		}
-		s.sets.Remove(blockset.Outdated|blockset.Restored, entry.Blocks)
+		s.clearDefects()
 	case writelog.Connected:
 		s.IsConnected = true
 		s.sets.DiscardCompared()
@@ -130,9 +110,9 @@ func (s *logState) apply(entry *writelog.Entry) {
 	case writelog.Disconnected:
 		s.IsConnected, s.intent = false, regions{}
 	case writelog.Merged:
-		s.finishMerge(entry.Position.GetEraStart())
+		s.finishMerge(entry)
 	case writelog.Restarted:
-		s.retainInFlight(recovery.Incomplete)
+		s.retainInFlight(recovery.Unacknowledged)
 	case writelog.Rebooted:
 		s.handleReboot()
 	case writelog.Snapshot:
@@ -185,15 +165,17 @@ func (s *logState) markSynced(r *record) {
 	}
 	s.hasSyncedLogFirst = s.hasSyncedLogFirst || r.flags&writelog.LogFirst != 0
 	s.versions.remove(r.getBlocks(), 0, r.position+1)
-	s.sets.Remove(blockset.Untrusted, r.getBlocks())
+	if r.flags&writelog.ChecksumsOnly == 0 {
+		s.sets.Remove(blockset.Unresolved|blockset.Accepted, r.getBlocks())
+	}
 	switch {
 	case r.flags&writelog.Rejects != 0:
 		s.sets.Add(blockset.Rejected, r.getBlocks())
 	case r.flags&writelog.Assumes != 0:
-		s.sets.Add(blockset.Assumed, r.getBlocks())
+		s.sets.Add(blockset.Accepted, r.getBlocks())
 	default:
 		s.hasEndedRejection = s.hasEndedRejection || s.sets.Overlaps(blockset.Rejected, r.getBlocks())
-		s.sets.Remove(blockset.Rejected|blockset.Assumed, r.getBlocks())
+		s.sets.Remove(blockset.Rejected, r.getBlocks())
 	}
 }
 
@@ -212,70 +194,7 @@ func (s *logState) finishSync() {
 	s.dropRecords(func(r *record) bool { return r.flags&writelog.Unmirrored != 0 })
 }
 
-// retain keeps r as a version until its blocks are compared.
-func (s *logState) retain(r *record, outcome recovery.Outcome) {
-	write := s.getEntry(r)
-	s.sets.Add(blockset.Dirty, write.Blocks)
-	if outcome == recovery.Unconfirmed && r.flags&writelog.LogFirst != 0 {
-		outcome = recovery.Incomplete // Its acknowledgement follows a durable Synced.
-	}
-	if outcome == recovery.Applied {
-		s.versions.remove(write.Blocks, 0, r.position)
-	} else {
-		s.versions.remove(write.Blocks, r.position, r.position+1)
-		wasInFlight := r.state == inFlight
-		if r.state = failed; r.flags&writelog.ChecksumsOnly != 0 {
-			return
-		}
-		if r.flags&writelog.Repair != 0 && (outcome == recovery.Incomplete || outcome == recovery.Skipped) {
-			outcome = recovery.RepairInterrupted
-		} else if r.flags&writelog.Repair != 0 {
-			outcome = recovery.RepairLost
-		} else if outcome == recovery.Unconfirmed && wasInFlight {
-			outcome |= recovery.InFlightFlag
-		}
-	}
-	s.versions.add(&write, outcome)
-}
-
 func (s *logState) hasUnsyncedRecords() bool { return len(s.unsynced)+len(s.syncing) > 0 }
-
-func (s *logState) retainUnsynced(outcome recovery.Outcome) {
-	for _, position := range slices.Concat(s.syncing, s.unsynced) {
-		r := s.findRecord(position)
-		if r.flags&writelog.ChecksumsOnly != 0 && !faultpoint.IsActive("drop-unsynced-checksum-write") {
-			s.markSynced(r) // It has no data to lose, and the peer may have forgotten its record.
-			continue
-		}
-		// A running replica has entered the write already. A comparison that found it kept has then logged no checksum.
-		if outcome == recovery.Dropped && !r.isInTable && r.flags&writelog.LogFirst == 0 && !faultpoint.IsActive("replay-omits-dropped-checksum") {
-			s.storeSums(r)
-		}
-		s.HasLostWrites = s.HasLostWrites || r.flags&(writelog.LogFirst|writelog.Repair) == 0
-		s.retain(r, outcome)
-	}
-	s.syncing, s.unsynced, s.hasStartedSync = s.syncing[:0], s.unsynced[:0], false
-}
-
-func (s *logState) retainInFlight(outcome recovery.Outcome) {
-	for index := range s.records.Items() {
-		if r := &s.records.Items()[index]; r.state == inFlight {
-			s.retain(r, outcome)
-		}
-	}
-}
-
-func (s *logState) handleReboot() {
-	s.retainUnsynced(recovery.Unconfirmed)
-	s.retainInFlight(recovery.Unconfirmed)
-	for run := range s.intent.listRanges(s.bounds) {
-		if !faultpoint.IsActive("no-unresolved-regions") {
-			s.sets.Add(blockset.Unresolved, run)
-		}
-	}
-	s.HasLostWrites, s.intent = s.HasLostWrites || s.IsConnected, regions{}
-	s.HasLostRecords = s.HasLostWrites
-}
 
 func (s *logState) finishCheckpoint(position writelog.Position) {
 	s.Checkpoint = max(s.Checkpoint, position)
@@ -288,14 +207,34 @@ func (s *logState) finishCheckpoint(position writelog.Position) {
 	}
 }
 
-// finishMerge leaves only the writes that have failed since eraStart.
-func (s *logState) finishMerge(eraStart writelog.Position) {
-	s.HasLostWrites, s.HasLostRecords, s.AcceptsLostSums = false, false, false
-	s.sets.Remove(blockset.AwaitingMerge, maxBlocks)
-	s.versions.remove(maxBlocks, 0, eraStart)
+// clearDefects follows an operator's word that the replica is the one to keep. All its Unresolved blocks still await a comparison.
+func (s *logState) clearDefects() {
+	defects := s.sets.GetDefects()
+	if defects == 0 {
+		return
+	}
+	kinds := blockset.Dirty
+	if defects.HasAll(blockset.Defects) {
+		kinds |= blockset.Accepted // The image may be newer than the checksums.
+	}
+	s.sets.AddSet(kinds, s.sets.Collect(blockset.Unresolved))
+	s.sets.Remove(blockset.Unresolved, maxBlocks)
+}
+
+// finishMerge leaves the marked regions, and the writes that have failed during the connection.
+func (s *logState) finishMerge(merged *writelog.Entry) {
+	s.HasLostWrites, s.HasLostRecords = false, false
+	if s.sets.GetDefects() != 0 {
+		s.sets.Remove(blockset.Unresolved, maxBlocks)
+	}
+	if merged.Flags&writelog.HasUndecided != 0 {
+		return // The checkpoints remove the compared blocks, and a snapshot stores that.
+	}
+	s.sets.Remove(blockset.Dirty|blockset.Accepted, maxBlocks)
+	s.versions.remove(maxBlocks, 0, merged.Position.GetEraStart())
 	for _, version := range s.versions.find(maxBlocks) {
 		// An Applied version only awaits its sync. No comparison would follow it, so Dirty would explain any later damage.
-		if recovery.Outcome(version.Flags) != recovery.Applied && !faultpoint.IsActive("merge-forgets-failed-write") {
+		if recovery.Outcome(version.Flags) != recovery.Applied {
 			s.sets.Add(blockset.Dirty, version.Blocks)
 		}
 	}

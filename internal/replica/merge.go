@@ -14,12 +14,6 @@ import (
 // MarkCertain reports that a sole replica has logged the content of blocks, or found that it matches the table.
 // They still await a comparison, and any later mismatch is damage.
 func (r *Replica) MarkCertain(blocks rangeset.Range, end writelog.Position) {
-	kind := blockset.Unverified // Dirty would explain any difference in a whole intent region.
-	if faultpoint.IsActive("resolved-region-is-dirty") {
-		kind = blockset.Dirty
-	}
-	r.state.sets.Add(kind, blocks)
-	r.state.sets.Remove(blockset.Unresolved, blocks)
 	r.state.versions.remove(blocks, 0, end)
 	r.snapshots.isRequested = true
 }
@@ -58,20 +52,39 @@ func (r *Replica) BeginMerge(t *task.Task) (Summary, error) {
 
 // JoinPeer follows BeginMerge. It draws the conclusions from the peer's summary, and continues at eraStart.
 func (r *Replica) JoinPeer(t *task.Task, peer Summary, eraStart writelog.Position) error {
-	differences, err := rangeset.Decode(peer.Differences)
-	if err != nil {
-		return err
-	}
 	if r.state.Position < peer.Checkpoint && !faultpoint.IsActive("ignore-peer-log-checkpoint") {
 		r.markOutdated()
 	}
-	// The peer's log names every write that this replica's may have lost.
-	if hasPeerRecords := !peer.HasLostRecords && peer.Position >= r.state.Checkpoint; hasPeerRecords || faultpoint.IsActive("trust-incomplete-peer-log") {
-		r.state.sets.Retain(blockset.Unresolved, differences)
+	if err := r.joinMarkedRegions(t, &peer); err != nil {
+		return err
 	}
 	r.joinPeerImage(&peer)
 	r.Reach(eraStart)
 	return r.commit(t)
+}
+
+// joinMarkedRegions gives both nodes the union of their marked regions if both have lost records. A peer whose log is complete
+// names every write that this replica's may have lost, so then only the blocks that the peer lists stay Unresolved.
+func (r *Replica) joinMarkedRegions(t *task.Task, peer *Summary) error {
+	peerBlocks, err := rangeset.Decode(peer.Marked)
+	if err != nil || r.state.sets.GetDefects() != 0 {
+		return err
+	}
+	blockCount := r.CollectMarked().Count()
+	if !peer.HasLostRecords && peer.Position >= r.state.Checkpoint || faultpoint.IsActive("trust-incomplete-peer-log") {
+		differences, err := rangeset.Decode(peer.Differences)
+		if err != nil {
+			return err
+		}
+		peerBlocks.AddSet(differences)
+		r.state.sets.Retain(blockset.Unresolved, peerBlocks)
+	} else if r.state.HasLostRecords {
+		r.state.sets.AddSet(blockset.Unresolved, peerBlocks)
+	}
+	if r.CollectMarked().Count() == blockCount {
+		return nil
+	}
+	return r.StoreSnapshot(t)
 }
 
 func (r *Replica) markOutdated() {
@@ -101,8 +114,7 @@ func (r *Replica) MarkAll(t *task.Task, kinds blockset.Kinds) error {
 	return r.commit(t)
 }
 
-// AcceptContent makes the replica an authority on an operator's word. Where it was outdated or
-// restored, its content stands. Only a checksum that cannot be outdated lets the peer's copy replace it.
+// AcceptContent makes the replica an authority on an operator's word. Reads of a block that fails its checksum still fail.
 // isRolledBack means that the node's whole store may be an earlier state of itself.
 func (r *Replica) AcceptContent(t *task.Task, isRolledBack bool) error {
 	r.failure = nil
@@ -119,9 +131,13 @@ func (r *Replica) Disconnect(t *task.Task) error {
 	return r.appendDurably(t, writelog.Entry{Kind: writelog.Disconnected})
 }
 
-// FinishMerge durably records that every block of both nodes' summaries was compared before the
-// latest checkpoint. HasRoom must be true, and the connection still open.
+// FinishMerge durably records that the differences in both nodes' summaries were compared before the latest
+// checkpoint, apart from those that got no verdict. HasRoom must be true, and the connection still open.
 func (r *Replica) FinishMerge(t *task.Task) error {
-	r.appendMark(writelog.Merged, r.state.Position)
+	merged := writelog.Entry{Kind: writelog.Merged, Position: r.state.Position}
+	if !r.state.sets.CollectUncompared(blockset.Dirty).IsEmpty() {
+		merged.Flags = writelog.HasUndecided
+	}
+	r.append(&merged)
 	return r.commit(t)
 }

@@ -9,6 +9,7 @@ import (
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
 	"twindisk/internal/task"
+	"twindisk/test/simulation/world"
 )
 
 func TestCheckpointForgetsRecords(t *testing.T) {
@@ -69,7 +70,7 @@ func TestOnlyCompletePeerLogResolvesRegions(t *testing.T) {
 			var differences rangeset.Set
 			differences.Add(getBlock(5))
 			f.connectTo(peer, &differences)
-			require.Equal(t, test.expectedCount, f.replica.CollectUncertain().Count())
+			require.Equal(t, test.expectedCount, f.replica.CollectMarked().Count())
 		})
 	}
 }
@@ -89,6 +90,8 @@ func TestFinishMergeKeepsWritesThatFailedDuringIt(t *testing.T) {
 	f.interruptWrite(0, 1)
 	f.restart()
 	f.connect()
+	f.replica.MarkCompared(getBlock(1))
+	f.requireSuccess(f.applyCheckpoint)
 	f.disk.Faults.IsFull = true
 	require.Error(t, f.run(func(t *task.Task) error { return f.applyWrite(t, getBlock(2), 99, 0) }))
 	f.requireSuccess(f.replica.FinishMerge)
@@ -96,13 +99,39 @@ func TestFinishMergeKeepsWritesThatFailedDuringIt(t *testing.T) {
 	require.Equal(t, blockset.Dirty, f.findSets(2))
 }
 
-func TestResolvedRegionAwaitsComparisonWithoutExplainingDamage(t *testing.T) {
+func TestMarkedRegionsOfBothNodesOutlastMergeAndRestart(t *testing.T) {
 	f := newFixture(t)
 	f.writeDurably(1)
 	f.reboot()
-	f.replica.MarkCertain(rangeset.Range{Count: RegionBlocks}, f.replica.GetPosition())
-	require.True(t, f.replica.CollectUncertain().IsEmpty())
-	require.Equal(t, blockset.Unverified, f.findSets(1))
+	var peerMarked rangeset.Set
+	peerMarked.Add(rangeset.Range{First: 3 * RegionBlocks, Count: RegionBlocks})
+	f.connectTo(Summary{HasLostRecords: true, Marked: peerMarked.Encode()}, &rangeset.Set{})
+	require.Zero(t, f.replica.CountAwaitingMerge())
+	f.requireSuccess(f.replica.FinishMerge)
+	f.restart()
+	require.Equal(t, Health{}, f.replica.GetHealth())
+	require.EqualValues(t, 2*RegionBlocks, f.replica.CollectMarked().Count())
+}
+
+func TestBlockWithoutVerdictKeepsItsVersionsAfterMerge(t *testing.T) {
+	f := newFixture(t)
+	sum := f.interruptWrite(0, 1)
+	f.restart()
+	f.connect()
+	f.requireSuccess(f.replica.FinishMerge)
+	f.restart()
+	require.Equal(t, outcomes{sum: recovery.Unacknowledged}, f.listOutcomes(1))
+	require.Equal(t, blockset.Dirty, f.findSets(1))
+}
+
+func TestRepeatedFailureOfOneWriteTakesBoundedSpace(t *testing.T) {
+	f := newFixture(t)
+	f.disk.Faults = world.DiskFaults{PathSuffix: testPaths.Image, IsFull: true}
+	for stamp := range uint64(200) {
+		require.Error(t, f.run(func(t *task.Task) error { return f.applyWrite(t, getBlock(1), stamp+1, 0) }))
+	}
+	require.Len(t, f.listOutcomes(1), maxFailureCount)
+	require.Zero(t, f.replica.state.records.Len())
 }
 
 func TestWriteAfterLateDisconnectMayBeLost(t *testing.T) {
@@ -128,6 +157,7 @@ func TestMergeLeavesUnsyncedWriteClean(t *testing.T) {
 	f.write(0, 1)
 	f.connect()
 	f.write(0, 1)
+	f.replica.MarkCompared(getBlock(1))
 	f.requireSuccess(f.replica.FinishMerge)
 	require.Zero(t, f.findSets(1))
 }
@@ -142,5 +172,5 @@ func TestUnexplainedMismatchBesideOthersComparesWholeVolume(t *testing.T) {
 	var differences rangeset.Set
 	differences.Add(getBlock(5))
 	f.connectTo(Summary{Position: f.replica.GetPosition()}, &differences)
-	require.Equal(t, blockset.Unverified, f.findSets(3*RegionBlocks))
+	require.Equal(t, blockset.Dirty, f.findSets(3*RegionBlocks))
 }

@@ -124,7 +124,7 @@ func (r *Replica) applyMissedGrowth(t *task.Task) {
 		return
 	}
 	if size, err := r.getImageSize(t); err == nil && size >= added.First*block.Size && size < added.End()*block.Size {
-		r.mark(blockset.Unverified, added)
+		r.mark(blockset.Dirty, added)
 		_, _ = r.restoreSize(t)
 	}
 }
@@ -142,7 +142,7 @@ func (r *Replica) recordRestart(t *task.Task) error {
 	if r.loaded.isLogRolledBack {
 		// The tail has repaired the log, but the image may have been restored with it.
 		r.options.Logger.Error("the write log's file was rolled back, so every block will be compared with the peer's", "path", r.paths.Image)
-		r.mark(blockset.Unverified, r.GetBlocks())
+		r.mark(blockset.Dirty, r.GetBlocks())
 	}
 	// The previous process may have died before it saw its sync fail.
 	if r.state.hasStartedSync && !faultpoint.IsActive("trust-unconfirmed-sync") && !r.holdsUnsynced(t) {

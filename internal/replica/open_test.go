@@ -56,11 +56,11 @@ func TestRollbackThatTailRepairsCausesFullComparison(t *testing.T) {
 	backup := f.disk.TakeSnapshot()
 	f.writeDurably(3)
 	f.restart()
-	require.False(t, f.findSets(testBlockCount-1).Has(blockset.Unverified))
+	require.False(t, f.findSets(testBlockCount-1).Has(blockset.Dirty))
 	f.host.Process().Crash()
 	f.disk.Restore(backup)
 	f.restart()
-	require.True(t, f.findSets(testBlockCount-1).Has(blockset.Unverified))
+	require.True(t, f.findSets(testBlockCount-1).Has(blockset.Dirty))
 }
 
 func TestPositionOfCheckpointSurvivesLossOfFirstLogFile(t *testing.T) {
@@ -177,7 +177,7 @@ func TestOneDamagedProbeIsNoRollback(t *testing.T) {
 	f.disk.DamageBlock(testPaths.Image, 2)
 	require.Equal(t, ImageMatches, f.load(0))
 	f.recover()
-	require.Equal(t, blockset.Unverified, f.findSets(2))
+	require.Equal(t, blockset.Dirty, f.findSets(2))
 	require.EqualValues(t, 1, f.replica.CountAwaitingMerge())
 }
 
@@ -188,7 +188,7 @@ func TestUnreadableProbesAreRepeatedAtConnection(t *testing.T) {
 	f.restart()
 	require.Zero(t, f.replica.CountAwaitingMerge())
 	f.connect()
-	require.Equal(t, blockset.Unverified, f.findSets(100))
+	require.Equal(t, blockset.Dirty, f.findSets(100))
 }
 
 func TestWritesDuringProbeAreNoMismatches(t *testing.T) {
@@ -275,18 +275,18 @@ func TestTruncatedImageIsComparedInFull(t *testing.T) {
 	require.Equal(t, Health{IsRestored: true}, f.replica.GetHealth())
 }
 
-// A comparison that finds the dropped write kept logs nothing, so the table must not return to the earlier checksum.
+// The image may hold the dropped write, so the table must not return to the earlier checksum.
 func TestSnapshotKeepsChecksumThatFollowedItsRecords(t *testing.T) {
 	f := newFixture(t)
 	f.write(0, 1)
 	f.requireSuccess(f.replica.syncAll)
-	dropped := f.write(0, 1)
+	f.write(0, 1)
 	f.failImageSyncs()
 	require.Error(t, f.run(f.applyFlush))
 	f.restart()
 	f.requireSuccess(f.replica.StoreSnapshot)
 	f.restart()
-	require.Equal(t, dropped, f.examine(1).Stored)
+	require.Equal(t, checksum.Unknown, f.examine(1).Stored)
 }
 
 func TestMissedGrowthIsNoTruncation(t *testing.T) {
@@ -300,7 +300,7 @@ func TestMissedGrowthIsNoTruncation(t *testing.T) {
 	f.recover()
 	require.Equal(t, Health{}, f.replica.GetHealth())
 	require.EqualValues(t, sizeBytes, f.disk.GetSize(testPaths.Image))
-	require.Equal(t, blockset.Unverified, f.findSets(testBlockCount))
+	require.Equal(t, blockset.Dirty, f.findSets(testBlockCount))
 }
 
 func TestRecoverRewritesLostStateFile(t *testing.T) {

@@ -123,9 +123,9 @@ func (r *Replica) markMismatches() {
 			"path", r.paths.Image, "mismatch_count", len(unexplained))
 		r.mark(blockset.Restored, r.GetBlocks())
 	} else if len(unexplained) == 1 && len(r.mismatches) > 0 && !faultpoint.IsActive("explained-mismatches-hide-rollback") {
-		r.mark(blockset.Unverified, r.GetBlocks()) // Damage and lost writes explain the mismatches, but so does a rollback.
+		r.mark(blockset.Dirty, r.GetBlocks()) // Damage and lost writes explain the mismatches, but so does a rollback.
 	} else if len(unexplained) == 1 {
-		r.mark(blockset.Unverified, unexplained[0])
+		r.mark(blockset.Dirty, unexplained[0])
 	}
 }
 
@@ -167,7 +167,7 @@ func (r *Replica) checkContent(t *task.Task, write writelog.Entry) error {
 				return errLostWrite
 			default:
 				// A read error or damage is no proof of a loss, which would make other content acceptable.
-				r.mark(blockset.Unverified, rangeset.Range{First: blockIndex, Count: 1})
+				r.mark(blockset.Dirty, rangeset.Range{First: blockIndex, Count: 1})
 			}
 		}
 		first = chunk.End()
@@ -210,14 +210,14 @@ func (r *Replica) checkImageBeforeMerge(t *task.Task) {
 	r.probeImage(t)
 	r.markMismatches()
 	if r.needsProbe && !faultpoint.IsActive("trust-unreadable-probes") {
-		r.mark(blockset.Unverified, r.GetBlocks()) // The image cannot prove that it is current.
+		r.mark(blockset.Dirty, r.GetBlocks()) // The image cannot prove that it is current.
 	}
 }
 
 // joinPeerImage is the image's part of JoinPeer.
 func (r *Replica) joinPeerImage(peer *Summary) {
 	if peer.HasLostRecords && len(r.mismatches) > 1 {
-		r.mark(blockset.Unverified, r.GetBlocks()) // Lost writes explain the mismatches, but so does a rollback.
+		r.mark(blockset.Dirty, r.GetBlocks()) // Lost writes explain the mismatches, but so does a rollback.
 	}
 	r.markMismatches()
 	r.mismatches = nil

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -114,7 +115,10 @@ func (w *workload) merge() {
 	w.waitUntil(func() bool { return w.runningCount == 0 })
 	w.startFlush()
 	w.waitUntil(func() bool { return w.runningCount == 0 })
+	w.replica.MarkCompared(w.replica.GetBlocks())
+	w.requireSuccess(w.applyCheckpoint)
 	w.requireSuccess(w.replica.FinishMerge)
+	w.requireSuccess(w.replica.StoreSnapshot)
 	require.Zero(w.t, w.replica.CountAwaitingMerge())
 	if w.DrawBool(0.3) {
 		w.flags = soleFlags
@@ -166,9 +170,9 @@ func (w *workload) checkBlock(index int64) {
 		}
 	}
 	found := w.examine(index)
-	b := recovery.Block{IsAlone: true, AwaitsMerge: true}
-	b.Sides[recovery.Local] = recovery.Evidence{Copy: found, VolumeEvidence: recovery.VolumeEvidence{IsListed: true}}
-	decision, _ := recovery.Decide(b)
+	// The peer has failed in the same way, since an unlisted write stands only beside another copy.
+	evidence := recovery.Evidence{Copy: found, VolumeEvidence: recovery.VolumeEvidence{IsListed: true}}
+	decision, _ := recovery.Decide(&recovery.Block{Sides: [2]recovery.Evidence{evidence, evidence}, IsAlone: w.flags == soleFlags, EraStart: math.MaxUint64})
 	require.Equal(w.t, recovery.Keep, decision.Action, "block %d is not damaged: %+v", index, found)
 
 	hasSum := func(sum checksum.Sum) func(*modelWrite) bool {

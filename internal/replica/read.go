@@ -26,9 +26,7 @@ type ReadResult uint8
 // The values of ReadResult.
 const (
 	ReadMatches ReadResult = iota
-	// ReadUnchecked means that a block has no checksum, and the others match theirs.
-	ReadUnchecked
-	// ReadFailed means an error or a mismatch.
+	// ReadFailed means an error, a mismatch or a block without a checksum.
 	ReadFailed
 )
 
@@ -58,21 +56,12 @@ func (d *Read) handlePartDone() {
 	}
 	result := ReadMatches
 	for index, stored := range d.lookup.Sums {
-		switch {
-		case d.disk.Err != nil || stored == checksum.Lost && d.replica.requiresLostSums():
-			result = ReadFailed
-		case stored == checksum.Unknown || stored == checksum.Lost:
-			result = max(result, ReadUnchecked)
-		case stored != checksum.Compute(d.disk.Data[index*block.Size:][:block.Size]) && !faultpoint.IsActive("unchecked-guest-read"):
+		content := d.disk.Data[index*block.Size:][:block.Size]
+		if d.disk.Err != nil || stored != checksum.Compute(content) && !faultpoint.IsActive("unchecked-guest-read") {
 			result = ReadFailed
 		}
 	}
 	d.onDone(result)
-}
-
-// requiresLostSums reports that a block whose checksum is Lost must not be served on this replica's word alone.
-func (r *Replica) requiresLostSums() bool {
-	return !r.state.AcceptsLostSums && !faultpoint.IsActive("serve-without-lost-checksum")
 }
 
 // ReadUnchecked reads whole blocks from first into buffer.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/block"
+	"twindisk/internal/blockset"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/task"
 )
@@ -22,7 +23,7 @@ func TestReadChecksEveryBlock(t *testing.T) {
 		{First: 0, Count: 3}:                  ReadMatches,
 		{First: 0, Count: 4}:                  ReadFailed,
 		{First: 4, Count: 2}:                  ReadFailed,
-		{First: testBlockCount - 1, Count: 2}: ReadUnchecked,
+		{First: testBlockCount - 1, Count: 2}: ReadFailed,
 		{First: testBlockCount - 2, Count: 3}: ReadFailed,
 	} {
 		require.Equal(t, expected, f.read(blocks), "blocks %+v", blocks)
@@ -43,16 +44,14 @@ func TestLostChecksumFailsReadOfAdoptedVolume(t *testing.T) {
 	for index := range int64(3) {
 		f.restart()
 		require.Equal(t, ReadFailed, f.read(getBlock(1)))
-		require.True(t, f.examine(1).HasLostSum)
-		require.Equal(t, ReadUnchecked, f.read(getBlock(RegionBlocks)))
+		require.True(t, f.examine(1).Sets.Has(blockset.Rejected))
+		require.False(t, f.examine(RegionBlocks).Sets.Has(blockset.Rejected))
 		if index > 0 {
 			f.writeDurably(2) // The page is stored again.
 			f.RunFor(time.Second)
 		}
 		f.requireSuccess(f.replica.StoreSnapshot)
 	}
-	f.requireSuccess(func(t *task.Task) error { return f.replica.AcceptContent(t, false) })
-	require.Equal(t, ReadUnchecked, f.read(getBlock(1)))
 }
 
 func (f *fixture) read(blocks rangeset.Range) (result ReadResult) {

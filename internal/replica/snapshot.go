@@ -179,7 +179,6 @@ func (r *Replica) storeSnapshotIf(t *task.Task, isNeeded func() bool) error {
 func (r *Replica) captureSnapshot(t *task.Task, layout writelog.Layout) *snapshot {
 	// A snapshot whose write fails may still reach the disk, so each attempt has a generation of its own.
 	r.state.Generation++
-	r.state.AcceptsLostSums = r.state.AcceptsLostSums && r.state.table.HasUnknown(0, r.state.bounds.Count)
 	s := &snapshot{
 		progress: r.state.progress, VolumeID: r.volumeID, DiskID: r.options.DiskID, BlockCount: r.state.bounds.Count,
 		Log: layout, state: &r.snapshots.state,

@@ -13,25 +13,21 @@ import (
 type Summary struct {
 	Position   writelog.Position `json:"position"`
 	Checkpoint writelog.Position `json:"checkpoint"`
-	RestoredAt writelog.Position `json:"restored_at,omitzero"`
 	// HasLostWrites means that the image may lack acknowledged writes, and HasLostRecords that Differences may lack a write that either node holds.
 	HasLostWrites  bool `json:"has_lost_writes"`
 	HasLostRecords bool `json:"has_lost_records"`
 	// IsOutdated means that some of the replica's checksums count for nothing.
 	IsOutdated bool `json:"is_outdated"`
 	ImageSummary
-	// Differences is the encoded set of the blocks that may differ from the peer's.
+	// Differences, Marked and Recorded are the encoded results of CollectDifferences, CollectMarked and CollectRecorded.
 	Differences []byte `json:"differences"`
-	// Recorded is the encoded result of CollectRecorded.
-	Recorded []byte `json:"recorded"`
+	Marked      []byte `json:"marked"`
+	Recorded    []byte `json:"recorded"`
 }
 
 // GetEvidence returns what s means for each block.
 func (s *Summary) GetEvidence(isListed bool) recovery.VolumeEvidence {
-	return recovery.VolumeEvidence{
-		IsListed: isListed, HasLostWrites: s.HasLostWrites, HasLostRecords: s.HasLostRecords, Checkpoint: s.Checkpoint, MismatchCount: s.MismatchCount,
-		RestoredAt: s.RestoredAt,
-	}
+	return recovery.VolumeEvidence{IsListed: isListed, HasLostWrites: s.HasLostWrites, Checkpoint: s.Checkpoint}
 }
 
 // Health says what keeps a replica from serving without its peer.
@@ -53,14 +49,29 @@ func (r *Replica) GetSummary() Summary {
 	isOutdated := r.GetHealth().IsOutdated
 	return Summary{
 		Position: r.state.Position, Checkpoint: r.state.Checkpoint, HasLostWrites: r.state.HasLostWrites || isOutdated,
-		HasLostRecords: r.state.HasLostRecords || isOutdated, RestoredAt: r.state.RestoredAt,
-		IsOutdated: isOutdated, ImageSummary: r.getImageSummary(), Differences: r.CollectDifferences().Encode(), Recorded: r.CollectRecorded().Encode(),
+		HasLostRecords: r.state.HasLostRecords || isOutdated, IsOutdated: isOutdated, ImageSummary: r.getImageSummary(),
+		Differences: r.CollectDifferences().Encode(), Marked: r.CollectMarked().Encode(), Recorded: r.CollectRecorded().Encode(),
 	}
 }
 
-// CollectDifferences returns the blocks that would be compared if the connection ended now.
+// getResyncKinds selects the block sets that must be compared before the pair is in sync.
+func (r *Replica) getResyncKinds() blockset.Kinds {
+	if r.state.sets.GetDefects() != 0 {
+		return blockset.AwaitingMerge
+	}
+	return blockset.AwaitingMerge &^ blockset.Unresolved
+}
+
+// CollectMarked returns the blocks that may hold a write which no log lists. They are compared in the background.
+func (r *Replica) CollectMarked() *rangeset.Set {
+	marked := r.state.sets.Collect(blockset.Unresolved &^ r.getResyncKinds())
+	marked.Remove(rangeset.Between(r.blockCount, maxBlocks.End()))
+	return marked
+}
+
+// CollectDifferences returns the blocks that a resync would compare if the connection ended now.
 func (r *Replica) CollectDifferences() *rangeset.Set {
-	differences := r.state.sets.Collect(blockset.AwaitingMerge)
+	differences := r.state.sets.Collect(r.getResyncKinds())
 	differences.AddSet(r.state.collectRecords(func(*record) bool { return true }))
 	differences.Remove(rangeset.Between(r.blockCount, maxBlocks.End()))
 	return differences
@@ -73,14 +84,14 @@ func (r *Replica) CollectRecorded() *rangeset.Set {
 	return &recorded
 }
 
-// CountAwaitingMerge returns the number of blocks in the block sets that a comparison ends.
+// CountAwaitingMerge returns the number of blocks in the block sets that a resync compares.
 func (r *Replica) CountAwaitingMerge() int64 {
-	return r.state.sets.Collect(blockset.AwaitingMerge).Count()
+	return r.state.sets.Collect(r.getResyncKinds()).Count()
 }
 
 // CollectUncertain returns the blocks whose content may be that of an interrupted write.
 func (r *Replica) CollectUncertain() *rangeset.Set {
-	uncertain := r.state.sets.Collect(blockset.Unresolved)
+	uncertain := &rangeset.Set{}
 	for _, version := range r.state.versions.find(r.GetBlocks()) {
 		if recovery.Outcome(version.Flags) != recovery.Applied {
 			uncertain.Add(version.Blocks)

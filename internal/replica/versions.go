@@ -14,6 +14,8 @@ const (
 	// A bucket holds the versions that start within bucketBlocks blocks. Longer ones are in longBucket.
 	bucketBlocks = writelog.MaxSumCount
 	longBucket   = -1
+	// maxFailureCount bounds the Unacknowledged versions of a block, so that a guest which repeats a failing write costs constant time and space.
+	maxFailureCount = 8
 )
 
 // versionIndex holds, by block, the writes that await a comparison with the peer.
@@ -85,6 +87,14 @@ func (x *versionIndex) remove(blocks rangeset.Range, first, end writelog.Positio
 	x.blocks.Remove(blocks)
 	for _, version := range kept {
 		x.insert(version)
+	}
+}
+
+// limitFailures forgets the oldest Unacknowledged versions of blocks, all of which a later version covers. Their content then counts as torn.
+func (x *versionIndex) limitFailures(blocks rangeset.Range) {
+	failures := slices.DeleteFunc(x.find(blocks), func(version writelog.Entry) bool { return recovery.Outcome(version.Flags) != recovery.Unacknowledged })
+	for _, version := range failures[:max(len(failures)-maxFailureCount, 0)] {
+		x.remove(blocks, version.Position, version.Position+1)
 	}
 }
 

@@ -49,7 +49,7 @@ func TestCrashKeepsChecksumsAndNamesWriteInFlight(t *testing.T) {
 	f.restart()
 	require.Equal(t, completed, f.examine(1).Stored)
 	require.Equal(t, completed, f.examine(2).Stored)
-	require.Equal(t, outcomes{interrupted: recovery.Incomplete}, f.listOutcomes(2))
+	require.Equal(t, outcomes{interrupted: recovery.Unacknowledged}, f.listOutcomes(2))
 	require.Equal(t, Health{}, f.replica.GetHealth())
 	require.EqualValues(t, 1, f.replica.CollectUncertain().Count())
 }
@@ -85,19 +85,8 @@ func TestFlushMakesRecordDurable(t *testing.T) {
 	sum := f.write(0, 2)
 	f.requireSuccess(f.applyFlush)
 	f.reboot()
-	require.Equal(t, outcomes{sum: recovery.Unconfirmed}, f.listOutcomes(2))
+	require.Equal(t, outcomes{sum: recovery.Uncertain}, f.listOutcomes(2))
 	require.Equal(t, sum, f.examine(2).Actual)
-	require.False(t, f.examine(2).Versions[0].WasInFlight)
-}
-
-func TestLogTellsWriteInFlightFromCompletedOne(t *testing.T) {
-	f := newFixture(t)
-	f.requireSuccess(func(t *task.Task) error {
-		f.replica.Record(&Write{Entry: writelog.Entry{Position: f.replica.GetPosition() + 1, Blocks: getBlock(1)}})
-		return f.replica.commit(t)
-	})
-	f.reboot()
-	require.True(t, f.examine(1).Versions[0].WasInFlight)
 }
 
 func TestSoleReplicaRecordsWriteRedundantlyFirst(t *testing.T) {
@@ -108,7 +97,7 @@ func TestSoleReplicaRecordsWriteRedundantlyFirst(t *testing.T) {
 		f.host.PowerOff()
 		f.disk.RemoveFile(path)
 		f.restart()
-		require.Equal(t, outcomes{sum: recovery.Incomplete}, f.listOutcomes(1))
+		require.Equal(t, outcomes{sum: recovery.Unacknowledged}, f.listOutcomes(1))
 		require.Equal(t, Health{}, f.replica.GetHealth())
 	}
 }
@@ -152,7 +141,7 @@ func TestSkippedWriteKeepsItsOutcomeAfterRestart(t *testing.T) {
 		return nil
 	})
 	f.restart()
-	require.Equal(t, outcomes{checksum.Zero: recovery.Skipped}, f.listOutcomes(1))
+	require.Equal(t, outcomes{checksum.Zero: recovery.Unacknowledged}, f.listOutcomes(1))
 }
 
 func TestFailedWriteIsIncomplete(t *testing.T) {
@@ -161,7 +150,7 @@ func TestFailedWriteIsIncomplete(t *testing.T) {
 	f.disk.Faults = world.DiskFaults{PathSuffix: testPaths.Image, WriteErrorRate: 1}
 	require.ErrorIs(t, f.run(func(t *task.Task) error { return f.applyWrite(t, getBlock(1), 99, 0) }), unix.EIO)
 	require.Equal(t, old, f.examine(1).Stored)
-	require.Equal(t, outcomes{computeSum(99): recovery.Incomplete}, f.listOutcomes(1))
+	require.Equal(t, outcomes{computeSum(99): recovery.Unacknowledged}, f.listOutcomes(1))
 	require.False(t, f.replica.GetHealth().HasLostWrites)
 }
 
@@ -174,8 +163,8 @@ func TestFailedSyncDropsUnsyncedWrites(t *testing.T) {
 	require.Error(t, f.run(f.applyFlush), "a later sync proves nothing")
 	require.Error(t, f.run(f.replica.StoreSnapshot))
 	for range 2 {
-		require.Equal(t, outcomes{sum: recovery.Dropped}, f.listOutcomes(1))
-		require.Equal(t, sum, f.examine(1).Stored, "a replay must rebuild the same table")
+		require.Equal(t, outcomes{sum: recovery.Uncertain}, f.listOutcomes(1))
+		require.Equal(t, checksum.Unknown, f.examine(1).Stored, "a replay must rebuild the same table")
 		require.True(t, f.replica.GetHealth().HasLostWrites)
 		f.restart()
 	}
@@ -224,7 +213,7 @@ func TestUnreadableBlockIsNoProofOfLostWrite(t *testing.T) {
 	f.disk.MarkUnreadable(testPaths.Image, 1)
 	f.restart()
 	require.Equal(t, recovery.Applied, f.listOutcomes(1)[sum])
-	require.True(t, f.findSets(1).Has(blockset.Unverified))
+	require.True(t, f.findSets(1).Has(blockset.Dirty))
 }
 
 func TestDamageIsNoProofOfLostWrite(t *testing.T) {

@@ -19,7 +19,9 @@ type Merge struct {
 	Evidence [2]recovery.VolumeEvidence
 	// PeerDifferences is the peer's set of blocks to compare. The peer keeps it until a checkpoint covers the comparison.
 	PeerDifferences *rangeset.Set
-	// PeerRecorded is the part of it for which the peer has records.
+	// PeerMarked is the peer's set of blocks to compare in the background.
+	PeerMarked *rangeset.Set
+	// PeerRecorded is the part of PeerDifferences for which the peer has records.
 	PeerRecorded *rangeset.Set
 }
 
@@ -66,7 +68,8 @@ func (v *Volume) AttachPrimary(link *Link, merge Merge) {
 	if !faultpoint.IsActive("ignore-peer-differences") {
 		v.unsynced.AddSet(merge.PeerDifferences)
 	}
-	v.damage = damageCounter{isMerging: true}
+	v.deferred = v.Replica.CollectMarked()
+	v.deferred.AddSet(merge.PeerMarked)
 	v.noteLostWrites(&merge)
 	v.linkCount++
 	v.primary.restart()
@@ -79,7 +82,7 @@ func (v *Volume) Detach() {
 		return
 	}
 	l, c, s := v.link, v.caller, v.secondary
-	v.link, v.caller, v.secondary, v.hasUncertain = nil, nil, nil, false
+	v.link, v.caller, v.secondary, v.hasUncertain, v.deferred = nil, nil, nil, false, &rangeset.Set{}
 	l.close(c != nil && c.hasWrites())
 	if c != nil {
 		v.primary.restart()
@@ -99,7 +102,7 @@ func (v *Volume) Disconnect(t *task.Task) error {
 	return v.Replica.Disconnect(t)
 }
 
-// FinishMerge reports that every block was compared before the latest checkpoint of the current link.
+// FinishMerge reports that every unsynced block was compared or deferred before the latest checkpoint of the current link.
 func (v *Volume) FinishMerge(t *task.Task) error {
 	if err := v.Replica.MakeRoom(t); err != nil {
 		return v.handleDiskError(err)
@@ -107,7 +110,9 @@ func (v *Volume) FinishMerge(t *task.Task) error {
 	if v.link == nil {
 		return ErrNoLink // The node may have written alone since.
 	}
-	v.evidence, v.damage = [2]recovery.VolumeEvidence{{IsListed: true}, {IsListed: true}}, damageCounter{}
+	for side := range v.evidence {
+		v.evidence[side] = recovery.VolumeEvidence{IsListed: true, Checkpoint: v.evidence[side].Checkpoint}
+	}
 	return v.handleDiskError(v.Replica.FinishMerge(t))
 }
 
@@ -214,6 +219,11 @@ func (v *Volume) CountUnsynced() int64 {
 // comparison, or without a link a check against the log. Its Count is 0 if there is none.
 func (v *Volume) FindUnsynced(from, limit int64) rangeset.Range {
 	return v.unsynced.FindRun(from, limit).Intersect(v.GetBlocks())
+}
+
+// FindDeferred is FindUnsynced for the blocks whose comparison does not keep the pair from being in sync.
+func (v *Volume) FindDeferred(from, limit int64) rangeset.Range {
+	return v.deferred.FindRun(from, limit).Intersect(v.GetBlocks())
 }
 
 // noteFailedWrite schedules the comparison of blocks, since either node may hold the write or a part of it.

@@ -91,7 +91,10 @@ func (v *Volume) acceptHoles(layout Layout, hasUnknownSums bool, position writel
 	holes.Add(layout.Covered)
 	holes.RemoveSet(layout.Data)
 	if !hasUnknownSums || v.caller == nil {
+		deferredHoles := holes.Clone()
+		deferredHoles.RetainSet(v.deferred)
 		holes.RetainSet(v.unsynced)
+		holes.AddSet(deferredHoles)
 	}
 	for hole := range holes.Runs(layout.Covered) {
 		if v.caller == nil {
@@ -106,6 +109,7 @@ func (v *Volume) acceptHoles(layout Layout, hasUnknownSums bool, position writel
 // markCompared tells both replicas that blocks are equal.
 func (v *Volume) markCompared(blocks rangeset.Range, flags wire.Flags) {
 	v.unsynced.Remove(blocks)
+	v.deferred.Remove(blocks)
 	v.Replica.MarkCompared(blocks)
 	v.caller.notify(wire.Header{Type: wire.Compared, Flags: flags, Blocks: blocks})
 }

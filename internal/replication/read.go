@@ -23,8 +23,9 @@ func (v *Volume) readChecked(op *operation, blocks rangeset.Range, buffer []byte
 
 func (v *Volume) handleRead(op *operation, result replica.ReadResult) {
 	// The checksums of a block that awaits a comparison may be those of an older version, unless this node is its only authority.
-	isUndecided := v.unsynced.Overlaps(op.readBlocks) && (v.caller == nil || v.evidence[recovery.Peer].IsListed) && !faultpoint.IsActive("read-uncompared-block")
-	if isUndecided || result == replica.ReadFailed || result == replica.ReadUnchecked && !v.isStandalone() {
+	awaitsMerge := v.unsynced.Overlaps(op.readBlocks) || v.deferred.Overlaps(op.readBlocks)
+	isUndecided := awaitsMerge && (v.caller == nil || v.evidence[recovery.Peer].IsListed) && !faultpoint.IsActive("read-uncompared-block")
+	if isUndecided || result != replica.ReadMatches {
 		v.startReadRecovery(op)
 	} else {
 		v.handleGoodRead(op)

@@ -2,9 +2,9 @@ package replication
 
 import (
 	"errors"
+	"slices"
 
 	"twindisk/internal/block"
-	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
 	"twindisk/internal/faultpoint"
@@ -27,7 +27,7 @@ type Job struct {
 	Seed   uint64
 	// LocalOnly checks the copy of a node that serves alone against its checksums and its log.
 	LocalOnly bool
-	// IsLastAttempt lets a resync pass the blocks that are unreadable, whose reads then fail on both nodes until they are repaired.
+	// IsLastAttempt defers the blocks that get no verdict, so that a resync can finish. Their reads fail on both nodes meanwhile.
 	IsLastAttempt bool
 	// Origin, if set, is the source of every block, because only it holds the image that is being adopted.
 	Origin *membership.Node
@@ -84,9 +84,8 @@ type reconciliation struct {
 // plan is what is done about a block. Adjacent blocks with equal plans are handled together.
 type plan struct {
 	recovery.Decision
-	awaitsMerge, hasSum bool
-	// isAssumption means that a sole node accepts content which fails its stored checksum, and so a guest's read.
-	isAssumption bool
+	// awaitsMerge means that the block is unsynced or deferred.
+	awaitsMerge bool
 	// needsSums marks the sides whose tables must change.
 	needsSums [2]bool
 }
@@ -105,9 +104,6 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 		return Outcome{}, err
 	}
 	runs := r.planRuns()
-	if err := v.escalateMerge(t); err != nil {
-		return Outcome{}, err
-	}
 	if err := r.keepOverwritten(t, runs); err != nil {
 		return Outcome{}, err
 	}
@@ -116,7 +112,8 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	isReadable := true
 	for _, run := range runs {
 		hasContent, runErr := r.executePlan(t, run.plan, run.blocks)
-		if isReadable, err = isReadable && hasContent, errors.Join(err, runErr); isLinkError(err) {
+		isReadable, err = isReadable && hasContent, errors.Join(err, runErr)
+		if isLinkError(err) {
 			break
 		}
 	}
@@ -157,82 +154,23 @@ func (r *reconciliation) examine(t *task.Task, memory *scanMemory) error {
 	return errors.Join(err, r.checkLink())
 }
 
-func (r *reconciliation) getSide(node membership.Node) recovery.Side {
-	return recovery.Side(node ^ r.volume.shared.Self)
-}
-
-func (r *reconciliation) collectEvidence(index int) recovery.Block {
-	v := r.volume
-	b := recovery.Block{
-		IsAlone: r.caller == nil, AwaitsMerge: v.unsynced.Contains(r.job.Blocks.First + int64(index)),
-		EraStart: v.Replica.GetPosition().GetEraStart(), IsLastAttempt: r.job.IsLastAttempt,
-	}
-	if r.job.Origin != nil {
-		b.Origin = new(r.getSide(*r.job.Origin))
-	}
-	for side, copies := range r.copies {
-		if copies != nil {
-			b.Sides[side] = recovery.Evidence{Copy: copies[index], VolumeEvidence: v.evidence[side]}
-		}
-	}
-	return b
-}
-
-func (r *reconciliation) planRuns() (runs []plannedRun) {
-	for index := range r.job.Blocks.Count {
-		next := r.planBlock(int(index))
-		if last := len(runs) - 1; last >= 0 && runs[last].plan == next {
-			runs[last].blocks.Count++
-		} else {
-			runs = append(runs, plannedRun{next, rangeset.Range{First: r.job.Blocks.First + index, Count: 1}})
-		}
-	}
-	return runs
-}
-
-func (r *reconciliation) planBlock(index int) plan {
-	b := r.collectEvidence(index)
-	decision, sum := recovery.Decide(b)
-	r.volume.damage.countDamage(&b, decision)
-	isRefused := decision.Action == recovery.Reject || decision.Action == recovery.Retry
-	if r.job.Chosen != nil && (decision.Action == recovery.Refer || isRefused && r.job.AcceptsLoss) {
-		decision.Action, decision.Source, decision.KeepsOverwritten, decision.NamesOpposite = recovery.Overwrite, r.getSide(*r.job.Chosen), true, false
-		sum = b.Sides[decision.Source].Actual
-	}
-	result := plan{Decision: decision, awaitsMerge: b.AwaitsMerge || b.Origin != nil, hasSum: sum != checksum.Unknown}
-	stored := b.Sides[recovery.Local].Stored
-	result.isAssumption = b.IsAlone && decision.Action == recovery.Keep && decision.Cause == divergence.UncleanRestart &&
-		(stored != sum && stored != checksum.Unknown || faultpoint.IsActive("defer-report-of-readable-block"))
-	for side, copies := range r.copies {
-		if copies != nil && result.hasSum && decision.Action != recovery.Retry {
-			isRejected := copies[index].Sets.Has(blockset.Rejected)
-			result.needsSums[side] = copies[index].Stored != sum || isRejected != (decision.Action == recovery.Reject)
-		}
-	}
-	r.sums[index] = sum
-	return result
-}
-
 // executePlan handles blocks, and reports whether the buffer then holds their good content.
 func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range) (hasContent bool, err error) {
 	v := r.volume
-	isAccepted := p.Action == recovery.Keep && p.Cause == divergence.UncleanRestart
 	switch {
 	case r.job.DryRun:
 		r.addReport(p.Decision, blocks, false)
 		return false, nil
-	case p.isAssumption && !r.job.isForGuest:
-		// Until a guest reads it, a peer that returns may still supply a known version.
+	case r.postponesAcceptance(p):
 		v.unsynced.Remove(blocks)
 		return false, nil
-	case p.Action == recovery.Retry && p.awaitsMerge && !r.job.isForGuest:
-		return false, nil
+	case p.Action == recovery.Retry && r.caller != nil && v.unsynced.Overlaps(blocks) && !r.job.isForGuest && !r.job.IsLastAttempt:
+		return false, nil // The resync tries again, and reports nothing yet.
 	case p.Action == recovery.Overwrite:
 		hasContent, err = r.overwrite(t, p, blocks)
 	default:
 		hasContent = p.Action == recovery.Keep || p.Action == recovery.Refer && r.matchesLocalTable(blocks)
-		err = r.storeSums(t, p, blocks, isAccepted && r.caller == nil)
-		hasContent = hasContent && (err == nil || !p.awaitsMerge && !p.isAssumption)
+		err = r.storeSums(t, p, blocks)
 	}
 	if err == nil {
 		err = r.checkLink()
@@ -243,29 +181,47 @@ func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range
 	if errors.Is(err, errRetry) && p.awaitsMerge && r.job.Chosen == nil {
 		return false, nil
 	}
-	r.addReport(p.Decision, blocks, err == nil && (p.Action == recovery.Overwrite || isAccepted))
-	// Without a checksum, nothing would keep the peer from serving its copy after a failover.
-	isOpen := p.Action == recovery.Retry || p.Action == recovery.Reject && !p.hasSum && !v.evidence[recovery.Peer].IsListed
+	isRepaired := err == nil && (p.Action == recovery.Overwrite || p.Action == recovery.Keep) && p.Cause != divergence.Unverified
+	r.addReport(p.Decision, blocks, isRepaired)
 	switch {
 	case err != nil && !p.awaitsMerge && r.job.Chosen == nil:
 		// The divergence is reported as unrepaired, and the scan goes on to the blocks after it.
 		v.shared.Logger.Error("cannot repair a divergence", "volume", v.name, "first_block", blocks.First, "error", err)
 		return hasContent, nil
-	case err != nil || isOpen || !p.awaitsMerge:
-	case r.caller == nil:
-		v.markCertain(blocks, v.Replica.GetPosition())
-	default:
-		v.markCompared(blocks, 0)
+	case err != nil:
+		// After a failover to a listed peer, the block might be decided otherwise.
+		return hasContent && (r.caller == nil || !v.evidence[recovery.Peer].IsListed), err
+	case p.awaitsMerge:
+		r.finishComparison(p, blocks)
 	}
-	return hasContent, err
+	return hasContent, nil
+}
+
+// postponesAcceptance reports that a sole node leaves a torn write until a guest reads it. A peer that returns earlier may supply a known version.
+func (r *reconciliation) postponesAcceptance(p plan) bool {
+	return r.caller == nil && p.Cause == divergence.Unverified && !r.job.isForGuest
+}
+
+// finishComparison follows the execution of p for blocks that await a merge.
+func (r *reconciliation) finishComparison(p plan, blocks rangeset.Range) {
+	switch v := r.volume; {
+	case p.Action != recovery.Retry && r.caller != nil:
+		v.markCompared(blocks, 0)
+	case p.Action != recovery.Retry:
+		v.markCertain(blocks, v.Replica.GetPosition())
+	case r.caller == nil:
+		v.unsynced.Remove(blocks) // Each read decides the block again, unless it matches the table.
+	case r.job.IsLastAttempt:
+		v.unsynced.Remove(blocks)
+		v.deferred.Add(blocks)
+	}
 }
 
 // storeProvisionalReports precedes the repairs, which erase the evidence. If one is interrupted, its range is checked again.
 func (r *reconciliation) storeProvisionalReports(t *task.Task, runs []plannedRun) {
 	var reports []divergence.Report
 	for _, run := range runs {
-		isAccepted := run.Action == recovery.Keep && (!run.isAssumption || r.job.isForGuest)
-		if run.Cause != "" && (run.Action == recovery.Overwrite || isAccepted) {
+		if run.Cause != "" && (run.Action == recovery.Overwrite || run.Action == recovery.Keep) && !r.postponesAcceptance(run.plan) {
 			reports = append(reports, r.newReport(run.Decision, run.blocks, false))
 		}
 	}
@@ -282,8 +238,8 @@ func (r *reconciliation) addReport(decision recovery.Decision, blocks rangeset.R
 
 func (r *reconciliation) newReport(decision recovery.Decision, blocks rangeset.Range, isRepaired bool) divergence.Report {
 	var damaged *membership.Node
-	if decision.NamesOpposite {
-		damaged = new(r.volume.shared.Self ^ membership.Node(decision.Source.GetOpposite()))
+	if side := slices.Index(decision.IsDamaged[:], true); side >= 0 && !decision.IsDamaged[1-side] {
+		damaged = new(r.volume.shared.Self ^ membership.Node(side))
 	}
 	return r.volume.newReport(blocks, decision.Cause, damaged, isRepaired)
 }
@@ -306,11 +262,11 @@ func (r *reconciliation) matchesLocalTable(blocks rangeset.Range) bool {
 }
 
 // storeSums gives the decided checksums to each table that needs them.
-func (r *reconciliation) storeSums(t *task.Task, p plan, blocks rangeset.Range, isAssumption bool) error {
+func (r *reconciliation) storeSums(t *task.Task, p plan, blocks rangeset.Range) error {
 	header, flags := wire.Header{Type: wire.SetSums, Blocks: blocks}, uint8(0)
-	if p.Action == recovery.Reject {
+	if p.Action == recovery.Reject || p.Action == recovery.Retry {
 		header.Flags = wire.Rejects | wire.FUA
-	} else if isAssumption {
+	} else if r.caller == nil && p.Cause == divergence.Unverified {
 		flags = writelog.Assumes
 	}
 	for side, isNeeded := range p.needsSums {

@@ -46,12 +46,11 @@ func (r *reconciliation) overwrite(t *task.Task, p plan, blocks rangeset.Range) 
 	if err = r.write(t, target, header, 0, data); err == nil {
 		// A checksum on the source makes its version required, so it follows the second copy.
 		r.outcome.CopiedBlocks, p.needsSums[target] = r.outcome.CopiedBlocks+blocks.Count, false
-		err = r.storeSums(t, p, blocks, false)
+		err = r.storeSums(t, p, blocks)
 	} else if target == recovery.Local && p.awaitsMerge && !isLinkError(err) && !v.policy.RequiresSyncBeforeAck {
 		v.failDisk(err)
 	}
-	// A block that awaits a merge may still be decided otherwise.
-	return err == nil || !p.awaitsMerge, err
+	return true, err
 }
 
 // write executes the request in header, with the decided checksums, on one side. flags adds to those of a local record.
@@ -115,12 +114,16 @@ func (r *reconciliation) hasUnreadable(side recovery.Side, blocks rangeset.Range
 	return slices.ContainsFunc(r.getCopies(side, blocks), func(found recovery.Copy) bool { return found.IsUnreadable })
 }
 
+func (r *reconciliation) holdsZeros(side recovery.Side, blocks rangeset.Range) bool {
+	return !slices.ContainsFunc(r.getCopies(side, blocks), func(found recovery.Copy) bool { return found.Actual != checksum.Zero })
+}
+
 // keepOverwritten saves the bytes that runs are about to overwrite, with one write to the quarantine. An
 // operator's repair stops if that fails. A resync carries on, so that a rack outage needs no operator.
 func (r *reconciliation) keepOverwritten(t *task.Task, runs []plannedRun) error {
 	var contents []divergence.Content
 	for _, run := range runs {
-		if r.job.DryRun || run.Action != recovery.Overwrite || !run.KeepsOverwritten || r.hasUnreadable(run.Source, run.blocks) {
+		if r.job.DryRun || !run.KeepsOverwritten || r.hasUnreadable(run.Source, run.blocks) || r.holdsZeros(run.Source.GetOpposite(), run.blocks) {
 			continue
 		}
 		overwritten := sliceBlocks(r.job.Buffer, r.job.Blocks.First, run.blocks)

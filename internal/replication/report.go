@@ -26,6 +26,7 @@ func (v *Volume) ReportRepair(report divergence.Report) divergence.Report {
 // isPeerIntact says that it holds what it once confirmed, that is the whole volume.
 func (v *Volume) ReportForcedPromotion(isPeerIntact bool) {
 	differences := v.Replica.CollectDifferences()
+	differences.AddSet(v.Replica.CollectMarked())
 	if !isPeerIntact {
 		differences.Add(v.GetBlocks())
 	}

@@ -121,7 +121,8 @@ type Volume struct {
 	unsynced     *rangeset.Set
 	evidence     [2]recovery.VolumeEvidence
 	hasUncertain bool
-	damage       damageCounter
+	// deferred holds the blocks that are compared in the background: the marked regions, and those that the resync could not read.
+	deferred *rangeset.Set
 	// failedWriteCount counts the failed guest writes that either node may hold.
 	failedWriteCount uint64
 
@@ -146,7 +147,7 @@ type guestQueues struct {
 
 // New returns a volume that holds every request, and is usable once its replica is.
 func New(shared *Shared, scheduler *task.Scheduler, random *rand.Rand, id uint64, name string, paths replica.Paths) *Volume {
-	v := &Volume{Scheduler: scheduler, Replica: replica.New(shared.Replicas, scheduler, random, id, paths), shared: shared, id: id, name: name, unsynced: &rangeset.Set{}}
+	v := &Volume{Scheduler: scheduler, Replica: replica.New(shared.Replicas, scheduler, random, id, paths), shared: shared, id: id, name: name, unsynced: &rangeset.Set{}, deferred: &rangeset.Set{}}
 	v.account, v.peerAccount = shared.Pool.NewAccount(scheduler.Executor), shared.Pool.NewUnlimitedAccount(scheduler.Executor)
 	if v.readAccount = v.account; shared.ReadPool != nil && !faultpoint.IsActive("read-shares-buffers-with-held-writes") {
 		v.readAccount = shared.ReadPool.NewAccount(scheduler.Executor)

@@ -38,6 +38,8 @@ const (
 	AllBlocks Selection = iota
 	// UnsyncedBlocks are those that Volume.FindUnsynced returns.
 	UnsyncedBlocks
+	// DeferredBlocks are those that Volume.FindDeferred returns.
+	DeferredBlocks
 )
 
 // Spec describes a scan of one volume.
@@ -118,9 +120,12 @@ func Run(t *task.Task, volume *replication.Volume, spec Spec, statistics *Statis
 	linkCount := volume.CountLinks()
 	s.IsCancelled = func() bool { return volume.CountLinks() != linkCount || spec.IsCancelled() }
 	var err error
-	if spec.Selection == UnsyncedBlocks {
-		err = s.scanUnsynced(t)
-	} else {
+	switch spec.Selection {
+	case UnsyncedBlocks:
+		err = s.scanRuns(t, volume.FindUnsynced)
+	case DeferredBlocks:
+		err = s.scanRuns(t, volume.FindDeferred)
+	default:
 		err = s.scanData(t, s.Blocks)
 	}
 	if chunkErr := s.chunks.Wait(t); chunkErr != nil {
@@ -147,16 +152,16 @@ func (s *scanner) repairTruncation(t *task.Task, truncation divergence.Report) e
 	return err
 }
 
-func (s *scanner) scanUnsynced(t *task.Task) (err error) {
+func (s *scanner) scanRuns(t *task.Task, findRun func(from, limit int64) rangeset.Range) (err error) {
 	for position := s.Blocks.First; err == nil; {
-		run := s.volume.FindUnsynced(position, mapBlocks)
+		run := findRun(position, mapBlocks)
 		switch {
 		case run.Count == 0:
 			return nil
 		case run.Count >= longRunBlocks:
 			err = s.scanData(t, run)
 		default:
-			run = gatherChunk(run.First, s.volume.FindUnsynced)
+			run = gatherChunk(run.First, findRun)
 			err = s.startChunk(t, run)
 		}
 		position = run.End()

@@ -22,10 +22,10 @@ const (
 func AppendCopies(payload []byte, copies []recovery.Copy) []byte {
 	for _, found := range copies {
 		payload = AppendSums(append(payload, found.Digest[:]...), []checksum.Sum{found.Actual, found.Stored})
-		payload = binary.LittleEndian.AppendUint16(append(payload, encodeBool(found.IsUnreadable)|encodeBool(found.HasLostSum)<<1, byte(found.Sets)), uint16(len(found.Versions)))
+		payload = binary.LittleEndian.AppendUint16(append(payload, encodeBool(found.IsUnreadable), byte(found.Sets)), uint16(len(found.Versions)))
 		for _, version := range found.Versions {
 			payload = binary.LittleEndian.AppendUint64(payload, uint64(version.Position))
-			payload = append(binary.LittleEndian.AppendUint32(payload, uint32(version.Sum)), version.EncodeFlags())
+			payload = append(binary.LittleEndian.AppendUint32(payload, uint32(version.Sum)), byte(version.Outcome))
 		}
 	}
 	return payload
@@ -37,14 +37,16 @@ func DecodeCopies(copies []recovery.Copy, payload []byte, count int64) ([]recove
 	for len(payload) >= copySize && int64(len(copies)) < count {
 		found := recovery.Copy{
 			Digest: [16]byte(payload), Actual: decodeSum(payload[16:]), Stored: decodeSum(payload[20:]),
-			IsUnreadable: payload[24]&1 != 0, HasLostSum: payload[24]&2 != 0, Sets: blockset.Kinds(payload[25]),
+			IsUnreadable: payload[24] != 0, Sets: blockset.Kinds(payload[25]),
 		}
 		end := copySize + versionSize*int(binary.LittleEndian.Uint16(payload[26:]))
 		if len(payload) < end {
 			break
 		}
 		for version := range slices.Chunk(payload[copySize:end], versionSize) {
-			found.Versions = append(found.Versions, recovery.DecodeVersion(writelog.Position(binary.LittleEndian.Uint64(version)), decodeSum(version[8:]), version[12]))
+			found.Versions = append(found.Versions, recovery.Version{
+				Position: writelog.Position(binary.LittleEndian.Uint64(version)), Sum: decodeSum(version[8:]), Outcome: recovery.Outcome(version[12]),
+			})
 		}
 		copies, payload = append(copies, found), payload[end:]
 	}

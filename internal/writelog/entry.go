@@ -82,6 +82,9 @@ const InSnapshot uint8 = 1
 // Unsubmitted is the flag of a Failed whose write was never submitted to the disk.
 const Unsubmitted uint8 = 1
 
+// HasUndecided is the flag of a Merged after which some blocks still await a comparison, and keep their versions.
+const HasUndecided uint8 = 1
+
 // MaxSumCount bounds the Sums of an Entry.
 const MaxSumCount = block.MaxChunkSize / block.Size
 

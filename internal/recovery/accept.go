@@ -1,0 +1,71 @@
+package recovery
+
+import (
+	"twindisk/internal/blockset"
+	"twindisk/internal/checksum"
+	"twindisk/internal/divergence"
+	"twindisk/internal/faultpoint"
+)
+
+// This file decides about a block without a good copy. Content that matches no checksum stands in two cases only.
+
+func (b *Block) decideWithoutGoodCopy(required Version) (Decision, checksum.Sum) {
+	local, peer := b.getSides(Local)
+	if (local.IsUnreadable || peer.IsUnreadable) && !faultpoint.IsActive("read-error-is-a-verdict") {
+		return b.refuseBoth(), required.Sum
+	}
+	for _, mayStand := range []func(Side, Version) bool{b.mayHoldTornWrite, b.mayHoldUnlistedWrite} {
+		for _, side := range bothSides {
+			if b.isCandidate(side) && (mayStand(side, required) || faultpoint.IsActive("accept-any-content")) {
+				return b.accept(side), b.Sides[side].Actual
+			}
+		}
+	}
+	if required.Sum == checksum.Unknown && b.isCandidate(Local) && b.isCandidate(Peer) {
+		return Decision{Action: Refer, Cause: divergence.Undecided}, checksum.Unknown
+	}
+	return b.refuseBoth(), required.Sum
+}
+
+// isCandidate reports that nothing shows the copy of side to be damaged or old.
+func (b *Block) isCandidate(side Side) bool {
+	own, other := b.getSides(side)
+	isOlderVersion := own.knows(own.Actual) || other.IsAuthority() && other.knows(own.Actual)
+	isRejected := own.Sets.Has(blockset.Rejected) && !faultpoint.IsActive("accept-rejected-block")
+	return own.isIntact() && !own.IsUnreadable && !isRejected && !isOlderVersion
+}
+
+// mayHoldTornWrite reports that side had held required, and then began a write of other content that is not known to be durable.
+func (b *Block) mayHoldTornWrite(side Side, required Version) bool {
+	claim := b.findClaim(side)
+	hasHeldRequired := required.Sum == checksum.Unknown || claim.Sum == required.Sum || claim.Position > required.Position
+	return hasHeldRequired && b.Sides[side].hasVersion(func(v Version) bool {
+		return v.Outcome != Applied && v.Position > required.Position && v.Sum != required.Sum
+	}) && !faultpoint.IsActive("reject-torn-block")
+}
+
+// mayHoldUnlistedWrite reports that both nodes have lost power while the block's region was marked, and have their own images and logs.
+func (b *Block) mayHoldUnlistedWrite(Side, Version) bool {
+	local, peer := b.getSides(Local)
+	return local.isIntact() && peer.isIntact() && (local.Sets & peer.Sets).Has(blockset.Unresolved)
+}
+
+func (b *Block) accept(source Side) Decision {
+	if b.IsAlone || b.areEqual() {
+		return Decision{Cause: divergence.Unverified}
+	}
+	return Decision{Action: Overwrite, Source: source, Cause: divergence.Unverified, KeepsOverwritten: true}
+}
+
+// refuseBoth decides about a block of which no readable copy may stand.
+func (b *Block) refuseBoth() Decision {
+	local, peer := b.getSides(Local)
+	decision := Decision{Action: Reject, Cause: divergence.NoGoodCopy, IsDamaged: [2]bool{local.IsAuthority(), peer.IsAuthority()}}
+	switch {
+	case local.IsUnreadable || peer.IsUnreadable:
+		return Decision{Action: Retry, Cause: divergence.ReadError, IsDamaged: [2]bool{local.IsUnreadable, peer.IsUnreadable}}
+	case b.IsAlone && local.Sets.Has(blockset.Unresolved):
+		decision.Action = Retry // With the other copy, this one may yet stand as an unlisted write.
+	}
+	return decision
+}

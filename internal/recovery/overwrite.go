@@ -1,0 +1,51 @@
+package recovery
+
+import (
+	"twindisk/internal/blockset"
+	"twindisk/internal/checksum"
+	"twindisk/internal/divergence"
+	"twindisk/internal/faultpoint"
+)
+
+// This file decides what becomes of a copy that differs from a good one.
+
+// overwriteFrom decides about a block whose copy on source is good, with rank.
+func (b *Block) overwriteFrom(source Side, rank uint64) (Decision, checksum.Sum) {
+	good, target := b.getSides(source)
+	decision := Decision{Action: Overwrite, Source: source}
+	mayUndoWrite := !good.IsAuthority() && target.hasVersion(func(v Version) bool { return v.Outcome == Uncertain && uint64(v.Position) >= rank })
+	switch {
+	case !good.IsAuthority() && target.Sets.Has(blockset.Accepted):
+		// The checksums of a promoted node may be older than its image, so they do not prove the other copy.
+		return b.refuseBoth(), checksum.Unknown
+	case target.IsUnreadable:
+		decision.Cause, decision.IsDamaged[source.GetOpposite()] = divergence.ReadError, true
+	case good.Sets.Has(blockset.Accepted) || mayUndoWrite:
+		decision.Cause, decision.KeepsOverwritten = divergence.Unverified, true
+	case target.isBlank() || target.hasOpenWrite() && !target.Sets.Has(blockset.Outdated):
+	default:
+		decision.KeepsOverwritten = !target.knows(target.Actual) && !good.knows(target.Actual) && !faultpoint.IsActive("discard-unexplained-bytes")
+		if !target.hasMissedWrite(good) && !faultpoint.IsActive("silent-merge-repair") {
+			decision.Cause, decision.IsDamaged[source.GetOpposite()] = divergence.ChecksumMismatch, true
+		}
+	}
+	if target.IsDiverged && decision.Cause != "" && !target.IsUnreadable {
+		decision.Cause, decision.IsDamaged = divergence.ForcedPromotion, [2]bool{}
+	}
+	return decision, good.Actual
+}
+
+// isBlank reports that the node has never held the volume.
+func (e *Evidence) isBlank() bool {
+	return e.Sets.Has(blockset.Outdated) && !e.Sets.Has(blockset.Restored)
+}
+
+// hasMissedWrite reports that a write which only one node has completed explains why the copy differs from good.
+func (e *Evidence) hasMissedWrite(good *Evidence) bool {
+	holdsOwnVersion := e.Stored == checksum.Unknown || e.Stored == e.Actual
+	if !good.Sets.Has(blockset.Dirty) {
+		return holdsOwnVersion && e.Sets.Has(blockset.Dirty) && !e.Sets.Has(blockset.Outdated)
+	}
+	// A node that has lost records, or whose copy was reported before, may hold any content until it gets that write.
+	return holdsOwnVersion || e.Sets.Has(blockset.Unresolved|blockset.Rejected) && e.Stored != good.Actual
+}

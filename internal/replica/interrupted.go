@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"slices"
+
+	"twindisk/internal/blockset"
+	"twindisk/internal/checksum"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/recovery"
+	"twindisk/internal/writelog"
+)
+
+// This file turns the records that no checkpoint will cover into versions: after a failed write or sync, a crash or a power loss.
+
+// retain keeps r as a version until its blocks are compared.
+func (s *logState) retain(r *record, outcome recovery.Outcome) {
+	write := s.getEntry(r)
+	s.sets.Add(blockset.Dirty, write.Blocks)
+	if outcome == recovery.Applied {
+		s.versions.remove(write.Blocks, 0, r.position)
+		s.versions.add(&write, outcome)
+		return
+	}
+	r.state = failed
+	s.versions.remove(write.Blocks, r.position, r.position+1)
+	if r.flags&writelog.LogFirst != 0 {
+		outcome = recovery.Unacknowledged // Its acknowledgement follows a durable Synced.
+	}
+	if r.flags&writelog.ChecksumsOnly == 0 {
+		s.versions.add(&write, outcome)
+		s.versions.limitFailures(write.Blocks)
+	}
+}
+
+// retainUnsynced makes the completed writes that no sync has covered Uncertain, after it has passed each to visit.
+func (s *logState) retainUnsynced(visit func(*record)) {
+	for _, position := range slices.Concat(s.syncing, s.unsynced) {
+		r := s.findRecord(position)
+		if r.flags&writelog.ChecksumsOnly != 0 {
+			s.markSynced(r) // It has no data to lose, and the peer may have forgotten its record.
+			continue
+		}
+		s.HasLostWrites = s.HasLostWrites || r.flags&(writelog.LogFirst|writelog.Repair) == 0
+		visit(r)
+		s.retain(r, recovery.Uncertain)
+	}
+	s.syncing, s.unsynced, s.hasStartedSync = s.syncing[:0], s.unsynced[:0], false
+}
+
+func (s *logState) retainInFlight(outcome recovery.Outcome) {
+	for index := range s.records.Items() {
+		if r := &s.records.Items()[index]; r.state == inFlight {
+			s.retain(r, outcome)
+		}
+	}
+}
+
+// handleSyncFailure takes the unsynced writes out of the table, in which they have replaced the checksums of the synced content.
+func (s *logState) handleSyncFailure() {
+	s.retainUnsynced(func(r *record) {
+		if r.flags&writelog.LogFirst == 0 {
+			s.table.Fill(int64(r.first), int64(r.count), checksum.Unknown)
+		}
+	})
+}
+
+func (s *logState) handleReboot() {
+	s.retainUnsynced(func(*record) {})
+	s.retainInFlight(recovery.Uncertain)
+	for run := range s.intent.listRanges(s.bounds) {
+		if !faultpoint.IsActive("no-unresolved-regions") {
+			s.sets.Add(blockset.Unresolved, run)
+		}
+	}
+	s.HasLostWrites, s.intent = s.HasLostWrites || s.IsConnected, regions{}
+	s.HasLostRecords = s.HasLostWrites
+}
+
+// Format 2 had further outcomes, and a flag.
+const (
+	format2Dropped, format2RepairInterrupted, format2Skipped = 3, 4, 6
+	format2InFlightFlag                                      = 0x80
+)
+
+// loadVersion adds an entry of a state file.
+func (s *logState) loadVersion(version *writelog.Entry) {
+	outcome := recovery.Outcome(version.Flags &^ format2InFlightFlag)
+	switch outcome {
+	case format2RepairInterrupted, format2Skipped:
+		outcome = recovery.Unacknowledged
+	case format2Dropped:
+		s.table.Fill(version.Blocks.First, version.Blocks.Count, checksum.Unknown)
+	}
+	s.versions.add(version, min(outcome, recovery.Uncertain))
+}

@@ -1,0 +1,88 @@
+package replication
+
+import (
+	"slices"
+
+	"twindisk/internal/blockset"
+	"twindisk/internal/membership"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
+)
+
+// This file turns the examined copies of a reconciliation into plans. It performs no I/O.
+
+func (r *reconciliation) getSide(node membership.Node) recovery.Side {
+	return recovery.Side(node ^ r.volume.shared.Self)
+}
+
+// collectEvidence returns the input of recovery.Decide for the block at index within the job.
+func (r *reconciliation) collectEvidence(index int) (b recovery.Block, awaitsMerge bool) {
+	v, blockIndex := r.volume, r.job.Blocks.First+int64(index)
+	b = recovery.Block{IsAlone: r.caller == nil, EraStart: v.Replica.GetPosition().GetEraStart()}
+	isUnsynced := v.unsynced.Contains(blockIndex)
+	if b.IsAlone {
+		b.Sides[recovery.Local] = recovery.Evidence{Copy: r.copies[recovery.Local][index], VolumeEvidence: recovery.VolumeEvidence{IsListed: true}}
+		return b, isUnsynced
+	}
+	awaitsMerge = isUnsynced || v.deferred.Contains(blockIndex) || r.job.Origin != nil
+	for side := range b.Sides {
+		e := &b.Sides[side]
+		e.Copy, e.VolumeEvidence = r.copies[side][index], v.evidence[side]
+		switch {
+		case r.job.Origin != nil:
+			// An adoption is one write of the origin's whole image to a node that has never held the volume.
+			e.IsListed, e.Sets = recovery.Side(side) == r.getSide(*r.job.Origin), e.Sets&blockset.Rejected
+			if !e.IsListed {
+				e.Sets |= blockset.Outdated
+			}
+		case !isUnsynced:
+			e.IsListed, e.HasServedAlone = true, false // An excluded node is in sync wherever the resync has nothing to do.
+		}
+		if !awaitsMerge {
+			// A comparison has settled the sets and the earlier connections' records, which a node keeps until the next checkpoint.
+			e.Sets &= blockset.Rejected
+			e.Versions = slices.DeleteFunc(e.Versions, func(version recovery.Version) bool { return version.Position < b.EraStart })
+		}
+	}
+	return b, awaitsMerge
+}
+
+func (r *reconciliation) planRuns() (runs []plannedRun) {
+	for index := range r.job.Blocks.Count {
+		next := r.planBlock(int(index))
+		if last := len(runs) - 1; last >= 0 && runs[last].plan == next {
+			runs[last].blocks.Count++
+		} else {
+			runs = append(runs, plannedRun{next, rangeset.Range{First: r.job.Blocks.First + index, Count: 1}})
+		}
+	}
+	return runs
+}
+
+func (r *reconciliation) planBlock(index int) plan {
+	b, awaitsMerge := r.collectEvidence(index)
+	decision, sum := recovery.Decide(&b)
+	isRefused := decision.Action == recovery.Reject || decision.Action == recovery.Retry
+	if r.job.Chosen != nil && (decision.Action == recovery.Refer || isRefused && r.job.AcceptsLoss) {
+		source := r.getSide(*r.job.Chosen)
+		switch {
+		case !b.IsAlone:
+			decision, sum = recovery.Decision{Action: recovery.Overwrite, Source: source, Cause: decision.Cause, KeepsOverwritten: true}, b.Sides[source].Actual
+		case source == recovery.Local && !b.Sides[source].IsUnreadable:
+			decision, sum = recovery.Decision{Action: recovery.Keep, Cause: decision.Cause}, b.Sides[source].Actual
+		}
+	}
+	r.sums[index] = sum
+	result := plan{Decision: decision, awaitsMerge: awaitsMerge}
+	for side := range b.Sides {
+		switch e := &b.Sides[side]; {
+		case r.copies[side] == nil || decision.Action == recovery.Refer:
+		case decision.Action == recovery.Retry:
+			// Once the resync has finished, this node counts as an authority, and must not serve its copy after a failover.
+			result.needsSums[side] = r.job.IsLastAttempt && !e.IsAuthority()
+		default:
+			result.needsSums[side] = e.Stored != sum || e.Sets.Has(blockset.Rejected) != (decision.Action == recovery.Reject)
+		}
+	}
+	return result
+}
