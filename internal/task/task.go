@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -43,6 +42,17 @@ type Task struct {
 
 var errAbandoned = errors.New("task abandoned")
 
+// PanicError is the value with which a panic leaves its task. iter.Pull raises a panic again
+// in the resuming goroutine, whose stack has no frame of the task.
+type PanicError struct {
+	// Value is the argument of the original panic.
+	Value any
+	// Stack is the stack trace of the task.
+	Stack []byte
+}
+
+func (e *PanicError) Error() string { return fmt.Sprintf("%v\n\nin task %s", e.Value, e.Stack) }
+
 // Go runs body as a new task, and returns when it first waits.
 func (s *Scheduler) Go(body func(t *Task)) {
 	var t *Task
@@ -61,14 +71,14 @@ func (t *Task) runBodies(yield func(struct{}) bool) {
 	s := t.scheduler
 	defer func() {
 		delete(s.tasks, t)
-		failure := recover()
-		if _, isRuntimeError := failure.(runtime.Error); isRuntimeError {
-			// iter.Pull raises the panic again in the resuming goroutine, without this stack.
-			failure = fmt.Sprintf("%v\n%s", failure, debug.Stack())
+		value := recover()
+		if value == nil || t.yield == nil {
+			return
 		}
-		if failure != nil && t.yield != nil {
-			panic(failure)
+		if nested, isNested := value.(*PanicError); isNested {
+			panic(nested)
 		}
+		panic(&PanicError{Value: value, Stack: debug.Stack()})
 	}()
 	t.yield = yield
 	for isReused := true; isReused; isReused = yield(struct{}{}) {

@@ -81,6 +81,19 @@ func TestAbandonUnwindsWaitingTask(t *testing.T) {
 	require.True(t, isUnwound)
 }
 
-func TestPanicReachesCaller(t *testing.T) {
-	require.PanicsWithValue(t, errTest, func() { task.NewScheduler(nil).Go(func(*task.Task) { panic(errTest) }) })
+func raisePanic(value any) { panic(value) }
+
+func TestPanicReachesCallerWithTheStackOfItsTask(t *testing.T) {
+	for _, value := range []any{errTest, "text", 7} {
+		var recovered any
+		func() {
+			defer func() { recovered = recover() }()
+			scheduler := task.NewScheduler(nil)
+			scheduler.Go(func(*task.Task) { scheduler.Go(func(*task.Task) { raisePanic(value) }) })
+		}()
+		failure, isPanicError := recovered.(*task.PanicError)
+		require.True(t, isPanicError)
+		require.Equal(t, value, failure.Value)
+		require.ErrorContains(t, failure, "task_test.raisePanic")
+	}
 }
