@@ -2,6 +2,9 @@
 //
 // A request waits before its admission. It therefore holds no buffer, the front end takes no more
 // requests from its queue, and neither the disk's timeout nor the I/O hold timeout sees it.
+//
+// A large zeroing is charged in steps, in turn with the other waiting requests, and is admitted after
+// its last step. So it is the one that waits, and no request leaves a debt of more than one step.
 package throttle
 
 import (
@@ -38,10 +41,16 @@ type limiter struct {
 	limits          admin.Limits
 	requests, bytes bucket
 	updatedAt       time.Duration
-	// waiting is in order of arrival. The DeviceState of each element is the limiter.
-	waiting []*block.Request
+	// waiting is in the order of the next steps. The DeviceState of each request is the limiter.
+	waiting []waiter
 	// timerDeadline is that of the earliest pending timer, or 0.
 	timerDeadline time.Duration
+}
+
+// waiter is a request of which unchargedBytes have yet to be charged.
+type waiter struct {
+	request        *block.Request
+	unchargedBytes int64
 }
 
 // NewDevice returns backend, without limits.
@@ -104,11 +113,14 @@ func (d *Device) Release(request *block.Request) {
 // chargeOrQueue reports whether request may proceed now.
 func (d *Device) chargeOrQueue(request *block.Request) bool {
 	l := d.limiter
-	if d.advanceTime(); len(l.waiting) == 0 && l.getDelay() == 0 || faultpoint.IsActive("ignore-volume-limits") {
-		l.charge(request)
-		return true
+	d.advanceTime()
+	next := waiter{request, countTransferredBytes(request)}
+	for len(l.waiting) == 0 && l.getDelay() == 0 || faultpoint.IsActive("ignore-volume-limits") {
+		if l.chargeStep(&next) {
+			return true
+		}
 	}
-	l.waiting, request.DeviceState = append(l.waiting, request), l
+	l.waiting, request.DeviceState = append(l.waiting, next), l
 	d.startTimer()
 	return false
 }
@@ -120,7 +132,8 @@ func (d *Device) cancelWaiting(request *block.Request) bool {
 		return false
 	}
 	d.advanceTime()
-	l.waiting, request.DeviceState = slices.DeleteFunc(l.waiting, func(other *block.Request) bool { return other == request }), nil
+	l.waiting = slices.DeleteFunc(l.waiting, func(other waiter) bool { return other.request == request })
+	request.DeviceState = nil
 	return true
 }
 
@@ -138,10 +151,15 @@ func (d *Device) advanceTime() {
 func (d *Device) admitWaiting() {
 	l := d.limiter
 	for len(l.waiting) > 0 && l.getDelay() == 0 {
-		request := l.waiting[0]
-		l.waiting, request.DeviceState = slices.Delete(l.waiting, 0, 1), nil
-		if l.charge(request); d.backend.Admit(request) {
-			request.OnAdmit()
+		next := l.waiting[0]
+		l.waiting = slices.Delete(l.waiting, 0, 1)
+		if !l.chargeStep(&next) {
+			l.waiting = append(l.waiting, next)
+			continue
+		}
+		next.request.DeviceState = nil
+		if d.backend.Admit(next.request) {
+			next.request.OnAdmit()
 		}
 	}
 	if len(l.waiting) > 0 {
@@ -168,10 +186,22 @@ func (d *Device) startTimer() {
 
 func (l *limiter) getDelay() time.Duration { return max(l.requests.getDelay(), l.bytes.getDelay()) }
 
-// charge counts the bytes of a request only if the disk has to transfer them.
-func (l *limiter) charge(request *block.Request) {
-	l.requests.charge(1)
-	if request.Op == block.OpRead || request.Op == block.OpWrite || request.Op == block.OpZero && request.KeepAllocated {
-		l.bytes.charge(request.Length)
+// chargeStep charges at most block.MaxChunkSize bytes of w, and reports whether that was the last step.
+func (l *limiter) chargeStep(w *waiter) bool {
+	stepBytes := min(w.unchargedBytes, block.MaxChunkSize)
+	l.bytes.charge(stepBytes)
+	w.unchargedBytes -= stepBytes
+	if w.unchargedBytes > 0 {
+		return false
 	}
+	l.requests.charge(1)
+	return true
+}
+
+// countTransferredBytes returns the bytes of request that the disk has to transfer.
+func countTransferredBytes(request *block.Request) int64 {
+	if request.Op == block.OpRead || request.Op == block.OpWrite || request.Op == block.OpZero && request.KeepAllocated {
+		return request.Length
+	}
+	return 0
 }

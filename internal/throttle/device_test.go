@@ -124,12 +124,34 @@ func TestChangeAppliesToWaitingRequests(t *testing.T) {
 	count := f.startQueue(block.Request{Op: block.OpZero, KeepAllocated: true, Length: 64 << 20})
 	f.SetLimits(admin.Limits{Bandwidth: 64 << 20, BurstSeconds: 1})
 	f.clock.advance(1500 * time.Millisecond)
-	require.Equal(t, 2, *count)
+	require.Equal(t, 1, *count)
 
-	// The debt of 0.5 s at the old rate would last for 32 s at the new one.
+	// The remaining half of the second request takes 32 s at the new rate.
 	f.SetLimits(admin.Limits{Bandwidth: 1 << 20, BurstSeconds: 1})
-	f.clock.advance(time.Second)
-	require.Equal(t, 3, *count)
+	f.clock.advance(31 * time.Second)
+	require.Equal(t, 1, *count)
+	f.clock.advance(2 * time.Second)
+	require.Equal(t, 2, *count)
+}
+
+func TestLargeZeroingWaitsInsteadOfOtherRequests(t *testing.T) {
+	const stepDuration = time.Second / 80 // block.MaxChunkSize at 10 MiB/s.
+	f := newFixture(admin.Limits{Bandwidth: 10 << 20, BurstSeconds: 1})
+	isZeroingAdmitted := false
+	zeroing := block.Request{Op: block.OpZero, KeepAllocated: true, Length: 400 << 20}
+	zeroing.OnAdmit = func() { isZeroingAdmitted = true }
+	require.False(t, f.Admit(&zeroing))
+
+	// A read waits for two steps at most, both while the zeroing waits and afterwards.
+	for second := range 42 {
+		require.Equal(t, second > 40, isZeroingAdmitted, "after %d s", second)
+		isReadAdmitted := false
+		read := block.Request{Op: block.OpRead, Length: block.Size, OnAdmit: func() { isReadAdmitted = true }}
+		isReadAdmitted = f.Admit(&read)
+		f.clock.advance(2*stepDuration + minDelay)
+		require.True(t, isReadAdmitted, "after %d s", second)
+		f.clock.advance(time.Second - 2*stepDuration - minDelay)
+	}
 }
 
 func TestWaitingRequestIsUnknownToTheBackend(t *testing.T) {
