@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -34,14 +35,24 @@ func mapFile(fd int, offset, size uint64) (mapping, error) {
 	}
 	padding := offset % pageSize
 	length := (padding + size + pageSize - 1) / pageSize * pageSize
-	pages, err := unix.Mmap(fd, int64(offset-padding), int(length), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_NORESERVE)
+	// Unlike Mmap and Munmap, MmapPtr and MunmapPtr do not exclude all other mappings of the process while they run.
+	const protection, flags = unix.PROT_READ | unix.PROT_WRITE, unix.MAP_SHARED | unix.MAP_NORESERVE
+	address, err := unix.MmapPtr(fd, int64(offset-padding), nil, uintptr(length), protection, flags)
 	if err != nil {
 		return mapping{}, fmt.Errorf("map %d bytes of shared memory: %w", size, err)
 	}
-	_ = unix.Madvise(pages, unix.MADV_DONTDUMP) // Keeps guest memory out of core dumps.
+	pages := unsafe.Slice((*byte)(address), length)
+	_ = unix.Madvise(pages, unix.MADV_DONTDUMP)  // Keeps guest memory out of core dumps.
+	if fileSystem.Type != unix.HUGETLBFS_MAGIC { // Huge pages are few, and so unmap quickly.
+		guestPages.addMapping(pages)
+	}
 	return mapping{pages: pages, data: pages[padding : padding+size]}, nil
 }
 
 func (m mapping) unmap() {
-	_ = unix.Munmap(m.pages) // Fails only for the zero mapping.
+	if m.pages == nil {
+		return
+	}
+	guestPages.removeMapping(m.pages)
+	_ = unix.MunmapPtr(unsafe.Pointer(&m.pages[0]), uintptr(len(m.pages))) // Fails only for an invalid range.
 }

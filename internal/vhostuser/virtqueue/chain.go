@@ -7,8 +7,9 @@ import (
 	"math"
 )
 
-// MaxChainLength bounds both the descriptors and the segments of one Chain.
-const MaxChainLength = 512
+// MaxChainLength bounds both the descriptors and the segments of one Chain. It is the limit of QEMU's
+// own devices, on which some drivers rely instead of the advertised seg_max.
+const MaxChainLength = 1024
 
 const (
 	descriptorSize = 16
@@ -95,7 +96,7 @@ func (c *Chain) load(memory *Memory, table []byte, head uint16) error {
 		indirectAddress uint64
 	)
 	index, entryCount := uint64(head), uint64(len(table)/descriptorSize)
-	for range MaxChainLength {
+	for range MaxChainLength + 1 { // The pointer to an indirect table does not count.
 		if index >= entryCount {
 			return fmt.Errorf("descriptor index %d is outside a table of %d entries", index, entryCount)
 		}
