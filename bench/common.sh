@@ -2,6 +2,8 @@
 # The settings and the systems that the benchmark scripts share. See docs/guest.md.
 
 BENCH_DIRECTORY=$(dirname -- "$(realpath -- "${BASH_SOURCE[0]}")")
+# shellcheck source=bench/loop-disks.sh
+source "$BENCH_DIRECTORY/loop-disks.sh"
 BIN_DIRECTORY=${BIN_DIRECTORY:-$BENCH_DIRECTORY/../bin}
 GUEST_PROGRAM=$BIN_DIRECTORY/twindisk-guest
 VOLUMES=${VOLUMES:-40}
@@ -15,6 +17,8 @@ read -ra EXTRA_GUEST_FLAGS <<<"${GUEST_FLAGS:-}"
 run_directory=
 volatile_directory=
 running_system=
+mirror_script=
+primary=a
 
 exit_with_error() {
   echo "$0: $1" >&2
@@ -26,22 +30,24 @@ require_value() {
   [[ $2 =~ ^($3)$ ]] || exit_with_error "$1 is '$2', expected $3"
 }
 
-require_storage() { require_value STORAGE "$1" 'tmpfs|disk'; }
+require_storage() { require_value STORAGE "$1" 'tmpfs|disk|loop|one-loop'; }
 
 stop_system() {
   case $running_system in
     twindisk) "$BIN_DIRECTORY/twindisk" cluster down --dir "$run_directory" >&2 || return ;;
-    qemu) "$BENCH_DIRECTORY/qemu-quorum.sh" down "$run_directory" || return ;;
+    script) "$mirror_script" down "$run_directory" || return ;;
   esac
   running_system=
+  remove_loop_disks
   rm -rf -- "$run_directory" "$volatile_directory"
   run_directory='' volatile_directory=''
 }
 
-# create_run_directory tmpfs|disk
+# create_run_directory STORAGE
 create_run_directory() {
   local parent=${TMPFS_DIRECTORY:-/dev/shm}
-  [[ $1 == tmpfs ]] || parent=${DISK_DIRECTORY:-/var/tmp}
+  [[ $1 != *loop ]] || create_loop_disks "$1"
+  [[ $1 != disk ]] || parent=${DISK_DIRECTORY:-/var/tmp}
   run_directory=$(mktemp --directory --tmpdir="$parent" twindisk-bench.XXXXXX)
   sync --file-system -- "$run_directory" # The removal of the previous system's images must not disturb this run.
 }
@@ -60,22 +66,41 @@ prepare_nodes() {
     mkdir -p -- "$node_directory/volatile"
     mv -- "$node_directory/volatile" "$volatile_directory/$node"
     ln -s -- "$volatile_directory/$node" "$node_directory/volatile"
+    if [[ -n $loop_directory ]]; then
+      # A node takes moved metadata for a copy, so the pair and its witness start again without state.
+      rm -rf -- "$node_directory/metadata" "${volatile_directory:?}/$node"/* "$run_directory/witness/etcd"
+      sed -i "s|^data_directory.*|data_directory = '$loop_directory/disks/$node'|" "$node_directory/node.toml"
+    fi
   done
 }
 
-# start_system twindisk|qemu tmpfs|disk [CLUSTER_FLAG...] starts a fresh system in
-# run_directory, and sets target_flags for twindisk-guest.
+# create_copy_directories creates run_directory/{primary,secondary}, for a system other than twindisk.
+create_copy_directories() {
+  if [[ -n $loop_directory ]]; then
+    ln -s -- "$loop_directory/disks/a" "$run_directory/primary"
+    ln -s -- "$loop_directory/disks/b" "$run_directory/secondary"
+  else
+    mkdir -- "$run_directory"/{primary,secondary}
+  fi
+}
+
+# start_system twindisk|qemu|SCRIPT STORAGE [CLUSTER_FLAG...] starts a fresh system in run_directory,
+# and sets target_flags for twindisk-guest. A SCRIPT has the interface of qemu-quorum.sh.
 start_system() {
   local node
   create_run_directory "$2"
-  running_system=$1
-  if [[ $1 == qemu ]]; then
-    "$BENCH_DIRECTORY/qemu-quorum.sh" up "$run_directory" "$VOLUMES" "$VOLUME_BYTES"
+  if [[ $1 != twindisk ]]; then
+    running_system=script mirror_script=$1
+    [[ $1 != qemu ]] || mirror_script=$BENCH_DIRECTORY/qemu-quorum.sh
+    create_copy_directories
+    "$mirror_script" up "$run_directory" "$VOLUMES" "$VOLUME_BYTES"
     target_flags=(--socket "$run_directory/{volume}.sock" --allow-torn-sectors)
     for node in primary secondary; do
-      target_flags+=(--server-pid "$node=$(cat -- "$run_directory/$node"/*.pid | paste -sd,)")
+      ! compgen -G "$run_directory/$node/*.pid" >/dev/null ||
+        target_flags+=(--server-pid "$node=$(cat -- "$run_directory/$node"/*.pid | paste -sd,)")
     done
   else
+    running_system=twindisk
     [[ $2 == tmpfs && -z ${CHECKSUM_CACHE_SIZE:-} ]] || prepare_nodes --verify-rate "$VERIFY_RATE" "${@:3}"
     "$BIN_DIRECTORY/twindisk" cluster up --dir "$run_directory" --volumes "$VOLUMES" \
       --volume-size "$VOLUME_BYTES" --verify-rate "$VERIFY_RATE" "${@:3}" >&2
@@ -85,10 +110,16 @@ start_system() {
   fi
 }
 
-# run_load PROFILE PROTOCOL [GUEST_FLAG...] loads the running system.
+# set_load_command PROFILE PROTOCOL [GUEST_FLAG...] sets load_command, which loads the running system.
+set_load_command() {
+  load_command=("$GUEST_PROGRAM" "${target_flags[@]}" --volumes "$VOLUMES" --profile "$1" --protocol "$2"
+    --prefill --duration "${MEASURED_SECONDS}s" "${@:3}" "${EXTRA_GUEST_FLAGS[@]}")
+}
+
+# run_load PROFILE PROTOCOL [GUEST_FLAG...]
 run_load() {
-  "$GUEST_PROGRAM" "${target_flags[@]}" --volumes "$VOLUMES" --profile "$1" --protocol "$2" \
-    --prefill --duration "${MEASURED_SECONDS}s" "${@:3}" "${EXTRA_GUEST_FLAGS[@]}"
+  set_load_command "$@"
+  "${load_command[@]}"
 }
 
 get_time_ms() { echo $((${EPOCHREALTIME//[.,]/} / 1000)); }
@@ -103,17 +134,19 @@ get_status() {
 # is_measuring PROGRESS_FILE reports whether twindisk-guest has finished its warm-up.
 is_measuring() { [[ -e $1 && $(<"$1") =~ [0-9]/\ *[0-9]+\ s ]]; }
 
+# wait_until COMMAND... polls every POLL_SECONDS.
 wait_until() {
-  local timeout_ms=60000
+  local timeout_ms=$((${TIMEOUT_SECONDS:-60} * 1000))
   local deadline=$(($(get_time_ms) + timeout_ms))
   until "$@" >/dev/null; do
     (($(get_time_ms) < deadline)) || exit_with_error "'$*' did not hold within $timeout_ms ms"
-    sleep 0.02
+    sleep "${POLL_SECONDS:-0.02}"
   done
 }
 
+# verify_copies runs a whole cycle on the node $primary.
 verify_copies() {
-  "$BIN_DIRECTORY/twindisk" verify run --config "$run_directory/pair0/a/node.toml"
+  "$BIN_DIRECTORY/twindisk" verify run --config "$run_directory/pair0/$primary/node.toml"
 }
 
 require_value SECONDS "$MEASURED_SECONDS" '[1-9][0-9]*'

@@ -2,7 +2,8 @@
 # Times systems alternately on rows of rows.txt, each run on a fresh system. It prints medians and
 # ranges, and then each build's ratios beside the targets. docs/guest.md lists the environment variables.
 #
-# Usage: compare.sh [qemu] [raw] [NAME=BIN_DIRECTORY]...      (default: qemu raw twindisk=bin)
+# Usage: compare.sh [qemu] [raw] [[NAME=]BIN_DIRECTORY | NAME=SCRIPT]...      (default: qemu raw twindisk=bin)
+#   The targets are checked for the last system.
 set -euo pipefail
 # shellcheck source=bench/common.sh
 source "$(dirname -- "$0")/common.sh"
@@ -29,9 +30,12 @@ log_file=$results_file.log
 touch -- "$results_file"
 exit_status=0
 
+get_system_name() { basename -- "${1%%=*}"; }
+
 # measure_row ROW SYSTEM appends one result to results_file. A system's nth run of a row has seed n.
 measure_row() {
-  local name variables load targets result seed system_name=${2%%=*}
+  local name variables load targets result seed system_name
+  system_name=$(get_system_name "$2")
   IFS='|' read -r name variables load targets <<<"$1"
   seed=$(jq --slurp --arg row "$name" --arg system "$system_name" 'map(select(.row == $row and .system == $system)) | length + 1' "$results_file")
   # shellcheck disable=SC2086 # Both columns are lists of words.
@@ -52,5 +56,6 @@ for ((run = 0; run < run_count; run++)); do
 done
 rm -f -- "$log_file"
 echo "Every run's result is in $results_file" >&2
-jq --slurp --raw-output --from-file "$BENCH_DIRECTORY/table.jq" "$results_file" --args "${rows[@]%%|*}"
+system_names=$(for system in "${systems[@]}"; do get_system_name "$system"; done)
+jq --slurp --raw-output --arg system_names "$system_names" --from-file "$BENCH_DIRECTORY/table.jq" "$results_file" --args "${rows[@]%%|*}"
 exit "$exit_status"

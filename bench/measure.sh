@@ -2,18 +2,23 @@
 # Runs one load on a fresh system, and prints its measures as one line of JSON. It prints nothing
 # if the system has no such load. docs/guest.md lists the environment variables and the measures.
 #
-# Usage: measure.sh SYSTEM guest|degraded|restart PROFILE [GUEST_FLAG...]
+# Usage: measure.sh SYSTEM guest|degraded PROFILE [GUEST_FLAG...]
+#        measure.sh SYSTEM failure crash|silence|takeover|restart|outage PROFILE [GUEST_FLAG...]
+#        measure.sh SYSTEM resync PROFILE [GUEST_FLAG...]
 #        measure.sh SYSTEM fio [FIO_OPTION...]
 #        measure.sh SYSTEM idle
-#   SYSTEM is qemu, raw (two copies without any server), or a directory with a twindisk binary.
+#   SYSTEM is a directory with a twindisk binary, qemu, raw (two copies without any server), or a
+#   script with the interface of qemu-quorum.sh that serves vhost-user.
 set -euo pipefail
 shopt -s inherit_errexit
 # shellcheck source=bench/common.sh
 source "$(dirname -- "$0")/common.sh"
+# shellcheck source=bench/failures.sh
+source "$BENCH_DIRECTORY/failures.sh"
 
 readonly warmup_seconds=1
 system=${1:-} load=${2:-} storage=${STORAGE:-tmpfs} protocol=${PROTOCOL:-vhost-user}
-require_value LOAD "$load" 'guest|degraded|restart|fio|idle'
+require_value LOAD "$load" 'guest|degraded|failure|resync|fio|idle'
 require_storage "$storage"
 shift 2
 cluster_flags=()
@@ -23,54 +28,52 @@ cluster_flags=()
 # convert_result FILTER [JQ_ARGUMENT...] applies a filter that may use measures.jq.
 convert_result() { jq --compact-output -L "$BENCH_DIRECTORY" "include \"measures\"; $1" "${@:2}"; }
 
-# run_guests PROFILE [GUEST_FLAG...] writes result.json.
-run_guests() {
-  run_load "$1" "$protocol" --json --read-back=false --touched 1GiB --warmup "${warmup_seconds}s" --seed "${SEED:-1}" "${@:2}" \
-    >"$run_directory/result.json" 2>"$run_directory/progress.log" ||
+guest_pid=
+trap '[[ -z $guest_pid ]] || kill -KILL "$guest_pid" 2>/dev/null; stop_system' EXIT
+
+# start_guests PROFILE [GUEST_FLAG...] starts a load that writes result.json.
+start_guests() {
+  : >"$run_directory/progress.log"
+  set_load_command "$1" "$protocol" --json --read-back=false --touched 1GiB --warmup "${warmup_seconds}s" --seed "${SEED:-1}" "${@:2}"
+  "${load_command[@]}" >"$run_directory/result.json" 2>"$run_directory/progress.log" &
+  guest_pid=$!
+}
+
+wait_for_guests() {
+  wait "$guest_pid" ||
     exit_with_error "the guests failed: $(jq --compact-output '.problems[:2]' "$run_directory/result.json") $(tail --lines=1 "$run_directory/progress.log")"
+  guest_pid=
 }
 
 measure_guest() {
-  run_guests "$@"
-  [[ $running_system == qemu ]] || verify_copies >&2
+  start_guests "$@"
+  wait_for_guests
+  [[ $running_system != twindisk ]] || verify_copies >&2
   convert_result convert_guest_result "$run_directory/result.json"
 }
 
-# measure_degraded loads a primary whose secondary has crashed.
+# measure_degraded loads a primary whose secondary has crashed. Any other system has started with one copy.
 measure_degraded() {
-  signal_node KILL b
-  wait_until get_status a '.state == "degraded"'
-  target_flags=("${target_flags[@]:0:4}")
-  run_guests "$@"
+  if [[ $running_system == twindisk ]]; then
+    exclude_secondary
+    target_flags=("${target_flags[@]:0:4}")
+  fi
+  start_guests "$@"
+  wait_for_guests
   convert_result convert_guest_result "$run_directory/result.json"
 }
 
-# measure_restart kills the primary's daemon halfway through the load, and restarts it as soon as it has exited.
-measure_restart() {
-  local start_ms sync_ms node_pid
-  node_pid=$(<"$run_directory/pair0/a/node.pid")
-  target_flags=("${target_flags[@]:0:2}")
-  run_guests "$@" --reconnect &
-  wait_until is_measuring "$run_directory/progress.log"
-  sleep $((MEASURED_SECONDS / 2))
-  start_ms=$(get_time_ms)
-  signal_node KILL a
-  while grep -qs . "/proc/$node_pid"/task/*/cmdline; do :; done
-  start_node a
-  wait_until get_status a .can_fail_over
-  sync_ms=$(($(get_time_ms) - start_ms))
-  wait $!
-  verify_copies >&2
-  convert_result "convert_guest_result + {serve_ms: .longest_stall_ms, sync_ms: $sync_ms}" "$run_directory/result.json"
-}
-
-# count_ticks prints each node's CPU time as a JSON array, in hundredths of a second.
+# count_ticks prints the CPU time of each node and of the kernel's threads as a JSON array, in hundredths of a second.
 count_ticks() {
   local index pids pid
-  for index in 1 2; do
-    IFS=, read -ra pids <<<"${target_flags[2 * index - 5]#*=}"
-    for pid in "${pids[@]}"; do cut -d' ' -f14,15 "/proc/$pid/stat"; done | awk '{ sum += $1 + $2 } END { print sum }'
-  done | jq --slurp --compact-output
+  {
+    for index in 1 2; do
+      IFS=, read -ra pids <<<"${target_flags[2 * index - 5]#*=}"
+      for pid in "${pids[@]}"; do cut -d' ' -f14,15 "/proc/$pid/stat"; done | awk '{ sum += $1 + $2 } END { print sum }'
+    done
+    # A kernel thread's parent is process 2. Its name may hold spaces, and any process may exit meanwhile.
+    { cat /proc/[0-9]*/stat 2>/dev/null || true; } | sed 's/.*) //' | awk '$2 == 2 { sum += $12 + $13 } END { print sum + 0 }'
+  } | jq --slurp --compact-output
 }
 
 measure_idle() {
@@ -92,43 +95,46 @@ measure_fio() {
   for ((index = 0; index < VOLUMES; index++)); do
     printf -v volume 'vm%02d' "$index"
     socket=$run_directory/pair0/a/nbd.sock
-    [[ $running_system != qemu ]] || socket=$run_directory/$volume.sock
+    [[ $running_system == twindisk ]] || socket=$run_directory/$volume.sock
     jobs+=("--name=$volume" "--uri=nbd+unix:///$volume?socket=$socket")
   done
   run_fio --ioengine=nbd --size=32M --rw=write --bs=1M "${jobs[@]}"
   ticks=$(count_ticks)
   run_fio --ioengine=nbd --size=32M "${timed_fio_options[@]}" "$@" "${jobs[@]}"
-  convert_result "convert_fio_result(1) + convert_ticks($ticks; $(count_ticks); $MEASURED_SECONDS + $warmup_seconds)" "$run_directory/result.json"
+  convert_result "convert_fio_result + convert_ticks($ticks; $(count_ticks); $MEASURED_SECONDS + $warmup_seconds)" "$run_directory/result.json"
 }
 
-# measure_raw PROFILE [--rate RATE] writes two independent copies of a similar load, without its reads.
-measure_raw() {
-  local options=("--rate_iops=$((${3:-20000} / VOLUMES))" --fdatasync=32)
-  case $1 in
-    peak-4k) ;;
-    peak) options+=(--bs=20k) ;; # Its mean size: fio 3.33 crashes on paced mixed sizes with syncs.
-    saturate) options=() ;;
-    *) return ;;
-  esac
+# create_raw_copies lets the guests write the images themselves: two copies, or while degraded one with RWF_DSYNC.
+create_raw_copies() {
   create_run_directory "$storage"
-  local files=(--name=raw "--directory=$run_directory" "--numjobs=$((2 * VOLUMES))" --size=24M --ioengine=libaio --direct=1)
-  run_fio "${files[@]}" --rw=write --bs=1M
-  run_fio "${files[@]}" "${timed_fio_options[@]}" "${options[@]}"
-  convert_result 'convert_fio_result(2)' "$run_directory/result.json"
+  create_copy_directories
+  seq --format 'vm%02g.img' 0 $((VOLUMES - 1)) |
+    xargs -I IMAGE truncate --size "$VOLUME_BYTES" "$run_directory"/{primary,secondary}/IMAGE
+  protocol=files
+  target_flags=(--allow-torn-sectors --socket "$run_directory/primary/{volume}.img")
+  if [[ $load == degraded ]]; then
+    target_flags+=(--dsync)
+  else
+    target_flags[2]+=",$run_directory/secondary/{volume}.img"
+  fi
 }
 
 case $system in
   raw)
-    [[ $load != guest || $storage != disk ]] || measure_raw "$@"
-    exit
+    [[ $storage != tmpfs && ($load == guest || $load == degraded) ]] || exit 0
+    create_raw_copies
     ;;
   qemu)
     [[ $load == guest || $load == fio ]] || exit 0
     protocol=nbd
     start_system qemu "$storage"
     ;;
+  *.sh)
+    [[ $load == guest || $load == degraded ]] || exit 0
+    LOAD=$load start_system "$system" "$storage"
+    ;;
   *)
-    [[ -x $system/twindisk ]] || exit_with_error "SYSTEM is '$system', expected qemu, raw or a directory with a twindisk binary"
+    [[ -x $system/twindisk ]] || exit_with_error "SYSTEM is '$system', expected qemu, raw, a script or a directory with a twindisk binary"
     BIN_DIRECTORY=$system
     start_system twindisk "$storage" "${cluster_flags[@]}"
     ;;

@@ -1,6 +1,10 @@
 # Converts the results of the load generators to the measures that docs/guest.md lists.
 
-def convert_cores: if . == [] then {} else {primary: .[0], secondary: .[1], cores: add, node_cores: max} end;
+# The input of convert_cores holds the cores of each node, and then those of the kernel's threads.
+def convert_cores:
+  .[:-1] as $nodes
+  | if $nodes == [] then {}
+    else {primary: $nodes[0], secondary: $nodes[1], kernel: .[-1], cores: ($nodes | add), total_cores: add, node_cores: ($nodes | max)} end;
 def convert_ticks($before; $after; $seconds): [$before, $after] | transpose | map((.[1] - .[0]) / 100 / $seconds) | convert_cores;
 def drop_missing: with_entries(select(.value != null));
 
@@ -8,21 +12,29 @@ def convert_guest_result:
   def get_p99: if .count > 0 then .p99_us else null end;
   (if .write.count > 0 then .write else .read end) as $latency
   | (if .write.count > 0 then .writes_per_second else .reads_per_second end) as $iops
-  | ([.servers[].cores] | convert_cores) as $cores
+  | ([.servers[].cores, .kernel_cores] | convert_cores) as $cores
   | $cores + {
     p50: $latency.p50_us, p99: $latency.p99_us, p999: $latency.p999_us, $iops,
     flush: (.write_flush | get_p99), read: (.read | get_p99), lag: (.generator_lag | get_p99),
     quiet: ((.quiet_write | get_p99) // $latency.p99_us),
     # Arrivals that wait for long show that the system did not hold the offered rate.
     is_overloaded: (.generator_lag.count > 0 and $latency.p50_us > 50000),
-    iops_per_core: (if $cores.cores > 0 then $iops / $cores.cores else null end),
+    iops_per_core: (if $cores.cores > 0 then $iops / $cores.total_cores else null end),
     mb_per_second: ((.write_bytes_per_second + .read_bytes_per_second) / 1e6),
     amplification: (if .write_bytes_per_second > 0 then (.servers[0].device_write_bytes_per_second // 0) / .write_bytes_per_second else null end),
     memory_mib: ([.servers[].private_rss_bytes / 1048576] | max), least_writes: .least_guest_writes
   } | drop_missing;
 
-def convert_fio_result($copy_count):
+# convert_failure_result names the segments of a run with one failure. Ratios are those of a p99 to the normal one.
+def convert_failure_result($phase_names):
+  ([$phase_names, .segments] | transpose | map({name: .[0], seconds: .[1].seconds} + .[1].write)) as $phases
+  | {
+    stall_ms: .longest_stall_ms,
+    phases: ($phases | map({name, seconds, p99: .p99_us, p999: .p999_us}))
+  } + ($phases[2:] | map({"\(.name)_ratio": (.p99_us / $phases[0].p99_us)}) | add);
+
+def convert_fio_result:
   .jobs[0] | if .write.total_ios > 0 then .write else .read end
   | (.lat_ns.percentile | map_values(. / 1000)) as $percentiles
   | { p50: $percentiles["50.000000"], p99: $percentiles["99.000000"], p999: $percentiles["99.900000"],
-      iops: (.iops / $copy_count), mb_per_second: (.bw_bytes / 1e6 / $copy_count) };
+      iops, mb_per_second: (.bw_bytes / 1e6) };

@@ -80,7 +80,7 @@ stop_daemons() {
 directory=$(realpath --canonicalize-missing -- "$2")
 if [[ $1 == up && $# == 4 && $3 =~ ^[1-9][0-9]*$ && $4 =~ ^[1-9][0-9]*$ ]]; then
   volume_count=$3 volume_bytes=$4
-  if [[ -e $directory/primary ]]; then
+  if [[ -e $directory/primary/vm00.img ]]; then
     echo "$0: $directory already holds a mirror" >&2
     exit 2
   fi

@@ -1,19 +1,36 @@
-# Summarizes the results of compare.sh. The positional arguments name the rows.
+# Summarizes the results of compare.sh. The positional arguments name the rows, and the lines of $system_names the systems.
 
 def get_median: sort | (.[(length - 1) / 2 | floor] + .[length / 2 | floor]) / 2;
 def round_to($scale): (. * $scale | round) / $scale;
 def format_number:
   if . >= 10000 then "\(. / 1000 | round_to(if . < 100 then 10 else 1 end))k"
-  else round_to(if . >= 100 then 1 elif . >= 0.1 then 100 else 10000 end) | tostring end;
+  else round_to(if . >= 100 then 1 elif . >= 10 then 10 elif . >= 0.1 then 100 else 10000 end) | tostring end;
 def format_median: if . == [] then "-" else get_median | format_number end;
 def format_range: format_median + if length > 1 then "(\(min | format_number)-\(max | format_number))" else "" end;
 def list_values($measure): map(.[$measure] | values);
 def select_runs($row; $system): map(select(.row == $row and .system == $system));
 def count_invalid: map(select(.has_failed or .is_overloaded)) | length;
 
-def format_measures: [
-    .[0].system, (list_values("p50", "p99", "p999", "flush") | format_range), (list_values("iops") | format_median),
-    ([list_values("primary", "secondary") | select(. != []) | format_median] | join("+")),
+def format_ratios($reference_runs):
+  . as $runs
+  | [ ("p99", "p999", "flush", "cores", "total_cores") as $measure
+    | [$runs, $reference_runs | list_values($measure)]
+    | if any(. == []) then "-" else (.[0] | get_median) / (.[1] | get_median) | round_to(100) | tostring | ltrimstr("0") end ]
+  | select(any(. != "-")) | "x" + join("/");
+
+def format_phases:
+  map(.phases | values) | transpose
+  | map("\(.[0].name) \(list_values("seconds") | get_median | round_to(10))s \([list_values("p99", "p999") | format_median] | join("/"))")
+  | join(", ");
+
+def format_measures($qemu_runs): [
+    .[0].system,
+    if any(has("phases")) then format_phases + ", stall \(list_values("stall_ms") | format_range)ms"
+    else
+      (list_values("p50") | format_median), (list_values("p99", "p999", "flush") | format_range), (list_values("iops") | format_median),
+      ([list_values("primary", "secondary", "kernel") | select(. != []) | get_median | round_to(100) | tostring] | join("+") | select(. != "")),
+      (select(.[0].system != "qemu") | format_ratios($qemu_runs))
+    end,
     (count_invalid | select(. > 0) as $count | "INVALID:\($count)")
   ] | " " + join(" ");
 
@@ -37,9 +54,11 @@ def format_target($results; $runs):
   | if $checked == null then .[0].text else ($checked | map(.text) | join(" or ")) + if $checked | any(.is_met) then " ok" else " MISS" end end;
 
 . as $results
-| [$ARGS.positional[] as $row | map(select(.row == $row)) | select(. != []) | group_by(.system)] as $rows
-| "Median(range): p50, p99, p99.9, write+flush p99 in us; IOPS; cores by node",
-  ($rows[] | "\(.[0][0].row), \(map(length) | min) runs", (.[] | format_measures)),
-  "Targets (x: ratio to qemu, or as named)",
-  ( $rows[][] | select(.[0].system | IN("qemu", "raw") | not) | . as $runs
-  | "\(.[0].row) \(.[0].system): " + (.[0].targets | split(" ") | map(format_target($results; $runs)) | join("; ")))
+| ($system_names | split("\n")) as $systems
+| "p50 p99 p99.9 write+flush (us), IOPS, cores a+b+kernel, x qemu: p99/p99.9/flush/cores/with kernel. Phases: p99/p99.9",
+  ( $ARGS.positional[] as $row
+  | [$systems[] as $system | select_runs($row; $system) | select(. != [])] | select(. != [])
+  | "\($row), \(map(length) | min) runs",
+    (.[] | format_measures($results | select_runs($row; "qemu"))),
+    ( .[-1] as $runs | select($runs[0].system | IN("qemu", "raw") | not)
+    | "  " + ($runs[0].targets | split(" ") | map(format_target($results; $runs)) | join("; "))))

@@ -66,8 +66,9 @@ func NewCommand() *cobra.Command {
 	c, flags := &line.config, command.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&c.NodeDirectory, "node-dir", "", "directory of the twindisk node, with nbd.sock and vhost/")
-	flags.StringVar(&c.SocketPath, "socket", "", "socket of any other server; {volume} stands for the volume name")
-	flags.StringVar((*string)(&c.Protocol), "protocol", string(client.VhostUser), "vhost-user or nbd")
+	flags.StringVar(&c.SocketPath, "socket", "", "socket of any other server, or FILE[,FILE] for --protocol files; {volume} stands for the volume name")
+	flags.StringVar((*string)(&c.Protocol), "protocol", string(client.VhostUser), "vhost-user, nbd, or files for direct I/O without a server")
+	flags.BoolVar(&c.Client.DurableWrites, "dsync", false, "with --protocol files, make each write durable")
 	flags.StringVar(&c.FailoverDirectory, "failover-dir", "", "directory of the other node, on which guests restart; implies --reconnect")
 	flags.BoolVar(&c.Reconnect, "reconnect", false, "reconnect to a node that restarts")
 	flags.DurationVar(&c.StallTimeout, "stall-timeout", time.Minute, "fail a guest after this time without a successful request")

@@ -50,6 +50,8 @@ func (c *config) resolve() error {
 		return err
 	case (c.NodeDirectory == "") == (c.SocketPath == ""):
 		return errors.New("exactly one of --node-dir and --socket is required")
+	case c.Protocol == client.Files && (c.SocketPath == "" || c.Reconnect || c.FailoverDirectory != ""):
+		return errors.New("--protocol files needs --socket, and excludes --reconnect and --failover-dir")
 	case c.Duration <= 0 || c.Warmup < 0 || c.StallTimeout <= 0:
 		return fmt.Errorf("--duration %s and --stall-timeout %s must be positive, and --warmup %s not negative", c.Duration, c.StallTimeout, c.Warmup)
 	case c.ProcessCount < 1 || c.ProcessCount > c.Workload.VolumeCount:
@@ -65,7 +67,7 @@ func (c *config) resolve() error {
 	}
 	if c.Wait == waitAuto {
 		c.Wait = waitSleep
-		if 4*c.ProcessCount*(c.ThreadCount+1) <= cpuCount {
+		if 3*c.ProcessCount*(c.ThreadCount+1) <= cpuCount {
 			c.Wait = waitSpin
 		}
 	}
@@ -91,7 +93,11 @@ func (c *config) getTargets(volume string) []client.Target {
 
 // window is the schedule of the load, in the time of readClock. The warm-up lasts from
 // Start to MeasureStart.
-type window struct{ Start, MeasureStart, End time.Duration }
+type window struct {
+	Start, MeasureStart, End time.Duration
+	// SegmentEnds divides the measured time, in ascending order.
+	SegmentEnds []time.Duration
+}
 
 func (w *window) isMeasured(instant time.Duration) bool {
 	return instant >= w.MeasureStart && instant < w.End

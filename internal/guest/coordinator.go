@@ -36,6 +36,7 @@ type workerEvent struct {
 type coordinator struct {
 	config   *config
 	servers  []*serverGroup
+	kernel   kernelMeter
 	progress progressPrinter
 	workers  []*workerHandle
 	events   chan workerEvent
@@ -46,12 +47,12 @@ type coordinator struct {
 }
 
 // run runs the load. If ctx ends first, the result covers the time until then.
-// SIGUSR1 ends the load early too, but lets requests finish and the guests read back.
+// SIGUSR1 ends the load early too, but lets requests finish and the guests read back. SIGUSR2 starts a new segment.
 func (c *coordinator) run(ctx context.Context) (*Result, error) {
 	c.events = make(chan workerEvent)
-	endRequests := make(chan os.Signal, 1)
-	signal.Notify(endRequests, syscall.SIGUSR1)
-	defer signal.Stop(endRequests)
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2)
+	defer signal.Stop(signals)
 	var runErr error
 	for index := 0; index < c.config.ProcessCount && runErr == nil; index++ {
 		runErr = c.startWorker(index)
@@ -79,8 +80,8 @@ func (c *coordinator) run(ctx context.Context) (*Result, error) {
 			c.measureEnded = nil
 		case <-ticks:
 			c.progress.print(c.window, c.sumCounts())
-		case <-endRequests:
-			c.endLoad()
+		case received := <-signals:
+			c.handleSignal(received)
 		case <-interrupted:
 			interrupted, c.window.End = nil, min(c.window.End, readClock())
 			c.stopWorkers()
@@ -160,12 +161,18 @@ func (c *coordinator) startLoadIfReady() {
 	c.sendWindow()
 }
 
-// endLoad has no effect outside the measured time.
-func (c *coordinator) endLoad() {
-	if now := readClock(); c.window.isMeasured(now) {
-		c.window.End, c.measureEnded = now, time.After(0)
-		c.sendWindow()
+// handleSignal ends the load or the current segment. It has no effect outside the measured time.
+func (c *coordinator) handleSignal(received os.Signal) {
+	now := readClock()
+	if !c.window.isMeasured(now) {
+		return
 	}
+	if received == syscall.SIGUSR1 {
+		c.window.End, c.measureEnded = now, time.After(0)
+	} else {
+		c.window.SegmentEnds = append(c.window.SegmentEnds, now)
+	}
+	c.sendWindow()
 }
 
 func (c *coordinator) sendWindow() {
@@ -178,6 +185,7 @@ func (c *coordinator) sampleServers() {
 	for _, server := range c.servers {
 		server.sample()
 	}
+	c.kernel.sample()
 }
 
 func (c *coordinator) sumCounts() (total counts) {

@@ -21,8 +21,8 @@ type eventLoop struct {
 	vms       []*virtualMachine
 	window    window
 	isStopped *atomic.Bool
-	// loadEnd is the latest value of window.End, which the coordinator may reduce.
-	loadEnd *atomic.Int64
+	// latestWindow is nil during the prefill. The coordinator may reduce its End, and add to its SegmentEnds.
+	latestWindow *atomic.Pointer[window]
 	// timerFD is a timerfd, which unlike a poll timeout has no slack. It is -1 in a loop that spins.
 	timerFD int
 	pollFDs []unix.PollFd
@@ -38,11 +38,15 @@ type eventLoop struct {
 	spinner    cpu.Spinner
 	live       liveCounts
 	histograms histograms
+	segments   []segmentHistograms
 	summary    loopSummary
 }
 
-func newEventLoop(spin bool, isStopped *atomic.Bool, loadEnd *atomic.Int64) (*eventLoop, error) {
-	loop := &eventLoop{isStopped: isStopped, loadEnd: loadEnd, timerFD: -1, returned: make(chan *operation, maxMutatedCount), histograms: newHistograms()}
+func newEventLoop(spin bool, isStopped *atomic.Bool, latestWindow *atomic.Pointer[window]) (*eventLoop, error) {
+	loop := &eventLoop{
+		isStopped: isStopped, latestWindow: latestWindow, timerFD: -1,
+		returned: make(chan *operation, maxMutatedCount), histograms: newHistograms(),
+	}
 	var err error
 	if !spin {
 		loop.timerFD, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
@@ -58,8 +62,12 @@ func (l *eventLoop) addCount(kind counter, count int64, now time.Duration) {
 }
 
 func (l *eventLoop) recordLatency(kind latencyKind, scheduled, now time.Duration) {
-	if l.window.isMeasured(scheduled) {
-		l.histograms.record(kind, now-scheduled)
+	if !l.window.isMeasured(scheduled) {
+		return
+	}
+	recordDuration(l.histograms[kind], now-scheduled)
+	if kind == latencyWrite || kind == latencyRead {
+		l.recordInSegment(kind, scheduled, now-scheduled)
 	}
 }
 
@@ -73,7 +81,9 @@ func (l *eventLoop) runPhase(phase phase) error {
 			(<-l.returned).release()
 			l.lentCount--
 		}
-		l.window.End = min(l.window.End, time.Duration(l.loadEnd.Load()))
+		if latest := l.latestWindow.Load(); latest != nil {
+			l.window = *latest
+		}
 		now := readClock()
 		wakeTime, isFinished := now+maxSleep, true
 		for _, vm := range l.vms {
@@ -139,6 +149,7 @@ func (l *eventLoop) finish() error {
 	for kind, histogram := range l.histograms {
 		l.summary.Histograms[kind] = histogram.Export()
 	}
+	l.exportSegments()
 	if l.timerFD >= 0 {
 		_ = unix.Close(l.timerFD)
 	}

@@ -70,6 +70,12 @@ func (r *Result) FormatText() string {
 				server.Name, server.Cores, humanize.IBytes(server.PeakRSSBytes), humanize.IBytes(server.PrivateRSSBytes))
 		}
 	}
+	if len(r.Servers) > 0 {
+		fmt.Fprintf(&text, "kernel threads %.2f cores\n", r.KernelCores)
+	}
+	for index, segment := range r.Segments {
+		fmt.Fprintf(&text, "segment %-6d %.1f s, write p99 %.0f µs, p99.9 %.0f µs\n", index, segment.Seconds, segment.Write.P99, segment.Write.P999)
+	}
 	fmt.Fprintf(&text, "checks         %d errors, %d mismatches, %s read back\n", r.Errors, r.Mismatches, humanize.Bytes(uint64(r.ReadBackBytes)))
 	for _, problem := range r.Problems {
 		fmt.Fprintf(&text, "problem        %s\n", problem)

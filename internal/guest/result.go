@@ -61,6 +61,9 @@ type Result struct {
 	LeastGuestWrites int64          `json:"least_guest_writes"`
 	Guests           []GuestResult  `json:"guests"`
 	Servers          []ServerResult `json:"servers"`
+	// KernelCores is the CPU use of all kernel threads of the machine in the measured window.
+	KernelCores float64         `json:"kernel_cores"`
+	Segments    []SegmentResult `json:"segments,omitempty"`
 }
 
 func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
@@ -80,20 +83,23 @@ func (c *coordinator) buildResult() *Result {
 		Seconds: max(0, c.window.End-c.window.MeasureStart).Seconds(),
 		Errors:  total[countErrors], Mismatches: total[countMismatches], Interrupted: total[countInterrupted],
 		Reconnects: total[countReconnects], Restarts: total[countRestarts], ReadBackBytes: total[countReadBackBytes],
-		Problems: []string{}, Servers: []ServerResult{},
+		Problems: []string{}, Servers: []ServerResult{}, KernelCores: c.kernel.cores,
 	}
 	var measured counts
 	merged := newHistograms()
+	var summaries []loopSummary
 	for _, handle := range c.workers {
-		for _, summary := range handle.latest.Summaries {
-			measured.add(&summary.Measured)
-			for kind, snapshot := range summary.Histograms {
-				merged[kind].Merge(hdrhistogram.Import(snapshot))
-			}
-			result.Guests = append(result.Guests, summary.Guests...)
-			result.Problems = append(result.Problems, summary.Problems...)
-		}
+		summaries = append(summaries, handle.latest.Summaries...)
 	}
+	for _, summary := range summaries {
+		measured.add(&summary.Measured)
+		for kind, snapshot := range summary.Histograms {
+			merged[kind].Merge(hdrhistogram.Import(snapshot))
+		}
+		result.Guests = append(result.Guests, summary.Guests...)
+		result.Problems = append(result.Problems, summary.Problems...)
+	}
+	result.Segments = summarizeSegments(c.window, summaries)
 	result.Problems = result.Problems[:min(len(result.Problems), maxProblemCount)]
 	result.Write, result.Read = summarizeLatency(merged[latencyWrite]), summarizeLatency(merged[latencyRead])
 	result.WriteFlush, result.QuietWrite = summarizeLatency(merged[latencyWriteFlush]), summarizeLatency(merged[latencyQuietWrite])

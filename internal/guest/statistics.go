@@ -68,8 +68,8 @@ func newHistograms() (result histograms) {
 	return result
 }
 
-func (h *histograms) record(kind latencyKind, latency time.Duration) {
-	_ = h[kind].RecordValue(int64(min(max(latency, 0), maxLatency))) // Fails only out of range.
+func recordDuration(histogram *hdrhistogram.Histogram, latency time.Duration) {
+	_ = histogram.RecordValue(int64(min(max(latency, 0), maxLatency))) // Fails only out of range.
 }
 
 // maxProblemCount bounds the descriptions of errors and mismatches.
@@ -80,6 +80,7 @@ type loopSummary struct {
 	// Measured counts the completions within the measured window.
 	Measured   counts
 	Histograms [latencyKindCount]*hdrhistogram.Snapshot
+	Segments   [][latencyRead + 1]*hdrhistogram.Snapshot
 	Guests     []GuestResult
 	Problems   []string
 }

@@ -36,7 +36,7 @@ type worker struct {
 	loops              []*eventLoop
 	mutator            mutator
 	isReady, isStopped atomic.Bool
-	loadEnd            atomic.Int64
+	latestWindow       atomic.Pointer[window]
 }
 
 // serveWorker runs the assignment from input, and writes reports to output.
@@ -78,9 +78,9 @@ func serveWorker(input io.Reader, output io.Writer) error {
 }
 
 func (w *worker) receiveWindow(decoder *gob.Decoder, windows chan<- window) {
-	for schedule := (window{}); decoder.Decode(&schedule) == nil; {
-		if isFirst := w.loadEnd.Swap(int64(schedule.End)) == 0; isFirst {
-			windows <- schedule
+	for schedule := new(window); decoder.Decode(schedule) == nil; schedule = new(window) {
+		if previous := w.latestWindow.Swap(schedule); previous == nil {
+			windows <- *schedule
 		}
 	}
 	w.isStopped.Store(true)
@@ -113,7 +113,7 @@ func (w *worker) createLoops(workerIndex int) error {
 }
 
 func (w *worker) createLoop(volumes []int) error {
-	loop, err := newEventLoop(w.config.Wait == waitSpin, &w.isStopped, &w.loadEnd)
+	loop, err := newEventLoop(w.config.Wait == waitSpin, &w.isStopped, &w.latestWindow)
 	if err != nil {
 		return err
 	}

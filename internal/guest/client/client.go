@@ -31,12 +31,14 @@ type Protocol string
 const (
 	VhostUser Protocol = "vhost-user"
 	NBD       Protocol = "nbd"
+	// Files is direct I/O on one or two image files, without any server. Requests need buffers from Alloc.
+	Files Protocol = "files"
 )
 
 // Target is the address of one disk.
 type Target struct {
 	Protocol Protocol
-	// Socket is the path of a Unix socket.
+	// Socket is the path of a Unix socket, or for Files the comma-separated paths of the copies.
 	Socket string
 	// Export is the NBD export name.
 	Export string
@@ -77,6 +79,8 @@ type Options struct {
 	AliasSegments bool
 	// NoIndirect and NoEventIndex decline those virtio features.
 	NoIndirect, NoEventIndex bool
+	// DurableWrites gives each write of the protocol Files the flag RWF_DSYNC.
+	DurableWrites bool
 }
 
 // Op is the operation of a Request.
@@ -236,8 +240,8 @@ func Dial(target Target, options Options) (Conn, error) {
 	if options.QueueCount < 1 || options.QueueCount > 256 {
 		return nil, fmt.Errorf("queue count %d is outside 1 to 256", options.QueueCount)
 	}
-	if target.Protocol != VhostUser && target.Protocol != NBD {
-		return nil, fmt.Errorf("unknown protocol %q: expected %s or %s", target.Protocol, VhostUser, NBD)
+	if target.Protocol != VhostUser && target.Protocol != NBD && target.Protocol != Files {
+		return nil, fmt.Errorf("unknown protocol %q: expected %s, %s or %s", target.Protocol, VhostUser, NBD, Files)
 	}
 	memory, err := newGuestMemory(options.MemorySize)
 	if err != nil {
@@ -250,6 +254,8 @@ func Dial(target Target, options Options) (Conn, error) {
 			base.options.QueueCount++
 		}
 		conn = &vhostConn{connBase: base, callFD: -1, inflightFD: -1}
+	} else if target.Protocol == Files {
+		conn = &filesConn{connBase: base}
 	} else if options.HasSideQueue {
 		conn = &dualNBDConn{nbdConn: &nbdConn{connBase: base}, side: &nbdConn{connBase: base}}
 	}

@@ -1,0 +1,121 @@
+# shellcheck shell=bash disable=SC2154
+# The loads of measure.sh that fail a node. They use its variables and functions.
+
+phase_names=(normal)
+# An open-loop load needs this long to work off the requests of a stall.
+readonly DRAIN_SECONDS=0.5
+
+# start_phase NAME makes the guests measure what follows separately.
+start_phase() {
+  kill -USR2 "$guest_pid"
+  phase_names+=("$1")
+}
+
+# kill_node NODE returns once its process has released its locks.
+kill_node() {
+  local node_pid
+  node_pid=$(<"$run_directory/pair0/$1/node.pid")
+  kill -KILL "$node_pid"
+  while grep -qs . "/proc/$node_pid"/task/*/cmdline; do :; done
+}
+
+# wait_for_status JQ_FILTER polls slowly, because each `status` takes CPU time from the nodes.
+wait_for_status() { POLL_SECONDS=0.1 wait_until get_status "$primary" "$1"; }
+
+exclude_secondary() {
+  kill_node b
+  wait_for_status '.state == "degraded"'
+}
+
+# serve_alone_and_rejoin NODE runs the phases that follow the loss of NODE.
+serve_alone_and_rejoin() {
+  sleep "$DRAIN_SECONDS"
+  start_phase degraded
+  sleep "$phase_seconds"
+  start_phase resync
+  start_node "$1"
+}
+
+inject_crash() {
+  exclude_secondary
+  serve_alone_and_rejoin b
+}
+
+inject_silence() {
+  signal_node STOP b
+  wait_for_status '.state == "degraded"'
+  kill_node b
+  serve_alone_and_rejoin b
+}
+
+inject_takeover() {
+  kill_node a
+  primary=b
+  wait_for_status .serving
+  sleep 2 # The guests restart, and read back what they wrote.
+  serve_alone_and_rejoin a
+}
+
+# restart_nodes NODE... starts the daemons of a pair that does not serve.
+restart_nodes() {
+  local node
+  for node; do start_node "$node"; done
+  wait_for_status .serving
+  sleep "$DRAIN_SECONDS"
+  start_phase resync
+}
+
+inject_restart() {
+  kill_node a
+  restart_nodes a
+}
+
+# inject_outage makes both nodes lose their volatile state, as after a power loss. The disks lose nothing.
+inject_outage() {
+  signal_node STOP a
+  kill_node b
+  kill_node a
+  rm -f -- "$run_directory"/pair0/[ab]/volatile/*
+  restart_nodes a b
+}
+
+# measure_failure FAULT PROFILE [GUEST_FLAG...] runs one load through a failure, until the pair is in sync again.
+# The phases normal, degraded and recovered each last half of SECONDS.
+measure_failure() {
+  local fault=$1 phase_seconds=$(((MEASURED_SECONDS + 1) / 2)) start_ms sync_ms
+  require_value FAULT "$fault" 'crash|silence|takeover|restart|outage'
+  target_flags=("${target_flags[@]:0:2}" --reconnect)
+  [[ $fault != takeover ]] || target_flags+=(--failover-dir "$run_directory/pair0/b")
+  start_guests "${@:2}" --duration 1h
+  wait_until is_measuring "$run_directory/progress.log"
+  sleep "$phase_seconds"
+  start_phase failure
+  start_ms=$(get_time_ms)
+  "inject_$fault"
+  sleep 0.01 # Two signals in quick succession would merge.
+  wait_for_status .can_fail_over
+  sync_ms=$(($(get_time_ms) - start_ms))
+  start_phase recovered
+  sleep "$phase_seconds"
+  kill -USR1 "$guest_pid"
+  wait_for_guests
+  verify_copies >&2
+  convert_result "convert_failure_result(\$names | split(\" \")) + {sync_ms: $sync_ms}" \
+    --arg names "${phase_names[*]}" "$run_directory/result.json"
+}
+
+# measure_resync PROFILE [GUEST_FLAG...] times the return of a secondary that missed a load, without guests.
+measure_resync() {
+  local start_ms seconds
+  exclude_secondary
+  target_flags=("${target_flags[@]:0:2}")
+  start_guests "$@"
+  wait_for_guests
+  start_node b
+  wait_until get_status a '.state != "degraded"'
+  start_ms=$(get_time_ms)
+  wait_until get_status a .can_fail_over
+  seconds="($(($(get_time_ms) - start_ms)) / 1000)"
+  get_status a "{sync_ms: ($seconds * 1000), mb_per_second: (.resync.copied_bytes / 1e6 / $seconds)} | tojson"
+  verify_copies >&2
+}

@@ -1,0 +1,48 @@
+# shellcheck shell=bash
+# Disks that model those of a server: loop devices in memory, without a volatile cache, and with a
+# journaled file system. They need root. common.sh sources this file.
+
+loop_directory=
+loop_devices=()
+
+# mount_loop_disk MOUNT_POINT
+mount_loop_disk() {
+  local backing_file=$loop_directory/${#loop_devices[@]}.img device
+  truncate --size 200G "$backing_file"
+  device=$(losetup --find --show "$backing_file")
+  loop_devices+=("$device")
+  if [[ ${FILE_SYSTEM:-ext4} == xfs ]]; then
+    mkfs.xfs -q -K -l size=64m "$device"
+  else
+    mkfs.ext4 -q -T largefile4 -J size=64 -E lazy_itable_init=0,lazy_journal_init=0,nodiscard "$device"
+  fi
+  echo 'write through' >"/sys/block/${device#/dev/}/queue/write_cache"
+  mount --mkdir "$device" "$1"
+}
+
+# create_loop_disks loop|one-loop creates loop_directory/disks/{a,b}, on a device each or on one for both.
+create_loop_disks() {
+  require_value FILE_SYSTEM "${FILE_SYSTEM:-ext4}" 'ext4|xfs'
+  ((EUID == 0)) || exit_with_error "STORAGE=$1 needs root"
+  loop_directory=$(mktemp --directory --tmpdir="${TMPFS_DIRECTORY:-/dev/shm}" twindisk-bench.XXXXXX)
+  if [[ $1 == loop ]]; then
+    mount_loop_disk "$loop_directory/disks/a"
+    mount_loop_disk "$loop_directory/disks/b"
+  else
+    mount_loop_disk "$loop_directory/disks"
+    mkdir -- "$loop_directory"/disks/{a,b}
+  fi
+}
+
+unmount_device() { ! findmnt --source "$1" || umount "$1" 2>/dev/null; }
+
+remove_loop_disks() {
+  local device
+  for device in "${loop_devices[@]}"; do
+    wait_until unmount_device "$device" # A killed process closes its files after its command line is gone.
+    echo 'write back' >"/sys/block/${device#/dev/}/queue/write_cache" # The setting outlasts the attachment.
+    losetup --detach "$device"
+  done
+  rm -rf -- "$loop_directory"
+  loop_devices=() loop_directory=''
+}

@@ -1,0 +1,39 @@
+package guest
+
+import (
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/guest/qemutest"
+)
+
+func TestSegmentsDivideTheMeasuredRequests(t *testing.T) {
+	daemon, _ := startDaemon(t)
+	wait := startRecordedGuest(t, "--node-dir", daemon.Directory)
+	require.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGUSR2))
+	result, err := wait()
+	require.NoError(t, err)
+	require.Len(t, result.Segments, 2)
+	first, second := result.Segments[0], result.Segments[1]
+	require.Positive(t, first.Write.Count)
+	require.Equal(t, result.Write.Count, first.Write.Count+second.Write.Count)
+	require.Equal(t, result.Read.Count, first.Read.Count+second.Read.Count)
+	require.InDelta(t, result.Seconds, first.Seconds+second.Seconds, 1e-6)
+}
+
+func TestFilesProtocolWritesBothCopies(t *testing.T) {
+	images := qemutest.CreateImages(t, 2, volumeSize)
+	result, err := startGuest(t, "--protocol=files", "--volumes=1", "--profile=commit", "--socket", strings.Join(images, ","))()
+	require.NoError(t, err)
+	require.Positive(t, result.WriteFlush.Count)
+	require.Positive(t, result.ReadBackBytes)
+	first, err := os.ReadFile(images[0])
+	require.NoError(t, err)
+	second, err := os.ReadFile(images[1])
+	require.NoError(t, err)
+	require.True(t, string(first) == string(second), "the copies differ")
+}
