@@ -174,12 +174,16 @@ func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, other summa
 		}
 		entries[v] = v.entry
 	}
-	isForced, isPrimary := p.machine.GetState().Record.IsForced, p.machine.IsPrimary()
+	record, isPrimary := p.machine.GetState().Record, p.machine.IsPrimary()
+	isForced := record.IsForced
 	own, err := p.collectSummaries(t, s, volumes, func(t *task.Task, v *volume) (replica.Summary, error) {
 		entry := entries[v]
 		summary := other[entry.ID]
 		if isForced && isPrimary {
 			summary.Checkpoint = 0 // The operator has accepted that this node lacks writes.
+		}
+		if record.Degraded {
+			summary.HasLostRecords = false // A primary that is listed alone commits each record first, so no write is unlisted.
 		}
 		own, err := v.JoinPeer(t, summary, getEraStart(entry.ID))
 		switch hasPeerSource := s.plan.IsAuthority[p.options.Self.Peer()] && !summary.IsOutdated; {

@@ -12,7 +12,7 @@ import (
 func (b *Block) decideWithoutGoodCopy(required Version) (Decision, checksum.Sum) {
 	local, peer := b.getSides(Local)
 	if (local.IsUnreadable || peer.IsUnreadable) && !faultpoint.IsActive("read-error-is-a-verdict") {
-		return b.refuseBoth(), required.Sum
+		return b.refuseBoth(required.Sum)
 	}
 	for _, mayStand := range []func(Side, Version) bool{b.mayHoldTornWrite, b.mayHoldUnlistedWrite} {
 		for _, side := range bothSides {
@@ -24,7 +24,7 @@ func (b *Block) decideWithoutGoodCopy(required Version) (Decision, checksum.Sum)
 	if required.Sum == checksum.Unknown && b.isCandidate(Local) && b.isCandidate(Peer) {
 		return Decision{Action: Refer, Cause: divergence.Undecided}, checksum.Unknown
 	}
-	return b.refuseBoth(), required.Sum
+	return b.refuseBoth(required.Sum)
 }
 
 // isCandidate reports that nothing shows the copy of side to be damaged or old.
@@ -57,15 +57,18 @@ func (b *Block) accept(source Side) Decision {
 	return Decision{Action: Overwrite, Source: source, Cause: divergence.Unverified, KeepsOverwritten: true}
 }
 
-// refuseBoth decides about a block of which no readable copy may stand.
-func (b *Block) refuseBoth() Decision {
+// refuseBoth decides about a block of which no readable copy may stand. Its checksum is Unknown if a refused copy would pass the required one.
+func (b *Block) refuseBoth(required checksum.Sum) (Decision, checksum.Sum) {
 	local, peer := b.getSides(Local)
+	if local.holds(required) || !b.IsAlone && peer.holds(required) {
+		required = checksum.Unknown
+	}
 	decision := Decision{Action: Reject, Cause: divergence.NoGoodCopy, IsDamaged: [2]bool{local.IsAuthority(), peer.IsAuthority()}}
 	switch {
 	case local.IsUnreadable || peer.IsUnreadable:
-		return Decision{Action: Retry, Cause: divergence.ReadError, IsDamaged: [2]bool{local.IsUnreadable, peer.IsUnreadable}}
+		decision = Decision{Action: Retry, Cause: divergence.ReadError, IsDamaged: [2]bool{local.IsUnreadable, peer.IsUnreadable}}
 	case b.IsAlone && local.Sets.Has(blockset.Unresolved):
 		decision.Action = Retry // With the other copy, this one may yet stand as an unlisted write.
 	}
-	return decision
+	return decision, required
 }

@@ -79,7 +79,7 @@ func Decide(b *Block) (Decision, checksum.Sum) {
 	case ranks[Local] == ranks[Peer]:
 		return Decision{Action: Refer, Cause: divergence.Undecided}, checksum.Unknown // The checksums collide.
 	}
-	return b.overwriteFrom(source, ranks[source])
+	return b.overwriteFrom(source)
 }
 
 // decideConflict handles tables that disagree although no record explains it.
@@ -92,7 +92,7 @@ func (b *Block) decideConflict(required Version) (Decision, checksum.Sum) {
 	case matchesTable(local) || matchesTable(peer):
 		return Decision{Action: Refer, Cause: divergence.Undecided}, checksum.Unknown
 	}
-	return b.refuseBoth(), required.Sum
+	return b.refuseBoth(required.Sum)
 }
 
 func (b *Block) getSides(side Side) (own, other *Evidence) {

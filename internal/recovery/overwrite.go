@@ -9,18 +9,17 @@ import (
 
 // This file decides what becomes of a copy that differs from a good one.
 
-// overwriteFrom decides about a block whose copy on source is good, with rank.
-func (b *Block) overwriteFrom(source Side, rank uint64) (Decision, checksum.Sum) {
+// overwriteFrom decides about a block whose copy on source is good.
+func (b *Block) overwriteFrom(source Side) (Decision, checksum.Sum) {
 	good, target := b.getSides(source)
 	decision := Decision{Action: Overwrite, Source: source}
-	mayUndoWrite := !good.IsAuthority() && target.hasVersion(func(v Version) bool { return v.Outcome == Uncertain && uint64(v.Position) >= rank })
 	switch {
 	case !good.IsAuthority() && target.Sets.Has(blockset.Accepted):
 		// The checksums of a promoted node may be older than its image, so they do not prove the other copy.
-		return b.refuseBoth(), checksum.Unknown
+		return b.refuseBoth(checksum.Unknown)
 	case target.IsUnreadable:
 		decision.Cause, decision.IsDamaged[source.GetOpposite()] = divergence.ReadError, true
-	case good.Sets.Has(blockset.Accepted) || mayUndoWrite:
+	case good.Sets.Has(blockset.Accepted):
 		decision.Cause, decision.KeepsOverwritten = divergence.Unverified, true
 	case target.isBlank() || target.hasOpenWrite() && !target.Sets.Has(blockset.Outdated):
 	default:

@@ -81,11 +81,25 @@ func (b *Block) rankCopy(side Side, required Version) (rank uint64) {
 			}
 		}
 	}
+	if rank > 0 && b.mayLackWrite(side, rank) {
+		return 0
+	}
 	// A guest may have read this copy, so an unacknowledged later write must not replace it.
 	if rank > 0 && own.HasServedAlone && own.IsAuthority() && !faultpoint.IsActive("revive-unacknowledged-write") {
 		return math.MaxUint64
 	}
 	return rank
+}
+
+// mayLackWrite reports that the copy of side, which has rank, may be older than a write that a guest relies on.
+// Only an authority's own copy can show that an Uncertain write was lost, and only if its image was not rolled back.
+func (b *Block) mayLackWrite(side Side, rank uint64) bool {
+	own, other := b.getSides(side)
+	if !own.IsAuthority() || own.Sets.Has(blockset.Rejected) {
+		return other.IsAuthority() && other.hasVersion(func(v Version) bool { return v.Outcome == Uncertain && uint64(v.Position) >= rank })
+	}
+	claim := b.findClaim(side)
+	return own.mayHaveLostWrite() && own.Actual != claim.Sum && uint64(claim.Position) >= rank
 }
 
 // needsNoChecksum reports that the copy of side is good where no checksum is known: it equals the

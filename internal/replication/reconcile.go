@@ -266,8 +266,11 @@ func (r *reconciliation) storeSums(t *task.Task, p plan, blocks rangeset.Range) 
 	header, flags := wire.Header{Type: wire.SetSums, Blocks: blocks}, uint8(0)
 	if p.Action == recovery.Reject || p.Action == recovery.Retry {
 		header.Flags = wire.Rejects | wire.FUA
-	} else if r.caller == nil && p.Cause == divergence.Unverified {
-		flags = writelog.Assumes
+	} else if p.Cause == divergence.Unverified {
+		header.Flags = wire.FUA // A guest may read the content at once, and a later recovery might not accept it again.
+		if r.caller == nil {
+			flags = writelog.Assumes
+		}
 	}
 	for side, isNeeded := range p.needsSums {
 		if isNeeded && (p.Action != recovery.Reject || !faultpoint.IsActive("keep-checksum-of-rejected-block")) {
