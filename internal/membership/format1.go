@@ -20,11 +20,35 @@ func (r Format1Record) Migrate() Record {
 	return Record{PairID: r.PairID, Term: r.Term, Primary: r.Primary, Degraded: r.Degraded, Disks: r.Disks, PromotionTerm: r.Tenure, ForcedTerm: r.ForcedTerm}
 }
 
-// format1State omits the keys sealed, owes_term, report_counts and peer_disk_failed, which have no successor.
+// Format1Evidence says whether a node has kept the writes that it acknowledged in format 1, which had no log to tell.
+// It is part of the State until the first resync, because the volumes are migrated after the superblock.
+type Format1Evidence struct {
+	// IsSynced means that all those writes were durable. Otherwise only the boot with BootID is known to have them.
+	IsSynced bool   `json:"is_synced,omitzero"`
+	BootID   string `json:"boot_id,omitzero"`
+	// HasPeerDiskFailed overrides the peer's BootID, since a failed disk may have refused to store the failure.
+	HasPeerDiskFailed bool `json:"has_peer_disk_failed,omitzero"`
+}
+
+// HasKeptFormat1Writes reports that no reboot or disk failure has undone a write which this node acknowledged in format 1.
+func (m *Machine) HasKeptFormat1Writes() bool {
+	evidence := m.state.Format1
+	return evidence.IsSynced || evidence.BootID != "" && evidence.BootID == m.config.BootID
+}
+
+// isUnawareOfFormat1Failure reports that the sender of hello takes its writes for kept, although its disk had failed.
+func isUnawareOfFormat1Failure(hello, peer Hello) bool {
+	own := hello.State.Format1
+	return own.BootID != "" && !own.IsSynced && peer.State.Format1.HasPeerDiskFailed && peer.isAuthority()
+}
+
+// format1State omits the keys owes_term and report_counts, which have no successor.
 type format1State struct {
 	Disk              string        `json:"disk"`
 	Record            Format1Record `json:"record"`
 	Pending           string        `json:"pending"`
+	Sealed            bool          `json:"sealed"`
+	PeerDiskFailed    bool          `json:"peer_disk_failed"`
 	Inconsistent      bool          `json:"inconsistent"`
 	IsOld             bool          `json:"is_old"`
 	IsOldAfterRestart bool          `json:"is_old_after_restart"`
@@ -43,6 +67,8 @@ func (s format1State) migrate() State {
 		Disk: s.Disk, Record: s.Record.Migrate(), Pending: Swap(s.Pending), ProposedTerm: max(s.Record.Term, s.RestoredTerm) + 1,
 		IsOutdatedAfterRestart: s.IsOldAfterRestart, Checkpoint: s.Checkpoint, PeerCheckpoint: Checkpoint(s.PeerCheckpoint),
 	}
+	isListedAlone := s.Record.Degraded && s.Record.Disks[s.Record.Primary] == s.Disk // It synced each write.
+	state.Format1 = Format1Evidence{IsSynced: s.Sealed || isListedAlone, BootID: s.CompleteBoot, HasPeerDiskFailed: s.PeerDiskFailed}
 	if s.Pending == "lost" {
 		state.Pending = Exclusion // Both make the connected nodes confirm their record before they serve.
 	}
@@ -53,7 +79,7 @@ func (s format1State) migrate() State {
 		state.Defect = Outdated
 	case s.Inconsistent:
 		state.Defect = Inconsistent
-	case s.Record.Degraded && s.Record.Disks[s.Record.Primary] == s.Disk:
+	case isListedAlone:
 		state.standaloneBootID = s.CompleteBoot
 	}
 	return state

@@ -30,6 +30,7 @@ func TestFormat1StateIsMigrated(t *testing.T) {
 	expected := State{
 		Disk: "disk-b", Record: Record{PairID: "pair", Term: 5, Disks: [2]string{"disk-a", "disk-b"}, PromotionTerm: 3},
 		ProposedTerm: 6, Checkpoint: 20, PeerCheckpoint: Checkpoint{Disk: "disk-a", Number: 19},
+		Format1: Format1Evidence{IsSynced: true, BootID: "boot"},
 	}
 	for overrides, change := range map[string]func(*State){
 		``:                                      func(*State) {},
@@ -73,4 +74,42 @@ func TestOtherNodesOfFormat1NeedTheirPeer(t *testing.T) {
 		require.True(t, f.a.IsInSync() && f.a.getPermission().Serve)
 		require.EqualValues(t, 3, f.witness.Record.PromotionTerm)
 	}
+}
+
+func TestFormat1WritesAreKeptUnlessUnsyncedAtAReboot(t *testing.T) {
+	for _, test := range []struct {
+		isDegraded bool
+		overrides  string
+		expected   bool
+	}{
+		{false, `,"sealed":false`, true},
+		{false, `,"sealed":true,"complete_boot":"earlier"`, true},
+		{true, `,"sealed":false,"complete_boot":"earlier"`, true},
+		{false, `,"sealed":false,"complete_boot":"earlier"`, false},
+		{false, `,"sealed":false,"complete_boot":""`, false},
+	} {
+		f := newFormat1Fixture(t, test.isDegraded, test.overrides)
+		require.Equal(t, test.expected, f.a.HasKeptFormat1Writes(), "%+v", test)
+		// The process may end before it has migrated its volumes.
+		f.a.store()
+		content, err := json.Marshal(f.a.stored)
+		require.NoError(t, err)
+		var stored State
+		require.NoError(t, json.Unmarshal(content, &stored))
+		require.Equal(t, test.expected, f.start(NodeA, stored, VolatileState{}).HasKeptFormat1Writes(), "%+v", test)
+	}
+}
+
+func TestFormat1NodeIsNoAuthorityIfOnlyItsPeerStoredItsDiskFailure(t *testing.T) {
+	f := newFormat1Fixture(t, false, `,"sealed":false`)
+	f.b = f.start(NodeB, decodeFormat1(t, NodeB, false, `,"peer_disk_failed":true`), VolatileState{})
+	f.confirm(f.a, f.b)
+	plan, err := f.connect(f.a, f.b)
+	require.NoError(t, err)
+	require.Equal(t, [2]bool{NodeB: true}, plan.IsAuthority)
+
+	f.resync(f.a, f.b)
+	plan, err = f.connect(f.a, f.b)
+	require.NoError(t, err)
+	require.Equal(t, [2]bool{true, true}, plan.IsAuthority)
 }

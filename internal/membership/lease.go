@@ -107,7 +107,7 @@ func (m *Machine) mustAwaitLeaseExpiry(now time.Duration) bool {
 	isHeldByOther := own.Degraded && !m.isInstanceListed() && !m.volatile.HasHeldLease || m.mayHaveLostLease(now) ||
 		view.isRecordConfirmed() && view.Record.Degraded && !view.Record.grantsLease(m.volatile.Instance) && !own.isUnwrittenForcedPromotion()
 	isReleased := view.Lease.RenewedAt == 0 && (m.IsConfirmed() || faultpoint.IsActive("trust-restored-release"))
-	return isHeldByOther && !isReleased && now <= view.leaseSeenAt+WitnessLeaseDuration && !faultpoint.IsActive("skip-witness-lease-wait")
+	return isHeldByOther && !isReleased && now <= view.leaseWrite.seenAt+WitnessLeaseDuration && !faultpoint.IsActive("skip-witness-lease-wait")
 }
 
 // needsRenewal also holds during a rejoin, whose swap may wait for a slow store of the superblock.
@@ -147,14 +147,4 @@ func (m *Machine) ReleaseLease(current Snapshot) Action {
 		return Action{}
 	}
 	return Action{Kind: SwapRecord, Expected: current, Next: current.Record, Lease: release}
-}
-
-// IsLeaseRenewedByOther reports that another instance has renewed the witness lease after since, and so serves.
-func (m *Machine) IsLeaseRenewedByOther(since time.Duration) bool {
-	return m.isLeaseHeldByOther() && m.witness.leaseWrittenAfter > since
-}
-
-func (m *Machine) isLeaseHeldByOther() bool {
-	view := &m.witness
-	return view.isRecordConfirmed() && view.Record.Degraded && !view.Record.grantsLease(m.volatile.Instance) && view.Lease.RenewedAt != 0
 }

@@ -25,6 +25,9 @@ type Hello struct {
 // IsListed reports whether the sender's record has its disk in sync.
 func (h *Hello) IsListed() bool { return h.State.Record.lists(h.Node, h.State.Disk) }
 
+// isAuthority reports that the sender is listed, and knows of no write that its disk lacks.
+func (h *Hello) isAuthority() bool { return h.IsListed() && h.State.Defect == NoDefect }
+
 // Plan is how two connected nodes resume mirroring.
 type Plan struct {
 	// AwaitsNewTerm means that neither disk may change. The session only lets
@@ -74,7 +77,7 @@ func checkHellos(hellos [2]Hello) (awaitsNewTerm bool, err error) {
 // findAuthorities returns Plan.IsAuthority, or an error if no node qualifies.
 func findAuthorities(hellos [2]Hello) (isAuthority [2]bool, err error) {
 	for node, hello := range hellos {
-		isAuthority[node] = hello.IsListed() && hello.State.Defect == NoDefect
+		isAuthority[node] = hello.isAuthority() && !isUnawareOfFormat1Failure(hello, hellos[hello.Node.Peer()])
 	}
 	if isAuthority == [2]bool{} {
 		err = fmt.Errorf("node %s should hold the latest writes, but its disk is old, empty or partly resynced: restore it, or run `twindisk promote --force` on the node to keep",

@@ -10,7 +10,7 @@ const PeerNotConnected = "the peer is not connected: start it, or repair the lin
 
 // ListProblems names what prevents a failover now, or this node from serving, and the way out.
 func (m *Machine) ListProblems(now time.Duration) (problems []string) {
-	for _, problem := range []string{m.describeOtherServer(now), m.describeWitness(), m.describeSession(), m.describeReplica(now)} {
+	for _, problem := range []string{m.describeOtherServer(now), m.describeWitness(now), m.describeSession(), m.describeReplica(now)} {
 		if problem != "" {
 			problems = append(problems, problem)
 		}
@@ -24,23 +24,7 @@ func (m *Machine) ListProblems(now time.Duration) (problems []string) {
 	return problems
 }
 
-// mayOtherServe reports that no renewal of another instance's lease is overdue.
-func (m *Machine) mayOtherServe(now time.Duration) bool {
-	return m.witness.isReachable && m.isLeaseHeldByOther() && now < m.witness.leaseSeenAt+RenewalTimeout
-}
-
-func (m *Machine) describeOtherServer(now time.Duration) string {
-	switch primary := m.witness.Record.Primary; {
-	case m.session != nil || !m.mayOtherServe(now) || !m.IsLeaseRenewedByOther(0):
-		return ""
-	case primary == m.config.Self:
-		return fmt.Sprintf("another copy of node %s serves alone and reports to the witness: stop this one", primary)
-	default:
-		return fmt.Sprintf("node %s serves alone and reports to the witness: do not promote this node", primary)
-	}
-}
-
-func (m *Machine) describeWitness() string {
+func (m *Machine) describeWitness(now time.Duration) string {
 	switch {
 	case !m.witness.isReachable:
 		return "the witness is unreachable: restore it or the network to it"
@@ -50,12 +34,16 @@ func (m *Machine) describeWitness() string {
 		return ""
 	case m.session != nil || m.isSoleAuthority():
 		return "the witness has restarted or lost data, and the primary has yet to confirm the record"
+	case m.mayOtherServe(now):
+		return "the witness has restarted or lost data, and the record is confirmed once the nodes connect"
 	}
 	return "the witness has restarted or lost data, so its record may be old: connect the peer, which confirms it, or run `twindisk promote --force` if the peer is lost"
 }
 
 func (m *Machine) describeSession() string {
 	switch {
+	case m.session == nil && m.peer.incompatibility != "":
+		return "" // describeOtherServer names the cause.
 	case m.session == nil:
 		return PeerNotConnected
 	case m.awaitsNewTerm():

@@ -46,6 +46,10 @@ type peerView struct {
 	wasReady bool
 	// blankHello is the hello of a peer that, like this node, has no record.
 	blankHello *Hello
+	// incompatibility, unless it is empty, is why the peer's running daemon cannot connect.
+	incompatibility string
+	// servedAt dates the latest hello in which the peer said that it serves, or is 0.
+	servedAt time.Duration
 }
 
 func (v *peerView) restartTimeouts(now time.Duration) {
@@ -159,6 +163,7 @@ func (m *Machine) BeginRejoin() { m.session.isJoining = true }
 // FinishResync reports that both disks durably hold every acknowledged write.
 func (m *Machine) FinishResync() {
 	m.session.isSynced, m.requiresResync, m.state.Defect = true, false, NoDefect
+	m.state.Format1 = Format1Evidence{}
 	m.becomeUpToDate()
 }
 

@@ -83,7 +83,8 @@ type State struct {
 	IsOutdatedAfterRestart bool   `json:"is_outdated_after_restart,omitzero"`
 	Checkpoint             uint64 `json:"checkpoint"`
 	// PeerCheckpoint is the latest checkpoint that the peer has confirmed.
-	PeerCheckpoint Checkpoint `json:"peer_checkpoint"`
+	PeerCheckpoint Checkpoint      `json:"peer_checkpoint"`
+	Format1        Format1Evidence `json:"format1,omitzero"`
 
 	// standaloneBootID is the boot in which a node of format 1 served alone. It is never stored.
 	standaloneBootID string

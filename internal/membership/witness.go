@@ -27,6 +27,9 @@ type Snapshot struct {
 	Lease       Lease
 	// Checkpoints holds what was last published for each node.
 	Checkpoints [2]Checkpoint
+	// ServingReports holds when each node published its latest status, in Unix milliseconds on its own clock.
+	// It is 0 if that status is missing, or says that the node does not serve.
+	ServingReports [2]int64
 }
 
 // Witness is the tiebreaker of one pair. Its methods block for a bounded time,
@@ -53,9 +56,13 @@ type witnessView struct {
 	calledAt, answeredAt, recoveredAt time.Duration
 	// snapshotCalledAt is the calledAt of Snapshot.
 	snapshotCalledAt time.Duration
-	// Lease was written after leaseWrittenAfter, which is 0 for the first one seen, and before leaseSeenAt.
-	leaseWrittenAfter, leaseSeenAt time.Duration
+	// leaseWrite and reportWrites date Lease and ServingReports.
+	leaseWrite   writeTime
+	reportWrites [2]writeTime
 }
+
+// writeTime means that a value was written after writtenAfter, which is 0 for the first one seen, and before seenAt.
+type writeTime struct{ writtenAfter, seenAt time.Duration }
 
 func (v *witnessView) update(snapshot Snapshot, err error, now time.Duration) {
 	if err == nil && v.isCurrent && !v.isReachable {
@@ -65,10 +72,16 @@ func (v *witnessView) update(snapshot Snapshot, err error, now time.Duration) {
 	if err != nil {
 		return
 	}
-	if snapshot.Incarnation != v.Incarnation {
-		v.leaseWrittenAfter, v.leaseSeenAt = 0, now
-	} else if snapshot.Lease != v.Lease {
-		v.leaseWrittenAfter, v.leaseSeenAt = v.snapshotCalledAt, now
+	dateWrite := func(write *writeTime, hasChanged bool) {
+		if snapshot.Incarnation != v.Incarnation {
+			*write = writeTime{seenAt: now}
+		} else if hasChanged {
+			*write = writeTime{writtenAfter: v.snapshotCalledAt, seenAt: now}
+		}
+	}
+	dateWrite(&v.leaseWrite, snapshot.Lease != v.Lease)
+	for node, report := range snapshot.ServingReports {
+		dateWrite(&v.reportWrites[node], report != v.ServingReports[node])
 	}
 	v.Snapshot, v.snapshotCalledAt, v.hasAnswered = snapshot, v.calledAt, true
 }

@@ -31,6 +31,7 @@ func (p *Pair) Start(t *task.Task) error {
 	}
 	p.verifier.SetCursor(p.stored.Cursor)
 	p.shared.Replicas.DiskID = p.stored.Membership.Disk
+	p.shared.Replicas.HasKeptFormat1Writes = p.machine.HasKeptFormat1Writes()
 	if err := p.openGroupLog(t); err != nil {
 		return err
 	}

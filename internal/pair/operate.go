@@ -142,10 +142,15 @@ func (p *Pair) acceptContent(t *task.Task) (isIntact bool, err error) {
 // checkPeerIsDown watches the peer's connection and the witness for signs of life, unless this node serves.
 func (p *Pair) checkPeerIsDown(t *task.Task) error {
 	startedAt := p.Now()
-	isOtherServing := func() bool {
-		return p.machine.IsLeaseRenewedByOther(startedAt) && !faultpoint.IsActive("promote-beside-lease-holder")
+	describeEvidence := func() string {
+		if faultpoint.IsActive("promote-beside-lease-holder") {
+			return ""
+		}
+		return p.machine.DescribeRunningServer(startedAt)
 	}
-	p.waitFor(t, membership.RenewalTimeout, func() bool { return p.policy.Serve || p.machine.HasSession() || isOtherServing() })
+	isDecided := func() bool { return p.policy.Serve || p.machine.HasSession() || describeEvidence() != "" }
+	p.waitFor(t, membership.RenewalTimeout, isDecided)
+	p.waitFor(t, max(0, p.machine.GetReportDeadline()-p.Now()), isDecided)
 	switch {
 	case p.stopping:
 		return errNotServing
@@ -153,8 +158,8 @@ func (p *Pair) checkPeerIsDown(t *task.Task) error {
 		return nil
 	case p.machine.HasSession():
 		return errors.New("the peer is connected, so it is not down: use `twindisk switchover`, or wait for the resync")
-	case isOtherServing():
-		return fmt.Errorf("node %s serves alone and reports to the witness, so it is not down: repair the link, or stop that node first", p.machine.GetState().Record.Primary)
+	case describeEvidence() != "":
+		return fmt.Errorf("the other node is not down, so let the nodes connect, or stop it first: %s", describeEvidence())
 	}
 	return nil
 }

@@ -55,9 +55,18 @@ func (o connectionOwner) IsPrimary() bool     { return o.pair.machine.IsPrimary(
 func (o connectionOwner) HandleLinkActivity() { o.pair.machine.RecordContact(o.pair.Now()) }
 func (o connectionOwner) HandleBatchEnd()     { o.pair.step() }
 
-func (o connectionOwner) HandleRefusedDial() {
-	o.pair.faults.peerFault = ""
-	o.pair.machine.ReportPeerDown(o.pair.Now())
+func (o connectionOwner) HandleDialResult(err error) {
+	p := o.pair
+	var incompatible *transport.IncompatibleError
+	switch {
+	case errors.As(err, &incompatible):
+		p.machine.SetIncompatiblePeer(incompatible.Reason)
+		return
+	case errors.Is(err, transport.ErrRefused):
+		p.faults.peerFault = ""
+		p.machine.ReportPeerDown(p.Now())
+	}
+	p.machine.SetIncompatiblePeer("")
 }
 
 func (o connectionOwner) GetHealth() peer.Health {
@@ -72,11 +81,15 @@ func (o connectionOwner) GetHealth() peer.Health {
 func (o connectionOwner) HandleOpen(c *peer.Connection) peer.Hello {
 	p := o.pair
 	p.session = &session{Connection: c}
-	return peer.Hello{Membership: p.machine.GetHello(), Settings: p.listSharedSettings()}
+	return peer.Hello{Membership: p.machine.GetHello(), IsServing: p.policy.Serve, Settings: p.listSharedSettings()}
 }
 
 func (o connectionOwner) HandleHello(_ *peer.Connection, sent, received peer.Hello) (err error) {
 	p, s := o.pair, o.pair.session
+	p.machine.SetIncompatiblePeer("")
+	if received.IsServing {
+		p.machine.ReportServingPeer(p.Now())
+	}
 	if s.plan, err = p.machine.Connect(sent.Membership, received.Membership, p.Now()); err != nil {
 		return err
 	}

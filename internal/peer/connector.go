@@ -89,15 +89,15 @@ func (c *Connector) mayOpen() bool { return !c.isStopped && c.now() >= c.acceptA
 
 func (c *Connector) handleDialed(header transport.ConnectionHeader, connection transport.Connection, err error) {
 	c.isDialing = false
+	if c.current == nil {
+		c.options.Owner.HandleDialResult(err)
+	}
 	switch {
 	case err == nil && c.isDialer() && c.mayOpen():
 		c.open(header.ControlID, connection)
 	case err == nil:
 		connection.Close()
 	case c.current == nil:
-		if errors.Is(err, transport.ErrRefused) {
-			c.options.Owner.HandleRefusedDial()
-		}
 		c.recordProblem(err)
 	}
 	if c.current == nil {

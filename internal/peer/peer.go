@@ -43,6 +43,8 @@ var disconnectErrors = map[DisconnectReason]error{Stopping: ErrStopping, DiskFai
 // Hello is the first message in each direction.
 type Hello struct {
 	Membership membership.Hello `json:"membership"`
+	// IsServing means that the sender serves guests.
+	IsServing bool `json:"is_serving,omitzero"`
 	// Settings holds the configuration values that should be equal on both nodes.
 	Settings map[string]string `json:"settings,omitzero"`
 }
@@ -88,8 +90,8 @@ type Owner interface {
 	HandleLink(c *Connection, linkID uint64, link transport.Connection)
 	// HandleClose is called once per HandleOpen. c.Err() is the reason.
 	HandleClose(c *Connection)
-	// HandleRefusedDial reports that the peer's host is up and its daemon is not.
-	HandleRefusedDial()
+	// HandleDialResult reports how a dial has ended while no connection was open. err is that of the transport.Network.
+	HandleDialResult(err error)
 	// HandleBatchEnd follows each batch of the other calls, and each procedure's handler.
 	HandleBatchEnd()
 }

@@ -8,7 +8,6 @@ import (
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/envelope"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/task"
 )
@@ -62,12 +61,9 @@ func (r *Replica) loadFormat1(t *task.Task, stored *format1State) error {
 		r.state.sets.Add(blockset.Dirty, run)
 	}
 	for run := range suspect.Runs(r.GetBlocks()) {
-		r.state.sets.Add(blockset.Unresolved, run)
-		// A node of format 1 served alone without a record, so no peer's log can name these writes.
-		if !faultpoint.IsActive("format1-suspects-are-not-dirty") {
-			r.state.sets.Add(blockset.Dirty, run)
-		}
-		r.state.HasLostWrites, r.state.HasLostRecords = true, true
+		// No log names these writes, and no checksum would expose a copy that lacks one. So the resync must compare them.
+		r.state.sets.Add(blockset.Unresolved|blockset.Dirty, run)
+		r.state.HasLostWrites, r.state.HasLostRecords = !r.options.HasKeptFormat1Writes, true
 	}
 	for run := range lost.Runs(r.GetBlocks()) {
 		r.state.sets.Remove(blockset.Unresolved, run)
@@ -81,10 +77,11 @@ func (r *Replica) loadFormat1(t *task.Task, stored *format1State) error {
 
 func (r *Replica) upgradeFormat1(t *task.Task) error {
 	// The old process may have left unsynced writes, which no intent mark will cover any more.
-	if err := await(t, r.SyncImage); err != nil {
-		return err
+	syncErr := await(t, r.SyncImage)
+	if syncErr != nil {
+		r.state.HasLostWrites = r.state.HasLostRecords // The next process's sync would not report the loss again.
 	}
-	if err := r.startLog(t, 0); err != nil {
+	if err := errors.Join(syncErr, r.startLog(t, 0)); err != nil {
 		return err
 	}
 	r.startTask(r.fillTableMirror)

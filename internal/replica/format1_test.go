@@ -119,3 +119,21 @@ func TestFormat1FilesAfterUpgradeAreOutdated(t *testing.T) {
 	f.recover()
 	require.True(t, f.replica.GetHealth().IsOutdated)
 }
+
+func TestUpgradeOfImageThatKeptItsWritesLosesOnlyRecords(t *testing.T) {
+	f := newEmptyFixture(t, 1)
+	f.createFormat1()
+	f.startProcess()
+	f.replica.options.HasKeptFormat1Writes = true
+	f.requireSuccess(func(t *task.Task) error {
+		_, err := f.replica.Load(t, testBlockCount*block.Size, 0)
+		return err
+	})
+	f.recover()
+	for _, restart := range []func(){func() {}, f.restart, f.reboot} {
+		restart()
+		summary := f.replica.GetSummary()
+		require.False(t, summary.HasLostWrites)
+		require.True(t, summary.HasLostRecords)
+	}
+}

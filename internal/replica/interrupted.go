@@ -73,7 +73,7 @@ func (s *logState) handleReboot() {
 		}
 	}
 	s.HasLostWrites, s.intent = s.HasLostWrites || s.IsConnected, regions{}
-	s.HasLostRecords = s.HasLostWrites
+	s.HasLostRecords = s.HasLostRecords || s.HasLostWrites
 }
 
 // Format 2 had further outcomes, and a flag.

@@ -41,6 +41,8 @@ type Options struct {
 	Logger    *slog.Logger
 	// DiskID identifies the node's store, so that no other store's files are taken for its own.
 	DiskID string
+	// HasKeptFormat1Writes means that images with metadata of format 1 hold every write that the node has acknowledged.
+	HasKeptFormat1Writes bool
 	// DiskErrors counts the failed operations.
 	DiskErrors atomic.Int64
 	// HasRunOutOfSpace is set by each of those that fails with ENOSPC. Any goroutine may read and clear it.

@@ -27,10 +27,16 @@ type hello struct {
 
 func (local hello) checkPeer(peer hello) error {
 	if peer.Version != local.Version {
-		return fmt.Errorf("the peer has wire protocol version %d and this node has version %d: install the same release on both nodes, and restart the one that is older", peer.Version, local.Version)
+		olderNode := "the peer"
+		if local.Version < peer.Version {
+			olderNode = "this node"
+		}
+		return &IncompatibleError{fmt.Sprintf("the peer has wire protocol version %d and this node has version %d: restart %s with the newer release",
+			peer.Version, local.Version, olderNode)}
 	}
 	if peer.Plaintext != local.Plaintext {
-		return fmt.Errorf("the peer has plaintext = %t and this node has plaintext = %t; the settings must be equal", peer.Plaintext, local.Plaintext)
+		return &IncompatibleError{fmt.Sprintf("the peer has plaintext = %t and this node has plaintext = %t; the settings must be equal",
+			peer.Plaintext, local.Plaintext)}
 	}
 	return nil
 }

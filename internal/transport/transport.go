@@ -11,6 +11,11 @@ import (
 // ErrRefused reports that the peer's host is up and no node listens there.
 var ErrRefused = errors.New("connection refused")
 
+// IncompatibleError reports that the peer's daemon runs, and that the nodes cannot connect until one is changed.
+type IncompatibleError struct{ Reason string }
+
+func (e *IncompatibleError) Error() string { return e.Reason }
+
 // ConnectionHeader is what the dialing node tells the accepting node about a connection.
 type ConnectionHeader struct {
 	// ControlID identifies the control connection that this connection belongs to.

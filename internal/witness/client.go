@@ -146,7 +146,9 @@ func (c *Client) put(write clientv3.Op) error {
 }
 
 func (c *Client) listSnapshotReads() []clientv3.Op {
-	return []clientv3.Op{clientv3.OpGet(IncarnationKey), clientv3.OpGet(c.prefix+statePrefix, clientv3.WithPrefix())}
+	// The statuses directly follow the state, so one range holds both.
+	end := clientv3.GetPrefixRangeEnd(c.prefix + statusPrefix)
+	return []clientv3.Op{clientv3.OpGet(IncarnationKey), clientv3.OpGet(c.prefix+statePrefix, clientv3.WithRange(end))}
 }
 
 // readSnapshot also returns the stored bytes by key.
@@ -189,6 +191,10 @@ func (c *Client) decodeKey(snapshot *membership.Snapshot, key string, value []by
 		snapshot.Checkpoints[membership.NodeA], err = decodeValue[membership.Checkpoint](key, value)
 	case formatCheckpointKey(membership.NodeB):
 		snapshot.Checkpoints[membership.NodeB], err = decodeValue[membership.Checkpoint](key, value)
+	case formatStatusKey(membership.NodeA):
+		snapshot.ServingReports[membership.NodeA] = decodeServingReport(value)
+	case formatStatusKey(membership.NodeB):
+		snapshot.ServingReports[membership.NodeB] = decodeServingReport(value)
 	}
 	return err
 }

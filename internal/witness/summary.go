@@ -1,15 +1,17 @@
 package witness
 
 import (
+	"encoding/json"
 	"slices"
 	"strings"
 	"time"
 
 	"twindisk/internal/admin"
+	"twindisk/internal/membership"
 )
 
 // StatusInterval is how often a node should call Client.PublishStatus.
-const StatusInterval = 5 * time.Second
+const StatusInterval = membership.ReportInterval
 
 const maxProblemLength = 200
 
@@ -62,6 +64,18 @@ func summarizeStatus(status admin.Status, now time.Time) Summary {
 		summary.CertificateWarning = truncateProblem(first.DescribeExpiry(now))
 	}
 	return summary
+}
+
+// decodeServingReport returns an element of membership.Snapshot.ServingReports. It reads a Summary of any version.
+func decodeServingReport(encoded []byte) int64 {
+	var stored envelope[struct {
+		Time    time.Time `json:"time"`
+		Serving bool      `json:"serving"`
+	}]
+	if json.Unmarshal(encoded, &stored) != nil || !stored.Value.Serving {
+		return 0
+	}
+	return stored.Value.Time.UnixMilli()
 }
 
 func truncateProblem(problem string) string {

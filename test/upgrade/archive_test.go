@@ -1,25 +1,29 @@
 package upgrade
 
 import (
+	"bytes"
 	"encoding/binary"
 	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/block"
+	"twindisk/internal/cluster"
 	"twindisk/internal/membership"
 	"twindisk/test/pairtest"
 )
 
 var (
 	oldProgram      = flag.String("old-program", "", "the twindisk program whose data TestWriteArchives stores")
-	outputDirectory = flag.String("output", "", "the absolute path of the new directory that receives the archives")
+	outputDirectory = flag.String("output", "", "the absolute path of the directory that receives the archives")
 )
 
 // state is how the earlier release stopped.
@@ -29,6 +33,10 @@ type state struct {
 	isDegraded bool
 	// hasCrashed means that the nodes and the witness were killed.
 	hasCrashed bool
+	// isUnflushed means that no flush followed the last writes.
+	isUnflushed bool
+	// isResyncing means that the last writes cover all of vm00, and that node b has copied a part of them.
+	isResyncing bool
 }
 
 type volume struct {
@@ -38,10 +46,20 @@ type volume struct {
 
 // The frozen archives depend on these values and on generateBlocks. Never change them.
 var (
-	states = []state{{"in-sync", false, false}, {"degraded", true, false}, {"crashed", false, true}, {"degraded-crashed", true, true}}
+	inSync          = state{name: "in-sync"}
+	degraded        = state{name: "degraded", isDegraded: true}
+	crashed         = state{name: "crashed", hasCrashed: true}
+	degradedCrashed = state{name: "degraded-crashed", isDegraded: true, hasCrashed: true}
+	unflushed       = state{name: "unflushed", hasCrashed: true, isUnflushed: true}
+	resyncing       = state{name: "resyncing", isDegraded: true, hasCrashed: true, isResyncing: true}
+	states          = []state{inSync, degraded, crashed, degradedCrashed, unflushed, resyncing}
+
 	// vm00 has enough distinct checksums for its table to be written in pages.
-	volumes       = []volume{{"vm00", 4200}, {"vm01", 64}}
-	archivedPaths = []string{"pair0/a/metadata", "pair0/a/volumes", "pair0/b/metadata", "pair0/b/volumes", "witness/etcd"}
+	volumes = []volume{{"vm00", 4200}, {"vm01", 64}}
+	// Release 0.2.1 has no volatile directory.
+	archivedPaths = []string{
+		"pair0/a/metadata", "pair0/a/volumes", "pair0/a/volatile", "pair0/b/metadata", "pair0/b/volumes", "pair0/b/volatile", "witness/etcd",
+	}
 )
 
 const (
@@ -49,7 +67,7 @@ const (
 	repairedBlock = 2
 	// damagedBlock of vm00 is damaged on node a after a clean stop, which only the stored checksums show.
 	damagedBlock = 100
-	// The last writes cover these blocks of each volume.
+	// The last writes cover these blocks of each volume, unless the state isResyncing.
 	firstLateBlock, lateBlockCount = 20, 8
 )
 
@@ -70,9 +88,17 @@ func generateBlocks(firstIndex, count int, version byte) []byte {
 	return data
 }
 
-func (v volume) buildContent() []byte {
+func (v volume) getLateBlocks(state state) (firstIndex, count int) {
+	if state.isResyncing {
+		return 0, v.blockCount
+	}
+	return firstLateBlock, lateBlockCount
+}
+
+func (v volume) buildContent(state state) []byte {
 	content := generateBlocks(0, v.blockCount, firstVersion)
-	copy(content[firstLateBlock*block.Size:], generateBlocks(firstLateBlock, lateBlockCount, lateVersion))
+	firstIndex, count := v.getLateBlocks(state)
+	copy(content[firstIndex*block.Size:], generateBlocks(firstIndex, count, lateVersion))
 	return content
 }
 
@@ -85,9 +111,15 @@ func TestWriteArchives(t *testing.T) {
 	if *oldProgram == "" {
 		t.Skip("it needs -old-program and -output")
 	}
-	require.NoError(t, os.Mkdir(*outputDirectory, 0o755), "frozen archives are never replaced")
+	require.NoError(t, os.MkdirAll(*outputDirectory, 0o755))
 	for _, state := range states {
-		t.Run(state.name, func(t *testing.T) { writeArchive(t, state, filepath.Join(*outputDirectory, state.name+".tar.gz")) })
+		t.Run(state.name, func(t *testing.T) {
+			path := filepath.Join(*outputDirectory, state.name+".tar.gz")
+			if _, err := os.Stat(path); err == nil {
+				t.Skip("a frozen archive is never replaced")
+			}
+			writeArchive(t, state, path)
+		})
 	}
 }
 
@@ -113,9 +145,18 @@ func writeArchive(t *testing.T, state state, archivePath string) {
 		runningNodes = []membership.Node{nodeA}
 	}
 	for _, volume := range volumes {
-		p.WriteVolume(nodeA, volume.name, firstLateBlock*block.Size, generateBlocks(firstLateBlock, lateBlockCount, lateVersion))
+		firstIndex, count := volume.getLateBlocks(state)
+		disk := p.OpenDisk(nodeA, volume.name)
+		require.NoError(t, disk.Write(t.Context(), int64(firstIndex)*block.Size, generateBlocks(firstIndex, count, lateVersion)))
+		if !state.isUnflushed {
+			require.NoError(t, disk.Flush(t.Context()))
+		}
+		disk.Close()
 	}
-	if state.hasCrashed {
+	if state.isResyncing {
+		interruptResync(t, p)
+		p.StopWitness(syscall.SIGKILL)
+	} else if state.hasCrashed {
 		p.KillNodes(runningNodes...)
 		p.StopWitness(syscall.SIGKILL)
 	} else {
@@ -124,5 +165,20 @@ func writeArchive(t *testing.T, state state, archivePath string) {
 		p.StopNodes(syscall.SIGTERM, runningNodes...)
 		damageBlock(nodeA, damagedBlock)
 	}
-	runTar(t, append([]string{"--create", "--file", archivePath, "--owner=0", "--group=0", "--numeric-owner", "--sort=name", "--directory", p.Directory}, archivedPaths...)...)
+	arguments := []string{"--create", "--file", archivePath, "--owner=0", "--group=0", "--numeric-owner", "--sort=name", "--ignore-failed-read"}
+	runTar(t, slices.Concat(arguments, []string{"--directory", p.Directory}, archivedPaths)...)
+}
+
+// interruptResync starts node b, and kills both nodes when it has copied a part of vm00.
+func interruptResync(t *testing.T, p *pairtest.Pair) {
+	hasCopied := func(index int) bool {
+		return bytes.Equal(generateBlocks(index, 1, lateVersion), p.ReadImage(p.GetImagePath(nodeB, "vm00"), int64(index)*block.Size, block.Size))
+	}
+	_, err := cluster.StartNode(p.Executable, p.GetPath(nodeB, "node.toml"))
+	require.NoError(t, err)
+	for deadline := time.Now().Add(pairtest.WaitTimeout); !hasCopied(0); {
+		require.True(t, time.Now().Before(deadline), "the resync has not started")
+	}
+	p.KillNodes(pairtest.Nodes...)
+	require.False(t, hasCopied(volumes[0].blockCount-1), "the resync ended too early")
 }

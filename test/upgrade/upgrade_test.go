@@ -1,12 +1,13 @@
 // Package upgrade starts this version on the data directories and the witness of an earlier release.
 //
-// The archives in testdata are never regenerated. This adds those of a release:
+// The archives in testdata are never regenerated. This adds the missing ones of a release:
 //
 //	go test ./test/upgrade -run WriteArchives -old-program PATH -output "$PWD/test/upgrade/testdata/VERSION"
 package upgrade
 
 import (
-	"os"
+	"bytes"
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -16,48 +17,92 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/block"
-	"twindisk/internal/cluster"
 	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
 	"twindisk/internal/provision"
 	"twindisk/test/pairtest"
 )
 
 const nodeA, nodeB = pairtest.A, pairtest.B
 
+// scenario is an archive, and the nodes that have lost power since.
+type scenario struct {
+	state
+	rebootedNodes []membership.Node
+}
+
+var scenarios = []scenario{
+	{inSync, nil},
+	{inSync, pairtest.Nodes},
+	{degraded, nil},
+	{degraded, pairtest.Nodes},
+	{crashed, pairtest.Nodes},
+	{degradedCrashed, nil},
+	{degradedCrashed, pairtest.Nodes},
+	{unflushed, nil},
+	{unflushed, []membership.Node{nodeA}},
+	{unflushed, []membership.Node{nodeB}},
+	{unflushed, pairtest.Nodes},
+	{resyncing, nil},
+	{resyncing, pairtest.Nodes},
+}
+
 func TestMain(m *testing.M) {
-	pairtest.RaiseParallelism(len(states))
+	pairtest.RaiseParallelism(len(scenarios))
 	pairtest.RunTests(m)
 }
 
 func TestArchivesUpgradeWhole(t *testing.T) {
 	t.Parallel()
-	directories, err := filepath.Glob("testdata/*")
-	require.NoError(t, err)
+	directories := listFiles(t, "testdata/*")
 	require.NotEmpty(t, directories)
 	for _, directory := range directories {
-		for _, state := range states {
-			t.Run(filepath.Base(directory)+","+state.name, func(t *testing.T) {
+		for _, scenario := range scenarios {
+			t.Run(fmt.Sprintf("%s,%s,rebooted=%v", filepath.Base(directory), scenario.name, scenario.rebootedNodes), func(t *testing.T) {
 				t.Parallel()
-				checkArchive(t, state, filepath.Join(directory, state.name+".tar.gz"))
+				checkArchive(t, scenario, filepath.Join(directory, scenario.name+".tar.gz"))
 			})
 		}
 	}
 }
 
-// restoreArchive returns a stopped cluster with the archive's data, and new keys and addresses.
-func restoreArchive(t *testing.T, archivePath string) *pairtest.Pair {
-	p := pairtest.Start(t, 0, 0)
-	require.NoError(t, cluster.Down(t.Context(), p.Directory))
-	for _, path := range archivedPaths {
-		require.NoError(t, os.RemoveAll(filepath.Join(p.Directory, path)))
+// getLostBlock returns the block of each volume whose unflushed write node loses with its power.
+func getLostBlock(node membership.Node) int { return firstLateBlock + int(node) }
+
+func undoUnflushedWrites(p *pairtest.Pair, nodes []membership.Node) {
+	for _, node := range nodes {
+		for _, volume := range volumes {
+			index := getLostBlock(node)
+			p.WriteImage(p.GetImagePath(node, volume.name), int64(index)*block.Size, generateBlocks(index, 1, firstVersion))
+		}
 	}
-	p.LosePower(0, pairtest.Nodes...)
-	runTar(t, "--extract", "--no-same-owner", "--file", archivePath, "--directory", p.Directory)
-	return p
 }
 
-func checkArchive(t *testing.T, state state, archivePath string) {
-	p := restoreArchive(t, archivePath)
+// mayLoseWrites reports that no node is known to have kept the last writes, so either version may stand.
+func (s scenario) mayLoseWrites() bool { return s.isUnflushed && len(s.rebootedNodes) == 2 }
+
+// requireContent requires every acknowledged write that a node has kept.
+func requireContent(t *testing.T, p *pairtest.Pair, scenario scenario) {
+	primary := p.AwaitInSync()
+	for _, volume := range volumes {
+		expected := volume.buildContent(scenario.state)
+		if scenario.mayLoseWrites() {
+			index := getLostBlock(nodeA)
+			found, err := p.ReadVolume(primary, volume.name, int64(index)*block.Size, block.Size)
+			require.NoError(t, err)
+			if bytes.Equal(found, generateBlocks(index, 1, firstVersion)) {
+				copy(expected[index*block.Size:], found)
+			}
+		}
+		p.RequireContent(primary, volume.name, 0, expected)
+	}
+}
+
+func checkArchive(t *testing.T, scenario scenario, archivePath string) {
+	p := restoreArchive(t, archivePath, scenario.rebootedNodes)
+	if scenario.isUnflushed {
+		undoUnflushedWrites(p, scenario.rebootedNodes)
+	}
 	p.StartWitness()
 	p.WaitUntil("the witness lists the pair before a node has started", func() bool {
 		output, _ := exec.Command(p.Executable, "fleet", "status", "--json", "--config", provision.Fleet(p.Directory).OperatorConfigPath()).Output() // The pair is down, which is a finding.
@@ -67,31 +112,29 @@ func checkArchive(t *testing.T, state state, archivePath string) {
 	p.WaitUntil("node b reaches the witness", func() bool { return p.GetStatus(nodeB).WitnessReachable })
 	p.StartNodes(nodeA)
 
-	requireContent := func() {
-		primary := p.AwaitInSync()
-		for _, volume := range volumes {
-			p.RequireContent(primary, volume.name, 0, volume.buildContent())
-		}
-	}
-	requireContent()
+	requireContent(t, p, scenario)
 	require.Contains(t, []int{0, 1}, p.StartCommand(p.AwaitInSync(), "verify", "run").AwaitExitCode())
 	p.RequireIdentical("vm00", "vm01")
 	p.MakePrimary(nodeB)
-	requireContent()
+	requireContent(t, p, scenario)
 
 	expectedBlocks := []int64{repairedBlock}
-	if !state.hasCrashed {
+	if !scenario.hasCrashed {
 		expectedBlocks = append(expectedBlocks, damagedBlock)
 	}
 	// The migrated files must also open after a power loss.
 	p.KillNodes(pairtest.Nodes...)
 	p.LosePower(0, pairtest.Nodes...)
 	p.StartNodes(pairtest.Nodes...)
-	requireContent()
+	requireContent(t, p, scenario)
 	p.RestartNodes(syscall.SIGTERM, pairtest.Nodes...)
 	for _, node := range pairtest.Nodes {
 		var reportedBlocks []int64
 		for _, report := range p.ListReports(node) {
+			isOfLateWrite := report.FirstBlock >= firstLateBlock && report.FirstBlock+report.BlockCount <= firstLateBlock+lateBlockCount
+			if isOfLateWrite && scenario.isUnflushed && len(scenario.rebootedNodes) > 0 {
+				continue // Format 1 has no record that would explain the lost write.
+			}
 			require.True(t, report.Repaired && report.Cause == divergence.ChecksumMismatch && report.Length == block.Size, "%+v", report)
 			reportedBlocks = append(reportedBlocks, report.FirstBlock)
 		}

@@ -2,6 +2,7 @@
 package peertest
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 	"time"
@@ -96,7 +97,6 @@ func (o owner) IsPrimary() bool                 { return o.self == membership.No
 func (o owner) GetHealth() peer.Health          { return o.Health }
 func (o owner) HandleAccept(c *peer.Connection) { c.MarkReady() }
 func (o owner) HandleLinkActivity()             { o.LinkActivityCount++ }
-func (o owner) HandleRefusedDial()              { o.RefusedDialCount++ }
 func (o owner) HandleBatchEnd()                 { o.Connector.DialIfDue() }
 func (o owner) HandleClose(c *peer.Connection)  { o.CloseErrors = append(o.CloseErrors, c.Err()) }
 
@@ -117,4 +117,10 @@ func (o owner) HandleHeartbeat(_ *peer.Connection, heartbeat peer.Heartbeat) err
 func (o owner) HandleLink(_ *peer.Connection, linkID uint64, link transport.Connection) {
 	o.LinkIDs = append(o.LinkIDs, linkID)
 	link.Close()
+}
+
+func (o owner) HandleDialResult(err error) {
+	if errors.Is(err, transport.ErrRefused) {
+		o.RefusedDialCount++
+	}
 }
