@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func listRuns(set *Set) []Range { return slices.Collect(set.Runs(Range{Count: 1 << 32})) }
+
 func TestSetMatchesModel(t *testing.T) {
 	const size = 150_000 // Spans three containers of the bitmap.
 	for seed := range uint64(60) {
@@ -31,7 +33,7 @@ func TestSetMatchesModel(t *testing.T) {
 			}
 			decoded, err := Decode(set.Encode())
 			require.NoError(t, err, "seed %d", seed)
-			require.True(t, set.bitmap.Equals(&decoded.bitmap), "seed %d", seed)
+			require.True(t, slices.Equal(listRuns(set), listRuns(decoded)), "seed %d", seed)
 			require.Equal(t, set.Count(), decoded.Count())
 
 			r, expected := drawRange(), Range{}
@@ -127,6 +129,6 @@ func TestCloneIsIndependentOfLaterChanges(t *testing.T) {
 				func() { target.RemoveSet(drawSet()) }, func() { target.RetainSet(drawSet()) },
 			}[random.IntN(5)]()
 		}
-		require.True(t, expected.bitmap.Equals(&clone.bitmap))
+		require.True(t, slices.Equal(listRuns(expected), listRuns(clone)))
 	}
 }
