@@ -157,6 +157,15 @@ func (t *Tracker) Collect(kinds Kinds) *rangeset.Set {
 	return &union
 }
 
+// Count returns the size of the union of extra and the sets of kinds. Dirty may be large, and is neither copied nor walked.
+func (t *Tracker) Count(kinds Kinds, extra *rangeset.Set) int64 {
+	others := t.Collect(kinds &^ Dirty)
+	others.AddSet(extra)
+	count := others.Count()
+	t.forEach(kinds&Dirty, func(_ Kinds, dirty *rangeset.Set) { count += dirty.Count() - others.CountShared(dirty) })
+	return count
+}
+
 // CollectUncompared is Collect without the blocks whose comparison awaits a checkpoint.
 func (t *Tracker) CollectUncompared(kinds Kinds) *rangeset.Set {
 	blocks := t.Collect(kinds)

@@ -8,9 +8,9 @@ import (
 
 // The primary calls these procedures.
 var (
-	readProcedure = peer.Procedure[peer.Empty, replica]{Name: "catalog.read"}
+	readProcedure = peer.Procedure[peer.Empty, replica]{Name: "catalog.read", IsLarge: true}
 	// applyProcedure returns the identity of each of the secondary's images, by volume ID.
-	applyProcedure      = peer.Procedure[applyRequest, map[uint64]string]{Name: "catalog.apply"}
+	applyProcedure      = peer.Procedure[applyRequest, map[uint64]string]{Name: "catalog.apply", IsLarge: true}
 	checkSpaceProcedure = peer.Procedure[Entry, peer.Empty]{Name: "catalog.check-space"}
 )
 

@@ -10,7 +10,6 @@ import (
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/membership"
 	"twindisk/internal/peer"
-	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
 	"twindisk/internal/replica"
 	"twindisk/internal/replication"
@@ -64,10 +63,11 @@ func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 	if err != nil {
 		return err
 	}
-	other, err := prepareProcedure.Call(t, s.Connection, own)
+	reply, err := prepareProcedure.Call(t, s.Connection, own.list())
 	if err != nil {
 		return err
 	}
+	other := reply.index()
 	// The secondary has chosen the era.
 	if own, err = p.joinPeer(t, s, volumes, other, func(id uint64) writelog.Position { return other[id].Position }); err != nil {
 		return err
@@ -76,15 +76,10 @@ func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 		return err
 	}
 	for _, v := range volumes {
-		link, merge := p.getLink(s, p.getShard(v.entry)), replication.Merge{Evidence: p.collectEvidence(s, own[v.entry.ID], other[v.entry.ID])}
-		if merge.PeerDifferences, err = rangeset.Decode(other[v.entry.ID].Differences); err != nil {
-			return err
-		}
-		if merge.PeerMarked, err = rangeset.Decode(other[v.entry.ID].Marked); err != nil {
-			return err
-		}
-		if merge.PeerRecorded, err = rangeset.Decode(other[v.entry.ID].Recorded); err != nil {
-			return err
+		link, peerSummary := p.getLink(s, p.getShard(v.entry)), other[v.entry.ID]
+		merge := replication.Merge{
+			Evidence:        p.collectEvidence(s, own[v.entry.ID], peerSummary),
+			PeerDifferences: &peerSummary.Differences, PeerMarked: &peerSummary.Marked, PeerRecorded: &peerSummary.Recorded,
 		}
 		v.linkedIn = s
 		v.Post(func() { v.AttachPrimary(link, merge) })

@@ -5,14 +5,13 @@ import (
 
 	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
-	"twindisk/internal/replica"
 	"twindisk/internal/task"
 )
 
 // The primary calls these procedures.
 var (
 	// prepareProcedure exchanges the summaries of volumes, by ID, and makes the secondary ready for their links.
-	prepareProcedure         = peer.Procedure[summaries, summaries]{Name: "pair.prepare"}
+	prepareProcedure         = peer.Procedure[summaryList, summaryList]{Name: "pair.prepare", IsLarge: true}
 	finishResyncProcedure    = peer.Procedure[peer.Empty, peer.Empty]{Name: "pair.finish-resync"}
 	storeCheckpointProcedure = peer.Procedure[checkpointRequest, peer.Empty]{Name: "pair.store-checkpoint"}
 )
@@ -22,15 +21,16 @@ var (
 	switchoverProcedure = peer.Procedure[peer.Empty, peer.Empty]{Name: "pair.switchover"}
 )
 
-type summaries map[uint64]replica.Summary
-
 type checkpointRequest struct {
 	Number uint64                `json:"number"`
 	Cursor metadata.VerifyCursor `json:"cursor"`
 }
 
 func (p *Pair) registerHandlers() {
-	handleWithCatalogLock(p, prepareProcedure, p.handlePrepare)
+	handleWithCatalogLock(p, prepareProcedure, func(t *task.Task, s *session, other summaryList) (summaryList, error) {
+		own, err := p.handlePrepare(t, s, other.index())
+		return own.list(), err
+	})
 	handleWithCatalogLock(p, finishResyncProcedure, p.handleFinishResync)
 	handleOnSecondary(p, storeCheckpointProcedure, func(t *task.Task, _ *session, request checkpointRequest) (peer.Empty, error) {
 		return peer.Empty{}, p.storeCheckpoint(t, request.Number, request.Cursor)

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -11,8 +12,8 @@ import (
 	"twindisk/internal/transport"
 )
 
-// maxMessageSize holds the block sets of the largest volume.
-const maxMessageSize = 2 << 30
+// maxMessageSize bounds the control loop's work for one message. transfer.go splits larger requests and replies.
+const maxMessageSize = 1 << 20
 
 // message is the unit of the control connection. Each one after the Hello is also a heartbeat.
 type message struct {
@@ -27,6 +28,12 @@ type message struct {
 	Notification *envelope          `json:"notification,omitzero"`
 	Request      *envelope          `json:"request,omitzero"`
 	Reply        *envelope          `json:"reply,omitzero"`
+	Part         *part              `json:"part,omitzero"`
+	// ConfirmsPart means that the sender has received one more Part.
+	ConfirmsPart bool `json:"confirms_part,omitzero"`
+
+	// payload is the content of Part. It follows the JSON and a newline.
+	payload []byte
 }
 
 // envelope carries the encoded value of a notification, a request or a reply.
@@ -36,6 +43,8 @@ type envelope struct {
 	Name  string          `json:"name,omitzero"`
 	Body  json.RawMessage `json:"body,omitzero"`
 	Error string          `json:"error,omitzero"`
+	// Transfer, unless it is 0, identifies the earlier parts that replace Body.
+	Transfer uint64 `json:"transfer,omitzero"`
 }
 
 // encode panics if value has a type that JSON cannot represent, which is a programming error.
@@ -57,7 +66,13 @@ type channel struct {
 
 func (c *channel) send(m *message) {
 	content := encode(m)
-	c.stream.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(content))), content...))
+	if m.payload != nil {
+		content = append(content, '\n')
+	}
+	c.stream.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(content)+len(m.payload))), content...))
+	if m.payload != nil {
+		c.stream.Write(m.payload)
+	}
 }
 
 // receive returns the next message, or nil if it has not arrived in full. Memory
@@ -73,7 +88,7 @@ func (c *channel) receive() (*message, error) {
 				return c.decode(length)
 			}
 		}
-		c.input = slices.Grow(c.input, 4096)
+		c.input = slices.Grow(c.input, max(4096, len(c.input)/2))
 		count, err := c.stream.Read(c.input[len(c.input):cap(c.input)])
 		if count == 0 {
 			return nil, err
@@ -83,12 +98,13 @@ func (c *channel) receive() (*message, error) {
 }
 
 func (c *channel) decode(length int) (*message, error) {
-	m := &message{}
-	if err := json.Unmarshal(c.input[4:4+length], m); err != nil {
+	content, payload, _ := bytes.Cut(c.input[4:4+length], []byte{'\n'})
+	m := &message{payload: payload}
+	if err := json.Unmarshal(content, m); err != nil {
 		return nil, fmt.Errorf("decode a control message: %w", err)
 	}
-	if rest := c.input[4+length:]; length > 1<<16 {
-		c.input = slices.Clone(rest) // Releases the large buffer.
+	if rest := c.input[4+length:]; length > 1<<16 || payload != nil {
+		c.input = slices.Clone(rest) // Releases the large buffer, or leaves it to the payload.
 	} else {
 		c.input = c.input[:copy(c.input, rest)]
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"twindisk/internal/faultpoint"
+	"twindisk/internal/fifo"
 	"twindisk/internal/membership"
 	"twindisk/internal/task"
 	"twindisk/internal/transport"
@@ -35,6 +36,10 @@ type Connection struct {
 
 	lastCallID uint64
 	calls      map[uint64]*pendingCall
+	transfers  transfers
+	// notifications holds those that are being sent, and notified announces that none is left.
+	notifications fifo.Queue[queuedNotification]
+	notified      task.Condition
 }
 
 // IsAccepted reports whether the owner has accepted the peer's Hello.
@@ -161,6 +166,10 @@ func (c *Connection) handleMessage(m *message) error {
 		return c.handleReply(m.Reply)
 	case m.Notification != nil:
 		return c.handleNotification(m.Notification)
+	case m.Part != nil:
+		return c.handlePart(m.Part, m.payload)
+	case m.ConfirmsPart:
+		c.handlePartConfirmation()
 	}
 	return nil
 }

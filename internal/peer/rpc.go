@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"encoding/json"
 	"fmt"
 
 	"twindisk/internal/membership"
@@ -21,8 +20,8 @@ func (e *RemoteError) Error() string { return fmt.Sprintf("node %s: %s", e.Node,
 
 // Registry holds a node's handlers by name. The zero value is ready.
 type Registry struct {
-	procedures    map[string]func(t *task.Task, c *Connection, body []byte) ([]byte, error)
-	notifications map[string]func(c *Connection, body []byte) error
+	procedures    map[string]func(t *task.Task, c *Connection, request body) (body, error)
+	notifications map[string]func(c *Connection, content []byte) error
 }
 
 func addHandler[Handler any](handlers *map[string]Handler, name string, handler Handler) {
@@ -35,21 +34,19 @@ func addHandler[Handler any](handlers *map[string]Handler, name string, handler 
 	(*handlers)[name] = handler
 }
 
-func decodeBody[Value any](name string, body []byte) (value Value, err error) {
-	if err = json.Unmarshal(body, &value); err != nil {
-		err = fmt.Errorf("decode %q: %w", name, err)
-	}
-	return value, err
+// Procedure is a remote procedure, whose request and reply are encoded as JSON. They may have any size.
+type Procedure[Request, Reply any] struct {
+	Name string
+	// IsLarge means that the request or the reply grows with the node's data, so that another goroutine
+	// encodes them. Neither may change meanwhile.
+	IsLarge bool
 }
 
-// Procedure is a remote procedure, whose request and reply are encoded as JSON.
-type Procedure[Request, Reply any] struct{ Name string }
-
-// Handle registers handler, which runs in a task of its own. Handlers start in the
-// order of the calls, and only while their connection is open.
+// Handle registers handler, which runs in a task of its own, and only while its connection is open.
+// Handlers start in the order of the calls, but later calls may overtake a large one.
 func (p Procedure[Request, Reply]) Handle(registry *Registry, handler func(t *task.Task, c *Connection, request Request) (Reply, error)) {
-	addHandler(&registry.procedures, p.Name, func(t *task.Task, c *Connection, body []byte) ([]byte, error) {
-		request, err := decodeBody[Request](p.Name, body)
+	addHandler(&registry.procedures, p.Name, func(t *task.Task, c *Connection, received body) (body, error) {
+		request, err := decodeBody[Request](t, c, p.Name, received)
 		if err != nil {
 			return nil, err
 		}
@@ -57,18 +54,18 @@ func (p Procedure[Request, Reply]) Handle(registry *Registry, handler func(t *ta
 		if err != nil {
 			return nil, err
 		}
-		return encode(reply), nil
+		return encodeBody(t, reply, p.IsLarge), nil
 	})
 }
 
 // Call runs the procedure on the peer, and returns the handler's error as a *RemoteError. It returns
 // nil only while c is open. If c has ended, it returns c.Err(), and the handler may or may not have run.
 func (p Procedure[Request, Reply]) Call(t *task.Task, c *Connection, request Request) (reply Reply, err error) {
-	body, err := c.call(t, p.Name, encode(request))
+	received, err := c.call(t, p.Name, encodeBody(t, request, p.IsLarge))
 	if err != nil {
 		return reply, err
 	}
-	return decodeBody[Reply](p.Name, body)
+	return decodeBody[Reply](t, c, p.Name, received)
 }
 
 // Notification is a one-way message, whose value is encoded as JSON.
@@ -76,8 +73,8 @@ type Notification[Value any] struct{ Name string }
 
 // Handle registers handler, which runs in the order of arrival and cannot wait.
 func (n Notification[Value]) Handle(registry *Registry, handler func(c *Connection, value Value)) {
-	addHandler(&registry.notifications, n.Name, func(c *Connection, body []byte) error {
-		value, err := decodeBody[Value](n.Name, body)
+	addHandler(&registry.notifications, n.Name, func(c *Connection, content []byte) error {
+		value, err := decodeJSON[Value](n.Name, content)
 		if err == nil {
 			handler(c, value)
 		}
@@ -85,11 +82,32 @@ func (n Notification[Value]) Handle(registry *Registry, handler func(c *Connecti
 	})
 }
 
-// Send sends value. It does nothing if c is nil, is not accepted yet or has ended.
+// Send sends value, which must not change afterwards. It does nothing if c is nil, is not accepted yet or has ended.
 func (n Notification[Value]) Send(c *Connection, value Value) {
-	if c != nil {
-		c.send(&message{Notification: &envelope{Name: n.Name, Body: encode(value)}})
+	if c == nil || !c.isAccepted {
+		return
 	}
+	c.notifications.Push(queuedNotification{n.Name, value})
+	if c.notifications.Len() == 1 {
+		c.options.Scheduler.Go(c.sendNotifications)
+	}
+}
+
+type queuedNotification struct {
+	name  string
+	value any
+}
+
+// sendNotifications waits only while it sends a large one. The later ones are not encoded until then.
+func (c *Connection) sendNotifications(t *task.Task) {
+	for ; c.notifications.Len() > 0; c.notifications.Pop() {
+		next := c.notifications.Peek()
+		sent := &envelope{Name: next.name}
+		if c.Err() == nil && c.sendBody(t, sent, encodeBody(t, next.value, false)) == nil {
+			c.send(&message{Notification: sent})
+		}
+	}
+	c.notified.Notify()
 }
 
 type pendingCall struct {
@@ -97,7 +115,7 @@ type pendingCall struct {
 	replied task.Condition
 }
 
-func (c *Connection) call(t *task.Task, name string, body []byte) ([]byte, error) {
+func (c *Connection) call(t *task.Task, name string, request body) (body, error) {
 	if c.Err() == nil && !c.isAccepted {
 		return nil, fmt.Errorf("call %q: the connection is not established yet", name)
 	}
@@ -105,24 +123,34 @@ func (c *Connection) call(t *task.Task, name string, body []byte) ([]byte, error
 	id, call := c.lastCallID, &pendingCall{}
 	c.calls[id] = call
 	defer delete(c.calls, id)
-	c.send(&message{Request: &envelope{ID: id, Name: name, Body: body}})
+	sent := &envelope{ID: id, Name: name}
+	if err := c.sendBody(t, sent, request); err != nil {
+		return nil, err
+	}
+	c.send(&message{Request: sent})
 	if err := c.WaitUntil(t, &call.replied, func() bool { return call.reply != nil }); err != nil {
 		return nil, err
 	}
 	if call.reply.Error != "" {
 		return nil, &RemoteError{Node: c.options.Self.Peer(), Message: call.reply.Error}
 	}
-	return call.reply.Body, nil
+	return c.takeBody(call.reply), nil
 }
 
 func (c *Connection) handleRequest(t *task.Task, request *envelope) {
-	reply := &envelope{ID: request.ID}
+	reply, received := &envelope{ID: request.ID}, c.takeBody(request)
+	var result body
 	var err error
 	if handler := c.options.Registry.procedures[request.Name]; handler == nil {
 		err = fmt.Errorf("unknown procedure %q", request.Name)
 	} else {
-		reply.Body, err = handler(t, c, request.Body)
+		result, err = handler(t, c, received)
 	}
+	if err == nil {
+		err = c.sendBody(t, reply, result)
+	}
+	// The caller may rely on the notifications that the handler has sent.
+	_ = c.WaitUntil(t, &c.notified, func() bool { return c.notifications.Len() == 0 })
 	if err != nil {
 		reply.Error = err.Error()
 	}
@@ -145,5 +173,5 @@ func (c *Connection) handleNotification(notification *envelope) error {
 	if handler == nil {
 		return fmt.Errorf("unknown notification %q", notification.Name)
 	}
-	return handler(c, notification.Body)
+	return handler(c, c.takeBody(notification)[0].join())
 }

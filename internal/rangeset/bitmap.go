@@ -47,6 +47,13 @@ func (b *bitmap) find(first, end int, isSet bool) int {
 	return end
 }
 
+func (b *bitmap) countRange(first, end int) (count int) {
+	for index := first / 64; 64*index < end; index++ {
+		count += bits.OnesCount64(b[index] & getMask(index, first, end))
+	}
+	return count
+}
+
 // count returns the number of set bits, and of their runs.
 func (b *bitmap) count() (bitCount, runCount int) {
 	var carry uint64

@@ -77,6 +77,20 @@ func (c *container) findAbsent(first, end int) int {
 	return first
 }
 
+func (c *container) countRange(first, end int) (count int) {
+	switch {
+	case end-first == containerSize:
+		return int(c.count)
+	case c.bits != nil:
+		return c.bits.countRange(first, end)
+	}
+	for position := c.searchRun(first); position < len(c.runs) && int(c.runs[position].first) < end; position++ {
+		runFirst, runEnd := c.runs[position].getBounds()
+		count += min(runEnd, end) - max(runFirst, first)
+	}
+	return count
+}
+
 func (c *container) add(first, end int) {
 	switch {
 	case c.findAbsent(first, end) == end:

@@ -189,3 +189,12 @@ func (d *decoder) decodeRuns(runCount, elementSize int) (c container, err error)
 	}
 	return c, err
 }
+
+// UnmarshalBinary replaces the set by the result of Decode.
+func (s *Set) UnmarshalBinary(content []byte) error {
+	decoded, err := Decode(content)
+	if err == nil {
+		*s = *decoded
+	}
+	return err
+}

@@ -175,6 +175,22 @@ func (s *Set) IsEmpty() bool { return s.count == 0 }
 // Count returns the number of blocks, in constant time.
 func (s *Set) Count() int64 { return s.count }
 
+// CountRange returns the number of blocks within r.
+func (s *Set) CountRange(r Range) (count int64) {
+	for position := s.search(r.First); position < len(s.keys) && s.getBase(position) < r.End(); position++ {
+		count += int64(s.containers[position].countRange(clip(r, s.getBase(position))))
+	}
+	return count
+}
+
+// CountShared returns the number of blocks that both sets have. Its time grows with the runs of s, and it changes no memory.
+func (s *Set) CountShared(other *Set) (count int64) {
+	for run := range s.Runs(Range{Count: 1 << 32}) {
+		count += other.CountRange(run)
+	}
+	return count
+}
+
 // Contains reports whether the set has the block at index.
 func (s *Set) Contains(index int64) bool { return s.Overlaps(Range{index, 1}) }
 

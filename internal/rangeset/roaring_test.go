@@ -51,6 +51,7 @@ func TestSetOperationsAndEncodingMatchRoaring(t *testing.T) {
 	for seed := range uint64(150) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		m, operand := drawMirroredSet(random), drawMirroredSet(random)
+		require.Equal(t, int64(m.reference.AndCardinality(operand.reference)), m.set.CountShared(operand.set))
 		switch seed % 3 {
 		case 0:
 			m.set.AddSet(operand.set)

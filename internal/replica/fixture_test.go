@@ -154,10 +154,7 @@ func (f *fixture) requireSuccess(body func(t *task.Task) error) { require.NoErro
 func (f *fixture) connect() { f.connectTo(Summary{HasLostRecords: true}, &rangeset.Set{}) }
 
 func (f *fixture) connectTo(peer Summary, differences *rangeset.Set) {
-	peer.Differences = differences.Encode()
-	if peer.Marked == nil {
-		peer.Marked = new(rangeset.Set).Encode()
-	}
+	peer.Differences = *differences
 	f.requireSuccess(func(t *task.Task) error {
 		if _, err := f.replica.BeginMerge(t); err != nil {
 			return err

@@ -66,17 +66,12 @@ func (r *Replica) JoinPeer(t *task.Task, peer Summary, eraStart writelog.Positio
 // joinMarkedRegions gives both nodes the union of their marked regions if both have lost records. A peer whose log is complete
 // names every write that this replica's may have lost, so then only the blocks that the peer lists stay Unresolved.
 func (r *Replica) joinMarkedRegions(t *task.Task, peer *Summary) error {
-	peerBlocks, err := rangeset.Decode(peer.Marked)
-	if err != nil || r.state.sets.GetDefects() != 0 {
-		return err
+	if r.state.sets.GetDefects() != 0 {
+		return nil
 	}
-	blockCount := r.CollectMarked().Count()
+	peerBlocks, blockCount := peer.Marked.Clone(), r.CollectMarked().Count()
 	if !peer.HasLostRecords && peer.Position >= r.state.Checkpoint || faultpoint.IsActive("trust-incomplete-peer-log") {
-		differences, err := rangeset.Decode(peer.Differences)
-		if err != nil {
-			return err
-		}
-		peerBlocks.AddSet(differences)
+		peerBlocks.AddSet(&peer.Differences)
 		r.state.sets.Retain(blockset.Unresolved, peerBlocks)
 	} else if r.state.HasLostRecords {
 		r.state.sets.AddSet(blockset.Unresolved, peerBlocks)

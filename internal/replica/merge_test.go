@@ -105,7 +105,7 @@ func TestMarkedRegionsOfBothNodesOutlastMergeAndRestart(t *testing.T) {
 	f.reboot()
 	var peerMarked rangeset.Set
 	peerMarked.Add(rangeset.Range{First: 3 * RegionBlocks, Count: RegionBlocks})
-	f.connectTo(Summary{HasLostRecords: true, Marked: peerMarked.Encode()}, &rangeset.Set{})
+	f.connectTo(Summary{HasLostRecords: true, Marked: peerMarked}, &rangeset.Set{})
 	require.Zero(t, f.replica.CountAwaitingMerge())
 	f.requireSuccess(f.replica.FinishMerge)
 	f.restart()

@@ -19,10 +19,11 @@ type Summary struct {
 	// IsOutdated means that some of the replica's checksums count for nothing.
 	IsOutdated bool `json:"is_outdated"`
 	ImageSummary
-	// Differences, Marked and Recorded are the encoded results of CollectDifferences, CollectMarked and CollectRecorded.
-	Differences []byte `json:"differences"`
-	Marked      []byte `json:"marked"`
-	Recorded    []byte `json:"recorded"`
+	// Differences, Marked and Recorded are the results of CollectDifferences, CollectMarked and CollectRecorded.
+	// They do not change, and are too large for JSON.
+	Differences rangeset.Set `json:"-"`
+	Marked      rangeset.Set `json:"-"`
+	Recorded    rangeset.Set `json:"-"`
 }
 
 // GetEvidence returns what s means for each block.
@@ -50,7 +51,7 @@ func (r *Replica) GetSummary() Summary {
 	return Summary{
 		Position: r.state.Position, Checkpoint: r.state.Checkpoint, HasLostWrites: r.state.HasLostWrites || isOutdated,
 		HasLostRecords: r.state.HasLostRecords || isOutdated, IsOutdated: isOutdated, ImageSummary: r.getImageSummary(),
-		Differences: r.CollectDifferences().Encode(), Marked: r.CollectMarked().Encode(), Recorded: r.CollectRecorded().Encode(),
+		Differences: *r.CollectDifferences(), Marked: *r.CollectMarked(), Recorded: *r.CollectRecorded(),
 	}
 }
 
@@ -86,7 +87,12 @@ func (r *Replica) CollectRecorded() *rangeset.Set {
 
 // CountAwaitingMerge returns the number of blocks in the block sets that a resync compares.
 func (r *Replica) CountAwaitingMerge() int64 {
-	return r.state.sets.Collect(r.getResyncKinds()).Count()
+	return r.state.sets.Count(r.getResyncKinds(), &rangeset.Set{})
+}
+
+// CountDifferences is CountAwaitingMerge with the blocks of the writes since the last checkpoint.
+func (r *Replica) CountDifferences() int64 {
+	return min(r.state.sets.Count(r.getResyncKinds(), r.state.collectRecords(func(*record) bool { return true })), r.blockCount)
 }
 
 // CollectUncertain returns the blocks whose content may be that of an interrupted write.

@@ -212,7 +212,7 @@ func (v *Volume) CountUnsynced() int64 {
 	if v.link != nil {
 		return v.Replica.CountAwaitingMerge()
 	}
-	return v.Replica.CollectDifferences().Count()
+	return v.Replica.CountDifferences()
 }
 
 // FindUnsynced returns the first run of at most limit blocks, at or after from, that await a

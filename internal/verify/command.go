@@ -31,7 +31,7 @@ const (
 )
 
 var (
-	runProcedure = peer.Procedure[admin.Scope, admin.ScanResult]{Name: "verify.run"}
+	runProcedure = peer.Procedure[admin.Scope, admin.ScanResult]{Name: "verify.run", IsLarge: true}
 
 	errNotInSync    = errors.New("the copies can be compared only while the pair is in sync: see `twindisk status`")
 	errNotConnected = errors.New("a repair requires a connection to the peer: see `twindisk status`")
