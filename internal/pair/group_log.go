@@ -5,11 +5,15 @@ import (
 	"twindisk/internal/writelog"
 )
 
-// This file runs the group log on a loop of its own, because a sole node's writes wait for it.
+// This file runs the group log on a loop of its own, which commits the entries of all volumes.
 
 func (p *Pair) openGroupLog(t *task.Task) error {
 	group, path, diskID, now := writelog.NewGroup(task.NewScheduler(p.options.NewExecutor())), p.getMetadataPath("group-log"), p.stored.Membership.Disk, p.options.WallClock()
 	p.shared.Replicas.GroupLog = group
+	group.OnError = func(err error) {
+		p.shared.Replicas.DiskErrors.Add(1)
+		p.logger.Error("disk error", "path", path, "error", err)
+	}
 	if err := t.Call(group.Scheduler, func(t *task.Task) error { return group.Open(t, p.options.Files, path, diskID, now) }); err != nil {
 		return err
 	}
@@ -27,7 +31,11 @@ func (p *Pair) startGroupLog(t *task.Task) {
 func (p *Pair) updateGroupLog() {
 	if p.catalog.IsTrusted() {
 		group, volumeIDs := p.shared.Replicas.GroupLog, p.catalog.ListVolumeIDs()
-		group.Post(func() { group.SetVolumes(volumeIDs) })
+		var totalBytes int64
+		for _, v := range p.volumes {
+			totalBytes += v.entry.Size
+		}
+		group.Post(func() { group.SetVolumes(volumeIDs, totalBytes) })
 	}
 }
 

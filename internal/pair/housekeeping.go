@@ -38,9 +38,8 @@ func (p *Pair) pollVolumes(t *task.Task) {
 		status, isDegraded := v.polled, p.machine.GetState().Record.Degraded
 		err := p.runOnVolume(t, v, func(*task.Task) error {
 			local, needsCheckpoint := v.Replica, v.NeedsCheckpoint()
-			isCommitted := local.CommitIfIdle()
 			status = volumeStatus{
-				position: local.GetPosition(), logOffset: local.GetLogOffset(), isIdle: isCommitted && !needsCheckpoint,
+				position: local.GetPosition(), logOffset: local.GetLogOffset(), isIdle: !local.IsCommitting() && !needsCheckpoint,
 				isCheckpointDue: needsCheckpoint && (local.GetCheckpoint() < status.position || local.GetPosition() == status.position),
 			}
 			if isDegraded && !faultpoint.IsActive("bound-degraded-log-by-first-file") {

@@ -66,6 +66,9 @@ func (r *Replica) Close(t *task.Task) error {
 	for r.syncer.isRunning || r.log != nil && r.log.IsBusy() {
 		t.Sleep(pollInterval)
 	}
+	if r.log != nil {
+		r.log.Close()
+	}
 	return t.Offload(func() (err error) {
 		for _, file := range []store.File{r.image, r.tableFiles[0], r.tableFiles[1], r.logFiles[0], r.logFiles[1]} {
 			if file != nil {

@@ -88,8 +88,6 @@ type snapshotter struct {
 	isStarted bool
 	// isRequested means that the state has changed in a way that the log does not record.
 	isRequested bool
-	// idleEnd is the log's end at the latest call of CommitIfIdle.
-	idleEnd writelog.Offset
 }
 
 func (r *Replica) isSnapshotDue() bool {
@@ -132,17 +130,6 @@ func (r *Replica) StoreProgress(t *task.Task, clearsIntent bool) error {
 		r.snapshots.isRequested = true
 	}
 	return r.storeSnapshotIf(t, func() bool { return r.snapshots.isRequested })
-}
-
-// CommitIfIdle starts to commit a log that has not grown since the previous call, so
-// that it records the last sync. It reports whether the whole log is committed.
-func (r *Replica) CommitIfIdle() (isCommitted bool) {
-	end := r.log.GetEnd()
-	if end == r.snapshots.idleEnd && r.failure == nil && !r.isClosing {
-		r.log.Commit(end, writelog.BothFiles, nil)
-	}
-	r.snapshots.idleEnd = end
-	return r.log.IsCommitted(end, writelog.BothFiles)
 }
 
 func (r *Replica) storeSnapshotIf(t *task.Task, isNeeded func() bool) error {

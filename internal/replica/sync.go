@@ -52,6 +52,9 @@ func (s *Sync) handlePartDone(err error) {
 	}
 }
 
+// IsCommitting reports that the result of GetLogOffset may change without a new entry.
+func (r *Replica) IsCommitting() bool { return r.log.IsBusy() }
+
 // syncer merges the syncs of the image.
 type syncer struct {
 	replica    *Replica

@@ -53,6 +53,9 @@ func (r *Replica) MakeRoom(t *task.Task) error {
 		if err != nil {
 			return err
 		}
+		if !r.log.HasRoom() {
+			t.Sleep(pollInterval) // The writes in flight have reserved the room.
+		}
 	}
 	return nil
 }

@@ -90,7 +90,7 @@ func (f *fixture) tryStartProcess(groupFaults world.DiskFaults) (storage Storage
 			f.group.Start(t)
 		}
 	})
-	require.True(f.t, f.RunUntil(time.Second, func() bool { return !f.group.isBusy }))
+	require.True(f.t, f.RunUntil(time.Second, func() bool { return !f.group.isBusy() }))
 	storage.Executor, storage.Group, storage.VolumeID = f.scheduler.Executor, f.group, testVolumeID
 	storage.Stall, f.host.Disk.Faults = &store.StallMeter{}, faults
 	return storage, err
@@ -108,12 +108,12 @@ func (f *fixture) run(body func(t *task.Task)) {
 	require.True(f.t, f.RunUntil(time.Minute, func() bool { return isDone }), "the task did not return")
 }
 
-// appendWrites appends count writes of random sizes, or as many as have room.
+// appendWrites appends count entries of random sizes that need no end, or as many as have room.
 func (f *fixture) appendWrites(count int) {
 	f.run(func(*task.Task) {
 		for ; count > 0 && f.log.HasRoom(); count-- {
 			f.position++
-			entry := Entry{Kind: Write, Position: f.position, Sums: make([]checksum.Sum, 1+f.Random.IntN(MaxSumCount))}
+			entry := Entry{Kind: Version, Position: f.position, Sums: make([]checksum.Sum, 1+f.Random.IntN(MaxSumCount))}
 			entry.Blocks = rangeset.Range{Count: int64(len(entry.Sums))}
 			f.log.Append(&entry)
 			f.appended = append(f.appended, appendedEntry{entry.AppendTo(nil), f.log.GetEnd()})

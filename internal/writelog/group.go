@@ -5,205 +5,271 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/faultpoint"
-	"twindisk/internal/metadata"
+	"twindisk/internal/fifo"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 )
 
 const (
-	// A file has two halves, which take the generations in turn. A generation starts with a batch of every log's state.
-	groupHalfSize = 16 << 20
-	// Beyond that batch, a half has room for minBatchRoom and batchRoomPerVolume bytes, up to maxBatchRoom.
-	minBatchRoom, batchRoomPerVolume, maxBatchRoom = 128 << 10, 32 << 10, 2 << 20
+	// BackgroundCommitInterval separates the commits of the entries for which nobody waits.
+	BackgroundCommitInterval = 10 * time.Millisecond
+	// backgroundRetryDelay replaces that interval after a failed batch.
+	backgroundRetryDelay = 100 * time.Millisecond
+	// Batches go to every file until mirrorPeriod after the latest commit for which a log has waited.
+	mirrorPeriod = 5 * time.Second
+	// maxRunningCount bounds the batches in flight.
+	maxRunningCount = 1
+
+	// The group holds from minGroupPageCount to maxGroupPageCount pages of each log, as far as totalGroupPageCount allows.
+	minGroupPageCount, maxGroupPageCount, totalGroupPageCount = 2, 16, 2048
 )
 
-// GroupSuffixes names the files of a Group. Each has the same content, so the loss or rollback of any two loses nothing.
+// GroupSuffixes names the files of a Group. Each has every commit with the redundancy Grouped, so the loss or rollback of any two loses none.
 var GroupSuffixes = [...]string{"", ".mirror", ".mirror2"}
 
-// Group is a node's group log. It holds the newest pages of each volume's log, so that concurrent commits of all
-// volumes share one write and one sync of each file. Except where a comment says otherwise, only its executor may use it.
+// Group is a node's group log. It holds the newest pages of each volume's log, so that all volumes share one durable
+// write. It reads those pages from the tails, at a log's request and otherwise after BackgroundCommitInterval.
+// Except where a comment says otherwise, only its executor may use it.
 type Group struct {
 	*task.Scheduler
+	// OnError receives the error of each failed batch.
+	OnError func(error)
+
 	// header is that of the next batch. Its groupID and owner never change, nor does openCount, so any goroutine may read them.
 	header    batchHeader
 	openCount int64
-	files     [len(GroupSuffixes)]groupFile
+	files     [len(GroupSuffixes)]store.File
 	states    groupStates
-	// offset is where the next batch goes in the generation's half, or 0 if it must start a generation.
-	offset int64
+	// members holds the open logs.
+	members []*groupMember
+	// pageLimit bounds the pages of each state. Any goroutine may read it.
+	pageLimit atomic.Int64
+	// isTicking means that tick is scheduled. Any goroutine may set it.
+	isTicking       atomic.Bool
+	onTick, onStart func()
+
+	segmentRing
 	// isRewritten means that rewriteFiles has begun. startMutex lets each Start wait for its end.
 	isRewritten bool
 	startMutex  task.Mutex
-	// durableGeneration is in the half that the next generation must spare.
-	durableGeneration uint64
-	// capacity is the size to which each half must be allocated.
-	capacity        int64
-	needsAllocation bool
-	// usedSizes holds, for each half, the size that is allocated or written. It is valid once hasGeneration says that every file has a generation of this process.
-	usedSizes     [2]int64
-	hasGeneration bool
+	// isMirrored means that the current generation goes to every file, which mirroredUntil requires.
+	isMirrored    bool
+	mirroredUntil time.Duration
 
-	// waiting holds the commits of the next batch, and running those of the batch in flight.
-	waiting, running []*groupCommit
-	buffer           []byte
-	isBusy           bool
-	pendingCount     int
-	err              error
-	// idle is notified when isBusy ends.
+	// waiting and records belong to the next batch. With isScanDue, that also takes the new entries of all logs.
+	waiting             []*groupCommit
+	records             []byte
+	isScanDue, isClosed bool
+	running             fifo.Queue[*batch]
+	free                []*batch
+	// err is the failure of a batch in the current generation. A reader stops there, so the next batch starts another.
+	err error
+	// idle is notified when no operation is in flight.
 	idle task.Condition
 }
 
-// groupFile writes and syncs batches.
-type groupFile struct {
-	file        store.File
-	write, sync store.Op
+// batch is one durable write to the files. It is reused.
+type batch struct {
+	commits      []*groupCommit
+	buffer       []byte
+	writes       [len(GroupSuffixes)]store.Op
+	pendingCount int
+	err          error
 }
 
 // NewGroup returns a group that is usable after Open and Start.
 func NewGroup(scheduler *task.Scheduler) *Group {
-	g := &Group{Scheduler: scheduler, states: groupStates{}}
-	for index := range g.files {
-		f := &g.files[index]
-		f.sync = store.Op{Kind: store.Sync, OnDone: func() { g.handleFileDone(f.sync.Err) }}
-		f.write = store.Op{Kind: store.Write, PrecedesSync: true, OnDone: func() {
-			if f.write.Err != nil || faultpoint.IsActive("group-commit-without-sync") {
-				g.handleFileDone(f.write.Err)
-			} else {
-				f.file.Submit(&f.sync)
-			}
-		}}
-	}
+	g := &Group{Scheduler: scheduler, OnError: func(error) {}, states: groupStates{}}
+	g.onTick, g.onStart = g.tick, g.startNext
 	return g
 }
 
-func getHalfOffset(generation uint64) int64 { return int64(generation%2) * groupHalfSize }
-
-// SetVolumes forgets the logs of all other volumes than the sorted volumeIDs, and allocates room so that a full disk cannot fail a commit.
-func (g *Group) SetVolumes(volumeIDs []uint64) {
+// SetVolumes forgets the closed logs of all other volumes than the sorted volumeIDs, and allocates
+// room so that a full disk cannot fail a commit. totalBytes is the sum of the volumes' sizes.
+func (g *Group) SetVolumes(volumeIDs []uint64, totalBytes int64) {
 	maps.DeleteFunc(g.states, func(id uint64, _ *groupState) bool {
 		_, isListed := slices.BinarySearch(volumeIDs, id)
-		return !isListed
+		return !isListed && !slices.ContainsFunc(g.members, func(m *groupMember) bool { return m.volumeID == id })
 	})
-	g.setCapacity(len(volumeIDs))
+	g.setCapacity(max(len(volumeIDs), len(g.states)), totalBytes)
 	g.startNext()
 }
 
-func (g *Group) setCapacity(volumeCount int) {
-	size := volumeCount*maxGroupRecordSize + min(minBatchRoom+volumeCount*batchRoomPerVolume, maxBatchRoom)
-	if capacity := min(roundUpToBlocks(size), groupHalfSize); capacity > g.capacity {
-		g.capacity, g.needsAllocation = capacity, true
+// requestTick makes sure that tick runs within BackgroundCommitInterval. Any goroutine may call it.
+func (g *Group) requestTick() {
+	if !g.isTicking.Load() && !g.isTicking.Swap(true) {
+		g.After(BackgroundCommitInterval, g.onTick)
 	}
 }
 
-// allocate zeroes the unused part of both halves, which also makes the disk replace unreadable sectors.
-// It gives up at an error, because commits wait for it. A batch that lacks space fails by itself.
-func (g *Group) allocate(t *task.Task) {
-	g.needsAllocation = false
-	for half, size := range g.usedSizes {
-		if size >= g.capacity || faultpoint.IsActive("unallocated-group") {
-			continue
-		}
-		g.usedSizes[half] = g.capacity
-		zeros := store.Op{Kind: store.WriteZeros, Offset: getHalfOffset(uint64(half)) + size, Length: g.capacity - size}
-		for index := range g.files {
-			if metadata.RunOp(t, g.files[index].file, &zeros) != nil {
-				return
-			}
-		}
-	}
-}
-
-// submit adds the record of commit to the next batch.
-func (g *Group) submit(commit *groupCommit) {
-	if _, isValid := g.states.applyRecord(commit.record); !isValid {
-		// SetVolumes has dropped the state that the record continues.
-		commit.finish(fmt.Errorf("volume %x is not in the catalog", commit.member.volumeID))
+// tick commits the new entries of all logs. It schedules itself again only if there were any.
+func (g *Group) tick() {
+	if g.isClosed || faultpoint.IsActive("no-background-commit") {
 		return
 	}
-	if g.waiting = append(g.waiting, commit); len(g.waiting) == 1 {
-		g.startNext()
+	if !g.hasNewEntries() {
+		g.isTicking.Store(false)
+		if g.hasNewEntries() { // Their log may have found isTicking still set.
+			g.requestTick()
+		}
+		return
+	}
+	delay := BackgroundCommitInterval
+	if g.err != nil {
+		delay = backgroundRetryDelay
+	}
+	g.After(delay, g.onTick)
+	g.isScanDue = true
+	g.startNext()
+}
+
+func (g *Group) hasNewEntries() bool {
+	return g.err != nil || slices.ContainsFunc(g.members, (*groupMember).hasNewEntries)
+}
+
+// submit adds commit to the next batch.
+func (g *Group) submit(commit *groupCommit) {
+	g.mirroredUntil = g.Now() + mirrorPeriod
+	g.waiting = append(g.waiting, commit)
+	if len(g.waiting) == 1 {
+		g.Defer(g.onStart)
 	}
 }
 
+func (g *Group) isBusy() bool { return g.isAllocating || g.running.Len() > 0 }
+
+// startNext starts a batch if one is due and may start, and otherwise a step of the allocation.
 func (g *Group) startNext() {
 	switch {
-	case g.isBusy:
-	case g.needsAllocation && g.hasGeneration:
-		g.isBusy = true
-		g.Go(func(t *task.Task) {
-			g.allocate(t)
-			g.isBusy = false
-			g.startNext()
-		})
-	case len(g.waiting) > 0:
-		g.running, g.waiting = g.waiting, g.running[:0]
-		g.isBusy, g.pendingCount, g.err = true, len(g.files), nil
-		content, offset := g.encodeNextBatch()
-		for index := range g.files {
-			f := &g.files[index]
-			f.write.Data, f.write.Offset = content, offset
-			f.file.Submit(&f.write)
-		}
-	default:
+	case g.isAllocating || g.isClosed:
+	case g.running.Len() < maxRunningCount && g.collectRecords():
+		g.startBatch()
+	case g.running.Len() == 0:
+		g.startAllocation()
+	}
+	if !g.isBusy() {
 		g.idle.Notify()
 	}
 }
 
-// encodeNextBatch returns the batch of the running commits, and its offset in the files.
-func (g *Group) encodeNextBatch() (content []byte, offset int64) {
-	size := batchHeaderSize
-	for _, commit := range g.running {
-		size += len(commit.record)
+// collectRecords reads the tails of the logs that the next batch covers, and reports whether that batch is due.
+func (g *Group) collectRecords() bool {
+	for _, commit := range g.waiting {
+		g.collectEntries(commit.member)
 	}
-	if g.offset == 0 || g.offset+roundUpToBlocks(size) > g.capacity {
-		g.offset, g.header.generation = 0, g.header.generation+1
-		if g.header.generation%2 == g.durableGeneration%2 && !faultpoint.IsActive("overwrite-durable-generation") {
-			g.header.generation++
-		}
-		content = g.states.appendRecords(g.reserveBuffer(batchHeaderSize + len(g.states)*maxGroupRecordSize))
-	} else {
-		content = g.reserveBuffer(size)
-		for _, commit := range g.running {
-			content = append(content, commit.record...)
+	isRetryDue := g.isScanDue && g.err != nil
+	if g.isScanDue {
+		for _, m := range g.members {
+			g.collectEntries(m)
 		}
 	}
-	g.header.offset = uint32(g.offset)
-	content = g.header.finishBatch(content)
-	offset, g.offset = getHalfOffset(g.header.generation)+g.offset, g.offset+int64(len(content))
-	return content, offset
+	g.isScanDue = false
+	return len(g.waiting) > 0 || len(g.records) > 0 || isRetryDue
 }
 
-// reserveBuffer returns the room for a header, in an aligned buffer of at least size bytes.
-func (g *Group) reserveBuffer(size int) []byte {
-	if int64(len(g.buffer)) < roundUpToBlocks(size) {
-		g.buffer = bufferpool.AllocateAligned(int(roundUpToBlocks(2 * size)))
+func (g *Group) collectEntries(m *groupMember) {
+	if m.hasNewEntries() {
+		start := len(g.records)
+		g.records = m.appendRecord(g.records)
+		(&groupContent{states: g.states}).applyRecords(g.records[start:])
 	}
-	return g.buffer[:batchHeaderSize]
 }
 
-func (g *Group) handleFileDone(err error) {
-	g.err = cmp.Or(g.err, err)
-	if g.pendingCount--; g.pendingCount > 0 {
+// startBatch writes the collected records. One that starts a generation waits for the running batches.
+func (g *Group) startBatch() {
+	isMirrored := g.Now() < g.mirroredUntil
+	startsGeneration := g.err != nil || isMirrored != g.isMirrored || !g.hasRoom(batchHeaderSize+len(g.records))
+	if startsGeneration && g.running.Len() > 0 {
 		return
 	}
-	g.handleBatchResult(g.err)
-	for _, commit := range g.running {
-		commit.finish(g.err)
+	files := g.files[:]
+	if startsGeneration {
+		g.startGeneration(isMirrored)
+	} else if !isMirrored {
+		files = files[:1]
 	}
-	g.isBusy = false
+	b := g.getFreeBatch()
+	b.commits, g.waiting = g.waiting, b.commits[:0]
+	content, offset := g.encodeBatch(b)
+	b.pendingCount, b.err = len(files), nil
+	g.running.Push(b)
+	for index, file := range files {
+		write := &b.writes[index]
+		write.Data, write.Offset, write.IsDurable = content, offset, !faultpoint.IsActive("group-commit-without-sync")
+		file.Submit(write)
+	}
+}
+
+// startGeneration replaces the collected records with those of every state.
+func (g *Group) startGeneration(isMirrored bool) {
+	g.header.generation++
+	g.err, g.isMirrored = nil, isMirrored
+	g.enterFreeSegment()
+	g.records = g.states.appendRecords(g.records[:0], int(g.pageLimit.Load()))
+	if !isMirrored {
+		g.records = recordHeader{kind: firstFileOnlyRecord}.appendTo(g.records)
+	}
+}
+
+// encodeBatch moves the collected records into b, and returns its content and its offset in the files.
+func (g *Group) encodeBatch(b *batch) (content []byte, offset int64) {
+	size := roundUpToBlocks(batchHeaderSize + len(g.records))
+	if int64(len(b.buffer)) < size {
+		b.buffer = bufferpool.AllocateAligned(int(2 * size))
+	}
+	content = append(b.buffer[:batchHeaderSize], g.records...)
+	current := &g.segments[g.current]
+	g.header.offset, offset = uint32(current.writtenEnd), getSegmentOffset(g.current)+current.writtenEnd
+	g.records, current.writtenEnd = g.records[:0], current.writtenEnd+size
+	return g.header.finishBatch(content), offset
+}
+
+func (g *Group) getFreeBatch() *batch {
+	if last := len(g.free) - 1; last >= 0 {
+		b := g.free[last]
+		g.free = g.free[:last]
+		return b
+	}
+	b := &batch{}
+	for index := range b.writes {
+		write := &b.writes[index]
+		write.Kind, write.OnDone = store.Write, func() { g.handleWrite(b, write.Err) }
+	}
+	return b
+}
+
+// handleWrite ends the batches in their order, because a reader stops at the first one that is missing.
+func (g *Group) handleWrite(written *batch, err error) {
+	written.err = cmp.Or(written.err, err)
+	written.pendingCount--
+	if written.pendingCount > 0 {
+		return
+	}
+	for g.running.Len() > 0 && g.running.Peek().pendingCount == 0 {
+		b := g.running.Pop()
+		g.handleBatchResult(b.err)
+		for _, commit := range b.commits {
+			commit.finish(g.err)
+		}
+		g.free = append(g.free, b)
+	}
 	g.startNext()
 }
 
 func (g *Group) handleBatchResult(err error) {
-	if err == nil {
-		g.durableGeneration, g.hasGeneration = g.header.generation, true
-		g.usedSizes[g.header.generation%2] = max(g.usedSizes[g.header.generation%2], g.offset)
-	} else if !faultpoint.IsActive("continue-after-failed-batch") {
-		g.offset = 0 // A reader stops at the failed batch.
+	if err != nil && g.err == nil {
+		g.err = fmt.Errorf("commit the group log: %w", err)
+		g.OnError(g.err)
+		g.requestTick()
+	}
+	if g.err == nil {
+		g.durable, g.hasGeneration = g.current, true
 	}
 }
 

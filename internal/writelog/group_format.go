@@ -12,16 +12,21 @@ import (
 // This file encodes the batches of a Group, and the records in them.
 
 const (
-	batchHeaderSize       = 4 + 4 + 4 + 8 + 8 + 8
-	groupRecordHeaderSize = 8 + 8 + 8 + 1
-	// maxGroupPageCount bounds the pages of one log in a Group.
-	maxGroupPageCount  = 2
-	maxGroupRecordSize = groupRecordHeaderSize + maxGroupPageCount*(2+block.Size)
+	batchHeaderSize  = 4 + 4 + 4 + 8 + 8 + 8
+	recordHeaderSize = 8 + 8 + 8 + 1
+	// maxRecordPageSize is the largest encoding of one page in a record.
+	maxRecordPageSize = 2 + block.Size
+)
+
+// The kinds of records. The values are stored. A kind up to maxGroupPageCount is the number of log pages that follow.
+const (
+	// firstFileOnlyRecord states that the later batches of the generation go only to the first file.
+	firstFileOnlyRecord = 128 + iota
 )
 
 // batchHeader follows a batch's CRC and length.
 type batchHeader struct {
-	// offset is the batch's in its half.
+	// offset is the batch's in its segment.
 	offset uint32
 	// owner is a hash of the store's ID. groupID changes only when every file was lost.
 	owner, groupID, generation uint64
@@ -51,74 +56,155 @@ func isBatchIntact(batch []byte) bool {
 	return binary.LittleEndian.Uint32(batch) == crc32.Checksum(batch[4:], castagnoli)
 }
 
-// groupState is what a Group holds of one log.
+// recordHeader starts each record. The meaning of fields depends on kind.
+type recordHeader struct {
+	fields [3]uint64
+	kind   uint8
+}
+
+func (h recordHeader) appendTo(buffer []byte) []byte {
+	for _, field := range h.fields {
+		buffer = binary.LittleEndian.AppendUint64(buffer, field)
+	}
+	return append(buffer, h.kind)
+}
+
+func decodeRecordHeader(content []byte) (header recordHeader, body []byte, isValid bool) {
+	if len(content) < recordHeaderSize {
+		return header, nil, false
+	}
+	for index := range header.fields {
+		header.fields[index] = binary.LittleEndian.Uint64(content[8*index:])
+	}
+	header.kind = content[recordHeaderSize-1]
+	return header, content[recordHeaderSize:], true
+}
+
+// groupState is what a Group holds of one volume.
 type groupState struct {
 	logID uint64
 	// mirroredEnd is an offset that both of the log's files have committed.
 	mirroredEnd Offset
-	// pages holds the pages from that offset on. A page's index selects its element.
-	pages     [maxGroupPageCount][block.Size]byte
-	pageCount int
+	// pages holds consecutive pages from that offset on. Those beyond its length are kept for reuse.
+	pages []page
 }
 
-func (s *groupState) getPage(number int) page {
-	return s.pages[(uint64(s.mirroredEnd.getPageIndex())+uint64(number))%maxGroupPageCount][:]
+// getPagesEnd returns the offset after the last entry in pages, or 0.
+func (s *groupState) getPagesEnd() Offset {
+	if len(s.pages) == 0 {
+		return 0
+	}
+	return s.pages[len(s.pages)-1].getEnd()
+}
+
+func appendPagesHeader(buffer []byte, volumeID, logID uint64, mirroredEnd Offset, pageCount int) []byte {
+	return recordHeader{[...]uint64{volumeID, logID, uint64(mirroredEnd)}, uint8(pageCount)}.appendTo(buffer)
+}
+
+// appendRecordPage appends the header of p and its bytes from start to length. An earlier record has those before start.
+// It does not read the length of p, which another goroutine may be changing.
+func appendRecordPage(buffer []byte, p page, start, length int) []byte {
+	buffer = append(binary.LittleEndian.AppendUint16(buffer, uint16(start)), p[:lengthOffset]...)
+	buffer = append(binary.LittleEndian.AppendUint16(buffer, uint16(length)), p[closedOffset:headerSize]...)
+	return append(buffer, p[start:length]...)
+}
+
+// setMirroredEnd forgets the pages that a reader of the log with logID no longer needs.
+func (s *groupState) setMirroredEnd(logID uint64, mirroredEnd Offset) {
+	if logID != s.logID {
+		s.pages = s.pages[:0]
+	}
+	s.logID, s.mirroredEnd = logID, mirroredEnd
+	for len(s.pages) > 0 && s.pages[0].getIndex() < mirroredEnd.getPageIndex() {
+		first, last := s.pages[0], len(s.pages)-1
+		copy(s.pages, s.pages[1:])
+		s.pages[last] = first
+		s.pages = s.pages[:last]
+	}
+}
+
+// extendTo makes the page at index the last one, and returns it. Unless it is the next page or a known one, it is the only one.
+func (s *groupState) extendTo(index int64) page {
+	var number int64
+	if len(s.pages) > 0 {
+		number = index - s.pages[0].getIndex()
+	}
+	if number < 0 || number > int64(len(s.pages)) {
+		number = 0
+	}
+	s.pages = slices.Grow(s.pages[:number], 1)[:number+1]
+	if s.pages[number] == nil {
+		s.pages[number] = make(page, block.Size)
+	}
+	return s.pages[number]
+}
+
+// applyPages applies the body of a record of pageCount pages, and returns the remaining bytes.
+func (s *groupState) applyPages(body []byte, pageCount int) (remaining []byte, isValid bool) {
+	for range pageCount {
+		if len(body) < 2+headerSize {
+			return nil, false
+		}
+		start, header := int(binary.LittleEndian.Uint16(body)), page(body[2:][:headerSize])
+		size, target := 2+headerSize+header.getLength()-start, s.extendTo(header.getIndex())
+		isContinued := start > headerSize && start <= target.getLength() && target.getIndex() == header.getIndex()
+		if start != headerSize && !isContinued || !header.belongsTo(s.logID) || start > header.getLength() || len(body) < size {
+			return nil, false
+		}
+		copy(target, header)
+		copy(target[start:], body[2+headerSize:size])
+		body = body[size:]
+	}
+	return body, true
 }
 
 // groupStates is indexed by volume ID.
 type groupStates map[uint64]*groupState
 
-func appendRecordHeader(buffer []byte, volumeID, logID uint64, mirroredEnd Offset, pageCount int) []byte {
-	for _, field := range [...]uint64{volumeID, logID, uint64(mirroredEnd)} {
-		buffer = binary.LittleEndian.AppendUint64(buffer, field)
+func (states groupStates) getOrCreate(volumeID uint64) *groupState {
+	if states[volumeID] == nil {
+		states[volumeID] = &groupState{}
 	}
-	return append(buffer, byte(pageCount))
+	return states[volumeID]
 }
 
-// appendRecordPage appends the header of p, and its bytes from start on. The previous record has the others.
-func appendRecordPage(buffer []byte, p page, start int) []byte {
-	return append(append(binary.LittleEndian.AppendUint16(buffer, uint16(start)), p[:headerSize]...), p[start:p.getLength()]...)
-}
-
-// appendRecords appends records that rebuild every state.
-func (states groupStates) appendRecords(buffer []byte) []byte {
+// appendRecords appends records that rebuild every state, with at most pageLimit pages of each.
+func (states groupStates) appendRecords(buffer []byte, pageLimit int) []byte {
 	for _, volumeID := range slices.Sorted(maps.Keys(states)) {
 		state := states[volumeID]
-		buffer = appendRecordHeader(buffer, volumeID, state.logID, state.mirroredEnd, state.pageCount)
-		for number := range state.pageCount {
-			buffer = appendRecordPage(buffer, state.getPage(number), headerSize)
+		state.pages = state.pages[:min(len(state.pages), pageLimit)]
+		buffer = appendPagesHeader(buffer, volumeID, state.logID, state.mirroredEnd, len(state.pages))
+		for _, p := range state.pages {
+			buffer = appendRecordPage(buffer, p, headerSize, p.getLength())
 		}
 	}
 	return buffer
 }
 
-// applyRecord applies the record at the start of content, and returns the remaining bytes. After an invalid one the state has no pages.
-func (states groupStates) applyRecord(content []byte) (remaining []byte, isValid bool) {
-	if len(content) < groupRecordHeaderSize || content[groupRecordHeaderSize-1] > maxGroupPageCount {
-		return nil, false
-	}
-	volumeID, pageCount := binary.LittleEndian.Uint64(content), int(content[groupRecordHeaderSize-1])
-	state := states[volumeID]
-	if state == nil {
-		state = &groupState{}
-		states[volumeID] = state
-	}
-	state.logID, state.mirroredEnd, state.pageCount = binary.LittleEndian.Uint64(content[8:]), Offset(binary.LittleEndian.Uint64(content[16:])), 0
-	content = content[groupRecordHeaderSize:]
-	for number := range pageCount {
-		if len(content) < 2+headerSize {
-			return nil, false
+// groupContent is what the records of a Group add up to.
+type groupContent struct {
+	states          groupStates
+	isFirstFileOnly bool
+}
+
+// applyRecords applies the records of one batch, up to the first invalid one.
+func (c *groupContent) applyRecords(records []byte) {
+	for len(records) > 0 {
+		header, body, isValid := decodeRecordHeader(records)
+		switch {
+		case !isValid:
+			return
+		case header.kind <= maxGroupPageCount:
+			state := c.states.getOrCreate(header.fields[0])
+			state.setMirroredEnd(header.fields[1], Offset(header.fields[2]))
+			records, isValid = state.applyPages(body, int(header.kind))
+			if !isValid {
+				state.pages = nil // It still has its bound.
+			}
+		case header.kind == firstFileOnlyRecord:
+			records, c.isFirstFileOnly = body, true
+		default:
+			return
 		}
-		start, header, target := int(binary.LittleEndian.Uint16(content)), page(content[2:][:headerSize]), state.getPage(number)
-		size := 2 + headerSize + header.getLength() - start
-		isContinued := start == headerSize || start > headerSize && start <= target.getLength() && target.getIndex() == header.getIndex()
-		if !isContinued || !header.belongsTo(state.logID) || start > header.getLength() || len(content) < size {
-			return nil, false
-		}
-		copy(target, header)
-		copy(target[start:], content[2+headerSize:size])
-		content = content[size:]
 	}
-	state.pageCount = pageCount
-	return content, true
 }

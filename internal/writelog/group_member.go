@@ -1,8 +1,9 @@
 package writelog
 
 import (
-	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"twindisk/internal/block"
 	"twindisk/internal/eventloop"
@@ -11,17 +12,23 @@ import (
 	"twindisk/internal/task"
 )
 
-// groupMember commits the newest pages of one log to the group. A commit does not wait for the previous one.
+// groupMember connects one log to the group. A commit does not wait for the previous one.
 type groupMember struct {
+	group           *Group
+	volumeID, logID uint64
+	sharedTail
+	// state and hasRecord belong to the group's executor. Until hasRecord, state is that of an earlier process.
+	state     *groupState
+	hasRecord bool
+
+	// The other fields belong to the log's executor.
 	log      *Log
-	group    *Group
-	volumeID uint64
 	executor eventloop.Executor
 	stall    *store.StallMeter
+	// hasJoined means that the group reads the tail.
+	hasJoined bool
 	// committed is durable, started is being committed, and requested is what the next commit must reach.
 	committed, started, requested Offset
-	// sentEnd is the end of the pages in the previous record, or 0.
-	sentEnd Offset
 	// isStarting means that the next commit waits for the end of the turn, or for the log's files.
 	isStarting   bool
 	runningCount int
@@ -31,10 +38,18 @@ type groupMember struct {
 	onFilesCommitted func(error)
 }
 
-// groupCommit is one record on its way to the group, whose executor owns it until finish. It is reused.
+// sharedTail lets the group read a log's new entries without a message.
+type sharedTail struct {
+	// end and mirroredEnd hold the latest results of GetEnd and GetCommittedByBoth.
+	end, mirroredEnd atomic.Uint64
+	// tailMutex guards tail, which is nil once the log is closed, and the headers of its pages except for their lengths.
+	tailMutex sync.Mutex
+	tail      []byte
+}
+
+// groupCommit is one request on its way to the group, whose executor owns it until finish. It is reused.
 type groupCommit struct {
 	member           *groupMember
-	record           []byte
 	end              Offset
 	err              error
 	stallToken       uint32
@@ -42,21 +57,94 @@ type groupCommit struct {
 }
 
 func newGroupMember(log *Log, storage Storage) *groupMember {
-	m := &groupMember{log: log, group: storage.Group, volumeID: storage.VolumeID, executor: storage.Executor, stall: storage.Stall}
-	m.onStart, m.onFilesCommitted = m.start, m.handleFilesCommitted
+	m := &groupMember{
+		group: storage.Group, volumeID: storage.VolumeID, logID: log.layout.ID,
+		log: log, executor: storage.Executor, stall: storage.Stall,
+	}
+	m.tail, m.onStart, m.onFilesCommitted = storage.Tail, m.start, m.handleFilesCommitted
 	return m
 }
 
 func (m *groupMember) isBusy() bool { return m.isStarting || m.runningCount > 0 }
 
+func (m *groupMember) publishEnd(end Offset) {
+	m.end.Store(uint64(end))
+	if m.hasJoined {
+		m.group.requestTick()
+	}
+}
+
+// publishMirroredEnd follows a commit of a file.
+func (m *groupMember) publishMirroredEnd() {
+	m.mirroredEnd.Store(uint64(m.log.GetCommittedByBoth()))
+	if m.log.hasCommittedBoth() {
+		m.join()
+	}
+}
+
+// join lets the group read the tail. Both files must hold all entries of earlier processes, because the group then forgets those.
+func (m *groupMember) join() {
+	if m.hasJoined {
+		return
+	}
+	g := m.group
+	m.hasJoined = true
+	m.mirroredEnd.Store(uint64(m.log.GetCommittedByBoth()))
+	m.end.Store(uint64(m.log.GetEnd()))
+	g.Post(func() {
+		g.members = slices.DeleteFunc(g.members, func(other *groupMember) bool { return other.volumeID == m.volumeID })
+		g.members, m.state = append(g.members, m), g.states.getOrCreate(m.volumeID)
+		g.requestTick()
+	})
+}
+
+func (m *groupMember) leave() {
+	m.tailMutex.Lock()
+	m.tail = nil
+	m.tailMutex.Unlock()
+	g := m.group
+	g.Post(func() { g.members = slices.DeleteFunc(g.members, func(other *groupMember) bool { return other == m }) })
+}
+
+// hasNewEntries runs on the group's executor.
+func (m *groupMember) hasNewEntries() bool {
+	return !m.hasRecord || Offset(m.end.Load()) > max(m.state.mirroredEnd, m.state.getPagesEnd())
+}
+
+// appendRecord appends a record of the entries that the group lacks, if it may hold them. It runs on the group's executor.
+func (m *groupMember) appendRecord(buffer []byte) []byte {
+	m.tailMutex.Lock()
+	defer m.tailMutex.Unlock()
+	mirroredEnd := Offset(m.mirroredEnd.Load())
+	end, start := Offset(m.end.Load()), getPageOffset(mirroredEnd.getPageIndex())
+	if m.hasRecord {
+		start = max(start, m.state.getPagesEnd())
+	}
+	firstIndex := start.getPageIndex()
+	endIndex := max(firstIndex, min(end.getPageIndex()+1, mirroredEnd.getPageIndex()+m.group.pageLimit.Load()))
+	if m.tail == nil || firstIndex == endIndex && mirroredEnd == m.state.mirroredEnd {
+		return buffer
+	}
+	m.hasRecord = true
+	buffer = appendPagesHeader(buffer, m.volumeID, m.logID, mirroredEnd, int(endIndex-firstIndex))
+	for index := firstIndex; index < endIndex; index++ {
+		p, length := getPage(m.tail, index%tailPageCount), headerSize+int(end%block.Size)
+		if p.isClosed() {
+			length = p.getLength()
+		}
+		buffer = appendRecordPage(buffer, p, headerSize+int(start%block.Size), length)
+		start = getPageOffset(index + 1)
+	}
+	return buffer
+}
+
 // loadState returns the offset that both files had committed when the group last heard of the log, and copies of the pages from there on.
 func (m *groupMember) loadState(t *task.Task) (mirroredEnd Offset, pages []page) {
-	logID := m.log.layout.ID
 	_ = t.Call(m.group.Scheduler, func(*task.Task) error {
-		if state := m.group.states[m.volumeID]; state != nil && state.logID == logID && !faultpoint.IsActive("ignore-group-log") {
+		if state := m.group.states[m.volumeID]; state != nil && state.logID == m.logID && !faultpoint.IsActive("ignore-group-log") {
 			mirroredEnd = state.mirroredEnd
-			for number := range state.pageCount {
-				pages = append(pages, slices.Clone(state.getPage(number)))
+			for _, p := range state.pages {
+				pages = append(pages, slices.Clone(p))
 			}
 		}
 		return nil
@@ -74,37 +162,29 @@ func (m *groupMember) request(offset Offset) {
 func (m *groupMember) start() {
 	l := m.log
 	// The files must name this group before the log depends on it, or its loss would go unnoticed.
-	if l.getLag() >= maxGroupPageCount || !l.hasCommittedBoth() && !faultpoint.IsActive("unnamed-group") {
+	if l.getLag() >= minGroupPageCount || !l.hasCommittedBoth() && !faultpoint.IsActive("unnamed-group") {
 		l.Commit(l.GetEnd(), BothFiles, m.onFilesCommitted)
 		return
 	}
 	l.Commit(getPageOffset(l.current.getIndex()), BothFiles, nil)
-	m.send(l.GetEnd(), int(l.getLag())+1)
+	m.send(l.GetEnd())
 }
 
-// handleFilesCommitted gives the group only a lower bound, which exposes a rollback of both files.
+// handleFilesCommitted gives the group a lower bound, which exposes a rollback of both files.
 func (m *groupMember) handleFilesCommitted(err error) {
 	if err != nil {
 		m.isStarting, m.requested = false, m.started
 		m.log.finishWaiters(err, func(w waiter) bool { return w.redundancy == Grouped && w.offset > m.started })
 		return
 	}
-	m.send(m.log.GetCommittedByBoth(), 0)
+	m.send(m.log.GetCommittedByBoth())
 	m.request(0)
 }
 
-// send commits the log up to end, with its last pageCount pages.
-func (m *groupMember) send(end Offset, pageCount int) {
-	l, c := m.log, m.getFreeCommit()
-	c.record = appendRecordHeader(c.record[:0], m.volumeID, l.layout.ID, l.GetCommittedByBoth(), pageCount)
-	for index := l.current.getIndex() - int64(pageCount) + 1; index <= l.current.getIndex(); index++ {
-		p := getPage(l.tail, index%tailPageCount)
-		sentSize := max(int(int64(m.sentEnd)-index*block.Size), 0)
-		c.record = appendRecordPage(c.record, p, min(headerSize+sentSize, p.getLength()))
-	}
-	if m.sentEnd = end; pageCount == 0 {
-		m.sentEnd = 0
-	}
+// send commits the log up to end, which the group's pages can reach.
+func (m *groupMember) send(end Offset) {
+	m.join()
+	c := m.getFreeCommit()
 	c.end, c.stallToken = end, m.stall.Begin()
 	m.started, m.isStarting, m.runningCount = end, false, m.runningCount+1
 	m.group.Post(c.onSubmit)
@@ -123,9 +203,7 @@ func (m *groupMember) getFreeCommit() *groupCommit {
 
 // finish runs on the group's executor.
 func (c *groupCommit) finish(err error) {
-	if c.err = err; err != nil {
-		c.err = fmt.Errorf("commit the group log: %w", err)
-	}
+	c.err = err
 	c.member.executor.Post(c.onDone)
 }
 
@@ -135,8 +213,9 @@ func (c *groupCommit) handleDone() {
 	m.runningCount, m.free = m.runningCount-1, append(m.free, c)
 	if err == nil {
 		m.committed, m.started = max(m.committed, end), max(m.started, end)
-	} else if m.sentEnd = 0; m.started == end {
-		if m.started = m.committed; !m.isStarting {
+	} else if m.started == end {
+		m.started = m.committed
+		if !m.isStarting {
 			m.requested = m.committed
 		}
 	}

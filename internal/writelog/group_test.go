@@ -141,22 +141,17 @@ func TestConcurrentCommitsOfAllLogsShareBatches(t *testing.T) {
 	f.host.Disk.OnApply = nil
 	f.startProcess()
 	require.Len(t, f.group.states, logCount)
-	f.run(func(*task.Task) { f.group.SetVolumes([]uint64{1, 2}) })
+	f.run(func(*task.Task) { f.group.SetVolumes([]uint64{1, 2}, 0) })
 	require.Len(t, f.group.states, 2)
 }
 
 func FuzzApplyRecord(f *testing.F) {
-	p := make(page, block.Size)
-	p.setLength(headerSize + 10)
-	f.Add(appendRecordPage(appendRecordHeader(nil, 1, 0, 0, 1), p, headerSize))
-	f.Fuzz(func(t *testing.T, content []byte) {
-		states, copied := groupStates{}, groupStates{}
-		for len(content) > 0 {
-			content, _ = states.applyRecord(content)
-		}
-		for records := states.appendRecords(nil); len(records) > 0; {
-			records, _ = copied.applyRecord(records)
-		}
-		require.Equal(t, states.appendRecords(nil), copied.appendRecords(nil))
+	f.Add(appendRecordPage(appendPagesHeader(nil, 1, 0, 0, 1), make(page, block.Size), headerSize, headerSize+10))
+	f.Fuzz(func(t *testing.T, records []byte) {
+		content, copied := groupContent{states: groupStates{}}, groupContent{states: groupStates{}}
+		content.applyRecords(records)
+		rebuilt := content.states.appendRecords(nil, maxGroupPageCount)
+		copied.applyRecords(rebuilt)
+		require.Equal(t, rebuilt, copied.states.appendRecords(nil, maxGroupPageCount))
 	})
 }

@@ -4,12 +4,13 @@
 // An entry is appended to the volatile tail, with no system call, and survives a crash of
 // the process from then on. Commit makes it survive a power loss. The log has two files
 // with the same content, so that one damaged file loses nothing that both have committed.
-// A node that serves alone commits to the Group that all its logs share instead.
+// The Group that all logs of a node share commits each entry in the background, and a node that serves alone waits for it.
 // docs/format.md describes the pages.
 package writelog
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"twindisk/internal/block"
@@ -20,12 +21,16 @@ const (
 	tailPageCount = 64
 	// TailSize is the size of the volatile tail. Its last block holds the log's ID while the tail lacks no entry.
 	TailSize = (tailPageCount + 1) * block.Size
-	// Both files are committed in the background once they lag by commitLag pages. At maxLag, HasRoom
-	// is false. The rest of the tail, and spareCount pages of the files, take the entries that cannot wait.
+	// Both files are committed in the background once they lag by commitLag pages. At maxLag, HasRoom is false. Beyond
+	// the room that is reserved for the ends of writes, spareCount pages of the tail and the files take the entries that cannot wait.
 	commitLag, maxLag, spareCount = 12, 32, 16
+	marksPerPage                  = (block.Size - headerSize) / markSize
 	// minTailCount and maxTailCount bound the capacity, in multiples of the tail's.
 	minTailCount, maxTailCount = 2, 32
 )
+
+// ErrOverflow fails every commit of a log that had no room for an entry. The next Open finds it as a power loss would leave it.
+var ErrOverflow = errors.New("the write log has overflowed; restart the node")
 
 // Offset is a byte offset in the log. It only grows.
 type Offset uint64
@@ -79,7 +84,10 @@ type Log struct {
 	groupID   int64
 	files     [2]*logFile
 	member    *groupMember
-	waiters   []waiter
+	// reservedCount counts the Write entries whose Done or Failed has yet to follow.
+	reservedCount int64
+	hasOverflowed bool
+	waiters       []waiter
 	// finished is reused by finishWaiters.
 	finished []waiter
 }
@@ -90,26 +98,40 @@ type waiter struct {
 	done       func(error)
 }
 
-// Append adds entry. A caller that can wait checks HasRoom first.
+// Append adds entry, and for a Write reserves the room of its Done or Failed. A caller that can wait checks HasRoom
+// first. An entry that does not fit ends the use of the log, with ErrOverflow.
 func (l *Log) Append(entry *Entry) {
-	length := l.current.getLength()
-	if length+entry.getSize() > block.Size {
+	if l.current.getLength()+entry.getSize() > block.Size {
 		l.closePage()
-		length = headerSize
 	}
-	l.current.setLength(len(entry.AppendTo(l.current[:length]))) // The length follows the content, so a crash leaves no partial entry.
+	if l.hasOverflowed {
+		return
+	}
+	// The length follows the content, so a crash leaves no partial entry.
+	l.current.setLength(len(entry.AppendTo(l.current[:l.current.getLength()])))
+	switch entry.Kind {
+	case Write:
+		l.reservedCount++
+	case Done, Failed:
+		l.reservedCount = max(l.reservedCount-1, 0) // An earlier process may have appended the Write.
+	}
+	l.member.publishEnd(l.GetEnd())
 }
 
 func (l *Log) closePage() {
-	index := l.current.getIndex() + 1
-	if index-l.GetCommittedByBoth().getPageIndex() >= tailPageCount || index-l.layout.Start.getPageIndex() >= l.layout.PageCount {
-		panic("writelog: entries were appended although HasSpareRoom was false")
+	if l.getLag()+1 >= tailPageCount || l.countFreePages() <= 1 || l.hasOverflowed {
+		l.hasOverflowed = true
+		clear(getPage(l.tail, tailPageCount)) // The tail is no longer complete.
+		return
 	}
+	index := l.current.getIndex() + 1
+	l.member.tailMutex.Lock()
 	l.storeCommitted(l.current)
 	l.current[closedOffset] = 1
 	l.current.updateCRC()
 	l.openPage(index)
-	if l.getLag() >= commitLag {
+	l.member.tailMutex.Unlock()
+	if l.getLag() >= min(commitLag, l.member.group.pageLimit.Load()-1) {
 		l.Commit(getPageOffset(index), BothFiles, nil)
 	}
 }
@@ -137,7 +159,9 @@ func (l *Log) openPage(index int64) {
 
 // MarkTailComplete makes the next Open in this boot report an intact tail. It follows the entry that records an earlier loss.
 func (l *Log) MarkTailComplete() {
-	binary.LittleEndian.PutUint64(getPage(l.tail, tailPageCount), l.layout.ID)
+	if !l.hasOverflowed {
+		binary.LittleEndian.PutUint64(getPage(l.tail, tailPageCount), l.layout.ID)
+	}
 }
 
 // tailCommittedOffset is where the tail's last block holds the end of the first file's latest commit.
@@ -194,16 +218,22 @@ func (l *Log) countFreePages() int64 {
 	return l.layout.PageCount - (l.current.getIndex() - l.layout.Start.getPageIndex())
 }
 
-// IsFull reports that only Trim makes room.
-func (l *Log) IsFull() bool { return l.countFreePages() <= spareCount }
+func (l *Log) countReservedPages() int64 { return l.reservedCount / marksPerPage }
+
+// IsFull reports that the files have no room, which only Trim or the end of writes makes.
+func (l *Log) IsFull() bool { return l.countFreePages()-l.countReservedPages() <= spareCount }
 
 // HasSpareRoom reports whether a rare entry may be appended although HasRoom is false.
 func (l *Log) HasSpareRoom() bool {
-	return l.getLag() < maxLag+spareCount && l.countFreePages() > spareCount/2
+	reservedCount := l.countReservedPages()
+	return !l.hasOverflowed && l.getLag()+reservedCount < tailPageCount-spareCount/2 && l.countFreePages()-reservedCount > spareCount/2
 }
 
-// HasRoom reports whether a new write may be recorded. Otherwise the log needs a commit of both files, or is full.
-func (l *Log) HasRoom() bool { return l.getLag() < maxLag && !l.IsFull() }
+// HasRoom reports whether a new write may be recorded. Otherwise the log needs a commit of both files or the end of writes, or is full.
+func (l *Log) HasRoom() bool {
+	lag := l.getLag()
+	return !l.hasOverflowed && lag < maxLag && lag+l.countReservedPages() < tailPageCount-spareCount && !l.IsFull()
+}
 
 // Trim frees the entries before start, a result of GetEnd, whose effect a durable snapshot holds.
 func (l *Log) Trim(start Offset) { l.layout.Start = start }
@@ -222,6 +252,12 @@ func (l *Log) IsCommitted(offset Offset, redundancy Redundancy) bool {
 // Commit makes the entries before offset durable, and then calls done, unless that is nil. It may
 // do so before it returns. Concurrent commits share their writes. A failed one loses no entry.
 func (l *Log) Commit(offset Offset, redundancy Redundancy, done func(error)) {
+	if l.hasOverflowed {
+		if done != nil {
+			done(ErrOverflow)
+		}
+		return
+	}
 	if l.IsCommitted(offset, redundancy) {
 		if done != nil {
 			done(nil)
@@ -254,6 +290,7 @@ func (l *Log) listFiles(redundancy Redundancy) []*logFile {
 func (l *Log) handleCommit(file *logFile, err error) {
 	if err == nil {
 		l.storeTailCommitted()
+		l.member.publishMirroredEnd()
 	}
 	l.finishWaiters(err, func(w waiter) bool {
 		return file.committed < w.offset && slices.Contains(l.listFiles(w.redundancy), file)
@@ -283,5 +320,8 @@ func (l *Log) finishWaiters(err error, isDependent func(waiter) bool) {
 
 // IsBusy reports that a file has an operation in flight.
 func (l *Log) IsBusy() bool { return l.files[0].isBusy || l.files[1].isBusy || l.member.isBusy() }
+
+// Close ends the group's use of the tail. The log must not be busy.
+func (l *Log) Close() { l.member.leave() }
 
 func (l *Log) getFileSize() int64 { return (slotCount + l.layout.PageCount) * block.Size }

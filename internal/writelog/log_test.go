@@ -207,12 +207,13 @@ func TestTornCommitOfMirrorIsNoGapAfterLossOfFirstFile(t *testing.T) {
 	f.host.PowerOff()
 	f.host.Disk.SetBlock(testPaths[1], slotCount+1, nil)
 	f.host.Disk.RemoveFile(testPaths[0])
+	f.host.Disk.RemoveFile(groupPaths[0]) // It has the same pages.
 	f.requireRecovery(0)
 }
 
 func TestGapIsDetected(t *testing.T) {
-	restoreBoth := func(f *fixture, old world.DiskSnapshot) {
-		for _, path := range testPaths {
+	restoreAll := func(f *fixture, old world.DiskSnapshot) {
+		for _, path := range slices.Concat(testPaths[:], groupPaths) {
 			f.host.Disk.RestoreFile(old, path)
 		}
 	}
@@ -224,19 +225,26 @@ func TestGapIsDetected(t *testing.T) {
 			}
 			return 0
 		},
+		"by the group": func(f *fixture, old world.DiskSnapshot) Offset {
+			f.host.PowerOff()
+			for _, path := range testPaths {
+				f.host.Disk.RestoreFile(old, path)
+			}
+			return 0
+		},
 		"by the lower bound": func(f *fixture, old world.DiskSnapshot) Offset {
 			f.host.PowerOff()
-			restoreBoth(f, old)
+			restoreAll(f, old)
 			return f.log.GetCommitted()
 		},
 		"by the tail": func(f *fixture, old world.DiskSnapshot) Offset {
-			restoreBoth(f, old)
+			restoreAll(f, old)
 			return 0
 		},
 		"by the layout's start": func(f *fixture, old world.DiskSnapshot) Offset {
 			f.host.PowerOff()
 			f.trim(len(f.appended))
-			restoreBoth(f, old)
+			restoreAll(f, old)
 			return 0
 		},
 	} {
@@ -247,6 +255,9 @@ func TestGapIsDetected(t *testing.T) {
 			old := f.host.Disk.TakeSnapshot()
 			f.appendPages(80)
 			require.NoError(t, f.commit(BothFiles))
+			f.appendWrites(1)
+			require.NoError(t, f.commit(BothFiles))
+			f.RunFor(commitDelay)
 			f.host.Process().Crash()
 			require.True(t, f.reopen(damage(f, old)).HasGap)
 			require.Nil(t, f.log)

@@ -1,0 +1,96 @@
+package writelog
+
+import (
+	"cmp"
+	"slices"
+
+	"twindisk/internal/block"
+	"twindisk/internal/bufferpool"
+	"twindisk/internal/metadata"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+)
+
+// This file reads the generations in one file of a Group.
+
+// groupCopy is one generation, as far as one file holds it. The zero value is older than any other.
+type groupCopy struct {
+	header       batchHeader
+	segmentIndex int
+	// content holds the valid batches.
+	content []byte
+}
+
+func (c groupCopy) isMissing() bool { return len(c.content) == 0 }
+
+func compareGroupCopies(a, b groupCopy) int {
+	return cmp.Or(cmp.Compare(a.header.generation, b.header.generation), cmp.Compare(len(a.content), len(b.content)))
+}
+
+func (c groupCopy) applyTo(target *groupContent) {
+	for batches := c.content; len(batches) > 0; {
+		_, length := decodeBatchHeader(batches)
+		target.applyRecords(batches[batchHeaderSize:length])
+		batches = batches[roundUpToBlocks(length):]
+	}
+}
+
+// fileReader reads the segments of one file from their starts.
+type fileReader struct {
+	file     store.File
+	owner    uint64
+	contents [segmentCount][]byte
+	newest   groupCopy
+	// readErrors concerns only the blocks that were needed.
+	readErrors metadata.ReadErrors
+}
+
+// readNewestCopy syncs first, because a crashed process may have left writes that are not durable.
+func (r *fileReader) readNewestCopy(t *task.Task) {
+	_ = metadata.RunOp(t, r.file, &store.Op{Kind: store.Sync}) // What a failure has dropped is then not read.
+	var candidates []groupCopy
+	for index := range segmentCount {
+		if r.readUpTo(t, index, block.Size) {
+			header, _ := decodeBatchHeader(r.contents[index])
+			candidates = append(candidates, groupCopy{header: header, segmentIndex: index})
+		}
+	}
+	slices.SortStableFunc(candidates, compareGroupCopies)
+	for _, candidate := range slices.Backward(candidates) {
+		if r.newest.isMissing() {
+			r.newest = r.readCopy(t, candidate.segmentIndex)
+		}
+	}
+}
+
+// readUpTo reports whether the first size bytes of a segment are read. It reads ahead by as much as it has.
+func (r *fileReader) readUpTo(t *task.Task, segmentIndex int, size int64) bool {
+	content := &r.contents[segmentIndex]
+	read := func(end int64) error {
+		offset := int64(len(*content))
+		op := store.Op{Kind: store.Read, Offset: getSegmentOffset(segmentIndex) + offset, Data: bufferpool.AllocateAligned(int(end - offset))}
+		if metadata.RunOp(t, r.file, &op) == nil {
+			*content = append(*content, op.Data...)
+		}
+		return op.Err
+	}
+	oldSize := int64(len(*content))
+	if oldSize < size && size <= segmentSize && read(min(max(size, 2*oldSize), segmentSize)) != nil {
+		_ = r.readErrors.Retry(func() error { return read(size) }) // It remembers the error.
+	}
+	return int64(len(*content)) >= size
+}
+
+// readCopy follows a segment to its first invalid batch.
+func (r *fileReader) readCopy(t *task.Task, segmentIndex int) (found groupCopy) {
+	for start := int64(0); r.readUpTo(t, segmentIndex, start+block.Size); {
+		header, length := decodeBatchHeader(r.contents[segmentIndex][start:])
+		isNext := int64(header.offset) == start && header.owner == r.owner && (start == 0 || header.generation == found.header.generation)
+		end := start + roundUpToBlocks(length)
+		if !isNext || length < batchHeaderSize || !r.readUpTo(t, segmentIndex, end) || !isBatchIntact(r.contents[segmentIndex][start:][:length]) {
+			break
+		}
+		found, start = groupCopy{header, segmentIndex, r.contents[segmentIndex][:end]}, end
+	}
+	return found
+}

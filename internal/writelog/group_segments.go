@@ -1,0 +1,103 @@
+package writelog
+
+import (
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/metadata"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+)
+
+// This file gives each generation of a Group its segment of the files, and allocates the segments.
+
+const (
+	segmentCount, segmentSize = 2, 16 << 20
+	// Beyond the first batch, a segment has room for minBatchRoom bytes, and
+	// one more for each volumeBytesPerBatchByte of the volumes, up to maxBatchRoom.
+	minBatchRoom, maxBatchRoom, volumeBytesPerBatchByte = 192 << 10, 6 << 20, 32 << 10
+)
+
+// segment is the part of each file that holds one generation.
+type segment struct {
+	// writtenEnd follows the last batch that was submitted.
+	writtenEnd int64
+}
+
+// segmentRing is the part of a Group that manages the space of its files.
+type segmentRing struct {
+	segments [segmentCount]segment
+	// current is the index of the segment that takes the next batch, and durable that of the newest complete batch.
+	current, durable int
+	// capacity is the size to which each segment must be allocated.
+	capacity int64
+	// hasGeneration means that every file has a generation of this process, so no other segment is needed.
+	hasGeneration bool
+	// allocatedCount counts the pairs of a file and a segment that have been allocated to capacity.
+	allocatedCount int
+	isAllocating   bool
+	// hasReadError marks the files whose unreadable sectors the allocation must overwrite.
+	hasReadError [len(GroupSuffixes)]bool
+}
+
+func getSegmentOffset(index int) int64 { return int64(index) * segmentSize }
+
+func (g *Group) setCapacity(volumeCount int, totalBytes int64) {
+	pageLimit := min(max(totalGroupPageCount/max(volumeCount, 1), minGroupPageCount), maxGroupPageCount)
+	g.pageLimit.Store(int64(pageLimit))
+	stateSize := volumeCount * (recordHeaderSize + pageLimit*maxRecordPageSize)
+	batchRoom := min(minBatchRoom+totalBytes/volumeBytesPerBatchByte, maxBatchRoom)
+	capacity := min(roundUpToBlocks(stateSize+int(batchRoom)), segmentSize)
+	if capacity > g.capacity {
+		g.capacity, g.allocatedCount = capacity, 0
+	}
+}
+
+// hasRoom reports whether the current generation can take a batch of size bytes.
+func (r *segmentRing) hasRoom(size int) bool {
+	return r.segments[r.current].writtenEnd+roundUpToBlocks(size) <= r.capacity
+}
+
+// enterFreeSegment selects the segment of a new generation.
+func (r *segmentRing) enterFreeSegment() {
+	if faultpoint.IsActive("overwrite-durable-generation") {
+		r.durable = r.current // That may be a failed generation.
+	}
+	r.current = (r.durable + 1) % segmentCount
+	r.segments[r.current] = segment{}
+}
+
+// startAllocation allocates one segment of one file, if any needs it. Batches wait meanwhile.
+func (g *Group) startAllocation() {
+	if !g.hasGeneration || g.allocatedCount == segmentCount*len(g.files) || faultpoint.IsActive("unallocated-group") {
+		return
+	}
+	segmentIndex, fileIndex := g.allocatedCount/len(g.files), g.allocatedCount%len(g.files)
+	g.isAllocating = true
+	g.allocatedCount++
+	g.Go(func(t *task.Task) {
+		_ = g.allocate(t, segmentIndex, fileIndex) // A batch that lacks space fails by itself.
+		g.hasReadError[fileIndex] = g.hasReadError[fileIndex] && segmentIndex < segmentCount-1
+		g.isAllocating = false
+		g.startNext()
+	})
+}
+
+// allocate zeroes the unused part of a segment from its first hole on. After a read error it
+// zeroes all of that part, which makes the disk replace unreadable sectors.
+func (g *Group) allocate(t *task.Task, segmentIndex, fileIndex int) error {
+	file, segmentOffset := g.files[fileIndex], getSegmentOffset(segmentIndex)
+	start, end := segmentOffset+g.segments[segmentIndex].writtenEnd, segmentOffset+g.capacity
+	if start < end && !g.hasReadError[fileIndex] {
+		list := store.Op{Kind: store.ListExtents, Offset: start, Length: end - start}
+		if metadata.RunOp(t, file, &list) == nil && len(list.Extents) > 0 && list.Extents[0].Offset == start {
+			start += list.Extents[0].Length
+		}
+	}
+	if start >= end {
+		t.Yield()
+		return nil
+	}
+	if err := metadata.RunOp(t, file, &store.Op{Kind: store.WriteZeros, Offset: start, Length: end - start}); err != nil {
+		return err
+	}
+	return metadata.RunOp(t, file, &store.Op{Kind: store.Sync})
+}
