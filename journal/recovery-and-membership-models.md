@@ -79,3 +79,32 @@ a new term. A volatile bound on the pending swap is covered by the wait for gran
 - A clone with reboots exceeds 8 million states, so the default test checks clones without them.
 
 These were not measured separately.
+
+## Recovery: two accepted cases, marked regions and the payload log
+
+The rule that content stands anywhere in a marked region was replaced by two accepted cases, and the marked regions no longer delay the
+return to in-sync. The model got those rules, read errors, a restored image, equal damage on both nodes, and an outage scenario that spends its
+first two faults on the power of both nodes. Without that scenario, an outage and a failover need three free faults: 16 million states against 0.2.
+It lost the outcomes `skipped` and `dropped`. It found these holes in the design, of which the first four were also in the first code:
+
+| Faults needed | What went wrong | Switch |
+|---|---|---|
+| A sole node's power loss, and damage or one read error | A large write is acknowledged before its end is durable. The excluded peer's older copy then matched the required version, and replaced it. A first fix covered only the required version; an earlier unacknowledged record did the same | `NO_POSSIBLY_ACKNOWLEDGED_WRITE` |
+| An outage and a restore | The required version fell back to the older claim, which the restored image matched, although its own table was newer. A flushed write was lost without a report | `NO_OWN_VERSION_CHECK` |
+| An outage during a resync, and damage | The marks of the excluded node made damage to a degraded write acceptable, although a sole node's log is complete | `NO_COMPLETE_LOG_WHEN_ALONE` |
+| An outage, an exclusion and a power loss | A primary that was listed alone served an accepted block before its checksum was durable. The block then failed its reads | none: it needs four faults |
+| An outage and a failover | A sole node that rejects a marked block makes it fail for good, although both copies return | `NO_WAIT_FOR_MARKED_PEER` |
+| An outage, an exclusion, a write and damage | The excluded node's mark reopened a block that the survivor had written since | `NO_MARK_ON_EVERY_LISTED_NODE` |
+
+One case cannot be closed. If every listed node has lost the entry that ends a flush, and an image is restored to the version just before it,
+the disks are exactly as a power loss could have left them (`STRICT_RESTORE_WITHOUT_TRACE`). The background commit limits that to about 10 ms.
+
+With one damaged copy, no history needs the second accepted case for a flushed block, because the other copy is good. Three rules about marks
+therefore had no counterexample until the model could damage both copies. Two older switches lost theirs and were removed.
+
+The payload log has a model of its own, of 43,000 states. Writing it gave four rules that the design had left out:
+
+- A readmission must wait until the *freeing* of the payloads is durable. A pair's writes are not in the ring, so a replay would undo them.
+- Replay must skip a payload that a later large write has superseded.
+- Only a block's newest payload may be carried forward. Otherwise the newer one is freed first, and replaying by position does not help.
+- Reads need a payload until the image's sync has succeeded, not only until its write has.

@@ -3,20 +3,23 @@
 #define KEEP 0
 #define OVERWRITE 1
 #define REJECT 2
-#define REFER 3
-hidden byte action, source, decided_sum, is_reported;
+#define NO_VERDICT 3
+hidden byte action, source, decided_sum, is_unverified;
+hidden byte unreadable; /* the nodes whose copy cannot be read during this decision */
 
 /* The evidence of each node, and what follows from it. */
 hidden byte authorities, stored[2], held_sum[2], held_position[2], claim_sum[2], claim_position[2];
-hidden byte rank[2], is_interrupted[2], knows_own[2], knows_other[2];
-hidden byte required_sum, required_position, has_conflict;
+hidden byte rank[2], is_torn[2], knows_own[2], knows_other[2];
+hidden byte required_sum, required_position;
 hidden short block_versions[2], matching[2];
 
 #define is_authority(n) (authorities & BIT(n))
 #define is_alone (mode == STANDALONE)
 #define is_present(n) ((n) == primary || !is_alone)
 #define actual(n, b) node[n].image[b]
-#define are_equal(b) (!is_alone && actual(0, b) == actual(1, b))
+#define is_readable(n) (is_present(n) && !(unreadable & BIT(n)))
+#define are_both_read (!is_alone && !unreadable)
+#define are_equal(b) (are_both_read && actual(0, b) == actual(1, b))
 
 /* Sets selected to the positions whose checksum is sum. */
 inline select_positions(sum) {
@@ -26,11 +29,7 @@ inline select_positions(sum) {
 }
 
 /* A completed write is in the table of the running process before it is synced. */
-#ifdef NO_CHECKSUM_AFTER_SYNC
 #define unsynced_in_table(n) log[n].completed
-#else
-#define unsynced_in_table(n) (log[n].completed & ~(n == primary -> log_first : 0))
-#endif
 #define applied_versions(n) (block_versions[n] & (log[n].applied | log[n].completed))
 
 inline collect_evidence(n, b) {
@@ -44,23 +43,18 @@ inline collect_evidence(n, b) {
 /* The newest version that node n is certain to have held. Its position is 0 if the record is forgotten. */
 inline find_newest_held(n) {
   select_positions(stored[n]);
-  held_sum[n] = (block_versions[n] & log[n].dropped & selected -> UNKNOWN : stored[n]);
-  find_newest(applied_versions(n) & (held_sum[n] == UNKNOWN -> -1 : selected));
-  held_position[n] = newest; held_sum[n] = (newest -> sum_at[newest] : held_sum[n])
+  find_newest(applied_versions(n) & selected);
+  held_position[n] = newest; held_sum[n] = stored[n]
 }
 
 /* The claim of such a node may be older than an acknowledged write. */
-#ifdef NO_LOSS_BY_BLOCK
-#define may_have_lost_write(n, b) (lost_write_nodes & BIT(n))
-#else
-#define may_have_lost_write(n, b) ((log[n].unresolved & BIT(b)) || (block_versions[n] & (log[n].unconfirmed | log[n].dropped)))
-#endif
+#define may_have_lost_write(n, b) ((log[n].unresolved & BIT(b)) || (block_versions[n] & log[n].uncertain))
 #ifdef NO_LOST_WRITE_CHECK
 #define is_lower_bound(n, b) true
 #else
 #define is_lower_bound(n, b) !may_have_lost_write(n, b)
 #endif
-#define is_incomplete(n, position) (block_versions[n] & log[n].incomplete & ~repairs & BIT(position))
+#define is_unacknowledged(n, position) (block_versions[n] & log[n].unacknowledged & ~repairs & BIT(position))
 
 /* The newest version that node n, as an authority, requires to survive. */
 inline find_claim(n, b) {
@@ -75,7 +69,7 @@ inline find_claim(n, b) {
      claim_position[n] = (stored[0] != stored[1] && newest > claim_position[n] -> newest : claim_position[n]);
 #endif
 #ifndef NO_COMPLETION_CHECK
-     claim_sum[n] = (is_lower_bound(1 - n, b) && is_incomplete(1 - n, claim_position[n]) -> UNKNOWN : claim_sum[n]);
+     claim_sum[n] = (is_lower_bound(1 - n, b) && is_unacknowledged(1 - n, claim_position[n]) -> UNKNOWN : claim_sum[n]);
 #endif
   :: else
   fi
@@ -86,7 +80,6 @@ inline find_claim(n, b) {
 inline find_required(b) {
   find_claim(0, b); find_claim(1, b);
   source = has_claim(1) && (!has_claim(0) || claim_position[1] > claim_position[0]);
-  has_conflict = has_claim(0) && has_claim(1) && claim_position[0] == claim_position[1] && claim_sum[0] != claim_sum[1];
   required_sum = claim_sum[source]; required_position = (has_claim(source) -> claim_position[source] : 0);
 #ifndef NO_OLDER_VERSION_FALLBACK
   if
@@ -102,15 +95,6 @@ inline find_required(b) {
 #define authority_versions ((is_authority(0) -> block_versions[0] : 0) | (is_authority(1) -> block_versions[1] : 0))
 #define is_later(positions) ((positions) & ~up_to(required_position))
 #define open_versions(n) (block_versions[n] & ~applied_versions(n) & ~repairs)
-/* A repair may have been bringing the skipped write. */
-#define has_open_repair(n) (block_versions[n] & ~applied_versions(n) & repairs)
-#ifdef NO_SKIPPED_OUTCOME
-#define torn_versions(n) open_versions(n)
-#elif defined(NO_TEAR_BY_REPAIR)
-#define torn_versions(n) (open_versions(n) & ~log[n].skipped)
-#else
-#define torn_versions(n) (open_versions(n) & ~(has_open_repair(n) -> 0 : log[n].skipped))
-#endif
 #ifdef NO_REJECTED_SET
 #define was_rejected(b) false
 #else
@@ -120,38 +104,71 @@ inline find_required(b) {
 #ifdef NO_REQUIRED_VERSION_BEFORE_TEAR
 #define lacked_required(n) false
 #else
-#define lacked_required(n) (held_sum[n] != required_sum && (held_sum[n] == UNKNOWN || held_position[n] < required_position))
+#define lacked_required(n) (held_sum[n] != required_sum && held_position[n] < required_position)
 #endif
 #define is_unresolved(n, b) (log[n].unresolved & BIT(b))
-#define is_known(n) (knows_own[n] || knows_other[n])
+/* A copy that matches an earlier version is stale, not torn. */
+#define is_stale(n) (knows_own[n] || knows_other[n])
+/* A sole node acknowledges a large write before its end is durable. Only its own copy can show that the write never happened. */
+#ifdef NO_POSSIBLY_ACKNOWLEDGED_WRITE
+#define may_lack_acknowledged_write(n) false
+#else
+#define may_lack_acknowledged_write(n) (!is_authority(n) && (block_versions[1 - n] & log[1 - n].uncertain & ~repairs) >> rank[n])
+#endif
+
+/* Such a copy was restored, even if the required version has fallen back to it. */
+#ifdef NO_OWN_VERSION_CHECK
+#define predates_own_version(n, b) false
+#else
+#define predates_own_version(n, b) (is_authority(n) && actual(n, b) != stored[n] && rank[n] <= held_position[n])
+#endif
 
 inline assess_copy(n, b) {
   newest = 0;
 #ifndef NO_LATER_RECORDS
   find_newest(is_later(authority_versions & matching[n]));
 #endif
-  rank[n] = (!is_present(n) -> 0 : (newest -> newest + 1 : (actual(n, b) == required_sum -> required_position + 1 : 0)));
+  rank[n] = (newest -> newest + 1 : (actual(n, b) == required_sum -> required_position + 1 : 0));
+  rank[n] = (is_readable(n) && !may_lack_acknowledged_write(n) && !predates_own_version(n, b) -> rank[n] : 0);
   knows_own[n] = actual(n, b) == stored[n] || (block_versions[n] & matching[n]);
   knows_other[n] = is_authority(1 - n) && (actual(n, b) == stored[1 - n] || (block_versions[1 - n] & matching[n]));
-  /* The copy may hold a write that no log lists, or a torn write after the required one. */
-  is_interrupted[n] = is_authority(n) && !was_rejected(b) && (
-    is_unresolved(n, b) && (!is_authority(1 - n) || log[1 - n].has_lost_records && (may_have_lost_write(1 - n, b) || !is_known(n))) ||
-    !lacked_required(n) && !is_known(n) && (is_later(torn_versions(n)) || is_unresolved(n, b) && is_later(open_versions(1 - n))))
+  is_torn[n] = is_authority(n) && is_readable(n) && !was_rejected(b) && !lacked_required(n) && !is_stale(n) &&
+    (is_later(open_versions(n)) || is_unresolved(n, b) && is_later(open_versions(1 - n)))
 }
 
-#define get_preference(n) (is_interrupted[n] -> 1 + 2 * !lacked_required(n) + !is_known(n) : 0)
+#ifdef NO_WAIT_FOR_UNREADABLE_COPY
+#define must_wait false
+#else
+#define must_wait (unreadable & (is_alone -> BIT(primary) : BOTH))
+#endif
+/* An excluded node's mark knows nothing of the writes that it has missed. */
+#ifdef NO_MARK_ON_EVERY_LISTED_NODE
+#define is_marked(b) ((log[primary].marked | (is_alone -> 0 : log[secondary].marked)) & BIT(b))
+#else
+#define is_marked(b) (log[primary].marked & (listed == BOTH -> log[secondary].marked : ALL_BLOCKS) & BIT(b))
+#endif
+/* A sole node keeps a marked block undecided, so that its peer's return can still settle it. */
+#if defined(NO_SECOND_COPY_FOR_MARKS)
+#define sole_marked_action KEEP
+#elif defined(NO_WAIT_FOR_MARKED_PEER)
+#define sole_marked_action REJECT
+#else
+#define sole_marked_action NO_VERDICT
+#endif
 
+/* The table of the accepted cases. */
 inline decide_without_good_copy(b) {
-  source = (get_preference(secondary) > get_preference(primary) -> secondary : primary);
+  source = (is_torn[secondary] && !is_torn[primary] -> secondary : primary);
   if
-  :: is_interrupted[source] -> is_reported = !are_equal(b)
-  :: !is_interrupted[source] && required_sum == UNKNOWN && (are_equal(b) || authorities != BOTH)
-  :: !is_interrupted[source] && required_sum == UNKNOWN && !are_equal(b) && authorities == BOTH -> action = REFER
+  :: must_wait -> action = NO_VERDICT
+  :: !must_wait && is_torn[source]
+  :: !must_wait && !is_torn[source] && is_marked(b) && !was_rejected(b) -> action = (is_alone -> sole_marked_action : KEEP)
   :: else -> action = REJECT
-  fi
+  fi;
+  is_unverified = action == KEEP
 }
 
-/* Sets action, source, decided_sum and is_reported. */
+/* Sets action, source, decided_sum and is_unverified. */
 inline decide(b) {
 #ifdef NO_AUTHORITIES
   authorities = (is_alone -> BIT(primary) : BOTH);
@@ -162,16 +179,12 @@ inline decide(b) {
   collect_evidence(0, b); collect_evidence(1, b);
   find_required(b);
   assess_copy(0, b); assess_copy(1, b);
-  action = KEEP; is_reported = 0;
+  action = KEEP; is_unverified = 0;
   source = (rank[secondary] > rank[primary] -> secondary : primary);
 #ifndef NO_SOLE_AUTHORITY_PREFERENCE
   source = (authorities == BIT(primary) && rank[primary] -> primary : source);
 #endif
-  if
-  :: has_conflict -> action = (are_equal(b) && (knows_own[0] || knows_own[1]) -> KEEP : REFER)
-  :: !has_conflict && !rank[source] -> decide_without_good_copy(b)
-  :: else
-  fi;
+  if :: !rank[source] -> decide_without_good_copy(b) :: else fi;
   action = (action == KEEP && !is_alone && !are_equal(b) -> OVERWRITE : action);
   decided_sum = (action == REJECT -> required_sum : actual(source, b))
 }

@@ -1,4 +1,4 @@
-/* Crashes, power loss, failed syncs and damage. A node restarts at once: its downtime is a period without steps. */
+/* Crashes, power loss, failed syncs, damage and restores. A node restarts at once: its downtime is a period without steps. */
 
 /* A write that was executing when its process ended is absent, complete or torn. */
 inline interrupt_write(n, p) {
@@ -42,12 +42,10 @@ inline count_fault(n) {
   fault_count++;
   if
   :: is_listed(n) || is_connected_mode ->
-     /* A secondary that outlives its link gives up the writes whose payload has not arrived. */
-     log[secondary].skipped = log[secondary].skipped | (n == primary -> log[secondary].in_flight & ~repairs : 0);
      abandon_writes(0); abandon_writes(1);
      guest_position[0] = 0; guest_position[1] = 0; repair_position = 0; repair_target = 0; end_flush();
      node[0].compared = 0; node[1].compared = 0; node[0].covered = 0; node[1].covered = 0;
-     uncompared = 0; lost_write_nodes = 0; mode = DISCONNECTED
+     uncompared = 0; mode = DISCONNECTED
   :: else
   fi;
   for (i : 0 .. 1) { if :: !can_fail -> commit_log(i) :: else fi };
@@ -62,15 +60,22 @@ inline check_unconfirmed_sync(n) {
     find_newest(log[n].completed & positions_of[i] & ~checksums_only);
     select_positions(node[n].image[i]);
 #ifdef NO_CHECK_UNDER_LATER_WRITE
-    selected = (log[n].incomplete & positions_of[i] & ~up_to(newest) -> -1 : selected);
+    selected = (log[n].unacknowledged & positions_of[i] & ~up_to(newest) -> -1 : selected);
 #endif
-    has_mismatch = has_mismatch || newest && !(selected & (BIT(newest) | log[n].incomplete & positions_of[i] & ~up_to(newest)))
+    has_mismatch = has_mismatch || newest && !(selected & (BIT(newest) | log[n].unacknowledged & positions_of[i] & ~up_to(newest)))
   };
   if :: has_mismatch -> log_failed_sync(n); node[n].is_up_to_date = 0; observe_unconfirmed_sync(n) :: else fi
 }
 
+inline start_image_check(n) {
+#if defined(RESTORE) && !defined(NO_UNCHECKED_IMAGE)
+  node[n].unchecked = ALL_BLOCKS;
+#endif
+  skip
+}
+
 inline restart_process(n, was_syncing) {
-  count_fault(n);
+  count_fault(n); start_image_check(n);
 #ifndef NO_SYNC_START_MARK
   if :: was_syncing -> check_unconfirmed_sync(n) :: else fi;
 #endif
@@ -79,28 +84,32 @@ inline restart_process(n, was_syncing) {
 
 inline fail_sync(n) {
   node[n].is_up_to_date = node[n].is_up_to_date && n == primary && requires_sync;
-  for (i : 0 .. LAST_BLOCK) {
-    find_newest(unsynced_in_table(n) & positions_of[i]);
-    log[n].table[i] = (newest -> sum_at[newest] : log[n].table[i])
-  };
 #ifndef NO_FAILED_SYNC_MARK
   log_failed_sync(n);
 #endif
   count_fault(n)
 }
 
-#define open_writes(l) ((log[l].in_flight | log[l].completed) & ~log_first | versions(l) & ~log[l].applied)
+#define open_writes(l) (log[l].in_flight | log[l].completed | versions(l) & ~log[l].applied)
 
 inline reboot(n) {
-  reopened_blocks = reopened_blocks | (listed == BIT(n) -> blocks_of(open_writes(DURABLE + n) & ~(log[n].in_flight | versions(n))) : 0);
+  observe_lost_results(n, blocks_of(open_writes(DURABLE + n) & ~(log[n].in_flight | versions(n))));
   copy_log(n, DURABLE + n); log_reboot(n);
 #ifndef NO_PEER_AFTER_REBOOT
   node[n].is_up_to_date = 0;
 #endif
-  count_fault(n); commit_log(n)
+  count_fault(n); start_image_check(n); commit_log(n); observe_reboot(n)
 }
 
-inline damage_block(n, b) {
+inline damage_block(n, b, content) {
   damaged_blocks = BIT(b); damaged_content = node[n].image[b];
-  node[n].image[b] = DAMAGED; node[n].media[b] = DAMAGED; node[n].cached[b] = 0
+  node[n].image[b] = content; node[n].media[b] = content; node[n].cached[b] = 0
+}
+
+/* While the node was down, block 0 of its image may have been put back to its first content. */
+inline restore_image(n) {
+#ifdef RESTORE
+  if :: d_step { !damaged_blocks && node[n].image[0] -> damage_block(n, 0, 0) } :: true fi;
+#endif
+  skip
 }

@@ -30,7 +30,7 @@
 #define can_sync_write(n) (is_serving && n == primary && (log[n].completed & log_first))
 #define can_sync(n) (can_sync_flush(n) || can_sync_write(n))
 #define is_idle (!guest_position[0] && !guest_position[1] && !repair_position)
-#define differences(n) (log[n].dirty | log[n].unresolved | blocks_of(records(n)))
+#define differences(n) (log[n].dirty | blocks_of(records(n)))
 #define can_fail (fault_count < FAULT_COUNT)
 #ifdef THREE_WRITE_SCENARIO
 /* Only W1(x), flush, W2(y), W3(x), and then a power loss of both nodes. */
@@ -38,12 +38,22 @@
 #define allows_flush (write_count == 1)
 #define allows_fault (write_count == 3 && fault_count == n)
 #define allows_recovery !can_fail
+#define allows_other_fault false
+#elif defined(OUTAGE)
+/* The first two faults are a power loss of both nodes. */
+#define allows_write true
+#define allows_flush true
+#define allows_fault (fault_count == n || fault_count >= 2)
+#define allows_recovery (fault_count >= 2)
+#define allows_other_fault (fault_count >= 2)
 #else
 #define allows_write true
 #define allows_flush true
 #define allows_fault true
 #define allows_recovery true
+#define allows_other_fault true
 #endif
+#define can_crash (can_fail && allows_other_fault)
 /* Requests after the last fault would show nothing new. */
 #define can_start_flush (can_fail && allows_flush && is_connected_mode && !is_flushing && !repair_position && (records(0) || records(1) || node[0].compared))
 
@@ -62,14 +72,33 @@ inline start_flush() {
   node[0].covered = node[0].compared; node[1].covered = node[1].compared; node[0].compared = 0; node[1].compared = 0
 }
 
-/* The peer's log names every write that this node's may have lost. */
+/* The log of a node that kept its tail, or that the witness lists alone, names every write. */
+#ifdef NO_COMPLETE_LOG_WHEN_ALONE
+#define may_have_unlisted_writes (log[0].has_lost_records && log[1].has_lost_records)
+#else
+#define may_have_unlisted_writes (log[0].has_lost_records && log[1].has_lost_records && listed == BOTH)
+#endif
+#ifdef NO_MARKS_ON_BOTH
+#define stores_marks(n) (n == primary)
+#else
+#define stores_marks(n) true
+#endif
+hidden byte united_marks;
 inline join_peer(n) {
-  log[n].unresolved = log[n].unresolved & (log[1 - n].has_lost_records -> ALL_BLOCKS : log[1 - n].dirty | log[1 - n].unresolved);
+  log[n].marked = log[n].marked | (stores_marks(n) -> united_marks : 0);
+  log[n].unresolved = log[n].unresolved & uncompared;
   commit_log(n)
 }
 
+inline connect_nodes() {
+  mode = MERGING; log_connection(0); log_connection(1);
+  uncompared = differences(0) | differences(1);
+  united_marks = (may_have_unlisted_writes -> log[0].unresolved | log[1].unresolved : 0);
+  join_peer(0); join_peer(1)
+}
+
 inline finish_merge(n) {
-  sync_image(n); log[n].has_lost_writes = 0; log[n].has_lost_records = 0; forget_blocks(n, ALL_BLOCKS); commit_log(n); node[n].is_up_to_date = 1
+  sync_image(n); log[n].has_lost_records = 0; forget_blocks(n, ALL_BLOCKS); commit_log(n); node[n].is_up_to_date = 1
 }
 
 #ifdef NO_SYNC_BEFORE_ACKNOWLEDGEMENT
@@ -87,6 +116,14 @@ inline acknowledge(b) {
   :: else
   fi
 }
+
+#ifdef NO_DECISION_BEFORE_READ
+#define awaits_decision(b) (uncompared & BIT(b))
+#else
+#define awaits_decision(b) ((uncompared | (is_alone -> 0 : log[primary].marked)) & BIT(b))
+#endif
+#define can_reconcile(b) (is_serving && !is_locked(b) && !repair_position && !is_flushing)
+#define matches_table(n, b) (!(log[n].completed & positions_of[b]) && actual(n, b) == log[n].table[b] && !is_rejected(n, b))
 
 inline acknowledge_all() { acknowledge(0); acknowledge(LAST_BLOCK) }
 
@@ -106,12 +143,22 @@ end:
   :: d_step { can_apply(0, own_position) -> complete_write(0, own_position); acknowledge(b) }
   :: d_step { can_apply(1, own_position) -> complete_write(1, own_position); acknowledge(b) }
 
-  /* A block that awaits a comparison or fails its checksum is reconciled. Any other is read as it is. */
-  :: d_step { is_serving && !is_locked(b) && !repair_position && !is_flushing -> reconcile(b); acknowledge_all() }
+  /* A guest's read, the merge, the background comparison and the scan of an image all reconcile a block. */
+  :: d_step { can_reconcile(b) -> unreadable = 0; reconcile(b); acknowledge_all() }
+#ifdef READ_ERRORS
+  :: d_step { can_reconcile(b) && !has_failed_read -> has_failed_read = 1; unreadable = BIT(0); reconcile(b); acknowledge_all() }
+  :: d_step { can_reconcile(b) && !has_failed_read -> has_failed_read = 1; unreadable = BIT(1); reconcile(b); acknowledge_all() }
+#endif
+  /* A read that needs no decision asks only the primary's disk. */
+  :: d_step { can_reconcile(b) && !awaits_decision(b) && matches_table(primary, b) ->
+       source = primary; is_unverified = 0; check_served_content(b); observe_read(b, actual(primary, b)) }
   :: d_step { repair_position && block_at(repair_position) == b && !(log[repair_target].in_flight & BIT(repair_position)) -> finish_repair(b) }
 #ifdef DAMAGE
-  :: d_step { !damaged_blocks -> damage_block(0, b) }
-  :: d_step { !damaged_blocks -> damage_block(1, b) }
+  :: d_step { !damaged_blocks -> damage_block(0, b, DAMAGED) }
+  :: d_step { !damaged_blocks -> damage_block(1, b, DAMAGED) }
+#endif
+#ifdef DOUBLE_DAMAGE
+  :: d_step { !damaged_blocks && actual(0, b) == actual(1, b) -> damage_block(0, b, DAMAGED); damage_block(1, b, DAMAGED) }
 #endif
   od
 }
@@ -124,7 +171,7 @@ end:
 
   /* A guest's flush is a checkpoint that also orders the writes. */
   :: d_step { can_start_flush ->
-       start_flush(); is_barrier = 1;
+       start_flush(); is_barrier = 1; observe_flush_start();
        if :: BLOCK_COUNT == 2 && !fault_count -> barrier_write_count = write_count; later_writes = 0 :: else fi }
 #ifdef CHECKPOINTS
   :: d_step { can_start_flush -> start_flush() }
@@ -136,16 +183,13 @@ end:
        end_flush() }
 
   /* A connection begins with a merge, and a rejoin ends it. */
-  :: d_step { !is_connected_mode && is_idle && allows_recovery ->
-       mode = MERGING; log_connection(0); log_connection(1);
-       lost_write_nodes = log[0].has_lost_writes | log[1].has_lost_writes << 1;
-       join_peer(0); join_peer(1); uncompared = differences(0) | differences(1) }
+  :: d_step { !is_connected_mode && is_idle && allows_recovery -> connect_nodes() }
   :: d_step { mode == MERGING && is_idle && !is_flushing && !uncompared && (!node[0].compared || !can_fail) ->
-       finish_merge(0); finish_merge(1); lost_write_nodes = 0; listed = BOTH; mode = MIRRORING }
+       finish_merge(0); finish_merge(1); observe_rejoin(); listed = BOTH; mode = MIRRORING }
   :: d_step { mode == EXCLUDING -> listed = BIT(primary); node[secondary].is_up_to_date = 0; observe_exclusion(); mode = DISCONNECTED }
   :: d_step { mode == DISCONNECTED && listed != BOTH ->
        if :: log[primary].completed & log_first -> sync_image(primary) :: else fi;
-       mode = STANDALONE; uncompared = log[primary].unresolved | blocks_of(versions(primary) & ~log[primary].applied) }
+       mode = STANDALONE; uncompared = blocks_of(versions(primary) & ~log[primary].applied) }
   od
 }
 
@@ -172,14 +216,12 @@ end:
 #endif
        log[n].is_connected = 0; log[n].has_intent = 0; commit_log(n); primary = n; mode = EXCLUDING }
 
-#ifndef THREE_WRITE_SCENARIO
-  :: d_step { can_fail && is_connected_mode && n == primary -> count_fault(n) }
-  :: atomic { can_fail && (is_listed(n) || is_connected_mode) -> interrupt_writes(n); d_step { restart_process(n, false) } }
-  :: atomic { can_fail && can_sync(n) -> if :: lose_cache(n) :: true fi; interrupt_writes(n); d_step { restart_process(n, true) } }
-  :: atomic { can_fail && can_sync(n) -> lose_cache(n); d_step { fail_sync(n) } }
-#endif
-  /* The commit of a sync in progress, or of a timer, may have included the whole tail. */
-  :: atomic { can_fail && allows_fault -> interrupt_writes(n); lose_cache(n); if :: d_step { commit_log(n) } :: true fi; d_step { reboot(n) } }
+  :: d_step { can_crash && is_connected_mode && n == primary -> count_fault(n) }
+  :: atomic { can_crash && (is_listed(n) || is_connected_mode) -> interrupt_writes(n); d_step { restart_process(n, false) }; restore_image(n) }
+  :: atomic { can_crash && can_sync(n) -> if :: lose_cache(n) :: true fi; interrupt_writes(n); d_step { restart_process(n, true) } }
+  :: atomic { can_crash && can_sync(n) -> lose_cache(n); d_step { fail_sync(n) } }
+  /* The commit of a sync in progress, or the background commit, may have included the whole tail. */
+  :: atomic { can_fail && allows_fault -> interrupt_writes(n); lose_cache(n); if :: d_step { commit_log(n) } :: true fi; d_step { reboot(n) }; restore_image(n) }
 #ifdef EARLY_COMMITS
   :: d_step { is_serving -> commit_log(n) }
 #endif

@@ -15,7 +15,7 @@ inline set_checksum(n, b) {
   :: is_present(n) && decided_sum != UNKNOWN &&
        (stored[n] != decided_sum || is_rejected(n, b) != (action == REJECT)) ->
      start_repair(n, b, true); complete_write(n, last_position);
-     if :: is_alone || action == REJECT -> commit_log(n); sync_image(n) :: else fi
+     if :: n == primary && requires_sync || action == REJECT -> commit_log(n); sync_image(n) :: else fi
   :: else
   fi
 }
@@ -25,26 +25,30 @@ inline mark_compared(b) {
   :: (uncompared & BIT(b)) && is_alone ->
      log[primary].unresolved = log[primary].unresolved & ~BIT(b); log[primary].dirty = log[primary].dirty | BIT(b);
      remove_versions(primary, positions_of[b])
-  :: (uncompared & BIT(b)) && !is_alone ->
+  :: ((uncompared | log[0].marked | log[1].marked) & BIT(b)) && !is_alone ->
      node[0].compared = node[0].compared | BIT(b); node[1].compared = node[1].compared | BIT(b);
 #ifdef NO_CHECKPOINT_BEFORE_FORGETTING
-     forget_blocks(0, BIT(b)); forget_blocks(1, BIT(b))
+     forget_compared_blocks(0, BIT(b)); forget_compared_blocks(1, BIT(b))
 #endif
   :: else
   fi;
-  uncompared = uncompared & ~BIT(b)
+  uncompared = uncompared & ~BIT(b);
+  node[primary].unchecked = node[primary].unchecked & ~BIT(b);
+  node[secondary].unchecked = node[secondary].unchecked & ~(is_alone -> 0 : BIT(b))
 }
 
 inline reconcile(b) {
   decide(b);
+  if :: action == OVERWRITE -> check_overwrite(b) :: else fi;
   if :: action >= REJECT -> check_failed_read(b) :: else -> check_served_content(b) fi;
   if
+  :: action == NO_VERDICT
   :: action == OVERWRITE ->
 #ifdef NO_TARGET_BEFORE_SOURCE
      set_checksum(source, b);
 #endif
      repair_target = 1 - source; start_repair(repair_target, b, false); repair_position = last_position;
-     /* The ambiguous cases have no valid content to hold on to. */
+     /* The accepted cases have no valid content to hold on to. */
      valid[b] = valid[b] | BIT(decided_sum); valid_flushed[b] = valid_flushed[b] | BIT(decided_sum)
   :: action == KEEP -> set_checksum(0, b); set_checksum(1, b); observe_read(b, decided_sum); mark_compared(b)
   :: else -> set_checksum(0, b); set_checksum(1, b); mark_compared(b)

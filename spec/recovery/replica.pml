@@ -3,12 +3,11 @@
 inline copy_log(to, from) {
   log[to].table[0] = log[from].table[0]; log[to].table[LAST_BLOCK] = log[from].table[LAST_BLOCK];
   log[to].in_flight = log[from].in_flight; log[to].completed = log[from].completed; log[to].synced = log[from].synced;
-  log[to].applied = log[from].applied; log[to].incomplete = log[from].incomplete;
-  log[to].unconfirmed = log[from].unconfirmed; log[to].dropped = log[from].dropped; log[to].skipped = log[from].skipped;
+  log[to].applied = log[from].applied; log[to].unacknowledged = log[from].unacknowledged;
+  log[to].uncertain = log[from].uncertain; log[to].marked = log[from].marked;
   log[to].dirty = log[from].dirty; log[to].unresolved = log[from].unresolved; log[to].rejected = log[from].rejected;
   log[to].checkpoint = log[from].checkpoint; log[to].has_intent = log[from].has_intent;
-  log[to].is_connected = log[from].is_connected; log[to].has_lost_writes = log[from].has_lost_writes;
-  log[to].has_lost_records = log[from].has_lost_records
+  log[to].is_connected = log[from].is_connected; log[to].has_lost_records = log[from].has_lost_records
 }
 
 /* After the last fault the durable logs have no effect, and keeping them constant saves states. */
@@ -16,8 +15,8 @@ hidden byte committed;
 inline commit_log(n) { committed = (can_fail -> n : EMPTY_LOG); copy_log(DURABLE + n, committed) }
 
 #define remove_versions(n, positions) remaining = ~(positions); \
-  log[n].applied = log[n].applied & remaining; log[n].incomplete = log[n].incomplete & remaining; \
-  log[n].unconfirmed = log[n].unconfirmed & remaining; log[n].dropped = log[n].dropped & remaining; log[n].skipped = log[n].skipped & remaining
+  log[n].applied = log[n].applied & remaining; log[n].unacknowledged = log[n].unacknowledged & remaining; \
+  log[n].uncertain = log[n].uncertain & remaining
 
 inline record_write(n, p) {
   if
@@ -58,6 +57,9 @@ inline store_sums(n) {
     if
     :: newest ->
        log[n].table[i] = sum_at[newest]; remove_versions(n, positions_of[i] & up_to(newest));
+#ifndef NO_UNMARKING_BY_WRITE
+       log[n].marked = log[n].marked & ~BIT(i);
+#endif
        log[n].unresolved = log[n].unresolved & ~BIT(i)
     :: else
     fi
@@ -76,23 +78,13 @@ inline finish_sync(n) {
   log[n].synced = (log[n].synced | log[n].completed) & ~(n == primary -> unmirrored : 0); log[n].completed = 0
 }
 
-inline sync_image(n) {
-  write_back(n);
-#ifndef NO_RESULT_BEFORE_ACKNOWLEDGEMENT
-  /* The sync of a write that has no second copy ends only when its result is durable. */
-  if :: n == primary && (log[n].completed & log_first) -> finish_sync(n); commit_log(n) :: else -> finish_sync(n) fi
-#else
-  finish_sync(n)
-#endif
-}
+inline sync_image(n) { write_back(n); finish_sync(n) }
 
 /* Turns records into versions of the given outcome. */
 #define retain(n, positions, outcome) \
   log[n].dirty = log[n].dirty | blocks_of(positions); log[n].outcome = log[n].outcome | (positions) & ~checksums_only
 
-inline abandon_writes(n) { retain(n, log[n].in_flight, incomplete); log[n].in_flight = 0 }
-
-#define has_acknowledged_unsynced(n) ((log[n].completed & ~(repairs | (n == primary -> log_first : 0))) != 0)
+inline abandon_writes(n) { retain(n, log[n].in_flight, unacknowledged); log[n].in_flight = 0 }
 
 /* A write that changes only checksums has no data to lose. */
 hidden short data_writes;
@@ -106,20 +98,13 @@ inline keep_checksum_writes(n) {
 
 inline log_failed_sync(n) {
   keep_checksum_writes(n);
-  log[n].has_lost_writes = log[n].has_lost_writes || has_acknowledged_unsynced(n);
-  retain(n, log[n].completed, dropped); log[n].completed = 0
+  retain(n, log[n].completed, uncertain); log[n].completed = 0
 }
 
 inline log_reboot(n) {
   keep_checksum_writes(n);
-  log[n].has_lost_writes = log[n].has_lost_writes || has_acknowledged_unsynced(n);
-#ifndef NO_LOST_WRITES_MARK
-  log[n].has_lost_writes = log[n].has_lost_writes || log[n].is_connected;
-  log[n].has_lost_records = log[n].has_lost_writes;
-#endif
-  /* No guest has seen such a write end. */
-  selected = (log[n].completed | log[n].in_flight) & (n == primary -> log_first : 0);
-  retain(n, selected, incomplete); retain(n, (log[n].completed | log[n].in_flight) & ~selected, unconfirmed);
+  log[n].has_lost_records = log[n].has_lost_records || log[n].is_connected;
+  retain(n, log[n].completed | log[n].in_flight, uncertain);
   log[n].completed = 0; log[n].in_flight = 0;
   log[n].unresolved = log[n].unresolved | (log[n].has_intent -> ALL_BLOCKS : 0); log[n].has_intent = 0
 }
@@ -141,7 +126,9 @@ inline forget_blocks(n, blocks) {
   remove_versions(n, ((blocks) & 1) * positions_of[0] | ((blocks) >> 1) * positions_of[1])
 }
 
+inline forget_compared_blocks(n, blocks) { forget_blocks(n, blocks); log[n].marked = log[n].marked & ~(blocks) }
+
 inline finish_checkpoint(n) {
   log[n].checkpoint = flush_position; log[n].synced = log[n].synced & ~up_to(flush_position);
-  forget_blocks(n, node[n].covered); node[n].covered = 0
+  forget_compared_blocks(n, node[n].covered); node[n].covered = 0
 }

@@ -4,6 +4,9 @@
 #define WRITE_COUNT 3
 #define BLOCK_COUNT 2
 #endif
+#if defined(OUTAGE) && !defined(FAULT_COUNT)
+#define FAULT_COUNT 3
+#endif
 #ifndef WRITE_COUNT
 #define WRITE_COUNT 2
 #endif
@@ -41,14 +44,15 @@ short repairs, checksums_only, rejections, log_first, unmirrored;
 
 /* What the entries of a write log add up to: replica.logState. */
 typedef Log {
-  byte table[BLOCK_COUNT];                         /* the checksums of synced writes */
-  short in_flight, completed, synced;              /* records */
-  short applied, incomplete, unconfirmed, dropped; /* versions, which await a comparison */
-  short skipped;                                   /* the incomplete ones that never reached the disk */
-  byte dirty, unresolved, rejected;                /* block sets */
+  byte table[BLOCK_COUNT];                  /* the checksums of synced writes */
+  short in_flight, completed, synced;       /* records */
+  short applied, unacknowledged, uncertain; /* versions, which await a comparison */
+  byte dirty, rejected;                     /* block sets */
+  byte unresolved;                          /* blocks whose records a reboot may have erased, until the next merge ends */
+  byte marked;                              /* blocks that may hold a write that no log lists */
   byte checkpoint;
-  bit has_intent;                                  /* one intent region covers all blocks */
-  bit is_connected = 1, has_lost_writes, has_lost_records
+  bit has_intent;                           /* one intent region covers all blocks */
+  bit is_connected = 1, has_lost_records
 }
 /* log[n] includes the volatile tail of node n, and log[DURABLE + n] does not. */
 #define DURABLE 2
@@ -60,6 +64,7 @@ typedef Node {
   byte media[BLOCK_COUNT];  /* the content at the last sync */
   byte cached[BLOCK_COUNT]; /* the contents written since then */
   byte compared, covered;   /* blocks whose comparison awaits a checkpoint, or the one in progress */
+  byte unchecked;           /* blocks that the scan of an unchecked image has yet to read */
   bit is_up_to_date = 1, is_flush_synced
 }
 Node node[2];
@@ -77,7 +82,6 @@ byte mode = MIRRORING, primary = 0, listed = BOTH;
 
 /* The primary's process. */
 byte uncompared;        /* blocks that await the merge, or on a sole node a check against the log */
-byte lost_write_nodes;  /* has_lost_writes of each node when they connected */
 byte guest_position[2]; /* by block: the guest write that holds its lock */
 byte repair_position;   /* the repair that holds its block's lock */
 bit repair_target;
@@ -85,6 +89,7 @@ byte flush_position;    /* the flush or checkpoint in progress */
 bit is_flushing, is_barrier;
 
 byte write_count, fault_count;
+bit has_failed_read;
 
 #define secondary (1 - primary)
 #define is_listed(n) (listed & BIT(n))
@@ -92,7 +97,7 @@ byte write_count, fault_count;
 #define is_serving (is_connected_mode || mode == STANDALONE)
 #define is_locked(b) (guest_position[b] || repair_position && block_at(repair_position) == (b))
 #define records(n) (log[n].in_flight | log[n].completed | log[n].synced)
-#define versions(n) (log[n].applied | log[n].incomplete | log[n].unconfirmed | log[n].dropped)
+#define versions(n) (log[n].applied | log[n].unacknowledged | log[n].uncertain)
 
 hidden byte i, j, newest;
 hidden short selected, remaining;
