@@ -52,25 +52,32 @@ create_run_directory() {
   sync --file-system -- "$run_directory" # The removal of the previous system's images must not disturb this run.
 }
 
-# prepare_nodes [CLUSTER_FLAG...] creates a stopped pair without volumes. It applies CHECKSUM_CACHE_SIZE,
-# and moves the mapped files of the run directories to tmpfs, where they are in production.
-prepare_nodes() {
+# configure_nodes DIRECTORY applies CHECKSUM_CACHE_SIZE to a stopped pair, and moves the mapped files
+# of its run directories to DIRECTORY on tmpfs, where they are in production.
+configure_nodes() {
   local node node_directory
-  volatile_directory=$(mktemp --directory --tmpdir="${TMPFS_DIRECTORY:-/dev/shm}" twindisk-bench.XXXXXX)
-  "$BIN_DIRECTORY/twindisk" cluster up --dir "$run_directory" --volumes 0 "$@" >&2
-  "$BIN_DIRECTORY/twindisk" cluster down --dir "$run_directory" >&2
   for node in a b; do
     node_directory=$run_directory/pair0/$node
     [[ -z ${CHECKSUM_CACHE_SIZE:-} ]] ||
       sed -i -e "1i checksum_cache_size = '$CHECKSUM_CACHE_SIZE'" -e '/^checksum_cache_size/d' "$node_directory/node.toml"
     mkdir -p -- "$node_directory/volatile"
-    mv -- "$node_directory/volatile" "$volatile_directory/$node"
-    ln -s -- "$volatile_directory/$node" "$node_directory/volatile"
-    if [[ -n $loop_directory ]]; then
-      # A node takes moved metadata for a copy, so the pair and its witness start again without state.
-      rm -rf -- "$node_directory/metadata" "${volatile_directory:?}/$node"/* "$run_directory/witness/etcd"
-      sed -i "s|^data_directory.*|data_directory = '$loop_directory/disks/$node'|" "$node_directory/node.toml"
-    fi
+    mv -- "$node_directory/volatile" "$1/$node"
+    ln -s -- "$1/$node" "$node_directory/volatile"
+  done
+}
+
+# prepare_nodes [CLUSTER_FLAG...] creates a stopped pair without volumes, with its data on the loop disks if there are any.
+prepare_nodes() {
+  local node
+  volatile_directory=$(mktemp --directory --tmpdir="${TMPFS_DIRECTORY:-/dev/shm}" twindisk-bench.XXXXXX)
+  "$BIN_DIRECTORY/twindisk" cluster up --dir "$run_directory" --volumes 0 "$@" >&2
+  "$BIN_DIRECTORY/twindisk" cluster down --dir "$run_directory" >&2
+  configure_nodes "$volatile_directory"
+  [[ -n $loop_directory ]] || return 0
+  for node in a b; do
+    # A node takes moved metadata for a copy, so the pair and its witness start again without state.
+    rm -rf -- "$run_directory/pair0/$node/metadata" "${volatile_directory:?}/$node"/* "$run_directory/witness/etcd"
+    sed -i "s|^data_directory.*|data_directory = '$loop_directory/disks/$node'|" "$run_directory/pair0/$node/node.toml"
   done
 }
 

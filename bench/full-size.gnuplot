@@ -1,0 +1,17 @@
+# Plots load.tsv of full-size.sh. Usage: gnuplot -c full-size.gnuplot load.tsv >load.svg
+set terminal svg size 900,800 background 'white'
+set multiplot layout 3,1
+set style data lines
+set key outside right top
+set rmargin 24
+set lmargin 12
+set grid
+set yrange [0:*]
+set ylabel 'Latency, µs'
+plot ARG1 using 'minutes':'write_p99' title 'write p99', '' using 'minutes':'read_p99' title 'read p99'
+set ylabel 'Anonymous memory, MiB'
+plot ARG1 using 'minutes':'primary_mib' title 'primary', '' using 'minutes':'secondary_mib' title 'secondary'
+set ylabel 'MB/s'
+set xlabel 'Minutes'
+plot ARG1 using 'minutes':'read_mb_s' title 'metadata reads', '' using 'minutes':'write_mb_s' title 'metadata writes', \
+  '' using 'minutes':'verify_mb_s' title 'verify'

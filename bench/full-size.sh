@@ -1,0 +1,130 @@
+#!/usr/bin/env bash
+# Runs a pair with 40 x 100 GB of non-zero, checksummed data. It needs root, 20 GB in DIRECTORY for the
+# checksum tables and logs, and memory for twice TOUCHED. Every image consists of reflinks to one random
+# seed file, on XFS on loop devices in memory, so only the blocks that guests write take space.
+#
+# Usage: full-size.sh up|load|cycle|down DIRECTORY
+#   up     Creates the images, and adopts them. That reads all of them, and takes half an hour or more.
+#   load   Runs peak for MINUTES (60) beside verify at its default pace, and writes DIRECTORY/load.tsv.
+#          `gnuplot -c bench/full-size.gnuplot DIRECTORY/load.tsv >load.svg` plots it.
+#   cycle  Runs a whole verify cycle beside the same load, and prints its time and the guests' result.
+#   down   Stops the pair, and removes DIRECTORY.
+set -euo pipefail
+# shellcheck source=bench/common.sh
+source "$(dirname -- "$0")/common.sh"
+
+readonly SEED_BYTES=$((16 << 20)) SAMPLE_SECONDS=30
+# One thread serves a loop device, so each node has several.
+readonly FILE_SYSTEM_COUNT=4
+mode=${1:-} minutes=${MINUTES:-60} guest_pid=
+require_value MODE "$mode" 'up|load|cycle|down'
+require_value DIRECTORY "${2:-}" '.+'
+require_value MINUTES "$minutes" '[1-9][0-9]*'
+run_directory=$(realpath --canonicalize-missing -- "$2")
+twindisk=$BIN_DIRECTORY/twindisk config=$run_directory/pair0/a/node.toml
+trap '[[ -z $guest_pid ]] || kill "$guest_pid"' EXIT
+
+list_volumes() { seq --format 'vm%02g' 0 $((VOLUMES - 1)); }
+
+# create_file_system NAME mounts images-NAME, with a template image in it.
+create_file_system() {
+  local images=$run_directory/images-$1 backing_file=$run_directory/memory/$1.img offset
+  truncate --size 32G "$backing_file"
+  mkfs.xfs -q -m reflink=1 "$backing_file"
+  mount --mkdir -o loop "$backing_file" "$images"
+  cp "$run_directory/memory/seed" "$images/seed"
+  for ((offset = 0; offset < VOLUME_BYTES; offset += SEED_BYTES)); do
+    echo "reflink -q $images/seed 0 $offset $SEED_BYTES"
+  done | xfs_io -f "$images/template" >/dev/null
+  truncate --size "$VOLUME_BYTES" "$images/template"
+}
+
+run_up() {
+  local index=0 volume node images paths pid adoption_pids=()
+  [[ ! -e $run_directory ]] || exit_with_error "DIRECTORY $run_directory exists"
+  "$twindisk" cluster up --dir "$run_directory" --volumes 0
+  "$twindisk" cluster down --dir "$run_directory"
+  mount --mkdir -t tmpfs -o size=90% tmpfs "$run_directory/memory"
+  head --bytes "$SEED_BYTES" /dev/urandom >"$run_directory/memory/seed"
+  configure_nodes "$run_directory/memory"
+  "$twindisk" cluster up --dir "$run_directory" --volumes 0
+  for volume in $(list_volumes); do
+    paths=()
+    for node in a b; do
+      images=$run_directory/images-$node$((index % FILE_SYSTEM_COUNT))
+      [[ -d $images ]] || create_file_system "$node$index"
+      cp --reflink=always "$images/template" "$images/$volume.img"
+      paths+=("--path-$node" "$images/$volume.img")
+    done
+    "$twindisk" volume adopt "$volume" "${paths[@]}" --config "$config" &
+    adoption_pids+=($!)
+    index=$((index + 1))
+  done
+  for pid in "${adoption_pids[@]}"; do wait "$pid"; done
+  until get_status a .can_fail_over >/dev/null; do sleep 5; done
+}
+
+# start_guests DURATION
+start_guests() {
+  : >"$run_directory/progress.log"
+  "$GUEST_PROGRAM" --node-dir "$run_directory/pair0/a" --volumes "$VOLUMES" --profile peak --touched "${TOUCHED:-4GiB}" --prefill \
+    --any-initial-data --duration "$1" --json-file "$run_directory/result.json" "${EXTRA_GUEST_FLAGS[@]}" 2>"$run_directory/progress.log" &
+  guest_pid=$!
+  TIMEOUT_SECONDS=600 wait_until is_measuring "$run_directory/progress.log"
+}
+
+wait_for_guests() {
+  wait "$guest_pid"
+  guest_pid=
+}
+
+# print_sample prints, as JSON, each node's anonymous memory and the counters of the disk that holds the metadata.
+print_sample() {
+  local node fields memory_kib=()
+  for node in a b; do
+    memory_kib+=("$(awk '$1 == "RssAnon:" { print $2 }' "/proc/$(<"$run_directory/pair0/$node/node.pid")/status")")
+  done
+  read -ra fields <"/sys/dev/block/$(stat --format %Hd:%Ld "$run_directory")/stat"
+  echo "{\"time\": $EPOCHREALTIME, \"memory_kib\": [${memory_kib[0]}, ${memory_kib[1]}], \"read_sectors\": ${fields[2]},
+    \"write_sectors\": ${fields[6]}, \"verified_bytes\": $(get_status a .verify.read_bytes)}"
+}
+
+run_load() {
+  local index
+  start_guests 1000h
+  print_sample >"$run_directory/samples.json"
+  kill -USR2 "$guest_pid"
+  for ((index = 0; index < minutes * 60 / SAMPLE_SECONDS; index++)); do
+    sleep "$SAMPLE_SECONDS"
+    kill -USR2 "$guest_pid"
+    print_sample >>"$run_directory/samples.json"
+  done
+  kill -USR1 "$guest_pid"
+  wait_for_guests
+  jq --raw-output --slurpfile samples "$run_directory/samples.json" '
+    ["minutes", "write_p99", "write_p999", "read_p99", "primary_mib", "secondary_mib", "read_mb_s", "write_mb_s", "verify_mb_s"],
+    ( range(1; $samples | length) as $index | $samples[$index - 1:$index + 1] as [$before, $after]
+    | def get_rate($name): ($after[$name] - $before[$name]) / ($after.time - $before.time) / 1e6;
+      [($after.time - $samples[0].time) / 60, (.segments[$index] | .write.p99_us, .write.p999_us, .read.p99_us),
+        $after.memory_kib[] / 1024, get_rate("read_sectors", "write_sectors") * 512, get_rate("verified_bytes")]
+    | map(. * 100 | round / 100))
+    | @tsv' "$run_directory/result.json" >"$run_directory/load.tsv"
+}
+
+run_cycle() {
+  start_guests 1000h
+  local start_time=$EPOCHSECONDS
+  # A scan yields to its own volume's guest, so all volumes run at once.
+  list_volumes | xargs -P "$VOLUMES" -I VOLUME "$twindisk" verify run VOLUME --config "$config" >&2
+  echo "Compared $((VOLUMES * VOLUME_BYTES)) bytes in $((EPOCHSECONDS - start_time)) s."
+  kill -USR1 "$guest_pid"
+  wait_for_guests
+}
+
+run_down() {
+  "$twindisk" cluster down --dir "$run_directory"
+  umount "$run_directory"/images-* "$run_directory/memory"
+  rm -rf --one-file-system -- "$run_directory"
+}
+
+"run_$mode"
