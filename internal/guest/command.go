@@ -97,6 +97,7 @@ func NewCommand() *cobra.Command {
 
 	flags.StringArrayVar(&line.serverPIDs, "server-pid", nil, "[NAME=]PID[,PID...] whose cores and memory to report; repeatable")
 	flags.StringVar(&c.RecordPath, "record", "", "file that receives each request and reply as a line of JSON")
+	flags.DurationVar(&c.SlowThreshold, "slow-threshold", 0, "list the requests that take longer than this in the JSON result")
 	flags.BoolVar(&line.isJSON, "json", false, "print the result as JSON")
 	flags.StringVar(&line.jsonPath, "json-file", "", "file that also receives the result as JSON")
 	flags.BoolVar(&line.isQuiet, "quiet", false, "print no progress")

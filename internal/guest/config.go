@@ -34,6 +34,7 @@ type config struct {
 	Client                                       client.Options
 
 	Duration, Warmup, StallTimeout       time.Duration
+	SlowThreshold                        time.Duration
 	Prefill, ReadBack, Mutate, Reconnect bool
 	Tolerance                            content.Tolerance
 	ProcessCount, ThreadCount            int

@@ -19,6 +19,7 @@ type operation struct {
 	access workload.Access
 	// scheduled is the start of the latency. A flush inherits it from the write before it.
 	scheduled time.Duration
+	submitted time.Duration
 	serial    uint64
 	// isSweep marks the requests of prefill and read-back, which are not measured.
 	isSweep, isLent bool
@@ -83,7 +84,7 @@ func (op *operation) submit(now time.Duration) {
 	}
 	vm.outstandingCount++
 	vm.submittedCount++
-	op.serial = vm.submittedCount
+	op.serial, op.submitted = vm.submittedCount, now
 	if op.Op == client.OpRead {
 		vm.model.BeginRead(&op.read, getRange(op.access))
 	}
@@ -117,6 +118,7 @@ func (op *operation) complete(*client.Request) {
 	} else {
 		vm.noteProgress(now)
 		op.recordSuccess(now)
+		op.recordIfSlow(now)
 		if op.Op == client.OpWrite && op.access.FlushAfter {
 			flush := vm.newOperation(client.OpFlush)
 			flush.scheduled, flush.isSweep, flush.UsesSideQueue = op.scheduled, op.isSweep, op.UsesSideQueue

@@ -62,8 +62,9 @@ type Result struct {
 	Guests           []GuestResult  `json:"guests"`
 	Servers          []ServerResult `json:"servers"`
 	// KernelCores is the CPU use of all kernel threads of the machine in the measured window.
-	KernelCores float64         `json:"kernel_cores"`
-	Segments    []SegmentResult `json:"segments,omitempty"`
+	KernelCores  float64         `json:"kernel_cores"`
+	Segments     []SegmentResult `json:"segments,omitempty"`
+	SlowRequests []SlowRequest   `json:"slow_requests,omitempty"`
 }
 
 func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
@@ -97,6 +98,7 @@ func (c *coordinator) buildResult() *Result {
 			merged[kind].Merge(hdrhistogram.Import(snapshot))
 		}
 		result.Guests = append(result.Guests, summary.Guests...)
+		result.SlowRequests = append(result.SlowRequests, summary.SlowRequests...)
 		result.Problems = append(result.Problems, summary.Problems...)
 	}
 	result.Segments = summarizeSegments(c.window, summaries)

@@ -37,3 +37,13 @@ func TestFilesProtocolWritesBothCopies(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, string(first) == string(second), "the copies differ")
 }
+
+func TestSlowThresholdListsSlowerRequests(t *testing.T) {
+	daemon, _ := startDaemon(t)
+	result, err := startGuest(t, "--node-dir", daemon.Directory, "--slow-threshold=1ns")()
+	require.NoError(t, err)
+	require.Len(t, result.SlowRequests, int(result.Write.Count+result.Read.Count+result.WriteFlush.Count))
+	result, err = startGuest(t, "--node-dir", daemon.Directory, "--slow-threshold=1h")()
+	require.NoError(t, err)
+	require.Empty(t, result.SlowRequests)
+}

@@ -78,9 +78,10 @@ const maxProblemCount = 10
 // loopSummary is an event loop's contribution to the result.
 type loopSummary struct {
 	// Measured counts the completions within the measured window.
-	Measured   counts
-	Histograms [latencyKindCount]*hdrhistogram.Snapshot
-	Segments   [][latencyRead + 1]*hdrhistogram.Snapshot
-	Guests     []GuestResult
-	Problems   []string
+	Measured     counts
+	Histograms   [latencyKindCount]*hdrhistogram.Snapshot
+	Segments     [][latencyRead + 1]*hdrhistogram.Snapshot
+	SlowRequests []SlowRequest
+	Guests       []GuestResult
+	Problems     []string
 }
