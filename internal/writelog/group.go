@@ -55,7 +55,7 @@ type Group struct {
 	onTick, onStart func()
 
 	segmentRing
-	// isRewritten means that rewriteFiles has begun. startMutex lets each Start wait for its end.
+	// isRewritten means that rewriteFiles has ended, so batches may start. startMutex lets each Start wait for that.
 	isRewritten bool
 	startMutex  task.Mutex
 	// isMirrored means that the current generation goes to every file, which mirroredUntil requires.
@@ -147,7 +147,7 @@ func (g *Group) isBusy() bool { return g.isAllocating || g.running.Len() > 0 }
 // startNext starts a batch if one is due and may start, and otherwise a step of the allocation.
 func (g *Group) startNext() {
 	switch {
-	case g.isAllocating || g.isClosed:
+	case g.isAllocating || g.isClosed || !g.isRewritten:
 	case g.running.Len() < maxRunningCount && g.collectRecords():
 		g.startBatch()
 	case g.running.Len() == 0:

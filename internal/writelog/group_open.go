@@ -90,12 +90,12 @@ func (g *Group) Start(t *task.Task) {
 
 // rewriteFiles starts a generation in one file after the other, because a stale file may have its newest generation in the segment that is overwritten.
 func (g *Group) rewriteFiles(t *task.Task) (err error) {
-	g.isRewritten = true
 	g.startGeneration(false)
 	content, offset := g.encodeBatch(&batch{})
 	for _, file := range g.files {
 		err = errors.Join(err, metadata.RunOp(t, file, &store.Op{Kind: store.Write, Offset: offset, Data: content, IsDurable: true}))
 	}
+	g.isRewritten = true
 	g.handleBatchResult(err)
 	return err
 }
