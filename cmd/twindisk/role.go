@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"twindisk/internal/admin"
 )
 
 const (
@@ -27,8 +29,26 @@ func newSwitchoverCommand() *cobra.Command {
 		Use:   "switchover",
 		Short: "Exchange the roles of an in-sync pair; the hooks restart the VMs on the other node",
 	}, func(cmd *cobra.Command, node localNode, _ []string) error {
+		status, err := node.readStatus(cmd.Context())
+		if err != nil {
+			return err
+		}
+		warnAboutUncheckedImages(cmd, status)
 		return changeRole(cmd, node, node.Switchover)
 	})
+}
+
+// warnAboutUncheckedImages precedes a switchover, after which an operator often stops one node.
+func warnAboutUncheckedImages(cmd *cobra.Command, status admin.Status) {
+	if len(status.Unchecked) == 0 {
+		return
+	}
+	node := status.Unchecked[0].Node
+	finding := fmt.Sprintf("node %s has unchecked images, so node %s holds the only proven copy of them", node, node.Peer())
+	if len(status.Unchecked) > 1 {
+		finding = "both nodes have unchecked images, so either may hold the only good copy of a block"
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %s. Keep both nodes running until `twindisk status --check` succeeds.\n", finding)
 }
 
 func newPromoteCommand() *cobra.Command {

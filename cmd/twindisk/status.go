@@ -32,15 +32,19 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err = printStatus(cmd, status); err == nil && check && (!status.CanFailOver || len(status.Problems) > 0 || status.UnrepairedDivergences > 0) {
+		if err = printStatus(cmd, status); err == nil && check && !isHealthy(status) {
 			return exitCodeError(exitFinding)
 		}
 		return err
 	})
 	cmd.Flags().BoolVar(&watch, "watch", false, "refresh every second; with --json, print one object a line")
-	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 if the pair cannot fail over, has a problem, or has an unrepaired divergence")
+	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 if the pair cannot fail over, or has a problem, an unchecked image or an unrepaired divergence")
 	cmd.MarkFlagsMutuallyExclusive("watch", "check")
 	return cmd
+}
+
+func isHealthy(status admin.Status) bool {
+	return status.CanFailOver && len(status.Problems) == 0 && len(status.Unchecked) == 0 && status.UnrepairedDivergences == 0
 }
 
 func newAcknowledgeCommand() *cobra.Command {
@@ -61,6 +65,7 @@ func (n localNode) readStatus(ctx context.Context) (admin.Status, error) {
 	status, err := n.GetStatus(ctx)
 	status.Problems, status.Warnings, status.Volumes = replaceNil(status.Problems), replaceNil(status.Warnings), replaceNil(status.Volumes)
 	status.Certificates, status.Snapshots = replaceNil(status.Certificates), replaceNil(status.Snapshots)
+	status.Unchecked = replaceNil(status.Unchecked)
 	return status, err
 }
 
@@ -119,6 +124,10 @@ func printStatus(cmd *cobra.Command, status admin.Status) error {
 	if resync := status.Resync; resync.Running {
 		fmt.Fprintf(table, "Resync:\t%s copied; %s of %s scanned, including holes; %s left at this rate\n",
 			formatBytes(resync.CopiedBytes), formatBytes(resync.DoneBytes), formatBytes(resync.TotalBytes), formatSeconds(resync.ETASeconds))
+	}
+	for _, images := range status.Unchecked {
+		fmt.Fprintf(table, "Unchecked:\t%d images on node %s; %s of %s checked, including holes; keep both nodes running\n",
+			images.VolumeCount, images.Node, formatBytes(images.DoneBytes), formatBytes(images.TotalBytes))
 	}
 	var totalSize int64
 	var attachedCount int

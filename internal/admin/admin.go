@@ -60,6 +60,8 @@ type Status struct {
 	DirtyBytes int64        `json:"dirty_bytes"`
 	Resync     ResyncStatus `json:"resync"`
 	Verify     VerifyStatus `json:"verify"`
+	// Unchecked has an element for each of this node and a connected peer that has unchecked images.
+	Unchecked []UncheckedImages `json:"unchecked"`
 	// Divergences counts the stored reports, and UnrepairedDivergences those not repaired.
 	Divergences           int `json:"divergence_count"`
 	UnrepairedDivergences int `json:"unrepaired_divergence_count"`
@@ -80,6 +82,15 @@ type ResyncStatus struct {
 	DoneBytes   int64   `json:"done_bytes"`
 	CopiedBytes int64   `json:"copied_bytes"`
 	ETASeconds  float64 `json:"eta_seconds"`
+}
+
+// UncheckedImages describes the images of one node that may lack writes, because they have yet to be read in full.
+type UncheckedImages struct {
+	Node        membership.Node `json:"node"`
+	VolumeCount int             `json:"volume_count"`
+	// TotalBytes is the size of those volumes, and DoneBytes the part that was read. Both include holes.
+	TotalBytes int64 `json:"total_bytes"`
+	DoneBytes  int64 `json:"done_bytes"`
 }
 
 // VerifyStatus describes continuous verify.

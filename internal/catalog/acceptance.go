@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -19,11 +18,11 @@ func AcceptImage(metadataDirectory, path string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(getAcceptancePath(metadataDirectory, path, info), nil, 0o600)
+	return os.WriteFile(getAcceptancePath(metadataDirectory, info), nil, 0o600)
 }
 
-func getAcceptancePath(metadataDirectory, imagePath string, info store.Info) string {
-	return filepath.Join(metadataDirectory, fmt.Sprintf("accepted-image-%016x", xxh3.HashString(cmp.Or(info.Identity, imagePath))))
+func getAcceptancePath(metadataDirectory string, info store.Info) string {
+	return filepath.Join(metadataDirectory, fmt.Sprintf("accepted-image-%016x", xxh3.HashString(info.GetImageIdentity())))
 }
 
 // consumeAcceptances follows the storing of the volumes' identities.
@@ -33,7 +32,7 @@ func (c *Catalog) consumeAcceptances(t *task.Task, volumes []*openedVolume) {
 	}
 	_ = t.Offload(func() error {
 		for _, v := range volumes {
-			path := getAcceptancePath(c.MetadataDirectory, v.image.Path, v.image.Info)
+			path := getAcceptancePath(c.MetadataDirectory, v.image.Info)
 			if _, err := c.Files.Stat(path); err != nil {
 				continue
 			}

@@ -48,8 +48,11 @@ type ImageMatch uint8
 
 // The kinds of ImageMatch.
 const (
-	// ImageUnproven means that no block with a known checksum, other than zeros, could be compared.
+	// ImageUnproven means that no block differs, but some are unreadable or have no checksum.
 	ImageUnproven ImageMatch = iota
+	// ImageEmpty means that the image matches, and that the volume holds only zeros.
+	ImageEmpty
+	// ImageMatches means that every block matches its checksum.
 	ImageMatches
 	ImageDiffers
 )
@@ -60,8 +63,12 @@ type Volume interface {
 	CreateReplica(t *task.Task, size int64, content Content) error
 	// AllocateImage fills the image of a volume that was just created with written zeros.
 	AllocateImage(t *task.Task) error
-	// OpenReplica loads the metadata of a volume of size bytes, and compares the image with it. It never writes the image.
-	OpenReplica(t *task.Task, size int64) (ImageMatch, error)
+	// OpenReplica loads the metadata of a volume of size bytes. It never writes the image.
+	OpenReplica(t *task.Task, size int64) error
+	// CompareImage follows OpenReplica, and reads the image up to its first mismatch.
+	CompareImage(t *task.Task) ImageMatch
+	// CompareNewestWrites follows OpenReplica, and says whether the image holds most of the volume's newest writes.
+	CompareNewestWrites(t *task.Task) ImageMatch
 	// RecoverReplica follows OpenReplica once the image is accepted. isReplaced means that it is not the one that the metadata describes.
 	RecoverReplica(t *task.Task, isReplaced bool) error
 	// ResizeReplica sets the size. With isZeroed, an added range reads as zeros.

@@ -192,7 +192,7 @@ func (n *node) replaceFile(path, text string) {
 func (n *node) acceptImage(path string) {
 	require.NoError(n, n.run(func(t *task.Task) error {
 		info, err := n.catalog.statFile(t, path)
-		n.disk.SetBlock(getAcceptancePath("/metadata", path, info), 0, nil)
+		n.disk.SetBlock(getAcceptancePath("/metadata", info), 0, nil)
 		return err
 	}))
 }
@@ -256,18 +256,24 @@ func (v *fakeVolume) CreateReplica(t *task.Task, size int64, content Content) er
 	return t.Offload(func() error { return v.node.catalog.Files.WriteFile(getStatePath(v.entry.ID), nil) })
 }
 
-func (v *fakeVolume) OpenReplica(t *task.Task, size int64) (ImageMatch, error) {
+func (v *fakeVolume) OpenReplica(t *task.Task, size int64) error {
 	v.size = size
 	if _, err := v.node.catalog.statFile(t, getStatePath(v.entry.ID)); errors.Is(err, fs.ErrNotExist) {
 		v.isOutdated = true
 	}
+	return nil
+}
+
+func (v *fakeVolume) CompareNewestWrites(t *task.Task) ImageMatch { return v.CompareImage(t) }
+
+func (v *fakeVolume) CompareImage(*task.Task) ImageMatch {
 	switch expected := v.node.readText(getStatePath(v.entry.ID)); expected {
 	case "":
-		return ImageUnproven, nil
+		return ImageUnproven
 	case v.node.readText(v.image.Path):
-		return ImageMatches, nil
+		return ImageMatches
 	}
-	return ImageDiffers, nil
+	return ImageDiffers
 }
 
 func (v *fakeVolume) ResizeReplica(t *task.Task, size int64, isZeroed bool) error {

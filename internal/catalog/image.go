@@ -30,6 +30,8 @@ type Image struct {
 	exists bool
 	// ownerName is that of another volume that has recorded Identity.
 	ownerName string
+	// isShared means that several of the node's images have the volume's recorded identity.
+	isShared bool
 }
 
 func (c *Catalog) getConfiguredPath(entry Entry) string {
@@ -44,34 +46,58 @@ func (c *Catalog) locateImages(t *task.Task, catalog metadata.Catalog, extraEntr
 	for _, entry := range entries {
 		paths = append(paths, c.getConfiguredPath(entry))
 	}
-	infos, pathsByIdentity := map[string]store.Info{}, map[string]string{}
+	slices.Sort(paths)
+	paths = slices.Compact(paths)
+	infos := map[string]store.Info{}
 	_ = t.Offload(func() error {
 		for _, path := range paths {
 			if info, err := c.Files.Stat(path); err == nil { // Opening the path reports the error.
-				infos[path], pathsByIdentity[info.Identity] = info, path
+				infos[path] = info
 			}
 		}
 		return nil
 	})
-	owners, images := map[string]Entry{}, map[uint64]Image{}
-	for _, entry := range catalog.Volumes {
-		owners[entry.Identities[c.Self]] = entry
-	}
-	delete(owners, "")
-	delete(pathsByIdentity, "")
+	images, owners := map[uint64]Image{}, map[string]Entry{}
 	for _, entry := range entries {
-		image, identity := Image{Path: c.getConfiguredPath(entry)}, entry.Identities[c.Self]
-		if path := pathsByIdentity[identity]; path != "" && infos[image.Path].Identity != identity && !faultpoint.IsActive("open-image-by-name") {
-			image.Path = path
+		image := Image{Path: c.getConfiguredPath(entry)}
+		matchingPaths := listMatchingPaths(c.getRecordedIdentity(entry), paths, infos)
+		image.isShared = len(matchingPaths) > 1
+		if len(matchingPaths) == 1 {
+			found := infos[matchingPaths[0]]
+			if _, isListed := catalog.FindByID(entry.ID); isListed {
+				owners[found.Instance] = entry
+			}
+			if infos[image.Path].Instance != found.Instance && !faultpoint.IsActive("open-image-by-name") {
+				image.Path = matchingPaths[0]
+			}
 		}
 		image.Info, image.exists = infos[image.Path]
 		image.IsNamed = entry.Paths[c.Self] != "" || image.IsDevice
-		if owner, found := owners[image.Identity]; found && owner.ID != entry.ID {
-			image.ownerName = owner.Name
-		}
 		images[entry.ID] = image
 	}
+	for id, image := range images {
+		if owner, found := owners[image.Instance]; found && owner.ID != id {
+			image.ownerName = owner.Name
+			images[id] = image
+		}
+	}
 	return images
+}
+
+func (c *Catalog) getRecordedIdentity(entry Entry) store.ImageIdentity {
+	return store.ParseImageIdentity(entry.Identities[c.Self])
+}
+
+// listMatchingPaths returns one of paths for each file or device that has identity.
+func listMatchingPaths(identity store.ImageIdentity, paths []string, infos map[string]store.Info) (matching []string) {
+	for _, path := range paths {
+		info, exists := infos[path]
+		isSameInstance := func(other string) bool { return infos[other].Instance == info.Instance }
+		if exists && identity.Matches(info) && !slices.ContainsFunc(matching, isSameInstance) {
+			matching = append(matching, path)
+		}
+	}
+	return matching
 }
 
 // recordVolume returns file with the entry of v, and with its image's path if that is not the configured one.
@@ -100,7 +126,7 @@ func (c *Catalog) ListWarnings() (warnings []string) {
 
 // IsImageUnlinked reports that path, at which the image of entry was opened, leads to no file or to another one.
 func (c *Catalog) IsImageUnlinked(t *task.Task, entry Entry, path string) bool {
-	identity := entry.Identities[c.Self]
+	identity := c.getRecordedIdentity(entry).Identity
 	if !store.IsFileIdentity(identity) {
 		return false // A device outlives its name.
 	}
@@ -118,12 +144,19 @@ type imageCheck struct {
 	isSoleReplica       bool
 }
 
+// hasRecordedIdentity reports that the identity proves the image to be the volume's.
 func (k imageCheck) hasRecordedIdentity() bool {
-	return k.Identity != "" && k.Identity == k.recordedIdentity
+	recorded := store.ParseImageIdentity(k.recordedIdentity)
+	if !k.IsNamed {
+		return k.exists && recorded.Identity == k.Identity // It is on whichever device holds the data directory.
+	}
+	return recorded.Matches(k.Info) && !k.isShared
 }
 
-// isUnrecognized reports a named image whose identity does not prove it to be the volume's.
-func (k imageCheck) isUnrecognized() bool { return k.IsNamed && !k.hasRecordedIdentity() }
+// isRecognized reports that the image of a volume with metadata needs no comparison. Format 1 recorded no identities.
+func (k imageCheck) isRecognized() bool {
+	return k.hasRecordedIdentity() || k.recordedIdentity == "" && k.exists
+}
 
 // inspectImage refuses an image that can never be the one of entry. It writes nothing.
 // needsContent says whether the decision depends on the image's content, which can take long to read.
@@ -138,7 +171,7 @@ func (c *Catalog) inspectImage(t *task.Task, entry Entry, image Image, needsCont
 	if check.isBlank = !image.exists; !image.exists || !needsContent(check) {
 		return check, nil
 	}
-	if _, err := c.statFile(t, getAcceptancePath(c.MetadataDirectory, check.Path, check.Info)); err == nil {
+	if _, err := c.statFile(t, getAcceptancePath(c.MetadataDirectory, check.Info)); err == nil {
 		check.isAccepted = true
 		return check, nil
 	}
@@ -146,20 +179,36 @@ func (c *Catalog) inspectImage(t *task.Task, entry Entry, image Image, needsCont
 	return check, err
 }
 
-// decideOpen accepts or refuses the image of a volume that has metadata.
-func (k imageCheck) decideOpen(match ImageMatch) (isReplaced bool, err error) {
-	switch {
-	case !k.isUnrecognized() || faultpoint.IsActive("accept-foreign-device"):
-	case match == ImageMatches: // It is a copy of the image.
-	case match == ImageUnproven && k.recordedIdentity == "":
-	case k.isAccepted:
-		return match == ImageDiffers || !k.isSoleReplica, nil
-	case k.isBlank && !k.isSoleReplica:
-	default:
-		return false, k.getRefusal()
+// decideOpen accepts or refuses the unrecognized image of a volume that has metadata. isReplaced
+// means that the node needs its peer. Any other accepted image is only unchecked.
+func (k imageCheck) decideOpen(t *task.Task, volume Volume, isShort bool) (isReplaced bool, err error) {
+	if !k.IsNamed || faultpoint.IsActive("accept-foreign-device") {
+		// The data directory's files are the node's to overwrite.
+		return (isShort || volume.CompareNewestWrites(t) == ImageDiffers) && !faultpoint.IsActive("trust-replaced-image"), nil
 	}
-	// Writes that a power loss took out of the log also make an image differ, which the replica itself can tell.
-	return match == ImageDiffers && !k.hasRecordedIdentity() && !faultpoint.IsActive("trust-replaced-image"), nil
+	if k.isAccepted {
+		return isShort || !k.isSoleReplica || volume.CompareNewestWrites(t) == ImageDiffers, nil
+	}
+	match := ImageDiffers
+	if !isShort {
+		match = volume.CompareImage(t)
+	}
+	switch {
+	case match == ImageMatches, match == ImageEmpty && k.isBlank: // It is a copy of the image.
+		return false, nil
+	case k.isSoleReplica: // No peer could fill the image.
+	case k.isBlank:
+		return true, nil
+	case k.replacesFileInPlace() && volume.CompareNewestWrites(t) == ImageMatches: // It is a backup of the image.
+		return true, nil
+	}
+	return false, k.getRefusal()
+}
+
+// replacesFileInPlace reports a file on the recorded file's device. No change of device names or mounts puts it there.
+func (k imageCheck) replacesFileInPlace() bool {
+	recorded := store.ParseImageIdentity(k.recordedIdentity)
+	return !k.IsDevice && !k.isShared && store.IsFileIdentity(recorded.Identity) && recorded.Device == k.Device
 }
 
 // decideCreate accepts or refuses the image of a volume that has no metadata, and which will be overwritten.
@@ -173,15 +222,19 @@ func (k imageCheck) decideCreate(entry Entry) error {
 		return fmt.Errorf("%s exists and holds data: adopt it or remove it", k.Path)
 	case k.isSoleReplica && entry.ReadySize > 0:
 		return fmt.Errorf("%s may be the only current copy, but its metadata is lost: save it, then run `twindisk volume accept-image %s`", k.Path, k.Path)
-	case k.isUnrecognized():
+	case k.IsNamed && !k.hasRecordedIdentity():
 		return k.getRefusal()
 	}
 	return nil
 }
 
 func (k imageCheck) getRefusal() error {
-	return fmt.Errorf("%s is not this volume's image: it has identity %q, expected %q, and its content does not prove it to be a copy; "+
-		"correct the path, or let twindisk overwrite it with `twindisk volume accept-image %s`", k.Path, k.Identity, k.recordedIdentity, k.Path)
+	reason := fmt.Sprintf("it has identity %q, expected %q", k.GetImageIdentity(), k.recordedIdentity)
+	if k.isShared {
+		reason = fmt.Sprintf("several images have the expected identity %q", k.recordedIdentity)
+	}
+	return fmt.Errorf("%s is not this volume's image: %s, and its content does not prove it to be a copy; "+
+		"correct the path, or let twindisk overwrite it with `twindisk volume accept-image %s`", k.Path, reason, k.Path)
 }
 
 // checkOutsideMetadata refuses an image inside the metadata directory, also through symbolic links. It blocks.

@@ -135,7 +135,7 @@ type openedVolume struct {
 
 // openVolume opens a volume for which this node has had metadata. With mayHaveGrown, entry may predate a growth.
 func (c *Catalog) openVolume(t *task.Task, entry Entry, image Image, mayHaveGrown bool) (*openedVolume, error) {
-	check, err := c.inspectImage(t, entry, image, imageCheck.isUnrecognized)
+	check, err := c.inspectImage(t, entry, image, func(check imageCheck) bool { return check.IsNamed && !check.isRecognized() })
 	if err != nil {
 		return nil, err
 	}
@@ -144,14 +144,10 @@ func (c *Catalog) openVolume(t *task.Task, entry Entry, image Image, mayHaveGrow
 			v.entry.Size = imageSize / block.Size * block.Size
 			v.entry.ReadySize = v.entry.Size
 		}
-		match, err := v.OpenReplica(t, v.entry.Size)
-		if err != nil {
+		if err := v.OpenReplica(t, v.entry.Size); err != nil || check.isRecognized() {
 			return err
 		}
-		if imageSize < entry.Size {
-			match = ImageDiffers
-		}
-		v.isReplaced, err = check.decideOpen(match)
+		v.isReplaced, err = check.decideOpen(t, v, imageSize < entry.Size)
 		return err
 	})
 }
@@ -172,7 +168,7 @@ func (c *Catalog) loadVolume(t *task.Task, entry Entry, image Image, load func(v
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("volume %s: %w", entry.Name, err), volume.CloseReplica(t))
 	}
-	v.entry.Identities[c.Self] = v.image.Identity
+	v.entry.Identities[c.Self] = v.image.GetImageIdentity()
 	return v, nil
 }
 

@@ -61,6 +61,13 @@ func (e emitter) addStatus(status admin.Status) {
 	e.addGauge("pool_used_bytes", "Bytes of the buffer pool in use.", float64(status.PoolUsedBytes))
 	e.addGauge("pool_size_bytes", "Size of the buffer pool.", float64(status.PoolSizeBytes))
 	e.addGauge("dirty_bytes", "Data that awaits resync.", float64(status.DirtyBytes))
+	var uncheckedBytes int64
+	for _, images := range status.Unchecked {
+		if images.Node == status.Node {
+			uncheckedBytes = images.TotalBytes - images.DoneBytes
+		}
+	}
+	e.addGauge("unchecked_bytes", "The part of this node's images that the image check has yet to read.", float64(uncheckedBytes))
 	e.addFlag("resync_running", "1 during a resync.", status.Resync.Running)
 	e.addGauge("resync_size_bytes", "Size of the current or last resync.", float64(status.Resync.TotalBytes))
 	e.addGauge("resync_done_bytes", "Position in the current or last resync.", float64(status.Resync.DoneBytes))

@@ -53,6 +53,7 @@ func (p *Pair) startMirroring(s *session) {
 	s.MarkReady()
 	p.machine.StartMirroring(p.Now())
 	p.reporter.ShareReports(s.Connection)
+	p.imageChecker.ShareChecks(s.Connection)
 	p.step()
 }
 

@@ -234,10 +234,7 @@ func (p *Pair) quiesce(t *task.Task, s *session, timeout time.Duration) error {
 
 // storeSnapshots spares the next start the replay of the logs.
 func (p *Pair) storeSnapshots(t *task.Task) {
-	err := p.runOnVolumes(t, func(t *task.Task, v *volume) error {
-		v.Drain(t)
-		return v.Replica.StoreSnapshot(t)
-	})
+	err := task.ForEach(t, p.listVolumes(), volumeParallelism, p.storeFinalSnapshot)
 	if err != nil {
 		p.logger.Warn("cannot store a volume's snapshot, so the next start replays its log", "error", err)
 	}

@@ -149,6 +149,7 @@ type Pair struct {
 	exporter     *export.Exporter
 	reporter     *verify.Reporter
 	verifier     *verify.Scheduler
+	imageChecker *verify.ImageChecker
 	scanThrottle scan.Throttle
 	resync       resyncProgress
 }
@@ -241,6 +242,7 @@ func (p *Pair) step() {
 		s.AnnounceRecord(p.stored.Membership.Record)
 	}
 	p.updateExports()
+	p.imageChecker.StartSteps()
 	p.connector.DialIfDue()
 	p.changed.Notify()
 	p.executeAction(action)

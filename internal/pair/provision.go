@@ -165,7 +165,8 @@ func zeroRange(t *task.Task, v *volume, offset, end int64, isCancelled func() bo
 	return run(&block.Request{Op: block.OpFlush})
 }
 
-// mirrorAdopted makes the peer's image equal to the adopted one. Without a peer, the next resync does.
+// mirrorAdopted makes the peer's image equal to the adopted one. Without a peer, it only
+// stores the image's checksums, and the next resync copies it.
 func (p *Pair) mirrorAdopted(t *task.Task, v *volume, isCancelled func() bool, statistics *scan.Statistics) error {
 	if v.entry.Origin != p.options.Self {
 		return fmt.Errorf("its content is on node %s, which must be the primary: run `twindisk switchover`", v.entry.Origin)
@@ -174,8 +175,11 @@ func (p *Pair) mirrorAdopted(t *task.Task, v *volume, isCancelled func() bool, s
 	err := p.runOnVolume(t, v, v.MarkAllUnsynced)
 	s, isAlone := p.session, p.policy.IsStandalone
 	p.catalogLock.Unlock()
-	if err != nil || isAlone {
+	if err != nil {
 		return err
+	}
+	if isAlone {
+		return p.checksumAdopted(t, v, isCancelled, statistics)
 	}
 	if s == nil || !s.IsReady() {
 		return errNotServing
@@ -189,4 +193,18 @@ func (p *Pair) mirrorAdopted(t *task.Task, v *volume, isCancelled func() bool, s
 	}
 	// The log alone would mark every block as dirty again, and that would explain any difference.
 	return p.runOnVolume(t, v, v.Replica.StoreSnapshot)
+}
+
+// checksumAdopted durably gives each block a checksum, on a node that serves alone.
+func (p *Pair) checksumAdopted(t *task.Task, v *volume, isCancelled func() bool, statistics *scan.Statistics) error {
+	job := replication.Job{Seed: p.options.Random.Uint64(), LocalOnly: true}
+	if err := p.scanVolume(t, nil, v, scan.Spec{Job: job, IsCancelled: isCancelled}, statistics); err != nil {
+		return err
+	}
+	return p.runOnVolume(t, v, func(t *task.Task) error {
+		if err := v.Replica.AcceptAllHoles(t); err != nil {
+			return err
+		}
+		return v.Replica.StoreSnapshot(t)
+	})
 }

@@ -43,6 +43,10 @@ func (p *Pair) GetStatus() admin.Status {
 				"%s was removed or replaced, and a restart loses its content: move it back, or restart this node once its peer is in sync", v.imagePath))
 		}
 	}
+	status.Unchecked = p.imageChecker.GetProgress()
+	if status.State == admin.InSync {
+		status.Problems = append(status.Problems, p.imageChecker.ListProblems()...)
+	}
 	status.CanFailOver, status.Warnings = len(status.Problems) == 0, slices.Concat(p.settingWarnings, p.reporter.ListWarnings(), p.catalog.ListWarnings())
 	status.Divergences, status.UnrepairedDivergences = p.reporter.CountReports()
 	if status.UnrepairedDivergences > 0 {

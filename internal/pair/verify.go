@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"twindisk/internal/admin"
-	"twindisk/internal/block"
 	"twindisk/internal/divergence"
 	"twindisk/internal/peer"
 	"twindisk/internal/scan"
@@ -24,6 +23,7 @@ func (p *Pair) createVerifier() {
 		Period: options.VerifyPeriod, Rate: options.VerifyRate, Node: verifiedNode{p}, Reporter: p.reporter,
 		Tasks: p.Scheduler, Registry: &p.registry, Logger: options.Logger, Random: options.Random, WallClock: options.WallClock,
 	})
+	p.imageChecker = verify.NewImageChecker(p.verifier, options.Self)
 	p.shared.Quarantine = p.reporter.GetQuarantine()
 }
 
@@ -51,7 +51,7 @@ func (n verifiedNode) GetState() verify.State {
 func (n verifiedNode) ListVolumes() (volumes []verify.Volume) {
 	for _, v := range n.pair.volumes {
 		if v.entry.ReadySize > 0 && !v.isClosing.Load() {
-			volumes = append(volumes, verify.Volume{ID: v.entry.ID, Name: v.entry.Name, BlockCount: v.entry.ReadySize / block.Size})
+			volumes = append(volumes, v.describeForVerify())
 		}
 	}
 	return volumes

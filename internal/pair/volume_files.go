@@ -44,6 +44,7 @@ var (
 	replicaContents = map[catalog.Content]replica.Content{catalog.Zeroed: replica.Zeroed, catalog.Unverified: replica.Unverified, catalog.Outdated: replica.NeedsResync}
 	imageMatches    = map[replica.ImageMatch]catalog.ImageMatch{
 		replica.ImageUnproven: catalog.ImageUnproven, replica.ImageMatches: catalog.ImageMatches, replica.ImageDiffers: catalog.ImageDiffers,
+		replica.ImageEmpty: catalog.ImageEmpty,
 	}
 )
 
@@ -60,23 +61,38 @@ func (v *volume) CreateReplica(t *task.Task, size int64, content catalog.Content
 	err := v.pair.runOnVolume(t, v, func(t *task.Task) error {
 		return v.Replica.Create(t, size, replicaContents[content], minOffset)
 	})
-	v.isInitialized = v.isInitialized || err == nil
-	return err
+	if err != nil {
+		return err
+	}
+	v.isInitialized = true
+	return v.pair.watchImage(t, v)
 }
 
 func (v *volume) AllocateImage(t *task.Task) error {
 	return v.pair.runOnVolume(t, v, v.Replica.Allocate)
 }
 
-func (v *volume) OpenReplica(t *task.Task, size int64) (catalog.ImageMatch, error) {
-	var match replica.ImageMatch
+func (v *volume) OpenReplica(t *task.Task, size int64) error {
 	minOffset := v.getStoredLogOffset()
 	v.isInitialized = true
-	err := v.pair.runOnVolume(t, v, func(t *task.Task) (err error) {
-		match, err = v.Replica.Load(t, size, minOffset)
-		return err
+	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Load(t, size, minOffset) })
+}
+
+func (v *volume) CompareImage(t *task.Task) catalog.ImageMatch {
+	return v.runComparison(t, v.Replica.CompareImage)
+}
+
+func (v *volume) CompareNewestWrites(t *task.Task) catalog.ImageMatch {
+	return v.runComparison(t, v.Replica.CompareNewestWrites)
+}
+
+func (v *volume) runComparison(t *task.Task, compare func(*task.Task) replica.ImageMatch) catalog.ImageMatch {
+	var match replica.ImageMatch
+	_ = v.pair.runOnVolume(t, v, func(t *task.Task) error {
+		match = compare(t)
+		return nil
 	})
-	return imageMatches[match], err
+	return imageMatches[match]
 }
 
 func (v *volume) RecoverReplica(t *task.Task, isReplaced bool) error {
@@ -84,9 +100,10 @@ func (v *volume) RecoverReplica(t *task.Task, isReplaced bool) error {
 	if isReplaced {
 		v.pair.reportLostData("has found a missing or different image of volume " + v.entry.Name)
 	}
-	return v.pair.runOnVolume(t, v, func(t *task.Task) error {
-		return v.Replica.Recover(t, isReplaced)
-	})
+	if err := v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Recover(t, isReplaced) }); err != nil {
+		return err
+	}
+	return v.pair.watchImage(t, v)
 }
 
 func (v *volume) ResizeReplica(t *task.Task, size int64, isZeroed bool) error {

@@ -97,6 +97,7 @@ func (p *Pair) closeVolume(t *task.Task, v *volume) error {
 	})
 	t.WaitUntil(&p.changed, func() bool { return v.userCount == 0 })
 	err := t.Call(v.Scheduler, v.Close)
+	p.imageChecker.RemoveVolume(v.entry.ID)
 	if !v.isInitialized {
 		p.removeTail(v.entry.ID)
 	}

@@ -148,6 +148,25 @@ func (r *Replica) AcceptHole(blocks rangeset.Range) {
 	}
 }
 
+// AcceptAllHoles is AcceptHole for each hole of an adopted image that no guest has used, on a node without its peer.
+func (r *Replica) AcceptAllHoles(t *task.Task) error {
+	for remaining := r.GetBlocks(); remaining.Count > 0; {
+		dataMap, err := r.MapData(t, remaining)
+		if err != nil {
+			return err
+		}
+		mapped := rangeset.Between(remaining.First, dataMap.End)
+		var holes rangeset.Set
+		holes.Add(mapped)
+		holes.RemoveSet(MergeMaps(mapped, dataMap))
+		for hole := range holes.Runs(mapped) {
+			r.AcceptHole(hole)
+		}
+		remaining = rangeset.Between(mapped.End(), remaining.End())
+	}
+	return nil
+}
+
 // ScrubTable compares both files of the checksum table for the segments that start within blocks, and rewrites a bad copy.
 func (r *Replica) ScrubTable(t *task.Task, blocks rangeset.Range) {
 	const segmentBlocks = checksum.SegmentBlockCount

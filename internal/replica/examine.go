@@ -67,6 +67,7 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 		}
 		slices.Reverse(found.Versions)
 	}
+	r.noteExamined(blocks, copies)
 	return copies
 }
 

@@ -24,6 +24,9 @@ func (r *Replica) OpenFiles(t *task.Task, createImage bool) (imageSize int64, er
 			return file
 		}
 		r.image = open(r.paths.Image, createImage)
+		if err == nil {
+			r.check.opened, _ = r.options.Files.Stat(r.paths.Image) // After an error, the image is unchecked.
+		}
 		for index, mirror := range []string{"", metadata.MirrorSuffix} {
 			r.tableFiles[index] = open(r.paths.MetadataPrefix+checksumsSuffix+mirror, true)
 			r.logFiles[index] = open(r.paths.MetadataPrefix+logSuffix+mirror, true)

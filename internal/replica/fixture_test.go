@@ -104,11 +104,15 @@ func (f *fixture) startProcess() {
 	})
 }
 
-func (f *fixture) load(minOffset writelog.Offset) (match ImageMatch) {
+func (f *fixture) load(minOffset writelog.Offset) {
 	f.startProcess()
-	f.requireSuccess(func(t *task.Task) (err error) {
-		match, err = f.replica.Load(t, testBlockCount*block.Size, minOffset)
-		return err
+	f.requireSuccess(func(t *task.Task) error { return f.replica.Load(t, testBlockCount*block.Size, minOffset) })
+}
+
+func (f *fixture) compareImage() (match ImageMatch) {
+	f.requireSuccess(func(t *task.Task) error {
+		match = f.replica.CompareImage(t)
+		return nil
 	})
 	return match
 }

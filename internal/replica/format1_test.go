@@ -71,7 +71,7 @@ func (f *fixture) requireUpgraded() {
 		cleanBlock:   {0, computeSum(1)},
 		dirtyBlock:   {blockset.Dirty, computeSum(1)},
 		suspectBlock: {blockset.Dirty | blockset.Unresolved, computeSum(1)},
-		lostBlock:    {blockset.Dirty | blockset.Dirty | blockset.Rejected, format1LostSum},
+		lostBlock:    {blockset.Dirty | blockset.Rejected, format1LostSum},
 		intentBlock:  {blockset.Dirty | blockset.Unresolved, checksum.Unknown},
 	} {
 		found := f.examine(index)
@@ -85,7 +85,7 @@ func TestUpgradeSurvivesPowerLossAtAnyPoint(t *testing.T) {
 	for eventCount, isFinished := uint64(0), false; !isFinished; eventCount++ {
 		f := newEmptyFixture(t, 1)
 		f.createFormat1()
-		require.Equal(t, ImageMatches, f.load(0))
+		f.load(0)
 		f.start(func(t *task.Task) { isFinished = f.replica.Recover(t, false) == nil })
 		end := f.EventCount() + eventCount
 		f.waitUntil(func() bool { return isFinished || f.EventCount() >= end })
@@ -126,8 +126,7 @@ func TestUpgradeOfImageThatKeptItsWritesLosesOnlyRecords(t *testing.T) {
 	f.startProcess()
 	f.replica.options.HasKeptFormat1Writes = true
 	f.requireSuccess(func(t *task.Task) error {
-		_, err := f.replica.Load(t, testBlockCount*block.Size, 0)
-		return err
+		return f.replica.Load(t, testBlockCount*block.Size, 0)
 	})
 	f.recover()
 	for _, restart := range []func(){func() {}, f.restart, f.reboot} {

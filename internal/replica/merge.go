@@ -44,9 +44,6 @@ func (r *Replica) appendDurably(t *task.Task, entry writelog.Entry) error {
 func (r *Replica) BeginMerge(t *task.Task) (Summary, error) {
 	r.ClearFailure()
 	err := r.appendDurably(t, writelog.Entry{Kind: writelog.Connected})
-	if err == nil {
-		r.checkImageBeforeMerge(t)
-	}
 	return r.GetSummary(), err
 }
 
@@ -58,7 +55,6 @@ func (r *Replica) JoinPeer(t *task.Task, peer Summary, eraStart writelog.Positio
 	if err := r.joinMarkedRegions(t, &peer); err != nil {
 		return err
 	}
-	r.joinPeerImage(&peer)
 	r.Reach(eraStart)
 	return r.commit(t)
 }

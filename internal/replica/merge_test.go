@@ -161,16 +161,3 @@ func TestMergeLeavesUnsyncedWriteClean(t *testing.T) {
 	f.requireSuccess(f.replica.FinishMerge)
 	require.Zero(t, f.findSets(1))
 }
-
-func TestUnexplainedMismatchBesideOthersComparesWholeVolume(t *testing.T) {
-	f := newFixture(t)
-	f.writeDurably(1, 5)
-	f.requireSuccess(f.replica.syncAll)
-	f.reboot()
-	f.disk.ZeroFile(testPaths.Image)
-	f.restart()
-	var differences rangeset.Set
-	differences.Add(getBlock(5))
-	f.connectTo(Summary{Position: f.replica.GetPosition()}, &differences)
-	require.Equal(t, blockset.Dirty, f.findSets(3*RegionBlocks))
-}

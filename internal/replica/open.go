@@ -27,9 +27,9 @@ type loadResult struct {
 	minOffset writelog.Offset
 }
 
-// Load reads the metadata of an existing volume of sizeBytes, whose log has reached minOffset,
-// and checks the image against it. It changes no state, so the caller may still refuse the image.
-func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset) (ImageMatch, error) {
+// Load reads the metadata of an existing volume of sizeBytes, whose log has reached minOffset.
+// It changes no state, so the caller may still refuse the image.
+func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset) error {
 	r.blockCount = sizeBytes / block.Size
 	r.state = logState{bounds: r.GetBlocks(), isReplaying: true}
 	if faultpoint.IsActive("ignore-log-offset-bound") {
@@ -50,14 +50,15 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 	}
 	if errors.Is(err, envelope.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
 		if err := readErrors.CheckLoss(fmt.Sprintf("one state file is unusable (%s)", err.Error())); err != nil {
-			return 0, err
+			return err
 		}
-		r.loaded.loss = err
-		return ImageUnproven, nil
+		r.loaded.loss, r.check.isUncheckedAtOpen = err, true
+		return nil
 	} else if err != nil {
-		return 0, err
+		return err
 	}
-	return r.probeImage(t), nil
+	r.checkCleanStop(stored)
+	return nil
 }
 
 func (r *Replica) loadSnapshot(t *task.Task, s *snapshot) error {
@@ -101,7 +102,6 @@ func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
 	} else if err := r.recordRestart(t); err != nil {
 		return err
 	}
-	r.markMismatches()
 	r.applyMissedGrowth(t)
 	if size, err := r.getImageSize(t); isReplaced || err == nil && size < r.blockCount*block.Size && !faultpoint.IsActive("trust-truncated-image") {
 		r.options.Logger.Error("the image is missing, truncated or replaced, so every block will be compared with the peer's", "path", r.paths.Image)
@@ -140,9 +140,8 @@ func (r *Replica) recordRestart(t *task.Task) error {
 	r.appendMark(kind, 0)
 	r.log.MarkTailComplete()
 	if r.loaded.isLogRolledBack {
-		// The tail has repaired the log, but the image may have been restored with it.
-		r.options.Logger.Error("the write log's file was rolled back, so every block will be compared with the peer's", "path", r.paths.Image)
-		r.mark(blockset.Dirty, r.GetBlocks())
+		// The tail has repaired the log. An image that was restored with it is unchecked.
+		r.options.Logger.Error("the write log's file was rolled back", "path", r.paths.Image)
 	}
 	// The previous process may have died before it saw its sync fail.
 	if r.state.hasStartedSync && !faultpoint.IsActive("trust-unconfirmed-sync") && !r.holdsUnsynced(t) {

@@ -40,27 +40,14 @@ func TestOneDamagedFileLosesNothing(t *testing.T) {
 				f, backup, sum := newFixtureWithBackup(t)
 				f.host.PowerOff()
 				damage(f.disk, backup)
-				require.Equal(t, ImageMatches, f.load(f.replica.GetLogOffset()))
+				f.load(f.replica.GetLogOffset())
+				require.Equal(t, ImageMatches, f.compareImage())
 				f.recover()
 				require.Equal(t, Health{}, f.replica.GetHealth())
 				require.Equal(t, sum, f.examine(1).Stored)
 			})
 		}
 	}
-}
-
-func TestRollbackThatTailRepairsCausesFullComparison(t *testing.T) {
-	f := newFixture(t)
-	f.writeDurably(1)
-	f.writeDurably(2)
-	backup := f.disk.TakeSnapshot()
-	f.writeDurably(3)
-	f.restart()
-	require.False(t, f.findSets(testBlockCount-1).Has(blockset.Dirty))
-	f.host.Process().Crash()
-	f.disk.Restore(backup)
-	f.restart()
-	require.True(t, f.findSets(testBlockCount-1).Has(blockset.Dirty))
 }
 
 func TestPositionOfCheckpointSurvivesLossOfFirstLogFile(t *testing.T) {
@@ -81,8 +68,7 @@ func TestStaleStateFileBesideUnreadableOneLosesNothing(t *testing.T) {
 	f.disk.RestoreFile(backup, path)
 	f.disk.Faults = world.DiskFaults{PathSuffix: path + metadata.MirrorSuffix, ReadErrorRate: 1}
 	require.ErrorContains(t, f.run(func(t *task.Task) error {
-		_, err := f.replica.Load(t, testBlockCount*block.Size, 0)
-		return err
+		return f.replica.Load(t, testBlockCount*block.Size, 0)
 	}), "an unreadable copy may be intact")
 	f.restart()
 	require.Equal(t, sum, f.examine(1).Stored)
@@ -139,6 +125,7 @@ func TestLossOfBothCopiesMakesReplicaOutdated(t *testing.T) {
 		},
 		"stale log": func(f *fixture, backup world.DiskSnapshot) writelog.Offset {
 			damageBoth(logSuffix, func(path string) { f.disk.RestoreFile(backup, path) })
+			f.disk.RestoreFile(backup, testGroupPath) // It may hold the log's pages too.
 			return 0
 		},
 		"stale disk": func(f *fixture, backup world.DiskSnapshot) writelog.Offset {
@@ -159,49 +146,6 @@ func TestLossOfBothCopiesMakesReplicaOutdated(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestRestoredImageIsComparedInFull(t *testing.T) {
-	f, backup, sum := newFixtureWithBackup(t)
-	f.host.PowerOff()
-	f.disk.RestoreFile(backup, testPaths.Image)
-	require.Equal(t, ImageDiffers, f.load(0))
-	f.recover()
-	require.Equal(t, Health{IsRestored: true}, f.replica.GetHealth())
-	require.EqualValues(t, testBlockCount, f.replica.CountAwaitingMerge())
-	require.Equal(t, sum, f.examine(1).Stored, "the checksums stay valid")
-}
-
-func TestOneDamagedProbeIsNoRollback(t *testing.T) {
-	f, _, _ := newFixtureWithBackup(t)
-	f.disk.DamageBlock(testPaths.Image, 2)
-	require.Equal(t, ImageMatches, f.load(0))
-	f.recover()
-	require.Equal(t, blockset.Dirty, f.findSets(2))
-	require.EqualValues(t, 1, f.replica.CountAwaitingMerge())
-}
-
-func TestUnreadableProbesAreRepeatedAtConnection(t *testing.T) {
-	f, _, _ := newFixtureWithBackup(t)
-	f.disk.MarkUnreadable(testPaths.Image, 1)
-	f.disk.MarkUnreadable(testPaths.Image, 2)
-	f.restart()
-	require.Zero(t, f.replica.CountAwaitingMerge())
-	f.connect()
-	require.Equal(t, blockset.Dirty, f.findSets(100))
-}
-
-func TestWritesDuringProbeAreNoMismatches(t *testing.T) {
-	f, _, _ := newFixtureWithBackup(t)
-	f.writeDurably(4, 5) // With minProbeCount probes, the reads start at once.
-	f.requireSuccess(func(t *task.Task) error {
-		f.disk.Faults.ExtraDelay = world.Delay{Min: time.Second, Max: time.Second}
-		f.replica.Go(func(t *task.Task) { f.replica.probeImage(t) })
-		f.disk.Faults = world.DiskFaults{}
-		return f.applyWrite(t, rangeset.Between(1, 4), 99, soleFlags)
-	})
-	f.RunFor(time.Minute)
-	require.Zero(t, f.replica.mismatchCount)
 }
 
 func TestSnapshotKeepsSetsThatWereMarkedAfterItsRecords(t *testing.T) {
@@ -294,8 +238,7 @@ func TestMissedGrowthIsNoTruncation(t *testing.T) {
 	f, _, _ := newFixtureWithBackup(t)
 	f.startProcess()
 	f.requireSuccess(func(t *task.Task) error {
-		_, err := f.replica.Load(t, sizeBytes, 0)
-		return err
+		return f.replica.Load(t, sizeBytes, 0)
 	})
 	f.recover()
 	require.Equal(t, Health{}, f.replica.GetHealth())

@@ -194,7 +194,7 @@ func (w *workload) interruptRestart() {
 	w.startProcess()
 	r := w.replica
 	w.start(func(t *task.Task) {
-		if _, err := r.Load(t, testBlockCount*block.Size, 0); err == nil {
+		if err := r.Load(t, testBlockCount*block.Size, 0); err == nil {
 			_ = r.Recover(t, false)
 		}
 	})

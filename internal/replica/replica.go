@@ -9,6 +9,7 @@
 //	open.go       load it, and account for a crash or a power loss
 //	merge.go      exchange it with the peer; checkpoint.go forgets what both have synced
 //	examine.go    describe blocks for package recovery
+//	image_*.go    tell whether the image is the one that the metadata describes
 package replica
 
 import (
@@ -88,6 +89,8 @@ type Replica struct {
 	OnSyncFailure func(error)
 	// OnCheckpointDue is called inside each Record while many records await a checkpoint.
 	OnCheckpointDue func()
+	// OnMismatch, unless it is nil, receives the examined blocks that fail their checksums although no record explains it.
+	OnMismatch func(blocks rangeset.Range)
 
 	options    *Options
 	random     *rand.Rand
@@ -107,14 +110,7 @@ type Replica struct {
 	snapshots   snapshotter
 	// failure fails every write and sync until ClearFailure.
 	failure error
-	// mismatches holds the probes that an unresolved region may explain, of mismatchCount in all.
-	mismatches    []int64
-	mismatchCount int
-	// While probeImage holds probeMutex, unsettled holds the blocks that were written since its start, or not synced by then.
-	probeMutex task.Mutex
-	unsettled  *rangeset.Set
-	// needsProbe means that the disk has failed since the image was checked, or that the check could not read it.
-	needsProbe bool
+	check   imageCheck
 	// loaded is what Recover has yet to account for.
 	loaded loadResult
 	// taskCount counts the background tasks that Close waits for.
@@ -157,7 +153,7 @@ func (r *Replica) GetFailure() error { return r.failure }
 func (r *Replica) Fail(err error) { r.failure = err }
 
 // ClearFailure lets the replica use its disk again. What a failed sync may have lost awaits a comparison.
-func (r *Replica) ClearFailure() { r.needsProbe, r.failure = r.needsProbe || r.failure != nil, nil }
+func (r *Replica) ClearFailure() { r.failure = nil }
 
 // append adds entry to the log and to the state.
 func (r *Replica) append(entry *writelog.Entry) {

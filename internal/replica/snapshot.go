@@ -34,6 +34,8 @@ type snapshot struct {
 	Sets       [][]byte        `json:"sets"`
 	// Entries precedes the log's entries.
 	Entries []byte `json:"entries"`
+	// ChangeToken is the store.Info.ChangeToken of a checked image at a clean stop, and otherwise empty.
+	ChangeToken string `json:"change_token,omitempty"`
 
 	summary []byte
 	// state is what encode turns into Sets and Entries.
@@ -168,7 +170,7 @@ func (r *Replica) captureSnapshot(t *task.Task, layout writelog.Layout) *snapsho
 	r.state.Generation++
 	s := &snapshot{
 		progress: r.state.progress, VolumeID: r.volumeID, DiskID: r.options.DiskID, BlockCount: r.state.bounds.Count,
-		Log: layout, state: &r.snapshots.state,
+		Log: layout, state: &r.snapshots.state, ChangeToken: r.check.getChangeToken(r.state.Position),
 	}
 	s.state.copyFrom(&r.state)
 	t.Await(func(resume func()) {

@@ -18,7 +18,6 @@ type Summary struct {
 	HasLostRecords bool `json:"has_lost_records"`
 	// IsOutdated means that some of the replica's checksums count for nothing.
 	IsOutdated bool `json:"is_outdated"`
-	ImageSummary
 	// Differences, Marked and Recorded are the results of CollectDifferences, CollectMarked and CollectRecorded.
 	// They do not change, and are too large for JSON.
 	Differences rangeset.Set `json:"-"`
@@ -50,7 +49,7 @@ func (r *Replica) GetSummary() Summary {
 	isOutdated := r.GetHealth().IsOutdated
 	return Summary{
 		Position: r.state.Position, Checkpoint: r.state.Checkpoint, HasLostWrites: r.state.HasLostWrites || isOutdated,
-		HasLostRecords: r.state.HasLostRecords || isOutdated, IsOutdated: isOutdated, ImageSummary: r.getImageSummary(),
+		HasLostRecords: r.state.HasLostRecords || isOutdated, IsOutdated: isOutdated,
 		Differences: *r.CollectDifferences(), Marked: *r.CollectMarked(), Recorded: *r.CollectRecorded(),
 	}
 }

@@ -66,9 +66,7 @@ func (r *Replica) Record(w *Write) {
 	if w.Entry.Flags&(writelog.LogFirst|writelog.ChecksumsOnly) == 0 {
 		w.commitOffset = r.markIntent(w.Entry.Blocks)
 	}
-	if r.append(&w.Entry); r.unsettled != nil && !faultpoint.IsActive("probe-ignores-concurrent-write") {
-		r.unsettled.Add(w.Entry.Blocks)
-	}
+	r.append(&w.Entry)
 	if w.isLogFirst() && !faultpoint.IsActive("data-before-record") {
 		w.commitOffset = r.log.GetEnd()
 	}

@@ -213,7 +213,7 @@ func TestUnreadableBlockIsNoProofOfLostWrite(t *testing.T) {
 	f.disk.MarkUnreadable(testPaths.Image, 1)
 	f.restart()
 	require.Equal(t, recovery.Applied, f.listOutcomes(1)[sum])
-	require.True(t, f.findSets(1).Has(blockset.Dirty))
+	require.True(t, f.replica.IsUncheckedAtOpen())
 }
 
 func TestDamageIsNoProofOfLostWrite(t *testing.T) {

@@ -1,17 +1,23 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
 
 	"golang.org/x/sys/unix"
 )
 
-// statBlockSize is the unit of statx's stx_blocks.
-const statBlockSize = 512
+const (
+	// statBlockSize is the unit of statx's stx_blocks.
+	statBlockSize = 512
+	// zfsMagic is the type of a ZFS file system in statfs.
+	zfsMagic = 0x2fc12fc1
+	// deviceSeparator precedes Info.Device in a stored identity.
+	deviceSeparator = ";on:"
+)
 
 // Stat describes the file or block device at path, through symbolic links. It does not open it.
 func Stat(path string) (Info, error) {
@@ -20,21 +26,71 @@ func Stat(path string) (Info, error) {
 		return Info{}, &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
 	if status.Mode&unix.S_IFMT == unix.S_IFBLK {
-		return Info{IsDevice: true, Identity: readDeviceIdentity(fmt.Sprintf("/sys/dev/block/%d:%d", status.Rdev_major, status.Rdev_minor))}, nil
-	}
-	info := Info{Size: int64(status.Size), AllocatedBytes: int64(status.Blocks) * statBlockSize}
-	// The birth time separates file systems, and files that reuse an inode number. Unlike
-	// the ID of an XFS file system, it does not change when a reboot renumbers the devices.
-	if status.Mask&unix.STATX_BTIME != 0 {
-		info.Identity = fmt.Sprintf("inode:%d,birth:%d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec)
-		return info, nil
+		return findSysfsDevice(status.Rdev_major, status.Rdev_minor).describe(), nil
 	}
 	var fileSystem unix.Statfs_t
 	if err := unix.Statfs(path, &fileSystem); err != nil {
 		return Info{}, &fs.PathError{Op: "statfs", Path: path, Err: err}
 	}
-	info.Identity = fmt.Sprintf("inode:%d,fsid:%08x%08x", status.Ino, uint32(fileSystem.Fsid.Val[0]), uint32(fileSystem.Fsid.Val[1]))
-	return info, nil
+	return describeFile(&status, &fileSystem), nil
+}
+
+func describeFile(status *unix.Statx_t, fileSystem *unix.Statfs_t) Info {
+	info := Info{Size: int64(status.Size), AllocatedBytes: int64(status.Blocks) * statBlockSize}
+	fileSystemID := fmt.Sprintf("fsid:%08x%08x", uint32(fileSystem.Fsid.Val[0]), uint32(fileSystem.Fsid.Val[1]))
+	info.Identity = fmt.Sprintf("inode:%d,%s", status.Ino, fileSystemID)
+	// The birth time separates file systems, and files that reuse an inode number. Unlike
+	// the ID of an XFS file system, it does not change when a reboot renumbers the devices.
+	if status.Mask&unix.STATX_BTIME != 0 {
+		info.Identity = fmt.Sprintf("inode:%d,birth:%d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec)
+	}
+	info.Instance = fmt.Sprintf("%s,device:%d:%d", info.Identity, status.Dev_major, status.Dev_minor)
+	// A file system that stores whole seconds would hide a write that closely follows the node's last.
+	if status.Ctime.Nsec != 0 {
+		info.ChangeToken = fmt.Sprintf("%s,change:%d.%09d", info.Identity, status.Ctime.Sec, status.Ctime.Nsec)
+	}
+	switch {
+	case fileSystem.Type == unix.BTRFS_SUPER_MAGIC || fileSystem.Type == zfsMagic:
+		info.Device = fileSystemID // It differs in each subvolume, snapshot and clone.
+	case status.Dev_major != 0:
+		info.Device = findSysfsDevice(status.Dev_major, status.Dev_minor).identifyAsFileSystem()
+	default:
+		info.Device = "none"
+	}
+	return info
+}
+
+// GetImageIdentity returns what a catalog stores to recognize the image. A file's includes its device's identity, because
+// a cloned file system repeats inode numbers and birth times. That of a device whose own is missing or shared lasts for one boot.
+func (i Info) GetImageIdentity() string {
+	if i.Device == "" {
+		return i.Identity
+	}
+	return i.Identity + deviceSeparator + i.Device
+}
+
+// ImageIdentity is a parsed result of Info.GetImageIdentity. Format 2 stored no Device.
+type ImageIdentity struct{ Identity, Device string }
+
+// ParseImageIdentity accepts any stored identity, including the empty one.
+func ParseImageIdentity(stored string) ImageIdentity {
+	identity, device, _ := strings.Cut(stored, deviceSeparator)
+	return ImageIdentity{identity, device}
+}
+
+// Matches reports whether info is that of the identified image.
+func (i ImageIdentity) Matches(info Info) bool {
+	switch {
+	case i.Identity != info.Identity || cmp.Or(i.Identity, i.Device) == "":
+		return false
+	case i.Device == info.Device:
+		return true
+	case !IsFileIdentity(strings.TrimPrefix(i.Identity, loopPrefix)):
+		return false
+	}
+	// The inode is the only evidence if the file's device is not recorded, or has had no identity across a reboot.
+	recordedBoot, currentBoot := findBootID(i.Device), findBootID(info.Device)
+	return i.Device == "" || recordedBoot != "" && currentBoot != "" && recordedBoot != currentBoot
 }
 
 // IsFileIdentity reports whether identity is that of a regular file.
@@ -43,34 +99,6 @@ func IsFileIdentity(identity string) bool { return strings.HasPrefix(identity, "
 // SurvivesReboot reports whether identity is certain to be the same after a reboot, which the ID of a file system is not.
 func SurvivesReboot(identity string) bool {
 	return identity != "" && !strings.Contains(identity, ",fsid:")
-}
-
-// readDeviceIdentity returns the identity of the block device with the sysfs directory, or "" if it has none.
-func readDeviceIdentity(directory string) string {
-	readAttribute := func(name string) string {
-		content, _ := os.ReadFile(filepath.Join(directory, name)) // Each kind of device has only some attributes.
-		return strings.ToValidUTF8(strings.TrimSpace(string(content)), "?")
-	}
-	if readAttribute("partition") != "" {
-		if resolved, err := filepath.EvalSymlinks(directory); err == nil {
-			if disk := readDeviceIdentity(filepath.Dir(resolved)); disk != "" {
-				return disk + ",start:" + readAttribute("start")
-			}
-		}
-		return ""
-	}
-	if path := readAttribute("loop/backing_file"); path != "" {
-		if backing, err := Stat(path); err == nil && backing.Identity != "" {
-			return "loop:" + backing.Identity + ",offset:" + readAttribute("loop/offset")
-		}
-		return ""
-	}
-	for _, name := range []string{"dm/uuid", "md/uuid", "wwid", "device/wwid", "serial"} {
-		if value := readAttribute(name); value != "" {
-			return name + ":" + value
-		}
-	}
-	return ""
 }
 
 // Stat implements FileSystem.

@@ -106,7 +106,13 @@ type Info struct {
 	// Identity stays the same across renames and reboots, and differs in a copy. It is
 	// empty for a block device without a WWID, UUID or serial number.
 	Identity string
+	// Device separates the images that have one Identity: see GetImageIdentity.
+	Device   string
 	IsDevice bool
+	// Instance is the same for two paths only if they lead to one file or device. It is valid for one boot.
+	Instance string
+	// ChangeToken differs after each write that the kernel has seen. It is empty if the kernel cannot confirm that.
+	ChangeToken string
 	// Size and AllocatedBytes are those of a regular file.
 	Size, AllocatedBytes int64
 }

@@ -68,7 +68,10 @@ func (s *Scheduler) handleRun(t *task.Task, c *peer.Connection, scope admin.Scop
 	if !s.node.GetState().IsPrimary {
 		return admin.ScanResult{}, errors.New("neither node is the primary")
 	}
-	return s.Run(t, scope, admin.Operation{IsCancelled: func() bool { return c.Err() != nil }})
+	result, err := s.Run(t, scope, admin.Operation{IsCancelled: func() bool { return c.Err() != nil }})
+	s.commandCount.Add(1) // The command's next slice may follow.
+	s.options.Tasks.After(sliceDuration, func() { s.commandCount.Add(-1) })
+	return result, err
 }
 
 func (s *Scheduler) compareSlices(t *task.Task, part comparison) error {
@@ -182,6 +185,8 @@ func (s *Scheduler) scanScope(t *task.Task, scope admin.Scope, operation admin.O
 		return progress
 	})
 	defer stop()
+	s.commandCount.Add(1)
+	defer s.commandCount.Add(-1)
 	_ = task.ForEach(t, parts, commandParallelism, func(t *task.Task, part comparison) error {
 		part.total, part.spec.IsCancelled = total, isCancelled
 		part.onAttempt = func(attempt *scan.Statistics) { attempts[part.volume.ID] = attempt }

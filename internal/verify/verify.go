@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"twindisk/internal/admin"
@@ -74,6 +75,8 @@ type Scheduler struct {
 	continuous continuous
 	// compared holds the coverage of `verify run`, by volume ID.
 	compared map[uint64]comparedPrefix
+	// commandCount pauses the image check, which would repair blocks before a running command can list them.
+	commandCount atomic.Int32
 }
 
 // NewScheduler returns a scheduler that answers the peer's calls, and otherwise does nothing until Start.

@@ -93,10 +93,11 @@ func checkArchive(t *testing.T, archivePath string) {
 	require.NoError(t, cluster.Up(t.Context(), cluster.Options{Directory: p.Directory, Executable: pairtest.GetExecutable()}))
 	require.Equal(t, nodeA, p.AwaitInSync())
 	resync := p.GetStatus(nodeA).Resync
-	require.EqualValues(t, (dirtyBlockCount+1)*block.Size, resync.CopiedBytes)
+	// The resync also repairs damagedBlock if node a has served alone for long enough to find it.
+	require.Contains(t, []int64{(dirtyBlockCount + 1) * block.Size, (dirtyBlockCount + 2) * block.Size}, resync.CopiedBytes)
 	require.Less(t, resync.TotalBytes, int64(vm00Size), "vm00's metadata was discarded as unusable")
 
-	p.RunScan(nodeA, 1, "verify", "run")
+	// The extracted images are unchecked, so the nodes find the damaged block by themselves.
 	reports = append(reports, "vm00 100+1 checksum-mismatch a true")
 	for _, node := range pairtest.Nodes {
 		p.WaitUntil("the damaged block is reported", func() bool { return slices.Contains(listReports(p, node), reports[len(reports)-1]) })

@@ -32,7 +32,7 @@ func TestBlankDeviceIsResyncedBeforeItCounts(t *testing.T) {
 			primary := p.AwaitInSync()
 			requireImage(t, p, paths[node], data)
 			p.WaitUntil("the device is reported", func() bool { return len(p.ListReports(primary)) > 0 })
-			require.Equal(t, divergence.OldDisk, p.ListReports(primary)[0].Cause)
+			require.Equal(t, divergence.ChecksumMismatch, p.ListReports(primary)[0].Cause)
 		})
 	}
 }
@@ -75,7 +75,7 @@ func TestRestoredDeviceIsResyncedBeforeItCounts(t *testing.T) {
 			primary = p.AwaitInSync()
 			requireImage(t, p, paths[restoredNode], expected)
 			p.WaitUntil("the device is reported", func() bool { return len(p.ListReports(primary)) > 0 })
-			require.Equal(t, divergence.OldDisk, p.ListReports(primary)[0].Cause)
+			require.Equal(t, divergence.ChecksumMismatch, p.ListReports(primary)[0].Cause)
 		})
 	}
 }

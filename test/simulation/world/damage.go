@@ -45,6 +45,7 @@ func (d *Disk) TruncateFile(path string, size int64) {
 	}
 	maps.DeleteFunc(file.blocks, func(index int64, _ *blockState) bool { return index*block.Size >= size })
 	file.size, file.allocated = size, nil
+	d.noteChange(file)
 }
 
 // ZeroFile makes a file read as zeros. Its size and its identity stay.
@@ -62,6 +63,7 @@ func (d *Disk) RestoreFile(snapshot DiskSnapshot, path string) bool {
 	d.world.Tracef("%s: %s is restored", d.host.Node, path)
 	file, restored := d.getOrCreateFile(path), snapshot.files[path].clone()
 	file.size, file.blocks, file.dirty = restored.size, restored.blocks, nil
+	d.noteChange(file)
 	return true
 }
 

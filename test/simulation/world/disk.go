@@ -46,6 +46,7 @@ type Disk struct {
 	inFlight        []*operation
 	completionCount uint64
 	inodeCount      uint64
+	changeCount     uint64
 	isHung          bool
 	hungCallbacks   []func()
 }
@@ -104,18 +105,27 @@ func (d *Disk) GetDurableBlock(path string, index int64) []byte {
 // creates or extends the file if necessary.
 func (d *Disk) SetBlock(path string, index int64, content []byte) {
 	file := d.getOrCreateFile(path)
+	d.noteChange(file)
 	file.size = max(file.size, (index+1)*block.Size)
 	state := file.getOrCreateBlock(index)
 	*state = blockState{durable: newBlockData(content)}
 	file.dirty = slices.DeleteFunc(file.dirty, func(other *blockState) bool { return other == state })
 }
 
-// DamageBlock durably inverts one random bit of a block.
+// DamageBlock durably inverts one random bit of a block, and keeps the file's change token.
 func (d *Disk) DamageBlock(path string, index int64) {
 	d.world.Tracef("%s: block %d of %s is damaged", d.host.Node, index, path)
 	content := slices.Clone(d.GetCurrentBlock(path, index))
 	d.world.flipBit(content)
+	file := d.getOrCreateFile(path)
+	changeNumber := file.changeNumber
 	d.SetBlock(path, index, content)
+	file.changeNumber = changeNumber
+}
+
+func (d *Disk) noteChange(file *inode) {
+	d.changeCount++
+	file.changeNumber = d.changeCount
 }
 
 // MarkUnreadable makes reads of a block fail with EIO until it is written.

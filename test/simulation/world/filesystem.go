@@ -147,6 +147,7 @@ func (f fileSystem) Stat(path string) (info store.Info, err error) {
 			node.number = disk.inodeCount<<1 | uint64(disk.host.Node) // A clone of the peer's disk repeats no number.
 		}
 		info = store.Info{Identity: fmt.Sprint("inode:", node.number), Size: node.size, AllocatedBytes: int64(len(node.blocks)) * block.Size}
+		info.Instance, info.ChangeToken = info.Identity, fmt.Sprint(info.Identity, ",change:", node.changeNumber)
 		return nil
 	})
 	return info, err

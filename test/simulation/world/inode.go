@@ -61,8 +61,10 @@ func (b *blockState) drawVersion(w *World) *blockData {
 type inode struct {
 	// number identifies the file on its disk. Stat assigns it, and a snapshot keeps it.
 	number uint64
-	size   int64
-	blocks map[int64]*blockState
+	// changeNumber stands for the change time. Each write gives it a new value, and damage to the media does not.
+	changeNumber uint64
+	size         int64
+	blocks       map[int64]*blockState
 	// allocated holds the ranges of WriteZeros, whose blocks a full disk can still write.
 	allocated []rangeset.Range
 	// dirty holds the blocks that have unsynced versions.
@@ -151,7 +153,7 @@ func (n *inode) loseUnsynced(w *World, tornRate float64) {
 
 // clone returns a file whose durable content is the current content of n.
 func (n *inode) clone() *inode {
-	copied := &inode{number: n.number, size: n.size, allocated: slices.Clone(n.allocated), blocks: make(map[int64]*blockState, len(n.blocks))}
+	copied := &inode{number: n.number, changeNumber: n.changeNumber, size: n.size, allocated: slices.Clone(n.allocated), blocks: make(map[int64]*blockState, len(n.blocks))}
 	for index, state := range n.blocks {
 		copied.blocks[index] = &blockState{durable: state.getCurrent()}
 	}

@@ -157,6 +157,7 @@ func (o *operation) read() error {
 // ranges cost nothing.
 func (o *operation) write(isPartial bool) error {
 	w, node, op := o.file.disk.world, o.file.inode, o.op
+	o.file.disk.noteChange(node)
 	isFull := o.file.disk.isFull(o.file.path)
 	if op.Kind != store.Write {
 		var data *blockData

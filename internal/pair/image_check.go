@@ -1,0 +1,42 @@
+package pair
+
+import (
+	"twindisk/internal/block"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/task"
+	"twindisk/internal/verify"
+)
+
+// This file connects the replicas to the image checker.
+
+func (v *volume) describeForVerify() verify.Volume {
+	return verify.Volume{ID: v.entry.ID, Name: v.entry.Name, BlockCount: v.entry.ReadySize / block.Size}
+}
+
+// watchImage follows the opening or creation of a replica.
+func (p *Pair) watchImage(t *task.Task, v *volume) error {
+	var isUnchecked bool
+	var newestWrites []int64
+	err := p.runOnVolume(t, v, func(*task.Task) error {
+		isUnchecked, newestWrites = v.Replica.IsUncheckedAtOpen(), v.Replica.ListNewestWrites()
+		v.Replica.OnMismatch = func(blocks rangeset.Range) {
+			newestWrites := v.Replica.ListNewestWrites()
+			p.Post(func() { p.imageChecker.HandleMismatch(v.describeForVerify(), blocks, newestWrites) })
+		}
+		return nil
+	})
+	if isUnchecked {
+		p.imageChecker.MarkUnchecked(v.describeForVerify(), newestWrites)
+	}
+	return err
+}
+
+// storeFinalSnapshot spares a checked image the check after the next start.
+func (p *Pair) storeFinalSnapshot(t *task.Task, v *volume) error {
+	// The mismatches that the volume's last operations have found arrive before this returns.
+	_ = p.runOnVolume(t, v, func(t *task.Task) error { v.Drain(t); return nil })
+	if p.imageChecker.IsChecked(v.entry.ID) {
+		return p.runOnVolume(t, v, v.Replica.StoreCheckedSnapshot)
+	}
+	return p.runOnVolume(t, v, v.Replica.StoreSnapshot)
+}

@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/block"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+	"twindisk/test/simulation/world"
+)
+
+func TestImageIsUncheckedUnlessCleanStopProvesIt(t *testing.T) {
+	stopCleanly := func(f *fixture) { f.requireSuccess(f.replica.StoreCheckedSnapshot) }
+	for name, test := range map[string]struct {
+		stop        func(f *fixture, backup world.DiskSnapshot)
+		isUnchecked bool
+	}{
+		"clean stop": {func(f *fixture, _ world.DiskSnapshot) { stopCleanly(f) }, false},
+		"crash":      {func(*fixture, world.DiskSnapshot) {}, true},
+		"restore after a clean stop": {func(f *fixture, backup world.DiskSnapshot) {
+			stopCleanly(f)
+			f.disk.RestoreFile(backup, testPaths.Image)
+		}, true},
+		"later position without a change of the image": {func(f *fixture, _ world.DiskSnapshot) {
+			stopCleanly(f)
+			f.restart()
+			f.connect()
+		}, true},
+		"path that led to another file at the stop": {func(f *fixture, _ world.DiskSnapshot) {
+			f.disk.TruncateFile("/other", testBlockCount*block.Size)
+			f.disk.ExchangeFiles("/other", testPaths.Image)
+			stopCleanly(f)
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, backup, _ := newFixtureWithBackup(t)
+			test.stop(f, backup)
+			f.reboot()
+			require.Equal(t, test.isUnchecked, f.replica.IsUncheckedAtOpen())
+		})
+	}
+}
+
+func TestNewestWritesSurviveRestart(t *testing.T) {
+	f := newFixture(t)
+	for index := range int64(newestWriteCount + 8) {
+		f.writeDurably(index)
+	}
+	f.restart()
+	newest := f.replica.ListNewestWrites()
+	require.Len(t, newest, newestWriteCount)
+	require.EqualValues(t, newestWriteCount+7, newest[0])
+	require.EqualValues(t, 8, newest[newestWriteCount-1])
+}
+
+func TestMismatchIsAnnouncedOnceUntilBlockIsGood(t *testing.T) {
+	f, _, _ := newFixtureWithBackup(t)
+	var callCount int
+	f.replica.OnMismatch = func(rangeset.Range) { callCount++ }
+	content := f.disk.GetCurrentBlock(testPaths.Image, 2)
+	for round := range 2 {
+		f.disk.DamageBlock(testPaths.Image, 2)
+		f.examine(2)
+		f.examine(2)
+		f.disk.SetBlock(testPaths.Image, 2, content)
+		f.examine(2)
+		require.Equal(t, round+1, callCount)
+	}
+}
+
+func TestComparisonReadsEveryBlock(t *testing.T) {
+	const farIndex = 3 * RegionBlocks
+	for name, test := range map[string]struct {
+		change   func(disk *world.Disk)
+		expected ImageMatch
+	}{
+		"copy":             {func(*world.Disk) {}, ImageMatches},
+		"blank":            {func(disk *world.Disk) { disk.ZeroFile(testPaths.Image) }, ImageDiffers},
+		"data in a hole":   {func(disk *world.Disk) { disk.SetBlock(testPaths.Image, farIndex, []byte{1}) }, ImageDiffers},
+		"unreadable block": {func(disk *world.Disk) { disk.MarkUnreadable(testPaths.Image, 2) }, ImageUnproven},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, _, _ := newFixtureWithBackup(t)
+			test.change(f.disk)
+			f.load(0)
+			require.Equal(t, test.expected, f.compareImage())
+		})
+	}
+	f := newFixture(t)
+	f.load(0)
+	require.Equal(t, ImageEmpty, f.compareImage())
+}
+
+func TestUnreadableImageAfterKillDuringLargeSyncLetsReplicaStart(t *testing.T) {
+	const writeCount, writeBlockCount = 900, 32
+	f := newFixture(t)
+	f.requireSuccess(func(t *task.Task) error {
+		for index := range int64(writeCount) {
+			if err := f.applyWrite(t, rangeset.Range{First: index * writeBlockCount, Count: writeBlockCount}, 1, 0); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	f.runUntilOp(testPaths.Image, store.Sync, f.applyFlush)
+	f.load(0)
+	require.True(t, f.replica.state.hasStartedSync)
+	f.disk.Faults = world.DiskFaults{PathSuffix: testPaths.Image, ReadErrorRate: 1}
+	f.recover()
+	require.True(t, f.replica.IsUncheckedAtOpen())
+}

@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"twindisk/internal/block"
+	"twindisk/internal/blockset"
+	"twindisk/internal/bufferpool"
+	"twindisk/internal/checksum"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
+	"twindisk/internal/task"
+)
+
+// This file compares an image of unknown origin with the metadata, before anything writes it.
+
+// ImageMatch says whether an image is the one that the metadata describes.
+type ImageMatch uint8
+
+// The values of ImageMatch.
+const (
+	// ImageUnproven means that no block differs, but some are unreadable or have no checksum.
+	ImageUnproven ImageMatch = iota
+	// ImageEmpty means that the image matches, and that the volume holds only zeros.
+	ImageEmpty
+	// ImageMatches means that every block matches its checksum or a record.
+	ImageMatches
+	ImageDiffers
+)
+
+var errImageDiffers = errors.New("a block matches no checksum")
+
+// imageComparison is the state of one CompareImage.
+type imageComparison struct {
+	replica *Replica
+	// recorded holds the blocks that have records, whose checksums may not be in the table yet.
+	recorded                     *rangeset.Set
+	hasMatchingData, hasUnproven bool
+	freeBuffers                  [][]byte
+}
+
+// CompareImage follows Load, and reads an image of full size up to its first mismatch. It writes nothing.
+func (r *Replica) CompareImage(t *task.Task) ImageMatch {
+	if r.loaded.loss != nil {
+		return ImageUnproven
+	}
+	c := &imageComparison{replica: r, recorded: r.state.collectRecords(func(*record) bool { return true })}
+	err := c.compareAll(t)
+	switch {
+	case errors.Is(err, errImageDiffers):
+		return ImageDiffers
+	case err != nil || c.hasUnproven:
+		return ImageUnproven
+	case c.hasMatchingData:
+		return ImageMatches
+	}
+	return ImageEmpty
+}
+
+func (c *imageComparison) compareAll(t *task.Task) error {
+	var chunks task.Group
+	for remaining := c.replica.GetBlocks(); remaining.Count > 0; {
+		dataMap, err := c.replica.MapData(t, remaining)
+		if err != nil {
+			return errors.Join(err, chunks.Wait(t))
+		}
+		mapped := rangeset.Between(remaining.First, dataMap.End)
+		data := MergeMaps(mapped, dataMap)
+		for run := data.FindRun(mapped.First, 1); run.Count > 0; {
+			chunk := rangeset.Range{First: run.First, Count: checksum.MaxLookupCount}.Intersect(mapped)
+			if !chunks.Go(t, readParallelism, func(t *task.Task) error { return c.compareChunk(t, chunk) }) {
+				return chunks.Wait(t)
+			}
+			run = data.FindRun(chunk.End(), 1)
+		}
+		remaining = rangeset.Between(mapped.End(), remaining.End())
+	}
+	return chunks.Wait(t)
+}
+
+func (c *imageComparison) compareChunk(t *task.Task, chunk rangeset.Range) error {
+	if len(c.freeBuffers) == 0 {
+		c.freeBuffers = append(c.freeBuffers, bufferpool.AllocateAligned(checksum.MaxLookupCount*block.Size))
+	}
+	last := len(c.freeBuffers) - 1
+	buffer := c.freeBuffers[last]
+	c.freeBuffers = c.freeBuffers[:last]
+	copies := c.replica.Examine(t, chunk, buffer, 0, &Examination{})
+	c.freeBuffers = append(c.freeBuffers, buffer)
+	for offset, found := range copies {
+		switch {
+		case found.IsUnreadable:
+			c.hasUnproven = true
+		case c.isKnownContent(chunk.First+int64(offset), found):
+			c.hasMatchingData = c.hasMatchingData || found.Actual != checksum.Zero
+		case found.Stored == checksum.Unknown:
+			c.hasUnproven = c.hasUnproven || found.Actual != checksum.Zero
+		case !found.Sets.Has(blockset.Rejected): // A rejected block is known not to match.
+			return errImageDiffers
+		}
+	}
+	return nil
+}
+
+// isKnownContent reports that the block at index matches its checksum, or that of a logged write.
+func (c *imageComparison) isKnownContent(index int64, found recovery.Copy) bool {
+	if found.Actual == found.Stored || slices.ContainsFunc(found.Versions, func(v recovery.Version) bool { return v.Sum == found.Actual }) {
+		return true
+	}
+	state := &c.replica.state
+	return c.recorded.Contains(index) && slices.ContainsFunc(state.records.Items(), func(r record) bool {
+		write := state.getEntry(&r)
+		return write.Blocks.Contains(index) && write.GetSum(index) == found.Actual
+	})
+}
+
+// CompareNewestWrites follows Load, and says whether the image holds most of the newest writes. That
+// tells a copy or a backup from another volume's image, but is no proof of any other block.
+func (r *Replica) CompareNewestWrites(t *task.Task) ImageMatch {
+	if r.loaded.loss != nil {
+		return ImageUnproven
+	}
+	var dataCount, heldCount int
+	_ = task.ForEach(t, r.ListNewestWrites(), readParallelism, func(t *task.Task, index int64) error {
+		found := r.examineBlocks(t, rangeset.Range{First: index, Count: 1})[0]
+		if found.IsUnreadable || found.Stored == checksum.Zero || found.Stored == checksum.Unknown {
+			return nil // Any image may hold zeros.
+		}
+		dataCount++
+		if found.Actual == found.Stored {
+			heldCount++
+		}
+		return nil
+	})
+	switch {
+	case dataCount == 0:
+		return ImageUnproven
+	case 2*heldCount > dataCount:
+		return ImageMatches
+	}
+	return ImageDiffers
+}

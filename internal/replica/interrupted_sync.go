@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"slices"
+
+	"twindisk/internal/blockset"
+	"twindisk/internal/checksum"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
+	"twindisk/internal/task"
+	"twindisk/internal/writelog"
+)
+
+// This file finds the result of a sync whose process died before it could log that result.
+
+// readParallelism bounds the concurrent reads of one image at a start.
+const readParallelism = 32
+
+// holdsUnsynced reports whether the media hold every completed write whose sync has no recorded result.
+func (r *Replica) holdsUnsynced(t *task.Task) bool {
+	var parts []writelog.Entry
+	var overwritten rangeset.Set
+	for _, position := range slices.Backward(slices.Concat(r.state.syncing, r.state.unsynced)) {
+		write := r.state.getEntry(r.state.findRecord(position))
+		var remaining rangeset.Set
+		remaining.Add(write.Blocks)
+		remaining.RemoveSet(&overwritten)
+		for run := range remaining.Runs(write.Blocks.Intersect(r.GetBlocks())) {
+			if write.Flags&writelog.ChecksumsOnly == 0 {
+				parts = appendPart(parts, write, run)
+			}
+		}
+		overwritten.Add(write.Blocks)
+	}
+	return task.ForEach(t, parts, readParallelism, r.checkContent) == nil
+}
+
+// checkContent returns an error unless the image holds write, or a later one that never completed.
+func (r *Replica) checkContent(t *task.Task, write writelog.Entry) error {
+	for first := write.Blocks.First; first < write.Blocks.End(); {
+		chunk := rangeset.Range{First: first, Count: writelog.MaxSumCount}.Intersect(write.Blocks)
+		if len(write.Sums) == 0 {
+			extents, _, err := r.listExtents(t, rangeset.Between(first, write.Blocks.End()))
+			if err != nil || len(extents) == 0 {
+				return err
+			}
+			chunk = rangeset.Range{First: extents[0].First, Count: writelog.MaxSumCount}.Intersect(extents[0])
+		}
+		for index, found := range r.examineBlocks(t, chunk) {
+			isLater := func(v recovery.Version) bool { return v.Position > write.Position && v.Sum == found.Actual }
+			blockIndex := chunk.First + int64(index)
+			// A read error or damage is no proof of a loss. The image is unchecked, so its check reports them.
+			if found.IsUnreadable || found.Actual == write.GetSum(blockIndex) || slices.ContainsFunc(found.Versions, isLater) {
+				continue
+			}
+			if r.mayBeEarlierContent(blockIndex, found) || faultpoint.IsActive("damage-counts-as-dropped-write") {
+				return errLostWrite
+			}
+		}
+		first = chunk.End()
+	}
+	return nil
+}
+
+// mayBeEarlierContent reports that a block which lacks its last completed write may hold what a failed sync leaves: the
+// flushed version, which the table still has during a replay, or a later one. Only an interrupted write explains any other content.
+func (r *Replica) mayBeEarlierContent(index int64, found recovery.Copy) bool {
+	isHeld := func(position writelog.Position) bool {
+		write := r.state.getEntry(r.state.findRecord(position))
+		return write.Blocks.Contains(index) && write.GetSum(index) == found.Actual
+	}
+	return found.Stored == found.Actual || found.Stored == checksum.Unknown || found.Sets.Has(blockset.Unresolved) ||
+		slices.ContainsFunc(found.Versions, func(v recovery.Version) bool { return v.Outcome != recovery.Applied }) ||
+		slices.ContainsFunc(r.state.syncing, isHeld) || slices.ContainsFunc(r.state.unsynced, isHeld)
+}
