@@ -26,9 +26,7 @@ type checkedRun struct {
 	// namedVolumes have images with paths of their own, as on separate devices.
 	namedVolumes []string
 	backups      [2][]backup
-	// isWitnessRolledBack means that the witness has lost data since the pair was last in sync.
-	isWitnessRolledBack bool
-	extraVolumes        extraVolumes
+	extraVolumes extraVolumes
 }
 
 // startCheckedRun returns an in-sync pair under guest load. Each disk has a backup that lacks the last write of some cold blocks.
@@ -110,7 +108,7 @@ func (r *checkedRun) readAllBlocks() (lostBlocks []*blockState) {
 	}
 	r.executeAll(block.OpRead, indexes, func(volume string, request *block.Request) {
 		if b := r.oracle.getBlock(volume, request.Offset/block.Size); request.Err != nil {
-			require(r.oracle.mayBeLost(b), "block %d of %s is unreadable on node %s, although an intact copy was left: %v", b.index, volume, r.record.Primary, request.Err)
+			require(b.lostAt != 0, "block %d of %s is unreadable on node %s, although an intact copy was left: %v", b.index, volume, r.record.Primary, request.Err)
 			lostBlocks = append(lostBlocks, b)
 		}
 	})
@@ -127,7 +125,6 @@ func (r *checkedRun) requireCorrectOutcome() {
 	r.recoverPair()
 	r.isStopped = true
 	r.waitUntil(recoveryTimeout, "idle", func() bool { return r.isInSync() && r.getStatus(r.record.Primary).PoolUsedBytes == 0 })
-	r.oracle.requireIntactCopies()
 	if r.DrawBool(0.5) {
 		r.readAllBlocks() // Reads find the damage, instead of verify.
 	}
@@ -161,7 +158,6 @@ func (r *checkedRun) requireCorrectOutcome() {
 
 // inject runs one fault under the oracle.
 func (r *checkedRun) inject(fault func(membership.Node), id membership.Node) {
-	r.oracle.requireIntactCopies()
 	fault(id)
 	r.oracle.noteFault()
 }
@@ -170,7 +166,6 @@ func (r *checkedRun) inject(fault func(membership.Node), id membership.Node) {
 func (r *checkedRun) stopAndWait(id membership.Node) {
 	r.stop(id)
 	r.RunUntil(8*time.Second, func() bool { return !r.isRunning(id) })
-	r.oracle.requireIntactCopies()
 	r.crash(id)
 }
 

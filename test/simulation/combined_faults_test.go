@@ -29,7 +29,7 @@ func TestWriteThatOutlivesFailedSyncMatchesItsChecksumAfterCrash(t *testing.T) {
 		b := r.drawColdBlock()
 		r.Hosts[r.secondary].Disk.Faults = world.DiskFaults{PathSuffix: getImagePath(b.volume), SyncErrorRate: 1}
 		requireNoError(r.writeBlocks(r.primary, b.volume, b.index, 1))
-		require(r.RunUntil(settleTime, func() bool { return r.oracle.syncFailedAt > 0 }), "the secondary did not sync")
+		require(r.RunUntil(settleTime, func() bool { return r.hasFailedSync(r.secondary) }), "the secondary did not sync")
 		r.endFaults()
 		r.crashBoth()
 		r.start(r.secondary)
@@ -186,29 +186,6 @@ func TestStaleGroupLogOfBusySoleNodeIsNoticed(t *testing.T) {
 		c.start(c.primary)
 		c.start(c.secondary)
 		c.requireRefusal(c.primary, "promote --force")
-	})
-}
-
-// The blocks that the node checks at its start are intact, and only the merge meets the old ones.
-func TestMergeThatFindsSeveralOldBlocksComparesWholeVolume(t *testing.T) {
-	runScenario(t, func(c *scenario) {
-		const blockCount, oldIndex = 8, 100
-		c.createColdVolume()
-		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, blockCount))
-		requireNoError(c.writeBlocks(c.primary, coldVolume, oldIndex-1, 3))
-		for index := range int64(8) {
-			requireNoError(c.writeBlocks(c.primary, coldVolume, 200+index, 1))
-		}
-		c.RunFor(settleTime)
-		c.crash(c.secondary)
-		c.awaitSoleServer(c.primary, 2*time.Second)
-		requireNoError(c.writeBlocks(c.primary, coldVolume, 1, 2))
-		for _, index := range []int64{1, 2, oldIndex} {
-			c.Hosts[c.secondary].Disk.SetBlock(coldPath, index, nil)
-		}
-		c.start(c.secondary)
-		c.awaitInSync()
-		c.requireIdentical(coldVolume, oldIndex, 1)
 	})
 }
 

@@ -132,7 +132,9 @@ func TestDamageAfterBothLosePower(t *testing.T) {
 		g.cutPowerOfBoth()
 		s.Hosts[nodeB].Disk.MarkUnreadable(damagedPath, 1)
 		g.startBothAndAwaitSync()
-		require(!slices.ContainsFunc(s.reports, func(report divergence.Report) bool { return !report.Repaired }), "the resync failed to repair some of %+v", s.reports)
+		s.runVerify() // The marked regions may still await their comparison.
+		isUnrepaired := func(report divergence.Report) bool { return !report.Repaired && report.Cause != divergence.Unverified }
+		require(!slices.ContainsFunc(s.nodes[nodeA].pair.ListDivergences(), isUnrepaired), "the pair has failed to repair some of %+v", s.reports)
 
 		// The checksums from before the power loss must not make the old content look right.
 		faultyNode := membership.Node(s.Random.IntN(2))

@@ -37,7 +37,7 @@ func (c *scenario) restoreOldDisk(faultyNode membership.Node, age time.Duration)
 func TestOldDiskIsExposedByPeer(t *testing.T) {
 	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
 		c.restoreOldDisk(faultyNode, 3*time.Second)
-		c.requireRecovery(divergence.OldDisk)
+		c.requireRecovery(divergence.ChecksumMismatch)
 	})
 }
 
@@ -45,8 +45,8 @@ func TestOldDiskIsExposedByPeer(t *testing.T) {
 func TestOldDiskIsReported(t *testing.T) {
 	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
 		c.restoreOldDisk(faultyNode, 5500*time.Millisecond)
-		c.requireReport(divergence.OldDisk)
-		c.requireRecovery(divergence.OldDisk)
+		c.requireReport(divergence.ChecksumMismatch)
+		c.requireRecovery(divergence.ChecksumMismatch)
 	})
 }
 
@@ -129,7 +129,7 @@ func TestBackupOfStoppedDiskIsNotPromoted(t *testing.T) {
 		c.noteLostCache(c.secondary)
 		c.start(c.secondary)
 		c.requireRefusal(c.secondary, "start the peer")
-		c.requireRecovery(divergence.OldDisk, divergence.UncleanRestart)
+		c.requireRecovery(divergence.ChecksumMismatch, divergence.Unverified)
 	})
 }
 
@@ -171,7 +171,7 @@ func TestFailedDiskIsNoSourceAfterBothCrash(t *testing.T) {
 		c.RunFor(3 * time.Second)
 		c.crash(faultyNode)
 		c.crash(faultyNode.Peer())
-		c.requireRecovery(divergence.UncleanRestart, divergence.ChecksumMismatch)
+		c.requireRecovery(divergence.Unverified, divergence.ChecksumMismatch)
 	})
 }
 
@@ -190,7 +190,7 @@ func TestFullDiskIsSourceRatherThanFailedOne(t *testing.T) {
 		c.Network.Cut()
 		c.RunFor(6 * time.Second)
 		c.crash(c.secondary)
-		c.requireRecovery(divergence.UncleanRestart, divergence.ChecksumMismatch)
+		c.requireRecovery(divergence.Unverified, divergence.ChecksumMismatch)
 	})
 }
 

@@ -33,7 +33,7 @@ func TestRepeatedFailedWriteIsResynced(t *testing.T) {
 		c.Hosts[c.secondary].Disk.Faults.ExtraDelay = world.Delay{Max: 10 * time.Millisecond} // Reorders the write and the listing.
 		c.start(c.secondary)
 		c.RunFor(5 * time.Second)
-		c.requireRecovery(divergence.OldDisk)
+		c.requireRecovery(divergence.ChecksumMismatch)
 		c.requireIdentical(volumeNames[0], areaBlocks, 1)
 	})
 }

@@ -39,6 +39,13 @@ func (f *injector) requireRecovery(causes ...divergence.Cause) {
 	require(slices.Equal(a, b), "the catalogs differ: %+v and %+v", a, b)
 }
 
+// requireRecoveryFromOutage is requireRecovery after a power loss of both nodes, which can leave torn and unlisted writes.
+func (f *injector) requireRecoveryFromOutage() {
+	f.endFaults()
+	f.runVerify() // The marked regions may still await their comparison.
+	f.requireRecovery(divergence.Unverified, divergence.ChecksumMismatch)
+}
+
 // noteRecovery forgets earlier losses once both disks hold every acknowledged write again.
 func (f *injector) noteRecovery() {
 	for _, id := range []membership.Node{nodeA, nodeB} {
@@ -46,11 +53,14 @@ func (f *injector) noteRecovery() {
 			f.noteLostCache(id)
 		}
 	}
-	if !f.isInSync() || f.hasBadDisk != [2]bool{} || f.oracle.mayHaveUnseenSyncFailure() {
+	if !f.isInSync() || f.hasBadDisk != [2]bool{} {
 		return
 	}
-	f.lostCacheAt = [2]time.Duration{}
-	f.oracle.noteInSync()
+	if f.oracle == nil {
+		f.lostCacheAt = [2]time.Duration{}
+	} else {
+		f.oracle.noteInSync()
+	}
 }
 
 func (f *injector) restart(id membership.Node) {
@@ -62,6 +72,7 @@ func (f *injector) restart(id membership.Node) {
 
 func (f *injector) heal(membership.Node) {
 	f.noteRecovery()
+	f.oracle.observeHosts()
 	f.Network.Heal()
 	f.Network.BitFlipRate, f.Witness.Faults, f.hasBadDisk = 0, world.WitnessFaults{}, [2]bool{}
 	f.Witness.SetDown(false)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"twindisk/internal/block"
@@ -16,7 +17,8 @@ import (
 const (
 	volumeSize = 2 << 30
 	// Guests use a few blocks in each of two intent regions, so that their requests overlap.
-	areaBlocks = 6
+	areaBlocks      = 6
+	sectorsPerBlock = block.Size / block.SectorSize
 )
 
 var (
@@ -42,10 +44,15 @@ type guests struct {
 	lostCacheAt [2]time.Duration
 	// hasBadDisk marks a node whose syncs may fail, which loses unsynced data at any time.
 	hasBadDisk [2]bool
+	// hasExchangedImages marks a node on which the path of each volume leads to the other's image.
+	hasExchangedImages [2]bool
+	// readOnlyBlocks holds the blocks that random requests no longer write.
+	readOnlyBlocks []*blockState
 	// isStopped ends the guests, and isIdle suspends their random requests.
 	isStopped, isIdle bool
 	// maxLatency is the longest time for which a request has waited for its reply.
-	maxLatency time.Duration
+	maxLatency      time.Duration
+	lastTracedState string
 	// answerCount and errorCount count the requests that succeeded and failed.
 	answerCount, errorCount int
 }
@@ -117,15 +124,29 @@ func (g *guests) submitRandom(a *attachment, done func()) {
 		}
 		request.Offset, request.Length = indexes[g.requestRandom.IntN(len(indexes))]*block.Size, unit
 	}
+	if g.isReadOnly(a.Name, request) && request.Op != block.OpFlush {
+		request.Op = block.OpRead
+	}
 	request.FUA = (request.Op == block.OpWrite || request.Op == block.OpZero) && g.requestRandom.Float64() < 0.1
 	g.submit(a, request, done)
 }
 
+func (g *guests) isReadOnly(volume string, request *block.Request) bool {
+	return slices.ContainsFunc(g.readOnlyBlocks, func(b *blockState) bool {
+		return b.volume == volume && request.Offset < (b.index+1)*block.Size && b.index*block.Size < request.Offset+request.Length
+	})
+}
+
 func (g *guests) submit(a *attachment, request *block.Request, done func()) {
 	request.OnAdmit = func() {
-		check, startedAt := g.begin(a, request), g.Now()
+		check, startedAt, stamp := g.begin(a, request), g.Now(), uint64(0)
+		if request.Op == block.OpWrite {
+			stamp = g.lastStamp
+		}
+		g.traceRequest(a, request, stamp, false)
 		request.OnDone = func() {
 			g.Tracef("guest on %s %s: op %d at %d+%d ends with %v", a.node.id, a.Name, request.Op, request.Offset, request.Length, request.Err)
+			g.traceRequest(a, request, stamp, true)
 			require(request.Err != nil || a.node.process.Host == g.Hosts[a.node.id], "a clone of node %s has answered a request", a.node.id)
 			check()
 			g.maxLatency = max(g.maxLatency, g.Now()-startedAt)
@@ -152,13 +173,15 @@ func (g *guests) begin(a *attachment, request *block.Request) (check func()) {
 		return func() {
 			if request.Err == nil {
 				g.requireAllowed("a read on "+id.String(), a.Name, request.Offset, request.Data, startedAt, anyWrite)
-				g.oracle.noteRead(a.Name, request, startedAt)
 			}
+			g.oracle.noteRead(id, a.Name, request, startedAt)
 		}
 	case block.OpFlush:
+		noteSuccess := g.oracle.noteFlushStart(a.Name)
 		return func() {
 			if request.Err == nil {
 				g.checkFlush(a, startedAt)
+				noteSuccess()
 			}
 		}
 	}
@@ -173,7 +196,7 @@ func (g *guests) begin(a *attachment, request *block.Request) (check func()) {
 	g.oracle.noteWriteStart(a.Name, w)
 	return func() {
 		if w.endedAt = g.Now(); request.Err == nil {
-			w.isSaved, w.isFlushed = true, request.FUA
+			w.isAcknowledged, w.isSaved, w.isFlushed = true, true, request.FUA
 			g.checkAcknowledgement(a, request, w)
 		}
 		g.oracle.noteWriteEnd(a.Name, w)
@@ -184,7 +207,8 @@ func (g *guests) requireAllowed(subject, volume string, offset int64, data []byt
 	for position := int64(0); position < int64(len(data)); position += block.SectorSize {
 		sector := (offset + position) / block.SectorSize
 		if g.histories[volume].find(sector, data[position:], asOf, counts) == nil {
-			require(false, "%s has stamp %d in sector %d of %s, which is stale or was never written", subject, binary.LittleEndian.Uint64(data[position:]), sector, volume)
+			require(false, "%s has stamp %d in sector %d of block %d of %s, which is stale or was never written",
+				subject, binary.LittleEndian.Uint64(data[position:]), sector%sectorsPerBlock, sector/sectorsPerBlock, volume)
 		}
 	}
 }
@@ -197,9 +221,30 @@ func (g *guests) requireOnDisk(subject string, id membership.Node, volume string
 	}
 	for index := offset / block.Size; index*block.Size < offset+length; index++ {
 		if !g.oracle.mayBeDamaged(id, volume, index) {
-			g.requireAllowed(subject+" on "+id.String(), volume, index*block.Size, getBlock(g.oracle.getPath(id, volume), index), g.Now(), counts)
+			g.requireAllowed(subject+" on "+id.String(), volume, index*block.Size, getBlock(g.getPath(id, volume), index), g.Now(), counts)
 		}
 	}
+}
+
+// getPath returns where the image of volume is on node id.
+func (g *guests) getPath(id membership.Node, volume string) string {
+	if g.hasExchangedImages[id] {
+		volume = volumeNames[1-slices.Index(volumeNames, volume)]
+	}
+	return getImagePath(volume)
+}
+
+// getVolume is the inverse of getPath. It returns "" for any other file.
+func (g *guests) getVolume(id membership.Node, path string) string {
+	if !strings.HasSuffix(path, ".img") {
+		return ""
+	}
+	for _, name := range volumeNames {
+		if g.getPath(id, name) == path {
+			return name
+		}
+	}
+	return ""
 }
 
 // isExcluded reports whether the witness has recorded that id lacks writes.
@@ -220,7 +265,7 @@ func (g *guests) checkAcknowledgement(a *attachment, request *block.Request, w *
 			continue
 		}
 		// A failed sync drops writes before its node sees the error. Only a sole node syncs each write itself.
-		mayHaveDropped := g.hasBadDisk[holder] || g.Hosts[holder].Disk.GetSyncFailureTime(g.oracle.getPath(holder, a.Name)) > w.startedAt
+		mayHaveDropped := g.hasBadDisk[holder] || g.Hosts[holder].Disk.GetSyncFailureTime(g.getPath(holder, a.Name)) > w.startedAt
 		if !mayHaveDropped || g.isExcluded(holder.Peer()) && g.excludedAt < w.startedAt {
 			g.requireOnDisk("an acknowledged write", holder, a.Name, request.Offset, request.Length, request.FUA || w.isDegraded, isThisWrite)
 		}
@@ -231,11 +276,10 @@ func (g *guests) checkAcknowledgement(a *attachment, request *block.Request, w *
 func (g *guests) checkFlush(a *attachment, startedAt time.Duration) {
 	g.unflushed[a.Name] = slices.DeleteFunc(g.unflushed[a.Name], func(w *write) bool {
 		w.isFlushed = w.endedAt < startedAt
-		w.isMirrored, w.flushedAt = w.isFlushed && g.oracle.isUndisturbedSince(w.startedAt), g.Now()
 		return w.isFlushed
 	})
 	for _, id := range []membership.Node{nodeA, nodeB} {
-		if g.isExcluded(id) || g.lostCacheAt[id] > 0 {
+		if g.isExcluded(id) || g.lostCacheAt[id] > 0 && g.oracle == nil {
 			continue // It may still be catching up.
 		}
 		for _, offset := range areaOffsets {
@@ -248,8 +292,8 @@ func (g *guests) checkFlush(a *attachment, startedAt time.Duration) {
 // lost it too, and has not caught up since. A node that the witness lists alone has synced every write.
 func (g *guests) noteLostCache(id membership.Node) {
 	g.lostCacheAt[id] = g.Now()
-	if g.record.Degraded {
-		return
+	if g.record.Degraded || g.oracle != nil {
+		return // The oracle has a stricter rule.
 	}
 	for _, name := range volumeNames {
 		g.unflushed[name] = slices.DeleteFunc(g.unflushed[name], func(w *write) bool {

@@ -64,7 +64,10 @@ type simulation struct {
 	record membership.Record
 	// excludedAt is when that record became degraded.
 	excludedAt time.Duration
-	cleanUp    []func()
+	// swappedAt is when it last changed, and onSwap follows each change.
+	swappedAt time.Duration
+	onSwap    func()
+	cleanUp   []func()
 }
 
 // node is one process.
@@ -113,8 +116,11 @@ func runSeed(seed uint64, scenario func(s *simulation)) (traceHash uint64, err e
 	config := world.DefaultConfig()
 	if *isTracing {
 		config.Trace = os.Stdout
+	} else if *tracedBlock != "" {
+		config.Trace = faultFilter{os.Stdout}
 	}
 	s := &simulation{World: world.New(seed, config), poolSize: 64 << 20, shardCount: 1 + int(seed%3), configure: func(*pair.Options) {}, onExport: func(*attachment) {}}
+	s.onSwap = func() {}
 	s.Witness.OnSwap = func(_ membership.Node, _, next membership.Record) {
 		// A late commit is older. A term recurs if a restore has erased a swap that no node saw.
 		if next.Term < s.record.Term {
@@ -123,7 +129,9 @@ func runSeed(seed uint64, scenario func(s *simulation)) (traceHash uint64, err e
 		if next.Degraded && !s.record.Degraded {
 			s.excludedAt = s.Now()
 		}
-		s.record = next
+		s.Tracef("record: term %d, primary %s, degraded: %t", next.Term, next.Primary, next.Degraded)
+		s.record, s.swappedAt = next, s.Now()
+		s.onSwap()
 	}
 	defer func() {
 		switch failure := recover().(type) {
@@ -132,7 +140,7 @@ func runSeed(seed uint64, scenario func(s *simulation)) (traceHash uint64, err e
 				release()
 			}
 		case violation:
-			if s.IsTracing() {
+			if *isTracing {
 				_ = pprof.Lookup("goroutine").WriteTo(os.Stdout, 1) // Shows what each task waits for.
 			}
 			err = fmt.Errorf("at %v: %s", s.Now(), failure)
@@ -330,5 +338,6 @@ func (n *node) StartGuests() {}
 
 // ReportDivergences implements pair.Frontend.
 func (n *node) ReportDivergences(reports []divergence.Report) {
+	n.sim.traceReports(n.id, reports)
 	n.sim.reports = append(n.sim.reports, reports...)
 }

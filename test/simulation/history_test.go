@@ -17,24 +17,22 @@ const never = time.Duration(math.MaxInt64)
 type write struct {
 	// stamp fills each of its sectors. It is 0 for a zeroing.
 	stamp uint64
-	// content, unless it is nil, replaces stamp. It is a damaged block that a node may have had to adopt.
+	// content, unless it is nil, replaces stamp. It is a damaged block that the nodes may accept.
 	content        []byte
 	offset, length int64
 	// endedAt is when it was answered, or never.
 	startedAt, endedAt time.Duration
 	// process received it.
-	process *world.Process
+	process        *world.Process
+	isAcknowledged bool
 	// isSaved means that it was acknowledged, and that no excusable loss has happened since.
 	isSaved bool
 	// isFlushed means that it was acknowledged as durable.
 	isFlushed bool
-	// isMirrored means that both nodes wrote and flushed it, with no fault in between.
-	isMirrored bool
-	flushedAt  time.Duration
 	// isDegraded means that it was acknowledged as durable by a node whose peer was excluded.
 	isDegraded bool
-	// mayLookUnflushed marks the nodes that may have lost the log entry which says that they synced it.
-	mayLookUnflushed [2]bool
+	// states belongs to the oracle, and is indexed by node.
+	states [2]writeState
 }
 
 // getEndTime returns the time after which a later write supersedes w.
@@ -57,12 +55,17 @@ func (w *write) matches(sector int64, content []byte) bool {
 type history map[int64][]*write
 
 // newInitialWrite stands for the zeros of a new volume.
-func newInitialWrite() *write { return &write{isSaved: true, isFlushed: true, isMirrored: true} }
+func newInitialWrite() *write { return &write{isSaved: true, isFlushed: true} }
 
 func (h history) add(w *write) {
 	for sector := w.offset / block.SectorSize; sector < (w.offset+w.length)/block.SectorSize; sector++ {
 		h[sector] = append(h.list(sector), w)
 	}
+}
+
+// addContent lets the block at index hold content from now until a later write replaces it.
+func (h history) addContent(index int64, content []byte, now time.Duration) {
+	h.add(&write{content: content, offset: index * block.Size, length: block.Size, startedAt: now, endedAt: now})
 }
 
 // list returns the writes of sector in the order of their submission.
@@ -73,7 +76,7 @@ func (h history) list(sector int64) []*write {
 	return h[sector]
 }
 
-// find returns the earliest write that may have given sector its content, else such a damaged block, or nil. The writes
+// find returns the latest write that may have given sector its content, else such a damaged block, or nil. The writes
 // that were acknowledged until asOf and that satisfy counts supersede those that ended before their start.
 func (h history) find(sector int64, content []byte, asOf time.Duration, counts func(*write) bool) (found *write) {
 	writes := h.list(sector)
@@ -84,7 +87,7 @@ func (h history) find(sector int64, content []byte, asOf time.Duration, counts f
 			break
 		}
 	}
-	for _, w := range writes {
+	for _, w := range slices.Backward(writes) {
 		if w.getEndTime() >= latestStart && w.matches(sector, content[:block.SectorSize]) {
 			if found = w; w.content == nil {
 				break
@@ -92,6 +95,16 @@ func (h history) find(sector int64, content []byte, asOf time.Duration, counts f
 		}
 	}
 	return found
+}
+
+// isAllowed reports whether find explains each sector of data, which starts at offset.
+func (h history) isAllowed(offset int64, data []byte, asOf time.Duration, counts func(*write) bool) bool {
+	for position := int64(0); position < int64(len(data)); position += block.SectorSize {
+		if h.find((offset+position)/block.SectorSize, data[position:], asOf, counts) == nil {
+			return false
+		}
+	}
+	return true
 }
 
 func anyWrite(*write) bool { return true }

@@ -42,7 +42,7 @@ func runImageScenario(t *testing.T, script func(c *imageScenario, faultyNode mem
 			return p.CreateVolume(t, spec, admin.Operation{})
 		}))
 		c.RunFor(settleDuration)
-		c.causes = []divergence.Cause{divergence.OldDisk, divergence.ChecksumMismatch, divergence.UncleanRestart}
+		c.causes = []divergence.Cause{divergence.ChecksumMismatch, divergence.Unverified}
 		script(c, faultyNode)
 		c.requireRecovery(c.causes...)
 	})

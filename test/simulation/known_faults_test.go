@@ -358,7 +358,7 @@ func TestL14DroppedWritesAreReportedDespiteCrash(t *testing.T) {
 	}
 }
 
-// This is the fault sequence that seed 9081862 had in release 0.2.1.
+// This history was that of seed 9081862 of the random test in release 0.2.1. Seeds change their meaning with the code.
 func TestL16WriteThatOneNodeHoldsSurvivesFailedSyncAndTwoCrashes(t *testing.T) {
 	runChecked(t, 16, func(r *checkedRun) {
 		r.isIdle = true
@@ -367,18 +367,18 @@ func TestL16WriteThatOneNodeHoldsSurvivesFailedSyncAndTwoCrashes(t *testing.T) {
 		requireNoError(r.writeBlocks(r.primary, b.volume, b.index, 1))
 		r.Hosts[r.primary].Disk.Faults = world.DiskFaults{PathSuffix: getImagePath(b.volume), SyncErrorRate: 1}
 		r.crash(r.secondary)
-		require(r.RunUntil(10*time.Second, func() bool { return r.oracle.syncFailedAt > 0 }), "the primary did not sync")
+		require(r.RunUntil(10*time.Second, func() bool { return r.hasFailedSync(r.primary) }), "the primary did not sync")
 		r.RunFor(time.Duration(r.Random.Int64N(int64(300 * time.Microsecond))))
 		r.crash(r.primary)
 	})
 }
 
-// This is the fault sequence that seed 12254970 had in release 0.2.1.
+// This history was that of seed 12254970.
 func TestL16FailedSyncBesidePowerLossLeavesBlockReadable(t *testing.T) {
 	runChecked(t, 60, func(r *checkedRun) {
 		r.stopWitness()
 		r.Hosts[r.primary].Disk.Faults = world.DiskFaults{PathSuffix: ".img", SyncErrorRate: 0.4}
-		for r.oracle.syncFailedAt == 0 {
+		for !r.hasFailedSync(r.primary) {
 			r.startBurst()
 			r.RunFor(10 * time.Millisecond)
 		}

@@ -207,7 +207,7 @@ func TestDiskRestoredWithinBootIsRefused(t *testing.T) {
 		c.Witness.SetDown(false)
 		c.start(faultyNode)
 		c.requireRefusal(faultyNode, "disk was rolled back")
-		c.requireRecovery(divergence.OldDisk)
+		c.requireRecovery(divergence.ChecksumMismatch)
 	})
 }
 

@@ -78,7 +78,9 @@ func TestSoleNodeKeepsWritesAfterLossOfMetadataAndWitness(t *testing.T) {
 				requireNoError(c.runCommand(survivor, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }))
 				c.waitUntil(5*time.Second, "diverged", func() bool { return c.getStatus(survivor.Peer()).Replica == membership.Diverged })
 				c.discardLocalWrites(survivor.Peer())
-				c.requireRecovery(divergence.ForcedPromotion, divergence.OldDisk, divergence.UncleanRestart)
+				c.awaitInSync()
+				c.releaseLostBlocks() // The restored checksums do not know the writes.
+				c.requireRecovery(divergence.ForcedPromotion, divergence.ChecksumMismatch, divergence.Unverified, divergence.NoGoodCopy)
 			})
 		})
 	}
@@ -96,7 +98,7 @@ func TestDiskRestoredWithinBootCatchesUpAfterWitnessRestart(t *testing.T) {
 		c.Hosts[faultyNode].Disk.Restore(backup)
 		c.noteLostCache(faultyNode)
 		c.Witness.Restart()
-		c.requireRecovery(divergence.OldDisk)
+		c.requireRecovery(divergence.ChecksumMismatch)
 	})
 }
 
@@ -173,7 +175,7 @@ func TestFilesCopiedWithinBootStayCurrent(t *testing.T) {
 		c.start(survivor)
 		c.awaitSoleServer(survivor, 2*time.Second)
 		c.Hosts[survivor].PowerOff()
-		c.requireRecovery(divergence.UncleanRestart)
+		c.requireRecovery(divergence.Unverified)
 	})
 }
 

@@ -143,7 +143,7 @@ func TestBlankSuperblockCausesFullComparison(t *testing.T) {
 		}
 		c.endFaults()
 		c.requireIdentical("cold", 0, 1)
-		c.requireRecovery(divergence.OldDisk)
+		c.requireRecovery(divergence.ChecksumMismatch)
 	})
 }
 

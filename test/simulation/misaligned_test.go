@@ -35,7 +35,10 @@ func (g *guests) submitRandomStream(a *attachment) {
 	submitFrom = func(offset int64) {
 		for offset < areaSize && !a.isClosed && !g.isStopped && !g.isIdle {
 			length := min(areaSize-offset, (1+g.requestRandom.Int64N(14))*block.SectorSize)
-			g.submit(a, &block.Request{Op: block.OpWrite, Offset: area + offset, Length: length, FUA: g.requestRandom.Float64() < 0.1}, func() {})
+			request := &block.Request{Op: block.OpWrite, Offset: area + offset, Length: length, FUA: g.requestRandom.Float64() < 0.1}
+			if !g.isReadOnly(a.Name, request) {
+				g.submit(a, request, func() {})
+			}
 			if offset += length; g.requestRandom.Float64() < 0.2 {
 				a.Executor.After(time.Duration(g.requestRandom.Int64N(int64(time.Millisecond))), func() { submitFrom(offset) })
 				return

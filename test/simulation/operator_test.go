@@ -20,7 +20,6 @@ const operatorDelay = 25 * time.Second
 
 // recoverPair ends every fault, and waits until the pair is in sync.
 func (r *checkedRun) recoverPair() {
-	r.oracle.requireIntactCopies()
 	r.healAll(nodeA)
 	for _, id := range bothNodes {
 		r.correctImages(id)
@@ -30,12 +29,12 @@ func (r *checkedRun) recoverPair() {
 	for _, id := range bothNodes {
 		r.restart(id) // An error of the disk may have ended its start.
 		r.RunUntil(time.Second, func() bool { return !r.isRunning(id) || r.nodes[id].isStarted })
-		if r.nodes[id].startErr != nil && r.oracle.replicas[id].hasLostEvidence {
+		if r.nodes[id].startErr != nil && r.oracle.nodes[id].hasLostMetadata {
 			r.removeMetadata(id)
 		}
 	}
 	// During this wait a late swap may take effect, and list only the node that has since lost its evidence.
-	if (r.oracle.replicas[nodeA].hasLostEvidence || r.oracle.replicas[nodeB].hasLostEvidence) && !r.runUntilInSync(operatorDelay) {
+	if (r.oracle.nodes[nodeA].hasLostMetadata || r.oracle.nodes[nodeB].hasLostMetadata) && !r.runUntilInSync(operatorDelay) {
 		// Without a confirmed record, nothing shows whether that node has served alone.
 		witness := r.Witness.GetSnapshot()
 		r.oracle.mayNeedOperator = r.oracle.mayNeedOperator || witness.Record.Incarnation != witness.Incarnation
@@ -56,7 +55,7 @@ func (r *checkedRun) overwriteBlocksThatStallResync() {
 	for b := range r.oracle.iterateBlocks() {
 		id := r.record.Primary
 		if r.oracle.mayNeedOperator && r.oracle.getCopy(id, b) == nil && !r.runUntilInSync(operatorDelay) && isReported(r.listReports(), b, divergence.ReadError) {
-			require(r.oracle.mayBeLost(b), "the resync waits for block %d of %s, although an intact copy was left", b.index, b.volume)
+			require(b.lostAt != 0, "the resync waits for block %d of %s, although an intact copy was left", b.index, b.volume)
 			requireNoError(r.writeBlocks(id, b.volume, b.index, 1))
 		}
 	}
@@ -67,7 +66,7 @@ func (r *checkedRun) removeMetadata(id membership.Node) {
 	for _, path := range r.listMetadataPaths(id) {
 		r.Hosts[id].Disk.RemoveFile(path)
 	}
-	r.oracle.noteEvidenceLoss(id, 0)
+	r.oracle.noteMetadataLoss(id, 0)
 }
 
 // runUntilInSync restarts nodes that exit, and reports whether the pair is in sync within timeout.
@@ -86,7 +85,6 @@ func (r *checkedRun) forcePromotionUnlessInSync() (id membership.Node, volumeCou
 		return id, -1
 	}
 	r.isIdle = true
-	r.oracle.requireIntactCopies()
 	var validCounts [2]int
 	for b := range r.oracle.iterateBlocks() {
 		for _, id := range bothNodes {
@@ -96,7 +94,7 @@ func (r *checkedRun) forcePromotionUnlessInSync() (id membership.Node, volumeCou
 		}
 	}
 	id = r.record.Primary
-	if !r.record.Degraded && r.oracle.replicas[id].hasLostEvidence {
+	if !r.record.Degraded && r.oracle.nodes[id].hasLostMetadata {
 		id = id.Peer() // It was never excluded, and has its metadata.
 	}
 	hasVolumes := func(id membership.Node) bool { return len(r.getStatus(id).Volumes) >= len(volumeNames) }
@@ -129,17 +127,14 @@ func (r *checkedRun) repairUndecidedBlocks() {
 			spec.Source = spec.Source.Peer()
 		}
 		if r.oracle.isValid(b, r.oracle.getCopy(spec.Source, b)) {
-			requireNoError(r.runCommand(r.record.Primary, func(t *task.Task, p *pair.Pair) error {
-				_, err := p.Repair(t, spec, admin.Operation{})
-				return err
-			}))
+			r.repair(spec)
 		}
 	}
 }
 
 // correctImages stops id and undoes exchangeImages, if that is necessary.
 func (r *checkedRun) correctImages(id membership.Node) {
-	if r.oracle.replicas[id].hasExchangedImages {
+	if r.hasExchangedImages[id] {
 		r.stopAndWait(id)
 		r.exchangeImages(id)
 	}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,147 +16,71 @@ import (
 	"twindisk/test/simulation/world"
 )
 
-// This file follows the guests' requests, the disks' operations and the state of the hosts.
+// This file follows the guests' requests, the disks' operations and the damage to images.
 
-// logCommitTime bounds how long the newest entries of a healthy node's log stay volatile: until the next periodic checkpoint.
-const logCommitTime = 3 * time.Second
+// commitInterval is how long a node may wait before it commits new log entries.
+const commitInterval = 10 * time.Millisecond
 
-// repairRetryTime bounds how long an in-sync pair waits before it repeats a repair that a full disk has refused.
-const repairRetryTime = 11 * time.Second
+var (
+	// diskTime bounds a few consecutive operations of a healthy disk.
+	diskTime = 10 * world.DefaultConfig().DiskDelay.SpikeMax
+	// commitTime bounds how long a healthy node's log entries stay volatile.
+	commitTime = commitInterval + diskTime
+)
 
-// observeOperation follows the effect of each disk operation of id.
-func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op) {
-	volume, replica := o.getVolume(id, path), &o.replicas[id]
-	replica.hadDiskError = replica.hadDiskError || op.Err != nil
-	switch {
-	case op.Kind == store.Sync && op.Err != nil:
-		o.syncFailedAt = o.g.Now()
-		if volume == "" {
-			o.noteFault() // A metadata file's sync drops no data.
-			return
-		}
-		o.noteCacheLoss(id)
-		for _, b := range o.blocks[volume] {
-			if b.isUncertain || b.isUnsynced[id] {
-				b.allowCauses([]membership.Node{id}, divergence.ChecksumMismatch) // The sync may have dropped a write.
-			}
-		}
-	case op.Kind == store.Sync:
-		for _, b := range o.blocks[volume] {
-			// A sync covers only the writes that had ended at its start.
-			disk := o.g.Hosts[id].Disk
-			b.isUnsynced[id] = b.isUnsynced[id] && !bytes.Equal(disk.GetDurableBlock(path, b.index), disk.GetCurrentBlock(path, b.index))
-		}
-	case op.Kind == store.Read && op.Err != nil:
-		name := cmp.Or(volume, strings.TrimSuffix(filepath.Base(path), ".img"))
-		replica.failedReads = append(replica.failedReads, volumeRange{name, op.Offset, int64(len(op.Data))})
-		o.noteFailedMetadataRead(id, path)
-	case op.Kind == store.Write && path == superblockPath:
-		replica.superblockWrittenAt = o.g.Now()
-	case volume == "":
-	case op.Kind == store.Write || op.Kind == store.Discard || op.Kind == store.WriteZeros:
-		length := op.Length
-		if op.Kind == store.Write {
-			length = int64(len(op.Data))
-		}
-		for _, b := range o.listBlocks(volume, op.Offset, length) {
-			o.noteBlockWrite(id, b)
-			if op.Err == nil {
-				b.newest = o.g.Hosts[id].Disk.GetCurrentBlock(path, b.index)
-			}
-			if replica.hasExchangedImages && len(replica.redirections) == 0 {
-				o.requireOwnData(id, b)
-			}
-		}
-		o.recordRedirections(id, op)
+// newOracle tracks the blocks at indexes of each volume.
+func newOracle(g *guests, indexes []int64) *oracle {
+	o := &oracle{g: g, blocks: map[string][]*blockState{}}
+	o.trackBlocks(indexes)
+	for _, host := range g.Hosts {
+		host.OnProcessEnd = func() { o.noteProcessEnd(host.Node) }
+		host.OnPowerLoss = func() { o.notePowerLoss(host.Node) }
+		host.Disk.Observer = func(path string, op *store.Op) { o.observeOperation(host.Node, path, op) }
 	}
+	g.Witness.OnWrite = func(sentAt time.Duration) { o.witnessWriteTimes = append(o.witnessWriteTimes, sentAt) }
+	g.Witness.OnDataLoss = func() { o.witnessWriteTimes = nil; o.noteFault() }
+	g.onSwap = func() {
+		for b := range o.iterateBlocks() {
+			for _, w := range b.copies[g.record.Primary.Peer()].open {
+				state := &w.states[g.record.Primary.Peer()]
+				state.mayBeMissing = state.mayBeMissing || g.record.Degraded && !w.isAcknowledged
+			}
+		}
+		o.noteFault()
+	}
+	return o
 }
 
-// noteBlockWrite follows a write to b on the disk of id. A write that is repeated after a lost link replaces the damage of its first attempt.
-func (o *oracle) noteBlockWrite(id membership.Node, b *blockState) {
-	b.isUnsynced[id], b.writtenAt[id] = true, o.g.Now()
-	for _, d := range b.damages {
-		for w, volume := range o.inFlight {
-			if d.node == id && d.time < o.g.Now() && slices.Contains(o.listBlocks(volume, w.offset, w.length), b) {
-				d.needsReport = false
-			}
-		}
-	}
-}
-
-func (o *oracle) markUncertain(volume string, w *write) {
-	for _, b := range o.listBlocks(volume, w.offset, w.length) {
-		b.isUncertain = true
-	}
-}
-
-func (o *oracle) noteProcessEnd(id membership.Node) {
-	// A later fault may destroy the file of a report that no repair has followed yet.
-	if n := o.g.nodes[id]; n.isStarted {
-		o.g.reports = append(o.g.reports, n.pair.ListDivergences()...)
-	}
-	for w, volume := range o.inFlight {
-		if o.markUncertain(volume, w); !w.process.IsAlive() {
-			delete(o.inFlight, w)
-			// A paused peer applies the write when it resumes.
-			if peer := o.g.Hosts[id.Peer()].Process(); peer != nil && peer.IsPaused() {
-				for _, b := range o.listBlocks(volume, w.offset, w.length) {
-					b.lateWriter = peer
-				}
-			}
-		}
-	}
-	o.noteFault()
-}
-
-// noteTailLoss follows a power loss of id, or the loss of the newest records of its log.
-func (o *oracle) noteTailLoss(id membership.Node) {
-	o.replicas[id].hasLostTail = true
+// noteFault must follow each fault.
+func (o *oracle) noteFault() {
+	o.observeHosts()
+	o.checkListedMetadata()
 	for b := range o.iterateBlocks() {
-		for w := range o.iterateWrites(b) {
-			// The entry that a flush has ended becomes durable only later. Until then, the write explains a difference.
-			if w.isFlushed && w.startedAt > 0 && !w.isDegraded && max(w.endedAt, w.flushedAt)+logCommitTime > o.healthyAt {
-				w.isMirrored, w.mayLookUnflushed[id], b.isUncertain = false, true, true
-			}
-		}
+		o.update(b)
 	}
-	o.noteCacheLoss(id)
 }
 
-// noteCacheLoss follows the loss of a tail, or a failed sync of an image.
-func (o *oracle) noteCacheLoss(id membership.Node) {
-	for w, volume := range o.inFlight {
-		o.markUncertain(volume, w)
-	}
-	for _, name := range volumeNames {
-		for _, w := range o.g.unflushed[name] {
-			o.markUncertain(name, w)
+// afterCommit calls commit if id, which has been healthy since startedAt, stays so until its log is committed.
+func (o *oracle) afterCommit(id membership.Node, startedAt time.Duration, commit func()) {
+	o.g.After(commitTime, func() {
+		if o.isHealthySince(id, startedAt) {
+			commit()
 		}
-	}
-	for b := range o.iterateBlocks() {
-		for _, d := range b.damages {
-			// The loss of an unsynced repair may expose an unsynced misdirected write again.
-			if content := o.getCopy(id, b); d.node == id && !d.isDurable && bytes.Equal(content, d.content) && !o.isValid(b, content) {
-				d.isRepaired = false
-			}
-			// A misdirected write that was not synced is undone, or gives way to an earlier one.
-			if content := o.getCopy(id, b); d.node == id && !d.isDurable && !bytes.Equal(content, d.content) {
-				if d.needsReport = false; !d.isRepaired && b.writtenAt[id] < d.time && !o.isValid(b, content) {
-					d.content, d.isAdoptable = content, false
-				}
-			}
-		}
-	}
-	if o.replicas[id.Peer()].mayLackCommittedRecords() {
-		o.g.noteLostCache(id.Peer())
-	}
-	o.g.noteLostCache(id)
-	o.noteFault()
+	})
 }
 
 func (o *oracle) noteWriteStart(volume string, w *write) {
-	if o != nil {
-		o.inFlight[w] = volume
+	if o == nil {
+		return
+	}
+	for _, id := range bothNodes {
+		w.states[id].mayBeMissing = o.g.isExcluded(id)
+		for _, b := range o.listBlocks(volume, w.offset, w.length) {
+			b.copies[id].open = append(b.copies[id].open, w)
+		}
+	}
+	for _, b := range o.listBlocks(volume, w.offset, w.length) {
+		b.writes = append(b.writes, w)
 	}
 }
 
@@ -163,90 +88,177 @@ func (o *oracle) noteWriteEnd(volume string, w *write) {
 	if o == nil {
 		return
 	}
-	delete(o.inFlight, w)
-	if !w.isSaved {
-		for _, b := range o.listBlocks(volume, w.offset, w.length) {
-			b.hasFailedInSync = b.hasFailedInSync || o.g.Hosts[nodeA].Disk.Faults.IsFull && o.g.Hosts[nodeB].Disk.Faults.IsFull
+	for _, id := range bothNodes {
+		switch {
+		case !w.isAcknowledged || o.g.isExcluded(id):
+		case w.isDegraded && w.length <= block.Size:
+			o.settle(id, volume, w) // A small write of a sole node is never torn.
+		case w.isDegraded:
+			o.afterCommit(id, w.startedAt, func() { o.settle(id, volume, w) })
+		case !w.states[id].mayBeMissing:
+			o.afterCommit(id, w.startedAt, func() { w.states[id].recordedAt = o.g.Now() })
 		}
-		o.markUncertain(volume, w)
-		o.noteFault()
-	} else if slices.ContainsFunc(o.listBlocks(volume, w.offset, w.length), func(b *blockState) bool {
-		return slices.ContainsFunc(b.damages, func(d *damage) bool { return d.time > w.startedAt })
-	}) {
-		// A copy of the previous version is no longer intact, and a fault may have taken w from both disks.
-		disturbedAt := o.disturbedAt
-		o.noteFault()
-		o.disturbedAt = disturbedAt
+	}
+	for _, b := range o.listBlocks(volume, w.offset, w.length) {
+		o.update(b)
 	}
 }
 
-// noteRead follows a read whose data the history allows.
-func (o *oracle) noteRead(volume string, request *block.Request, startedAt time.Duration) {
+// noteFlushStart returns the function that must follow the success of a flush of volume.
+func (o *oracle) noteFlushStart(volume string) func() {
+	if o == nil || !o.g.record.Degraded && !o.g.isInSync() {
+		return func() {} // The blocks may still await a comparison.
+	}
+	startedAt := o.g.Now()
+	return func() {
+		for _, id := range bothNodes {
+			if o.g.isExcluded(id) || o.g.swappedAt >= startedAt {
+				continue
+			}
+			o.afterCommit(id, startedAt, func() {
+				for _, b := range o.blocks[volume] {
+					for _, w := range slices.Clone(b.copies[id].open) {
+						if w.isSaved && w.endedAt < startedAt {
+							o.settle(id, volume, w)
+						}
+					}
+				}
+			})
+		}
+	}
+}
+
+// settle records that the log of id durably says that w is durable there.
+func (o *oracle) settle(id membership.Node, volume string, w *write) {
+	w.states[id] = writeState{recordedAt: o.g.Now(), settledAt: o.g.Now()}
+	for _, b := range o.listBlocks(volume, w.offset, w.length) {
+		b.copies[id].open = slices.DeleteFunc(b.copies[id].open, func(other *write) bool {
+			return other == w || other.getEndTime() < w.startedAt
+		})
+		if w.startedAt > b.lostAt && w.offset <= b.index*block.Size && (b.index+1)*block.Size <= w.offset+w.length {
+			b.lostAt = 0
+		}
+		o.traceState(b)
+	}
+}
+
+// noteRead follows a read on id. If it has succeeded, the history allows its data.
+func (o *oracle) noteRead(id membership.Node, volume string, request *block.Request, startedAt time.Duration) {
 	if o == nil {
 		return
 	}
-	for _, b := range o.listBlocks(volume, request.Offset, request.Length) {
-		end := min(request.Offset+request.Length, (b.index+1)*block.Size)
-		for offset := max(request.Offset, b.index*block.Size); offset < end && len(b.damages) > 0; offset += block.SectorSize {
-			w := o.g.histories[volume].find(offset/block.SectorSize, request.Data[offset-request.Offset:], startedAt, anyWrite)
-			b.isAdoptionObserved = b.isAdoptionObserved || w.content != nil
+	blocks := o.listBlocks(volume, request.Offset, request.Length)
+	if errors.Is(request.Err, block.ErrIO) {
+		require(slices.ContainsFunc(blocks, func(b *blockState) bool { return o.mayFailRead(id, b, startedAt) }),
+			"a read of %d blocks from block %d of %s has failed on node %s, although an intact copy was available",
+			len(blocks), blocks[0].index, volume, id)
+	}
+	for offset := int64(0); request.Err == nil && offset < request.Length; offset += block.SectorSize {
+		if b := o.getBlock(volume, (request.Offset+offset)/block.Size); len(b.damages) > 0 {
+			w := o.g.histories[volume].find((request.Offset+offset)/block.SectorSize, request.Data[offset:], startedAt, anyWrite)
+			b.isAcceptanceObserved = b.isAcceptanceObserved || w.content != nil
 		}
 	}
 }
 
-// isUndisturbedSince reports whether the pair has been in sync, and without a fault, since startedAt.
-func (o *oracle) isUndisturbedSince(startedAt time.Duration) bool {
-	return o != nil && o.disturbedAt < startedAt && !o.g.record.Degraded && o.g.lostCacheAt == [2]time.Duration{}
-}
-
-// mayHaveUnseenSyncFailure reports whether a status of in-sync may predate a failed sync.
-func (o *oracle) mayHaveUnseenSyncFailure() bool {
-	if o == nil || o.syncFailedAt == 0 {
-		return false
+// observeOperation follows the effect of each disk operation of id.
+func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op) {
+	volume, node := o.g.getVolume(id, path), &o.nodes[id]
+	o.observeHosts()
+	if op.Err != nil {
+		node.noteError(cmp.Or(volume, strings.TrimSuffix(filepath.Base(path), ".img")), op, o.g.Now())
 	}
-	for _, host := range o.g.Hosts {
-		if host.Disk.IsHung() || host.Process().IsPaused() {
-			o.syncFailedAt = o.g.Now()
+	if op.Err != nil && volume != "" && (op.Kind == store.Sync || op.IsDurable) {
+		o.noteCacheLoss(id, o.blocks[volume], func(b *blockState, _ *writeState) { b.allowCause(divergence.ChecksumMismatch, id) })
+	}
+	blocks := o.listBlocks(volume, op.Offset, max(op.Length, int64(len(op.Data))))
+	if op.Kind == store.Sync {
+		blocks = o.blocks[volume]
+	}
+	for _, b := range blocks {
+		if op.Kind == store.Write || op.Kind == store.Discard || op.Kind == store.WriteZeros {
+			o.noteBlockWrite(id, b, op)
+		} else if b.copies[nodeA].damage != nil || b.copies[nodeB].damage != nil || op.Kind == store.Read && o.hadOutage {
+			o.update(b)
 		}
 	}
-	return o.g.Now() < o.syncFailedAt+time.Second
-}
-
-func isImpeded(host *world.Host) bool {
-	return host.Disk.IsHung() || host.Disk.Faults != world.DiskFaults{} || host.Process() == nil || host.Process().IsPaused()
-}
-
-func (o *oracle) observeHosts() {
-	for _, host := range o.g.Hosts {
-		if r, now := &o.replicas[host.Node], o.g.Now(); isImpeded(host) {
-			r.impededAt = now
-		}
+	if node.hasMisdirectedWrite {
+		node.hasMisdirectedWrite = false
+		o.recordDamage(id)
 	}
 }
 
-// noteInSync follows a status of in-sync from both nodes.
-func (o *oracle) noteInSync() {
-	if o == nil {
-		return
+// noteBlockWrite follows op, which the product has submitted to change b on id.
+func (o *oracle) noteBlockWrite(id membership.Node, b *blockState, op *store.Op) {
+	content := zeroContent
+	if op.Kind == store.Write {
+		content = slices.Clone(op.Data[b.index*block.Size-op.Offset:][:block.Size])
 	}
-	o.syncFailedAt = 0
-	// A node that has just resumed has yet to commit its log.
-	if o.observeHosts(); o.g.Now() > max(o.replicas[nodeA].impededAt, o.replicas[nodeB].impededAt)+resultCommitTime {
-		o.healthyAt = o.g.Now()
-		if o.g.Now() > max(o.disturbedAt, o.replicas[nodeA].impededAt, o.replicas[nodeB].impededAt)+logCommitTime {
-			o.settledUntil = o.g.Now() - logCommitTime
-		}
+	o.traceWrite(id, b, content, op.Err)
+	o.requireSafeOverwrite(id, b, content)
+	if op.Err == nil && !o.g.isExcluded(id) {
+		b.newest = content
 	}
+	state, current := &b.copies[id], o.getCopy(id, b)
+	if state.isDamaged() && !bytes.Equal(current, state.content) {
+		state.damage.needsReport = state.damage.needsReport || !state.damage.isExcused && !o.isExplainedByWrite(id, b)
+	}
+	if op.Err == nil && !bytes.Equal(current, content) {
+		o.addDamage(id, b) // The disk has dropped or misdirected the write.
+	}
+	o.update(b)
+}
+
+// recordDamage must follow each fault that changes an image of id. It returns the new damage.
+func (o *oracle) recordDamage(id membership.Node) (damages []*damage) {
 	for b := range o.iterateBlocks() {
-		b.hasFailedInSync = b.hasFailedInSync && o.g.Now() < max(o.replicas[nodeA].impededAt, o.replicas[nodeB].impededAt)+repairRetryTime
-		b.isUncertain, b.lateWriter = b.hasFailedInSync, nil
-		if len(b.damages) == 1 && b.damages[0].needsResync && !o.mayBeLost(b) {
-			id := b.damages[0].node
-			require(o.isValid(b, o.getCopy(id, b)), "the pair is in sync, but node %s lacks block %d of %s", id, b.index, b.volume)
-			b.damages[0].needsResync = false
+		content := o.getCopy(id, b)
+		isUndone := b.copies[id].damage != nil && bytes.Equal(content, b.newest) && o.isValid(b, content)
+		if !bytes.Equal(content, b.copies[id].content) && !isUndone {
+			damages = append(damages, o.addDamage(id, b))
 		}
 	}
-	for index := range o.replicas {
-		o.replicas[index].noteInSync()
+	o.noteFault()
+	return damages
+}
+
+func (o *oracle) addDamage(id membership.Node, b *blockState) *damage {
+	d := &damage{node: id, time: o.g.Now(), content: o.getCopy(id, b), isExcused: o.nodes[id].hasLostMetadata}
+	b.copies[id].content, b.copies[id].damage, b.damages = d.content, d, append(b.damages, d)
+	b.allowCause(divergence.ChecksumMismatch, id)
+	return d
+}
+
+// observeCopy follows a change of the copy of b on id, by a write or by the loss of one.
+func (o *oracle) observeCopy(id membership.Node, b *blockState) {
+	state := &b.copies[id]
+	previous, d := state.content, state.damage
+	state.content = o.getCopy(id, b)
+	if d == nil {
+		return
 	}
+	if o.g.isExcluded(id.Peer()) {
+		b.allowCause(divergence.NoGoodCopy, nodeA, nodeB) // The intact copy may be out of reach.
+	}
+	if bytes.Equal(state.content, d.content) {
+		return
+	}
+	if !o.isValid(b, state.content) && !bytes.Equal(previous, state.content) {
+		o.addDamage(id, b).isExcused = true // A tear has mixed d with a write, or an earlier content is back.
+		return
+	}
+	durable := o.g.Hosts[id].Disk.GetDurableBlock(o.g.getPath(id, b.volume), b.index)
+	if !bytes.Equal(durable, d.content) && o.isValid(b, durable) && o.isValid(b, state.content) {
+		state.damage, o.nodes[id].repairedAt = nil, o.g.Now()
+	}
+}
+
+// isExplainedByWrite reports whether id may be applying a write to b: one in flight, one that it may have missed
+// or torn, or a payload that it has logged while it served alone.
+func (o *oracle) isExplainedByWrite(id membership.Node, b *blockState) bool {
+	return b.hasOpenWrite(id, mayBeTorn) || b.hasOpenWrite(id, mayBeMissing) || o.mayReplayPayload(id, b)
+}
+
+func (o *oracle) mayReplayPayload(id membership.Node, b *blockState) bool {
+	return o.g.isExcluded(id.Peer()) && b.hasOpenWrite(id.Peer(), mayBeMissing)
 }

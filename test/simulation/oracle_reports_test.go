@@ -4,24 +4,68 @@ import (
 	"bytes"
 	"slices"
 
+	"twindisk/internal/block"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
+	"twindisk/test/simulation/world"
 )
 
-// This file requires that the reports are neither false nor incomplete.
+// This file requires that reports are neither false nor incomplete, and that no overwrite destroys evidence.
 
-// requireNoFalseReport requires a fault, on the node that a report names, for each of its blocks.
+const quarantineDirectory = metadataDirectory + "quarantine/"
+
+func (b *blockState) allowCause(cause divergence.Cause, ids ...membership.Node) {
+	for _, id := range ids {
+		b.copies[id].causes[cause] = true
+	}
+}
+
+// requireSafeOverwrite is rule 4. The product must not spread damage or replace the last valid copy, and it must
+// keep the bytes that no record explains. content is about to replace the copy of b on id.
+func (o *oracle) requireSafeOverwrite(id membership.Node, b *blockState, content []byte) {
+	state, history := &b.copies[id], o.g.histories[b.volume]
+	if bytes.Equal(content, state.content) {
+		return
+	}
+	if !o.isValid(b, content) {
+		require(history.isAllowed(b.index*block.Size, content, 0, anyWrite), "node %s writes bytes to block %d of %s that no guest has sent", id, b.index, b.volume)
+		require(b.lostAt != 0 || !o.isValid(b, state.content) || o.isValid(b, b.copies[id.Peer()].content) || o.mayReplayPayload(id, b),
+			"node %s overwrites the last intact copy of block %d of %s", id, b.index, b.volume)
+	}
+	isUnexplained := state.isDamaged() && !state.damage.isExcused && !o.isExplainedByWrite(id, b) || o.isLastTraceOfWrite(id, b, content)
+	if isUnexplained && state.content != nil && !bytes.Equal(state.content, zeroContent) {
+		require(slices.ContainsFunc(o.g.Hosts[:], func(host *world.Host) bool {
+			return !o.isHealthySince(host.Node, o.g.Now()-10*diskTime) || host.Disk.ContainsBytes(quarantineDirectory, state.content)
+		}), "node %s overwrites block %d of %s, whose bytes no record explains, without keeping them", id, b.index, b.volume)
+	}
+}
+
+// isLastTraceOfWrite reports whether content undoes a flushed write of a sole node that has since lost its record.
+func (o *oracle) isLastTraceOfWrite(id membership.Node, b *blockState, content []byte) bool {
+	if len(b.writes) == 0 || o.hasForcedPromotion {
+		return false
+	}
+	w := b.writes[len(b.writes)-1]
+	offset := max(w.offset, b.index*block.Size)
+	holdsWrite := func(content []byte) bool {
+		return content != nil && w.matches(offset/block.SectorSize, content[offset%block.Size:][:block.SectorSize])
+	}
+	return w.isDegraded && w.states[id].mayBeUnlisted && o.nodes[id].rolledBackTo < w.startedAt && o.nodes[id].metadataLostAt > w.endedAt &&
+		holdsWrite(b.copies[id].content) && !holdsWrite(content) && !holdsWrite(b.copies[id.Peer()].content)
+}
+
+// requireNoFalseReport is rule 5. Each block of a report needs a fault on the node that the report names.
 func (o *oracle) requireNoFalseReport(reports []divergence.Report) {
 	for _, report := range reports {
-		if o.mayNeedOperator && (report.Cause == divergence.ForcedPromotion || report.Cause == divergence.Undecided) {
-			continue // Without its metadata, the node cannot name the blocks.
-		}
 		ids := bothNodes
 		if report.DamagedNode != nil {
 			ids = []membership.Node{*report.DamagedNode}
 		}
 		isExplained := func(index int64) bool {
 			return slices.ContainsFunc(ids, func(id membership.Node) bool { return o.explains(id, report.Volume, index, report.Cause) })
+		}
+		if o.mayNeedOperator && (report.Cause == divergence.ForcedPromotion || report.Cause == divergence.Undecided) {
+			continue // Without its metadata, the node cannot name the blocks.
 		}
 		if report.Coarse {
 			blocks := o.listBlocks(report.Volume, report.Offset, report.Length)
@@ -36,6 +80,22 @@ func (o *oracle) requireNoFalseReport(reports []divergence.Report) {
 	}
 }
 
+// explains reports whether a fault of node id explains the report of one block with cause.
+func (o *oracle) explains(id membership.Node, volume string, index int64, cause divergence.Cause) bool {
+	offset := index * block.Size
+	switch cause {
+	case divergence.SizeMismatch:
+		return o.nodes[id].mayHaveShortImage
+	case divergence.Unverifiable:
+		return o.nodes[id].hadDiskError
+	case divergence.ReadError:
+		return slices.ContainsFunc(o.nodes[id].failedReads, func(r volumeRange) bool {
+			return r.volume == volume && r.offset <= offset && offset < r.offset+r.length
+		})
+	}
+	return slices.ContainsFunc(o.listBlocks(volume, offset, block.Size), func(b *blockState) bool { return b.copies[id].causes[cause] })
+}
+
 func isReported(reports []divergence.Report, b *blockState, causes ...divergence.Cause) bool {
 	return slices.ContainsFunc(reports, func(report divergence.Report) bool {
 		return report.Volume == b.volume && report.FirstBlock <= b.index && b.index < report.FirstBlock+report.BlockCount &&
@@ -43,46 +103,14 @@ func isReported(reports []divergence.Report, b *blockState, causes ...divergence
 	})
 }
 
-// hasEqualDamage reports whether both copies were changed to the same content, which is no divergence.
-func (b *blockState) hasEqualDamage() bool {
-	return slices.ContainsFunc(b.damages, func(d *damage) bool {
-		return slices.ContainsFunc(b.damages, func(other *damage) bool { return other.node != d.node && bytes.Equal(other.content, d.content) })
-	})
-}
-
-// requireCompleteReports requires a report for each damaged block that no write explains, and for each adoption.
+// requireCompleteReports is rule 6. It requires a report for all damage that no write has replaced.
 func (o *oracle) requireCompleteReports(reports []divergence.Report) {
 	for b := range o.iterateBlocks() {
-		if b.isAdoptionObserved && !o.hasForcedPromotion && !b.hasEqualDamage() {
-			require(isReported(reports, b, divergence.UncleanRestart), "damaged content of block %d of %s was served without a report of unclean-restart", b.index, b.volume)
-		}
+		require(!b.isAcceptanceObserved || o.hasForcedPromotion || isReported(reports, b, divergence.Unverified),
+			"damaged content of block %d of %s was served without a report of unverified", b.index, b.volume)
 		for _, d := range b.damages {
-			if d.needsReport && !o.mayBeExplainedByWrite(b, d) {
-				require(isReported(reports, b), "the damage to block %d of %s on node %s at %v was not reported", b.index, b.volume, d.node, d.time)
-			}
+			d.needsReport = d.needsReport || d == b.copies[d.node].damage && !d.isExcused && !o.isValid(b, b.copies[d.node].content)
+			require(!d.needsReport || isReported(reports, b), "the damage to block %d of %s on node %s at %v was not reported", b.index, b.volume, d.node, d.time)
 		}
 	}
-}
-
-// mayBeExplainedByWrite reports whether a guest's write, or the resync of one, may have replaced d unnoticed.
-func (o *oracle) mayBeExplainedByWrite(b *blockState, d *damage) bool {
-	// A flush that precedes the periodic checkpoint replaces it, and its own end is logged as late.
-	isUnsettled := func(w *write) bool {
-		return w.getEndTime() >= d.settledUntil || w.flushedAt >= d.settledUntil && w.flushedAt < w.endedAt+logCommitTime
-	}
-	if !slices.ContainsFunc(slices.Collect(o.iterateWrites(b)), isUnsettled) {
-		return false
-	}
-	var last *write
-	for w := range o.iterateWrites(b) {
-		if last == nil || w.startedAt > last.startedAt {
-			last = w
-		}
-	}
-	for w := range o.iterateWrites(b) {
-		if w != last && w.getEndTime() > last.startedAt {
-			return true
-		}
-	}
-	return !last.isMirrored || last.startedAt >= d.time
 }

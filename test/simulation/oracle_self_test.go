@@ -3,10 +3,11 @@ package simulation
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"twindisk/internal/block"
 	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
+	"twindisk/internal/store"
 )
 
 // Each case makes a healthy run look as if the product had broken one rule, which the oracle must name.
@@ -16,27 +17,36 @@ func TestOracleFindsEachViolation(t *testing.T) {
 			Volume: b.volume, Offset: b.index * block.Size, Length: block.Size, FirstBlock: b.index, BlockCount: 1, Cause: cause, DamagedNode: new(nodeA),
 		})
 	}
+	overwrite := func(r *checkedRun, id membership.Node, b *blockState, content []byte) {
+		r.Hosts[id].Disk.SetBlock(getImagePath(b.volume), b.index, content)
+		r.oracle.observeOperation(id, getImagePath(b.volume), &store.Op{Kind: store.Write, Offset: b.index * block.Size, Data: content})
+	}
 	for expected, misbehave := range map[string]func(r *checkedRun, b *blockState){
+		"bytes to block": func(r *checkedRun, b *blockState) {
+			r.flipBit(nodeA, b)
+			overwrite(r, nodeB, b, r.oracle.getCopy(nodeA, b))
+		},
 		"last intact copy": func(r *checkedRun, b *blockState) {
 			r.flipBit(nodeA, b)
-			r.Hosts[nodeB].Disk.SetBlock(getImagePath(b.volume), b.index, r.oracle.getCopy(nodeA, b))
+			overwrite(r, nodeB, b, zeroContent)
 		},
-		"although an intact copy was left": func(r *checkedRun, b *blockState) {
+		"without keeping them": func(r *checkedRun, b *blockState) {
+			r.flipBit(nodeA, b)
+			overwrite(r, nodeA, b, r.oracle.getCopy(nodeB, b))
+		},
+		"although an intact copy was": func(r *checkedRun, b *blockState) {
 			for _, host := range r.Hosts {
 				host.Disk.MarkUnreadable(getImagePath(b.volume), b.index)
 			}
 		},
 		"was not reported": func(r *checkedRun, b *blockState) {
-			r.flipBit(nodeA, b)
-			r.Hosts[nodeA].Disk.SetBlock(getImagePath(b.volume), b.index, r.oracle.getCopy(nodeB, b))
+			r.markUnreadable(nodeA, b)
+			overwrite(r, nodeA, b, r.oracle.getCopy(nodeB, b))
 		},
-		"false report of unclean-restart": func(r *checkedRun, b *blockState) {
-			r.crashBoth()
-			addReport(r, b, divergence.UncleanRestart)
-		},
-		"false report of old-disk": func(r *checkedRun, b *blockState) {
+		"false report of unverified": func(r *checkedRun, b *blockState) {
+			r.cutBothPower()
 			r.flipBit(nodeA, b)
-			addReport(r, b, divergence.OldDisk)
+			addReport(r, b, divergence.Unverified)
 		},
 		"false report of no-good-copy": func(r *checkedRun, b *blockState) {
 			r.flipBit(nodeA, b)
@@ -49,7 +59,8 @@ func TestOracleFindsEachViolation(t *testing.T) {
 	} {
 		_, err := runSeed(1, func(s *simulation) {
 			r := startCheckedRun(s)
-			r.RunFor(time.Second)
+			r.RunFor(settleTime)
+			r.isIdle = true
 			misbehave(r, r.drawColdBlock())
 			r.requireCorrectOutcome()
 		})

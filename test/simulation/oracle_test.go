@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 	"time"
@@ -8,8 +9,6 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
-	"twindisk/internal/store"
-	"twindisk/test/simulation/world"
 )
 
 var (
@@ -17,34 +16,22 @@ var (
 	zeroContent = make([]byte, block.Size)
 )
 
-// oracle derives what a run may excuse from the guests' history, the content of the disks and the
-// injected faults. It reads no state of the product. The rules are:
-//
-//   - While either disk holds an intact copy of a block's required version, that copy must survive and be served.
-//   - Otherwise reads of the block may fail. They never return other bytes, except as isAmbiguous describes.
-//   - Every report needs a fault on its blocks, and damage that no write explains needs a report.
-//
-// The methods that guests and injector call accept a nil oracle, which excuses nothing.
+// oracle derives what a run may excuse from the guests' history, the content of the disks and the injected
+// faults. It reads no private state of the product. docs/testing.md lists its rules, which the comments
+// here number. The methods that guests and injector call accept a nil oracle, which excuses nothing.
 type oracle struct {
 	g *guests
 	// blocks holds every block that a guest or a fault may change, by volume and in the order of their indexes.
-	blocks   map[string][]*blockState
-	replicas [2]replicaState
-	inFlight map[*write]string
-	// disturbedAt is the time of the latest fault, or change of the witness record.
-	disturbedAt time.Duration
-	// healthyAt is the latest time at which the pair was seen in sync, with no process paused and no disk failing.
-	healthyAt time.Duration
-	// settledUntil is a time before which every write is known to be durable on both nodes, and forgotten by their logs.
-	settledUntil time.Duration
-	// syncFailedAt is the latest time at which a node may not have seen the failure of a sync yet.
-	syncFailedAt time.Duration
-	// exclusionStoredAt is when the sole node stored its intention to exclude the peer. A later backup differs from it only by writes.
-	exclusionStoredAt time.Duration
-	// mayNeedOperator means that the only listed replica has lost its metadata.
+	blocks map[string][]*blockState
+	nodes  [2]nodeState
+	// witnessWriteTimes holds when the nodes sent the writes that the witness has applied since it last lost data.
+	witnessWriteTimes []time.Duration
+	// hadOutage means that both nodes have lost power while listed, so a marked region may hold an unlisted write.
+	hadOutage bool
+	// mayNeedOperator means that no listed node has kept its metadata.
 	mayNeedOperator    bool
 	hasForcedPromotion bool
-	// mayLoseCatalogChange means that it was rolled back by less than the witness can notice.
+	// mayLoseCatalogChange means that nothing has a later state than the restored metadata.
 	mayLoseCatalogChange bool
 }
 
@@ -52,149 +39,201 @@ type oracle struct {
 type blockState struct {
 	volume string
 	index  int64
-	// newest is the content that either node has last tried to write.
-	newest  []byte
+	writes []*write
+	// newest is the content that a listed node has last written.
+	newest []byte
+	copies [2]copyState
+	// damages holds all past and present damage of both copies.
 	damages []*damage
-	// isUncertain means that a fault has left open which writes the block holds, and the pair has not been in sync since.
-	isUncertain bool
-	// hasFailedInSync means that both disks have refused a write, which the nodes compare only once a repair succeeds.
-	hasFailedInSync bool
-	// isUnsynced means, for each node, that its disk has written the block since its latest sync.
-	isUnsynced [2]bool
-	// writtenAt is, for each node, the time at which its disk last wrote the block.
-	writtenAt [2]time.Duration
-	// lateWriter, unless it is nil, may still apply a write that it received before its exclusion.
-	lateWriter *world.Process
-	// lostAt is the latest time at which no disk was known to hold the required version, or 0.
+	// lostAt is the latest time at which neither copy was intact, or 0 if a settled write has replaced the block since.
 	lostAt time.Duration
-	// isAdoptionObserved means that a read has returned damaged content that isAmbiguous allows.
-	isAdoptionObserved bool
-	// causes holds, for each node, the causes with which a report may name its copy.
-	causes [2][]divergence.Cause
+	// isAcceptanceObserved means that a read has returned damaged content that rule 2 allows.
+	isAcceptanceObserved bool
 }
 
-// newOracle tracks the blocks at indexes of each volume.
-func newOracle(g *guests, indexes []int64) *oracle {
-	o := &oracle{g: g, blocks: map[string][]*blockState{}, inFlight: map[*write]string{}}
-	o.trackBlocks(indexes)
-	for _, host := range g.Hosts {
-		host.OnProcessEnd = func() { o.noteProcessEnd(host.Node) }
-		host.OnPowerLoss = func() {
-			o.replicas[host.Node].powerLostAt = g.Now()
-			o.noteTailLoss(host.Node)
-			o.noteLogLoss(host.Node)
-		}
-		host.Disk.Observer = func(path string, op *store.Op) { o.observeOperation(host.Node, path, op) }
-	}
-	recordSwap := g.Witness.OnSwap
-	g.Witness.OnSwap = func(sender membership.Node, previous, next membership.Record) {
-		recordSwap(sender, previous, next)
-		if next.Degraded && !previous.Degraded && g.excludedAt == g.Now() {
-			o.exclusionStoredAt = o.replicas[next.Primary].superblockWrittenAt
-		}
-		// A late rejoin lists the peer, which has synced no unflushed write, after the primary has lost its store.
-		if previous.Degraded && !next.Degraded && o.replicas[next.Primary].evidenceLostAt > g.excludedAt && !previous.IsForced {
-			o.noteCacheLoss(next.Primary)
-		}
-		for w, volume := range o.inFlight {
-			for _, b := range o.listBlocks(volume, w.offset, w.length) {
-				b.lateWriter = g.Hosts[next.Primary.Peer()].Process()
-				b.isUncertain = b.isUncertain || next.Degraded && w.process == b.lateWriter // The takeover interrupts w.
-			}
-		}
-		o.noteFault()
-	}
-	return o
+// copyState is one node's copy of a block.
+type copyState struct {
+	// content is what the oracle last saw there. It is nil for an unreadable copy.
+	content []byte
+	// open holds the writes that are not settled on the node, and that no settled write has superseded.
+	open []*write
+	// damage is nil once the node has durably replaced it with a valid version.
+	damage *damage
+	// causes holds the causes with which a report may name the copy.
+	causes map[divergence.Cause]bool
+}
+
+func (c *copyState) isDamaged() bool {
+	return c.damage != nil && bytes.Equal(c.content, c.damage.content)
+}
+
+// writeState is what one node knows about a write.
+type writeState struct {
+	// From recordedAt its record is durable, and from settledAt the node durably knows that its data is. 0 means never.
+	recordedAt, settledAt time.Duration
+	// mayBeMissing means that the node was excluded, or has lost unsynced data or its metadata, before the write settled.
+	mayBeMissing bool
+	// mayBeTorn means that it has lost unsynced data, and mayBeUnlisted that it has lost the record.
+	mayBeTorn, mayBeUnlisted bool
+}
+
+// damage is a change that a fault has made to a node's copy of a block.
+type damage struct {
+	node    membership.Node
+	time    time.Duration
+	content []byte
+	// isAccepted means that the history allows content from now on.
+	isAccepted bool
+	// needsReport means that the product has replaced content, and that no write explains that.
+	needsReport bool
+	// isExcused means that the node cannot know the difference between content and its earlier copy.
+	isExcused bool
 }
 
 // trackBlocks adds the blocks at indexes of each volume, which must not have been written yet.
 func (o *oracle) trackBlocks(indexes []int64) {
 	for _, name := range volumeNames {
 		for _, index := range indexes {
-			o.blocks[name] = append(o.blocks[name], &blockState{volume: name, index: index, newest: zeroContent})
+			b := &blockState{volume: name, index: index, newest: zeroContent}
+			for _, id := range bothNodes {
+				b.copies[id] = copyState{content: zeroContent, causes: map[divergence.Cause]bool{}}
+			}
+			o.blocks[name] = append(o.blocks[name], b)
 		}
 		slices.SortFunc(o.blocks[name], func(a, b *blockState) int { return int(a.index - b.index) })
 	}
 }
 
 func (o *oracle) iterateBlocks() iter.Seq[*blockState] {
-	return func(yield func(*blockState) bool) {
-		for _, name := range volumeNames {
-			for _, b := range o.blocks[name] {
-				if !yield(b) {
-					return
-				}
-			}
-		}
-	}
+	return slices.Values(slices.Concat(o.blocks[volumeNames[0]], o.blocks[volumeNames[1]]))
 }
 
 // listBlocks returns the tracked blocks that overlap a byte range of volume.
 func (o *oracle) listBlocks(volume string, offset, length int64) []*blockState {
-	blocks := o.blocks[volume]
-	search := func(index int64) int {
-		position, _ := slices.BinarySearchFunc(blocks, index, func(b *blockState, index int64) int { return int(b.index - index) })
-		return position
-	}
-	return blocks[search(offset/block.Size):search((offset+length+block.Size-1)/block.Size)]
+	blocks, compare := o.blocks[volume], func(b *blockState, index int64) int { return int(b.index - index) }
+	first, _ := slices.BinarySearchFunc(blocks, offset/block.Size, compare)
+	end, _ := slices.BinarySearchFunc(blocks, (offset+length+block.Size-1)/block.Size, compare)
+	return blocks[first:end]
 }
 
 func (o *oracle) getBlock(volume string, index int64) *blockState {
 	return o.listBlocks(volume, index*block.Size, block.Size)[0]
 }
 
-// iterateWrites yields each write of b, once for each of its sectors there.
-func (o *oracle) iterateWrites(b *blockState) iter.Seq[*write] {
-	return func(yield func(*write) bool) {
-		for offset := b.index * block.Size; offset < (b.index+1)*block.Size; offset += block.SectorSize {
-			for _, w := range o.g.histories[b.volume].list(offset / block.SectorSize) {
-				if !yield(w) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// getPath returns where the image of volume is on node id.
-func (o *oracle) getPath(id membership.Node, volume string) string {
-	if o != nil && o.replicas[id].hasExchangedImages {
-		volume = volumeNames[1-slices.Index(volumeNames, volume)]
-	}
-	return getImagePath(volume)
-}
-
-// getVolume is the inverse of getPath. It returns "" for any other file.
-func (o *oracle) getVolume(id membership.Node, path string) string {
-	for _, name := range volumeNames {
-		if o.getPath(id, name) == path {
-			return name
-		}
-	}
-	return ""
-}
-
 // getCopy returns the content of b on node id, or nil if that is unreadable.
 func (o *oracle) getCopy(id membership.Node, b *blockState) []byte {
-	disk, path := o.g.Hosts[id].Disk, o.getPath(id, b.volume)
+	disk, path := o.g.Hosts[id].Disk, o.g.getPath(id, b.volume)
 	if disk.IsUnreadable(path, b.index) {
 		return nil
 	}
 	return disk.GetCurrentBlock(path, b.index)
 }
 
-// matchesWrites reports whether each sector of content stems from a write that is not superseded and satisfies predicate.
-func (o *oracle) matchesWrites(b *blockState, content []byte, predicate func(*write) bool) bool {
-	for offset := int64(0); offset < int64(len(content)); offset += block.SectorSize {
-		w := o.g.histories[b.volume].find((b.index*block.Size+offset)/block.SectorSize, content[offset:], o.g.Now(), anyWrite)
-		if w == nil || !predicate(w) {
-			return false
-		}
-	}
-	return content != nil
-}
-
 // isValid reports whether a read of b may return content.
 func (o *oracle) isValid(b *blockState, content []byte) bool {
-	return o.matchesWrites(b, content, anyWrite)
+	return content != nil && o.g.histories[b.volume].isAllowed(b.index*block.Size, content, o.g.Now(), anyWrite)
+}
+
+// hasOpenWrite reports whether the state on id of one of its open writes satisfies predicate.
+func (b *blockState) hasOpenWrite(id membership.Node, predicate func(w *write, state writeState) bool) bool {
+	return slices.ContainsFunc(b.copies[id].open, func(w *write) bool { return predicate(w, w.states[id]) })
+}
+
+func mayBeMissing(_ *write, state writeState) bool { return state.mayBeMissing }
+
+func mayBeTorn(w *write, state writeState) bool { return state.mayBeTorn || !w.isAcknowledged }
+
+// mayHaveUnlistedWrite reports whether b has a write whose record no listed node is certain to have.
+func (o *oracle) mayHaveUnlistedWrite(b *blockState) bool {
+	return b.hasOpenWrite(o.g.record.Primary, func(w *write, state writeState) bool {
+		return state.mayBeUnlisted && (o.g.record.Degraded || w.states[o.g.record.Primary.Peer()].mayBeUnlisted)
+	})
+}
+
+// isIntact is rule 1. A copy is certain to match a recorded checksum that is not older than the required version
+// if its node has neither missed a write nor suffered damage, or if it holds the newest version, and that is listed.
+func (o *oracle) isIntact(id membership.Node, b *blockState) bool {
+	state := &b.copies[id]
+	if state.damage == nil && !b.hasOpenWrite(id, mayBeMissing) {
+		return true
+	}
+	// An excluded node may still apply a write that it has received earlier.
+	mayChange := o.g.isExcluded(id) && b.hasOpenWrite(id, mayBeTorn)
+	return bytes.Equal(state.content, b.newest) && !mayChange && !state.isDamaged() &&
+		!o.mayHaveUnlistedWrite(b) && o.isValid(b, b.newest)
+}
+
+// update must follow each change of b's state. Without an intact copy, it excuses what the design cannot prevent.
+func (o *oracle) update(b *blockState) {
+	defer o.traceState(b)
+	o.observeCopy(nodeA, b)
+	o.observeCopy(nodeB, b)
+	if o.isIntact(nodeA, b) || o.isIntact(nodeB, b) {
+		return
+	}
+	isDamaged := b.copies[nodeA].damage != nil || b.copies[nodeB].damage != nil
+	if isDamaged || !o.nodes[nodeA].hasOwnFiles(b.volume) || !o.nodes[nodeB].hasOwnFiles(b.volume) || o.hasForcedPromotion {
+		b.lostAt = o.g.Now()
+		b.allowCause(divergence.NoGoodCopy, nodeA, nodeB)
+	}
+	for _, id := range bothNodes {
+		if o.g.isExcluded(id) {
+			continue
+		}
+		// Inherent limit 2: an unflushed write can be lost when neither node keeps it.
+		for _, w := range b.copies[id].open {
+			w.isSaved = w.isSaved && (w.isFlushed || o.g.record.Degraded && (w.isDegraded || !isDamaged))
+		}
+		if o.mayAccept(id, b) {
+			b.allowCause(divergence.Unverified, nodeA, nodeB)
+			o.acceptDamage(b, b.copies[id].damage)
+			// Inherent limit 4: damage that undoes a flushed write before it settles looks like a power loss during the flush.
+			for _, w := range b.copies[id].open {
+				w.isSaved = w.isSaved && (b.copies[id].damage == nil || !w.states[id].mayBeTorn)
+			}
+		}
+	}
+}
+
+// mayAccept is rule 2, for a block without an intact copy. It reports whether the copy of the listed node id may
+// stand: as a torn write, or as an unlisted one after an outage. Neither case applies beside an unreadable copy.
+func (o *oracle) mayAccept(id membership.Node, b *blockState) bool {
+	peer := id.Peer()
+	isPeerListed := !o.g.isExcluded(peer) && !o.nodes[peer].hasLostMetadata
+	if !o.g.isRunning(id) || isPeerListed && b.copies[peer].content == nil {
+		return false
+	}
+	return b.hasOpenWrite(id, mayBeTorn) ||
+		o.hadOutage && o.g.isRunning(peer) && !o.nodes[id].hasLostMetadata && !o.nodes[peer].hasLostMetadata
+}
+
+// acceptDamage lets b hold the content of d, unless that is nil, until a later write replaces it.
+func (o *oracle) acceptDamage(b *blockState, d *damage) {
+	if d != nil && d.content != nil && !d.isAccepted {
+		d.isAccepted = true
+		o.g.histories[b.volume].addContent(b.index, d.content, o.g.Now())
+	}
+}
+
+// mayFailRead is rule 3. A read of b on id that started at startedAt may fail if neither copy has been intact, or
+// if that node's copy may be bad, and the peer's was not available.
+func (o *oracle) mayFailRead(id membership.Node, b *blockState, startedAt time.Duration) bool {
+	hasFailedRead := func(id membership.Node) bool { return o.nodes[id].readFailedAt+diskTime > startedAt }
+	lacksWrite := b.hasOpenWrite(id, func(w *write, state writeState) bool {
+		return state.mayBeMissing && w.isAcknowledged && !w.isDegraded || state.mayBeUnlisted && o.hadOutage
+	})
+	wasDamaged := b.copies[id].damage != nil || o.nodes[id].repairedAt > startedAt
+	peer := id.Peer()
+	// Only a comparison of both copies decides a block that may hold a later write on the peer.
+	needsPeer := !o.g.record.Degraded && (o.hadOutage || b.hasOpenWrite(peer, mayBeTorn) || b.hasOpenWrite(id, mayBeTorn))
+	isPeerAvailable := !o.g.isExcluded(peer) && o.g.swappedAt < startedAt && o.isHealthySince(peer, startedAt) &&
+		o.isIntact(peer, b) && !hasFailedRead(peer)
+	return b.lostAt != 0 || !isPeerAvailable && (wasDamaged || lacksWrite || hasFailedRead(id) || needsPeer && !o.isIntact(id, b))
+}
+
+// mayBeDamaged reports whether a fault excuses wrong content on the disk of id.
+func (o *oracle) mayBeDamaged(id membership.Node, volume string, index int64) bool {
+	return o != nil && slices.ContainsFunc(o.listBlocks(volume, index*block.Size, block.Size), func(b *blockState) bool {
+		return b.lostAt != 0 || b.copies[id].damage != nil || o.nodes[id].hasLostMetadata && b.hasOpenWrite(id, mayBeMissing)
+	})
 }

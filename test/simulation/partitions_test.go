@@ -173,7 +173,7 @@ func TestBothNodesLosePower(t *testing.T) {
 		c.cutPower(nodeB)
 		c.start(first)
 		c.requireRefusal(first, "may lack acknowledged writes", "start the peer", "promote --force")
-		c.requireRecovery(divergence.UncleanRestart)
+		c.requireRecoveryFromOutage()
 	})
 }
 
@@ -183,7 +183,7 @@ func TestRestartedNodeCopiesFromPeerThatKeptPower(t *testing.T) {
 		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, areaBlocks))
 		c.cutPower(faultyNode)
 		c.crash(faultyNode.Peer())
-		c.requireRecovery(divergence.UncleanRestart)
+		c.requireRecovery()
 	})
 }
 
@@ -228,7 +228,7 @@ func TestSurvivorLosesPowerWhileDegraded(t *testing.T) {
 		c.crash(faultyNode)
 		c.start(survivor)
 		c.awaitSoleServer(survivor, membership.WitnessLeaseDuration+3*time.Second)
-		c.requireRecovery()
+		c.requireRecovery(divergence.Unverified) // The power loss may tear a write in flight.
 	})
 }
 
@@ -274,7 +274,7 @@ func TestLateRejoinLosesNoWrite(t *testing.T) {
 			c.Network.Cut()
 		}
 		c.RunFor(5 * time.Second)
-		c.requireRecovery(divergence.UncleanRestart)
+		c.requireRecovery(divergence.Unverified)
 	})
 }
 

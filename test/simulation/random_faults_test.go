@@ -29,13 +29,11 @@ func (r *checkedRun) listProcessFaults() []fault {
 			r.Witness.Faults = world.WitnessFaults{LostRequestRate: 0.1, LostReplyRate: 0.1, LateCommitRate: 0.3}
 		},
 		func(membership.Node) { r.Witness.Restart() },
-		func(membership.Node) { r.rollBackWitness(r.Witness.Wipe) },
-		func(membership.Node) {
-			r.rollBackWitness(func() { r.Witness.Restore(drawElement(r.simulation, witnessBackups)) })
-		},
+		func(membership.Node) { r.Witness.Wipe() },
+		func(membership.Node) { r.Witness.Restore(drawElement(r.simulation, witnessBackups)) },
 		func(membership.Node) { r.isIdle = !r.isIdle },
 		func(id membership.Node) {
-			if !r.oracle.replicas[id].hasExchangedImages {
+			if !r.hasExchangedImages[id] {
 				r.takeBackup(id)
 			}
 		},
@@ -92,20 +90,11 @@ func (r *checkedRun) failDisk(id membership.Node) {
 	r.Tracef("%s: the disk has the faults %+v", id, disk.Faults)
 }
 
-// rollBackWitness runs rollBack, unless the witness holds the last evidence of a degraded period.
-func (r *checkedRun) rollBackWitness(rollBack func()) {
-	if !r.oracle.mayNeedOperator {
-		rollBack()
-		r.isWitnessRolledBack = true
-	}
-}
-
-// canImpair reports whether another member is left that knows what the loss of the metadata of id would erase.
-func (r *checkedRun) canImpair(id membership.Node) bool {
-	if r.isWitnessRolledBack && r.isInSync() {
-		r.isWitnessRolledBack = false
-	}
-	return !r.oracle.replicas[id.Peer()].isImpaired && !r.oracle.replicas[id].hasExchangedImages && (!r.isExcluded(id.Peer()) || !r.isWitnessRolledBack)
+// canLoseMetadata reports whether a node would still know the volumes once the metadata of id is that of backupTime,
+// or gone for 0. A node without metadata cannot tell exchanged images apart.
+func (r *checkedRun) canLoseMetadata(id membership.Node, backupTime time.Duration) bool {
+	peer := &r.oracle.nodes[id.Peer()]
+	return !r.hasExchangedImages[id] && (backupTime > 0 || !peer.hasLostMetadata || peer.rolledBackTo > 0)
 }
 
 // damageStopped ends the process of id, and runs damage.
@@ -123,8 +112,11 @@ func (r *checkedRun) damageRandomBlocks(id membership.Node) {
 	damage := func() {
 		for range 1 + r.Random.IntN(3) {
 			b := drawElement(r.simulation, r.oracle.blocks[drawElement(r.simulation, volumeNames)])
+			if r.DrawBool(0.7) {
+				r.readOnlyBlocks = append(r.readOnlyBlocks, b) // Otherwise a guest would soon replace most damage.
+			}
 			for _, holder := range []membership.Node{id, id.Peer()} {
-				if r.Hosts[holder].Disk.GetSize(r.oracle.getPath(holder, b.volume)) == wideVolumeSize && (holder == id || r.DrawBool(0.1)) {
+				if r.Hosts[holder].Disk.GetSize(r.getPath(holder, b.volume)) == wideVolumeSize && (holder == id || r.DrawBool(0.1)) {
 					drawElement(r.simulation, []func(membership.Node, *blockState){r.flipBit, r.flipBit, r.markUnreadable})(holder, b)
 				}
 			}
@@ -153,15 +145,15 @@ func (r *checkedRun) replaceRandomImage(id membership.Node) {
 	r.damageStopped(id, func() {
 		volume, choice := drawElement(r.simulation, volumeNames), r.Random.IntN(6)
 		switch {
-		case r.oracle.replicas[id].hasExchangedImages || r.Hosts[id].Disk.GetSize(getImagePath(volume)) < wideVolumeSize:
+		case r.hasExchangedImages[id] || r.Hosts[id].Disk.GetSize(getImagePath(volume)) < wideVolumeSize:
 		case choice == 0:
-			r.replaceImage(id, volume, 0, (*world.Disk).ZeroFile)
+			r.replaceImage(id, volume, (*world.Disk).ZeroFile)
 		case choice > 2 || slices.Contains(r.namedVolumes, volume): // Only an operator can replace a device that is missing or too small.
 			r.restoreImage(id, volume, drawElement(r.simulation, r.backups[id]))
 		case choice == 1:
-			r.replaceImage(id, volume, 0, (*world.Disk).RemoveFile)
+			r.replaceImage(id, volume, (*world.Disk).RemoveFile)
 		default:
-			r.replaceImage(id, volume, 0, func(disk *world.Disk, path string) { disk.TruncateFile(path, wideVolumeSize/4) })
+			r.replaceImage(id, volume, func(disk *world.Disk, path string) { disk.TruncateFile(path, wideVolumeSize/4) })
 		}
 	})
 }
@@ -170,12 +162,12 @@ func (r *checkedRun) replaceRandomStore(id membership.Node) {
 	r.damageStopped(id, func() {
 		b := drawElement(r.simulation, r.backups[id])
 		switch choice := r.Random.IntN(5); {
-		case !r.canImpair(id):
+		case !r.canLoseMetadata(id, b.time):
 		case choice == 0:
 			r.restoreMetadata(id, b)
 		case choice <= 2:
 			r.restoreStore(id, b)
-		default:
+		case r.canLoseMetadata(id, 0):
 			r.wipeStore(id, r.DrawBool(0.5))
 		}
 	})
@@ -194,7 +186,7 @@ func (r *checkedRun) damageRandomFile(id membership.Node) {
 		} else if twin := getTwinPath(paths[0]); slices.Contains(existing, twin) && r.DrawBool(0.15) {
 			paths = append(paths, twin)
 		}
-		if r.canImpair(id) || !r.oracle.replicas[id].wouldImpair(paths...) {
+		if r.canLoseMetadata(id, 0) || !r.oracle.nodes[id].wouldLoseFile(paths...) {
 			r.damageFiles(id, kind, paths...)
 		}
 	}
@@ -222,7 +214,7 @@ func (r *checkedRun) exchangeImagesAndRestart(id membership.Node) {
 	r.damageStopped(id, func() {
 		// A node without metadata or without an image cannot know which is which.
 		hasImages := !slices.ContainsFunc(volumeNames, func(name string) bool { return r.Hosts[id].Disk.GetSize(getImagePath(name)) < wideVolumeSize })
-		if hasImages && !r.oracle.replicas[id].hasLostEvidence {
+		if hasImages && !r.oracle.nodes[id].hasLostMetadata {
 			r.exchangeImages(id)
 		}
 	})

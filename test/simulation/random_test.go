@@ -23,15 +23,6 @@ type fault = func(id membership.Node)
 
 func TestRandomFaults(t *testing.T) { forEachSeed(t, 400, runRandomFaults) }
 
-// These seeds have failed once. Their meaning changes with the code, so the TestL16 scenarios have their fault sequences.
-func TestPinnedSeeds(t *testing.T) {
-	for _, seed := range []uint64{9081862, 12254970} {
-		if _, err := runSeed(seed, runRandomFaults); err != nil {
-			t.Errorf("seed %d: %v", seed, err)
-		}
-	}
-}
-
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(10) {
 		first, firstErr := runSeed(seed, runRandomFaults)
@@ -72,7 +63,7 @@ func runRandomFaults(s *simulation) {
 	}
 	r := startCheckedRun(s, volumeNames[:s.Random.IntN(len(volumeNames)+1)]...)
 	if s.DrawBool(0.5) {
-		r.RunFor(logCommitTime) // Otherwise the cold data is recent.
+		r.RunFor(settleTime / 2) // Otherwise the cold data is recent.
 	}
 	// Each run uses a random subset of the faults, so that rare combinations occur often.
 	faults := slices.DeleteFunc(r.listProcessFaults(), func(fault) bool { return s.DrawBool(0.5) })

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,6 +40,8 @@ func runOutageWithDamage(s *simulation) {
 	}
 	r.requireCorrectOutcome()
 }
+
+func isLog(path string) bool { return strings.HasSuffix(path, ".log") }
 
 // damageRandomLog damages the first file of one log of the stopped node id.
 func (r *checkedRun) damageRandomLog(id membership.Node) {

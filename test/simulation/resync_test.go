@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -113,6 +114,9 @@ func TestPowerLossDuringResize(t *testing.T) {
 	})
 }
 
+// unlistedWriteCauses can follow the promotion of a node that has lost its tail, and has no peer to list its last writes.
+var unlistedWriteCauses = []divergence.Cause{divergence.Unverified, divergence.ChecksumMismatch, divergence.NoGoodCopy}
+
 // requireDivergedUntilDiscard checks that id reports its own writes, and keeps block 0 until the operator discards it.
 func (c *scenario) requireDivergedUntilDiscard(id membership.Node, otherCauses ...divergence.Cause) {
 	own := c.Hosts[id].Disk.GetCurrentBlock(getImagePath(volumeNames[0]), 0)
@@ -124,6 +128,10 @@ func (c *scenario) requireDivergedUntilDiscard(id membership.Node, otherCauses .
 	require(!c.getStatus(id).Serving && c.getStatus(id.Peer()).Serving, "node %s is not the only one that serves", id.Peer())
 	require(string(own) == string(c.Hosts[id].Disk.GetCurrentBlock(getImagePath(volumeNames[0]), 0)), "node %s lost its writes without a command", id)
 	c.discardLocalWrites(id)
+	if slices.Contains(otherCauses, divergence.NoGoodCopy) {
+		c.awaitInSync()
+		c.releaseLostBlocks()
+	}
 	c.requireRecovery(append(otherCauses, divergence.ForcedPromotion)...)
 }
 
@@ -138,7 +146,7 @@ func TestForcedPromotionKeepsOtherSidesWrites(t *testing.T) {
 		c.forcePromotion(forced)
 		c.awaitSoleServer(forced, 2*time.Second)
 		requireNoError(c.writeBlocks(forced, volumeNames[0], 0, 2))
-		c.requireDivergedUntilDiscard(forced.Peer(), divergence.UncleanRestart)
+		c.requireDivergedUntilDiscard(forced.Peer(), divergence.Unverified)
 	})
 }
 
@@ -152,12 +160,12 @@ func TestDivergedNodeReportsAfterCrash(t *testing.T) {
 		c.start(c.secondary)
 		c.RunFor(time.Second)
 		c.forcePromotion(c.secondary)
-		c.awaitSoleServer(c.secondary, 2*time.Second)
+		c.awaitSoleRole(c.secondary, 2*time.Second)
 		c.start(c.primary)
 		require(c.RunUntil(time.Second, func() bool { return containsPhrase(c.getStatus(c.primary).Problems, "discard-local-writes") }), "the node is not diverged")
 		c.RunFor(time.Duration(c.Random.Int64N(int64(5 * time.Millisecond))))
 		c.crash(c.primary)
-		c.requireDivergedUntilDiscard(c.primary, divergence.UncleanRestart) // The promoted node has no peer for its lost tail.
+		c.requireDivergedUntilDiscard(c.primary, unlistedWriteCauses...)
 	})
 }
 
@@ -174,8 +182,8 @@ func TestForcedOldDiskKeepsServing(t *testing.T) {
 		c.start(forced)
 		c.RunFor(time.Second)
 		c.forcePromotion(forced)
-		c.awaitSoleServer(forced, 2*time.Second)
-		c.requireDivergedUntilDiscard(forced.Peer(), divergence.UncleanRestart)
+		c.awaitSoleRole(forced, 2*time.Second)
+		c.requireDivergedUntilDiscard(forced.Peer(), unlistedWriteCauses...)
 	})
 }
 

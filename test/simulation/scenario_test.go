@@ -76,9 +76,14 @@ func (c *scenario) writeBlocks(id membership.Node, volume string, firstBlock, bl
 	return c.executeOn(id, volume, &block.Request{Op: block.OpWrite, Offset: firstBlock * block.Size, Length: blockCount * block.Size})
 }
 
-// awaitSoleServer waits until id serves as the only in-sync node, and guests get answers from it.
-func (c *scenario) awaitSoleServer(id membership.Node, timeout time.Duration) {
+// awaitSoleRole waits until id serves as the only in-sync node.
+func (c *scenario) awaitSoleRole(id membership.Node, timeout time.Duration) {
 	c.waitUntil(timeout, "served by node "+id.String()+" alone", func() bool { return c.isExcluded(id.Peer()) && c.getStatus(id).Serving })
+}
+
+// awaitSoleServer is awaitSoleRole, and requires that guests get answers from id.
+func (c *scenario) awaitSoleServer(id membership.Node, timeout time.Duration) {
+	c.awaitSoleRole(id, timeout)
 	requireNoError(c.executeOn(id, volumeNames[0], &block.Request{Op: block.OpRead, Length: areaBlocks * block.Size}))
 }
 
@@ -127,6 +132,21 @@ func (c *scenario) forcePromotion(id membership.Node) {
 	c.isIdle = true
 	c.acceptLoss()
 	requireNoError(c.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }))
+}
+
+// releaseLostBlocks runs `repair --accept-loss` for every volume, with the primary's copies as the source.
+func (c *scenario) releaseLostBlocks() {
+	c.runVerify()
+	for _, name := range volumeNames {
+		c.repair(admin.RepairSpec{Scope: admin.Scope{Volume: name}, Source: c.record.Primary, AcceptsLoss: true})
+	}
+}
+
+func (s *simulation) repair(spec admin.RepairSpec) {
+	requireNoError(s.runCommand(s.record.Primary, func(t *task.Task, p *pair.Pair) error {
+		_, err := p.Repair(t, spec, admin.Operation{})
+		return err
+	}))
 }
 
 func (c *scenario) discardLocalWrites(id membership.Node) {

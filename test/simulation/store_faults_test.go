@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"twindisk/internal/block"
-	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
 	"twindisk/test/simulation/world"
 )
@@ -18,15 +17,10 @@ type backup struct {
 	time     time.Duration
 	// isComplete means that the node was in sync, and so had missed no write.
 	isComplete bool
-	// extraSizes holds the sizes of the images of extraVolumes.
-	extraSizes [2]int64
 }
 
 func (r *checkedRun) takeBackup(id membership.Node) backup {
-	b := backup{snapshot: r.Hosts[id].Disk.TakeSnapshot(), time: r.Now(), isComplete: r.isInSync() && r.lostCacheAt[id] == 0}
-	for index := range b.extraSizes {
-		b.extraSizes[index] = r.Hosts[id].Disk.GetSize(getImagePath(getExtraName(index)))
-	}
+	b := backup{snapshot: r.Hosts[id].Disk.TakeSnapshot(), time: r.Now(), isComplete: r.isInSync()}
 	r.backups[id] = append(r.backups[id], b)
 	return b
 }
@@ -38,7 +32,6 @@ func (r *checkedRun) restoreStore(id membership.Node, b backup) {
 
 // restoreMetadata is like restoreStore for images on other disks, which keep their content.
 func (r *checkedRun) restoreMetadata(id membership.Node, b backup) {
-	r.oracle.noteMetadataRollback(id, b.time)
 	r.replaceStore(id, b, func() {
 		for _, path := range r.listMetadataPaths(id) {
 			if !r.Hosts[id].Disk.RestoreFile(b.snapshot, path) {
@@ -46,16 +39,6 @@ func (r *checkedRun) restoreMetadata(id membership.Node, b backup) {
 			}
 		}
 	})
-	r.noteCatalogRollback(id, b)
-}
-
-// noteCatalogRollback lets a report name the images that the catalog of b lists, and that a deletion has removed since.
-func (r *checkedRun) noteCatalogRollback(id membership.Node, b backup) {
-	for index, size := range b.extraSizes {
-		if name, replica := getExtraName(index), &r.oracle.replicas[id]; r.Hosts[id].Disk.GetSize(getImagePath(name)) < size {
-			replica.truncatedVolumes = append(replica.truncatedVolumes, name)
-		}
-	}
 }
 
 // wipeStore gives the stopped node id an empty data directory. Its named images are zeroed, or keep their content.
@@ -63,7 +46,7 @@ func (r *checkedRun) wipeStore(id membership.Node, zeroesNamedImages bool) {
 	disk := r.Hosts[id].Disk
 	r.replaceStore(id, backup{}, func() {
 		for _, path := range disk.ListPaths() {
-			if !slices.Contains(r.namedVolumes, r.oracle.getVolume(id, path)) {
+			if !slices.Contains(r.namedVolumes, r.getVolume(id, path)) {
 				disk.RemoveFile(path)
 			} else if zeroesNamedImages {
 				disk.ZeroFile(path)
@@ -73,19 +56,12 @@ func (r *checkedRun) wipeStore(id membership.Node, zeroesNamedImages bool) {
 }
 
 func (r *checkedRun) replaceStore(id membership.Node, b backup, replace func()) {
-	o := r.oracle
-	o.requireIntactCopies()
 	r.Tracef("%s: the store returns to the state of %v", id, b.time)
-	wasImpaired := o.replicas[id].isImpaired
-	o.noteEvidenceLoss(id, b.time)
-	defer o.watchImageSizes(id)()
-	for _, d := range o.recordDamage(id, replace, divergence.OldDisk, divergence.ChecksumMismatch) {
-		d.needsResync, d.needsReport = true, b.isComplete && !wasImpaired && !o.mayNeedOperator && o.isDetectable(d)
-	}
-	for _, name := range volumeNames {
-		if b.time > 0 {
-			o.noteRollback(id, name, b.time)
-		}
+	hadLostMetadata := r.oracle.nodes[id].hasLostMetadata
+	replace()
+	r.oracle.noteMetadataLoss(id, b.time)
+	for _, d := range r.oracle.recordDamage(id) {
+		d.isExcused = !b.isComplete || hadLostMetadata || r.oracle.mayNeedOperator
 	}
 }
 
@@ -107,7 +83,6 @@ var fileDamages = []fileDamage{flippedFile, truncatedFile, zeroedFile, missingFi
 // damageFiles damages the metadata files at paths on node id. Only flippedFile is possible while it runs.
 func (r *checkedRun) damageFiles(id membership.Node, kind fileDamage, paths ...string) {
 	disk, b := r.Hosts[id].Disk, drawElement(r.simulation, r.backups[id])
-	r.oracle.requireIntactCopies()
 	r.Tracef("%s: the files %q are %s, with a backup of %v", id, paths, kind, b.time)
 	for _, path := range paths {
 		switch kind {
@@ -123,13 +98,10 @@ func (r *checkedRun) damageFiles(id membership.Node, kind fileDamage, paths ...s
 			disk.RestoreFile(b.snapshot, path)
 		}
 	}
-	if kind == staleFile && slices.Contains(paths, catalogPath) && len(paths) > 1 {
-		r.noteCatalogRollback(id, b)
-	}
 	if kind == exchangedFile {
 		disk.ExchangeFiles(paths[0], paths[1])
 	}
-	r.oracle.noteMetadataDamage(id, kind, paths...)
+	r.oracle.noteMetadataDamage(id, paths...)
 }
 
 // flipFileBit inverts a bit among the bytes of a file that are in use.

@@ -13,7 +13,7 @@ import (
 	"twindisk/internal/task"
 )
 
-// Each test here undoes the last acknowledged write to block 0 of coldVolume, during a power loss that follows it at once.
+// Each test here undoes the last acknowledged write to block 0 of coldVolume, during a power loss.
 
 func (c *scenario) undoColdWrite(ids ...membership.Node) {
 	for _, id := range ids {
@@ -48,6 +48,7 @@ func (c *scenario) undoFlushedWriteOnBothNodes() {
 	requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
 	requireNoError(c.execute(coldVolume, &block.Request{Op: block.OpFlush}))
 	require(!bytes.Equal(c.Hosts[c.primary].Disk.GetDurableBlock(coldPath, 0), zeroContent), "the write is not durable")
+	c.RunFor(commitTime) // Before that, the result equals a power loss during the flush.
 	c.undoColdWrite(nodeA, nodeB)
 }
 
@@ -55,17 +56,18 @@ func TestUndoneFlushedWriteIsReported(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.undoFlushedWriteOnBothNodes()
 		c.endFaults()
-		c.requireColdReport(divergence.UncleanRestart)
+		c.requireColdReport(divergence.Unverified)
 	})
 }
 
-// The previous version passes the check of a guest's read, so the report cannot wait for one.
-func TestPromotedNodeReportsUndoneFlushedWrite(t *testing.T) {
+func TestPromotedNodeNeverServesUndoneFlushedWrite(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.undoFlushedWriteOnBothNodes()
 		c.start(c.primary)
 		c.RunFor(5 * time.Second)
 		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }))
-		c.requireColdReport(divergence.UncleanRestart)
+		c.awaitSoleRole(c.primary, recoveryTimeout)
+		require(c.readColdBlock(0) != nil, "the previous version of a flushed write was served")
+		c.requireColdReport(divergence.NoGoodCopy)
 	})
 }

@@ -122,7 +122,7 @@ func TestPowerLossOfNodesAndWitnessNeedsNoOperator(t *testing.T) {
 		c.start(nodeA)
 		c.start(nodeB)
 		c.requireRefusal(c.primary, "the witness is unreachable", "replication waits")
-		c.requireRecovery(divergence.UncleanRestart)
+		c.requireRecoveryFromOutage()
 	})
 }
 
@@ -137,7 +137,7 @@ func TestRebootedSoleNodeNeedsPeerAfterWitnessRestart(t *testing.T) {
 		c.Witness.Restart()
 		c.start(survivor)
 		c.requireRefusal(survivor, "the witness has restarted or lost data", "connect the peer")
-		c.requireRecovery(divergence.UncleanRestart) // The power loss may tear a write in flight.
+		c.requireRecovery(divergence.Unverified, divergence.ChecksumMismatch) // The power loss may tear a write in flight.
 	})
 }
 

@@ -1,8 +1,10 @@
 package world
 
 import (
+	"bytes"
 	"maps"
 	"slices"
+	"strings"
 
 	"twindisk/internal/block"
 )
@@ -28,6 +30,23 @@ func (d *Disk) ListDataBlocks(path string) []int64 {
 		data := file.blocks[index].getCurrent()
 		return data == nil || *data == zeroBlock
 	})
+}
+
+// ContainsBytes reports whether the durable content of a file whose path starts with prefix contains pattern.
+func (d *Disk) ContainsBytes(prefix string, pattern []byte) bool {
+	for path, file := range d.files {
+		if !strings.HasPrefix(path, prefix) {
+			continue
+		}
+		content := make([]byte, 0, file.size)
+		for index := int64(0); index*block.Size < file.size; index++ {
+			content = append(content, d.GetDurableBlock(path, index)...)
+		}
+		if bytes.Contains(content, pattern) {
+			return true
+		}
+	}
+	return false
 }
 
 // RemoveFile deletes a file.

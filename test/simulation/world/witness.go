@@ -32,6 +32,10 @@ type Witness struct {
 	IsReachableFromClones bool
 	// OnSwap, if set, follows each swap that changes the record.
 	OnSwap func(sender membership.Node, previous, next membership.Record)
+	// OnWrite, if set, follows each write that changes the content. sentAt is the time of its call.
+	OnWrite func(sentAt time.Duration)
+	// OnDataLoss, if set, follows a restore or a wipe that changes the content.
+	OnDataLoss func()
 
 	world            *World
 	snapshot         membership.Snapshot
@@ -51,10 +55,14 @@ func (t *Witness) Restart() { t.Restore(t.snapshot) }
 // Restore starts a new incarnation with the content of backup. Late commits
 // survive that, as the requests of a paused client do.
 func (t *Witness) Restore(backup membership.Snapshot) {
+	isLoss := backup != t.snapshot
 	t.incarnationCount++
 	t.snapshot = backup
 	t.snapshot.Incarnation = fmt.Sprintf("incarnation-%d", t.incarnationCount)
 	t.world.Tracef("witness: restarts with %+v", t.snapshot)
+	if isLoss && t.OnDataLoss != nil {
+		t.OnDataLoss()
+	}
 }
 
 // Wipe empties the witness.
@@ -91,12 +99,20 @@ func (t *Witness) commitLate(delay Delay, write func()) {
 // witnessClient implements membership.Witness.
 type witnessClient struct{ process *Process }
 
-// call runs write now, later or never, and returns the snapshot after it.
-func (c witnessClient) call(write func()) (membership.Snapshot, error) {
+// call runs change now, later or never, and returns the snapshot after it.
+func (c witnessClient) call(change func()) (membership.Snapshot, error) {
 	if err := c.process.beginBlockingCall(); err != nil {
 		return membership.Snapshot{}, err
 	}
 	w, t, node := c.process.world, c.process.world.Witness, c.process.Host.Node
+	sentAt := w.now
+	write := func() {
+		previous := t.snapshot
+		change()
+		if t.OnWrite != nil && t.snapshot != previous {
+			t.OnWrite(sentAt)
+		}
+	}
 	isUnreachable := t.isUnreachable[node] && (!c.process.Host.isClone || !t.IsReachableFromClones)
 	switch {
 	case t.isDown || isUnreachable || w.drawNoise(t.Faults.LostRequestRate):

@@ -1,0 +1,233 @@
+package simulation
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
+	"twindisk/internal/store"
+	"twindisk/test/simulation/world"
+)
+
+// This file follows the faults of whole nodes: their processes, their power and their metadata.
+
+const (
+	metadataDirectory = "/metadata/"
+	groupLogPath      = metadataDirectory + "group-log"
+	mirrorSuffix      = ".mirror"
+)
+
+// nodeState is the ground truth about the faults of one node.
+type nodeState struct {
+	// impededAt is the latest time at which its process or disk may not have worked.
+	impededAt                             time.Duration
+	powerLostAt, readFailedAt, repairedAt time.Duration
+	// hasLostTail means that it has lost power since the pair was last in sync.
+	hasLostTail bool
+	// hasLostMetadata means that since metadataLostAt its metadata is that of rolledBackTo, or gone for 0.
+	hasLostMetadata              bool
+	rolledBackTo, metadataLostAt time.Duration
+	// damagedFiles holds the metadata files that may be damaged. A value is true if the node need not have read the damage.
+	damagedFiles map[string]bool
+	// replacedImages lists the volumes whose images were restored, zeroed or removed.
+	replacedImages                  []string
+	failedReads                     []volumeRange
+	hadDiskError, mayHaveShortImage bool
+	hasMisdirectedWrite             bool
+}
+
+// volumeRange is in bytes.
+type volumeRange struct {
+	volume         string
+	offset, length int64
+}
+
+func (n *nodeState) hasOwnFiles(volume string) bool {
+	hasDamagedLog := slices.ContainsFunc(slices.Collect(maps.Keys(n.damagedFiles)), isLog)
+	return !n.hasLostMetadata && !hasDamagedLog && !slices.Contains(n.replacedImages, volume)
+}
+
+func (n *nodeState) noteError(volume string, op *store.Op, now time.Duration) {
+	n.hadDiskError, n.impededAt = true, max(n.impededAt, now)
+	if op.Kind == store.Read {
+		n.readFailedAt, n.failedReads = now, append(n.failedReads, volumeRange{volume, op.Offset, int64(len(op.Data))})
+	}
+}
+
+// observeHosts must precede the end of each fault of a process or a disk.
+func (o *oracle) observeHosts() {
+	if o == nil {
+		return
+	}
+	for _, host := range o.g.Hosts {
+		if faults := host.Disk.Faults; host.Disk.IsHung() || faults != (world.DiskFaults{}) || host.Process() == nil || host.Process().IsPaused() {
+			o.nodes[host.Node].impededAt = max(o.nodes[host.Node].impededAt, o.g.Now()+faults.ExtraDelay.Max)
+		}
+	}
+}
+
+func (o *oracle) isHealthySince(id membership.Node, startedAt time.Duration) bool {
+	o.observeHosts()
+	return o.nodes[id].impededAt < startedAt
+}
+
+func (o *oracle) noteProcessEnd(id membership.Node) {
+	// A later fault may destroy the file of a report that no repair has followed yet.
+	if n := o.g.nodes[id]; n.isStarted {
+		o.g.reports = append(o.g.reports, n.pair.ListDivergences()...)
+	}
+	// The node may find damage to its metadata only at its next start.
+	if o.nodes[id].hasLostMetadata {
+		o.noteMetadataLoss(id, o.nodes[id].rolledBackTo)
+	}
+	o.noteFault()
+}
+
+func (o *oracle) notePowerLoss(id membership.Node) {
+	o.nodes[id].powerLostAt, o.nodes[id].hasLostTail = o.g.Now(), true
+	o.hadOutage = o.hadOutage || o.nodes[id.Peer()].hasLostTail && !o.g.record.Degraded
+	o.noteCacheLoss(id, slices.Collect(o.iterateBlocks()), func(b *blockState, state *writeState) {
+		if state.recordedAt == 0 {
+			state.mayBeUnlisted = true
+			b.allowCause(divergence.ChecksumMismatch, id) // No record of that node explains its content.
+		}
+	})
+}
+
+// noteCacheLoss follows the loss of the unsynced data of blocks on id. It calls mark for each of their open writes.
+func (o *oracle) noteCacheLoss(id membership.Node, blocks []*blockState, mark func(*blockState, *writeState)) {
+	o.g.noteLostCache(id)
+	for _, b := range blocks {
+		for _, w := range b.copies[id].open {
+			w.states[id].mayBeMissing, w.states[id].mayBeTorn = true, true
+			mark(b, &w.states[id])
+		}
+	}
+	o.noteFault()
+}
+
+// noteInSync follows a status of in-sync from both nodes, which have then repaired the damage that they have read.
+func (o *oracle) noteInSync() {
+	for index := range o.nodes {
+		n := &o.nodes[index]
+		maps.DeleteFunc(n.damagedFiles, func(_ string, isLatent bool) bool { return !isLatent })
+		n.hasLostTail, n.hasLostMetadata = false, n.wouldLoseFile(slices.Collect(maps.Keys(n.damagedFiles))...)
+	}
+}
+
+func getTwinPath(path string) string {
+	if original, isMirror := strings.CutSuffix(path, mirrorSuffix); isMirror {
+		return original
+	}
+	return path + mirrorSuffix
+}
+
+// wouldLoseFile reports whether, with damage to paths, both twins of a file are damaged.
+func (n *nodeState) wouldLoseFile(paths ...string) bool {
+	return slices.ContainsFunc(paths, func(path string) bool {
+		_, isTwinDamaged := n.damagedFiles[getTwinPath(path)]
+		return isTwinDamaged || slices.Contains(paths, getTwinPath(path))
+	})
+}
+
+// noteMetadataDamage follows damage to paths on node id. Damage to one twin of a file excuses nothing.
+func (o *oracle) noteMetadataDamage(id membership.Node, paths ...string) {
+	n := &o.nodes[id]
+	if n.wouldLoseFile(paths...) {
+		o.noteMetadataLoss(id, 0)
+	}
+	if n.damagedFiles == nil {
+		n.damagedFiles = map[string]bool{}
+	}
+	for _, path := range paths {
+		// A node reads its checksums on demand, and its other files when it starts.
+		n.damagedFiles[path] = n.damagedFiles[path] || o.g.isRunning(id) || strings.Contains(path, ".checksums")
+	}
+	o.noteFault()
+}
+
+// noteMetadataLoss records that the metadata of id is that of backupTime, or gone for 0. Later writes are open again.
+func (o *oracle) noteMetadataLoss(id membership.Node, backupTime time.Duration) {
+	n := &o.nodes[id]
+	n.hasLostMetadata, n.rolledBackTo, n.metadataLostAt, n.mayHaveShortImage = true, backupTime, o.g.Now(), true
+	o.g.noteLostCache(id)
+	for b := range o.iterateBlocks() {
+		state := &b.copies[id]
+		state.open = nil
+		for _, w := range b.writes {
+			if settledAt := w.states[id].settledAt; settledAt != 0 && settledAt <= backupTime {
+				state.open = slices.DeleteFunc(state.open, func(other *write) bool { return other.getEndTime() < w.startedAt })
+			} else {
+				state.open = append(state.open, w)
+			}
+		}
+		for _, w := range state.open {
+			w.states[id] = writeState{mayBeMissing: true, mayBeUnlisted: true, mayBeTorn: w.states[id].mayBeTorn}
+			b.allowCause(divergence.ChecksumMismatch, id)
+		}
+		if state.damage != nil {
+			state.damage.isExcused = true // The node may come back as a new one.
+		}
+	}
+}
+
+// checkListedMetadata is rule 7. If no listed node has kept its metadata, the pair may need an operator. If they have
+// also rebooted, and the witness has no later state, inherent limit 4 lets the restore pass for a power loss.
+func (o *oracle) checkListedMetadata() {
+	listed := slices.DeleteFunc(slices.Clone(bothNodes), o.g.isExcluded)
+	if slices.ContainsFunc(listed, func(id membership.Node) bool { return !o.nodes[id].hasLostMetadata }) {
+		return
+	}
+	o.mayNeedOperator = true
+	// One write may have been in flight during the backup, and the content of the next one may have been stored.
+	lastWriteTimes := o.witnessWriteTimes[max(len(o.witnessWriteTimes)-3, 0):]
+	isUnnoticed := func(id membership.Node) bool {
+		n := &o.nodes[id]
+		return n.powerLostAt > n.rolledBackTo && (len(lastWriteTimes) < 3 || slices.Min(lastWriteTimes) <= n.rolledBackTo)
+	}
+	if !slices.ContainsFunc(listed, isUnnoticed) {
+		return
+	}
+	o.mayLoseCatalogChange, o.hadOutage = true, o.hadOutage || len(listed) == 2
+	for b := range o.iterateBlocks() {
+		for _, id := range listed {
+			o.giveUpOpenWrites(id, b)
+		}
+	}
+}
+
+// giveUpOpenWrites lets the pair continue from the state of id, as after a power loss of that node.
+func (o *oracle) giveUpOpenWrites(id membership.Node, b *blockState) {
+	for _, w := range b.copies[id].open {
+		if w.states[id].mayBeMissing {
+			w.isSaved, w.states[id].mayBeTorn, w.states[id.Peer()].mayBeMissing = false, true, true
+			w.states[id].mayBeUnlisted, w.states[id.Peer()].mayBeUnlisted = true, true
+			if !slices.Contains(b.copies[id.Peer()].open, w) {
+				b.copies[id.Peer()].open = append(b.copies[id.Peer()].open, w)
+			}
+			b.allowCause(divergence.ChecksumMismatch, nodeA, nodeB)
+		}
+	}
+}
+
+// noteForcedPromotion gives up the writes that the promoted node id does not hold. All others must stay correct.
+func (o *oracle) noteForcedPromotion(id membership.Node) {
+	o.hasForcedPromotion = true
+	for b := range o.iterateBlocks() {
+		if content := o.getCopy(id, b); o.isValid(b, content) && bytes.Equal(content, b.newest) && b.hasOpenWrite(id, mayBeMissing) {
+			b.lostAt = o.g.Now() // Its metadata may not match.
+			b.allowCause(divergence.NoGoodCopy, nodeA, nodeB)
+			b.allowCause(divergence.Unverified, nodeA, nodeB)
+			continue
+		}
+		o.giveUpOpenWrites(id, b)
+		if o.nodes[id].hasLostMetadata {
+			o.acceptDamage(b, b.copies[id].damage) // The node may know no checksum.
+		}
+	}
+	o.noteFault()
+}
