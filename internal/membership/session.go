@@ -21,6 +21,7 @@ const (
 type session struct {
 	plan      Plan
 	peerHello Hello
+	// startedAt starts the time in which the session must become ready.
 	startedAt time.Duration
 	// leaseExpiry ends the time in which the secondary has promised not to take over.
 	leaseExpiry time.Duration
@@ -42,6 +43,8 @@ type peerView struct {
 	// catchUpDeadline, unless it is 0, is when a secondary takes over from a primary
 	// that connects, but never starts to mirror. Reconnecting does not extend it.
 	catchUpDeadline time.Duration
+	// restartProcessIDs holds the primary's processes that have postponed the timeouts since the nodes last mirrored.
+	restartProcessIDs []uint64
 	// wasReady means that the peer has mirrored since this node became primary.
 	wasReady bool
 	// blankHello is the hello of a peer that, like this node, has no record.
@@ -54,6 +57,7 @@ type peerView struct {
 
 func (v *peerView) restartTimeouts(now time.Duration) {
 	v.contactAt, v.immediateExclusionDeadline, v.catchUpDeadline, v.wasReady = now, 0, 0, false
+	v.restartProcessIDs = nil
 }
 
 // StartTimeouts reports that the new process has begun to look for its peer.
@@ -153,7 +157,7 @@ func (m *Machine) ReportPeerFailure(now time.Duration) {
 
 // StartMirroring reports that every volume is linked.
 func (m *Machine) StartMirroring(now time.Duration) {
-	m.session.isReady, m.peer.catchUpDeadline = true, 0
+	m.session.isReady, m.peer.catchUpDeadline, m.peer.restartProcessIDs = true, 0, nil
 	m.peer.wasReady, m.peer.contactAt, m.peer.firstTimeoutAt, m.peer.immediateExclusionDeadline = true, now, 0, 0
 }
 

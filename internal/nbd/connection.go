@@ -1,6 +1,7 @@
 package nbd
 
 import (
+	"sync/atomic"
 	"time"
 
 	"twindisk/internal/block"
@@ -39,6 +40,8 @@ type connection struct {
 	socket  *socket.Conn
 	fd      int
 	account *account
+	// isSuspended belongs to the Server.
+	isSuspended *atomic.Bool
 	share
 
 	header       [requestHeaderSize]byte
@@ -79,8 +82,11 @@ type connection struct {
 	finished    chan struct{}
 }
 
-func newConnection(session session, account *account) *connection {
-	c := &connection{session: session, account: account, loop: session.export.Loop, device: session.export.Device, finished: make(chan struct{})}
+func newConnection(session session, account *account, isSuspended *atomic.Bool) *connection {
+	c := &connection{
+		session: session, account: account, isSuspended: isSuspended,
+		loop: session.export.Loop, device: session.export.Device, finished: make(chan struct{}),
+	}
 	c.deferredRun = func() {
 		c.runDeferred = false
 		c.run()
@@ -142,6 +148,9 @@ func (c *connection) deferRun() {
 func (c *connection) run() {
 	if c.ended {
 		return
+	}
+	if c.isSuspended.Load() {
+		c.abort(nil)
 	}
 	c.handleCompletions()
 	c.sendResults()

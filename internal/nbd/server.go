@@ -12,6 +12,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -71,6 +72,8 @@ type Server struct {
 	warningLog rate.Sometimes
 
 	clients clientSet
+	// isSuspended means that no reply may leave.
+	isSuspended atomic.Bool
 }
 
 // Listen serves exports on the Unix socket path, replacing a stale socket file.
@@ -103,6 +106,17 @@ func (s *Server) disconnectAll() {
 	}
 	for _, client := range clients {
 		<-client.finished
+	}
+}
+
+// Suspend precedes a shutdown. It removes the socket and ends every connection, without a reply to any unfinished
+// request. A client that reconnects then repeats those, whereas it would pass an error to its guest. Only Close may follow.
+func (s *Server) Suspend() {
+	s.isSuspended.Store(true)
+	_ = s.listener.Close() // Fails only if already closed.
+	<-s.acceptStopped
+	for _, client := range s.clients.list() {
+		client.disconnect()
 	}
 }
 
@@ -159,7 +173,7 @@ func (s *Server) serve(ctx context.Context, handle *client, conn *net.UnixConn) 
 	if err != nil {
 		return fmt.Errorf("negotiation: %w", cmp.Or(refusal, err))
 	}
-	transmission := newConnection(session, s.clients.joinExport(handle, session.export))
+	transmission := newConnection(session, s.clients.joinExport(handle, session.export), &s.isSuspended)
 	defer func() { session.export.Release(transmission.hasDetached) }()
 	fd, err := socket.Detach(conn)
 	if err != nil {

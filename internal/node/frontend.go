@@ -271,6 +271,7 @@ func (f *frontend) fillStatus(status *admin.Status) {
 
 // suspend precedes a shutdown. VMs keep their unfinished requests for the next process.
 func (f *frontend) suspend() {
+	f.nbd.Suspend()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.isSuspended = true

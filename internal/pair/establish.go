@@ -35,6 +35,8 @@ func (p *Pair) runPrimarySession(t *task.Task, s *session) {
 }
 
 func (p *Pair) establishSession(t *task.Task, s *session) error {
+	stopAnnouncing := p.announceAttempt(t)
+	defer stopAnnouncing()
 	if err := s.Lock(t, &p.catalogLock); err != nil {
 		return err
 	}

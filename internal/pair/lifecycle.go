@@ -23,6 +23,8 @@ const (
 
 // Start loads the node's state, opens its volumes and begins to look for the peer.
 func (p *Pair) Start(t *task.Task) error {
+	stopAnnouncing := p.connector.AnnounceProgress(t)
+	defer stopAnnouncing()
 	if err := p.loadMetadata(t); err != nil {
 		return err
 	}
@@ -243,6 +245,8 @@ func (p *Pair) storeSnapshots(t *task.Task) {
 // Stop shuts the node down cleanly: it syncs the volumes, stores their
 // snapshots and releases the witness lease.
 func (p *Pair) Stop(t *task.Task) error {
+	stopAnnouncing := p.connector.AnnounceProgress(t)
+	defer stopAnnouncing()
 	p.stopping = true
 	p.verifier.Stop()
 	p.connector.Stop()
@@ -251,7 +255,7 @@ func (p *Pair) Stop(t *task.Task) error {
 	wasUpToDate := p.policy.Serve || p.machine.IsInSync()
 	var isStored bool
 	if s := p.session; s != nil {
-		// The secondary's takeover timeout starts at the disconnect, so a primary does the slow part first.
+		// After a last checkpoint, the next session has nothing to compare.
 		if isStored = p.machine.IsPrimary() && p.machine.IsInSync() && p.quiesce(t, s, drainTimeout) == nil; isStored {
 			p.storeSnapshots(t)
 		}

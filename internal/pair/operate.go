@@ -130,12 +130,7 @@ func (p *Pair) acceptContent(t *task.Task) (isIntact bool, err error) {
 	}
 	health, isRolledBack := p.getHealth(t), p.machine.GetState().Defect == membership.Outdated
 	return isIntact && !health.IsOutdated && !health.IsRestored, p.runOnVolumes(t, func(t *task.Task, v *volume) error {
-		v.AbortStarted()
-		v.Drain(t)
-		if err := v.Replica.AcceptContent(t, isRolledBack); err != nil {
-			return err
-		}
-		return v.Disconnect(t)
+		return v.PrepareForcedPromotion(t, isRolledBack)
 	})
 }
 

@@ -120,6 +120,7 @@ type Pair struct {
 	metaStall store.StallMeter
 	faults    faults
 	host      hostState
+	restart   restartState
 	// witnessErr is the result of the latest call to the witness.
 	witnessErr error
 
@@ -263,6 +264,7 @@ func (p *Pair) applyPolicy(now time.Duration) {
 		// Nothing renews the lease any more, so a request that started now might wait for it forever.
 		policy.Serve, policy.IsStandalone = false, false
 	}
+	p.restart.isFinished = p.restart.isFinished || policy.Serve || !p.machine.IsPrimary()
 	if policy == p.policy {
 		return
 	}

@@ -44,6 +44,8 @@ func (p *Pair) callWitness(call func() (membership.Snapshot, error)) {
 }
 
 func (p *Pair) syncForExclusion(t *task.Task) {
+	stopAnnouncing := p.announceAttempt(t)
+	defer stopAnnouncing()
 	p.logger.Warn("excluding the peer")
 	p.exclusionCount++
 	exclusionCount := p.exclusionCount

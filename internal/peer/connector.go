@@ -26,6 +26,7 @@ type Connector struct {
 	redialDelay, failureDelay time.Duration
 	problem                   string
 	reconnectCount            int64
+	announcer                 announcer
 }
 
 // NewConnector returns a connector that does nothing until Start.
@@ -35,12 +36,16 @@ func NewConnector(options Options) *Connector { return &Connector{options: optio
 func (c *Connector) Start() {
 	c.options.Network.Accept(func(header transport.ConnectionHeader, connection transport.Connection) {
 		c.options.Scheduler.Post(func() {
-			if header.LinkID != 0 {
+			switch header.LinkID {
+			case 0:
+				c.acceptControl(header, connection)
+				c.options.Owner.HandleBatchEnd()
+			case noticeLinkID:
+				connection.Close()
+				c.options.Owner.HandlePeerProgress(header.ControlID)
+			default:
 				c.acceptLink(header, connection)
-				return
 			}
-			c.acceptControl(header, connection)
-			c.options.Owner.HandleBatchEnd()
 		})
 	})
 }

@@ -92,6 +92,10 @@ type Owner interface {
 	HandleClose(c *Connection)
 	// HandleDialResult reports how a dial has ended while no connection was open. err is that of the transport.Network.
 	HandleDialResult(err error)
+	// HandleOwnProgress follows each progress notice that this node sends, except its first.
+	HandleOwnProgress()
+	// HandlePeerProgress reports that the peer's process with the random processID is starting or stopping, and is not hung.
+	HandlePeerProgress(processID uint64)
 	// HandleBatchEnd follows each batch of the other calls, and each procedure's handler.
 	HandleBatchEnd()
 }

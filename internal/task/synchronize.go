@@ -14,7 +14,7 @@ func (c *Condition) Notify() {
 // WaitUntil returns once predicate holds, testing it after each Notify of condition.
 func (t *Task) WaitUntil(condition *Condition, predicate func() bool) {
 	for !predicate() {
-		t.Await(func(resume func()) {
+		t.suspend(func(resume func()) {
 			condition.waiters = append(condition.waiters, func() { t.scheduler.Defer(resume) })
 		})
 	}
@@ -54,6 +54,7 @@ func (g *Group) Go(t *Task, limit int, body func(t *Task) error) bool {
 	}
 	g.runningCount++
 	t.scheduler.Go(func(child *Task) {
+		child.progress = t.progress
 		if err := body(child); g.err == nil {
 			g.err = err
 		}

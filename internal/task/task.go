@@ -38,6 +38,8 @@ type Task struct {
 	// onResume ends the current Await.
 	onResume             func()
 	isResumed, isWaiting bool
+	// progress, unless it is nil, records the task's steps.
+	progress *Progress
 }
 
 var errAbandoned = errors.New("task abandoned")
@@ -63,7 +65,7 @@ func (s *Scheduler) Go(body func(t *Task)) {
 		t.next, t.stop = iter.Pull(t.runBodies)
 		t.onResume, s.tasks[t] = t.resume, struct{}{}
 	}
-	t.body = body
+	t.body, t.progress = body, nil
 	t.next()
 }
 
@@ -100,6 +102,12 @@ func (s *Scheduler) Abandon() {
 // Await calls start, and waits until resume has been called on the loop. That must
 // happen exactly once, and may happen inside start.
 func (t *Task) Await(start func(resume func())) {
+	t.suspend(start)
+	t.progress.recordStep()
+}
+
+// suspend is Await for a wait whose end is no progress.
+func (t *Task) suspend(start func(resume func())) {
 	t.isResumed = false
 	start(t.onResume)
 	if t.isWaiting = !t.isResumed; t.isWaiting && (t.yield == nil || !t.yield(struct{}{})) {
@@ -126,7 +134,7 @@ func (t *Task) AwaitIdle() { t.Await(t.scheduler.PostIdle) }
 
 // Sleep waits for delay.
 func (t *Task) Sleep(delay time.Duration) {
-	t.Await(func(resume func()) { t.scheduler.After(delay, resume) })
+	t.suspend(func(resume func()) { t.scheduler.After(delay, resume) })
 }
 
 // Offload runs the blocking function work outside the loop, and returns its error.
@@ -137,9 +145,11 @@ func (t *Task) Offload(work func() error) (err error) {
 
 // Call runs body as a task of target, and returns its error.
 func (t *Task) Call(target *Scheduler, body func(t *Task) error) (err error) {
+	progress := t.progress
 	t.Await(func(resume func()) {
 		target.Post(func() {
 			target.Go(func(remote *Task) {
+				remote.progress = progress
 				err = body(remote)
 				t.scheduler.Post(resume)
 			})

@@ -40,6 +40,7 @@ type Node struct {
 	LinkIDs                             []uint64
 	CloseErrors                         []error
 	RefusedDialCount, LinkActivityCount int
+	NoticeCount                         int
 
 	world *world.World
 	self  membership.Node
@@ -97,6 +98,8 @@ func (o owner) IsPrimary() bool                 { return o.self == membership.No
 func (o owner) GetHealth() peer.Health          { return o.Health }
 func (o owner) HandleAccept(c *peer.Connection) { c.MarkReady() }
 func (o owner) HandleLinkActivity()             { o.LinkActivityCount++ }
+func (o owner) HandleOwnProgress()              {}
+func (o owner) HandlePeerProgress(uint64)       { o.NoticeCount++ }
 func (o owner) HandleBatchEnd()                 { o.Connector.DialIfDue() }
 func (o owner) HandleClose(c *peer.Connection)  { o.CloseErrors = append(o.CloseErrors, c.Err()) }
 

@@ -1,0 +1,39 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"twindisk/internal/faultpoint"
+)
+
+// This file postpones timeouts while the primary's daemon restarts. That never permits anything: it only delays an exclusion.
+
+// maxRestartProcessCount is how many of the primary's processes may postpone one takeover: the one that
+// stops, and the one that starts. So a daemon that crashes at each start cannot prevent the takeover.
+const maxRestartProcessCount = 2
+
+// RecordPeerProgress reports that the peer's process with processID has finished a step of its start or stop. It grants no lease.
+func (m *Machine) RecordPeerProgress(processID uint64, now time.Duration) {
+	peer := &m.peer
+	if m.IsPrimary() || faultpoint.IsActive("restart-counts-as-death") {
+		return // Excluding a secondary restarts no VM.
+	}
+	if !slices.Contains(peer.restartProcessIDs, processID) {
+		if len(peer.restartProcessIDs) == maxRestartProcessCount {
+			return
+		}
+		peer.restartProcessIDs = append(peer.restartProcessIDs, processID)
+	}
+	peer.contactAt = now
+	if peer.catchUpDeadline != 0 {
+		peer.catchUpDeadline = now + m.config.CatchUpTimeout
+	}
+}
+
+// RecordOwnProgress reports a step of this node's own start, for whose duration it must not exclude its peer.
+func (m *Machine) RecordOwnProgress(now time.Duration) {
+	if m.session != nil && !m.awaitsNewTerm() {
+		m.session.startedAt = now
+	}
+}

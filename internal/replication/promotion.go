@@ -1,0 +1,14 @@
+package replication
+
+import "twindisk/internal/task"
+
+// PrepareForcedPromotion makes the replica of a detached volume an authority as it is. The guests' unfinished
+// requests stay held, and start again once the node serves. isRolledBack is passed to Replica.AcceptContent.
+func (v *Volume) PrepareForcedPromotion(t *task.Task, isRolledBack bool) error {
+	v.primary.restart()
+	v.awaitPreviousLink(t)
+	if err := v.Replica.AcceptContent(t, isRolledBack); err != nil {
+		return err
+	}
+	return v.Disconnect(t)
+}
