@@ -42,9 +42,14 @@ func (e *Evidence) isBlank() bool {
 // hasMissedWrite reports that a write which only one node has completed explains why the copy differs from good.
 func (e *Evidence) hasMissedWrite(good *Evidence) bool {
 	holdsOwnVersion := e.Stored == checksum.Unknown || e.Stored == e.Actual
-	if !good.Sets.Has(blockset.Dirty) {
+	switch {
+	case !good.Sets.Has(blockset.Dirty):
 		return holdsOwnVersion && e.Sets.Has(blockset.Dirty) && !e.Sets.Has(blockset.Outdated)
+	case e.Stored != good.Actual:
+		// A node that has lost records, or whose copy was reported before, may hold any content until it gets that write.
+		return holdsOwnVersion || e.Sets.Has(blockset.Unresolved|blockset.Rejected)
 	}
-	// A node that has lost records, or whose copy was reported before, may hold any content until it gets that write.
-	return holdsOwnVersion || e.Sets.Has(blockset.Unresolved|blockset.Rejected) && e.Stored != good.Actual
+	// Even so, the node may have lost the record of a later write, unless both logs end with the same one.
+	hasSameLastWrite := len(e.Versions) > 0 && len(good.Versions) > 0 && e.Versions[len(e.Versions)-1] == good.Versions[len(good.Versions)-1]
+	return e.Sets&(blockset.Unresolved|blockset.Restored) == blockset.Unresolved && !hasSameLastWrite
 }
