@@ -20,9 +20,6 @@ import (
 	"twindisk/internal/pki"
 )
 
-// CallTimeout bounds each call of a Client.
-const CallTimeout = time.Second
-
 // Client is one pair's connection to the witness. Any goroutine may use it.
 type Client struct {
 	pool   *memberPool
@@ -30,6 +27,20 @@ type Client struct {
 	// lastPutSucceeded is false while the preferred member has yet to be confirmed by a read.
 	lastPutSucceeded atomic.Bool
 	publishedVolumes atomic.Pointer[volumeList]
+	// A witness with a slow disk is slow only for writes.
+	readTimer, writeTimer requestTimer
+	// latest is the result of the latest Read or Swap, or nil if that has failed.
+	latest atomic.Pointer[storedSnapshot]
+}
+
+// storedSnapshot is a snapshot with the bytes that encode it, by key. It is immutable.
+type storedSnapshot struct {
+	membership.Snapshot
+	values map[string][]byte
+}
+
+func (s *storedSnapshot) matches(expected membership.Snapshot) bool {
+	return s != nil && s.Record == expected.Record && s.Lease == expected.Lease
 }
 
 var _ membership.Witness = (*Client)(nil)
@@ -51,10 +62,8 @@ func (c *Client) Close() error { return c.pool.close() }
 
 // Read implements membership.Witness.
 func (c *Client) Read() (membership.Snapshot, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), CallTimeout)
-	defer cancel()
-	snapshot, _, err := c.readSnapshot(ctx)
-	return snapshot, err
+	stored, err := c.readSnapshot()
+	return stored.Snapshot, err
 }
 
 // Swap implements membership.Witness. It compares the stored values and not etcd's
@@ -68,33 +77,34 @@ func (c *Client) Swap(expected membership.Snapshot, record membership.Record, le
 	if err := errors.Join(recordErr, leaseErr); err != nil {
 		return membership.Snapshot{}, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), CallTimeout)
-	defer cancel()
-	// The read selects a working member, and supplies the bytes to compare.
-	snapshot, stored, err := c.readSnapshot(ctx)
-	if err != nil || snapshot.Record != expected.Record || snapshot.Lease != expected.Lease {
-		return snapshot, err
-	}
-	stored[IncarnationKey] = []byte(expected.Incarnation)
-	keys := []string{c.prefix + recordKey, c.prefix + leaseKey, IncarnationKey}
-	if faultpoint.IsActive("swap-in-any-incarnation") {
-		keys = keys[:2]
+	// The read selects a working member, and supplies the bytes to compare. A slow witness leaves no time for it.
+	stored := c.latest.Swap(nil)
+	if !c.readTimer.isSlow.Load() || !stored.matches(expected) {
+		current, err := c.readSnapshot()
+		if err != nil || !current.matches(expected) {
+			return current.Snapshot, err
+		}
+		stored = &current
+		c.latest.Store(nil)
 	}
 	var conditions []clientv3.Cmp
-	for _, key := range keys {
-		if value := stored[key]; value != nil {
+	if !faultpoint.IsActive("swap-in-any-incarnation") {
+		conditions = append(conditions, clientv3.Compare(clientv3.Value(IncarnationKey), "=", expected.Incarnation))
+	}
+	for _, key := range []string{c.prefix + recordKey, c.prefix + leaseKey} {
+		if value := stored.values[key]; value != nil {
 			conditions = append(conditions, clientv3.Compare(clientv3.Value(key), "=", string(value)))
 		} else {
 			conditions = append(conditions, clientv3.Compare(clientv3.CreateRevision(key), "=", 0))
 		}
 	}
 	writes := []clientv3.Op{clientv3.OpPut(c.prefix+recordKey, encodedRecord), clientv3.OpPut(c.prefix+leaseKey, encodedLease)}
-	response, err := c.pool.getPreferred().execute(ctx, clientv3.OpTxn(conditions, append(writes, c.listSnapshotReads()...), c.listSnapshotReads()))
+	response, err := c.write(clientv3.OpTxn(conditions, append(writes, c.listSnapshotReads()...), c.listSnapshotReads()))
 	if err != nil {
 		return membership.Snapshot{}, err
 	}
-	snapshot, _, err = c.decodeSnapshot(response.Txn())
-	return snapshot, err
+	result, err := c.decodeSnapshot(response.Txn())
+	return result.Snapshot, err
 }
 
 // PublishCheckpoints implements membership.Witness.
@@ -132,17 +142,35 @@ func (c *Client) putValue(key string, value any) error {
 	return c.put(clientv3.OpPut(c.prefix+key, encoded))
 }
 
-func (c *Client) put(write clientv3.Op) error {
-	ctx, cancel := context.WithTimeout(context.Background(), CallTimeout)
-	defer cancel()
+func (c *Client) put(operation clientv3.Op) error {
 	if !c.lastPutSucceeded.Load() {
-		if _, err := c.pool.read(ctx, clientv3.OpGet(c.prefix+registeredKey)); err != nil {
+		if _, err := c.read(clientv3.OpGet(c.prefix + registeredKey)); err != nil {
 			return err
 		}
 	}
-	_, err := c.pool.getPreferred().execute(ctx, write)
+	_, err := c.write(operation)
 	c.lastPutSucceeded.Store(err == nil)
 	return err
+}
+
+func (c *Client) read(operation clientv3.Op) (response clientv3.OpResponse, err error) {
+	err = c.readTimer.run(func(ctx context.Context) error {
+		response, err = c.pool.read(ctx, operation)
+		return err
+	})
+	if err == nil && c.readTimer.isSlow.Load() {
+		c.writeTimer.isSlow.Store(true) // A write is no quicker.
+	}
+	return response, err
+}
+
+// write sends operation once, to the member that has answered the latest read.
+func (c *Client) write(operation clientv3.Op) (response clientv3.OpResponse, err error) {
+	err = c.writeTimer.run(func(ctx context.Context) error {
+		response, err = c.pool.getPreferred().execute(ctx, operation)
+		return err
+	})
+	return response, err
 }
 
 func (c *Client) listSnapshotReads() []clientv3.Op {
@@ -151,32 +179,34 @@ func (c *Client) listSnapshotReads() []clientv3.Op {
 	return []clientv3.Op{clientv3.OpGet(IncarnationKey), clientv3.OpGet(c.prefix+statePrefix, clientv3.WithRange(end))}
 }
 
-// readSnapshot also returns the stored bytes by key.
-func (c *Client) readSnapshot(ctx context.Context) (membership.Snapshot, map[string][]byte, error) {
-	response, err := c.pool.read(ctx, clientv3.OpTxn(nil, c.listSnapshotReads(), nil))
+func (c *Client) readSnapshot() (storedSnapshot, error) {
+	c.latest.Store(nil)
+	response, err := c.read(clientv3.OpTxn(nil, c.listSnapshotReads(), nil))
 	if errors.Is(err, rpctypes.ErrPermissionDenied) {
 		err = fmt.Errorf("the pair is removed or not registered (see `twindisk fleet register`), the witness is not upgraded, or witness.tls.certificate is not the pair's: %w", err)
 	}
 	if err != nil {
-		return membership.Snapshot{}, nil, err
+		return storedSnapshot{}, err
 	}
 	return c.decodeSnapshot(response.Txn())
 }
 
-func (c *Client) decodeSnapshot(response *clientv3.TxnResponse) (snapshot membership.Snapshot, stored map[string][]byte, err error) {
-	stored = map[string][]byte{}
+// decodeSnapshot also stores a valid result as the latest.
+func (c *Client) decodeSnapshot(response *clientv3.TxnResponse) (storedSnapshot, error) {
+	stored := storedSnapshot{values: map[string][]byte{}}
 	for _, result := range response.Responses {
 		for _, entry := range result.GetResponseRange().GetKvs() {
-			stored[string(entry.Key)] = entry.Value
-			if err := c.decodeKey(&snapshot, string(entry.Key), entry.Value); err != nil {
-				return membership.Snapshot{}, nil, err
+			stored.values[string(entry.Key)] = entry.Value
+			if err := c.decodeKey(&stored.Snapshot, string(entry.Key), entry.Value); err != nil {
+				return storedSnapshot{}, err
 			}
 		}
 	}
-	if snapshot.Incarnation == "" {
-		return membership.Snapshot{}, nil, errors.New("the witness has no incarnation ID yet: upgrade every member, or for an external etcd cluster, run `twindisk fleet renew-incarnation`")
+	if stored.Incarnation == "" {
+		return storedSnapshot{}, errors.New("the witness has no incarnation ID yet: upgrade every member, or for an external etcd cluster, run `twindisk fleet renew-incarnation`")
 	}
-	return snapshot, stored, nil
+	c.latest.Store(&stored)
+	return stored, nil
 }
 
 func (c *Client) decodeKey(snapshot *membership.Snapshot, key string, value []byte) (err error) {

@@ -23,8 +23,12 @@ import (
 	"twindisk/internal/pki"
 )
 
-// hedgeDelay is how long a read waits for one member before it also asks the next.
-const hedgeDelay = 200 * time.Millisecond
+const (
+	// hedgeDelay is how long a read waits for one member before it also asks the next.
+	hedgeDelay = 200 * time.Millisecond
+	// dialTimeout keeps TCP from backing off during a partition. connectTimeout includes the handshakes, which a slow witness needs time for.
+	dialTimeout, connectTimeout = 3 * time.Second, 3 * SlowCallTimeout
+)
 
 // member is the connection to one etcd member. gRPC opens it at its first use.
 type member struct {
@@ -36,7 +40,7 @@ type member struct {
 }
 
 func (m *member) dialSocket(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
 	if err == nil {
 		m.socket.Store(&socket)
 	}
@@ -71,7 +75,7 @@ func newMemberPool(settings config.WitnessClient) (*memberPool, error) {
 			// The jitter spreads a fleet's reconnections over 0.3 to 0.9 s.
 			grpc.WithConnectParams(grpc.ConnectParams{
 				Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 2, Jitter: 0.5, MaxDelay: 600 * time.Millisecond},
-				MinConnectTimeout: 3 * time.Second,
+				MinConnectTimeout: connectTimeout,
 			}),
 			// Timeout also sets TCP_USER_TIMEOUT, so that no connection outlives a
 			// partition with a long retransmission timer.
