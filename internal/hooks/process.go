@@ -123,6 +123,9 @@ func runProcess(ctx context.Context, cfg *config.Node, hook invocation) (string,
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	command.WaitDelay = time.Second
+	if hasOOMProtection() {
+		resetOOMScore(command)
+	}
 
 	err = command.Run()
 	if err == nil || errors.Is(err, exec.ErrWaitDelay) {

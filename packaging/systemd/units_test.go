@@ -67,3 +67,10 @@ func TestHooksMayRunPrivilegedHelpers(t *testing.T) {
 		require.NotZero(t, matchCount, "systemd-analyze does not list %s", prefix)
 	}
 }
+
+// The daemon maps the memory of all guests, so without this the kernel would kill it first.
+func TestNodeIsSparedByOOMKiller(t *testing.T) {
+	content, err := os.ReadFile("twindisk.service")
+	require.NoError(t, err)
+	require.Contains(t, string(content), "\nOOMScoreAdjust=-1000\n")
+}
