@@ -17,6 +17,9 @@ func newNodeCommand() *cobra.Command {
 	cmd := bindLocalNode(&cobra.Command{
 		Use: "node", Short: "Run this server's node until SIGTERM or SIGINT",
 	}, func(cmd *cobra.Command, local localNode, _ []string) error {
+		if err := local.config.CheckMemory(); err != nil {
+			return err
+		}
 		if !check {
 			return node.Run(cmd.Context(), local.config)
 		}

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"net"
 	"net/netip"
@@ -20,6 +19,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"twindisk/internal/pki"
+	"twindisk/internal/smallfile"
 )
 
 // The default paths of the configuration files.
@@ -29,7 +29,11 @@ const (
 	DefaultFleetPath   = "/etc/twindisk/fleet.toml"
 )
 
-const maxFileSize = 1 << 20
+const (
+	maxFileSize = 64 << 10
+	// maxNestingCharacters bounds the depth of a key. The parser's time and memory grow with its square.
+	maxNestingCharacters = 256
+)
 
 // document is the content of a configuration file.
 type document interface {
@@ -72,16 +76,27 @@ func loadFile(path string, target document, requiredKeys ...string) error {
 }
 
 func readText(path string) (string, error) {
-	file, err := os.Open(path)
+	content, err := smallfile.Read(path, maxFileSize)
 	if err != nil {
 		return "", err
 	}
-	defer func() { _ = file.Close() }()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxFileSize+1))
-	if len(text) > maxFileSize {
-		return "", fmt.Errorf("%s is larger than %d bytes", path, maxFileSize)
+	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), string(content))
+	if count := countNestingCharacters(text); count > maxNestingCharacters {
+		return "", fmt.Errorf("%s has %d dots and opening brackets outside comment lines, and the limit is %d", path, count, maxNestingCharacters)
 	}
-	return string(text), err
+	return text, err
+}
+
+// countNestingCharacters returns an upper bound on the depth of any key or value in text.
+func countNestingCharacters(text string) (count int) {
+	for line := range strings.Lines(text) {
+		// A line that starts with # is a comment, unless it ends a multi-line string.
+		isComment := strings.HasPrefix(strings.TrimSpace(line), "#") && !strings.Contains(line, `"""`) && !strings.Contains(line, "'''")
+		if !isComment {
+			count += strings.Count(line, ".") + strings.Count(line, "[") + strings.Count(line, "{")
+		}
+	}
+	return count
 }
 
 // Save atomically writes a Node, Witness or Fleet to path. It leaves out zero

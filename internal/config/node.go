@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/docker/go-units"
+	"golang.org/x/sys/unix"
 
 	"twindisk/internal/membership"
 	"twindisk/internal/pki"
@@ -30,6 +31,9 @@ const (
 	DefaultDataDirectory = "/var/lib/twindisk"
 	DefaultRunDirectory  = "/run/twindisk"
 )
+
+// maxDuration keeps multiples and sums of a configured duration from overflowing.
+const maxDuration = 10 * 365 * 24 * time.Hour
 
 // maxSocketPathLength is the size of sockaddr_un.sun_path without its terminator.
 const maxSocketPathLength = 107
@@ -169,6 +173,20 @@ func (n *Node) Validate() error {
 	return errors.Join(problems...)
 }
 
+// CheckMemory refuses buffers and caches that this host cannot hold. Unlike Validate, it suits only the node's own host.
+func (n *Node) CheckMemory() error {
+	var info unix.Sysinfo_t
+	if err := unix.Sysinfo(&info); err != nil {
+		return fmt.Errorf("read the size of the host's memory: %w", err)
+	}
+	memoryBytes := float64(info.Totalram) * float64(info.Unit)
+	if float64(n.BufferPoolSize+n.ChecksumCacheSize) > memoryBytes {
+		return fmt.Errorf("buffer_pool_size (%s) and checksum_cache_size (%s) must together fit in this host's memory (%s)",
+			units.BytesSize(float64(n.BufferPoolSize)), units.BytesSize(float64(n.ChecksumCacheSize)), units.BytesSize(memoryBytes))
+	}
+	return nil
+}
+
 // RequiresMetricsTLS reports that MetricsAddress is not a loopback address, so that
 // metrics must be served with pki.NewMetricsServerConfig.
 func (n *Node) RequiresMetricsTLS() bool {
@@ -225,6 +243,9 @@ func CheckSocketPath(path string) error {
 func checkDuration(key string, value, minimum time.Duration, reason string) error {
 	if value < minimum {
 		return fmt.Errorf(`%s must be at least %v%s, got %v; write a duration with its unit, such as "3s"`, key, minimum, reason, value)
+	}
+	if value > maxDuration {
+		return fmt.Errorf("%s must be at most %v, got %v", key, maxDuration, value)
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
@@ -60,7 +59,7 @@ func CreateAuthority(directory string) (*Authority, error) {
 
 // LoadAuthority loads ca.crt and ca.key from directory.
 func LoadAuthority(directory string) (*Authority, error) {
-	keyPair, err := tls.LoadX509KeyPair(filepath.Join(directory, "ca.crt"), filepath.Join(directory, "ca.key"))
+	keyPair, err := readKeyPair(filepath.Join(directory, "ca.crt"), filepath.Join(directory, "ca.key"))
 	if err != nil {
 		return nil, fmt.Errorf("load the CA in %s: %w", directory, err)
 	}
@@ -131,7 +130,7 @@ func newTemplate(commonName string, validity time.Duration) *x509.Certificate {
 }
 
 func loadOrCreateKey(path string) (crypto.Signer, error) {
-	text, err := os.ReadFile(path)
+	text, err := readFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return createKey(path)
 	}

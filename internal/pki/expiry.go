@@ -7,7 +7,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 )
 
@@ -23,7 +22,7 @@ func ReadExpiry(files Files) (time.Time, error) {
 // ReadAuthorityExpiry returns the time at which the last certificate in files.CA expires.
 // During a change of CA, that file also holds the one that is being retired.
 func ReadAuthorityExpiry(files Files) (expiry time.Time, err error) {
-	text, err := os.ReadFile(files.CA)
+	text, err := readFile(files.CA)
 	if err != nil {
 		return expiry, err
 	}

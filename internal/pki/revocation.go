@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -47,7 +46,7 @@ func LoadRevocationList(files Files) (*RevocationList, error) {
 
 // Reload adds the keys that the file lists now. An invalid line does not hide the others.
 func (l *RevocationList) Reload() error {
-	text, err := os.ReadFile(l.path)
+	text, err := readFile(l.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -88,7 +87,7 @@ func RevokeKey(listPath string, files Files, description string) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	list, err := os.ReadFile(listPath)
+	list, err := readFile(listPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -109,7 +108,7 @@ func WriteRevocationList(path string, list []byte) error {
 }
 
 func readCertificate(path string) (*x509.Certificate, error) {
-	text, err := os.ReadFile(path)
+	text, err := readFile(path)
 	if err != nil {
 		return nil, err
 	}

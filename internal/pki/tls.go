@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 
@@ -30,7 +29,7 @@ func NewFiles(directory, name string) Files {
 }
 
 func (f Files) loadKeyPair() (*tls.Certificate, error) {
-	keyPair, err := tls.LoadX509KeyPair(f.Certificate, f.Key)
+	keyPair, err := readKeyPair(f.Certificate, f.Key)
 	if err != nil {
 		return nil, fmt.Errorf("load certificate %s with key %s: %w", f.Certificate, f.Key, err)
 	}
@@ -104,7 +103,7 @@ type credentials struct {
 }
 
 func loadCredentials(files Files) (*credentials, error) {
-	text, err := os.ReadFile(files.CA)
+	text, err := readFile(files.CA)
 	if err != nil {
 		return nil, fmt.Errorf("load the CA certificate: %w", err)
 	}
