@@ -126,6 +126,10 @@ func (r *checkedRun) requireCorrectOutcome() {
 	r.isStopped = true
 	r.waitUntil(recoveryTimeout, "idle", func() bool { return r.isInSync() && r.getStatus(r.record.Primary).PoolUsedBytes == 0 })
 	if r.DrawBool(0.5) {
+		r.waitUntil(recoveryTimeout, "checked", r.isChecked)
+		r.noteRecovery()
+	}
+	if r.DrawBool(0.5) {
 		r.readAllBlocks() // Reads find the damage, instead of verify.
 	}
 	result := r.runVerify()

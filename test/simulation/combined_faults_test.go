@@ -104,7 +104,7 @@ func TestSoleNodeSurvivesLossOfFirstLogFileAfterConnection(t *testing.T) {
 		c.RunFor(3 * time.Second)
 		c.cutPower(c.primary)
 		for _, path := range disk.ListPaths() {
-			if isLog(path) {
+			if strings.HasSuffix(path, ".log") {
 				disk.ZeroFile(path)
 			}
 		}

@@ -266,10 +266,24 @@ func (g *guests) checkAcknowledgement(a *attachment, request *block.Request, w *
 		}
 		// A failed sync drops writes before its node sees the error. Only a sole node syncs each write itself.
 		mayHaveDropped := g.hasBadDisk[holder] || g.Hosts[holder].Disk.GetSyncFailureTime(g.getPath(holder, a.Name)) > w.startedAt
-		if !mayHaveDropped || g.isExcluded(holder.Peer()) && g.excludedAt < w.startedAt {
+		if g.isExcluded(holder.Peer()) && g.isOnlyLogged(holder, a.Name, w) {
+			w.isOnlyLogged = true
+		} else if !mayHaveDropped || g.isExcluded(holder.Peer()) && g.excludedAt < w.startedAt {
 			g.requireOnDisk("an acknowledged write", holder, a.Name, request.Offset, request.Length, request.FUA || w.isDegraded, isThisWrite)
 		}
 	}
+}
+
+// isOnlyLogged reports whether the image of id does not durably hold w, but its group log does. A zeroing has no payload.
+func (g *guests) isOnlyLogged(id membership.Node, volume string, w *write) bool {
+	disk, isInImage := g.Hosts[id].Disk, true
+	for offset := w.offset; offset < w.offset+w.length; offset += block.SectorSize {
+		content := disk.GetDurableBlock(g.getPath(id, volume), offset/block.Size)
+		isInImage = isInImage && w.matches(offset/block.SectorSize, content[offset%block.Size:][:block.SectorSize])
+	}
+	payload := make([]byte, block.SectorSize/2) // The log may split a sector between two blocks.
+	fillStamp(payload, w.stamp)
+	return !isInImage && (w.stamp == 0 || disk.ContainsRecentBytes(groupLogPath, payload))
 }
 
 // checkFlush requires that every write acknowledged before the flush is durable on each in-sync node.
@@ -283,7 +297,9 @@ func (g *guests) checkFlush(a *attachment, startedAt time.Duration) {
 			continue // It may still be catching up.
 		}
 		for _, offset := range areaOffsets {
-			g.requireOnDisk("a flushed write", id, a.Name, offset, areaBlocks*block.Size, true, func(w *write) bool { return w.isFlushed })
+			g.requireOnDisk("a flushed write", id, a.Name, offset, areaBlocks*block.Size, true, func(w *write) bool {
+				return w.isFlushed && (!w.isOnlyLogged || !g.record.Degraded)
+			})
 		}
 	}
 }

@@ -72,16 +72,17 @@ type simulation struct {
 
 // node is one process.
 type node struct {
-	sim          *simulation
-	id           membership.Node
-	process      *world.Process
-	pair         *pair.Pair
-	isStarted    bool
-	startErr     error
-	isStopping   bool
-	commandCount int
-	offer        export.Set
-	attachments  map[string]*attachment
+	sim               *simulation
+	id                membership.Node
+	process           *world.Process
+	pair              *pair.Pair
+	isStarted         bool
+	startErr          error
+	isStopping        bool
+	hasStoppedCleanly bool
+	commandCount      int
+	offer             export.Set
+	attachments       map[string]*attachment
 }
 
 // attachment is a VM's use of a volume during one promotion term.
@@ -249,7 +250,10 @@ func (s *simulation) runCommand(id membership.Node, body func(t *task.Task, p *p
 func (s *simulation) stop(id membership.Node) {
 	if n := s.nodes[id]; s.isUp(id) {
 		n.isStopping = true
-		n.run(n.pair.Stop, func(error) { s.After(0, n.exit) })
+		n.run(n.pair.Stop, func(err error) {
+			n.hasStoppedCleanly = err == nil
+			s.After(0, n.exit)
+		})
 	}
 }
 
@@ -269,6 +273,11 @@ func (s *simulation) isInSync() bool {
 	a, b := s.getStatus(nodeA), s.getStatus(nodeB)
 	witness := s.Witness.GetSnapshot()
 	return a.State == admin.InSync && b.State == admin.InSync && a.Term == b.Term && a.Term == witness.Record.Term && witness.Record.Incarnation == witness.Incarnation
+}
+
+// isChecked reports whether the pair is in sync, and has read both nodes' images in full.
+func (s *simulation) isChecked() bool {
+	return s.isInSync() && len(s.getStatus(nodeA).Unchecked)+len(s.getStatus(nodeB).Unchecked) == 0
 }
 
 // waitUntil advances the world until condition holds, testing it every few milliseconds.

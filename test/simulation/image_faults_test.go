@@ -67,7 +67,9 @@ func (r *checkedRun) replaceImage(id membership.Node, volume string, replace fun
 	n := &r.oracle.nodes[id]
 	n.replacedImages = append(n.replacedImages, volume)
 	n.mayHaveShortImage = n.mayHaveShortImage || r.Hosts[id].Disk.GetSize(getImagePath(volume)) < wideVolumeSize
-	r.oracle.recordDamage(id)
+	for _, d := range r.oracle.recordDamage(id) {
+		d.isReplacement = true
+	}
 }
 
 // exchangeImages makes the path of each volume on the stopped node id lead to the other's image.

@@ -85,7 +85,7 @@ func (c *imageScenario) rejoin() {
 	}
 }
 
-// requireCatchUp restores the image of the stopped node id, and requires the latest writes on both nodes once they are in sync.
+// requireCatchUp restores the image of the stopped node id, and requires the latest writes on both nodes once no image is unchecked.
 func (c *imageScenario) requireCatchUp(id membership.Node) {
 	for index := range int64(volumeSize / block.Size) {
 		if content := c.backup[index]; content != nil {
@@ -94,7 +94,7 @@ func (c *imageScenario) requireCatchUp(id membership.Node) {
 	}
 	c.start(nodeA)
 	c.start(nodeB)
-	require(c.RunUntil(recoveryTimeout, c.isInSync), "the pair is not in sync")
+	require(c.RunUntil(recoveryTimeout, c.isChecked), "the pair is not in sync and checked")
 	for index := range c.backup {
 		for _, holder := range []membership.Node{nodeA, nodeB} {
 			c.requireOnDisk("the image of an in-sync pair", holder, namedVolume, index*block.Size, block.Size, false, anyWrite)
@@ -165,7 +165,7 @@ func TestRestoredImageThatLacksOneWriteCatchesUp(t *testing.T) {
 	}
 }
 
-// Block 5 is stale, and each later write is overwritten while the node is away, so none of those can be probed.
+// Block 5 is stale, and each later write is overwritten while the node is away.
 func TestRestoredImageCatchesUpIfLaterWritesAreDirty(t *testing.T) {
 	runImageScenario(t, func(c *imageScenario, faultyNode membership.Node) {
 		hotBlocks := append(listSpacedBlocks(40), 6, lastArea)
@@ -209,7 +209,7 @@ func TestEarlierCrashOfSourceAddsNothingToResync(t *testing.T) {
 	})
 }
 
-func TestOneDamagedProbeDoesNotStopSoleNode(t *testing.T) {
+func TestOneDamagedBlockDoesNotStopSoleNode(t *testing.T) {
 	runImageScenario(t, func(c *imageScenario, faultyNode membership.Node) {
 		c.writeSettled(7, lastArea)
 		c.crash(faultyNode.Peer())

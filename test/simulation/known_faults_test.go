@@ -161,11 +161,11 @@ func TestL06StaleCatalogUndoesNoChange(t *testing.T) {
 	})
 }
 
-// requireValidCopiesOnceInSync starts both nodes, and requires every write on both disks as soon as they are in sync.
-func (r *checkedRun) requireValidCopiesOnceInSync() {
+// requireValidCopiesOnceChecked starts both nodes, and requires every write on both disks as soon as no image is unchecked.
+func (r *checkedRun) requireValidCopiesOnceChecked() {
 	r.start(nodeA)
 	r.start(nodeB)
-	r.awaitInSync()
+	require(r.RunUntil(recoveryTimeout, r.isChecked), "the pair is not in sync and checked")
 	for b := range r.oracle.iterateBlocks() {
 		for _, id := range bothNodes {
 			require(r.oracle.isValid(b, r.oracle.getCopy(id, b)), "the pair is in sync, but node %s lacks block %d of %s", id, b.index, b.volume)
@@ -173,7 +173,7 @@ func (r *checkedRun) requireValidCopiesOnceInSync() {
 	}
 }
 
-func TestL07RestoredImageIsOutdatedUntilCompared(t *testing.T) {
+func TestL07RestoredImageIsUncheckedUntilRepaired(t *testing.T) {
 	variants := map[string]script{
 		"crashed secondary": func(r *checkedRun) {
 			r.crash(r.secondary)
@@ -186,7 +186,7 @@ func TestL07RestoredImageIsOutdatedUntilCompared(t *testing.T) {
 	}
 	runVariants(t, 6, variants, func(r *checkedRun) {
 		r.restoreImage(r.primary, drawElement(r.simulation, volumeNames), r.backups[r.primary][0])
-		r.requireValidCopiesOnceInSync()
+		r.requireValidCopiesOnceChecked()
 	})
 }
 
@@ -229,7 +229,7 @@ func TestL09EmptyPeerOfFullSurvivorStaysInconsistent(t *testing.T) {
 		r.RunFor(2*time.Second + time.Duration(r.Random.Int64N(int64(4*time.Second))))
 		r.crash(r.primary)
 		r.healAll(r.primary)
-		r.requireValidCopiesOnceInSync()
+		r.requireValidCopiesOnceChecked()
 		r.requireCorrectOutcome()
 	})
 }

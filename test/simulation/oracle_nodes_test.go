@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"twindisk/internal/block"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
 	"twindisk/internal/store"
@@ -46,9 +47,14 @@ type volumeRange struct {
 	offset, length int64
 }
 
+func isLog(path string) bool { return strings.HasSuffix(path, ".log") || path == groupLogPath }
+
+func (n *nodeState) hasDamagedLog() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(n.damagedFiles)), isLog)
+}
+
 func (n *nodeState) hasOwnFiles(volume string) bool {
-	hasDamagedLog := slices.ContainsFunc(slices.Collect(maps.Keys(n.damagedFiles)), isLog)
-	return !n.hasLostMetadata && !hasDamagedLog && !slices.Contains(n.replacedImages, volume)
+	return !n.hasLostMetadata && !n.hasDamagedLog() && !slices.Contains(n.replacedImages, volume)
 }
 
 func (n *nodeState) noteError(volume string, op *store.Op, now time.Duration) {
@@ -80,6 +86,11 @@ func (o *oracle) noteProcessEnd(id membership.Node) {
 	if n := o.g.nodes[id]; n.isStarted {
 		o.g.reports = append(o.g.reports, n.pair.ListDivergences()...)
 	}
+	if o.g.nodes[id].hasStoppedCleanly && !o.g.isExcluded(id) && !o.nodes[id].hadDiskError && !o.mayNeedOperator {
+		for b := range o.iterateBlocks() {
+			o.g.requireOnDisk("the image of a stopped node", id, b.volume, b.index*block.Size, block.Size, true, func(w *write) bool { return w.isDegraded })
+		}
+	}
 	// The node may find damage to its metadata only at its next start.
 	if o.nodes[id].hasLostMetadata {
 		o.noteMetadataLoss(id, o.nodes[id].rolledBackTo)
@@ -90,8 +101,13 @@ func (o *oracle) noteProcessEnd(id membership.Node) {
 func (o *oracle) notePowerLoss(id membership.Node) {
 	o.nodes[id].powerLostAt, o.nodes[id].hasLostTail = o.g.Now(), true
 	o.hadOutage = o.hadOutage || o.nodes[id.Peer()].hasLostTail && !o.g.record.Degraded
+	o.noteTailLoss(id)
+}
+
+// noteTailLoss follows a power loss of id, or later damage to its log. Only flushes mirror the log of an in-sync node.
+func (o *oracle) noteTailLoss(id membership.Node) {
 	o.noteCacheLoss(id, slices.Collect(o.iterateBlocks()), func(b *blockState, state *writeState) {
-		if state.recordedAt == 0 {
+		if state.recordedAt == 0 || o.nodes[id].hasDamagedLog() {
 			state.mayBeUnlisted = true
 			b.allowCause(divergence.ChecksumMismatch, id) // No record of that node explains its content.
 		}
@@ -112,10 +128,25 @@ func (o *oracle) noteCacheLoss(id membership.Node, blocks []*blockState, mark fu
 
 // noteInSync follows a status of in-sync from both nodes, which have then repaired the damage that they have read.
 func (o *oracle) noteInSync() {
+	if o.g.isChecked() {
+		o.requireCheckedImages()
+	}
 	for index := range o.nodes {
 		n := &o.nodes[index]
 		maps.DeleteFunc(n.damagedFiles, func(_ string, isLatent bool) bool { return !isLatent })
 		n.hasLostTail, n.hasLostMetadata = false, n.wouldLoseFile(slices.Collect(maps.Keys(n.damagedFiles))...)
+	}
+}
+
+// requireCheckedImages is rule 7. Once no image is unchecked, none lacks a write because it was replaced.
+func (o *oracle) requireCheckedImages() {
+	for b := range o.iterateBlocks() {
+		for _, id := range bothNodes {
+			state := &b.copies[id]
+			isOld := state.isDamaged() && state.damage.isReplacement && b.lostAt == 0 && !o.isValid(b, state.content)
+			require(!isOld || o.nodes[id].hadDiskError && isReported(o.g.reports, b),
+				"the pair is in sync and checked, but node %s lacks block %d of %s", id, b.index, b.volume)
+		}
 	}
 }
 
@@ -147,6 +178,9 @@ func (o *oracle) noteMetadataDamage(id membership.Node, paths ...string) {
 		// A node reads its checksums on demand, and its other files when it starts.
 		n.damagedFiles[path] = n.damagedFiles[path] || o.g.isRunning(id) || strings.Contains(path, ".checksums")
 	}
+	if n.hasLostTail {
+		o.noteTailLoss(id)
+	}
 	o.noteFault()
 }
 
@@ -175,7 +209,7 @@ func (o *oracle) noteMetadataLoss(id membership.Node, backupTime time.Duration) 
 	}
 }
 
-// checkListedMetadata is rule 7. If no listed node has kept its metadata, the pair may need an operator. If they have
+// checkListedMetadata is rule 8. If no listed node has kept its metadata, the pair may need an operator. If they have
 // also rebooted, and the witness has no later state, inherent limit 4 lets the restore pass for a power loss.
 func (o *oracle) checkListedMetadata() {
 	listed := slices.DeleteFunc(slices.Clone(bothNodes), o.g.isExcluded)

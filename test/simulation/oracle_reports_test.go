@@ -32,8 +32,9 @@ func (o *oracle) requireSafeOverwrite(id membership.Node, b *blockState, content
 		require(b.lostAt != 0 || !o.isValid(b, state.content) || o.isValid(b, b.copies[id.Peer()].content) || o.mayReplayPayload(id, b),
 			"node %s overwrites the last intact copy of block %d of %s", id, b.index, b.volume)
 	}
-	isUnexplained := state.isDamaged() && !state.damage.isExcused && !o.isExplainedByWrite(id, b) || o.isLastTraceOfWrite(id, b, content)
-	if isUnexplained && state.content != nil && !bytes.Equal(state.content, zeroContent) {
+	isUnexplained := state.isDamaged() && !state.damage.isExcused && !o.isExplainedByWrite(id, b) &&
+		!history.isAllowed(b.index*block.Size, state.content, 0, anyWrite)
+	if isUnexplained || o.isLastTraceOfWrite(id, b, content) {
 		require(slices.ContainsFunc(o.g.Hosts[:], func(host *world.Host) bool {
 			return !o.isHealthySince(host.Node, o.g.Now()-10*diskTime) || host.Disk.ContainsBytes(quarantineDirectory, state.content)
 		}), "node %s overwrites block %d of %s, whose bytes no record explains, without keeping them", id, b.index, b.volume)
@@ -50,7 +51,7 @@ func (o *oracle) isLastTraceOfWrite(id membership.Node, b *blockState, content [
 	holdsWrite := func(content []byte) bool {
 		return content != nil && w.matches(offset/block.SectorSize, content[offset%block.Size:][:block.SectorSize])
 	}
-	return w.isDegraded && w.states[id].mayBeUnlisted && o.nodes[id].rolledBackTo < w.startedAt && o.nodes[id].metadataLostAt > w.endedAt &&
+	return w.isDegraded && w.stamp != 0 && w.states[id].mayBeUnlisted && o.nodes[id].rolledBackTo < w.startedAt && o.nodes[id].metadataLostAt > w.endedAt &&
 		holdsWrite(b.copies[id].content) && !holdsWrite(content) && !holdsWrite(b.copies[id.Peer()].content)
 }
 

@@ -86,6 +86,8 @@ type damage struct {
 	isAccepted bool
 	// needsReport means that the product has replaced content, and that no write explains that.
 	needsReport bool
+	// isReplacement means that the whole image was replaced while its node was stopped.
+	isReplacement bool
 	// isExcused means that the node cannot know the difference between content and its earlier copy.
 	isExcused bool
 }

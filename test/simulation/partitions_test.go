@@ -239,7 +239,7 @@ func TestExclusionMakesEarlierWritesDurable(t *testing.T) {
 		c.crash(faultyNode)
 		c.awaitSoleServer(faultyNode.Peer(), 5*time.Second)
 		c.Hosts[faultyNode.Peer()].PowerOff()
-		c.requireRecovery()
+		c.requireRecovery(divergence.Unverified) // The power loss may tear a write in flight.
 	})
 }
 

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -40,8 +39,6 @@ func runOutageWithDamage(s *simulation) {
 	}
 	r.requireCorrectOutcome()
 }
-
-func isLog(path string) bool { return strings.HasSuffix(path, ".log") }
 
 // damageRandomLog damages the first file of one log of the stopped node id.
 func (r *checkedRun) damageRandomLog(id membership.Node) {

@@ -181,7 +181,7 @@ func TestResyncWithoutPermissionToServeKeepsItsProgress(t *testing.T) {
 	})
 }
 
-func TestNodeWithRestoredImageDoesNotExcludeItsPeer(t *testing.T) {
+func TestNodeWithBlankImageServesNoBlockWithoutItsPeer(t *testing.T) {
 	runForEachRole(t, func(c *scenario, survivor membership.Node) {
 		c.createColdVolume()
 		for index := range int64(8) {
@@ -192,7 +192,8 @@ func TestNodeWithRestoredImageDoesNotExcludeItsPeer(t *testing.T) {
 		c.crash(nodeB)
 		c.Hosts[survivor].Disk.ZeroFile(coldPath)
 		c.start(survivor)
-		c.requireRefusal(survivor)
+		c.awaitSoleServer(survivor, 10*time.Second)
+		require(c.readColdBlock(0) != nil, "a block of the blank image was served")
 		c.endFaults()
 		requireNoError(c.readColdBlock(0))
 	})

@@ -61,7 +61,7 @@ func (r *checkedRun) replaceStore(id membership.Node, b backup, replace func()) 
 	replace()
 	r.oracle.noteMetadataLoss(id, b.time)
 	for _, d := range r.oracle.recordDamage(id) {
-		d.isExcused = !b.isComplete || hadLostMetadata || r.oracle.mayNeedOperator
+		d.isReplacement, d.isExcused = true, !b.isComplete || hadLostMetadata || r.oracle.mayNeedOperator
 	}
 }
 
