@@ -60,7 +60,7 @@ func TestCommands(t *testing.T) {
 	unverifiable := []divergence.Report{{Volume: "vm", Length: 4096, Cause: divergence.Unverifiable}}
 	undecided := []divergence.Report{{Volume: "vm", Cause: divergence.Undecided}}
 	lost := []divergence.Report{{Volume: "vm", Cause: divergence.NoGoodCopy}}
-	accepted := []divergence.Report{{Volume: "vm", Cause: divergence.NoGoodCopy, Repaired: true}}
+	accepted := []divergence.Report{{Volume: "vm", Cause: divergence.AcceptedLoss}}
 	for _, test := range []struct {
 		line, input string
 		status      admin.Status

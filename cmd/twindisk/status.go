@@ -49,7 +49,7 @@ func isHealthy(status admin.Status) bool {
 
 func newAcknowledgeCommand() *cobra.Command {
 	return bindLocalNode(&cobra.Command{
-		Use: "acknowledge", Short: "End the warnings about repaired divergences and rebuilt disks, on both nodes",
+		Use: "acknowledge", Short: "End the warnings about repaired or accepted ranges and rebuilt disks, on both nodes",
 	}, func(cmd *cobra.Command, node localNode, _ []string) error {
 		if err := node.Acknowledge(cmd.Context()); err != nil {
 			return err

@@ -112,11 +112,11 @@ func newRepairCommand() *cobra.Command {
 // explainLostBlocks says what a repair did with the blocks that have no good copy.
 func explainLostBlocks(cmd *cobra.Command, spec admin.RepairSpec, reports []divergence.Report) {
 	for _, report := range reports {
-		if report.Cause != divergence.NoGoodCopy {
+		if report.Cause != divergence.NoGoodCopy && report.Cause != divergence.AcceptedLoss {
 			continue
 		}
 		outcome := "Reads of them fail until the guest overwrites them, or a repair with --accept-loss makes old or damaged content readable."
-		if report.Repaired {
+		if report.Cause == divergence.AcceptedLoss {
 			outcome = fmt.Sprintf("They now read as node %s's old or damaged content: check the guest's data.", spec.Source)
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: neither node holds the latest write of %d bytes at offset %d of %s. %s\n", report.Length, report.Offset, report.Volume, outcome)
@@ -169,6 +169,9 @@ func printScanResult(cmd *cobra.Command, result admin.ScanResult, outcome string
 		}
 		unverifiableCount := countUnverifiable(result.Divergences)
 		outcome = fmt.Sprintf("%d divergent ranges, %d not repaired", count-unverifiableCount, countUnrepaired(result.Divergences)-unverifiableCount)
+		if acceptedCount := countAccepted(result.Divergences); acceptedCount > 0 {
+			outcome += fmt.Sprintf(", %d accepted without a matching checksum", acceptedCount)
+		}
 		if unverifiableCount > 0 {
 			outcome += fmt.Sprintf(", and %d unverifiable ranges", unverifiableCount)
 		}
@@ -176,22 +179,25 @@ func printScanResult(cmd *cobra.Command, result admin.ScanResult, outcome string
 	return printResult(cmd, result, "Compared %s (%s read from each disk) in %.1f s: %s.", formatBytes(result.CoveredBytes), formatBytes(result.ReadBytes), result.Seconds, outcome)
 }
 
-func countUnrepaired(reports []divergence.Report) (count int) {
+func countReports(reports []divergence.Report, isCounted func(divergence.Report) bool) (count int) {
 	for _, report := range reports {
-		if !report.Repaired {
+		if isCounted(report) {
 			count++
 		}
 	}
 	return count
 }
 
-func countUnverifiable(reports []divergence.Report) (count int) {
-	for _, report := range reports {
-		if report.Cause == divergence.Unverifiable {
-			count++
-		}
-	}
-	return count
+func countUnrepaired(reports []divergence.Report) int {
+	return countReports(reports, func(report divergence.Report) bool { return !report.IsSettled() })
+}
+
+func countAccepted(reports []divergence.Report) int {
+	return countReports(reports, func(report divergence.Report) bool { return report.Cause.IsAcceptance() })
+}
+
+func countUnverifiable(reports []divergence.Report) int {
+	return countReports(reports, func(report divergence.Report) bool { return report.Cause == divergence.Unverifiable })
 }
 
 func printReports(cmd *cobra.Command, reports []divergence.Report) error {
@@ -202,11 +208,15 @@ func printReports(cmd *cobra.Command, reports []divergence.Report) error {
 		if report.DamagedNode != nil {
 			damagedNode = report.DamagedNode.String()
 		}
+		outcome := formatFlag(report.Repaired)
+		if report.Cause.IsAcceptance() {
+			outcome = "no, accepted"
+		}
 		if report.Coarse {
 			blocks += " (coarse)"
 		}
 		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\n", report.Time.UTC().Format(time.RFC3339), report.Volume,
-			report.Offset, report.Length, blocks, report.Cause, damagedNode, formatFlag(report.Repaired))
+			report.Offset, report.Length, blocks, report.Cause, damagedNode, outcome)
 	}
 	return table.Flush()
 }

@@ -62,10 +62,10 @@ type Status struct {
 	Verify     VerifyStatus `json:"verify"`
 	// Unchecked has an element for each of this node and a connected peer that has unchecked images.
 	Unchecked []UncheckedImages `json:"unchecked"`
-	// Divergences counts the stored reports, and UnrepairedDivergences those not repaired.
+	// Divergences counts the stored reports, and UnrepairedDivergences those that are not settled.
 	Divergences           int `json:"divergence_count"`
 	UnrepairedDivergences int `json:"unrepaired_divergence_count"`
-	// UnacknowledgedDivergences counts the repaired reports that no operator has acknowledged.
+	// UnacknowledgedDivergences counts the repaired and the accepted ranges that no operator has acknowledged.
 	UnacknowledgedDivergences int        `json:"unacknowledged_divergence_count"`
 	Space                     Space      `json:"space"`
 	Counters                  Counters   `json:"counters"`
@@ -131,6 +131,9 @@ const (
 
 // ImportMarkerSuffix makes the name of the volume that marks an unfinished import.
 const ImportMarkerSuffix = ".importing"
+
+// ImportExportSuffix makes the only NBD export name of a volume whose import is unfinished.
+const ImportExportSuffix = ":import"
 
 // VolumeSpec describes a volume to create.
 type VolumeSpec struct {
@@ -218,7 +221,7 @@ type Service interface {
 	// ListDivergences returns the stored reports.
 	ListDivergences(ctx context.Context) ([]divergence.Report, error)
 	Repair(ctx context.Context, spec RepairSpec, progress func(Progress)) (ScanResult, error)
-	// Acknowledge ends the warnings about repaired divergences and rebuilt disks, on both nodes.
+	// Acknowledge ends the warnings about repaired or accepted ranges and rebuilt disks, on both nodes.
 	Acknowledge(ctx context.Context) error
 	// Switchover exchanges the roles of an in-sync pair. Either node accepts it.
 	Switchover(ctx context.Context) error

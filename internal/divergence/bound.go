@@ -22,7 +22,7 @@ func (s *Set) enforceBound() {
 		return
 	}
 	repaired := slices.DeleteFunc(s.listGroups(), func(candidate *group) bool {
-		return !candidate.isRepaired || len(candidate.spans) == 0
+		return !candidate.isSettled || len(candidate.spans) == 0
 	})
 	s.closeSmallestGaps(repaired)
 	s.closeSmallestGaps(s.listGroups())

@@ -123,9 +123,9 @@ func (l *Log) Add(reports []Report) (added []Report, err error) {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	// Unrepaired reports go first, so that a repair in the same list cannot make a repeat look new.
-	for _, isRepaired := range []bool{false, true} {
+	for _, isSettled := range []bool{false, true} {
 		for _, report := range reports {
-			if report.Repaired != isRepaired {
+			if report.IsSettled() != isSettled {
 				continue
 			}
 			if invalidErr := validateReport(report); invalidErr != nil {
@@ -170,7 +170,7 @@ func (l *Log) ListSpans() []Report {
 	return l.set.listSpans()
 }
 
-// Count returns the number of reports, and of unrepaired ones. It never waits for I/O.
+// Count returns the number of reports, and of those that are not settled. It never waits for I/O.
 func (l *Log) Count() (total, unrepaired int) {
 	l.setMutex.RLock()
 	defer l.setMutex.RUnlock()

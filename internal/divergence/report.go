@@ -28,11 +28,16 @@ const (
 	Unverified Cause = "unverified"
 	// OldDisk: a node returned with an earlier state of its disk.
 	OldDisk Cause = "old-disk"
+	// AcceptedLoss: no copy was good, and an operator has made one readable.
+	AcceptedLoss Cause = "accepted-loss"
 	// ForcedPromotion: a node may hold writes that its forcibly promoted peer lacks.
 	ForcedPromotion Cause = "forced-promotion"
 	// Unverifiable: the copies cannot be compared, so they may differ.
 	Unverifiable Cause = "unverifiable"
 )
+
+// IsAcceptance reports that content was accepted although it matches no checksum. Such a range is never repaired.
+func (c Cause) IsAcceptance() bool { return c == Unverified || c == AcceptedLoss }
 
 // Report describes one range of a volume in which the copies differed.
 type Report struct {
@@ -51,3 +56,6 @@ type Report struct {
 	// so may include blocks that matched.
 	Coarse bool `json:"coarse,omitempty"`
 }
+
+// IsSettled reports that the range is repaired or accepted, so no scan has anything left to do there.
+func (r Report) IsSettled() bool { return r.Repaired || r.Cause.IsAcceptance() }

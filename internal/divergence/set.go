@@ -22,11 +22,11 @@ type group struct {
 }
 
 type groupKey struct {
-	volume     string
-	cause      Cause
-	hasNode    bool
-	node       membership.Node
-	isRepaired bool
+	volume    string
+	cause     Cause
+	hasNode   bool
+	node      membership.Node
+	isSettled bool
 }
 
 // Set merges and bounds reports in memory. The zero value is empty. It is not
@@ -34,7 +34,8 @@ type groupKey struct {
 //
 // Where a repaired and an unrepaired report of a volume overlap, the later Time
 // decides, and the repaired one wins a tie. So the order of additions does not
-// matter. A coarse repaired report supersedes nothing.
+// matter. A coarse repaired report supersedes nothing. An acceptance counts as a repair
+// here, and is still listed as not repaired.
 type Set struct {
 	volumes                      map[string][]*group
 	reportCount, unrepairedCount int
@@ -63,7 +64,7 @@ func validateReport(report Report) error {
 
 // splitReport is the inverse of makeReport.
 func splitReport(report Report) (groupKey, span) {
-	key := groupKey{volume: report.Volume, cause: report.Cause, isRepaired: report.Repaired}
+	key := groupKey{volume: report.Volume, cause: report.Cause, isSettled: report.IsSettled()}
 	if report.DamagedNode != nil {
 		key.hasNode, key.node = true, *report.DamagedNode
 	}
@@ -74,7 +75,7 @@ func makeReport(key groupKey, part span) Report {
 	report := Report{
 		Volume: key.volume, Offset: part.offset, Length: part.end - part.offset,
 		FirstBlock: part.offset / block.Size, BlockCount: (part.end-1)/block.Size - part.offset/block.Size + 1,
-		Time: part.time, Cause: key.cause, Repaired: key.isRepaired, Coarse: part.isCoarse,
+		Time: part.time, Cause: key.cause, Repaired: key.isSettled && !key.cause.IsAcceptance(), Coarse: part.isCoarse,
 	}
 	if key.hasNode {
 		report.DamagedNode = new(key.node)
@@ -85,7 +86,7 @@ func makeReport(key groupKey, part span) Report {
 // addReport adds a valid report, and returns whether it is more than a repeat.
 func (s *Set) addReport(report Report) (isFresh bool) {
 	key, added := splitReport(report)
-	if key.isRepaired {
+	if key.isSettled {
 		isFresh = s.insertSpan(key, added)
 		if !added.isCoarse {
 			isFresh = len(s.removeUnrepaired(key.volume, added)) > 0 || isFresh
@@ -124,13 +125,13 @@ func (s *Set) insertSpan(key groupKey, added span) bool {
 		}
 		return part, true
 	})
-	return hasGap || key.isRepaired && isLatest
+	return hasGap || key.isSettled && isLatest
 }
 
 // removeUnrepaired removes and returns the unrepaired parts within repair that are not later than it.
 func (s *Set) removeUnrepaired(volume string, repair span) (removed []Report) {
 	for _, target := range s.volumes[volume] {
-		if low, high := findSpans(target.spans, repair.offset, repair.end); target.isRepaired || low >= high {
+		if low, high := findSpans(target.spans, repair.offset, repair.end); target.isSettled || low >= high {
 			continue
 		}
 		s.updateGroup(target, repair, func(part span, isPresent bool) (span, bool) {
@@ -148,7 +149,7 @@ func (s *Set) removeUnrepaired(volume string, repair span) (removed []Report) {
 func (s *Set) subtractRepairs(volume string, unrepaired span) []span {
 	remaining := spanList{spans: []span{unrepaired}}
 	for _, source := range s.volumes[volume] {
-		if !source.isRepaired {
+		if !source.isSettled {
 			continue
 		}
 		low, high := findSpans(source.spans, unrepaired.offset, unrepaired.end)
@@ -184,7 +185,7 @@ func (s *Set) updateGroup(target *group, within span, update func(span, bool) (s
 func (s *Set) addCounts(source *group, sign int) {
 	s.spanCount += sign * len(source.spans)
 	s.reportCount += sign * source.reportCount
-	if !source.isRepaired {
+	if !source.isSettled {
 		s.unrepairedCount += sign * source.reportCount
 	}
 }
@@ -232,7 +233,7 @@ func appendReports(reports []Report, groups []*group) []Report {
 	for index, source := range groups {
 		for _, part := range joined[index] {
 			for otherIndex, other := range groups {
-				if source.isRepaired || !other.isRepaired {
+				if source.isSettled || !other.isSettled {
 					continue
 				}
 				low, high := findSpans(joined[otherIndex], part.offset, part.end)

@@ -92,7 +92,7 @@ func Import(ctx context.Context, service admin.Service, options Options) error {
 	case index >= 0 && status.Volumes[index].Attached:
 		return fmt.Errorf("volume %s exists and is in use", options.Name)
 	case index >= 0 && !IsUnfinished(status.Volumes, options.Name):
-		if err := compareImage(ctx, image, options); err != nil {
+		if err := compareImage(ctx, image, options.Name, options); err != nil {
 			return fmt.Errorf("volume %s exists and does not match the image, so delete it or choose another name: %w", options.Name, err)
 		}
 		return nil
@@ -131,7 +131,8 @@ func copyImage(ctx context.Context, service admin.Service, image *source, option
 	if err := service.CreateVolume(ctx, spec, options.OnCreateProgress); err != nil {
 		return err
 	}
-	target := formatTargetName(options)
+	exportName := options.Name + admin.ImportExportSuffix
+	target := formatTargetName(exportName, options)
 	if err := runTool(ctx, image, &progressParser{totalBytes: image.size, onProgress: options.OnCopyProgress},
 		"qemu-img", "convert", "-p", "-n", "-W", "--target-is-zero", "-t", "writeback", "-O", "raw", image.name, target); err != nil {
 		return err
@@ -144,15 +145,15 @@ func copyImage(ctx context.Context, service admin.Service, image *source, option
 	if image.file != nil || faultpoint.IsActive("import-changing-source") {
 		return nil
 	}
-	if err := compareImage(ctx, image, options); err != nil {
+	if err := compareImage(ctx, image, exportName, options); err != nil {
 		return fmt.Errorf("%s has changed during the copy or is unreadable, so stop its VM first: %w", options.Source, err)
 	}
 	return nil
 }
 
-func compareImage(ctx context.Context, image *source, options Options) error {
+func compareImage(ctx context.Context, image *source, exportName string, options Options) error {
 	progress := &progressParser{totalBytes: image.size, onProgress: options.OnCompareProgress}
-	err := runTool(ctx, image, progress, "qemu-img", "compare", "-p", image.name, formatTargetName(options))
+	err := runTool(ctx, image, progress, "qemu-img", "compare", "-p", image.name, formatTargetName(exportName, options))
 	if difference := bytes.TrimSpace(progress.partialLine); err != nil && len(difference) > 0 {
 		return errors.New(string(difference))
 	}
@@ -184,9 +185,9 @@ func lockVolume(options Options) (*os.File, error) {
 	return file, nil
 }
 
-func formatTargetName(options Options) string {
+func formatTargetName(exportName string, options Options) string {
 	return formatImageName(map[string]any{"driver": "raw", "file": map[string]any{
-		"driver": "nbd", "export": options.Name, "server": map[string]string{"type": "unix", "path": options.NBDSocketPath},
+		"driver": "nbd", "export": exportName, "server": map[string]string{"type": "unix", "path": options.NBDSocketPath},
 	}})
 }
 

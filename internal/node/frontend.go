@@ -118,14 +118,15 @@ func (f *frontend) openServer(volume export.Volume) *volumeServer {
 		Volatile: f.volatile, Logger: logger,
 	})
 	server.listenVhost(f.config, logger, func() error {
-		_, err := f.findServer(volume.Name, true)
+		_, err := f.findServer(volume.Name, false)
 		return err
 	})
 	return server
 }
 
 // findServer returns the server of the volume with name, if a client may attach to it now.
-func (f *frontend) findServer(name string, isVM bool) (*volumeServer, error) {
+// Only the importer may attach to a volume whose import is unfinished, and to no other.
+func (f *frontend) findServer(name string, isImporter bool) (*volumeServer, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	switch {
@@ -135,10 +136,16 @@ func (f *frontend) findServer(name string, isVM bool) (*volumeServer, error) {
 		return nil, fmt.Errorf("node %s is not serving", f.config.Node)
 	case f.servers[name] == nil:
 		return nil, fmt.Errorf("volume %.60q does not exist", name)
-	case isVM && f.servers[name+admin.ImportMarkerSuffix] != nil:
+	case !isImporter && f.isImportingLocked(name):
 		return nil, fmt.Errorf("the import of volume %s is unfinished", name)
+	case isImporter && !f.isImportingLocked(name):
+		return nil, fmt.Errorf("volume %s has no unfinished import", name)
 	}
 	return f.servers[name], nil
+}
+
+func (f *frontend) isImportingLocked(name string) bool {
+	return f.servers[name+admin.ImportMarkerSuffix] != nil
 }
 
 // RemoveExport implements export.Frontend.
@@ -166,7 +173,7 @@ func (f *frontend) RemoveExport(name string) error {
 func (f *frontend) ListNames() []string {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	names := slices.Sorted(maps.Keys(f.servers))
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(f.servers)), f.isImportingLocked)
 	for _, listed := range f.snapshots.List() {
 		if listed.State == admin.SnapshotReady {
 			names = append(names, listed.GetExportName())
@@ -179,9 +186,10 @@ func (f *frontend) ListNames() []string {
 func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
 	client := attachment.IdentifyClient(request.PID)
 	volumeName, snapshotName, isSnapshot := strings.Cut(request.Name, admin.SnapshotSeparator)
+	volumeName, isImporter := strings.CutSuffix(volumeName, admin.ImportExportSuffix)
 	name, isQualified := attachment.ParseName(volumeName)
 	client.UsesQualifiedName = isQualified
-	server, err := f.findServer(name, client.IsVM())
+	server, err := f.findServer(name, isImporter && !client.IsVM())
 	if err != nil {
 		return nbd.Export{}, err
 	}

@@ -12,7 +12,7 @@ import (
 
 func (s *service) CreateSnapshots(ctx context.Context, spec admin.SnapshotSpec) ([]admin.Snapshot, error) {
 	for _, name := range spec.Volumes {
-		if _, err := s.frontend.findServer(name, true); err != nil {
+		if _, err := s.frontend.findServer(name, false); err != nil {
 			return nil, err
 		}
 	}

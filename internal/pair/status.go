@@ -53,10 +53,8 @@ func (p *Pair) GetStatus() admin.Status {
 		status.Problems = append(status.Problems, fmt.Sprintf(
 			"the copies differ or cannot be compared in %d ranges: see `twindisk verify report`, and check the damaged node's disk", status.UnrepairedDivergences))
 	}
-	if status.UnacknowledgedDivergences = p.reporter.CountUnacknowledged(); status.UnacknowledgedDivergences > 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf(
-			"the copies differed in %d ranges, which are repaired: see `twindisk verify report`, check the damaged node's disk, and then run `twindisk acknowledge`", status.UnacknowledgedDivergences))
-	}
+	status.UnacknowledgedDivergences = p.reporter.CountUnacknowledged()
+	status.Warnings = append(status.Warnings, p.reporter.ListUnacknowledgedWarnings()...)
 	p.addFaults(&status)
 	for _, pool := range p.options.ListPools() {
 		usedBytes, sizeBytes := pool.GetUsage()

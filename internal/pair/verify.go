@@ -34,6 +34,9 @@ func (p *Pair) RunVerify(t *task.Task, scope admin.Scope, operation admin.Operat
 
 // Repair overwrites one node's copy of the blocks that checksums cannot decide.
 func (p *Pair) Repair(t *task.Task, spec admin.RepairSpec, operation admin.Operation) (admin.ScanResult, error) {
+	if p.policy.IsStandalone && spec.Source != p.options.Self && spec.AcceptsLoss {
+		return admin.ScanResult{}, fmt.Errorf("node %s is not connected, so only node %s can be the source", spec.Source, p.options.Self)
+	}
 	return p.verifier.Repair(t, spec, operation)
 }
 

@@ -74,6 +74,7 @@ func (r *reconciliation) planBlock(index int) plan {
 	}
 	r.sums[index] = sum
 	result := plan{Decision: decision, awaitsMerge: awaitsMerge}
+	result.acceptsLoss = isRefused && (decision.Action == recovery.Overwrite || decision.Action == recovery.Keep)
 	for side := range b.Sides {
 		switch e := &b.Sides[side]; {
 		case r.copies[side] == nil || decision.Action == recovery.Refer:

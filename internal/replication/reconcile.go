@@ -86,6 +86,8 @@ type plan struct {
 	recovery.Decision
 	// awaitsMerge means that the block is unsynced or deferred.
 	awaitsMerge bool
+	// acceptsLoss means that an operator has chosen a copy that is not good.
+	acceptsLoss bool
 	// needsSums marks the sides whose tables must change.
 	needsSums [2]bool
 }
@@ -181,7 +183,10 @@ func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range
 	if errors.Is(err, errRetry) && p.awaitsMerge && r.job.Chosen == nil {
 		return false, nil
 	}
-	isRepaired := err == nil && (p.Action == recovery.Overwrite || p.Action == recovery.Keep) && p.Cause != divergence.Unverified
+	if err == nil && p.acceptsLoss {
+		p.Cause = divergence.AcceptedLoss
+	}
+	isRepaired := err == nil && (p.Action == recovery.Overwrite || p.Action == recovery.Keep) && !p.Cause.IsAcceptance()
 	r.addReport(p.Decision, blocks, isRepaired)
 	switch {
 	case err != nil && !p.awaitsMerge && r.job.Chosen == nil:
@@ -266,7 +271,7 @@ func (r *reconciliation) storeSums(t *task.Task, p plan, blocks rangeset.Range) 
 	header, flags := wire.Header{Type: wire.SetSums, Blocks: blocks}, uint8(0)
 	if p.Action == recovery.Reject || p.Action == recovery.Retry {
 		header.Flags = wire.Rejects | wire.FUA
-	} else if p.Cause == divergence.Unverified {
+	} else if p.Cause == divergence.Unverified || p.acceptsLoss {
 		header.Flags = wire.FUA // A guest may read the content at once, and a later recovery might not accept it again.
 		if r.caller == nil {
 			flags = writelog.Assumes

@@ -26,7 +26,7 @@ func Stat(path string) (Info, error) {
 		return Info{}, &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
 	if status.Mode&unix.S_IFMT == unix.S_IFBLK {
-		return findSysfsDevice(status.Rdev_major, status.Rdev_minor).describe(), nil
+		return findSysfsDevice(status.Rdev_major, status.Rdev_minor).describe(diskDirectory), nil
 	}
 	var fileSystem unix.Statfs_t
 	if err := unix.Statfs(path, &fileSystem); err != nil {

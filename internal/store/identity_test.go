@@ -50,6 +50,6 @@ func TestDeviceIdentityFromSysfsAttributes(t *testing.T) {
 	for name, expected := range map[string]string{
 		"dm-0": "dm/uuid:LVM-abc", "dm-1": "", "nvme0n1": "wwid:eui.01", "sda": "device/wwid:naa.50", "sda/sda2": "device/wwid:naa.50,start:2048", "vda/vda1": "",
 	} {
-		require.Equal(t, expected, sysfsDevice(filepath.Join(root, name)).describe().Identity, name)
+		require.Equal(t, expected, sysfsDevice(filepath.Join(root, name)).describe(root).Identity, name)
 	}
 }

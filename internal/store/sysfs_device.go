@@ -12,13 +12,12 @@ import (
 )
 
 const (
+	// diskDirectory lists the whole disks.
+	diskDirectory          = "/sys/block"
 	loopPrefix, bootPrefix = "loop:", "boot:"
 	// The indexes of the written and the discarded sectors in a device's stat attribute.
 	writtenSectorsField, discardedSectorsField = 6, 13
 )
-
-// blockDirectory lists the whole disks. Tests replace it.
-var blockDirectory = "/sys/block"
 
 var getBootID = sync.OnceValue(func() string {
 	content, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // A node does not start without it.
@@ -50,7 +49,8 @@ func (d sysfsDevice) splitPartition() (disk sysfsDevice, suffix string) {
 	return sysfsDevice(filepath.Dir(string(d))), ",start:" + d.readAttribute("start")
 }
 
-func (d sysfsDevice) describe() Info {
+// describe looks for other disks with the same identity in directory.
+func (d sysfsDevice) describe(directory string) Info {
 	disk, suffix := d.splitPartition()
 	var status unix.Stat_t
 	_ = unix.Stat(string(disk), &status) // Its inode number separates devices on kernels without diskseq.
@@ -63,7 +63,7 @@ func (d sysfsDevice) describe() Info {
 	switch {
 	case info.Identity == "":
 		info.Device = info.Instance
-	case disk.hasSharedIdentity(info.Identity):
+	case disk.hasSharedIdentity(info.Identity, directory):
 		info.Identity, info.Device = info.Identity+suffix, info.Instance
 	default:
 		info.Identity += suffix
@@ -88,15 +88,15 @@ func (d sysfsDevice) identifyDisk() (identity, backingDevice string) {
 	return "", ""
 }
 
-// hasSharedIdentity reports that another whole disk has identity too.
-func (d sysfsDevice) hasSharedIdentity(identity string) bool {
+// hasSharedIdentity reports that another disk in directory has identity too.
+func (d sysfsDevice) hasSharedIdentity(identity, directory string) bool {
 	name, value, _ := strings.Cut(identity, ":")
 	if name == "dm/uuid" || strings.HasPrefix(identity, loopPrefix) {
 		return false // The kernel keeps the former unique, and two loop devices on one file have one content.
 	}
-	entries, _ := os.ReadDir(blockDirectory) // The disk's own attributes are in sysfs too.
+	entries, _ := os.ReadDir(directory) // The disk's own attributes are in sysfs too.
 	for _, entry := range entries {
-		other := sysfsDevice(filepath.Join(blockDirectory, entry.Name()))
+		other := sysfsDevice(filepath.Join(directory, entry.Name()))
 		// A hidden device is one path to an NVMe namespace.
 		if entry.Name() != filepath.Base(string(d)) && other.readAttribute(name) == value && other.readAttribute("hidden") != "1" {
 			return true
@@ -112,7 +112,7 @@ func (d sysfsDevice) identifyAsFileSystem() string {
 	if path := disk.readAttribute("loop/backing_file"); path != "" {
 		return loopPrefix + path + ",offset:" + disk.readAttribute("loop/offset") + suffix
 	}
-	info := d.describe()
+	info := d.describe(diskDirectory)
 	return cmp.Or(info.Device, info.Identity)
 }
 

@@ -1,6 +1,8 @@
 package verify
 
 import (
+	"fmt"
+	"slices"
 	"sort"
 	"time"
 
@@ -8,17 +10,17 @@ import (
 	"twindisk/internal/task"
 )
 
-// This file keeps the time up to which an operator has seen the repaired reports. The later of both nodes' times applies.
+// This file keeps the time up to which an operator has seen the settled reports. The later of both nodes' times applies.
 
 var acknowledgementNotification = peer.Notification[time.Time]{Name: "verify.acknowledgement"}
 
-// AcknowledgeRepairs ends the warning about the repaired reports that are stored now.
+// AcknowledgeRepairs ends the warnings about the repaired and the accepted ranges that are stored now.
 func (r *Reporter) AcknowledgeRepairs(t *task.Task) error {
-	times := r.summary.repairTimes
+	times := slices.Concat(r.summary.repairTimes, r.summary.acceptanceTimes)
 	if len(times) == 0 {
 		return nil
 	}
-	if err := r.storeAcknowledgement(t, times[len(times)-1]); err != nil {
+	if err := r.storeAcknowledgement(t, slices.MaxFunc(times, time.Time.Compare)); err != nil {
 		return err
 	}
 	r.shareAcknowledgement(r.options.GetConnection())
@@ -53,8 +55,24 @@ func (r *Reporter) storeAcknowledgement(t *task.Task, until time.Time) error {
 	return err
 }
 
-// CountUnacknowledged returns the number of repaired reports that no operator has acknowledged.
+// CountUnacknowledged returns the number of settled reports that no operator has acknowledged.
 func (r *Reporter) CountUnacknowledged() int {
-	times := r.summary.repairTimes
+	return r.countUnacknowledged(r.summary.repairTimes) + r.countUnacknowledged(r.summary.acceptanceTimes)
+}
+
+func (r *Reporter) countUnacknowledged(times []time.Time) int {
 	return len(times) - sort.Search(len(times), func(index int) bool { return times[index].After(r.acknowledgedUntil) })
+}
+
+// ListUnacknowledgedWarnings returns the warnings that AcknowledgeRepairs ends.
+func (r *Reporter) ListUnacknowledgedWarnings() (warnings []string) {
+	if count := r.countUnacknowledged(r.summary.repairTimes); count > 0 {
+		warnings = append(warnings, fmt.Sprintf("the copies differed in %d ranges, which are repaired: see `twindisk verify report`, "+
+			"check the disk of any node that it names as damaged, and then run `twindisk acknowledge`", count))
+	}
+	if count := r.countUnacknowledged(r.summary.acceptanceTimes); count > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d ranges hold accepted content that matched no checksum, and may be torn or damaged: "+
+			"see `twindisk verify report`, check the guests' data, and then run `twindisk acknowledge`", count))
+	}
+	return warnings
 }

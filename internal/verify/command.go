@@ -34,7 +34,7 @@ var (
 	runProcedure = peer.Procedure[admin.Scope, admin.ScanResult]{Name: "verify.run", IsLarge: true}
 
 	errNotInSync    = errors.New("the copies can be compared only while the pair is in sync: see `twindisk status`")
-	errNotConnected = errors.New("a repair requires a connection to the peer: see `twindisk status`")
+	errNotConnected = errors.New("a repair without --accept-loss requires a connection to the peer: see `twindisk status`")
 )
 
 // comparedPrefix states that `verify run` has compared a volume's blocks below end since a time.
@@ -49,7 +49,7 @@ func (s *Scheduler) Run(t *task.Task, scope admin.Scope, operation admin.Operati
 	if state := s.node.GetState(); !state.IsPrimary && state.Connection.IsReady() {
 		return s.scanScope(t, scope, operation, func(t *task.Task, part comparison) error { return s.forwardRun(t, state.Connection, part) })
 	}
-	connection, err := s.awaitState(t, func(state State) bool { return state.IsInSync }, errNotInSync)
+	connection, err := s.awaitState(t, func(state State) bool { return state.IsInSync && state.Connection != nil }, errNotInSync)
 	if err != nil {
 		return admin.ScanResult{}, err
 	}
@@ -141,27 +141,32 @@ func (s *Scheduler) restartCycleIfCovered(t *task.Task, c *peer.Connection) {
 
 // Repair overwrites the other node's copy of the blocks that checksums cannot decide. It includes the
 // blocks without a good copy only with spec.AcceptsLoss. It also runs during a resync, which such blocks can hold up.
+// A node that serves alone can only accept the loss of its own blocks.
 func (s *Scheduler) Repair(t *task.Task, spec admin.RepairSpec, operation admin.Operation) (admin.ScanResult, error) {
 	connection, err := s.awaitState(t, func(state State) bool {
+		if state.Connection == nil {
+			return spec.AcceptsLoss
+		}
 		return state.Connection.IsReady() && (state.IsInSync || !faultpoint.IsActive("repair-only-in-sync"))
 	}, errNotConnected)
 	if err != nil {
 		return admin.ScanResult{}, err
 	}
 	job := replication.Job{Seed: s.options.Random.Uint64(), Chosen: &spec.Source, AcceptsLoss: spec.AcceptsLoss, DryRun: spec.DryRun}
+	job.LocalOnly = connection == nil
 	return s.scanScope(t, spec.Scope, operation, func(t *task.Task, part comparison) error {
 		part.connection, part.spec.Job = connection, job
 		return s.comparer.compareRange(t, part)
 	})
 }
 
-// awaitState returns the connection of a serving primary whose state is accepted, or else timeoutErr.
+// awaitState returns the connection, or nil, of a serving primary whose state is accepted, or else timeoutErr.
 func (s *Scheduler) awaitState(t *task.Task, accepts func(State) bool, timeoutErr error) (*peer.Connection, error) {
 	if err := s.node.AwaitServing(t); err != nil {
 		return nil, err
 	}
 	for deadline := s.options.Tasks.Now() + stateTimeout; s.options.Tasks.Now() < deadline; t.Sleep(statePollInterval) {
-		if state := s.node.GetState(); state.Connection != nil && accepts(state) {
+		if state := s.node.GetState(); accepts(state) {
 			return state.Connection, nil
 		}
 	}

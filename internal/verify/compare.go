@@ -189,7 +189,7 @@ func (c *comparer) compareRange(t *task.Task, job comparison) error {
 func (c *comparer) resolveGoodRanges(job comparison, reports []divergence.Report, startedAt time.Time) {
 	first, end := job.spec.Blocks.First, job.spec.Blocks.End()
 	for _, report := range reports { // They are sorted by offset.
-		if !report.Repaired {
+		if !report.IsSettled() {
 			c.Reporter.resolveRange(job.volume.Name, rangeset.Between(first, min(max(first, report.FirstBlock), end)), startedAt)
 			first = min(max(first, report.FirstBlock+report.BlockCount), end)
 		}

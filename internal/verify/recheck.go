@@ -98,7 +98,7 @@ func (r *rechecker) recheckRanges(t *task.Task, connection *peer.Connection, vol
 			break
 		}
 		for _, report := range statistics.ListReports() {
-			if !report.Repaired {
+			if !report.IsSettled() {
 				failedTime += r.Tasks.Now() - startedAt
 				break
 			}

@@ -249,7 +249,7 @@ func (r *Reporter) storeBatch(t *task.Task) {
 	r.storeErr, r.summary, r.storedBatchCount = err, summary, r.batchCount
 	r.stored.Notify()
 	for _, report := range added {
-		if !report.Repaired {
+		if !report.IsSettled() {
 			r.unrepairedCounts[report.Volume]++
 		}
 	}

@@ -23,8 +23,8 @@ type logSummary struct {
 	recheckable       map[string][]recheckRange
 	unverifiable      []divergence.Report
 	unverifiableBytes int64
-	// repairTimes holds the sorted times of the repaired reports.
-	repairTimes []time.Time
+	// repairTimes and acceptanceTimes hold the sorted times of the settled reports.
+	repairTimes, acceptanceTimes []time.Time
 }
 
 // summarizeReports requires reports that are sorted by volume and offset.
@@ -33,9 +33,11 @@ func summarizeReports(reports []divergence.Report) logSummary {
 	for _, report := range reports {
 		if report.Repaired {
 			summary.repairTimes = append(summary.repairTimes, report.Time)
+		} else if report.IsSettled() {
+			summary.acceptanceTimes = append(summary.acceptanceTimes, report.Time)
 		}
 		// Only an operator or a guest's write changes an undecided block, and the cycle notices the latter.
-		if report.Repaired || report.Cause == divergence.Undecided {
+		if report.IsSettled() || report.Cause == divergence.Undecided {
 			continue
 		}
 		ranges, blocks := summary.recheckable[report.Volume], rangeset.Range{First: report.FirstBlock, Count: report.BlockCount}
@@ -54,5 +56,6 @@ func summarizeReports(reports []divergence.Report) logSummary {
 		}
 	}
 	slices.SortFunc(summary.repairTimes, time.Time.Compare)
+	slices.SortFunc(summary.acceptanceTimes, time.Time.Compare)
 	return summary
 }

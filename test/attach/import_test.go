@@ -1,10 +1,13 @@
 package attach_test
 
 import (
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/admin"
+	"twindisk/internal/block"
 	"twindisk/test/pairtest"
 )
 
@@ -22,4 +25,23 @@ func TestImportFromNBDClonesAndMovesAVolume(t *testing.T) {
 	}
 	f.RequireRefusal(nodeA, "node b is the secondary", "volume", "import", "other", f.formatURI(nodeB, "vm00"))
 	f.RequireRefusal(nodeA, `"format" not set`, "volume", "import", "other", "image.raw")
+}
+
+func TestUnfinishedImportIsNotExported(t *testing.T) {
+	f := startFixture(t)
+	qualifiedName := f.GetStatus(nodeA).Volumes[0].QualifiedName
+	f.RequireRefusal(nodeA, "has no unfinished import", "volume", "import", "copy", f.formatURI(nodeA, "vm00"+admin.ImportExportSuffix))
+	// An interrupted import leaves its marker beside the volume.
+	marker := admin.VolumeSpec{Name: "vm00" + admin.ImportMarkerSuffix, Size: block.Size, Provisioning: admin.Sparse}
+	require.NoError(t, f.GetService(nodeA).CreateVolume(t.Context(), marker, func(admin.Progress) {}))
+	for _, primary := range pairtest.Nodes {
+		f.MakePrimary(primary)
+		for _, name := range []string{"vm00", qualifiedName} {
+			f.RequireRefusal(primary, "is unfinished", "volume", "import", "copy", f.formatURI(primary, name))
+			output, err := exec.CommandContext(t.Context(), "qemu-io", "-r", "-f", "raw", "-c", "read 0 4k", f.formatURI(primary, name)).CombinedOutput()
+			require.Error(t, err)
+			require.Contains(t, string(output), "is unfinished")
+		}
+		f.RequireRefusal(primary, "is unfinished", "volume", "snapshot", "create", "vm00", "backup")
+	}
 }

@@ -115,7 +115,7 @@ func TestPowerLossDuringResize(t *testing.T) {
 }
 
 // unlistedWriteCauses can follow the promotion of a node that has lost its tail, and has no peer to list its last writes.
-var unlistedWriteCauses = []divergence.Cause{divergence.Unverified, divergence.ChecksumMismatch, divergence.NoGoodCopy}
+var unlistedWriteCauses = []divergence.Cause{divergence.Unverified, divergence.ChecksumMismatch, divergence.NoGoodCopy, divergence.AcceptedLoss}
 
 // requireDivergedUntilDiscard checks that id reports its own writes, and keeps block 0 until the operator discards it.
 func (c *scenario) requireDivergedUntilDiscard(id membership.Node, otherCauses ...divergence.Cause) {

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"twindisk/internal/admin"
 )
 
 // Daemon serves raw images with the socket layout of a twindisk node.
@@ -58,6 +60,7 @@ func (d *Daemon) Start() {
 		arguments = append(arguments,
 			"--blockdev", fmt.Sprintf("driver=file,node-name=%s,filename=%s,discard=unmap,locking=off", name, image),
 			"--export", fmt.Sprintf("type=nbd,id=nbd-%s,node-name=%[1]s,writable=on", name),
+			"--export", fmt.Sprintf("type=nbd,id=import-%s,node-name=%[1]s,name=%[1]s%s,writable=on", name, admin.ImportExportSuffix),
 			"--export", fmt.Sprintf("type=vhost-user-blk,id=vhost-%s,node-name=%[1]s,writable=on,num-queues=4,addr.type=unix,addr.path=%s/vhost/%[1]s.sock", name, d.Directory))
 	}
 	command := exec.Command("qemu-storage-daemon", arguments...)
