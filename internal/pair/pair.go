@@ -151,7 +151,7 @@ type Pair struct {
 	reporter     *verify.Reporter
 	verifier     *verify.Scheduler
 	imageChecker *verify.ImageChecker
-	scanThrottle scan.Throttle
+	scanPacer    *scan.Pacer
 	resync       resyncProgress
 }
 
@@ -172,6 +172,7 @@ func New(options Options) *Pair {
 	for range cmp.Or(options.ShardCount, metadata.ShardCount) {
 		p.shards = append(p.shards, task.NewScheduler(options.NewExecutor()))
 	}
+	p.scanPacer = scan.NewPacer(&p.shared.GuestLatency)
 	p.connector = p.newConnector()
 	p.catalog = p.newCatalog()
 	p.registerHandlers()
@@ -217,8 +218,7 @@ func (p *Pair) tick() {
 	if p.session != nil {
 		p.session.Tick(peer.LinkActivity{HasFrames: p.shared.LinkFrames.IsCurrent(), Stall: peerStall})
 	}
-	p.shared.GuestRequests.Age()
-	p.shared.GuestBacklog.Age()
+	p.scanPacer.Tick(p.Scheduler)
 	p.shared.LinkFrames.Age()
 	p.step()
 	p.tickHost(now)

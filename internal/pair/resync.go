@@ -49,7 +49,7 @@ func (p *Pair) runResync(t *task.Task, s *session) error {
 // scanUnsynced reconciles the blocks that await it. Without a session, it checks them against the log.
 func (p *Pair) scanUnsynced(t *task.Task, s *session, volumes []*volume, isLastAttempt bool, statistics *scan.Statistics) error {
 	job := replication.Job{Seed: p.options.Random.Uint64(), LocalOnly: s == nil, IsLastAttempt: isLastAttempt}
-	spec := scan.Spec{Selection: scan.UnsyncedBlocks, Job: job, IsUrgent: !p.policy.Serve}
+	spec := scan.Spec{Selection: scan.UnsyncedBlocks, Job: job}
 	return task.ForEach(t, volumes, volumeParallelism, func(t *task.Task, v *volume) error {
 		return p.scanVolume(t, s, v, spec, statistics)
 	})
@@ -108,7 +108,7 @@ func (p *Pair) countUnsynced(t *task.Task) int64 {
 		var count int64
 		var hasDeferred bool
 		err := p.runOnVolume(t, v, func(*task.Task) error {
-			count, hasDeferred = v.CountUnsynced(), v.FindDeferred(0, 1).Count > 0
+			count, hasDeferred = v.CountUnsynced(), v.GetDeferred().Overlaps(v.GetBlocks())
 			return nil
 		})
 		v.unsyncedCount, v.hasDeferred = count, hasDeferred
@@ -149,7 +149,7 @@ func (p *Pair) scanVolume(t *task.Task, s *session, v *volume, spec scan.Spec, s
 	spec.Job.Origin = v.getOrigin()
 	isCancelled := spec.IsCancelled
 	spec.IsCancelled = func() bool { return v.isClosing.Load() || p.isCancelled.Load() || isCancelled != nil && isCancelled() }
-	spec.Throttle = &p.scanThrottle
+	spec.Pacer = p.scanPacer
 	runScan := func(t *task.Task) error {
 		if s != nil && v.linkedIn != s {
 			return nil // The volume is being created, and holds nothing yet.

@@ -215,16 +215,12 @@ func (v *Volume) CountUnsynced() int64 {
 	return v.Replica.CountDifferences()
 }
 
-// FindUnsynced returns the first run of at most limit blocks, at or after from, that await a
-// comparison, or without a link a check against the log. Its Count is 0 if there is none.
-func (v *Volume) FindUnsynced(from, limit int64) rangeset.Range {
-	return v.unsynced.FindRun(from, limit).Intersect(v.GetBlocks())
-}
+// GetUnsynced returns the blocks that await a comparison, or without a link a check against the log.
+// The caller must not change the set, nor use it after a wait.
+func (v *Volume) GetUnsynced() *rangeset.Set { return v.unsynced }
 
-// FindDeferred is FindUnsynced for the blocks whose comparison does not keep the pair from being in sync.
-func (v *Volume) FindDeferred(from, limit int64) rangeset.Range {
-	return v.deferred.FindRun(from, limit).Intersect(v.GetBlocks())
-}
+// GetDeferred is GetUnsynced for the blocks whose comparison does not keep the pair from being in sync.
+func (v *Volume) GetDeferred() *rangeset.Set { return v.deferred }
 
 // noteFailedWrite schedules the comparison of blocks, since either node may hold the write or a part of it.
 func (v *Volume) noteFailedWrite(blocks rangeset.Range) {

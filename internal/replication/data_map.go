@@ -90,16 +90,11 @@ func (v *Volume) acceptHoles(layout Layout, hasUnknownSums bool, position writel
 	var holes rangeset.Set
 	holes.Add(layout.Covered)
 	holes.RemoveSet(layout.Data)
-	if !hasUnknownSums || v.caller == nil {
-		deferredHoles := holes.Clone()
-		deferredHoles.RetainSet(v.deferred)
-		holes.RetainSet(v.unsynced)
-		holes.AddSet(deferredHoles)
-	}
 	for hole := range holes.Runs(layout.Covered) {
-		if v.caller == nil {
+		switch {
+		case v.caller == nil:
 			v.markCertain(hole, position)
-		} else {
+		case hasUnknownSums || v.unsynced.Overlaps(hole) || v.deferred.Overlaps(hole):
 			v.Replica.AcceptHole(hole)
 			v.markCompared(hole, wire.Hole)
 		}

@@ -12,9 +12,6 @@ import (
 	"twindisk/internal/wire"
 )
 
-// backlogRequestCount is the number of a volume's guest requests in flight from which they count as queueing.
-const backlogRequestCount = 16
-
 // Size implements block.Device. Any goroutine may call it.
 func (v *Volume) Size() int64 { return v.guestSize.Load() }
 
@@ -76,7 +73,6 @@ func attachBuffer(op *operation) {
 
 // Submit implements block.Device.
 func (v *Volume) Submit(request *block.Request) {
-	v.shared.GuestRequests.Record()
 	op := request.DeviceState.(*operation)
 	// A read may pass a held write, even of its own blocks, since that is not acknowledged yet.
 	held := &v.heldWrites
@@ -103,15 +99,13 @@ func (v *Volume) canStart(op *operation) bool {
 }
 
 // beginGuestOperation counts an operation that complete will end.
-func (v *Volume) beginGuestOperation() {
+func (v *Volume) beginGuestOperation(op *operation) {
 	v.activeCount++
-	if v.guestRequestCount++; v.guestRequestCount >= backlogRequestCount {
-		v.shared.GuestBacklog.Record()
-	}
+	op.startedAt = v.Now()
 }
 
 func (v *Volume) startOperation(op *operation) {
-	v.beginGuestOperation()
+	v.beginGuestOperation(op)
 	op.abortCount = v.abortCount
 	switch {
 	case !v.canStart(op):
@@ -195,7 +189,9 @@ func (v *Volume) completePart(op *operation, err error) {
 	if op.isSplit && op.lossCount != v.lossCount {
 		op.err = cmp.Or(op.err, block.ErrIO)
 	}
-	v.guestRequestCount--
+	if op.request.Op == block.OpRead || op.request.Op == block.OpWrite {
+		v.shared.GuestLatency.Record(v.Now() - op.startedAt)
+	}
 	v.endActivity()
 	op.request.Err = op.err
 	op.request.OnDone()
@@ -215,7 +211,7 @@ func (v *Volume) zeroUnaligned(t *task.Task, parent *operation) {
 		}
 		op := v.prepareOperation(part)
 		op.abortCount = parent.abortCount
-		v.beginGuestOperation()
+		v.beginGuestOperation(op)
 		t.Await(func(resume func()) {
 			part.OnDone = resume
 			if part.Op == block.OpZero {

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/checksum"
@@ -35,8 +37,9 @@ type lockOwner struct {
 type operationState struct {
 	attempt
 	edges
-	request *block.Request
-	header  wire.Header
+	request   *block.Request
+	header    wire.Header
+	startedAt time.Duration
 	// account grants the claim.
 	account *bufferpool.Account
 	// data holds the whole blocks of a read or write.

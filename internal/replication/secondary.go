@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -43,6 +44,7 @@ type peerRequest struct {
 	sync       replica.Sync
 	sums       [wire.MaxBlockCount]checksum.Sum
 	isRecorded bool
+	startedAt  time.Duration
 }
 
 func (r *peerRequest) isWrite() bool {
@@ -101,7 +103,7 @@ func (s *secondary) handleHeader(header *wire.Header) error {
 		return newFrameError(header)
 	}
 	s.receiving = s.newRequest()
-	s.receiving.header = *header
+	s.receiving.header, s.receiving.startedAt = *header, s.volume.Now()
 	s.link.expect(s.encodedSums[:header.GetSumsLength()], 0, s.onSums)
 	return nil
 }
@@ -232,6 +234,9 @@ func (s *secondary) handleWritten(request *peerRequest, err error) {
 	// A full disk has lost nothing. The primary decides what follows from it.
 	if err != nil && !errors.Is(err, unix.ENOSPC) {
 		s.volume.failDisk(err)
+	}
+	if request.isOrdered() && request.header.Type == wire.Write {
+		s.volume.shared.GuestLatency.Record(s.volume.Now() - request.startedAt)
 	}
 	if request.isOrdered() {
 		s.epochs.Leave()

@@ -31,6 +31,7 @@ import (
 	"twindisk/internal/divergence"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/fifo"
+	"twindisk/internal/latency"
 	"twindisk/internal/membership"
 	"twindisk/internal/ordering"
 	"twindisk/internal/rangeset"
@@ -70,10 +71,10 @@ type Shared struct {
 	// LeaseExpiry is the time.Duration since boot until which no other node can serve.
 	LeaseExpiry    atomic.Int64
 	DigestFailures atomic.Int64
-	// GuestRequests makes scans yield, and LinkFrames shows that the peer is alive. The control loop ages both.
-	GuestRequests, LinkFrames Activity
-	// GuestBacklog records that a volume had backlogRequestCount guest requests in flight. The control loop ages it.
-	GuestBacklog Activity
+	// LinkFrames shows that the peer is alive. The control loop ages it.
+	LinkFrames Activity
+	// GuestLatency measures the guests' reads and writes, or on the secondary its part of their writes. It paces the scans.
+	GuestLatency latency.Meter
 }
 
 // Policy is what the node's membership allows a volume to do.
@@ -139,10 +140,8 @@ type guestQueues struct {
 	sendOrder             ordering.Epochs[*operation]
 	locks                 ordering.Locks[*lockOwner]
 	// abortCount increases to fail every operation that has already started.
-	abortCount uint64
-	// guestRequestCount is the part of activeCount that belongs to guests.
-	guestRequestCount int
-	freeOperations    []*operation
+	abortCount     uint64
+	freeOperations []*operation
 }
 
 // New returns a volume that holds every request, and is usable once its replica is.
@@ -259,12 +258,6 @@ func (v *Volume) endActivity() {
 
 // CountLinks returns a number that changes with each new link.
 func (v *Volume) CountLinks() uint64 { return v.linkCount }
-
-// HasActiveGuests reports a recent guest request on any of the node's volumes.
-func (v *Volume) HasActiveGuests() bool { return v.shared.GuestRequests.IsRecent() }
-
-// HasGuestBacklog reports that guest requests have recently queued on any of the node's volumes.
-func (v *Volume) HasGuestBacklog() bool { return v.shared.GuestBacklog.IsRecent() }
 
 // GetBlocks returns the range of the whole volume.
 func (v *Volume) GetBlocks() rangeset.Range { return v.Replica.GetBlocks() }

@@ -4,6 +4,7 @@ package scan
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,10 +22,12 @@ import (
 const (
 	// mapBlocks bounds the range of one search for data.
 	mapBlocks = 32 << 30 / block.Size
-	// longRunBlocks is the length from which a run that awaits resync is searched for holes.
-	longRunBlocks = 256
-	// backlogPollInterval is how often a deferred scan checks whether guests still queue.
-	backlogPollInterval = 50 * time.Millisecond
+	// Selected blocks are searched for holes if they form a run of longRunBlocks, or as many lie within densitySpan.
+	longRunBlocks, densitySpan = 256, 1024
+	// maxGapBlocks bounds the unselected blocks that a chunk reads between two selected ones, to save a request.
+	maxGapBlocks = 8
+	// maxScanWeight bounds the chunks that one scan has in flight. With it, continuous verify keeps its pace on a disk that guests saturate.
+	maxScanWeight = 64
 )
 
 // ErrCancelled ends a scan whose Spec.IsCancelled returned true.
@@ -36,9 +39,9 @@ type Selection uint8
 // The kinds of Selection.
 const (
 	AllBlocks Selection = iota
-	// UnsyncedBlocks are those that Volume.FindUnsynced returns.
+	// UnsyncedBlocks are those that Volume.GetUnsynced returns.
 	UnsyncedBlocks
-	// DeferredBlocks are those that Volume.FindDeferred returns.
+	// DeferredBlocks are those that Volume.GetDeferred returns.
 	DeferredBlocks
 )
 
@@ -50,15 +53,11 @@ type Spec struct {
 	Job replication.Job
 	// CoverRate paces the scan by its position, and ReadRate by the bytes read, in
 	// whole chunks. Both are in bytes per second. Without either,
-	// the scan runs at full speed.
+	// the scan runs as fast as Pacer allows.
 	CoverRate, ReadRate float64
-	// MaxDeferral is the total time for which a scan with a CoverRate may pause while guest
-	// requests queue. The scan then ends that much later.
+	// MaxDeferral is the time by which Pacer may delay a scan with a rate. Beyond it, the scan no longer yields to guests.
 	MaxDeferral time.Duration
-	// Throttle bounds the chunks in flight, and slows a scan without either rate while guests are active.
-	Throttle *Throttle
-	// IsUrgent exempts a scan that guests wait for from Throttle.
-	IsUrgent bool
+	Pacer       *Pacer
 	// IsCancelled runs on the volume's loop.
 	IsCancelled func() bool
 }
@@ -66,7 +65,7 @@ type Spec struct {
 // Statistics sums up scans, which may run on different loops.
 type Statistics struct {
 	CoveredBytes, ReadBytes, CopiedBytes atomic.Int64
-	// DeferredTime is the time.Duration for which the scans paused under Spec.MaxDeferral.
+	// DeferredTime is the time.Duration by which the latest chunk was late, up to Spec.MaxDeferral.
 	DeferredTime atomic.Int64
 	// HasUnsynced means that some scanned blocks still await a merge, possibly without a report.
 	HasUnsynced atomic.Bool
@@ -108,13 +107,19 @@ type scanner struct {
 	truncations []divergence.Report
 
 	nextDueAt time.Duration
+	// weight is that of the chunks in flight, and finished announces the end of one.
+	weight   float64
+	finished task.Condition
+	// progressAt dates the end of the latest chunk, or the start of the first one after it.
+	progressAt time.Duration
 }
 
 // Run scans volume on its own loop. When it returns nil, every selected block was compared.
 func Run(t *task.Task, volume *replication.Volume, spec Spec, statistics *Statistics) error {
 	s := &scanner{Spec: spec, volume: volume, statistics: statistics, nextDueAt: volume.Now()}
-	s.Throttle.addScans(1)
-	defer s.Throttle.addScans(-1)
+	if spec.CoverRate == 0 && spec.ReadRate == 0 {
+		s.MaxDeferral = math.MaxInt64
+	}
 	s.Blocks = spec.Blocks.Intersect(volume.GetBlocks())
 	// A later link belongs to a session with a plan of its own.
 	linkCount := volume.CountLinks()
@@ -122,9 +127,9 @@ func Run(t *task.Task, volume *replication.Volume, spec Spec, statistics *Statis
 	var err error
 	switch spec.Selection {
 	case UnsyncedBlocks:
-		err = s.scanRuns(t, volume.FindUnsynced)
+		err = s.scanRuns(t, volume.GetUnsynced)
 	case DeferredBlocks:
-		err = s.scanRuns(t, volume.FindDeferred)
+		err = s.scanRuns(t, volume.GetDeferred)
 	default:
 		err = s.scanData(t, s.Blocks)
 	}
@@ -143,7 +148,7 @@ func Run(t *task.Task, volume *replication.Volume, spec Spec, statistics *Statis
 func (s *scanner) repairTruncation(t *task.Task, truncation divergence.Report) error {
 	var statistics Statistics
 	blocks := rangeset.Range{First: truncation.FirstBlock, Count: truncation.BlockCount}
-	err := Run(t, s.volume, Spec{Blocks: blocks, Job: s.Job, Throttle: s.Throttle, IsCancelled: s.IsCancelled}, &statistics)
+	err := Run(t, s.volume, Spec{Blocks: blocks, Job: s.Job, Pacer: s.Pacer, IsCancelled: s.IsCancelled}, &statistics)
 	reports := statistics.ListReports()
 	if err == nil && !slices.ContainsFunc(reports, func(report divergence.Report) bool { return !report.Repaired }) {
 		reports = append(reports, s.volume.ReportRepair(truncation))
@@ -152,16 +157,21 @@ func (s *scanner) repairTruncation(t *task.Task, truncation divergence.Report) e
 	return err
 }
 
-func (s *scanner) scanRuns(t *task.Task, findRun func(from, limit int64) rangeset.Range) (err error) {
+// scanRuns scans the blocks of a set that changes meanwhile.
+func (s *scanner) scanRuns(t *task.Task, getSelected func() *rangeset.Set) (err error) {
 	for position := s.Blocks.First; err == nil; {
-		run := findRun(position, mapBlocks)
-		switch {
-		case run.Count == 0:
+		selected := getSelected()
+		run := selected.FindRun(position, mapBlocks).Intersect(s.Blocks)
+		if run.Count == 0 {
 			return nil
-		case run.Count >= longRunBlocks:
+		}
+		if run.Count < longRunBlocks {
+			run = findDenseRange(selected, run.First).Intersect(s.Blocks)
+		}
+		if run.Count > 0 {
 			err = s.scanData(t, run)
-		default:
-			run = gatherChunk(run.First, findRun)
+		} else {
+			run = gatherChunk(selected, run.First).Intersect(s.Blocks)
 			err = s.startChunk(t, run)
 		}
 		position = run.End()
@@ -169,11 +179,23 @@ func (s *scanner) scanRuns(t *task.Task, findRun func(from, limit int64) rangese
 	return err
 }
 
-// gatherChunk returns the range from first to the last selected block within one chunk.
-func gatherChunk(first int64, findRun func(from, limit int64) rangeset.Range) rangeset.Range {
-	end, limit := first, first+wire.MaxBlockCount
-	for run := findRun(end, wire.MaxBlockCount); run.Count > 0 && run.First < limit && end < limit; run = findRun(end, wire.MaxBlockCount) {
-		end = min(run.End(), limit)
+// findDenseRange returns the spans from first in each of which so many blocks are selected that chunks would read nearly all.
+func findDenseRange(selected *rangeset.Set, first int64) rangeset.Range {
+	dense := rangeset.Range{First: first}
+	for dense.Count < mapBlocks && selected.CountRange(rangeset.Range{First: dense.End(), Count: densitySpan}) >= longRunBlocks {
+		dense.Count += densitySpan
+	}
+	return dense
+}
+
+// gatherChunk returns the range from first, which is selected, to the last selected block that one chunk is worth reading.
+func gatherChunk(selected *rangeset.Set, first int64) rangeset.Range {
+	bounds, end := rangeset.Range{First: first, Count: wire.MaxBlockCount}, first
+	for run := range selected.Runs(bounds) {
+		if run.First > end+maxGapBlocks {
+			break
+		}
+		end = run.End()
 	}
 	return rangeset.Between(first, end)
 }
@@ -183,14 +205,16 @@ func (s *scanner) scanData(t *task.Task, blocks rangeset.Range) error {
 		if s.IsCancelled() {
 			return ErrCancelled
 		}
+		grant := s.acquireGrant(t, 0, s.getDueTime(position))
 		layout, err := s.volume.MapData(t, rangeset.Range{First: position, Count: min(blocks.End()-position, mapBlocks)}, s.Job.LocalOnly)
+		s.Pacer.Release(grant)
 		if err != nil {
 			return err
 		}
 		s.statistics.AddReports(layout.Reports)
 		s.truncations = append(s.truncations, layout.Reports...)
 		for run := layout.Data.FindRun(position, 1); run.Count > 0; run = layout.Data.FindRun(position, 1) {
-			chunk := gatherChunk(run.First, layout.Data.FindRun)
+			chunk := gatherChunk(layout.Data, run.First)
 			if s.ReadRate > 0 {
 				chunk.Count = min(wire.MaxBlockCount, layout.Covered.End()-chunk.First)
 			}
@@ -208,47 +232,60 @@ func (s *scanner) scanData(t *task.Task, blocks rangeset.Range) error {
 
 // startChunk reconciles chunk in the background, once it is due and there is room.
 func (s *scanner) startChunk(t *task.Task, chunk rangeset.Range) error {
-	if delay := s.schedule(chunk) - s.volume.Now(); delay > 0 {
+	sizeBytes, dueAt := chunk.Count*block.Size, s.getDueTime(chunk.First)
+	if s.ReadRate > 0 {
+		s.nextDueAt += toDuration(max(sizeBytes, block.MaxChunkSize), s.ReadRate)
+	}
+	if delay := dueAt - s.volume.Now(); delay > 0 {
 		t.Sleep(delay)
-	} else if s.volume.HasActiveGuests() {
-		t.Yield() // One turn of the loop starts at most one chunk.
 	}
-	s.deferToGuests(t)
-	depth := urgentDepth
-	if !s.IsUrgent {
-		depth = s.Throttle.getDepth()
-	}
-	if !s.chunks.Go(t, depth, func(t *task.Task) error { return s.reconcile(t, chunk) }) {
+	// A scan whose disk hangs takes no further part of the window.
+	t.WaitUntil(&s.finished, func() bool {
+		return s.weight == 0 || s.weight < maxScanWeight && s.volume.Now() < s.progressAt+stallTimeout
+	})
+	grant := s.acquireGrant(t, sizeBytes, dueAt)
+	isStarted := s.chunks.Go(t, math.MaxInt, func(t *task.Task) error {
+		if s.weight == 0 {
+			s.progressAt = s.volume.Now()
+		}
+		s.weight += getWeight(sizeBytes)
+		err := s.reconcile(t, chunk)
+		s.Pacer.Release(grant)
+		s.weight, s.progressAt = s.weight-getWeight(sizeBytes), s.volume.Now()
+		s.finished.Notify()
+		return err
+	})
+	if !isStarted {
+		s.Pacer.Release(grant)
 		return ErrCancelled
 	}
 	return nil
 }
 
-// deferToGuests pauses while guest requests queue, within MaxDeferral. It postpones the
-// later chunks too, which would otherwise all be due at once.
-func (s *scanner) deferToGuests(t *task.Task) {
-	for s.MaxDeferral > 0 && s.volume.HasGuestBacklog() && !s.IsCancelled() {
-		startedAt := s.volume.Now()
-		t.Sleep(min(backlogPollInterval, s.MaxDeferral))
-		elapsed := s.volume.Now() - startedAt
-		s.MaxDeferral -= elapsed
-		s.nextDueAt += elapsed
-		s.statistics.DeferredTime.Add(int64(elapsed))
+// acquireGrant returns the zero Grant if the scan is cancelled, or has a rate and is too late to yield.
+func (s *scanner) acquireGrant(t *task.Task, sizeBytes int64, dueAt time.Duration) (grant Grant) {
+	shouldGiveUp := func() bool {
+		deferredTime := min(max(s.volume.Now()-dueAt, 0), s.MaxDeferral)
+		s.statistics.DeferredTime.Store(int64(deferredTime))
+		return deferredTime == s.MaxDeferral || s.IsCancelled()
 	}
+	if !shouldGiveUp() {
+		grant = s.Pacer.Acquire(t, s.volume.Scheduler, sizeBytes, shouldGiveUp)
+	}
+	return grant
 }
 
-// schedule returns the time at which chunk may start.
-func (s *scanner) schedule(chunk rangeset.Range) time.Duration {
-	now, dueAt := s.volume.Now(), s.nextDueAt
-	switch {
-	case s.CoverRate > 0:
-		dueAt += toDuration((chunk.First-s.Blocks.First)*block.Size, s.CoverRate)
-	case s.ReadRate > 0:
-		s.nextDueAt += toDuration(block.MaxChunkSize, s.ReadRate)
-	case !s.IsUrgent && s.volume.HasActiveGuests():
-		dueAt = s.Throttle.reserve(chunk.Count*block.Size, now)
+// getDueTime returns the time at which the next chunk may start, whose first block is at index.
+func (s *scanner) getDueTime(index int64) time.Duration {
+	if s.CoverRate > 0 {
+		return s.nextDueAt + toDuration((index-s.Blocks.First)*block.Size, s.CoverRate)
 	}
-	return dueAt
+	return s.nextDueAt
+}
+
+// toDuration returns how long size bytes take at rate bytes per second.
+func toDuration(size int64, rate float64) time.Duration {
+	return time.Duration(float64(size) / rate * float64(time.Second))
 }
 
 func (s *scanner) reconcile(t *task.Task, chunk rangeset.Range) error {
@@ -258,10 +295,7 @@ func (s *scanner) reconcile(t *task.Task, chunk rangeset.Range) error {
 	buffer := buffers.Get().(*chunkBuffer)
 	job := s.Job
 	job.Blocks, job.Buffer = chunk, buffer[:chunk.Count*block.Size]
-	cost := computeCost(chunk.Count * block.Size)
-	s.Throttle.addBacklog(cost)
 	outcome, err := s.volume.Reconcile(t, job)
-	s.Throttle.addBacklog(-cost)
 	buffers.Put(buffer)
 	s.statistics.ReadBytes.Add(chunk.Count * block.Size)
 	s.statistics.CopiedBytes.Add(outcome.CopiedBlocks * block.Size)
