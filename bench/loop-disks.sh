@@ -7,17 +7,18 @@ loop_devices=()
 
 # mount_loop_disk MOUNT_POINT
 mount_loop_disk() {
-  local backing_file=$loop_directory/${#loop_devices[@]}.img device
-  truncate --size 200G "$backing_file"
+  local backing_file=$loop_directory/${#loop_devices[@]}.img device mount_options=defaults
+  truncate --size 64G "$backing_file"
   device=$(losetup --find --show "$backing_file")
   loop_devices+=("$device")
   if [[ ${FILE_SYSTEM:-ext4} == xfs ]]; then
     mkfs.xfs -q -K -l size=64m "$device"
   else
     mkfs.ext4 -q -T largefile4 -J size=64 -E lazy_itable_init=0,lazy_journal_init=0,nodiscard "$device"
+    mount_options=no_prefetch_block_bitmaps # That work of a new mount would fall into the measured time.
   fi
   echo 'write through' >"/sys/block/${device#/dev/}/queue/write_cache"
-  mount --mkdir "$device" "$1"
+  mount --mkdir -o "$mount_options" "$device" "$1"
 }
 
 # create_loop_disks loop|one-loop creates loop_directory/disks/{a,b}, on a device each or on one for both.

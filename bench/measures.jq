@@ -15,7 +15,7 @@ def convert_guest_result:
   | ([.servers[].cores, .kernel_cores] | convert_cores) as $cores
   | $cores + {
     p50: $latency.p50_us, p99: $latency.p99_us, p999: $latency.p999_us, $iops,
-    flush: (.write_flush | get_p99), read: (.read | get_p99), lag: (.generator_lag | get_p99),
+    flush: (.write_flush | get_p99), read: (.read | get_p99), lag: (.generator_lag | get_p99), steal: .steal_cores,
     quiet: ((.quiet_write | get_p99) // $latency.p99_us),
     # Arrivals that wait for long show that the system did not hold the offered rate.
     is_overloaded: (.generator_lag.count > 0 and $latency.p50_us > 50000),
@@ -29,7 +29,7 @@ def convert_guest_result:
 def convert_failure_result($phase_names):
   ([$phase_names, .segments] | transpose | map({name: .[0], seconds: .[1].seconds} + .[1].write)) as $phases
   | {
-    stall_ms: .longest_stall_ms,
+    stall_ms: .longest_stall_ms, steal: .steal_cores,
     phases: ($phases | map({name, seconds, p99: .p99_us, p999: .p999_us}))
   } + ($phases[2:] | map({"\(.name)_ratio": (.p99_us / $phases[0].p99_us)}) | add);
 

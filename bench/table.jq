@@ -31,6 +31,7 @@ def format_measures($qemu_runs): [
       ([list_values("primary", "secondary", "kernel") | select(. != []) | get_median | round_to(100) | tostring] | join("+") | select(. != "")),
       (select(.[0].system != "qemu") | format_ratios($qemu_runs))
     end,
+    (map(select(.steal > 0.1)) | length | select(. > 0) as $count | "noisy:\($count)"),
     (count_invalid | select(. > 0) as $count | "INVALID:\($count)")
   ] | " " + join(" ");
 

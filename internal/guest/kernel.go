@@ -15,7 +15,9 @@ type kernelMeter struct {
 	sampleTime time.Duration
 	// cpuSeconds is indexed by process ID, because workers start and exit.
 	cpuSeconds map[int]float64
-	cores      float64
+	// stealSeconds is the time for which a hypervisor has kept the machine's CPUs waiting.
+	stealSeconds      float64
+	cores, stealCores float64
 }
 
 func (m *kernelMeter) sample() {
@@ -28,8 +30,19 @@ func (m *kernelMeter) sample() {
 			usedSeconds += stat.CPUTime() - m.cpuSeconds[process.PID]
 		}
 	}
+	stealSeconds := readStealSeconds()
 	if m.sampleTime != 0 {
-		m.cores = usedSeconds / (now - m.sampleTime).Seconds()
+		seconds := (now - m.sampleTime).Seconds()
+		m.cores, m.stealCores = usedSeconds/seconds, (stealSeconds-m.stealSeconds)/seconds
 	}
-	m.sampleTime, m.cpuSeconds = now, cpuSeconds
+	m.sampleTime, m.cpuSeconds, m.stealSeconds = now, cpuSeconds, stealSeconds
+}
+
+func readStealSeconds() float64 {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, _ := fileSystem.Stat() // A failure gives 0.
+	return stat.CPUTotal.Steal
 }

@@ -71,7 +71,7 @@ func (r *Result) FormatText() string {
 		}
 	}
 	if len(r.Servers) > 0 {
-		fmt.Fprintf(&text, "kernel threads %.2f cores\n", r.KernelCores)
+		fmt.Fprintf(&text, "kernel threads %.2f cores; the hypervisor withheld %.2f\n", r.KernelCores, r.StealCores)
 	}
 	for index, segment := range r.Segments {
 		fmt.Fprintf(&text, "segment %-6d %.1f s, write p99 %.0f µs, p99.9 %.0f µs\n", index, segment.Seconds, segment.Write.P99, segment.Write.P999)

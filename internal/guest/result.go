@@ -62,7 +62,9 @@ type Result struct {
 	Guests           []GuestResult  `json:"guests"`
 	Servers          []ServerResult `json:"servers"`
 	// KernelCores is the CPU use of all kernel threads of the machine in the measured window.
-	KernelCores  float64         `json:"kernel_cores"`
+	KernelCores float64 `json:"kernel_cores"`
+	// StealCores is the CPU time that a hypervisor withheld from the machine in that window.
+	StealCores   float64         `json:"steal_cores"`
 	Segments     []SegmentResult `json:"segments,omitempty"`
 	SlowRequests []SlowRequest   `json:"slow_requests,omitempty"`
 }
@@ -84,7 +86,7 @@ func (c *coordinator) buildResult() *Result {
 		Seconds: max(0, c.window.End-c.window.MeasureStart).Seconds(),
 		Errors:  total[countErrors], Mismatches: total[countMismatches], Interrupted: total[countInterrupted],
 		Reconnects: total[countReconnects], Restarts: total[countRestarts], ReadBackBytes: total[countReadBackBytes],
-		Problems: []string{}, Servers: []ServerResult{}, KernelCores: c.kernel.cores,
+		Problems: []string{}, Servers: []ServerResult{}, KernelCores: c.kernel.cores, StealCores: c.kernel.stealCores,
 	}
 	var measured counts
 	merged := newHistograms()
