@@ -40,6 +40,9 @@ const (
 	Defects = Outdated | Restored
 )
 
+// LostSum marks a block whose checksum is unusable in both files of the table. No Tracker holds it.
+const LostSum Kinds = 128
+
 // format2Precaution is a set of format 2, whose blocks count as Dirty. That format stored a set for each of 7 bits.
 const (
 	format2Precaution Kinds = 2

@@ -61,7 +61,9 @@ type Block struct {
 }
 
 // Decide returns what to do about the block, and the checksum of the content that stands. If none does, it is the required checksum, or Unknown.
+// It changes b.
 func Decide(b *Block) (Decision, checksum.Sum) {
+	b.applyCheckpoints()
 	required, hasConflict := b.findRequired()
 	if hasConflict {
 		return b.decideConflict(required)

@@ -20,7 +20,7 @@ var (
 	actionNames  = []string{Keep: "keep", Overwrite: "overwrite", Reject: "reject", Refer: "refer", Retry: "retry"}
 	outcomes     = map[string]Outcome{"applied": Applied, "unacknowledged": Unacknowledged, "uncertain": Uncertain}
 	setKinds     = map[string]blockset.Kinds{
-		"dirty": blockset.Dirty, "unresolved": blockset.Unresolved, "accepted": blockset.Accepted, "rejected": blockset.Rejected,
+		"dirty": blockset.Dirty, "unresolved": blockset.Unresolved, "accepted": blockset.Accepted, "rejected": blockset.Rejected, "lost-sum": blockset.LostSum,
 		"outdated": blockset.Outdated | blockset.Unresolved, "restored": blockset.Restored | blockset.Unresolved,
 	}
 )

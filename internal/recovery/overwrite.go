@@ -21,10 +21,10 @@ func (b *Block) overwriteFrom(source Side) (Decision, checksum.Sum) {
 		decision.Cause, decision.IsDamaged[source.GetOpposite()] = divergence.ReadError, true
 	case good.Sets.Has(blockset.Accepted):
 		decision.Cause, decision.KeepsOverwritten = divergence.Unverified, true
-	case target.isBlank() || target.hasOpenWrite() && !target.Sets.Has(blockset.Outdated):
-	default:
+	case !target.isBlank():
 		decision.KeepsOverwritten = !target.knows(target.Actual) && !good.knows(target.Actual) && !faultpoint.IsActive("discard-unexplained-bytes")
-		if !target.hasMissedWrite(good) && !faultpoint.IsActive("silent-merge-repair") {
+		mayBeTorn := target.hasOpenWrite() && !target.Sets.Has(blockset.Outdated)
+		if !mayBeTorn && !target.hasMissedWrite(good) && !faultpoint.IsActive("silent-merge-repair") {
 			decision.Cause, decision.IsDamaged[source.GetOpposite()] = divergence.ChecksumMismatch, true
 		}
 	}

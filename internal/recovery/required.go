@@ -11,6 +11,23 @@ import (
 
 // This file finds the version that must survive, and the copies that hold it or a later one.
 
+// applyCheckpoints gives each node the results of syncs that it has lost, and that the other's checkpoint proves.
+// The checkpoint of a later connection says nothing about the blocks that await a comparison.
+func (b *Block) applyCheckpoints() {
+	for _, side := range bothSides {
+		own, other := b.getSides(side)
+		stored := own.Stored
+		for index := range own.Versions {
+			switch v := &own.Versions[index]; {
+			case v.Outcome == Applied:
+				own.Stored = stored
+			case v.Outcome == Uncertain && other.Checkpoint.GetEraStart() <= v.Position && v.Position <= other.Checkpoint:
+				v.Outcome, own.Stored = Applied, v.Sum
+			}
+		}
+	}
+}
+
 // findClaim returns the newest version that side, as an authority, is certain to have held. Its position is 0 if
 // no node has its record any more, and its checksum is Unknown if there is none.
 func (b *Block) findClaim(side Side) Version {
@@ -110,5 +127,5 @@ func (b *Block) needsNoChecksum(side Side) bool {
 		return own.isIntact() || other.isIntact()
 	}
 	isOnlyIntact := own.isIntact() && (!other.isIntact() || other.HasLostWrites && !own.HasLostWrites)
-	return isOnlyIntact && !own.hasOpenWrite() && !own.Sets.Has(blockset.Rejected)
+	return isOnlyIntact && !own.hasOpenWrite() && !own.Sets.Has(blockset.Rejected|blockset.LostSum)
 }

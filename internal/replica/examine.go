@@ -50,7 +50,7 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 		}
 		found.Stored = lookup.Sums[offset]
 		if found.Stored == checksum.Lost && !faultpoint.IsActive("serve-without-lost-checksum") {
-			found.Sets |= blockset.Rejected // The block had a checksum, so its content does not stand on this node's word alone.
+			found.Sets |= blockset.LostSum
 		}
 		if found.Stored == checksum.Lost {
 			found.Stored = checksum.Unknown

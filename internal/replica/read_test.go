@@ -44,8 +44,8 @@ func TestLostChecksumFailsReadOfAdoptedVolume(t *testing.T) {
 	for index := range int64(3) {
 		f.restart()
 		require.Equal(t, ReadFailed, f.read(getBlock(1)))
-		require.True(t, f.examine(1).Sets.Has(blockset.Rejected))
-		require.False(t, f.examine(RegionBlocks).Sets.Has(blockset.Rejected))
+		require.True(t, f.examine(1).Sets.Has(blockset.LostSum))
+		require.False(t, f.examine(RegionBlocks).Sets.Has(blockset.LostSum))
 		if index > 0 {
 			f.writeDurably(2) // The page is stored again.
 			f.RunFor(time.Second)

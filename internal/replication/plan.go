@@ -40,7 +40,7 @@ func (r *reconciliation) collectEvidence(index int) (b recovery.Block, awaitsMer
 		}
 		if !awaitsMerge {
 			// A comparison has settled the sets and the earlier connections' records, which a node keeps until the next checkpoint.
-			e.Sets &= blockset.Rejected
+			e.Sets &^= blockset.AwaitingMerge | blockset.Defects
 			e.Versions = slices.DeleteFunc(e.Versions, func(version recovery.Version) bool { return version.Position < b.EraStart })
 		}
 	}
@@ -82,7 +82,7 @@ func (r *reconciliation) planBlock(index int) plan {
 			// Once the resync has finished, this node counts as an authority, and must not serve its copy after a failover.
 			result.needsSums[side] = r.job.IsLastAttempt && !e.IsAuthority()
 		default:
-			result.needsSums[side] = e.Stored != sum || e.Sets.Has(blockset.Rejected) != (decision.Action == recovery.Reject)
+			result.needsSums[side] = r.copies[side][index].Stored != sum || e.Sets.Has(blockset.Rejected) != (decision.Action == recovery.Reject)
 		}
 	}
 	return result
