@@ -34,6 +34,8 @@ const (
 	FailingWrites FaultKind = "failing-writes"
 	// FailingSyncs fails each sync with EIO, and loses half of the file's unsynced blocks.
 	FailingSyncs FaultKind = "failing-syncs"
+	// FailingReads fails each read that overlaps Fault.Offset and Fault.Length with EIO. A write does not end that.
+	FailingReads FaultKind = "failing-reads"
 	// FullDisk fails each change that would allocate space with ENOSPC.
 	FullDisk FaultKind = "full-disk"
 	// IgnoredSyncs confirms each sync, and makes nothing durable. No product can tolerate it, so it tests the checkers.
@@ -53,6 +55,8 @@ type Fault struct {
 	Kind FaultKind
 	// ImagesOnly spares the metadata, as if the images had a device of their own.
 	ImagesOnly bool
+	// Offset and Length are the bytes that FailingReads affects.
+	Offset, Length int64
 }
 
 func getFaultPath(node *config.Node) string {
@@ -69,17 +73,23 @@ func SetFault(node *config.Node, fault Fault) error {
 	return errors.Join(err, os.WriteFile(path+".new", encoded, 0o600), os.Rename(path+".new", path))
 }
 
-// getFaultKind returns the fault that applies to the file at path, or "".
-func (d *disk) getFaultKind(path string) FaultKind {
+// getFault returns the fault that applies to the file at path, or the zero Fault.
+func (d *disk) getFault(path string) (fault Fault) {
 	encoded, err := os.ReadFile(getFaultPath(d.node))
 	if errors.Is(err, fs.ErrNotExist) {
-		return ""
+		return Fault{}
 	}
-	var fault Fault
-	if requireSuccess(errors.Join(err, json.Unmarshal(encoded, &fault))); fault.ImagesOnly && filepath.Ext(path) != ".img" {
-		return ""
+	requireSuccess(errors.Join(err, json.Unmarshal(encoded, &fault)))
+	if fault.ImagesOnly && filepath.Ext(path) != ".img" {
+		return Fault{}
 	}
-	return fault.Kind
+	return fault
+}
+
+func (d *disk) getFaultKind(path string) FaultKind { return d.getFault(path).Kind }
+
+func (f Fault) overlaps(op *store.Op) bool {
+	return op.Offset < f.Offset+f.Length && f.Offset < op.Offset+int64(len(op.Data))
 }
 
 // getReplaceError returns the injected error of an atomic replacement of path, or nil.
@@ -101,7 +111,10 @@ func newInjectedError(path string, errno unix.Errno) error {
 // Submit applies the current fault to op.
 func (f *file) Submit(op *store.Op) {
 	isChange := op.Kind == store.Write || op.Kind == store.Discard || op.Kind == store.WriteZeros
-	switch kind := f.disk.getFaultKind(f.reader.Name()); {
+	fault := f.disk.getFault(f.reader.Name())
+	switch kind := fault.Kind; {
+	case kind == FailingReads && op.Kind == store.Read && fault.overlaps(op):
+		f.failOperation(op, unix.EIO)
 	case kind == HungDisk:
 		f.executor.After(maxOperationDelay, func() { f.Submit(op) })
 	case kind == SlowDisk:

@@ -1,0 +1,205 @@
+package recovery
+
+import (
+	"strconv"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/block"
+	"twindisk/internal/membership"
+	"twindisk/test/pairtest"
+)
+
+// Content that matches no checksum stands as an unlisted write only if both nodes lost power, both returned with
+// their own images and logs, the region was marked, and both copies were read. Each test here removes one condition.
+
+func TestDamageIsNotServedWhenPeerReturnsEmptyAfterOutage(t *testing.T) {
+	runForEachNode(t, func(t *testing.T, damaged membership.Node) {
+		p := startMarkedPair(t)
+		p.cutPower(pairtest.Nodes...)
+		p.replaceOldBlocks("damage", damaged)
+		runProgram(t, "rm", "-r", p.GetPath(damaged.Peer(), "metadata"), p.GetPath(damaged.Peer(), "volumes"))
+		p.StartNodes(pairtest.Nodes...)
+		require.Equal(t, listBlockIDs(oldIndexes...), p.requireBlocks(firstOldIndex, oldCount))
+		p.requireOldBlocksInImage(damaged, "damage")
+		p.requireUnverifiedBlocks()
+	})
+}
+
+func TestDamageIsNotServedWhenPeerLosesItsImageInOutage(t *testing.T) {
+	runForEachNode(t, func(t *testing.T, damaged membership.Node) {
+		p := startMarkedPair(t)
+		p.cutPower(pairtest.Nodes...)
+		p.replaceOldBlocks("damage", damaged)
+		runProgram(t, "rm", p.GetImagePath(damaged.Peer(), "vm00"))
+		p.StartNodes(pairtest.Nodes...)
+		p.requireBlocks(firstOldIndex, oldCount)
+		p.requireOldBlocksInImage(damaged, "damage")
+	})
+}
+
+func TestDamageIsNotServedWhenPeerLosesItsLogsInOutage(t *testing.T) {
+	runForEachNode(t, func(t *testing.T, forgetful membership.Node) {
+		p := startMarkedPair(t)
+		p.cutPower(pairtest.Nodes...)
+		p.replaceOldBlocks("damage", pairtest.Nodes...)
+		runProgram(t, "rm", "-r", p.GetPath(forgetful, "metadata/volumes"))
+		p.StartNodes(pairtest.Nodes...)
+		p.requireBlocks(firstOldIndex, oldCount)
+		p.requireUnverifiedBlocks()
+	})
+}
+
+func TestIntactCopyWithoutItsLogsRepairsDamageAfterOutage(t *testing.T) {
+	runForEachNode(t, func(t *testing.T, damaged membership.Node) {
+		p := startMarkedPair(t)
+		p.cutPower(pairtest.Nodes...)
+		damage := p.replaceOldBlocks("damage", damaged)
+		runProgram(t, "rm", "-r", p.GetPath(damaged.Peer(), "metadata/volumes"))
+		p.StartNodes(pairtest.Nodes...)
+		require.Equal(t, listBlockIDs(oldIndexes...), p.requireBlocks(0, 0))
+		p.requireKeptBlocks(damage)
+	})
+}
+
+func TestForcedPromotionAfterOutageReleasesNoDamage(t *testing.T) {
+	t.Parallel()
+	for name, readsAlone := range map[string]bool{"read before the rejoin": true, "read after the rejoin": false} {
+		t.Run(name, func(t *testing.T) {
+			runForEachNode(t, func(t *testing.T, damaged membership.Node) {
+				p := startMarkedPair(t)
+				p.cutPower(pairtest.Nodes...)
+				p.replaceOldBlocks("damage", damaged)
+				p.StartNodes(damaged)
+				p.promote(damaged)
+				if readsAlone {
+					p.requireOldBlocksFail(damaged)
+					p.KillNodes(damaged)
+					p.StartNodes(damaged)
+					p.AwaitDegraded(damaged)
+					p.requireOldBlocksFail(damaged)
+				}
+				p.rejoin(damaged.Peer())
+				p.requireBlocks(0, 0)
+				p.requireUnverifiedBlocks()
+			})
+		})
+	}
+}
+
+func TestOperatorAcceptsLossOnNodeThatServesAloneAfterOutage(t *testing.T) {
+	p := startMarkedPair(t)
+	p.cutPower(pairtest.Nodes...)
+	intact := generateBlocks("vm00", firstOldIndex, oldCount, "cold")
+	p.expectOldBlocks(p.replaceOldBlocks("damage", nodeA))
+	p.StartNodes(nodeA)
+	p.promote(nodeA)
+	p.requireOldBlocksFail(nodeA)
+	offset, length := strconv.Itoa(firstOldIndex*block.Size), strconv.Itoa(oldCount*block.Size)
+	repair := p.StartCommand(nodeA, "repair", "vm00", "--source", "a", "--accept-loss", "--offset", offset, "--length", length)
+	require.Contains(t, []int{0, 1}, repair.AwaitExitCode(), "%s", &repair.ErrorOutput)
+	p.RequireContent(nodeA, "vm00", 0, p.expected)
+	p.rejoin(nodeB)
+	p.requireBlocks(0, 0)
+	p.requireKeptBlocks(intact)
+}
+
+func TestDamageOnBothNodesIsNotAcceptedWithoutOutageInMarkedRegion(t *testing.T) {
+	t.Parallel()
+	// Each function returns a pair whose nodes are stopped.
+	for name, stop := range map[string]func(t *testing.T) *filledPair{
+		"region is not marked": func(t *testing.T) *filledPair {
+			p := startUnmarkedPair(t)
+			p.cutPower(pairtest.Nodes...)
+			return p
+		},
+		"only the primary loses power": func(t *testing.T) *filledPair {
+			p := startMarkedPair(t)
+			p.KillNodes(pairtest.Nodes...)
+			p.LosePower(*matrixSeed, nodeA)
+			return p
+		},
+		"only the secondary loses power": func(t *testing.T) *filledPair {
+			p := startMarkedPair(t)
+			p.KillNodes(pairtest.Nodes...)
+			p.LosePower(*matrixSeed, nodeB)
+			return p
+		},
+		"nodes lose power in turn": func(t *testing.T) *filledPair {
+			p := startMarkedPair(t)
+			p.cutPower(nodeB)
+			p.AwaitDegraded(nodeA)
+			p.writeBlocks(recentIndex, 10, "degraded")
+			p.cutPower(nodeA)
+			return p
+		},
+		"comparison after the outage has ended": func(t *testing.T) *filledPair {
+			p := startMarkedPair(t)
+			p.cutPower(pairtest.Nodes...)
+			p.StartNodes(pairtest.Nodes...)
+			p.RunScan(p.AwaitInSync(), 0, "verify", "run")
+			p.waitUntilHealthy()
+			p.RestartNodes(syscall.SIGTERM, pairtest.Nodes...)
+			p.MakePrimary(nodeA)
+			p.writeBlocks(recentIndex, 10, "after the outage")
+			p.KillNodes(pairtest.Nodes...)
+			return p
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := stop(t)
+			p.replaceOldBlocks("damage", pairtest.Nodes...)
+			p.StartNodes(pairtest.Nodes...)
+			require.Equal(t, listBlockIDs(oldIndexes...), p.requireBlocks(firstOldIndex, oldCount))
+			p.requireUnverifiedBlocks()
+		})
+	}
+}
+
+func TestBlockWithoutGoodCopyIsNotReleasedByLaterOutage(t *testing.T) {
+	p := startMarkedPair(t)
+	p.replaceOldBlocks("damage", pairtest.Nodes...)
+	p.requireOldBlocksFail(nodeA)
+	p.writeBlocks(recentIndex, 10, "later")
+	p.cutPower(pairtest.Nodes...)
+	p.StartNodes(pairtest.Nodes...)
+	p.requireBlocks(firstOldIndex, oldCount)
+	p.requireUnverifiedBlocks()
+}
+
+func TestUnlistedWritesAreServedAndReportedAsUnverified(t *testing.T) {
+	t.Parallel()
+	for name, secondaryVersion := range map[string]string{"equal copies": "unlisted", "different copies": "other"} {
+		t.Run(name, func(t *testing.T) {
+			p := startMarkedPair(t)
+			p.cutPower(pairtest.Nodes...)
+			p.expectOldBlocks(p.replaceOldBlocks("unlisted", nodeA))
+			overwritten := p.replaceOldBlocks(secondaryVersion, nodeB)
+			p.StartNodes(pairtest.Nodes...)
+			require.Equal(t, nodeA, p.AwaitInSync())
+			// No guest has read the blocks yet.
+			p.requireUnverifiedBlocks(oldIndexes...)
+			require.Equal(t, listBlockIDs(oldIndexes...), p.requireBlocks(0, 0))
+			p.requireKeptBlocks(overwritten)
+
+			p.RunScan(p.RestartNodes(syscall.SIGKILL, pairtest.Nodes...), 0, "verify", "run")
+			p.requireUnverifiedBlocks(oldIndexes...)
+			p.waitUntilHealthy()
+			p.RequireIdentical("vm00")
+		})
+	}
+}
+
+func TestGoodCopyReplacesUnlistedWriteAndKeepsItsBytes(t *testing.T) {
+	runForEachNode(t, func(t *testing.T, node membership.Node) {
+		p := startMarkedPair(t)
+		p.cutPower(pairtest.Nodes...)
+		unlisted := p.replaceOldBlocks("unlisted", node)
+		p.StartNodes(pairtest.Nodes...)
+		require.Equal(t, listBlockIDs(oldIndexes...), p.requireBlocks(0, 0))
+		p.requireKeptBlocks(unlisted)
+		p.requireUnverifiedBlocks()
+	})
+}

@@ -1,0 +1,161 @@
+package recovery
+
+import (
+	"bytes"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/block"
+	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
+	"twindisk/test/campaign/powerloss"
+	"twindisk/test/pairtest"
+)
+
+// The tests of the two accepted cases damage these blocks, which were flushed before the last clean restart.
+const (
+	firstOldIndex, oldCount = 100, 3
+	// recentIndex is written afterwards, which marks the region of all blocks.
+	recentIndex = 900
+)
+
+var oldIndexes = []int{firstOldIndex, firstOldIndex + 1, firstOldIndex + 2}
+
+// startUnmarkedPair returns a pair that has written nothing since both nodes were stopped cleanly.
+func startUnmarkedPair(t *testing.T) *filledPair {
+	p := startFilledPair(t)
+	p.RestartNodes(syscall.SIGTERM, pairtest.Nodes...)
+	p.MakePrimary(nodeA)
+	return p
+}
+
+func startMarkedPair(t *testing.T) *filledPair {
+	p := startUnmarkedPair(t)
+	p.writeBlocks(recentIndex, 10, "recent")
+	return p
+}
+
+// runForEachNode runs test once with each node.
+func runForEachNode(t *testing.T, test func(t *testing.T, node membership.Node)) {
+	t.Parallel()
+	for _, node := range pairtest.Nodes {
+		t.Run(node.String(), func(t *testing.T) { test(t, node) })
+	}
+}
+
+// replaceOldBlocks puts version into the images of nodes, which is what damage and an unlisted write both look like.
+func (p *filledPair) replaceOldBlocks(version string, nodes ...membership.Node) []byte {
+	data := generateBlocks("vm00", firstOldIndex, oldCount, version)
+	for _, node := range nodes {
+		p.WriteImage(p.GetImagePath(node, "vm00"), firstOldIndex*block.Size, data)
+	}
+	return data
+}
+
+func (p *filledPair) expectOldBlocks(data []byte) { copy(p.expected[firstOldIndex*block.Size:], data) }
+
+func (p *filledPair) requireOldBlocksInImage(node membership.Node, version string) {
+	p.t.Helper()
+	data := p.ReadImage(p.GetImagePath(node, "vm00"), firstOldIndex*block.Size, oldCount*block.Size)
+	isEqual := bytes.Equal(generateBlocks("vm00", firstOldIndex, oldCount, version), data)
+	require.True(p.t, isEqual, "the image of node %s holds %.32q, expected version %q", node, data, version)
+}
+
+// requireOldBlocksFail requires that the serving node fails each read of them, and serves their neighbors.
+func (p *filledPair) requireOldBlocksFail(node membership.Node) {
+	p.t.Helper()
+	for _, index := range oldIndexes {
+		data, err := p.ReadVolume(node, "vm00", int64(index)*block.Size, block.Size)
+		require.Error(p.t, err, "node %s returns %.32q for block %d", node, data, index)
+	}
+	for _, index := range []int{firstOldIndex - 1, firstOldIndex + oldCount, recentIndex} {
+		p.RequireContent(node, "vm00", int64(index)*block.Size, getBlock(p.expected, index))
+	}
+}
+
+// makeOldBlocksUnreadable lasts until setDiskFault(node, "").
+func (p *filledPair) makeOldBlocksUnreadable(node membership.Node) {
+	require.NoError(p.t, powerloss.SetFault(p.LoadConfig(node), powerloss.Fault{
+		Kind: powerloss.FailingReads, ImagesOnly: true, Offset: firstOldIndex * block.Size, Length: oldCount * block.Size,
+	}))
+}
+
+func (p *filledPair) waitUntilServing() (primary membership.Node) {
+	p.t.Helper()
+	p.WaitUntil("a node serves", func() bool {
+		primary = primary.Peer()
+		return p.GetStatus(primary).Serving
+	})
+	return primary
+}
+
+// waitUntilHealthy waits until `status --check` passes on both nodes.
+func (p *filledPair) waitUntilHealthy() {
+	p.t.Helper()
+	for _, node := range pairtest.Nodes {
+		p.WaitUntil("status --check passes", func() bool { return p.StartCommand(node, "status", "--check").AwaitExitCode() == 0 })
+	}
+}
+
+func (p *filledPair) promote(node membership.Node) {
+	p.t.Helper()
+	p.WaitUntil("a node is promoted", func() bool { return p.StartCommand(node, "promote", "--force", "--yes").AwaitExitCode() == 0 })
+	p.AwaitDegraded(node)
+}
+
+// rejoin starts node, and discards its writes if it has diverged.
+func (p *filledPair) rejoin(node membership.Node) {
+	p.t.Helper()
+	p.StartNodes(node)
+	p.WaitUntil("a node rejoins", func() bool {
+		_, isInSync := p.IsInSync()
+		return isInSync || p.StartCommand(node, "rejoin", "--discard-local-writes", "--yes").AwaitExitCode() == 0
+	})
+	p.AwaitInSync()
+}
+
+// listUnverifiedBlocks returns the blocks that the reports of node call unverified, and requires that none counts as repaired.
+func (p *filledPair) listUnverifiedBlocks(node membership.Node) map[blockID]bool {
+	p.t.Helper()
+	var reports []divergence.Report
+	for _, report := range p.ListReports(node) {
+		if report.Cause == divergence.Unverified {
+			require.False(p.t, report.Repaired, "%+v", report)
+			reports = append(reports, report)
+		}
+	}
+	return listReportedBlocks(reports)
+}
+
+// requireUnverifiedBlocks requires that both nodes come to report exactly indexes as unverified.
+func (p *filledPair) requireUnverifiedBlocks(indexes ...int) {
+	p.t.Helper()
+	for _, node := range pairtest.Nodes {
+		p.WaitUntil("a node has the reports", func() bool { return len(p.listUnverifiedBlocks(node)) >= len(indexes) })
+		require.Equal(p.t, listBlockIDs(indexes...), p.listUnverifiedBlocks(node), "node %s", node)
+	}
+}
+
+// requireKeptBlocks requires that an image or a quarantine holds each block of data.
+func (p *filledPair) requireKeptBlocks(data []byte) {
+	p.t.Helper()
+	var kept []byte
+	for _, node := range pairtest.Nodes {
+		kept = append(kept, readFile(p.t, p.GetImagePath(node, "vm00"))...)
+		err := filepath.WalkDir(p.GetPath(node, "metadata/quarantine"), func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				kept = append(kept, readFile(p.t, path)...)
+			}
+			return err
+		})
+		require.True(p.t, err == nil || os.IsNotExist(err), "%v", err)
+	}
+	for index := range len(data) / block.Size {
+		require.True(p.t, bytes.Contains(kept, getBlock(data, index)), "no file holds the block %.32q", getBlock(data, index))
+	}
+}

@@ -1,0 +1,76 @@
+package recovery
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/block"
+	"twindisk/internal/membership"
+	"twindisk/test/pairtest"
+)
+
+// If a node's metadata is rolled back and the witness has lost its data too, nothing remembers that the node
+// served alone. Its image then holds flushed writes that no record explains, and their bytes must be kept.
+
+// backUpMetadata returns a function that restores the metadata of the stopped node in place, as a snapshot of its device does.
+func (p *filledPair) backUpMetadata(node membership.Node) (restore func()) {
+	directory, backup := p.GetPath(node, "metadata"), filepath.Join(p.t.TempDir(), "metadata")
+	runProgram(p.t, "cp", "-a", directory, backup)
+	return func() { runProgram(p.t, "cp", "-aT", backup, directory) }
+}
+
+func (p *filledPair) emptyWitness() {
+	p.StopWitness(syscall.SIGKILL)
+	members, err := filepath.Glob(filepath.Join(p.ListWitnessDirectories()[0], "*", "member"))
+	require.NoError(p.t, err)
+	require.Len(p.t, members, 1)
+	require.NoError(p.t, os.RemoveAll(filepath.Dir(members[0])))
+	p.StartWitness()
+}
+
+func TestWritesOfSurvivorWithRolledBackMetadataAreKept(t *testing.T) {
+	t.Parallel()
+	// Each function stops both nodes while they are in sync, with writes to the old blocks in their logs or not.
+	for name, stop := range map[string]func(p *filledPair){
+		"backup after a kill": func(p *filledPair) { p.KillNodes(pairtest.Nodes...) },
+		"backup with unflushed writes": func(p *filledPair) {
+			disk := p.OpenDisk(nodeA, "vm00")
+			defer disk.Close()
+			require.NoError(p.t, disk.Write(p.t.Context(), firstOldIndex*block.Size, p.expected[firstOldIndex*block.Size:][:oldCount*block.Size]))
+			p.KillNodes(pairtest.Nodes...)
+		},
+		"backup after a flush": func(p *filledPair) {
+			p.writeBlocks(firstOldIndex, oldCount, "before the backup")
+			p.KillNodes(pairtest.Nodes...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runForEachNode(t, func(t *testing.T, survivor membership.Node) {
+				p := startMarkedPair(t)
+				stop(p)
+				restore := p.backUpMetadata(survivor)
+				p.StartNodes(survivor)
+				p.AwaitDegraded(survivor)
+				degraded := writeVersion(p.Pair, survivor, firstOldIndex, 200, "degraded")
+				p.StopNodes(syscall.SIGTERM, survivor)
+				p.LosePower(*matrixSeed, survivor)
+				restore()
+				p.emptyWitness()
+
+				p.StartNodes(pairtest.Nodes...)
+				primary := p.AwaitInSync()
+				require.Contains(t, []int{0, 1}, p.StartCommand(primary, "verify", "run").AwaitExitCode())
+				p.requireKeptBlocks(degraded)
+				reported := listReportedBlocks(p.ListReports(primary))
+				// A record in the backup may explain the old blocks as torn.
+				for index := firstOldIndex + oldCount; index < firstOldIndex+len(degraded)/block.Size; index++ {
+					require.True(t, reported[blockID{"vm00", index}], "block %d is not reported", index)
+				}
+			})
+		})
+	}
+}

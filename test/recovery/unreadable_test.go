@@ -1,0 +1,166 @@
+package recovery
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/block"
+	"twindisk/internal/membership"
+	"twindisk/test/pairtest"
+)
+
+// An unreadable copy may be the good one, so its block gets no verdict. That also keeps the comparison of
+// the marked regions from ending, which lets these tests lose a node in the middle of it.
+
+// longReadFailure outlasts several retries of a block.
+const longReadFailure = 12 * time.Second
+
+// startWithUnreadableCopy returns a pair that is in sync after an outage, although it cannot decide the old blocks.
+// The readable node holds readableVersion, and the other unreadableVersion.
+func startWithUnreadableCopy(t *testing.T, unreadable membership.Node, unreadableVersion, readableVersion string) *filledPair {
+	p := startMarkedPair(t)
+	p.cutPower(pairtest.Nodes...)
+	p.replaceOldBlocks(unreadableVersion, unreadable)
+	p.replaceOldBlocks(readableVersion, unreadable.Peer())
+	p.makeOldBlocksUnreadable(unreadable)
+	p.StartNodes(pairtest.Nodes...)
+	require.Equal(t, nodeA, p.AwaitInSync())
+	return p
+}
+
+func TestDamageNeverReplacesUnreadableCopyAfterOutage(t *testing.T) {
+	t.Parallel()
+	for name, disturb := range map[string]func(p *filledPair, unreadable membership.Node){
+		"time passes": func(*filledPair, membership.Node) { time.Sleep(longReadFailure) },
+		"operator verifies and repairs": func(p *filledPair, unreadable membership.Node) {
+			p.RunCommand(nodeA, 1, "verify", "run")
+			require.NotZero(p.t, p.StartCommand(nodeA, "repair", "--source", unreadable.Peer().String()).AwaitExitCode())
+		},
+		"daemons are killed": func(p *filledPair, _ membership.Node) { p.RestartNodes(syscall.SIGKILL, pairtest.Nodes...) },
+		"daemons are stopped": func(p *filledPair, _ membership.Node) {
+			p.RestartNodes(syscall.SIGTERM, pairtest.Nodes...)
+		},
+		"power fails again": func(p *filledPair, _ membership.Node) {
+			p.cutPower(pairtest.Nodes...)
+			p.StartNodes(pairtest.Nodes...)
+		},
+		"unreadable node is excluded": func(p *filledPair, unreadable membership.Node) { p.excludeAndRestart(unreadable) },
+		"damaged node is excluded":    func(p *filledPair, unreadable membership.Node) { p.excludeAndRestart(unreadable.Peer()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runForEachNode(t, func(t *testing.T, unreadable membership.Node) {
+				p := startWithUnreadableCopy(t, unreadable, "cold", "damage")
+				p.requireOldBlocksFail(nodeA)
+				disturb(p, unreadable)
+				p.requireOldBlocksFail(p.AwaitInSync())
+				p.requireOldBlocksInImage(unreadable, "cold")
+
+				p.setDiskFault(unreadable, "")
+				p.waitUntilHealthy()
+				p.requireOldBlocksInImage(unreadable.Peer(), "cold")
+				p.requireBlocks(0, 0)
+				p.requireUnverifiedBlocks()
+			})
+		})
+	}
+}
+
+// excludeAndRestart takes the power from node, and requires that its peer serves all but the old blocks meanwhile.
+func (p *filledPair) excludeAndRestart(node membership.Node) {
+	p.t.Helper()
+	p.cutPower(node)
+	p.AwaitDegraded(node.Peer())
+	p.requireOldBlocksFail(node.Peer())
+	p.StartNodes(node)
+}
+
+func TestPairSurvivesLossOfEitherNodeWhileItComparesMarkedRegions(t *testing.T) {
+	runForEachNode(t, func(t *testing.T, lost membership.Node) {
+		p := startWithUnreadableCopy(t, lost, "unlisted", "unlisted")
+		p.writeBlocks(recentIndex, 10, "after the outage")
+		p.cutPower(lost)
+		survivor := lost.Peer()
+		p.AwaitDegraded(survivor)
+		p.requireOldBlocksFail(survivor)
+		p.RequireContent(survivor, "vm00", 0, p.expected[:firstOldIndex*block.Size])
+		copy(p.expected[recentIndex*block.Size:], writeVersion(p.Pair, survivor, recentIndex, 10, "degraded"))
+		p.cutPower(survivor)
+		p.StartNodes(survivor)
+		p.AwaitDegraded(survivor)
+
+		// With both copies, the unlisted writes still stand.
+		p.setDiskFault(lost, "")
+		p.StartNodes(lost)
+		p.expectOldBlocks(generateBlocks("vm00", firstOldIndex, oldCount, "unlisted"))
+		p.requireBlocks(0, 0)
+		p.requireUnverifiedBlocks(oldIndexes...)
+	})
+}
+
+func TestBlockThatGuestHasReadAfterOutageSurvivesFailover(t *testing.T) {
+	t.Parallel()
+	for name, primaryVersion := range map[string]string{"good primary": "cold", "accepted primary": "unlisted"} {
+		t.Run(name, func(t *testing.T) {
+			p := startMarkedPair(t)
+			p.cutPower(pairtest.Nodes...)
+			data := p.replaceOldBlocks(primaryVersion, nodeA)
+			p.replaceOldBlocks("other", nodeB)
+			p.StartNodes(pairtest.Nodes...)
+			require.Equal(t, nodeA, p.waitUntilServing())
+			p.RequireContent(nodeA, "vm00", firstOldIndex*block.Size, data)
+			p.AwaitInSync()
+			p.cutPower(nodeA)
+			p.AwaitDegraded(nodeB)
+			p.RequireContent(nodeB, "vm00", firstOldIndex*block.Size, data)
+		})
+	}
+}
+
+func TestFlushedWriteEndsMarkOfItsBlock(t *testing.T) {
+	t.Parallel()
+	for name, isDegraded := range map[string]bool{"in sync": false, "degraded": true} {
+		t.Run(name, func(t *testing.T) {
+			p := startWithUnreadableCopy(t, nodeB, "unlisted", "unlisted")
+			if isDegraded {
+				p.degrade()
+			}
+			p.writeBlocks(firstOldIndex, oldCount, "flushed")
+			p.StopNodes(syscall.SIGTERM, nodeA)
+			if !isDegraded {
+				p.StopNodes(syscall.SIGTERM, nodeB)
+			}
+			p.setDiskFault(nodeB, "")
+			p.replaceOldBlocks("damage", pairtest.Nodes...)
+			p.StartNodes(pairtest.Nodes...)
+			p.requireBlocks(firstOldIndex, oldCount)
+		})
+	}
+}
+
+func TestExcludedCopyNeverReplacesUnreadableDegradedWrite(t *testing.T) {
+	t.Parallel()
+	for name, blockCount := range map[string]int{"small write": oldCount, "large write": 256} {
+		t.Run(name, func(t *testing.T) {
+			p := startMarkedPair(t)
+			p.degrade()
+			data := generateBlocks("vm00", firstOldIndex, blockCount, "degraded")
+			p.expectOldBlocks(data)
+			disk := p.OpenDisk(nodeA, "vm00")
+			require.NoError(t, disk.Write(t.Context(), firstOldIndex*block.Size, data))
+			p.cutPower(nodeA)
+			disk.Close()
+			p.makeOldBlocksUnreadable(nodeA)
+			p.StartNodes(pairtest.Nodes...)
+			p.WaitUntil("the nodes are connected", func() bool { return p.GetStatus(nodeA).PeerConnected })
+			// A node may still have the payload in its log.
+			if served, err := p.ReadVolume(p.waitUntilServing(), "vm00", firstOldIndex*block.Size, len(data)/blockCount); err == nil {
+				require.Equal(t, getBlock(data, 0), served)
+			}
+			p.setDiskFault(nodeA, "")
+			p.requireBlocks(0, 0)
+		})
+	}
+}
