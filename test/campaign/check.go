@@ -60,6 +60,23 @@ func (p *pair) waitUntilInSync() (term uint64) {
 	return term
 }
 
+// waitUntilProven waits until the pair is in sync, and one of its nodes no longer shows an unchecked image.
+// From then on, that node tells an operator that either copy is enough.
+func (p *pair) waitUntilProven() {
+	p.waitUntil("the pair has checked both images", func(ctx context.Context) error {
+		if _, err := p.getSyncedStatus(ctx); err != nil {
+			return err
+		}
+		for _, server := range p.nodes {
+			status, err := server.admin.GetStatus(ctx)
+			if err != nil || status.State == admin.InSync && len(status.Unchecked) == 0 {
+				return err
+			}
+		}
+		return errors.New("both nodes show an unchecked image")
+	})
+}
+
 // isInSyncSince reports that no node has been excluded since the pair was in sync in term.
 func (p *pair) isInSyncSince(term uint64) bool {
 	status, err := p.getSyncedStatus(p.ctx)
@@ -144,11 +161,11 @@ func (p *pair) retainBeforeExclusion(nodes []*node) func() {
 // checkImagesAfterStop calls stop, which must stop nodes, once the pair is in sync. It holds
 // their images against the writes acknowledged before, during and after that call.
 func (p *pair) checkImagesAfterStop(stop func(), nodes ...*node) {
-	retain, torn := p.retainBeforeExclusion(nodes), p.expected.Torn
+	retain, interrupted := p.retainBeforeExclusion(nodes), p.expected.Interrupted
 	stop()
 	// The log of a peer that keeps its power explains every torn block.
 	if !p.haveBothLostPower {
-		p.expected.Torn = torn
+		p.expected.Interrupted = interrupted
 	}
 	// Acknowledgements that were sent before the stop may still be on their way to the guests.
 	time.Sleep(acknowledgementDelay)
@@ -214,6 +231,13 @@ func (p *pair) runVerify() {
 	}
 }
 
+// formatReportKey identifies a report across the repair that may update it.
+func formatReportKey(report divergence.Report) string {
+	report.Repaired = false
+	key, _ := json.Marshal(report) // It cannot fail.
+	return string(key)
+}
+
 // checkReports holds the reports that appeared during this fault against the expected
 // ones, and resets those for the next fault.
 func (p *pair) checkReports() {
@@ -230,10 +254,9 @@ func (p *pair) checkReports() {
 				p.expected.Dropped = append(p.expected.Dropped, history.Damage{Volume: volume, Node: server.name, Offset: lost.Offset})
 			}
 			for _, report := range stored {
-				// A later repair may update a report.
-				report.Repaired = false
-				if key, _ := json.Marshal(report); !p.seenReports[string(key)] {
-					p.seenReports[string(key)], newReports = true, append(newReports, report)
+				if key := formatReportKey(report); !p.seenReports[key] {
+					p.seenReports[key] = true
+					newReports = append(newReports, report)
 				}
 			}
 		}
@@ -256,6 +279,10 @@ func (p *pair) checkReports() {
 func (p *pair) checkPromises() time.Duration {
 	p.runStep("drain the guests", p.load.pause)
 	stall := time.Duration(p.longestStall.Swap(0))
+	// After an outage, the pair is in sync while it still compares the regions that were being written.
+	if p.expected.Unlisted != nil {
+		p.waitUntilProven()
+	}
 	// The images come first, so that verify cannot repair a difference unseen.
 	p.checkImages()
 	if len(p.load.getFindings().ListViolations(p.powerLosses, 0)) > 0 {

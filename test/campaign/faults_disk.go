@@ -30,12 +30,22 @@ var diskFaults = map[string]func(p *pair, faultyNode *node){
 // powerFaults are pair faults that need a build with the tag powerloss.
 var powerFaults = map[string]func(p *pair){
 	"power-loss-everywhere": func(p *pair) {
-		p.checkImagesAfterStop(func() {
-			p.stopProcess(&p.witness, syscall.SIGKILL)
-			p.stopDaemons(syscall.SIGKILL, p.nodes[:]...)
-			p.losePower(p.nodes[:]...)
-		}, p.nodes[:]...)
+		loseAllPower(p)
 		restartInRandomOrder(p, true)
+		requireReadableBlocks(p)
+	},
+	// One node is lost as soon as the pair is in sync, while it may still compare the regions that were being written.
+	"power-loss-everywhere-and-kill": func(p *pair) {
+		loseAllPower(p)
+		restartInRandomOrder(p, true)
+		p.waitForWitnessRecord()
+		p.waitUntilInSync()
+		p.expected.HasLostNodeAfterOutage = true
+		lostNode := p.drawNode()
+		p.stopNodes(syscall.SIGKILL, lostNode)
+		serveAlone(p)
+		p.startNodes(lostNode)
+		requireReadableBlocks(p)
 	},
 	// The survivor syncs each write, so this power loss excuses no lost write.
 	"power-loss-degraded": func(p *pair) {
@@ -47,10 +57,18 @@ var powerFaults = map[string]func(p *pair){
 			p.stopProcess(&p.witness, syscall.SIGKILL)
 		}
 		restartInRandomOrder(p, stopsWitness)
+		requireReadableBlocks(p)
 	},
 }
 
-// restartInRandomOrder starts both nodes, and then requires that every written block is readable.
+func loseAllPower(p *pair) {
+	p.checkImagesAfterStop(func() {
+		p.stopProcess(&p.witness, syscall.SIGKILL)
+		p.stopDaemons(syscall.SIGKILL, p.nodes[:]...)
+		p.losePower(p.nodes[:]...)
+	}, p.nodes[:]...)
+}
+
 func restartInRandomOrder(p *pair, startsWitness bool) {
 	starts := []func(){func() { p.startNodes(p.nodes[0]) }, func() { p.startNodes(p.nodes[1]) }}
 	if startsWitness {
@@ -60,6 +78,10 @@ func restartInRandomOrder(p *pair, startsWitness bool) {
 		p.sleepBetween(0, []int{100, 4000}[p.random.IntN(2)])
 		starts[index]()
 	}
+}
+
+// requireReadableBlocks requires that every written block is readable as soon as the pair is in sync.
+func requireReadableBlocks(p *pair) {
 	p.waitUntilInSync()
 	p.runStep("drain the guests", p.load.pause)
 	p.runStep("read the working set", p.load.readWorkingSets)

@@ -59,12 +59,13 @@ func killAndRestoreImages(p *pair, faultyNode *node, whileStopped func()) {
 	checkRestoredNode(p, faultyNode)
 }
 
-// checkRestoredNode requires correct images as soon as the pair is in sync, before any read or
-// requested verify can repair them. It then makes restored the primary, and reads the whole working set.
+// checkRestoredNode requires correct images as soon as the pair claims to have checked them, before any
+// read or requested verify can repair them. It then makes restored the primary, and reads the whole working set.
 func checkRestoredNode(p *pair, restored *node) {
 	p.waitUntilInSync()
-	p.expected.InSyncTime = time.Now()
 	p.runStep("drain the guests", p.load.pause)
+	p.waitUntilProven()
+	p.expected.ProvenTime = time.Now()
 	p.checkImages()
 	for p.waitUntilInSync(); p.primary != restored && p.ctx.Err() == nil; p.waitUntilInSync() {
 		p.switchOver()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"twindisk/internal/config"
-	"twindisk/test/campaign/powerloss"
 	"twindisk/test/history"
 )
 
@@ -62,48 +60,6 @@ func (p *pair) stopNodesSilently(signal syscall.Signal, nodes ...*node) {
 	if p.options.PowerLoss && signal == syscall.SIGKILL && p.random.IntN(4) > 0 {
 		p.losePower(nodes...)
 	}
-}
-
-// losePower takes the volatile state and some unsynced writes from the stopped nodes.
-func (p *pair) losePower(nodes ...*node) {
-	p.hasLostPower, p.haveBothLostPower = true, len(nodes) == 2
-	hasTornBlocks := false
-	// A completed write that neither image keeps may have been flushed, so it is reported like a torn one.
-	var before []map[string]history.Image
-	for _, server := range nodes {
-		if p.haveBothLostPower {
-			before = append(before, p.readImages(server))
-		}
-	}
-	for _, server := range nodes {
-		p.runStep("lose the power of "+server.name, func(context.Context) error {
-			loss, err := powerloss.Apply(server.config, p.random)
-			p.logger.Info("lost unsynced changes", "bytes", loss.Bytes, "tears_blocks", loss.TearsBlocks)
-			p.lostBytes += int64(loss.Bytes)
-			hasTornBlocks = hasTornBlocks || loss.TearsBlocks
-			return err
-		})
-	}
-	// A torn block of a node that served alone matches no record.
-	if p.haveBothLostPower || hasTornBlocks {
-		p.recordTornBlocks(before...)
-	}
-}
-
-// recordTornBlocks adds the blocks that differ between the nodes, or from those in earlier, to a new p.expected.Torn.
-func (p *pair) recordTornBlocks(earlier ...map[string]history.Image) {
-	torn, first := map[string]history.BlockSet{}, p.readImages(p.nodes[0])
-	others := append(earlier, p.readImages(p.nodes[1]))
-	for _, volume := range p.load.volumes {
-		torn[volume.name] = history.BlockSet{}
-		maps.Copy(torn[volume.name], p.expected.Torn[volume.name])
-		for _, images := range others {
-			if first[volume.name] != nil && images[volume.name] != nil { // A missing image has no torn block.
-				maps.Copy(torn[volume.name], history.ListDifferentBlocks(first[volume.name], images[volume.name]))
-			}
-		}
-	}
-	p.expected.Torn = torn
 }
 
 // reconfigureNode restarts server with settings, and waits until the pair is in sync.

@@ -102,6 +102,14 @@ func (l *load) retainVersions() {
 	}
 }
 
+func (l *load) listUnflushedBlocks() map[string]history.BlockSet {
+	blocks := map[string]history.BlockSet{}
+	for _, volume := range l.volumes {
+		blocks[volume.name] = volume.checker.ListUnflushedBlocks()
+	}
+	return blocks
+}
+
 func (l *load) resume() {
 	for _, volume := range l.volumes {
 		volume.guest.Resume()

@@ -19,17 +19,23 @@ type ExpectedReports struct {
 	// Injected holds the blocks that must be reported.
 	Injected []Damage
 	// Outdated holds the blocks that a restored backup has changed. They may be reported as
-	// old-disk or checksum-mismatch, but not after InSyncTime, when they must have been repaired.
+	// checksum-mismatch, but not after ProvenTime, when the pair claimed that it had checked both images.
 	Outdated   map[Damage]bool
-	InSyncTime time.Time
+	ProvenTime time.Time
 	// Dropped holds the blocks whose writes a failed sync has lost. They may be reported as checksum-mismatch.
 	Dropped []Damage
 	// Earlier holds the stored reports of earlier faults. A new report may have merged with
 	// those of the same cause and node.
 	Earlier []divergence.Report
-	// Torn holds, by volume, the blocks that differed between the nodes after a power loss that no log explains, or that it changed on both.
-	// They may be reported as unclean-restart.
-	Torn map[string]BlockSet
+	// Interrupted holds, by volume, the unflushed blocks that a power loss may have left with content that
+	// no surviving log lists. They may be reported as unverified.
+	Interrupted map[string]BlockSet
+	// Unlisted holds those of Interrupted that differed after both nodes had lost power. If one
+	// copy matches a checksum, the other may be reported as checksum-mismatch.
+	Unlisted map[string]BlockSet
+	// HasLostNodeAfterOutage means that a node served alone before Interrupted was compared. It
+	// may report those blocks as no-good-copy.
+	HasLostNodeAfterOutage bool
 }
 
 // listBlocks returns the blocks that report overlaps. Their node is "none" if it blames none.
@@ -45,13 +51,19 @@ func listBlocks(report divergence.Report) (blocks []Damage) {
 }
 
 func (e ExpectedReports) isNewDivergence(report divergence.Report, block Damage) bool {
-	if report.Cause == divergence.UncleanRestart {
-		return e.Torn[block.Volume][block.Offset/BlockSize]
+	index := block.Offset / BlockSize
+	switch report.Cause {
+	case divergence.Unverified:
+		return e.Interrupted[block.Volume][index] && !report.Repaired
+	case divergence.NoGoodCopy:
+		return e.Interrupted[block.Volume][index] && e.HasLostNodeAfterOutage
+	case divergence.ChecksumMismatch:
+		isOutdated := e.Outdated[block] && !report.Time.After(e.ProvenTime)
+		isUnlisted := e.Unlisted[block.Volume][index] && report.DamagedNode != nil
+		return isOutdated || isUnlisted || slices.Contains(e.Injected, block) || slices.Contains(e.Dropped, block)
+	default:
+		return false
 	}
-	if e.Outdated[block] && !report.Time.After(e.InSyncTime) {
-		return report.Cause == divergence.OldDisk || report.Cause == divergence.ChecksumMismatch
-	}
-	return report.Cause == divergence.ChecksumMismatch && (slices.Contains(e.Injected, block) || slices.Contains(e.Dropped, block))
 }
 
 // CheckReports holds the reports that appeared during one fault against expected. Each must
@@ -74,7 +86,7 @@ func CheckReports(reports []divergence.Report, expected ExpectedReports) []Viola
 		for _, block := range listBlocks(report) {
 			if expected.isNewDivergence(report, block) {
 				reported[block], coversNewDivergence = true, true
-			} else if !earlier[reportedBlock{block, report.Cause}] && (!report.Coarse || report.Cause != divergence.UncleanRestart) {
+			} else if !earlier[reportedBlock{block, report.Cause}] && (!report.Coarse || report.Cause != divergence.Unverified) {
 				intactBlocks = append(intactBlocks, block)
 			}
 		}

@@ -10,7 +10,11 @@ import (
 	"twindisk/internal/membership"
 )
 
-const nodeA, nodeB, mismatch, oldDisk = membership.NodeA, membership.NodeB, divergence.ChecksumMismatch, divergence.OldDisk
+const (
+	nodeA, nodeB           = membership.NodeA, membership.NodeB
+	mismatch, readError    = divergence.ChecksumMismatch, divergence.ReadError
+	unverified, noGoodCopy = divergence.Unverified, divergence.NoGoodCopy
+)
 
 type reportTest struct {
 	reports  []divergence.Report
@@ -31,7 +35,7 @@ func TestReportsMustMatchTheDamageExactly(t *testing.T) {
 	exact := newReport(2, 2, nodeB, mismatch)
 	runReportTests(t, ExpectedReports{
 		Injected: []Damage{{"vm00", "b", 2 * BlockSize}, {"vm00", "b", 3 * BlockSize}},
-		Earlier:  []divergence.Report{newReport(1, 1, nodeB, mismatch), newReport(4, 1, nodeA, mismatch), newReport(4, 1, nodeB, oldDisk)},
+		Earlier:  []divergence.Report{newReport(1, 1, nodeB, mismatch), newReport(4, 1, nodeA, mismatch), newReport(4, 1, nodeB, readError)},
 	}, map[string]reportTest{
 		"exact":                      {[]divergence.Report{exact}, nil},
 		"split":                      {[]divergence.Report{newReport(2, 1, nodeB, mismatch), newReport(3, 1, nodeB, mismatch)}, nil},
@@ -42,30 +46,51 @@ func TestReportsMustMatchTheDamageExactly(t *testing.T) {
 		"too short":                  {[]divergence.Report{newReport(2, 1, nodeB, mismatch)}, []Rule{UnreportedDivergence}},
 		"too long":                   {[]divergence.Report{newReport(2, 3, nodeB, mismatch)}, []Rule{FalseDivergence}},
 		"wrong node":                 {[]divergence.Report{exact, newReport(2, 2, nodeA, mismatch)}, []Rule{FalseDivergence}},
-		"wrong cause":                {[]divergence.Report{newReport(2, 2, nodeB, oldDisk)}, []Rule{FalseDivergence, UnreportedDivergence}},
-		"unclean restart":            {[]divergence.Report{exact, newReport(9, 1, nodeA, divergence.UncleanRestart)}, []Rule{FalseDivergence}},
+		"wrong cause":                {[]divergence.Report{newReport(2, 2, nodeB, readError)}, []Rule{FalseDivergence, UnreportedDivergence}},
+		"accepted block":             {[]divergence.Report{exact, newReport(9, 1, nodeA, unverified)}, []Rule{FalseDivergence}},
 	})
 }
 
 func TestReportsOfARestoreMustCoverOnlyOutdatedBlocks(t *testing.T) {
-	exact, inSyncTime := newReport(2, 2, nodeB, oldDisk), time.Unix(100, 0)
-	otherVolume, late := exact, newReport(2, 2, nodeB, mismatch)
-	otherVolume.Volume, late.Time = "vm01", inSyncTime.Add(time.Millisecond)
+	exact, provenTime := newReport(2, 2, nodeB, mismatch), time.Unix(100, 0)
+	otherVolume, late := exact, exact
+	otherVolume.Volume, late.Time = "vm01", provenTime.Add(time.Millisecond)
 	runReportTests(t, ExpectedReports{
 		Outdated:   map[Damage]bool{{"vm00", "b", 2 * BlockSize}: true, {"vm00", "b", 3 * BlockSize}: true},
-		InSyncTime: inSyncTime, Earlier: []divergence.Report{newReport(1, 1, nodeB, oldDisk)}, Torn: map[string]BlockSet{"vm00": {9: true}},
+		ProvenTime: provenTime,
+		Earlier:    []divergence.Report{newReport(1, 1, nodeB, mismatch), newReport(4, 1, nodeB, readError)},
 	}, map[string]reportTest{
 		"none":                      {nil, nil},
 		"exact":                     {[]divergence.Report{exact}, nil},
-		"checksum mismatch":         {[]divergence.Report{newReport(3, 1, nodeB, mismatch)}, nil},
-		"unclean restart":           {[]divergence.Report{newReport(9, 1, nodeA, divergence.UncleanRestart)}, nil},
-		"unclean restart, not torn": {[]divergence.Report{newReport(9, 2, nodeA, divergence.UncleanRestart)}, []Rule{FalseDivergence}},
-		"merged":                    {[]divergence.Report{newReport(1, 2, nodeB, oldDisk)}, nil},
-		"merged with another cause": {[]divergence.Report{newReport(1, 2, nodeB, mismatch)}, []Rule{FalseDivergence}},
-		"unchanged block":           {[]divergence.Report{newReport(2, 3, nodeB, oldDisk)}, []Rule{FalseDivergence}},
-		"wrong node":                {[]divergence.Report{newReport(2, 2, nodeA, oldDisk)}, []Rule{FalseDivergence}},
+		"merged":                    {[]divergence.Report{newReport(1, 2, nodeB, mismatch)}, nil},
+		"merged with another cause": {[]divergence.Report{newReport(2, 3, nodeB, mismatch)}, []Rule{FalseDivergence}},
+		"unchanged block":           {[]divergence.Report{newReport(0, 3, nodeB, mismatch)}, []Rule{FalseDivergence}},
+		"wrong node":                {[]divergence.Report{newReport(2, 2, nodeA, mismatch)}, []Rule{FalseDivergence}},
 		"wrong volume":              {[]divergence.Report{otherVolume}, []Rule{FalseDivergence}},
-		"wrong cause":               {[]divergence.Report{newReport(2, 2, nodeB, divergence.NoGoodCopy)}, []Rule{FalseDivergence}},
-		"found only once in sync":   {[]divergence.Report{late}, []Rule{FalseDivergence}},
+		"no good copy":              {[]divergence.Report{newReport(2, 2, nodeB, noGoodCopy)}, []Rule{FalseDivergence}},
+		"accepted":                  {[]divergence.Report{newReport(2, 2, nodeB, unverified)}, []Rule{FalseDivergence}},
+		"found only once proven":    {[]divergence.Report{late}, []Rule{FalseDivergence}},
+	})
+}
+
+func TestReportsOfAnOutageMustCoverOnlyInterruptedBlocks(t *testing.T) {
+	repaired, withoutNode := newReport(8, 2, nodeA, unverified), newReport(9, 1, nodeA, mismatch)
+	repaired.Repaired, withoutNode.DamagedNode = true, nil
+	expected := ExpectedReports{
+		Interrupted: map[string]BlockSet{"vm00": {8: true, 9: true}}, Unlisted: map[string]BlockSet{"vm00": {9: true}},
+	}
+	runReportTests(t, expected, map[string]reportTest{
+		"accepted":                 {[]divergence.Report{newReport(8, 2, nodeA, unverified)}, nil},
+		"accepted, but flushed":    {[]divergence.Report{newReport(8, 3, nodeA, unverified)}, []Rule{FalseDivergence}},
+		"accepted as repaired":     {[]divergence.Report{repaired}, []Rule{FalseDivergence}},
+		"mismatch":                 {[]divergence.Report{newReport(9, 1, nodeA, mismatch)}, nil},
+		"mismatch of equal copies": {[]divergence.Report{newReport(8, 1, nodeA, mismatch)}, []Rule{FalseDivergence}},
+		"mismatch without a node":  {[]divergence.Report{withoutNode}, []Rule{FalseDivergence}},
+		"no good copy":             {[]divergence.Report{newReport(9, 1, nodeA, noGoodCopy)}, []Rule{FalseDivergence}},
+	})
+	expected.HasLostNodeAfterOutage = true
+	runReportTests(t, expected, map[string]reportTest{
+		"no good copy on a sole node": {[]divergence.Report{newReport(8, 2, nodeA, noGoodCopy)}, nil},
+		"no good copy, but flushed":   {[]divergence.Report{newReport(7, 2, nodeA, noGoodCopy)}, []Rule{FalseDivergence}},
 	})
 }

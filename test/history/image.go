@@ -93,6 +93,19 @@ func (c *Checker) ListBusyBlocks() BlockSet {
 	return busy
 }
 
+// ListUnflushedBlocks returns the blocks that a power loss may leave with more than one content.
+func (c *Checker) ListUnflushedBlocks() BlockSet {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	unflushed := BlockSet{}
+	for index, block := range c.blocks {
+		if slices.ContainsFunc(block[:], func(sector sectorState) bool { return len(sector.versions) > 1 }) {
+			unflushed[index] = true
+		}
+	}
+	return unflushed
+}
+
 // ImageOptions says how an image was taken.
 type ImageOptions struct {
 	// AfterPowerLoss requires only the durable writes, and not all acknowledged ones.

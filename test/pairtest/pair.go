@@ -45,8 +45,13 @@ var WaitTimeout = 90 * time.Second
 var binaryDirectory string
 
 // RunTests builds the programs with tags, runs the tests and exits. TestMain calls it.
-// The programs inherit an active fault point from the test.
+// The programs inherit an active fault point from the test. On a machine without Go,
+// TWINDISK_TEST_PROGRAMS names a directory with programs that were built with tags.
 func RunTests(m *testing.M, tags ...string) {
+	binaryDirectory = os.Getenv("TWINDISK_TEST_PROGRAMS")
+	if binaryDirectory != "" {
+		os.Exit(m.Run())
+	}
 	if os.Getenv("TWINDISK_FAULT_POINT") != "" {
 		tags = append(tags, program.FaultPoints)
 	}
@@ -258,6 +263,16 @@ func (p *Pair) AwaitInSync() (primary membership.Node) {
 	p.WaitUntil("the pair is in sync", func() (isInSync bool) {
 		primary, isInSync = p.IsInSync()
 		return isInSync
+	})
+	return primary
+}
+
+// AwaitProven waits until the pair is in sync and has checked both images, and returns the primary.
+func (p *Pair) AwaitProven() (primary membership.Node) {
+	p.t.Helper()
+	p.WaitUntil("the pair has checked both images", func() (isInSync bool) {
+		primary, isInSync = p.IsInSync()
+		return isInSync && len(p.GetStatus(primary).Unchecked) == 0
 	})
 	return primary
 }

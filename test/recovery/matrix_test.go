@@ -20,6 +20,8 @@ import (
 var (
 	matrixSeed = flag.Uint64("seed", 1, "seed of the sample of cells, and of the damage")
 	sampleSize = flag.Int("cells", 4, "number of random cells that run without -full")
+	shardCount = flag.Int("shards", 1, "number of machines that share the cells of -full")
+	shardIndex = flag.Int("shard", 0, "index of this machine among -shards")
 )
 
 // outcome is how a cell ended that returned no wrong data and destroyed no good copy.
@@ -68,7 +70,9 @@ func TestMatrix(t *testing.T) {
 	targets := prepareScenario(t, cell{situation: situations[2], stop: cleanStop, target: defaultImageTarget}).listTargets()
 	cells := listCells(targets)
 	t.Logf("%d cells over the targets %q", len(cells), targets)
-	if !*isFull {
+	if *isFull {
+		cells = cells[*shardIndex*len(cells) / *shardCount : (*shardIndex+1)*len(cells) / *shardCount]
+	} else {
 		cells = slices.Concat(pinnedCells, cells[:min(len(cells), *sampleSize)])
 	}
 	var mutex sync.Mutex
@@ -170,6 +174,7 @@ func (s *scenario) damageAndRecover() outcome {
 	}
 	s.checkReports(before)
 	intactBlocks := slices.DeleteFunc(slices.Clone(failedBlocks), func(id blockID) bool { return !s.hasGoodCopy(before, id) })
+	intactBlocks = slices.DeleteFunc(intactBlocks, func(id blockID) bool { return s.mayBeUnprovable(before, id) })
 	if !s.mayNeedOperator() {
 		s.requireNoBlocks(intactBlocks, "reads fail although a good copy existed")
 	}

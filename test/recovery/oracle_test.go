@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/stretchr/testify/require"
 
@@ -67,6 +68,14 @@ func (s *scenario) readImages() (all [2]images) {
 // hasGoodCopy reports that the block is correct in the image of its volume on one of the nodes.
 func (s *scenario) hasGoodCopy(nodes [2]images, id blockID) bool {
 	return slices.ContainsFunc(nodes[:], func(node images) bool { return s.isCorrect(id, getBlock(node[id.volume], id.index)) })
+}
+
+// mayBeUnprovable reports that the block may hold a write that no log lists. Such content cannot be told from
+// damage once the faulty node has lost its image, or both copies of a metadata file, in the same outage.
+func (s *scenario) mayBeUnprovable(nodes [2]images, id blockID) bool {
+	flushed := generateBlocks(id.volume, id.index, 1, "cold")
+	hasFlushedCopy := slices.ContainsFunc(nodes[:], func(node images) bool { return bytes.Equal(getBlock(node[id.volume], id.index), flushed) })
+	return s.isUnflushed(id) && !hasFlushedCopy && (isImage(s.target) || strings.HasSuffix(s.target, bothCopies))
 }
 
 // isStored is like hasGoodCopy, but also looks in the other volume's images, which may have been exchanged.

@@ -3,7 +3,6 @@ package recovery
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"syscall"
 	"testing"
 
@@ -51,7 +50,7 @@ func startPeakLoad(t *testing.T, witnessMemberCount int) *peakPair {
 
 // requireRecovery requires an in-sync pair with identical, readable volumes, and returns its reports.
 func (p *peakPair) requireRecovery() []divergence.Report {
-	primary := p.AwaitInSync()
+	primary := p.AwaitProven()
 	p.RequireIdentical(p.volumes...)
 	for _, volume := range p.volumes {
 		_, err := p.ReadVolume(primary, volume, 0, peakVolumeSize)
@@ -89,25 +88,24 @@ func TestBothNodesAndWholeWitnessLosePowerAtPeak(t *testing.T) {
 	p.StopWitness(syscall.SIGKILL)
 	p.guests.Kill()
 	before := p.readImages(nodeA)
-	different := listDifferentBlocks(before, p.readImages(nodeB))
 	loss := p.LosePower(*matrixSeed, pairtest.Nodes...)
-	// A completed write that neither image has kept may have been flushed, so it is reported too.
+	different := listDifferentBlocks(p.readImages(nodeA), p.readImages(nodeB))
 	undone := listDifferentBlocks(before, p.readImages(nodeA))
-	maps.Copy(undone, different)
-	different = listDifferentBlocks(p.readImages(nodeA), p.readImages(nodeB))
 
 	p.StartNodes(pairtest.Nodes...)
 	p.StartWitness()
 	reports := p.requireRecovery()
+	// Both copies of a write that no log lists may be equal and complete. Only the campaign knows which blocks are unflushed.
 	for _, report := range reports {
-		require.Equal(t, divergence.UncleanRestart, report.Cause, "%+v", report)
-		require.True(t, report.Repaired, "%+v", report)
+		require.Contains(t, []divergence.Cause{divergence.Unverified, divergence.ChecksumMismatch}, report.Cause, "%+v", report)
+		require.Equal(t, report.Cause == divergence.ChecksumMismatch, report.Repaired, "%+v", report)
+		for id := range listReportedBlocks([]divergence.Report{report}) {
+			isWritten := !bytes.Equal(getBlock(before[id.volume], id.index), make([]byte, block.Size))
+			isPlausible := different[id] || report.Cause == divergence.Unverified && (undone[id] || isWritten)
+			require.True(t, isPlausible, "%v is reported as %s, but was equal on both nodes", id, report.Cause)
+		}
 	}
-	reported := listReportedBlocks(reports)
-	for id := range reported {
-		require.True(t, different[id] || undone[id], "%v is reported, but was equal on both nodes, and has lost no write", id)
-	}
-	t.Logf("%d unsynced bytes lost, %d blocks differed, %d reported", loss.Bytes, len(different), len(reported))
+	t.Logf("%d unsynced bytes lost, %d blocks differed, %d reported", loss.Bytes, len(different), len(listReportedBlocks(reports)))
 }
 
 func TestDaemonsRestartAtPeak(t *testing.T) {
@@ -148,7 +146,7 @@ func TestSurvivorLosesPowerAtPeak(t *testing.T) {
 			p.StartNodes(nodeB)
 			// A block that was torn in flight matches no record on either node, and only that may be reported.
 			for _, report := range p.requireRecovery() {
-				require.True(t, loss.TearsBlocks && report.Cause == divergence.UncleanRestart && report.Repaired, "%+v after %+v", report, loss)
+				require.True(t, loss.TearsBlocks && report.Cause == divergence.Unverified && !report.Repaired, "%+v after %+v", report, loss)
 			}
 			t.Logf("%+v", loss)
 		})

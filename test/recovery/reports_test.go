@@ -2,14 +2,19 @@ package recovery
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"twindisk/internal/block"
+	"twindisk/internal/divergence"
 )
 
 // checkReports requires a report of each damaged block that no write explains, and none of any other block.
 func (s *scenario) checkReports(before [2]images) {
-	reported := listReportedBlocks(append(s.ListReports(nodeA), s.ListReports(nodeB)...))
+	reports := append(s.ListReports(nodeA), s.ListReports(nodeB)...)
+	reported := listReportedBlocks(reports)
+	isUnverified := func(report divergence.Report) bool { return report.Cause == divergence.Unverified }
+	reportedAsWrong := listReportedBlocks(slices.DeleteFunc(slices.Clone(reports), isUnverified))
 	isDamaged := func(id blockID) bool {
 		data := getBlock(before[s.faultyNode][id.volume], id.index)
 		if data == nil {
@@ -24,7 +29,7 @@ func (s *scenario) checkReports(before [2]images) {
 		return isDamaged(id) && !reported[id] && !isExplained
 	}), "damage is not reported")
 
-	// An unflushed write that no log lists is confirmed only by an equal copy on a node whose evidence is intact.
+	// Equal copies of an unflushed write that no log lists are reported as unverified, if both nodes' evidence is intact.
 	mayLoseEvidence := isImage(s.target) || strings.HasSuffix(s.target, bothCopies) || strings.HasSuffix(s.target, ".log")
 	s.requireNoBlocks(listBlocks(func(id blockID) bool {
 		if !reported[id] || id == (blockID{"vm00", repairedIndex}) || s.hasFailedRead[id] {
@@ -33,7 +38,7 @@ func (s *scenario) checkReports(before [2]images) {
 		a, b := getBlock(before[nodeA][id.volume], id.index), getBlock(before[nodeB][id.volume], id.index)
 		switch {
 		case s.isUnflushed(id):
-			return !mayLoseEvidence && bytes.Equal(a, b)
+			return !mayLoseEvidence && bytes.Equal(a, b) && reportedAsWrong[id]
 		case bytes.Equal(a, b):
 			return s.isCorrect(id, a)
 		}

@@ -192,16 +192,28 @@ func (in *injector) truncate(image address, snapshot map[address][]byte) {
 	require.NoError(in.t, os.Truncate(in.GetImagePath(image.node, image.volume), end*block.Size))
 }
 
+// hasSuccessor reports that another report of the same image covers the block after report.
+func hasSuccessor(reports []divergence.Report, report divergence.Report) bool {
+	end := report.Offset + report.Length
+	return slices.ContainsFunc(reports, func(other divergence.Report) bool {
+		isSameImage := other.Volume == report.Volume && other.DamagedNode != nil && *other.DamagedNode == *report.DamagedNode
+		return isSameImage && other.Offset <= end && end < other.Offset+other.Length
+	})
+}
+
 // checkRound requires that every reported block was damaged on the named node, and that every block of this
 // round is reported as repaired unless a guest has overwritten it. It returns the number of reported injections.
 func (in *injector) checkRound(startedAt time.Time) (reportedCount int) {
 	isReported := map[address]bool{}
-	for _, report := range in.ListReports(nodeA) {
+	reports := in.ListReports(nodeA)
+	for _, report := range reports {
 		require.True(in.t, report.Repaired && !report.Coarse && report.DamagedNode != nil, "%+v", report)
 		at := address{node: *report.DamagedNode, volume: report.Volume}
 		if report.Cause == divergence.SizeMismatch {
 			end, found := in.truncatedAt[at]
-			require.True(in.t, found && report.FirstBlock >= end && report.Offset+report.Length == in.volumeSize, "false alarm %+v", report)
+			require.True(in.t, found && report.FirstBlock >= end, "false alarm %+v", report)
+			// The repair of a block replaces that part of the report by one with another cause.
+			require.True(in.t, report.Offset+report.Length == in.volumeSize || hasSuccessor(reports, report), "%+v ends early", report)
 			continue
 		}
 		for at.index = report.FirstBlock; at.index < report.FirstBlock+report.BlockCount; at.index++ {

@@ -64,6 +64,7 @@ func TestReadsAreChecked(t *testing.T) {
 	p.WriteVolume(nodeA, "vm00", 20*block.Size, data[20*block.Size:][:block.Size])
 	p.RequireContent(nodeA, "vm00", 0, data)
 	requireFindings(t, p, nodeA)
+	p.AwaitProven() // The damage has made both images unchecked.
 	p.RunCommand(nodeA, 0, "status", "--check")
 	p.RequireIdentical("vm00")
 }
@@ -291,9 +292,11 @@ func TestRepairKeepsThousandsOfSmallRanges(t *testing.T) {
 		copy(other[offset:offset+block.Size], data[offset:])
 	}
 	p.WriteImage(p.GetImagePath(nodeB, "vm00"), 0, other)
-	p.WriteImage(p.GetImagePath(nodeA, "vm00"), 0, pairtest.GenerateData(3, len(data)))
+	// Node b's even blocks replace those of node a, whose bytes are kept too.
+	own := pairtest.GenerateData(3, len(data))
+	p.WriteImage(p.GetImagePath(nodeA, "vm00"), 0, own)
 	p.StartNodes(nodeA, nodeB)
-	primary := p.AwaitInSync()
+	primary := p.AwaitProven()
 	p.RunScan(primary, 0, "repair", "--source", "a", "vm00", "--length", strconv.Itoa(len(data)), "--accept-loss")
 	p.RequireIdentical("vm00")
 
@@ -301,20 +304,25 @@ func TestRepairKeepsThousandsOfSmallRanges(t *testing.T) {
 	require.Zero(t, usage.RefusedBytes)
 	paths, err := filepath.Glob(p.GetPath(primary, "metadata/quarantine/*"))
 	require.NoError(t, err)
-	require.LessOrEqual(t, len(paths), len(data)/block.MaxChunkSize, "a chunk takes at most one file")
+	require.LessOrEqual(t, len(paths), 2*len(data)/block.MaxChunkSize, "a chunk takes at most one file for each node")
 	directory := t.TempDir()
 	for _, path := range paths {
-		output, err := exec.CommandContext(t.Context(), "tar", "-xf", path, "-C", directory).CombinedOutput()
+		command := exec.CommandContext(t.Context(), "tar", "-xf", path, "-C", directory)
+		if filepath.Ext(path) == ".bin" {
+			command = exec.CommandContext(t.Context(), "cp", path, directory)
+		}
+		output, err := command.CombinedOutput()
 		require.NoError(t, err, string(output))
 	}
 	paths, err = filepath.Glob(filepath.Join(directory, "vm00.offset-*.bin"))
 	require.NoError(t, err)
-	require.Len(t, paths, rangeCount)
+	require.Len(t, paths, 2*rangeCount)
 	for _, path := range paths {
 		var offset int
 		_, err := fmt.Sscanf(filepath.Base(path), "vm00.offset-%d.", &offset)
 		require.NoError(t, err)
-		require.True(t, pairtest.ReadText(path) == string(other[offset:offset+block.Size]), "%s does not hold node b's bytes", path)
+		overwritten := [][]byte{own, other}[offset/block.Size%2][offset:][:block.Size]
+		require.True(t, pairtest.ReadText(path) == string(overwritten), "%s does not hold the overwritten bytes", path)
 	}
 }
 

@@ -1,0 +1,55 @@
+package campaign
+
+import (
+	"context"
+	"maps"
+
+	"twindisk/test/campaign/powerloss"
+	"twindisk/test/history"
+)
+
+// This file takes the power from stopped nodes, and derives the reports that this permits.
+
+// losePower takes the volatile state and some unsynced writes from the stopped nodes.
+func (p *pair) losePower(nodes ...*node) {
+	p.hasLostPower, p.haveBothLostPower = true, len(nodes) == 2
+	hasTornBlocks, before := false, p.readImages(nodes[0])
+	for _, server := range nodes {
+		p.runStep("lose the power of "+server.name, func(context.Context) error {
+			loss, err := powerloss.Apply(server.config, p.random)
+			p.logger.Info("lost unsynced changes", "bytes", loss.Bytes, "tears_blocks", loss.TearsBlocks)
+			p.lostBytes += int64(loss.Bytes)
+			hasTornBlocks = hasTornBlocks || loss.TearsBlocks
+			return err
+		})
+	}
+	switch {
+	case p.haveBothLostPower:
+		p.expected.Interrupted = uniteBlocks(p.expected.Interrupted, p.load.listUnflushedBlocks())
+		different := p.listDifferentUnflushedBlocks(p.readImages(nodes[0]), p.readImages(nodes[1]))
+		p.expected.Unlisted = uniteBlocks(p.expected.Unlisted, different)
+	case hasTornBlocks:
+		// A torn block of a node that served alone matches no record.
+		changed := p.listDifferentUnflushedBlocks(before, p.readImages(nodes[0]))
+		p.expected.Interrupted = uniteBlocks(p.expected.Interrupted, changed)
+	}
+}
+
+// listDifferentUnflushedBlocks returns, by volume, the unflushed blocks that differ between first and second.
+func (p *pair) listDifferentUnflushedBlocks(first, second map[string]history.Image) map[string]history.BlockSet {
+	blocksByVolume := p.load.listUnflushedBlocks()
+	for volume, blocks := range blocksByVolume {
+		// A missing image reads as zeros.
+		different := history.ListDifferentBlocks(first[volume], second[volume])
+		maps.DeleteFunc(blocks, func(index int64, _ bool) bool { return !different[index] })
+	}
+	return blocksByVolume
+}
+
+// uniteBlocks adds the blocks of earlier to those of later, which has a set for every volume, and returns later.
+func uniteBlocks(earlier, later map[string]history.BlockSet) map[string]history.BlockSet {
+	for volume, blocks := range earlier {
+		maps.Copy(later[volume], blocks)
+	}
+	return later
+}
