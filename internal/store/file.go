@@ -38,7 +38,8 @@ type file struct {
 	waiting       requestList
 	blockingCount int
 
-	syncer *syncer
+	syncer         *syncer
+	isWriteThrough bool
 }
 
 // request is the state of one Op in flight. Its callbacks are bound once.
@@ -84,12 +85,14 @@ func (l *requestList) pop() *request {
 
 func newFile(path string, descriptor *descriptor, queue *aioQueue, executor eventloop.Executor) *file {
 	f := &file{path: path, descriptor: descriptor, queue: queue, executor: executor}
+	f.isWriteThrough = descriptor.isWriteThrough()
 	f.syncer = newSyncer(func(op *Op) { f.getRequest(op).start() })
 	return f
 }
 
 // Submit implements File.
 func (f *file) Submit(op *Op) {
+	op.keepsClean = f.canStayClean()
 	if r := f.getRequest(op); op.Kind == Sync {
 		f.syncer.add(r)
 	} else {

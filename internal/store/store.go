@@ -62,10 +62,15 @@ type Op struct {
 	KeepAllocated bool
 	// OnProgress, unless it is nil, runs on any goroutine after each step of a Discard or WriteZeros.
 	OnProgress func()
+
+	// keepsClean is set by Submit, from file.canStayClean.
+	keepsClean bool
 }
 
 // isSyncingWrite reports whether op is submitted to the AIO queue with RWF_DSYNC.
-func (op *Op) isSyncingWrite() bool { return op.Kind == Write && (op.IsDurable || op.PrecedesSync) }
+func (op *Op) isSyncingWrite() bool {
+	return op.Kind == Write && (op.IsDurable || op.PrecedesSync || op.keepsClean)
+}
 
 // File is an open regular file or block device.
 type File interface {
