@@ -54,3 +54,15 @@ guest read of a cold block, which no 128 MiB cache avoids on `uniform`. The effe
 - **`FillUnknown` on a stored page** is deferred, and must be cancelled if the page loses entries meanwhile. The
   first version cancelled it whenever the page was newer than the summary. The model test showed that this also
   happens after a clean restart, if a write-back overlaps the last flush. Pages now record their origin generation.
+
+## Batched insertions
+
+On the flat worker, `Table.replaceRuns` was the largest function of the product in a profile of `peak-4k`. An insertion loads the segment's pointer, the segment, and two or three lines of its runs, each of which depends
+on the one before and misses the cache. Go has no prefetch instruction, but the processor overlaps independent loads. So updates of one or two blocks wait in a batch of 16, and three loops load each level for the whole batch first.
+
+| µs of package `checksum` per write (`perf`, 4 s, one run each, a busy host) | Primary | Secondary |
+|---|---|---|
+| Insert at once | 2.52 | 2.40 |
+| Batches of 16 | 1.31 | 1.15 |
+
+Every other access scans the batch's 16 indexes, one cache line, and applies it only if they overlap.

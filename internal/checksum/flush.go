@@ -17,6 +17,7 @@ type flush struct {
 // pages that the summary names are durable already, and it contains the pending updates,
 // so its size can reach five eighths of the cache's budget. Concurrent flushes complete in order.
 func (t *Table) Flush(done func(summary []byte)) {
+	t.applyBatch()
 	t.operationCount++
 	t.flushes = append(t.flushes, &flush{table: t, done: done})
 	if len(t.flushes) == 1 {

@@ -35,6 +35,7 @@ func (t *Table) Lookup(lookup *Lookup) bool {
 	if len(lookup.Sums) > MaxLookupCount {
 		panic(fmt.Sprintf("checksum: Lookup of %d sums exceeds the limit of %d", len(lookup.Sums), MaxLookupCount))
 	}
+	t.applyOverlappingBatch(lookup.First, int64(len(lookup.Sums)))
 	lookup.table, lookup.filledCount = t, 0
 	return lookup.fillSums(nil, false)
 }
@@ -106,6 +107,7 @@ func (t *Table) ListNonZero(first, count int64, limit int, done func(extents []b
 	if count == 0 || limit <= 0 {
 		panic(fmt.Sprintf("checksum: ListNonZero requires a positive count and limit, got %d and %d", count, limit))
 	}
+	t.applyOverlappingBatch(first, count)
 	list := &listing{table: t, first: first, next: first, end: first + count, limit: limit, done: done}
 	t.operationCount++
 	t.executor.Post(func() { list.resume(nil, false) })

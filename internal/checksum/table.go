@@ -18,6 +18,10 @@ const urgentRunCount = 4096
 // callbacks run there, never inside the call that registers them. Ranges are in
 // blocks, and a range outside [0, 1<<32) panics.
 type Table struct {
+	batch batch
+	// usesBatch is false if the cache is too small for batches.
+	usesBatch bool
+
 	files    [fileCount]store.File
 	executor eventloop.Executor
 	cache    *Cache
@@ -65,7 +69,7 @@ type Table struct {
 // table's pages from those of any other. Each of files holds every page, and either
 // may be empty or damaged. Open performs no I/O, and does not retain summary.
 func Open(files [2]store.File, executor eventloop.Executor, cache *Cache, newTableID uint64, summary []byte) (*Table, error) {
-	table := &Table{files: files, executor: executor, cache: cache, tableID: newTableID}
+	table := &Table{files: files, executor: executor, cache: cache, tableID: newTableID, usesBatch: cache.softLimit >= minBatchBudget}
 	table.onRequest = table.handleRequest
 	if summary != nil {
 		if err := table.decodeSummary(summary); err != nil {
@@ -80,6 +84,15 @@ func Open(files [2]store.File, executor eventloop.Executor, cache *Cache, newTab
 // Set stores the sums of the blocks from first: results of FromCRC, or Unknown.
 func (t *Table) Set(first int64, sums []Sum) {
 	checkRange(first, int64(len(sums)))
+	if t.usesBatch && len(sums) <= maxBatchedBlockCount {
+		t.addToBatch(first, sums)
+		return
+	}
+	t.applyOverlappingBatch(first, int64(len(sums)))
+	t.insertSums(first, sums)
+}
+
+func (t *Table) insertSums(first int64, sums []Sum) {
 	for part := range splitRange(first, int64(len(sums))) {
 		t.scratch = t.scratch[:0]
 		for index, sum := range sums[:part.end-part.first] {
@@ -97,6 +110,7 @@ func (t *Table) Set(first int64, sums []Sum) {
 // Fill sets count blocks from first to sum, which is Zero or Unknown.
 func (t *Table) Fill(first, count int64, sum Sum) {
 	checkRange(first, count)
+	t.applyOverlappingBatch(first, count)
 	if sum != Zero && sum != Unknown {
 		panic(fmt.Sprintf("checksum: Fill requires Zero or Unknown, got sum %#x", sum))
 	}
@@ -127,6 +141,7 @@ func (t *Table) fillSegment(part segmentRange, sum Sum) {
 // their segment is found to be damaged before the update is merged.
 func (t *Table) FillUnknown(first, count int64) {
 	checkRange(first, count)
+	t.applyOverlappingBatch(first, count)
 	for part := range splitRange(first, count) {
 		target := t.getSegment(part.index)
 		if target.isShared() {
@@ -157,6 +172,7 @@ func (t *Table) FillUnknown(first, count int64) {
 // or a partly updated page. A page that is damaged in both files counts once it has been read.
 func (t *Table) HasUnknown(first, count int64) bool {
 	checkRange(first, count)
+	t.applyOverlappingBatch(first, count)
 	for part := range splitRange(first, count) {
 		if t.getSegment(part.index).hasUnknown(part.first, part.end) {
 			return true
