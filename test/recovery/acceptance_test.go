@@ -1,7 +1,7 @@
 package recovery
 
 import (
-	"strconv"
+	"os"
 	"syscall"
 	"testing"
 
@@ -9,6 +9,7 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/membership"
+	"twindisk/test/campaign/powerloss"
 	"twindisk/test/pairtest"
 )
 
@@ -97,8 +98,7 @@ func TestOperatorAcceptsLossOnNodeThatServesAloneAfterOutage(t *testing.T) {
 	p.StartNodes(nodeA)
 	p.promote(nodeA)
 	p.requireOldBlocksFail(nodeA)
-	offset, length := strconv.Itoa(firstOldIndex*block.Size), strconv.Itoa(oldCount*block.Size)
-	repair := p.StartCommand(nodeA, "repair", "vm00", "--source", "a", "--accept-loss", "--offset", offset, "--length", length)
+	repair := p.startAcceptingLoss(nodeA)
 	require.Contains(t, []int{0, 1}, repair.AwaitExitCode(), "%s", &repair.ErrorOutput)
 	p.RequireContent(nodeA, "vm00", 0, p.expected)
 	p.rejoin(nodeB)
@@ -202,4 +202,51 @@ func TestGoodCopyReplacesUnlistedWriteAndKeepsItsBytes(t *testing.T) {
 		p.requireKeptBlocks(unlisted)
 		p.requireUnverifiedBlocks()
 	})
+}
+
+func TestTruncationOfBothImagesIsNotAcceptedAfterOutage(t *testing.T) {
+	p := startMarkedPair(t)
+	p.cutPower(pairtest.Nodes...)
+	const keptCount = filledBlockCount - 24
+	for _, node := range pairtest.Nodes {
+		require.NoError(t, os.Truncate(p.GetImagePath(node, "vm00"), keptCount*block.Size))
+	}
+	p.StartNodes(pairtest.Nodes...)
+	p.requireBlocks(keptCount, filledBlockCount-keptCount)
+}
+
+func TestDamageIsNotAcceptedWhenPeerReturnsWithOldDiskAfterOutage(t *testing.T) {
+	runForEachNode(t, func(t *testing.T, restored membership.Node) {
+		p := startMarkedPair(t)
+		p.KillNodes(pairtest.Nodes...)
+		restore := p.backUpMetadata(restored)
+		p.StartNodes(pairtest.Nodes...)
+		p.MakePrimary(nodeA)
+		p.writeBlocks(firstOldIndex, oldCount, "newer")
+		p.RestartNodes(syscall.SIGTERM, pairtest.Nodes...)
+		p.MakePrimary(nodeA)
+		p.writeBlocks(recentIndex, 10, "newest")
+		p.cutPower(pairtest.Nodes...)
+		restore()
+		p.replaceOldBlocks("cold", restored)
+		p.replaceOldBlocks("damage", restored.Peer())
+		p.StartNodes(pairtest.Nodes...)
+		p.requireBlocks(firstOldIndex, oldCount)
+	})
+}
+
+func TestDamageIsNotAcceptedAfterOutageDuringResync(t *testing.T) {
+	p := startMarkedPair(t)
+	p.cutPower(nodeB)
+	p.AwaitDegraded(nodeA)
+	p.writeBlocks(0, filledBlockCount, "degraded")
+	p.setDiskFault(nodeB, powerloss.SlowSyncs)
+	p.StartNodes(nodeB)
+	p.WaitUntil("the nodes are connected", func() bool { return p.GetStatus(nodeB).PeerConnected })
+	p.writeBlocks(recentIndex, 10, "during the resync")
+	p.cutPower(pairtest.Nodes...)
+	p.setDiskFault(nodeB, "")
+	p.replaceOldBlocks("damage", pairtest.Nodes...)
+	p.StartNodes(pairtest.Nodes...)
+	p.requireBlocks(firstOldIndex, oldCount)
 }

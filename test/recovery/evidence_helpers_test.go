@@ -2,9 +2,8 @@ package recovery
 
 import (
 	"bytes"
-	"io/fs"
-	"os"
 	"path/filepath"
+	"strconv"
 	"syscall"
 	"testing"
 
@@ -108,6 +107,12 @@ func (p *filledPair) promote(node membership.Node) {
 	p.AwaitDegraded(node)
 }
 
+// startAcceptingLoss makes node serve its own copy of the old blocks.
+func (p *filledPair) startAcceptingLoss(node membership.Node) *pairtest.Command {
+	offset, length := strconv.Itoa(firstOldIndex*block.Size), strconv.Itoa(oldCount*block.Size)
+	return p.StartCommand(node, "repair", "vm00", "--source", node.String(), "--accept-loss", "--offset", offset, "--length", length)
+}
+
 // rejoin starts node, and discards its writes if it has diverged.
 func (p *filledPair) rejoin(node membership.Node) {
 	p.t.Helper()
@@ -146,14 +151,13 @@ func (p *filledPair) requireKeptBlocks(data []byte) {
 	p.t.Helper()
 	var kept []byte
 	for _, node := range pairtest.Nodes {
-		kept = append(kept, readFile(p.t, p.GetImagePath(node, "vm00"))...)
-		err := filepath.WalkDir(p.GetPath(node, "metadata/quarantine"), func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && !entry.IsDir() {
+		for _, pattern := range []string{"volumes/*", "metadata/quarantine/*"} {
+			paths, err := filepath.Glob(p.GetPath(node, pattern))
+			require.NoError(p.t, err)
+			for _, path := range paths {
 				kept = append(kept, readFile(p.t, path)...)
 			}
-			return err
-		})
-		require.True(p.t, err == nil || os.IsNotExist(err), "%v", err)
+		}
 	}
 	for index := range len(data) / block.Size {
 		require.True(p.t, bytes.Contains(kept, getBlock(data, index)), "no file holds the block %.32q", getBlock(data, index))

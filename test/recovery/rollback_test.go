@@ -3,6 +3,7 @@ package recovery
 import (
 	"os"
 	"path/filepath"
+	"strconv"
 	"syscall"
 	"testing"
 
@@ -73,4 +74,81 @@ func TestWritesOfSurvivorWithRolledBackMetadataAreKept(t *testing.T) {
 			})
 		})
 	}
+}
+
+// recoverWithOperator starts both nodes. If neither serves, the operator keeps promoted, and lets its peer rejoin.
+func (p *filledPair) recoverWithOperator(promoted membership.Node) {
+	p.t.Helper()
+	p.StartNodes(pairtest.Nodes...)
+	if !pollUntil(refusalDuration, func() bool { return p.GetStatus(nodeA).Serving || p.GetStatus(nodeB).Serving }) {
+		p.StopNodes(syscall.SIGTERM, promoted.Peer())
+		p.promote(promoted)
+		p.rejoin(promoted.Peer())
+	}
+	require.Contains(p.t, []int{0, 1}, p.StartCommand(p.AwaitProven(), "verify", "run").AwaitExitCode())
+}
+
+func TestWritesOfSurvivorWithoutMetadataAreKept(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []string{"metadata", "metadata/volumes"} {
+		t.Run(filepath.Base(lost), func(t *testing.T) {
+			p := startMarkedPair(t)
+			p.degrade()
+			degraded := writeVersion(p.Pair, nodeA, firstOldIndex, 200, "degraded")
+			neverWritten := writeVersion(p.Pair, nodeA, filledBlockCount+10, 10, "degraded")
+			p.StopNodes(syscall.SIGTERM, nodeA)
+			p.LosePower(*matrixSeed, nodeA)
+			runProgram(t, "rm", "-r", p.GetPath(nodeA, lost))
+			p.emptyWitness()
+			p.recoverWithOperator(nodeB)
+			p.requireKeptBlocks(degraded)
+			p.requireKeptBlocks(neverWritten)
+		})
+	}
+}
+
+func TestVolumeChangesOfSurvivorWithRolledBackMetadataLoseNoBytes(t *testing.T) {
+	p := startMarkedPair(t)
+	p.KillNodes(pairtest.Nodes...)
+	restore := p.backUpMetadata(nodeA)
+	p.StartNodes(nodeA)
+	p.AwaitDegraded(nodeA)
+	p.RunCommand(nodeA, 0, "volume", "resize", "vm00", "--size", strconv.Itoa(2*smallVolumeSize))
+	grown := writeVersion(p.Pair, nodeA, smallVolumeSize/block.Size+5, 10, "grown")
+	p.RunCommand(nodeA, 0, "volume", "create", "vm01", "--size", strconv.Itoa(smallVolumeSize), "--sparse")
+	created := generateBlocks("vm01", 0, 10, "created")
+	p.WriteVolume(nodeA, "vm01", 0, created)
+	p.StopNodes(syscall.SIGTERM, nodeA)
+	p.LosePower(*matrixSeed, nodeA)
+	restore()
+	p.emptyWitness()
+
+	p.recoverWithOperator(nodeB)
+	p.requireKeptBlocks(grown)
+	p.requireKeptBlocks(created)
+	// The operator creates the forgotten volume again, which may be refused.
+	p.StartCommand(p.AwaitProven(), "volume", "create", "vm01", "--size", strconv.Itoa(smallVolumeSize), "--sparse").AwaitExitCode()
+	p.requireKeptBlocks(created)
+}
+
+func TestWritesSurviveRollbackOfBothNodesMetadata(t *testing.T) {
+	p := startMarkedPair(t)
+	p.KillNodes(pairtest.Nodes...)
+	restores := []func(){p.backUpMetadata(nodeA), p.backUpMetadata(nodeB)}
+	p.StartNodes(pairtest.Nodes...)
+	p.MakePrimary(nodeA)
+	mirrored := writeVersion(p.Pair, nodeA, firstOldIndex, 200, "mirrored")
+	p.MakePrimary(nodeB)
+	p.StopNodes(syscall.SIGTERM, nodeA)
+	p.AwaitDegraded(nodeB)
+	degraded := writeVersion(p.Pair, nodeB, firstOldIndex+100, 200, "degraded")
+	p.StopNodes(syscall.SIGTERM, nodeB)
+	p.LosePower(*matrixSeed, pairtest.Nodes...)
+	for _, restore := range restores {
+		restore()
+	}
+	p.emptyWitness()
+	p.recoverWithOperator(nodeA)
+	p.requireKeptBlocks(mirrored[:100*block.Size])
+	p.requireKeptBlocks(degraded)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/block"
+	"twindisk/internal/guest/client"
 	"twindisk/internal/membership"
 	"twindisk/test/pairtest"
 )
@@ -47,6 +48,7 @@ func TestDamageNeverReplacesUnreadableCopyAfterOutage(t *testing.T) {
 			p.cutPower(pairtest.Nodes...)
 			p.StartNodes(pairtest.Nodes...)
 		},
+		"roles are exchanged":         func(p *filledPair, _ membership.Node) { p.MakePrimary(nodeB) },
 		"unreadable node is excluded": func(p *filledPair, unreadable membership.Node) { p.excludeAndRestart(unreadable) },
 		"damaged node is excluded":    func(p *filledPair, unreadable membership.Node) { p.excludeAndRestart(unreadable.Peer()) },
 	} {
@@ -163,4 +165,57 @@ func TestExcludedCopyNeverReplacesUnreadableDegradedWrite(t *testing.T) {
 			p.requireBlocks(0, 0)
 		})
 	}
+}
+
+func TestRejoinNeverReplacesUnreadableCopyByDamage(t *testing.T) {
+	p := startMarkedPair(t)
+	p.cutPower(pairtest.Nodes...)
+	p.replaceOldBlocks("damage", nodeA)
+	p.StartNodes(nodeA)
+	p.promote(nodeA)
+	p.makeOldBlocksUnreadable(nodeB)
+	p.rejoin(nodeB)
+	p.requireOldBlocksFail(nodeA)
+	p.requireOldBlocksInImage(nodeB, "cold")
+	p.setDiskFault(nodeB, "")
+	p.waitUntilHealthy()
+	p.requireBlocks(0, 0)
+}
+
+func TestUndecidedBlockLeaksThroughNoOtherRequest(t *testing.T) {
+	t.Parallel()
+	for name, isAlone := range map[string]bool{"in sync": false, "alone": true} {
+		t.Run(name, func(t *testing.T) {
+			p := startWithUnreadableCopy(t, nodeB, "cold", "damage")
+			if isAlone {
+				p.degrade()
+			}
+			p.RunCommand(nodeA, 0, "volume", "snapshot", "create", "vm00", "backup")
+			disk := p.OpenDisk(nodeA, "vm00")
+			require.Error(t, disk.Write(t.Context(), firstOldIndex*block.Size, make([]byte, block.SectorSize)), "a partial write merged the damage")
+			disk.Close()
+			// This write makes the snapshot copy the block.
+			p.writeBlocks(firstOldIndex+1, 1, "after the snapshot")
+			for _, index := range oldIndexes {
+				data, err := p.readSnapshot("vm00@backup", index)
+				require.Error(t, err, "the snapshot returns %.32q for block %d", data, index)
+			}
+			p.setDiskFault(nodeB, "")
+			if isAlone {
+				p.StartNodes(nodeB)
+			}
+			p.RequireContent(p.AwaitInSync(), "vm00", 0, p.expected)
+		})
+	}
+}
+
+// readSnapshot also returns an error if the snapshot has become invalid.
+func (p *filledPair) readSnapshot(name string, index int) ([]byte, error) {
+	disk, err := client.Open(client.NodeTarget(client.NBD, p.GetPath(nodeA, ""), name), client.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer disk.Close()
+	data := make([]byte, block.Size)
+	return data, disk.Read(p.t.Context(), int64(index)*block.Size, data)
 }
