@@ -26,9 +26,9 @@ func newNodeCommand() *cobra.Command {
 		if err := checkNodeFiles(local.config); err != nil {
 			return err
 		}
-		return printResult(cmd, map[string]bool{"valid": true}, "The configuration, the certificates and the hook programs are valid.")
+		return printResult(cmd, map[string]bool{"valid": true}, "The configuration, the certificates, the images and the hook programs are valid.")
 	})
-	cmd.Flags().BoolVar(&check, "check", false, "start nothing; check that this user can use the configuration, the certificates and the hook programs")
+	cmd.Flags().BoolVar(&check, "check", false, "start nothing; check that this user can use the configuration, the certificates, the images and the hook programs")
 	return cmd
 }
 
@@ -41,5 +41,5 @@ func checkNodeFiles(settings *config.Node) error {
 	if err != nil {
 		err = fmt.Errorf("witness.tls: %w", err)
 	}
-	return errors.Join(err, hooks.CheckPrograms(settings))
+	return errors.Join(err, hooks.CheckPrograms(settings), node.CheckStorage(settings))
 }

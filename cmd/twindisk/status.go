@@ -38,13 +38,13 @@ func newStatusCommand() *cobra.Command {
 		return err
 	})
 	cmd.Flags().BoolVar(&watch, "watch", false, "refresh every second; with --json, print one object a line")
-	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 if the pair cannot fail over, or has a problem, an unchecked image or an unrepaired divergence")
+	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 if the pair cannot fail over, or has a problem, an unchecked image, a deferred comparison or an unrepaired divergence")
 	cmd.MarkFlagsMutuallyExclusive("watch", "check")
 	return cmd
 }
 
 func isHealthy(status admin.Status) bool {
-	return status.CanFailOver && len(status.Problems) == 0 && len(status.Unchecked) == 0 && status.UnrepairedDivergences == 0
+	return status.CanFailOver && len(status.Problems) == 0 && !status.IsChecking() && status.UnrepairedDivergences == 0
 }
 
 func newAcknowledgeCommand() *cobra.Command {
@@ -128,6 +128,9 @@ func printStatus(cmd *cobra.Command, status admin.Status) error {
 	for _, images := range status.Unchecked {
 		fmt.Fprintf(table, "Unchecked:\t%d images on node %s; %s of %s checked, including holes; keep both nodes running\n",
 			images.VolumeCount, images.Node, formatBytes(images.DoneBytes), formatBytes(images.TotalBytes))
+	}
+	if status.DeferredVolumeCount > 0 {
+		fmt.Fprintf(table, "Deferred:\t%d volumes have blocks that await a comparison; keep both nodes running\n", status.DeferredVolumeCount)
 	}
 	var totalSize int64
 	var attachedCount int

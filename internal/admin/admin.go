@@ -62,6 +62,8 @@ type Status struct {
 	Verify     VerifyStatus `json:"verify"`
 	// Unchecked has an element for each of this node and a connected peer that has unchecked images.
 	Unchecked []UncheckedImages `json:"unchecked"`
+	// DeferredVolumeCount counts the volumes with marked regions or unreadable blocks that await a comparison in the background.
+	DeferredVolumeCount int `json:"deferred_volume_count"`
 	// Divergences counts the stored reports, and UnrepairedDivergences those that are not settled.
 	Divergences           int `json:"divergence_count"`
 	UnrepairedDivergences int `json:"unrepaired_divergence_count"`
@@ -74,6 +76,9 @@ type Status struct {
 	Volumes                   []Volume   `json:"volumes"`
 	Snapshots                 []Snapshot `json:"snapshots"`
 }
+
+// IsChecking reports that some blocks may have only one good copy until a background scan has read them.
+func (s Status) IsChecking() bool { return len(s.Unchecked) > 0 || s.DeferredVolumeCount > 0 }
 
 // ResyncStatus describes the running resync, or else the last one.
 type ResyncStatus struct {

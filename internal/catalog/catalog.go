@@ -7,6 +7,8 @@
 //	converge.go   create and resize local volumes
 //	deletion.go   delete local volumes
 //	image.go      find each image by its identity, and refuse a foreign one
+//	image_read.go show the progress of reading such an image
+//	access.go     check the images without opening them
 //	space.go      refuse a thick volume that does not fit
 //
 // Three invariants protect data. Only a tombstone deletes a volume. A volume's files exist before the stored
@@ -19,6 +21,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"sync/atomic"
 
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
@@ -65,8 +68,10 @@ type Volume interface {
 	AllocateImage(t *task.Task) error
 	// OpenReplica loads the metadata of a volume of size bytes. It never writes the image.
 	OpenReplica(t *task.Task, size int64) error
-	// CompareImage follows OpenReplica, and reads the image up to its first mismatch.
-	CompareImage(t *task.Task) ImageMatch
+	// IsOffline reports that the image could not be opened, and that the node runs without it.
+	IsOffline() bool
+	// CompareImage follows OpenReplica, and reads the image up to its first mismatch. It stores its position in doneBytes.
+	CompareImage(t *task.Task, doneBytes *atomic.Int64) ImageMatch
 	// CompareNewestWrites follows OpenReplica, and says whether the image holds most of the volume's newest writes.
 	CompareNewestWrites(t *task.Task) ImageMatch
 	// RecoverReplica follows OpenReplica once the image is accepted. isReplaced means that it is not the one that the metadata describes.
@@ -94,6 +99,8 @@ type Owner interface {
 	FinishChange(t *task.Task) error
 	// CheckVolumeHealth follows the opening or creation of volumes that guests may have used, before the catalog becomes trusted.
 	CheckVolumeHealth(t *task.Task)
+	// HandleSlowRead is repeated while the opening of a volume waits for the read of a whole image.
+	HandleSlowRead()
 	// HandleDeletion precedes the removal of a deleted volume's files.
 	HandleDeletion(entry Entry)
 }
@@ -128,6 +135,7 @@ type Catalog struct {
 	abandoned map[uint64]Entry
 	// isSoleReplica means that the witness record does not list the peer, so no resync could repair a wrong image.
 	isSoleReplica bool
+	reads         []*imageRead
 }
 
 // New returns a catalog that is usable after Load.
@@ -162,12 +170,15 @@ func (c *Catalog) ListVolumeIDs() (ids []uint64) {
 func (c *Catalog) IsTrusted() bool { return c.distrust == nil }
 
 // ListProblems returns what keeps the node from serving.
-func (c *Catalog) ListProblems() []string {
-	if c.IsTrusted() {
-		return nil
+func (c *Catalog) ListProblems() (problems []string) {
+	for _, read := range c.reads {
+		problems = append(problems, read.describe())
 	}
-	return []string{fmt.Sprintf("the volume catalog is unusable (%v): start the peer, which supplies it, or restore %s and restart; "+
-		"`twindisk promote --force` accepts it as it is", c.distrust, c.getFilePath())}
+	if c.IsTrusted() {
+		return problems
+	}
+	return append(problems, fmt.Sprintf("the volume catalog is unusable (%v): start the peer, which supplies it, or restore %s and restart; "+
+		"`twindisk promote --force` accepts it as it is", c.distrust, c.getFilePath()))
 }
 
 func (c *Catalog) getFilePath() string { return filepath.Join(c.MetadataDirectory, "catalog") }

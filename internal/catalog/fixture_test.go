@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -219,6 +220,7 @@ func (n *node) GetTerm() uint64                      { return n.term }
 func (n *node) GetConnection() *peer.Connection      { return n.Connection() }
 func (n *node) FinishChange(t *task.Task) error      { return n.StoreSuperblock(t) }
 func (n *node) CheckVolumeHealth(*task.Task)         {}
+func (n *node) HandleSlowRead()                      {}
 func (n *node) HandleDeletion(Entry)                 {}
 
 func (n *node) StoreSuperblock(t *task.Task) error {
@@ -264,9 +266,11 @@ func (v *fakeVolume) OpenReplica(t *task.Task, size int64) error {
 	return nil
 }
 
-func (v *fakeVolume) CompareNewestWrites(t *task.Task) ImageMatch { return v.CompareImage(t) }
+func (v *fakeVolume) CompareNewestWrites(t *task.Task) ImageMatch { return v.CompareImage(t, nil) }
 
-func (v *fakeVolume) CompareImage(*task.Task) ImageMatch {
+func (v *fakeVolume) IsOffline() bool { return false }
+
+func (v *fakeVolume) CompareImage(*task.Task, *atomic.Int64) ImageMatch {
 	switch expected := v.node.readText(getStatePath(v.entry.ID)); expected {
 	case "":
 		return ImageUnproven

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
@@ -181,7 +183,7 @@ func (c *Catalog) inspectImage(t *task.Task, entry Entry, image Image, needsCont
 
 // decideOpen accepts or refuses the unrecognized image of a volume that has metadata. isReplaced
 // means that the node needs its peer. Any other accepted image is only unchecked.
-func (k imageCheck) decideOpen(t *task.Task, volume Volume, isShort bool) (isReplaced bool, err error) {
+func (c *Catalog) decideOpen(t *task.Task, k imageCheck, volume *openedVolume, isShort bool) (isReplaced bool, err error) {
 	if !k.IsNamed || faultpoint.IsActive("accept-foreign-device") {
 		// The data directory's files are the node's to overwrite.
 		return (isShort || volume.CompareNewestWrites(t) == ImageDiffers) && !faultpoint.IsActive("trust-replaced-image"), nil
@@ -191,7 +193,7 @@ func (k imageCheck) decideOpen(t *task.Task, volume Volume, isShort bool) (isRep
 	}
 	match := ImageDiffers
 	if !isShort {
-		match = volume.CompareImage(t)
+		c.watchRead(k.Path, volume.entry.Size, func(doneBytes *atomic.Int64) { match = volume.CompareImage(t, doneBytes) })
 	}
 	switch {
 	case match == ImageMatches, match == ImageEmpty && k.isBlank: // It is a copy of the image.
@@ -273,28 +275,33 @@ func (c *Catalog) readImage(t *task.Task, path string, read func(file store.File
 
 // isBlank reports whether the image at path holds only zeros. It stops at the first other byte.
 func (c *Catalog) isBlank(t *task.Task, path string) (isBlank bool, err error) {
-	err = c.readImage(t, path, func(file store.File, size int64) error {
-		var buffer []byte
-		end := (size + block.Size - 1) / block.Size * block.Size
-		for offset := int64(0); offset < end; {
-			list := store.Op{Kind: store.ListExtents, Offset: offset, Length: end - offset}
-			if err := metadata.RunOp(t, file, &list); err != nil {
-				return err
-			}
-			if len(list.Extents) == 0 {
-				break
-			}
-			if buffer == nil {
-				buffer = bufferpool.AllocateAligned(blankCheckStep)
-			}
-			data := buffer[:min(blankCheckStep, list.Extents[0].Length)]
-			if err := metadata.RunOp(t, file, &store.Op{Kind: store.Read, Offset: list.Extents[0].Offset, Data: data}); err != nil || slices.Max(data) != 0 {
-				return err
-			}
-			offset = list.Extents[0].Offset + int64(len(data))
-		}
-		isBlank = true
-		return nil
+	err = c.readImage(t, path, func(file store.File, size int64) (err error) {
+		c.watchRead(path, size, func(doneBytes *atomic.Int64) { isBlank, err = holdsOnlyZeros(t, file, size, doneBytes) })
+		return err
 	})
 	return isBlank, err
+}
+
+func holdsOnlyZeros(t *task.Task, file store.File, size int64, doneBytes *atomic.Int64) (bool, error) {
+	var buffer, zeros []byte
+	end := (size + block.Size - 1) / block.Size * block.Size
+	for offset := int64(0); offset < end; doneBytes.Store(offset) {
+		list := store.Op{Kind: store.ListExtents, Offset: offset, Length: end - offset}
+		if err := metadata.RunOp(t, file, &list); err != nil {
+			return false, err
+		}
+		if len(list.Extents) == 0 {
+			break
+		}
+		if buffer == nil {
+			buffer, zeros = bufferpool.AllocateAligned(blankCheckStep), make([]byte, blankCheckStep)
+		}
+		data := buffer[:min(blankCheckStep, list.Extents[0].Length)]
+		err := metadata.RunOp(t, file, &store.Op{Kind: store.Read, Offset: list.Extents[0].Offset, Data: data})
+		if err != nil || !bytes.Equal(data, zeros[:len(data)]) {
+			return false, err
+		}
+		offset = list.Extents[0].Offset + int64(len(data))
+	}
+	return true, nil
 }

@@ -144,10 +144,10 @@ func (c *Catalog) openVolume(t *task.Task, entry Entry, image Image, mayHaveGrow
 			v.entry.Size = imageSize / block.Size * block.Size
 			v.entry.ReadySize = v.entry.Size
 		}
-		if err := v.OpenReplica(t, v.entry.Size); err != nil || check.isRecognized() {
+		if err := v.OpenReplica(t, v.entry.Size); err != nil || v.IsOffline() || check.isRecognized() {
 			return err
 		}
-		v.isReplaced, err = check.decideOpen(t, v, imageSize < entry.Size)
+		v.isReplaced, err = c.decideOpen(t, check, v, imageSize < entry.Size)
 		return err
 	})
 }
@@ -159,7 +159,7 @@ func (c *Catalog) loadVolume(t *task.Task, entry Entry, image Image, load func(v
 		return nil, fmt.Errorf("volume %s: %w", entry.Name, err)
 	}
 	v := &openedVolume{Volume: volume, entry: entry, image: image}
-	if !image.exists {
+	if !image.exists && !v.IsOffline() {
 		v.image.Info, err = c.statFile(t, image.Path)
 	}
 	if err == nil {
@@ -168,7 +168,9 @@ func (c *Catalog) loadVolume(t *task.Task, entry Entry, image Image, load func(v
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("volume %s: %w", entry.Name, err), volume.CloseReplica(t))
 	}
-	v.entry.Identities[c.Self] = v.image.GetImageIdentity()
+	if !v.IsOffline() {
+		v.entry.Identities[c.Self] = v.image.GetImageIdentity()
+	}
 	return v, nil
 }
 

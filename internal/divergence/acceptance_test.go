@@ -29,3 +29,12 @@ func TestAcceptanceEndsEarlierReportAndIsNeverRepaired(t *testing.T) {
 		}
 	}
 }
+
+func TestReportsWithCausesOfEarlierReleasesStayValid(t *testing.T) {
+	var set Set
+	for index, cause := range []Cause{"unclean-restart", "old-disk"} {
+		set.Add(Report{Volume: "vm", Offset: int64(index) * block.Size, Length: block.Size, Cause: cause, Repaired: true})
+		require.Equal(t, cause, set.List()[index].Cause)
+	}
+	require.Zero(t, set.unrepairedCount)
+}

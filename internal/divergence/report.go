@@ -10,7 +10,7 @@ import (
 // Cause says how a divergence was recognized.
 type Cause string
 
-// The causes of a Report.
+// The causes of a Report. One that an earlier release has stored may have another, such as "unclean-restart" or "old-disk".
 const (
 	// ChecksumMismatch: a copy does not match the checksum of the latest write.
 	ChecksumMismatch Cause = "checksum-mismatch"
@@ -22,12 +22,8 @@ const (
 	Undecided Cause = "undecided"
 	// NoGoodCopy: no reachable copy matches the checksum of the latest write.
 	NoGoodCopy Cause = "no-good-copy"
-	// UncleanRestart: the copies differed in a region that was being written when both nodes stopped.
-	UncleanRestart Cause = "unclean-restart"
 	// Unverified: no copy matched a checksum, and one was accepted because an interrupted write may explain it.
 	Unverified Cause = "unverified"
-	// OldDisk: a node returned with an earlier state of its disk.
-	OldDisk Cause = "old-disk"
 	// AcceptedLoss: no copy was good, and an operator has made one readable.
 	AcceptedLoss Cause = "accepted-loss"
 	// ForcedPromotion: a node may hold writes that its forcibly promoted peer lacks.

@@ -139,6 +139,9 @@ func (p *Pair) assessSummary(summary *witness.Summary) {
 	if summary.UnrepairedDivergences > 0 {
 		p.addProblem(Diverged, fmt.Sprintf("unrepaired divergences: %d", summary.UnrepairedDivergences))
 	}
+	if summary.IsChecking {
+		p.addProblem(Warning, "the images are being checked: keep both nodes running")
+	}
 	if summary.VerifyOverdue {
 		p.addProblem(Warning, "verify is overdue")
 	}

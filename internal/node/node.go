@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
@@ -44,6 +45,8 @@ const (
 	statusCheckInterval = 500 * time.Millisecond
 )
 
+var errStartAbandoned = errors.New("the node was stopped during its start")
+
 // node holds what Run has opened.
 type node struct {
 	config   *config.Node
@@ -70,6 +73,9 @@ func Run(ctx context.Context, settings *config.Node) error {
 		go n.publishStatus(ctx)
 		<-ctx.Done()
 		err = n.stop()
+	} else if errors.Is(err, errStartAbandoned) {
+		logger.Info(err.Error())
+		err = nil
 	}
 	for _, closer := range slices.Backward(n.closers) {
 		err = errors.Join(err, closer())
@@ -96,13 +102,44 @@ func (n *node) start(ctx context.Context) error {
 	options.GetCertificateExpiry = certificates.ownExpiry.Load
 	space := &spaceMonitor{}
 	options.Host = host{n.frontend.hooks, space}
+	slowStart := make(chan struct{})
+	options.OnSlowStart = sync.OnceFunc(func() { close(slowStart) })
 	n.service = &service{space: space, pair: pair.New(options), frontend: n.frontend, certificates: certificates}
-	if err := n.service.run(context.Background(), n.service.pair.Start); err != nil {
+	if err := n.startPair(ctx, slowStart); err != nil {
 		return err
 	}
 	go n.watchRevocations(ctx, revoked)
 	go space.run(ctx, n.config, n.service.GetStatus)
 	n.frontend.hooks.StartChecks(n.frontend.listPoweredOffVolumes)
+	return nil
+}
+
+// startPair also opens the operator's interfaces. If slowStart is closed first, they show the progress
+// of the start, systemd sees the node as ready, and the end of ctx abandons the start.
+func (n *node) startPair(ctx context.Context, slowStart <-chan struct{}) error {
+	result := make(chan error, 1)
+	go func() { result <- n.service.run(context.Background(), n.service.pair.Start) }()
+	select {
+	case err := <-result:
+		if err != nil {
+			return err
+		}
+		return n.listenForOperator()
+	case <-slowStart:
+	}
+	if err := n.listenForOperator(); err != nil {
+		return err
+	}
+	_, _ = daemon.SdNotify(false, daemon.SdNotifyReady)
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return errStartAbandoned
+	}
+}
+
+func (n *node) listenForOperator() error {
 	server, err := control.Listen(n.config.ControlSocketPath(), n.service)
 	if err != nil {
 		return err
@@ -137,8 +174,14 @@ func (n *node) claimDirectories(ctx context.Context) error {
 		}
 		n.closers = append(n.closers, lock.Unlock)
 	}
+	// A full run directory must not stop a restart, whose other files exist already.
+	if err := renameio.WriteFile(settings.PIDPath(), []byte(strconv.Itoa(os.Getpid())+"\n"), 0o644); err != nil {
+		n.logger.Error("cannot write the PID file", "error", err)
+		_ = os.Remove(settings.PIDPath()) // After a crash, it names another process.
+		return nil
+	}
 	n.closers = append(n.closers, func() error { return os.Remove(settings.PIDPath()) })
-	return renameio.WriteFile(settings.PIDPath(), []byte(strconv.Itoa(os.Getpid())+"\n"), 0o644)
+	return nil
 }
 
 func (n *node) openEnvironment() (options pair.Options, err error) {
@@ -174,7 +217,7 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 	if err = disk.PrepareMetadataDirectory(settings.MetadataDirectory()); err != nil {
 		return options, err
 	}
-	options.Files = wrapFileSystem(options.Files, settings)
+	options.Files, options.ReserveSpace = wrapFileSystem(options.Files, settings), disk.ReserveSpace
 	if options.Network, err = n.listenForPeer(); err != nil {
 		return options, err
 	}
@@ -215,7 +258,8 @@ func (n *node) publishStatus(ctx context.Context) {
 	for ; ctx.Err() == nil; time.Sleep(statusCheckInterval) {
 		status, err := n.service.GetStatus(ctx)
 		hasChanged := status.State != published.State || status.Term != published.Term || status.CanFailOver != published.CanFailOver ||
-			status.WitnessReachable != published.WitnessReachable || status.HasVMProblem != published.HasVMProblem
+			status.WitnessReachable != published.WitnessReachable || status.HasVMProblem != published.HasVMProblem ||
+			status.IsChecking() != published.IsChecking()
 		// The control plane reports an unreachable witness.
 		if err == nil && (hasChanged || time.Since(publishedAt) > witness.StatusInterval) && n.witness.PublishStatus(status) == nil {
 			published, publishedAt = status, time.Now()

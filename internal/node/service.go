@@ -64,7 +64,7 @@ func (s *service) GetStatus(ctx context.Context) (admin.Status, error) {
 	})
 	slices.SortFunc(status.Volumes, func(a, b admin.Volume) int { return strings.Compare(a.Name, b.Name) })
 	s.frontend.fillStatus(&status)
-	s.space.fillVolumes(status.Volumes)
+	s.space.fillStatus(&status)
 	status.Version = version.Get()
 	return status, err
 }

@@ -1,7 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
 	"sync"
 	"time"
 
@@ -9,6 +13,7 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/config"
+	"twindisk/internal/store"
 )
 
 const spaceInterval = time.Second
@@ -19,6 +24,8 @@ type spaceMonitor struct {
 	space admin.Space
 	// allocatedBytes holds the space of each image that is a regular file, by volume ID.
 	allocatedBytes map[uint64]int64
+	// restartErr is what the next start would lack.
+	restartErr error
 }
 
 // run returns when ctx ends.
@@ -26,6 +33,7 @@ func (m *spaceMonitor) run(ctx context.Context, settings *config.Node, getStatus
 	for delay := time.Duration(0); sleep(ctx, delay); delay = spaceInterval {
 		if status, err := getStatus(ctx); err == nil {
 			m.measure(settings, status.Volumes)
+			m.checkRestart(settings, status.Volumes)
 		}
 	}
 }
@@ -39,11 +47,7 @@ func (m *spaceMonitor) measure(settings *config.Node, volumes []admin.Volume) {
 	space := admin.Space{TotalBytes: int64(fileSystem.Blocks) * fileSystem.Bsize, FreeBytes: int64(fileSystem.Bavail) * fileSystem.Bsize}
 	allocatedBytes := map[uint64]int64{}
 	for _, volume := range volumes {
-		path := volume.Paths[settings.Node]
-		if path == "" {
-			path = settings.ImagePath(volume.Name)
-		}
-		if unix.Stat(path, &image) != nil || image.Mode&unix.S_IFMT != unix.S_IFREG {
+		if unix.Stat(getImagePath(settings, volume), &image) != nil || image.Mode&unix.S_IFMT != unix.S_IFREG {
 			continue
 		}
 		size := image.Blocks * 512
@@ -57,16 +61,36 @@ func (m *spaceMonitor) measure(settings *config.Node, volumes []admin.Volume) {
 	m.space, m.allocatedBytes = space, allocatedBytes
 }
 
+func (m *spaceMonitor) checkRestart(settings *config.Node, volumes []admin.Volume) {
+	err := checkRunDirectory(settings)
+	for _, volume := range volumes {
+		// The pair itself reports an image that is missing.
+		if accessErr := store.CheckAccess(getImagePath(settings, volume)); err == nil && !errors.Is(accessErr, fs.ErrNotExist) {
+			err = accessErr
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.restartErr = err
+}
+
+func getImagePath(settings *config.Node, volume admin.Volume) string {
+	return cmp.Or(volume.Paths[settings.Node], settings.ImagePath(volume.Name))
+}
+
 func (m *spaceMonitor) getSpace() admin.Space {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.space
 }
 
-func (m *spaceMonitor) fillVolumes(volumes []admin.Volume) {
+func (m *spaceMonitor) fillStatus(status *admin.Status) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for index := range volumes {
-		volumes[index].AllocatedBytes = m.allocatedBytes[volumes[index].ID]
+	for index := range status.Volumes {
+		status.Volumes[index].AllocatedBytes = m.allocatedBytes[status.Volumes[index].ID]
+	}
+	if m.restartErr != nil {
+		status.Problems = append(status.Problems, fmt.Sprintf("a restart of this node would not succeed in full (%v): correct that first", m.restartErr))
 	}
 }

@@ -43,6 +43,16 @@ func (o catalogOwner) CheckVolumeHealth(t *task.Task) {
 	o.pair.step()
 }
 
+// HandleSlowRead lets the peer take over from a node whose start may take hours.
+func (o catalogOwner) HandleSlowRead() {
+	if p := o.pair; p.isStarting() {
+		p.endQuickStart()
+		if p.options.OnSlowStart != nil {
+			p.options.OnSlowStart()
+		}
+	}
+}
+
 // HandleDeletion resolves the volume's reports, whose ranges no scan will ever find equal.
 func (o catalogOwner) HandleDeletion(entry catalog.Entry) {
 	o.pair.removeTail(entry.ID)

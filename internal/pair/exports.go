@@ -36,7 +36,7 @@ func (p *Pair) updateExports() {
 
 func (p *Pair) listExports() (exports []export.Volume) {
 	for _, v := range p.volumes {
-		if v.entry.ReadySize > 0 {
+		if v.isAvailable() {
 			v.SetGuestSize(v.entry.ReadySize)
 			exports = append(exports, export.Volume{
 				ID: v.entry.ID, Name: v.entry.Name, IsNameReused: v.entry.IsNameReused, Executor: v.Executor, Device: v.Volume, Size: v.entry.ReadySize,
@@ -49,7 +49,7 @@ func (p *Pair) listExports() (exports []export.Volume) {
 
 func (p *Pair) matchesReadyVolumes(exports []export.Volume) bool {
 	for _, v := range p.volumes {
-		if v.entry.ReadySize == 0 {
+		if !v.isAvailable() {
 			continue
 		}
 		if len(exports) == 0 || exports[0].Device != block.Device(v.Volume) || exports[0].Size != v.entry.ReadySize || exports[0].Limits != v.entry.Limits {

@@ -112,7 +112,13 @@ func (p *Pair) runRetries(t *task.Task) {
 func (p *Pair) runDeferredComparisons(t *task.Task) {
 	for p.sleep(t, checkpointInterval) {
 		s, volumes := p.session, slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return !v.hasDeferred })
-		if len(volumes) == 0 || !p.policy.Serve || !p.machine.IsInSync() {
+		if len(volumes) == 0 || !p.machine.IsInSync() {
+			continue
+		}
+		// The check of an image compares its deferred blocks too.
+		volumes = slices.DeleteFunc(volumes, func(v *volume) bool { return p.imageChecker.IsPending(v.entry.ID) || !v.isAvailable() })
+		if len(volumes) == 0 || !p.policy.Serve {
+			p.countUnsynced(t)
 			continue
 		}
 		spec := scan.Spec{Selection: scan.DeferredBlocks, Job: replication.Job{Seed: p.options.Random.Uint64()}}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"twindisk/internal/envelope"
@@ -23,8 +24,11 @@ const (
 
 // Start loads the node's state, opens its volumes and begins to look for the peer.
 func (p *Pair) Start(t *task.Task) error {
-	stopAnnouncing := p.connector.AnnounceProgress(t)
-	defer stopAnnouncing()
+	p.endQuickStart = sync.OnceFunc(p.connector.AnnounceProgress(t))
+	defer func() {
+		p.endQuickStart()
+		p.endQuickStart = nil
+	}()
 	if err := p.loadMetadata(t); err != nil {
 		return err
 	}
@@ -59,6 +63,8 @@ func (p *Pair) Start(t *task.Task) error {
 	p.tick()
 	return nil
 }
+
+func (p *Pair) isStarting() bool { return p.endQuickStart != nil }
 
 func (p *Pair) startMembership(t *task.Task) error {
 	options := &p.options

@@ -20,6 +20,8 @@ const (
 	confirmationTimeout = time.Second
 )
 
+var errStarting = errors.New("this node is still starting: see `twindisk status`")
+
 var errNotServing = errors.New("this node is not serving: see `twindisk status`")
 
 // watchOperation reports the progress of statistics until stop. Any goroutine may call isCancelled.
@@ -95,6 +97,9 @@ func (p *Pair) handOver(t *task.Task, s *session) error {
 
 // ForcePromote makes this node the sole primary, on the operator's word that the peer is down.
 func (p *Pair) ForcePromote(t *task.Task) error {
+	if p.isStarting() {
+		return errStarting
+	}
 	if err := p.checkPeerIsDown(t); err != nil || p.policy.Serve {
 		return err
 	}
@@ -161,6 +166,9 @@ func (p *Pair) checkPeerIsDown(t *task.Task) error {
 
 // DiscardLocalWrites lets this node rejoin after its peer's forced promotion.
 func (p *Pair) DiscardLocalWrites(t *task.Task) error {
+	if p.isStarting() {
+		return errStarting
+	}
 	p.machine.DiscardLocalWrites()
 	return p.awaitStored(t)
 }

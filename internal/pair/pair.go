@@ -58,6 +58,10 @@ type Options struct {
 	Network    transport.Network
 	Witness    membership.Witness
 	Frontend   Frontend
+	// ReserveSpace, unless it is nil, is store.Disk.ReserveSpace.
+	ReserveSpace func(store.VolumeSpace) error
+	// OnSlowStart, unless it is nil, runs if Start must read a whole image. GetStatus works from then on. It must not block.
+	OnSlowStart func()
 	// Host may be nil.
 	Host Host
 	// GetCertificateExpiry, unless it is nil, supplies peer.Health.CertificateExpiry.
@@ -105,6 +109,8 @@ type Pair struct {
 	// changed is notified after every event.
 	changed  task.Condition
 	stopping bool
+	// endQuickStart is set while Start runs.
+	endQuickStart func()
 	// pausedTime is the total by which ticks have been late.
 	lastTick, pausedTime time.Duration
 	// exclusionCount counts the exclusions that have started to sync the volumes.

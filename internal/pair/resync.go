@@ -108,7 +108,7 @@ func (p *Pair) countUnsynced(t *task.Task) int64 {
 		var count int64
 		var hasDeferred bool
 		err := p.runOnVolume(t, v, func(*task.Task) error {
-			count, hasDeferred = v.CountUnsynced(), v.GetDeferred().Overlaps(v.GetBlocks())
+			count, hasDeferred = v.CountUnsynced(), v.HasDeferred()
 			return nil
 		})
 		v.unsyncedCount, v.hasDeferred = count, hasDeferred

@@ -37,17 +37,12 @@ func (p *Pair) GetStatus() admin.Status {
 	if status.Role == admin.Primary && s != nil && s.GetPeerHealth().LacksWitness {
 		status.Problems = append(status.Problems, "the secondary cannot reach the witness, so it could not take over: see its status")
 	}
-	for _, v := range p.volumes {
-		if v.isUnlinked {
-			status.Problems = append(status.Problems, fmt.Sprintf(
-				"%s was removed or replaced, and a restart loses its content: move it back, or restart this node once its peer is in sync", v.imagePath))
-		}
-	}
+	p.addVolumeFaults(&status)
 	status.Unchecked = p.imageChecker.GetProgress()
 	if status.State == admin.InSync {
 		status.Problems = append(status.Problems, p.imageChecker.ListProblems()...)
 	}
-	status.CanFailOver, status.Warnings = len(status.Problems) == 0, slices.Concat(p.settingWarnings, p.reporter.ListWarnings(), p.catalog.ListWarnings())
+	status.CanFailOver, status.Warnings = len(status.Problems) == 0, slices.Concat(status.Warnings, p.settingWarnings, p.reporter.ListWarnings(), p.catalog.ListWarnings())
 	status.Divergences, status.UnrepairedDivergences = p.reporter.CountReports()
 	if status.UnrepairedDivergences > 0 {
 		status.Problems = append(status.Problems, fmt.Sprintf(
@@ -62,6 +57,9 @@ func (p *Pair) GetStatus() admin.Status {
 		status.PoolSizeBytes += sizeBytes
 	}
 	for _, v := range p.volumes {
+		if v.hasDeferred {
+			status.DeferredVolumeCount++
+		}
 		status.Volumes = append(status.Volumes, admin.Volume{VolumeSpec: v.entry.VolumeSpec, ID: v.entry.ID, IsNameReused: v.entry.IsNameReused, ReadySize: v.entry.ReadySize, Limits: v.entry.Limits})
 	}
 	return status

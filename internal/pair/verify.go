@@ -53,7 +53,7 @@ func (n verifiedNode) GetState() verify.State {
 
 func (n verifiedNode) ListVolumes() (volumes []verify.Volume) {
 	for _, v := range n.pair.volumes {
-		if v.entry.ReadySize > 0 && !v.isClosing.Load() {
+		if v.isAvailable() && !v.isClosing.Load() {
 			volumes = append(volumes, v.describeForVerify())
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"twindisk/internal/admin"
 	"twindisk/internal/catalog"
@@ -29,6 +30,8 @@ func (o catalogOwner) OpenFiles(t *task.Task, entry catalog.Entry, image catalog
 	v := &volume{pair: p, entry: entry, imagePath: image.Path}
 	_, v.isInitialized = p.stored.LogOffsets[entry.ID]
 	v.Volume = replication.New(p.shared, p.shards[p.getShard(entry)], rand.New(rand.NewPCG(p.options.Random.Uint64(), entry.ID)), entry.ID, entry.Name, p.getPaths(entry.ID, image.Path))
+	// The VMs of a primary outlast its daemon, and a refusal to start would restart them all on the peer.
+	v.Replica.MayBeOffline = p.isStarting() && p.machine.IsPrimary() && entry.ReadySize > 0
 	v.Replica.IsThick = entry.Provisioning == admin.Thick
 	err = p.runOnVolume(t, v, func(t *task.Task) (err error) {
 		imageSize, err = v.Replica.OpenFiles(t, !image.IsNamed)
@@ -64,6 +67,10 @@ func (v *volume) CreateReplica(t *task.Task, size int64, content catalog.Content
 	if err != nil {
 		return err
 	}
+	v.pair.reserveSpace(t, v, size)
+	if v.spaceErr != nil && content != catalog.Outdated { // A resync copies whatever fits.
+		return fmt.Errorf("not enough space on node %s: %w", v.pair.options.Self, v.spaceErr)
+	}
 	v.isInitialized = true
 	return v.pair.watchImage(t, v)
 }
@@ -78,8 +85,8 @@ func (v *volume) OpenReplica(t *task.Task, size int64) error {
 	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Load(t, size, minOffset) })
 }
 
-func (v *volume) CompareImage(t *task.Task) catalog.ImageMatch {
-	return v.runComparison(t, v.Replica.CompareImage)
+func (v *volume) CompareImage(t *task.Task, doneBytes *atomic.Int64) catalog.ImageMatch {
+	return v.runComparison(t, func(t *task.Task) replica.ImageMatch { return v.Replica.CompareImage(t, doneBytes) })
 }
 
 func (v *volume) CompareNewestWrites(t *task.Task) catalog.ImageMatch {
@@ -103,11 +110,16 @@ func (v *volume) RecoverReplica(t *task.Task, isReplaced bool) error {
 	if err := v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Recover(t, isReplaced) }); err != nil {
 		return err
 	}
+	v.pair.reserveSpace(t, v, v.entry.Size)
 	return v.pair.watchImage(t, v)
 }
 
 func (v *volume) ResizeReplica(t *task.Task, size int64, isZeroed bool) error {
-	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Resize(t, size, isZeroed) })
+	if err := v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Resize(t, size, isZeroed) }); err != nil {
+		return err
+	}
+	v.pair.reserveSpace(t, v, size)
+	return nil
 }
 
 func (v *volume) Publish(entry catalog.Entry) {

@@ -37,6 +37,8 @@ type volume struct {
 	// imagePath is where the image was opened, and isUnlinked means that the path no longer leads to it.
 	imagePath  string
 	isUnlinked bool
+	// spaceErr is why the metadata may need more space than is reserved for it.
+	spaceErr error
 }
 
 // getOrigin returns the node whose image an unfinished adoption must keep, whichever
@@ -98,6 +100,7 @@ func (p *Pair) closeVolume(t *task.Task, v *volume) error {
 	t.WaitUntil(&p.changed, func() bool { return v.userCount == 0 })
 	err := t.Call(v.Scheduler, v.Close)
 	p.imageChecker.RemoveVolume(v.entry.ID)
+	p.releaseSpace(t, v)
 	if !v.isInitialized {
 		p.removeTail(v.entry.ID)
 	}

@@ -26,6 +26,8 @@ func (r *Replica) OpenFiles(t *task.Task, createImage bool) (imageSize int64, er
 		r.image = open(r.paths.Image, createImage)
 		if err == nil {
 			r.check.opened, _ = r.options.Files.Stat(r.paths.Image) // After an error, the image is unchecked.
+		} else if r.MayBeOffline {
+			r.image, r.offlineCause, err = offlineImage{r.Executor, err}, err, nil
 		}
 		for index, mirror := range []string{"", metadata.MirrorSuffix} {
 			r.tableFiles[index] = open(r.paths.MetadataPrefix+checksumsSuffix+mirror, true)
@@ -36,7 +38,7 @@ func (r *Replica) OpenFiles(t *task.Task, createImage bool) (imageSize int64, er
 		}
 		return err
 	})
-	if err != nil {
+	if err != nil || r.offlineCause != nil {
 		return 0, err
 	}
 	return r.getImageSize(t)

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -111,7 +112,7 @@ func (f *fixture) load(minOffset writelog.Offset) {
 
 func (f *fixture) compareImage() (match ImageMatch) {
 	f.requireSuccess(func(t *task.Task) error {
-		match = f.replica.CompareImage(t)
+		match = f.replica.CompareImage(t, new(atomic.Int64))
 		return nil
 	})
 	return match

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"twindisk/internal/block"
 	"twindisk/internal/blockset"
@@ -40,13 +41,14 @@ type imageComparison struct {
 	freeBuffers                  [][]byte
 }
 
-// CompareImage follows Load, and reads an image of full size up to its first mismatch. It writes nothing.
-func (r *Replica) CompareImage(t *task.Task) ImageMatch {
+// CompareImage follows Load, and reads an image of full size up to its first mismatch. It writes nothing,
+// and stores its position in doneBytes.
+func (r *Replica) CompareImage(t *task.Task, doneBytes *atomic.Int64) ImageMatch {
 	if r.loaded.loss != nil {
 		return ImageUnproven
 	}
 	c := &imageComparison{replica: r, recorded: r.state.collectRecords(func(*record) bool { return true })}
-	err := c.compareAll(t)
+	err := c.compareAll(t, doneBytes)
 	switch {
 	case errors.Is(err, errImageDiffers):
 		return ImageDiffers
@@ -58,7 +60,7 @@ func (r *Replica) CompareImage(t *task.Task) ImageMatch {
 	return ImageEmpty
 }
 
-func (c *imageComparison) compareAll(t *task.Task) error {
+func (c *imageComparison) compareAll(t *task.Task, doneBytes *atomic.Int64) error {
 	var chunks task.Group
 	for remaining := c.replica.GetBlocks(); remaining.Count > 0; {
 		dataMap, err := c.replica.MapData(t, remaining)
@@ -72,6 +74,7 @@ func (c *imageComparison) compareAll(t *task.Task) error {
 			if !chunks.Go(t, readParallelism, func(t *task.Task) error { return c.compareChunk(t, chunk) }) {
 				return chunks.Wait(t)
 			}
+			doneBytes.Store(chunk.First * block.Size)
 			run = data.FindRun(chunk.End(), 1)
 		}
 		remaining = rangeset.Between(mapped.End(), remaining.End())

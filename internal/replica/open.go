@@ -53,11 +53,14 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 			return err
 		}
 		r.loaded.loss, r.check.isUncheckedAtOpen = err, true
-		return nil
+		return r.offlineCause
 	} else if err != nil {
 		return err
 	}
 	r.checkCleanStop(stored)
+	if r.offlineCause != nil && !r.mayStayOffline() {
+		return r.offlineCause
+	}
 	return nil
 }
 

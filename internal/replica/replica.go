@@ -83,6 +83,8 @@ type Replica struct {
 	Stall store.StallMeter
 	// IsThick keeps the image allocated through discards, resyncs and repairs. It is set before use.
 	IsThick bool
+	// MayBeOffline lets OpenFiles succeed without the image, and Load if that has no unsynced write. It is set before use.
+	MayBeOffline bool
 	// HasChanged is set by each log entry. Any goroutine may read and clear it.
 	HasChanged atomic.Bool
 	// OnSyncFailure is called after a failed sync has set the failure. It may call ClearFailure.
@@ -111,6 +113,8 @@ type Replica struct {
 	// failure fails every write and sync until ClearFailure.
 	failure error
 	check   imageCheck
+	// offlineCause is why image is an offlineImage.
+	offlineCause error
 	// loaded is what Recover has yet to account for.
 	loaded loadResult
 	// taskCount counts the background tasks that Close waits for.

@@ -85,17 +85,13 @@ func (d *Disk) Open(path string, create bool, executor eventloop.Executor) (File
 			return nil, err
 		}
 	}
-	// Without O_CREAT, O_EXCL claims a block device and has no effect on a regular file.
-	fd, err := unix.Open(path, unix.O_RDWR|unix.O_EXCL|unix.O_CLOEXEC, 0)
-	if errors.Is(err, unix.EBUSY) {
-		err = ErrInUse
-	}
+	fd, err := openExclusively(path)
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
 	}
 	medium, err := prepareDescriptor(fd)
 	if err != nil {
-		return nil, errors.Join(&fs.PathError{Op: "open", Path: path, Err: err}, unix.Close(fd))
+		return nil, errors.Join(&fs.PathError{Op: "open", Path: path, Err: err}, unlockAndClose(fd))
 	}
 	var queue *aioQueue
 	if medium != memoryFile && (executor != d.ControlLoop || faultpoint.IsActive("control-loop-submits-io")) {

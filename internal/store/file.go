@@ -103,8 +103,7 @@ func (f *file) Submit(op *Op) {
 // Close implements File.
 func (f *file) Close() error {
 	f.descriptor.reserve.removeFile()
-	// A child process between fork and exec would otherwise keep the lock.
-	if err := errors.Join(unix.Flock(f.descriptor.fd, unix.LOCK_UN), unix.Close(f.descriptor.fd)); err != nil {
+	if err := unlockAndClose(f.descriptor.fd); err != nil {
 		return fmt.Errorf("close %s: %w", f.path, err)
 	}
 	return nil

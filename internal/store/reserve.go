@@ -35,6 +35,9 @@ type reserve struct {
 	// file is nil before PrepareMetadataDirectory. It has size bytes, of which only WriteFile may use replacementSize.
 	file                  *os.File
 	size, replacementSize int64
+	// stateSize is the sum of stateSizes, by volume ID. Only WriteFile may use it too.
+	stateSize  int64
+	stateSizes map[uint64]int64
 	// directory does not change once files are open, and openCount counts those within it.
 	directory string
 	openCount atomic.Int64
@@ -55,6 +58,7 @@ func (d *Disk) PrepareMetadataDirectory(directory string) error {
 	if err != nil {
 		return fmt.Errorf("remove temporary files: %w", err)
 	}
+	d.reserve.directory, d.reserve.stateSizes = filepath.Clean(directory)+string(filepath.Separator), map[uint64]int64{}
 	file, err := os.OpenFile(filepath.Join(directory, reserveName), os.O_RDWR|os.O_CREATE, fileMode)
 	if errors.Is(err, unix.ENOSPC) {
 		return nil // A node must start on a full file system, in order to delete a volume.
@@ -65,7 +69,7 @@ func (d *Disk) PrepareMetadataDirectory(directory string) error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	d.reserve.file, d.reserve.directory = file, filepath.Clean(directory)+string(filepath.Separator)
+	d.reserve.file = file
 	d.reserve.allocate(info.Size())
 	d.reserve.refill(0)
 	return nil
@@ -89,7 +93,7 @@ func (r *reserve) removeFile() {
 }
 
 func (r *reserve) getTargetSize() int64 {
-	return r.replacementSize + min(r.openCount.Load()*growthAllowance, maxGrowthReserve)
+	return r.replacementSize + r.stateSize + min(r.openCount.Load()*growthAllowance, maxGrowthReserve)
 }
 
 // refill allocates as much of the reserve as fits, after a file of contentSize bytes was written.
@@ -124,7 +128,7 @@ func (r *reserve) retryWithSpace(contentSize int64, isGrowth bool, replace func(
 	defer r.allocate(r.getTargetSize())
 	var minSize int64
 	if isGrowth {
-		minSize = r.replacementSize
+		minSize = r.replacementSize + r.stateSize
 	}
 	err := fullErr
 	for errors.Is(err, unix.ENOSPC) && r.size > minSize && !faultpoint.IsActive("skip-metadata-reserve") {

@@ -102,6 +102,11 @@ func (c *ImageChecker) RemoveVolume(id uint64) { delete(c.images[c.self], id) }
 // IsChecked reports that this node's image of the volume with id is checked.
 func (c *ImageChecker) IsChecked(id uint64) bool { return c.images[c.self][id] == nil }
 
+// IsPending reports that this node's or a connected peer's image of the volume with id is unchecked.
+func (c *ImageChecker) IsPending(id uint64) bool {
+	return c.images[0][id] != nil || c.images[1][id] != nil
+}
+
 func (c *ImageChecker) setImage(id uint64, state *imageState) {
 	update := imageUpdate{id, state}
 	update.applyTo(c.images[c.self])

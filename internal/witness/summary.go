@@ -33,6 +33,8 @@ type Summary struct {
 	// VerifyOverdue reports that some block has not been compared for a whole verify period.
 	VerifyOverdue bool `json:"verify_overdue,omitzero"`
 	HasVMProblem  bool `json:"has_vm_problem,omitzero"`
+	// IsChecking reports an unchecked image or a deferred comparison, so the pair should keep both nodes.
+	IsChecking bool `json:"is_checking,omitzero"`
 	// Problem is the beginning of the first of the status's problems.
 	Problem string `json:"problem,omitzero"`
 	// CertificateWarning describes the certificate that expires first, if that is soon.
@@ -51,6 +53,7 @@ func summarizeStatus(status admin.Status, now time.Time) Summary {
 		ListenAddress:         status.ListenAddress,
 		PeerAddress:           status.PeerAddress,
 		HasVMProblem:          status.HasVMProblem,
+		IsChecking:            status.IsChecking(),
 		VolumeCount:           len(status.Volumes),
 		DirtyBytes:            status.DirtyBytes,
 		UnrepairedDivergences: status.UnrepairedDivergences,

@@ -52,8 +52,8 @@ func TestThickVolumeMustFitOnBothNodes(t *testing.T) {
 				require.Equal(t, expectedSizes, []map[string]int64{p.a.listFileSizes(), p.b.listFileSizes()}, arguments)
 				require.True(t, p.a.getStatus().CanFailOver)
 			}
-			p.a.runCommand("volume", "resize", "first", "--size", "52M")
-			p.a.runCommand("volume", "create", "first", "--size", "52M", "--if-not-exists")
+			p.a.runCommand("volume", "resize", "first", "--size", "51M")
+			p.a.runCommand("volume", "create", "first", "--size", "51M", "--if-not-exists")
 			p.a.runCommand("volume", "create", "second", "--size", "1G", "--sparse")
 			p.requireIdenticalCopies()
 		})
@@ -86,5 +86,30 @@ func TestDeleteOnFullDisks(t *testing.T) {
 			p.RequireContent(primary, "vm02", 0, data[:mib])
 			p.requireIdenticalCopies()
 		})
+	}
+}
+
+func TestNamedVolumeNeedsSpaceForItsMetadata(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, cluster.Options{Configure: func(settings *config.Node) { settings.DataDirectory = mountSmallFileSystem(t, "tmpfs") }})
+	paths := [2]string{filepath.Join(t.TempDir(), "image"), filepath.Join(t.TempDir(), "image")}
+	prepareAdoption := func(size int64) []string {
+		for _, path := range paths {
+			require.NoError(t, os.WriteFile(path, nil, 0o600))
+			require.NoError(t, os.Truncate(path, size))
+		}
+		return []string{"volume", "adopt", "named", "--path-a", paths[0], "--path-b", paths[1]}
+	}
+	p.RequireRefusal(p.a.id, "its checksum table needs", prepareAdoption(32<<30)...)
+	p.a.runCommand(prepareAdoption(4 << 30)...)
+	for _, n := range p.getNodes() {
+		tablePaths, err := filepath.Glob(filepath.Join(n.settings.MetadataDirectory(), "volumes/*.checksums*"))
+		require.NoError(t, err)
+		require.Len(t, tablePaths, 2)
+		for _, path := range tablePaths {
+			var status syscall.Stat_t
+			require.NoError(t, syscall.Stat(path, &status))
+			require.GreaterOrEqual(t, status.Blocks*512, int64(4*mib), path)
+		}
 	}
 }

@@ -80,7 +80,7 @@ func TestSoleNodeKeepsWritesAfterLossOfMetadataAndWitness(t *testing.T) {
 				c.discardLocalWrites(survivor.Peer())
 				c.awaitInSync()
 				c.releaseLostBlocks() // The restored checksums do not know the writes.
-				c.requireRecovery(divergence.ForcedPromotion, divergence.ChecksumMismatch, divergence.Unverified, divergence.NoGoodCopy)
+				c.requireRecovery(divergence.ForcedPromotion, divergence.ChecksumMismatch, divergence.Unverified, divergence.NoGoodCopy, divergence.AcceptedLoss)
 			})
 		})
 	}

@@ -1,0 +1,51 @@
+package pair
+
+import (
+	"fmt"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+)
+
+// This file keeps the fault of one volume's files from stopping the other volumes.
+
+// isAvailable reports that guests and scans can use the volume.
+func (v *volume) isAvailable() bool { return v.entry.ReadySize > 0 && !v.IsOffline() }
+
+func (v *volume) IsOffline() bool { return v.Replica.GetOfflineCause() != nil }
+
+// reserveSpace follows the creation, opening or growth of a volume of sizeBytes. A status shows its failure.
+func (p *Pair) reserveSpace(t *task.Task, v *volume, sizeBytes int64) {
+	if p.options.ReserveSpace == nil {
+		return
+	}
+	space := p.getPaths(v.entry.ID, v.imagePath).GetSpace(v.entry.ID, sizeBytes)
+	if v.entry.Provisioning == admin.Sparse {
+		space.SparseImagePath = v.imagePath
+	}
+	v.spaceErr = t.Offload(func() error { return p.options.ReserveSpace(space) })
+}
+
+func (p *Pair) releaseSpace(t *task.Task, v *volume) {
+	if p.options.ReserveSpace != nil {
+		_ = t.Offload(func() error { return p.options.ReserveSpace(store.VolumeSpace{VolumeID: v.entry.ID}) }) // A release cannot fail.
+	}
+}
+
+// addVolumeFaults adds the faults of single volumes to status.
+func (p *Pair) addVolumeFaults(status *admin.Status) {
+	for _, v := range p.volumes {
+		if cause := v.Replica.GetOfflineCause(); cause != nil {
+			status.AddVMProblem(fmt.Sprintf("volume %s is offline (%v): correct that and restart this node, or run `twindisk switchover`", v.entry.Name, cause))
+		}
+		if v.isUnlinked {
+			status.Problems = append(status.Problems, fmt.Sprintf(
+				"%s was removed or replaced, and a restart loses its content: move it back, or restart this node once its peer is in sync", v.imagePath))
+		}
+		if v.spaceErr != nil {
+			status.Warnings = append(status.Warnings, fmt.Sprintf(
+				"a full data directory could stop volume %s (%v): free space, and restart this node", v.entry.Name, v.spaceErr))
+		}
+	}
+}

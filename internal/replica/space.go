@@ -1,0 +1,20 @@
+package replica
+
+import (
+	"twindisk/internal/block"
+	"twindisk/internal/checksum"
+	"twindisk/internal/metadata"
+	"twindisk/internal/store"
+)
+
+// stateBytesPerBlock covers both state files and a replacement. Each holds up to one byte of the table's runs for each block, and the block sets.
+const stateBytesPerBlock = 3
+
+// GetSpace returns the space into which the metadata of a volume of sizeBytes can grow.
+func (p Paths) GetSpace(volumeID uint64, sizeBytes int64) store.VolumeSpace {
+	blockCount, tablePath := sizeBytes/block.Size, p.MetadataPrefix+checksumsSuffix
+	return store.VolumeSpace{
+		VolumeID: volumeID, TablePaths: []string{tablePath, tablePath + metadata.MirrorSuffix},
+		TableBytes: checksum.GetMaxFileSize(blockCount), StateBytes: blockCount * stateBytesPerBlock,
+	}
+}

@@ -1,0 +1,128 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"twindisk/internal/block"
+	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
+	"twindisk/test/simulation/world"
+)
+
+const (
+	spreadVolume = "spread"
+	// The volume has one written block in each of spreadCount parts of 256 MiB.
+	spreadCount, spreadBlocks = 64, 256 << 20 / block.Size
+)
+
+func (c *scenario) createSpreadVolume() {
+	c.isIdle = true
+	c.createVolume(spreadVolume, spreadCount*spreadBlocks*block.Size)
+	for index := range int64(spreadCount) {
+		requireNoError(c.writeBlocks(c.primary, spreadVolume, index*spreadBlocks, 1))
+	}
+	c.RunFor(settleDuration)
+}
+
+// getCheckedBytes returns the progress of the check of the images of id, as observer shows it, or -1 if they are checked.
+func (c *scenario) getCheckedBytes(observer, id membership.Node) int64 {
+	for _, images := range c.getStatus(observer).Unchecked {
+		if images.Node == id {
+			return images.DoneBytes
+		}
+	}
+	return -1
+}
+
+func (c *scenario) awaitCheckedImages(observer membership.Node) {
+	c.waitUntil(recoveryTimeout, "checked", func() bool { return c.isUp(observer) && !c.getStatus(observer).IsChecking() })
+}
+
+func TestImageCheckAllowsFailoverAndKeepsItsProgressAcrossReconnect(t *testing.T) {
+	runForEachRole(t, func(c *scenario, restarted membership.Node) {
+		c.createSpreadVolume()
+		c.crash(restarted)
+		c.delayDisk(restarted, 40*time.Millisecond)
+		c.start(restarted)
+		c.waitUntil(recoveryTimeout, "partly checked", func() bool { return c.getCheckedBytes(restarted.Peer(), restarted) >= 6<<30 })
+		for _, id := range []membership.Node{nodeA, nodeB} {
+			require(c.getStatus(id).CanFailOver && c.getCheckedBytes(id, restarted) > 0, "node %s has the status %+v", id, c.getStatus(id))
+			require(c.getCheckedBytes(id, restarted.Peer()) < 0, "node %s shows the other node as unchecked", id)
+		}
+		getRemainingBytes := func() (remainingBytes int64) {
+			for _, images := range c.getStatus(restarted).Unchecked {
+				remainingBytes += images.TotalBytes - images.DoneBytes
+			}
+			return remainingBytes
+		}
+		before := getRemainingBytes()
+		c.Network.Cut()
+		c.RunFor(2 * time.Second)
+		c.Network.Heal()
+		c.awaitInSync()
+		require(getRemainingBytes() <= before, "%d bytes are unchecked, expected at most %d", getRemainingBytes(), before)
+		c.awaitCheckedImages(restarted)
+		c.requireRecovery()
+	})
+}
+
+func TestOneMismatchLeadsToRepairOfAllOthers(t *testing.T) {
+	runForEachRole(t, func(c *scenario, damaged membership.Node) {
+		c.createSpreadVolume()
+		path := getImagePath(spreadVolume)
+		for index := range int64(spreadCount) {
+			c.Hosts[damaged].Disk.DamageBlock(path, index*spreadBlocks)
+		}
+		c.waitUntil(recoveryTimeout, "unchecked", func() bool { return c.getCheckedBytes(damaged.Peer(), damaged) >= 0 })
+		require(!c.getStatus(c.primary).CanFailOver, "an image with a mismatch is no problem")
+		c.awaitCheckedImages(damaged.Peer())
+		for index := range int64(spreadCount) {
+			c.requireOnDisk("a checked image", damaged, spreadVolume, index*spreadBlocks*block.Size, block.Size, false, anyWrite)
+		}
+		c.requireRecovery(divergence.ChecksumMismatch)
+	})
+}
+
+func TestBlockThatStaysBadCausesOneCheck(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.createSpreadVolume()
+		disk, path := c.Hosts[c.primary].Disk, getImagePath(spreadVolume)
+		disk.DamageBlock(path, 0)
+		disk.RedirectWrite = func(writtenPath string, index int64) int64 {
+			if writtenPath == path && index == 0 {
+				return world.DroppedWrite
+			}
+			return index
+		}
+		readBadBlock := func() { requireNoError(c.execute(spreadVolume, &block.Request{Op: block.OpRead, Length: block.Size})) }
+		readBadBlock()
+		require(c.getCheckedBytes(c.primary, c.primary) >= 0, "the mismatch has left the image checked")
+		c.awaitCheckedImages(c.primary)
+		for range 5 {
+			readBadBlock()
+			require(c.getCheckedBytes(c.primary, c.primary) < 0, "the same mismatch has started another check")
+		}
+	})
+}
+
+func TestSoleNodeChecksItsRestoredImage(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.createSpreadVolume()
+		disk := c.Hosts[c.primary].Disk
+		backup := disk.TakeSnapshot()
+		requireNoError(c.writeBlocks(c.primary, spreadVolume, 40*spreadBlocks, 1))
+		c.RunFor(settleDuration)
+		c.crash(c.secondary)
+		c.awaitSoleServer(c.primary, 2*time.Second)
+		c.stopAndWait(c.primary)
+		disk.RestoreFile(backup, getImagePath(spreadVolume))
+		c.start(c.primary)
+		c.awaitCheckedImages(c.primary)
+		c.requireReport(divergence.NoGoodCopy)
+		c.start(c.secondary)
+		c.waitUntil(recoveryTimeout, "repaired", func() bool { return c.isInSync() && c.getStatus(c.primary).UnrepairedDivergences == 0 })
+		c.requireOnDisk("a repaired image", c.primary, spreadVolume, 40*spreadBlocks*block.Size, block.Size, false, anyWrite)
+		c.requireRecovery(divergence.NoGoodCopy, divergence.ChecksumMismatch)
+	})
+}
