@@ -7,7 +7,7 @@ const (
 	// maxBatchCount bounds the sums in a batch, and maxBatchedBlockCount the blocks of an update that joins one.
 	maxBatchCount, maxBatchedBlockCount = 16, 2
 	// minBatchBudget is the smallest Cache.softLimit that leaves room for what a batch adds at once.
-	minBatchBudget = 16 << 10
+	minBatchBudget = 64 << 10
 	runsPerLine    = 64 / runSize
 )
 

@@ -107,13 +107,13 @@ func (t *Table) ListNonZero(first, count int64, limit int, done func(extents []b
 	if count == 0 || limit <= 0 {
 		panic(fmt.Sprintf("checksum: ListNonZero requires a positive count and limit, got %d and %d", count, limit))
 	}
-	t.applyOverlappingBatch(first, count)
 	list := &listing{table: t, first: first, next: first, end: first + count, limit: limit, done: done}
 	t.operationCount++
 	t.executor.Post(func() { list.resume(nil, false) })
 }
 
 func (l *listing) resume(content page, _ bool) {
+	l.table.applyOverlappingBatch(l.next, l.end-l.next)
 	for steps := 0; l.next < l.end && steps < maxListSteps; steps++ {
 		pageIndex, offset := int(l.next/sumsPerPage), int(l.next%blocksPerSegment)
 		target := l.table.getSegment(pageIndex / pagesPerSegment)
