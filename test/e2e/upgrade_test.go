@@ -1,70 +1,135 @@
 package e2e_test
 
 import (
+	"cmp"
+	"context"
 	"flag"
 	"os"
+	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/guest/client"
+	"twindisk/internal/membership"
 	"twindisk/test/pairtest"
 )
 
 var oldProgram = flag.String("old-program", "", "the twindisk program of the earlier release, for TestUpgradeFromEarlierRelease")
+
+// upgradeCase is the state in which an upgrade finds a pair.
+type upgradeCase struct {
+	// signal stops each process of the earlier release.
+	signal syscall.Signal
+	// isDegraded keeps the secondary stopped until the primary has been upgraded.
+	isDegraded bool
+	// powerLossNodes lose power under load, before the upgrade.
+	powerLossNodes []membership.Node
+	// protocol is that of the simulated guests, unless it is empty.
+	protocol client.Protocol
+}
 
 // TestUpgradeFromEarlierRelease follows the changelog's steps under a Linux guest and simulated guests, which never restart.
 func TestUpgradeFromEarlierRelease(t *testing.T) {
 	if *oldProgram == "" {
 		t.Skip("it needs -old-program")
 	}
-	for name, test := range map[string]struct {
-		// isDegraded keeps node b stopped until node a has been upgraded.
-		isDegraded bool
-		signal     syscall.Signal
-	}{
-		"in sync":                 {false, syscall.SIGTERM},
-		"degraded":                {true, syscall.SIGTERM},
-		"after a crash":           {false, syscall.SIGKILL},
-		"degraded, after a crash": {true, syscall.SIGKILL},
+	for name, test := range map[string]upgradeCase{
+		"in sync":                             {signal: syscall.SIGTERM},
+		"degraded":                            {signal: syscall.SIGTERM, isDegraded: true},
+		"after a crash":                       {signal: syscall.SIGKILL},
+		"degraded, after a crash":             {signal: syscall.SIGKILL, isDegraded: true},
+		"on NBD":                              {signal: syscall.SIGKILL, protocol: client.NBD},
+		"after a power loss of the secondary": {signal: syscall.SIGTERM, powerLossNodes: []membership.Node{pairtest.B}},
+		"after a power loss of the primary":   {signal: syscall.SIGTERM, powerLossNodes: []membership.Node{pairtest.A}},
+		"degraded, after a power loss of the secondary": {signal: syscall.SIGKILL, isDegraded: true, powerLossNodes: []membership.Node{pairtest.B}},
+		"degraded, after a power loss of the primary":   {signal: syscall.SIGKILL, isDegraded: true, powerLossNodes: []membership.Node{pairtest.A}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := startEarlierRelease(t)
-			vm := p.a.startVM("linux", writerScript)
-			waitForWrite(t, vm)
-			guests := p.a.startLoad(2, "--reconnect")
-			waitForProgress := func() {
-				waitForWrite(t, vm)
-				guests.WaitForSeconds(1)
-			}
-
-			p.Executable = pairtest.GetExecutable()
-			p.StopWitness(test.signal)
-			p.StartWitness()
-			waitForProgress()
-			p.b.stop(test.signal)
-			p.AwaitDegraded(pairtest.A)
-			if !test.isDegraded {
-				p.b.start()
-			}
-			waitForProgress()
-			p.a.stop(test.signal)
-			p.a.start()
-			waitForProgress()
-			if test.isDegraded {
-				p.b.start()
-			}
-			require.Same(t, p.a, p.waitForSync(), "the VMs' node changed")
-			waitForProgress()
-
-			result := guests.Finish()
-			require.Zero(t, result.Restarts)
-			t.Logf("longest stall: %.0f ms for the simulated guests, %v for Linux in QEMU", result.LongestStallMs, stopWriter(t, vm))
-			p.requireIdenticalCopies()
-			p.b.checkExt4("linux")
+			checkUpgrade(t, test)
 		})
 	}
+}
+
+// losePowerUnderLoad returns the survivor once it serves alone.
+func (p *pair) losePowerUnderLoad(id membership.Node) *node {
+	guests := p.a.startLoad(2, "--failover-dir", p.b.directory)
+	p.KillNodes(id)
+	p.LosePower(0, id)
+	p.AwaitDegraded(id.Peer())
+	guests.WaitForSeconds(1)
+	guests.Finish()
+	return p.getNodes()[id.Peer()]
+}
+
+func checkUpgrade(t *testing.T, test upgradeCase) {
+	p := startEarlierRelease(t)
+	primary := p.a
+	for _, id := range test.powerLossNodes {
+		primary = p.losePowerUnderLoad(id)
+	}
+	secondary := p.getNodes()[primary.id.Peer()]
+	vm := primary.startVM("linux", writerScript)
+	waitForWrite(t, vm)
+	guests := primary.startLoad(2, "--reconnect", "--any-initial-data", "--protocol", string(cmp.Or(test.protocol, client.VhostUser)))
+	waitForProgress := func() {
+		waitForWrite(t, vm)
+		guests.WaitForSeconds(1)
+	}
+
+	p.Executable = pairtest.GetExecutable()
+	p.StopWitness(test.signal)
+	p.StartWitness()
+	waitForProgress()
+	if len(test.powerLossNodes) == 0 {
+		secondary.stop(test.signal)
+	}
+	p.AwaitDegraded(primary.id)
+	if !test.isDegraded {
+		secondary.start()
+		requireMixedVersions(t, p, secondary)
+	}
+	waitForProgress()
+	primary.stop(test.signal)
+	primary.start()
+	waitForProgress()
+	if test.isDegraded {
+		secondary.start()
+	}
+	require.Same(t, primary, p.waitForSync(), "the VMs' node changed")
+	waitForProgress()
+
+	result := guests.Finish()
+	require.Zero(t, result.Restarts)
+	t.Logf("longest stall: %.0f ms for the simulated guests, %v for Linux in QEMU", result.LongestStallMs, stopWriter(t, vm))
+	p.requireIdenticalCopies()
+	secondary.checkExt4("linux")
+	requireNoDowngrade(t, p, secondary)
+}
+
+// requireMixedVersions requires that both nodes name the versions, and that the upgraded secondary cannot be promoted.
+func requireMixedVersions(t *testing.T, p *pair, secondary *node) {
+	const mismatch = "the peer has wire protocol version"
+	for _, n := range p.getNodes() {
+		p.WaitUntil("a node names the versions", func() bool { return strings.Contains(strings.Join(n.pollStatus().Problems, "\n"), mismatch) })
+	}
+	require.Contains(t, secondary.getStatus().Problems[0], mismatch)
+	p.RequireRefusal(secondary.id, mismatch, "promote", "--force", "--yes")
+}
+
+// requireNoDowngrade requires that the earlier release refuses the data directory of n, and leaves it usable.
+func requireNoDowngrade(t *testing.T, p *pair, n *node) {
+	n.stop(syscall.SIGTERM)
+	ctx, cancel := context.WithTimeout(t.Context(), pairtest.WaitTimeout)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, *oldProgram, "node", "--config", p.GetPath(n.id, "node.toml")).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "written by a newer twindisk")
+	n.start()
+	p.requireIdenticalCopies()
 }
 
 // startEarlierRelease returns a pair with the sparse volumes vm00 and linux, and with vm01 on named files.
