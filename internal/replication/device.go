@@ -177,6 +177,10 @@ func (v *Volume) complete(op *operation, err error) {
 		v.Go(func(t *task.Task) { v.completeFlushAfterLostWrites(t, op) })
 		return
 	}
+	if err == nil && v.countZeroing(op) {
+		v.Go(func(t *task.Task) { v.completeZeroingAfterCheckpoint(t, op) })
+		return
+	}
 	v.completePart(op, err)
 }
 

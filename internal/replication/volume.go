@@ -129,6 +129,8 @@ type Volume struct {
 
 	// isCheckpointing covers a checkpoint that the volume has started by itself.
 	isCheckpointing bool
+	// zeroedBlockCount counts towards zeroedBlocksPerCheckpoint.
+	zeroedBlockCount int64
 	// activeCount counts started operations and tasks, and changed announces their end.
 	activeCount, peerRequestCount int
 	changed                       task.Condition
