@@ -13,8 +13,6 @@ const (
 	Size = 4096
 	// MaxChunkSize bounds the whole blocks that one read or write Request touches.
 	MaxChunkSize = 128 << 10
-	// BackgroundStepSize bounds the bytes that a scan copies or hashes in one turn of a loop that serves guests.
-	BackgroundStepSize = 16 << 10
 	// MaxZeroSize bounds the length of one OpZero or OpExtents Request.
 	MaxZeroSize = 1 << 30
 )

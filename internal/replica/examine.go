@@ -36,19 +36,15 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 	copies := memory.copies[:blocks.Count]
 	clear(copies)
 	r.hashBlocks(t, blocks, buffer, seed, copies)
-	lookup := checksum.Lookup{First: blocks.First, Sums: memory.sums[:blocks.Count]}
-	t.Await(func(resume func()) {
-		if lookup.OnDone = resume; r.state.table.Lookup(&lookup) {
-			resume()
-		}
-	})
+	stored := memory.sums[:blocks.Count]
+	r.lookUpSums(t, blocks.First, stored)
 	versions, kinds := r.state.versions.find(blocks), r.state.sets.Find(blocks)
 	for offset := range copies {
 		found, index := &copies[offset], blocks.First+int64(offset)
 		if kinds != 0 {
 			found.Sets = r.state.sets.Find(rangeset.Range{First: index, Count: 1})
 		}
-		found.Stored = lookup.Sums[offset]
+		found.Stored = stored[offset]
 		if found.Stored == checksum.Lost && !faultpoint.IsActive("serve-without-lost-checksum") {
 			found.Sets |= blockset.LostSum
 		}
@@ -71,15 +67,30 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 	return copies
 }
 
+// lookUpSums fills sums with the table's checksums from block first.
+func (r *Replica) lookUpSums(t *task.Task, first int64, sums []checksum.Sum) {
+	lookup := checksum.Lookup{First: first, Sums: sums}
+	t.Await(func(resume func()) {
+		lookup.OnDone = resume
+		if r.state.table.Lookup(&lookup) {
+			resume()
+		}
+	})
+}
+
 // hashBlocks reads blocks into buffer, and enters in copies what their content alone tells.
 func (r *Replica) hashBlocks(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64, copies []recovery.Copy) {
-	hasReadError := r.ReadUnchecked(t, blocks.First, buffer[:blocks.Count*block.Size]) != nil
-	for offset := range copies {
-		if len(copies)*block.Size > block.BackgroundStepSize && offset*block.Size%block.BackgroundStepSize == 0 {
-			t.AwaitIdle()
+	hash := func() {
+		for offset := range copies {
+			content := buffer[offset*block.Size:][:block.Size]
+			copies[offset].Digest, copies[offset].Actual = xxh3.Hash128Seed(content, seed).Bytes(), checksum.Compute(content)
 		}
-		found, content := &copies[offset], buffer[offset*block.Size:][:block.Size]
-		found.IsUnreadable = hasReadError && r.ReadUnchecked(t, blocks.First+int64(offset), content) != nil
-		found.Digest, found.Actual = xxh3.Hash128Seed(content, seed).Bytes(), checksum.Compute(content)
 	}
+	if r.readAndProcess(t, blocks.First, buffer[:blocks.Count*block.Size], hash) == nil {
+		return
+	}
+	for offset := range copies {
+		copies[offset].IsUnreadable = r.ReadUnchecked(t, blocks.First+int64(offset), buffer[offset*block.Size:][:block.Size]) != nil
+	}
+	hash()
 }

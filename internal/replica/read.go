@@ -66,5 +66,20 @@ func (d *Read) handlePartDone() {
 
 // ReadUnchecked reads whole blocks from first into buffer.
 func (r *Replica) ReadUnchecked(t *task.Task, first int64, buffer []byte) error {
-	return r.runOnImage(t, &store.Op{Kind: store.Read, Offset: first * block.Size, Data: buffer, IsBackground: len(buffer) > block.BackgroundStepSize})
+	return r.runOnImage(t, &store.Op{Kind: store.Read, Offset: first * block.Size, Data: buffer})
+}
+
+// maxInlineSize is the longest read whose processing costs the loop less than handing it to another thread.
+const maxInlineSize = 16 << 10
+
+// readAndProcess is ReadUnchecked, whose success process follows on any goroutine.
+func (r *Replica) readAndProcess(t *task.Task, first int64, buffer []byte, process func()) error {
+	if len(buffer) > maxInlineSize {
+		return r.runOnImage(t, &store.Op{Kind: store.Read, Offset: first * block.Size, Data: buffer, Process: process})
+	}
+	err := r.ReadUnchecked(t, first, buffer)
+	if err == nil {
+		process()
+	}
+	return err
 }

@@ -150,9 +150,6 @@ func (r *reconciliation) examine(t *task.Task, memory *scanMemory) error {
 	}
 	r.copies[recovery.Local] = r.volume.Replica.Examine(t, r.job.Blocks, r.job.Buffer, r.job.Seed, &memory.local)
 	err := group.Wait(t)
-	if r.job.Blocks.Count*block.Size > block.BackgroundStepSize {
-		t.AwaitIdle()
-	}
 	return errors.Join(err, r.checkLink())
 }
 

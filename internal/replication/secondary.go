@@ -218,7 +218,7 @@ func (s *secondary) execute(request *peerRequest) {
 		if local.MarkCompared(header.Blocks); header.Flags&wire.Hole != 0 {
 			local.AcceptHole(header.Blocks)
 		}
-	case wire.Examine, wire.Fetch, wire.Map:
+	case wire.Examine, wire.Fetch, wire.Map, wire.Screen:
 		s.volume.Go(func(t *task.Task) {
 			memory := scanMemories.Get().(*scanMemory)
 			payload, err := s.answerScan(t, request, memory)
@@ -269,6 +269,8 @@ func (s *secondary) answerScan(t *task.Task, request *peerRequest, memory *scanM
 	case wire.Fetch:
 		content := request.claim.Buffer[:blocks.Count*block.Size]
 		return content, local.ReadUnchecked(t, blocks.First, content)
+	case wire.Screen:
+		return s.volume.answerScreen(t, &request.header)
 	}
 	dataMap, err := s.volume.mapForScan(t, blocks)
 	return wire.EncodeDataMap(dataMap), err

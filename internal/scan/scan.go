@@ -14,6 +14,7 @@ import (
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/divergence"
 	"twindisk/internal/rangeset"
+	"twindisk/internal/replica"
 	"twindisk/internal/replication"
 	"twindisk/internal/task"
 	"twindisk/internal/wire"
@@ -28,6 +29,10 @@ const (
 	maxGapBlocks = 8
 	// maxScanWeight bounds the chunks that one scan has in flight. With it, continuous verify keeps its pace on a disk that guests saturate.
 	maxScanWeight = 64
+	// A scan with a rate reads at least once in maxReadInterval, unless that makes its chunks smaller than a request.
+	maxReadInterval = 20 * time.Millisecond
+	// After a screen that has spared no chunk a second read, unscreenedChunkCount chunks skip it.
+	unscreenedChunkCount = 64
 )
 
 // ErrCancelled ends a scan whose Spec.IsCancelled returned true.
@@ -112,6 +117,8 @@ type scanner struct {
 	finished task.Condition
 	// progressAt dates the end of the latest chunk, or the start of the first one after it.
 	progressAt time.Duration
+	// unscreenedCount is the number of further chunks that skip Volume.Screen.
+	unscreenedCount int
 }
 
 // Run scans volume on its own loop. When it returns nil, every selected block was compared.
@@ -171,7 +178,7 @@ func (s *scanner) scanRuns(t *task.Task, getSelected func() *rangeset.Set) (err 
 		if run.Count > 0 {
 			err = s.scanData(t, run)
 		} else {
-			run = gatherChunk(selected, run.First).Intersect(s.Blocks)
+			run = gatherChunk(selected, run.First, wire.MaxBlockCount).Intersect(s.Blocks)
 			err = s.startChunk(t, run)
 		}
 		position = run.End()
@@ -188,9 +195,9 @@ func findDenseRange(selected *rangeset.Set, first int64) rangeset.Range {
 	return dense
 }
 
-// gatherChunk returns the range from first, which is selected, to the last selected block that one chunk is worth reading.
-func gatherChunk(selected *rangeset.Set, first int64) rangeset.Range {
-	bounds, end := rangeset.Range{First: first, Count: wire.MaxBlockCount}, first
+// gatherChunk returns the range from first, which is selected, to the last selected block that one read of up to maxCount blocks is worth including.
+func gatherChunk(selected *rangeset.Set, first, maxCount int64) rangeset.Range {
+	bounds, end := rangeset.Range{First: first, Count: maxCount}, first
 	for run := range selected.Runs(bounds) {
 		if run.First > end+maxGapBlocks {
 			break
@@ -214,9 +221,10 @@ func (s *scanner) scanData(t *task.Task, blocks rangeset.Range) error {
 		s.statistics.AddReports(layout.Reports)
 		s.truncations = append(s.truncations, layout.Reports...)
 		for run := layout.Data.FindRun(position, 1); run.Count > 0; run = layout.Data.FindRun(position, 1) {
-			chunk := gatherChunk(layout.Data, run.First)
+			maxCount := s.chooseChunkBlocks()
+			chunk := gatherChunk(layout.Data, run.First, maxCount)
 			if s.ReadRate > 0 {
-				chunk.Count = min(wire.MaxBlockCount, layout.Covered.End()-chunk.First)
+				chunk.Count = min(maxCount, layout.Covered.End()-chunk.First)
 			}
 			if err := s.startChunk(t, chunk); err != nil {
 				return err
@@ -249,7 +257,7 @@ func (s *scanner) startChunk(t *task.Task, chunk rangeset.Range) error {
 			s.progressAt = s.volume.Now()
 		}
 		s.weight += getWeight(sizeBytes)
-		err := s.reconcile(t, chunk)
+		err := s.compare(t, chunk)
 		s.Pacer.Release(grant)
 		s.weight, s.progressAt = s.weight-getWeight(sizeBytes), s.volume.Now()
 		s.finished.Notify()
@@ -288,6 +296,46 @@ func toDuration(size int64, rate float64) time.Duration {
 	return time.Duration(float64(size) / rate * float64(time.Second))
 }
 
+// expectsEqualCopies reports that most blocks will need no decision.
+func (s *scanner) expectsEqualCopies() bool {
+	return s.Selection != UnsyncedBlocks && s.Job.Origin == nil && s.unscreenedCount == 0
+}
+
+// chooseChunkBlocks returns the size limit of the next chunk. Each chunk wakes a thread on both nodes.
+func (s *scanner) chooseChunkBlocks() int64 {
+	rate := max(s.CoverRate, s.ReadRate)
+	switch {
+	case !s.expectsEqualCopies():
+		return wire.MaxBlockCount
+	case rate == 0:
+		return replica.MaxScreenBlocks
+	}
+	requestCount := max(int64(rate*maxReadInterval.Seconds())/block.MaxChunkSize, 1)
+	return min(requestCount*wire.MaxBlockCount, replica.MaxScreenBlocks)
+}
+
+// compare reconciles the parts of chunk that a screen cannot show to be equal.
+func (s *scanner) compare(t *task.Task, chunk rangeset.Range) error {
+	if s.IsCancelled() {
+		return ErrCancelled
+	}
+	defer s.statistics.ReadBytes.Add(chunk.Count * block.Size)
+	if chunk.Count <= wire.MaxBlockCount && !s.expectsEqualCopies() {
+		s.unscreenedCount = max(s.unscreenedCount-1, 0)
+		return s.reconcile(t, chunk)
+	}
+	job := s.Job
+	job.Blocks = chunk
+	doubtful, err := s.volume.Screen(t, job)
+	if err != nil {
+		return err
+	}
+	if len(doubtful) > 1 && int64(len(doubtful))*replica.ScreenChunkBlocks >= chunk.Count {
+		s.unscreenedCount = unscreenedChunkCount
+	}
+	return task.ForEach(t, doubtful, len(doubtful), s.reconcile)
+}
+
 func (s *scanner) reconcile(t *task.Task, chunk rangeset.Range) error {
 	if s.IsCancelled() {
 		return ErrCancelled
@@ -297,7 +345,6 @@ func (s *scanner) reconcile(t *task.Task, chunk rangeset.Range) error {
 	job.Blocks, job.Buffer = chunk, buffer[:chunk.Count*block.Size]
 	outcome, err := s.volume.Reconcile(t, job)
 	buffers.Put(buffer)
-	s.statistics.ReadBytes.Add(chunk.Count * block.Size)
 	s.statistics.CopiedBytes.Add(outcome.CopiedBlocks * block.Size)
 	s.statistics.AddReports(outcome.Reports)
 	if outcome.HasUnsynced {

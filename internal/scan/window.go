@@ -15,7 +15,7 @@ const (
 	// limit, the window is divided by overloadDivisor.
 	stepShare, maxStreak, overloadDivisor = 0.08, 5, 4
 	// minWindow lets scans run for an eighth of the time under any load, so guests cannot keep one from finishing.
-	minWindow, maxWindow = 1.0 / 8, 192
+	minWindow, maxWindow = 1.0 / 8, 128
 
 	// A sample lasts until it has sampleRequestCount requests, or for sparseSampleDuration if they are rare. On a slow
 	// disk it lasts for twice the guests' p99.

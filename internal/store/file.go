@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/block"
 	"twindisk/internal/eventloop"
 )
 
@@ -56,10 +55,8 @@ type request struct {
 	isDurable bool
 
 	totalRetryDelay time.Duration
-	// readLength is the progress of readStep.
-	readLength int
 
-	performFn, onBlockingDoneFn, onAIODoneFn, onResultFn, startBlockingFn, readStepFn func()
+	performFn, onBlockingDoneFn, onAIODoneFn, onResultFn, startBlockingFn func()
 }
 
 // requestList is a FIFO queue.
@@ -116,7 +113,7 @@ func (f *file) getRequest(op *Op) *request {
 	} else {
 		r = &request{file: f}
 		r.performFn, r.onBlockingDoneFn, r.onAIODoneFn = r.perform, r.onBlockingDone, r.onAIODone
-		r.onResultFn, r.startBlockingFn, r.readStepFn = r.onResult, r.startBlocking, r.readStep
+		r.onResultFn, r.startBlockingFn = r.onResult, r.startBlocking
 	}
 	r.op, r.err, r.totalRetryDelay = op, nil, 0
 	r.isRefused, r.isDurable = false, false
@@ -128,9 +125,8 @@ func (r *request) start() {
 	switch {
 	case kind != Read && kind != Write && kind != Sync:
 		r.startBlocking()
-	case f.descriptor.medium == memoryFile && r.op.IsBackground && kind == Read:
-		r.readLength = 0
-		f.executor.PostIdle(r.readStepFn)
+	case r.op.Process != nil:
+		f.executor.Offload(r.readAndProcess, r.onResultFn)
 	case f.descriptor.medium == memoryFile:
 		r.perform()
 		f.executor.Defer(r.onResultFn)
@@ -141,15 +137,10 @@ func (r *request) start() {
 	}
 }
 
-// readStep copies the next part of a background read from tmpfs, and leaves the rest to later turns.
-func (r *request) readStep() {
-	part := r.op.Data[r.readLength:]
-	part = part[:min(len(part), block.BackgroundStepSize)]
-	r.err = r.file.descriptor.perform(&Op{Kind: Read, Offset: r.op.Offset + int64(r.readLength), Data: part})
-	if r.readLength += len(part); r.err == nil && r.readLength < len(r.op.Data) {
-		r.file.executor.PostIdle(r.readStepFn)
-	} else {
-		r.onResult()
+func (r *request) readAndProcess() {
+	r.perform()
+	if r.err == nil {
+		r.op.Process()
 	}
 }
 

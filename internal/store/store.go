@@ -44,8 +44,9 @@ type Op struct {
 	Offset, Length int64
 	Data           []byte
 	Extents        []block.Extent
-	// IsBackground means that no guest waits for the operation, so it takes its loop's time only in short steps.
-	IsBackground bool
+	// Process, unless it is nil, follows a successful Read and precedes OnDone. Both the read and Process then
+	// run on another goroutine, without a limit on their number, and take no time from the executor.
+	Process func()
 	// IsDurable makes a Write durable before it completes (RWF_DSYNC), with the metadata that is needed to read it.
 	// It promises nothing about other writes. If it fails with EIO, unsynced writes may be lost, and the next Sync
 	// reports that.

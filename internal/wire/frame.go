@@ -40,6 +40,8 @@ const (
 	Fetch
 	// Map asks for the ranges that may hold data.
 	Map
+	// Screen asks for a digest of each chunk of a range, with Argument as the seed.
+	Screen
 	// Received states that the secondary's log has the request's record.
 	Received
 	// Done completes a request, with a Status in Argument. It implies Received.
@@ -151,7 +153,7 @@ func (h *Header) isWellFormed() bool {
 		return isChunk && h.PayloadLength == count*block.Size
 	case SetSums, Examine, Fetch:
 		return isChunk && h.PayloadLength == 0
-	case Zero, Map, Compared:
+	case Zero, Map, Screen, Compared:
 		return count > 0 && h.PayloadLength == 0
 	case Flush, Checkpoint, Sync, Synced, Received:
 		return h.PayloadLength == 0

@@ -50,6 +50,9 @@ func (o *operation) apply() {
 	}
 	o.isApplied = true
 	op.Err = o.execute()
+	if op.Process != nil && op.Err == nil {
+		op.Process()
+	}
 	if disk.world.IsTracing() {
 		disk.world.Tracef("%s: %s %s offset %d, length %d, %d data bytes: error %v",
 			disk.host.Node, kindNames[op.Kind], o.file.path, op.Offset, op.Length, len(op.Data), op.Err)
