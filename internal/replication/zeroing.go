@@ -2,7 +2,6 @@ package replication
 
 import (
 	"twindisk/internal/block"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/task"
 	"twindisk/internal/wire"
 )
@@ -13,7 +12,7 @@ const zeroedBlocksPerCheckpoint = 256 << 20 / block.Size
 
 // countZeroing follows the success of op, and reports whether its acknowledgement must wait for a checkpoint.
 func (v *Volume) countZeroing(op *operation) (needsCheckpoint bool) {
-	if op.header.Type != wire.Zero || !op.isMirrored || faultpoint.IsActive("acknowledge-zeroing-before-checkpoint") {
+	if op.header.Type != wire.Zero || !op.isMirrored {
 		return false
 	}
 	v.zeroedBlockCount += op.header.Blocks.Count
