@@ -156,6 +156,7 @@ func TestDamageIsListedAfterTheClockIsSetBack(t *testing.T) {
 		g := startWithIdleGuests(s)
 		s.Hosts[nodeA].Disk.DamageBlock(damagedPath, 1)
 		s.runVerify()
+		s.RunFor(time.Second) // The image check that follows must not read one copy before the next fault, and the other after it.
 		clockError = -time.Hour
 		for _, host := range s.Hosts {
 			host.Disk.MarkUnreadable(damagedPath, 1)
