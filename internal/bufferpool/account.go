@@ -75,7 +75,7 @@ func (a *Account) Release(claim *Claim) {
 	} else {
 		a.usedBytes -= claim.getCost()
 		if claim.Buffer != nil {
-			a.pool.put(claim.Buffer)
+			a.pool.Put(claim.Buffer)
 		}
 		claim.Buffer, claim.granted = nil, false
 	}
@@ -88,13 +88,12 @@ func (a *Account) Release(claim *Claim) {
 // IsIdle reports that the account neither holds nor awaits a buffer.
 func (a *Account) IsIdle() bool { return a.usedBytes == 0 && !a.awaitsPool }
 
-// IsDominant reports that the account holds at least minBytes, and more than a third of the pool's bytes in use.
-func (a *Account) IsDominant(minBytes int) bool {
-	if a.usedBytes < minBytes {
-		return false
-	}
-	poolBytes, _ := a.pool.GetUsage()
-	return 3*int64(a.usedBytes) > poolBytes
+// TakeBuffer ends a granted claim, but leaves its buffer to the caller. Any goroutine may pass that to Pool.Put.
+func (a *Account) TakeBuffer(claim *Claim) []byte {
+	buffer := claim.Buffer
+	claim.Buffer = nil
+	a.Release(claim)
+	return buffer
 }
 
 func (a *Account) tryGrant(claim *Claim) bool {
@@ -120,7 +119,7 @@ func (a *Account) acceptBuffer() {
 		a.pool.findClass(a.queue[0].Size) == a.pool.findClass(len(buffer)) {
 		a.queue[0].Buffer = buffer
 	} else {
-		a.pool.put(buffer)
+		a.pool.Put(buffer)
 	}
 	a.grantQueued()
 }

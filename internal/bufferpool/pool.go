@@ -5,7 +5,6 @@ package bufferpool
 import (
 	"fmt"
 	"slices"
-	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -66,7 +65,7 @@ func (c *sizeClass) pop(cpuIndex int) []byte {
 type Pool struct {
 	memory []byte
 
-	mutex     sync.Mutex
+	mutex     cpu.SpinMutex
 	classes   [len(classLayout)]sizeClass
 	usedBytes int64
 }
@@ -127,7 +126,8 @@ func (p *Pool) take(size int, account *Account) []byte {
 	return buffer
 }
 
-func (p *Pool) put(buffer []byte) {
+// Put frees a result of Account.TakeBuffer.
+func (p *Pool) Put(buffer []byte) {
 	class := p.findClass(len(buffer))
 	cpuIndex := class.getCPUIndex()
 	p.mutex.Lock()

@@ -104,15 +104,17 @@ func TestAllocateAligned(t *testing.T) {
 	}
 }
 
-func TestDominantAccountHoldsOverAThirdOfTheBytesInUse(t *testing.T) {
+func TestTakenBufferStaysInUseUntilItIsPut(t *testing.T) {
 	_, process, pool := newTestPool(t, 0, 16<<20)
-	account, other := pool.NewAccount(process.NewExecutor()), pool.NewAccount(process.NewExecutor())
-	require.True(t, account.Acquire(&Claim{Size: block.Size}))
-	require.True(t, other.Acquire(&Claim{Size: block.Size}))
-	require.True(t, account.IsDominant(block.Size))
-	require.False(t, account.IsDominant(block.Size+1))
-	require.True(t, other.Acquire(&Claim{Size: block.Size}))
-	require.False(t, account.IsDominant(block.Size))
+	account, claim := pool.NewAccount(process.NewExecutor()), &Claim{Size: block.Size}
+	require.True(t, account.Acquire(claim))
+	buffer := account.TakeBuffer(claim)
+	require.True(t, account.IsIdle())
+	usedBytes, _ := pool.GetUsage()
+	require.EqualValues(t, block.Size, usedBytes)
+	pool.Put(buffer)
+	usedBytes, _ = pool.GetUsage()
+	require.Zero(t, usedBytes)
 }
 
 func TestPopPrefersTheBufferThatItsCPUReleased(t *testing.T) {

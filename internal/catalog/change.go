@@ -44,7 +44,7 @@ func (c *Catalog) Create(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
 
 // planVolume checks spec, and measures the image of an adoption.
 func (c *Catalog) planVolume(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
-	entry := Entry{ID: c.file.ChooseID(c.Random.Uint64()), VolumeSpec: spec, Origin: c.Self, IsNameReused: c.file.HasDeletedName(spec.Name)}
+	entry := Entry{ID: c.Random.Uint64() | 1, VolumeSpec: spec, Origin: c.Self, IsNameReused: c.file.HasDeletedName(spec.Name)}
 	if spec.Provisioning == admin.Adopted {
 		entry.Size = block.Size // Until the image is measured.
 	}

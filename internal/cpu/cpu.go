@@ -16,10 +16,10 @@ import (
 // displacedAfter is the absence from its CPU after which a spinning thread moves to another.
 const displacedAfter = 200 * time.Microsecond
 
-// rescheduleInterval is shorter than the Go runtime's 10 ms time slice. A goroutine that
+// rescheduleInterval and MaxKernelSleep together are shorter than the Go runtime's 10 ms time slice. A goroutine that
 // exceeds the slice loses its P in its next system call, after which the runtime's monitor
 // thread wakes every 20 µs. Rescheduling also runs the timers and goroutines queued on that P.
-const rescheduleInterval = 8 * time.Millisecond
+const rescheduleInterval, MaxKernelSleep = 4 * time.Millisecond, 4 * time.Millisecond
 
 var start = time.Now()
 
@@ -31,15 +31,21 @@ type Spinner struct {
 	isAllowedKnown bool
 }
 
-// Relax belongs in the body of a spin loop. It lets a thread that waits for this CPU run, and moves the
-// caller to another CPU if that thread keeps it for long. It also passes through Go's scheduler when that is due.
-func (s *Spinner) Relax() {
+// Relax belongs in the body of a spin loop. It lets a thread that waits for this CPU run. If that thread keeps it for
+// long, Relax moves the caller to another CPU, and returns true. It also passes through Go's scheduler when that is due.
+func (s *Spinner) Relax() (isDisplaced bool) {
 	before := ReadClock()
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 	now := ReadClock()
-	if now-before > displacedAfter {
+	isDisplaced = now-before > displacedAfter
+	if isDisplaced {
 		s.runWithAffinity(func(cpus unix.CPUSet) unix.CPUSet { cpus.Clear(GetIndex()); return cpus }, func() {})
 	}
+	s.rescheduleIfDue(now)
+	return isDisplaced
+}
+
+func (s *Spinner) rescheduleIfDue(now time.Duration) {
 	if s.IsRescheduleDue(now) {
 		s.rescheduledAt, s.isAllowedKnown = now, false
 		rescheduleLocally()
@@ -74,7 +80,13 @@ func (s *Spinner) runWithAffinity(restrict func(unix.CPUSet) unix.CPUSet, body f
 	runtime.UnlockOSThread()
 }
 
-// RunPinned runs wait, which blocks briefly, such that the thread wakes on its own CPU and not on its waker's.
-func (s *Spinner) RunPinned(wait func()) {
-	s.runWithAffinity(func(unix.CPUSet) (cpus unix.CPUSet) { cpus.Set(GetIndex()); return cpus }, wait)
+// Sleep runs wait, which blocks the thread for at most MaxKernelSleep. With isPinned, the
+// thread wakes on its own CPU and not on its waker's.
+func (s *Spinner) Sleep(isPinned bool, wait func()) {
+	s.rescheduleIfDue(ReadClock())
+	if isPinned {
+		s.runWithAffinity(func(unix.CPUSet) (cpus unix.CPUSet) { cpus.Set(GetIndex()); return cpus }, wait)
+	} else {
+		wait()
+	}
 }

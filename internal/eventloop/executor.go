@@ -1,7 +1,12 @@
 // Package eventloop runs callbacks serially, so that the state they share needs no locks.
 //
-// Each shard has one Loop, which owns the front-end connections, the replication
-// link and the disk operations of the shard's volumes.
+// Each volume has one Loop, which owns its front-end connections and its disk operations. The link
+// to the peer and the control plane have loops of their own. A Group runs them all:
+//
+//	group.go    the ready loops, and the number of workers
+//	worker.go   poll for events, run a turn, spin or sleep
+//	policy.go   when to spin, and when to add or remove a worker
+//	threads.go  the sleeping threads, which become workers or run offloaded work
 package eventloop
 
 import "time"
@@ -12,9 +17,6 @@ type Executor interface {
 	// Post schedules callback, in FIFO order. Any goroutine may call it. A callback
 	// that posts itself yields to the loop's other events and to other loops.
 	Post(callback func())
-	// PostIdle schedules callback, a short step of background work, for a moment
-	// without other events. Under load it runs after a fraction of a millisecond.
-	PostIdle(callback func())
 	// Defer schedules callback, in FIFO order, for the end of the current batch of
 	// events, which is where output is flushed. Only the loop's callbacks may call it.
 	Defer(callback func())
@@ -22,6 +24,9 @@ type Executor interface {
 	After(delay time.Duration, callback func())
 	// Offload runs the blocking function work outside the loop, then done on the loop.
 	Offload(work, done func())
+	// AnnounceWork precedes the copying, encrypting or writing of byteCount bytes. Batches that announce
+	// many get further threads, and let those of other loops pass. Only the loop's callbacks may call it.
+	AnnounceWork(byteCount int)
 	// Now returns the time since boot, including time spent suspended.
 	Now() time.Duration
 }

@@ -1,27 +1,25 @@
 package eventloop
 
 import (
-	"os"
 	"runtime"
-	"sync"
-	"sync/atomic"
 	"time"
+
+	"twindisk/internal/cpu"
 )
 
-// Group runs loops on the fewest workers that their load allows, which share one epoll instance. Waking
-// a thread costs more than a turn, so the number of workers follows the load over tens of milliseconds,
-// and never a single event. A loop stays on its worker, and so in one CPU's cache, unless it has to
-// wait for that worker while another has nothing to do.
-//
-// Invariant: if a loop is ready or nobody polls, then a worker is active or being
-// interrupted, or the armed watchdog will start one.
-type Group struct {
-	poller          *poller
-	offloader       offloader
-	loadAverage     *os.File
-	hasSpareWorkers atomic.Bool
+// SpareProcessorCount is the amount by which GOMAXPROCS should grow after NewGroup. A thread that sleeps
+// in the kernel keeps its Go processor for some time, and the other goroutines must not wait for that.
+const SpareProcessorCount = maxWarmThreadCount + 2
 
-	mutex  spinMutex
+// Group runs loops on one worker, so that their state stays in one CPU's cache. Further workers
+// are awake only while there are bulk turns, or while the first is saturated. All workers poll one epoll instance.
+//
+// Invariant: a worker spins, sleeps for events or is starting, or else the armed watchdog will start one.
+type Group struct {
+	poller  *poller
+	threads threadPool
+
+	mutex  cpu.SpinMutex
 	ready  readyQueue
 	timers timers
 	// watchers is indexed by file descriptor.
@@ -30,19 +28,18 @@ type Group struct {
 	watchdog   *watchdog
 	policy     policy
 
-	workers     map[*worker]struct{}
-	idleWorkers []*worker
-	stateCounts [workerStateCount]int
-
-	// spinnerCount counts the workers that spin. hasSleeper means that one sleeps for events, and isInterrupted that it is being woken.
-	spinnerCount              int
+	// workerCount counts the workers that are awake. Of these, spinnerCount spin or are starting, and busyCount run a turn.
+	workerCount, spinnerCount, busyCount int
+	// backgroundTurnCount counts the background loops that threads are running.
+	backgroundTurnCount int
+	freeWorkers         []*worker
+	// hasSleeper means that a worker sleeps for events, and isInterrupted that it is being woken.
 	hasSleeper, isInterrupted bool
 	isClosed, isReleased      bool
-	// pollTime is the time of the latest poll, and turnEnd the end of the latest turn.
-	pollTime, turnEnd time.Duration
+	pollTime                  time.Duration
 }
 
-// NewGroup returns a group without loops.
+// NewGroup returns a group without loops, which uses up to GOMAXPROCS workers.
 func NewGroup() (*Group, error) {
 	poller, err := newPoller()
 	if err != nil {
@@ -53,54 +50,35 @@ func NewGroup() (*Group, error) {
 		poller.close()
 		return nil, err
 	}
-	loadAverage, _ := os.Open("/proc/loadavg") // Without it, workers do not spin.
-	buffer := make([]byte, 128)
-	g := &Group{
-		poller: poller, watchdog: watchdog, loadAverage: loadAverage, timers: timers{alarm: poller.alarm}, workers: map[*worker]struct{}{},
-		policy: policy{
-			workerCount: 1, cpuCount: runtime.GOMAXPROCS(0), sharedCPUCount: countSharedCPUs(),
-			countRunnable: func() int { return countRunnable(loadAverage, buffer) },
-		},
-	}
-	go watchdog.run(g.replaceStalledWorkers)
-	g.planWakeUp().deliver()
+	g := &Group{poller: poller, watchdog: watchdog, timers: timers{alarm: poller.alarm}}
+	g.policy = newPolicy(runtime.GOMAXPROCS(0))
+	go watchdog.run(g.replaceBlockedWorkers)
+	g.addWorker().deliver()
 	return g, nil
-}
-
-// SetSavesCPU selects whether a worker under light load sleeps at once, instead of spinning for the
-// reply to what it has sent, and whether a second worker starts later. Any goroutine may call it.
-func (g *Group) SetSavesCPU(savesCPU bool) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.policy.savesCPU = savesCPU
 }
 
 // Close waits for the callbacks already posted, but not for offloaded work, and
 // releases the group. Its loops must be closed first. A callback must not call it.
 func (g *Group) Close() {
 	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	if g.isClosed {
-		g.mutex.Unlock()
 		return
 	}
 	g.isClosed = true
 	g.poller.interrupt()
-	for len(g.idleWorkers) > 0 {
-		g.activateWorker().deliver()
-	}
-	for len(g.workers) > 0 {
+	for g.workerCount+g.backgroundTurnCount > 0 {
 		g.mutex.Unlock()
 		time.Sleep(100 * time.Microsecond)
 		g.mutex.Lock()
 	}
 	g.isReleased = true
-	g.offloader.close()
+	g.threads.close()
 	g.poller.close()
-	_, _ = g.watchdog.file.Close(), g.loadAverage.Close()
-	g.mutex.Unlock()
+	_ = g.watchdog.file.Close() // A timer has no output to lose.
 }
 
-// wakeUp is a worker to resume or a poller to interrupt, once the mutex is released.
+// wakeUp is a worker to start or a poller to interrupt, once the mutex is released.
 type wakeUp struct {
 	worker *worker
 	poller *poller
@@ -108,74 +86,67 @@ type wakeUp struct {
 
 func (w wakeUp) deliver() {
 	if w.worker != nil {
-		w.worker.resume <- struct{}{}
+		w.worker.group.threads.start(job{work: w.worker.runFn})
 	} else if w.poller != nil {
 		w.poller.interrupt()
 	}
 }
 
-// planWakeUp restores the group's invariant, and adds a worker if the load calls for one.
+// interruptSleeper makes the sleeping worker, if there is one, look at the ready loops.
+func (g *Group) interruptSleeper() wakeUp {
+	if !g.hasSleeper || g.isInterrupted || g.isClosed {
+		return wakeUp{}
+	}
+	g.isInterrupted = true
+	return wakeUp{poller: g.poller}
+}
+
+// planWakeUp follows the scheduling of a loop. A worker that is awake finds the loop by itself.
 func (g *Group) planWakeUp() wakeUp {
-	switch {
-	case g.isReleased, g.spinnerCount > 0: // A spinning worker sees the queue by itself.
+	if g.workerCount > 1 && g.busyCount == 0 {
+		return wakeUp{}
+	}
+	return g.interruptSleeper()
+}
+
+// planSpareWorker adds a worker if a loop waits for one, and if the policy allows it.
+func (g *Group) planSpareWorker(now time.Duration) wakeUp {
+	if !g.ready.isEmpty() && now-g.ready.getOldestTime() > maxQueueDelay && g.busyCount == g.workerCount {
+		g.policy.requireWorkers(g.workerCount+1, now)
+	}
+	switch isSpinning := now < g.policy.getSpinDeadline(now); {
+	case g.ready.isEmpty() && !isSpinning:
 	case g.hasSleeper:
-		if !g.ready.isEmpty() && !g.isInterrupted && !g.isClosed {
-			g.isInterrupted = true
-			return wakeUp{poller: g.poller}
-		}
-	case g.stateCounts[active] < g.getWorkerLimit() && (!g.ready.isEmpty() || !g.policy.isContended || g.stateCounts[active] == 0):
-		return g.activateWorker()
+		return g.interruptSleeper()
+	case g.workerCount == g.busyCount && g.workerCount < g.policy.getWorkerLimit(now):
+		return g.addWorker()
 	}
 	return wakeUp{}
 }
 
-// getWorkerLimit grows with the stalled workers, so that the number of workers
-// doubles on each watchdog expiry when a hung disk blocks every turn.
-func (g *Group) getWorkerLimit() int { return max(g.policy.workerCount, g.stateCounts[stalled]) }
-
-// activateWorker prefers the worker that became idle last.
-func (g *Group) activateWorker() wakeUp {
-	var w *worker
-	if last := len(g.idleWorkers) - 1; last >= 0 {
-		w, g.idleWorkers = g.idleWorkers[last], g.idleWorkers[:last]
-	} else {
-		w = &worker{group: g, resume: make(chan struct{}, 1)}
-		g.workers[w] = struct{}{}
-		g.stateCounts[idle]++
-		go w.run()
+func (g *Group) addWorker() wakeUp {
+	g.workerCount++
+	g.spinnerCount++
+	if last := len(g.freeWorkers) - 1; last >= 0 {
+		w := g.freeWorkers[last]
+		g.freeWorkers = g.freeWorkers[:last]
+		return wakeUp{worker: w}
 	}
-	w.setState(active)
+	w := &worker{group: g}
+	w.runFn = w.run
 	return wakeUp{worker: w}
 }
 
-// replaceStalledWorkers runs when no turn has started for about stallTimeout.
-func (g *Group) replaceStalledWorkers() {
+// replaceBlockedWorkers runs when no turn has started for about stallTimeout. It doubles
+// the workers at most, so that it soon gets past any number of loops that a hung disk blocks.
+func (g *Group) replaceBlockedWorkers() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.watchdog.isArmed = false
-	if g.isReleased {
+	if g.isReleased || g.workerCount == 0 || g.busyCount < g.workerCount {
 		return
 	}
-	for w := range g.workers {
-		if w.isInTurn {
-			w.setState(stalled)
-		}
+	for range max(1, min(len(g.ready.loops), g.workerCount)) {
+		g.addWorker().deliver()
 	}
-	g.planWakeUp().deliver()
-	for range min(len(g.ready.loops)-1, g.getWorkerLimit()-g.stateCounts[active]) {
-		g.activateWorker().deliver()
-	}
-}
-
-// spinMutex is a mutex whose holders never block. It spins longer than sync.Mutex,
-// because a worker that parks comes back late, and on another thread.
-type spinMutex struct{ sync.Mutex }
-
-func (m *spinMutex) Lock() {
-	for range 20_000 {
-		if m.TryLock() {
-			return
-		}
-	}
-	m.Mutex.Lock()
 }

@@ -11,21 +11,23 @@ import (
 // A callback that blocks delays its own loop, and others by at most stallTimeout.
 type Loop struct {
 	group *Group
+	// runInBackgroundFn is set if isBackground.
+	isBackground      bool
+	runInBackgroundFn func()
 
 	// Guarded by the group's mutex.
 	// worker has run the latest turn.
-	worker      *worker
-	readyTime   time.Duration
-	pending     turnInput
-	isScheduled bool // The loop is queued or running.
-	isClosed    bool
-	// countedPeriodStart identifies the latest period of the policy in which the loop ran.
-	countedPeriodStart time.Duration
+	worker             *worker
+	readyTime, dueTime time.Duration
+	pending            turnInput
+	isScheduled        bool // The loop is queued or running.
+	isClosed           bool
 
 	// Owned by the running turn.
-	current  turnInput
-	deferred []func()
-	turnTime time.Duration
+	current        turnInput
+	deferred       []func()
+	turnTime       time.Duration
+	announcedBytes int
 }
 
 // turnInput is the work that arrives from outside a loop.
@@ -36,6 +38,14 @@ type turnInput struct {
 
 // NewLoop starts a loop.
 func (g *Group) NewLoop() *Loop { return &Loop{group: g} }
+
+// NewBackgroundLoop starts a loop whose turns take no worker's time, unless the group is idle. Each
+// of its events costs a thread's wake-up.
+func (g *Group) NewBackgroundLoop() *Loop {
+	l := &Loop{group: g, isBackground: true}
+	l.runInBackgroundFn = l.runInBackground
+	return l
+}
 
 // NewSibling starts a loop in the same group. Once its watchers are closed, it needs no Close.
 func (l *Loop) NewSibling() *Loop { return &Loop{group: l.group} }
@@ -54,40 +64,40 @@ func (l *Loop) Close() {
 
 // Post implements Executor.
 func (l *Loop) Post(callback func()) {
-	g := l.group
+	g, now := l.group, readMonotonic()
+	var wakeUp wakeUp
 	g.mutex.Lock()
-	l.postLocked(callback, g.pollTime)
-	wakeUp := g.planWakeUp()
+	if l.postLocked(callback, now) {
+		wakeUp = g.planWakeUp()
+	}
 	g.mutex.Unlock()
 	wakeUp.deliver()
 }
 
-func (l *Loop) postLocked(callback func(), now time.Duration) {
-	if !l.isClosed {
-		l.pending.callbacks = append(l.pending.callbacks, callback)
-		l.scheduleLocked(now)
+// postLocked reports whether the loop has become ready.
+func (l *Loop) postLocked(callback func(), now time.Duration) bool {
+	if l.isClosed {
+		return false
 	}
+	l.pending.callbacks = append(l.pending.callbacks, callback)
+	return l.scheduleLocked(now)
 }
 
-func (l *Loop) scheduleLocked(now time.Duration) {
-	if !l.isScheduled {
-		l.isScheduled = true
-		l.group.ready.push(l, now)
+// scheduleLocked reports whether the loop has become ready.
+func (l *Loop) scheduleLocked(now time.Duration) bool {
+	if l.isScheduled {
+		return false
 	}
+	l.isScheduled = true
+	l.group.ready.push(l, now)
+	return true
 }
 
-// PostIdle implements Executor. Only the loop's callbacks may call it.
-func (l *Loop) PostIdle(callback func()) {
-	g, deadline := l.group, l.turnTime+maxIdleWait
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.timers.idle.Push(timer{deadline, l, callback}); g.hasSleeper && !g.isClosed {
-		g.timers.setAlarm(deadline, readMonotonic()) // This turn's worker may be about to become idle.
-	}
-}
+// AnnounceWork implements Executor.
+func (l *Loop) AnnounceWork(byteCount int) { l.announcedBytes += byteCount }
 
-// HasSpareWorkers reports that the group runs several workers, so that a sibling can work in parallel.
-func (l *Loop) HasSpareWorkers() bool { return l.group.hasSpareWorkers.Load() }
+// isBulk describes the current or latest turn.
+func (l *Loop) isBulk() bool { return l.announcedBytes >= bulkTurnBytes }
 
 // Call runs callback on the loop, which must be open, and waits for it. The
 // loop's own callbacks must not use it.
@@ -112,7 +122,7 @@ func (l *Loop) After(delay time.Duration, callback func()) {
 }
 
 // Offload implements Executor. Any goroutine may call it. Concurrency is not limited.
-func (l *Loop) Offload(work, done func()) { l.group.offloader.start(job{l, work, done}) }
+func (l *Loop) Offload(work, done func()) { l.group.threads.start(job{l, work, done}) }
 
 // Now implements Executor.
 func (l *Loop) Now() time.Duration { return systemClock.read() }
@@ -123,7 +133,7 @@ func (l *Loop) GetTurnTime() time.Duration { return l.turnTime }
 
 // beginTurnLocked takes the pending input. What arrives later waits for the next turn.
 func (l *Loop) beginTurnLocked(now time.Duration) {
-	l.turnTime = max(l.turnTime, now)
+	l.turnTime, l.announcedBytes = max(l.turnTime, now), 0
 	l.current, l.pending = l.pending, l.current
 	for _, watcher := range l.current.watchers {
 		watcher.isPending = false
@@ -146,10 +156,29 @@ func (l *Loop) runTurn() {
 	l.deferred = clearSlice(l.deferred)
 }
 
+// runInBackground runs a turn that has begun, and further ones while the loop has input.
+func (l *Loop) runInBackground() {
+	g := l.group
+	for {
+		l.runTurn()
+		g.mutex.Lock()
+		if !l.hasInputLocked() {
+			break
+		}
+		l.beginTurnLocked(readMonotonic())
+		g.mutex.Unlock()
+	}
+	l.isScheduled = false
+	g.backgroundTurnCount--
+	g.mutex.Unlock()
+}
+
+func (l *Loop) hasInputLocked() bool { return len(l.pending.watchers)+len(l.pending.callbacks) > 0 }
+
 // endTurnLocked queues the loop again if it has more input.
 func (l *Loop) endTurnLocked(now time.Duration) {
 	l.isScheduled = false
-	if len(l.pending.watchers)+len(l.pending.callbacks) > 0 {
+	if l.hasInputLocked() {
 		l.scheduleLocked(now)
 	}
 }

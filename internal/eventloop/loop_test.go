@@ -113,7 +113,7 @@ func TestNoWakeUpIsLost(t *testing.T) {
 		for start := time.Now(); time.Since(start) < time.Duration(round%250)*time.Microsecond; {
 		}
 		if round%1000 < 8 {
-			time.Sleep(2 * policyPeriod)
+			time.Sleep(10 * idleGap)
 		}
 		switch round % 4 {
 		case 0:
@@ -181,29 +181,6 @@ func TestTimersFireInOrderOfTheirDeadlines(t *testing.T) {
 	require.Equal(t, time.Millisecond, receive(t, order))
 	require.Equal(t, 20*time.Millisecond, receive(t, order))
 	require.GreaterOrEqual(t, time.Since(start), 20*time.Millisecond)
-}
-
-func TestIdleCallbacksRunOnAQuietAndOnABusyGroup(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	loops, steps := newLoops(t, 2), make(chan int)
-	runSteps := func() {
-		var step func()
-		count := 0
-		step = func() {
-			if count++; count < 100 {
-				loops[0].PostIdle(step)
-			} else {
-				go func() { steps <- count }()
-			}
-		}
-		loops[0].Post(step)
-		require.Equal(t, 100, receive(t, steps))
-	}
-	runSteps()
-	var repost func()
-	repost = func() { loops[1].Post(repost) }
-	repost()
-	runSteps()
 }
 
 func TestClosedWatcherDropsItsPendingEvent(t *testing.T) {

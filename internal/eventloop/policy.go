@@ -5,123 +5,118 @@ import (
 	"time"
 )
 
-// journal/shards.md has the measurements behind these values.
-const (
-	policyPeriod = 2 * time.Millisecond
-	// contentionPeriod is how often the machine's load is read.
-	contentionPeriod = 20 * time.Millisecond
-	// loadSmoothing is the number of periods over which load and turn rate are averaged.
-	loadSmoothing = 32
-
-	// From busyTurnRate turns per second or a load of busyLoad cores, a worker spins for replyWindow, which
-	// spans a round trip to the peer. From denseTurnRate or denseLoad it spins for denseWindow, and so hardly ever sleeps.
-	busyTurnRate, denseTurnRate = 1_000, 12_000
-	busyLoad, denseLoad         = 0.175, 0.45
-	replyWindow, denseWindow    = 100 * time.Microsecond, 500 * time.Microsecond
-
-	// A load of L cores gets L + spareFactor*sqrt(L) workers, which keeps the share of
-	// events that find them all in a turn about constant. One worker serves half a core.
-	spareFactor = 0.7
-	// With savesCPU, one worker serves up to singleWorkerCapacity cores.
-	singleWorkerCapacity = 0.7
-	// A worker is also added when they all spend saturatedLoad of saturatedPeriodCount periods in turns.
-	saturatedLoad, saturatedPeriodCount = 0.95, 2
-	// shrinkMargin keeps the number of workers from oscillating.
-	shrinkMargin = 0.9
+// journal/flat-worker.md has the measurements behind these values.
+var (
+	// A turn that announces bulkTurnBytes of work is a bulk turn. From minBulkLoad cores of those, they get workers of their own.
+	bulkTurnBytes, minBulkLoad = 48 << 10, 10
+	// One worker serves up to workerCapacity cores of other turns.
+	workerCapacity = 90
+	// A ready loop that has waited for maxQueueDelay shows a burst, which adds a worker at once.
+	maxQueueDelay = 400 * time.Microsecond
+	// spareLifetime is how long a worker stays after the latest need for it.
+	spareLifetime = 2 * time.Millisecond
+	// While turns follow each other within denseGap on average, a worker without work spins for up to denseSpin.
+	denseGap, denseSpin = 35 * time.Microsecond, 500 * time.Microsecond
+	sparseSpin          = 0 * time.Microsecond
+	// From a mean gap of idleGap, sleeping threads park in the Go runtime.
+	idleGap = 2 * time.Millisecond
+	// contentionBackoff is how long no worker spins after one has lost its CPU on a crowded machine.
+	contentionBackoff = time.Second
 )
 
-// policy decides how many workers run, and how long one without work spins
-// before it blocks. It adapts once per policyPeriod. The group's mutex guards it.
+const (
+	// The load is measured in each loadPeriod. Loads and gaps are averaged over smoothingCount samples.
+	loadPeriod, smoothingCount = time.Millisecond, 64
+)
+
+// policy decides how many workers are awake, and how long one without work spins. The group's mutex guards it.
+//
+// Waking a thread costs more than a small request, and in a virtual machine it can take the waker's CPU for
+// milliseconds. So workers follow the load over tens of milliseconds, and never a single request.
 type policy struct {
-	// cpuCount bounds the workers, and sharedCPUCount is what the runnable threads compete for.
-	cpuCount, sharedCPUCount int
-	// countRunnable returns the number of runnable threads on the machine.
-	countRunnable func() int
-	savesCPU      bool
+	cpuCount int
 
-	workerCount int
-	window      time.Duration
-	// isContended means that spinning would take a CPU from a thread that has work.
-	isBusy, isContended bool
-	// load is the average number of cores that turns occupy, and turnRate their average number per second.
-	load, turnRate float64
-	// loopCount is the recent average of the distinct loops that run in a period.
-	loopCount float64
-	// runnableCount is the average of countRunnable.
-	runnableCount  float64
-	saturatedCount int
-
-	// The measurements of the current period.
-	periodStart, sampledAt, turnTime time.Duration
-	turnCount, periodLoopCount       int
+	// workerLimit is the recent peak of the workers needed. It falls by one for each spareLifetime after neededAt.
+	workerLimit int
+	neededAt    time.Duration
+	small, bulk loadMeter
+	periodStart time.Duration
+	// meanGap is the average time from activeAt, the latest start or end of a turn, to the start of the next.
+	meanGap, activeAt time.Duration
+	contendedUntil    time.Duration
 }
 
-// update reports whether a period has ended.
-func (p *policy) update(now time.Duration) bool {
-	elapsed := now - p.periodStart
-	if elapsed < policyPeriod {
-		return false
-	}
-	weight := min(1, float64(elapsed)/float64(loadSmoothing*policyPeriod))
-	periodLoad := float64(p.turnTime) / float64(elapsed)
-	p.load += weight * (periodLoad - p.load)
-	p.turnRate += weight * (float64(p.turnCount)/elapsed.Seconds() - p.turnRate)
-	p.loopCount += (float64(p.periodLoopCount) - p.loopCount) / 4
-	p.periodStart, p.turnTime, p.turnCount, p.periodLoopCount = now, 0, 0, 0
+// loadMeter measures one kind of turn.
+type loadMeter struct {
+	// cores is the average load, and periodTime the sum of the current period's turns.
+	cores      float64
+	periodTime time.Duration
+}
 
-	p.isBusy = p.turnRate >= busyTurnRate || p.load > busyLoad
-	if p.isBusy && now-p.sampledAt >= contentionPeriod {
-		p.sampledAt = now
-		p.runnableCount += (float64(min(p.countRunnable(), 2*p.sharedCPUCount)) - p.runnableCount) / 3
+func (m *loadMeter) endPeriod(elapsed time.Duration) {
+	weight := min(1, float64(elapsed)/float64(smoothingCount*loadPeriod))
+	m.cores += weight * (float64(m.periodTime)/float64(elapsed) - m.cores)
+	m.periodTime = 0
+}
+
+func newPolicy(cpuCount int) policy {
+	return policy{cpuCount: cpuCount, workerLimit: 1, meanGap: idleGap}
+}
+
+func (p *policy) recordTurnStart(now time.Duration) {
+	gap := min(max(now-p.activeAt, 0), smoothingCount*idleGap)
+	p.meanGap += (gap - p.meanGap) / smoothingCount
+	p.activeAt = max(p.activeAt, now)
+	if elapsed := now - p.periodStart; elapsed >= loadPeriod {
+		p.small.endPeriod(elapsed)
+		p.bulk.endPeriod(elapsed)
+		p.periodStart = now
+		p.requireWorkers(p.countLoadedWorkers(), now)
 	}
-	p.isContended = 4*p.runnableCount > 3*float64(p.sharedCPUCount)
-	p.adaptWorkerCount(periodLoad)
+}
+
+// recordTurnEnd limits duration, so that a preemption does not look like load.
+func (p *policy) recordTurnEnd(now, duration time.Duration, isBulk bool) {
+	p.activeAt = max(p.activeAt, now)
+	meter := &p.small
+	if isBulk {
+		meter = &p.bulk
+	}
+	meter.periodTime += min(duration, maxQueueDelay)
+}
+
+func (p *policy) countLoadedWorkers() int {
+	return int(max(1, math.Ceil(p.small.cores/(float64(workerCapacity)/100))) + math.Ceil(p.bulk.cores-float64(minBulkLoad)/100))
+}
+
+// requireWorkers records that workerCount workers are useful now.
+func (p *policy) requireWorkers(workerCount int, now time.Duration) {
+	workerCount = min(workerCount, p.cpuCount, tuneMaxWorkers)
+	if workerCount >= p.getWorkerLimit(now) {
+		p.workerLimit, p.neededAt = workerCount, now
+	}
+}
+
+func (p *policy) getWorkerLimit(now time.Duration) int {
+	for p.workerLimit > 1 && now >= p.neededAt+spareLifetime {
+		p.workerLimit--
+		p.neededAt += spareLifetime
+	}
+	return p.workerLimit
+}
+
+// isIdle reports that events are too rare for their latency to be worth any CPU time.
+func (p *policy) isIdle(now time.Duration) bool {
+	return p.meanGap >= idleGap || now-p.activeAt > 8*idleGap
+}
+
+// getSpinDeadline returns the time until which a worker without work spins.
+func (p *policy) getSpinDeadline(now time.Duration) time.Duration {
 	switch {
-	case !p.isBusy || p.isContended:
-		p.window = 0
-	case p.turnRate >= denseTurnRate || p.load >= denseLoad:
-		p.window = denseWindow
-	case p.savesCPU:
-		p.window = 0
-	default:
-		p.window = replyWindow
+	case p.cpuCount <= 2 || now < p.contendedUntil || p.isIdle(now):
+		return 0
+	case p.meanGap < denseGap:
+		return p.activeAt + denseSpin
 	}
-	return true
-}
-
-func (p *policy) adaptWorkerCount(periodLoad float64) {
-	if p.saturatedCount++; periodLoad < float64(p.workerCount)*saturatedLoad {
-		p.saturatedCount = 0
-	}
-	if p.saturatedCount >= saturatedPeriodCount {
-		// The average catches up with a burst, and decays again if the burst was short.
-		p.load = max(p.load, p.getCapacity(p.workerCount))
-	}
-	if p.load >= p.getCapacity(p.workerCount) {
-		p.workerCount++
-	}
-	for p.load < p.getCapacity(p.workerCount-1)*shrinkMargin {
-		p.workerCount--
-	}
-	// A loop runs on one worker at a time. More workers than loops would only pass it between their caches.
-	p.workerCount = max(1, min(p.workerCount, p.cpuCount, int(p.loopCount+0.3)))
-}
-
-// getCapacity returns the highest load, in cores, for which workerCount workers suffice.
-func (p *policy) getCapacity(workerCount int) float64 {
-	if workerCount == 1 && p.savesCPU {
-		return singleWorkerCapacity
-	}
-	root := (math.Sqrt(spareFactor*spareFactor+4*float64(workerCount)) - spareFactor) / 2
-	return root * root
-}
-
-// addTurn records a turn of the loop that owns countedPeriodStart. Clamping keeps a preemption from looking like load.
-func (p *policy) addTurn(duration time.Duration, countedPeriodStart *time.Duration) {
-	if *countedPeriodStart != p.periodStart {
-		*countedPeriodStart = p.periodStart
-		p.periodLoopCount++
-	}
-	p.turnCount++
-	p.turnTime += min(duration, policyPeriod/2)
+	return p.activeAt + sparseSpin
 }

@@ -52,7 +52,7 @@ func newPoller() (*poller, error) {
 		p.close()
 		return nil, fmt.Errorf("create the event poller: %w", err)
 	}
-	p.isParkOverFn = func(uintptr) bool { return len(waitOnInstance(p.parkFD, p.parkEvents[:], 0)) > 0 }
+	p.isParkOverFn = func(uintptr) bool { return len(pollInstance(p.parkFD, p.parkEvents[:])) > 0 }
 	return p, nil
 }
 
@@ -62,11 +62,11 @@ func (p *poller) close() {
 
 // poll returns the available events without blocking.
 func (p *poller) poll(buffer *eventBuffer) []unix.EpollEvent {
-	return waitOnInstance(p.epollFD, buffer[:], 0)
+	return pollInstance(p.epollFD, buffer[:])
 }
 
-func waitOnInstance(fd int, buffer []unix.EpollEvent, timeoutMilliseconds int) []unix.EpollEvent {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(fd), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), uintptr(timeoutMilliseconds), 0, 0)
+func pollInstance(fd int, buffer []unix.EpollEvent) []unix.EpollEvent {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(fd), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
 	if errno != 0 {
 		return nil
 	}
@@ -77,12 +77,6 @@ func waitOnInstance(fd int, buffer []unix.EpollEvent, timeoutMilliseconds int) [
 func (p *poller) wait(buffer *eventBuffer) []unix.EpollEvent {
 	count, _ := unix.EpollWait(p.epollFD, buffer[:], -1)
 	return buffer[:max(count, 0)]
-}
-
-// waitUnannounced is wait without notice to the Go runtime, whose monitor thread would take the goroutine's
-// processor, and then wake every 20 µs. A preemption ends it. It has the lowest wake-up latency.
-func (p *poller) waitUnannounced(buffer *eventBuffer) []unix.EpollEvent {
-	return waitOnInstance(p.epollFD, buffer[:], -1)
 }
 
 // park blocks only the goroutine, which lets the runtime's monitor thread sleep too.

@@ -8,15 +8,10 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"twindisk/internal/fifo"
 )
 
 // never is later than any deadline.
 const never = time.Duration(math.MaxInt64)
-
-// maxIdleWait is how long a callback of PostIdle waits for a worker without other work.
-const maxIdleWait = 200 * time.Microsecond
 
 // timerFD is a kernel timer that makes its descriptor readable.
 type timerFD int
@@ -36,7 +31,7 @@ func (fd timerFD) setDelay(delay time.Duration) {
 	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(fd), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 }
 
-// timer is one call of After or PostIdle.
+// timer is one call of After.
 type timer struct {
 	deadline time.Duration
 	loop     *Loop
@@ -62,8 +57,6 @@ func (h *timerHeap) Pop() any {
 // runtime would wake two threads. The group's mutex guards it.
 type timers struct {
 	pending timerHeap
-	// idle holds the timers that a worker without other work fires early.
-	idle fifo.Queue[timer]
 	// alarm ends the poller's sleep at alarmTime.
 	alarm     timerFD
 	alarmTime time.Duration
@@ -81,14 +74,6 @@ func (t *timers) postExpired(now time.Duration) {
 		expired := heap.Pop(&t.pending).(*timer)
 		expired.loop.postLocked(expired.callback, now)
 	}
-	for t.idle.Len() > 0 && t.idle.Peek().deadline <= now {
-		t.postIdle(now)
-	}
-}
-
-func (t *timers) postIdle(now time.Duration) {
-	next := t.idle.Pop()
-	next.loop.postLocked(next.callback, now)
 }
 
 // setAlarm makes the alarm expire no later than deadline and the earliest timer.

@@ -7,7 +7,7 @@ import (
 
 const (
 	// stallTimeout bounds how long a turn that blocks unexpectedly delays other loops.
-	stallTimeout = 10 * time.Millisecond
+	stallTimeout = 5 * time.Millisecond
 	// watchdogResetInterval bounds the rate of system calls that postpone the timer.
 	watchdogResetInterval = stallTimeout / 2
 )

@@ -8,121 +8,118 @@ import (
 	"twindisk/internal/cpu"
 )
 
-const (
+var (
 	// pollInterval bounds how long ready loops postpone polling.
-	pollInterval = 5 * time.Microsecond
+	pollInterval = 10 * time.Microsecond
 	// yieldInterval is how often a spinning worker offers its CPU to other threads.
 	yieldInterval = 10 * time.Microsecond
-	// After a longTurn a worker yields its CPU, since it may never reach its spin loop.
-	// Yielding after short turns as well made p99 worse under fio.
-	longTurn = 100 * time.Microsecond
-	// maxBusySleep bounds a sleep that the Go runtime does not know of.
-	maxBusySleep = 4 * time.Millisecond
 )
 
-type workerState uint8
-
-const (
-	// idle workers wait on their resume channel.
-	idle workerState = iota
-	// active workers spin, sleep for events, or run a turn.
-	active
-	// stalled workers are in a turn that outlasted the watchdog.
-	stalled
-	workerStateCount
-)
-
-// worker is a goroutine that polls and runs turns. It is not locked to a thread,
-// because callbacks resume coroutines. Its methods hold the group's mutex on entry and exit.
+// worker polls and runs turns. It is not locked to a thread, because callbacks
+// resume coroutines. Its methods hold the group's mutex on entry and exit.
 type worker struct {
-	group    *Group
-	resume   chan struct{}
-	state    workerState
-	isInTurn bool
-	spinner  cpu.Spinner
+	group *Group
+	runFn func()
+	// isAvailable means that the worker is awake.
+	isAvailable bool
+	spinner     cpu.Spinner
 	// now is the latest reading of the monotonic clock.
 	now    time.Duration
 	events eventBuffer
 }
 
-func (w *worker) setState(state workerState) {
-	w.group.stateCounts[w.state]--
-	w.group.stateCounts[state]++
-	w.state = state
-}
-
 func (w *worker) run() {
 	g := w.group
-	<-w.resume
+	w.now = readMonotonic()
 	g.mutex.Lock()
-	for w.now = readMonotonic(); !g.isReleased && w.runStep(); {
+	defer g.mutex.Unlock()
+	g.spinnerCount--
+	w.isAvailable = true
+	for w.runStep() {
 	}
-	w.setState(idle)
-	g.stateCounts[idle]--
-	delete(g.workers, w)
-	g.mutex.Unlock()
+	w.isAvailable = false
+	g.workerCount--
+	g.freeWorkers = append(g.freeWorkers, w)
 }
 
-// runStep returns false if the worker must exit.
+// runStep returns false if the worker is no longer needed.
 func (w *worker) runStep() bool {
 	g := w.group
-	if g.policy.update(w.now) {
-		g.hasSpareWorkers.Store(g.policy.workerCount > 1 && g.policy.window > 0)
-	}
-	if g.stateCounts[active] > g.getWorkerLimit() {
-		g.watchdog.postpone(w.now)
-		return w.waitUntilResumed()
-	}
 	g.timers.postExpired(w.now)
-	canPoll := !g.hasSleeper && !g.isClosed
-	if canPoll && (!g.ready.isEmpty() && w.now-g.pollTime > pollInterval || g.ready.isEmpty() && g.timers.idle.Len() > 0) {
+	if !g.ready.isEmpty() && w.now-g.pollTime > pollInterval && !g.hasSleeper {
 		w.spinUntil(0)
 	}
-	isIdle := g.ready.isEmpty() && g.timers.idle.Len() > 0 && !g.isClosed
-	if isIdle {
-		g.timers.postIdle(w.now)
+	if loop := g.ready.take(w, w.now); loop != nil {
+		w.runTurn(loop)
+		return true
 	}
-	switch loop := g.ready.take(w, w.now); {
-	case loop != nil:
-		w.runTurn(loop, isIdle)
-	case isIdle:
+	hasOtherPoller, spinDeadline := g.workerCount > g.busyCount+1, g.policy.getSpinDeadline(w.now)
+	switch {
 	case !g.ready.isEmpty():
-		w.spinUntil(g.ready.getStealTime())
-	case canPoll && w.now < g.turnEnd+g.policy.window:
-		w.spinUntil(g.turnEnd + g.policy.window)
-	case !g.hasSleeper && !g.isClosed && g.spinnerCount == 0:
-		w.sleepUntilEvent()
+		w.spinUntil(g.ready.getOldestTime() + stealDelay)
+	case g.isClosed, g.hasSleeper:
+		return false
+	case hasOtherPoller && (g.workerCount > g.policy.getWorkerLimit(w.now) || w.now >= spinDeadline):
+		return false
+	case w.now < spinDeadline:
+		w.spinUntil(spinDeadline)
 	default:
-		return w.waitUntilResumed()
+		w.sleepUntilEvent()
 	}
 	return true
 }
 
-// runTurn does not count an idle turn as load, since it only replaces spinning or sleep.
-func (w *worker) runTurn(loop *Loop, isIdle bool) {
-	g, start := w.group, w.now
-	w.isInTurn = true
-	loop.beginTurnLocked(start)
-	g.watchdog.postpone(start)
-	wakeUp, isBusy, isSpinning := g.planWakeUp(), g.policy.isBusy, g.policy.window > 0
+func (w *worker) runTurn(loop *Loop) {
+	g := w.group
+	loop.beginTurnLocked(w.now)
+	if loop.isBackground && tuneBackground == 1 && !g.policy.isIdle(w.now) {
+		w.offloadTurn(loop)
+		return
+	}
+	g.busyCount++
+	g.policy.recordTurnStart(w.now)
+	g.watchdog.postpone(w.now)
+	if g.threads.isIdle.Load() && !g.policy.isIdle(w.now) {
+		g.threads.isIdle.Store(false)
+	}
+	spare, start := g.planSpareWorker(w.now), w.now
 	g.mutex.Unlock()
-	wakeUp.deliver()
+	spare.deliver()
 
 	loop.runTurn()
 
 	w.now = readMonotonic()
 	g.mutex.Lock()
+	g.policy.recordTurnEnd(w.now, w.now-start, loop.isBulk())
 	loop.endTurnLocked(w.now)
-	if w.isInTurn = false; !isIdle {
-		g.policy.addTurn(w.now-start, &loop.countedPeriodStart)
-		g.turnEnd = max(g.turnEnd, w.now)
-	}
-	w.setState(active)
-	if isLong := isSpinning && w.now-start > longTurn; isLong || (isBusy || isIdle) && w.spinner.IsRescheduleDue(w.now) {
+	g.busyCount--
+	// A saturated worker never spins, but may share its CPU with a thread that it has woken.
+	if w.spinner.IsRescheduleDue(w.now) || w.now-start > 100*time.Microsecond && tuneRelax == 1 {
 		g.mutex.Unlock()
-		w.spinner.Relax()
-		w.now = readMonotonic()
+		w.relax()
 		g.mutex.Lock()
+	}
+}
+
+// offloadTurn passes a turn that has begun to a thread.
+func (w *worker) offloadTurn(loop *Loop) {
+	g := w.group
+	g.backgroundTurnCount++
+	loop.worker = nil
+	g.mutex.Unlock()
+	g.threads.start(job{work: loop.runInBackgroundFn})
+	w.now = readMonotonic()
+	g.mutex.Lock()
+}
+
+// relax lets other threads and goroutines run. The caller does not hold the mutex.
+func (w *worker) relax() {
+	isContended := w.spinner.Relax() && contentionBackoff > 0 && isMachineCrowded()
+	w.now = readMonotonic()
+	if isContended {
+		w.group.mutex.Lock()
+		defer w.group.mutex.Unlock()
+		w.group.policy.contendedUntil = w.now + contentionBackoff
 	}
 }
 
@@ -139,11 +136,12 @@ func (w *worker) spinUntil(deadline time.Duration) {
 		if canPoll {
 			events = g.poller.poll(&w.events)
 		}
-		if w.now = readMonotonic(); len(events) > 0 || g.ready.pushCount.Load() != pushCount || w.now >= deadline {
+		w.now = readMonotonic()
+		if len(events) > 0 || g.ready.pushCount.Load() != pushCount || w.now >= deadline {
 			break
 		}
 		if w.now >= yieldTime {
-			w.spinner.Relax()
+			w.relax()
 			yieldTime = w.now + yieldInterval
 		}
 	}
@@ -155,45 +153,24 @@ func (w *worker) spinUntil(deadline time.Duration) {
 // sleepUntilEvent makes the worker the only one that polls, so that no other takes the event that must wake it.
 func (w *worker) sleepUntilEvent() {
 	g := w.group
-	isBusy, deadline := g.policy.isBusy, never
-	// The runtime needs a processor for its other goroutines.
-	hasSpareCPUs := !g.policy.isContended && g.stateCounts[active]+g.stateCounts[stalled]+2 <= g.policy.cpuCount
-	if isBusy {
-		deadline = w.now + maxBusySleep
-	} else if g.stateCounts[active] == 1 {
+	isIdle, canPin := g.policy.isIdle(w.now), w.now >= g.policy.contendedUntil && tunePin == 1
+	if isIdle {
+		g.threads.isIdle.Store(true)
 		g.watchdog.disarm()
+		g.timers.setAlarm(never, w.now)
+	} else {
+		g.timers.setAlarm(w.now+cpu.MaxKernelSleep, w.now)
 	}
-	g.timers.setAlarm(deadline, w.now)
-	g.hasSleeper, g.isInterrupted = true, false
+	g.hasSleeper, g.isInterrupted, w.isAvailable = true, false, false
 	g.mutex.Unlock()
 	var events []unix.EpollEvent
-	switch {
-	case !isBusy:
+	if isIdle {
 		events = g.poller.park(&w.events)
-	case hasSpareCPUs:
-		w.spinner.RunPinned(func() { events = g.poller.waitUnannounced(&w.events) })
-	default:
-		events = g.poller.wait(&w.events)
+	} else {
+		w.spinner.Sleep(canPin, func() { events = g.poller.wait(&w.events) })
 	}
 	w.now = readMonotonic()
 	g.mutex.Lock()
-	g.hasSleeper = false
+	g.hasSleeper, w.isAvailable = false, true
 	g.dispatchLocked(events, w.now)
-}
-
-// waitUntilResumed returns false if the worker must exit.
-func (w *worker) waitUntilResumed() bool {
-	g := w.group
-	if g.isClosed {
-		return false
-	}
-	w.setState(idle)
-	g.idleWorkers = append(g.idleWorkers, w)
-	wakeUp := g.planWakeUp() // A loop may have become ready while this worker was spinning.
-	g.mutex.Unlock()
-	wakeUp.deliver()
-	<-w.resume
-	w.now = readMonotonic()
-	g.mutex.Lock()
-	return true
 }

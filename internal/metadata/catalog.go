@@ -20,9 +20,6 @@ const (
 	catalogMagic = "TWDCATLG"
 	// MaxVolumeCount bounds the volumes of a pair.
 	MaxVolumeCount = 1024
-	// ShardCount is the number of event loops and links among which the volumes are divided. Both nodes must agree
-	// on it. It exceeds a usual pair's volumes, because a guest that writes flat out delays the others of its shard.
-	ShardCount = 64
 	// MaxVolumeSize keeps a block index within 32 bits.
 	MaxVolumeSize = 15 << 40
 	// MaxTombstoneCount bounds the deletions that a catalog remembers. A volume whose
@@ -118,19 +115,6 @@ func (e CatalogEntry) Validate() error {
 		}
 	}
 	return nil
-}
-
-// GetShard returns the index of the volume's shard.
-func (e CatalogEntry) GetShard() int { return int(e.ID >> 1 % ShardCount) }
-
-// ChooseID returns the ID of a new volume, from random bits, such that it joins a shard with the fewest volumes.
-func (c Catalog) ChooseID(random uint64) uint64 {
-	var counts [ShardCount]int
-	for _, entry := range c.Volumes {
-		counts[entry.GetShard()]++
-	}
-	shard := uint64(slices.Index(counts[:], slices.Min(counts[:])))
-	return random - random%(2*ShardCount) + 2*shard + 1
 }
 
 // IsBeingAdopted reports that the volume's adoption is unfinished, so only the image on Origin has its content.

@@ -28,14 +28,12 @@ const detachGrace = 500 * time.Millisecond
 
 // frontend serves the volumes to guests, and tells the hooks about changes of role.
 type frontend struct {
-	// setSavesCPU configures the shards. A secondary's await no replies, and a write queues for them once instead of twice.
-	setSavesCPU func(bool)
-	config      *config.Node
-	logger      *slog.Logger
-	volatile    store.VolatileStore
-	nbd         *nbd.Server
-	hooks       *hooks.Runner
-	recorder    metrics.Recorder
+	config   *config.Node
+	logger   *slog.Logger
+	volatile store.VolatileStore
+	nbd      *nbd.Server
+	hooks    *hooks.Runner
+	recorder metrics.Recorder
 
 	snapshots       *snapshot.Manager
 	snapshotReaders attachment.SnapshotReaders
@@ -58,7 +56,6 @@ func openFrontend(settings *config.Node, volatile store.VolatileStore, logger *s
 // ApplyExports implements export.Frontend.
 func (f *frontend) ApplyExports(set export.Set) {
 	previous, obsolete := f.replaceExports(set)
-	f.setSavesCPU(set.IsSecondary)
 	if set.IsSecondary && !previous.IsSecondary {
 		f.logger.Info("this node is the secondary")
 		f.hooks.NotifyDemoted(set.Term)

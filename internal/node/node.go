@@ -207,7 +207,8 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 	if err != nil {
 		return options, err
 	}
-	options.Executor = loops.NewLoop()
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + eventloop.SpareProcessorCount)
+	options.Executor = loops.NewBackgroundLoop()
 	options.NewExecutor = func() eventloop.Executor { return loops.NewLoop() }
 	disk, err := store.NewDisk()
 	if err != nil {
@@ -227,7 +228,6 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 	if n.frontend, err = openFrontend(settings, options.Volatile, n.logger); err != nil {
 		return options, err
 	}
-	n.frontend.setSavesCPU = loops.SetSavesCPU
 	n.closers = append(n.closers, n.witness.Close, n.frontend.close)
 	options.Witness, options.Frontend = n.witness, n.frontend
 	return options, nil
@@ -240,7 +240,6 @@ func (n *node) listenForPeer() (transport.Network, error) {
 		return nil, err
 	}
 	network, err := transport.Listen(transport.Options{
-		DialsLanes:    !settings.Plaintext && runtime.GOMAXPROCS(0) >= 2*transport.LaneCount,
 		ListenAddress: settings.ListenAddress, PeerAddress: settings.PeerAddress,
 		ServerTLS: serverTLS, ClientTLS: clientTLS, Plaintext: settings.Plaintext, Logger: n.logger,
 	})

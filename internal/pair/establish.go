@@ -75,11 +75,11 @@ func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 	if own, err = p.joinPeer(t, s, volumes, other, func(id uint64) writelog.Position { return other[id].Position }); err != nil {
 		return err
 	}
-	if err := s.Run(t, func(t *task.Task) error { return p.dialLinks(t, s, volumes) }); err != nil {
+	if err := s.Run(t, func(t *task.Task) error { return p.dialLink(t, s) }); err != nil {
 		return err
 	}
 	for _, v := range volumes {
-		link, peerSummary := p.getLink(s, p.getShard(v.entry)), other[v.entry.ID]
+		link, peerSummary := s.link, other[v.entry.ID]
 		merge := replication.Merge{
 			Evidence:        p.collectEvidence(s, own[v.entry.ID], peerSummary),
 			PeerDifferences: &peerSummary.Differences, PeerMarked: &peerSummary.Marked, PeerRecorded: &peerSummary.Recorded,
@@ -103,12 +103,9 @@ func (p *Pair) handlePrepare(t *task.Task, s *session, other summaries) (summari
 		return nil, err
 	}
 	// The volumes are attached before the reply, after which their frames may arrive on an existing link.
-	links := map[*volume]*replication.Link{}
-	for _, v := range volumes {
-		links[v] = p.getLink(s, p.getShard(v.entry))
-	}
+	link := p.getLink(s)
 	_, err = p.collectSummaries(t, s, volumes, func(_ *task.Task, v *volume) (replica.Summary, error) {
-		v.AttachSecondary(links[v])
+		v.AttachSecondary(link)
 		return replica.Summary{}, nil
 	})
 	if !faultpoint.IsActive("mirror-after-end-of-session") {

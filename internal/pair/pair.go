@@ -48,16 +48,16 @@ type Options struct {
 	// StateInterval and IntentInterval replace defaultStateInterval and defaultIntentInterval unless they are 0.
 	StateInterval, IntentInterval time.Duration
 
-	// Executor is the control loop. NewExecutor starts a shard's loop.
+	// Executor is the control loop. NewExecutor starts a loop of the data path.
 	Executor    eventloop.Executor
 	NewExecutor func() eventloop.Executor
-	// ShardCount replaces metadata.ShardCount by a smaller number unless it is 0. Both nodes need the same.
-	ShardCount int
-	Files      store.FileSystem
-	Volatile   store.VolatileStore
-	Network    transport.Network
-	Witness    membership.Witness
-	Frontend   Frontend
+	// LaneCount replaces replication.LaneCount unless it is 0. Both nodes need the same.
+	LaneCount int
+	Files     store.FileSystem
+	Volatile  store.VolatileStore
+	Network   transport.Network
+	Witness   membership.Witness
+	Frontend  Frontend
 	// ReserveSpace, unless it is nil, is store.Disk.ReserveSpace.
 	ReserveSpace func(store.VolumeSpace) error
 	// OnSlowStart, unless it is nil, runs if Start must read a whole image. GetStatus works from then on. It must not block.
@@ -134,7 +134,7 @@ type Pair struct {
 	// catalogLock is held while volumes are added or removed, and while a session depends on their list.
 	catalogLock task.Mutex
 	volumes     []*volume
-	shards      []*task.Scheduler
+	loops
 	// isCatalogChanging hides a change from guests until the peer has it too.
 	isCatalogChanging bool
 	// isCancelled tells scans on other loops that the node is stopping.
@@ -175,8 +175,8 @@ func New(options Options) *Pair {
 			_ = t.Call(p.Scheduler, func(t *task.Task) error { p.reporter.StoreProvisional(t, reports); return nil })
 		},
 	}
-	for range cmp.Or(options.ShardCount, metadata.ShardCount) {
-		p.shards = append(p.shards, task.NewScheduler(options.NewExecutor()))
+	for range 1 + cmp.Or(options.LaneCount, replication.LaneCount) {
+		p.linkExecutors = append(p.linkExecutors, options.NewExecutor())
 	}
 	p.scanPacer = scan.NewPacer(&p.shared.GuestLatency)
 	p.connector = p.newConnector()
@@ -193,8 +193,8 @@ func (p *Pair) Abandon() {
 	if group := p.shared.Replicas.GroupLog; group != nil {
 		group.Abandon()
 	}
-	for _, shard := range p.shards {
-		shard.Abandon()
+	for _, scheduler := range p.volumeSchedulers {
+		scheduler.Abandon()
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/membership"
-	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
 	"twindisk/internal/replication"
 	"twindisk/internal/task"
@@ -15,14 +14,14 @@ import (
 
 var errMembershipChanged = errors.New("the membership has changed")
 
-// session is one control connection with its plan. The shards' links belong
-// to it, and a failure of any of them ends all of them.
+// session is one control connection with its plan. The volumes' link belongs to it, and the failure of either ends both.
 type session struct {
 	*peer.Connection
 	plan membership.Plan
 	// listed says which nodes the record listed as in sync when they connected.
 	listed [2]bool
-	links  [metadata.ShardCount]*replication.Link
+	// link is nil until the first use.
+	link *replication.Link
 	// sentHost and peerHost are nil until the first notification in that direction.
 	sentHost, peerHost *admin.Host
 	hostDueAt          time.Duration
@@ -124,16 +123,18 @@ func (o connectionOwner) HandleHeartbeat(_ *peer.Connection, heartbeat peer.Hear
 }
 
 func (o connectionOwner) HandleLink(_ *peer.Connection, linkID uint64, connection transport.Connection) {
-	if p := o.pair; p.machine.IsPrimary() || linkID > uint64(len(p.shards)) {
+	if p := o.pair; p.machine.IsPrimary() || linkID > uint64(len(p.linkExecutors)) {
 		connection.Close()
 	} else {
-		p.openLink(p.session, int(linkID-1), connection)
+		p.getLink(p.session).Open(int(linkID-1), connection)
 	}
 }
 
 func (o connectionOwner) HandleClose(c *peer.Connection) {
 	p, err := o.pair, c.Err()
-	p.closeLinks(p.session)
+	if link := p.session.link; link != nil {
+		link.Close()
+	}
 	p.session = nil
 	switch {
 	case errors.Is(err, peer.ErrStopping):

@@ -29,7 +29,7 @@ func (o catalogOwner) OpenFiles(t *task.Task, entry catalog.Entry, image catalog
 	p := o.pair
 	v := &volume{pair: p, entry: entry, imagePath: image.Path}
 	_, v.isInitialized = p.stored.LogOffsets[entry.ID]
-	v.Volume = replication.New(p.shared, p.shards[p.getShard(entry)], rand.New(rand.NewPCG(p.options.Random.Uint64(), entry.ID)), entry.ID, entry.Name, p.getPaths(entry.ID, image.Path))
+	v.Volume = replication.New(p.shared, p.takeScheduler(), rand.New(rand.NewPCG(p.options.Random.Uint64(), entry.ID)), entry.ID, entry.Name, p.getPaths(entry.ID, image.Path))
 	// The VMs of a primary outlast its daemon, and a refusal to start would restart them all on the peer.
 	v.Replica.MayBeOffline = p.isStarting() && p.machine.IsPrimary() && entry.ReadySize > 0
 	v.Replica.IsThick = entry.Provisioning == admin.Thick

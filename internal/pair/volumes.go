@@ -101,6 +101,7 @@ func (p *Pair) closeVolume(t *task.Task, v *volume) error {
 	err := t.Call(v.Scheduler, v.Close)
 	p.imageChecker.RemoveVolume(v.entry.ID)
 	p.releaseSpace(t, v)
+	p.freeSchedulers = append(p.freeSchedulers, v.Scheduler)
 	if !v.isInitialized {
 		p.removeTail(v.entry.ID)
 	}

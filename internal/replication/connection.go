@@ -60,10 +60,11 @@ func (v *Volume) awaitPreviousLink(t *task.Task) {
 
 // AttachPrimary mirrors the guests' writes over link, until Detach or the end of the link. It follows BeginMerge.
 func (v *Volume) AttachPrimary(link *Link, merge Merge) {
-	if v.Detach(); link.isClosed {
+	v.Detach()
+	v.link = link.openChannel(v)
+	if v.link == nil {
 		return
 	}
-	v.link = link.openChannel(v)
 	v.caller, v.evidence, v.unsynced, v.hasUncertain = newCaller(v.link), merge.Evidence, v.Replica.CollectDifferences(), false
 	if !faultpoint.IsActive("ignore-peer-differences") {
 		v.unsynced.AddSet(merge.PeerDifferences)

@@ -5,263 +5,201 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"twindisk/internal/checksum"
+	"twindisk/internal/cpu"
 	"twindisk/internal/eventloop"
-	"twindisk/internal/fifo"
 	"twindisk/internal/transport"
 	"twindisk/internal/wire"
 )
 
-// turnBudget bounds the bytes that one turn of the loop sends, and those that it
-// receives, so that a saturated volume delays neither replies nor other volumes for long.
-const turnBudget = 256 << 10
+// LaneCount is the number of a link's lanes, and so of the cores that can encrypt large payloads at once.
+const LaneCount = 8
 
-// minBulkPayload is the size from which a payload waits for the turn's budget. Smaller ones pass other volumes' backlogs.
-const minBulkPayload = 32 << 10
+var (
+	// A payload follows its header only if it is smaller than minLanePayload, and if less than maxInlineBacklog waits to be sent.
+	minLanePayload, maxInlineBacklog = 32 << 10, 64 << 10
+)
 
-// A payload of minLanePayload takes a lane if a core is waiting for work, which then encrypts it beside the shard's copies and
-// disk writes. Any bulk payload does so while its volume has minLaneBacklog bytes in flight and dominates the node's traffic.
-// Otherwise the change of cores would only add latency. journal/large-writes.md has the measurements.
-const minLanePayload, minLaneBacklog = 64 << 10, 512 << 10
-
-// Link carries the frames of one shard's volumes during one connection to the peer. Only the shard's executor may use it.
+// Link carries the frames of all volumes during one session with the peer. Any goroutine may call its methods.
 //
-// A volume's buffer quota on the primary is its credit: the secondary accepts whatever that allows, so a volume with a slow
-// device never stops the others. The secondary stops reading only for what the node as a whole lacks: buffers, or room in a log.
+// Its main connection carries every header and the small payloads, with one send for all volumes that have
+// frames. The other payloads take the lanes, so that no small request waits for them. Each connection has an
+// executor of its own, and none ever waits for a volume:
+//
+//	link.go     queue a frame, and send the queued ones
+//	receiver.go split the main connection's input into frames, and give each its buffer
+//	lane.go     send or receive payloads
+//	channel.go  pass the frames to their volume's executor
+//
+// A volume's buffer quota on the primary is its credit: the secondary accepts whatever that allows, so a volume
+// with a slow device never stops the others. The secondary stops reading only while its buffer pool is empty.
 type Link struct {
 	executor  eventloop.Executor
 	shared    *Shared
 	onFailure func(error)
-	onYield   func()
-	// stream is nil until Open.
-	stream   transport.Stream
-	isClosed bool
-	channels map[uint64]*channel
+	lanes     []*lane
+	// channels is replaced, under mutex, and never modified.
+	channels atomic.Pointer[map[uint64]*channel]
+	// isClosed is set under mutex.
+	isClosed atomic.Bool
 
-	// backlogged holds the channels with a backlog, which send one frame each in turn.
-	backlogged fifo.Queue[*channel]
-	// sentBytes and receivedBytes count towards turnBudget.
-	sentBytes, receivedBytes int
-	output                   [wire.HeaderSize + 4*wire.MaxBlockCount]byte
+	// mutex also guards the queues of the lanes, whose order must be that of the headers.
+	mutex cpu.SpinMutex
+	// output holds the encoded frames that wait for executor.
+	output          []byte
+	isSendScheduled bool
+	// latestLane has taken the latest payload.
+	latestLane *lane
 
-	input  [wire.HeaderSize]byte
-	header wire.Header
-	// missing is the rest of the part of a frame that is being received from lane. onPart follows it, or is nil for a header.
-	missing  []byte
-	lane     uint8
-	onPart   func() error
-	isPaused bool
+	// These belong to executor. stream is nil until Open.
+	stream      transport.Stream
+	spareOutput []byte
+	receiver    receiver
+	onSend      func()
 }
 
-// channel is one volume's part of a Link.
-type channel struct {
-	*Link
-	volume *Volume
-	// onHeader follows each header. Unless it calls expect or pause, the next header follows.
-	onHeader func(*wire.Header) error
-	// backlog holds the requests that wait for the stream. Their payloads stay in the pool, which bounds them.
-	backlog fifo.Queue[frame]
-}
-
-type frame struct {
-	header  wire.Header
-	sums    []checksum.Sum
-	payload []byte
-}
-
-// NewLink returns a link that volumes of executor may attach to. onFailure is called if it fails before Close.
-func NewLink(executor eventloop.Executor, shared *Shared, onFailure func(error)) *Link {
-	l := &Link{executor: executor, shared: shared, onFailure: onFailure, channels: map[uint64]*channel{}}
-	l.missing, l.onYield = l.input[:], l.handleReady
+// NewLink returns a link without connections. executors has one element for the main connection, and
+// then one for each lane. onFailure is called, on any of the node's executors, if the link fails before Close.
+func NewLink(executors []eventloop.Executor, shared *Shared, onFailure func(error)) *Link {
+	l := &Link{executor: executors[0], shared: shared, onFailure: onFailure}
+	l.channels.Store(&map[uint64]*channel{})
+	l.onSend = l.sendOutput
+	l.receiver.initialize(l)
+	for number := 1; number < len(executors); number++ {
+		l.lanes = append(l.lanes, newLane(l, uint8(number), executors[number]))
+	}
+	l.latestLane = l.lanes[0]
 	return l
 }
 
-// Open gives the link its connection. The primary calls it before it attaches a volume.
-func (l *Link) Open(connection transport.Connection) {
-	if l.isClosed || l.stream != nil {
-		connection.Close()
-		return
+// Open gives the link the connection with the given index in NewLink's executors. The primary opens all before it attaches a volume.
+func (l *Link) Open(index int, connection transport.Connection) {
+	executor, stream, onReady := l.executor, &l.stream, l.handleReady
+	if index > 0 {
+		lane := l.lanes[index-1]
+		executor, stream, onReady = lane.executor, &lane.stream, lane.onTransfer
 	}
-	l.stream = connection.Open(l.executor, l.onYield)
-}
-
-// Close ends the link, and detaches its volumes.
-func (l *Link) Close() {
-	if l.isClosed {
-		return
-	}
-	if l.isClosed = true; l.stream != nil {
-		l.stream.Close()
-	}
-	for _, id := range slices.Sorted(maps.Keys(l.channels)) {
-		if c := l.channels[id]; c != nil {
-			c.volume.Detach()
+	executor.Post(func() {
+		if l.isClosed.Load() || *stream != nil {
+			connection.Close()
+		} else {
+			*stream = connection.Open(executor, onReady)
 		}
-	}
+	})
 }
 
-func (l *Link) failWith(err error) {
-	if l.isClosed {
+// Close ends the link. Each volume is detached before any callback that is posted to it after the call.
+func (l *Link) Close() { l.end(nil) }
+
+// end closes the link, and reports err unless that is nil or the link has ended already.
+func (l *Link) end(err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed.Swap(true) {
 		return
 	}
 	if errors.Is(err, wire.ErrDigest) {
 		l.shared.DigestFailures.Add(1)
 	}
-	l.onFailure(err)
-	l.Close()
-}
-
-func (l *Link) openChannel(v *Volume) *channel {
-	l.channels[v.id] = &channel{Link: l, volume: v}
-	return l.channels[v.id]
-}
-
-func (c *channel) isDetached() bool { return c.volume.link != c }
-
-// close makes the link skip the volume's frames, as after its deletion. It cannot while it receives one, or while a lane may hold a payload.
-func (c *channel) close(hasWrites bool) {
-	delete(c.channels, c.volume.id)
-	c.backlog = fifo.Queue[frame]{}
-	isReceiving := (c.onPart != nil || c.isPaused) && c.header.VolumeID == c.volume.id
-	if isReceiving || hasWrites {
-		c.failWith(fmt.Errorf("volume %s was detached during a transfer", c.volume.name))
+	if err != nil {
+		l.onFailure(err)
+	}
+	l.executor.Post(l.closeStream)
+	for _, lane := range l.lanes {
+		lane.executor.Post(lane.closeStream)
+	}
+	channels := *l.channels.Load()
+	for _, id := range slices.Sorted(maps.Keys(channels)) {
+		channels[id].volume.Post(channels[id].detachVolume)
 	}
 }
 
-// fail ends the whole link, since the nodes repair a link only by connecting again.
-func (c *channel) fail(err error) {
-	if !c.isDetached() {
-		c.failWith(fmt.Errorf("volume %s: %w", c.volume.name, err))
+func (l *Link) closeStream() {
+	l.receiver.close()
+	if l.stream != nil {
+		l.stream.Close()
 	}
 }
 
-// sendRequest sends a frame of the primary, whose sums and payload stay valid until its reply.
-func (c *channel) sendRequest(header *wire.Header, sums []checksum.Sum, payload []byte) {
-	mustWait := len(payload) > 0 && c.stream.IsCongested() || len(payload) >= minBulkPayload && (c.backlogged.Len() > 0 || !c.canSend())
-	if c.backlog.Len() == 0 && !mustWait {
-		c.write(header, sums, payload)
-		return
+// setChannel adds c for the volume with id, or removes the volume's channel if c is nil. It fails once the link has ended.
+func (l *Link) setChannel(id uint64, c *channel) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed.Load() {
+		return false
 	}
-	if c.backlog.Len() == 0 {
-		c.backlogged.Push(c)
-	}
-	c.backlog.Push(frame{*header, sums, payload})
-}
-
-// sendReply sends a frame of the secondary, and copies its payload.
-func (c *channel) sendReply(header wire.Header, payload []byte) {
-	if !c.isDetached() {
-		c.write(&header, nil, payload)
-	}
-}
-
-func (c *channel) write(header *wire.Header, sums []checksum.Sum, payload []byte) {
-	if c.isClosed {
-		return
-	}
-	output := wire.AppendSums(c.output[:wire.HeaderSize], sums)
-	header.VolumeID, header.Lane, header.PayloadLength = c.volume.id, 0, len(payload)
-	if len(sums) > 0 {
-		header.PayloadDigest = wire.Digest(output[wire.HeaderSize:])
+	channels := maps.Clone(*l.channels.Load())
+	if c == nil {
+		delete(channels, id)
 	} else {
-		header.PayloadDigest = wire.Digest(payload)
+		channels[id] = c
 	}
-	if header.Type == wire.Write && len(payload) >= minBulkPayload &&
-		(len(payload) >= minLanePayload && c.stream.HasSpareCore() || c.volume.account.IsDominant(minLaneBacklog)) {
-		header.Lane = uint8(c.stream.SelectLane())
-	}
-	header.Encode((*[wire.HeaderSize]byte)(output))
-	c.stream.Write(output)
-	if header.Lane != 0 {
-		c.stream.WriteLane(int(header.Lane), payload)
-		return
-	}
-	if len(payload) > 0 {
-		c.stream.Write(payload)
-	}
-	if c.sentBytes += len(payload); c.sentBytes >= turnBudget && c.sentBytes-len(payload) < turnBudget {
-		c.executor.Post(c.onYield)
-	}
+	l.channels.Store(&channels)
+	return true
 }
 
-func (l *Link) canSend() bool { return l.sentBytes < turnBudget && !l.stream.IsCongested() }
+// queueFrame copies a frame to the output, and returns nil. For a Write it may instead return a lane, which has borrowed the payload.
+func (l *Link) queueFrame(header *wire.Header, sums []checksum.Sum, payload []byte, prefersLane bool) (taken *lane) {
+	l.mutex.Lock()
+	if l.isClosed.Load() {
+		l.mutex.Unlock()
+		return nil
+	}
+	header.Lane, header.PayloadLength = 0, len(payload)
+	wakesLane := false
+	if header.Type == wire.Write && (prefersLane || len(payload) >= minLanePayload || len(l.output) >= maxInlineBacklog) {
+		taken = l.selectLane(len(payload))
+		wakesLane = taken.queuePayload(payload)
+		header.Lane, payload = taken.number, nil
+	}
+	l.output = wire.AppendFrame(l.output, header, sums, payload)
+	wakesLink := !l.isSendScheduled
+	l.isSendScheduled = true
+	l.mutex.Unlock()
+	if wakesLink {
+		l.executor.Post(l.onSend)
+	}
+	if wakesLane {
+		taken.executor.Post(taken.onTransfer)
+	}
+	return taken
+}
+
+// selectLane fills one turn of the latest lane, and otherwise returns the first lane with the fewest bytes in flight.
+func (l *Link) selectLane(byteCount int) *lane {
+	if queued := l.latestLane.queuedBytes; queued > 0 && queued+byteCount <= laneTurnBytes {
+		return l.latestLane
+	}
+	l.latestLane = l.lanes[0]
+	for _, other := range l.lanes[1:] {
+		if other.inFlightBytes.Load() < l.latestLane.inFlightBytes.Load() {
+			l.latestLane = other
+		}
+	}
+	return l.latestLane
+}
 
 func (l *Link) handleReady() {
-	l.sentBytes = 0
-	for !l.isClosed && l.backlogged.Len() > 0 && l.canSend() {
-		c := l.backlogged.Pop()
-		if c.backlog.Len() == 0 {
-			continue
-		}
-		next := c.backlog.Pop()
-		if c.write(&next.header, next.sums, next.payload); c.backlog.Len() > 0 {
-			l.backlogged.Push(c)
-		}
-	}
-	l.receive()
+	l.sendOutput()
+	l.receiver.receiveFrames()
 }
 
-// expect makes the next bytes of lane fill buffer, and then calls onPart.
-func (l *Link) expect(buffer []byte, lane uint8, onPart func() error) {
-	l.missing, l.lane, l.onPart = buffer, lane, onPart
-}
-
-// pause stops receiving until resume.
-func (l *Link) pause() { l.isPaused = true }
-
-// resume continues with step, which acts as an onPart.
-func (l *Link) resume(step func() error) {
-	l.isPaused = false
-	l.expect(nil, 0, step)
-	l.receive()
-}
-
-// receive processes input until there is none, or until the link is paused.
-func (l *Link) receive() {
-	for l.receivedBytes = 0; !l.isClosed && !l.isPaused; {
-		var err error
-		if len(l.missing) == 0 {
-			err = l.handlePart()
-		} else if l.receivedBytes >= turnBudget && l.onPart == nil {
-			l.executor.Post(l.onYield)
-			return
-		} else if count, readErr := l.readMissing(); count > 0 || readErr != nil {
-			l.missing, l.receivedBytes, err = l.missing[count:], l.receivedBytes+count, readErr
-		} else {
-			return
-		}
-		if err != nil {
-			l.failWith(err)
-		}
+// sendOutput leaves the output of a congested stream for handleReady. Payloads then take the lanes, which bounds it.
+func (l *Link) sendOutput() {
+	if l.stream == nil || l.stream.IsCongested() {
+		return
 	}
-}
-
-func (l *Link) readMissing() (int, error) {
-	if l.lane != 0 {
-		return l.stream.ReadLane(int(l.lane), l.missing)
+	l.mutex.Lock()
+	output := l.output
+	l.output, l.isSendScheduled = l.spareOutput[:0], false
+	l.mutex.Unlock()
+	if len(output) > 0 {
+		l.stream.Write(output)
+		l.stream.Flush()
 	}
-	return l.stream.Read(l.missing)
-}
-
-func (l *Link) handlePart() error {
-	onPart := l.onPart
-	if l.expect(l.input[:], 0, nil); onPart != nil {
-		return onPart()
-	}
-	if err := l.header.Decode(&l.input); err != nil {
-		return err
-	}
-	l.shared.LinkFrames.Record()
-	if c := l.channels[l.header.VolumeID]; c != nil {
-		return c.onHeader(&l.header)
-	}
-	// Only a deletion detaches a single volume, and the primary does that first.
-	if l.header.Type < wire.Received {
-		return newFrameError(&l.header)
-	}
-	l.expect(make([]byte, l.header.PayloadLength), 0, func() error { return nil })
-	return nil
+	l.spareOutput = output
 }
 
 func newFrameError(header *wire.Header) error {

@@ -14,14 +14,19 @@ import (
 // errLinkLost fails a request whose link has ended.
 var errLinkLost = fmt.Errorf("%w any more", ErrNoLink)
 
+// deepQueueLength is the number of a volume's requests in flight from which its small payloads take the lanes too.
+// They then delay no other volume's, and other cores encrypt them.
+var deepQueueLength = 8
+
 // peerCall is a request that awaits the secondary's replies.
 type peerCall struct {
 	// isReceived allows the local write, and isDone the acknowledgement.
 	isReceived, isDone bool
 	status             uint64
 	reply              []byte
-	// writeBytes is the size of the local write that Received starts.
+	// writeBytes is the size of the payload, and lane has borrowed that unless it is nil.
 	writeBytes int
+	lane       *lane
 	stallToken uint32
 	// onReply follows each reply, and the end of the link if that precedes Done.
 	onReply func()
@@ -33,14 +38,13 @@ type caller struct {
 	// calls ends with the request of lastSequence. An answered request is nil until those before it are answered too.
 	calls        fifo.Queue[*peerCall]
 	lastSequence uint64
-	// receiving is the call whose reply payload has not arrived in full.
-	receiving *peerCall
-	onPayload func() error
+	// pendingCount counts the requests that await their Done.
+	pendingCount int
 }
 
 func newCaller(l *channel) *caller {
 	c := &caller{channel: l}
-	l.onHeader, c.onPayload = c.handleHeader, c.handlePayload
+	l.onFrame = c.handleReply
 	return c
 }
 
@@ -50,15 +54,12 @@ func (c *caller) start(call *peerCall, header *wire.Header, sums []checksum.Sum,
 	*call = peerCall{onReply: call.onReply, reply: call.reply[:0], writeBytes: len(payload), stallToken: c.volume.PeerStall.Begin()}
 	header.Sequence = c.lastSequence
 	c.calls.Push(call)
-	c.sendRequest(header, sums, payload)
+	call.lane = c.send(header, sums, payload, c.pendingCount >= deepQueueLength)
+	c.pendingCount++
 }
 
 // notify sends a request that gets no reply.
-func (c *caller) notify(header wire.Header) {
-	if !c.isDetached() {
-		c.sendRequest(&header, nil, nil)
-	}
-}
+func (c *caller) notify(header wire.Header) { c.send(&header, nil, nil, false) }
 
 // run sends a request, and returns the payload of its Done.
 func (c *caller) run(t *task.Task, header wire.Header, sums []checksum.Sum, payload []byte) ([]byte, error) {
@@ -131,30 +132,29 @@ func (c *caller) removeCall(sequence uint64) {
 	}
 }
 
-func (c *caller) handleHeader(header *wire.Header) error {
-	call := c.findCall(header.Sequence)
-	if header.Type < wire.Received || call == nil {
-		return newFrameError(header)
+func (c *caller) handleReply(f *frame) {
+	call := c.findCall(f.header.Sequence)
+	if f.header.Type < wire.Received || call == nil {
+		c.fail(newFrameError(&f.header))
+		c.release(f)
+		return
 	}
-	if header.Type == wire.Received {
-		c.receivedBytes += call.writeBytes
-		call.isReceived = true
-		call.onReply()
-		return nil
+	if f.header.Type == wire.Done {
+		c.finishCall(call, f)
+	} else {
+		c.volume.AnnounceWork(call.writeBytes)
 	}
-	c.receiving, call.reply = call, slices.Grow(call.reply[:0], header.PayloadLength)[:header.PayloadLength]
-	c.expect(call.reply, 0, c.onPayload)
-	return nil
+	c.release(f)
+	call.isReceived = true
+	call.onReply()
 }
 
-func (c *caller) handlePayload() error {
-	call := c.receiving
-	if wire.Digest(call.reply) != c.header.PayloadDigest {
-		return newDigestError(&c.header)
-	}
-	c.removeCall(c.header.Sequence)
+func (c *caller) finishCall(call *peerCall, done *frame) {
+	c.removeCall(done.header.Sequence)
+	c.pendingCount--
 	c.volume.PeerStall.End(call.stallToken)
-	call.isReceived, call.isDone, call.status = true, true, c.header.Argument
-	call.onReply()
-	return nil
+	if call.lane != nil {
+		call.lane.inFlightBytes.Add(-int64(call.writeBytes))
+	}
+	call.isDone, call.status, call.reply = true, done.header.Argument, append(call.reply[:0], done.reply...)
 }

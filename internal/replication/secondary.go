@@ -7,9 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/block"
-	"twindisk/internal/bufferpool"
 	"twindisk/internal/checksum"
 	"twindisk/internal/faultpoint"
+	"twindisk/internal/fifo"
 	"twindisk/internal/ordering"
 	"twindisk/internal/replica"
 	"twindisk/internal/task"
@@ -17,131 +17,130 @@ import (
 	"twindisk/internal/writelog"
 )
 
-// earlyReceiptSize is the payload from which Received is worth a packet of its own. The
-// primary then writes while this node still receives, checks and writes the payload.
-const earlyReceiptSize = 32 << 10
-
-// secondary executes the requests that arrive on one link. After the link has ended, it still finishes those that it has received.
+// secondary executes the requests that arrive on one link. After the link has ended, it still finishes those that it has recorded.
 type secondary struct {
 	volume *Volume
 	link   *channel
-	epochs ordering.Epochs[*peerRequest]
-	// receiving is the request whose frame has not arrived in full.
-	receiving   *peerRequest
-	encodedSums [4 * wire.MaxBlockCount]byte
+	// unrecorded holds the frames that wait for room in the log.
+	unrecorded fifo.Queue[*frame]
+	epochs     ordering.Epochs[*peerRequest]
 	// A checkpoint is finished once both nodes have synced its position.
 	synced, primarySynced writelog.Position
 
-	free                          []*peerRequest
-	onSums, onGrant, onPayloadEnd func() error
+	free []*peerRequest
 }
 
 // peerRequest is one request from the primary. It is reused, with its callbacks bound once.
 type peerRequest struct {
-	header     wire.Header
-	claim      bufferpool.Claim
-	write      replica.Write
-	sync       replica.Sync
-	sums       [wire.MaxBlockCount]checksum.Sum
-	isRecorded bool
-	startedAt  time.Duration
+	*frame
+	// awaitsPayload means that only the payload on a lane keeps a write from starting.
+	awaitsPayload bool
+	startedAt     time.Duration
+	write         replica.Write
+	sync          replica.Sync
 }
 
-func (r *peerRequest) isWrite() bool {
-	return r.header.Type == wire.Write || r.header.Type == wire.Zero || r.header.Type == wire.SetSums
+func (f *frame) isWrite() bool {
+	return f.header.Type == wire.Write || f.header.Type == wire.Zero || f.header.Type == wire.SetSums
 }
 
-func (r *peerRequest) isOrdered() bool {
-	return r.header.Type == wire.Flush || r.isWrite() && r.header.Flags&wire.Repair == 0
+func (f *frame) isOrdered() bool {
+	return f.header.Type == wire.Flush || f.isWrite() && f.header.Flags&wire.Repair == 0
 }
 
 // AttachSecondary executes the primary's requests on link, until Detach or the end of the link. It follows BeginMerge.
 func (v *Volume) AttachSecondary(link *Link) {
-	if v.Detach(); link.isClosed {
+	v.Detach()
+	s := &secondary{volume: v, link: link.openChannel(v)}
+	if s.link == nil {
 		return
 	}
-	s := &secondary{volume: v, link: link.openChannel(v)}
-	s.link.onHeader, s.epochs.Start = s.handleHeader, s.execute
-	s.onSums, s.onGrant, s.onPayloadEnd = s.handleSums, s.expectPayload, s.handlePayload
+	s.link.onFrame, s.link.onPayloadEnd, s.epochs.Start = s.handleFrame, s.handlePayloadEnd, s.execute
 	v.link, v.secondary = s.link, s
 }
 
-// detach gives up the request whose payload will not arrive.
+// detach gives up the frames that are not recorded.
 func (s *secondary) detach() {
-	if request := s.receiving; request != nil {
-		if s.receiving = nil; request.isRecorded {
-			s.volume.Replica.Skip(&request.write)
-		}
-		s.release(request)
+	for s.unrecorded.Len() > 0 {
+		s.link.release(s.unrecorded.Pop())
 	}
 }
 
-func (s *secondary) newRequest() *peerRequest {
+func (s *secondary) newRequest(f *frame) *peerRequest {
 	s.volume.activeCount++
 	s.volume.peerRequestCount++
+	var request *peerRequest
 	if last := len(s.free) - 1; last >= 0 {
-		request := s.free[last]
-		s.free = s.free[:last]
-		return request
+		request, s.free = s.free[last], s.free[:last]
+	} else {
+		request = &peerRequest{}
+		request.write.Bind(s.volume.Replica, func(err error) { s.handleWritten(request, err) })
+		request.sync.Bind(s.volume.Replica, func(err error) { s.handleSynced(request, err) })
 	}
-	request := &peerRequest{}
-	request.claim.OnGrant = func() { s.link.resume(s.onGrant) }
-	request.write.Bind(s.volume.Replica, func(err error) { s.handleWritten(request, err) })
-	request.sync.Bind(s.volume.Replica, func(err error) { s.handleSynced(request, err) })
+	request.frame, request.startedAt, f.request = f, s.volume.Now(), request
 	return request
 }
 
 func (s *secondary) release(request *peerRequest) {
-	s.volume.peerAccount.Release(&request.claim)
-	request.isRecorded, s.free = false, append(s.free, request)
+	s.link.release(request.frame)
+	request.frame, s.free = nil, append(s.free, request)
 	s.volume.peerRequestCount--
 	s.volume.endActivity()
 }
 
-func (s *secondary) handleHeader(header *wire.Header) error {
-	if header.Type >= wire.Received || header.Blocks.End() > s.volume.GetBlocks().End() {
-		return newFrameError(header)
+func (s *secondary) handleFrame(f *frame) {
+	if s.unrecorded.Len() == 0 && s.hasRoom(f) {
+		s.startRequest(f)
+		return
 	}
-	s.receiving = s.newRequest()
-	s.receiving.header, s.receiving.startedAt = *header, s.volume.Now()
-	s.link.expect(s.encodedSums[:header.GetSumsLength()], 0, s.onSums)
-	return nil
+	s.unrecorded.Push(f)
+	if s.unrecorded.Len() == 1 {
+		s.volume.startActiveTask(s.recordWhenRoomIsMade)
+	}
 }
 
-// handleSums records a write, which lets the primary write too. The payload need not have arrived.
-func (s *secondary) handleSums() error {
-	request, local := s.receiving, s.volume.Replica
-	header := &request.header
-	if needsRoom := request.isWrite() || header.Type == wire.Flush || header.Type == wire.Checkpoint; needsRoom && !local.HasRoom() {
-		s.awaitRoom()
-		return nil
+func (s *secondary) hasRoom(f *frame) bool {
+	needsRoom := f.isWrite() || f.header.Type == wire.Flush || f.header.Type == wire.Checkpoint
+	return !needsRoom || s.volume.Replica.HasRoom()
+}
+
+func (s *secondary) recordWhenRoomIsMade(t *task.Task) {
+	for s.unrecorded.Len() > 0 {
+		if s.hasRoom(s.unrecorded.Peek()) {
+			s.startRequest(s.unrecorded.Pop())
+		} else if err := s.volume.Replica.MakeRoom(t); err != nil {
+			s.volume.failDisk(err)
+			s.link.fail(err)
+		}
 	}
-	if request.isWrite() {
-		encodedSums := s.encodedSums[:header.GetSumsLength()]
-		if wire.Digest(encodedSums) != header.PayloadDigest {
-			return newDigestError(header)
-		}
-		if header.Position <= local.GetPosition() {
-			return newFrameError(header)
-		}
-		request.write.Entry, request.isRecorded = newEntry(header, wire.DecodeSums(request.sums[:0], encodedSums)), true
+}
+
+// startRequest records a write, which lets the primary write too. Its payload need not have arrived.
+func (s *secondary) startRequest(f *frame) {
+	local, header := s.volume.Replica, &f.header
+	if header.Type >= wire.Received || header.Blocks.End() > local.GetBlocks().End() ||
+		f.isWrite() && header.Position <= local.GetPosition() {
+		s.link.fail(newFrameError(header))
+		s.link.release(f)
+		return
+	}
+	request := s.newRequest(f)
+	if f.isWrite() {
+		request.write.Entry = newEntry(header, f.getSums())
 		local.Record(&request.write)
-		s.link.sendReply(wire.Header{Type: wire.Received, Sequence: header.Sequence}, nil)
-		if header.PayloadLength >= earlyReceiptSize {
-			s.link.stream.Flush()
-		}
-	}
-	switch request.claim.Size = header.PayloadLength; header.Type {
-	case wire.Flush, wire.Checkpoint:
+		s.sendReply(wire.Header{Type: wire.Received, Sequence: header.Sequence}, nil)
+	} else if header.Type == wire.Flush || header.Type == wire.Checkpoint {
 		local.BeginCheckpoint(header.Position)
-	case wire.Examine, wire.Fetch:
-		request.claim.Size = int(header.Blocks.Count) * block.Size
 	}
-	if !s.volume.peerAccount.Acquire(&request.claim) {
-		s.link.pause()
-		return nil
+	if f.isOrdered() {
+		s.epochs.Enter(request, header.Type == wire.Flush && !faultpoint.IsActive("no-epoch-wait"))
+	} else {
+		s.execute(request)
 	}
-	return s.expectPayload()
+}
+
+func (s *secondary) sendReply(header wire.Header, payload []byte) {
+	s.link.send(&header, nil, payload, false)
 }
 
 // newEntry returns the record of the write that header announces.
@@ -159,50 +158,40 @@ func newEntry(header *wire.Header, sums []checksum.Sum) writelog.Entry {
 	return entry
 }
 
-func (s *secondary) awaitRoom() {
-	s.link.pause()
-	s.volume.startActiveTask(func(t *task.Task) {
-		if err := s.volume.Replica.MakeRoom(t); err != nil {
-			s.volume.failDisk(err)
-			s.link.fail(err)
-		} else if !s.link.isDetached() {
-			s.link.resume(s.onSums)
-		}
-	})
+func (s *secondary) handlePayloadEnd(f *frame) {
+	if f.request != nil && f.request.awaitsPayload {
+		s.applyWrite(f.request)
+	}
 }
 
-func (s *secondary) expectPayload() error {
-	request := s.receiving
-	request.write.Data = request.claim.Buffer[:request.header.PayloadLength]
-	s.link.expect(request.write.Data, request.header.Lane, s.onPayloadEnd)
-	return nil
-}
-
-func (s *secondary) handlePayload() error {
-	request := s.receiving
-	for index := range len(request.write.Data) / block.Size {
-		if checksum.Compute(request.write.Data[index*block.Size:][:block.Size]) != request.sums[index] && !faultpoint.IsActive("skip-payload-check") {
-			return newDigestError(&request.header)
+// applyWrite starts a write whose epoch has begun, unless its payload has yet to arrive.
+func (s *secondary) applyWrite(request *peerRequest) {
+	local, header := s.volume.Replica, &request.header
+	request.awaitsPayload = request.payload == payloadOnLane
+	switch request.payload {
+	case payloadOnLane:
+	case payloadLost:
+		local.Abandon(&request.write)
+		if request.isOrdered() {
+			s.epochs.Leave()
 		}
+		s.release(request)
+	case payloadComplete:
+		if faultpoint.IsActive("acknowledge-before-done") && header.Flags == 0 {
+			s.sendReply(wire.Header{Type: wire.Done, Sequence: header.Sequence}, nil)
+			header.Sequence = 0
+		}
+		request.write.Data, request.write.KeepAllocated = request.getPayload(), header.Flags&wire.KeepAllocated != 0
+		s.volume.AnnounceWork(header.PayloadLength)
+		local.Apply(&request.write)
 	}
-	if s.receiving = nil; request.isOrdered() {
-		s.epochs.Enter(request, request.header.Type == wire.Flush && !faultpoint.IsActive("no-epoch-wait"))
-	} else {
-		s.execute(request)
-	}
-	return nil
 }
 
 func (s *secondary) execute(request *peerRequest) {
 	local, header := s.volume.Replica, &request.header
 	switch header.Type {
 	case wire.Write, wire.Zero, wire.SetSums:
-		if faultpoint.IsActive("acknowledge-before-done") && header.Flags == 0 {
-			s.link.sendReply(wire.Header{Type: wire.Done, Sequence: header.Sequence}, nil)
-			header.Sequence = 0
-		}
-		request.write.KeepAllocated = header.Flags&wire.KeepAllocated != 0
-		local.Apply(&request.write)
+		s.applyWrite(request)
 		return
 	case wire.Flush, wire.Sync:
 		if header.Type == wire.Flush && faultpoint.IsActive("skip-peer-sync") {
@@ -265,9 +254,9 @@ func (s *secondary) answerScan(t *task.Task, request *peerRequest, memory *scanM
 	local, blocks := s.volume.Replica, request.header.Blocks
 	switch request.header.Type {
 	case wire.Examine:
-		return wire.AppendCopies(memory.payload[:0], local.Examine(t, blocks, request.claim.Buffer, request.header.Argument, &memory.local)), nil
+		return wire.AppendCopies(memory.payload[:0], local.Examine(t, blocks, request.buffer, request.header.Argument, &memory.local)), nil
 	case wire.Fetch:
-		content := request.claim.Buffer[:blocks.Count*block.Size]
+		content := request.buffer[:blocks.Count*block.Size]
 		return content, local.ReadUnchecked(t, blocks.First, content)
 	case wire.Screen:
 		return s.volume.answerScreen(t, &request.header)
@@ -284,7 +273,7 @@ func (s *secondary) reply(request *peerRequest, payload []byte, err error) {
 		header.Argument, payload = wire.StatusIOError, nil
 	}
 	if header.Sequence != 0 || !faultpoint.IsActive("acknowledge-before-done") {
-		s.link.sendReply(header, payload)
+		s.sendReply(header, payload)
 	}
 	s.release(request)
 }

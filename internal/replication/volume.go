@@ -1,13 +1,13 @@
 // Package replication mirrors one volume between the two nodes.
 //
-// A guest's write passes through these steps, all on its shard's event loop:
+// A guest's write passes through these steps, on the volume's event loop:
 //
 //	device.go         admit it, let the front end freeze its payload, wait for earlier
 //	                  flushes to be queued, and lock its blocks
 //	partial_write.go  fill a partial write up to whole blocks
 //	primary.go        record and send it; on Received, write it locally; on Done and
 //	                  local completion, acknowledge it
-//	link.go           carry its frames
+//	link.go           carry its frames, on loops that all volumes share
 //	secondary.go      record it, reply Received, check its payload, write it, and reply Done
 //
 // The primary holds a write's lock until both nodes have completed it. So at most
@@ -104,8 +104,6 @@ type Volume struct {
 	policy    Policy
 	// readAccount equals account unless the node has a ReadPool.
 	account, readAccount *bufferpool.Account
-	// peerAccount supplies the primary's requests, which its own account has bounded.
-	peerAccount *bufferpool.Account
 
 	guestQueues
 	lostWrites
@@ -149,7 +147,7 @@ type guestQueues struct {
 // New returns a volume that holds every request, and is usable once its replica is.
 func New(shared *Shared, scheduler *task.Scheduler, random *rand.Rand, id uint64, name string, paths replica.Paths) *Volume {
 	v := &Volume{Scheduler: scheduler, Replica: replica.New(shared.Replicas, scheduler, random, id, paths), shared: shared, id: id, name: name, unsynced: &rangeset.Set{}, deferred: &rangeset.Set{}}
-	v.account, v.peerAccount = shared.Pool.NewAccount(scheduler.Executor), shared.Pool.NewUnlimitedAccount(scheduler.Executor)
+	v.account = shared.Pool.NewAccount(scheduler.Executor)
 	if v.readAccount = v.account; shared.ReadPool != nil && !faultpoint.IsActive("read-shares-buffers-with-held-writes") {
 		v.readAccount = shared.ReadPool.NewAccount(scheduler.Executor)
 	}
@@ -161,7 +159,7 @@ func New(shared *Shared, scheduler *task.Scheduler, random *rand.Rand, id uint64
 // Close closes the files of a detached volume that refuses requests. It stores nothing.
 func (v *Volume) Close(t *task.Task) error {
 	v.Drain(t)
-	for !v.account.IsIdle() || !v.readAccount.IsIdle() || !v.peerAccount.IsIdle() {
+	for !v.account.IsIdle() || !v.readAccount.IsIdle() {
 		t.Sleep(leasePollInterval) // A buffer that the pool is handing over must not be lost with the loop.
 	}
 	return v.Replica.Close(t)

@@ -8,15 +8,17 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"twindisk/internal/cpu"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/fifo"
 )
 
 const (
-	// The last reservedSlotCount of a queue's aioDepth slots go only to files that hold
-	// none, so that the files of a hung or slow disk cannot stop those of another.
-	aioDepth, reservedSlotCount = 48, 8
+	// aioDepth is the capacity of the node's context. Requests beyond it run on threads.
+	aioDepth = 1024
+	// aioBatchSize bounds the requests or events of one system call.
+	aioBatchSize = 64
 	// maxNodeSlotCount is well below a disk's usual 256 request tags. When those run out, io_submit
 	// blocks in spite of RWF_NOWAIT. Each file may hold minSlotsPerFile whatever the others do.
 	maxNodeSlotCount, minSlotsPerFile, maxSlotsPerFile = 88, 2, 32
@@ -51,21 +53,29 @@ type aioEvent struct {
 	_      int64
 }
 
-// aioQueue is a Linux AIO context that the files of one loop share. Only that loop uses it.
-type aioQueue struct {
-	context uintptr
+// aioContext is the Linux AIO context that all files of a Disk share. Each loop submits its own requests,
+// so a file system that blocks io_submit stops no other loop. A further loop passes on the completions.
+type aioContext struct {
+	id      uintptr
 	eventFD int
 	loop    *eventloop.Loop
-	watcher *eventloop.Watcher
-	events  [aioDepth]aioEvent
-	// nodeSlotCount counts the slots in use in all queues of the Disk.
-	nodeSlotCount *atomic.Int32
+	events  [aioBatchSize]aioEvent
+	// usedSlotCount may be read without mutex.
+	usedSlotCount atomic.Int32
+
+	mutex     cpu.SpinMutex
+	slots     [aioDepth]*request
+	freeSlots []uint64
+}
+
+// aioQueue holds the requests of one loop's files until they get a slot. Only that loop uses it.
+type aioQueue struct {
+	context *aioContext
+	loop    *eventloop.Loop
 
 	isSubmitScheduled bool
 	onSubmit          func()
-	slots             [aioDepth]*request
-	freeSlots         []uint64
-	// backlog holds the files that have waiting requests and may take another slot.
+	// backlog holds the files that have waiting requests.
 	backlog fifo.Queue[*aioShare]
 }
 
@@ -76,41 +86,97 @@ type aioShare struct {
 	isScheduled bool
 }
 
-func newAIOQueue(loop *eventloop.Loop, nodeSlotCount *atomic.Int32) (*aioQueue, error) {
-	q := &aioQueue{eventFD: -1, loop: loop, nodeSlotCount: nodeSlotCount}
-	q.onSubmit = q.submitWaiting
+// newAIOContext takes ownership of loop.
+func newAIOContext(loop *eventloop.Loop) (*aioContext, error) {
+	c := &aioContext{eventFD: -1, loop: loop}
 	for slot := range uint64(aioDepth) {
-		q.freeSlots = append(q.freeSlots, slot)
+		c.freeSlots = append(c.freeSlots, slot)
 	}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, aioDepth, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, aioDepth, uintptr(unsafe.Pointer(&c.id)), 0); errno != 0 {
 		return nil, fmt.Errorf("io_setup: %w", errno)
 	}
 	var err error
-	if q.eventFD, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err == nil {
-		loop.Call(func() { q.watcher, err = loop.Watch(q.eventFD, q.reapEvents) })
+	c.eventFD, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err == nil {
+		loop.Call(func() { _, err = loop.Watch(c.eventFD, c.reapEvents) })
 	}
 	if err != nil {
-		return nil, errors.Join(err, q.close())
+		return nil, errors.Join(err, c.close())
 	}
-	return q, nil
+	return c, nil
 }
 
-// close follows that of the loop.
-func (q *aioQueue) close() error {
+// close follows that of the loop's group.
+func (c *aioContext) close() error {
 	var err error
-	if q.eventFD >= 0 {
-		err = unix.Close(q.eventFD)
+	if c.eventFD >= 0 {
+		err = unix.Close(c.eventFD)
 	}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0); errno != 0 {
+	if _, _, errno := unix.Syscall(unix.SYS_IO_DESTROY, c.id, 0, 0); errno != 0 {
 		err = errors.Join(err, fmt.Errorf("io_destroy: %w", errno))
 	}
 	return err
 }
 
+// takeSlot returns false if none is free.
+func (c *aioContext) takeSlot(r *request) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	last := len(c.freeSlots) - 1
+	if last < 0 {
+		return false
+	}
+	r.control.slot, c.freeSlots = c.freeSlots[last], c.freeSlots[:last]
+	c.slots[r.control.slot] = r
+	c.usedSlotCount.Add(1)
+	return true
+}
+
+// freeSlot returns the request that has held slot.
+func (c *aioContext) freeSlot(slot uint64) *request {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.freeSlots = append(c.freeSlots, slot)
+	c.usedSlotCount.Add(-1)
+	return c.slots[slot]
+}
+
+// reapEvents takes every completion. It never reads the eventfd, whose watcher is edge-triggered.
+func (c *aioContext) reapEvents() {
+	var timeout unix.Timespec
+	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, c.id, 0, aioBatchSize,
+		uintptr(unsafe.Pointer(&c.events)), uintptr(unsafe.Pointer(&timeout)), 0)
+	if errno == unix.EINTR || errno == 0 && count == aioBatchSize {
+		c.loop.Post(c.reapEvents)
+	} else if errno != 0 {
+		panic(fmt.Sprintf("io_getevents: %v", errno)) // Only invalid arguments cause other errors.
+	}
+	if errno != 0 {
+		return
+	}
+	for _, event := range c.events[:count] {
+		r := c.freeSlot(event.slot)
+		r.aioResult, r.isRefused = event.result, false
+		r.queue.loop.Post(r.onSlotFreedFn)
+	}
+}
+
+func newAIOQueue(context *aioContext, loop *eventloop.Loop) *aioQueue {
+	q := &aioQueue{context: context, loop: loop}
+	q.onSubmit = q.submitWaiting
+	return q
+}
+
 // enqueue submits r at the end of the turn. It ends in onAIODone, with EAGAIN if it would have blocked.
 func (q *aioQueue) enqueue(r *request) {
+	r.queue = q
 	r.file.share.waiting.push(r)
-	if q.schedule(&r.file.share); !q.isSubmitScheduled {
+	q.schedule(&r.file.share)
+	q.scheduleSubmit()
+}
+
+func (q *aioQueue) scheduleSubmit() {
+	if !q.isSubmitScheduled && q.backlog.Len() > 0 {
 		q.isSubmitScheduled = true
 		q.loop.Defer(q.onSubmit)
 	}
@@ -123,18 +189,18 @@ func (q *aioQueue) schedule(share *aioShare) {
 	}
 }
 
-// submitWaiting fills the free slots, taking one request from each file in turn.
+// submitWaiting takes one request from each file in turn, as long as the files may take slots.
 func (q *aioQueue) submitWaiting() {
 	q.isSubmitScheduled = false
 	for {
-		var controls [aioDepth]*aioControlBlock
+		var controls [aioBatchSize]*aioControlBlock
 		count := 0
-		for skippedCount := 0; count < len(controls) && len(q.freeSlots) > 0 && skippedCount < q.backlog.Len(); {
+		for skippedCount := 0; count < len(controls) && skippedCount < q.backlog.Len(); {
 			share := q.backlog.Pop()
 			if !q.mayTakeSlot(share) {
 				skippedCount++
-			} else {
-				controls[count] = q.assignSlot(share.waiting.pop())
+			} else if r := share.waiting.pop(); q.assignSlot(r) {
+				controls[count] = &r.control
 				count++
 			}
 			share.isScheduled = false
@@ -144,9 +210,9 @@ func (q *aioQueue) submitWaiting() {
 			return
 		}
 		for remaining := controls[:count]; len(remaining) > 0; {
-			accepted, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(remaining)), uintptr(unsafe.Pointer(&remaining[0])))
+			accepted, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context.id, uintptr(len(remaining)), uintptr(unsafe.Pointer(&remaining[0])))
 			if errno != 0 { // The error belongs to the first request.
-				q.complete(remaining[0].slot, -int64(errno), true)
+				q.refuse(q.context.freeSlot(remaining[0].slot), errno)
 				accepted = 1
 			}
 			remaining = remaining[accepted:]
@@ -156,15 +222,14 @@ func (q *aioQueue) submitWaiting() {
 
 // mayTakeSlot refuses only a file that holds a slot, whose completion brings the next attempt.
 func (q *aioQueue) mayTakeSlot(share *aioShare) bool {
-	return share.slotCount == 0 || len(q.freeSlots) > reservedSlotCount &&
-		(share.slotCount < minSlotsPerFile || share.slotCount < maxSlotsPerFile && q.nodeSlotCount.Load() < maxNodeSlotCount)
+	return share.slotCount < minSlotsPerFile ||
+		share.slotCount < maxSlotsPerFile && q.context.usedSlotCount.Load() < maxNodeSlotCount
 }
 
-func (q *aioQueue) assignSlot(r *request) *aioControlBlock {
-	last := len(q.freeSlots) - 1
+// assignSlot prepares the control block of r. If no slot is free, it refuses r and returns false.
+func (q *aioQueue) assignSlot(r *request) bool {
 	r.control = aioControlBlock{
-		slot: q.freeSlots[last], command: aioCommands[r.op.Kind], fd: uint32(r.file.descriptor.fd),
-		flags: aioFlagEventFD, eventFD: uint32(q.eventFD),
+		command: aioCommands[r.op.Kind], fd: uint32(r.file.descriptor.fd), flags: aioFlagEventFD, eventFD: uint32(q.context.eventFD),
 	}
 	if r.op.Kind != Sync {
 		r.control.transferFlags, r.control.offset = unix.RWF_NOWAIT, r.op.Offset
@@ -176,39 +241,22 @@ func (q *aioQueue) assignSlot(r *request) *aioControlBlock {
 	if r.op.isSyncingWrite() && !faultpoint.IsActive("write-without-dsync") {
 		r.control.transferFlags |= unix.RWF_DSYNC
 	}
-	q.slots[r.control.slot], q.freeSlots = r, q.freeSlots[:last]
 	r.file.share.slotCount++
-	q.nodeSlotCount.Add(1)
-	return &r.control
+	if !q.context.takeSlot(r) {
+		q.refuse(r, unix.EAGAIN)
+		return false
+	}
+	return true
 }
 
-// complete frees slot, and passes result to the request that held it. isRefused means that it never started.
-func (q *aioQueue) complete(slot uint64, result int64, isRefused bool) {
-	r := q.slots[slot]
-	q.freeSlots = append(q.freeSlots, slot)
+// refuse ends a request that has not started.
+func (q *aioQueue) refuse(r *request, errno unix.Errno) {
+	r.aioResult, r.isRefused = -int64(errno), true
+	q.loop.Defer(r.onSlotFreedFn)
+}
+
+func (r *request) onSlotFreed() {
 	r.file.share.slotCount--
-	q.nodeSlotCount.Add(-1)
-	q.schedule(&r.file.share)
-	r.aioResult, r.isRefused = result, isRefused
-	q.loop.Defer(r.onAIODoneFn)
-}
-
-// reapEvents takes every completion. It never reads the eventfd, whose watcher is edge-triggered.
-func (q *aioQueue) reapEvents() {
-	var timeout unix.Timespec
-	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, aioDepth,
-		uintptr(unsafe.Pointer(&q.events)), uintptr(unsafe.Pointer(&timeout)), 0)
-	if errno == unix.EINTR {
-		q.loop.Post(q.reapEvents)
-		return
-	}
-	if errno != 0 {
-		panic(fmt.Sprintf("io_getevents: %v", errno)) // Only invalid arguments cause other errors.
-	}
-	for _, event := range q.events[:count] {
-		q.complete(event.slot, event.result, false)
-	}
-	if q.backlog.Len() > 0 {
-		q.submitWaiting()
-	}
+	r.queue.scheduleSubmit()
+	r.onAIODone()
 }

@@ -127,8 +127,7 @@ func TestRequestsThatAIORefusesRunOnThreads(t *testing.T) {
 	f := newFixture(t)
 	image := f.openFile(filepath.Join(createTemporaryDirectory(t, "/var/tmp"), "image"), imageSize).(*file)
 	// io_submit fails with EINVAL for this queue, which has no context.
-	image.queue = &aioQueue{loop: f.loop, freeSlots: []uint64{0}, nodeSlotCount: &f.disk.slotCount}
-	image.queue.onSubmit = image.queue.submitWaiting
+	image.queue = newAIOQueue(&aioContext{freeSlots: []uint64{0}}, f.loop)
 	write, read := &Op{Kind: Write, Data: allocateBuffer(t, block.Size, 1)}, &Op{Kind: Read, Data: allocateBuffer(t, block.Size, 0)}
 	for _, op := range []*Op{write, {Kind: Sync}, read} {
 		f.requireSuccess(image, op)

@@ -29,11 +29,11 @@ type Disk struct {
 	// zeros is a read-only mapping of the kernel's zero page.
 	zeros []byte
 
-	// A loop's queue is created with its first file that needs one, because its
-	// capacity counts against the machine-wide fs.aio-max-nr.
-	mutex     sync.Mutex
-	queues    map[*eventloop.Loop]*aioQueue
-	slotCount atomic.Int32
+	// The context is created with the first file that needs it, because its capacity counts
+	// against the machine-wide fs.aio-max-nr. It is nil if the kernel has refused it.
+	mutex   sync.Mutex
+	context *aioContext
+	queues  map[*eventloop.Loop]*aioQueue
 
 	reserve reserve
 	wasFull atomic.Bool
@@ -54,10 +54,8 @@ func NewDisk() (*Disk, error) {
 // Close releases the disk. Close its files and their loops before it.
 func (d *Disk) Close() error {
 	err := errors.Join(unix.Munmap(d.zeros), d.reserve.close())
-	for _, queue := range d.queues {
-		if queue != nil {
-			err = errors.Join(err, queue.close())
-		}
+	if d.context != nil {
+		err = errors.Join(err, d.context.close())
 	}
 	return err
 }
@@ -66,14 +64,18 @@ func (d *Disk) Close() error {
 func (d *Disk) getQueue(loop *eventloop.Loop) *aioQueue {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	queue, isKnown := d.queues[loop]
-	if !isKnown {
+	if len(d.queues) == 0 {
 		var err error
-		if queue, err = newAIOQueue(loop, &d.slotCount); err != nil {
+		d.context, err = newAIOContext(loop.NewSibling())
+		if err != nil {
 			slog.Warn("disk I/O uses threads, which is slower; check the sysctl fs.aio-max-nr", "error", err)
 		}
-		d.queues[loop] = queue
 	}
+	queue := d.queues[loop]
+	if queue == nil && d.context != nil {
+		queue = newAIOQueue(d.context, loop)
+	}
+	d.queues[loop] = queue
 	return queue
 }
 

@@ -163,7 +163,7 @@ func listAllExtents(f *fixture, image File) []block.Extent {
 }
 
 func TestBusyFileLeavesQueueSlotsForOthers(t *testing.T) {
-	const backlogLength, quietLength = 10 * aioDepth, aioDepth - reservedSlotCount - maxSlotsPerFile
+	const backlogLength, quietLength = 10 * aioBatchSize, 8
 	f, directory := newFixture(t), createTemporaryDirectory(t, "/var/tmp")
 	busy, quiet := f.openFile(filepath.Join(directory, "busy"), imageSize), f.openFile(filepath.Join(directory, "quiet"), imageSize)
 	buffer := allocateBuffer(t, block.Size, 0)
@@ -182,17 +182,16 @@ func TestBusyFileLeavesQueueSlotsForOthers(t *testing.T) {
 	require.Equal(t, quietLength, quietSlotCount, "the quiet file waited for a request of the busy file to complete")
 }
 
-func TestIdleFileGetsASlotWhileOthersHoldTheirLimit(t *testing.T) {
-	f, directory := newFixture(t), createTemporaryDirectory(t, "/var/tmp")
-	hung, idle := f.openFile(filepath.Join(directory, "hung"), imageSize).(*file), f.openFile(filepath.Join(directory, "idle"), imageSize)
-	queue := f.disk.getQueue(f.loop)
-	f.loop.Call(func() { queue.freeSlots, hung.share.slotCount = queue.freeSlots[:reservedSlotCount], 1 }) // The others never complete.
-	data := allocateBuffer(t, block.Size, 1)
-	f.loop.Call(func() { hung.Submit(&Op{Kind: Write, Data: data, OnDone: func() {}}) })
-	f.requireSuccess(idle, &Op{Kind: Write, Data: data}, &Op{Kind: Write, Data: data}, &Op{Kind: Sync})
-	var waiting *request
-	f.loop.Call(func() { waiting = hung.share.waiting.head })
-	require.NotNil(t, waiting, "the hung file took a reserved slot")
+func TestIdleFileIsServedWhileOthersHoldEverySlot(t *testing.T) {
+	f := newFixture(t)
+	idle := f.openFile(filepath.Join(createTemporaryDirectory(t, "/var/tmp"), "idle"), imageSize)
+	for f.disk.context.takeSlot(&request{}) { // These requests never complete.
+	}
+	write, read := &Op{Kind: Write, Data: allocateBuffer(t, block.Size, 1)}, &Op{Kind: Read, Data: allocateBuffer(t, block.Size, 0)}
+	for _, op := range []*Op{write, {Kind: Sync}, read} {
+		f.requireSuccess(idle, op)
+	}
+	require.Equal(t, write.Data, read.Data)
 }
 
 func TestEndOfFileReadsAsZeros(t *testing.T) {

@@ -48,6 +48,7 @@ type request struct {
 	next *request
 	err  error
 
+	queue     *aioQueue
 	control   aioControlBlock
 	aioResult int64
 	isRefused bool
@@ -56,7 +57,7 @@ type request struct {
 
 	totalRetryDelay time.Duration
 
-	performFn, onBlockingDoneFn, onAIODoneFn, onResultFn, startBlockingFn func()
+	performFn, onBlockingDoneFn, onSlotFreedFn, onResultFn, startBlockingFn func()
 }
 
 // requestList is a FIFO queue.
@@ -112,7 +113,7 @@ func (f *file) getRequest(op *Op) *request {
 		r, f.free = f.free[last], f.free[:last]
 	} else {
 		r = &request{file: f}
-		r.performFn, r.onBlockingDoneFn, r.onAIODoneFn = r.perform, r.onBlockingDone, r.onAIODone
+		r.performFn, r.onBlockingDoneFn, r.onSlotFreedFn = r.perform, r.onBlockingDone, r.onSlotFreed
 		r.onResultFn, r.startBlockingFn = r.onResult, r.startBlocking
 	}
 	r.op, r.err, r.totalRetryDelay = op, nil, 0

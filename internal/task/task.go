@@ -14,7 +14,7 @@ import (
 )
 
 // maxIdleTaskCount bounds the coroutines that a scheduler keeps for reuse, with their grown stacks.
-const maxIdleTaskCount = 16
+const maxIdleTaskCount = 4
 
 // Scheduler starts tasks on one executor. Only that executor may use it.
 type Scheduler struct {
@@ -128,9 +128,6 @@ func (t *Task) resume() {
 
 // Yield lets the loop handle its other events.
 func (t *Task) Yield() { t.Await(t.scheduler.Post) }
-
-// AwaitIdle waits for a moment at which the next step of background work delays nobody.
-func (t *Task) AwaitIdle() { t.Await(t.scheduler.PostIdle) }
 
 // Sleep waits for delay.
 func (t *Task) Sleep(delay time.Duration) {

@@ -46,9 +46,6 @@ type handshake struct {
 	carrier *recordCarrier
 	// session is nil once the connection has switched to plaintext.
 	session *tls.Conn
-	// streamID associates lanes with the connection.
-	streamID uint64
-	isLane   bool
 }
 
 // establish runs exchange within timeouts.handshake, then removes tcp from Go's network
@@ -70,7 +67,7 @@ func (n *TCPNetwork) establish(ctx context.Context, tcp *net.TCPConn, exchange f
 	if err != nil {
 		return nil, err
 	}
-	return &tcpConnection{fd: fd, handshake: h, network: n}, nil
+	return &tcpConnection{fd: fd, handshake: h}, nil
 }
 
 func (h *handshake) runClient(config *tls.Config, local hello) error {
@@ -85,15 +82,13 @@ func (h *handshake) runClient(config *tls.Config, local hello) error {
 	if err := local.checkPeer(peer); err != nil {
 		return err
 	}
-	var err error
-	h.streamID, err = deriveStreamID(h.session.ConnectionState())
-	if err != nil || !local.Plaintext || local.Header.LinkID == 0 {
-		return err
+	if !local.Plaintext || local.Header.LinkID == 0 {
+		return nil
 	}
 	// crypto/tls reads ahead, so the server must send no plaintext until this byte
 	// tells it that the last record has been read.
 	h.session = nil
-	_, err = h.carrier.Write([]byte{0})
+	_, err := h.carrier.Write([]byte{0})
 	return err
 }
 
@@ -104,11 +99,6 @@ func (h *handshake) runServer(config *tls.Config, local hello) (ConnectionHeader
 		return ConnectionHeader{}, err
 	}
 	state := h.session.ConnectionState()
-	streamID, err := deriveStreamID(state)
-	if err != nil {
-		return ConnectionHeader{}, err
-	}
-	h.streamID, h.isLane = streamID, state.NegotiatedProtocol == laneProtocol
 	if len(state.PeerCertificates) == 0 {
 		return ConnectionHeader{}, errors.New("the peer presented no certificate")
 	}
@@ -123,6 +113,6 @@ func (h *handshake) runServer(config *tls.Config, local hello) (ConnectionHeader
 		return peer.Header, nil
 	}
 	h.session = nil
-	_, err = io.ReadFull(h.carrier, make([]byte, 1))
+	_, err := io.ReadFull(h.carrier, make([]byte, 1))
 	return peer.Header, err
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 
@@ -15,11 +16,15 @@ import (
 // tcpConnection is the Connection of a TCPNetwork.
 type tcpConnection struct {
 	handshake
-	fd      int
-	network *TCPNetwork
+	fd int
 }
 
-func (c *tcpConnection) openByteStream(loop *eventloop.Loop, onReady func()) byteStream {
+// Open implements Connection. executor must be an *eventloop.Loop.
+func (c *tcpConnection) Open(executor eventloop.Executor, onReady func()) Stream {
+	loop, isLoop := executor.(*eventloop.Loop)
+	if !isLoop {
+		panic(fmt.Sprintf("transport: executor has type %T, expected *eventloop.Loop", executor))
+	}
 	conn := socket.Open(loop, c.fd, onReady)
 	if c.session == nil {
 		return conn
@@ -71,7 +76,7 @@ const recordSize = 16 << 10
 
 var recordPool = sync.Pool{New: func() any { return new([recordSize]byte) }}
 
-// tlsStream is an encrypted byteStream. Every record is full, except the last of a turn.
+// tlsStream is an encrypted Stream. Every record is full, except the last of a turn.
 type tlsStream struct {
 	loop    *eventloop.Loop
 	socket  *socket.Conn

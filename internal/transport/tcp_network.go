@@ -34,9 +34,6 @@ type Options struct {
 	// Plaintext leaves data connections unencrypted after mutual authentication.
 	// Both nodes must have the same setting.
 	Plaintext bool
-	// DialsLanes lets a Stream send on lanes, which gains only with TLS and idle CPUs (journal/large-writes.md).
-	// Lanes are accepted in any case.
-	DialsLanes bool
 	// Logger receives the reasons for rejected connections; nil selects slog.Default.
 	Logger *slog.Logger
 }
@@ -48,8 +45,6 @@ type TCPNetwork struct {
 	options  Options
 	listener *net.TCPListener
 	pending  connlimit.Set
-	// streams maps the ID of each open stream that accepts lanes to its *stripedStream.
-	streams sync.Map
 	// rejectionLog keeps a connection flood from becoming a log flood.
 	rejectionLog rate.Sometimes
 
@@ -64,7 +59,6 @@ func Listen(options Options) (*TCPNetwork, error) {
 		return nil, errors.New("ServerTLS and ClientTLS are required, also with Plaintext")
 	}
 	options.ServerTLS, options.ClientTLS = tuneTLS(options.ServerTLS), tuneTLS(options.ClientTLS)
-	options.ServerTLS.NextProtos = []string{streamProtocol, laneProtocol}
 	if options.ClientTLS.ServerName == "" {
 		options.ClientTLS.ServerName, _, _ = net.SplitHostPort(options.PeerAddress) // Dial reports an invalid address.
 	}
@@ -115,7 +109,7 @@ func (n *TCPNetwork) Close() {
 // Dial implements Network.
 func (n *TCPNetwork) Dial(header ConnectionHeader, done func(Connection, error)) {
 	go func() {
-		connection, err := n.dial(header, streamProtocol)
+		connection, err := n.dial(header)
 		if err != nil {
 			done(nil, fmt.Errorf("connect to peer %s: %w", n.options.PeerAddress, err))
 			return
@@ -124,7 +118,7 @@ func (n *TCPNetwork) Dial(header ConnectionHeader, done func(Connection, error))
 	}()
 }
 
-func (n *TCPNetwork) dial(header ConnectionHeader, protocol string) (*tcpConnection, error) {
+func (n *TCPNetwork) dial(header ConnectionHeader) (*tcpConnection, error) {
 	ctx := n.lifetime
 	dialer := net.Dialer{Timeout: n.timeouts.connect, Control: setTCPOptions}
 	raw, err := dialer.DialContext(ctx, "tcp", n.options.PeerAddress)
@@ -135,10 +129,8 @@ func (n *TCPNetwork) dial(header ConnectionHeader, protocol string) (*tcpConnect
 		return nil, err
 	}
 	tcp, _ := raw.(*net.TCPConn)
-	config := n.options.ClientTLS.Clone()
-	config.NextProtos = []string{protocol}
 	return n.establish(ctx, tcp, func(h *handshake) error {
-		return h.runClient(config, hello{ProtocolVersion, n.options.Plaintext, header})
+		return h.runClient(n.options.ClientTLS, hello{ProtocolVersion, n.options.Plaintext, header})
 	})
 }
 
@@ -160,8 +152,6 @@ func (n *TCPNetwork) authenticate(tcp *net.TCPConn, receive func(ConnectionHeade
 		return err
 	})
 	switch {
-	case err == nil && connection.isLane:
-		n.acceptLane(header, connection)
 	case err == nil:
 		receive(header, connection)
 	case n.lifetime.Err() == nil:

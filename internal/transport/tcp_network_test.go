@@ -19,6 +19,8 @@ import (
 )
 
 // newTLSConfig returns a configuration for both roles that trusts only itself.
+const eventTimeout = time.Minute
+
 func newTLSConfig(t testing.TB) *tls.Config {
 	public, private, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)

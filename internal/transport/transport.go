@@ -20,7 +20,7 @@ func (e *IncompatibleError) Error() string { return e.Reason }
 type ConnectionHeader struct {
 	// ControlID identifies the control connection that this connection belongs to.
 	ControlID uint64
-	// LinkID is 0 for the control connection, and otherwise identifies the shard whose volumes the connection replicates.
+	// LinkID is 0 for the control connection, and otherwise numbers the connections of the link that replicates the volumes.
 	LinkID uint64
 }
 
@@ -43,28 +43,8 @@ type Connection interface {
 	Close()
 }
 
-// LaneCount is the number of a Stream's lanes in each direction.
-const LaneCount = 2
-
 // Stream is a non-blocking byte stream. Only its executor may use it.
-//
-// Its lanes, numbered from 1, are further byte streams to the same peer, which other cores
-// encrypt and transfer. Bytes are ordered within a lane, but not between lanes.
 type Stream interface {
-	byteStream
-	// HasSpareCore reports that a lane would run in parallel, without waking a thread.
-	HasSpareCore() bool
-	// SelectLane returns the lane for the next WriteLane, or 0 if none is connected.
-	SelectLane() int
-	// WriteLane queues data without copying it. data must not change until the peer has
-	// read it or Close has returned. Read returns a failure of the lane.
-	WriteLane(lane int, data []byte)
-	// ReadLane is Read for the bytes that the peer passed to WriteLane.
-	ReadLane(lane int, buffer []byte) (int, error)
-}
-
-// byteStream is one connection of a Stream.
-type byteStream interface {
 	// Read copies available input into buffer. It returns 0 and nil when there is
 	// none; only then is onReady guaranteed for later input. Any failure of the
 	// stream, including a failed write or the peer's close, is returned here.

@@ -1,4 +1,4 @@
-// Package wire defines the binary frames that the two nodes send on each shard's connection.
+// Package wire defines the binary frames that the two nodes send on their link.
 package wire
 
 import (
@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"twindisk/internal/block"
+	"twindisk/internal/checksum"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/writelog"
 )
@@ -77,6 +79,8 @@ const (
 	HeaderSize = 56
 	// MaxBlockCount is the most blocks that one payload carries or describes.
 	MaxBlockCount = block.MaxChunkSize / block.Size
+	// MaxFrameSize bounds the result of GetFrameSize.
+	MaxFrameSize = HeaderSize + 4*MaxBlockCount + block.MaxChunkSize
 )
 
 // ErrDigest reports a frame that changed between the two nodes' memory.
@@ -88,7 +92,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type Header struct {
 	Type  Type
 	Flags Flags
-	// Lane is the transport lane that carries the payload of a Write. With 0, the payload follows the header.
+	// Lane is the number of the lane that carries the payload of a Write. With 0, the payload follows the header.
 	Lane     uint8
 	VolumeID uint64
 	// Sequence numbers the volume's requests. A reply repeats its request's.
@@ -176,4 +180,25 @@ func (h *Header) GetSumsLength() int {
 		return 4 * int(h.Blocks.Count)
 	}
 	return 0
+}
+
+// GetFrameSize returns the number of bytes of the header and of what follows it on the same connection.
+func (h *Header) GetFrameSize() int {
+	if h.Lane != 0 {
+		return HeaderSize + h.GetSumsLength()
+	}
+	return HeaderSize + h.GetSumsLength() + h.PayloadLength
+}
+
+// AppendFrame appends header, sums and payload to output. It sets the header's PayloadDigest.
+func AppendFrame(output []byte, header *Header, sums []checksum.Sum, payload []byte) []byte {
+	start := len(output)
+	output = AppendSums(slices.Grow(output, HeaderSize)[:start+HeaderSize], sums)
+	if len(sums) > 0 {
+		header.PayloadDigest = Digest(output[start+HeaderSize:])
+	} else {
+		header.PayloadDigest = Digest(payload)
+	}
+	header.Encode((*[HeaderSize]byte)(output[start:]))
+	return append(output, payload...)
 }

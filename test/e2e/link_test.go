@@ -15,7 +15,6 @@ import (
 	"twindisk/internal/config"
 	"twindisk/internal/guest/client"
 	"twindisk/internal/membership"
-	"twindisk/internal/transport"
 	"twindisk/internal/wire"
 	"twindisk/test/pairtest"
 )
@@ -97,8 +96,8 @@ func (p *flippingProxy) startPair(t *testing.T, plaintext bool) *pair {
 	}})
 }
 
-func TestLargeWritesUseLanesAndSurviveABitFlip(t *testing.T) {
-	t.Setenv("GOMAXPROCS", "4") // With fewer CPUs, a node dials no lanes.
+func TestLargeWritesSurviveABitFlipOnALane(t *testing.T) {
+	t.Parallel()
 	var proxy flippingProxy
 	p := proxy.startPair(t, false)
 	d := p.a.openDisk(client.VhostUser, "vm00", client.Options{})
@@ -111,11 +110,7 @@ func TestLargeWritesUseLanesAndSurviveABitFlip(t *testing.T) {
 			require.NoError(t, d.waitForResult(result))
 		}
 	}
-	expectedCount := proxy.connectionCount.Load() + transport.LaneCount
-	pairtest.WaitUntil(t, "the lanes are dialed", func() bool {
-		write(pairtest.GenerateData(0, 2*mib))
-		return proxy.connectionCount.Load() >= expectedCount
-	})
+	expectedCount := proxy.connectionCount.Load()
 	data := pairtest.GenerateData(1, 2*mib)
 	proxy.flipsLargeRead.Store(true)
 	pairtest.WaitUntil(t, "the primary reconnects", func() bool {

@@ -54,8 +54,8 @@ type simulation struct {
 	// configure changes the options of each node that starts.
 	configure func(*pair.Options)
 	poolSize  int64
-	// shardCount is small, so that volumes share a loop and a link in some seeds.
-	shardCount int
+	// laneCount is small, so that payloads share a lane in some seeds.
+	laneCount int
 	// onExport runs on a volume's loop when a node starts to offer the volume.
 	onExport func(*attachment)
 	// reports holds every divergence that a node has announced.
@@ -120,7 +120,7 @@ func runSeed(seed uint64, scenario func(s *simulation)) (traceHash uint64, err e
 	} else if *tracedBlock != "" {
 		config.Trace = faultFilter{os.Stdout}
 	}
-	s := &simulation{World: world.New(seed, config), poolSize: 64 << 20, shardCount: 1 + int(seed%3), configure: func(*pair.Options) {}, onExport: func(*attachment) {}}
+	s := &simulation{World: world.New(seed, config), poolSize: 64 << 20, laneCount: 1 + int(seed%3), configure: func(*pair.Options) {}, onExport: func(*attachment) {}}
 	s.onSwap = func() {}
 	s.Witness.OnSwap = func(_ membership.Node, _, next membership.Record) {
 		// A late commit is older. A term recurs if a restore has erased a swap that no node saw.
@@ -200,8 +200,8 @@ func (s *simulation) startOn(host *world.Host) *node {
 		VerifyPeriod: 20 * time.Second, Executor: process.NewExecutor(),
 		NewExecutor: func() eventloop.Executor { return process.NewExecutor() },
 		Files:       process.FileSystem(), Volatile: process.VolatileStore(), Network: process.Network(), Witness: process.Witness(), Frontend: n,
-		ShardCount: s.shardCount,
-		Checksums:  checksum.NewCache(4 << 20), Logger: s.newLogger(id),
+		LaneCount: s.laneCount,
+		Checksums: checksum.NewCache(4 << 20), Logger: s.newLogger(id),
 		Random: s.NewProcessRandom(), BootID: process.Host.BootID(),
 		WallClock: func() time.Time { return time.Unix(1_800_000_000, 0).Add(s.Now()) },
 	}

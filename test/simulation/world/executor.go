@@ -31,8 +31,8 @@ func (e *Executor) Post(callback func()) {
 	}
 }
 
-// PostIdle implements eventloop.Executor.
-func (e *Executor) PostIdle(callback func()) { e.Post(callback) }
+// AnnounceWork implements eventloop.Executor. Callbacks take no virtual time.
+func (e *Executor) AnnounceWork(int) { e.assertCurrent("Executor.AnnounceWork") }
 
 // Defer implements eventloop.Executor.
 func (e *Executor) Defer(callback func()) {

@@ -100,17 +100,7 @@ func (e *endpoint) Write(data []byte) {
 	e.send()
 }
 
-// HasSpareCore varies, so that payloads take both ways.
-func (e *endpoint) HasSpareCore() bool { return e.world.drawNoise(0.5) }
-
-// SelectLane returns the only lane, which shares the connection: its bytes follow those that were written before.
-func (e *endpoint) SelectLane() int { return 1 }
-
-func (e *endpoint) WriteLane(_ int, data []byte) { e.Write(data) }
-
-func (e *endpoint) ReadLane(_ int, buffer []byte) (int, error) { return e.Read(buffer) }
-
-// Flush sends nothing: output leaves after a random delay in any case.
+// Flush has no effect: output leaves after a random delay in any case.
 func (e *endpoint) Flush() bool { return len(e.output) == 0 }
 
 func (e *endpoint) IsCongested() bool {

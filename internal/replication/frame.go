@@ -1,0 +1,65 @@
+package replication
+
+import (
+	"sync"
+
+	"twindisk/internal/block"
+	"twindisk/internal/bufferpool"
+	"twindisk/internal/checksum"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/wire"
+)
+
+// frame is a received frame. The link fills it, and its volume releases it.
+type frame struct {
+	header wire.Header
+	// buffer is from the pool. It holds the payload of a Write, or is for the blocks that a request reads.
+	buffer []byte
+	// reply is the payload of a Done.
+	reply   []byte
+	channel *channel
+
+	// These belong to the volume's executor. request is nil until the secondary has recorded the frame.
+	payload payloadState
+	request *peerRequest
+	// isDiscarded means that only a lane still uses the frame.
+	isDiscarded bool
+
+	sums [wire.MaxBlockCount]checksum.Sum
+}
+
+// payloadState is the progress of a frame's payload.
+type payloadState uint8
+
+const (
+	payloadComplete payloadState = iota
+	// payloadOnLane means that a lane may write to the buffer.
+	payloadOnLane
+	payloadLost
+)
+
+// frames is shared by all volumes, so that the few frames in use stay in the CPU cache.
+var frames = sync.Pool{New: func() any { return new(frame) }}
+
+func (f *frame) free(pool *bufferpool.Pool) {
+	if f.buffer != nil {
+		pool.Put(f.buffer)
+	}
+	f.buffer, f.channel, f.request, f.isDiscarded = nil, nil, nil, false
+	frames.Put(f)
+}
+
+func (f *frame) getPayload() []byte { return f.buffer[:f.header.PayloadLength] }
+
+func (f *frame) getSums() []checksum.Sum { return f.sums[:f.header.GetSumsLength()/4] }
+
+// checkPayload compares the blocks of a Write, from index first up to end, with their checksums.
+func (f *frame) checkPayload(first, end int) error {
+	for index := first; index < end; index++ {
+		sum := checksum.Compute(f.buffer[index*block.Size:][:block.Size])
+		if sum != f.sums[index] && !faultpoint.IsActive("skip-payload-check") {
+			return newDigestError(&f.header)
+		}
+	}
+	return nil
+}
