@@ -24,7 +24,7 @@ waking in `WaitUntil` do not, so polling is no progress. Every 250 ms with progr
 handshake: the header is the whole message, so it needs no state from disk.
 
 A notice moves only the secondary's timeouts, and grants no lease. The membership model has no clock and lets any timeout fire at any moment, so it needed no change.
-Liveness needed two bounds: notices of two processes for each outage (against a crash loop), and four attempts to serve for each process (against a session that always fails).
+Liveness needed two bounds: notices of three processes for each outage (against a crash loop), and four attempts to serve for each process (against a session that always fails).
 
 I considered tolerating `disk_timeout` between steps, as a running node does. That would have made the takeover from a daemon that hangs at its start 2 s slower than before, so the gap stays `takeover_timeout`.
 

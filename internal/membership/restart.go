@@ -10,8 +10,8 @@ import (
 // This file postpones timeouts while the primary's daemon restarts. That never permits anything: it only delays an exclusion.
 
 // maxRestartProcessCount is how many of the primary's processes may postpone one takeover: the one that
-// stops, and the one that starts. So a daemon that crashes at each start cannot prevent the takeover.
-const maxRestartProcessCount = 2
+// stops, and two attempts to start. So a daemon that crashes at each start cannot prevent the takeover.
+const maxRestartProcessCount = 3
 
 // RecordPeerProgress reports that the peer's process with processID has finished a step of its start or stop. It grants no lease.
 func (m *Machine) RecordPeerProgress(processID uint64, now time.Duration) {
