@@ -31,6 +31,56 @@ type checkedRun struct {
 
 // startCheckedRun returns an in-sync pair under guest load. Each disk has a backup that lacks the last write of some cold blocks.
 func startCheckedRun(s *simulation, namedVolumes ...string) *checkedRun {
+	r := newCheckedRun(s, namedVolumes)
+	for _, name := range volumeNames {
+		r.createWideVolume(name)
+	}
+	if s.DrawBool(0.5) {
+		requireNoError(r.executeSwitchover(nodeA))
+	}
+	r.awaitInSync()
+	r.primary, r.secondary = r.record.Primary, r.record.Primary.Peer()
+	writtenBlocks := r.listWrittenColdBlocks()
+	r.writeAndFlush(slices.Concat(writtenBlocks, r.warmBlocks)...)
+	r.takeBackup(nodeA)
+	r.takeBackup(nodeB)
+	r.writeAndFlush(writtenBlocks[:len(writtenBlocks)/2]...)
+	r.isIdle = false
+	return r
+}
+
+// startDegradedAdoption returns a node that serves alone, and has adopted and checked images that held the cold blocks.
+func startDegradedAdoption(s *simulation) *checkedRun {
+	r := newCheckedRun(s, volumeNames)
+	r.primary, r.secondary = nodeA, nodeB
+	r.stopAndWait(nodeB)
+	r.awaitSoleRole(nodeA, 5*time.Second)
+	r.oracle.noteMetadataLoss(nodeB, 0) // It does not know the volumes.
+	for _, name := range volumeNames {
+		for _, index := range r.listWrittenColdBlocks() {
+			r.lastStamp++
+			w := &write{stamp: r.lastStamp, offset: index * block.Size, length: block.Size, startedAt: r.Now(), endedAt: r.Now()}
+			w.isAcknowledged, w.isSaved, w.isFlushed, w.isDegraded = true, true, true, true
+			content := make([]byte, block.Size)
+			fillStamp(content, w.stamp)
+			r.Hosts[nodeA].Disk.SetBlock(getImagePath(name), index, content)
+			r.histories[name].add(w)
+			r.oracle.noteWriteStart(name, w)
+			r.oracle.getBlock(name, index).newest = content
+			r.oracle.noteWriteEnd(name, w)
+		}
+		r.createWideVolume(name)
+	}
+	r.waitUntil(10*time.Second, "checked", func() bool { return len(r.getStatus(nodeA).Unchecked) == 0 })
+	r.RunFor(commitTime)
+	r.takeBackup(nodeA)
+	r.takeBackup(nodeB)
+	r.isIdle = false
+	return r
+}
+
+// newCheckedRun returns an in-sync pair with an oracle and idle guests, but no volumes.
+func newCheckedRun(s *simulation, namedVolumes []string) *checkedRun {
 	s.poolSize = 8 << 20 // A large pool would dominate the cost of each start.
 	g := newGuests(s)
 	g.isIdle = true
@@ -46,20 +96,6 @@ func startCheckedRun(s *simulation, namedVolumes ...string) *checkedRun {
 	g.oracle = newOracle(g, indexes)
 	r := &checkedRun{scenario: &scenario{injector: &injector{guests: g}}, namedVolumes: namedVolumes}
 	s.setUp(0)
-	for _, name := range volumeNames {
-		r.createWideVolume(name)
-	}
-	if s.DrawBool(0.5) {
-		requireNoError(r.executeSwitchover(nodeA))
-	}
-	r.awaitInSync()
-	r.primary, r.secondary = r.record.Primary, r.record.Primary.Peer()
-	writtenBlocks := r.listWrittenColdBlocks()
-	r.writeAndFlush(slices.Concat(writtenBlocks, g.warmBlocks)...)
-	r.takeBackup(nodeA)
-	r.takeBackup(nodeB)
-	r.writeAndFlush(writtenBlocks[:len(writtenBlocks)/2]...)
-	g.isIdle = false
 	return r
 }
 
@@ -100,13 +136,16 @@ func (r *checkedRun) writeAndFlush(indexes ...int64) {
 	r.executeAll(block.OpFlush, []int64{0}, requireSuccess)
 }
 
-// readAllBlocks returns the blocks that are unreadable, each of which must have lost its last intact copy.
-func (r *checkedRun) readAllBlocks() (lostBlocks []*blockState) {
-	var indexes []int64
+func (r *checkedRun) listTrackedIndexes() (indexes []int64) {
 	for _, b := range r.oracle.blocks[volumeNames[0]] {
 		indexes = append(indexes, b.index)
 	}
-	r.executeAll(block.OpRead, indexes, func(volume string, request *block.Request) {
+	return indexes
+}
+
+// readAllBlocks returns the blocks that are unreadable, each of which must have lost its last intact copy.
+func (r *checkedRun) readAllBlocks() (lostBlocks []*blockState) {
+	r.executeAll(block.OpRead, r.listTrackedIndexes(), func(volume string, request *block.Request) {
 		if b := r.oracle.getBlock(volume, request.Offset/block.Size); request.Err != nil {
 			require(b.lostAt != 0, "block %d of %s is unreadable on node %s, although an intact copy was left: %v", b.index, volume, r.record.Primary, request.Err)
 			lostBlocks = append(lostBlocks, b)
@@ -124,7 +163,10 @@ func (r *checkedRun) listReports() []divergence.Report {
 func (r *checkedRun) requireCorrectOutcome() {
 	r.recoverPair()
 	r.isStopped = true
-	r.waitUntil(recoveryTimeout, "idle", func() bool { return r.isInSync() && r.getStatus(r.record.Primary).PoolUsedBytes == 0 })
+	r.waitUntil(recoveryTimeout, "idle", func() bool {
+		status := r.getStatus(r.record.Primary)
+		return r.isInSync() && status.Serving && status.PoolUsedBytes == 0
+	})
 	if r.DrawBool(0.5) {
 		r.waitUntil(recoveryTimeout, "checked", r.isChecked)
 		r.noteRecovery()
@@ -147,9 +189,9 @@ func (r *checkedRun) requireCorrectOutcome() {
 	r.oracle.requireCompleteReports(reports)
 	for _, b := range lostBlocks {
 		require(isReported(reports, b), "block %d of %s is unreadable without a report", b.index, b.volume)
-		requireNoError(r.writeBlocks(r.record.Primary, b.volume, b.index, 1))
+		r.releaseLostBlock(b)
 	}
-	if len(result.Divergences) > 0 {
+	if len(result.Divergences) > 0 || len(lostBlocks) > 0 {
 		result = r.runVerify()
 		require(len(result.Divergences) == 0, "a second verify reports %+v", result.Divergences)
 	}

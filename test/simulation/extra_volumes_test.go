@@ -52,8 +52,8 @@ func (r *checkedRun) changeExtraVolume(membership.Node) {
 func (r *checkedRun) requireExtraVolumes() {
 	volumes, peerVolumes := r.getStatus(nodeA).Volumes, r.getStatus(nodeB).Volumes
 	require(slices.Equal(volumes, peerVolumes), "the catalogs differ: %+v and %+v", volumes, peerVolumes)
-	if r.oracle.mayLoseCatalogChange {
-		return
+	if r.mayRepeatTerms {
+		return // Nothing has a later state than the restored catalog.
 	}
 	for index, expected := range r.extraVolumes {
 		name := getExtraName(index)

@@ -62,6 +62,8 @@ type simulation struct {
 	reports []divergence.Report
 	// record is the latest one that the witness has held, even if it was emptied or rolled back since.
 	record membership.Record
+	// mayRepeatTerms means that the nodes and the witness may all have forgotten it.
+	mayRepeatTerms bool
 	// excludedAt is when that record became degraded.
 	excludedAt time.Duration
 	// swappedAt is when it last changed, and onSwap follows each change.
@@ -113,7 +115,7 @@ func forEachSeed(t *testing.T, defaultCount uint64, scenario func(s *simulation)
 	workers.Wait()
 }
 
-func runSeed(seed uint64, scenario func(s *simulation)) (traceHash uint64, err error) {
+func runOnce(seed uint64, scenario func(s *simulation), meter *turnMeter) (traceHash uint64, err error) {
 	config := world.DefaultConfig()
 	if *isTracing {
 		config.Trace = os.Stdout
@@ -121,10 +123,10 @@ func runSeed(seed uint64, scenario func(s *simulation)) (traceHash uint64, err e
 		config.Trace = faultFilter{os.Stdout}
 	}
 	s := &simulation{World: world.New(seed, config), poolSize: 64 << 20, laneCount: 1 + int(seed%3), configure: func(*pair.Options) {}, onExport: func(*attachment) {}}
-	s.onSwap = func() {}
+	s.onSwap, s.OnTurn = func() {}, func(hasEnded bool) { meter.noteTurn(s.World, hasEnded) }
 	s.Witness.OnSwap = func(_ membership.Node, _, next membership.Record) {
 		// A late commit is older. A term recurs if a restore has erased a swap that no node saw.
-		if next.Term < s.record.Term {
+		if next.Term < s.record.Term && !s.mayRepeatTerms {
 			return
 		}
 		if next.Degraded && !s.record.Degraded {

@@ -204,7 +204,7 @@ func TestBothNodesRestoredToOneMomentAreRefused(t *testing.T) {
 	}
 }
 
-// TestRandomFaults never combines these two losses on a sole node. Here every backup predates a checkpoint, so something exposes it.
+// Here every backup predates a checkpoint, so something exposes it.
 func TestRandomLossOfStoreAndWitness(t *testing.T) {
 	forEachSeed(t, 40, func(s *simulation) {
 		const checkpointDelay = 6 * time.Second

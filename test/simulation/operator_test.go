@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"time"
@@ -101,17 +102,44 @@ func (r *checkedRun) forcePromotionUnlessInSync() (id membership.Node, volumeCou
 	if validCounts[id] < validCounts[id.Peer()] && hasVolumes(id.Peer()) || !hasVolumes(id) {
 		id = id.Peer()
 	}
+	r.promote(id)
+	volumeCount = len(r.getStatus(id).Volumes)
+	r.rejoinDivergedNode(id.Peer())
+	return id, volumeCount
+}
+
+// promote stops the peer of the running node id, and runs `promote --force`.
+func (r *checkedRun) promote(id membership.Node) {
 	r.Tracef("operator: promotes %s", id)
+	r.isIdle = true
 	r.stopAndWait(id.Peer())
 	r.RunFor(operatorDelay) // The peer's lease and its last status expire.
 	r.oracle.noteForcedPromotion(id)
 	r.extraVolumes = extraVolumes{}
 	requireNoError(r.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }))
-	volumeCount = len(r.getStatus(id).Volumes)
-	if !r.runUntilInSync(5*time.Second) && containsPhrase(r.getStatus(id.Peer()).Problems, "discard-local-writes") {
-		r.discardLocalWrites(id.Peer())
+}
+
+// rejoinDivergedNode starts id, and runs `rejoin --discard-local-writes` if its status asks for that.
+func (r *checkedRun) rejoinDivergedNode(id membership.Node) {
+	if !r.runUntilInSync(5*time.Second) && containsPhrase(r.getStatus(id).Problems, "discard-local-writes") {
+		r.discardLocalWrites(id)
 	}
-	return id, volumeCount
+}
+
+// releaseLostBlock makes b readable again, by a guest's write or by `repair --accept-loss`.
+func (r *checkedRun) releaseLostBlock(b *blockState) {
+	source := drawElement(r.simulation, bothNodes)
+	content := r.oracle.getCopy(source, b)
+	if r.DrawBool(0.5) || content == nil {
+		requireNoError(r.writeBlocks(r.record.Primary, b.volume, b.index, 1))
+		return
+	}
+	r.Tracef("operator: accepts the loss of block %d of %s, with the source %s", b.index, b.volume, source)
+	r.histories[b.volume].addContent(b.index, content, r.Now())
+	scope := admin.Scope{Volume: b.volume, Offset: b.index * block.Size, Length: block.Size}
+	r.repair(admin.RepairSpec{Scope: scope, Source: source, AcceptsLoss: true})
+	require(bytes.Equal(r.oracle.getCopy(source.Peer(), b), content), "the repair has not copied block %d of %s from node %s", b.index, b.volume, source)
+	r.requireReadable(b.volume, b.index*block.Size, block.Size)
 }
 
 // repairUndecidedBlocks chooses the valid copy of each block that the nodes have reported as undecided.
@@ -119,7 +147,7 @@ func (r *checkedRun) repairUndecidedBlocks() {
 	reports := r.nodes[r.record.Primary].pair.ListDivergences()
 	reports = slices.DeleteFunc(slices.Clone(reports), func(report divergence.Report) bool { return report.Repaired })
 	for b := range r.oracle.iterateBlocks() {
-		if !r.oracle.mayNeedOperator || !isReported(reports, b, divergence.Undecided) {
+		if !r.oracle.mayNeedOperator && !r.oracle.hasForcedPromotion || !isReported(reports, b, divergence.Undecided) {
 			continue
 		}
 		spec := admin.RepairSpec{Scope: admin.Scope{Volume: b.volume, Offset: b.index * block.Size, Length: block.Size}, Source: r.record.Primary}

@@ -2,11 +2,8 @@ package simulation
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
-	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"twindisk/internal/block"
@@ -100,6 +97,9 @@ func (o *oracle) noteWriteEnd(volume string, w *write) {
 		}
 	}
 	for _, b := range o.listBlocks(volume, w.offset, w.length) {
+		if !w.isAcknowledged && b.hasOpenWrite(nodeA, func(other *write, _ writeState) bool { return other != w && !other.isAcknowledged }) {
+			b.allowCause(divergence.Unverified, nodeA, nodeB) // A node need not keep the checksum of every failed write.
+		}
 		o.update(b)
 	}
 }
@@ -166,10 +166,7 @@ func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op)
 	volume, node := o.g.getVolume(id, path), &o.nodes[id]
 	o.observeHosts()
 	if op.Err != nil {
-		node.noteError(cmp.Or(volume, strings.TrimSuffix(filepath.Base(path), ".img")), op, o.g.Now())
-	}
-	if op.Err != nil && volume != "" && (op.Kind == store.Sync || op.IsDurable) {
-		o.noteCacheLoss(id, o.blocks[volume], func(b *blockState, _ *writeState) { b.allowCause(divergence.ChecksumMismatch, id) })
+		o.noteError(id, path, op)
 	}
 	blocks := o.listBlocks(volume, op.Offset, max(op.Length, int64(len(op.Data))))
 	if op.Kind == store.Sync {
@@ -178,7 +175,7 @@ func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op)
 	for _, b := range blocks {
 		if op.Kind == store.Write || op.Kind == store.Discard || op.Kind == store.WriteZeros {
 			o.noteBlockWrite(id, b, op)
-		} else if b.copies[nodeA].damage != nil || b.copies[nodeB].damage != nil || op.Kind == store.Read && o.hadOutage {
+		} else if b.copies[nodeA].damage != nil || b.copies[nodeB].damage != nil || op.Kind == store.Read && (o.hadOutage || op.Err != nil) {
 			o.update(b)
 		}
 	}
@@ -234,13 +231,7 @@ func (o *oracle) observeCopy(id membership.Node, b *blockState) {
 	state := &b.copies[id]
 	previous, d := state.content, state.damage
 	state.content = o.getCopy(id, b)
-	if d == nil {
-		return
-	}
-	if o.g.isExcluded(id.Peer()) {
-		b.allowCause(divergence.NoGoodCopy, nodeA, nodeB) // The intact copy may be out of reach.
-	}
-	if bytes.Equal(state.content, d.content) {
+	if d == nil || state.isDamaged() {
 		return
 	}
 	if !o.isValid(b, state.content) && !bytes.Equal(previous, state.content) {
@@ -249,7 +240,7 @@ func (o *oracle) observeCopy(id membership.Node, b *blockState) {
 	}
 	durable := o.g.Hosts[id].Disk.GetDurableBlock(o.g.getPath(id, b.volume), b.index)
 	if !bytes.Equal(durable, d.content) && o.isValid(b, durable) && o.isValid(b, state.content) {
-		state.damage, o.nodes[id].repairedAt = nil, o.g.Now()
+		state.damage, state.repairedAt = nil, o.g.Now()
 	}
 }
 

@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -25,8 +27,8 @@ const (
 // nodeState is the ground truth about the faults of one node.
 type nodeState struct {
 	// impededAt is the latest time at which its process or disk may not have worked.
-	impededAt                             time.Duration
-	powerLostAt, readFailedAt, repairedAt time.Duration
+	impededAt                         time.Duration
+	powerLostAt, metadataReadFailedAt time.Duration
 	// hasLostTail means that it has lost power since the pair was last in sync.
 	hasLostTail bool
 	// hasLostMetadata means that since metadataLostAt its metadata is that of rolledBackTo, or gone for 0.
@@ -57,10 +59,22 @@ func (n *nodeState) hasOwnFiles(volume string) bool {
 	return !n.hasLostMetadata && !n.hasDamagedLog() && !slices.Contains(n.replacedImages, volume)
 }
 
-func (n *nodeState) noteError(volume string, op *store.Op, now time.Duration) {
-	n.hadDiskError, n.impededAt = true, max(n.impededAt, now)
-	if op.Kind == store.Read {
-		n.readFailedAt, n.failedReads = now, append(n.failedReads, volumeRange{volume, op.Offset, int64(len(op.Data))})
+// noteError follows op, which has failed on the file at path on id.
+func (o *oracle) noteError(id membership.Node, path string, op *store.Op) {
+	n, volume, length := &o.nodes[id], o.g.getVolume(id, path), int64(len(op.Data))
+	n.hadDiskError, n.impededAt = true, max(n.impededAt, o.g.Now())
+	switch {
+	case op.Kind == store.Read:
+		name := cmp.Or(volume, strings.TrimSuffix(filepath.Base(path), ".img"))
+		n.failedReads = append(n.failedReads, volumeRange{name, op.Offset, length})
+		if strings.HasPrefix(path, metadataDirectory) {
+			n.metadataReadFailedAt = o.g.Now()
+		}
+		for _, b := range o.listBlocks(volume, op.Offset, length) {
+			b.copies[id].readFailedAt = o.g.Now()
+		}
+	case volume != "" && (op.Kind == store.Sync || op.IsDurable):
+		o.noteCacheLoss(id, o.blocks[volume], func(b *blockState, _ *writeState) { b.allowCause(divergence.ChecksumMismatch, id) })
 	}
 }
 
@@ -86,7 +100,7 @@ func (o *oracle) noteProcessEnd(id membership.Node) {
 	if n := o.g.nodes[id]; n.isStarted {
 		o.g.reports = append(o.g.reports, n.pair.ListDivergences()...)
 	}
-	if o.g.nodes[id].hasStoppedCleanly && !o.g.isExcluded(id) && !o.nodes[id].hadDiskError && !o.mayNeedOperator {
+	if o.g.nodes[id].hasStoppedCleanly && o.g.isExcluded(id.Peer()) && !o.nodes[id].hadDiskError && !o.mayNeedOperator {
 		for b := range o.iterateBlocks() {
 			o.g.requireOnDisk("the image of a stopped node", id, b.volume, b.index*block.Size, block.Size, true, func(w *write) bool { return w.isDegraded })
 		}
@@ -106,6 +120,14 @@ func (o *oracle) notePowerLoss(id membership.Node) {
 
 // noteTailLoss follows a power loss of id, or later damage to its log. Only flushes mirror the log of an in-sync node.
 func (o *oracle) noteTailLoss(id membership.Node) {
+	if _, isDamaged := o.nodes[id].damagedFiles[groupLogPath]; isDamaged {
+		// The entry that has settled a block's last write may be gone.
+		for b := range o.iterateBlocks() {
+			if count := len(b.writes); count > 0 && len(b.copies[id].open) == 0 && !b.writes[count-1].isDegraded {
+				b.copies[id].open = []*write{b.writes[count-1]}
+			}
+		}
+	}
 	o.noteCacheLoss(id, slices.Collect(o.iterateBlocks()), func(b *blockState, state *writeState) {
 		if state.recordedAt == 0 || o.nodes[id].hasDamagedLog() {
 			state.mayBeUnlisted = true
@@ -226,7 +248,7 @@ func (o *oracle) checkListedMetadata() {
 	if !slices.ContainsFunc(listed, isUnnoticed) {
 		return
 	}
-	o.mayLoseCatalogChange, o.hadOutage = true, o.hadOutage || len(listed) == 2
+	o.g.mayRepeatTerms, o.hadOutage = true, o.hadOutage || len(listed) == 2
 	for b := range o.iterateBlocks() {
 		for _, id := range listed {
 			o.giveUpOpenWrites(id, b)
@@ -253,14 +275,15 @@ func (o *oracle) noteForcedPromotion(id membership.Node) {
 	o.hasForcedPromotion = true
 	for b := range o.iterateBlocks() {
 		if content := o.getCopy(id, b); o.isValid(b, content) && bytes.Equal(content, b.newest) && b.hasOpenWrite(id, mayBeMissing) {
-			b.lostAt = o.g.Now() // Its metadata may not match.
-			b.allowCause(divergence.NoGoodCopy, nodeA, nodeB)
+			b.markLost(o.g.Now()) // Its metadata may not match.
 			b.allowCause(divergence.Unverified, nodeA, nodeB)
 			continue
 		}
 		o.giveUpOpenWrites(id, b)
-		if o.nodes[id].hasLostMetadata {
-			o.acceptDamage(b, b.copies[id].damage) // The node may know no checksum.
+		if o.nodes[id].hasLostMetadata && b.copies[id].damage != nil {
+			// The node may know no checksum, and cannot tell damage from a write that it has forgotten.
+			o.acceptDamage(b, b.copies[id].damage)
+			b.markLost(o.g.Now())
 		}
 	}
 	o.noteFault()

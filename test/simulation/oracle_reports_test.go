@@ -51,13 +51,15 @@ func (o *oracle) isLastTraceOfWrite(id membership.Node, b *blockState, content [
 	holdsWrite := func(content []byte) bool {
 		return content != nil && w.matches(offset/block.SectorSize, content[offset%block.Size:][:block.SectorSize])
 	}
-	return w.isDegraded && w.stamp != 0 && w.states[id].mayBeUnlisted && o.nodes[id].rolledBackTo < w.startedAt && o.nodes[id].metadataLostAt > w.endedAt &&
+	return w.isDegraded && w.stamp != 0 && w.states[id].mayBeUnlisted && o.nodes[id].metadataLostAt > w.endedAt &&
+		!b.hasOpenWrite(id, func(w *write, _ writeState) bool { return w.startedAt <= o.nodes[id].rolledBackTo }) &&
 		holdsWrite(b.copies[id].content) && !holdsWrite(content) && !holdsWrite(b.copies[id.Peer()].content)
 }
 
 // requireNoFalseReport is rule 5. Each block of a report needs a fault on the node that the report names.
 func (o *oracle) requireNoFalseReport(reports []divergence.Report) {
 	for _, report := range reports {
+		require(report.Cause != divergence.Unverified || !report.Repaired, "an unverified block counts as repaired: %+v", report)
 		ids := bothNodes
 		if report.DamagedNode != nil {
 			ids = []membership.Node{*report.DamagedNode}
@@ -65,7 +67,7 @@ func (o *oracle) requireNoFalseReport(reports []divergence.Report) {
 		isExplained := func(index int64) bool {
 			return slices.ContainsFunc(ids, func(id membership.Node) bool { return o.explains(id, report.Volume, index, report.Cause) })
 		}
-		if o.mayNeedOperator && (report.Cause == divergence.ForcedPromotion || report.Cause == divergence.Undecided) {
+		if (o.mayNeedOperator || o.hasForcedPromotion) && (report.Cause == divergence.ForcedPromotion || report.Cause == divergence.Undecided) {
 			continue // Without its metadata, the node cannot name the blocks.
 		}
 		if report.Coarse {

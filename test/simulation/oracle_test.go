@@ -31,8 +31,6 @@ type oracle struct {
 	// mayNeedOperator means that no listed node has kept its metadata.
 	mayNeedOperator    bool
 	hasForcedPromotion bool
-	// mayLoseCatalogChange means that nothing has a later state than the restored metadata.
-	mayLoseCatalogChange bool
 }
 
 // blockState is the ground truth about one block of a volume.
@@ -58,7 +56,8 @@ type copyState struct {
 	// open holds the writes that are not settled on the node, and that no settled write has superseded.
 	open []*write
 	// damage is nil once the node has durably replaced it with a valid version.
-	damage *damage
+	damage                   *damage
+	repairedAt, readFailedAt time.Duration
 	// causes holds the causes with which a report may name the copy.
 	causes map[divergence.Cause]bool
 }
@@ -170,13 +169,18 @@ func (o *oracle) update(b *blockState) {
 	defer o.traceState(b)
 	o.observeCopy(nodeA, b)
 	o.observeCopy(nodeB, b)
-	if o.isIntact(nodeA, b) || o.isIntact(nodeB, b) {
+	if id := o.g.record.Primary; o.g.record.Degraded && o.mayBeBad(id, b) {
+		b.allowCause(divergence.NoGoodCopy, nodeA, nodeB) // The intact copy may be out of reach.
+	}
+	// A good copy may overwrite an unreadable one, which therefore keeps no write that its node cannot prove.
+	if slices.ContainsFunc(bothNodes, func(id membership.Node) bool {
+		return o.isIntact(id, b) && (!o.hasFailedRead(id, b, o.g.Now()) || !b.hasOpenWrite(id, mayBeMissing))
+	}) {
 		return
 	}
 	isDamaged := b.copies[nodeA].damage != nil || b.copies[nodeB].damage != nil
 	if isDamaged || !o.nodes[nodeA].hasOwnFiles(b.volume) || !o.nodes[nodeB].hasOwnFiles(b.volume) || o.hasForcedPromotion {
-		b.lostAt = o.g.Now()
-		b.allowCause(divergence.NoGoodCopy, nodeA, nodeB)
+		b.markLost(o.g.Now())
 	}
 	for _, id := range bothNodes {
 		if o.g.isExcluded(id) {
@@ -195,6 +199,12 @@ func (o *oracle) update(b *blockState) {
 			}
 		}
 	}
+}
+
+// markLost lets reads of b fail.
+func (b *blockState) markLost(now time.Duration) {
+	b.lostAt = now
+	b.allowCause(divergence.NoGoodCopy, nodeA, nodeB)
 }
 
 // mayAccept is rule 2, for a block without an intact copy. It reports whether the copy of the listed node id may
@@ -217,20 +227,27 @@ func (o *oracle) acceptDamage(b *blockState, d *damage) {
 	}
 }
 
+// mayBeBad reports whether the copy of b on id may be damaged, lack an acknowledged write, or hold an unlisted one.
+func (o *oracle) mayBeBad(id membership.Node, b *blockState) bool {
+	return b.copies[id].damage != nil || b.hasOpenWrite(id, func(w *write, state writeState) bool {
+		return state.mayBeMissing && w.isAcknowledged && !w.isDegraded || state.mayBeUnlisted && o.hadOutage
+	})
+}
+
+func (o *oracle) hasFailedRead(id membership.Node, b *blockState, since time.Duration) bool {
+	failedAt := max(b.copies[id].readFailedAt, o.nodes[id].metadataReadFailedAt)
+	return failedAt > 0 && failedAt+diskTime > since
+}
+
 // mayFailRead is rule 3. A read of b on id that started at startedAt may fail if neither copy has been intact, or
 // if that node's copy may be bad, and the peer's was not available.
 func (o *oracle) mayFailRead(id membership.Node, b *blockState, startedAt time.Duration) bool {
-	hasFailedRead := func(id membership.Node) bool { return o.nodes[id].readFailedAt+diskTime > startedAt }
-	lacksWrite := b.hasOpenWrite(id, func(w *write, state writeState) bool {
-		return state.mayBeMissing && w.isAcknowledged && !w.isDegraded || state.mayBeUnlisted && o.hadOutage
-	})
-	wasDamaged := b.copies[id].damage != nil || o.nodes[id].repairedAt > startedAt
 	peer := id.Peer()
-	// Only a comparison of both copies decides a block that may hold a later write on the peer.
-	needsPeer := !o.g.record.Degraded && (o.hadOutage || b.hasOpenWrite(peer, mayBeTorn) || b.hasOpenWrite(id, mayBeTorn))
 	isPeerAvailable := !o.g.isExcluded(peer) && o.g.swappedAt < startedAt && o.isHealthySince(peer, startedAt) &&
-		o.isIntact(peer, b) && !hasFailedRead(peer)
-	return b.lostAt != 0 || !isPeerAvailable && (wasDamaged || lacksWrite || hasFailedRead(id) || needsPeer && !o.isIntact(id, b))
+		o.isIntact(peer, b) && !o.hasFailedRead(peer, b, startedAt)
+	mayBeTorn := !o.g.record.Degraded && !o.isIntact(id, b) // Only the listed peer's copy can then decide.
+	return b.lostAt != 0 ||
+		!isPeerAvailable && (o.mayBeBad(id, b) || mayBeTorn || b.copies[id].repairedAt > startedAt || o.hasFailedRead(id, b, startedAt))
 }
 
 // mayBeDamaged reports whether a fault excuses wrong content on the disk of id.

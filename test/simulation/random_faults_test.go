@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"twindisk/internal/block"
 	"twindisk/internal/membership"
 	"twindisk/test/simulation/world"
 )
@@ -18,7 +19,7 @@ func (r *checkedRun) listProcessFaults() []fault {
 	backUpWitness(nodeA)
 	return []fault{
 		r.crash, r.crashAndRestart, r.cutPower, r.stop, r.pause, r.switchOver, r.changeExtraVolume, r.isolate,
-		r.failBothNodes, r.failDisk, r.restartAll, backUpWitness,
+		r.failBothNodes, r.failDisk, r.failManyRequests, r.restartAll, backUpWitness,
 		func(membership.Node) { r.Network.Cut() },
 		r.Network.CutFrom,
 		func(membership.Node) { r.Network.ResetRandomConnection() },
@@ -44,7 +45,7 @@ func (r *checkedRun) listStorageFaults() []fault {
 	return []fault{
 		r.damageRandomBlocks, r.damageRandomBlocks, r.damageRandomBlocks, r.failRandomReads, r.redirectRandomWrites,
 		r.replaceRandomImage, r.replaceRandomStore, r.replaceRandomStore, r.damageRandomFile, r.damageRandomFile, r.damageRandomFile,
-		r.exchangeImagesAndRestart, r.runRandomClone,
+		r.exchangeImagesAndRestart, r.runRandomClone, r.cutRackPower, r.cutRackPower, r.restoreSoleMetadata, r.restoreBothStores,
 	}
 }
 
@@ -90,6 +91,98 @@ func (r *checkedRun) failDisk(id membership.Node) {
 	r.Tracef("%s: the disk has the faults %+v", id, disk.Faults)
 }
 
+// failManyRequests sometimes gives a failing disk, or two, a guest that repeats its requests many times.
+func (r *checkedRun) failManyRequests(id membership.Node) {
+	r.failDisk(id)
+	if r.DrawBool(0.5) {
+		r.Hosts[id.Peer()].Disk.Faults = r.Hosts[id].Disk.Faults
+	}
+	if r.DrawBool(0.03) {
+		r.repeatWrite(drawElement(r.simulation, r.oracle.blocks[volumeNames[0]]), 2000, 10*time.Second)
+	}
+}
+
+// repeatWrite writes b count times through the primary, or for as long as timeout. It returns how many writes failed.
+func (r *checkedRun) repeatWrite(b *blockState, count int, timeout time.Duration) (errorCount int) {
+	a := r.nodes[r.record.Primary].attachments[b.volume]
+	if a == nil {
+		return 0
+	}
+	var submitNext func()
+	submitNext = func() {
+		request := &block.Request{Op: block.OpWrite, Offset: b.index * block.Size, Length: block.Size}
+		if count <= 0 || a.isClosed {
+			count = 0
+			return
+		}
+		r.submit(a, request, func() {
+			if request.Err != nil {
+				errorCount++
+			}
+			count--
+			a.Executor.Post(submitNext)
+		})
+	}
+	a.Executor.Post(submitNext)
+	r.RunUntil(timeout, func() bool { return count <= 0 })
+	count = 0
+	return errorCount
+}
+
+// cutRackPower cuts the power of both nodes. Blocks may be damaged or unreadable at their return, after which id may fail again.
+func (r *checkedRun) cutRackPower(id membership.Node) {
+	if r.DrawBool(0.7) {
+		r.restartAll(id)
+		r.runUntilInSync(15 * time.Second)
+		r.noteRecovery()
+		r.startBurst()
+	}
+	r.cutBothPower()
+	if r.DrawBool(0.6) {
+		r.damageBlocks(drawElement(r.simulation, bothNodes))
+	}
+	if r.DrawBool(0.2) {
+		r.failRandomReads(drawElement(r.simulation, bothNodes))
+	}
+	if r.DrawBool(0.2) && r.canLoseMetadata(id, 0) && !r.isRunning(id) {
+		r.wipeStore(id, true)
+	}
+	r.restart(nodeA)
+	r.restart(nodeB)
+	if r.DrawBool(0.6) {
+		r.RunUntil(15*time.Second, func() bool { return r.nodes[r.record.Primary].attachments[volumeNames[0]] != nil })
+		r.runRandomDelay()
+		drawElement(r.simulation, []fault{r.crash, r.cutPower, r.replaceRandomStore})(id)
+		r.RunFor(time.Duration(r.Random.Int64N(int64(6 * time.Second))))
+	}
+}
+
+// restoreSoleMetadata lets id serve alone, and then restores its metadata and empties the witness.
+func (r *checkedRun) restoreSoleMetadata(id membership.Node) {
+	if r.hasExchangedImages[id] || r.oracle.nodes[id].hasLostMetadata {
+		return
+	}
+	b := r.takeBackup(id)
+	r.runRandomDelay()
+	r.crash(id.Peer())
+	r.RunFor(time.Duration(r.Random.Int64N(int64(6 * time.Second))))
+	r.endProcess(id)
+	r.restoreMetadata(id, b)
+	r.Witness.Wipe()
+}
+
+// restoreBothStores returns both nodes, or only their metadata, to earlier states.
+func (r *checkedRun) restoreBothStores(id membership.Node) {
+	r.endProcess(id)
+	r.endProcess(id.Peer())
+	for _, holder := range bothNodes {
+		restore := drawElement(r.simulation, []func(membership.Node, backup){r.restoreMetadata, r.restoreStore})
+		if b := drawElement(r.simulation, r.backups[holder]); r.canLoseMetadata(holder, b.time) {
+			restore(holder, b)
+		}
+	}
+}
+
 // canLoseMetadata reports whether a node would still know the volumes once the metadata of id is that of backupTime,
 // or gone for 0. A node without metadata cannot tell exchanged images apart.
 func (r *checkedRun) canLoseMetadata(id membership.Node, backupTime time.Duration) bool {
@@ -109,29 +202,32 @@ func (r *checkedRun) damageStopped(id membership.Node, damage func()) {
 }
 
 func (r *checkedRun) damageRandomBlocks(id membership.Node) {
-	damage := func() {
-		for range 1 + r.Random.IntN(3) {
-			b := drawElement(r.simulation, r.oracle.blocks[drawElement(r.simulation, volumeNames)])
-			if r.DrawBool(0.7) {
-				r.readOnlyBlocks = append(r.readOnlyBlocks, b) // Otherwise a guest would soon replace most damage.
-			}
-			for _, holder := range []membership.Node{id, id.Peer()} {
-				if r.Hosts[holder].Disk.GetSize(r.getPath(holder, b.volume)) == wideVolumeSize && (holder == id || r.DrawBool(0.1)) {
-					drawElement(r.simulation, []func(membership.Node, *blockState){r.flipBit, r.flipBit, r.markUnreadable})(holder, b)
-				}
+	if r.DrawBool(0.5) {
+		r.damageBlocks(id)
+	} else {
+		r.damageStopped(id, func() { r.damageBlocks(id) })
+	}
+}
+
+// damageBlocks damages a few blocks on id, and sometimes the same blocks on its peer.
+func (r *checkedRun) damageBlocks(id membership.Node) {
+	for range 1 + r.Random.IntN(3) {
+		b := drawElement(r.simulation, r.oracle.blocks[drawElement(r.simulation, volumeNames)])
+		if r.DrawBool(0.7) {
+			r.readOnlyBlocks = append(r.readOnlyBlocks, b) // Otherwise a guest would soon replace most damage.
+		}
+		for _, holder := range []membership.Node{id, id.Peer()} {
+			if r.Hosts[holder].Disk.GetSize(r.getPath(holder, b.volume)) == wideVolumeSize && (holder == id || r.DrawBool(0.15)) {
+				drawElement(r.simulation, []func(membership.Node, *blockState){r.flipBit, r.flipBit, r.markUnreadable})(holder, b)
 			}
 		}
-	}
-	if r.DrawBool(0.5) {
-		damage()
-	} else {
-		r.damageStopped(id, damage)
 	}
 }
 
 func (r *checkedRun) failRandomReads(id membership.Node) {
 	pathSuffix, rate := drawElement(r.simulation, []string{".img", ".img", ""}), drawElement(r.simulation, []float64{0.1, 1})
-	r.failReads(id, pathSuffix, rate, time.Duration(r.Random.Int64N(int64(3*time.Second))))
+	limit := drawElement(r.simulation, []time.Duration{3 * time.Second, 30 * time.Second})
+	r.failReads(id, pathSuffix, rate, time.Duration(r.Random.Int64N(int64(limit))))
 	if r.DrawBool(0.5) {
 		r.crashAndRestart(drawElement(r.simulation, bothNodes))
 	}

@@ -61,7 +61,12 @@ func runRandomFaults(s *simulation) {
 	s.configure = func(options *pair.Options) {
 		options.RequiresPeer, options.StateInterval, options.IntentInterval, options.VerifyPeriod = requiresPeer, interval, interval, verifyPeriod
 	}
-	r := startCheckedRun(s, volumeNames[:s.Random.IntN(len(volumeNames)+1)]...)
+	var r *checkedRun
+	if !requiresPeer && s.DrawBool(0.05) {
+		r = startDegradedAdoption(s)
+	} else {
+		r = startCheckedRun(s, volumeNames[:s.Random.IntN(len(volumeNames)+1)]...)
+	}
 	if s.DrawBool(0.5) {
 		r.RunFor(settleTime / 2) // Otherwise the cold data is recent.
 	}

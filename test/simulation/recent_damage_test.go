@@ -5,10 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"twindisk/internal/block"
 	"twindisk/internal/membership"
 )
 
-// The oracle's limits all concern damage to blocks with recent writes, which TestRandomFaults rarely combines with an outage of both nodes.
+// Most limits of the design concern damage to blocks with recent writes, which TestRandomFaults rarely combines with an outage of both nodes.
 func TestOutageWithDamageToRecentWrites(t *testing.T) { forEachSeed(t, 100, runOutageWithDamage) }
 
 func runOutageWithDamage(s *simulation) {
@@ -37,7 +38,24 @@ func runOutageWithDamage(s *simulation) {
 		r.inject(r.restart, drawElement(s, bothNodes))
 		r.runRandomDelay()
 	}
+	if id := drawElement(s, bothNodes); s.DrawBool(0.2) {
+		r.promoteAndRead(id)
+	}
 	r.requireCorrectOutcome()
+}
+
+// promoteAndRead serves every block from id alone, by `promote --force` if that is necessary, and then lets its peer rejoin.
+func (r *checkedRun) promoteAndRead(id membership.Node) {
+	r.healAll(id)
+	r.stopAndWait(id.Peer())
+	r.restart(id)
+	r.RunFor(operatorDelay)
+	if !r.getStatus(id).Serving {
+		r.promote(id)
+	}
+	r.awaitSoleRole(id, operatorDelay)
+	r.executeAll(block.OpRead, r.listTrackedIndexes(), func(string, *block.Request) {})
+	r.rejoinDivergedNode(id.Peer())
 }
 
 // damageRandomLog damages the first file of one log of the stopped node id.

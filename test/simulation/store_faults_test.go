@@ -21,6 +21,9 @@ type backup struct {
 
 func (r *checkedRun) takeBackup(id membership.Node) backup {
 	b := backup{snapshot: r.Hosts[id].Disk.TakeSnapshot(), time: r.Now(), isComplete: r.isInSync()}
+	if n := &r.oracle.nodes[id]; n.hasLostMetadata {
+		b.time, b.isComplete = n.rolledBackTo, false
+	}
 	r.backups[id] = append(r.backups[id], b)
 	return b
 }

@@ -86,6 +86,7 @@ func (e *Executor) deliver(callback func()) {
 func (e *Executor) runBatch() {
 	batch := e.posted
 	e.posted, e.isScheduled = e.spare[:0], false
+	e.world.noteTurn(false)
 	e.world.currentExecutor = e
 	for index := 0; index < len(batch) && !e.process.isDead; index++ {
 		batch[index]()
@@ -94,6 +95,7 @@ func (e *Executor) runBatch() {
 		e.deferred[index]()
 	}
 	e.world.currentExecutor = nil
+	e.world.noteTurn(true)
 	e.spare, e.deferred = batch, e.deferred[:0]
 }
 

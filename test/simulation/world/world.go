@@ -28,6 +28,8 @@ type World struct {
 	// Random is for a simulation's own choices. The world draws its delays and errors from noise,
 	// so a change in the product's operations does not change those choices.
 	Random *rand.Rand
+	// OnTurn, if set, precedes and follows each batch of an executor's callbacks.
+	OnTurn func(hasEnded bool)
 
 	noise      *rand.Rand
 	config     Config
@@ -111,6 +113,12 @@ func (w *World) runEvent(next event) {
 		next.executor.deliver(next.callback)
 	default:
 		next.callback()
+	}
+}
+
+func (w *World) noteTurn(hasEnded bool) {
+	if w.OnTurn != nil {
+		w.OnTurn(hasEnded)
 	}
 }
 

@@ -1,0 +1,180 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"twindisk/internal/block"
+	"twindisk/internal/divergence"
+	"twindisk/internal/pair"
+	"twindisk/test/simulation/world"
+)
+
+// In these histories a node could take a block or an image for good without evidence.
+
+func (r *checkedRun) readBlock(b *blockState) error {
+	return r.execute(b.volume, &block.Request{Op: block.OpRead, Offset: b.index * block.Size, Length: block.Size})
+}
+
+// awaitExport waits until the primary offers the volumes.
+func (r *checkedRun) awaitExport() {
+	r.waitUntil(recoveryTimeout, "served", func() bool { return r.getStatus(r.record.Primary).Serving })
+}
+
+// The peer's later writes explain every recent difference, so only a full read finds the old cold blocks.
+func TestImageRestoredAfterPowerLossIsRepairedBeforeItCountsAsChecked(t *testing.T) {
+	runVariants(t, 4, map[string]script{
+		"secondary": func(*checkedRun) {},
+		"primary":   func(r *checkedRun) { r.primary, r.secondary = r.secondary, r.primary },
+	}, func(r *checkedRun) {
+		hotBlocks := listSpacedBlocks(60)
+		for index := range hotBlocks {
+			hotBlocks[index] += 20_000
+		}
+		r.oracle.trackBlocks(hotBlocks)
+		r.writeAndFlush(hotBlocks...)
+		r.startBurst()
+		r.cutPower(r.secondary)
+		r.awaitSoleServer(r.primary, 10*time.Second)
+		r.writeAndFlush(append(hotBlocks, r.warmBlocks...)...)
+		r.restoreImage(r.secondary, drawElement(r.simulation, volumeNames), r.backups[r.secondary][0])
+		r.requireValidCopiesOnceChecked()
+		r.crash(r.primary)
+		r.awaitSoleServer(r.secondary, 10*time.Second)
+		require(len(r.readAllBlocks()) == 0, "the checked node lacks blocks")
+	})
+}
+
+// The damaged block is long flushed, and lies in a marked region.
+func TestColdDamageIsNotServedAfterOutage(t *testing.T) {
+	for name, restart := range map[string]func(r *checkedRun, b *blockState){
+		"empty peer": func(r *checkedRun, _ *blockState) {
+			r.wipeStore(r.secondary, true)
+			r.recoverPair()
+		},
+		"forced promotion": func(r *checkedRun, _ *blockState) { r.promoteAndRead(r.primary) },
+		"peer is lost during the comparison": func(r *checkedRun, _ *blockState) {
+			r.delayDisk(r.secondary, 50*time.Millisecond)
+			r.start(nodeA)
+			r.start(nodeB)
+			r.awaitInSync()
+			r.crash(r.secondary)
+			r.awaitSoleRole(r.primary, 10*time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runChecked(t, 4, func(r *checkedRun) {
+				b := r.drawColdBlock()
+				r.cutBothPower()
+				r.flipBit(r.primary, b)
+				restart(r, b)
+				_ = r.readBlock(b) // The oracle decides whether it may fail.
+			})
+		})
+	}
+}
+
+func TestEqualDamageAfterOutageIsReportedAsUnverified(t *testing.T) {
+	runChecked(t, 4, func(r *checkedRun) {
+		b := r.drawColdBlock()
+		r.cutBothPower()
+		r.flipBit(nodeA, b)
+		r.Hosts[nodeB].Disk.SetBlock(getImagePath(b.volume), b.index, r.oracle.getCopy(nodeA, b))
+		r.oracle.recordDamage(nodeB)
+		r.endFaults()
+		requireNoError(r.readBlock(b))
+		r.RunFor(time.Second)
+		require(isReported(r.listReports(), b, divergence.Unverified), "block %d of %s is not reported as unverified", b.index, b.volume)
+	})
+}
+
+func TestDamageNeverReplacesCopyThatIsUnreadableForLong(t *testing.T) {
+	runVariants(t, 4, map[string]script{
+		"damaged primary":   func(*checkedRun) {},
+		"damaged secondary": func(r *checkedRun) { r.primary, r.secondary = r.secondary, r.primary },
+	}, func(r *checkedRun) {
+		const errorDuration = 40 * time.Second
+		b := r.drawColdBlock()
+		r.cutBothPower()
+		r.flipBit(r.primary, b)
+		r.start(nodeA)
+		r.start(nodeB)
+		r.RunUntil(time.Second, func() bool { return r.isUp(r.secondary) })
+		r.failReads(r.secondary, getImagePath(b.volume), 1, errorDuration)
+		r.awaitExport()
+		for deadline := r.Now() + errorDuration; r.Now() < deadline; r.RunFor(3 * time.Second) {
+			_ = r.readBlock(b)
+		}
+		r.endFaults()
+		requireNoError(r.readBlock(b))
+	})
+}
+
+// Nothing exposes the restore, so the pair continues from the excluded node. The oracle requires the overwritten bytes in the quarantine.
+func TestWritesThatOnlyTheImageRemembersAreKept(t *testing.T) {
+	runChecked(t, 8, func(r *checkedRun) {
+		r.isIdle = true
+		r.RunFor(settleTime)
+		b := r.takeBackup(r.primary)
+		r.crash(r.secondary)
+		r.awaitSoleServer(r.primary, 2*time.Second)
+		r.writeAndFlush(r.listWrittenColdBlocks()...)
+		r.RunFor(settleTime)
+		r.cutPower(r.primary)
+		r.restoreMetadata(r.primary, b)
+		r.Witness.Wipe()
+	})
+}
+
+func TestImageAdoptedBySoleNodeGetsChecksumsAtOnce(t *testing.T) {
+	forEachSeed(t, 4, func(s *simulation) {
+		s.configure = func(options *pair.Options) { options.VerifyPeriod = 24 * time.Hour }
+		r := startDegradedAdoption(s)
+		b := r.drawColdBlock()
+		r.flipBit(r.primary, b)
+		require(r.readBlock(b) != nil, "the damaged block %d of %s was served", b.index, b.volume)
+		r.requireCorrectOutcome()
+	})
+}
+
+// The disks are too slow to compare the marked regions before the node is lost.
+func TestPairSurvivesLossOfNodeSoonAfterOutage(t *testing.T) {
+	runVariants(t, 4, map[string]script{
+		"secondary": func(*checkedRun) {},
+		"primary":   func(r *checkedRun) { r.primary, r.secondary = r.secondary, r.primary },
+	}, func(r *checkedRun) {
+		r.isIdle = true
+		bulkBlocks := listSpacedBlocks(1500)[100:]
+		for index := range bulkBlocks {
+			bulkBlocks[index] = bulkBlocks[index]/2 + 7*regionBlocks + 3000
+		}
+		bulkBlocks = bulkBlocks[:1000]
+		r.oracle.trackBlocks(bulkBlocks)
+		r.writeAndFlush(bulkBlocks...)
+		r.RunFor(settleTime)
+		r.cutBothPower()
+		for _, host := range r.Hosts {
+			host.Disk.Faults.ExtraDelay = world.Delay{Min: 50 * time.Millisecond, Max: 100 * time.Millisecond}
+			r.start(host.Node)
+		}
+		r.awaitExport()
+		r.waitUntil(10*time.Second, "able to lose a node", r.isInSync)
+		r.cutPower(r.secondary)
+		r.healAll(nodeA)
+		r.awaitSoleServer(r.primary, 10*time.Second)
+		require(len(r.readAllBlocks()) == 0, "reads fail, although no block is damaged")
+	})
+}
+
+// Failed writes and syncs affect no acknowledged write of a sole node, so the oracle lets no read fail.
+func TestSoleNodeWithFailingDiskServesUndamagedBlocks(t *testing.T) {
+	runVariants(t, 8, map[string]script{
+		"writes": func(r *checkedRun) { r.degrade(); r.Hosts[r.primary].Disk.Faults.WriteErrorRate = 0.1 },
+		"syncs":  func(r *checkedRun) { r.degrade(); r.Hosts[r.primary].Disk.Faults.SyncErrorRate = 0.1 },
+	}, func(r *checkedRun) {
+		for range 30 {
+			r.startBurst()
+			r.RunFor(200 * time.Millisecond)
+		}
+	})
+}
