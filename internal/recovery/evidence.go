@@ -85,10 +85,16 @@ func (e *Evidence) knows(sum checksum.Sum) bool {
 	return e.Stored == sum || e.hasVersion(func(v Version) bool { return v.Sum == sum })
 }
 
-// hasOpenWrite reports that the node's last write may have left any content.
-func (e *Evidence) hasOpenWrite() bool {
-	return len(e.Versions) > 0 && e.Versions[len(e.Versions)-1].Outcome != Applied
+// getLastVersion returns the zero Version, which is Applied, if there is none.
+func (e *Evidence) getLastVersion() (last Version) {
+	if len(e.Versions) > 0 {
+		last = e.Versions[len(e.Versions)-1]
+	}
+	return last
 }
+
+// hasOpenWrite reports that the node's last write may have left any content.
+func (e *Evidence) hasOpenWrite() bool { return e.getLastVersion().Outcome != Applied }
 
 // mayHaveLostWrite reports that a power loss or a failed sync may have undone an acknowledged write to this block.
 func (e *Evidence) mayHaveLostWrite() bool {

@@ -23,8 +23,7 @@ func (b *Block) overwriteFrom(source Side) (Decision, checksum.Sum) {
 		decision.Cause, decision.KeepsOverwritten = divergence.Unverified, true
 	case !target.isBlank():
 		decision.KeepsOverwritten = !target.knows(target.Actual) && !good.knows(target.Actual) && !faultpoint.IsActive("discard-unexplained-bytes")
-		mayBeTorn := target.hasOpenWrite() && !target.Sets.Has(blockset.Outdated)
-		if !mayBeTorn && !target.hasMissedWrite(good) && !faultpoint.IsActive("silent-merge-repair") {
+		if !target.isExplainedByWrite(good) && !faultpoint.IsActive("silent-merge-repair") {
 			decision.Cause, decision.IsDamaged[source.GetOpposite()] = divergence.ChecksumMismatch, true
 		}
 	}
@@ -39,17 +38,21 @@ func (e *Evidence) isBlank() bool {
 	return e.Sets.Has(blockset.Outdated) && !e.Sets.Has(blockset.Restored)
 }
 
-// hasMissedWrite reports that a write which only one node has completed explains why the copy differs from good.
-func (e *Evidence) hasMissedWrite(good *Evidence) bool {
-	holdsOwnVersion := e.Stored == checksum.Unknown || e.Stored == e.Actual
-	switch {
+// isExplainedByWrite reports that a write which the node has missed or not finished explains why its copy differs from good.
+func (e *Evidence) isExplainedByWrite(good *Evidence) bool {
+	last, holdsOwnVersion := e.getLastVersion(), e.Stored == checksum.Unknown || e.Stored == e.Actual
+	switch isOutdated := e.Sets.Has(blockset.Outdated); {
+	case last.Outcome == Uncertain && e.Stored == checksum.Unknown:
+		return e.Actual == last.Sum // Otherwise a failed sync has lost a completed write.
+	case e.hasOpenWrite() && !isOutdated:
+		return true
 	case !good.Sets.Has(blockset.Dirty):
-		return holdsOwnVersion && e.Sets.Has(blockset.Dirty) && !e.Sets.Has(blockset.Outdated)
+		return holdsOwnVersion && e.Sets.Has(blockset.Dirty) && !isOutdated
 	case e.Stored != good.Actual:
 		// A node that has lost records, or whose copy was reported before, may hold any content until it gets that write.
 		return holdsOwnVersion || e.Sets.Has(blockset.Unresolved|blockset.Rejected)
 	}
-	// Even so, the node may have lost the record of a later write, unless both logs end with the same one.
-	hasSameLastWrite := len(e.Versions) > 0 && len(good.Versions) > 0 && e.Versions[len(e.Versions)-1] == good.Versions[len(good.Versions)-1]
-	return e.Sets&(blockset.Unresolved|blockset.Restored) == blockset.Unresolved && !hasSameLastWrite
+	// The node may have lost the record of a write, unless its log reaches the last one of good.
+	hasLastWrite := len(good.Versions) > 0 && max(last.Position, e.Checkpoint) >= good.getLastVersion().Position
+	return e.Sets&(blockset.Unresolved|blockset.Restored) == blockset.Unresolved && !hasLastWrite
 }
