@@ -1,5 +1,7 @@
 # A named image that is restored without its metadata
 
+The probes that this page describes were replaced by [unchecked images](unchecked-images.md).
+
 ## Problem
 
 A named device, such as an LVM volume, can be restored from a snapshot while the metadata on another disk stays current. The

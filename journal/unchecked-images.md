@@ -1,0 +1,67 @@
+# Unchecked images, in place of the probes
+
+## Problem
+
+An image can be restored without its metadata. Commit cb9df79 read up to 48 recently written blocks at each start, and compared the whole volume if
+several failed (`restored-images.md`). The campaign still lost a flushed write. After a power loss every probe lay in a marked region and was excused, so a
+restored image counted as in sync. Of 20 variants of a restore, 12 passed the probes: a partial restore, newest writes that changed no byte or were trimmed,
+a restore under the running daemon, and others. No threshold closes these, because a sample says nothing about the blocks outside it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| More probes, or other thresholds | Not built. A partial restore passes any sample |
+| Resync the whole volume after each unclean start | Not built. No failover for hours after each crash |
+| One flag per volume, shared by both nodes, and one volume at a time | The first version, of 112 lines. It passed the 20 variants. It could not say which node was unchecked, lost a volume's progress at a reconnect, did nothing on a sole node, and made `can_fail_over` false for the whole scan |
+| Each examination removes its blocks from an unchecked set | Not built. Any scan would count as progress, but the secondary does not know whether a repair has followed its examination, so a second mechanism was needed anyway |
+| **Each node owns a set of 256 MiB slices, and the serving node scans them** | Built. It passes the 20 variants on files, and the 18 that apply on loop devices |
+
+## Decisions
+
+**Who notices a mismatch.** The first version looked at the primary's reports. The replica now notices it in `Examine`, on either node, so no message can be lost.
+
+**No endless checks.** A block that has failed does not start another check until it has been found good. The first idea, to excuse every reported block, would miss a
+second restore of the same backup. So the check reads a repaired range again, which ends the excuse unless the repair did not hold.
+
+**`can_fail_over`.** If it were false during the whole check, a rack outage would show no failover for hours. If it were always true, a script that waits for it and kills
+the primary would race with the check. It is false until the 32 newest writes are read, and for the rest of a check that has found a mismatch. That is a hint and no proof:
+only `status --check` means that both images are proven.
+
+**`verify run` pauses the check.** Otherwise its first finding starts a check that repairs the other damaged blocks first, and the command does not list them.
+
+**A device's token covers the devices below it.** The design named the device's own sequence number and write counter. By my reading, `lvconvert --merge` changes a logical volume
+through the devices below it, and so does a write to a loop device's file; only a simulated sysfs tree tests the former. The price is a check after each restart if the disk also holds the metadata.
+
+**Default images are not read at the start.** The first version compared every image with a changed identity in full. One latent bad block in a copied data directory then made the whole volume
+count as replaced, which stops a sole node. The node never refuses its own files, so it only tests their newest writes, and leaves the rest to the check.
+
+**One exception to "a changed identity must match in full".** An operator may move a backup over a named file, and expect a resync. Content cannot tell that from a sibling
+which shares the newest writes. Such a file is accepted if it is on the recorded file's device, where no mix-up of device names or mounts can put it, and holds most of the newest writes.
+For the same reason, a file system on a loop device is identified by the path of the backing file, as a logical volume keeps its UUID through a snapshot's merge.
+
+## Measurements
+
+One pair on tmpfs with 40 sparse volumes of 100 GiB, no guests, on 12 CPUs of a busy AMD EPYC VM. The secondary is stopped with the signal, and started again. Each cell
+has three runs, in seconds from its start.
+
+| Signal | Data | Until `can_fail_over` | Until `status --check` succeeds |
+|---|---|---|---|
+| `SIGKILL` | None | 0.32, 0.18, 0.16 | 2.99, 2.76, 2.47 |
+| `SIGKILL` | 2,000 MiB | 0.29, 0.24, 0.30 | 3.37, 3.44, 3.78 |
+| `SIGTERM` | 2,000 MiB | 0.22, 0.17, 0.20 | 0.25, 0.21, 0.25 |
+
+So the 16,000 slices of 4 TB cost under 3 s by themselves, and the change token spares a clean restart all of the check. A full 4 TB was not measured here.
+
+## Limits
+
+- A change under the running daemon is found only when a read or verify meets it. A clean stop before that stores a valid token.
+- In sync, the check reads both copies although one may be proven.
+- A restart of the unchecked node begins its check anew.
+
+## Space for the metadata
+
+With a full data directory, all volumes stopped after 609,509 uniform writes to two volumes of 100 GiB whose images were elsewhere. The checksum tables had used up the reserve.
+The tables are now allocated up front, and the reserve grows by 3 bytes per block for the state files. On a file system of 900 MiB that was then filled, the same load ran
+for 120 s and over 930,000 writes without an error. A first version took whatever fitted. On a file system of 120 MiB it left no room for the second volume's log, and could not have
+held the 400 MiB of tables anyway. A reservation is now complete or absent, and a creation without one is refused.
