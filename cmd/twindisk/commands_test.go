@@ -55,6 +55,7 @@ func TestCommands(t *testing.T) {
 	healthy := admin.Status{CanFailOver: true, Volumes: []admin.Volume{newVolume("vm", 4096)}}
 	degraded := admin.Status{State: admin.Degraded, Problems: []string{"node b is down"}}
 	resyncing := admin.Status{Resync: admin.ResyncStatus{Running: true, CopiedBytes: 1 << 20, DoneBytes: 2 << 30, TotalBytes: 100 << 30}}
+	unchecked := admin.Status{CanFailOver: true, Unchecked: []admin.UncheckedImages{{Node: membership.NodeB, VolumeCount: 2, TotalBytes: 8192, DoneBytes: 4096}}}
 	importing := admin.Status{Volumes: []admin.Volume{newVolume("vm", 4096), newVolume("vm.importing", 4096)}}
 	repaired := []divergence.Report{{Volume: "vm", Offset: 8192, Length: 8192, FirstBlock: 2, BlockCount: 2, DamagedNode: new(membership.NodeB), Repaired: true}}
 	unverifiable := []divergence.Report{{Volume: "vm", Length: 4096, Cause: divergence.Unverifiable}}
@@ -85,6 +86,9 @@ func TestCommands(t *testing.T) {
 		{line: "volume adopt old --path-b /b.img", output: `adopted`, calls: `CreateVolume old 0 adopted ["" "/b.img"]`},
 		{line: "volume adopt old --path-a a.img", output: `must be absolute`, exitCode: 2},
 		{line: "volume list --json", output: `"volumes": \[\]`},
+		{line: "status --check", status: unchecked, output: `Unchecked: +2 images on node b; 4.0 KiB of 8.0 KiB`, exitCode: 1},
+		{line: "status --check", status: admin.Status{CanFailOver: true, DeferredVolumeCount: 1}, output: `Deferred: +1 volumes`, exitCode: 1},
+		{line: "switchover", status: unchecked, output: `node a holds the only proven copy`, calls: "Switchover"},
 		{line: "volume list", status: importing, output: `LIMITS\nvm +4.0 KiB +importing +no +none\n$`},
 		{line: "volume resize vm --size 8K", status: healthy, output: `vm is ready`, calls: "ResizeVolume vm 8192"},
 		{line: "volume delete vm", status: importing, output: `Deleted`, calls: "DeleteVolume vm; DeleteVolume vm.importing"},
