@@ -40,3 +40,7 @@ Each earlier failure had added a clause to `Decide`: 35 inputs and 44 rules, of 
 My first version reported an excluded copy that replaced an uncertain write as `unverified`, and let it win. The model showed that one transient read error then destroys the only copy of an
 acknowledged write. Such a copy is now not good at all. It also found that a restored image could undo a flushed write whose sync only one log recorded, and that a resyncing peer's marks let damage to a degraded write stand.
 The random test of invariants then found that the refused copy matched the checksum that was meant to fail its reads.
+
+The damage matrix then exchanged the content of two images in place during a rack outage. For the few unlisted writes, "the primary's copy stands" served the other volume's data and overwrote the real write.
+The design requires each node's own image, and nothing enforced that without the probes. Calling an image restored by a sample would fail reads after an ordinary outage, when one hot block is all that the sample holds.
+So the sample only chooses between two copies that may both stand, where a wrong choice is harmless. It is read once, before any repair, and stored with the marks.

@@ -14,12 +14,16 @@ func (b *Block) decideWithoutGoodCopy(required Version) (Decision, checksum.Sum)
 	if (local.IsUnreadable || peer.IsUnreadable) && !faultpoint.IsActive("read-error-is-a-verdict") {
 		return b.refuseBoth(required.Sum)
 	}
-	for _, mayStand := range []func(Side, Version) bool{b.mayHoldTornWrite, b.mayHoldUnlistedWrite} {
-		for _, side := range bothSides {
-			if b.isCandidate(side) && (mayStand(side, required) || faultpoint.IsActive("accept-any-content")) {
-				return b.accept(side), b.Sides[side].Actual
-			}
-		}
+	scores := [2]int{b.scoreCopy(Local, required), b.scoreCopy(Peer, required)}
+	source := Local
+	if scores[Peer] > scores[Local] {
+		source = Peer
+	}
+	if min(scores[Local], scores[Peer]) > 0 && b.Sides[source].MismatchCount > b.Sides[source.GetOpposite()].MismatchCount {
+		source = source.GetOpposite() // An image that was restored or exchanged in place lacks its newest writes.
+	}
+	if scores[source] > 0 {
+		return b.accept(source), b.Sides[source].Actual
 	}
 	if required.Sum == checksum.Unknown && b.isCandidate(Local) && b.isCandidate(Peer) {
 		return Decision{Action: Refer, Cause: divergence.Undecided}, checksum.Unknown
@@ -27,10 +31,22 @@ func (b *Block) decideWithoutGoodCopy(required Version) (Decision, checksum.Sum)
 	return b.refuseBoth(required.Sum)
 }
 
+// scoreCopy returns 2 if the copy of side may stand as a torn write, 1 if as an unlisted one, and otherwise 0.
+func (b *Block) scoreCopy(side Side, required Version) int {
+	switch {
+	case !b.isCandidate(side):
+	case b.mayHoldTornWrite(side, required):
+		return 2
+	case b.mayHoldUnlistedWrite() || faultpoint.IsActive("accept-any-content"):
+		return 1
+	}
+	return 0
+}
+
 // isCandidate reports that nothing shows the copy of side to be damaged or old.
 func (b *Block) isCandidate(side Side) bool {
 	own, other := b.getSides(side)
-	isOlderVersion := own.knows(own.Actual) || other.IsAuthority() && other.knows(own.Actual)
+	isOlderVersion := own.Knows(own.Actual) || other.IsAuthority() && other.Knows(own.Actual)
 	isRejected := own.Sets.Has(blockset.Rejected) && !faultpoint.IsActive("accept-rejected-block")
 	return own.isIntact() && !own.IsUnreadable && !isRejected && !isOlderVersion
 }
@@ -45,7 +61,7 @@ func (b *Block) mayHoldTornWrite(side Side, required Version) bool {
 }
 
 // mayHoldUnlistedWrite reports that both nodes have lost power while the block's region was marked, and have their own images and logs.
-func (b *Block) mayHoldUnlistedWrite(Side, Version) bool {
+func (b *Block) mayHoldUnlistedWrite() bool {
 	local, peer := b.getSides(Local)
 	return local.isIntact() && peer.isIntact() && (local.Sets & peer.Sets).Has(blockset.Unresolved)
 }

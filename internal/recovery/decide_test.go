@@ -62,6 +62,8 @@ func parseEvidence(t *testing.T, line string) (e Evidence) {
 			e.IsDiverged = true
 		case key == "lost-writes":
 			e.HasLostWrites = true
+		case key == "mismatches":
+			e.MismatchCount = parseNumber(t, value)
 		case key == "checkpoint":
 			e.Checkpoint = writelog.Position(parseNumber(t, value))
 		case setKinds[key] != 0:

@@ -60,6 +60,8 @@ type VolumeEvidence struct {
 	HasLostWrites bool
 	// Checkpoint is the position up to which the node has forgotten its records.
 	Checkpoint writelog.Position
+	// MismatchCount is the number of its newest synced writes that the image lacked after both nodes had last lost power.
+	MismatchCount int
 }
 
 // Evidence is all that is known about one node's copy of a block.
@@ -80,9 +82,9 @@ func (e *Evidence) hasVersion(matches func(Version) bool) bool {
 	return slices.ContainsFunc(e.Versions, matches)
 }
 
-// knows reports that sum is that of a version in the node's table or log.
-func (e *Evidence) knows(sum checksum.Sum) bool {
-	return e.Stored == sum || e.hasVersion(func(v Version) bool { return v.Sum == sum })
+// Knows reports that sum is that of a version in the node's table or log.
+func (c *Copy) Knows(sum checksum.Sum) bool {
+	return c.Stored == sum || slices.ContainsFunc(c.Versions, func(v Version) bool { return v.Sum == sum })
 }
 
 // getLastVersion returns the zero Version, which is Applied, if there is none.

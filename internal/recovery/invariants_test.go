@@ -32,7 +32,7 @@ func drawEvidence(random *rand.Rand) (e Evidence) {
 func findViolation(b Block) string {
 	decision, sum := Decide(&b)
 	source, target := b.getSides(decision.Source)
-	isKnown := func(e *Evidence) bool { return source.knows(e.Actual) || target.knows(e.Actual) }
+	isKnown := func(e *Evidence) bool { return source.Knows(e.Actual) || target.Knows(e.Actual) }
 	hasChecksum := func(e *Evidence) bool { return e.IsAuthority() && e.Stored != checksum.Unknown }
 	isUnproven := !isKnown(source) && hasChecksum(source) && hasChecksum(target)
 	switch stands := decision.Action == Keep || decision.Action == Overwrite; {

@@ -22,7 +22,7 @@ func (b *Block) overwriteFrom(source Side) (Decision, checksum.Sum) {
 	case good.Sets.Has(blockset.Accepted):
 		decision.Cause, decision.KeepsOverwritten = divergence.Unverified, true
 	case !target.isBlank():
-		decision.KeepsOverwritten = !target.knows(target.Actual) && !good.knows(target.Actual) && !faultpoint.IsActive("discard-unexplained-bytes")
+		decision.KeepsOverwritten = !target.Knows(target.Actual) && !good.Knows(target.Actual) && !faultpoint.IsActive("discard-unexplained-bytes")
 		if !target.isExplainedByWrite(good) && !faultpoint.IsActive("silent-merge-repair") {
 			decision.Cause, decision.IsDamaged[source.GetOpposite()] = divergence.ChecksumMismatch, true
 		}

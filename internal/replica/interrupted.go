@@ -65,6 +65,9 @@ func (s *logState) handleSyncFailure() {
 }
 
 func (s *logState) handleReboot() {
+	if !s.sets.Overlaps(blockset.Unresolved, maxBlocks) {
+		s.MismatchCount = 0
+	}
 	s.retainUnsynced(func(*record) {})
 	s.retainInFlight(recovery.Uncertain)
 	for run := range s.intent.listRanges(s.bounds) {

@@ -25,6 +25,8 @@ type progress struct {
 	HasLostWrites bool `json:"has_lost_writes"`
 	// HasLostRecords means that the log may also lack writes that either node holds. A failed sync loses no record.
 	HasLostRecords bool `json:"has_lost_records"`
+	// MismatchCount is the number of the newest writes that the image lacked after both nodes had lost power.
+	MismatchCount int `json:"outage_mismatch_count,omitzero"`
 	imageProgress
 	// Generation is that of the newest snapshot that the log mentions.
 	Generation uint64 `json:"generation"`

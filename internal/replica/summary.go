@@ -18,6 +18,8 @@ type Summary struct {
 	HasLostRecords bool `json:"has_lost_records"`
 	// IsOutdated means that some of the replica's checksums count for nothing.
 	IsOutdated bool `json:"is_outdated"`
+	// MismatchCount is recovery.VolumeEvidence.MismatchCount.
+	MismatchCount int `json:"mismatch_count"`
 	// Differences, Marked and Recorded are the results of CollectDifferences, CollectMarked and CollectRecorded.
 	// They do not change, and are too large for JSON.
 	Differences rangeset.Set `json:"-"`
@@ -27,7 +29,7 @@ type Summary struct {
 
 // GetEvidence returns what s means for each block.
 func (s *Summary) GetEvidence(isListed bool) recovery.VolumeEvidence {
-	return recovery.VolumeEvidence{IsListed: isListed, HasLostWrites: s.HasLostWrites, Checkpoint: s.Checkpoint}
+	return recovery.VolumeEvidence{IsListed: isListed, HasLostWrites: s.HasLostWrites, Checkpoint: s.Checkpoint, MismatchCount: s.MismatchCount}
 }
 
 // Health says what keeps a replica from serving without its peer.
@@ -49,7 +51,7 @@ func (r *Replica) GetSummary() Summary {
 	isOutdated := r.GetHealth().IsOutdated
 	return Summary{
 		Position: r.state.Position, Checkpoint: r.state.Checkpoint, HasLostWrites: r.state.HasLostWrites || isOutdated,
-		HasLostRecords: r.state.HasLostRecords || isOutdated, IsOutdated: isOutdated,
+		HasLostRecords: r.state.HasLostRecords || isOutdated, IsOutdated: isOutdated, MismatchCount: r.state.MismatchCount,
 		Differences: *r.CollectDifferences(), Marked: *r.CollectMarked(), Recorded: *r.CollectRecorded(),
 	}
 }

@@ -112,7 +112,8 @@ func (v *Volume) FinishMerge(t *task.Task) error {
 		return ErrNoLink // The node may have written alone since.
 	}
 	for side := range v.evidence {
-		v.evidence[side] = recovery.VolumeEvidence{IsListed: true, Checkpoint: v.evidence[side].Checkpoint}
+		e := &v.evidence[side]
+		e.IsListed, e.HasServedAlone, e.IsDiverged, e.HasLostWrites = true, false, false, false
 	}
 	return v.handleDiskError(v.Replica.FinishMerge(t))
 }
