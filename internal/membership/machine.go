@@ -183,6 +183,8 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 		m.session = nil
 		m.peer.restartTimeouts(now)
 	}
+	// The primary may have had to wait for this record, and the session in which it did may have ended already.
+	m.postponeCatchUpDeadline(now)
 	switch {
 	case isForked || isForced && !m.IsPrimary():
 		m.markDefect(Diverged)

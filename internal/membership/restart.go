@@ -26,8 +26,12 @@ func (m *Machine) RecordPeerProgress(processID uint64, now time.Duration) {
 		peer.restartProcessIDs = append(peer.restartProcessIDs, processID)
 	}
 	peer.contactAt = now
-	if peer.catchUpDeadline != 0 {
-		peer.catchUpDeadline = now + m.config.CatchUpTimeout
+	m.postponeCatchUpDeadline(now)
+}
+
+func (m *Machine) postponeCatchUpDeadline(now time.Duration) {
+	if m.peer.catchUpDeadline != 0 {
+		m.peer.catchUpDeadline = now + m.config.CatchUpTimeout
 	}
 }
 

@@ -1,0 +1,32 @@
+package membership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The primary waits for a lost lease for as long as the secondary waits for it to start mirroring.
+func TestSecondaryGivesPrimaryTimeToReconnectAfterALateConfirmation(t *testing.T) {
+	f := newFixture(t)
+	f.disconnect()
+	f.a.awaitNewRecord() // The exclusion never arrives.
+	f.restoreWitness(f.witness)
+	f.b = f.b.restart()
+	f.run(time.Second, f.a, f.b)
+	plan, err := f.connect(f.a, f.b)
+	require.NoError(t, err)
+	require.True(t, plan.AwaitsNewTerm)
+	for f.a.HasSession() {
+		f.exchangeHeartbeats(f.a, f.b)
+		f.b.observe()
+		f.run(tickInterval, f.a)
+	}
+	f.b.Disconnect() // The connection ends before node b learns of the record.
+
+	f.run(2*time.Second, f.b)
+	require.Equal(t, NodeA, f.witness.Record.Primary)
+	f.resync(f.a, f.b)
+	require.True(t, f.a.getPermission().Serve)
+}
