@@ -87,7 +87,7 @@ measure_failure() {
   target_flags=("${target_flags[@]:0:2}" --reconnect)
   [[ $fault != takeover ]] || target_flags+=(--failover-dir "$run_directory/pair0/b")
   start_guests "${@:2}" --duration 1h
-  wait_until is_measuring "$run_directory/progress.log"
+  wait_until has_warmed_up
   sleep "$phase_seconds"
   start_phase failure
   start_ms=$(get_time_ms)

@@ -39,17 +39,31 @@ start_guests() {
   guest_pid=$!
 }
 
+# has_warmed_up is also true once the guests have exited.
+has_warmed_up() { is_measuring "$run_directory/progress.log" || ! kill -0 "$guest_pid" 2>/dev/null; }
+
 wait_for_guests() {
   wait "$guest_pid" ||
     exit_with_error "the guests failed: $(jq --compact-output '.problems[:2]' "$run_directory/result.json") $(tail --lines=1 "$run_directory/progress.log")"
   guest_pid=
 }
 
+sample_verify() { get_status a '{bytes: .verify.read_bytes, seconds: now} | tojson'; }
+
+# measure_guest also reports the rate of verify, which yields to the guests and so may fall below VERIFY_RATE.
 measure_guest() {
+  local samples=null
   start_guests "$@"
-  wait_for_guests
-  [[ $running_system != twindisk ]] || verify_copies >&2
-  convert_result convert_guest_result "$run_directory/result.json"
+  if [[ $running_system == twindisk ]]; then
+    TIMEOUT_SECONDS=900 POLL_SECONDS=0.1 wait_until has_warmed_up
+    samples=$(sample_verify)
+    wait_for_guests
+    samples="[$samples, $(sample_verify)]"
+    verify_copies >&2
+  else
+    wait_for_guests
+  fi
+  convert_result "convert_guest_result + ($samples | convert_verify_samples)" "$run_directory/result.json"
 }
 
 # measure_degraded loads a primary whose secondary has crashed. Any other system has started with one copy.

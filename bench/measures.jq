@@ -25,6 +25,9 @@ def convert_guest_result:
     memory_mib: ([.servers[].private_rss_bytes / 1048576] | max), least_writes: .least_guest_writes
   } | drop_missing;
 
+def convert_verify_samples:
+  if . == null then {} else {verify_mb_per_second: ((.[1].bytes - .[0].bytes) / (.[1].seconds - .[0].seconds) / 1e6)} end;
+
 # convert_failure_result names the segments of a run with one failure. Ratios are those of a p99 to the normal one.
 def convert_failure_result($phase_names):
   ([$phase_names, .segments] | transpose | map({name: .[0], seconds: .[1].seconds} + .[1].write)) as $phases

@@ -29,6 +29,7 @@ def format_measures($qemu_runs): [
     else
       (list_values("p50") | format_median), (list_values("p99", "p999", "flush") | format_range), (list_values("iops") | format_median),
       ([list_values("primary", "secondary", "kernel") | select(. != []) | get_median | round_to(100) | tostring] | join("+") | select(. != "")),
+      (list_values("verify_mb_per_second") | select(. != []) | "v\(get_median | round)"),
       (select(.[0].system != "qemu") | format_ratios($qemu_runs))
     end,
     (map(select(.steal > 0.1)) | length | select(. > 0) as $count | "noisy:\($count)"),
@@ -56,7 +57,7 @@ def format_target($results; $runs):
 
 . as $results
 | ($system_names | split("\n")) as $systems
-| "p50 p99 p99.9 write+flush (us), IOPS, cores a+b+kernel, x qemu: p99/p99.9/flush/cores/with kernel. Phases: p99/p99.9",
+| "p50 p99 p99.9 write+flush (us), IOPS, cores a+b+kernel, verify MB/s, x qemu: p99/p99.9/flush/cores/with kernel. Phases: p99/p99.9",
   ( $ARGS.positional[] as $row
   | [$systems[] as $system | select_runs($row; $system) | select(. != [])] | select(. != [])
   | "\($row), \(map(length) | min) runs",
