@@ -66,7 +66,7 @@ func (l *eventLoop) recordLatency(kind latencyKind, scheduled, now time.Duration
 		return
 	}
 	recordDuration(l.histograms[kind], now-scheduled)
-	if kind == latencyWrite || kind == latencyRead {
+	if kind < segmentKindCount {
 		l.recordInSegment(kind, scheduled, now-scheduled)
 	}
 }

@@ -9,13 +9,16 @@ import (
 
 // SegmentResult holds the requests that were scheduled between two SIGUSR2.
 type SegmentResult struct {
-	Seconds float64 `json:"seconds"`
-	Write   Latency `json:"write"`
-	Read    Latency `json:"read"`
+	Seconds    float64 `json:"seconds"`
+	Write      Latency `json:"write"`
+	Read       Latency `json:"read"`
+	WriteFlush Latency `json:"write_flush"`
 }
 
-// segmentHistograms holds the histograms of latencyWrite and latencyRead. It is exported to gob as snapshots.
-type segmentHistograms [latencyRead + 1]*hdrhistogram.Histogram
+// segmentKindCount covers latencyWrite, latencyRead and latencyWriteFlush.
+const segmentKindCount = latencyWriteFlush + 1
+
+type segmentHistograms [segmentKindCount]*hdrhistogram.Histogram
 
 // newSegmentHistograms uses two significant digits, so that a run can have hundreds of segments.
 func newSegmentHistograms() (result segmentHistograms) {
@@ -25,7 +28,7 @@ func newSegmentHistograms() (result segmentHistograms) {
 	return result
 }
 
-// recordInSegment adds the latency of a write or read to the segment in which it was scheduled.
+// recordInSegment adds latency to the segment in which its request was scheduled.
 func (l *eventLoop) recordInSegment(kind latencyKind, scheduled, latency time.Duration) {
 	index, _ := slices.BinarySearch(l.window.SegmentEnds, scheduled)
 	for len(l.segments) <= index {
@@ -36,7 +39,11 @@ func (l *eventLoop) recordInSegment(kind latencyKind, scheduled, latency time.Du
 
 func (l *eventLoop) exportSegments() {
 	for _, segment := range l.segments {
-		l.summary.Segments = append(l.summary.Segments, [...]*hdrhistogram.Snapshot{segment[latencyWrite].Export(), segment[latencyRead].Export()})
+		var snapshots [segmentKindCount]*hdrhistogram.Snapshot
+		for kind, histogram := range segment {
+			snapshots[kind] = histogram.Export()
+		}
+		l.summary.Segments = append(l.summary.Segments, snapshots)
 	}
 }
 
@@ -54,7 +61,8 @@ func summarizeSegments(schedule window, summaries []loopSummary) (results []Segm
 			}
 		}
 		results = append(results, SegmentResult{
-			Seconds: (end - start).Seconds(), Write: summarizeLatency(merged[latencyWrite]), Read: summarizeLatency(merged[latencyRead]),
+			Seconds: (end - start).Seconds(), Write: summarizeLatency(merged[latencyWrite]),
+			Read: summarizeLatency(merged[latencyRead]), WriteFlush: summarizeLatency(merged[latencyWriteFlush]),
 		})
 		start = end
 	}

@@ -80,7 +80,7 @@ type loopSummary struct {
 	// Measured counts the completions within the measured window.
 	Measured     counts
 	Histograms   [latencyKindCount]*hdrhistogram.Snapshot
-	Segments     [][latencyRead + 1]*hdrhistogram.Snapshot
+	Segments     [][segmentKindCount]*hdrhistogram.Snapshot
 	SlowRequests []SlowRequest
 	Guests       []GuestResult
 	Problems     []string
