@@ -107,8 +107,10 @@ measure_failure() {
 # measure_resync PROFILE [GUEST_FLAG...] times the return of a secondary that missed a load, without guests.
 measure_resync() {
   local start_ms seconds
-  exclude_secondary
   target_flags=("${target_flags[@]:0:2}")
+  start_guests "$@" # It allocates the blocks on both nodes, so that the resync overwrites.
+  wait_for_guests
+  exclude_secondary
   start_guests "$@"
   wait_for_guests
   start_node b
