@@ -69,7 +69,7 @@ func (p *pair) waitUntilProven() {
 		}
 		for _, server := range p.nodes {
 			status, err := server.admin.GetStatus(ctx)
-			if err != nil || status.State == admin.InSync && len(status.Unchecked) == 0 {
+			if err != nil || status.State == admin.InSync && !status.IsChecking() {
 				return err
 			}
 		}

@@ -272,7 +272,7 @@ func (p *Pair) AwaitProven() (primary membership.Node) {
 	p.t.Helper()
 	p.WaitUntil("the pair has checked both images", func() (isInSync bool) {
 		primary, isInSync = p.IsInSync()
-		return isInSync && len(p.GetStatus(primary).Unchecked) == 0
+		return isInSync && !p.GetStatus(primary).IsChecking()
 	})
 	return primary
 }

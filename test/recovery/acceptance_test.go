@@ -250,3 +250,19 @@ func TestDamageIsNotAcceptedAfterOutageDuringResync(t *testing.T) {
 	p.StartNodes(pairtest.Nodes...)
 	p.requireBlocks(firstOldIndex, oldCount)
 }
+
+func TestUnlistedWriteOnIntactImageStandsOverForeignImage(t *testing.T) {
+	runForEachNode(t, func(t *testing.T, replaced membership.Node) {
+		p := startMarkedPair(t)
+		p.cutPower(pairtest.Nodes...)
+		p.expectOldBlocks(p.replaceOldBlocks("unlisted", replaced.Peer()))
+		p.WriteImage(p.GetImagePath(replaced, "vm00"), 0, generateBlocks("vm01", 0, filledBlockCount, "foreign"))
+		p.StartNodes(pairtest.Nodes...)
+		// The first read may fail, as long as the pair does not know which image is its own.
+		if data, err := p.ReadVolume(p.waitUntilServing(), "vm00", firstOldIndex*block.Size, block.Size); err == nil {
+			require.Equal(t, string(getBlock(p.expected, firstOldIndex)), string(data))
+		}
+		p.AwaitProven()
+		p.requireBlocks(0, 0)
+	})
+}
