@@ -7,7 +7,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/membership"
 )
 
@@ -55,9 +54,6 @@ func (s *Status) AddHosts(own Host, peer *Host) {
 		return
 	}
 	s.addHost(s.Node.Peer(), *peer)
-	if faultpoint.IsActive("hosts-are-not-compared") {
-		return
-	}
 	var hosts [2]Host
 	hosts[s.Node], hosts[s.Node.Peer()] = own, *peer
 	for index, host := range hosts {

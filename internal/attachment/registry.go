@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/store"
 )
 
@@ -70,9 +69,6 @@ func Open(options Options) *Registry {
 	}
 	if err != nil {
 		options.Logger.Warn("cannot load the attachment record", "error", err)
-	}
-	if faultpoint.IsActive("forget-attachments-at-restart") {
-		r.record = record{}
 	}
 	if r.record.PairID != options.PairID || r.record.VolumeID != options.VolumeID || r.record.Generation.Term != options.Term {
 		r.record.PairID, r.record.VolumeID, r.record.StaysOff = options.PairID, options.VolumeID, false
@@ -156,14 +152,10 @@ func (r *Registry) unmapRegion() {
 
 // beginGeneration ends the current generation, for its connected and its disconnected clients.
 func (r *Registry) beginGeneration(generation Generation, next *owner) {
-	if !faultpoint.IsActive("keep-earlier-nbd-writers") {
-		for s := range r.sessions {
-			s.isGranted.Store(false)
-		}
+	for s := range r.sessions {
+		s.isGranted.Store(false)
 	}
-	if !faultpoint.IsActive("readmit-stale-nbd-client") {
-		r.record.Fenced = append(r.record.Fenced, r.record.Writers...)
-	}
+	r.record.Fenced = append(r.record.Fenced, r.record.Writers...)
 	r.record.Generation, r.record.Owner, r.record.Writers, r.isStoppingOwner = generation, next, nil, false
 	r.storeOrWarn()
 }
@@ -187,7 +179,7 @@ func (r *Registry) storeOrWarn() {
 // isOwned reports that the owner uses the volume, or is expected to reconnect.
 func (r *Registry) isOwned() bool {
 	current := r.record.Owner
-	if current == nil || current.HasDetached || faultpoint.IsActive("share-attached-volume") {
+	if current == nil || current.HasDetached {
 		return false
 	}
 	session := r.findOwnerSession()
@@ -219,7 +211,7 @@ func (r *Registry) checkClient(client Client) error {
 	if r.ctx.Err() != nil {
 		return errClosed
 	}
-	if client.IsHypervisor && r.options.IsNameReused && !client.UsesQualifiedName && !faultpoint.IsActive("attach-reused-name") {
+	if client.IsHypervisor && r.options.IsNameReused && !client.UsesQualifiedName {
 		return fmt.Errorf("a deleted volume was also called %s, so a VM must attach this one as %s", r.options.Name, r.GetQualifiedName())
 	}
 	return nil

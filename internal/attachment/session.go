@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"twindisk/internal/faultpoint"
 )
 
 // session is one connection to a volume.
@@ -188,7 +186,6 @@ func (s VhostSession) Resume(stamp Stamp) error {
 	defer r.mutex.Unlock()
 	counter, isValid := r.decodeStamp(stamp)
 	switch current := r.record.Generation.Counter; {
-	case faultpoint.IsActive("accept-stale-stamp"):
 	case !isValid || counter < current || counter > current && r.isOwned():
 		if s.isGranted.Swap(false) { // AttachNew has taken it for a new VM.
 			r.beginNextGeneration(nil)

@@ -4,7 +4,6 @@ package blockset
 import (
 	"fmt"
 
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/writelog"
 )
@@ -43,11 +42,11 @@ const (
 // LostSum marks a block whose checksum is unusable in both files of the table. No Tracker holds it.
 const LostSum Kinds = 128
 
-// format2Precaution is a set of format 2, whose blocks count as Dirty. That format stored a set for each of 7 bits.
-const (
-	format2Precaution Kinds = 2
-	format2SetCount         = 7
-)
+// format2Precaution is a set of format 2, whose blocks count as Dirty.
+const format2Precaution Kinds = 2
+
+// format2SetCount is the number of sets that format 2 stored, one for each bit of Kinds.
+const format2SetCount = 7
 
 var setKinds = [...]Kinds{Dirty, Unresolved, Accepted, Rejected}
 
@@ -180,9 +179,6 @@ func (t *Tracker) CollectUncompared(kinds Kinds) *rangeset.Set {
 // MarkCompared records that blocks are equal on both nodes, though not yet durable.
 func (t *Tracker) MarkCompared(blocks rangeset.Range) {
 	t.compared.Add(blocks)
-	if faultpoint.IsActive("forget-before-checkpoint") {
-		t.Remove(AwaitingMerge, blocks)
-	}
 }
 
 // HasCompared reports that a comparison awaits a checkpoint.
@@ -209,10 +205,8 @@ func (t *Tracker) FinishCheckpoint(position writelog.Position) *rangeset.Set {
 
 // DiscardCompared voids the comparisons that no checkpoint has finished.
 func (t *Tracker) DiscardCompared() {
-	if !faultpoint.IsActive("comparison-outlives-connection") {
-		t.compared.Clear()
-		t.covered.Clear()
-	}
+	t.compared.Clear()
+	t.covered.Clear()
 }
 
 // Encode returns each set in the portable Roaring format, and then one byte with the defects.

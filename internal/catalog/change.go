@@ -8,7 +8,6 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/metadata"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
@@ -27,7 +26,7 @@ func (c *Catalog) Create(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
 		if existing.VolumeSpec != spec {
 			return existing, fmt.Errorf("volume %s exists already, %s with %d bytes", spec.Name, existing.Provisioning, existing.Size)
 		}
-		if existing.ReadySize > 0 && !ifNotExists && !faultpoint.IsActive("create-returns-existing-volume") {
+		if existing.ReadySize > 0 && !ifNotExists {
 			return existing, fmt.Errorf("volume %s exists already, and may hold data: delete it, choose another name, or pass --if-not-exists", spec.Name)
 		}
 		return existing, c.checkSpaceEverywhere(t, existing)
@@ -123,9 +122,6 @@ func (c *Catalog) SetLimits(t *task.Task, change admin.LimitChange) (err error) 
 func (c *Catalog) Delete(t *task.Task, name string) error {
 	if entry, found := c.file.Find(name); found {
 		return c.disconnectOnError(c.commitTombstone(t, entry.ID))
-	}
-	if faultpoint.IsActive("delete-ignores-stored-catalog") {
-		return nil
 	}
 	// After a failed write, the stored catalog may list a volume whose creation was undone, or lack a tombstone.
 	for _, id := range slices.Sorted(maps.Keys(c.abandoned)) {

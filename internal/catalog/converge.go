@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"twindisk/internal/admin"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/metadata"
 	"twindisk/internal/task"
 )
@@ -132,7 +131,7 @@ func (c *Catalog) addVolume(t *task.Task, entry Entry, image Image, isInSync boo
 	}
 	// Otherwise the metadata is what an interrupted creation has left.
 	mayHoldData := (entry.ReadySize > 0 || entry.Identities[c.Self] != "") && (image.Size > 0 || image.IsDevice)
-	if hasMetadata && mayHoldData && !faultpoint.IsActive("recreate-existing-metadata") {
+	if hasMetadata && mayHoldData {
 		v, err := c.openVolume(t, entry, image, false)
 		if err != nil {
 			return nil, err
@@ -143,7 +142,7 @@ func (c *Catalog) addVolume(t *task.Task, entry Entry, image Image, isInSync boo
 		return v, nil
 	}
 	content := Unverified // The volume's initialization writes or compares every block.
-	if (!isInSync || entry.ReadySize > 0) && !faultpoint.IsActive("gained-volume-is-current") {
+	if !isInSync || entry.ReadySize > 0 {
 		content = Outdated
 	} else if entry.Provisioning == admin.Sparse {
 		content = Zeroed

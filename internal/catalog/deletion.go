@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/metadata"
 	"twindisk/internal/task"
 )
@@ -33,7 +32,7 @@ func (c *Catalog) deleteVolumes(t *task.Task, target metadata.Catalog) error {
 	if len(c.file.Removals) == 0 {
 		return nil
 	}
-	if err := c.storeFile(t, c.file); err != nil && !faultpoint.IsActive("remove-files-without-tombstone") {
+	if err := c.storeFile(t, c.file); err != nil {
 		if superblockErr := c.storeTombstonesInSuperblock(t); superblockErr != nil {
 			return errors.Join(err, superblockErr)
 		}
@@ -90,7 +89,7 @@ func (c *Catalog) removeImage(t *task.Task, entry Entry, image Image) error {
 	if !image.exists || image.IsNamed || image.ownerName != "" || entry.IsBeingAdopted() || filepath.Dir(image.Path) != filepath.Clean(c.VolumeDirectory) {
 		return nil
 	}
-	if image.Identity != entry.Identities[c.Self] && !faultpoint.IsActive("remove-image-by-name") {
+	if image.Identity != entry.Identities[c.Self] {
 		_, isNameReused := c.file.Find(entry.Name)
 		if hasMetadata, err := c.hasMetadata(t, entry.ID); !hasMetadata || isNameReused {
 			return err

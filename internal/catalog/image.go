@@ -14,7 +14,6 @@ import (
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/metadata"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
@@ -69,7 +68,7 @@ func (c *Catalog) locateImages(t *task.Task, catalog metadata.Catalog, extraEntr
 			if _, isListed := catalog.FindByID(entry.ID); isListed {
 				owners[found.Instance] = entry
 			}
-			if infos[image.Path].Instance != found.Instance && !faultpoint.IsActive("open-image-by-name") {
+			if infos[image.Path].Instance != found.Instance {
 				image.Path = matchingPaths[0]
 			}
 		}
@@ -184,9 +183,9 @@ func (c *Catalog) inspectImage(t *task.Task, entry Entry, image Image, needsCont
 // decideOpen accepts or refuses the unrecognized image of a volume that has metadata. isReplaced
 // means that the node needs its peer. Any other accepted image is only unchecked.
 func (c *Catalog) decideOpen(t *task.Task, k imageCheck, volume *openedVolume, isShort bool) (isReplaced bool, err error) {
-	if !k.IsNamed || faultpoint.IsActive("accept-foreign-device") {
+	if !k.IsNamed {
 		// The data directory's files are the node's to overwrite.
-		return (isShort || volume.CompareNewestWrites(t) == ImageDiffers) && !faultpoint.IsActive("trust-replaced-image"), nil
+		return isShort || volume.CompareNewestWrites(t) == ImageDiffers, nil
 	}
 	if k.isAccepted {
 		return isShort || !k.isSoleReplica || volume.CompareNewestWrites(t) == ImageDiffers, nil
@@ -216,7 +215,7 @@ func (k imageCheck) replacesFileInPlace() bool {
 // decideCreate accepts or refuses the image of a volume that has no metadata, and which will be overwritten.
 func (k imageCheck) decideCreate(entry Entry) error {
 	switch {
-	case k.isBlank || k.isAccepted || faultpoint.IsActive("create-over-foreign-data"):
+	case k.isBlank || k.isAccepted:
 		return nil
 	case k.recordedIdentity == "" && (k.IsNamed || entry.Provisioning == admin.Adopted):
 		return nil // The command that created the volume has named the image.

@@ -10,7 +10,6 @@ import (
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
 	"twindisk/internal/envelope"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/metadata"
 	"twindisk/internal/task"
 )
@@ -44,7 +43,7 @@ func (c *Catalog) Load(t *task.Task, reference *metadata.CatalogReference) error
 	case err != nil:
 		c.distrust = err
 		c.reference.MinGeneration = c.reference.MinGeneration.Max(metadata.Generation{Counter: 1}) // An empty catalog must not satisfy it.
-	case file.Generation.Compare(reference.MinGeneration) < 0 && !faultpoint.IsActive("trust-stale-catalog"):
+	case file.Generation.Compare(reference.MinGeneration) < 0:
 		if err := readErrors.CheckLoss("one catalog file is stale"); err != nil {
 			return err
 		}
@@ -57,8 +56,7 @@ func (c *Catalog) Load(t *task.Task, reference *metadata.CatalogReference) error
 	}
 	for _, tombstone := range c.reference.Tombstones {
 		entry, found := c.file.FindByID(tombstone.ID)
-		isNewer := tombstone.Generation.Compare(entry.Generation) > 0 || faultpoint.IsActive("tombstone-deletes-returned-volume")
-		if isNewer && !faultpoint.IsActive("start-ignores-tombstones") {
+		if tombstone.Generation.Compare(entry.Generation) > 0 {
 			c.file.Catalog, c.isStoreDue = c.file.WithTombstone(tombstone), true
 			if found {
 				c.file.Removals = append(c.file.Removals, entry)

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 )
@@ -31,7 +30,7 @@ func (r replica) canReplace(other replica) bool {
 		return true
 	}
 	expected := metadata.Catalog{Generation: other.MinGeneration}
-	hasLaterChange := r.Catalog.GetNextGeneration(0) != expected.GetNextGeneration(0) && !faultpoint.IsActive("trust-unacknowledged-catalog")
+	hasLaterChange := r.Catalog.GetNextGeneration(0) != expected.GetNextGeneration(0)
 	return r.Catalog.Generation.Compare(expected.Generation) >= 0 && !hasLaterChange
 }
 
@@ -55,11 +54,11 @@ func mergeCatalogs(replicas [2]replica, term uint64) (metadata.Catalog, error) {
 	floor := newest.Generation
 	for index, own := range replicas {
 		node, other := membership.Node(index), replicas[1-index]
-		if !own.IsTrusted && !other.canReplace(own) && !faultpoint.IsActive("merge-stale-catalogs") {
+		if !own.IsTrusted && !other.canReplace(own) {
 			return metadata.Catalog{}, fmt.Errorf("node %s had stored catalog generation %v, and its peer has %v: "+
 				"restore its metadata/catalog, or run `twindisk promote --force` on the node to keep", node, own.MinGeneration, other.Catalog.Generation)
 		}
-		if own.isAuthority() && !other.isListed && !faultpoint.IsActive("merge-ignores-witness-record") {
+		if own.isAuthority() && !other.isListed {
 			m.preferred, m.overrides = node, true
 		}
 		floor = floor.Max(own.MinGeneration)
@@ -114,11 +113,10 @@ func (m merger) mergeEntries(preferred, other Entry) Entry {
 		merged = other
 	}
 	selected := merged
-	if readySize := max(preferred.ReadySize, other.ReadySize); !faultpoint.IsActive("merge-shrinks-volume") {
-		merged.Size = max(merged.Size, readySize)
-		if !m.overrides { // Otherwise the listed node has not initialized that range.
-			merged.ReadySize = readySize
-		}
+	readySize := max(preferred.ReadySize, other.ReadySize)
+	merged.Size = max(merged.Size, readySize)
+	if !m.overrides { // Otherwise the listed node has not initialized that range.
+		merged.ReadySize = readySize
 	}
 	if merged != selected || other.Generation.Compare(merged.Generation) > 0 {
 		merged.Generation = m.generation
@@ -132,7 +130,7 @@ func (m merger) mergeEntries(preferred, other Entry) Entry {
 // dropUnknownEntry returns a tombstone for an entry that the preferred catalog lacks, if it must not join merged.
 func (m merger) dropUnknownEntry(merged metadata.Catalog, entry Entry) (tombstone metadata.Tombstone, isDropped bool) {
 	tombstone = metadata.Tombstone{ID: entry.ID, Generation: m.generation}
-	if m.overrides && entry.ReadySize == 0 || faultpoint.IsActive("delete-volume-without-tombstone") {
+	if m.overrides && entry.ReadySize == 0 {
 		return tombstone, true // No guest has seen it, and the listed node has no copy from which to resync it.
 	}
 	tombstone.KeepsImage, tombstone.NameDigest = true, metadata.DigestName(entry.Name)

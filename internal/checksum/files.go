@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/store"
 )
 
@@ -89,7 +88,7 @@ func (t *Table) writeSpan(fileIndexes []int, span pageSpan, buffer []byte, done 
 		})
 	}
 	submitTransfer(file, store.Write, span, buffer, func(err error) {
-		if err != nil || faultpoint.IsActive("skip-checksum-page-sync") {
+		if err != nil {
 			writeOthers(err)
 		} else {
 			submitSync(file, writeOthers)

@@ -3,8 +3,6 @@ package checksum
 import (
 	"bytes"
 	"cmp"
-
-	"twindisk/internal/faultpoint"
 )
 
 // denseRunCount is the number of runs in a page at which write-back caches the whole page.
@@ -88,9 +86,7 @@ func (m *merge) loadPage(pageInSegment int) (hasCopy bool) {
 			m.isDeficient[fileIndex] = m.isDeficient[fileIndex] || state.isStored()
 			continue
 		}
-		if !faultpoint.IsActive("reuse-checksum-page-generation") {
-			m.generation = max(m.generation, content.getGeneration()+1)
-		}
+		m.generation = max(m.generation, content.getGeneration()+1)
 		if selected == nil || state.prefers(content, selected) {
 			selected = content
 		}
@@ -140,13 +136,10 @@ func (m *merge) mergePage(pageInSegment int, hasCopy bool, runs []run) {
 // A deficient file comes first, so that the only usable copy is overwritten last.
 func (m *merge) listFilesToWrite() (fileIndexes []int) {
 	order := [fileCount]int{0, 1}
-	if m.isDeficient[1] && !faultpoint.IsActive("overwrite-only-checksum-copy-first") {
+	if m.isDeficient[1] {
 		order = [fileCount]int{1, 0}
 	}
 	for _, fileIndex := range order {
-		if fileIndex == 1 && faultpoint.IsActive("skip-checksum-mirror-write") {
-			continue
-		}
 		for index := m.span.first; index < m.span.end; index++ {
 			if m.states[index].isStored() && !bytes.Equal(m.copies[fileIndex].getPage(index), m.output.getPage(index)) {
 				fileIndexes = append(fileIndexes, fileIndex)

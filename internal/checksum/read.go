@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/store"
 )
 
@@ -92,7 +91,7 @@ func (r *pageRead) checkFirstCopy() {
 func (r *pageRead) checkBothCopies() {
 	target, state := r.getTarget()
 	content, mirror := r.getValidCopy(0, state), r.getValidCopy(1, state)
-	if mirror != nil && (content == nil || state.prefers(mirror, content)) && !faultpoint.IsActive("ignore-checksum-mirror") {
+	if mirror != nil && (content == nil || state.prefers(mirror, content)) {
 		content = mirror
 	}
 	switch {
@@ -102,7 +101,7 @@ func (r *pageRead) checkBothCopies() {
 		}
 		r.table.requestRepair(target)
 		r.finishRead(content, false)
-	case cmp.Or(r.ops[0].Err, r.ops[1].Err) != nil && !faultpoint.IsActive("discard-unreadable-checksum-page"):
+	case cmp.Or(r.ops[0].Err, r.ops[1].Err) != nil:
 		r.finishRead(lostPage, true)
 	default:
 		r.table.discardPage(target, r.pageIndex%pagesPerSegment, errInvalidPage)

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"time"
-
-	"twindisk/internal/faultpoint"
 )
 
 const (
@@ -138,7 +136,7 @@ func (w *writeBack) readPages() {
 	}
 	w.merge = m
 	m.lines, m.tableID, m.cacheID, m.generation = &table.cache.lines, table.tableID, table.cacheID, table.generation+1
-	m.discardsUnreadable = w.target.readFailureCount >= maxReadFailures || faultpoint.IsActive("discard-unreadable-checksum-page")
+	m.discardsUnreadable = w.target.readFailureCount >= maxReadFailures
 	m.span, m.runs = w.target.selectWork(m.runs[:0], w.onRepaired != nil)
 	for index := m.span.first; index < m.span.end; index++ {
 		m.states[index] = w.target.getPageState(index)
@@ -187,7 +185,7 @@ func (w *writeBack) writePages() {
 	}
 	table.generation, w.target.readFailureCount = max(table.generation, m.generation), 0
 	table.writeSpan(m.listFilesToWrite(), m.span, m.output.buffer, func(durableCount int, err error) {
-		w.finishWriteBack(durableCount > 0 || !m.hasNewVersion || faultpoint.IsActive("drop-runs-after-failed-write-back"), err)
+		w.finishWriteBack(durableCount > 0 || !m.hasNewVersion, err)
 	})
 }
 

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/store"
 )
 
@@ -164,9 +163,6 @@ func (l *Log) List() []Report {
 func (l *Log) ListSpans() []Report {
 	l.setMutex.RLock()
 	defer l.setMutex.RUnlock()
-	if faultpoint.IsActive("share-merged-reports") {
-		return l.set.List()
-	}
 	return l.set.listSpans()
 }
 

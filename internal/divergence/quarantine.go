@@ -15,7 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/store"
 )
 
@@ -179,7 +178,7 @@ func (q *Quarantine) recordResult(writtenBytes, refusedBytes int64, err error) {
 	q.usage.UsedBytes += writtenBytes
 	if refusedBytes == 0 {
 		q.usage.Refusal = ""
-	} else if !faultpoint.IsActive("hide-quarantine-refusal") {
+	} else {
 		q.usage.RefusedBytes += refusedBytes
 		if q.usage.Refusal = "it is full"; err != nil {
 			q.usage.Refusal = err.Error()

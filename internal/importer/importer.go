@@ -20,7 +20,6 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
-	"twindisk/internal/faultpoint"
 )
 
 const (
@@ -142,7 +141,7 @@ func copyImage(ctx context.Context, service admin.Service, image *source, option
 		return err
 	}
 	// No lease keeps writers away from an NBD export.
-	if image.file != nil || faultpoint.IsActive("import-changing-source") {
+	if image.file != nil {
 		return nil
 	}
 	if err := compareImage(ctx, image, exportName, options); err != nil {

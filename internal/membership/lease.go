@@ -52,7 +52,7 @@ func (m *Machine) RenewPeerLease(sentAt time.Duration) {
 // hasPeerLease reports that the secondary cannot have taken over.
 func (m *Machine) hasPeerLease(now time.Duration) bool {
 	return m.session != nil && (m.session.isReady || m.awaitsNewTerm()) &&
-		(now < m.session.leaseExpiry || faultpoint.IsActive("confirm-without-peer-lease"))
+		now < m.session.leaseExpiry
 }
 
 // HasPeerLeaseExpired reports that the latest lease that this node has granted, in whichever role, is over.
@@ -81,7 +81,7 @@ func (m *Machine) observeLease(now time.Duration) {
 	m.becomeUpToDate() // The sole replica has synced every write before acknowledging it.
 	m.volatile.HasHeldLease, m.witnessLeaseExpiry = true, 0
 	// An earlier process may have sent a release that has yet to take effect.
-	if renewedAt := m.witness.Lease.RenewedAt; renewedAt >= m.startedAt || faultpoint.IsActive("use-lease-of-earlier-process") {
+	if renewedAt := m.witness.Lease.RenewedAt; renewedAt >= m.startedAt {
 		m.witnessLeaseExpiry = computeExpiry(renewedAt, WitnessLeaseDuration)
 	}
 }
@@ -89,15 +89,14 @@ func (m *Machine) observeLease(now time.Duration) {
 // isSoleAuthority reports that no other node can have changed the record: this
 // instance has served alone, and has not begun to readmit its peer.
 func (m *Machine) isSoleAuthority() bool {
-	return m.volatile.HasHeldLease && (m.state.Pending == NoSwap || faultpoint.IsActive("confirm-alone-with-pending-rejoin"))
+	return m.volatile.HasHeldLease && m.state.Pending == NoSwap
 }
 
 // mayHaveLostLease reports that the witness may have lost the record under which another instance holds the lease. That takes
 // a lapse of this node's own lease, or a reboot or swap that the pair's record does not show. A record of no incarnation has an operator's word, or predates the lease.
 func (m *Machine) mayHaveLostLease(now time.Duration) bool {
 	own := &m.state.Record
-	return m.isUnconfirmed() && own.Incarnation != "" && (m.awaitsNewTerm() || own.Degraded && now >= m.witnessLeaseExpiry) &&
-		!faultpoint.IsActive("new-incarnation-grants-at-once")
+	return m.isUnconfirmed() && own.Incarnation != "" && (m.awaitsNewTerm() || own.Degraded && now >= m.witnessLeaseExpiry)
 }
 
 // mustAwaitLeaseExpiry reports that another instance may still serve under the witness lease.
@@ -106,13 +105,13 @@ func (m *Machine) mustAwaitLeaseExpiry(now time.Duration) bool {
 	own, view := &m.state.Record, &m.witness
 	isHeldByOther := own.Degraded && !m.isInstanceListed() && !m.volatile.HasHeldLease || m.mayHaveLostLease(now) ||
 		view.isRecordConfirmed() && view.Record.Degraded && !view.Record.grantsLease(m.volatile.Instance) && !own.isUnwrittenForcedPromotion()
-	isReleased := view.Lease.RenewedAt == 0 && (m.IsConfirmed() || faultpoint.IsActive("trust-restored-release"))
-	return isHeldByOther && !isReleased && now <= view.leaseWrite.seenAt+WitnessLeaseDuration && !faultpoint.IsActive("skip-witness-lease-wait")
+	isReleased := view.Lease.RenewedAt == 0 && m.IsConfirmed()
+	return isHeldByOther && !isReleased && now <= view.leaseWrite.seenAt+WitnessLeaseDuration
 }
 
 // needsRenewal also holds during a rejoin, whose swap may wait for a slow store of the superblock.
 func (m *Machine) needsRenewal(now time.Duration) bool {
-	mayRenew := m.state.Pending == NoSwap || m.state.Pending == Rejoin && !faultpoint.IsActive("no-renewal-during-rejoin")
+	mayRenew := m.state.Pending == NoSwap || m.state.Pending == Rejoin
 	return m.HoldsWitnessLease() && m.volatile.HasHeldLease && mayRenew && (m.witnessLeaseExpiry == 0 || now >= m.witness.Lease.RenewedAt+renewalInterval)
 }
 

@@ -75,7 +75,7 @@ func New(config Config, state State, volatile VolatileState, now time.Duration) 
 	isRolledBack := state.Checkpoint < volatile.Checkpoint || state.getHighestTerm() < volatile.HighestTerm
 	isRolledBack = isRolledBack && !faultpoint.IsActive("ignore-volatile-bounds")
 	// A record from a backup may list this instance, and must not let it connect without the witness.
-	if volatile.Instance == 0 || isRolledBack && !faultpoint.IsActive("rolled-back-disk-keeps-instance") {
+	if volatile.Instance == 0 || isRolledBack {
 		m.volatile.Instance = config.NewInstance
 	}
 	if state.IsOutdatedAfterRestart || isRolledBack {
@@ -85,9 +85,7 @@ func New(config Config, state State, volatile VolatileState, now time.Duration) 
 	if isRolledBack {
 		m.state.ForgottenTerm = max(state.ForgottenTerm, volatile.HighestTerm)
 	}
-	if !faultpoint.IsActive("second-rollback-hides-first") {
-		m.state.ForgottenTerm = max(m.state.ForgottenTerm, volatile.ForgottenTerm)
-	}
+	m.state.ForgottenTerm = max(m.state.ForgottenTerm, volatile.ForgottenTerm)
 	// Only the run directory can prove that the original files never reached a later state.
 	if volatile.Instance == 0 && state.Record.Term > 0 && config.Files.isCopyOf(state.Files) && !faultpoint.IsActive("trust-copied-files") {
 		m.markStateLost()
@@ -132,9 +130,6 @@ func (m *Machine) isInstanceListed() bool {
 // GetPermission returns what both the current and the stored state allow.
 func (m *Machine) GetPermission(now time.Duration) Permission {
 	current, stored := m.derivePermission(&m.state, now), m.derivePermission(&m.stored, now)
-	if faultpoint.IsActive("serve-before-record-is-stored") {
-		return current
-	}
 	return Permission{
 		Serve: current.Serve && stored.Serve, IsStandalone: current.IsStandalone && stored.IsStandalone,
 		RequiresSyncBeforeAck: current.RequiresSyncBeforeAck || stored.RequiresSyncBeforeAck,
@@ -152,9 +147,9 @@ func (m *Machine) derivePermission(state *State, now time.Duration) Permission {
 		return permission
 	}
 	isSoleReplica := record.Degraded && m.isUpToDate() && state.Pending == NoSwap && (s == nil || !s.isJoining)
-	permission.IsStandalone = isSoleReplica && now < m.getWitnessLeaseExpiry() || s == nil && m.isUpToDate() && faultpoint.IsActive("serve-alone-while-peer-is-listed")
+	permission.IsStandalone = isSoleReplica && now < m.getWitnessLeaseExpiry()
 	// Beside its peer a primary need not be up to date: it compares each block before it returns it.
-	isMirroring := s != nil && s.isReady && (record.Degraded || m.isPeerListed() || faultpoint.IsActive("serve-with-unlisted-peer-disk"))
+	isMirroring := s != nil && s.isReady && (record.Degraded || m.isPeerListed())
 	permission.Serve = permission.IsStandalone || isMirroring && now < m.getMirroringDeadline()
 	return permission
 }
@@ -170,7 +165,7 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	isForked, isForced := m.isForkedBy(record), record.ForcedTerm != previous.ForcedTerm && previous.Term > 0
 	m.state.Record, m.state.Pending, m.exclusion = record, NoSwap, notExcluding
 	m.witness.isCurrent = m.witness.isCurrent && m.witness.Record == record
-	if record.Term < m.state.ProposedTerm && !m.IsConfirmed() && !faultpoint.IsActive("forget-outranking-swap") {
+	if record.Term < m.state.ProposedTerm && !m.IsConfirmed() {
 		m.state.Pending, m.session = Outranking, nil
 	}
 	if !m.isListed() {
@@ -188,12 +183,12 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	switch {
 	case isForked || isForced && !m.IsPrimary():
 		m.markDefect(Diverged)
-	case isForced && m.state.Defect == Diverged && !faultpoint.IsActive("prevailing-forced-node-stays-diverged"):
+	case isForced && m.state.Defect == Diverged:
 		m.state.Defect = NoDefect // Of two forced promotions, this node's own has prevailed.
 	case isServedByCopy:
 		m.markStateLost()
 	case m.isListed():
-	case previous.Disks[self] == m.state.Disk && record.Disks[self] != m.state.Disk && !faultpoint.IsActive("replaced-disk-is-not-outdated"):
+	case previous.Disks[self] == m.state.Disk && record.Disks[self] != m.state.Disk:
 		m.markStateLost() // Another disk has served in its place, possibly with the same images.
 	case previous.Term == 0:
 		m.markDefect(Inconsistent)
@@ -208,7 +203,7 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 func (m *Machine) isForkedBy(record Record) bool {
 	self := m.config.Self
 	isReplaced := m.isInstanceListed() && record.Disks[self] == m.state.Disk && record.Instances[self] != m.volatile.Instance
-	return (isReplaced || m.isSoleAuthority() && record.Primary != self) && !faultpoint.IsActive("ignore-fork")
+	return isReplaced || m.isSoleAuthority() && record.Primary != self
 }
 
 // isServedByCopy reports that record lists this disk alone, through a swap that was not sent from it.
@@ -217,7 +212,7 @@ func (m *Machine) isServedByCopy(record Record) bool {
 	self := m.config.Self
 	instance := record.Instances[self]
 	isOwn := instance == m.volatile.Instance || slices.Contains(m.state.Proposers[:], instance)
-	return record.Degraded && record.lists(self, m.state.Disk) && !isOwn && !faultpoint.IsActive("ignore-copy-that-served")
+	return record.Degraded && record.lists(self, m.state.Disk) && !isOwn
 }
 
 // ForcePromotion makes this node the sole primary on an operator's word that the peer is down.

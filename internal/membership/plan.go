@@ -56,18 +56,18 @@ func checkHellos(hellos [2]Hello) (awaitsNewTerm bool, err error) {
 	for _, hello := range hellos {
 		state, peer := hello.State, hellos[hello.Node.Peer()]
 		// Of the pending swaps, only the rejoin of the connected instance allows mirroring with either outcome.
-		hasConflictingSwap := state.Pending != NoSwap && (state.Pending != Rejoin || state.ProposedPeer != peer.Instance && !faultpoint.IsActive("mirror-to-other-than-rejoining-peer"))
+		hasConflictingSwap := state.Pending != NoSwap && (state.Pending != Rejoin || state.ProposedPeer != peer.Instance)
 		switch {
 		case state.Defect == Diverged && !faultpoint.IsActive("discard-diverged-writes"):
 			return false, fmt.Errorf("node %s may hold writes that the primary lacks: see `twindisk verify report` there, then run `twindisk rejoin --discard-local-writes`", hello.Node)
-		case (hello.IsExcluding || hasConflictingSwap && !hello.IsSwapExpired) && !faultpoint.IsActive("connect-with-unresolved-swap"):
+		case hello.IsExcluding || hasConflictingSwap && !hello.IsSwapExpired:
 			return false, fmt.Errorf("node %s must learn the outcome of a swap from the witness", hello.Node)
-		case hello.MustReadWitness && !peer.State.provesPeerExcluded() && !faultpoint.IsActive("resync-new-disk-without-witness"):
+		case hello.MustReadWitness && !peer.State.provesPeerExcluded():
 			return false, fmt.Errorf("node %s has new or restored metadata, and must learn from the witness whether it has served alone: "+
 				"if the witness has restarted too, restore that metadata, or run `twindisk promote --force` on the node to keep", hello.Node)
-		case hasConflictingSwap && !faultpoint.IsActive("forget-expired-swap"):
+		case hasConflictingSwap:
 			awaitsNewTerm = true // A restored witness could still show the swap's record.
-		case hello.IsListed() && hello.Instance != record.Instances[hello.Node] && !faultpoint.IsActive("mirror-with-unlisted-instance"):
+		case hello.IsListed() && hello.Instance != record.Instances[hello.Node]:
 			awaitsNewTerm = true // The node has rebooted, or is a copy of the listed instance.
 		}
 	}

@@ -45,15 +45,13 @@ func (m *Machine) markDefect(defect ReplicaState) {
 // FailWrite reports that a full disk has refused a write. Like a crash, that loses no acknowledged one.
 func (m *Machine) FailWrite() {
 	m.session, m.exclusion = nil, notExcluding
-	m.hasDiskError = !faultpoint.IsActive("failed-disk-stays-up-to-date")
+	m.hasDiskError = true
 }
 
 // FailDisk reports a disk error, after which the replica may lack acknowledged writes.
 func (m *Machine) FailDisk() {
 	m.FailWrite()
-	if !faultpoint.IsActive("forget-disk-failure") && !faultpoint.IsActive("failed-disk-stays-up-to-date") {
-		m.RevokeUpToDate()
-	}
+	m.RevokeUpToDate()
 }
 
 // MarkOutdated reports that the disk lacks data which it once held durably. Only a resync or an operator ends that.
@@ -113,8 +111,7 @@ func (m *Machine) BecomeTarget() {
 // isBeingReadmitted reports that the primary's pending rejoin names this instance. The primary has acknowledged
 // no write alone since the last resync, so this disk lacks none, and the witness may already list it.
 func (m *Machine) isBeingReadmitted() bool {
-	return m.session != nil && m.session.peerHello.State.Pending == Rejoin && m.session.peerHello.State.ProposedPeer == m.volatile.Instance &&
-		!faultpoint.IsActive("readmitted-node-becomes-inconsistent")
+	return m.session != nil && m.session.peerHello.State.Pending == Rejoin && m.session.peerHello.State.ProposedPeer == m.volatile.Instance
 }
 
 // DiscardLocalWrites lets a diverged node become a resync target.

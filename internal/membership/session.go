@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"time"
-
-	"twindisk/internal/faultpoint"
 )
 
 // ErrRetry rejects a connection whose hellos are outdated. The next one may succeed.
@@ -81,7 +79,7 @@ func (m *Machine) Connect(sent, peer Hello, now time.Duration) (Plan, error) {
 		return Plan{}, err
 	}
 	isNewInstance := !m.IsPrimary() && peer.Instance != m.peer.leaseHolder && peer.Instance != m.state.Record.Instances[peer.Node]
-	if isNewInstance && !m.HasPeerLeaseExpired(now) && !faultpoint.IsActive("lease-to-two-instances") {
+	if isNewInstance && !m.HasPeerLeaseExpired(now) {
 		return Plan{}, errors.New("the primary has rebooted, and the lease of its previous boot has yet to expire")
 	}
 	m.session, m.peer.leaseHolder = &session{plan: plan, peerHello: peer, startedAt: now}, peer.Instance
@@ -99,16 +97,14 @@ func (m *Machine) learnHello(sent, peer Hello, now time.Duration) error {
 		return fmt.Errorf("the peer's disk belongs to pair ID %s and this one to %s: empty the data directory of the node that is foreign", other.PairID, own.PairID)
 	}
 	m.Adopt(other, now)
-	if !faultpoint.IsActive("ignore-peer-checkpoint") {
-		m.detectRollback(peer.State.PeerCheckpoint)
-	}
+	m.detectRollback(peer.State.PeerCheckpoint)
 	if own.Term == 0 && other.Term == 0 {
 		m.peer.blankHello = &peer
 		return errors.New("the pair has no record yet: it is created once the witness is reachable")
 	}
 	current, known := m.GetHello(), sent.State.PeerCheckpoint
 	current.State.Checkpoint = sent.State.Checkpoint // A node that serves alone keeps counting.
-	isPeerRolledBack := known.Disk == peer.State.Disk && known.Number > peer.State.Checkpoint && !faultpoint.IsActive("ignore-peer-checkpoint")
+	isPeerRolledBack := known.Disk == peer.State.Disk && known.Number > peer.State.Checkpoint
 	if current != sent || own.Term != other.Term || isPeerRolledBack {
 		return ErrRetry
 	}
@@ -145,7 +141,7 @@ func (m *Machine) DiscountPause(delay, now time.Duration) {
 // ReportPeerDown reports that the peer's process has stopped. A secondary still
 // waits, so that restarting the primary's daemon restarts no VM.
 func (m *Machine) ReportPeerDown(now time.Duration) {
-	if m.IsPrimary() && m.peer.wasReady && !faultpoint.IsActive("ignore-stopped-peer") {
+	if m.IsPrimary() && m.peer.wasReady {
 		m.ReportPeerFailure(now)
 	}
 }

@@ -3,8 +3,6 @@ package membership
 import (
 	"math"
 	"slices"
-
-	"twindisk/internal/faultpoint"
 )
 
 // ReplicaState says how far a node's copy can be trusted.
@@ -96,8 +94,8 @@ func (s *State) getHighestTerm() uint64 { return max(s.Record.Term, s.ProposedTe
 // provesPeerExcluded reports that the peer cannot have served since it was excluded. A record that was never seen confirmed
 // may be an exclusion that the witness had lost, and that a later term has replaced. One of no incarnation has an operator's word, or predates them.
 func (s *State) provesPeerExcluded() bool {
-	isCurrent := s.ConfirmedTerm == s.Record.Term || s.Record.Incarnation == "" || faultpoint.IsActive("unconfirmed-exclusion-vouches")
-	return s.Record.Degraded && isCurrent && (s.Pending == NoSwap || faultpoint.IsActive("pending-rejoin-vouches"))
+	isCurrent := s.ConfirmedTerm == s.Record.Term || s.Record.Incarnation == ""
+	return s.Record.Degraded && isCurrent && s.Pending == NoSwap
 }
 
 // VolatileState is the part of a node's membership that outlives the daemon, but not the boot.

@@ -124,7 +124,7 @@ func (m *Machine) propose(apply func(next *Record), now time.Duration) Action {
 	m.reserveTerm()
 	state, stored := &m.state, &m.stored
 	isStored := stored.ProposedTerm == state.ProposedTerm && stored.Pending == state.Pending && stored.Record == state.Record
-	if !isStored && !faultpoint.IsActive("swap-before-it-is-stored") || !m.HasPeerLeaseExpired(now) {
+	if !isStored || !m.HasPeerLeaseExpired(now) {
 		return Action{}
 	}
 	action := Action{Kind: SwapRecord, Expected: m.witness.Snapshot, Next: state.Record, Lease: m.witness.Lease}
@@ -139,16 +139,14 @@ func (m *Machine) propose(apply func(next *Record), now time.Duration) Action {
 // reserveTerm puts ProposedTerm above every record that a restored witness could show.
 func (m *Machine) reserveTerm() {
 	highestTerm := m.state.Record.Term
-	if m.session != nil && !faultpoint.IsActive("ignore-peer-proposed-term") {
+	if m.session != nil {
 		highestTerm = max(highestTerm, m.session.peerHello.State.ProposedTerm)
 	}
 	isReserved := m.proposal.base == m.state.Record && m.proposal.incarnation == m.witness.Incarnation
-	if m.state.ProposedTerm <= highestTerm || !isReserved && !faultpoint.IsActive("reuse-proposed-term") {
+	if m.state.ProposedTerm <= highestTerm || !isReserved {
 		m.state.ProposedTerm = max(highestTerm, m.state.ProposedTerm) + 1
 		m.proposal.base, m.proposal.incarnation = m.state.Record, m.witness.Incarnation
-		if !faultpoint.IsActive("swap-keeps-checkpoint") {
-			m.state.Checkpoint++ // The swap publishes it, which exposes every earlier backup.
-		}
+		m.state.Checkpoint++ // The swap publishes it, which exposes every earlier backup.
 		if proposers := m.state.Proposers[:]; proposers[0] != m.volatile.Instance {
 			copy(proposers[1:], proposers)
 			proposers[0] = m.volatile.Instance
@@ -206,7 +204,7 @@ func (m *Machine) needsConfirmation(now time.Duration) bool {
 func (m *Machine) needsRecordRestored() bool {
 	own, view := &m.state.Record, &m.witness
 	return m.volatile.HasHeldLease && view.Record.Term < own.Term && own.Incarnation != view.Incarnation && !view.isRecordConfirmed() &&
-		!m.isWitnessRecordForeign() && !faultpoint.IsActive("never-restore-record")
+		!m.isWitnessRecordForeign()
 }
 
 func (m *Machine) applyConfirmation(next *Record) {

@@ -98,9 +98,7 @@ func (m *Machine) ObserveWitness(snapshot Snapshot, err error, now time.Duration
 		return
 	}
 	m.Adopt(snapshot.Record, now)
-	if !faultpoint.IsActive("ignore-published-checkpoint") {
-		m.detectRollback(snapshot.Checkpoints[m.config.Self])
-	}
+	m.detectRollback(snapshot.Checkpoints[m.config.Self])
 	if !faultpoint.IsActive("ignore-lease-checkpoint") {
 		m.detectRollback(snapshot.Lease.Checkpoint)
 	}

@@ -11,7 +11,6 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/membership"
 	"twindisk/internal/store"
 )
@@ -238,7 +237,7 @@ type CatalogFile struct {
 func ReadCatalog(files store.FileSystem, readErrors *ReadErrors, logger *slog.Logger, path string, storeID uint64) (file CatalogFile, needsRewrite bool, err error) {
 	return ReadMirrored(files, readErrors, logger, path, func(content []byte) (CatalogFile, uint64, error) {
 		file, err := decodeCatalog(content)
-		if err == nil && storeID != 0 && file.StoreID != 0 && file.StoreID != storeID && !faultpoint.IsActive("accept-foreign-catalog") {
+		if err == nil && storeID != 0 && file.StoreID != 0 && file.StoreID != storeID {
 			err = fmt.Errorf("it has store ID %x, expected %x", file.StoreID, storeID)
 		}
 		return file, file.Sequence, err

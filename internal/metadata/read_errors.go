@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-
-	"twindisk/internal/faultpoint"
 )
 
 const readAttemptCount = 8
@@ -21,7 +19,7 @@ func (e *ReadErrors) Retry(read func() error) error {
 		if err == nil || errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if attempt == readAttemptCount || faultpoint.IsActive("single-read-attempt") {
+		if attempt == readAttemptCount {
 			e.latest = err
 			return err
 		}
@@ -31,7 +29,7 @@ func (e *ReadErrors) Retry(read func() error) error {
 // CheckLoss returns nil if every read has been answered, so that what is described by loss is final.
 // Otherwise it returns the I/O error: the caller must change nothing, and a later attempt may succeed.
 func (e *ReadErrors) CheckLoss(loss string) error {
-	if e.latest == nil || faultpoint.IsActive("read-error-proves-loss") {
+	if e.latest == nil {
 		return nil
 	}
 	return fmt.Errorf("%s, but an unreadable copy may be intact: %w", loss, e.latest)

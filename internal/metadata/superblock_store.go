@@ -13,7 +13,6 @@ import (
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/envelope"
 	"twindisk/internal/eventloop"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/membership"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
@@ -143,7 +142,7 @@ func (s *SuperblockStore) Read(t *task.Task, logger *slog.Logger, pair string, n
 			needsRewrite = true
 		}
 	}
-	if needsRewrite && !faultpoint.IsActive("skip-superblock-repair") {
+	if needsRewrite {
 		return newest.value, s.Format(t, newest.value)
 	}
 	return newest.value, nil
@@ -153,10 +152,7 @@ func (s *SuperblockStore) Read(t *task.Task, logger *slog.Logger, pair string, n
 func (s *SuperblockStore) readFile(t *task.Task, index int, decode func([]byte) (Superblock, uint64, error)) superblockFile {
 	file, path := s.files[index], s.paths[index]
 	var otherErrors ReadErrors
-	var syncErr error
-	if !faultpoint.IsActive("read-superblock-without-sync") {
-		syncErr = otherErrors.Retry(func() error { return RunOp(t, file, &store.Op{Kind: store.Sync}) })
-	}
+	syncErr := otherErrors.Retry(func() error { return RunOp(t, file, &store.Op{Kind: store.Sync}) })
 	read := func(readErrors *ReadErrors, offset int64, length int) ([]byte, error) {
 		buffer := bufferpool.AllocateAligned(length)
 		return buffer, readErrors.Retry(func() error {
@@ -232,9 +228,6 @@ func (s *SuperblockStore) writeSlot(t *task.Task, superblock Superblock, minSize
 
 func (s *SuperblockStore) writeBoth(t *task.Task, offset int64, content []byte) error {
 	indexes := []int{0, 1}
-	if faultpoint.IsActive("skip-superblock-mirror") {
-		indexes = indexes[:1]
-	}
 	return task.ForEach(t, indexes, len(indexes), func(t *task.Task, index int) error {
 		if err := writeDurably(t, s.files[index], offset, content); err != nil {
 			return fmt.Errorf("write the superblock %s: %w", s.paths[index], err)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"twindisk/internal/eventloop"
-	"twindisk/internal/faultpoint"
 )
 
 const (
@@ -60,8 +59,6 @@ func (a *account) charge(c *connection) {
 func (a *account) permitGrowth(c *connection) bool {
 	a.charge(c)
 	switch {
-	case faultpoint.IsActive("nbd-memory-unbounded"):
-		return true
 	case c.chargedBytes >= baseShareBytes:
 		return len(a.waiting) == 0 && a.usedBytes < maxSharedBytes
 	case c == a.served || len(a.waiting) == 0 && a.usedBytes < maxAccountBytes:
@@ -97,7 +94,7 @@ func (a *account) closeStalled() {
 	for c := range a.connections {
 		if !c.isWaitingForClient() {
 			c.stallTickCount = 0
-		} else if c.stallTickCount++; c.stallTickCount > maxStallTickCount && !faultpoint.IsActive("keep-stalled-nbd-clients") {
+		} else if c.stallTickCount++; c.stallTickCount > maxStallTickCount {
 			c.abort(errStalled)
 			c.run()
 		}

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"twindisk/internal/block"
-	"twindisk/internal/faultpoint"
 )
 
 // client is the handle through which a connection is ended.
@@ -57,7 +56,7 @@ func (s *clientSet) add(added *client) (hasEvicted bool) {
 	}
 	if hasEvicted = count >= MaxConnections; hasEvicted {
 		index := len(largest.oldestFirst) - 1
-		if largest.account == nil || faultpoint.IsActive("evict-oldest-nbd-client") {
+		if largest.account == nil {
 			index = 0
 		}
 		largest.oldestFirst[index].isEvicted = true

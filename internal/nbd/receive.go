@@ -8,7 +8,6 @@ import (
 	"io"
 
 	"twindisk/internal/block"
-	"twindisk/internal/faultpoint"
 )
 
 const (
@@ -130,7 +129,7 @@ func (c *connection) submitIncoming() bool {
 	if command.remaining -= request.Length; command.remaining == 0 {
 		c.current = nil
 	}
-	if (request.Op == block.OpWrite || request.Op == block.OpZero) && !c.export.IsWritable() && !faultpoint.IsActive("write-to-read-only-export") {
+	if (request.Op == block.OpWrite || request.Op == block.OpZero) && !c.export.IsWritable() {
 		command.errorCode = cmp.Or(command.errorCode, errorPermission)
 		c.retire(chunk)
 		return true

@@ -52,7 +52,7 @@ func (p *Pair) syncForExclusion(t *task.Task) {
 	p.Go(func(t *task.Task) { p.countUnsynced(t) }) // The first status of the sole node shows what the peer may lack.
 	if err := p.syncForFailover(t); err != nil {
 		p.failDisk(err)
-	} else if exclusionCount == p.exclusionCount || faultpoint.IsActive("earlier-sync-finishes-exclusion") {
+	} else if exclusionCount == p.exclusionCount {
 		// An earlier exclusion's syncs do not cover the writes since.
 		p.machine.FinishSync()
 		p.Defer(p.step)

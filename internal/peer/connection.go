@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/fifo"
 	"twindisk/internal/membership"
 	"twindisk/internal/task"
@@ -150,7 +149,7 @@ func (c *Connection) handleMessage(m *message) error {
 	}
 	owner := c.options.Owner
 	// The echo grants a lease, so the owner must first have recorded that promise.
-	if err := owner.HandleHeartbeat(c, Heartbeat{Echo: m.Echo, Record: m.Record}); err != nil && !faultpoint.IsActive("echo-rejected-heartbeat") {
+	if err := owner.HandleHeartbeat(c, Heartbeat{Echo: m.Echo, Record: m.Record}); err != nil {
 		return err
 	}
 	c.echo, c.peerHealth, c.echoedAt = m.SentAt, m.Health, max(c.echoedAt, m.Echo)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/membership"
 	"twindisk/internal/transport"
 )
@@ -138,7 +137,7 @@ func (c *Connector) acceptControl(header transport.ConnectionHeader, connection 
 }
 
 func (c *Connector) acceptLink(header transport.ConnectionHeader, link transport.Connection) {
-	if !c.current.IsReady() || c.current.id != header.ControlID && !faultpoint.IsActive("accept-link-of-earlier-connection") {
+	if !c.current.IsReady() || c.current.id != header.ControlID {
 		link.Close()
 		return
 	}

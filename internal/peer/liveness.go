@@ -3,8 +3,6 @@ package peer
 import (
 	"fmt"
 	"time"
-
-	"twindisk/internal/faultpoint"
 )
 
 // liveness holds the times from which a connection's timeouts count.
@@ -41,7 +39,7 @@ func (c *Connection) Tick(links LinkActivity) {
 	}
 	// A saturated link drops heartbeats, and TCP then delays them for seconds. Meanwhile the
 	// frames on the volumes' links show that the peer is alive, and postpone a takeover.
-	if c.isReady && links.HasFrames && !faultpoint.IsActive("link-frames-are-no-heartbeat") {
+	if c.isReady && links.HasFrames {
 		c.frameAt = now - options.TickInterval
 		if !isPrimary && c.receivedAt < c.frameAt {
 			options.Owner.HandleLinkActivity()
@@ -62,7 +60,7 @@ func (c *Connection) Tick(links LinkActivity) {
 	case overdue > options.DiskTimeout:
 		c.Close(fmt.Errorf("the control connection has stalled for over %v", timeout+options.DiskTimeout))
 	// When both disks are slow, excluding one of them gains nothing.
-	case peerStall > options.DiskTimeout && localStall < options.DiskTimeout/5 && !faultpoint.IsActive("hung-disk-is-not-excluded"):
+	case peerStall > options.DiskTimeout && localStall < options.DiskTimeout/5:
 		c.Close(fmt.Errorf("%w: it has made no progress for over %v", ErrDiskStalled, options.DiskTimeout))
 	// The reply to a long operation may still be on its way when the disk is no longer busy.
 	case c.isReady && links.Stall > options.DiskTimeout && now-c.diskBusyAt > options.PeerTimeout:

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/writelog"
 )
@@ -28,7 +27,7 @@ func (r *Replica) NeedsCheckpoint() bool {
 // ChooseCheckpoint returns the position of a checkpoint that the primary starts now. One that covers
 // comparisons has a new position, so that a disk which lacks their result is recognized.
 func (r *Replica) ChooseCheckpoint() writelog.Position {
-	if r.state.sets.HasCompared() && !faultpoint.IsActive("comparison-keeps-position") {
+	if r.state.sets.HasCompared() {
 		return r.state.Position + 1
 	}
 	return r.state.Position

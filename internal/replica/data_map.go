@@ -3,7 +3,6 @@ package replica
 import (
 	"twindisk/internal/block"
 	"twindisk/internal/checksum"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
@@ -73,7 +72,7 @@ func (r *Replica) mapVersions(first int64, dataMap *DataMap) {
 	bounds := rangeset.Between(first, dataMap.End)
 	var unlisted rangeset.Set
 	for _, version := range r.state.versions.find(bounds) {
-		if len(version.Sums) > 0 && !faultpoint.IsActive("hole-hides-version") {
+		if len(version.Sums) > 0 {
 			unlisted.Add(version.Blocks)
 		}
 	}
@@ -139,7 +138,7 @@ func (r *Replica) AcceptHole(blocks rangeset.Range) {
 	entry := writelog.Entry{Kind: writelog.Hole, Blocks: blocks}
 	switch {
 	case !r.state.table.HasUnknown(blocks.First, blocks.Count):
-	case r.HasRoom() && !faultpoint.IsActive("unlogged-hole"):
+	case r.HasRoom():
 		r.append(&entry)
 		r.startSnapshotIfDue()
 	default:

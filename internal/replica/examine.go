@@ -30,7 +30,7 @@ func (r *Replica) examineBlocks(t *task.Task, blocks rangeset.Range) []recovery.
 
 // Examine reads blocks, which no write may change meanwhile, from the media into buffer, and describes each in memory.
 func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64, memory *Examination) []recovery.Copy {
-	if (r.syncer.hasFailedWrite || r.syncer.coversFailedWrite) && !faultpoint.IsActive("examine-unsynced-failed-write") {
+	if r.syncer.hasFailedWrite || r.syncer.coversFailedWrite {
 		_ = await(t, r.SyncImage) // A later failure must not undo the content that is found. A failure here already has.
 	}
 	copies := memory.copies[:blocks.Count]

@@ -108,7 +108,7 @@ func (r *Replica) noteExamined(blocks rangeset.Range, copies []recovery.Copy) {
 			hasNewMismatch = true
 		}
 	}
-	if hasNewMismatch && !faultpoint.IsActive("mismatch-leaves-image-checked") {
+	if hasNewMismatch {
 		r.OnMismatch(blocks)
 	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
 	"twindisk/internal/task"
@@ -54,7 +53,7 @@ func (r *Replica) checkContent(t *task.Task, write writelog.Entry) error {
 			if found.IsUnreadable || found.Actual == write.GetSum(blockIndex) || slices.ContainsFunc(found.Versions, isLater) {
 				continue
 			}
-			if r.mayBeEarlierContent(blockIndex, found) || faultpoint.IsActive("damage-counts-as-dropped-write") {
+			if r.mayBeEarlierContent(blockIndex, found) {
 				return errLostWrite
 			}
 		}

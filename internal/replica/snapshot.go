@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"twindisk/internal/envelope"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/metadata"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
@@ -74,7 +73,7 @@ func (r *Replica) decodeSnapshot(content []byte) (*snapshot, uint64, error) {
 			err = fmt.Errorf("it has the invalid log layout %+v or block count %d", s.Log, s.BlockCount)
 		}
 	}
-	if err == nil && (s.VolumeID != r.volumeID || s.DiskID != r.options.DiskID) && !faultpoint.IsActive("accept-foreign-snapshot") {
+	if err == nil && (s.VolumeID != r.volumeID || s.DiskID != r.options.DiskID) {
 		err = fmt.Errorf("it belongs to volume %x on disk %s, expected volume %x on disk %s", s.VolumeID, s.DiskID, r.volumeID, r.options.DiskID)
 	}
 	return s, s.Generation, err
@@ -144,11 +143,7 @@ func (r *Replica) storeSnapshotIf(t *task.Task, isNeeded func() bool) error {
 	layout.Start, r.snapshots.isRequested = r.log.GetEnd(), false
 	s := r.captureSnapshot(t, layout)
 	// The summary may hold the checksum of any write that has completed by now.
-	makeDurable := r.syncAll
-	if faultpoint.IsActive("snapshot-before-sync") {
-		makeDurable = r.commit
-	}
-	err := makeDurable(t)
+	err := r.syncAll(t)
 	if err == nil {
 		err = r.writeSnapshot(t, s)
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 )
@@ -15,7 +14,7 @@ type tableFile struct {
 
 func (f tableFile) Submit(op *store.Op) {
 	r := f.replica
-	if op.Kind != store.Write || r.log == nil || faultpoint.IsActive("checksum-page-before-sync") {
+	if op.Kind != store.Write || r.log == nil {
 		f.File.Submit(op)
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"twindisk/internal/block"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
 )
 
@@ -76,7 +75,7 @@ func (s *Snapshot) startCopies(blocks rangeset.Range) bool {
 		}
 		if !s.scratch.canBuffer(c.copyingBlockCount + next.Count) {
 			// A disk that keeps each single delay short must not throttle the guest without limit.
-			if s.scratch.measureBacklog() <= s.maxDelay || faultpoint.IsActive("snapshot-throttles-guest") {
+			if s.scratch.measureBacklog() <= s.maxDelay {
 				return false
 			}
 			s.end(fmt.Errorf("the scratch disk needed more than %v (--max-delay) to write %d MiB", s.maxDelay, maxBufferedBlockCount*block.Size>>20))
@@ -91,9 +90,7 @@ func (s *Snapshot) startCopies(blocks rangeset.Range) bool {
 func (s *Snapshot) copyBlocks(blocks rangeset.Range) {
 	c := &s.copier
 	c.claimed.Add(blocks)
-	if !faultpoint.IsActive("write-passes-copy") {
-		c.copying.Add(blocks)
-	}
+	c.copying.Add(blocks)
 	c.copyingBlockCount += blocks.Count
 	c.isWaiting = true
 	s.callVolume(block.OpRead, blocks, func() {
@@ -102,7 +99,7 @@ func (s *Snapshot) copyBlocks(blocks rangeset.Range) {
 	}, func(read *block.Request) {
 		c.copying.Remove(blocks)
 		c.copyingBlockCount -= blocks.Count
-		if read.Err != nil && !faultpoint.IsActive("snapshot-keeps-failed-read") {
+		if read.Err != nil {
 			s.end(fmt.Errorf("the volume failed to read the old content at offset %d: %w", read.Offset, read.Err))
 		} else if err := s.scratch.storeBlocks(blocks, read.Data); err != nil {
 			s.end(err)

@@ -5,7 +5,6 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
 )
 
@@ -115,10 +114,9 @@ func (r *reader) readBlocks(request *block.Request) {
 		replacePreserved()
 		return
 	}
-	hadClaims := s.copier.claimed.Overlaps(blocks)
 	s.callVolume(block.OpRead, blocks, nil, func(read *block.Request) {
 		copy(buffer, read.Data)
-		if read.Err != nil || !hadClaims && faultpoint.IsActive("snapshot-read-misses-concurrent-write") {
+		if read.Err != nil {
 			r.complete(request, read.Err)
 		} else {
 			replacePreserved()

@@ -12,7 +12,6 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/eventloop"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/fifo"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
@@ -185,7 +184,7 @@ func (s *scratch) loadBlocks(blocks rangeset.Range, isSelected func(index int64)
 func (s *scratch) readSlots(locations []location, data []byte, onDone func()) {
 	s.submit(&s.reads, &store.Op{Kind: store.Read, Offset: int64(locations[0].slot) * block.Size, Data: data}, func() {
 		for index, expected := range locations {
-			if crc32.Checksum(sliceBlock(data, int64(index)), castagnoliTable) != expected.checksum && !faultpoint.IsActive("scratch-read-unchecked") {
+			if crc32.Checksum(sliceBlock(data, int64(index)), castagnoliTable) != expected.checksum {
 				s.onEvent(fmt.Errorf("the scratch disk returned damaged data at offset %d", int64(expected.slot)*block.Size))
 				return
 			}

@@ -10,7 +10,6 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"twindisk/internal/block"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
 )
@@ -117,7 +116,7 @@ func (s *Snapshot) start() {
 	s.checkHealth()
 	// The freeze follows the admission, for which the flush would otherwise compete with frozen writes.
 	s.callVolume(block.OpFlush, rangeset.Range{}, func() {
-		s.phase, s.isDrained = phaseFrozen, faultpoint.IsActive("snapshot-skips-drain")
+		s.phase, s.isDrained = phaseFrozen, false
 		s.earlierCount = s.gate.unsubmitted.Len()
 		s.onFrozen()
 	}, func(flush *block.Request) {
@@ -130,7 +129,7 @@ func (s *Snapshot) start() {
 }
 
 func (s *Snapshot) activateIfReady() {
-	if s.phase == phaseFrozen && s.isDrained && (s.isGroupFrozen || faultpoint.IsActive("snapshot-thaws-alone")) {
+	if s.phase == phaseFrozen && s.isDrained && s.isGroupFrozen {
 		s.phase = phaseActive
 		close(s.settled)
 		s.gate.scheduleProgress()
@@ -173,7 +172,7 @@ func (s *Snapshot) checkHealth() {
 	if s.phase == phaseEnded {
 		return
 	}
-	if s.gate.measureDelay(s) > s.maxDelay && !faultpoint.IsActive("snapshot-delays-without-limit") {
+	if s.gate.measureDelay(s) > s.maxDelay {
 		s.end(fmt.Errorf("it delayed a request of the guest for more than %v (--max-delay)", s.maxDelay))
 	} else if timeout := max(minScratchTimeout, s.maxDelay); s.scratch.measureStall() > timeout {
 		s.end(fmt.Errorf("the scratch disk completed no operation for %v", timeout))
@@ -195,7 +194,7 @@ func (s *Snapshot) checkFreeSpace() {
 		s.isCheckingSpace = false
 		if err != nil {
 			s.end(err)
-		} else if freeBytes < s.minFreeBytes && !faultpoint.IsActive("snapshot-fills-disk") {
+		} else if freeBytes < s.minFreeBytes {
 			s.end(fmt.Errorf("the file system of snapshot_directory had less than %s free", humanize.IBytes(uint64(s.minFreeBytes))))
 		}
 	})

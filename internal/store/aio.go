@@ -10,7 +10,6 @@ import (
 
 	"twindisk/internal/cpu"
 	"twindisk/internal/eventloop"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/fifo"
 )
 
@@ -238,7 +237,7 @@ func (q *aioQueue) assignSlot(r *request) bool {
 	if r.file.descriptor.overwrites.isOverwrite(r.op) {
 		r.control.transferFlags = 0
 	}
-	if r.op.isSyncingWrite() && !faultpoint.IsActive("write-without-dsync") {
+	if r.op.isSyncingWrite() {
 		r.control.transferFlags |= unix.RWF_DSYNC
 	}
 	r.file.share.slotCount++

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/block"
-	"twindisk/internal/faultpoint"
 )
 
 // medium is the kind of storage behind a descriptor.
@@ -43,7 +42,7 @@ type descriptor struct {
 func (d *descriptor) perform(op *Op) error {
 	for {
 		err := d.dispatch(op)
-		if errors.Is(err, unix.ENOSPC) && d.reserve != nil && (op.Kind == Write || op.Kind == WriteZeros) && !faultpoint.IsActive("metadata-cannot-grow-on-full-disk") {
+		if errors.Is(err, unix.ENOSPC) && d.reserve != nil && (op.Kind == Write || op.Kind == WriteZeros) {
 			err = d.reserve.retryWithSpace(max(op.Length, int64(len(op.Data))), true, func() error { return d.dispatch(op) }, err)
 		}
 		if errors.Is(err, unix.ENOSPC) && d.isStillFull() {
@@ -61,7 +60,7 @@ var errStillFull = fmt.Errorf("%w", unix.ENOSPC)
 func (d *descriptor) isStillFull() bool {
 	const minFreeBytes = 64 << 20
 	var fileSystem unix.Statfs_t
-	if !d.wasFull.Load() || faultpoint.IsActive("retry-on-full-disk") {
+	if !d.wasFull.Load() {
 		return false
 	}
 	return d.medium == blockDevice || unix.Fstatfs(d.fd, &fileSystem) != nil || int64(fileSystem.Bavail)*fileSystem.Bsize < minFreeBytes

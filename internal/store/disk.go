@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/eventloop"
-	"twindisk/internal/faultpoint"
 )
 
 const (
@@ -96,7 +95,7 @@ func (d *Disk) Open(path string, create bool, executor eventloop.Executor) (File
 		return nil, errors.Join(&fs.PathError{Op: "open", Path: path, Err: err}, unlockAndClose(fd))
 	}
 	var queue *aioQueue
-	if medium != memoryFile && (executor != d.ControlLoop || faultpoint.IsActive("control-loop-submits-io")) {
+	if medium != memoryFile && executor != d.ControlLoop {
 		queue = d.getQueue(executor.(*eventloop.Loop))
 	}
 	return newFile(path, &descriptor{fd: fd, medium: medium, zeros: d.zeros, wasFull: &d.wasFull, reserve: d.reserve.addFile(path), overwrites: newOverwriteDetector(fd, medium)}, queue, executor), nil

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"twindisk/internal/faultpoint"
 )
 
 // QEMU locks an image with shared open file description (OFD) locks on single bytes, in block/file-posix.c.
@@ -27,9 +25,6 @@ var (
 // lockAgainstQEMU takes the locks of an exclusive writer on fd, until it is closed. Like QEMU, it
 // locks before it tests, so of two processes that race, at most one succeeds.
 func lockAgainstQEMU(fd int) error {
-	if faultpoint.IsActive("skip-qemu-image-lock") {
-		return nil
-	}
 	for _, offset := range heldLockOffsets {
 		err := unix.FcntlFlock(uintptr(fd), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: offset, Len: 1})
 		if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES) {

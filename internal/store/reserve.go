@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
-
-	"twindisk/internal/faultpoint"
 )
 
 const (
@@ -131,7 +129,7 @@ func (r *reserve) retryWithSpace(contentSize int64, isGrowth bool, replace func(
 		minSize = r.replacementSize + r.stateSize
 	}
 	err := fullErr
-	for errors.Is(err, unix.ENOSPC) && r.size > minSize && !faultpoint.IsActive("skip-metadata-reserve") {
+	for errors.Is(err, unix.ENOSPC) && r.size > minSize {
 		size := max(minSize, r.size-contentSize-reserveSlack)
 		// A journaling file system reuses freed blocks only after a commit.
 		if releaseErr := errors.Join(r.file.Truncate(size), r.file.Sync()); releaseErr != nil {

@@ -3,8 +3,6 @@ package store
 import (
 	"sync/atomic"
 	"time"
-
-	"twindisk/internal/faultpoint"
 )
 
 // StallMeter tells a StallMonitor on another goroutine how long the oldest operation has been in flight,
@@ -82,7 +80,7 @@ func (m *StallMonitor) Measure(now time.Duration, meters []*StallMeter) (stall S
 		stall.IsBusy = stall.IsBusy || sample.isPending
 	}
 	// The factor allows for a queue that is not quite fair.
-	if 2*completedAge >= stall.OldestAge && !faultpoint.IsActive("slow-disk-counts-as-hung") {
+	if 2*completedAge >= stall.OldestAge {
 		m.progressAt = now
 	}
 	stall.Duration = min(stall.OldestAge, now-m.progressAt)

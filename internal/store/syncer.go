@@ -6,8 +6,6 @@ import (
 	"fmt"
 
 	"golang.org/x/sys/unix"
-
-	"twindisk/internal/faultpoint"
 )
 
 // syncer runs the syncs of one file, one at a time. Linux reports a write-back
@@ -46,7 +44,7 @@ func (s *syncer) noteChange(op *Op, err error) {
 	if op.isSyncingWrite() && errors.Is(err, unix.EIO) && (!s.isClean || s.running.head != nil) {
 		s.writeErr = err
 	}
-	s.isClean = s.isClean && faultpoint.IsActive("skip-sync-after-change")
+	s.isClean = false
 }
 
 func (s *syncer) startNext() {

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/block"
-	"twindisk/internal/faultpoint"
 )
 
 // This file executes Discard and WriteZeros. Their cost is unknown in advance: microseconds for a
@@ -61,7 +60,7 @@ func (d *descriptor) discard(op *Op) error {
 	}
 	// On a block device, both modes are a write-zeroes command, and only the first may unmap.
 	mode, isSupported := uint32(unix.FALLOC_FL_PUNCH_HOLE), true
-	if op.KeepAllocated && !faultpoint.IsActive("discard-releases-thick-volume") {
+	if op.KeepAllocated {
 		// Without that command, the kernel would write all the zeros.
 		mode, isSupported = unix.FALLOC_FL_ZERO_RANGE, d.medium != blockDevice || d.hasWriteZeroesCommand()
 	}
@@ -102,7 +101,7 @@ func (d *descriptor) overwriteNonZero(offset, length int64) error {
 	for end := offset + length; offset < end; offset += int64(len(buffer)) {
 		content := buffer[:min(int64(len(buffer)), end-offset)]
 		// A write may repair an unreadable sector.
-		isUnknown := d.read(content, offset) != nil || faultpoint.IsActive("discard-allocates-thin-device")
+		isUnknown := d.read(content, offset) != nil
 		isDirty := func(index int) bool {
 			return isUnknown || !bytes.Equal(content[index:min(index+block.Size, len(content))], d.zeros[:block.Size])
 		}

@@ -7,7 +7,6 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
 	"twindisk/internal/rangeset"
@@ -147,7 +146,7 @@ func (s *Scheduler) Repair(t *task.Task, spec admin.RepairSpec, operation admin.
 		if state.Connection == nil {
 			return spec.AcceptsLoss
 		}
-		return state.Connection.IsReady() && (state.IsInSync || !faultpoint.IsActive("repair-only-in-sync"))
+		return state.Connection.IsReady()
 	}, errNotConnected)
 	if err != nil {
 		return admin.ScanResult{}, err

@@ -10,7 +10,6 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/divergence"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/peer"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/scan"
@@ -76,9 +75,6 @@ func (c *comparer) compareOrReport(t *task.Task, job comparison) (failedBlockCou
 	}
 	if scanErr == nil {
 		return 0, nil
-	}
-	if faultpoint.IsActive("repeat-failing-verify-range") {
-		return 0, scanErr
 	}
 	var failedTime time.Duration
 	failures := c.bisectFailure(t, job, failure{job.spec.Blocks, scanErr}, &failedTime)
@@ -148,7 +144,7 @@ func (c *comparer) findInterruption(job comparison) error {
 		return c.lifetime.Err()
 	case job.spec.IsCancelled != nil && job.spec.IsCancelled():
 		return scan.ErrCancelled
-	case job.connection != nil && job.connection.Err() != nil && !faultpoint.IsActive("report-interrupted-scan"):
+	case job.connection != nil && job.connection.Err() != nil:
 		return job.connection.Err()
 	case job.connection == nil && state.Connection != nil:
 		return errPeerConnected
@@ -175,11 +171,11 @@ func (c *comparer) compareRange(t *task.Task, job comparison) error {
 	job.total.AddReports(reports)
 	job.total.ReadBytes.Add(statistics.ReadBytes.Load())
 	job.total.DeferredTime.Add(statistics.DeferredTime.Load())
-	if err != nil && !faultpoint.IsActive("resolve-after-failed-scan") {
+	if err != nil {
 		return err
 	}
 	job.total.CoveredBytes.Add(statistics.CoveredBytes.Load())
-	isComplete := !statistics.HasUnsynced.Load() || faultpoint.IsActive("resolve-unsynced-blocks")
+	isComplete := !statistics.HasUnsynced.Load()
 	if job.connection != nil && !job.spec.Job.DryRun && isComplete {
 		c.resolveGoodRanges(job, reports, startedAt)
 	}
@@ -237,7 +233,7 @@ func (c *comparer) scanUnlessStalled(t *task.Task, job comparison, statistics *s
 		}
 		switch {
 		case isDone:
-		case idleCount < stallCheckCount || faultpoint.IsActive("await-stalled-scan"):
+		case idleCount < stallCheckCount:
 			c.Tasks.After(interval, checkProgress)
 		default:
 			isAbandoned.Store(true)

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"time"
 
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/peer"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/replication"
@@ -63,8 +62,6 @@ func (r *rechecker) recheckIfDue(connection *peer.Connection, volume Volume, ran
 	if timing == nil || timing.connection != connection {
 		timing = &backoff{connection: connection, reportCount: reportCount}
 		r.backoffs[volume.ID] = timing
-	} else if faultpoint.IsActive("recheck-once-per-connection") {
-		return
 	}
 	if timing.isRechecking {
 		return

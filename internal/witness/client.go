@@ -15,7 +15,6 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/config"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/membership"
 	"twindisk/internal/pki"
 )
@@ -87,10 +86,7 @@ func (c *Client) Swap(expected membership.Snapshot, record membership.Record, le
 		stored = &current
 		c.latest.Store(nil)
 	}
-	var conditions []clientv3.Cmp
-	if !faultpoint.IsActive("swap-in-any-incarnation") {
-		conditions = append(conditions, clientv3.Compare(clientv3.Value(IncarnationKey), "=", expected.Incarnation))
-	}
+	conditions := []clientv3.Cmp{clientv3.Compare(clientv3.Value(IncarnationKey), "=", expected.Incarnation)}
 	for _, key := range []string{c.prefix + recordKey, c.prefix + leaseKey} {
 		if value := stored.values[key]; value != nil {
 			conditions = append(conditions, clientv3.Compare(clientv3.Value(key), "=", string(value)))

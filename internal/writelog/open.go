@@ -8,7 +8,6 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/eventloop"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/metadata"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
@@ -49,11 +48,7 @@ func Create(t *task.Task, storage Storage, layout Layout) (*Log, error) {
 	l.openPage(layout.Start.getPageIndex())
 	var err error
 	for _, f := range l.files {
-		length := l.getFileSize()
-		if faultpoint.IsActive("unallocated-log") {
-			length = slotCount * block.Size
-		}
-		f.committed, err = layout.Start, errors.Join(err, f.run(t, &store.Op{Kind: store.WriteZeros, Length: length}))
+		f.committed, err = layout.Start, errors.Join(err, f.run(t, &store.Op{Kind: store.WriteZeros, Length: l.getFileSize()}))
 	}
 	return l, err
 }
@@ -132,7 +127,7 @@ func (r *reader) findFreeSlot() int64 {
 		return p != nil && p.getIndex() >= r.file.log.layout.Start.getPageIndex() && comparePages(p, r.pages[p.getIndex()]) == 0
 	}
 	first, second := r.slots[0], r.slots[1]
-	if isNeeded(first) && (!isNeeded(second) || first.getIndex() < second.getIndex()) != faultpoint.IsActive("overwrite-committed-slot") {
+	if isNeeded(first) && (!isNeeded(second) || first.getIndex() < second.getIndex()) {
 		return 1
 	}
 	return 0
@@ -171,13 +166,11 @@ func Open(t *task.Task, storage Storage, layout Layout, minEnd Offset) (*Log, Re
 	}
 	recovered.HasTail, recovered.HasGap = tailEnd == end, max(layout.Start, minEnd, mirroredEnd) > end
 	// The group log that may have held later entries is lost.
-	if len(chain) > 0 && chain[len(chain)-1].getField(groupIDOffset) != l.groupID && !faultpoint.IsActive("ignore-lost-group") {
+	if len(chain) > 0 && chain[len(chain)-1].getField(groupIDOffset) != l.groupID {
 		recovered.HasGap = recovered.HasGap || !recovered.HasTail
 	}
 	// A torn commit or a backup may hold pages of a process that the chain does not show.
-	if !faultpoint.IsActive("open-count-ignores-group") {
-		l.openCount = storage.Group.openCount
-	}
+	l.openCount = storage.Group.openCount
 	isNotOlder := func(slot page) bool { return slot == nil || slot.getEnd() >= l.loadTailCommitted() }
 	recovered.IsRolledBack = recovered.HasTail && !slices.ContainsFunc(readers[0].slots, isNotOlder)
 	for _, r := range readers {
@@ -188,7 +181,7 @@ func Open(t *task.Task, storage Storage, layout Layout, minEnd Offset) (*Log, Re
 		for _, p := range r.pages {
 			l.openCount = max(l.openCount, p.getField(openCountOffset)+1)
 			recovered.End = max(recovered.End, p.getEnd())
-			recovered.HasGap = recovered.HasGap || Offset(p.getField(committedOffset)) > end && !faultpoint.IsActive("ignore-committed-offset")
+			recovered.HasGap = recovered.HasGap || Offset(p.getField(committedOffset)) > end
 		}
 	}
 	// A slot tells where its file ends, so without the tail an unreadable one can hide the last commit.
@@ -218,7 +211,7 @@ func Open(t *task.Task, storage Storage, layout Layout, minEnd Offset) (*Log, Re
 
 // readTail gives r copies of the tail's pages, and returns their end, or 0 if the tail was lost.
 func (l *Log) readTail(r *reader) (end Offset) {
-	if binary.LittleEndian.Uint64(getPage(l.tail, tailPageCount)) != l.layout.ID || faultpoint.IsActive("ignore-volatile-tail") {
+	if binary.LittleEndian.Uint64(getPage(l.tail, tailPageCount)) != l.layout.ID {
 		return 0
 	}
 	for index := range int64(tailPageCount) {
@@ -236,12 +229,12 @@ func (l *Log) followPages(t *task.Task, readers []*reader) (chain []page) {
 	var openCount int64
 	for index := l.layout.Start.getPageIndex(); ; index++ {
 		var newest page
-		for number, r := range readers {
-			if candidate := r.findPage(t, index); comparePages(candidate, newest) > 0 && (number != 1 || !faultpoint.IsActive("ignore-log-mirror")) {
+		for _, r := range readers {
+			if candidate := r.findPage(t, index); comparePages(candidate, newest) > 0 {
 				newest = candidate
 			}
 		}
-		if newest == nil || newest.getField(openCountOffset) < openCount && !faultpoint.IsActive("continue-page-of-earlier-process") {
+		if newest == nil || newest.getField(openCountOffset) < openCount {
 			return chain
 		}
 		if chain, openCount = append(chain, newest), newest.getField(openCountOffset); !newest.isClosed() {
@@ -277,7 +270,7 @@ func (r *reader) continueFile(t *task.Task, chain []page, end Offset) {
 		}
 		_ = f.run(t, &store.Op{Kind: store.Write, Offset: index * block.Size, Data: buffer})
 	}
-	if hasWritten && !faultpoint.IsActive("unsynced-log-repair") {
+	if hasWritten {
 		_ = f.run(t, &store.Op{Kind: store.Sync})
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 
 	"twindisk/internal/block"
-	"twindisk/internal/faultpoint"
 )
 
 // The offsets of a page's header fields.
@@ -62,7 +61,7 @@ func (p page) belongsTo(logID uint64) bool {
 }
 
 func (p page) isIntact(logID uint64) bool {
-	return p.belongsTo(logID) && (binary.LittleEndian.Uint32(p[crcOffset:]) == p.computeCRC() || faultpoint.IsActive("ignore-page-crc"))
+	return p.belongsTo(logID) && binary.LittleEndian.Uint32(p[crcOffset:]) == p.computeCRC()
 }
 
 // comparePages orders pages by age. nil is the oldest.

@@ -81,7 +81,5 @@ func (q *Queue) LogUsedRing() {
 
 // markUsedRing is separate so that LogUsedRing is inlined.
 func (q *Queue) markUsedRing() {
-	if !faultpoint.IsActive("no-dirty-log-for-used-ring") {
-		q.memory.DirtyLog.markRange(q.config.UsedLogAddress, uint64(len(q.used)))
-	}
+	q.memory.DirtyLog.markRange(q.config.UsedLogAddress, uint64(len(q.used)))
 }

@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/pki"
 	"twindisk/internal/witness"
 )
@@ -53,7 +52,7 @@ func (g *gate) interceptUnary(ctx context.Context, request any, info *grpc.Unary
 	response, err := handler(ctx, request)
 	if transaction, isTransaction := response.(*pb.TxnResponse); isTransaction && err == nil {
 		// The check follows the transaction, so no member with a backup for a disk had started before that.
-		if id, isRead := findIncarnationID(transaction); isRead && !g.incarnation.isValid(ctx, id) && !faultpoint.IsActive("serve-revoked-incarnation") {
+		if id, isRead := findIncarnationID(transaction); isRead && !g.incarnation.isValid(ctx, id) {
 			return nil, errNoIncarnation
 		}
 	}

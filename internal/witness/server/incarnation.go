@@ -13,7 +13,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"twindisk/internal/config"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/witness"
 )
 
@@ -118,7 +117,7 @@ func (n *incarnation) prepareStart(ctx context.Context) error {
 		case isHeld && deadline.IsZero():
 			deadline = time.Now().Add(inheritanceTimeout)
 		case isHeld && time.Now().Before(deadline):
-		case faultpoint.IsActive("start-without-revocation") || len(n.callOthers(revokePath, nil, nil))+1 >= n.quorum:
+		case len(n.callOthers(revokePath, nil, nil))+1 >= n.quorum:
 			return nil
 		}
 		if err := waitForRetry(ctx); err != nil {
@@ -132,13 +131,9 @@ func (n *incarnation) prepareStart(ctx context.Context) error {
 // every entry that this member has acknowledged, so its vote cannot elect a leader that lacks one.
 func (n *incarnation) tryInherit() bool {
 	generation, minCount := n.memory.getState().Generation, n.quorum
-	path := barrierPath
-	if faultpoint.IsActive("inherit-from-minority") {
-		path, minCount = readPath, 1
-	}
-	answers := n.callOthers(path, nil, nil)
+	answers := n.callOthers(barrierPath, nil, nil)
 	for _, answer := range answers {
-		if countHolders(answers, answer.ID) >= minCount && !faultpoint.IsActive("never-inherit-incarnation") {
+		if countHolders(answers, answer.ID) >= minCount {
 			return n.memory.adopt(answer.ID, generation)
 		}
 	}
@@ -184,9 +179,6 @@ func (n *incarnation) start(server *etcdserver.EtcdServer, kv clientv3.KV) (main
 		var id string
 		if len(response.Kvs) > 0 {
 			id = string(response.Kvs[0].Value)
-		}
-		if own := n.memory.getState(); id != "" && own.ID == "" && faultpoint.IsActive("keep-stored-incarnation") {
-			n.memory.adopt(id, own.Generation)
 		}
 		switch isValid := n.isValid(ctx, id); {
 		case isValid && n.memory.getState().ID != id:
