@@ -57,6 +57,8 @@ const (
 	ImageEmpty
 	// ImageMatches means that every block matches its checksum.
 	ImageMatches
+	// ImageStale means that only a few blocks differ, all of which the volume has written.
+	ImageStale
 	ImageDiffers
 )
 
@@ -70,7 +72,7 @@ type Volume interface {
 	OpenReplica(t *task.Task, size int64) error
 	// IsOffline reports that the image could not be opened, and that the node runs without it.
 	IsOffline() bool
-	// CompareImage follows OpenReplica, and reads the image up to its first mismatch. It stores its position in doneBytes.
+	// CompareImage follows OpenReplica, and reads the image until it is known to differ. It stores its position in doneBytes.
 	CompareImage(t *task.Task, doneBytes *atomic.Int64) ImageMatch
 	// CompareNewestWrites follows OpenReplica, and says whether the image holds most of the volume's newest writes.
 	CompareNewestWrites(t *task.Task) ImageMatch

@@ -200,7 +200,7 @@ func (c *Catalog) decideOpen(t *task.Task, k imageCheck, volume *openedVolume, i
 	case k.isSoleReplica: // No peer could fill the image.
 	case k.isBlank:
 		return true, nil
-	case k.replacesFileInPlace() && volume.CompareNewestWrites(t) == ImageMatches: // It is a backup of the image.
+	case match == ImageStale && k.replacesFileInPlace() && volume.CompareNewestWrites(t) == ImageMatches: // It is a backup of the image.
 		return true, nil
 	}
 	return false, k.getRefusal()

@@ -47,6 +47,7 @@ var (
 	replicaContents = map[catalog.Content]replica.Content{catalog.Zeroed: replica.Zeroed, catalog.Unverified: replica.Unverified, catalog.Outdated: replica.NeedsResync}
 	imageMatches    = map[replica.ImageMatch]catalog.ImageMatch{
 		replica.ImageUnproven: catalog.ImageUnproven, replica.ImageMatches: catalog.ImageMatches, replica.ImageDiffers: catalog.ImageDiffers,
+		replica.ImageStale: catalog.ImageStale,
 		replica.ImageEmpty: catalog.ImageEmpty,
 	}
 )

@@ -9,6 +9,7 @@ import (
 	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
+	"twindisk/internal/writelog"
 	"twindisk/test/simulation/world"
 )
 
@@ -78,7 +79,7 @@ func TestComparisonReadsEveryBlock(t *testing.T) {
 		expected ImageMatch
 	}{
 		"copy":             {func(*world.Disk) {}, ImageMatches},
-		"blank":            {func(disk *world.Disk) { disk.ZeroFile(testPaths.Image) }, ImageDiffers},
+		"blank":            {func(disk *world.Disk) { disk.ZeroFile(testPaths.Image) }, ImageStale},
 		"data in a hole":   {func(disk *world.Disk) { disk.SetBlock(testPaths.Image, farIndex, []byte{1}) }, ImageDiffers},
 		"unreadable block": {func(disk *world.Disk) { disk.MarkUnreadable(testPaths.Image, 2) }, ImageUnproven},
 	} {
@@ -92,6 +93,20 @@ func TestComparisonReadsEveryBlock(t *testing.T) {
 	f := newFixture(t)
 	f.load(0)
 	require.Equal(t, ImageEmpty, f.compareImage())
+}
+
+func TestImageThatDiffersInManyWrittenBlocksIsNotStale(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess(func(t *task.Task) (err error) {
+		for first := int64(0); first <= maxStaleCount && err == nil; first += writelog.MaxSumCount {
+			err = f.applyWrite(t, rangeset.Range{First: first, Count: writelog.MaxSumCount}, 1, 0)
+		}
+		return err
+	})
+	f.requireSuccess(f.applyCheckpoint)
+	f.disk.ZeroFile(testPaths.Image)
+	f.load(0)
+	require.Equal(t, ImageDiffers, f.compareImage())
 }
 
 func TestUnreadableImageAfterKillDuringLargeSyncLetsReplicaStart(t *testing.T) {

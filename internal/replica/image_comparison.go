@@ -27,8 +27,13 @@ const (
 	ImageEmpty
 	// ImageMatches means that every block matches its checksum or a record.
 	ImageMatches
+	// ImageStale means that at most maxStaleCount blocks differ, all of which the volume has written.
+	ImageStale
 	ImageDiffers
 )
+
+// maxStaleCount is 16 MiB, so the quarantine can keep every block that a resync of a stale image overwrites.
+const maxStaleCount = 16 << 20 / block.Size
 
 var errImageDiffers = errors.New("a block matches no checksum")
 
@@ -38,10 +43,11 @@ type imageComparison struct {
 	// recorded holds the blocks that have records, whose checksums may not be in the table yet.
 	recorded                     *rangeset.Set
 	hasMatchingData, hasUnproven bool
+	staleCount                   int
 	freeBuffers                  [][]byte
 }
 
-// CompareImage follows Load, and reads an image of full size up to its first mismatch. It writes nothing,
+// CompareImage follows Load, and reads an image of full size until it is known to differ. It writes nothing,
 // and stores its position in doneBytes.
 func (r *Replica) CompareImage(t *task.Task, doneBytes *atomic.Int64) ImageMatch {
 	if r.loaded.loss != nil {
@@ -52,6 +58,10 @@ func (r *Replica) CompareImage(t *task.Task, doneBytes *atomic.Int64) ImageMatch
 	switch {
 	case errors.Is(err, errImageDiffers):
 		return ImageDiffers
+	case c.staleCount > 0 && (err != nil || c.hasUnproven):
+		return ImageDiffers
+	case c.staleCount > 0:
+		return ImageStale
 	case err != nil || c.hasUnproven:
 		return ImageUnproven
 	case c.hasMatchingData:
@@ -99,8 +109,11 @@ func (c *imageComparison) compareChunk(t *task.Task, chunk rangeset.Range) error
 			c.hasMatchingData = c.hasMatchingData || found.Actual != checksum.Zero
 		case found.Stored == checksum.Unknown:
 			c.hasUnproven = c.hasUnproven || found.Actual != checksum.Zero
-		case !found.Sets.Has(blockset.Rejected): // A rejected block is known not to match.
+		case found.Sets.Has(blockset.Rejected): // It is known not to match.
+		case found.Stored == checksum.Zero || c.staleCount == maxStaleCount:
 			return errImageDiffers
+		default:
+			c.staleCount++
 		}
 	}
 	return nil
@@ -108,7 +121,7 @@ func (c *imageComparison) compareChunk(t *task.Task, chunk rangeset.Range) error
 
 // isKnownContent reports that the block at index matches its checksum, or that of a logged write.
 func (c *imageComparison) isKnownContent(index int64, found recovery.Copy) bool {
-	if found.Actual == found.Stored || slices.ContainsFunc(found.Versions, func(v recovery.Version) bool { return v.Sum == found.Actual }) {
+	if found.Knows(found.Actual) {
 		return true
 	}
 	state := &c.replica.state
@@ -125,17 +138,14 @@ func (r *Replica) CompareNewestWrites(t *task.Task) ImageMatch {
 		return ImageUnproven
 	}
 	var dataCount, heldCount int
-	_ = task.ForEach(t, r.ListNewestWrites(), readParallelism, func(t *task.Task, index int64) error {
-		found := r.examineBlocks(t, rangeset.Range{First: index, Count: 1})[0]
-		if found.IsUnreadable || found.Stored == checksum.Zero || found.Stored == checksum.Unknown {
-			return nil // Any image may hold zeros.
+	for _, found := range r.examineNewestWrites(t) {
+		if found.Stored != checksum.Zero && found.Stored != checksum.Unknown { // Any image may hold zeros.
+			dataCount++
+			if found.Actual == found.Stored {
+				heldCount++
+			}
 		}
-		dataCount++
-		if found.Actual == found.Stored {
-			heldCount++
-		}
-		return nil
-	})
+	}
 	switch {
 	case dataCount == 0:
 		return ImageUnproven
@@ -143,4 +153,16 @@ func (r *Replica) CompareNewestWrites(t *task.Task) ImageMatch {
 		return ImageMatches
 	}
 	return ImageDiffers
+}
+
+// examineNewestWrites returns the readable copies of the first blocks of the newest writes.
+func (r *Replica) examineNewestWrites(t *task.Task) (copies []recovery.Copy) {
+	_ = task.ForEach(t, r.ListNewestWrites(), readParallelism, func(t *task.Task, index int64) error {
+		found := r.examineBlocks(t, rangeset.Range{First: index, Count: 1})[0]
+		if !found.IsUnreadable {
+			copies = append(copies, found)
+		}
+		return nil
+	})
+	return copies
 }

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"slices"
+
 	"twindisk/internal/blockset"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
 )
@@ -72,25 +75,14 @@ func (r *Replica) joinMarkedRegions(t *task.Task, peer *Summary) error {
 	} else if r.state.HasLostRecords {
 		r.state.sets.AddSet(blockset.Unresolved, peerBlocks)
 		// A second attempt must not lower the count, since the first may have repaired those blocks.
-		r.state.MismatchCount = max(r.state.MismatchCount, r.countNewestMismatches(t))
+		mismatches := slices.DeleteFunc(r.examineNewestWrites(t), func(found recovery.Copy) bool { return found.Knows(found.Actual) })
+		r.state.MismatchCount = max(r.state.MismatchCount, len(mismatches))
 		return r.StoreSnapshot(t)
 	}
 	if r.CollectMarked().Count() == blockCount {
 		return nil
 	}
 	return r.StoreSnapshot(t)
-}
-
-// countNewestMismatches returns the number of the newest synced writes whose blocks match no checksum.
-func (r *Replica) countNewestMismatches(t *task.Task) (count int) {
-	_ = task.ForEach(t, r.ListNewestWrites(), newestWriteCount, func(t *task.Task, index int64) error {
-		found := r.examineBlocks(t, rangeset.Range{First: index, Count: 1})[0]
-		if !found.IsUnreadable && !found.Knows(found.Actual) {
-			count++
-		}
-		return nil
-	})
-	return count
 }
 
 func (r *Replica) markOutdated() {
