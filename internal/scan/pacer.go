@@ -120,7 +120,7 @@ func (p *Pacer) Release(grant Grant) {
 func (p *Pacer) Tick(scheduler *task.Scheduler) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.load > 0 && scheduler.Now() > p.progressAt+stallTimeout+2*p.control.limit {
+	if p.load > 0 && scheduler.Now() > p.progressAt+stallTimeout+2*p.control.tail.limit {
 		p.load = 0
 		p.generation++
 	}

@@ -9,10 +9,11 @@ import (
 
 // journal/resync.md has the measurements behind these values.
 const (
-	// The window grows while the guests' p99 is below growthRatio times their usual one without scans, and shrinks above limitRatio.
+	// The window grows while the guests' median and p99 are below growthRatio times their usual
+	// values without scans, and shrinks once either is above limitRatio.
 	growthRatio, limitRatio = 1.2, 1.35
 	// The nth change in one direction is by n times stepShare, up to maxStreak. If even the guests' median is above the
-	// limit, the window is divided by overloadDivisor.
+	// limit of their p99, the window is divided by overloadDivisor.
 	stepShare, maxStreak, overloadDivisor = 0.08, 5, 4
 	// minWindow lets scans run for an eighth of the time under any load, so guests cannot keep one from finishing.
 	minWindow, maxWindow = 1.0 / 8, 128
@@ -21,7 +22,7 @@ const (
 	// disk it lasts for twice the guests' p99.
 	sampleRequestCount                                         = 500
 	minSampleDuration, sparseSampleDuration, maxSampleDuration = 20 * time.Millisecond, 200 * time.Millisecond, time.Second
-	// Scans pause for one of pausePeriod samples. The last baselineCount samples without scans set the limit.
+	// Scans pause for one of pausePeriod samples. The last baselineCount samples without scans are the baseline.
 	pausePeriod, baselineCount = 8, 9
 )
 
@@ -37,9 +38,8 @@ type windowControl struct {
 	sample sample
 	// scanSampleCount counts the samples since the last one without scans.
 	scanSampleCount int
-	// baselines holds the p99 of the latest such samples, usual their median, and limit the highest one that scans may cause.
-	baselines    []time.Duration
-	usual, limit time.Duration
+	// The median shows queueing even where stalls of the host hide it in the p99.
+	median, tail baseline
 }
 
 // sample is the guests' requests in one interval.
@@ -52,7 +52,7 @@ type sample struct {
 
 func (c *windowControl) isSampleComplete(now time.Duration) bool {
 	elapsed := now - c.sample.startedAt
-	if elapsed < min(max(minSampleDuration, 2*c.limit), maxSampleDuration) {
+	if elapsed < min(max(minSampleDuration, 2*c.tail.limit), maxSampleDuration) {
 		return false
 	}
 	return c.sample.Count >= sampleRequestCount || elapsed >= sparseSampleDuration && (c.sample.Count > 0 || c.isPaused)
@@ -65,36 +65,43 @@ func (c *windowControl) finishSample(now time.Duration) {
 		c.adjustWindow()
 	} else {
 		c.scanSampleCount = 0
-		c.updateLimit()
+		if c.sample.Count > 0 {
+			c.median.add(c.sample.GetQuantile(0.5))
+			c.tail.add(c.sample.GetQuantile(0.99))
+		}
 	}
 	c.isPaused, c.sample = c.scanSampleCount >= pausePeriod-1, sample{startedAt: now}
 }
 
-func (c *windowControl) updateLimit() {
-	if c.sample.Count == 0 {
-		return
-	}
-	if len(c.baselines) == baselineCount {
-		c.baselines = slices.Delete(c.baselines, 0, 1)
-	}
-	c.baselines = append(c.baselines, c.sample.GetQuantile(0.99))
-	// Where the p99 varies by itself, a limit within its usual range would blame the scans for that.
-	sorted, last := slices.Sorted(slices.Values(c.baselines)), len(c.baselines)-1
-	c.usual = sorted[last/2]
-	c.limit = max(time.Duration(limitRatio*float64(c.usual)), sorted[last*7/8])
-}
-
 func (c *windowControl) adjustWindow() {
-	switch p99 := c.sample.GetQuantile(0.99); {
-	case c.sample.GetQuantile(0.5) > c.limit:
+	median, p99 := c.sample.GetQuantile(0.5), c.sample.GetQuantile(0.99)
+	switch {
+	case median > c.tail.limit:
 		c.window, c.streak = c.window/overloadDivisor, 0
 	// A sample says nothing about a window that the scans have not filled.
-	case p99 > c.limit || !c.sample.wasLimited && c.window > 1:
+	case median > c.median.limit || p99 > c.tail.limit || !c.sample.wasLimited && c.window > 1:
 		c.streak = max(min(c.streak, 0)-1, -maxStreak)
 		c.window /= 1 - stepShare*float64(c.streak)
-	case float64(p99) <= growthRatio*float64(c.usual):
+	case median <= c.median.growthLimit && p99 <= c.tail.growthLimit:
 		c.streak = min(max(c.streak, 0)+1, maxStreak)
 		c.window *= 1 + stepShare*float64(c.streak)
 	}
 	c.window = min(max(c.window, minWindow), maxWindow)
+}
+
+// baseline is what the latest samples without scans say about one quantile of the guests' latency.
+type baseline struct {
+	values             []time.Duration
+	growthLimit, limit time.Duration
+}
+
+func (b *baseline) add(value time.Duration) {
+	if len(b.values) == baselineCount {
+		b.values = slices.Delete(b.values, 0, 1)
+	}
+	b.values = append(b.values, value)
+	sorted, last := slices.Sorted(slices.Values(b.values)), len(b.values)-1
+	usual := float64(sorted[last/2])
+	// Where the latency varies by itself, a limit within its usual range would blame the scans for that.
+	b.growthLimit, b.limit = time.Duration(growthRatio*usual), max(time.Duration(limitRatio*usual), sorted[last*7/8])
 }
