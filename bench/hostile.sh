@@ -1,0 +1,81 @@
+#!/usr/bin/env bash
+# Runs each hostile guest in turn beside 39 guests of `peak-4k`, and prints one line of JSON for each: the quiet guests' write
+# p99 before and beside it, and whether the pair stayed connected. It exits with 1 after an exclusion or a failover.
+#
+# Usage: hostile.sh [GUEST_FLAG...]
+#   The flags apply to the quiet guests. SECONDS is the length of each phase, and BEHAVIORS selects the hostile guests.
+#   DISK_IOPS limits the reads and the writes of each node's disk. It needs STORAGE=loop, and the blkio controller of cgroup v1.
+set -euo pipefail
+shopt -s inherit_errexit
+export VOLUMES=39
+# shellcheck source=bench/common.sh
+source "$(dirname -- "$0")/common.sh"
+
+readonly HOSTILE_SIZE=4GiB LIMIT_PREFIX=/sys/fs/cgroup/blkio/blkio.throttle
+guest_flags=("$@") quiet_pid='' hostile_pid=''
+
+# limit_disks IOPS applies to both disks. 0 removes the limit.
+limit_disks() {
+  local device
+  [[ -n ${DISK_IOPS:-} ]] || return 0
+  for device in "${loop_devices[@]}"; do
+    echo "$(<"/sys/block/${device#/dev/}/dev") $1" | tee "$LIMIT_PREFIX".{read,write}_iops_device >/dev/null
+  done
+}
+
+clean_up() {
+  set +e
+  kill -KILL "$quiet_pid" "$hostile_pid" 2>/dev/null
+  limit_disks 0
+  stop_system
+}
+trap clean_up EXIT
+
+# run_hostile_guest BEHAVIOR replaces its shell.
+run_hostile_guest() {
+  local node_directory=$run_directory/pair0/a
+  local load=("$GUEST_PROGRAM" --socket "$node_directory/vhost/hostile.sock" --volumes 1 --profile saturate --touched 256MiB
+    --duration 1h --warmup 0s --stall-timeout 1h --any-initial-data --threads 1 --wait sleep --quiet)
+  case $1 in
+    large-writes) exec "${load[@]}" --block-size 256KiB --depth 32 ;;
+    deep-queue) exec "${load[@]}" --depth 10000 --queues 16 --queue-size 1024 ;;
+    *) exec "$BENCH_DIRECTORY/hostile_client.py" "$node_directory/nbd.sock" hostile "$1" ;;
+  esac
+}
+
+get_connection_state() { get_status a '[.role, .state, .term, .counters.reconnects] | tojson'; }
+is_hostile_volume_idle() {
+  "$BIN_DIRECTORY/twindisk" top --json --config "$run_directory/pair0/a/node.toml" |
+    jq --exit-status '.volumes[] | select(.name == "hostile") | .in_flight == 0'
+}
+
+# measure_behavior BEHAVIOR
+measure_behavior() {
+  local state_before state_after
+  state_before=$(get_connection_state)
+  : >"$run_directory/progress.log"
+  set_load_command peak-4k vhost-user --json --touched 256MiB --warmup 1s --duration 1h --read-back=false --stall-timeout 10m "${guest_flags[@]}"
+  "${load_command[@]}" --prefill=false >"$run_directory/result.json" 2>"$run_directory/progress.log" &
+  quiet_pid=$!
+  wait_until is_measuring "$run_directory/progress.log"
+  sleep "$MEASURED_SECONDS"
+  kill -USR2 "$quiet_pid"
+  run_hostile_guest "$1" >&2 &
+  hostile_pid=$!
+  sleep "$MEASURED_SECONDS"
+  kill -USR1 "$quiet_pid"
+  kill -KILL "$hostile_pid"
+  wait "$quiet_pid"
+  TIMEOUT_SECONDS=600 wait_until is_hostile_volume_idle
+  state_after=$(get_connection_state)
+  jq --compact-output --arg behavior "$1" --argjson is_connected "$([[ $state_after == "$state_before" ]] && echo true || echo false)" \
+    '.segments | map(.write.p99_us) as [$alone, $beside] | {$behavior, $is_connected, $alone, $beside, ratio: ($beside / $alone)}' \
+    "$run_directory/result.json"
+  [[ $state_after == "$state_before" ]] || { echo "the pair went from $state_before to $state_after" >&2 && exit 1; }
+}
+
+start_system twindisk "${STORAGE:-tmpfs}"
+"$BIN_DIRECTORY/twindisk" volume create hostile --size "$HOSTILE_SIZE" --sparse --config "$run_directory/pair0/a/node.toml" >&2
+run_load peak-4k vhost-user --touched 256MiB --warmup 0s --duration 1s --quiet >&2
+limit_disks "${DISK_IOPS:-0}"
+for behavior in ${BEHAVIORS:-large-writes flushes trims zeroings deep-queue unread-replies}; do measure_behavior "$behavior"; done
