@@ -46,7 +46,7 @@ run_hostile_guest() {
 get_connection_state() { get_status a '[.role, .state, .term, .counters.reconnects] | tojson'; }
 is_hostile_volume_idle() {
   "$BIN_DIRECTORY/twindisk" top --json --config "$run_directory/pair0/a/node.toml" |
-    jq --exit-status '.volumes[] | select(.name == "hostile") | .in_flight == 0'
+    jq --exit-status '.volumes[] | select(.name == "hostile") | .in_flight_count == 0'
 }
 
 # measure_behavior BEHAVIOR

@@ -19,6 +19,8 @@ const (
 	// After stallTimeout without progress, the chunks in flight count as hung, and no longer delay those of other scans.
 	// It also bounds the gap after a chunk.
 	stallTimeout = time.Second
+	// initialWindow applies until the first chunks have shown what their minimum rate needs.
+	initialWindow = 1.0 / 8
 )
 
 // Pacer admits the chunks of all scans of one node, in the order of their arrival. It is safe for concurrent use.
@@ -61,7 +63,7 @@ func (w *waiter) wake() { w.scheduler.Post(w.woken.Notify) }
 
 // NewPacer returns a pacer that is the only reader of guests.
 func NewPacer(guests *latency.Meter) *Pacer {
-	return &Pacer{guests: guests, control: windowControl{window: minWindow, isPaused: true}, idleWindow: minIdleWindow, activeAt: -idleTimeout}
+	return &Pacer{guests: guests, control: windowControl{window: initialWindow, isPaused: true}, idleWindow: minIdleWindow, activeAt: -idleTimeout}
 }
 
 // getWeight returns the number of chunks for which work on sizeBytes counts.
@@ -92,8 +94,9 @@ func (p *Pacer) endWait(w *waiter, givesUp bool) bool {
 	return givesUp || w.isGranted
 }
 
-// Release follows the work that grant has permitted, on the same scheduler.
-func (p *Pacer) Release(grant Grant) {
+// Release follows the work that grant has permitted, on the same scheduler. At the
+// scan's minimum rate, that work and the gap after it would last for maxInterval.
+func (p *Pacer) Release(grant Grant, maxInterval time.Duration) {
 	if grant.scheduler == nil {
 		return
 	}
@@ -105,9 +108,10 @@ func (p *Pacer) Release(grant Grant) {
 	now := grant.scheduler.Now()
 	duration := now - grant.startedAt
 	p.load, p.progressAt, p.settledAt = p.load-grant.weight, now, now+min(duration, stallTimeout)
+	p.control.noteChunk(grant.weight * float64(duration) / float64(maxInterval))
 	switch {
 	case !p.isIdle(now):
-		p.gapEnd = now + min(time.Duration(float64(duration)*(grant.weight/p.control.window-1)), stallTimeout)
+		p.gapEnd = now + min(time.Duration(float64(duration)*(grant.weight/p.control.getWindow()-1)), stallTimeout)
 	case duration <= maxIdleChunkDuration:
 		p.idleWindow = min(p.idleWindow+grant.weight, maxWindow)
 	default:
@@ -120,7 +124,7 @@ func (p *Pacer) Release(grant Grant) {
 func (p *Pacer) Tick(scheduler *task.Scheduler) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.load > 0 && scheduler.Now() > p.progressAt+stallTimeout+2*p.control.tail.limit {
+	if p.load > 0 && scheduler.Now() > p.progressAt+stallTimeout+2*p.control.withoutScans.p99.typical {
 		p.load = 0
 		p.generation++
 	}
@@ -159,7 +163,7 @@ func (p *Pacer) measureGuests(now time.Duration) {
 func (p *Pacer) dispatch(scheduler *task.Scheduler, caller *waiter) {
 	now := scheduler.Now()
 	p.measureGuests(now)
-	isIdle, window := p.isIdle(now), p.control.window
+	isIdle, window := p.isIdle(now), p.control.getWindow()
 	if isIdle {
 		window = p.idleWindow
 	}

@@ -66,7 +66,7 @@ func (d *pacedDisk) startScan(chunkTime time.Duration) {
 			grant := d.pacer.Acquire(t, d.scheduler, block.MaxChunkSize, func() bool { return false })
 			d.scheduler.After(d.submit(chunkTime), func() {
 				d.chunkCount++
-				d.pacer.Release(grant)
+				d.pacer.Release(grant, toDuration(block.MaxChunkSize, minResyncRate))
 			})
 		}
 	})
@@ -103,19 +103,55 @@ func TestScanYieldsOnSlowDisk(t *testing.T) {
 		d.startScan(requestTime)
 		beside, chunkCount := d.measure(duration)
 		require.Less(t, getP99(beside), getP99(normal)*3/2)
-		require.Greater(t, time.Duration(chunkCount)*requestTime, duration/16)
+		require.Greater(t, time.Duration(chunkCount)*requestTime, duration/5)
 	}
 }
 
-func TestGuestsCannotStopScan(t *testing.T) {
-	const chunkTime, duration = 10 * time.Millisecond, 10 * time.Second
-	d := newPacedDisk(t, 1, 1)
-	d.startGuests(5000, 20*time.Microsecond) // Each chunk makes their p99 a hundred times as long.
-	d.startScan(chunkTime)
-	_, chunkCount := d.measure(duration)
-	share := float64(time.Duration(chunkCount)*chunkTime) / float64(duration)
-	require.Greater(t, share, 0.8*minWindow)
-	require.Less(t, share, 2*minWindow)
+func TestScanThatSlowsGuestsKeepsOnlyItsMinimum(t *testing.T) {
+	const duration = 10 * time.Second
+	for chunkTime, expectedCount := range map[time.Duration]float64{
+		300 * time.Microsecond: minResyncRate * duration.Seconds() / block.MaxChunkSize,
+		10 * time.Millisecond:  minShare * float64(duration/(10*time.Millisecond)),
+	} {
+		d := newPacedDisk(t, 1, 1)
+		d.startGuests(5000, 20*time.Microsecond)
+		d.startScan(chunkTime)
+		_, chunkCount := d.measure(duration)
+		require.InEpsilon(t, expectedCount, chunkCount, 0.25, "chunks of %v", chunkTime)
+	}
+}
+
+// The guests use 90% of the disk, and their own backlog hides what a scan adds to their latency.
+func TestScanLetsGuestsWorkOffBacklog(t *testing.T) {
+	const channelCount = 4
+	d := newPacedDisk(t, 1, channelCount)
+	d.startGuests(18_000, 200*time.Microsecond)
+	for range channelCount {
+		d.submit(200 * time.Millisecond)
+	}
+	d.startScan(200 * time.Microsecond)
+	d.RunFor(5 * time.Second)
+	latencies, _ := d.measure(time.Second)
+	require.Less(t, getP99(latencies), 10*time.Millisecond)
+}
+
+func TestLatencyWithAnotherCauseDoesNotSlowScan(t *testing.T) {
+	const duration, chunkTime = time.Minute, 20 * time.Millisecond
+	for seed := range uint64(5) {
+		d := newPacedDisk(t, seed, 4)
+		d.start(func(t *task.Task) {
+			for {
+				scale := time.Millisecond << d.Random.IntN(4)
+				for range 50 {
+					d.meter.Record(time.Duration(d.Random.ExpFloat64() * float64(scale)))
+					t.Sleep(2 * time.Millisecond)
+				}
+			}
+		})
+		d.startScan(chunkTime)
+		_, chunkCount := d.measure(duration)
+		require.Greater(t, time.Duration(chunkCount)*chunkTime, duration, "seed %d", seed)
+	}
 }
 
 func TestScanFillsIdleDiskWithBoundedQueue(t *testing.T) {

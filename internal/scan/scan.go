@@ -3,6 +3,7 @@
 package scan
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -11,28 +12,20 @@ import (
 	"time"
 
 	"twindisk/internal/block"
-	"twindisk/internal/bufferpool"
 	"twindisk/internal/divergence"
 	"twindisk/internal/rangeset"
-	"twindisk/internal/replica"
 	"twindisk/internal/replication"
 	"twindisk/internal/task"
-	"twindisk/internal/wire"
 )
 
 const (
 	// mapBlocks bounds the range of one search for data.
 	mapBlocks = 32 << 30 / block.Size
-	// Selected blocks are searched for holes if they form a run of longRunBlocks, or as many lie within densitySpan.
-	longRunBlocks, densitySpan = 256, 1024
-	// maxGapBlocks bounds the unselected blocks that a chunk reads between two selected ones, to save a request.
-	maxGapBlocks = 8
+	// However it affects the guests, a resync tries to keep minResyncRate bytes per second, because the pair cannot
+	// fail over until its end. Another scan keeps minRate, or minRateShare of a rate of its own.
+	minResyncRate, minRate, minRateShare = 64e6, 20e6, 0.25
 	// maxScanWeight bounds the chunks that one scan has in flight. With it, continuous verify keeps its pace on a disk that guests saturate.
 	maxScanWeight = 64
-	// A scan with a rate reads at least once in maxReadInterval, unless that makes its chunks smaller than a request.
-	maxReadInterval = 20 * time.Millisecond
-	// After a screen that has spared no chunk a second read, unscreenedChunkCount chunks skip it.
-	unscreenedChunkCount = 64
 )
 
 // ErrCancelled ends a scan whose Spec.IsCancelled returned true.
@@ -98,10 +91,6 @@ func (s *Statistics) AddReports(reports []divergence.Report) {
 	}
 }
 
-type chunkBuffer [block.MaxChunkSize]byte
-
-var buffers = sync.Pool{New: func() any { return (*chunkBuffer)(bufferpool.AllocateAligned(block.MaxChunkSize)) }}
-
 type scanner struct {
 	Spec
 	volume     *replication.Volume
@@ -134,9 +123,9 @@ func Run(t *task.Task, volume *replication.Volume, spec Spec, statistics *Statis
 	var err error
 	switch spec.Selection {
 	case UnsyncedBlocks:
-		err = s.scanRuns(t, volume.GetUnsynced)
+		err = s.scanSelected(t, volume.GetUnsynced)
 	case DeferredBlocks:
-		err = s.scanRuns(t, volume.GetDeferred)
+		err = s.scanSelected(t, volume.GetDeferred)
 	default:
 		err = s.scanData(t, s.Blocks)
 	}
@@ -164,49 +153,6 @@ func (s *scanner) repairTruncation(t *task.Task, truncation divergence.Report) e
 	return err
 }
 
-// scanRuns scans the blocks of a set that changes meanwhile.
-func (s *scanner) scanRuns(t *task.Task, getSelected func() *rangeset.Set) (err error) {
-	for position := s.Blocks.First; err == nil; {
-		selected := getSelected()
-		run := selected.FindRun(position, mapBlocks).Intersect(s.Blocks)
-		if run.Count == 0 {
-			return nil
-		}
-		if run.Count < longRunBlocks {
-			run = findDenseRange(selected, run.First).Intersect(s.Blocks)
-		}
-		if run.Count > 0 {
-			err = s.scanData(t, run)
-		} else {
-			run = gatherChunk(selected, run.First, wire.MaxBlockCount).Intersect(s.Blocks)
-			err = s.startChunk(t, run)
-		}
-		position = run.End()
-	}
-	return err
-}
-
-// findDenseRange returns the spans from first in each of which so many blocks are selected that chunks would read nearly all.
-func findDenseRange(selected *rangeset.Set, first int64) rangeset.Range {
-	dense := rangeset.Range{First: first}
-	for dense.Count < mapBlocks && selected.CountRange(rangeset.Range{First: dense.End(), Count: densitySpan}) >= longRunBlocks {
-		dense.Count += densitySpan
-	}
-	return dense
-}
-
-// gatherChunk returns the range from first, which is selected, to the last selected block that one read of up to maxCount blocks is worth including.
-func gatherChunk(selected *rangeset.Set, first, maxCount int64) rangeset.Range {
-	bounds, end := rangeset.Range{First: first, Count: maxCount}, first
-	for run := range selected.Runs(bounds) {
-		if run.First > end+maxGapBlocks {
-			break
-		}
-		end = run.End()
-	}
-	return rangeset.Between(first, end)
-}
-
 func (s *scanner) scanData(t *task.Task, blocks rangeset.Range) error {
 	for position := blocks.First; position < blocks.End(); {
 		if s.IsCancelled() {
@@ -214,7 +160,7 @@ func (s *scanner) scanData(t *task.Task, blocks rangeset.Range) error {
 		}
 		grant := s.acquireGrant(t, 0, s.getDueTime(position))
 		layout, err := s.volume.MapData(t, rangeset.Range{First: position, Count: min(blocks.End()-position, mapBlocks)}, s.Job.LocalOnly)
-		s.Pacer.Release(grant)
+		s.Pacer.Release(grant, s.getMaxInterval(block.MaxChunkSize))
 		if err != nil {
 			return err
 		}
@@ -238,12 +184,17 @@ func (s *scanner) scanData(t *task.Task, blocks rangeset.Range) error {
 	return nil
 }
 
-// startChunk reconciles chunk in the background, once it is due and there is room.
+// startChunk compares chunk in the background, once it is due and there is room.
 func (s *scanner) startChunk(t *task.Task, chunk rangeset.Range) error {
 	sizeBytes, dueAt := chunk.Count*block.Size, s.getDueTime(chunk.First)
 	if s.ReadRate > 0 {
 		s.nextDueAt += toDuration(max(sizeBytes, block.MaxChunkSize), s.ReadRate)
 	}
+	return s.startWork(t, s.awaitTurn(t, sizeBytes, dueAt), sizeBytes, func(t *task.Task) error { return s.compare(t, chunk) })
+}
+
+// awaitTurn returns once work on sizeBytes may start.
+func (s *scanner) awaitTurn(t *task.Task, sizeBytes int64, dueAt time.Duration) Grant {
 	if delay := dueAt - s.volume.Now(); delay > 0 {
 		t.Sleep(delay)
 	}
@@ -251,20 +202,24 @@ func (s *scanner) startChunk(t *task.Task, chunk rangeset.Range) error {
 	t.WaitUntil(&s.finished, func() bool {
 		return s.weight == 0 || s.weight < maxScanWeight && s.volume.Now() < s.progressAt+stallTimeout
 	})
-	grant := s.acquireGrant(t, sizeBytes, dueAt)
+	return s.acquireGrant(t, sizeBytes, dueAt)
+}
+
+// startWork runs work in the background, unless earlier work has failed, and then releases grant.
+func (s *scanner) startWork(t *task.Task, grant Grant, sizeBytes int64, work func(t *task.Task) error) error {
 	isStarted := s.chunks.Go(t, math.MaxInt, func(t *task.Task) error {
 		if s.weight == 0 {
 			s.progressAt = s.volume.Now()
 		}
 		s.weight += getWeight(sizeBytes)
-		err := s.compare(t, chunk)
-		s.Pacer.Release(grant)
+		err := work(t)
+		s.Pacer.Release(grant, s.getMaxInterval(sizeBytes))
 		s.weight, s.progressAt = s.weight-getWeight(sizeBytes), s.volume.Now()
 		s.finished.Notify()
 		return err
 	})
 	if !isStarted {
-		s.Pacer.Release(grant)
+		s.Pacer.Release(grant, s.getMaxInterval(sizeBytes))
 		return ErrCancelled
 	}
 	return nil
@@ -291,64 +246,16 @@ func (s *scanner) getDueTime(index int64) time.Duration {
 	return s.nextDueAt
 }
 
+// getMaxInterval returns how long work on sizeBytes may take at the scan's minimum rate.
+func (s *scanner) getMaxInterval(sizeBytes int64) time.Duration {
+	rate := cmp.Or(minRateShare*max(s.CoverRate, s.ReadRate), minRate)
+	if s.Selection == UnsyncedBlocks {
+		rate = minResyncRate
+	}
+	return toDuration(max(sizeBytes, block.Size), rate)
+}
+
 // toDuration returns how long size bytes take at rate bytes per second.
 func toDuration(size int64, rate float64) time.Duration {
 	return time.Duration(float64(size) / rate * float64(time.Second))
-}
-
-// expectsEqualCopies reports that most blocks will need no decision.
-func (s *scanner) expectsEqualCopies() bool {
-	return s.Selection != UnsyncedBlocks && s.Job.Origin == nil && s.unscreenedCount == 0
-}
-
-// chooseChunkBlocks returns the size limit of the next chunk. Each chunk wakes a thread on both nodes.
-func (s *scanner) chooseChunkBlocks() int64 {
-	rate := max(s.CoverRate, s.ReadRate)
-	switch {
-	case !s.expectsEqualCopies():
-		return wire.MaxBlockCount
-	case rate == 0:
-		return replica.MaxScreenBlocks
-	}
-	requestCount := max(int64(rate*maxReadInterval.Seconds())/block.MaxChunkSize, 1)
-	return min(requestCount*wire.MaxBlockCount, replica.MaxScreenBlocks)
-}
-
-// compare reconciles the parts of chunk that a screen cannot show to be equal.
-func (s *scanner) compare(t *task.Task, chunk rangeset.Range) error {
-	if s.IsCancelled() {
-		return ErrCancelled
-	}
-	defer s.statistics.ReadBytes.Add(chunk.Count * block.Size)
-	if chunk.Count <= wire.MaxBlockCount && !s.expectsEqualCopies() {
-		s.unscreenedCount = max(s.unscreenedCount-1, 0)
-		return s.reconcile(t, chunk)
-	}
-	job := s.Job
-	job.Blocks = chunk
-	doubtful, err := s.volume.Screen(t, job)
-	if err != nil {
-		return err
-	}
-	if len(doubtful) > 1 && int64(len(doubtful))*replica.ScreenChunkBlocks >= chunk.Count {
-		s.unscreenedCount = unscreenedChunkCount
-	}
-	return task.ForEach(t, doubtful, len(doubtful), s.reconcile)
-}
-
-func (s *scanner) reconcile(t *task.Task, chunk rangeset.Range) error {
-	if s.IsCancelled() {
-		return ErrCancelled
-	}
-	buffer := buffers.Get().(*chunkBuffer)
-	job := s.Job
-	job.Blocks, job.Buffer = chunk, buffer[:chunk.Count*block.Size]
-	outcome, err := s.volume.Reconcile(t, job)
-	buffers.Put(buffer)
-	s.statistics.CopiedBytes.Add(outcome.CopiedBlocks * block.Size)
-	s.statistics.AddReports(outcome.Reports)
-	if outcome.HasUnsynced {
-		s.statistics.HasUnsynced.Store(true)
-	}
-	return err
 }

@@ -9,37 +9,43 @@ import (
 
 // journal/resync.md has the measurements behind these values.
 const (
-	// The window grows while the guests' median and p99 are below growthRatio times their usual
-	// values without scans, and shrinks once either is above limitRatio.
-	growthRatio, limitRatio = 1.2, 1.35
-	// The nth change in one direction is by n times stepShare, up to maxStreak. If even the guests' median is above the
-	// limit of their p99, the window is divided by overloadDivisor.
-	stepShare, maxStreak, overloadDivisor = 0.08, 5, 4
-	// minWindow lets scans run for an eighth of the time under any load, so guests cannot keep one from finishing.
-	minWindow, maxWindow = 1.0 / 8, 128
+	// The window grows while scans raise the guests' median and p99 by less than growthRatio, and shrinks once they
+	// raise either by more than limitRatio. The nth change in one direction is by n times stepShare, up to maxStreak.
+	growthRatio, limitRatio = 1.2, 1.3
+	stepShare, maxStreak    = 0.05, 5
+	maxWindow               = 128
+	// From saturationDepth guest requests in flight, the node has no spare capacity, however little scans change its latency.
+	saturationDepth = 256
+	// To keep their minimum rate, scans may always run for minShare of the time, or have a chunk in flight for each
+	// requestsPerChunk guest requests.
+	minShare, requestsPerChunk = 1.0 / 3, 64
 
 	// A sample lasts until it has sampleRequestCount requests, or for sparseSampleDuration if they are rare. On a slow
 	// disk it lasts for twice the guests' p99.
 	sampleRequestCount                                         = 500
 	minSampleDuration, sparseSampleDuration, maxSampleDuration = 20 * time.Millisecond, 200 * time.Millisecond, time.Second
-	// Scans pause for one of pausePeriod samples. The last baselineCount samples without scans are the baseline.
-	pausePeriod, baselineCount = 8, 9
+	// Scans pause for one of pausePeriod samples. The latest historyLength samples of each kind are compared.
+	pausePeriod, historyLength = 8, 5
 )
 
 // windowControl chooses how many chunks may be in flight beside guests. It compares the guests' latency during scans with
 // that during pauses, and so needs no knowledge of the disks, the link or the load.
 type windowControl struct {
-	// window is the average number of chunks in flight. Below 1, a gap follows each chunk.
+	// window is the average number of chunks in flight that the guests' latency allows. Below 1, a gap follows each chunk.
 	window float64
-	// isPaused means that no chunk may start, so that the sample becomes a baseline.
-	isPaused bool
+	// minRateWindow is the one that the latest chunks would have needed to keep their scans' minimum rate.
+	minRateWindow float64
+	// guestDepth estimates the guests' requests in flight.
+	guestDepth float64
 	// streak counts the consecutive increases of the window, or if it is negative the decreases.
 	streak int
-	sample sample
+
+	// isPaused means that no chunk may start.
+	isPaused bool
+	sample   sample
 	// scanSampleCount counts the samples since the last one without scans.
-	scanSampleCount int
-	// The median shows queueing even where stalls of the host hide it in the p99.
-	median, tail baseline
+	scanSampleCount         int
+	withScans, withoutScans history
 }
 
 // sample is the guests' requests in one interval.
@@ -50,58 +56,85 @@ type sample struct {
 	hasChunks, wasLimited bool
 }
 
+// getWindow returns the average number of chunks that may be in flight.
+func (c *windowControl) getWindow() float64 {
+	floor := min(c.minRateWindow, max(minShare, c.guestDepth/requestsPerChunk))
+	return min(max(c.window, floor), maxWindow)
+}
+
+// noteChunk follows a chunk, which would have kept its scan's minimum rate with a window of neededWindow.
+func (c *windowControl) noteChunk(neededWindow float64) {
+	const newestShare = 1.0 / 8
+	c.minRateWindow += (neededWindow - c.minRateWindow) * newestShare
+}
+
 func (c *windowControl) isSampleComplete(now time.Duration) bool {
 	elapsed := now - c.sample.startedAt
-	if elapsed < min(max(minSampleDuration, 2*c.tail.limit), maxSampleDuration) {
+	if elapsed < min(max(minSampleDuration, 2*c.withoutScans.p99.typical), maxSampleDuration) {
 		return false
 	}
 	return c.sample.Count >= sampleRequestCount || elapsed >= sparseSampleDuration && (c.sample.Count > 0 || c.isPaused)
 }
 
-// finishSample adjusts the window or the limit, and starts the next sample.
+// finishSample starts the next sample.
 func (c *windowControl) finishSample(now time.Duration) {
+	c.guestDepth = float64(c.sample.Count) * float64(c.sample.GetQuantile(0.5)) / float64(now-c.sample.startedAt)
 	if c.sample.hasChunks {
 		c.scanSampleCount++
+		c.withScans.add(&c.sample.Histogram)
 		c.adjustWindow()
 	} else {
 		c.scanSampleCount = 0
-		if c.sample.Count > 0 {
-			c.median.add(c.sample.GetQuantile(0.5))
-			c.tail.add(c.sample.GetQuantile(0.99))
-		}
+		c.withoutScans.add(&c.sample.Histogram)
 	}
 	c.isPaused, c.sample = c.scanSampleCount >= pausePeriod-1, sample{startedAt: now}
 }
 
 func (c *windowControl) adjustWindow() {
-	median, p99 := c.sample.GetQuantile(0.5), c.sample.GetQuantile(0.99)
-	switch {
-	case median > c.tail.limit:
-		c.window, c.streak = c.window/overloadDivisor, 0
+	c.window = c.getWindow()
+	// The window changes only if the latest sample agrees with the typical one.
+	typical, latest := c.withScans.compare(&c.withoutScans)
 	// A sample says nothing about a window that the scans have not filled.
-	case median > c.median.limit || p99 > c.tail.limit || !c.sample.wasLimited && c.window > 1:
+	isUnused := !c.sample.wasLimited && c.window > 1
+	switch {
+	case min(typical, latest) > limitRatio || c.guestDepth >= saturationDepth || isUnused:
 		c.streak = max(min(c.streak, 0)-1, -maxStreak)
 		c.window /= 1 - stepShare*float64(c.streak)
-	case median <= c.median.growthLimit && p99 <= c.tail.growthLimit:
+	case max(typical, latest) <= growthRatio:
 		c.streak = min(max(c.streak, 0)+1, maxStreak)
 		c.window *= 1 + stepShare*float64(c.streak)
 	}
-	c.window = min(max(c.window, minWindow), maxWindow)
 }
 
-// baseline is what the latest samples without scans say about one quantile of the guests' latency.
-type baseline struct {
-	values             []time.Duration
-	growthLimit, limit time.Duration
-}
+// history holds the latest samples of one kind.
+type history struct{ median, p99 series }
 
-func (b *baseline) add(value time.Duration) {
-	if len(b.values) == baselineCount {
-		b.values = slices.Delete(b.values, 0, 1)
+func (h *history) add(histogram *latency.Histogram) {
+	if histogram.Count > 0 {
+		h.median.add(histogram.GetQuantile(0.5))
+		h.p99.add(histogram.GetQuantile(0.99))
 	}
-	b.values = append(b.values, value)
-	sorted, last := slices.Sorted(slices.Values(b.values)), len(b.values)-1
-	usual := float64(sorted[last/2])
-	// Where the latency varies by itself, a limit within its usual range would blame the scans for that.
-	b.growthLimit, b.limit = time.Duration(growthRatio*usual), max(time.Duration(limitRatio*usual), sorted[last*7/8])
+}
+
+// compare returns the ratios of the typical and of the latest sample to the typical one of baseline. They include
+// the median, which shows queueing even where stalls of the host hide it in the p99.
+func (h *history) compare(baseline *history) (typical, latest float64) {
+	divide := func(median, p99 time.Duration) float64 {
+		return max(float64(median)/float64(max(baseline.median.typical, 1)), float64(p99)/float64(max(baseline.p99.typical, 1)))
+	}
+	return divide(h.median.typical, h.p99.typical), divide(h.median.latest, h.p99.latest)
+}
+
+// series holds one quantile of the latest samples. Their median is typical, so a stall with another cause changes nothing.
+type series struct {
+	values          []time.Duration
+	typical, latest time.Duration
+}
+
+func (s *series) add(value time.Duration) {
+	if len(s.values) == historyLength {
+		s.values = slices.Delete(s.values, 0, 1)
+	}
+	s.values = append(s.values, value)
+	s.typical, s.latest = slices.Sorted(slices.Values(s.values))[(len(s.values)-1)/2], value
 }
