@@ -34,7 +34,8 @@ type listedVolume struct {
 func newVolumeCommand() *cobra.Command {
 	return newGroupCommand("volume", "Manage the pair's volumes",
 		newVolumeCreateCommand(), newVolumeListCommand(), newVolumeResizeCommand(), newVolumeSetCommand(), newVolumeDeleteCommand(),
-		newVolumeImportCommand(), newVolumeAdoptCommand(), newVolumeAcceptImageCommand(), newVolumeXMLCommand(), newSnapshotCommand())
+		newVolumeImportCommand(), newVolumeAdoptCommand(), newVolumeAcceptImageCommand(), newVolumeCompleteCommand(),
+		newVolumeXMLCommand(), newSnapshotCommand())
 }
 
 func newVolumeCreateCommand() *cobra.Command {

@@ -167,6 +167,14 @@ func (c *Catalog) ListVolumeIDs() (ids []uint64) {
 	return ids
 }
 
+// ListDeletedIDs returns the sorted IDs of the volumes that have a tombstone.
+func (c *Catalog) ListDeletedIDs() (ids []uint64) {
+	for _, tombstone := range c.file.Tombstones {
+		ids = append(ids, tombstone.ID)
+	}
+	return ids
+}
+
 // IsTrusted reports that the catalog has every change that this node has stored. Otherwise the node must neither
 // serve nor exclude its peer, because it has not opened its volumes. Merge or ForceTrust ends that.
 func (c *Catalog) IsTrusted() bool { return c.distrust == nil }

@@ -77,6 +77,11 @@ func Run(ctx context.Context, settings *config.Node) error {
 		logger.Info(err.Error())
 		err = nil
 	}
+	return n.close(err)
+}
+
+// close runs the closers, and joins their errors to err.
+func (n *node) close(err error) error {
 	for _, closer := range slices.Backward(n.closers) {
 		err = errors.Join(err, closer())
 	}
@@ -184,7 +189,8 @@ func (n *node) claimDirectories(ctx context.Context) error {
 	return nil
 }
 
-func (n *node) openEnvironment() (options pair.Options, err error) {
+// openStorage returns the options that need no network.
+func (n *node) openStorage() (options pair.Options, err error) {
 	settings := n.config
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
@@ -219,6 +225,14 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 		return options, err
 	}
 	options.Files, options.ReserveSpace = wrapFileSystem(options.Files, settings), disk.ReserveSpace
+	return options, nil
+}
+
+func (n *node) openEnvironment() (options pair.Options, err error) {
+	settings := n.config
+	if options, err = n.openStorage(); err != nil {
+		return options, err
+	}
 	if options.Network, err = n.listenForPeer(); err != nil {
 		return options, err
 	}

@@ -1,14 +1,20 @@
 package pair
 
 import (
+	"errors"
+	"fmt"
+
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
 )
 
 // This file runs the group log on a loop of its own, which commits the entries of all volumes.
 
+// GroupLogName is the first file of the group log in the metadata directory.
+const GroupLogName = "group-log"
+
 func (p *Pair) openGroupLog(t *task.Task) error {
-	group, path, diskID, now := writelog.NewGroup(task.NewScheduler(p.options.NewExecutor())), p.getMetadataPath("group-log"), p.stored.Membership.Disk, p.options.WallClock()
+	group, path, diskID, now := writelog.NewGroup(task.NewScheduler(p.options.NewExecutor())), p.getMetadataPath(GroupLogName), p.stored.Membership.Disk, p.options.WallClock()
 	p.shared.Replicas.GroupLog = group
 	group.OnError = func(err error) {
 		p.shared.Replicas.DiskErrors.Add(1)
@@ -30,16 +36,49 @@ func (p *Pair) startGroupLog(t *task.Task) {
 // updateGroupLog tells the group log which volumes exist.
 func (p *Pair) updateGroupLog() {
 	if p.catalog.IsTrusted() {
-		group, volumeIDs := p.shared.Replicas.GroupLog, p.catalog.ListVolumeIDs()
-		var totalBytes int64
+		group, volumes := p.shared.Replicas.GroupLog, writelog.VolumeList{IDs: p.catalog.ListVolumeIDs(), DeletedIDs: p.catalog.ListDeletedIDs()}
 		for _, v := range p.volumes {
-			totalBytes += v.entry.Size
+			volumes.TotalBytes += v.entry.Size
 		}
-		group.Post(func() { group.SetVolumes(volumeIDs, totalBytes) })
+		group.Post(func() { group.SetVolumes(volumes) })
 	}
 }
 
 func (p *Pair) closeGroupLog(t *task.Task) error {
 	group := p.shared.Replicas.GroupLog
 	return t.Call(group.Scheduler, group.Close)
+}
+
+// CompleteImages replaces Start and Stop. It writes the payloads that a crash has left in the group log to the
+// images, and returns their number. It needs no network, witness or front end, and opens no volume if there are none.
+func (p *Pair) CompleteImages(t *task.Task) (writeCount int, err error) {
+	p.stopping = true
+	p.connector.Stop()
+	if err := p.openStore(t); err != nil {
+		return 0, err
+	}
+	group := p.shared.Replicas.GroupLog
+	if writeCount = group.CountPayloads(t); writeCount > 0 {
+		err = p.openVolumes(t)
+		if err == nil {
+			err = errors.Join(p.completeImages(t), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
+		}
+		if count := group.CountPayloads(t); err == nil && count > 0 {
+			err = fmt.Errorf("%d logged writes belong to volumes that cannot be opened: start the node, and see its status", count)
+		}
+	}
+	p.isClosed = true
+	t.WaitUntil(&p.changed, func() bool { return !p.isStoring })
+	return writeCount, errors.Join(err, p.closeGroupLog(t), t.Offload(p.superblockStore.Close))
+}
+
+// completeImages returns nil once each image durably holds the payloads of the group log.
+func (p *Pair) completeImages(t *task.Task) (err error) {
+	_ = task.ForEach(t, p.listVolumes(), volumeParallelism, func(t *task.Task, v *volume) error {
+		if cause := p.runOnVolume(t, v, v.Replica.CompleteImage); cause != nil {
+			err = errors.Join(err, fmt.Errorf("the image of volume %s lacks writes, which the group log keeps: %w", v.entry.Name, cause))
+		}
+		return nil
+	})
+	return err
 }

@@ -34,7 +34,10 @@ func (p *Pair) watchImage(t *task.Task, v *volume) error {
 // storeFinalSnapshot spares a checked image the check after the next start.
 func (p *Pair) storeFinalSnapshot(t *task.Task, v *volume) error {
 	// The mismatches that the volume's last operations have found arrive before this returns.
-	_ = p.runOnVolume(t, v, func(t *task.Task) error { v.Drain(t); return nil })
+	_ = p.runOnVolume(t, v, func(t *task.Task) error {
+		v.Drain(t)
+		return v.Replica.CompleteImage(t) // Stop tries again, and returns the error.
+	})
 	if p.imageChecker.IsChecked(v.entry.ID) {
 		return p.runOnVolume(t, v, v.Replica.StoreCheckedSnapshot)
 	}

@@ -29,26 +29,12 @@ func (p *Pair) Start(t *task.Task) error {
 		p.endQuickStart()
 		p.endQuickStart = nil
 	}()
-	if err := p.loadMetadata(t); err != nil {
+	if err := p.openStore(t); err != nil {
 		return err
 	}
-	if err := p.startMembership(t); err != nil {
+	if err := p.openVolumes(t); err != nil {
 		return err
 	}
-	p.verifier.SetCursor(p.stored.Cursor)
-	p.shared.Replicas.DiskID = p.stored.Membership.Disk
-	p.shared.Replicas.HasKeptFormat1Writes = p.machine.HasKeptFormat1Writes()
-	if err := p.openGroupLog(t); err != nil {
-		return err
-	}
-	if !p.catalog.IsTrusted() && !faultpoint.IsActive("exclude-with-untrusted-catalog") {
-		p.machine.RevokeUpToDate() // It opens no volume, so it could not sync them for an exclusion.
-	}
-	hello := p.machine.GetHello()
-	if err := p.catalog.OpenVolumes(t, hello.State.Record.Degraded && hello.IsListed()); err != nil {
-		return err
-	}
-	p.startGroupLog(t)
 	p.applyHealth(t)
 	if p.stored.Membership.Defect == membership.Diverged && !faultpoint.IsActive("crash-loses-diverged-reports") {
 		p.reportDivergedWrites() // A crash may have preceded the storing of the reports.
@@ -65,6 +51,32 @@ func (p *Pair) Start(t *task.Task) error {
 }
 
 func (p *Pair) isStarting() bool { return p.endQuickStart != nil }
+
+// openStore loads the node's own state and its group log.
+func (p *Pair) openStore(t *task.Task) error {
+	if err := p.loadMetadata(t); err != nil {
+		return err
+	}
+	if err := p.startMembership(t); err != nil {
+		return err
+	}
+	p.verifier.SetCursor(p.stored.Cursor)
+	p.shared.Replicas.DiskID = p.stored.Membership.Disk
+	p.shared.Replicas.HasKeptFormat1Writes = p.machine.HasKeptFormat1Writes()
+	return p.openGroupLog(t)
+}
+
+func (p *Pair) openVolumes(t *task.Task) error {
+	if !p.catalog.IsTrusted() && !faultpoint.IsActive("exclude-with-untrusted-catalog") {
+		p.machine.RevokeUpToDate() // It opens no volume, so it could not sync them for an exclusion.
+	}
+	hello := p.machine.GetHello()
+	if err := p.catalog.OpenVolumes(t, hello.State.Record.Degraded && hello.IsListed()); err != nil {
+		return err
+	}
+	p.startGroupLog(t)
+	return nil
+}
 
 func (p *Pair) startMembership(t *task.Task) error {
 	options := &p.options
@@ -285,7 +297,7 @@ func (p *Pair) Stop(t *task.Task) error {
 	if wasUpToDate || faultpoint.IsActive("stop-overtakes-witness-checkpoint") {
 		p.machine.ReachCheckpoint(p.machine.GetState().Checkpoint + 1)
 	}
-	err = errors.Join(err, p.awaitStored(t), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
+	err = errors.Join(err, p.awaitStored(t), p.completeImages(t), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
 	if isStored && p.machine.IsWitnessReachable() && !faultpoint.IsActive("stop-without-publishing") {
 		p.publishCheckpoints(t)
 	}

@@ -61,6 +61,7 @@ func (v *volume) CreateReplica(t *task.Task, size int64, content catalog.Content
 	if content == catalog.Outdated && v.entry.ReadySize > 0 && v.entry.Identities[v.pair.options.Self] != "" {
 		v.pair.reportLostData("has found no metadata of volume " + v.entry.Name)
 	}
+	v.pair.startGroupLog(t)
 	minOffset := v.getStoredLogOffset()
 	err := v.pair.runOnVolume(t, v, func(t *task.Task) error {
 		return v.Replica.Create(t, size, replicaContents[content], minOffset)
@@ -135,4 +136,7 @@ func (v *volume) Publish(entry catalog.Entry) {
 	}
 }
 
-func (v *volume) CloseReplica(t *task.Task) error { return v.pair.closeVolume(t, v) }
+func (v *volume) CloseReplica(t *task.Task) error {
+	defer v.pair.updateGroupLog() // A deleted volume may leave payloads.
+	return v.pair.closeVolume(t, v)
+}

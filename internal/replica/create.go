@@ -43,6 +43,7 @@ func (r *Replica) Create(t *task.Task, sizeBytes int64, content Content, minOffs
 	if content == NeedsResync {
 		r.state.sets.Add(blockset.Outdated, r.GetBlocks())
 	}
+	r.loadPayloads(t, false) // The volume may have lost only its own metadata.
 	return r.startLog(t, minOffset)
 }
 
@@ -58,6 +59,7 @@ func (r *Replica) startLog(t *task.Task, minOffset writelog.Offset) (err error) 
 	}
 	r.log.MarkTailComplete()
 	r.state.isReplaying = false
+	r.replayPayloads(t, false)
 	return nil
 }
 

@@ -23,11 +23,11 @@ func (r *Replica) OpenFiles(t *task.Task, createImage bool) (imageSize int64, er
 			}
 			return file
 		}
-		r.image = open(r.paths.Image, createImage)
+		r.image.File = open(r.paths.Image, createImage)
 		if err == nil {
 			r.check.opened, _ = r.options.Files.Stat(r.paths.Image) // After an error, the image is unchecked.
 		} else if r.MayBeOffline {
-			r.image, r.offlineCause, err = offlineImage{r.Executor, err}, err, nil
+			r.image.File, r.offlineCause, err = offlineImage{r.Executor, err}, err, nil
 		}
 		for index, mirror := range []string{"", metadata.MirrorSuffix} {
 			r.tableFiles[index] = open(r.paths.MetadataPrefix+checksumsSuffix+mirror, true)
@@ -75,7 +75,7 @@ func (r *Replica) Close(t *task.Task) error {
 		r.log.Close()
 	}
 	return t.Offload(func() (err error) {
-		for _, file := range []store.File{r.image, r.tableFiles[0], r.tableFiles[1], r.logFiles[0], r.logFiles[1]} {
+		for _, file := range []store.File{r.image.File, r.tableFiles[0], r.tableFiles[1], r.logFiles[0], r.logFiles[1]} {
 			if file != nil {
 				err = errors.Join(err, file.Close())
 			}

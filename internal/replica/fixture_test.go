@@ -17,6 +17,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
+	"twindisk/internal/divergence"
 	"twindisk/internal/metadata"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
@@ -45,6 +46,8 @@ type fixture struct {
 	replica   *Replica
 	cacheSize int64
 	lastStamp uint64
+	// kept holds what replays have saved.
+	kept []divergence.Content
 }
 
 func TestMain(m *testing.M) {
@@ -96,6 +99,10 @@ func (f *fixture) startProcess() {
 	}
 	f.disk.Faults, f.disk.OnApply = world.DiskFaults{}, nil
 	f.replica = New(options, scheduler, rand.New(rand.NewPCG(f.Random.Uint64(), 0)), testVolumeID, testPaths)
+	f.replica.KeepOverwritten = func(_ *task.Task, contents []divergence.Content) (bool, error) {
+		f.kept = append(f.kept, contents...)
+		return true, nil
+	}
 	f.requireSuccess(func(t *task.Task) error {
 		_, err := f.replica.OpenFiles(t, true)
 		if err = errors.Join(err, options.GroupLog.Open(t, options.Files, testGroupPath, options.DiskID, time.Unix(1, int64(f.Now())))); err == nil {

@@ -23,10 +23,7 @@ func (s *logState) retain(r *record, outcome recovery.Outcome) {
 	}
 	r.state = failed
 	s.versions.remove(write.Blocks, r.position, r.position+1)
-	if r.flags&writelog.LogFirst != 0 {
-		outcome = recovery.Unacknowledged // Its acknowledgement follows a durable Synced.
-	}
-	if r.flags&writelog.ChecksumsOnly == 0 {
+	if r.flags&(writelog.ChecksumsOnly|writelog.HasPayload) == 0 { // The others have not changed the image.
 		s.versions.add(&write, outcome)
 		s.versions.limitFailures(write.Blocks)
 	}
@@ -40,7 +37,11 @@ func (s *logState) retainUnsynced(visit func(*record)) {
 			s.markSynced(r) // It has no data to lose, and the peer may have forgotten its record.
 			continue
 		}
-		s.HasLostWrites = s.HasLostWrites || r.flags&(writelog.LogFirst|writelog.Repair) == 0
+		if r.flags&writelog.LogFirst != 0 {
+			s.retain(r, recovery.Unacknowledged) // Only format 2 synced such a write after its end, and before it was acknowledged.
+			continue
+		}
+		s.HasLostWrites = s.HasLostWrites || r.flags&writelog.Repair == 0
 		visit(r)
 		s.retain(r, recovery.Uncertain)
 	}
@@ -57,11 +58,7 @@ func (s *logState) retainInFlight(outcome recovery.Outcome) {
 
 // handleSyncFailure takes the unsynced writes out of the table, in which they have replaced the checksums of the synced content.
 func (s *logState) handleSyncFailure() {
-	s.retainUnsynced(func(r *record) {
-		if r.flags&writelog.LogFirst == 0 {
-			s.table.Fill(int64(r.first), int64(r.count), checksum.Unknown)
-		}
-	})
+	s.retainUnsynced(func(r *record) { s.table.Fill(int64(r.first), int64(r.count), checksum.Unknown) })
 }
 
 func (s *logState) handleReboot() {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
@@ -49,8 +50,6 @@ type logState struct {
 	hasStartedSync    bool
 	// hasEndedRejection means that the latest Synced entry has removed a block from the Rejected set.
 	hasEndedRejection bool
-	// hasSyncedLogFirst means that the latest Synced entry covers a LogFirst write.
-	hasSyncedLogFirst bool
 	// isReplaying keeps the old checksums of a write in the table until its sync, since a power loss may have undone it.
 	isReplaying bool
 }
@@ -70,14 +69,12 @@ func (s *logState) apply(entry *writelog.Entry) {
 	case writelog.Write:
 		s.beginWrite(entry)
 	case writelog.Done:
-		if entry.Flags&writelog.InSnapshot == 0 || faultpoint.IsActive("snapshot-repeats-synced-writes") {
-			s.completeWrite(entry.Position)
-		} else {
-			s.findRecord(entry.Position).state = synced // Repeating its effect would undo that of later entries.
-		}
+		s.endWrite(entry)
 	case writelog.Failed:
 		s.retain(s.findRecord(entry.Position), recovery.Unacknowledged)
 		s.dropRecords(func(r *record) bool { return r.state == failed })
+	case writelog.InPlace:
+		s.findRecord(entry.Position).flags &^= writelog.HasPayload
 	case writelog.SyncStarted:
 		s.syncing, s.unsynced, s.hasStartedSync = append(s.syncing, s.unsynced...), s.unsynced[:0], true
 	case writelog.Synced:
@@ -136,11 +133,25 @@ func (s *logState) beginWrite(write *writelog.Entry) {
 	s.addRecord(write)
 }
 
-func (s *logState) completeWrite(position writelog.Position) {
-	r := s.findRecord(position)
+func (s *logState) endWrite(done *writelog.Entry) {
+	switch r := s.findRecord(done.Position); {
+	case done.Flags&writelog.InSnapshot != 0 && !faultpoint.IsActive("snapshot-repeats-synced-writes"):
+		r.state = synced // Repeating its effect would undo that of later entries.
+	case done.Flags&writelog.Durable != 0:
+		s.markSynced(r)
+		s.dropUnmirrored()
+	default:
+		s.completeWrite(r, done.Position)
+	}
+}
+
+func (s *logState) dropUnmirrored() {
+	s.dropRecords(func(r *record) bool { return r.flags&writelog.Unmirrored != 0 })
+}
+
+func (s *logState) completeWrite(r *record, position writelog.Position) {
 	r.state, s.unsynced = completed, append(s.unsynced, position)
-	// Nobody reads a LogFirst write before its sync, so the table can keep the old checksums until then.
-	if s.isReplaying || r.flags&writelog.LogFirst != 0 && !faultpoint.IsActive("sole-checksum-before-sync") {
+	if s.isReplaying {
 		return
 	}
 	s.storeSums(r)
@@ -165,7 +176,6 @@ func (s *logState) markSynced(r *record) {
 	if r.state = synced; !r.isInTable {
 		s.storeSums(r)
 	}
-	s.hasSyncedLogFirst = s.hasSyncedLogFirst || r.flags&writelog.LogFirst != 0
 	s.versions.remove(r.getBlocks(), 0, r.position+1)
 	if r.flags&writelog.ChecksumsOnly == 0 {
 		s.sets.Remove(blockset.Unresolved|blockset.Accepted, r.getBlocks())
@@ -182,7 +192,7 @@ func (s *logState) markSynced(r *record) {
 }
 
 func (s *logState) finishSync() {
-	s.hasEndedRejection, s.hasSyncedLogFirst = false, false
+	s.hasEndedRejection = false
 	isClean := s.sets.IsEmpty() && s.versions.blocks.IsEmpty()
 	for _, position := range s.syncing {
 		if r := s.findRecord(position); isClean && r.isInTable && r.flags == 0 {
@@ -193,10 +203,16 @@ func (s *logState) finishSync() {
 		}
 	}
 	s.syncing, s.hasStartedSync = s.syncing[:0], false
-	s.dropRecords(func(r *record) bool { return r.flags&writelog.Unmirrored != 0 })
+	s.dropUnmirrored()
 }
 
 func (s *logState) hasUnsyncedRecords() bool { return len(s.unsynced)+len(s.syncing) > 0 }
+
+// overlapsUnsynced reports a completed write to blocks whose sync has no recorded result.
+func (s *logState) overlapsUnsynced(blocks rangeset.Range) bool {
+	overlaps := func(position writelog.Position) bool { return s.findRecord(position).getBlocks().Overlaps(blocks) }
+	return slices.ContainsFunc(s.unsynced, overlaps) || slices.ContainsFunc(s.syncing, overlaps)
+}
 
 func (s *logState) finishCheckpoint(position writelog.Position) {
 	s.Checkpoint = max(s.Checkpoint, position)

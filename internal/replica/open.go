@@ -53,6 +53,7 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 			return err
 		}
 		r.loaded.loss, r.check.isUncheckedAtOpen = err, true
+		r.loadPayloads(t, false)
 		return r.offlineCause
 	} else if err != nil {
 		return err
@@ -61,6 +62,7 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 	if r.offlineCause != nil && !r.mayStayOffline() {
 		return r.offlineCause
 	}
+	r.loadPayloads(t, true)
 	return nil
 }
 
@@ -113,7 +115,9 @@ func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
 	r.snapshots.isRequested = r.loaded.needsSnapshot
 	if err := r.commit(t); err != nil {
 		r.failure = err
-	} else if r.loaded.needsSnapshot {
+	}
+	r.replayPayloads(t, true)
+	if r.loaded.needsSnapshot && r.failure == nil {
 		// Until then, damage to the other copy would lose the metadata. After an error, StoreProgress tries again.
 		_ = r.StoreSnapshot(t)
 	}
@@ -133,6 +137,9 @@ func (r *Replica) applyMissedGrowth(t *task.Task) {
 }
 
 func (r *Replica) recordRestart(t *task.Task) error {
+	if err := r.endLoggedWrites(t); err != nil {
+		return err
+	}
 	if err := r.requireSpareRoom(t); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@
 // Its durable state is a snapshot plus the log since then:
 //
 //	write.go      record a write and apply it; sync.go makes it durable
+//	payloads.go   log a sole node's small writes, and write them back; replay.go does so after a crash
 //	log_state.go  what the log's entries add up to
 //	snapshot.go   store that state, and trim the log
 //	open.go       load it, and account for a crash or a power loss
@@ -24,6 +25,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
+	"twindisk/internal/divergence"
 	"twindisk/internal/metadata"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
@@ -93,6 +95,8 @@ type Replica struct {
 	OnCheckpointDue func()
 	// OnMismatch, unless it is nil, receives the examined blocks that fail their checksums although no record explains it.
 	OnMismatch func(blocks rangeset.Range)
+	// KeepOverwritten saves bytes that no record explains, before a replay replaces them. It is set before use.
+	KeepOverwritten func(t *task.Task, contents []divergence.Content) (isKept bool, err error)
 
 	options    *Options
 	random     *rand.Rand
@@ -100,16 +104,22 @@ type Replica struct {
 	paths      Paths
 	blockCount int64
 
-	image                store.File
+	image                imageFile
 	tableFiles, logFiles [2]store.File
 	tail                 []byte
 	log                  *writelog.Log
 	state                logState
 	// reachOffset follows the last entry that a flush must make durable in both files of the log.
 	reachOffset writelog.Offset
-	marker      intentMarker
-	syncer      syncer
-	snapshots   snapshotter
+	// resultOffset follows the end of the latest LogFirst write without a payload. A flush makes that durable, or
+	// else a power loss would make damage to a flushed write look like an interrupted one.
+	resultOffset writelog.Offset
+	// isSole means that the latest write was LogFirst.
+	isSole    bool
+	payloads  payloadQueue
+	marker    intentMarker
+	syncer    syncer
+	snapshots snapshotter
 	// failure fails every write and sync until ClearFailure.
 	failure error
 	check   imageCheck
@@ -125,6 +135,7 @@ type Replica struct {
 // New returns a replica that is usable after OpenFiles and then Create, or Load and Recover.
 func New(options *Options, scheduler *task.Scheduler, random *rand.Rand, volumeID uint64, paths Paths) *Replica {
 	r := &Replica{Scheduler: scheduler, options: options, random: random, volumeID: volumeID, paths: paths, OnSyncFailure: func(error) {}, OnCheckpointDue: func() {}}
+	r.image.replica = r
 	r.syncer.initialize(r)
 	return r
 }
@@ -187,7 +198,7 @@ func (r *Replica) startTask(body func(t *task.Task)) {
 
 func (r *Replica) runOnImage(t *task.Task, op *store.Op) error {
 	defer r.Stall.End(r.Stall.Begin())
-	return metadata.RunOp(t, r.image, op)
+	return metadata.RunOp(t, &r.image, op)
 }
 
 func (r *Replica) countDiskError(err error) error {

@@ -24,19 +24,30 @@ func (s *Sync) Bind(r *Replica, onDone func(error)) {
 	s.replica, s.onDone, s.onPartDone = r, onDone, s.handlePartDone
 }
 
-// Start syncs the image, and commits the log in parallel.
+// Start syncs the image, and commits the log in parallel. LogFirst writes need only their ends in the log, and those with a payload nothing.
 func (s *Sync) Start() {
 	r := s.replica
+	needsImage := !r.isSole || r.state.hasUnsyncedRecords() || r.failure != nil
 	offset, redundancy := r.log.GetEnd(), writelog.FirstFile
 	// A sole replica whose log lacks a position that its peer has checkpointed would count as rolled back.
 	if !r.log.IsCommitted(r.reachOffset, writelog.BothFiles) {
 		redundancy = writelog.BothFiles
-	}
-	if faultpoint.IsActive("flush-without-log-commit") {
+	} else if !needsImage || faultpoint.IsActive("flush-without-log-commit") {
 		offset = 0
 	}
-	s.pendingCount, s.err = 2, nil
-	r.SyncImage(s.onPartDone)
+	if flushStartsWriteBack {
+		r.startWriteBack() // The flush does not wait for it, but the raw image then lags only briefly.
+	}
+	s.pendingCount, s.err = 3, nil
+	if needsImage {
+		r.SyncImage(s.onPartDone)
+	} else {
+		s.pendingCount--
+	}
+	if faultpoint.IsActive("uncommitted-sync-result") {
+		r.resultOffset = 0
+	}
+	r.log.Commit(r.resultOffset, writelog.Grouped, s.onPartDone)
 	r.log.Commit(offset, redundancy, s.onPartDone)
 }
 
@@ -69,9 +80,6 @@ type syncer struct {
 	failureCount int
 	// covered waits for the running sync, and next for the one after it.
 	covered, next, spare []func(error)
-	// resultOffset follows the result of the latest sync of a LogFirst write. No sync ends before that is durable:
-	// otherwise a power loss would make damage to an acknowledged write look like an interrupted one.
-	resultOffset writelog.Offset
 	// requiredOffset follows the result of the latest sync that ended a rejection. If a power loss
 	// erased that result, a later write that tears the flushed block would leave it unreadable.
 	requiredOffset writelog.Offset
@@ -93,15 +101,7 @@ func (r *Replica) SyncImage(done func(error)) {
 	case s.isRunning:
 		s.covered = append(s.covered, done)
 	default:
-		s.awaitResult(done)
-	}
-}
-
-func (s *syncer) awaitResult(done func(error)) {
-	if s.resultOffset == 0 { // The log may not exist yet.
 		done(nil)
-	} else {
-		s.replica.log.Commit(s.resultOffset, writelog.Grouped, done)
 	}
 }
 
@@ -138,20 +138,14 @@ func (s *syncer) handleDone() {
 		finished, s.next = append(finished, s.next...), s.next[:0]
 		err = r.handleSyncFailure(err)
 	} else if s.isLogged {
-		if r.appendMark(writelog.Synced, 0); r.state.hasSyncedLogFirst && !faultpoint.IsActive("uncommitted-sync-result") {
-			s.resultOffset = r.log.GetEnd()
-		}
+		r.appendMark(writelog.Synced, 0)
 		if r.state.hasEndedRejection && !faultpoint.IsActive("uncommitted-end-of-rejection") {
 			s.requiredOffset = r.log.GetEnd()
 		}
 	}
 	s.startNext()
 	for _, done := range finished {
-		if err != nil {
-			done(err)
-		} else {
-			s.awaitResult(done)
-		}
+		done(err)
 	}
 	s.spare = finished
 }

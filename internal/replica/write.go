@@ -15,7 +15,10 @@ import (
 // writeBackErrorDelay exceeds the table's retry delay, so a write does not fail for an error from before it started.
 const writeBackErrorDelay = 500 * time.Millisecond
 
+var errSyncFailedMeanwhile = errors.New("a sync failed while the write was in flight")
+
 // Write is one write or zeroing. Record starts it, and Apply, Abandon or Skip ends it. It is then reusable.
+// With the flag LogFirst it is durable when Apply ends.
 type Write struct {
 	// Entry has the write's position, blocks, checksums and flags.
 	Entry writelog.Entry
@@ -66,8 +69,15 @@ func (r *Replica) Record(w *Write) {
 	if w.Entry.Flags&(writelog.LogFirst|writelog.ChecksumsOnly) == 0 {
 		w.commitOffset = r.markIntent(w.Entry.Blocks)
 	}
+	r.isSole = w.isLogFirst()
+	if w.Entry.Flags&writelog.Unmirrored != 0 {
+		r.payloads.isStopped = false
+	}
+	if r.isSole && r.acceptsPayload(w) {
+		w.Entry.Flags |= writelog.HasPayload
+	}
 	r.append(&w.Entry)
-	if w.isLogFirst() && !faultpoint.IsActive("data-before-record") {
+	if r.isSole && !w.hasPayload() && !faultpoint.IsActive("data-before-record") {
 		w.commitOffset = r.log.GetEnd()
 	}
 	r.log.Commit(w.commitOffset, w.getRedundancy(), nil) // It runs while the write travels to the peer.
@@ -75,6 +85,8 @@ func (r *Replica) Record(w *Write) {
 }
 
 func (w *Write) isLogFirst() bool { return w.Entry.Flags&writelog.LogFirst != 0 }
+
+func (w *Write) hasPayload() bool { return w.Entry.Flags&writelog.HasPayload != 0 }
 
 // getRedundancy selects the group log if no peer has the record.
 func (w *Write) getRedundancy() writelog.Redundancy {
@@ -90,7 +102,7 @@ func (w *Write) getRedundancy() writelog.Redundancy {
 // Apply writes w to the image.
 func (r *Replica) Apply(w *Write) {
 	if r.failure != nil {
-		w.finish(r.failure)
+		w.fail(r.failure)
 		return
 	}
 	r.log.Commit(w.commitOffset, w.getRedundancy(), w.onCommitted)
@@ -107,7 +119,7 @@ func (r *Replica) Skip(w *Write) {
 func (w *Write) handleCommitted(err error) {
 	switch r := w.replica; {
 	case err != nil:
-		w.finish(r.countDiskError(err))
+		w.fail(r.countDiskError(err))
 	case r.state.table.IsCongested():
 		w.awaitTable()
 	default:
@@ -126,51 +138,123 @@ func (w *Write) awaitTable() {
 			t.Sleep(pollInterval)
 		}
 		if r.Stall.End(token); table.IsCongested() {
-			w.finish(r.countDiskError(table.GetWriteBackError()))
+			w.fail(r.countDiskError(table.GetWriteBackError()))
 		} else {
 			w.submit()
 		}
 	})
 }
 
+// submit starts the last step of w, once no earlier write to its blocks could overtake it.
 func (w *Write) submit() {
 	r, blocks := w.replica, w.Entry.Blocks
-	if w.syncFailureCount = r.syncer.failureCount; w.Entry.Flags&writelog.ChecksumsOnly != 0 {
-		r.syncer.hasUnsynced = true
-		w.finish(nil)
-		return
+	switch {
+	case w.isLogFirst() && r.state.overlapsUnsynced(blocks):
+		w.submitAfter(func(t *task.Task) error { return await(t, r.SyncImage) })
+	case w.hasPayload() && r.payloads.isStopped:
+		w.applyInPlace()
+	case w.hasPayload():
+		w.commitPayload()
+	case r.payloads.overlaps(blocks) && !faultpoint.IsActive("write-under-payload"):
+		w.submitAfter(func(t *task.Task) error {
+			return r.writeBackIf(t, func() bool { return r.payloads.overlaps(blocks) })
+		})
+	case w.Entry.Flags&writelog.ChecksumsOnly != 0:
+		w.finishInPlace()
+	default:
+		w.submitToImage()
 	}
+}
+
+func (w *Write) submitAfter(wait func(t *task.Task) error) {
+	w.replica.startTask(func(t *task.Task) {
+		if err := wait(t); err != nil {
+			w.fail(err)
+		} else {
+			w.submit()
+		}
+	})
+}
+
+// applyInPlace gives up the payload of w. The log says so before the write can tear a block.
+func (w *Write) applyInPlace() {
+	r := w.replica
+	r.startTask(func(t *task.Task) {
+		if err := r.requireSpareRoom(t); err != nil {
+			w.fail(err)
+			return
+		}
+		r.appendMark(writelog.InPlace, w.Entry.Position)
+		w.Entry.Flags &^= writelog.HasPayload
+		w.commitOffset = r.log.GetEnd()
+		r.Apply(w)
+	})
+}
+
+func (w *Write) submitToImage() {
+	r, blocks := w.replica, w.Entry.Blocks
 	w.disk.Kind, w.disk.Data, w.disk.Offset, w.disk.Length = store.Write, w.Data, blocks.First*block.Size, blocks.Count*block.Size
-	if w.disk.PrecedesSync = w.isLogFirst(); len(w.Entry.Sums) == 0 {
-		if w.disk.Kind, w.disk.Data = store.Discard, nil; w.KeepAllocated {
+	w.disk.IsDurable = w.isLogFirst() && !faultpoint.IsActive("no-degraded-sync")
+	if len(w.Entry.Sums) == 0 {
+		w.disk.Kind, w.disk.Data, w.disk.IsDurable = store.Discard, nil, false
+		if w.KeepAllocated {
 			w.disk.Kind = store.WriteZeros
 		}
 	}
-	w.stallToken = r.Stall.Begin()
+	w.syncFailureCount, w.stallToken = r.syncer.failureCount, r.Stall.Begin()
 	r.image.Submit(&w.disk)
 }
 
 func (w *Write) handleDiskDone() {
 	r := w.replica
 	r.Stall.End(w.stallToken)
-	switch r.syncer.hasUnsynced = true; {
+	switch {
 	case w.disk.Err != nil && !faultpoint.IsActive("ignored-write-error"):
-		w.finish(r.countDiskError(w.disk.Err))
+		r.syncer.hasUnsynced = true
+		w.fail(r.countDiskError(w.disk.Err))
 	case w.syncFailureCount != r.syncer.failureCount && !faultpoint.IsActive("ignore-sync-failure-in-flight"):
-		w.finish(errors.New("a sync failed while the write was in flight"))
+		r.syncer.hasUnsynced = true
+		w.fail(errSyncFailedMeanwhile)
+	case w.isLogFirst() && w.disk.Kind != store.Write:
+		r.syncer.hasUnsynced = true
+		r.SyncImage(w.handleZeroingSynced)
 	default:
-		w.finish(nil)
+		w.finishInPlace()
 	}
 }
 
-func (w *Write) finish(err error) {
+func (w *Write) handleZeroingSynced(err error) {
 	if err != nil {
-		w.replica.syncer.hasFailedWrite = true
-		w.replica.Abandon(w)
-		w.onDone(fmt.Errorf("write %d blocks at block %d: %w", w.Entry.Blocks.Count, w.Entry.Blocks.First, err))
+		w.fail(err)
+	} else {
+		w.finishInPlace()
+	}
+}
+
+// finishInPlace ends a write that has reached the image.
+func (w *Write) finishInPlace() {
+	r := w.replica
+	if w.isLogFirst() {
+		r.appendDurableEnd(w.Entry.Position)
+		r.resultOffset = r.log.GetEnd()
+		if commitsEnd {
+			r.log.Commit(r.resultOffset, writelog.Grouped, nil)
+		}
+		w.onDone(nil)
 		return
 	}
-	w.replica.syncer.recordStart() // A running sync may drop this write, and the process may then die before it sees the error.
-	w.replica.appendMark(writelog.Done, w.Entry.Position)
+	r.syncer.hasUnsynced = true
+	r.syncer.recordStart() // A running sync may drop this write, and the process may then die before it sees the error.
+	r.appendMark(writelog.Done, w.Entry.Position)
 	w.onDone(nil)
+}
+
+func (r *Replica) appendDurableEnd(position writelog.Position) {
+	r.append(&writelog.Entry{Kind: writelog.Done, Flags: writelog.Durable, Position: position})
+}
+
+func (w *Write) fail(err error) {
+	w.replica.syncer.hasFailedWrite = true
+	w.replica.Abandon(w)
+	w.onDone(fmt.Errorf("write %d blocks at block %d: %w", w.Entry.Blocks.Count, w.Entry.Blocks.First, err))
 }

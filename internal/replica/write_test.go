@@ -10,7 +10,6 @@ import (
 
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
-	"twindisk/internal/metadata"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
 	"twindisk/internal/store"
@@ -89,34 +88,6 @@ func TestFlushMakesRecordDurable(t *testing.T) {
 	require.Equal(t, sum, f.examine(2).Actual)
 }
 
-func TestSoleReplicaRecordsWriteRedundantlyFirst(t *testing.T) {
-	for _, path := range []string{testPaths.MetadataPrefix + logSuffix, testPaths.MetadataPrefix + logSuffix + metadata.MirrorSuffix, testGroupPath} {
-		f := newFixture(t)
-		f.requireSuccess(f.replica.Disconnect)
-		sum := f.interruptWrite(soleFlags, 1)
-		f.host.PowerOff()
-		f.disk.RemoveFile(path)
-		f.restart()
-		require.Equal(t, outcomes{sum: recovery.Unacknowledged}, f.listOutcomes(1))
-		require.Equal(t, Health{}, f.replica.GetHealth())
-	}
-}
-
-// Damage to the block then cannot look like an interrupted write, even if both files of the log are rolled back.
-func TestSoleReplicaCommitsResultBeforeItsSyncEnds(t *testing.T) {
-	f := newFixture(t)
-	f.requireSuccess(f.replica.Disconnect)
-	backup := f.disk.TakeSnapshot()
-	sum := f.write(soleFlags, 1)
-	f.requireSuccess(func(t *task.Task) error { return await(t, f.replica.SyncImage) })
-	f.host.PowerOff()
-	damageBoth(logSuffix, func(path string) { f.disk.RestoreFile(backup, path) })
-	f.restart()
-	require.Equal(t, sum, f.examine(1).Stored)
-	require.True(t, f.replica.CollectUncertain().IsEmpty())
-	require.Equal(t, blockset.Dirty, f.findSets(1))
-}
-
 func TestMirroredWritesAfterSoleOnesCommitNothing(t *testing.T) {
 	f := newFixture(t)
 	f.write(0, 1)
@@ -168,16 +139,6 @@ func TestFailedSyncDropsUnsyncedWrites(t *testing.T) {
 		require.True(t, f.replica.GetHealth().HasLostWrites)
 		f.restart()
 	}
-}
-
-func TestFailedSyncKeepsChecksumOfSoleReplica(t *testing.T) {
-	f := newFixture(t)
-	old := f.writeDurably(1)
-	f.write(soleFlags, 1)
-	f.failImageSyncs()
-	require.Error(t, f.run(f.applyFlush))
-	require.Equal(t, old, f.examine(1).Stored)
-	require.False(t, f.replica.GetHealth().HasLostWrites, "no guest saw the write acknowledged")
 }
 
 func TestWriteFailsIfSyncFailsMeanwhile(t *testing.T) {

@@ -105,6 +105,8 @@ func (v *Volume) Disconnect(t *task.Task) error {
 
 // FinishMerge reports that every unsynced block was compared or deferred before the latest checkpoint of the current link.
 func (v *Volume) FinishMerge(t *task.Task) error {
+	// An image that cannot take its payloads is a reason to readmit the peer. A write to their blocks then fails this disk.
+	_ = v.Replica.StopPayloads(t)
 	if err := v.Replica.MakeRoom(t); err != nil {
 		return v.handleDiskError(err)
 	}

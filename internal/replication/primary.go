@@ -179,12 +179,9 @@ func (p *primary) advance(op *operation) {
 }
 
 func (p *primary) handleWritten(op *operation, err error) {
-	switch {
-	case err == nil && op.write.Entry.Flags&writelog.LogFirst != 0 && !faultpoint.IsActive("no-degraded-sync"):
-		p.volume.Replica.SyncImage(op.onSynced)
-	case err == nil && op.header.Flags&wire.FUA != 0:
+	if err == nil && op.header.Flags&wire.FUA != 0 {
 		op.sync.Start()
-	default:
+	} else {
 		p.endLocal(op, err)
 	}
 }

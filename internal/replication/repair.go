@@ -141,14 +141,18 @@ func (r *reconciliation) keepOverwritten(t *task.Task, runs []plannedRun) error 
 	if len(contents) == 0 {
 		return nil
 	}
-	v := r.volume
-	now, isKept := v.shared.WallClock(), false
-	err := t.Offload(func() (err error) {
-		isKept, err = v.shared.Quarantine.Keep(v.name, contents, now)
-		return err
-	})
+	isKept, err := r.volume.keepInQuarantine(t, contents)
 	if r.job.Chosen == nil || err == nil && isKept {
 		return nil
 	}
 	return errors.Join(errors.New("cannot keep the bytes that the repair would overwrite: make room in the quarantine directory"), err)
+}
+
+func (v *Volume) keepInQuarantine(t *task.Task, contents []divergence.Content) (isKept bool, err error) {
+	now := v.shared.WallClock()
+	err = t.Offload(func() (err error) {
+		isKept, err = v.shared.Quarantine.Keep(v.name, contents, now)
+		return err
+	})
+	return isKept, err
 }

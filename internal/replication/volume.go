@@ -153,6 +153,7 @@ func New(shared *Shared, scheduler *task.Scheduler, random *rand.Rand, id uint64
 	}
 	v.sendOrder.Start, v.locks.Grant = v.handleSendTurn, func(owner *lockOwner) { owner.onGrant() }
 	v.primary.volume, v.primary.epochs.Start = v, v.primary.handleEpoch
+	v.Replica.KeepOverwritten = v.keepInQuarantine
 	return v
 }
 

@@ -58,6 +58,8 @@ const (
 	Rebooted
 	// Snapshot states that the snapshot whose generation is in Position was stored.
 	Snapshot
+	// InPlace removes the flag HasPayload from the write at Position.
+	InPlace
 	kindEnd
 )
 
@@ -65,7 +67,7 @@ const (
 const (
 	// Unmirrored marks a write that is not sent to the peer.
 	Unmirrored uint8 = 1 << iota
-	// LogFirst marks a write whose entry is durable before its data is written, and whose data and Synced entry are before it is acknowledged.
+	// LogFirst marks a write whose entry is durable before its data is written, and whose data is before it ends.
 	LogFirst
 	// Repair marks a copy of existing content.
 	Repair
@@ -74,10 +76,17 @@ const (
 	// Rejects and Assumes add the blocks of a ChecksumsOnly write to the block set of that name.
 	Rejects
 	Assumes
+	// HasPayload marks a LogFirst write whose data goes to the group log, and to the image only after its end. So it tears no block.
+	HasPayload
 )
 
-// InSnapshot is the flag of a Done whose write is synced, and whose effect the snapshot with this entry already holds.
-const InSnapshot uint8 = 1
+// The Flags of a Done.
+const (
+	// InSnapshot marks a write that is synced, and whose effect the snapshot with this entry already holds.
+	InSnapshot uint8 = 1 << iota
+	// Durable marks a write that needs no sync, because its data is durable in the image or in the group log.
+	Durable
+)
 
 // Unsubmitted is the flag of a Failed whose write was never submitted to the disk.
 const Unsubmitted uint8 = 1

@@ -23,8 +23,8 @@ const (
 	backgroundRetryDelay = 100 * time.Millisecond
 	// Batches go to every file until mirrorPeriod after the latest commit for which a log has waited.
 	mirrorPeriod = 5 * time.Second
-	// maxRunningCount bounds the batches in flight.
-	maxRunningCount = 1
+	// maxBatchPayloadSize bounds the time for which a burst of one volume delays the commits of the others.
+	maxBatchPayloadSize = 1 << 20
 
 	// The group holds from minGroupPageCount to maxGroupPageCount pages of each log, as far as totalGroupPageCount allows.
 	minGroupPageCount, maxGroupPageCount, totalGroupPageCount = 2, 16, 2048
@@ -35,7 +35,7 @@ var GroupSuffixes = [...]string{"", ".mirror", ".mirror2"}
 
 // Group is a node's group log. It holds the newest pages of each volume's log, so that all volumes share one durable
 // write. It reads those pages from the tails, at a log's request and otherwise after BackgroundCommitInterval.
-// Except where a comment says otherwise, only its executor may use it.
+// It also holds the payloads of a node that serves alone. Except where a comment says otherwise, only its executor may use it.
 type Group struct {
 	*task.Scheduler
 	// OnError receives the error of each failed batch.
@@ -48,8 +48,8 @@ type Group struct {
 	states    groupStates
 	// members holds the open logs.
 	members []*groupMember
-	// pageLimit bounds the pages of each state. Any goroutine may read it.
-	pageLimit atomic.Int64
+	// pageLimit bounds the pages of each state. Any goroutine may read it and payloadRoom.
+	pageLimit, payloadRoom atomic.Int64
 	// isTicking means that tick is scheduled. Any goroutine may set it.
 	isTicking       atomic.Bool
 	onTick, onStart func()
@@ -58,6 +58,8 @@ type Group struct {
 	// isRewritten means that rewriteFiles has ended, so batches may start. startMutex lets each Start wait for that.
 	isRewritten bool
 	startMutex  task.Mutex
+	// loadedCopies holds the generations with payloads until then.
+	loadedCopies []groupCopy
 	// isMirrored means that the current generation goes to every file, which mirroredUntil requires.
 	isMirrored    bool
 	mirroredUntil time.Duration
@@ -76,8 +78,10 @@ type Group struct {
 
 // batch is one durable write to the files. It is reused.
 type batch struct {
-	commits      []*groupCommit
-	buffer       []byte
+	commits []*groupCommit
+	buffer  []byte
+	// end follows the batch in its segment.
+	end          int64
 	writes       [len(GroupSuffixes)]store.Op
 	pendingCount int
 	err          error
@@ -90,14 +94,26 @@ func NewGroup(scheduler *task.Scheduler) *Group {
 	return g
 }
 
-// SetVolumes forgets the closed logs of all other volumes than the sorted volumeIDs, and allocates
-// room so that a full disk cannot fail a commit. totalBytes is the sum of the volumes' sizes.
-func (g *Group) SetVolumes(volumeIDs []uint64, totalBytes int64) {
-	maps.DeleteFunc(g.states, func(id uint64, _ *groupState) bool {
-		_, isListed := slices.BinarySearch(volumeIDs, id)
-		return !isListed && !slices.ContainsFunc(g.members, func(m *groupMember) bool { return m.volumeID == id })
+// VolumeList is what the catalog says about the volumes. Its IDs are sorted.
+type VolumeList struct {
+	IDs, DeletedIDs []uint64
+	TotalBytes      int64
+}
+
+// SetVolumes forgets the closed logs of all other volumes than those listed, but their payloads only
+// if they were deleted. It allocates room, so that a full disk cannot fail a commit.
+func (g *Group) SetVolumes(volumes VolumeList) {
+	maps.DeleteFunc(g.states, func(id uint64, state *groupState) bool {
+		_, isListed := slices.BinarySearch(volumes.IDs, id)
+		if isListed || slices.ContainsFunc(g.members, func(m *groupMember) bool { return m.volumeID == id }) {
+			return false
+		}
+		if _, isDeleted := slices.BinarySearch(volumes.DeletedIDs, id); isDeleted {
+			g.freePayloads(state, state.lastNumber)
+		}
+		return state.payloads.Len() == 0
 	})
-	g.setCapacity(max(len(volumeIDs), len(g.states)), totalBytes)
+	g.setCapacity(max(len(volumes.IDs), len(g.states)), volumes.TotalBytes)
 	g.startNext()
 }
 
@@ -137,6 +153,10 @@ func (g *Group) hasNewEntries() bool {
 func (g *Group) submit(commit *groupCommit) {
 	g.mirroredUntil = g.Now() + mirrorPeriod
 	g.waiting = append(g.waiting, commit)
+	if number := commit.release.number; number > 0 {
+		g.collectEntries(commit.member)
+		commit.member.state.releasedNumber, g.records = number, appendRelease(g.records, commit.member.volumeID, number)
+	}
 	if len(g.waiting) == 1 {
 		g.Defer(g.onStart)
 	}
@@ -184,7 +204,7 @@ func (g *Group) collectEntries(m *groupMember) {
 // startBatch writes the collected records. One that starts a generation waits for the running batches.
 func (g *Group) startBatch() {
 	isMirrored := g.Now() < g.mirroredUntil
-	startsGeneration := g.err != nil || isMirrored != g.isMirrored || !g.hasRoom(batchHeaderSize+len(g.records))
+	startsGeneration := g.err != nil || isMirrored != g.isMirrored || !g.hasRoom(batchHeaderSize+len(g.records)+g.measurePayloads())
 	if startsGeneration && g.running.Len() > 0 {
 		return
 	}
@@ -193,6 +213,8 @@ func (g *Group) startBatch() {
 		g.startGeneration(isMirrored)
 	} else if !isMirrored {
 		files = files[:1]
+	} else {
+		files = files[:mirrorCount]
 	}
 	b := g.getFreeBatch()
 	b.commits, g.waiting = g.waiting, b.commits[:0]
@@ -210,23 +232,34 @@ func (g *Group) startBatch() {
 func (g *Group) startGeneration(isMirrored bool) {
 	g.header.generation++
 	g.err, g.isMirrored = nil, isMirrored
-	g.enterFreeSegment()
+	g.enterFreeSegment(g.header.generation)
 	g.records = g.states.appendRecords(g.records[:0], int(g.pageLimit.Load()))
+	for _, extent := range g.listPayloadGenerations() {
+		g.records = extent.appendRecord(g.records)
+	}
 	if !isMirrored {
 		g.records = recordHeader{kind: firstFileOnlyRecord}.appendTo(g.records)
 	}
 }
 
-// encodeBatch moves the collected records into b, and returns its content and its offset in the files.
+// encodeBatch moves the collected records and the payloads of its commits into b, and returns its content and its offset in the files.
 func (g *Group) encodeBatch(b *batch) (content []byte, offset int64) {
-	size := roundUpToBlocks(batchHeaderSize + len(g.records))
+	size := roundUpToBlocks(batchHeaderSize + len(g.records) + g.admitPayloads(b))
 	if int64(len(b.buffer)) < size {
 		b.buffer = bufferpool.AllocateAligned(int(2 * size))
 	}
 	content = append(b.buffer[:batchHeaderSize], g.records...)
+	for _, commit := range b.commits {
+		for _, p := range commit.payloads {
+			if p.isAdmitted {
+				content = p.appendRecord(content, commit.member.volumeID)
+			}
+		}
+	}
 	current := &g.segments[g.current]
 	g.header.offset, offset = uint32(current.writtenEnd), getSegmentOffset(g.current)+current.writtenEnd
 	g.records, current.writtenEnd = g.records[:0], current.writtenEnd+size
+	b.end = current.writtenEnd
 	return g.header.finishBatch(content), offset
 }
 
@@ -253,8 +286,11 @@ func (g *Group) handleWrite(written *batch, err error) {
 	}
 	for g.running.Len() > 0 && g.running.Peek().pendingCount == 0 {
 		b := g.running.Pop()
-		g.handleBatchResult(b.err)
+		g.handleBatchResult(b)
 		for _, commit := range b.commits {
+			if g.err == nil {
+				g.applyDurableCommit(commit)
+			}
 			commit.finish(g.err)
 		}
 		g.free = append(g.free, b)
@@ -262,14 +298,14 @@ func (g *Group) handleWrite(written *batch, err error) {
 	g.startNext()
 }
 
-func (g *Group) handleBatchResult(err error) {
-	if err != nil && g.err == nil {
-		g.err = fmt.Errorf("commit the group log: %w", err)
+func (g *Group) handleBatchResult(b *batch) {
+	if b.err != nil && g.err == nil {
+		g.err = fmt.Errorf("commit the group log: %w", b.err)
 		g.OnError(g.err)
 		g.requestTick()
 	}
 	if g.err == nil {
-		g.durable, g.hasGeneration = g.current, true
+		g.durable, g.segments[g.current].durableEnd, g.hasGeneration = g.current, b.end, true
 	}
 }
 

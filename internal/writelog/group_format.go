@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"twindisk/internal/block"
+	"twindisk/internal/fifo"
 )
 
 // This file encodes the batches of a Group, and the records in them.
@@ -22,6 +23,12 @@ const (
 const (
 	// firstFileOnlyRecord states that the later batches of the generation go only to the first file.
 	firstFileOnlyRecord = 128 + iota
+	// payloadRecord has a volume ID, the payload's number and its position.
+	payloadRecord
+	// releaseRecord has a volume ID, and the number up to which its payloads are in the image.
+	releaseRecord
+	// earlierGenerationRecord has the number, the segment and the size of a generation whose payloads are still needed.
+	earlierGenerationRecord
 )
 
 // batchHeader follows a batch's CRC and length.
@@ -87,6 +94,10 @@ type groupState struct {
 	mirroredEnd Offset
 	// pages holds consecutive pages from that offset on. Those beyond its length are kept for reuse.
 	pages []page
+	// payloads holds the committed payloads, until their release is durable.
+	payloads fifo.Queue[*Payload]
+	// lastNumber is that of the newest payload, and releasedNumber that of the newest one in the image.
+	lastNumber, releasedNumber uint64
 }
 
 // getPagesEnd returns the offset after the last entry in pages, or 0.
@@ -177,14 +188,36 @@ func (states groupStates) appendRecords(buffer []byte, pageLimit int) []byte {
 		for _, p := range state.pages {
 			buffer = appendRecordPage(buffer, p, headerSize, p.getLength())
 		}
+		if state.releasedNumber > 0 {
+			buffer = appendRelease(buffer, volumeID, state.releasedNumber)
+		}
 	}
 	return buffer
+}
+
+func appendRelease(buffer []byte, volumeID, number uint64) []byte {
+	return recordHeader{[...]uint64{volumeID, number, 0}, releaseRecord}.appendTo(buffer)
 }
 
 // groupContent is what the records of a Group add up to.
 type groupContent struct {
 	states          groupStates
 	isFirstFileOnly bool
+	// segmentIndex is the location of the records that are being applied.
+	segmentIndex int
+	// earlierGenerations is ordered by age.
+	earlierGenerations []generationExtent
+}
+
+// generationExtent locates the batches of a generation.
+type generationExtent struct {
+	generation   uint64
+	segmentIndex int
+	size         int64
+}
+
+func (e generationExtent) appendRecord(buffer []byte) []byte {
+	return recordHeader{[...]uint64{e.generation, uint64(e.segmentIndex), uint64(e.size)}, earlierGenerationRecord}.appendTo(buffer)
 }
 
 // applyRecords applies the records of one batch, up to the first invalid one.
@@ -203,6 +236,21 @@ func (c *groupContent) applyRecords(records []byte) {
 			}
 		case header.kind == firstFileOnlyRecord:
 			records, c.isFirstFileOnly = body, true
+		case header.kind == payloadRecord:
+			var p *Payload
+			p, records = decodePayload(header, body)
+			if p != nil {
+				state := c.states.getOrCreate(header.fields[0])
+				p.segmentIndex, state.lastNumber = c.segmentIndex, max(state.lastNumber, p.number)
+				state.payloads.Push(p)
+			}
+		case header.kind == releaseRecord:
+			state := c.states.getOrCreate(header.fields[0])
+			records, state.releasedNumber = body, max(state.releasedNumber, header.fields[1])
+			state.lastNumber = max(state.lastNumber, state.releasedNumber)
+		case header.kind == earlierGenerationRecord && header.fields[1] < segmentCount:
+			extent := generationExtent{header.fields[0], int(header.fields[1]), int64(header.fields[2])}
+			records, c.earlierGenerations = body, append(c.earlierGenerations, extent)
 		default:
 			return
 		}

@@ -29,6 +29,10 @@ type groupMember struct {
 	hasJoined bool
 	// committed is durable, started is being committed, and requested is what the next commit must reach.
 	committed, started, requested Offset
+	// payloads and release wait for the next commit, and release needs the entries before releaseEnd.
+	payloads   []*Payload
+	release    payloadRelease
+	releaseEnd Offset
 	// isStarting means that the next commit waits for the end of the turn, or for the log's files.
 	isStarting   bool
 	runningCount int
@@ -51,6 +55,8 @@ type sharedTail struct {
 type groupCommit struct {
 	member           *groupMember
 	end              Offset
+	payloads         []*Payload
+	release          payloadRelease
 	err              error
 	stallToken       uint32
 	onSubmit, onDone func()
@@ -153,7 +159,8 @@ func (m *groupMember) loadState(t *task.Task) (mirroredEnd Offset, pages []page)
 }
 
 func (m *groupMember) request(offset Offset) {
-	if m.requested = max(m.requested, offset); !m.isStarting && m.requested > m.started {
+	m.requested = max(m.requested, offset)
+	if !m.isStarting && (m.requested > m.started || len(m.payloads) > 0 || m.release.done != nil) {
 		m.isStarting = true
 		m.executor.Defer(m.onStart)
 	}
@@ -173,8 +180,10 @@ func (m *groupMember) start() {
 // handleFilesCommitted gives the group a lower bound, which exposes a rollback of both files.
 func (m *groupMember) handleFilesCommitted(err error) {
 	if err != nil {
-		m.isStarting, m.requested = false, m.started
-		m.log.finishWaiters(err, func(w waiter) bool { return w.redundancy == Grouped && w.offset > m.started })
+		failed, failedStart := groupCommit{payloads: m.payloads, release: m.release}, m.started
+		m.isStarting, m.requested, m.payloads, m.release = false, m.started, nil, payloadRelease{}
+		m.log.finishWaiters(err, func(w waiter) bool { return w.redundancy == Grouped && w.offset > failedStart })
+		failed.finishPayloads(err)
 		return
 	}
 	m.send(m.log.GetCommittedByBoth())
@@ -186,6 +195,15 @@ func (m *groupMember) send(end Offset) {
 	m.join()
 	c := m.getFreeCommit()
 	c.end, c.stallToken = end, m.stall.Begin()
+	count := 0
+	for count < len(m.payloads) && m.payloads[count].entryEnd <= end {
+		count++
+	}
+	c.payloads, c.release = append(c.payloads[:0], m.payloads[:count]...), payloadRelease{}
+	m.payloads = slices.Delete(m.payloads, 0, count)
+	if m.releaseEnd <= end {
+		c.release, m.release = m.release, payloadRelease{}
+	}
 	m.started, m.isStarting, m.runningCount = end, false, m.runningCount+1
 	m.group.Post(c.onSubmit)
 }
@@ -210,7 +228,7 @@ func (c *groupCommit) finish(err error) {
 func (c *groupCommit) handleDone() {
 	m, end, err := c.member, c.end, c.err
 	m.stall.End(c.stallToken)
-	m.runningCount, m.free = m.runningCount-1, append(m.free, c)
+	m.runningCount--
 	if err == nil {
 		m.committed, m.started = max(m.committed, end), max(m.started, end)
 	} else if m.started == end {
@@ -220,4 +238,19 @@ func (c *groupCommit) handleDone() {
 		}
 	}
 	m.log.finishWaiters(err, func(w waiter) bool { return w.redundancy == Grouped && w.offset <= end })
+	c.finishPayloads(err)
+	m.free = append(m.free, c)
+}
+
+func (c *groupCommit) finishPayloads(err error) {
+	for _, p := range c.payloads {
+		if err == nil && !p.isAdmitted {
+			p.OnDone(ErrNoPayloadRoom)
+		} else {
+			p.OnDone(err)
+		}
+	}
+	if c.release.done != nil {
+		c.release.done(err)
+	}
 }

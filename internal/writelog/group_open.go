@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"twindisk/internal/bufferpool"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/metadata"
 	"twindisk/internal/store"
@@ -68,14 +69,63 @@ func (g *Group) load(t *task.Task) (groupCopy, error) {
 			newestComplete = slices.MaxFunc([]groupCopy{newestComplete, r.newest}, compareGroupCopies)
 		}
 	}
-	content := groupContent{states: g.states}
+	content := groupContent{states: groupStates{}}
 	newest.applyTo(&content)
 	hasSameGeneration := completeCount > 0 && newestComplete.header.generation == newest.header.generation
 	if completeCount > 1 || hasSameGeneration && (content.isFirstFileOnly || len(newestComplete.content) == len(newest.content)) {
 		readErr = nil
 	}
+	if readErr != nil {
+		return newest, readErr
+	}
+	var copies []groupCopy
+	for _, extent := range content.earlierGenerations {
+		found, err := readGeneration(t, readers, extent)
+		if err != nil {
+			return newest, err
+		}
+		copies = append(copies, found)
+	}
+	g.applyCopies(append(copies, newest))
 	g.current, g.durable = newest.segmentIndex, newest.segmentIndex
-	return newest, readErr
+	return newest, nil
+}
+
+// readGeneration returns the longest copy of extent. Without read errors a short one is no
+// loss: a torn batch of a later generation may have taken the segment after the release of its payloads.
+func readGeneration(t *task.Task, readers []*fileReader, extent generationExtent) (longest groupCopy, err error) {
+	for _, r := range readers {
+		r.readErrors = metadata.ReadErrors{}
+		found := r.readCopy(t, extent.segmentIndex)
+		if found.header.generation == extent.generation && len(found.content) > len(longest.content) {
+			longest = found
+		}
+		if int64(len(longest.content)) >= extent.size {
+			longest.content = longest.content[:extent.size] // A failed batch may follow.
+			return longest, nil
+		}
+		err = cmp.Or(err, r.readErrors.CheckLoss("the group log may lack payloads"))
+	}
+	return longest, err
+}
+
+// applyCopies sets the states from generations in their order, and keeps those with payloads for rewriteFiles.
+func (g *Group) applyCopies(copies []groupCopy) {
+	for _, c := range copies {
+		c.applyTo(&groupContent{states: g.states})
+	}
+	for _, state := range g.states {
+		state.dropPayloads(state.releasedNumber)
+		for _, p := range state.payloads.Items() {
+			g.segments[p.segmentIndex].payloadCount++
+		}
+	}
+	for _, c := range copies {
+		if s, size := &g.segments[c.segmentIndex], int64(len(c.content)); s.payloadCount > 0 && size > 0 {
+			s.generation, s.writtenEnd, s.durableEnd = c.header.generation, size, size
+			g.loadedCopies = append(g.loadedCopies, c)
+		}
+	}
 }
 
 // Start rewrites the files once, before the first commit. It is apart from Open, so that a node which refuses to start leaves them unchanged.
@@ -88,16 +138,28 @@ func (g *Group) Start(t *task.Task) {
 	g.startNext()
 }
 
-// rewriteFiles starts a generation in one file after the other, because a stale file may have its newest generation in the segment that is overwritten.
-func (g *Group) rewriteFiles(t *task.Task) (err error) {
-	g.startGeneration(false)
-	content, offset := g.encodeBatch(&batch{})
-	for _, file := range g.files {
-		err = errors.Join(err, metadata.RunOp(t, file, &store.Op{Kind: store.Write, Offset: offset, Data: content, IsDurable: true}))
+// rewriteFiles gives each file the generations with payloads, which it may have lost, and starts a new one. It writes
+// one file after the other, because a stale file may have its newest generation in a segment that is overwritten.
+func (g *Group) rewriteFiles(t *task.Task) error {
+	var writes []store.Op
+	for _, c := range g.loadedCopies {
+		content := bufferpool.AllocateAligned(len(c.content))
+		copy(content, c.content)
+		writes = append(writes, store.Op{Offset: getSegmentOffset(c.segmentIndex), Data: content})
 	}
-	g.isRewritten = true
-	g.handleBatchResult(err)
-	return err
+	g.startGeneration(false)
+	b := &batch{}
+	content, offset := g.encodeBatch(b)
+	writes = append(writes, store.Op{Offset: offset, Data: content})
+	for _, file := range g.files {
+		for _, write := range writes {
+			write.Kind, write.IsDurable = store.Write, true
+			b.err = errors.Join(b.err, metadata.RunOp(t, file, &write))
+		}
+	}
+	g.isRewritten, g.loadedCopies = true, nil
+	g.handleBatchResult(b)
+	return b.err
 }
 
 // Close closes the files of a group whose logs are closed.

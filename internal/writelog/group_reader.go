@@ -28,6 +28,7 @@ func compareGroupCopies(a, b groupCopy) int {
 }
 
 func (c groupCopy) applyTo(target *groupContent) {
+	target.segmentIndex = c.segmentIndex
 	for batches := c.content; len(batches) > 0; {
 		_, length := decodeBatchHeader(batches)
 		target.applyRecords(batches[batchHeaderSize:length])

@@ -1,6 +1,9 @@
 package writelog
 
 import (
+	"cmp"
+	"slices"
+
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/metadata"
 	"twindisk/internal/store"
@@ -10,16 +13,21 @@ import (
 // This file gives each generation of a Group its segment of the files, and allocates the segments.
 
 const (
-	segmentCount, segmentSize = 2, 16 << 20
+	segmentCount, segmentSize = 5, 16 << 20
+	// maxPayloadSegmentCount leaves two segments between which the generations can alternate, however long a volume keeps its payloads.
+	maxPayloadSegmentCount = segmentCount - 2
 	// Beyond the first batch, a segment has room for minBatchRoom bytes, and
 	// one more for each volumeBytesPerBatchByte of the volumes, up to maxBatchRoom.
-	minBatchRoom, maxBatchRoom, volumeBytesPerBatchByte = 192 << 10, 6 << 20, 32 << 10
+	minBatchRoom, maxBatchRoom, volumeBytesPerBatchByte = 64 << 10, 6 << 20, 32 << 10
 )
 
 // segment is the part of each file that holds one generation.
 type segment struct {
-	// writtenEnd follows the last batch that was submitted.
-	writtenEnd int64
+	generation uint64
+	// writtenEnd follows the last batch that was submitted, and durableEnd the last one that is complete.
+	writtenEnd, durableEnd int64
+	// payloadCount counts the payloads that keep the segment from being reused.
+	payloadCount int
 }
 
 // segmentRing is the part of a Group that manages the space of its files.
@@ -29,7 +37,7 @@ type segmentRing struct {
 	current, durable int
 	// capacity is the size to which each segment must be allocated.
 	capacity int64
-	// hasGeneration means that every file has a generation of this process, so no other segment is needed.
+	// hasGeneration means that every file has a generation of this process, so only its payloads need another segment.
 	hasGeneration bool
 	// allocatedCount counts the pairs of a file and a segment that have been allocated to capacity.
 	allocatedCount int
@@ -48,6 +56,7 @@ func (g *Group) setCapacity(volumeCount int, totalBytes int64) {
 	capacity := min(roundUpToBlocks(stateSize+int(batchRoom)), segmentSize)
 	if capacity > g.capacity {
 		g.capacity, g.allocatedCount = capacity, 0
+		g.payloadRoom.Store((maxPayloadSegmentCount - 1) * capacity)
 	}
 }
 
@@ -57,12 +66,31 @@ func (r *segmentRing) hasRoom(size int) bool {
 }
 
 // enterFreeSegment selects the segment of a new generation.
-func (r *segmentRing) enterFreeSegment() {
+func (r *segmentRing) enterFreeSegment(generation uint64) {
 	if faultpoint.IsActive("overwrite-durable-generation") {
 		r.durable = r.current // That may be a failed generation.
 	}
-	r.current = (r.durable + 1) % segmentCount
-	r.segments[r.current] = segment{}
+	r.current = 0
+	for r.current == r.durable || r.segments[r.current].payloadCount > 0 && !faultpoint.IsActive("overwrite-unreleased-payloads") {
+		r.current++
+	}
+	r.segments[r.current] = segment{generation: generation}
+}
+
+// listPayloadGenerations returns the generations with payloads, oldest first.
+func (r *segmentRing) listPayloadGenerations() (extents []generationExtent) {
+	for index, s := range r.segments {
+		if s.payloadCount > 0 {
+			extents = append(extents, generationExtent{s.generation, index, s.durableEnd})
+		}
+	}
+	slices.SortFunc(extents, func(a, b generationExtent) int { return cmp.Compare(a.generation, b.generation) })
+	return extents
+}
+
+// mayHoldPayloads reports whether the current generation may take a payload.
+func (r *segmentRing) mayHoldPayloads() bool {
+	return r.segments[r.current].payloadCount > 0 || len(r.listPayloadGenerations()) < maxPayloadSegmentCount
 }
 
 // startAllocation allocates one segment of one file, if any needs it. Batches wait meanwhile.

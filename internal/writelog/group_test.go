@@ -141,7 +141,7 @@ func TestConcurrentCommitsOfAllLogsShareBatches(t *testing.T) {
 	f.host.Disk.OnApply = nil
 	f.startProcess()
 	require.Len(t, f.group.states, logCount)
-	f.run(func(*task.Task) { f.group.SetVolumes([]uint64{1, 2}, 0) })
+	f.run(func(*task.Task) { f.group.SetVolumes(VolumeList{IDs: []uint64{1, 2}}) })
 	require.Len(t, f.group.states, 2)
 }
 

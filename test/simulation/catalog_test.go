@@ -25,6 +25,7 @@ func (c *scenario) changeCatalog(id membership.Node) world.DiskSnapshot {
 	c.createVolume("added", 1<<20)
 	requireNoError(c.writeBlocks(primary, "grown", grownBlock, 1))
 	requireNoError(c.writeBlocks(primary, "added", 0, 1))
+	c.RunFor(writeBackTime)
 	return backup
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"twindisk/internal/admin"
 	"twindisk/internal/block"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
@@ -260,18 +261,22 @@ func (g *guests) checkAcknowledgement(a *attachment, request *block.Request, w *
 	if w.isFlushed = w.isFlushed || w.isDegraded && !a.node.pair.GetStatus().PeerConnected; !w.isFlushed {
 		g.unflushed[a.Name] = append(g.unflushed[a.Name], w)
 	}
+	w.isOnlyLogged = g.isSoleAuthority(id) && g.isOnlyLogged(id, a.Name, w)
 	for _, holder := range []membership.Node{id, id.Peer()} {
-		if g.isExcluded(holder) || g.lostCacheAt[holder] >= w.startedAt {
+		if g.isExcluded(holder) || g.lostCacheAt[holder] >= w.startedAt || holder == id && w.isOnlyLogged {
 			continue
 		}
 		// A failed sync drops writes before its node sees the error. Only a sole node syncs each write itself.
 		mayHaveDropped := g.hasBadDisk[holder] || g.Hosts[holder].Disk.GetSyncFailureTime(g.getPath(holder, a.Name)) > w.startedAt
-		if g.isExcluded(holder.Peer()) && g.isOnlyLogged(holder, a.Name, w) {
-			w.isOnlyLogged = true
-		} else if !mayHaveDropped || g.isExcluded(holder.Peer()) && g.excludedAt < w.startedAt {
+		if !mayHaveDropped || g.isExcluded(holder.Peer()) && g.excludedAt < w.startedAt {
 			g.requireOnDisk("an acknowledged write", holder, a.Name, request.Offset, request.Length, request.FUA || w.isDegraded, isThisWrite)
 		}
 	}
+}
+
+// isSoleAuthority reports that the peer of id could not take over: it is excluded, or it is listed and still has to catch up.
+func (g *guests) isSoleAuthority(id membership.Node) bool {
+	return g.isExcluded(id.Peer()) || g.getStatus(id).State != admin.InSync
 }
 
 // isOnlyLogged reports whether the image of id does not durably hold w, but its group log does. A zeroing has no payload.
@@ -296,9 +301,10 @@ func (g *guests) checkFlush(a *attachment, startedAt time.Duration) {
 		if g.isExcluded(id) || g.lostCacheAt[id] > 0 && g.oracle == nil {
 			continue // It may still be catching up.
 		}
+		mayHavePayloads := id == a.node.id && g.isSoleAuthority(id)
 		for _, offset := range areaOffsets {
 			g.requireOnDisk("a flushed write", id, a.Name, offset, areaBlocks*block.Size, true, func(w *write) bool {
-				return w.isFlushed && (!w.isOnlyLogged || !g.record.Degraded)
+				return w.isFlushed && (!w.isOnlyLogged || !mayHavePayloads)
 			})
 		}
 	}

@@ -52,6 +52,9 @@ func TestSoleNodeKeepsWritesAfterLossOfMetadataAndWitness(t *testing.T) {
 				c.isolate(survivor.Peer())
 				c.awaitSoleServer(survivor, 5*time.Second)
 				requireNoError(c.writeBlocks(survivor, volumeNames[0], 0, areaBlocks))
+				c.isIdle = true
+				c.RunFor(writeBackTime) // Until then the group log, which is about to be lost, has the only copy.
+				c.isIdle = false
 
 				if c.crash(survivor); test.isRebooted {
 					c.Hosts[survivor].PowerOff()
@@ -77,9 +80,11 @@ func TestSoleNodeKeepsWritesAfterLossOfMetadataAndWitness(t *testing.T) {
 				// The guests accept no loss.
 				requireNoError(c.runCommand(survivor, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }))
 				c.waitUntil(5*time.Second, "diverged", func() bool { return c.getStatus(survivor.Peer()).Replica == membership.Diverged })
+				c.isIdle = true // A flush would expect the lost blocks on both disks.
 				c.discardLocalWrites(survivor.Peer())
 				c.awaitInSync()
 				c.releaseLostBlocks() // The restored checksums do not know the writes.
+				c.isIdle = false
 				c.requireRecovery(divergence.ForcedPromotion, divergence.ChecksumMismatch, divergence.Unverified, divergence.NoGoodCopy, divergence.AcceptedLoss)
 			})
 		})

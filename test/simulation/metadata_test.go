@@ -147,7 +147,7 @@ func TestBlankSuperblockCausesFullComparison(t *testing.T) {
 	})
 }
 
-func TestSoleNodeFailsWritesThatFailedSyncMayHaveLost(t *testing.T) {
+func TestSoleNodeLosesNoAcknowledgedWriteToFailedSyncs(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.crash(c.secondary)
 		c.awaitSoleServer(c.primary, 2*time.Second)
@@ -159,8 +159,12 @@ func TestSoleNodeFailsWritesThatFailedSyncMayHaveLost(t *testing.T) {
 			}
 			c.RunFor(5 * time.Millisecond)
 		}
-		require(c.errorCount > 0, "no write failed")
+		c.RunFor(time.Second)
+		require(c.Hosts[c.primary].Disk.GetSyncFailureTime(getImagePath(volumeNames[0])) > 0, "no sync failed")
 		c.requireRecovery()
+		for index := range int64(200) {
+			c.requireReadable(volumeNames[0], (areaBlocks+index)*block.Size, block.Size)
+		}
 	})
 }
 

@@ -38,6 +38,7 @@ func (c *scenario) writeWithoutSecondary() {
 	c.crash(c.secondary)
 	c.awaitSoleServer(c.primary, 2*time.Second)
 	requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
+	c.RunFor(writeBackTime)
 }
 
 func (c *scenario) delayDisk(id membership.Node, delay time.Duration) {

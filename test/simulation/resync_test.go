@@ -140,7 +140,10 @@ func TestForcedPromotionKeepsOtherSidesWrites(t *testing.T) {
 		c.crash(forced)
 		c.awaitSoleServer(forced.Peer(), 5*time.Second)
 		requireNoError(c.writeBlocks(forced.Peer(), volumeNames[0], 0, 1))
+		c.isIdle = true
+		c.RunFor(writeBackTime)
 		c.cutPower(forced.Peer())
+		c.isIdle = false
 		c.start(forced)
 		c.requireRefusal(forced, "promote --force")
 		c.forcePromotion(forced)

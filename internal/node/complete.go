@@ -1,0 +1,42 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"twindisk/internal/config"
+	"twindisk/internal/logging"
+	"twindisk/internal/pair"
+	"twindisk/internal/writelog"
+)
+
+// CompleteImages gives the images of a node that is not running the writes that only its
+// group log holds, and returns their number. The process should exit when it returns.
+func CompleteImages(ctx context.Context, settings *config.Node) (writeCount int, err error) {
+	directory := settings.MetadataDirectory()
+	if _, err := os.Stat(directory); err != nil {
+		return 0, fmt.Errorf("data_directory holds no node: %w", err)
+	}
+	exists := func(suffix string) bool {
+		_, err := os.Lstat(filepath.Join(directory, pair.GroupLogName+suffix))
+		return err == nil
+	}
+	if !slices.ContainsFunc(writelog.GroupSuffixes[:], exists) {
+		return 0, nil // Opening the store could migrate it.
+	}
+	n := &node{config: settings, logger: logging.New(os.Stderr, logging.Text, settings.LogLevel)}
+	defer logging.Flush(n.logger)
+	defer func() { err = n.close(err) }()
+	if err := n.claimDirectories(ctx); err != nil {
+		return 0, err
+	}
+	options, err := n.openStorage()
+	if err != nil {
+		return 0, err
+	}
+	p := pair.New(options)
+	return runForResult(context.Background(), p, p.CompleteImages)
+}

@@ -1,0 +1,279 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"twindisk/internal/block"
+	"twindisk/internal/bufferpool"
+	"twindisk/internal/checksum"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/fifo"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+	"twindisk/internal/writelog"
+)
+
+// This file holds the small writes of a node that serves alone, from their commit to the group log until the image has synced them.
+
+var (
+	// maxPayloadSize is the largest write whose data is logged, unless it overlaps another that is.
+	maxPayloadSize = writelog.Tune("PAYLOAD_KIB", 32) << 10
+	// writeBackDelay lets the writes to a hot block share one write to the image, and many writes one sync.
+	writeBackDelay       = time.Duration(writelog.Tune("DELAY_MS", 50)) * time.Millisecond
+	flushStartsWriteBack = writelog.Tune("FLUSH", 1) == 1
+	commitsEnd           = writelog.Tune("END", 1) == 1
+	writeBackParallelism = writelog.Tune("APPLY_DEPTH", 4)
+)
+
+const writeBackRetryDelay = time.Second
+
+// payload is one logged write. Those of the running process are reused.
+type payload struct {
+	writelog.Payload
+	// write waits for lookup, and then for the commit.
+	write        *Write
+	lookup       checksum.Lookup
+	previousSums [writelog.MaxSumCount]checksum.Sum
+	// buffer takes the data once the write has ended.
+	buffer []byte
+	// readerCount counts the reads in flight that will copy the data.
+	readerCount int
+}
+
+// payloadPools is indexed by the number of blocks.
+var payloadPools [writelog.MaxSumCount + 1]sync.Pool
+
+func (p *payload) getBlock(index int64) []byte {
+	return p.Data[(index-p.Blocks.First)*block.Size:][:block.Size]
+}
+
+// payloadQueue holds the payloads whose commit is durable, and whose release is not.
+type payloadQueue struct {
+	queue     fifo.Queue[*payload]
+	sizeBytes int64
+	// newest holds the current content of each block that the image may lack.
+	newest map[int64]*payload
+	// committingCount counts the payloads on their way to the queue.
+	committingCount int
+	// isStopped means that all writes go to the image, because the peer is being readmitted.
+	isStopped bool
+
+	// mutex is held during a write-back. isScheduled and isStarted cover one in the background.
+	mutex                  task.Mutex
+	isScheduled, isStarted bool
+	// err is the result of the latest write-back, and attemptCount their number.
+	err          error
+	attemptCount int
+}
+
+func (q *payloadQueue) overlaps(blocks rangeset.Range) bool {
+	if blocks.Count > int64(len(q.newest)) {
+		for index := range q.newest {
+			if blocks.Contains(index) {
+				return true
+			}
+		}
+		return false
+	}
+	for index := blocks.First; index < blocks.End(); index++ {
+		if q.newest[index] != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// add appends p, which replaces the content of the blocks that isCurrent selects.
+func (q *payloadQueue) add(p *payload, isCurrent func(index int64) bool) {
+	if q.newest == nil {
+		q.newest = map[int64]*payload{}
+	}
+	q.queue.Push(p)
+	q.sizeBytes += int64(len(p.Data))
+	for index := p.Blocks.First; index < p.Blocks.End(); index++ {
+		if isCurrent(index) {
+			q.newest[index] = p
+		}
+	}
+}
+
+// drop removes the oldest count payloads.
+func (q *payloadQueue) drop(count int) {
+	for range count {
+		p := q.queue.Pop()
+		q.sizeBytes -= int64(len(p.Data))
+		for index := p.Blocks.First; index < p.Blocks.End(); index++ {
+			if q.newest[index] == p {
+				delete(q.newest, index)
+			}
+		}
+		if p.buffer != nil && p.readerCount == 0 {
+			payloadPools[p.Blocks.Count].Put(p)
+		}
+	}
+}
+
+// listWrites returns disjoint writes that give the image the content of all payloads.
+func (q *payloadQueue) listWrites() (writes []store.Op) {
+	for _, p := range q.queue.Items() {
+		for end := p.Blocks.First; end < p.Blocks.End(); end++ {
+			first := end
+			for end < p.Blocks.End() && q.newest[end] == p {
+				end++
+			}
+			if end > first {
+				data := p.Data[(first-p.Blocks.First)*block.Size : (end-p.Blocks.First)*block.Size]
+				writes = append(writes, store.Op{Kind: store.Write, Offset: first * block.Size, Data: data})
+			}
+		}
+	}
+	return writes
+}
+
+// acceptsPayload reports whether the data of a LogFirst write should be logged. A large write that overlaps a payload is, so that it need not wait for a write-back.
+func (r *Replica) acceptsPayload(w *Write) bool {
+	isGuestData := len(w.Entry.Sums) > 0 && w.Entry.Flags&(writelog.Repair|writelog.ChecksumsOnly) == 0
+	q := &r.payloads
+	return isGuestData && q.err == nil && !q.isStopped && (len(w.Data) <= maxPayloadSize || q.overlaps(w.Entry.Blocks))
+}
+
+// commitPayload ends w once the group log holds its data.
+func (w *Write) commitPayload() {
+	blocks := w.Entry.Blocks
+	p, _ := payloadPools[blocks.Count].Get().(*payload)
+	if p == nil {
+		p = &payload{buffer: bufferpool.AllocateAligned(len(w.Data))}
+		p.PreviousSums, p.OnDone = p.previousSums[:blocks.Count], p.handleCommitted
+		p.lookup.Sums, p.lookup.OnDone = p.PreviousSums, func() { p.write.replica.log.CommitPayload(&p.Payload) }
+	}
+	p.write, p.Position, p.Blocks, p.Data, p.lookup.First = w, w.Entry.Position, blocks, w.Data, blocks.First
+	w.replica.payloads.committingCount++
+	if w.replica.state.table.Lookup(&p.lookup) {
+		p.lookup.OnDone()
+	}
+}
+
+func (p *payload) handleCommitted(err error) {
+	w, r := p.write, p.write.replica
+	p.write = nil
+	r.payloads.committingCount--
+	switch {
+	case err == nil:
+		p.Data = p.buffer[:copy(p.buffer, p.Data)]
+		r.payloads.add(p, func(int64) bool { return true })
+		r.scheduleWriteBack()
+		r.appendDurableEnd(p.Position)
+		w.onDone(nil)
+	case errors.Is(err, writelog.ErrNoPayloadRoom):
+		payloadPools[p.Blocks.Count].Put(p)
+		r.startWriteBack()
+		w.applyInPlace()
+	default:
+		w.fail(r.countDiskError(err))
+	}
+}
+
+// scheduleWriteBack makes sure that the image gets the payloads. It does not wait if they take a large part of the group log.
+func (r *Replica) scheduleWriteBack() {
+	q := &r.payloads
+	if q.sizeBytes > r.options.GroupLog.GetPayloadRoom()/4 {
+		r.startWriteBack()
+	}
+	if q.isScheduled || q.isStarted || q.queue.Len() == 0 {
+		return
+	}
+	delay := writeBackDelay
+	if q.err != nil {
+		delay = writeBackRetryDelay
+	}
+	q.isScheduled = true
+	r.After(delay, func() {
+		q.isScheduled = false
+		r.runWriteBack()
+	})
+}
+
+// startWriteBack starts a write-back in the background, unless the latest one has failed.
+func (r *Replica) startWriteBack() {
+	if r.payloads.err == nil {
+		r.runWriteBack()
+	}
+}
+
+func (r *Replica) runWriteBack() {
+	q := &r.payloads
+	if q.isStarted || q.queue.Len() == 0 || r.isClosing {
+		return
+	}
+	q.isStarted = true
+	r.startTask(func(t *task.Task) {
+		t.Await(r.Defer) // The caller may have yet to log the end of its write.
+		_ = r.CompleteImage(t)
+		q.isStarted = false
+		r.scheduleWriteBack()
+	})
+}
+
+// CompleteImage returns nil once the image durably holds every write that has ended, and no later start would replay it.
+// After an error the group log keeps the payloads, reads still see them, and the replica tries again by itself.
+func (r *Replica) CompleteImage(t *task.Task) error {
+	return r.writeBackIf(t, func() bool { return r.payloads.queue.Len() > 0 })
+}
+
+// StopPayloads precedes the readmission of the peer. It completes the image, and no write has a payload until the link ends.
+func (r *Replica) StopPayloads(t *task.Task) error {
+	r.payloads.isStopped = true
+	for r.payloads.committingCount > 0 && r.payloads.isStopped {
+		t.Sleep(pollInterval)
+	}
+	return r.CompleteImage(t)
+}
+
+func (r *Replica) writeBackIf(t *task.Task, isNeeded func() bool) error {
+	q := &r.payloads
+	attemptCount := q.attemptCount
+	q.mutex.Lock(t)
+	defer q.mutex.Unlock()
+	if !isNeeded() {
+		return nil
+	}
+	if q.err == nil || q.attemptCount == attemptCount { // The callers that have waited for a failed attempt share its result.
+		q.err = r.writeBack(t)
+		q.attemptCount++
+		r.scheduleWriteBack()
+	}
+	return q.err
+}
+
+// writeBack writes the current payloads to the image, syncs it and releases them. Each attempt writes all of them, since a failed sync may have dropped any.
+func (r *Replica) writeBack(t *task.Task) error {
+	if r.failure != nil {
+		return r.failure
+	}
+	q := &r.payloads
+	count, failureCount := q.queue.Len(), r.syncer.failureCount
+	err := task.ForEach(t, q.listWrites(), writeBackParallelism, func(t *task.Task, write store.Op) error {
+		return r.runOnImage(t, &write)
+	})
+	if err != nil {
+		return r.countDiskError(fmt.Errorf("write the logged payloads to the image: %w", err))
+	}
+	if !faultpoint.IsActive("release-payload-before-sync") {
+		err = r.syncUnrecorded(t)
+	}
+	if err == nil && failureCount != r.syncer.failureCount && !faultpoint.IsActive("release-payload-after-failed-sync") {
+		err = errSyncFailedMeanwhile
+	}
+	if err == nil && !faultpoint.IsActive("volatile-payload-release") {
+		last := &q.queue.Items()[count-1].Payload
+		err = await(t, func(done func(error)) { r.log.ReleasePayloads(last, done) })
+	}
+	if err == nil {
+		q.drop(count)
+	}
+	return err
+}
