@@ -19,17 +19,13 @@ import (
 
 // This file holds the small writes of a node that serves alone, from their commit to the group log until the image has synced them.
 
-var (
+const (
 	// maxPayloadSize is the largest write whose data is logged, unless it overlaps another that is.
-	maxPayloadSize = writelog.Tune("PAYLOAD_KIB", 32) << 10
+	maxPayloadSize = 32 << 10
 	// writeBackDelay lets the writes to a hot block share one write to the image, and many writes one sync.
-	writeBackDelay       = time.Duration(writelog.Tune("DELAY_MS", 50)) * time.Millisecond
-	flushStartsWriteBack = writelog.Tune("FLUSH", 1) == 1
-	commitsEnd           = writelog.Tune("END", 1) == 1
-	writeBackParallelism = writelog.Tune("APPLY_DEPTH", 4)
+	writeBackDelay, writeBackRetryDelay = 50 * time.Millisecond, time.Second
+	writeBackParallelism                = 4
 )
-
-const writeBackRetryDelay = time.Second
 
 // payload is one logged write. Those of the running process are reused.
 type payload struct {

@@ -35,9 +35,7 @@ func (s *Sync) Start() {
 	} else if !needsImage || faultpoint.IsActive("flush-without-log-commit") {
 		offset = 0
 	}
-	if flushStartsWriteBack {
-		r.startWriteBack() // The flush does not wait for it, but the raw image then lags only briefly.
-	}
+	r.startWriteBack() // The flush does not wait for it, but the raw image then lags only briefly.
 	s.pendingCount, s.err = 3, nil
 	if needsImage {
 		r.SyncImage(s.onPartDone)

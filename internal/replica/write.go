@@ -237,9 +237,7 @@ func (w *Write) finishInPlace() {
 	if w.isLogFirst() {
 		r.appendDurableEnd(w.Entry.Position)
 		r.resultOffset = r.log.GetEnd()
-		if commitsEnd {
-			r.log.Commit(r.resultOffset, writelog.Grouped, nil)
-		}
+		r.log.Commit(r.resultOffset, writelog.Grouped, nil)
 		w.onDone(nil)
 		return
 	}

@@ -23,6 +23,8 @@ const (
 	backgroundRetryDelay = 100 * time.Millisecond
 	// Batches go to every file until mirrorPeriod after the latest commit for which a log has waited.
 	mirrorPeriod = 5 * time.Second
+	// maxRunningCount bounds the batches in flight.
+	maxRunningCount = 2
 	// maxBatchPayloadSize bounds the time for which a burst of one volume delays the commits of the others.
 	maxBatchPayloadSize = 1 << 20
 
@@ -213,8 +215,6 @@ func (g *Group) startBatch() {
 		g.startGeneration(isMirrored)
 	} else if !isMirrored {
 		files = files[:1]
-	} else {
-		files = files[:mirrorCount]
 	}
 	b := g.getFreeBatch()
 	b.commits, g.waiting = g.waiting, b.commits[:0]
