@@ -63,22 +63,30 @@ func (c *caller) notify(header wire.Header) { c.send(&header, nil, nil, false) }
 
 // run sends a request, and returns the payload of its Done.
 func (c *caller) run(t *task.Task, header wire.Header, sums []checksum.Sum, payload []byte) ([]byte, error) {
-	return c.runCall(t, &peerCall{}, header, sums, payload)
+	call := &peerCall{}
+	c.beginCall(call, &header, sums, payload)
+	return c.awaitCall(t, call, &header)
 }
 
-// runCall is run for a call that has memory for its reply.
-func (c *caller) runCall(t *task.Task, call *peerCall, header wire.Header, sums []checksum.Sum, payload []byte) ([]byte, error) {
-	if c.isDetached() {
-		return nil, errLinkLost
+// beginCall lets a task do its own part of a request before awaitCall, without a second task.
+func (c *caller) beginCall(call *peerCall, header *wire.Header, sums []checksum.Sum, payload []byte) {
+	call.onReply = func() {}
+	if !c.isDetached() {
+		c.start(call, header, sums, payload)
 	}
-	t.Await(func(resume func()) {
-		call.onReply = func() {
-			if call.isDone || c.isDetached() {
-				c.volume.Defer(resume)
+}
+
+// awaitCall returns the payload of the call's Done.
+func (c *caller) awaitCall(t *task.Task, call *peerCall, header *wire.Header) ([]byte, error) {
+	if !call.isDone && !c.isDetached() {
+		t.Await(func(resume func()) {
+			call.onReply = func() {
+				if call.isDone || c.isDetached() {
+					c.volume.Defer(resume)
+				}
 			}
-		}
-		c.start(call, &header, sums, payload)
-	})
+		})
+	}
 	switch {
 	case !call.isDone:
 		return nil, errLinkLost

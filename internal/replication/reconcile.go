@@ -137,19 +137,19 @@ func (r *reconciliation) checkLink() error {
 	return nil
 }
 
-func (r *reconciliation) examine(t *task.Task, memory *scanMemory) error {
-	var group task.Group
+func (r *reconciliation) examine(t *task.Task, memory *scanMemory) (err error) {
+	header := wire.Header{Type: wire.Examine, Blocks: r.job.Blocks, Argument: r.job.Seed}
+	call := &peerCall{reply: memory.payload[:0]}
 	if r.caller != nil {
-		group.Go(t, 1, func(t *task.Task) error {
-			payload, err := r.caller.runCall(t, &peerCall{reply: memory.payload[:0]}, wire.Header{Type: wire.Examine, Blocks: r.job.Blocks, Argument: r.job.Seed}, nil, nil)
-			if err == nil {
-				r.copies[recovery.Peer], err = wire.DecodeCopies(memory.peer[:], payload, r.job.Blocks.Count)
-			}
-			return err
-		})
+		r.caller.beginCall(call, &header, nil, nil)
 	}
 	r.copies[recovery.Local] = r.volume.Replica.Examine(t, r.job.Blocks, r.job.Buffer, r.job.Seed, &memory.local)
-	err := group.Wait(t)
+	if r.caller != nil {
+		var payload []byte
+		if payload, err = r.caller.awaitCall(t, call, &header); err == nil {
+			r.copies[recovery.Peer], err = wire.DecodeCopies(memory.peer[:], payload, r.job.Blocks.Count)
+		}
+	}
 	return errors.Join(err, r.checkLink())
 }
 

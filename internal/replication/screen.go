@@ -25,18 +25,18 @@ func (v *Volume) Screen(t *task.Task, job Job) (doubtful []rangeset.Range, err e
 	if job.LocalOnly != (c == nil) {
 		return nil, errLinkLost
 	}
-	var group task.Group
-	var peerDigests []byte
+	call, header := &peerCall{}, wire.Header{Type: wire.Screen, Blocks: job.Blocks, Argument: job.Seed}
 	if c != nil {
-		group.Go(t, 1, func(t *task.Task) (err error) {
-			peerDigests, err = c.run(t, wire.Header{Type: wire.Screen, Blocks: job.Blocks, Argument: job.Seed}, nil, nil)
-			return err
-		})
+		c.beginCall(call, &header, nil, nil)
 	}
 	memory := screenings.Get().(*replica.Screening)
 	defer screenings.Put(memory)
 	digests := v.Replica.Screen(t, job.Blocks, job.Seed, memory)
-	switch err := group.Wait(t); {
+	var peerDigests []byte
+	if c != nil {
+		peerDigests, err = c.awaitCall(t, call, &header)
+	}
+	switch {
 	case err != nil:
 		return nil, err
 	case v.caller != c || c == nil && !v.isStandalone():

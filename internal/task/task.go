@@ -13,8 +13,8 @@ import (
 	"twindisk/internal/eventloop"
 )
 
-// maxIdleTaskCount bounds the coroutines that a scheduler keeps for reuse, with their grown stacks.
-const maxIdleTaskCount = 4
+// maxIdleTaskCount bounds the coroutines that a scheduler keeps for reuse, with their grown stacks. A scan starts nine at once.
+const maxIdleTaskCount = 12
 
 // Scheduler starts tasks on one executor. Only that executor may use it.
 type Scheduler struct {
