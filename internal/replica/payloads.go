@@ -43,6 +43,12 @@ type payload struct {
 // payloadPools is indexed by the number of blocks.
 var payloadPools [writelog.MaxSumCount + 1]sync.Pool
 
+// recycle drops the references to the replica, which the pool would otherwise keep alive.
+func (p *payload) recycle() {
+	p.Data, p.lookup = nil, checksum.Lookup{Sums: p.lookup.Sums, OnDone: p.lookup.OnDone}
+	payloadPools[p.Blocks.Count].Put(p)
+}
+
 func (p *payload) getBlock(index int64) []byte {
 	return p.Data[(index-p.Blocks.First)*block.Size:][:block.Size]
 }
@@ -108,7 +114,7 @@ func (q *payloadQueue) drop(count int) {
 			}
 		}
 		if p.buffer != nil && p.readerCount == 0 {
-			payloadPools[p.Blocks.Count].Put(p)
+			p.recycle()
 		}
 	}
 }
@@ -165,7 +171,7 @@ func (p *payload) handleCommitted(err error) {
 		r.appendDurableEnd(p.Position)
 		w.onDone(nil)
 	case errors.Is(err, writelog.ErrNoPayloadRoom):
-		payloadPools[p.Blocks.Count].Put(p)
+		p.recycle()
 		r.startWriteBack()
 		w.applyInPlace()
 	default:

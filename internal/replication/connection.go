@@ -1,6 +1,10 @@
 package replication
 
 import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+
 	"twindisk/internal/blockset"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
@@ -105,8 +109,10 @@ func (v *Volume) Disconnect(t *task.Task) error {
 
 // FinishMerge reports that every unsynced block was compared or deferred before the latest checkpoint of the current link.
 func (v *Volume) FinishMerge(t *task.Task) error {
-	// An image that cannot take its payloads is a reason to readmit the peer. A write to their blocks then fails this disk.
-	_ = v.Replica.StopPayloads(t)
+	// A full disk delays the readmission. A failing one must not, because only a listed peer can take over from it.
+	if err := v.Replica.StopPayloads(t); errors.Is(err, unix.ENOSPC) {
+		return err
+	}
 	if err := v.Replica.MakeRoom(t); err != nil {
 		return v.handleDiskError(err)
 	}
