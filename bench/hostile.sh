@@ -62,6 +62,7 @@ measure_behavior() {
   kill -USR2 "$quiet_pid"
   run_hostile_guest "$1" >&2 &
   hostile_pid=$!
+  disown
   sleep "$MEASURED_SECONDS"
   kill -USR1 "$quiet_pid"
   kill -KILL "$hostile_pid"
