@@ -42,8 +42,9 @@ def list_requests(behavior, size):
 
 def run_connection(path, name, behavior):
     connection, size = open_export(path, name)
-    for count, request in enumerate(itertools.cycle(list_requests(behavior, size))):
-        if count >= QUEUE_DEPTH and behavior != "unread-replies":
+    requests = list_requests(behavior, size)
+    for count, request in enumerate(itertools.cycle(requests)):
+        if count >= min(QUEUE_DEPTH, len(requests)) and behavior != "unread-replies":
             connection.recv(REPLY_SIZE, socket.MSG_WAITALL)
         connection.sendall(request)
 
