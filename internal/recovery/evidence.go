@@ -102,3 +102,8 @@ func (e *Evidence) hasOpenWrite() bool { return e.getLastVersion().Outcome != Ap
 func (e *Evidence) mayHaveLostWrite() bool {
 	return e.Sets.Has(blockset.Unresolved) || e.hasVersion(func(v Version) bool { return v.Outcome == Uncertain })
 }
+
+// hasCheckpointed reports that both nodes have synced position. The checkpoint of a later connection says nothing about the blocks that await a comparison.
+func (e *Evidence) hasCheckpointed(position writelog.Position) bool {
+	return e.Checkpoint.GetEraStart() <= position && position <= e.Checkpoint
+}

@@ -48,11 +48,12 @@ func (e *Evidence) isExplainedByWrite(good *Evidence) bool {
 		return true
 	case !good.Sets.Has(blockset.Dirty):
 		return holdsOwnVersion && e.Sets.Has(blockset.Dirty) && !isOutdated
-	case e.Stored != good.Actual:
-		// A node that has lost records, or whose copy was reported before, may hold any content until it gets that write.
-		return holdsOwnVersion || e.Sets.Has(blockset.Unresolved|blockset.Rejected)
+	case isOutdated:
+		return len(good.Versions) == 0 || good.hasOpenWrite() // Otherwise the node may have had the write before its rollback.
 	}
-	// The node may have lost the record of a write, unless its log reaches the last one of good.
-	hasLastWrite := len(good.Versions) > 0 && max(last.Position, e.Checkpoint) >= good.getLastVersion().Position
-	return e.Sets&(blockset.Unresolved|blockset.Restored) == blockset.Unresolved && !hasLastWrite
+	// A node that has lost records, or whose copy was reported before, may hold any content until it gets that write.
+	lastPosition := good.getLastVersion().Position
+	hasLastWrite := lastPosition > 0 && (last.Position >= lastPosition || e.hasCheckpointed(lastPosition))
+	isReportDue := e.Stored == good.Actual && e.Sets.Has(blockset.Restored|blockset.Rejected)
+	return holdsOwnVersion || e.Sets.Has(blockset.Unresolved|blockset.Rejected) && !hasLastWrite && !isReportDue
 }

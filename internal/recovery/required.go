@@ -12,7 +12,6 @@ import (
 // This file finds the version that must survive, and the copies that hold it or a later one.
 
 // applyCheckpoints gives each node the results of syncs that it has lost, and that the other's checkpoint proves.
-// The checkpoint of a later connection says nothing about the blocks that await a comparison.
 func (b *Block) applyCheckpoints() {
 	for _, side := range bothSides {
 		own, other := b.getSides(side)
@@ -21,7 +20,7 @@ func (b *Block) applyCheckpoints() {
 			switch v := &own.Versions[index]; {
 			case v.Outcome == Applied:
 				own.Stored = stored
-			case v.Outcome == Uncertain && other.Checkpoint.GetEraStart() <= v.Position && v.Position <= other.Checkpoint:
+			case v.Outcome == Uncertain && other.hasCheckpointed(v.Position):
 				v.Outcome, own.Stored = Applied, v.Sum
 			}
 		}

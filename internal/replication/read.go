@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"time"
 
 	"twindisk/internal/block"
@@ -43,12 +44,18 @@ func (v *Volume) startReadRecovery(op *operation) {
 				v.complete(op, block.ErrUnavailable)
 				return
 			}
+			c := v.caller
 			outcome, err := v.reconcileLocked(t, Job{Blocks: op.readBlocks, Buffer: op.readBuffer, Seed: uint64(v.Now()), isForGuest: true})
 			switch {
 			case outcome.isReadable:
 				v.handleGoodRead(op)
 				return
-			case !isLinkError(err):
+			case isLinkError(err):
+			case c != nil && errors.Is(err, ErrPeerFailure):
+				c.fail(err) // A repair has failed. The block is decided again once that node is excluded.
+			case c != nil && err != nil && v.Replica.GetFailure() != nil:
+				t.WaitUntil(&v.changed, func() bool { return v.caller != c || isRefused() })
+			default:
 				v.handleBadRead(op)
 				return
 			}
