@@ -45,6 +45,7 @@ type fixture struct {
 	disk      *world.Disk
 	replica   *Replica
 	cacheSize int64
+	diskID    string
 	lastStamp uint64
 	// kept holds what replays have saved.
 	kept []divergence.Content
@@ -64,7 +65,7 @@ func forEachSeed(t *testing.T, body func(f *fixture)) {
 }
 
 func newEmptyFixture(t *testing.T, seed uint64) *fixture {
-	f := &fixture{World: world.New(seed, world.DefaultConfig()), t: t, cacheSize: 1 << 20}
+	f := &fixture{World: world.New(seed, world.DefaultConfig()), t: t, cacheSize: 1 << 20, diskID: "disk"}
 	f.host, f.disk = f.Hosts[0], f.Hosts[0].Disk
 	t.Cleanup(func() { f.replica.Scheduler.Abandon() })
 	return f
@@ -95,7 +96,7 @@ func (f *fixture) startProcess() {
 	scheduler := task.NewScheduler(process.NewExecutor())
 	options := &Options{
 		Files: process.FileSystem(), Volatile: process.VolatileStore(), Checksums: checksum.NewCache(f.cacheSize),
-		Logger: slog.New(slog.DiscardHandler), DiskID: "disk", GroupLog: writelog.NewGroup(scheduler),
+		Logger: slog.New(slog.DiscardHandler), DiskID: f.diskID, GroupLog: writelog.NewGroup(scheduler),
 	}
 	f.disk.Faults, f.disk.OnApply = world.DiskFaults{}, nil
 	f.replica = New(options, scheduler, rand.New(rand.NewPCG(f.Random.Uint64(), 0)), testVolumeID, testPaths)

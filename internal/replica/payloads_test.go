@@ -289,6 +289,17 @@ func TestPayloadsAreReplayedAfterLossOfVolumeMetadata(t *testing.T) {
 	f.requireInImage(2, 99) // Without checksums, that may be the later write.
 }
 
+// The node has lost its superblock, and crashes once more before the replay.
+func TestPayloadsAreReplayedUnderNewDiskID(t *testing.T) {
+	f := newSoleFixture(t)
+	stamp := f.writeAlone(getBlock(1))
+	f.host.PowerOff()
+	f.diskID = "new disk"
+	f.load(0)
+	f.reboot()
+	f.requireInImage(1, stamp)
+}
+
 func TestFailedCommitOfPayloadLeavesEarlierContent(t *testing.T) {
 	f := newSoleFixture(t)
 	stamp := f.writeAlone(getBlock(1))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -29,14 +30,31 @@ func (g *Group) Open(t *task.Task, files store.FileSystem, path, diskID string, 
 		return err
 	}
 	g.header.owner = xxh3.HashString(diskID)
-	newest, err := g.load(t)
+	var readers []*fileReader
+	for index, file := range g.files {
+		if index == 0 || !faultpoint.IsActive("ignore-group-mirrors") {
+			readers = append(readers, &fileReader{file: file})
+		}
+	}
+	_ = task.ForEach(t, readers, len(readers), func(t *task.Task, r *fileReader) error {
+		// A crashed process may have left writes that are not durable. What a failure has dropped is then not read.
+		_ = metadata.RunOp(t, r.file, &store.Op{Kind: store.Sync})
+		return nil
+	})
+	newest, err := g.load(t, readers, func(owner uint64) bool { return owner == g.header.owner })
+	isNew, groupID := newest.isMissing(), newest.header.groupID
+	if isNew && err == nil {
+		// A store that has lost its superblock has a new ID. Its images still need the payloads.
+		newest, err = g.load(t, readers, func(uint64) bool { return true })
+		maps.DeleteFunc(g.states, func(_ uint64, state *groupState) bool { return state.payloads.Len() == 0 })
+	}
 	if err != nil {
 		return fmt.Errorf("read the group log %s: %w", path, err)
 	}
 	g.header.generation = max(newest.header.generation, uint64(max(now.UnixMicro(), 1)))
-	g.header.groupID, g.openCount = cmp.Or(newest.header.groupID, g.header.generation), int64(g.header.generation)
+	g.header.groupID, g.openCount = cmp.Or(groupID, g.header.generation), int64(g.header.generation)
 	g.setCapacity(len(g.states), 0)
-	if newest.isMissing() { // No log may name a group that no file holds.
+	if isNew { // No log may name a group that no file holds.
 		if err := g.rewriteFiles(t); err != nil {
 			return fmt.Errorf("create the group log %s: %w", path, err)
 		}
@@ -46,27 +64,26 @@ func (g *Group) Open(t *task.Task, files store.FileSystem, path, diskID string, 
 
 // load applies the newest copy of any file, and returns it. It fails if a read error may hide a batch for which a log has
 // waited. Each file has every such batch, so two files without errors suffice, and so does one that no other shows to be stale.
-func (g *Group) load(t *task.Task) (groupCopy, error) {
-	var readers []*fileReader
-	for index, file := range g.files {
-		if index == 0 || !faultpoint.IsActive("ignore-group-mirrors") {
-			readers = append(readers, &fileReader{file: file, owner: g.header.owner})
-		}
+func (g *Group) load(t *task.Task, readers []*fileReader, isAccepted func(owner uint64) bool) (groupCopy, error) {
+	found := make([]groupCopy, len(readers))
+	var reads task.Group
+	for index, r := range readers {
+		reads.Go(t, len(readers), func(t *task.Task) error {
+			found[index] = r.readNewestCopy(t, isAccepted)
+			return nil
+		})
 	}
-	_ = task.ForEach(t, readers, len(readers), func(t *task.Task, r *fileReader) error {
-		r.readNewestCopy(t)
-		return nil
-	})
+	_ = reads.Wait(t)
 	var newest, newestComplete groupCopy
 	var readErr error
 	var completeCount int
 	for index, r := range readers {
-		newest = slices.MaxFunc([]groupCopy{newest, r.newest}, compareGroupCopies)
+		newest = slices.MaxFunc([]groupCopy{newest, found[index]}, compareGroupCopies)
 		if err := r.readErrors.CheckLoss("the group log may lack batches"); err != nil {
 			readErr, g.hasReadError[index] = err, true
-		} else if !r.newest.isMissing() {
+		} else if !found[index].isMissing() {
 			completeCount++
-			newestComplete = slices.MaxFunc([]groupCopy{newestComplete, r.newest}, compareGroupCopies)
+			newestComplete = slices.MaxFunc([]groupCopy{newestComplete, found[index]}, compareGroupCopies)
 		}
 	}
 	content := groupContent{states: groupStates{}}
@@ -80,11 +97,11 @@ func (g *Group) load(t *task.Task) (groupCopy, error) {
 	}
 	var copies []groupCopy
 	for _, extent := range content.earlierGenerations {
-		found, err := readGeneration(t, readers, extent)
+		earlier, err := readGeneration(t, readers, extent)
 		if err != nil {
 			return newest, err
 		}
-		copies = append(copies, found)
+		copies = append(copies, earlier)
 	}
 	g.applyCopies(append(copies, newest))
 	g.current, g.durable = newest.segmentIndex, newest.segmentIndex

@@ -39,16 +39,13 @@ func (c groupCopy) applyTo(target *groupContent) {
 // fileReader reads the segments of one file from their starts.
 type fileReader struct {
 	file     store.File
-	owner    uint64
 	contents [segmentCount][]byte
-	newest   groupCopy
 	// readErrors concerns only the blocks that were needed.
 	readErrors metadata.ReadErrors
 }
 
-// readNewestCopy syncs first, because a crashed process may have left writes that are not durable.
-func (r *fileReader) readNewestCopy(t *task.Task) {
-	_ = metadata.RunOp(t, r.file, &store.Op{Kind: store.Sync}) // What a failure has dropped is then not read.
+// readNewestCopy returns the newest generation whose owner isAccepted selects.
+func (r *fileReader) readNewestCopy(t *task.Task, isAccepted func(owner uint64) bool) (newest groupCopy) {
 	var candidates []groupCopy
 	for index := range segmentCount {
 		if r.readUpTo(t, index, block.Size) {
@@ -58,10 +55,11 @@ func (r *fileReader) readNewestCopy(t *task.Task) {
 	}
 	slices.SortStableFunc(candidates, compareGroupCopies)
 	for _, candidate := range slices.Backward(candidates) {
-		if r.newest.isMissing() {
-			r.newest = r.readCopy(t, candidate.segmentIndex)
+		if newest.isMissing() && isAccepted(candidate.header.owner) {
+			newest = r.readCopy(t, candidate.segmentIndex)
 		}
 	}
+	return newest
 }
 
 // readUpTo reports whether the first size bytes of a segment are read. It reads ahead by as much as it has.
@@ -86,7 +84,7 @@ func (r *fileReader) readUpTo(t *task.Task, segmentIndex int, size int64) bool {
 func (r *fileReader) readCopy(t *task.Task, segmentIndex int) (found groupCopy) {
 	for start := int64(0); r.readUpTo(t, segmentIndex, start+block.Size); {
 		header, length := decodeBatchHeader(r.contents[segmentIndex][start:])
-		isNext := int64(header.offset) == start && header.owner == r.owner && (start == 0 || header.generation == found.header.generation)
+		isNext := int64(header.offset) == start && (start == 0 || header.owner == found.header.owner && header.generation == found.header.generation)
 		end := start + roundUpToBlocks(length)
 		if !isNext || length < batchHeaderSize || !r.readUpTo(t, segmentIndex, end) || !isBatchIntact(r.contents[segmentIndex][start:][:length]) {
 			break
