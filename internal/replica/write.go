@@ -17,7 +17,7 @@ const writeBackErrorDelay = 500 * time.Millisecond
 
 var errSyncFailedMeanwhile = errors.New("a sync failed while the write was in flight")
 
-// Write is one write or zeroing. Record starts it, and Apply, Abandon or Skip ends it. It is then reusable.
+// Write is one write or zeroing. Record starts it, and Apply or Abandon ends it. It is then reusable.
 // With the flag LogFirst it is durable when Apply ends.
 type Write struct {
 	// Entry has the write's position, blocks, checksums and flags.
@@ -110,11 +110,6 @@ func (r *Replica) Apply(w *Write) {
 
 // Abandon ends a recorded write that will not be applied.
 func (r *Replica) Abandon(w *Write) { r.appendMark(writelog.Failed, w.Entry.Position) }
-
-// Skip is Abandon for a write that was never passed to Apply, and so cannot have torn its blocks.
-func (r *Replica) Skip(w *Write) {
-	r.append(&writelog.Entry{Kind: writelog.Failed, Flags: writelog.Unsubmitted, Position: w.Entry.Position})
-}
 
 func (w *Write) handleCommitted(err error) {
 	switch r := w.replica; {

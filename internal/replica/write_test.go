@@ -103,12 +103,12 @@ func TestMirroredWritesAfterSoleOnesCommitNothing(t *testing.T) {
 	require.Equal(t, committed, f.replica.GetLogOffset())
 }
 
-func TestSkippedWriteKeepsItsOutcomeAfterRestart(t *testing.T) {
+func TestAbandonedWriteKeepsItsOutcomeAfterRestart(t *testing.T) {
 	f := newFixture(t)
 	f.requireSuccess(func(*task.Task) error {
 		write := Write{Entry: writelog.Entry{Position: f.replica.GetPosition() + 1, Blocks: getBlock(1)}}
 		f.replica.Record(&write)
-		f.replica.Skip(&write)
+		f.replica.Abandon(&write)
 		return nil
 	})
 	f.restart()

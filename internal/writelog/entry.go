@@ -88,9 +88,6 @@ const (
 	Durable
 )
 
-// Unsubmitted is the flag of a Failed whose write was never submitted to the disk.
-const Unsubmitted uint8 = 1
-
 // HasUndecided is the flag of a Merged after which some blocks still await a comparison, and keep their versions.
 const HasUndecided uint8 = 1
 
