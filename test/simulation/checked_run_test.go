@@ -61,6 +61,7 @@ func startDegradedAdoption(s *simulation) *checkedRun {
 			r.lastStamp++
 			w := &write{stamp: r.lastStamp, offset: index * block.Size, length: block.Size, startedAt: r.Now(), endedAt: r.Now()}
 			w.isAcknowledged, w.isSaved, w.isFlushed, w.isDegraded = true, true, true, true
+			w.process = r.Hosts[nodeA].Process()
 			content := make([]byte, block.Size)
 			fillStamp(content, w.stamp)
 			r.Hosts[nodeA].Disk.SetBlock(getImagePath(name), index, content)
@@ -168,7 +169,8 @@ func (r *checkedRun) requireCorrectOutcome() {
 		return r.isInSync() && status.Serving && status.PoolUsedBytes == 0
 	})
 	if r.DrawBool(0.5) {
-		r.waitUntil(recoveryTimeout, "checked", r.isChecked)
+		// A block that is unreadable on one node and bad on the other awaits its comparison for ever.
+		r.waitUntil(recoveryTimeout, "checked", func() bool { return r.isChecked() || r.oracle.hasLostBlock() })
 		r.noteRecovery()
 	}
 	if r.DrawBool(0.5) {

@@ -7,6 +7,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/divergence"
 	"twindisk/internal/pair"
+	"twindisk/internal/store"
 	"twindisk/test/simulation/world"
 )
 
@@ -27,10 +28,7 @@ func TestImageRestoredAfterPowerLossIsRepairedBeforeItCountsAsChecked(t *testing
 		"secondary": func(*checkedRun) {},
 		"primary":   func(r *checkedRun) { r.primary, r.secondary = r.secondary, r.primary },
 	}, func(r *checkedRun) {
-		hotBlocks := listSpacedBlocks(60)
-		for index := range hotBlocks {
-			hotBlocks[index] += 20_000
-		}
+		hotBlocks := listSpacedBlocks(60, 20_000)
 		r.oracle.trackBlocks(hotBlocks)
 		r.writeAndFlush(hotBlocks...)
 		r.startBurst()
@@ -110,6 +108,26 @@ func TestDamageNeverReplacesCopyThatIsUnreadableForLong(t *testing.T) {
 	})
 }
 
+// The write is recorded, but reaches neither image.
+func TestInterruptedWriteReleasesNoRejectedBlock(t *testing.T) {
+	runVariants(t, 8, map[string]script{"in sync": func(*checkedRun) {}, "degraded": (*checkedRun).degrade}, func(r *checkedRun) {
+		r.isIdle = true
+		b := r.drawColdBlock()
+		r.flipBit(nodeA, b)
+		r.flipBit(nodeB, b)
+		require(r.readBlock(b) != nil, "the damaged block %d of %s was served", b.index, b.volume)
+		r.RunFor(time.Second)
+		require(r.readBlock(b) != nil, "the damaged block %d of %s was served", b.index, b.volume)
+		r.RunFor(time.Second)
+		a := r.nodes[r.primary].attachments[b.volume]
+		a.Executor.Post(func() {
+			r.submit(a, &block.Request{Op: block.OpWrite, Offset: b.index * block.Size, Length: block.Size}, func() {})
+		})
+		r.RunFor(time.Duration(r.Random.Int64N(int64(time.Millisecond))))
+		r.crashBoth()
+	})
+}
+
 // Nothing exposes the restore, so the pair continues from the excluded node. The oracle requires the overwritten bytes in the quarantine.
 func TestWritesThatOnlyTheImageRemembersAreKept(t *testing.T) {
 	runChecked(t, 8, func(r *checkedRun) {
@@ -144,21 +162,24 @@ func TestPairSurvivesLossOfNodeSoonAfterOutage(t *testing.T) {
 		"primary":   func(r *checkedRun) { r.primary, r.secondary = r.secondary, r.primary },
 	}, func(r *checkedRun) {
 		r.isIdle = true
-		bulkBlocks := listSpacedBlocks(1500)[100:]
-		for index := range bulkBlocks {
-			bulkBlocks[index] = bulkBlocks[index]/2 + 7*regionBlocks + 3000
-		}
-		bulkBlocks = bulkBlocks[:1000]
+		bulkBlocks := listSpacedBlocks(500, 7*regionBlocks+3000)
 		r.oracle.trackBlocks(bulkBlocks)
 		r.writeAndFlush(bulkBlocks...)
 		r.RunFor(settleTime)
 		r.cutBothPower()
+		var readCount int
+		r.Hosts[r.secondary].Disk.OnApply = func(path string, op *store.Op) {
+			if op.Kind == store.Read && path == getImagePath(volumeNames[0]) && op.Offset >= bulkBlocks[0]*block.Size {
+				readCount++
+			}
+		}
 		for _, host := range r.Hosts {
 			host.Disk.Faults.ExtraDelay = world.Delay{Min: 50 * time.Millisecond, Max: 100 * time.Millisecond}
 			r.start(host.Node)
 		}
 		r.awaitExport()
 		r.waitUntil(10*time.Second, "able to lose a node", r.isInSync)
+		require(readCount < len(bulkBlocks), "the pair was in sync only after %d reads of its marked regions", readCount)
 		r.cutPower(r.secondary)
 		r.healAll(nodeA)
 		r.awaitSoleServer(r.primary, 10*time.Second)

@@ -261,7 +261,8 @@ func (g *guests) checkAcknowledgement(a *attachment, request *block.Request, w *
 	if w.isFlushed = w.isFlushed || w.isDegraded && !a.node.pair.GetStatus().PeerConnected; !w.isFlushed {
 		g.unflushed[a.Name] = append(g.unflushed[a.Name], w)
 	}
-	w.isOnlyLogged = g.isSoleAuthority(id) && g.isOnlyLogged(id, a.Name, w)
+	w.mayBeLogged = g.isSoleAuthority(id)
+	w.isOnlyLogged = w.mayBeLogged && g.isOnlyLogged(id, a.Name, w)
 	for _, holder := range []membership.Node{id, id.Peer()} {
 		if g.isExcluded(holder) || g.lostCacheAt[holder] >= w.startedAt || holder == id && w.isOnlyLogged {
 			continue
@@ -279,7 +280,7 @@ func (g *guests) isSoleAuthority(id membership.Node) bool {
 	return g.isExcluded(id.Peer()) || g.getStatus(id).State != admin.InSync
 }
 
-// isOnlyLogged reports whether the image of id does not durably hold w, but its group log does. A zeroing has no payload.
+// isOnlyLogged reports whether the image of id does not durably hold w, but its group log does. Neither shows a zeroing.
 func (g *guests) isOnlyLogged(id membership.Node, volume string, w *write) bool {
 	disk, isInImage := g.Hosts[id].Disk, true
 	for offset := w.offset; offset < w.offset+w.length; offset += block.SectorSize {
@@ -288,7 +289,7 @@ func (g *guests) isOnlyLogged(id membership.Node, volume string, w *write) bool 
 	}
 	payload := make([]byte, block.SectorSize/2) // The log may split a sector between two blocks.
 	fillStamp(payload, w.stamp)
-	return !isInImage && (w.stamp == 0 || disk.ContainsRecentBytes(groupLogPath, payload))
+	return w.stamp == 0 || !isInImage && disk.ContainsRecentBytes(groupLogPath, payload)
 }
 
 // checkFlush requires that every write acknowledged before the flush is durable on each in-sync node.

@@ -100,19 +100,26 @@ func forEachSeed(t *testing.T, defaultCount uint64, scenario func(s *simulation)
 	if *seedCount > 0 {
 		count = *seedCount
 	}
-	var next, failureCount atomic.Uint64
-	var workers sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			for index := next.Add(1) - 1; index < count && failureCount.Load() < *maxFailures; index = next.Add(1) - 1 {
-				if _, err := runSeed(*firstSeed+index, scenario); err != nil {
-					failureCount.Add(1)
-					t.Errorf("seed %d: %v", *firstSeed+index, err)
+	var failureCount atomic.Uint64
+	batchSize := uint64(runtime.GOMAXPROCS(0)) * 32 //nolint:gosec // It is positive.
+	for first := uint64(0); first < count; first += batchSize {
+		var nextIndex atomic.Uint64
+		var workers sync.WaitGroup
+		for range runtime.GOMAXPROCS(0) {
+			workers.Go(func() {
+				for index := nextIndex.Add(1) - 1; index < min(batchSize, count-first) && failureCount.Load() < *maxFailures; index = nextIndex.Add(1) - 1 {
+					if _, err := runSeed(*firstSeed+first+index, scenario); err != nil {
+						failureCount.Add(1)
+						t.Errorf("seed %d: %v", *firstSeed+first+index, err)
+					}
 				}
-			}
-		})
+			})
+		}
+		workers.Wait()
+		// The product's pooled objects refer to earlier runs. Two collections between runs empty every sync.Pool.
+		runtime.GC()
+		runtime.GC()
 	}
-	workers.Wait()
 }
 
 func runOnce(seed uint64, scenario func(s *simulation), meter *turnMeter) (traceHash uint64, err error) {
@@ -137,11 +144,18 @@ func runOnce(seed uint64, scenario func(s *simulation), meter *turnMeter) (trace
 		s.onSwap()
 	}
 	defer func() {
+		defer func() {
+			if failure := recover(); failure != nil && err == nil {
+				err = fmt.Errorf("clean up: %v", failure)
+			}
+		}()
+		for _, release := range s.cleanUp {
+			release()
+		}
+	}()
+	defer func() {
 		switch failure := recover().(type) {
 		case nil:
-			for _, release := range s.cleanUp {
-				release()
-			}
 		case violation:
 			if *isTracing {
 				_ = pprof.Lookup("goroutine").WriteTo(os.Stdout, 1) // Shows what each task waits for.
@@ -277,9 +291,9 @@ func (s *simulation) isInSync() bool {
 	return a.State == admin.InSync && b.State == admin.InSync && a.Term == b.Term && a.Term == witness.Record.Term && witness.Record.Incarnation == witness.Incarnation
 }
 
-// isChecked reports whether the pair is in sync, and has read both nodes' images in full.
+// isChecked reports whether the pair is in sync, has read both nodes' images in full, and has compared the marked regions.
 func (s *simulation) isChecked() bool {
-	return s.isInSync() && len(s.getStatus(nodeA).Unchecked)+len(s.getStatus(nodeB).Unchecked) == 0
+	return s.isInSync() && !s.getStatus(nodeA).IsChecking() && !s.getStatus(nodeB).IsChecking()
 }
 
 // waitUntil advances the world until condition holds, testing it every few milliseconds.

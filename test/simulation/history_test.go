@@ -31,8 +31,8 @@ type write struct {
 	isFlushed bool
 	// isDegraded means that it was acknowledged as durable by a node whose peer was excluded.
 	isDegraded bool
-	// isOnlyLogged means that it was acknowledged before it was durable in the image of a node that served alone.
-	isOnlyLogged bool
+	// mayBeLogged means that a sole authority has acknowledged it, and isOnlyLogged that its image need not have held it then.
+	mayBeLogged, isOnlyLogged bool
 	// states belongs to the oracle, and is indexed by node.
 	states [2]writeState
 }

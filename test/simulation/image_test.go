@@ -102,10 +102,10 @@ func (c *imageScenario) requireCatchUp(id membership.Node) {
 	}
 }
 
-// listSpacedBlocks returns count indexes, which lie far apart.
-func listSpacedBlocks(count int64) (indexes []int64) {
+// listSpacedBlocks returns count indexes from first, which lie far apart.
+func listSpacedBlocks(count, first int64) (indexes []int64) {
 	for index := range count {
-		indexes = append(indexes, 1000+index*200)
+		indexes = append(indexes, first+index*200)
 	}
 	return indexes
 }
@@ -119,7 +119,7 @@ func TestRestoredImageIsNotExcusedByOutdatedDirtySet(t *testing.T) {
 				c.writeEach(indexes...)
 			}
 		}
-		hotBlocks := listSpacedBlocks(8)
+		hotBlocks := listSpacedBlocks(8, 1000)
 		c.writeEach(append([]int64{500}, hotBlocks...)...)
 		writeRepeatedly(hotBlocks...)
 		// Clearing the intent mark of lastArea stores a snapshot with records of hotBlocks.
@@ -168,7 +168,7 @@ func TestRestoredImageThatLacksOneWriteCatchesUp(t *testing.T) {
 // Block 5 is stale, and each later write is overwritten while the node is away.
 func TestRestoredImageCatchesUpIfLaterWritesAreDirty(t *testing.T) {
 	runImageScenario(t, func(c *imageScenario, faultyNode membership.Node) {
-		hotBlocks := append(listSpacedBlocks(40), 6, lastArea)
+		hotBlocks := append(listSpacedBlocks(40, 1000), 6, lastArea)
 		c.writeSettled(append([]int64{5}, hotBlocks...)...)
 		c.crash(faultyNode)
 		c.awaitSoleServer(faultyNode.Peer(), 10*time.Second)
@@ -179,7 +179,7 @@ func TestRestoredImageCatchesUpIfLaterWritesAreDirty(t *testing.T) {
 
 func TestIntactNamedImageIsNotComparedInFull(t *testing.T) {
 	runImageScenario(t, func(c *imageScenario, faultyNode membership.Node) {
-		hotBlocks := append(listSpacedBlocks(40), lastArea)
+		hotBlocks := append(listSpacedBlocks(40, 1000), lastArea)
 		for _, stopNode := range []func(membership.Node){c.crash, c.cutPower, func(id membership.Node) { c.stopAndWait(id) }} {
 			c.writeSettled(hotBlocks...)
 			c.writeEach(hotBlocks[:30]...)

@@ -28,6 +28,9 @@ func (r *checkedRun) recoverPair() {
 	}
 	r.RunFor(time.Second)
 	for _, id := range bothNodes {
+		if containsPhrase(r.getStatus(id).Problems, "is offline") {
+			r.stopAndWait(id) // The status asks for a restart.
+		}
 		r.restart(id) // An error of the disk may have ended its start.
 		r.RunUntil(time.Second, func() bool { return !r.isRunning(id) || r.nodes[id].isStarted })
 		if r.nodes[id].startErr != nil && r.oracle.nodes[id].hasLostMetadata {

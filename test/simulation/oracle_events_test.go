@@ -77,7 +77,7 @@ func (o *oracle) noteWriteStart(volume string, w *write) {
 		}
 	}
 	for _, b := range o.listBlocks(volume, w.offset, w.length) {
-		b.writes = append(b.writes, w)
+		b.writes, b.served = append(b.writes, w), nil
 	}
 }
 
@@ -152,12 +152,31 @@ func (o *oracle) noteRead(id membership.Node, volume string, request *block.Requ
 		require(slices.ContainsFunc(blocks, func(b *blockState) bool { return o.mayFailRead(id, b, startedAt) }),
 			"a read of %d blocks from block %d of %s has failed on node %s, although an intact copy was available",
 			len(blocks), blocks[0].index, volume, id)
+		if b, d := blocks[0], blocks[0].copies[id].damage; len(blocks) == 1 && d != nil && d.time < startedAt && !o.hadOutage &&
+			!o.hasFailedRead(nodeA, b, d.time) && !o.hasFailedRead(nodeB, b, d.time) && isReported(o.g.reports, b, divergence.NoGoodCopy) {
+			o.afterCommit(id, startedAt, func() { d.isRejected = true })
+		}
+	}
+	for _, b := range blocks {
+		if start := b.index*block.Size - request.Offset; request.Err == nil && start >= 0 && start+block.Size <= request.Length {
+			o.requireStableRead(b, request.Data[start:][:block.Size], startedAt)
+		}
 	}
 	for offset := int64(0); request.Err == nil && offset < request.Length; offset += block.SectorSize {
 		if b := o.getBlock(volume, (request.Offset+offset)/block.Size); len(b.damages) > 0 {
 			w := o.g.histories[volume].find((request.Offset+offset)/block.SectorSize, request.Data[offset:], startedAt, anyWrite)
 			b.isAcceptanceObserved = b.isAcceptanceObserved || w.content != nil
 		}
+	}
+}
+
+// requireStableRead requires that no failover takes back a version of b that a guest has read after an outage.
+func (o *oracle) requireStableRead(b *blockState, content []byte, startedAt time.Duration) {
+	require(b.served == nil || bytes.Equal(b.served, content), "block %d of %s has changed since a guest read it, without a write", b.index, b.volume)
+	outageAt := min(o.nodes[nodeA].powerLostAt, o.nodes[nodeB].powerLostAt)
+	mayChange := func(w *write) bool { return w.getEndTime() >= startedAt || !w.isAcknowledged && w.startedAt > outageAt }
+	if o.hadOutage && b.lostAt == 0 && !slices.ContainsFunc(b.writes, mayChange) {
+		b.served = slices.Clone(content)
 	}
 }
 
@@ -221,7 +240,7 @@ func (o *oracle) recordDamage(id membership.Node) (damages []*damage) {
 
 func (o *oracle) addDamage(id membership.Node, b *blockState) *damage {
 	d := &damage{node: id, time: o.g.Now(), content: o.getCopy(id, b), isExcused: o.nodes[id].hasLostMetadata}
-	b.copies[id].content, b.copies[id].damage, b.damages = d.content, d, append(b.damages, d)
+	b.copies[id].content, b.copies[id].damage, b.damages, b.served = d.content, d, append(b.damages, d), nil
 	b.allowCause(divergence.ChecksumMismatch, id)
 	return d
 }
@@ -247,9 +266,12 @@ func (o *oracle) observeCopy(id membership.Node, b *blockState) {
 // isExplainedByWrite reports whether id may be applying a write to b: one in flight, one that it may have missed
 // or torn, or a payload that it has logged while it served alone.
 func (o *oracle) isExplainedByWrite(id membership.Node, b *blockState) bool {
-	return b.hasOpenWrite(id, mayBeTorn) || b.hasOpenWrite(id, mayBeMissing) || o.mayReplayPayload(id, b)
+	return o.mayReplayPayload(id, b) || b.hasOpenWrite(id, func(w *write, state writeState) bool {
+		return mayBeTorn(w, state) || state.mayBeMissing && !state.isForgotten
+	})
 }
 
+// mayReplayPayload reports whether the log of id may hold the data of a write to b. It is freed before the peer is in sync.
 func (o *oracle) mayReplayPayload(id membership.Node, b *blockState) bool {
-	return o.g.isExcluded(id.Peer()) && b.hasOpenWrite(id.Peer(), mayBeMissing)
+	return b.hasOpenWrite(id.Peer(), func(w *write, _ writeState) bool { return w.mayBeLogged && w.process.Host.Node == id })
 }

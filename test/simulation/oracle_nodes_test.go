@@ -31,9 +31,11 @@ type nodeState struct {
 	powerLostAt, metadataReadFailedAt time.Duration
 	// hasLostTail means that it has lost power since the pair was last in sync.
 	hasLostTail bool
-	// hasLostMetadata means that since metadataLostAt its metadata is that of rolledBackTo, or gone for 0.
-	hasLostMetadata              bool
-	rolledBackTo, metadataLostAt time.Duration
+	// isEmpty means that it has returned with an empty data directory since then.
+	isEmpty bool
+	// hasLostMetadata means that its metadata is that of rolledBackTo, or gone for 0.
+	hasLostMetadata bool
+	rolledBackTo    time.Duration
 	// damagedFiles holds the metadata files that may be damaged. A value is true if the node need not have read the damage.
 	damagedFiles map[string]bool
 	// replacedImages lists the volumes whose images were restored, zeroed or removed.
@@ -140,6 +142,7 @@ func (o *oracle) noteTailLoss(id membership.Node) {
 func (o *oracle) noteCacheLoss(id membership.Node, blocks []*blockState, mark func(*blockState, *writeState)) {
 	o.g.noteLostCache(id)
 	for _, b := range blocks {
+		b.served = nil
 		for _, w := range b.copies[id].open {
 			w.states[id].mayBeMissing, w.states[id].mayBeTorn = true, true
 			mark(b, &w.states[id])
@@ -152,11 +155,12 @@ func (o *oracle) noteCacheLoss(id membership.Node, blocks []*blockState, mark fu
 func (o *oracle) noteInSync() {
 	if o.g.isChecked() {
 		o.requireCheckedImages()
+		o.hadOutage = false
 	}
 	for index := range o.nodes {
 		n := &o.nodes[index]
 		maps.DeleteFunc(n.damagedFiles, func(_ string, isLatent bool) bool { return !isLatent })
-		n.hasLostTail, n.hasLostMetadata = false, n.wouldLoseFile(slices.Collect(maps.Keys(n.damagedFiles))...)
+		n.hasLostTail, n.isEmpty, n.hasLostMetadata = false, false, n.wouldLoseFile(slices.Collect(maps.Keys(n.damagedFiles))...)
 	}
 }
 
@@ -209,11 +213,11 @@ func (o *oracle) noteMetadataDamage(id membership.Node, paths ...string) {
 // noteMetadataLoss records that the metadata of id is that of backupTime, or gone for 0. Later writes are open again.
 func (o *oracle) noteMetadataLoss(id membership.Node, backupTime time.Duration) {
 	n := &o.nodes[id]
-	n.hasLostMetadata, n.rolledBackTo, n.metadataLostAt, n.mayHaveShortImage = true, backupTime, o.g.Now(), true
+	n.hasLostMetadata, n.rolledBackTo, n.mayHaveShortImage = true, backupTime, true
 	o.g.noteLostCache(id)
 	for b := range o.iterateBlocks() {
 		state := &b.copies[id]
-		state.open = nil
+		state.open, b.served = nil, nil
 		for _, w := range b.writes {
 			if settledAt := w.states[id].settledAt; settledAt != 0 && settledAt <= backupTime {
 				state.open = slices.DeleteFunc(state.open, func(other *write) bool { return other.getEndTime() < w.startedAt })
@@ -222,7 +226,9 @@ func (o *oracle) noteMetadataLoss(id membership.Node, backupTime time.Duration) 
 			}
 		}
 		for _, w := range state.open {
-			w.states[id] = writeState{mayBeMissing: true, mayBeUnlisted: true, mayBeTorn: w.states[id].mayBeTorn}
+			previous := w.states[id]
+			w.states[id] = writeState{mayBeMissing: true, mayBeUnlisted: true, mayBeTorn: previous.mayBeTorn}
+			w.states[id].isForgotten = previous.isForgotten || previous.settledAt != 0
 			b.allowCause(divergence.ChecksumMismatch, id)
 		}
 		if state.damage != nil {
@@ -248,7 +254,7 @@ func (o *oracle) checkListedMetadata() {
 	if !slices.ContainsFunc(listed, isUnnoticed) {
 		return
 	}
-	o.g.mayRepeatTerms, o.hadOutage = true, o.hadOutage || len(listed) == 2
+	o.g.mayRepeatTerms, o.hadOutage = true, o.hadOutage || o.nodes[nodeA].hasLostTail && o.nodes[nodeB].hasLostTail || len(listed) == 2
 	for b := range o.iterateBlocks() {
 		for _, id := range listed {
 			o.giveUpOpenWrites(id, b)
@@ -274,8 +280,9 @@ func (o *oracle) giveUpOpenWrites(id membership.Node, b *blockState) {
 func (o *oracle) noteForcedPromotion(id membership.Node) {
 	o.hasForcedPromotion = true
 	for b := range o.iterateBlocks() {
-		if content := o.getCopy(id, b); o.isValid(b, content) && bytes.Equal(content, b.newest) && b.hasOpenWrite(id, mayBeMissing) {
-			b.markLost(o.g.Now()) // Its metadata may not match.
+		holdsNewest := bytes.Equal(b.copies[id].content, b.newest) && o.isValid(b, b.newest)
+		if holdsNewest && b.hasOpenWrite(id, mayBeMissing) && !o.nodes[id].hasLostMetadata {
+			b.markLost(o.g.Now()) // Its log may not list that version.
 			b.allowCause(divergence.Unverified, nodeA, nodeB)
 			continue
 		}

@@ -29,7 +29,8 @@ func (o *oracle) requireSafeOverwrite(id membership.Node, b *blockState, content
 	}
 	if !o.isValid(b, content) {
 		require(history.isAllowed(b.index*block.Size, content, 0, anyWrite), "node %s writes bytes to block %d of %s that no guest has sent", id, b.index, b.volume)
-		require(b.lostAt != 0 || !o.isValid(b, state.content) || o.isValid(b, b.copies[id.Peer()].content) || o.mayReplayPayload(id, b),
+		require(b.lostAt != 0 || !o.isValid(b, state.content) || o.isValid(b, b.copies[id.Peer()].content) ||
+o.mayReplayPayload(nodeA, b) || o.mayReplayPayload(nodeB, b),
 			"node %s overwrites the last intact copy of block %d of %s", id, b.index, b.volume)
 	}
 	isUnexplained := state.isDamaged() && !state.damage.isExcused && !o.isExplainedByWrite(id, b) &&
@@ -41,9 +42,9 @@ func (o *oracle) requireSafeOverwrite(id membership.Node, b *blockState, content
 	}
 }
 
-// isLastTraceOfWrite reports whether content undoes a flushed write of a sole node that has since lost its record.
+// isLastTraceOfWrite reports whether content undoes the last copy of a flushed write whose record the node has lost.
 func (o *oracle) isLastTraceOfWrite(id membership.Node, b *blockState, content []byte) bool {
-	if len(b.writes) == 0 || o.hasForcedPromotion {
+	if len(b.writes) == 0 || o.hasForcedPromotion && o.g.isExcluded(id) {
 		return false
 	}
 	w := b.writes[len(b.writes)-1]
@@ -51,7 +52,7 @@ func (o *oracle) isLastTraceOfWrite(id membership.Node, b *blockState, content [
 	holdsWrite := func(content []byte) bool {
 		return content != nil && w.matches(offset/block.SectorSize, content[offset%block.Size:][:block.SectorSize])
 	}
-	return w.isDegraded && w.stamp != 0 && w.states[id].mayBeUnlisted && o.nodes[id].metadataLostAt > w.endedAt &&
+	return w.stamp != 0 && w.states[id].isForgotten && !o.nodes[id].isEmpty &&
 		!b.hasOpenWrite(id, func(w *write, _ writeState) bool { return w.startedAt <= o.nodes[id].rolledBackTo }) &&
 		holdsWrite(b.copies[id].content) && !holdsWrite(content) && !holdsWrite(b.copies[id.Peer()].content)
 }

@@ -45,6 +45,8 @@ type blockState struct {
 	damages []*damage
 	// lostAt is the latest time at which neither copy was intact, or 0 if a settled write has replaced the block since.
 	lostAt time.Duration
+	// served is what a read has returned after an outage, until a write or a fault may change the block.
+	served []byte
 	// isAcceptanceObserved means that a read has returned damaged content that rule 2 allows.
 	isAcceptanceObserved bool
 }
@@ -74,6 +76,8 @@ type writeState struct {
 	mayBeMissing bool
 	// mayBeTorn means that it has lost unsynced data, and mayBeUnlisted that it has lost the record.
 	mayBeTorn, mayBeUnlisted bool
+	// isForgotten means that the write had settled before the node lost its metadata.
+	isForgotten bool
 }
 
 // damage is a change that a fault has made to a node's copy of a block.
@@ -85,6 +89,8 @@ type damage struct {
 	isAccepted bool
 	// needsReport means that the product has replaced content, and that no write explains that.
 	needsReport bool
+	// isRejected means that a read has failed for lack of a good copy, so the node knows that content is no version.
+	isRejected bool
 	// isReplacement means that the whole image was replaced while its node was stopped.
 	isReplacement bool
 	// isExcused means that the node cannot know the difference between content and its earlier copy.
@@ -172,10 +178,10 @@ func (o *oracle) update(b *blockState) {
 	if id := o.g.record.Primary; o.g.record.Degraded && o.mayBeBad(id, b) {
 		b.allowCause(divergence.NoGoodCopy, nodeA, nodeB) // The intact copy may be out of reach.
 	}
-	// A good copy may overwrite an unreadable one, which therefore keeps no write that its node cannot prove.
-	if slices.ContainsFunc(bothNodes, func(id membership.Node) bool {
-		return o.isIntact(id, b) && (!o.hasFailedRead(id, b, o.g.Now()) || !b.hasOpenWrite(id, mayBeMissing))
-	}) {
+	if !o.isKept(nodeA, b) && !o.isKept(nodeB, b) {
+		o.giveUpUnflushedWrites(b)
+	}
+	if o.isIntact(nodeA, b) || o.isIntact(nodeB, b) {
 		return
 	}
 	isDamaged := b.copies[nodeA].damage != nil || b.copies[nodeB].damage != nil
@@ -183,14 +189,7 @@ func (o *oracle) update(b *blockState) {
 		b.markLost(o.g.Now())
 	}
 	for _, id := range bothNodes {
-		if o.g.isExcluded(id) {
-			continue
-		}
-		// Inherent limit 2: an unflushed write can be lost when neither node keeps it.
-		for _, w := range b.copies[id].open {
-			w.isSaved = w.isSaved && (w.isFlushed || o.g.record.Degraded && (w.isDegraded || !isDamaged))
-		}
-		if o.mayAccept(id, b) {
+		if !o.g.isExcluded(id) && o.mayAccept(id, b) {
 			b.allowCause(divergence.Unverified, nodeA, nodeB)
 			o.acceptDamage(b, b.copies[id].damage)
 			// Inherent limit 4: damage that undoes a flushed write before it settles looks like a power loss during the flush.
@@ -199,6 +198,26 @@ func (o *oracle) update(b *blockState) {
 			}
 		}
 	}
+}
+
+// isKept reports whether id keeps the unflushed writes of b. A copy that may lack one is of no use while it is
+// unreadable, since a good copy may overwrite it, or once its node has lost its metadata.
+func (o *oracle) isKept(id membership.Node, b *blockState) bool {
+	isUseless := o.hasFailedRead(id, b, o.g.Now()) || o.nodes[id].hasLostMetadata
+	return o.isIntact(id, b) && (!isUseless || !b.hasOpenWrite(id, mayBeMissing))
+}
+
+// giveUpUnflushedWrites is inherent limit 2. A node that the witness lists alone has made every write durable.
+func (o *oracle) giveUpUnflushedWrites(b *blockState) {
+	primary := &b.copies[o.g.record.Primary]
+	for _, w := range slices.Concat(b.copies[nodeA].open, b.copies[nodeB].open) {
+		isDurable := o.g.record.Degraded && (w.isDegraded || primary.damage == nil)
+		w.isSaved = w.isSaved && (w.isFlushed || isDurable)
+	}
+}
+
+func (o *oracle) hasLostBlock() bool {
+	return slices.ContainsFunc(slices.Collect(o.iterateBlocks()), func(b *blockState) bool { return b.lostAt != 0 })
 }
 
 // markLost lets reads of b fail.
@@ -215,8 +234,9 @@ func (o *oracle) mayAccept(id membership.Node, b *blockState) bool {
 	if !o.g.isRunning(id) || isPeerListed && b.copies[peer].content == nil {
 		return false
 	}
-	return b.hasOpenWrite(id, mayBeTorn) ||
-		o.hadOutage && o.g.isRunning(peer) && !o.nodes[id].hasLostMetadata && !o.nodes[peer].hasLostMetadata
+	isRejected := b.copies[id].isDamaged() && b.copies[id].damage.isRejected && o.nodes[id].hasOwnFiles(b.volume)
+	return b.hasOpenWrite(id, mayBeTorn) && !isRejected ||
+		o.hadOutage && o.g.isRunning(peer) && !o.nodes[id].isEmpty && !o.nodes[peer].isEmpty
 }
 
 // acceptDamage lets b hold the content of d, unless that is nil, until a later write replaces it.

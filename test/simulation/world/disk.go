@@ -137,6 +137,9 @@ func (d *Disk) MarkUnreadable(path string, index int64) {
 // DiskSnapshot is the content of all files at one instant. The zero value is an empty disk.
 type DiskSnapshot struct{ files map[string]*inode }
 
+// ListPaths returns the sorted paths of all files.
+func (s DiskSnapshot) ListPaths() []string { return slices.Sorted(maps.Keys(s.files)) }
+
 // TakeSnapshot copies the current content, including unsynced writes.
 func (d *Disk) TakeSnapshot() DiskSnapshot {
 	d.world.Tracef("%s: disk snapshot is taken", d.host.Node)
