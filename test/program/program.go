@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -19,6 +20,8 @@ const (
 	FaultPoints = "faultpoints"
 	// PowerLoss puts the simulated disk of package powerloss below a node's files.
 	PowerLoss = "powerloss"
+	// Race builds with the race detector, which needs a C compiler.
+	Race = "race"
 )
 
 // FindCacheDirectory returns the repository's .cache, which keeps files between runs of the tests.
@@ -46,6 +49,9 @@ func Compile(outputDirectory string, tags ...string) error {
 	const script = `go build -buildvcs=false -ldflags=-w "$1" -o . twindisk/cmd/... && cp ./* "$2"`
 	command := exec.Command("flock", "--close", ".", "sh", "-c", script, "sh", tagsFlag, outputDirectory)
 	command.Dir = buildDirectory
+	if slices.Contains(tags, Race) {
+		command.Env = append(os.Environ(), "CGO_ENABLED=1", "GOFLAGS=-race "+os.Getenv("GOFLAGS"))
+	}
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("build the programs with %s: %w\n%s", tagsFlag, err, output)
 	}

@@ -30,7 +30,7 @@ func (o *oracle) requireSafeOverwrite(id membership.Node, b *blockState, content
 	if !o.isValid(b, content) {
 		require(history.isAllowed(b.index*block.Size, content, 0, anyWrite), "node %s writes bytes to block %d of %s that no guest has sent", id, b.index, b.volume)
 		require(b.lostAt != 0 || !o.isValid(b, state.content) || o.isValid(b, b.copies[id.Peer()].content) ||
-o.mayReplayPayload(nodeA, b) || o.mayReplayPayload(nodeB, b),
+			o.mayReplayPayload(nodeA, b) || o.mayReplayPayload(nodeB, b),
 			"node %s overwrites the last intact copy of block %d of %s", id, b.index, b.volume)
 	}
 	isUnexplained := state.isDamaged() && !state.damage.isExcused && !o.isExplainedByWrite(id, b) &&
