@@ -12,6 +12,10 @@ import (
 // volume leaves most of the pool, and of the disk's queue, to the others.
 const accountQuota = 2 << 20
 
+// A flush waits for every write before it. So a volume may have only minClaimLimit requests in flight
+// after a flush, and one more for each claimsPerIncrease that it then makes without another.
+var minClaimLimit, claimsPerIncrease = 32, 16
+
 // Claim is a request for one buffer.
 type Claim struct {
 	// Size is at most MaxBufferSize. A claim of size 0 gets no buffer, and counts
@@ -32,7 +36,9 @@ type Account struct {
 	pool             *Pool
 	executor         eventloop.Executor
 	usedBytes, quota int
-	queue            []*Claim
+	// grantedCount counts the claims in flight, and unflushedCount those that were granted since ResetWindow.
+	grantedCount, unflushedCount int
+	queue                        []*Claim
 	// awaitsPool is true while the account is in one of the pool's waiter queues.
 	awaitsPool     bool
 	handedOver     []byte
@@ -55,7 +61,7 @@ func (p *Pool) NewAccount(executor eventloop.Executor) *Account {
 // NewUnlimitedAccount is NewAccount without a quota, for claims that another node's account has bounded.
 func (p *Pool) NewUnlimitedAccount(executor eventloop.Executor) *Account {
 	account := p.NewAccount(executor)
-	account.quota = math.MaxInt
+	account.quota, account.unflushedCount = math.MaxInt, math.MaxInt/2
 	return account
 }
 
@@ -74,6 +80,7 @@ func (a *Account) Release(claim *Claim) {
 		a.queue = slices.DeleteFunc(a.queue, func(queued *Claim) bool { return queued == claim })
 	} else {
 		a.usedBytes -= claim.getCost()
+		a.grantedCount--
 		if claim.Buffer != nil {
 			a.pool.Put(claim.Buffer)
 		}
@@ -96,8 +103,15 @@ func (a *Account) TakeBuffer(claim *Claim) []byte {
 	return buffer
 }
 
+// ResetWindow follows a flush.
+func (a *Account) ResetWindow() { a.unflushedCount = 0 }
+
+func (a *Account) hasRoom(claim *Claim) bool {
+	return a.usedBytes+claim.getCost() <= a.quota && a.grantedCount < minClaimLimit+a.unflushedCount/claimsPerIncrease
+}
+
 func (a *Account) tryGrant(claim *Claim) bool {
-	if a.awaitsPool || a.usedBytes+claim.getCost() > a.quota {
+	if a.awaitsPool || !a.hasRoom(claim) {
 		return false
 	}
 	if claim.Size > 0 && claim.Buffer == nil {
@@ -107,6 +121,8 @@ func (a *Account) tryGrant(claim *Claim) bool {
 		}
 	}
 	a.usedBytes += claim.getCost()
+	a.grantedCount++
+	a.unflushedCount++
 	claim.granted = true
 	return true
 }
@@ -115,7 +131,7 @@ func (a *Account) acceptBuffer() {
 	buffer := a.handedOver
 	a.handedOver, a.awaitsPool = nil, false
 	// The claim that waited may have been cancelled since.
-	if len(a.queue) > 0 && a.queue[0].Size > 0 && a.usedBytes+a.queue[0].getCost() <= a.quota &&
+	if len(a.queue) > 0 && a.queue[0].Size > 0 && a.hasRoom(a.queue[0]) &&
 		a.pool.findClass(a.queue[0].Size) == a.pool.findClass(len(buffer)) {
 		a.queue[0].Buffer = buffer
 	} else {

@@ -19,7 +19,7 @@ const displacedAfter = 200 * time.Microsecond
 // rescheduleInterval and MaxKernelSleep together are shorter than the Go runtime's 10 ms time slice. A goroutine that
 // exceeds the slice loses its P in its next system call, after which the runtime's monitor
 // thread wakes every 20 µs. Rescheduling also runs the timers and goroutines queued on that P.
-const rescheduleInterval, MaxKernelSleep = 4 * time.Millisecond, 4 * time.Millisecond
+const rescheduleInterval, MaxKernelSleep = 2 * time.Millisecond, 7 * time.Millisecond
 
 var start = time.Now()
 
@@ -80,13 +80,23 @@ func (s *Spinner) runWithAffinity(restrict func(unix.CPUSet) unix.CPUSet, body f
 	runtime.UnlockOSThread()
 }
 
-// Sleep runs wait, which blocks the thread for at most MaxKernelSleep. With isPinned, the
-// thread wakes on its own CPU and not on its waker's.
-func (s *Spinner) Sleep(isPinned bool, wait func()) {
+// SleepOnOwnCPU runs wait, which blocks the thread for at most MaxKernelSleep. The thread wakes on its own CPU, and not on its waker's.
+func (s *Spinner) SleepOnOwnCPU(isPinned bool, wait func()) {
 	s.rescheduleIfDue(ReadClock())
 	if isPinned {
 		s.runWithAffinity(func(unix.CPUSet) (cpus unix.CPUSet) { cpus.Set(GetIndex()); return cpus }, wait)
 	} else {
 		wait()
 	}
+}
+
+// SleepAvoiding is SleepOnOwnCPU for a thread that may run on any CPU except for avoided, as long as one remains.
+func (s *Spinner) SleepAvoiding(avoided *unix.CPUSet, wait func()) {
+	s.rescheduleIfDue(ReadClock())
+	s.runWithAffinity(func(cpus unix.CPUSet) unix.CPUSet {
+		for index := range cpus {
+			cpus[index] &^= avoided[index]
+		}
+		return cpus
+	}, wait)
 }

@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"twindisk/internal/cpu"
 )
 
@@ -29,10 +31,10 @@ type Group struct {
 	policy     policy
 
 	// workerCount counts the workers that are awake. Of these, spinnerCount spin or are starting, and busyCount run a turn.
-	workerCount, spinnerCount, busyCount int
+	workerCount, spinnerCount, busyCount, heavyCount int
 	// backgroundTurnCount counts the background loops that threads are running.
-	backgroundTurnCount int
-	freeWorkers         []*worker
+	backgroundTurnCount  int
+	workers, freeWorkers []*worker
 	// hasSleeper means that a worker sleeps for events, and isInterrupted that it is being woken.
 	hasSleeper, isInterrupted bool
 	isClosed, isReleased      bool
@@ -52,6 +54,7 @@ func NewGroup() (*Group, error) {
 	}
 	g := &Group{poller: poller, watchdog: watchdog, timers: timers{alarm: poller.alarm}}
 	g.policy = newPolicy(runtime.GOMAXPROCS(0))
+	g.threads.listWorkerCPUs = g.listWorkerCPUs
 	go watchdog.run(g.replaceBlockedWorkers)
 	g.addWorker().deliver()
 	return g, nil
@@ -109,19 +112,26 @@ func (g *Group) planWakeUp() wakeUp {
 	return g.interruptSleeper()
 }
 
-// planSpareWorker adds a worker if a loop waits for one, and if the policy allows it.
+// planSpareWorker makes a worker available beside those that run a turn, if the policy allows it.
 func (g *Group) planSpareWorker(now time.Duration) wakeUp {
-	if !g.ready.isEmpty() && now-g.ready.getOldestTime() > maxQueueDelay && g.busyCount == g.workerCount {
-		g.policy.requireWorkers(g.workerCount+1, now)
-	}
-	switch isSpinning := now < g.policy.getSpinDeadline(now); {
-	case g.ready.isEmpty() && !isSpinning:
+	switch {
 	case g.hasSleeper:
 		return g.interruptSleeper()
 	case g.workerCount == g.busyCount && g.workerCount < g.policy.getWorkerLimit(now):
 		return g.addWorker()
 	}
 	return wakeUp{}
+}
+
+// planForQueue follows the start of a turn, and provides for the loops that are still waiting.
+func (g *Group) planForQueue(now time.Duration) wakeUp {
+	if g.ready.isEmpty() || now-g.ready.getOldestTime() < wakeDelay {
+		return wakeUp{}
+	}
+	if now-g.ready.getOldestTime() > maxQueueDelay && g.busyCount == g.workerCount {
+		g.policy.requireForBurst(g.workerCount+1, now)
+	}
+	return g.planSpareWorker(now)
 }
 
 func (g *Group) addWorker() wakeUp {
@@ -133,8 +143,21 @@ func (g *Group) addWorker() wakeUp {
 		return wakeUp{worker: w}
 	}
 	w := &worker{group: g}
-	w.runFn = w.run
+	w.runFn, g.workers = w.run, append(g.workers, w)
+	w.cpuIndex.Store(-1)
 	return wakeUp{worker: w}
+}
+
+// listWorkerCPUs returns the CPUs that workers occupy.
+func (g *Group) listWorkerCPUs() (cpus unix.CPUSet) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, w := range g.workers {
+		if index := w.cpuIndex.Load(); index >= 0 {
+			cpus.Set(int(index))
+		}
+	}
+	return cpus
 }
 
 // replaceBlockedWorkers runs when no turn has started for about stallTimeout. It doubles

@@ -10,10 +10,10 @@ import (
 // the ready watchers, the posted callbacks and then the deferred callbacks.
 // A callback that blocks delays its own loop, and others by at most stallTimeout.
 type Loop struct {
-	group *Group
-	// runInBackgroundFn is set if isBackground.
-	isBackground      bool
-	runInBackgroundFn func()
+	traceID int32
+	group   *Group
+	// background is nil unless the loop is a result of NewBackgroundLoop.
+	background *backgroundState
 
 	// Guarded by the group's mutex.
 	// worker has run the latest turn.
@@ -22,12 +22,21 @@ type Loop struct {
 	pending            turnInput
 	isScheduled        bool // The loop is queued or running.
 	isClosed           bool
+	// pending starts with these arrays, which saves cache misses.
+	firstWatchers  [2]*Watcher
+	firstCallbacks [4]func()
 
 	// Owned by the running turn.
-	current        turnInput
-	deferred       []func()
+	current        *turnState
 	turnTime       time.Duration
 	announcedBytes int
+	// recentBytes is the announced work of the latest turns, less what heavyRate has drained since.
+	recentBytes int
+}
+
+type backgroundState struct {
+	turn  turnState
+	runFn func()
 }
 
 // turnInput is the work that arrives from outside a loop.
@@ -36,19 +45,29 @@ type turnInput struct {
 	callbacks []func()
 }
 
+// turnState holds the lists of a running turn. It belongs to the thread that runs that, and so stays in its cache.
+type turnState struct {
+	turnInput
+	deferred []func()
+}
+
 // NewLoop starts a loop.
-func (g *Group) NewLoop() *Loop { return &Loop{group: g} }
+func (g *Group) NewLoop() *Loop {
+	l := &Loop{group: g, traceID: loopCount.Add(1)}
+	l.pending = turnInput{l.firstWatchers[:0], l.firstCallbacks[:0]}
+	return l
+}
 
 // NewBackgroundLoop starts a loop whose turns take no worker's time, unless the group is idle. Each
 // of its events costs a thread's wake-up.
 func (g *Group) NewBackgroundLoop() *Loop {
-	l := &Loop{group: g, isBackground: true}
-	l.runInBackgroundFn = l.runInBackground
+	l := g.NewLoop()
+	l.background = &backgroundState{runFn: l.runInBackground}
 	return l
 }
 
 // NewSibling starts a loop in the same group. Once its watchers are closed, it needs no Close.
-func (l *Loop) NewSibling() *Loop { return &Loop{group: l.group} }
+func (l *Loop) NewSibling() *Loop { return l.group.NewLoop() }
 
 // Close stops the loop after the callbacks already posted. Later posts are dropped.
 func (l *Loop) Close() {
@@ -94,7 +113,32 @@ func (l *Loop) scheduleLocked(now time.Duration) bool {
 }
 
 // AnnounceWork implements Executor.
-func (l *Loop) AnnounceWork(byteCount int) { l.announcedBytes += byteCount }
+func (l *Loop) AnnounceWork(byteCount int) {
+	hasReached := func(threshold int) bool {
+		return l.announcedBytes < threshold && l.announcedBytes+byteCount >= threshold
+	}
+	isBulk, isTransfer := hasReached(bulkTurnBytes), hasReached(parallelBytes)
+	l.announcedBytes += byteCount
+	if !isBulk && !isTransfer {
+		return
+	}
+	g := l.group
+	g.mutex.Lock()
+	if isTransfer {
+		g.policy.requireForTransfer(l.turnTime)
+	}
+	spare := g.planSpareWorker(l.turnTime)
+	g.mutex.Unlock()
+	spare.deliver()
+}
+
+func (l *Loop) getRecentBytes(now time.Duration) int {
+	drainedBytes := int(min(max(now-l.turnTime, 0), time.Second)/time.Microsecond) * heavyRate
+	return min(max(l.recentBytes+l.announcedBytes-drainedBytes, 0), 4*heavyBytes)
+}
+
+// isHeavy describes a loop between its turns.
+func (l *Loop) isHeavy(now time.Duration) bool { return l.getRecentBytes(now) >= heavyBytes }
 
 // isBulk describes the current or latest turn.
 func (l *Loop) isBulk() bool { return l.announcedBytes >= bulkTurnBytes }
@@ -108,7 +152,7 @@ func (l *Loop) Call(callback func()) {
 }
 
 // Defer implements Executor. A callback that a deferred callback defers runs in the same turn.
-func (l *Loop) Defer(callback func()) { l.deferred = append(l.deferred, callback) }
+func (l *Loop) Defer(callback func()) { l.current.deferred = append(l.current.deferred, callback) }
 
 // After implements Executor.
 func (l *Loop) After(delay time.Duration, callback func()) {
@@ -132,9 +176,12 @@ func (l *Loop) Now() time.Duration { return systemClock.read() }
 func (l *Loop) GetTurnTime() time.Duration { return l.turnTime }
 
 // beginTurnLocked takes the pending input. What arrives later waits for the next turn.
-func (l *Loop) beginTurnLocked(now time.Duration) {
+func (l *Loop) beginTurnLocked(turn *turnState, now time.Duration) {
+	l.recentBytes = l.getRecentBytes(now)
 	l.turnTime, l.announcedBytes = max(l.turnTime, now), 0
-	l.current, l.pending = l.pending, l.current
+	l.current = turn
+	turn.watchers, turn.callbacks = append(turn.watchers, l.pending.watchers...), append(turn.callbacks, l.pending.callbacks...)
+	l.pending = turnInput{clearSlice(l.pending.watchers), clearSlice(l.pending.callbacks)}
 	for _, watcher := range l.current.watchers {
 		watcher.isPending = false
 	}
@@ -149,11 +196,12 @@ func (l *Loop) runTurn() {
 	for _, callback := range l.current.callbacks {
 		callback()
 	}
-	for index := 0; index < len(l.deferred); index++ {
-		l.deferred[index]()
+	turn := l.current
+	for index := 0; index < len(turn.deferred); index++ {
+		turn.deferred[index]()
 	}
-	l.current = turnInput{clearSlice(l.current.watchers), clearSlice(l.current.callbacks)}
-	l.deferred = clearSlice(l.deferred)
+	*turn = turnState{turnInput{clearSlice(turn.watchers), clearSlice(turn.callbacks)}, clearSlice(turn.deferred)}
+	l.current = nil
 }
 
 // runInBackground runs a turn that has begun, and further ones while the loop has input.
@@ -165,7 +213,7 @@ func (l *Loop) runInBackground() {
 		if !l.hasInputLocked() {
 			break
 		}
-		l.beginTurnLocked(readMonotonic())
+		l.beginTurnLocked(&l.background.turn, readMonotonic())
 		g.mutex.Unlock()
 	}
 	l.isScheduled = false

@@ -9,12 +9,17 @@ import (
 var (
 	// A turn that announces bulkTurnBytes of work is a bulk turn. From minBulkLoad cores of those, they get workers of their own.
 	bulkTurnBytes, minBulkLoad = 48 << 10, 10
+	// A turn that announces parallelBytes starts a transfer that two workers share, for transferDuration.
+	parallelBytes, transferDuration = 160 << 10, 300 * time.Microsecond
+	wakeDelay, spareSpin            = 10 * time.Microsecond, 1000 * time.Microsecond
+	heavyBytes, heavyRate           = 512 << 10, 300
 	// One worker serves up to workerCapacity cores of other turns.
 	workerCapacity = 90
+	shrinkMargin   = 115
 	// A ready loop that has waited for maxQueueDelay shows a burst, which adds a worker at once.
-	maxQueueDelay = 400 * time.Microsecond
+	maxQueueDelay = 800 * time.Microsecond
 	// spareLifetime is how long a worker stays after the latest need for it.
-	spareLifetime = 2 * time.Millisecond
+	spareLifetime = 10 * time.Millisecond
 	// While turns follow each other within denseGap on average, a worker without work spins for up to denseSpin.
 	denseGap, denseSpin = 35 * time.Microsecond, 500 * time.Microsecond
 	sparseSpin          = 0 * time.Microsecond
@@ -36,11 +41,11 @@ const (
 type policy struct {
 	cpuCount int
 
-	// workerLimit is the recent peak of the workers needed. It falls by one for each spareLifetime after neededAt.
-	workerLimit int
-	neededAt    time.Duration
-	small, bulk loadMeter
-	periodStart time.Duration
+	// loadedCount is the number of workers that the load needs. A burst needs burstCount until burstEnd.
+	loadedCount, burstCount int
+	burstEnd, transferEnd   time.Duration
+	small, bulk             loadMeter
+	periodStart             time.Duration
 	// meanGap is the average time from activeAt, the latest start or end of a turn, to the start of the next.
 	meanGap, activeAt time.Duration
 	contendedUntil    time.Duration
@@ -60,7 +65,7 @@ func (m *loadMeter) endPeriod(elapsed time.Duration) {
 }
 
 func newPolicy(cpuCount int) policy {
-	return policy{cpuCount: cpuCount, workerLimit: 1, meanGap: idleGap}
+	return policy{cpuCount: cpuCount, loadedCount: 1, meanGap: idleGap}
 }
 
 func (p *policy) recordTurnStart(now time.Duration) {
@@ -71,7 +76,7 @@ func (p *policy) recordTurnStart(now time.Duration) {
 		p.small.endPeriod(elapsed)
 		p.bulk.endPeriod(elapsed)
 		p.periodStart = now
-		p.requireWorkers(p.countLoadedWorkers(), now)
+		p.loadedCount = min(max(p.loadedCount, p.countWorkers(1)), p.countWorkers(float64(shrinkMargin)/100))
 	}
 }
 
@@ -82,28 +87,36 @@ func (p *policy) recordTurnEnd(now, duration time.Duration, isBulk bool) {
 	if isBulk {
 		meter = &p.bulk
 	}
-	meter.periodTime += min(duration, maxQueueDelay)
+	meter.periodTime += min(duration, loadPeriod/2)
 }
 
-func (p *policy) countLoadedWorkers() int {
-	return int(max(1, math.Ceil(p.small.cores/(float64(workerCapacity)/100))) + math.Ceil(p.bulk.cores-float64(minBulkLoad)/100))
+// countWorkers returns the number of workers for factor times the load.
+func (p *policy) countWorkers(factor float64) int {
+	smallCount := max(1, math.Ceil(factor*p.small.cores/(float64(workerCapacity)/100)))
+	return int(smallCount + math.Ceil(factor*p.bulk.cores-float64(minBulkLoad)/100))
 }
 
-// requireWorkers records that workerCount workers are useful now.
-func (p *policy) requireWorkers(workerCount int, now time.Duration) {
-	workerCount = min(workerCount, p.cpuCount, tuneMaxWorkers)
-	if workerCount >= p.getWorkerLimit(now) {
-		p.workerLimit, p.neededAt = workerCount, now
+// requireForBurst records that workerCount workers are useful now.
+func (p *policy) requireForBurst(workerCount int, now time.Duration) {
+	if workerCount >= p.burstCount || now >= p.burstEnd {
+		p.burstCount, p.burstEnd = workerCount, now+spareLifetime
 	}
 }
+
+func (p *policy) requireForTransfer(now time.Duration) { p.transferEnd = now + transferDuration }
 
 func (p *policy) getWorkerLimit(now time.Duration) int {
-	for p.workerLimit > 1 && now >= p.neededAt+spareLifetime {
-		p.workerLimit--
-		p.neededAt += spareLifetime
+	limit := p.loadedCount
+	if now < p.burstEnd {
+		limit = max(limit, p.burstCount)
 	}
-	return p.workerLimit
+	if now < p.transferEnd {
+		limit = max(limit, 2)
+	}
+	return min(limit, p.cpuCount, tuneMaxWorkers)
 }
+
+func (p *policy) isDense() bool { return p.meanGap < denseGap }
 
 // isIdle reports that events are too rare for their latency to be worth any CPU time.
 func (p *policy) isIdle(now time.Duration) bool {
@@ -115,8 +128,8 @@ func (p *policy) getSpinDeadline(now time.Duration) time.Duration {
 	switch {
 	case p.cpuCount <= 2 || now < p.contendedUntil || p.isIdle(now):
 		return 0
-	case p.meanGap < denseGap:
-		return p.activeAt + denseSpin
+	case p.isDense():
+		return max(p.activeAt+denseSpin, p.transferEnd)
 	}
-	return p.activeAt + sparseSpin
+	return max(p.activeAt+sparseSpin, p.transferEnd)
 }

@@ -23,7 +23,7 @@ func (q *readyQueue) isEmpty() bool { return len(q.loops) == 0 }
 
 func (q *readyQueue) push(l *Loop, now time.Duration) {
 	l.readyTime, l.dueTime = now, now
-	if l.isBulk() && now-l.turnTime < loadPeriod {
+	if l.isHeavy(now) {
 		l.dueTime += bulkDelay
 	}
 	index := len(q.loops)

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"twindisk/internal/cpu"
 )
 
@@ -27,7 +29,8 @@ type job struct {
 // worker that asked for it. So a thread that has just had a job stays warm: it sleeps on a futex of its own, and wakes on its own CPU.
 type threadPool struct {
 	// isIdle means that no thread stays warm.
-	isIdle atomic.Bool
+	isIdle         atomic.Bool
+	listWorkerCPUs func() unix.CPUSet
 
 	mutex cpu.SpinMutex
 	// warm and parked are stacks.
@@ -69,7 +72,11 @@ func (p *threadPool) runJobs(t *thread) {
 	for hasJob := true; hasJob; {
 		current := t.next
 		t.next = job{}
+		start := readMonotonic()
 		current.work()
+		if readMonotonic()-start < 2*time.Millisecond {
+			trace('J', start, 0, 0)
+		}
 		// The thread is available before done runs, which often offloads the next step.
 		isWarm := p.addWarm(t)
 		if current.loop != nil {
@@ -92,7 +99,8 @@ func (p *threadPool) addWarm(t *thread) bool {
 // sleepWarm reports whether t has got a job. Otherwise it is no longer warm.
 func (p *threadPool) sleepWarm(t *thread) (hasJob bool) {
 	for deadline := readMonotonic() + warmDuration; !hasJob; {
-		t.spinner.Sleep(tunePinThreads == 1, func() { hasJob = t.signal.Wait(cpu.MaxKernelSleep) })
+		avoided := p.listWorkerCPUs()
+		t.spinner.SleepAvoiding(&avoided, func() { hasJob = t.signal.Wait(cpu.MaxKernelSleep) })
 		if !hasJob && readMonotonic() > deadline && p.removeWarm(t) {
 			return false
 		}

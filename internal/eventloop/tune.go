@@ -56,6 +56,13 @@ func init() {
 	Tune(&tuneBackground, "background", 1)
 	Tune(&tuneMaxWorkers, "max", 1)
 	Tune(&minBulkLoad, "minbulk", 1)
+	Tune(&shrinkMargin, "margin", 1)
+	Tune(&parallelBytes, "parallel", 1024)
+	Tune(&transferDuration, "transfer", us)
+	Tune(&wakeDelay, "wakedelay", us)
+	Tune(&spareSpin, "sparespin", us)
+	Tune(&heavyBytes, "heavy", 1024)
+	Tune(&heavyRate, "heavyrate", 1)
 	Tune(&workerCapacity, "cap", 1)
 	Tune(&bulkDelay, "bulkdelay", us)
 	if os.Getenv("TUNE_FILE") == "" {

@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,21 +23,31 @@ type worker struct {
 	runFn func()
 	// isAvailable means that the worker is awake.
 	isAvailable bool
-	spinner     cpu.Spinner
+	// cpuIndex is the CPU on which the worker has run recently, or -1.
+	cpuIndex atomic.Int32
+	spinner  cpu.Spinner
 	// now is the latest reading of the monotonic clock.
-	now    time.Duration
-	events eventBuffer
+	now     time.Duration
+	turnEnd time.Duration
+	turn    turnState
+	events  eventBuffer
 }
 
 func (w *worker) run() {
 	g := w.group
+	if used := g.listWorkerCPUs(); used.IsSet(cpu.GetIndex()) {
+		w.spinner.SleepAvoiding(&used, func() {})
+	}
+	w.cpuIndex.Store(int32(cpu.GetIndex()))
 	w.now = readMonotonic()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.spinnerCount--
-	w.isAvailable = true
+	w.isAvailable, w.turnEnd = true, w.now
+	trace('W', w.now, 0, g.workerCount)
 	for w.runStep() {
 	}
+	w.cpuIndex.Store(-1)
 	w.isAvailable = false
 	g.workerCount--
 	g.freeWorkers = append(g.freeWorkers, w)
@@ -54,6 +65,9 @@ func (w *worker) runStep() bool {
 		return true
 	}
 	hasOtherPoller, spinDeadline := g.workerCount > g.busyCount+1, g.policy.getSpinDeadline(w.now)
+	if hasOtherPoller {
+		spinDeadline = min(spinDeadline, max(w.turnEnd+spareSpin, g.policy.transferEnd))
+	}
 	switch {
 	case !g.ready.isEmpty():
 		w.spinUntil(g.ready.getOldestTime() + stealDelay)
@@ -62,7 +76,7 @@ func (w *worker) runStep() bool {
 	case hasOtherPoller && (g.workerCount > g.policy.getWorkerLimit(w.now) || w.now >= spinDeadline):
 		return false
 	case w.now < spinDeadline:
-		w.spinUntil(spinDeadline)
+		w.spinUntil(min(spinDeadline, w.now+spareSpin))
 	default:
 		w.sleepUntilEvent()
 	}
@@ -71,28 +85,41 @@ func (w *worker) runStep() bool {
 
 func (w *worker) runTurn(loop *Loop) {
 	g := w.group
-	loop.beginTurnLocked(w.now)
-	if loop.isBackground && tuneBackground == 1 && !g.policy.isIdle(w.now) {
+	if loop.background != nil && tuneBackground == 1 && g.policy.isDense() {
 		w.offloadTurn(loop)
 		return
 	}
+	isHeavy := loop.isHeavy(w.now)
+	loop.beginTurnLocked(&w.turn, w.now)
 	g.busyCount++
 	g.policy.recordTurnStart(w.now)
 	g.watchdog.postpone(w.now)
 	if g.threads.isIdle.Load() && !g.policy.isIdle(w.now) {
 		g.threads.isIdle.Store(false)
 	}
-	spare, start := g.planSpareWorker(w.now), w.now
+	spare, start := wakeUp{}, w.now
+	if isHeavy {
+		g.heavyCount++
+		g.policy.requireForBurst(g.heavyCount+1, w.now)
+		spare = g.planSpareWorker(w.now)
+	} else {
+		spare = g.planForQueue(w.now)
+	}
 	g.mutex.Unlock()
 	spare.deliver()
 
 	loop.runTurn()
+	trace('T', start, loop.traceID, loop.announcedBytes>>10)
 
 	w.now = readMonotonic()
 	g.mutex.Lock()
 	g.policy.recordTurnEnd(w.now, w.now-start, loop.isBulk())
 	loop.endTurnLocked(w.now)
 	g.busyCount--
+	if isHeavy {
+		g.heavyCount--
+	}
+	w.turnEnd = w.now
 	// A saturated worker never spins, but may share its CPU with a thread that it has woken.
 	if w.spinner.IsRescheduleDue(w.now) || w.now-start > 100*time.Microsecond && tuneRelax == 1 {
 		g.mutex.Unlock()
@@ -101,20 +128,29 @@ func (w *worker) runTurn(loop *Loop) {
 	}
 }
 
-// offloadTurn passes a turn that has begun to a thread.
+// offloadTurn passes the turn of a background loop to a thread.
 func (w *worker) offloadTurn(loop *Loop) {
 	g := w.group
+	loop.beginTurnLocked(&loop.background.turn, w.now)
 	g.backgroundTurnCount++
 	loop.worker = nil
 	g.mutex.Unlock()
-	g.threads.start(job{work: loop.runInBackgroundFn})
+	g.threads.start(job{work: loop.background.runFn})
 	w.now = readMonotonic()
 	g.mutex.Lock()
 }
 
 // relax lets other threads and goroutines run. The caller does not hold the mutex.
 func (w *worker) relax() {
-	isContended := w.spinner.Relax() && contentionBackoff > 0 && isMachineCrowded()
+	isDue := w.spinner.IsRescheduleDue(w.now)
+	isDisplaced := w.spinner.Relax()
+	if isDue || isDisplaced {
+		w.cpuIndex.Store(int32(cpu.GetIndex()))
+	}
+	isContended := isDisplaced && contentionBackoff > 0 && isMachineCrowded()
+	if readMonotonic()-w.now > 30*time.Microsecond {
+		trace('Y', w.now, 0, 0)
+	}
 	w.now = readMonotonic()
 	if isContended {
 		w.group.mutex.Lock()
@@ -135,6 +171,9 @@ func (w *worker) spinUntil(deadline time.Duration) {
 	for yieldTime := w.now + yieldInterval/4; ; {
 		if canPoll {
 			events = g.poller.poll(&w.events)
+		}
+		if traceEvents != nil && readMonotonic()-w.now > 50*time.Microsecond {
+			trace('P', w.now, 0, 0)
 		}
 		w.now = readMonotonic()
 		if len(events) > 0 || g.ready.pushCount.Load() != pushCount || w.now >= deadline {
@@ -167,8 +206,10 @@ func (w *worker) sleepUntilEvent() {
 	if isIdle {
 		events = g.poller.park(&w.events)
 	} else {
-		w.spinner.Sleep(canPin, func() { events = g.poller.wait(&w.events) })
+		w.spinner.SleepOnOwnCPU(canPin, func() { events = g.poller.wait(&w.events) })
 	}
+	w.cpuIndex.Store(int32(cpu.GetIndex()))
+	trace('S', w.now, 0, 0)
 	w.now = readMonotonic()
 	g.mutex.Lock()
 	g.hasSleeper, w.isAvailable = false, true

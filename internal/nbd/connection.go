@@ -8,6 +8,7 @@ import (
 	"twindisk/internal/eventloop"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/socket"
+	"twindisk/internal/workingset"
 )
 
 const (
@@ -36,10 +37,10 @@ const (
 type connection struct {
 	session
 	loop    *eventloop.Loop
-	device  block.Device
-	socket  *socket.Conn
+	device  block.Device `prefetch:"follow"`
+	socket  *socket.Conn `prefetch:"follow"`
 	fd      int
-	account *account
+	account *account `prefetch:"follow"`
 	// isSuspended belongs to the Server.
 	isSuspended *atomic.Bool
 	share
@@ -80,6 +81,8 @@ type connection struct {
 	hasDetached bool
 	err         error
 	finished    chan struct{}
+
+	workingSet workingset.Set `prefetch:"skip"`
 }
 
 func newConnection(session session, account *account, isSuspended *atomic.Bool) *connection {
@@ -105,6 +108,7 @@ func (c *connection) start(fd int) {
 }
 
 func (c *connection) handleSocketEvent() {
+	c.workingSet.Prefetch(c)
 	if c.countHeldBytes() < c.chargedBytes { // The client has received output.
 		c.stallTickCount = 0
 	}

@@ -32,11 +32,15 @@ const (
 
 // Bind prepares the read for r. onDone receives the result of each Start.
 func (d *Read) Bind(r *Replica, onDone func(ReadResult)) {
-	d.replica, d.onDone, d.lookup.OnDone = r, onDone, d.handlePartDone
-	d.disk.OnDone = func() {
-		r.Stall.End(d.stallToken)
-		d.handlePartDone()
+	if d.replica == nil {
+		d.lookup.OnDone, d.disk.OnDone = d.handlePartDone, d.handleDiskDone
 	}
+	d.replica, d.onDone = r, onDone
+}
+
+func (d *Read) handleDiskDone() {
+	d.replica.Stall.End(d.stallToken)
+	d.handlePartDone()
 }
 
 // Start reads blocks, which no write may change meanwhile, into buffer.

@@ -21,7 +21,10 @@ type Sync struct {
 
 // Bind prepares s for r. onDone receives the result of each Start, possibly before Start returns.
 func (s *Sync) Bind(r *Replica, onDone func(error)) {
-	s.replica, s.onDone, s.onPartDone = r, onDone, s.handlePartDone
+	if s.replica == nil {
+		s.onPartDone = s.handlePartDone
+	}
+	s.replica, s.onDone = r, onDone
 }
 
 // Start syncs the image, and commits the log in parallel. LogFirst writes need only their ends in the log, and those with a payload nothing.

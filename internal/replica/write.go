@@ -39,8 +39,11 @@ type Write struct {
 
 // Bind prepares w for r. onDone receives the result of each Apply, possibly before Apply returns.
 func (w *Write) Bind(r *Replica, onDone func(error)) {
-	w.replica, w.onDone, w.onCommitted, w.disk.OnDone = r, onDone, w.handleCommitted, w.handleDiskDone
-	w.disk.KeepAllocated, w.disk.OnProgress = r.IsThick, func() { r.Stall.RecordProgress(w.stallToken) }
+	if w.replica == nil {
+		w.onCommitted, w.disk.OnDone = w.handleCommitted, w.handleDiskDone
+		w.disk.OnProgress = func() { w.replica.Stall.RecordProgress(w.stallToken) }
+	}
+	w.replica, w.onDone, w.disk.KeepAllocated = r, onDone, r.IsThick
 }
 
 // HasRoom reports whether the log can take a Record or a BeginCheckpoint now. Otherwise MakeRoom must precede them.

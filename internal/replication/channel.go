@@ -6,33 +6,58 @@ import (
 	"twindisk/internal/checksum"
 	"twindisk/internal/cpu"
 	"twindisk/internal/wire"
+	"twindisk/internal/workingset"
 )
 
-// channel is one volume's part of a Link. Only the volume's executor may use it, except for deliver.
+// channel is one volume's part of a Link. Only the volume's executor may use it, except through a delivery.
+//
+// Frames cross between the executors in batches, because each crossing takes a lock, often from another CPU's cache.
 type channel struct {
 	link   *Link
-	volume *Volume
-	// onFrame takes each frame that arrives while the volume is attached, and must release it. onPayloadEnd
-	// follows if the frame's payload is on a lane, unless the frame has been released.
-	onFrame, onPayloadEnd func(*frame)
+	volume *Volume `prefetch:"follow"`
+	// outbox holds the frames of the current turn. While it has some, onTurnEnd is deferred.
+	outbox             []outgoingFrame
+	onTurnEnd, onFlush func()
 
 	// mutex guards inbox. While that has events, a call of onDeliver is posted.
 	mutex        cpu.SpinMutex
 	inbox, spare []event
 	onDeliver    func()
+
+	workingSet workingset.Set `prefetch:"skip"`
 }
 
-// event is the arrival of a frame, or with isPayloadEnd the end of its payload on a lane.
+// outgoingFrame borrows its sums and its payload.
+type outgoingFrame struct {
+	header  wire.Header
+	sums    []checksum.Sum
+	payload []byte
+	// call receives the lane that takes the payload of a Write. With prefersLane, one does whatever the size.
+	call        *peerCall
+	prefersLane bool
+}
+
+// event is the arrival of a request, the end of its payload on a lane, or with a nil frame the arrival of a reply.
 type event struct {
 	frame        *frame
 	isPayloadEnd bool
 	payload      payloadState
+	reply        reply
+}
+
+// reply is a Received or a Done.
+type reply struct {
+	isDone           bool
+	sequence, status uint64
+	payload          []byte
 }
 
 // openChannel returns nil if the link has ended.
 func (l *Link) openChannel(v *Volume) *channel {
 	c := &channel{link: l, volume: v}
-	c.onDeliver = c.handleInbox
+	c.onDeliver, c.onFlush = c.handleInbox, c.flush
+	// Deferring twice lets the turn's other deferred work, such as a completed write, add its frames first.
+	c.onTurnEnd = func() { v.Defer(c.onFlush) }
 	if !l.setChannel(v.id, c) {
 		return nil
 	}
@@ -51,6 +76,7 @@ func (c *channel) detachVolume() {
 // ends the link instead, because a lane cannot skip a payload.
 func (c *channel) close(hasWrites bool) {
 	if !hasWrites {
+		c.flush()
 		c.link.setChannel(c.volume.id, nil)
 		return
 	}
@@ -68,23 +94,24 @@ func (c *channel) fail(err error) {
 	}
 }
 
-// send is Link.queueFrame for the volume, unless that is detached.
-func (c *channel) send(header *wire.Header, sums []checksum.Sum, payload []byte, prefersLane bool) *lane {
+// send queues next until the end of the turn, unless the volume is detached.
+func (c *channel) send(next outgoingFrame) {
 	if c.isDetached() {
-		return nil
+		return
 	}
-	header.VolumeID = c.volume.id
-	return c.link.queueFrame(header, sums, payload, prefersLane)
+	next.header.VolumeID = c.volume.id
+	c.outbox = append(c.outbox, next)
+	if len(next.payload) >= minLanePayload {
+		c.flush() // Another thread can encrypt it while this one copies the next.
+	} else if len(c.outbox) == 1 {
+		c.volume.Defer(c.onTurnEnd)
+	}
 }
 
-// deliver passes next to the volume's executor. Any goroutine may call it.
-func (c *channel) deliver(next event) {
-	c.mutex.Lock()
-	c.inbox = append(c.inbox, next)
-	isFirst := len(c.inbox) == 1
-	c.mutex.Unlock()
-	if isFirst {
-		c.volume.Post(c.onDeliver)
+func (c *channel) flush() {
+	if len(c.outbox) > 0 {
+		c.link.queueFrames(c.outbox)
+		c.outbox = c.outbox[:0]
 	}
 }
 
@@ -93,25 +120,74 @@ func (c *channel) handleInbox() {
 	events := c.inbox
 	c.inbox = c.spare[:0]
 	c.mutex.Unlock()
-	for _, next := range events {
-		f := next.frame
-		f.payload = next.payload
-		switch {
-		case f.isDiscarded, !next.isPayloadEnd && c.isDetached():
-			c.release(f)
-		case next.isPayloadEnd:
-			c.onPayloadEnd(f)
-		default:
-			c.onFrame(f)
-		}
+	if events[0].frame != nil && !events[0].isPayloadEnd {
+		c.workingSet.Prefetch(c) // Other events follow a recent turn of the volume.
+	}
+	for index := range events {
+		c.handleEvent(&events[index])
 	}
 	c.spare = events
 }
 
-// release frees f, as soon as no lane uses it.
+func (c *channel) handleEvent(next *event) {
+	v, f := c.volume, next.frame
+	if f != nil {
+		f.payload = next.payload
+	}
+	switch {
+	case next.isPayloadEnd && f.isDiscarded:
+		c.release(f)
+	case next.isPayloadEnd && f.request != nil:
+		f.request.owner.handlePayloadEnd(f.request)
+	case next.isPayloadEnd: // The frame waits for room in the log.
+	case c.isDetached():
+		c.release(f)
+	case f == nil && v.caller != nil:
+		v.caller.handleReply(&next.reply)
+	case f != nil && v.secondary != nil:
+		v.secondary.handleFrame(f)
+	default:
+		c.fail(errWrongDirection)
+		c.release(f)
+	}
+}
+
+// release frees f, which may be nil, as soon as no lane uses it.
 func (c *channel) release(f *frame) {
+	if f == nil {
+		return
+	}
 	f.isDiscarded = true
 	if f.payload != payloadOnLane {
-		f.free(c.link.shared.Pool)
+		c.link.shared.freeFrame(f)
 	}
+}
+
+// delivery passes events from one of the link's executors to their volumes, with one batch for consecutive events of a volume.
+type delivery struct {
+	channel *channel
+	events  []event
+}
+
+func (d *delivery) add(target *channel, next event) {
+	if target != d.channel {
+		d.flush()
+		d.channel = target
+	}
+	d.events = append(d.events, next)
+}
+
+func (d *delivery) flush() {
+	if len(d.events) == 0 {
+		return
+	}
+	c := d.channel
+	c.mutex.Lock()
+	wasEmpty := len(c.inbox) == 0
+	c.inbox = append(c.inbox, d.events...)
+	c.mutex.Unlock()
+	if wasEmpty {
+		c.volume.Post(c.onDeliver)
+	}
+	d.events = d.events[:0]
 }

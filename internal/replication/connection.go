@@ -69,7 +69,7 @@ func (v *Volume) AttachPrimary(link *Link, merge Merge) {
 	if v.link == nil {
 		return
 	}
-	v.caller, v.evidence, v.unsynced, v.hasUncertain = newCaller(v.link), merge.Evidence, v.Replica.CollectDifferences(), false
+	v.caller, v.evidence, v.unsynced, v.hasUncertain = &caller{channel: v.link}, merge.Evidence, v.Replica.CollectDifferences(), false
 	if !faultpoint.IsActive("ignore-peer-differences") {
 		v.unsynced.AddSet(merge.PeerDifferences)
 	}

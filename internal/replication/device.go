@@ -40,6 +40,7 @@ func (v *Volume) prepareOperation(request *block.Request) *operation {
 	op.claim.Size = 0
 	if request.Op == block.OpFlush {
 		op.header.Type = wire.Flush
+		v.account.ResetWindow()
 		return op
 	}
 	op.header.Blocks = replica.FindBlocks(request.Offset, request.Length)

@@ -4,19 +4,16 @@ import (
 	"sync"
 
 	"twindisk/internal/block"
-	"twindisk/internal/bufferpool"
 	"twindisk/internal/checksum"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/wire"
 )
 
-// frame is a received frame. The link fills it, and its volume releases it.
+// frame is a request that the secondary has received. The link fills it, and its volume releases it.
 type frame struct {
 	header wire.Header
 	// buffer is from the pool. It holds the payload of a Write, or is for the blocks that a request reads.
-	buffer []byte
-	// reply is the payload of a Done.
-	reply   []byte
+	buffer  []byte
 	channel *channel
 
 	// These belong to the volume's executor. request is nil until the secondary has recorded the frame.
@@ -38,15 +35,22 @@ const (
 	payloadLost
 )
 
-// frames is shared by all volumes, so that the few frames in use stay in the CPU cache.
-var frames = sync.Pool{New: func() any { return new(frame) }}
+// framePool holds values of type *frame, which refer to nothing.
+var framePool sync.Pool
 
-func (f *frame) free(pool *bufferpool.Pool) {
+func newFrame() *frame {
+	if reused, isReused := framePool.Get().(*frame); isReused {
+		return reused
+	}
+	return &frame{}
+}
+
+func (s *Shared) freeFrame(f *frame) {
 	if f.buffer != nil {
-		pool.Put(f.buffer)
+		s.Pool.Put(f.buffer)
 	}
 	f.buffer, f.channel, f.request, f.isDiscarded = nil, nil, nil, false
-	frames.Put(f)
+	framePool.Put(f)
 }
 
 func (f *frame) getPayload() []byte { return f.buffer[:f.header.PayloadLength] }

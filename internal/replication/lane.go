@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math/bits"
 	"sync"
 	"sync/atomic"
 
@@ -26,14 +27,15 @@ type lane struct {
 	// The link's mutex guards these. outgoing holds queuedBytes.
 	outgoing    fifo.Queue[[]byte]
 	queuedBytes int
-	incoming    fifo.Queue[*frame]
+	incoming    []*frame
 	isScheduled bool
 
 	// These belong to executor. stream is nil until Link.Open.
 	stream transport.Stream
-	// receiving has receivedBytes of its payload, or is nil.
-	receiving     *frame
+	// receiving holds the frames that were incoming. The first one has receivedBytes of its payload.
+	receiving     fifo.Queue[*frame]
 	receivedBytes int
+	delivery      delivery
 	// probe is for a read that only detects the end of the stream.
 	probe      [1]byte
 	isSender   bool
@@ -46,40 +48,54 @@ func newLane(link *Link, number uint8, executor eventloop.Executor) *lane {
 	return l
 }
 
-// queuePayload borrows payload. The caller holds the link's mutex, and posts onTransfer if the result is true.
-func (l *lane) queuePayload(payload []byte) bool {
-	l.outgoing.Push(payload)
-	l.queuedBytes += len(payload)
-	l.inFlightBytes.Add(int64(len(payload)))
-	wasScheduled := l.isScheduled
-	l.isScheduled = true
-	return !wasScheduled
+// laneSet holds the lanes whose turns must be posted once the link's mutex is released, as one bit for each.
+type laneSet uint32
+
+// scheduleLocked adds l, unless its turn is posted already. The caller holds the link's mutex.
+func (s *laneSet) scheduleLocked(l *lane) {
+	if !l.isScheduled {
+		l.isScheduled = true
+		*s |= 1 << (l.number - 1)
+	}
 }
 
-// expectPayload makes the lane fill the buffer of f, and then tell its channel, also if the link ends first.
-func (l *lane) expectPayload(f *frame) {
-	l.link.mutex.Lock()
-	l.incoming.Push(f)
-	l.link.mutex.Unlock()
-	l.schedule()
-}
-
-func (l *lane) schedule() {
-	l.link.mutex.Lock()
-	wasScheduled := l.isScheduled
-	l.isScheduled = true
-	l.link.mutex.Unlock()
-	if !wasScheduled {
+func (s laneSet) post(link *Link) {
+	for ; s != 0; s &= s - 1 {
+		l := link.lanes[bits.TrailingZeros32(uint32(s))]
 		l.executor.Post(l.onTransfer)
 	}
 }
 
+// queuePayload borrows payload. The caller holds the link's mutex.
+func (l *lane) queuePayload(payload []byte) {
+	l.outgoing.Push(payload)
+	l.queuedBytes += len(payload)
+	l.inFlightBytes.Add(int64(len(payload)))
+}
+
+// expectPayloads makes the lanes fill the buffers of frames, and then tell their channels, also if the link ends first.
+func (l *Link) expectPayloads(frames []*frame) {
+	var wokenLanes laneSet
+	l.mutex.Lock()
+	for _, f := range frames {
+		lane := l.lanes[f.header.Lane-1]
+		lane.incoming = append(lane.incoming, f)
+		wokenLanes.scheduleLocked(lane)
+	}
+	l.mutex.Unlock()
+	wokenLanes.post(l)
+}
+
 func (l *lane) transfer() {
 	l.link.mutex.Lock()
-	l.isScheduled = false
+	l.receiving.PushAll(l.incoming)
+	l.incoming, l.isScheduled = l.incoming[:0], false
 	l.link.mutex.Unlock()
+	defer l.delivery.flush()
 	if l.link.isClosed.Load() {
-		l.dropIncoming()
+		for l.receiving.Len() > 0 {
+			l.endPayload(payloadLost)
+		}
 		return
 	}
 	if l.stream == nil {
@@ -99,7 +115,7 @@ func (l *lane) sendPayloads() error {
 	defer l.borrowMutex.Unlock()
 	for sentBytes := 0; !l.stream.IsCongested(); {
 		if sentBytes >= laneTurnBytes {
-			l.scheduleIfBacklogged()
+			l.yield()
 			break
 		}
 		payload := l.takeOutgoing()
@@ -128,33 +144,13 @@ func (l *lane) takeOutgoing() []byte {
 	return l.outgoing.Pop()
 }
 
-func (l *lane) scheduleIfBacklogged() {
-	l.link.mutex.Lock()
-	isBacklogged := l.outgoing.Len()+l.incoming.Len() > 0
-	l.link.mutex.Unlock()
-	if isBacklogged {
-		l.schedule()
-	}
-}
-
-// takeIncoming reports whether receiving is set.
-func (l *lane) takeIncoming() bool {
-	if l.receiving == nil {
-		l.link.mutex.Lock()
-		defer l.link.mutex.Unlock()
-		if l.incoming.Len() > 0 {
-			l.receiving, l.receivedBytes = l.incoming.Pop(), 0
-		}
-	}
-	return l.receiving != nil
-}
-
 func (l *lane) receivePayloads() error {
-	for turnBytes := 0; turnBytes < laneTurnBytes || l.receiving != nil; {
-		if !l.takeIncoming() {
+	for turnBytes := 0; l.receiving.Len() > 0; {
+		if turnBytes >= laneTurnBytes {
+			l.yield()
 			return nil
 		}
-		f, start := l.receiving, l.receivedBytes
+		f, start := l.receiving.Peek(), l.receivedBytes
 		count, err := l.stream.Read(f.getPayload()[start:])
 		if count == 0 {
 			return err
@@ -166,23 +162,31 @@ func (l *lane) receivePayloads() error {
 			return err
 		}
 		if l.receivedBytes == f.header.PayloadLength {
-			l.receiving = nil
-			f.channel.deliver(event{frame: f, isPayloadEnd: true, payload: payloadComplete})
+			l.endPayload(payloadComplete)
 		}
 	}
-	l.scheduleIfBacklogged()
 	return nil
 }
 
-func (l *lane) dropIncoming() {
-	for l.takeIncoming() {
-		l.receiving.channel.deliver(event{frame: l.receiving, isPayloadEnd: true, payload: payloadLost})
-		l.receiving = nil
+// yield continues in a later turn, if any payload is left.
+func (l *lane) yield() {
+	var woken laneSet
+	l.link.mutex.Lock()
+	if l.outgoing.Len()+l.receiving.Len() > 0 {
+		woken.scheduleLocked(l)
 	}
+	l.link.mutex.Unlock()
+	woken.post(l.link)
+}
+
+func (l *lane) endPayload(state payloadState) {
+	f := l.receiving.Pop()
+	l.receivedBytes = 0
+	l.delivery.add(f.channel, event{frame: f, isPayloadEnd: true, payload: state})
 }
 
 func (l *lane) closeStream() {
-	l.dropIncoming()
+	l.transfer()
 	if l.stream != nil {
 		l.stream.Close()
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"twindisk/internal/checksum"
 	"twindisk/internal/cpu"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/transport"
@@ -21,6 +20,8 @@ var (
 	// A payload follows its header only if it is smaller than minLanePayload, and if less than maxInlineBacklog waits to be sent.
 	minLanePayload, maxInlineBacklog = 32 << 10, 64 << 10
 )
+
+var errWrongDirection = errors.New("the primary has received a request, or the secondary a reply")
 
 // Link carries the frames of all volumes during one session with the peer. Any goroutine may call its methods.
 //
@@ -61,7 +62,7 @@ type Link struct {
 }
 
 // NewLink returns a link without connections. executors has one element for the main connection, and
-// then one for each lane. onFailure is called, on any of the node's executors, if the link fails before Close.
+// then one for each of up to LaneCount lanes. onFailure is called, on any of the node's executors, if the link fails before Close.
 func NewLink(executors []eventloop.Executor, shared *Shared, onFailure func(error)) *Link {
 	l := &Link{executor: executors[0], shared: shared, onFailure: onFailure}
 	l.channels.Store(&map[uint64]*channel{})
@@ -140,31 +141,33 @@ func (l *Link) setChannel(id uint64, c *channel) bool {
 	return true
 }
 
-// queueFrame copies a frame to the output, and returns nil. For a Write it may instead return a lane, which has borrowed the payload.
-func (l *Link) queueFrame(header *wire.Header, sums []checksum.Sum, payload []byte, prefersLane bool) (taken *lane) {
+// queueFrames copies frames to the output, except for the payloads that lanes borrow.
+func (l *Link) queueFrames(frames []outgoingFrame) {
 	l.mutex.Lock()
 	if l.isClosed.Load() {
 		l.mutex.Unlock()
-		return nil
+		return
 	}
-	header.Lane, header.PayloadLength = 0, len(payload)
-	wakesLane := false
-	if header.Type == wire.Write && (prefersLane || len(payload) >= minLanePayload || len(l.output) >= maxInlineBacklog) {
-		taken = l.selectLane(len(payload))
-		wakesLane = taken.queuePayload(payload)
-		header.Lane, payload = taken.number, nil
+	var wokenLanes laneSet
+	for index := range frames {
+		next := &frames[index]
+		header, payload := &next.header, next.payload
+		header.Lane, header.PayloadLength = 0, len(payload)
+		if header.Type == wire.Write && (next.prefersLane || len(payload) >= minLanePayload || len(l.output) >= maxInlineBacklog) {
+			next.call.lane = l.selectLane(len(payload))
+			next.call.lane.queuePayload(payload)
+			wokenLanes.scheduleLocked(next.call.lane)
+			header.Lane, payload = next.call.lane.number, nil
+		}
+		l.output = wire.AppendFrame(l.output, header, next.sums, payload)
 	}
-	l.output = wire.AppendFrame(l.output, header, sums, payload)
-	wakesLink := !l.isSendScheduled
+	wasScheduled := l.isSendScheduled
 	l.isSendScheduled = true
 	l.mutex.Unlock()
-	if wakesLink {
+	if !wasScheduled {
 		l.executor.Post(l.onSend)
 	}
-	if wakesLane {
-		taken.executor.Post(taken.onTransfer)
-	}
-	return taken
+	wokenLanes.post(l)
 }
 
 // selectLane fills one turn of the latest lane, and otherwise returns the first lane with the fewest bytes in flight.

@@ -11,8 +11,9 @@ import (
 	"twindisk/internal/wire"
 )
 
-// operation is one guest request on the primary. Operations are reused, with their callbacks bound once.
+// operation is one guest request on the primary. All volumes reuse the same operations, whose callbacks are bound once.
 type operation struct {
+	volume *Volume
 	operationState
 	claim bufferpool.Claim
 	lock  lockOwner
@@ -23,6 +24,8 @@ type operation struct {
 	sums  [wire.MaxBlockCount]checksum.Sum
 	// onSynced receives the result of the sync of a write or a flush.
 	onSynced    func(error)
+	onWritten   func(error)
+	onRead      func(replica.ReadResult)
 	onFillEdges func()
 }
 
@@ -60,30 +63,33 @@ type operationState struct {
 }
 
 func (v *Volume) newOperation() *operation {
-	if count := len(v.freeOperations); count > 0 {
-		op := v.freeOperations[count-1]
-		v.freeOperations = v.freeOperations[:count-1]
-		return op
+	op := v.freeOperations.Get()
+	if op.volume == nil {
+		op.bindCallbacks()
 	}
-	op, p := &operation{operationState: operationState{account: v.account}}, &v.primary
-	op.claim.OnGrant = func() {
-		attachBuffer(op)
-		op.request.OnAdmit()
-	}
-	op.lock = lockOwner{onGrant: func() { v.handleLock(op) }, op: op}
-	op.onFillEdges = func() { v.fillEdges(op) }
-	op.call.onReply = func() { p.advance(op) }
-	op.onSynced = func(err error) { p.endLocal(op, err) }
-	op.read.Bind(v.Replica, func(result replica.ReadResult) { v.handleRead(op, result) })
-	op.write.Bind(v.Replica, func(err error) { p.handleWritten(op, err) })
+	op.volume, op.operationState = v, operationState{account: v.account}
+	op.read.Bind(v.Replica, op.onRead)
+	op.write.Bind(v.Replica, op.onWritten)
 	op.sync.Bind(v.Replica, op.onSynced)
 	return op
 }
 
+func (op *operation) bindCallbacks() {
+	op.claim.OnGrant = func() {
+		attachBuffer(op)
+		op.request.OnAdmit()
+	}
+	op.lock = lockOwner{onGrant: func() { op.volume.handleLock(op) }, op: op}
+	op.onFillEdges = func() { op.volume.fillEdges(op) }
+	op.call.onReply = func() { op.volume.primary.advance(op) }
+	op.onSynced = func(err error) { op.volume.primary.endLocal(op, err) }
+	op.onWritten = func(err error) { op.volume.primary.handleWritten(op, err) }
+	op.onRead = func(result replica.ReadResult) { op.volume.handleRead(op, result) }
+}
+
 func (v *Volume) freeOperation(op *operation) {
 	op.account.Release(&op.claim)
-	op.operationState = operationState{account: v.account}
-	v.freeOperations = append(v.freeOperations, op)
+	v.freeOperations.Put(op)
 }
 
 // isAborted reports whether op must fail.

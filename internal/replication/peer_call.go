@@ -42,24 +42,18 @@ type caller struct {
 	pendingCount int
 }
 
-func newCaller(l *channel) *caller {
-	c := &caller{channel: l}
-	l.onFrame = c.handleReply
-	return c
-}
-
 // start sends a request, whose sums and payload stay valid until Done or until the link ends.
 func (c *caller) start(call *peerCall, header *wire.Header, sums []checksum.Sum, payload []byte) {
 	c.lastSequence++
-	*call = peerCall{onReply: call.onReply, reply: call.reply[:0], writeBytes: len(payload), stallToken: c.volume.PeerStall.Begin()}
+	*call = peerCall{onReply: call.onReply, writeBytes: len(payload), stallToken: c.volume.PeerStall.Begin()}
 	header.Sequence = c.lastSequence
 	c.calls.Push(call)
-	call.lane = c.send(header, sums, payload, c.pendingCount >= deepQueueLength)
+	c.send(outgoingFrame{header: *header, sums: sums, payload: payload, call: call, prefersLane: c.pendingCount >= deepQueueLength})
 	c.pendingCount++
 }
 
 // notify sends a request that gets no reply.
-func (c *caller) notify(header wire.Header) { c.send(&header, nil, nil, false) }
+func (c *caller) notify(header wire.Header) { c.send(outgoingFrame{header: header}) }
 
 // run sends a request, and returns the payload of its Done.
 func (c *caller) run(t *task.Task, header wire.Header, sums []checksum.Sum, payload []byte) ([]byte, error) {
@@ -140,29 +134,24 @@ func (c *caller) removeCall(sequence uint64) {
 	}
 }
 
-func (c *caller) handleReply(f *frame) {
-	call := c.findCall(f.header.Sequence)
-	if f.header.Type < wire.Received || call == nil {
-		c.fail(newFrameError(&f.header))
-		c.release(f)
+func (c *caller) handleReply(answer *reply) {
+	call := c.findCall(answer.sequence)
+	if call == nil {
+		c.fail(fmt.Errorf("unexpected reply to request %d", answer.sequence))
 		return
 	}
-	if f.header.Type == wire.Done {
-		c.finishCall(call, f)
-	} else {
+	if !call.isReceived {
+		call.isReceived = true
 		c.volume.AnnounceWork(call.writeBytes)
 	}
-	c.release(f)
-	call.isReceived = true
-	call.onReply()
-}
-
-func (c *caller) finishCall(call *peerCall, done *frame) {
-	c.removeCall(done.header.Sequence)
-	c.pendingCount--
-	c.volume.PeerStall.End(call.stallToken)
-	if call.lane != nil {
-		call.lane.inFlightBytes.Add(-int64(call.writeBytes))
+	if answer.isDone {
+		c.removeCall(answer.sequence)
+		c.pendingCount--
+		c.volume.PeerStall.End(call.stallToken)
+		if call.lane != nil {
+			call.lane.inFlightBytes.Add(-int64(call.writeBytes))
+		}
+		call.isDone, call.status, call.reply = true, answer.status, answer.payload
 	}
-	call.isDone, call.status, call.reply = true, done.header.Argument, append(call.reply[:0], done.reply...)
+	call.onReply()
 }

@@ -16,8 +16,11 @@ const readSize = 64 << 10
 type receiver struct {
 	link *Link
 	// input holds the bytes that are read, but not passed on. It starts with a header.
-	input  []byte
-	header wire.Header
+	input    []byte
+	header   wire.Header
+	delivery delivery
+	// onLanes holds the delivered frames whose lanes have yet to learn of them.
+	onLanes []*frame
 
 	account *bufferpool.Account
 	// claim is for the first frame in input. The receiver does nothing while awaitsBuffer.
@@ -51,6 +54,7 @@ func (r *receiver) receiveFrames() {
 		}
 		count, err = l.stream.Read(r.input[len(r.input):][:readSize])
 		if count > 0 {
+			l.shared.LinkFrames.Record()
 			r.input = r.input[:len(r.input)+count]
 			err = r.passFrames()
 		}
@@ -62,12 +66,12 @@ func (r *receiver) receiveFrames() {
 
 // passFrames removes the complete frames from input, as far as they get their buffers.
 func (r *receiver) passFrames() error {
+	defer r.flush()
 	rest := r.input
 	for len(rest) >= wire.HeaderSize {
 		if err := r.header.Decode((*[wire.HeaderSize]byte)(rest)); err != nil {
 			return err
 		}
-		r.link.shared.LinkFrames.Record()
 		length := r.header.GetFrameSize()
 		if len(rest) < length || !r.acquireBuffer() {
 			break
@@ -94,44 +98,57 @@ func (r *receiver) acquireBuffer() bool {
 	return !r.awaitsBuffer
 }
 
-// passFrame takes the bytes that follow header.
-func (r *receiver) passFrame(body []byte) error {
-	l, f := r.link, frames.Get().(*frame)
-	f.header, f.channel = r.header, (*l.channels.Load())[r.header.VolumeID]
-	if r.claim.Buffer != nil {
-		f.buffer = r.account.TakeBuffer(&r.claim)
+// flush delivers each frame before its lane can report the end of its payload.
+func (r *receiver) flush() {
+	r.delivery.flush()
+	if len(r.onLanes) > 0 {
+		r.link.expectPayloads(r.onLanes)
+		r.onLanes = r.onLanes[:0]
 	}
-	err := r.fillFrame(f, body)
-	if err != nil || f.channel == nil {
-		f.free(l.shared.Pool)
-		return err
-	}
-	if r.header.Lane == 0 {
-		f.channel.deliver(event{frame: f})
-		return nil
-	}
-	f.channel.deliver(event{frame: f, payload: payloadOnLane})
-	l.lanes[r.header.Lane-1].expectPayload(f)
-	return nil
 }
 
-func (r *receiver) fillFrame(f *frame, body []byte) error {
-	header := &f.header
-	// Only a deletion detaches a single volume, and the primary does that first. So only replies may lack their volume.
-	if f.channel == nil && header.Type < wire.Received || int(header.Lane) > len(r.link.lanes) {
-		return newFrameError(header)
-	}
+// passFrame takes the bytes that follow header.
+func (r *receiver) passFrame(body []byte) error {
+	header := &r.header
 	digested := body
 	if sumsLength := header.GetSumsLength(); sumsLength > 0 {
-		digested, body = body[:sumsLength], body[sumsLength:]
-		wire.DecodeSums(f.sums[:0], digested)
+		digested = body[:sumsLength]
 	}
 	if wire.Digest(digested) != header.PayloadDigest {
 		return newDigestError(header)
 	}
-	if header.Type != wire.Write {
-		f.reply = append(f.reply[:0], body...)
-		return nil
+	target := (*r.link.channels.Load())[header.VolumeID]
+	switch {
+	case header.Type < wire.Received:
+		return r.passRequest(target, body)
+	case target != nil: // Only a deletion detaches a single volume, and the primary does that first.
+		answer := reply{isDone: header.Type == wire.Done, sequence: header.Sequence, status: header.Argument}
+		answer.payload = append(answer.payload, body...)
+		r.delivery.add(target, event{reply: answer})
 	}
-	return f.checkPayload(0, copy(f.buffer, body)/block.Size)
+	return nil
+}
+
+func (r *receiver) passRequest(target *channel, body []byte) error {
+	l := r.link
+	if target == nil || int(r.header.Lane) > len(l.lanes) {
+		return newFrameError(&r.header)
+	}
+	f, sumsLength := newFrame(), r.header.GetSumsLength()
+	f.header, f.channel = r.header, target
+	wire.DecodeSums(f.sums[:0], body[:sumsLength])
+	if r.claim.Buffer != nil {
+		f.buffer = r.account.TakeBuffer(&r.claim)
+	}
+	if err := f.checkPayload(0, copy(f.buffer, body[sumsLength:])/block.Size); err != nil {
+		l.shared.freeFrame(f)
+		return err
+	}
+	if f.header.Lane == 0 {
+		r.delivery.add(target, event{frame: f, payload: payloadComplete})
+	} else {
+		r.delivery.add(target, event{frame: f, payload: payloadOnLane})
+		r.onLanes = append(r.onLanes, f)
+	}
+	return nil
 }

@@ -139,7 +139,7 @@ func (r *reconciliation) checkLink() error {
 
 func (r *reconciliation) examine(t *task.Task, memory *scanMemory) (err error) {
 	header := wire.Header{Type: wire.Examine, Blocks: r.job.Blocks, Argument: r.job.Seed}
-	call := &peerCall{reply: memory.payload[:0]}
+	call := &peerCall{}
 	if r.caller != nil {
 		r.caller.beginCall(call, &header, nil, nil)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/checksum"
+	"twindisk/internal/eventloop"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/fifo"
 	"twindisk/internal/ordering"
@@ -27,17 +28,19 @@ type secondary struct {
 	// A checkpoint is finished once both nodes have synced its position.
 	synced, primarySynced writelog.Position
 
-	free []*peerRequest
+	free eventloop.Recycler[peerRequest]
 }
 
-// peerRequest is one request from the primary. It is reused, with its callbacks bound once.
+// peerRequest is one request from the primary. All volumes reuse the same requests, whose callbacks are bound once.
 type peerRequest struct {
+	owner *secondary
 	*frame
 	// awaitsPayload means that only the payload on a lane keeps a write from starting.
-	awaitsPayload bool
-	startedAt     time.Duration
-	write         replica.Write
-	sync          replica.Sync
+	awaitsPayload       bool
+	startedAt           time.Duration
+	write               replica.Write
+	sync                replica.Sync
+	onWritten, onSynced func(error)
 }
 
 func (f *frame) isWrite() bool {
@@ -55,7 +58,8 @@ func (v *Volume) AttachSecondary(link *Link) {
 	if s.link == nil {
 		return
 	}
-	s.link.onFrame, s.link.onPayloadEnd, s.epochs.Start = s.handleFrame, s.handlePayloadEnd, s.execute
+	s.epochs.Start = s.execute
+	s.free.Initialize(v.Executor, &v.shared.peerRequests)
 	v.link, v.secondary = s.link, s
 }
 
@@ -69,21 +73,22 @@ func (s *secondary) detach() {
 func (s *secondary) newRequest(f *frame) *peerRequest {
 	s.volume.activeCount++
 	s.volume.peerRequestCount++
-	var request *peerRequest
-	if last := len(s.free) - 1; last >= 0 {
-		request, s.free = s.free[last], s.free[:last]
-	} else {
-		request = &peerRequest{}
-		request.write.Bind(s.volume.Replica, func(err error) { s.handleWritten(request, err) })
-		request.sync.Bind(s.volume.Replica, func(err error) { s.handleSynced(request, err) })
+	request := s.free.Get()
+	if request.owner == nil {
+		request.onWritten = func(err error) { request.owner.handleWritten(request, err) }
+		request.onSynced = func(err error) { request.owner.handleSynced(request, err) }
 	}
+	request.owner = s
+	request.write.Bind(s.volume.Replica, request.onWritten)
+	request.sync.Bind(s.volume.Replica, request.onSynced)
 	request.frame, request.startedAt, f.request = f, s.volume.Now(), request
 	return request
 }
 
 func (s *secondary) release(request *peerRequest) {
 	s.link.release(request.frame)
-	request.frame, s.free = nil, append(s.free, request)
+	request.frame = nil
+	s.free.Put(request)
 	s.volume.peerRequestCount--
 	s.volume.endActivity()
 }
@@ -118,8 +123,7 @@ func (s *secondary) recordWhenRoomIsMade(t *task.Task) {
 // startRequest records a write, which lets the primary write too. Its payload need not have arrived.
 func (s *secondary) startRequest(f *frame) {
 	local, header := s.volume.Replica, &f.header
-	if header.Type >= wire.Received || header.Blocks.End() > local.GetBlocks().End() ||
-		f.isWrite() && header.Position <= local.GetPosition() {
+	if header.Blocks.End() > local.GetBlocks().End() || f.isWrite() && header.Position <= local.GetPosition() {
 		s.link.fail(newFrameError(header))
 		s.link.release(f)
 		return
@@ -127,6 +131,9 @@ func (s *secondary) startRequest(f *frame) {
 	request := s.newRequest(f)
 	if f.isWrite() {
 		request.write.Entry = newEntry(header, f.getSums())
+		if f.payload == payloadOnLane {
+			s.volume.AnnounceWork(header.PayloadLength) // A further thread then has time to wake up.
+		}
 		local.Record(&request.write)
 		s.sendReply(wire.Header{Type: wire.Received, Sequence: header.Sequence}, nil)
 	} else if header.Type == wire.Flush || header.Type == wire.Checkpoint {
@@ -139,8 +146,16 @@ func (s *secondary) startRequest(f *frame) {
 	}
 }
 
+// sendReply does not retain payload.
 func (s *secondary) sendReply(header wire.Header, payload []byte) {
-	s.link.send(&header, nil, payload, false)
+	// A Done implies Received, so it replaces one that has not left yet.
+	if last := len(s.link.outbox) - 1; last >= 0 && s.link.outbox[last].header.Sequence == header.Sequence {
+		s.link.outbox = s.link.outbox[:last]
+	}
+	s.link.send(outgoingFrame{header: header, payload: payload})
+	if len(payload) > 0 {
+		s.link.flush()
+	}
 }
 
 // newEntry returns the record of the write that header announces.
@@ -158,9 +173,9 @@ func newEntry(header *wire.Header, sums []checksum.Sum) writelog.Entry {
 	return entry
 }
 
-func (s *secondary) handlePayloadEnd(f *frame) {
-	if f.request != nil && f.request.awaitsPayload {
-		s.applyWrite(f.request)
+func (s *secondary) handlePayloadEnd(request *peerRequest) {
+	if request.awaitsPayload {
+		s.applyWrite(request)
 	}
 }
 

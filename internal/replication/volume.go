@@ -29,6 +29,7 @@ import (
 
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/divergence"
+	"twindisk/internal/eventloop"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/fifo"
 	"twindisk/internal/latency"
@@ -75,6 +76,9 @@ type Shared struct {
 	LinkFrames Activity
 	// GuestLatency measures the guests' reads and writes, or on the secondary its part of their writes. It paces the scans.
 	GuestLatency latency.Meter
+
+	operations   eventloop.ObjectPool[operation]
+	peerRequests eventloop.ObjectPool[peerRequest]
 }
 
 // Policy is what the node's membership allows a volume to do.
@@ -91,8 +95,8 @@ type Policy struct {
 // Volume is one volume on one node, in either role. Except where a comment says
 // otherwise, only its scheduler's executor may use it.
 type Volume struct {
-	*task.Scheduler
-	Replica *replica.Replica
+	*task.Scheduler `prefetch:"follow"`
+	Replica         *replica.Replica `prefetch:"follow"`
 	// PeerStall measures the requests that wait for the peer.
 	PeerStall store.StallMeter
 
@@ -103,16 +107,16 @@ type Volume struct {
 	guestSize atomic.Int64
 	policy    Policy
 	// readAccount equals account unless the node has a ReadPool.
-	account, readAccount *bufferpool.Account
+	account, readAccount *bufferpool.Account `prefetch:"follow"`
 
 	guestQueues
 	lostWrites
 	primary primary
 
 	// While there is a link, either caller or secondary is set.
-	link      *channel
-	caller    *caller
-	secondary *secondary
+	link      *channel   `prefetch:"follow"`
+	caller    *caller    `prefetch:"follow"`
+	secondary *secondary `prefetch:"follow"`
 	linkCount uint64
 
 	// unsynced holds the blocks that the primary has yet to compare with the peer's, given evidence. On a node
@@ -141,7 +145,7 @@ type guestQueues struct {
 	locks                 ordering.Locks[*lockOwner]
 	// abortCount increases to fail every operation that has already started.
 	abortCount     uint64
-	freeOperations []*operation
+	freeOperations eventloop.Recycler[operation]
 }
 
 // New returns a volume that holds every request, and is usable once its replica is.
@@ -151,6 +155,7 @@ func New(shared *Shared, scheduler *task.Scheduler, random *rand.Rand, id uint64
 	if v.readAccount = v.account; shared.ReadPool != nil && !faultpoint.IsActive("read-shares-buffers-with-held-writes") {
 		v.readAccount = shared.ReadPool.NewAccount(scheduler.Executor)
 	}
+	v.freeOperations.Initialize(scheduler.Executor, &shared.operations)
 	v.sendOrder.Start, v.locks.Grant = v.handleSendTurn, func(owner *lockOwner) { owner.onGrant() }
 	v.primary.volume, v.primary.epochs.Start = v, v.primary.handleEpoch
 	v.Replica.KeepOverwritten = v.keepInQuarantine

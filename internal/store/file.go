@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -27,17 +28,16 @@ var kindNames = [...]string{"read", "write", "sync", "discard", "write zeros to"
 // Only the executor uses its mutable state.
 type file struct {
 	path       string
-	descriptor *descriptor
-	queue      *aioQueue // Nil if the file does not use AIO.
+	descriptor *descriptor `prefetch:"follow"`
+	queue      *aioQueue   `prefetch:"follow"` // Nil if the file does not use AIO.
 	executor   eventloop.Executor
 
-	free  []*request
 	share aioShare
 	// waiting holds the requests beyond maxBlockingCount.
 	waiting       requestList
 	blockingCount int
 
-	syncer         *syncer
+	syncer         *syncer `prefetch:"follow"`
 	isWriteThrough bool
 }
 
@@ -59,6 +59,9 @@ type request struct {
 
 	performFn, onBlockingDoneFn, onSlotFreedFn, onResultFn, startBlockingFn func()
 }
+
+// requestPool holds values of type *request. All files share it, so that the few requests in use stay in the CPU's cache.
+var requestPool sync.Pool
 
 // requestList is a FIFO queue.
 type requestList struct{ head, tail *request }
@@ -108,15 +111,13 @@ func (f *file) Close() error {
 }
 
 func (f *file) getRequest(op *Op) *request {
-	var r *request
-	if last := len(f.free) - 1; last >= 0 {
-		r, f.free = f.free[last], f.free[:last]
-	} else {
-		r = &request{file: f}
+	r, isReused := requestPool.Get().(*request)
+	if !isReused {
+		r = &request{}
 		r.performFn, r.onBlockingDoneFn, r.onSlotFreedFn = r.perform, r.onBlockingDone, r.onSlotFreed
 		r.onResultFn, r.startBlockingFn = r.onResult, r.startBlocking
 	}
-	r.op, r.err, r.totalRetryDelay = op, nil, 0
+	r.file, r.op, r.err, r.totalRetryDelay = f, op, nil, 0
 	r.isRefused, r.isDurable = false, false
 	return r
 }
@@ -220,6 +221,6 @@ func (r *request) complete(err error) {
 		f.syncer.noteChange(op, err)
 	}
 	op.Err, r.op = err, nil
-	f.free = append(f.free, r)
+	requestPool.Put(r)
 	op.OnDone()
 }

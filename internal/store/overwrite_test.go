@@ -9,14 +9,26 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/block"
+	"twindisk/internal/eventloop"
 )
+
+// countingExecutor counts the calls of Offload.
+type countingExecutor struct {
+	eventloop.Executor
+	offloadCount int
+}
+
+func (e *countingExecutor) Offload(work, done func()) {
+	e.offloadCount++
+	e.Executor.Offload(work, done)
+}
 
 // isOffloaded writes data at offset, and reports whether that took a thread.
 func isOffloaded(f *fixture, image File, offset int64, data []byte) bool {
-	var taken *request
+	executor := &countingExecutor{Executor: f.loop}
+	f.loop.Call(func() { image.(*file).executor = executor })
 	f.requireSuccess(image, &Op{Kind: Write, Offset: offset, Data: data})
-	f.loop.Call(func() { taken = image.(*file).free[len(image.(*file).free)-1] })
-	return taken.aioResult != int64(len(data))
+	return executor.offloadCount > 0
 }
 
 func TestOverwritesTakeNoThread(t *testing.T) {

@@ -32,8 +32,8 @@ const (
 type device struct {
 	server   *Server
 	loop     *eventloop.Loop
-	backend  block.Device
-	signaler *signaler
+	backend  block.Device `prefetch:"follow"`
+	signaler *signaler    `prefetch:"follow"`
 	// disconnect ends the connection for the given cause, without blocking.
 	disconnect func(cause error)
 
@@ -61,8 +61,8 @@ type device struct {
 	isTurnEndScheduled, isResumeScheduled, isRetryScheduled bool
 	endTurnCallback, resumeCallback                         func()
 
-	freeRequests freeList[request]
-	freeChunks   freeList[chunk]
+	freeRequests eventloop.Recycler[request]
+	freeChunks   eventloop.Recycler[chunk]
 }
 
 func newDevice(server *Server, disconnect func(cause error)) *device {
@@ -70,6 +70,8 @@ func newDevice(server *Server, disconnect func(cause error)) *device {
 		server: server, loop: server.options.Loop, backend: server.options.Device, signaler: newSignaler(),
 		disconnect: disconnect, backendChannelFD: noFD, turnBudget: maxTurnCost,
 	}
+	d.freeRequests.Initialize(d.loop, &requestPool)
+	d.freeChunks.Initialize(d.loop, &chunkPool)
 	d.endTurnCallback, d.resumeCallback = d.endTurn, d.resumeBacklog
 	return d
 }
@@ -104,7 +106,7 @@ func (d *device) getQueue(index uint32) (*queue, error) {
 
 func (d *device) releaseChunk(c *chunk) {
 	d.backend.Release(&c.Request)
-	d.freeChunks.put(c)
+	d.freeChunks.Put(c)
 }
 
 func (d *device) scheduleTurnEnd() {

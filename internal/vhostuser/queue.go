@@ -7,16 +7,17 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/vhostuser/virtqueue"
+	"twindisk/internal/workingset"
 )
 
 // queue moves the requests of one virtqueue to the block device, in ring order,
 // and their results back. It belongs to the loop.
 type queue struct {
-	device *device
+	device *device `prefetch:"follow"`
 	index  int
 	config virtqueue.Config
 
-	ring        *virtqueue.Queue // Nil while the queue is stopped.
+	ring        *virtqueue.Queue `prefetch:"follow"` // Nil while the queue is stopped.
 	isMapped    bool             // The ring lies in the current guest memory.
 	isEnabled   bool
 	isStopping  bool
@@ -31,6 +32,7 @@ type queue struct {
 	hasCompletions bool
 
 	processCallback func()
+	workingSet      workingset.Set `prefetch:"skip"`
 }
 
 func newQueue(d *device, index int) *queue {
@@ -87,8 +89,13 @@ func (q *queue) canFetch() bool {
 	return q.isEnabled && !q.isStopping && !q.device.isPaused && !q.device.lacksDirtyLog && !q.device.server.isSuspended.Load()
 }
 
-// process submits requests until the ring is empty or a limit is reached. It also
-// handles kicks: their watcher is edge-triggered, so the eventfd is never read.
+// handleKick never reads the eventfd, whose watcher is edge-triggered.
+func (q *queue) handleKick() {
+	q.workingSet.Prefetch(q)
+	q.process()
+}
+
+// process submits requests until the ring is empty or a limit is reached.
 func (q *queue) process() {
 	d := q.device
 	if !q.isMapped || d.isAborted {
@@ -136,12 +143,12 @@ func (q *queue) submitRequests() error {
 // fetchRequest makes the ring's next request the current one, or answers it at once.
 func (q *queue) fetchRequest() (found bool, err error) {
 	d := q.device
-	r := d.freeRequests.get()
+	r := d.freeRequests.Get()
 	if found, err = q.ring.Peek(&r.chain); found && err == nil {
 		err = r.parse(d.backend.Size(), &d.server.serial)
 	}
 	if !found || err != nil {
-		d.freeRequests.put(r)
+		d.freeRequests.Put(r)
 		return false, err
 	}
 	d.turnBudget -= requestCost + int64(r.chain.SegmentCount())*segmentCost
@@ -156,7 +163,7 @@ func (q *queue) fetchRequest() (found bool, err error) {
 
 func (q *queue) admitChunk() {
 	d := q.device
-	c := d.freeChunks.get()
+	c := d.freeChunks.Get()
 	if c.OnDone == nil {
 		c.OnAdmit, c.OnDone = c.handleAdmit, c.handleDone
 	}
@@ -238,7 +245,7 @@ func (q *queue) finishRequest(r *request) {
 			d.completedQueues = append(d.completedQueues, q)
 		}
 	}
-	d.freeRequests.put(r)
+	d.freeRequests.Put(r)
 }
 
 func (q *queue) publishCompletions() error {

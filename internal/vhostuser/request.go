@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"twindisk/internal/block"
+	"twindisk/internal/eventloop"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/vhostuser/virtqueue"
 )
@@ -158,17 +159,8 @@ func (c *chunk) storeReadData() {
 	c.parent.chain.Writable.CopyFrom(c.Data, c.Offset-c.parent.offset)
 }
 
-// freeList keeps objects for reuse, so that the data path does not allocate.
-type freeList[T any] []*T
-
-func (l *freeList[T]) get() *T {
-	last := len(*l) - 1
-	if last < 0 {
-		return new(T)
-	}
-	object := (*l)[last]
-	*l = (*l)[:last]
-	return object
-}
-
-func (l *freeList[T]) put(object *T) { *l = append(*l, object) }
+// All devices share the pools.
+var (
+	requestPool eventloop.ObjectPool[request]
+	chunkPool   eventloop.ObjectPool[chunk]
+)

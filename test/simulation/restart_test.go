@@ -108,7 +108,8 @@ func TestForcedPromotionCompletesHeldRequests(t *testing.T) {
 		c.RunFor(20 * time.Second)
 		require(primaryHost.isSuspended, "the guests run without quorum")
 		c.isIdle = true
-		c.cutPower(c.secondary) // The witness still lists it, so the checks would otherwise expect the held writes there.
+		c.cutPower(c.secondary)            // The witness still lists it, so the checks would otherwise expect the held writes there.
+		c.lostCacheAt[c.secondary] = never // That includes the writes that still await their admission.
 		answerCount := c.answerCount
 		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }))
 		c.RunFor(time.Second)
