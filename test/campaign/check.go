@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -170,6 +171,26 @@ func (p *pair) checkImagesAfterStop(stop func(), nodes ...*node) {
 	// Acknowledgements that were sent before the stop may still be on their way to the guests.
 	time.Sleep(acknowledgementDelay)
 	retain()
+	p.checkStoppedImages(history.ImageOptions{AfterPowerLoss: p.hasLostPower}, nodes...)
+}
+
+// completeAndCheckImages requires that the stopped survivor's images hold every acknowledged write,
+// once the offline command has replayed its log. Without that command, its next start must do the same.
+func (p *pair) completeAndCheckImages(survivor *node) {
+	time.Sleep(acknowledgementDelay)
+	p.load.retainVersions()
+	p.runStep("complete the images of "+survivor.name, func(ctx context.Context) error {
+		command := exec.CommandContext(ctx, p.options.Executable, "volume", "complete", "--config", survivor.configPath)
+		if output, err := command.CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		return nil
+	})
+	p.checkStoppedImages(history.ImageOptions{}, survivor)
+}
+
+// checkStoppedImages follows retainVersions, and releases them.
+func (p *pair) checkStoppedImages(options history.ImageOptions, nodes ...*node) {
 	p.runStep("check the images of the stopped nodes", func(context.Context) error {
 		return p.load.runOnVolumes(func(volume volumeLoad) error {
 			defer volume.checker.Release()
@@ -178,7 +199,7 @@ func (p *pair) checkImagesAfterStop(stop func(), nodes ...*node) {
 				if err != nil {
 					return err
 				}
-				volume.checker.CheckImage(server.name, image, history.ImageOptions{AfterPowerLoss: p.hasLostPower})
+				volume.checker.CheckImage(server.name, image, options)
 			}
 			return nil
 		})

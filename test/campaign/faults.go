@@ -330,7 +330,15 @@ func pauseNode(p *pair, faultyNode *node, during func()) {
 // startStaleNode starts the stopped node stale once it lacks writes, and while the survivor is down.
 func startStaleNode(p *pair, stale *node, whileStopped func()) {
 	serveAlone(p)
-	p.stopNodes(p.drawStopSignal(), stale.peer)
+	signal := p.drawStopSignal()
+	p.stopNodes(signal, stale.peer)
+	if signal == syscall.SIGTERM {
+		// A clean stop leaves complete images.
+		p.load.retainVersions()
+		p.checkStoppedImages(history.ImageOptions{}, stale.peer)
+	} else if p.drawBool() {
+		p.completeAndCheckImages(stale.peer)
+	}
 	whileStopped()
 	p.startNodes(stale)
 	p.requireNoWrites(func() { p.sleepBetween(4000, 5000) })

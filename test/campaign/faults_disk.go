@@ -47,13 +47,17 @@ var powerFaults = map[string]func(p *pair){
 		p.startNodes(lostNode)
 		requireReadableBlocks(p)
 	},
-	// The survivor syncs each write, so this power loss excuses no lost write.
+	// The survivor makes each write durable, so this power loss excuses no lost write.
 	"power-loss-degraded": func(p *pair) {
 		excluded, stopsWitness := p.drawNode(), p.drawBool()
 		p.crashNodes(p.drawStopSignal(), excluded)
 		serveAlone(p)
 		p.stopDaemons(syscall.SIGKILL, excluded.peer)
-		if p.losePower(excluded.peer); stopsWitness {
+		p.losePower(excluded.peer)
+		if p.drawBool() {
+			p.completeAndCheckImages(excluded.peer)
+		}
+		if stopsWitness {
 			p.stopProcess(&p.witness, syscall.SIGKILL)
 		}
 		restartInRandomOrder(p, stopsWitness)

@@ -149,6 +149,7 @@ func (s *scenario) restartNodes(before [2]images) (isInSync bool) {
 }
 
 func (s *scenario) damageAndRecover() outcome {
+	logged := s.listLoggedBlocks()
 	if s.hasDamagedData {
 		for _, id := range damagedBlocks {
 			s.flipDataBit(s.faultyNode, id)
@@ -156,6 +157,7 @@ func (s *scenario) damageAndRecover() outcome {
 	}
 	s.damageTarget()
 	before := s.readImages()
+	s.replayBlocks(before[s.faultyNode], logged)
 
 	var failedBlocks []blockID
 	isInSync := s.restartNodes(before)
@@ -167,6 +169,10 @@ func (s *scenario) damageAndRecover() outcome {
 		failedBlocks = append(failedBlocks, s.readVolumes(primary.Peer())...)
 	}
 	after := s.readImages()
+	if !isInSync {
+		// A node that does not start keeps them in its log.
+		s.replayBlocks(after[s.faultyNode], logged)
+	}
 	s.requireNoBlocks(listBlocks(func(id blockID) bool { return s.isStored(before, id) && !s.isStored(after, id) }), "the only good copy was destroyed")
 	if !isInSync {
 		require.True(s.t, s.mayNeedOperator(), "the pair does not return to in-sync")

@@ -65,6 +65,26 @@ func (s *scenario) readImages() (all [2]images) {
 	return all
 }
 
+// mayHaveLoggedPayload reports that the survivor's log may still hold the block's last write.
+func (s *scenario) mayHaveLoggedPayload(id blockID) bool {
+	return s.isDegraded && s.stop != cleanStop && isInUnflushedRange(id)
+}
+
+// listLoggedBlocks precedes the damage. It returns the acknowledged blocks that only the survivor's log can hold.
+func (s *scenario) listLoggedBlocks() []blockID {
+	survivor := s.readImages()[s.faultyNode]
+	return listBlocks(func(id blockID) bool {
+		return s.mayHaveLoggedPayload(id) && !s.isCorrect(id, getBlock(survivor[id.volume], id.index))
+	})
+}
+
+// replayBlocks puts the content of logged into the copy of a node's images, so that they count as good copies.
+func (s *scenario) replayBlocks(node images, logged []blockID) {
+	for _, id := range logged {
+		copy(getBlock(node[id.volume], id.index), getBlock(s.expected[id.volume], id.index))
+	}
+}
+
 // hasGoodCopy reports that the block is correct in the image of its volume on one of the nodes.
 func (s *scenario) hasGoodCopy(nodes [2]images, id blockID) bool {
 	return slices.ContainsFunc(nodes[:], func(node images) bool { return s.isCorrect(id, getBlock(node[id.volume], id.index)) })

@@ -26,7 +26,7 @@ func (s *scenario) checkReports(before [2]images) {
 		// The records of the last writes explain an older image of a node that has lost the entries of their syncs.
 		isLastFlushed := isImage(s.target) && id.index >= lastFlushedIndex && id.index < lastFlushedIndex+rangeLength
 		isExplained := s.stop == powerLoss && !s.isDegraded && (isInUnflushedRange(id) || isLastFlushed)
-		return isDamaged(id) && !reported[id] && !isExplained
+		return isDamaged(id) && !reported[id] && !isExplained && !s.mayHaveLoggedPayload(id)
 	}), "damage is not reported")
 
 	// Equal copies of an unflushed write that no log lists are reported as unverified, if both nodes' evidence is intact.

@@ -136,9 +136,12 @@ func (s *scenario) createVolumes() {
 	require.Equal(s.t, nodeA, s.AwaitInSync())
 }
 
-// writeBlocks writes to both volumes, in requests of up to 16 blocks after the cold ones.
+// writeBlocks writes to both volumes. A survivor writes the flushed requests in place, and logs the payloads of the others.
 func (s *scenario) writeBlocks(firstIndex, count int, version string, isFlushed bool) {
 	requestLength := max(16, count/8) * block.Size
+	if !isFlushed {
+		requestLength = 8 * block.Size
+	}
 	for _, volume := range volumes {
 		disk, data := s.OpenDisk(nodeA, volume), generateBlocks(volume, firstIndex, count, version)
 		copy(s.expected[volume][firstIndex*block.Size:], data)
