@@ -41,6 +41,7 @@ const (
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	debug.SetGCPercent(800) // A run's live heap is small, and nearly all that it allocates is garbage.
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), 3<<30))
 	m.Run()
 }
 
@@ -101,7 +102,7 @@ func forEachSeed(t *testing.T, defaultCount uint64, scenario func(s *simulation)
 		count = *seedCount
 	}
 	var failureCount atomic.Uint64
-	batchSize := uint64(runtime.GOMAXPROCS(0)) * 32 //nolint:gosec // It is positive.
+	batchSize := uint64(max(16, 4*runtime.GOMAXPROCS(0))) //nolint:gosec // It is positive.
 	for first := uint64(0); first < count; first += batchSize {
 		var nextIndex atomic.Uint64
 		var workers sync.WaitGroup
