@@ -8,6 +8,7 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/peer"
+	replicas "twindisk/internal/replica"
 	"twindisk/internal/task"
 )
 
@@ -40,6 +41,7 @@ func (c *Catalog) checkSpace(t *task.Task, entry Entry) error {
 	if requiredBytes == 0 {
 		return nil
 	}
+	requiredBytes += replicas.GetMaxMetadataBytes(requiredBytes)
 	var promisedBytes, freeBytes int64
 	for _, other := range c.file.Volumes {
 		if other.ID != entry.ID {

@@ -70,9 +70,6 @@ func (v *volume) CreateReplica(t *task.Task, size int64, content catalog.Content
 		return err
 	}
 	v.pair.reserveSpace(t, v, size)
-	if v.spaceErr != nil && content != catalog.Outdated { // A resync copies whatever fits.
-		return fmt.Errorf("not enough space on node %s: %w", v.pair.options.Self, v.spaceErr)
-	}
 	v.isInitialized = true
 	return v.pair.watchImage(t, v)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -30,14 +31,13 @@ type VolumeSpace struct {
 }
 
 // ReserveSpace blocks. It reserves nothing for a sparse image beside the metadata, whose own writes need free space too.
+// An error means that it has reserved only a part.
 func (d *Disk) ReserveSpace(space VolumeSpace) error {
 	if isOnFileSystemOf(space.SparseImagePath, d.reserve.directory) {
 		return nil
 	}
-	if err := d.reserve.allocateTables(space); err != nil {
-		return err
-	}
-	return d.reserve.setStateBytes(space.VolumeID, space.StateBytes)
+	tableErr := d.reserve.allocateTables(space)
+	return cmp.Or(tableErr, d.reserve.setStateBytes(space.VolumeID, space.StateBytes, tableErr == nil))
 }
 
 func isOnFileSystemOf(path, directory string) bool {
@@ -53,8 +53,9 @@ func (r *reserve) getUsableBytes() int64 {
 	return freeBytes - freeBytes/spareDivisor
 }
 
-// setStateBytes takes all of sizeBytes, or nothing.
-func (r *reserve) setStateBytes(volumeID uint64, sizeBytes int64) error {
+// setStateBytes takes sizeBytes. If that does not fit, or without hasTables, it leaves half of the usable space to the tables and the other volumes.
+// The state files then hold the checksums for which a table finds no space.
+func (r *reserve) setStateBytes(volumeID uint64, sizeBytes int64, hasTables bool) (err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.stateSize -= r.stateSizes[volumeID]
@@ -66,12 +67,15 @@ func (r *reserve) setStateBytes(volumeID uint64, sizeBytes int64) error {
 	usableBytes := r.getUsableBytes() + max(0, r.size-r.getTargetSize())
 	sizeBytes = min(sizeBytes, maxStateReserve-r.stateSize)
 	if sizeBytes > usableBytes {
-		return fmt.Errorf("its state files may need %d bytes, and %s can spare %d", sizeBytes, r.directory, usableBytes)
+		err = fmt.Errorf("its state files may need %d bytes, and %s can spare %d", sizeBytes, r.directory, usableBytes)
+	}
+	if err != nil || !hasTables {
+		sizeBytes = min(sizeBytes, usableBytes/2)
 	}
 	r.stateSizes[volumeID] = sizeBytes
 	r.stateSize += sizeBytes
 	r.allocate(r.getTargetSize())
-	return nil
+	return err
 }
 
 // allocateTables allocates all of the tables, or nothing.

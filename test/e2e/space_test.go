@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -89,7 +90,7 @@ func TestDeleteOnFullDisks(t *testing.T) {
 	}
 }
 
-func TestNamedVolumeNeedsSpaceForItsMetadata(t *testing.T) {
+func TestNamedVolumeReservesSpaceForItsMetadataOrWarns(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, cluster.Options{Configure: func(settings *config.Node) { settings.DataDirectory = mountSmallFileSystem(t, "tmpfs") }})
 	paths := [2]string{filepath.Join(t.TempDir(), "image"), filepath.Join(t.TempDir(), "image")}
@@ -100,8 +101,11 @@ func TestNamedVolumeNeedsSpaceForItsMetadata(t *testing.T) {
 		}
 		return []string{"volume", "adopt", "named", "--path-a", paths[0], "--path-b", paths[1]}
 	}
-	p.RequireRefusal(p.a.id, "its checksum table needs", prepareAdoption(32<<30)...)
+	p.a.runCommand(prepareAdoption(32 << 30)...)
+	require.Contains(t, strings.Join(p.a.getStatus().Warnings, "\n"), "a full data directory could stop volume named")
+	p.a.runCommand("volume", "delete", "named")
 	p.a.runCommand(prepareAdoption(4 << 30)...)
+	require.Empty(t, p.a.getStatus().Warnings)
 	for _, n := range p.getNodes() {
 		tablePaths, err := filepath.Glob(filepath.Join(n.settings.MetadataDirectory(), "volumes/*.checksums*"))
 		require.NoError(t, err)
