@@ -280,8 +280,11 @@ func (g *guests) isSoleAuthority(id membership.Node) bool {
 	return g.isExcluded(id.Peer()) || g.getStatus(id).State != admin.InSync
 }
 
-// isOnlyLogged reports whether the image of id does not durably hold w, but its group log does. Neither shows a zeroing.
+// isOnlyLogged reports whether the image of id does not durably hold w, but its group log does.
 func (g *guests) isOnlyLogged(id membership.Node, volume string, w *write) bool {
+	if w.stamp == 0 {
+		return (w.offset|w.length)%block.Size != 0 // Only a partial block of a zeroing has a payload.
+	}
 	disk, isInImage := g.Hosts[id].Disk, true
 	for offset := w.offset; offset < w.offset+w.length; offset += block.SectorSize {
 		content := disk.GetDurableBlock(g.getPath(id, volume), offset/block.Size)
@@ -289,7 +292,7 @@ func (g *guests) isOnlyLogged(id membership.Node, volume string, w *write) bool 
 	}
 	payload := make([]byte, block.SectorSize/2) // The log may split a sector between two blocks.
 	fillStamp(payload, w.stamp)
-	return w.stamp == 0 || !isInImage && disk.ContainsRecentBytes(groupLogPath, payload)
+	return !isInImage && disk.ContainsRecentBytes(groupLogPath, payload)
 }
 
 // checkFlush requires that every write acknowledged before the flush is durable on each in-sync node.
