@@ -177,7 +177,11 @@ func (c *Catalog) inspectImage(t *task.Task, entry Entry, image Image, needsCont
 		return check, nil
 	}
 	check.isBlank, err = c.isBlank(t, check.Path)
-	return check, err
+	if err != nil {
+		return check, fmt.Errorf("volume %s: cannot read %s on node %s to prove that it is blank: %w; correct the path, "+
+			"or let twindisk overwrite it with `twindisk volume accept-image %s`", entry.Name, check.Path, c.Self, err, check.Path)
+	}
+	return check, nil
 }
 
 // decideOpen accepts or refuses the unrecognized image of a volume that has metadata. isReplaced
