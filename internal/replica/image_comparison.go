@@ -155,9 +155,13 @@ func (r *Replica) CompareNewestWrites(t *task.Task) ImageMatch {
 	return ImageDiffers
 }
 
-// examineNewestWrites returns the readable copies of the first blocks of the newest writes.
+// examineNewestWrites returns the readable copies of the first blocks of the newest writes. It skips
+// those with a payload, whose reads say nothing about the image.
 func (r *Replica) examineNewestWrites(t *task.Task) (copies []recovery.Copy) {
 	_ = task.ForEach(t, r.ListNewestWrites(), readParallelism, func(t *task.Task, index int64) error {
+		if r.payloads.newest[index] != nil {
+			return nil
+		}
 		found := r.examineBlocks(t, rangeset.Range{First: index, Count: 1})[0]
 		if !found.IsUnreadable {
 			copies = append(copies, found)
