@@ -79,19 +79,29 @@ func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 		return err
 	}
 	for _, v := range volumes {
-		link, peerSummary := s.link, other[v.entry.ID]
+		link, ownSummary, peerSummary := s.link, own[v.entry.ID], other[v.entry.ID]
 		merge := replication.Merge{
-			Evidence:        p.collectEvidence(s, own[v.entry.ID], peerSummary),
+			Evidence:        p.collectEvidence(s, ownSummary, peerSummary),
 			PeerDifferences: &peerSummary.Differences, PeerMarked: &peerSummary.Marked, PeerRecorded: &peerSummary.Recorded,
 		}
 		v.linkedIn = s
-		v.Post(func() { v.AttachPrimary(link, merge) })
+		// An offline image cannot be compared. That keeps the pair from being in sync only if either node may lack a write.
+		isDeferred := v.IsOffline() && merge.Evidence[recovery.Peer].IsListed && ownSummary.HasAllWrites() && peerSummary.HasAllWrites()
+		v.Post(func() {
+			v.AttachPrimary(link, merge)
+			if isDeferred {
+				v.DeferUnsynced()
+			}
+		})
 	}
 	return nil
 }
 
 // handlePrepare is the secondary's part of linkVolumes.
 func (p *Pair) handlePrepare(t *task.Task, s *session, other summaries) (summaries, error) {
+	if err := p.refuseWithOfflineVolume(s); err != nil {
+		return nil, err
+	}
 	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { _, isListed := other[v.entry.ID]; return !isListed })
 	own, err := p.beginMerges(t, s, volumes)
 	if err != nil {

@@ -51,6 +51,9 @@ func (p *Pair) scanUnsynced(t *task.Task, s *session, volumes []*volume, isLastA
 	job := replication.Job{Seed: p.options.Random.Uint64(), LocalOnly: s == nil, IsLastAttempt: isLastAttempt}
 	spec := scan.Spec{Selection: scan.UnsyncedBlocks, Job: job}
 	return task.ForEach(t, volumes, volumeParallelism, func(t *task.Task, v *volume) error {
+		if v.IsOffline() {
+			return nil
+		}
 		return p.scanVolume(t, s, v, spec, statistics)
 	})
 }

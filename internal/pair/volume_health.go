@@ -2,8 +2,10 @@ package pair
 
 import (
 	"fmt"
+	"slices"
 
 	"twindisk/internal/admin"
+	"twindisk/internal/peer"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 )
@@ -14,6 +16,18 @@ import (
 func (v *volume) isAvailable() bool { return v.entry.ReadySize > 0 && !v.IsOffline() }
 
 func (v *volume) IsOffline() bool { return v.Replica.GetOfflineCause() != nil }
+
+// refuseWithOfflineVolume ends the session of a secondary that has started as the primary without one of its images.
+// It could confirm no write or flush of that volume, so the primary must exclude it.
+func (p *Pair) refuseWithOfflineVolume(s *session) error {
+	index := slices.IndexFunc(p.volumes, (*volume).IsOffline)
+	if index < 0 {
+		return nil
+	}
+	s.Disconnect(peer.DiskFailed)
+	p.connector.DelayReconnect()
+	return fmt.Errorf("volume %s is offline on node %s", p.volumes[index].entry.Name, p.options.Self)
+}
 
 // reserveSpace follows the creation, opening or growth of a volume of sizeBytes. A status shows its failure.
 func (p *Pair) reserveSpace(t *task.Task, v *volume, sizeBytes int64) {

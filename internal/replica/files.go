@@ -27,7 +27,7 @@ func (r *Replica) OpenFiles(t *task.Task, createImage bool) (imageSize int64, er
 		if err == nil {
 			r.check.opened, _ = r.options.Files.Stat(r.paths.Image) // After an error, the image is unchecked.
 		} else if r.MayBeOffline {
-			r.image.File, r.offlineCause, err = offlineImage{r.Executor, err}, err, nil
+			r.image.File, r.offlineCause, err = offlineImage{r}, err, nil
 		}
 		for index, mirror := range []string{"", metadata.MirrorSuffix} {
 			r.tableFiles[index] = open(r.paths.MetadataPrefix+checksumsSuffix+mirror, true)

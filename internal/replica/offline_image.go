@@ -1,24 +1,19 @@
 package replica
 
-import (
-	"twindisk/internal/eventloop"
-	"twindisk/internal/store"
-)
+import "twindisk/internal/store"
 
 // This file lets a replica take part in connections although its image cannot be opened, so that the node serves its other volumes.
 
-// offlineImage stands for an image that has no unsynced write. Every operation that needs its content fails.
-type offlineImage struct {
-	executor eventloop.Executor
-	err      error
-}
+// offlineImage fails every operation, except a sync that covers no write. So the
+// writes that an earlier process has left unsynced count as those of a failed sync.
+type offlineImage struct{ replica *Replica }
 
 func (f offlineImage) Submit(op *store.Op) {
-	op.Err = f.err
-	if op.Kind == store.Sync {
+	op.Err = f.replica.offlineCause
+	if op.Kind == store.Sync && !f.replica.state.hasUnsyncedRecords() {
 		op.Err = nil
 	}
-	f.executor.Post(op.OnDone)
+	f.replica.Post(op.OnDone)
 }
 
 func (offlineImage) Close() error { return nil }
@@ -26,8 +21,5 @@ func (offlineImage) Close() error { return nil }
 // GetOfflineCause returns why the image could not be opened, or nil. It does not change after OpenFiles, so any goroutine may call it.
 func (r *Replica) GetOfflineCause() error { return r.offlineCause }
 
-// mayStayOffline follows the loading of the metadata. The image must hold every recorded write durably.
-func (r *Replica) mayStayOffline() bool {
-	return r.loaded.hasTail && r.state.versions.blocks.IsEmpty() &&
-		r.state.collectRecords(func(r *record) bool { return r.state != synced }).IsEmpty()
-}
+// mayStayOffline follows the loading of the metadata. The upgrade from format 1 needs the image.
+func (r *Replica) mayStayOffline() bool { return !r.loaded.isFormat1 }

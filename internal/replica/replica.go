@@ -85,7 +85,7 @@ type Replica struct {
 	Stall store.StallMeter
 	// IsThick keeps the image allocated through discards, resyncs and repairs. It is set before use.
 	IsThick bool
-	// MayBeOffline lets OpenFiles succeed without the image, and Load if that has no unsynced write. It is set before use.
+	// MayBeOffline lets OpenFiles and Load succeed without the image. It is set before use.
 	MayBeOffline bool
 	// HasChanged is set by each log entry. Any goroutine may read and clear it.
 	HasChanged atomic.Bool

@@ -18,6 +18,8 @@ type Summary struct {
 	HasLostRecords bool `json:"has_lost_records"`
 	// IsOutdated means that some of the replica's checksums count for nothing.
 	IsOutdated bool `json:"is_outdated"`
+	// IsRestored means that the image or the metadata once held a later state.
+	IsRestored bool `json:"is_restored"`
 	// MismatchCount is recovery.VolumeEvidence.MismatchCount.
 	MismatchCount int `json:"mismatch_count"`
 	// Differences, Marked and Recorded are the results of CollectDifferences, CollectMarked and CollectRecorded.
@@ -26,6 +28,9 @@ type Summary struct {
 	Marked      rangeset.Set `json:"-"`
 	Recorded    rangeset.Set `json:"-"`
 }
+
+// HasAllWrites reports that the image has lost no write that the node has acknowledged.
+func (s *Summary) HasAllWrites() bool { return !s.HasLostWrites && !s.IsRestored }
 
 // GetEvidence returns what s means for each block.
 func (s *Summary) GetEvidence(isListed bool) recovery.VolumeEvidence {
@@ -48,10 +53,11 @@ func (r *Replica) GetHealth() Health {
 
 // GetSummary returns the current summary.
 func (r *Replica) GetSummary() Summary {
-	isOutdated := r.GetHealth().IsOutdated
+	health := r.GetHealth()
 	return Summary{
-		Position: r.state.Position, Checkpoint: r.state.Checkpoint, HasLostWrites: r.state.HasLostWrites || isOutdated,
-		HasLostRecords: r.state.HasLostRecords || isOutdated, IsOutdated: isOutdated, MismatchCount: r.state.MismatchCount,
+		Position: r.state.Position, Checkpoint: r.state.Checkpoint, MismatchCount: r.state.MismatchCount,
+		HasLostWrites: health.HasLostWrites || health.IsOutdated, HasLostRecords: r.state.HasLostRecords || health.IsOutdated,
+		IsOutdated: health.IsOutdated, IsRestored: health.IsRestored,
 		Differences: *r.CollectDifferences(), Marked: *r.CollectMarked(), Recorded: *r.CollectRecorded(),
 	}
 }
