@@ -1,6 +1,121 @@
 package simulation
 
-import "time"
+import (
+	"testing"
+	"time"
+
+	"twindisk/internal/block"
+	"twindisk/internal/pair"
+	"twindisk/internal/task"
+	"twindisk/internal/writelog"
+	"twindisk/test/simulation/world"
+)
 
 // writeBackTime exceeds the time in which the image of a sole node with a healthy disk gets a logged write.
 const writeBackTime = 200 * time.Millisecond
+
+// loggedBlockCount is small enough for a payload.
+const loggedBlockCount = 4
+
+var imageFaults = map[string]world.DiskFaults{
+	"failed syncs":  {PathSuffix: coldPath, SyncErrorRate: 1},
+	"failed writes": {PathSuffix: coldPath, WriteErrorRate: 1},
+	"full disk":     {PathSuffix: coldPath, IsFull: true},
+}
+
+// logColdWrite lets the primary acknowledge a write alone, under faults that may keep it from the image.
+func (c *scenario) logColdWrite(faults world.DiskFaults) {
+	c.createColdVolume()
+	c.crash(c.secondary)
+	c.awaitSoleServer(c.primary, 2*time.Second)
+	c.Hosts[c.primary].Disk.Faults = faults
+	requireNoError(c.writeBlocks(c.primary, coldVolume, 0, loggedBlockCount))
+}
+
+func (c *scenario) requireColdWriteReadable() {
+	c.requireReadable(coldVolume, 0, loggedBlockCount*block.Size)
+}
+
+func (c *scenario) requireColdWriteInImage() {
+	c.requireOnDisk("a logged write", c.primary, coldVolume, 0, loggedBlockCount*block.Size, true, anyWrite)
+}
+
+func TestLoggedWriteOutlivesImageFaultsAndPowerLoss(t *testing.T) {
+	for name, faults := range imageFaults {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(c *scenario) {
+				c.logColdWrite(faults)
+				for index := range int64(300) { // The other volume's writes fill each segment of the group log.
+					requireNoError(c.writeBlocks(c.primary, volumeNames[0], index%areaBlocks, 1))
+				}
+				c.requireColdWriteReadable()
+				c.cutPower(c.primary)
+				c.Hosts[c.primary].Disk.Faults = world.DiskFaults{}
+				c.Hosts[c.primary].Disk.RemoveFile(groupLogPath + drawElement(c.simulation, writelog.GroupSuffixes[:]))
+				c.start(c.primary)
+				c.awaitSoleServer(c.primary, recoveryTimeout)
+				c.requireColdWriteInImage()
+				c.requireRecovery()
+			})
+		})
+	}
+}
+
+func TestResyncCopiesLoggedWriteAndReadmissionAwaitsImage(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.logColdWrite(imageFaults["full disk"])
+		c.start(c.secondary)
+		c.RunFor(5 * time.Second)
+		c.requireOnDisk("a logged write", c.secondary, coldVolume, 0, loggedBlockCount*block.Size, true, anyWrite)
+		require(c.record.Degraded, "the peer was readmitted although the primary's image lacks a write")
+		c.requireColdWriteReadable()
+		c.requireRecovery()
+		c.requireColdWriteInImage()
+	})
+}
+
+func TestVerifyOfSoleNodeSeesLoggedWrite(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.logColdWrite(imageFaults["full disk"])
+		c.crash(c.primary)
+		c.start(c.primary) // It checks its images in full.
+		c.awaitSoleServer(c.primary, recoveryTimeout)
+		c.waitUntil(recoveryTimeout, "checked", func() bool { return len(c.getStatus(c.primary).Unchecked) == 0 })
+		c.requireColdWriteReadable()
+		c.requireRecovery()
+	})
+}
+
+func TestReplayDoesNotUndoWriteAfterReadmission(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.logColdWrite(world.DiskFaults{})
+		c.start(c.secondary)
+		c.awaitInSync()
+		requireNoError(c.execute(coldVolume, &block.Request{Op: block.OpWrite, Length: block.Size, FUA: true}))
+		c.cutPower(c.secondary)
+		c.cutPower(c.primary)
+		c.start(c.primary)
+		c.RunFor(time.Second)
+		c.requireColdWriteInImage()
+		c.requireRecovery()
+	})
+}
+
+func TestCleanStopLeavesCompleteImage(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.logColdWrite(world.DiskFaults{})
+		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.Stop(t) }))
+		c.requireColdWriteInImage()
+	})
+}
+
+func TestCleanStopNamesIncompleteImage(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.logColdWrite(imageFaults["full disk"])
+		err := c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.Stop(t) })
+		requireErrorText(err, "the image of volume "+coldVolume+" lacks writes")
+		c.crash(c.primary)
+		c.requireRecovery()
+		c.requireColdWriteInImage()
+	})
+}
