@@ -37,6 +37,8 @@ type Loop struct {
 type backgroundState struct {
 	turn  turnState
 	runFn func()
+	// isUrgent makes the workers run the loop like any other. The group's mutex guards it.
+	isUrgent bool
 }
 
 // turnInput is the work that arrives from outside a loop.
@@ -64,6 +66,13 @@ func (g *Group) NewBackgroundLoop() *Loop {
 	l := g.NewLoop()
 	l.background = &backgroundState{runFn: l.runInBackground}
 	return l
+}
+
+// SetUrgent tells a background loop whether guests wait for its turns, so that the workers should run them.
+func (l *Loop) SetUrgent(isUrgent bool) {
+	l.group.mutex.Lock()
+	defer l.group.mutex.Unlock()
+	l.background.isUrgent = isUrgent
 }
 
 // NewSibling starts a loop in the same group. Once its watchers are closed, it needs no Close.

@@ -85,7 +85,7 @@ func (w *worker) runStep() bool {
 
 func (w *worker) runTurn(loop *Loop) {
 	g := w.group
-	if loop.background != nil && tuneBackground == 1 && g.policy.isDense() {
+	if loop.background != nil && !loop.background.isUrgent && tuneBackground == 1 && g.policy.isDense() {
 		w.offloadTurn(loop)
 		return
 	}

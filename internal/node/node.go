@@ -214,7 +214,7 @@ func (n *node) openStorage() (options pair.Options, err error) {
 		return options, err
 	}
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + eventloop.SpareProcessorCount)
-	options.Executor = loops.NewBackgroundLoop()
+	options.Executor, options.GroupLogLoop = loops.NewBackgroundLoop(), loops.NewBackgroundLoop()
 	options.NewExecutor = func() eventloop.Executor { return loops.NewLoop() }
 	disk, err := store.NewDisk()
 	if err != nil {

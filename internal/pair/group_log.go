@@ -13,8 +13,20 @@ import (
 // GroupLogName is the first file of the group log in the metadata directory.
 const GroupLogName = "group-log"
 
+// newGroupLog keeps the background commits off the workers, where each would delay the writes behind it.
+func (p *Pair) newGroupLog() *writelog.Group {
+	loop := p.options.GroupLogLoop
+	if loop == nil {
+		return writelog.NewGroup(task.NewScheduler(p.options.NewExecutor()))
+	}
+	group := writelog.NewGroup(task.NewScheduler(loop))
+	group.OnUrgencyChange = loop.SetUrgent
+	return group
+}
+
 func (p *Pair) openGroupLog(t *task.Task) error {
-	group, path, diskID, now := writelog.NewGroup(task.NewScheduler(p.options.NewExecutor())), p.getMetadataPath(GroupLogName), p.stored.Membership.Disk, p.options.WallClock()
+	group := p.newGroupLog()
+	path, diskID, now := p.getMetadataPath(GroupLogName), p.stored.Membership.Disk, p.options.WallClock()
 	p.shared.Replicas.GroupLog = group
 	group.OnError = func(err error) {
 		p.shared.Replicas.DiskErrors.Add(1)

@@ -51,6 +51,8 @@ type Options struct {
 	// Executor is the control loop. NewExecutor starts a loop of the data path.
 	Executor    eventloop.Executor
 	NewExecutor func() eventloop.Executor
+	// GroupLogLoop, unless it is nil, is a background loop for the group log.
+	GroupLogLoop *eventloop.Loop
 	// LaneCount replaces replication.LaneCount unless it is 0. Both nodes need the same.
 	LaneCount int
 	Files     store.FileSystem

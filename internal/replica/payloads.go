@@ -40,13 +40,13 @@ type payload struct {
 	readerCount int
 }
 
-// payloadPools is indexed by the number of blocks.
-var payloadPools [writelog.MaxSumCount + 1]sync.Pool
+// payloadPools holds unused payloads, by their number of blocks.
+type payloadPools [writelog.MaxSumCount + 1]sync.Pool
 
-// recycle drops the references to the replica, which the pool would otherwise keep alive.
-func (p *payload) recycle() {
+// put drops the references of p to its replica, which the runtime's list of pools would otherwise keep alive.
+func (pools *payloadPools) put(p *payload) {
 	p.Data, p.lookup = nil, checksum.Lookup{Sums: p.lookup.Sums, OnDone: p.lookup.OnDone}
-	payloadPools[p.Blocks.Count].Put(p)
+	pools[p.Blocks.Count].Put(p)
 }
 
 func (p *payload) getBlock(index int64) []byte {
@@ -59,6 +59,7 @@ type payloadQueue struct {
 	sizeBytes int64
 	// newest holds the current content of each block that the image may lack.
 	newest map[int64]*payload
+	pools  *payloadPools
 	// committingCount counts the payloads on their way to the queue.
 	committingCount int
 	// isStopped means that all writes go to the image, because the peer is being readmitted.
@@ -114,7 +115,7 @@ func (q *payloadQueue) drop(count int) {
 			}
 		}
 		if p.buffer != nil && p.readerCount == 0 {
-			p.recycle()
+			q.pools.put(p)
 		}
 	}
 }
@@ -145,15 +146,18 @@ func (r *Replica) acceptsPayload(w *Write) bool {
 
 // commitPayload ends w once the group log holds its data.
 func (w *Write) commitPayload() {
-	blocks := w.Entry.Blocks
-	p, _ := payloadPools[blocks.Count].Get().(*payload)
+	blocks, q := w.Entry.Blocks, &w.replica.payloads
+	if q.pools == nil {
+		q.pools = &payloadPools{}
+	}
+	p, _ := q.pools[blocks.Count].Get().(*payload)
 	if p == nil {
 		p = &payload{buffer: bufferpool.AllocateAligned(len(w.Data))}
 		p.PreviousSums, p.OnDone = p.previousSums[:blocks.Count], p.handleCommitted
 		p.lookup.Sums, p.lookup.OnDone = p.PreviousSums, func() { p.write.replica.log.CommitPayload(&p.Payload) }
 	}
 	p.write, p.Position, p.Blocks, p.Data, p.lookup.First = w, w.Entry.Position, blocks, w.Data, blocks.First
-	w.replica.payloads.committingCount++
+	q.committingCount++
 	if w.replica.state.table.Lookup(&p.lookup) {
 		p.lookup.OnDone()
 	}
@@ -171,7 +175,7 @@ func (p *payload) handleCommitted(err error) {
 		r.appendDurableEnd(p.Position)
 		w.onDone(nil)
 	case errors.Is(err, writelog.ErrNoPayloadRoom):
-		p.recycle()
+		r.payloads.pools.put(p)
 		r.startWriteBack()
 		w.applyInPlace()
 	default:

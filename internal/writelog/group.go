@@ -42,6 +42,8 @@ type Group struct {
 	*task.Scheduler
 	// OnError receives the error of each failed batch.
 	OnError func(error)
+	// OnUrgencyChange is told whether writes have recently waited for the group.
+	OnUrgencyChange func(isUrgent bool)
 
 	// header is that of the next batch. Its groupID and owner never change, nor does openCount, so any goroutine may read them.
 	header    batchHeader
@@ -91,7 +93,7 @@ type batch struct {
 
 // NewGroup returns a group that is usable after Open and Start.
 func NewGroup(scheduler *task.Scheduler) *Group {
-	g := &Group{Scheduler: scheduler, OnError: func(error) {}, states: groupStates{}}
+	g := &Group{Scheduler: scheduler, OnError: func(error) {}, OnUrgencyChange: func(bool) {}, states: groupStates{}}
 	g.onTick, g.onStart = g.tick, g.startNext
 	return g
 }
@@ -230,6 +232,9 @@ func (g *Group) startBatch() {
 
 // startGeneration replaces the collected records with those of every state.
 func (g *Group) startGeneration(isMirrored bool) {
+	if isMirrored != g.isMirrored {
+		g.OnUrgencyChange(isMirrored)
+	}
 	g.header.generation++
 	g.err, g.isMirrored = nil, isMirrored
 	g.enterFreeSegment(g.header.generation)
