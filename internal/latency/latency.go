@@ -60,3 +60,11 @@ func (h *Histogram) GetQuantile(share float64) time.Duration {
 	}
 	return getBucketStart(bucketCount)
 }
+
+// GetSum returns the total duration of the requests, at most an eighth too short.
+func (h *Histogram) GetSum() (sum time.Duration) {
+	for index, count := range h.buckets {
+		sum += time.Duration(count) * getBucketStart(index)
+	}
+	return sum
+}

@@ -21,5 +21,6 @@ func TestQuantileIsCloseAtEveryScale(t *testing.T) {
 		require.GreaterOrEqual(t, histogram.GetQuantile(0.99), duration)
 		require.LessOrEqual(t, histogram.GetQuantile(0.99), duration+duration/8)
 		require.Less(t, histogram.GetQuantile(0.5), duration*3/4)
+		require.InEpsilon(t, float64(50*duration+getBucketStart(bucketCount-1)), float64(histogram.GetSum()), 0.13)
 	}
 }

@@ -15,7 +15,7 @@ const (
 	stepShare, maxStreak    = 0.05, 5
 	maxWindow               = 128
 	// From saturationDepth guest requests in flight, the node has no spare capacity, however little scans change its latency.
-	saturationDepth = 256
+	saturationDepth = 64
 	// To keep their minimum rate, scans may always run for minShare of the time, or have a chunk in flight for each
 	// requestsPerChunk guest requests.
 	minShare, requestsPerChunk = 1.0 / 3, 64
@@ -35,7 +35,7 @@ type windowControl struct {
 	window float64
 	// minRateWindow is the one that the latest chunks would have needed to keep their scans' minimum rate.
 	minRateWindow float64
-	// guestDepth estimates the guests' requests in flight.
+	// guestDepth is the average number of the guests' requests in flight.
 	guestDepth float64
 	// streak counts the consecutive increases of the window, or if it is negative the decreases.
 	streak int
@@ -78,7 +78,7 @@ func (c *windowControl) isSampleComplete(now time.Duration) bool {
 
 // finishSample starts the next sample.
 func (c *windowControl) finishSample(now time.Duration) {
-	c.guestDepth = float64(c.sample.Count) * float64(c.sample.GetQuantile(0.5)) / float64(now-c.sample.startedAt)
+	c.guestDepth = float64(c.sample.GetSum()) / float64(now-c.sample.startedAt)
 	if c.sample.hasChunks {
 		c.scanSampleCount++
 		c.withScans.add(&c.sample.Histogram)
@@ -97,7 +97,9 @@ func (c *windowControl) adjustWindow() {
 	// A sample says nothing about a window that the scans have not filled.
 	isUnused := !c.sample.wasLimited && c.window > 1
 	switch {
-	case min(typical, latest) > limitRatio || c.guestDepth >= saturationDepth || isUnused:
+	case c.guestDepth >= saturationDepth:
+		c.window, c.streak = c.window/2, 0
+	case min(typical, latest) > limitRatio || isUnused:
 		c.streak = max(min(c.streak, 0)-1, -maxStreak)
 		c.window /= 1 - stepShare*float64(c.streak)
 	case max(typical, latest) <= growthRatio:
