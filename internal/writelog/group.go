@@ -207,7 +207,7 @@ func (g *Group) collectEntries(m *groupMember) {
 
 // startBatch writes the collected records. One that starts a generation waits for the running batches.
 func (g *Group) startBatch() {
-	isMirrored := g.Now() < g.mirroredUntil
+	isMirrored := len(g.waiting) > 0 || g.Now() < g.mirroredUntil // A commit may have waited for longer than mirrorPeriod.
 	startsGeneration := g.err != nil || isMirrored != g.isMirrored || !g.hasRoom(batchHeaderSize+len(g.records)+g.measurePayloads())
 	if startsGeneration && g.running.Len() > 0 {
 		return
