@@ -65,6 +65,7 @@ func Run(ctx context.Context, settings *config.Node) error {
 	slog.SetDefault(logger)
 	defer logging.Flush(logger)
 	tuneRuntime()
+	go growDescriptorTable()
 	n := &node{config: settings, logger: logger}
 	err := n.start(ctx)
 	if err == nil {

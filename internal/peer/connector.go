@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	minRedialDelay, maxRedialDelay = 10 * time.Millisecond, 400 * time.Millisecond
+	minRedialDelay, maxRedialDelay = 2 * time.Millisecond, 400 * time.Millisecond
 	// The failure delay keeps a peer with a bad disk or link from delaying guests again and again.
 	minFailureDelay, maxFailureDelay = 2 * time.Second, 16 * time.Second
 )
