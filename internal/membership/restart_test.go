@@ -30,3 +30,20 @@ func TestSecondaryGivesPrimaryTimeToReconnectAfterALateConfirmation(t *testing.T
 	f.resync(f.a, f.b)
 	require.True(t, f.a.getPermission().Serve)
 }
+
+func TestReadThatPrecedesAHandoverCausesNoConfirmation(t *testing.T) {
+	f := newFixture(t)
+	f.now += secondaryPollInterval
+	f.exchangeHeartbeats(f.a, f.b)
+	require.Equal(t, ReadWitness, f.b.Next(f.now).Kind)
+	earlier := f.witness
+	f.a.BeginHandover()
+	f.run(2*time.Second, f.a)
+	f.resync(f.a, f.b)
+	f.exchangeHeartbeats(f.a, f.b)
+	require.True(t, f.b.IsPrimary())
+
+	f.b.ObserveWitness(earlier, nil, f.now)
+	require.Equal(t, ReadWitness, f.b.Next(f.now).Kind)
+	require.LessOrEqual(t, f.b.state.ProposedTerm, f.b.state.Record.Term)
+}

@@ -67,7 +67,7 @@ func (m *Machine) Next(now time.Duration) Action {
 	}
 	action := m.chooseAction(now)
 	if action.Kind == ReadWitness || action.Kind == SwapRecord {
-		view.isBusy, view.calledAt = true, now
+		view.isBusy, view.calledAt, view.termAtCall = true, now, m.state.Record.Term
 	}
 	return action
 }

@@ -54,6 +54,8 @@ type witnessView struct {
 	hasAnswered bool
 	// calledAt and answeredAt date the latest call, and recoveredAt the end of the latest outage.
 	calledAt, answeredAt, recoveredAt time.Duration
+	// termAtCall is the term of this node's record at calledAt.
+	termAtCall uint64
 	// snapshotCalledAt is the calledAt of Snapshot.
 	snapshotCalledAt time.Duration
 	// leaseWrite and reportWrites date Lease and ServingReports.
@@ -96,6 +98,9 @@ func (m *Machine) ObserveWitness(snapshot Snapshot, err error, now time.Duration
 	m.witness.update(snapshot, err, now)
 	if err != nil {
 		return
+	}
+	if ownTerm := m.state.Record.Term; max(snapshot.Record.Term, m.witness.termAtCall) < ownTerm {
+		m.witness.isCurrent = false // The peer has brought a record that may have been written after this read.
 	}
 	m.Adopt(snapshot.Record, now)
 	m.detectRollback(snapshot.Checkpoints[m.config.Self])
