@@ -27,9 +27,13 @@ func (c *scenario) restoreOldDisk(faultyNode membership.Node, age time.Duration)
 	c.start(faultyNode)
 	c.waitUntil(5*time.Second, "exposed", func() bool { return containsPhrase(c.getStatus(faultyNode).Problems, "rolled back") })
 	c.Witness.SetDown(false) // The peer has exposed the disk. After a reboot, the pair needs the witness once.
-	c.awaitInSync()
+	// A takeover may interrupt the resync, and the next one then covers only the rest.
+	var resyncBytes int64
+	c.waitUntil(recoveryTimeout, "in sync", func() bool {
+		resyncBytes = max(resyncBytes, c.getStatus(nodeA).Resync.TotalBytes, c.getStatus(nodeB).Resync.TotalBytes)
+		return c.isInSync()
+	})
 	c.requireIdentical("cold", 0, 1)
-	resyncBytes := c.getStatus(c.record.Primary).Resync.TotalBytes
 	require(resyncBytes == int64(len(volumeNames))*volumeSize+coldSize, "the resync covered only %d bytes", resyncBytes)
 }
 
