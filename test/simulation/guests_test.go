@@ -305,7 +305,8 @@ func (g *guests) checkFlush(a *attachment, startedAt time.Duration) {
 		if g.isExcluded(id) || g.lostCacheAt[id] > 0 && g.oracle == nil {
 			continue // It may still be catching up.
 		}
-		mayHavePayloads := id == a.node.id && g.isSoleAuthority(id)
+		// A former primary may acknowledge a flush that its successor had completed before it took over.
+		mayHavePayloads := id == a.node.id && g.isSoleAuthority(id) || g.isExcluded(id.Peer())
 		for _, offset := range areaOffsets {
 			g.requireOnDisk("a flushed write", id, a.Name, offset, areaBlocks*block.Size, true, func(w *write) bool {
 				return w.isFlushed && (!w.isOnlyLogged || !mayHavePayloads)

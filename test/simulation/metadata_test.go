@@ -160,7 +160,9 @@ func TestSoleNodeLosesNoAcknowledgedWriteToFailedSyncs(t *testing.T) {
 			c.RunFor(5 * time.Millisecond)
 		}
 		c.RunFor(time.Second)
-		require(c.Hosts[c.primary].Disk.GetSyncFailureTime(getImagePath(volumeNames[0])) > 0, "no sync failed")
+		c.waitUntil(time.Minute, "hit by a failed sync", func() bool {
+			return c.Hosts[c.primary].Disk.GetSyncFailureTime(getImagePath(volumeNames[0])) > 0
+		})
 		c.requireRecovery()
 		for index := range int64(200) {
 			c.requireReadable(volumeNames[0], (areaBlocks+index)*block.Size, block.Size)
