@@ -94,6 +94,9 @@ func newCheckedRun(s *simulation, namedVolumes []string) *checkedRun {
 	for index := range int64(areaBlocks) {
 		indexes = append(indexes, areaOffsets[0]/block.Size+index, areaOffsets[1]/block.Size+index)
 	}
+	for index := range int64(largeAreaBlocks) {
+		indexes = append(indexes, largeAreaIndex+index)
+	}
 	g.oracle = newOracle(g, indexes)
 	r := &checkedRun{scenario: &scenario{injector: &injector{guests: g}}, namedVolumes: namedVolumes}
 	s.setUp(0)

@@ -18,8 +18,10 @@ import (
 const (
 	volumeSize = 2 << 30
 	// Guests use a few blocks in each of two intent regions, so that their requests overlap.
-	areaBlocks      = 6
-	sectorsPerBlock = block.Size / block.SectorSize
+	areaBlocks = 6
+	// A further area takes writes that are too large for a sole node's log, and small ones between them.
+	largeAreaIndex, largeAreaBlocks = 3000, 10
+	sectorsPerBlock                 = block.Size / block.SectorSize
 )
 
 var (
@@ -124,6 +126,12 @@ func (g *guests) submitRandom(a *attachment, done func()) {
 			indexes = g.coldBlocks
 		}
 		request.Offset, request.Length = indexes[g.requestRandom.IntN(len(indexes))]*block.Size, unit
+	}
+	if g.oracle != nil && g.requestRandom.Float64() < 0.15 {
+		request.Offset = largeAreaIndex*block.Size + request.Offset%block.Size/unit*unit
+		if g.requestRandom.Float64() < 0.6 {
+			request.Length = (largeAreaBlocks - 1) * block.Size
+		}
 	}
 	if g.isReadOnly(a.Name, request) && request.Op != block.OpFlush {
 		request.Op = block.OpRead

@@ -34,8 +34,17 @@ func newOracle(g *guests, indexes []int64) *oracle {
 		host.OnPowerLoss = func() { o.notePowerLoss(host.Node) }
 		host.Disk.Observer = func(path string, op *store.Op) { o.observeOperation(host.Node, path, op) }
 	}
-	g.Witness.OnWrite = func(sentAt time.Duration) { o.witnessWriteTimes = append(o.witnessWriteTimes, sentAt) }
-	g.Witness.OnDataLoss = func() { o.witnessWriteTimes = nil; o.noteFault() }
+	g.Witness.OnWrite = func(sentAt time.Duration, previous, next membership.Snapshot) {
+		for _, id := range bothNodes {
+			if next.Checkpoints[id] != previous.Checkpoints[id] || next.Record.Primary == id && next.Lease.Checkpoint != previous.Lease.Checkpoint {
+				o.nodes[id].publishedAt = append(o.nodes[id].publishedAt, sentAt)
+			}
+		}
+	}
+	g.Witness.OnDataLoss = func() {
+		o.nodes[nodeA].publishedAt, o.nodes[nodeB].publishedAt = nil, nil
+		o.noteFault()
+	}
 	g.onSwap = func() {
 		for b := range o.iterateBlocks() {
 			for _, w := range b.copies[g.record.Primary.Peer()].open {
@@ -170,12 +179,15 @@ func (o *oracle) noteRead(id membership.Node, volume string, request *block.Requ
 	}
 }
 
-// requireStableRead requires that no failover takes back a version of b that a guest has read after an outage.
+// requireStableRead requires that nothing takes back a version of b that a guest has read after an outage, or from a sole node.
 func (o *oracle) requireStableRead(b *blockState, content []byte, startedAt time.Duration) {
 	require(b.served == nil || bytes.Equal(b.served, content), "block %d of %s has changed since a guest read it, without a write", b.index, b.volume)
-	outageAt := min(o.nodes[nodeA].powerLostAt, o.nodes[nodeB].powerLostAt)
-	mayChange := func(w *write) bool { return w.getEndTime() >= startedAt || !w.isAcknowledged && w.startedAt > outageAt }
-	if o.hadOutage && b.lostAt == 0 && !slices.ContainsFunc(b.writes, mayChange) {
+	since := min(o.nodes[nodeA].powerLostAt, o.nodes[nodeB].powerLostAt)
+	if o.g.record.Degraded {
+		since = o.g.excludedAt
+	}
+	mayChange := func(w *write) bool { return w.getEndTime() >= startedAt || !w.isAcknowledged && w.startedAt > since }
+	if (o.hadOutage || o.g.record.Degraded) && b.lostAt == 0 && !slices.ContainsFunc(b.writes, mayChange) {
 		b.served = slices.Clone(content)
 	}
 }
@@ -267,7 +279,8 @@ func (o *oracle) observeCopy(id membership.Node, b *blockState) {
 // or torn, or a payload that it has logged while it served alone.
 func (o *oracle) isExplainedByWrite(id membership.Node, b *blockState) bool {
 	return o.mayReplayPayload(id, b) || b.hasOpenWrite(id, func(w *write, state writeState) bool {
-		return mayBeTorn(w, state) || state.mayBeMissing && !state.isForgotten
+		isKnown := state.isForgotten && w.states[id.Peer()].settledAt != 0 // The peer knows that id had it.
+		return mayBeTorn(w, state) || state.mayBeMissing && !isKnown
 	})
 }
 

@@ -36,6 +36,8 @@ type nodeState struct {
 	// hasLostMetadata means that its metadata is that of rolledBackTo, or gone for 0.
 	hasLostMetadata bool
 	rolledBackTo    time.Duration
+	// publishedAt holds when each new state of it was sent that the witness has stored since it last lost data.
+	publishedAt []time.Duration
 	// damagedFiles holds the metadata files that may be damaged. A value is true if the node need not have read the damage.
 	damagedFiles map[string]bool
 	// replacedImages lists the volumes whose images were restored, zeroed or removed.
@@ -170,7 +172,7 @@ func (o *oracle) requireCheckedImages() {
 		for _, id := range bothNodes {
 			state := &b.copies[id]
 			isOld := state.isDamaged() && state.damage.isReplacement && b.lostAt == 0 && !o.isValid(b, state.content)
-			require(!isOld || o.nodes[id].hadDiskError && isReported(o.g.reports, b),
+			require(!isOld || (o.nodes[nodeA].hadDiskError || o.nodes[nodeB].hadDiskError) && isReported(o.g.reports, b),
 				"the pair is in sync and checked, but node %s lacks block %d of %s", id, b.index, b.volume)
 		}
 	}
@@ -245,11 +247,10 @@ func (o *oracle) checkListedMetadata() {
 		return
 	}
 	o.mayNeedOperator = true
-	// One write may have been in flight during the backup, and the content of the next one may have been stored.
-	lastWriteTimes := o.witnessWriteTimes[max(len(o.witnessWriteTimes)-3, 0):]
 	isUnnoticed := func(id membership.Node) bool {
+		// One state may have been in flight during the backup, and the next one may have been stored before it.
 		n := &o.nodes[id]
-		return n.powerLostAt > n.rolledBackTo && (len(lastWriteTimes) < 3 || slices.Min(lastWriteTimes) <= n.rolledBackTo)
+		return n.powerLostAt > n.rolledBackTo && (len(n.publishedAt) < 3 || slices.Min(n.publishedAt[len(n.publishedAt)-3:]) <= n.rolledBackTo)
 	}
 	if !slices.ContainsFunc(listed, isUnnoticed) {
 		return
@@ -280,6 +281,7 @@ func (o *oracle) giveUpOpenWrites(id membership.Node, b *blockState) {
 func (o *oracle) noteForcedPromotion(id membership.Node) {
 	o.hasForcedPromotion = true
 	for b := range o.iterateBlocks() {
+		b.served = nil
 		holdsNewest := bytes.Equal(b.copies[id].content, b.newest) && o.isValid(b, b.newest)
 		if holdsNewest && b.hasOpenWrite(id, mayBeMissing) && !o.nodes[id].hasLostMetadata {
 			b.markLost(o.g.Now()) // Its log may not list that version.

@@ -24,8 +24,6 @@ type oracle struct {
 	// blocks holds every block that a guest or a fault may change, by volume and in the order of their indexes.
 	blocks map[string][]*blockState
 	nodes  [2]nodeState
-	// witnessWriteTimes holds when the nodes sent the writes that the witness has applied since it last lost data.
-	witnessWriteTimes []time.Duration
 	// hadOutage means that both nodes have lost power while listed, so a marked region may hold an unlisted write.
 	hadOutage bool
 	// mayNeedOperator means that no listed node has kept its metadata.
@@ -45,7 +43,7 @@ type blockState struct {
 	damages []*damage
 	// lostAt is the latest time at which neither copy was intact, or 0 if a settled write has replaced the block since.
 	lostAt time.Duration
-	// served is what a read has returned after an outage, until a write or a fault may change the block.
+	// served is what a read has returned after an outage or on a sole node, until a write or a fault may change the block.
 	served []byte
 	// isAcceptanceObserved means that a read has returned damaged content that rule 2 allows.
 	isAcceptanceObserved bool
@@ -175,7 +173,7 @@ func (o *oracle) update(b *blockState) {
 	defer o.traceState(b)
 	o.observeCopy(nodeA, b)
 	o.observeCopy(nodeB, b)
-	if id := o.g.record.Primary; o.g.record.Degraded && o.mayBeBad(id, b) {
+	if primary := o.g.record.Primary; o.mayBeBad(primary, b) && (o.g.record.Degraded || b.copies[primary].damage != nil && !o.g.isInSync()) {
 		b.allowCause(divergence.NoGoodCopy, nodeA, nodeB) // The intact copy may be out of reach.
 	}
 	if !o.isKept(nodeA, b) && !o.isKept(nodeB, b) {
@@ -223,6 +221,7 @@ func (o *oracle) hasLostBlock() bool {
 // markLost lets reads of b fail.
 func (b *blockState) markLost(now time.Duration) {
 	b.lostAt = now
+	b.allowCause(divergence.Undecided, nodeA, nodeB)
 	b.allowCause(divergence.NoGoodCopy, nodeA, nodeB)
 }
 

@@ -33,7 +33,7 @@ type Witness struct {
 	// OnSwap, if set, follows each swap that changes the record.
 	OnSwap func(sender membership.Node, previous, next membership.Record)
 	// OnWrite, if set, follows each write that changes the content. sentAt is the time of its call.
-	OnWrite func(sentAt time.Duration)
+	OnWrite func(sentAt time.Duration, previous, next membership.Snapshot)
 	// OnDataLoss, if set, follows a restore or a wipe that changes the content.
 	OnDataLoss func()
 
@@ -110,7 +110,7 @@ func (c witnessClient) call(change func()) (membership.Snapshot, error) {
 		previous := t.snapshot
 		change()
 		if t.OnWrite != nil && t.snapshot != previous {
-			t.OnWrite(sentAt)
+			t.OnWrite(sentAt, previous, t.snapshot)
 		}
 	}
 	isUnreachable := t.isUnreachable[node] && (!c.process.Host.isClone || !t.IsReachableFromClones)
