@@ -24,7 +24,9 @@ const (
 	maxPayloadSize = 32 << 10
 	// writeBackDelay lets the writes to a hot block share one write to the image, and many writes one sync.
 	writeBackDelay, writeBackRetryDelay = 50 * time.Millisecond, time.Second
-	writeBackParallelism                = 4
+	// writeBackPause follows each write to the image, because a burst would delay the group log's batches
+	// on the same disk. An urgent write-back has writeBackParallelism writes in flight instead.
+	writeBackPause, writeBackParallelism = 100 * time.Microsecond, 8
 )
 
 // payload is one logged write. Those of the running process are reused.
@@ -68,6 +70,9 @@ type payloadQueue struct {
 	// mutex is held during a write-back. isScheduled and isStarted cover one in the background.
 	mutex                  task.Mutex
 	isScheduled, isStarted bool
+	// waiterCount counts the tasks that wait for a write-back. lacksRoom means that the group log has refused a payload since the last one.
+	waiterCount int
+	lacksRoom   bool
 	// err is the result of the latest write-back, and attemptCount their number.
 	err          error
 	attemptCount int
@@ -176,6 +181,7 @@ func (p *payload) handleCommitted(err error) {
 		w.onDone(nil)
 	case errors.Is(err, writelog.ErrNoPayloadRoom):
 		r.payloads.pools.put(p)
+		r.payloads.lacksRoom = true
 		r.startWriteBack()
 		w.applyInPlace()
 	default:
@@ -183,16 +189,21 @@ func (p *payload) handleCommitted(err error) {
 	}
 }
 
-// scheduleWriteBack makes sure that the image gets the payloads. It does not wait if they take a large part of the group log.
+// hasManyPayloads reports that the volume takes a large part of the group log.
+func (r *Replica) hasManyPayloads() bool {
+	return r.payloads.sizeBytes > r.options.GroupLog.GetPayloadRoom()/4
+}
+
+// scheduleWriteBack makes sure that the image gets the payloads.
 func (r *Replica) scheduleWriteBack() {
 	q := &r.payloads
-	if q.sizeBytes > r.options.GroupLog.GetPayloadRoom()/4 {
+	if r.hasManyPayloads() {
 		r.startWriteBack()
 	}
 	if q.isScheduled || q.isStarted || q.queue.Len() == 0 {
 		return
 	}
-	delay := writeBackDelay
+	delay := writeBackDelay/2 + time.Duration(r.random.Int64N(int64(writeBackDelay/2))) // Equal delays would bunch the volumes' write-backs.
 	if q.err != nil {
 		delay = writeBackRetryDelay
 	}
@@ -218,7 +229,7 @@ func (r *Replica) runWriteBack() {
 	q.isStarted = true
 	r.startTask(func(t *task.Task) {
 		t.Await(r.Defer) // The caller may have yet to log the end of its write.
-		_ = r.CompleteImage(t)
+		_ = r.writeBackIf(t, func() bool { return q.queue.Len() > 0 })
 		q.isStarted = false
 		r.scheduleWriteBack()
 	})
@@ -227,7 +238,14 @@ func (r *Replica) runWriteBack() {
 // CompleteImage returns nil once the image durably holds every write that has ended, and no later start would replay it.
 // After an error the group log keeps the payloads, reads still see them, and the replica tries again by itself.
 func (r *Replica) CompleteImage(t *task.Task) error {
-	return r.writeBackIf(t, func() bool { return r.payloads.queue.Len() > 0 })
+	return r.awaitWriteBack(t, func() bool { return r.payloads.queue.Len() > 0 })
+}
+
+func (r *Replica) awaitWriteBack(t *task.Task, isNeeded func() bool) error {
+	r.payloads.waiterCount++
+	err := r.writeBackIf(t, isNeeded)
+	r.payloads.waiterCount--
+	return err
 }
 
 // StopPayloads precedes the readmission of the peer. It completes the image, and no write has a payload until the link ends.
@@ -249,7 +267,7 @@ func (r *Replica) writeBackIf(t *task.Task, isNeeded func() bool) error {
 	}
 	if q.err == nil || q.attemptCount == attemptCount { // The callers that have waited for a failed attempt share its result.
 		q.err = r.writeBack(t)
-		q.attemptCount++
+		q.attemptCount, q.lacksRoom = q.attemptCount+1, false
 		r.scheduleWriteBack()
 	}
 	return q.err
@@ -262,9 +280,7 @@ func (r *Replica) writeBack(t *task.Task) error {
 	}
 	q := &r.payloads
 	count, failureCount := q.queue.Len(), r.syncer.failureCount
-	err := task.ForEach(t, q.listWrites(), writeBackParallelism, func(t *task.Task, write store.Op) error {
-		return r.runOnImage(t, &write)
-	})
+	err := r.writeToImage(t, q.listWrites())
 	if err != nil {
 		return r.countDiskError(fmt.Errorf("write the logged payloads to the image: %w", err))
 	}
@@ -282,4 +298,19 @@ func (r *Replica) writeBack(t *task.Task) error {
 		q.drop(count)
 	}
 	return err
+}
+
+// writeToImage paces writes until they become urgent.
+func (r *Replica) writeToImage(t *task.Task, writes []store.Op) error {
+	q := &r.payloads
+	for len(writes) > 1 && q.waiterCount == 0 && !q.lacksRoom && !r.hasManyPayloads() {
+		if err := r.runOnImage(t, &writes[0]); err != nil {
+			return err
+		}
+		writes = writes[1:]
+		t.Sleep(writeBackPause)
+	}
+	return task.ForEach(t, writes, writeBackParallelism, func(t *task.Task, write store.Op) error {
+		return r.runOnImage(t, &write)
+	})
 }

@@ -155,7 +155,7 @@ func (w *Write) submit() {
 		w.commitPayload()
 	case r.payloads.overlaps(blocks) && !faultpoint.IsActive("write-under-payload"):
 		w.submitAfter(func(t *task.Task) error {
-			return r.writeBackIf(t, func() bool { return r.payloads.overlaps(blocks) })
+			return r.awaitWriteBack(t, func() bool { return r.payloads.overlaps(blocks) })
 		})
 	case w.Entry.Flags&writelog.ChecksumsOnly != 0:
 		w.finishInPlace()
