@@ -69,7 +69,7 @@ func TestForcedPromotionAfterOutageReleasesNoDamage(t *testing.T) {
 	t.Parallel()
 	for name, readsAlone := range map[string]bool{"read before the rejoin": true, "read after the rejoin": false} {
 		t.Run(name, func(t *testing.T) {
-			runForEachNode(t, func(t *testing.T, damaged membership.Node) {
+			runForSampledNode(t, func(t *testing.T, damaged membership.Node) {
 				p := startMarkedPair(t)
 				p.cutPower(pairtest.Nodes...)
 				p.replaceOldBlocks("damage", damaged)

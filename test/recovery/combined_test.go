@@ -63,14 +63,23 @@ func (p *filledPair) requireBlocks(firstLostIndex, lostCount int) map[blockID]bo
 	primary := p.AwaitInSync()
 	for _, node := range []membership.Node{primary, primary.Peer()} {
 		p.MakePrimary(node)
-		disk, data := p.OpenDisk(node, "vm00"), make([]byte, block.Size)
-		for index := range filledBlockCount {
-			if err := disk.Read(p.t.Context(), int64(index)*block.Size, data); index >= firstLostIndex && index < firstLostIndex+lostCount {
+		disk, data := p.OpenDisk(node, "vm00"), make([]byte, readLength*block.Size)
+		for index := 0; index < filledBlockCount; {
+			isLost, count := index >= firstLostIndex && index < firstLostIndex+lostCount, 1
+			if index%readLength == 0 && (index >= firstLostIndex+lostCount || index+readLength <= firstLostIndex) {
+				count = readLength
+			}
+			err := disk.Read(p.t.Context(), int64(index)*block.Size, data[:count*block.Size])
+			if isLost {
 				require.Error(p.t, err, "node %s returns %.32q for the lost block %d", node, data, index)
 			} else {
-				require.NoError(p.t, err, "block %d on node %s", index, node)
-				require.True(p.t, bytes.Equal(getBlock(p.expected, index), data), "node %s returns %.32q for block %d", node, data, index)
+				require.NoError(p.t, err, "%d blocks from %d on node %s", count, index, node)
 			}
+			for offset := 0; offset < count && !isLost; offset++ {
+				served := getBlock(data, offset)
+				require.True(p.t, bytes.Equal(getBlock(p.expected, index+offset), served), "node %s returns %.32q for block %d", node, served, index+offset)
+			}
+			index += count
 		}
 		disk.Close()
 	}

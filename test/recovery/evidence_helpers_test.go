@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"hash/crc32"
 	"path/filepath"
 	"strconv"
 	"syscall"
@@ -45,6 +46,15 @@ func runForEachNode(t *testing.T, test func(t *testing.T, node membership.Node))
 	for _, node := range pairtest.Nodes {
 		t.Run(node.String(), func(t *testing.T) { test(t, node) })
 	}
+}
+
+// runForSampledNode is runForEachNode for the rows of a table. Without -full, the row's name and -seed select one node.
+func runForSampledNode(t *testing.T, test func(t *testing.T, node membership.Node)) {
+	if *isFull {
+		runForEachNode(t, test)
+		return
+	}
+	test(t, pairtest.Nodes[(uint64(crc32.ChecksumIEEE([]byte(t.Name())))+*matrixSeed)%2])
 }
 
 // replaceOldBlocks puts version into the images of nodes, which is what damage and an unlisted write both look like.

@@ -50,7 +50,7 @@ func TestWritesOfSurvivorWithRolledBackMetadataAreKept(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runForEachNode(t, func(t *testing.T, survivor membership.Node) {
+			runForSampledNode(t, func(t *testing.T, survivor membership.Node) {
 				p := startMarkedPair(t)
 				stop(p)
 				restore := p.backUpMetadata(survivor)

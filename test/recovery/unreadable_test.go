@@ -53,7 +53,7 @@ func TestDamageNeverReplacesUnreadableCopyAfterOutage(t *testing.T) {
 		"damaged node is excluded":    func(p *filledPair, unreadable membership.Node) { p.excludeAndRestart(unreadable.Peer()) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runForEachNode(t, func(t *testing.T, unreadable membership.Node) {
+			runForSampledNode(t, func(t *testing.T, unreadable membership.Node) {
 				p := startWithUnreadableCopy(t, unreadable, "cold", "damage")
 				p.requireOldBlocksFail(nodeA)
 				disturb(p, unreadable)
