@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Takes the volatile state from both nodes under `peak`, with full-size volumes that show no holes. It then loses one
-# node while the pair still compares the marked regions, and prints the times and each phase's write latency as JSON.
+# node while the pair still compares the marked regions, and prints the times and the write latencies as JSON.
 # It fails on a wrong read, and on a failed one before that loss.
 # It needs root: each node's images are on XFS, on a loop device in memory.
 #
@@ -59,6 +59,11 @@ stop_guests() {
   wait "$stopped_pid"
 }
 
+# stop_guests_without_error NAME
+stop_guests_without_error() {
+  stop_guests || exit_with_error "the guests of phase $1 failed: $(jq --compact-output '.problems[:2]' "$run_directory/$1.json")"
+}
+
 # get_checked_bytes prints how much of its unchecked images the primary has read.
 get_checked_bytes() { get_status "$primary" '[.unchecked[]?.done_bytes] | min // 0'; }
 
@@ -68,24 +73,26 @@ fill_holes b
 limit_reads "${READ_BYTES_PER_SECOND:-0}"
 
 target_flags=("${target_flags[@]:0:2}" --failover-dir "$run_directory/pair0/b")
-start_guests outage
+start_guests normal
 sleep "$MEASURED_SECONDS"
+stop_guests_without_error normal
 
-start_phase outage
+start_guests outage --prefill=false --any-initial-data
 outage_ms=$(get_time_ms)
 inject_outage
 serving_ms=$(($(get_time_ms) - outage_ms))
 wait_for_status .can_fail_over
 in_sync_ms=$(($(get_time_ms) - outage_ms))
+stop_guests_without_error outage
 
-start_phase comparison
+# Guests that have lost power too bring no backlog of requests.
+start_guests comparison --prefill=false --any-initial-data
 checked_bytes=$(get_checked_bytes)
 sleep "$MEASURED_SECONDS"
 checked_bytes=$(($(get_checked_bytes) - checked_bytes))
+stop_guests_without_error comparison
 get_status "$primary" '.can_fail_over and (.unchecked | length) > 0' >/dev/null ||
   exit_with_error "the pair is not comparing its images: $(get_status "$primary" '{state, problems} | tojson')"
-
-stop_guests || exit_with_error "the guests failed: $(jq --compact-output '.problems[:2]' "$run_directory/outage.json")"
 
 start_guests loss --prefill=false --any-initial-data
 loss_ms=$(get_time_ms)
@@ -98,7 +105,8 @@ stop_guests || true # A block that holds an unlisted write, and was not yet comp
 jq --exit-status '.mismatches == 0 and .least_guest_writes > 0' "$run_directory/loss.json" >/dev/null ||
   exit_with_error "the survivor does not serve: $(jq --compact-output '.problems[:2]' "$run_directory/loss.json")"
 
-jq --compact-output -L "$BENCH_DIRECTORY" --arg names "${phase_names[*]}" --slurpfile loss "$run_directory/loss.json" "include \"measures\";
-  {serving_ms: $serving_ms, in_sync_ms: $in_sync_ms, checked_mb_per_second: ($checked_bytes / 1e6 / $MEASURED_SECONDS),
-   node_loss_ms: $loss_ms, errors_after_node_loss: \$loss[0].errors, reports: $(get_status "$primary" .divergence_count)}
-  + convert_failure_result(\$names | split(\" \"))" "$run_directory/outage.json"
+jq --slurp --compact-output ". as [\$normal, \$comparison, \$loss] | {
+  serving_ms: $serving_ms, in_sync_ms: $in_sync_ms, reports: $(get_status "$primary" .divergence_count),
+  normal: (\$normal.write | {p50_us, p99_us}), comparison: (\$comparison.write | {p50_us, p99_us}),
+  comparison_ratio: (\$comparison.write.p99_us / \$normal.write.p99_us), checked_mb_per_second: ($checked_bytes / 1e6 / $MEASURED_SECONDS),
+  node_loss_ms: $loss_ms, errors_after_node_loss: \$loss.errors}" "$run_directory"/{normal,comparison,loss}.json
