@@ -64,8 +64,6 @@ type Result struct {
 	Failures []Failure
 	// LostBytes counts the unsynced bytes that power losses destroyed.
 	LostBytes int64
-	// LaneBytes counts the bytes sent on lanes, and LaneFaultCount the faults that began while a lane carried data.
-	LaneBytes, LaneFaultCount int64
 }
 
 type campaign struct {
@@ -157,8 +155,6 @@ func (c *campaign) runPair(ctx context.Context, schedule []scheduledFault) []sch
 		c.mutex.Lock()
 		c.result.Counts.Add(p.load.getCounts())
 		c.result.LostBytes += p.lostBytes
-		c.result.LaneBytes += p.countLaneBytes()
-		c.result.LaneFaultCount += p.laneFaultCount
 		c.mutex.Unlock()
 	}
 	if err == nil || isInterrupted && !errors.As(err, new(history.Violation)) {
@@ -195,5 +191,4 @@ func (r Result) Print(output io.Writer) {
 	}
 	table.Flush()
 	fmt.Fprintf(output, "%d faults passed, %d violations, %d unsynced bytes lost; %+v\n", faultCount, len(r.Failures), r.LostBytes, r.Counts)
-	fmt.Fprintf(output, "%d bytes sent on lanes; %d faults began while a lane carried data\n", r.LaneBytes, r.LaneFaultCount)
 }

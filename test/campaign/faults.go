@@ -236,7 +236,6 @@ func ListFaultKinds(hasPowerLoss bool) []string {
 // runFault injects one fault under load, waits for recovery, and checks every promise. It
 // returns the longest guest stall.
 func (p *pair) runFault(kind string) time.Duration {
-	laneBytes := p.countLaneBytes()
 	p.sleepBetween(50, 300)
 	p.waitUntilInSync()
 	if p.ctx.Err() != nil {
@@ -244,9 +243,6 @@ func (p *pair) runFault(kind string) time.Duration {
 	}
 	p.logger.Info("=== " + kind)
 	p.startBurstSometimes()
-	if p.countLaneBytes() > laneBytes {
-		p.laneFaultCount++
-	}
 	if fault := p.options.secondaryDiskFault; fault.Kind != "" {
 		p.setDiskFault(p.secondary, fault)
 		p.waitForWrites()

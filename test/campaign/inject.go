@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -81,12 +80,7 @@ func (p *pair) cutFrom(senders ...*node) {
 
 func (p *pair) cutLink() { p.cutFrom(p.nodes[:]...) }
 
-func (p *pair) countLaneBytes() int64 {
-	return p.nodes[0].peerProxy.laneBytes.Load() + p.nodes[1].peerProxy.laneBytes.Load()
-}
-
-// disturbConnection calls disturb with one connection between the nodes. That is a lane in
-// three cases of four, if one is open.
+// disturbConnection calls disturb with one connection between the nodes. Most of them are lanes.
 func (p *pair) disturbConnection(disturb func(*connection)) {
 	var candidates []*connection
 	p.waitUntil("the nodes have a connection", func(context.Context) error {
@@ -95,13 +89,9 @@ func (p *pair) disturbConnection(disturb func(*connection)) {
 		}
 		return nil
 	})
-	lanes := slices.DeleteFunc(slices.Clone(candidates), func(c *connection) bool { return !c.isLane.Load() })
-	if p.random.IntN(4) > 0 && len(lanes) > 0 {
-		candidates = lanes
-	}
 	if p.ctx.Err() == nil {
 		index := p.random.IntN(len(candidates))
-		p.logger.Info("disturb one connection", "index", index, "is_lane", candidates[index].isLane.Load())
+		p.logger.Info("disturb one connection", "index", index)
 		disturb(candidates[index])
 	}
 }

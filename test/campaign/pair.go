@@ -65,11 +65,12 @@ type pair struct {
 	longestStall atomic.Int64
 	seenReports  map[string]bool
 	// powerLosses holds the times at which both nodes lost power.
-	powerLosses    []time.Time
-	lostBytes      int64
-	laneFaultCount int64
+	powerLosses []time.Time
+	lostBytes   int64
 	// hasLostPower and haveBothLostPower describe the latest stop of nodes.
 	hasLostPower, haveBothLostPower bool
+	// imagesBeforePowerLoss holds the images of the first node of that stop, by volume name.
+	imagesBeforePowerLoss map[string]history.Image
 	// The following describe the current fault.
 	reports  []divergence.Report
 	expected history.ExpectedReports

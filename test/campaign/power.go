@@ -13,7 +13,8 @@ import (
 // losePower takes the volatile state and some unsynced writes from the stopped nodes.
 func (p *pair) losePower(nodes ...*node) {
 	p.hasLostPower, p.haveBothLostPower = true, len(nodes) == 2
-	hasTornBlocks, before := false, p.readImages(nodes[0])
+	p.imagesBeforePowerLoss = p.readImages(nodes[0])
+	hasTornBlocks := false
 	for _, server := range nodes {
 		p.runStep("lose the power of "+server.name, func(context.Context) error {
 			loss, err := powerloss.Apply(server.config, p.random)
@@ -30,7 +31,7 @@ func (p *pair) losePower(nodes ...*node) {
 		p.expected.Unlisted = uniteBlocks(p.expected.Unlisted, different)
 	case hasTornBlocks:
 		// A torn block of a node that served alone matches no record.
-		changed := p.listDifferentUnflushedBlocks(before, p.readImages(nodes[0]))
+		changed := p.listDifferentUnflushedBlocks(p.imagesBeforePowerLoss, p.readImages(nodes[0]))
 		p.expected.Interrupted = uniteBlocks(p.expected.Interrupted, changed)
 	}
 }

@@ -1,12 +1,10 @@
 package campaign
 
 import (
-	"bytes"
 	"errors"
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -27,14 +25,10 @@ const (
 	FromTarget
 )
 
-// laneProtocol is the ALPN name in the unencrypted ClientHello of a lane.
-var laneProtocol = []byte("twindisk-lane")
-
 // connection is one accepted connection of a Proxy.
 type connection struct {
 	proxy    *Proxy
 	accepted net.Conn
-	isLane   atomic.Bool
 	// isBlocked holds back both directions. The proxy's mutex guards it.
 	isBlocked bool
 }
@@ -43,7 +37,6 @@ type connection struct {
 // changes none of them.
 type Proxy struct {
 	address, target Address
-	laneBytes       atomic.Int64
 
 	mutex   sync.Mutex
 	changed *sync.Cond
@@ -229,18 +222,13 @@ func (p *Proxy) serveConnection(accepted net.Conn) {
 func (p *Proxy) copyBytes(c *connection, destination, source net.Conn, direction Direction) {
 	defer p.closeSocket(destination)
 	buffer := make([]byte, 128<<10)
-	for isFirst := true; ; isFirst = false {
+	for {
 		length, readErr := source.Read(buffer)
 		if !p.waitUntilUnblocked(c, destination, direction) {
 			return
 		}
 		if direction == FromTarget && length > 0 {
 			p.runReplyHook()
-		}
-		if c.isLane.Load() {
-			p.laneBytes.Add(int64(length))
-		} else if isFirst && bytes.Contains(buffer[:length], laneProtocol) {
-			c.isLane.Store(true)
 		}
 		if _, err := destination.Write(buffer[:length]); err != nil || readErr != nil {
 			return

@@ -91,6 +91,8 @@ func (p *pair) restoreNodePaths(server *node, paths []string) {
 	for volume, restored := range p.readImages(server) {
 		outdated := history.ListDifferentBlocks(latest[volume], restored)
 		if p.hasLostPower {
+			// The backup also lacks the writes that the power loss had already undone.
+			maps.Copy(outdated, history.ListDifferentBlocks(p.imagesBeforePowerLoss[volume], restored))
 			maps.Copy(outdated, p.listZeroedWorkingSet(restored))
 		}
 		for index := range outdated {
