@@ -107,16 +107,21 @@ type VolumeList struct {
 // SetVolumes forgets the closed logs of all other volumes than those listed, but their payloads only
 // if they were deleted. It allocates room, so that a full disk cannot fail a commit.
 func (g *Group) SetVolumes(volumes VolumeList) {
-	maps.DeleteFunc(g.states, func(id uint64, state *groupState) bool {
+	for _, id := range slices.Sorted(maps.Keys(g.states)) {
+		state := g.states[id]
 		_, isListed := slices.BinarySearch(volumes.IDs, id)
 		if isListed || slices.ContainsFunc(g.members, func(m *groupMember) bool { return m.volumeID == id }) {
-			return false
+			continue
 		}
-		if _, isDeleted := slices.BinarySearch(volumes.DeletedIDs, id); isDeleted {
+		if _, isDeleted := slices.BinarySearch(volumes.DeletedIDs, id); isDeleted && state.payloads.Len() > 0 {
+			// The release precedes any payload that takes their room, so a reader never finds too many segments in use.
+			g.records = appendRelease(g.records, id, state.lastNumber)
 			g.freePayloads(state, state.lastNumber)
 		}
-		return state.payloads.Len() == 0
-	})
+		if state.payloads.Len() == 0 {
+			delete(g.states, id)
+		}
+	}
 	g.setCapacity(max(len(volumes.IDs), len(g.states)), volumes.TotalBytes)
 	g.startNext()
 }

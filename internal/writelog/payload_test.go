@@ -139,4 +139,6 @@ func TestOnlyDeletionOfVolumeDropsItsPayloads(t *testing.T) {
 		f.group.SetVolumes(VolumeList{DeletedIDs: []uint64{testVolumeID}})
 		require.Zero(f.t, f.group.CountPayloads(t))
 	})
+	f.RunFor(commitDelay)
+	f.requirePayloads()
 }
