@@ -31,7 +31,7 @@ func (s *Sync) Bind(r *Replica, onDone func(error)) {
 func (s *Sync) Start() {
 	r := s.replica
 	needsImage := !r.isSole || r.state.hasUnsyncedRecords() || r.failure != nil
-	offset, redundancy := r.log.GetEnd(), writelog.FirstFile
+	offset, redundancy := r.syncer.early.startSync(r.log.GetEnd()), writelog.FirstFile
 	// A sole replica whose log lacks a position that its peer has checkpointed would count as rolled back.
 	if !r.log.IsCommitted(r.reachOffset, writelog.BothFiles) {
 		redundancy = writelog.BothFiles
@@ -84,6 +84,7 @@ type syncer struct {
 	// requiredOffset follows the result of the latest sync that ended a rejection. If a power loss
 	// erased that result, a later write that tears the flushed block would leave it unreadable.
 	requiredOffset writelog.Offset
+	early          earlyCommit
 }
 
 func (s *syncer) initialize(r *Replica) {

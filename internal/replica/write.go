@@ -84,6 +84,9 @@ func (r *Replica) Record(w *Write) {
 		w.commitOffset = r.log.GetEnd()
 	}
 	r.log.Commit(w.commitOffset, w.getRedundancy(), nil) // It runs while the write travels to the peer.
+	if w.Entry.Flags == 0 {
+		r.syncer.early.noteRecord(r.log, w.Entry.Position)
+	}
 	r.startSnapshotIfDue()
 }
 
@@ -241,7 +244,9 @@ func (w *Write) finishInPlace() {
 	}
 	r.syncer.hasUnsynced = true
 	r.syncer.recordStart() // A running sync may drop this write, and the process may then die before it sees the error.
+	start := r.log.GetEnd()
 	r.appendMark(writelog.Done, w.Entry.Position)
+	r.syncer.early.noteDone(w.Entry.Position, start, r.log.GetEnd())
 	w.onDone(nil)
 }
 
