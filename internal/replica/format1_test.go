@@ -86,6 +86,9 @@ func TestUpgradeSurvivesPowerLossAtAnyPoint(t *testing.T) {
 		f := newEmptyFixture(t, 1)
 		f.createFormat1()
 		f.load(0)
+		if eventCount == 0 {
+			require.Equal(t, ImageUnproven, f.compareImage(), "no block differs, but intentBlock has no checksum")
+		}
 		f.start(func(t *task.Task) { isFinished = f.replica.Recover(t, false) == nil })
 		end := f.EventCount() + eventCount
 		f.waitUntil(func() bool { return isFinished || f.EventCount() >= end })

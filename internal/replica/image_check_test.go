@@ -127,3 +127,17 @@ func TestUnreadableImageAfterKillDuringLargeSyncLetsReplicaStart(t *testing.T) {
 	f.recover()
 	require.True(t, f.replica.IsUncheckedAtOpen())
 }
+
+func TestPayloadsDoNotMakeBlankImagePassForBackup(t *testing.T) {
+	f := newSoleFixture(t)
+	for index := range int64(8) {
+		f.writeAlone(getBlock(index))
+	}
+	f.host.PowerOff()
+	f.disk.ZeroFile(testPaths.Image)
+	f.load(0)
+	f.requireSuccess(func(running *task.Task) error {
+		require.Equal(t, ImageDiffers, f.replica.CompareNewestWrites(running))
+		return nil
+	})
+}

@@ -101,6 +101,9 @@ func checkArchive(t *testing.T, archivePath string) {
 	reports = append(reports, "vm00 100+1 checksum-mismatch a true")
 	for _, node := range pairtest.Nodes {
 		p.WaitUntil("the damaged block is reported", func() bool { return slices.Contains(listReports(p, node), reports[len(reports)-1]) })
+	}
+	p.RunScan(nodeA, 1, "verify", "run") // It finds the lost block again, and must add no report.
+	for _, node := range pairtest.Nodes {
 		require.ElementsMatch(t, reports, listReports(p, node))
 	}
 
