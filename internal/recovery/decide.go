@@ -105,3 +105,9 @@ func (b *Block) areEqual() bool {
 	local, peer := b.getSides(Local)
 	return !b.IsAlone && !local.IsUnreadable && !peer.IsUnreadable && local.Digest == peer.Digest
 }
+
+// holdsKnownVersion reports that the copy of side matches a checksum of its own node, or of an authority.
+func (b *Block) holdsKnownVersion(side Side) bool {
+	own, other := b.getSides(side)
+	return own.Knows(own.Actual) || other.IsAuthority() && other.Knows(own.Actual)
+}

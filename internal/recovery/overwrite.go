@@ -22,7 +22,7 @@ func (b *Block) overwriteFrom(source Side) (Decision, checksum.Sum) {
 	case good.Sets.Has(blockset.Accepted):
 		decision.Cause, decision.KeepsOverwritten = divergence.Unverified, true
 	case !target.isBlank():
-		decision.KeepsOverwritten = !target.Knows(target.Actual) && !good.Knows(target.Actual) && !faultpoint.IsActive("discard-unexplained-bytes")
+		decision.KeepsOverwritten = !b.holdsKnownVersion(source.GetOpposite()) && !faultpoint.IsActive("discard-unexplained-bytes")
 		if !target.isExplainedByWrite(good) && !faultpoint.IsActive("silent-merge-repair") {
 			decision.Cause, decision.IsDamaged[source.GetOpposite()] = divergence.ChecksumMismatch, true
 		}
@@ -46,7 +46,7 @@ func (e *Evidence) isExplainedByWrite(good *Evidence) bool {
 		return e.Actual == last.Sum // Otherwise a failed sync has lost a completed write.
 	case e.hasOpenWrite() && !isOutdated:
 		return true
-	case !good.Sets.Has(blockset.Dirty):
+	case !good.Sets.Has(blockset.Dirty) || !good.IsAuthority():
 		return holdsOwnVersion && e.Sets.Has(blockset.Dirty) && !isOutdated
 	case isOutdated:
 		return len(good.Versions) == 0 || good.hasOpenWrite() // Otherwise the node may have had the write before its rollback.

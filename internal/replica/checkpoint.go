@@ -43,8 +43,14 @@ func (r *Replica) BeginCheckpoint(position writelog.Position) {
 
 // FinishCheckpoint reports that both nodes have finished that Sync.
 func (r *Replica) FinishCheckpoint(position writelog.Position) {
-	if position > r.state.Checkpoint {
-		r.snapshots.isRequested = r.snapshots.isRequested || r.state.sets.HasCompared()
-		r.appendMark(writelog.Checkpoint, position)
+	if position <= r.state.Checkpoint {
+		return
+	}
+	hasCompared := r.state.sets.HasCompared()
+	r.snapshots.isRequested = r.snapshots.isRequested || hasCompared
+	hadMarked := hasCompared && r.HasMarked()
+	r.appendMark(writelog.Checkpoint, position)
+	if hadMarked && !r.HasMarked() {
+		r.appendMark(writelog.Resolved, 0) // A replay must not reopen the regions to unlisted writes.
 	}
 }

@@ -110,6 +110,8 @@ func (s *logState) apply(entry *writelog.Entry) {
 		s.IsConnected, s.intent = false, regions{}
 	case writelog.Merged:
 		s.finishMerge(entry)
+	case writelog.Resolved:
+		s.sets.Remove(blockset.Unresolved, maxBlocks)
 	case writelog.Restarted:
 		s.retainInFlight(recovery.Unacknowledged)
 	case writelog.Rebooted:

@@ -113,6 +113,18 @@ func TestMarkedRegionsOfBothNodesOutlastMergeAndRestart(t *testing.T) {
 	require.EqualValues(t, 2*RegionBlocks, f.replica.CollectMarked().Count())
 }
 
+func TestReplayDoesNotReopenComparedRegions(t *testing.T) {
+	f := newFixture(t)
+	f.writeDurably(1)
+	f.reboot()
+	f.connect()
+	require.True(t, f.replica.HasMarked())
+	f.replica.MarkCompared(f.replica.GetBlocks())
+	f.requireSuccess(f.applyCheckpoint)
+	f.restart()
+	require.False(t, f.replica.HasMarked())
+}
+
 func TestBlockWithoutVerdictKeepsItsVersionsAfterMerge(t *testing.T) {
 	f := newFixture(t)
 	sum := f.interruptWrite(0, 1)

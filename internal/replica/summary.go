@@ -70,6 +70,11 @@ func (r *Replica) getResyncKinds() blockset.Kinds {
 	return blockset.AwaitingMerge &^ blockset.Unresolved
 }
 
+// HasMarked reports that CollectMarked is not empty.
+func (r *Replica) HasMarked() bool {
+	return r.state.sets.GetDefects() == 0 && r.state.sets.Overlaps(blockset.Unresolved, r.GetBlocks())
+}
+
 // CollectMarked returns the blocks that may hold a write which no log lists. They are compared in the background.
 func (r *Replica) CollectMarked() *rangeset.Set {
 	marked := r.state.sets.Collect(blockset.Unresolved &^ r.getResyncKinds())

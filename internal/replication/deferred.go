@@ -2,12 +2,9 @@ package replication
 
 import "twindisk/internal/rangeset"
 
-// HasDeferred reports blocks that await a comparison in the background. A secondary knows only the marked regions.
+// HasDeferred reports blocks that await a comparison in the background, or the checkpoint that makes it durable.
 func (v *Volume) HasDeferred() bool {
-	if v.secondary != nil {
-		return !v.Replica.CollectMarked().IsEmpty()
-	}
-	return v.deferred.Overlaps(v.GetBlocks())
+	return v.link != nil && v.Replica.HasMarked() || v.deferred.Overlaps(v.GetBlocks())
 }
 
 // DeferUnsynced follows AttachPrimary, and lets the resync finish without a comparison of this volume. Both replicas

@@ -60,6 +60,8 @@ const (
 	Snapshot
 	// InPlace removes the flag HasPayload from the write at Position.
 	InPlace
+	// Resolved states that every marked region has been compared, and synced on both nodes.
+	Resolved
 	kindEnd
 )
 
