@@ -226,6 +226,7 @@ func (n *node) openStorage() (options pair.Options, err error) {
 		return options, err
 	}
 	options.Files, options.ReserveSpace = wrapFileSystem(options.Files, settings), disk.ReserveSpace
+	options.FileSystemBytes = getFileSystemBytes(settings.MetadataDirectory())
 	return options, nil
 }
 

@@ -94,3 +94,10 @@ func (m *spaceMonitor) fillStatus(status *admin.Status) {
 		status.Problems = append(status.Problems, fmt.Sprintf("a restart of this node would not succeed in full (%v): correct that first", m.restartErr))
 	}
 }
+
+// getFileSystemBytes returns the size of the file system of directory, or 0 after an error.
+func getFileSystemBytes(directory string) int64 {
+	var fileSystem unix.Statfs_t
+	_ = unix.Statfs(directory, &fileSystem)
+	return int64(fileSystem.Blocks) * fileSystem.Bsize
+}

@@ -49,6 +49,7 @@ func (p *Pair) startGroupLog(t *task.Task) {
 func (p *Pair) updateGroupLog() {
 	if p.catalog.IsTrusted() {
 		group, volumes := p.shared.Replicas.GroupLog, writelog.VolumeList{IDs: p.catalog.ListVolumeIDs(), DeletedIDs: p.catalog.ListDeletedIDs()}
+		volumes.FileSystemBytes = p.options.FileSystemBytes
 		for _, v := range p.volumes {
 			volumes.TotalBytes += v.entry.Size
 		}

@@ -62,6 +62,8 @@ type Options struct {
 	Frontend  Frontend
 	// ReserveSpace, unless it is nil, is store.Disk.ReserveSpace.
 	ReserveSpace func(store.VolumeSpace) error
+	// FileSystemBytes is the size of the file system of MetadataDirectory, or 0 if that is unknown.
+	FileSystemBytes int64
 	// OnSlowStart, unless it is nil, runs if Start must read a whole image. GetStatus works from then on. It must not block.
 	OnSlowStart func()
 	// Host may be nil.

@@ -68,7 +68,7 @@ func (f *fixture) createLogs(count uint64) (logs []*Log) {
 			commitEntry(f, t, log)
 			logs = append(logs, log)
 		}
-		f.group.setCapacity(len(logs), 0)
+		f.group.setCapacity(len(logs), minBatchRoom)
 	})
 	return logs
 }

@@ -102,6 +102,8 @@ func NewGroup(scheduler *task.Scheduler) *Group {
 type VolumeList struct {
 	IDs, DeletedIDs []uint64
 	TotalBytes      int64
+	// FileSystemBytes is the size of the file system that holds the group, or 0 if that is unknown.
+	FileSystemBytes int64
 }
 
 // SetVolumes forgets the closed logs of all other volumes than those listed, but their payloads only
@@ -122,7 +124,7 @@ func (g *Group) SetVolumes(volumes VolumeList) {
 			delete(g.states, id)
 		}
 	}
-	g.setCapacity(max(len(volumes.IDs), len(g.states)), volumes.TotalBytes)
+	g.setCapacity(max(len(volumes.IDs), len(g.states)), volumes.getBatchRoom())
 	g.startNext()
 }
 

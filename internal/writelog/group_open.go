@@ -53,7 +53,7 @@ func (g *Group) Open(t *task.Task, files store.FileSystem, path, diskID string, 
 	}
 	g.header.generation = max(newest.header.generation, uint64(max(now.UnixMicro(), 1)))
 	g.header.groupID, g.openCount = cmp.Or(groupID, g.header.generation), int64(g.header.generation)
-	g.setCapacity(len(g.states), 0)
+	g.setCapacity(len(g.states), minBatchRoom)
 	if isNew { // No log may name a group that no file holds.
 		if err := g.rewriteFiles(t); err != nil {
 			return fmt.Errorf("create the group log %s: %w", path, err)

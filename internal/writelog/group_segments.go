@@ -19,6 +19,8 @@ const (
 	// Beyond the first batch, a segment has room for minBatchRoom bytes, and
 	// one more for each volumeBytesPerBatchByte of the volumes, up to maxBatchRoom.
 	minBatchRoom, maxBatchRoom, volumeBytesPerBatchByte = 64 << 10, 6 << 20, 32 << 10
+	// That further room takes at most 1/fileSystemDivisor of a small file system, which its volumes may far exceed.
+	fileSystemDivisor = 16
 )
 
 // segment is the part of each file that holds one generation.
@@ -48,11 +50,19 @@ type segmentRing struct {
 
 func getSegmentOffset(index int) int64 { return int64(index) * segmentSize }
 
-func (g *Group) setCapacity(volumeCount int, totalBytes int64) {
+// getBatchRoom returns the bytes that a segment has beyond its first batch.
+func (v VolumeList) getBatchRoom() int64 {
+	extraBytes := v.TotalBytes / volumeBytesPerBatchByte
+	if v.FileSystemBytes > 0 {
+		extraBytes = min(extraBytes, v.FileSystemBytes/fileSystemDivisor/int64(segmentCount*len(GroupSuffixes)))
+	}
+	return min(minBatchRoom+extraBytes, maxBatchRoom)
+}
+
+func (g *Group) setCapacity(volumeCount int, batchRoom int64) {
 	pageLimit := min(max(totalGroupPageCount/max(volumeCount, 1), minGroupPageCount), maxGroupPageCount)
 	g.pageLimit.Store(int64(pageLimit))
 	stateSize := volumeCount * (recordHeaderSize + pageLimit*maxRecordPageSize)
-	batchRoom := min(minBatchRoom+totalBytes/volumeBytesPerBatchByte, maxBatchRoom)
 	capacity := min(roundUpToBlocks(stateSize+int(batchRoom)), segmentSize)
 	if capacity > g.capacity {
 		g.capacity, g.allocatedCount = capacity, 0

@@ -117,3 +117,14 @@ func TestNamedVolumeReservesSpaceForItsMetadataOrWarns(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeSparseVolumesLeaveSmallDataDirectoryUsable(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, cluster.Options{Configure: func(settings *config.Node) { settings.DataDirectory = mountSmallFileSystem(t, "tmpfs") }})
+	p.a.runCommand("volume", "create", "first", "--size", "100G", "--sparse")
+	p.a.runCommand("volume", "create", "second", "--size", "100G", "--sparse")
+	data := pairtest.GenerateData(1, 8*mib)
+	p.WriteVolume(p.a.id, "second", 0, data)
+	p.RequireContent(p.a.id, "second", 0, data)
+	require.True(t, p.a.getStatus().CanFailOver)
+}
