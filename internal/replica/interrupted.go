@@ -23,7 +23,7 @@ func (s *logState) retain(r *record, outcome recovery.Outcome) {
 	}
 	r.state = failed
 	s.versions.remove(write.Blocks, r.position, r.position+1)
-	if r.flags&(writelog.ChecksumsOnly|writelog.HasPayload) == 0 { // The others have not changed the image.
+	if r.flags&(writelog.ChecksumsOnly|writelog.Deferred) == 0 { // The others have not changed the image.
 		s.versions.add(&write, outcome)
 		s.versions.limitFailures(write.Blocks)
 	}

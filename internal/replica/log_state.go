@@ -74,7 +74,7 @@ func (s *logState) apply(entry *writelog.Entry) {
 		s.retain(s.findRecord(entry.Position), recovery.Unacknowledged)
 		s.dropRecords(func(r *record) bool { return r.state == failed })
 	case writelog.InPlace:
-		s.findRecord(entry.Position).flags &^= writelog.HasPayload
+		s.findRecord(entry.Position).flags &^= writelog.Deferred
 	case writelog.SyncStarted:
 		s.syncing, s.unsynced, s.hasStartedSync = append(s.syncing, s.unsynced...), s.unsynced[:0], true
 	case writelog.Synced:

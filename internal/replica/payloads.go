@@ -181,9 +181,9 @@ func (p *payload) handleCommitted(err error) {
 		w.onDone(nil)
 	case errors.Is(err, writelog.ErrNoPayloadRoom):
 		r.payloads.pools.put(p)
-		r.payloads.lacksRoom = true
+		r.payloads.lacksRoom, w.needsPayload = true, false
 		r.startWriteBack()
-		w.applyInPlace()
+		w.submit()
 	default:
 		w.fail(r.countDiskError(err))
 	}

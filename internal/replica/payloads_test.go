@@ -323,6 +323,16 @@ func TestInterruptedPayloadExplainsNoDamage(t *testing.T) {
 	require.Empty(t, f.listOutcomes(1))
 }
 
+func TestWriteThatWaitsForWriteBackExplainsNoDamage(t *testing.T) {
+	f := newSoleFixture(t)
+	f.disk.Faults = world.DiskFaults{PathSuffix: testPaths.Image, IsFull: true}
+	f.writeAlone(getBlock(1))
+	require.ErrorIs(t, f.run(f.replica.CompleteImage), unix.ENOSPC)
+	_, err := f.writeRange(soleFlags, getBlock(1))
+	require.ErrorIs(t, err, unix.ENOSPC)
+	require.Empty(t, f.listOutcomes(1))
+}
+
 func TestStopPayloadsCompletesImage(t *testing.T) {
 	f := newSoleFixture(t)
 	f.connect()

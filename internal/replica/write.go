@@ -30,7 +30,9 @@ type Write struct {
 	replica *Replica
 	onDone  func(error)
 	// commitOffset must be committed before the data is written.
-	commitOffset     writelog.Offset
+	commitOffset writelog.Offset
+	// needsPayload means that the data should go to the group log.
+	needsPayload     bool
 	disk             store.Op
 	stallToken       uint32
 	syncFailureCount int
@@ -76,11 +78,12 @@ func (r *Replica) Record(w *Write) {
 	if w.Entry.Flags&writelog.Unmirrored != 0 {
 		r.payloads.isStopped = false
 	}
-	if r.isSole && r.acceptsPayload(w) {
-		w.Entry.Flags |= writelog.HasPayload
+	w.needsPayload = r.isSole && r.acceptsPayload(w)
+	if w.needsPayload || r.payloads.overlaps(w.Entry.Blocks) {
+		w.Entry.Flags |= writelog.Deferred
 	}
 	r.append(&w.Entry)
-	if r.isSole && !w.hasPayload() && !faultpoint.IsActive("data-before-record") {
+	if r.isSole && !w.isDeferred() && !faultpoint.IsActive("data-before-record") {
 		w.commitOffset = r.log.GetEnd()
 	}
 	r.log.Commit(w.commitOffset, w.getRedundancy(), nil) // It runs while the write travels to the peer.
@@ -92,7 +95,7 @@ func (r *Replica) Record(w *Write) {
 
 func (w *Write) isLogFirst() bool { return w.Entry.Flags&writelog.LogFirst != 0 }
 
-func (w *Write) hasPayload() bool { return w.Entry.Flags&writelog.HasPayload != 0 }
+func (w *Write) isDeferred() bool { return w.Entry.Flags&writelog.Deferred != 0 }
 
 // getRedundancy selects the group log if no peer has the record.
 func (w *Write) getRedundancy() writelog.Redundancy {
@@ -152,14 +155,14 @@ func (w *Write) submit() {
 	switch {
 	case w.isLogFirst() && r.state.overlapsUnsynced(blocks):
 		w.submitAfter(func(t *task.Task) error { return await(t, r.SyncImage) })
-	case w.hasPayload() && r.payloads.isStopped:
-		w.applyInPlace()
-	case w.hasPayload():
+	case w.needsPayload && !r.payloads.isStopped:
 		w.commitPayload()
 	case r.payloads.overlaps(blocks) && !faultpoint.IsActive("write-under-payload"):
 		w.submitAfter(func(t *task.Task) error {
 			return r.awaitWriteBack(t, func() bool { return r.payloads.overlaps(blocks) })
 		})
+	case w.isDeferred():
+		w.applyInPlace()
 	case w.Entry.Flags&writelog.ChecksumsOnly != 0:
 		w.finishInPlace()
 	default:
@@ -177,7 +180,7 @@ func (w *Write) submitAfter(wait func(t *task.Task) error) {
 	})
 }
 
-// applyInPlace gives up the payload of w. The log says so before the write can tear a block.
+// applyInPlace ends the deferral of w. The log says so before the write can tear a block.
 func (w *Write) applyInPlace() {
 	r := w.replica
 	r.startTask(func(t *task.Task) {
@@ -186,8 +189,8 @@ func (w *Write) applyInPlace() {
 			return
 		}
 		r.appendMark(writelog.InPlace, w.Entry.Position)
-		w.Entry.Flags &^= writelog.HasPayload
-		w.commitOffset = r.log.GetEnd()
+		w.Entry.Flags &^= writelog.Deferred
+		w.commitOffset, w.needsPayload = r.log.GetEnd(), false
 		r.Apply(w)
 	})
 }

@@ -58,7 +58,7 @@ const (
 	Rebooted
 	// Snapshot states that the snapshot whose generation is in Position was stored.
 	Snapshot
-	// InPlace removes the flag HasPayload from the write at Position.
+	// InPlace removes the flag Deferred from the write at Position.
 	InPlace
 	// Resolved states that every marked region has been compared, and synced on both nodes.
 	Resolved
@@ -78,8 +78,9 @@ const (
 	// Rejects and Assumes add the blocks of a ChecksumsOnly write to the block set of that name.
 	Rejects
 	Assumes
-	// HasPayload marks a LogFirst write whose data goes to the group log, and to the image only after its end. So it tears no block.
-	HasPayload
+	// Deferred marks a write that changes the image only after its Done or InPlace, and so tears no block until then.
+	// Its data goes to the group log, or it waits for the write-back of an earlier payload.
+	Deferred
 )
 
 // The Flags of a Done.
