@@ -23,7 +23,9 @@ func (s *logState) retain(r *record, outcome recovery.Outcome) {
 	}
 	r.state = failed
 	s.versions.remove(write.Blocks, r.position, r.position+1)
-	if r.flags&(writelog.ChecksumsOnly|writelog.Deferred) == 0 { // The others have not changed the image.
+	// A deferred write has not changed this image. Its version still explains the copy of a peer that has applied it.
+	isInNoImage := r.flags&writelog.Deferred != 0 && r.flags&writelog.Unmirrored != 0
+	if r.flags&writelog.ChecksumsOnly == 0 && !isInNoImage {
 		s.versions.add(&write, outcome)
 		s.versions.limitFailures(write.Blocks)
 	}

@@ -333,6 +333,15 @@ func TestWriteThatWaitsForWriteBackExplainsNoDamage(t *testing.T) {
 	require.Empty(t, f.listOutcomes(1))
 }
 
+func TestFailedPayloadThatPeerMayHoldKeepsItsVersion(t *testing.T) {
+	f := newSoleFixture(t)
+	f.connect()
+	f.disk.Faults = world.DiskFaults{PathSuffix: testGroupPath, WriteErrorRate: 1}
+	stamp, err := f.writeRange(writelog.LogFirst, getBlock(1))
+	require.ErrorIs(t, err, unix.EIO)
+	require.Equal(t, outcomes{computeSum(stamp): recovery.Unacknowledged}, f.listOutcomes(1))
+}
+
 func TestStopPayloadsCompletesImage(t *testing.T) {
 	f := newSoleFixture(t)
 	f.connect()
