@@ -82,7 +82,8 @@ func readText(path string) (string, error) {
 	}
 	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), string(content))
 	if count := countNestingCharacters(text); count > maxNestingCharacters {
-		return "", fmt.Errorf("%s has %d dots and opening brackets outside comment lines, and the limit is %d", path, count, maxNestingCharacters)
+		return "", fmt.Errorf("%s has %d dots and opening brackets outside comment lines, and the limit is %d",
+			path, count, maxNestingCharacters)
 	}
 	return text, err
 }

@@ -21,7 +21,8 @@ func (m *Machine) SetIncompatiblePeer(reason string) { m.peer.incompatibility = 
 // ReportServingPeer reports a hello, accepted or not, in which the peer says that it serves.
 func (m *Machine) ReportServingPeer(now time.Duration) { m.peer.servedAt = now }
 
-// GetReportDeadline returns the time by which a peer that still serves replaces its latest status, or 0 if that does not say so.
+// GetReportDeadline returns the time by which a peer that still serves replaces its latest status,
+// or 0 if that status does not say that it serves.
 func (m *Machine) GetReportDeadline() time.Duration {
 	peer := m.config.Self.Peer()
 	if m.witness.ServingReports[peer] == 0 {
@@ -30,7 +31,8 @@ func (m *Machine) GetReportDeadline() time.Duration {
 	return m.witness.reportWrites[peer].seenAt + reportTimeout
 }
 
-// DescribeRunningServer returns what shows that another node has served after since, or may serve now. It is empty without evidence.
+// DescribeRunningServer returns what shows that another node has served after since, or may serve now.
+// It is empty without evidence.
 func (m *Machine) DescribeRunningServer(since time.Duration) string {
 	view, peer := &m.witness, m.config.Self.Peer()
 	switch {
@@ -50,14 +52,15 @@ func (m *Machine) DescribeRunningServer(since time.Duration) string {
 
 func (m *Machine) isLeaseHeldByOther() bool {
 	view := &m.witness
-	return view.isRecordConfirmed() && view.Record.Degraded && !view.Record.grantsLease(m.volatile.Instance) && view.Lease.RenewedAt != 0
+	return view.isRecordConfirmed() && view.Record.Degraded && !view.Record.grantsLease(m.volatile.Instance) &&
+		view.Lease.RenewedAt != 0
 }
 
 // mayOtherServe reports that another node has shown signs of serving, and that its next one is not overdue.
 func (m *Machine) mayOtherServe(now time.Duration) bool {
 	view, peer := &m.witness, m.config.Self.Peer()
 	isRenewing := m.isLeaseHeldByOther() && now < view.leaseWrite.seenAt+RenewalTimeout
-	// The last report of a node that has died must not outlast its lease, or the takeover.
+	// A status counts only for a sole node without a lease, because it outlasts a dead node's lease and the takeover.
 	isReporting := now < m.GetReportDeadline() && view.Record.Degraded && view.Record.Primary == peer && view.Lease.RenewedAt == 0
 	return m.peer.incompatibility != "" || view.isReachable && (isRenewing || isReporting)
 }

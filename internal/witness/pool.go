@@ -26,7 +26,8 @@ import (
 const (
 	// hedgeDelay is how long a read waits for one member before it also asks the next.
 	hedgeDelay = 200 * time.Millisecond
-	// dialTimeout keeps TCP from backing off during a partition. connectTimeout includes the handshakes, which a slow witness needs time for.
+	// dialTimeout keeps TCP from backing off during a partition.
+	// connectTimeout includes the handshakes, which a slow witness needs time for.
 	dialTimeout, connectTimeout = 3 * time.Second, 3 * SlowCallTimeout
 )
 

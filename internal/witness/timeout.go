@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// CallTimeout bounds a request to a witness that has been quick, so that a request to a member that has died is soon repeated.
+	// CallTimeout bounds a request to a witness that has been quick,
+	// so that a request to a member that has died is soon repeated.
 	CallTimeout = time.Second
-	// SlowCallTimeout bounds any other request. The lease must last for its own reply and the next, so a later reply could not sustain it.
+	// SlowCallTimeout bounds any other request. The lease must last for its own reply and the next,
+	// so a later reply could not sustain it.
 	SlowCallTimeout = membership.WitnessLeaseDuration / 2
 )
 

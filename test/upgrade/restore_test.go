@@ -43,7 +43,8 @@ func restoreArchive(t *testing.T, archivePath string, rebootedNodes []membership
 		})
 		editEnvelopes(t, p.GetPath(node, "metadata/catalog*"), "TWDCATLG", func(payload []byte) []byte {
 			for _, volume := range volumes {
-				payload = regexp.MustCompile(`("name":"`+volume.name+`".*?"identities":)\[.*?\]`).ReplaceAll(payload, fmt.Appendf(nil, `$1[%q,%q]`,
+				identities := regexp.MustCompile(`("name":"` + volume.name + `".*?"identities":)\[.*?\]`)
+				payload = identities.ReplaceAll(payload, fmt.Appendf(nil, `$1[%q,%q]`,
 					formatIdentity(t, p.GetImagePath(nodeA, volume.name)), formatIdentity(t, p.GetImagePath(nodeB, volume.name))))
 			}
 			return payload
