@@ -85,6 +85,8 @@ func checkUpgrade(t *testing.T, test upgradeCase) {
 	p.StartWitness()
 	waitForProgress()
 	if len(test.powerLossNodes) == 0 {
+		// After a restart of the whole witness, the primary needs its peer to confirm the record.
+		p.waitForSync()
 		secondary.stop(test.signal)
 	}
 	p.AwaitDegraded(primary.id)
