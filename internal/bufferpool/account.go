@@ -14,7 +14,7 @@ const accountQuota = 2 << 20
 
 // A flush waits for every write before it. So a volume may have only minClaimLimit requests in flight
 // after a flush, and one more for each claimsPerIncrease that it then makes without another.
-var minClaimLimit, claimsPerIncrease = 32, 16
+const minClaimLimit, claimsPerIncrease = 32, 16
 
 // Claim is a request for one buffer.
 type Claim struct {

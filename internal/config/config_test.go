@@ -47,7 +47,7 @@ func TestLoadNodeReadsWindowsText(t *testing.T) {
 func TestLoadNodeNamesInvalidKey(t *testing.T) {
 	for _, line := range []string{
 		"peer_timeuot = '1s'", "peer_timeout = 500", "peer_timeout = '2s'", "io_hold_timeout = '1s'", "verify_period = '1 day'",
-		"degraded_writes = 'yes'", "buffer_pool_size = 'large'", "buffer_pool_size = 64", "on_promote = 'start vms'",
+		"degraded_writes = 'yes'", "polling = 'on'", "buffer_pool_size = 'large'", "buffer_pool_size = 64", "on_promote = 'start vms'",
 		"hook_retries = -1", "metrics_address = 'localhost'", "log_level = 'loud'", "plaintext = 'no'",
 		"run_directory = '/" + strings.Repeat("x", 100) + "'",
 	} {

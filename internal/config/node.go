@@ -26,6 +26,18 @@ const (
 	RefuseDegradedWrites DegradedWrites = "refuse"
 )
 
+// Polling trades a node's CPU time against its latency.
+type Polling string
+
+// The values of Polling. journal/flat-worker.md has their measurements.
+const (
+	BalancedPolling Polling = "balanced"
+	// LowestLatencyPolling shortens the p99 by a quarter to a half, for up to one more core on each node. It suits a host with cores to spare.
+	LowestLatencyPolling Polling = "lowest-latency"
+	// NoPolling saves up to half a core on each node, and about doubles the p99. It suits a host whose guests need every core.
+	NoPolling Polling = "off"
+)
+
 // The default directories of a node.
 const (
 	DefaultDataDirectory = "/var/lib/twindisk"
@@ -56,6 +68,7 @@ type Node struct {
 	IOHoldTimeout   time.Duration  `toml:"io_hold_timeout,omitzero"`
 	DiskTimeout     time.Duration  `toml:"disk_timeout,omitzero"`
 	DegradedWrites  DegradedWrites `toml:"degraded_writes,omitempty"`
+	Polling         Polling        `toml:"polling,omitempty"`
 
 	VerifyPeriod time.Duration `toml:"verify_period,omitzero"`
 	// VerifyRate is in bytes per second. With 0, verify is paced by VerifyPeriod;
@@ -92,6 +105,7 @@ func NewDefaultNode() *Node {
 		IOHoldTimeout:     15 * time.Second,
 		DiskTimeout:       5 * time.Second,
 		DegradedWrites:    AllowDegradedWrites,
+		Polling:           BalancedPolling,
 		VerifyPeriod:      24 * time.Hour,
 		BufferPoolSize:    64 * units.MiB,
 		ChecksumCacheSize: 128 * units.MiB,
@@ -160,6 +174,9 @@ func (n *Node) Validate() error {
 	}
 	if n.DegradedWrites != AllowDegradedWrites && n.DegradedWrites != RefuseDegradedWrites {
 		problems = append(problems, fmt.Errorf(`degraded_writes must be "allow" or "refuse", got %q`, n.DegradedWrites))
+	}
+	if n.Polling != BalancedPolling && n.Polling != LowestLatencyPolling && n.Polling != NoPolling {
+		problems = append(problems, fmt.Errorf(`polling must be "balanced", "lowest-latency" or "off", got %q`, n.Polling))
 	}
 	if n.VerifyRate != 0 {
 		problems = append(problems, checkSize("verify_rate", n.VerifyRate, units.MiB))

@@ -1,12 +1,15 @@
-// Package cpu keeps a spinning thread from sharing its CPU with another.
+// Package cpu keeps the threads that spin, or that sleep only briefly, on CPUs of their own.
 //
-// Linux often wakes a thread on its waker's CPU although others are idle, above all in
-// a virtual machine, where a halted CPU does not count as available. Two threads that
-// both spin then take turns of several milliseconds.
+// Linux wakes a thread on a CPU that it considers available. In a virtual machine that excludes every halted CPU, so
+// a thread often wakes beside its waker although most CPUs are idle. The two then take turns of several milliseconds.
 package cpu
 
 import (
+	"bytes"
+	"math/rand/v2"
+	"os"
 	"runtime"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -16,19 +19,27 @@ import (
 // displacedAfter is the absence from its CPU after which a spinning thread moves to another.
 const displacedAfter = 200 * time.Microsecond
 
-// rescheduleInterval and MaxKernelSleep together are shorter than the Go runtime's 10 ms time slice. A goroutine that
-// exceeds the slice loses its P in its next system call, after which the runtime's monitor
+// rescheduleInterval and MaxKernelSleep together are shorter than the Go runtime's 10 ms time slice. A goroutine
+// that exceeds the slice loses its P in its next system call, after which the runtime's monitor
 // thread wakes every 20 µs. Rescheduling also runs the timers and goroutines queued on that P.
 const rescheduleInterval, MaxKernelSleep = 2 * time.Millisecond, 7 * time.Millisecond
 
 var start = time.Now()
 
-// Spinner belongs to one goroutine that never blocks in the Go runtime. The zero value is ready.
+var isVirtualMachine = sync.OnceValue(func() bool {
+	description, _ := os.ReadFile("/proc/cpuinfo")
+	return bytes.Contains(description, []byte(" hypervisor"))
+})
+
+// Spinner belongs to one goroutine that rarely blocks in the Go runtime. The zero value is ready.
 type Spinner struct {
 	rescheduledAt time.Duration
 	// allowed is the affinity of the process's threads, if isAllowedKnown. It is read again after each rescheduling.
 	allowed        unix.CPUSet
 	isAllowedKnown bool
+	// home is the CPU on which the goroutine sleeps, if hasHome.
+	home    int
+	hasHome bool
 }
 
 // Relax belongs in the body of a spin loop. It lets a thread that waits for this CPU run. If that thread keeps it for
@@ -40,9 +51,15 @@ func (s *Spinner) Relax() (isDisplaced bool) {
 	isDisplaced = now-before > displacedAfter
 	if isDisplaced {
 		s.runWithAffinity(func(cpus unix.CPUSet) unix.CPUSet { cpus.Clear(GetIndex()); return cpus }, func() {})
+		s.home, s.hasHome = GetIndex(), true
 	}
 	s.rescheduleIfDue(now)
 	return isDisplaced
+}
+
+// IsRescheduleDue reports whether a goroutine that has no time to spin must call Relax. now is a result of ReadClock.
+func (s *Spinner) IsRescheduleDue(now time.Duration) bool {
+	return now-s.rescheduledAt > rescheduleInterval
 }
 
 func (s *Spinner) rescheduleIfDue(now time.Duration) {
@@ -52,9 +69,40 @@ func (s *Spinner) rescheduleIfDue(now time.Duration) {
 	}
 }
 
-// IsRescheduleDue reports whether a goroutine that has no time to spin must call Relax. now is a result of ReadClock.
-func (s *Spinner) IsRescheduleDue(now time.Duration) bool {
-	return now-s.rescheduledAt > rescheduleInterval
+// Sleep runs wait, which blocks the thread for at most MaxKernelSleep. In a virtual machine, the thread
+// wakes on a CPU of its own, which is chosen at random and is not in avoided. With a nil avoided, Linux chooses.
+func (s *Spinner) Sleep(avoided *unix.CPUSet, wait func()) {
+	s.rescheduleIfDue(ReadClock())
+	if avoided == nil || !isVirtualMachine() {
+		wait()
+		return
+	}
+	s.runWithAffinity(func(allowed unix.CPUSet) (cpus unix.CPUSet) {
+		if !s.hasHome || avoided.IsSet(s.home) || !allowed.IsSet(s.home) {
+			s.home, s.hasHome = chooseCPU(allowed, avoided)
+		}
+		if !s.hasHome {
+			return allowed
+		}
+		cpus.Set(s.home)
+		return cpus
+	}, wait)
+}
+
+// chooseCPU returns a random element of candidates that is not in avoided.
+func chooseCPU(candidates unix.CPUSet, avoided *unix.CPUSet) (index int, isFound bool) {
+	for word := range candidates {
+		candidates[word] &^= avoided[word]
+	}
+	if candidates.Count() == 0 {
+		return 0, false
+	}
+	for skipCount := rand.IntN(candidates.Count()); skipCount > 0 || !candidates.IsSet(index); index++ {
+		if candidates.IsSet(index) {
+			skipCount--
+		}
+	}
+	return index, true
 }
 
 // ReadClock returns the monotonic time since the start of the process.
@@ -74,29 +122,9 @@ func (s *Spinner) runWithAffinity(restrict func(unix.CPUSet) unix.CPUSet, body f
 	s.isAllowedKnown = s.isAllowedKnown || unix.SchedGetaffinity(0, &s.allowed) == nil
 	narrowed := restrict(s.allowed)
 	isNarrowed := s.isAllowedKnown && unix.SchedSetaffinity(0, &narrowed) == nil
-	if body(); isNarrowed {
+	body()
+	if isNarrowed {
 		_ = unix.SchedSetaffinity(0, &s.allowed)
 	}
 	runtime.UnlockOSThread()
-}
-
-// SleepOnOwnCPU runs wait, which blocks the thread for at most MaxKernelSleep. The thread wakes on its own CPU, and not on its waker's.
-func (s *Spinner) SleepOnOwnCPU(isPinned bool, wait func()) {
-	s.rescheduleIfDue(ReadClock())
-	if isPinned {
-		s.runWithAffinity(func(unix.CPUSet) (cpus unix.CPUSet) { cpus.Set(GetIndex()); return cpus }, wait)
-	} else {
-		wait()
-	}
-}
-
-// SleepAvoiding is SleepOnOwnCPU for a thread that may run on any CPU except for avoided, as long as one remains.
-func (s *Spinner) SleepAvoiding(avoided *unix.CPUSet, wait func()) {
-	s.rescheduleIfDue(ReadClock())
-	s.runWithAffinity(func(cpus unix.CPUSet) unix.CPUSet {
-		for index := range cpus {
-			cpus[index] &^= avoided[index]
-		}
-		return cpus
-	}, wait)
 }

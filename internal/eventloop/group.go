@@ -13,6 +13,9 @@ import (
 // in the kernel keeps its Go processor for some time, and the other goroutines must not wait for that.
 const SpareProcessorCount = maxWarmThreadCount + 2
 
+// A ready loop that has waited for maxQueueDelay shows that many loops have a burst at once.
+const maxQueueDelay = 2 * time.Millisecond
+
 // Group runs loops on one worker, so that their state stays in one CPU's cache. Further workers
 // are awake only while there are bulk turns, or while the first is saturated. All workers poll one epoll instance.
 //
@@ -30,8 +33,8 @@ type Group struct {
 	watchdog   *watchdog
 	policy     policy
 
-	// workerCount counts the workers that are awake. Of these, spinnerCount spin or are starting, and busyCount run a turn.
-	workerCount, spinnerCount, busyCount, heavyCount int
+	// workerCount counts the workers that are started. Of these, busyCount run a turn, and heavyCount that of a heavy loop.
+	workerCount, busyCount, heavyCount int
 	// backgroundTurnCount counts the background loops that threads are running.
 	backgroundTurnCount  int
 	workers, freeWorkers []*worker
@@ -58,6 +61,13 @@ func NewGroup() (*Group, error) {
 	go watchdog.run(g.replaceBlockedWorkers)
 	g.addWorker().deliver()
 	return g, nil
+}
+
+// SetPolling replaces BalancedPolling. Any goroutine may call it.
+func (g *Group) SetPolling(polling Polling) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.policy.Polling = polling
 }
 
 // Close waits for the callbacks already posted, but not for offloaded work, and
@@ -89,7 +99,7 @@ type wakeUp struct {
 
 func (w wakeUp) deliver() {
 	if w.worker != nil {
-		w.worker.group.threads.start(job{work: w.worker.runFn})
+		w.worker.group.threads.start(job{worker: w.worker})
 	} else if w.poller != nil {
 		w.poller.interrupt()
 	}
@@ -123,35 +133,52 @@ func (g *Group) planSpareWorker(now time.Duration) wakeUp {
 	return wakeUp{}
 }
 
-// planForQueue follows the start of a turn, and provides for the loops that are still waiting.
-func (g *Group) planForQueue(now time.Duration) wakeUp {
-	if g.ready.isEmpty() || now-g.ready.getOldestTime() < wakeDelay {
-		return wakeUp{}
+// recordTurnStart provides for the other loops while a worker runs a turn.
+func (g *Group) recordTurnStart(now time.Duration, isHeavy bool) wakeUp {
+	g.busyCount++
+	g.policy.recordTurnStart(now)
+	g.watchdog.postpone(now)
+	if g.threads.isIdle.Load() && !g.policy.isIdle(now) {
+		g.threads.isIdle.Store(false)
 	}
-	if now-g.ready.getOldestTime() > maxQueueDelay && g.busyCount == g.workerCount {
-		g.policy.requireForBurst(g.workerCount+1, now)
+	switch {
+	case isHeavy:
+		g.heavyCount++
+		g.policy.recordBurst(g.heavyCount+1, now)
+	case g.ready.isEmpty() || now-g.ready.getFirstReadyTime() < handOverDelay:
+		return wakeUp{}
+	case now-g.ready.getFirstReadyTime() > maxQueueDelay && g.busyCount == g.workerCount:
+		g.policy.recordBurst(g.workerCount+1, now)
 	}
 	return g.planSpareWorker(now)
 }
 
+// setAlarm ends the poller's sleep by deadline and by the earliest timer.
+func (g *Group) setAlarm(deadline, now time.Duration) {
+	g.timers.setAlarm(deadline, max(now, g.pollTime)) // Another worker may have consumed an alarm since now was read.
+}
+
 func (g *Group) addWorker() wakeUp {
 	g.workerCount++
-	g.spinnerCount++
 	if last := len(g.freeWorkers) - 1; last >= 0 {
 		w := g.freeWorkers[last]
 		g.freeWorkers = g.freeWorkers[:last]
 		return wakeUp{worker: w}
 	}
 	w := &worker{group: g}
-	w.runFn, g.workers = w.run, append(g.workers, w)
+	g.workers = append(g.workers, w)
 	w.cpuIndex.Store(-1)
 	return wakeUp{worker: w}
 }
 
 // listWorkerCPUs returns the CPUs that workers occupy.
-func (g *Group) listWorkerCPUs() (cpus unix.CPUSet) {
+func (g *Group) listWorkerCPUs() unix.CPUSet {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	return g.listWorkerCPUsLocked()
+}
+
+func (g *Group) listWorkerCPUsLocked() (cpus unix.CPUSet) {
 	for _, w := range g.workers {
 		if index := w.cpuIndex.Load(); index >= 0 {
 			cpus.Set(int(index))

@@ -10,8 +10,7 @@ import (
 // the ready watchers, the posted callbacks and then the deferred callbacks.
 // A callback that blocks delays its own loop, and others by at most stallTimeout.
 type Loop struct {
-	traceID int32
-	group   *Group
+	group *Group
 	// background is nil unless the loop is a result of NewBackgroundLoop.
 	background *backgroundState
 
@@ -27,11 +26,9 @@ type Loop struct {
 	firstCallbacks [4]func()
 
 	// Owned by the running turn.
-	current        *turnState
-	turnTime       time.Duration
-	announcedBytes int
-	// recentBytes is the announced work of the latest turns, less what heavyRate has drained since.
-	recentBytes int
+	current  *turnState
+	turnTime time.Duration
+	work     workMeter
 }
 
 type backgroundState struct {
@@ -55,13 +52,13 @@ type turnState struct {
 
 // NewLoop starts a loop.
 func (g *Group) NewLoop() *Loop {
-	l := &Loop{group: g, traceID: loopCount.Add(1)}
+	l := &Loop{group: g}
 	l.pending = turnInput{l.firstWatchers[:0], l.firstCallbacks[:0]}
 	return l
 }
 
-// NewBackgroundLoop starts a loop whose turns take no worker's time, unless the group is idle. Each
-// of its events costs a thread's wake-up.
+// NewBackgroundLoop starts a loop whose turns take no worker's time while the group is busy.
+// Each of its events then costs a thread's wake-up.
 func (g *Group) NewBackgroundLoop() *Loop {
 	l := g.NewLoop()
 	l.background = &backgroundState{runFn: l.runInBackground}
@@ -123,34 +120,18 @@ func (l *Loop) scheduleLocked(now time.Duration) bool {
 
 // AnnounceWork implements Executor.
 func (l *Loop) AnnounceWork(byteCount int) {
-	hasReached := func(threshold int) bool {
-		return l.announcedBytes < threshold && l.announcedBytes+byteCount >= threshold
-	}
-	isBulk, isTransfer := hasReached(bulkTurnBytes), hasReached(parallelBytes)
-	l.announcedBytes += byteCount
-	if !isBulk && !isTransfer {
+	wasBulk := l.work.turnBytes >= bulkTurnBytes
+	l.work.turnBytes += byteCount
+	if wasBulk || l.work.turnBytes < bulkTurnBytes || l.background != nil {
 		return
 	}
 	g := l.group
 	g.mutex.Lock()
-	if isTransfer {
-		g.policy.requireForTransfer(l.turnTime)
-	}
+	l.worker.isAvailable = false
 	spare := g.planSpareWorker(l.turnTime)
 	g.mutex.Unlock()
 	spare.deliver()
 }
-
-func (l *Loop) getRecentBytes(now time.Duration) int {
-	drainedBytes := int(min(max(now-l.turnTime, 0), time.Second)/time.Microsecond) * heavyRate
-	return min(max(l.recentBytes+l.announcedBytes-drainedBytes, 0), 4*heavyBytes)
-}
-
-// isHeavy describes a loop between its turns.
-func (l *Loop) isHeavy(now time.Duration) bool { return l.getRecentBytes(now) >= heavyBytes }
-
-// isBulk describes the current or latest turn.
-func (l *Loop) isBulk() bool { return l.announcedBytes >= bulkTurnBytes }
 
 // Call runs callback on the loop, which must be open, and waits for it. The
 // loop's own callbacks must not use it.
@@ -170,12 +151,14 @@ func (l *Loop) After(delay time.Duration, callback func()) {
 	defer g.mutex.Unlock()
 	heap.Push(&g.timers.pending, &timer{now + min(delay, never-now), l, callback})
 	if g.hasSleeper && !g.isClosed {
-		g.timers.setAlarm(never, now)
+		g.setAlarm(never, now)
 	}
 }
 
 // Offload implements Executor. Any goroutine may call it. Concurrency is not limited.
-func (l *Loop) Offload(work, done func()) { l.group.threads.start(job{l, work, done}) }
+func (l *Loop) Offload(work, done func()) {
+	l.group.threads.start(job{loop: l, work: work, done: done})
+}
 
 // Now implements Executor.
 func (l *Loop) Now() time.Duration { return systemClock.read() }
@@ -186,9 +169,8 @@ func (l *Loop) GetTurnTime() time.Duration { return l.turnTime }
 
 // beginTurnLocked takes the pending input. What arrives later waits for the next turn.
 func (l *Loop) beginTurnLocked(turn *turnState, now time.Duration) {
-	l.recentBytes = l.getRecentBytes(now)
-	l.turnTime, l.announcedBytes = max(l.turnTime, now), 0
-	l.current = turn
+	l.work = workMeter{earlierBytes: l.work.getLevel(now - l.turnTime)}
+	l.turnTime, l.current = max(l.turnTime, now), turn
 	turn.watchers, turn.callbacks = append(turn.watchers, l.pending.watchers...), append(turn.callbacks, l.pending.callbacks...)
 	l.pending = turnInput{clearSlice(l.pending.watchers), clearSlice(l.pending.callbacks)}
 	for _, watcher := range l.current.watchers {

@@ -5,50 +5,57 @@ import (
 	"time"
 )
 
-// journal/flat-worker.md has the measurements behind these values.
+// Polling trades CPU time against latency. journal/flat-worker.md has the measurements behind the values in this file.
+type Polling struct {
+	// While turns follow each other within DenseGap on average, a worker without work spins for up to SpinDuration.
+	DenseGap, SpinDuration time.Duration
+	// WorkerCapacity is the share of a core that small turns may take of one worker.
+	WorkerCapacity float64
+}
+
+// The presets of Polling.
 var (
-	// A turn that announces bulkTurnBytes of work is a bulk turn. From minBulkLoad cores of those, they get workers of their own.
-	bulkTurnBytes, minBulkLoad = 48 << 10, 10
-	// A turn that announces parallelBytes starts a transfer that two workers share, for transferDuration.
-	parallelBytes, transferDuration = 160 << 10, 300 * time.Microsecond
-	wakeDelay, spareSpin            = 10 * time.Microsecond, 1000 * time.Microsecond
-	heavyBytes, heavyRate           = 512 << 10, 300
-	// One worker serves up to workerCapacity cores of other turns.
-	workerCapacity = 90
-	shrinkMargin   = 115
-	// A ready loop that has waited for maxQueueDelay shows a burst, which adds a worker at once.
-	maxQueueDelay = 800 * time.Microsecond
-	// spareLifetime is how long a worker stays after the latest need for it.
-	spareLifetime = 10 * time.Millisecond
-	// While turns follow each other within denseGap on average, a worker without work spins for up to denseSpin.
-	denseGap, denseSpin = 35 * time.Microsecond, 500 * time.Microsecond
-	sparseSpin          = 0 * time.Microsecond
-	// From a mean gap of idleGap, sleeping threads park in the Go runtime.
-	idleGap = 2 * time.Millisecond
-	// contentionBackoff is how long no worker spins after one has lost its CPU on a crowded machine.
-	contentionBackoff = time.Second
+	BalancedPolling = Polling{DenseGap: 35 * time.Microsecond, SpinDuration: 500 * time.Microsecond, WorkerCapacity: 0.9}
+	// SecondaryPolling is BalancedPolling for a node that awaits no replies. Sleeping through its longest gaps delays few requests.
+	SecondaryPolling = Polling{DenseGap: 35 * time.Microsecond, SpinDuration: 90 * time.Microsecond, WorkerCapacity: 0.9}
+	// LowestLatencyPolling also spins under light load, and starts a second worker early.
+	LowestLatencyPolling = Polling{DenseGap: 500 * time.Microsecond, SpinDuration: 5 * time.Millisecond, WorkerCapacity: 0.4}
+	// NoPolling never spins.
+	NoPolling = Polling{DenseGap: 35 * time.Microsecond, WorkerCapacity: 0.9}
 )
 
 const (
+	// A turn that announces bulkTurnBytes is a bulk turn. From minBulkLoad cores of those, they get workers of their own.
+	bulkTurnBytes, minBulkLoad = 48 << 10, 0.1
 	// The load is measured in each loadPeriod. Loads and gaps are averaged over smoothingCount samples.
 	loadPeriod, smoothingCount = time.Millisecond, 64
+	// A worker leaves only if the others would suffice for shrinkMargin times the load.
+	shrinkMargin = 1.15
+	// burstDuration is how long the workers of a burst stay after the latest need for them.
+	burstDuration = 10 * time.Millisecond
+	// From a mean gap of idleGap, sleeping threads park in the Go runtime.
+	idleGap = 2 * time.Millisecond
+	// maxBackoff bounds the time for which no worker spins after one has lost its CPU on a crowded machine.
+	maxBackoff = time.Second
 )
 
 // policy decides how many workers are awake, and how long one without work spins. The group's mutex guards it.
 //
 // Waking a thread costs more than a small request, and in a virtual machine it can take the waker's CPU for
-// milliseconds. So workers follow the load over tens of milliseconds, and never a single request.
+// milliseconds. So workers follow the load over tens of milliseconds, and only a burst adds one at once.
 type policy struct {
+	Polling
 	cpuCount int
 
+	small, bulk loadMeter
+	periodStart time.Duration
 	// loadedCount is the number of workers that the load needs. A burst needs burstCount until burstEnd.
 	loadedCount, burstCount int
-	burstEnd, transferEnd   time.Duration
-	small, bulk             loadMeter
-	periodStart             time.Duration
+	burstEnd                time.Duration
 	// meanGap is the average time from activeAt, the latest start or end of a turn, to the start of the next.
 	meanGap, activeAt time.Duration
-	contendedUntil    time.Duration
+	// The latest backoff ends at contendedUntil.
+	backoff, contendedUntil time.Duration
 }
 
 // loadMeter measures one kind of turn.
@@ -65,7 +72,7 @@ func (m *loadMeter) endPeriod(elapsed time.Duration) {
 }
 
 func newPolicy(cpuCount int) policy {
-	return policy{cpuCount: cpuCount, loadedCount: 1, meanGap: idleGap}
+	return policy{Polling: BalancedPolling, cpuCount: cpuCount, loadedCount: 1, meanGap: idleGap}
 }
 
 func (p *policy) recordTurnStart(now time.Duration) {
@@ -76,15 +83,15 @@ func (p *policy) recordTurnStart(now time.Duration) {
 		p.small.endPeriod(elapsed)
 		p.bulk.endPeriod(elapsed)
 		p.periodStart = now
-		p.loadedCount = min(max(p.loadedCount, p.countWorkers(1)), p.countWorkers(float64(shrinkMargin)/100))
+		p.loadedCount = min(max(p.loadedCount, p.countWorkers(1)), p.countWorkers(shrinkMargin))
 	}
 }
 
 // recordTurnEnd limits duration, so that a preemption does not look like load.
-func (p *policy) recordTurnEnd(now, duration time.Duration, isBulk bool) {
+func (p *policy) recordTurnEnd(now, duration time.Duration, announcedBytes int) {
 	p.activeAt = max(p.activeAt, now)
 	meter := &p.small
-	if isBulk {
+	if announcedBytes >= bulkTurnBytes {
 		meter = &p.bulk
 	}
 	meter.periodTime += min(duration, loadPeriod/2)
@@ -92,44 +99,52 @@ func (p *policy) recordTurnEnd(now, duration time.Duration, isBulk bool) {
 
 // countWorkers returns the number of workers for factor times the load.
 func (p *policy) countWorkers(factor float64) int {
-	smallCount := max(1, math.Ceil(factor*p.small.cores/(float64(workerCapacity)/100)))
-	return int(smallCount + math.Ceil(factor*p.bulk.cores-float64(minBulkLoad)/100))
+	smallCount := max(1, math.Ceil(factor*p.small.cores/p.WorkerCapacity))
+	return int(smallCount + math.Ceil(factor*p.bulk.cores-minBulkLoad))
 }
 
-// requireForBurst records that workerCount workers are useful now.
-func (p *policy) requireForBurst(workerCount int, now time.Duration) {
+// recordBurst notes that workerCount workers are useful now.
+func (p *policy) recordBurst(workerCount int, now time.Duration) {
 	if workerCount >= p.burstCount || now >= p.burstEnd {
-		p.burstCount, p.burstEnd = workerCount, now+spareLifetime
+		p.burstCount, p.burstEnd = workerCount, now+burstDuration
 	}
 }
 
-func (p *policy) requireForTransfer(now time.Duration) { p.transferEnd = now + transferDuration }
+// recordContention stops the spinning for a time that doubles while the contention recurs.
+func (p *policy) recordContention(now time.Duration) {
+	if now < p.contendedUntil {
+		return
+	}
+	if now > p.contendedUntil+maxBackoff {
+		p.backoff = 0
+	}
+	p.backoff = min(max(2*p.backoff, idleGap), maxBackoff)
+	p.contendedUntil = now + p.backoff
+}
 
 func (p *policy) getWorkerLimit(now time.Duration) int {
-	limit := p.loadedCount
 	if now < p.burstEnd {
-		limit = max(limit, p.burstCount)
+		return min(max(p.loadedCount, p.burstCount), p.cpuCount)
 	}
-	if now < p.transferEnd {
-		limit = max(limit, 2)
-	}
-	return min(limit, p.cpuCount, tuneMaxWorkers)
+	return min(p.loadedCount, p.cpuCount)
 }
 
-func (p *policy) isDense() bool { return p.meanGap < denseGap }
+func (p *policy) isDense() bool { return p.meanGap < p.DenseGap }
 
 // isIdle reports that events are too rare for their latency to be worth any CPU time.
 func (p *policy) isIdle(now time.Duration) bool {
 	return p.meanGap >= idleGap || now-p.activeAt > 8*idleGap
 }
 
+// isContended reports that a worker that keeps to one CPU would take it from a thread that has work.
+func (p *policy) isContended(now time.Duration) bool {
+	return p.cpuCount <= 2 || now < p.contendedUntil
+}
+
 // getSpinDeadline returns the time until which a worker without work spins.
 func (p *policy) getSpinDeadline(now time.Duration) time.Duration {
-	switch {
-	case p.cpuCount <= 2 || now < p.contendedUntil || p.isIdle(now):
+	if p.isContended(now) || !p.isDense() {
 		return 0
-	case p.isDense():
-		return max(p.activeAt+denseSpin, p.transferEnd)
 	}
-	return max(p.activeAt+sparseSpin, p.transferEnd)
+	return p.activeAt + p.SpinDuration
 }

@@ -12,13 +12,14 @@ import (
 
 const (
 	// Up to maxWarmThreadCount threads without a job sleep in the kernel, for up to warmDuration each.
-	maxWarmThreadCount, warmDuration = 6, 100 * time.Millisecond
+	maxWarmThreadCount, warmDuration = 6, 50 * time.Millisecond
 	// maxParkedThreadCount bounds the goroutines that are kept after a burst of jobs.
 	maxParkedThreadCount = 64
 )
 
-// job is work for a thread. Unless loop is nil, done follows on it.
+// job is a worker to run, or else work. Unless loop is nil, done follows on it.
 type job struct {
+	worker     *worker
 	loop       *Loop
 	work, done func()
 }
@@ -72,10 +73,10 @@ func (p *threadPool) runJobs(t *thread) {
 	for hasJob := true; hasJob; {
 		current := t.next
 		t.next = job{}
-		start := readMonotonic()
-		current.work()
-		if readMonotonic()-start < 2*time.Millisecond {
-			trace('J', start, 0, 0)
+		if current.worker != nil {
+			current.worker.run(&t.spinner)
+		} else {
+			current.work()
 		}
 		// The thread is available before done runs, which often offloads the next step.
 		isWarm := p.addWarm(t)
@@ -89,7 +90,7 @@ func (p *threadPool) runJobs(t *thread) {
 func (p *threadPool) addWarm(t *thread) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isClosed || p.isIdle.Load() || len(p.warm) == maxWarmThreadCount || tuneWarm == 0 {
+	if p.isClosed || p.isIdle.Load() || len(p.warm) == maxWarmThreadCount {
 		return false
 	}
 	p.warm = append(p.warm, t)
@@ -100,7 +101,7 @@ func (p *threadPool) addWarm(t *thread) bool {
 func (p *threadPool) sleepWarm(t *thread) (hasJob bool) {
 	for deadline := readMonotonic() + warmDuration; !hasJob; {
 		avoided := p.listWorkerCPUs()
-		t.spinner.SleepAvoiding(&avoided, func() { hasJob = t.signal.Wait(cpu.MaxKernelSleep) })
+		t.spinner.Sleep(&avoided, func() { hasJob = t.signal.Wait(cpu.MaxKernelSleep) })
 		if !hasJob && readMonotonic() > deadline && p.removeWarm(t) {
 			return false
 		}

@@ -9,42 +9,36 @@ import (
 	"twindisk/internal/cpu"
 )
 
-var (
-	// pollInterval bounds how long ready loops postpone polling.
-	pollInterval = 10 * time.Microsecond
-	// yieldInterval is how often a spinning worker offers its CPU to other threads.
-	yieldInterval = 10 * time.Microsecond
-)
+// yieldInterval is how often a spinning worker offers its CPU to other threads.
+const yieldInterval = 10 * time.Microsecond
 
-// worker polls and runs turns. It is not locked to a thread, because callbacks
-// resume coroutines. Its methods hold the group's mutex on entry and exit.
+// worker polls and runs turns. It is not locked to a thread, because callbacks resume coroutines.
+// Except for run and relax, its methods hold the group's mutex on entry and exit.
 type worker struct {
 	group *Group
-	runFn func()
-	// isAvailable means that the worker is awake.
+	// isAvailable means that the worker is awake, and is not in a bulk turn.
 	isAvailable bool
 	// cpuIndex is the CPU on which the worker has run recently, or -1.
 	cpuIndex atomic.Int32
-	spinner  cpu.Spinner
+	spinner  *cpu.Spinner
 	// now is the latest reading of the monotonic clock.
-	now     time.Duration
-	turnEnd time.Duration
-	turn    turnState
-	events  eventBuffer
+	now    time.Duration
+	turn   turnState
+	events eventBuffer
 }
 
-func (w *worker) run() {
+// run returns once the worker is no longer needed. spinner is that of its thread.
+func (w *worker) run(spinner *cpu.Spinner) {
 	g := w.group
-	if used := g.listWorkerCPUs(); used.IsSet(cpu.GetIndex()) {
-		w.spinner.SleepAvoiding(&used, func() {})
+	w.spinner = spinner
+	if occupied := g.listWorkerCPUs(); occupied.IsSet(cpu.GetIndex()) {
+		spinner.Sleep(&occupied, func() {}) // This moves the thread.
 	}
 	w.cpuIndex.Store(int32(cpu.GetIndex()))
 	w.now = readMonotonic()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.spinnerCount--
-	w.isAvailable, w.turnEnd = true, w.now
-	trace('W', w.now, 0, g.workerCount)
+	w.isAvailable = true
 	for w.runStep() {
 	}
 	w.cpuIndex.Store(-1)
@@ -57,7 +51,7 @@ func (w *worker) run() {
 func (w *worker) runStep() bool {
 	g := w.group
 	g.timers.postExpired(w.now)
-	if !g.ready.isEmpty() && w.now-g.pollTime > pollInterval && !g.hasSleeper {
+	if !g.ready.isEmpty() && w.now-g.pollTime > handOverDelay && !g.hasSleeper {
 		w.spinUntil(0)
 	}
 	if loop := g.ready.take(w, w.now); loop != nil {
@@ -65,18 +59,15 @@ func (w *worker) runStep() bool {
 		return true
 	}
 	hasOtherPoller, spinDeadline := g.workerCount > g.busyCount+1, g.policy.getSpinDeadline(w.now)
-	if hasOtherPoller {
-		spinDeadline = min(spinDeadline, max(w.turnEnd+spareSpin, g.policy.transferEnd))
-	}
 	switch {
 	case !g.ready.isEmpty():
-		w.spinUntil(g.ready.getOldestTime() + stealDelay)
+		w.spinUntil(g.ready.getFirstReadyTime() + handOverDelay)
 	case g.isClosed, g.hasSleeper:
 		return false
 	case hasOtherPoller && (g.workerCount > g.policy.getWorkerLimit(w.now) || w.now >= spinDeadline):
 		return false
 	case w.now < spinDeadline:
-		w.spinUntil(min(spinDeadline, w.now+spareSpin))
+		w.spinUntil(spinDeadline)
 	default:
 		w.sleepUntilEvent()
 	}
@@ -85,43 +76,28 @@ func (w *worker) runStep() bool {
 
 func (w *worker) runTurn(loop *Loop) {
 	g := w.group
-	if loop.background != nil && !loop.background.isUrgent && tuneBackground == 1 && g.policy.isDense() {
+	if loop.background != nil && g.policy.isDense() {
 		w.offloadTurn(loop)
 		return
 	}
-	isHeavy := loop.isHeavy(w.now)
-	loop.beginTurnLocked(&w.turn, w.now)
-	g.busyCount++
-	g.policy.recordTurnStart(w.now)
-	g.watchdog.postpone(w.now)
-	if g.threads.isIdle.Load() && !g.policy.isIdle(w.now) {
-		g.threads.isIdle.Store(false)
-	}
-	spare, start := wakeUp{}, w.now
-	if isHeavy {
-		g.heavyCount++
-		g.policy.requireForBurst(g.heavyCount+1, w.now)
-		spare = g.planSpareWorker(w.now)
-	} else {
-		spare = g.planForQueue(w.now)
-	}
+	start, isHeavy := w.now, loop.isHeavy(w.now)
+	loop.beginTurnLocked(&w.turn, start)
+	spare := g.recordTurnStart(start, isHeavy)
 	g.mutex.Unlock()
 	spare.deliver()
 
 	loop.runTurn()
-	trace('T', start, loop.traceID, loop.announcedBytes>>10)
 
 	w.now = readMonotonic()
 	g.mutex.Lock()
-	g.policy.recordTurnEnd(w.now, w.now-start, loop.isBulk())
+	g.policy.recordTurnEnd(w.now, w.now-start, loop.work.turnBytes)
 	loop.endTurnLocked(w.now)
 	g.busyCount--
 	if isHeavy {
 		g.heavyCount--
 	}
-	w.turnEnd = w.now
-	// A saturated worker never spins, but may share its CPU with a thread that it has woken.
-	if w.spinner.IsRescheduleDue(w.now) || w.now-start > 100*time.Microsecond && tuneRelax == 1 {
+	w.isAvailable = true
+	if w.spinner.IsRescheduleDue(w.now) { // A saturated worker never spins.
 		g.mutex.Unlock()
 		w.relax()
 		g.mutex.Lock()
@@ -140,22 +116,15 @@ func (w *worker) offloadTurn(loop *Loop) {
 	g.mutex.Lock()
 }
 
-// relax lets other threads and goroutines run. The caller does not hold the mutex.
+// relax lets other threads and goroutines run.
 func (w *worker) relax() {
-	isDue := w.spinner.IsRescheduleDue(w.now)
-	isDisplaced := w.spinner.Relax()
-	if isDue || isDisplaced {
-		w.cpuIndex.Store(int32(cpu.GetIndex()))
-	}
-	isContended := isDisplaced && contentionBackoff > 0 && isMachineCrowded()
-	if readMonotonic()-w.now > 30*time.Microsecond {
-		trace('Y', w.now, 0, 0)
-	}
+	isContended := w.spinner.Relax() && isMachineCrowded()
+	w.cpuIndex.Store(int32(cpu.GetIndex()))
 	w.now = readMonotonic()
 	if isContended {
 		w.group.mutex.Lock()
 		defer w.group.mutex.Unlock()
-		w.group.policy.contendedUntil = w.now + contentionBackoff
+		w.group.policy.recordContention(w.now)
 	}
 }
 
@@ -165,15 +134,11 @@ func (w *worker) spinUntil(deadline time.Duration) {
 	g := w.group
 	deadline = min(deadline, g.timers.getEarliest())
 	pushCount, canPoll := g.ready.pushCount.Load(), !g.hasSleeper
-	g.spinnerCount++
 	g.mutex.Unlock()
 	var events []unix.EpollEvent
 	for yieldTime := w.now + yieldInterval/4; ; {
 		if canPoll {
 			events = g.poller.poll(&w.events)
-		}
-		if traceEvents != nil && readMonotonic()-w.now > 50*time.Microsecond {
-			trace('P', w.now, 0, 0)
 		}
 		w.now = readMonotonic()
 		if len(events) > 0 || g.ready.pushCount.Load() != pushCount || w.now >= deadline {
@@ -185,31 +150,39 @@ func (w *worker) spinUntil(deadline time.Duration) {
 		}
 	}
 	g.mutex.Lock()
-	g.spinnerCount--
 	g.dispatchLocked(events, w.now)
 }
 
 // sleepUntilEvent makes the worker the only one that polls, so that no other takes the event that must wake it.
+// Under load it sleeps in the kernel, which wakes it fastest. An idle worker parks, so that the Go runtime sleeps too.
 func (w *worker) sleepUntilEvent() {
 	g := w.group
-	isIdle, canPin := g.policy.isIdle(w.now), w.now >= g.policy.contendedUntil && tunePin == 1
+	isIdle, deadline := g.policy.isIdle(w.now), w.now+cpu.MaxKernelSleep
 	if isIdle {
+		deadline = never
 		g.threads.isIdle.Store(true)
-		g.watchdog.disarm()
-		g.timers.setAlarm(never, w.now)
-	} else {
-		g.timers.setAlarm(w.now+cpu.MaxKernelSleep, w.now)
 	}
+	if isIdle && g.busyCount == 0 {
+		g.watchdog.disarm()
+	}
+	var avoided *unix.CPUSet
+	if !g.policy.isContended(w.now) {
+		w.cpuIndex.Store(-1)
+		occupied := g.listWorkerCPUsLocked()
+		avoided = &occupied
+	}
+	g.setAlarm(deadline, w.now)
 	g.hasSleeper, g.isInterrupted, w.isAvailable = true, false, false
 	g.mutex.Unlock()
 	var events []unix.EpollEvent
 	if isIdle {
 		events = g.poller.park(&w.events)
 	} else {
-		w.spinner.SleepOnOwnCPU(canPin, func() { events = g.poller.wait(&w.events) })
+		w.spinner.Sleep(avoided, func() {
+			w.cpuIndex.Store(int32(cpu.GetIndex()))
+			events = g.poller.wait(&w.events)
+		})
 	}
-	w.cpuIndex.Store(int32(cpu.GetIndex()))
-	trace('S', w.now, 0, 0)
 	w.now = readMonotonic()
 	g.mutex.Lock()
 	g.hasSleeper, w.isAvailable = false, true

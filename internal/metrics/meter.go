@@ -12,7 +12,7 @@ import (
 // Meter is a block.Device that counts the requests to one volume. Its counters belong to the volume's
 // loop, and its times are those at which the loop's turns start, so a request needs no atomic operation and no clock.
 type Meter struct {
-	device     *throttle.Device `prefetch:"follow"`
+	device     *throttle.Device
 	loop       *eventloop.Loop
 	statistics admin.VolumeStatistics
 }

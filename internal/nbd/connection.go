@@ -8,7 +8,6 @@ import (
 	"twindisk/internal/eventloop"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/socket"
-	"twindisk/internal/workingset"
 )
 
 const (
@@ -37,10 +36,10 @@ const (
 type connection struct {
 	session
 	loop    *eventloop.Loop
-	device  block.Device `prefetch:"follow"`
-	socket  *socket.Conn `prefetch:"follow"`
+	device  block.Device
+	socket  *socket.Conn
 	fd      int
-	account *account `prefetch:"follow"`
+	account *account
 	// isSuspended belongs to the Server.
 	isSuspended *atomic.Bool
 	share
@@ -81,8 +80,6 @@ type connection struct {
 	hasDetached bool
 	err         error
 	finished    chan struct{}
-
-	workingSet workingset.Set `prefetch:"skip"`
 }
 
 func newConnection(session session, account *account, isSuspended *atomic.Bool) *connection {
@@ -108,7 +105,6 @@ func (c *connection) start(fd int) {
 }
 
 func (c *connection) handleSocketEvent() {
-	c.workingSet.Prefetch(c)
 	if c.countHeldBytes() < c.chargedBytes { // The client has received output.
 		c.stallTickCount = 0
 	}

@@ -28,6 +28,7 @@ const detachGrace = 500 * time.Millisecond
 
 // frontend serves the volumes to guests, and tells the hooks about changes of role.
 type frontend struct {
+	loops    *eventloop.Group
 	config   *config.Node
 	logger   *slog.Logger
 	volatile store.VolatileStore
@@ -56,6 +57,7 @@ func openFrontend(settings *config.Node, volatile store.VolatileStore, logger *s
 // ApplyExports implements export.Frontend.
 func (f *frontend) ApplyExports(set export.Set) {
 	previous, obsolete := f.replaceExports(set)
+	f.loops.SetPolling(selectPolling(f.config.Polling, set.IsSecondary))
 	if set.IsSecondary && !previous.IsSecondary {
 		f.logger.Info("this node is the secondary")
 		f.hooks.NotifyDemoted(set.Term)

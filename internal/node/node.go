@@ -49,6 +49,7 @@ var errStartAbandoned = errors.New("the node was stopped during its start")
 
 // node holds what Run has opened.
 type node struct {
+	loops    *eventloop.Group
 	config   *config.Node
 	logger   *slog.Logger
 	frontend *frontend
@@ -210,13 +211,13 @@ func (n *node) openStorage() (options pair.Options, err error) {
 	if err = options.CreatePools(int64(settings.BufferPoolSize)); err != nil {
 		return options, err
 	}
-	loops, err := eventloop.NewGroup()
-	if err != nil {
+	if n.loops, err = eventloop.NewGroup(); err != nil {
 		return options, err
 	}
+	n.loops.SetPolling(selectPolling(settings.Polling, false))
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + eventloop.SpareProcessorCount)
-	options.Executor, options.GroupLogLoop = loops.NewBackgroundLoop(), loops.NewBackgroundLoop()
-	options.NewExecutor = func() eventloop.Executor { return loops.NewLoop() }
+	options.Executor, options.GroupLogLoop = n.loops.NewBackgroundLoop(), n.loops.NewBackgroundLoop()
+	options.NewExecutor = func() eventloop.Executor { return n.loops.NewLoop() }
 	disk, err := store.NewDisk()
 	if err != nil {
 		return options, err
@@ -244,6 +245,7 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 	if n.frontend, err = openFrontend(settings, options.Volatile, n.logger); err != nil {
 		return options, err
 	}
+	n.frontend.loops = n.loops
 	n.closers = append(n.closers, n.witness.Close, n.frontend.close)
 	options.Witness, options.Frontend = n.witness, n.frontend
 	return options, nil

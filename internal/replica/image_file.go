@@ -8,8 +8,8 @@ import (
 
 // imageFile is the image as the guests have written it: its reads see the payloads that it may lack.
 type imageFile struct {
-	store.File `prefetch:"follow"`
-	replica    *Replica
+	store.File
+	replica *Replica
 }
 
 func (f *imageFile) Submit(op *store.Op) {

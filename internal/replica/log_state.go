@@ -37,7 +37,7 @@ type progress struct {
 // that replays its log both build it with apply, so a restart finds the same state.
 type logState struct {
 	progress
-	table *checksum.Table `prefetch:"follow"`
+	table *checksum.Table
 	// bounds covers every block that the volume has had.
 	bounds   rangeset.Range
 	sets     blockset.Tracker

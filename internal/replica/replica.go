@@ -107,7 +107,7 @@ type Replica struct {
 	image                imageFile
 	tableFiles, logFiles [2]store.File
 	tail                 []byte
-	log                  *writelog.Log `prefetch:"follow"`
+	log                  *writelog.Log
 	state                logState
 	// reachOffset follows the last entry that a flush must make durable in both files of the log.
 	reachOffset writelog.Offset

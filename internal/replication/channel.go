@@ -6,7 +6,6 @@ import (
 	"twindisk/internal/checksum"
 	"twindisk/internal/cpu"
 	"twindisk/internal/wire"
-	"twindisk/internal/workingset"
 )
 
 // channel is one volume's part of a Link. Only the volume's executor may use it, except through a delivery.
@@ -14,7 +13,7 @@ import (
 // Frames cross between the executors in batches, because each crossing takes a lock, often from another CPU's cache.
 type channel struct {
 	link   *Link
-	volume *Volume `prefetch:"follow"`
+	volume *Volume
 	// outbox holds the frames of the current turn. While it has some, onTurnEnd is deferred.
 	outbox             []outgoingFrame
 	onTurnEnd, onFlush func()
@@ -23,8 +22,6 @@ type channel struct {
 	mutex        cpu.SpinMutex
 	inbox, spare []event
 	onDeliver    func()
-
-	workingSet workingset.Set `prefetch:"skip"`
 }
 
 // outgoingFrame borrows its sums and its payload.
@@ -120,9 +117,6 @@ func (c *channel) handleInbox() {
 	events := c.inbox
 	c.inbox = c.spare[:0]
 	c.mutex.Unlock()
-	if events[0].frame != nil && !events[0].isPayloadEnd {
-		c.workingSet.Prefetch(c) // Other events follow a recent turn of the volume.
-	}
 	for index := range events {
 		c.handleEvent(&events[index])
 	}

@@ -16,10 +16,8 @@ import (
 // LaneCount is the number of a link's lanes, and so of the cores that can encrypt large payloads at once.
 const LaneCount = 8
 
-var (
-	// A payload follows its header only if it is smaller than minLanePayload, and if less than maxInlineBacklog waits to be sent.
-	minLanePayload, maxInlineBacklog = 32 << 10, 64 << 10
-)
+// A payload follows its header only if it is smaller than minLanePayload, and if less than maxInlineBacklog waits to be sent.
+const minLanePayload, maxInlineBacklog = 64 << 10, 64 << 10
 
 var errWrongDirection = errors.New("the primary has received a request, or the secondary a reply")
 

@@ -16,7 +16,7 @@ var errLinkLost = fmt.Errorf("%w any more", ErrNoLink)
 
 // deepQueueLength is the number of a volume's requests in flight from which its small payloads take the lanes too.
 // They then delay no other volume's, and other cores encrypt them.
-var deepQueueLength = 8
+const deepQueueLength = 8
 
 // peerCall is a request that awaits the secondary's replies.
 type peerCall struct {

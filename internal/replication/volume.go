@@ -95,8 +95,8 @@ type Policy struct {
 // Volume is one volume on one node, in either role. Except where a comment says
 // otherwise, only its scheduler's executor may use it.
 type Volume struct {
-	*task.Scheduler `prefetch:"follow"`
-	Replica         *replica.Replica `prefetch:"follow"`
+	*task.Scheduler
+	Replica *replica.Replica
 	// PeerStall measures the requests that wait for the peer.
 	PeerStall store.StallMeter
 
@@ -107,16 +107,16 @@ type Volume struct {
 	guestSize atomic.Int64
 	policy    Policy
 	// readAccount equals account unless the node has a ReadPool.
-	account, readAccount *bufferpool.Account `prefetch:"follow"`
+	account, readAccount *bufferpool.Account
 
 	guestQueues
 	lostWrites
 	primary primary
 
 	// While there is a link, either caller or secondary is set.
-	link      *channel   `prefetch:"follow"`
-	caller    *caller    `prefetch:"follow"`
-	secondary *secondary `prefetch:"follow"`
+	link      *channel
+	caller    *caller
+	secondary *secondary
 	linkCount uint64
 
 	// unsynced holds the blocks that the primary has yet to compare with the peer's, given evidence. On a node

@@ -21,7 +21,7 @@ import (
 
 // Device is a volume that can have snapshots. Every change of the volume must pass through it.
 type Device struct {
-	volume   block.Device `prefetch:"follow"`
+	volume   block.Device
 	executor eventloop.Executor
 	// gate is nil unless a snapshot exists, or its requests are not yet finished.
 	gate *gate

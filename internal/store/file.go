@@ -28,8 +28,8 @@ var kindNames = [...]string{"read", "write", "sync", "discard", "write zeros to"
 // Only the executor uses its mutable state.
 type file struct {
 	path       string
-	descriptor *descriptor `prefetch:"follow"`
-	queue      *aioQueue   `prefetch:"follow"` // Nil if the file does not use AIO.
+	descriptor *descriptor
+	queue      *aioQueue // Nil if the file does not use AIO.
 	executor   eventloop.Executor
 
 	share aioShare
@@ -37,7 +37,7 @@ type file struct {
 	waiting       requestList
 	blockingCount int
 
-	syncer         *syncer `prefetch:"follow"`
+	syncer         *syncer
 	isWriteThrough bool
 }
 

@@ -29,7 +29,7 @@ type Clock interface {
 
 // Device is a block.Device with admin.Limits. Only the volume's event loop may use it.
 type Device struct {
-	backend block.Device `prefetch:"follow"`
+	backend block.Device
 	// limiter is nil without limits.
 	limiter *limiter
 	clock   Clock

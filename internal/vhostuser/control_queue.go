@@ -96,7 +96,7 @@ func (c *connection) setVringKick(m *message) error {
 	return c.callOnQueue(index, func(q *queue) (err error) {
 		q.closeKickWatcher()
 		fd, q.kickFD = q.kickFD, fd
-		if q.kickWatcher, err = q.device.loop.Watch(q.kickFD, q.handleKick); err != nil {
+		if q.kickWatcher, err = q.device.loop.Watch(q.kickFD, q.processCallback); err != nil {
 			return err
 		}
 		if q.ring != nil {

@@ -32,8 +32,8 @@ const (
 type device struct {
 	server   *Server
 	loop     *eventloop.Loop
-	backend  block.Device `prefetch:"follow"`
-	signaler *signaler    `prefetch:"follow"`
+	backend  block.Device
+	signaler *signaler
 	// disconnect ends the connection for the given cause, without blocking.
 	disconnect func(cause error)
 

@@ -7,17 +7,16 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/vhostuser/virtqueue"
-	"twindisk/internal/workingset"
 )
 
 // queue moves the requests of one virtqueue to the block device, in ring order,
 // and their results back. It belongs to the loop.
 type queue struct {
-	device *device `prefetch:"follow"`
+	device *device
 	index  int
 	config virtqueue.Config
 
-	ring        *virtqueue.Queue `prefetch:"follow"` // Nil while the queue is stopped.
+	ring        *virtqueue.Queue // Nil while the queue is stopped.
 	isMapped    bool             // The ring lies in the current guest memory.
 	isEnabled   bool
 	isStopping  bool
@@ -32,7 +31,6 @@ type queue struct {
 	hasCompletions bool
 
 	processCallback func()
-	workingSet      workingset.Set `prefetch:"skip"`
 }
 
 func newQueue(d *device, index int) *queue {
@@ -89,13 +87,8 @@ func (q *queue) canFetch() bool {
 	return q.isEnabled && !q.isStopping && !q.device.isPaused && !q.device.lacksDirtyLog && !q.device.server.isSuspended.Load()
 }
 
-// handleKick never reads the eventfd, whose watcher is edge-triggered.
-func (q *queue) handleKick() {
-	q.workingSet.Prefetch(q)
-	q.process()
-}
-
-// process submits requests until the ring is empty or a limit is reached.
+// process submits requests until the ring is empty or a limit is reached. It also
+// handles kicks: their watcher is edge-triggered, so the eventfd is never read.
 func (q *queue) process() {
 	d := q.device
 	if !q.isMapped || d.isAborted {

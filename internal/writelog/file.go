@@ -28,8 +28,8 @@ type logFile struct {
 
 	openPage page
 	// writes has one operation on each side of the ring's end, and one for the open page.
-	writes       [3]store.Op `prefetch:"skip"`
-	sync         store.Op    `prefetch:"skip"`
+	writes       [3]store.Op
+	sync         store.Op
 	pendingCount int
 	err          error
 }

@@ -82,8 +82,8 @@ type Log struct {
 	current   page
 	openCount int64
 	groupID   int64
-	files     [2]*logFile  `prefetch:"follow"`
-	member    *groupMember `prefetch:"follow"`
+	files     [2]*logFile
+	member    *groupMember
 	// reservedCount counts the Write entries whose Done or Failed has yet to follow.
 	reservedCount int64
 	hasOverflowed bool
