@@ -209,7 +209,7 @@ func (p *Pair) awaitStored(t *task.Task) error {
 	p.step()
 	// A write in progress may replace the stored state even if that equals the current one.
 	t.WaitUntil(&p.changed, func() bool {
-		return p.storeErr != nil || p.isClosed || (!p.isStoring || faultpoint.IsActive("await-stored-ignores-write")) && p.isSuperblockCurrent()
+		return p.storeErr != nil || p.isClosed || !p.isStoring && p.isSuperblockCurrent()
 	})
 	if p.isClosed {
 		return errNotServing
@@ -304,6 +304,6 @@ func (p *Pair) Stop(t *task.Task) error {
 	p.releaseLease(t)
 	p.reporter.AwaitStored(t)
 	p.isClosed = true
-	t.WaitUntil(&p.changed, func() bool { return !p.isStoring || faultpoint.IsActive("close-superblock-during-write") })
+	t.WaitUntil(&p.changed, func() bool { return !p.isStoring })
 	return errors.Join(err, p.closeGroupLog(t), t.Offload(p.superblockStore.Close))
 }

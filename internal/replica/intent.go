@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"twindisk/internal/block"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/metadata"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/writelog"
@@ -68,22 +67,17 @@ type intentMarker struct {
 	missSpan int64
 }
 
-// getIntentRedundancy includes the mirror, since the loss of the first file must leave a region unresolved.
-func getIntentRedundancy() writelog.Redundancy {
-	if faultpoint.IsActive("intent-without-mirror") {
-		return writelog.FirstFile
-	}
-	return writelog.BothFiles
-}
+// intentRedundancy includes the mirror, since the loss of the first file must leave a region unresolved.
+const intentRedundancy = writelog.BothFiles
 
 // markIntent returns the log offset that must be committed before a write to blocks starts.
 func (r *Replica) markIntent(blocks rangeset.Range) writelog.Offset {
 	m := &r.marker
 	m.touched.add(blocks)
-	if m.pendingOffset != 0 && r.log.IsCommitted(m.pendingOffset, getIntentRedundancy()) {
+	if m.pendingOffset != 0 && r.log.IsCommitted(m.pendingOffset, intentRedundancy) {
 		m.pending, m.pendingOffset = regions{}, 0
 	}
-	if !r.state.intent.covers(blocks) && !faultpoint.IsActive("no-intent-mark") {
+	if !r.state.intent.covers(blocks) {
 		span := m.chooseSpan(blocks, r.Now())
 		for region := span.First / RegionBlocks; region*RegionBlocks < span.End(); region++ {
 			if !r.state.intent.has(region) {

@@ -5,7 +5,6 @@ import (
 
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/recovery"
 	"twindisk/internal/writelog"
 )
@@ -70,9 +69,7 @@ func (s *logState) handleReboot() {
 	s.retainUnsynced(func(*record) {})
 	s.retainInFlight(recovery.Uncertain)
 	for run := range s.intent.listRanges(s.bounds) {
-		if !faultpoint.IsActive("no-unresolved-regions") {
-			s.sets.Add(blockset.Unresolved, run)
-		}
+		s.sets.Add(blockset.Unresolved, run)
 	}
 	s.HasLostWrites, s.intent = s.HasLostWrites || s.IsConnected, regions{}
 	s.HasLostRecords = s.HasLostRecords || s.HasLostWrites

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"twindisk/internal/blockset"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
 	"twindisk/internal/task"
@@ -32,7 +31,7 @@ func (r *Replica) requireSpareRoom(t *task.Task) error {
 // appendDurably adds entry after the completed writes are synced, and commits it.
 func (r *Replica) appendDurably(t *task.Task, entry writelog.Entry) error {
 	err := r.requireSpareRoom(t)
-	if err == nil && !faultpoint.IsActive("change-connection-before-sync") {
+	if err == nil {
 		err = await(t, r.SyncImage)
 	}
 	if err != nil {
@@ -53,7 +52,7 @@ func (r *Replica) BeginMerge(t *task.Task) (Summary, error) {
 
 // JoinPeer follows BeginMerge. It draws the conclusions from the peer's summary, and continues at eraStart.
 func (r *Replica) JoinPeer(t *task.Task, peer Summary, eraStart writelog.Position) error {
-	if r.state.Position < peer.Checkpoint && !faultpoint.IsActive("ignore-peer-log-checkpoint") {
+	if r.state.Position < peer.Checkpoint {
 		r.markOutdated()
 	}
 	if err := r.joinMarkedRegions(t, &peer); err != nil {
@@ -70,7 +69,7 @@ func (r *Replica) joinMarkedRegions(t *task.Task, peer *Summary) error {
 		return nil
 	}
 	peerBlocks, blockCount := peer.Marked.Clone(), r.CollectMarked().Count()
-	if !peer.HasLostRecords && peer.Position >= r.state.Checkpoint || faultpoint.IsActive("trust-incomplete-peer-log") {
+	if !peer.HasLostRecords && peer.Position >= r.state.Checkpoint {
 		peerBlocks.AddSet(&peer.Differences)
 		r.state.sets.Retain(blockset.Unresolved, peerBlocks)
 	} else if r.state.HasLostRecords {

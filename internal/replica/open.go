@@ -9,7 +9,6 @@ import (
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/envelope"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/metadata"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
@@ -32,9 +31,6 @@ type loadResult struct {
 func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset) error {
 	r.blockCount = sizeBytes / block.Size
 	r.state = logState{bounds: r.GetBlocks(), isReplaying: true}
-	if faultpoint.IsActive("ignore-log-offset-bound") {
-		minOffset = 0
-	}
 	r.loaded = loadResult{minOffset: minOffset}
 	var stored *snapshot
 	var readErrors metadata.ReadErrors
@@ -88,7 +84,7 @@ func (r *Replica) loadSnapshot(t *task.Task, s *snapshot) error {
 	if err := errors.Join(r.state.sets.Decode(s.Sets), r.state.applyAll(s.Entries), r.state.applyAll(recovered.Entries)); err != nil {
 		return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
 	}
-	if r.state.Generation > s.Generation && !faultpoint.IsActive("ignore-stale-snapshot") {
+	if r.state.Generation > s.Generation {
 		return fmt.Errorf("%w: the state file has generation %d, and the write log mentions %d", envelope.ErrDamaged, s.Generation, r.state.Generation)
 	}
 	return nil
@@ -108,7 +104,7 @@ func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
 		return err
 	}
 	r.applyMissedGrowth(t)
-	if size, err := r.getImageSize(t); isReplaced || err == nil && size < r.blockCount*block.Size && !faultpoint.IsActive("trust-truncated-image") {
+	if size, err := r.getImageSize(t); isReplaced || err == nil && size < r.blockCount*block.Size {
 		r.options.Logger.Error("the image is missing, truncated or replaced, so every block will be compared with the peer's", "path", r.paths.Image)
 		r.mark(blockset.Restored, r.GetBlocks())
 	}
@@ -154,7 +150,7 @@ func (r *Replica) recordRestart(t *task.Task) error {
 		r.options.Logger.Error("the write log's file was rolled back", "path", r.paths.Image)
 	}
 	// The previous process may have died before it saw its sync fail.
-	if r.state.hasStartedSync && !faultpoint.IsActive("trust-unconfirmed-sync") && !r.holdsUnsynced(t) {
+	if r.state.hasStartedSync && !r.holdsUnsynced(t) {
 		// The other writes count as dropped too. A power loss must not tear them afterwards, which would look like damage.
 		_ = r.runOnImage(t, &store.Op{Kind: store.Sync})
 		_ = r.handleSyncFailure(errLostWrite)
@@ -168,9 +164,7 @@ func (r *Replica) recordRestart(t *task.Task) error {
 func (r *Replica) replaceMetadata(t *task.Task) error {
 	kinds := blockset.Outdated
 	if r.wasNeverCreated(t) {
-		if !faultpoint.IsActive("unfinished-creation-keeps-size") {
-			_, _ = r.restoreSize(t) // The volume may have grown since. After an error, a scan extends the image.
-		}
+		_, _ = r.restoreSize(t) // The volume may have grown since. After an error, a scan extends the image.
 	} else {
 		kinds |= blockset.Restored
 		r.options.Logger.Error("both copies of a volume's metadata are unusable, so every block will be compared with the peer's",

@@ -3,7 +3,6 @@ package replica
 import (
 	"twindisk/internal/block"
 	"twindisk/internal/checksum"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
@@ -61,7 +60,7 @@ func (d *Read) handlePartDone() {
 	result := ReadMatches
 	for index, stored := range d.lookup.Sums {
 		content := d.disk.Data[index*block.Size:][:block.Size]
-		if d.disk.Err != nil || stored != checksum.Compute(content) && !faultpoint.IsActive("unchecked-guest-read") {
+		if d.disk.Err != nil || stored != checksum.Compute(content) {
 			result = ReadFailed
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
@@ -35,7 +34,7 @@ func (s *Sync) Start() {
 	// A sole replica whose log lacks a position that its peer has checkpointed would count as rolled back.
 	if !r.log.IsCommitted(r.reachOffset, writelog.BothFiles) {
 		redundancy = writelog.BothFiles
-	} else if !needsImage || faultpoint.IsActive("flush-without-log-commit") {
+	} else if !needsImage {
 		offset = 0
 	}
 	r.startWriteBack() // The flush does not wait for it, but the raw image then lags only briefly.
@@ -44,9 +43,6 @@ func (s *Sync) Start() {
 		r.SyncImage(s.onPartDone)
 	} else {
 		s.pendingCount--
-	}
-	if faultpoint.IsActive("uncommitted-sync-result") {
-		r.resultOffset = 0
 	}
 	r.log.Commit(r.resultOffset, writelog.Grouped, s.onPartDone)
 	r.log.Commit(offset, redundancy, s.onPartDone)
@@ -123,7 +119,7 @@ func (s *syncer) startNext() {
 
 // recordStart logs the start of the running sync, once. A sync that meets no completed write takes no room in the log.
 func (s *syncer) recordStart() {
-	if s.isRunning && !s.isLogged && !faultpoint.IsActive("unlogged-sync-start") {
+	if s.isRunning && !s.isLogged {
 		s.isLogged = true
 		s.replica.appendMark(writelog.SyncStarted, 0)
 	}
@@ -141,7 +137,7 @@ func (s *syncer) handleDone() {
 		err = r.handleSyncFailure(err)
 	} else if s.isLogged {
 		r.appendMark(writelog.Synced, 0)
-		if r.state.hasEndedRejection && !faultpoint.IsActive("uncommitted-end-of-rejection") {
+		if r.state.hasEndedRejection {
 			s.requiredOffset = r.log.GetEnd()
 		}
 	}
@@ -156,7 +152,7 @@ func (r *Replica) handleSyncFailure(cause error) error {
 	r.syncer.failureCount++
 	r.syncer.hasFailedWrite = true // A write that counts as dropped may have landed after the failure.
 	r.syncer.hasUnsynced = true
-	if r.state.hasUnsyncedRecords() && !faultpoint.IsActive("unlogged-sync-failure") {
+	if r.state.hasUnsyncedRecords() {
 		r.appendMark(writelog.SyncFailed, 0)
 	}
 	// The cause is not wrapped, because a full disk counts as a failure that has lost nothing.

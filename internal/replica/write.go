@@ -83,7 +83,7 @@ func (r *Replica) Record(w *Write) {
 		w.Entry.Flags |= writelog.Deferred
 	}
 	r.append(&w.Entry)
-	if r.isSole && !w.isDeferred() && !faultpoint.IsActive("data-before-record") {
+	if r.isSole && !w.isDeferred() {
 		w.commitOffset = r.log.GetEnd()
 	}
 	r.log.Commit(w.commitOffset, w.getRedundancy(), nil) // It runs while the write travels to the peer.
@@ -101,9 +101,7 @@ func (w *Write) isDeferred() bool { return w.Entry.Flags&writelog.Deferred != 0 
 func (w *Write) getRedundancy() writelog.Redundancy {
 	switch {
 	case !w.isLogFirst():
-		return getIntentRedundancy()
-	case faultpoint.IsActive("sole-log-without-mirror"):
-		return writelog.FirstFile
+		return intentRedundancy
 	}
 	return writelog.Grouped
 }
@@ -157,7 +155,7 @@ func (w *Write) submit() {
 		w.submitAfter(func(t *task.Task) error { return await(t, r.SyncImage) })
 	case w.needsPayload && !r.payloads.isStopped:
 		w.commitPayload()
-	case r.payloads.overlaps(blocks) && !faultpoint.IsActive("write-under-payload"):
+	case r.payloads.overlaps(blocks):
 		w.submitAfter(func(t *task.Task) error {
 			return r.awaitWriteBack(t, func() bool { return r.payloads.overlaps(blocks) })
 		})
@@ -216,7 +214,7 @@ func (w *Write) handleDiskDone() {
 	case w.disk.Err != nil && !faultpoint.IsActive("ignored-write-error"):
 		r.syncer.hasUnsynced = true
 		w.fail(r.countDiskError(w.disk.Err))
-	case w.syncFailureCount != r.syncer.failureCount && !faultpoint.IsActive("ignore-sync-failure-in-flight"):
+	case w.syncFailureCount != r.syncer.failureCount:
 		r.syncer.hasUnsynced = true
 		w.fail(errSyncFailedMeanwhile)
 	case w.isLogFirst() && w.disk.Kind != store.Write:

@@ -10,7 +10,6 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/fifo"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
@@ -137,7 +136,7 @@ func (g *Group) requestTick() {
 
 // tick commits the new entries of all logs. It schedules itself again only if there were any.
 func (g *Group) tick() {
-	if g.isClosed || faultpoint.IsActive("no-background-commit") {
+	if g.isClosed {
 		return
 	}
 	if !g.hasNewEntries() {
@@ -232,7 +231,7 @@ func (g *Group) startBatch() {
 	g.running.Push(b)
 	for index, file := range files {
 		write := &b.writes[index]
-		write.Data, write.Offset, write.IsDurable = content, offset, !faultpoint.IsActive("group-commit-without-sync")
+		write.Data, write.Offset, write.IsDurable = content, offset, true
 		file.Submit(write)
 	}
 }

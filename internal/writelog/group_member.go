@@ -7,7 +7,6 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/eventloop"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 )
@@ -147,7 +146,7 @@ func (m *groupMember) appendRecord(buffer []byte) []byte {
 // loadState returns the offset that both files had committed when the group last heard of the log, and copies of the pages from there on.
 func (m *groupMember) loadState(t *task.Task) (mirroredEnd Offset, pages []page) {
 	_ = t.Call(m.group.Scheduler, func(*task.Task) error {
-		if state := m.group.states[m.volumeID]; state != nil && state.logID == m.logID && !faultpoint.IsActive("ignore-group-log") {
+		if state := m.group.states[m.volumeID]; state != nil && state.logID == m.logID {
 			mirroredEnd = state.mirroredEnd
 			for _, p := range state.pages {
 				pages = append(pages, slices.Clone(p))
@@ -169,7 +168,7 @@ func (m *groupMember) request(offset Offset) {
 func (m *groupMember) start() {
 	l := m.log
 	// The files must name this group before the log depends on it, or its loss would go unnoticed.
-	if l.getLag() >= minGroupPageCount || !l.hasCommittedBoth() && !faultpoint.IsActive("unnamed-group") {
+	if l.getLag() >= minGroupPageCount || !l.hasCommittedBoth() {
 		l.Commit(l.GetEnd(), BothFiles, m.onFilesCommitted)
 		return
 	}

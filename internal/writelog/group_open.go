@@ -11,7 +11,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"twindisk/internal/bufferpool"
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/metadata"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
@@ -31,10 +30,8 @@ func (g *Group) Open(t *task.Task, files store.FileSystem, path, diskID string, 
 	}
 	g.header.owner = xxh3.HashString(diskID)
 	var readers []*fileReader
-	for index, file := range g.files {
-		if index == 0 || !faultpoint.IsActive("ignore-group-mirrors") {
-			readers = append(readers, &fileReader{file: file})
-		}
+	for _, file := range g.files {
+		readers = append(readers, &fileReader{file: file})
 	}
 	_ = task.ForEach(t, readers, len(readers), func(t *task.Task, r *fileReader) error {
 		// A crashed process may have left writes that are not durable. What a failure has dropped is then not read.

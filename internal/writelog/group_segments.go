@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/metadata"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
@@ -77,11 +76,8 @@ func (r *segmentRing) hasRoom(size int) bool {
 
 // enterFreeSegment selects the segment of a new generation.
 func (r *segmentRing) enterFreeSegment(generation uint64) {
-	if faultpoint.IsActive("overwrite-durable-generation") {
-		r.durable = r.current // That may be a failed generation.
-	}
 	r.current = 0
-	for r.current == r.durable || r.segments[r.current].payloadCount > 0 && !faultpoint.IsActive("overwrite-unreleased-payloads") {
+	for r.current == r.durable || r.segments[r.current].payloadCount > 0 {
 		r.current++
 	}
 	r.segments[r.current] = segment{generation: generation}
@@ -105,7 +101,7 @@ func (r *segmentRing) mayHoldPayloads() bool {
 
 // startAllocation allocates one segment of one file, if any needs it. Batches wait meanwhile.
 func (g *Group) startAllocation() {
-	if !g.hasGeneration || g.allocatedCount == segmentCount*len(g.files) || faultpoint.IsActive("unallocated-group") {
+	if !g.hasGeneration || g.allocatedCount == segmentCount*len(g.files) {
 		return
 	}
 	segmentIndex, fileIndex := g.allocatedCount/len(g.files), g.allocatedCount%len(g.files)
