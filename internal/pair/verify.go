@@ -52,7 +52,8 @@ func (n verifiedNode) GetState() verify.State {
 	return verify.State{IsPrimary: p.machine.IsPrimary(), IsServing: p.policy.Serve, IsInSync: p.machine.IsInSync(), Connection: p.getConnection()}
 }
 
-func (n verifiedNode) ListVolumes() (volumes []verify.Volume) {
+func (n verifiedNode) ListVolumes() []verify.Volume {
+	volumes := make([]verify.Volume, 0, len(n.pair.volumes))
 	for _, v := range n.pair.volumes {
 		if v.isAvailable() && !v.isClosing.Load() {
 			volumes = append(volumes, v.describeForVerify())

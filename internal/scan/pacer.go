@@ -108,7 +108,7 @@ func (p *Pacer) Release(grant Grant, maxInterval time.Duration) {
 	now := grant.scheduler.Now()
 	duration := now - grant.startedAt
 	p.load, p.progressAt, p.settledAt = p.load-grant.weight, now, now+min(duration, stallTimeout)
-	p.control.noteChunk(grant.weight * float64(duration) / float64(maxInterval))
+	p.control.noteChunk(duration, grant.weight*float64(duration)/float64(maxInterval))
 	switch {
 	case !p.isIdle(now):
 		p.gapEnd = now + min(time.Duration(float64(duration)*(grant.weight/p.control.getWindow()-1)), stallTimeout)

@@ -23,7 +23,7 @@ const (
 	mapBlocks = 32 << 30 / block.Size
 	// However it affects the guests, a resync tries to keep minResyncRate bytes per second, because the pair cannot
 	// fail over until its end. Another scan keeps minRate, or minRateShare of a rate of its own.
-	minResyncRate, minRate, minRateShare = 64e6, 20e6, 0.25
+	minResyncRate, minRate, minRateShare = 80e6, 20e6, 0.25
 	// maxScanWeight bounds the chunks that one scan has in flight. With it, continuous verify keeps its pace on a disk that guests saturate.
 	maxScanWeight = 64
 )

@@ -16,9 +16,9 @@ const (
 	maxWindow               = 128
 	// From saturationDepth guest requests in flight, the node has no spare capacity, however little scans change its latency.
 	saturationDepth = 64
-	// To keep their minimum rate, scans may always run for minShare of the time, or have a chunk in flight for each
-	// requestsPerChunk guest requests.
-	minShare, requestsPerChunk = 1.0 / 3, 64
+	// To keep their minimum rate, scans may run for minShare of the time on any disk. They may have up to
+	// maxFloor chunks in flight if those take maxQueueTime together, or one for each requestsPerChunk guest requests.
+	minShare, maxFloor, maxQueueTime, requestsPerChunk = 1.0 / 3, 2, time.Millisecond, 64
 
 	// A sample lasts until it has sampleRequestCount requests, or for sparseSampleDuration if they are rare. On a slow
 	// disk it lasts for twice the guests' p99.
@@ -33,8 +33,8 @@ const (
 type windowControl struct {
 	// window is the average number of chunks in flight that the guests' latency allows. Below 1, a gap follows each chunk.
 	window float64
-	// minRateWindow is the one that the latest chunks would have needed to keep their scans' minimum rate.
-	minRateWindow float64
+	// floor is the one that the scans get for their minimum rate.
+	floor float64
 	// guestDepth is the average number of the guests' requests in flight.
 	guestDepth float64
 	// streak counts the consecutive increases of the window, or if it is negative the decreases.
@@ -58,14 +58,14 @@ type sample struct {
 
 // getWindow returns the average number of chunks that may be in flight.
 func (c *windowControl) getWindow() float64 {
-	floor := min(c.minRateWindow, max(minShare, c.guestDepth/requestsPerChunk))
-	return min(max(c.window, floor), maxWindow)
+	return min(max(c.window, c.floor), maxWindow)
 }
 
-// noteChunk follows a chunk, which would have kept its scan's minimum rate with a window of neededWindow.
-func (c *windowControl) noteChunk(neededWindow float64) {
+// noteChunk follows a chunk that took duration, and would have kept its scan's minimum rate with a window of neededWindow.
+func (c *windowControl) noteChunk(duration time.Duration, neededWindow float64) {
 	const newestShare = 1.0 / 8
-	c.minRateWindow += (neededWindow - c.minRateWindow) * newestShare
+	allowedWindow := max(minShare, min(float64(maxQueueTime)/float64(max(duration, 1)), maxFloor), c.guestDepth/requestsPerChunk)
+	c.floor += (min(neededWindow, allowedWindow) - c.floor) * newestShare
 }
 
 func (c *windowControl) isSampleComplete(now time.Duration) bool {
