@@ -17,8 +17,9 @@ const (
 	// From saturationDepth guest requests in flight, the node has no spare capacity, however little scans change its latency.
 	saturationDepth = 64
 	// To keep their minimum rate, scans may run for minShare of the time on any disk. They may have up to
-	// maxFloor chunks in flight if those take maxQueueTime together, or one for each requestsPerChunk guest requests.
-	minShare, maxFloor, maxQueueTime, requestsPerChunk = 1.0 / 3, 2, time.Millisecond, 64
+	// maxFloor chunks in flight if those take maxQueueTime together, or one for each requestsPerChunk guest
+	// requests: a scattered block takes two round trips, so that matches the guests' own pace.
+	minShare, maxFloor, maxQueueTime, requestsPerChunk = 1.0 / 3, 2, time.Millisecond, batchSize / 2
 
 	// A sample lasts until it has sampleRequestCount requests, or for sparseSampleDuration if they are rare. On a slow
 	// disk it lasts for twice the guests' p99.
@@ -35,7 +36,7 @@ type windowControl struct {
 	window float64
 	// floor is the one that the scans get for their minimum rate.
 	floor float64
-	// guestDepth is the average number of the guests' requests in flight.
+	// guestDepth is the average number of the guests' requests in flight while no scan runs, which is what scans cannot raise.
 	guestDepth float64
 	// streak counts the consecutive increases of the window, or if it is negative the decreases.
 	streak int
@@ -78,26 +79,26 @@ func (c *windowControl) isSampleComplete(now time.Duration) bool {
 
 // finishSample starts the next sample.
 func (c *windowControl) finishSample(now time.Duration) {
-	c.guestDepth = float64(c.sample.GetSum()) / float64(now-c.sample.startedAt)
+	depth := float64(c.sample.GetSum()) / float64(now-c.sample.startedAt)
 	if c.sample.hasChunks {
 		c.scanSampleCount++
 		c.withScans.add(&c.sample.Histogram)
-		c.adjustWindow()
+		c.adjustWindow(depth >= saturationDepth)
 	} else {
-		c.scanSampleCount = 0
+		c.scanSampleCount, c.guestDepth = 0, depth
 		c.withoutScans.add(&c.sample.Histogram)
 	}
 	c.isPaused, c.sample = c.scanSampleCount >= pausePeriod-1, sample{startedAt: now}
 }
 
-func (c *windowControl) adjustWindow() {
+func (c *windowControl) adjustWindow(isSaturated bool) {
 	c.window = c.getWindow()
 	// The window changes only if the latest sample agrees with the typical one.
 	typical, latest := c.withScans.compare(&c.withoutScans)
 	// A sample says nothing about a window that the scans have not filled.
 	isUnused := !c.sample.wasLimited && c.window > 1
 	switch {
-	case c.guestDepth >= saturationDepth:
+	case isSaturated:
 		c.window, c.streak = c.window/2, 0
 	case min(typical, latest) > limitRatio || isUnused:
 		c.streak = max(min(c.streak, 0)-1, -maxStreak)

@@ -77,7 +77,9 @@ func TestPairRejoinsWithEverySecondBlockDirty(t *testing.T) {
 	guests := p.StartGuests(nodeA, volumeCount-1, "--profile", "uniform", "--rate", "1000", "--touched", "16MiB")
 	guests.WaitForSeconds(1)
 
-	countConnections := func() int { return strings.Count(pairtest.ReadText(p.GetPath(nodeA, "node.log")), "connected to the peer") }
+	countConnections := func() int {
+		return strings.Count(pairtest.ReadText(p.GetPath(nodeA, "node.log")), "connected to the peer")
+	}
 	connectionCount, startedAt := countConnections(), time.Now()
 	p.StartNodes(nodeB)
 	p.AwaitInSync()
