@@ -166,7 +166,7 @@ func newAIOQueue(context *aioContext, loop *eventloop.Loop) *aioQueue {
 	return q
 }
 
-// enqueue submits r at the end of the turn. It ends in onAIODone, with EAGAIN if it would have blocked.
+// enqueue submits r in the loop's next turn. It ends in onAIODone, with EAGAIN if it would have blocked.
 func (q *aioQueue) enqueue(r *request) {
 	r.queue = q
 	r.file.share.waiting.push(r)
@@ -174,10 +174,12 @@ func (q *aioQueue) enqueue(r *request) {
 	q.scheduleSubmit()
 }
 
+// scheduleSubmit lets the link's loop run first. io_submit takes longer than a send, and the primary's
+// own write waits for the Received that this turn has queued.
 func (q *aioQueue) scheduleSubmit() {
 	if !q.isSubmitScheduled && q.backlog.Len() > 0 {
 		q.isSubmitScheduled = true
-		q.loop.Defer(q.onSubmit)
+		q.loop.Post(q.onSubmit)
 	}
 }
 

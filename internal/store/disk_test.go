@@ -169,13 +169,13 @@ func TestBusyFileLeavesQueueSlotsForOthers(t *testing.T) {
 	buffer := allocateBuffer(t, block.Size, 0)
 	var pending sync.WaitGroup
 	var busySlotCount, quietSlotCount int
-	// No slot is freed during this turn, whichever requests the kernel completes.
+	// The counts are read directly after the submission, so before any completion frees a slot.
 	f.loop.Call(func() {
 		for _, target := range append(slices.Repeat([]File{busy}, backlogLength), slices.Repeat([]File{quiet}, quietLength)...) {
 			pending.Add(1)
 			target.Submit(&Op{Kind: Read, Data: buffer, OnDone: pending.Done})
 		}
-		f.loop.Defer(func() { busySlotCount, quietSlotCount = busy.(*file).share.slotCount, quiet.(*file).share.slotCount })
+		f.loop.Post(func() { busySlotCount, quietSlotCount = busy.(*file).share.slotCount, quiet.(*file).share.slotCount })
 	})
 	pending.Wait()
 	require.Equal(t, maxSlotsPerFile, busySlotCount)
