@@ -79,13 +79,22 @@ stop_guests_without_error normal
 
 start_guests outage --prefill=false --any-initial-data
 outage_ms=$(get_time_ms)
-inject_outage
+signal_node STOP a
+kill_node b
+kill_node a
+kill -KILL "$guest_pid"
+wait "$guest_pid" 2>/dev/null || true
+rm -f -- "$run_directory"/pair0/[ab]/volatile/*
+start_node a
+start_node b
+wait_for_status .serving
 serving_ms=$(($(get_time_ms) - outage_ms))
+
+start_guests recovery --prefill=false --any-initial-data
 wait_for_status .can_fail_over
 in_sync_ms=$(($(get_time_ms) - outage_ms))
-stop_guests_without_error outage
+stop_guests_without_error recovery
 
-# Guests that have lost power too bring no backlog of requests.
 start_guests comparison --prefill=false --any-initial-data
 checked_bytes=$(get_checked_bytes)
 sleep "$MEASURED_SECONDS"

@@ -148,6 +148,7 @@ func (p *pair) retainBeforeExclusion(nodes []*node) func() {
 		var isRetained atomic.Bool
 		retain := sync.OnceFunc(func() {
 			p.load.retainVersions()
+			p.unflushedAtStop.Store(new(p.load.listUnflushedBlocks()))
 			isRetained.Store(true)
 		})
 		for _, server := range nodes {

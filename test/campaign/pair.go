@@ -71,6 +71,8 @@ type pair struct {
 	hasLostPower, haveBothLostPower bool
 	// imagesBeforePowerLoss holds the images of the first node of that stop, by volume name.
 	imagesBeforePowerLoss map[string]history.Image
+	// unflushedAtStop holds, by volume, the unflushed blocks at the latest stop of an in-sync node, before any exclusion.
+	unflushedAtStop atomic.Pointer[map[string]history.BlockSet]
 	// The following describe the current fault.
 	reports  []divergence.Report
 	expected history.ExpectedReports

@@ -90,6 +90,10 @@ func (p *pair) restoreNodePaths(server *node, paths []string) {
 	p.expected.Outdated = map[history.Damage]bool{}
 	for volume, restored := range p.readImages(server) {
 		outdated := history.ListDifferentBlocks(latest[volume], restored)
+		// The backup lacks the writes that were in flight, which the peer may have applied.
+		if unflushed := p.unflushedAtStop.Load(); unflushed != nil {
+			maps.Copy(outdated, (*unflushed)[volume])
+		}
 		if p.hasLostPower {
 			// The backup also lacks the writes that the power loss had already undone.
 			maps.Copy(outdated, history.ListDifferentBlocks(p.imagesBeforePowerLoss[volume], restored))
