@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -125,6 +127,37 @@ func TestInterruptedWriteReleasesNoRejectedBlock(t *testing.T) {
 		})
 		r.RunFor(time.Duration(r.Random.Int64N(int64(time.Millisecond))))
 		r.crashBoth()
+	})
+}
+
+// The node loses power before it has committed the end of the write, which it has acknowledged.
+func TestExcludedCopyNeverUndoesLargeDegradedWrite(t *testing.T) {
+	runChecked(t, 8, func(r *checkedRun) {
+		r.isIdle = true
+		r.degrade()
+		r.RunFor(time.Second)
+		requireNoError(r.writeBlocks(r.primary, volumeNames[0], largeAreaIndex, largeAreaBlocks))
+		r.cutPower(r.primary)
+		r.flipBit(r.primary, r.oracle.getBlock(volumeNames[0], largeAreaIndex))
+	})
+}
+
+// The old image matches the old table, so only the log or the peer's table shows that it is old.
+func TestImageRestoredWithItsChecksumsServesNoOldBlock(t *testing.T) {
+	runVariants(t, 4, map[string]script{
+		"primary":   func(*checkedRun) {},
+		"secondary": func(r *checkedRun) { r.primary, r.secondary = r.secondary, r.primary },
+	}, func(r *checkedRun) {
+		r.stopBoth()
+		r.backups[r.primary] = []backup{r.takeBackup(r.primary)}
+		r.startBothAndAwaitSync()
+		r.awaitExport()
+		r.writeAndFlush(r.listWrittenColdBlocks()...)
+		r.RunFor(settleTime)
+		r.stopBoth()
+		isOtherFile := func(path string) bool { return !strings.Contains(path, ".checksums") }
+		r.damageFiles(r.primary, staleFile, slices.DeleteFunc(r.listMetadataPaths(r.primary), isOtherFile)...)
+		r.restoreImage(r.primary, volumeNames[0], r.backups[r.primary][0])
 	})
 }
 

@@ -23,18 +23,18 @@ func (b *blockState) allowCause(cause divergence.Cause, ids ...membership.Node) 
 // requireSafeOverwrite is rule 4. The product must not spread damage or replace the last valid copy, and it must
 // keep the bytes that no record explains. content is about to replace the copy of b on id.
 func (o *oracle) requireSafeOverwrite(id membership.Node, b *blockState, content []byte) {
-	state, history := &b.copies[id], o.g.histories[b.volume]
+	state := &b.copies[id]
 	if bytes.Equal(content, state.content) {
 		return
 	}
 	if !o.isValid(b, content) {
-		require(history.isAllowed(b.index*block.Size, content, 0, anyWrite), "node %s writes bytes to block %d of %s that no guest has sent", id, b.index, b.volume)
+		require(o.isGenuine(b, content), "node %s writes bytes to block %d of %s that no guest has sent", id, b.index, b.volume)
 		require(b.lostAt != 0 || !o.isValid(b, state.content) || o.isValid(b, b.copies[id.Peer()].content) ||
 			o.mayReplayPayload(nodeA, b) || o.mayReplayPayload(nodeB, b),
 			"node %s overwrites the last intact copy of block %d of %s", id, b.index, b.volume)
 	}
 	isUnexplained := state.isDamaged() && !state.damage.isExcused && !o.isExplainedByWrite(id, b) &&
-		!history.isAllowed(b.index*block.Size, state.content, 0, anyWrite)
+		state.content != nil && !o.isGenuine(b, state.content)
 	if isUnexplained || o.isLastTraceOfWrite(id, b, content) {
 		require(slices.ContainsFunc(o.g.Hosts[:], func(host *world.Host) bool {
 			return !o.isHealthySince(host.Node, o.g.Now()-10*diskTime) || host.Disk.ContainsBytes(quarantineDirectory, state.content)

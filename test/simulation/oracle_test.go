@@ -139,6 +139,11 @@ func (o *oracle) isValid(b *blockState, content []byte) bool {
 	return content != nil && o.g.histories[b.volume].isAllowed(b.index*block.Size, content, o.g.Now(), anyWrite)
 }
 
+// isGenuine reports whether b has ever been allowed to hold each sector of content.
+func (o *oracle) isGenuine(b *blockState, content []byte) bool {
+	return content != nil && o.g.histories[b.volume].isAllowed(b.index*block.Size, content, 0, anyWrite)
+}
+
 // hasOpenWrite reports whether the state on id of one of its open writes satisfies predicate.
 func (b *blockState) hasOpenWrite(id membership.Node, predicate func(w *write, state writeState) bool) bool {
 	return slices.ContainsFunc(b.copies[id].open, func(w *write) bool { return predicate(w, w.states[id]) })
@@ -190,9 +195,11 @@ func (o *oracle) update(b *blockState) {
 		if !o.g.isExcluded(id) && o.mayAccept(id, b) {
 			b.allowCause(divergence.Unverified, nodeA, nodeB)
 			o.acceptDamage(b, b.copies[id].damage)
-			// Inherent limit 4: damage that undoes a flushed write before it settles looks like a power loss during the flush.
-			for _, w := range b.copies[id].open {
-				w.isSaved = w.isSaved && (b.copies[id].damage == nil || !w.states[id].mayBeTorn)
+			// Inherent limit 4: damage that undoes a write before it settles looks like a power loss during that write.
+			if state := &b.copies[id]; state.damage != nil && o.isGenuine(b, state.content) {
+				for _, w := range state.open {
+					w.isSaved = w.isSaved && !w.states[id].mayBeTorn
+				}
 			}
 		}
 	}
