@@ -49,6 +49,8 @@ type Group struct {
 	openCount int64
 	files     [len(GroupSuffixes)]store.File
 	states    groupStates
+	// forgottenNumber bounds the releases of forgotten volumes, which the files may still hold when such a volume returns.
+	forgottenNumber uint64
 	// members holds the open logs.
 	members []*groupMember
 	// pageLimit bounds the pages of each state. Any goroutine may read it and payloadRoom.
@@ -120,6 +122,7 @@ func (g *Group) SetVolumes(volumes VolumeList) {
 			g.freePayloads(state, state.lastNumber)
 		}
 		if state.payloads.Len() == 0 {
+			g.forgottenNumber = max(g.forgottenNumber, state.lastNumber)
 			delete(g.states, id)
 		}
 	}

@@ -153,7 +153,7 @@ func (g *Group) admitPayloads(b *batch) (size int) {
 			p.isAdmitted = mayHoldPayloads && newSize <= maxBatchPayloadSize && g.hasRoom(batchHeaderSize+len(g.records)+newSize)
 			if p.isAdmitted {
 				state := commit.member.state
-				state.lastNumber++
+				state.lastNumber = max(state.lastNumber, g.forgottenNumber) + 1
 				size, p.number, p.segmentIndex = newSize, state.lastNumber, g.current
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/checksum"
 	"twindisk/internal/rangeset"
+	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/test/simulation/world"
 )
@@ -141,4 +142,27 @@ func TestOnlyDeletionOfVolumeDropsItsPayloads(t *testing.T) {
 	})
 	f.RunFor(commitDelay)
 	f.requirePayloads()
+}
+
+func TestReleaseOfDeletedVolumeDoesNotCoverPayloadsAfterItsReturn(t *testing.T) {
+	f := newJoinedFixture(t)
+	_, err := f.commitPayload()
+	require.NoError(t, err)
+	f.run(func(t *task.Task) {
+		old := f.log
+		storage := Storage{
+			Files: [2]store.File{old.files[0].file, old.files[1].file}, Tail: make([]byte, TailSize),
+			Executor: f.scheduler.Executor, Group: f.group, VolumeID: testVolumeID, Stall: &store.StallMeter{},
+		}
+		old.Close()
+		t.Yield()
+		f.group.SetVolumes(VolumeList{DeletedIDs: []uint64{testVolumeID}})
+		f.layout, f.appended = PlanLayout(f.layout.ID+1, 0, 0), nil
+		f.log, err = Create(t, storage, f.layout)
+		require.NoError(f.t, err)
+		f.log.MarkTailComplete()
+	})
+	p, err := f.commitPayload()
+	require.NoError(t, err)
+	f.requirePayloads(p)
 }
