@@ -147,6 +147,12 @@ func (p *Pool) Put(buffer []byte) {
 // AllocateAligned returns a garbage-collected buffer that is aligned for direct
 // I/O, for background work and rare paths that must not wait for the pool.
 func AllocateAligned(size int) []byte {
+	// The runtime aligns whole blocks by itself today. Padding would double the memory of a single one.
+	if size > 0 && size%block.Size == 0 {
+		if buffer := make([]byte, size); uintptr(unsafe.Pointer(&buffer[0]))%block.Size == 0 {
+			return buffer
+		}
+	}
 	buffer := make([]byte, size+block.Size)
 	padding := int(-uintptr(unsafe.Pointer(&buffer[0])) % block.Size)
 	return buffer[padding : padding+size : padding+size]
