@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"twindisk/internal/admin"
 	"twindisk/internal/block"
 	"twindisk/internal/divergence"
 	"twindisk/internal/pair"
 	"twindisk/internal/store"
+	"twindisk/internal/task"
 	"twindisk/test/simulation/world"
 )
 
@@ -185,6 +187,34 @@ func TestImageAdoptedBySoleNodeGetsChecksumsAtOnce(t *testing.T) {
 		r.flipBit(r.primary, b)
 		require(r.readBlock(b) != nil, "the damaged block %d of %s was served", b.index, b.volume)
 		r.requireCorrectOutcome()
+	})
+}
+
+// No checksum is known until the first comparison, so only the origin of the adoption may be its source.
+func TestInterruptedAdoptionKeepsOriginsContent(t *testing.T) {
+	forEachSeed(t, 40, func(s *simulation) {
+		c := startScenario(s)
+		c.isIdle = true
+		for index := range int64(coldBlockCount) {
+			c.Hosts[c.primary].Disk.SetBlock(coldPath, index, []byte{1})
+			c.Hosts[c.secondary].Disk.SetBlock(coldPath, index, []byte{byte(index % 3)})
+		}
+		n := c.nodes[c.primary]
+		spec := admin.VolumeSpec{Name: coldVolume, Provisioning: admin.Adopted, Paths: [2]string{coldPath, coldPath}}
+		n.run(func(t *task.Task) error { return n.pair.CreateVolume(t, spec, admin.Operation{}) }, func(error) {})
+		c.RunFor(time.Duration(c.Random.Int64N(int64(100 * time.Millisecond))))
+		for _, id := range bothNodes {
+			drawElement(s, []fault{c.crash, c.cutPower, c.restart})(id)
+		}
+		c.endFaults()
+		c.waitUntil(recoveryTimeout, "checked", c.isChecked)
+		isReady := slices.ContainsFunc(c.getStatus(c.record.Primary).Volumes, func(v admin.Volume) bool { return v.Name == coldVolume && v.ReadySize > 0 })
+		for index := range int64(coldBlockCount) {
+			require(c.Hosts[c.primary].Disk.GetCurrentBlock(coldPath, index)[0] == 1, "block %d of the origin was overwritten", index)
+		}
+		if isReady {
+			c.requireIdentical(coldVolume, 0, coldBlockCount)
+		}
 	})
 }
 

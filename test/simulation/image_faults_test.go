@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -36,7 +37,8 @@ func (r *checkedRun) redirectWrites(id membership.Node, blockCount int, isMisdir
 		targetIndex := int64(world.DroppedWrite)
 		// A cold target is outside the write, whose other blocks would replace the damage.
 		if coldIndex := drawElement(r.simulation, r.coldBlocks); isMisdirected && coldIndex != index {
-			targetIndex, o.nodes[id].hasMisdirectedWrite = coldIndex, true
+			targetIndex = coldIndex
+			o.nodes[id].misdirectedTo = append(o.nodes[id].misdirectedTo, o.getBlock(volume, coldIndex))
 		}
 		r.Tracef("%s: the write to block %d of %s goes to block %d", id, index, path, targetIndex)
 		return targetIndex
@@ -66,7 +68,15 @@ func (r *checkedRun) replaceImage(id membership.Node, volume string, replace fun
 	replace(r.Hosts[id].Disk, getImagePath(volume))
 	n := &r.oracle.nodes[id]
 	n.replacedImages = append(n.replacedImages, volume)
-	n.mayHaveShortImage = n.mayHaveShortImage || r.Hosts[id].Disk.GetSize(getImagePath(volume)) < wideVolumeSize
+	if size := r.Hosts[id].Disk.GetSize(getImagePath(volume)); size < wideVolumeSize {
+		n.mayHaveShortImage, n.hasLostImage = true, true
+		// Beyond its end the image holds no copy, not even of zeros.
+		for _, b := range r.oracle.listBlocks(volume, size, wideVolumeSize) {
+			if bytes.Equal(b.copies[id].content, zeroContent) {
+				r.oracle.addDamage(id, b).isExcused = true
+			}
+		}
+	}
 	for _, d := range r.oracle.recordDamage(id) {
 		d.isReplacement = true
 	}

@@ -97,8 +97,8 @@ func (o *oracle) noteWriteEnd(volume string, w *write) {
 	for _, id := range bothNodes {
 		switch {
 		case !w.isAcknowledged || o.g.isExcluded(id):
-		case w.isDegraded && w.length <= block.Size:
-			o.settle(id, volume, w) // A small write of a sole node is never torn.
+		case w.isDegraded && w.isOnlyLogged && w.stamp != 0:
+			o.settle(id, volume, w) // A write whose data is in the log is never torn.
 		case w.isDegraded:
 			o.afterCommit(id, w.startedAt, func() { o.settle(id, volume, w) })
 		case !w.states[id].mayBeMissing:
@@ -195,6 +195,13 @@ func (o *oracle) requireStableRead(b *blockState, content []byte, startedAt time
 // observeOperation follows the effect of each disk operation of id.
 func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op) {
 	volume, node := o.g.getVolume(id, path), &o.nodes[id]
+	for _, b := range node.misdirectedTo {
+		if !bytes.Equal(b.copies[id].content, o.getCopy(id, b)) {
+			o.addDamage(id, b)
+			defer o.update(b)
+		}
+	}
+	node.misdirectedTo = nil
 	o.observeHosts()
 	if op.Err != nil {
 		o.noteError(id, path, op)
@@ -209,10 +216,6 @@ func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op)
 		} else if b.copies[nodeA].damage != nil || b.copies[nodeB].damage != nil || op.Kind == store.Read && (o.hadOutage || op.Err != nil) {
 			o.update(b)
 		}
-	}
-	if node.hasMisdirectedWrite {
-		node.hasMisdirectedWrite = false
-		o.recordDamage(id)
 	}
 }
 

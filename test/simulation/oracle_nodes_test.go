@@ -31,8 +31,8 @@ type nodeState struct {
 	powerLostAt, metadataReadFailedAt time.Duration
 	// hasLostTail means that it has lost power since the pair was last in sync.
 	hasLostTail bool
-	// isEmpty means that it has returned with an empty data directory since then.
-	isEmpty bool
+	// isEmpty and hasLostImage mean that it has lost its data directory, or the end of an image, since then.
+	isEmpty, hasLostImage bool
 	// hasLostMetadata means that its metadata is that of rolledBackTo, or gone for 0.
 	hasLostMetadata bool
 	rolledBackTo    time.Duration
@@ -44,7 +44,8 @@ type nodeState struct {
 	replacedImages                  []string
 	failedReads                     []volumeRange
 	hadDiskError, mayHaveShortImage bool
-	hasMisdirectedWrite             bool
+	// misdirectedTo holds the blocks that the current write hits instead of its own.
+	misdirectedTo []*blockState
 }
 
 // volumeRange is in bytes.
@@ -162,7 +163,8 @@ func (o *oracle) noteInSync() {
 	for index := range o.nodes {
 		n := &o.nodes[index]
 		maps.DeleteFunc(n.damagedFiles, func(_ string, isLatent bool) bool { return !isLatent })
-		n.hasLostTail, n.isEmpty, n.hasLostMetadata = false, false, n.wouldLoseFile(slices.Collect(maps.Keys(n.damagedFiles))...)
+		n.hasLostTail, n.isEmpty, n.hasLostImage = false, false, false
+		n.hasLostMetadata = n.wouldLoseFile(slices.Collect(maps.Keys(n.damagedFiles))...)
 	}
 }
 
@@ -242,6 +244,7 @@ func (o *oracle) noteMetadataLoss(id membership.Node, backupTime time.Duration) 
 // checkListedMetadata is rule 8. If no listed node has kept its metadata, the pair may need an operator. If they have
 // also rebooted, and the witness has no later state, inherent limit 4 lets the restore pass for a power loss.
 func (o *oracle) checkListedMetadata() {
+	o.mayNeedOperator = o.mayNeedOperator || o.g.record.Degraded && o.nodes[o.g.record.Primary].hasLostImage
 	listed := slices.DeleteFunc(slices.Clone(bothNodes), o.g.isExcluded)
 	if slices.ContainsFunc(listed, func(id membership.Node) bool { return !o.nodes[id].hasLostMetadata }) {
 		return
@@ -289,9 +292,9 @@ func (o *oracle) noteForcedPromotion(id membership.Node) {
 			continue
 		}
 		o.giveUpOpenWrites(id, b)
-		if o.nodes[id].hasLostMetadata && b.copies[id].damage != nil {
+		if content := b.copies[id].content; o.nodes[id].hasLostMetadata && (b.copies[id].damage != nil || b.lostAt != 0) {
 			// The node may know no checksum, and cannot tell damage from a write that it has forgotten.
-			o.acceptDamage(b, b.copies[id].damage)
+			o.acceptDamage(b, &damage{content: content})
 			b.markLost(o.g.Now())
 		}
 	}

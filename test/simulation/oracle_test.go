@@ -188,7 +188,8 @@ func (o *oracle) update(b *blockState) {
 		return
 	}
 	isDamaged := b.copies[nodeA].damage != nil || b.copies[nodeB].damage != nil
-	if isDamaged || !o.nodes[nodeA].hasOwnFiles(b.volume) || !o.nodes[nodeB].hasOwnFiles(b.volume) || o.hasForcedPromotion {
+	isUnproven := o.hadOutage && o.g.record.Degraded && o.mayHaveUnlistedWrite(b) // Inherent limit 5.
+	if isDamaged || isUnproven || !o.nodes[nodeA].hasOwnFiles(b.volume) || !o.nodes[nodeB].hasOwnFiles(b.volume) || o.hasForcedPromotion {
 		b.markLost(o.g.Now())
 	}
 	for _, id := range bothNodes {
