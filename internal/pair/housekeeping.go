@@ -116,7 +116,7 @@ func (p *Pair) runDeferredComparisons(t *task.Task) {
 			continue
 		}
 		// The check of an image compares its deferred blocks too.
-		volumes = slices.DeleteFunc(volumes, func(v *volume) bool { return p.imageChecker.IsPending(v.entry.ID) || !v.isAvailable() })
+		volumes = slices.DeleteFunc(volumes, func(v *volume) bool { return p.imageChecker.IsPending(v.entry.ID) || v.IsOffline() || v.isInitializing })
 		if len(volumes) == 0 || !p.policy.Serve {
 			p.countUnsynced(t)
 			continue

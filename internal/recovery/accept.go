@@ -45,9 +45,7 @@ func (b *Block) scoreCopy(side Side, required Version) int {
 
 // isCandidate reports that nothing shows the copy of side to be damaged or old.
 func (b *Block) isCandidate(side Side) bool {
-	own := &b.Sides[side]
-	isRejected := own.Sets.Has(blockset.Rejected) && !faultpoint.IsActive("accept-rejected-block")
-	return own.isIntact() && !isRejected && !b.holdsKnownVersion(side)
+	return b.Sides[side].isUnrefuted() && !b.holdsKnownVersion(side)
 }
 
 // mayHoldTornWrite reports that side had held required, and then began a write of other content that is not known to be durable.

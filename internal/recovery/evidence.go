@@ -12,6 +12,7 @@ import (
 
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/writelog"
 )
 
@@ -75,6 +76,11 @@ func (e *Evidence) IsAuthority() bool { return e.IsListed && !e.Sets.Has(blockse
 
 // isIntact reports that the node is an authority, and has the image that its log describes.
 func (e *Evidence) isIntact() bool { return e.IsAuthority() && !e.Sets.Has(blockset.Restored) }
+
+// isUnrefuted reports that the node is intact, and that no earlier decision has found its copy bad.
+func (e *Evidence) isUnrefuted() bool {
+	return e.isIntact() && (!e.Sets.Has(blockset.Rejected) || faultpoint.IsActive("accept-rejected-block"))
+}
 
 func (e *Evidence) holds(sum checksum.Sum) bool { return !e.IsUnreadable && e.Actual == sum }
 

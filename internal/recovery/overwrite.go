@@ -14,8 +14,8 @@ func (b *Block) overwriteFrom(source Side) (Decision, checksum.Sum) {
 	good, target := b.getSides(source)
 	decision := Decision{Action: Overwrite, Source: source}
 	switch {
-	case !good.IsAuthority() && target.Sets.Has(blockset.Accepted):
-		// The checksums of a promoted node may be older than its image, so they do not prove the other copy.
+	case !good.IsAuthority() && target.Sets.Has(blockset.Accepted) && !target.holds(checksum.Zero):
+		// The checksums of a promoted node may be older than the data in its image, so they do not prove the other copy.
 		return b.refuseBoth(checksum.Unknown)
 	case target.IsUnreadable:
 		decision.Cause, decision.IsDamaged[source.GetOpposite()] = divergence.ReadError, true

@@ -123,8 +123,8 @@ func (b *Block) mayLackWrite(side Side, rank uint64) bool {
 func (b *Block) needsNoChecksum(side Side) bool {
 	own, other := b.getSides(side)
 	if b.areEqual() {
-		return own.isIntact() || other.isIntact()
+		return own.isUnrefuted() || other.isUnrefuted()
 	}
-	isOnlyIntact := own.isIntact() && (!other.isIntact() || other.HasLostWrites && !own.HasLostWrites)
-	return isOnlyIntact && !own.hasOpenWrite() && !own.Sets.Has(blockset.Rejected|blockset.LostSum)
+	isOnlyIntact := own.isUnrefuted() && (!other.isIntact() || other.HasLostWrites && !own.HasLostWrites)
+	return isOnlyIntact && !own.hasOpenWrite() && !own.Sets.Has(blockset.LostSum)
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"twindisk/internal/block"
+	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
@@ -67,10 +68,11 @@ func (r *Replica) MapData(t *task.Task, blocks rangeset.Range) (dataMap DataMap,
 }
 
 // mapVersions adds the blocks from first that have a version with data. Neither the table
-// nor a restored image shows a write whose sync is unconfirmed. It may lower dataMap.End.
+// nor a restored image shows a write whose sync is unconfirmed. It also adds the rejected blocks,
+// which must not pass as holes. It may lower dataMap.End.
 func (r *Replica) mapVersions(first int64, dataMap *DataMap) {
 	bounds := rangeset.Between(first, dataMap.End)
-	var unlisted rangeset.Set
+	unlisted := r.state.sets.Collect(blockset.Rejected)
 	for _, version := range r.state.versions.find(bounds) {
 		if len(version.Sums) > 0 {
 			unlisted.Add(version.Blocks)

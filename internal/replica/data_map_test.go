@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/blockset"
 	"twindisk/internal/task"
 )
 
@@ -19,4 +20,14 @@ func TestDataMapListsUnconfirmedWriteInHole(t *testing.T) {
 		return err
 	})
 	require.True(t, MergeMaps(f.replica.GetBlocks(), dataMap).Contains(5))
+}
+
+func TestRejectedHoleCountsAsData(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess(func(task *task.Task) error {
+		f.replica.mark(blockset.Rejected, getBlock(7))
+		dataMap, err := f.replica.MapData(task, f.replica.GetBlocks())
+		require.True(t, MergeMaps(f.replica.GetBlocks(), dataMap).Contains(7))
+		return err
+	})
 }

@@ -99,11 +99,10 @@ func (w *Write) isDeferred() bool { return w.Entry.Flags&writelog.Deferred != 0 
 
 // getRedundancy selects the group log if no peer has the record.
 func (w *Write) getRedundancy() writelog.Redundancy {
-	switch {
-	case !w.isLogFirst():
-		return intentRedundancy
+	if w.isLogFirst() {
+		return writelog.Grouped
 	}
-	return writelog.Grouped
+	return intentRedundancy
 }
 
 // Apply writes w to the image.
