@@ -210,7 +210,7 @@ func (o *oracle) update(b *blockState) {
 // unreadable, since a good copy may overwrite it, or once its node has lost its metadata.
 func (o *oracle) isKept(id membership.Node, b *blockState) bool {
 	isUseless := o.hasFailedRead(id, b, o.g.Now()) || o.nodes[id].hasLostMetadata
-	return o.isIntact(id, b) && (!isUseless || !b.hasOpenWrite(id, mayBeMissing))
+	return o.isIntact(id, b) && (!isUseless || !o.hadOutage && !b.hasOpenWrite(id, mayBeMissing))
 }
 
 // giveUpUnflushedWrites is inherent limit 2. A node that the witness lists alone has made every write durable.
