@@ -1,5 +1,7 @@
 # The group log
 
+This is its first design. [The background commit](background-commit.md) and [payloads](payload-log.md) have extended it since.
+
 ## Problem
 
 A node that served alone committed both files of a volume's log, wrote and synced the image, and acknowledged. That left two ways to a wrong answer after a power loss:
