@@ -78,3 +78,77 @@ On 32 vCPUs it had reached 65% of the rate of mirrored writes. On 8 vCPUs both a
 data movement: CRC32C 9%, AES-GCM 15%, copies 15% of the machine. Against 2,100 MB/s of mirrored writes, 64 volumes at once gave 2,105 to 2,270 MB/s, 12 gave 1,866 to 2,117,
 and 80 chunks in flight in place of 192 gave 1,809 to 1,909. The old code gave 2,080 to 2,270, so no gain is shown. Twelve serial loops, and a last wave of
 only four volumes, are the likely limit on more cores; that has not been measured.
+
+# Pacing by the guests' latency
+
+## The problem
+
+The fixed costs above suited one machine. On a disk with 150 writes/s, guests spent 12 of 16 s in stalls (S06). Scattered blocks took three times as long as the outage (S17).
+Verify had a heuristic of its own, and the comparison after a rack outage and the check of images had just been added.
+
+## The design
+
+One `scan.Pacer` admits the chunks of all scans. Its only variable is the average number of chunks in flight. Below 1, a gap in proportion to the chunk's own duration follows it, so no cost is assumed.
+No remembered latency can serve as "normal": a node that has just served alone, or just started, has none. So the scans pause for one sample in eight, and the two kinds of sample are compared.
+
+## The control law: what failed
+
+`internal/scan/pacer_test.go` has a queueing model for each failure. The others showed only on real processes.
+
+| Version | Result | Commit |
+|---|---|---|
+| Window times limit over p99, per sample | In noise it sinks to its floor: a stall costs a large step, and a good sample gains a small one | |
+| Equal steps up and down | Half of the samples lie beyond the point at which the disk queues: p99 1.6 to 1.7 times in the model | |
+| Counting the samples right after a chunk as a baseline | The requests that had queued behind it raised the baseline, and the scan took 44% of a disk instead of 12% | |
+| A dead band, growing steps, a limit at the baseline's upper range, and a floor of an eighth of the time | Passed S06. But on saturated CPUs a resync fell to 0.13 MB/s, and 9 of 130 campaign faults timed out. After a rack outage the guests' own backlog was the baseline, so the scan ran at 1,450 MB/s and the backlog stayed | 2efdd0c |
+| Medians of five samples on both sides, a floor from a minimum rate, and saturation from rate times median latency | 40 of 40 of those faults pass. A backlog on a few busy volumes still went unnoticed | ff49879 |
+| Saturation from the mean queue depth | Rack outage at 4,000 writes/s: 1.6 times, from 5.1 | 249a2c7 |
+| A floor of a third of the time on slow systems | S17 on four saturated CPUs took 40 s | 88a2ad7 |
+| A floor from the guests' current queue depth | 15.5 s, but the scans raise that depth themselves, and the window ran away to 32 | |
+| A floor from their depth during the pauses | 22 s with one chunk for eight requests. With one for four, 8.9 s on a quieter host | 65395d5 |
+
+Medians ignore rare stalls, also those that a scan causes through a garbage collection. A scattered resync allocates about 20 MB/s, and the check of sparse images up to 80.
+
+## Scattered blocks
+
+Eight chunks start in one turn and share their packets, and a chunk no longer reads a gap of over eight blocks. The batch's gain was not measured by itself. With four idle coroutines per volume, each batch grew new stacks,
+which took a tenth of a core. A comparison now needs one task instead of two, and twelve are kept. Both copies are still read, because recovery must see what it overwrites.
+
+## What was not the scans
+
+On the quiet 32-core machine, `failure crash peak` had a resync ratio of 12. The node's own median and p99 were 115 and 390 µs in the pauses, and 130 and 490 µs during scans, apart from three episodes of about a second
+with 330 to 900 and 1,500 to 5,000 µs, also in the pauses. That was the workers' fixed back-off from spinning, which the secondary's start triggered. Without it the episodes were gone.
+
+## Results
+
+Only the first row is from a quiet machine, and it precedes the last three changes and the fix of that back-off. The others are from VMs of 8 or 12 CPUs whose normal p99 varied fourfold between runs.
+
+| Measure | Target | Now | cb9df79 |
+|---|---|---|---|
+| Idle resync on private disks, against 3,042 MB/s of mirrored writes | 80% | 39% (1,190 MB/s) | |
+| The same on 8 CPUs, against 1,790 MB/s | 80% | 767 to 972 MB/s | 931 to 1,084 |
+| `peak` at 5,000 writes/s: p99 in the resync over normal | 1.5 | 2.0 and 4.8 | 2.1 and 5.2 |
+| That resync's length, after 4.6 s | | 5.5 and 6.2 s | 3.1 and 3.5 s |
+| `peak` at its full rate, on a busy host | 1.5 | 19 and 25 | |
+| The comparison after a rack outage, at 4,000 writes/s; at 10,000 | 1.5 | 1.3 and 1.9; 4.2 | about 90 |
+| S06: the guest's median and longest wait; the resync's length | | 1.6 ms and 0.2 s; 57 s | stalls of 2 s |
+| S17: the resync after 8 s | 8 s | 8.9 s | 25 s |
+| Verify's cost to `saturate` on tmpfs, three runs each | 3% | 1% | |
+
+The target's disk reads each byte before it is overwritten, and a loop device copies both on one thread, so the idle resync can reach about half of the write limit. An earlier figure of 200 MB/s
+measured first writes to the loop device's memory.
+
+## Hostile guests
+
+`bench/hostile.sh`, one run each. None caused a disconnect, on tmpfs or on disks of 200 IOPS. The figures are the quiet guests' p99, alone and beside it.
+
+| Guest | tmpfs, µs, before the scheduler was tuned | 200 IOPS, ms |
+|---|---|---|
+| 32 writes of 256 KiB | 276; 1,327 | 17; 281 |
+| 10,000 writes outstanding | 350; 2,310 | 10; 271 |
+| Flushes | 220; 289 | 10; 359 |
+| Trims of a whole 4 GiB volume | 202; 717 | 20; 103 |
+| Zeroings of it | 598; 289 | 14; 256 |
+| Replies never read | 397; 231 | 21; 14 |
+
+Limits of 50 and 2,000 requests/s and of 10 and 100 MiB/s held within 2% on both front ends.

@@ -158,3 +158,33 @@ on 8 vCPUs. Cells are the median and range.
 | Write p99 of `peak-4k` at 10,000 writes/s, one disk | 22% (-12% to 90%) |
 
 Verify kept 53 MB/s beside `saturate`, so a cycle over 4 TB under that load would take 21 hours.
+
+## Screening on another thread
+
+With all volumes on one worker, verify's 5.4 + 3.4 µs per guest write were a fifth of that thread. Each chunk of 128 KiB took a lock, 17 turns, a digest, a checksum and a
+`Decide` for each block, and 900 bytes on the link.
+
+Nearly every chunk is equal on both nodes and matches both tables, and that finding needs no lock: a write between the two reads can only make them differ. So each node now reads
+up to 1 MiB and hashes it in one job on another thread, and the loop compares 256 checksums and 8 digests. Any other chunk, and any with a record, goes to the locked comparison as before.
+This is the two-path design that was rejected above. It costs 170 lines, and the second path decides nothing.
+
+`peak-4k` on tmpfs with verify at 55 MB/s, one `perf record` of 4 s each, in µs per guest write on the primary + the secondary:
+
+| | cb9df79 | Screen |
+|---|---|---|
+| On the loops: comparing | 5.22 + 3.25 | 0.23 + 0.12 |
+| On the loops: data maps and table scrubs | 0.17 + 0.16 | 0.04 + 0.03 |
+| On the loops: waking threads | in the above | 0.04 + 0.03 |
+| On other threads: reading, hashing, listing extents | 0.09 + 0.08 | 1.01 + 1.09 |
+
+The thread pool's own sleeping and waking took another 1.0 + 1.0 µs, for all its users. The benchmark's images are sparse, and a fixed `verify_rate` reads a whole chunk from each block with data. So
+both columns read mostly holes, and the larger chunk reads relatively more of them, which also means fewer device requests on a disk. Data maps and scrubs stayed on the loops, since they cost so little.
+
+| Option | Result |
+|---|---|
+| A second executor for each volume, with its own file | Not built: the table and the sets belong to the volume's loop, so each chunk would still visit it |
+| A read by AIO, and then a job for the hashing | Not built: two hand-overs, and the submission of 1 MiB on the worker |
+| Screening the blocks of a resync too | Not built: nearly all differ, and a logged payload may not be in the image yet |
+| A locked chunk of 128 KiB hashed on the loop, and not on a thread | Idle resync 971 and 960 MB/s, against 972 and 767. Not kept, as it is a turn of 30 µs beside guests |
+
+A scan whose screen spares no chunk, as over an adopted image without checksums, skips it for the next 64 chunks.
