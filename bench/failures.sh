@@ -2,8 +2,8 @@
 # The loads of measure.sh that fail a node. They use its variables and functions.
 
 phase_names=(normal)
-# An open-loop load needs this long to work off the requests of a stall.
-readonly DRAIN_SECONDS=0.5
+# An open-loop load needs this long to work off the requests of a short stall, and of one that lasts seconds.
+readonly DRAIN_SECONDS=0.5 OUTAGE_DRAIN_SECONDS=5
 
 # start_phase NAME makes the guests measure what follows separately.
 start_phase() {
@@ -77,6 +77,7 @@ inject_outage() {
   kill_node a
   rm -f -- "$run_directory"/pair0/[ab]/volatile/*
   restart_nodes a b
+  sleep "$OUTAGE_DRAIN_SECONDS"
 }
 
 # measure_failure FAULT PROFILE [GUEST_FLAG...] runs one load through a failure, until the pair is in sync again.
