@@ -140,3 +140,69 @@ All ran at once on 22 shared cores.
 
 In six of the seven, damage to a block of the last flush was repaired without a report: without a checksum, any content counted as expected, even against a record.
 The seventh was a race in the test, which took the true report of a failed range for a false one. Both are fixed. The other cells were not repeated.
+
+## Second review: two accepted cases, unchecked images and the payload log
+
+A reader who wrote none of it read every change to the oracle, `test/history`, the campaign, the matrix, `test/format`, `test/volumes` and the tests of `replica` and `recovery`
+since cb9df79. From here on R1 to R5 are the new rules: background commit, payload log, two accepted cases, no destroyed evidence, unchecked images.
+
+### Changed expectations
+
+| Change | Verdict |
+|---|---|
+| The simulator excused every zeroing of a sole node as a payload, at its acknowledgement and at a flush | **Too wide, narrowed** to a zeroing with a partial block. With the sync of a zeroing removed, 18 of 400 seeds failed before and 160 after |
+| After one outage, the oracle let any later double damage be accepted | Too wide. Its author ended that at the next checked state while this review ran |
+| The upgrade test lost its comparison of the image | **Restored.** It expects "unproven", since a format 1 image has blocks without a checksum and no sample proves an image any more |
+| `test/format` no longer ran `verify run` | **Restored,** after the background repair. It must add no report |
+| `test/format` accepts 4 or 5 copied blocks | Follows from R5: a sole node may find the damaged block before the resync. The exact reports and contents are still required |
+| The forced-promotion test waits for the write-back before the power loss | It reads the raw image, so it must. **A new test** has the write only in the log |
+| Six probe tests, and the merge that finds several old blocks | Gone with the probes. Tests of the full check replace them, and cover every block |
+| An unreadable block makes the image unchecked, instead of marking one block | Stricter |
+| The stale log case also restores the group log | Follows from R1: the group log alone would repair the log, which another test requires |
+| A thick volume fits at 51 MiB instead of 52 | The reserved metadata takes the difference: 52 MiB is refused. The three refusals are unchanged |
+| A node with a blank image may exclude its peer, and fails its reads | Follows from R5 and limit 5 |
+| A survivor's power loss may cause `unverified` | Needed: without it 2 of 150 seeds fail. R3 accepts a torn write |
+| Restored images must be right once checked, instead of once in sync | Follows from R5 |
+| After an outage, the campaign allows `unverified` on any unflushed block, and `no-good-copy` there if a node is then lost | Follows from R3 and limit 5 |
+| The outage test at peak allows `unverified` on any written block | Weaker than before. It does not know the flushes; the campaign and the oracle do |
+| The matrix lets an unlisted write fail its reads if the peer has also lost its image or metadata | Follows from R3. Wrong bytes still fail the cell |
+| The matrix needs no report for damage under a survivor's last small writes | Follows from R2 while the payload is pending: it looks like a torn write-back, and its bytes are kept. The excuse also covers payloads that were released |
+| A flushed write that both disks undo within 10 ms of a power loss is no longer reported | Weaker than before, and limit 4: the result equals a power loss during the flush |
+| After a restore, the campaign allows a mismatch on the blocks that were unflushed at the stop | Wider than the writes in flight that it is meant for. It excuses only a report, and no content |
+| Some tables of `test/recovery` run on one node instead of both, without `-full` | Fewer cases in CI, with the same expectations |
+| A block that has lost both copies may also be reported as `undecided`; an unlisted write may stay unreadable once the peer is excluded | Follows from R3 and limit 5. Every read is still held against the history |
+| After an outage, a copy whose read has just failed keeps no unflushed write | DOUBT |
+
+Apart from the last row, no excuse of lost data was found outside the five inherent limits.
+
+### Planted faults
+
+Each ran in 400 seeds of `TestRandomFaults` on 4a49141, where none fails without a fault.
+
+| Fault | Failed seeds | Also |
+|---|---|---|
+| No replay of payloads | 32 | The campaign, within 24 power losses of a survivor; 6 of 69 cells of the matrix |
+| Payload released before the image's sync | 77 | The campaign |
+| Group commit without a sync | 188 | The campaign |
+| Reads ignore payloads | 156 | |
+| Write in place under a payload | 119 | |
+| Large sole write without a sync | 42 | |
+| Release that is not durable | 3 | |
+| No background commit | 9 | |
+| Any content is accepted | 21 | |
+| A read error is a verdict | 3 | |
+| Unexplained bytes are not kept | 23 | |
+| Repair without a report | 71 | |
+
+So all three checkers judge a crashed survivor after its replay. Five further faults failed none of the 400 seeds: the replay of an outdated payload, a replay that keeps no unexplained bytes,
+a release after a failed sync, a segment that is reused with its payloads, and the acceptance of a rejected block. In 5,000 seeds of two random tests, the first added two failures, and the second, third and fifth none.
+So unit tests are what guards those rules.
+
+### What reading the code found
+
+| Finding | Result |
+|---|---|
+| A commit that waited for over 5 s behind a stalled background batch went only to the first group file, so one damaged file lost an acknowledged write | Reproduced and fixed |
+| A worker with an old clock reading could sleep without an alarm, after which no timer fired | Reproduced and fixed |
+| Logged payloads counted as evidence that a replaced image held the newest writes | Fixed, with a test |
+| A volume that leaves the catalog and returns numbers its payloads from 1 again, below a release record that the files still hold, so a start dropped them | Reproduced and fixed |

@@ -64,4 +64,23 @@ So the 16,000 slices of 4 TB cost under 3 s by themselves, and the change token 
 With a full data directory, all volumes stopped after 609,509 uniform writes to two volumes of 100 GiB whose images were elsewhere. The checksum tables had used up the reserve.
 The tables are now allocated up front, and the reserve grows by 3 bytes per block for the state files. On a file system of 900 MiB that was then filled, the same load ran
 for 120 s and over 930,000 writes without an error. A first version took whatever fitted. On a file system of 120 MiB it left no room for the second volume's log, and could not have
-held the 400 MiB of tables anyway. A reservation is now complete or absent, and a creation without one is refused.
+held the 400 MiB of tables anyway. The second version refused a creation without a complete reservation.
+
+That was too eager. The manual had set no size for a data directory beside named or sparse images, so set-ups that worked were refused. The third version allocates the tables
+completely or not at all, takes at most half of the free space for the state files if anything is missing, and warns. The state files hold the checksums that a table cannot take, at 8 bytes each.
+On the full file system of 120 MiB, the load then ran for 120 s and 2.3 million writes without an error. It would still fail later: only the complete reservation has no limit.
+The payload log then broke the same case again, by allocating 93 MB for the two volumes. Its room is now at most a sixteenth of the file system.
+
+## An image that cannot be opened
+
+A primary used to start without an image only if every write of that was synced. So a kill under load, or any power loss, still stopped all volumes. Now the unsynced writes count as those
+of a failed sync, for which recovery already has rules. A random test in the simulator starts nodes without one image amid crashes, power losses, partitions and switchovers.
+
+| Version | Result |
+|---|---|
+| The resync defers the offline volume whenever the peer holds every write | 20 of 300 seeds failed, for several reasons. In the worst, the primary had lost power, counted as up to date after the resync, excluded its peer, and later served old data for a write that the peer held |
+| A former primary may be the secondary with an offline volume | 9 of those seeds reported read errors for it. Such a node can confirm no flush, so it now ends the session and is excluded |
+| It defers only if both nodes hold every write, and otherwise the resync waits | 8,800 seeds passed |
+
+So after a crash under load the other volumes are served and mirrored, but the pair is not in sync until the image is back. Real-process tests had passed the first version.
+A secondary still does not start without an image: serving that volume alone while the others stay in sync needs a witness record for each volume.
