@@ -1,0 +1,54 @@
+# Checking the two accepted cases on real processes
+
+## Problem
+
+The campaign and the matrix encoded the old rules: `unclean-restart` reports anywhere that the copies differed, and a restored image that is right
+at the moment of in-sync. Both had to follow the new rules without excusing more. The faults of the last review also needed tests for their whole kind.
+
+## What the checkers permit now, and why
+
+| Change | Stricter or looser | Reason |
+|---|---|---|
+| A report after a power loss must cover a block that the guests had not flushed | Stricter. It used to be any block that differed | The history knows that without the product |
+| Equal copies may be reported as `unverified` after an outage | Looser | A write that no log lists matches no checksum, even if both nodes hold it |
+| `unverified` must never count as repaired | Stricter | |
+| A restored image must be right once *either* node shows nothing unchecked | Later than in-sync | The check reads the image in the background |
+| A restore's reports may cover the writes that were unflushed at the stop | Looser | The first version compared the backup only with the image after the power loss. It failed once, on writes that both had lost |
+| A stopped survivor's images must hold every acknowledged write, after `volume complete` on half of the crashes | New | The other half tests the replay at start-up |
+| The matrix lets an unlisted write fail its reads if the outage also took the peer's image or metadata | Looser | That state equals damage with a lost peer, which must not be served |
+| The matrix requires no report for a block whose payload may still be in the log | Looser | The replay overwrites the damage, as a guest's write does. Such blocks count as good copies, which is stricter |
+
+An unlisted write is hard to produce on demand, since the log is committed within 10 ms. The tests put unknown bytes into a stopped node's image instead,
+which no node can tell from one. To lose a node in the middle of the background comparison, they make a block unreadable, so that the comparison cannot end.
+
+## What they found
+
+| Found by | Fault |
+|---|---|
+| Matrix, 2 of 3,600 cells | After an outage, the primary's images had exchanged content. The second accepted case served another volume's data, and overwrote the secondary's real write. Nothing enforced "with their own images" once the probes were gone |
+| Matrix | Damage to a flushed block was repaired as a tear, without a report, although the peer's checkpoint covered the write |
+| A rolled-back survivor | Its degraded writes were overwritten and not kept, if the backup had an open record of the block |
+| An attack on the identity rule | Another VM's file from the same template held the 32 newest writes, passed as a backup, and lost 350 MiB |
+| The tests of the accepted cases | A recheck turned `unverified` into repaired. `repair --accept-loss` needed the peer. Two lost tables gave `no-good-copy` in place of `undecided` |
+| Campaign, 22 of 175 faults | The first pacer starved resyncs at 0.13 to 0.8 MB/s on a busy machine, so pairs missed the 60 s to in-sync |
+| The review's scripts, 3 of 151 runs of one | `can_fail_over` went from true to false and back when the check found an old damaged block |
+
+Two invented cases were dropped, because an operator's command causes them. `repair --accept-loss` overwrites an unreadable copy, since a dead sector
+must be releasable. A `volume resize` erases what an image holds beyond its volume's end.
+
+## Real power loss
+
+One pair with 40 volumes ran on two machines, with the witness on a third and the checker on a fourth, for 500 s at about 18,000 writes/s (commit d9ac91c, seed 7200).
+The rack lost power three times, and a sole node four times, once with the witness. Each daemon was restarted alone, and then both together.
+In 8.0 million acknowledged writes there was no violation, no rollback and no report, and a last verify found no difference.
+
+After each rack outage the pair served 11 to 12 s after the boot, of which 10 s are the wait for earlier leases. It could fail over after 15 to 17 s, and had checked its images after 22 to 39 s.
+No image was dumped: the verdict rests on the checked reads, the final read of all written blocks, and verify.
+The hypervisor keeps completed direct writes and tears none, so this says little about syncs. The campaign simulates both.
+
+## A rack outage with full-size volumes
+
+`bench/rack-outage.sh` needs 4 TB without holes. Partitions of a sparse loop device failed: a named image must be thick, and zeroing it fills the memory.
+The images are now reflinks of written zeros, which leaves their content and their checksums as they were.
+
+The first version kept its guests across the outage. Their backlog of 2.5 s then dominated the next 15 s, and later the nodes rightly fenced them. The guests now end with the nodes.
