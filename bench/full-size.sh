@@ -6,7 +6,7 @@
 # Usage: full-size.sh up|load|cycle|down DIRECTORY
 #   up     Creates the images, and adopts them. That reads all of them, and takes half an hour or more.
 #   load   Runs peak for MINUTES (60) beside verify at its default pace, and writes DIRECTORY/load.tsv.
-#          `gnuplot -c bench/full-size.gnuplot DIRECTORY/load.tsv >load.svg` plots it.
+#          `gnuplot -c bench/full-size.gnuplot DIRECTORY/load.tsv >load.svg` plots it (package gnuplot-nox).
 #   cycle  Runs a whole verify cycle beside the same load, and prints its time and the guests' result.
 #   down   Stops the pair, and removes DIRECTORY.
 set -euo pipefail

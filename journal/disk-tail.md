@@ -111,6 +111,20 @@ disks, since it adds no device operation. It keeps the flush's round trip, which
 **`lazytime`** removes cause 3, and so helps only with first writes. The docs do not recommend it: a change time that a power loss can undo would weaken the proof that an image is unchanged.
 Not tried: sending a file's writes to threads while the journal is busy, and allocating ahead of first writes.
 
+## Result
+
+A small machine, three alternated runs of 6 s at 10,000 writes/s, before the last tuning of the scheduler. Ratios are to QEMU, and the target is 0.5.
+
+| Load | p99: twindisk; QEMU; raw | Ratio of p99 | Of p99.9 | Of write + flush p99 |
+|---|---|---|---|---|
+| `peak-4k`, private | 720 (689 to 2,779); 1,058 (891 to 1,078); 260 | 0.68 | 0.59 | 0.65 |
+| `peak`, private | 2,789 (1,528 to 2,879); 2,746 (2,689 to 3,836); 452 | 1.02 | 1.05 | 0.98 |
+| `commit`, private | 845 (822 to 1,724); 1,402 (1,369 to 2,410); 621 | 0.60 | 0.95 | 0.63 |
+| `peak-4k`, shared | 1,691 (1,506 to 4,268); 1,570 (1,468 to 1,949); 498 | 1.08 | 1.16 | 0.97 |
+
+The target is missed there. For `commit`, even raw copies reach only 0.44. In a profile on the busy machine, the primary's worker spent about 73 µs on each write of `peak-4k`, 22 of them in `io_submit`.
+So it is about two thirds busy at this rate, and writes queue for it.
+
 ## Overload
 
 Both copies on XFS on one loop device, with `peak` above what the device takes. The backlog grows throughout a run, so the p99 measures the shortfall in throughput. The four busiest volumes bear most of it.

@@ -28,3 +28,16 @@ Uniform reads of 4 KiB at depth 1 over 4 GiB, on a private disk. Rows `read-warm
 | Holds about 6% of them | 77 (71 to 79) | 135 (134 to 150) |
 
 The page and the block are read in parallel, so the second read adds 11 µs here, and not a disk's latency. It does cost a device operation. **The table stays as it is.**
+
+## 4 TB
+
+`bench/full-size.sh` presents 40 x 100 GB of non-zero data to each node. Every image is a sequence of reflinks to one random file of 16 MiB, on four XFS file systems for each node, on loop devices in memory.
+So every block is read, compared and checksummed, but the data repeats, and no real disk is measured. The checksum tables, logs and state files of both nodes, 16 GB, are real files on the machine's virtio disk.
+Guests write a set that memory can hold, spread over all 4 TB. The cache is 16 MiB in place of 128, so that this set's checksums exceed it. Adopting the images took 23 and 31 minutes on two machines.
+
+The runs below used the single worker before its tuning (the tree of 5d59911, with the early commit).
+
+### A whole verify cycle
+
+`verify run` on all 40 volumes, beside `peak` at 2,000 writes/s on 1 GiB, took 3,564 s and found no difference. The guests held their rate, with a write p50 of 837, a p99 of 4,098 and a longest stall of 32 ms.
+Their p99 without the cycle was not measured on that machine.
