@@ -9,7 +9,7 @@ import (
 
 // MarkCompared records that blocks are equal on both nodes. The next checkpoint removes them from the block sets.
 func (r *Replica) MarkCompared(blocks rangeset.Range) {
-	r.state.sets.MarkCompared(blocks)
+	r.state.Sets.MarkCompared(blocks)
 	r.HasChanged.Store(true)
 }
 
@@ -21,13 +21,13 @@ func (r *Replica) Reach(position writelog.Position) {
 
 // NeedsCheckpoint reports whether a checkpoint would let the replica forget anything.
 func (r *Replica) NeedsCheckpoint() bool {
-	return r.state.records.Len() > 0 || r.state.sets.HasCompared()
+	return r.state.CountRecords() > 0 || r.state.Sets.HasCompared()
 }
 
 // ChooseCheckpoint returns the position of a checkpoint that the primary starts now. One that covers
 // comparisons has a new position, so that a disk which lacks their result is recognized.
 func (r *Replica) ChooseCheckpoint() writelog.Position {
-	if r.state.sets.HasCompared() {
+	if r.state.Sets.HasCompared() {
 		return r.state.Position + 1
 	}
 	return r.state.Position
@@ -38,7 +38,7 @@ func (r *Replica) BeginCheckpoint(position writelog.Position) {
 	if position > r.state.Position {
 		r.Reach(position)
 	}
-	r.state.sets.BeginCheckpoint(position)
+	r.state.Sets.BeginCheckpoint(position)
 }
 
 // FinishCheckpoint reports that both nodes have finished that Sync.
@@ -46,7 +46,7 @@ func (r *Replica) FinishCheckpoint(position writelog.Position) {
 	if position <= r.state.Checkpoint {
 		return
 	}
-	hasCompared := r.state.sets.HasCompared()
+	hasCompared := r.state.Sets.HasCompared()
 	r.snapshots.isRequested = r.snapshots.isRequested || hasCompared
 	hadMarked := hasCompared && r.HasMarked()
 	r.appendMark(writelog.Checkpoint, position)

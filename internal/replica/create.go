@@ -41,7 +41,7 @@ func (r *Replica) Create(t *task.Task, sizeBytes int64, content Content, minOffs
 		return err
 	}
 	if content == NeedsResync {
-		r.state.sets.Add(blockset.Outdated, r.GetBlocks())
+		r.state.Sets.Add(blockset.Outdated, r.GetBlocks())
 	}
 	r.loadPayloads(t, false) // The volume may have lost only its own metadata.
 	return r.startLog(t, minOffset)
@@ -58,7 +58,7 @@ func (r *Replica) startLog(t *task.Task, minOffset writelog.Offset) (err error) 
 		return fmt.Errorf("create the write log of %s: %w", r.paths.Image, err)
 	}
 	r.log.MarkTailComplete()
-	r.state.isReplaying = false
+	r.state.IsReplaying = false
 	r.replayPayloads(t, false)
 	return nil
 }
@@ -77,7 +77,7 @@ func (r *Replica) Resize(t *task.Task, sizeBytes int64, erase bool) error {
 }
 
 func (r *Replica) grow(t *task.Task, blockCount int64, erase bool) error {
-	added := rangeset.Between(r.state.bounds.Count, max(blockCount, r.state.bounds.Count))
+	added := rangeset.Between(r.state.Bounds.Count, max(blockCount, r.state.Bounds.Count))
 	extend := store.Op{Kind: store.Extend, Length: blockCount * block.Size}
 	err := r.runOnImage(t, &extend)
 	if err == nil && erase && added.Count > 0 && extend.Offset > added.First*block.Size {
@@ -89,8 +89,8 @@ func (r *Replica) grow(t *task.Task, blockCount int64, erase bool) error {
 	if err != nil {
 		return fmt.Errorf("extend %s to %d bytes: %w", r.paths.Image, blockCount*block.Size, err)
 	}
-	if r.blockCount, r.state.bounds.Count = blockCount, added.End(); !erase {
-		r.state.table.Fill(added.First, added.Count, checksum.Unknown)
+	if r.blockCount, r.state.Bounds.Count = blockCount, added.End(); !erase {
+		r.state.Table.Fill(added.First, added.Count, checksum.Unknown)
 	}
 	return nil
 }

@@ -52,7 +52,7 @@ func (r *Replica) listExtents(t *task.Task, blocks rangeset.Range) (extents []ra
 
 // MapData lists the blocks that the image, the checksum table or the log says may hold data. It extends a truncated image.
 func (r *Replica) MapData(t *task.Task, blocks rangeset.Range) (dataMap DataMap, err error) {
-	dataMap.HasUnknownSums = r.state.table.HasUnknown(blocks.First, blocks.Count)
+	dataMap.HasUnknownSums = r.state.Table.HasUnknown(blocks.First, blocks.Count)
 	if dataMap.Ranges, dataMap.End, err = r.listExtents(t, blocks); err != nil {
 		return dataMap, err
 	}
@@ -72,12 +72,8 @@ func (r *Replica) MapData(t *task.Task, blocks rangeset.Range) (dataMap DataMap,
 // which must not pass as holes. It may lower dataMap.End.
 func (r *Replica) mapVersions(first int64, dataMap *DataMap) {
 	bounds := rangeset.Between(first, dataMap.End)
-	unlisted := r.state.sets.Collect(blockset.Rejected)
-	for _, version := range r.state.versions.find(bounds) {
-		if len(version.Sums) > 0 {
-			unlisted.Add(version.Blocks)
-		}
-	}
+	unlisted := r.state.Sets.Collect(blockset.Rejected)
+	unlisted.AddSet(r.state.CollectVersionsWithData(bounds))
 	unlisted.RemoveSet(MergeMaps(bounds, *dataMap))
 	maxRangeCount := len(dataMap.Ranges) + store.MaxExtents
 	for run := range unlisted.Runs(bounds) {
@@ -104,7 +100,7 @@ func (r *Replica) restoreSize(t *task.Task) (missing rangeset.Range, err error) 
 
 func (r *Replica) listNonZero(t *task.Task, blocks rangeset.Range, limit int) (extents []block.Extent, end int64) {
 	t.Await(func(resume func()) {
-		r.state.table.ListNonZero(blocks.First, blocks.Count, limit, func(found []block.Extent, foundEnd int64) {
+		r.state.Table.ListNonZero(blocks.First, blocks.Count, limit, func(found []block.Extent, foundEnd int64) {
 			extents, end = found, foundEnd
 			resume()
 		})
@@ -139,12 +135,12 @@ func (r *Replica) mapChecksums(t *task.Task, first int64, dataMap *DataMap) {
 func (r *Replica) AcceptHole(blocks rangeset.Range) {
 	entry := writelog.Entry{Kind: writelog.Hole, Blocks: blocks}
 	switch {
-	case !r.state.table.HasUnknown(blocks.First, blocks.Count):
+	case !r.state.Table.HasUnknown(blocks.First, blocks.Count):
 	case r.HasRoom():
 		r.append(&entry)
 		r.startSnapshotIfDue()
 	default:
-		r.state.apply(&entry)
+		r.state.Apply(&entry)
 		r.snapshots.isRequested = true
 	}
 }
@@ -172,7 +168,7 @@ func (r *Replica) AcceptAllHoles(t *task.Task) error {
 func (r *Replica) ScrubTable(t *task.Task, blocks rangeset.Range) {
 	const segmentBlocks = checksum.SegmentBlockCount
 	if first := (blocks.First + segmentBlocks - 1) / segmentBlocks * segmentBlocks; first < blocks.End() {
-		if err := await(t, func(done func(error)) { r.state.table.Scrub(first, blocks.End()-first, done) }); err != nil {
+		if err := t.AwaitError(func(done func(error)) { r.state.Table.Scrub(first, blocks.End()-first, done) }); err != nil {
 			r.options.Logger.Warn("cannot repair a copy of the checksum table", "path", r.paths.Image, "error", err)
 		}
 	}

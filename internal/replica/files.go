@@ -56,17 +56,17 @@ func (r *Replica) getLogStorage() writelog.Storage {
 
 func (r *Replica) openTable(summary []byte) (err error) {
 	files := [2]store.File{tableFile{r.tableFiles[0], r}, tableFile{r.tableFiles[1], r}}
-	r.state.table, err = checksum.Open(files, r.Executor, r.options.Checksums, r.random.Uint64(), summary)
+	r.state.Table, err = checksum.Open(files, r.Executor, r.options.Checksums, r.random.Uint64(), summary)
 	return err
 }
 
 // Close closes the files of a replica without writes in flight. It stores nothing.
 func (r *Replica) Close(t *task.Task) error {
-	if r.isClosing = true; r.state.table != nil {
+	if r.isClosing = true; r.state.Table != nil {
 		for r.taskCount > 0 {
 			t.Sleep(pollInterval)
 		}
-		t.Await(r.state.table.Close)
+		t.Await(r.state.Table.Close)
 	}
 	for r.syncer.isRunning || r.log != nil && r.log.IsBusy() {
 		t.Sleep(pollInterval)

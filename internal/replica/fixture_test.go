@@ -18,6 +18,7 @@ import (
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
+	"twindisk/internal/logstate"
 	"twindisk/internal/metadata"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
@@ -31,7 +32,7 @@ var seedCount = flag.Uint64("seeds", 40, "the number of seeds of each seeded tes
 const (
 	testVolumeID   = 7
 	testGroupPath  = "/group"
-	testBlockCount = 4 * RegionBlocks
+	testBlockCount = 4 * logstate.RegionBlocks
 	soleFlags      = writelog.Unmirrored | writelog.LogFirst
 )
 
@@ -197,7 +198,7 @@ func (f *fixture) applyWrite(t *task.Task, blocks rangeset.Range, stamp uint64, 
 	if stamp != 0 {
 		write.Data, write.Entry.Sums = makeContent(stamp, blocks.Count), slices.Repeat([]checksum.Sum{computeSum(stamp)}, int(blocks.Count))
 	}
-	return await(t, func(done func(error)) {
+	return t.AwaitError(func(done func(error)) {
 		write.Bind(r, done)
 		r.Record(&write)
 		r.Apply(&write)
@@ -205,7 +206,7 @@ func (f *fixture) applyWrite(t *task.Task, blocks rangeset.Range, stamp uint64, 
 }
 
 func (f *fixture) applyFlush(t *task.Task) error {
-	return await(t, func(done func(error)) {
+	return t.AwaitError(func(done func(error)) {
 		var sync Sync
 		sync.Bind(f.replica, done)
 		sync.Start()
@@ -250,7 +251,7 @@ func (f *fixture) examine(index int64) (found recovery.Copy) {
 }
 
 func (f *fixture) findSets(index int64) blockset.Kinds {
-	return f.replica.state.sets.Find(getBlock(index))
+	return f.replica.state.Sets.Find(getBlock(index))
 }
 
 // listOutcomes returns what the replica knows about each of its versions of a block.

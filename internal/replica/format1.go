@@ -8,6 +8,7 @@ import (
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/envelope"
+	"twindisk/internal/logstate"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/task"
 )
@@ -49,27 +50,27 @@ func (r *Replica) loadFormat1(t *task.Task, stored *format1State) error {
 	if err := errors.Join(dirtyErr, suspectErr, lostErr, r.openTable(summary)); err != nil {
 		return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
 	}
-	var marked regions
+	var marked logstate.Regions
 	if copy(marked[:], intent) != len(marked) {
-		marked.add(r.GetBlocks())
+		marked.Add(r.GetBlocks())
 	}
-	for run := range marked.listRanges(r.GetBlocks()) {
+	for run := range marked.ListRanges(r.GetBlocks()) {
 		suspect.Add(run)
-		r.state.table.Fill(run.First, run.Count, checksum.Unknown)
+		r.state.Table.Fill(run.First, run.Count, checksum.Unknown)
 	}
 	for run := range dirty.Runs(r.GetBlocks()) {
-		r.state.sets.Add(blockset.Dirty, run)
+		r.state.Sets.Add(blockset.Dirty, run)
 	}
 	for run := range suspect.Runs(r.GetBlocks()) {
 		// No log names these writes, and no checksum would expose a copy that lacks one. So the resync must compare them.
-		r.state.sets.Add(blockset.Unresolved|blockset.Dirty, run)
+		r.state.Sets.Add(blockset.Unresolved|blockset.Dirty, run)
 		r.state.HasLostWrites, r.state.HasLostRecords = !r.options.HasKeptFormat1Writes, true
 	}
 	for run := range lost.Runs(r.GetBlocks()) {
-		r.state.sets.Remove(blockset.Unresolved, run)
-		r.state.sets.Add(blockset.Dirty|blockset.Rejected, run)
+		r.state.Sets.Remove(blockset.Unresolved, run)
+		r.state.Sets.Add(blockset.Dirty|blockset.Rejected, run)
 		for index := run.First; index < run.End(); index++ {
-			r.state.table.Set(index, []checksum.Sum{format1LostSum})
+			r.state.Table.Set(index, []checksum.Sum{format1LostSum})
 		}
 	}
 	return nil
@@ -77,7 +78,7 @@ func (r *Replica) loadFormat1(t *task.Task, stored *format1State) error {
 
 func (r *Replica) upgradeFormat1(t *task.Task) error {
 	// The old process may have left unsynced writes, which no intent mark will cover any more.
-	syncErr := await(t, r.SyncImage)
+	syncErr := t.AwaitError(r.SyncImage)
 	if syncErr != nil {
 		r.state.HasLostWrites = r.state.HasLostRecords // The next process's sync would not report the loss again.
 	}

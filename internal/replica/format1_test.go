@@ -12,12 +12,13 @@ import (
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/envelope"
+	"twindisk/internal/logstate"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/task"
 )
 
 // The blocks of the volume of format 1. Each has the content of stamp 1, and its checksum.
-const cleanBlock, dirtyBlock, suspectBlock, lostBlock, intentBlock = 1, 2, 3, 4, 2 * RegionBlocks
+const cleanBlock, dirtyBlock, suspectBlock, lostBlock, intentBlock = 1, 2, 3, 4, 2 * logstate.RegionBlocks
 
 func encodeFormat1(magic string, payload []byte) []byte {
 	content := envelope.Encode(magic, payload)
@@ -54,8 +55,8 @@ func (f *fixture) createFormat1() {
 				resume()
 			})
 		})
-		var intent regions
-		intent.add(getBlock(intentBlock))
+		var intent logstate.Regions
+		intent.Add(getBlock(intentBlock))
 		write(format1IntentSuffix, format1IntentMagic, intent[:])
 		state, err := json.Marshal(format1State{VolumeID: testVolumeID, Dirty: encodeBlocks(dirtyBlock), Suspect: encodeBlocks(suspectBlock, lostBlock), Lost: encodeBlocks(lostBlock)})
 		write(stateSuffix, stateMagic, state)

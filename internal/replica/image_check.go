@@ -16,20 +16,6 @@ import (
 // This file tells when the image may lack synced writes that no log names: after a start, unless the kernel
 // confirms that the image is unchanged since a clean stop, and after a mismatch. Package verify then reads it.
 
-// newestWriteCount is the number of writes whose blocks a check reads first.
-const newestWriteCount = 32
-
-// imageProgress is what a state file stores about the image.
-type imageProgress struct {
-	// NewestWrites holds a write's first block plus 1, at the index of its position modulo the length.
-	NewestWrites [newestWriteCount]uint32 `json:"newest_writes"`
-}
-
-// noteWrite follows each write of data whose checksums enter the table.
-func (p *imageProgress) noteWrite(write *writelog.Entry) {
-	p.NewestWrites[write.Position%newestWriteCount] = uint32(write.Blocks.First) + 1
-}
-
 // imageCheck is what a process knows about the image.
 type imageCheck struct {
 	// opened describes the image before this process has written it.
@@ -62,7 +48,7 @@ func (r *Replica) IsUncheckedAtOpen() bool { return r.check.isUncheckedAtOpen }
 
 // StoreCheckedSnapshot is StoreSnapshot at the clean stop of a replica whose image is checked. No write may be in flight.
 func (r *Replica) StoreCheckedSnapshot(t *task.Task) error {
-	if err := await(t, r.SyncImage); err != nil {
+	if err := t.AwaitError(r.SyncImage); err != nil {
 		return err
 	}
 	var info store.Info
@@ -76,17 +62,6 @@ func (r *Replica) StoreCheckedSnapshot(t *task.Task) error {
 		r.check.finalToken, r.check.finalPosition = info.ChangeToken, position
 	}
 	return r.StoreSnapshot(t)
-}
-
-// ListNewestWrites returns the first blocks of the latest writes, newest first.
-func (r *Replica) ListNewestWrites() (indexes []int64) {
-	for age := range writelog.Position(newestWriteCount) {
-		index := int64(r.state.NewestWrites[(r.state.Position-age)%newestWriteCount]) - 1
-		if r.GetBlocks().Contains(index) && !slices.Contains(indexes, index) {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
 }
 
 // noteExamined calls OnMismatch. A block that stays bad causes one call, until an examination finds it good.
@@ -118,3 +93,6 @@ func isMismatchExplained(found *recovery.Copy) bool {
 	isInterrupted := func(v recovery.Version) bool { return v.Outcome != recovery.Applied }
 	return found.Sets&^blockset.Dirty != 0 || slices.ContainsFunc(found.Versions, isInterrupted)
 }
+
+// ListNewestWrites returns the first blocks of the latest writes, newest first.
+func (r *Replica) ListNewestWrites() []int64 { return r.state.ListNewestWrites(r.GetBlocks()) }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/block"
+	"twindisk/internal/logstate"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
@@ -47,14 +48,14 @@ func TestImageIsUncheckedUnlessCleanStopProvesIt(t *testing.T) {
 
 func TestNewestWritesSurviveRestart(t *testing.T) {
 	f := newFixture(t)
-	for index := range int64(newestWriteCount + 8) {
+	for index := range int64(logstate.NewestWriteCount + 8) {
 		f.writeDurably(index)
 	}
 	f.restart()
 	newest := f.replica.ListNewestWrites()
-	require.Len(t, newest, newestWriteCount)
-	require.EqualValues(t, newestWriteCount+7, newest[0])
-	require.EqualValues(t, 8, newest[newestWriteCount-1])
+	require.Len(t, newest, logstate.NewestWriteCount)
+	require.EqualValues(t, logstate.NewestWriteCount+7, newest[0])
+	require.EqualValues(t, 8, newest[logstate.NewestWriteCount-1])
 }
 
 func TestMismatchIsAnnouncedOnceUntilBlockIsGood(t *testing.T) {
@@ -73,7 +74,7 @@ func TestMismatchIsAnnouncedOnceUntilBlockIsGood(t *testing.T) {
 }
 
 func TestComparisonReadsEveryBlock(t *testing.T) {
-	const farIndex = 3 * RegionBlocks
+	const farIndex = 3 * logstate.RegionBlocks
 	for name, test := range map[string]struct {
 		change   func(disk *world.Disk)
 		expected ImageMatch
@@ -122,7 +123,7 @@ func TestUnreadableImageAfterKillDuringLargeSyncLetsReplicaStart(t *testing.T) {
 	})
 	f.runUntilOp(testPaths.Image, store.Sync, f.applyFlush)
 	f.load(0)
-	require.True(t, f.replica.state.hasStartedSync)
+	require.True(t, f.replica.state.HasStartedSync())
 	f.disk.Faults = world.DiskFaults{PathSuffix: testPaths.Image, ReadErrorRate: 1}
 	f.recover()
 	require.True(t, f.replica.IsUncheckedAtOpen())

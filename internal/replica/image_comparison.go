@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"slices"
 	"sync/atomic"
 
 	"twindisk/internal/block"
@@ -53,7 +52,7 @@ func (r *Replica) CompareImage(t *task.Task, doneBytes *atomic.Int64) ImageMatch
 	if r.loaded.loss != nil {
 		return ImageUnproven
 	}
-	c := &imageComparison{replica: r, recorded: r.state.collectRecords(func(*record) bool { return true })}
+	c := &imageComparison{replica: r, recorded: r.state.CollectRecords()}
 	err := c.compareAll(t, doneBytes)
 	switch {
 	case errors.Is(err, errImageDiffers):
@@ -121,14 +120,7 @@ func (c *imageComparison) compareChunk(t *task.Task, chunk rangeset.Range) error
 
 // isKnownContent reports that the block at index matches its checksum, or that of a logged write.
 func (c *imageComparison) isKnownContent(index int64, found recovery.Copy) bool {
-	if found.Knows(found.Actual) {
-		return true
-	}
-	state := &c.replica.state
-	return c.recorded.Contains(index) && slices.ContainsFunc(state.records.Items(), func(r record) bool {
-		write := state.getEntry(&r)
-		return write.Blocks.Contains(index) && write.GetSum(index) == found.Actual
-	})
+	return found.Knows(found.Actual) || c.recorded.Contains(index) && c.replica.state.HasRecord(index, found.Actual)
 }
 
 // CompareNewestWrites follows Load, and says whether the image holds most of the newest writes. That

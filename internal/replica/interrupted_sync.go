@@ -18,21 +18,7 @@ const readParallelism = 32
 
 // holdsUnsynced reports whether the media hold every completed write whose sync has no recorded result.
 func (r *Replica) holdsUnsynced(t *task.Task) bool {
-	var parts []writelog.Entry
-	var overwritten rangeset.Set
-	for _, position := range slices.Backward(slices.Concat(r.state.syncing, r.state.unsynced)) {
-		write := r.state.getEntry(r.state.findRecord(position))
-		var remaining rangeset.Set
-		remaining.Add(write.Blocks)
-		remaining.RemoveSet(&overwritten)
-		for run := range remaining.Runs(write.Blocks.Intersect(r.GetBlocks())) {
-			if write.Flags&writelog.ChecksumsOnly == 0 {
-				parts = appendPart(parts, write, run)
-			}
-		}
-		overwritten.Add(write.Blocks)
-	}
-	return task.ForEach(t, parts, readParallelism, r.checkContent) == nil
+	return task.ForEach(t, r.state.ListUnsyncedWrites(r.GetBlocks()), readParallelism, r.checkContent) == nil
 }
 
 // checkContent returns an error unless the image holds write, or a later one that never completed.
@@ -65,11 +51,7 @@ func (r *Replica) checkContent(t *task.Task, write writelog.Entry) error {
 // mayBeEarlierContent reports that a block which lacks its last completed write may hold what a failed sync leaves: the
 // flushed version, which the table still has during a replay, or a later one. Only an interrupted write explains any other content.
 func (r *Replica) mayBeEarlierContent(index int64, found recovery.Copy) bool {
-	isHeld := func(position writelog.Position) bool {
-		write := r.state.getEntry(r.state.findRecord(position))
-		return write.Blocks.Contains(index) && write.GetSum(index) == found.Actual
-	}
 	return found.Stored == found.Actual || found.Stored == checksum.Unknown || found.Sets.Has(blockset.Unresolved) ||
 		slices.ContainsFunc(found.Versions, func(v recovery.Version) bool { return v.Outcome != recovery.Applied }) ||
-		slices.ContainsFunc(r.state.syncing, isHeld) || slices.ContainsFunc(r.state.unsynced, isHeld)
+		r.state.HasUnsyncedWrite(index, found.Actual)
 }

@@ -16,7 +16,7 @@ import (
 // MarkCertain reports that a sole replica has logged the content of blocks, or found that it matches the table.
 // They still await a comparison, and any later mismatch is damage.
 func (r *Replica) MarkCertain(blocks rangeset.Range, end writelog.Position) {
-	r.state.versions.remove(blocks, 0, end)
+	r.state.ForgetVersions(blocks, end)
 	r.snapshots.isRequested = true
 }
 
@@ -32,7 +32,7 @@ func (r *Replica) requireSpareRoom(t *task.Task) error {
 func (r *Replica) appendDurably(t *task.Task, entry writelog.Entry) error {
 	err := r.requireSpareRoom(t)
 	if err == nil {
-		err = await(t, r.SyncImage)
+		err = t.AwaitError(r.SyncImage)
 	}
 	if err != nil {
 		return err
@@ -65,15 +65,15 @@ func (r *Replica) JoinPeer(t *task.Task, peer Summary, eraStart writelog.Positio
 // joinMarkedRegions gives both nodes the union of their marked regions if both have lost records. A peer whose log is complete
 // names every write that this replica's may have lost, so then only the blocks that the peer lists stay Unresolved.
 func (r *Replica) joinMarkedRegions(t *task.Task, peer *Summary) error {
-	if r.state.sets.GetDefects() != 0 {
+	if r.state.Sets.GetDefects() != 0 {
 		return nil
 	}
 	peerBlocks, blockCount := peer.Marked.Clone(), r.CollectMarked().Count()
 	if !peer.HasLostRecords && peer.Position >= r.state.Checkpoint {
 		peerBlocks.AddSet(&peer.Differences)
-		r.state.sets.Retain(blockset.Unresolved, peerBlocks)
+		r.state.Sets.Retain(blockset.Unresolved, peerBlocks)
 	} else if r.state.HasLostRecords {
-		r.state.sets.AddSet(blockset.Unresolved, peerBlocks)
+		r.state.Sets.AddSet(blockset.Unresolved, peerBlocks)
 		// A second attempt must not lower the count, since the first may have repaired those blocks.
 		mismatches := slices.DeleteFunc(r.examineNewestWrites(t), func(found recovery.Copy) bool { return found.Knows(found.Actual) })
 		r.state.MismatchCount = max(r.state.MismatchCount, len(mismatches))
@@ -133,7 +133,7 @@ func (r *Replica) Disconnect(t *task.Task) error {
 // checkpoint, apart from those that got no verdict. HasRoom must be true, and the connection still open.
 func (r *Replica) FinishMerge(t *task.Task) error {
 	merged := writelog.Entry{Kind: writelog.Merged, Position: r.state.Position}
-	if !r.state.sets.CollectUncompared(blockset.Dirty).IsEmpty() {
+	if !r.state.Sets.CollectUncompared(blockset.Dirty).IsEmpty() {
 		merged.Flags = writelog.HasUndecided
 	}
 	r.append(&merged)

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/blockset"
+	"twindisk/internal/logstate"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
 	"twindisk/internal/task"
@@ -56,8 +57,8 @@ func TestOnlyCompletePeerLogResolvesRegions(t *testing.T) {
 		expectedCount            int64
 	}{
 		"complete":        {expectedCount: 1},
-		"lost its tail":   {hasLostRecords: true, expectedCount: RegionBlocks},
-		"was rolled back": {isBehind: true, expectedCount: RegionBlocks},
+		"lost its tail":   {hasLostRecords: true, expectedCount: logstate.RegionBlocks},
+		"was rolled back": {isBehind: true, expectedCount: logstate.RegionBlocks},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -104,13 +105,13 @@ func TestMarkedRegionsOfBothNodesOutlastMergeAndRestart(t *testing.T) {
 	f.writeDurably(1)
 	f.reboot()
 	var peerMarked rangeset.Set
-	peerMarked.Add(rangeset.Range{First: 3 * RegionBlocks, Count: RegionBlocks})
+	peerMarked.Add(rangeset.Range{First: 3 * logstate.RegionBlocks, Count: logstate.RegionBlocks})
 	f.connectTo(Summary{HasLostRecords: true, Marked: peerMarked}, &rangeset.Set{})
 	require.Zero(t, f.replica.CountAwaitingMerge())
 	f.requireSuccess(f.replica.FinishMerge)
 	f.restart()
 	require.Equal(t, Health{}, f.replica.GetHealth())
-	require.EqualValues(t, 2*RegionBlocks, f.replica.CollectMarked().Count())
+	require.EqualValues(t, 2*logstate.RegionBlocks, f.replica.CollectMarked().Count())
 }
 
 func TestReplayDoesNotReopenComparedRegions(t *testing.T) {
@@ -142,8 +143,8 @@ func TestRepeatedFailureOfOneWriteTakesBoundedSpace(t *testing.T) {
 	for stamp := range uint64(200) {
 		require.Error(t, f.run(func(t *task.Task) error { return f.applyWrite(t, getBlock(1), stamp+1, 0) }))
 	}
-	require.Len(t, f.listOutcomes(1), maxFailureCount)
-	require.Zero(t, f.replica.state.records.Len())
+	require.Len(t, f.listOutcomes(1), logstate.MaxFailureCount)
+	require.Zero(t, f.replica.state.CountRecords())
 }
 
 func TestWriteAfterLateDisconnectMayBeLost(t *testing.T) {

@@ -10,7 +10,7 @@ type offlineImage struct{ replica *Replica }
 
 func (f offlineImage) Submit(op *store.Op) {
 	op.Err = f.replica.offlineCause
-	if op.Kind == store.Sync && !f.replica.state.hasUnsyncedRecords() {
+	if op.Kind == store.Sync && !f.replica.state.HasUnsyncedRecords() {
 		op.Err = nil
 	}
 	f.replica.Post(op.OnDone)

@@ -9,6 +9,7 @@ import (
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/envelope"
+	"twindisk/internal/logstate"
 	"twindisk/internal/metadata"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
@@ -30,7 +31,7 @@ type loadResult struct {
 // It changes no state, so the caller may still refuse the image.
 func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset) error {
 	r.blockCount = sizeBytes / block.Size
-	r.state = logState{bounds: r.GetBlocks(), isReplaying: true}
+	r.state = logstate.State{Bounds: r.GetBlocks(), IsReplaying: true}
 	r.loaded = loadResult{minOffset: minOffset}
 	var stored *snapshot
 	var readErrors metadata.ReadErrors
@@ -63,8 +64,8 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 }
 
 func (r *Replica) loadSnapshot(t *task.Task, s *snapshot) error {
-	r.state.progress, r.state.bounds.Count, r.snapshots.sizeBytes = s.progress, max(r.blockCount, s.BlockCount), int64(len(s.summary))
-	r.loaded.missedGrowth = rangeset.Between(s.BlockCount, r.state.bounds.Count)
+	r.state.Progress, r.state.Bounds.Count, r.snapshots.sizeBytes = s.Progress, max(r.blockCount, s.BlockCount), int64(len(s.summary))
+	r.loaded.missedGrowth = rangeset.Between(s.BlockCount, r.state.Bounds.Count)
 	if s.format1 != nil {
 		return fmt.Errorf("%w: the state file has format 1, although the volume was upgraded", envelope.ErrDamaged)
 	}
@@ -81,7 +82,7 @@ func (r *Replica) loadSnapshot(t *task.Task, s *snapshot) error {
 	if recovered.HasGap {
 		return fmt.Errorf("%w: the write log lacks entries that it had stored", envelope.ErrDamaged)
 	}
-	if err := errors.Join(r.state.sets.Decode(s.Sets), r.state.applyAll(s.Entries), r.state.applyAll(recovered.Entries)); err != nil {
+	if err := errors.Join(r.state.Sets.Decode(s.Sets), r.state.ApplyAll(s.Entries), r.state.ApplyAll(recovered.Entries)); err != nil {
 		return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
 	}
 	if r.state.Generation > s.Generation {
@@ -150,13 +151,13 @@ func (r *Replica) recordRestart(t *task.Task) error {
 		r.options.Logger.Error("the write log's file was rolled back", "path", r.paths.Image)
 	}
 	// The previous process may have died before it saw its sync fail.
-	if r.state.hasStartedSync && !r.holdsUnsynced(t) {
+	if r.state.HasStartedSync() && !r.holdsUnsynced(t) {
 		// The other writes count as dropped too. A power loss must not tear them afterwards, which would look like damage.
 		_ = r.runOnImage(t, &store.Op{Kind: store.Sync})
 		_ = r.handleSyncFailure(errLostWrite)
 	}
-	_ = await(t, r.SyncImage) // It stores its own failure.
-	r.state.isReplaying = false
+	_ = t.AwaitError(r.SyncImage) // It stores its own failure.
+	r.state.IsReplaying = false
 	return nil
 }
 
@@ -170,15 +171,15 @@ func (r *Replica) replaceMetadata(t *task.Task) error {
 		r.options.Logger.Error("both copies of a volume's metadata are unusable, so every block will be compared with the peer's",
 			"path", r.paths.Image, "error", r.loaded.loss)
 	}
-	if r.state.table != nil {
-		t.Await(r.state.table.Close)
+	if r.state.Table != nil {
+		t.Await(r.state.Table.Close)
 	}
-	r.log, r.state = nil, logState{bounds: r.state.bounds, isReplaying: true, progress: progress{Generation: r.state.Generation, HasLostWrites: true, HasLostRecords: true}}
+	r.log, r.state = nil, logstate.State{Bounds: r.state.Bounds, IsReplaying: true, Progress: logstate.Progress{Generation: r.state.Generation, HasLostWrites: true, HasLostRecords: true}}
 	if err := r.openTable(nil); err != nil {
 		return err
 	}
-	r.state.table.Fill(0, r.state.bounds.Count, checksum.Unknown)
-	r.state.sets.Add(kinds, r.state.bounds)
+	r.state.Table.Fill(0, r.state.Bounds.Count, checksum.Unknown)
+	r.state.Sets.Add(kinds, r.state.Bounds)
 	return r.startLog(t, r.loaded.minOffset)
 }
 

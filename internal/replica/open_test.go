@@ -11,6 +11,7 @@ import (
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/envelope"
+	"twindisk/internal/logstate"
 	"twindisk/internal/metadata"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/task"
@@ -90,11 +91,11 @@ func TestSoleReplicaSurvivesLossOfFirstLogFileAfterFailedCommitOfMirror(t *testi
 
 func TestIntentSurvivesLossOfFirstLogFile(t *testing.T) {
 	f := newFixture(t)
-	f.write(0, 3*RegionBlocks)
+	f.write(0, 3*logstate.RegionBlocks)
 	f.host.PowerOff()
 	f.disk.RemoveFile(testPaths.MetadataPrefix + logSuffix)
 	f.restart()
-	require.True(t, f.findSets(3*RegionBlocks).Has(blockset.Unresolved))
+	require.True(t, f.findSets(3*logstate.RegionBlocks).Has(blockset.Unresolved))
 }
 
 func TestGrowthAfterCrashBeforeCreationIsNoTruncation(t *testing.T) {

@@ -163,7 +163,7 @@ func (w *Write) commitPayload() {
 	}
 	p.write, p.Position, p.Blocks, p.Data, p.lookup.First = w, w.Entry.Position, blocks, w.Data, blocks.First
 	q.committingCount++
-	if w.replica.state.table.Lookup(&p.lookup) {
+	if w.replica.state.Table.Lookup(&p.lookup) {
 		p.lookup.OnDone()
 	}
 }
@@ -292,7 +292,7 @@ func (r *Replica) writeBack(t *task.Task) error {
 	}
 	if err == nil && !faultpoint.IsActive("volatile-payload-release") {
 		last := &q.queue.Items()[count-1].Payload
-		err = await(t, func(done func(error)) { r.log.ReleasePayloads(last, done) })
+		err = t.AwaitError(func(done func(error)) { r.log.ReleasePayloads(last, done) })
 	}
 	if err == nil {
 		q.drop(count)

@@ -13,6 +13,7 @@ import (
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
+	"twindisk/internal/logstate"
 	"twindisk/internal/metadata"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
@@ -29,7 +30,7 @@ var largeBlocks = rangeset.Range{First: 64, Count: writelog.MaxSumCount}
 func newSoleFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.requireSuccess(f.replica.Disconnect)
-	f.write(soleFlags, RegionBlocks)
+	f.write(soleFlags, logstate.RegionBlocks)
 	f.RunFor(time.Second)
 	return f
 }
@@ -199,7 +200,7 @@ func TestPayloadsOutliveManyGenerations(t *testing.T) {
 	f.requireSuccess(func(t *task.Task) error {
 		for range 1000 {
 			f.replica.appendMark(writelog.Reached, 0)
-			if err := await(t, func(done func(error)) { f.replica.log.Commit(f.replica.log.GetEnd(), writelog.Grouped, done) }); err != nil {
+			if err := t.AwaitError(func(done func(error)) { f.replica.log.Commit(f.replica.log.GetEnd(), writelog.Grouped, done) }); err != nil {
 				return err
 			}
 		}

@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/block"
+	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
+	"twindisk/internal/logstate"
 	"twindisk/internal/metadata"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
@@ -19,7 +21,7 @@ import (
 )
 
 // The writes overlap within a few areas, which lie in different regions.
-var areas = []rangeset.Range{{Count: 6}, {First: RegionBlocks - 3, Count: 6}, {First: testBlockCount - 6, Count: 6}}
+var areas = []rangeset.Range{{Count: 6}, {First: logstate.RegionBlocks - 3, Count: 6}, {First: testBlockCount - 6, Count: 6}}
 
 // modelWrite is what the caller of a write knows about it.
 type modelWrite struct {
@@ -56,7 +58,7 @@ func (w *workload) startWrite(blocks rangeset.Range, stamp uint64) {
 	w.startTask(func(t *task.Task) {
 		err := w.applyWrite(t, blocks, stamp, w.flags)
 		if err == nil && w.flags == soleFlags {
-			err = await(t, w.replica.SyncImage)
+			err = t.AwaitError(w.replica.SyncImage)
 			write.isFlushed = err == nil
 		}
 		if w.locked.Remove(blocks); err == nil {
@@ -126,35 +128,50 @@ func (w *workload) merge() {
 	}
 }
 
-// stateSummary is the part of a logState that a replay must reproduce.
+// stateSummary is the part of a logstate.State that a replay must reproduce.
 type stateSummary struct {
-	Position, Checkpoint                       writelog.Position
-	IsConnected, HasLostWrites, HasStartedSync bool
-	Sets                                       []uint8
-	Intent                                     []rangeset.Range
-	Records, Unsynced                          []writelog.Position
-	Versions                                   [][]recovery.Version
+	Position, Checkpoint       writelog.Position
+	IsConnected, HasLostWrites bool
+	Sets                       []blockset.Kinds
+	Intent                     logstate.Regions
+	// Records holds the positions of the writes that are in flight or unsynced, and SyncEntries their ends and the start of a sync.
+	Records     []writelog.Position
+	SyncEntries []writelog.Entry
+	Versions    map[int64][]recovery.Version
 }
 
-func summarizeState(s *logState) stateSummary {
+func (w *workload) summarizeState() stateSummary {
+	s, copied := &w.replica.state, logstate.Copy{}
 	summary := stateSummary{
-		Position: s.Position, Checkpoint: s.Checkpoint, IsConnected: s.IsConnected, HasLostWrites: s.HasLostWrites, HasStartedSync: s.hasStartedSync,
-		Intent: slices.Collect(s.intent.listRanges(maxBlocks)), Unsynced: slices.Concat(s.syncing, []writelog.Position{0}, s.unsynced),
+		Position: s.Position, Checkpoint: s.Checkpoint, IsConnected: s.IsConnected, HasLostWrites: s.HasLostWrites,
+		Intent: s.Intent, Versions: map[int64][]recovery.Version{},
 	}
-	for _, r := range s.records.Items() {
-		if r.state < synced {
-			summary.Records = append(summary.Records, r.position)
+	copied.CopyFrom(s)
+	_, entries := copied.Encode()
+	isUnsynced := map[writelog.Position]bool{}
+	for entry, err := range writelog.DecodeEntries(entries) {
+		require.NoError(w.t, err)
+		switch {
+		case entry.Kind == writelog.Write:
+			summary.Records = append(summary.Records, entry.Position)
+		case entry.Kind == writelog.Done && entry.Flags == writelog.InSnapshot:
+			summary.Records = summary.Records[:len(summary.Records)-1] // It follows the record of its synced write.
+		case entry.Kind == writelog.Done || entry.Kind == writelog.SyncStarted:
+			summary.SyncEntries = append(summary.SyncEntries, writelog.Entry{Kind: entry.Kind, Position: entry.Position})
+			isUnsynced[entry.Position] = true
 		}
 	}
 	for _, area := range areas {
-		for index := area.First; index < area.End(); index++ {
-			var versions []recovery.Version
-			for _, v := range s.versions.find(getBlock(index)) {
-				if !slices.Contains(summary.Unsynced, v.Position) { // A replay enters a completed write only at its sync.
-					versions = append(versions, recovery.Version{Position: v.Position, Sum: v.GetSum(index), Outcome: recovery.Outcome(v.Flags)})
+		copies := make([]recovery.Copy, area.Count)
+		s.Describe(area, make([]checksum.Sum, area.Count), copies)
+		for offset, found := range copies {
+			index := area.First + int64(offset)
+			summary.Sets = append(summary.Sets, found.Sets)
+			for _, version := range found.Versions {
+				if !isUnsynced[version.Position] { // A replay enters a completed write only at its sync.
+					summary.Versions[index] = append(summary.Versions[index], version)
 				}
 			}
-			summary.Sets, summary.Versions = append(summary.Sets, uint8(s.sets.Find(getBlock(index)))), append(summary.Versions, versions)
 		}
 	}
 	return summary
@@ -222,7 +239,7 @@ func TestReplicaSurvivesRandomFaults(t *testing.T) {
 				w.stop()
 			}
 			for count := range 1 + w.Random.IntN(2) {
-				live, hasPowerLoss, isInterrupted := summarizeState(&w.replica.state), w.DrawBool(0.5), w.DrawBool(0.2)
+				live, hasPowerLoss, isInterrupted := w.summarizeState(), w.DrawBool(0.5), w.DrawBool(0.2)
 				if w.host.Process().Crash(); hasPowerLoss {
 					w.host.PowerOff()
 				}
@@ -236,7 +253,7 @@ func TestReplicaSurvivesRandomFaults(t *testing.T) {
 				if isInterrupted {
 					w.interruptRestart()
 				} else if w.load(0); !hasPowerLoss {
-					require.Equal(w.t, live, summarizeState(&w.replica.state))
+					require.Equal(w.t, live, w.summarizeState())
 				}
 				w.recover()
 				require.Equal(w.t, Health{HasLostWrites: w.replica.state.HasLostWrites}, w.replica.GetHealth())

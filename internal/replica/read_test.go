@@ -8,6 +8,7 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/blockset"
+	"twindisk/internal/logstate"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/task"
 )
@@ -45,7 +46,7 @@ func TestLostChecksumFailsReadOfAdoptedVolume(t *testing.T) {
 		f.restart()
 		require.Equal(t, ReadFailed, f.read(getBlock(1)))
 		require.True(t, f.examine(1).Sets.Has(blockset.LostSum))
-		require.False(t, f.examine(RegionBlocks).Sets.Has(blockset.LostSum))
+		require.False(t, f.examine(logstate.RegionBlocks).Sets.Has(blockset.LostSum))
 		if index > 0 {
 			f.writeDurably(2) // The page is stored again.
 			f.RunFor(time.Second)
@@ -56,7 +57,7 @@ func TestLostChecksumFailsReadOfAdoptedVolume(t *testing.T) {
 
 func (f *fixture) read(blocks rangeset.Range) (result ReadResult) {
 	f.requireSuccess(func(t *task.Task) error {
-		return await(t, func(done func(error)) {
+		return t.AwaitError(func(done func(error)) {
 			var read Read
 			read.Bind(f.replica, func(found ReadResult) {
 				result = found

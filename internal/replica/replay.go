@@ -36,7 +36,7 @@ func (r *Replica) loadPayloads(t *task.Task, hasChecksums bool) {
 		payloads = append(payloads, p)
 	}
 	_ = task.ForEach(t, payloads, replayParallelism, func(t *task.Task, p *payload) error {
-		if hasChecksums && !r.isInFlight(p) && p.Blocks.End() <= r.state.bounds.End() {
+		if hasChecksums && !r.state.IsInFlight(p.Position, p.Blocks) && p.Blocks.End() <= r.state.Bounds.End() {
 			r.lookUpSums(t, p.Blocks.First, p.lookup.Sums)
 		}
 		return nil
@@ -52,16 +52,10 @@ func (r *Replica) loadPayloads(t *task.Task, hasChecksums bool) {
 
 func isKnown(sum checksum.Sum) bool { return sum != checksum.Unknown && sum != checksum.Lost }
 
-// isInFlight reports that the log lacks the end of the write of p.
-func (r *Replica) isInFlight(p *payload) bool {
-	write := r.state.findRecord(p.Position)
-	return write.state == inFlight && write.getBlocks() == p.Blocks
-}
-
 // endLoggedWrites precedes the entry of a restart. A write whose payload is durable may have been acknowledged.
 func (r *Replica) endLoggedWrites(t *task.Task) error {
 	for _, p := range r.payloads.queue.Items() {
-		if !r.isInFlight(p) {
+		if !r.state.IsInFlight(p.Position, p.Blocks) {
 			continue
 		}
 		if err := r.requireSpareRoom(t); err != nil {

@@ -26,6 +26,7 @@ import (
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
+	"twindisk/internal/logstate"
 	"twindisk/internal/metadata"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
@@ -108,7 +109,7 @@ type Replica struct {
 	tableFiles, logFiles [2]store.File
 	tail                 []byte
 	log                  *writelog.Log
-	state                logState
+	state                logstate.State
 	// reachOffset follows the last entry that a flush must make durable in both files of the log.
 	reachOffset writelog.Offset
 	// resultOffset follows the end of the latest LogFirst write without a payload. A flush makes that durable, or
@@ -173,7 +174,7 @@ func (r *Replica) ClearFailure() { r.failure = nil }
 // append adds entry to the log and to the state.
 func (r *Replica) append(entry *writelog.Entry) {
 	r.log.Append(entry)
-	r.state.apply(entry)
+	r.state.Apply(entry)
 	if !r.HasChanged.Load() {
 		r.HasChanged.Store(true)
 	}

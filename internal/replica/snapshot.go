@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"twindisk/internal/envelope"
+	"twindisk/internal/logstate"
 	"twindisk/internal/metadata"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
@@ -25,7 +26,7 @@ const (
 
 // snapshot is the content of a state file: a line of JSON, and then the checksum table's summary.
 type snapshot struct {
-	progress
+	logstate.Progress
 	VolumeID   uint64          `json:"volume_id"`
 	DiskID     string          `json:"disk"`
 	BlockCount int64           `json:"block_count"`
@@ -38,14 +39,14 @@ type snapshot struct {
 
 	summary []byte
 	// state is what encode turns into Sets and Entries.
-	state *stateCopy
+	state *logstate.Copy
 	// format1 is the only field of a state file of format 1.
 	format1 *format1State
 }
 
 func (s *snapshot) encode() []byte {
 	if s.state != nil {
-		s.Sets, s.Entries, s.state.sets, s.state.versions = s.state.sets.Encode(), s.state.encodeEntries(), nil, nil
+		s.Sets, s.Entries = s.state.Encode()
 		s.state = nil
 	}
 	header, err := json.Marshal(s)
@@ -69,7 +70,7 @@ func (r *Replica) decodeSnapshot(content []byte) (*snapshot, uint64, error) {
 	} else {
 		header, summary, _ := bytes.Cut(payload, []byte{'\n'})
 		s.summary = summary
-		if err = json.Unmarshal(header, s); err == nil && (!s.Log.IsValid() || s.BlockCount > maxBlocks.Count) {
+		if err = json.Unmarshal(header, s); err == nil && (!s.Log.IsValid() || s.BlockCount > logstate.MaxBlocks.Count) {
 			err = fmt.Errorf("it has the invalid log layout %+v or block count %d", s.Log, s.BlockCount)
 		}
 	}
@@ -82,7 +83,7 @@ func (r *Replica) decodeSnapshot(content []byte) (*snapshot, uint64, error) {
 type snapshotter struct {
 	mutex task.Mutex
 	// state belongs to the snapshot that is being stored.
-	state stateCopy
+	state logstate.Copy
 	// sizeBytes is the size of the latest snapshot.
 	sizeBytes int64
 	// isStarted covers a background snapshot, and the delay after its failure.
@@ -97,7 +98,7 @@ func (r *Replica) isSnapshotDue() bool {
 }
 
 func (r *Replica) startSnapshotIfDue() {
-	if r.state.records.Len() >= maxRecordCount {
+	if r.state.CountRecords() >= maxRecordCount {
 		r.OnCheckpointDue()
 	}
 	if r.snapshots.isStarted || !r.isSnapshotDue() {
@@ -164,12 +165,12 @@ func (r *Replica) captureSnapshot(t *task.Task, layout writelog.Layout) *snapsho
 	// A snapshot whose write fails may still reach the disk, so each attempt has a generation of its own.
 	r.state.Generation++
 	s := &snapshot{
-		progress: r.state.progress, VolumeID: r.volumeID, DiskID: r.options.DiskID, BlockCount: r.state.bounds.Count,
+		Progress: r.state.Progress, VolumeID: r.volumeID, DiskID: r.options.DiskID, BlockCount: r.state.Bounds.Count,
 		Log: layout, state: &r.snapshots.state, ChangeToken: r.check.getChangeToken(r.state.Position),
 	}
-	s.state.copyFrom(&r.state)
+	s.state.CopyFrom(&r.state)
 	t.Await(func(resume func()) {
-		r.state.table.Flush(func(summary []byte) {
+		r.state.Table.Flush(func(summary []byte) {
 			s.summary = summary
 			resume()
 		})

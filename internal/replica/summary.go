@@ -2,6 +2,7 @@ package replica
 
 import (
 	"twindisk/internal/blockset"
+	"twindisk/internal/logstate"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
 	"twindisk/internal/writelog"
@@ -47,7 +48,7 @@ type Health struct {
 
 // GetHealth returns the replica's health.
 func (r *Replica) GetHealth() Health {
-	kinds := r.state.sets.Find(r.GetBlocks())
+	kinds := r.state.Sets.Find(r.GetBlocks())
 	return Health{HasLostWrites: r.state.HasLostWrites, IsOutdated: kinds.Has(blockset.Outdated), IsRestored: kinds.Has(blockset.Restored)}
 }
 
@@ -64,7 +65,7 @@ func (r *Replica) GetSummary() Summary {
 
 // getResyncKinds selects the block sets that must be compared before the pair is in sync.
 func (r *Replica) getResyncKinds() blockset.Kinds {
-	if r.state.sets.GetDefects() != 0 {
+	if r.state.Sets.GetDefects() != 0 {
 		return blockset.AwaitingMerge
 	}
 	return blockset.AwaitingMerge &^ blockset.Unresolved
@@ -72,48 +73,40 @@ func (r *Replica) getResyncKinds() blockset.Kinds {
 
 // HasMarked reports that CollectMarked is not empty.
 func (r *Replica) HasMarked() bool {
-	return r.state.sets.GetDefects() == 0 && r.state.sets.Overlaps(blockset.Unresolved, r.GetBlocks())
+	return r.state.Sets.GetDefects() == 0 && r.state.Sets.Overlaps(blockset.Unresolved, r.GetBlocks())
 }
 
 // CollectMarked returns the blocks that may hold a write which no log lists. They are compared in the background.
 func (r *Replica) CollectMarked() *rangeset.Set {
-	marked := r.state.sets.Collect(blockset.Unresolved &^ r.getResyncKinds())
-	marked.Remove(rangeset.Between(r.blockCount, maxBlocks.End()))
+	marked := r.state.Sets.Collect(blockset.Unresolved &^ r.getResyncKinds())
+	marked.Remove(rangeset.Between(r.blockCount, logstate.MaxBlocks.End()))
 	return marked
 }
 
 // CollectDifferences returns the blocks that a resync would compare if the connection ended now.
 func (r *Replica) CollectDifferences() *rangeset.Set {
-	differences := r.state.sets.Collect(r.getResyncKinds())
-	differences.AddSet(r.state.collectRecords(func(*record) bool { return true }))
-	differences.Remove(rangeset.Between(r.blockCount, maxBlocks.End()))
+	differences := r.state.Sets.Collect(r.getResyncKinds())
+	differences.AddSet(r.state.CollectRecords())
+	differences.Remove(rangeset.Between(r.blockCount, logstate.MaxBlocks.End()))
 	return differences
 }
 
 // CollectRecorded returns the blocks of the writes whose records await a comparison.
 func (r *Replica) CollectRecorded() *rangeset.Set {
-	var recorded rangeset.Set
-	recorded.AddSet(&r.state.versions.blocks)
-	return &recorded
+	return r.state.CollectVersions()
 }
 
 // CountAwaitingMerge returns the number of blocks in the block sets that a resync compares.
 func (r *Replica) CountAwaitingMerge() int64 {
-	return r.state.sets.Count(r.getResyncKinds(), &rangeset.Set{})
+	return r.state.Sets.Count(r.getResyncKinds(), &rangeset.Set{})
 }
 
 // CountDifferences is CountAwaitingMerge with the blocks of the writes since the last checkpoint.
 func (r *Replica) CountDifferences() int64 {
-	return min(r.state.sets.Count(r.getResyncKinds(), r.state.collectRecords(func(*record) bool { return true })), r.blockCount)
+	return min(r.state.Sets.Count(r.getResyncKinds(), r.state.CollectRecords()), r.blockCount)
 }
 
 // CollectUncertain returns the blocks whose content may be that of an interrupted write.
 func (r *Replica) CollectUncertain() *rangeset.Set {
-	uncertain := &rangeset.Set{}
-	for _, version := range r.state.versions.find(r.GetBlocks()) {
-		if recovery.Outcome(version.Flags) != recovery.Applied {
-			uncertain.Add(version.Blocks)
-		}
-	}
-	return uncertain
+	return r.state.CollectInterrupted(r.GetBlocks())
 }

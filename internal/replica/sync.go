@@ -29,7 +29,7 @@ func (s *Sync) Bind(r *Replica, onDone func(error)) {
 // Start syncs the image, and commits the log in parallel. LogFirst writes need only their ends in the log, and those with a payload nothing.
 func (s *Sync) Start() {
 	r := s.replica
-	needsImage := !r.isSole || r.state.hasUnsyncedRecords() || r.failure != nil
+	needsImage := !r.isSole || r.state.HasUnsyncedRecords() || r.failure != nil
 	offset, redundancy := r.syncer.early.startSync(r.log.GetEnd()), writelog.FirstFile
 	// A sole replica whose log lacks a position that its peer has checkpointed would count as rolled back.
 	if !r.log.IsCommitted(r.reachOffset, writelog.BothFiles) {
@@ -111,7 +111,7 @@ func (s *syncer) startNext() {
 	s.covered, s.next = s.next, s.covered
 	s.coversFailedWrite, s.hasFailedWrite = s.hasFailedWrite, false
 	s.hasUnsynced, s.isRunning, s.isLogged, s.stallToken = false, true, false, r.Stall.Begin()
-	if r.state.hasUnsyncedRecords() {
+	if r.state.HasUnsyncedRecords() {
 		s.recordStart()
 	}
 	r.image.Submit(&s.disk)
@@ -137,7 +137,7 @@ func (s *syncer) handleDone() {
 		err = r.handleSyncFailure(err)
 	} else if s.isLogged {
 		r.appendMark(writelog.Synced, 0)
-		if r.state.hasEndedRejection {
+		if r.state.HasEndedRejection() {
 			s.requiredOffset = r.log.GetEnd()
 		}
 	}
@@ -152,7 +152,7 @@ func (r *Replica) handleSyncFailure(cause error) error {
 	r.syncer.failureCount++
 	r.syncer.hasFailedWrite = true // A write that counts as dropped may have landed after the failure.
 	r.syncer.hasUnsynced = true
-	if r.state.hasUnsyncedRecords() {
+	if r.state.HasUnsyncedRecords() {
 		r.appendMark(writelog.SyncFailed, 0)
 	}
 	// The cause is not wrapped, because a full disk counts as a failure that has lost nothing.
@@ -162,20 +162,9 @@ func (r *Replica) handleSyncFailure(cause error) error {
 	return err
 }
 
-// await returns the error that start passes to its callback.
-func await(t *task.Task, start func(done func(error))) (err error) {
-	t.Await(func(resume func()) {
-		start(func(result error) {
-			err = result
-			resume()
-		})
-	})
-	return err
-}
-
 // commit makes every entry durable in both files.
 func (r *Replica) commit(t *task.Task) error {
-	err := await(t, func(done func(error)) { r.log.Commit(r.log.GetEnd(), writelog.BothFiles, done) })
+	err := t.AwaitError(func(done func(error)) { r.log.Commit(r.log.GetEnd(), writelog.BothFiles, done) })
 	if err != nil {
 		return r.countDiskError(err)
 	}
@@ -185,12 +174,12 @@ func (r *Replica) commit(t *task.Task) error {
 // syncUnrecorded syncs a change of the image that no Write has made.
 func (r *Replica) syncUnrecorded(t *task.Task) error {
 	r.syncer.hasUnsynced = true
-	return await(t, r.SyncImage)
+	return t.AwaitError(r.SyncImage)
 }
 
 // syncAll makes the completed writes durable, and then the entry that says so.
 func (r *Replica) syncAll(t *task.Task) error {
-	if err := await(t, r.SyncImage); err != nil {
+	if err := t.AwaitError(r.SyncImage); err != nil {
 		return err
 	}
 	return r.commit(t)

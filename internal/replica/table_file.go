@@ -19,7 +19,7 @@ func (f tableFile) Submit(op *store.Op) {
 		return
 	}
 	makeDurable := r.syncAll
-	if r.state.isReplaying {
+	if r.state.IsReplaying {
 		makeDurable = r.commit // A replay puts only synced writes into the table, but only the tail may have their entries.
 	}
 	r.startTask(func(t *task.Task) {

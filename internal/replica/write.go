@@ -121,7 +121,7 @@ func (w *Write) handleCommitted(err error) {
 	switch r := w.replica; {
 	case err != nil:
 		w.fail(r.countDiskError(err))
-	case r.state.table.IsCongested():
+	case r.state.Table.IsCongested():
 		w.awaitTable()
 	default:
 		w.submit()
@@ -131,7 +131,7 @@ func (w *Write) handleCommitted(err error) {
 func (w *Write) awaitTable() {
 	r := w.replica
 	r.Go(func(t *task.Task) {
-		token, table := r.Stall.Begin(), r.state.table
+		token, table := r.Stall.Begin(), r.state.Table
 		// The call starts a write-back, which nothing else does for a table that was opened congested.
 		table.OnCongestionCleared(func() {})
 		// Polling sees a write-back that fails, which clears no congestion.
@@ -150,8 +150,8 @@ func (w *Write) awaitTable() {
 func (w *Write) submit() {
 	r, blocks := w.replica, w.Entry.Blocks
 	switch {
-	case w.isLogFirst() && r.state.overlapsUnsynced(blocks):
-		w.submitAfter(func(t *task.Task) error { return await(t, r.SyncImage) })
+	case w.isLogFirst() && r.state.OverlapsUnsynced(blocks):
+		w.submitAfter(func(t *task.Task) error { return t.AwaitError(r.SyncImage) })
 	case w.needsPayload && !r.payloads.isStopped:
 		w.commitPayload()
 	case r.payloads.overlaps(blocks):

@@ -10,6 +10,7 @@ import (
 
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
+	"twindisk/internal/logstate"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
 	"twindisk/internal/store"
@@ -59,9 +60,9 @@ func TestPowerLossLeavesOnlyWrittenRegionUnresolved(t *testing.T) {
 	f.RunFor(2 * burstWindow)
 	f.requireSuccess(func(t *task.Task) error { return f.replica.StoreProgress(t, true) })
 	f.requireSuccess(func(t *task.Task) error { return f.replica.StoreProgress(t, true) })
-	f.interruptWrite(0, 3*RegionBlocks)
+	f.interruptWrite(0, 3*logstate.RegionBlocks)
 	f.reboot()
-	require.True(t, f.findSets(3*RegionBlocks+1).Has(blockset.Unresolved))
+	require.True(t, f.findSets(3*logstate.RegionBlocks+1).Has(blockset.Unresolved))
 	require.Zero(t, f.findSets(1), "its intent mark was cleared")
 	require.Equal(t, old, f.examine(1).Stored)
 	require.True(t, f.replica.GetHealth().HasLostWrites)
@@ -244,12 +245,12 @@ func TestOnlyLastingWriteBackErrorFailsWrites(t *testing.T) {
 	f.create()
 	f.disk.Faults = world.DiskFaults{PathSuffix: testPaths.Image, SyncErrorRate: 1}
 	f.write(0, 1)
-	f.waitUntil(func() bool { return f.replica.state.table.GetWriteBackError() != nil })
+	f.waitUntil(func() bool { return f.replica.state.Table.GetWriteBackError() != nil })
 	f.disk.Faults = world.DiskFaults{}
 	f.connect()
 	f.write(0, 2)
 
-	f.write(0, RegionBlocks/2)
+	f.write(0, logstate.RegionBlocks/2)
 	f.disk.Faults.IsFull = true // The table's files lack the page of that block.
 	require.ErrorIs(t, f.run(func(t *task.Task) error { return f.applyWrite(t, getBlock(1), 99, 0) }), unix.ENOSPC)
 }

@@ -106,6 +106,17 @@ func (t *Task) Await(start func(resume func())) {
 	t.progress.recordStep()
 }
 
+// AwaitError is Await for an operation that passes its result to done, and returns that result.
+func (t *Task) AwaitError(start func(done func(error))) (err error) {
+	t.Await(func(resume func()) {
+		start(func(result error) {
+			err = result
+			resume()
+		})
+	})
+	return err
+}
+
 // suspend is Await for a wait whose end is no progress.
 func (t *Task) suspend(start func(resume func())) {
 	t.isResumed = false

@@ -1,8 +1,9 @@
-package replica
+// Package logstate computes what the entries of a volume's write log add up to: the checksums, the records
+// since the last checkpoint, and the blocks and versions that await a comparison. It waits for no I/O.
+package logstate
 
 import (
 	"math"
-	"slices"
 
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
@@ -12,11 +13,14 @@ import (
 	"twindisk/internal/writelog"
 )
 
-// maxBlocks covers a volume of any size.
-var maxBlocks = rangeset.Range{Count: math.MaxUint32}
+// MaxBlocks covers a volume of any size.
+var MaxBlocks = rangeset.Range{Count: math.MaxUint32}
 
-// progress is the part of logState that a snapshot stores as it is.
-type progress struct {
+// NewestWriteCount is the number of writes whose blocks a check reads first.
+const NewestWriteCount = 32
+
+// Progress is the part of State that a snapshot stores as it is.
+type Progress struct {
 	// Position is the highest known one, and Checkpoint the highest that both nodes are known to have synced.
 	Position   writelog.Position `json:"position"`
 	Checkpoint writelog.Position `json:"checkpoint"`
@@ -28,43 +32,45 @@ type progress struct {
 	HasLostRecords bool `json:"has_lost_records"`
 	// MismatchCount is the number of the newest writes that the image lacked after both nodes had lost power.
 	MismatchCount int `json:"outage_mismatch_count,omitzero"`
-	imageProgress
+	// NewestWrites holds a write's first block plus 1, at the index of its position modulo the length.
+	NewestWrites [NewestWriteCount]uint32 `json:"newest_writes"`
 	// Generation is that of the newest snapshot that the log mentions.
 	Generation uint64 `json:"generation"`
 }
 
-// logState is what the entries of the write log add up to. A running replica and one
-// that replays its log both build it with apply, so a restart finds the same state.
-type logState struct {
-	progress
-	table *checksum.Table
-	// bounds covers every block that the volume has had.
-	bounds   rangeset.Range
-	sets     blockset.Tracker
-	versions versionIndex
-	intent   regions
+// State is what the entries of the write log add up to. A running replica and one
+// that replays its log both build it with Apply, so a restart finds the same state.
+type State struct {
+	Progress
+	Table *checksum.Table
+	// Bounds covers every block that the volume has had.
+	Bounds rangeset.Range
+	Sets   blockset.Tracker
+	// Intent holds the regions in which a write may precede the commit of its record.
+	Intent Regions
+	// IsReplaying keeps the old checksums of a write in the table until its sync, since a power loss may have undone it.
+	IsReplaying bool
 
+	versions versionIndex
 	recordQueue
 	// unsynced holds the completed writes that no sync covers yet, and syncing those that the started sync covers.
-	unsynced, syncing []writelog.Position
-	hasStartedSync    bool
-	// hasEndedRejection means that the latest Synced entry has removed a block from the Rejected set.
-	hasEndedRejection bool
-	// isReplaying keeps the old checksums of a write in the table until its sync, since a power loss may have undone it.
-	isReplaying bool
+	unsynced, syncing                 []writelog.Position
+	hasStartedSync, hasEndedRejection bool
 }
 
-func (s *logState) applyAll(entries []byte) error {
+// ApplyAll applies the encoded entries, up to the first malformed one.
+func (s *State) ApplyAll(entries []byte) error {
 	for entry, err := range writelog.DecodeEntries(entries) {
 		if err != nil {
 			return err
 		}
-		s.apply(entry)
+		s.Apply(entry)
 	}
 	return nil
 }
 
-func (s *logState) apply(entry *writelog.Entry) {
+// Apply adds the effect of entry, which it does not retain.
+func (s *State) Apply(entry *writelog.Entry) {
 	switch entry.Kind {
 	case writelog.Write:
 		s.beginWrite(entry)
@@ -88,18 +94,18 @@ func (s *logState) apply(entry *writelog.Entry) {
 	case writelog.Version:
 		s.loadVersion(entry)
 	case writelog.Intent:
-		s.intent.add(entry.Blocks)
+		s.Intent.Add(entry.Blocks)
 		// A Disconnected of an abandoned exclusion may have followed Connected.
 		s.IsConnected = s.IsConnected || !faultpoint.IsActive("late-disconnect-hides-connection")
 	case writelog.Mark:
-		s.sets.Add(blockset.Kinds(entry.Flags), entry.Blocks)
+		s.Sets.Add(blockset.Kinds(entry.Flags), entry.Blocks)
 	case writelog.Hole:
-		s.table.FillUnknown(entry.Blocks.First, entry.Blocks.Count)
+		s.Table.FillUnknown(entry.Blocks.First, entry.Blocks.Count)
 	case writelog.Unresolve:
 		s.clearDefects()
 	case writelog.Connected:
 		s.IsConnected = true
-		s.sets.DiscardCompared()
+		s.Sets.DiscardCompared()
 		s.dropRecords(func(r *record) bool {
 			if r.state == synced && r.flags&writelog.Unmirrored == 0 && !faultpoint.IsActive("connection-forgets-records") {
 				s.retain(r, recovery.Applied)
@@ -107,11 +113,11 @@ func (s *logState) apply(entry *writelog.Entry) {
 			return true
 		})
 	case writelog.Disconnected:
-		s.IsConnected, s.intent = false, regions{}
+		s.IsConnected, s.Intent = false, Regions{}
 	case writelog.Merged:
 		s.finishMerge(entry)
 	case writelog.Resolved:
-		s.sets.Remove(blockset.Unresolved, maxBlocks)
+		s.Sets.Remove(blockset.Unresolved, MaxBlocks)
 	case writelog.Restarted:
 		s.retainInFlight(recovery.Unacknowledged)
 	case writelog.Rebooted:
@@ -121,21 +127,21 @@ func (s *logState) apply(entry *writelog.Entry) {
 	}
 }
 
-func (s *logState) beginWrite(write *writelog.Entry) {
+func (s *State) beginWrite(write *writelog.Entry) {
 	s.Position = max(s.Position, write.Position)
 	if write.Flags&writelog.Unmirrored != 0 && !faultpoint.IsActive("dropped-dirty-bit") {
 		// No checkpoint will cover the earlier writes either.
 		records := s.records.Items()
 		for index := len(records) - 1; index >= 0 && records[index].flags&writelog.Unmirrored == 0; index-- {
 			records[index].flags |= writelog.Unmirrored
-			s.sets.Add(blockset.Dirty, records[index].getBlocks())
+			s.Sets.Add(blockset.Dirty, records[index].getBlocks())
 		}
-		s.sets.Add(blockset.Dirty, write.Blocks)
+		s.Sets.Add(blockset.Dirty, write.Blocks)
 	}
 	s.addRecord(write)
 }
 
-func (s *logState) endWrite(done *writelog.Entry) {
+func (s *State) endWrite(done *writelog.Entry) {
 	switch r := s.findRecord(done.Position); {
 	case done.Flags&writelog.InSnapshot != 0 && !faultpoint.IsActive("snapshot-repeats-synced-writes"):
 		r.state = synced // Repeating its effect would undo that of later entries.
@@ -147,13 +153,13 @@ func (s *logState) endWrite(done *writelog.Entry) {
 	}
 }
 
-func (s *logState) dropUnmirrored() {
+func (s *State) dropUnmirrored() {
 	s.dropRecords(func(r *record) bool { return r.flags&writelog.Unmirrored != 0 })
 }
 
-func (s *logState) completeWrite(r *record, position writelog.Position) {
+func (s *State) completeWrite(r *record, position writelog.Position) {
 	r.state, s.unsynced = completed, append(s.unsynced, position)
-	if s.isReplaying {
+	if s.IsReplaying {
 		return
 	}
 	s.storeSums(r)
@@ -162,40 +168,40 @@ func (s *logState) completeWrite(r *record, position writelog.Position) {
 	}
 }
 
-func (s *logState) storeSums(r *record) {
+func (s *State) storeSums(r *record) {
 	write := s.getEntry(r)
 	if r.isInTable = true; r.sumCount == 0 {
-		s.table.Fill(write.Blocks.First, write.Blocks.Count, checksum.Zero)
+		s.Table.Fill(write.Blocks.First, write.Blocks.Count, checksum.Zero)
 	} else {
-		s.table.Set(write.Blocks.First, write.Sums)
+		s.Table.Set(write.Blocks.First, write.Sums)
 	}
 	if r.flags&writelog.ChecksumsOnly == 0 {
-		s.noteWrite(&write)
+		s.NewestWrites[r.position%NewestWriteCount] = r.first + 1
 	}
 }
 
-func (s *logState) markSynced(r *record) {
+func (s *State) markSynced(r *record) {
 	if r.state = synced; !r.isInTable {
 		s.storeSums(r)
 	}
 	s.versions.remove(r.getBlocks(), 0, r.position+1)
 	if r.flags&writelog.ChecksumsOnly == 0 {
-		s.sets.Remove(blockset.Unresolved|blockset.Accepted, r.getBlocks())
+		s.Sets.Remove(blockset.Unresolved|blockset.Accepted, r.getBlocks())
 	}
 	switch {
 	case r.flags&writelog.Rejects != 0:
-		s.sets.Add(blockset.Rejected, r.getBlocks())
+		s.Sets.Add(blockset.Rejected, r.getBlocks())
 	case r.flags&writelog.Assumes != 0:
-		s.sets.Add(blockset.Accepted, r.getBlocks())
+		s.Sets.Add(blockset.Accepted, r.getBlocks())
 	default:
-		s.hasEndedRejection = s.hasEndedRejection || s.sets.Overlaps(blockset.Rejected, r.getBlocks())
-		s.sets.Remove(blockset.Rejected, r.getBlocks())
+		s.hasEndedRejection = s.hasEndedRejection || s.Sets.Overlaps(blockset.Rejected, r.getBlocks())
+		s.Sets.Remove(blockset.Rejected, r.getBlocks())
 	}
 }
 
-func (s *logState) finishSync() {
+func (s *State) finishSync() {
 	s.hasEndedRejection = false
-	isClean := s.sets.IsEmpty() && s.versions.blocks.IsEmpty()
+	isClean := s.Sets.IsEmpty() && s.versions.blocks.IsEmpty()
 	for _, position := range s.syncing {
 		if r := s.findRecord(position); isClean && r.isInTable && r.flags == 0 {
 			r.state = synced // That is all that markSynced would change.
@@ -208,28 +214,20 @@ func (s *logState) finishSync() {
 	s.dropUnmirrored()
 }
 
-func (s *logState) hasUnsyncedRecords() bool { return len(s.unsynced)+len(s.syncing) > 0 }
-
-// overlapsUnsynced reports a completed write to blocks whose sync has no recorded result.
-func (s *logState) overlapsUnsynced(blocks rangeset.Range) bool {
-	overlaps := func(position writelog.Position) bool { return s.findRecord(position).getBlocks().Overlaps(blocks) }
-	return slices.ContainsFunc(s.unsynced, overlaps) || slices.ContainsFunc(s.syncing, overlaps)
-}
-
-func (s *logState) finishCheckpoint(position writelog.Position) {
+func (s *State) finishCheckpoint(position writelog.Position) {
 	s.Checkpoint = max(s.Checkpoint, position)
 	s.dropRecords(func(r *record) bool { return r.position <= position })
-	if compared := s.sets.FinishCheckpoint(position); compared != nil {
+	if compared := s.Sets.FinishCheckpoint(position); compared != nil {
 		compared.RetainSet(&s.versions.blocks)
-		for run := range compared.Runs(maxBlocks) {
+		for run := range compared.Runs(MaxBlocks) {
 			s.versions.remove(run, 0, math.MaxUint64)
 		}
 	}
 }
 
 // clearDefects follows an operator's word that the replica is the one to keep. All its Unresolved blocks still await a comparison.
-func (s *logState) clearDefects() {
-	defects := s.sets.GetDefects()
+func (s *State) clearDefects() {
+	defects := s.Sets.GetDefects()
 	if defects == 0 {
 		return
 	}
@@ -237,25 +235,26 @@ func (s *logState) clearDefects() {
 	if defects.HasAll(blockset.Defects) {
 		kinds |= blockset.Accepted // The image may be newer than the checksums.
 	}
-	s.sets.AddSet(kinds, s.sets.Collect(blockset.Unresolved))
-	s.sets.Remove(blockset.Unresolved, maxBlocks)
+	s.Sets.AddSet(kinds, s.Sets.Collect(blockset.Unresolved))
+	s.Sets.Remove(blockset.Unresolved, MaxBlocks)
 }
 
 // finishMerge leaves the marked regions, and the writes that have failed during the connection.
-func (s *logState) finishMerge(merged *writelog.Entry) {
+func (s *State) finishMerge(merged *writelog.Entry) {
 	s.HasLostWrites, s.HasLostRecords = false, false
-	if s.sets.GetDefects() != 0 {
-		s.sets.Remove(blockset.Unresolved, maxBlocks)
+	if s.Sets.GetDefects() != 0 {
+		s.Sets.Remove(blockset.Unresolved, MaxBlocks)
 	}
 	if merged.Flags&writelog.HasUndecided != 0 {
 		return // The checkpoints remove the compared blocks, and a snapshot stores that.
 	}
-	s.sets.Remove(blockset.Dirty|blockset.Accepted, maxBlocks)
-	s.versions.remove(maxBlocks, 0, merged.Position.GetEraStart())
-	for _, version := range s.versions.find(maxBlocks) {
-		// An Applied version only awaits its sync. No comparison would follow it, so Dirty would explain any later damage.
-		if recovery.Outcome(version.Flags) != recovery.Applied {
-			s.sets.Add(blockset.Dirty, version.Blocks)
-		}
-	}
+	s.Sets.Remove(blockset.Dirty|blockset.Accepted, MaxBlocks)
+	s.versions.remove(MaxBlocks, 0, merged.Position.GetEraStart())
+	// An Applied version only awaits its sync. No comparison would follow it, so Dirty would explain any later damage.
+	s.Sets.AddSet(blockset.Dirty, s.CollectInterrupted(MaxBlocks))
+}
+
+// ForgetVersions removes blocks from the versions whose position is below end. No entry records that.
+func (s *State) ForgetVersions(blocks rangeset.Range, end writelog.Position) {
+	s.versions.remove(blocks, 0, end)
 }

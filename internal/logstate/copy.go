@@ -1,23 +1,23 @@
-package replica
+package logstate
 
 import (
 	"twindisk/internal/blockset"
 	"twindisk/internal/writelog"
 )
 
-// stateCopy is the part of a logState that a snapshot encodes. The loop only copies it, and another goroutine encodes it.
-type stateCopy struct {
+// Copy is the part of a State that a snapshot encodes. The loop only copies it, and another goroutine encodes it.
+type Copy struct {
 	sets     *blockset.Tracker
 	versions []writelog.Entry
-	intent   regions
+	intent   Regions
 	recordQueue
 	unsynced, syncing []writelog.Position
 	hasStartedSync    bool
 }
 
-// copyFrom reuses the memory of the previous copy.
-func (c *stateCopy) copyFrom(s *logState) {
-	c.sets, c.versions, c.intent, c.hasStartedSync = s.sets.Clone(), s.versions.find(maxBlocks), s.intent, s.hasStartedSync
+// CopyFrom reuses the memory of the previous copy.
+func (c *Copy) CopyFrom(s *State) {
+	c.sets, c.versions, c.intent, c.hasStartedSync = s.Sets.Clone(), s.versions.find(MaxBlocks), s.Intent, s.hasStartedSync
 	c.unsynced, c.syncing = append(c.unsynced[:0], s.unsynced...), append(c.syncing[:0], s.syncing...)
 	c.records.Drop(c.records.Len())
 	c.records.PushAll(s.records.Items())
@@ -26,13 +26,20 @@ func (c *stateCopy) copyFrom(s *logState) {
 	c.droppedSumCount = s.droppedSumCount
 }
 
+// Encode returns the block sets and the entries of a snapshot. Each call must follow a CopyFrom.
+func (c *Copy) Encode() (sets [][]byte, entries []byte) {
+	sets, entries = c.sets.Encode(), c.encodeEntries()
+	c.sets, c.versions = nil, nil // They may be large, and the next copy does not reuse them.
+	return sets, entries
+}
+
 // encodeEntries returns entries that rebuild the versions, the records and the intent marks.
-func (c *stateCopy) encodeEntries() (content []byte) {
+func (c *Copy) encodeEntries() (content []byte) {
 	add := func(entry writelog.Entry) { content = entry.AppendTo(content) }
 	for _, version := range c.versions {
 		add(version)
 	}
-	for run := range c.intent.listRanges(maxBlocks) {
+	for run := range c.intent.ListRanges(MaxBlocks) {
 		add(writelog.Entry{Kind: writelog.Intent, Blocks: run})
 	}
 	for _, r := range c.records.Items() {

@@ -1,4 +1,4 @@
-package replica
+package logstate
 
 import (
 	"cmp"
@@ -81,15 +81,4 @@ func (q *recordQueue) dropRecords(mayDrop func(*record) bool) {
 		q.droppedSumCount += uint64(r.sumCount)
 		q.records.Drop(1)
 	}
-}
-
-// collectRecords returns the blocks of the records that isIncluded selects.
-func (q *recordQueue) collectRecords(isIncluded func(*record) bool) *rangeset.Set {
-	var blocks rangeset.Set
-	for index := range q.records.Items() {
-		if r := &q.records.Items()[index]; isIncluded(r) {
-			blocks.Add(r.getBlocks())
-		}
-	}
-	return &blocks
 }

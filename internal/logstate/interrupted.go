@@ -1,4 +1,4 @@
-package replica
+package logstate
 
 import (
 	"slices"
@@ -12,9 +12,9 @@ import (
 // This file turns the records that no checkpoint will cover into versions: after a failed write or sync, a crash or a power loss.
 
 // retain keeps r as a version until its blocks are compared.
-func (s *logState) retain(r *record, outcome recovery.Outcome) {
+func (s *State) retain(r *record, outcome recovery.Outcome) {
 	write := s.getEntry(r)
-	s.sets.Add(blockset.Dirty, write.Blocks)
+	s.Sets.Add(blockset.Dirty, write.Blocks)
 	if outcome == recovery.Applied {
 		s.versions.remove(write.Blocks, 0, r.position)
 		s.versions.add(&write, outcome)
@@ -31,7 +31,7 @@ func (s *logState) retain(r *record, outcome recovery.Outcome) {
 }
 
 // retainUnsynced makes the completed writes that no sync has covered Uncertain, after it has passed each to visit.
-func (s *logState) retainUnsynced(visit func(*record)) {
+func (s *State) retainUnsynced(visit func(*record)) {
 	for _, position := range slices.Concat(s.syncing, s.unsynced) {
 		r := s.findRecord(position)
 		if r.flags&writelog.ChecksumsOnly != 0 {
@@ -49,7 +49,7 @@ func (s *logState) retainUnsynced(visit func(*record)) {
 	s.syncing, s.unsynced, s.hasStartedSync = s.syncing[:0], s.unsynced[:0], false
 }
 
-func (s *logState) retainInFlight(outcome recovery.Outcome) {
+func (s *State) retainInFlight(outcome recovery.Outcome) {
 	for index := range s.records.Items() {
 		if r := &s.records.Items()[index]; r.state == inFlight {
 			s.retain(r, outcome)
@@ -58,20 +58,20 @@ func (s *logState) retainInFlight(outcome recovery.Outcome) {
 }
 
 // handleSyncFailure takes the unsynced writes out of the table, in which they have replaced the checksums of the synced content.
-func (s *logState) handleSyncFailure() {
-	s.retainUnsynced(func(r *record) { s.table.Fill(int64(r.first), int64(r.count), checksum.Unknown) })
+func (s *State) handleSyncFailure() {
+	s.retainUnsynced(func(r *record) { s.Table.Fill(int64(r.first), int64(r.count), checksum.Unknown) })
 }
 
-func (s *logState) handleReboot() {
-	if !s.sets.Overlaps(blockset.Unresolved, maxBlocks) {
+func (s *State) handleReboot() {
+	if !s.Sets.Overlaps(blockset.Unresolved, MaxBlocks) {
 		s.MismatchCount = 0
 	}
 	s.retainUnsynced(func(*record) {})
 	s.retainInFlight(recovery.Uncertain)
-	for run := range s.intent.listRanges(s.bounds) {
-		s.sets.Add(blockset.Unresolved, run)
+	for run := range s.Intent.ListRanges(s.Bounds) {
+		s.Sets.Add(blockset.Unresolved, run)
 	}
-	s.HasLostWrites, s.intent = s.HasLostWrites || s.IsConnected, regions{}
+	s.HasLostWrites, s.Intent = s.HasLostWrites || s.IsConnected, Regions{}
 	s.HasLostRecords = s.HasLostRecords || s.HasLostWrites
 }
 
@@ -82,13 +82,13 @@ const (
 )
 
 // loadVersion adds an entry of a state file.
-func (s *logState) loadVersion(version *writelog.Entry) {
+func (s *State) loadVersion(version *writelog.Entry) {
 	outcome := recovery.Outcome(version.Flags &^ format2InFlightFlag)
 	switch outcome {
 	case format2RepairInterrupted, format2Skipped:
 		outcome = recovery.Unacknowledged
 	case format2Dropped:
-		s.table.Fill(version.Blocks.First, version.Blocks.Count, checksum.Unknown)
+		s.Table.Fill(version.Blocks.First, version.Blocks.Count, checksum.Unknown)
 	}
 	s.versions.add(version, min(outcome, recovery.Uncertain))
 }

@@ -1,4 +1,4 @@
-package replica
+package logstate
 
 import (
 	"testing"
@@ -8,10 +8,10 @@ import (
 	"twindisk/internal/writelog"
 )
 
-// newBusyState returns a state with maxRecordCount completed writes.
-func newBusyState() *logState {
-	s := &logState{}
-	for position := range writelog.Position(maxRecordCount) {
+// newBusyState returns a state with the most completed writes that precede a checkpoint.
+func newBusyState() *State {
+	s := &State{}
+	for position := range writelog.Position(4096) {
 		s.addRecord(&writelog.Entry{Position: position, Blocks: getBlock(int64(position)), Sums: []checksum.Sum{1}})
 		r := s.findRecord(position)
 		r.state, r.isInTable, s.unsynced = completed, true, append(s.unsynced, position)
@@ -21,17 +21,17 @@ func newBusyState() *logState {
 
 // BenchmarkSnapshot compares the loop's part of a snapshot with the other goroutine's, for 100 GiB with a million dirty blocks.
 func BenchmarkSnapshot(b *testing.B) {
-	s, c := newBusyState(), &stateCopy{}
+	s, c := newBusyState(), &Copy{}
 	for index := range int64(1 << 20) {
-		s.sets.Add(blockset.Dirty, getBlock(25*index))
+		s.Sets.Add(blockset.Dirty, getBlock(25*index))
 	}
 	b.Run("copy", func(b *testing.B) {
 		for b.Loop() {
-			c.copyFrom(s)
+			c.CopyFrom(s)
 		}
 	})
 	b.Run("encode", func(b *testing.B) {
-		for c.copyFrom(s); b.Loop(); {
+		for c.CopyFrom(s); b.Loop(); {
 			c.sets.Encode()
 			c.encodeEntries()
 		}

@@ -1,4 +1,4 @@
-package replica
+package logstate
 
 import (
 	"cmp"
@@ -14,8 +14,8 @@ const (
 	// A bucket holds the versions that start within bucketBlocks blocks. Longer ones are in longBucket.
 	bucketBlocks = writelog.MaxSumCount
 	longBucket   = -1
-	// maxFailureCount bounds the Unacknowledged versions of a block, so that a guest which repeats a failing write costs constant time and space.
-	maxFailureCount = 8
+	// MaxFailureCount bounds the Unacknowledged versions of a block, so that a guest which repeats a failing write costs constant time and space.
+	MaxFailureCount = 8
 )
 
 // versionIndex holds, by block, the writes that await a comparison with the peer.
@@ -93,7 +93,7 @@ func (x *versionIndex) remove(blocks rangeset.Range, first, end writelog.Positio
 // limitFailures forgets the oldest Unacknowledged versions of blocks, all of which a later version covers. Their content then counts as torn.
 func (x *versionIndex) limitFailures(blocks rangeset.Range) {
 	failures := slices.DeleteFunc(x.find(blocks), func(version writelog.Entry) bool { return recovery.Outcome(version.Flags) != recovery.Unacknowledged })
-	for _, version := range failures[:max(len(failures)-maxFailureCount, 0)] {
+	for _, version := range failures[:max(len(failures)-MaxFailureCount, 0)] {
 		x.remove(blocks, version.Position, version.Position+1)
 	}
 }
@@ -123,4 +123,15 @@ func (x *versionIndex) find(blocks rangeset.Range) (found []writelog.Entry) {
 	}
 	slices.SortStableFunc(found, func(a, b writelog.Entry) int { return cmp.Compare(a.Position, b.Position) })
 	return found
+}
+
+// collect returns the blocks of the versions that overlap bounds, and that isIncluded selects.
+func (x *versionIndex) collect(bounds rangeset.Range, isIncluded func(version writelog.Entry) bool) *rangeset.Set {
+	var blocks rangeset.Set
+	for _, version := range x.find(bounds) {
+		if isIncluded(version) {
+			blocks.Add(version.Blocks)
+		}
+	}
+	return &blocks
 }

@@ -1,0 +1,146 @@
+package logstate
+
+import (
+	"slices"
+
+	"twindisk/internal/blockset"
+	"twindisk/internal/checksum"
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
+	"twindisk/internal/writelog"
+)
+
+// This file answers questions about the records and versions. Nothing in it changes the state.
+
+// maxVersionCount bounds the versions of a hot block that Examine returns beside those that explain its content or checksum.
+const maxVersionCount = 128
+
+// Describe completes copies, which have the Actual checksums of blocks, with the table's checksums in stored, the block sets and the versions.
+func (s *State) Describe(blocks rangeset.Range, stored []checksum.Sum, copies []recovery.Copy) {
+	versions, kinds := s.versions.find(blocks), s.Sets.Find(blocks)
+	for offset := range copies {
+		found, index := &copies[offset], blocks.First+int64(offset)
+		if kinds != 0 {
+			found.Sets = s.Sets.Find(rangeset.Range{First: index, Count: 1})
+		}
+		found.Stored = stored[offset]
+		if found.Stored == checksum.Lost && !faultpoint.IsActive("serve-without-lost-checksum") {
+			found.Sets |= blockset.LostSum
+		}
+		if found.Stored == checksum.Lost {
+			found.Stored = checksum.Unknown
+		}
+		for _, write := range slices.Backward(versions) {
+			if !write.Blocks.Contains(index) {
+				continue
+			}
+			version := recovery.Version{Position: write.Position, Sum: write.GetSum(index), Outcome: recovery.Outcome(write.Flags)}
+			isRelevant := version.Outcome == recovery.Applied || version.Sum == found.Actual || version.Sum == found.Stored
+			if len(found.Versions) < maxVersionCount || isRelevant && len(found.Versions) < 2*maxVersionCount {
+				found.Versions = append(found.Versions, version)
+			}
+		}
+		slices.Reverse(found.Versions)
+	}
+}
+
+// CountRecords returns the number of writes that no checkpoint has covered.
+func (s *State) CountRecords() int { return s.records.Len() }
+
+// CollectRecords returns the blocks of the writes that no checkpoint has covered.
+func (s *State) CollectRecords() *rangeset.Set {
+	var blocks rangeset.Set
+	for _, r := range s.records.Items() {
+		blocks.Add(r.getBlocks())
+	}
+	return &blocks
+}
+
+// HasRecord reports that a write since the last checkpoint gives the block at index the checksum sum.
+func (s *State) HasRecord(index int64, sum checksum.Sum) bool {
+	return slices.ContainsFunc(s.records.Items(), func(r record) bool { return s.hasSum(&r, index, sum) })
+}
+
+func (s *State) hasSum(r *record, index int64, sum checksum.Sum) bool {
+	write := s.getEntry(r)
+	return write.Blocks.Contains(index) && write.GetSum(index) == sum
+}
+
+// IsInFlight reports that the log has the record of a write to blocks at position, but not its end.
+func (s *State) IsInFlight(position writelog.Position, blocks rangeset.Range) bool {
+	r := s.findRecord(position)
+	return r.state == inFlight && r.getBlocks() == blocks
+}
+
+// HasStartedSync reports that the log has the start of a sync, but not its result.
+func (s *State) HasStartedSync() bool { return s.hasStartedSync }
+
+// HasEndedRejection reports that the latest Synced entry has removed a block from the Rejected set.
+func (s *State) HasEndedRejection() bool { return s.hasEndedRejection }
+
+// HasUnsyncedRecords reports a completed write whose sync has no recorded result.
+func (s *State) HasUnsyncedRecords() bool { return len(s.unsynced)+len(s.syncing) > 0 }
+
+// OverlapsUnsynced reports a completed write to blocks whose sync has no recorded result.
+func (s *State) OverlapsUnsynced(blocks rangeset.Range) bool {
+	overlaps := func(position writelog.Position) bool { return s.findRecord(position).getBlocks().Overlaps(blocks) }
+	return slices.ContainsFunc(s.unsynced, overlaps) || slices.ContainsFunc(s.syncing, overlaps)
+}
+
+// HasUnsyncedWrite is HasRecord for the completed writes whose sync has no recorded result.
+func (s *State) HasUnsyncedWrite(index int64, sum checksum.Sum) bool {
+	hasSum := func(position writelog.Position) bool { return s.hasSum(s.findRecord(position), index, sum) }
+	return slices.ContainsFunc(s.unsynced, hasSum) || slices.ContainsFunc(s.syncing, hasSum)
+}
+
+// ListUnsyncedWrites returns the parts within bounds of the unsynced writes that no later one has overwritten.
+func (s *State) ListUnsyncedWrites(bounds rangeset.Range) (parts []writelog.Entry) {
+	var overwritten rangeset.Set
+	for _, position := range slices.Backward(slices.Concat(s.syncing, s.unsynced)) {
+		write := s.getEntry(s.findRecord(position))
+		var remaining rangeset.Set
+		remaining.Add(write.Blocks)
+		remaining.RemoveSet(&overwritten)
+		for run := range remaining.Runs(write.Blocks.Intersect(bounds)) {
+			if write.Flags&writelog.ChecksumsOnly == 0 {
+				parts = appendPart(parts, write, run)
+			}
+		}
+		overwritten.Add(write.Blocks)
+	}
+	return parts
+}
+
+// ListNewestWrites returns the first blocks of the latest writes within bounds, newest first.
+func (s *State) ListNewestWrites(bounds rangeset.Range) (indexes []int64) {
+	for age := range writelog.Position(NewestWriteCount) {
+		index := int64(s.NewestWrites[(s.Position-age)%NewestWriteCount]) - 1
+		if bounds.Contains(index) && !slices.Contains(indexes, index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// OverlapsVersions reports that a write to blocks awaits a comparison.
+func (s *State) OverlapsVersions(blocks rangeset.Range) bool {
+	return s.versions.blocks.Overlaps(blocks)
+}
+
+// CollectVersions returns the blocks of the writes that await a comparison.
+func (s *State) CollectVersions() *rangeset.Set {
+	var blocks rangeset.Set
+	blocks.AddSet(&s.versions.blocks)
+	return &blocks
+}
+
+// CollectInterrupted returns the blocks of the versions that overlap bounds, and that the image may hold only in part.
+func (s *State) CollectInterrupted(bounds rangeset.Range) *rangeset.Set {
+	return s.versions.collect(bounds, func(version writelog.Entry) bool { return recovery.Outcome(version.Flags) != recovery.Applied })
+}
+
+// CollectVersionsWithData returns the blocks of the versions that overlap bounds, and are no zeroing.
+func (s *State) CollectVersionsWithData(bounds rangeset.Range) *rangeset.Set {
+	return s.versions.collect(bounds, func(version writelog.Entry) bool { return len(version.Sums) > 0 })
+}
