@@ -43,7 +43,7 @@ func (r *Replica) Create(t *task.Task, sizeBytes int64, content Content, minOffs
 	if content == NeedsResync {
 		r.state.Sets.Add(blockset.Outdated, r.GetBlocks())
 	}
-	r.loadPayloads(t, false) // The volume may have lost only its own metadata.
+	r.image.Load(t, r.volumeID, r.GetBlocks(), nil) // The volume may have lost only its own metadata.
 	return r.startLog(t, minOffset)
 }
 
@@ -59,7 +59,7 @@ func (r *Replica) startLog(t *task.Task, minOffset writelog.Offset) (err error) 
 	}
 	r.log.MarkTailComplete()
 	r.state.IsReplaying = false
-	r.replayPayloads(t, false)
+	r.image.Replay(t, r.log, nil)
 	return nil
 }
 

@@ -62,7 +62,9 @@ func (r *Replica) openTable(summary []byte) (err error) {
 
 // Close closes the files of a replica without writes in flight. It stores nothing.
 func (r *Replica) Close(t *task.Task) error {
-	if r.isClosing = true; r.state.Table != nil {
+	r.isClosing = true
+	r.image.Drain(t)
+	if r.state.Table != nil {
 		for r.taskCount > 0 {
 			t.Sleep(pollInterval)
 		}

@@ -151,7 +151,7 @@ func (r *Replica) CompareNewestWrites(t *task.Task) ImageMatch {
 // those with a payload, whose reads say nothing about the image.
 func (r *Replica) examineNewestWrites(t *task.Task) (copies []recovery.Copy) {
 	_ = task.ForEach(t, r.ListNewestWrites(), readParallelism, func(t *task.Task, index int64) error {
-		if r.payloads.newest[index] != nil {
+		if r.image.HasPayload(rangeset.Range{First: index, Count: 1}) {
 			return nil
 		}
 		found := r.examineBlocks(t, rangeset.Range{First: index, Count: 1})[0]

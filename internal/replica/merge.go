@@ -45,7 +45,7 @@ func (r *Replica) appendDurably(t *task.Task, entry writelog.Entry) error {
 // summary for the peer. Only unmirrored writes may be in flight. It ends a failure.
 func (r *Replica) BeginMerge(t *task.Task) (Summary, error) {
 	r.ClearFailure()
-	r.payloads.isStopped = false
+	r.image.ResumePayloads()
 	err := r.appendDurably(t, writelog.Entry{Kind: writelog.Connected})
 	return r.GetSummary(), err
 }

@@ -50,7 +50,7 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 			return err
 		}
 		r.loaded.loss, r.check.isUncheckedAtOpen = err, true
-		r.loadPayloads(t, false)
+		r.image.Load(t, r.volumeID, r.GetBlocks(), nil)
 		return r.offlineCause
 	} else if err != nil {
 		return err
@@ -59,7 +59,7 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 	if r.offlineCause != nil && !r.mayStayOffline() {
 		return r.offlineCause
 	}
-	r.loadPayloads(t, true)
+	r.image.Load(t, r.volumeID, r.GetBlocks(), r.lookUpRequiredSums)
 	return nil
 }
 
@@ -113,7 +113,7 @@ func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
 	if err := r.commit(t); err != nil {
 		r.failure = err
 	}
-	r.replayPayloads(t, true)
+	r.image.Replay(t, r.log, r.KeepOverwritten)
 	if r.loaded.needsSnapshot && r.failure == nil {
 		// Until then, damage to the other copy would lose the metadata. After an error, StoreProgress tries again.
 		_ = r.StoreSnapshot(t)

@@ -15,6 +15,7 @@ import (
 	"twindisk/internal/divergence"
 	"twindisk/internal/logstate"
 	"twindisk/internal/metadata"
+	"twindisk/internal/payload"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
 	"twindisk/internal/store"
@@ -152,7 +153,7 @@ func TestPayloadIsKeptWhileImageFails(t *testing.T) {
 			f.requireRead(blocks, stamp)
 			f.disk.Faults = world.DiskFaults{}
 			f.replica.ClearFailure()
-			f.RunFor(2 * writeBackRetryDelay)
+			f.RunFor(2 * payload.RetryDelay)
 			for index := range blocks.Count {
 				f.requireInImage(index, stamp)
 			}
@@ -187,7 +188,7 @@ func TestPayloadIsWrittenAgainAfterAnotherSyncHasFailed(t *testing.T) {
 			writeCount++
 		}
 	}
-	f.RunFor(3 * writeBackRetryDelay)
+	f.RunFor(3 * payload.RetryDelay)
 	for index := range int64(blockCount) {
 		f.requireInImage(index, f.lastStamp)
 	}

@@ -25,9 +25,9 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
-	"twindisk/internal/divergence"
 	"twindisk/internal/logstate"
 	"twindisk/internal/metadata"
+	"twindisk/internal/payload"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
@@ -97,7 +97,7 @@ type Replica struct {
 	// OnMismatch, unless it is nil, receives the examined blocks that fail their checksums although no record explains it.
 	OnMismatch func(blocks rangeset.Range)
 	// KeepOverwritten saves bytes that no record explains, before a replay replaces them. It is set before use.
-	KeepOverwritten func(t *task.Task, contents []divergence.Content) (isKept bool, err error)
+	KeepOverwritten payload.Quarantine
 
 	options    *Options
 	random     *rand.Rand
@@ -105,7 +105,7 @@ type Replica struct {
 	paths      Paths
 	blockCount int64
 
-	image                imageFile
+	image                payload.Image
 	tableFiles, logFiles [2]store.File
 	tail                 []byte
 	log                  *writelog.Log
@@ -117,7 +117,6 @@ type Replica struct {
 	resultOffset writelog.Offset
 	// isSole means that the latest write was LogFirst.
 	isSole    bool
-	payloads  payloadQueue
 	marker    intentMarker
 	syncer    syncer
 	snapshots snapshotter
@@ -136,7 +135,10 @@ type Replica struct {
 // New returns a replica that is usable after OpenFiles and then Create, or Load and Recover.
 func New(options *Options, scheduler *task.Scheduler, random *rand.Rand, volumeID uint64, paths Paths) *Replica {
 	r := &Replica{Scheduler: scheduler, options: options, random: random, volumeID: volumeID, paths: paths, OnSyncFailure: func(error) {}, OnCheckpointDue: func() {}}
-	r.image.replica = r
+	r.image = payload.NewImage(payload.Options{
+		Scheduler: scheduler, Random: random, GroupLog: options.GroupLog, Logger: options.Logger,
+		Path: paths.Image, Stall: &r.Stall, WriteAndSync: r.writeAndSync,
+	})
 	r.syncer.initialize(r)
 	return r
 }

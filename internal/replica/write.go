@@ -32,11 +32,11 @@ type Write struct {
 	// commitOffset must be committed before the data is written.
 	commitOffset writelog.Offset
 	// needsPayload means that the data should go to the group log.
-	needsPayload     bool
-	disk             store.Op
-	stallToken       uint32
-	syncFailureCount int
-	onCommitted      func(error)
+	needsPayload                    bool
+	disk                            store.Op
+	stallToken                      uint32
+	syncFailureCount                int
+	onCommitted, onPayloadCommitted func(error)
 }
 
 // Bind prepares w for r. onDone receives the result of each Apply, possibly before Apply returns.
@@ -76,10 +76,10 @@ func (r *Replica) Record(w *Write) {
 	}
 	r.isSole = w.isLogFirst()
 	if w.Entry.Flags&writelog.Unmirrored != 0 {
-		r.payloads.isStopped = false
+		r.image.ResumePayloads()
 	}
 	w.needsPayload = r.isSole && r.acceptsPayload(w)
-	if w.needsPayload || r.payloads.overlaps(w.Entry.Blocks) {
+	if w.needsPayload || r.image.HasPayload(w.Entry.Blocks) {
 		w.Entry.Flags |= writelog.Deferred
 	}
 	r.append(&w.Entry)
@@ -152,12 +152,10 @@ func (w *Write) submit() {
 	switch {
 	case w.isLogFirst() && r.state.OverlapsUnsynced(blocks):
 		w.submitAfter(func(t *task.Task) error { return t.AwaitError(r.SyncImage) })
-	case w.needsPayload && !r.payloads.isStopped:
+	case w.needsPayload && !r.image.HasStoppedPayloads():
 		w.commitPayload()
-	case r.payloads.overlaps(blocks):
-		w.submitAfter(func(t *task.Task) error {
-			return r.awaitWriteBack(t, func() bool { return r.payloads.overlaps(blocks) })
-		})
+	case r.image.HasPayload(blocks):
+		w.submitAfter(func(t *task.Task) error { return r.image.WriteBackBlocks(t, blocks) })
 	case w.isDeferred():
 		w.applyInPlace()
 	case w.Entry.Flags&writelog.ChecksumsOnly != 0:

@@ -1,34 +1,30 @@
-package replica
+package payload
 
 import (
 	"twindisk/internal/block"
 	"twindisk/internal/faultpoint"
+	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
 )
 
-// imageFile is the image as the guests have written it: its reads see the payloads that it may lack.
-type imageFile struct {
-	store.File
-	replica *Replica
-}
-
-func (f *imageFile) Submit(op *store.Op) {
-	q := &f.replica.payloads
-	if op.Kind == store.Read && len(q.newest) > 0 && !faultpoint.IsActive("read-ignores-payloads") {
-		if blocks := FindBlocks(op.Offset, int64(len(op.Data))); q.overlaps(blocks) {
-			f.readWithPayloads(op)
+// Submit starts op on the file. A read also sees the payloads.
+func (m *Image) Submit(op *store.Op) {
+	if op.Kind == store.Read && len(m.queue.newest) > 0 && !faultpoint.IsActive("read-ignores-payloads") {
+		blocks := rangeset.Range{First: op.Offset / block.Size, Count: int64(len(op.Data)) / block.Size}
+		if m.queue.overlaps(blocks) {
+			m.readWithPayloads(op)
 			return
 		}
 	}
-	f.File.Submit(op)
+	m.File.Submit(op)
 }
 
 // readWithPayloads selects the payloads before the read, because they may be released while the disk returns the earlier content.
-func (f *imageFile) readWithPayloads(op *store.Op) {
+func (m *Image) readWithPayloads(op *store.Op) {
 	first, needsDisk := op.Offset/block.Size, op.Process != nil
 	sources := make([]*payload, len(op.Data)/block.Size)
 	for offset := range sources {
-		sources[offset] = f.replica.payloads.newest[first+int64(offset)]
+		sources[offset] = m.queue.newest[first+int64(offset)]
 		if sources[offset] == nil {
 			needsDisk = true
 		} else {
@@ -62,8 +58,8 @@ func (f *imageFile) readWithPayloads(op *store.Op) {
 		op.OnDone()
 	}
 	if needsDisk {
-		f.File.Submit(read)
+		m.File.Submit(read)
 	} else {
-		f.replica.Defer(read.OnDone)
+		m.options.Scheduler.Defer(read.OnDone)
 	}
 }

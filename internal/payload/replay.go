@@ -1,8 +1,9 @@
-package replica
+package payload
 
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"twindisk/internal/block"
@@ -10,10 +11,10 @@ import (
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
 	"twindisk/internal/faultpoint"
-	"twindisk/internal/metadata"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
+	"twindisk/internal/writelog"
 )
 
 // This file gives the image the payloads that an earlier process has left in the group log.
@@ -21,14 +22,17 @@ import (
 // replayParallelism bounds the reads of a replay.
 const replayParallelism = 32
 
-// loadPayloads makes reads see those payloads. With hasChecksums it skips each block for which the log requires
+// SumLookup enters in sums, which are Unknown, the checksums that the log requires for the blocks of p.
+type SumLookup func(t *task.Task, p *writelog.Payload, sums []checksum.Sum)
+
+// Load makes reads see those payloads, within bounds. Unless lookUpRequired is nil, it skips each block for which the log requires
 // other content, as after a failed commit or a rollback of the group log.
-func (r *Replica) loadPayloads(t *task.Task, hasChecksums bool) {
+func (m *Image) Load(t *task.Task, volumeID uint64, bounds rangeset.Range, lookUpRequired SumLookup) {
 	if faultpoint.IsActive("no-payload-replay") {
 		return
 	}
 	var payloads []*payload
-	for _, stored := range r.options.GroupLog.LoadPayloads(t, r.volumeID) {
+	for _, stored := range m.options.GroupLog.LoadPayloads(t, volumeID) {
 		p := &payload{Payload: stored}
 		p.Data = bufferpool.AllocateAligned(len(stored.Data))
 		copy(p.Data, stored.Data)
@@ -36,60 +40,59 @@ func (r *Replica) loadPayloads(t *task.Task, hasChecksums bool) {
 		payloads = append(payloads, p)
 	}
 	_ = task.ForEach(t, payloads, replayParallelism, func(t *task.Task, p *payload) error {
-		if hasChecksums && !r.state.IsInFlight(p.Position, p.Blocks) && p.Blocks.End() <= r.state.Bounds.End() {
-			r.lookUpSums(t, p.Blocks.First, p.lookup.Sums)
+		if lookUpRequired != nil {
+			lookUpRequired(t, &p.Payload, p.lookup.Sums)
 		}
 		return nil
 	})
 	for _, p := range payloads {
-		r.payloads.add(p, func(index int64) bool {
+		m.queue.add(p, func(index int64) bool {
 			required := p.lookup.Sums[index-p.Blocks.First]
 			isRequired := !isKnown(required) || required == checksum.Compute(p.getBlock(index))
-			return r.GetBlocks().Contains(index) && (isRequired || faultpoint.IsActive("replay-outdated-payload"))
+			return bounds.Contains(index) && (isRequired || faultpoint.IsActive("replay-outdated-payload"))
 		})
 	}
 }
 
 func isKnown(sum checksum.Sum) bool { return sum != checksum.Unknown && sum != checksum.Lost }
 
-// endLoggedWrites precedes the entry of a restart. A write whose payload is durable may have been acknowledged.
-func (r *Replica) endLoggedWrites(t *task.Task) error {
-	for _, p := range r.payloads.queue.Items() {
-		if !r.state.IsInFlight(p.Position, p.Blocks) {
-			continue
-		}
-		if err := r.requireSpareRoom(t); err != nil {
-			return err
-		}
-		r.appendDurableEnd(p.Position)
+// ListPayloads returns the payloads that the group log has not released, oldest first.
+func (m *Image) ListPayloads() (payloads []writelog.Payload) {
+	for _, p := range m.queue.payloads.Items() {
+		payloads = append(payloads, p.Payload)
 	}
-	return nil
+	return payloads
 }
 
-// replayPayloads writes the payloads to the image, or leaves them to a later write-back. Content that no payload explains is a torn
-// write, or a later one if the metadata was rolled back. With hasChecksums it is saved and replaced, and otherwise it stays.
-func (r *Replica) replayPayloads(t *task.Task, hasChecksums bool) {
-	q := &r.payloads
-	if q.queue.Len() == 0 {
+// Quarantine saves contents before they are overwritten.
+type Quarantine func(t *task.Task, contents []divergence.Content) (isKept bool, err error)
+
+// Replay writes the loaded payloads to the file, or leaves them to a later write-back. From now on, log commits and releases payloads.
+// Content that no payload explains is a torn write, or a later one if the metadata was rolled back. It is passed to quarantine and
+// replaced. A replica without checksums passes a nil quarantine, and that content then stays.
+func (m *Image) Replay(t *task.Task, log *writelog.Log, quarantine Quarantine) {
+	m.log = log
+	q := &m.queue
+	if q.payloads.Len() == 0 {
 		return
 	}
-	r.options.Logger.Info("replaying the logged writes", "path", r.paths.Image, "write_count", q.queue.Len())
-	unexplained := r.findUnexplainedContent(t)
-	if !hasChecksums {
+	m.options.Logger.Info("replaying the logged writes", "path", m.options.Path, "write_count", q.payloads.Len())
+	unexplained := m.findUnexplainedContent(t)
+	if quarantine == nil {
 		for _, content := range unexplained {
 			delete(q.newest, content.Offset/block.Size)
 		}
 	} else if len(unexplained) > 0 && !faultpoint.IsActive("replay-destroys-unexplained-content") {
-		isKept, _ := r.KeepOverwritten(t, unexplained) // The quarantine reports its own failures.
-		r.options.Logger.Warn("the replay replaces unknown content", "path", r.paths.Image, "block_count", len(unexplained), "is_quarantined", isKept)
+		isKept, _ := quarantine(t, unexplained) // The quarantine reports its own failures.
+		m.options.Logger.Warn("the replay replaces unknown content", "path", m.options.Path, "block_count", len(unexplained), "is_quarantined", isKept)
 	}
-	_ = r.CompleteImage(t)
+	_ = m.WriteBackAll(t)
 }
 
 // findUnexplainedContent returns the blocks that the replay would overwrite, if they hold neither zeros, a payload nor what preceded one.
-func (r *Replica) findUnexplainedContent(t *task.Task) (unexplained []divergence.Content) {
-	q, explained := &r.payloads, map[int64][]checksum.Sum{}
-	for _, p := range q.queue.Items() {
+func (m *Image) findUnexplainedContent(t *task.Task) (unexplained []divergence.Content) {
+	q, explained := &m.queue, map[int64][]checksum.Sum{}
+	for _, p := range q.payloads.Items() {
 		for offset, previous := range p.PreviousSums {
 			index := p.Blocks.First + int64(offset)
 			explained[index] = append(explained[index], previous, checksum.Compute(p.getBlock(index)), checksum.Zero)
@@ -99,10 +102,9 @@ func (r *Replica) findUnexplainedContent(t *task.Task) (unexplained []divergence
 	for _, index := range slices.Sorted(maps.Keys(q.newest)) {
 		blocks.Add(rangeset.Range{First: index, Count: 1})
 	}
-	_ = task.ForEach(t, slices.Collect(blocks.Runs(r.GetBlocks())), replayParallelism, func(t *task.Task, run rangeset.Range) error {
-		defer r.Stall.End(r.Stall.Begin())
+	_ = task.ForEach(t, slices.Collect(blocks.Runs(rangeset.Range{Count: math.MaxUint32})), replayParallelism, func(t *task.Task, run rangeset.Range) error {
 		read := store.Op{Kind: store.Read, Offset: run.First * block.Size, Data: bufferpool.AllocateAligned(int(run.Count) * block.Size)}
-		if metadata.RunOp(t, r.image.File, &read) != nil {
+		if m.runOnFile(t, &read) != nil {
 			return nil // An unreadable block has no bytes to keep.
 		}
 		for offset := range run.Count {

@@ -1,0 +1,105 @@
+// Package payload holds the small writes of a node that serves alone, from their commit to the
+// group log until the volume's image has synced them. After a crash, it replays them.
+package payload
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"twindisk/internal/checksum"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+	"twindisk/internal/writelog"
+)
+
+// pollInterval separates the checks of a rare wait that no callback ends.
+const pollInterval = time.Millisecond
+
+// Options is what an Image needs from its replica.
+type Options struct {
+	Scheduler *task.Scheduler
+	Random    *rand.Rand
+	GroupLog  *writelog.Group
+	Logger    *slog.Logger
+	// Path names the file in log messages.
+	Path  string
+	Stall *store.StallMeter
+	// WriteAndSync calls write, unless the disk has failed. It returns nil only if all that write has written to the file is durable.
+	WriteAndSync func(t *task.Task, write func() error) error
+}
+
+// Image is a volume's image as the guests have written it: a file, and the payloads that the file may lack.
+// Only its scheduler's executor may use it. Load and Replay precede its first write.
+type Image struct {
+	store.File
+
+	queue payloadQueue
+	// committingCount counts the payloads on their way to the queue.
+	committingCount int
+	isStopped       bool
+	writeBack       writeBackState
+	log             *writelog.Log
+	options         *Options
+}
+
+// NewImage returns an image without a File. It is a value, so that the owner's requests follow no further pointer.
+func NewImage(options Options) Image { return Image{options: &options} }
+
+// HasPayload reports that the file may lack the content of one of blocks.
+func (m *Image) HasPayload(blocks rangeset.Range) bool {
+	return len(m.queue.newest) > 0 && m.queue.overlaps(blocks)
+}
+
+// AcceptsPayloads reports that payloads are not stopped, and that the latest write-back has not failed.
+func (m *Image) AcceptsPayloads() bool { return m.writeBack.err == nil && !m.isStopped }
+
+// StopPayloads is WriteBackAll, also for the payloads that are being committed. The caller commits no more until ResumePayloads.
+func (m *Image) StopPayloads(t *task.Task) error {
+	m.isStopped = true
+	for m.committingCount > 0 && m.isStopped {
+		t.Sleep(pollInterval)
+	}
+	return m.WriteBackAll(t)
+}
+
+// ResumePayloads undoes StopPayloads.
+func (m *Image) ResumePayloads() { m.isStopped = false }
+
+// HasStoppedPayloads reports that no ResumePayloads has followed StopPayloads.
+func (m *Image) HasStoppedPayloads() bool { return m.isStopped }
+
+// CommitPayload makes data, the content of the recorded write, durable in the group log. It stores with it the checksums that
+// table has for the blocks. If done receives writelog.ErrNoPayloadRoom, the caller must write the file itself.
+func (m *Image) CommitPayload(write *writelog.Entry, data []byte, table *checksum.Table, done func(error)) {
+	if m.queue.pools == nil {
+		m.queue.pools = &payloadPools{}
+	}
+	p := m.queue.pools.get(write.Blocks.Count)
+	p.image, p.onCommitted = m, done
+	p.Position, p.Blocks, p.Data, p.lookup.First = write.Position, write.Blocks, data, write.Blocks.First
+	m.committingCount++
+	if table.Lookup(&p.lookup) {
+		p.startCommit()
+	}
+}
+
+func (p *payload) startCommit() { p.image.log.CommitPayload(&p.Payload) }
+
+func (p *payload) handleCommitted(err error) {
+	m, done := p.image, p.onCommitted
+	p.image, p.onCommitted = nil, nil
+	m.committingCount--
+	if err == nil {
+		p.Data = p.buffer[:copy(p.buffer, p.Data)]
+		m.queue.add(p, func(int64) bool { return true })
+		m.scheduleWriteBack()
+	} else if errors.Is(err, writelog.ErrNoPayloadRoom) {
+		m.queue.pools.put(p)
+		m.writeBack.lacksRoom = true
+		m.StartWriteBack()
+	}
+	done(err)
+}

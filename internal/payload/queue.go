@@ -1,0 +1,123 @@
+package payload
+
+import (
+	"sync"
+
+	"twindisk/internal/block"
+	"twindisk/internal/bufferpool"
+	"twindisk/internal/checksum"
+	"twindisk/internal/fifo"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/store"
+	"twindisk/internal/writelog"
+)
+
+// payload is one logged write. Those of the running process are reused.
+type payload struct {
+	writelog.Payload
+	// image and onCommitted are set while the write waits for lookup, and then for the commit.
+	image        *Image
+	onCommitted  func(error)
+	lookup       checksum.Lookup
+	previousSums [writelog.MaxSumCount]checksum.Sum
+	// buffer takes the data once the write has ended.
+	buffer []byte
+	// readerCount counts the reads in flight that will copy the data.
+	readerCount int
+}
+
+// payloadPools holds unused payloads, by their number of blocks.
+type payloadPools [writelog.MaxSumCount + 1]sync.Pool
+
+func (pools *payloadPools) get(blockCount int64) *payload {
+	p, _ := pools[blockCount].Get().(*payload)
+	if p == nil {
+		p = &payload{buffer: bufferpool.AllocateAligned(int(blockCount) * block.Size)}
+		p.PreviousSums, p.OnDone = p.previousSums[:blockCount], p.handleCommitted
+		p.lookup.Sums, p.lookup.OnDone = p.PreviousSums, p.startCommit
+	}
+	return p
+}
+
+// put drops the references of p to its replica, which the runtime's list of pools would otherwise keep alive.
+func (pools *payloadPools) put(p *payload) {
+	p.Data, p.lookup = nil, checksum.Lookup{Sums: p.lookup.Sums, OnDone: p.lookup.OnDone}
+	pools[p.Blocks.Count].Put(p)
+}
+
+func (p *payload) getBlock(index int64) []byte {
+	return p.Data[(index-p.Blocks.First)*block.Size:][:block.Size]
+}
+
+// payloadQueue holds the payloads whose commit is durable, and whose release is not.
+type payloadQueue struct {
+	payloads  fifo.Queue[*payload]
+	sizeBytes int64
+	// newest holds the current content of each block that the file may lack.
+	newest map[int64]*payload
+	pools  *payloadPools
+}
+
+func (q *payloadQueue) overlaps(blocks rangeset.Range) bool {
+	if blocks.Count > int64(len(q.newest)) {
+		for index := range q.newest {
+			if blocks.Contains(index) {
+				return true
+			}
+		}
+		return false
+	}
+	for index := blocks.First; index < blocks.End(); index++ {
+		if q.newest[index] != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// add appends p, which replaces the content of the blocks that isCurrent selects.
+func (q *payloadQueue) add(p *payload, isCurrent func(index int64) bool) {
+	if q.newest == nil {
+		q.newest = map[int64]*payload{}
+	}
+	q.payloads.Push(p)
+	q.sizeBytes += int64(len(p.Data))
+	for index := p.Blocks.First; index < p.Blocks.End(); index++ {
+		if isCurrent(index) {
+			q.newest[index] = p
+		}
+	}
+}
+
+// drop removes the oldest count payloads.
+func (q *payloadQueue) drop(count int) {
+	for range count {
+		p := q.payloads.Pop()
+		q.sizeBytes -= int64(len(p.Data))
+		for index := p.Blocks.First; index < p.Blocks.End(); index++ {
+			if q.newest[index] == p {
+				delete(q.newest, index)
+			}
+		}
+		if p.buffer != nil && p.readerCount == 0 {
+			q.pools.put(p)
+		}
+	}
+}
+
+// listWrites returns disjoint writes that give the image the content of all payloads.
+func (q *payloadQueue) listWrites() (writes []store.Op) {
+	for _, p := range q.payloads.Items() {
+		for end := p.Blocks.First; end < p.Blocks.End(); end++ {
+			first := end
+			for end < p.Blocks.End() && q.newest[end] == p {
+				end++
+			}
+			if end > first {
+				data := p.Data[(first-p.Blocks.First)*block.Size : (end-p.Blocks.First)*block.Size]
+				writes = append(writes, store.Op{Kind: store.Write, Offset: first * block.Size, Data: data})
+			}
+		}
+	}
+	return writes
+}

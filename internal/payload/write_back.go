@@ -1,0 +1,157 @@
+package payload
+
+import (
+	"time"
+
+	"twindisk/internal/faultpoint"
+	"twindisk/internal/metadata"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/store"
+	"twindisk/internal/task"
+)
+
+// This file moves the payloads to the file in rounds: write the newest content of each block, sync, release, forget.
+
+const (
+	// writeBackDelay lets the writes to a hot block share one write to the file, and many writes one sync.
+	writeBackDelay = 50 * time.Millisecond
+	// RetryDelay follows a failed write-back.
+	RetryDelay = time.Second
+	// writeBackPause follows each write to the file, because a burst would delay the group log's batches
+	// on the same disk. An urgent write-back has writeBackParallelism writes in flight instead.
+	writeBackPause, writeBackParallelism = 100 * time.Microsecond, 8
+)
+
+type writeBackState struct {
+	// mutex is held during a write-back. isScheduled and isStarted cover one in the background.
+	mutex                  task.Mutex
+	isScheduled, isStarted bool
+	isDraining             bool
+	// waiterCount counts the tasks that wait for a write-back. lacksRoom means that the group log has refused a payload since the last one.
+	waiterCount int
+	lacksRoom   bool
+	// err is the result of the latest write-back, and attemptCount their number.
+	err          error
+	attemptCount int
+}
+
+// StartWriteBack starts a write-back in the background, unless the latest one has failed.
+func (m *Image) StartWriteBack() {
+	if m.writeBack.err == nil {
+		m.startBackgroundTask()
+	}
+}
+
+// WriteBackAll returns nil once the file durably holds every committed payload, and the group log has released it.
+func (m *Image) WriteBackAll(t *task.Task) error { return m.awaitWriteBack(t, m.hasAnyPayload) }
+
+// WriteBackBlocks is WriteBackAll, unless blocks have no payload once a running write-back has ended.
+func (m *Image) WriteBackBlocks(t *task.Task, blocks rangeset.Range) error {
+	return m.awaitWriteBack(t, func() bool { return m.HasPayload(blocks) })
+}
+
+// Drain ends the write-backs in the background, and waits for a running one. It precedes Close.
+func (m *Image) Drain(t *task.Task) {
+	m.writeBack.isDraining = true
+	for m.writeBack.isStarted {
+		t.Sleep(pollInterval)
+	}
+}
+
+func (m *Image) hasAnyPayload() bool { return m.queue.payloads.Len() > 0 }
+
+// hasManyPayloads reports that the volume takes a large part of the group log.
+func (m *Image) hasManyPayloads() bool {
+	return m.queue.sizeBytes > m.options.GroupLog.GetPayloadRoom()/4
+}
+
+// scheduleWriteBack makes sure that the file gets the payloads.
+func (m *Image) scheduleWriteBack() {
+	state := &m.writeBack
+	if m.hasManyPayloads() {
+		m.StartWriteBack()
+	}
+	if state.isScheduled || state.isStarted || !m.hasAnyPayload() {
+		return
+	}
+	delay := writeBackDelay/2 + time.Duration(m.options.Random.Int64N(int64(writeBackDelay/2))) // Equal delays would bunch the volumes' write-backs.
+	if state.err != nil {
+		delay = RetryDelay
+	}
+	state.isScheduled = true
+	m.options.Scheduler.After(delay, func() {
+		state.isScheduled = false
+		m.startBackgroundTask()
+	})
+}
+
+func (m *Image) startBackgroundTask() {
+	state := &m.writeBack
+	if state.isStarted || !m.hasAnyPayload() || state.isDraining {
+		return
+	}
+	state.isStarted = true
+	m.options.Scheduler.Go(func(t *task.Task) {
+		t.Await(m.options.Scheduler.Defer) // The caller may have yet to log the end of its write.
+		_ = m.writeBackIf(t, m.hasAnyPayload)
+		state.isStarted = false
+		m.scheduleWriteBack()
+	})
+}
+
+func (m *Image) awaitWriteBack(t *task.Task, isNeeded func() bool) error {
+	m.writeBack.waiterCount++
+	err := m.writeBackIf(t, isNeeded)
+	m.writeBack.waiterCount--
+	return err
+}
+
+func (m *Image) writeBackIf(t *task.Task, isNeeded func() bool) error {
+	state := &m.writeBack
+	attemptCount := state.attemptCount
+	state.mutex.Lock(t)
+	defer state.mutex.Unlock()
+	if !isNeeded() {
+		return nil
+	}
+	if state.err == nil || state.attemptCount == attemptCount { // The callers that have waited for a failed attempt share its result.
+		state.err = m.runWriteBack(t)
+		state.attemptCount++
+		state.lacksRoom = false
+		m.scheduleWriteBack()
+	}
+	return state.err
+}
+
+// runWriteBack writes the current payloads to the file, syncs it and releases them. Each attempt writes all of them, since a failed sync may have dropped any.
+func (m *Image) runWriteBack(t *task.Task) error {
+	count := m.queue.payloads.Len()
+	err := m.options.WriteAndSync(t, func() error { return m.writeToFile(t, m.queue.listWrites()) })
+	if err == nil && !faultpoint.IsActive("volatile-payload-release") {
+		last := &m.queue.payloads.Items()[count-1].Payload
+		err = t.AwaitError(func(done func(error)) { m.log.ReleasePayloads(last, done) })
+	}
+	if err == nil {
+		m.queue.drop(count)
+	}
+	return err
+}
+
+// writeToFile paces writes until they become urgent.
+func (m *Image) writeToFile(t *task.Task, writes []store.Op) error {
+	for len(writes) > 1 && m.writeBack.waiterCount == 0 && !m.writeBack.lacksRoom && !m.hasManyPayloads() {
+		if err := m.runOnFile(t, &writes[0]); err != nil {
+			return err
+		}
+		writes = writes[1:]
+		t.Sleep(writeBackPause)
+	}
+	return task.ForEach(t, writes, writeBackParallelism, func(t *task.Task, write store.Op) error {
+		return m.runOnFile(t, &write)
+	})
+}
+
+func (m *Image) runOnFile(t *task.Task, op *store.Op) error {
+	defer m.options.Stall.End(m.options.Stall.Begin())
+	return metadata.RunOp(t, m.File, op)
+}
