@@ -23,9 +23,11 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
+	"twindisk/internal/imagecheck"
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
+	replicas "twindisk/internal/replica"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 )
@@ -33,39 +35,10 @@ import (
 // Entry describes one volume.
 type Entry = metadata.CatalogEntry
 
-// Content says what a new replica may assume about its image.
-type Content uint8
-
-// The kinds of Content.
-const (
-	// Zeroed discards whatever the image holds.
-	Zeroed Content = iota
-	// Unverified keeps the image's bytes, whose checksums are unknown.
-	Unverified
-	// Outdated is Unverified, and all of it awaits resync.
-	Outdated
-)
-
-// ImageMatch says whether an image has the content that its volume's metadata describes.
-type ImageMatch uint8
-
-// The kinds of ImageMatch.
-const (
-	// ImageUnproven means that no block differs, but some are unreadable or have no checksum.
-	ImageUnproven ImageMatch = iota
-	// ImageEmpty means that the image matches, and that the volume holds only zeros.
-	ImageEmpty
-	// ImageMatches means that every block matches its checksum.
-	ImageMatches
-	// ImageStale means that only a few blocks differ, all of which the volume has written.
-	ImageStale
-	ImageDiffers
-)
-
 // Volume is a local volume whose files are open. Its methods run on the control loop.
 type Volume interface {
 	// CreateReplica initializes the metadata of a volume of size bytes.
-	CreateReplica(t *task.Task, size int64, content Content) error
+	CreateReplica(t *task.Task, size int64, content replicas.Content) error
 	// AllocateImage fills the image of a volume that was just created with written zeros.
 	AllocateImage(t *task.Task) error
 	// OpenReplica loads the metadata of a volume of size bytes. It never writes the image.
@@ -73,9 +46,9 @@ type Volume interface {
 	// IsOffline reports that the image could not be opened, and that the node runs without it.
 	IsOffline() bool
 	// CompareImage follows OpenReplica, and reads the image until it is known to differ. It stores its position in doneBytes.
-	CompareImage(t *task.Task, doneBytes *atomic.Int64) ImageMatch
+	CompareImage(t *task.Task, doneBytes *atomic.Int64) imagecheck.Match
 	// CompareNewestWrites follows OpenReplica, and says whether the image holds most of the volume's newest writes.
-	CompareNewestWrites(t *task.Task) ImageMatch
+	CompareNewestWrites(t *task.Task) imagecheck.Match
 	// RecoverReplica follows OpenReplica once the image is accepted. isReplaced means that it is not the one that the metadata describes.
 	RecoverReplica(t *task.Task, isReplaced bool) error
 	// ResizeReplica sets the size. With isZeroed, an added range reads as zeros.

@@ -8,6 +8,7 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/metadata"
+	replicas "twindisk/internal/replica"
 	"twindisk/internal/task"
 )
 
@@ -141,17 +142,17 @@ func (c *Catalog) addVolume(t *task.Task, entry Entry, image Image, isInSync boo
 		}
 		return v, nil
 	}
-	content := Unverified // The volume's initialization writes or compares every block.
+	content := replicas.Unverified // The volume's initialization writes or compares every block.
 	if !isInSync || entry.ReadySize > 0 {
-		content = Outdated
+		content = replicas.NeedsResync
 	} else if entry.Provisioning == admin.Sparse {
-		content = Zeroed
+		content = replicas.Zeroed
 	}
 	return c.createVolume(t, entry, image, content, hasMetadata)
 }
 
 // createVolume creates the files of entry. With isRetry, it replaces the metadata of an earlier attempt.
-func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content Content, isRetry bool) (*openedVolume, error) {
+func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content replicas.Content, isRetry bool) (*openedVolume, error) {
 	check, err := c.inspectImage(t, entry, image, func(check imageCheck) bool { return check.decideCreate(entry) != nil })
 	if err != nil {
 		return nil, err
@@ -166,7 +167,7 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content C
 	}
 	v, err := c.loadVolume(t, entry, image, func(v *openedVolume, imageSize int64) error {
 		err := v.CreateReplica(t, entry.Size, content)
-		if err == nil && content == Outdated && imageSize == 0 && entry.Provisioning == admin.Thick {
+		if err == nil && content == replicas.NeedsResync && imageSize == 0 && entry.Provisioning == admin.Thick {
 			err = v.AllocateImage(t)
 		}
 		return err

@@ -15,10 +15,12 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
+	"twindisk/internal/imagecheck"
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
 	"twindisk/internal/peer/peertest"
+	replicas "twindisk/internal/replica"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/test/simulation/world"
@@ -250,9 +252,9 @@ type fakeVolume struct {
 	isOutdated bool
 }
 
-func (v *fakeVolume) CreateReplica(t *task.Task, size int64, content Content) error {
-	v.isOutdated = content == Outdated
-	if err := v.ResizeReplica(t, size, content == Zeroed); err != nil {
+func (v *fakeVolume) CreateReplica(t *task.Task, size int64, content replicas.Content) error {
+	v.isOutdated = content == replicas.NeedsResync
+	if err := v.ResizeReplica(t, size, content == replicas.Zeroed); err != nil {
 		return err
 	}
 	return t.Offload(func() error { return v.node.catalog.Files.WriteFile(getStatePath(v.entry.ID), nil) })
@@ -266,18 +268,20 @@ func (v *fakeVolume) OpenReplica(t *task.Task, size int64) error {
 	return nil
 }
 
-func (v *fakeVolume) CompareNewestWrites(t *task.Task) ImageMatch { return v.CompareImage(t, nil) }
+func (v *fakeVolume) CompareNewestWrites(t *task.Task) imagecheck.Match {
+	return v.CompareImage(t, nil)
+}
 
 func (v *fakeVolume) IsOffline() bool { return false }
 
-func (v *fakeVolume) CompareImage(*task.Task, *atomic.Int64) ImageMatch {
+func (v *fakeVolume) CompareImage(*task.Task, *atomic.Int64) imagecheck.Match {
 	switch expected := v.node.readText(getStatePath(v.entry.ID)); expected {
 	case "":
-		return ImageUnproven
+		return imagecheck.Unproven
 	case v.node.readText(v.image.Path):
-		return ImageMatches
+		return imagecheck.Matches
 	}
-	return ImageDiffers
+	return imagecheck.Differs
 }
 
 func (v *fakeVolume) ResizeReplica(t *task.Task, size int64, isZeroed bool) error {

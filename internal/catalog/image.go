@@ -14,6 +14,7 @@ import (
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
+	"twindisk/internal/imagecheck"
 	"twindisk/internal/metadata"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
@@ -189,22 +190,22 @@ func (c *Catalog) inspectImage(t *task.Task, entry Entry, image Image, needsCont
 func (c *Catalog) decideOpen(t *task.Task, k imageCheck, volume *openedVolume, isShort bool) (isReplaced bool, err error) {
 	if !k.IsNamed {
 		// The data directory's files are the node's to overwrite.
-		return isShort || volume.CompareNewestWrites(t) == ImageDiffers, nil
+		return isShort || volume.CompareNewestWrites(t) == imagecheck.Differs, nil
 	}
 	if k.isAccepted {
-		return isShort || !k.isSoleReplica || volume.CompareNewestWrites(t) == ImageDiffers, nil
+		return isShort || !k.isSoleReplica || volume.CompareNewestWrites(t) == imagecheck.Differs, nil
 	}
-	match := ImageDiffers
+	match := imagecheck.Differs
 	if !isShort {
 		c.watchRead(k.Path, volume.entry.Size, func(doneBytes *atomic.Int64) { match = volume.CompareImage(t, doneBytes) })
 	}
 	switch {
-	case match == ImageMatches, match == ImageEmpty && k.isBlank: // It is a copy of the image.
+	case match == imagecheck.Matches, match == imagecheck.Empty && k.isBlank: // It is a copy of the image.
 		return false, nil
 	case k.isSoleReplica: // No peer could fill the image.
 	case k.isBlank:
 		return true, nil
-	case match == ImageStale && k.replacesFileInPlace() && volume.CompareNewestWrites(t) == ImageMatches: // It is a backup of the image.
+	case match == imagecheck.Stale && k.replacesFileInPlace() && volume.CompareNewestWrites(t) == imagecheck.Matches: // It is a backup of the image.
 		return true, nil
 	}
 	return false, k.getRefusal()

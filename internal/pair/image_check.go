@@ -18,8 +18,8 @@ func (p *Pair) watchImage(t *task.Task, v *volume) error {
 	var isUnchecked bool
 	var newestWrites []int64
 	err := p.runOnVolume(t, v, func(*task.Task) error {
-		isUnchecked, newestWrites = v.Replica.IsUncheckedAtOpen(), v.Replica.ListNewestWrites()
-		v.Replica.OnMismatch = func(blocks rangeset.Range) {
+		isUnchecked, newestWrites = v.Replica.ImageCheck.IsUncheckedAtOpen(), v.Replica.ListNewestWrites()
+		v.Replica.ImageCheck.OnMismatch = func(blocks rangeset.Range) {
 			newestWrites := v.Replica.ListNewestWrites()
 			p.Post(func() { p.imageChecker.HandleMismatch(v.describeForVerify(), blocks, newestWrites) })
 		}

@@ -9,6 +9,7 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/catalog"
+	"twindisk/internal/imagecheck"
 	"twindisk/internal/replica"
 	"twindisk/internal/replication"
 	"twindisk/internal/task"
@@ -43,28 +44,19 @@ func (o catalogOwner) OpenFiles(t *task.Task, entry catalog.Entry, image catalog
 	return v, imageSize, nil
 }
 
-var (
-	replicaContents = map[catalog.Content]replica.Content{catalog.Zeroed: replica.Zeroed, catalog.Unverified: replica.Unverified, catalog.Outdated: replica.NeedsResync}
-	imageMatches    = map[replica.ImageMatch]catalog.ImageMatch{
-		replica.ImageUnproven: catalog.ImageUnproven, replica.ImageMatches: catalog.ImageMatches, replica.ImageDiffers: catalog.ImageDiffers,
-		replica.ImageStale: catalog.ImageStale,
-		replica.ImageEmpty: catalog.ImageEmpty,
-	}
-)
-
 // getStoredLogOffset returns the superblock's lower bound for the volume's log.
 func (v *volume) getStoredLogOffset() writelog.Offset {
 	return writelog.Offset(v.pair.stored.LogOffsets[v.entry.ID])
 }
 
-func (v *volume) CreateReplica(t *task.Task, size int64, content catalog.Content) error {
-	if content == catalog.Outdated && v.entry.ReadySize > 0 && v.entry.Identities[v.pair.options.Self] != "" {
+func (v *volume) CreateReplica(t *task.Task, size int64, content replica.Content) error {
+	if content == replica.NeedsResync && v.entry.ReadySize > 0 && v.entry.Identities[v.pair.options.Self] != "" {
 		v.pair.reportLostData("has found no metadata of volume " + v.entry.Name)
 	}
 	v.pair.startGroupLog(t)
 	minOffset := v.getStoredLogOffset()
 	err := v.pair.runOnVolume(t, v, func(t *task.Task) error {
-		return v.Replica.Create(t, size, replicaContents[content], minOffset)
+		return v.Replica.Create(t, size, content, minOffset)
 	})
 	if err != nil {
 		return err
@@ -84,21 +76,21 @@ func (v *volume) OpenReplica(t *task.Task, size int64) error {
 	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Load(t, size, minOffset) })
 }
 
-func (v *volume) CompareImage(t *task.Task, doneBytes *atomic.Int64) catalog.ImageMatch {
-	return v.runComparison(t, func(t *task.Task) replica.ImageMatch { return v.Replica.CompareImage(t, doneBytes) })
+func (v *volume) CompareImage(t *task.Task, doneBytes *atomic.Int64) imagecheck.Match {
+	return v.runComparison(t, func(t *task.Task) imagecheck.Match { return v.Replica.CompareImage(t, doneBytes) })
 }
 
-func (v *volume) CompareNewestWrites(t *task.Task) catalog.ImageMatch {
+func (v *volume) CompareNewestWrites(t *task.Task) imagecheck.Match {
 	return v.runComparison(t, v.Replica.CompareNewestWrites)
 }
 
-func (v *volume) runComparison(t *task.Task, compare func(*task.Task) replica.ImageMatch) catalog.ImageMatch {
-	var match replica.ImageMatch
+func (v *volume) runComparison(t *task.Task, compare func(*task.Task) imagecheck.Match) imagecheck.Match {
+	var match imagecheck.Match
 	_ = v.pair.runOnVolume(t, v, func(t *task.Task) error {
 		match = compare(t)
 		return nil
 	})
-	return imageMatches[match]
+	return match
 }
 
 func (v *volume) RecoverReplica(t *task.Task, isReplaced bool) error {

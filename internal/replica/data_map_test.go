@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/blockset"
+	"twindisk/internal/datamap"
 	"twindisk/internal/task"
 )
 
@@ -14,12 +15,12 @@ func TestDataMapListsUnconfirmedWriteInHole(t *testing.T) {
 	f.write(soleFlags, 5)
 	f.reboot()
 	f.disk.ZeroFile(testPaths.Image)
-	var dataMap DataMap
+	var dataMap datamap.Map
 	f.requireSuccess(func(t *task.Task) (err error) {
 		dataMap, err = f.replica.MapData(t, f.replica.GetBlocks())
 		return err
 	})
-	require.True(t, MergeMaps(f.replica.GetBlocks(), dataMap).Contains(5))
+	require.True(t, datamap.Merge(f.replica.GetBlocks(), dataMap).Contains(5))
 }
 
 func TestRejectedHoleCountsAsData(t *testing.T) {
@@ -27,7 +28,7 @@ func TestRejectedHoleCountsAsData(t *testing.T) {
 	f.requireSuccess(func(task *task.Task) error {
 		f.replica.mark(blockset.Rejected, getBlock(7))
 		dataMap, err := f.replica.MapData(task, f.replica.GetBlocks())
-		require.True(t, MergeMaps(f.replica.GetBlocks(), dataMap).Contains(7))
+		require.True(t, datamap.Merge(f.replica.GetBlocks(), dataMap).Contains(7))
 		return err
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"twindisk/internal/block"
-	"twindisk/internal/bufferpool"
 	"twindisk/internal/checksum"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
@@ -15,10 +14,6 @@ import (
 type Examination struct {
 	copies [checksum.MaxLookupCount]recovery.Copy
 	sums   [checksum.MaxLookupCount]checksum.Sum
-}
-
-func (r *Replica) examineBlocks(t *task.Task, blocks rangeset.Range) []recovery.Copy {
-	return r.Examine(t, blocks, bufferpool.AllocateAligned(int(blocks.Count)*block.Size), 0, &Examination{})
 }
 
 // Examine reads blocks, which no write may change meanwhile, from the media into buffer, and describes each in memory.
@@ -32,7 +27,7 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 	stored := memory.sums[:blocks.Count]
 	r.lookUpSums(t, blocks.First, stored)
 	r.state.Describe(blocks, stored, copies)
-	r.noteExamined(blocks, copies)
+	r.ImageCheck.NoteExamined(blocks, copies)
 	return copies
 }
 

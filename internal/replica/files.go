@@ -25,7 +25,7 @@ func (r *Replica) OpenFiles(t *task.Task, createImage bool) (imageSize int64, er
 		}
 		r.image.File = open(r.paths.Image, createImage)
 		if err == nil {
-			r.check.opened, _ = r.options.Files.Stat(r.paths.Image) // After an error, the image is unchecked.
+			r.ImageCheck.Opened, _ = r.options.Files.Stat(r.paths.Image) // After an error, the image is unchecked.
 		} else if r.MayBeOffline {
 			r.image.File, r.offlineCause, err = offlineImage{r}, err, nil
 		}

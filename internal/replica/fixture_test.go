@@ -16,8 +16,10 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/blockset"
+	"twindisk/internal/bufferpool"
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
+	"twindisk/internal/imagecheck"
 	"twindisk/internal/logstate"
 	"twindisk/internal/metadata"
 	"twindisk/internal/rangeset"
@@ -119,7 +121,7 @@ func (f *fixture) load(minOffset writelog.Offset) {
 	f.requireSuccess(func(t *task.Task) error { return f.replica.Load(t, testBlockCount*block.Size, minOffset) })
 }
 
-func (f *fixture) compareImage() (match ImageMatch) {
+func (f *fixture) compareImage() (match imagecheck.Match) {
 	f.requireSuccess(func(t *task.Task) error {
 		match = f.replica.CompareImage(t, new(atomic.Int64))
 		return nil
@@ -244,7 +246,7 @@ func (f *fixture) writeDurably(indexes ...int64) checksum.Sum {
 
 func (f *fixture) examine(index int64) (found recovery.Copy) {
 	f.requireSuccess(func(t *task.Task) error {
-		found = f.replica.examineBlocks(t, getBlock(index))[0]
+		found = f.examineBlocks(t, getBlock(index))[0]
 		return nil
 	})
 	return found
@@ -267,4 +269,8 @@ func (f *fixture) listOutcomes(index int64) map[checksum.Sum]recovery.Outcome {
 func damageBoth(suffix string, damage func(path string)) {
 	damage(testPaths.MetadataPrefix + suffix)
 	damage(testPaths.MetadataPrefix + suffix + metadata.MirrorSuffix)
+}
+
+func (f *fixture) examineBlocks(t *task.Task, blocks rangeset.Range) []recovery.Copy {
+	return f.replica.Examine(t, blocks, bufferpool.AllocateAligned(int(blocks.Count)*block.Size), 0, &Examination{})
 }

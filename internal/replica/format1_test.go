@@ -12,8 +12,10 @@ import (
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/envelope"
+	"twindisk/internal/imagecheck"
 	"twindisk/internal/logstate"
 	"twindisk/internal/rangeset"
+	"twindisk/internal/statefile"
 	"twindisk/internal/task"
 )
 
@@ -51,15 +53,15 @@ func (f *fixture) createFormat1() {
 		}
 		t.Await(func(resume func()) {
 			table.Flush(func(summary []byte) {
-				write(format1SummarySuffix, "TWDKSUMS", summary)
+				write(statefile.Format1SummarySuffix, "TWDKSUMS", summary)
 				resume()
 			})
 		})
 		var intent logstate.Regions
 		intent.Add(getBlock(intentBlock))
-		write(format1IntentSuffix, format1IntentMagic, intent[:])
-		state, err := json.Marshal(format1State{VolumeID: testVolumeID, Dirty: encodeBlocks(dirtyBlock), Suspect: encodeBlocks(suspectBlock, lostBlock), Lost: encodeBlocks(lostBlock)})
-		write(stateSuffix, stateMagic, state)
+		write(statefile.Format1IntentSuffix, "TWDINTNT", intent[:])
+		state, err := json.Marshal(statefile.Format1{VolumeID: testVolumeID, Dirty: encodeBlocks(dirtyBlock), Suspect: encodeBlocks(suspectBlock, lostBlock), Lost: encodeBlocks(lostBlock)})
+		write(stateSuffix, statefile.Magic, state)
 		return err
 	})
 }
@@ -72,7 +74,7 @@ func (f *fixture) requireUpgraded() {
 		cleanBlock:   {0, computeSum(1)},
 		dirtyBlock:   {blockset.Dirty, computeSum(1)},
 		suspectBlock: {blockset.Dirty | blockset.Unresolved, computeSum(1)},
-		lostBlock:    {blockset.Dirty | blockset.Rejected, format1LostSum},
+		lostBlock:    {blockset.Dirty | blockset.Rejected, statefile.Format1LostSum},
 		intentBlock:  {blockset.Dirty | blockset.Unresolved, checksum.Unknown},
 	} {
 		found := f.examine(index)
@@ -88,14 +90,14 @@ func TestUpgradeSurvivesPowerLossAtAnyPoint(t *testing.T) {
 		f.createFormat1()
 		f.load(0)
 		if eventCount == 0 {
-			require.Equal(t, ImageUnproven, f.compareImage(), "no block differs, but intentBlock has no checksum")
+			require.Equal(t, imagecheck.Unproven, f.compareImage(), "no block differs, but intentBlock has no checksum")
 		}
 		f.start(func(t *task.Task) { isFinished = f.replica.Recover(t, false) == nil })
 		end := f.EventCount() + eventCount
 		f.waitUntil(func() bool { return isFinished || f.EventCount() >= end })
 		if isFinished {
 			f.requireUpgraded()
-			require.NotContains(t, f.disk.ListPaths(), testPaths.MetadataPrefix+format1SummarySuffix)
+			require.NotContains(t, f.disk.ListPaths(), testPaths.MetadataPrefix+statefile.Format1SummarySuffix)
 		}
 		f.reboot()
 		f.requireUpgraded()
@@ -105,11 +107,11 @@ func TestUpgradeSurvivesPowerLossAtAnyPoint(t *testing.T) {
 func TestUpgradeWithoutIntentFileTrustsNoChecksum(t *testing.T) {
 	f := newEmptyFixture(t, 1)
 	f.createFormat1()
-	f.disk.RemoveFile(testPaths.MetadataPrefix + format1IntentSuffix)
+	f.disk.RemoveFile(testPaths.MetadataPrefix + statefile.Format1IntentSuffix)
 	f.restart()
 	require.Equal(t, checksum.Unknown, f.examine(cleanBlock).Stored)
 	require.Equal(t, blockset.Dirty|blockset.Unresolved, f.findSets(cleanBlock))
-	require.Equal(t, format1LostSum, f.examine(lostBlock).Stored)
+	require.Equal(t, statefile.Format1LostSum, f.examine(lostBlock).Stored)
 }
 
 func TestFormat1FilesAfterUpgradeAreOutdated(t *testing.T) {

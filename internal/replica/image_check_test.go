@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/block"
+	"twindisk/internal/imagecheck"
 	"twindisk/internal/logstate"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
@@ -41,7 +42,7 @@ func TestImageIsUncheckedUnlessCleanStopProvesIt(t *testing.T) {
 			f, backup, _ := newFixtureWithBackup(t)
 			test.stop(f, backup)
 			f.reboot()
-			require.Equal(t, test.isUnchecked, f.replica.IsUncheckedAtOpen())
+			require.Equal(t, test.isUnchecked, f.replica.ImageCheck.IsUncheckedAtOpen())
 		})
 	}
 }
@@ -61,7 +62,7 @@ func TestNewestWritesSurviveRestart(t *testing.T) {
 func TestMismatchIsAnnouncedOnceUntilBlockIsGood(t *testing.T) {
 	f, _, _ := newFixtureWithBackup(t)
 	var callCount int
-	f.replica.OnMismatch = func(rangeset.Range) { callCount++ }
+	f.replica.ImageCheck.OnMismatch = func(rangeset.Range) { callCount++ }
 	content := f.disk.GetCurrentBlock(testPaths.Image, 2)
 	for round := range 2 {
 		f.disk.DamageBlock(testPaths.Image, 2)
@@ -77,12 +78,12 @@ func TestComparisonReadsEveryBlock(t *testing.T) {
 	const farIndex = 3 * logstate.RegionBlocks
 	for name, test := range map[string]struct {
 		change   func(disk *world.Disk)
-		expected ImageMatch
+		expected imagecheck.Match
 	}{
-		"copy":             {func(*world.Disk) {}, ImageMatches},
-		"blank":            {func(disk *world.Disk) { disk.ZeroFile(testPaths.Image) }, ImageStale},
-		"data in a hole":   {func(disk *world.Disk) { disk.SetBlock(testPaths.Image, farIndex, []byte{1}) }, ImageDiffers},
-		"unreadable block": {func(disk *world.Disk) { disk.MarkUnreadable(testPaths.Image, 2) }, ImageUnproven},
+		"copy":             {func(*world.Disk) {}, imagecheck.Matches},
+		"blank":            {func(disk *world.Disk) { disk.ZeroFile(testPaths.Image) }, imagecheck.Stale},
+		"data in a hole":   {func(disk *world.Disk) { disk.SetBlock(testPaths.Image, farIndex, []byte{1}) }, imagecheck.Differs},
+		"unreadable block": {func(disk *world.Disk) { disk.MarkUnreadable(testPaths.Image, 2) }, imagecheck.Unproven},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, _, _ := newFixtureWithBackup(t)
@@ -93,13 +94,13 @@ func TestComparisonReadsEveryBlock(t *testing.T) {
 	}
 	f := newFixture(t)
 	f.load(0)
-	require.Equal(t, ImageEmpty, f.compareImage())
+	require.Equal(t, imagecheck.Empty, f.compareImage())
 }
 
 func TestImageThatDiffersInManyWrittenBlocksIsNotStale(t *testing.T) {
 	f := newFixture(t)
 	f.requireSuccess(func(t *task.Task) (err error) {
-		for first := int64(0); first <= maxStaleCount && err == nil; first += writelog.MaxSumCount {
+		for first := int64(0); first <= imagecheck.MaxStaleCount && err == nil; first += writelog.MaxSumCount {
 			err = f.applyWrite(t, rangeset.Range{First: first, Count: writelog.MaxSumCount}, 1, 0)
 		}
 		return err
@@ -107,7 +108,7 @@ func TestImageThatDiffersInManyWrittenBlocksIsNotStale(t *testing.T) {
 	f.requireSuccess(f.applyCheckpoint)
 	f.disk.ZeroFile(testPaths.Image)
 	f.load(0)
-	require.Equal(t, ImageDiffers, f.compareImage())
+	require.Equal(t, imagecheck.Differs, f.compareImage())
 }
 
 func TestUnreadableImageAfterKillDuringLargeSyncLetsReplicaStart(t *testing.T) {
@@ -126,7 +127,7 @@ func TestUnreadableImageAfterKillDuringLargeSyncLetsReplicaStart(t *testing.T) {
 	require.True(t, f.replica.state.HasStartedSync())
 	f.disk.Faults = world.DiskFaults{PathSuffix: testPaths.Image, ReadErrorRate: 1}
 	f.recover()
-	require.True(t, f.replica.IsUncheckedAtOpen())
+	require.True(t, f.replica.ImageCheck.IsUncheckedAtOpen())
 }
 
 func TestPayloadsDoNotMakeBlankImagePassForBackup(t *testing.T) {
@@ -138,7 +139,7 @@ func TestPayloadsDoNotMakeBlankImagePassForBackup(t *testing.T) {
 	f.disk.ZeroFile(testPaths.Image)
 	f.load(0)
 	f.requireSuccess(func(running *task.Task) error {
-		require.Equal(t, ImageDiffers, f.replica.CompareNewestWrites(running))
+		require.Equal(t, imagecheck.Differs, f.replica.CompareNewestWrites(running))
 		return nil
 	})
 }

@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"slices"
-
 	"twindisk/internal/blockset"
+	"twindisk/internal/imagecheck"
 	"twindisk/internal/rangeset"
-	"twindisk/internal/recovery"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
 )
@@ -75,8 +73,8 @@ func (r *Replica) joinMarkedRegions(t *task.Task, peer *Summary) error {
 	} else if r.state.HasLostRecords {
 		r.state.Sets.AddSet(blockset.Unresolved, peerBlocks)
 		// A second attempt must not lower the count, since the first may have repaired those blocks.
-		mismatches := slices.DeleteFunc(r.examineNewestWrites(t), func(found recovery.Copy) bool { return found.Knows(found.Actual) })
-		r.state.MismatchCount = max(r.state.MismatchCount, len(mismatches))
+		mismatchCount := imagecheck.CountNewestMismatches(t, r.getImageSource())
+		r.state.MismatchCount = max(r.state.MismatchCount, mismatchCount)
 		return r.StoreSnapshot(t)
 	}
 	if r.CollectMarked().Count() == blockCount {

@@ -20,6 +20,3 @@ func (offlineImage) Close() error { return nil }
 
 // GetOfflineCause returns why the image could not be opened, or nil. It does not change after OpenFiles, so any goroutine may call it.
 func (r *Replica) GetOfflineCause() error { return r.offlineCause }
-
-// mayStayOffline follows the loading of the metadata. The upgrade from format 1 needs the image.
-func (r *Replica) mayStayOffline() bool { return !r.loaded.isFormat1 }

@@ -9,9 +9,11 @@ import (
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/envelope"
+	"twindisk/internal/imagecheck"
 	"twindisk/internal/logstate"
 	"twindisk/internal/metadata"
 	"twindisk/internal/rangeset"
+	"twindisk/internal/statefile"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
@@ -19,7 +21,7 @@ import (
 
 // loadResult is what Load passes to Recover.
 type loadResult struct {
-	hasTail, isLogRolledBack, needsSnapshot, isFormat1 bool
+	hasTail, needsSnapshot, isFormat1 bool
 	// missedGrowth holds the blocks that the volume has gained since the snapshot.
 	missedGrowth rangeset.Range
 	// loss is why the metadata is unusable, and minOffset then bounds the offsets of the lost log.
@@ -33,15 +35,18 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 	r.blockCount = sizeBytes / block.Size
 	r.state = logstate.State{Bounds: r.GetBlocks(), IsReplaying: true}
 	r.loaded = loadResult{minOffset: minOffset}
-	var stored *snapshot
+	var stored *statefile.Snapshot
 	var readErrors metadata.ReadErrors
+	decode := func(content []byte) (*statefile.Snapshot, uint64, error) {
+		return statefile.Decode(content, r.volumeID, r.options.DiskID)
+	}
 	err := t.Offload(func() (err error) {
-		stored, r.loaded.needsSnapshot, err = metadata.ReadMirrored(r.options.Files, &readErrors, r.options.Logger, r.paths.MetadataPrefix+stateSuffix, r.decodeSnapshot)
+		stored, r.loaded.needsSnapshot, err = metadata.ReadMirrored(r.options.Files, &readErrors, r.options.Logger, r.paths.MetadataPrefix+stateSuffix, decode)
 		return err
 	})
-	if err == nil && stored.format1 != nil && minOffset == 0 {
+	if err == nil && stored.Format1 != nil && minOffset == 0 {
 		r.loaded.isFormat1 = true
-		err = r.loadFormat1(t, stored.format1)
+		err = r.loadFormat1(t, stored.Format1)
 	} else if err == nil {
 		err = r.loadSnapshot(t, stored)
 	}
@@ -49,33 +54,37 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 		if err := readErrors.CheckLoss(fmt.Sprintf("one state file is unusable (%s)", err.Error())); err != nil {
 			return err
 		}
-		r.loaded.loss, r.check.isUncheckedAtOpen = err, true
+		r.loaded.loss = err
+		r.ImageCheck.NoteLoaded(imagecheck.CleanStop{}, r.state.Position)
 		r.image.Load(t, r.volumeID, r.GetBlocks(), nil)
 		return r.offlineCause
 	} else if err != nil {
 		return err
 	}
-	r.checkCleanStop(stored)
-	if r.offlineCause != nil && !r.mayStayOffline() {
-		return r.offlineCause
+	r.ImageCheck.NoteLoaded(imagecheck.CleanStop{ChangeToken: stored.ChangeToken, Position: stored.Position}, r.state.Position)
+	if r.offlineCause != nil && r.loaded.isFormat1 {
+		return r.offlineCause // The upgrade needs the image.
 	}
 	r.image.Load(t, r.volumeID, r.GetBlocks(), r.lookUpRequiredSums)
 	return nil
 }
 
-func (r *Replica) loadSnapshot(t *task.Task, s *snapshot) error {
-	r.state.Progress, r.state.Bounds.Count, r.snapshots.sizeBytes = s.Progress, max(r.blockCount, s.BlockCount), int64(len(s.summary))
+func (r *Replica) loadSnapshot(t *task.Task, s *statefile.Snapshot) error {
+	r.state.Progress, r.state.Bounds.Count, r.snapshots.sizeBytes = s.Progress, max(r.blockCount, s.BlockCount), int64(len(s.Summary))
 	r.loaded.missedGrowth = rangeset.Between(s.BlockCount, r.state.Bounds.Count)
-	if s.format1 != nil {
+	if s.Format1 != nil {
 		return fmt.Errorf("%w: the state file has format 1, although the volume was upgraded", envelope.ErrDamaged)
 	}
-	if err := r.openTable(s.summary); err != nil {
+	if err := r.openTable(s.Summary); err != nil {
 		return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
 	}
 	var recovered writelog.Recovered
 	r.log, recovered = writelog.Open(t, r.getLogStorage(), s.Log, r.loaded.minOffset)
 	r.loaded.hasTail, r.loaded.minOffset = recovered.HasTail, max(r.loaded.minOffset, recovered.End, s.Log.Start)
-	r.loaded.isLogRolledBack = recovered.IsRolledBack
+	if recovered.IsRolledBack {
+		// The tail has repaired the log. An image that was restored with it is unchecked.
+		r.options.Logger.Error("the write log's file was rolled back", "path", r.paths.Image)
+	}
 	if recovered.ReadErr != nil {
 		return fmt.Errorf("read %s: %w", r.paths.MetadataPrefix+logSuffix, recovered.ReadErr)
 	}
@@ -146,12 +155,8 @@ func (r *Replica) recordRestart(t *task.Task) error {
 	}
 	r.appendMark(kind, 0)
 	r.log.MarkTailComplete()
-	if r.loaded.isLogRolledBack {
-		// The tail has repaired the log. An image that was restored with it is unchecked.
-		r.options.Logger.Error("the write log's file was rolled back", "path", r.paths.Image)
-	}
 	// The previous process may have died before it saw its sync fail.
-	if r.state.HasStartedSync() && !r.holdsUnsynced(t) {
+	if r.state.HasStartedSync() && !imagecheck.HoldsUnsynced(t, r.getImageSource()) {
 		// The other writes count as dropped too. A power loss must not tear them afterwards, which would look like damage.
 		_ = r.runOnImage(t, &store.Op{Kind: store.Sync})
 		_ = r.handleSyncFailure(errLostWrite)

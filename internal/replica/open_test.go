@@ -11,9 +11,11 @@ import (
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/envelope"
+	"twindisk/internal/imagecheck"
 	"twindisk/internal/logstate"
 	"twindisk/internal/metadata"
 	"twindisk/internal/rangeset"
+	"twindisk/internal/statefile"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
 	"twindisk/test/simulation/world"
@@ -42,7 +44,7 @@ func TestOneDamagedFileLosesNothing(t *testing.T) {
 				f.host.PowerOff()
 				damage(f.disk, backup)
 				f.load(f.replica.GetLogOffset())
-				require.Equal(t, ImageMatches, f.compareImage())
+				require.Equal(t, imagecheck.Matches, f.compareImage())
 				f.recover()
 				require.Equal(t, Health{}, f.replica.GetHealth())
 				require.Equal(t, sum, f.examine(1).Stored)
@@ -185,11 +187,11 @@ func FuzzLoad(f *testing.F) {
 		f.writeDurably(1)
 		f.requireSuccess(func(t *task.Task) error {
 			s := f.replica.captureSnapshot(t, f.replica.log.GetLayout())
-			s.encode()
+			s.Encode()
 			s.Entries = entries
-			payload, _, _ := envelope.Decode(stateMagic, s.encode())
+			payload, _, _ := envelope.Decode(statefile.Magic, s.Encode())
 			payload = bytes.Replace(payload, []byte("}\n"), append(append([]byte{','}, fields...), "}\n"...), 1)
-			return metadata.WriteMirrored(f.replica.options.Files, testPaths.MetadataPrefix+stateSuffix, envelope.Encode(stateMagic, payload))
+			return metadata.WriteMirrored(f.replica.options.Files, testPaths.MetadataPrefix+stateSuffix, envelope.Encode(statefile.Magic, payload))
 		})
 		f.load(0)
 		f.requireSuccess(func(t *task.Task) error { return f.replica.Recover(t, false) })

@@ -12,6 +12,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
+	"twindisk/internal/datamap"
 	"twindisk/internal/divergence"
 	"twindisk/internal/logstate"
 	"twindisk/internal/metadata"
@@ -119,12 +120,12 @@ func TestReadsSeePayloads(t *testing.T) {
 	f.requireRead(getBlock(2), second)
 	f.requireSuccess(func(t *task.Task) error {
 		var actual []checksum.Sum
-		for _, found := range f.replica.examineBlocks(t, rangeset.Between(0, 5)) {
+		for _, found := range f.examineBlocks(t, rangeset.Between(0, 5)) {
 			actual = append(actual, found.Actual)
 		}
 		require.Equal(f.t, []checksum.Sum{checksum.Zero, computeSum(first), computeSum(second), computeSum(first), checksum.Zero}, actual)
 		dataMap, err := f.replica.MapData(t, rangeset.Between(0, 5))
-		require.EqualValues(f.t, 3, MergeMaps(rangeset.Between(0, 5), dataMap).Count())
+		require.EqualValues(f.t, 3, datamap.Merge(rangeset.Between(0, 5), dataMap).Count())
 		return err
 	})
 }

@@ -4,13 +4,12 @@
 // Its durable state is a snapshot plus the log since then:
 //
 //	write.go      record a write and apply it; sync.go makes it durable
-//	payloads.go   log a sole node's small writes, and write them back; replay.go does so after a crash
-//	log_state.go  what the log's entries add up to
-//	snapshot.go   store that state, and trim the log
+//	snapshot.go   store the log's state, and trim the log
 //	open.go       load it, and account for a crash or a power loss
 //	merge.go      exchange it with the peer; checkpoint.go forgets what both have synced
 //	examine.go    describe blocks for package recovery
-//	image_*.go    tell whether the image is the one that the metadata describes
+//
+// It orders the I/O of five packages, none of which imports it: logstate, statefile, payload, datamap and imagecheck.
 package replica
 
 import (
@@ -22,13 +21,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/block"
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
+	"twindisk/internal/imagecheck"
 	"twindisk/internal/logstate"
 	"twindisk/internal/metadata"
 	"twindisk/internal/payload"
 	"twindisk/internal/rangeset"
+	"twindisk/internal/statefile"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
@@ -69,7 +69,7 @@ const (
 
 // ListMetadata returns the paths of all metadata files, with those of format 1. The snapshot's come last.
 func (p Paths) ListMetadata() []string {
-	paths := []string{p.MetadataPrefix + format1SummarySuffix, p.MetadataPrefix + format1IntentSuffix}
+	paths := []string{p.MetadataPrefix + statefile.Format1SummarySuffix, p.MetadataPrefix + statefile.Format1IntentSuffix}
 	for _, suffix := range []string{checksumsSuffix, logSuffix, stateSuffix} {
 		paths = append(paths, p.MetadataPrefix+suffix+metadata.MirrorSuffix, p.MetadataPrefix+suffix)
 	}
@@ -94,8 +94,8 @@ type Replica struct {
 	OnSyncFailure func(error)
 	// OnCheckpointDue is called inside each Record while many records await a checkpoint.
 	OnCheckpointDue func()
-	// OnMismatch, unless it is nil, receives the examined blocks that fail their checksums although no record explains it.
-	OnMismatch func(blocks rangeset.Range)
+	// ImageCheck tells when the image must be read in full.
+	ImageCheck imagecheck.Monitor
 	// KeepOverwritten saves bytes that no record explains, before a replay replaces them. It is set before use.
 	KeepOverwritten payload.Quarantine
 
@@ -122,7 +122,6 @@ type Replica struct {
 	snapshots snapshotter
 	// failure fails every write and sync until ClearFailure.
 	failure error
-	check   imageCheck
 	// offlineCause is why image is an offlineImage.
 	offlineCause error
 	// loaded is what Recover has yet to account for.
@@ -212,9 +211,4 @@ func (r *Replica) countDiskError(err error) error {
 		r.options.Logger.Error("disk error", "path", r.paths.Image, "error", err)
 	}
 	return err
-}
-
-// FindBlocks returns the blocks that length bytes at offset touch.
-func FindBlocks(offset, length int64) rangeset.Range {
-	return rangeset.Between(offset/block.Size, (offset+length+block.Size-1)/block.Size)
 }

@@ -67,6 +67,6 @@ func (s *Screening) hashContent(content []byte, seed uint64) {
 // else that a decision would consider. stored is memory for the table's checksums.
 func (r *Replica) isSettled(t *task.Task, chunk rangeset.Range, actual, stored []checksum.Sum) bool {
 	r.lookUpSums(t, chunk.First, stored)
-	hasHistory := r.state.Sets.Find(chunk)&^blockset.Unresolved != 0 || r.state.OverlapsVersions(chunk) || r.check.mismatched.Overlaps(chunk)
+	hasHistory := r.state.Sets.Find(chunk)&^blockset.Unresolved != 0 || r.state.OverlapsVersions(chunk) || r.ImageCheck.HasMismatch(chunk)
 	return (slices.Equal(actual, stored) || faultpoint.IsActive("screen-ignores-table")) && !hasHistory
 }

@@ -1,21 +1,18 @@
 package replica
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
 
-	"twindisk/internal/envelope"
 	"twindisk/internal/logstate"
 	"twindisk/internal/metadata"
+	"twindisk/internal/statefile"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
 )
 
 const (
-	stateMagic = "TWDSTATE"
 	// The log is trimmed once it has minTrimBytes and trimRatio times the size of a snapshot,
 	// or is half full. That bounds both the replay after a crash and the share of snapshots in the writes.
 	minTrimBytes, trimRatio = 512 << 10, 4
@@ -23,62 +20,6 @@ const (
 	// maxRecordCount makes a checkpoint due. It bounds the size of a snapshot, and the loop's work for one and for a sync.
 	maxRecordCount = 4096
 )
-
-// snapshot is the content of a state file: a line of JSON, and then the checksum table's summary.
-type snapshot struct {
-	logstate.Progress
-	VolumeID   uint64          `json:"volume_id"`
-	DiskID     string          `json:"disk"`
-	BlockCount int64           `json:"block_count"`
-	Log        writelog.Layout `json:"log"`
-	Sets       [][]byte        `json:"sets"`
-	// Entries precedes the log's entries.
-	Entries []byte `json:"entries"`
-	// ChangeToken is the store.Info.ChangeToken of a checked image at a clean stop, and otherwise empty.
-	ChangeToken string `json:"change_token,omitempty"`
-
-	summary []byte
-	// state is what encode turns into Sets and Entries.
-	state *logstate.Copy
-	// format1 is the only field of a state file of format 1.
-	format1 *format1State
-}
-
-func (s *snapshot) encode() []byte {
-	if s.state != nil {
-		s.Sets, s.Entries = s.state.Encode()
-		s.state = nil
-	}
-	header, err := json.Marshal(s)
-	if err != nil {
-		panic(err) // A snapshot holds only encodable types.
-	}
-	return envelope.Encode(stateMagic, append(append(header, '\n'), s.summary...))
-}
-
-// decodeSnapshot accepts only a state file of this replica, and returns it with its generation.
-func (r *Replica) decodeSnapshot(content []byte) (*snapshot, uint64, error) {
-	payload, version, err := envelope.Decode(stateMagic, content)
-	if err != nil {
-		return nil, 0, err
-	}
-	s := &snapshot{}
-	if version == 1 {
-		s.format1 = &format1State{}
-		err = json.Unmarshal(payload, s.format1)
-		s.VolumeID, s.DiskID = s.format1.VolumeID, r.options.DiskID
-	} else {
-		header, summary, _ := bytes.Cut(payload, []byte{'\n'})
-		s.summary = summary
-		if err = json.Unmarshal(header, s); err == nil && (!s.Log.IsValid() || s.BlockCount > logstate.MaxBlocks.Count) {
-			err = fmt.Errorf("it has the invalid log layout %+v or block count %d", s.Log, s.BlockCount)
-		}
-	}
-	if err == nil && (s.VolumeID != r.volumeID || s.DiskID != r.options.DiskID) {
-		err = fmt.Errorf("it belongs to volume %x on disk %s, expected volume %x on disk %s", s.VolumeID, s.DiskID, r.volumeID, r.options.DiskID)
-	}
-	return s, s.Generation, err
-}
 
 type snapshotter struct {
 	mutex task.Mutex
@@ -161,28 +102,28 @@ func (r *Replica) storeSnapshotIf(t *task.Task, isNeeded func() bool) error {
 }
 
 // captureSnapshot returns the state as of the call. Only the summary may include later writes.
-func (r *Replica) captureSnapshot(t *task.Task, layout writelog.Layout) *snapshot {
+func (r *Replica) captureSnapshot(t *task.Task, layout writelog.Layout) *statefile.Snapshot {
 	// A snapshot whose write fails may still reach the disk, so each attempt has a generation of its own.
 	r.state.Generation++
-	s := &snapshot{
+	s := &statefile.Snapshot{
 		Progress: r.state.Progress, VolumeID: r.volumeID, DiskID: r.options.DiskID, BlockCount: r.state.Bounds.Count,
-		Log: layout, state: &r.snapshots.state, ChangeToken: r.check.getChangeToken(r.state.Position),
+		Log: layout, State: &r.snapshots.state, ChangeToken: r.ImageCheck.GetChangeToken(r.state.Position),
 	}
-	s.state.CopyFrom(&r.state)
+	s.State.CopyFrom(&r.state)
 	t.Await(func(resume func()) {
 		r.state.Table.Flush(func(summary []byte) {
-			s.summary = summary
+			s.Summary = summary
 			resume()
 		})
 	})
 	return s
 }
 
-func (r *Replica) writeSnapshot(t *task.Task, s *snapshot) error {
+func (r *Replica) writeSnapshot(t *task.Task, s *statefile.Snapshot) error {
 	defer r.Stall.End(r.Stall.Begin())
 	var sizeBytes int
 	err := t.Offload(func() error {
-		content := s.encode()
+		content := s.Encode()
 		sizeBytes = len(content)
 		return metadata.WriteMirrored(r.options.Files, r.paths.MetadataPrefix+stateSuffix, content)
 	})

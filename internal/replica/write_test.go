@@ -175,7 +175,7 @@ func TestUnreadableBlockIsNoProofOfLostWrite(t *testing.T) {
 	f.disk.MarkUnreadable(testPaths.Image, 1)
 	f.restart()
 	require.Equal(t, recovery.Applied, f.listOutcomes(1)[sum])
-	require.True(t, f.replica.IsUncheckedAtOpen())
+	require.True(t, f.replica.ImageCheck.IsUncheckedAtOpen())
 }
 
 func TestDamageIsNoProofOfLostWrite(t *testing.T) {

@@ -1,10 +1,10 @@
 package replication
 
 import (
+	"twindisk/internal/datamap"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
 	"twindisk/internal/rangeset"
-	"twindisk/internal/replica"
 	"twindisk/internal/task"
 	"twindisk/internal/wire"
 	"twindisk/internal/writelog"
@@ -19,7 +19,7 @@ type Layout struct {
 }
 
 // mapLocal reports a truncated image, which it extends.
-func (v *Volume) mapLocal(t *task.Task, blocks rangeset.Range) (replica.DataMap, error) {
+func (v *Volume) mapLocal(t *task.Task, blocks rangeset.Range) (datamap.Map, error) {
 	dataMap, err := v.Replica.MapData(t, blocks)
 	if dataMap.Missing.Count > 0 {
 		v.report([]divergence.Report{v.newReport(dataMap.Missing, divergence.SizeMismatch, &v.shared.Self, false)})
@@ -28,7 +28,7 @@ func (v *Volume) mapLocal(t *task.Task, blocks rangeset.Range) (replica.DataMap,
 }
 
 // mapForScan also checks the checksum table's two files, so that verify covers them too.
-func (v *Volume) mapForScan(t *task.Task, blocks rangeset.Range) (replica.DataMap, error) {
+func (v *Volume) mapForScan(t *task.Task, blocks rangeset.Range) (datamap.Map, error) {
 	dataMap, err := v.mapLocal(t, blocks)
 	if err == nil {
 		v.Replica.ScrubTable(t, rangeset.Between(blocks.First, dataMap.End))
@@ -47,7 +47,7 @@ func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (L
 	if !localOnly && c == nil {
 		return Layout{}, ErrNoLink
 	}
-	position, peer := v.Replica.GetPosition(), replica.DataMap{End: blocks.End()}
+	position, peer := v.Replica.GetPosition(), datamap.Map{End: blocks.End()}
 	var group task.Group
 	if !localOnly {
 		group.Go(t, 1, func(t *task.Task) error {
@@ -65,7 +65,7 @@ func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (L
 		return Layout{}, err
 	}
 	layout := Layout{Covered: rangeset.Between(blocks.First, min(local.End, peer.End))}
-	layout.Data = replica.MergeMaps(layout.Covered, local, peer)
+	layout.Data = datamap.Merge(layout.Covered, local, peer)
 	for index, missing := range []rangeset.Range{local.Missing, peer.Missing} {
 		if node := v.shared.Self ^ membership.Node(index); missing.Count > 0 {
 			layout.Reports = append(layout.Reports, v.newReport(missing, divergence.SizeMismatch, &node, false))
@@ -87,10 +87,7 @@ func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (L
 
 // acceptHoles records that the holes of layout are in sync and read as zeros, as of position.
 func (v *Volume) acceptHoles(layout Layout, hasUnknownSums bool, position writelog.Position) {
-	var holes rangeset.Set
-	holes.Add(layout.Covered)
-	holes.RemoveSet(layout.Data)
-	for hole := range holes.Runs(layout.Covered) {
+	for hole := range datamap.ListHoles(layout.Covered, layout.Data) {
 		switch {
 		case v.caller == nil:
 			v.markCertain(hole, position)

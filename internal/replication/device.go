@@ -5,9 +5,9 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
+	"twindisk/internal/datamap"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
-	"twindisk/internal/replica"
 	"twindisk/internal/task"
 	"twindisk/internal/wire"
 )
@@ -43,7 +43,7 @@ func (v *Volume) prepareOperation(request *block.Request) *operation {
 		v.account.ResetWindow()
 		return op
 	}
-	op.header.Blocks = replica.FindBlocks(request.Offset, request.Length)
+	op.header.Blocks = block.FindBlocks(request.Offset, request.Length)
 	switch request.Op {
 	case block.OpRead:
 		op.claim.Size = int(op.header.Blocks.Count) * block.Size
@@ -243,7 +243,7 @@ func (v *Volume) listExtents(t *task.Task, op *operation) {
 		v.complete(op, block.ErrIO)
 		return
 	}
-	data := replica.MergeMaps(op.header.Blocks, dataMap)
+	data := datamap.Merge(op.header.Blocks, dataMap)
 	data.AddSet(v.unsynced) // The peer may have data there.
 	// Whatever one map does not reach is reported as possibly holding data.
 	data.Add(rangeset.Between(dataMap.End, op.header.Blocks.End()))

@@ -7,9 +7,9 @@ import (
 
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
+	"twindisk/internal/datamap"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
-	"twindisk/internal/replica"
 	"twindisk/internal/writelog"
 )
 
@@ -75,7 +75,7 @@ func DecodeSums(sums []checksum.Sum, encoded []byte) []checksum.Sum {
 func decodeSum(encoded []byte) checksum.Sum { return checksum.Sum(binary.LittleEndian.Uint32(encoded)) }
 
 // EncodeDataMap returns the payload that answers Map.
-func EncodeDataMap(m replica.DataMap) []byte {
+func EncodeDataMap(m datamap.Map) []byte {
 	summary := rangeset.Range{First: m.End, Count: int64(encodeBool(m.HasUnknownSums))}
 	var payload []byte
 	for _, r := range append([]rangeset.Range{summary, m.Missing}, m.Ranges...) {
@@ -86,7 +86,7 @@ func EncodeDataMap(m replica.DataMap) []byte {
 }
 
 // DecodeDataMap parses the result of EncodeDataMap for the requested blocks.
-func DecodeDataMap(payload []byte, requested rangeset.Range) (replica.DataMap, error) {
+func DecodeDataMap(payload []byte, requested rangeset.Range) (datamap.Map, error) {
 	var ranges []rangeset.Range
 	for ; len(payload) >= 8; payload = payload[8:] {
 		ranges = append(ranges, rangeset.Range{
@@ -95,9 +95,9 @@ func DecodeDataMap(payload []byte, requested rangeset.Range) (replica.DataMap, e
 		})
 	}
 	if len(ranges) < 2 || ranges[0].First <= requested.First || ranges[0].First > requested.End() {
-		return replica.DataMap{}, fmt.Errorf("malformed frame: the data map does not cover block %d", requested.First)
+		return datamap.Map{}, fmt.Errorf("malformed frame: the data map does not cover block %d", requested.First)
 	}
-	return replica.DataMap{End: ranges[0].First, HasUnknownSums: ranges[0].Count != 0, Missing: ranges[1], Ranges: ranges[2:]}, nil
+	return datamap.Map{End: ranges[0].First, HasUnknownSums: ranges[0].Count != 0, Missing: ranges[1], Ranges: ranges[2:]}, nil
 }
 
 func encodeBool(value bool) byte {

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/block"
+	"twindisk/internal/datamap"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
-	"twindisk/internal/replica"
 )
 
 const volumeID = 0x1234_5678_9abc_def1
@@ -41,7 +41,7 @@ func TestOnlyAWriteHasALane(t *testing.T) {
 func FuzzFrame(f *testing.F) {
 	var buffer [HeaderSize]byte
 	writeHeader.Encode(&buffer)
-	dataMap := replica.DataMap{End: 9, HasUnknownSums: true, Ranges: []rangeset.Range{{First: 1, Count: 2}}}
+	dataMap := datamap.Map{End: 9, HasUnknownSums: true, Ranges: []rangeset.Range{{First: 1, Count: 2}}}
 	f.Add(buffer[:], EncodeDataMap(dataMap))
 	f.Add([]byte{byte(Done), 0, 0, 0, 0xff, 0xff, 0xff, 0xff}, AppendCopies(nil, []recovery.Copy{{Actual: 2, Stored: 3, IsUnreadable: true, Versions: []recovery.Version{{Position: 4, Sum: 5}}}}))
 	f.Fuzz(func(t *testing.T, encodedHeader, payload []byte) {

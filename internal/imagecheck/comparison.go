@@ -1,0 +1,142 @@
+package imagecheck
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"twindisk/internal/block"
+	"twindisk/internal/blockset"
+	"twindisk/internal/bufferpool"
+	"twindisk/internal/checksum"
+	"twindisk/internal/datamap"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
+	"twindisk/internal/task"
+)
+
+// This file compares an image of unknown origin with the metadata, before anything writes it.
+
+// Match says whether an image is the one that the metadata describes.
+type Match uint8
+
+// The values of Match.
+const (
+	// Unproven means that no block differs, but some are unreadable or have no checksum.
+	Unproven Match = iota
+	// Empty means that the image matches, and that the volume holds only zeros.
+	Empty
+	// Matches means that every block matches its checksum or a record.
+	Matches
+	// Stale means that at most MaxStaleCount blocks differ, all of which the volume has written.
+	Stale
+	Differs
+)
+
+// MaxStaleCount is 16 MiB, so the quarantine can keep every block that a resync of a stale image overwrites.
+const MaxStaleCount = 16 << 20 / block.Size
+
+var errImageDiffers = errors.New("a block matches no checksum")
+
+// imageComparison is the state of one CompareAll.
+type imageComparison struct {
+	source *Source
+	// recorded holds the blocks that have records, whose checksums may not be in the table yet.
+	recorded                     *rangeset.Set
+	hasMatchingData, hasUnproven bool
+	staleCount                   int
+	freeBuffers                  [][]byte
+}
+
+// CompareAll reads an image until it is known to differ, and stores its position in doneBytes.
+func CompareAll(t *task.Task, source *Source, doneBytes *atomic.Int64) Match {
+	c := &imageComparison{source: source, recorded: source.State.CollectRecords()}
+	err := c.compareAll(t, doneBytes)
+	switch {
+	case errors.Is(err, errImageDiffers):
+		return Differs
+	case c.staleCount > 0 && (err != nil || c.hasUnproven):
+		return Differs
+	case c.staleCount > 0:
+		return Stale
+	case err != nil || c.hasUnproven:
+		return Unproven
+	case c.hasMatchingData:
+		return Matches
+	}
+	return Empty
+}
+
+func (c *imageComparison) compareAll(t *task.Task, doneBytes *atomic.Int64) error {
+	var chunks task.Group
+	err := datamap.Walk(t, c.source.Blocks, c.source.MapData, func(part rangeset.Range, data *rangeset.Set) error {
+		for run := data.FindRun(part.First, 1); run.Count > 0; {
+			chunk := rangeset.Range{First: run.First, Count: checksum.MaxLookupCount}.Intersect(part)
+			if !chunks.Go(t, readParallelism, func(t *task.Task) error { return c.compareChunk(t, chunk) }) {
+				return chunks.Wait(t)
+			}
+			doneBytes.Store(chunk.First * block.Size)
+			run = data.FindRun(chunk.End(), 1)
+		}
+		return nil
+	})
+	return errors.Join(err, chunks.Wait(t))
+}
+
+func (c *imageComparison) compareChunk(t *task.Task, chunk rangeset.Range) error {
+	if len(c.freeBuffers) == 0 {
+		c.freeBuffers = append(c.freeBuffers, bufferpool.AllocateAligned(checksum.MaxLookupCount*block.Size))
+	}
+	last := len(c.freeBuffers) - 1
+	buffer := c.freeBuffers[last]
+	c.freeBuffers = c.freeBuffers[:last]
+	copies := c.source.Examine(t, chunk, buffer)
+	c.freeBuffers = append(c.freeBuffers, buffer)
+	for offset, found := range copies {
+		switch {
+		case found.IsUnreadable:
+			c.hasUnproven = true
+		case c.isKnownContent(chunk.First+int64(offset), found):
+			c.hasMatchingData = c.hasMatchingData || found.Actual != checksum.Zero
+		case found.Stored == checksum.Unknown:
+			c.hasUnproven = c.hasUnproven || found.Actual != checksum.Zero
+		case found.Sets.Has(blockset.Rejected): // It is known not to match.
+		case found.Stored == checksum.Zero || c.staleCount == MaxStaleCount:
+			return errImageDiffers
+		default:
+			c.staleCount++
+		}
+	}
+	return nil
+}
+
+// isKnownContent reports that the block at index matches its checksum, or that of a logged write.
+func (c *imageComparison) isKnownContent(index int64, found recovery.Copy) bool {
+	return found.Knows(found.Actual) || c.recorded.Contains(index) && c.source.State.HasRecord(index, found.Actual)
+}
+
+// CompareNewestWrites says whether the image holds most of the newest writes. That
+// tells a copy or a backup from another volume's image, but is no proof of any other block.
+func CompareNewestWrites(t *task.Task, source *Source) Match {
+	var dataCount, heldCount int
+	for _, found := range source.examineNewestWrites(t) {
+		if found.Stored != checksum.Zero && found.Stored != checksum.Unknown { // Any image may hold zeros.
+			dataCount++
+			if found.Actual == found.Stored {
+				heldCount++
+			}
+		}
+	}
+	switch {
+	case dataCount == 0:
+		return Unproven
+	case 2*heldCount > dataCount:
+		return Matches
+	}
+	return Differs
+}
+
+// CountNewestMismatches returns the number of the newest writes whose first block matches no checksum.
+func CountNewestMismatches(t *task.Task, source *Source) int {
+	return len(slices.DeleteFunc(source.examineNewestWrites(t), func(found recovery.Copy) bool { return found.Knows(found.Actual) }))
+}

@@ -1,0 +1,72 @@
+// Package statefile encodes and decodes a volume's state file, and converts the metadata of format 1.
+package statefile
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+
+	"twindisk/internal/envelope"
+	"twindisk/internal/logstate"
+	"twindisk/internal/writelog"
+)
+
+// Magic identifies the envelope of a state file.
+const Magic = "TWDSTATE"
+
+// Snapshot is the content of a state file: a line of JSON, and then the checksum table's summary.
+type Snapshot struct {
+	logstate.Progress
+	VolumeID   uint64          `json:"volume_id"`
+	DiskID     string          `json:"disk"`
+	BlockCount int64           `json:"block_count"`
+	Log        writelog.Layout `json:"log"`
+	Sets       [][]byte        `json:"sets"`
+	// Entries precedes the log's entries.
+	Entries []byte `json:"entries"`
+	// ChangeToken is the store.Info.ChangeToken of a checked image at a clean stop, and otherwise empty.
+	ChangeToken string `json:"change_token,omitempty"`
+
+	Summary []byte `json:"-"`
+	// State is what Encode turns into Sets and Entries.
+	State *logstate.Copy `json:"-"`
+	// Format1 is the only field of a state file of format 1.
+	Format1 *Format1 `json:"-"`
+}
+
+// Encode returns the content of the file. Any goroutine may call it.
+func (s *Snapshot) Encode() []byte {
+	if s.State != nil {
+		s.Sets, s.Entries = s.State.Encode()
+		s.State = nil
+	}
+	header, err := json.Marshal(s)
+	if err != nil {
+		panic(err) // A snapshot holds only encodable types.
+	}
+	return envelope.Encode(Magic, append(append(header, '\n'), s.Summary...))
+}
+
+// Decode accepts only a state file of volumeID on diskID, and returns it with its generation.
+func Decode(content []byte, volumeID uint64, diskID string) (*Snapshot, uint64, error) {
+	payload, version, err := envelope.Decode(Magic, content)
+	if err != nil {
+		return nil, 0, err
+	}
+	s := &Snapshot{}
+	if version == 1 {
+		s.Format1 = &Format1{}
+		err = json.Unmarshal(payload, s.Format1)
+		s.VolumeID, s.DiskID = s.Format1.VolumeID, diskID
+	} else {
+		header, summary, _ := bytes.Cut(payload, []byte{'\n'})
+		s.Summary = summary
+		if err = json.Unmarshal(header, s); err == nil && (!s.Log.IsValid() || s.BlockCount > logstate.MaxBlocks.Count) {
+			err = fmt.Errorf("it has the invalid log layout %+v or block count %d", s.Log, s.BlockCount)
+		}
+	}
+	if err == nil && (s.VolumeID != volumeID || s.DiskID != diskID) {
+		err = fmt.Errorf("it belongs to volume %x on disk %s, expected volume %x on disk %s", s.VolumeID, s.DiskID, volumeID, diskID)
+	}
+	return s, s.Generation, err
+}
