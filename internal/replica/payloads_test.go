@@ -165,34 +165,31 @@ func TestPayloadIsKeptWhileImageFails(t *testing.T) {
 // The write-back's own sync then succeeds.
 func TestPayloadIsWrittenAgainAfterAnotherSyncHasFailed(t *testing.T) {
 	f := newSoleFixture(t)
-	f.replica.OnSyncFailure = func(error) { f.replica.ClearFailure() }
-	const blockCount = 40
-	f.lastStamp++
-	f.requireSuccess(func(t *task.Task) error {
-		var writes task.Group
-		for index := range int64(blockCount) {
-			writes.Go(t, blockCount, func(t *task.Task) error { return f.applyWrite(t, getBlock(index), f.lastStamp, soleFlags) })
+	first, second := f.writeAlone(getBlock(1)), f.writeAlone(getBlock(3))
+	// The other sync follows the write-back's first write, and fails while the second is in flight.
+	f.disk.OnApply = func(path string, _ *store.Op) {
+		if path != testPaths.Image {
+			return
 		}
-		return writes.Wait(t)
-	})
-	writeCount := 0
-	f.disk.OnApply = func(path string, op *store.Op) {
-		switch {
-		case path != testPaths.Image:
-		case op.Kind == store.Sync:
-			f.disk.Faults = world.DiskFaults{}
-		case writeCount == blockCount/2:
+		f.disk.OnApply = nil
+		f.start(func(*task.Task) {
 			f.failImageSyncs()
-			f.start(func(t *task.Task) { _ = f.replica.syncUnrecorded(t) })
-			fallthrough
-		default:
-			writeCount++
-		}
+			f.replica.syncer.hasUnsynced = true
+			f.replica.SyncImage(func(error) {})
+			f.disk.Faults.ExtraDelay = world.Delay{Min: 100 * time.Millisecond, Max: 100 * time.Millisecond}
+		})
+	}
+	failureCount := 0
+	f.replica.OnSyncFailure = func(error) {
+		failureCount++
+		f.disk.Faults.SyncErrorRate = 0
+		f.disk.SetBlock(testPaths.Image, 1, nil) // The simulated disk drops only a random subset.
+		f.replica.ClearFailure()
 	}
 	f.RunFor(3 * payload.RetryDelay)
-	for index := range int64(blockCount) {
-		f.requireInImage(index, f.lastStamp)
-	}
+	require.Equal(t, 1, failureCount)
+	f.requireInImage(1, first)
+	f.requireInImage(3, second)
 }
 
 func TestPayloadsOutliveManyGenerations(t *testing.T) {
