@@ -53,6 +53,15 @@ func (m *Image) HasPayload(blocks rangeset.Range) bool {
 	return len(m.queue.newest) > 0 && m.queue.overlaps(blocks)
 }
 
+// CollectPayloads returns the blocks within bounds whose content the file may lack.
+func (m *Image) CollectPayloads(bounds rangeset.Range) *rangeset.Set {
+	var blocks rangeset.Set
+	for _, p := range m.queue.payloads.Items() {
+		blocks.Add(p.Blocks.Intersect(bounds))
+	}
+	return &blocks
+}
+
 // AcceptsPayloads reports that payloads are not stopped, and that the latest write-back has not failed.
 func (m *Image) AcceptsPayloads() bool { return m.writeBack.err == nil && !m.isStopped }
 

@@ -20,9 +20,11 @@ func (r *Replica) mapImage(t *task.Task, blocks rangeset.Range) (datamap.Map, er
 	return datamap.New(blocks, op.Extents), nil
 }
 
-// MapData lists the blocks that the image, the checksum table or the log says may hold data. It extends a truncated image.
+// MapData lists the blocks that the image, the checksum table or the logs say may hold data. It extends a truncated image.
 func (r *Replica) MapData(t *task.Task, blocks rangeset.Range) (datamap.Map, error) {
 	hasUnknownSums := r.state.Table.HasUnknown(blocks.First, blocks.Count)
+	// After a loss of the metadata, no checksum shows a payload. It may leave the queue while the image is mapped.
+	logged := r.image.CollectPayloads(blocks)
 	dataMap, err := r.mapImage(t, blocks)
 	if err != nil {
 		return dataMap, err
@@ -37,7 +39,7 @@ func (r *Replica) MapData(t *task.Task, blocks rangeset.Range) (datamap.Map, err
 	}
 	dataMap.AddChecksums(t, blocks.First, r.state.Table)
 	// Neither the table nor a restored image shows a write whose sync is unconfirmed. A rejected block must not pass as a hole either.
-	logged := r.state.CollectVersionsWithData(rangeset.Between(blocks.First, dataMap.End))
+	logged.AddSet(r.state.CollectVersionsWithData(rangeset.Between(blocks.First, dataMap.End)))
 	logged.AddSet(r.state.Sets.Collect(blockset.Rejected))
 	dataMap.AddBlocks(blocks.First, logged)
 	return dataMap, nil
