@@ -170,7 +170,8 @@ func (s *State) completeWrite(r *record, position writelog.Position) {
 
 func (s *State) storeSums(r *record) {
 	write := s.getEntry(r)
-	if r.isInTable = true; r.sumCount == 0 {
+	r.isInTable = true
+	if r.sumCount == 0 {
 		s.Table.Fill(write.Blocks.First, write.Blocks.Count, checksum.Zero)
 	} else {
 		s.Table.Set(write.Blocks.First, write.Sums)
@@ -181,7 +182,8 @@ func (s *State) storeSums(r *record) {
 }
 
 func (s *State) markSynced(r *record) {
-	if r.state = synced; !r.isInTable {
+	r.state = synced
+	if !r.isInTable {
 		s.storeSums(r)
 	}
 	s.versions.remove(r.getBlocks(), 0, r.position+1)

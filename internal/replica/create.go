@@ -89,7 +89,8 @@ func (r *Replica) grow(t *task.Task, blockCount int64, erase bool) error {
 	if err != nil {
 		return fmt.Errorf("extend %s to %d bytes: %w", r.paths.Image, blockCount*block.Size, err)
 	}
-	if r.blockCount, r.state.Bounds.Count = blockCount, added.End(); !erase {
+	r.blockCount, r.state.Bounds.Count = blockCount, added.End()
+	if !erase {
 		r.state.Table.Fill(added.First, added.Count, checksum.Unknown)
 	}
 	return nil

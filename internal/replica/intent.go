@@ -19,7 +19,7 @@ type intentMarker struct {
 	// pending holds the regions whose entries, which end before pendingOffset, may not be durable.
 	pending       logstate.Regions
 	pendingOffset writelog.Offset
-	// touched holds the regions written since the last call of ClearIdleIntent.
+	// touched holds the regions written since the last call of clearIdleIntent.
 	touched  logstate.Regions
 	lastMiss time.Duration
 	missSpan int64

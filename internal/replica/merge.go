@@ -51,7 +51,7 @@ func (r *Replica) BeginMerge(t *task.Task) (Summary, error) {
 // JoinPeer follows BeginMerge. It draws the conclusions from the peer's summary, and continues at eraStart.
 func (r *Replica) JoinPeer(t *task.Task, peer Summary, eraStart writelog.Position) error {
 	if r.state.Position < peer.Checkpoint {
-		r.markOutdated()
+		r.mark(r.reportRollback(), r.GetBlocks())
 	}
 	if err := r.joinMarkedRegions(t, &peer); err != nil {
 		return err
@@ -83,23 +83,17 @@ func (r *Replica) joinMarkedRegions(t *task.Task, peer *Summary) error {
 	return r.StoreSnapshot(t)
 }
 
-func (r *Replica) markOutdated() {
-	kinds := blockset.Outdated
-	if !r.GetHealth().IsOutdated {
-		r.options.Logger.Error("the volume was rolled back, so every block will be compared with the peer's", "path", r.paths.Image)
-		kinds |= blockset.Restored
+// reportRollback returns the defects of a replica that is found to be an earlier state of itself. One that is outdated already has lost nothing more.
+func (r *Replica) reportRollback() blockset.Kinds {
+	if r.GetHealth().IsOutdated {
+		return blockset.Outdated
 	}
-	r.mark(kinds, r.GetBlocks())
+	r.options.Logger.Error("the volume was rolled back, so every block will be compared with the peer's", "path", r.paths.Image)
+	return blockset.Outdated | blockset.Restored
 }
 
 // MarkOutdated durably records that the node's whole store may be an earlier state of itself.
-func (r *Replica) MarkOutdated(t *task.Task) error {
-	if err := r.requireSpareRoom(t); err != nil {
-		return err
-	}
-	r.markOutdated()
-	return r.commit(t)
-}
+func (r *Replica) MarkOutdated(t *task.Task) error { return r.MarkAll(t, r.reportRollback()) }
 
 // MarkAll durably adds the whole volume to kinds.
 func (r *Replica) MarkAll(t *task.Task, kinds blockset.Kinds) error {
@@ -113,7 +107,7 @@ func (r *Replica) MarkAll(t *task.Task, kinds blockset.Kinds) error {
 // AcceptContent makes the replica an authority on an operator's word. Reads of a block that fails its checksum still fail.
 // isRolledBack means that the node's whole store may be an earlier state of itself.
 func (r *Replica) AcceptContent(t *task.Task, isRolledBack bool) error {
-	r.failure = nil
+	r.ClearFailure()
 	if isRolledBack {
 		if err := r.MarkOutdated(t); err != nil {
 			return err

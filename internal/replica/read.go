@@ -48,13 +48,15 @@ func (d *Read) Start(blocks rangeset.Range, buffer []byte) {
 	d.pendingCount, d.stallToken = 2, r.Stall.Begin()
 	d.disk.Kind, d.disk.Offset, d.disk.Data = store.Read, blocks.First*block.Size, buffer
 	r.image.Submit(&d.disk)
-	if d.lookup.First, d.lookup.Sums = blocks.First, d.sums[:blocks.Count]; r.state.Table.Lookup(&d.lookup) {
+	d.lookup.First, d.lookup.Sums = blocks.First, d.sums[:blocks.Count]
+	if r.state.Table.Lookup(&d.lookup) {
 		d.handlePartDone()
 	}
 }
 
 func (d *Read) handlePartDone() {
-	if d.pendingCount--; d.pendingCount > 0 {
+	d.pendingCount--
+	if d.pendingCount > 0 {
 		return
 	}
 	result := ReadMatches

@@ -127,7 +127,8 @@ func (r *Replica) writeSnapshot(t *task.Task, s *statefile.Snapshot) error {
 		sizeBytes = len(content)
 		return metadata.WriteMirrored(r.options.Files, r.paths.MetadataPrefix+stateSuffix, content)
 	})
-	if r.snapshots.sizeBytes = int64(sizeBytes); err != nil {
+	r.snapshots.sizeBytes = int64(sizeBytes)
+	if err != nil {
 		return errors.Join(fmt.Errorf("store the snapshot of %s", r.paths.Image), r.countDiskError(err))
 	}
 	return nil

@@ -50,7 +50,8 @@ func (s *Sync) Start() {
 
 func (s *Sync) handlePartDone(err error) {
 	s.err = cmp.Or(s.err, err)
-	switch s.pendingCount--; {
+	s.pendingCount--
+	switch {
 	case s.pendingCount > 0:
 	case s.err == nil && !s.replica.log.IsCommitted(s.replica.syncer.requiredOffset, writelog.FirstFile):
 		s.pendingCount = 1

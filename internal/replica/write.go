@@ -138,7 +138,8 @@ func (w *Write) awaitTable() {
 		for deadline := r.Now() + writeBackErrorDelay; table.IsCongested() && (table.GetWriteBackError() == nil || r.Now() < deadline); {
 			t.Sleep(pollInterval)
 		}
-		if r.Stall.End(token); table.IsCongested() {
+		r.Stall.End(token)
+		if table.IsCongested() {
 			w.fail(r.countDiskError(table.GetWriteBackError()))
 		} else {
 			w.submit()
