@@ -102,17 +102,18 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 }
 
 // crashWithPendingWrites kills node a while the writes of data, one for each 4 KiB, wait for
-// the paused secondary, and later reads have overtaken them. It returns their results.
+// the paused secondary, and later reads have overtaken the first of them. It returns their results.
 func crashWithPendingWrites(p *pair, d disk, data []byte) (results []chan error) {
 	p.b.sendSignal(syscall.SIGSTOP)
 	defer p.b.sendSignal(syscall.SIGCONT)
 	pairtest.WaitUntil(p.t, "node b is paused", func() bool {
 		return strings.Contains(pairtest.ReadText(fmt.Sprintf("/proc/%d/stat", p.b.getPID())), ") T ")
 	})
+	const admittedBytes = 96 * kib // A later request may wait for the volume's admission window.
 	var readResults []chan error
 	for offset := 0; offset < len(data); offset += 4 * kib {
 		results = append(results, d.submit(client.Request{Op: client.OpWrite, Offset: int64(offset), Data: data[offset:][:4*kib]}))
-		if offset%(32*kib) == 0 {
+		if offset%(32*kib) == 0 && offset < admittedBytes {
 			readResults = append(readResults, d.submit(client.Request{Op: client.OpRead, Offset: 32 * mib, Data: make([]byte, 512)}))
 		}
 	}

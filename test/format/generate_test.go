@@ -65,6 +65,11 @@ func writeArchive(t *testing.T, archivePath string) {
 		p.StopNodes(syscall.SIGTERM, nodeB)
 		p.AwaitDegraded(nodeA)
 	}
+	restartNodeA := func() {
+		p.StopNodes(syscall.SIGTERM, nodeA)
+		p.StartNodes(nodeA)
+		p.AwaitDegraded(nodeA)
+	}
 	p.RunCommand(nodeA, 0, "volume", "create", "vm01", "--size", "64K")
 	write("vm00", 0, vm00BlockCount, mirroredVersion)
 	write("vm01", 0, vm01BlockCount, mirroredVersion)
@@ -72,6 +77,7 @@ func writeArchive(t *testing.T, archivePath string) {
 
 	stopNodeB()
 	write("vm00", lostBlock, 1, degradedVersion)
+	restartNodeA() // Otherwise the logged payload could replace the damage.
 	damage(nodeA, lostBlock)
 	p.StartNodes(nodeB)
 	p.AwaitInSync()
@@ -80,9 +86,7 @@ func writeArchive(t *testing.T, archivePath string) {
 
 	stopNodeB()
 	write("vm00", firstDirtyBlock, dirtyBlockCount, degradedVersion)
-	p.StopNodes(syscall.SIGTERM, nodeA)
-	p.StartNodes(nodeA)
-	p.AwaitDegraded(nodeA)
+	restartNodeA()
 	write("vm01", suspectBlock, 1, degradedVersion)
 	p.StopNodes(syscall.SIGKILL, nodeA)
 	damage(nodeA, damagedBlock)

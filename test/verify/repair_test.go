@@ -188,7 +188,7 @@ func TestImageDamagedWhileStopped(t *testing.T) {
 	primary = p.AwaitInSync()
 	p.RequireContent(primary, "vm00", 0, data)
 	p.RequireIdentical("vm00")
-	p.RunCommand(primary, 0, "status", "--check")
+	p.RunCommand(p.AwaitProven(), 0, "status", "--check")
 }
 
 func TestTruncationIsRepairedByOneScan(t *testing.T) {
@@ -200,7 +200,7 @@ func TestTruncationIsRepairedByOneScan(t *testing.T) {
 	result := p.RunScan(nodeA, 1, "verify", "run", "vm00", "--length", "900K")
 	require.Contains(t, formatReports(result.Divergences), "200+16184 size-mismatch b repaired")
 	p.RequireIdentical("vm00")
-	p.RunCommand(nodeA, 0, "status", "--check")
+	p.RunCommand(p.AwaitProven(), 0, "status", "--check")
 	// The recheck of the open size-mismatch report may repair some blocks first, which are then not in the result.
 	awaitReports(t, p, "200+56 checksum-mismatch b repaired", "200+16184 size-mismatch b repaired")
 }
