@@ -98,23 +98,36 @@ func TestCorruptedPayloadIsNeverWritten(t *testing.T) {
 	})
 }
 
-// A checkpoint that passed the write would make it required, although only the damaged copy ever had it.
+// A checkpoint that passed the write would make it required, so the copy that it never reached would be reported as damaged.
 func TestCheckpointWaitsForWriteInFlight(t *testing.T) {
-	runScenario(t, func(c *scenario) {
-		c.createColdVolume()
-		requireNoError(c.writeBlocks(c.primary, coldVolume, 1, 1))
-		a, disk := c.nodes[c.primary].attachments[coldVolume], c.Hosts[c.primary].Disk
-		disk.Faults.ExtraDelay = world.Delay{Min: time.Minute, Max: time.Minute}
-		a.Executor.Post(func() { c.submit(a, &block.Request{Op: block.OpWrite, Length: block.Size}, func() {}) })
-		c.RunFor(30 * time.Millisecond)
-		disk.Faults = world.DiskFaults{}
-		c.RunFor(4500 * time.Millisecond)
+	runForEachRole(t, func(c *scenario, slowNode membership.Node) {
+		c.holdWriteDuringCheckpoint(slowNode)
 		c.cutPowerOfBoth()
-		disk.SetBlock(coldPath, 0, nil)
+		c.requireRecovery()
+	})
+}
+
+func TestWriteInFlightDuringCheckpointIsNotRequired(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.holdWriteDuringCheckpoint(c.primary)
+		c.cutPowerOfBoth()
+		c.Hosts[c.primary].Disk.SetBlock(coldPath, 0, nil)
 		c.Hosts[c.secondary].Disk.DamageBlock(coldPath, 0)
 		c.endFaults()
 		requireNoError(c.readColdBlock(0))
 	})
+}
+
+// holdWriteDuringCheckpoint keeps a write to block 0 of coldVolume from slowNode's image until a checkpoint is overdue.
+func (c *scenario) holdWriteDuringCheckpoint(slowNode membership.Node) {
+	c.createColdVolume()
+	requireNoError(c.writeBlocks(c.primary, coldVolume, 1, 1))
+	a, disk := c.nodes[c.primary].attachments[coldVolume], c.Hosts[slowNode].Disk
+	disk.Faults.ExtraDelay = world.Delay{Min: time.Minute, Max: time.Minute}
+	a.Executor.Post(func() { c.submit(a, &block.Request{Op: block.OpWrite, Length: block.Size}, func() {}) })
+	c.RunFor(2 * time.Millisecond) // A delay of the background commit would stop the checkpoint too.
+	disk.Faults = world.DiskFaults{}
+	c.RunFor(4500 * time.Millisecond)
 }
 
 func TestReadDuringResyncReturnsWriteThatPrimaryLost(t *testing.T) {
