@@ -1,6 +1,7 @@
 package payload
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"math"
@@ -64,13 +65,13 @@ func (m *Image) ListPayloads() (payloads []writelog.Payload) {
 	return payloads
 }
 
-// Quarantine saves contents before they are overwritten.
-type Quarantine func(t *task.Task, contents []divergence.Content) (isKept bool, err error)
+// ReplaceFunc saves contents and reports the blocks in mismatched. It calls overwrite once both are durable.
+type ReplaceFunc func(t *task.Task, contents []divergence.Content, mismatched *rangeset.Set, overwrite func(*task.Task) error)
 
 // Replay writes the loaded payloads to the file, or leaves them to a later write-back. From now on, log commits and releases payloads.
-// Content that no payload explains is a torn write, or a later one if the metadata was rolled back. It is passed to quarantine and
-// replaced. A replica without checksums passes a nil quarantine, and that content then stays.
-func (m *Image) Replay(t *task.Task, log *writelog.Log, quarantine Quarantine) {
+// Content that no payload explains is a torn write, damage, or a later write if the metadata was rolled back. It is passed to replace.
+// A replica without checksums passes a nil replace, and that content then stays.
+func (m *Image) Replay(t *task.Task, log *writelog.Log, replace ReplaceFunc) {
 	m.log = log
 	q := &m.queue
 	if q.payloads.Len() == 0 {
@@ -78,15 +79,42 @@ func (m *Image) Replay(t *task.Task, log *writelog.Log, quarantine Quarantine) {
 	}
 	m.options.Logger.Info("replaying the logged writes", "path", m.options.Path, "write_count", q.payloads.Len())
 	unexplained := m.findUnexplainedContent(t)
-	if quarantine == nil {
+	if replace == nil {
 		for _, content := range unexplained {
 			delete(q.newest, content.Offset/block.Size)
 		}
 	} else if len(unexplained) > 0 && !faultpoint.IsActive("replay-destroys-unexplained-content") {
-		isKept, _ := quarantine(t, unexplained) // The quarantine reports its own failures.
-		m.options.Logger.Warn("the replay replaces unknown content", "path", m.options.Path, "block_count", len(unexplained), "is_quarantined", isKept)
+		replace(t, unexplained, m.findMismatchedBlocks(unexplained), m.WriteBackAll)
+		return
 	}
 	_ = m.WriteBackAll(t)
+}
+
+// findMismatchedBlocks returns the blocks of contents that hold no sector of any of their payloads, and so are no torn write-back.
+func (m *Image) findMismatchedBlocks(contents []divergence.Content) *rangeset.Set {
+	mismatched, contentByIndex := &rangeset.Set{}, map[int64][]byte{}
+	for _, content := range contents {
+		contentByIndex[content.Offset/block.Size] = content.Data
+		mismatched.Add(rangeset.Range{First: content.Offset / block.Size, Count: 1})
+	}
+	for _, p := range m.queue.payloads.Items() {
+		for index := p.Blocks.First; index < p.Blocks.End(); index++ {
+			if sharesSector(contentByIndex[index], p.getBlock(index)) {
+				mismatched.Remove(rangeset.Range{First: index, Count: 1})
+			}
+		}
+	}
+	return mismatched
+}
+
+// sharesSector reports that content, which may be empty, has a sector of written at the same offset.
+func sharesSector(content, written []byte) bool {
+	for offset := 0; offset < len(content); offset += block.SectorSize {
+		if bytes.Equal(content[offset:][:block.SectorSize], written[offset:][:block.SectorSize]) {
+			return true
+		}
+	}
+	return false
 }
 
 // findUnexplainedContent returns the blocks that the replay would overwrite, if they hold neither zeros, a payload nor what preceded one.

@@ -103,9 +103,9 @@ func (f *fixture) startProcess() {
 	}
 	f.disk.Faults, f.disk.OnApply = world.DiskFaults{}, nil
 	f.replica = New(options, scheduler, rand.New(rand.NewPCG(f.Random.Uint64(), 0)), testVolumeID, testPaths)
-	f.replica.KeepOverwritten = func(_ *task.Task, contents []divergence.Content) (bool, error) {
+	f.replica.ReplaceUnexplained = func(t *task.Task, contents []divergence.Content, _ *rangeset.Set, overwrite func(*task.Task) error) {
 		f.kept = append(f.kept, contents...)
-		return true, nil
+		_ = overwrite(t)
 	}
 	f.requireSuccess(func(t *task.Task) error {
 		_, err := f.replica.OpenFiles(t, true)

@@ -122,7 +122,7 @@ func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
 	if err := r.commit(t); err != nil {
 		r.failure = err
 	}
-	r.image.Replay(t, r.log, r.KeepOverwritten)
+	r.image.Replay(t, r.log, r.ReplaceUnexplained)
 	if r.loaded.needsSnapshot && r.failure == nil {
 		// Until then, damage to the other copy would lose the metadata. After an error, StoreProgress tries again.
 		_ = r.StoreSnapshot(t)

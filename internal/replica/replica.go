@@ -96,8 +96,8 @@ type Replica struct {
 	OnCheckpointDue func()
 	// ImageCheck tells when the image must be read in full.
 	ImageCheck imagecheck.Monitor
-	// KeepOverwritten saves bytes that no record explains, before a replay replaces them. It is set before use.
-	KeepOverwritten payload.Quarantine
+	// ReplaceUnexplained runs a replay that overwrites bytes which no record explains. It is set before use.
+	ReplaceUnexplained payload.ReplaceFunc
 
 	options    *Options
 	random     *rand.Rand

@@ -5,6 +5,7 @@ import (
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
 	"twindisk/internal/rangeset"
+	"twindisk/internal/task"
 )
 
 func (v *Volume) newReport(blocks rangeset.Range, cause divergence.Cause, damaged *membership.Node, repaired bool) divergence.Report {
@@ -35,6 +36,22 @@ func (v *Volume) ReportForcedPromotion(isPeerIntact bool) {
 		reports.Add(v.newReport(run, divergence.ForcedPromotion, nil, false))
 	}
 	v.report(reports.List())
+}
+
+// replaceUnexplained implements payload.ReplaceFunc.
+func (v *Volume) replaceUnexplained(t *task.Task, contents []divergence.Content, mismatched *rangeset.Set, overwrite func(*task.Task) error) {
+	listReports := func(isRepaired bool) (reports []divergence.Report) {
+		for run := range mismatched.Runs(v.GetBlocks()) {
+			reports = append(reports, v.newReport(run, divergence.ChecksumMismatch, &v.shared.Self, isRepaired))
+		}
+		return reports
+	}
+	_, _ = v.keepInQuarantine(t, contents) // The quarantine reports its own failures.
+	if v.shared.BeforeRepair != nil && !mismatched.IsEmpty() {
+		v.shared.BeforeRepair(t, listReports(false))
+	}
+	err := overwrite(t)
+	v.report(listReports(err == nil))
 }
 
 func (v *Volume) report(reports []divergence.Report) {

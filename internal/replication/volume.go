@@ -158,7 +158,7 @@ func New(shared *Shared, scheduler *task.Scheduler, random *rand.Rand, id uint64
 	v.freeOperations.Initialize(scheduler.Executor, &shared.operations)
 	v.sendOrder.Start, v.locks.Grant = v.handleSendTurn, func(owner *lockOwner) { owner.onGrant() }
 	v.primary.volume, v.primary.epochs.Start = v, v.primary.handleEpoch
-	v.Replica.KeepOverwritten = v.keepInQuarantine
+	v.Replica.ReplaceUnexplained = v.replaceUnexplained
 	return v
 }
 

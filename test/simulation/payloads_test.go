@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"twindisk/internal/block"
+	"twindisk/internal/divergence"
 	"twindisk/internal/pair"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
@@ -99,6 +101,36 @@ func TestReplayDoesNotUndoWriteAfterReadmission(t *testing.T) {
 		c.requireColdWriteInImage()
 		c.requireRecovery()
 	})
+}
+
+func TestReplayKeepsAndReportsContentThatNoWriteExplains(t *testing.T) {
+	for name, isTorn := range map[string]bool{"torn": true, "unexplained": false} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(c *scenario) {
+				c.logColdWrite(imageFaults["full disk"])
+				c.cutPower(c.primary)
+				disk, content := c.Hosts[c.primary].Disk, make([]byte, block.Size)
+				if isTorn {
+					fillStamp(content[:block.SectorSize], c.lastStamp)
+				} else {
+					fillStamp(content, math.MaxUint64)
+				}
+				disk.Faults = world.DiskFaults{}
+				disk.SetBlock(coldPath, 1, content)
+				c.start(c.primary)
+				c.awaitSoleServer(c.primary, recoveryTimeout)
+				c.requireColdWriteInImage()
+				require(disk.ContainsBytes(quarantineDirectory, content), "the overwritten bytes are not in the quarantine")
+				reports := c.nodes[c.primary].pair.ListDivergences()
+				if isTorn {
+					require(len(reports) == 0, "a torn write-back caused the reports %+v", reports)
+					return
+				}
+				require(len(reports) == 1 && reports[0].FirstBlock == 1 && reports[0].BlockCount == 1, "got the reports %+v, expected one of block 1", reports)
+				require(reports[0].Cause == divergence.ChecksumMismatch && *reports[0].DamagedNode == c.primary && reports[0].Repaired, "wrong report %+v", reports[0])
+			})
+		})
+	}
 }
 
 func TestCleanStopLeavesCompleteImage(t *testing.T) {
