@@ -77,8 +77,8 @@ func (b *Block) isOptional(side Side, claim Version) bool {
 	case !other.mayHaveLostWrite():
 		return other.hasVersion(func(v Version) bool { return v.Position == claim.Position && v.Outcome == Unacknowledged })
 	}
-	// Neither node had to keep a write that no flush has covered.
-	return own.mayHaveLostWrite() && claim.Position > max(own.Checkpoint, other.Checkpoint)
+	// Neither node had to keep a write that no flush has covered. But side has synced it, and has lost it only if its copy shows that.
+	return !own.IsUnreadable && own.mayHaveLostWrite() && claim.Position > max(own.Checkpoint, other.Checkpoint)
 }
 
 // rankCopy returns 0 for a copy that is not good. Of two good ones, the source ranks higher: the rank is 1 more than the position of the content.

@@ -90,6 +90,32 @@ func TestEqualDamageAfterOutageIsReportedAsUnverified(t *testing.T) {
 	})
 }
 
+// Only the primary has synced the write, for a flush that was never answered. The secondary holds the flushed version before it.
+func TestOlderCopyNeverReplacesUnreadableCopyOfSyncedWrite(t *testing.T) {
+	runChecked(t, 4, func(r *checkedRun) {
+		r.isIdle = true
+		r.RunFor(settleTime)
+		b := r.drawColdBlock()
+		path, older := getImagePath(b.volume), slices.Clone(r.oracle.getCopy(r.secondary, b))
+		requireNoError(r.writeBlocks(r.primary, b.volume, b.index, 1))
+		written := slices.Clone(r.oracle.getCopy(r.primary, b))
+		r.Hosts[r.secondary].Disk.SetHung(true)
+		a := r.nodes[r.primary].attachments[b.volume]
+		a.Executor.Post(func() { r.submit(a, &block.Request{Op: block.OpFlush}, func() {}) })
+		r.RunFor(2 * commitTime)
+		r.cutBothPower()
+		r.heal(r.secondary)
+		r.Hosts[r.secondary].Disk.SetBlock(path, b.index, older)
+		r.failReads(r.primary, path, 1, 20*time.Second)
+		r.start(nodeA)
+		r.start(nodeB)
+		r.RunFor(21 * time.Second)
+		r.endFaults()
+		requireNoError(r.readBlock(b))
+		require(slices.Equal(r.oracle.getCopy(r.secondary, b), written), "the write to block %d of %s was undone", b.index, b.volume)
+	})
+}
+
 func TestDamageNeverReplacesCopyThatIsUnreadableForLong(t *testing.T) {
 	runVariants(t, 4, map[string]script{
 		"damaged primary":   func(*checkedRun) {},

@@ -139,7 +139,7 @@ func (o *oracle) noteFlushStart(volume string) func() {
 
 // settle records that the log of id durably says that w is durable there.
 func (o *oracle) settle(id membership.Node, volume string, w *write) {
-	w.states[id] = writeState{recordedAt: o.g.Now(), settledAt: o.g.Now()}
+	w.states[id] = writeState{recordedAt: o.g.Now(), settledAt: o.g.Now(), knowsPeerSync: !o.g.Network.IsCutFrom(id.Peer())}
 	for _, b := range o.listBlocks(volume, w.offset, w.length) {
 		b.copies[id].open = slices.DeleteFunc(b.copies[id].open, func(other *write) bool {
 			return other == w || other.getEndTime() < w.startedAt
@@ -282,7 +282,7 @@ func (o *oracle) observeCopy(id membership.Node, b *blockState) {
 // or torn, or a payload that it has logged while it served alone.
 func (o *oracle) isExplainedByWrite(id membership.Node, b *blockState) bool {
 	return o.mayReplayPayload(id, b) || b.hasOpenWrite(id, func(w *write, state writeState) bool {
-		isKnown := state.isForgotten && w.states[id.Peer()].settledAt != 0 // The peer knows that id had it.
+		isKnown := state.isForgotten && w.states[id.Peer()].knowsPeerSync
 		return mayBeTorn(w, state) || state.mayBeMissing && !isKnown
 	})
 }

@@ -147,7 +147,7 @@ func (o *oracle) noteCacheLoss(id membership.Node, blocks []*blockState, mark fu
 	for _, b := range blocks {
 		b.served = nil
 		for _, w := range b.copies[id].open {
-			w.states[id].mayBeMissing, w.states[id].mayBeTorn = true, true
+			w.states[id].mayBeMissing, w.states[id].mayBeTorn, w.states[id].knowsPeerSync = true, true, false
 			mark(b, &w.states[id])
 		}
 	}

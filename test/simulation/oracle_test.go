@@ -76,6 +76,8 @@ type writeState struct {
 	mayBeTorn, mayBeUnlisted bool
 	// isForgotten means that the write had settled before the node lost its metadata.
 	isForgotten bool
+	// knowsPeerSync means that the node has durably learned that its peer has synced the write.
+	knowsPeerSync bool
 }
 
 // damage is a change that a fault has made to a node's copy of a block.
@@ -210,7 +212,7 @@ func (o *oracle) update(b *blockState) {
 // unreadable, since a good copy may overwrite it, or once its node has lost its metadata.
 func (o *oracle) isKept(id membership.Node, b *blockState) bool {
 	isUseless := o.hasFailedRead(id, b, o.g.Now()) || o.nodes[id].hasLostMetadata
-	return o.isIntact(id, b) && (!isUseless || !o.hadOutage && !b.hasOpenWrite(id, mayBeMissing))
+	return o.isIntact(id, b) && (!isUseless || !b.hasOpenWrite(id, mayBeMissing))
 }
 
 // giveUpUnflushedWrites is inherent limit 2. A node that the witness lists alone has made every write durable.

@@ -38,6 +38,9 @@ func (n *Network) CutFrom(sender membership.Node) {
 	n.isCut[sender] = true
 }
 
+// IsCutFrom reports whether CutFrom is in effect for sender.
+func (n *Network) IsCutFrom(sender membership.Node) bool { return n.isCut[sender] }
+
 // CutControlFrom stops what sender sends on established control connections only, as TCP's
 // retransmission backoff does on a saturated link.
 func (n *Network) CutControlFrom(sender membership.Node) {
