@@ -173,6 +173,26 @@ func TestTailSurvivesCrashButNotPowerLoss(t *testing.T) {
 	require.Len(t, f.appended, 5)
 }
 
+func TestTailOfLaterLogExposesRollback(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendWrites(5)
+	require.NoError(t, f.commit(BothFiles))
+	f.host.Process().Crash()
+	backup, storage := f.host.Disk.TakeSnapshot(), f.startProcess()
+	f.run(func(t *task.Task) {
+		later, err := Create(t, storage, PlanLayout(f.layout.ID+1, 0, f.layout.Start))
+		require.NoError(f.t, err)
+		later.MarkTailComplete()
+	})
+	f.host.Process().Crash()
+	f.host.Disk.Restore(backup)
+	storage = f.startProcess()
+	f.run(func(t *task.Task) {
+		_, recovered := Open(t, storage, f.layout, 0)
+		require.True(f.t, recovered.HasGap)
+	})
+}
+
 func TestDamagedTailCountsAsLost(t *testing.T) {
 	f := newFixture(t, 1)
 	f.appendWrites(5)

@@ -159,12 +159,14 @@ func Open(t *task.Task, storage Storage, layout Layout, minEnd Offset) (*Log, Re
 	}
 	chain := l.followPages(t, readers)
 
-	recovered, end := Recovered{End: mirroredEnd}, getPageOffset(layout.Start.getPageIndex())
+	// A later log starts above the end of this one, so its tail shows that the layout was rolled back.
+	knownEnd := max(mirroredEnd, l.findEndOfOtherTail())
+	recovered, end := Recovered{End: knownEnd}, getPageOffset(layout.Start.getPageIndex())
 	for _, p := range chain {
 		recovered.Entries, end = append(recovered.Entries, p[headerSize:p.getLength()]...), p.getEnd()
 		p.updateCRC() // An open page of the tail has none.
 	}
-	recovered.HasTail, recovered.HasGap = tailEnd == end, max(layout.Start, minEnd, mirroredEnd) > end
+	recovered.HasTail, recovered.HasGap = tailEnd == end, max(layout.Start, minEnd, knownEnd) > end
 	// The group log that may have held later entries is lost.
 	if len(chain) > 0 && chain[len(chain)-1].getField(groupIDOffset) != l.groupID {
 		recovered.HasGap = recovered.HasGap || !recovered.HasTail
@@ -217,6 +219,20 @@ func (l *Log) readTail(r *reader) (end Offset) {
 	for index := range int64(tailPageCount) {
 		if p := getPage(l.tail, index); p.belongsTo(l.layout.ID) {
 			r.add(slices.Clone(p))
+			end = max(end, p.getEnd())
+		}
+	}
+	return end
+}
+
+// findEndOfOtherTail returns the end of the tail's pages if it belongs to another log of the volume, and otherwise 0.
+func (l *Log) findEndOfOtherTail() (end Offset) {
+	id := binary.LittleEndian.Uint64(getPage(l.tail, tailPageCount))
+	if id == 0 || id == l.layout.ID {
+		return 0
+	}
+	for index := range int64(tailPageCount) {
+		if p := getPage(l.tail, index); p.belongsTo(id) {
 			end = max(end, p.getEnd())
 		}
 	}
