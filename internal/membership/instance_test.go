@@ -24,6 +24,27 @@ func TestCopyOfSoleNodeWaitsForLease(t *testing.T) {
 	require.Equal(t, Diverged, f.a.GetReplicaState())
 }
 
+// The copy and the peer are in sync, and so serve although they do not reach the witness.
+func TestReplacedOriginalDoesNotServeAfterWitnessLosesData(t *testing.T) {
+	for _, isEmptied := range []bool{false, true} {
+		f := newDegradedFixture(t)
+		backup := f.witness
+		if isEmptied {
+			backup = Snapshot{}
+		}
+		f.run(2*renewalInterval, f.a)
+		clone := f.a.clone()
+		f.run(2*WitnessLeaseDuration, clone)
+		f.resync(clone, f.b)
+		f.run(3*time.Second, clone, f.b)
+		require.Equal(t, Permission{Serve: true}, clone.getPermission())
+		f.restoreWitness(backup)
+		f.requireNeverServes(f.a)
+		require.Contains(t, f.a.ListProblems(f.now)[0], "connect the peer")
+		f.requireNeverServes(f.a.restart())
+	}
+}
+
 func TestOriginalIsOutdatedOnceItsCopyHasServed(t *testing.T) {
 	f := newDegradedFixture(t)
 	clone := f.a.clone()
@@ -131,6 +152,9 @@ func TestNewIncarnationGrantsNothingBesideLeaseHolder(t *testing.T) {
 			f.run(time.Second, f.a)
 			f.requireNeverServes(f.a, clone)
 			require.Equal(t, Diverged, f.a.GetReplicaState())
+			require.False(t, clone.getPermission().Serve) // The witness has lost its latest renewal.
+			f.resync(clone, f.b)
+			f.run(time.Second, clone, f.b)
 			require.True(t, clone.getPermission().Serve)
 		})
 	}

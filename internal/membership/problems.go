@@ -32,7 +32,7 @@ func (m *Machine) describeWitness(now time.Duration) string {
 		return "the witness's record belongs to another pair of this name: check the pair name, or empty this node's data directory if it is foreign"
 	case m.IsConfirmed() || !m.witness.isCurrent || m.state.Record.Term == 0:
 		return ""
-	case m.session != nil || m.isSoleAuthority():
+	case m.session != nil || m.mayConfirmAlone(now):
 		return "the witness has restarted or lost data, and the primary has yet to confirm the record"
 	case m.mayOtherServe(now):
 		return "the witness has restarted or lost data, and the record is confirmed once the nodes connect"

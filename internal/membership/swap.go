@@ -194,7 +194,7 @@ func (m *Machine) needsConfirmation(now time.Duration) bool {
 		// A rebooted node that is listed alone acquires the lease.
 		return own.Degraded && !m.isInstanceListed() && m.isListed() && m.state.Defect == NoDefect && m.state.Pending == NoSwap
 	}
-	return m.hasPeerLease(now) || m.isSoleAuthority() && !faultpoint.IsActive("sole-node-never-confirms") ||
+	return m.hasPeerLease(now) || m.mayConfirmAlone(now) && !faultpoint.IsActive("sole-node-never-confirms") ||
 		own.isUnwrittenForcedPromotion() && m.state.Defect == NoDefect ||
 		own.Degraded && faultpoint.IsActive("confirm-alone-after-reboot")
 }

@@ -23,6 +23,9 @@ const (
 	stoppedFlag
 )
 
+// leaseCheckpointShift is the position of VolatileState.LeaseCheckpoint in the word of the flags. A region of another size would not survive an upgrade.
+const leaseCheckpointShift = 8
+
 // VolatileRegion is memory that holds a VolatileState, and is all zeros after a reboot.
 // Each word is valid by itself, so the process may crash between any two stores.
 type VolatileRegion []byte
@@ -40,13 +43,13 @@ func (r VolatileRegion) Load(disk string) VolatileState {
 	return VolatileState{
 		Instance: Instance(r.loadWord(instanceOffset)), IsUpToDate: flags&upToDateFlag != 0, HasHeldLease: flags&heldLeaseFlag != 0,
 		IsStopped: flags&stoppedFlag != 0, Checkpoint: r.loadWord(checkpointOffset), HighestTerm: r.loadWord(termOffset),
-		ForgottenTerm: r.loadWord(forgottenTermOffset),
+		ForgottenTerm: r.loadWord(forgottenTermOffset), LeaseCheckpoint: flags >> leaseCheckpointShift,
 	}
 }
 
 // Store replaces the state that Load has returned.
 func (r VolatileRegion) Store(state VolatileState) {
-	var flags uint64
+	flags := state.LeaseCheckpoint << leaseCheckpointShift
 	if state.IsUpToDate {
 		flags |= upToDateFlag
 	}

@@ -76,7 +76,7 @@ inline expose_rollback() { set_defect(0, OUTDATED); machine[0].has_lost_state = 
 #endif
 
 bit has_wiped_witness;
-inline wipe_witness() { note_witness_loss; term[WITNESS] = 0; record[WITNESS] = 0; checkpoint[WITNESS] = 0; restart_witness() }
+inline wipe_witness() { note_witness_loss; term[WITNESS] = 0; record[WITNESS] = 0; checkpoint[WITNESS] = 0; is_lease_erased = 1; restart_witness() }
 
 proctype Operator() provided (!is_excused && !is_healing) {
 end:
@@ -89,7 +89,7 @@ end:
   :: d_step { !term[WITNESS_BACKUP] ->
        copy_record(WITNESS_BACKUP, WITNESS); checkpoint[WITNESS_BACKUP] = checkpoint[WITNESS] }
   :: d_step { term[WITNESS_BACKUP] -> note_witness_loss;
-       copy_record(WITNESS, WITNESS_BACKUP); checkpoint[WITNESS] = checkpoint[WITNESS_BACKUP]; restart_witness() }
+       copy_record(WITNESS, WITNESS_BACKUP); checkpoint[WITNESS] = checkpoint[WITNESS_BACKUP]; is_lease_erased = 0; restart_witness() }
 #endif
 #ifdef WITNESS_WIPE
   :: d_step { wipe_witness() }

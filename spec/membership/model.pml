@@ -66,6 +66,12 @@ byte healing_swap_count;
 #else
 #define can_confirm_alone (machine[self].has_held_lease && !machine[self].pending)
 #endif
+/* After its lease has lapsed, only its latest renewal at the witness shows a node that no copy has taken over. */
+#ifdef NO_LATEST_RENEWAL
+#define rules_out_copy true
+#else
+#define rules_out_copy (machine[self].has_lease || has_witness_record(self) && !is_lease_erased)
+#endif
 
 #if defined(EXPOSED_RESTORE) || defined(DISK_RESTORE)
 #define can_lose_state true
@@ -152,8 +158,9 @@ end:
   /* Confirmation of a record in a new incarnation, or with new instances. */
   :: d_step { can_confirm && is_connected(self) && (!is_confirmed(self) || !machine[self].is_mirroring) &&
        (!is_degraded(self) || !machine[self].defect && (is_sole(self) || is_lease_free)) ->
+       has_confirmed_with_peer = has_lost_evidence;
        next_record = (is_degraded(self) -> sole_record : pair_record); send_swap(self) }
-  :: d_step { can_confirm && !is_confirmed(self) && can_confirm_alone && !machine[self].defect ->
+  :: d_step { can_confirm && !is_confirmed(self) && can_confirm_alone && rules_out_copy && !machine[self].defect ->
        next_record = (is_degraded(self) -> sole_record : record[self]); send_swap(self) }
   /* Meanwhile the lost record is written back, unconfirmed. A late write of it is a restore of the witness. */
   :: d_step { !is_witness_confirmed && !term[SWAP] && machine[self].has_held_lease && term[WITNESS] < term[self] -> copy_record(WITNESS, self); renumber_terms() }
@@ -172,7 +179,7 @@ end:
   do
   :: d_step { term[SWAP] ->
        copy_record(WITNESS, SWAP); checkpoint[WITNESS] = checkpoint[SWAP];
-       is_witness_confirmed = 1; is_lease_released = is_swap_release;
+       is_witness_confirmed = 1; is_lease_released = is_swap_release; is_lease_erased = 0;
        if :: swap_sender != NONE -> machine[swap_sender].has_lease = 1 :: else fi;
        check_acquisition();
        healing_swap_count = healing_swap_count + is_healing;

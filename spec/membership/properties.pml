@@ -17,10 +17,15 @@ inline check_acquisition() {
 #else
 #define may_lose_writes has_lost_evidence
 #endif
+#ifdef WITNESS_RESTORE
+#define may_confirm_old_record has_lost_evidence
+#else
+#define may_confirm_old_record has_confirmed_with_peer
+#endif
 #ifdef STRICT_REPLACED_AND_WITNESS_LOSS
 #define may_have_two_writers false
 #else
-#define may_have_two_writers (has_lost_evidence && (serves_in_sync(0) || serves_in_sync(1) || serves_in_sync(COPY)))
+#define may_have_two_writers (may_confirm_old_record && (serves_in_sync(0) || serves_in_sync(1) || serves_in_sync(COPY)))
 #endif
 
 #define one_writer (serves(0) + serves(1) + serves(COPY) <= 1 || may_have_two_writers)

@@ -24,6 +24,7 @@ byte record[6];
 
 bit is_witness_confirmed = 1; /* the record was written in the witness's current incarnation */
 bit is_lease_released;
+bit is_lease_erased; /* by a wipe. A restore is assumed to bring back the latest renewal of its record */
 
 /* A checkpoint number of node 0 is only compared with the backup's, so a bit
  * represents it: 0 is the backup's or lower. The indices are those of record. */
@@ -65,6 +66,7 @@ Machine machine[3];
 byte copy_status;
 bit is_copy_of_sole_node, has_clone_forked;
 bit has_lost_evidence; /* the witness has lost state beside a copy that nothing exposes */
+bit has_confirmed_with_peer; /* after that loss */
 bit is_excused; /* the run has entered a limit of README.md */
 
 #define is_running(m) ((m) != COPY || copy_status == COPY_STARTED)

@@ -81,10 +81,7 @@ func TestSoleNodeConfirmsRecordAtRestoredWitness(t *testing.T) {
 		backup := c.Witness.GetSnapshot()
 		endAbsence := c.excludeUnnoticed(staleNode)
 		c.Witness.SetDown(true)
-		c.RunFor(time.Duration(c.Random.Int64N(int64(14 * time.Second))))
-		if c.DrawBool(0.5) {
-			c.crashAndRestart(staleNode.Peer())
-		}
+		c.RunFor(time.Duration(c.Random.Int64N(int64(membership.WitnessLeaseDuration / 2))))
 		c.Witness.Restore(backup)
 		c.Witness.SetDown(false)
 		endAbsence()
@@ -92,6 +89,37 @@ func TestSoleNodeConfirmsRecordAtRestoredWitness(t *testing.T) {
 		requireNoError(c.writeBlocks(staleNode.Peer(), volumeNames[0], 0, 1))
 		c.requireRecovery()
 	})
+}
+
+// Only a witness that still has the node's latest renewal shows that no copy of the node has taken over.
+func TestSoleNodeWithLapsedLeaseConfirmsAloneUnlessWitnessHasLostData(t *testing.T) {
+	for name, hasLostData := range map[string]bool{"restarted": false, "restored": true} {
+		t.Run(name, func(t *testing.T) {
+			runForEachRole(t, func(c *scenario, staleNode membership.Node) {
+				backup, survivor := c.Witness.GetSnapshot(), staleNode.Peer()
+				endAbsence := c.excludeUnnoticed(staleNode)
+				c.Witness.SetDown(true)
+				if c.DrawBool(0.5) {
+					c.crashAndRestart(survivor)
+				} else {
+					c.RunFor(membership.WitnessLeaseDuration)
+				}
+				if !hasLostData {
+					backup = c.Witness.GetSnapshot()
+				}
+				c.Witness.Restore(backup)
+				c.Witness.SetDown(false)
+				endAbsence()
+				c.requireNeverServing(staleNode)
+				if hasLostData {
+					c.requireRefusal(survivor, "the witness has restarted or lost data", "connect the peer", "promote --force")
+				} else {
+					requireNoError(c.writeBlocks(survivor, volumeNames[0], 0, 1))
+				}
+				c.requireRecovery()
+			})
+		})
+	}
 }
 
 // The witness is restored to the record that the pair confirmed after an earlier loss.
