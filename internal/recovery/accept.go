@@ -60,7 +60,7 @@ func (b *Block) mayHoldTornWrite(side Side, required Version) bool {
 // mayHoldUnlistedWrite reports that both nodes have lost power while the block's region was marked, and have their own images and logs.
 func (b *Block) mayHoldUnlistedWrite() bool {
 	local, peer := b.getSides(Local)
-	return local.isIntact() && peer.isIntact() && (local.Sets & peer.Sets).Has(blockset.Unresolved)
+	return local.isUnrefuted() && peer.isUnrefuted() && (local.Sets & peer.Sets).Has(blockset.Unresolved)
 }
 
 func (b *Block) accept(source Side) Decision {

@@ -74,11 +74,12 @@ func (b *Block) isOptional(side Side, claim Version) bool {
 	switch {
 	case !other.IsAuthority():
 		return false
-	case !other.mayHaveLostWrite():
+	case !other.mayHaveLostWrite(), other.Sets.Has(blockset.Restored) && !other.HasLostWrites: // A replaced image leaves the log complete.
 		return other.hasVersion(func(v Version) bool { return v.Position == claim.Position && v.Outcome == Unacknowledged })
 	}
 	// Neither node had to keep a write that no flush has covered. But side has synced it, and has lost it only if its copy shows that.
-	return !own.IsUnreadable && own.mayHaveLostWrite() && claim.Position > max(own.Checkpoint, other.Checkpoint)
+	isFlushed := claim.Position == 0 || own.hasCheckpointed(claim.Position) || other.hasCheckpointed(claim.Position)
+	return !isFlushed && !own.IsUnreadable && own.mayHaveLostWrite()
 }
 
 // rankCopy returns 0 for a copy that is not good. Of two good ones, the source ranks higher: the rank is 1 more than the position of the content.
@@ -122,7 +123,9 @@ func (b *Block) mayLackWrite(side Side, rank uint64) bool {
 // other, or it is that of the only listed node that has kept its writes.
 func (b *Block) needsNoChecksum(side Side) bool {
 	own, other := b.getSides(side)
-	if b.areEqual() {
+	// A node that has never held the volume cannot confirm what an interrupted write has left.
+	isUnconfirmed := (own.isBlank() || other.isBlank()) && (own.hasOpenWrite() || other.hasOpenWrite())
+	if b.areEqual() && !isUnconfirmed {
 		return own.isUnrefuted() || other.isUnrefuted()
 	}
 	isOnlyIntact := own.isUnrefuted() && (!other.isIntact() || other.HasLostWrites && !own.HasLostWrites)

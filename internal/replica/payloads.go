@@ -26,7 +26,11 @@ func (w *Write) commitPayload() {
 	if w.onPayloadCommitted == nil {
 		w.onPayloadCommitted = w.handlePayloadCommitted
 	}
-	w.replica.image.CommitPayload(&w.Entry, w.Data, w.replica.state.Table, w.onPayloadCommitted)
+	table := w.replica.state.Table
+	if w.replica.state.OverlapsVersions(w.Entry.Blocks) {
+		table = nil // An interrupted write may have left any content, which a replay must not report.
+	}
+	w.replica.image.CommitPayload(&w.Entry, w.Data, table, w.onPayloadCommitted)
 }
 
 func (w *Write) handlePayloadCommitted(err error) {
