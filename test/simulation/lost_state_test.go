@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -223,5 +224,44 @@ func TestRandomLossOfStoreAndWitness(t *testing.T) {
 		steps := r.drawSteps([]fault{wipe, r.restoreWitness, r.backUpWitness, r.switchOver, r.cutPower, r.crash, r.isolate, r.restart, r.restart, r.healAll, r.restartAll})
 		steps[3+s.Random.IntN(10)] = r.replaceRandomStore
 		r.runSteps(steps)
+	})
+}
+
+// Each node loses both copies of one file, or all its metadata.
+func TestRandomLossOfMetadataOnBothNodes(t *testing.T) {
+	forEachSeed(t, 40, func(s *simulation) {
+		r := startCheckedRun(s, volumeNames[:s.Random.IntN(len(volumeNames)+1)]...)
+		r.runRandomDelay()
+		r.startBurst()
+		first := drawElement(s, bothNodes)
+		for _, id := range []membership.Node{first, first.Peer()} {
+			r.inject(r.endProcess, id)
+			r.runRandomDelay()
+		}
+		for _, id := range bothNodes {
+			paths := r.listMetadataPaths(id)
+			path := drawElement(s, slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !slices.Contains(paths, getTwinPath(path)) }))
+			if s.DrawBool(0.3) {
+				r.inject(r.removeMetadata, id)
+			} else {
+				r.damageFiles(id, drawElement(s, []fileDamage{truncatedFile, zeroedFile, missingFile}), path, getTwinPath(path))
+			}
+		}
+		if s.DrawBool(0.3) {
+			r.Witness.Wipe()
+		}
+		readImages := func() (content []byte) {
+			for b := range r.oracle.iterateBlocks() {
+				content = append(append(content, r.oracle.getCopy(nodeA, b)...), r.oracle.getCopy(nodeB, b)...)
+			}
+			return content
+		}
+		images := readImages()
+		r.recoverPair()
+		if len(r.getStatus(r.record.Primary).Volumes) == 0 {
+			require(slices.Equal(readImages(), images), "an image has changed, although neither node lists its volume")
+			return
+		}
+		r.requireCorrectOutcome()
 	})
 }

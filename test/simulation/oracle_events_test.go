@@ -83,6 +83,9 @@ func (o *oracle) noteWriteStart(volume string, w *write) {
 		w.states[id].mayBeMissing = o.g.isExcluded(id)
 		for _, b := range o.listBlocks(volume, w.offset, w.length) {
 			b.copies[id].open = append(b.copies[id].open, w)
+			if o.nodes[id].hasLostMetadata {
+				b.allowCause(divergence.ChecksumMismatch, id) // Its records explain no difference.
+			}
 		}
 	}
 	for _, b := range o.listBlocks(volume, w.offset, w.length) {
@@ -126,6 +129,9 @@ func (o *oracle) noteFlushStart(volume string) func() {
 			}
 			o.afterCommit(id, startedAt, func() {
 				for _, b := range o.blocks[volume] {
+					if b.mayLackSource(id) && b.copies[id].damage == nil && !o.isValid(b, b.copies[id].content) && isReported(o.g.reports, b) {
+						o.addDamage(id, b).isExcused = true
+					}
 					for _, w := range slices.Clone(b.copies[id].open) {
 						if w.isSaved && w.endedAt < startedAt {
 							o.settle(id, volume, w)

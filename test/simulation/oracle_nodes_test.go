@@ -29,6 +29,8 @@ type nodeState struct {
 	// impededAt is the latest time at which its process or disk may not have worked.
 	impededAt                         time.Duration
 	powerLostAt, metadataReadFailedAt time.Duration
+	// ranEmptyAt is when it last ran on an empty data directory, which replaces its run directory's state as a reboot does.
+	ranEmptyAt time.Duration
 	// hasLostTail means that it has lost power since the pair was last in sync.
 	hasLostTail bool
 	// isEmpty and hasLostImage mean that it has lost its data directory, or the end of an image, since then.
@@ -109,6 +111,9 @@ func (o *oracle) noteProcessEnd(id membership.Node) {
 		for b := range o.iterateBlocks() {
 			o.g.requireOnDisk("the image of a stopped node", id, b.volume, b.index*block.Size, block.Size, true, func(w *write) bool { return w.isDegraded })
 		}
+	}
+	if o.nodes[id].isEmpty {
+		o.nodes[id].ranEmptyAt = o.g.Now()
 	}
 	// The node may find damage to its metadata only at its next start.
 	if o.nodes[id].hasLostMetadata {
@@ -253,7 +258,7 @@ func (o *oracle) checkListedMetadata() {
 	isUnnoticed := func(id membership.Node) bool {
 		// One state may have been in flight during the backup, and the next one may have been stored before it.
 		n := &o.nodes[id]
-		return n.powerLostAt > n.rolledBackTo && (len(n.publishedAt) < 3 || slices.Min(n.publishedAt[len(n.publishedAt)-3:]) <= n.rolledBackTo)
+		return max(n.powerLostAt, n.ranEmptyAt) > n.rolledBackTo && (len(n.publishedAt) < 3 || slices.Min(n.publishedAt[len(n.publishedAt)-3:]) <= n.rolledBackTo)
 	}
 	if !slices.ContainsFunc(listed, isUnnoticed) {
 		return
@@ -269,7 +274,7 @@ func (o *oracle) checkListedMetadata() {
 // giveUpOpenWrites lets the pair continue from the state of id, as after a power loss of that node.
 func (o *oracle) giveUpOpenWrites(id membership.Node, b *blockState) {
 	for _, w := range b.copies[id].open {
-		if w.states[id].mayBeMissing {
+		if w.states[id].mayBeMissing || b.copies[id].isDamaged() {
 			w.isSaved, w.states[id].mayBeTorn, w.states[id.Peer()].mayBeMissing = false, true, true
 			w.states[id].mayBeUnlisted, w.states[id.Peer()].mayBeUnlisted = true, true
 			if !slices.Contains(b.copies[id.Peer()].open, w) {
@@ -286,7 +291,9 @@ func (o *oracle) noteForcedPromotion(id membership.Node) {
 	for b := range o.iterateBlocks() {
 		b.served = nil
 		holdsNewest := bytes.Equal(b.copies[id].content, b.newest) && o.isValid(b, b.newest)
-		if holdsNewest && b.hasOpenWrite(id, mayBeMissing) && !o.nodes[id].hasLostMetadata {
+		// Without the write's record, an older copy of the peer matches the required checksum, and so is good.
+		mayBeOverwritten := !bytes.Equal(b.copies[id.Peer()].content, b.newest) && b.hasOpenWrite(id, func(_ *write, state writeState) bool { return state.mayBeUnlisted })
+		if holdsNewest && !mayBeOverwritten && b.hasOpenWrite(id, mayBeMissing) && !o.nodes[id].hasLostMetadata {
 			b.markLost(o.g.Now()) // Its log may not list that version.
 			b.allowCause(divergence.Unverified, nodeA, nodeB)
 			continue

@@ -195,11 +195,11 @@ func (o *oracle) update(b *blockState) {
 		b.markLost(o.g.Now())
 	}
 	for _, id := range bothNodes {
-		if !o.g.isExcluded(id) && o.mayAccept(id, b) {
+		if o.mayAccept(id, b) {
 			b.allowCause(divergence.Unverified, nodeA, nodeB)
 			o.acceptDamage(b, b.copies[id].damage)
 			// Inherent limit 4: damage that undoes a write before it settles looks like a power loss during that write.
-			if state := &b.copies[id]; state.damage != nil && o.isGenuine(b, state.content) {
+			if state := &b.copies[id]; state.damage != nil && !o.g.isExcluded(id) && o.isGenuine(b, state.content) {
 				for _, w := range state.open {
 					w.isSaved = w.isSaved && !w.states[id].mayBeTorn
 				}
@@ -235,8 +235,8 @@ func (b *blockState) markLost(now time.Duration) {
 	b.allowCause(divergence.NoGoodCopy, nodeA, nodeB)
 }
 
-// mayAccept is rule 2, for a block without an intact copy. It reports whether the copy of the listed node id may
-// stand: as a torn write, or as an unlisted one after an outage. Neither case applies beside an unreadable copy.
+// mayAccept is rule 2, for a block without an intact copy. It reports whether the copy of id may
+// stand: as a listed node's torn write, or as an unlisted one after an outage. Neither case applies beside an unreadable copy.
 func (o *oracle) mayAccept(id membership.Node, b *blockState) bool {
 	peer := id.Peer()
 	isPeerListed := !o.g.isExcluded(peer) && !o.nodes[peer].hasLostMetadata
@@ -244,7 +244,7 @@ func (o *oracle) mayAccept(id membership.Node, b *blockState) bool {
 		return false
 	}
 	isRejected := b.copies[id].isDamaged() && b.copies[id].damage.isRejected && o.nodes[id].hasOwnFiles(b.volume)
-	return b.hasOpenWrite(id, mayBeTorn) && !isRejected ||
+	return !o.g.isExcluded(id) && b.hasOpenWrite(id, mayBeTorn) && !isRejected ||
 		o.hadOutage && o.g.isRunning(peer) && !o.nodes[id].isEmpty && !o.nodes[peer].isEmpty
 }
 
@@ -282,6 +282,13 @@ func (o *oracle) mayFailRead(id membership.Node, b *blockState, startedAt time.D
 // mayBeDamaged reports whether a fault excuses wrong content on the disk of id.
 func (o *oracle) mayBeDamaged(id membership.Node, volume string, index int64) bool {
 	return o != nil && slices.ContainsFunc(o.listBlocks(volume, index*block.Size, block.Size), func(b *blockState) bool {
-		return b.lostAt != 0 || b.copies[id].damage != nil || o.nodes[id].hasLostMetadata && b.hasOpenWrite(id, mayBeMissing)
+		return b.lostAt != 0 || b.copies[id].damage != nil || b.mayLackSource(id) || o.nodes[id].hasLostMetadata && b.hasOpenWrite(id, mayBeMissing)
+	})
+}
+
+// mayLackSource reports whether id has missed a write of which a resync may have found no readable copy.
+func (b *blockState) mayLackSource(id membership.Node) bool {
+	return b.hasOpenWrite(id, func(w *write, state writeState) bool {
+		return state.mayBeMissing && (b.lostAt != 0 || b.copies[id.Peer()].readFailedAt > w.startedAt)
 	})
 }

@@ -41,7 +41,7 @@ func (r *checkedRun) restoreStore(id membership.Node, b backup) {
 
 // restoreMetadata is like restoreStore for images on other disks, which keep their content.
 func (r *checkedRun) restoreMetadata(id membership.Node, b backup) {
-	r.oracle.nodes[id].isEmpty = false
+	r.oracle.nodes[id].isEmpty = b.time == 0
 	r.replaceStore(id, b, func() {
 		for _, path := range slices.Concat(r.listMetadataPaths(id), b.snapshot.ListPaths()) {
 			if strings.HasPrefix(path, metadataDirectory) && !r.Hosts[id].Disk.RestoreFile(b.snapshot, path) {
