@@ -123,8 +123,8 @@ func (b *Block) mayLackWrite(side Side, rank uint64) bool {
 // other, or it is that of the only listed node that has kept its writes.
 func (b *Block) needsNoChecksum(side Side) bool {
 	own, other := b.getSides(side)
-	// A node that has never held the volume cannot confirm what an interrupted write has left.
-	isUnconfirmed := (own.isBlank() || other.isBlank()) && (own.hasOpenWrite() || other.hasOpenWrite())
+	// An empty or rolled-back node cannot confirm what an interrupted write has left.
+	isUnconfirmed := (own.Sets | other.Sets).Has(blockset.Outdated) && (own.hasOpenWrite() || other.hasOpenWrite())
 	if b.areEqual() && !isUnconfirmed {
 		return own.isUnrefuted() || other.isUnrefuted()
 	}

@@ -46,6 +46,8 @@ func newOracle(g *guests, indexes []int64) *oracle {
 		o.noteFault()
 	}
 	g.onSwap = func() {
+		isLateRejoin := !g.record.Degraded && !g.getStatus(g.record.Primary).Serving
+		o.hadOutage = o.hadOutage || isLateRejoin && o.nodes[nodeA].hasLostTail && o.nodes[nodeB].hasLostTail
 		for b := range o.iterateBlocks() {
 			for _, w := range b.copies[g.record.Primary.Peer()].open {
 				state := &w.states[g.record.Primary.Peer()]

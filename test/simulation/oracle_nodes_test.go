@@ -255,6 +255,14 @@ func (o *oracle) checkListedMetadata() {
 		return
 	}
 	o.mayNeedOperator = true
+	for b := range o.iterateBlocks() {
+		for _, id := range listed {
+			for _, w := range b.copies[id].open {
+				// The run directory may list a write that was never known to be durable.
+				w.states[id].mayBeTorn = w.states[id].mayBeTorn || !w.states[id].isForgotten
+			}
+		}
+	}
 	isUnnoticed := func(id membership.Node) bool {
 		// One state may have been in flight during the backup, and the next one may have been stored before it.
 		n := &o.nodes[id]

@@ -183,6 +183,11 @@ func (o *oracle) update(b *blockState) {
 	if primary := o.g.record.Primary; o.mayBeBad(primary, b) && (o.g.record.Degraded || b.copies[primary].damage != nil && !o.g.isInSync()) {
 		b.allowCause(divergence.NoGoodCopy, nodeA, nodeB) // The intact copy may be out of reach.
 	}
+	for _, id := range bothNodes {
+		if !o.g.record.Degraded && b.mayLackSource(id) {
+			b.allowCause(divergence.ChecksumMismatch, id)
+		}
+	}
 	if !o.isKept(nodeA, b) && !o.isKept(nodeB, b) {
 		o.giveUpUnflushedWrites(b)
 	}
