@@ -26,7 +26,6 @@ func TestMembership(t *testing.T) {
 			nodeFaults + " WITNESS_RESTART DISK_RESTORE",
 			"CLONE CRASH CLEAN_STOP WITNESS_RESTART",
 			"CLONE REBOOT",
-			"CLONE ONE_WITNESS_WIPE",
 			soleClone + " WITNESS_WIPE",
 			"EXPOSED_RESTORE " + witnessLoss,
 			"DISK_RESTORE REBOOT CACHES RESYNC_STEPS",

@@ -297,3 +297,21 @@ func TestReconnectDuringPendingRejoinLeavesNoDefect(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, [2]bool{true, true}, plan.IsAuthority)
 }
+
+func TestRunDirectoryExposesRestoreAlthoughBootHasStoredNothing(t *testing.T) {
+	f := newDegradedFixture(t)
+	backup := f.a.stored
+	f.run(2*renewalInterval, f.a)
+	rebooted := f.a.clone()
+	require.Equal(t, Outdated, f.start(NodeA, backup, rebooted.GetVolatileState()).GetState().Defect)
+}
+
+// The witness has lost every checkpoint, and the peer brings the record.
+func TestOwnExclusionExposesBackupThatNeverProposedIt(t *testing.T) {
+	f := newFixture(t)
+	backup := f.a.clone()
+	f.disconnect()
+	f.run(2*time.Second, f.a)
+	backup.Adopt(f.witness.Record, f.now)
+	require.Equal(t, Outdated, backup.GetState().Defect)
+}

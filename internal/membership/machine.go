@@ -74,6 +74,7 @@ func New(config Config, state State, volatile VolatileState, now time.Duration) 
 	}
 	isRolledBack := state.Checkpoint < volatile.Checkpoint || state.getHighestTerm() < volatile.HighestTerm
 	isRolledBack = isRolledBack && !faultpoint.IsActive("ignore-volatile-bounds")
+	m.volatile.Checkpoint, m.volatile.HighestTerm = max(volatile.Checkpoint, state.Checkpoint), max(volatile.HighestTerm, state.getHighestTerm())
 	// A record from a backup may list this instance, and must not let it connect without the witness.
 	if volatile.Instance == 0 || isRolledBack {
 		m.volatile.Instance = config.NewInstance
@@ -212,7 +213,10 @@ func (m *Machine) isServedByCopy(record Record) bool {
 	self := m.config.Self
 	instance := record.Instances[self]
 	isOwn := instance == m.volatile.Instance || slices.Contains(m.state.Proposers[:], instance)
-	return record.Degraded && record.lists(self, m.state.Disk) && !isOwn
+	// A backup from before an exclusion may know the instance, but not its proposal.
+	own := &m.state.Record
+	mayHaveExcluded := own.Degraded || m.state.Pending != NoSwap || m.state.ProposedTerm > own.Term
+	return record.Degraded && record.lists(self, m.state.Disk) && (!isOwn || !mayHaveExcluded)
 }
 
 // ForcePromotion makes this node the sole primary on an operator's word that the peer is down.
