@@ -26,6 +26,8 @@ func (s *State) retain(r *record, outcome recovery.Outcome) {
 	isInNoImage := r.flags&writelog.Deferred != 0 && r.flags&writelog.Unmirrored != 0
 	if r.flags&writelog.ChecksumsOnly == 0 && !isInNoImage {
 		s.versions.add(&write, outcome)
+	}
+	if outcome == recovery.Unacknowledged {
 		s.versions.limitFailures(write.Blocks)
 	}
 }

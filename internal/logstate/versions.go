@@ -67,13 +67,18 @@ func (x *versionIndex) remove(blocks rangeset.Range, first, end writelog.Positio
 		return
 	}
 	var kept []writelog.Entry
+	var keptBlocks []rangeset.Range
 	for _, key := range x.listKeys(blocks) {
 		x.buckets[key] = slices.DeleteFunc(x.buckets[key], func(version writelog.Entry) bool {
 			switch {
 			case !version.Blocks.Overlaps(blocks):
 				return false
 			case version.Position < first || version.Position >= end:
-				kept = append(kept, version)
+				// The versions of a hot block, of which there may be thousands, stay in their bucket.
+				if len(keptBlocks) == 0 || keptBlocks[len(keptBlocks)-1] != version.Blocks {
+					keptBlocks = append(keptBlocks, version.Blocks)
+				}
+				return false
 			default:
 				kept = appendPart(kept, version, rangeset.Between(version.Blocks.First, blocks.First))
 				kept = appendPart(kept, version, rangeset.Between(blocks.End(), version.Blocks.End()))
@@ -85,6 +90,9 @@ func (x *versionIndex) remove(blocks rangeset.Range, first, end writelog.Positio
 		}
 	}
 	x.blocks.Remove(blocks)
+	for _, part := range keptBlocks {
+		x.blocks.Add(part)
+	}
 	for _, version := range kept {
 		x.insert(version)
 	}
