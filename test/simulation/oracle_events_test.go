@@ -85,9 +85,6 @@ func (o *oracle) noteWriteStart(volume string, w *write) {
 		w.states[id].mayBeMissing = o.g.isExcluded(id)
 		for _, b := range o.listBlocks(volume, w.offset, w.length) {
 			b.copies[id].open = append(b.copies[id].open, w)
-			if o.nodes[id].hasLostMetadata {
-				b.allowCause(divergence.ChecksumMismatch, id) // Its records explain no difference.
-			}
 		}
 	}
 	for _, b := range o.listBlocks(volume, w.offset, w.length) {
@@ -205,7 +202,8 @@ func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op)
 	volume, node := o.g.getVolume(id, path), &o.nodes[id]
 	for _, b := range node.misdirectedTo {
 		if !bytes.Equal(b.copies[id].content, o.getCopy(id, b)) {
-			o.addDamage(id, b)
+			mayBeInRepair := b.copies[id].isDamaged() // The node may have read the copy already.
+			o.addDamage(id, b).isExcused = mayBeInRepair
 			defer o.update(b)
 		}
 	}
@@ -245,7 +243,15 @@ func (o *oracle) noteBlockWrite(id membership.Node, b *blockState, op *store.Op)
 	if op.Err == nil && !bytes.Equal(current, content) {
 		o.addDamage(id, b) // The disk has dropped or misdirected the write.
 	}
+	if op.Err == nil && o.isReplayingOldLog(id) && !o.isValid(b, content) {
+		o.addDamage(id, b).isExcused = true
+	}
 	o.update(b)
+}
+
+// isReplayingOldLog reports whether id is starting with restored metadata, whose payloads may be older than its image.
+func (o *oracle) isReplayingOldLog(id membership.Node) bool {
+	return o.nodes[id].hasLostMetadata && o.nodes[id].rolledBackTo > 0 && !o.g.nodes[id].isStarted
 }
 
 // recordDamage must follow each fault that changes an image of id. It returns the new damage.

@@ -30,7 +30,8 @@ func (o *oracle) requireSafeOverwrite(id membership.Node, b *blockState, content
 	if !o.isValid(b, content) {
 		require(o.isGenuine(b, content), "node %s writes bytes to block %d of %s that no guest has sent", id, b.index, b.volume)
 		require(b.lostAt != 0 || !o.isValid(b, state.content) || o.isValid(b, b.copies[id.Peer()].content) ||
-			o.mayReplayPayload(nodeA, b) || o.mayReplayPayload(nodeB, b),
+			o.mayReplayPayload(nodeA, b) || o.mayReplayPayload(nodeB, b) ||
+			o.isReplayingOldLog(id) && o.g.Hosts[id].Disk.ContainsBytes(quarantineDirectory, state.content),
 			"node %s overwrites the last intact copy of block %d of %s", id, b.index, b.volume)
 	}
 	isUnexplained := state.isDamaged() && !state.damage.isExcused && !o.isExplainedByWrite(id, b) &&
@@ -70,6 +71,9 @@ func (o *oracle) requireNoFalseReport(reports []divergence.Report) {
 		}
 		if (o.mayNeedOperator || o.hasForcedPromotion) && (report.Cause == divergence.ForcedPromotion || report.Cause == divergence.Undecided) {
 			continue // Without its metadata, the node cannot name the blocks.
+		}
+		if o.hasForcedPromotion && report.Cause == divergence.NoGoodCopy && o.blocks[report.Volume] == nil {
+			continue // Only the lost state may have held that extra volume.
 		}
 		if report.Coarse {
 			blocks := o.listBlocks(report.Volume, report.Offset, report.Length)

@@ -184,7 +184,8 @@ func (o *oracle) update(b *blockState) {
 		b.allowCause(divergence.NoGoodCopy, nodeA, nodeB) // The intact copy may be out of reach.
 	}
 	for _, id := range bothNodes {
-		if !o.g.record.Degraded && b.mayLackSource(id) {
+		mayBeOutdated := o.nodes[id].hasLostMetadata || o.nodes[id].hasLostImage // Its records then explain no difference.
+		if mayBeOutdated && len(b.copies[id].open) > 0 || !o.g.record.Degraded && b.mayLackSource(id) {
 			b.allowCause(divergence.ChecksumMismatch, id)
 		}
 	}
