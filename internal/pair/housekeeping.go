@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"twindisk/internal/faultpoint"
 	"twindisk/internal/replication"
 	"twindisk/internal/scan"
 	"twindisk/internal/task"
@@ -35,15 +34,12 @@ type volumeStatus struct {
 func (p *Pair) pollVolumes(t *task.Task) {
 	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return !v.Replica.HasChanged.Swap(false) && v.polled.isIdle })
 	_ = task.ForEach(t, volumes, volumeParallelism, func(t *task.Task, v *volume) error {
-		status, isDegraded := v.polled, p.machine.GetState().Record.Degraded
+		status := v.polled
 		err := p.runOnVolume(t, v, func(*task.Task) error {
 			local, needsCheckpoint := v.Replica, v.NeedsCheckpoint()
 			status = volumeStatus{
 				position: local.GetPosition(), logOffset: local.GetLogOffset(), isIdle: !local.IsCommitting() && !needsCheckpoint,
 				isCheckpointDue: needsCheckpoint && (local.GetCheckpoint() < status.position || local.GetPosition() == status.position),
-			}
-			if isDegraded && !faultpoint.IsActive("bound-degraded-log-by-first-file") {
-				status.logOffset = local.GetMirroredLogOffset() // No peer could replace the metadata after the loss of that file.
 			}
 			return nil
 		})

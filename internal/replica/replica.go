@@ -151,17 +151,8 @@ func (r *Replica) GetPosition() writelog.Position { return r.state.Position }
 // GetCheckpoint returns the highest position that both nodes are known to have synced.
 func (r *Replica) GetCheckpoint() writelog.Position { return r.state.Checkpoint }
 
-// GetLogOffset returns an offset that the durable log has reached. Without a peer, no acknowledged write
-// depends on an entry that only the first file has, so the loss of that file must not count as a gap.
-func (r *Replica) GetLogOffset() writelog.Offset {
-	if !r.state.IsConnected {
-		return r.log.GetRedundant()
-	}
-	return r.log.GetCommitted()
-}
-
-// GetMirroredLogOffset is GetLogOffset for a replica whose peer is connected, but is no authority.
-func (r *Replica) GetMirroredLogOffset() writelog.Offset { return r.log.GetRedundant() }
+// GetLogOffset returns an offset that the log has reached in more than one file, so that the loss of one does not count as a gap.
+func (r *Replica) GetLogOffset() writelog.Offset { return r.log.GetRedundant() }
 
 // GetFailure returns why the replica refuses writes and syncs, or nil.
 func (r *Replica) GetFailure() error { return r.failure }
