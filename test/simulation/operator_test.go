@@ -12,6 +12,7 @@ import (
 	"twindisk/internal/membership"
 	"twindisk/internal/pair"
 	"twindisk/internal/task"
+	"twindisk/test/simulation/world"
 )
 
 // This file is the operator, who acts only after a fault for which the design needs one.
@@ -44,6 +45,7 @@ func (r *checkedRun) recoverPair() {
 		r.oracle.mayNeedOperator = r.oracle.mayNeedOperator || witness.Record.Incarnation != witness.Incarnation
 	}
 	if r.oracle.mayNeedOperator {
+		r.RunFor(world.DefaultConfig().LateCommitDelay.SpikeMax) // A checkpoint that reaches the witness late may still expose a restore.
 		// A promotion accepts only the volumes in the node's catalog, which may then gain one whose files it has lost too.
 		if id, volumeCount := r.forcePromotionUnlessInSync(); volumeCount >= 0 && !r.runUntilInSync(operatorDelay) && len(r.getStatus(id).Volumes) > volumeCount {
 			r.forcePromotionUnlessInSync()
@@ -149,6 +151,11 @@ func (r *checkedRun) releaseLostBlock(b *blockState) {
 func (r *checkedRun) repairUndecidedBlocks() {
 	reports := r.nodes[r.record.Primary].pair.ListDivergences()
 	reports = slices.DeleteFunc(slices.Clone(reports), func(report divergence.Report) bool { return report.Repaired })
+	for _, report := range reports {
+		if r.oracle.isLossOfExtraVolume(report) {
+			r.repair(admin.RepairSpec{Scope: admin.Scope{Volume: report.Volume}, Source: r.record.Primary, AcceptsLoss: true})
+		}
+	}
 	for b := range r.oracle.iterateBlocks() {
 		if !r.oracle.mayNeedOperator && !r.oracle.hasForcedPromotion || !isReported(reports, b, divergence.Undecided) {
 			continue

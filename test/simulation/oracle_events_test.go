@@ -128,9 +128,6 @@ func (o *oracle) noteFlushStart(volume string) func() {
 			}
 			o.afterCommit(id, startedAt, func() {
 				for _, b := range o.blocks[volume] {
-					if b.mayLackSource(id) && b.copies[id].damage == nil && !o.isValid(b, b.copies[id].content) && isReported(o.g.reports, b) {
-						o.addDamage(id, b).isExcused = true
-					}
 					for _, w := range slices.Clone(b.copies[id].open) {
 						if w.isSaved && w.endedAt < startedAt {
 							o.settle(id, volume, w)
@@ -146,6 +143,9 @@ func (o *oracle) noteFlushStart(volume string) func() {
 func (o *oracle) settle(id membership.Node, volume string, w *write) {
 	w.states[id] = writeState{recordedAt: o.g.Now(), settledAt: o.g.Now(), knowsPeerSync: !o.g.Network.IsCutFrom(id.Peer())}
 	for _, b := range o.listBlocks(volume, w.offset, w.length) {
+		if b.mayLackSource(id) && b.copies[id].damage == nil && !o.isValid(b, b.copies[id].content) && isReported(o.g.reports, b) {
+			o.addDamage(id, b).isExcused = true // The image still lacks the missed write.
+		}
 		b.copies[id].open = slices.DeleteFunc(b.copies[id].open, func(other *write) bool {
 			return other == w || other.getEndTime() < w.startedAt
 		})

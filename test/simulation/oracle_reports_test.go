@@ -72,8 +72,8 @@ func (o *oracle) requireNoFalseReport(reports []divergence.Report) {
 		if (o.mayNeedOperator || o.hasForcedPromotion) && (report.Cause == divergence.ForcedPromotion || report.Cause == divergence.Undecided) {
 			continue // Without its metadata, the node cannot name the blocks.
 		}
-		if o.hasForcedPromotion && report.Cause == divergence.NoGoodCopy && o.blocks[report.Volume] == nil {
-			continue // Only the lost state may have held that extra volume.
+		if o.isLossOfExtraVolume(report) {
+			continue
 		}
 		if report.Coarse {
 			blocks := o.listBlocks(report.Volume, report.Offset, report.Length)
@@ -86,6 +86,11 @@ func (o *oracle) requireNoFalseReport(reports []divergence.Report) {
 			}
 		}
 	}
+}
+
+// isLossOfExtraVolume reports whether report may concern a volume that only the state lost before a forced promotion held in full.
+func (o *oracle) isLossOfExtraVolume(report divergence.Report) bool {
+	return o.hasForcedPromotion && (report.Cause == divergence.NoGoodCopy || report.Cause == divergence.AcceptedLoss) && o.blocks[report.Volume] == nil
 }
 
 // explains reports whether a fault of node id explains the report of one block with cause.
