@@ -76,7 +76,7 @@ func (w *worker) runStep() bool {
 
 func (w *worker) runTurn(loop *Loop) {
 	g := w.group
-	if loop.background != nil && g.policy.isDense() {
+	if loop.background != nil && !loop.background.isUrgent && g.policy.isDense() {
 		w.offloadTurn(loop)
 		return
 	}
