@@ -35,8 +35,9 @@ const (
 	burstDuration = 10 * time.Millisecond
 	// From a mean gap of idleGap, sleeping threads park in the Go runtime.
 	idleGap = 2 * time.Millisecond
-	// maxBackoff bounds the time for which no worker spins after one has lost its CPU on a crowded machine.
-	maxBackoff = time.Second
+	// Once a worker has lost its CPU, the machine's load is sampled in each crowdingInterval until it is not crowded.
+	// From minCrowdedCount samples no worker spins. One alone may show just a garbage collection.
+	crowdingInterval, minCrowdedCount = 10 * time.Millisecond, 3
 )
 
 // policy decides how many workers are awake, and how long one without work spins. The group's mutex guards it.
@@ -54,8 +55,9 @@ type policy struct {
 	burstEnd                time.Duration
 	// meanGap is the average time from activeAt, the latest start or end of a turn, to the start of the next.
 	meanGap, activeAt time.Duration
-	// The latest backoff ends at contendedUntil.
-	backoff, contendedUntil time.Duration
+	// crowdedCount counts the consecutive samples of a crowded machine. The latest was taken at crowdingTime.
+	crowdedCount int
+	crowdingTime time.Duration
 }
 
 // loadMeter measures one kind of turn.
@@ -110,16 +112,17 @@ func (p *policy) recordBurst(workerCount int, now time.Duration) {
 	}
 }
 
-// recordContention stops the spinning for a time that doubles while the contention recurs.
-func (p *policy) recordContention(now time.Duration) {
-	if now < p.contendedUntil {
-		return
+// isCrowdingSampleDue takes whether the worker has just lost its CPU to another thread.
+func (p *policy) isCrowdingSampleDue(isDisplaced bool, now time.Duration) bool {
+	return (isDisplaced || p.crowdedCount > 0) && now-p.crowdingTime >= crowdingInterval
+}
+
+func (p *policy) recordCrowding(isCrowded bool) {
+	if isCrowded {
+		p.crowdedCount++
+	} else {
+		p.crowdedCount = 0
 	}
-	if now > p.contendedUntil+maxBackoff {
-		p.backoff = 0
-	}
-	p.backoff = min(max(2*p.backoff, idleGap), maxBackoff)
-	p.contendedUntil = now + p.backoff
 }
 
 func (p *policy) getWorkerLimit(now time.Duration) int {
@@ -137,13 +140,11 @@ func (p *policy) isIdle(now time.Duration) bool {
 }
 
 // isContended reports that a worker that keeps to one CPU would take it from a thread that has work.
-func (p *policy) isContended(now time.Duration) bool {
-	return p.cpuCount <= 2 || now < p.contendedUntil
-}
+func (p *policy) isContended() bool { return p.cpuCount <= 2 || p.crowdedCount >= minCrowdedCount }
 
 // getSpinDeadline returns the time until which a worker without work spins.
-func (p *policy) getSpinDeadline(now time.Duration) time.Duration {
-	if p.isContended(now) || !p.isDense() {
+func (p *policy) getSpinDeadline() time.Duration {
+	if p.isContended() || !p.isDense() {
 		return 0
 	}
 	return p.activeAt + p.SpinDuration

@@ -18,6 +18,8 @@ type worker struct {
 	group *Group
 	// isAvailable means that the worker is awake, and is not in a bulk turn.
 	isAvailable bool
+	// isDisplaced means that another thread has taken the CPU since the latest step.
+	isDisplaced bool
 	// cpuIndex is the CPU on which the worker has run recently, or -1.
 	cpuIndex atomic.Int32
 	spinner  *cpu.Spinner
@@ -50,6 +52,10 @@ func (w *worker) run(spinner *cpu.Spinner) {
 // runStep returns false if the worker is no longer needed.
 func (w *worker) runStep() bool {
 	g := w.group
+	if g.policy.isCrowdingSampleDue(w.isDisplaced, w.now) {
+		w.sampleCrowding()
+	}
+	w.isDisplaced = false
 	g.timers.postExpired(w.now)
 	if !g.ready.isEmpty() && w.now-g.pollTime > handOverDelay && !g.hasSleeper {
 		w.spinUntil(0)
@@ -58,7 +64,7 @@ func (w *worker) runStep() bool {
 		w.runTurn(loop)
 		return true
 	}
-	hasOtherPoller, spinDeadline := g.workerCount > g.busyCount+1, g.policy.getSpinDeadline(w.now)
+	hasOtherPoller, spinDeadline := g.workerCount > g.busyCount+1, g.policy.getSpinDeadline()
 	switch {
 	case !g.ready.isEmpty():
 		w.spinUntil(g.ready.getFirstReadyTime() + handOverDelay)
@@ -118,14 +124,20 @@ func (w *worker) offloadTurn(loop *Loop) {
 
 // relax lets other threads and goroutines run.
 func (w *worker) relax() {
-	isContended := w.spinner.Relax() && isMachineCrowded()
+	w.isDisplaced = w.spinner.Relax() || w.isDisplaced
 	w.cpuIndex.Store(int32(cpu.GetIndex()))
 	w.now = readMonotonic()
-	if isContended {
-		w.group.mutex.Lock()
-		defer w.group.mutex.Unlock()
-		w.group.policy.recordContention(w.now)
-	}
+}
+
+// sampleCrowding releases the mutex while it reads the machine's load.
+func (w *worker) sampleCrowding() {
+	g := w.group
+	g.policy.crowdingTime = w.now
+	g.mutex.Unlock()
+	isCrowded := isMachineCrowded()
+	w.now = readMonotonic()
+	g.mutex.Lock()
+	g.policy.recordCrowding(isCrowded)
 }
 
 // spinUntil releases the mutex until there are events, a loop becomes ready, a timer expires or deadline passes. It polls
@@ -141,7 +153,7 @@ func (w *worker) spinUntil(deadline time.Duration) {
 			events = g.poller.poll(&w.events)
 		}
 		w.now = readMonotonic()
-		if len(events) > 0 || g.ready.pushCount.Load() != pushCount || w.now >= deadline {
+		if len(events) > 0 || g.ready.pushCount.Load() != pushCount || w.now >= deadline || w.isDisplaced {
 			break
 		}
 		if w.now >= yieldTime {
@@ -166,7 +178,7 @@ func (w *worker) sleepUntilEvent() {
 		g.watchdog.disarm()
 	}
 	var avoided *unix.CPUSet
-	if !g.policy.isContended(w.now) {
+	if !g.policy.isContended() {
 		w.cpuIndex.Store(-1)
 		occupied := g.listWorkerCPUsLocked()
 		avoided = &occupied
