@@ -169,6 +169,7 @@ func (l *Loop) GetTurnTime() time.Duration { return l.turnTime }
 
 // beginTurnLocked takes the pending input. What arrives later waits for the next turn.
 func (l *Loop) beginTurnLocked(turn *turnState, now time.Duration) {
+	trace("QUEUE", l.readyTime)
 	l.work = workMeter{earlierBytes: l.work.getLevel(now - l.turnTime)}
 	l.turnTime, l.current = max(l.turnTime, now), turn
 	turn.watchers, turn.callbacks = append(turn.watchers, l.pending.watchers...), append(turn.callbacks, l.pending.callbacks...)
@@ -181,15 +182,15 @@ func (l *Loop) beginTurnLocked(turn *turnState, now time.Duration) {
 func (l *Loop) runTurn() {
 	for _, watcher := range l.current.watchers {
 		if !watcher.isClosed {
-			watcher.onReady()
+			runTraced(watcher.onReady)
 		}
 	}
 	for _, callback := range l.current.callbacks {
-		callback()
+		runTraced(callback)
 	}
 	turn := l.current
 	for index := 0; index < len(turn.deferred); index++ {
-		turn.deferred[index]()
+		runTraced(turn.deferred[index])
 	}
 	*turn = turnState{turnInput{clearSlice(turn.watchers), clearSlice(turn.callbacks)}, clearSlice(turn.deferred)}
 	l.current = nil

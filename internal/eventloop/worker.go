@@ -91,6 +91,7 @@ func (w *worker) runTurn(loop *Loop) {
 	spare := g.recordTurnStart(start, isHeavy)
 	g.mutex.Unlock()
 	spare.deliver()
+	trace("DELIVER", start)
 
 	loop.runTurn()
 
@@ -118,12 +119,14 @@ func (w *worker) offloadTurn(loop *Loop) {
 	loop.worker = nil
 	g.mutex.Unlock()
 	g.threads.start(job{work: loop.background.runFn})
+	trace("OFFLOAD", w.now)
 	w.now = readMonotonic()
 	g.mutex.Lock()
 }
 
 // relax lets other threads and goroutines run.
 func (w *worker) relax() {
+	defer trace("RELAX", w.now)
 	w.isDisplaced = w.spinner.Relax() || w.isDisplaced
 	w.cpuIndex.Store(int32(cpu.GetIndex()))
 	w.now = readMonotonic()
@@ -151,6 +154,7 @@ func (w *worker) spinUntil(deadline time.Duration) {
 	for yieldTime := w.now + yieldInterval/4; ; {
 		if canPoll {
 			events = g.poller.poll(&w.events)
+			trace("POLL", w.now)
 		}
 		w.now = readMonotonic()
 		if len(events) > 0 || g.ready.pushCount.Load() != pushCount || w.now >= deadline || w.isDisplaced {
@@ -191,6 +195,7 @@ func (w *worker) sleepUntilEvent() {
 		events = g.poller.park(&w.events)
 	} else {
 		w.spinner.Sleep(avoided, func() {
+			trace("PRESLEEP", w.now)
 			w.cpuIndex.Store(int32(cpu.GetIndex()))
 			events = g.poller.wait(&w.events)
 		})

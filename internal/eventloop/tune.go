@@ -1,0 +1,56 @@
+package eventloop
+
+import (
+	"os"
+	"os/signal"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+var tuneSetters []func(map[string]string)
+
+// Tune binds an experiment's switch, which SIGUSR1 reads again from $TUNE_FILE.
+func Tune[T ~int | ~int64](target *T, name string, unit T) {
+	fallback := *target
+	set := func(values map[string]string) {
+		result := fallback
+		for _, text := range []string{os.Getenv("TUNE_" + strings.ToUpper(name)), values[name], values[name+"_"+tuneNode()]} {
+			if value, err := strconv.Atoi(text); err == nil {
+				result = T(value) * unit
+			}
+		}
+		*target = result
+	}
+	set(nil)
+	tuneSetters = append(tuneSetters, set)
+}
+
+func tuneNode() string {
+	if strings.Contains(strings.Join(os.Args, " "), "b/node.toml") {
+		return "b"
+	}
+	return "a"
+}
+
+
+func init() {
+	if os.Getenv("TUNE_FILE") == "" {
+		return
+	}
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGUSR1)
+	go func() {
+		for range signals {
+			content, _ := os.ReadFile(os.Getenv("TUNE_FILE"))
+			values := map[string]string{}
+			for item := range strings.SplitSeq(string(content), ",") {
+				key, value, _ := strings.Cut(item, "=")
+				values[key] = value
+			}
+			for _, set := range tuneSetters {
+				set(values)
+			}
+		}
+	}()
+}
