@@ -169,7 +169,6 @@ func (l *Loop) GetTurnTime() time.Duration { return l.turnTime }
 
 // beginTurnLocked takes the pending input. What arrives later waits for the next turn.
 func (l *Loop) beginTurnLocked(turn *turnState, now time.Duration) {
-	trace("QUEUE", l.readyTime)
 	l.work = workMeter{earlierBytes: l.work.getLevel(now - l.turnTime)}
 	l.turnTime, l.current = max(l.turnTime, now), turn
 	turn.watchers, turn.callbacks = append(turn.watchers, l.pending.watchers...), append(turn.callbacks, l.pending.callbacks...)

@@ -26,7 +26,6 @@ var (
 
 const (
 	// A turn that announces bulkTurnBytes is a bulk turn. From minBulkLoad cores of those, they get workers of their own.
-	bulkTurnBytes, minBulkLoad = 48 << 10, 0.1
 	// The load is measured in each loadPeriod. Loads and gaps are averaged over smoothingCount samples.
 	loadPeriod, smoothingCount = time.Millisecond, 64
 	// A worker leaves only if the others would suffice for shrinkMargin times the load.
@@ -96,13 +95,13 @@ func (p *policy) recordTurnEnd(now, duration time.Duration, announcedBytes int) 
 	if announcedBytes >= bulkTurnBytes {
 		meter = &p.bulk
 	}
-	meter.periodTime += min(duration, loadPeriod/2)
+	meter.periodTime += min(duration, stallTimeout)
 }
 
 // countWorkers returns the number of workers for factor times the load.
 func (p *policy) countWorkers(factor float64) int {
 	smallCount := max(1, math.Ceil(factor*p.small.cores/p.WorkerCapacity))
-	return int(smallCount + math.Ceil(factor*p.bulk.cores-minBulkLoad))
+	return int(smallCount + math.Ceil(factor*p.bulk.cores-float64(minBulkLoad)/100))
 }
 
 // recordBurst notes that workerCount workers are useful now.
@@ -147,5 +146,5 @@ func (p *policy) getSpinDeadline() time.Duration {
 	if p.isContended() || !p.isDense() {
 		return 0
 	}
-	return p.activeAt + p.SpinDuration
+	return p.activeAt + max(p.SpinDuration, tuneSpin)
 }

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 )
 
 var tuneSetters []func(map[string]string)
@@ -34,7 +35,20 @@ func tuneNode() string {
 }
 
 
+var bulkTurnBytes, minBulkLoad, tunePin, tuneBackground, TuneChunk, TuneFill, TuneLane = 48 << 10, 10, 1, 1, 256 << 10, 256 << 10, 64 << 10
+var handOverDelay, tuneSpin = 10 * time.Microsecond, 500 * time.Microsecond
+
 func init() {
+	Tune(&bulkTurnBytes, "bulk", 1024)
+	Tune(&minBulkLoad, "minbulk", 1)
+	Tune(&tunePin, "pin", 1)
+	Tune(&tuneBackground, "bg", 1)
+	Tune(&TuneChunk, "chunk", 1024)
+	Tune(&TuneFill, "fill", 1024)
+	Tune(&TuneLane, "lane", 1024)
+	Tune(&handOverDelay, "hand", time.Microsecond)
+	Tune(&tuneSpin, "spin", time.Microsecond)
+	Tune(&yieldInterval, "yield", time.Microsecond)
 	if os.Getenv("TUNE_FILE") == "" {
 		return
 	}

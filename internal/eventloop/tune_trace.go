@@ -22,7 +22,7 @@ func trace(name string, start time.Duration) {
 	if traceFile == nil {
 		return
 	}
-	if elapsed := readMonotonic() - start; elapsed > 300*time.Microsecond {
+	if elapsed := readMonotonic() - start; elapsed > 120*time.Microsecond {
 		fmt.Fprintf(traceFile, "%d %d %s %s %d\n", time.Now().UnixMicro()-elapsed.Microseconds(), elapsed.Microseconds(), tuneNode(), name, unix.Gettid())
 	}
 }
@@ -34,7 +34,7 @@ func runTraced(callback func()) {
 	}
 	start := readMonotonic()
 	callback()
-	if readMonotonic()-start > 300*time.Microsecond {
+	if readMonotonic()-start > 120*time.Microsecond {
 		trace(runtime.FuncForPC(reflect.ValueOf(callback).Pointer()).Name()[18:], start)
 	}
 }

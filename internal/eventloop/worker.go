@@ -10,7 +10,7 @@ import (
 )
 
 // yieldInterval is how often a spinning worker offers its CPU to other threads.
-const yieldInterval = 10 * time.Microsecond
+var yieldInterval = 10 * time.Microsecond
 
 // worker polls and runs turns. It is not locked to a thread, because callbacks resume coroutines.
 // Except for run and relax, its methods hold the group's mutex on entry and exit.
@@ -82,7 +82,7 @@ func (w *worker) runStep() bool {
 
 func (w *worker) runTurn(loop *Loop) {
 	g := w.group
-	if loop.background != nil && !loop.background.isUrgent && g.policy.isDense() {
+	if loop.background != nil && !loop.background.isUrgent && (tuneBackground == 1 && g.policy.isDense() || tuneBackground == 2 && !g.policy.isIdle(w.now)) {
 		w.offloadTurn(loop)
 		return
 	}
@@ -94,6 +94,9 @@ func (w *worker) runTurn(loop *Loop) {
 	trace("DELIVER", start)
 
 	loop.runTurn()
+	if loop.background != nil {
+		trace("BGONWORKER", start)
+	}
 
 	w.now = readMonotonic()
 	g.mutex.Lock()
@@ -182,7 +185,7 @@ func (w *worker) sleepUntilEvent() {
 		g.watchdog.disarm()
 	}
 	var avoided *unix.CPUSet
-	if !g.policy.isContended() {
+	if !g.policy.isContended() && tunePin == 1 {
 		w.cpuIndex.Store(-1)
 		occupied := g.listWorkerCPUsLocked()
 		avoided = &occupied
