@@ -100,6 +100,13 @@ func (p *policy) recordTurnEnd(now, duration time.Duration, announcedBytes int) 
 
 // countWorkers returns the number of workers for factor times the load.
 func (p *policy) countWorkers(factor float64) int {
+	if tuneTotal > 0 {
+		count := int(math.Ceil(factor * (p.small.cores + p.bulk.cores) / p.WorkerCapacity))
+		if factor*p.bulk.cores > 0.1 {
+			return max(count, 2)
+		}
+		return max(count, 1)
+	}
 	smallCount := max(1, math.Ceil(factor*p.small.cores/p.WorkerCapacity))
 	return int(smallCount + math.Ceil(factor*p.bulk.cores-float64(minBulkLoad)/100))
 }

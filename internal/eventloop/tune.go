@@ -3,6 +3,8 @@ package eventloop
 import (
 	"os"
 	"os/signal"
+	"runtime"
+	"runtime/pprof"
 	"strconv"
 	"strings"
 	"syscall"
@@ -38,7 +40,10 @@ func tuneNode() string {
 var bulkTurnBytes, minBulkLoad, tunePin, tuneBackground, TuneChunk, TuneFill, TuneLane = 48 << 10, 10, 1, 1, 256 << 10, 256 << 10, 64 << 10
 var handOverDelay, tuneSpin = 10 * time.Microsecond, 500 * time.Microsecond
 
+var tuneTotal = 1
+
 func init() {
+	Tune(&tuneTotal, "total", 1)
 	Tune(&bulkTurnBytes, "bulk", 1024)
 	Tune(&minBulkLoad, "minbulk", 1)
 	Tune(&tunePin, "pin", 1)
@@ -56,6 +61,12 @@ func init() {
 	signal.Notify(signals, syscall.SIGUSR1)
 	go func() {
 		for range signals {
+			if path := os.Getenv("HEAP_FILE"); path != "" {
+				runtime.MemProfileRate = 4096
+				runtime.GC()
+				f, _ := os.Create(path + tuneNode())
+				_ = pprof.Lookup("allocs").WriteTo(f, 0)
+			}
 			content, _ := os.ReadFile(os.Getenv("TUNE_FILE"))
 			values := map[string]string{}
 			for item := range strings.SplitSeq(string(content), ",") {
