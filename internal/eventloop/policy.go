@@ -135,6 +135,9 @@ func (p *policy) getWorkerLimit(now time.Duration) int {
 	if now < p.burstEnd {
 		return min(max(p.loadedCount, p.burstCount), p.cpuCount)
 	}
+	if tuneResident > 0 {
+		return tuneResident
+	}
 	return min(p.loadedCount, p.cpuCount)
 }
 

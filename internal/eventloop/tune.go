@@ -36,13 +36,19 @@ func tuneNode() string {
 	return "a"
 }
 
-
 var bulkTurnBytes, minBulkLoad, tunePin, tuneBackground, TuneChunk, TuneFill, TuneLane = 48 << 10, 10, 1, 1, 256 << 10, 256 << 10, 64 << 10
 var handOverDelay, tuneSpin = 10 * time.Microsecond, 500 * time.Microsecond
 
 var tuneTotal = 1
 
+var tuneSticky, tuneExtra, tuneResident, tuneProcs, tuneGC = 1, 0, 0, 0, 0
+
 func init() {
+	Tune(&tuneSticky, "sticky", 1)
+	Tune(&tuneExtra, "extra", 1)
+	Tune(&tuneResident, "resident", 1)
+	Tune(&tuneProcs, "procs", 1)
+	Tune(&tuneGC, "gc", 1)
 	Tune(&tuneTotal, "total", 1)
 	Tune(&bulkTurnBytes, "bulk", 1024)
 	Tune(&minBulkLoad, "minbulk", 1)
@@ -75,6 +81,10 @@ func init() {
 			}
 			for _, set := range tuneSetters {
 				set(values)
+			}
+			runtime.GOMAXPROCS(tuneProcs)
+			if tuneGC > 0 {
+				time.AfterFunc(80*time.Millisecond, runtime.GC)
 			}
 		}
 	}()

@@ -33,8 +33,9 @@ type worker struct {
 func (w *worker) run(spinner *cpu.Spinner) {
 	g := w.group
 	w.spinner = spinner
+	defer spinner.Unpin()
 	if occupied := g.listWorkerCPUs(); occupied.IsSet(cpu.GetIndex()) {
-		spinner.Sleep(&occupied, func() {}) // This moves the thread.
+		spinner.PrepareSleep(&occupied) // This moves the thread.
 	}
 	w.cpuIndex.Store(int32(cpu.GetIndex()))
 	w.now = readMonotonic()
@@ -195,13 +196,16 @@ func (w *worker) sleepUntilEvent() {
 	g.mutex.Unlock()
 	var events []unix.EpollEvent
 	if isIdle {
+		w.spinner.Unpin()
 		events = g.poller.park(&w.events)
 	} else {
-		w.spinner.Sleep(avoided, func() {
-			trace("PRESLEEP", w.now)
-			w.cpuIndex.Store(int32(cpu.GetIndex()))
-			events = g.poller.wait(&w.events)
-		})
+		w.spinner.PrepareSleep(avoided)
+		trace("PRESLEEP", w.now)
+		w.cpuIndex.Store(int32(cpu.GetIndex()))
+		events = g.poller.wait(&w.events)
+		if tuneSticky == 0 {
+			w.spinner.Unpin()
+		}
 	}
 	w.now = readMonotonic()
 	g.mutex.Lock()
