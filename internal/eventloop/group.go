@@ -127,7 +127,7 @@ func (g *Group) planSpareWorker(now time.Duration) wakeUp {
 	switch {
 	case g.hasSleeper:
 		return g.interruptSleeper()
-	case g.workerCount == g.busyCount && g.workerCount < g.policy.getWorkerLimit(now)+tuneExtra:
+	case g.workerCount == g.busyCount && g.workerCount < g.policy.getWorkerLimit(now):
 		return g.addWorker()
 	}
 	return wakeUp{}

@@ -181,15 +181,15 @@ func (l *Loop) beginTurnLocked(turn *turnState, now time.Duration) {
 func (l *Loop) runTurn() {
 	for _, watcher := range l.current.watchers {
 		if !watcher.isClosed {
-			runTraced(watcher.onReady)
+			watcher.onReady()
 		}
 	}
 	for _, callback := range l.current.callbacks {
-		runTraced(callback)
+		callback()
 	}
 	turn := l.current
 	for index := 0; index < len(turn.deferred); index++ {
-		runTraced(turn.deferred[index])
+		turn.deferred[index]()
 	}
 	*turn = turnState{turnInput{clearSlice(turn.watchers), clearSlice(turn.callbacks)}, clearSlice(turn.deferred)}
 	l.current = nil

@@ -26,6 +26,7 @@ var (
 
 const (
 	// A turn that announces bulkTurnBytes is a bulk turn. From minBulkLoad cores of those, they get workers of their own.
+	bulkTurnBytes, minBulkLoad = 48 << 10, 0.1
 	// The load is measured in each loadPeriod. Loads and gaps are averaged over smoothingCount samples.
 	loadPeriod, smoothingCount = time.Millisecond, 64
 	// A worker leaves only if the others would suffice for shrinkMargin times the load.
@@ -95,20 +96,13 @@ func (p *policy) recordTurnEnd(now, duration time.Duration, announcedBytes int) 
 	if announcedBytes >= bulkTurnBytes {
 		meter = &p.bulk
 	}
-	meter.periodTime += min(duration, stallTimeout)
+	meter.periodTime += min(duration, loadPeriod/2)
 }
 
 // countWorkers returns the number of workers for factor times the load.
 func (p *policy) countWorkers(factor float64) int {
-	if tuneTotal > 0 {
-		count := int(math.Ceil(factor * (p.small.cores + p.bulk.cores) / p.WorkerCapacity))
-		if factor*p.bulk.cores > 0.1 {
-			return max(count, 2)
-		}
-		return max(count, 1)
-	}
 	smallCount := max(1, math.Ceil(factor*p.small.cores/p.WorkerCapacity))
-	return int(smallCount + math.Ceil(factor*p.bulk.cores-float64(minBulkLoad)/100))
+	return int(smallCount + math.Ceil(factor*p.bulk.cores-minBulkLoad))
 }
 
 // recordBurst notes that workerCount workers are useful now.
@@ -135,9 +129,6 @@ func (p *policy) getWorkerLimit(now time.Duration) int {
 	if now < p.burstEnd {
 		return min(max(p.loadedCount, p.burstCount), p.cpuCount)
 	}
-	if tuneResident > 0 {
-		return tuneResident
-	}
 	return min(p.loadedCount, p.cpuCount)
 }
 
@@ -156,5 +147,5 @@ func (p *policy) getSpinDeadline() time.Duration {
 	if p.isContended() || !p.isDense() {
 		return 0
 	}
-	return p.activeAt + max(p.SpinDuration, tuneSpin)
+	return p.activeAt + p.SpinDuration
 }

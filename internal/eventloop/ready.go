@@ -9,6 +9,7 @@ import (
 const (
 	// handOverDelay is how long a ready loop waits for the worker whose cache holds its state, before
 	// another runs it or is woken for it. It also bounds how long ready loops postpone polling.
+	handOverDelay = 10 * time.Microsecond
 	// A loop is heavy while it is heavyBytes ahead of heavyRate, in bytes per microsecond. Other loops may pass it for heavyDelay.
 	heavyBytes, heavyRate, heavyDelay = 512 << 10, 300, 300 * time.Microsecond
 )

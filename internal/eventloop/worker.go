@@ -10,7 +10,7 @@ import (
 )
 
 // yieldInterval is how often a spinning worker offers its CPU to other threads.
-var yieldInterval = 10 * time.Microsecond
+const yieldInterval = 10 * time.Microsecond
 
 // worker polls and runs turns. It is not locked to a thread, because callbacks resume coroutines.
 // Except for run and relax, its methods hold the group's mutex on entry and exit.
@@ -33,9 +33,8 @@ type worker struct {
 func (w *worker) run(spinner *cpu.Spinner) {
 	g := w.group
 	w.spinner = spinner
-	defer spinner.Unpin()
 	if occupied := g.listWorkerCPUs(); occupied.IsSet(cpu.GetIndex()) {
-		spinner.PrepareSleep(&occupied) // This moves the thread.
+		spinner.Sleep(&occupied, func() {}) // This moves the thread.
 	}
 	w.cpuIndex.Store(int32(cpu.GetIndex()))
 	w.now = readMonotonic()
@@ -83,7 +82,7 @@ func (w *worker) runStep() bool {
 
 func (w *worker) runTurn(loop *Loop) {
 	g := w.group
-	if loop.background != nil && !loop.background.isUrgent && (tuneBackground == 1 && g.policy.isDense() || tuneBackground == 2 && !g.policy.isIdle(w.now)) {
+	if loop.background != nil && !loop.background.isUrgent && g.policy.isDense() {
 		w.offloadTurn(loop)
 		return
 	}
@@ -92,12 +91,8 @@ func (w *worker) runTurn(loop *Loop) {
 	spare := g.recordTurnStart(start, isHeavy)
 	g.mutex.Unlock()
 	spare.deliver()
-	trace("DELIVER", start)
 
 	loop.runTurn()
-	if loop.background != nil {
-		trace("BGONWORKER", start)
-	}
 
 	w.now = readMonotonic()
 	g.mutex.Lock()
@@ -123,14 +118,12 @@ func (w *worker) offloadTurn(loop *Loop) {
 	loop.worker = nil
 	g.mutex.Unlock()
 	g.threads.start(job{work: loop.background.runFn})
-	trace("OFFLOAD", w.now)
 	w.now = readMonotonic()
 	g.mutex.Lock()
 }
 
 // relax lets other threads and goroutines run.
 func (w *worker) relax() {
-	defer trace("RELAX", w.now)
 	w.isDisplaced = w.spinner.Relax() || w.isDisplaced
 	w.cpuIndex.Store(int32(cpu.GetIndex()))
 	w.now = readMonotonic()
@@ -158,7 +151,6 @@ func (w *worker) spinUntil(deadline time.Duration) {
 	for yieldTime := w.now + yieldInterval/4; ; {
 		if canPoll {
 			events = g.poller.poll(&w.events)
-			trace("POLL", w.now)
 		}
 		w.now = readMonotonic()
 		if len(events) > 0 || g.ready.pushCount.Load() != pushCount || w.now >= deadline || w.isDisplaced {
@@ -186,7 +178,7 @@ func (w *worker) sleepUntilEvent() {
 		g.watchdog.disarm()
 	}
 	var avoided *unix.CPUSet
-	if !g.policy.isContended() && tunePin == 1 {
+	if !g.policy.isContended() {
 		w.cpuIndex.Store(-1)
 		occupied := g.listWorkerCPUsLocked()
 		avoided = &occupied
@@ -196,16 +188,12 @@ func (w *worker) sleepUntilEvent() {
 	g.mutex.Unlock()
 	var events []unix.EpollEvent
 	if isIdle {
-		w.spinner.Unpin()
 		events = g.poller.park(&w.events)
 	} else {
-		w.spinner.PrepareSleep(avoided)
-		trace("PRESLEEP", w.now)
-		w.cpuIndex.Store(int32(cpu.GetIndex()))
-		events = g.poller.wait(&w.events)
-		if tuneSticky == 0 {
-			w.spinner.Unpin()
-		}
+		w.spinner.Sleep(avoided, func() {
+			w.cpuIndex.Store(int32(cpu.GetIndex()))
+			events = g.poller.wait(&w.events)
+		})
 	}
 	w.now = readMonotonic()
 	g.mutex.Lock()

@@ -151,7 +151,7 @@ func (l *Link) queueFrames(frames []outgoingFrame) {
 		next := &frames[index]
 		header, payload := &next.header, next.payload
 		header.Lane, header.PayloadLength = 0, len(payload)
-		if header.Type == wire.Write && (next.prefersLane || len(payload) >= eventloop.TuneLane || len(l.output) >= maxInlineBacklog) {
+		if header.Type == wire.Write && (next.prefersLane || len(payload) >= minLanePayload || len(l.output) >= maxInlineBacklog) {
 			next.call.lane = l.selectLane(len(payload))
 			next.call.lane.queuePayload(payload)
 			wokenLanes.scheduleLocked(next.call.lane)
@@ -170,7 +170,7 @@ func (l *Link) queueFrames(frames []outgoingFrame) {
 
 // selectLane fills one turn of the latest lane, and otherwise returns the first lane with the fewest bytes in flight.
 func (l *Link) selectLane(byteCount int) *lane {
-	if queued := l.latestLane.queuedBytes; queued > 0 && queued+byteCount <= eventloop.TuneFill {
+	if queued := l.latestLane.queuedBytes; queued > 0 && queued+byteCount <= laneTurnBytes {
 		return l.latestLane
 	}
 	l.latestLane = l.lanes[0]

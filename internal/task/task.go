@@ -10,7 +10,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"twindisk/internal/cpu"
 	"twindisk/internal/eventloop"
 )
 
@@ -63,12 +62,10 @@ func (s *Scheduler) Go(body func(t *Task)) {
 		t, s.idle = s.idle[last], s.idle[:last]
 	} else {
 		t = &Task{scheduler: s}
-		cpu.UnpinThread()
 		t.next, t.stop = iter.Pull(t.runBodies)
 		t.onResume, s.tasks[t] = t.resume, struct{}{}
 	}
 	t.body, t.progress = body, nil
-	cpu.UnpinThread()
 	t.next()
 }
 
@@ -98,7 +95,6 @@ func (t *Task) runBodies(yield func(struct{}) bool) {
 // run no more callbacks.
 func (s *Scheduler) Abandon() {
 	for t := range s.tasks {
-		cpu.UnpinThread()
 		t.stop()
 	}
 }
@@ -137,7 +133,6 @@ func (t *Task) resume() {
 	}
 	if t.isResumed = true; t.isWaiting {
 		t.isWaiting = false
-		cpu.UnpinThread()
 		t.next()
 	}
 }

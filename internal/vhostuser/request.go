@@ -142,9 +142,6 @@ func (c *chunk) prepare(parent *request, isWriteThrough bool) {
 	c.FUA = isWriteThrough && (c.Op == block.OpWrite || c.Op == block.OpZero)
 	c.Offset = parent.offset + parent.submittedLength
 	c.Length = block.ChunkLength(c.Op, c.Offset, parent.length-parent.submittedLength)
-	if c.Op == block.OpWrite && c.Length > int64(eventloop.TuneChunk) {
-		c.Length = int64(eventloop.TuneChunk) - c.Offset%block.Size
-	}
 }
 
 // freezePayload is the freeze copy: the only read of a write's payload from guest memory.
