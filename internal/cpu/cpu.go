@@ -8,7 +8,6 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"sync"
 	"time"
 	"unsafe"
@@ -34,9 +33,7 @@ var isVirtualMachine = sync.OnceValue(func() bool {
 // Spinner belongs to one goroutine that rarely blocks in the Go runtime. The zero value is ready.
 type Spinner struct {
 	rescheduledAt time.Duration
-	// allowed is the affinity of the process's threads, if isAllowedKnown. It is read again after each rescheduling.
-	allowed        unix.CPUSet
-	isAllowedKnown bool
+	pin           pin
 	// home is the CPU on which the goroutine sleeps, if hasHome.
 	home    int
 	hasHome bool
@@ -45,12 +42,14 @@ type Spinner struct {
 // Relax belongs in the body of a spin loop. It lets a thread that waits for this CPU run. If that thread keeps it for
 // long, Relax moves the caller to another CPU, and returns true. It also passes through Go's scheduler when that is due.
 func (s *Spinner) Relax() (isDisplaced bool) {
+	s.pin.release()
 	before := ReadClock()
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 	now := ReadClock()
 	isDisplaced = now-before > displacedAfter
 	if isDisplaced {
-		s.runWithAffinity(func(cpus unix.CPUSet) unix.CPUSet { cpus.Clear(GetIndex()); return cpus }, func() {})
+		s.pin.acquire(func(cpus unix.CPUSet) unix.CPUSet { cpus.Clear(GetIndex()); return cpus })
+		s.pin.release()
 		s.home, s.hasHome = GetIndex(), true
 	}
 	s.rescheduleIfDue(now)
@@ -64,20 +63,24 @@ func (s *Spinner) IsRescheduleDue(now time.Duration) bool {
 
 func (s *Spinner) rescheduleIfDue(now time.Duration) {
 	if s.IsRescheduleDue(now) {
-		s.rescheduledAt, s.isAllowedKnown = now, false
+		s.rescheduledAt = now
+		s.pin.release() // Rescheduling a locked goroutine would wake another thread.
 		rescheduleLocally()
 	}
 }
 
-// Sleep runs wait, which blocks the thread for at most MaxKernelSleep. In a virtual machine, the thread
-// wakes on a CPU of its own, which is chosen at random and is not in avoided. With a nil avoided, Linux chooses.
-func (s *Spinner) Sleep(avoided *unix.CPUSet, wait func()) {
+// PrepareSleep precedes a call that blocks the thread for at most MaxKernelSleep. In a virtual machine, it pins the
+// thread to a CPU of its own, which is chosen at random and is not in avoided. With a nil avoided, Linux chooses.
+// The thread stays pinned until Relax or Unpin, because changing the affinity costs as much as the sleep.
+func (s *Spinner) PrepareSleep(avoided *unix.CPUSet) {
 	s.rescheduleIfDue(ReadClock())
-	if avoided == nil || !isVirtualMachine() {
-		wait()
+	if avoided == nil || avoided.IsSet(s.home) {
+		s.pin.release()
+	}
+	if avoided == nil || s.pin.isHeld() || !isVirtualMachine() {
 		return
 	}
-	s.runWithAffinity(func(allowed unix.CPUSet) (cpus unix.CPUSet) {
+	s.pin.acquire(func(allowed unix.CPUSet) (cpus unix.CPUSet) {
 		if !s.hasHome || avoided.IsSet(s.home) || !allowed.IsSet(s.home) {
 			s.home, s.hasHome = chooseCPU(allowed, avoided)
 		}
@@ -86,8 +89,11 @@ func (s *Spinner) Sleep(avoided *unix.CPUSet, wait func()) {
 		}
 		cpus.Set(s.home)
 		return cpus
-	}, wait)
+	})
 }
+
+// Unpin undoes PrepareSleep.
+func (s *Spinner) Unpin() { s.pin.release() }
 
 // chooseCPU returns a random element of candidates that is not in avoided.
 func chooseCPU(candidates unix.CPUSet, avoided *unix.CPUSet) (index int, isFound bool) {
@@ -113,18 +119,4 @@ func GetIndex() int {
 	var cpu uint32
 	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&cpu)), 0, 0)
 	return int(cpu)
-}
-
-// runWithAffinity runs body with this thread's affinity narrowed by restrict. If the
-// affinity cannot be changed, body runs all the same.
-func (s *Spinner) runWithAffinity(restrict func(unix.CPUSet) unix.CPUSet, body func()) {
-	runtime.LockOSThread() // A preemption must not leave the thread to another goroutine.
-	s.isAllowedKnown = s.isAllowedKnown || unix.SchedGetaffinity(0, &s.allowed) == nil
-	narrowed := restrict(s.allowed)
-	isNarrowed := s.isAllowedKnown && unix.SchedSetaffinity(0, &narrowed) == nil
-	body()
-	if isNarrowed {
-		_ = unix.SchedSetaffinity(0, &s.allowed)
-	}
-	runtime.UnlockOSThread()
 }

@@ -99,9 +99,11 @@ func (p *threadPool) addWarm(t *thread) bool {
 
 // sleepWarm reports whether t has got a job. Otherwise it is no longer warm.
 func (p *threadPool) sleepWarm(t *thread) (hasJob bool) {
+	defer t.spinner.Unpin() // A job may start a process.
 	for deadline := readMonotonic() + warmDuration; !hasJob; {
 		avoided := p.listWorkerCPUs()
-		t.spinner.Sleep(&avoided, func() { hasJob = t.signal.Wait(cpu.MaxKernelSleep) })
+		t.spinner.PrepareSleep(&avoided)
+		hasJob = t.signal.Wait(cpu.MaxKernelSleep)
 		if !hasJob && readMonotonic() > deadline && p.removeWarm(t) {
 			return false
 		}

@@ -12,7 +12,7 @@ import (
 // yieldInterval is how often a spinning worker offers its CPU to other threads.
 const yieldInterval = 10 * time.Microsecond
 
-// worker polls and runs turns. It is not locked to a thread, because callbacks resume coroutines.
+// worker polls and runs turns. After a sleep it may be locked to its thread, so a callback calls cpu.UnpinThread before it resumes a coroutine.
 // Except for run and relax, its methods hold the group's mutex on entry and exit.
 type worker struct {
 	group *Group
@@ -33,8 +33,9 @@ type worker struct {
 func (w *worker) run(spinner *cpu.Spinner) {
 	g := w.group
 	w.spinner = spinner
+	defer spinner.Unpin()
 	if occupied := g.listWorkerCPUs(); occupied.IsSet(cpu.GetIndex()) {
-		spinner.Sleep(&occupied, func() {}) // This moves the thread.
+		spinner.PrepareSleep(&occupied) // This moves the thread.
 	}
 	w.cpuIndex.Store(int32(cpu.GetIndex()))
 	w.now = readMonotonic()
@@ -188,12 +189,12 @@ func (w *worker) sleepUntilEvent() {
 	g.mutex.Unlock()
 	var events []unix.EpollEvent
 	if isIdle {
+		w.spinner.Unpin()
 		events = g.poller.park(&w.events)
 	} else {
-		w.spinner.Sleep(avoided, func() {
-			w.cpuIndex.Store(int32(cpu.GetIndex()))
-			events = g.poller.wait(&w.events)
-		})
+		w.spinner.PrepareSleep(avoided)
+		w.cpuIndex.Store(int32(cpu.GetIndex()))
+		events = g.poller.wait(&w.events)
 	}
 	w.now = readMonotonic()
 	g.mutex.Lock()
