@@ -16,8 +16,6 @@ type Polling struct {
 // The presets of Polling.
 var (
 	BalancedPolling = Polling{DenseGap: 35 * time.Microsecond, SpinDuration: 500 * time.Microsecond, WorkerCapacity: 0.9}
-	// SecondaryPolling is BalancedPolling for a node that awaits no replies. Sleeping through its longest gaps delays few requests.
-	SecondaryPolling = Polling{DenseGap: 35 * time.Microsecond, SpinDuration: 90 * time.Microsecond, WorkerCapacity: 0.9}
 	// LowestLatencyPolling also spins under light load, and starts a second worker early.
 	LowestLatencyPolling = Polling{DenseGap: 500 * time.Microsecond, SpinDuration: 5 * time.Millisecond, WorkerCapacity: 0.4}
 	// NoPolling never spins.

@@ -10,7 +10,7 @@ import (
 )
 
 // yieldInterval is how often a spinning worker offers its CPU to other threads.
-const yieldInterval = 10 * time.Microsecond
+const yieldInterval = 200 * time.Microsecond
 
 // worker polls and runs turns. After a sleep it may be locked to its thread, so a callback calls cpu.UnpinThread before it resumes a coroutine.
 // Except for run and relax, its methods hold the group's mutex on entry and exit.

@@ -57,7 +57,6 @@ func openFrontend(settings *config.Node, volatile store.VolatileStore, logger *s
 // ApplyExports implements export.Frontend.
 func (f *frontend) ApplyExports(set export.Set) {
 	previous, obsolete := f.replaceExports(set)
-	f.loops.SetPolling(selectPolling(f.config.Polling, set.IsSecondary))
 	if set.IsSecondary && !previous.IsSecondary {
 		f.logger.Info("this node is the secondary")
 		f.hooks.NotifyDemoted(set.Term)

@@ -214,7 +214,7 @@ func (n *node) openStorage() (options pair.Options, err error) {
 	if n.loops, err = eventloop.NewGroup(); err != nil {
 		return options, err
 	}
-	n.loops.SetPolling(selectPolling(settings.Polling, false))
+	n.loops.SetPolling(selectPolling(settings.Polling))
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + eventloop.SpareProcessorCount)
 	options.Executor, options.GroupLogLoop = n.loops.NewBackgroundLoop(), n.loops.NewBackgroundLoop()
 	options.NewExecutor = func() eventloop.Executor { return n.loops.NewLoop() }

@@ -5,15 +5,14 @@ import (
 	"twindisk/internal/eventloop"
 )
 
-// selectPolling returns what setting means for a node in its role.
-func selectPolling(setting config.Polling, isSecondary bool) eventloop.Polling {
-	switch {
-	case setting == config.LowestLatencyPolling:
+// selectPolling returns what setting means for the workers.
+func selectPolling(setting config.Polling) eventloop.Polling {
+	switch setting {
+	case config.LowestLatencyPolling:
 		return eventloop.LowestLatencyPolling
-	case setting == config.NoPolling:
+	case config.NoPolling:
 		return eventloop.NoPolling
-	case isSecondary:
-		return eventloop.SecondaryPolling
+	default:
+		return eventloop.BalancedPolling
 	}
-	return eventloop.BalancedPolling
 }
