@@ -9,7 +9,7 @@ import (
 type Polling struct {
 	// While turns follow each other within DenseGap on average, a worker without work spins for up to SpinDuration.
 	DenseGap, SpinDuration time.Duration
-	// WorkerCapacity is the share of a core that turns may take of one worker.
+	// WorkerCapacity is the share of a core that small turns may take of one worker.
 	WorkerCapacity float64
 }
 
@@ -23,7 +23,7 @@ var (
 )
 
 const (
-	// A turn that announces bulkTurnBytes is a bulk turn. From minBulkLoad cores of those, at least two workers are awake.
+	// A turn that announces bulkTurnBytes is a bulk turn. From minBulkLoad cores of those, they get workers of their own.
 	bulkTurnBytes, minBulkLoad = 48 << 10, 0.1
 	// The load is measured in each loadPeriod. Loads and gaps are averaged over smoothingCount samples.
 	loadPeriod, smoothingCount = time.Millisecond, 64
@@ -87,23 +87,20 @@ func (p *policy) recordTurnStart(now time.Duration) {
 	}
 }
 
-// recordTurnEnd limits duration, so that a blocked turn does not look like load.
+// recordTurnEnd limits duration, so that a preemption does not look like load.
 func (p *policy) recordTurnEnd(now, duration time.Duration, announcedBytes int) {
 	p.activeAt = max(p.activeAt, now)
 	meter := &p.small
 	if announcedBytes >= bulkTurnBytes {
 		meter = &p.bulk
 	}
-	meter.periodTime += min(duration, stallTimeout)
+	meter.periodTime += min(duration, maxQueueDelay)
 }
 
 // countWorkers returns the number of workers for factor times the load.
 func (p *policy) countWorkers(factor float64) int {
-	count := int(math.Ceil(factor * (p.small.cores + p.bulk.cores) / p.WorkerCapacity))
-	if factor*p.bulk.cores > minBulkLoad {
-		return max(count, 2)
-	}
-	return max(count, 1)
+	smallCount := max(1, math.Ceil(factor*p.small.cores/p.WorkerCapacity))
+	return int(smallCount + math.Ceil(factor*p.bulk.cores-minBulkLoad))
 }
 
 // recordBurst notes that workerCount workers are useful now.
