@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"twindisk/internal/cpu"
 )
 
 func newLoops(t testing.TB, count int) []*Loop {
@@ -225,7 +227,11 @@ func TestCoroutineMovesBetweenWorkers(t *testing.T) {
 	defer stop()
 	values := make(chan int)
 	for expected := range 100 {
-		loop.Offload(runtime.Gosched, func() { value, _ := next(); values <- value })
+		loop.Offload(runtime.Gosched, func() {
+			cpu.UnpinThread()
+			value, _ := next()
+			values <- value
+		})
 		require.Equal(t, expected, receive(t, values))
 	}
 }

@@ -28,7 +28,6 @@ const detachGrace = 500 * time.Millisecond
 
 // frontend serves the volumes to guests, and tells the hooks about changes of role.
 type frontend struct {
-	loops    *eventloop.Group
 	config   *config.Node
 	logger   *slog.Logger
 	volatile store.VolatileStore

@@ -245,7 +245,6 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 	if n.frontend, err = openFrontend(settings, options.Volatile, n.logger); err != nil {
 		return options, err
 	}
-	n.frontend.loops = n.loops
 	n.closers = append(n.closers, n.witness.Close, n.frontend.close)
 	options.Witness, options.Frontend = n.witness, n.frontend
 	return options, nil
