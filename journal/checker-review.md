@@ -171,9 +171,10 @@ since cb9df79. From here on R1 to R5 are the new rules: background commit, paylo
 | After a restore, the campaign allows a mismatch on the blocks that were unflushed at the stop | Wider than the writes in flight that it is meant for. It excuses only a report, and no content |
 | Some tables of `test/recovery` run on one node instead of both, without `-full` | Fewer cases in CI, with the same expectations |
 | A block that has lost both copies may also be reported as `undecided`; an unlisted write may stay unreadable once the peer is excluded | Follows from R3 and limit 5. Every read is still held against the history |
-| After an outage, a copy whose read has just failed keeps no unflushed write | DOUBT |
+| After an outage, a copy whose read has just failed keeps no unflushed write | **It excused a real loss, and 4148573 reverted it.** One node had synced an acknowledged write, and one transient read error let the peer's older copy overwrite it. Limit 2 requires that neither node keeps the write |
 
-Apart from the last row, no excuse of lost data was found outside the five inherent limits.
+The last row (7d0b529) was the only excuse of lost data that this review found outside the five inherent limits. The third review confirmed the product's fix:
+`TestOlderCopyNeverReplacesUnreadableCopyOfSyncedWrite` fails without it. An unreadable copy that its node had *not* synced may still be replaced, since the flushed version is then good (R3, R4).
 
 ### Planted faults
 
@@ -206,3 +207,43 @@ So unit tests are what guards those rules.
 | A worker with an old clock reading could sleep without an alarm, after which no timer fired | Reproduced and fixed |
 | Logged payloads counted as evidence that a replaced image held the newest writes | Fixed, with a test |
 | A volume that leaves the catalog and returns numbers its payloads from 1 again, below a release record that the files still hold, so a start dropped them | Reproduced and fixed |
+
+## Third review: the corrections after wide sweeps
+
+A reader who wrote none of it read the changes to the tests, the oracle, the matrix and the membership model since 19e5f6b, and those to recovery, membership and replication.
+Five excuses were switched off one at a time on 35d825e, and the seeds that then failed were traced. A seed with a star needs `-min-storage-faults 3`.
+
+### Changed expectations
+
+| Change | Verdict |
+|---|---|
+| Metadata that is restored to before a volume existed requires no quarantine | **Rejected.** In seeds 6840655 and 4000331*, a node logs that it is outdated, and then overwrites the last copy of a flushed write without keeping it. R4 forbids that |
+| A start on an empty data directory counts as a reboot for limit 4 | Right for that node, but **seed 4000827* is beyond limit 4:** the peer's run directory had later state, and old data was served without an operator. An older excuse requires only one of two restores to be unnoticed |
+| The model's configuration `CLONE ONE_WITNESS_WIPE` was added, and removed again | **Rejected.** It violates `has_one_writer` with every rule, as it does on 19e5f6b, so the counterexample of `NO_LATEST_RENEWAL` proves nothing. In the trail, the clone and then the original confirm through the peer |
+| The replay of a restored log may overwrite the last copy, if the quarantine has it | **Too wide.** R4 also requires a report, and the oracle does not. Seed 11177764 conforms: the bytes are kept and reported, and reads fail. But its report calls the undone write repaired |
+| The matrix lets a replay overwrite a block of an exchanged image, if the quarantine has it | Accepted: R2 and R4. The image's identity is unchanged, and the payload is a good copy |
+| A forced promotion gives up an unsettled write on a damaged copy, or one whose record is lost | Accepted: the operator's word. Wider than seed 3990612* needs, in which the block is reported as `unverified`, since the oracle requires no such report after a promotion |
+| A write may be torn if all listed nodes lost their metadata before it settled, or if the process ended during its sync | Accepted: R3, second row |
+| After an outage, the copy of a node that was excluded since may stand. A late rejoin counts as an outage | Accepted: limit 3, with `unverified`. R3 names the primary's copy, but the product prefers the image that lacks fewer writes |
+| A readmitted node may lack a write whose source was unreadable | Accepted: R3, first row. Reads and the final comparison stay checked. Its three seeds no longer need the excuse for the image |
+| After an outage, the read of an interrupted write may fail while the listed peer is away | Accepted: a marked block is decided on both nodes first |
+| A restored node's missing write needs a report only if the peer knew of its sync | Accepted: the peer's record explains the difference |
+| `checksum-mismatch` on the open writes of a node that lost its metadata or an image; `unverified` after a source loses power; `no-good-copy` on an extra volume after a promotion or limit 4 | Accepted: each allows a report, and no content |
+| A misdirected write onto a damaged block needs no quarantine | Accepted, although it is not limited to the duration of a repair |
+| The operator waits for late commits of the witness, and may act if one node lost an image and the other its metadata | Accepted: the guests' requests stay checked |
+| A sole node with a lapsed lease needs its peer at a restored witness | Stricter: it trades availability for one writer |
+| `can_fail_over` ends at the second bad block | Accepted: R5 allows a takeover, and the image is still unchecked |
+| The tests of a checkpoint and of a failed sync are rewritten, and two fault points name other tests | Accepted: all four fault points are caught. `bound-degraded-log-by-first-file` went with its branch |
+| Reads overtake only 24 of 128 pending writes; the format generator restarts a node; `status --check` follows the image check; the replay test compares the encoded state | Accepted: the expectations are the same |
+
+### What reading the code and the manual found
+
+| Finding | State |
+|---|---|
+| Since bc91ab2, a payload that overlaps an interrupted write stores no previous checksum for any of its blocks. After a restore of the metadata, its replay destroys a later acknowledged write, without quarantine or report | Reproduced. Open |
+| A replay reports nothing if one sector of the replaced content equals a payload's, as after any partial write. The bytes are kept | Reproduced. Open |
+| Two writers need no `promote --force`: a clone takes over and gets in sync, the witness returns to any moment between the original's last renewal and that takeover, and the original confirms its record. The manual assumes this away, but it is not limit 4, since two machines have later state | Reproduced on the membership machine. Open, as in cb9df79 |
+| The manual assumes that two disks with one WWID have been seen at once. Otherwise the unrelated one passes for the image, and is overwritten | Read only. Open |
+| A peer is readmitted although the write-back of payloads keeps failing, contrary to R2 | Read only. Deliberate: the log keeps the payloads, and the peer has their data |
+
+`docs/guarantees.md` states the five inherent limits in plain sentences. Its assumptions about clones and about WWIDs are two further ways to lose data.
