@@ -18,7 +18,7 @@ import (
 type Monitor struct {
 	// Opened describes the image before this process has written it.
 	Opened store.Info
-	// OnMismatch, unless it is nil, receives the examined blocks that fail their checksums although no record explains it.
+	// OnMismatch, unless it is nil, receives the blocks from the first to the last one of an examination that fail their checksums although no record explains it.
 	OnMismatch func(blocks rangeset.Range)
 
 	isUncheckedAtOpen bool
@@ -73,7 +73,8 @@ func (m *Monitor) NoteExamined(blocks rangeset.Range, copies []recovery.Copy) {
 	if m.OnMismatch == nil {
 		return
 	}
-	hadMismatch, hasNewMismatch := m.mismatched.Overlaps(blocks), false
+	hadMismatch := m.mismatched.Overlaps(blocks)
+	firstNew, lastNew := blocks.End(), int64(-1)
 	for offset := range copies {
 		found, examined := &copies[offset], rangeset.Range{First: blocks.First + int64(offset), Count: 1}
 		switch {
@@ -84,11 +85,11 @@ func (m *Monitor) NoteExamined(blocks rangeset.Range, copies []recovery.Copy) {
 			}
 		case !m.mismatched.Contains(examined.First) && !isMismatchExplained(found):
 			m.mismatched.Add(examined)
-			hasNewMismatch = true
+			firstNew, lastNew = min(firstNew, examined.First), examined.First
 		}
 	}
-	if hasNewMismatch {
-		m.OnMismatch(blocks)
+	if firstNew <= lastNew {
+		m.OnMismatch(rangeset.Between(firstNew, lastNew+1))
 	}
 }
 

@@ -85,14 +85,17 @@ func (c *ImageChecker) startRound(volume Volume, newestWrites []int64) *imageSta
 func (c *ImageChecker) HandleMismatch(volume Volume, blocks rangeset.Range, newestWrites []int64) {
 	state := c.images[c.self][volume.ID]
 	isUnchecked := state != nil && state.Slices.Overlaps(findSlices(blocks))
-	if blocks.First >= volume.BlockCount || isUnchecked && state.HasMismatch {
+	if blocks.First >= volume.BlockCount || isUnchecked && state.HasMismatch && !state.IsMismatchIsolated {
 		return
 	}
-	c.options.Logger.Warn("a block fails its checksum, so the whole image is checked", "volume", volume.Name)
+	isIsolated := blocks.Count == 1 && (state == nil || state.HasCheckedNewestWrites && !state.HasMismatch)
 	if !isUnchecked {
 		state = c.startRound(volume, newestWrites)
 	}
-	state.HasMismatch = true
+	if !state.HasMismatch {
+		c.options.Logger.Warn("a block fails its checksum, so the whole image is checked", "volume", volume.Name)
+	}
+	state.HasMismatch, state.IsMismatchIsolated = true, isIsolated
 	c.setImage(volume.ID, state)
 }
 
@@ -161,7 +164,7 @@ func (c *ImageChecker) GetProgress() (progress []admin.UncheckedImages) {
 	return progress
 }
 
-// ListProblems names, for each node, an image that has had a mismatch or whose newest writes are not checked yet.
+// ListProblems names, for each node, an image that has had several mismatches, or whose newest writes are bad or not checked yet.
 // Any other unchecked image is no problem for a failover, since every read is checked.
 func (c *ImageChecker) ListProblems() (problems []string) {
 	c.dropStalePeerImages()

@@ -25,6 +25,8 @@ type imageState struct {
 	HasCheckedNewestWrites bool    `json:"has_checked_newest_writes"`
 	// HasMismatch means that the image has lacked the content of a block in this round.
 	HasMismatch bool `json:"has_mismatch"`
+	// IsMismatchIsolated means that this was a single block of an image that was not suspect. The read that has found it repairs it.
+	IsMismatchIsolated bool `json:"is_mismatch_isolated"`
 }
 
 // sliceSet is a set that JSON can carry.
@@ -45,9 +47,9 @@ func findSlices(blocks rangeset.Range) rangeset.Range {
 	return rangeset.Between(blocks.First/checkSliceBlocks, (blocks.End()+checkSliceBlocks-1)/checkSliceBlocks)
 }
 
-// isSuspect reports that the image lacks writes, or that nothing shows yet that it holds the newest ones.
+// isSuspect reports that the image probably lacks further writes, or that nothing shows yet that it holds the newest ones.
 func (s *imageState) isSuspect() bool {
-	return s != nil && (s.HasMismatch || !s.HasCheckedNewestWrites)
+	return s != nil && !s.IsMismatchIsolated && (s.HasMismatch || !s.HasCheckedNewestWrites)
 }
 
 // getPriority is highest for the image whose next step is the most urgent, and 0 for a checked one.

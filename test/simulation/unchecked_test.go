@@ -75,11 +75,24 @@ func TestOneMismatchLeadsToRepairOfAllOthers(t *testing.T) {
 			c.Hosts[damaged].Disk.DamageBlock(path, index*spreadBlocks)
 		}
 		c.waitUntil(recoveryTimeout, "unchecked", func() bool { return c.getCheckedBytes(damaged.Peer(), damaged) >= 0 })
-		require(!c.getStatus(c.primary).CanFailOver, "an image with a mismatch is no problem")
+		c.waitUntil(recoveryTimeout, "unable to fail over after a second mismatch", func() bool { return !c.getStatus(c.primary).CanFailOver })
 		c.awaitCheckedImages(damaged.Peer())
 		for index := range int64(spreadCount) {
 			c.requireOnDisk("a checked image", damaged, spreadVolume, index*spreadBlocks*block.Size, block.Size, false, anyWrite)
 		}
+		c.requireRecovery(divergence.ChecksumMismatch)
+	})
+}
+
+func TestIsolatedMismatchLeavesPairAbleToFailOver(t *testing.T) {
+	runForEachRole(t, func(c *scenario, damaged membership.Node) {
+		c.createSpreadVolume()
+		c.Hosts[damaged].Disk.DamageBlock(getImagePath(spreadVolume), spreadBlocks)
+		c.waitUntil(recoveryTimeout, "unchecked", func() bool { return c.getCheckedBytes(c.primary, damaged) >= 0 })
+		c.waitUntil(recoveryTimeout, "checked", func() bool {
+			require(c.getStatus(c.primary).CanFailOver, "the problems are %q after one bad block", c.getStatus(c.primary).Problems)
+			return c.getCheckedBytes(c.primary, damaged) < 0
+		})
 		c.requireRecovery(divergence.ChecksumMismatch)
 	})
 }
