@@ -97,6 +97,16 @@ func readFile(t *testing.T, path string) []byte {
 	return content
 }
 
+// readFiles returns the concatenated content of the files that match pattern.
+func readFiles(t *testing.T, pattern string) (content []byte) {
+	paths, err := filepath.Glob(pattern)
+	require.NoError(t, err)
+	for _, path := range paths {
+		content = append(content, readFile(t, path)...)
+	}
+	return content
+}
+
 func (s *scenario) readTarget(node membership.Node) (contents [][]byte) {
 	for _, path := range s.listTargetPaths(node, s.target) {
 		contents = append(contents, readFile(s.t, path))

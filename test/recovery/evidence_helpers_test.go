@@ -3,7 +3,6 @@ package recovery
 import (
 	"bytes"
 	"hash/crc32"
-	"path/filepath"
 	"strconv"
 	"syscall"
 	"testing"
@@ -162,11 +161,7 @@ func (p *filledPair) requireKeptBlocks(data []byte) {
 	var kept []byte
 	for _, node := range pairtest.Nodes {
 		for _, pattern := range []string{"volumes/*", "metadata/quarantine/*"} {
-			paths, err := filepath.Glob(p.GetPath(node, pattern))
-			require.NoError(p.t, err)
-			for _, path := range paths {
-				kept = append(kept, readFile(p.t, path)...)
-			}
+			kept = append(kept, readFiles(p.t, p.GetPath(node, pattern))...)
 		}
 	}
 	for index := range len(data) / block.Size {

@@ -173,7 +173,8 @@ func (s *scenario) damageAndRecover() outcome {
 		// A node that does not start keeps them in its log.
 		s.replayBlocks(after[s.faultyNode], logged)
 	}
-	s.requireNoBlocks(listBlocks(func(id blockID) bool { return s.isStored(before, id) && !s.isStored(after, id) }), "the only good copy was destroyed")
+	overwrittenBlocks := listBlocks(func(id blockID) bool { return s.isStored(before, id) && !s.isStored(after, id) })
+	s.requireNoBlocks(slices.DeleteFunc(overwrittenBlocks, func(id blockID) bool { return s.isSavedByReplay(before, after, id) }), "the only good copy was destroyed")
 	if !isInSync {
 		require.True(s.t, s.mayNeedOperator(), "the pair does not return to in-sync")
 		return neededOperator

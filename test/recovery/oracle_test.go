@@ -103,6 +103,15 @@ func (s *scenario) isStored(nodes [2]images, id blockID) bool {
 	return s.hasGoodCopy(nodes, id) || s.hasGoodCopy([2]images{{id.volume: nodes[s.faultyNode][volumes[0]]}, {id.volume: nodes[s.faultyNode][volumes[1]]}}, id)
 }
 
+// isSavedByReplay reports that the block lay only in the other volume's image, where an acknowledged write of
+// that volume was due, and that the quarantine has kept it when the replay completed that write.
+func (s *scenario) isSavedByReplay(before, after [2]images, id blockID) bool {
+	other := blockID{volumes[1-slices.Index(volumes, id.volume)], id.index}
+	isReplayed := s.mayHaveLoggedPayload(other) && s.isCorrect(other, getBlock(after[s.faultyNode][other.volume], other.index))
+	return isReplayed && !s.hasGoodCopy(before, id) &&
+		bytes.Contains(readFiles(s.t, s.GetPath(s.faultyNode, "metadata/quarantine/*")), getBlock(s.expected[id.volume], id.index))
+}
+
 func (s *scenario) requireNoBlocks(blocks []blockID, description string) {
 	s.t.Helper()
 	require.Zero(s.t, len(blocks), "%s; the first are %v", description, blocks[:min(len(blocks), 5)])
