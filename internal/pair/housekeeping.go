@@ -133,7 +133,8 @@ func (p *Pair) runDeferredComparisons(t *task.Task) {
 // The node carries on with the open file, which may be the only copy. A restart loses it.
 func (p *Pair) checkImageLinks(t *task.Task) {
 	for _, v := range p.listVolumes() {
-		v.isUnlinked = p.catalog.IsImageUnlinked(t, v.entry, v.imagePath)
+		// An offline volume has no open file whose content a restart could lose.
+		v.isUnlinked = !v.IsOffline() && p.catalog.IsImageUnlinked(t, v.entry, v.imagePath)
 	}
 	// Stop closes the volumes only after its own check, which a slower one must not undo.
 	isOutdated := p.stopping && p.machine.GetState().IsOutdatedAfterRestart
