@@ -77,7 +77,7 @@ func (p *Pair) CompleteImages(t *task.Task) (writeCount int, err error) {
 			err = errors.Join(p.completeImages(t), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
 		}
 		if count := group.CountPayloads(t); err == nil && count > 0 {
-			err = fmt.Errorf("%d logged writes belong to volumes that cannot be opened: start the node, and see its status", count)
+			err = fmt.Errorf("%d logged writes stay in the group log, because an image cannot be opened, or was missing or replaced: start the node, and see its status", count)
 		}
 	}
 	p.isClosed = true

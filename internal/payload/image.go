@@ -67,6 +67,7 @@ func (m *Image) AcceptsPayloads() bool { return m.writeBack.err == nil && !m.isS
 
 // StopPayloads is WriteBackAll, also for the payloads that are being committed. The caller commits no more until ResumePayloads.
 func (m *Image) StopPayloads(t *task.Task) error {
+	m.AcceptFile()
 	m.isStopped = true
 	for m.committingCount > 0 && m.isStopped {
 		t.Sleep(pollInterval)
@@ -83,6 +84,7 @@ func (m *Image) HasStoppedPayloads() bool { return m.isStopped }
 // CommitPayload makes data, the content of the recorded write, durable in the group log. It stores with it the checksums that
 // table has for the blocks, or Unknown for a nil table. If done receives writelog.ErrNoPayloadRoom, the caller must write the file itself.
 func (m *Image) CommitPayload(write *writelog.Entry, data []byte, table *checksum.Table, done func(error)) {
+	m.AcceptFile()
 	if m.queue.pools == nil {
 		m.queue.pools = &payloadPools{}
 	}

@@ -27,12 +27,26 @@ type writeBackState struct {
 	mutex                  task.Mutex
 	isScheduled, isStarted bool
 	isDraining             bool
+	// isRetaining means that a write-back releases nothing, and that none starts in the background.
+	isRetaining bool
 	// waiterCount counts the tasks that wait for a write-back. lacksRoom means that the group log has refused a payload since the last one.
 	waiterCount int
 	lacksRoom   bool
 	// err is the result of the latest write-back, and attemptCount their number.
 	err          error
 	attemptCount int
+}
+
+// RetainPayloads keeps the payloads in the group log, because the file may be a substitute for an image that returns
+// at a later start. That lasts until AcceptFile, a new payload, a write to a payload's blocks or StopPayloads.
+func (m *Image) RetainPayloads() { m.writeBack.isRetaining = true }
+
+// AcceptFile ends RetainPayloads.
+func (m *Image) AcceptFile() {
+	if m.writeBack.isRetaining {
+		m.writeBack.isRetaining = false
+		m.scheduleWriteBack()
+	}
 }
 
 // StartWriteBack starts a write-back in the background, unless the latest one has failed.
@@ -42,11 +56,12 @@ func (m *Image) StartWriteBack() {
 	}
 }
 
-// WriteBackAll returns nil once the file durably holds every committed payload, and the group log has released it.
+// WriteBackAll returns nil once the file durably holds every committed payload, and the group log has released it unless it is retained.
 func (m *Image) WriteBackAll(t *task.Task) error { return m.awaitWriteBack(t, m.hasAnyPayload) }
 
 // WriteBackBlocks is WriteBackAll, unless blocks have no payload once a running write-back has ended.
 func (m *Image) WriteBackBlocks(t *task.Task, blocks rangeset.Range) error {
+	m.AcceptFile()
 	return m.awaitWriteBack(t, func() bool { return m.HasPayload(blocks) })
 }
 
@@ -87,7 +102,7 @@ func (m *Image) scheduleWriteBack() {
 
 func (m *Image) startBackgroundTask() {
 	state := &m.writeBack
-	if state.isStarted || !m.hasAnyPayload() || state.isDraining {
+	if state.isStarted || !m.hasAnyPayload() || state.isDraining || state.isRetaining {
 		return
 	}
 	state.isStarted = true
@@ -127,6 +142,9 @@ func (m *Image) writeBackIf(t *task.Task, isNeeded func() bool) error {
 func (m *Image) runWriteBack(t *task.Task) error {
 	count := m.queue.payloads.Len()
 	err := m.options.WriteAndSync(t, func() error { return m.writeToFile(t, m.queue.listWrites()) })
+	if m.writeBack.isRetaining {
+		return err
+	}
 	if err == nil && !faultpoint.IsActive("volatile-payload-release") {
 		last := &m.queue.payloads.Items()[count-1].Payload
 		err = t.AwaitError(func(done func(error)) { m.log.ReleasePayloads(last, done) })

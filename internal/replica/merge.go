@@ -108,6 +108,7 @@ func (r *Replica) MarkAll(t *task.Task, kinds blockset.Kinds) error {
 // isRolledBack means that the node's whole store may be an earlier state of itself.
 func (r *Replica) AcceptContent(t *task.Task, isRolledBack bool) error {
 	r.ClearFailure()
+	r.image.AcceptFile()
 	if isRolledBack {
 		if err := r.MarkOutdated(t); err != nil {
 			return err

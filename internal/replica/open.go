@@ -122,6 +122,9 @@ func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
 	if err := r.commit(t); err != nil {
 		r.failure = err
 	}
+	if r.GetHealth().IsRestored {
+		r.image.RetainPayloads()
+	}
 	r.image.Replay(t, r.log, r.ReplaceUnexplained)
 	if r.loaded.needsSnapshot && r.failure == nil {
 		// Until then, damage to the other copy would lose the metadata. After an error, StoreProgress tries again.
