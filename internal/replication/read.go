@@ -15,6 +15,9 @@ import (
 // leasePollInterval is how often a finished read looks for a renewed lease.
 const leasePollInterval = 5 * time.Millisecond
 
+// maxFetchRetryCount bounds how often a read decides its blocks again after a failed fetch.
+const maxFetchRetryCount = 4
+
 // readChecked reads locked blocks into buffer and checks them against the stored
 // checksums. It serves guest reads and the merging of partial writes.
 func (v *Volume) readChecked(op *operation, blocks rangeset.Range, buffer []byte) {
@@ -38,7 +41,7 @@ func (v *Volume) startReadRecovery(op *operation) {
 	v.Go(func(t *task.Task) {
 		// A volume that refuses only writes still starts reads, which no later abort would end.
 		isRefused := func() bool { return v.isAborted(op) || v.policy.Refusing && !v.isServing() }
-		for {
+		for fetchRetryCount := 0; ; {
 			t.WaitUntil(&v.changed, func() bool { return v.isServing() && !v.primary.isRestarting || isRefused() })
 			if isRefused() {
 				v.complete(op, block.ErrUnavailable)
@@ -55,6 +58,8 @@ func (v *Volume) startReadRecovery(op *operation) {
 				c.fail(err) // A repair has failed. The block is decided again once that node is excluded.
 			case c != nil && err != nil && v.Replica.GetFailure() != nil:
 				t.WaitUntil(&v.changed, func() bool { return v.caller != c || isRefused() })
+			case outcome.hasFailedFetch && fetchRetryCount < maxFetchRetryCount:
+				fetchRetryCount++
 			default:
 				v.handleBadRead(op)
 				return

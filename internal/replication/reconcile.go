@@ -50,6 +50,8 @@ type Outcome struct {
 	HasUnsynced bool
 	// isReadable means that the job's buffer holds good content for every block.
 	isReadable bool
+	// hasFailedFetch means that the peer could not read a copy again, so another decision may choose the local one.
+	hasFailedFetch bool
 }
 
 // Reconcile runs job.
@@ -177,6 +179,7 @@ func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range
 	if isLinkError(err) {
 		return false, err
 	}
+	r.outcome.hasFailedFetch = r.outcome.hasFailedFetch || errors.Is(err, errRetry)
 	if errors.Is(err, errRetry) && p.awaitsMerge && r.job.Chosen == nil {
 		return false, nil
 	}

@@ -116,6 +116,29 @@ func TestOlderCopyNeverReplacesUnreadableCopyOfSyncedWrite(t *testing.T) {
 	})
 }
 
+// The secondary holds later, unacknowledged writes, and may fail to read them a second time.
+func TestReadOfGoodCopySurvivesFailedFetchOfLaterOne(t *testing.T) {
+	runChecked(t, 16, func(r *checkedRun) {
+		r.isIdle = true
+		r.RunFor(settleTime)
+		r.writeAndFlush(r.coldBlocks...) // That marks their regions.
+		r.Hosts[r.primary].Disk.Faults = world.DiskFaults{PathSuffix: ".img", ExtraDelay: world.Delay{Min: time.Minute, Max: time.Minute}}
+		a := r.nodes[r.primary].attachments[volumeNames[0]]
+		for _, index := range r.coldBlocks {
+			a.Executor.Post(func() {
+				r.submit(a, &block.Request{Op: block.OpWrite, Offset: index * block.Size, Length: block.Size}, func() {})
+			})
+		}
+		r.RunFor(commitTime)
+		r.crash(r.primary)
+		r.heal(r.primary)
+		r.failReads(r.secondary, ".img", 0.05, 2*time.Second)
+		r.start(r.primary)
+		require(r.RunUntil(recoveryTimeout, func() bool { return len(r.nodes[r.primary].attachments) == len(volumeNames) }), "the primary does not serve")
+		r.executeAll(block.OpRead, r.coldBlocks, func(_ string, request *block.Request) { requireNoError(request.Err) })
+	})
+}
+
 func TestDamageNeverReplacesCopyThatIsUnreadableForLong(t *testing.T) {
 	runVariants(t, 4, map[string]script{
 		"damaged primary":   func(*checkedRun) {},

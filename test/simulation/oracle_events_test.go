@@ -203,7 +203,7 @@ func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op)
 	for _, b := range node.misdirectedTo {
 		if !bytes.Equal(b.copies[id].content, o.getCopy(id, b)) {
 			mayBeInRepair := b.copies[id].isDamaged() // The node may have read the copy already.
-			o.addDamage(id, b).isExcused = mayBeInRepair
+			o.addDamage(id, b).isExcused = mayBeInRepair || node.hasLostMetadata
 			defer o.update(b)
 		}
 	}

@@ -249,8 +249,10 @@ func (o *oracle) noteMetadataLoss(id membership.Node, backupTime time.Duration) 
 // checkListedMetadata is rule 8. If no listed node has kept its metadata, the pair may need an operator. If they have
 // also rebooted, and the witness has no later state, inherent limit 4 lets the restore pass for a power loss.
 func (o *oracle) checkListedMetadata() {
-	o.mayNeedOperator = o.mayNeedOperator || o.g.record.Degraded && o.nodes[o.g.record.Primary].hasLostImage
 	listed := slices.DeleteFunc(slices.Clone(bothNodes), o.g.isExcluded)
+	for _, id := range listed {
+		o.mayNeedOperator = o.mayNeedOperator || o.nodes[id].hasLostImage && (o.g.record.Degraded || o.nodes[id.Peer()].hasLostMetadata)
+	}
 	if slices.ContainsFunc(listed, func(id membership.Node) bool { return !o.nodes[id].hasLostMetadata }) {
 		return
 	}
