@@ -109,8 +109,13 @@ func (v *Volume) Disconnect(t *task.Task) error {
 
 // FinishMerge reports that every unsynced block was compared or deferred before the latest checkpoint of the current link.
 func (v *Volume) FinishMerge(t *task.Task) error {
-	// A full disk delays the readmission. A failing one must not, because only a listed peer can take over from it.
-	if err := v.Replica.StopPayloads(t); errors.Is(err, unix.ENOSPC) {
+	const maxAttemptCount = 8
+	err := v.Replica.StopPayloads(t)
+	for attemptCount := 1; attemptCount < maxAttemptCount && err != nil && !errors.Is(err, unix.ENOSPC) && v.link != nil; attemptCount++ {
+		err = v.Replica.CompleteImage(t)
+	}
+	// A full disk delays the readmission. One that keeps failing must not, because only a listed peer can take over from it.
+	if errors.Is(err, unix.ENOSPC) {
 		return err
 	}
 	if err := v.Replica.MakeRoom(t); err != nil {

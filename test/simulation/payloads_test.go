@@ -8,6 +8,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/divergence"
 	"twindisk/internal/pair"
+	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
 	"twindisk/test/simulation/world"
@@ -72,6 +73,22 @@ func TestResyncCopiesLoggedWriteAndReadmissionAwaitsImage(t *testing.T) {
 		require(c.record.Degraded, "the peer was readmitted although the primary's image lacks a write")
 		c.requireColdWriteReadable()
 		c.requireRecovery()
+		c.requireColdWriteInImage()
+	})
+}
+
+func TestReadmissionFollowsWriteBackDespiteTransientError(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.logColdWrite(imageFaults["failed writes"])
+		c.RunFor(writeBackTime) // The next attempt in the background is a second away.
+		disk := c.Hosts[c.primary].Disk
+		disk.OnApply = func(path string, op *store.Op) {
+			if path == coldPath && op.Err != nil {
+				disk.Faults = world.DiskFaults{}
+			}
+		}
+		c.start(c.secondary)
+		require(c.RunUntil(recoveryTimeout, func() bool { return !c.record.Degraded }), "the peer was not readmitted")
 		c.requireColdWriteInImage()
 	})
 }
