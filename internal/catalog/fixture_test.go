@@ -106,7 +106,7 @@ func (n *node) run(body func(t *task.Task) error) (err error) {
 // merge runs on node a.
 func (f *fixture) merge(listed [2]bool) error {
 	peertest.WaitUntilConnected(f.T, f.a.Node, f.b.Node)
-	return f.a.run(func(t *task.Task) error { return f.a.catalog.Merge(t, f.a.Connection(), listed) })
+	return f.a.run(func(t *task.Task) error { return f.a.catalog.Merge(t, f.a.Connection(), listed, listed) })
 }
 
 func getImagePath(name string) string { return "/volumes/" + name + ".img" }

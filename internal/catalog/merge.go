@@ -18,6 +18,8 @@ type replica struct {
 	MinGeneration metadata.Generation `json:"min_generation"`
 	// isListed means that the witness record lists the node, so it has stored every change that a command has acknowledged.
 	isListed bool
+	// hasDefect means that the node's disk may be an earlier state of itself, although it is listed.
+	hasDefect bool
 }
 
 // isAuthority reports that the catalog has every acknowledged change.
@@ -26,7 +28,7 @@ func (r replica) isAuthority() bool { return r.isListed && r.IsTrusted }
 // canReplace reports whether r can stand in for the untrusted catalog of other. An unlisted
 // node must be exactly where other was, because a later change of it was never acknowledged.
 func (r replica) canReplace(other replica) bool {
-	if r.isAuthority() {
+	if r.isAuthority() && !r.hasDefect {
 		return true
 	}
 	expected := metadata.Catalog{Generation: other.MinGeneration}

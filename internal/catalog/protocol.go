@@ -48,8 +48,9 @@ func (c *Catalog) getReplica() replica {
 }
 
 // Merge runs on the primary of a new connection, before any volume is linked. listed says which nodes the
-// witness record lists. When it returns nil, both nodes have opened the same volumes, with the same sizes.
-func (c *Catalog) Merge(t *task.Task, connection *peer.Connection, listed [2]bool) error {
+// witness record lists, and isAuthority which of those have no known defect.
+// When it returns nil, both nodes have opened the same volumes, with the same sizes.
+func (c *Catalog) Merge(t *task.Task, connection *peer.Connection, listed, isAuthority [2]bool) error {
 	remote, err := readProcedure.Call(t, connection, peer.Empty{})
 	if err == nil {
 		err = remote.Catalog.Validate()
@@ -59,7 +60,9 @@ func (c *Catalog) Merge(t *task.Task, connection *peer.Connection, listed [2]boo
 	}
 	var replicas [2]replica
 	replicas[c.Self], replicas[c.Self.Peer()] = c.getReplica(), remote
-	replicas[0].isListed, replicas[1].isListed = listed[0], listed[1]
+	for node := range replicas {
+		replicas[node].isListed, replicas[node].hasDefect = listed[node], !isAuthority[node]
+	}
 	merged, err := mergeCatalogs(replicas, c.Owner.GetTerm())
 	if err == nil {
 		err = connection.Run(t, func(t *task.Task) error { return c.applyRequest(t, applyRequest{Catalog: merged, Listed: &listed}) })

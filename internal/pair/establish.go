@@ -41,7 +41,7 @@ func (p *Pair) establishSession(t *task.Task, s *session) error {
 		return err
 	}
 	defer p.catalogLock.Unlock()
-	if err := p.catalog.Merge(t, s.Connection, s.listed); err != nil {
+	if err := p.catalog.Merge(t, s.Connection, s.listed, s.plan.IsAuthority); err != nil {
 		return err
 	}
 	if err := s.Run(t, func(t *task.Task) error { return p.linkVolumes(t, s) }); err != nil {

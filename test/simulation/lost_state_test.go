@@ -265,3 +265,20 @@ func TestRandomLossOfMetadataOnBothNodes(t *testing.T) {
 		r.requireCorrectOutcome()
 	})
 }
+
+func TestRolledBackCatalogDoesNotReplaceLostOne(t *testing.T) {
+	runForEachRole(t, func(c *scenario, restored membership.Node) {
+		backup := c.takeIdleSnapshot(restored)
+		c.createColdVolume()
+		c.RunFor(settleTime)
+		c.crash(nodeA)
+		c.crash(nodeB)
+		c.Hosts[restored].Disk.Restore(backup)
+		for _, suffix := range []string{"", mirrorSuffix} {
+			c.Hosts[restored.Peer()].Disk.ZeroFile(metadataDirectory + "catalog" + suffix)
+		}
+		c.start(nodeA)
+		c.start(nodeB)
+		require(!c.RunUntil(recoveryTimeout, c.isInSync), "the pair is in sync without volume %s", coldVolume)
+	})
+}
