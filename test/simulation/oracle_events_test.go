@@ -141,7 +141,6 @@ func (o *oracle) noteFlushStart(volume string) func() {
 
 // settle records that the log of id durably says that w is durable there.
 func (o *oracle) settle(id membership.Node, volume string, w *write) {
-	w.states[id] = writeState{recordedAt: o.g.Now(), settledAt: o.g.Now(), knowsPeerSync: !o.g.Network.IsCutFrom(id.Peer())}
 	for _, b := range o.listBlocks(volume, w.offset, w.length) {
 		if b.mayLackSource(id) && b.copies[id].damage == nil && !o.isValid(b, b.copies[id].content) && isReported(o.g.reports, b) {
 			o.addDamage(id, b).isExcused = true // The image still lacks the missed write.
@@ -154,6 +153,8 @@ func (o *oracle) settle(id membership.Node, volume string, w *write) {
 		}
 		o.traceState(b)
 	}
+	knowsPeerSync := !o.g.Network.IsCutFrom(id.Peer()) && (!o.g.record.Degraded || !w.states[id].mayBeMissing)
+	w.states[id] = writeState{recordedAt: o.g.Now(), settledAt: o.g.Now(), knowsPeerSync: knowsPeerSync}
 }
 
 // noteRead follows a read on id. If it has succeeded, the history allows its data.

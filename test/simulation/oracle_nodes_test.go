@@ -112,6 +112,13 @@ func (o *oracle) noteProcessEnd(id membership.Node) {
 			o.g.requireOnDisk("the image of a stopped node", id, b.volume, b.index*block.Size, block.Size, true, func(w *write) bool { return w.isDegraded })
 		}
 	}
+	for _, path := range o.g.Hosts[id].Disk.AbortedSyncPaths {
+		for _, b := range o.blocks[o.g.getVolume(id, path)] {
+			for _, w := range b.copies[id].open {
+				w.states[id].hasUnconfirmedSync = true
+			}
+		}
+	}
 	if o.nodes[id].isEmpty {
 		o.nodes[id].ranEmptyAt = o.g.Now()
 	}

@@ -88,9 +88,9 @@ func (o *oracle) requireNoFalseReport(reports []divergence.Report) {
 	}
 }
 
-// isLossOfExtraVolume reports whether report may concern a volume that only the state lost before a forced promotion held in full.
+// isLossOfExtraVolume reports whether report may concern a volume that was lost with a forced promotion, or under inherent limit 4.
 func (o *oracle) isLossOfExtraVolume(report divergence.Report) bool {
-	return o.hasForcedPromotion && (report.Cause == divergence.NoGoodCopy || report.Cause == divergence.AcceptedLoss) && o.blocks[report.Volume] == nil
+	return (o.hasForcedPromotion || o.g.mayRepeatTerms) && (report.Cause == divergence.NoGoodCopy || report.Cause == divergence.AcceptedLoss) && o.blocks[report.Volume] == nil
 }
 
 // explains reports whether a fault of node id explains the report of one block with cause.

@@ -78,6 +78,8 @@ type writeState struct {
 	isForgotten bool
 	// knowsPeerSync means that the node has durably learned that its peer has synced the write.
 	knowsPeerSync bool
+	// hasUnconfirmedSync means that its process has ended during a sync, which may have failed.
+	hasUnconfirmedSync bool
 }
 
 // damage is a change that a fault has made to a node's copy of a block.
@@ -250,7 +252,8 @@ func (o *oracle) mayAccept(id membership.Node, b *blockState) bool {
 		return false
 	}
 	isRejected := b.copies[id].isDamaged() && b.copies[id].damage.isRejected && o.nodes[id].hasOwnFiles(b.volume)
-	return !o.g.isExcluded(id) && b.hasOpenWrite(id, mayBeTorn) && !isRejected ||
+	isUncertain := func(w *write, state writeState) bool { return mayBeTorn(w, state) || state.hasUnconfirmedSync }
+	return !o.g.isExcluded(id) && b.hasOpenWrite(id, isUncertain) && !isRejected ||
 		o.hadOutage && o.g.isRunning(peer) && !o.nodes[id].isEmpty && !o.nodes[peer].isEmpty
 }
 
@@ -280,9 +283,10 @@ func (o *oracle) mayFailRead(id membership.Node, b *blockState, startedAt time.D
 	peer := id.Peer()
 	isPeerAvailable := !o.g.isExcluded(peer) && o.g.swappedAt < startedAt && o.isHealthySince(peer, startedAt) &&
 		o.isIntact(peer, b) && !o.hasFailedRead(peer, b, startedAt)
-	mayBeTorn := !o.g.record.Degraded && !o.isIntact(id, b) // Only the listed peer's copy can then decide.
+	// Only the listed peer's copy can decide a torn block, or an interrupted write in a marked region.
+	needsPeer := !o.g.record.Degraded && (!o.isIntact(id, b) || o.hadOutage && b.hasOpenWrite(id, mayBeTorn))
 	return b.lostAt != 0 ||
-		!isPeerAvailable && (o.mayBeBad(id, b) || mayBeTorn || b.copies[id].repairedAt > startedAt || o.hasFailedRead(id, b, startedAt))
+		!isPeerAvailable && (o.mayBeBad(id, b) || needsPeer || b.copies[id].repairedAt > startedAt || o.hasFailedRead(id, b, startedAt))
 }
 
 // mayBeDamaged reports whether a fault excuses wrong content on the disk of id.

@@ -30,6 +30,8 @@ type DiskFaults struct {
 
 // Disk is the storage of a host. Checkers read it directly, by path and block index.
 type Disk struct {
+	// AbortedSyncPaths holds the files whose sync was in flight when the latest process ended.
+	AbortedSyncPaths []string
 	// Faults may be changed at any time. It persists across crashes and power loss.
 	Faults DiskFaults
 	// OnApply, if set, follows the effect of each store.Op, with op.Err already set.
@@ -194,7 +196,11 @@ func (d *Disk) isFull(path string) bool {
 
 // abortOperations settles the operations of a process that has ended.
 func (d *Disk) abortOperations() {
+	d.AbortedSyncPaths = nil
 	for _, aborted := range d.inFlight {
+		if aborted.op.Kind == store.Sync {
+			d.AbortedSyncPaths = append(d.AbortedSyncPaths, aborted.file.path)
+		}
 		if !aborted.isApplied && !d.isHung && aborted.isWrite() {
 			_ = aborted.write(true) // No process is left to receive the result.
 		}
