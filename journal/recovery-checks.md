@@ -31,10 +31,16 @@ which no node can tell from one. To lose a node in the middle of the background 
 | An attack on the identity rule | Another VM's file from the same template held the 32 newest writes, passed as a backup, and lost 350 MiB |
 | The tests of the accepted cases | A recheck turned `unverified` into repaired. `repair --accept-loss` needed the peer. Two lost tables gave `no-good-copy` in place of `undecided` |
 | Campaign, 22 of 175 faults | The first pacer starved resyncs at 0.13 to 0.8 MB/s on a busy machine, so pairs missed the 60 s to in-sync |
-| The review's scripts, 3 of 151 runs of one | `can_fail_over` went from true to false and back when the check found an old damaged block |
+| The review's scripts, 3 of 151 runs of one | `can_fail_over` went from true to false and back when the check found an old damaged block. One isolated block now leaves it true. A second block, or a bad one among the newest writes, still makes it false |
+| A start with a mistake, which is then corrected | **A loss.** A crashed survivor started on an unmounted `volumes/`, replayed its payloads into a new, empty image, and released them. A volume that counts as restored now retains them |
+| The same | A survivor that could not open an image took it for removed, and marked its whole disk as outdated. The restart that `status` advises then needed `promote --force` |
+| Matrix, 5 of 1,449 cells | No fault. After an exchange of two images' content, a replay overwrote the other volume's only copy, as the guest's write would have. The check now requires those bytes in the quarantine |
 
 Two invented cases were dropped, because an operator's command causes them. `repair --accept-loss` overwrites an unreadable copy, since a dead sector
 must be releasable. A `volume resize` erases what an image holds beyond its volume's end.
+A third was dropped because it is a restore: a survivor starts on a copy of its image that holds its newest synced writes, and then on the original again. The replayed writes are then only in the copy, and their reads fail.
+
+A survivor whose image fails every sync cannot connect to its peer, because each connection starts with a sync. Its log keeps the payloads, but the pair stays degraded until the disk works again.
 
 ## Real power loss
 

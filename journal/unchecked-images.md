@@ -25,7 +25,7 @@ a restore under the running daemon, and others. No threshold closes these, becau
 second restore of the same backup. So the check reads a repaired range again, which ends the excuse unless the repair did not hold.
 
 **`can_fail_over`.** If it were false during the whole check, a rack outage would show no failover for hours. If it were always true, a script that waits for it and kills
-the primary would race with the check. It is false until the 32 newest writes are read, and for the rest of a check that has found a mismatch. That is a hint and no proof:
+the primary would race with the check. It is false until the 32 newest writes are read, and for the rest of a check that has found more than [one isolated block](recovery-checks.md#what-they-found). That is a hint and no proof:
 only `status --check` means that both images are proven.
 
 **`verify run` pauses the check.** Otherwise its first finding starts a check that repairs the other damaged blocks first, and the command does not list them.
