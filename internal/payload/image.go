@@ -82,7 +82,7 @@ func (m *Image) ResumePayloads() { m.isStopped = false }
 func (m *Image) HasStoppedPayloads() bool { return m.isStopped }
 
 // CommitPayload makes data, the content of the recorded write, durable in the group log. It stores with it the checksums that
-// table has for the blocks, or Unknown for a nil table. If done receives writelog.ErrNoPayloadRoom, the caller must write the file itself.
+// table has for the blocks, or Lost for a nil table. If done receives writelog.ErrNoPayloadRoom, the caller must write the file itself.
 func (m *Image) CommitPayload(write *writelog.Entry, data []byte, table *checksum.Table, done func(error)) {
 	m.AcceptFile()
 	if m.queue.pools == nil {
@@ -93,7 +93,7 @@ func (m *Image) CommitPayload(write *writelog.Entry, data []byte, table *checksu
 	p.Position, p.Blocks, p.Data, p.lookup.First = write.Position, write.Blocks, data, write.Blocks.First
 	m.committingCount++
 	for index := range p.PreviousSums {
-		p.PreviousSums[index] = checksum.Unknown
+		p.PreviousSums[index] = checksum.Lost
 	}
 	isKnownNow := table == nil || table.Lookup(&p.lookup)
 	if isKnownNow {

@@ -91,6 +91,7 @@ func (m *Image) Replay(t *task.Task, log *writelog.Log, replace ReplaceFunc) {
 }
 
 // findMismatchedBlocks returns the blocks of contents that hold no sector of any of their payloads, and so are no torn write-back.
+// It omits a block whose previous checksum is Lost, which may have held any content.
 func (m *Image) findMismatchedBlocks(contents []divergence.Content) *rangeset.Set {
 	mismatched, contentByIndex := &rangeset.Set{}, map[int64][]byte{}
 	for _, content := range contents {
@@ -99,7 +100,7 @@ func (m *Image) findMismatchedBlocks(contents []divergence.Content) *rangeset.Se
 	}
 	for _, p := range m.queue.payloads.Items() {
 		for index := p.Blocks.First; index < p.Blocks.End(); index++ {
-			if sharesSector(contentByIndex[index], p.getBlock(index)) {
+			if p.PreviousSums[index-p.Blocks.First] == checksum.Lost || sharesSector(contentByIndex[index], p.getBlock(index)) {
 				mismatched.Remove(rangeset.Range{First: index, Count: 1})
 			}
 		}
@@ -137,7 +138,7 @@ func (m *Image) findUnexplainedContent(t *task.Task) (unexplained []divergence.C
 		}
 		for offset := range run.Count {
 			content, sums := read.Data[offset*block.Size:][:block.Size], explained[run.First+offset]
-			if isKnown(sums[0]) && !slices.Contains(sums, checksum.Compute(content)) {
+			if sums[0] != checksum.Unknown && !slices.Contains(sums, checksum.Compute(content)) {
 				unexplained = append(unexplained, divergence.Content{Offset: read.Offset + offset*block.Size, Data: content})
 			}
 		}
