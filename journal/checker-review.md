@@ -210,7 +210,7 @@ So unit tests are what guards those rules.
 
 ## Third review: the corrections after wide sweeps
 
-A reader who wrote none of it read the changes to the tests, the oracle, the matrix and the membership model since 19e5f6b, and those to recovery, membership and replication.
+A reader who wrote none of it read the changes to the tests, the oracle, the matrix and the membership model from 19e5f6b to d00baf3, and those to recovery, membership and replication.
 Five excuses were switched off one at a time on 35d825e, and the seeds that then failed were traced. A seed with a star needs `-min-storage-faults 3`.
 
 ### Changed expectations
@@ -240,7 +240,7 @@ Five excuses were switched off one at a time on 35d825e, and the seeds that then
 
 | Finding | State |
 |---|---|
-| Since bc91ab2, a payload that overlaps an interrupted write stores no previous checksum for any of its blocks. After a restore of the metadata, its replay destroys a later acknowledged write, without quarantine or report | Reproduced. Open |
+| With bc91ab2, a payload that overlapped an interrupted write stored no previous checksum for any of its blocks. After a restore of the metadata, its replay destroyed a later acknowledged write, without quarantine or report | Reproduced. The bytes are now kept, but still not reported |
 | A replay reports nothing if one sector of the replaced content equals a payload's, as after any partial write. The bytes are kept | Reproduced. Open |
 | Two writers need no `promote --force`: a clone takes over and gets in sync, the witness returns to any moment between the original's last renewal and that takeover, and the original confirms its record. The manual assumes this away, but it is not limit 4, since two machines have later state | Reproduced on the membership machine. Open, as in cb9df79 |
 | The manual assumes that two disks with one WWID have been seen at once. Otherwise the unrelated one passes for the image, and is overwritten | Read only. Open |
