@@ -42,6 +42,37 @@ A third was dropped because it is a restore: a survivor starts on a copy of its 
 
 A survivor whose image fails every sync cannot connect to its peer, because each connection starts with a sync. Its log keeps the payloads, but the pair stays degraded until the disk works again.
 
+## The whole check on commit cc55824
+
+The campaign and the matrix ran on eight VMs with 8 cores each, on tmpfs. The campaign had `--rate 500 --volume-size 32MiB`, and 18 to 22 pairs on each VM.
+
+| Check | Result |
+|---|---|
+| The six `*old-image-*` kinds, `--power-loss --extents 2`, seeds 20, 21 and 25 to 27 | 2,032 faults, no violation in 16.2 million acknowledged writes |
+| All kinds, `--power-loss --extents 16`, seeds 35 to 37 | 1,512 faults, no violation in 11.1 million |
+| All kinds without power loss, seeds 45 to 47 | 1,512 faults, no violation in 11.2 million |
+| `test/recovery -full` | All tests pass. Of 4,830 cells, 4,205 serve every block, 473 fail only blocks without a good copy, 30 also fail blocks with one, and 122 need an operator |
+| Every second block of 40 sparse volumes of 100 GiB is dirty, on two cores | In sync after 1.8 to 2.1 s in three runs. The images are almost all holes, so this measures the sets and not the copying |
+| Upgrades from 2fc8806 and cb9df79 under Linux in QEMU, nine cases each, and `test/upgrade` | All pass, with no VM restart. Linux stalls for at most 1.22 s |
+| A throwaway script: one start with a missing, blank, foreign or old image or metadata, then the correction, by role and by kill or power loss | All 204 cases serve every acknowledged write without an operator |
+| The review's 26 scripts of lost data, in 392 variants | None shows its fault. 384 exit with 0, and 8 fail in their set-up |
+
+Six of those eight rename a file across file systems. With a copy instead, the three on ext4 pass; the three on a loop device have no meaning. One expects `promote --force` to succeed beside a serving peer,
+which cb9df79 refuses too. One stopped both nodes just after the witness. The primary had begun to exclude its peer, and after the restart waited for the witness, as any pending swap does.
+That wait is safe, but a node that is stopping need not begin an exclusion. It is not fixed.
+
+| Kind of loss | Test in CI |
+|---|---|
+| A restored image counts as in sync | `TestPartialRestoreIsRepairedBeforeStatusCheckSucceeds` |
+| Damage is served after an outage | `TestDamageIsNotServedWhenPeerReturnsEmptyAfterOutage`, `TestForcedPromotionAfterOutageReleasesNoDamage` |
+| Damage replaces an unreadable copy | `TestDamageNeverReplacesUnreadableCopyAfterOutage` |
+| An upgrade after a power loss | `TestArchivesUpgradeWhole` |
+| A promotion during an upgrade | `TestPeerOfAnotherProtocolVersionPreventsForcedPromotion` |
+| Equal identities | `TestFilesOnClonedFileSystemsAreDifferentImages` |
+| A survivor's rolled-back metadata | `TestWritesOfSurvivorWithRolledBackMetadataAreKept` |
+| An unfinished import | `TestUnfinishedImportIsNotExported` |
+| An adoption while degraded | `TestImageAdoptedWithoutPeerHasChecksumsAtOnce` |
+
 ## Real power loss
 
 One pair with 40 volumes ran on two machines, with the witness on a third and the checker on a fourth, for 500 s at about 18,000 writes/s (commit d9ac91c, seed 7200).
@@ -51,6 +82,14 @@ In 8.0 million acknowledged writes there was no violation, no rollback and no re
 After each rack outage the pair served 11 to 12 s after the boot, of which 10 s are the wait for earlier leases. It could fail over after 15 to 17 s, and had checked its images after 22 to 39 s.
 No image was dumped: the verdict rests on the checked reads, the final read of all written blocks, and verify.
 The hypervisor keeps completed direct writes and tears none, so this says little about syncs. The campaign simulates both.
+
+The same set-up checked the payload log on commit cc55824 (seed 8200, `--rate 20000`, 40 volumes of 2 GiB, nodes with 4 cores). The rack lost power three times, and daemons were restarted four times.
+A survivor then lost power 15 times, once just after its peer had returned. Four of those struck a full disk, and eight were followed by a flipped, zeroed, truncated, stale or overwritten file of the group log.
+Its starts replayed the payloads of 380 volumes. In 4.5 million acknowledged writes there was no violation, no rollback and no report. `judge` accepted the dumps of both images, with no power loss excused.
+The first volume's stalls were 13.3 to 13.6 s for the rack, and 11.5 to 12.8 s for the survivor, which waits 10 s for its own earlier lease.
+
+An earlier run on 19e5f6b had no violation in 14.2 million writes, but its load ended while the node was down, so it has no final read. One of its two rack outages left 10 blocks reported
+as `checksum-mismatch` and repaired. That fits writes which no log lists, but was not checked against the history.
 
 ## A rack outage with full-size volumes
 
