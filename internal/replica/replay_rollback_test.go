@@ -11,7 +11,7 @@ import (
 
 func TestReplayOfRestoredLogKeepsLaterWrite(t *testing.T) {
 	for name, prepare := range map[string]func(*fixture){
-		"unwritten blocks": func(*fixture) {},
+		"cold": func(*fixture) {},
 		"written before the link ended": func(f *fixture) {
 			f.connect()
 			f.write(0, 2)
