@@ -50,6 +50,19 @@ On a thread, the runs differ by −19 to +15%, so the noise exceeds the effect. 
 The wrong guess was that one small turn every 10 ms could not matter. It reads 40 tails that have left the cache, and a turn of 100 µs would take exactly the 1% of the time that decides the p99.
 The turn itself was not timed. The group's loop is now a background loop, and returns to the workers while a sole node's writes wait for it.
 
+### On a quiet machine
+
+Commit 1b43633 on a 32-vCPU VM, with the commit switched every 0.5 s. Each pair is one run's median p99 over 15 slots, on and off.
+
+| Storage | On / off | |
+|---|---|---|
+| tmpfs | 228 / 213; 238 / 231; 217 / 190 | +3 to +14% |
+| Private disks | 1,474 / 717; 586 / 522; 463 / 536 | −14 to +106% |
+| The shared disk | 1,794 / 1,327 | +35% |
+
+**The limit of 5% is missed.** In a profile on tmpfs, the commit took 0.5% of the primary's CPU time, so its own work is not the cause. On another machine one run had 408 / 273, and the next 172 / 176.
+That suggests the CPU on which its thread wakes, which was not confirmed. Each slot with the commit also starts with the entries of the slot before it.
+
 ## Room in the log
 
 A reservation that each caller passes to `Append` would have changed every writer of the log. Instead the log counts the Write entries that have no end yet, and keeps their room.
