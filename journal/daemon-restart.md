@@ -36,3 +36,18 @@ I considered tolerating `disk_timeout` between steps, as a running node does. Th
 - **A slow witness.** Each call had 1 s, and a swap was a read and a transaction. A fixed long timeout would have delayed an exclusion whose write went to a member that had just died.
   So the timeout stays 1 s until a request is slow, and is then 5 s, with the swap's read skipped. The lease of 9 s must cover two round trips, which bounds the witness's delay at 4.5 s.
   Longest stall of a sole node when the round trip jumps: 37 ms at 1.2 s, 45 ms at 2.5 s, and one stall of 1.1 s at 4 s, while the first request times out.
+
+## Result
+
+Commit af8ca7b restarted the primary's daemon 20 times for each row, by SIGTERM and SIGKILL in turn, on ext4 on loop devices. Forty simulated guests checked their data throughout, on the row's front end.
+Before each restart, 40 further vhost-user clients wrote from every 64 KiB of their own 2 GiB of memory, with the disks' limit lifted. So each node had 80 volumes.
+
+| Guests | Disk | From the signal until the node serves, s | Failovers, I/O errors, wrong data |
+|---|---|---|---|
+| vhost-user | Unlimited | 0.4 to 0.7 | 0 |
+| NBD | Unlimited | 0.4 to 0.6 | 0 |
+| vhost-user | 200 reads and 200 writes a second | 9.7 to 13.1 | 0 |
+| NBD | The same | 9.7 to 12.9 | 0 |
+
+The slow rows last three to four times the takeover timeout, so they depend on the notices. At 0.09 s for each GiB, the fast rows would take 7 s without [the bound on mapped pages](guest-memory.md).
+That is a calculation: no run switched off one of these changes by itself.
