@@ -59,7 +59,11 @@ The campaign and the matrix ran on eight VMs with 8 cores each, on tmpfs. The ca
 
 Six of those eight rename a file across file systems. With a copy instead, the three on ext4 pass; the three on a loop device have no meaning. One expects `promote --force` to succeed beside a serving peer,
 which cb9df79 refuses too. One stopped both nodes just after the witness. The primary had begun to exclude its peer, and after the restart waited for the witness, as any pending swap does.
-That wait is safe, but a node that is stopping need not begin an exclusion. It is not fixed.
+That wait is safe, but a node that is stopping need not begin an exclusion. It is not fixed, and that script's set-up failed in 4 of 40 further runs on af8ca7b.
+
+Commit af8ca7b has five later fixes of recovery. The scripts (385 exits with 0, and the same seven set-up failures), the 204 mistaken starts, the upgrades (1.43 s), the dirty set (2.4 to 2.5 s)
+and 1,512 faults with power loss (seeds 65 to 67) passed again. The other runs were ended early, with no failure until then: the matrix after 4,133 cells, the old images after 11 minutes,
+and the campaign without power loss after 3 to 5. Real power loss was not repeated.
 
 | Kind of loss | Test in CI |
 |---|---|
