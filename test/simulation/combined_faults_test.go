@@ -79,19 +79,35 @@ func TestRestartsDoNotHideRollbackOfSoleNode(t *testing.T) {
 		c.crash(c.secondary)
 		c.awaitSoleServer(c.primary, 2*time.Second)
 		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
-		c.cutPower(c.primary)
-		c.Hosts[c.primary].Disk.Restore(*c.snapshots[c.primary])
-		c.Witness.SetDown(true)
-		for range 5 {
-			c.start(c.primary)
-			c.waitUntil(recoveryTimeout, "started", func() bool { return c.isUp(c.primary) })
-			c.stop(c.primary)
-			c.waitUntil(recoveryTimeout, "stopped", func() bool { return !c.isRunning(c.primary) })
-		}
-		c.Witness.SetDown(false)
-		c.start(c.primary)
-		c.requireRefusal(c.primary, "rolled back")
+		c.requireRefusalAfterRollbackAndRestarts()
 	})
+}
+
+// The backup has the current term, so only the checkpoint exposes it.
+func TestRestartsDoNotHideRollbackWithinDegradedPeriod(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.writeWithoutSecondary()
+		c.RunFor(settleTime)
+		c.takeSnapshot(c.primary)
+		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
+		c.RunFor(3 * time.Second)
+		c.requireRefusalAfterRollbackAndRestarts()
+	})
+}
+
+func (c *scenario) requireRefusalAfterRollbackAndRestarts() {
+	c.cutPower(c.primary)
+	c.Hosts[c.primary].Disk.Restore(*c.snapshots[c.primary])
+	c.Witness.SetDown(true)
+	for range 5 {
+		c.start(c.primary)
+		c.waitUntil(recoveryTimeout, "started", func() bool { return c.isUp(c.primary) })
+		c.stop(c.primary)
+		c.waitUntil(recoveryTimeout, "stopped", func() bool { return !c.isRunning(c.primary) })
+	}
+	c.Witness.SetDown(false)
+	c.start(c.primary)
+	c.requireRefusal(c.primary, "rolled back")
 }
 
 // The superblock must not name a log offset that only the first file has reached.
