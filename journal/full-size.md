@@ -41,3 +41,29 @@ The runs below used the single worker before its tuning (the tree of 5d59911, wi
 
 `verify run` on all 40 volumes, beside `peak` at 2,000 writes/s on 1 GiB, took 3,564 s and found no difference. The guests held their rate, with a write p50 of 837, a p99 of 4,098 and a longest stall of 32 ms.
 Their p99 without the cycle was not measured on that machine.
+
+On 19e5f6b the same cycle took 3,529 s, and found no difference. The guests' write p99 was 6,947 beside it, and 8,978 in the 120 s before it. Their longest stall was 71 ms.
+That machine was too noisy to show the cycle's cost.
+
+### One hour of `peak`
+
+Commit 19e5f6b, `GUEST_FLAGS='--rate 10000' bench/full-size.sh load`, on 4 GiB spread over the 4 TB, with verify at its default pace. Adoption took 32 minutes. The latency axis is logarithmic.
+
+![p99, memory and metadata I/O over one hour](full-size-hour.svg)
+
+| Measure | Result |
+|---|---|
+| Correctness | 36 million writes and 18 million reads, without an error or a wrong read |
+| Anonymous memory | Flat: 531 to 592 MiB on the primary, and 422 to 476 on the secondary. That is far above T8's 256 MiB, and was not profiled |
+| Metadata I/O of both nodes | Flat: reads of 0.3 MB/s, and writes of about 11 MB/s, with up to 20 every seven minutes |
+| Verify | About 50 MB/s, which projects to a cycle of 22 hours |
+| Write p99 | **Not flat.** The median over 120 intervals of 30 s is 6.6 ms, but 14 intervals exceed 100 ms, and the worst has 19 s. Over the whole hour it is 7.5 s |
+
+In the bad intervals, throughput fell to about 7,500 writes/s for up to a minute, and a backlog grew. No guest stalled for over 98 ms, and neither node logged anything.
+The hypervisor withheld 0.57 cores on average since boot. That is the likely cause, but it was not sampled over time, so a cause in the product is not excluded. The hour must be repeated with that sample.
+
+### A rack outage
+
+Both daemons were killed after 13 s of `peak` at 4,000 writes/s, and lost their run directories. The pair could fail over 2.4 s after their start. The write p99 was 2,462 afterwards, and 7,139 in a noisy run before.
+The secondary was then killed, and the primary served alone. This is one run on 19e5f6b. The primary's death was not tried.
+The sole node reported all images as checked 7.5 minutes later. That implies 9 GB/s, four times the adoption's rate, and was not examined.
