@@ -65,11 +65,6 @@ func writeArchive(t *testing.T, archivePath string) {
 		p.StopNodes(syscall.SIGTERM, nodeB)
 		p.AwaitDegraded(nodeA)
 	}
-	restartNodeA := func() {
-		p.StopNodes(syscall.SIGTERM, nodeA)
-		p.StartNodes(nodeA)
-		p.AwaitDegraded(nodeA)
-	}
 	p.RunCommand(nodeA, 0, "volume", "create", "vm01", "--size", "64K")
 	write("vm00", 0, vm00BlockCount, mirroredVersion)
 	write("vm01", 0, vm01BlockCount, mirroredVersion)
@@ -77,7 +72,7 @@ func writeArchive(t *testing.T, archivePath string) {
 
 	stopNodeB()
 	write("vm00", lostBlock, 1, degradedVersion)
-	restartNodeA() // Otherwise the logged payload could replace the damage.
+	p.RestartSoleNode(nodeA) // Otherwise the logged payload could replace the damage.
 	damage(nodeA, lostBlock)
 	p.StartNodes(nodeB)
 	p.AwaitInSync()
@@ -86,7 +81,7 @@ func writeArchive(t *testing.T, archivePath string) {
 
 	stopNodeB()
 	write("vm00", firstDirtyBlock, dirtyBlockCount, degradedVersion)
-	restartNodeA()
+	p.RestartSoleNode(nodeA)
 	write("vm01", suspectBlock, 1, degradedVersion)
 	p.StopNodes(syscall.SIGKILL, nodeA)
 	damage(nodeA, damagedBlock)

@@ -344,6 +344,14 @@ func (p *Pair) StartNodes(nodes ...membership.Node) {
 	}
 }
 
+// RestartSoleNode cleanly restarts a node that serves alone. Its images then hold every write, and its log no payload.
+func (p *Pair) RestartSoleNode(node membership.Node) {
+	p.t.Helper()
+	p.StopNodes(syscall.SIGTERM, node)
+	p.StartNodes(node)
+	p.AwaitDegraded(node)
+}
+
 // RestartNodes stops nodes with signal, starts them, and returns the primary once the pair is in sync.
 func (p *Pair) RestartNodes(signal syscall.Signal, nodes ...membership.Node) membership.Node {
 	p.t.Helper()

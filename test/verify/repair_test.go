@@ -102,6 +102,7 @@ func TestOldDataNeverReplacesADamagedDegradedWrite(t *testing.T) {
 	p.AwaitDegraded(nodeA)
 	latest := pairtest.GenerateData(3, 3*block.Size)
 	p.WriteVolume(nodeA, "vm00", 10*block.Size, latest)
+	p.RestartSoleNode(nodeA) // Otherwise the logged payload could replace the damage.
 	damageBlocks(p, nodeA, 11, 1)
 	p.StartNodes(nodeB)
 	p.AwaitInSync()
