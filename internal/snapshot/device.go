@@ -90,7 +90,7 @@ func isChange(request *block.Request) bool {
 
 // findBlocks returns the blocks that request touches, wholly or partly.
 func findBlocks(request *block.Request) rangeset.Range {
-	return rangeset.Between(request.Offset/block.Size, (request.Offset+request.Length+block.Size-1)/block.Size)
+	return block.FindBlocks(request.Offset, request.Length)
 }
 
 func (g *gate) isPreserved(request *block.Request) bool {

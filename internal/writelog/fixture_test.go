@@ -133,12 +133,7 @@ func (f *fixture) appendPages(count int64) {
 
 func (f *fixture) commit(redundancy Redundancy) (err error) {
 	f.run(func(t *task.Task) {
-		t.Await(func(resume func()) {
-			f.log.Commit(f.log.GetEnd(), redundancy, func(result error) {
-				err = result
-				resume()
-			})
-		})
+		err = t.AwaitError(func(done func(error)) { f.log.Commit(f.log.GetEnd(), redundancy, done) })
 	})
 	return err
 }

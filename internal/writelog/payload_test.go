@@ -23,11 +23,8 @@ func (f *fixture) commitPayload() (p *Payload, err error) {
 		Data: bytes.Repeat([]byte{byte(f.position)}, block.Size),
 	}
 	f.run(func(t *task.Task) {
-		t.Await(func(resume func()) {
-			p.OnDone = func(result error) {
-				err = result
-				resume()
-			}
+		err = t.AwaitError(func(done func(error)) {
+			p.OnDone = done
 			f.log.CommitPayload(p)
 		})
 	})
