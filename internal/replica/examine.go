@@ -17,6 +17,7 @@ type Examination struct {
 }
 
 // Examine reads blocks, which no write may change meanwhile, from the media into buffer, and describes each in memory.
+// An unreadable block leaves zeros in buffer.
 func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64, memory *Examination) []recovery.Copy {
 	if r.syncer.hasFailedWrite || r.syncer.coversFailedWrite {
 		_ = t.AwaitError(r.SyncImage) // A later failure must not undo the content that is found. A failure here already has.
@@ -54,7 +55,11 @@ func (r *Replica) hashBlocks(t *task.Task, blocks rangeset.Range, buffer []byte,
 		return
 	}
 	for offset := range copies {
-		copies[offset].IsUnreadable = r.ReadUnchecked(t, blocks.First+int64(offset), buffer[offset*block.Size:][:block.Size]) != nil
+		content := buffer[offset*block.Size:][:block.Size]
+		copies[offset].IsUnreadable = r.ReadUnchecked(t, blocks.First+int64(offset), content) != nil
+		if copies[offset].IsUnreadable {
+			clear(content) // A reused buffer holds the data of any volume, which a repair would keep in the quarantine.
+		}
 	}
 	hash()
 }
