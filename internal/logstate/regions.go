@@ -42,6 +42,10 @@ func (r *Regions) Covers(blocks rangeset.Range) bool {
 func (r *Regions) ListRanges(bounds rangeset.Range) iter.Seq[rangeset.Range] {
 	return func(yield func(rangeset.Range) bool) {
 		for end := int64(0); end < RegionCount && end*RegionBlocks < bounds.End(); end++ {
+			if r[end/8] == 0 {
+				end |= 7 // Most bytes have no mark.
+				continue
+			}
 			first := end
 			for end < RegionCount && r.Has(end) {
 				end++
