@@ -230,7 +230,7 @@ func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op)
 func (o *oracle) noteBlockWrite(id membership.Node, b *blockState, op *store.Op) {
 	content := zeroContent
 	if op.Kind == store.Write {
-		content = slices.Clone(op.Data[b.index*block.Size-op.Offset:][:block.Size])
+		content = o.g.InternBlock(op.Data[b.index*block.Size-op.Offset:][:block.Size])
 	}
 	o.traceWrite(id, b, content, op.Err)
 	o.requireSafeOverwrite(id, b, content)

@@ -1,8 +1,11 @@
 package world
 
 import (
+	"bytes"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"twindisk/internal/block"
 	"twindisk/internal/rangeset"
@@ -22,10 +25,25 @@ func (d *blockData) getBytes() []byte {
 }
 
 func newBlockData(content []byte) *blockData {
-	data := new(blockData)
-	copy(data[:], content)
-	return data
+	data := make([]byte, block.Size) // With the copy, this clears only the bytes after content.
+	copy(data, content)
+	return (*blockData)(data)
 }
+
+// blockCache holds recent blocks by their hash. Both nodes, and both twins of a metadata file, write the same content.
+type blockCache [256]*blockData
+
+// intern is newBlockData for a whole block, but may return an earlier result.
+func (c *blockCache) intern(content []byte) *blockData {
+	entry := &c[xxh3.Hash(content[:256])%uint64(len(c))]
+	if *entry == nil || !bytes.Equal((*entry)[:], content) {
+		*entry = newBlockData(content)
+	}
+	return *entry
+}
+
+// InternBlock returns a copy of one block, which the caller must not modify.
+func (w *World) InternBlock(content []byte) []byte { return w.blocks.intern(content)[:] }
 
 // version is content that a block received since it was last synced.
 type version struct {

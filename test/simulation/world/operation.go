@@ -194,7 +194,7 @@ func (o *operation) write(isPartial bool) error {
 			target = redirect(o.file.path, index)
 		}
 		if target != DroppedWrite && (!isPartial || w.drawNoise(0.5)) {
-			node.writeBlock(target, newBlockData(content), o)
+			node.writeBlock(target, w.blocks.intern(content), o)
 			node.size = max(node.size, (target+1)*block.Size)
 		}
 		index++

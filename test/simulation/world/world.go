@@ -38,6 +38,7 @@ type World struct {
 	sequence   uint64
 	eventCount uint64
 	traceHash  uint64
+	blocks     blockCache
 
 	// currentExecutor is the executor whose batch is running, if any.
 	currentExecutor *Executor
