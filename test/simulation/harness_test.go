@@ -193,7 +193,15 @@ func (s *simulation) newLogger(id membership.Node) *slog.Logger {
 		return slog.New(slog.DiscardHandler)
 	}
 	var output io.Writer = traceWriter{s.World}
-	return slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", id)
+	return slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: omitTime})).With("node", id)
+}
+
+// omitTime removes the real time from a log line, so that two traces of one seed are equal.
+func omitTime(groups []string, attribute slog.Attr) slog.Attr {
+	if len(groups) == 0 && attribute.Key == slog.TimeKey {
+		return slog.Attr{}
+	}
+	return attribute
 }
 
 func getImagePath(volume string) string { return "/volumes/" + volume + ".img" }
@@ -287,9 +295,12 @@ func (s *simulation) getStatus(id membership.Node) admin.Status {
 }
 
 func (s *simulation) isInSync() bool {
-	a, b := s.getStatus(nodeA), s.getStatus(nodeB)
 	witness := s.Witness.GetSnapshot()
-	return a.State == admin.InSync && b.State == admin.InSync && a.Term == b.Term && a.Term == witness.Record.Term && witness.Record.Incarnation == witness.Incarnation
+	isNodeInSync := func(id membership.Node) bool {
+		status := s.getStatus(id)
+		return status.State == admin.InSync && status.Term == witness.Record.Term
+	}
+	return witness.Record.Incarnation == witness.Incarnation && s.isUp(nodeB) && isNodeInSync(nodeA) && isNodeInSync(nodeB)
 }
 
 // isChecked reports whether the pair is in sync, has read both nodes' images in full, and has compared the marked regions.

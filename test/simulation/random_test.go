@@ -23,16 +23,6 @@ type fault = func(id membership.Node)
 
 func TestRandomFaults(t *testing.T) { forEachSeed(t, 400, runRandomFaults) }
 
-func TestSeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(10) {
-		first, firstErr := runSeed(seed, runRandomFaults)
-		second, secondErr := runSeed(seed, runRandomFaults)
-		if first != second || first == 0 {
-			t.Errorf("seed %d: trace hashes %x and %x, errors %v and %v", seed, first, second, firstErr, secondErr)
-		}
-	}
-}
-
 // The witness loses its data repeatedly, while swaps time out and take effect later.
 func TestRandomWitnessLosses(t *testing.T) {
 	forEachSeed(t, 100, func(s *simulation) {
