@@ -7,6 +7,7 @@
 //	converge.go   create and resize local volumes
 //	deletion.go   delete local volumes
 //	image.go      find each image by its identity, and refuse a foreign one
+//	medium.go     refuse another disk that has an image's identity
 //	image_read.go show the progress of reading such an image
 //	access.go     check the images without opening them
 //	space.go      refuse a thick volume that does not fit
@@ -49,6 +50,8 @@ type Volume interface {
 	CompareImage(t *task.Task, doneBytes *atomic.Int64) imagecheck.Match
 	// CompareNewestWrites follows OpenReplica, and says whether the image holds most of the volume's newest writes.
 	CompareNewestWrites(t *task.Task) imagecheck.Match
+	// ConfirmImage follows OpenReplica, and returns an error if the image's content may be another disk's. It stores its position in doneBytes.
+	ConfirmImage(t *task.Task, doneBytes *atomic.Int64) error
 	// RecoverReplica follows OpenReplica once the image is accepted. isReplaced means that it is not the one that the metadata describes.
 	RecoverReplica(t *task.Task, isReplaced bool) error
 	// ResizeReplica sets the size. With isZeroed, an added range reads as zeros.

@@ -272,6 +272,8 @@ func (v *fakeVolume) CompareNewestWrites(t *task.Task) imagecheck.Match {
 	return v.CompareImage(t, nil)
 }
 
+func (v *fakeVolume) ConfirmImage(*task.Task, *atomic.Int64) error { return nil }
+
 func (v *fakeVolume) IsOffline() bool { return false }
 
 func (v *fakeVolume) CompareImage(*task.Task, *atomic.Int64) imagecheck.Match {

@@ -34,6 +34,8 @@ type Image struct {
 	ownerName string
 	// isShared means that several of the node's images have the volume's recorded identity.
 	isShared bool
+	// isMediumConfirmed means that the image is on the medium on which the node last used one, or on the metadata's.
+	isMediumConfirmed bool
 }
 
 func (c *Catalog) getConfiguredPath(entry Entry) string {
@@ -51,7 +53,9 @@ func (c *Catalog) locateImages(t *task.Task, catalog metadata.Catalog, extraEntr
 	slices.Sort(paths)
 	paths = slices.Compact(paths)
 	infos := map[string]store.Info{}
+	var metadataInfo store.Info
 	_ = t.Offload(func() error {
+		metadataInfo, _ = c.Files.Stat(c.MetadataDirectory) // After an error it confirms no medium.
 		for _, path := range paths {
 			if info, err := c.Files.Stat(path); err == nil { // Opening the path reports the error.
 				infos[path] = info
@@ -75,6 +79,7 @@ func (c *Catalog) locateImages(t *task.Task, catalog metadata.Catalog, extraEntr
 		}
 		image.Info, image.exists = infos[image.Path]
 		image.IsNamed = entry.Paths[c.Self] != "" || image.IsDevice
+		image.isMediumConfirmed = image.Medium == c.getRecordedIdentity(entry).Medium || !image.IsDevice && image.Medium == metadataInfo.Medium
 		images[entry.ID] = image
 	}
 	for id, image := range images {
@@ -146,7 +151,7 @@ type imageCheck struct {
 	isSoleReplica       bool
 }
 
-// hasRecordedIdentity reports that the identity proves the image to be the volume's.
+// hasRecordedIdentity reports that the image, and no other that the node sees, has the volume's identity.
 func (k imageCheck) hasRecordedIdentity() bool {
 	recorded := store.ParseImageIdentity(k.recordedIdentity)
 	if !k.IsNamed {
@@ -170,11 +175,12 @@ func (c *Catalog) inspectImage(t *task.Task, entry Entry, image Image, needsCont
 	if image.ownerName != "" {
 		return check, fmt.Errorf("volume %s: %s on node %s is in use by volume %s: correct the paths", entry.Name, image.Path, c.Self, image.ownerName)
 	}
-	if check.isBlank = !image.exists; !image.exists || !needsContent(check) {
-		return check, nil
+	check.isBlank = !image.exists
+	if image.exists && (needsContent(check) || check.needsConfirmation()) {
+		_, err := c.statFile(t, getAcceptancePath(c.MetadataDirectory, check.Info))
+		check.isAccepted = err == nil
 	}
-	if _, err := c.statFile(t, getAcceptancePath(c.MetadataDirectory, check.Info)); err == nil {
-		check.isAccepted = true
+	if check.isBlank || check.isAccepted || !needsContent(check) {
 		return check, nil
 	}
 	check.isBlank, err = c.isBlank(t, check.Path)
@@ -230,14 +236,17 @@ func (k imageCheck) decideCreate(entry Entry) error {
 		return fmt.Errorf("%s may be the only current copy, but its metadata is lost: save it, then run `twindisk volume accept-image %s`", k.Path, k.Path)
 	case k.IsNamed && !k.hasRecordedIdentity():
 		return k.getRefusal()
+	case k.needsConfirmation():
+		return k.getMediumRefusal(errors.New("the volume's metadata is lost"))
 	}
 	return nil
 }
 
 func (k imageCheck) getRefusal() error {
-	reason := fmt.Sprintf("it has identity %q, expected %q", k.GetImageIdentity(), k.recordedIdentity)
+	recorded := store.ParseImageIdentity(k.recordedIdentity)
+	reason := fmt.Sprintf("it has identity %q, expected %q", k.GetImageIdentity(), recorded)
 	if k.isShared {
-		reason = fmt.Sprintf("several images have the expected identity %q", k.recordedIdentity)
+		reason = fmt.Sprintf("several images have the expected identity %q", recorded)
 	}
 	return fmt.Errorf("%s is not this volume's image: %s, and its content does not prove it to be a copy; "+
 		"correct the path, or let twindisk overwrite it with `twindisk volume accept-image %s`", k.Path, reason, k.Path)

@@ -142,7 +142,10 @@ func (c *Catalog) openVolume(t *task.Task, entry Entry, image Image, mayHaveGrow
 			v.entry.Size = imageSize / block.Size * block.Size
 			v.entry.ReadySize = v.entry.Size
 		}
-		if err := v.OpenReplica(t, v.entry.Size); err != nil || v.IsOffline() || check.isRecognized() {
+		if err := v.OpenReplica(t, v.entry.Size); err != nil || v.IsOffline() {
+			return err
+		}
+		if err := c.confirmMedium(t, check, v); err != nil || check.isRecognized() && !check.isAccepted {
 			return err
 		}
 		v.isReplaced, err = c.decideOpen(t, check, v, imageSize < entry.Size)
@@ -167,7 +170,7 @@ func (c *Catalog) loadVolume(t *task.Task, entry Entry, image Image, load func(v
 		return nil, errors.Join(fmt.Errorf("volume %s: %w", entry.Name, err), volume.CloseReplica(t))
 	}
 	if !v.IsOffline() {
-		v.entry.Identities[c.Self] = v.image.GetImageIdentity()
+		v.entry.Identities[c.Self] = v.image.FormatStoredIdentity()
 	}
 	return v, nil
 }

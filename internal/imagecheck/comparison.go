@@ -7,9 +7,7 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/blockset"
-	"twindisk/internal/bufferpool"
 	"twindisk/internal/checksum"
-	"twindisk/internal/datamap"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
 	"twindisk/internal/task"
@@ -45,13 +43,12 @@ type imageComparison struct {
 	recorded                     *rangeset.Set
 	hasMatchingData, hasUnproven bool
 	staleCount                   int
-	freeBuffers                  [][]byte
 }
 
 // CompareAll reads an image until it is known to differ, and stores its position in doneBytes.
 func CompareAll(t *task.Task, source *Source, doneBytes *atomic.Int64) Match {
 	c := &imageComparison{source: source, recorded: source.State.CollectRecords()}
-	err := c.compareAll(t, doneBytes)
+	err := source.examineAll(t, source.MapData, doneBytes, c.compareChunk)
 	switch {
 	case errors.Is(err, errImageDiffers):
 		return Differs
@@ -67,36 +64,12 @@ func CompareAll(t *task.Task, source *Source, doneBytes *atomic.Int64) Match {
 	return Empty
 }
 
-func (c *imageComparison) compareAll(t *task.Task, doneBytes *atomic.Int64) error {
-	var chunks task.Group
-	err := datamap.Walk(t, c.source.Blocks, c.source.MapData, func(part rangeset.Range, data *rangeset.Set) error {
-		for run := data.FindRun(part.First, 1); run.Count > 0; {
-			chunk := rangeset.Range{First: run.First, Count: checksum.MaxLookupCount}.Intersect(part)
-			if !chunks.Go(t, readParallelism, func(t *task.Task) error { return c.compareChunk(t, chunk) }) {
-				return chunks.Wait(t)
-			}
-			doneBytes.Store(chunk.First * block.Size)
-			run = data.FindRun(chunk.End(), 1)
-		}
-		return nil
-	})
-	return errors.Join(err, chunks.Wait(t))
-}
-
-func (c *imageComparison) compareChunk(t *task.Task, chunk rangeset.Range) error {
-	if len(c.freeBuffers) == 0 {
-		c.freeBuffers = append(c.freeBuffers, bufferpool.AllocateAligned(checksum.MaxLookupCount*block.Size))
-	}
-	last := len(c.freeBuffers) - 1
-	buffer := c.freeBuffers[last]
-	c.freeBuffers = c.freeBuffers[:last]
-	copies := c.source.Examine(t, chunk, buffer)
-	c.freeBuffers = append(c.freeBuffers, buffer)
+func (c *imageComparison) compareChunk(chunk rangeset.Range, copies []recovery.Copy) error {
 	for offset, found := range copies {
 		switch {
 		case found.IsUnreadable:
 			c.hasUnproven = true
-		case c.isKnownContent(chunk.First+int64(offset), found):
+		case c.source.isKnownContent(c.recorded, chunk.First+int64(offset), found):
 			c.hasMatchingData = c.hasMatchingData || found.Actual != checksum.Zero
 		case found.Stored == checksum.Unknown:
 			c.hasUnproven = c.hasUnproven || found.Actual != checksum.Zero
@@ -108,11 +81,6 @@ func (c *imageComparison) compareChunk(t *task.Task, chunk rangeset.Range) error
 		}
 	}
 	return nil
-}
-
-// isKnownContent reports that the block at index matches its checksum, or that of a logged write.
-func (c *imageComparison) isKnownContent(index int64, found recovery.Copy) bool {
-	return found.Knows(found.Actual) || c.recorded.Contains(index) && c.source.State.HasRecord(index, found.Actual)
 }
 
 // CompareNewestWrites says whether the image holds most of the newest writes. That

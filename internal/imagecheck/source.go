@@ -1,8 +1,12 @@
 package imagecheck
 
 import (
+	"errors"
+	"sync/atomic"
+
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
+	"twindisk/internal/checksum"
 	"twindisk/internal/datamap"
 	"twindisk/internal/logstate"
 	"twindisk/internal/rangeset"
@@ -24,10 +28,45 @@ type Source struct {
 	Examine func(t *task.Task, blocks rangeset.Range, buffer []byte) []recovery.Copy
 	// HasPayload reports that Examine takes one of blocks from the group log, which says nothing about the image.
 	HasPayload func(blocks rangeset.Range) bool
+	// HasRebooted means that the log may lack the last writes.
+	HasRebooted bool
 }
 
 func (s *Source) examineBlocks(t *task.Task, blocks rangeset.Range) []recovery.Copy {
 	return s.Examine(t, blocks, bufferpool.AllocateAligned(int(blocks.Count)*block.Size))
+}
+
+// examineAll passes the blocks that mapData lists to visit, and stores its position in doneBytes. It ends at the first error.
+func (s *Source) examineAll(t *task.Task, mapData datamap.Mapper, doneBytes *atomic.Int64, visit func(rangeset.Range, []recovery.Copy) error) error {
+	var chunks task.Group
+	var freeBuffers [][]byte
+	examineChunk := func(t *task.Task, chunk rangeset.Range) error {
+		if len(freeBuffers) == 0 {
+			freeBuffers = append(freeBuffers, bufferpool.AllocateAligned(checksum.MaxLookupCount*block.Size))
+		}
+		buffer := freeBuffers[len(freeBuffers)-1]
+		freeBuffers = freeBuffers[:len(freeBuffers)-1]
+		copies := s.Examine(t, chunk, buffer)
+		freeBuffers = append(freeBuffers, buffer)
+		return visit(chunk, copies)
+	}
+	err := datamap.Walk(t, s.Blocks, mapData, func(part rangeset.Range, data *rangeset.Set) error {
+		for run := data.FindRun(part.First, 1); run.Count > 0; {
+			chunk := rangeset.Range{First: run.First, Count: checksum.MaxLookupCount}.Intersect(part)
+			if !chunks.Go(t, readParallelism, func(t *task.Task) error { return examineChunk(t, chunk) }) {
+				return chunks.Wait(t)
+			}
+			doneBytes.Store(chunk.First * block.Size)
+			run = data.FindRun(chunk.End(), 1)
+		}
+		return nil
+	})
+	return errors.Join(err, chunks.Wait(t))
+}
+
+// isKnownContent reports that the block at index matches its checksum, or that of a logged write. recorded is State.CollectRecords().
+func (s *Source) isKnownContent(recorded *rangeset.Set, index int64, found recovery.Copy) bool {
+	return found.Knows(found.Actual) || recorded.Contains(index) && s.State.HasRecord(index, found.Actual)
 }
 
 // examineNewestWrites returns the image's readable copies of the first blocks of the newest writes.

@@ -74,7 +74,7 @@ type CatalogEntry struct {
 	Limits       admin.Limits `json:"limits,omitzero"`
 	// Generation is that of the latest change to the fields above.
 	Generation Generation `json:"generation"`
-	// Identities holds the store.Info.Identity of each node's image, or "" if it is unknown. Only that node changes it.
+	// Identities holds the store.Info.FormatStoredIdentity of each node's image, or "" if it is unknown. Only that node changes it.
 	Identities [2]string `json:"identities"`
 }
 

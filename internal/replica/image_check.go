@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"sync/atomic"
 
 	"twindisk/internal/imagecheck"
@@ -34,7 +35,7 @@ func (r *Replica) ListNewestWrites() []int64 { return r.state.ListNewestWrites(r
 
 func (r *Replica) getImageSource() *imagecheck.Source {
 	return &imagecheck.Source{
-		Blocks: r.GetBlocks(), State: &r.state, MapImage: r.mapImage, MapData: r.MapData, HasPayload: r.image.HasPayload,
+		Blocks: r.GetBlocks(), State: &r.state, MapImage: r.mapImage, MapData: r.MapData, HasPayload: r.image.HasPayload, HasRebooted: !r.loaded.hasTail,
 		Examine: func(t *task.Task, blocks rangeset.Range, buffer []byte) []recovery.Copy {
 			return r.Examine(t, blocks, buffer, 0, &Examination{})
 		},
@@ -55,4 +56,15 @@ func (r *Replica) CompareNewestWrites(t *task.Task) imagecheck.Match {
 		return imagecheck.Unproven
 	}
 	return imagecheck.CompareNewestWrites(t, r.getImageSource())
+}
+
+// ConfirmImage follows Load, and is imagecheck.ConfirmImage unless the image's change token confirms it.
+func (r *Replica) ConfirmImage(t *task.Task, doneBytes *atomic.Int64, keep imagecheck.KeepFunc) error {
+	switch {
+	case r.loaded.loss != nil:
+		return errors.New("the volume's checksums are lost")
+	case !r.ImageCheck.IsUncheckedAtOpen():
+		return nil
+	}
+	return imagecheck.ConfirmImage(t, r.getImageSource(), doneBytes, keep)
 }

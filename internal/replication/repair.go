@@ -141,14 +141,15 @@ func (r *reconciliation) keepOverwritten(t *task.Task, runs []plannedRun) error 
 	if len(contents) == 0 {
 		return nil
 	}
-	isKept, err := r.volume.keepInQuarantine(t, contents)
+	isKept, err := r.volume.KeepInQuarantine(t, contents)
 	if r.job.Chosen == nil || err == nil && isKept {
 		return nil
 	}
 	return errors.Join(errors.New("cannot keep the bytes that the repair would overwrite: make room in the quarantine directory"), err)
 }
 
-func (v *Volume) keepInQuarantine(t *task.Task, contents []divergence.Content) (isKept bool, err error) {
+// KeepInQuarantine durably saves all of contents or none.
+func (v *Volume) KeepInQuarantine(t *task.Task, contents []divergence.Content) (isKept bool, err error) {
 	now := v.shared.WallClock()
 	err = t.Offload(func() (err error) {
 		isKept, err = v.shared.Quarantine.Keep(v.name, contents, now)

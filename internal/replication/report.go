@@ -46,7 +46,7 @@ func (v *Volume) replaceUnexplained(t *task.Task, contents []divergence.Content,
 		}
 		return reports
 	}
-	_, _ = v.keepInQuarantine(t, contents) // The quarantine reports its own failures.
+	_, _ = v.KeepInQuarantine(t, contents) // The quarantine reports its own failures.
 	if v.shared.BeforeRepair != nil && !mismatched.IsEmpty() {
 		v.shared.BeforeRepair(t, listReports(false))
 	}

@@ -15,8 +15,8 @@ const (
 	statBlockSize = 512
 	// zfsMagic is the type of a ZFS file system in statfs.
 	zfsMagic = 0x2fc12fc1
-	// deviceSeparator precedes Info.Device in a stored identity.
-	deviceSeparator = ";on:"
+	// deviceSeparator precedes Info.Device in a stored identity, and mediumSeparator precedes Info.Medium.
+	deviceSeparator, mediumSeparator = ";on:", ";medium:"
 )
 
 // Stat describes the file or block device at path, through symbolic links. It does not open it.
@@ -49,18 +49,20 @@ func describeFile(status *unix.Statx_t, fileSystem *unix.Statfs_t) Info {
 	if status.Ctime.Nsec != 0 {
 		info.ChangeToken = fmt.Sprintf("%s,change:%d.%09d", info.Identity, status.Ctime.Sec, status.Ctime.Nsec)
 	}
+	info.Medium = fmt.Sprintf("%s%s,device:%d:%d,%s", bootPrefix, getBootID(), status.Dev_major, status.Dev_minor, fileSystemID)
 	switch {
 	case fileSystem.Type == unix.BTRFS_SUPER_MAGIC || fileSystem.Type == zfsMagic:
 		info.Device = fileSystemID // It differs in each subvolume, snapshot and clone.
 	case status.Dev_major != 0:
-		info.Device = findSysfsDevice(status.Dev_major, status.Dev_minor).identifyAsFileSystem()
+		device := findSysfsDevice(status.Dev_major, status.Dev_minor)
+		info.Device, info.Medium = device.identifyAsFileSystem(), device.identifyMedium()
 	default:
 		info.Device = "none"
 	}
 	return info
 }
 
-// GetImageIdentity returns what a catalog stores to recognize the image. A file's includes its device's identity, because
+// GetImageIdentity returns what recognizes the image. A file's includes its device's identity, because
 // a cloned file system repeats inode numbers and birth times. That of a device whose own is missing or shared lasts for one boot.
 func (i Info) GetImageIdentity() string {
 	if i.Device == "" {
@@ -69,16 +71,30 @@ func (i Info) GetImageIdentity() string {
 	return i.Identity + deviceSeparator + i.Device
 }
 
-// ImageIdentity is a parsed result of Info.GetImageIdentity. Format 2 stored no Device.
-type ImageIdentity struct{ Identity, Device string }
+// FormatStoredIdentity returns what a catalog stores: the result of GetImageIdentity, and the Medium.
+func (i Info) FormatStoredIdentity() string {
+	if i.Medium == "" {
+		return i.GetImageIdentity()
+	}
+	return i.GetImageIdentity() + mediumSeparator + i.Medium
+}
+
+// ImageIdentity is a parsed result of Info.FormatStoredIdentity. Format 2 stored neither Device nor Medium.
+type ImageIdentity struct{ Identity, Device, Medium string }
+
+// String returns the result of Info.GetImageIdentity.
+func (i ImageIdentity) String() string {
+	return Info{Identity: i.Identity, Device: i.Device}.GetImageIdentity()
+}
 
 // ParseImageIdentity accepts any stored identity, including the empty one.
 func ParseImageIdentity(stored string) ImageIdentity {
-	identity, device, _ := strings.Cut(stored, deviceSeparator)
-	return ImageIdentity{identity, device}
+	remainder, medium, _ := strings.Cut(stored, mediumSeparator)
+	identity, device, _ := strings.Cut(remainder, deviceSeparator)
+	return ImageIdentity{identity, device, medium}
 }
 
-// Matches reports whether info is that of the identified image.
+// Matches reports whether info has the identity. It may be that of a clone or of another disk, unless it has the Medium too.
 func (i ImageIdentity) Matches(info Info) bool {
 	switch {
 	case i.Identity != info.Identity || cmp.Or(i.Identity, i.Device) == "":

@@ -117,6 +117,9 @@ type Info struct {
 	IsDevice bool
 	// Instance is the same for two paths only if they lead to one file or device. It is valid for one boot.
 	Instance string
+	// Medium names the device, or the one that holds the file, until it is detached or the host reboots. Unlike
+	// an identity, it is assigned by the kernel, so no clone and no disk with the same WWID has it.
+	Medium string
 	// ChangeToken differs after each write that the kernel has seen. It is empty if the kernel cannot confirm that.
 	ChangeToken string
 	// Size and AllocatedBytes are those of a regular file.

@@ -52,10 +52,7 @@ func (d sysfsDevice) splitPartition() (disk sysfsDevice, suffix string) {
 // describe looks for other disks with the same identity in directory.
 func (d sysfsDevice) describe(directory string) Info {
 	disk, suffix := d.splitPartition()
-	var status unix.Stat_t
-	_ = unix.Stat(string(disk), &status) // Its inode number separates devices on kernels without diskseq.
-	info := Info{IsDevice: true}
-	info.Instance = fmt.Sprintf("%s%s,node:%d,sequence:%s%s", bootPrefix, getBootID(), status.Ino, disk.readAttribute("diskseq"), suffix)
+	info := Info{IsDevice: true, Instance: disk.identifyInstance() + suffix, Medium: d.identifyMedium()}
 	if counters := d.readWriteCounters(); counters != "" {
 		info.ChangeToken = info.Instance + counters
 	}
@@ -69,6 +66,23 @@ func (d sysfsDevice) describe(directory string) Info {
 		info.Identity += suffix
 	}
 	return info
+}
+
+// identifyInstance returns the Info.Instance of a whole disk.
+func (d sysfsDevice) identifyInstance() string {
+	var status unix.Stat_t
+	_ = unix.Stat(string(d), &status) // Its inode number separates devices on kernels without diskseq.
+	return fmt.Sprintf("%s%s,node:%d,sequence:%s", bootPrefix, getBootID(), status.Ino, d.readAttribute("diskseq"))
+}
+
+// identifyMedium returns the Info.Medium of d and of the files on it. That of a loop device is its backing file.
+func (d sysfsDevice) identifyMedium() string {
+	disk, suffix := d.splitPartition()
+	backing, err := Stat(disk.readAttribute("loop/backing_file"))
+	if err != nil {
+		return disk.identifyInstance() + suffix
+	}
+	return backing.Medium + "," + loopPrefix + backing.Identity + ",offset:" + disk.readAttribute("loop/offset") + suffix
 }
 
 // identifyDisk returns the identity of a whole disk, or "". backingDevice is the Info.Device of a loop device's file.

@@ -1,0 +1,37 @@
+package catalog
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"twindisk/internal/task"
+)
+
+// This file refuses a disk that only the content tells from an image: one with the same WWID, a cloned
+// file system, or a file system that is mounted as the volume directory and has a file of the same name.
+
+// needsConfirmation reports that the node would use the image for its identity or its name, which another disk can have too.
+func (k imageCheck) needsConfirmation() bool {
+	return k.exists && !k.isMediumConfirmed && k.recordedIdentity != "" && (!k.IsNamed || k.hasRecordedIdentity())
+}
+
+// confirmMedium returns nil if the node may overwrite the image of a volume that has metadata.
+func (c *Catalog) confirmMedium(t *task.Task, k imageCheck, volume *openedVolume) (err error) {
+	if !k.needsConfirmation() || k.isAccepted {
+		return nil
+	}
+	c.watchRead(k.Path, volume.entry.Size, func(doneBytes *atomic.Int64) { err = volume.ConfirmImage(t, doneBytes) })
+	if err == nil {
+		return nil
+	}
+	isBlank, _ := c.isBlank(t, k.Path) // An unreadable image is not blank.
+	if isBlank {
+		return nil
+	}
+	return k.getMediumRefusal(err)
+}
+
+func (k imageCheck) getMediumRefusal(reason error) error {
+	return fmt.Errorf("%s may not be this volume's image: its disk was attached after the node last used it, and %w; "+
+		"attach the right disk, or let twindisk overwrite this one with `twindisk volume accept-image %[1]s`", k.Path, reason)
+}

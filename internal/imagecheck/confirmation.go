@@ -1,0 +1,174 @@
+package imagecheck
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"twindisk/internal/block"
+	"twindisk/internal/blockset"
+	"twindisk/internal/bufferpool"
+	"twindisk/internal/checksum"
+	"twindisk/internal/divergence"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
+	"twindisk/internal/task"
+)
+
+// This file tells an image from another disk with its identity, where the kernel cannot. Content does not tell
+// a restored image from a clone that has had writes of its own, so such an image is used once those bytes are saved.
+
+const (
+	// A sample has the newest writes, and two chunks in each of samplePartCount parts of the volume.
+	samplePartCount = 16
+	// maxTableListings bounds the pages of checksums that the search for data reads in one part.
+	maxTableListings = 4
+	// In a sample, maxSampleMismatchCount blocks may match no checksum, and maxSampleDamageCount of those without an interrupted write.
+	maxSampleMismatchCount, maxSampleDamageCount = 96, 2
+	// On any image, maxDamagedCount differing blocks count as damage, and maxUnlistedCount as the last writes before a power loss.
+	maxDamagedCount, maxUnlistedCount = 32, 256
+	// maxKeptCount is 192 MiB, which an empty quarantine holds even as single blocks.
+	maxKeptCount = 192 << 20 / block.Size
+	// keepBatchCount bounds the blocks of one file in the quarantine.
+	keepBatchCount = 16 << 20 / block.Size
+)
+
+var errTooManyDifferences = fmt.Errorf("more than %d MiB of its data match no checksum, which the quarantine cannot keep", maxKeptCount*block.Size>>20)
+
+// KeepFunc durably saves all of contents, or none.
+type KeepFunc func(t *task.Task, contents []divergence.Content) (isKept bool, err error)
+
+// confirmation is the state of one ConfirmImage.
+type confirmation struct {
+	*Source
+	recorded *rangeset.Set
+	// matchingCount counts the blocks that hold the volume's data. Any disk may hold zeros.
+	matchingCount int64
+	// mismatched holds the blocks that match no checksum, and unexplained those of them that no interrupted write can have changed.
+	mismatched, unexplained rangeset.Set
+	// foreign holds the mismatched blocks that are not blank.
+	foreign rangeset.Set
+}
+
+// ConfirmImage returns nil if a sample of the image matches the metadata. Otherwise it reads the whole image, stores its position in doneBytes,
+// and passes the data that matches no checksum to keep. It fails if the image has none of the volume's data, or if keep cannot save the rest.
+func ConfirmImage(t *task.Task, source *Source, doneBytes *atomic.Int64, keep KeepFunc) error {
+	c := &confirmation{Source: source, recorded: source.State.CollectRecords()}
+	_ = task.ForEach(t, splitIntoChunks(c.chooseSample(t), source.Blocks), readParallelism, func(t *task.Task, chunk rangeset.Range) error {
+		return c.classifyChunk(chunk, source.examineBlocks(t, chunk))
+	})
+	if c.unexplained.Count() <= maxSampleDamageCount && c.mismatched.Count() <= min(c.matchingCount, maxSampleMismatchCount) {
+		return nil
+	}
+	err := source.examineAll(t, source.MapImage, doneBytes, c.classifyChunk)
+	isMinor := c.foreign.Count() <= maxDamagedCount || c.foreign.Count() <= maxUnlistedCount && c.unexplained.IsEmpty()
+	switch {
+	case c.matchingCount == 0 && !isMinor:
+		return errors.New("none of its data matches the volume's checksums")
+	case errors.Is(err, errTooManyDifferences):
+		return errTooManyDifferences
+	case err != nil:
+		return err
+	}
+	err = c.keepForeignBlocks(t, keep)
+	if isMinor {
+		return nil // The quarantine reports its own failures, and a repair does not depend on it.
+	}
+	return err
+}
+
+// chooseSample returns the newest writes, the start of each part, and the first chunk of each part for which the table has data.
+func (c *confirmation) chooseSample(t *task.Task) *rangeset.Set {
+	var sample rangeset.Set
+	for _, index := range c.State.ListNewestWrites(c.Blocks) {
+		sample.Add(rangeset.Range{First: index, Count: 1})
+	}
+	for index := range int64(samplePartCount) {
+		part := rangeset.Between(index*c.Blocks.Count/samplePartCount, (index+1)*c.Blocks.Count/samplePartCount)
+		for _, first := range []int64{part.First, c.findData(t, part)} {
+			sample.Add(rangeset.Range{First: first, Count: checksum.MaxLookupCount}.Intersect(c.Blocks))
+		}
+	}
+	return &sample
+}
+
+// findData returns the first block near the start of part whose checksum is that of data, or else the first of part.
+func (c *confirmation) findData(t *task.Task, part rangeset.Range) int64 {
+	var extents []block.Extent
+	for count, first := 0, part.First; count < maxTableListings && first < part.End(); count++ {
+		t.Await(func(resume func()) {
+			c.State.Table.ListNonZero(first, part.End()-first, 1, func(found []block.Extent, end int64) {
+				extents, first = found, end
+				resume()
+			})
+		})
+		if len(extents) > 0 {
+			return extents[0].Offset / block.Size
+		}
+	}
+	return part.First
+}
+
+func (c *confirmation) classifyChunk(chunk rangeset.Range, copies []recovery.Copy) error {
+	for offset, found := range copies {
+		blocks := rangeset.Range{First: chunk.First + int64(offset), Count: 1}
+		switch {
+		case c.HasPayload(blocks): // The replay keeps what it overwrites.
+		case !found.IsUnreadable && c.isKnownContent(c.recorded, blocks.First, found):
+			if found.Actual != checksum.Zero {
+				c.matchingCount++
+			}
+		case found.Stored == checksum.Unknown, found.Sets.Has(blockset.Rejected): // The volume's own image matches nothing here either.
+		default:
+			c.addMismatch(blocks, found)
+		}
+	}
+	if c.foreign.Count() > maxKeptCount {
+		return errTooManyDifferences
+	}
+	return nil
+}
+
+func (c *confirmation) addMismatch(blocks rangeset.Range, found recovery.Copy) {
+	c.mismatched.Add(blocks)
+	if found.IsUnreadable || found.Actual != checksum.Zero {
+		c.foreign.Add(blocks)
+	}
+	mayBeUnlisted := c.HasRebooted && c.State.Intent.Covers(blocks)
+	if !mayBeUnlisted && !c.recorded.Contains(blocks.First) && !isMismatchExplained(&found) {
+		c.unexplained.Add(blocks)
+	}
+}
+
+// keepForeignBlocks saves them before the node starts, because a guest's write would replace them unread.
+func (c *confirmation) keepForeignBlocks(t *task.Task, keep KeepFunc) error {
+	var contents []divergence.Content
+	chunks := splitIntoChunks(&c.foreign, c.Blocks)
+	for index, chunk := range chunks {
+		buffer := bufferpool.AllocateAligned(int(chunk.Count) * block.Size)
+		for offset, found := range c.Examine(t, chunk, buffer) {
+			if !found.IsUnreadable {
+				contents = append(contents, divergence.Content{Offset: (chunk.First + int64(offset)) * block.Size, Data: buffer[offset*block.Size:][:block.Size]})
+			}
+		}
+		if len(contents) < keepBatchCount && index < len(chunks)-1 {
+			continue
+		}
+		isKept, err := keep(t, contents)
+		if !isKept {
+			return errors.Join(fmt.Errorf("the quarantine cannot keep its %d blocks that match no checksum", c.foreign.Count()), err)
+		}
+		contents = nil
+	}
+	return nil
+}
+
+// splitIntoChunks returns the blocks within bounds, in ranges of at most checksum.MaxLookupCount.
+func splitIntoChunks(blocks *rangeset.Set, bounds rangeset.Range) (chunks []rangeset.Range) {
+	for run := range blocks.Runs(bounds) {
+		for first := run.First; first < run.End(); first += checksum.MaxLookupCount {
+			chunks = append(chunks, rangeset.Range{First: first, Count: checksum.MaxLookupCount}.Intersect(run))
+		}
+	}
+	return chunks
+}
