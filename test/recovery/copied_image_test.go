@@ -1,0 +1,95 @@
+package recovery
+
+import (
+	"bytes"
+	"os"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/block"
+	"twindisk/test/campaign/powerloss"
+	"twindisk/test/pairtest"
+)
+
+// A crashed survivor starts on a copy of its image. The replay makes that the only copy of a degraded write, so the original is
+// then a backup, and putting it back withdraws that write (inherent limit 1). Nothing older may be served, and the copy ends the loss.
+
+// replayIntoCopy returns the path at which it has left the copy. Node a is stopped, and has its original image again.
+func replayIntoCopy(p *filledPair, imagePath string) (copyPath string) {
+	p.degrade()
+	p.writePendingPayload(powerloss.FailingSyncs)
+	p.cutPower(nodeA)
+	p.setDiskFault(nodeA, "")
+	copyPath = p.GetPath(nodeA, "copy")
+	p.WriteImage(imagePath, pendingIndex*block.Size, generateBlocks("vm00", pendingIndex, pendingCount, "cold"))
+	require.NoError(p.t, os.WriteFile(copyPath, readFile(p.t, imagePath), 0o600))
+	exchangeFiles(p.t, imagePath, copyPath)
+	p.restartOnHealthyDisk()
+	p.StopNodes(syscall.SIGTERM, nodeA)
+	exchangeFiles(p.t, imagePath, copyPath)
+	require.True(p.t, bytes.Equal(p.expected, p.ReadImage(copyPath, 0, len(p.expected))), "the copy lacks a write")
+	return copyPath
+}
+
+func TestWritesThatWereReplayedIntoCopyFailOnOriginalAndReturnWithCopy(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		hasPeer bool
+		signal  syscall.Signal
+	}{
+		"alone": {false, syscall.SIGTERM}, "alone, killed": {false, syscall.SIGKILL}, "after the peer has rejoined": {true, syscall.SIGTERM},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := startFilledPair(t)
+			copyPath := replayIntoCopy(p, p.GetImagePath(nodeA, "vm00"))
+			p.StartNodes(nodeA)
+			p.AwaitDegraded(nodeA)
+			var pendingIndexes []int
+			for index := pendingIndex; index < pendingIndex+pendingCount; index++ {
+				data, err := p.ReadVolume(nodeA, "vm00", int64(index)*block.Size, block.Size)
+				require.Error(t, err, "node a returns %.32q for block %d", data, index)
+				pendingIndexes = append(pendingIndexes, index)
+			}
+			const pendingOffset, pendingEnd = pendingIndex * block.Size, (pendingIndex + pendingCount) * block.Size
+			p.RequireContent(nodeA, "vm00", 0, p.expected[:pendingOffset])
+			p.RequireContent(nodeA, "vm00", pendingEnd, p.expected[pendingEnd:])
+			p.WaitUntil("the blocks are reported", func() bool { return len(listReportedBlocks(p.ListReports(nodeA))) >= pendingCount })
+			require.Equal(t, listBlockIDs(pendingIndexes...), listReportedBlocks(p.ListReports(nodeA)))
+			if test.hasPeer {
+				p.StartNodes(nodeB)
+				require.Equal(t, listBlockIDs(pendingIndexes...), p.requireBlocks(pendingIndex, pendingCount))
+				p.StopNodes(syscall.SIGTERM, nodeB)
+			}
+
+			p.StopNodes(test.signal, nodeA)
+			exchangeFiles(t, p.GetImagePath(nodeA, "vm00"), copyPath)
+			p.restartOnHealthyDisk()
+			p.StartNodes(nodeB)
+			p.requireBlocks(0, 0)
+			p.waitUntilHealthy()
+			for _, node := range pairtest.Nodes {
+				require.True(t, bytes.Equal(p.expected, p.ReadImage(p.GetImagePath(node, "vm00"), 0, len(p.expected))), "the image of node %s lacks a write", node)
+			}
+		})
+	}
+}
+
+// A named image that lacks a write is no proven copy, so the survivor does not use it at all.
+func TestSurvivorRefusesNamedOriginalAfterReplayIntoCopy(t *testing.T) {
+	t.Parallel()
+	p := &filledPair{Pair: pairtest.Start(t, 0, 0), t: t}
+	imagePath := p.GetPath(nodeA, namedImageTarget)
+	require.NoError(t, os.WriteFile(imagePath, nil, 0o600))
+	p.RunCommand(nodeA, 0, "volume", "create", "vm00", "--size", strconv.Itoa(smallVolumeSize), "--path-a", imagePath)
+	p.expected = writeVersion(p.Pair, nodeA, 0, filledBlockCount, "cold")
+	copyPath := replayIntoCopy(p, imagePath)
+	p.RequireRefusal(nodeA, imagePath+" is not this volume's image", "node")
+
+	exchangeFiles(t, imagePath, copyPath)
+	p.restartOnHealthyDisk()
+	p.StartNodes(nodeB)
+	require.Empty(t, p.requireBlocks(0, 0))
+}
