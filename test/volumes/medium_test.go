@@ -22,9 +22,9 @@ import (
 // mediumPair has the volume vm, whose image on node b is on an ext4 file system of its own.
 type mediumPair struct {
 	*pairtest.Pair
-	t                                    *testing.T
+	t                              *testing.T
 	diskPath, mountPath, imagePath string
-	expected                             []byte
+	expected                       []byte
 }
 
 // startMediumPair fills a volume of size bytes, and copies node b's disk at that time to the returned path.
