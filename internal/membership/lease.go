@@ -80,7 +80,6 @@ func (m *Machine) observeLease(now time.Duration) {
 	}
 	m.becomeUpToDate() // The sole replica has synced every write before acknowledging it.
 	m.volatile.HasHeldLease, m.witnessLeaseExpiry = true, 0
-	m.volatile.LeaseCheckpoint = m.witness.Lease.Checkpoint.Number
 	// An earlier process may have sent a release that has yet to take effect.
 	if renewedAt := m.witness.Lease.RenewedAt; renewedAt >= m.startedAt {
 		m.witnessLeaseExpiry = computeExpiry(renewedAt, WitnessLeaseDuration)
@@ -94,11 +93,9 @@ func (m *Machine) isSoleAuthority() bool {
 }
 
 // mayConfirmAlone reports that this node can confirm its record without the peer. Once its lease has lapsed, a copy
-// of this node may have acquired it, so the witness must still hold this instance's latest renewal.
+// of this node may have acquired it, and a witness that was restored to before that looks like one that has only restarted.
 func (m *Machine) mayConfirmAlone(now time.Duration) bool {
-	renewed := m.witness.Lease.Checkpoint
-	hasLatestRenewal := renewed.Disk == m.state.Disk && renewed.Number >= m.volatile.LeaseCheckpoint
-	return m.isSoleAuthority() && (!m.mayHaveLostLease(now) || hasLatestRenewal || faultpoint.IsActive("confirm-without-latest-renewal"))
+	return m.isSoleAuthority() && (!m.mayHaveLostLease(now) || faultpoint.IsActive("confirm-alone-after-lease-expiry"))
 }
 
 // mayHaveLostLease reports that the witness may have lost the record under which another instance holds the lease. That takes

@@ -10,6 +10,9 @@ import (
 const (
 	// forcedTermStep puts a forced promotion above any term that an unreachable peer may have reached.
 	forcedTermStep = 1 << 20
+	// unseenTermStep puts a record above the terms that a copy of the primary may have reached at a witness that has lost them.
+	// That copy then cannot displace the pair when it returns.
+	unseenTermStep = 1000
 	// forcedCheckpointStep puts a forcibly promoted disk above any checkpoint that others remember of it.
 	forcedCheckpointStep = 1 << 32
 )
@@ -75,6 +78,7 @@ func New(config Config, state State, volatile VolatileState, now time.Duration) 
 	isRolledBack := state.Checkpoint < volatile.Checkpoint || state.getHighestTerm() < volatile.HighestTerm
 	isRolledBack = isRolledBack && !faultpoint.IsActive("ignore-volatile-bounds")
 	m.volatile.Checkpoint, m.volatile.HighestTerm = max(volatile.Checkpoint, state.Checkpoint), max(volatile.HighestTerm, state.getHighestTerm())
+	m.recoverPeerState(volatile)
 	// A record from a backup may list this instance, and must not let it connect without the witness.
 	if volatile.Instance == 0 || isRolledBack {
 		m.volatile.Instance = config.NewInstance
@@ -101,13 +105,28 @@ func New(config Config, state State, volatile VolatileState, now time.Duration) 
 	return m
 }
 
+// recoverPeerState takes over what an earlier process of this boot knew of the peer. Without an instance, that process had another store.
+func (m *Machine) recoverPeerState(volatile VolatileState) {
+	isSameStore, known, stored := volatile.Instance != 0, volatile.PeerCheckpoint, &m.state.PeerCheckpoint
+	if !isSameStore {
+		m.volatile.LastPeer = LastPeer{}
+	}
+	switch {
+	case known.Number == 0 || faultpoint.IsActive("forget-peer-checkpoint-at-restore"):
+	case known.Disk == stored.Disk:
+		stored.Number = max(stored.Number, known.Number)
+	case isSameStore || stored.Disk == "":
+		*stored = known
+	}
+}
+
 // GetState returns the state that must be durable before the node acts on it.
 func (m *Machine) GetState() State { return m.state }
 
 // GetVolatileState returns the state that the next process of this boot starts from.
 func (m *Machine) GetVolatileState() VolatileState {
 	volatile := m.volatile
-	volatile.ForgottenTerm = m.state.ForgottenTerm
+	volatile.ForgottenTerm, volatile.PeerCheckpoint = m.state.ForgottenTerm, m.state.PeerCheckpoint
 	return volatile
 }
 
@@ -175,7 +194,8 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	if !record.grantsLease(m.volatile.Instance) {
 		m.volatile.HasHeldLease, m.witnessLeaseExpiry = false, 0
 	}
-	if record.PromotionTerm != previous.PromotionTerm || record.Degraded && !previous.Degraded || isForked || isForced || m.awaitsNewTerm() {
+	needsNewSession := m.awaitsNewTerm() || m.predatesSession()
+	if record.PromotionTerm != previous.PromotionTerm || record.Degraded && !previous.Degraded || isForked || isForced || needsNewSession {
 		m.session = nil
 		m.peer.restartTimeouts(now)
 	}
@@ -255,4 +275,10 @@ func (m *Machine) IsForcedPeerIntact() bool {
 }
 
 // Stop ends the permission to serve. The replica stays up to date for the next process of this boot.
-func (m *Machine) Stop() { m.volatile.IsStopped = true }
+// An exclusion that was never sent is withdrawn, or that process could not connect without the witness.
+func (m *Machine) Stop() {
+	m.volatile.IsStopped, m.exclusion = true, notExcluding
+	if m.state.Pending == Exclusion && !m.proposal.isSent {
+		m.state.Pending = NoSwap
+	}
+}

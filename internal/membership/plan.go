@@ -12,6 +12,7 @@ type Hello struct {
 	State    State        `json:"state"`
 	Instance Instance     `json:"instance"`
 	Replica  ReplicaState `json:"replica"`
+	LastPeer LastPeer     `json:"last_peer"`
 	// IsExcluding means that the node is about to send an exclusion.
 	IsExcluding bool `json:"is_excluding"`
 	// IsSwapExpired means that the pending swap can no longer take effect, although it may have done so:
@@ -41,7 +42,7 @@ type Plan struct {
 // GetHello returns this node's hello.
 func (m *Machine) GetHello() Hello {
 	return Hello{
-		Node: m.config.Self, State: m.state, Instance: m.volatile.Instance, Replica: m.GetReplicaState(),
+		Node: m.config.Self, State: m.state, Instance: m.volatile.Instance, Replica: m.GetReplicaState(), LastPeer: m.volatile.LastPeer,
 		IsExcluding: m.exclusion != notExcluding, IsSwapExpired: m.state.Pending != NoSwap && m.isUnconfirmed(),
 		MustReadWitness: m.mayHaveForgottenSwap(),
 	}

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -19,6 +20,8 @@ const (
 type session struct {
 	plan      Plan
 	peerHello Hello
+	// requiredTerm is the higher LastPeer.RequiredTerm of the two nodes.
+	requiredTerm uint64
 	// startedAt starts the time in which the session must become ready.
 	startedAt time.Duration
 	// leaseExpiry ends the time in which the secondary has promised not to take over.
@@ -33,11 +36,12 @@ type session struct {
 type peerView struct {
 	// contactAt starts the peer or takeover timeout, which does not expire before firstTimeoutAt.
 	contactAt, firstTimeoutAt time.Duration
-	// leasedAt starts the latest lease that this node has granted, to leaseHolder.
-	leasedAt    time.Duration
-	leaseHolder Instance
+	// leasedAt starts the latest lease that this node has granted, to LastPeer.Instance.
+	leasedAt time.Duration
 	// immediateExclusionDeadline ends a period in which the peer is excluded without a timeout.
 	immediateExclusionDeadline time.Duration
+	// failureReportedAt starts the latest such period.
+	failureReportedAt time.Duration
 	// catchUpDeadline, unless it is 0, is when a secondary takes over from a primary
 	// that connects, but never starts to mirror. Reconnecting does not extend it.
 	catchUpDeadline time.Duration
@@ -74,20 +78,22 @@ func (m *Machine) Connect(sent, peer Hello, now time.Duration) (Plan, error) {
 	if err != nil {
 		return Plan{}, err
 	}
-	plan := Plan{AwaitsNewTerm: awaitsNewTerm}
-	if plan.IsAuthority, err = findAuthorities(hellos); err != nil {
+	isAuthority, err := findAuthorities(hellos)
+	if err != nil {
 		return Plan{}, err
 	}
-	isNewInstance := !m.IsPrimary() && peer.Instance != m.peer.leaseHolder && peer.Instance != m.state.Record.Instances[peer.Node]
-	if isNewInstance && !m.HasPeerLeaseExpired(now) {
+	leaseHolder := cmp.Or(m.volatile.LastPeer.Instance, m.state.Record.Instances[peer.Node])
+	if !m.IsPrimary() && peer.Instance != leaseHolder && !m.HasPeerLeaseExpired(now) {
 		return Plan{}, errors.New("the primary has rebooted, and the lease of its previous boot has yet to expire")
 	}
-	m.session, m.peer.leaseHolder = &session{plan: plan, peerHello: peer, startedAt: now}, peer.Instance
+	m.volatile.LastPeer = deriveLastPeer(&sent, &peer)
+	m.session = &session{peerHello: peer, startedAt: now, requiredTerm: max(m.volatile.LastPeer.RequiredTerm, deriveLastPeer(&peer, &sent).RequiredTerm)}
+	m.session.plan = Plan{AwaitsNewTerm: awaitsNewTerm || m.predatesSession(), IsAuthority: isAuthority}
 	if !m.IsPrimary() && m.peer.catchUpDeadline == 0 {
 		m.peer.catchUpDeadline = now + m.config.CatchUpTimeout
 	}
 	m.RecordContact(now)
-	return plan, nil
+	return m.session.plan, nil
 }
 
 // learnHello applies what peer says, and returns an error unless both hellos are still true and of one term.
@@ -148,6 +154,9 @@ func (m *Machine) ReportPeerDown(now time.Duration) {
 
 // ReportPeerFailure reports that the peer's disk has failed, hangs or is full.
 func (m *Machine) ReportPeerFailure(now time.Duration) {
+	if now >= m.peer.immediateExclusionDeadline {
+		m.peer.failureReportedAt = now
+	}
 	m.peer.immediateExclusionDeadline = now + failureReportLifetime
 }
 

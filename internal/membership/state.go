@@ -105,12 +105,15 @@ type VolatileState struct {
 	IsUpToDate bool
 	// HasHeldLease means that this instance has held the witness lease, and is still listed alone.
 	HasHeldLease bool
-	// LeaseCheckpoint is the checkpoint number of the latest renewal of that lease that the witness has shown.
-	LeaseCheckpoint uint64
 	// IsStopped means that the process has stopped serving, and has synced its volumes.
 	IsStopped bool
 	// Checkpoint and HighestTerm are lower bounds of the stored State.
 	Checkpoint, HighestTerm uint64
 	// ForgottenTerm is that of the State, which a further rollback would lose.
 	ForgottenTerm uint64
+
+	// The rest is kept in a PeerRegion.
+	LastPeer LastPeer
+	// PeerCheckpoint is that of the State, which a rollback would lose.
+	PeerCheckpoint Checkpoint
 }

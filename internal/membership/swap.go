@@ -80,6 +80,8 @@ func (m *Machine) chooseAction(now time.Duration) Action {
 		(m.needsConfirmation(now) || !m.isUnconfirmed() && (m.state.Pending != NoSwap || m.needsExclusion(now) || m.needsRejoin()))
 	interval := defaultPollInterval
 	switch {
+	case needsSwap && isUsable && m.needsExclusion(now) && view.snapshotCalledAt < m.peer.failureReportedAt:
+		return Action{Kind: ReadWitness} // The witness may have stopped just before the peer.
 	case needsSwap && isUsable && age < decisionPollInterval:
 		// It follows only a successful read, so that an outage leaves no swap pending.
 		if action := m.chooseSwap(now); action.Kind != NoAction || !m.needsRenewal(now) {
@@ -121,7 +123,11 @@ func (m *Machine) chooseSwap(now time.Duration) Action {
 // propose returns the swap that apply describes, once its term and the pending swap are stored.
 // The peer relies on there being no swap from this node during a lease that it has granted.
 func (m *Machine) propose(apply func(next *Record), now time.Duration) Action {
-	m.reserveTerm()
+	if m.mayHaveLostLease(now) && !faultpoint.IsActive("confirm-with-next-term") {
+		m.reserveTerm(unseenTermStep)
+	} else {
+		m.reserveTerm(1)
+	}
 	state, stored := &m.state, &m.stored
 	isStored := stored.ProposedTerm == state.ProposedTerm && stored.Pending == state.Pending && stored.Record == state.Record
 	if !isStored || !m.HasPeerLeaseExpired(now) {
@@ -136,15 +142,16 @@ func (m *Machine) propose(apply func(next *Record), now time.Duration) Action {
 	return action
 }
 
-// reserveTerm puts ProposedTerm above every record that a restored witness could show.
-func (m *Machine) reserveTerm() {
-	highestTerm := m.state.Record.Term
+// reserveTerm puts ProposedTerm at least step above every term that either node has seen or proposed, and so
+// above every record of theirs that a restored witness could show.
+func (m *Machine) reserveTerm(step uint64) {
+	highestTerm, requiredTerm := m.state.Record.Term, uint64(0)
 	if m.session != nil {
-		highestTerm = max(highestTerm, m.session.peerHello.State.ProposedTerm)
+		highestTerm, requiredTerm = max(highestTerm, m.session.peerHello.State.ProposedTerm), m.session.requiredTerm
 	}
 	isReserved := m.proposal.base == m.state.Record && m.proposal.incarnation == m.witness.Incarnation
-	if m.state.ProposedTerm <= highestTerm || !isReserved {
-		m.state.ProposedTerm = max(highestTerm, m.state.ProposedTerm) + 1
+	if m.state.ProposedTerm < max(highestTerm+step, requiredTerm) || !isReserved {
+		m.state.ProposedTerm = max(max(highestTerm, m.state.ProposedTerm)+step, requiredTerm)
 		m.proposal.base, m.proposal.incarnation = m.state.Record, m.witness.Incarnation
 		m.state.Checkpoint++ // The swap publishes it, which exposes every earlier backup.
 		if proposers := m.state.Proposers[:]; proposers[0] != m.volatile.Instance {
@@ -156,7 +163,7 @@ func (m *Machine) reserveTerm() {
 
 func (m *Machine) setPending(swap Swap) {
 	m.state.Pending, m.proposal = swap, proposal{}
-	m.reserveTerm()
+	m.reserveTerm(1)
 }
 
 // applyPending makes next the pending swap. If that is no longer justified, next

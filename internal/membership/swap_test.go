@@ -124,7 +124,7 @@ func TestPrevailingForcedPromotionIsNotDiverged(t *testing.T) {
 	f.a.ForcePromotion("", true, f.now)
 	f.b.ForcePromotion("", true, f.now)
 	f.a.observe()
-	f.a.reserveTerm()
+	f.a.reserveTerm(1)
 	f.a = f.start(NodeA, f.a.state, f.a.volatile) // A second reservation puts a's swap above b's record.
 	swap := f.a.awaitNewRecord()
 	_, err := f.connect(f.a, f.b)

@@ -13,7 +13,7 @@ const (
 	checkpointOffset
 	termOffset
 	forgottenTermOffset
-	// VolatileRegionSize is the size of a VolatileRegion in bytes.
+	// VolatileRegionSize is the size of a VolatileRegion in bytes. A region of another size would not survive an upgrade.
 	VolatileRegionSize
 )
 
@@ -23,9 +23,6 @@ const (
 	stoppedFlag
 )
 
-// leaseCheckpointShift is the position of VolatileState.LeaseCheckpoint in the word of the flags. A region of another size would not survive an upgrade.
-const leaseCheckpointShift = 8
-
 // VolatileRegion is memory that holds a VolatileState, and is all zeros after a reboot.
 // Each word is valid by itself, so the process may crash between any two stores.
 type VolatileRegion []byte
@@ -34,22 +31,22 @@ type VolatileRegion []byte
 func (r VolatileRegion) Load(disk string) VolatileState {
 	hash := fnv.New64a()
 	_, _ = hash.Write([]byte(disk)) // A hash never fails.
-	if owner := hash.Sum64() | 1; r.loadWord(ownerOffset) != owner {
-		r.storeWord(ownerOffset, 0)
+	if owner := hash.Sum64() | 1; loadWord(r, ownerOffset) != owner {
+		storeWord(r, ownerOffset, 0)
 		r.Store(VolatileState{})
-		r.storeWord(ownerOffset, owner)
+		storeWord(r, ownerOffset, owner)
 	}
-	flags := r.loadWord(flagsOffset)
+	flags := loadWord(r, flagsOffset)
 	return VolatileState{
-		Instance: Instance(r.loadWord(instanceOffset)), IsUpToDate: flags&upToDateFlag != 0, HasHeldLease: flags&heldLeaseFlag != 0,
-		IsStopped: flags&stoppedFlag != 0, Checkpoint: r.loadWord(checkpointOffset), HighestTerm: r.loadWord(termOffset),
-		ForgottenTerm: r.loadWord(forgottenTermOffset), LeaseCheckpoint: flags >> leaseCheckpointShift,
+		Instance: Instance(loadWord(r, instanceOffset)), IsUpToDate: flags&upToDateFlag != 0, HasHeldLease: flags&heldLeaseFlag != 0,
+		IsStopped: flags&stoppedFlag != 0, Checkpoint: loadWord(r, checkpointOffset), HighestTerm: loadWord(r, termOffset),
+		ForgottenTerm: loadWord(r, forgottenTermOffset),
 	}
 }
 
 // Store replaces the state that Load has returned.
 func (r VolatileRegion) Store(state VolatileState) {
-	flags := state.LeaseCheckpoint << leaseCheckpointShift
+	var flags uint64
 	if state.IsUpToDate {
 		flags |= upToDateFlag
 	}
@@ -59,15 +56,15 @@ func (r VolatileRegion) Store(state VolatileState) {
 	if state.IsStopped {
 		flags |= stoppedFlag
 	}
-	r.storeWord(forgottenTermOffset, state.ForgottenTerm) // It precedes the instance, which makes the next process trust copied files.
-	r.storeWord(instanceOffset, uint64(state.Instance))
-	r.storeWord(flagsOffset, flags)
-	r.storeWord(checkpointOffset, state.Checkpoint)
-	r.storeWord(termOffset, state.HighestTerm)
+	storeWord(r, forgottenTermOffset, state.ForgottenTerm) // It precedes the instance, which makes the next process trust copied files.
+	storeWord(r, instanceOffset, uint64(state.Instance))
+	storeWord(r, flagsOffset, flags)
+	storeWord(r, checkpointOffset, state.Checkpoint)
+	storeWord(r, termOffset, state.HighestTerm)
 }
 
-func (r VolatileRegion) loadWord(offset int) uint64 { return binary.NativeEndian.Uint64(r[offset:]) }
+func loadWord(region []byte, offset int) uint64 { return binary.NativeEndian.Uint64(region[offset:]) }
 
-func (r VolatileRegion) storeWord(offset int, value uint64) {
-	binary.NativeEndian.PutUint64(r[offset:], value)
+func storeWord(region []byte, offset int, value uint64) {
+	binary.NativeEndian.PutUint64(region[offset:], value)
 }

@@ -85,6 +85,9 @@ func (p *Pair) startMembership(t *task.Task) error {
 		if files, err = p.superblockStore.IdentifyFiles(options.Files); err == nil {
 			p.volatileRegion, err = options.Volatile.Map("membership", membership.VolatileRegionSize)
 		}
+		if err == nil {
+			p.peerRegion, err = options.Volatile.Map("membership-peer", membership.PeerRegionSize)
+		}
 		return err
 	})
 	if err != nil {
@@ -94,7 +97,9 @@ func (p *Pair) startMembership(t *task.Task) error {
 		Self: options.Self, NewInstance: membership.Instance(options.Random.Uint64() | 1), BootID: options.BootID, Files: files,
 		PeerTimeout: options.PeerTimeout, TakeoverTimeout: options.TakeoverTimeout, CatchUpTimeout: options.IOHoldTimeout * 2 / 3,
 	}
-	p.machine = membership.New(config, p.stored.Membership, p.volatileRegion.Load(p.stored.Membership.Disk), p.Now())
+	volatile := p.volatileRegion.Load(p.stored.Membership.Disk)
+	volatile.LastPeer, volatile.PeerCheckpoint = p.peerRegion.Load()
+	p.machine = membership.New(config, p.stored.Membership, volatile, p.Now())
 	return nil
 }
 

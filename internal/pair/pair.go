@@ -108,8 +108,9 @@ type Pair struct {
 	logger  *slog.Logger
 	shared  *replication.Shared
 	machine *membership.Machine
-	// volatileRegion holds the machine's volatile state. It stays mapped until the process exits.
+	// The regions hold the machine's volatile state. They stay mapped until the process exits.
 	volatileRegion membership.VolatileRegion
+	peerRegion     membership.PeerRegion
 	// changed is notified after every event.
 	changed  task.Condition
 	stopping bool
@@ -242,7 +243,9 @@ func (p *Pair) step() {
 	if !p.stopping {
 		action = p.machine.Next(now)
 	}
-	p.volatileRegion.Store(p.machine.GetVolatileState())
+	volatile := p.machine.GetVolatileState()
+	p.peerRegion.Store(volatile.LastPeer, volatile.PeerCheckpoint)
+	p.volatileRegion.Store(volatile)
 	p.shared.LeaseExpiry.Store(int64(p.machine.GetLeaseExpiry(now)))
 	p.applyPolicy(now)
 	if s := p.session; s != nil && s.IsAccepted() && !p.machine.HasSession() {

@@ -91,8 +91,8 @@ func TestSoleNodeConfirmsRecordAtRestoredWitness(t *testing.T) {
 	})
 }
 
-// Only a witness that still has the node's latest renewal shows that no copy of the node has taken over.
-func TestSoleNodeWithLapsedLeaseConfirmsAloneUnlessWitnessHasLostData(t *testing.T) {
+// A witness that was restored to before a copy of the node took over looks like one that has only restarted.
+func TestSoleNodeWithLapsedLeaseNeedsPeerInNewIncarnation(t *testing.T) {
 	for name, hasLostData := range map[string]bool{"restarted": false, "restored": true} {
 		t.Run(name, func(t *testing.T) {
 			runForEachRole(t, func(c *scenario, staleNode membership.Node) {
@@ -111,11 +111,7 @@ func TestSoleNodeWithLapsedLeaseConfirmsAloneUnlessWitnessHasLostData(t *testing
 				c.Witness.SetDown(false)
 				endAbsence()
 				c.requireNeverServing(staleNode)
-				if hasLostData {
-					c.requireRefusal(survivor, "the witness has restarted or lost data", "connect the peer", "promote --force")
-				} else {
-					requireNoError(c.writeBlocks(survivor, volumeNames[0], 0, 1))
-				}
+				c.requireRefusal(survivor, "the witness has restarted or lost data", "connect the peer", "promote --force")
 				c.requireRecovery()
 			})
 		})
