@@ -14,12 +14,13 @@ func TestMembership(t *testing.T) {
 		nodeFaults  = "CRASH REBOOT CACHES SWITCHOVER"
 		witnessLoss = "WITNESS_RESTORE WITNESS_WIPE"
 		soleClone   = "CLONE STAY_DEGRADED"
+		wipedClone  = "CLONE ONE_WITNESS_WIPE"
 	)
 	membership := model{
 		directory: "membership",
 		configurations: []string{
 			nodeFaults + " WITNESS_RESTART WITNESS_WIPE PROGRESS", witnessLoss + " SWITCHOVER PROGRESS", "DISK_RESTORE", "CLONE",
-			"CRASH REBOOT RESYNC_STEPS PROGRESS", "EXPOSED_RESTORE ONE_WITNESS_WIPE",
+			"CRASH REBOOT RESYNC_STEPS PROGRESS", "EXPOSED_RESTORE ONE_WITNESS_WIPE", wipedClone,
 		},
 		largeConfigurations: []string{
 			nodeFaults + " WITNESS_RESTART PROGRESS " + witnessLoss,
@@ -30,6 +31,8 @@ func TestMembership(t *testing.T) {
 			"EXPOSED_RESTORE " + witnessLoss,
 			"DISK_RESTORE REBOOT CACHES RESYNC_STEPS",
 			"CLONE SWITCHOVER",
+			wipedClone + " CRASH",
+			wipedClone + " IN_SYNC_WRITES",
 		},
 		switches: map[string]counterexample{
 			"NO_READ_LEASE_WAIT":                   {"", oneWriter},
@@ -66,8 +69,9 @@ func TestMembership(t *testing.T) {
 			"NO_CONFIRMED_RECORD_AFTER_LOST_STATE": {"EXPOSED_RESTORE ONE_WITNESS_WIPE", acknowledgedWrites},
 			"NO_READMITTED_AUTHORITY":              {"RESYNC_STEPS", consistentNodes},
 			"STRICT_UNPUBLISHED_CHECKPOINT":        {"DISK_RESTORE STAY_DEGRADED", acknowledgedWrites},
-			"NO_LATEST_RENEWAL":                    {"CLONE ONE_WITNESS_WIPE", oneWriter},
-			"STRICT_REPLACED_AND_WITNESS_LOSS":     {"CLONE ONE_WITNESS_WIPE", oneWriter},
+			"NO_UNEXPIRED_LEASE":                   {wipedClone, oneWriter},
+			"NO_REQUIRED_TERM":                     {wipedClone, oneWriter},
+			"NO_TERM_STEP":                         {wipedClone + " IN_SYNC_WRITES", acknowledgedWrites},
 			"STRICT_COPY_AND_WITNESS_LOSS":         {"DISK_RESTORE WITNESS_WIPE", acknowledgedWrites},
 		},
 		largeSwitches: map[string]counterexample{"NO_CONFIRMED_TERM": {"EXPOSED_RESTORE " + witnessLoss, acknowledgedWrites}},

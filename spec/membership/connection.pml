@@ -76,8 +76,18 @@ inline connect(m) {
 #ifndef NO_PEER_PROPOSED_TERM
   term[PEER_PROPOSED + m] = term[PROPOSED + 1]; term[PEER_PROPOSED + 1] = term[PROPOSED + m];
 #endif
+#ifndef NO_REQUIRED_TERM
   if
-  :: awaits_new_term(m, 1) || awaits_new_term(1, m)
+  :: last_peer != m && last_peer != NONE ->
+     term[LAST_PEER] = maximum(term[LAST_PEER], term[m]);
+     term[LAST_PEER] = maximum(term[LAST_PEER], term[PROPOSED + m]);
+     term[LAST_PEER] = maximum(term[LAST_PEER], term[PROPOSED + 1])
+  :: else
+  fi;
+  last_peer = m;
+#endif
+  if
+  :: awaits_new_term(m, 1) || awaits_new_term(1, m) || predates_last_peer(m)
   :: else ->
      if
      :: needs_resync_steps(m) && is_primary(m) -> begin_resync(m, 1)

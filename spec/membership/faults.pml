@@ -26,6 +26,10 @@ inline reboot(m) {
     machine[i].proposed_peer = machine[i].proposed_peer |
       (machine[i].pending == REJOIN && machine[i].proposed_peer == m -> EARLIER_BOOT : 0)
   };
+  if
+  :: m == 1 -> last_peer = NONE; term[LAST_PEER] = 0; renumber_terms()
+  :: else -> last_peer = (last_peer == m -> EARLIER_BOOT : last_peer)
+  fi;
   skip
 }
 
@@ -69,14 +73,18 @@ inline restart_witness() {
 /* The peer, the run directory or the files' identity exposes the rollback, or the disk is a new one. */
 inline expose_rollback() { set_defect(0, OUTDATED); machine[0].has_lost_state = 1 }
 
-#ifdef EXPOSED_RESTORE
+#if defined(EXPOSED_RESTORE) || defined(IN_SYNC_WRITES)
 #define note_witness_loss skip
+#elif defined(CLONE) && !defined(STRICT_COPY_AND_WITNESS_LOSS)
+/* No property reads is_current from then on, so resetting it saves states. */
+#define note_witness_loss has_lost_evidence = copy_status != NO_COPY; \
+  for (i : 0 .. COPY) { machine[i].is_current = machine[i].is_current || has_lost_evidence }; skip
 #else
 #define note_witness_loss has_lost_evidence = has_lost_evidence || copy_status != NO_COPY
 #endif
 
 bit has_wiped_witness;
-inline wipe_witness() { note_witness_loss; term[WITNESS] = 0; record[WITNESS] = 0; checkpoint[WITNESS] = 0; is_lease_erased = 1; restart_witness() }
+inline wipe_witness() { note_witness_loss; term[WITNESS] = 0; record[WITNESS] = 0; checkpoint[WITNESS] = 0; restart_witness() }
 
 proctype Operator() provided (!is_excused && !is_healing) {
 end:
@@ -89,7 +97,7 @@ end:
   :: d_step { !term[WITNESS_BACKUP] ->
        copy_record(WITNESS_BACKUP, WITNESS); checkpoint[WITNESS_BACKUP] = checkpoint[WITNESS] }
   :: d_step { term[WITNESS_BACKUP] -> note_witness_loss;
-       copy_record(WITNESS, WITNESS_BACKUP); checkpoint[WITNESS] = checkpoint[WITNESS_BACKUP]; is_lease_erased = 0; restart_witness() }
+       copy_record(WITNESS, WITNESS_BACKUP); checkpoint[WITNESS] = checkpoint[WITNESS_BACKUP]; restart_witness() }
 #endif
 #ifdef WITNESS_WIPE
   :: d_step { wipe_witness() }

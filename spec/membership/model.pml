@@ -45,13 +45,12 @@ byte healing_swap_count;
 #else
 #define is_lease_free (has_lease_expired || is_lease_released && is_witness_confirmed)
 #endif
-/* A new incarnation may have lost the record under which another process holds the lease. */
 #ifdef NO_WAIT_IN_NEW_INCARNATION
-#define may_have_lost_lease false
+#define must_await_lease false
 #else
-#define may_have_lost_lease (!is_confirmed(self) && (is_connected(self) && !machine[self].is_mirroring || is_degraded(self) && !machine[self].has_lease))
+#define must_await_lease (is_lease_in_doubt(self) || is_witness_confirmed && is_degraded(WITNESS) && get_instance(WITNESS, get_primary(WITNESS)) != self && !is_confirmed(self))
 #endif
-#define can_confirm (can_send && has_read_witness && is_primary(self) && (!may_have_lost_lease || has_lease_expired))
+#define can_confirm (can_send && has_read_witness && is_primary(self) && (!must_await_lease || has_lease_expired))
 #if defined(NO_PEER_AFTER_REBOOT)
 #define can_exclude machine[self].is_up_to_date
 #elif defined(NO_UP_TO_DATE)
@@ -66,17 +65,22 @@ byte healing_swap_count;
 #else
 #define can_confirm_alone (machine[self].has_held_lease && !machine[self].pending)
 #endif
-/* After its lease has lapsed, only its latest renewal at the witness shows a node that no copy has taken over. */
-#ifdef NO_LATEST_RENEWAL
+/* Once its lease has lapsed, nothing in a new incarnation shows a node that no copy has taken over. */
+#if defined(NO_UNEXPIRED_LEASE) || defined(NO_HELD_LEASE)
 #define rules_out_copy true
 #else
-#define rules_out_copy (machine[self].has_lease || has_witness_record(self) && !is_lease_erased)
+#define rules_out_copy (!is_lease_in_doubt(self))
 #endif
 
 #if defined(EXPOSED_RESTORE) || defined(DISK_RESTORE)
 #define can_lose_state true
 #else
 #define can_lose_state false /* which saves states */
+#endif
+#ifdef CLONE
+#define ignores_writes may_lose_writes
+#else
+#define ignores_writes false
 #endif
 #define is_resynced (leads_mirroring(self) && !machine[self].is_resyncing)
 
@@ -86,7 +90,11 @@ byte healing_swap_count;
 proctype Node(byte self) provided (!is_excused && !has_diverged) {
 end:
   do
-  :: d_step { !is_healing && (serves_alone(self) || serves_mirrored(self) && is_link_up(self)) -> acknowledge_write(self) }
+#ifdef IN_SYNC_WRITES
+  :: d_step { has_wiped_witness && serves_mirrored(self) && is_link_up(self) && !is_degraded(self) && !is_degraded(machine[self].peer) -> acknowledge_write(self) }
+#else
+  :: d_step { !is_healing && !ignores_writes && (serves_alone(self) || serves_mirrored(self) && is_link_up(self)) -> acknowledge_write(self) }
+#endif
   :: d_step { !is_healing && serves(self) && is_degraded(self) -> advance_checkpoint(self) }
 
   /* The peer. */
@@ -158,7 +166,6 @@ end:
   /* Confirmation of a record in a new incarnation, or with new instances. */
   :: d_step { can_confirm && is_connected(self) && (!is_confirmed(self) || !machine[self].is_mirroring) &&
        (!is_degraded(self) || !machine[self].defect && (is_sole(self) || is_lease_free)) ->
-       has_confirmed_with_peer = has_lost_evidence;
        next_record = (is_degraded(self) -> sole_record : pair_record); send_swap(self) }
   :: d_step { can_confirm && !is_confirmed(self) && can_confirm_alone && rules_out_copy && !machine[self].defect ->
        next_record = (is_degraded(self) -> sole_record : record[self]); send_swap(self) }
@@ -179,7 +186,7 @@ end:
   do
   :: d_step { term[SWAP] ->
        copy_record(WITNESS, SWAP); checkpoint[WITNESS] = checkpoint[SWAP];
-       is_witness_confirmed = 1; is_lease_released = is_swap_release; is_lease_erased = 0;
+       is_witness_confirmed = 1; is_lease_released = is_swap_release;
        if :: swap_sender != NONE -> machine[swap_sender].has_lease = 1 :: else fi;
        check_acquisition();
        healing_swap_count = healing_swap_count + is_healing;

@@ -10,25 +10,14 @@ inline check_acquisition() {
   skip
 }
 
-/* With the witness's state, all that remembers an unexposed copy may be lost. A pair that is in sync does not ask the witness. */
-#define serves_in_sync(m) (is_running(m) && serves_mirrored(m) && !is_degraded(m))
+/* With the witness's state, all that remembers an unexposed copy may be lost. */
 #ifdef STRICT_COPY_AND_WITNESS_LOSS
 #define may_lose_writes false
 #else
 #define may_lose_writes has_lost_evidence
 #endif
-#ifdef WITNESS_RESTORE
-#define may_confirm_old_record has_lost_evidence
-#else
-#define may_confirm_old_record has_confirmed_with_peer
-#endif
-#ifdef STRICT_REPLACED_AND_WITNESS_LOSS
-#define may_have_two_writers false
-#else
-#define may_have_two_writers (may_confirm_old_record && (serves_in_sync(0) || serves_in_sync(1) || serves_in_sync(COPY)))
-#endif
 
-#define one_writer (serves(0) + serves(1) + serves(COPY) <= 1 || may_have_two_writers)
+#define one_writer (serves(0) + serves(1) + serves(COPY) <= 1)
 #define is_listed_but_inconsistent(m) (!is_degraded(WITNESS) && is_witness_confirmed && get_instance(WITNESS, m) == (m) && machine[m].defect == INCONSISTENT)
 #define serves_stale_data(m) (serves(m) && (!machine[m].is_current || machine[m].has_lost_cache))
 #define is_in_sync (serves_mirrored(get_primary(WITNESS)) && is_link_up(0) && is_confirmed(0) && is_confirmed(1) && !is_degraded(WITNESS) && \

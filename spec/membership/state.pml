@@ -12,7 +12,11 @@
 #define WITNESS_BACKUP 5
 #define PROPOSED 6       /* PROPOSED + m, in term only: the highest term that machine m has proposed */
 #define PEER_PROPOSED 9  /* PEER_PROPOSED + m, in term only: the same for its connected peer */
-byte term[12];
+#define LAST_PEER 12     /* in term only: the highest term that machine 1 or its peer had when that peer's instance changed */
+byte term[13];
+
+/* LastPeer.Instance of machine 1, the only one that can meet two running instances. */
+byte last_peer;
 
 /* A record, packed into a byte. An instance is a machine's index until that machine reboots. */
 #define EARLIER_BOOT 4
@@ -24,7 +28,6 @@ byte record[6];
 
 bit is_witness_confirmed = 1; /* the record was written in the witness's current incarnation */
 bit is_lease_released;
-bit is_lease_erased; /* by a wipe. A restore is assumed to bring back the latest renewal of its record */
 
 /* A checkpoint number of node 0 is only compared with the backup's, so a bit
  * represents it: 0 is the backup's or lower. The indices are those of record. */
@@ -66,7 +69,6 @@ Machine machine[3];
 byte copy_status;
 bit is_copy_of_sole_node, has_clone_forked;
 bit has_lost_evidence; /* the witness has lost state beside a copy that nothing exposes */
-bit has_confirmed_with_peer; /* after that loss */
 bit is_excused; /* the run has entered a limit of README.md */
 
 #define is_running(m) ((m) != COPY || copy_status == COPY_STARTED)
@@ -112,12 +114,13 @@ hidden byte i;
 hidden short used_terms, gap;
 inline renumber_terms() {
   for (i : PROPOSED .. 11) { term[i] = (term[i] > term[i % 3] && (i < PEER_PROPOSED || is_connected(i % 3)) -> term[i] : 0) };
+  term[LAST_PEER] = (term[LAST_PEER] >= term[1] -> term[LAST_PEER] : 0);
   used_terms = 1;
-  for (i : 0 .. 11) { used_terms = used_terms | 1 << term[i] };
+  for (i : 0 .. LAST_PEER) { used_terms = used_terms | 1 << term[i] };
   do
   :: used_terms & (used_terms + 1) ->
      gap = ~used_terms & (used_terms + 1);
-     for (i : 0 .. 11) { term[i] = term[i] - (1 << term[i] > gap) };
+     for (i : 0 .. LAST_PEER) { term[i] = term[i] - (1 << term[i] > gap) };
      used_terms = used_terms & (gap - 1) | used_terms >> 1 & ~(gap - 1)
   :: else -> break
   od;
@@ -148,7 +151,9 @@ inline set_defect(m, new_defect) {
   ((m) == 0 && lists_clone(r) || (m) == COPY && has_clone_forked && !lists_clone(r)))
 #endif
 #define is_replaced(m, r) (is_instance_listed(m) && get_instance(r, node_of(m)) != (m) && (!is_degraded(r) || get_primary(r) == node_of(m)))
-#define keeps_connection(m, r) (machine[m].is_mirroring && get_primary(r) == get_primary(m) && is_degraded(r) <= is_degraded(m) && \
+/* Another instance may serve under a record that machine 1 has not seen. A pair that is in sync would not ask the witness. */
+#define predates_last_peer(r) (!is_degraded(r) && term[r] <= term[LAST_PEER])
+#define keeps_connection(m, r) (machine[m].is_mirroring && !predates_last_peer(r) && get_primary(r) == get_primary(m) && is_degraded(r) <= is_degraded(m) && \
   (is_degraded(r) || get_instance(r, 1 - node_of(m)) == machine[m].peer_instance && get_instance(r, node_of(m)) == (m)))
 
 /* Machine m durably adopts record r, of a higher term, which resolves its swap. */
@@ -183,13 +188,22 @@ inline send_renewal(m) {
   swap_sender = m
 }
 
+/* A new incarnation may have lost the record under which another process holds the lease: Machine.mayHaveLostLease. */
+#define is_lease_in_doubt(m) (!is_confirmed(m) && (is_connected(m) && !machine[m].is_mirroring || is_degraded(m) && !machine[m].has_lease))
+
 hidden byte next_record;
 inline send_swap(m) {
 #ifdef NO_PROPOSED_TERM
   term[SWAP] = term[m] + 1;
 #else
   term[SWAP] = maximum(term[m], term[PROPOSED + m]);
-  term[SWAP] = maximum(term[SWAP], term[PEER_PROPOSED + m]) + 1; term[PROPOSED + m] = term[SWAP];
+  term[SWAP] = maximum(term[SWAP], (is_connected(m) -> term[LAST_PEER] : 0));
+  term[SWAP] = maximum(term[SWAP], term[PEER_PROPOSED + m]) + 1;
+#if defined(IN_SYNC_WRITES) && !defined(NO_TERM_STEP)
+  /* unseenTermStep, which is exact for one loss of the witness. Elsewhere, repeated proposals cover a step of any size. */
+  for (i : 0 .. LAST_PEER) { term[SWAP] = (i != SWAP && is_lease_in_doubt(m) && term[i] >= term[SWAP] -> term[i] + 1 : term[SWAP]) };
+#endif
+  term[PROPOSED + m] = term[SWAP];
 #endif
   record[SWAP] = next_record;
   checkpoint[SWAP] = checkpoint[WITNESS] || node_of(m) == 0 && is_degraded(SWAP) && checkpoint[m];
