@@ -83,8 +83,10 @@ inline expose_rollback() { set_defect(0, OUTDATED); machine[0].has_lost_state = 
 #define note_witness_loss has_lost_evidence = has_lost_evidence || copy_status != NO_COPY
 #endif
 
-bit has_wiped_witness;
+bit has_reset_witness;
 inline wipe_witness() { note_witness_loss; term[WITNESS] = 0; record[WITNESS] = 0; checkpoint[WITNESS] = 0; restart_witness() }
+inline back_up_witness() { copy_record(WITNESS_BACKUP, WITNESS); checkpoint[WITNESS_BACKUP] = checkpoint[WITNESS] }
+inline restore_witness() { note_witness_loss; copy_record(WITNESS, WITNESS_BACKUP); checkpoint[WITNESS] = checkpoint[WITNESS_BACKUP]; restart_witness() }
 
 proctype Operator() provided (!is_excused && !is_healing) {
 end:
@@ -93,17 +95,20 @@ end:
 #ifdef WITNESS_RESTART
   :: d_step { restart_witness() }
 #endif
+#ifdef ONE_WITNESS_RESTORE
+  :: d_step { copy_status != NO_COPY && !term[WITNESS_BACKUP] && !has_reset_witness -> back_up_witness() }
+  :: d_step { term[WITNESS_BACKUP] -> has_reset_witness = 1; restore_witness();
+       term[WITNESS_BACKUP] = 0; record[WITNESS_BACKUP] = 0; checkpoint[WITNESS_BACKUP] = 0; renumber_terms() }
+#endif
 #ifdef WITNESS_RESTORE
-  :: d_step { !term[WITNESS_BACKUP] ->
-       copy_record(WITNESS_BACKUP, WITNESS); checkpoint[WITNESS_BACKUP] = checkpoint[WITNESS] }
-  :: d_step { term[WITNESS_BACKUP] -> note_witness_loss;
-       copy_record(WITNESS, WITNESS_BACKUP); checkpoint[WITNESS] = checkpoint[WITNESS_BACKUP]; restart_witness() }
+  :: d_step { !term[WITNESS_BACKUP] -> back_up_witness() }
+  :: d_step { term[WITNESS_BACKUP] -> restore_witness() }
 #endif
 #ifdef WITNESS_WIPE
   :: d_step { wipe_witness() }
 #endif
 #ifdef ONE_WITNESS_WIPE
-  :: d_step { copy_status != NO_COPY && !has_wiped_witness -> has_wiped_witness = 1; wipe_witness() }
+  :: d_step { copy_status != NO_COPY && !has_reset_witness -> has_reset_witness = 1; wipe_witness() }
 #endif
 #ifdef CLONE
   :: atomic { copy_status == NO_COPY -> back_up_disk(); copy_status = COPY_STARTED; run Node(COPY) }

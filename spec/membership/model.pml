@@ -78,7 +78,7 @@ byte healing_swap_count;
 #define can_lose_state false /* which saves states */
 #endif
 #ifdef CLONE
-#define ignores_writes may_lose_writes
+#define ignores_writes (may_lose_writes || PROPERTY == 1)
 #else
 #define ignores_writes false
 #endif
@@ -91,7 +91,7 @@ proctype Node(byte self) provided (!is_excused && !has_diverged) {
 end:
   do
 #ifdef IN_SYNC_WRITES
-  :: d_step { has_wiped_witness && serves_mirrored(self) && is_link_up(self) && !is_degraded(self) && !is_degraded(machine[self].peer) -> acknowledge_write(self) }
+  :: d_step { has_reset_witness && serves_mirrored(self) && is_link_up(self) && !is_degraded(self) && !is_degraded(machine[self].peer) -> acknowledge_write(self) }
 #else
   :: d_step { !is_healing && !ignores_writes && (serves_alone(self) || serves_mirrored(self) && is_link_up(self)) -> acknowledge_write(self) }
 #endif
