@@ -160,6 +160,13 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content r
 	if err := check.decideCreate(entry); err != nil {
 		return nil, fmt.Errorf("volume %s: %w", entry.Name, err)
 	}
+	// Guests may have written to the image even if no catalog has its identity, since both may be restored ones.
+	if entry.ReadySize > 0 && !check.isBlank {
+		isBlank, err := c.isBlank(t, image.Path)
+		if err != nil || !isBlank {
+			content = replicas.Forgotten
+		}
+	}
 	if isRetry {
 		if err := c.removeFiles(t, c.Owner.ListMetadataPaths(entry.ID)); err != nil {
 			return nil, err

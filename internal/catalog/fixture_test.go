@@ -253,7 +253,7 @@ type fakeVolume struct {
 }
 
 func (v *fakeVolume) CreateReplica(t *task.Task, size int64, content replicas.Content) error {
-	v.isOutdated = content == replicas.NeedsResync
+	v.isOutdated = content >= replicas.NeedsResync
 	if err := v.ResizeReplica(t, size, content == replicas.Zeroed); err != nil {
 		return err
 	}

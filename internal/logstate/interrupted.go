@@ -24,9 +24,10 @@ func (s *State) retain(r *record, outcome recovery.Outcome) {
 	s.versions.remove(write.Blocks, r.position, r.position+1)
 	// A deferred write has not changed this image. Its version still explains the copy of a peer that has applied it.
 	isInNoImage := r.flags&writelog.Deferred != 0 && r.flags&writelog.Unmirrored != 0
-	if r.flags&writelog.ChecksumsOnly == 0 && !isInNoImage {
-		s.versions.add(&write, outcome)
+	if r.flags&writelog.ChecksumsOnly != 0 || isInNoImage {
+		return
 	}
+	s.versions.add(&write, outcome)
 	if outcome == recovery.Unacknowledged {
 		s.versions.limitFailures(write.Blocks)
 	}

@@ -50,7 +50,7 @@ func (v *volume) getStoredLogOffset() writelog.Offset {
 }
 
 func (v *volume) CreateReplica(t *task.Task, size int64, content replica.Content) error {
-	if content == replica.NeedsResync && v.entry.ReadySize > 0 && v.entry.Identities[v.pair.options.Self] != "" {
+	if content >= replica.NeedsResync && v.entry.ReadySize > 0 && v.entry.Identities[v.pair.options.Self] != "" {
 		v.pair.reportLostData("has found no metadata of volume " + v.entry.Name)
 	}
 	v.pair.startGroupLog(t)

@@ -106,7 +106,11 @@ func (e *Evidence) hasOpenWrite() bool { return e.getLastVersion().Outcome != Ap
 
 // mayHaveLostWrite reports that a power loss or a failed sync may have undone an acknowledged write to this block.
 func (e *Evidence) mayHaveLostWrite() bool {
-	return e.Sets.Has(blockset.Unresolved) || e.hasVersion(func(v Version) bool { return v.Outcome == Uncertain })
+	return e.Sets.Has(blockset.Unresolved) || e.hasUncertainWrite()
+}
+
+func (e *Evidence) hasUncertainWrite() bool {
+	return e.hasVersion(func(v Version) bool { return v.Outcome == Uncertain })
 }
 
 // hasCheckpointed reports that both nodes have synced position. The checkpoint of a later connection says nothing about the blocks that await a comparison.

@@ -74,8 +74,10 @@ func (b *Block) isOptional(side Side, claim Version) bool {
 	switch {
 	case !other.IsAuthority():
 		return false
+	case other.hasVersion(func(v Version) bool { return v.Position == claim.Position && v.Outcome == Unacknowledged }) && !other.hasUncertainWrite():
+		return true
 	case !other.mayHaveLostWrite(), other.Sets.Has(blockset.Restored) && !other.HasLostWrites: // A replaced image leaves the log complete.
-		return other.hasVersion(func(v Version) bool { return v.Position == claim.Position && v.Outcome == Unacknowledged })
+		return false
 	}
 	// Neither node had to keep a write that no flush has covered. But side has synced it, and has lost it only if its copy shows that.
 	isFlushed := claim.Position == 0 || own.hasCheckpointed(claim.Position) || other.hasCheckpointed(claim.Position)

@@ -26,6 +26,8 @@ const (
 	Unverified
 	// NeedsResync is Unverified, and the peer has the volume's content.
 	NeedsResync
+	// Forgotten is NeedsResync for an image that may hold the volume's writes, whose metadata the node has lost.
+	Forgotten
 )
 
 // Create initializes the metadata of a volume of sizeBytes, with a log that starts after minOffset.
@@ -40,8 +42,11 @@ func (r *Replica) Create(t *task.Task, sizeBytes int64, content Content, minOffs
 	if err := r.grow(t, sizeBytes/block.Size, content == Zeroed); err != nil {
 		return err
 	}
-	if content == NeedsResync {
+	switch content {
+	case NeedsResync:
 		r.state.Sets.Add(blockset.Outdated, r.GetBlocks())
+	case Forgotten:
+		r.state.Sets.Add(blockset.Defects, r.GetBlocks())
 	}
 	r.image.Load(t, r.volumeID, r.GetBlocks(), nil) // The volume may have lost only its own metadata.
 	return r.startLog(t, minOffset)

@@ -69,7 +69,7 @@ func (r *reconciliation) planBlock(index int) plan {
 		source := r.getSide(*r.job.Chosen)
 		switch {
 		case !b.IsAlone:
-			decision, sum = recovery.Decision{Action: recovery.Overwrite, Source: source, Cause: decision.Cause, KeepsOverwritten: true}, b.Sides[source].Actual
+			decision, sum = recovery.Decision{Action: recovery.Overwrite, Source: source, Cause: decision.Cause, KeepsOverwritten: !b.Sides[source.GetOpposite()].IsUnreadable}, b.Sides[source].Actual
 		case source == recovery.Local && !b.Sides[source].IsUnreadable:
 			decision, sum = recovery.Decision{Action: recovery.Keep, Cause: decision.Cause}, b.Sides[source].Actual
 		}

@@ -92,6 +92,8 @@ type plan struct {
 	acceptsLoss bool
 	// needsSums marks the sides whose tables must change.
 	needsSums [2]bool
+	// keepErr is why the peer could not read the bytes that must be kept before they are overwritten.
+	keepErr error
 }
 
 // plannedRun is adjacent blocks with one plan.
@@ -131,9 +133,9 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 
 func isLinkError(err error) bool { return errors.Is(err, ErrNoLink) }
 
-// checkLink returns an error once the job may change nothing any more.
+// checkLink returns an error once the job may change nothing any more. A replica learns of its rollback before the policy changes.
 func (r *reconciliation) checkLink() error {
-	if v := r.volume; v.caller != r.caller || r.caller == nil && !v.isStandalone() {
+	if v := r.volume; v.caller != r.caller || r.caller == nil && (!v.isStandalone() || v.Replica.GetHealth().IsOutdated) {
 		return errLinkLost
 	}
 	return nil

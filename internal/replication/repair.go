@@ -24,6 +24,9 @@ var zeroChunk [block.MaxChunkSize]byte
 // overwrite copies blocks from the plan's source to the other node, and reports whether the job's buffer has their content.
 func (r *reconciliation) overwrite(t *task.Task, p plan, blocks rangeset.Range) (hasContent bool, err error) {
 	v, target, content := r.volume, p.Source.GetOpposite(), sliceBlocks(r.job.Buffer, r.job.Blocks.First, blocks)
+	if p.keepErr != nil {
+		return true, p.keepErr
+	}
 	if r.hasUnreadable(p.Source, blocks) {
 		return false, fmt.Errorf("the chosen source cannot read blocks %d to %d of volume %s", blocks.First, blocks.End(), v.name)
 	}
@@ -122,17 +125,18 @@ func (r *reconciliation) holdsZeros(side recovery.Side, blocks rangeset.Range) b
 // operator's repair stops if that fails. A resync carries on, so that a rack outage needs no operator.
 func (r *reconciliation) keepOverwritten(t *task.Task, runs []plannedRun) error {
 	var contents []divergence.Content
-	for _, run := range runs {
+	for index, run := range runs {
 		if r.job.DryRun || !run.KeepsOverwritten || r.hasUnreadable(run.Source, run.blocks) || r.holdsZeros(run.Source.GetOpposite(), run.blocks) {
 			continue
 		}
 		overwritten := sliceBlocks(r.job.Buffer, r.job.Blocks.First, run.blocks)
 		if run.Source == recovery.Local {
-			// An unreadable target has no bytes to keep.
 			var err error
-			if overwritten, err = r.fetch(t, run.blocks); isLinkError(err) {
+			overwritten, err = r.fetch(t, run.blocks)
+			if isLinkError(err) {
 				return err
 			}
+			runs[index].keepErr = err
 		}
 		if !bytes.Equal(overwritten, zeroChunk[:len(overwritten)]) {
 			contents = append(contents, divergence.Content{Offset: run.blocks.First * block.Size, Data: overwritten})

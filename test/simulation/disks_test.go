@@ -75,11 +75,17 @@ func TestEmptyDiskRejoins(t *testing.T) {
 		c.cutPower(faultyNode)
 		disk := c.Hosts[faultyNode].Disk
 		disk.Wipe()
-		disk.SetBlock(getImagePath("cold"), 1, []byte("left by an earlier use"))
+		leftover := []byte("left by an earlier use")
+		disk.SetBlock(getImagePath("cold"), 1, leftover)
 		c.pause(faultyNode.Peer())
 		c.start(faultyNode)
 		c.requireRefusal(faultyNode, "empty or partly resynced", "start the peer")
-		c.requireRecovery()
+		c.requireRecovery(divergence.ChecksumMismatch)
+		for _, report := range c.reports {
+			require(report.Volume == "cold" && *report.DamagedNode == faultyNode, "false alarm %+v", report)
+		}
+		isKept := slices.ContainsFunc(c.Hosts[:], func(host *world.Host) bool { return host.Disk.ContainsBytes(quarantineDirectory, leftover) })
+		require(isKept, "the image's earlier content is in no quarantine")
 		c.requireIdentical("cold", 0, 2)
 		c.requireReadable("cold", 0, 2*block.Size)
 	})

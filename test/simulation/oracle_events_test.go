@@ -45,15 +45,21 @@ func newOracle(g *guests, indexes []int64) *oracle {
 		o.nodes[nodeA].publishedAt, o.nodes[nodeB].publishedAt = nil, nil
 		o.noteFault()
 	}
+	wasDegraded := false
 	g.onSwap = func() {
 		isLateRejoin := !g.record.Degraded && !g.getStatus(g.record.Primary).Serving
 		o.hadOutage = o.hadOutage || isLateRejoin && o.nodes[nodeA].hasLostTail && o.nodes[nodeB].hasLostTail
 		for b := range o.iterateBlocks() {
+			// A readmitted node may have applied a write that the primary has yet to.
+			if second := &b.copies[g.record.Primary.Peer()]; wasDegraded && !g.record.Degraded && second.writtenAt > b.copies[g.record.Primary].writtenAt && second.damage == nil && o.isValid(b, second.content) {
+				b.newest = second.content
+			}
 			for _, w := range b.copies[g.record.Primary.Peer()].open {
 				state := &w.states[g.record.Primary.Peer()]
 				state.mayBeMissing = state.mayBeMissing || g.record.Degraded && !w.isAcknowledged
 			}
 		}
+		wasDegraded = g.record.Degraded
 		o.noteFault()
 	}
 	return o
@@ -234,6 +240,9 @@ func (o *oracle) noteBlockWrite(id membership.Node, b *blockState, op *store.Op)
 	}
 	o.traceWrite(id, b, content, op.Err)
 	o.requireSafeOverwrite(id, b, content)
+	if op.Err == nil {
+		b.copies[id].writtenAt = o.g.Now()
+	}
 	if op.Err == nil && !o.g.isExcluded(id) {
 		b.newest = content
 	}

@@ -258,7 +258,10 @@ func (o *oracle) noteMetadataLoss(id membership.Node, backupTime time.Duration) 
 func (o *oracle) checkListedMetadata() {
 	listed := slices.DeleteFunc(slices.Clone(bothNodes), o.g.isExcluded)
 	for _, id := range listed {
-		o.mayNeedOperator = o.mayNeedOperator || o.nodes[id].hasLostImage && (o.g.record.Degraded || o.nodes[id.Peer()].hasLostMetadata)
+		n, peer := &o.nodes[id], &o.nodes[id.Peer()]
+		// A node that has lost its tail cannot prove to be current beside a peer that remembers later writes, but has lost them.
+		mayLackForgottenWrite := !o.g.record.Degraded && n.hasLostTail && peer.hasLostMetadata && !peer.hasLostTail
+		o.mayNeedOperator = o.mayNeedOperator || mayLackForgottenWrite || n.hasLostImage && (o.g.record.Degraded || peer.hasLostMetadata)
 	}
 	if slices.ContainsFunc(listed, func(id membership.Node) bool { return !o.nodes[id].hasLostMetadata }) {
 		return
@@ -272,12 +275,12 @@ func (o *oracle) checkListedMetadata() {
 			}
 		}
 	}
-	isUnnoticed := func(id membership.Node) bool {
+	isNoticed := func(id membership.Node) bool {
 		// One state may have been in flight during the backup, and the next one may have been stored before it.
 		n := &o.nodes[id]
-		return max(n.powerLostAt, n.ranEmptyAt) > n.rolledBackTo && (len(n.publishedAt) < 3 || slices.Min(n.publishedAt[len(n.publishedAt)-3:]) <= n.rolledBackTo)
+		return max(n.powerLostAt, n.ranEmptyAt) <= n.rolledBackTo || len(n.publishedAt) >= 3 && slices.Min(n.publishedAt[len(n.publishedAt)-3:]) > n.rolledBackTo
 	}
-	if !slices.ContainsFunc(listed, isUnnoticed) {
+	if slices.ContainsFunc(listed, isNoticed) {
 		return
 	}
 	o.g.mayRepeatTerms, o.hadOutage = true, o.hadOutage || o.nodes[nodeA].hasLostTail && o.nodes[nodeB].hasLostTail || len(listed) == 2

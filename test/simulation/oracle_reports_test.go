@@ -53,7 +53,7 @@ func (o *oracle) isLastTraceOfWrite(id membership.Node, b *blockState, content [
 	holdsWrite := func(content []byte) bool {
 		return content != nil && w.matches(offset/block.SectorSize, content[offset%block.Size:][:block.SectorSize])
 	}
-	return w.stamp != 0 && w.states[id].isForgotten && !o.nodes[id].isEmpty &&
+	return w.stamp != 0 && w.states[id].isForgotten &&
 		!b.hasOpenWrite(id, func(w *write, _ writeState) bool { return w.startedAt <= o.nodes[id].rolledBackTo }) &&
 		holdsWrite(b.copies[id].content) && !holdsWrite(content) && !holdsWrite(b.copies[id.Peer()].content)
 }

@@ -56,8 +56,8 @@ type copyState struct {
 	// open holds the writes that are not settled on the node, and that no settled write has superseded.
 	open []*write
 	// damage is nil once the node has durably replaced it with a valid version.
-	damage                   *damage
-	repairedAt, readFailedAt time.Duration
+	damage                              *damage
+	writtenAt, repairedAt, readFailedAt time.Duration
 	// causes holds the causes with which a report may name the copy.
 	causes map[divergence.Cause]bool
 }
@@ -283,8 +283,7 @@ func (o *oracle) mayFailRead(id membership.Node, b *blockState, startedAt time.D
 	peer := id.Peer()
 	isPeerAvailable := !o.g.isExcluded(peer) && o.g.swappedAt < startedAt && o.isHealthySince(peer, startedAt) &&
 		o.isIntact(peer, b) && !o.hasFailedRead(peer, b, startedAt)
-	// Only the listed peer's copy can decide a torn block, or an interrupted write in a marked region.
-	needsPeer := !o.g.record.Degraded && (!o.isIntact(id, b) || o.hadOutage && b.hasOpenWrite(id, mayBeTorn))
+	needsPeer := !o.g.record.Degraded && !o.isIntact(id, b) // Only the listed peer's copy can decide a torn block.
 	return b.lostAt != 0 ||
 		!isPeerAvailable && (o.mayBeBad(id, b) || needsPeer || b.copies[id].repairedAt > startedAt || o.hasFailedRead(id, b, startedAt))
 }
