@@ -125,9 +125,8 @@ func (b *Block) mayLackWrite(side Side, rank uint64) bool {
 // other, or it is that of the only listed node that has kept its writes.
 func (b *Block) needsNoChecksum(side Side) bool {
 	own, other := b.getSides(side)
-	// An empty or rolled-back node cannot confirm what an interrupted write has left.
-	isUnconfirmed := (own.Sets | other.Sets).Has(blockset.Outdated) && (own.hasOpenWrite() || other.hasOpenWrite())
-	if b.areEqual() && !isUnconfirmed {
+	// Equality does not confirm what an interrupted write has left: a failed sync has erased the checksum that both copies may fail.
+	if b.areEqual() && !own.hasOpenWrite() && !other.hasOpenWrite() {
 		return own.isUnrefuted() || other.isUnrefuted()
 	}
 	isOnlyIntact := own.isUnrefuted() && (!other.isIntact() || other.HasLostWrites && !own.HasLostWrites)
