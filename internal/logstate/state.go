@@ -218,12 +218,27 @@ func (s *State) finishSync() {
 
 func (s *State) finishCheckpoint(position writelog.Position) {
 	s.Checkpoint = max(s.Checkpoint, position)
-	s.dropRecords(func(r *record) bool { return r.position <= position })
+	mayHaveDirty := !s.Sets.IsEmpty()
+	s.dropRecords(func(r *record) bool {
+		if mayHaveDirty && r.position <= position {
+			s.clearOverwritten(r)
+		}
+		return r.position <= position
+	})
 	if compared := s.Sets.FinishCheckpoint(position); compared != nil {
 		compared.RetainSet(&s.versions.blocks)
 		for run := range compared.Runs(MaxBlocks) {
 			s.versions.remove(run, 0, math.MaxUint64)
 		}
+	}
+}
+
+// clearOverwritten removes the blocks of r, which a checkpoint covers, from Dirty if both nodes hold r and no later write has failed.
+// Otherwise an earlier write would explain any later damage, also after a comparison, which no entry records.
+func (s *State) clearOverwritten(r *record) {
+	if blocks := r.getBlocks(); r.state == synced && r.flags&(writelog.Unmirrored|writelog.Repair) == 0 && s.Sets.Overlaps(blockset.Dirty, blocks) {
+		s.Sets.Remove(blockset.Dirty, blocks)
+		s.Sets.AddSet(blockset.Dirty, s.CollectInterrupted(blocks))
 	}
 }
 

@@ -52,8 +52,18 @@ func (e *Evidence) isExplainedByWrite(good *Evidence) bool {
 		return len(good.Versions) == 0 || good.hasOpenWrite() // Otherwise the node may have had the write before its rollback.
 	}
 	// A node that has lost records, or whose copy was reported before, may hold any content until it gets that write.
-	lastPosition := good.getLastVersion().Position
-	hasLastWrite := lastPosition > 0 && (last.Position >= lastPosition || e.hasCheckpointed(lastPosition))
 	isReportDue := e.Stored == good.Actual && e.Sets.Has(blockset.Restored|blockset.Rejected)
-	return holdsOwnVersion || e.Sets.Has(blockset.Unresolved|blockset.Rejected) && !hasLastWrite && !isReportDue
+	return holdsOwnVersion || e.Sets.Has(blockset.Unresolved|blockset.Rejected) && !e.hasLastWrite(good) && !isReportDue
+}
+
+// hasLastWrite reports that the node has had the last write of good. Its table alone does not show that,
+// since a missed write may have restored an earlier content, as a discard does.
+func (e *Evidence) hasLastWrite(good *Evidence) bool {
+	last := good.getLastVersion()
+	if last.Position == 0 {
+		return !good.HasServedAlone && e.Stored == good.Actual // Only an unmirrored write leaves no version.
+	}
+	// A node forgets the version once it is compared, while its peer may still hold it after a restart.
+	isCompared := last.Position <= e.Checkpoint && last.Sum == e.Stored
+	return e.getLastVersion().Position >= last.Position || e.hasCheckpointed(last.Position) || isCompared
 }
