@@ -288,6 +288,12 @@ func (o *oracle) checkListedMetadata() {
 		for _, id := range listed {
 			o.giveUpOpenWrites(id, b)
 		}
+		// The restore may undo the exclusion, and so the acknowledgement of a write that the peer has recorded and not finished.
+		excluded := o.g.record.Primary.Peer()
+		for _, w := range b.copies[excluded].open {
+			wasInFlight := o.g.record.Degraded && w.startedAt <= o.g.excludedAt && o.g.excludedAt <= w.getEndTime()
+			w.states[excluded].mayBeTorn = w.states[excluded].mayBeTorn || wasInFlight
+		}
 	}
 }
 

@@ -1,0 +1,45 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"twindisk/internal/block"
+	"twindisk/internal/divergence"
+	"twindisk/test/simulation/world"
+)
+
+// In these histories a node returns to a backup after a request that the nodes have not finished together.
+
+// startRequest submits request to the primary, and does not wait for the reply.
+func (r *checkedRun) startRequest(volume string, request *block.Request) {
+	a := r.nodes[r.primary].attachments[volume]
+	a.Executor.Post(func() { r.submit(a, request, func() {}) })
+}
+
+// Under inherent limit 4 the exclusion has never happened, so the secondary is listed and has a record of an unfinished write.
+func TestWriteInFlightAtUndoneExclusionMayBeTorn(t *testing.T) {
+	runChecked(t, 4, func(r *checkedRun) {
+		r.isIdle = true
+		r.RunFor(settleTime)
+		b := r.drawColdBlock()
+		r.writeAndFlush(b.index)
+		r.RunFor(commitTime)
+		backup := r.takeBackup(r.primary)
+		r.Hosts[r.secondary].Disk.Faults = world.DiskFaults{PathSuffix: ".img", ExtraDelay: world.Delay{Min: time.Minute, Max: time.Minute}}
+		r.startRequest(b.volume, &block.Request{Op: block.OpWrite, Offset: b.index * block.Size, Length: block.Size})
+		r.RunFor(commitTime)
+		r.crash(r.secondary)
+		r.awaitSoleServer(r.primary, 5*time.Second)
+		r.writeAndFlush(b.index)
+		r.RunFor(writeBackTime)
+		r.cutPower(r.primary)
+		r.restoreMetadata(r.primary, backup)
+		r.Witness.Wipe()
+		r.flipBit(r.secondary, b)
+		r.recoverPair()
+		requireNoError(r.readBlock(b))
+		r.RunFor(time.Second)
+		require(isReported(r.listReports(), b, divergence.Unverified), "block %d of %s is not reported as unverified", b.index, b.volume)
+	})
+}
