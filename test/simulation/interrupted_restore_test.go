@@ -6,6 +6,7 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
 	"twindisk/test/simulation/world"
 )
 
@@ -41,5 +42,31 @@ func TestWriteInFlightAtUndoneExclusionMayBeTorn(t *testing.T) {
 		requireNoError(r.readBlock(b))
 		r.RunFor(time.Second)
 		require(isReported(r.listReports(), b, divergence.Unverified), "block %d of %s is not reported as unverified", b.index, b.volume)
+	})
+}
+
+// The secondary never learns that the primary has synced the write, so it later copies that like any missed one.
+func TestFlushOfSoleNodeProvesNoSyncOfItsPeer(t *testing.T) {
+	runChecked(t, 4, func(r *checkedRun) {
+		r.isIdle = true
+		r.RunFor(settleTime)
+		b, backup := r.drawColdBlock(), r.takeBackup(r.primary)
+		r.stopWitness()
+		r.RunFor(settleTime)
+		requireNoError(r.writeBlocks(r.primary, b.volume, b.index, 1))
+		r.RunFor(commitTime)
+		r.startRequest(b.volume, &block.Request{Op: block.OpFlush})
+		r.RunFor(500 * time.Microsecond) // The flush has left, but not the primary's result.
+		r.Network.CutFrom(r.primary)
+		r.RunFor(30 * time.Millisecond)
+		r.crash(r.secondary)
+		r.RunFor(time.Second)
+		r.crash(r.primary)
+		r.restoreStore(r.primary, backup)
+		r.heal(r.primary)
+		r.start(r.secondary)
+		r.awaitSoleServer(r.secondary, 3*membership.WitnessLeaseDuration)
+		r.writeAndFlush(r.warmBlocks...)
+		r.RunFor(2 * commitTime)
 	})
 }

@@ -106,9 +106,9 @@ func (o *oracle) noteWriteEnd(volume string, w *write) {
 		switch {
 		case !w.isAcknowledged || o.g.isExcluded(id):
 		case w.isDegraded && w.isOnlyLogged && w.stamp != 0:
-			o.settle(id, volume, w) // A write whose data is in the log is never torn.
+			o.settle(id, volume, w, false) // A write whose data is in the log is never torn.
 		case w.isDegraded:
-			o.afterCommit(id, w.startedAt, func() { o.settle(id, volume, w) })
+			o.afterCommit(id, w.startedAt, func() { o.settle(id, volume, w, false) })
 		case !w.states[id].mayBeMissing:
 			o.afterCommit(id, w.startedAt, func() { w.states[id].recordedAt = o.g.Now() })
 		}
@@ -126,7 +126,7 @@ func (o *oracle) noteFlushStart(volume string) func() {
 	if o == nil || !o.g.record.Degraded && !o.g.isInSync() {
 		return func() {} // The blocks may still await a comparison.
 	}
-	startedAt := o.g.Now()
+	startedAt, isMirrored := o.g.Now(), !o.g.record.Degraded
 	return func() {
 		for _, id := range bothNodes {
 			if o.g.isExcluded(id) || o.g.swappedAt >= startedAt {
@@ -136,7 +136,7 @@ func (o *oracle) noteFlushStart(volume string) func() {
 				for _, b := range o.blocks[volume] {
 					for _, w := range slices.Clone(b.copies[id].open) {
 						if w.isSaved && w.endedAt < startedAt {
-							o.settle(id, volume, w)
+							o.settle(id, volume, w, isMirrored)
 						}
 					}
 				}
@@ -145,8 +145,8 @@ func (o *oracle) noteFlushStart(volume string) func() {
 	}
 }
 
-// settle records that the log of id durably says that w is durable there.
-func (o *oracle) settle(id membership.Node, volume string, w *write) {
+// settle records that the log of id durably says that w is durable there. isMirrored means that a flush of both nodes has covered w.
+func (o *oracle) settle(id membership.Node, volume string, w *write, isMirrored bool) {
 	for _, b := range o.listBlocks(volume, w.offset, w.length) {
 		if b.mayLackSource(id) && b.copies[id].damage == nil && !o.isValid(b, b.copies[id].content) && isReported(o.g.reports, b) {
 			o.addDamage(id, b).isExcused = true // The image still lacks the missed write.
@@ -159,7 +159,7 @@ func (o *oracle) settle(id membership.Node, volume string, w *write) {
 		}
 		o.traceState(b)
 	}
-	knowsPeerSync := !o.g.Network.IsCutFrom(id.Peer()) && (!o.g.record.Degraded || !w.states[id].mayBeMissing)
+	knowsPeerSync := isMirrored && !o.g.Network.IsCutFrom(id.Peer())
 	w.states[id] = writeState{recordedAt: o.g.Now(), settledAt: o.g.Now(), knowsPeerSync: knowsPeerSync}
 }
 
