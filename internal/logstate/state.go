@@ -30,6 +30,8 @@ type Progress struct {
 	HasLostWrites bool `json:"has_lost_writes"`
 	// HasLostRecords means that the log may also lack writes that either node holds. A failed sync loses no record.
 	HasLostRecords bool `json:"has_lost_records"`
+	// HasServedAlone means that the replica has recorded a write without its peer since the last merge.
+	HasServedAlone bool `json:"has_served_alone,omitzero"`
 	// MismatchCount is the number of the newest writes that the image lacked after both nodes had lost power.
 	MismatchCount int `json:"outage_mismatch_count,omitzero"`
 	// NewestWrites holds a write's first block plus 1, at the index of its position modulo the length.
@@ -128,6 +130,8 @@ func (s *State) Apply(entry *writelog.Entry) {
 }
 
 func (s *State) beginWrite(write *writelog.Entry) {
+	// A snapshot repeats its records, which may precede the last merge.
+	s.HasServedAlone = s.HasServedAlone || write.Flags&writelog.Unmirrored != 0 && write.Position > s.Position
 	s.Position = max(s.Position, write.Position)
 	if write.Flags&writelog.Unmirrored != 0 && !faultpoint.IsActive("dropped-dirty-bit") {
 		// No checkpoint will cover the earlier writes either.
@@ -258,7 +262,7 @@ func (s *State) clearDefects() {
 
 // finishMerge leaves the marked regions, and the writes that have failed during the connection.
 func (s *State) finishMerge(merged *writelog.Entry) {
-	s.HasLostWrites, s.HasLostRecords = false, false
+	s.HasLostWrites, s.HasLostRecords, s.HasServedAlone = false, false, false
 	if s.Sets.GetDefects() != 0 {
 		s.Sets.Remove(blockset.Unresolved, MaxBlocks)
 	}

@@ -53,6 +53,8 @@ type Machine struct {
 	hasDiskError bool
 	// requiresResync means that an image lacks writes, so not even a node that is listed alone is up to date.
 	requiresResync bool
+	// hasUnmirroredWrites means that an earlier process has served alone, and that no resync has finished since.
+	hasUnmirroredWrites bool
 
 	session *session
 	peer    peerView

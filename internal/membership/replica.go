@@ -79,10 +79,15 @@ func (m *Machine) markStateLost() {
 	m.state.ForgottenTerm = unknownTerm
 }
 
+// ReportUnmirroredWrites reports that a volume's log shows writes which this node has acknowledged alone since the last resync.
+func (m *Machine) ReportUnmirroredWrites() { m.hasUnmirroredWrites = true }
+
 // mayHaveForgottenSwap reports that only a confirmed record can rule out that this node has excluded its peer.
 func (m *Machine) mayHaveForgottenSwap() bool {
 	hasRecord := m.IsConfirmed() || m.witness.hasAnswered && faultpoint.IsActive("any-witness-vouches-for-lost-state")
-	return m.state.ForgottenTerm > m.state.Record.Term && !hasRecord
+	// A readmission follows the end of a resync, so such a record precedes those writes.
+	isRecordOld := m.hasUnmirroredWrites && !m.state.Record.Degraded
+	return (m.state.ForgottenTerm > m.state.Record.Term || isRecordOld) && !hasRecord
 }
 
 // ReachCheckpoint records that this node's disk durably holds the writes up to checkpoint number.

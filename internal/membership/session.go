@@ -171,7 +171,7 @@ func (m *Machine) BeginRejoin() { m.session.isJoining = true }
 
 // FinishResync reports that both disks durably hold every acknowledged write.
 func (m *Machine) FinishResync() {
-	m.session.isSynced, m.requiresResync, m.state.Defect = true, false, NoDefect
+	m.session.isSynced, m.requiresResync, m.hasUnmirroredWrites, m.state.Defect = true, false, false, NoDefect
 	m.state.Format1 = Format1Evidence{}
 	m.becomeUpToDate()
 }

@@ -36,6 +36,9 @@ func (p *Pair) Start(t *task.Task) error {
 		return err
 	}
 	p.applyHealth(t)
+	if p.getHealth(t).HasServedAlone {
+		p.machine.ReportUnmirroredWrites()
+	}
 	if p.stored.Membership.Defect == membership.Diverged && !faultpoint.IsActive("crash-loses-diverged-reports") {
 		p.reportDivergedWrites() // A crash may have preceded the storing of the reports.
 	}
