@@ -103,6 +103,11 @@ func (r *Replica) CollectRecorded() *rangeset.Set {
 	return r.state.CollectVersions()
 }
 
+// OverlapsRecorded reports that CollectRecorded has one of blocks.
+func (r *Replica) OverlapsRecorded(blocks rangeset.Range) bool {
+	return r.state.OverlapsVersions(blocks)
+}
+
 // CountAwaitingMerge returns the number of blocks in the block sets that a resync compares.
 func (r *Replica) CountAwaitingMerge() int64 {
 	return r.state.Sets.Count(r.getResyncKinds(), &rangeset.Set{})

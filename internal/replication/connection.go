@@ -126,7 +126,7 @@ func (v *Volume) FinishMerge(t *task.Task) error {
 	}
 	for side := range v.evidence {
 		e := &v.evidence[side]
-		e.IsListed, e.HasServedAlone, e.IsDiverged, e.HasLostWrites = true, false, false, false
+		e.IsListed, e.IsDiverged, e.HasLostWrites = true, false, false
 	}
 	return v.handleDiskError(v.Replica.FinishMerge(t))
 }

@@ -36,10 +36,10 @@ func (r *reconciliation) collectEvidence(index int) (b recovery.Block, awaitsMer
 				e.Sets |= blockset.Outdated
 			}
 		case !isUnsynced:
-			e.IsListed, e.HasServedAlone = true, false // An excluded node is in sync wherever the resync has nothing to do.
+			e.IsListed = true // An excluded node is in sync wherever the resync has nothing to do.
 		}
 		// The record lists this node alone until the readmission, which follows the end of the resync.
-		e.HasServedAlone = e.HasServedAlone || recovery.Side(side) == recovery.Local && v.policy.RequiresSyncBeforeAck
+		e.HasServedAlone = e.HasServedAlone && v.policy.RequiresSyncBeforeAck
 		if !awaitsMerge {
 			// A comparison has settled the sets and the earlier connections' records, which a node keeps until the next checkpoint.
 			e.Sets &^= blockset.AwaitingMerge | blockset.Defects

@@ -26,14 +26,19 @@ func (v *Volume) readChecked(op *operation, blocks rangeset.Range, buffer []byte
 }
 
 func (v *Volume) handleRead(op *operation, result replica.ReadResult) {
-	// The checksums of a block that awaits a comparison may be those of an older version, unless this node is its only authority.
 	awaitsMerge := v.unsynced.Overlaps(op.readBlocks) || v.deferred.Overlaps(op.readBlocks)
-	isUndecided := awaitsMerge && (v.caller == nil || v.evidence[recovery.Peer].IsListed) && !faultpoint.IsActive("read-uncompared-block")
+	isUndecided := awaitsMerge && v.mayHaveLaterVersion(op.readBlocks) && !faultpoint.IsActive("read-uncompared-block")
 	if isUndecided || result != replica.ReadMatches {
 		v.startReadRecovery(op)
 	} else {
 		v.handleGoodRead(op)
 	}
+}
+
+// mayHaveLaterVersion reports that the comparison which blocks await may replace content that matches the table.
+// A peer that is not listed can supply only a version that this node has recorded, and none if this node has served alone.
+func (v *Volume) mayHaveLaterVersion(blocks rangeset.Range) bool {
+	return v.caller == nil || v.evidence[recovery.Peer].IsListed || !v.evidence[recovery.Local].HasServedAlone && v.Replica.OverlapsRecorded(blocks)
 }
 
 // startReadRecovery fetches, repairs and reports the blocks that failed their check.
