@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"twindisk/internal/block"
+	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
 	"twindisk/internal/faultpoint"
@@ -194,6 +195,9 @@ func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range
 	case err != nil && !p.awaitsMerge && r.job.Chosen == nil:
 		// The divergence is reported as unrepaired, and the scan goes on to the blocks after it.
 		v.shared.Logger.Error("cannot repair a divergence", "volume", v.name, "first_block", blocks.First, "error", err)
+		if r.caller != nil && r.hasMarked(blocks) {
+			v.deferred.Add(blocks) // The failed write has voided the comparison that awaited a checkpoint.
+		}
 		return hasContent, nil
 	case err != nil:
 		// After a failover to a listed peer, the block might be decided otherwise.
@@ -257,6 +261,12 @@ func (r *reconciliation) getCopies(side recovery.Side, blocks rangeset.Range) []
 
 func (r *reconciliation) getSums(blocks rangeset.Range) []checksum.Sum {
 	return r.sums[blocks.First-r.job.Blocks.First:][:blocks.Count]
+}
+
+// hasMarked reports that either node had one of blocks in a marked region when it examined them.
+func (r *reconciliation) hasMarked(blocks rangeset.Range) bool {
+	copies := slices.Concat(r.getCopies(recovery.Local, blocks), r.getCopies(recovery.Peer, blocks))
+	return slices.ContainsFunc(copies, func(found recovery.Copy) bool { return found.Sets.Has(blockset.Unresolved) })
 }
 
 func (r *reconciliation) matchesLocalTable(blocks rangeset.Range) bool {
