@@ -8,6 +8,7 @@ import (
 
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
+	"twindisk/internal/rangeset"
 	"twindisk/internal/writelog"
 )
 
@@ -38,4 +39,19 @@ func TestOnlyCheckpointedMirroredWriteClearsDirtyBlock(t *testing.T) {
 			require.Equal(t, test.isDirty, state.Sets.Overlaps(blockset.Dirty, getBlock(0)))
 		})
 	}
+}
+
+func TestFailedPayloadKeepsVersionsOfOverlappingWrites(t *testing.T) {
+	state := newReplayingState(t)
+	failWrite := func(flags uint8, blocks rangeset.Range) {
+		write := writelog.Entry{Kind: writelog.Write, Flags: flags, Position: state.Position + 1, Blocks: blocks}
+		state.Apply(&write)
+		state.Apply(&writelog.Entry{Kind: writelog.Failed, Position: write.Position})
+	}
+	failWrite(writelog.Unmirrored, getBlock(0))
+	for range MaxFailureCount {
+		failWrite(writelog.Unmirrored, getBlock(1))
+	}
+	failWrite(writelog.Unmirrored|writelog.Deferred, rangeset.Range{Count: 2})
+	require.True(t, state.CollectInterrupted(MaxBlocks).Contains(0))
 }

@@ -1,0 +1,78 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"twindisk/internal/block"
+	"twindisk/internal/membership"
+	"twindisk/internal/store"
+	"twindisk/test/simulation/world"
+)
+
+// No checkpoint follows the backups, so only the log's tail on the node that keeps running exposes them.
+func TestRunDirectoryExposesRestoreOfRebootedPeer(t *testing.T) {
+	runChecked(t, 16, func(r *checkedRun) {
+		r.isIdle = true
+		backups := [2]backup{r.takeBackup(nodeA), r.takeBackup(nodeB)}
+		r.writeAndFlush(r.listWrittenColdBlocks()...)
+		r.RunFor(commitTime)
+		rebooted := drawElement(r.simulation, bothNodes)
+		r.crashBoth()
+		r.cutPower(rebooted)
+		r.restoreStore(rebooted, backups[rebooted])
+		r.removeMetadata(rebooted.Peer())
+		r.restoreImage(rebooted.Peer(), volumeNames[0], backups[rebooted.Peer()])
+	})
+}
+
+// No catalog has the identity of the second node's images, because both are restored to the time before it joined.
+func TestImageOfForgottenVolumeIsKeptBeforeItIsOverwritten(t *testing.T) {
+	forEachSeed(t, 4, func(s *simulation) {
+		r := startDegradedAdoption(s)
+		r.isIdle = true
+		r.start(nodeB)
+		r.awaitInSync()
+		r.noteRecovery()
+		r.writeAndFlush(r.warmBlocks...)
+		r.RunFor(time.Second)
+		r.cutBothPower()
+		r.restoreStore(nodeA, r.backups[nodeA][0])
+		r.restoreMetadata(nodeB, r.backups[nodeB][0])
+		r.Witness.Wipe()
+		r.oracle.noteFault()
+		r.requireCorrectOutcome()
+	})
+}
+
+func TestUnexplainedBytesOfPeerAreKeptAfterFailedFetch(t *testing.T) {
+	runChecked(t, 4, func(r *checkedRun) {
+		r.isIdle = true
+		b, disk := r.drawColdBlock(), r.Hosts[r.secondary].Disk
+		r.flipBit(r.secondary, b)
+		damaged := slices.Clone(r.oracle.getCopy(r.secondary, b))
+		r.failReadsAfterExamination(r.secondary, b)
+		r.runVerify()
+		disk.Faults = world.DiskFaults{}
+		r.runVerify()
+		require(r.Hosts[r.primary].Disk.ContainsBytes(quarantineDirectory, damaged), "block %d of %s was overwritten and not kept", b.index, b.volume)
+	})
+}
+
+// failReadsAfterExamination makes the image of b on id unreadable for a moment, once a screen and an examination have read b.
+func (r *checkedRun) failReadsAfterExamination(id membership.Node, b *blockState) {
+	disk, readCount := r.Hosts[id].Disk, 0
+	observe := disk.Observer
+	disk.Observer = func(path string, op *store.Op) {
+		observe(path, op)
+		offset := b.index * block.Size
+		if op.Kind != store.Read || path != getImagePath(b.volume) || offset < op.Offset || offset >= op.Offset+int64(len(op.Data)) {
+			return
+		}
+		readCount++
+		if readCount == 2 {
+			r.failReads(id, ".img", 1, diskTime)
+		}
+	}
+}
