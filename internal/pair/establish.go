@@ -237,7 +237,7 @@ func (p *Pair) getHealth(t *task.Task) (worst replica.Health) {
 		var health replica.Health
 		_ = p.runOnVolume(t, v, func(*task.Task) error { health = v.Replica.GetHealth(); return nil })
 		if v.entry.ReadySize > 0 {
-			worst.HasLostWrites, worst.HasServedAlone = worst.HasLostWrites || health.HasLostWrites, worst.HasServedAlone || health.HasServedAlone
+			worst.HasLostWrites = worst.HasLostWrites || health.HasLostWrites
 			worst.IsOutdated, worst.IsRestored = worst.IsOutdated || health.IsOutdated, worst.IsRestored || health.IsRestored
 		}
 		return nil

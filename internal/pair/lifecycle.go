@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"twindisk/internal/envelope"
@@ -36,7 +37,7 @@ func (p *Pair) Start(t *task.Task) error {
 		return err
 	}
 	p.applyHealth(t)
-	if p.getHealth(t).HasServedAlone {
+	if p.hasServedAlone(t) {
 		p.machine.ReportUnmirroredWrites()
 	}
 	if p.stored.Membership.Defect == membership.Diverged && !faultpoint.IsActive("crash-loses-diverged-reports") {
@@ -51,6 +52,16 @@ func (p *Pair) Start(t *task.Task) error {
 	p.verifier.Start()
 	p.tick()
 	return nil
+}
+
+// hasServedAlone reports that the log of a volume has unmirrored writes, whatever the superblock says.
+func (p *Pair) hasServedAlone(t *task.Task) bool {
+	var isFound atomic.Bool
+	_ = p.runOnVolumes(t, func(_ *task.Task, v *volume) error {
+		isFound.CompareAndSwap(false, v.Replica.HasServedAlone())
+		return nil
+	})
+	return isFound.Load()
 }
 
 func (p *Pair) isStarting() bool { return p.endQuickStart != nil }

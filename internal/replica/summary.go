@@ -46,18 +46,16 @@ type Health struct {
 	HasLostWrites bool
 	// IsOutdated means that checksums are missing or old, and IsRestored that the replica once held a later state.
 	IsOutdated, IsRestored bool
-	// HasServedAlone means that the replica has writes which its peer may lack, whatever the superblock says.
-	HasServedAlone bool
 }
 
 // GetHealth returns the replica's health.
 func (r *Replica) GetHealth() Health {
 	kinds := r.state.Sets.Find(r.GetBlocks())
-	return Health{
-		HasLostWrites: r.state.HasLostWrites, HasServedAlone: r.state.HasServedAlone,
-		IsOutdated: kinds.Has(blockset.Outdated), IsRestored: kinds.Has(blockset.Restored),
-	}
+	return Health{HasLostWrites: r.state.HasLostWrites, IsOutdated: kinds.Has(blockset.Outdated), IsRestored: kinds.Has(blockset.Restored)}
 }
+
+// HasServedAlone reports that the replica has recorded a write without its peer since the last merge.
+func (r *Replica) HasServedAlone() bool { return r.state.HasServedAlone }
 
 // GetSummary returns the current summary.
 func (r *Replica) GetSummary() Summary {
