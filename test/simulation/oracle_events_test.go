@@ -278,7 +278,7 @@ func (o *oracle) recordDamage(id membership.Node) (damages []*damage) {
 }
 
 func (o *oracle) addDamage(id membership.Node, b *blockState) *damage {
-	d := &damage{node: id, time: o.g.Now(), content: o.getCopy(id, b), isExcused: o.nodes[id].hasLostMetadata}
+	d := &damage{node: id, time: o.g.Now(), content: o.getCopy(id, b), previous: b.copies[id].damage, isExcused: o.nodes[id].hasLostMetadata}
 	b.copies[id].content, b.copies[id].damage, b.damages, b.served = d.content, d, append(b.damages, d), nil
 	b.allowCause(divergence.ChecksumMismatch, id)
 	return d

@@ -34,13 +34,22 @@ func (o *oracle) requireSafeOverwrite(id membership.Node, b *blockState, content
 			o.isReplayingOldLog(id) && o.g.Hosts[id].Disk.ContainsBytes(quarantineDirectory, state.content),
 			"node %s overwrites the last intact copy of block %d of %s", id, b.index, b.volume)
 	}
-	isUnexplained := state.isDamaged() && !state.damage.isExcused && !o.isExplainedByWrite(id, b) &&
-		state.content != nil && !o.isGenuine(b, state.content)
-	if isUnexplained || o.isLastTraceOfWrite(id, b, content) {
-		require(slices.ContainsFunc(o.g.Hosts[:], func(host *world.Host) bool {
-			return !o.isHealthySince(host.Node, o.g.Now()-10*diskTime) || host.Disk.ContainsBytes(quarantineDirectory, state.content)
-		}), "node %s overwrites block %d of %s, whose bytes no record explains, without keeping them", id, b.index, b.volume)
-	}
+	losesDamage := state.isDamaged() && !o.isExplainedByWrite(id, b) && !o.mayOverwriteDamage(b, state.damage)
+	require(!losesDamage && (!o.isLastTraceOfWrite(id, b, content) || o.mayBeInQuarantine(state.content)),
+		"node %s overwrites block %d of %s, whose bytes no record explains, without keeping them", id, b.index, b.volume)
+}
+
+// mayOverwriteDamage reports whether the bytes of d are kept, or need not be. A repair cannot see damage that follows its read of the copy.
+func (o *oracle) mayOverwriteDamage(b *blockState, d *damage) bool {
+	return d.isExcused || d.content == nil || o.isGenuine(b, d.content) || o.mayBeInQuarantine(d.content) ||
+		d.previous != nil && d.time > o.g.Now()-diskTime && o.mayOverwriteDamage(b, d.previous)
+}
+
+// mayBeInQuarantine reports whether a quarantine holds content, or a fault may have prevented that.
+func (o *oracle) mayBeInQuarantine(content []byte) bool {
+	return slices.ContainsFunc(o.g.Hosts[:], func(host *world.Host) bool {
+		return !o.isHealthySince(host.Node, o.g.Now()-10*diskTime) || host.Disk.ContainsBytes(quarantineDirectory, content)
+	})
 }
 
 // isLastTraceOfWrite reports whether content undoes the last copy of a flushed write whose record the node has lost.

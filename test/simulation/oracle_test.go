@@ -87,6 +87,8 @@ type damage struct {
 	node    membership.Node
 	time    time.Duration
 	content []byte
+	// previous is the damage that the copy had until then, or nil.
+	previous *damage
 	// isAccepted means that the history allows content from now on.
 	isAccepted bool
 	// needsReport means that the product has replaced content, and that no write explains that.
