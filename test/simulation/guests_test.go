@@ -306,7 +306,9 @@ func (g *guests) isOnlyLogged(id membership.Node, volume string, w *write) bool 
 // checkFlush requires that every write acknowledged before the flush is durable on each in-sync node.
 func (g *guests) checkFlush(a *attachment, startedAt time.Duration) {
 	g.unflushed[a.Name] = slices.DeleteFunc(g.unflushed[a.Name], func(w *write) bool {
-		w.isFlushed = w.endedAt < startedAt
+		if w.endedAt < startedAt {
+			w.isFlushed, w.flushedAt = true, g.Now()
+		}
 		return w.isFlushed
 	})
 	for _, id := range []membership.Node{nodeA, nodeB} {

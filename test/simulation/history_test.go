@@ -29,6 +29,8 @@ type write struct {
 	isSaved bool
 	// isFlushed means that it was acknowledged as durable.
 	isFlushed bool
+	// flushedAt is when a flush request set isFlushed, or 0.
+	flushedAt time.Duration
 	// isDegraded means that it was acknowledged as durable by a node whose peer was excluded.
 	isDegraded bool
 	// mayBeLogged means that a sole authority has acknowledged it, and isOnlyLogged that its image need not have held it then.

@@ -286,6 +286,7 @@ func (o *oracle) checkListedMetadata() {
 	o.g.mayRepeatTerms, o.hadOutage = true, o.hadOutage || o.nodes[nodeA].hasLostTail && o.nodes[nodeB].hasLostTail || len(listed) == 2
 	for b := range o.iterateBlocks() {
 		for _, id := range listed {
+			o.undoFlushes(b, o.nodes[id].rolledBackTo)
 			o.giveUpOpenWrites(id, b)
 		}
 		// The restore may undo the exclusion, and so the acknowledgement of a write that the peer has recorded and not finished.
@@ -297,12 +298,25 @@ func (o *oracle) checkListedMetadata() {
 	}
 }
 
+// undoFlushes follows an unnoticed restore to backupTime. The writes of b that only later flushes have covered are unflushed again.
+func (o *oracle) undoFlushes(b *blockState, backupTime time.Duration) {
+	for _, w := range b.writes {
+		if w.endedAt <= backupTime && w.flushedAt > backupTime {
+			w.isFlushed, w.flushedAt = false, 0
+			o.g.unflushed[b.volume] = append(o.g.unflushed[b.volume], w)
+		}
+	}
+}
+
 // giveUpOpenWrites lets the pair continue from the state of id, as after a power loss of that node.
 func (o *oracle) giveUpOpenWrites(id membership.Node, b *blockState) {
 	for _, w := range b.copies[id].open {
 		if w.states[id].mayBeMissing || b.copies[id].isDamaged() {
 			w.isSaved, w.states[id].mayBeTorn, w.states[id.Peer()].mayBeMissing = false, true, true
 			w.states[id].mayBeUnlisted, w.states[id.Peer()].mayBeUnlisted = true, true
+			if o.g.record.Degraded && w.startedAt < o.g.excludedAt && o.g.excludedAt <= w.endedAt {
+				w.states[id.Peer()].mayBeTorn = true // The exclusion has interrupted it there, and its acknowledgement is undone.
+			}
 			if !slices.Contains(b.copies[id.Peer()].open, w) {
 				b.copies[id.Peer()].open = append(b.copies[id.Peer()].open, w)
 			}
