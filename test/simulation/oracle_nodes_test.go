@@ -314,9 +314,6 @@ func (o *oracle) giveUpOpenWrites(id membership.Node, b *blockState) {
 		if w.states[id].mayBeMissing || b.copies[id].isDamaged() {
 			w.isSaved, w.states[id].mayBeTorn, w.states[id.Peer()].mayBeMissing = false, true, true
 			w.states[id].mayBeUnlisted, w.states[id.Peer()].mayBeUnlisted = true, true
-			if o.g.record.Degraded && w.startedAt < o.g.excludedAt && o.g.excludedAt <= w.endedAt {
-				w.states[id.Peer()].mayBeTorn = true // The exclusion has interrupted it there, and its acknowledgement is undone.
-			}
 			if !slices.Contains(b.copies[id.Peer()].open, w) {
 				b.copies[id.Peer()].open = append(b.copies[id.Peer()].open, w)
 			}
