@@ -185,11 +185,10 @@ func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, other summa
 		entry := entries[v]
 		summary := other[entry.ID]
 		if isForced && isPrimary {
-			summary.Checkpoint, summary.LastWrite = 0, 0 // The operator has accepted that this node lacks writes.
+			summary.Checkpoint, summary.PeerSync = 0, 0 // The operator has accepted that this node lacks writes.
 		}
 		if record.Degraded {
-			// A primary that is listed alone commits each record first, so no write is unlisted, and it has lost none.
-			summary.HasLostRecords, summary.LastWrite = false, 0
+			summary.HasLostRecords = false // A primary that is listed alone commits each record first, so no write is unlisted.
 		}
 		own, err := v.JoinPeer(t, summary, getEraStart(entry.ID))
 		switch hasPeerSource := s.plan.IsAuthority[p.options.Self.Peer()] && !summary.IsOutdated; {

@@ -41,11 +41,15 @@ func (r *Replica) BeginCheckpoint(position writelog.Position) {
 	r.state.Sets.BeginCheckpoint(position)
 }
 
+// NotePeerSync reports that the peer's log durably has position. That exposes a restore of the peer even if this replica loses its metadata.
+func (r *Replica) NotePeerSync(position writelog.Position) { writelog.StorePeerSync(r.tail, position) }
+
 // FinishCheckpoint reports that both nodes have finished that Sync.
 func (r *Replica) FinishCheckpoint(position writelog.Position) {
 	if position <= r.state.Checkpoint {
 		return
 	}
+	r.NotePeerSync(position)
 	hasCompared := r.state.Sets.HasCompared()
 	r.snapshots.isRequested = r.snapshots.isRequested || hasCompared
 	hadMarked := hasCompared && r.HasMarked()

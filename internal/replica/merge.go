@@ -50,9 +50,7 @@ func (r *Replica) BeginMerge(t *task.Task) (Summary, error) {
 
 // JoinPeer follows BeginMerge. It draws the conclusions from the peer's summary, and continues at eraStart.
 func (r *Replica) JoinPeer(t *task.Task, peer Summary, eraStart writelog.Position) error {
-	// After a reboot, a replica cannot tell a lost write from a restore. If its peer is outdated, it has no source for that write either.
-	lacksForgottenWrite := r.state.HasLostRecords && peer.IsOutdated && r.state.Position < peer.LastWrite
-	if r.state.Position < peer.Checkpoint || lacksForgottenWrite {
+	if r.state.Position < max(peer.Checkpoint, peer.PeerSync) {
 		r.mark(r.reportRollback(), r.GetBlocks())
 	}
 	if err := r.joinMarkedRegions(t, &peer); err != nil {
@@ -132,6 +130,5 @@ func (r *Replica) FinishMerge(t *task.Task) error {
 		merged.Flags = writelog.HasUndecided
 	}
 	r.append(&merged)
-	writelog.StoreLastWrite(r.tail, min(writelog.LoadLastWrite(r.tail), r.state.Position)) // A forced promotion may have lowered the positions.
 	return r.commit(t)
 }

@@ -14,8 +14,8 @@ import (
 type Summary struct {
 	Position   writelog.Position `json:"position"`
 	Checkpoint writelog.Position `json:"checkpoint"`
-	// LastWrite is the position of the latest guest's write that the replica has recorded in this boot while it had no defect.
-	LastWrite writelog.Position `json:"last_write"`
+	// PeerSync is the latest position that the peer has synced, as far as the replica has learned in this boot.
+	PeerSync writelog.Position `json:"peer_sync"`
 	// HasLostWrites means that the image may lack acknowledged writes, and HasLostRecords that Differences may lack a write that either node holds.
 	HasLostWrites  bool `json:"has_lost_writes"`
 	HasLostRecords bool `json:"has_lost_records"`
@@ -61,7 +61,7 @@ func (r *Replica) HasServedAlone() bool { return r.state.HasServedAlone }
 func (r *Replica) GetSummary() Summary {
 	health := r.GetHealth()
 	return Summary{
-		Position: r.state.Position, Checkpoint: r.state.Checkpoint, LastWrite: writelog.LoadLastWrite(r.tail), MismatchCount: r.state.MismatchCount,
+		Position: r.state.Position, Checkpoint: r.state.Checkpoint, PeerSync: writelog.LoadPeerSync(r.tail), MismatchCount: r.state.MismatchCount,
 		HasLostWrites: health.HasLostWrites || health.IsOutdated, HasLostRecords: r.state.HasLostRecords || health.IsOutdated,
 		IsOutdated: health.IsOutdated, IsRestored: health.IsRestored,
 		Differences: *r.CollectDifferences(), Marked: *r.CollectMarked(), Recorded: *r.CollectRecorded(),

@@ -83,9 +83,6 @@ func (r *Replica) Record(w *Write) {
 		w.Entry.Flags |= writelog.Deferred
 	}
 	r.append(&w.Entry)
-	if w.Entry.Flags&writelog.Repair == 0 && r.state.Sets.GetDefects() == 0 {
-		writelog.StoreLastWrite(r.tail, w.Entry.Position)
-	}
 	if r.isSole && !w.isDeferred() {
 		w.commitOffset = r.log.GetEnd()
 	}

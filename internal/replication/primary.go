@@ -260,6 +260,9 @@ func (p *primary) finishAttempt(op *operation, err error) {
 	isCheckpoint := op.isFlush() && op.isMirrored
 	if isCheckpoint {
 		p.volume.Replica.FinishCheckpoint(op.header.Position)
+	} else if op.isMirrored && op.header.Flags&wire.FUA != 0 && err == nil {
+		p.volume.Replica.NotePeerSync(op.header.Position)
+		p.volume.caller.notify(wire.Header{Type: wire.Synced, Flags: wire.FUA, Position: op.header.Position})
 	}
 	if !isCheckpoint || !faultpoint.IsActive("write-before-secondary-sync") {
 		p.epochs.Leave()

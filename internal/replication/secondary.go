@@ -216,8 +216,12 @@ func (s *secondary) execute(request *peerRequest) {
 		}
 		return
 	case wire.Synced:
-		s.primarySynced = max(s.primarySynced, header.Position)
-		local.FinishCheckpoint(min(s.synced, s.primarySynced))
+		if header.Flags&wire.FUA != 0 {
+			local.NotePeerSync(header.Position)
+		} else {
+			s.primarySynced = max(s.primarySynced, header.Position)
+			local.FinishCheckpoint(min(s.synced, s.primarySynced))
+		}
 	case wire.Compared:
 		if local.MarkCompared(header.Blocks); header.Flags&wire.Hole != 0 {
 			local.AcceptHole(header.Blocks)

@@ -32,7 +32,7 @@ const (
 	// Sync makes the writes up to Position durable, all of which are done.
 	Sync
 	// Synced states that the primary has synced the writes up to Position. It
-	// precedes every write of the next epoch, and gets no reply.
+	// precedes every write of the next epoch, and gets no reply. With FUA, it covers only the write at Position.
 	Synced
 	// Compared states that a range is equal on both nodes. It gets no reply.
 	Compared

@@ -121,7 +121,7 @@ func (l *Log) Append(entry *Entry) {
 func (l *Log) closePage() {
 	if l.getLag()+1 >= tailPageCount || l.countFreePages() <= 1 || l.hasOverflowed {
 		l.hasOverflowed = true
-		clear(l.tail[tailPageCount*block.Size : lastWriteOffset]) // The tail is no longer complete.
+		clear(l.tail[tailPageCount*block.Size : peerSyncOffset]) // The tail is no longer complete.
 		return
 	}
 	index := l.current.getIndex() + 1

@@ -44,7 +44,7 @@ type Recovered struct {
 // Create writes an empty log, and allocates it so that a full disk cannot fail a commit. It is durable after the first one.
 func Create(t *task.Task, storage Storage, layout Layout) (*Log, error) {
 	l := newLog(storage, layout)
-	clear(l.tail[:lastWriteOffset])
+	clear(l.tail[:peerSyncOffset])
 	l.openPage(layout.Start.getPageIndex())
 	var err error
 	for _, f := range l.files {
@@ -201,8 +201,8 @@ func Open(t *task.Task, storage Storage, layout Layout, minEnd Offset) (*Log, Re
 	}
 	recovered.Entries = recovered.Entries[layout.Start%block.Size:]
 	if !recovered.HasTail {
-		clear(l.tail[tailPageCount*block.Size : lastWriteOffset])
-		clear(l.tail[:lastWriteOffset])
+		clear(l.tail[tailPageCount*block.Size : peerSyncOffset])
+		clear(l.tail[:peerSyncOffset])
 	}
 	for _, r := range readers[:len(l.files)] {
 		r.continueFile(t, chain, end)

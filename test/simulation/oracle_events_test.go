@@ -160,6 +160,9 @@ func (o *oracle) settle(id membership.Node, volume string, w *write, isMirrored 
 		o.traceState(b)
 	}
 	knowsPeerSync := isMirrored && !o.g.Network.IsCutFrom(id.Peer())
+	if knowsPeerSync {
+		o.nodes[id].peerSyncedWriteAt = max(o.nodes[id].peerSyncedWriteAt, w.startedAt)
+	}
 	w.states[id] = writeState{recordedAt: o.g.Now(), settledAt: o.g.Now(), knowsPeerSync: knowsPeerSync}
 }
 

@@ -29,8 +29,8 @@ type nodeState struct {
 	// impededAt is the latest time at which its process or disk may not have worked.
 	impededAt                         time.Duration
 	powerLostAt, metadataReadFailedAt time.Duration
-	// ranEmptyAt is when it last ran on an empty data directory, which replaces its run directory's state as a reboot does.
-	ranEmptyAt time.Duration
+	// peerSyncedWriteAt is the start of the latest write whose sync on the peer it has learned of in this boot.
+	peerSyncedWriteAt time.Duration
 	// hasLostTail means that it has lost power since the pair was last in sync.
 	hasLostTail bool
 	// isEmpty and hasLostImage mean that it has lost its data directory, or the end of an image, since then.
@@ -119,9 +119,6 @@ func (o *oracle) noteProcessEnd(id membership.Node) {
 			}
 		}
 	}
-	if o.nodes[id].isEmpty {
-		o.nodes[id].ranEmptyAt = o.g.Now()
-	}
 	// The node may find damage to its metadata only at its next start.
 	if o.nodes[id].hasLostMetadata {
 		o.noteMetadataLoss(id, o.nodes[id].rolledBackTo)
@@ -130,7 +127,7 @@ func (o *oracle) noteProcessEnd(id membership.Node) {
 }
 
 func (o *oracle) notePowerLoss(id membership.Node) {
-	o.nodes[id].powerLostAt, o.nodes[id].hasLostTail = o.g.Now(), true
+	o.nodes[id].powerLostAt, o.nodes[id].hasLostTail, o.nodes[id].peerSyncedWriteAt = o.g.Now(), true, 0
 	o.hadOutage = o.hadOutage || o.nodes[id.Peer()].hasLostTail && !o.g.record.Degraded
 	o.noteTailLoss(id)
 }
@@ -258,10 +255,7 @@ func (o *oracle) noteMetadataLoss(id membership.Node, backupTime time.Duration) 
 func (o *oracle) checkListedMetadata() {
 	listed := slices.DeleteFunc(slices.Clone(bothNodes), o.g.isExcluded)
 	for _, id := range listed {
-		n, peer := &o.nodes[id], &o.nodes[id.Peer()]
-		// A node that has lost its tail cannot prove to be current beside a peer that remembers later writes, but has lost them.
-		mayLackForgottenWrite := !o.g.record.Degraded && n.hasLostTail && peer.hasLostMetadata && !peer.hasLostTail
-		o.mayNeedOperator = o.mayNeedOperator || mayLackForgottenWrite || n.hasLostImage && (o.g.record.Degraded || peer.hasLostMetadata)
+		o.mayNeedOperator = o.mayNeedOperator || o.nodes[id].hasLostImage && (o.g.record.Degraded || o.nodes[id.Peer()].hasLostMetadata)
 	}
 	if slices.ContainsFunc(listed, func(id membership.Node) bool { return !o.nodes[id].hasLostMetadata }) {
 		return
@@ -275,12 +269,7 @@ func (o *oracle) checkListedMetadata() {
 			}
 		}
 	}
-	isNoticed := func(id membership.Node) bool {
-		// One state may have been in flight during the backup, and the next one may have been stored before it.
-		n := &o.nodes[id]
-		return max(n.powerLostAt, n.ranEmptyAt) <= n.rolledBackTo || len(n.publishedAt) >= 3 && slices.Min(n.publishedAt[len(n.publishedAt)-3:]) > n.rolledBackTo
-	}
-	if slices.ContainsFunc(listed, isNoticed) {
+	if !slices.ContainsFunc(listed, o.leavesNoLaterState) {
 		return
 	}
 	o.g.mayRepeatTerms, o.hadOutage = true, o.hadOutage || o.nodes[nodeA].hasLostTail && o.nodes[nodeB].hasLostTail || len(listed) == 2
@@ -296,6 +285,14 @@ func (o *oracle) checkListedMetadata() {
 			w.states[excluded].mayBeTorn = w.states[excluded].mayBeTorn || wasInFlight
 		}
 	}
+}
+
+// leavesNoLaterState reports that neither run directory, nor the witness, knows that id has had a later state than its backup.
+func (o *oracle) leavesNoLaterState(id membership.Node) bool {
+	n := &o.nodes[id]
+	// One state may have been in flight during the backup, and the next one may have been stored before it.
+	isPublished := len(n.publishedAt) >= 3 && slices.Min(n.publishedAt[len(n.publishedAt)-3:]) > n.rolledBackTo
+	return n.powerLostAt > n.rolledBackTo && o.nodes[id.Peer()].peerSyncedWriteAt <= n.rolledBackTo && !isPublished
 }
 
 // undoFlushes follows an unnoticed restore to backupTime. The writes of b that only later flushes have covered are unflushed again.

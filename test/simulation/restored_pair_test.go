@@ -13,10 +13,15 @@ import (
 
 // No checkpoint follows the backups, so only the log's tail on the node that keeps running exposes them.
 func TestRunDirectoryExposesRestoreOfRebootedPeer(t *testing.T) {
-	runChecked(t, 16, func(r *checkedRun) {
+	runChecked(t, 24, func(r *checkedRun) {
 		r.isIdle = true
 		backups := [2]backup{r.takeBackup(nodeA), r.takeBackup(nodeB)}
-		r.writeAndFlush(r.listWrittenColdBlocks()...)
+		b := r.oracle.getBlock(volumeNames[0], r.coldBlocks[0])
+		write := &block.Request{Op: block.OpWrite, Offset: b.index * block.Size, Length: block.Size, FUA: r.DrawBool(0.5)}
+		requireNoError(r.execute(b.volume, write))
+		if !write.FUA {
+			requireNoError(r.execute(b.volume, &block.Request{Op: block.OpFlush}))
+		}
 		r.RunFor(commitTime)
 		rebooted := drawElement(r.simulation, bothNodes)
 		r.crashBoth()
@@ -24,6 +29,9 @@ func TestRunDirectoryExposesRestoreOfRebootedPeer(t *testing.T) {
 		r.restoreStore(rebooted, backups[rebooted])
 		r.removeMetadata(rebooted.Peer())
 		r.restoreImage(rebooted.Peer(), volumeNames[0], backups[rebooted.Peer()])
+		r.start(nodeA)
+		r.start(nodeB)
+		require(!r.runUntilInSync(operatorDelay), "the pair is in sync without the write to block %d of %s", b.index, b.volume)
 	})
 }
 
