@@ -16,12 +16,23 @@ func (p *Pair) executeAction(action membership.Action) {
 		if !action.IsRenewal() {
 			p.logger.Info("swapping the witness record", "term", action.Next.Term, "primary", action.Next.Primary, "degraded", action.Next.Degraded)
 		}
-		p.callWitness(func() (membership.Snapshot, error) {
-			return p.options.Witness.Swap(action.Expected, action.Next, action.Lease)
-		})
+		p.swapRecord(action)
 	case membership.SyncVolumes:
 		p.Go(p.syncForExclusion)
 	}
+}
+
+// swapRecord lists a readmitted disk only once the witness has its checkpoint. Otherwise a backup from before its exclusion could pass for current.
+func (p *Pair) swapRecord(action membership.Action) {
+	isRejoin, checkpoints := !action.IsRenewal() && p.machine.GetState().Pending == membership.Rejoin, p.machine.GetCheckpoints()
+	p.callWitness(func() (membership.Snapshot, error) {
+		if isRejoin {
+			if err := p.options.Witness.PublishCheckpoints(checkpoints); err != nil {
+				return membership.Snapshot{}, err
+			}
+		}
+		return p.options.Witness.Swap(action.Expected, action.Next, action.Lease)
+	})
 }
 
 func (p *Pair) callWitness(call func() (membership.Snapshot, error)) {
