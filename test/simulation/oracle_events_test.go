@@ -40,9 +40,13 @@ func newOracle(g *guests, indexes []int64) *oracle {
 				o.nodes[id].publishedAt = append(o.nodes[id].publishedAt, sentAt)
 			}
 		}
+		if previous.Record.Degraded && !next.Record.Degraded {
+			o.nodes[next.Record.Primary.Peer()].lastExcludedAt = g.excludedAt
+		}
 	}
 	g.Witness.OnDataLoss = func() {
 		o.nodes[nodeA].publishedAt, o.nodes[nodeB].publishedAt = nil, nil
+		o.nodes[nodeA].lastExcludedAt, o.nodes[nodeB].lastExcludedAt = 0, 0
 		o.noteFault()
 	}
 	wasDegraded := false

@@ -40,6 +40,8 @@ type nodeState struct {
 	rolledBackTo    time.Duration
 	// publishedAt holds when each new state of it was sent that the witness has stored since it last lost data.
 	publishedAt []time.Duration
+	// lastExcludedAt starts the latest exclusion from which the witness has readmitted it since then, or is 0.
+	lastExcludedAt time.Duration
 	// damagedFiles holds the metadata files that may be damaged. A value is true if the node need not have read the damage.
 	damagedFiles map[string]bool
 	// replacedImages lists the volumes whose images were restored, zeroed or removed.
@@ -292,7 +294,7 @@ func (o *oracle) leavesNoLaterState(id membership.Node) bool {
 	n := &o.nodes[id]
 	// One state may have been in flight during the backup, and the next one may have been stored before it.
 	isPublished := len(n.publishedAt) >= 3 && slices.Min(n.publishedAt[len(n.publishedAt)-3:]) > n.rolledBackTo
-	return n.powerLostAt > n.rolledBackTo && o.nodes[id.Peer()].peerSyncedWriteAt <= n.rolledBackTo && !isPublished
+	return n.powerLostAt > n.rolledBackTo && o.nodes[id.Peer()].peerSyncedWriteAt <= n.rolledBackTo && n.lastExcludedAt <= n.rolledBackTo && !isPublished
 }
 
 // undoFlushes follows an unnoticed restore to backupTime. The writes of b that only later flushes have covered are unflushed again.
