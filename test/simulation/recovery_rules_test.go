@@ -121,11 +121,12 @@ func TestWriteInFlightDuringCheckpointIsNotRequired(t *testing.T) {
 // holdWriteDuringCheckpoint keeps a write to block 0 of coldVolume from slowNode's image until a checkpoint is overdue.
 func (c *scenario) holdWriteDuringCheckpoint(slowNode membership.Node) {
 	c.createColdVolume()
-	requireNoError(c.writeBlocks(c.primary, coldVolume, 1, 1))
+	// This write makes a checkpoint due. It is durable, so that the power loss cannot tear it.
+	requireNoError(c.execute(coldVolume, &block.Request{Op: block.OpWrite, Offset: block.Size, Length: block.Size, FUA: true}))
 	a, disk := c.nodes[c.primary].attachments[coldVolume], c.Hosts[slowNode].Disk
-	disk.Faults.ExtraDelay = world.Delay{Min: time.Minute, Max: time.Minute}
+	disk.Faults = world.DiskFaults{PathSuffix: coldPath, WriteDelay: time.Minute}
 	a.Executor.Post(func() { c.submit(a, &block.Request{Op: block.OpWrite, Length: block.Size}, func() {}) })
-	c.RunFor(2 * time.Millisecond) // A delay of the background commit would stop the checkpoint too.
+	c.RunFor(diskTime)
 	disk.Faults = world.DiskFaults{}
 	c.RunFor(4500 * time.Millisecond)
 }

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"twindisk/internal/block"
-	"twindisk/internal/membership"
 	"twindisk/internal/store"
-	"twindisk/test/simulation/world"
 )
 
 // No checkpoint follows the backups, so only the log's tail on the node that keeps running exposes them.
@@ -60,27 +60,16 @@ func TestUnexplainedBytesOfPeerAreKeptAfterFailedFetch(t *testing.T) {
 		b, disk := r.drawColdBlock(), r.Hosts[r.secondary].Disk
 		r.flipBit(r.secondary, b)
 		damaged := slices.Clone(r.oracle.getCopy(r.secondary, b))
-		r.failReadsAfterExamination(r.secondary, b)
+		observe := disk.Observer
+		disk.Observer = func(path string, op *store.Op) {
+			// The first read of only that block is the fetch.
+			if op.Kind == store.Read && path == getImagePath(b.volume) && op.Offset == b.index*block.Size && len(op.Data) == block.Size {
+				op.Err, disk.Observer = unix.EIO, observe
+			}
+			observe(path, op)
+		}
 		r.runVerify()
-		disk.Faults = world.DiskFaults{}
 		r.runVerify()
 		require(r.Hosts[r.primary].Disk.ContainsBytes(quarantineDirectory, damaged), "block %d of %s was overwritten and not kept", b.index, b.volume)
 	})
-}
-
-// failReadsAfterExamination makes the image of b on id unreadable for a moment, once a screen and an examination have read b.
-func (r *checkedRun) failReadsAfterExamination(id membership.Node, b *blockState) {
-	disk, readCount := r.Hosts[id].Disk, 0
-	observe := disk.Observer
-	disk.Observer = func(path string, op *store.Op) {
-		observe(path, op)
-		offset := b.index * block.Size
-		if op.Kind != store.Read || path != getImagePath(b.volume) || offset < op.Offset || offset >= op.Offset+int64(len(op.Data)) {
-			return
-		}
-		readCount++
-		if readCount == 2 {
-			r.failReads(id, ".img", 1, diskTime)
-		}
-	}
 }

@@ -26,6 +26,8 @@ type DiskFaults struct {
 	IsFull bool
 	// ExtraDelay is added to each operation on any path.
 	ExtraDelay Delay
+	// WriteDelay is added to each write to a path with PathSuffix.
+	WriteDelay time.Duration
 }
 
 // Disk is the storage of a host. Checkers read it directly, by path and block index.

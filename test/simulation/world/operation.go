@@ -3,6 +3,7 @@ package world
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -36,7 +37,11 @@ func startOperation(f *file, op *store.Op) {
 	started := &operation{file: f, op: op, inFlightIndex: len(disk.inFlight), priorCompletionCount: disk.completionCount}
 	disk.inFlight = append(disk.inFlight, started)
 	f.inFlightCount++
-	disk.world.After(disk.drawDelay(), started.apply)
+	delay := disk.drawDelay()
+	if op.Kind == store.Write && strings.HasSuffix(f.path, disk.Faults.PathSuffix) {
+		delay += disk.Faults.WriteDelay
+	}
+	disk.world.After(delay, started.apply)
 }
 
 func (o *operation) apply() {
