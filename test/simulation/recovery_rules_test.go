@@ -103,7 +103,7 @@ func TestCheckpointWaitsForWriteInFlight(t *testing.T) {
 	runForEachRole(t, func(c *scenario, slowNode membership.Node) {
 		c.holdWriteDuringCheckpoint(slowNode)
 		c.cutPowerOfBoth()
-		c.requireRecovery()
+		c.requireRecovery(divergence.Unverified) // The power loss may tear both copies.
 	})
 }
 

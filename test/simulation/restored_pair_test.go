@@ -54,16 +54,20 @@ func TestImageOfForgottenVolumeIsKeptBeforeItIsOverwritten(t *testing.T) {
 	})
 }
 
-func TestUnexplainedBytesOfPeerAreKeptAfterFailedFetch(t *testing.T) {
-	runChecked(t, 4, func(r *checkedRun) {
+// One read fails: that of the screen, the examination or the fetch.
+func TestUnexplainedBytesOfPeerAreKeptAfterFailedRead(t *testing.T) {
+	runChecked(t, 16, func(r *checkedRun) {
 		r.isIdle = true
 		b, disk := r.drawColdBlock(), r.Hosts[r.secondary].Disk
 		r.flipBit(r.secondary, b)
 		damaged := slices.Clone(r.oracle.getCopy(r.secondary, b))
-		observe := disk.Observer
+		observe, readsUntilError := disk.Observer, 1+r.Random.IntN(3)
 		disk.Observer = func(path string, op *store.Op) {
-			// The first read of only that block is the fetch.
-			if op.Kind == store.Read && path == getImagePath(b.volume) && op.Offset == b.index*block.Size && len(op.Data) == block.Size {
+			offset := b.index * block.Size
+			if op.Kind == store.Read && path == getImagePath(b.volume) && op.Offset <= offset && offset < op.Offset+int64(len(op.Data)) {
+				readsUntilError--
+			}
+			if readsUntilError == 0 {
 				op.Err, disk.Observer = unix.EIO, observe
 			}
 			observe(path, op)
