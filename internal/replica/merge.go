@@ -26,10 +26,11 @@ func (r *Replica) requireSpareRoom(t *task.Task) error {
 	return r.MakeRoom(t)
 }
 
-// appendDurably adds entry after the completed writes are synced, and commits it.
+// appendDurably adds entry once the completed writes are durable, and commits it.
 func (r *Replica) appendDurably(t *task.Task, entry writelog.Entry) error {
 	err := r.requireSpareRoom(t)
-	if err == nil {
+	// A sole replica whose image fails every sync must still connect, so that its peer can take over.
+	if err == nil && (entry.Kind != writelog.Connected || r.needsImageSync()) {
 		err = t.AwaitError(r.SyncImage)
 	}
 	if err != nil {

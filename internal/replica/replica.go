@@ -115,7 +115,7 @@ type Replica struct {
 	// resultOffset follows the end of the latest LogFirst write without a payload. A flush makes that durable, or
 	// else a power loss would make damage to a flushed write look like an interrupted one.
 	resultOffset writelog.Offset
-	// isSole means that the latest write was LogFirst.
+	// isSole means that the latest write was LogFirst, or that BecomeSole has followed it.
 	isSole    bool
 	marker    intentMarker
 	syncer    syncer

@@ -29,7 +29,7 @@ func (s *Sync) Bind(r *Replica, onDone func(error)) {
 // Start syncs the image, and commits the log in parallel. LogFirst writes need only their ends in the log, and those with a payload nothing.
 func (s *Sync) Start() {
 	r := s.replica
-	needsImage := !r.isSole || r.state.HasUnsyncedRecords() || r.failure != nil
+	needsImage := r.needsImageSync()
 	offset, redundancy := r.syncer.early.startSync(r.log.GetEnd()), writelog.FirstFile
 	// A sole replica whose log lacks a position that its peer has checkpointed would count as rolled back.
 	if !r.log.IsCommitted(r.reachOffset, writelog.BothFiles) {
@@ -46,6 +46,14 @@ func (s *Sync) Start() {
 	}
 	r.log.Commit(r.resultOffset, writelog.Grouped, s.onPartDone)
 	r.log.Commit(offset, redundancy, s.onPartDone)
+}
+
+// BecomeSole reports that the node serves alone, so each further write is LogFirst.
+func (r *Replica) BecomeSole() { r.isSole = true }
+
+// needsImageSync is false if every completed write is durable without a sync of the image.
+func (r *Replica) needsImageSync() bool {
+	return !r.isSole || r.state.HasUnsyncedRecords() || r.failure != nil
 }
 
 func (s *Sync) handlePartDone(err error) {

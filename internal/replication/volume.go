@@ -178,6 +178,7 @@ func (v *Volume) SetPolicy(policy Policy) {
 	startsRefusing := policy.Refusing && !v.policy.Refusing
 	if v.policy = policy; policy.IsStandalone {
 		v.Replica.ClearFailure() // The only copy carries on: it syncs each write, and fails those that it cannot.
+		v.Replica.BecomeSole()
 	}
 	if startsRefusing {
 		v.AbortStarted()
