@@ -195,7 +195,7 @@ func (c *Catalog) inspectImage(t *task.Task, entry Entry, image Image, needsCont
 // means that the node needs its peer. Any other accepted image is only unchecked.
 func (c *Catalog) decideOpen(t *task.Task, k imageCheck, volume *openedVolume, isShort bool) (isReplaced bool, err error) {
 	if !k.IsNamed {
-		// The data directory's files are the node's to overwrite.
+		// confirmMedium has kept whatever else the file holds.
 		return isShort || volume.CompareNewestWrites(t) == imagecheck.Differs, nil
 	}
 	if k.isAccepted {
@@ -236,6 +236,8 @@ func (k imageCheck) decideCreate(entry Entry) error {
 		return fmt.Errorf("%s may be the only current copy, but its metadata is lost: save it, then run `twindisk volume accept-image %s`", k.Path, k.Path)
 	case k.IsNamed && !k.hasRecordedIdentity():
 		return k.getRefusal()
+	case k.isMediumConfirmed && k.AllocatedBytes <= imagecheck.MaxKeptCount*block.Size:
+		return nil // The quarantine has room for what a resync overwrites.
 	case k.needsConfirmation():
 		return k.getMediumRefusal(errors.New("the volume's metadata is lost"))
 	}

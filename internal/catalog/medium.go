@@ -7,12 +7,18 @@ import (
 	"twindisk/internal/task"
 )
 
-// This file refuses a disk that only the content tells from an image: one with the same WWID, a cloned
-// file system, or a file system that is mounted as the volume directory and has a file of the same name.
+// This file refuses what only the content tells from an image: a disk with the same WWID,
+// a cloned file system, or another file of the image's name in the volume directory.
 
 // needsConfirmation reports that the node would use the image for its identity or its name, which another disk can have too.
 func (k imageCheck) needsConfirmation() bool {
-	return k.exists && !k.isMediumConfirmed && k.recordedIdentity != "" && (!k.IsNamed || k.hasRecordedIdentity())
+	switch {
+	case !k.exists || k.recordedIdentity == "":
+		return false
+	case k.hasRecordedIdentity():
+		return !k.isMediumConfirmed
+	}
+	return !k.IsNamed // A named image with another identity must match in full.
 }
 
 // confirmMedium returns nil if the node may overwrite the image of a volume that has metadata.
@@ -32,6 +38,6 @@ func (c *Catalog) confirmMedium(t *task.Task, k imageCheck, volume *openedVolume
 }
 
 func (k imageCheck) getMediumRefusal(reason error) error {
-	return fmt.Errorf("%s may not be this volume's image: its disk was attached after the node last used it, and %w; "+
-		"attach the right disk, or let twindisk overwrite this one with `twindisk volume accept-image %[1]s`", k.Path, reason)
+	return fmt.Errorf("%s may not be this volume's image: it was replaced or attached after the node last used it, and %w; "+
+		"put the right image there, or let twindisk overwrite this one with `twindisk volume accept-image %[1]s`", k.Path, reason)
 }

@@ -27,13 +27,13 @@ const (
 	maxSampleMismatchCount, maxSampleDamageCount = 96, 2
 	// On any image, maxDamagedCount differing blocks count as damage, and maxUnlistedCount as the last writes before a power loss.
 	maxDamagedCount, maxUnlistedCount = 32, 256
-	// maxKeptCount is 192 MiB, which an empty quarantine holds even as single blocks.
-	maxKeptCount = 192 << 20 / block.Size
+	// MaxKeptCount is 192 MiB, which an empty quarantine holds even as single blocks.
+	MaxKeptCount = 192 << 20 / block.Size
 	// keepBatchCount bounds the blocks of one file in the quarantine.
 	keepBatchCount = 16 << 20 / block.Size
 )
 
-var errTooManyDifferences = fmt.Errorf("more than %d MiB of its data match no checksum, which the quarantine cannot keep", maxKeptCount*block.Size>>20)
+var errTooManyDifferences = fmt.Errorf("more than %d MiB of its data match no checksum, which the quarantine cannot keep", MaxKeptCount*block.Size>>20)
 
 // KeepFunc durably saves all of contents, or none.
 type KeepFunc func(t *task.Task, contents []divergence.Content) (isKept bool, err error)
@@ -123,7 +123,7 @@ func (c *confirmation) classifyChunk(chunk rangeset.Range, copies []recovery.Cop
 			c.addMismatch(blocks, found)
 		}
 	}
-	if c.foreign.Count() > maxKeptCount {
+	if c.foreign.Count() > MaxKeptCount {
 		return errTooManyDifferences
 	}
 	return nil

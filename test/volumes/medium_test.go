@@ -136,7 +136,7 @@ func TestNodeWithoutChecksumsRefusesDiskThatWasAttachedAnew(t *testing.T) {
 			}
 			p.attachCopy(clonePath)
 			p.WriteImage(p.imagePath, 0, pairtest.GenerateData(3, imageSize))
-			p.requireRefusal("its disk was attached after the node last used it")
+			p.requireRefusal("attached after the node last used it")
 			p.RunCommand(nodeB, 0, "volume", "accept-image", p.imagePath)
 			p.requireRecovery()
 		})
@@ -192,4 +192,29 @@ func TestOwnDiskThatIsAttachedAnewNeedsNoOperator(t *testing.T) {
 			require.Equal(t, name == "restored", len(p.readQuarantine()) > 0, "only a restored image is read before the start")
 		})
 	}
+}
+
+func TestUnrelatedFileWithNameOfDefaultImageIsRefused(t *testing.T) {
+	t.Parallel()
+	p := &mediumPair{Pair: pairtest.Start(t, 1, imageSize), t: t, expected: pairtest.GenerateData(1, imageSize)}
+	p.imagePath = p.GetImagePath(nodeB, "vm00")
+	p.WriteVolume(nodeA, "vm00", 0, p.expected)
+	p.StopNodes(syscall.SIGTERM, nodeB)
+	require.NoError(t, os.WriteFile(p.imagePath+".new", pairtest.GenerateData(2, imageSize), 0o600))
+	require.NoError(t, os.Rename(p.imagePath+".new", p.imagePath))
+	p.requireRefusal("none of its data matches")
+	p.RunCommand(nodeB, 0, "volume", "accept-image", p.imagePath)
+	p.requireRecovery()
+}
+
+func TestNodeWithoutMetadataRefusesLargeFileWithNameOfDefaultImage(t *testing.T) {
+	t.Parallel()
+	const size = 200 << 20
+	p := &mediumPair{Pair: pairtest.Start(t, 1, size), t: t, expected: make([]byte, size)}
+	p.imagePath = p.GetImagePath(nodeB, "vm00")
+	p.StopNodes(syscall.SIGTERM, nodeB)
+	require.NoError(t, os.RemoveAll(p.GetPath(nodeB, "metadata")))
+	require.NoError(t, os.WriteFile(p.imagePath+".new", pairtest.GenerateData(1, size), 0o600))
+	require.NoError(t, os.Rename(p.imagePath+".new", p.imagePath))
+	p.requireRefusal("the volume's metadata is lost")
 }
