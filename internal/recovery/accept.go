@@ -80,8 +80,8 @@ func (b *Block) refuseBoth(required checksum.Sum) (Decision, checksum.Sum) {
 	switch {
 	case local.IsUnreadable || peer.IsUnreadable:
 		decision = Decision{Action: Retry, Cause: divergence.ReadError, IsDamaged: [2]bool{local.IsUnreadable, peer.IsUnreadable}}
-	case b.IsAlone && local.Sets.Has(blockset.Unresolved):
-		decision.Action = Retry // With the other copy, this one may yet stand as an unlisted write.
+	case b.IsAlone && local.Sets.Has(blockset.Unresolved|blockset.LostSum):
+		decision.Action = Retry // With the other copy, this one may yet stand as an unlisted write, or match the peer's checksum.
 	}
 	return decision, required
 }
