@@ -36,3 +36,15 @@ was [built after all](group-log.md#other-cases-closed-with-it).
 - A block that a power loss tore on a sole node is reported as `unclean-restart`. The simulated disk says whether it tore any, and only then is that accepted.
 - The first version expected a node to refuse exchanged device names. It finds each image by its identity instead, so the tests require the right data and
   unchanged images, and a refusal only for a foreign device.
+
+## The 30 cells that failed reads beside a good copy
+
+All were a survivor that had lost both checksum files: three ways to stop, five kinds of damage, with and without damaged data. The matrix excused them as a loss of the only evidence, which was wrong.
+The sole node could not check a block, and *rejected* it. That made the block dirty, so the returning peer's checksum no longer counted, and the rejection ruled out equal copies too.
+In the cells with missing files, about 4,270 of the volume's 4,608 blocks then failed on both nodes, although both copies were intact.
+
+A lost checksum now gives a sole node no verdict, and the excuse is gone. A degraded write whose checksum was only in the lost pages still fails its reads, since nothing can tell it from damage.
+The matrix has no such block, because the state file holds the checksums of its last writes.
+
+The matrix used to require no report for a block that may have a payload. It now requires one unless the block holds the payload or the version before it.
+A replay into an exchanged image may overwrite the other volume's only copy only if it has kept and reported it.

@@ -81,9 +81,50 @@ slots. Differences under 15% on the shared disk are noise, and so is most of the
 | The simulator | Writes that began just before a readmission were still only in the log when the record listed both nodes | No write has a payload from the end of the resync on |
 | The simulator | A write that was only on its way to the log counted as possibly torn, so a restored block was accepted. So did a write that waited behind a payload | Such a write has a flag, until an entry says that it goes to the image |
 | The simulator | That fix dropped the version of a failed write which the peer had applied, and the block was undecided | A mirrored write keeps it |
-| The simulator | A peer was readmitted while a full disk kept a payload from the image, and a repair of that block then failed a read | A full disk delays the readmission. A failing one does not, since only a listed peer can take over from it |
+| The simulator | A peer was readmitted while a full disk kept a payload from the image, and a repair of that block then failed a read | A full disk delays the readmission. For a failing one, see [below](#readmission-beside-a-failing-disk) |
 | Reading | A node without its superblock gets a new ID, and ignored its own payloads | It takes the payloads of any owner, under the same checks |
 | A review | A deleted volume that returned numbered its payloads below its earlier release | It continues above that |
 | The simulator's memory | One global pool of payloads kept finished runs alive | Each replica has its own |
 
 One consequence stays. For up to about 0.1 s, the one copy of a small write is in the metadata directory. If all of that is lost or restored just after a crash, the image lacks those writes.
+
+## Replay over a later write
+
+The replay ran at the start, before the witness or the peer could show that the log was restored. It saved unexplained content and overwrote it. It reported nothing if one sector equalled a payload's,
+and otherwise called the undone write repaired. It also overwrote three kinds of block without keeping anything: zeros after a later discard, a block without a previous checksum, and all of a run with one failed read.
+
+A torn write-back and a later write of one sector leave the same bytes, and the previous version has only one checksum. So no test of the content can decide, and only evidence of a rollback can.
+
+| Option | Result |
+|---|---|
+| Never overwrite unexplained content | Rejected. An ordinary power loss that tears a write-back would lose an acknowledged write |
+| Log a checksum of each previous sector | Not built. It would prove a tear, but needs a read and a commit before each write-back, and a new format |
+| Replay nothing after a rollback | Rejected. After a restore of the whole disk, the payloads are newer than the image |
+| Wait with a conflict until the node may serve or is found to be rolled back | **Chosen.** Reads already see payloads, so the wait delays no guest. The version that loses is kept and reported |
+
+The price is that a torn write-back is now reported as `unverified`, although its block is right. The campaign, the matrix and the oracle permit that for blocks that a fault has changed.
+`checksum-mismatch` would have counted as repaired, which is false after a restore that nothing shows (inherent limit 4).
+
+Two cases still replace a later write. One is that limit, and `volume complete` after a reboot, which cannot ask the witness: both keep and report. The other is a later write that returns a block
+to exactly the version before the payload, as a discard does after the first write to a hole. That equals a write-back that has not happened, and the node is refused as rolled back anyway.
+
+A diverged node keeps its conflicts in the log, since its state no longer says whether it was also rolled back. The new test of `volume complete` found that the command crashed at any report, for lack of a front end.
+
+The oracle's excuse for the replay of a restored log is gone, and its excuse for payloads no longer applies to a node that has lost metadata. The random faults rarely take a backup while a payload is pending,
+so `restored_payloads_test.go` scripts each kind of evidence with each kind of later write.
+
+## Readmission beside a failing disk
+
+The design records a readmission only after the image has synced the payloads. Taken literally, a sole node whose image fails every write keeps its role for good, since only a listed peer can take over.
+The first compromise readmitted the peer after eight failed write-backs, and then served in sync with an incomplete image.
+
+What the rule protects is that an in-sync node's image holds every flushed write. So that is now the rule: only a sole authority may serve while its write-back fails. It makes one attempt, readmits the peer,
+and gives up its disk in the turn in which it learns of that, before any request goes on. Any other node whose write-back fails is not readmitted. No write depends on the timing: the peer has synced
+all of them, and the log keeps the payloads until the image has. A later write to their blocks waits for their release, so no replay can undo it.
+
+| Rejected | Why |
+|---|---|
+| Attempts until the disk's timeout | It only postpones the same state |
+| One swap from this node alone to the peer alone | The record would never list both, but membership and its model would need a new transition |
+
+One transient error at that moment now moves the role, as one failed write does in sync. The model in `spec/payload` has only the readmission after a successful write-back.

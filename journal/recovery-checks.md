@@ -16,7 +16,7 @@ at the moment of in-sync. Both had to follow the new rules without excusing more
 | A restore's reports may cover the writes that were unflushed at the stop | Looser | The first version compared the backup only with the image after the power loss. It failed once, on writes that both had lost |
 | A stopped survivor's images must hold every acknowledged write, after `volume complete` on half of the crashes | New | The other half tests the replay at start-up |
 | The matrix lets an unlisted write fail its reads if the outage also took the peer's image or metadata | Looser | That state equals damage with a lost peer, which must not be served |
-| The matrix requires no report for a block whose payload may still be in the log | Looser | The replay overwrites the damage, as a guest's write does. Such blocks count as good copies, which is stricter |
+| The matrix requires no report for a block whose payload may still be in the log | Looser | Since [narrowed](damage-matrix.md). The replay overwrites the damage, as a guest's write does. Such blocks count as good copies, which is stricter |
 
 An unlisted write is hard to produce on demand, since the log is committed within 10 ms. The tests put unknown bytes into a stopped node's image instead,
 which no node can tell from one. To lose a node in the middle of the background comparison, they make a block unreadable, so that the comparison cannot end.

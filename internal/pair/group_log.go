@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"twindisk/internal/membership"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
 )
@@ -74,7 +75,7 @@ func (p *Pair) CompleteImages(t *task.Task) (writeCount int, err error) {
 	if writeCount = group.CountPayloads(t); writeCount > 0 {
 		err = p.openVolumes(t)
 		if err == nil {
-			err = errors.Join(p.completeImages(t), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
+			err = errors.Join(p.resolveReplays(t), p.completeImages(t), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
 		}
 		if count := group.CountPayloads(t); err == nil && count > 0 {
 			err = fmt.Errorf("%d logged writes stay in the group log, because an image cannot be opened, or was missing or replaced: start the node, and see its status", count)
@@ -83,6 +84,19 @@ func (p *Pair) CompleteImages(t *task.Task) (writeCount int, err error) {
 	p.isClosed = true
 	t.WaitUntil(&p.changed, func() bool { return !p.isStoring })
 	return writeCount, errors.Join(err, p.closeGroupLog(t), t.Offload(p.superblockStore.Close))
+}
+
+// resolveReplays decides the conflicts between payloads and images by the node's own evidence of a rollback.
+func (p *Pair) resolveReplays(t *task.Task) error {
+	isRolledBack := p.machine.GetState().Defect == membership.Outdated
+	return p.runOnVolumes(t, func(t *task.Task, v *volume) error {
+		if isRolledBack {
+			v.Replica.PreferImage(t)
+		} else {
+			v.Replica.ConfirmLog()
+		}
+		return nil
+	})
 }
 
 // completeImages returns nil once each image durably holds the payloads of the group log.

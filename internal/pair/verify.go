@@ -17,8 +17,12 @@ func (p *Pair) createVerifier() {
 	options := &p.options
 	p.reporter = verify.NewReporter(verify.ReporterOptions{
 		Files: options.Files, Directory: options.MetadataDirectory, GetConnection: p.getConnection,
-		OnAdded: func(reports []divergence.Report) { options.Frontend.ReportDivergences(reports) },
-		Tasks:   p.Scheduler, Registry: &p.registry, Logger: options.Logger, WallClock: options.WallClock,
+		OnAdded: func(reports []divergence.Report) {
+			if options.Frontend != nil { // CompleteImages has none.
+				options.Frontend.ReportDivergences(reports)
+			}
+		},
+		Tasks: p.Scheduler, Registry: &p.registry, Logger: options.Logger, WallClock: options.WallClock,
 	})
 	p.verifier = verify.NewScheduler(verify.Options{
 		Period: options.VerifyPeriod, Rate: options.VerifyRate, Node: verifiedNode{p}, Reporter: p.reporter,

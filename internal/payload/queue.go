@@ -15,11 +15,12 @@ import (
 // payload is one logged write. Those of the running process are reused.
 type payload struct {
 	writelog.Payload
-	// image and onCommitted are set while the write waits for lookup, and then for the commit.
-	image        *Image
-	onCommitted  func(error)
-	lookup       checksum.Lookup
-	previousSums [writelog.MaxSumCount]checksum.Sum
+	// image, onCommitted and unpredictable are set while the write waits for lookup, and then for the commit.
+	image         *Image
+	onCommitted   func(error)
+	unpredictable *rangeset.Set
+	lookup        checksum.Lookup
+	previousSums  [writelog.MaxSumCount]checksum.Sum
 	// buffer takes the data once the write has ended.
 	buffer []byte
 	// readerCount counts the reads in flight that will copy the data.
@@ -105,12 +106,12 @@ func (q *payloadQueue) drop(count int) {
 	}
 }
 
-// listWrites returns disjoint writes that give the image the content of all payloads.
-func (q *payloadQueue) listWrites() (writes []store.Op) {
+// listWrites returns disjoint writes that give the image the content of all payloads, except in skipped.
+func (q *payloadQueue) listWrites(skipped *rangeset.Set) (writes []store.Op) {
 	for _, p := range q.payloads.Items() {
 		for end := p.Blocks.First; end < p.Blocks.End(); end++ {
 			first := end
-			for end < p.Blocks.End() && q.newest[end] == p {
+			for end < p.Blocks.End() && q.newest[end] == p && !skipped.Contains(end) {
 				end++
 			}
 			if end > first {

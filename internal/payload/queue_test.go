@@ -23,7 +23,7 @@ func TestWritesHoldNewestContentOfEachBlockOnce(t *testing.T) {
 	addPayload(&q, rangeset.Between(2, 3), 'b')
 	addPayload(&q, rangeset.Between(4, 6), 'c')
 	values := map[int64]string{}
-	for _, write := range q.listWrites() {
+	for _, write := range q.listWrites(&rangeset.Set{}) {
 		for offset := int64(0); offset < int64(len(write.Data)); offset += block.Size {
 			values[(write.Offset+offset)/block.Size] += string(write.Data[offset])
 		}

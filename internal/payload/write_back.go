@@ -41,12 +41,13 @@ type writeBackState struct {
 // at a later start. That lasts until AcceptFile, a new payload, a write to a payload's blocks or StopPayloads.
 func (m *Image) RetainPayloads() { m.writeBack.isRetaining = true }
 
-// AcceptFile ends RetainPayloads.
+// AcceptFile ends RetainPayloads, and implies ConfirmLog.
 func (m *Image) AcceptFile() {
 	if m.writeBack.isRetaining {
 		m.writeBack.isRetaining = false
 		m.scheduleWriteBack()
 	}
+	m.ConfirmLog()
 }
 
 // StartWriteBack starts a write-back in the background, unless the latest one has failed.
@@ -56,7 +57,11 @@ func (m *Image) StartWriteBack() {
 	}
 }
 
-// WriteBackAll returns nil once the file durably holds every committed payload, and the group log has released it unless it is retained.
+// GetWriteBackError returns the result of the latest write-back.
+func (m *Image) GetWriteBackError() error { return m.writeBack.err }
+
+// WriteBackAll returns nil once the file durably holds every committed payload, and the group log has released it. A retained one stays in the log,
+// and does not replace a conflict.
 func (m *Image) WriteBackAll(t *task.Task) error { return m.awaitWriteBack(t, m.hasAnyPayload) }
 
 // WriteBackBlocks is WriteBackAll, unless blocks have no payload once a running write-back has ended.
@@ -102,7 +107,7 @@ func (m *Image) scheduleWriteBack() {
 
 func (m *Image) startBackgroundTask() {
 	state := &m.writeBack
-	if state.isStarted || !m.hasAnyPayload() || state.isDraining || state.isRetaining {
+	if state.isStarted || !m.hasAnyPayload() || state.isDraining || state.isRetaining || m.conflictState == awaitingConfirmation {
 		return
 	}
 	state.isStarted = true
@@ -126,8 +131,11 @@ func (m *Image) writeBackIf(t *task.Task, isNeeded func() bool) error {
 	attemptCount := state.attemptCount
 	state.mutex.Lock(t)
 	defer state.mutex.Unlock()
-	if !isNeeded() {
+	if !isNeeded() || state.isRetaining && m.conflictState == awaitingConfirmation {
 		return nil
+	}
+	if m.conflictState == awaitingConfirmation {
+		return ErrUnconfirmedLog
 	}
 	if state.err == nil || state.attemptCount == attemptCount { // The callers that have waited for a failed attempt share its result.
 		state.err = m.runWriteBack(t)
@@ -140,8 +148,9 @@ func (m *Image) writeBackIf(t *task.Task, isNeeded func() bool) error {
 
 // runWriteBack writes the current payloads to the file, syncs it and releases them. Each attempt writes all of them, since a failed sync may have dropped any.
 func (m *Image) runWriteBack(t *task.Task) error {
+	m.keepOverwritten(t)
 	count := m.queue.payloads.Len()
-	err := m.options.WriteAndSync(t, func() error { return m.writeToFile(t, m.queue.listWrites()) })
+	err := m.options.WriteAndSync(t, func() error { return m.writeToFile(t, m.queue.listWrites(&rangeset.Set{})) })
 	if m.writeBack.isRetaining {
 		return err
 	}

@@ -64,7 +64,7 @@ func (r *Replica) startLog(t *task.Task, minOffset writelog.Offset) (err error) 
 	}
 	r.log.MarkTailComplete()
 	r.state.IsReplaying = false
-	r.image.Replay(t, r.log, nil)
+	r.replayPayloads(t)
 	return nil
 }
 

@@ -103,9 +103,8 @@ func (f *fixture) startProcess() {
 	}
 	f.disk.Faults, f.disk.OnApply = world.DiskFaults{}, nil
 	f.replica = New(options, scheduler, rand.New(rand.NewPCG(f.Random.Uint64(), 0)), testVolumeID, testPaths)
-	f.replica.ReplaceUnexplained = func(t *task.Task, contents []divergence.Content, _ *rangeset.Set, overwrite func(*task.Task) error) {
+	f.replica.KeepReplayConflicts = func(_ *task.Task, contents []divergence.Content, _ *rangeset.Set, _ divergence.Cause) {
 		f.kept = append(f.kept, contents...)
-		_ = overwrite(t)
 	}
 	f.requireSuccess(func(t *task.Task) error {
 		_, err := f.replica.OpenFiles(t, true)

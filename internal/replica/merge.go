@@ -52,6 +52,7 @@ func (r *Replica) BeginMerge(t *task.Task) (Summary, error) {
 // JoinPeer follows BeginMerge. It draws the conclusions from the peer's summary, and continues at eraStart.
 func (r *Replica) JoinPeer(t *task.Task, peer Summary, eraStart writelog.Position) error {
 	if r.state.Position < max(peer.Checkpoint, peer.PeerSync) {
+		r.PreferImage(t)
 		r.mark(r.reportRollback(), r.GetBlocks())
 	}
 	if err := r.joinMarkedRegions(t, &peer); err != nil {
@@ -98,6 +99,9 @@ func (r *Replica) MarkOutdated(t *task.Task) error { return r.MarkAll(t, r.repor
 
 // MarkAll durably adds the whole volume to kinds.
 func (r *Replica) MarkAll(t *task.Task, kinds blockset.Kinds) error {
+	if kinds.Has(blockset.Defects) {
+		r.PreferImage(t)
+	}
 	if err := r.requireSpareRoom(t); err != nil {
 		return err
 	}
@@ -109,9 +113,15 @@ func (r *Replica) MarkAll(t *task.Task, kinds blockset.Kinds) error {
 // isRolledBack means that the node's whole store may be an earlier state of itself.
 func (r *Replica) AcceptContent(t *task.Task, isRolledBack bool) error {
 	r.ClearFailure()
-	r.image.AcceptFile()
 	if isRolledBack {
 		if err := r.MarkOutdated(t); err != nil {
+			return err
+		}
+	}
+	r.image.AcceptFile()
+	// Once the replica is no longer outdated, a later start would replay its payloads over the image's content.
+	if r.GetHealth().IsOutdated {
+		if err := r.CompleteImage(t); err != nil {
 			return err
 		}
 	}

@@ -125,7 +125,7 @@ func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
 	if r.GetHealth().IsRestored {
 		r.image.RetainPayloads()
 	}
-	r.image.Replay(t, r.log, r.ReplaceUnexplained)
+	r.replayPayloads(t)
 	if r.loaded.needsSnapshot && r.failure == nil {
 		// Until then, damage to the other copy would lose the metadata. After an error, StoreProgress tries again.
 		_ = r.StoreSnapshot(t)

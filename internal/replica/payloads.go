@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 
+	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/faultpoint"
+	"twindisk/internal/rangeset"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
 )
@@ -26,11 +28,24 @@ func (w *Write) commitPayload() {
 	if w.onPayloadCommitted == nil {
 		w.onPayloadCommitted = w.handlePayloadCommitted
 	}
-	table := w.replica.state.Table
-	if w.replica.state.OverlapsVersions(w.Entry.Blocks) {
-		table = nil // An interrupted write may have left any content, which a replay must not report.
+	r := w.replica
+	r.image.CommitPayload(&w.Entry, w.Data, r.state.Table, r.collectUnpredictable(w.Entry.Blocks), w.onPayloadCommitted)
+}
+
+// collectUnpredictable returns those of blocks in which the log explains any content, or nil: an interrupted or unlisted write's, or reported damage.
+func (r *Replica) collectUnpredictable(blocks rangeset.Range) *rangeset.Set {
+	const kinds = blockset.Unresolved | blockset.Rejected
+	if !r.state.OverlapsVersions(blocks) && !r.state.Sets.Overlaps(kinds, blocks) {
+		return nil
 	}
-	w.replica.image.CommitPayload(&w.Entry, w.Data, table, w.onPayloadCommitted)
+	unpredictable := r.state.CollectInterrupted(blocks)
+	for index := blocks.First; index < blocks.End(); index++ {
+		single := rangeset.Range{First: index, Count: 1}
+		if r.state.Sets.Overlaps(kinds, single) {
+			unpredictable.Add(single)
+		}
+	}
+	return unpredictable
 }
 
 func (w *Write) handlePayloadCommitted(err error) {
@@ -49,6 +64,24 @@ func (w *Write) handlePayloadCommitted(err error) {
 // CompleteImage returns nil once the image durably holds every write that has ended, and no later start would replay it.
 // After an error the group log keeps the payloads, reads still see them, and the replica tries again by itself.
 func (r *Replica) CompleteImage(t *task.Task) error { return r.image.WriteBackAll(t) }
+
+// GetWriteBackError returns why the image still lacks logged writes after the latest attempt, or nil.
+func (r *Replica) GetWriteBackError() error { return r.image.GetWriteBackError() }
+
+// ConfirmLog lets the replay overwrite content that no record explains. It follows the node's comparison of its progress with the witness's.
+func (r *Replica) ConfirmLog() { r.image.ConfirmLog() }
+
+// PreferImage leaves such content in the image instead, because the node's metadata may be older.
+func (r *Replica) PreferImage(t *task.Task) { r.image.PreferFile(t) }
+
+// replayPayloads ends the opening of the replica.
+func (r *Replica) replayPayloads(t *task.Task) {
+	r.image.Replay(t, r.log, r.KeepReplayConflicts)
+	if r.GetHealth().IsOutdated {
+		r.image.PreferFile(t)
+		_ = r.image.WriteBackAll(t)
+	}
+}
 
 // StopPayloads precedes the readmission of the peer. It completes the image, and no write has a payload until the link ends.
 func (r *Replica) StopPayloads(t *task.Task) error { return r.image.StopPayloads(t) }

@@ -274,6 +274,8 @@ func TestReplayKeepsContentThatItCannotExplain(t *testing.T) {
 	f.host.PowerOff()
 	f.disk.SetBlock(testPaths.Image, 2, makeContent(99, 1))
 	f.restart()
+	f.requireRead(getBlock(2), stamp)
+	f.confirmLog()
 	f.requireInImage(2, stamp)
 	require.Equal(t, []divergence.Content{{Offset: 2 * block.Size, Data: makeContent(99, 1)}}, f.kept)
 }
@@ -287,6 +289,7 @@ func TestPayloadsAreReplayedAfterLossOfVolumeMetadata(t *testing.T) {
 	f.restart()
 	f.requireInImage(1, stamp)
 	f.requireInImage(2, 99) // Without checksums, that may be the later write.
+	require.Equal(t, []divergence.Content{{Offset: 2 * block.Size, Data: makeContent(stamp, 1)}}, f.kept)
 }
 
 // The node has lost its superblock, and crashes once more before the replay.

@@ -96,8 +96,8 @@ type Replica struct {
 	OnCheckpointDue func()
 	// ImageCheck tells when the image must be read in full.
 	ImageCheck imagecheck.Monitor
-	// ReplaceUnexplained runs a replay that overwrites bytes which no record explains. It is set before use.
-	ReplaceUnexplained payload.ReplaceFunc
+	// KeepReplayConflicts saves and reports the versions that a replay discards. It is set before use.
+	KeepReplayConflicts payload.KeepFunc
 
 	options    *Options
 	random     *rand.Rand

@@ -109,14 +109,9 @@ func (v *Volume) Disconnect(t *task.Task) error {
 
 // FinishMerge reports that every unsynced block was compared or deferred before the latest checkpoint of the current link.
 func (v *Volume) FinishMerge(t *task.Task) error {
-	const maxAttemptCount = 8
-	err := v.Replica.StopPayloads(t)
-	for attemptCount := 1; attemptCount < maxAttemptCount && err != nil && !errors.Is(err, unix.ENOSPC) && v.link != nil; attemptCount++ {
-		err = v.Replica.CompleteImage(t)
-	}
-	// A full disk delays the readmission. One that keeps failing must not, because only a listed peer can take over from it.
-	if errors.Is(err, unix.ENOSPC) {
-		return err
+	// A sole authority whose disk fails needs a listed peer to take over. SetPolicy keeps it from serving beside that peer.
+	if err := v.Replica.StopPayloads(t); errors.Is(err, unix.ENOSPC) || err != nil && !v.policy.RequiresSyncBeforeAck {
+		return v.handleDiskError(err)
 	}
 	if err := v.Replica.MakeRoom(t); err != nil {
 		return v.handleDiskError(err)

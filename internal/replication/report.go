@@ -38,20 +38,21 @@ func (v *Volume) ReportForcedPromotion(isPeerIntact bool) {
 	v.report(reports.List())
 }
 
-// replaceUnexplained implements payload.ReplaceFunc.
-func (v *Volume) replaceUnexplained(t *task.Task, contents []divergence.Content, mismatched *rangeset.Set, overwrite func(*task.Task) error) {
-	listReports := func(isRepaired bool) (reports []divergence.Report) {
-		for run := range mismatched.Runs(v.GetBlocks()) {
-			reports = append(reports, v.newReport(run, divergence.ChecksumMismatch, &v.shared.Self, isRepaired))
-		}
-		return reports
+// keepReplayConflicts implements payload.KeepFunc.
+func (v *Volume) keepReplayConflicts(t *task.Task, contents []divergence.Content, blocks *rangeset.Set, cause divergence.Cause) {
+	var damaged *membership.Node
+	if !cause.IsAcceptance() {
+		damaged = &v.shared.Self
+	}
+	var reports []divergence.Report
+	for run := range blocks.Runs(v.GetBlocks()) {
+		reports = append(reports, v.newReport(run, cause, damaged, false))
 	}
 	_, _ = v.KeepInQuarantine(t, contents) // The quarantine reports its own failures.
-	if v.shared.BeforeRepair != nil && !mismatched.IsEmpty() {
-		v.shared.BeforeRepair(t, listReports(false))
+	if v.shared.BeforeRepair != nil && len(reports) > 0 {
+		v.shared.BeforeRepair(t, reports)
 	}
-	err := overwrite(t)
-	v.report(listReports(err == nil))
+	v.report(reports)
 }
 
 func (v *Volume) report(reports []divergence.Report) {

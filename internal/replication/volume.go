@@ -158,7 +158,7 @@ func New(shared *Shared, scheduler *task.Scheduler, random *rand.Rand, id uint64
 	v.freeOperations.Initialize(scheduler.Executor, &shared.operations)
 	v.sendOrder.Start, v.locks.Grant = v.handleSendTurn, func(owner *lockOwner) { owner.onGrant() }
 	v.primary.volume, v.primary.epochs.Start = v, v.primary.handleEpoch
-	v.Replica.ReplaceUnexplained = v.replaceUnexplained
+	v.Replica.KeepReplayConflicts = v.keepReplayConflicts
 	return v
 }
 
@@ -179,6 +179,12 @@ func (v *Volume) SetPolicy(policy Policy) {
 	if v.policy = policy; policy.IsStandalone {
 		v.Replica.ClearFailure() // The only copy carries on: it syncs each write, and fails those that it cannot.
 		v.Replica.BecomeSole()
+	}
+	if policy.Serve {
+		v.Replica.ConfirmLog()
+	}
+	if err := v.Replica.GetWriteBackError(); err != nil && policy.Serve && !faultpoint.IsActive("serve-in-sync-without-payloads") {
+		_ = v.handleDiskError(err) // Only a sole authority may serve while its image lacks a logged write.
 	}
 	if startsRefusing {
 		v.AbortStarted()

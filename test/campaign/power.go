@@ -30,8 +30,11 @@ func (p *pair) losePower(nodes ...*node) {
 		different := p.listDifferentUnflushedBlocks(p.readImages(nodes[0]), p.readImages(nodes[1]))
 		p.expected.Unlisted = uniteBlocks(p.expected.Unlisted, different)
 	case hasTornBlocks:
-		// A torn block of a node that served alone matches no record.
-		changed := p.listDifferentUnflushedBlocks(p.imagesBeforePowerLoss, p.readImages(nodes[0]))
+		// A torn block of a node that served alone matches no record. A flush does not wait for the write-back of a payload.
+		changed := map[string]history.BlockSet{}
+		for volume, image := range p.readImages(nodes[0]) {
+			changed[volume] = history.ListDifferentBlocks(p.imagesBeforePowerLoss[volume], image)
+		}
 		p.expected.Interrupted = uniteBlocks(p.expected.Interrupted, changed)
 	}
 }

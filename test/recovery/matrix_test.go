@@ -98,8 +98,9 @@ func TestMatrix(t *testing.T) {
 func (c cell) mayNeedOperator() bool {
 	isDeviceMissing := c.target == namedImageTarget && c.damage == missing
 	// The survivor is the only replica that the witness lists. So is a node whose clean stop comes just after its peer's.
-	// The group log has a third file.
-	isOnlyEvidenceLost := strings.HasSuffix(c.target, bothCopies) && !strings.Contains(c.target, "group-log") && (c.isDegraded || c.stopsPeer && c.stop == cleanStop)
+	// The group log has a third file, and the state file or the peer has each checksum that the table's files lose.
+	isReplaceable := strings.Contains(c.target, "group-log") || strings.Contains(c.target, ".checksums")
+	isOnlyEvidenceLost := strings.HasSuffix(c.target, bothCopies) && !isReplaceable && (c.isDegraded || c.stopsPeer && c.stop == cleanStop)
 	// A node does not start with another node's superblock, or with every copy of its own invalid.
 	isSuperblockRefused := strings.HasPrefix(c.target, "metadata/superblock") && (c.damage == exchanged || c.damage == flipped && strings.HasSuffix(c.target, bothCopies))
 	return isDeviceMissing || isOnlyEvidenceLost || isSuperblockRefused
@@ -157,6 +158,7 @@ func (s *scenario) damageAndRecover() outcome {
 	}
 	s.damageTarget()
 	before := s.readImages()
+	s.replayConflicts = s.listReplayConflicts(before[s.faultyNode])
 	s.replayBlocks(before[s.faultyNode], logged)
 
 	var failedBlocks []blockID

@@ -78,6 +78,14 @@ func (s *scenario) listLoggedBlocks() []blockID {
 	})
 }
 
+// listReplayConflicts returns the blocks that may have a payload, and that hold neither it nor the version before it in the survivor's images.
+func (s *scenario) listReplayConflicts(survivor images) []blockID {
+	return listBlocks(func(id blockID) bool {
+		data := getBlock(survivor[id.volume], id.index)
+		return s.mayHaveLoggedPayload(id) && !s.isCorrect(id, data) && !bytes.Equal(data, generateBlocks(id.volume, id.index, 1, "cold"))
+	})
+}
+
 // replayBlocks puts the content of logged into the copy of a node's images, so that they count as good copies.
 func (s *scenario) replayBlocks(node images, logged []blockID) {
 	for _, id := range logged {
@@ -104,11 +112,11 @@ func (s *scenario) isStored(nodes [2]images, id blockID) bool {
 }
 
 // isSavedByReplay reports that the block lay only in the other volume's image, where an acknowledged write of
-// that volume was due, and that the quarantine has kept it when the replay completed that write.
+// that volume was due, and that the node has kept and reported it when the replay completed that write.
 func (s *scenario) isSavedByReplay(before, after [2]images, id blockID) bool {
 	other := blockID{volumes[1-slices.Index(volumes, id.volume)], id.index}
-	isReplayed := s.mayHaveLoggedPayload(other) && s.isCorrect(other, getBlock(after[s.faultyNode][other.volume], other.index))
-	return isReplayed && !s.hasGoodCopy(before, id) &&
+	isReplayed := slices.Contains(s.replayConflicts, other) && s.isCorrect(other, getBlock(after[s.faultyNode][other.volume], other.index))
+	return isReplayed && !s.hasGoodCopy(before, id) && listReportedBlocks(s.ListReports(s.faultyNode))[other] &&
 		bytes.Contains(readFiles(s.t, s.GetPath(s.faultyNode, "metadata/quarantine/*")), getBlock(s.expected[id.volume], id.index))
 }
 

@@ -26,13 +26,14 @@ func (s *scenario) checkReports(before [2]images) {
 		// The records of the last writes explain an older image of a node that has lost the entries of their syncs.
 		isLastFlushed := isImage(s.target) && id.index >= lastFlushedIndex && id.index < lastFlushedIndex+rangeLength
 		isExplained := s.stop == powerLoss && !s.isDegraded && (isInUnflushedRange(id) || isLastFlushed)
-		return isDamaged(id) && !reported[id] && !isExplained && !s.mayHaveLoggedPayload(id)
+		needsReport := isDamaged(id) && !isExplained && !s.mayHaveLoggedPayload(id) || slices.Contains(s.replayConflicts, id)
+		return needsReport && !reported[id]
 	}), "damage is not reported")
 
 	// Equal copies of an unflushed write that no log lists are reported as unverified, if both nodes' evidence is intact.
 	mayLoseEvidence := isImage(s.target) || strings.HasSuffix(s.target, bothCopies) || strings.HasSuffix(s.target, ".log")
 	s.requireNoBlocks(listBlocks(func(id blockID) bool {
-		if !reported[id] || id == (blockID{"vm00", repairedIndex}) || s.hasFailedRead[id] {
+		if !reported[id] || id == (blockID{"vm00", repairedIndex}) || s.hasFailedRead[id] || slices.Contains(s.replayConflicts, id) {
 			return false
 		}
 		a, b := getBlock(before[nodeA][id.volume], id.index), getBlock(before[nodeB][id.volume], id.index)

@@ -88,6 +88,8 @@ type scenario struct {
 	// backup holds the stale or lagging content of the target.
 	backup        [][]byte
 	hasFailedRead map[blockID]bool
+	// replayConflicts is the result of listReplayConflicts after the damage.
+	replayConflicts []blockID
 }
 
 // prepareScenario returns a pair whose nodes have stopped as c says, before any damage.

@@ -45,6 +45,8 @@ type guests struct {
 	lastStamp uint64
 	// lostCacheAt is when each node last lost unsynced data, or its whole disk.
 	lostCacheAt [2]time.Duration
+	// tornAlone holds the blocks that a power loss has torn on a node that served alone, by path.
+	tornAlone map[string][]int64
 	// hasBadDisk marks a node whose syncs may fail, which loses unsynced data at any time.
 	hasBadDisk [2]bool
 	// hasExchangedImages marks a node on which the path of each volume leads to the other's image.
@@ -71,6 +73,14 @@ func newGuests(s *simulation) *guests {
 	g := &guests{simulation: s, requestRandom: world.NewRandom(s.Random.Uint64()), histories: map[string]history{}, unflushed: map[string][]*write{}}
 	for _, name := range volumeNames {
 		g.histories[name] = history{}
+	}
+	g.tornAlone = map[string][]int64{}
+	for _, host := range s.Hosts {
+		host.Disk.OnTear = func(path string, index int64) {
+			if g.isExcluded(host.Node.Peer()) {
+				g.tornAlone[path] = append(g.tornAlone[path], index)
+			}
+		}
 	}
 	s.onExport = func(a *attachment) {
 		if slices.Contains(volumeNames, a.Name) {
@@ -390,9 +400,13 @@ func (g *guests) executeOn(id membership.Node, volume string, request *block.Req
 	return request.Err
 }
 
-// requireCauses fails if a node has announced a divergence with any other cause.
+// requireCauses fails if a node has announced a divergence with any other cause, except for a sole node's torn blocks.
 func (g *guests) requireCauses(causes ...divergence.Cause) {
 	for _, report := range g.reports {
-		require(slices.Contains(causes, report.Cause), "false alarm %+v", report)
+		isTorn := report.Cause == divergence.Unverified
+		for index := report.FirstBlock; isTorn && index < report.FirstBlock+report.BlockCount; index++ {
+			isTorn = slices.Contains(g.tornAlone[getImagePath(report.Volume)], index)
+		}
+		require(isTorn || slices.Contains(causes, report.Cause), "false alarm %+v", report)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/divergence"
 	"twindisk/internal/pair"
-	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
 	"twindisk/test/simulation/world"
@@ -57,6 +56,7 @@ func TestLoggedWriteOutlivesImageFaultsAndPowerLoss(t *testing.T) {
 				c.Hosts[c.primary].Disk.RemoveFile(groupLogPath + drawElement(c.simulation, writelog.GroupSuffixes[:]))
 				c.start(c.primary)
 				c.awaitSoleServer(c.primary, recoveryTimeout)
+				c.RunFor(writeBackTime)
 				c.requireColdWriteInImage()
 				c.requireRecovery()
 			})
@@ -77,18 +77,26 @@ func TestResyncCopiesLoggedWriteAndReadmissionAwaitsImage(t *testing.T) {
 	})
 }
 
-func TestReadmissionFollowsWriteBackDespiteTransientError(t *testing.T) {
+// The background attempt is a second away, and the readmission does not rely on its earlier result.
+func TestReadmissionFollowsWriteBackAfterEarlierError(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.logColdWrite(imageFaults["failed writes"])
-		c.RunFor(writeBackTime) // The next attempt in the background is a second away.
-		disk := c.Hosts[c.primary].Disk
-		disk.OnApply = func(path string, op *store.Op) {
-			if path == coldPath && op.Err != nil {
-				disk.Faults = world.DiskFaults{}
-			}
-		}
+		c.RunFor(writeBackTime)
+		c.Hosts[c.primary].Disk.Faults = world.DiskFaults{}
 		c.start(c.secondary)
 		require(c.RunUntil(recoveryTimeout, func() bool { return !c.record.Degraded }), "the peer was not readmitted")
+		c.requireColdWriteInImage()
+	})
+}
+
+func TestPeerTakesOverFromSoleNodeWhoseWriteBackFails(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.logColdWrite(imageFaults["failed writes"])
+		c.start(c.secondary)
+		c.awaitSoleServer(c.secondary, 10*time.Second)
+		c.requireOnDisk("a logged write", c.secondary, coldVolume, 0, loggedBlockCount*block.Size, true, anyWrite)
+		require(!c.RunUntil(20*time.Second, func() bool { return !c.record.Degraded }), "a node whose image lacks a logged write was readmitted")
+		c.requireRecovery()
 		c.requireColdWriteInImage()
 	})
 }
@@ -136,15 +144,12 @@ func TestReplayKeepsAndReportsContentThatNoWriteExplains(t *testing.T) {
 				disk.SetBlock(coldPath, 1, content)
 				c.start(c.primary)
 				c.awaitSoleServer(c.primary, recoveryTimeout)
+				c.RunFor(writeBackTime)
 				c.requireColdWriteInImage()
 				require(disk.ContainsBytes(quarantineDirectory, content), "the overwritten bytes are not in the quarantine")
 				reports := c.nodes[c.primary].pair.ListDivergences()
-				if isTorn {
-					require(len(reports) == 0, "a torn write-back caused the reports %+v", reports)
-					return
-				}
 				require(len(reports) == 1 && reports[0].FirstBlock == 1 && reports[0].BlockCount == 1, "got the reports %+v, expected one of block 1", reports)
-				require(reports[0].Cause == divergence.ChecksumMismatch && *reports[0].DamagedNode == c.primary && reports[0].Repaired, "wrong report %+v", reports[0])
+				require(reports[0].Cause == divergence.Unverified && !reports[0].Repaired, "wrong report %+v", reports[0])
 			})
 		})
 	}

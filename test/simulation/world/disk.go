@@ -38,6 +38,8 @@ type Disk struct {
 	Faults DiskFaults
 	// OnApply, if set, follows the effect of each store.Op, with op.Err already set.
 	OnApply func(path string, op *store.Op)
+	// OnTear, if set, receives each block that a power loss has torn, in no fixed order.
+	OnTear func(path string, index int64)
 	// Observer is like OnApply, and precedes it. It is reserved for the checker of a run.
 	Observer func(path string, op *store.Op)
 	// RedirectWrite, if set, returns the index of the block that receives the data for
@@ -214,7 +216,11 @@ func (d *Disk) abortOperations() {
 
 func (d *Disk) losePower() {
 	for _, path := range d.ListPaths() {
-		d.files[path].loseUnsynced(d.world, d.world.config.TornWriteRate)
+		for _, index := range d.files[path].loseUnsynced(d.world, d.world.config.TornWriteRate) {
+			if d.OnTear != nil {
+				d.OnTear(path, index)
+			}
+		}
 	}
 }
 

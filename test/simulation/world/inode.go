@@ -158,12 +158,13 @@ func (n *inode) syncVersions(isCovered func(writer *operation) bool) {
 }
 
 // loseUnsynced leaves each dirty block with one of its versions or, with
-// probability tornRate, with a mix of their sectors.
-func (n *inode) loseUnsynced(w *World, tornRate float64) {
+// probability tornRate, with a mix of their sectors. It returns the indexes of the latter.
+func (n *inode) loseUnsynced(w *World, tornRate float64) (tornIndexes []int64) {
+	var torn []*blockState
 	for _, state := range n.dirty {
 		data := state.drawVersion(w)
 		if w.drawNoise(tornRate) {
-			data = new(blockData)
+			data, torn = new(blockData), append(torn, state)
 			for offset := 0; offset < block.Size; offset += block.SectorSize {
 				copy(data[offset:offset+block.SectorSize], state.drawVersion(w).getBytes()[offset:])
 			}
@@ -171,6 +172,12 @@ func (n *inode) loseUnsynced(w *World, tornRate float64) {
 		state.durable, state.unsynced = data, nil
 	}
 	n.dirty = nil
+	for index, state := range n.blocks {
+		if slices.Contains(torn, state) {
+			tornIndexes = append(tornIndexes, index)
+		}
+	}
+	return tornIndexes
 }
 
 // clone returns a file whose durable content is the current content of n.

@@ -1,0 +1,30 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/block"
+	"twindisk/internal/divergence"
+	"twindisk/test/campaign/powerloss"
+)
+
+func TestCommandCompletesImageOverUnexplainedContent(t *testing.T) {
+	p := startFilledPair(t)
+	p.degrade()
+	p.writePendingPayload(powerloss.FailingSyncs)
+	p.cutPower(nodeA)
+	p.setDiskFault(nodeA, "")
+	imagePath, unexplained := p.GetImagePath(nodeA, "vm00"), generateBlocks("vm00", pendingIndex, pendingCount, "unexplained")
+	p.WriteImage(imagePath, pendingIndex*block.Size, unexplained)
+
+	p.RunCommand(nodeA, 0, "volume", "complete")
+	require.Equal(t, p.expected[pendingIndex*block.Size:][:len(unexplained)], p.ReadImage(imagePath, pendingIndex*block.Size, len(unexplained)))
+	require.Equal(t, unexplained, readFiles(t, p.GetPath(nodeA, "metadata/quarantine/*")))
+	p.restartOnHealthyDisk()
+	reports := p.ListReports(nodeA)
+	require.Len(t, reports, 1)
+	require.Equal(t, divergence.Unverified, reports[0].Cause)
+	require.EqualValues(t, pendingCount, reports[0].BlockCount)
+}
