@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"errors"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -250,6 +251,7 @@ func (o *oracle) noteBlockWrite(id membership.Node, b *blockState, op *store.Op)
 	if op.Err == nil {
 		b.copies[id].writtenAt = o.g.Now()
 	}
+	b.copies[id].writtenSums[crc32.ChecksumIEEE(content)] = true
 	if op.Err == nil && !o.g.isExcluded(id) {
 		b.newest = content
 	}
@@ -260,15 +262,7 @@ func (o *oracle) noteBlockWrite(id membership.Node, b *blockState, op *store.Op)
 	if op.Err == nil && !bytes.Equal(current, content) {
 		o.addDamage(id, b) // The disk has dropped or misdirected the write.
 	}
-	if op.Err == nil && o.isReplayingOldLog(id) && !o.isValid(b, content) {
-		o.addDamage(id, b).isExcused = true
-	}
 	o.update(b)
-}
-
-// isReplayingOldLog reports whether id is starting with restored metadata, whose payloads may be older than its image.
-func (o *oracle) isReplayingOldLog(id membership.Node) bool {
-	return o.nodes[id].hasLostMetadata && o.nodes[id].rolledBackTo > 0 && !o.g.nodes[id].isStarted
 }
 
 // recordDamage must follow each fault that changes an image of id. It returns the new damage.
@@ -321,4 +315,15 @@ func (o *oracle) isExplainedByWrite(id membership.Node, b *blockState) bool {
 // mayReplayPayload reports whether the log of id may hold the data of a write to b. It is freed before the peer is in sync.
 func (o *oracle) mayReplayPayload(id membership.Node, b *blockState) bool {
 	return b.hasOpenWrite(id.Peer(), func(w *write, _ writeState) bool { return w.mayBeLogged && w.process.Host.Node == id })
+}
+
+// mayHaveReplayConflict reports whether the copy of b on id may be neither a payload of its log nor the version before one.
+func (o *oracle) mayHaveReplayConflict(id membership.Node, b *blockState) bool {
+	isInterrupted := func(w *write, _ writeState) bool { return !w.isAcknowledged && w.process.Host.Node == id }
+	if !o.mayReplayPayload(id, b) && (!o.g.isExcluded(id.Peer()) || !b.hasOpenWrite(id, isInterrupted)) {
+		return false
+	}
+	state := &b.copies[id]
+	isTorn := !bytes.Equal(state.content, zeroContent) && !state.writtenSums[crc32.ChecksumIEEE(state.content)]
+	return isTorn || state.damage != nil || o.nodes[id].hasLostMetadata
 }

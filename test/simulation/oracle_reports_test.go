@@ -30,8 +30,7 @@ func (o *oracle) requireSafeOverwrite(id membership.Node, b *blockState, content
 	if !o.isValid(b, content) {
 		require(o.isGenuine(b, content), "node %s writes bytes to block %d of %s that no guest has sent", id, b.index, b.volume)
 		require(b.lostAt != 0 || !o.isValid(b, state.content) || o.isValid(b, b.copies[id.Peer()].content) ||
-			o.mayReplayPayload(nodeA, b) || o.mayReplayPayload(nodeB, b) ||
-			o.isReplayingOldLog(id) && o.g.Hosts[id].Disk.ContainsBytes(quarantineDirectory, state.content),
+			o.mayReplayPayload(id.Peer(), b) || o.mayReplayPayload(id, b) && !o.nodes[id].hasLostMetadata,
 			"node %s overwrites the last intact copy of block %d of %s", id, b.index, b.volume)
 	}
 	losesDamage := state.isDamaged() && !o.isExplainedByWrite(id, b) && !o.mayOverwriteDamage(b, state.damage)

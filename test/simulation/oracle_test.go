@@ -60,6 +60,8 @@ type copyState struct {
 	writtenAt, repairedAt, readFailedAt time.Duration
 	// causes holds the causes with which a report may name the copy.
 	causes map[divergence.Cause]bool
+	// writtenSums holds the CRC-32 of each content that the node has written there.
+	writtenSums map[uint32]bool
 }
 
 func (c *copyState) isDamaged() bool {
@@ -107,7 +109,7 @@ func (o *oracle) trackBlocks(indexes []int64) {
 		for _, index := range indexes {
 			b := &blockState{volume: name, index: index, newest: zeroContent}
 			for _, id := range bothNodes {
-				b.copies[id] = copyState{content: zeroContent, causes: map[divergence.Cause]bool{}}
+				b.copies[id] = copyState{content: zeroContent, causes: map[divergence.Cause]bool{}, writtenSums: map[uint32]bool{}}
 			}
 			o.blocks[name] = append(o.blocks[name], b)
 		}
@@ -191,6 +193,9 @@ func (o *oracle) update(b *blockState) {
 		mayBeOutdated := o.nodes[id].hasLostMetadata || o.nodes[id].hasLostImage // Its records then explain no difference.
 		if mayBeOutdated && len(b.copies[id].open) > 0 || !o.g.record.Degraded && b.mayLackSource(id) {
 			b.allowCause(divergence.ChecksumMismatch, id)
+		}
+		if o.mayHaveReplayConflict(id, b) {
+			b.allowCause(divergence.Unverified, id)
 		}
 	}
 	if !o.isKept(nodeA, b) && !o.isKept(nodeB, b) {
