@@ -239,7 +239,7 @@ func TestReplayNeverUndoesLaterWriteInPlace(t *testing.T) {
 			f.requireSuccess(func(t *task.Task) error { return f.applyWrite(t, getBlock(1), test.stamp, test.flags) })
 			f.disk.SetBlock(testPaths.Image, 1, makeContent(test.stamp, 1)) // The disk has kept it, although no end is durable.
 			f.reboot()
-			f.RunFor(time.Second)
+			f.confirmLog()
 			f.requireInImage(1, test.stamp)
 		})
 	}
@@ -265,6 +265,7 @@ func TestStaleGroupLogReplaysNothingOverLaterWrite(t *testing.T) {
 		f.disk.RestoreFile(backup, path)
 	}
 	f.restart()
+	f.confirmLog()
 	f.requireInImage(1, stamp)
 }
 
