@@ -66,4 +66,15 @@ The hypervisor withheld 0.57 cores on average since boot. That is the likely cau
 
 Both daemons were killed after 13 s of `peak` at 4,000 writes/s, and lost their run directories. The pair could fail over 2.4 s after their start. The write p99 was 2,462 afterwards, and 7,139 in a noisy run before.
 The secondary was then killed, and the primary served alone. This is one run on 19e5f6b. The primary's death was not tried.
-The sole node reported all images as checked 7.5 minutes later. That implies 9 GB/s, four times the adoption's rate, and was not examined.
+The sole node reported all images as checked 7.5 minutes later. That implies 9 GB/s, four times the adoption's rate.
+
+That rate prompted a search for skipped blocks, on 12 such volumes of 2 GiB and a busy 32-vCPU VM. Both daemons were killed under load, blocks of the primary's images were overwritten at random, and the
+secondary was killed once the pair was in sync. The ratio is real: a sole node reads one copy, and neither compares nor stores checksums. The images repeat one small file, so its reads are memory copies.
+
+| Adoption | Check alone | Bytes that the loop devices read, of 25.8 GB | Overwritten blocks | Reported |
+|---|---|---|---|---|
+| 46 s | 9.4 s | 26.3 GB | 276 | 275 |
+| 53 s | 10.2 s | 26.4 GB | 2,436 | 2,436 |
+| 40 s | 12.1 s | 28.8 GB | 24,036 | 24,032 |
+
+The last run's four unreported blocks no longer held the planted bytes. That fits the resync of writes that were open at the kill, which reports nothing. The first run's block was not inspected.

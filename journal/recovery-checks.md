@@ -38,7 +38,9 @@ which no node can tell from one. To lose a node in the middle of the background 
 
 Two invented cases were dropped, because an operator's command causes them. `repair --accept-loss` overwrites an unreadable copy, since a dead sector
 must be releasable. A `volume resize` erases what an image holds beyond its volume's end.
-A third was dropped because it is a restore: a survivor starts on a copy of its image that holds its newest synced writes, and then on the original again. The replayed writes are then only in the copy, and their reads fail.
+A third was dropped at first, and is now `TestWritesThatWereReplayedIntoCopyFailOnOriginalAndReturnWithCopy`: a crashed survivor starts on a copy of its image, and then on the original again.
+The replay has made the copy the only holder of some degraded writes, as a guest's write to it would, so this is the first inherent limit. Exactly those reads fail and are reported, also after the peer
+has rejoined, and a named original is refused. Putting the copy back ends the loss without a command. The product needed no change.
 
 A survivor whose image fails every sync cannot connect to its peer, because each connection starts with a sync. Its log keeps the payloads, but the pair stays degraded until the disk works again.
 

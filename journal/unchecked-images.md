@@ -40,6 +40,28 @@ count as replaced, which stops a sole node. The node never refuses its own files
 which shares the newest writes. Such a file is accepted if it is on the recorded file's device, where no mix-up of device names or mounts can put it, and holds most of the newest writes.
 For the same reason, a file system on a loop device is identified by the path of the backing file, as a logical volume keeps its UUID through a snapshot's merge.
 
+## Disks with equal identities
+
+A WWID, a serial number, and a file's inode and birth time can all repeat. If the node had never seen both disks at once, the other one passed for the image and was overwritten.
+So was any file that took the name `volumes/NAME.img`. The quarantine kept at most 256 MiB of that, and nothing of what a guest's write replaced before the scan.
+
+| Option | Verdict |
+|---|---|
+| Read every image in full after a reboot, before its use | Not built. A rack outage would last for hours |
+| Refuse an image in which no data matches, always | Not built. A restore of a small volume that was rewritten in full looks the same, and the repro script of restored images does just that |
+| Keep the checksums of earlier versions, to recognize a backup | Not built. It needs a new stored structure, and a clone has those versions too |
+| Stop repairs when the quarantine is full | Not built. Guests' writes would still overwrite the disk unread |
+| **Ask the content only if the kernel cannot confirm the disk, and save the differences before the start** | Built. The identity now includes the boot ID and the disk's sequence number |
+
+No content tells a backup from a clone that has had writes of its own. So one of two goals had to give way: after a reboot, a restore that differs in more than 192 MiB needs `accept-image`.
+So does one that shares no data with the volume. Within one boot, or beside the metadata, a restore in place needs no command at any size.
+
+The first version let a sample pass after a power loss if most of it matched, since any marked block may hold an unlisted write. A restored image passed that in a test, so the limit is now 96 blocks.
+The second refused every leftover default image on a node without metadata, and failed `TestEmptyDiskRejoins`. A file that fits the quarantine is now overwritten there, as before.
+
+A sample is no proof. A disk with the recorded identity passes if it equals the volume in the sampled blocks: a clone that holds the newest writes, or any disk while the volume has no checksum of
+data yet. It then counts as a damaged image, whose repairs are reported and kept while there is room. A volume of format 1 has no identity, and is not tested at its upgrade.
+
 ## Measurements
 
 One pair on tmpfs with 40 sparse volumes of 100 GiB, no guests, on 12 CPUs of a busy AMD EPYC VM. The secondary is stopped with the signal, and started again. Each cell
