@@ -55,6 +55,8 @@ type Machine struct {
 	requiresResync bool
 	// hasUnmirroredWrites means that an earlier process has served alone, and that no resync has finished since.
 	hasUnmirroredWrites bool
+	// hasSeenConfirmedRecord means that the witness has shown this process that its State lacks no swap.
+	hasSeenConfirmedRecord bool
 
 	session *session
 	peer    peerView

@@ -82,6 +82,14 @@ func (m *Machine) markStateLost() {
 // ReportUnmirroredWrites reports that a volume's log shows writes which this node has acknowledged alone since the last resync.
 func (m *Machine) ReportUnmirroredWrites() { m.hasUnmirroredWrites = true }
 
+// ReportLogRollback reports that a volume's log was opened below a position that the peer knows it to have synced. The State may be as old.
+func (m *Machine) ReportLogRollback() {
+	isForcedPrimary := m.state.Record.IsForced && m.IsPrimary()
+	if !m.hasSeenConfirmedRecord && !isForcedPrimary {
+		m.state.ForgottenTerm = unknownTerm
+	}
+}
+
 // mayHaveForgottenSwap reports that only a confirmed record can rule out that this node has excluded its peer.
 func (m *Machine) mayHaveForgottenSwap() bool {
 	hasRecord := m.IsConfirmed() || m.witness.hasAnswered && faultpoint.IsActive("any-witness-vouches-for-lost-state")

@@ -144,6 +144,7 @@ func (p *Pair) collectSummaries(t *task.Task, s *session, volumes []*volume, ste
 }
 
 func (p *Pair) beginMerges(t *task.Task, s *session, volumes []*volume) (summaries, error) {
+	p.startPositions = nil
 	state := p.machine.GetState()
 	own, err := p.collectSummaries(t, s, volumes, func(t *task.Task, v *volume) (_ replica.Summary, err error) {
 		switch {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"twindisk/internal/envelope"
@@ -37,9 +36,7 @@ func (p *Pair) Start(t *task.Task) error {
 		return err
 	}
 	p.applyHealth(t)
-	if p.hasServedAlone(t) {
-		p.machine.ReportUnmirroredWrites()
-	}
+	p.inspectLogs(t)
 	if p.stored.Membership.Defect == membership.Diverged && !faultpoint.IsActive("crash-loses-diverged-reports") {
 		p.reportDivergedWrites() // A crash may have preceded the storing of the reports.
 	}
@@ -52,16 +49,6 @@ func (p *Pair) Start(t *task.Task) error {
 	p.verifier.Start()
 	p.tick()
 	return nil
-}
-
-// hasServedAlone reports that the log of a volume has unmirrored writes, whatever the superblock says.
-func (p *Pair) hasServedAlone(t *task.Task) bool {
-	var isFound atomic.Bool
-	_ = p.runOnVolumes(t, func(_ *task.Task, v *volume) error {
-		isFound.CompareAndSwap(false, v.Replica.HasServedAlone())
-		return nil
-	})
-	return isFound.Load()
 }
 
 func (p *Pair) isStarting() bool { return p.endQuickStart != nil }

@@ -31,6 +31,7 @@ import (
 	"twindisk/internal/task"
 	"twindisk/internal/transport"
 	"twindisk/internal/verify"
+	"twindisk/internal/writelog"
 )
 
 // Options configures a Pair and gives it its environment.
@@ -154,6 +155,8 @@ type Pair struct {
 	registry  peer.Registry
 	// session is nil while there is no control connection.
 	session *session
+	// startPositions holds the position at which each volume's log was opened, by volume ID. It is nil from the first merge on.
+	startPositions map[uint64]writelog.Position
 	// settingWarnings names the settings in which the peer differed when it last connected.
 	settingWarnings []string
 

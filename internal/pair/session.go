@@ -80,7 +80,7 @@ func (o connectionOwner) GetHealth() peer.Health {
 func (o connectionOwner) HandleOpen(c *peer.Connection) peer.Hello {
 	p := o.pair
 	p.session = &session{Connection: c}
-	return peer.Hello{Membership: p.machine.GetHello(), IsServing: p.policy.Serve, Settings: p.listSharedSettings()}
+	return peer.Hello{Membership: p.machine.GetHello(), IsServing: p.policy.Serve, SyncedPositions: p.collectPeerPositions(), Settings: p.listSharedSettings()}
 }
 
 func (o connectionOwner) HandleHello(_ *peer.Connection, sent, received peer.Hello) (err error) {
@@ -89,6 +89,7 @@ func (o connectionOwner) HandleHello(_ *peer.Connection, sent, received peer.Hel
 	if received.IsServing {
 		p.machine.ReportServingPeer(p.Now())
 	}
+	p.detectLogRollback(received.SyncedPositions)
 	if s.plan, err = p.machine.Connect(sent.Membership, received.Membership, p.Now()); err != nil {
 		return err
 	}

@@ -45,6 +45,8 @@ type Hello struct {
 	Membership membership.Hello `json:"membership"`
 	// IsServing means that the sender serves guests.
 	IsServing bool `json:"is_serving,omitzero"`
+	// SyncedPositions holds, by volume ID, the position that the sender knows the receiver to have synced.
+	SyncedPositions map[uint64]uint64 `json:"synced_positions,omitzero"`
 	// Settings holds the configuration values that should be equal on both nodes.
 	Settings map[string]string `json:"settings,omitzero"`
 }

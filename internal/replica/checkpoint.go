@@ -42,7 +42,13 @@ func (r *Replica) BeginCheckpoint(position writelog.Position) {
 }
 
 // NotePeerSync reports that the peer's log durably has position. That exposes a restore of the peer even if this replica loses its metadata.
-func (r *Replica) NotePeerSync(position writelog.Position) { writelog.StorePeerSync(r.tail, position) }
+func (r *Replica) NotePeerSync(position writelog.Position) {
+	writelog.StorePeerSync(r.tail, position)
+	r.peerSync.Store(uint64(position))
+}
+
+// GetPeerSync returns the latest position that the peer is known to have synced. Any goroutine may call it.
+func (r *Replica) GetPeerSync() writelog.Position { return writelog.Position(r.peerSync.Load()) }
 
 // FinishCheckpoint reports that both nodes have finished that Sync.
 func (r *Replica) FinishCheckpoint(position writelog.Position) {

@@ -90,6 +90,8 @@ type Replica struct {
 	MayBeOffline bool
 	// HasChanged is set by each log entry. Any goroutine may read and clear it.
 	HasChanged atomic.Bool
+	// peerSync is the result of GetPeerSync.
+	peerSync atomic.Uint64
 	// OnSyncFailure is called after a failed sync has set the failure. It may call ClearFailure.
 	OnSyncFailure func(error)
 	// OnCheckpointDue is called inside each Record while many records await a checkpoint.
