@@ -77,3 +77,45 @@ in 12 s beside the copy. The excluded peer's lease protects nothing, since the c
 
 An upgrade from 0.2.1 under a Linux guest in QEMU (`go test ./test/e2e -run Upgrade -old-program ...`; in sync and degraded, each with clean stops and with kills) stalled that guest for 1.05 to 1.15 s, and
 simulated guests for 202 to 236 ms, with no restart. A sole node of format 1 has never held a lease, so the migration accepts its stored boot ID in place of one, once.
+
+## A clone, and a witness that loses data
+
+A clone of a sole node took over and got in sync with the peer. The witness then lost that, and the original confirmed its old record. The pair does not ask the witness, so both served.
+The manual assumed this away, and the model excused it. `CLONE ONE_WITNESS_WIPE` now passes with no exception to `has_one_writer`.
+
+| Way | Rule | Switch |
+|---|---|---|
+| The witness is restored to the original's last renewal | A sole node confirms alone only while its lease lasts | `NO_UNEXPIRED_LEASE` |
+| The clone confirms through the peer, which never learns the result. The original then brings an in-sync record that the witness had lost | A node remembers its last peer instance. After another has connected, an in-sync record counts only above every term that the two had then | `NO_REQUIRED_TERM` |
+| The instance that the witness forgot has the higher term, and displaces the pair when it returns | A confirmation after the 10 s wait skips 1,000 terms | `NO_TERM_STEP` |
+
+The first rule replaces the check of the latest renewal, which cannot work: the original sees the same after that restore as after a restart. So a degraded pair whose whole witness
+restarts, and stays away for over 9 s, now needs its peer or an operator.
+
+| Option | Why not |
+|---|---|
+| The peer stores each term before it is proposed, as in Paxos | A no-op or a handover raises an in-sync record's term without the peer, so a promise does not order them |
+| The peer takes a new instance when it meets another one | It could no longer take over from a rebooted primary that does not reach the witness |
+| The last peer is kept on disk | It would delay the connection by a store. A reboot changes the node's own instance, which already requires a new term |
+| A lineage in the record, in place of the step | Every comparison of terms would change, and a node would have to adopt a lower one |
+
+| Search for `has_one_writer`, with `CLONE` | States | Storage |
+|---|---|---|
+| `ONE_WITNESS_WIPE`, and with `CRASH` | 5.7 and 6.5 million | Exact |
+| `ONE_WITNESS_WIPE SWITCHOVER`, `ONE_WITNESS_RESTORE` | 6.4 and 26 million | Hash compaction |
+| `WITNESS_WIPE`, `ONE_WITNESS_WIPE REBOOT` | 49 and 62 million | Hash compaction |
+
+Unbounded restores beside a clone were not searched to the end. With unbounded wipes, `acknowledged_writes_survive` has a counterexample that is `STRICT_UNPUBLISHED_CHECKPOINT`:
+the copy is taken during a confirmation, which the model's exception does not recognize.
+
+What remains is the fourth inherent limit:
+
+- A clone serves alone, the peer never hears of it, the witness loses it, and the clone is away while the original and the peer confirm their record. Those three then have exactly the state
+  of a witness outage with no clone, which must end without an operator. The clone never serves again by itself, and becomes `diverged` with its data.
+  If two such losses each follow a confirmation that the peer missed, or the clone has made 1,000 swaps, the step does not order the two. The other side then becomes `diverged`.
+- Copies of *both* nodes look like a power loss of both. They form a second pair, and the first serves until it reads the witness, since an outage must not stop it.
+
+## A pending exclusion after a stop
+
+An exclusion followed any read of the last 100 ms. If the witness and then the secondary stopped in that time, the primary stored an exclusion that it could not resolve, and the
+restarted pair waited for the witness. The read must now start after the peer's failure, and a stop withdraws an exclusion that was never sent.

@@ -32,6 +32,8 @@ func TestMembership(t *testing.T) {
 			"DISK_RESTORE REBOOT CACHES RESYNC_STEPS",
 			"CLONE SWITCHOVER",
 			wipedClone + " CRASH",
+			wipedClone + " SWITCHOVER PROPERTY=1",
+			"CLONE ONE_WITNESS_RESTORE PROPERTY=1",
 			wipedClone + " IN_SYNC_WRITES",
 		},
 		switches: map[string]counterexample{
