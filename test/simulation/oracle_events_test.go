@@ -166,7 +166,7 @@ func (o *oracle) settle(id membership.Node, volume string, w *write, isMirrored 
 	}
 	knowsPeerSync := isMirrored && !o.g.Network.IsCutFrom(id.Peer())
 	if knowsPeerSync {
-		o.nodes[id].peerSyncedWriteAt = max(o.nodes[id].peerSyncedWriteAt, w.startedAt)
+		o.nodes[id].peerSyncs = append(o.nodes[id].peerSyncs, peerSync{startedAt: w.startedAt, learnedAt: o.g.Now()})
 	}
 	w.states[id] = writeState{recordedAt: o.g.Now(), settledAt: o.g.Now(), knowsPeerSync: knowsPeerSync}
 }

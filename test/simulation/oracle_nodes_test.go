@@ -29,8 +29,8 @@ type nodeState struct {
 	// impededAt is the latest time at which its process or disk may not have worked.
 	impededAt                         time.Duration
 	powerLostAt, metadataReadFailedAt time.Duration
-	// peerSyncedWriteAt is the start of the latest write whose sync on the peer it has learned of in this boot.
-	peerSyncedWriteAt time.Duration
+	// peerSyncs holds the writes whose sync on the peer it has durably learned of.
+	peerSyncs []peerSync
 	// hasLostTail means that it has lost power since the pair was last in sync.
 	hasLostTail bool
 	// isEmpty and hasLostImage mean that it has lost its data directory, or the end of an image, since then.
@@ -51,6 +51,9 @@ type nodeState struct {
 	// misdirectedTo holds the blocks that the current write hits instead of its own.
 	misdirectedTo []*blockState
 }
+
+// peerSync is a node's knowledge, from learnedAt, that its peer has synced the write that started at startedAt.
+type peerSync struct{ startedAt, learnedAt time.Duration }
 
 // volumeRange is in bytes.
 type volumeRange struct {
@@ -129,7 +132,8 @@ func (o *oracle) noteProcessEnd(id membership.Node) {
 }
 
 func (o *oracle) notePowerLoss(id membership.Node) {
-	o.nodes[id].powerLostAt, o.nodes[id].hasLostTail, o.nodes[id].peerSyncedWriteAt = o.g.Now(), true, 0
+	o.nodes[id].powerLostAt, o.nodes[id].hasLostTail = o.g.Now(), true
+	o.nodes[id].forgetPeerSyncs()
 	o.hadOutage = o.hadOutage || o.nodes[id.Peer()].hasLostTail && !o.g.record.Degraded
 	o.noteTailLoss(id)
 }
@@ -229,6 +233,7 @@ func (o *oracle) noteMetadataDamage(id membership.Node, paths ...string) {
 func (o *oracle) noteMetadataLoss(id membership.Node, backupTime time.Duration) {
 	n := &o.nodes[id]
 	n.hasLostMetadata, n.rolledBackTo, n.mayHaveShortImage = true, backupTime, true
+	n.forgetPeerSyncs()
 	o.g.noteLostCache(id)
 	for b := range o.iterateBlocks() {
 		state := &b.copies[id]
@@ -271,12 +276,13 @@ func (o *oracle) checkListedMetadata() {
 			}
 		}
 	}
-	if !slices.ContainsFunc(listed, o.leavesNoLaterState) {
+	unnoticed := slices.DeleteFunc(slices.Clone(listed), func(id membership.Node) bool { return !o.leavesNoLaterState(id) })
+	if len(unnoticed) == 0 {
 		return
 	}
 	o.g.mayRepeatTerms, o.hadOutage = true, o.hadOutage || o.nodes[nodeA].hasLostTail && o.nodes[nodeB].hasLostTail || len(listed) == 2
 	for b := range o.iterateBlocks() {
-		for _, id := range listed {
+		for _, id := range unnoticed {
 			o.undoFlushes(b, o.nodes[id].rolledBackTo)
 			o.giveUpOpenWrites(id, b)
 		}
@@ -289,12 +295,20 @@ func (o *oracle) checkListedMetadata() {
 	}
 }
 
-// leavesNoLaterState reports that neither run directory, nor the witness, knows that id has had a later state than its backup.
+// forgetPeerSyncs removes what neither the node's run directory nor its metadata still holds.
+func (n *nodeState) forgetPeerSyncs() {
+	n.peerSyncs = slices.DeleteFunc(n.peerSyncs, func(known peerSync) bool {
+		return n.hasLostMetadata && n.rolledBackTo < known.learnedAt && known.learnedAt <= n.powerLostAt
+	})
+}
+
+// leavesNoLaterState reports that id has a backup, and that neither run directory, the peer's metadata nor the witness knows of a later state of it.
 func (o *oracle) leavesNoLaterState(id membership.Node) bool {
 	n := &o.nodes[id]
 	// One state may have been in flight during the backup, and the next one may have been stored before it.
 	isPublished := len(n.publishedAt) >= 3 && slices.Min(n.publishedAt[len(n.publishedAt)-3:]) > n.rolledBackTo
-	return n.powerLostAt > n.rolledBackTo && o.nodes[id.Peer()].peerSyncedWriteAt <= n.rolledBackTo && n.lastExcludedAt <= n.rolledBackTo && !isPublished
+	isKnownToPeer := slices.ContainsFunc(o.nodes[id.Peer()].peerSyncs, func(known peerSync) bool { return known.startedAt > n.rolledBackTo })
+	return n.rolledBackTo > 0 && n.powerLostAt > n.rolledBackTo && !isKnownToPeer && n.lastExcludedAt <= n.rolledBackTo && !isPublished
 }
 
 // undoFlushes follows an unnoticed restore to backupTime. The writes of b that only later flushes have covered are unflushed again.
