@@ -85,7 +85,7 @@ func TestSourceLosesPowerWhileResyncing(t *testing.T) {
 		c.startLongResync(1 + c.Random.IntN(bulkRangeCount))
 		c.startBurst()
 		c.Hosts[c.primary].PowerOff()
-		c.requireRecovery(divergence.Unverified) // The power loss may tear a write in flight that has no payload.
+		c.requireRecovery()
 		c.requireBulkIntact()
 	})
 }
