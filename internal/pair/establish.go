@@ -186,7 +186,7 @@ func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, other summa
 		entry := entries[v]
 		summary := other[entry.ID]
 		if isForced && isPrimary {
-			summary.Checkpoint, summary.PeerSync = 0, 0 // The operator has accepted that this node lacks writes.
+			summary.PeerSync = 0 // The operator has accepted that this node lacks writes.
 		}
 		if record.Degraded {
 			summary.HasLostRecords = false // A primary that is listed alone commits each record first, so no write is unlisted.

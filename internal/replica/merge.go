@@ -51,7 +51,7 @@ func (r *Replica) BeginMerge(t *task.Task) (Summary, error) {
 
 // JoinPeer follows BeginMerge. It draws the conclusions from the peer's summary, and continues at eraStart.
 func (r *Replica) JoinPeer(t *task.Task, peer Summary, eraStart writelog.Position) error {
-	if r.state.Position < max(peer.Checkpoint, peer.PeerSync) {
+	if r.state.Position < peer.PeerSync {
 		r.PreferImage(t)
 		r.mark(r.reportRollback(), r.GetBlocks())
 	}

@@ -103,11 +103,10 @@ func (r *Replica) loadSnapshot(t *task.Task, s *statefile.Snapshot) error {
 // Recover follows Load. It records what the end of the previous process has left uncertain, and with isReplaced that the image is another one.
 // A disk error that leaves the replica able to wait for its peer is stored as its failure.
 func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
-	r.peerSync.Store(uint64(writelog.LoadPeerSync(r.tail)))
+	r.NotePeerSync(max(writelog.LoadPeerSync(r.tail), r.state.Checkpoint)) // Unusable metadata may still have yielded a checkpoint.
 	if r.loaded.loss != nil {
 		return r.replaceMetadata(t)
 	}
-	r.peerSync.Store(max(r.peerSync.Load(), uint64(r.state.Checkpoint)))
 	if r.loaded.isFormat1 {
 		if err := r.upgradeFormat1(t); err != nil {
 			return err
