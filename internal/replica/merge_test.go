@@ -79,9 +79,9 @@ func TestOnlyCompletePeerLogResolvesRegions(t *testing.T) {
 func TestPeerCheckpointExposesRollback(t *testing.T) {
 	f := newFixture(t)
 	f.writeDurably(1)
-	f.connectTo(Summary{Position: f.replica.GetPosition(), Checkpoint: f.replica.GetPosition()}, &rangeset.Set{})
+	f.connectTo(Summary{Position: f.replica.GetPosition(), PeerSync: f.replica.GetPosition()}, &rangeset.Set{})
 	require.Equal(t, Health{}, f.replica.GetHealth())
-	f.connectTo(Summary{Position: f.replica.GetPosition() + 1, Checkpoint: f.replica.GetPosition() + 1}, &rangeset.Set{})
+	f.connectTo(Summary{Position: f.replica.GetPosition() + 1, PeerSync: f.replica.GetPosition() + 1}, &rangeset.Set{})
 	f.restart()
 	require.Equal(t, Health{IsOutdated: true, IsRestored: true}, f.replica.GetHealth())
 }
