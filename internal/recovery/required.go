@@ -100,7 +100,7 @@ func (b *Block) rankCopy(side Side, required Version) (rank uint64) {
 			}
 		}
 	}
-	if rank > 0 && b.mayLackWrite(side, rank) {
+	if b.mayLackWrite(side, rank) {
 		return 0
 	}
 	// A guest may have read this copy, so an unacknowledged later write must not replace it.
@@ -117,8 +117,7 @@ func (b *Block) mayLackWrite(side Side, rank uint64) bool {
 	if !own.IsAuthority() || own.Sets.Has(blockset.Rejected) {
 		return other.IsAuthority() && other.hasVersion(func(v Version) bool { return v.Outcome == Uncertain && uint64(v.Position) >= rank })
 	}
-	claim := b.findClaim(side)
-	return own.mayHaveLostWrite() && own.Actual != claim.Sum && uint64(claim.Position) >= rank
+	return own.mayHaveLostWrite() && uint64(b.findClaim(side).Position) >= rank
 }
 
 // needsNoChecksum reports that the copy of side is good where no checksum is known: it equals the
