@@ -70,7 +70,11 @@ func parseEvidence(t *testing.T, line string) (e Evidence) {
 			e.Sets |= setKinds[key]
 		default:
 			require.Contains(t, outcomes, value, "unknown word %q", word)
-			e.Versions = append(e.Versions, Version{Position: writelog.Position(parseNumber(t, key[1:])), Sum: parseSum(t, key), Outcome: outcomes[value]})
+			name, position, hasPosition := strings.Cut(key, "@")
+			if !hasPosition {
+				position = name[1:]
+			}
+			e.Versions = append(e.Versions, Version{Position: writelog.Position(parseNumber(t, position)), Sum: parseSum(t, name), Outcome: outcomes[value]})
 		}
 	}
 	return e
@@ -100,8 +104,12 @@ func formatDecision(decision Decision, sum checksum.Sum, nodeNames [2]string) st
 	return text
 }
 
-func TestDecide(t *testing.T) {
-	content, err := os.ReadFile("testdata/decisions.txt")
+func TestDecide(t *testing.T) { checkDecisions(t, "testdata/decisions.txt") }
+
+func TestDecideOnRareEvidence(t *testing.T) { checkDecisions(t, "testdata/rare_decisions.txt") }
+
+func checkDecisions(t *testing.T, path string) {
+	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for paragraph := range strings.SplitSeq(strings.TrimSpace(string(content)), "\n\n") {
 		if strings.HasPrefix(paragraph, "#") {
