@@ -1,6 +1,7 @@
 package world
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -55,6 +56,7 @@ type Disk struct {
 	changeCount     uint64
 	isHung          bool
 	hungCallbacks   []func()
+	heldPath        string
 }
 
 // SetHung starts or ends a hang, during which no operation completes. A blocking
@@ -68,6 +70,14 @@ func (d *Disk) SetHung(isHung bool) {
 		}
 		d.hungCallbacks = nil
 	}
+}
+
+// HoldWrites keeps the later writes to path in flight, without an effect, until the process ends.
+func (d *Disk) HoldWrites(path string) { d.heldPath = path }
+
+// HasHeldWrite reports whether HoldWrites keeps a write in flight whose data starts with content.
+func (d *Disk) HasHeldWrite(content []byte) bool {
+	return slices.ContainsFunc(d.inFlight, func(o *operation) bool { return o.isHeld() && bytes.HasPrefix(o.op.Data, content) })
 }
 
 // IsHung reports whether a hang has started and not ended.
@@ -205,13 +215,13 @@ func (d *Disk) abortOperations() {
 		if aborted.op.Kind == store.Sync {
 			d.AbortedSyncPaths = append(d.AbortedSyncPaths, aborted.file.path)
 		}
-		if !aborted.isApplied && !d.isHung && aborted.isWrite() {
+		if !aborted.isApplied && !d.isHung && aborted.isWrite() && !aborted.isHeld() {
 			_ = aborted.write(true) // No process is left to receive the result.
 		}
 		d.completionCount++
 		aborted.completionNumber = d.completionCount
 	}
-	d.inFlight, d.hungCallbacks = nil, nil
+	d.inFlight, d.hungCallbacks, d.heldPath = nil, nil, ""
 }
 
 func (d *Disk) losePower() {

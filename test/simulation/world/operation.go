@@ -46,7 +46,7 @@ func startOperation(f *file, op *store.Op) {
 
 func (o *operation) apply() {
 	disk, op := o.file.disk, o.op
-	if o.file.process.isDead {
+	if o.file.process.isDead || o.isHeld() {
 		return
 	}
 	if disk.isHung {
@@ -89,6 +89,8 @@ func (o *operation) complete() {
 func (o *operation) isWrite() bool {
 	return o.op.Kind == store.Write || o.op.Kind == store.Discard || o.op.Kind == store.WriteZeros
 }
+
+func (o *operation) isHeld() bool { return o.isWrite() && o.file.path == o.file.disk.heldPath }
 
 func (o *operation) execute() error {
 	disk, node, path, op := o.file.disk, o.file.inode, o.file.path, o.op
