@@ -2,16 +2,15 @@ package eventloop
 
 import (
 	"runtime"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"twindisk/internal/cpu"
 )
 
 // SpareProcessorCount is the amount by which GOMAXPROCS should grow after NewGroup. A thread that sleeps
 // in the kernel keeps its Go processor for some time, and the other goroutines must not wait for that.
-const SpareProcessorCount = maxWarmThreadCount + 2
+const SpareProcessorCount = 2*maxWarmThreadCount + 2
 
 // A ready loop that has waited for maxQueueDelay shows that many loops have a burst at once.
 const maxQueueDelay = 2 * time.Millisecond
@@ -21,8 +20,11 @@ const maxQueueDelay = 2 * time.Millisecond
 //
 // Invariant: a worker spins, sleeps for events or is starting, or else the armed watchdog will start one.
 type Group struct {
-	poller  *poller
-	threads threadPool
+	poller *poller
+	// The threads of workers keep their CPUs while they are warm, so they run no other job.
+	workerThreads, jobThreads threadPool
+	// isIdle means that no thread stays warm.
+	isIdle atomic.Bool
 
 	mutex  cpu.SpinMutex
 	ready  readyQueue
@@ -36,8 +38,8 @@ type Group struct {
 	// workerCount counts the workers that are started. Of these, busyCount run a turn, and heavyCount that of a heavy loop.
 	workerCount, busyCount, heavyCount int
 	// backgroundTurnCount counts the background loops that threads are running.
-	backgroundTurnCount  int
-	workers, freeWorkers []*worker
+	backgroundTurnCount int
+	freeWorkers         []*worker
 	// hasSleeper means that a worker sleeps for events, and isInterrupted that it is being woken.
 	hasSleeper, isInterrupted bool
 	isClosed, isReleased      bool
@@ -57,7 +59,7 @@ func NewGroup() (*Group, error) {
 	}
 	g := &Group{poller: poller, watchdog: watchdog, timers: timers{alarm: poller.alarm}}
 	g.policy = newPolicy(runtime.GOMAXPROCS(0))
-	g.threads.listWorkerCPUs = g.listWorkerCPUs
+	g.workerThreads.isIdle, g.jobThreads.isIdle = &g.isIdle, &g.isIdle
 	go watchdog.run(g.replaceBlockedWorkers)
 	g.addWorker().deliver()
 	return g, nil
@@ -86,7 +88,8 @@ func (g *Group) Close() {
 		g.mutex.Lock()
 	}
 	g.isReleased = true
-	g.threads.close()
+	g.workerThreads.close()
+	g.jobThreads.close()
 	g.poller.close()
 	_ = g.watchdog.file.Close() // A timer has no output to lose.
 }
@@ -99,7 +102,7 @@ type wakeUp struct {
 
 func (w wakeUp) deliver() {
 	if w.worker != nil {
-		w.worker.group.threads.start(job{worker: w.worker})
+		w.worker.group.workerThreads.start(job{worker: w.worker})
 	} else if w.poller != nil {
 		w.poller.interrupt()
 	}
@@ -138,8 +141,8 @@ func (g *Group) recordTurnStart(now time.Duration, isHeavy bool) wakeUp {
 	g.busyCount++
 	g.policy.recordTurnStart(now)
 	g.watchdog.postpone(now)
-	if g.threads.isIdle.Load() && !g.policy.isIdle(now) {
-		g.threads.isIdle.Store(false)
+	if g.isIdle.Load() && !g.policy.isIdle(now) {
+		g.isIdle.Store(false)
 	}
 	switch {
 	case isHeavy:
@@ -165,26 +168,7 @@ func (g *Group) addWorker() wakeUp {
 		g.freeWorkers = g.freeWorkers[:last]
 		return wakeUp{worker: w}
 	}
-	w := &worker{group: g}
-	g.workers = append(g.workers, w)
-	w.cpuIndex.Store(-1)
-	return wakeUp{worker: w}
-}
-
-// listWorkerCPUs returns the CPUs that workers occupy.
-func (g *Group) listWorkerCPUs() unix.CPUSet {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.listWorkerCPUsLocked()
-}
-
-func (g *Group) listWorkerCPUsLocked() (cpus unix.CPUSet) {
-	for _, w := range g.workers {
-		if index := w.cpuIndex.Load(); index >= 0 {
-			cpus.Set(int(index))
-		}
-	}
-	return cpus
+	return wakeUp{worker: &worker{group: g}}
 }
 
 // replaceBlockedWorkers runs when no turn has started for about stallTimeout. It doubles

@@ -157,7 +157,7 @@ func (l *Loop) After(delay time.Duration, callback func()) {
 
 // Offload implements Executor. Any goroutine may call it. Concurrency is not limited.
 func (l *Loop) Offload(work, done func()) {
-	l.group.threads.start(job{loop: l, work: work, done: done})
+	l.group.jobThreads.start(job{loop: l, work: work, done: done})
 }
 
 // Now implements Executor.

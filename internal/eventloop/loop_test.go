@@ -10,8 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"twindisk/internal/cpu"
 )
 
 func newLoops(t testing.TB, count int) []*Loop {
@@ -228,7 +226,6 @@ func TestCoroutineMovesBetweenWorkers(t *testing.T) {
 	values := make(chan int)
 	for expected := range 100 {
 		loop.Offload(runtime.Gosched, func() {
-			cpu.UnpinThread()
 			value, _ := next()
 			values <- value
 		})

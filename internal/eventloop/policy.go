@@ -33,9 +33,6 @@ const (
 	burstDuration = 10 * time.Millisecond
 	// From a mean gap of idleGap, sleeping threads park in the Go runtime.
 	idleGap = 2 * time.Millisecond
-	// Once a worker has lost its CPU, the machine's load is sampled in each crowdingInterval until it is not crowded.
-	// From minCrowdedCount samples no worker spins. One alone may show just a garbage collection.
-	crowdingInterval, minCrowdedCount = 10 * time.Millisecond, 3
 )
 
 // policy decides how many workers are awake, and how long one without work spins. The group's mutex guards it.
@@ -53,9 +50,6 @@ type policy struct {
 	burstEnd                time.Duration
 	// meanGap is the average time from activeAt, the latest start or end of a turn, to the start of the next.
 	meanGap, activeAt time.Duration
-	// crowdedCount counts the consecutive samples of a crowded machine. The latest was taken at crowdingTime.
-	crowdedCount int
-	crowdingTime time.Duration
 }
 
 // loadMeter measures one kind of turn.
@@ -110,19 +104,6 @@ func (p *policy) recordBurst(workerCount int, now time.Duration) {
 	}
 }
 
-// isCrowdingSampleDue takes whether the worker has just lost its CPU to another thread.
-func (p *policy) isCrowdingSampleDue(isDisplaced bool, now time.Duration) bool {
-	return (isDisplaced || p.crowdedCount > 0) && now-p.crowdingTime >= crowdingInterval
-}
-
-func (p *policy) recordCrowding(isCrowded bool) {
-	if isCrowded {
-		p.crowdedCount++
-	} else {
-		p.crowdedCount = 0
-	}
-}
-
 func (p *policy) getWorkerLimit(now time.Duration) int {
 	if now < p.burstEnd {
 		return min(max(p.loadedCount, p.burstCount), p.cpuCount)
@@ -137,12 +118,10 @@ func (p *policy) isIdle(now time.Duration) bool {
 	return p.meanGap >= idleGap || now-p.activeAt > 8*idleGap
 }
 
-// isContended reports that a worker that keeps to one CPU would take it from a thread that has work.
-func (p *policy) isContended() bool { return p.cpuCount <= 2 || p.crowdedCount >= minCrowdedCount }
-
-// getSpinDeadline returns the time until which a worker without work spins.
-func (p *policy) getSpinDeadline() time.Duration {
-	if p.isContended() || !p.isDense() {
+// getSpinDeadline returns the time until which a worker without work spins. With isCrowded, or
+// on two CPUs, that would take the CPU from a thread that has work.
+func (p *policy) getSpinDeadline(isCrowded bool) time.Duration {
+	if isCrowded || p.cpuCount <= 2 || !p.isDense() {
 		return 0
 	}
 	return p.activeAt + p.SpinDuration

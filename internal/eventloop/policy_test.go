@@ -41,17 +41,15 @@ func TestWorkersFollowTheLoad(t *testing.T) {
 	}
 }
 
-func TestWorkersSpinUnlessTheMachineStaysCrowded(t *testing.T) {
-	p := newPolicy(16)
-	recordTurns(&p, 0, 20*time.Microsecond, 10*time.Microsecond, 4096)
-	for count := 1; count <= minCrowdedCount; count++ {
-		p.recordCrowding(true)
-		if spins := p.getSpinDeadline() > 0; spins != (count < minCrowdedCount) {
-			t.Errorf("spins is %t after %d crowded samples", spins, count)
+func TestWorkersSpinOnlyBesideUnusedCPUs(t *testing.T) {
+	for _, test := range []struct {
+		cpuCount                  int
+		isCrowded, isSpinExpected bool
+	}{{16, false, true}, {16, true, false}, {2, false, false}} {
+		p := newPolicy(test.cpuCount)
+		recordTurns(&p, 0, 20*time.Microsecond, 10*time.Microsecond, 4096)
+		if spins := p.getSpinDeadline(test.isCrowded) > 0; spins != test.isSpinExpected {
+			t.Errorf("spins is %t for %+v", spins, test)
 		}
-	}
-	p.recordCrowding(false)
-	if p.getSpinDeadline() == 0 {
-		t.Error("no worker spins after a sample that is not crowded")
 	}
 }

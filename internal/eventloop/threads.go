@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"twindisk/internal/cpu"
 )
 
@@ -26,12 +24,11 @@ type job struct {
 
 // threadPool runs each job at once, on a goroutine of its own. It is safe for concurrent use.
 //
-// Waking a goroutine through the Go runtime wakes some thread, which Linux often puts on the CPU of the
-// worker that asked for it. So a thread that has just had a job stays warm: it sleeps on a futex of its own, and wakes on its own CPU.
+// The Go runtime queues a woken goroutine behind its waker, and another thread takes it only after a delay.
+// So a thread that has just had a job stays warm: it sleeps on a futex of its own.
 type threadPool struct {
 	// isIdle means that no thread stays warm.
-	isIdle         atomic.Bool
-	listWorkerCPUs func() unix.CPUSet
+	isIdle *atomic.Bool
 
 	mutex cpu.SpinMutex
 	// warm and parked are stacks.
@@ -99,10 +96,8 @@ func (p *threadPool) addWarm(t *thread) bool {
 
 // sleepWarm reports whether t has got a job. Otherwise it is no longer warm.
 func (p *threadPool) sleepWarm(t *thread) (hasJob bool) {
-	defer t.spinner.Unpin() // A job may start a process.
 	for deadline := readMonotonic() + warmDuration; !hasJob; {
-		avoided := p.listWorkerCPUs()
-		t.spinner.PrepareSleep(&avoided)
+		t.spinner.RescheduleIfDue(readMonotonic())
 		hasJob = t.signal.Wait(cpu.MaxKernelSleep)
 		if !hasJob && readMonotonic() > deadline && p.removeWarm(t) {
 			return false
@@ -124,6 +119,7 @@ func (p *threadPool) removeWarm(t *thread) bool {
 
 // park reports whether t has got a job. Otherwise its goroutine must end.
 func (p *threadPool) park(t *thread) bool {
+	t.spinner.Release()
 	p.mutex.Lock()
 	isKept := !p.isClosed && len(p.parked) < maxParkedThreadCount
 	if isKept {

@@ -1,7 +1,6 @@
 package eventloop
 
 import (
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,17 +11,12 @@ import (
 // yieldInterval is how often a spinning worker offers its CPU to other threads.
 const yieldInterval = 200 * time.Microsecond
 
-// worker polls and runs turns. After a sleep it may be locked to its thread, so a callback calls cpu.UnpinThread before it resumes a coroutine.
-// Except for run and relax, its methods hold the group's mutex on entry and exit.
+// worker polls and runs turns. Except for run and relax, its methods hold the group's mutex on entry and exit.
 type worker struct {
 	group *Group
 	// isAvailable means that the worker is awake, and is not in a bulk turn.
 	isAvailable bool
-	// isDisplaced means that another thread has taken the CPU since the latest step.
-	isDisplaced bool
-	// cpuIndex is the CPU on which the worker has run recently, or -1.
-	cpuIndex atomic.Int32
-	spinner  *cpu.Spinner
+	spinner     *cpu.Spinner
 	// now is the latest reading of the monotonic clock.
 	now    time.Duration
 	turn   turnState
@@ -33,18 +27,12 @@ type worker struct {
 func (w *worker) run(spinner *cpu.Spinner) {
 	g := w.group
 	w.spinner = spinner
-	defer spinner.Unpin()
-	if occupied := g.listWorkerCPUs(); occupied.IsSet(cpu.GetIndex()) {
-		spinner.PrepareSleep(&occupied) // This moves the thread.
-	}
-	w.cpuIndex.Store(int32(cpu.GetIndex()))
 	w.now = readMonotonic()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	w.isAvailable = true
 	for w.runStep() {
 	}
-	w.cpuIndex.Store(-1)
 	w.isAvailable = false
 	g.workerCount--
 	g.freeWorkers = append(g.freeWorkers, w)
@@ -53,10 +41,6 @@ func (w *worker) run(spinner *cpu.Spinner) {
 // runStep returns false if the worker is no longer needed.
 func (w *worker) runStep() bool {
 	g := w.group
-	if g.policy.isCrowdingSampleDue(w.isDisplaced, w.now) {
-		w.sampleCrowding()
-	}
-	w.isDisplaced = false
 	g.timers.postExpired(w.now)
 	if !g.ready.isEmpty() && w.now-g.pollTime > handOverDelay && !g.hasSleeper {
 		w.spinUntil(0)
@@ -65,7 +49,7 @@ func (w *worker) runStep() bool {
 		w.runTurn(loop)
 		return true
 	}
-	hasOtherPoller, spinDeadline := g.workerCount > g.busyCount+1, g.policy.getSpinDeadline()
+	hasOtherPoller, spinDeadline := g.workerCount > g.busyCount+1, g.policy.getSpinDeadline(cpu.IsCrowded())
 	switch {
 	case !g.ready.isEmpty():
 		w.spinUntil(g.ready.getFirstReadyTime() + handOverDelay)
@@ -105,8 +89,9 @@ func (w *worker) runTurn(loop *Loop) {
 	}
 	w.isAvailable = true
 	if w.spinner.IsRescheduleDue(w.now) { // A saturated worker never spins.
+		isIdle := g.policy.isIdle(w.now)
 		g.mutex.Unlock()
-		w.relax()
+		w.relax(isIdle)
 		g.mutex.Lock()
 	}
 }
@@ -118,27 +103,18 @@ func (w *worker) offloadTurn(loop *Loop) {
 	g.backgroundTurnCount++
 	loop.worker = nil
 	g.mutex.Unlock()
-	g.threads.start(job{work: loop.background.runFn})
+	g.jobThreads.start(job{work: loop.background.runFn})
 	w.now = readMonotonic()
 	g.mutex.Lock()
 }
 
-// relax lets other threads and goroutines run.
-func (w *worker) relax() {
-	w.isDisplaced = w.spinner.Relax() || w.isDisplaced
-	w.cpuIndex.Store(int32(cpu.GetIndex()))
+// relax lets other threads and goroutines run. Unless isIdle, the worker needs a CPU of its own.
+func (w *worker) relax(isIdle bool) {
+	w.spinner.Relax()
+	if !isIdle {
+		w.spinner.Reserve()
+	}
 	w.now = readMonotonic()
-}
-
-// sampleCrowding releases the mutex while it reads the machine's load.
-func (w *worker) sampleCrowding() {
-	g := w.group
-	g.policy.crowdingTime = w.now
-	g.mutex.Unlock()
-	isCrowded := isMachineCrowded()
-	w.now = readMonotonic()
-	g.mutex.Lock()
-	g.policy.recordCrowding(isCrowded)
 }
 
 // spinUntil releases the mutex until there are events, a loop becomes ready, a timer expires or deadline passes. It polls
@@ -154,11 +130,11 @@ func (w *worker) spinUntil(deadline time.Duration) {
 			events = g.poller.poll(&w.events)
 		}
 		w.now = readMonotonic()
-		if len(events) > 0 || g.ready.pushCount.Load() != pushCount || w.now >= deadline || w.isDisplaced {
+		if len(events) > 0 || g.ready.pushCount.Load() != pushCount || w.now >= deadline {
 			break
 		}
 		if w.now >= yieldTime {
-			w.relax()
+			w.relax(false)
 			yieldTime = w.now + yieldInterval
 		}
 	}
@@ -173,27 +149,21 @@ func (w *worker) sleepUntilEvent() {
 	isIdle, deadline := g.policy.isIdle(w.now), w.now+cpu.MaxKernelSleep
 	if isIdle {
 		deadline = never
-		g.threads.isIdle.Store(true)
+		g.isIdle.Store(true)
 	}
 	if isIdle && g.busyCount == 0 {
 		g.watchdog.disarm()
-	}
-	var avoided *unix.CPUSet
-	if !g.policy.isContended() {
-		w.cpuIndex.Store(-1)
-		occupied := g.listWorkerCPUsLocked()
-		avoided = &occupied
 	}
 	g.setAlarm(deadline, w.now)
 	g.hasSleeper, g.isInterrupted, w.isAvailable = true, false, false
 	g.mutex.Unlock()
 	var events []unix.EpollEvent
 	if isIdle {
-		w.spinner.Unpin()
+		w.spinner.Release()
 		events = g.poller.park(&w.events)
 	} else {
-		w.spinner.PrepareSleep(avoided)
-		w.cpuIndex.Store(int32(cpu.GetIndex()))
+		w.spinner.RescheduleIfDue(w.now)
+		w.spinner.Reserve()
 		events = g.poller.wait(&w.events)
 	}
 	w.now = readMonotonic()

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/config"
+	"twindisk/internal/cpu"
 )
 
 // maxOutputBytes bounds the end of a hook's output that is quoted.
@@ -127,7 +128,7 @@ func runProcess(ctx context.Context, cfg *config.Node, hook invocation) (string,
 		resetOOMScore(command)
 	}
 
-	err = command.Run()
+	err = cpu.RunUnrestricted(command.Run)
 	if err == nil || errors.Is(err, exec.ErrWaitDelay) {
 		return readTail(output), nil
 	}

@@ -10,7 +10,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"twindisk/internal/cpu"
 	"twindisk/internal/eventloop"
 )
 
@@ -58,7 +57,6 @@ func (e *PanicError) Error() string { return fmt.Sprintf("%v\n\nin task %s", e.V
 
 // Go runs body as a new task, and returns when it first waits.
 func (s *Scheduler) Go(body func(t *Task)) {
-	cpu.UnpinThread()
 	var t *Task
 	if last := len(s.idle) - 1; last >= 0 {
 		t, s.idle = s.idle[last], s.idle[:last]
@@ -97,7 +95,6 @@ func (t *Task) runBodies(yield func(struct{}) bool) {
 // run no more callbacks.
 func (s *Scheduler) Abandon() {
 	for t := range s.tasks {
-		cpu.UnpinThread()
 		t.stop()
 	}
 }
@@ -136,7 +133,6 @@ func (t *Task) resume() {
 	}
 	if t.isResumed = true; t.isWaiting {
 		t.isWaiting = false
-		cpu.UnpinThread()
 		t.next()
 	}
 }
