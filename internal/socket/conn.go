@@ -117,6 +117,9 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	return min(count, len(buffer)), c.readErr
 }
 
+// IsReadable is false only if Read would return 0 and nil. onReady is then guaranteed for later input.
+func (c *Conn) IsReadable() bool { return c.readable || c.input.length > 0 || c.readErr != nil }
+
 // Write sends or copies all of data. Queued output is sent at the end of the turn.
 // After a failure, output is discarded.
 func (c *Conn) Write(data []byte) {

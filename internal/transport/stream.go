@@ -30,7 +30,7 @@ func (c *tcpConnection) Open(executor eventloop.Executor, onReady func()) Stream
 		return conn
 	}
 	c.carrier.socket = conn
-	stream := &tlsStream{loop: loop, socket: conn, session: c.session}
+	stream := &tlsStream{loop: loop, socket: conn, session: c.session, records: &c.carrier.records}
 	stream.deferredSeal = func() {
 		stream.sealScheduled = false
 		stream.sealPartialRecord()
@@ -45,7 +45,8 @@ func (c *tcpConnection) Close() { _ = unix.Close(c.fd) }
 // the handshake, and socket afterwards.
 type recordCarrier struct {
 	net.Conn
-	socket *socket.Conn
+	socket  *socket.Conn
+	records recordCounter
 }
 
 // errWouldBlock is a temporary net.Error, after which crypto/tls keeps a partial
@@ -53,6 +54,12 @@ type recordCarrier struct {
 var errWouldBlock error = unix.EAGAIN
 
 func (c *recordCarrier) Read(buffer []byte) (int, error) {
+	count, err := c.readInput(buffer)
+	c.records.scan(buffer[:count])
+	return count, err
+}
+
+func (c *recordCarrier) readInput(buffer []byte) (int, error) {
 	if c.socket == nil {
 		return c.Conn.Read(buffer)
 	}
@@ -81,6 +88,7 @@ type tlsStream struct {
 	loop    *eventloop.Loop
 	socket  *socket.Conn
 	session *tls.Conn
+	records *recordCounter
 	err     error
 
 	// partialRecord is nil, or holds partialLength bytes that are not yet encrypted.
@@ -90,14 +98,18 @@ type tlsStream struct {
 	deferredSeal  func()
 }
 
-// Read implements Stream.
+// Read implements Stream. It calls crypto/tls only if there may be input, because that allocates also when it finds none.
 func (s *tlsStream) Read(buffer []byte) (int, error) {
 	total := 0
-	for total < len(buffer) && s.err == nil {
+	for total < len(buffer) && s.err == nil && (s.records.unreadCount > 0 || s.socket.IsReadable()) {
 		count, err := s.session.Read(buffer[total:])
 		total += count
 		if errors.Is(err, errWouldBlock) {
+			s.records.unreadCount = 0
 			break
+		}
+		if total < len(buffer) { // A read returns at most one record, so this was the end of one.
+			s.records.unreadCount--
 		}
 		s.err = err
 	}
