@@ -27,8 +27,11 @@ func (t *Table) Flush(done func(summary []byte)) {
 
 func (f *flush) allocateContent() {
 	f.segmentCount = len(f.table.segments)
-	const typicalSegmentSize = segmentHeaderSize + 6*pagesPerSegment
-	capacity := summaryHeaderSize + f.segmentCount*typicalSegmentSize + int(f.table.runBytes.Load())*9/8
+	capacity := summaryHeaderSize
+	for _, source := range f.table.segments {
+		capacity += estimateSegmentSize(source)
+	}
+	capacity += capacity / 8 // Updates continue meanwhile.
 	f.table.executor.Offload(func() {
 		f.content = make([]byte, summaryHeaderSize, capacity)
 		for offset := 0; offset < capacity; offset += pageSize {

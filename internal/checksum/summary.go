@@ -31,6 +31,16 @@ func (t *Table) putSummaryHeader(content []byte) {
 	binary.LittleEndian.PutUint64(content[8:], t.generation)
 }
 
+// estimateSegmentSize returns the typical size of the record of source.
+func estimateSegmentSize(source *segment) int {
+	const typicalPageStateSize = 6
+	size := segmentHeaderSize + runSize*len(source.runs)
+	if source.pages != nil {
+		size += typicalPageStateSize * pagesPerSegment
+	}
+	return size
+}
+
 // appendSegment appends the record of source, unless it is entirely Zero.
 func appendSegment(content []byte, index int, source *segment) []byte {
 	kind := byte(kindZero)

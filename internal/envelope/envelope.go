@@ -25,13 +25,19 @@ var (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Encode wraps payload with an 8-byte magic, the format version, its length and a CRC32C.
-func Encode(magic string, payload []byte) []byte {
-	content := make([]byte, magicSize, envelopeSize+len(payload))
+// Encode wraps a payload that consists of parts with an 8-byte magic, the format version, its length and a CRC32C.
+func Encode(magic string, parts ...[]byte) []byte {
+	payloadLength := 0
+	for _, part := range parts {
+		payloadLength += len(part)
+	}
+	content := make([]byte, magicSize, envelopeSize+payloadLength)
 	copy(content, magic)
 	content = binary.LittleEndian.AppendUint32(content, FormatVersion)
-	content = binary.LittleEndian.AppendUint32(content, uint32(len(payload)))
-	content = append(content, payload...)
+	content = binary.LittleEndian.AppendUint32(content, uint32(payloadLength))
+	for _, part := range parts {
+		content = append(content, part...)
+	}
 	return binary.LittleEndian.AppendUint32(content, crc32.Checksum(content, castagnoli))
 }
 

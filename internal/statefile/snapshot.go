@@ -44,7 +44,7 @@ func (s *Snapshot) Encode() []byte {
 	if err != nil {
 		panic(err) // A snapshot holds only encodable types.
 	}
-	return envelope.Encode(Magic, append(append(header, '\n'), s.Summary...))
+	return envelope.Encode(Magic, header, []byte{'\n'}, s.Summary)
 }
 
 // Decode accepts only a state file of volumeID on diskID, and returns it with its generation.

@@ -181,6 +181,11 @@ func (states groupStates) getOrCreate(volumeID uint64) *groupState {
 
 // appendRecords appends records that rebuild every state, with at most pageLimit pages of each.
 func (states groupStates) appendRecords(buffer []byte, pageLimit int) []byte {
+	size := 0
+	for _, state := range states {
+		size += 2*recordHeaderSize + len(state.pages)*maxRecordPageSize
+	}
+	buffer = slices.Grow(buffer, size) // Growing by append would leave five times that much garbage.
 	for _, volumeID := range slices.Sorted(maps.Keys(states)) {
 		state := states[volumeID]
 		state.pages = state.pages[:min(len(state.pages), pageLimit)]
