@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +18,9 @@ const (
 	// Threads are restricted only while minQuietShare of the process's CPUs are quiet and not reserved.
 	// The machine is crowded while less than that share of its CPU time is unused.
 	minQuietShare = 0.25
-	noCPU         = -1
+	// blockedThreadCount is more than the threads that are usually in system calls.
+	blockedThreadCount = 16
+	noCPU              = -1
 )
 
 // processPlacement is nil until StartPlacement.
@@ -27,12 +28,18 @@ var processPlacement atomic.Pointer[placement]
 
 // StartPlacement makes this package measure the machine's load while any Spinner has a reservation. In a virtual machine
 // it then also sets the affinity of all threads, so the process must start its children with RunUnrestricted.
-var StartPlacement = sync.OnceFunc(func() {
+// The process calls it once, when GOMAXPROCS is final.
+func StartPlacement() {
 	p := newPlacement(linuxSystem{}, startUnusedThread(), isVirtualMachine())
+	if p.mayRestrict {
+		// A garbage collection needs a thread for each P, beside those that are blocked. If a
+		// reserved thread created them, all would inherit its CPU until the next update.
+		startIdleThreads(runtime.GOMAXPROCS(0) + blockedThreadCount)
+	}
 	p.update(0)
 	processPlacement.Store(p)
 	go p.run()
-})
+}
 
 // IsCrowded reports that a thread that spins would take CPU time from one that has work.
 func IsCrowded() bool {

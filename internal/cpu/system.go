@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -103,4 +104,19 @@ func startUnusedThread() int {
 		select {}
 	}()
 	return <-threadID
+}
+
+// startIdleThreads makes the Go runtime create count threads, which it keeps.
+func startIdleThreads(count int) {
+	var locked, unlocked sync.WaitGroup
+	locked.Add(count)
+	for range count {
+		unlocked.Go(func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			locked.Done()
+			locked.Wait()
+		})
+	}
+	unlocked.Wait()
 }

@@ -25,6 +25,7 @@ import (
 	"twindisk/internal/checksum"
 	"twindisk/internal/config"
 	"twindisk/internal/control"
+	"twindisk/internal/cpu"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/logging"
 	"twindisk/internal/metrics"
@@ -216,6 +217,7 @@ func (n *node) openStorage() (options pair.Options, err error) {
 	}
 	n.loops.SetPolling(selectPolling(settings.Polling))
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + eventloop.SpareProcessorCount)
+	cpu.StartPlacement()
 	options.Executor, options.GroupLogLoop = n.loops.NewBackgroundLoop(), n.loops.NewBackgroundLoop()
 	options.NewExecutor = func() eventloop.Executor { return n.loops.NewLoop() }
 	disk, err := store.NewDisk()

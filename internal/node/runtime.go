@@ -1,10 +1,6 @@
 package node
 
-import (
-	"runtime/debug"
-
-	"twindisk/internal/cpu"
-)
+import "runtime/debug"
 
 // ballast is never touched, so it occupies no memory. It makes the garbage collector
 // wait for 64 MiB of garbage even while the live heap is small. Each cycle moves the
@@ -14,5 +10,4 @@ var ballast []byte //nolint:unused // Only the garbage collector reads it.
 func tuneRuntime() {
 	ballast = make([]byte, 128<<20)
 	debug.SetGCPercent(50)
-	cpu.StartPlacement()
 }
