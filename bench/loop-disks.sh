@@ -8,7 +8,7 @@ loop_devices=()
 # mount_loop_disk MOUNT_POINT
 mount_loop_disk() {
   local backing_file=$loop_directory/${#loop_devices[@]}.img device mount_options=defaults
-  truncate --size 64G "$backing_file"
+  truncate --size "${LOOP_DISK_BYTES:-64G}" "$backing_file"
   device=$(losetup --find --show "$backing_file")
   loop_devices+=("$device")
   if [[ ${FILE_SYSTEM:-ext4} == xfs ]]; then

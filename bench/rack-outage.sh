@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Takes the volatile state from both nodes under `peak`, with full-size volumes that show no holes. It then loses one
 # node while the pair still compares the marked regions, and prints the times and the write latencies as JSON.
-# It fails on a wrong read, and on a failed one before that loss.
+# It fails on a wrong read, on a failed one while both nodes run, and on a report that the last writes before the outage do not explain.
 # It needs root: each node's images are on XFS, on a loop device in memory.
 #
 # Usage: rack-outage.sh [a|b [GUEST_FLAG...]]
@@ -16,7 +16,8 @@ source "$BENCH_DIRECTORY/failures.sh"
 
 lost_node=${1:-b} guest_flags=("${@:2}")
 require_value NODE "$lost_node" 'a|b'
-readonly SEED_BYTES=$((256 << 20)) LIMIT_PATH=/sys/fs/cgroup/blkio/blkio.throttle.read_bps_device
+# A write may be missing from the logs for one background commit. MAX_UNLISTED_MS also allows for a stall of that.
+readonly MAX_UNLISTED_MS=100 LIMIT_PATH=/sys/fs/cgroup/blkio/blkio.throttle.read_bps_device
 guest_pid=''
 
 # limit_reads BYTES_PER_SECOND applies to both disks. 0 removes the limit.
@@ -34,14 +35,25 @@ clean_up() {
 }
 trap clean_up EXIT
 
-# fill_holes NODE replaces the holes of its new images with reflinks of written zeros, which leaves their content unchanged.
-fill_holes() {
-  local disk=$loop_directory/disks/$1 offset image
-  head --bytes "$SEED_BYTES" /dev/zero >"$disk/seed"
-  for ((offset = 0; offset < VOLUME_BYTES; offset += SEED_BYTES)); do
-    echo "reflink -q $disk/seed 0 $offset $SEED_BYTES"
-  done | xfs_io -f "$disk/template" >/dev/null
-  for image in "$disk"/volumes/*.img; do xfs_io -c "reflink -q $disk/template 0 0 $VOLUME_BYTES" "$image"; done
+# allocate_images NODE gives its new images unwritten extents.
+allocate_images() {
+  local image
+  for image in "$loop_directory/disks/$1"/volumes/*.img; do fallocate --length "$VOLUME_BYTES" "$image"; done
+}
+
+# mark_extents_written NODE DEVICE ends the holes of a stopped node. Its device holds zeros there, so the content is unchanged and takes no memory.
+mark_extents_written() {
+  local disk=$loop_directory/disks/$1 image index commands=()
+  for image in "$disk"/volumes/*.img; do
+    commands+=(-c "inode $(stat --format %i "$image")")
+    for index in $(xfs_bmap "$image" | awk 'NR > 1 { print NR - 2 }'); do commands+=(-c "write u3.bmx[$index].extentflag 0"); done
+  done
+  wait_until unmount_device "$2"
+  xfs_db -x "${commands[@]}" "$2" >/dev/null
+  mount "$2" "$disk"
+  for image in "$disk"/volumes/*.img; do
+    [[ $(xfs_io -r -c 'seek -h 0' "$image") == *$'HOLE\t'"$VOLUME_BYTES" ]] || exit_with_error "$image still has a hole"
+  done
 }
 
 # start_guests NAME [GUEST_FLAG...] returns once they measure. They read nothing back, which would compare every touched block.
@@ -67,9 +79,25 @@ stop_guests_without_error() {
 # get_checked_bytes prints how much of its unchecked images the primary has read.
 get_checked_bytes() { get_status "$primary" '[.unchecked[]?.done_bytes] | min // 0'; }
 
-FILE_SYSTEM=xfs start_system twindisk loop
-fill_holes a
-fill_holes b
+# explain_reports counts the reported blocks by cause. It also prints the greatest time from the latest write of such a block to the outage.
+explain_reports() {
+  "$BIN_DIRECTORY/twindisk" verify report --json --config "$run_directory/pair0/$primary/node.toml" |
+    jq --compact-output --slurpfile history "$run_directory/outage.jsonl" '
+      ($history | map(select(.event == "reply" and .error == null).time_ns) | max) as $outage_ns
+      | ($history | map(select(.event == "request" and .op == "write")) | group_by(.volume) | INDEX(.[0].volume)) as $writes
+      | [.divergences[]? | {cause, volume, offset: range(.offset; .offset + .length; 4096)}] as $blocks
+      | def get_write_ns: . as {$volume, $offset} | [$writes[$volume][]? | select(.offset < $offset + 4096 and .offset + .length > $offset).time_ns] | max // 0;
+      {blocks: ($blocks | group_by(.cause) | map({(.[0].cause): length}) | add), oldest_write_ms: ($blocks | map(($outage_ns - get_write_ns) / 1e6) | max)}'
+}
+
+FILE_SYSTEM=xfs LOOP_DISK_BYTES=$((VOLUMES * VOLUME_BYTES + (64 << 30))) start_system twindisk loop
+allocate_images a
+allocate_images b
+"$BIN_DIRECTORY/twindisk" cluster down --dir "$run_directory" >&2
+mark_extents_written a "${loop_devices[0]}"
+mark_extents_written b "${loop_devices[1]}"
+"$BIN_DIRECTORY/twindisk" cluster up --dir "$run_directory" --volumes "$VOLUMES" --volume-size "$VOLUME_BYTES" --verify-rate "$VERIFY_RATE" >&2
+wait_for_status '(.unchecked | length) == 0'
 limit_reads "${READ_BYTES_PER_SECOND:-0}"
 
 target_flags=("${target_flags[@]:0:2}" --failover-dir "$run_directory/pair0/b")
@@ -77,12 +105,12 @@ start_guests normal
 sleep "$MEASURED_SECONDS"
 stop_guests_without_error normal
 
-start_guests outage --prefill=false --any-initial-data
+start_guests outage --prefill=false --any-initial-data --record "$run_directory/outage.jsonl"
 outage_ms=$(get_time_ms)
 signal_node STOP a
 kill_node b
 kill_node a
-kill -KILL "$guest_pid"
+kill -TERM "$guest_pid"
 wait "$guest_pid" 2>/dev/null || true
 rm -f -- "$run_directory"/pair0/[ab]/volatile/*
 start_node a
@@ -114,8 +142,18 @@ stop_guests || true # A block that holds an unlisted write, and was not yet comp
 jq --exit-status '.mismatches == 0 and .least_guest_writes > 0' "$run_directory/loss.json" >/dev/null ||
   exit_with_error "the survivor does not serve: $(jq --compact-output '.problems[:2]' "$run_directory/loss.json")"
 
+# Each read of a marked block compares it, so this finds all differences that the outage has left.
+start_node "$lost_node"
+wait_for_status .can_fail_over
+target_flags=(--node-dir "$run_directory/pair0/$primary")
+run_load saturate-read vhost-user --json --quiet --touched 1GiB "${guest_flags[@]}" --block-size 256KiB --prefill=false --any-initial-data \
+  >"$run_directory/reads.json" || exit_with_error "reads fail after the rejoin: $(jq --compact-output '.problems[:2]' "$run_directory/reads.json")"
+reports=$(explain_reports)
+
 jq --slurp --compact-output ". as [\$normal, \$comparison, \$loss] | {
-  serving_ms: $serving_ms, in_sync_ms: $in_sync_ms, reports: $(get_status "$primary" .divergence_count),
+  serving_ms: $serving_ms, in_sync_ms: $in_sync_ms, reports: $reports,
+  writes_per_second: {normal: \$normal.writes_per_second, comparison: \$comparison.writes_per_second},
   normal: (\$normal.write | {p50_us, p99_us}), comparison: (\$comparison.write | {p50_us, p99_us}),
   comparison_ratio: (\$comparison.write.p99_us / \$normal.write.p99_us), checked_mb_per_second: ($checked_bytes / 1e6 / $MEASURED_SECONDS),
   node_loss_ms: $loss_ms, errors_after_node_loss: \$loss.errors}" "$run_directory"/{normal,comparison,loss}.json
+jq --exit-status ".oldest_write_ms <= $MAX_UNLISTED_MS" <<<"$reports" >/dev/null || exit_with_error "the outage does not explain all reports"
