@@ -8,8 +8,8 @@ import (
 	"twindisk/internal/cpu"
 )
 
-// yieldInterval is how often a spinning worker offers its CPU to other threads.
-const yieldInterval = 200 * time.Microsecond
+// yieldInterval is how often a spinning worker offers its CPU to other threads, such as the kernel's that serve its disk I/O.
+const yieldInterval = 40 * time.Microsecond
 
 // worker polls and runs turns. Except for run and relax, its methods hold the group's mutex on entry and exit.
 type worker struct {
