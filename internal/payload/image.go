@@ -84,14 +84,14 @@ func (m *Image) ResumePayloads() { m.isStopped = false }
 func (m *Image) HasStoppedPayloads() bool { return m.isStopped }
 
 // CommitPayload makes data, the content of the recorded write, durable in the group log. It stores with it the checksums that
-// table has for the blocks, or Lost for those in unpredictable, which may be nil. If done receives writelog.ErrNoPayloadRoom, the caller must write the file itself.
-func (m *Image) CommitPayload(write *writelog.Entry, data []byte, table *checksum.Table, unpredictable *rangeset.Set, done func(error)) {
+// table has for the blocks. If done receives writelog.ErrNoPayloadRoom, the caller must write the file itself.
+func (m *Image) CommitPayload(write *writelog.Entry, data []byte, table *checksum.Table, done func(error)) {
 	m.AcceptFile()
 	if m.queue.pools == nil {
 		m.queue.pools = &payloadPools{}
 	}
 	p := m.queue.pools.get(write.Blocks.Count)
-	p.image, p.onCommitted, p.unpredictable = m, done, unpredictable
+	p.image, p.onCommitted = m, done
 	p.Position, p.Blocks, p.Data, p.lookup.First = write.Position, write.Blocks, data, write.Blocks.First
 	m.committingCount++
 	isKnownNow := table.Lookup(&p.lookup)
@@ -101,17 +101,12 @@ func (m *Image) CommitPayload(write *writelog.Entry, data []byte, table *checksu
 }
 
 func (p *payload) startCommit() {
-	for offset := range p.PreviousSums {
-		if p.unpredictable != nil && p.unpredictable.Contains(p.Blocks.First+int64(offset)) {
-			p.PreviousSums[offset] = checksum.Lost
-		}
-	}
 	p.image.log.CommitPayload(&p.Payload)
 }
 
 func (p *payload) handleCommitted(err error) {
 	m, done := p.image, p.onCommitted
-	p.image, p.onCommitted, p.unpredictable = nil, nil, nil
+	p.image, p.onCommitted = nil, nil
 	m.committingCount--
 	if err == nil {
 		p.Data = p.buffer[:copy(p.buffer, p.Data)]

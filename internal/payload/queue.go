@@ -15,12 +15,11 @@ import (
 // payload is one logged write. Those of the running process are reused.
 type payload struct {
 	writelog.Payload
-	// image, onCommitted and unpredictable are set while the write waits for lookup, and then for the commit.
-	image         *Image
-	onCommitted   func(error)
-	unpredictable *rangeset.Set
-	lookup        checksum.Lookup
-	previousSums  [writelog.MaxSumCount]checksum.Sum
+	// image and onCommitted are set while the write waits for lookup, and then for the commit.
+	image        *Image
+	onCommitted  func(error)
+	lookup       checksum.Lookup
+	previousSums [writelog.MaxSumCount]checksum.Sum
 	// buffer takes the data once the write has ended.
 	buffer []byte
 	// readerCount counts the reads in flight that will copy the data.

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/faultpoint"
-	"twindisk/internal/rangeset"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
 )
@@ -29,23 +27,7 @@ func (w *Write) commitPayload() {
 		w.onPayloadCommitted = w.handlePayloadCommitted
 	}
 	r := w.replica
-	r.image.CommitPayload(&w.Entry, w.Data, r.state.Table, r.collectUnpredictable(w.Entry.Blocks), w.onPayloadCommitted)
-}
-
-// collectUnpredictable returns those of blocks in which the log explains any content, or nil: an interrupted or unlisted write's, or reported damage.
-func (r *Replica) collectUnpredictable(blocks rangeset.Range) *rangeset.Set {
-	const kinds = blockset.Unresolved | blockset.Rejected
-	if !r.state.OverlapsVersions(blocks) && !r.state.Sets.Overlaps(kinds, blocks) {
-		return nil
-	}
-	unpredictable := r.state.CollectInterrupted(blocks)
-	for index := blocks.First; index < blocks.End(); index++ {
-		single := rangeset.Range{First: index, Count: 1}
-		if r.state.Sets.Overlaps(kinds, single) {
-			unpredictable.Add(single)
-		}
-	}
-	return unpredictable
+	r.image.CommitPayload(&w.Entry, w.Data, r.state.Table, w.onPayloadCommitted)
 }
 
 func (w *Write) handlePayloadCommitted(err error) {
