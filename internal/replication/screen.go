@@ -3,8 +3,8 @@ package replication
 import (
 	"bytes"
 	"fmt"
-	"sync"
 
+	"twindisk/internal/bufferpool"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/replica"
@@ -15,7 +15,7 @@ import (
 // This file is the common case of a scan: both copies are equal and match their tables, so nothing is left to decide.
 // It takes no lock. A write that lands between the two reads makes them differ, and Reconcile then repeats them under one.
 
-var screenings = sync.Pool{New: func() any { return new(replica.Screening) }}
+var screenings = bufferpool.NewFreeList[replica.Screening]()
 
 // Screen compares up to replica.MaxScreenBlocks blocks of job, and returns the chunks that need Reconcile.
 func (v *Volume) Screen(t *task.Task, job Job) (doubtful []rangeset.Range, err error) {
@@ -29,7 +29,7 @@ func (v *Volume) Screen(t *task.Task, job Job) (doubtful []rangeset.Range, err e
 	if c != nil {
 		c.beginCall(call, &header, nil, nil)
 	}
-	memory := screenings.Get().(*replica.Screening)
+	memory := screenings.Get()
 	defer screenings.Put(memory)
 	digests := v.Replica.Screen(t, job.Blocks, job.Seed, memory)
 	var peerDigests []byte
@@ -73,7 +73,7 @@ func (v *Volume) answerScreen(t *task.Task, header *wire.Header) ([]byte, error)
 	if header.Blocks.Count > replica.MaxScreenBlocks {
 		return nil, newFrameError(header)
 	}
-	memory := screenings.Get().(*replica.Screening)
+	memory := screenings.Get()
 	defer screenings.Put(memory)
 	return bytes.Clone(v.Replica.Screen(t, header.Blocks, header.Argument, memory)), nil
 }
