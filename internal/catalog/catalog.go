@@ -113,6 +113,8 @@ type Catalog struct {
 	abandoned map[uint64]Entry
 	// isSoleReplica means that the witness record does not list the peer, so no resync could repair a wrong image.
 	isSoleReplica bool
+	// isCopiedStore means that the data directory was copied file by file, so its images are new files too.
+	isCopiedStore bool
 	reads         []*imageRead
 }
 

@@ -161,7 +161,7 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content r
 		return nil, fmt.Errorf("volume %s: %w", entry.Name, err)
 	}
 	// Guests may have written to the image even if no catalog has its identity, since both may be restored ones.
-	if entry.ReadySize > 0 && !check.isBlank {
+	if entry.ReadySize > 0 && !check.isBlank && !check.isAccepted {
 		isBlank, err := c.isBlank(t, image.Path)
 		if err != nil || !isBlank {
 			content = replicas.Forgotten

@@ -36,6 +36,8 @@ type Image struct {
 	isShared bool
 	// isMediumConfirmed means that the image is on the medium on which the node last used one, or on the metadata's.
 	isMediumConfirmed bool
+	// isCopiedWithStore means that the image is a file of a copied data directory, on the metadata's medium.
+	isCopiedWithStore bool
 }
 
 func (c *Catalog) getConfiguredPath(entry Entry) string {
@@ -80,6 +82,7 @@ func (c *Catalog) locateImages(t *task.Task, catalog metadata.Catalog, extraEntr
 		image.Info, image.exists = infos[image.Path]
 		image.IsNamed = entry.Paths[c.Self] != "" || image.IsDevice
 		image.isMediumConfirmed = image.Medium == c.getRecordedIdentity(entry).Medium || !image.IsDevice && image.Medium == metadataInfo.Medium
+		image.isCopiedWithStore = c.isCopiedStore && !image.IsNamed && image.Medium == metadataInfo.Medium
 		images[entry.ID] = image
 	}
 	for id, image := range images {

@@ -10,10 +10,13 @@ import (
 // This file refuses what only the content tells from an image: a disk with the same WWID,
 // a cloned file system, or another file of the image's name in the volume directory.
 
+// NoteCopiedStore reports that the metadata's files are copies. It precedes OpenVolumes.
+func (c *Catalog) NoteCopiedStore() { c.isCopiedStore = true }
+
 // needsConfirmation reports that the node would use the image for its identity or its name, which another disk can have too.
 func (k imageCheck) needsConfirmation() bool {
 	switch {
-	case !k.exists || k.recordedIdentity == "":
+	case !k.exists || k.recordedIdentity == "" || k.isCopiedWithStore:
 		return false
 	case k.hasRecordedIdentity():
 		return !k.isMediumConfirmed

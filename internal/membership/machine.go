@@ -96,7 +96,7 @@ func New(config Config, state State, volatile VolatileState, now time.Duration) 
 	}
 	m.state.ForgottenTerm = max(m.state.ForgottenTerm, volatile.ForgottenTerm)
 	// Only the run directory can prove that the original files never reached a later state.
-	if volatile.Instance == 0 && state.Record.Term > 0 && config.Files.isCopyOf(state.Files) && !faultpoint.IsActive("trust-copied-files") {
+	if volatile.Instance == 0 && state.Record.Term > 0 && config.Files.IsCopyOf(state.Files) && !faultpoint.IsActive("trust-copied-files") {
 		m.markStateLost()
 	}
 	m.state.IsOutdatedAfterRestart, m.state.standaloneBootID, m.state.Files = false, "", config.Files

@@ -48,8 +48,8 @@ const unknownTerm = math.MaxUint64
 // FileIDs identifies a file and its mirror. A file-by-file copy has other values. 0 means that the file system provides none.
 type FileIDs [2]uint64
 
-// isCopyOf reports that both files are known to be other ones. One alone may have been lost and rewritten.
-func (f FileIDs) isCopyOf(original FileIDs) bool {
+// IsCopyOf reports that both files are known to be other ones. One alone may have been lost and rewritten.
+func (f FileIDs) IsCopyOf(original FileIDs) bool {
 	return !slices.Contains(original[:], 0) && !slices.ContainsFunc(f[:], func(id uint64) bool { return id == 0 || slices.Contains(original[:], id) })
 }
 

@@ -94,6 +94,9 @@ func (p *Pair) startMembership(t *task.Task) error {
 	if err != nil {
 		return err
 	}
+	if files.IsCopyOf(p.stored.Membership.Files) {
+		p.catalog.NoteCopiedStore()
+	}
 	config := membership.Config{
 		Self: options.Self, NewInstance: membership.Instance(options.Random.Uint64() | 1), BootID: options.BootID, Files: files,
 		PeerTimeout: options.PeerTimeout, TakeoverTimeout: options.TakeoverTimeout, CatchUpTimeout: options.IOHoldTimeout * 2 / 3,

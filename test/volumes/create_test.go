@@ -224,7 +224,11 @@ func TestBlankReplacementNode(t *testing.T) {
 			p.WriteImage(device, 0, data) // The replacement's device holds another tenant's bytes.
 		}
 		p.StartNodes(node)
-		requireClean(t, p)
+		p.RunScan(p.AwaitInSync(), 0, "verify", "run")
+		// The device has the recorded identity, so its bytes may have been the volume's.
+		reports := p.ListReports(nodeA)
+		require.Len(t, reports, 1)
+		require.Equal(t, []any{"device", int64(imageSize), nodeB, true}, []any{reports[0].Volume, reports[0].Length, *reports[0].DamagedNode, reports[0].Repaired})
 		require.GreaterOrEqual(t, getAllocatedBytes(t, p.GetImagePath(node, "thick")), int64(2*imageSize))
 		require.Less(t, getAllocatedBytes(t, p.GetImagePath(node, "vm00")), int64(2*imageSize))
 	}
