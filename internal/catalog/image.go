@@ -198,7 +198,7 @@ func (c *Catalog) inspectImage(t *task.Task, entry Entry, image Image, needsCont
 // means that the node needs its peer. Any other accepted image is only unchecked.
 func (c *Catalog) decideOpen(t *task.Task, k imageCheck, volume *openedVolume, isShort bool) (isReplaced bool, err error) {
 	if !k.IsNamed {
-		// confirmMedium has kept whatever else the file holds.
+		// confirmMedium has kept whatever else the file holds, or it was copied with the data directory.
 		return isShort || volume.CompareNewestWrites(t) == imagecheck.Differs, nil
 	}
 	if k.isAccepted {
