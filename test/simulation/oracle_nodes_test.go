@@ -135,6 +135,7 @@ func (o *oracle) notePowerLoss(id membership.Node) {
 	o.nodes[id].powerLostAt, o.nodes[id].hasLostTail = o.g.Now(), true
 	o.nodes[id].forgetPeerSyncs()
 	o.hadOutage = o.hadOutage || o.nodes[id.Peer()].hasLostTail && !o.g.record.Degraded
+	o.nodes[id].isEmpty = false // It returns with its own image and log, as far as a resync has filled them.
 	o.noteTailLoss(id)
 }
 
@@ -263,6 +264,12 @@ func (o *oracle) checkListedMetadata() {
 	listed := slices.DeleteFunc(slices.Clone(bothNodes), o.g.isExcluded)
 	for _, id := range listed {
 		o.mayNeedOperator = o.mayNeedOperator || o.nodes[id].hasLostImage && (o.g.record.Degraded || o.nodes[id.Peer()].hasLostMetadata)
+		// A peer that has lost power too may not know that a flush has ended.
+		if o.nodes[id].hasLostMetadata && o.nodes[id.Peer()].hasLostTail && o.leavesNoLaterState(id) {
+			for b := range o.iterateBlocks() {
+				o.undoFlushes(b, o.nodes[id].rolledBackTo)
+			}
+		}
 	}
 	if slices.ContainsFunc(listed, func(id membership.Node) bool { return !o.nodes[id].hasLostMetadata }) {
 		return
@@ -311,10 +318,10 @@ func (o *oracle) leavesNoLaterState(id membership.Node) bool {
 	return n.rolledBackTo > 0 && n.powerLostAt > n.rolledBackTo && !isKnownToPeer && n.lastExcludedAt <= n.rolledBackTo && !isPublished
 }
 
-// undoFlushes follows an unnoticed restore to backupTime. The writes of b that only later flushes have covered are unflushed again.
+// undoFlushes follows an unnoticed restore to backupTime. The writes of b that have become durable only later are unflushed again.
 func (o *oracle) undoFlushes(b *blockState, backupTime time.Duration) {
 	for _, w := range b.writes {
-		if w.endedAt <= backupTime && w.flushedAt > backupTime {
+		if w.isFlushed && max(w.endedAt, w.flushedAt) > backupTime {
 			w.isFlushed, w.flushedAt = false, 0
 			o.g.unflushed[b.volume] = append(o.g.unflushed[b.volume], w)
 		}
