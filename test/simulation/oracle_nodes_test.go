@@ -252,6 +252,9 @@ func (o *oracle) noteMetadataLoss(id membership.Node, backupTime time.Duration) 
 			w.states[id].isForgotten = previous.isForgotten || previous.settledAt != 0
 			b.allowCause(divergence.ChecksumMismatch, id)
 		}
+		if state.damage == nil && o.g.isExcluded(id.Peer()) && !o.isValid(b, state.content) {
+			o.addDamage(id, b) // Inherent limit 1: only the log has held the payload of a write.
+		}
 		if state.damage != nil {
 			state.damage.isExcused = true // The node may come back as a new one.
 		}
