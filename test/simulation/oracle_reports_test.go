@@ -29,7 +29,9 @@ func (o *oracle) requireSafeOverwrite(id membership.Node, b *blockState, content
 	}
 	if !o.isValid(b, content) {
 		require(o.isGenuine(b, content), "node %s writes bytes to block %d of %s that no guest has sent", id, b.index, b.volume)
-		require(b.lostAt != 0 || !o.isValid(b, state.content) || o.isValid(b, b.copies[id.Peer()].content) ||
+		// A write-back may start just before a later payload is acknowledged.
+		mayWriteBack := b.hasOpenWrite(id.Peer(), func(w *write, _ writeState) bool { return w.mayBeLogged && w.process == o.g.Hosts[id].Process() })
+		require(b.lostAt != 0 || mayWriteBack || !o.isValid(b, state.content) || o.isValid(b, b.copies[id.Peer()].content) ||
 			o.mayReplayPayload(id.Peer(), b) || o.mayReplayPayload(id, b) && !o.nodes[id].hasLostMetadata,
 			"node %s overwrites the last intact copy of block %d of %s", id, b.index, b.volume)
 	}
