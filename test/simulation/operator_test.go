@@ -39,7 +39,8 @@ func (r *checkedRun) recoverPair() {
 		}
 	}
 	// During this wait a late swap may take effect, and list only the node that has since lost its evidence.
-	if (r.oracle.nodes[nodeA].hasLostMetadata || r.oracle.nodes[nodeB].hasLostMetadata) && !r.runUntilInSync(operatorDelay) {
+	mayLookRestored := func(n nodeState) bool { return n.hasLostMetadata || n.hasLostTail && n.hasDamagedLog() }
+	if slices.ContainsFunc(r.oracle.nodes[:], mayLookRestored) && !r.runUntilInSync(operatorDelay) {
 		// Without a confirmed record, nothing shows whether that node has served alone.
 		witness := r.Witness.GetSnapshot()
 		r.oracle.mayNeedOperator = r.oracle.mayNeedOperator || witness.Record.Incarnation != witness.Incarnation
