@@ -18,10 +18,11 @@ func AcceptImage(metadataDirectory, path string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(getAcceptancePath(metadataDirectory, info), nil, 0o600)
+	return os.WriteFile(GetAcceptancePath(metadataDirectory, info), nil, 0o600)
 }
 
-func getAcceptancePath(metadataDirectory string, info store.Info) string {
+// GetAcceptancePath returns the path of the marker with which AcceptImage accepts the image that has info.
+func GetAcceptancePath(metadataDirectory string, info store.Info) string {
 	return filepath.Join(metadataDirectory, fmt.Sprintf("accepted-image-%016x", xxh3.HashString(info.GetImageIdentity())))
 }
 
@@ -32,7 +33,7 @@ func (c *Catalog) consumeAcceptances(t *task.Task, volumes []*openedVolume) {
 	}
 	_ = t.Offload(func() error {
 		for _, v := range volumes {
-			path := getAcceptancePath(c.MetadataDirectory, v.image.Info)
+			path := GetAcceptancePath(c.MetadataDirectory, v.image.Info)
 			if _, err := c.Files.Stat(path); err != nil {
 				continue
 			}

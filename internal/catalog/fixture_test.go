@@ -195,7 +195,7 @@ func (n *node) replaceFile(path, text string) {
 func (n *node) acceptImage(path string) {
 	require.NoError(n, n.run(func(t *task.Task) error {
 		info, err := n.catalog.statFile(t, path)
-		n.disk.SetBlock(getAcceptancePath("/metadata", info), 0, nil)
+		n.disk.SetBlock(GetAcceptancePath("/metadata", info), 0, nil)
 		return err
 	}))
 }

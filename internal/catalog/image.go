@@ -180,7 +180,7 @@ func (c *Catalog) inspectImage(t *task.Task, entry Entry, image Image, needsCont
 	}
 	check.isBlank = !image.exists
 	if image.exists && (needsContent(check) || check.needsConfirmation()) {
-		_, err := c.statFile(t, getAcceptancePath(c.MetadataDirectory, check.Info))
+		_, err := c.statFile(t, GetAcceptancePath(c.MetadataDirectory, check.Info))
 		check.isAccepted = err == nil
 	}
 	if check.isBlank || check.isAccepted || !needsContent(check) {

@@ -2,12 +2,15 @@ package simulation
 
 import (
 	"bytes"
+	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
+	"twindisk/internal/catalog"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
 	"twindisk/internal/pair"
@@ -19,6 +22,9 @@ import (
 
 // operatorDelay is how long the operator waits for the pair to recover by itself. It outlasts a witness lease.
 const operatorDelay = 25 * time.Second
+
+// acceptanceAdvice finds the path in a node's refusal of an image.
+var acceptanceAdvice = [2]*regexp.Regexp{regexp.MustCompile("node a: .*accept-image ([^`]+)`"), regexp.MustCompile("node b: .*accept-image ([^`]+)`")}
 
 // recoverPair ends every fault, and waits until the pair is in sync.
 func (r *checkedRun) recoverPair() {
@@ -34,6 +40,7 @@ func (r *checkedRun) recoverPair() {
 		}
 		r.restart(id) // An error of the disk may have ended its start.
 		r.RunUntil(time.Second, func() bool { return !r.isRunning(id) || r.nodes[id].isStarted })
+		r.acceptRefusedImages(id)
 		if r.nodes[id].startErr != nil && r.oracle.nodes[id].hasLostMetadata {
 			r.removeMetadata(id)
 		}
@@ -52,6 +59,9 @@ func (r *checkedRun) recoverPair() {
 			r.forcePromotionUnlessInSync()
 		}
 	}
+	if len(r.oracle.nodes[nodeA].replacedImages)+len(r.oracle.nodes[nodeB].replacedImages) > 0 {
+		r.runUntilInSync(operatorDelay)
+	}
 	r.overwriteBlocksThatStallResync()
 	r.endFaults()
 }
@@ -68,6 +78,33 @@ func (r *checkedRun) overwriteBlocksThatStallResync() {
 	}
 }
 
+// acceptRefusedImages runs `volume accept-image` on each image for which id advises it, and restarts id if that has failed to start.
+func (r *checkedRun) acceptRefusedImages(id membership.Node) {
+	for {
+		messages := append(r.getStatus(id.Peer()).Problems, fmt.Sprintf("node %s: %v", id, r.nodes[id].startErr))
+		for _, problem := range r.getStatus(id).Problems {
+			if !strings.Contains(problem, "node "+id.Peer().String()+": ") {
+				messages = append(messages, fmt.Sprintf("node %s: %s", id, problem))
+			}
+		}
+		match := acceptanceAdvice[id].FindStringSubmatch(strings.Join(messages, "\n"))
+		if match == nil {
+			return
+		}
+		disk := r.Hosts[id].Disk
+		info, err := disk.Stat(match[1])
+		marker := catalog.GetAcceptancePath(strings.TrimSuffix(metadataDirectory, "/"), info)
+		if err != nil || slices.Contains(disk.ListPaths(), marker) {
+			return
+		}
+		r.Tracef("operator: accepts %s on %s", match[1], id)
+		r.oracle.noteAcceptedImage(id, r.getVolume(id, match[1]))
+		disk.TruncateFile(marker, 0)
+		r.restart(id)
+		r.RunUntil(time.Second, func() bool { return !r.isRunning(id) || r.nodes[id].isStarted })
+	}
+}
+
 // removeMetadata follows the advice of a node that cannot read its metadata.
 func (r *checkedRun) removeMetadata(id membership.Node) {
 	for _, path := range r.listMetadataPaths(id) {
@@ -79,8 +116,10 @@ func (r *checkedRun) removeMetadata(id membership.Node) {
 // runUntilInSync restarts nodes that exit, and reports whether the pair is in sync within timeout.
 func (r *checkedRun) runUntilInSync(timeout time.Duration) bool {
 	for deadline := r.Now() + timeout; r.Now() < deadline && !r.isInSync(); r.RunFor(100 * time.Millisecond) {
-		r.restart(nodeA)
-		r.restart(nodeB)
+		for _, id := range bothNodes {
+			r.acceptRefusedImages(id)
+			r.restart(id)
+		}
 	}
 	return r.isInSync()
 }

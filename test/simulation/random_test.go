@@ -51,6 +51,9 @@ func runRandomFaults(s *simulation) {
 	s.configure = func(options *pair.Options) {
 		options.RequiresPeer, options.StateInterval, options.IntentInterval, options.VerifyPeriod = requiresPeer, interval, interval, verifyPeriod
 	}
+	for _, host := range s.Hosts {
+		host.Disk.HasSeparateImages = s.DrawBool(0.3)
+	}
 	var r *checkedRun
 	if !requiresPeer && s.DrawBool(0.05) {
 		r = startDegradedAdoption(s)

@@ -35,6 +35,8 @@ type DiskFaults struct {
 type Disk struct {
 	// AbortedSyncPaths holds the files whose sync was in flight when the latest process ended.
 	AbortedSyncPaths []string
+	// HasSeparateImages puts the images on another medium than the metadata, whose number a reboot changes.
+	HasSeparateImages bool
 	// Faults may be changed at any time. It persists across crashes and power loss.
 	Faults DiskFaults
 	// OnApply, if set, follows the effect of each store.Op, with op.Err already set.

@@ -137,20 +137,29 @@ func (f fileSystem) Rename(oldPath, newPath string) error {
 
 // Stat gives an identity that follows the inode, not the path.
 func (f fileSystem) Stat(path string) (info store.Info, err error) {
-	err = f.run("stat", path, func(disk *Disk) error {
-		node := disk.files[path]
-		if node == nil {
-			return fs.ErrNotExist
-		}
-		if node.number == 0 {
-			disk.inodeCount++
-			node.number = disk.inodeCount<<1 | uint64(disk.host.Node) // A clone of the peer's disk repeats no number.
-		}
-		info = store.Info{Identity: fmt.Sprint("inode:", node.number), Size: node.size, AllocatedBytes: int64(len(node.blocks)) * block.Size}
-		info.Instance, info.ChangeToken = info.Identity, fmt.Sprint(info.Identity, ",change:", node.changeNumber)
-		return nil
+	err = f.run("stat", path, func(disk *Disk) (err error) {
+		info, err = disk.Stat(path)
+		return err
 	})
 	return info, err
+}
+
+// Stat describes the file at path.
+func (d *Disk) Stat(path string) (store.Info, error) {
+	node := d.files[path]
+	if node == nil {
+		return store.Info{}, fs.ErrNotExist
+	}
+	if node.number == 0 {
+		d.inodeCount++
+		node.number = d.inodeCount<<1 | uint64(d.host.Node) // A clone of the peer's disk repeats no number.
+	}
+	info := store.Info{Identity: fmt.Sprint("inode:", node.number), Size: node.size, AllocatedBytes: int64(len(node.blocks)) * block.Size}
+	info.Instance, info.ChangeToken = info.Identity, fmt.Sprint(info.Identity, ",change:", node.changeNumber)
+	if d.HasSeparateImages {
+		info.Medium = d.host.BootID()
+	}
+	return info, nil
 }
 
 // EvalSymlinks returns path, because the simulated disk has no symbolic links.
