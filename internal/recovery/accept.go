@@ -51,7 +51,7 @@ func (b *Block) isCandidate(side Side) bool {
 // mayHoldTornWrite reports that side had held required, and then began a write of other content that is not known to be durable.
 func (b *Block) mayHoldTornWrite(side Side, required Version) bool {
 	claim := b.findClaim(side)
-	hasHeldRequired := required.Sum == checksum.Unknown || claim.Sum == required.Sum || claim.Position > required.Position
+	hasHeldRequired := claim.Sum == required.Sum || claim.Position > required.Position
 	return hasHeldRequired && b.Sides[side].hasVersion(func(v Version) bool {
 		return v.Outcome != Applied && v.Position > required.Position && v.Sum != required.Sum
 	}) && !faultpoint.IsActive("reject-torn-block")

@@ -126,7 +126,7 @@ func (b *Block) needsNoChecksum(side Side) bool {
 	own, other := b.getSides(side)
 	// Equality does not confirm what an interrupted write has left: a failed sync has erased the checksum that both copies may fail.
 	if b.areEqual() && !own.hasOpenWrite() && !other.hasOpenWrite() {
-		return own.isUnrefuted() || other.isUnrefuted()
+		return own.isUnrefuted()
 	}
 	isOnlyIntact := own.isUnrefuted() && (!other.isIntact() || other.HasLostWrites && !own.HasLostWrites)
 	return isOnlyIntact && !own.hasOpenWrite() && !own.Sets.Has(blockset.LostSum)
