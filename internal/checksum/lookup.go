@@ -22,6 +22,8 @@ type Lookup struct {
 	First  int64
 	Sums   []Sum
 	OnDone func()
+	// HasReadError is a result. It means that a page could not be read, so a later lookup may find the sums that are Lost.
+	HasReadError bool
 
 	table       *Table
 	filledCount int
@@ -36,11 +38,12 @@ func (t *Table) Lookup(lookup *Lookup) bool {
 		panic(fmt.Sprintf("checksum: Lookup of %d sums exceeds the limit of %d", len(lookup.Sums), MaxLookupCount))
 	}
 	t.applyOverlappingBatch(lookup.First, int64(len(lookup.Sums)))
-	lookup.table, lookup.filledCount = t, 0
+	lookup.table, lookup.filledCount, lookup.HasReadError = t, 0, false
 	return lookup.fillSums(nil, false)
 }
 
 func (l *Lookup) resume(content page, isUnreadable bool) {
+	l.HasReadError = l.HasReadError || isUnreadable
 	if l.fillSums(content, isUnreadable) {
 		l.OnDone()
 	}

@@ -11,7 +11,7 @@ import (
 
 func (b *Block) decideWithoutGoodCopy(required Version) (Decision, checksum.Sum) {
 	local, peer := b.getSides(Local)
-	if (local.IsUnreadable || peer.IsUnreadable) && !faultpoint.IsActive("read-error-is-a-verdict") {
+	if (local.hasReadError() || peer.hasReadError()) && !faultpoint.IsActive("read-error-is-a-verdict") {
 		return b.refuseBoth(required.Sum)
 	}
 	scores := [2]int{b.scoreCopy(Local, required), b.scoreCopy(Peer, required)}
@@ -78,8 +78,8 @@ func (b *Block) refuseBoth(required checksum.Sum) (Decision, checksum.Sum) {
 	}
 	decision := Decision{Action: Reject, Cause: divergence.NoGoodCopy, IsDamaged: [2]bool{local.IsAuthority(), peer.IsAuthority()}}
 	switch {
-	case local.IsUnreadable || peer.IsUnreadable:
-		decision = Decision{Action: Retry, Cause: divergence.ReadError, IsDamaged: [2]bool{local.IsUnreadable, peer.IsUnreadable}}
+	case local.hasReadError() || peer.hasReadError():
+		decision = Decision{Action: Retry, Cause: divergence.ReadError, IsDamaged: [2]bool{local.hasReadError(), peer.hasReadError()}}
 	case b.IsAlone && local.Sets.Has(blockset.Unresolved|blockset.LostSum):
 		decision.Action = Retry // With the other copy, this one may yet stand as an unlisted write, or match the peer's checksum.
 	}

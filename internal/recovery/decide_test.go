@@ -47,6 +47,8 @@ func parseEvidence(t *testing.T, line string) (e Evidence) {
 		switch key, value, _ := strings.Cut(word, ":"); {
 		case word == "holds:unreadable":
 			e.IsUnreadable = true
+		case word == "table:unreadable":
+			e.Stored, e.HasUnreadableSum, e.Sets = checksum.Unknown, true, e.Sets|blockset.LostSum
 		case key == "holds":
 			e.Actual = parseSum(t, value)
 			e.Digest[0] = byte(e.Actual)

@@ -39,6 +39,8 @@ type Version struct {
 // Copy is what one node finds when it reads a block from its media.
 type Copy struct {
 	IsUnreadable bool
+	// HasUnreadableSum means that Stored is Unknown only because a read of the table has failed.
+	HasUnreadableSum bool
 	// Digest is the seeded 128-bit digest of the content.
 	Digest [16]byte
 	// Actual is the checksum of the content, and Stored the one in the checksum table.
@@ -81,6 +83,9 @@ func (e *Evidence) isIntact() bool { return e.IsAuthority() && !e.Sets.Has(block
 func (e *Evidence) isUnrefuted() bool {
 	return e.isIntact() && (!e.Sets.Has(blockset.Rejected) || faultpoint.IsActive("accept-rejected-block"))
 }
+
+// hasReadError reports that a later attempt may find the copy good.
+func (e *Evidence) hasReadError() bool { return e.IsUnreadable || e.HasUnreadableSum }
 
 func (e *Evidence) holds(sum checksum.Sum) bool { return !e.IsUnreadable && e.Actual == sum }
 

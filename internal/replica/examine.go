@@ -26,14 +26,17 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 	clear(copies)
 	r.hashBlocks(t, blocks, buffer, seed, copies)
 	stored := memory.sums[:blocks.Count]
-	r.lookUpSums(t, blocks.First, stored)
+	hasReadError := r.lookUpSums(t, blocks.First, stored)
+	for offset, sum := range stored {
+		copies[offset].HasUnreadableSum = hasReadError && sum == checksum.Lost
+	}
 	r.state.Describe(blocks, stored, copies)
 	r.ImageCheck.NoteExamined(blocks, copies)
 	return copies
 }
 
 // lookUpSums fills sums with the table's checksums from block first.
-func (r *Replica) lookUpSums(t *task.Task, first int64, sums []checksum.Sum) {
+func (r *Replica) lookUpSums(t *task.Task, first int64, sums []checksum.Sum) (hasReadError bool) {
 	lookup := checksum.Lookup{First: first, Sums: sums}
 	t.Await(func(resume func()) {
 		lookup.OnDone = resume
@@ -41,6 +44,7 @@ func (r *Replica) lookUpSums(t *task.Task, first int64, sums []checksum.Sum) {
 			resume()
 		}
 	})
+	return lookup.HasReadError
 }
 
 // hashBlocks reads blocks into buffer, and enters in copies what their content alone tells.

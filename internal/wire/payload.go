@@ -22,7 +22,7 @@ const (
 func AppendCopies(payload []byte, copies []recovery.Copy) []byte {
 	for _, found := range copies {
 		payload = AppendSums(append(payload, found.Digest[:]...), []checksum.Sum{found.Actual, found.Stored})
-		payload = binary.LittleEndian.AppendUint16(append(payload, encodeBool(found.IsUnreadable), byte(found.Sets)), uint16(len(found.Versions)))
+		payload = binary.LittleEndian.AppendUint16(append(payload, encodeBool(found.IsUnreadable)|encodeBool(found.HasUnreadableSum)<<1, byte(found.Sets)), uint16(len(found.Versions)))
 		for _, version := range found.Versions {
 			payload = binary.LittleEndian.AppendUint64(payload, uint64(version.Position))
 			payload = append(binary.LittleEndian.AppendUint32(payload, uint32(version.Sum)), byte(version.Outcome))
@@ -37,7 +37,7 @@ func DecodeCopies(copies []recovery.Copy, payload []byte, count int64) ([]recove
 	for len(payload) >= copySize && int64(len(copies)) < count {
 		found := recovery.Copy{
 			Digest: [16]byte(payload), Actual: decodeSum(payload[16:]), Stored: decodeSum(payload[20:]),
-			IsUnreadable: payload[24] != 0, Sets: blockset.Kinds(payload[25]),
+			IsUnreadable: payload[24]&1 != 0, HasUnreadableSum: payload[24]&2 != 0, Sets: blockset.Kinds(payload[25]),
 		}
 		end := copySize + versionSize*int(binary.LittleEndian.Uint16(payload[26:]))
 		if len(payload) < end {
