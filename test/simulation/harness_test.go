@@ -51,6 +51,7 @@ type violation string
 // simulation is one pair with its guests and checkers.
 type simulation struct {
 	*world.World
+	seed  uint64
 	nodes [2]*node
 	// configure changes the options of each node that starts.
 	configure func(*pair.Options)
@@ -130,7 +131,7 @@ func runOnce(seed uint64, scenario func(s *simulation), meter *turnMeter) (trace
 	} else if *tracedBlock != "" {
 		config.Trace = faultFilter{os.Stdout}
 	}
-	s := &simulation{World: world.New(seed, config), poolSize: 64 << 20, laneCount: 1 + int(seed%3), configure: func(*pair.Options) {}, onExport: func(*attachment) {}}
+	s := &simulation{World: world.New(seed, config), seed: seed, poolSize: 64 << 20, laneCount: 1 + int(seed%3), configure: func(*pair.Options) {}, onExport: func(*attachment) {}}
 	s.onSwap, s.OnTurn = func() {}, func(hasEnded bool) { meter.noteTurn(s.World, hasEnded) }
 	s.Witness.OnSwap = func(_ membership.Node, _, next membership.Record) {
 		// A late commit is older. A term recurs if a restore has erased a swap that no node saw.

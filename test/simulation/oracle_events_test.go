@@ -227,6 +227,9 @@ func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op)
 	if op.Err != nil {
 		o.noteError(id, path, op)
 	}
+	if volume == "" && isChecksumFile(path) {
+		o.observeChecksumFile(id, path, op)
+	}
 	blocks := o.listBlocks(volume, op.Offset, max(op.Length, int64(len(op.Data))))
 	if op.Kind == store.Sync {
 		blocks = o.blocks[volume]

@@ -48,6 +48,7 @@ type nodeState struct {
 	replacedImages                  []string
 	failedReads                     []volumeRange
 	hadDiskError, mayHaveShortImage bool
+	checksums                       checksumFaults
 	// misdirectedTo holds the blocks that the current write hits instead of its own.
 	misdirectedTo []*blockState
 }
@@ -136,6 +137,7 @@ func (o *oracle) notePowerLoss(id membership.Node) {
 	o.nodes[id].forgetPeerSyncs()
 	o.hadOutage = o.hadOutage || o.nodes[id.Peer()].hasLostTail && !o.g.record.Degraded
 	o.nodes[id].isEmpty = false // It returns with its own image and log, as far as a resync has filled them.
+	o.noteInterruptedChecksumWrites(id, o.nodes[id].checksums.unsyncedPaths...)
 	o.noteTailLoss(id)
 }
 
@@ -222,8 +224,9 @@ func (o *oracle) noteMetadataDamage(id membership.Node, paths ...string) {
 	}
 	for _, path := range paths {
 		// A node reads its checksums on demand, and its other files when it starts.
-		n.damagedFiles[path] = n.damagedFiles[path] || o.g.isRunning(id) || strings.Contains(path, ".checksums")
+		n.damagedFiles[path] = n.damagedFiles[path] || o.g.isRunning(id) || isChecksumFile(path)
 	}
+	o.checkChecksumLoss(id)
 	if n.hasLostTail {
 		o.noteTailLoss(id)
 	}

@@ -47,6 +47,8 @@ type blockState struct {
 	served []byte
 	// isAcceptanceObserved means that a read has returned damaged content that rule 2 allows.
 	isAcceptanceObserved bool
+	// isUnverifiable means that both copies have had the same damage while no listed node had a checksum.
+	isUnverifiable bool
 }
 
 // copyState is one node's copy of a block.
@@ -198,6 +200,7 @@ func (o *oracle) update(b *blockState) {
 			b.allowCause(divergence.Unverified, id)
 		}
 	}
+	o.excuseBlockWithoutChecksum(b)
 	if !o.isKept(nodeA, b) && !o.isKept(nodeB, b) {
 		o.giveUpUnflushedWrites(b)
 	}
@@ -272,9 +275,9 @@ func (o *oracle) acceptDamage(b *blockState, d *damage) {
 	}
 }
 
-// mayBeBad reports whether the copy of b on id may be damaged, lack an acknowledged write, or hold an unlisted one.
+// mayBeBad reports whether the copy of b on id may be damaged, lack its checksum or an acknowledged write, or hold an unlisted one.
 func (o *oracle) mayBeBad(id membership.Node, b *blockState) bool {
-	return b.copies[id].damage != nil || b.hasOpenWrite(id, func(w *write, state writeState) bool {
+	return b.copies[id].damage != nil || o.nodes[id].checksums.areLost || b.hasOpenWrite(id, func(w *write, state writeState) bool {
 		return state.mayBeMissing && w.isAcknowledged && !w.isDegraded || state.mayBeUnlisted && o.hadOutage
 	})
 }

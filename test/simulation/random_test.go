@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"twindisk/internal/checksum"
 	"twindisk/internal/membership"
 	"twindisk/internal/pair"
 	"twindisk/test/simulation/world"
@@ -50,6 +51,9 @@ func runRandomFaults(s *simulation) {
 	verifyPeriod := drawElement(s, []time.Duration{20 * time.Second, 24 * time.Hour, 24 * time.Hour})
 	s.configure = func(options *pair.Options) {
 		options.RequiresPeer, options.StateInterval, options.IntentInterval, options.VerifyPeriod = requiresPeer, interval, interval, verifyPeriod
+		if s.seed%10 == 0 {
+			options.Checksums = checksum.NewCache(0) // With a cache, a run neither writes nor reads a page of the checksum files.
+		}
 	}
 	for _, host := range s.Hosts {
 		host.Disk.HasSeparateImages = s.DrawBool(0.3)

@@ -1,0 +1,94 @@
+package simulation
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"strings"
+
+	"twindisk/internal/membership"
+	"twindisk/internal/store"
+)
+
+// This file is rule 9: what a node can no longer know once both twins of a checksum file may lack a page.
+
+// checksumFaults is the ground truth about the checksum files of one node.
+type checksumFaults struct {
+	// unsyncedPaths holds the files with a write that no sync has covered, and interruptedPaths those in which a fault may have undone or torn one.
+	unsyncedPaths, interruptedPaths []string
+	// hadReadError means that a read has failed, and areLost that both twins of a file may lack a page.
+	hadReadError, areLost bool
+}
+
+func isChecksumFile(path string) bool { return strings.Contains(path, ".checksums") }
+
+// observeChecksumFile follows op on the checksum file at path on id.
+func (o *oracle) observeChecksumFile(id membership.Node, path string, op *store.Op) {
+	faults := &o.nodes[id].checksums
+	switch {
+	case op.Kind == store.Read:
+		faults.hadReadError = faults.hadReadError || op.Err != nil
+	case op.Err != nil:
+		o.noteInterruptedChecksumWrites(id, path)
+	case op.Kind == store.Write && !slices.Contains(faults.unsyncedPaths, path):
+		faults.unsyncedPaths = append(faults.unsyncedPaths, path)
+	case op.Kind == store.Sync:
+		faults.unsyncedPaths = slices.DeleteFunc(faults.unsyncedPaths, func(other string) bool { return other == path })
+	}
+}
+
+func (o *oracle) noteInterruptedChecksumWrites(id membership.Node, paths ...string) {
+	faults := &o.nodes[id].checksums
+	for _, path := range paths {
+		if !slices.Contains(faults.interruptedPaths, path) {
+			faults.interruptedPaths = append(faults.interruptedPaths, path)
+			o.checkChecksumLoss(id)
+		}
+	}
+}
+
+// checkChecksumLoss must follow each fault of a checksum file of id. An interrupted write loses a page only if its twin is damaged.
+func (o *oracle) checkChecksumLoss(id membership.Node) {
+	n := &o.nodes[id]
+	for _, path := range slices.Sorted(maps.Keys(n.damagedFiles)) {
+		switch twinPath := getTwinPath(path); {
+		case !isChecksumFile(path):
+		case n.wouldLoseFile(path):
+			n.checksums.areLost = true
+		case slices.Contains(n.checksums.interruptedPaths, twinPath):
+			o.noteMetadataDamage(id, twinPath)
+		}
+	}
+}
+
+// mayLackChecksums reports that a listed node has lost its checksums, and that no other listed node has kept its own.
+func (o *oracle) mayLackChecksums() bool {
+	hasLoss := false
+	for _, id := range bothNodes {
+		if n := &o.nodes[id]; !o.g.isExcluded(id) {
+			if !n.hasLostMetadata {
+				return false
+			}
+			hasLoss = hasLoss || n.checksums.areLost
+		}
+	}
+	return hasLoss
+}
+
+// excuseBlockWithoutChecksum lets reads of a damaged block fail, since nothing proves either copy. Equal damage stands without a report.
+func (o *oracle) excuseBlockWithoutChecksum(b *blockState) {
+	first, second := &b.copies[nodeA], &b.copies[nodeB]
+	if first.damage == nil && second.damage == nil || !o.mayLackChecksums() {
+		return
+	}
+	b.markLost(o.g.Now())
+	if first.content == nil || !bytes.Equal(first.content, second.content) {
+		return
+	}
+	for _, state := range []*copyState{first, second} {
+		if state.isDamaged() {
+			state.damage.isExcused, b.isUnverifiable = true, true
+			o.acceptDamage(b, state.damage)
+		}
+	}
+}
