@@ -12,6 +12,11 @@ type Checkpoint struct {
 	Number uint64 `json:"number"`
 }
 
+// Supersedes reports that publishing c replaces stored.
+func (c Checkpoint) Supersedes(stored Checkpoint) bool {
+	return c.Disk != "" && (c.Disk != stored.Disk || c.Number >= stored.Number)
+}
+
 // Lease is the latest renewal by the instance that a degraded record lists as the primary.
 type Lease struct {
 	// RenewedAt is when the holder sent the renewal, on its own clock. It is 0 after a release.
@@ -40,7 +45,8 @@ type Witness interface {
 	// Swap stores record and lease if the incarnation, the record and the lease equal those in
 	// expected, and returns the snapshot after the attempt. After an error the swap may still take effect.
 	Swap(expected Snapshot, record Record, lease Lease) (Snapshot, error)
-	// PublishCheckpoints stores the checkpoints of both nodes at once. It skips one that names no disk.
+	// PublishCheckpoints stores the checkpoints of both nodes at once. It skips one that names no disk, or that is
+	// below the stored one of its disk. A call that takes effect after it has failed undoes no other.
 	PublishCheckpoints(checkpoints [2]Checkpoint) error
 }
 

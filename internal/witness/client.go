@@ -87,13 +87,7 @@ func (c *Client) Swap(expected membership.Snapshot, record membership.Record, le
 		c.latest.Store(nil)
 	}
 	conditions := []clientv3.Cmp{clientv3.Compare(clientv3.Value(IncarnationKey), "=", expected.Incarnation)}
-	for _, key := range []string{c.prefix + recordKey, c.prefix + leaseKey} {
-		if value := stored.values[key]; value != nil {
-			conditions = append(conditions, clientv3.Compare(clientv3.Value(key), "=", string(value)))
-		} else {
-			conditions = append(conditions, clientv3.Compare(clientv3.CreateRevision(key), "=", 0))
-		}
-	}
+	conditions = append(conditions, stored.compareValue(c.prefix+recordKey), stored.compareValue(c.prefix+leaseKey))
 	writes := []clientv3.Op{clientv3.OpPut(c.prefix+recordKey, encodedRecord), clientv3.OpPut(c.prefix+leaseKey, encodedLease)}
 	response, err := c.write(clientv3.OpTxn(conditions, append(writes, c.listSnapshotReads()...), c.listSnapshotReads()))
 	if err != nil {
@@ -105,17 +99,47 @@ func (c *Client) Swap(expected membership.Snapshot, record membership.Record, le
 
 // PublishCheckpoints implements membership.Witness.
 func (c *Client) PublishCheckpoints(checkpoints [2]membership.Checkpoint) error {
-	var writes []clientv3.Op
-	for node, checkpoint := range checkpoints {
-		encoded, err := encodeValue(checkpoint)
+	// A comparison fails only if the snapshot is old, and then returns the current one.
+	for stored := c.latest.Load(); ; {
+		if stored == nil {
+			current, err := c.readSnapshot()
+			if err != nil {
+				return err
+			}
+			stored = &current
+		}
+		var conditions []clientv3.Cmp
+		var writes []clientv3.Op
+		for node, checkpoint := range checkpoints {
+			key := c.prefix + formatCheckpointKey(membership.Node(node))
+			encoded, err := encodeValue(checkpoint)
+			if err != nil {
+				return err
+			}
+			conditions = append(conditions, stored.compareValue(key))
+			if checkpoint.Supersedes(stored.Checkpoints[node]) {
+				writes = append(writes, clientv3.OpPut(key, encoded))
+			}
+		}
+		response, err := c.write(clientv3.OpTxn(conditions, append(writes, c.listSnapshotReads()...), c.listSnapshotReads()))
 		if err != nil {
+			c.latest.Store(nil) // The next read selects a working member.
 			return err
 		}
-		if checkpoint.Disk != "" {
-			writes = append(writes, clientv3.OpPut(c.prefix+formatCheckpointKey(membership.Node(node)), encoded))
+		current, err := c.decodeSnapshot(response.Txn())
+		if err != nil || response.Txn().Succeeded {
+			return err
 		}
+		stored = &current
 	}
-	return c.put(clientv3.OpTxn(nil, writes, nil))
+}
+
+// compareValue returns the condition that key still has its value in s.
+func (s *storedSnapshot) compareValue(key string) clientv3.Cmp {
+	if value := s.values[key]; value != nil {
+		return clientv3.Compare(clientv3.Value(key), "=", string(value))
+	}
+	return clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
 }
 
 // PublishStatus stores a Summary of status, and the list of its volumes, under the keys of status.Node.

@@ -152,9 +152,11 @@ func (c witnessClient) Swap(expected membership.Snapshot, record membership.Reco
 
 func (c witnessClient) PublishCheckpoints(checkpoints [2]membership.Checkpoint) error {
 	w := c.process.world
+	expected := w.Witness.snapshot.Checkpoints
 	_, err := c.call(func() {
+		isUnchanged := w.Witness.snapshot.Checkpoints == expected
 		for node, checkpoint := range checkpoints {
-			if w.AddToHash(checkpoint.Number); checkpoint.Disk != "" {
+			if w.AddToHash(checkpoint.Number); isUnchanged && checkpoint.Supersedes(expected[node]) {
 				w.Witness.snapshot.Checkpoints[node] = checkpoint
 			}
 		}
