@@ -52,7 +52,7 @@ func (e *Evidence) isExplainedByWrite(good *Evidence) bool {
 		return len(good.Versions) == 0 || good.hasOpenWrite() // Otherwise the node may have had the write before its rollback.
 	}
 	// A node that has lost records, or whose copy was reported before, may hold any content until it gets that write.
-	isReportDue := e.Stored == good.Actual && e.Sets.Has(blockset.Restored|blockset.Rejected)
+	isReportDue := e.Stored == good.Actual && (e.Sets.Has(blockset.Restored) || e.Sets.Has(blockset.Rejected) && e.IsListed)
 	return holdsOwnVersion || e.Sets.Has(blockset.Unresolved|blockset.Rejected) && !e.hasLastWrite(good) && !isReportDue
 }
 
