@@ -217,7 +217,11 @@ func (n *nodeState) wouldLoseFile(paths ...string) bool {
 func (o *oracle) noteMetadataDamage(id membership.Node, paths ...string) {
 	n := &o.nodes[id]
 	if n.wouldLoseFile(paths...) {
+		backupTime, wasRestored := n.rolledBackTo, n.hasLostMetadata
 		o.noteMetadataLoss(id, 0)
+		if wasRestored {
+			n.rolledBackTo = backupTime // The other files are still those of the backup.
+		}
 	}
 	if n.damagedFiles == nil {
 		n.damagedFiles = map[string]bool{}
@@ -269,7 +273,9 @@ func (o *oracle) noteMetadataLoss(id membership.Node, backupTime time.Duration) 
 func (o *oracle) checkListedMetadata() {
 	listed := slices.DeleteFunc(slices.Clone(bothNodes), o.g.isExcluded)
 	for _, id := range listed {
-		o.mayNeedOperator = o.mayNeedOperator || o.nodes[id].hasLostImage && (o.g.record.Degraded || o.nodes[id.Peer()].hasLostMetadata)
+		// A damaged log may lack a flush that the peer's run directory still knows.
+		n, isOnlySource := &o.nodes[id], o.nodes[id.Peer()].hasLostMetadata && !o.g.record.Degraded
+		o.mayNeedOperator = o.mayNeedOperator || n.hasLostImage && (o.g.record.Degraded || isOnlySource) || n.hasLostTail && n.hasDamagedLog() && isOnlySource
 		// A peer that has lost power too may not know that a flush has ended.
 		if o.nodes[id].hasLostMetadata && o.nodes[id.Peer()].hasLostTail && o.leavesNoLaterState(id) {
 			for b := range o.iterateBlocks() {

@@ -1,0 +1,50 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"twindisk/internal/block"
+)
+
+// The superblock is still that of the backup, so the restore stays unnoticed.
+func TestOracleKeepsBackupTimeAfterDamageToBothTables(t *testing.T) {
+	forEachSeed(t, scenarioSeedCount, func(s *simulation) {
+		r, b := startRunForRestore(s)
+		saved := r.takeBackup(r.primary)
+		r.inject(r.crash, r.secondary)
+		r.awaitSoleRole(r.primary, 5*time.Second)
+		r.writeAndFlush(b.index)
+		r.RunFor(writeBackTime)
+		r.crash(r.primary)
+		r.restoreMetadata(r.primary, saved)
+		r.Witness.Wipe()
+		tables := slices.DeleteFunc(r.listMetadataPaths(r.primary), func(path string) bool { return !strings.Contains(path, ".checksums") })
+		r.oracle.noteMetadataDamage(r.primary, tables...) // Such as a flipped bit in an unused slot.
+		r.cutPower(r.primary)
+		r.requireCorrectOutcome()
+	})
+}
+
+// The emptied node's run directory knows a flush that the other's damaged log lacks, so no node is known to be current.
+func TestOracleAllowsPromotionOfDamagedLogBesideEmptyPeer(t *testing.T) {
+	runChecked(t, 4, func(r *checkedRun) {
+		r.isIdle = true
+		b := r.drawColdBlock()
+		r.writeAndFlush(b.index)
+		r.RunFor(commitTime)
+		requireNoError(r.writeBlocks(r.primary, b.volume, b.index, 1))
+		requireNoError(r.execute(b.volume, &block.Request{Op: block.OpFlush}))
+		r.cutPower(r.secondary)
+		r.crash(r.primary)
+		for _, path := range r.listMetadataPaths(r.secondary) {
+			if isLog(path) && path != groupLogPath {
+				r.damageFiles(r.secondary, missingFile, path)
+			}
+		}
+		r.wipeStore(r.primary, true)
+		r.RunFor(time.Second)
+	})
+}
