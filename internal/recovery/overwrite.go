@@ -61,7 +61,8 @@ func (e *Evidence) isExplainedByWrite(good *Evidence) bool {
 func (e *Evidence) hasLastWrite(good *Evidence) bool {
 	last := good.getLastVersion()
 	if last.Position == 0 {
-		return !good.HasServedAlone && e.Stored == good.Actual // Only an unmirrored write leaves no version.
+		// Only an unmirrored write leaves no version. Apart from a discard, it rarely restores a content, so a mismatch is reported.
+		return e.Stored == good.Actual && (!good.HasServedAlone || good.Actual != checksum.Zero)
 	}
 	// A node forgets the version once it is compared, while its peer may still hold it after a restart.
 	isCompared := last.Position <= e.Checkpoint && last.Sum == e.Stored
