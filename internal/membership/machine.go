@@ -26,6 +26,8 @@ type Config struct {
 	BootID string
 	// Files identifies the files from which the State was read.
 	Files FileIDs
+	// IsRolledBack means that an earlier process of this boot has stored a later superblock of this store.
+	IsRolledBack bool
 	// PeerTimeout applies to the primary, and TakeoverTimeout to the secondary.
 	PeerTimeout, TakeoverTimeout time.Duration
 	// CatchUpTimeout is how long a secondary waits for a connected primary to start mirroring before it takes over.
@@ -79,7 +81,7 @@ func New(config Config, state State, volatile VolatileState, now time.Duration) 
 	if state.standaloneBootID != "" && state.standaloneBootID == config.BootID {
 		m.volatile.HasHeldLease = true
 	}
-	isRolledBack := state.Checkpoint < volatile.Checkpoint || state.getHighestTerm() < volatile.HighestTerm
+	isRolledBack := config.IsRolledBack || state.Checkpoint < volatile.Checkpoint || state.getHighestTerm() < volatile.HighestTerm
 	isRolledBack = isRolledBack && !faultpoint.IsActive("ignore-volatile-bounds")
 	m.volatile.Checkpoint, m.volatile.HighestTerm = max(volatile.Checkpoint, state.Checkpoint), max(volatile.HighestTerm, state.getHighestTerm())
 	m.recoverPeerState(volatile)

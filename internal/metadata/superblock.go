@@ -16,7 +16,9 @@ type Superblock struct {
 	Pair string          `json:"pair"`
 	Node membership.Node `json:"node"`
 	// Generation counts the writes. SuperblockStore sets it.
-	Generation uint64           `json:"generation"`
+	Generation uint64 `json:"generation"`
+	// Revision counts the changes of the content. The run directory holds a lower bound for it.
+	Revision   uint64           `json:"revision,omitzero"`
 	Membership membership.State `json:"membership"`
 	Cursor     VerifyCursor     `json:"verify_cursor"`
 	Catalog    CatalogReference `json:"catalog"`

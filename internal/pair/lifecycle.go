@@ -1,6 +1,7 @@
 package pair
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -20,6 +21,8 @@ const (
 	storeRetryDelay = time.Second
 	// drainTimeout bounds the wait for guests' requests before a shutdown.
 	drainTimeout = 3 * time.Second
+	// revisionRegionSize holds one metadata.Superblock.Revision.
+	revisionRegionSize = 8
 )
 
 // Start loads the node's state, opens its volumes and begins to look for the peer.
@@ -89,6 +92,9 @@ func (p *Pair) startMembership(t *task.Task) error {
 		if err == nil {
 			p.peerRegion, err = options.Volatile.Map("membership-peer", membership.PeerRegionSize)
 		}
+		if err == nil {
+			p.revisionRegion, err = options.Volatile.Map("superblock-revision", revisionRegionSize)
+		}
 		return err
 	})
 	if err != nil {
@@ -103,9 +109,18 @@ func (p *Pair) startMembership(t *task.Task) error {
 	}
 	volatile := p.volatileRegion.Load(p.stored.Membership.Disk)
 	volatile.LastPeer, volatile.PeerCheckpoint = p.peerRegion.Load()
+	// Without an instance, the region is empty or belongs to another store. An earlier twindisk stores no revision.
+	revision := binary.NativeEndian.Uint64(p.revisionRegion)
+	if volatile.Instance != 0 && p.stored.Revision != 0 && p.stored.Revision < revision {
+		config.IsRolledBack, p.stored.Revision = true, revision
+	}
+	p.saveRevision()
 	p.machine = membership.New(config, p.stored.Membership, volatile, p.Now())
 	return nil
 }
+
+// saveRevision lets the next process of this boot recognize any earlier superblock.
+func (p *Pair) saveRevision() { binary.NativeEndian.PutUint64(p.revisionRegion, p.stored.Revision) }
 
 func (p *Pair) getMetadataPath(name string) string {
 	return filepath.Join(p.options.MetadataDirectory, name)
@@ -164,7 +179,7 @@ func (p *Pair) storeSuperblock() {
 	}
 	superblock := p.stored
 	superblock.Membership, superblock.Cursor, superblock.Catalog = p.machine.GetState(), p.verifier.GetCursor(), p.catalog.GetReference()
-	superblock.LogOffsets = p.collectLogOffsets()
+	superblock.LogOffsets, superblock.Revision = p.collectLogOffsets(), p.stored.Revision+1
 	p.isStoring = true
 	p.Go(func(t *task.Task) {
 		token := p.metaStall.Begin()
@@ -184,6 +199,7 @@ func (p *Pair) storeSuperblock() {
 func (p *Pair) handleStored(superblock metadata.Superblock) {
 	previous, current := p.stored.Membership, superblock.Membership
 	p.stored = superblock
+	p.saveRevision()
 	p.machine.SetStored(current)
 	if record := current.Record; record != previous.Record {
 		p.logger.Info("new term", "term", record.Term, "primary", record.Primary, "degraded", record.Degraded)

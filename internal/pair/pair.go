@@ -112,6 +112,7 @@ type Pair struct {
 	// The regions hold the machine's volatile state. They stay mapped until the process exits.
 	volatileRegion membership.VolatileRegion
 	peerRegion     membership.PeerRegion
+	revisionRegion []byte
 	// changed is notified after every event.
 	changed  task.Condition
 	stopping bool

@@ -1,0 +1,36 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"twindisk/internal/membership"
+)
+
+// The backup has the pending exclusion, and so the node's latest checkpoint number and its highest term.
+// The volumes' metadata is lost, so only the run directory shows that the node has learned the outcome.
+func TestRunDirectoryExposesBackupFromPendingExclusion(t *testing.T) {
+	runForEachRole(t, func(c *scenario, survivor membership.Node) {
+		c.createColdVolume()
+		c.crash(survivor.Peer())
+		require(c.RunUntil(5*time.Second, func() bool { return c.record.Degraded }), "node %s has not excluded its peer", survivor)
+		backup := c.Hosts[survivor].Disk.TakeSnapshot()
+		c.awaitSoleRole(survivor, 5*time.Second)
+		requireNoError(c.writeBlocks(survivor, coldVolume, 0, 1))
+		c.crash(survivor)
+		c.Hosts[survivor].Disk.Restore(backup)
+		for _, path := range c.listMetadataPaths(survivor) {
+			if strings.Contains(path, ".state") {
+				c.Hosts[survivor].Disk.ZeroFile(path)
+			}
+		}
+		c.Witness.Wipe()
+		c.start(nodeA)
+		c.start(nodeB)
+		if c.RunUntil(3*membership.WitnessLeaseDuration, c.isInSync) {
+			requireNoError(c.readColdBlock(0))
+		}
+		c.requireRefusal(survivor, "disk was rolled back")
+	})
+}
