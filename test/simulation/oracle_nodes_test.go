@@ -38,6 +38,8 @@ type nodeState struct {
 	// hasLostMetadata means that its metadata is that of rolledBackTo, or gone for 0.
 	hasLostMetadata bool
 	rolledBackTo    time.Duration
+	// isRestoredAsSole means that the witness listed it alone at rolledBackTo.
+	isRestoredAsSole bool
 	// publishedAt holds when each new state of it was sent that the witness has stored since it last lost data.
 	publishedAt []time.Duration
 	// lastExcludedAt starts the latest exclusion from which the witness has readmitted it since then, or is 0.
@@ -294,6 +296,10 @@ func (o *oracle) checkListedMetadata() {
 				w.states[id].mayBeTorn = w.states[id].mayBeTorn || !w.states[id].isForgotten
 			}
 		}
+	}
+	// An excluded node can confirm the record of a backup that lists it alone, and is then listed.
+	if id := o.g.record.Primary.Peer(); o.g.isExcluded(id) && o.nodes[id].hasLostMetadata && o.nodes[id].isRestoredAsSole && o.leavesNoLaterState(id) {
+		o.g.mayRepeatTerms = true
 	}
 	unnoticed := slices.DeleteFunc(slices.Clone(listed), func(id membership.Node) bool { return !o.leavesNoLaterState(id) })
 	if len(unnoticed) == 0 {

@@ -18,12 +18,14 @@ type backup struct {
 	time     time.Duration
 	// isComplete means that the node was in sync, and so had missed no write.
 	isComplete bool
+	// isSole means that the witness listed the node alone.
+	isSole bool
 }
 
 func (r *checkedRun) takeBackup(id membership.Node) backup {
-	b := backup{snapshot: r.Hosts[id].Disk.TakeSnapshot(), time: r.Now(), isComplete: r.isInSync()}
+	b := backup{snapshot: r.Hosts[id].Disk.TakeSnapshot(), time: r.Now(), isComplete: r.isInSync(), isSole: r.isExcluded(id.Peer())}
 	if n := &r.oracle.nodes[id]; n.hasLostMetadata {
-		b.time, b.isComplete = n.rolledBackTo, false
+		b.time, b.isComplete, b.isSole = n.rolledBackTo, false, n.isRestoredAsSole
 	}
 	r.backups[id] = append(r.backups[id], b)
 	return b
@@ -70,6 +72,7 @@ func (r *checkedRun) replaceStore(id membership.Node, b backup, replace func()) 
 	r.Tracef("%s: the store returns to the state of %v", id, b.time)
 	hadLostMetadata := r.oracle.nodes[id].hasLostMetadata
 	replace()
+	r.oracle.nodes[id].isRestoredAsSole = b.isSole
 	r.oracle.noteMetadataLoss(id, b.time)
 	for _, d := range r.oracle.recordDamage(id) {
 		d.isReplacement, d.isExcused = true, !b.isComplete || hadLostMetadata || r.oracle.mayNeedOperator
