@@ -45,6 +45,9 @@ func (r *Replica) appendDurably(t *task.Task, entry writelog.Entry) error {
 func (r *Replica) BeginMerge(t *task.Task) (Summary, error) {
 	r.ClearFailure()
 	r.image.ResumePayloads()
+	if r.GetWriteBackError() != nil {
+		_ = r.CompleteImage(t) // The failure that has just ended may have been the only cause of that error.
+	}
 	err := r.appendDurably(t, writelog.Entry{Kind: writelog.Connected})
 	return r.GetSummary(), err
 }

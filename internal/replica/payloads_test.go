@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"io"
 	"maps"
 	"slices"
 	"testing"
@@ -160,6 +161,17 @@ func TestPayloadIsKeptWhileImageFails(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Otherwise that error would fail the disk again in each connection, before the next write-back.
+func TestMergeRepeatsWriteBackThatFailureHasPrevented(t *testing.T) {
+	f := newSoleFixture(t)
+	stamp := f.writeAlone(getBlock(0))
+	f.replica.Fail(io.ErrShortWrite)
+	require.Error(t, f.run(f.replica.CompleteImage))
+	f.connect()
+	require.NoError(t, f.replica.GetWriteBackError())
+	f.requireInImage(0, stamp)
 }
 
 // The write-back's own sync then succeeds.
