@@ -113,6 +113,8 @@ type Catalog struct {
 	abandoned map[uint64]Entry
 	// isSoleReplica means that the witness record does not list the peer, so no resync could repair a wrong image.
 	isSoleReplica bool
+	// mergeErr is why the latest merge could not give this node its volumes, such as a refused image.
+	mergeErr error
 	// isCopiedStore means that the data directory was copied file by file, so its images are new files too.
 	isCopiedStore bool
 	reads         []*imageRead
@@ -159,6 +161,9 @@ func (c *Catalog) IsTrusted() bool { return c.distrust == nil }
 
 // ListProblems returns what keeps the node from serving.
 func (c *Catalog) ListProblems() (problems []string) {
+	if c.mergeErr != nil {
+		problems = append(problems, c.mergeErr.Error())
+	}
 	for _, read := range c.reads {
 		problems = append(problems, read.describe())
 	}

@@ -76,7 +76,11 @@ func (c *Catalog) Merge(t *task.Task, connection *peer.Connection, listed, isAut
 func (c *Catalog) applyRequest(t *task.Task, request applyRequest) error {
 	listed, previous := request.Listed, c.reference
 	c.isSoleReplica = listed != nil && listed[c.Self] && !listed[c.Self.Peer()]
-	if err := c.converge(t, request.Catalog, listed == nil || listed[c.Self]); err != nil || c.reference.Equal(previous) {
+	err := c.converge(t, request.Catalog, listed == nil || listed[c.Self])
+	if listed != nil {
+		c.mergeErr = err
+	}
+	if err != nil || c.reference.Equal(previous) {
 		return err
 	}
 	return c.Owner.StoreSuperblock(t)

@@ -24,7 +24,7 @@ import (
 const operatorDelay = 25 * time.Second
 
 // acceptanceAdvice finds the path in a node's refusal of an image.
-var acceptanceAdvice = [2]*regexp.Regexp{regexp.MustCompile("node a: .*accept-image ([^`]+)`"), regexp.MustCompile("node b: .*accept-image ([^`]+)`")}
+var acceptanceAdvice = regexp.MustCompile("volume accept-image ([^`]+)`")
 
 // recoverPair ends every fault, and waits until the pair is in sync.
 func (r *checkedRun) recoverPair() {
@@ -81,13 +81,9 @@ func (r *checkedRun) overwriteBlocksThatStallResync() {
 // acceptRefusedImages runs `volume accept-image` on each image for which id advises it, and restarts id if that has failed to start.
 func (r *checkedRun) acceptRefusedImages(id membership.Node) {
 	for {
-		messages := append(r.getStatus(id.Peer()).Problems, fmt.Sprintf("node %s: %v", id, r.nodes[id].startErr))
-		for _, problem := range r.getStatus(id).Problems {
-			if !strings.Contains(problem, "node "+id.Peer().String()+": ") {
-				messages = append(messages, fmt.Sprintf("node %s: %s", id, problem))
-			}
-		}
-		match := acceptanceAdvice[id].FindStringSubmatch(strings.Join(messages, "\n"))
+		// The other problems may quote the peer's refusal.
+		problems := slices.DeleteFunc(r.getStatus(id).Problems, func(problem string) bool { return !strings.HasPrefix(problem, "volume ") })
+		match := acceptanceAdvice.FindStringSubmatch(fmt.Sprint(problems, r.nodes[id].startErr))
 		if match == nil {
 			return
 		}
