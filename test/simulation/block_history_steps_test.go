@@ -114,8 +114,13 @@ func (h *blockHistory) runNodeStep(action string, id membership.Node, effect str
 		h.oracle.recordDamage(id)
 	case "backup":
 		h.takeBackup(id)
-	case "repair", "accept loss":
-		h.repairFrom(id, action == "accept loss")
+	case "undo damage":
+		h.setCopy(id, h.written)
+		h.oracle.recordDamage(id)
+	case "full quarantine":
+		disk.Faults = world.DiskFaults{PathSuffix: ".bin", IsFull: true}
+	case "repair", "accept loss", "dry run":
+		h.runRepair(admin.RepairSpec{Source: id, AcceptsLoss: action != "repair", DryRun: action == "dry run"})
 	default:
 		require(!h.isRunning(id), "the action %q needs a stopped node", action)
 		h.runOfflineStep(action, id)
@@ -238,16 +243,17 @@ func (h *blockHistory) setCopy(id membership.Node, content []byte) {
 	h.Hosts[id].Disk.SetBlock(getImagePath(h.block.volume), h.block.index, content)
 }
 
-// repairFrom runs `repair --source`, whose refusal is part of the outcome.
-func (h *blockHistory) repairFrom(source membership.Node, acceptsLoss bool) {
+// runRepair repairs the block. A refusal is part of the outcome.
+func (h *blockHistory) runRepair(spec admin.RepairSpec) {
 	h.awaitAttachment()
-	if content := h.oracle.getCopy(source, h.block); acceptsLoss && content != nil && h.block.lostAt != 0 {
+	content := h.oracle.getCopy(spec.Source, h.block)
+	if spec.AcceptsLoss && !spec.DryRun && content != nil && h.block.lostAt != 0 {
 		h.histories[h.block.volume].addContent(h.block.index, content, h.Now())
 		h.block.allowCause(divergence.AcceptedLoss, nodeA, nodeB)
 	}
-	scope := admin.Scope{Volume: h.block.volume, Offset: h.block.index * block.Size, Length: block.Size}
+	spec.Scope = admin.Scope{Volume: h.block.volume, Offset: h.block.index * block.Size, Length: block.Size}
 	err := h.runCommand(h.record.Primary, func(t *task.Task, p *pair.Pair) error {
-		_, err := p.Repair(t, admin.RepairSpec{Scope: scope, Source: source, AcceptsLoss: acceptsLoss}, admin.Operation{})
+		_, err := p.Repair(t, spec, admin.Operation{})
 		return err
 	})
 	if err != nil {
