@@ -6,6 +6,7 @@ import (
 
 	"twindisk/internal/checksum"
 	"twindisk/internal/faultpoint"
+	"twindisk/internal/rangeset"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
 )
@@ -18,7 +19,13 @@ const maxPayloadSize = 32 << 10
 // acceptsPayload reports whether the data of a LogFirst write should be logged. A large write that overlaps a payload is, so that it need not wait for a write-back.
 func (r *Replica) acceptsPayload(w *Write) bool {
 	isGuestData := len(w.Entry.Sums) > 0 && w.Entry.Flags&(writelog.Repair|writelog.ChecksumsOnly) == 0
-	return isGuestData && r.image.AcceptsPayloads() && (len(w.Data) <= maxPayloadSize || r.image.HasPayload(w.Entry.Blocks))
+	return isGuestData && r.image.AcceptsPayloads() && (len(w.Data) <= maxPayloadSize || r.image.HasPayload(w.Entry.Blocks)) &&
+		!r.overlapsInterrupted(w.Entry.Blocks)
+}
+
+// overlapsInterrupted reports that the table may not describe the image's content of blocks, which a replay would take for a conflict.
+func (r *Replica) overlapsInterrupted(blocks rangeset.Range) bool {
+	return r.state.OverlapsVersions(blocks) && r.state.CollectInterrupted(blocks).Overlaps(blocks)
 }
 
 // commitPayload ends w once the group log holds its data.

@@ -36,9 +36,10 @@ func runWithRestoredLog(t *testing.T, check func(f *fixture, oldStamp, laterStam
 			f.write(0, 2)
 			f.requireSuccess(f.applyFlush)
 		}},
-		"beside an interrupted write": {laterStamp: 99, prepare: func(f *fixture) {
+		"after an interrupted write": {laterStamp: 99, prepare: func(f *fixture) {
 			f.interruptWrite(0, 1)
 			f.restart()
+			f.writeAlone(getBlock(1))
 		}},
 		"unreadable during the start": {prepare: func(*fixture) {}, laterStamp: 99, faults: world.DiskFaults{PathSuffix: testPaths.Image, ReadErrorRate: 1}},
 	} {
