@@ -198,6 +198,9 @@ func (o *oracle) update(b *blockState) {
 		}
 		if o.mayHaveReplayConflict(id, b) {
 			b.allowCause(divergence.Unverified, id)
+			if o.nodes[id].hasLostMetadata {
+				b.allowCause(divergence.ChecksumMismatch, id) // A node that finds its rollback leaves that content in the image.
+			}
 		}
 	}
 	o.excuseBlockWithoutChecksum(b)
