@@ -84,8 +84,11 @@ func (m *Machine) ReportUnmirroredWrites() { m.hasUnmirroredWrites = true }
 
 // ReportLogRollback reports that a volume's log was opened below a position that the peer knows it to have synced. The State may be as old.
 func (m *Machine) ReportLogRollback() {
-	isForcedPrimary := m.state.Record.IsForced && m.IsPrimary()
-	if !m.hasSeenConfirmedRecord && !isForcedPrimary {
+	switch {
+	case m.state.Record.IsForced && m.IsPrimary():
+	case m.state.Record.Degraded && m.IsPrimary():
+		m.MarkOutdated() // The writes that it serves alone would raise the position before a merge compares it.
+	case !m.hasSeenConfirmedRecord:
 		m.state.ForgottenTerm = unknownTerm
 	}
 }
