@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 
+	"twindisk/internal/imagecheck"
 	"twindisk/internal/task"
 )
 
@@ -32,6 +34,9 @@ func (c *Catalog) confirmMedium(t *task.Task, k imageCheck, volume *openedVolume
 	c.watchRead(k.Path, volume.entry.Size, func(doneBytes *atomic.Int64) { err = volume.ConfirmImage(t, doneBytes) })
 	if err == nil {
 		return nil
+	}
+	if errors.Is(err, imagecheck.ErrUnreadable) {
+		return fmt.Errorf("cannot confirm that %s is this volume's image: %w; check the disk and start the node again, or replace the image with a blank one", k.Path, err)
 	}
 	isBlank, _ := c.isBlank(t, k.Path) // An unreadable image is not blank.
 	if isBlank {

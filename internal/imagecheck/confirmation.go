@@ -35,6 +35,9 @@ const (
 
 var errTooManyDifferences = fmt.Errorf("more than %d MiB of its data match no checksum, which the quarantine cannot keep", MaxKeptCount*block.Size>>20)
 
+// ErrUnreadable means that read errors, and not its content, keep an image from being confirmed.
+var ErrUnreadable = errors.New("too few of its blocks can be read")
+
 // KeepFunc durably saves all of contents, or none.
 type KeepFunc func(t *task.Task, contents []divergence.Content) (isKept bool, err error)
 
@@ -46,8 +49,8 @@ type confirmation struct {
 	matchingCount int64
 	// mismatched holds the blocks that match no checksum, and unexplained those of them that no interrupted write can have changed.
 	mismatched, unexplained rangeset.Set
-	// foreign holds the mismatched blocks that are not blank.
-	foreign rangeset.Set
+	// foreign holds the mismatched blocks that are not blank, and unreadable those of them whose reads fail.
+	foreign, unreadable rangeset.Set
 }
 
 // ConfirmImage returns nil if a sample of the image matches the metadata. Otherwise it reads the whole image, stores its position in doneBytes,
@@ -62,8 +65,11 @@ func ConfirmImage(t *task.Task, source *Source, doneBytes *atomic.Int64, keep Ke
 	}
 	err := source.examineAll(t, source.MapImage, doneBytes, c.classifyChunk)
 	isMinor := c.foreign.Count() <= maxDamagedCount || c.foreign.Count() <= maxUnlistedCount && c.unexplained.IsEmpty()
+	isForeign := c.matchingCount == 0 && !isMinor
 	switch {
-	case c.matchingCount == 0 && !isMinor:
+	case (isForeign || errors.Is(err, errTooManyDifferences)) && 2*c.unreadable.Count() > c.foreign.Count():
+		return ErrUnreadable
+	case isForeign:
 		return errors.New("none of its data matches the volume's checksums")
 	case errors.Is(err, errTooManyDifferences):
 		return errTooManyDifferences
@@ -133,6 +139,9 @@ func (c *confirmation) addMismatch(blocks rangeset.Range, found recovery.Copy) {
 	c.mismatched.Add(blocks)
 	if found.IsUnreadable || found.Actual != checksum.Zero {
 		c.foreign.Add(blocks)
+	}
+	if found.IsUnreadable {
+		c.unreadable.Add(blocks)
 	}
 	mayBeUnlisted := c.HasRebooted && c.State.Intent.Covers(blocks)
 	if !mayBeUnlisted && !c.recorded.Contains(blocks.First) && !isMismatchExplained(&found) {
