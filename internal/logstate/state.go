@@ -24,6 +24,9 @@ type Progress struct {
 	// Position is the highest known one, and Checkpoint the highest that both nodes are known to have synced.
 	Position   writelog.Position `json:"position"`
 	Checkpoint writelog.Position `json:"checkpoint"`
+	// PeerPosition is a position that the peer's log is known to have reached durably. It outlives a loss of the metadata.
+	// A checkpoint replaces it, and may be lower if both nodes have lost their metadata.
+	PeerPosition writelog.Position `json:"peer_position,omitzero"`
 	// IsConnected means that the peer may hold writes whose entries are not durable here.
 	IsConnected bool `json:"is_connected"`
 	// HasLostWrites means that a power loss or a failed sync may have undone an acknowledged write since the last merge.
@@ -133,6 +136,9 @@ func (s *State) beginWrite(write *writelog.Entry) {
 	// A snapshot repeats its records, which may precede the last merge.
 	s.HasServedAlone = s.HasServedAlone || write.Flags&writelog.Unmirrored != 0 && write.Position > s.Position
 	s.Position = max(s.Position, write.Position)
+	if write.Flags&writelog.Unmirrored == 0 {
+		s.PeerPosition = write.Position.GetEraStart() // Both nodes commit an era before its first write.
+	}
 	if write.Flags&writelog.Unmirrored != 0 && !faultpoint.IsActive("dropped-dirty-bit") {
 		// No checkpoint will cover the earlier writes either.
 		records := s.records.Items()
@@ -221,7 +227,7 @@ func (s *State) finishSync() {
 }
 
 func (s *State) finishCheckpoint(position writelog.Position) {
-	s.Checkpoint = max(s.Checkpoint, position)
+	s.Checkpoint, s.PeerPosition = max(s.Checkpoint, position), 0
 	mayHaveDirty := !s.Sets.IsEmpty()
 	s.dropRecords(func(r *record) bool {
 		if mayHaveDirty && r.position <= position {

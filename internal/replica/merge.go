@@ -48,6 +48,7 @@ func (r *Replica) BeginMerge(t *task.Task) (Summary, error) {
 	if r.GetWriteBackError() != nil {
 		_ = r.CompleteImage(t) // The failure that has just ended may have been the only cause of that error.
 	}
+	r.NotePeerSync(max(writelog.LoadPeerSync(r.tail), r.state.PeerPosition))
 	err := r.appendDurably(t, writelog.Entry{Kind: writelog.Connected})
 	return r.GetSummary(), err
 }

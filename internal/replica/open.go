@@ -103,7 +103,7 @@ func (r *Replica) loadSnapshot(t *task.Task, s *statefile.Snapshot) error {
 // Recover follows Load. It records what the end of the previous process has left uncertain, and with isReplaced that the image is another one.
 // A disk error that leaves the replica able to wait for its peer is stored as its failure.
 func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
-	r.NotePeerSync(max(writelog.LoadPeerSync(r.tail), r.state.Checkpoint)) // Unusable metadata may still have yielded a checkpoint.
+	r.NotePeerSync(max(writelog.LoadPeerSync(r.tail), r.state.Checkpoint, r.state.PeerPosition)) // Unusable metadata may still have yielded a checkpoint.
 	if r.loaded.loss != nil {
 		return r.replaceMetadata(t)
 	}
@@ -183,7 +183,8 @@ func (r *Replica) replaceMetadata(t *task.Task) error {
 	if r.state.Table != nil {
 		t.Await(r.state.Table.Close)
 	}
-	r.log, r.state = nil, logstate.State{Bounds: r.state.Bounds, IsReplaying: true, Progress: logstate.Progress{Generation: r.state.Generation, HasLostWrites: true, HasLostRecords: true}}
+	progress := logstate.Progress{Generation: r.state.Generation, PeerPosition: r.GetPeerSync(), HasLostWrites: true, HasLostRecords: true}
+	r.log, r.state = nil, logstate.State{Bounds: r.state.Bounds, IsReplaying: true, Progress: progress}
 	if err := r.openTable(nil); err != nil {
 		return err
 	}

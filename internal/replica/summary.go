@@ -14,7 +14,7 @@ import (
 type Summary struct {
 	Position   writelog.Position `json:"position"`
 	Checkpoint writelog.Position `json:"checkpoint"`
-	// PeerSync is the latest position that the peer is known to have synced. It outlives a loss of the metadata, but not a reboot as well.
+	// PeerSync is the latest position that the peer is known to have synced. It outlives a loss of the metadata.
 	PeerSync writelog.Position `json:"peer_sync"`
 	// HasLostWrites means that the image may lack acknowledged writes, and HasLostRecords that Differences may lack a write that either node holds.
 	HasLostWrites  bool `json:"has_lost_writes"`
