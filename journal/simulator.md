@@ -283,3 +283,63 @@ One attempt failed. It took a rejected block as reported already, but a crash ca
 One hole is known from reading. If a node has served alone, its metadata is then rolled back, and the witness loses its data too, nothing records the exclusion.
 The pair then forms from the stale peer, although the rolled-back node knows that it is outdated and its image still holds the degraded writes.
 [lost-state.md](lost-state.md) closes it.
+
+## Speed
+
+The profile of `TestRandomFaults` is flat: allocation 17%, the product's JSON 15%, the oracle about 12%. The numbers are CPU times of simultaneous runs
+of 120 to 200 seeds with `GOMAXPROCS=1`, twice each, on a loaded machine where equal runs differ by 10 to 20%.
+
+| Change | Result |
+|---|---|
+| Share equal blocks between both disks and the oracle, and skip the empty bytes of the intent bitmap | 8% less |
+| Those, and fewer calls of `GetStatus` in `isInSync` (kept) | 9 to 12% less. The trace hashes of 300 seeds are unchanged |
+| `GOGC` 100, 300 or off instead of 800 | 21% more, 3% more, 3 to 15% more |
+| Huge pages for the heap, with a ballast against the scavenger | About 8% less, within the noise. Dropped |
+| Profile-guided optimization | One run 21% less, one 8% more. Dropped |
+
+## Seeds that did not replay
+
+Log lines had the real time, which made all traces differ. Two seeds in 300 also had different trace hashes. After a failed read, `Examine` left the pooled
+buffer's earlier content in place, and an operator's repair stored that in the quarantine. The buffer is now cleared.
+
+## Removing each rule
+
+A script outside the repository made one mutant for each rule (an `if` or `case` that never applies), each operand of `&&` and `||`, each block set in a mask, and each
+assignment or call. It covered `internal/recovery`, and the functions of `replica`, `replication` and `logstate` that decide evidence, rejection and quarantine.
+All mutants were in one binary. A first pass recorded which runs reach a mutant with a different value (for `Decide`, a different decision), and each
+mutant then repeated up to 60 to 400 of those runs. That pass had the directed tests, and 3,000 to 6,000 random seeds.
+
+| Package | Mutants at 380fe89 | Failed a history | Mutants at the end | Fail a history | Fail only a unit test | Survive |
+|---|---|---|---|---|---|---|
+| `recovery` | 264 | 137, and 74 more a unit test | 270 | 221 | 48 | 1 |
+| `replica` | 193 | 84 | 209 | 108 | 67 | 34 |
+| `replication` (plans and quarantine) | 75 | 36 | 75 | 60 | 0 | 15 |
+| `logstate.Describe` | 25 | 10 | 25 | 16 | 7 | 2 |
+
+The first column of results had only 60 runs per mutant, so it understates the old tests. The end is commit ffeae37 and two later cases. Tests with real processes were not run.
+
+Most survivors had changed a decision, but to one that the oracle also allows. More seeds would not have helped. So a generator made 35,000 short histories of one block, with
+exact outcomes. For each survivor it shrank one whose outcome changed, and 85 of them, read and given titles, are `testdata/histories.txt`.
+
+Four conditions of `Decide` were deleted. Two were redundant, and two could only accept more. Most of the 48 that fail only a unit test changed no decision in any
+recorded run: among them is all of `decideConflict`. They stay, because several came from failures at one seed in a million, which these runs cannot show to be obsolete.
+
+### Checksum pages were never read
+
+No run reached `LostSum`. With a cache of 4 MiB, no simulated node wrote a page of its checksum files, so damage to those files had no effect.
+One seed in ten now has no cache. That found a loss: read errors on the checksum files during a resync rejected intact blocks for good.
+Such a block now gets no verdict (`TestUnreadableChecksumsDuringResyncLoseNoBlock`). The oracle gained rule 9. After that, 7,500 seeds without a cache passed.
+
+### The survivors
+
+| Kind | Mutants |
+|---|---|
+| Equal on consistent evidence, or implied by another rule (10) | `isOptional`: `Outcome == Unacknowledged`. `replaceMetadata`: `IsReplaying`, `HasLostRecords`. `Recover`: `needsSnapshot` (twice), `failure == nil`. `CompareNewestWrites`: lost metadata. `Examine`: `sum == Lost`. `planBlock`: `source == Local`. `keepOverwritten`: a link error |
+| Speed, memory or a log line (13) | `MarkCertain`'s snapshot, `ResumePayloads`, `IsRolledBack`, `applyMissedGrowth` (three), closing the old table (two), `hashBlocks`' single read, resetting `coversFailedWrite`, `spare`, `holdsZeros`, `IsUncheckedAtOpen` |
+| **Payloads and restored images, untested** (5) | `PreferImage` in `JoinPeer`, `AcceptFile` in `AcceptContent`, `RetainPayloads` (two), `HasRebooted` |
+| **Failed syncs, untested** (6) | The sync of `appendDurably` before other entries, the failure of `Recover`'s commit, `Examine`'s `coversFailedWrite`, `hasFailedWrite` and `hasUnsynced` after a failure, `pendingCount` of the rejection's commit |
+| **Opening, untested** (4) | An offline image of format 1 (three), the read error in `wasNeverCreated` |
+| **Plans, untested** (10) | Adoption (four), `HasServedAlone` only until the readmission (two), dropping settled versions and sets (two), `Refer` leaves the tables, `IsLastAttempt` |
+| **Quarantine and `Describe`, untested** (4) | `keepErr`, a repair at the quarantine's size limit, two conditions for a completed write in a marked region |
+
+The first two kinds are judged by reading. For the others, no history was found and none was shown to be impossible.
