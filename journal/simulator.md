@@ -308,18 +308,19 @@ A script outside the repository made one mutant for each rule (an `if` or `case`
 assignment or call. It covered `internal/recovery`, and the functions of `replica`, `replication` and `logstate` that decide evidence, rejection and quarantine.
 All mutants were in one binary. A first pass recorded which runs reach a mutant with a different value (for `Decide`, a different decision), and each
 mutant then repeated up to 60 to 400 of those runs. That pass had the directed tests, and 3,000 to 6,000 random seeds.
+Such a sample has about one seed of each test. So 27 survivors repeated up to 1,500 more runs, and one of them then failed.
 
 | Package | Mutants at 380fe89 | Failed a history | Mutants at the end | Fail a history | Fail only a unit test | Survive |
 |---|---|---|---|---|---|---|
 | `recovery` | 264 | 137, and 74 more a unit test | 270 | 221 | 48 | 1 |
 | `replica` | 193 | 84 | 209 | 108 | 67 | 34 |
-| `replication` (plans and quarantine) | 75 | 36 | 75 | 60 | 0 | 15 |
+| `replication` (plans and quarantine) | 75 | 36 | 75 | 61 | 0 | 14 |
 | `logstate.Describe` | 25 | 10 | 25 | 16 | 7 | 2 |
 
 The first column of results had only 60 runs per mutant, so it understates the old tests. The end is commit ffeae37 and two later cases. Tests with real processes were not run.
 
 Most survivors had changed a decision, but to one that the oracle also allows. More seeds would not have helped. So a generator made 35,000 short histories of one block, with
-exact outcomes. For each survivor it shrank one whose outcome changed, and 85 of them, read and given titles, are `testdata/histories.txt`.
+exact outcomes. For each survivor it shrank one whose outcome changed, and those, read and given titles, are most of the 85 in `testdata/histories.txt`.
 
 Four conditions of `Decide` were deleted. Two were redundant, and two could only accept more. Most of the 48 that fail only a unit test changed no decision in any
 recorded run: among them is all of `decideConflict`. They stay, because several came from failures at one seed in a million, which these runs cannot show to be obsolete.
@@ -340,6 +341,6 @@ Such a block now gets no verdict (`TestUnreadableChecksumsDuringResyncLoseNoBloc
 | **Failed syncs, untested** (6) | The sync of `appendDurably` before other entries, the failure of `Recover`'s commit, `Examine`'s `coversFailedWrite`, `hasFailedWrite` and `hasUnsynced` after a failure, `pendingCount` of the rejection's commit |
 | **Opening, untested** (4) | An offline image of format 1 (three), the read error in `wasNeverCreated` |
 | **Plans, untested** (10) | Adoption (four), `HasServedAlone` only until the readmission (two), dropping settled versions and sets (two), `Refer` leaves the tables, `IsLastAttempt` |
-| **Quarantine and `Describe`, untested** (4) | `keepErr`, a repair at the quarantine's size limit, two conditions for a completed write in a marked region |
+| **Quarantine and `Describe`, untested** (3) | A repair at the quarantine's size limit, two conditions for a completed write in a marked region |
 
 The first two kinds are judged by reading. For the others, no history was found and none was shown to be impossible.
