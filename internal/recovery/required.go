@@ -57,6 +57,9 @@ func (b *Block) findClaim(side Side) Version {
 // authority claims one. hasConflict means that their claims differ and have no order.
 func (b *Block) findRequired() (required Version, hasConflict bool) {
 	claims := [2]Version{b.findClaim(Local), b.findClaim(Peer)}
+	if areUnordered(claims[Local], claims[Peer]) {
+		claims = [2]Version{b.Sides[Local].dateByUncertainWrite(claims[Local]), b.Sides[Peer].dateByUncertainWrite(claims[Peer])}
+	}
 	newer := Local
 	if claims[Local].Sum == checksum.Unknown || claims[Peer].Sum != checksum.Unknown && claims[Peer].Position > claims[Local].Position {
 		newer = Peer
@@ -65,7 +68,22 @@ func (b *Block) findRequired() (required Version, hasConflict bool) {
 	if b.isOptional(newer, newest) {
 		return older, false
 	}
-	return newest, older.Sum != checksum.Unknown && older.Position == newest.Position && older.Sum != newest.Sum
+	return newest, areUnordered(newest, older)
+}
+
+// areUnordered reports that two known claims differ, and have the same position.
+func areUnordered(first, second Version) bool {
+	return first.Sum != checksum.Unknown && second.Sum != checksum.Unknown && first.Sum != second.Sum && first.Position == second.Position
+}
+
+// dateByUncertainWrite gives claim the position of the latest Uncertain write with its checksum. A damaged log may lack the sync of a write that the table has.
+func (e *Evidence) dateByUncertainWrite(claim Version) Version {
+	for _, version := range e.Versions {
+		if version.Outcome == Uncertain && version.Sum == claim.Sum {
+			claim.Position = max(claim.Position, version.Position)
+		}
+	}
+	return claim
 }
 
 // isOptional reports that no guest may rely on the claim of side, so that the other authority's claim applies.
