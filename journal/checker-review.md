@@ -247,3 +247,39 @@ Five excuses were switched off one at a time on 35d825e, and the seeds that then
 | A peer is readmitted although the write-back of payloads keeps failing, contrary to R2 | Read only. Deliberate: the log keeps the payloads, and the peer has their data |
 
 `docs/guarantees.md` states the five inherent limits in plain sentences. Its assumptions about clones and about WWIDs are two further ways to lose data.
+
+## Fourth review: restores of both nodes, clones and equal disks
+
+A reader who wrote none of it read the changes to the tests, the oracle, the matrix, the campaign and the membership model from d00baf3 to 9988aee, and those to the product from 1f42cd0.
+The third review's rejected excuses are gone: `ranEmptyAt`, `isReplayingOldLog`, and `isEmpty` as a reason to keep no bytes. `CLONE ONE_WITNESS_WIPE` is checked again, with no exception to `has_one_writer`.
+
+### Changed expectations
+
+| Change | Verdict |
+|---|---|
+| `leavesNoLaterState` | **Rejected, and narrowed.** It ignored the peer's disk, took an empty node for a restored one, and gave up all writes since the older of two backups. The narrower rule failed 3 of 8,000 seeds, and 1 of 2,000 of the new `TestRandomRestoresOfBothNodes`. e33ef72 and b5d5785 fixed the product. The rule still ignores a later record on the peer, and syncs that no guest's flush has caused |
+| `TestSourceLosesPowerWhileResyncing` allows `unverified` anywhere | **Narrowed** to the blocks that the disk has torn |
+| An operator may act after a power loss, any damage to a log and a restart of the witness | **Narrowed** in the directed test: not if the group log had every record. The wait loses nothing, and such a log equals a restored one that is also damaged |
+| Damage to both twins of a file keeps the time of an earlier restore | **Too wide.** The damage reopens every write, so limit 4 then also gives up those before the backup. Read only |
+| An empty node counts as having its own image and log after any power loss | **Too wide** for a node that has never run. It allows only `unverified` content after an outage. Read only |
+| Rule 9: without checksums, reads may fail, and equal copies stand | Accepted: R3. It counts every unsynced write of a page as torn |
+| A restore of one node undoes the flushes that its rebooted peer does not know | Accepted: limits 2 and 4. A write is given up only if neither node keeps it |
+| A write-back may put an older payload over a valid image | Accepted, and needed in 4 of 5,000 seeds: the log has the later one |
+| A sole node's lost payload counts as damage; `accept-image` gives up an image's bytes | Accepted: limit 1, and the operator's word. The oracle requires a cause for each refusal |
+| A torn write-back is reported as `unverified`, or as a mismatch after a rollback | Accepted: each allows a report, and no content. The matrix now requires that report |
+| Leftover bytes on a node without metadata are reported and kept | Stricter: R4 |
+| `TestCheckpointWaitsForWriteInFlight` allows `unverified` | Accepted: both copies may be torn. Its fault point is still caught |
+| A test restarts the sole node before it damages a degraded write (3b7c987) | Accepted: the payload would otherwise repair the damage |
+| A sole node with a lapsed lease needs its peer after any restart of the witness | Accepted: it trades availability for one writer |
+| The model excuses all lost writes after a clone and a loss of the witness, except those of a pair in sync after that loss | Accepted. Tracking the earlier ones too gives a stale clone, which the product exposes by rules that the model lacks |
+
+### Findings
+
+| Finding | State |
+|---|---|
+| A node that was restored without a reboot discarded its metadata, and with it the checkpoint that exposed its peer's older backup. Flushed writes were overwritten | Reproduced and fixed |
+| No simulated image changed its medium, so no seed confirmed an image after a reboot | Three disks in ten now do |
+| A clone of an image, or a disk with its WWID, passes if it equals the sample, and is then overwritten. So is any `volumes/NAME.img` beside a `metadata/` that was just copied. The quarantine keeps at most 256 MiB, and nothing that a guest's write replaces | Read only. **Open,** and none of the five limits |
+| Copies of both nodes serve beside the original pair until that reads the witness | Read only. The manual counts it under limit 4. It gives two writers without `promote --force` |
+| A torn checksum page and a damaged twin make a sole node fail reads of intact blocks | Reproduced in 3 of 600 aimed seeds. No content is lost |
+| A sole node that has lost both state files keeps a torn write-back, and moves the intact payload to the quarantine | Read only. It is reported, and the node needs an operator anyway |
