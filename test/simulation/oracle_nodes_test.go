@@ -257,7 +257,7 @@ func (o *oracle) noteMetadataLoss(id membership.Node, backupTime time.Duration) 
 		}
 		for _, w := range state.open {
 			previous := w.states[id]
-			w.states[id] = writeState{mayBeMissing: true, mayBeUnlisted: true, mayBeTorn: previous.mayBeTorn}
+			w.states[id] = writeState{mayBeMissing: true, mayBeUnlisted: true, mayBeTorn: previous.mayBeTorn, onceSettledAt: max(previous.onceSettledAt, previous.settledAt)}
 			w.states[id].isForgotten = previous.isForgotten || previous.settledAt != 0
 			b.allowCause(divergence.ChecksumMismatch, id)
 		}
@@ -309,7 +309,7 @@ func (o *oracle) checkListedMetadata() {
 	for b := range o.iterateBlocks() {
 		for _, id := range unnoticed {
 			o.undoFlushes(b, o.nodes[id].rolledBackTo)
-			o.giveUpOpenWrites(id, b)
+			o.giveUpOpenWrites(id, b, o.nodes[id].rolledBackTo)
 		}
 		// The restore may undo the exclusion, and so the acknowledgement of a write that the peer has recorded and not finished.
 		excluded := o.g.record.Primary.Peer()
@@ -346,10 +346,11 @@ func (o *oracle) undoFlushes(b *blockState, backupTime time.Duration) {
 	}
 }
 
-// giveUpOpenWrites lets the pair continue from the state of id, as after a power loss of that node.
-func (o *oracle) giveUpOpenWrites(id membership.Node, b *blockState) {
+// giveUpOpenWrites lets the pair continue from the state of id, as after a power loss of that node. The writes that had settled there by backupTime stay.
+func (o *oracle) giveUpOpenWrites(id membership.Node, b *blockState, backupTime time.Duration) {
 	for _, w := range b.copies[id].open {
-		if w.states[id].mayBeMissing || b.copies[id].isDamaged() {
+		isInBackup := w.states[id].onceSettledAt > 0 && w.states[id].onceSettledAt <= backupTime
+		if !isInBackup && (w.states[id].mayBeMissing || b.copies[id].isDamaged()) {
 			w.isSaved, w.states[id].mayBeTorn, w.states[id.Peer()].mayBeMissing = false, true, true
 			w.states[id].mayBeUnlisted, w.states[id.Peer()].mayBeUnlisted = true, true
 			if !slices.Contains(b.copies[id.Peer()].open, w) {
@@ -373,7 +374,7 @@ func (o *oracle) noteForcedPromotion(id membership.Node) {
 			b.allowCause(divergence.Unverified, nodeA, nodeB)
 			continue
 		}
-		o.giveUpOpenWrites(id, b)
+		o.giveUpOpenWrites(id, b, 0)
 		if content := b.copies[id].content; o.nodes[id].hasLostMetadata && (b.copies[id].damage != nil || b.lostAt != 0) {
 			// The node may know no checksum, and cannot tell damage from a write that it has forgotten.
 			o.acceptDamage(b, &damage{content: content})

@@ -48,3 +48,16 @@ func TestOracleAllowsPromotionOfDamagedLogBesideEmptyPeer(t *testing.T) {
 		r.RunFor(time.Second)
 	})
 }
+
+func TestOracleKeepsWriteFromBeforeBackupAfterDamageToBothTwins(t *testing.T) {
+	forEachSeed(t, 2, func(s *simulation) {
+		r, b := startRunForRestore(s)
+		saved := r.takeBackup(r.primary)
+		r.inject(r.crash, r.secondary)
+		r.awaitSoleRole(r.primary, 5*time.Second)
+		r.restoreUnnoticed(saved)
+		r.oracle.noteMetadataDamage(r.primary, catalogPath, getTwinPath(catalogPath))
+		require(!r.oracle.isValid(b, zeroContent), "the oracle has given up the flushed write to block %d of %s", b.index, b.volume)
+		require(!r.canLoseMetadata(r.secondary, 0), "node %s may lose the only catalog", r.secondary)
+	})
+}

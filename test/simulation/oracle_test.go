@@ -74,6 +74,8 @@ func (c *copyState) isDamaged() bool {
 type writeState struct {
 	// From recordedAt its record is durable, and from settledAt the node durably knows that its data is. 0 means never.
 	recordedAt, settledAt time.Duration
+	// onceSettledAt is the settledAt that a loss of the node's metadata has reset.
+	onceSettledAt time.Duration
 	// mayBeMissing means that the node was excluded, or has lost unsynced data or its metadata, before the write settled.
 	mayBeMissing bool
 	// mayBeTorn means that it has lost unsynced data, and mayBeUnlisted that it has lost the record.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -187,7 +188,8 @@ func (r *checkedRun) restoreBothStores(id membership.Node) {
 // or gone for 0. A node without metadata cannot tell exchanged images apart.
 func (r *checkedRun) canLoseMetadata(id membership.Node, backupTime time.Duration) bool {
 	peer := &r.oracle.nodes[id.Peer()]
-	return !r.hasExchangedImages[id] && (backupTime > 0 || !peer.hasLostMetadata || peer.rolledBackTo > 0)
+	hasPeerBackup := peer.rolledBackTo > 0 && !peer.wouldLoseFile(slices.Collect(maps.Keys(peer.damagedFiles))...)
+	return !r.hasExchangedImages[id] && (backupTime > 0 || !peer.hasLostMetadata || hasPeerBackup)
 }
 
 // damageStopped ends the process of id, and runs damage.
