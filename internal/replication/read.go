@@ -22,13 +22,21 @@ const maxFetchRetryCount = 4
 // checksums. It serves guest reads and the merging of partial writes.
 func (v *Volume) readChecked(op *operation, blocks rangeset.Range, buffer []byte) {
 	op.readBlocks, op.readBuffer = blocks, buffer
-	op.read.Start(blocks, buffer)
+	if v.isUndecided(blocks) {
+		v.startReadRecovery(op) // That reads both copies, so a read of the local one would only delay it.
+	} else {
+		op.read.Start(blocks, buffer)
+	}
+}
+
+// isUndecided reports that blocks must be compared before a guest may see them.
+func (v *Volume) isUndecided(blocks rangeset.Range) bool {
+	awaitsMerge := v.unsynced.Overlaps(blocks) || v.deferred.Overlaps(blocks)
+	return awaitsMerge && v.mayHaveLaterVersion(blocks) && !faultpoint.IsActive("read-uncompared-block")
 }
 
 func (v *Volume) handleRead(op *operation, result replica.ReadResult) {
-	awaitsMerge := v.unsynced.Overlaps(op.readBlocks) || v.deferred.Overlaps(op.readBlocks)
-	isUndecided := awaitsMerge && v.mayHaveLaterVersion(op.readBlocks) && !faultpoint.IsActive("read-uncompared-block")
-	if isUndecided || result != replica.ReadMatches {
+	if v.isUndecided(op.readBlocks) || result != replica.ReadMatches {
 		v.startReadRecovery(op)
 	} else {
 		v.handleGoodRead(op)
