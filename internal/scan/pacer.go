@@ -50,6 +50,8 @@ type Grant struct {
 	weight     float64
 	startedAt  time.Duration
 	generation int
+	// hasNoDeadline means that the scan is no resync, and has no rate.
+	hasNoDeadline bool
 }
 
 // waiter is a call of Acquire. The pacer's mutex guards its grant, which starts once isGranted is set.
@@ -108,6 +110,9 @@ func (p *Pacer) Release(grant Grant, maxInterval time.Duration) {
 	now := grant.scheduler.Now()
 	duration := now - grant.startedAt
 	p.load, p.progressAt, p.settledAt = p.load-grant.weight, now, now+min(duration, stallTimeout)
+	if !grant.hasNoDeadline {
+		p.control.deadlineSampleCount = pausePeriod
+	}
 	p.control.noteChunk(duration, grant.weight*float64(duration)/float64(maxInterval))
 	switch {
 	case !p.isIdle(now):

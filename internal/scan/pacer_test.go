@@ -23,6 +23,8 @@ type pacedDisk struct {
 	freeAt     []time.Duration
 	latencies  []time.Duration
 	chunkCount int
+	// hasNoDeadline applies to the grants of startScan.
+	hasNoDeadline bool
 }
 
 func newPacedDisk(t *testing.T, seed uint64, channelCount int) *pacedDisk {
@@ -64,6 +66,7 @@ func (d *pacedDisk) startScan(chunkTime time.Duration) {
 	d.start(func(t *task.Task) {
 		for {
 			grant := d.pacer.Acquire(t, d.scheduler, block.MaxChunkSize, func() bool { return false })
+			grant.hasNoDeadline = d.hasNoDeadline
 			d.scheduler.After(d.submit(chunkTime), func() {
 				d.chunkCount++
 				d.pacer.Release(grant, toDuration(block.MaxChunkSize, minResyncRate))
@@ -90,6 +93,20 @@ func TestScanTakesSpareCapacityAndKeepsGuestsP99(t *testing.T) {
 		d.startScan(chunkTime)
 		beside, chunkCount := d.measure(duration)
 		require.Less(t, getP99(beside), getP99(normal)*3/2)
+		require.Greater(t, time.Duration(chunkCount)*chunkTime, channelCount*duration*4/10)
+	}
+}
+
+func TestScanWithoutDeadlineAddsLessLatency(t *testing.T) {
+	const channelCount, chunkTime, duration = 16, 400 * time.Microsecond, 5 * time.Second
+	for seed := range uint64(3) {
+		d := newPacedDisk(t, seed, channelCount)
+		d.hasNoDeadline = true
+		d.startGuests(20_000, 100*time.Microsecond)
+		normal, _ := d.measure(time.Second)
+		d.startScan(chunkTime)
+		beside, chunkCount := d.measure(duration)
+		require.Less(t, getP99(beside), getP99(normal)*4/3)
 		require.Greater(t, time.Duration(chunkCount)*chunkTime, channelCount*duration*4/10)
 	}
 }

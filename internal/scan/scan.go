@@ -234,6 +234,7 @@ func (s *scanner) acquireGrant(t *task.Task, sizeBytes int64, dueAt time.Duratio
 	}
 	if !shouldGiveUp() {
 		grant = s.Pacer.Acquire(t, s.volume.Scheduler, sizeBytes, shouldGiveUp)
+		grant.hasNoDeadline = s.Selection != UnsyncedBlocks && s.CoverRate == 0 && s.ReadRate == 0
 	}
 	return grant
 }

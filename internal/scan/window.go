@@ -14,6 +14,9 @@ const (
 	growthRatio, limitRatio = 1.2, 1.3
 	stepShare, maxStreak    = 0.05, 5
 	maxWindow               = 128
+	// Both ratios are lower by noDeadlineMargin while no scan has a deadline. After a power loss, such scans run
+	// for hours, beside the comparisons for guests' reads, which also go on during the pauses.
+	noDeadlineMargin = 0.1
 	// From saturationDepth guest requests in flight, the node has no spare capacity, however little scans change its latency.
 	saturationDepth = 64
 	// To keep their minimum rate, scans may run for minShare of the time on any disk. They may have up to
@@ -40,6 +43,9 @@ type windowControl struct {
 	guestDepth float64
 	// streak counts the consecutive increases of the window, or if it is negative the decreases.
 	streak int
+
+	// deadlineSampleCount is the number of coming samples that count as those of a scan with a deadline.
+	deadlineSampleCount int
 
 	// isPaused means that no chunk may start.
 	isPaused bool
@@ -84,6 +90,7 @@ func (c *windowControl) finishSample(now time.Duration) {
 		c.scanSampleCount++
 		c.withScans.add(&c.sample.Histogram)
 		c.adjustWindow(depth >= saturationDepth)
+		c.deadlineSampleCount = max(c.deadlineSampleCount-1, 0)
 	} else {
 		c.scanSampleCount, c.guestDepth = 0, depth
 		c.withoutScans.add(&c.sample.Histogram)
@@ -97,6 +104,9 @@ func (c *windowControl) adjustWindow(isSaturated bool) {
 	typical, latest := c.withScans.compare(&c.withoutScans)
 	// A sample says nothing about a window that the scans have not filled.
 	isUnused := !c.sample.wasLimited && c.window > 1
+	if c.deadlineSampleCount == 0 {
+		typical, latest = typical+noDeadlineMargin, latest+noDeadlineMargin
+	}
 	switch {
 	case isSaturated:
 		c.window, c.streak = c.window/2, 0
