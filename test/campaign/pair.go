@@ -140,9 +140,11 @@ func (p *pair) createCluster() (err error) {
 		return err
 	}
 	p.logger = slog.New(slog.NewTextHandler(p.logFile, nil))
-	err = cluster.Up(p.ctx, cluster.Options{
-		Directory: p.directory, Executable: p.options.Executable, VerifyRate: backgroundVerifyRate,
-	})
+	options := cluster.Options{Directory: p.directory, Executable: p.options.Executable, VerifyRate: backgroundVerifyRate}
+	if p.options.secondaryDiskFault.Kind != "" {
+		options.VerifyRate = 0 // The checkers must meet that fault before verify does.
+	}
+	err = cluster.Up(p.ctx, options)
 	if err != nil {
 		return err
 	}
