@@ -194,7 +194,12 @@ func (r *Replica) replaceMetadata(t *task.Task) error {
 }
 
 // wasNeverCreated reports that a crash came between OpenFiles and the first snapshot, so the image has lost nothing.
+// The superblock bounds a new log only after a while, so only an image without data proves that.
 func (r *Replica) wasNeverCreated(t *task.Task) bool {
 	op := store.Op{Kind: store.GetSize}
-	return errors.Is(r.loaded.loss, fs.ErrNotExist) && r.loaded.minOffset == 0 && metadata.RunOp(t, r.logFiles[0], &op) == nil && op.Offset == 0
+	if !errors.Is(r.loaded.loss, fs.ErrNotExist) || r.loaded.minOffset != 0 || metadata.RunOp(t, r.logFiles[0], &op) != nil || op.Offset != 0 {
+		return false
+	}
+	op = store.Op{Kind: store.ListExtents, Length: r.blockCount * block.Size}
+	return r.runOnImage(t, &op) == nil && len(op.Extents) == 0
 }

@@ -111,7 +111,7 @@ func TestGrowthAfterCrashBeforeCreationIsNoTruncation(t *testing.T) {
 func TestCrashBeforeCreationIsNoRollback(t *testing.T) {
 	f := newEmptyFixture(t, 1)
 	f.startProcess()
-	f.disk.SetBlock(testPaths.Image, testBlockCount-1, makeContent(1, 1))
+	f.disk.TruncateFile(testPaths.Image, testBlockCount*block.Size)
 	f.restart()
 	require.Equal(t, Health{HasLostWrites: true, IsOutdated: true}, f.replica.GetHealth())
 }
