@@ -312,17 +312,17 @@ Such a sample has about one seed of each test. So 27 survivors repeated up to 1,
 
 | Package | Mutants at 380fe89 | Failed a history | Mutants at the end | Fail a history | Fail only a unit test | Survive |
 |---|---|---|---|---|---|---|
-| `recovery` | 264 | 137, and 74 more a unit test | 270 | 221 | 48 | 1 |
-| `replica` | 193 | 84 | 209 | 108 | 67 | 34 |
-| `replication` (plans and quarantine) | 75 | 36 | 75 | 61 | 0 | 14 |
-| `logstate.Describe` | 25 | 10 | 25 | 16 | 7 | 2 |
+| `recovery` | 264 | 137, and 74 more a unit test | 270 | 221 | 49 | 0 |
+| `replica` | 193 | 84 | 209 | 108 | 81 | 20 |
+| `replication` (plans and quarantine) | 75 | 36 | 75 | 61 | 11 | 3 |
+| `logstate.Describe` | 25 | 10 | 25 | 16 | 9 | 0 |
 
-The first column of results had only 60 runs per mutant, so it understates the old tests. The end is commit ffeae37 and two later cases. Tests with real processes were not run.
+The first column of results had only 60 runs per mutant, so it understates the old tests. The end is commit ffeae37, two later cases, and the unit tests under [The survivors](#the-survivors). Tests with real processes were not run.
 
 Most survivors had changed a decision, but to one that the oracle also allows. More seeds would not have helped. So a generator made 35,000 short histories of one block, with
 exact outcomes. For each survivor it shrank one whose outcome changed, and those, read and given titles, are most of the 85 in `testdata/histories.txt`.
 
-Four conditions of `Decide` were deleted. Two were redundant, and two could only accept more. Most of the 48 that fail only a unit test changed no decision in any
+Four conditions of `Decide` were deleted. Two were redundant, and two could only accept more. Most of the 49 that fail only a unit test changed no decision in any
 recorded run: among them is all of `decideConflict`. They stay, because several came from failures at one seed in a million, which these runs cannot show to be obsolete.
 
 ### Checksum pages were never read
@@ -333,14 +333,25 @@ Such a block now gets no verdict (`TestUnreadableChecksumsDuringResyncLoseNoBloc
 
 ### The survivors
 
+These 23 are judged by reading to change no result.
+
 | Kind | Mutants |
 |---|---|
-| Equal on consistent evidence, or implied by another rule (10) | `isOptional`: `Outcome == Unacknowledged`. `replaceMetadata`: `IsReplaying`, `HasLostRecords`. `Recover`: `needsSnapshot` (twice), `failure == nil`. `CompareNewestWrites`: lost metadata. `Examine`: `sum == Lost`. `planBlock`: `source == Local`. `keepOverwritten`: a link error |
+| Equal on consistent evidence, or implied by another rule (10) | `pendingCount` of the rejection's commit, since -1 acts like 0 and `Start` resets it. `replaceMetadata`: `IsReplaying`, `HasLostRecords`. `Recover`: `needsSnapshot` (twice), `failure == nil`. `CompareNewestWrites`: lost metadata. `Examine`: `sum == Lost`. `planBlock`: `source == Local`. `keepOverwritten`: a link error |
 | Speed, memory or a log line (13) | `MarkCertain`'s snapshot, `ResumePayloads`, `IsRolledBack`, `applyMissedGrowth` (three), closing the old table (two), `hashBlocks`' single read, resetting `coversFailedWrite`, `spare`, `holdsZeros`, `IsUncheckedAtOpen` |
-| **Payloads and restored images, untested** (5) | `PreferImage` in `JoinPeer`, `AcceptFile` in `AcceptContent`, `RetainPayloads` (two), `HasRebooted` |
-| **Failed syncs, untested** (6) | The sync of `appendDurably` before other entries, the failure of `Recover`'s commit, `Examine`'s `coversFailedWrite`, `hasFailedWrite` and `hasUnsynced` after a failure, `pendingCount` of the rejection's commit |
-| **Opening, untested** (4) | An offline image of format 1 (three), the read error in `wasNeverCreated` |
-| **Plans, untested** (10) | Adoption (four), `HasServedAlone` only until the readmission (two), dropping settled versions and sets (two), `Refer` leaves the tables, `IsLastAttempt` |
-| **Quarantine and `Describe`, untested** (3) | A repair at the quarantine's size limit, two conditions for a completed write in a marked region |
 
-The first two kinds are judged by reading. For the others, no history was found and none was shown to be impossible.
+For 28 others no history was found, so they got unit tests. The script was lost by then. Each mutant was written again from its
+description, with every variant that fits it, and run with `go test -overlay`. The table's counts were adjusted, not measured again.
+
+| Rules | Tests |
+|---|---|
+| `PreferImage` in `JoinPeer`, `AcceptFile` in `AcceptContent`, `RetainPayloads` (two), `HasRebooted` | `replica/restored_image_test.go` |
+| The sync of `appendDurably` before other entries, `Examine`'s `coversFailedWrite`, `hasFailedWrite` and `hasUnsynced` after a failure | `replica/sync_failure_test.go` |
+| The failure of `Recover`'s commit, an offline image of format 1 (three), the read error in `wasNeverCreated` | `replica/open_failure_test.go` |
+| Adoption (four), `HasServedAlone` only until the readmission (two), dropping settled versions and sets (two), `Refer` leaves the tables, `IsLastAttempt` | `replication/plan_test.go` |
+| A repair at the quarantine's size limit. Also `IsOutdated` in `checkLink`, which the counts omit | `replication/reconcile_test.go` |
+| Two conditions of `Describe` for a completed write in a marked region | `logstate/marked_region_test.go` |
+| `Outcome == Unacknowledged` in `isOptional`, which matters only if a table contradicts its log | `recovery/required_test.go` |
+
+Two of these rules need a fault that the simulated disk lacks: a failed sync that leaves its writes in the cache, and an error when the size of a file is read.
+The unit tests wrap the file instead.
