@@ -19,7 +19,7 @@ func TestRequiredVersionOfTablesThatDisagree(t *testing.T) {
 			"a holds:v0 table:v0", "b holds:v1 table:v1 v2:uncertain dirty", "refer; report undecided",
 		},
 		"unknown checksum is no reason to date the other table": {
-			"a holds:v1 table:unknown v1:uncertain dirty", "b holds:junk1 table:v0 v1:uncertain v0@2:uncertain dirty", "overwrite b with v1, saving the bytes",
+			"a holds:v1 table:unknown", "b holds:junk1 table:v0 v1:uncertain v0@2:uncertain dirty", "overwrite b with v1, saving the bytes",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
