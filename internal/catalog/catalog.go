@@ -22,6 +22,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 
 	"twindisk/internal/imagecheck"
@@ -162,7 +163,7 @@ func (c *Catalog) IsTrusted() bool { return c.distrust == nil }
 // ListProblems returns what keeps the node from serving.
 func (c *Catalog) ListProblems() (problems []string) {
 	if c.mergeErr != nil {
-		problems = append(problems, c.mergeErr.Error())
+		problems = strings.Split(c.mergeErr.Error(), "\n")
 	}
 	for _, read := range c.reads {
 		problems = append(problems, read.describe())

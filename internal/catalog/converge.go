@@ -56,9 +56,10 @@ type convergence struct {
 	resized []Entry
 }
 
-// prepareVolumes stops at the first error. What it has done until then stays valid.
+// prepareVolumes tries to add every volume, so that its error names all refused images. What it has done stays valid after an error.
 func (s *convergence) prepareVolumes(t *task.Task, target metadata.Catalog, isInSync bool) error {
 	var images map[uint64]Image
+	var addErr error
 	for _, entry := range target.Volumes {
 		previous, _ := s.file.FindByID(entry.ID)
 		volume := s.volumes[entry.ID]
@@ -67,15 +68,15 @@ func (s *convergence) prepareVolumes(t *task.Task, target metadata.Catalog, isIn
 				images = s.locateImages(t, target)
 			}
 			v, err := s.addVolume(t, entry, images[entry.ID], isInSync)
-			if err != nil {
-				return err
+			addErr = errors.Join(addErr, err)
+			if err == nil {
+				s.next, s.added = s.recordVolume(s.next, v), append(s.added, v)
 			}
-			s.next, s.added = s.recordVolume(s.next, v), append(s.added, v)
 			continue
 		}
 		if entry.Size != previous.Size {
 			if err := volume.ResizeReplica(t, entry.Size, entry.Provisioning == admin.Sparse); err != nil {
-				return errors.Join(err, volume.ResizeReplica(t, min(previous.Size, entry.Size), false))
+				return errors.Join(addErr, err, volume.ResizeReplica(t, min(previous.Size, entry.Size), false))
 			}
 		}
 		if entry.Size != previous.Size || entry.ReadySize != previous.ReadySize {
@@ -85,7 +86,7 @@ func (s *convergence) prepareVolumes(t *task.Task, target metadata.Catalog, isIn
 			s.next.Catalog = s.next.With(entry)
 		}
 	}
-	return nil
+	return addErr
 }
 
 // storeResult fails only if the change must be durable before it is used.

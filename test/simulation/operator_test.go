@@ -80,24 +80,23 @@ func (r *checkedRun) overwriteBlocksThatStallResync() {
 
 // acceptRefusedImages runs `volume accept-image` on each image for which id advises it, and restarts id if that has failed to start.
 func (r *checkedRun) acceptRefusedImages(id membership.Node) {
-	for {
-		// The other problems may quote the peer's refusal.
-		problems := slices.DeleteFunc(r.getStatus(id).Problems, func(problem string) bool { return !strings.HasPrefix(problem, "volume ") })
-		match := acceptanceAdvice.FindStringSubmatch(fmt.Sprint(problems, r.nodes[id].startErr))
-		if match == nil {
-			return
-		}
-		disk := r.Hosts[id].Disk
+	// The other problems may quote the peer's refusal.
+	problems := slices.DeleteFunc(r.getStatus(id).Problems, func(problem string) bool { return !strings.HasPrefix(problem, "volume ") })
+	disk, hasAccepted := r.Hosts[id].Disk, false
+	for _, match := range acceptanceAdvice.FindAllStringSubmatch(fmt.Sprint(problems, r.nodes[id].startErr), -1) {
 		info, err := disk.Stat(match[1])
 		marker := catalog.GetAcceptancePath(strings.TrimSuffix(metadataDirectory, "/"), info)
-		if err != nil || slices.Contains(disk.ListPaths(), marker) {
-			return
+		if err == nil && !slices.Contains(disk.ListPaths(), marker) {
+			r.Tracef("operator: accepts %s on %s", match[1], id)
+			r.oracle.noteAcceptedImage(id, r.getVolume(id, match[1]))
+			disk.TruncateFile(marker, 0)
+			hasAccepted = true
 		}
-		r.Tracef("operator: accepts %s on %s", match[1], id)
-		r.oracle.noteAcceptedImage(id, r.getVolume(id, match[1]))
-		disk.TruncateFile(marker, 0)
+	}
+	if hasAccepted {
 		r.restart(id)
 		r.RunUntil(time.Second, func() bool { return !r.isRunning(id) || r.nodes[id].isStarted })
+		r.acceptRefusedImages(id) // A start names only one image.
 	}
 }
 
