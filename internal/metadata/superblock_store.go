@@ -97,8 +97,8 @@ type superblockFile struct {
 }
 
 // Read returns the newest valid superblock of node in pair. It migrates an earlier format, and
-// rewrites a file that is damaged or stale.
-func (s *SuperblockStore) Read(t *task.Task, logger *slog.Logger, pair string, node membership.Node) (Superblock, error) {
+// rewrites a file that is damaged or stale. It fails if an unreadable copy may be the only one that has minRevision.
+func (s *SuperblockStore) Read(t *task.Task, logger *slog.Logger, pair string, node membership.Node, minRevision uint64) (Superblock, error) {
 	decode := func(content []byte) (Superblock, uint64, error) {
 		superblock, err := decodeSuperblock(content)
 		if err == nil && (superblock.Pair != pair || superblock.Node != node) {
@@ -117,6 +117,12 @@ func (s *SuperblockStore) Read(t *task.Task, logger *slog.Logger, pair string, n
 	if next := (newest.generation + 1) % slotCount; files[0].slots[next].err != nil && files[1].slots[next].err != nil {
 		const loss = "the superblock's other slot is unusable"
 		if err := errors.Join(files[0].slotErrors[next].CheckLoss(loss), files[1].slotErrors[next].CheckLoss(loss)); err != nil {
+			return Superblock{}, err
+		}
+	}
+	for _, readErrors := range slices.Concat(files[0].slotErrors[:], files[1].slotErrors[:]) {
+		err := readErrors.CheckLoss("the readable superblock is stale")
+		if err != nil && newest.value.Revision < minRevision {
 			return Superblock{}, err
 		}
 	}

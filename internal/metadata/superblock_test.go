@@ -37,7 +37,7 @@ func encodeVersion(magic string, version uint32, payload string) []byte {
 func (f *fixture) openSuperblock(t *task.Task) (*SuperblockStore, Superblock, error) {
 	s, err := OpenSuperblockStore(f.files, superblockPath, f.scheduler.Executor)
 	require.NoError(f, err)
-	superblock, err := s.Read(t, discardLogger, testSuperblock.Pair, testSuperblock.Node)
+	superblock, err := s.Read(t, discardLogger, testSuperblock.Pair, testSuperblock.Node, 0)
 	return s, superblock, err
 }
 

@@ -92,9 +92,6 @@ func (p *Pair) startMembership(t *task.Task) error {
 		if err == nil {
 			p.peerRegion, err = options.Volatile.Map("membership-peer", membership.PeerRegionSize)
 		}
-		if err == nil {
-			p.revisionRegion, err = options.Volatile.Map("superblock-revision", revisionRegionSize)
-		}
 		return err
 	})
 	if err != nil {
@@ -130,6 +127,9 @@ func (p *Pair) loadMetadata(t *task.Task) error {
 	options := &p.options
 	err := t.Offload(func() (err error) {
 		p.superblockStore, err = metadata.OpenSuperblockStore(options.Files, p.getMetadataPath("superblock"), p.Executor)
+		if err == nil {
+			p.revisionRegion, err = options.Volatile.Map("superblock-revision", revisionRegionSize)
+		}
 		return err
 	})
 	if err == nil {
@@ -138,7 +138,8 @@ func (p *Pair) loadMetadata(t *task.Task) error {
 	if err != nil {
 		return err
 	}
-	if p.stored, err = p.superblockStore.Read(t, p.logger, options.PairName, options.Self); errors.Is(err, metadata.ErrBlank) {
+	p.stored, err = p.superblockStore.Read(t, p.logger, options.PairName, options.Self, binary.NativeEndian.Uint64(p.revisionRegion))
+	if errors.Is(err, metadata.ErrBlank) {
 		err = p.format(t)
 	} else if err == nil {
 		err = p.catalog.Load(t, &p.stored.Catalog)

@@ -227,3 +227,27 @@ func TestConnectionEndsAtEachStepOfItsStart(t *testing.T) {
 		c.requireRecovery()
 	})
 }
+
+func TestUnreadableSuperblockBesideStaleMirrorNeedsNoOperator(t *testing.T) {
+	runChecked(t, 4, func(r *checkedRun) {
+		r.degrade()
+		r.crash(r.primary)
+		r.damageFiles(r.primary, staleFile, superblockPath+mirrorSuffix)
+		r.failReads(r.primary, superblockPath, 1, time.Second)
+		r.start(r.primary)
+		r.RunFor(2 * time.Second)
+	})
+}
+
+func TestStatusNamesEveryRefusedImageAtOnce(t *testing.T) {
+	forEachSeed(t, 4, func(s *simulation) {
+		s.Hosts[nodeA].Disk.HasSeparateImages, s.Hosts[nodeB].Disk.HasSeparateImages = true, true
+		r := startCheckedRun(s, volumeNames...)
+		r.cutPower(r.secondary)
+		r.wipeStore(r.secondary, false)
+		r.start(r.secondary)
+		r.RunFor(3 * time.Second)
+		r.requireProblems(r.secondary, "accept-image "+getImagePath(volumeNames[0]), "accept-image "+getImagePath(volumeNames[1]))
+		r.requireCorrectOutcome()
+	})
+}
