@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/block"
+	"twindisk/internal/divergence"
 	"twindisk/test/campaign/powerloss"
 	"twindisk/test/pairtest"
 )
@@ -91,7 +92,12 @@ func TestPendingPayloadSurvives(t *testing.T) {
 				stopSurvivor(p)
 				p.restartOnHealthyDisk()
 				p.StartNodes(nodeB)
-				require.Empty(t, p.requireBlocks(0, 0))
+				p.requireBlocks(0, 0)
+				for _, report := range append(p.ListReports(nodeA), p.ListReports(nodeB)...) {
+					// A failed write may take effect, and the power loss may then tear it.
+					isPending := report.FirstBlock >= pendingIndex && report.FirstBlock+report.BlockCount <= pendingIndex+pendingCount
+					require.True(t, kind == powerloss.FailingWrites && isPending && report.Cause == divergence.Unverified, "false report %+v", report)
+				}
 			})
 		}
 	}
