@@ -42,7 +42,7 @@ A third was dropped at first, and is now `TestWritesThatWereReplayedIntoCopyFail
 The replay has made the copy the only holder of some degraded writes, as a guest's write to it would, so this is the first inherent limit. Exactly those reads fail and are reported, also after the peer
 has rejoined, and a named original is refused. Putting the copy back ends the loss without a command. The product needed no change.
 
-A survivor whose image fails every sync cannot connect to its peer, because each connection starts with a sync. Its log keeps the payloads, but the pair stays degraded until the disk works again.
+A survivor whose image failed every sync could not connect to its peer, because each connection started with a sync. Its writes are durable without one, so it now connects, and the peer takes over.
 
 ## The whole check on commit cc55824
 
