@@ -35,6 +35,11 @@ func (b *Block) decideWithoutGoodCopy(required Version) (Decision, checksum.Sum)
 func (b *Block) scoreCopy(side Side, required Version) int {
 	switch {
 	case !b.isCandidate(side):
+		// An unlisted discard leaves zeros, even if an older version has them too.
+		own, other := b.getSides(side)
+		if own.holds(checksum.Zero) && own.Stored != checksum.Zero && other.Stored != checksum.Zero && b.mayHoldUnlistedWrite() {
+			return 1
+		}
 	case b.mayHoldTornWrite(side, required):
 		return 2
 	case b.mayHoldUnlistedWrite() || faultpoint.IsActive("accept-any-content"):
