@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"twindisk/internal/blockset"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/writelog"
 )
@@ -58,9 +59,10 @@ func (r *Replica) FinishCheckpoint(position writelog.Position) {
 	r.NotePeerSync(position)
 	hasCompared := r.state.Sets.HasCompared()
 	r.snapshots.isRequested = r.snapshots.isRequested || hasCompared
-	hadMarked := hasCompared && r.HasMarked()
+	r.hasComparedMarked = r.hasComparedMarked || hasCompared && r.HasMarked()
 	r.appendMark(writelog.Checkpoint, position)
-	if hadMarked && !r.HasMarked() {
+	if r.hasComparedMarked && !r.state.Sets.Overlaps(blockset.Unresolved, r.GetBlocks()) {
+		r.hasComparedMarked = false
 		r.appendMark(writelog.Resolved, 0) // A replay must not reopen the regions to unlisted writes.
 	}
 }

@@ -90,6 +90,8 @@ type Replica struct {
 	MayBeOffline bool
 	// HasChanged is set by each log entry. Any goroutine may read and clear it.
 	HasChanged atomic.Bool
+	// hasComparedMarked means that comparisons, which no entry records, have shrunk the marked regions. A write may end their last block.
+	hasComparedMarked bool
 	// peerSync is the result of GetPeerSync.
 	peerSync atomic.Uint64
 	// OnSyncFailure is called after a failed sync has set the failure. It may call ClearFailure.
