@@ -200,8 +200,9 @@ func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range
 		}
 		return hasContent, nil
 	case err != nil:
-		// After a failover to a listed peer, the block might be decided otherwise.
-		return hasContent && (r.caller == nil || !v.evidence[recovery.Peer].IsListed), err
+		// After a failover to a listed peer, the block might be decided otherwise, unless both copies are equal and good.
+		isFinal := p.Action == recovery.Keep && p.Cause == "" || r.caller == nil || !v.evidence[recovery.Peer].IsListed
+		return hasContent && isFinal, err
 	case p.awaitsMerge:
 		r.finishComparison(p, blocks)
 	}
