@@ -60,8 +60,24 @@ Commit 1b43633 on a 32-vCPU VM, with the commit switched every 0.5 s. Each pair 
 | Private disks | 1,474 / 717; 586 / 522; 463 / 536 | −14 to +106% |
 | The shared disk | 1,794 / 1,327 | +35% |
 
-**The limit of 5% is missed.** In a profile on tmpfs, the commit took 0.5% of the primary's CPU time, so its own work is not the cause. On another machine one run had 408 / 273, and the next 172 / 176.
+**That missed the limit of 5%.** In a profile on tmpfs, the commit took 0.5% of the primary's CPU time, so its own work is not the cause. On another machine one run had 408 / 273, and the next 172 / 176.
 That suggests the CPU on which its thread wakes, which was not confirmed. Each slot with the commit also starts with the entries of the slot before it.
+
+### After the placement of threads
+
+[Other threads no longer wake on a polling CPU](thread-placement.md). The commit was switched in slots of 100 ms, without each slot's first fifth. Figures are ratios of the p99 with the commit to that without, with 95% intervals from resampling pairs of adjacent slots.
+
+| Storage | Series | Pairs | All slots together | Mean of the pairs | Median of the pairs |
+|---|---|---|---|---|---|
+| tmpfs | Three runs of 16 s | 239 | 0.99 (0.94-1.06) | 0.99 ± 0.06 | |
+| | One of 40 s | 199 | 1.00 (0.90-1.08) | 0.99 ± 0.07 | 1.00 (0.98-1.03) |
+| Private disks | Three of 14 s | 207 | 1.09 (0.94-1.39) | 1.05 ± 0.08 | |
+| | One of 60 s | 300 | 0.94 (0.78-1.08) | 0.99 ± 0.08 | 1.01 (0.96-1.05) |
+| The shared disk | Three of 14 s | 209 | 1.27 (0.81-1.77) | 1.03 ± 0.08 | |
+| | One of 60 s, on a busy host | 300 | 1.02 (0.74-1.37) | 1.03 ± 0.06 | 0.99 (0.96-1.05) |
+
+**No cost is measurable any more, and a typical slot pays at most 5%.** On disks, a few stalls decide the p99 of all slots together, so that figure cannot resolve 5%.
+A new generation, which is one durable write of up to about 1 MB every 5 s at `peak`, may add to those. Only `peak-4k` was measured. A series on an overloaded host, with a p99 of 16 ms and more, is omitted.
 
 ## Room in the log
 

@@ -98,7 +98,7 @@ e618ea2 counted workers by the sum of small and bulk turns. T2 then took 4.1 cor
 
 ## The p99.9
 
-The median slot's p99.9 is about 370 in T1 and 560 to 790 in T2. A whole run's is set by a few stalls of 5 to 30 ms. They are not fixed.
+The median slot's p99.9 is about 370 in T1 and 560 to 790 in T2. A whole run's is set by a few stalls of 5 to 30 ms. They are not fixed here: [the placement of threads](thread-placement.md) continues this.
 
 - **Garbage collection.** One forced collection in each slot raises the p99.9 from 397 to 3,908, and single ones stall for 14 ms. With `GOMAXPROCS` of 20, 12 and 6 instead of 40 it is 3,473, 3,891 and 2,458.
   A node collects once or twice in a run of 20 s. `crypto/tls` allocates in each read, which is 1.1 to 1.5 MB/s, or 37 to 50% of the garbage.
