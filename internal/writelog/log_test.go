@@ -446,3 +446,19 @@ func TestTransientReadErrorKeepsEntriesThatMirrorLacks(t *testing.T) {
 	}
 	f.requireRecovery(5)
 }
+
+func TestTailOfRunOnEarlierBackupIsGap(t *testing.T) {
+	f := newFixture(t, 1)
+	f.commitWrites(1)
+	old := f.host.Disk.TakeSnapshot()
+	f.commitWrites(3)
+	f.host.PowerOff()
+	later := f.host.Disk.TakeSnapshot()
+	f.host.Disk.Restore(old)
+	f.requireRecovery(1)
+	f.log.Append(&Entry{Kind: Rebooted})
+	f.log.MarkTailComplete()
+	f.host.Process().Crash()
+	f.host.Disk.Restore(later)
+	require.True(t, f.reopen(0).HasGap)
+}

@@ -1,6 +1,7 @@
 package writelog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -86,6 +87,16 @@ func (r *reader) add(candidate page) {
 	}
 }
 
+// contradicts reports that r has read entries which the same page of tail lacks.
+func (r *reader) contradicts(tail *reader) bool {
+	for index, own := range r.pages {
+		if other := tail.pages[index]; other != nil && !bytes.HasPrefix(other[headerSize:other.getLength()], own[headerSize:own.getLength()]) {
+			return true
+		}
+	}
+	return false
+}
+
 // readBlocks returns the intact pages among count blocks at offset. An unreadable block counts as damaged.
 func (r *reader) readBlocks(t *task.Task, offset, count int64) []page {
 	pages := make([]page, count)
@@ -167,6 +178,10 @@ func Open(t *task.Task, storage Storage, layout Layout, minEnd Offset) (*Log, Re
 		p.updateCRC() // An open page of the tail has none.
 	}
 	recovered.HasTail, recovered.HasGap = tailEnd == end, max(layout.Start, minEnd, knownEnd) > end
+	// The tail continues an earlier backup of this log, so it would hide the entries that followed that backup. One file alone may hold a torn commit.
+	if tail := readers[2]; readers[3].contradicts(tail) || readers[0].contradicts(tail) && readers[1].contradicts(tail) {
+		recovered.HasGap = true
+	}
 	// The group log that may have held later entries is lost.
 	if len(chain) > 0 && chain[len(chain)-1].getField(groupIDOffset) != l.groupID {
 		recovered.HasGap = recovered.HasGap || !recovered.HasTail
