@@ -213,11 +213,12 @@ func TestReleaseInRestoredWitnessIsNotTrusted(t *testing.T) {
 func TestVolatileRegionBelongsToOneDisk(t *testing.T) {
 	region := make(VolatileRegion, VolatileRegionSize)
 	require.Zero(t, region.Load("disk"))
-	state := VolatileState{Instance: 7, IsUpToDate: true, HasHeldLease: true, IsStopped: true, Checkpoint: 8, HighestTerm: 9, ForgottenTerm: 10}
+	state := VolatileState{Instance: 7, IsUpToDate: true, HasHeldLease: true, IsStopped: true, HasSeenConfirmedRecord: true, Checkpoint: 8, HighestTerm: 9, ForgottenTerm: 10}
 	region.Store(state)
 	require.Equal(t, state, region.Load("disk"))
-	require.Zero(t, region.Load("other-disk"))
-	require.Zero(t, region.Load("disk"))
+	require.Equal(t, VolatileState{ForgottenTerm: 10}, region.Load("other-disk"))
+	region.Store(VolatileState{Instance: 3, HighestTerm: 11, ForgottenTerm: 10})
+	require.Equal(t, VolatileState{ForgottenTerm: 11}, region.Load("disk"))
 }
 
 // The excluded node still believes that both are in sync, so a resync from it would undo the degraded writes.

@@ -57,8 +57,6 @@ type Machine struct {
 	requiresResync bool
 	// hasUnmirroredWrites means that an earlier process has served alone, and that no resync has finished since.
 	hasUnmirroredWrites bool
-	// hasSeenConfirmedRecord means that the witness has shown this process that its State lacks no swap.
-	hasSeenConfirmedRecord bool
 
 	session *session
 	peer    peerView
@@ -95,6 +93,7 @@ func New(config Config, state State, volatile VolatileState, now time.Duration) 
 	}
 	if isRolledBack {
 		m.state.ForgottenTerm = max(state.ForgottenTerm, volatile.HighestTerm)
+		m.ReportPossibleRestore()
 	}
 	m.state.ForgottenTerm = max(m.state.ForgottenTerm, volatile.ForgottenTerm)
 	// Only the run directory can prove that the original files never reached a later state.

@@ -88,7 +88,14 @@ func (m *Machine) ReportLogRollback() {
 	case m.state.Record.IsForced && m.IsPrimary():
 	case m.state.Record.Degraded && m.IsPrimary():
 		m.MarkOutdated() // The writes that it serves alone would raise the position before a merge compares it.
-	case !m.hasSeenConfirmedRecord:
+	default:
+		m.ReportPossibleRestore()
+	}
+}
+
+// ReportPossibleRestore reports that this boot may have started on a backup. The evidence that would rule that out may also be lost.
+func (m *Machine) ReportPossibleRestore() {
+	if !m.volatile.HasSeenConfirmedRecord {
 		m.state.ForgottenTerm = unknownTerm
 	}
 }

@@ -107,6 +107,8 @@ type VolatileState struct {
 	HasHeldLease bool
 	// IsStopped means that the process has stopped serving, and has synced its volumes.
 	IsStopped bool
+	// HasSeenConfirmedRecord means that the witness has shown that no earlier boot has made a swap above HighestTerm.
+	HasSeenConfirmedRecord bool
 	// Checkpoint and HighestTerm are lower bounds of the stored State.
 	Checkpoint, HighestTerm uint64
 	// ForgottenTerm is that of the State, which a further rollback would lose.

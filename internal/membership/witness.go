@@ -117,7 +117,7 @@ func (m *Machine) ObserveWitness(snapshot Snapshot, err error, now time.Duration
 		m.state.Pending = NoSwap // It expected another record or incarnation.
 	}
 	if m.IsConfirmed() {
-		m.state.ConfirmedTerm, m.state.ForgottenTerm, m.hasSeenConfirmedRecord = m.state.Record.Term, 0, true
+		m.state.ConfirmedTerm, m.state.ForgottenTerm, m.volatile.HasSeenConfirmedRecord = m.state.Record.Term, 0, true
 	}
 	m.observeLease(now)
 }

@@ -12,15 +12,22 @@ import (
 // inspectLogs runs at the start, before the first connection.
 func (p *Pair) inspectLogs(t *task.Task) {
 	p.startPositions = map[uint64]writelog.Position{}
+	if !p.catalog.IsTrusted() {
+		p.machine.ReportPossibleRestore() // No log is open.
+	}
 	_ = task.ForEach(t, p.listVolumes(), volumeParallelism, func(t *task.Task, v *volume) error {
-		var hasServedAlone, hasPosition bool
+		var hasServedAlone, hasPosition, hasLostLog bool
 		var position writelog.Position
 		err := p.runOnVolume(t, v, func(*task.Task) error {
 			hasServedAlone, hasPosition, position = v.Replica.HasServedAlone(), !v.Replica.GetHealth().IsOutdated, v.Replica.GetPosition()
+			hasLostLog = v.Replica.HasLostLog()
 			return nil
 		})
 		if hasServedAlone {
 			p.machine.ReportUnmirroredWrites()
+		}
+		if hasLostLog {
+			p.machine.ReportPossibleRestore()
 		}
 		if hasPosition {
 			p.startPositions[v.entry.ID] = position

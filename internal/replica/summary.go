@@ -57,6 +57,9 @@ func (r *Replica) GetHealth() Health {
 // HasServedAlone reports that the replica has recorded a write without its peer since the last merge.
 func (r *Replica) HasServedAlone() bool { return r.state.HasServedAlone }
 
+// HasLostLog reports that this process has found the metadata of an existing volume unusable.
+func (r *Replica) HasLostLog() bool { return r.loaded.loss != nil && r.GetHealth().IsOutdated }
+
 // GetSummary returns the current summary.
 func (r *Replica) GetSummary() Summary {
 	health := r.GetHealth()

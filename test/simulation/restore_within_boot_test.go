@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -19,12 +18,7 @@ func TestRunDirectoryExposesBackupFromPendingExclusion(t *testing.T) {
 		c.awaitSoleRole(survivor, 5*time.Second)
 		requireNoError(c.writeBlocks(survivor, coldVolume, 0, 1))
 		c.crash(survivor)
-		c.Hosts[survivor].Disk.Restore(backup)
-		for _, path := range c.listMetadataPaths(survivor) {
-			if strings.Contains(path, ".state") {
-				c.Hosts[survivor].Disk.ZeroFile(path)
-			}
-		}
+		c.Hosts[survivor].Disk.Restore(c.removeVolumeState(survivor, backup))
 		c.Witness.Wipe()
 		c.start(nodeA)
 		c.start(nodeB)
