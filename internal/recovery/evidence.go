@@ -118,6 +118,16 @@ func (e *Evidence) hasUncertainWrite() bool {
 	return e.hasVersion(func(v Version) bool { return v.Outcome == Uncertain })
 }
 
+// lacksUncertainWrite reports that the node has an Uncertain write, and that its copy does not hold the latest one.
+func (e *Evidence) lacksUncertainWrite() bool {
+	for _, version := range slices.Backward(e.Versions) {
+		if version.Outcome == Uncertain {
+			return !e.holds(version.Sum)
+		}
+	}
+	return false
+}
+
 // hasCheckpointed reports that both nodes have synced position. The checkpoint of a later connection says nothing about the blocks that await a comparison.
 func (e *Evidence) hasCheckpointed(position writelog.Position) bool {
 	return e.Checkpoint.GetEraStart() <= position && position <= e.Checkpoint

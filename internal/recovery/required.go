@@ -92,7 +92,7 @@ func (b *Block) isOptional(side Side, claim Version) bool {
 	switch {
 	case !other.IsAuthority():
 		return false
-	case other.hasVersion(func(v Version) bool { return v.Position == claim.Position && v.Outcome == Unacknowledged }) && !other.hasUncertainWrite():
+	case other.hasVersion(func(v Version) bool { return v.Position == claim.Position && v.Outcome == Unacknowledged }) && !other.lacksUncertainWrite():
 		return true
 	case !other.mayHaveLostWrite(), other.Sets.Has(blockset.Restored) && !other.HasLostWrites: // A replaced image leaves the log complete.
 		return false
