@@ -79,6 +79,8 @@ type Group struct {
 	err error
 	// idle is notified when no operation is in flight.
 	idle task.Condition
+	// hasLostFirstFile means that Open could not read the batches that only the first file held.
+	hasLostFirstFile bool
 }
 
 // batch is one durable write to the files. It is reused.

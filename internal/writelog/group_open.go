@@ -92,6 +92,7 @@ func (g *Group) load(t *task.Task, readers []*fileReader, isAccepted func(owner 
 	if readErr != nil {
 		return newest, readErr
 	}
+	g.hasLostFirstFile = content.isFirstFileOnly && (found[0].isMissing() || g.hasReadError[0])
 	var copies []groupCopy
 	for _, extent := range content.earlierGenerations {
 		earlier, err := readGeneration(t, readers, extent)

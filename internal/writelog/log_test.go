@@ -220,6 +220,7 @@ func TestTornCommitOfMirrorIsNoGapAfterLossOfFirstFile(t *testing.T) {
 	f := newFixture(t, 1)
 	f.appendWrites(1)
 	require.NoError(t, f.commit(BothFiles))
+	old := f.host.Disk.TakeSnapshot()
 	f.appendPages(3)
 	require.NoError(t, f.commit(FirstFile))
 	f.appendPages(2)
@@ -227,7 +228,7 @@ func TestTornCommitOfMirrorIsNoGapAfterLossOfFirstFile(t *testing.T) {
 	f.host.PowerOff()
 	f.host.Disk.SetBlock(testPaths[1], slotCount+1, nil)
 	f.host.Disk.RemoveFile(testPaths[0])
-	f.host.Disk.RemoveFile(groupPaths[0]) // It has the same pages.
+	f.host.Disk.RestoreFile(old, groupPaths[0]) // The power has failed before its background commit too.
 	f.requireRecovery(0)
 }
 

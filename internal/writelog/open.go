@@ -182,8 +182,10 @@ func Open(t *task.Task, storage Storage, layout Layout, minEnd Offset) (*Log, Re
 	if tail := readers[2]; readers[3].contradicts(tail) || readers[0].contradicts(tail) && readers[1].contradicts(tail) {
 		recovered.HasGap = true
 	}
-	// The group log that may have held later entries is lost.
-	if len(chain) > 0 && chain[len(chain)-1].getField(groupIDOffset) != l.groupID {
+	// Later entries may have been in a group log that is lost, or only in the first files of this log and of the group log.
+	hasIntactSlot := slices.ContainsFunc(readers[0].slots, func(slot page) bool { return slot != nil })
+	hasLostFirstFiles := storage.Group.hasLostFirstFile && (!hasIntactSlot || len(readers[0].unreadableSlots) > 0)
+	if hasLostFirstFiles || len(chain) > 0 && chain[len(chain)-1].getField(groupIDOffset) != l.groupID {
 		recovered.HasGap = recovered.HasGap || !recovered.HasTail
 	}
 	// A torn commit or a backup may hold pages of a process that the chain does not show.

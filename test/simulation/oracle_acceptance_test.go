@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"maps"
 	"slices"
 
 	"twindisk/internal/membership"
@@ -10,7 +11,11 @@ import (
 // The node may then overwrite the image without keeping or reporting its bytes.
 func (o *oracle) noteAcceptedImage(id membership.Node, volume string) {
 	n := &o.nodes[id]
-	require(n.hasLostMetadata || slices.Contains(n.replacedImages, volume), "node %s refuses its own image of %s", id, volume)
+	_, isGroupLogDamaged := n.damagedFiles[groupLogPath]
+	isVolumeLog := func(path string) bool { return isLog(path) && path != groupLogPath }
+	// In sync, these two files and the tail are the only copies of the newest entries.
+	hasLostLog := n.hasLostTail && isGroupLogDamaged && slices.ContainsFunc(slices.Collect(maps.Keys(n.damagedFiles)), isVolumeLog)
+	require(n.hasLostMetadata || hasLostLog || slices.Contains(n.replacedImages, volume), "node %s refuses its own image of %s", id, volume)
 	for _, b := range o.blocks[volume] {
 		for _, w := range b.writes {
 			w.states[id].isForgotten = false

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"twindisk/internal/block"
 	"twindisk/test/simulation/world"
 )
 
@@ -27,5 +29,28 @@ func TestRackOutageWithOneDamagedLogFile(t *testing.T) {
 		r.damageFiles(id, drawElement(s, []fileDamage{zeroedFile, missingFile, staleFile, truncatedFile}), drawElement(s, paths))
 		r.requireCorrectOutcome()
 		require(!isCommitted || !r.oracle.hasForcedPromotion, "the pair needed an operator, although the group log had every record")
+	})
+}
+
+// Only the first files have the flushed write's record, and the peer is empty. Its zeros must not pass for the required version.
+func TestLossOfBothFirstLogFilesIsNoticed(t *testing.T) {
+	runChecked(t, 8, func(r *checkedRun) {
+		r.isIdle = true
+		indexes := []int64{r.drawColdBlock().index}
+		r.executeAll(block.OpZero, indexes, func(_ string, request *block.Request) { requireNoError(request.Err) })
+		r.writeAndFlush()
+		r.crash(r.secondary)
+		r.requireRecovery()
+		r.isIdle = true
+		r.RunFor(time.Second)
+		r.writeAndFlush(indexes...)
+		r.RunFor(commitTime)
+		r.cutBothPower()
+		for _, path := range r.listMetadataPaths(r.secondary) {
+			if isLog(path) {
+				r.damageFiles(r.secondary, zeroedFile, path)
+			}
+		}
+		r.wipeStore(r.primary, true)
 	})
 }
