@@ -176,6 +176,10 @@ func (o *oracle) mayHaveUnlistedWrite(b *blockState) bool {
 // if its node has neither missed a write nor suffered damage, or if it holds the newest version, and that is listed.
 func (o *oracle) isIntact(id membership.Node, b *blockState) bool {
 	state := &b.copies[id]
+	// The zeros of an empty node are no copy of a block whose last write its peer may not have on record.
+	if n := &o.nodes[id]; n.hasLostMetadata && n.rolledBackTo == 0 && o.nodes[id.Peer()].hasLostTail && bytes.Equal(state.content, zeroContent) {
+		return false
+	}
 	if state.damage == nil && !b.hasOpenWrite(id, mayBeMissing) {
 		return true
 	}

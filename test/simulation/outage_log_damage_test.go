@@ -34,7 +34,7 @@ func TestRackOutageWithOneDamagedLogFile(t *testing.T) {
 
 // Only the first files have the flushed write's record, and the peer is empty. Its zeros must not pass for the required version.
 func TestLossOfBothFirstLogFilesIsNoticed(t *testing.T) {
-	runChecked(t, 8, func(r *checkedRun) {
+	runChecked(t, 16, func(r *checkedRun) {
 		r.isIdle = true
 		indexes := []int64{r.drawColdBlock().index}
 		r.executeAll(block.OpZero, indexes, func(_ string, request *block.Request) { requireNoError(request.Err) })
@@ -46,9 +46,10 @@ func TestLossOfBothFirstLogFilesIsNoticed(t *testing.T) {
 		r.writeAndFlush(indexes...)
 		r.RunFor(commitTime)
 		r.cutBothPower()
+		kind := drawElement(r.simulation, []fileDamage{zeroedFile, truncatedFile, flippedFile, staleFile})
 		for _, path := range r.listMetadataPaths(r.secondary) {
 			if isLog(path) {
-				r.damageFiles(r.secondary, zeroedFile, path)
+				r.damageFiles(r.secondary, kind, path)
 			}
 		}
 		r.wipeStore(r.primary, true)
