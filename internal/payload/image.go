@@ -23,6 +23,7 @@ type Options struct {
 	Scheduler *task.Scheduler
 	Random    *rand.Rand
 	GroupLog  *writelog.Group
+	Pool      *Pool
 	Logger    *slog.Logger
 	// Path names the file in log messages.
 	Path  string
@@ -42,6 +43,7 @@ type Image struct {
 	isStopped       bool
 	writeBack       writeBackState
 	conflictState   conflictState
+	freeReads       []*overlayRead
 	keep            KeepFunc
 	log             *writelog.Log
 	options         *Options
@@ -87,10 +89,7 @@ func (m *Image) HasStoppedPayloads() bool { return m.isStopped }
 // table has for the blocks. If done receives writelog.ErrNoPayloadRoom, the caller must write the file itself.
 func (m *Image) CommitPayload(write *writelog.Entry, data []byte, table *checksum.Table, done func(error)) {
 	m.AcceptFile()
-	if m.queue.pools == nil {
-		m.queue.pools = &payloadPools{}
-	}
-	p := m.queue.pools.get(write.Blocks.Count)
+	p := m.options.Pool.getPayload(write.Blocks.Count)
 	p.image, p.onCommitted = m, done
 	p.Position, p.Blocks, p.Data, p.lookup.First = write.Position, write.Blocks, data, write.Blocks.First
 	m.committingCount++
@@ -113,7 +112,7 @@ func (p *payload) handleCommitted(err error) {
 		m.queue.add(p, func(int64) bool { return true })
 		m.scheduleWriteBack()
 	} else if errors.Is(err, writelog.ErrNoPayloadRoom) {
-		m.queue.pools.put(p)
+		m.options.Pool.putPayload(p)
 		m.writeBack.lacksRoom = true
 		m.StartWriteBack()
 	}

@@ -1,10 +1,7 @@
 package payload
 
 import (
-	"sync"
-
 	"twindisk/internal/block"
-	"twindisk/internal/bufferpool"
 	"twindisk/internal/checksum"
 	"twindisk/internal/fifo"
 	"twindisk/internal/rangeset"
@@ -26,25 +23,6 @@ type payload struct {
 	readerCount int
 }
 
-// payloadPools holds unused payloads, by their number of blocks.
-type payloadPools [writelog.MaxSumCount + 1]sync.Pool
-
-func (pools *payloadPools) get(blockCount int64) *payload {
-	p, _ := pools[blockCount].Get().(*payload)
-	if p == nil {
-		p = &payload{buffer: bufferpool.AllocateAligned(int(blockCount) * block.Size)}
-		p.PreviousSums, p.OnDone = p.previousSums[:blockCount], p.handleCommitted
-		p.lookup.Sums, p.lookup.OnDone = p.PreviousSums, p.startCommit
-	}
-	return p
-}
-
-// put drops the references of p to its replica, which the runtime's list of pools would otherwise keep alive.
-func (pools *payloadPools) put(p *payload) {
-	p.Data, p.lookup = nil, checksum.Lookup{Sums: p.lookup.Sums, OnDone: p.lookup.OnDone}
-	pools[p.Blocks.Count].Put(p)
-}
-
 func (p *payload) getBlock(index int64) []byte {
 	return p.Data[(index-p.Blocks.First)*block.Size:][:block.Size]
 }
@@ -55,7 +33,6 @@ type payloadQueue struct {
 	sizeBytes int64
 	// newest holds the current content of each block that the file may lack.
 	newest map[int64]*payload
-	pools  *payloadPools
 }
 
 func (q *payloadQueue) overlaps(blocks rangeset.Range) bool {
@@ -89,8 +66,8 @@ func (q *payloadQueue) add(p *payload, isCurrent func(index int64) bool) {
 	}
 }
 
-// drop removes the oldest count payloads.
-func (q *payloadQueue) drop(count int) {
+// drop moves the oldest count payloads to pool.
+func (q *payloadQueue) drop(count int, pool *Pool) {
 	for range count {
 		p := q.payloads.Pop()
 		q.sizeBytes -= int64(len(p.Data))
@@ -100,13 +77,13 @@ func (q *payloadQueue) drop(count int) {
 			}
 		}
 		if p.buffer != nil && p.readerCount == 0 {
-			q.pools.put(p)
+			pool.putPayload(p)
 		}
 	}
 }
 
-// listWrites returns disjoint writes that give the image the content of all payloads, except in skipped.
-func (q *payloadQueue) listWrites(skipped *rangeset.Set) (writes []store.Op) {
+// appendWrites appends disjoint writes that give the image the content of all payloads, except in skipped.
+func (q *payloadQueue) appendWrites(writes []store.Op, skipped *rangeset.Set) []store.Op {
 	for _, p := range q.payloads.Items() {
 		for end := p.Blocks.First; end < p.Blocks.End(); end++ {
 			first := end

@@ -23,7 +23,7 @@ func TestWritesHoldNewestContentOfEachBlockOnce(t *testing.T) {
 	addPayload(&q, rangeset.Between(2, 3), 'b')
 	addPayload(&q, rangeset.Between(4, 6), 'c')
 	values := map[int64]string{}
-	for _, write := range q.listWrites(&rangeset.Set{}) {
+	for _, write := range q.appendWrites(nil, &rangeset.Set{}) {
 		for offset := int64(0); offset < int64(len(write.Data)); offset += block.Size {
 			values[(write.Offset+offset)/block.Size] += string(write.Data[offset])
 		}
@@ -35,7 +35,7 @@ func TestDropKeepsBlocksOfLaterPayloads(t *testing.T) {
 	var q payloadQueue
 	addPayload(&q, rangeset.Between(1, 4), 'a')
 	addPayload(&q, rangeset.Between(2, 3), 'b')
-	q.drop(1)
+	q.drop(1, &Pool{})
 	require.EqualValues(t, block.Size, q.sizeBytes)
 	for blocks, expected := range map[rangeset.Range]bool{
 		rangeset.Between(1, 2): false, rangeset.Between(2, 3): true, rangeset.Between(0, 100): true, rangeset.Between(3, 100): false,

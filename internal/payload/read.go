@@ -19,47 +19,72 @@ func (m *Image) Submit(op *store.Op) {
 	m.File.Submit(op)
 }
 
+// overlayRead is a read of blocks of which some have a payload. It is reused.
+type overlayRead struct {
+	image *Image
+	op    *store.Op
+	// sources has an element for each block, which is nil if the file has its content.
+	sources  []*payload
+	fileRead store.Op
+}
+
 // readWithPayloads selects the payloads before the read, because they may be released while the disk returns the earlier content.
 func (m *Image) readWithPayloads(op *store.Op) {
-	first, needsDisk := op.Offset/block.Size, op.Process != nil
-	sources := make([]*payload, len(op.Data)/block.Size)
-	for offset := range sources {
-		sources[offset] = m.queue.newest[first+int64(offset)]
-		if sources[offset] == nil {
-			needsDisk = true
+	r, needsFile := m.getFreeRead(), op.Process != nil
+	for offset := range int64(len(op.Data) / block.Size) {
+		p := m.queue.newest[op.Offset/block.Size+offset]
+		r.sources = append(r.sources, p)
+		if p == nil {
+			needsFile = true
 		} else {
-			sources[offset].readerCount++
+			p.readerCount++
 		}
 	}
-	copyPayloads := func() {
-		for offset, p := range sources {
-			if p != nil {
-				copy(op.Data[offset*block.Size:], p.getBlock(first+int64(offset)))
-			}
-		}
-	}
-	read := &store.Op{Kind: store.Read, Offset: op.Offset, Data: op.Data}
+	r.op, r.fileRead = op, store.Op{Kind: store.Read, Offset: op.Offset, Data: op.Data, OnDone: r.fileRead.OnDone}
 	if op.Process != nil {
-		read.Process = func() {
-			copyPayloads()
+		r.fileRead.Process = func() {
+			r.copyPayloads()
 			op.Process()
 		}
 	}
-	read.OnDone = func() {
-		if op.Process == nil {
-			copyPayloads()
-		}
-		for _, p := range sources {
-			if p != nil {
-				p.readerCount--
-			}
-		}
-		op.Err = read.Err
-		op.OnDone()
-	}
-	if needsDisk {
-		m.File.Submit(read)
+	if needsFile {
+		m.File.Submit(&r.fileRead)
 	} else {
-		m.options.Scheduler.Defer(read.OnDone)
+		m.options.Scheduler.Defer(r.fileRead.OnDone)
 	}
+}
+
+func (m *Image) getFreeRead() *overlayRead {
+	if last := len(m.freeReads) - 1; last >= 0 {
+		r := m.freeReads[last]
+		m.freeReads = m.freeReads[:last]
+		return r
+	}
+	r := &overlayRead{image: m}
+	r.fileRead.OnDone = r.handleFileRead
+	return r
+}
+
+func (r *overlayRead) copyPayloads() {
+	for offset, p := range r.sources {
+		if p != nil {
+			copy(r.op.Data[offset*block.Size:], p.getBlock(r.op.Offset/block.Size+int64(offset)))
+		}
+	}
+}
+
+func (r *overlayRead) handleFileRead() {
+	op := r.op
+	if op.Process == nil {
+		r.copyPayloads()
+	}
+	for _, p := range r.sources {
+		if p != nil {
+			p.readerCount--
+		}
+	}
+	clear(r.sources)
+	op.Err, r.op, r.fileRead.Data, r.sources = r.fileRead.Err, nil, nil, r.sources[:0]
+	r.image.freeReads = append(r.image.freeReads, r)
+	op.OnDone()
 }

@@ -76,6 +76,6 @@ func (m *Image) Replay(t *task.Task, log *writelog.Log, keep KeepFunc) {
 	}
 	m.conflictState = awaitingConfirmation
 	m.writeBack.waiterCount++ // The start waits, so the writes are not paced.
-	_ = m.options.WriteAndSync(t, func() error { return m.writeToFile(t, m.queue.listWrites(&conflicting)) })
+	_ = m.options.WriteAndSync(t, func() error { return m.writeToFile(t, m.queue.appendWrites(nil, &conflicting)) })
 	m.writeBack.waiterCount--
 }

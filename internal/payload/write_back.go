@@ -35,6 +35,8 @@ type writeBackState struct {
 	// err is the result of the latest write-back, and attemptCount their number.
 	err          error
 	attemptCount int
+	// writes is reused by each write-back.
+	writes []store.Op
 }
 
 // RetainPayloads keeps the payloads in the group log, because the file may be a substitute for an image that returns
@@ -150,7 +152,11 @@ func (m *Image) writeBackIf(t *task.Task, isNeeded func() bool) error {
 func (m *Image) runWriteBack(t *task.Task) error {
 	m.keepOverwritten(t)
 	count := m.queue.payloads.Len()
-	err := m.options.WriteAndSync(t, func() error { return m.writeToFile(t, m.queue.listWrites(&rangeset.Set{})) })
+	err := m.options.WriteAndSync(t, func() error {
+		m.writeBack.writes = m.queue.appendWrites(m.writeBack.writes[:0], &rangeset.Set{})
+		defer clear(m.writeBack.writes)
+		return m.writeToFile(t, m.writeBack.writes)
+	})
 	if m.writeBack.isRetaining {
 		return err
 	}
@@ -159,15 +165,16 @@ func (m *Image) runWriteBack(t *task.Task) error {
 		err = t.AwaitError(func(done func(error)) { m.log.ReleasePayloads(last, done) })
 	}
 	if err == nil {
-		m.queue.drop(count)
+		m.queue.drop(count, m.options.Pool)
 	}
 	return err
 }
 
 // writeToFile paces writes until they become urgent.
 func (m *Image) writeToFile(t *task.Task, writes []store.Op) error {
-	for len(writes) > 1 && m.writeBack.waiterCount == 0 && !m.writeBack.lacksRoom && !m.hasManyPayloads() {
-		if err := m.runOnFile(t, &writes[0]); err != nil {
+	for len(writes) > 0 && m.writeBack.waiterCount == 0 && !m.writeBack.lacksRoom && !m.hasManyPayloads() {
+		err := m.runOnFile(t, &writes[0])
+		if err != nil || len(writes) == 1 {
 			return err
 		}
 		writes = writes[1:]

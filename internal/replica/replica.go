@@ -51,6 +51,8 @@ type Options struct {
 	DiskErrors atomic.Int64
 	// HasRunOutOfSpace is set by each of those that fails with ENOSPC. Any goroutine may read and clear it.
 	HasRunOutOfSpace atomic.Bool
+
+	payloadPool payload.Pool
 }
 
 // Paths names the files of a replica.
@@ -139,7 +141,7 @@ type Replica struct {
 func New(options *Options, scheduler *task.Scheduler, random *rand.Rand, volumeID uint64, paths Paths) *Replica {
 	r := &Replica{Scheduler: scheduler, options: options, random: random, volumeID: volumeID, paths: paths, OnSyncFailure: func(error) {}, OnCheckpointDue: func() {}}
 	r.image = payload.NewImage(payload.Options{
-		Scheduler: scheduler, Random: random, GroupLog: options.GroupLog, Logger: options.Logger,
+		Scheduler: scheduler, Random: random, GroupLog: options.GroupLog, Pool: &options.payloadPool, Logger: options.Logger,
 		Path: paths.Image, Stall: &r.Stall, WriteAndSync: r.writeAndSync,
 	})
 	r.syncer.initialize(r)
