@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"twindisk/internal/blockset"
+	"twindisk/internal/checksum"
 	"twindisk/internal/membership"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
@@ -35,8 +36,8 @@ func (r *reconciliation) collectEvidence(index int) (b recovery.Block, awaitsMer
 			if !e.IsListed {
 				e.Sets |= blockset.Outdated
 			}
-		case !isUnsynced:
-			e.IsListed = true // An excluded node is in sync wherever the resync has nothing to do.
+		case !isUnsynced || r.hasOnlyChecksum(recovery.Side(side), index):
+			e.IsListed = true // An excluded node is in sync wherever it has missed no write.
 		}
 		// The record lists this node alone until the readmission, which follows the end of the resync.
 		e.HasServedAlone = e.HasServedAlone && v.policy.RequiresSyncBeforeAck
@@ -47,6 +48,12 @@ func (r *reconciliation) collectEvidence(index int) (b recovery.Block, awaitsMer
 		}
 	}
 	return b, awaitsMerge
+}
+
+// hasOnlyChecksum reports that side has a checksum of the block at index, that the other is an authority which has lost its own, and that neither log lists a write to it.
+func (r *reconciliation) hasOnlyChecksum(side recovery.Side, index int) bool {
+	own, other := &r.copies[side][index], recovery.Evidence{Copy: r.copies[side.GetOpposite()][index], VolumeEvidence: r.volume.evidence[side.GetOpposite()]}
+	return own.Stored != checksum.Unknown && other.IsAuthority() && other.Sets.Has(blockset.LostSum) && !(own.Sets | other.Sets).Has(blockset.Dirty)
 }
 
 func (r *reconciliation) planRuns() (runs []plannedRun) {

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"twindisk/internal/block"
 	"twindisk/internal/checksum"
 	"twindisk/internal/membership"
 	"twindisk/internal/pair"
+	"twindisk/test/simulation/world"
 )
 
 // startRunWithoutChecksumCache returns a pair whose nodes read every checksum from their files.
@@ -58,5 +60,23 @@ func TestRandomFaultsWithDamagedChecksumFiles(t *testing.T) {
 		steps := r.drawSteps([]fault{r.crash, r.cutPower, r.stop, r.restart, r.restart, r.restartAll, r.switchOver})
 		first := s.Random.IntN(len(steps))
 		r.runSteps(slices.Insert(steps, first, drawElement(s, []fault{damage, failReads}), drawElement(s, r.listStorageFaults())))
+	})
+}
+
+// The sole node's log shows which blocks its peer has not missed, and the peer's checksums of those are still valid.
+func TestExcludedPeerReplacesLostChecksumsOfUnwrittenBlocks(t *testing.T) {
+	forEachSeed(t, scenarioSeedCount, func(s *simulation) {
+		r := startRunWithoutChecksumCache(s)
+		r.degrade()
+		r.runRandomDelay()
+		r.endProcess(r.primary)
+		r.replaceImage(r.primary, volumeNames[0], func(disk *world.Disk, path string) { disk.TruncateFile(path, wideVolumeSize/4) })
+		r.damageFiles(r.primary, zeroedFile, slices.DeleteFunc(r.listMetadataPaths(r.primary), func(path string) bool { return !isChecksumFile(path) })...)
+		r.recoverPair()
+		r.executeAll(block.OpRead, r.listWrittenColdBlocks(), func(volume string, request *block.Request) {
+			isMissed := slices.ContainsFunc(r.oracle.getBlock(volume, request.Offset/block.Size).writes, func(w *write) bool { return w.getEndTime() > r.excludedAt })
+			require(request.Err == nil || isMissed, "block %d of %s is unreadable, although the peer has missed no write to it", request.Offset/block.Size, volume)
+		})
+		r.requireCorrectOutcome()
 	})
 }
