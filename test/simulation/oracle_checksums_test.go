@@ -78,7 +78,10 @@ func (o *oracle) mayLackChecksums() bool {
 // excuseBlockWithoutChecksum lets reads of a damaged block fail, since nothing proves either copy. Equal damage stands without a report.
 func (o *oracle) excuseBlockWithoutChecksum(b *blockState) {
 	first, second := &b.copies[nodeA], &b.copies[nodeB]
-	if first.damage == nil && second.damage == nil || !o.mayLackChecksums() {
+	// A write that no checkpoint has covered before the exclusion looks like a degraded one, which a replaced image may lack.
+	mayBeOld := o.g.record.Degraded && slices.Contains(o.nodes[o.g.record.Primary].replacedImages, b.volume) &&
+		slices.ContainsFunc(b.writes, func(w *write) bool { return w.getEndTime() > o.g.excludedAt-settleTime })
+	if first.damage == nil && second.damage == nil && !mayBeOld || !o.mayLackChecksums() {
 		return
 	}
 	b.markLost(o.g.Now())
