@@ -52,9 +52,11 @@ func (r *Replica) Create(t *task.Task, sizeBytes int64, content Content, minOffs
 	return r.startLog(t, minOffset)
 }
 
-// startLog stores the state with a new, empty log whose offsets exceed minOffset.
+// startLog stores the state with a new, empty log whose offsets exceed minOffset and those in the tail.
+// So the new tail exposes a backup of any earlier log.
 func (r *Replica) startLog(t *task.Task, minOffset writelog.Offset) (err error) {
-	layout := writelog.PlanLayout(r.random.Uint64(), r.blockCount*block.Size, minOffset)
+	logID := r.random.Uint64()
+	layout := writelog.PlanLayout(logID, r.blockCount*block.Size, max(minOffset, writelog.FindEndOfOtherLogs(r.tail, logID)))
 	// The snapshot comes first, because the old tail may be the only evidence of a rollback.
 	if err := r.writeSnapshot(t, r.captureSnapshot(t, layout)); err != nil {
 		return err

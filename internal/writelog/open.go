@@ -171,7 +171,7 @@ func Open(t *task.Task, storage Storage, layout Layout, minEnd Offset) (*Log, Re
 	chain := l.followPages(t, readers)
 
 	// A later log starts above the end of this one, so its tail shows that the layout was rolled back.
-	knownEnd := max(mirroredEnd, l.findEndOfOtherTail())
+	knownEnd := max(mirroredEnd, FindEndOfOtherLogs(l.tail, layout.ID))
 	recovered, end := Recovered{End: knownEnd}, getPageOffset(layout.Start.getPageIndex())
 	for _, p := range chain {
 		recovered.Entries, end = append(recovered.Entries, p[headerSize:p.getLength()]...), p.getEnd()
@@ -242,14 +242,11 @@ func (l *Log) readTail(r *reader) (end Offset) {
 	return end
 }
 
-// findEndOfOtherTail returns the end of the tail's pages if it belongs to another log of the volume, and otherwise 0.
-func (l *Log) findEndOfOtherTail() (end Offset) {
-	id := binary.LittleEndian.Uint64(getPage(l.tail, tailPageCount))
-	if id == 0 || id == l.layout.ID {
-		return 0
-	}
+// FindEndOfOtherLogs returns the end of the pages in tail that belong to another log than logID, or 0.
+func FindEndOfOtherLogs(tail []byte, logID uint64) (end Offset) {
 	for index := range int64(tailPageCount) {
-		if p := getPage(l.tail, index); p.belongsTo(id) {
+		p := getPage(tail, index)
+		if id := uint64(p.getField(logIDOffset)); id != logID && p.belongsTo(id) {
 			end = max(end, p.getEnd())
 		}
 	}

@@ -28,3 +28,24 @@ func TestRunDirectoryExposesBackupFromPendingExclusion(t *testing.T) {
 		c.requireRefusal(survivor, "disk was rolled back")
 	})
 }
+
+// Only the primary's tail exposes the restore of both nodes, and a store without data has replaced that tail's log.
+func TestNewLogKeepsEvidenceOfRestore(t *testing.T) {
+	runChecked(t, scenarioSeedCount, func(r *checkedRun) {
+		r.isIdle = true
+		id, peer := r.primary, r.secondary
+		r.Witness.SetReachable(peer, false)
+		ownBackup, peerBackup := r.takeBackup(id), r.takeBackup(peer)
+		r.writeAndFlush(r.drawColdBlock().index)
+		r.RunFor(2 * commitTime)
+		r.crash(id)
+		r.restoreMetadata(id, backup{})
+		r.RunFor(1200 * time.Millisecond) // Its lease expires.
+		r.start(id)
+		r.RunFor(300 * time.Millisecond)
+		r.crash(id)
+		r.cutPower(peer)
+		r.restoreStore(id, ownBackup)
+		r.restoreStore(peer, peerBackup)
+	})
+}
