@@ -322,7 +322,9 @@ func (g *guests) checkFlush(a *attachment, startedAt time.Duration) {
 		return w.isFlushed
 	})
 	for _, id := range []membership.Node{nodeA, nodeB} {
-		if g.isExcluded(id) || g.lostCacheAt[id] > 0 && g.oracle == nil {
+		// A witness can lose a readmission of which the primary has never learned. The peer is then still excluded.
+		isReadmissionLost := id != a.node.id && g.record.Incarnation != g.Witness.GetSnapshot().Incarnation && g.getStatus(a.node.id).Term < g.record.Term
+		if g.isExcluded(id) || g.lostCacheAt[id] > 0 && (g.oracle == nil || isReadmissionLost) {
 			continue // It may still be catching up.
 		}
 		// A former primary may acknowledge a flush that its successor had completed before it took over.

@@ -183,8 +183,9 @@ func (o *oracle) isIntact(id membership.Node, b *blockState) bool {
 	if state.damage == nil && !b.hasOpenWrite(id, mayBeMissing) {
 		return true
 	}
-	// An excluded node may still apply a write that it has received earlier.
-	mayChange := o.g.isExcluded(id) && b.hasOpenWrite(id, mayBeTorn)
+	// An excluded node may still apply a write that it has received earlier. Neither it nor a node
+	// without its metadata can show that a write which its peer may have torn was never acknowledged.
+	mayChange := (o.g.isExcluded(id) || o.nodes[id].hasLostMetadata && b.hasOpenWrite(id.Peer(), mayBeTorn)) && b.hasOpenWrite(id, mayBeTorn)
 	return bytes.Equal(state.content, b.newest) && !mayChange && !state.isDamaged() &&
 		!o.mayHaveUnlistedWrite(b) && o.isValid(b, b.newest)
 }
