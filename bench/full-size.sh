@@ -3,9 +3,11 @@
 # checksum tables and logs, and memory for twice TOUCHED. Every image consists of reflinks to one random
 # seed file, on XFS on loop devices in memory, so only the blocks that guests write take space.
 #
-# Usage: full-size.sh up|load|cycle|down DIRECTORY
+# Usage: full-size.sh up|alias|load|cycle|down DIRECTORY
 #   up     Creates the images, and adopts them. That reads all of them, and takes half an hour or more.
-#   load   Runs peak for MINUTES (60) beside verify at its default pace, and writes DIRECTORY/load.tsv.
+#   alias  Follows up, and is optional. It makes XFS overwrite the shared blocks in place, and guests then write only the bytes
+#          that a block already holds. So PROFILE=full can write all over the 4 TB, but the data is not fresh.
+#   load   Runs PROFILE (peak) for MINUTES (60) beside verify at its default pace, and writes DIRECTORY/load.tsv.
 #          `gnuplot -c bench/full-size.gnuplot DIRECTORY/load.tsv >load.svg` plots it (package gnuplot-nox).
 #   cycle  Runs a whole verify cycle beside the same load, and prints its time and the guests' result.
 #   down   Stops the pair, and removes DIRECTORY.
@@ -13,11 +15,11 @@ set -euo pipefail
 # shellcheck source=bench/common.sh
 source "$(dirname -- "$0")/common.sh"
 
-readonly SEED_BYTES=$((16 << 20)) SAMPLE_SECONDS=30
+readonly SEED_BYTES=$((16 << 20)) SAMPLE_SECONDS=${SAMPLE_SECONDS:-30}
 # One thread serves a loop device, so each node has several.
 readonly FILE_SYSTEM_COUNT=4
 mode=${1:-} minutes=${MINUTES:-60} guest_pid=
-require_value MODE "$mode" 'up|load|cycle|down'
+require_value MODE "$mode" 'up|alias|load|cycle|down'
 require_value DIRECTORY "${2:-}" '.+'
 require_value MINUTES "$minutes" '[1-9][0-9]*'
 run_directory=$(realpath --canonicalize-missing -- "$2")
@@ -64,11 +66,28 @@ run_up() {
   until get_status a .can_fail_over >/dev/null; do sleep 5; done
 }
 
+run_alias() {
+  local images backing_file inode commands
+  "$twindisk" cluster down --dir "$run_directory"
+  for images in "$run_directory"/images-*; do
+    backing_file=$run_directory/memory/${images##*-}.img commands=()
+    for inode in $(stat --format %i -- "$images"/*.img); do commands+=(-c "inode $inode" -c 'write v3.reflink 0'); done
+    umount "$images"
+    xfs_db -x "${commands[@]}" "$backing_file" >/dev/null
+    mount -o loop "$backing_file" "$images"
+  done
+  ln --symbolic memory/seed "$run_directory/pattern"
+  "$twindisk" cluster up --dir "$run_directory" --volumes 0
+}
+
 # start_guests DURATION
 start_guests() {
+  local data_flags=(--prefill --any-initial-data)
+  [[ ! -e $run_directory/pattern ]] || data_flags=(--pattern "$run_directory/pattern")
   : >"$run_directory/progress.log"
-  "$GUEST_PROGRAM" --node-dir "$run_directory/pair0/a" --volumes "$VOLUMES" --profile peak --touched "${TOUCHED:-4GiB}" --prefill \
-    --any-initial-data --duration "$1" --json-file "$run_directory/result.json" "${EXTRA_GUEST_FLAGS[@]}" 2>"$run_directory/progress.log" &
+  "$GUEST_PROGRAM" --node-dir "$run_directory/pair0/a" --volumes "$VOLUMES" --profile "${PROFILE:-peak}" --touched "${TOUCHED:-4GiB}" \
+    --server-pid "primary=$(<"$run_directory/pair0/a/node.pid")" --server-pid "secondary=$(<"$run_directory/pair0/b/node.pid")" \
+    "${data_flags[@]}" --duration "$1" --json-file "$run_directory/result.json" "${EXTRA_GUEST_FLAGS[@]}" 2>"$run_directory/progress.log" &
   guest_pid=$!
   TIMEOUT_SECONDS=600 wait_until is_measuring "$run_directory/progress.log"
 }
@@ -78,7 +97,7 @@ wait_for_guests() {
   guest_pid=
 }
 
-# print_sample prints, as JSON, each node's anonymous memory and the counters of the disk that holds the metadata.
+# print_sample prints, as JSON, each node's anonymous memory, the counters of the disk that holds the metadata, and the CPU time that a hypervisor has withheld.
 print_sample() {
   local node fields memory_kib=()
   for node in a b; do
@@ -86,7 +105,7 @@ print_sample() {
   done
   read -ra fields <"/sys/dev/block/$(stat --format %Hd:%Ld "$run_directory")/stat"
   echo "{\"time\": $EPOCHREALTIME, \"memory_kib\": [${memory_kib[0]}, ${memory_kib[1]}], \"read_sectors\": ${fields[2]},
-    \"write_sectors\": ${fields[6]}, \"verified_bytes\": $(get_status a .verify.read_bytes)}"
+    \"write_sectors\": ${fields[6]}, \"steal_ticks\": $(awk '$1 == "cpu" { print $9 }' /proc/stat), \"verified_bytes\": $(get_status a .verify.read_bytes)}"
 }
 
 run_load() {
@@ -102,11 +121,12 @@ run_load() {
   kill -USR1 "$guest_pid"
   wait_for_guests
   jq --raw-output --slurpfile samples "$run_directory/samples.json" '
-    ["minutes", "write_p99", "write_p999", "read_p99", "primary_mib", "secondary_mib", "read_mb_s", "write_mb_s", "verify_mb_s"],
+    ["minutes", "write_p99", "write_p999", "read_p99", "primary_mib", "secondary_mib", "read_mb_s", "write_mb_s", "verify_mb_s", "steal_cores", "write_p50"],
     ( range(1; $samples | length) as $index | $samples[$index - 1:$index + 1] as [$before, $after]
     | def get_rate($name): ($after[$name] - $before[$name]) / ($after.time - $before.time) / 1e6;
       [($after.time - $samples[0].time) / 60, (.segments[$index] | .write.p99_us, .write.p999_us, .read.p99_us),
-        $after.memory_kib[] / 1024, get_rate("read_sectors", "write_sectors") * 512, get_rate("verified_bytes")]
+        $after.memory_kib[] / 1024, get_rate("read_sectors", "write_sectors") * 512, get_rate("verified_bytes"), get_rate("steal_ticks") * 1e4,
+        .segments[$index].write.p50_us]
     | map(. * 100 | round / 100))
     | @tsv' "$run_directory/result.json" >"$run_directory/load.tsv"
 }

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs each hostile guest in turn beside 39 guests of `peak-4k`, and prints one line of JSON for each: the quiet guests' write
-# p99 before and beside it, and whether the pair stayed connected. It exits with 1 after an exclusion or a failover.
+# p99 before and beside it in each of ROUNDS (3), the ratio of the medians, and whether the pair stayed connected.
+# It exits with 1 after an exclusion or a failover.
 #
 # Usage: hostile.sh [GUEST_FLAG...]
 #   The flags apply to the quiet guests. SECONDS is the length of each phase, and BEHAVIORS selects the hostile guests.
@@ -11,7 +12,7 @@ export VOLUMES=39
 # shellcheck source=bench/common.sh
 source "$(dirname -- "$0")/common.sh"
 
-readonly HOSTILE_SIZE=4GiB LIMIT_PREFIX=/sys/fs/cgroup/blkio/blkio.throttle
+readonly ROUNDS=${ROUNDS:-3} HOSTILE_SIZE=4GiB LIMIT_PREFIX=/sys/fs/cgroup/blkio/blkio.throttle
 guest_flags=("$@") quiet_pid='' hostile_pid=''
 
 # limit_disks IOPS applies to both disks. 0 removes the limit.
@@ -45,36 +46,47 @@ run_hostile_guest() {
 
 get_connection_state() { get_status a '[.role, .state, .term, .counters.reconnects] | tojson'; }
 is_hostile_volume_idle() {
-  "$BIN_DIRECTORY/twindisk" top --json --config "$run_directory/pair0/a/node.toml" |
+  "$BIN_DIRECTORY/twindisk" top --json --interval 200ms --config "$run_directory/pair0/a/node.toml" |
     jq --exit-status '.volumes[] | select(.name == "hostile") | .in_flight_count == 0'
 }
 
-# measure_behavior BEHAVIOR
-measure_behavior() {
-  local state_before state_after
-  state_before=$(get_connection_state)
-  : >"$run_directory/progress.log"
-  set_load_command peak-4k vhost-user --json --touched 256MiB --warmup 1s --duration 1h --read-back=false --stall-timeout 10m "${guest_flags[@]}"
-  "${load_command[@]}" --prefill=false >"$run_directory/result.json" 2>"$run_directory/progress.log" &
-  quiet_pid=$!
-  wait_until is_measuring "$run_directory/progress.log"
+# run_round BEHAVIOR adds three segments to the quiet guests' result: alone, beside the hostile guest, and while its requests drain.
+run_round() {
   sleep "$MEASURED_SECONDS"
   kill -USR2 "$quiet_pid"
   run_hostile_guest "$1" >&2 &
   hostile_pid=$!
   disown
   sleep "$MEASURED_SECONDS"
-  kill -USR1 "$quiet_pid"
+  kill -USR2 "$quiet_pid"
   kill -KILL "$hostile_pid"
-  wait "$quiet_pid"
   TIMEOUT_SECONDS=600 wait_until is_hostile_volume_idle
+  kill -USR2 "$quiet_pid"
+}
+
+# measure_behavior BEHAVIOR
+measure_behavior() {
+  local state_before state_after round
+  state_before=$(get_connection_state)
+  : >"$run_directory/progress.log"
+  set_load_command peak-4k vhost-user --json --touched 256MiB --warmup 1s --duration 1h --read-back=false --stall-timeout 10m "${guest_flags[@]}"
+  "${load_command[@]}" --prefill=false >"$run_directory/result.json" 2>"$run_directory/progress.log" &
+  quiet_pid=$!
+  wait_until is_measuring "$run_directory/progress.log"
+  for ((round = 0; round < ROUNDS; round++)); do run_round "$1"; done
+  kill -USR1 "$quiet_pid"
+  wait "$quiet_pid"
   state_after=$(get_connection_state)
-  jq --compact-output --arg behavior "$1" --argjson is_connected "$([[ $state_after == "$state_before" ]] && echo true || echo false)" \
-    '.segments | map(.write.p99_us) as [$alone, $beside] | {$behavior, $is_connected, $alone, $beside, ratio: ($beside / $alone)}' \
-    "$run_directory/result.json"
+  jq --compact-output --arg behavior "$1" --argjson round_count "$ROUNDS" \
+    --argjson is_connected "$([[ $state_after == "$state_before" ]] && echo true || echo false)" '
+    def list_phase($phase): [.segments[range($round_count) * 3 + $phase].write.p99_us | round] | sort;
+    def get_median: .[length / 2 | floor];
+    {$behavior, $is_connected, alone: list_phase(0), beside: list_phase(1), steal: (.steal_cores * 100 | round / 100)}
+    | .ratio = ((.beside | get_median) / (.alone | get_median) * 100 | round / 100)' "$run_directory/result.json"
   [[ $state_after == "$state_before" ]] || { echo "the pair went from $state_before to $state_after" >&2 && exit 1; }
 }
 
+require_value ROUNDS "$ROUNDS" '[1-9][0-9]*'
 start_system twindisk "${STORAGE:-tmpfs}"
 "$BIN_DIRECTORY/twindisk" volume create hostile --size "$HOSTILE_SIZE" --sparse --config "$run_directory/pair0/a/node.toml" >&2
 run_load peak-4k vhost-user --touched 256MiB --warmup 0s --duration 1s --quiet >&2

@@ -17,6 +17,7 @@ import (
 
 	nodeconfig "twindisk/internal/config"
 	"twindisk/internal/guest/client"
+	"twindisk/internal/guest/content"
 	"twindisk/internal/guest/workload"
 )
 
@@ -46,6 +47,7 @@ type commandLine struct {
 	config          config
 	serverPIDs      []string
 	jsonPath        string
+	patternPath     string
 	isJSON, isQuiet bool
 }
 
@@ -87,6 +89,7 @@ func NewCommand() *cobra.Command {
 	flags.BoolVar(&c.ReadBack, "read-back", true, "read and check everything that was written at the end")
 	flags.BoolVar(&c.Mutate, "mutate", true, "change buffers while their writes are in flight (vhost-user only)")
 	flags.BoolVar(&c.Tolerance.AnyInitialData, "any-initial-data", false, "accept any content in sectors that this run has not written")
+	flags.StringVar(&line.patternPath, "pattern", "", "file of which every volume consists of repetitions; writes keep that content, and the touched set needs no memory")
 	flags.BoolVar(&c.Tolerance.TornSectors, "allow-torn-sectors", false, "accept a sector that mixes concurrent writes, as QEMU may return")
 
 	flags.IntVar(&c.ProcessCount, "processes", 1, "number of guest processes")
@@ -128,6 +131,13 @@ func (l *commandLine) run(command *cobra.Command, _ []string) error {
 }
 
 func (l *commandLine) createCoordinator(progress io.Writer) (*coordinator, error) {
+	if l.patternPath != "" {
+		pattern, err := content.LoadPattern(l.patternPath)
+		if err != nil {
+			return nil, err
+		}
+		l.config.Pattern = pattern
+	}
 	if err := l.config.resolve(); err != nil {
 		return nil, err
 	}

@@ -40,6 +40,8 @@ type config struct {
 	ProcessCount, ThreadCount            int
 	Wait                                 string
 	RecordPath                           string
+	// Pattern is nil unless every volume consists of its repetitions.
+	Pattern content.Pattern
 	// RunID makes the data of each run distinct, even with the same seed.
 	RunID uint32
 }
@@ -73,9 +75,16 @@ func (c *config) resolve() error {
 		}
 	}
 	// A socket copies the payload at once, so mutation would test nothing over NBD.
-	c.Mutate = c.Mutate && c.Protocol == client.VhostUser
+	c.Mutate = c.Mutate && c.Protocol == client.VhostUser && c.Pattern == nil
 	c.Reconnect = c.Reconnect || c.FailoverDirectory != ""
 	return nil
+}
+
+func (c *config) createChecker(volume string, touchedBytes int64) content.Checker {
+	if c.Pattern != nil {
+		return c.Pattern
+	}
+	return content.NewModel(volume, c.RunID, touchedBytes, c.Tolerance)
 }
 
 func formatVolumeName(index int) string { return fmt.Sprintf("vm%02d", index) }

@@ -37,7 +37,7 @@ type virtualMachine struct {
 	conn                     client.Conn
 	clientOptions            client.Options
 	generator                *workload.Generator
-	model                    *content.Model
+	model                    content.Checker
 	isQuiet, measuresFlushes bool
 	freeOperations           []*operation
 
@@ -70,7 +70,7 @@ func newVirtualMachine(config *config, loop *eventLoop, index int) (*virtualMach
 		vm.conn.Close()
 		return nil, fmt.Errorf("%s: %w", vm.name, err)
 	}
-	vm.model = content.NewModel(vm.name, config.RunID, vm.generator.TouchedBytes(), config.Tolerance)
+	vm.model = config.createChecker(vm.name, vm.generator.TouchedBytes())
 	profile, isOrdinary := config.Workload.Profile, vm.generator.Role == workload.Ordinary
 	vm.isQuiet = isOrdinary && (profile == "neighbor" || profile == "burst")
 	vm.measuresFlushes = !isOrdinary || profile != "commit" && profile != "burst"
