@@ -33,11 +33,12 @@ type Cache struct {
 	// The pools hold *pageRead and *merge objects with their I/O buffers.
 	pageReads, merges sync.Pool
 
-	mutex        sync.Mutex
-	tables       []*Table
-	lastCacheID  uint32
-	requestCount int64
-	spareArrays  [len(runCapacities)][][]run
+	mutex       sync.Mutex
+	tables      []*Table
+	lastCacheID uint32
+	// requestCount counts the unfinished requests for a write-back, and requestNumber all of them.
+	requestCount, requestNumber int64
+	spareArrays                 [len(runCapacities)][][]run
 }
 
 // NewCache returns a budget of sizeBytes. Memory is allocated on demand.
@@ -49,7 +50,7 @@ func (c *Cache) addTable(table *Table) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.lastCacheID++
-	table.cacheID = c.lastCacheID
+	table.cacheID, table.requestNumber = c.lastCacheID, c.requestNumber
 	c.tables = append(c.tables, table)
 }
 
@@ -81,9 +82,20 @@ func (c *Cache) resizeRuns(runs []run, capacity int) (resized []run) {
 	return resized
 }
 
-// requestWriteBack asks the table with the most runs per dirty segment to write one
-// segment back, if runs exceed the soft limit. That table may be idle. Because only
-// growth causes requests, write-back proceeds at the rate of the updates.
+// selectTable returns the table with the largest product of its runs' size and the time since its latest request, or nil.
+// A segment's size at its write-back then follows the square root of its update rate, which takes the fewest write-backs for the memory.
+func (c *Cache) selectTable() (best *Table) {
+	var bestScore float64
+	for _, table := range c.tables {
+		if score := float64(table.runBytes.Load()) * float64(c.requestNumber+1-table.requestNumber); score > bestScore && !table.isRequested {
+			best, bestScore = table, score
+		}
+	}
+	return best
+}
+
+// requestWriteBack asks a table to write one segment back, if runs exceed the soft limit. That table
+// may be idle. Because only growth causes requests, write-back proceeds at the rate of the updates.
 func (c *Cache) requestWriteBack() {
 	excess := c.runBytes.Load() - c.softLimit
 	if excess <= 0 {
@@ -92,15 +104,11 @@ func (c *Cache) requestWriteBack() {
 	c.mutex.Lock()
 	var best *Table
 	if c.requestCount <= min(maxWriteBackRequests, maxWriteBackRequests*excess/(c.hardLimit-c.softLimit)) {
-		var bestMean int64
-		for _, table := range c.tables {
-			if mean := table.getMeanRunBytes(); mean > bestMean && !table.isRequested {
-				best, bestMean = table, mean
-			}
-		}
+		best = c.selectTable()
 	}
 	if best != nil {
-		best.isRequested = true
+		c.requestNumber++
+		best.isRequested, best.requestNumber = true, c.requestNumber
 		c.requestCount++
 	}
 	c.mutex.Unlock()

@@ -22,6 +22,10 @@ type Table struct {
 	// usesBatch is false if the cache is too small for batches.
 	usesBatch bool
 
+	// SyncUpdates, unless it is nil, precedes the writes of each write-back, which its error cancels. It makes durable the
+	// blocks that the updates so far describe. So after a power loss, no page has the sum of a write that may be undone.
+	SyncUpdates func(done func(error))
+
 	files    [fileCount]store.File
 	executor eventloop.Executor
 	cache    *Cache
@@ -37,9 +41,12 @@ type Table struct {
 	// than urgentRunCount. Both may contain segments that no longer qualify.
 	dirty, urgent []*segment
 	scratch       []run
-	// runBytes is the size of all run arrays, and arrayCount their number. The cache reads them.
-	runBytes, arrayCount atomic.Int64
+	// runBytes is the size of all run arrays, and arrayCount their number. The cache reads runBytes.
+	runBytes   atomic.Int64
+	arrayCount int64
 
+	// requestNumber is that of the cache's latest request to this table, and belongs to the cache's mutex.
+	requestNumber int64
 	// isRequested belongs to the cache's mutex. It holds from the post of onRequest
 	// until finishRequest, and hasRequest from the call of onRequest.
 	isRequested, hasRequest bool
@@ -270,7 +277,7 @@ func (t *Table) resizeRuns(target *segment, capacity int) {
 	oldCapacity := cap(target.runs)
 	target.runs = t.cache.resizeRuns(target.runs, capacity)
 	t.runBytes.Add(int64(cap(target.runs)-oldCapacity) * runSize)
-	t.arrayCount.Add(int64(min(capacity, 1) - min(oldCapacity, 1)))
+	t.arrayCount += int64(min(capacity, 1) - min(oldCapacity, 1))
 	if capacity > 0 && !target.isQueued {
 		target.isQueued = true
 		t.dirty = append(t.dirty, target)
@@ -279,8 +286,8 @@ func (t *Table) resizeRuns(target *segment, capacity int) {
 
 func (t *Table) shrinkRuns(target *segment) { t.resizeRuns(target, len(target.runs)) }
 
-// getMeanRunBytes returns the mean size of the run arrays. Any goroutine may call it.
-func (t *Table) getMeanRunBytes() int64 { return t.runBytes.Load() / max(1, t.arrayCount.Load()) }
+// getMeanRunBytes returns the mean size of the run arrays.
+func (t *Table) getMeanRunBytes() int64 { return t.runBytes.Load() / max(1, t.arrayCount) }
 
 // discardPage makes the entries of a page Lost. Its runs still apply.
 func (t *Table) discardPage(target *segment, pageInSegment int, cause error) {

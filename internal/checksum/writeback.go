@@ -184,7 +184,7 @@ func (w *writeBack) writePages() {
 		return
 	}
 	table.generation, w.target.readFailureCount = max(table.generation, m.generation), 0
-	table.writeSpan(m.listFilesToWrite(), m.span, m.output.buffer, func(durableCount int, err error) {
+	table.storeSpan(m.listFilesToWrite(), m.span, m.output.buffer, func(durableCount int, err error) {
 		w.finishWriteBack(durableCount > 0 || !m.hasNewVersion, err)
 	})
 }

@@ -55,8 +55,10 @@ func (r *Replica) getLogStorage() writelog.Storage {
 }
 
 func (r *Replica) openTable(summary []byte) (err error) {
-	files := [2]store.File{tableFile{r.tableFiles[0], r}, tableFile{r.tableFiles[1], r}}
-	r.state.Table, err = checksum.Open(files, r.Executor, r.options.Checksums, r.random.Uint64(), summary)
+	r.state.Table, err = checksum.Open(r.tableFiles, r.Executor, r.options.Checksums, r.random.Uint64(), summary)
+	if err == nil {
+		r.state.Table.SyncUpdates = r.syncForTable
+	}
 	return err
 }
 

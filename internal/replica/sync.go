@@ -186,6 +186,22 @@ func (r *Replica) syncUnrecorded(t *task.Task) error {
 	return t.AwaitError(r.SyncImage)
 }
 
+// syncForTable is checksum.Table.SyncUpdates.
+func (r *Replica) syncForTable(done func(error)) {
+	if r.log == nil {
+		done(nil)
+		return
+	}
+	makeDurable := r.syncAll
+	if r.state.IsReplaying {
+		makeDurable = r.commit // A replay puts only synced writes into the table, but only the tail may have their entries.
+	}
+	r.startTask(func(t *task.Task) {
+		err := makeDurable(t)
+		r.Post(func() { done(err) })
+	})
+}
+
 // syncAll makes the completed writes durable, and then the entry that says so.
 func (r *Replica) syncAll(t *task.Task) error {
 	if err := t.AwaitError(r.SyncImage); err != nil {
