@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -21,17 +22,39 @@ const (
 	// scanChunkSize is the size of the reads that look for non-zero blocks.
 	scanChunkSize                           = 1 << 20
 	minStepSize, firstStepSize, maxStepSize = 128 << 10, 1 << 20, 64 << 20
-	// maxStepDuration is roughly how long another request waits for the disk, or for the file's lock.
-	maxStepDuration = 10 * time.Millisecond
+	// Another request waits for the disk, or for the file's lock, for up to one step. So a step may take
+	// only twice as long as one of minStepSize, within these bounds.
+	minStepDuration, maxStepDuration = 100 * time.Microsecond, 10 * time.Millisecond
 	// fallocateWriteZeroes is FALLOC_FL_WRITE_ZEROES (Linux 6.17). Unlike
 	// FALLOC_FL_ZERO_RANGE, it leaves written extents.
 	fallocateWriteZeroes = 0x80
 )
 
+// stepSizer adapts the size of steps to their duration.
+type stepSizer struct {
+	size int64
+	// baseDuration is that of a step of minStepSize, or 0. It rises only slowly, so that a stall does not lengthen the steps.
+	baseDuration time.Duration
+}
+
+func (s *stepSizer) recordStep(duration time.Duration) {
+	if s.size == minStepSize {
+		s.baseDuration = cmp.Or(s.baseDuration*9/8, duration)
+	}
+	s.baseDuration = min(s.baseDuration, duration)
+	switch limit := min(max(2*s.baseDuration, minStepDuration), maxStepDuration); {
+	case duration > limit:
+		s.size = max(s.size/2, minStepSize)
+	case duration < limit*7/8:
+		s.size = min(s.size*2, maxStepSize)
+	}
+}
+
 // zeroInSteps calls zero for consecutive parts of length bytes at op.Offset. A file runs one step at a time.
 func (d *descriptor) zeroInSteps(op *Op, length int64, zero func(offset, length int64) error) error {
-	for offset, end, stepSize := op.Offset, op.Offset+length, int64(firstStepSize); offset < end; {
-		stepLength := min(stepSize, end-offset)
+	sizer := stepSizer{size: firstStepSize}
+	for offset, end := op.Offset, op.Offset+length; offset < end; {
+		stepLength := min(sizer.size, end-offset)
 		d.zeroMutex.Lock()
 		start := time.Now()
 		err := zero(offset, stepLength)
@@ -43,11 +66,7 @@ func (d *descriptor) zeroInSteps(op *Op, length int64, zero func(offset, length 
 		if offset += stepLength; op.OnProgress != nil {
 			op.OnProgress()
 		}
-		if duration > maxStepDuration {
-			stepSize = max(stepSize/2, minStepSize)
-		} else if duration < maxStepDuration/2 {
-			stepSize = min(stepSize*2, maxStepSize)
-		}
+		sizer.recordStep(duration)
 	}
 	return nil
 }

@@ -84,6 +84,22 @@ func TestSlowZeroingShortensItsSteps(t *testing.T) {
 	require.Len(t, lengths, progressCount)
 }
 
+func TestZeroingStepsAreShortButKeepHalfOfTheBandwidth(t *testing.T) {
+	const timePerKiB = time.Microsecond
+	for _, latency := range []time.Duration{20 * time.Microsecond, 500 * time.Microsecond, 4 * time.Millisecond} {
+		getDuration := func(size int64) time.Duration { return latency + time.Duration(size>>10)*timePerKiB }
+		sizer := stepSizer{size: firstStepSize}
+		for index := range 100 {
+			if index%30 == 29 {
+				sizer.recordStep(time.Second)
+			}
+			sizer.recordStep(getDuration(sizer.size))
+		}
+		require.LessOrEqual(t, getDuration(sizer.size), 3*getDuration(minStepSize), "latency %v", latency)
+		require.GreaterOrEqual(t, getDuration(sizer.size), 2*latency, "latency %v", latency)
+	}
+}
+
 func TestDiskThatIsStillFullIsNotRetried(t *testing.T) {
 	f, directory := newFixture(t), mountDirectory(t, "tmpfs", "tmpfs", "size=64k")
 	for _, name := range []string{"first", "second"} {
