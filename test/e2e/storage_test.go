@@ -134,6 +134,14 @@ func TestDiskFillsUp(t *testing.T) {
 			p.b.freeDisk()
 			pairtest.WaitUntil(t, "a write succeeds again", func() bool { return d.tryWrite(newOffset, newData) == nil })
 		},
+		"secondary, until the guest discards": func(t *testing.T, p *pair, d disk) {
+			const discardedOffset, discardedLength = 2 * newOffset, 8 * mib
+			d.writeAndFlush(discardedOffset, pairtest.GenerateData(3, discardedLength))
+			p.b.fillDisk()
+			d.writeAndFlush(newOffset, newData)
+			requireAlert(t, p, p.a, p.b)
+			require.NoError(t, d.runRequest(client.Request{Op: client.OpDiscard, Offset: discardedOffset, Length: discardedLength}))
+		},
 		"secondary, restarted under load": func(t *testing.T, p *pair, d disk) {
 			p.b.fillDisk()
 			guests := p.a.startLoad(1, "--rate", "500", "--touched", "8MiB")

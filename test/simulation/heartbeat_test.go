@@ -49,3 +49,14 @@ func TestStuckControlConnectionExcludesSecondary(t *testing.T) {
 		require(c.record.PromotionTerm == promotionTerm && c.errorCount == 0, "%d requests failed, and the record is %+v", c.errorCount, c.record)
 	})
 }
+
+func TestStuckLinkExcludesSecondaryAlthoughHeartbeatsArrive(t *testing.T) {
+	runForEachRole(t, func(c *scenario, sender membership.Node) {
+		promotionTerm := c.record.PromotionTerm
+		c.Network.CutLinkFrom(sender)
+		c.awaitSoleServer(c.primary, 15*time.Second)
+		c.keepLinkBusy(5 * time.Second)
+		c.requireRecovery()
+		require(c.record.PromotionTerm == promotionTerm && c.errorCount == 0, "%d requests failed, and the record is %+v", c.errorCount, c.record)
+	})
+}

@@ -356,6 +356,7 @@ func TestWhollyDifferentDisk(t *testing.T) {
 		log, err := os.ReadFile(p.GetPath(node, "node.log"))
 		require.NoError(t, err)
 		require.Regexp(t, "msg=divergence .*volume=vm00 .*damaged_node=a repaired=true", string(log))
+		require.LessOrEqual(t, strings.Count(string(log), "msg=divergence"), 100, "adjacent ranges must share a line")
 	}
 	p.RestartNodes(syscall.SIGKILL, nodeA, nodeB)
 	awaitReports(t, p, expected)

@@ -19,8 +19,8 @@ type Network struct {
 	BitFlipCount int
 
 	world *World
-	// isCut and isControlCut are indexed by the sending node.
-	isCut, isControlCut [2]bool
+	// isCut, isControlCut and isLinkCut are indexed by the sending node.
+	isCut, isControlCut, isLinkCut [2]bool
 	// stalled holds the endpoints whose output waits for a cut to heal or a host to boot.
 	stalled []*endpoint
 }
@@ -48,10 +48,16 @@ func (n *Network) CutControlFrom(sender membership.Node) {
 	n.isControlCut[sender] = true
 }
 
+// CutLinkFrom stops what sender sends on the volumes' established connections only, as a switch that drops large frames does.
+func (n *Network) CutLinkFrom(sender membership.Node) {
+	n.world.Tracef("network: link cut from %s", sender)
+	n.isLinkCut[sender] = true
+}
+
 // Heal ends all cuts.
 func (n *Network) Heal() {
 	n.world.Tracef("network: healed")
-	n.isCut, n.isControlCut = [2]bool{}, [2]bool{}
+	n.isCut, n.isControlCut, n.isLinkCut = [2]bool{}, [2]bool{}, [2]bool{}
 	n.retransmit()
 }
 

@@ -155,7 +155,7 @@ func (e *endpoint) isLost() bool {
 func (e *endpoint) arrive() {
 	w, network, peer := e.world, e.world.Network, e.peer
 	sender := e.process.Host.Node
-	if network.isCut[sender] || network.isControlCut[sender] && e.header.LinkID == 0 || !peer.process.Host.isOn {
+	if network.isCut[sender] || network.isControlCut[sender] && e.header.LinkID == 0 || network.isLinkCut[sender] && e.header.LinkID != 0 || !peer.process.Host.isOn {
 		if e.isLost() {
 			e.output, e.finalError, e.isSending = nil, nil, false
 		} else {
