@@ -6,13 +6,14 @@
 # Usage: hostile.sh [GUEST_FLAG...]
 #   The flags apply to the quiet guests. SECONDS is the length of each phase, and BEHAVIORS selects the hostile guests.
 #   DISK_IOPS limits the reads and the writes of each node's disk. It needs STORAGE=loop, and the blkio controller of cgroup v1.
+#   HOSTILE_SIZE (4GiB) is that of the hostile guest's volume. A slow disk needs minutes to zero each GiB.
 set -euo pipefail
 shopt -s inherit_errexit
 export VOLUMES=39
 # shellcheck source=bench/common.sh
 source "$(dirname -- "$0")/common.sh"
 
-readonly ROUNDS=${ROUNDS:-3} HOSTILE_SIZE=4GiB LIMIT_PREFIX=/sys/fs/cgroup/blkio/blkio.throttle
+readonly ROUNDS=${ROUNDS:-3} HOSTILE_SIZE=${HOSTILE_SIZE:-4GiB} LIMIT_PREFIX=/sys/fs/cgroup/blkio/blkio.throttle
 guest_flags=("$@") quiet_pid='' hostile_pid=''
 
 # limit_disks IOPS applies to both disks. 0 removes the limit.
