@@ -50,10 +50,18 @@ func Merge(bounds rangeset.Range, dataMaps ...Map) *rangeset.Set {
 
 // ListHoles iterates over the runs within bounds that data lacks.
 func ListHoles(bounds rangeset.Range, data *rangeset.Set) iter.Seq[rangeset.Range] {
-	var holes rangeset.Set
-	holes.Add(bounds)
-	holes.RemoveSet(data)
-	return holes.Runs(bounds)
+	return func(yield func(rangeset.Range) bool) {
+		first := bounds.First
+		for run := range data.Runs(bounds) {
+			if run.First > first && !yield(rangeset.Between(first, run.First)) {
+				return
+			}
+			first = run.End()
+		}
+		if first < bounds.End() {
+			yield(rangeset.Between(first, bounds.End()))
+		}
+	}
 }
 
 // AddBlocks adds the blocks from first that the map lacks, and changes blocks. It may lower m.End.
