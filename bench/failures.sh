@@ -3,7 +3,9 @@
 
 phase_names=(normal)
 # An open-loop load needs this long to work off the requests of a short stall, and of one that lasts seconds.
-readonly DRAIN_SECONDS=0.5 OUTAGE_DRAIN_SECONDS=5
+readonly DRAIN_SECONDS=0.5 OUTAGE_DRAIN_SECONDS=1.5
+readonly EXCLUSION_MESSAGE='new term.*degraded=true' SERVING_MESSAGE='this node serves as the primary' RESYNC_END_MESSAGE='resync finished'
+declare -A log_descriptors
 
 # start_phase NAME makes the guests measure what follows separately.
 start_phase() {
@@ -19,12 +21,40 @@ kill_node() {
   while grep -qs . "/proc/$node_pid"/task/*/cmdline; do :; done
 }
 
+# follow_logs makes wait_for_message ignore what the nodes have logged so far.
+follow_logs() {
+  local node descriptor
+  for node in a b; do
+    exec {descriptor}<"$run_directory/pair0/$node/node.log"
+    cat <&"$descriptor" >/dev/null
+    log_descriptors[$node]=$descriptor
+  done
+}
+
+# find_message REGEX reads the primary's log up to the next matching line.
+find_message() {
+  local line
+  while read -r -u "${log_descriptors[$primary]}" line; do
+    [[ ! $line =~ $1 ]] || return 0
+  done
+  return 1
+}
+
+# get_message_time_ms REGEX prints the time of the primary's latest such message.
+get_message_time_ms() {
+  date --date "$(sed -nE "s/^time=([^ ]+).*$1.*/\1/p" "$run_directory/pair0/$primary/node.log" | tail --lines=1)" +%s%3N
+}
+
+# wait_for_message REGEX replaces wait_for_status while the guests measure: polling `status` would raise their p99.
+wait_for_message() { wait_until find_message "$1"; }
+
 # wait_for_status JQ_FILTER polls slowly, because each `status` takes CPU time from the nodes.
 wait_for_status() { POLL_SECONDS=0.1 wait_until get_status "$primary" "$1"; }
 
 exclude_secondary() {
-  kill_node b
-  wait_for_status '.state == "degraded"'
+  follow_logs
+  signal_node KILL b
+  wait_for_message "$EXCLUSION_MESSAGE"
 }
 
 # serve_alone_and_rejoin NODE runs the phases that follow the loss of NODE.
@@ -43,7 +73,7 @@ inject_crash() {
 
 inject_silence() {
   signal_node STOP b
-  wait_for_status '.state == "degraded"'
+  wait_for_message "$EXCLUSION_MESSAGE"
   kill_node b
   serve_alone_and_rejoin b
 }
@@ -51,23 +81,25 @@ inject_silence() {
 inject_takeover() {
   kill_node a
   primary=b
-  wait_for_status .serving
+  wait_for_message "$SERVING_MESSAGE"
   sleep 2 # The guests restart, and read back what they wrote.
   serve_alone_and_rejoin a
 }
 
-# restart_nodes NODE... starts the daemons of a pair that does not serve.
+# restart_nodes DRAIN_SECONDS NODE... starts the daemons of a pair that does not serve. The resync
+# may end before the guests' backlog, so its phase lasts for at least 2 s, in which the images are checked.
 restart_nodes() {
   local node
-  for node; do start_node "$node"; done
-  wait_for_status .serving
-  sleep "$DRAIN_SECONDS"
+  for node in "${@:2}"; do start_node "$node"; done
+  wait_for_message "$SERVING_MESSAGE"
+  sleep "$1"
   start_phase resync
+  sleep 2
 }
 
 inject_restart() {
   kill_node a
-  restart_nodes a
+  restart_nodes "$DRAIN_SECONDS" a
 }
 
 # inject_outage makes both nodes lose their volatile state, as after a power loss. The disks lose nothing.
@@ -76,34 +108,36 @@ inject_outage() {
   kill_node b
   kill_node a
   rm -f -- "$run_directory"/pair0/[ab]/volatile/*
-  restart_nodes a b
-  sleep "$OUTAGE_DRAIN_SECONDS"
+  restart_nodes "$OUTAGE_DRAIN_SECONDS" a b
 }
 
 # measure_failure FAULT PROFILE [GUEST_FLAG...] runs one load through a failure, until the pair is in sync again.
 # The phases normal, degraded and recovered each last half of SECONDS.
 measure_failure() {
-  local fault=$1 phase_seconds=$(((MEASURED_SECONDS + 1) / 2)) start_ms sync_ms
+  local fault=$1 phase_seconds=$(((MEASURED_SECONDS + 1) / 2)) start_ms sync_ms serving_ms=null
   require_value FAULT "$fault" 'crash|silence|takeover|restart|outage'
   target_flags=("${target_flags[@]:0:2}" --reconnect)
   [[ $fault != takeover ]] || target_flags+=(--failover-dir "$run_directory/pair0/b")
   start_guests "${@:2}" --duration 1h
   wait_until has_warmed_up
+  follow_logs
   sleep "$phase_seconds"
   start_phase failure
   start_ms=$(get_time_ms)
   "inject_$fault"
   sleep 0.01 # Two signals in quick succession would merge.
-  wait_for_status .can_fail_over
-  sync_ms=$(($(get_time_ms) - start_ms))
+  wait_for_message "$RESYNC_END_MESSAGE"
   start_phase recovered
   sleep "$phase_seconds"
   kill -USR1 "$guest_pid"
   wait_for_guests
+  sync_ms=$(($(get_message_time_ms "$RESYNC_END_MESSAGE") - start_ms))
+  [[ $fault == @(crash|silence) ]] || serving_ms=$(($(get_message_time_ms "$SERVING_MESSAGE") - start_ms))
+  get_status "$primary" .can_fail_over >/dev/null || exit_with_error "the pair cannot fail over after the resync"
   # After an outage, the first cycle may report the writes that no log lists.
   [[ $fault != outage ]] || verify_copies >&2 || true
   verify_copies >&2
-  convert_result "convert_failure_result(\$names | split(\" \")) + {sync_ms: $sync_ms}" \
+  convert_result "convert_failure_result(\$names | split(\" \")) + {sync_ms: $sync_ms, serving_ms: $serving_ms} | drop_missing" \
     --arg names "${phase_names[*]}" "$run_directory/result.json"
 }
 
@@ -117,10 +151,10 @@ measure_resync() {
   start_guests "$@"
   wait_for_guests
   start_node b
-  wait_until get_status a '.state != "degraded"'
-  start_ms=$(get_time_ms)
-  wait_until get_status a .can_fail_over
-  seconds="($(($(get_time_ms) - start_ms)) / 1000)"
+  wait_for_message "$RESYNC_END_MESSAGE"
+  wait_for_status .can_fail_over
+  start_ms=$(get_message_time_ms 'connected to the peer')
+  seconds="($(($(get_message_time_ms "$RESYNC_END_MESSAGE") - start_ms)) / 1000)"
   get_status a "{sync_ms: ($seconds * 1000), mb_per_second: (.resync.copied_bytes / 1e6 / $seconds)} | tojson"
   verify_copies >&2
 }
