@@ -92,6 +92,10 @@ func (n *node) close(err error) error {
 }
 
 func (n *node) start(ctx context.Context) error {
+	sentinels, err := transport.StartSentinelHolder()
+	if err != nil {
+		return err
+	}
 	if err := n.claimDirectories(ctx); err != nil {
 		return err
 	}
@@ -107,7 +111,7 @@ func (n *node) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	options.GetCertificateExpiry = certificates.ownExpiry.Load
+	options.GetCertificateExpiry, options.HoldSentinel = certificates.ownExpiry.Load, sentinels.Hold
 	space := &spaceMonitor{}
 	options.Host = host{n.frontend.hooks, space}
 	slowStart := make(chan struct{})

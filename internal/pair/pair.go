@@ -61,6 +61,8 @@ type Options struct {
 	Network   transport.Network
 	Witness   membership.Witness
 	Frontend  Frontend
+	// HoldSentinel is peer.Options.HoldSentinel.
+	HoldSentinel func(index int, sentinel transport.Connection)
 	// ReserveSpace, unless it is nil, is store.Disk.ReserveSpace.
 	ReserveSpace func(store.VolumeSpace) error
 	// FileSystemBytes is the size of the file system of MetadataDirectory, or 0 if that is unknown.

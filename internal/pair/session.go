@@ -31,7 +31,7 @@ func (p *Pair) newConnector() *peer.Connector {
 	options := &p.options
 	return peer.NewConnector(peer.Options{
 		Self: options.Self, Owner: connectionOwner{p}, Registry: &p.registry, Scheduler: p.Scheduler,
-		Network: options.Network, Random: options.Random, Logger: options.Logger, TickInterval: p.getTickInterval(),
+		Network: options.Network, HoldSentinel: options.HoldSentinel, Random: options.Random, Logger: options.Logger, TickInterval: p.getTickInterval(),
 		PeerTimeout: options.PeerTimeout, TakeoverTimeout: options.TakeoverTimeout, DiskTimeout: options.DiskTimeout,
 	})
 }
@@ -138,7 +138,7 @@ func (o connectionOwner) HandleClose(c *peer.Connection) {
 	}
 	p.session = nil
 	switch {
-	case errors.Is(err, peer.ErrStopping):
+	case errors.Is(err, peer.ErrStopping), errors.Is(err, peer.ErrCrashed):
 		p.machine.ReportPeerDown(p.Now())
 	case errors.Is(err, peer.ErrDiskFailed), errors.Is(err, peer.ErrDiskFull), errors.Is(err, peer.ErrDiskStalled), errors.Is(err, replication.ErrPeerFailure):
 		p.machine.ReportPeerFailure(p.Now())

@@ -28,6 +28,8 @@ type Connection struct {
 	isAccepted, isReady bool
 
 	liveness
+	// sentinels is empty on the secondary.
+	sentinels []transport.Stream
 	// echo is the SentAt of the peer's latest message.
 	echo          time.Duration
 	peerHealth    Health
@@ -45,7 +47,12 @@ type Connection struct {
 func (c *Connection) IsAccepted() bool { return c.isAccepted }
 
 // MarkReady records that the primary has linked every volume, or that the secondary accepts links.
-func (c *Connection) MarkReady() { c.isReady = true }
+func (c *Connection) MarkReady() {
+	c.isReady = true
+	if c.options.HoldSentinel != nil && c.options.Owner.IsPrimary() {
+		c.dialSentinels()
+	}
+}
 
 // IsReady reports whether MarkReady has been called. c may be nil.
 func (c *Connection) IsReady() bool { return c != nil && c.isReady }
@@ -60,6 +67,9 @@ func (c *Connection) Close(err error) {
 	}
 	c.End(err)
 	c.channel.stream.Close()
+	for _, sentinel := range c.sentinels {
+		sentinel.Close()
+	}
 	c.connector.handleClosed(c)
 }
 

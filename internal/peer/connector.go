@@ -137,11 +137,14 @@ func (c *Connector) acceptControl(header transport.ConnectionHeader, connection 
 }
 
 func (c *Connector) acceptLink(header transport.ConnectionHeader, link transport.Connection) {
-	if !c.current.IsReady() || c.current.id != header.ControlID {
+	switch {
+	case !c.current.IsReady() || c.current.id != header.ControlID:
 		link.Close()
-		return
+	case header.LinkID >= firstSentinelLinkID:
+		c.acceptSentinel(header.LinkID, link)
+	default:
+		c.options.Owner.HandleLink(c.current, header.LinkID, link)
 	}
-	c.options.Owner.HandleLink(c.current, header.LinkID, link)
 }
 
 func (c *Connector) open(id uint64, connection transport.Connection) {

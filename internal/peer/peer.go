@@ -111,6 +111,8 @@ type Options struct {
 	Network   transport.Network
 	Random    *rand.Rand
 	Logger    *slog.Logger
+	// HoldSentinel is transport.SentinelHolder.Hold. If it is nil, the node uses no sentinels.
+	HoldSentinel func(index int, sentinel transport.Connection)
 
 	// TickInterval is the interval at which the owner calls Tick.
 	TickInterval time.Duration

@@ -283,3 +283,20 @@ func TestFailureDelayDoublesUntilItIsReset(t *testing.T) {
 		}
 	})
 }
+
+func TestEndOfASentinelShowsACrashBeforeTheControlConnectionEnds(t *testing.T) {
+	for index := range transport.SentinelCount {
+		runConnected(t, func(f *fixture) {
+			f.secondary.RunTask(t, func(*task.Task) { f.secondary.Sentinels[index].Close() })
+			f.secondary.Process.Pause()
+			require.ErrorIs(t, f.waitForClose(t, f.primary, peertest.PeerTimeout/5), peer.ErrCrashed)
+		})
+	}
+}
+
+func TestEndOfASentinelIsIgnoredIfThePeerAnswers(t *testing.T) {
+	runConnected(t, func(f *fixture) {
+		f.secondary.RunTask(t, func(*task.Task) { f.secondary.Sentinels[0].Close() })
+		f.requireOpenFor(t, time.Second)
+	})
+}

@@ -41,6 +41,7 @@ type Node struct {
 	CloseErrors                         []error
 	RefusedDialCount, LinkActivityCount int
 	NoticeCount                         int
+	Sentinels                           [transport.SentinelCount]transport.Connection
 
 	world *world.World
 	self  membership.Node
@@ -53,6 +54,7 @@ func Start(w *world.World, self membership.Node, registry *peer.Registry) *Node 
 	n.Connector = peer.NewConnector(peer.Options{
 		Self: self, Owner: owner{n}, Registry: registry, Scheduler: n.Scheduler, Network: n.Process.Network(), Random: w.Random,
 		Logger: slog.New(slog.DiscardHandler), TickInterval: TickInterval, PeerTimeout: PeerTimeout, TakeoverTimeout: TakeoverTimeout, DiskTimeout: DiskTimeout,
+		HoldSentinel: func(index int, sentinel transport.Connection) { n.Sentinels[index] = sentinel },
 	})
 	n.Scheduler.Post(func() { n.Connector.Start(); n.tick() })
 	return n
