@@ -67,6 +67,9 @@ func ListHoles(bounds rangeset.Range, data *rangeset.Set) iter.Seq[rangeset.Rang
 // AddBlocks adds the blocks from first that the map lacks, and changes blocks. It may lower m.End.
 func (m *Map) AddBlocks(first int64, blocks *rangeset.Set) {
 	bounds := rangeset.Between(first, m.End)
+	if !blocks.Overlaps(bounds) {
+		return
+	}
 	blocks.RemoveSet(Merge(bounds, *m))
 	maxRangeCount := len(m.Ranges) + store.MaxExtents
 	for run := range blocks.Runs(bounds) {

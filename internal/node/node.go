@@ -74,6 +74,7 @@ func Run(ctx context.Context, settings *config.Node) error {
 		logger.Info("started", "version", version.Get())
 		_, _ = daemon.SdNotify(false, daemon.SdNotifyReady) // Without systemd this does nothing.
 		go n.publishStatus(ctx)
+		go prefaultHeap()
 		<-ctx.Done()
 		err = n.stop()
 	} else if errors.Is(err, errStartAbandoned) {
@@ -121,7 +122,7 @@ func (n *node) start(ctx context.Context) error {
 		return err
 	}
 	go n.watchRevocations(ctx, revoked)
-	go space.run(ctx, n.config, n.service.GetStatus)
+	go space.run(ctx, n.config, n.service.getPairStatus)
 	n.frontend.hooks.StartChecks(n.frontend.listPoweredOffVolumes)
 	return nil
 }

@@ -2,18 +2,41 @@ package node
 
 import (
 	"runtime/debug"
+	"runtime/metrics"
 
 	"golang.org/x/sys/unix"
 )
 
+const (
+	ballastBytes, gcPercent = 192 << 20, 50
+	// prefaultStepBytes bounds the time for which prefaultHeap holds the locks of the address space.
+	prefaultStepBytes = 256 << 10
+)
+
 // ballast is never touched, so it occupies no memory. It makes the garbage collector
-// wait for 64 MiB of garbage even while the live heap is small. Each cycle moves the
+// wait for 96 MiB of garbage even while the live heap is small. Each cycle moves the
 // event loops' workers to other threads, which stalls guests for milliseconds.
 var ballast []byte
 
 func tuneRuntime() {
-	ballast = make([]byte, 128<<20)
+	ballast = make([]byte, ballastBytes)
 	// The runtime writes zeros to all of ballast if any of its pages has been used before.
 	_ = unix.Madvise(ballast, unix.MADV_DONTNEED) // A failure costs only memory.
-	debug.SetGCPercent(50)
+	debug.SetGCPercent(gcPercent)
+}
+
+// prefaultHeap allocates resident garbage until a collection has ended, which also removes that of the node's start.
+// The heap then has the pages that it will reuse in each cycle. Otherwise the workers would take a page fault for each
+// 4 KiB that they allocate in the first minutes, and in a virtual machine one of those can take a millisecond.
+func prefaultHeap() {
+	for cycleCount := countGCCycles(); countGCCycles() == cycleCount; {
+		// Linux before 5.14 refuses the advice, which costs only latency.
+		_ = unix.Madvise(make([]byte, prefaultStepBytes), unix.MADV_POPULATE_WRITE)
+	}
+}
+
+func countGCCycles() uint64 {
+	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
 }

@@ -13,7 +13,7 @@ import (
 var garbage []byte
 
 func TestBallastTakesNoMemoryAfterACollection(t *testing.T) {
-	garbage = make([]byte, 200<<20)
+	garbage = make([]byte, 2*ballastBytes)
 	garbage = nil
 	runtime.GC()
 	tuneRuntime()

@@ -51,6 +51,11 @@ func newOperation(ctx context.Context, progress func(admin.Progress)) admin.Oper
 	return admin.Operation{IsCancelled: func() bool { return ctx.Err() != nil }, OnProgress: progress}
 }
 
+// getPairStatus omits what the front ends, the certificates and the file system add to GetStatus.
+func (s *service) getPairStatus(ctx context.Context) (admin.Status, error) {
+	return runForResult(ctx, s.pair, func(*task.Task) (admin.Status, error) { return s.pair.GetStatus(), nil })
+}
+
 func (s *service) GetStatus(ctx context.Context) (admin.Status, error) {
 	s.certificates.refreshFiles(ctx)
 	status, err := runForResult(ctx, s.pair, func(*task.Task) (admin.Status, error) {

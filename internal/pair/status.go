@@ -56,6 +56,7 @@ func (p *Pair) GetStatus() admin.Status {
 		status.PoolUsedBytes += usedBytes
 		status.PoolSizeBytes += sizeBytes
 	}
+	status.Volumes = slices.Grow(status.Volumes, len(p.volumes))
 	for _, v := range p.volumes {
 		if v.hasDeferred {
 			status.DeferredVolumeCount++

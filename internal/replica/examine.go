@@ -14,6 +14,7 @@ import (
 type Examination struct {
 	copies [checksum.MaxLookupCount]recovery.Copy
 	sums   [checksum.MaxLookupCount]checksum.Sum
+	lookup checksum.Lookup
 }
 
 // Examine reads blocks, which no write may change meanwhile, from the media into buffer, and describes each in memory.
@@ -26,7 +27,7 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 	clear(copies)
 	r.hashBlocks(t, blocks, buffer, seed, copies)
 	stored := memory.sums[:blocks.Count]
-	hasReadError := r.lookUpSums(t, blocks.First, stored)
+	hasReadError := r.lookUpSums(t, &memory.lookup, blocks.First, stored)
 	for offset, sum := range stored {
 		copies[offset].HasUnreadableSum = hasReadError && sum == checksum.Lost
 	}
@@ -35,12 +36,12 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 	return copies
 }
 
-// lookUpSums fills sums with the table's checksums from block first.
-func (r *Replica) lookUpSums(t *task.Task, first int64, sums []checksum.Sum) (hasReadError bool) {
-	lookup := checksum.Lookup{First: first, Sums: sums}
+// lookUpSums fills sums with the table's checksums from block first. lookup is memory that the caller may reuse.
+func (r *Replica) lookUpSums(t *task.Task, lookup *checksum.Lookup, first int64, sums []checksum.Sum) (hasReadError bool) {
+	lookup.First, lookup.Sums = first, sums
 	t.Await(func(resume func()) {
 		lookup.OnDone = resume
-		if r.state.Table.Lookup(&lookup) {
+		if r.state.Table.Lookup(lookup) {
 			resume()
 		}
 	})

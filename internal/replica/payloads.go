@@ -97,7 +97,7 @@ func (r *Replica) writeAndSync(t *task.Task, write func() error) error {
 // lookUpRequiredSums is a payload.SumLookup. The table has no checksums of a write whose end the log lacks.
 func (r *Replica) lookUpRequiredSums(t *task.Task, p *writelog.Payload, sums []checksum.Sum) {
 	if !r.state.IsInFlight(p.Position, p.Blocks) && p.Blocks.End() <= r.state.Bounds.End() {
-		r.lookUpSums(t, p.Blocks.First, sums)
+		r.lookUpSums(t, &checksum.Lookup{}, p.Blocks.First, sums)
 	}
 }
 

@@ -23,9 +23,11 @@ const (
 
 // Screening is the memory of one Screen, which scans reuse. The zero value is ready.
 type Screening struct {
-	content        []byte
-	actual, stored [MaxScreenBlocks]checksum.Sum
-	digests        [MaxScreenBlocks / ScreenChunkBlocks * ChunkDigestSize]byte
+	content []byte
+	actual  [MaxScreenBlocks]checksum.Sum
+	stored  [ScreenChunkBlocks]checksum.Sum
+	lookup  checksum.Lookup
+	digests [MaxScreenBlocks / ScreenChunkBlocks * ChunkDigestSize]byte
 }
 
 // SplitScreen returns the chunk at index within blocks.
@@ -45,7 +47,7 @@ func (r *Replica) Screen(t *task.Task, blocks rangeset.Range, seed uint64, memor
 	for index := range chunkCount {
 		chunk := SplitScreen(blocks, index)
 		offset := chunk.First - blocks.First
-		if err != nil || !r.isSettled(t, chunk, memory.actual[offset:][:chunk.Count], memory.stored[offset:][:chunk.Count]) {
+		if err != nil || !r.isSettled(t, chunk, memory.actual[offset:][:chunk.Count], memory) {
 			clear(digests[index*ChunkDigestSize:][:ChunkDigestSize])
 		}
 	}
@@ -64,9 +66,10 @@ func (s *Screening) hashContent(content []byte, seed uint64) {
 }
 
 // isSettled reports that the table has the checksums in actual for chunk, and that the replica knows of nothing
-// else that a decision would consider. stored is memory for the table's checksums.
-func (r *Replica) isSettled(t *task.Task, chunk rangeset.Range, actual, stored []checksum.Sum) bool {
-	r.lookUpSums(t, chunk.First, stored)
+// else that a decision would consider.
+func (r *Replica) isSettled(t *task.Task, chunk rangeset.Range, actual []checksum.Sum, memory *Screening) bool {
+	stored := memory.stored[:chunk.Count]
+	r.lookUpSums(t, &memory.lookup, chunk.First, stored)
 	hasHistory := r.state.Sets.Find(chunk)&^blockset.Unresolved != 0 || r.state.OverlapsVersions(chunk) || r.ImageCheck.HasMismatch(chunk)
 	return (slices.Equal(actual, stored) || faultpoint.IsActive("screen-ignores-table")) && !hasHistory
 }

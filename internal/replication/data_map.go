@@ -87,6 +87,9 @@ func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (L
 
 // acceptHoles records that the holes of layout are in sync and read as zeros, as of position.
 func (v *Volume) acceptHoles(layout Layout, hasUnknownSums bool, position writelog.Position) {
+	if !hasUnknownSums && !v.unsynced.Overlaps(layout.Covered) && !v.deferred.Overlaps(layout.Covered) {
+		return
+	}
 	for hole := range datamap.ListHoles(layout.Covered, layout.Data) {
 		switch {
 		case v.caller == nil:

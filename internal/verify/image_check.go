@@ -144,10 +144,18 @@ func (c *ImageChecker) dropStalePeerImages() {
 	}
 }
 
+// listVolumesIfUnchecked returns nil if all images of this node and of a connected peer are checked.
+func (c *ImageChecker) listVolumesIfUnchecked() []Volume {
+	c.dropStalePeerImages()
+	if len(c.images[0])+len(c.images[1]) == 0 {
+		return nil
+	}
+	return c.node.ListVolumes()
+}
+
 // GetProgress describes the unchecked images of this node and of a connected peer.
 func (c *ImageChecker) GetProgress() (progress []admin.UncheckedImages) {
-	c.dropStalePeerImages()
-	volumes := c.node.ListVolumes()
+	volumes := c.listVolumesIfUnchecked()
 	for node, images := range c.images {
 		total := admin.UncheckedImages{Node: membership.Node(node)}
 		for _, volume := range volumes {
@@ -167,8 +175,7 @@ func (c *ImageChecker) GetProgress() (progress []admin.UncheckedImages) {
 // ListProblems names, for each node, an image that has had several mismatches, or whose newest writes are bad or not checked yet.
 // Any other unchecked image is no problem for a failover, since every read is checked.
 func (c *ImageChecker) ListProblems() (problems []string) {
-	c.dropStalePeerImages()
-	volumes := c.node.ListVolumes()
+	volumes := c.listVolumesIfUnchecked()
 	for node, images := range c.images {
 		if index := slices.IndexFunc(volumes, func(v Volume) bool { return images[v.ID].isSuspect() }); index >= 0 {
 			problems = append(problems, fmt.Sprintf("node %s's image of volume %s may lack writes, which only its peer then holds: wait for its check",
