@@ -124,7 +124,9 @@ func (v *Volume) startOperation(op *operation) {
 	}
 }
 
-func (v *Volume) handleSendTurn(op *operation) {
+// enterSendOrder is called once the earlier flushes, or for a flush the earlier writes, are sent.
+func (op *operation) enterSendOrder() {
+	v := op.volume
 	if op.isFlush() {
 		v.replicate(op)
 		return

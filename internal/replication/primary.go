@@ -154,10 +154,10 @@ func (v *Volume) getRecordFlags() (flags uint8) {
 	return flags
 }
 
-// handleEpoch is called when the operations of every earlier epoch have left.
-func (p *primary) handleEpoch(op *operation) {
+// enterEpoch is called when the operations of every earlier epoch have left.
+func (op *operation) enterEpoch() {
 	op.local = localReady
-	p.advance(op)
+	op.volume.primary.advance(op)
 }
 
 // advance takes the next step of op's attempt. It may finish op.
@@ -321,7 +321,7 @@ func (p *primary) finishRestart() {
 	}
 	waiting.PushAll(p.waiting.Items())
 	p.waiting, p.started, p.unsyncedFlushCount, p.isRestarting = waiting, p.started[:0], 0, false
-	p.epochs = ordering.Epochs[*operation]{Start: p.handleEpoch}
+	p.epochs = ordering.Epochs[*operation]{Start: (*operation).enterEpoch}
 	p.startWaiting()
 	p.volume.changed.Notify()
 }

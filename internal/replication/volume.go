@@ -156,8 +156,8 @@ func New(shared *Shared, scheduler *task.Scheduler, random *rand.Rand, id uint64
 		v.readAccount = shared.ReadPool.NewAccount(scheduler.Executor)
 	}
 	v.freeOperations.Initialize(scheduler.Executor, &shared.operations)
-	v.sendOrder.Start, v.locks.Grant = v.handleSendTurn, func(owner *lockOwner) { owner.onGrant() }
-	v.primary.volume, v.primary.epochs.Start = v, v.primary.handleEpoch
+	v.sendOrder.Start, v.locks.Grant = (*operation).enterSendOrder, func(owner *lockOwner) { owner.onGrant() }
+	v.primary.volume, v.primary.epochs.Start = v, (*operation).enterEpoch
 	v.Replica.KeepReplayConflicts = v.keepReplayConflicts
 	return v
 }

@@ -123,7 +123,7 @@ func (d *descriptor) read(data []byte, offset int64) error {
 // write writes all of data. flags are those of pwritev2.
 func (d *descriptor) write(data []byte, offset int64, flags int) error {
 	for len(data) > 0 {
-		count, err := unix.Pwritev2(d.fd, [][]byte{data}, offset, flags)
+		count, err := d.writeOnce(data, offset, flags)
 		if err != nil {
 			return err
 		}
@@ -133,6 +133,13 @@ func (d *descriptor) write(data []byte, offset int64, flags int) error {
 		data, offset = data[count:], offset+int64(count)
 	}
 	return nil
+}
+
+func (d *descriptor) writeOnce(data []byte, offset int64, flags int) (int, error) {
+	if flags == 0 {
+		return unix.Pwrite(d.fd, data, offset) // The kernel copies no vector for it.
+	}
+	return unix.Pwritev2(d.fd, [][]byte{data}, offset, flags)
 }
 
 // listExtents relies on SEEK_DATA, which skips an unwritten extent only if the

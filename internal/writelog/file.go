@@ -48,6 +48,11 @@ func (f *logFile) getFileOffset(index int64) int64 {
 	return (slotCount + index%f.log.layout.PageCount) * block.Size
 }
 
+func (f *logFile) setCommitted(offset Offset) {
+	f.committed = offset
+	f.log.committedByBoth = min(f.log.files[0].committed, f.log.files[1].committed)
+}
+
 func (f *logFile) request(offset Offset) {
 	if f.requested = max(f.requested, offset); !f.isBusy && f.requested > f.committed {
 		f.isBusy, f.stallToken = true, f.stall.Begin()
@@ -92,7 +97,8 @@ func (f *logFile) finishCommit(err error) {
 	if f.isBusy = false; err != nil {
 		f.requested, err = f.committed, fmt.Errorf("commit the write log: %w", err)
 	} else {
-		f.committed, f.nextSlot, f.hasCommitted = f.running, (f.nextSlot+1)%slotCount, true
+		f.setCommitted(f.running)
+		f.nextSlot, f.hasCommitted = (f.nextSlot+1)%slotCount, true
 	}
 	f.log.handleCommit(f, err)
 	f.request(0)

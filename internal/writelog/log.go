@@ -76,18 +76,22 @@ const (
 
 // Log is the write log of one replica. Only the executor of its files may use it.
 type Log struct {
-	layout Layout
-	tail   []byte
-	// current is the open page, in the tail.
-	current   page
-	openCount int64
-	groupID   int64
-	files     [2]*logFile
-	member    *groupMember
+	// current is the open page, in the tail. end is its getEnd, so that a write reads no cache line of the tail.
+	current page
+	end     Offset
+	// committedByBoth is the lower of the files' committed offsets.
+	committedByBoth Offset
+	layout          Layout
 	// reservedCount counts the Write entries whose Done or Failed has yet to follow.
 	reservedCount int64
 	hasOverflowed bool
-	waiters       []waiter
+	member        *groupMember
+
+	tail      []byte
+	openCount int64
+	groupID   int64
+	files     [2]*logFile
+	waiters   []waiter
 	// finished is reused by finishWaiters.
 	finished []waiter
 }
@@ -101,14 +105,15 @@ type waiter struct {
 // Append adds entry, and for a Write reserves the room of its Done or Failed. A caller that can wait checks HasRoom
 // first. An entry that does not fit ends the use of the log, with ErrOverflow.
 func (l *Log) Append(entry *Entry) {
-	if l.current.getLength()+entry.getSize() > block.Size {
+	if l.getPageLength()+entry.getSize() > block.Size {
 		l.closePage()
 	}
 	if l.hasOverflowed {
 		return
 	}
 	// The length follows the content, so a crash leaves no partial entry.
-	l.current.setLength(len(entry.AppendTo(l.current[:l.current.getLength()])))
+	l.current.setLength(len(entry.AppendTo(l.current[:l.getPageLength()])))
+	l.end += Offset(entry.getSize())
 	switch entry.Kind {
 	case Write:
 		l.reservedCount++
@@ -117,6 +122,8 @@ func (l *Log) Append(entry *Entry) {
 	}
 	l.member.publishEnd(l.GetEnd())
 }
+
+func (l *Log) getPageLength() int { return headerSize + int(l.end%block.Size) }
 
 func (l *Log) closePage() {
 	if l.getLag()+1 >= tailPageCount || l.countFreePages() <= 1 || l.hasOverflowed {
@@ -155,6 +162,7 @@ func (l *Log) openPage(index int64) {
 	l.current.setField(committedOffset, 0)
 	l.current.setField(groupIDOffset, l.groupID)
 	l.current.setLength(headerSize)
+	l.end = getPageOffset(index)
 }
 
 // MarkTailComplete makes the next Open in this boot report an intact tail. It follows the entry that records an earlier loss.
@@ -179,7 +187,7 @@ func (l *Log) loadTailCommitted() Offset {
 func (l *Log) GetLayout() Layout { return l.layout }
 
 // GetEnd returns the offset after the last entry.
-func (l *Log) GetEnd() Offset { return l.current.getEnd() }
+func (l *Log) GetEnd() Offset { return l.end }
 
 // GetCommitted returns the offset up to which the first file is durable. Until the mirror has a page of this process, that
 // counts only as far as the mirror does: a first file that is restored with other entries of an earlier process would outrank it.
@@ -197,7 +205,7 @@ func (l *Log) needsMirror() bool {
 func (l *Log) hasCommittedBoth() bool { return l.files[0].hasCommitted && l.files[1].hasCommitted }
 
 // GetCommittedByBoth returns the offset up to which both files are durable.
-func (l *Log) GetCommittedByBoth() Offset { return min(l.files[0].committed, l.files[1].committed) }
+func (l *Log) GetCommittedByBoth() Offset { return l.committedByBoth }
 
 // GetRedundant returns the offset up to which the entries survive the loss of either file.
 func (l *Log) GetRedundant() Offset {
@@ -207,7 +215,7 @@ func (l *Log) GetRedundant() Offset {
 	return max(l.GetCommittedByBoth(), l.member.committed)
 }
 
-func (l *Log) getLag() int64 { return l.current.getIndex() - l.GetCommittedByBoth().getPageIndex() }
+func (l *Log) getLag() int64 { return l.end.getPageIndex() - l.committedByBoth.getPageIndex() }
 
 // GetUsage returns the bytes that Trim could free, and the capacity.
 func (l *Log) GetUsage() (usedBytes, capacityBytes int64) {
@@ -215,7 +223,7 @@ func (l *Log) GetUsage() (usedBytes, capacityBytes int64) {
 }
 
 func (l *Log) countFreePages() int64 {
-	return l.layout.PageCount - (l.current.getIndex() - l.layout.Start.getPageIndex())
+	return l.layout.PageCount - (l.end.getPageIndex() - l.layout.Start.getPageIndex())
 }
 
 func (l *Log) countReservedPages() int64 { return l.reservedCount / marksPerPage }

@@ -49,7 +49,8 @@ func Create(t *task.Task, storage Storage, layout Layout) (*Log, error) {
 	l.openPage(layout.Start.getPageIndex())
 	var err error
 	for _, f := range l.files {
-		f.committed, err = layout.Start, errors.Join(err, f.run(t, &store.Op{Kind: store.WriteZeros, Length: l.getFileSize()}))
+		f.setCommitted(layout.Start)
+		err = errors.Join(err, f.run(t, &store.Op{Kind: store.WriteZeros, Length: l.getFileSize()}))
 	}
 	return l, err
 }
@@ -276,7 +277,8 @@ func (l *Log) followPages(t *task.Task, readers []*reader) (chain []page) {
 // continueFile writes the pages of chain that the file lacks, or leaves them to the next commit if the tail has room for them.
 func (r *reader) continueFile(t *task.Task, chain []page, end Offset) {
 	f, hasWritten := r.file, false
-	f.committed, f.nextSlot = end, r.findFreeSlot()
+	f.setCommitted(end)
+	f.nextSlot = r.findFreeSlot()
 	if missingSize := f.log.getFileSize() - r.size; missingSize > 0 {
 		_ = f.run(t, &store.Op{Kind: store.WriteZeros, Offset: r.size, Length: missingSize}) // A commit that lacks space fails by itself.
 	}
@@ -284,7 +286,7 @@ func (r *reader) continueFile(t *task.Task, chain []page, end Offset) {
 		switch index := p.getIndex(); {
 		case comparePages(r.pages[index], p) == 0:
 		case index > end.getPageIndex()-tailPageCount:
-			f.committed = min(f.committed, getPageOffset(index))
+			f.setCommitted(min(f.committed, getPageOffset(index)))
 		default:
 			buffer := bufferpool.AllocateAligned(block.Size)
 			copy(buffer, p)
@@ -314,6 +316,7 @@ func (l *Log) continueTail(chain []page, endIndex int64) {
 		l.current = getPage(l.tail, endIndex%tailPageCount)
 		l.current.setField(openCountOffset, l.openCount)
 		l.current.setField(groupIDOffset, l.groupID)
+		l.end = l.current.getEnd()
 	} else {
 		l.openPage(endIndex)
 	}
