@@ -1,6 +1,9 @@
 package eventloop
 
-import "twindisk/internal/cpu"
+import (
+	"twindisk/internal/cpu"
+	"twindisk/internal/prefetch"
+)
 
 // ObjectPool holds released objects for the Recyclers of any executors. The zero value is ready.
 //
@@ -46,6 +49,12 @@ func (r *Recycler[T]) Put(object *T) {
 		r.isScheduled = true
 		r.executor.Defer(r.onBatchEnd)
 	}
+}
+
+// AddWorkingSet adds the memory that Put uses to s.
+func (r *Recycler[T]) AddWorkingSet(s *prefetch.Set) {
+	prefetch.AddSliceStart(s, &r.released)
+	prefetch.AddFunc(s, &r.onBatchEnd)
 }
 
 func (r *Recycler[T]) returnToPool() {

@@ -113,6 +113,7 @@ func (c *channel) flush() {
 }
 
 func (c *channel) handleInbox() {
+	c.volume.workingSet.Load()
 	c.mutex.Lock()
 	events := c.inbox
 	c.inbox = c.spare[:0]

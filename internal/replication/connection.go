@@ -77,6 +77,7 @@ func (v *Volume) AttachPrimary(link *Link, merge Merge) {
 	v.deferred.AddSet(merge.PeerMarked)
 	v.noteLostWrites(&merge)
 	v.linkCount++
+	v.updateWorkingSet()
 	v.primary.restart()
 	v.resume()
 }
@@ -88,6 +89,7 @@ func (v *Volume) Detach() {
 	}
 	l, c, s := v.link, v.caller, v.secondary
 	v.link, v.caller, v.secondary, v.hasUncertain, v.deferred = nil, nil, nil, false, &rangeset.Set{}
+	v.updateWorkingSet()
 	l.close(c != nil && c.hasWrites())
 	if c != nil {
 		v.primary.restart()

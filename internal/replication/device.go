@@ -17,6 +17,7 @@ func (v *Volume) Size() int64 { return v.guestSize.Load() }
 
 // Admit implements block.Device.
 func (v *Volume) Admit(request *block.Request) bool {
+	v.workingSet.Load()
 	op := v.prepareOperation(request)
 	v.AnnounceWork(op.claim.Size)
 	if !op.account.Acquire(&op.claim) {

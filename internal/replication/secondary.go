@@ -58,9 +58,10 @@ func (v *Volume) AttachSecondary(link *Link) {
 	if s.link == nil {
 		return
 	}
-	s.epochs.Start = s.execute
+	s.epochs.Start = func(request *peerRequest) { request.owner.execute(request) }
 	s.free.Initialize(v.Executor, &v.shared.peerRequests)
 	v.link, v.secondary = s.link, s
+	v.updateWorkingSet()
 }
 
 // detach gives up the frames that are not recorded.

@@ -35,6 +35,7 @@ import (
 	"twindisk/internal/latency"
 	"twindisk/internal/membership"
 	"twindisk/internal/ordering"
+	"twindisk/internal/prefetch"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
 	"twindisk/internal/replica"
@@ -100,9 +101,10 @@ type Volume struct {
 	// PeerStall measures the requests that wait for the peer.
 	PeerStall store.StallMeter
 
-	shared *Shared
-	id     uint64
-	name   string
+	workingSet prefetch.Set
+	shared     *Shared
+	id         uint64
+	name       string
 	// guestSize is the part of the volume that is initialized.
 	guestSize atomic.Int64
 	policy    Policy

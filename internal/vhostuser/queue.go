@@ -6,15 +6,17 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/eventloop"
+	"twindisk/internal/prefetch"
 	"twindisk/internal/vhostuser/virtqueue"
 )
 
 // queue moves the requests of one virtqueue to the block device, in ring order,
 // and their results back. It belongs to the loop.
 type queue struct {
-	device *device
-	index  int
-	config virtqueue.Config
+	workingSet prefetch.Set
+	device     *device
+	index      int
+	config     virtqueue.Config
 
 	ring        *virtqueue.Queue // Nil while the queue is stopped.
 	isMapped    bool             // The ring lies in the current guest memory.
@@ -58,6 +60,7 @@ func (q *queue) start() error {
 		return err
 	}
 	q.isMapped = true
+	q.updateWorkingSet()
 	q.isEnabled = q.isEnabled || d.features&featureProtocolFeatures == 0
 	// An earlier daemon may have been killed between publishing and signaling.
 	d.signaler.signal(q.call)
@@ -90,6 +93,7 @@ func (q *queue) canFetch() bool {
 // process submits requests until the ring is empty or a limit is reached. It also
 // handles kicks: their watcher is edge-triggered, so the eventfd is never read.
 func (q *queue) process() {
+	q.workingSet.Load()
 	d := q.device
 	if !q.isMapped || d.isAborted {
 		return
