@@ -3,14 +3,14 @@ package node
 import (
 	"runtime/debug"
 	"runtime/metrics"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
 	ballastBytes, gcPercent = 192 << 20, 50
-	// prefaultStepBytes bounds the time for which prefaultHeap holds the locks of the address space.
-	prefaultStepBytes = 256 << 10
+	hugePageSize            = 2 << 20
 )
 
 // ballast is never touched, so it occupies no memory. It makes the garbage collector
@@ -29,10 +29,27 @@ func tuneRuntime() {
 // The heap then has the pages that it will reuse in each cycle. Otherwise the workers would take a page fault for each
 // 4 KiB that they allocate in the first minutes, and in a virtual machine one of those can take a millisecond.
 func prefaultHeap() {
+	var previous []byte
 	for cycleCount := countGCCycles(); countGCCycles() == cycleCount; {
-		// Linux before 5.14 refuses the advice, which costs only latency.
-		_ = unix.Madvise(make([]byte, prefaultStepBytes), unix.MADV_POPULATE_WRITE)
+		step := make([]byte, hugePageSize)
+		adviseHugePages(step)
+		// The last huge page of previous ends within step. Linux before 5.14 refuses the advice, which costs only latency.
+		_ = unix.Madvise(previous, unix.MADV_POPULATE_WRITE)
+		previous = step
 	}
+}
+
+// adviseHugePages covers the heap from the end of ballast to the end of last. With
+// many volumes, that saves each request dozens of misses in the translation lookaside buffer.
+func adviseHugePages(last []byte) {
+	start, end := getEndAddress(ballast), getEndAddress(last)
+	if start < end {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_HUGEPAGE) // A failure costs only latency.
+	}
+}
+
+func getEndAddress(memory []byte) uintptr {
+	return uintptr(unsafe.Pointer(&memory[0])) + uintptr(len(memory))
 }
 
 func countGCCycles() uint64 {
