@@ -132,7 +132,7 @@ func (b *Block) rankCopy(side Side, required Version) (rank uint64) {
 // Only an authority's own copy can show that an Uncertain write was lost, and only if its image was not rolled back.
 func (b *Block) mayLackWrite(side Side, rank uint64) bool {
 	own, other := b.getSides(side)
-	if own.isBlank() && other.Sets.Has(blockset.Unresolved) && other.HasLostWrites {
+	if own.isBlank() && own.holds(checksum.Zero) && other.Sets.Has(blockset.Unresolved) && other.HasLostWrites {
 		return true // The zeros of an empty disk do not refute a write whose record is lost.
 	}
 	if !own.IsAuthority() || own.Sets.Has(blockset.Rejected) {
