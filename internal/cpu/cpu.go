@@ -5,6 +5,7 @@
 package cpu
 
 import (
+	"math"
 	"runtime"
 	"time"
 	"unsafe"
@@ -15,10 +16,10 @@ import (
 // displacedAfter is the absence from its CPU after which a spinning thread moves to another.
 const displacedAfter = 200 * time.Microsecond
 
-// rescheduleInterval and MaxKernelSleep together are shorter than the Go runtime's 10 ms time slice. A goroutine
-// that exceeds the slice loses its P in its next system call, after which the runtime's monitor
-// thread wakes every 20 µs. Rescheduling also runs the timers and goroutines queued on that P.
-const rescheduleInterval, MaxKernelSleep = 2 * time.Millisecond, 7 * time.Millisecond
+// rescheduleInterval is well below the Go runtime's 10 ms time slice. A goroutine that exceeds
+// the slice loses its P in its next system call, after which the runtime's monitor thread
+// wakes every 20 µs. Rescheduling also runs the timers and goroutines queued on that P.
+const rescheduleInterval = 2 * time.Millisecond
 
 var start = time.Now()
 
@@ -43,6 +44,13 @@ func (s *Spinner) Release() {
 	}
 }
 
+// WaitForSignal blocks until signal is raised. It keeps the reservation, unless that takes a whole placementPeriod.
+func (s *Spinner) WaitForSignal(signal *Signal) {
+	for timeout := placementPeriod; !signal.Wait(timeout); timeout = math.MaxInt64 {
+		s.Release()
+	}
+}
+
 // Relax belongs in the body of a spin loop. It lets a thread that waits for this CPU run. If that thread
 // keeps it for long, Relax moves the caller to another CPU. It also calls RescheduleIfDue.
 func (s *Spinner) Relax() {
@@ -64,7 +72,7 @@ func (s *Spinner) IsRescheduleDue(now time.Duration) bool {
 	return now-s.rescheduledAt > rescheduleInterval
 }
 
-// RescheduleIfDue passes through Go's scheduler. It precedes each call that blocks the thread, for at most MaxKernelSleep.
+// RescheduleIfDue passes through Go's scheduler. It precedes each system call that blocks the thread for a short time.
 func (s *Spinner) RescheduleIfDue(now time.Duration) {
 	if s.IsRescheduleDue(now) {
 		s.rescheduledAt = now

@@ -15,15 +15,17 @@ func TestAlarmIsSetAgainByWorkerWithOldClockReading(t *testing.T) {
 	defer poller.close()
 	g := &Group{poller: poller, timers: timers{alarm: poller.alarm}}
 	oldReading := readMonotonic()
-	g.timers.setAlarm(oldReading+time.Millisecond, oldReading)
+	g.timers.pending = timerHeap{{deadline: oldReading + time.Millisecond}}
+	g.timers.setAlarm(oldReading)
 	var buffer eventBuffer
 	var events []unix.EpollEvent
 	for len(events) == 0 {
-		events = poller.wait(&buffer)
+		events = poller.wait(&buffer, false)
 	}
 	g.dispatchLocked(events, readMonotonic())
 
-	g.setAlarm(oldReading+time.Hour, oldReading)
+	g.timers.pending[0].deadline = oldReading + time.Hour
+	g.setAlarm(oldReading)
 	var setting unix.ItimerSpec
 	require.NoError(t, unix.TimerfdGettime(int(poller.alarm), &setting))
 	require.NotZero(t, setting.Value.Nano(), "the worker would sleep without an alarm")

@@ -18,7 +18,7 @@ func TestBusyGroupRunsOnlyUrgentBackgroundLoopsOnWorkers(t *testing.T) {
 		loop.Call(func() {
 			group.mutex.Lock()
 			defer group.mutex.Unlock()
-			isOnWorker = group.backgroundTurnCount == 0
+			isOnWorker = group.detachedTurnCount == 0
 		})
 		require.Equal(t, isUrgent, isOnWorker)
 	}

@@ -27,6 +27,8 @@ type Executor interface {
 	// AnnounceWork precedes the copying, encrypting or writing of byteCount bytes. Batches that announce
 	// many get further threads, and let those of other loops pass. Only the loop's callbacks may call it.
 	AnnounceWork(byteCount int)
+	ExpectInput()
+	PassData(target Executor)
 	// Now returns the time since boot, including time spent suspended.
 	Now() time.Duration
 }

@@ -2,29 +2,28 @@ package eventloop
 
 import (
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"twindisk/internal/cpu"
+	"twindisk/internal/tune"
 )
 
-// SpareProcessorCount is the amount by which GOMAXPROCS should grow after NewGroup. A thread that sleeps
-// in the kernel keeps its Go processor for some time, and the other goroutines must not wait for that.
-const SpareProcessorCount = 2*maxWarmThreadCount + 2
+// SpareProcessorCount is the amount by which GOMAXPROCS should grow after NewGroup, so
+// that the other goroutines find a Go processor also while every CPU has a worker.
+const SpareProcessorCount = 4
 
-// A ready loop that has waited for maxQueueDelay shows that many loops have a burst at once.
-const maxQueueDelay = 2 * time.Millisecond
+// A ready loop that has waited for maxQueueDelay while all workers are busy gets a further one.
+const maxQueueDelay = 200 * time.Microsecond
 
 // Group runs loops on one worker, so that their state stays in one CPU's cache. Further workers
-// are awake only while there are bulk turns, or while the first is saturated. All workers poll one epoll instance.
+// are awake only around bulk turns, or while the others are saturated. All workers poll one epoll instance.
 //
-// Invariant: a worker spins, sleeps for events or is starting, or else the armed watchdog will start one.
+// Invariant: workers is not empty until Close. If all of them are blocked, the armed watchdog replaces them.
 type Group struct {
-	poller *poller
-	// The threads of workers keep their CPUs while they are warm, so they run no other job.
-	workerThreads, jobThreads threadPool
-	// isIdle means that no thread stays warm.
-	isIdle atomic.Bool
+	poller  *poller
+	threads threadPool
 
 	mutex  cpu.SpinMutex
 	ready  readyQueue
@@ -35,16 +34,22 @@ type Group struct {
 	watchdog   *watchdog
 	policy     policy
 
-	// workerCount counts the workers that are started. Of these, busyCount run a turn, and heavyCount that of a heavy loop.
-	workerCount, busyCount, heavyCount int
-	// backgroundTurnCount counts the background loops that threads are running.
-	backgroundTurnCount int
-	freeWorkers         []*worker
-	// hasSleeper means that a worker sleeps for events, and isInterrupted that it is being woken.
+	// workers holds the workers that poll and run turns, in the order in which they were woken.
+	// spareWorkers is a stack of those that sleep until they are needed.
+	workers, spareWorkers []*worker
+	// busyCount of workers run a turn, and their turns' chunkCount adds up to chunkCount.
+	busyCount, chunkCount int
+	// detachedTurnCount counts the turns outside workers: those of background loops, and of replaced workers.
+	detachedTurnCount int
+	backgroundThreads []*backgroundThread
+	// hasSleeper means that the only worker sleeps for events, and isInterrupted that it is being woken.
 	hasSleeper, isInterrupted bool
-	isClosed, isReleased      bool
-	pollTime                  time.Duration
+	// isReleased follows isClosed once no turn can start.
+	isClosed, isReleased bool
+	pollTime             time.Duration
 }
+
+var loopIDs, workerIDs atomic.Int32 //T
 
 // NewGroup returns a group without loops, which uses up to GOMAXPROCS workers.
 func NewGroup() (*Group, error) {
@@ -57,11 +62,9 @@ func NewGroup() (*Group, error) {
 		poller.close()
 		return nil, err
 	}
-	g := &Group{poller: poller, watchdog: watchdog, timers: timers{alarm: poller.alarm}}
-	g.policy = newPolicy(runtime.GOMAXPROCS(0))
-	g.workerThreads.isIdle, g.jobThreads.isIdle = &g.isIdle, &g.isIdle
+	g := &Group{poller: poller, watchdog: watchdog, timers: timers{alarm: poller.alarm}, policy: newPolicy(runtime.GOMAXPROCS(0))}
 	go watchdog.run(g.replaceBlockedWorkers)
-	g.addWorker().deliver()
+	g.addWorker().wake()
 	return g, nil
 }
 
@@ -82,105 +85,113 @@ func (g *Group) Close() {
 	}
 	g.isClosed = true
 	g.poller.interrupt()
-	for g.workerCount+g.backgroundTurnCount > 0 {
+	for len(g.workers)+g.detachedTurnCount > 0 {
 		g.mutex.Unlock()
 		time.Sleep(100 * time.Microsecond)
 		g.mutex.Lock()
 	}
+	for _, w := range g.spareWorkers {
+		w.isDismissed = true
+		w.wake()
+	}
 	g.isReleased = true
-	g.workerThreads.close()
-	g.jobThreads.close()
+	for _, thread := range g.backgroundThreads {
+		thread.signal.Raise()
+	}
+	g.threads.close()
 	g.poller.close()
 	_ = g.watchdog.file.Close() // A timer has no output to lose.
 }
 
-// wakeUp is a worker to start or a poller to interrupt, once the mutex is released.
-type wakeUp struct {
-	worker *worker
-	poller *poller
-}
-
-func (w wakeUp) deliver() {
-	if w.worker != nil {
-		w.worker.group.workerThreads.start(job{worker: w.worker})
-	} else if w.poller != nil {
-		w.poller.interrupt()
-	}
-}
-
-// interruptSleeper makes the sleeping worker, if there is one, look at the ready loops.
-func (g *Group) interruptSleeper() wakeUp {
+// claimInterrupt reports whether the caller must interrupt the poller, so that the worker looks at the ready loops.
+func (g *Group) claimInterrupt() bool {
 	if !g.hasSleeper || g.isInterrupted || g.isClosed {
-		return wakeUp{}
+		return false
 	}
 	g.isInterrupted = true
-	return wakeUp{poller: g.poller}
+	return true
 }
 
-// planWakeUp follows the scheduling of a loop. A worker that is awake finds the loop by itself.
-func (g *Group) planWakeUp() wakeUp {
-	if g.workerCount > 1 && g.busyCount == 0 {
-		return wakeUp{}
+// addWorker returns a worker that the caller must wake, after releasing the mutex if it can.
+func (g *Group) addWorker() *worker {
+	w := popLast(&g.spareWorkers)
+	if w == nil {
+		w = &worker{group: g}
+		w.id = int(workerIDs.Add(1)) //T
+		go w.run()
 	}
-	return g.interruptSleeper()
+	g.workers = append(g.workers, w)
+	return w
 }
 
-// planSpareWorker makes a worker available beside those that run a turn, if the policy allows it.
-func (g *Group) planSpareWorker(now time.Duration) wakeUp {
+// removeWorker makes w a spare worker, or dismisses it if there are enough of those.
+func (g *Group) removeWorker(w *worker) {
+	g.workers = slices.DeleteFunc(g.workers, func(other *worker) bool { return other == w })
+	w.isAvailable, w.isDismissed = false, len(g.spareWorkers) >= g.policy.getMaxWorkerCount()
+	if !w.isDismissed {
+		g.spareWorkers = append(g.spareWorkers, w)
+	}
+}
+
+// requestWorkers notes that workerCount workers are useful now. It returns nil, or a result of addWorker.
+func (g *Group) requestWorkers(workerCount int, now time.Duration) *worker {
+	if workerCount <= 1 {
+		return nil
+	}
+	g.policy.recordDemand(workerCount, now)
+	if len(g.workers) >= min(workerCount, g.policy.getMaxWorkerCount()) {
+		return nil
+	}
+	if tune.Tracing {
+		tune.Trace('+', workerCount, cpu.GetIndex())
+	}
+	return g.addWorker()
+}
+
+// countBulkWorkers returns the workers for the running bulk turns: one for each chunk, and on a busy node one for other requests.
+// Their work arrives later than their wake-up, so they are of no use unless they may spin.
+func (g *Group) countBulkWorkers() int {
 	switch {
-	case g.hasSleeper:
-		return g.interruptSleeper()
-	case g.workerCount == g.busyCount && g.workerCount < g.policy.getWorkerLimit(now):
-		return g.addWorker()
+	case !g.policy.maySpin(cpu.IsCrowded()):
+		return 0
+	case g.policy.isDense():
+		return min(max(2, g.chunkCount+tPlus.Get()), tSpare.Get())
 	}
-	return wakeUp{}
+	return min(g.chunkCount, tSpare.Get())
 }
 
-// recordTurnStart provides for the other loops while a worker runs a turn.
-func (g *Group) recordTurnStart(now time.Duration, isHeavy bool) wakeUp {
+// recordTurnStart returns nil, or a result of addWorker for the loops that are left waiting.
+func (g *Group) recordTurnStart(now time.Duration) *worker {
 	g.busyCount++
 	g.policy.recordTurnStart(now)
 	g.watchdog.postpone(now)
-	if g.isIdle.Load() && !g.policy.isIdle(now) {
-		g.isIdle.Store(false)
+	delay := g.ready.getDelay(now)
+	if g.busyCount < len(g.workers) || delay < handOverDelay || delay < tQD.Us() && g.busyCount >= g.policy.countLoadedWorkers() {
+		return nil
 	}
-	switch {
-	case isHeavy:
-		g.heavyCount++
-		g.policy.recordBurst(g.heavyCount+1, now)
-	case g.ready.isEmpty() || now-g.ready.getFirstReadyTime() < handOverDelay:
-		return wakeUp{}
-	case now-g.ready.getFirstReadyTime() > maxQueueDelay && g.busyCount == g.workerCount:
-		g.policy.recordBurst(g.workerCount+1, now)
-	}
-	return g.planSpareWorker(now)
+	return g.requestWorkers(g.busyCount+1, now)
 }
 
-// setAlarm ends the poller's sleep by deadline and by the earliest timer.
-func (g *Group) setAlarm(deadline, now time.Duration) {
-	g.timers.setAlarm(deadline, max(now, g.pollTime)) // Another worker may have consumed an alarm since now was read.
+// setAlarm ends the poller's sleep by the earliest timer.
+func (g *Group) setAlarm(now time.Duration) {
+	g.timers.setAlarm(max(now, g.pollTime)) // Another worker may have consumed an alarm since now was read.
 }
 
-func (g *Group) addWorker() wakeUp {
-	g.workerCount++
-	if last := len(g.freeWorkers) - 1; last >= 0 {
-		w := g.freeWorkers[last]
-		g.freeWorkers = g.freeWorkers[:last]
-		return wakeUp{worker: w}
-	}
-	return wakeUp{worker: &worker{group: g}}
-}
-
-// replaceBlockedWorkers runs when no turn has started for about stallTimeout. It doubles
-// the workers at most, so that it soon gets past any number of loops that a hung disk blocks.
+// replaceBlockedWorkers runs when no turn has started for stallTimeout. It doubles
+// the threads at most, so that it soon gets past any number of loops that a hung disk blocks.
 func (g *Group) replaceBlockedWorkers() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.watchdog.isArmed = false
-	if g.isReleased || g.workerCount == 0 || g.busyCount < g.workerCount {
+	if g.busyCount == 0 {
 		return
 	}
-	for range max(1, min(len(g.ready.loops), g.workerCount)) {
-		g.addWorker().deliver()
+	g.workers = slices.DeleteFunc(g.workers, func(w *worker) bool {
+		w.isReplaced = w.isBusy
+		return w.isReplaced
+	})
+	g.detachedTurnCount, g.busyCount, g.chunkCount = g.detachedTurnCount+g.busyCount, 0, 0
+	for len(g.workers) < max(1, min(len(g.ready.loops), g.detachedTurnCount)) {
+		g.addWorker().wake()
 	}
 }

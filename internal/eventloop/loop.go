@@ -11,16 +11,18 @@ import (
 // A callback that blocks delays its own loop, and others by at most stallTimeout.
 type Loop struct {
 	group *Group
+	id    int //T
 	// background is nil unless the loop is a result of NewBackgroundLoop.
-	background *backgroundState
+	background *backgroundThread
 
 	// Guarded by the group's mutex.
 	// worker has run the latest turn.
-	worker             *worker
-	readyTime, dueTime time.Duration
-	pending            turnInput
-	isScheduled        bool // The loop is queued or running.
-	isClosed           bool
+	worker        *worker
+	readyTime     time.Duration
+	hasCachedData bool
+	pending       turnInput
+	isScheduled   bool // The loop is queued or running.
+	isClosed      bool
 	// pending starts with these arrays, which saves cache misses.
 	firstWatchers  [2]*Watcher
 	firstCallbacks [4]func()
@@ -28,14 +30,9 @@ type Loop struct {
 	// Owned by the running turn.
 	current  *turnState
 	turnTime time.Duration
-	work     workMeter
-}
-
-type backgroundState struct {
-	turn  turnState
-	runFn func()
-	// isUrgent makes the workers run the loop like any other. The group's mutex guards it.
-	isUrgent bool
+	// announcedBytes and expectsInput collect the calls of AnnounceWork and ExpectInput.
+	announcedBytes int
+	expectsInput   bool
 }
 
 // turnInput is the work that arrives from outside a loop.
@@ -53,23 +50,9 @@ type turnState struct {
 // NewLoop starts a loop.
 func (g *Group) NewLoop() *Loop {
 	l := &Loop{group: g}
+	l.id = int(loopIDs.Add(1)) //T
 	l.pending = turnInput{l.firstWatchers[:0], l.firstCallbacks[:0]}
 	return l
-}
-
-// NewBackgroundLoop starts a loop whose turns take no worker's time while the group is busy.
-// Each of its events then costs a thread's wake-up.
-func (g *Group) NewBackgroundLoop() *Loop {
-	l := g.NewLoop()
-	l.background = &backgroundState{runFn: l.runInBackground}
-	return l
-}
-
-// SetUrgent tells a background loop whether guests wait for its turns, so that the workers should run them.
-func (l *Loop) SetUrgent(isUrgent bool) {
-	l.group.mutex.Lock()
-	defer l.group.mutex.Unlock()
-	l.background.isUrgent = isUrgent
 }
 
 // NewSibling starts a loop in the same group. Once its watchers are closed, it needs no Close.
@@ -90,13 +73,12 @@ func (l *Loop) Close() {
 // Post implements Executor.
 func (l *Loop) Post(callback func()) {
 	g, now := l.group, readMonotonic()
-	var wakeUp wakeUp
 	g.mutex.Lock()
-	if l.postLocked(callback, now) {
-		wakeUp = g.planWakeUp()
-	}
+	mustInterrupt := l.postLocked(callback, now) && g.claimInterrupt()
 	g.mutex.Unlock()
-	wakeUp.deliver()
+	if mustInterrupt {
+		g.poller.interrupt()
+	}
 }
 
 // postLocked reports whether the loop has become ready.
@@ -118,19 +100,45 @@ func (l *Loop) scheduleLocked(now time.Duration) bool {
 	return true
 }
 
+// A turn that announces bulkTurnBytes is a bulk turn. It has work for one worker, and for another with each further chunkBytes.
+const bulkTurnBytes, chunkBytes = 48 << 10, 128 << 10
+
+func countChunks(byteCount int) int {
+	return (byteCount + (tUnit.Get()-tBulk.Get())<<10) / (tUnit.Get() << 10)
+}
+
 // AnnounceWork implements Executor.
 func (l *Loop) AnnounceWork(byteCount int) {
-	wasBulk := l.work.turnBytes >= bulkTurnBytes
-	l.work.turnBytes += byteCount
-	if wasBulk || l.work.turnBytes < bulkTurnBytes || l.background != nil {
+	addedCount := countChunks(l.announcedBytes+byteCount) - countChunks(l.announcedBytes)
+	l.announcedBytes += byteCount
+	if addedCount == 0 || l.background != nil {
 		return
 	}
-	g := l.group
+	g, now := l.group, readMonotonic()
+	var added *worker
 	g.mutex.Lock()
-	l.worker.isAvailable = false
-	spare := g.planSpareWorker(l.turnTime)
+	if w := l.worker; !w.isReplaced {
+		w.isAvailable, w.chunkCount, g.chunkCount = false, w.chunkCount+addedCount, g.chunkCount+addedCount
+		added = g.requestWorkers(g.countBulkWorkers(), now)
+	}
 	g.mutex.Unlock()
-	spare.deliver()
+	added.wake()
+}
+
+// ExpectInput implements Executor.
+func (l *Loop) ExpectInput() { l.expectsInput = true }
+
+// PassData implements Executor.
+func (l *Loop) PassData(target Executor) {
+	next, isLoop := target.(*Loop)
+	if !isLoop || !tStick.On() {
+		return
+	}
+	l.group.mutex.Lock()
+	if !next.isScheduled {
+		next.worker, next.hasCachedData = l.worker, true
+	}
+	l.group.mutex.Unlock()
 }
 
 // Call runs callback on the loop, which must be open, and waits for it. The
@@ -147,17 +155,25 @@ func (l *Loop) Defer(callback func()) { l.current.deferred = append(l.current.de
 // After implements Executor.
 func (l *Loop) After(delay time.Duration, callback func()) {
 	g, now := l.group, readMonotonic()
+	added, mustSignal := &timer{now + min(delay, never-now), l, callback}, false
 	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	heap.Push(&g.timers.pending, &timer{now + min(delay, never-now), l, callback})
+	if l.avoidsWorkersLocked() && tOwn.On() {
+		mustSignal = l.background.addTimerLocked(added)
+	} else {
+		heap.Push(&g.timers.pending, added)
+	}
 	if g.hasSleeper && !g.isClosed {
-		g.setAlarm(never, now)
+		g.setAlarm(now)
+	}
+	g.mutex.Unlock()
+	if mustSignal {
+		l.background.signal.Raise()
 	}
 }
 
 // Offload implements Executor. Any goroutine may call it. Concurrency is not limited.
 func (l *Loop) Offload(work, done func()) {
-	l.group.jobThreads.start(job{loop: l, work: work, done: done})
+	l.group.threads.start(job{loop: l, work: work, done: done})
 }
 
 // Now implements Executor.
@@ -169,7 +185,7 @@ func (l *Loop) GetTurnTime() time.Duration { return l.turnTime }
 
 // beginTurnLocked takes the pending input. What arrives later waits for the next turn.
 func (l *Loop) beginTurnLocked(turn *turnState, now time.Duration) {
-	l.work = workMeter{earlierBytes: l.work.getLevel(now - l.turnTime)}
+	l.announcedBytes, l.expectsInput = 0, false
 	l.turnTime, l.current = max(l.turnTime, now), turn
 	turn.watchers, turn.callbacks = append(turn.watchers, l.pending.watchers...), append(turn.callbacks, l.pending.callbacks...)
 	l.pending = turnInput{clearSlice(l.pending.watchers), clearSlice(l.pending.callbacks)}
@@ -193,23 +209,6 @@ func (l *Loop) runTurn() {
 	}
 	*turn = turnState{turnInput{clearSlice(turn.watchers), clearSlice(turn.callbacks)}, clearSlice(turn.deferred)}
 	l.current = nil
-}
-
-// runInBackground runs a turn that has begun, and further ones while the loop has input.
-func (l *Loop) runInBackground() {
-	g := l.group
-	for {
-		l.runTurn()
-		g.mutex.Lock()
-		if !l.hasInputLocked() {
-			break
-		}
-		l.beginTurnLocked(&l.background.turn, readMonotonic())
-		g.mutex.Unlock()
-	}
-	l.isScheduled = false
-	g.backgroundTurnCount--
-	g.mutex.Unlock()
 }
 
 func (l *Loop) hasInputLocked() bool { return len(l.pending.watchers)+len(l.pending.callbacks) > 0 }

@@ -3,9 +3,33 @@ package eventloop
 import (
 	"math"
 	"time"
+
+	"twindisk/internal/tune"
 )
 
-// Polling trades CPU time against latency. journal/flat-worker.md has the measurements behind the values in this file.
+var (
+	tSpin         = tune.Int("spin", 500)
+	tLinger       = tune.Int("linger", 150)
+	tSpare        = tune.Int("spare", 99)
+	tQD           = tune.Int("qd", 200)
+	tStick        = tune.Int("stick", 0)
+	tHand         = tune.Int("hand", 10)
+	tBulk         = tune.Int("bulk", 48)
+	tUnit         = tune.Int("unit", 128)
+	tMeter        = tune.Int("meter", 0)
+	tCap          = tune.Int("cap", 90)
+	tHeavy        = tune.Int("heavy", 0)
+	tCrowd        = tune.Int("crowd", 1)
+	tExpect       = tune.Int("expect", 150)
+	tDense        = tune.Int("dense", 35)
+	tPlus         = tune.Int("plus", 1)
+	tHome, tSteal = tune.Int("home", 0), tune.Int("steal", 0)
+	tOwn          = tune.Int("own", 1)
+	tPrio         = tune.Int("prio", 0)
+	tFirst        = tune.Int("first", 0)
+)
+
+// Polling trades CPU time against latency. journal/scheduler.md has the measurements behind the values in this file.
 type Polling struct {
 	// While turns follow each other within DenseGap on average, a worker without work spins for up to SpinDuration.
 	DenseGap, SpinDuration time.Duration
@@ -23,106 +47,83 @@ var (
 )
 
 const (
-	// A turn that announces bulkTurnBytes is a bulk turn. From minBulkLoad cores of those, they get workers of their own.
-	bulkTurnBytes, minBulkLoad = 48 << 10, 0.1
-	// The load is measured in each loadPeriod. Loads and gaps are averaged over smoothingCount samples.
-	loadPeriod, smoothingCount = time.Millisecond, 64
-	// A worker leaves only if the others would suffice for shrinkMargin times the load.
-	shrinkMargin = 1.15
-	// burstDuration is how long the workers of a burst stay after the latest need for them.
-	burstDuration = 10 * time.Millisecond
-	// From a mean gap of idleGap, sleeping threads park in the Go runtime.
-	idleGap = 2 * time.Millisecond
+	// The averages cover about smoothingCount turns.
+	smoothingCount = 1024
+	// From a mean gap of idleGap, the worker sleeps without a CPU or a Go processor of its own.
+	idleGap = time.Millisecond
 )
 
-// policy decides how many workers are awake, and how long one without work spins. The group's mutex guards it.
-//
-// Waking a thread costs more than a small request, and in a virtual machine it can take the waker's CPU for
-// milliseconds. So workers follow the load over tens of milliseconds, and only a burst adds one at once.
+var tSmooth = tune.Int("smooth", 1024)
+
+// policy decides how long each worker stays awake without work. The group's mutex guards it.
 type policy struct {
 	Polling
-	cpuCount int
+	// spinDeadlines has an element for each CPU. The awake worker with that index spins until then, whatever the load.
+	spinDeadlines []time.Duration
 
-	small, bulk loadMeter
-	periodStart time.Duration
-	// loadedCount is the number of workers that the load needs. A burst needs burstCount until burstEnd.
-	loadedCount, burstCount int
-	burstEnd                time.Duration
-	// meanGap is the average time from activeAt, the latest start or end of a turn, to the start of the next.
-	meanGap, activeAt time.Duration
-}
-
-// loadMeter measures one kind of turn.
-type loadMeter struct {
-	// cores is the average load, and periodTime the sum of the current period's turns.
-	cores      float64
-	periodTime time.Duration
-}
-
-func (m *loadMeter) endPeriod(elapsed time.Duration) {
-	weight := min(1, float64(elapsed)/float64(smoothingCount*loadPeriod))
-	m.cores += weight * (float64(m.periodTime)/float64(elapsed) - m.cores)
-	m.periodTime = 0
+	// These are averages for each turn: the time from activeAt to its start, the time
+	// from startedAt to its start, and its duration, which is 0 for a bulk turn.
+	meanGap                         time.Duration
+	meanInterval, meanSmallDuration float64
+	// startedAt is the latest start of a turn, and activeAt the latest start or end.
+	startedAt, activeAt time.Duration
 }
 
 func newPolicy(cpuCount int) policy {
-	return policy{Polling: BalancedPolling, cpuCount: cpuCount, loadedCount: 1, meanGap: idleGap}
+	return policy{Polling: BalancedPolling, spinDeadlines: make([]time.Duration, cpuCount), meanGap: idleGap, meanInterval: 1000}
+}
+
+func (p *policy) getMaxWorkerCount() int { return len(p.spinDeadlines) }
+
+// addSample limits sample, so that neither a preemption nor a pause outweighs the other turns.
+func addSample(mean *float64, sample time.Duration) {
+	*mean += (float64(min(max(sample, 0), 2*idleGap)) - *mean) / float64(tSmooth.Get())
 }
 
 func (p *policy) recordTurnStart(now time.Duration) {
-	gap := min(max(now-p.activeAt, 0), smoothingCount*idleGap)
-	p.meanGap += (gap - p.meanGap) / smoothingCount
+	p.meanGap += (min(max(now-p.activeAt, 0), 64*idleGap) - p.meanGap) / 64
+	addSample(&p.meanInterval, now-p.startedAt)
+	p.startedAt, p.activeAt = max(p.startedAt, now), max(p.activeAt, now)
+}
+
+func (p *policy) recordTurnEnd(now, smallDuration time.Duration) {
+	addSample(&p.meanSmallDuration, smallDuration)
 	p.activeAt = max(p.activeAt, now)
-	if elapsed := now - p.periodStart; elapsed >= loadPeriod {
-		p.small.endPeriod(elapsed)
-		p.bulk.endPeriod(elapsed)
-		p.periodStart = now
-		p.loadedCount = min(max(p.loadedCount, p.countWorkers(1)), p.countWorkers(shrinkMargin))
+}
+
+// countLoadedWorkers returns the number of workers that the small turns need on average.
+func (p *policy) countLoadedWorkers() int {
+	return int(math.Ceil(float64(p.meanSmallDuration+1) / float64(p.meanInterval+1) / (float64(tCap.Get()) / 100)))
+}
+
+// recordDemand makes the first workerCount workers spin for SpinDuration.
+func (p *policy) recordDemand(workerCount int, now time.Duration) {
+	d := tLinger.Us()
+	if !p.isDense() {
+		d = tExpect.Us()
+	}
+	for index := range min(workerCount, len(p.spinDeadlines)) {
+		p.spinDeadlines[index] = max(p.spinDeadlines[index], now+d)
 	}
 }
 
-// recordTurnEnd limits duration, so that a preemption does not look like load.
-func (p *policy) recordTurnEnd(now, duration time.Duration, announcedBytes int) {
-	p.activeAt = max(p.activeAt, now)
-	meter := &p.small
-	if announcedBytes >= bulkTurnBytes {
-		meter = &p.bulk
-	}
-	meter.periodTime += min(duration, maxQueueDelay)
-}
-
-// countWorkers returns the number of workers for factor times the load.
-func (p *policy) countWorkers(factor float64) int {
-	smallCount := max(1, math.Ceil(factor*p.small.cores/p.WorkerCapacity))
-	return int(smallCount + math.Ceil(factor*p.bulk.cores-minBulkLoad))
-}
-
-// recordBurst notes that workerCount workers are useful now.
-func (p *policy) recordBurst(workerCount int, now time.Duration) {
-	if workerCount >= p.burstCount || now >= p.burstEnd {
-		p.burstCount, p.burstEnd = workerCount, now+burstDuration
-	}
-}
-
-func (p *policy) getWorkerLimit(now time.Duration) int {
-	if now < p.burstEnd {
-		return min(max(p.loadedCount, p.burstCount), p.cpuCount)
-	}
-	return min(p.loadedCount, p.cpuCount)
-}
-
-func (p *policy) isDense() bool { return p.meanGap < p.DenseGap }
+func (p *policy) isDense() bool { return p.meanGap < tDense.Us() }
 
 // isIdle reports that events are too rare for their latency to be worth any CPU time.
-func (p *policy) isIdle(now time.Duration) bool {
-	return p.meanGap >= idleGap || now-p.activeAt > 8*idleGap
+func (p *policy) isIdle() bool { return p.meanGap >= idleGap }
+
+// maySpin is false if spinning would take the CPU from a thread that has work.
+func (p *policy) maySpin(isCrowded bool) bool {
+	return p.SpinDuration > 0 && !(isCrowded && tCrowd.On()) && p.getMaxWorkerCount() > 2
 }
 
-// getSpinDeadline returns the time until which a worker without work spins. With isCrowded, or
-// on two CPUs, that would take the CPU from a thread that has work.
-func (p *policy) getSpinDeadline(isCrowded bool) time.Duration {
-	if isCrowded || p.cpuCount <= 2 || !p.isDense() {
+// getSpinDeadline returns the time until which the awake worker with index spins if it has no work.
+func (p *policy) getSpinDeadline(index int, isCrowded bool) time.Duration {
+	switch {
+	case !p.maySpin(isCrowded) || index >= p.getMaxWorkerCount():
 		return 0
+	case p.isDense() && index < p.countLoadedWorkers():
+		return p.activeAt + tSpin.Us()
 	}
-	return p.activeAt + p.SpinDuration
+	return p.spinDeadlines[index]
 }

@@ -9,7 +9,7 @@ import (
 func recordTurns(p *policy, start, interval, duration time.Duration, byteCount int) time.Duration {
 	for now := start; now < start+time.Second; now += interval {
 		p.recordTurnStart(now)
-		p.recordTurnEnd(now+duration, duration, byteCount)
+		p.recordTurnEnd(now+duration, duration)
 	}
 	return start + time.Second
 }
@@ -30,11 +30,11 @@ func TestWorkersFollowTheLoad(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p := newPolicy(16)
 			now := recordTurns(&p, 0, test.interval, test.duration, test.byteCount)
-			if count := p.getWorkerLimit(now); count != test.expectedCount {
+			if count := p.countLoadedWorkers(); count != test.expectedCount {
 				t.Errorf("the worker limit is %d, expected %d", count, test.expectedCount)
 			}
-			now = recordTurns(&p, now, time.Millisecond, 10*microsecond, 4096)
-			if count := p.getWorkerLimit(now); count != 1 {
+			recordTurns(&p, now, time.Millisecond, 10*microsecond, 4096)
+			if count := p.countLoadedWorkers(); count != 1 {
 				t.Errorf("the worker limit is %d after the load, expected 1", count)
 			}
 		})
@@ -48,7 +48,7 @@ func TestWorkersSpinOnlyBesideUnusedCPUs(t *testing.T) {
 	}{{16, false, true}, {16, true, false}, {2, false, false}} {
 		p := newPolicy(test.cpuCount)
 		recordTurns(&p, 0, 20*time.Microsecond, 10*time.Microsecond, 4096)
-		if spins := p.getSpinDeadline(test.isCrowded) > 0; spins != test.isSpinExpected {
+		if spins := p.getSpinDeadline(0, test.isCrowded) > 0; spins != test.isSpinExpected {
 			t.Errorf("spins is %t for %+v", spins, test)
 		}
 	}

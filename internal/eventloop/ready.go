@@ -6,30 +6,11 @@ import (
 	"time"
 )
 
-const (
-	// handOverDelay is how long a ready loop waits for the worker whose cache holds its state, before
-	// another runs it or is woken for it. It also bounds how long ready loops postpone polling.
-	handOverDelay = 10 * time.Microsecond
-	// A loop is heavy while it is heavyBytes ahead of heavyRate, in bytes per microsecond. Other loops may pass it for heavyDelay.
-	heavyBytes, heavyRate, heavyDelay = 512 << 10, 300, 300 * time.Microsecond
-)
+// handOverDelay is how long a ready loop waits for the worker whose cache holds its state, before
+// another runs it or is woken for it. It also bounds how long ready loops postpone polling.
+const handOverDelay = 10 * time.Microsecond
 
-// workMeter is a leaky bucket for the bytes that one loop announces.
-type workMeter struct {
-	// turnBytes belongs to the running or latest turn, and earlierBytes is what was left at its start.
-	turnBytes, earlierBytes int
-}
-
-// getLevel takes the time since the start of the latest turn.
-func (m workMeter) getLevel(elapsed time.Duration) int {
-	drainedBytes := int(min(max(elapsed, 0), time.Second).Microseconds()) * heavyRate
-	return min(max(m.earlierBytes+m.turnBytes-drainedBytes, 0), 4*heavyBytes)
-}
-
-// isHeavy describes a loop between its turns.
-func (l *Loop) isHeavy(now time.Duration) bool { return l.work.getLevel(now-l.turnTime) >= heavyBytes }
-
-// readyQueue holds the loops that have input, by their dueTime. The group's mutex guards it.
+// readyQueue holds the loops that have input, by their readyTime. The group's mutex guards it.
 type readyQueue struct {
 	loops []*Loop
 	// pushCount lets a spinning worker notice a new loop without the mutex.
@@ -39,13 +20,23 @@ type readyQueue struct {
 func (q *readyQueue) isEmpty() bool { return len(q.loops) == 0 }
 
 func (q *readyQueue) push(l *Loop, now time.Duration) {
-	l.readyTime, l.dueTime = now, now
-	if l.isHeavy(now) {
-		l.dueTime += heavyDelay
-	}
+	l.readyTime = now
 	index := len(q.loops)
-	for index > 0 && q.loops[index-1].dueTime > l.dueTime {
-		index--
+	if mode := tPrio.Get(); mode != 0 {
+		rank := func(l *Loop) int {
+			switch {
+			case l.id == 3 && mode != 3:
+				return 0
+			case l.id > 3 && l.id < 12 && mode == 2:
+				return 1
+			case l.id > 3 && l.id < 12 && mode == 3:
+				return 3
+			}
+			return 2
+		}
+		for index > 0 && rank(q.loops[index-1]) > rank(l) && now-q.loops[index-1].readyTime < 150000 {
+			index--
+		}
 	}
 	q.loops = slices.Insert(q.loops, index, l)
 	q.pushCount.Add(1)
@@ -53,8 +44,61 @@ func (q *readyQueue) push(l *Loop, now time.Duration) {
 
 // take removes the first loop that w may run, or returns nil.
 func (q *readyQueue) take(w *worker, now time.Duration) *Loop {
+	g := w.group
+	if mode := tHome.Get(); mode != 0 {
+		isFirst, isAlone := g.workers[0] == w, len(g.workers) == 1
+		best := -1
+		for index, l := range q.loops {
+			isLane, isLink := l.id > 3 && l.id < 12, l.id == 3
+			isMine := isAlone || (isLane || isLink && mode == 2) != isFirst || isLink && mode == 3
+			if tSteal.On() && !isFirst && !g.workers[0].isAvailable {
+				isMine = true
+			}
+			if isMine || now-l.readyTime >= 3*tHand.Us() {
+				best = index
+				break
+			}
+			if best < 0 && now-l.readyTime >= tHand.Us() {
+				best = index
+			}
+		}
+		if best < 0 {
+			return nil
+		}
+		l := q.loops[best]
+		l.worker, q.loops = w, slices.Delete(q.loops, best, best+1)
+		return l
+	}
+	if tStick.On() && len(g.workers) > g.busyCount+1 {
+		for index, l := range q.loops {
+			if l.worker == w && l.hasCachedData {
+				l.hasCachedData = false
+				q.loops = slices.Delete(q.loops, index, index+1)
+				return l
+			}
+		}
+	}
+	var first *worker
+	if tFirst.On() {
+		for _, other := range g.workers {
+			if other.isAvailable {
+				first = other
+				break
+			}
+		}
+	}
 	for index, l := range q.loops {
-		if l.worker == w || l.worker == nil || !l.worker.isAvailable || now-l.readyTime >= handOverDelay {
+		owner := l.worker
+		if l.hasCachedData {
+			if owner != w && now-l.readyTime < tStick.Us() {
+				continue
+			}
+			owner = w
+		} else if first != nil {
+			owner = first
+		}
+		if owner == w || owner == nil || !owner.isAvailable || now-l.readyTime >= tHand.Us() {
+			l.hasCachedData = false
 			l.worker, q.loops = w, slices.Delete(q.loops, index, index+1)
 			return l
 		}
@@ -62,5 +106,10 @@ func (q *readyQueue) take(w *worker, now time.Duration) *Loop {
 	return nil
 }
 
-// getFirstReadyTime returns the time since which the first loop of a non-empty queue has waited.
-func (q *readyQueue) getFirstReadyTime() time.Duration { return q.loops[0].readyTime }
+// getDelay returns the time for which the first loop has waited, or 0 if there is none.
+func (q *readyQueue) getDelay(now time.Duration) time.Duration {
+	if q.isEmpty() {
+		return 0
+	}
+	return now - q.loops[0].readyTime
+}

@@ -53,6 +53,20 @@ func (h *timerHeap) Pop() any {
 	return item
 }
 
+func (h timerHeap) getEarliest() time.Duration {
+	if len(h) == 0 {
+		return never
+	}
+	return h[0].deadline
+}
+
+func (h *timerHeap) postExpired(now time.Duration) {
+	for h.getEarliest() <= now {
+		expired := heap.Pop(h).(*timer)
+		expired.loop.postLocked(expired.callback, now)
+	}
+}
+
 // timers holds a group's deadlines. Workers check them between turns, since a timer of the Go
 // runtime would wake two threads. The group's mutex guards it.
 type timers struct {
@@ -62,23 +76,10 @@ type timers struct {
 	alarmTime time.Duration
 }
 
-func (t *timers) getEarliest() time.Duration {
-	if len(t.pending) == 0 {
-		return never
-	}
-	return t.pending[0].deadline
-}
-
-func (t *timers) postExpired(now time.Duration) {
-	for t.getEarliest() <= now {
-		expired := heap.Pop(&t.pending).(*timer)
-		expired.loop.postLocked(expired.callback, now)
-	}
-}
-
-// setAlarm makes the alarm expire no later than deadline and the earliest timer.
-func (t *timers) setAlarm(deadline, now time.Duration) {
-	if deadline = min(deadline, t.getEarliest()); deadline != never && (deadline < t.alarmTime || t.alarmTime <= now) {
+// setAlarm makes the alarm expire no later than the earliest timer.
+func (t *timers) setAlarm(now time.Duration) {
+	deadline := t.pending.getEarliest()
+	if deadline != never && (deadline < t.alarmTime || t.alarmTime <= now) {
 		t.alarmTime = deadline
 		t.alarm.setDelay(max(deadline-now, 1))
 	}

@@ -5,12 +5,9 @@ import (
 	"time"
 )
 
-const (
-	// stallTimeout bounds how long a turn that blocks unexpectedly delays other loops.
-	stallTimeout = 5 * time.Millisecond
-	// watchdogResetInterval bounds the rate of system calls that postpone the timer.
-	watchdogResetInterval = stallTimeout / 2
-)
+// stallTimeout bounds how long a turn that blocks unexpectedly delays other loops. Workers postpone the timer when a
+// third of it has elapsed. The kernel's next tick then always comes first, so that it need not program the CPU's timer.
+const stallTimeout = 7 * time.Millisecond
 
 // watchdog is a timerfd that workers postpone as they start turns. Unlike a
 // ticker, it wakes no thread while they make progress. The group's mutex guards it.
@@ -41,7 +38,7 @@ func (w *watchdog) run(onExpiry func()) {
 }
 
 func (w *watchdog) postpone(now time.Duration) {
-	if !w.isArmed || now-w.resetTime >= watchdogResetInterval {
+	if !w.isArmed || now-w.resetTime >= stallTimeout/3 {
 		w.isArmed, w.resetTime = true, now
 		w.timer.setDelay(stallTimeout)
 	}

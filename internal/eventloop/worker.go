@@ -1,109 +1,168 @@
 package eventloop
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/cpu"
+	"twindisk/internal/tune"
 )
 
 // yieldInterval is how often a spinning worker offers its CPU to other threads, such as the kernel's that serve its disk I/O.
 const yieldInterval = 40 * time.Microsecond
 
-// worker polls and runs turns. Except for run and relax, its methods hold the group's mutex on entry and exit.
+// worker is a goroutine that polls and runs turns. Except for wake, run and relax, its methods hold the group's mutex on entry and exit.
 type worker struct {
 	group *Group
-	// isAvailable means that the worker is awake, and is not in a bulk turn.
-	isAvailable bool
-	spinner     *cpu.Spinner
+	id    int //T
+	// signal ends the sleep of a spare worker, and isDismissed then ends its goroutine.
+	signal      cpu.Signal
+	isDismissed bool
+
+	// The group's mutex guards these. isAvailable means that the worker is awake, and is not in a bulk turn.
+	// isReplaced means that the watchdog has removed it from the group's workers until its turn ends.
+	isAvailable, isBusy, isReplaced bool
+	// chunkCount is the bulk work that the running turn has announced, and 0 in a small turn.
+	chunkCount int
+
+	_       [64]byte
+	spinner cpu.Spinner
 	// now is the latest reading of the monotonic clock.
 	now    time.Duration
 	turn   turnState
 	events eventBuffer
 }
 
-// run returns once the worker is no longer needed. spinner is that of its thread.
-func (w *worker) run(spinner *cpu.Spinner) {
-	g := w.group
-	w.spinner = spinner
-	w.now = readMonotonic()
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	w.isAvailable = true
-	for w.runStep() {
+// wake follows the group's addWorker. It does nothing if w is nil.
+func (w *worker) wake() {
+	if w != nil {
+		w.signal.Raise()
 	}
-	w.isAvailable = false
-	g.workerCount--
-	g.freeWorkers = append(g.freeWorkers, w)
 }
 
-// runStep returns false if the worker is no longer needed.
-func (w *worker) runStep() bool {
+func (w *worker) run() {
+	defer w.spinner.Release()
+	for isDismissed := false; !isDismissed; {
+		w.spinner.WaitForSignal(&w.signal)
+		if tune.Tracing {
+			tune.Trace('^', w.id, cpu.GetIndex())
+		}
+		w.now = readMonotonic()
+		w.group.mutex.Lock()
+		for w.isAvailable = !w.isDismissed; w.isAvailable; {
+			w.runStep()
+		}
+		isDismissed = w.isDismissed
+		w.group.mutex.Unlock()
+		tune.Trace('v', w.id, 0)
+	}
+}
+
+func (w *worker) runStep() {
 	g := w.group
-	g.timers.postExpired(w.now)
-	if !g.ready.isEmpty() && w.now-g.pollTime > handOverDelay && !g.hasSleeper {
+	g.timers.pending.postExpired(w.now)
+	if !g.ready.isEmpty() && w.now-g.pollTime > handOverDelay {
 		w.spinUntil(0)
 	}
-	if loop := g.ready.take(w, w.now); loop != nil {
+	loop := g.ready.take(w, w.now)
+	if loop != nil {
 		w.runTurn(loop)
-		return true
+		return
 	}
-	hasOtherPoller, spinDeadline := g.workerCount > g.busyCount+1, g.policy.getSpinDeadline(cpu.IsCrowded())
+	spinDeadline := g.policy.getSpinDeadline(slices.Index(g.workers, w), cpu.IsCrowded())
 	switch {
 	case !g.ready.isEmpty():
-		w.spinUntil(g.ready.getFirstReadyTime() + handOverDelay)
-	case g.isClosed, g.hasSleeper:
-		return false
-	case hasOtherPoller && (g.workerCount > g.policy.getWorkerLimit(w.now) || w.now >= spinDeadline):
-		return false
-	case w.now < spinDeadline:
+		w.spinUntil(w.now + handOverDelay/4)
+	case w.now < spinDeadline && !g.isClosed:
 		w.spinUntil(spinDeadline)
+	case len(g.workers) > 1 || g.isClosed:
+		g.removeWorker(w)
 	default:
 		w.sleepUntilEvent()
 	}
-	return true
 }
 
 func (w *worker) runTurn(loop *Loop) {
 	g := w.group
-	if loop.background != nil && !loop.background.isUrgent && g.policy.isDense() {
+	if loop.avoidsWorkersLocked() {
 		w.offloadTurn(loop)
 		return
 	}
-	start, isHeavy := w.now, loop.isHeavy(w.now)
+	start := w.now
 	loop.beginTurnLocked(&w.turn, start)
-	spare := g.recordTurnStart(start, isHeavy)
+	w.isBusy = true
+	added := g.recordTurnStart(start)
 	g.mutex.Unlock()
-	spare.deliver()
+	added.wake()
 
+	tune.Trace('[', w.id, loop.id)
 	loop.runTurn()
+	tune.Trace(']', w.id, loop.announcedBytes>>10)
 
 	w.now = readMonotonic()
 	g.mutex.Lock()
-	g.policy.recordTurnEnd(w.now, w.now-start, loop.work.turnBytes)
+	kind := min(w.chunkCount, 1) //T
+	if loop.id == 3 {
+		kind = 2
+	} else if loop.id > 3 && loop.id < 12 {
+		kind = 3
+	} //T
+	tune.Stage('Q', kind, int64(start-loop.readyTime))   //T
+	tune.Stage('T', kind, int64(w.now-start))            //T
+	tune.Sums[kind].Add(int64(min(w.now-start, 500000))) //T
 	loop.endTurnLocked(w.now)
-	g.busyCount--
-	if isHeavy {
-		g.heavyCount--
+	if w.isReplaced {
+		w.endReplacedTurn()
+		return
 	}
-	w.isAvailable = true
+	w.endTurn(w.now-start, loop.expectsInput)
 	if w.spinner.IsRescheduleDue(w.now) { // A saturated worker never spins.
-		isIdle := g.policy.isIdle(w.now)
+		isIdle := g.policy.isIdle()
 		g.mutex.Unlock()
 		w.relax(isIdle)
 		g.mutex.Lock()
 	}
 }
 
-// offloadTurn passes the turn of a background loop to a thread.
+func (w *worker) endTurn(duration time.Duration, expectsInput bool) {
+	g := w.group
+	if w.chunkCount > 0 {
+		duration = duration * time.Duration(tMeter.Get()) / 2
+		if count := g.countBulkWorkers(); count > 1 {
+			g.policy.recordDemand(count, w.now)
+		}
+	}
+	if expectsInput {
+		g.policy.recordDemand(slices.Index(g.workers, w)+1, w.now)
+	}
+	g.policy.recordTurnEnd(w.now, duration)
+	g.busyCount, g.chunkCount = g.busyCount-1, g.chunkCount-w.chunkCount
+	w.isAvailable, w.isBusy, w.chunkCount = true, false, 0
+}
+
+// endReplacedTurn leaves the ready loops to the other workers, unless Close has ended those.
+func (w *worker) endReplacedTurn() {
+	g := w.group
+	g.detachedTurnCount--
+	w.isAvailable, w.isBusy, w.isReplaced, w.chunkCount = true, false, false, 0
+	if len(g.workers) == 0 {
+		g.workers = append(g.workers, w)
+		return
+	}
+	g.removeWorker(w)
+	if g.claimInterrupt() {
+		g.poller.interrupt()
+	}
+}
+
+// offloadTurn passes the turn of a background loop to its thread.
 func (w *worker) offloadTurn(loop *Loop) {
 	g := w.group
-	loop.beginTurnLocked(&loop.background.turn, w.now)
-	g.backgroundTurnCount++
-	loop.worker = nil
+	loop.background.acceptLoopLocked()
 	g.mutex.Unlock()
-	g.jobThreads.start(job{work: loop.background.runFn})
+	loop.background.signal.Raise()
 	w.now = readMonotonic()
 	g.mutex.Lock()
 }
@@ -117,18 +176,16 @@ func (w *worker) relax(isIdle bool) {
 	w.now = readMonotonic()
 }
 
-// spinUntil releases the mutex until there are events, a loop becomes ready, a timer expires or deadline passes. It polls
-// at least once, unless another worker sleeps for the events. Spinning workers never wait for each other, since any may lose its CPU.
+// spinUntil releases the mutex until there are events, a loop becomes ready, a timer expires or deadline
+// passes. It polls at least once. Spinning workers never wait for each other, since any may lose its CPU.
 func (w *worker) spinUntil(deadline time.Duration) {
 	g := w.group
-	deadline = min(deadline, g.timers.getEarliest())
-	pushCount, canPoll := g.ready.pushCount.Load(), !g.hasSleeper
+	deadline = min(deadline, g.timers.pending.getEarliest())
+	pushCount := g.ready.pushCount.Load()
 	g.mutex.Unlock()
 	var events []unix.EpollEvent
 	for yieldTime := w.now + yieldInterval/4; ; {
-		if canPoll {
-			events = g.poller.poll(&w.events)
-		}
+		events = g.poller.poll(&w.events)
 		w.now = readMonotonic()
 		if len(events) > 0 || g.ready.pushCount.Load() != pushCount || w.now >= deadline {
 			break
@@ -142,32 +199,27 @@ func (w *worker) spinUntil(deadline time.Duration) {
 	g.dispatchLocked(events, w.now)
 }
 
-// sleepUntilEvent makes the worker the only one that polls, so that no other takes the event that must wake it.
-// Under load it sleeps in the kernel, which wakes it fastest. An idle worker parks, so that the Go runtime sleeps too.
+// sleepUntilEvent is for the only worker. Unless the node is idle, it keeps its CPU and its Go processor.
 func (w *worker) sleepUntilEvent() {
 	g := w.group
-	isIdle, deadline := g.policy.isIdle(w.now), w.now+cpu.MaxKernelSleep
+	isIdle := g.policy.isIdle()
 	if isIdle {
-		deadline = never
-		g.isIdle.Store(true)
-	}
-	if isIdle && g.busyCount == 0 {
 		g.watchdog.disarm()
 	}
-	g.setAlarm(deadline, w.now)
-	g.hasSleeper, g.isInterrupted, w.isAvailable = true, false, false
+	g.setAlarm(w.now)
+	g.hasSleeper, g.isInterrupted = true, false
 	g.mutex.Unlock()
-	var events []unix.EpollEvent
 	if isIdle {
 		w.spinner.Release()
-		events = g.poller.park(&w.events)
 	} else {
 		w.spinner.RescheduleIfDue(w.now)
 		w.spinner.Reserve()
-		events = g.poller.wait(&w.events)
 	}
+	tune.Trace('z', w.id, 0)
+	events := g.poller.wait(&w.events, isIdle)
+	tune.Trace('Z', w.id, 0)
 	w.now = readMonotonic()
 	g.mutex.Lock()
-	g.hasSleeper, w.isAvailable = false, true
+	g.hasSleeper = false
 	g.dispatchLocked(events, w.now)
 }

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+	"twindisk/internal/tune"
 
 	"twindisk/internal/block"
 	"twindisk/internal/eventloop"
@@ -13,6 +14,14 @@ import (
 
 // laneTurnBytes is the amount after which a lane yields its executor.
 const laneTurnBytes = block.MaxChunkSize
+
+var tExpectInput, tLate, tPass = tune.Int("ei", 1), tune.Int("late", 0), tune.Int("pass", 7)
+
+type lanePayload struct {
+	data     []byte
+	channel  *channel
+	sequence uint64
+}
 
 // lane is a connection that carries only payloads, from the primary to the secondary, in the order of their headers.
 type lane struct {
@@ -25,7 +34,7 @@ type lane struct {
 	borrowMutex sync.Mutex
 
 	// The link's mutex guards these. outgoing holds queuedBytes.
-	outgoing    fifo.Queue[[]byte]
+	outgoing    fifo.Queue[lanePayload]
 	queuedBytes int
 	incoming    []*frame
 	isScheduled bool
@@ -67,8 +76,9 @@ func (s laneSet) post(link *Link) {
 }
 
 // queuePayload borrows payload. The caller holds the link's mutex.
-func (l *lane) queuePayload(payload []byte) {
-	l.outgoing.Push(payload)
+func (l *lane) queuePayload(next lanePayload) {
+	payload := next.data
+	l.outgoing.Push(next)
 	l.queuedBytes += len(payload)
 	l.inFlightBytes.Add(int64(len(payload)))
 }
@@ -108,6 +118,9 @@ func (l *lane) transfer() {
 	if err != nil {
 		l.link.end(err)
 	}
+	if tExpectInput.On() && (l.receiving.Len() > 0 || l.inFlightBytes.Load() > 0) {
+		l.executor.ExpectInput()
+	}
 }
 
 func (l *lane) sendPayloads() error {
@@ -118,12 +131,20 @@ func (l *lane) sendPayloads() error {
 			l.yield()
 			break
 		}
-		payload := l.takeOutgoing()
+		next := l.takeOutgoing()
+		payload := next.data
 		if payload == nil {
 			break
 		}
 		l.executor.AnnounceWork(len(payload))
 		l.stream.Write(payload)
+		if next.channel != nil {
+			l.stream.Flush()
+			if tPass.Get()&4 != 0 {
+				l.executor.PassData(next.channel.volume.Executor)
+			}
+			l.delivery.add(next.channel, event{reply: reply{isSent: true, sequence: next.sequence}})
+		}
 		sentBytes, l.isSender = sentBytes+len(payload), true
 	}
 	if !l.isSender {
@@ -134,13 +155,13 @@ func (l *lane) sendPayloads() error {
 }
 
 // takeOutgoing returns nil if no payload is queued, or once the link has ended, after which the volumes reuse them.
-func (l *lane) takeOutgoing() []byte {
+func (l *lane) takeOutgoing() lanePayload {
 	l.link.mutex.Lock()
 	defer l.link.mutex.Unlock()
 	if l.outgoing.Len() == 0 || l.link.isClosed.Load() {
-		return nil
+		return lanePayload{}
 	}
-	l.queuedBytes -= len(l.outgoing.Peek())
+	l.queuedBytes -= len(l.outgoing.Peek().data)
 	return l.outgoing.Pop()
 }
 
@@ -182,6 +203,9 @@ func (l *lane) yield() {
 func (l *lane) endPayload(state payloadState) {
 	f := l.receiving.Pop()
 	l.receivedBytes = 0
+	if tPass.Get()&2 != 0 {
+		l.executor.PassData(f.channel.volume.Executor)
+	}
 	l.delivery.add(f.channel, event{frame: f, isPayloadEnd: true, payload: state})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/block"
+	"twindisk/internal/eventloop"
 	"twindisk/internal/store"
 )
 
@@ -68,6 +69,8 @@ func (e *fakeExecutor) Post(callback func()) {
 	e.lastPostTime = max(e.lastPostTime, e.now+e.drawDelay(20*time.Millisecond))
 	e.schedule(e.lastPostTime-e.now, callback)
 }
+func (e *fakeExecutor) ExpectInput()                               {}
+func (e *fakeExecutor) PassData(eventloop.Executor)                {}
 func (e *fakeExecutor) AnnounceWork(int)                           {}
 func (e *fakeExecutor) Defer(callback func())                      { e.schedule(0, callback) }
 func (e *fakeExecutor) After(delay time.Duration, callback func()) { e.schedule(delay, callback) }

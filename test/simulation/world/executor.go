@@ -1,6 +1,10 @@
 package world
 
-import "time"
+import (
+	"time"
+
+	"twindisk/internal/eventloop"
+)
 
 // Executor implements eventloop.Executor in virtual time.
 type Executor struct {
@@ -30,6 +34,12 @@ func (e *Executor) Post(callback func()) {
 		e.world.schedule(e.world.DrawDelay(e.world.config.SchedulingDelay), event{process: e.process, callback: e.boundRunBatch})
 	}
 }
+
+// ExpectInput implements eventloop.Executor.
+func (e *Executor) ExpectInput() { e.assertCurrent("Executor.ExpectInput") }
+
+// PassData implements eventloop.Executor.
+func (e *Executor) PassData(eventloop.Executor) {}
 
 // AnnounceWork implements eventloop.Executor. Callbacks take no virtual time.
 func (e *Executor) AnnounceWork(int) { e.assertCurrent("Executor.AnnounceWork") }
