@@ -5,7 +5,6 @@ package bufferpool
 import (
 	"fmt"
 	"slices"
-	"twindisk/internal/tune"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -27,8 +26,6 @@ var classLayout = [...]struct{ bufferSize, share int }{
 // From minCPULocalSize, take prefers a buffer that its CPU released, among the searchDepth latest.
 // Overwriting one that another CPU has cached costs more than the system call that names the CPU.
 const minCPULocalSize, searchDepth = 64 << 10, 64
-
-var tFIFO = tune.Int("fifo", 0)
 
 type freeBuffer struct {
 	buffer []byte
@@ -55,11 +52,6 @@ func (c *sizeClass) getCPUIndex() int {
 // pop removes the latest buffer that cpuIndex released. Without one it removes the oldest
 // within searchDepth, and so leaves the other CPUs theirs.
 func (c *sizeClass) pop(cpuIndex int) []byte {
-	if tFIFO.On() && c.bufferSize >= tFIFO.Get()<<10 {
-		buffer := c.free[0].buffer
-		c.free = c.free[1:]
-		return buffer
-	}
 	index := len(c.free) - 1
 	for index > max(0, len(c.free)-searchDepth) && c.free[index].cpuIndex != cpuIndex {
 		index--

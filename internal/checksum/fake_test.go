@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"twindisk/internal/eventloop"
 	"twindisk/internal/store"
 )
 
@@ -47,7 +46,6 @@ func (h *fakeHost) getFiles() [2]store.File { return [2]store.File{h.files[0], h
 
 func (h *fakeHost) Post(callback func())                   { h.posted = append(h.posted, callback) }
 func (h *fakeHost) ExpectInput()                           {}
-func (h *fakeHost) PassData(eventloop.Executor)            {}
 func (h *fakeHost) AnnounceWork(int)                       {}
 func (h *fakeHost) Defer(callback func())                  { h.Post(callback) }
 func (h *fakeHost) After(_ time.Duration, callback func()) { h.timers = append(h.timers, callback) }

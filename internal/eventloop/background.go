@@ -40,7 +40,7 @@ func (l *Loop) SetUrgent(isUrgent bool) {
 }
 
 func (l *Loop) avoidsWorkersLocked() bool {
-	return l.background != nil && !l.background.isUrgent && (l.group.policy.isDense() || tOwn.Get() == 2)
+	return l.background != nil && !l.background.isUrgent && l.group.policy.isDense()
 }
 
 // addTimerLocked reports whether the caller must raise signal.

@@ -3,10 +3,11 @@
 // Each volume has one Loop, which owns its front-end connections and its disk operations. The link
 // to the peer and the control plane have loops of their own. A Group runs them all:
 //
-//	group.go    the ready loops, and the number of workers
-//	worker.go   poll for events, run a turn, spin or sleep
-//	policy.go   when to spin, and when to add or remove a worker
-//	threads.go  the sleeping threads, which become workers or run offloaded work
+//	group.go       the workers, and when one is added
+//	worker.go      poll for events, run a turn, spin or sleep
+//	policy.go      how long a worker without work spins
+//	background.go  the threads of loops that no guest waits for
+//	threads.go     the threads of offloaded work
 package eventloop
 
 import "time"
@@ -24,11 +25,11 @@ type Executor interface {
 	After(delay time.Duration, callback func())
 	// Offload runs the blocking function work outside the loop, then done on the loop.
 	Offload(work, done func())
-	// AnnounceWork precedes the copying, encrypting or writing of byteCount bytes. Batches that announce
-	// many get further threads, and let those of other loops pass. Only the loop's callbacks may call it.
+	// AnnounceWork precedes the copying, encrypting or writing of byteCount bytes. While a batch that
+	// announces many runs, a further thread serves the other loops. Only the loop's callbacks may call it.
 	AnnounceWork(byteCount int)
+	// ExpectInput says that a transfer continues sooner than a thread would sleep and wake. Only the loop's callbacks may call it.
 	ExpectInput()
-	PassData(target Executor)
 	// Now returns the time since boot, including time spent suspended.
 	Now() time.Duration
 }

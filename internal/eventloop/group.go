@@ -3,11 +3,9 @@ package eventloop
 import (
 	"runtime"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"twindisk/internal/cpu"
-	"twindisk/internal/tune"
 )
 
 // SpareProcessorCount is the amount by which GOMAXPROCS should grow after NewGroup, so
@@ -37,19 +35,17 @@ type Group struct {
 	// workers holds the workers that poll and run turns, in the order in which they were woken.
 	// spareWorkers is a stack of those that sleep until they are needed.
 	workers, spareWorkers []*worker
-	// busyCount of workers run a turn, and their turns' chunkCount adds up to chunkCount.
-	busyCount, chunkCount int
-	// detachedTurnCount counts the turns outside workers: those of background loops, and of replaced workers.
+	// busyCount of workers run a turn, and bulkCount of those a bulk turn.
+	busyCount, bulkCount int
+	// detachedTurnCount counts the turns outside workers: those of background loops, and of detached workers.
 	detachedTurnCount int
 	backgroundThreads []*backgroundThread
-	// hasSleeper means that the only worker sleeps for events, and isInterrupted that it is being woken.
+	// hasSleeper means that the only worker that has woken sleeps for events, and isInterrupted that it is being woken.
 	hasSleeper, isInterrupted bool
 	// isReleased follows isClosed once no turn can start.
 	isClosed, isReleased bool
 	pollTime             time.Duration
 }
-
-var loopIDs, workerIDs atomic.Int32 //T
 
 // NewGroup returns a group without loops, which uses up to GOMAXPROCS workers.
 func NewGroup() (*Group, error) {
@@ -91,7 +87,7 @@ func (g *Group) Close() {
 		g.mutex.Lock()
 	}
 	for _, w := range g.spareWorkers {
-		w.isDismissed = true
+		w.state = dismissed
 		w.wake()
 	}
 	g.isReleased = true
@@ -117,64 +113,82 @@ func (g *Group) addWorker() *worker {
 	w := popLast(&g.spareWorkers)
 	if w == nil {
 		w = &worker{group: g}
-		w.id = int(workerIDs.Add(1)) //T
 		go w.run()
 	}
 	g.workers = append(g.workers, w)
 	return w
 }
 
-// removeWorker makes w a spare worker, or dismisses it if there are enough of those.
-func (g *Group) removeWorker(w *worker) {
+// retireWorker makes w a spare worker, or dismisses it if there are enough of those.
+func (g *Group) retireWorker(w *worker) {
 	g.workers = slices.DeleteFunc(g.workers, func(other *worker) bool { return other == w })
-	w.isAvailable, w.isDismissed = false, len(g.spareWorkers) >= g.policy.getMaxWorkerCount()
-	if !w.isDismissed {
-		g.spareWorkers = append(g.spareWorkers, w)
+	w.state = dismissed
+	if len(g.spareWorkers) < g.policy.getMaxWorkerCount() {
+		w.state, g.spareWorkers = asleep, append(g.spareWorkers, w)
 	}
 }
 
 // requestWorkers notes that workerCount workers are useful now. It returns nil, or a result of addWorker.
 func (g *Group) requestWorkers(workerCount int, now time.Duration) *worker {
-	if workerCount <= 1 {
-		return nil
-	}
 	g.policy.recordDemand(workerCount, now)
 	if len(g.workers) >= min(workerCount, g.policy.getMaxWorkerCount()) {
 		return nil
 	}
-	if tune.Tracing {
-		tune.Trace('+', workerCount, cpu.GetIndex())
-	}
 	return g.addWorker()
 }
 
-// countBulkWorkers returns the workers for the running bulk turns: one for each chunk, and on a busy node one for other requests.
-// Their work arrives later than their wake-up, so they are of no use unless they may spin.
-func (g *Group) countBulkWorkers() int {
-	switch {
-	case !g.policy.maySpin(cpu.IsCrowded()):
-		return 0
-	case g.policy.isDense():
-		return min(max(2, g.chunkCount+tPlus.Get()), tSpare.Get())
-	}
-	return min(g.chunkCount, tSpare.Get())
-}
-
 // recordTurnStart returns nil, or a result of addWorker for the loops that are left waiting.
-func (g *Group) recordTurnStart(now time.Duration) *worker {
+func (g *Group) recordTurnStart(w *worker) *worker {
+	w.state, w.turnStart = inSmallTurn, w.now
 	g.busyCount++
-	g.policy.recordTurnStart(now)
-	g.watchdog.postpone(now)
-	delay := g.ready.getDelay(now)
-	if g.busyCount < len(g.workers) || delay < handOverDelay || delay < tQD.Us() && g.busyCount >= g.policy.countLoadedWorkers() {
+	g.policy.recordTurnStart(w.now)
+	g.watchdog.postpone(w.now)
+	delay := g.ready.getDelay(w.now)
+	if g.busyCount < len(g.workers) || delay < handOverDelay || delay < maxQueueDelay && g.busyCount >= g.policy.countLoadedWorkers() {
 		return nil
 	}
-	return g.requestWorkers(g.busyCount+1, now)
+	return g.requestWorkers(g.busyCount+1, w.now)
 }
 
-// setAlarm ends the poller's sleep by the earliest timer.
-func (g *Group) setAlarm(now time.Duration) {
-	g.timers.setAlarm(max(now, g.pollTime)) // Another worker may have consumed an alarm since now was read.
+// recordBulkTurn returns nil, or a result of addWorker for the other loops during the turn of w. Under light
+// load few requests arrive meanwhile, and a worker that may not spin would not wait for them.
+func (g *Group) recordBulkTurn(w *worker) *worker {
+	if w.state == detached {
+		return nil
+	}
+	w.state = inBulkTurn
+	g.bulkCount++
+	if !g.policy.isDense() || !g.policy.maySpin() && g.ready.isEmpty() {
+		return nil
+	}
+	return g.requestWorkers(g.bulkCount+1, w.turnStart)
+}
+
+// leaveTurn gives w, which is in a turn, a state that is not counted as busy.
+func (g *Group) leaveTurn(w *worker, state workerState) {
+	g.busyCount--
+	if w.state == inBulkTurn {
+		g.bulkCount--
+	}
+	w.state = state
+}
+
+// detachSlowWorkers removes the workers whose turns are older than maxQueueDelay, since they may be blocked.
+func (g *Group) detachSlowWorkers(now time.Duration) {
+	for _, w := range g.workers {
+		if w.isInTurn() && now-w.turnStart > maxQueueDelay {
+			g.leaveTurn(w, detached)
+			g.detachedTurnCount++
+		}
+	}
+	g.workers = slices.DeleteFunc(g.workers, func(w *worker) bool { return w.state == detached })
+}
+
+// canRetire reports whether a worker other than w polls, or will soon.
+func (g *Group) canRetire(w *worker) bool {
+	return slices.ContainsFunc(g.workers, func(other *worker) bool {
+		return other != w && (other.state == polling || other.isInTurn() && w.now-other.turnStart <= maxQueueDelay)
+	})
 }
 
 // replaceBlockedWorkers runs when no turn has started for stallTimeout. It doubles
@@ -186,12 +200,13 @@ func (g *Group) replaceBlockedWorkers() {
 	if g.busyCount == 0 {
 		return
 	}
-	g.workers = slices.DeleteFunc(g.workers, func(w *worker) bool {
-		w.isReplaced = w.isBusy
-		return w.isReplaced
-	})
-	g.detachedTurnCount, g.busyCount, g.chunkCount = g.detachedTurnCount+g.busyCount, 0, 0
+	g.detachSlowWorkers(readMonotonic())
 	for len(g.workers) < max(1, min(len(g.ready.loops), g.detachedTurnCount)) {
 		g.addWorker().wake()
 	}
+}
+
+// setAlarm ends the poller's sleep by the earliest timer.
+func (g *Group) setAlarm(now time.Duration) {
+	g.timers.setAlarm(max(now, g.pollTime)) // Another worker may have consumed an alarm since now was read.
 }

@@ -5,24 +5,25 @@ import (
 	"time"
 )
 
+// A turn that announces bulkTurnBytes is a bulk turn.
+const bulkTurnBytes = 48 << 10
+
 // Loop is an Executor that also reports file descriptor readiness. It has no
 // goroutine: a worker of its group runs one turn at a time, which consists of
 // the ready watchers, the posted callbacks and then the deferred callbacks.
 // A callback that blocks delays its own loop, and others by at most stallTimeout.
 type Loop struct {
 	group *Group
-	id    int //T
 	// background is nil unless the loop is a result of NewBackgroundLoop.
 	background *backgroundThread
 
 	// Guarded by the group's mutex.
 	// worker has run the latest turn.
-	worker        *worker
-	readyTime     time.Duration
-	hasCachedData bool
-	pending       turnInput
-	isScheduled   bool // The loop is queued or running.
-	isClosed      bool
+	worker      *worker
+	readyTime   time.Duration
+	pending     turnInput
+	isScheduled bool // The loop is queued or running.
+	isClosed    bool
 	// pending starts with these arrays, which saves cache misses.
 	firstWatchers  [2]*Watcher
 	firstCallbacks [4]func()
@@ -50,7 +51,6 @@ type turnState struct {
 // NewLoop starts a loop.
 func (g *Group) NewLoop() *Loop {
 	l := &Loop{group: g}
-	l.id = int(loopIDs.Add(1)) //T
 	l.pending = turnInput{l.firstWatchers[:0], l.firstCallbacks[:0]}
 	return l
 }
@@ -100,46 +100,22 @@ func (l *Loop) scheduleLocked(now time.Duration) bool {
 	return true
 }
 
-// A turn that announces bulkTurnBytes is a bulk turn. It has work for one worker, and for another with each further chunkBytes.
-const bulkTurnBytes, chunkBytes = 48 << 10, 128 << 10
-
-func countChunks(byteCount int) int {
-	return (byteCount + (tUnit.Get()-tBulk.Get())<<10) / (tUnit.Get() << 10)
-}
-
 // AnnounceWork implements Executor.
 func (l *Loop) AnnounceWork(byteCount int) {
-	addedCount := countChunks(l.announcedBytes+byteCount) - countChunks(l.announcedBytes)
+	wasBulk := l.announcedBytes >= bulkTurnBytes
 	l.announcedBytes += byteCount
-	if addedCount == 0 || l.background != nil {
+	if wasBulk || l.announcedBytes < bulkTurnBytes || l.background != nil {
 		return
 	}
-	g, now := l.group, readMonotonic()
-	var added *worker
+	g := l.group
 	g.mutex.Lock()
-	if w := l.worker; !w.isReplaced {
-		w.isAvailable, w.chunkCount, g.chunkCount = false, w.chunkCount+addedCount, g.chunkCount+addedCount
-		added = g.requestWorkers(g.countBulkWorkers(), now)
-	}
+	added := g.recordBulkTurn(l.worker)
 	g.mutex.Unlock()
 	added.wake()
 }
 
 // ExpectInput implements Executor.
 func (l *Loop) ExpectInput() { l.expectsInput = true }
-
-// PassData implements Executor.
-func (l *Loop) PassData(target Executor) {
-	next, isLoop := target.(*Loop)
-	if !isLoop || !tStick.On() {
-		return
-	}
-	l.group.mutex.Lock()
-	if !next.isScheduled {
-		next.worker, next.hasCachedData = l.worker, true
-	}
-	l.group.mutex.Unlock()
-}
 
 // Call runs callback on the loop, which must be open, and waits for it. The
 // loop's own callbacks must not use it.
@@ -157,7 +133,7 @@ func (l *Loop) After(delay time.Duration, callback func()) {
 	g, now := l.group, readMonotonic()
 	added, mustSignal := &timer{now + min(delay, never-now), l, callback}, false
 	g.mutex.Lock()
-	if l.avoidsWorkersLocked() && tOwn.On() {
+	if l.avoidsWorkersLocked() {
 		mustSignal = l.background.addTimerLocked(added)
 	} else {
 		heap.Push(&g.timers.pending, added)

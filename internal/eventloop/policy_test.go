@@ -3,40 +3,39 @@ package eventloop
 import (
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
+const microsecond = time.Microsecond
+
 // recordTurns records one second of turns from start, one in each interval, and returns the end time.
-func recordTurns(p *policy, start, interval, duration time.Duration, byteCount int) time.Duration {
+func recordTurns(p *policy, start, interval, duration time.Duration, isBulk bool) time.Duration {
 	for now := start; now < start+time.Second; now += interval {
 		p.recordTurnStart(now)
-		p.recordTurnEnd(now+duration, duration)
+		p.recordTurnEnd(now+duration, duration, isBulk)
 	}
 	return start + time.Second
 }
 
 func TestWorkersFollowTheLoad(t *testing.T) {
-	const microsecond = time.Microsecond
 	for name, test := range map[string]struct {
-		interval, duration       time.Duration
-		byteCount, expectedCount int
+		interval, duration time.Duration
+		isBulk             bool
+		expectedCount      int
 	}{
-		"half a core of small turns": {20 * microsecond, 10 * microsecond, 4096, 1},
-		"saturated by short turns":   {10 * microsecond, 10 * microsecond, 4096, 2},
-		"saturated by long turns":    {2000 * microsecond, 2000 * microsecond, 4096, 2},
-		"rare bulk turns":            {5000 * microsecond, 100 * microsecond, bulkTurnBytes, 1},
-		"frequent bulk turns":        {400 * microsecond, 100 * microsecond, bulkTurnBytes, 2},
-		"two cores of bulk turns":    {50 * microsecond, 100 * microsecond, bulkTurnBytes, 3},
+		"half a core of small turns": {20 * microsecond, 10 * microsecond, false, 1},
+		"saturated by short turns":   {10 * microsecond, 10 * microsecond, false, 2},
+		"rare bulk turns":            {5000 * microsecond, 100 * microsecond, true, 1},
+		"frequent bulk turns":        {400 * microsecond, 100 * microsecond, true, 1},
+		"two cores of bulk turns":    {50 * microsecond, 100 * microsecond, true, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPolicy(16)
-			now := recordTurns(&p, 0, test.interval, test.duration, test.byteCount)
-			if count := p.countLoadedWorkers(); count != test.expectedCount {
-				t.Errorf("the worker limit is %d, expected %d", count, test.expectedCount)
-			}
-			recordTurns(&p, now, time.Millisecond, 10*microsecond, 4096)
-			if count := p.countLoadedWorkers(); count != 1 {
-				t.Errorf("the worker limit is %d after the load, expected 1", count)
-			}
+			now := recordTurns(&p, 0, test.interval, test.duration, test.isBulk)
+			require.Equal(t, test.expectedCount, p.countLoadedWorkers())
+			recordTurns(&p, now, time.Millisecond, 10*microsecond, false)
+			require.Equal(t, 1, p.countLoadedWorkers(), "after the load")
 		})
 	}
 }
@@ -44,12 +43,24 @@ func TestWorkersFollowTheLoad(t *testing.T) {
 func TestWorkersSpinOnlyBesideUnusedCPUs(t *testing.T) {
 	for _, test := range []struct {
 		cpuCount                  int
+		polling                   Polling
 		isCrowded, isSpinExpected bool
-	}{{16, false, true}, {16, true, false}, {2, false, false}} {
+	}{{16, BalancedPolling, false, true}, {16, BalancedPolling, true, false}, {2, BalancedPolling, false, false}, {16, NoPolling, false, false}} {
 		p := newPolicy(test.cpuCount)
-		recordTurns(&p, 0, 20*time.Microsecond, 10*time.Microsecond, 4096)
-		if spins := p.getSpinDeadline(0, test.isCrowded) > 0; spins != test.isSpinExpected {
-			t.Errorf("spins is %t for %+v", spins, test)
+		p.Polling, p.isCrowded = test.polling, func() bool { return test.isCrowded }
+		p.recordDemand(2, recordTurns(&p, 0, 20*microsecond, 10*microsecond, false))
+		for index := range 2 {
+			require.Equal(t, test.isSpinExpected, p.getSpinDeadline(index) > 0, "worker %d of %+v", index, test)
 		}
+	}
+}
+
+func TestOnlyDemandedWorkersSpinUnderLightLoad(t *testing.T) {
+	p := newPolicy(16)
+	now := recordTurns(&p, 0, 500*microsecond, 10*microsecond, false)
+	require.Zero(t, p.getSpinDeadline(0))
+	p.recordDemand(2, now)
+	for index, expected := range []time.Duration{now + standbyDuration, now + standbyDuration, 0} {
+		require.Equal(t, expected, p.getSpinDeadline(index), "worker %d", index)
 	}
 }

@@ -4,36 +4,50 @@ import (
 	"slices"
 	"time"
 
+	syscpu "golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/cpu"
-	"twindisk/internal/tune"
 )
 
 // yieldInterval is how often a spinning worker offers its CPU to other threads, such as the kernel's that serve its disk I/O.
 const yieldInterval = 40 * time.Microsecond
 
+type workerState uint8
+
+const (
+	// asleep lasts until a spare worker has woken.
+	asleep workerState = iota
+	polling
+	inSmallTurn
+	inBulkTurn
+	// detached means that the worker runs a turn, but is no longer one of the group's workers.
+	detached
+	// dismissed ends the worker's goroutine.
+	dismissed
+)
+
 // worker is a goroutine that polls and runs turns. Except for wake, run and relax, its methods hold the group's mutex on entry and exit.
 type worker struct {
-	group *Group
-	id    int //T
-	// signal ends the sleep of a spare worker, and isDismissed then ends its goroutine.
-	signal      cpu.Signal
-	isDismissed bool
+	group  *Group
+	signal cpu.Signal
 
-	// The group's mutex guards these. isAvailable means that the worker is awake, and is not in a bulk turn.
-	// isReplaced means that the watchdog has removed it from the group's workers until its turn ends.
-	isAvailable, isBusy, isReplaced bool
-	// chunkCount is the bulk work that the running turn has announced, and 0 in a small turn.
-	chunkCount int
+	// The group's mutex guards these.
+	state     workerState
+	turnStart time.Duration
 
-	_       [64]byte
+	// Other workers read the fields above while this one writes those below.
+	_       syscpu.CacheLinePad
 	spinner cpu.Spinner
 	// now is the latest reading of the monotonic clock.
 	now    time.Duration
 	turn   turnState
 	events eventBuffer
 }
+
+func (w *worker) isInTurn() bool { return w.state == inSmallTurn || w.state == inBulkTurn }
+
+func (w *worker) isAvailableSoon() bool { return w.state == polling || w.state == inSmallTurn }
 
 // wake follows the group's addWorker. It does nothing if w is nil.
 func (w *worker) wake() {
@@ -46,22 +60,25 @@ func (w *worker) run() {
 	defer w.spinner.Release()
 	for isDismissed := false; !isDismissed; {
 		w.spinner.WaitForSignal(&w.signal)
-		if tune.Tracing {
-			tune.Trace('^', w.id, cpu.GetIndex())
-		}
 		w.now = readMonotonic()
 		w.group.mutex.Lock()
-		for w.isAvailable = !w.isDismissed; w.isAvailable; {
+		if w.state == asleep {
+			w.state = polling
+		}
+		for w.state == polling {
 			w.runStep()
 		}
-		isDismissed = w.isDismissed
+		isDismissed = w.state == dismissed
 		w.group.mutex.Unlock()
-		tune.Trace('v', w.id, 0)
 	}
 }
 
 func (w *worker) runStep() {
 	g := w.group
+	if g.hasSleeper { // Polling could take the event that must wake that worker.
+		g.retireWorker(w)
+		return
+	}
 	g.timers.pending.postExpired(w.now)
 	if !g.ready.isEmpty() && w.now-g.pollTime > handOverDelay {
 		w.spinUntil(0)
@@ -71,15 +88,16 @@ func (w *worker) runStep() {
 		w.runTurn(loop)
 		return
 	}
-	spinDeadline := g.policy.getSpinDeadline(slices.Index(g.workers, w), cpu.IsCrowded())
+	spinDeadline := g.policy.getSpinDeadline(slices.Index(g.workers, w))
 	switch {
 	case !g.ready.isEmpty():
-		w.spinUntil(w.now + handOverDelay/4)
+		w.spinUntil(w.now - g.ready.getDelay(w.now) + handOverDelay)
 	case w.now < spinDeadline && !g.isClosed:
 		w.spinUntil(spinDeadline)
-	case len(g.workers) > 1 || g.isClosed:
-		g.removeWorker(w)
+	case g.isClosed || g.canRetire(w):
+		g.retireWorker(w)
 	default:
+		g.detachSlowWorkers(w.now)
 		w.sleepUntilEvent()
 	}
 }
@@ -90,34 +108,25 @@ func (w *worker) runTurn(loop *Loop) {
 		w.offloadTurn(loop)
 		return
 	}
-	start := w.now
-	loop.beginTurnLocked(&w.turn, start)
-	w.isBusy = true
-	added := g.recordTurnStart(start)
+	loop.beginTurnLocked(&w.turn, w.now)
+	added := g.recordTurnStart(w)
 	g.mutex.Unlock()
 	added.wake()
 
-	tune.Trace('[', w.id, loop.id)
 	loop.runTurn()
-	tune.Trace(']', w.id, loop.announcedBytes>>10)
 
 	w.now = readMonotonic()
 	g.mutex.Lock()
-	kind := min(w.chunkCount, 1) //T
-	if loop.id == 3 {
-		kind = 2
-	} else if loop.id > 3 && loop.id < 12 {
-		kind = 3
-	} //T
-	tune.Stage('Q', kind, int64(start-loop.readyTime))   //T
-	tune.Stage('T', kind, int64(w.now-start))            //T
-	tune.Sums[kind].Add(int64(min(w.now-start, 500000))) //T
 	loop.endTurnLocked(w.now)
-	if w.isReplaced {
-		w.endReplacedTurn()
+	if w.state == detached {
+		w.rejoinWorkers()
 		return
 	}
-	w.endTurn(w.now-start, loop.expectsInput)
+	g.policy.recordTurnEnd(w.now, w.now-w.turnStart, w.state == inBulkTurn)
+	g.leaveTurn(w, polling)
+	if loop.expectsInput {
+		g.policy.recordDemand(slices.Index(g.workers, w)+1, w.now)
+	}
 	if w.spinner.IsRescheduleDue(w.now) { // A saturated worker never spins.
 		isIdle := g.policy.isIdle()
 		g.mutex.Unlock()
@@ -126,33 +135,12 @@ func (w *worker) runTurn(loop *Loop) {
 	}
 }
 
-func (w *worker) endTurn(duration time.Duration, expectsInput bool) {
-	g := w.group
-	if w.chunkCount > 0 {
-		duration = duration * time.Duration(tMeter.Get()) / 2
-		if count := g.countBulkWorkers(); count > 1 {
-			g.policy.recordDemand(count, w.now)
-		}
-	}
-	if expectsInput {
-		g.policy.recordDemand(slices.Index(g.workers, w)+1, w.now)
-	}
-	g.policy.recordTurnEnd(w.now, duration)
-	g.busyCount, g.chunkCount = g.busyCount-1, g.chunkCount-w.chunkCount
-	w.isAvailable, w.isBusy, w.chunkCount = true, false, 0
-}
-
-// endReplacedTurn leaves the ready loops to the other workers, unless Close has ended those.
-func (w *worker) endReplacedTurn() {
+// rejoinWorkers follows the turn of a detached worker.
+func (w *worker) rejoinWorkers() {
 	g := w.group
 	g.detachedTurnCount--
-	w.isAvailable, w.isBusy, w.isReplaced, w.chunkCount = true, false, false, 0
-	if len(g.workers) == 0 {
-		g.workers = append(g.workers, w)
-		return
-	}
-	g.removeWorker(w)
-	if g.claimInterrupt() {
+	w.state, g.workers = polling, append(g.workers, w)
+	if !g.ready.isEmpty() && g.claimInterrupt() {
 		g.poller.interrupt()
 	}
 }
@@ -199,7 +187,7 @@ func (w *worker) spinUntil(deadline time.Duration) {
 	g.dispatchLocked(events, w.now)
 }
 
-// sleepUntilEvent is for the only worker. Unless the node is idle, it keeps its CPU and its Go processor.
+// sleepUntilEvent is for the only worker that is awake. Unless the node is idle, that keeps its CPU and its Go processor.
 func (w *worker) sleepUntilEvent() {
 	g := w.group
 	isIdle := g.policy.isIdle()
@@ -215,9 +203,7 @@ func (w *worker) sleepUntilEvent() {
 		w.spinner.RescheduleIfDue(w.now)
 		w.spinner.Reserve()
 	}
-	tune.Trace('z', w.id, 0)
 	events := g.poller.wait(&w.events, isIdle)
-	tune.Trace('Z', w.id, 0)
 	w.now = readMonotonic()
 	g.mutex.Lock()
 	g.hasSleeper = false

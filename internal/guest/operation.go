@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
-	"twindisk/internal/tune"
 
 	"twindisk/internal/guest/client"
 	"twindisk/internal/guest/content"
@@ -120,10 +119,6 @@ func (op *operation) complete(*client.Request) {
 		vm.noteProgress(now)
 		op.recordSuccess(now)
 		op.recordIfSlow(now)
-		if op.Op == client.OpWrite && !op.isSweep && vm.loop.window.isMeasured(op.scheduled) && vm.generator.Role == 0 { //T
-			tune.Stage('g', 0, int64(op.submitted-op.scheduled))
-			tune.Record('W', int64(len(op.Data)), int64(now-op.scheduled)) //T
-		} //T
 		if op.Op == client.OpWrite && op.access.FlushAfter {
 			flush := vm.newOperation(client.OpFlush)
 			flush.scheduled, flush.isSweep, flush.UsesSideQueue = op.scheduled, op.isSweep, op.UsesSideQueue

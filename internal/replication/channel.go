@@ -44,7 +44,7 @@ type event struct {
 
 // reply is a Received or a Done.
 type reply struct {
-	isDone, isSent   bool
+	isDone           bool
 	sequence, status uint64
 	payload          []byte
 }
@@ -107,7 +107,7 @@ func (c *channel) send(next outgoingFrame) {
 
 func (c *channel) flush() {
 	if len(c.outbox) > 0 {
-		c.link.queueFrames(c, c.outbox)
+		c.link.queueFrames(c.outbox)
 		c.outbox = c.outbox[:0]
 	}
 }

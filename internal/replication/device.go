@@ -2,7 +2,6 @@ package replication
 
 import (
 	"cmp"
-	"twindisk/internal/tune"
 
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
@@ -20,7 +19,6 @@ func (v *Volume) Size() int64 { return v.guestSize.Load() }
 func (v *Volume) Admit(request *block.Request) bool {
 	v.workingSet.Load()
 	op := v.prepareOperation(request)
-	op.t[0] = tune.Now() //T
 	v.AnnounceWork(op.claim.Size)
 	if !op.account.Acquire(&op.claim) {
 		return false
@@ -107,7 +105,6 @@ func (v *Volume) canStart(op *operation) bool {
 func (v *Volume) beginGuestOperation(op *operation) {
 	v.activeCount++
 	op.startedAt = v.Now()
-	op.t[1] = tune.Now() //T
 }
 
 func (v *Volume) startOperation(op *operation) {

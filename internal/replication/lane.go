@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
-	"twindisk/internal/tune"
 
 	"twindisk/internal/block"
 	"twindisk/internal/eventloop"
@@ -14,14 +13,6 @@ import (
 
 // laneTurnBytes is the amount after which a lane yields its executor.
 const laneTurnBytes = block.MaxChunkSize
-
-var tExpectInput, tLate, tPass = tune.Int("ei", 1), tune.Int("late", 0), tune.Int("pass", 7)
-
-type lanePayload struct {
-	data     []byte
-	channel  *channel
-	sequence uint64
-}
 
 // lane is a connection that carries only payloads, from the primary to the secondary, in the order of their headers.
 type lane struct {
@@ -34,7 +25,7 @@ type lane struct {
 	borrowMutex sync.Mutex
 
 	// The link's mutex guards these. outgoing holds queuedBytes.
-	outgoing    fifo.Queue[lanePayload]
+	outgoing    fifo.Queue[[]byte]
 	queuedBytes int
 	incoming    []*frame
 	isScheduled bool
@@ -76,9 +67,8 @@ func (s laneSet) post(link *Link) {
 }
 
 // queuePayload borrows payload. The caller holds the link's mutex.
-func (l *lane) queuePayload(next lanePayload) {
-	payload := next.data
-	l.outgoing.Push(next)
+func (l *lane) queuePayload(payload []byte) {
+	l.outgoing.Push(payload)
 	l.queuedBytes += len(payload)
 	l.inFlightBytes.Add(int64(len(payload)))
 }
@@ -117,8 +107,7 @@ func (l *lane) transfer() {
 	}
 	if err != nil {
 		l.link.end(err)
-	}
-	if tExpectInput.On() && (l.receiving.Len() > 0 || l.inFlightBytes.Load() > 0) {
+	} else if l.receiving.Len() > 0 || l.inFlightBytes.Load() > 0 {
 		l.executor.ExpectInput()
 	}
 }
@@ -131,20 +120,12 @@ func (l *lane) sendPayloads() error {
 			l.yield()
 			break
 		}
-		next := l.takeOutgoing()
-		payload := next.data
+		payload := l.takeOutgoing()
 		if payload == nil {
 			break
 		}
 		l.executor.AnnounceWork(len(payload))
 		l.stream.Write(payload)
-		if next.channel != nil {
-			l.stream.Flush()
-			if tPass.Get()&4 != 0 {
-				l.executor.PassData(next.channel.volume.Executor)
-			}
-			l.delivery.add(next.channel, event{reply: reply{isSent: true, sequence: next.sequence}})
-		}
 		sentBytes, l.isSender = sentBytes+len(payload), true
 	}
 	if !l.isSender {
@@ -155,13 +136,13 @@ func (l *lane) sendPayloads() error {
 }
 
 // takeOutgoing returns nil if no payload is queued, or once the link has ended, after which the volumes reuse them.
-func (l *lane) takeOutgoing() lanePayload {
+func (l *lane) takeOutgoing() []byte {
 	l.link.mutex.Lock()
 	defer l.link.mutex.Unlock()
 	if l.outgoing.Len() == 0 || l.link.isClosed.Load() {
-		return lanePayload{}
+		return nil
 	}
-	l.queuedBytes -= len(l.outgoing.Peek().data)
+	l.queuedBytes -= len(l.outgoing.Peek())
 	return l.outgoing.Pop()
 }
 
@@ -203,9 +184,6 @@ func (l *lane) yield() {
 func (l *lane) endPayload(state payloadState) {
 	f := l.receiving.Pop()
 	l.receivedBytes = 0
-	if tPass.Get()&2 != 0 {
-		l.executor.PassData(f.channel.volume.Executor)
-	}
 	l.delivery.add(f.channel, event{frame: f, isPayloadEnd: true, payload: state})
 }
 

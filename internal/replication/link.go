@@ -140,7 +140,7 @@ func (l *Link) setChannel(id uint64, c *channel) bool {
 }
 
 // queueFrames copies frames to the output, except for the payloads that lanes borrow.
-func (l *Link) queueFrames(c *channel, frames []outgoingFrame) {
+func (l *Link) queueFrames(frames []outgoingFrame) {
 	l.mutex.Lock()
 	if l.isClosed.Load() {
 		l.mutex.Unlock()
@@ -153,14 +153,7 @@ func (l *Link) queueFrames(c *channel, frames []outgoingFrame) {
 		header.Lane, header.PayloadLength = 0, len(payload)
 		if header.Type == wire.Write && (next.prefersLane || len(payload) >= minLanePayload || len(l.output) >= maxInlineBacklog) {
 			next.call.lane = l.selectLane(len(payload))
-			queued := lanePayload{data: payload}
-			if tLate.On() && len(payload) >= minLanePayload {
-				queued.channel, queued.sequence, next.call.isOnLane = c, header.Sequence, true
-			}
-			next.call.lane.queuePayload(queued)
-			if tPass.Get()&1 != 0 {
-				c.volume.PassData(next.call.lane.executor)
-			}
+			next.call.lane.queuePayload(payload)
 			wokenLanes.scheduleLocked(next.call.lane)
 			header.Lane, payload = next.call.lane.number, nil
 		}

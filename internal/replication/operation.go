@@ -43,7 +43,6 @@ type operationState struct {
 	request   *block.Request
 	header    wire.Header
 	startedAt time.Duration
-	t         [4]int64 //T
 	// account grants the claim.
 	account *bufferpool.Account
 	// data holds the whole blocks of a read or write.

@@ -21,9 +21,9 @@ const deepQueueLength = 8
 // peerCall is a request that awaits the secondary's replies.
 type peerCall struct {
 	// isReceived allows the local write, and isDone the acknowledgement.
-	isReceived, isDone, isOnLane bool
-	status                       uint64
-	reply                        []byte
+	isReceived, isDone bool
+	status             uint64
+	reply              []byte
 	// writeBytes is the size of the payload, and lane has borrowed that unless it is nil.
 	writeBytes int
 	lane       *lane
@@ -136,17 +136,12 @@ func (c *caller) removeCall(sequence uint64) {
 
 func (c *caller) handleReply(answer *reply) {
 	call := c.findCall(answer.sequence)
-	if call == nil && answer.isSent {
-		return
-	}
 	if call == nil {
 		c.fail(fmt.Errorf("unexpected reply to request %d", answer.sequence))
 		return
 	}
-	wasReady := call.isReceived && !call.isOnLane
-	call.isReceived = call.isReceived || !answer.isSent
-	call.isOnLane = call.isOnLane && !answer.isSent && !answer.isDone
-	if !wasReady && call.isReceived && !call.isOnLane {
+	if !call.isReceived {
+		call.isReceived = true
 		c.volume.AnnounceWork(call.writeBytes)
 	}
 	if answer.isDone {

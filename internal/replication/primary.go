@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"twindisk/internal/tune"
 
 	"golang.org/x/sys/unix"
 
@@ -67,7 +66,6 @@ const (
 
 // submit takes an operation whose blocks are locked and whose data is complete.
 func (p *primary) submit(op *operation) {
-	op.t[2] = tune.Now() //T
 	computeSums(op.sums[:], op.data)
 	p.waiting.Push(op)
 	p.startWaiting()
@@ -125,7 +123,6 @@ func convertError(err error) error {
 func (p *primary) startAttempt(op *operation) {
 	v := p.volume
 	p.attemptCount++
-	op.t[3] = tune.Now() //T
 	op.attempt = attempt{number: p.attemptCount, startedIndex: len(p.started), isMirrored: v.caller != nil}
 	p.started = append(p.started, op)
 	if !op.isFlush() {
@@ -169,7 +166,7 @@ func (p *primary) advance(op *operation) {
 	switch {
 	case p.isRestarting || !v.isWritable():
 	// The peer's log has the record first, so whichever node survives knows every block that the other may have written.
-	case op.local == localReady && (op.call.isReceived && !op.call.isOnLane || op.isFlush() || faultpoint.IsActive("write-before-received")):
+	case op.local == localReady && (op.call.isReceived || op.isFlush() || faultpoint.IsActive("write-before-received")):
 		op.local = localRunning
 		if p.diskOperationCount++; op.isFlush() {
 			op.sync.Start()
@@ -257,12 +254,6 @@ func (p *primary) pollLease() {
 }
 
 func (p *primary) finishAttempt(op *operation, err error) {
-	if k := len(op.data) >> 10; k == 4 || k == 128 {
-		tune.Stage('c', k, op.t[1]-op.t[0])
-		tune.Stage('l', k, op.t[2]-op.t[1])
-		tune.Stage('m', k, op.t[3]-op.t[2])
-		tune.Stage('p', k, tune.Now()-op.t[3])
-	}
 	last := p.started[len(p.started)-1]
 	last.startedIndex, p.started[op.startedIndex] = op.startedIndex, last
 	p.started, op.number = p.started[:len(p.started)-1], 0

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/block"
-	"twindisk/internal/eventloop"
 	"twindisk/internal/store"
 )
 
@@ -70,7 +69,6 @@ func (e *fakeExecutor) Post(callback func()) {
 	e.schedule(e.lastPostTime-e.now, callback)
 }
 func (e *fakeExecutor) ExpectInput()                               {}
-func (e *fakeExecutor) PassData(eventloop.Executor)                {}
 func (e *fakeExecutor) AnnounceWork(int)                           {}
 func (e *fakeExecutor) Defer(callback func())                      { e.schedule(0, callback) }
 func (e *fakeExecutor) After(delay time.Duration, callback func()) { e.schedule(delay, callback) }

@@ -11,7 +11,6 @@ import (
 	"net"
 	"os"
 	"syscall"
-	"twindisk/internal/tune"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -29,8 +28,6 @@ const (
 	// maxVectorCount bounds the buffers of one system call.
 	maxVectorCount = 8
 )
-
-var tSend = tune.Int("send", 64)
 
 // Conn is a connected stream socket. Only its loop may use it.
 type Conn struct {
@@ -130,7 +127,7 @@ func (c *Conn) Write(data []byte) {
 	case c.writeErr != nil:
 	case c.blocked:
 		c.output.write(data)
-	case c.output.length+len(data) >= tSend.Get()<<10:
+	case c.output.length+len(data) >= CongestionThreshold:
 		c.send(data)
 	default:
 		c.output.write(data)
@@ -218,9 +215,7 @@ func (c *Conn) setVector(index int, buffer []byte) int {
 func (c *Conn) transfer(trap uintptr, vectorCount int) (int, unix.Errno) {
 	message := unix.Msghdr{Iov: &c.vectors[0]}
 	message.SetIovlen(vectorCount)
-	tune.Trace("sr"[trap-unix.SYS_SENDMSG], c.fd, 0)
 	count, _, errno := unix.RawSyscall(trap, uintptr(c.fd), uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
-	tune.Trace("SR"[trap-unix.SYS_SENDMSG], c.fd, int(count)>>10)
 	clear(c.vectors[:vectorCount])
 	if errno != 0 {
 		return 0, errno

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"syscall"
-	"twindisk/internal/tune"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,9 +14,6 @@ const maxRetransmissionMilliseconds = 1000
 // exponential backoff for seconds. journal/separate-machines.md has each option's effect.
 func setTCPOptions(_, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(fd uintptr) {
-		if tune.Int("cubic", 0).On() {
-			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-		}
 		// Only latency depends on the options, so a sandbox or an older kernel may refuse them.
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, maxRetransmissionMilliseconds)

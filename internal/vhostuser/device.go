@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"runtime/debug"
 	"time"
-	"twindisk/internal/tune"
 
 	"golang.org/x/sys/unix"
 
@@ -28,8 +27,6 @@ const (
 	memoryChangeTimeout = 2 * time.Second
 	memoryRetryInterval = 5 * time.Millisecond
 )
-
-var tTurn = tune.Int("turn", 512)
 
 // device is the state of one connection that belongs to the loop.
 type device struct {
@@ -130,7 +127,7 @@ func (d *device) endTurn() {
 	}
 	d.completedQueues = d.completedQueues[:0]
 	if !d.hasBacklog {
-		d.turnBudget = int64(tTurn.Get()) << 10
+		d.turnBudget = maxTurnCost
 	} else if !d.isResumeScheduled && d.pendingChunks < maxPendingChunks {
 		d.isResumeScheduled = true
 		d.loop.Post(d.resumeCallback)
@@ -141,7 +138,7 @@ func (d *device) endTurn() {
 }
 
 func (d *device) resumeBacklog() {
-	d.isResumeScheduled, d.hasBacklog, d.turnBudget = false, false, int64(tTurn.Get())<<10
+	d.isResumeScheduled, d.hasBacklog, d.turnBudget = false, false, maxTurnCost
 	d.processQueues()
 }
 

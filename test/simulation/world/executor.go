@@ -1,10 +1,6 @@
 package world
 
-import (
-	"time"
-
-	"twindisk/internal/eventloop"
-)
+import "time"
 
 // Executor implements eventloop.Executor in virtual time.
 type Executor struct {
@@ -37,9 +33,6 @@ func (e *Executor) Post(callback func()) {
 
 // ExpectInput implements eventloop.Executor.
 func (e *Executor) ExpectInput() { e.assertCurrent("Executor.ExpectInput") }
-
-// PassData implements eventloop.Executor.
-func (e *Executor) PassData(eventloop.Executor) {}
 
 // AnnounceWork implements eventloop.Executor. Callbacks take no virtual time.
 func (e *Executor) AnnounceWork(int) { e.assertCurrent("Executor.AnnounceWork") }
