@@ -38,6 +38,8 @@ const (
 )
 
 type checkpointer struct {
+	// pollLock keeps an earlier pollVolumes from replacing the results of a later one.
+	pollLock       task.Mutex
 	checkpointLock task.Mutex
 	checkpointedAt time.Duration
 	// syncDuration is the total duration of the syncs of the latest checkpoint.

@@ -32,20 +32,56 @@ type volumeStatus struct {
 
 // pollVolumes refreshes the status of the volumes that are not idle.
 func (p *Pair) pollVolumes(t *task.Task) {
+	p.pollLock.Lock(t)
+	defer p.pollLock.Unlock()
 	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return !v.Replica.HasChanged.Swap(false) && v.polled.isIdle })
-	_ = task.ForEach(t, volumes, volumeParallelism, func(t *task.Task, v *volume) error {
-		status := v.polled
-		err := p.runOnVolume(t, v, func(*task.Task) error {
-			local, needsCheckpoint := v.Replica, v.NeedsCheckpoint()
-			status = volumeStatus{
-				position: local.GetPosition(), logOffset: local.GetLogOffset(), isIdle: !local.IsCommitting() && !needsCheckpoint,
-				isCheckpointDue: needsCheckpoint && (local.GetCheckpoint() < status.position || local.GetPosition() == status.position),
+	volumes = slices.DeleteFunc(volumes, func(v *volume) bool { return v.isClosing.Load() })
+	statuses := make([]volumeStatus, len(volumes))
+	for index, v := range volumes {
+		statuses[index] = v.polled
+	}
+	p.visitVolumes(t, volumes, func(index int) { statuses[index] = volumes[index].readStatus(statuses[index].position) })
+	for index, v := range volumes {
+		v.polled = statuses[index]
+	}
+}
+
+// readStatus runs on the volume's loop. polledPosition is that of the previous status.
+func (v *volume) readStatus(polledPosition writelog.Position) volumeStatus {
+	local, needsCheckpoint := v.Replica, v.NeedsCheckpoint()
+	return volumeStatus{
+		position: local.GetPosition(), logOffset: local.GetLogOffset(), isIdle: !local.IsCommitting() && !needsCheckpoint,
+		isCheckpointDue: needsCheckpoint && (local.GetCheckpoint() < polledPosition || local.GetPosition() == polledPosition),
+	}
+}
+
+// visitVolumes calls visit on the loop of each of volumes, none of which is closing. Each loop passes on to the
+// next one, so a guest's request waits for at most one visit, and only the last one wakes the control loop.
+func (p *Pair) visitVolumes(t *task.Task, volumes []*volume, visit func(index int)) {
+	if len(volumes) == 0 {
+		return
+	}
+	for _, v := range volumes {
+		v.userCount++
+	}
+	t.Await(func(resume func()) {
+		var index int
+		var visitNext func()
+		visitNext = func() {
+			visit(index)
+			index++
+			if index < len(volumes) {
+				volumes[index].Post(visitNext)
+			} else {
+				p.Post(resume)
 			}
-			return nil
-		})
-		v.polled = status
-		return err
+		}
+		volumes[0].Post(visitNext)
 	})
+	for _, v := range volumes {
+		v.userCount--
+	}
+	p.changed.Notify()
 }
 
 // collectLogOffsets returns the superblock's lower bounds. They outlast a catalog that is not trusted.
