@@ -32,9 +32,8 @@ type connection struct {
 // returns the cause. ctx is the context that disconnect cancels.
 func (c *connection) serve(ctx context.Context) error {
 	d := c.device
-	watchdogContext, stopWatchdog := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopWatchdog()
-	go d.signaler.runWatchdog(watchdogContext, c.disconnect)
+	blockedSignals.addSignaler(d.signaler, c.disconnect)
+	defer blockedSignals.removeSignaler(d.signaler)
 
 	isAborted := make(chan struct{})
 	context.AfterFunc(ctx, func() {

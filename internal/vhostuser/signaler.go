@@ -1,20 +1,15 @@
 package vhostuser
 
 import (
-	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"os"
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
-
-const signalCheckInterval = time.Second
 
 var eventIncrement = binary.NativeEndian.AppendUint64(nil, 1)
 
@@ -43,7 +38,7 @@ func newNotifier(fd int) (notifier, error) {
 //
 // The front end shares an eventfd's O_NONBLOCK flag, and Linux has no per-call
 // flag for writes to one. A front end that clears the flag and fills the counter
-// therefore blocks the write. A watchdog ends that write, and the connection.
+// therefore blocks the write. The signalWatchdog ends that write, and the connection.
 type signaler struct {
 	// activeFD is the eventfd that is being written, and otherwise noFD.
 	activeFD atomic.Int32
@@ -76,22 +71,6 @@ func (s *signaler) closeNotifier(target notifier) {
 	s.closeMutex.Lock()
 	defer s.closeMutex.Unlock()
 	closeFD(target.fd)
-}
-
-// runWatchdog calls disconnect for each blocked write that it ends, until ctx is done.
-func (s *signaler) runWatchdog(ctx context.Context, disconnect func(cause error)) {
-	ticker := time.NewTicker(signalCheckInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			if s.resetFullCounter() {
-				disconnect(errors.New("the front end made a write to its call eventfd block"))
-			}
-		}
-	}
 }
 
 // resetFullCounter reads the eventfd of the active write if its counter is full.
