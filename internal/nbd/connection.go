@@ -7,6 +7,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/faultpoint"
+	"twindisk/internal/prefetch"
 	"twindisk/internal/socket"
 )
 
@@ -34,6 +35,7 @@ const (
 // Device buffers are shared with other volumes, so a client must not be able to keep one. A result
 // that the socket does not take, and a payload that arrives slowly, move to private memory, which the account bounds.
 type connection struct {
+	workingSet prefetch.Set
 	session
 	loop    *eventloop.Loop
 	device  block.Device
@@ -102,9 +104,11 @@ func newConnection(session session, account *account, isSuspended *atomic.Bool) 
 func (c *connection) start(fd int) {
 	c.account.connections[c] = struct{}{}
 	c.fd, c.socket = fd, socket.Open(c.loop, fd, c.handleSocketEvent)
+	c.updateWorkingSet()
 }
 
 func (c *connection) handleSocketEvent() {
+	c.workingSet.Load()
 	if c.countHeldBytes() < c.chargedBytes { // The client has received output.
 		c.stallTickCount = 0
 	}
