@@ -54,16 +54,6 @@ func startCertificateMonitor(ctx context.Context, settings *config.Node) (*certi
 	return m, nil
 }
 
-// sleep reports whether ctx has outlived delay.
-func sleep(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(delay):
-		return true
-	}
-}
-
 // refreshFiles reads the files again, and keeps the previous results if that takes over fileReadTimeout.
 func (m *certificateMonitor) refreshFiles(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, fileReadTimeout)

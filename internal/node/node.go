@@ -278,13 +278,17 @@ func (n *node) listenForPeer() (transport.Network, error) {
 func (n *node) publishStatus(ctx context.Context) {
 	var published admin.Status
 	var publishedAt time.Time
-	for ; ctx.Err() == nil; time.Sleep(statusCheckInterval) {
-		status, err := n.service.GetStatus(ctx)
+	for ; ctx.Err() == nil; awaitTick(ctx, statusCheckInterval) {
+		isDue := time.Since(publishedAt) > witness.StatusInterval
+		if isDue {
+			n.service.certificates.refreshFiles(ctx)
+		}
+		status, err := n.service.collectStatus(ctx)
 		hasChanged := status.State != published.State || status.Term != published.Term || status.CanFailOver != published.CanFailOver ||
 			status.WitnessReachable != published.WitnessReachable || status.HasVMProblem != published.HasVMProblem ||
 			status.IsChecking() != published.IsChecking()
 		// The control plane reports an unreachable witness.
-		if err == nil && (hasChanged || time.Since(publishedAt) > witness.StatusInterval) && n.witness.PublishStatus(status) == nil {
+		if err == nil && (hasChanged || isDue) && n.witness.PublishStatus(status) == nil {
 			published, publishedAt = status, time.Now()
 		}
 	}

@@ -16,7 +16,7 @@ var errKeyRevoked = errors.New("a key was revoked, so the peer must authenticate
 // watchRevocations ends the connection to the peer whenever list grows, until ctx ends. Each handshake checks the list itself.
 func (n *node) watchRevocations(ctx context.Context, list *pki.RevocationList) {
 	var lastErr error
-	for keyCount := list.CountKeys(); sleep(ctx, revocationCheckInterval); {
+	for keyCount := list.CountKeys(); awaitTick(ctx, revocationCheckInterval); {
 		err := list.Reload()
 		if err != nil && lastErr == nil {
 			n.logger.Error("cannot read the list of revoked keys", "error", err)

@@ -58,6 +58,11 @@ func (s *service) getPairStatus(ctx context.Context) (admin.Status, error) {
 
 func (s *service) GetStatus(ctx context.Context) (admin.Status, error) {
 	s.certificates.refreshFiles(ctx)
+	return s.collectStatus(ctx)
+}
+
+// collectStatus is GetStatus with the certificates as they were last read.
+func (s *service) collectStatus(ctx context.Context) (admin.Status, error) {
 	status, err := runForResult(ctx, s.pair, func(*task.Task) (admin.Status, error) {
 		status := s.pair.GetStatus()
 		for _, failure := range s.frontend.hooks.ListFailures() {

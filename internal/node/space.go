@@ -30,7 +30,7 @@ type spaceMonitor struct {
 
 // run returns when ctx ends.
 func (m *spaceMonitor) run(ctx context.Context, settings *config.Node, getStatus func(context.Context) (admin.Status, error)) {
-	for delay := time.Duration(0); sleep(ctx, delay); delay = spaceInterval {
+	for ; ctx.Err() == nil; awaitTick(ctx, spaceInterval) {
 		if status, err := getStatus(ctx); err == nil {
 			m.measure(settings, status.Volumes)
 			m.checkRestart(settings, status.Volumes)
