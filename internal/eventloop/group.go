@@ -161,7 +161,9 @@ func (g *Group) recordBulkTurn(w *worker) *worker {
 	if !g.policy.isDense() || !g.policy.maySpin() && g.ready.isEmpty() {
 		return nil
 	}
-	return g.requestWorkers(g.bulkCount+1, w.turnStart)
+	g.policy.recordDemand(g.bulkCount+1, w.turnStart)
+	// Of two bulk turns, one usually ends before a third worker could wake.
+	return g.requestWorkers(2, w.turnStart)
 }
 
 // leaveTurn gives w, which is in a turn, a state that is not counted as busy.

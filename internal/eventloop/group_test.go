@@ -22,15 +22,15 @@ func newModelGroup(t *testing.T, interval time.Duration) (*Group, *worker) {
 	return g, first
 }
 
-func TestBusyGroupKeepsOneWorkerBesideBulkTurns(t *testing.T) {
-	g, next := newModelGroup(t, 20*microsecond)
-	for range 3 {
-		require.Nil(t, g.recordTurnStart(next))
-		next = g.recordBulkTurn(next)
-		require.NotNil(t, next)
-	}
-	g.recordTurnStart(next)
-	require.Nil(t, g.recordBulkTurn(next), "every CPU has a worker")
+func TestBulkTurnsWakeSecondWorkerAndKeepFurtherOnes(t *testing.T) {
+	g, first := newModelGroup(t, 20*microsecond)
+	require.Nil(t, g.recordTurnStart(first))
+	second := g.recordBulkTurn(first)
+	require.NotNil(t, second)
+	require.Zero(t, g.policy.getSpinDeadline(2))
+	require.Nil(t, g.recordTurnStart(second))
+	require.Nil(t, g.recordBulkTurn(second))
+	require.Equal(t, second.now+standbyDuration, g.policy.getSpinDeadline(2))
 }
 
 func TestBulkTurnWakesNoWorkerUnderLightLoad(t *testing.T) {
