@@ -70,6 +70,8 @@ type Request struct {
 	DeviceState any
 	// StartTime belongs to the wrapper that measures latency.
 	StartTime time.Duration
+	// WindowTime belongs to the wrapper that applies congestion windows.
+	WindowTime time.Duration
 }
 
 // Device is a volume as front ends see it. Every method and callback runs on the

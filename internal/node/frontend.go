@@ -13,6 +13,7 @@ import (
 	"twindisk/internal/admin"
 	"twindisk/internal/attachment"
 	"twindisk/internal/config"
+	"twindisk/internal/congestion"
 	"twindisk/internal/divergence"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/export"
@@ -34,6 +35,7 @@ type frontend struct {
 	nbd      *nbd.Server
 	hooks    *hooks.Runner
 	recorder metrics.Recorder
+	domain   congestion.Domain
 
 	snapshots       *snapshot.Manager
 	snapshotReaders attachment.SnapshotReaders
@@ -108,7 +110,7 @@ func (f *frontend) openServers() {
 func (f *frontend) openServer(volume export.Volume) *volumeServer {
 	logger := f.logger.With("volume", volume.Name)
 	server := &volumeServer{volume: volume, loop: volume.Executor.(*eventloop.Loop), recorder: &f.recorder}
-	server.wrapDevice(f.snapshots.AddVolume(volume.Name, volume.Executor, volume.Device))
+	server.wrapDevice(congestion.NewDevice(f.snapshots.AddVolume(volume.Name, volume.Executor, volume.Device), server.loop, &f.domain))
 	server.removeSnapshots = func() { f.snapshots.RemoveVolume(volume.Name) }
 	server.registry = attachment.Open(attachment.Options{
 		PairID: f.exports.PairID, Term: f.exports.PromotionTerm, VolumeID: volume.ID, Name: volume.Name, IsNameReused: volume.IsNameReused,
