@@ -10,6 +10,7 @@
 #   load   Runs PROFILE (peak) for MINUTES (60) beside verify at its default pace, and writes DIRECTORY/load.tsv.
 #          `gnuplot -c bench/full-size.gnuplot DIRECTORY/load.tsv >load.svg` plots it (package gnuplot-nox).
 #   cycle  Runs a whole verify cycle beside the same load, and prints its time and the guests' result.
+#          It uses `verify run`, which yields to them, or with CYCLE_RATE (such as 1200MB) continuous verify, which then does not.
 #   down   Stops the pair, and removes DIRECTORY.
 set -euo pipefail
 # shellcheck source=bench/common.sh
@@ -131,14 +132,36 @@ run_load() {
     | @tsv' "$run_directory/result.json" >"$run_directory/load.tsv"
 }
 
-run_cycle() {
-  start_guests 1000h
-  local start_time=$EPOCHSECONDS
+compare_by_command() {
   # A scan yields to its own volume's guest, so all volumes run at once.
-  list_volumes | xargs -P "$VOLUMES" -I VOLUME "$twindisk" verify run VOLUME --config "$config" >&2
-  echo "Compared $((VOLUMES * VOLUME_BYTES)) bytes in $((EPOCHSECONDS - start_time)) s."
+  list_volumes | xargs -P "$VOLUMES" -I VOLUME "$twindisk" verify run VOLUME --json --config "$config" |
+    jq --slurp --compact-output '{read_bytes: map(.read_bytes) | add, divergences: map(.divergences) | add}'
+}
+
+wait_for_continuous_cycle() {
+  local expected_bytes=$(($(get_status a .verify.read_bytes) + VOLUMES * VOLUME_BYTES))
+  until get_status a ".verify.read_bytes >= $expected_bytes" >/dev/null; do sleep 5; done
+  get_status a '{state, verify, problems} | tojson'
+}
+
+# set_verify_rate RATE restarts the pair.
+set_verify_rate() {
+  "$twindisk" cluster down --dir "$run_directory"
+  sed -i -e "1i verify_rate = '$1'" -e '/^verify_rate/d' "$run_directory"/pair0/{a,b}/node.toml
+  "$twindisk" cluster up --dir "$run_directory" --volumes 0
+}
+
+run_cycle() {
+  [[ -z ${CYCLE_RATE:-} ]] || set_verify_rate "$CYCLE_RATE"
+  start_guests 1000h
+  sleep "$SAMPLE_SECONDS"
+  kill -USR2 "$guest_pid"
+  local start_time=$EPOCHSECONDS
+  if [[ -n ${CYCLE_RATE:-} ]]; then wait_for_continuous_cycle; else compare_by_command; fi
+  echo "The cycle took $((EPOCHSECONDS - start_time)) s."
   kill -USR1 "$guest_pid"
   wait_for_guests
+  [[ -z ${CYCLE_RATE:-} ]] || set_verify_rate 0
 }
 
 run_down() {
