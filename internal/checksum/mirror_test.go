@@ -185,3 +185,17 @@ func TestFormat1TableOpensWithoutAMirror(t *testing.T) {
 	require.Equal(t, original, host.files[0].pages)
 	require.Equal(t, original, host.files[1].synced)
 }
+
+func TestFileThatMissesWriteBackIsRepaired(t *testing.T) {
+	host := newFakeHost(1)
+	summary := writeStoredPages(t, host)
+	table := openTable(t, host, NewCache(0), summary)
+	clearFault := failOperations(store.Write, host.files[1])
+	table.Set(5, []Sum{6})
+	host.runUntilIdle()
+	clearFault()
+	host.expireTimers()
+	host.runUntilIdle()
+	clear(host.files[0].pages)
+	require.Equal(t, Sum(6), lookUpSum(host, openTable(t, host, NewCache(0), summary), 5))
+}

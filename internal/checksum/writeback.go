@@ -220,6 +220,9 @@ func (w *writeBack) finishWriteBack(isDurable bool, err error) {
 		table.executor.Post(func() { w.onRepaired(err); table.finishOperation() })
 	case isDurable:
 		table.writeBackErr = nil
+		if err != nil { // Only one file holds the pages, and no lookup reads the second.
+			table.executor.After(retryDelay, func() { table.requestRepair(target) })
+		}
 	default:
 		table.scheduleRetry(err)
 	}
