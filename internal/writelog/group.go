@@ -86,12 +86,20 @@ type Group struct {
 // batch is one durable write to the files. It is reused.
 type batch struct {
 	commits []*groupCommit
+	// logEnds is empty unless the batch goes only to the first file.
+	logEnds []logEnd
 	buffer  []byte
 	// end follows the batch in its segment.
 	end          int64
 	writes       [len(GroupSuffixes)]store.Op
 	pendingCount int
 	err          error
+}
+
+// logEnd is the offset up to which a batch and its predecessors hold the log of member.
+type logEnd struct {
+	member *groupMember
+	offset Offset
 }
 
 // NewGroup returns a group that is usable after Open and Start.
@@ -231,6 +239,10 @@ func (g *Group) startBatch() {
 	}
 	b := g.getFreeBatch()
 	b.commits, g.waiting = g.waiting, b.commits[:0]
+	b.logEnds = b.logEnds[:0]
+	if !isMirrored {
+		g.collectLogEnds(b)
+	}
 	content, offset := g.encodeBatch(b)
 	b.pendingCount, b.err = len(files), nil
 	g.running.Push(b)
@@ -238,6 +250,14 @@ func (g *Group) startBatch() {
 		write := &b.writes[index]
 		write.Data, write.Offset, write.IsDurable = content, offset, true
 		file.Submit(write)
+	}
+}
+
+func (g *Group) collectLogEnds(b *batch) {
+	for _, m := range g.members {
+		if end := m.state.getPagesEnd(); m.hasRecord && end > Offset(m.backgroundEnd.Load()) {
+			b.logEnds = append(b.logEnds, logEnd{m, end})
+		}
 	}
 }
 
@@ -322,6 +342,9 @@ func (g *Group) handleBatchResult(b *batch) {
 	}
 	if g.err == nil {
 		g.durable, g.segments[g.current].durableEnd, g.hasGeneration = g.current, b.end, true
+		for _, end := range b.logEnds {
+			end.member.backgroundEnd.Store(uint64(end.offset))
+		}
 	}
 }
 

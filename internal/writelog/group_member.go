@@ -16,6 +16,8 @@ type groupMember struct {
 	group           *Group
 	volumeID, logID uint64
 	sharedTail
+	// backgroundEnd is the offset up to which at least the group's first file durably holds the log. Any goroutine may read it.
+	backgroundEnd atomic.Uint64
 	// state and hasRecord belong to the group's executor. Until hasRecord, state is that of an earlier process.
 	state     *groupState
 	hasRecord bool

@@ -207,12 +207,12 @@ func (l *Log) hasCommittedBoth() bool { return l.files[0].hasCommitted && l.file
 // GetCommittedByBoth returns the offset up to which both files are durable.
 func (l *Log) GetCommittedByBoth() Offset { return l.committedByBoth }
 
-// GetRedundant returns the offset up to which the entries survive the loss of either file.
+// GetRedundant returns the offset up to which the entries survive the loss of any one file, of the log or of the group.
 func (l *Log) GetRedundant() Offset {
 	if faultpoint.IsActive("unbounded-group-log") {
 		return l.GetCommittedByBoth()
 	}
-	return max(l.GetCommittedByBoth(), l.member.committed)
+	return max(l.GetCommittedByBoth(), l.member.committed, min(l.GetCommitted(), Offset(l.member.backgroundEnd.Load())))
 }
 
 func (l *Log) getLag() int64 { return l.end.getPageIndex() - l.committedByBoth.getPageIndex() }

@@ -55,3 +55,21 @@ func TestLossOfBothFirstLogFilesIsNoticed(t *testing.T) {
 		r.wipeStore(r.primary, true)
 	})
 }
+
+// The superblock bounds what both first files have committed. Otherwise the restored peer's older copy would match the required checksum.
+func TestRollbackOfBothFirstLogFilesIsNoticed(t *testing.T) {
+	runChecked(t, scenarioSeedCount, func(r *checkedRun) {
+		r.isIdle = true
+		r.crash(r.secondary)
+		r.requireRecovery()
+		r.isIdle = true
+		r.RunFor(2 * settleTime)
+		saved := r.takeBackup(r.primary)
+		r.writeAndFlush(r.warmBlocks[0])
+		r.RunFor(settleTime)
+		r.cutBothPower()
+		kind := drawElement(r.simulation, []fileDamage{truncatedFile, flippedFile, staleFile})
+		r.damageFiles(r.secondary, kind, slices.DeleteFunc(r.listMetadataPaths(r.secondary), func(path string) bool { return !isLog(path) })...)
+		r.restoreStore(r.primary, saved)
+	})
+}
