@@ -42,7 +42,7 @@ func TestBulkTurnWakesNoWorkerUnderLightLoad(t *testing.T) {
 func TestLongQueueDelayAddsOneWorker(t *testing.T) {
 	for delay, expectedCount := range map[time.Duration]int{maxQueueDelay - 1: 1, maxQueueDelay: 2} {
 		g, first := newModelGroup(t, 500*microsecond)
-		g.ready.push(g.NewLoop(), first.now-delay)
+		g.ready.push(g.NewLoop(), first.now-delay, false)
 		for range 3 {
 			g.recordTurnStart(first)
 			g.leaveTurn(first, polling)

@@ -96,15 +96,18 @@ func (l *Loop) scheduleLocked(now time.Duration) bool {
 		return false
 	}
 	l.isScheduled = true
-	l.group.ready.push(l, now)
+	l.group.ready.push(l, now, l.group.policy.isStreaming())
 	return true
 }
 
+// isBulk describes the running or latest turn.
+func (l *Loop) isBulk() bool { return l.announcedBytes >= bulkTurnBytes }
+
 // AnnounceWork implements Executor.
 func (l *Loop) AnnounceWork(byteCount int) {
-	wasBulk := l.announcedBytes >= bulkTurnBytes
+	wasBulk := l.isBulk()
 	l.announcedBytes += byteCount
-	if wasBulk || l.announcedBytes < bulkTurnBytes || l.background != nil {
+	if wasBulk || !l.isBulk() || l.background != nil {
 		return
 	}
 	g := l.group

@@ -45,8 +45,8 @@ type policy struct {
 	startedAt, activeAt time.Duration
 	// meanGap is the average time from activeAt to the start of a turn.
 	meanGap time.Duration
-	// The load in cores is the turns' meanDuration divided by the meanInterval between their starts.
-	meanDuration, meanInterval float64
+	// These are averages over all turns. A duration divided by meanInterval, the time between two starts, is a load in cores.
+	meanSmallDuration, meanBulkDuration, meanInterval float64
 }
 
 func newPolicy(cpuCount int) policy {
@@ -60,7 +60,7 @@ func (p *policy) getMaxWorkerCount() int { return len(p.standbyDeadlines) }
 
 // addLoadSample limits sample, so that neither a preemption nor a pause outweighs the other turns.
 func addLoadSample(mean *float64, sample time.Duration) {
-	*mean += (float64(min(max(sample, 0), maxQueueDelay)) - *mean) / loadSampleCount
+	*mean += (float64(min(max(sample, 0), idleGap)) - *mean) / loadSampleCount
 }
 
 func (p *policy) recordTurnStart(now time.Duration) {
@@ -70,19 +70,26 @@ func (p *policy) recordTurnStart(now time.Duration) {
 	p.startedAt, p.activeAt = max(p.startedAt, now), max(p.activeAt, now)
 }
 
-// recordTurnEnd counts half of a bulk turn as load. A worker that is woken for such a turn arrives in about its middle.
 func (p *policy) recordTurnEnd(now, duration time.Duration, isBulk bool) {
+	var bulkDuration time.Duration
 	if isBulk {
-		duration /= 2
+		bulkDuration = duration
 	}
-	addLoadSample(&p.meanDuration, duration)
+	addLoadSample(&p.meanSmallDuration, duration-bulkDuration)
+	addLoadSample(&p.meanBulkDuration, bulkDuration)
 	p.activeAt = max(p.activeAt, now)
 }
 
-// countLoadedWorkers returns the number of workers that the average load needs.
+// countLoadedWorkers returns the number of workers that the average load needs. Below one core,
+// bulk turns count the less the rarer they are, because each then wakes a worker anyway.
 func (p *policy) countLoadedWorkers() int {
-	return max(1, int(math.Ceil(p.meanDuration/max(p.meanInterval, 1)/p.WorkerCapacity)))
+	interval := max(p.meanInterval, 1)
+	smallLoad, bulkLoad := p.meanSmallDuration/interval, p.meanBulkDuration/interval
+	return max(1, int(math.Ceil((smallLoad+bulkLoad*min(bulkLoad, 1))/p.WorkerCapacity)))
 }
+
+// isStreaming reports that bulk turns take more than one core.
+func (p *policy) isStreaming() bool { return p.meanBulkDuration > p.meanInterval }
 
 // recordDemand makes the first workerCount workers spin for standbyDuration.
 func (p *policy) recordDemand(workerCount int, now time.Duration) {

@@ -28,7 +28,7 @@ func TestWorkersFollowTheLoad(t *testing.T) {
 		"saturated by short turns":   {10 * microsecond, 10 * microsecond, false, 2},
 		"rare bulk turns":            {5000 * microsecond, 100 * microsecond, true, 1},
 		"frequent bulk turns":        {400 * microsecond, 100 * microsecond, true, 1},
-		"two cores of bulk turns":    {50 * microsecond, 100 * microsecond, true, 2},
+		"two cores of bulk turns":    {50 * microsecond, 100 * microsecond, true, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPolicy(16)

@@ -10,7 +10,7 @@ import (
 // another runs it or is woken for it. It also bounds how long ready loops postpone polling.
 const handOverDelay = 10 * time.Microsecond
 
-// readyQueue holds the loops that have input, by their readyTime. The group's mutex guards it.
+// readyQueue holds the loops that have input. The group's mutex guards it.
 type readyQueue struct {
 	loops []*Loop
 	// pushCount lets a spinning worker notice a new loop without the mutex.
@@ -19,9 +19,15 @@ type readyQueue struct {
 
 func (q *readyQueue) isEmpty() bool { return len(q.loops) == 0 }
 
-func (q *readyQueue) push(l *Loop, now time.Duration) {
+// push queues l. With passesBulk, a loop whose latest turn was small goes ahead of
+// those whose latest was a bulk turn, unless they have waited for maxQueueDelay.
+func (q *readyQueue) push(l *Loop, now time.Duration, passesBulk bool) {
 	l.readyTime = now
-	q.loops = append(q.loops, l)
+	index := len(q.loops)
+	for passesBulk && !l.isBulk() && index > 0 && q.loops[index-1].isBulk() && now-q.loops[index-1].readyTime < maxQueueDelay {
+		index--
+	}
+	q.loops = slices.Insert(q.loops, index, l)
 	q.pushCount.Add(1)
 }
 
