@@ -86,6 +86,7 @@ func TestPayloadLog(t *testing.T) {
 		largeConfigurations: []string{"WRITE_COUNT=5 FAULT_COUNT=4"},
 		switches: map[string]counterexample{
 			"NO_REPLAY":                         {"", validReads},
+			"NO_REPLAY_OF_LARGE_WRITE":          {"", validReads},
 			"NO_SUPERSEDING_RECORD":             {"", validReads},
 			"NO_PENDING_PAYLOAD_IN_READS":       {"", validReads},
 			"NO_PAYLOAD_IN_READS_UNTIL_SYNC":    {"", validReads},

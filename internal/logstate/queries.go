@@ -70,10 +70,20 @@ func (s *State) hasSum(r *record, index int64, sum checksum.Sum) bool {
 	return write.Blocks.Contains(index) && write.GetSum(index) == sum
 }
 
-// IsInFlight reports that the log has the record of a write to blocks at position, but not its end.
-func (s *State) IsInFlight(position writelog.Position, blocks rangeset.Range) bool {
+// FindInFlight returns the blocks of the write at position if the log has its record but not its end, and otherwise none.
+func (s *State) FindInFlight(position writelog.Position) rangeset.Range {
 	r := s.findRecord(position)
-	return r.state == inFlight && r.getBlocks() == blocks
+	if r.state != inFlight {
+		return rangeset.Range{}
+	}
+	return r.getBlocks()
+}
+
+// CollectUncertainBlocks returns the blocks of the write at position that overlap bounds, if a power loss has erased its end and no later write has replaced them.
+func (s *State) CollectUncertainBlocks(position writelog.Position, bounds rangeset.Range) *rangeset.Set {
+	return s.versions.collect(bounds, func(version writelog.Entry) bool {
+		return version.Position == position && recovery.Outcome(version.Flags) == recovery.Uncertain
+	})
 }
 
 // HasStartedSync reports that the log has the start of a sync, but not its result.

@@ -57,6 +57,19 @@ func (m *Image) HasPayload(blocks rangeset.Range) bool {
 	return len(m.queue.newest) > 0 && m.queue.overlaps(blocks)
 }
 
+// FindPayloadRun returns the first consecutive blocks within bounds whose content the file may lack, or none.
+func (m *Image) FindPayloadRun(bounds rangeset.Range) rangeset.Range {
+	first := bounds.First
+	for first < bounds.End() && m.queue.newest[first] == nil {
+		first++
+	}
+	end := first
+	for end < bounds.End() && m.queue.newest[end] != nil {
+		end++
+	}
+	return rangeset.Between(first, end)
+}
+
 // CollectPayloads returns the blocks within bounds whose content the file may lack.
 func (m *Image) CollectPayloads(bounds rangeset.Range) *rangeset.Set {
 	var blocks rangeset.Set
@@ -85,13 +98,13 @@ func (m *Image) ResumePayloads() { m.isStopped = false }
 // HasStoppedPayloads reports that no ResumePayloads has followed StopPayloads.
 func (m *Image) HasStoppedPayloads() bool { return m.isStopped }
 
-// CommitPayload makes data, the content of the recorded write, durable in the group log. It stores with it the checksums that
-// table has for the blocks. If done receives writelog.ErrNoPayloadRoom, the caller must write the file itself.
-func (m *Image) CommitPayload(write *writelog.Entry, data []byte, table *checksum.Table, done func(error)) {
+// CommitPayload makes data, which the recorded write at position gives blocks, durable in the group log. It stores with it the checksums
+// that table has for blocks. If done receives writelog.ErrNoPayloadRoom, the caller must write the file itself.
+func (m *Image) CommitPayload(position writelog.Position, blocks rangeset.Range, data []byte, table *checksum.Table, done func(error)) {
 	m.AcceptFile()
-	p := m.options.Pool.getPayload(write.Blocks.Count)
+	p := m.options.Pool.getPayload(blocks.Count)
 	p.image, p.onCommitted = m, done
-	p.Position, p.Blocks, p.Data, p.lookup.First = write.Position, write.Blocks, data, write.Blocks.First
+	p.Position, p.Blocks, p.Data, p.lookup.First = position, blocks, data, blocks.First
 	m.committingCount++
 	isKnownNow := table.Lookup(&p.lookup)
 	if isKnownNow {

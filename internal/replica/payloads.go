@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"twindisk/internal/block"
 	"twindisk/internal/checksum"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
@@ -13,14 +14,17 @@ import (
 
 // This file connects package payload to the writes, the syncs and the log.
 
-// maxPayloadSize is the largest write whose data is logged, unless it overlaps another that is.
+// maxPayloadSize is the largest write that takes one durable step.
 const maxPayloadSize = 32 << 10
 
-// acceptsPayload reports whether the data of a LogFirst write should be logged. A large write that overlaps a payload is, so that it need not wait for a write-back.
+// acceptsPayload reports whether any data of a LogFirst write should be logged.
 func (r *Replica) acceptsPayload(w *Write) bool {
 	isGuestData := len(w.Entry.Sums) > 0 && w.Entry.Flags&(writelog.Repair|writelog.ChecksumsOnly) == 0
-	return isGuestData && r.image.AcceptsPayloads() && (len(w.Data) <= maxPayloadSize || r.image.HasPayload(w.Entry.Blocks)) &&
-		!r.overlapsInterrupted(w.Entry.Blocks)
+	return isGuestData && r.image.AcceptsPayloads() && w.isSmallOrOverlapsPayload() && !r.overlapsInterrupted(w.Entry.Blocks)
+}
+
+func (w *Write) isSmallOrOverlapsPayload() bool {
+	return len(w.Data) <= maxPayloadSize || w.replica.image.HasPayload(w.Entry.Blocks)
 }
 
 // overlapsInterrupted reports that the table may not describe the image's content of blocks, which a replay would take for a conflict.
@@ -28,25 +32,53 @@ func (r *Replica) overlapsInterrupted(blocks rangeset.Range) bool {
 	return r.state.OverlapsVersions(blocks) && r.state.CollectInterrupted(blocks).Overlaps(blocks)
 }
 
-// commitPayload ends w once the group log holds its data.
-func (w *Write) commitPayload() {
-	if w.onPayloadCommitted == nil {
-		w.onPayloadCommitted = w.handlePayloadCommitted
-	}
-	r := w.replica
-	r.image.CommitPayload(&w.Entry, w.Data, r.state.Table, w.onPayloadCommitted)
+// payloadCommit is the state of a Write whose payloads are on their way to the group log.
+type payloadCommit struct {
+	pendingCount int
+	err          error
+	onPartDone   func(error)
 }
 
-func (w *Write) handlePayloadCommitted(err error) {
-	switch {
-	case err == nil:
-		w.replica.appendDurableEnd(w.Entry.Position)
-		w.onDone(nil)
+// commitPayloads logs all data of a small write. Of a large one it logs the blocks that have a payload, and then writes the
+// image. Neither a write-back nor a replay can then leave an earlier payload in its blocks, so it need not wait for their release.
+func (w *Write) commitPayloads() {
+	r, blocks := w.replica, w.Entry.Blocks
+	if w.payloads.onPartDone == nil {
+		w.payloads.onPartDone = w.handlePayloadCommitted
+	}
+	run := blocks
+	if len(w.Data) > maxPayloadSize && r.log.HasSpareRoom() {
+		run = r.image.FindPayloadRun(blocks)
+	}
+	if run != blocks {
+		w.endDeferral() // Each payload commits that entry too.
+	}
+	w.payloads.pendingCount, w.payloads.err = 1, nil
+	for ; run.Count > 0; run = r.image.FindPayloadRun(rangeset.Between(run.End(), blocks.End())) {
+		w.payloads.pendingCount++
+		data := w.Data[(run.First-blocks.First)*block.Size:][:run.Count*block.Size]
+		r.image.CommitPayload(w.Entry.Position, run, data, r.state.Table, w.payloads.onPartDone)
+	}
+	w.handlePayloadCommitted(nil)
+}
+
+func (w *Write) handlePayloadCommitted(partErr error) {
+	if partErr != nil && (w.payloads.err == nil || errors.Is(w.payloads.err, writelog.ErrNoPayloadRoom)) {
+		w.payloads.err = partErr
+	}
+	w.payloads.pendingCount--
+	switch err := w.payloads.err; {
+	case w.payloads.pendingCount > 0:
 	case errors.Is(err, writelog.ErrNoPayloadRoom):
 		w.needsPayload = false
 		w.submit()
-	default:
+	case err != nil:
 		w.fail(w.replica.countDiskError(err))
+	case w.isDeferred():
+		w.replica.appendDurableEnd(w.Entry.Position)
+		w.onDone(nil)
+	default:
+		w.submitToImage()
 	}
 }
 
@@ -94,17 +126,25 @@ func (r *Replica) writeAndSync(t *task.Task, write func() error) error {
 	return err
 }
 
-// lookUpRequiredSums is a payload.SumLookup. The table has no checksums of a write whose end the log lacks.
+// lookUpRequiredSums is a payload.SumLookup. The table has no checksums of a write whose end the log lacks, although
+// it may have been acknowledged. A large one remains in that state through further restarts, until its blocks are decided.
 func (r *Replica) lookUpRequiredSums(t *task.Task, p *writelog.Payload, sums []checksum.Sum) {
-	if !r.state.IsInFlight(p.Position, p.Blocks) && p.Blocks.End() <= r.state.Bounds.End() {
-		r.lookUpSums(t, &checksum.Lookup{}, p.Blocks.First, sums)
+	if r.state.FindInFlight(p.Position).Intersect(p.Blocks) == p.Blocks || p.Blocks.End() > r.state.Bounds.End() {
+		return
+	}
+	r.lookUpSums(t, &checksum.Lookup{}, p.Blocks.First, sums)
+	uncertain := r.state.CollectUncertainBlocks(p.Position, p.Blocks)
+	for offset := range sums {
+		if uncertain.Contains(p.Blocks.First+int64(offset)) && !faultpoint.IsActive("skip-uncertain-payload") {
+			sums[offset] = checksum.Unknown
+		}
 	}
 }
 
-// endLoggedWrites precedes the entry of a restart. A write whose payload is durable may have been acknowledged.
+// endLoggedWrites precedes the entry of a restart. A write whose whole payload is durable may have been acknowledged.
 func (r *Replica) endLoggedWrites(t *task.Task) error {
 	for _, p := range r.image.ListPayloads() {
-		if !r.state.IsInFlight(p.Position, p.Blocks) {
+		if r.state.FindInFlight(p.Position) != p.Blocks {
 			continue
 		}
 		if err := r.requireSpareRoom(t); err != nil {

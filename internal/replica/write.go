@@ -31,12 +31,13 @@ type Write struct {
 	onDone  func(error)
 	// commitOffset must be committed before the data is written.
 	commitOffset writelog.Offset
-	// needsPayload means that the data should go to the group log.
-	needsPayload                    bool
-	disk                            store.Op
-	stallToken                      uint32
-	syncFailureCount                int
-	onCommitted, onPayloadCommitted func(error)
+	// needsPayload means that all or some of the data should go to the group log.
+	needsPayload     bool
+	disk             store.Op
+	stallToken       uint32
+	syncFailureCount int
+	payloads         payloadCommit
+	onCommitted      func(error)
 }
 
 // Bind prepares w for r. onDone receives the result of each Apply, possibly before Apply returns.
@@ -153,8 +154,8 @@ func (w *Write) submit() {
 	switch {
 	case w.isLogFirst() && r.state.OverlapsUnsynced(blocks):
 		w.submitAfter(func(t *task.Task) error { return t.AwaitError(r.SyncImage) })
-	case w.needsPayload && !r.image.HasStoppedPayloads():
-		w.commitPayload()
+	case w.needsPayload && !r.image.HasStoppedPayloads() && w.isSmallOrOverlapsPayload():
+		w.commitPayloads()
 	case r.image.HasPayload(blocks):
 		w.submitAfter(func(t *task.Task) error { return r.image.WriteBackBlocks(t, blocks) })
 	case w.isDeferred():
@@ -176,7 +177,13 @@ func (w *Write) submitAfter(wait func(t *task.Task) error) {
 	})
 }
 
-// applyInPlace ends the deferral of w. The log says so before the write can tear a block.
+// endDeferral appends the entry that must be durable before w can tear a block.
+func (w *Write) endDeferral() {
+	w.replica.appendMark(writelog.InPlace, w.Entry.Position)
+	w.Entry.Flags &^= writelog.Deferred
+}
+
+// applyInPlace continues a deferred write that has no payload.
 func (w *Write) applyInPlace() {
 	r := w.replica
 	r.startTask(func(t *task.Task) {
@@ -184,8 +191,7 @@ func (w *Write) applyInPlace() {
 			w.fail(err)
 			return
 		}
-		r.appendMark(writelog.InPlace, w.Entry.Position)
-		w.Entry.Flags &^= writelog.Deferred
+		w.endDeferral()
 		w.commitOffset, w.needsPayload = r.log.GetEnd(), false
 		r.Apply(w)
 	})

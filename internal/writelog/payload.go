@@ -16,7 +16,7 @@ import (
 // ErrNoPayloadRoom means that the group has committed the Write entry of a payload, but not its data.
 var ErrNoPayloadRoom = errors.New("the group log has no room for the payload")
 
-// Payload is the data of one write. From its commit to its release, a start of the node finds it with LoadPayloads.
+// Payload is the data of one write, or of consecutive blocks of a large one. From its commit to its release, a start of the node finds it with LoadPayloads.
 type Payload struct {
 	Position Position
 	Blocks   rangeset.Range

@@ -15,7 +15,8 @@
 
 /* The disk. The ring's entries from stored_head to tail are replayed. */
 byte ring[RING_SIZE], stored_head, tail;
-byte large_writes; /* their entries have no payload */
+byte large_writes; /* they write the image themselves */
+byte logged_large_writes; /* the large writes whose entries have a payload, because the block had one */
 byte media;        /* the image's content at its last sync */
 byte image;        /* what a read of the image returns */
 
@@ -54,7 +55,7 @@ inline acknowledge() { valid = BIT(guest_write); guest_write = 0; is_recorded = 
 #ifdef NO_REPLAY
 #define is_replayed(content) false
 #else
-#define is_replayed(content) !(large_writes & BIT(content))
+#define is_replayed(content) !(large_writes & ~logged_large_writes & BIT(content))
 #endif
 /* A later large write supersedes the payloads before it. */
 #ifdef NO_SUPERSEDING_RECORD
@@ -118,6 +119,12 @@ end:
        write_count++; guest_write = write_count; large_writes = large_writes | BIT(guest_write);
        valid = valid | BIT(guest_write) | BIT(TORN) }
   :: d_step { guest_write && is_large && !is_recorded && can_record_large_write -> append_entry(guest_write); is_recorded = 1 }
+  :: d_step { guest_write && is_large && !is_recorded && pending ->
+       append_entry(guest_write); pending = pending | BIT(guest_write); is_recorded = 1;
+#ifndef NO_REPLAY_OF_LARGE_WRITE
+       logged_large_writes = logged_large_writes | BIT(guest_write)
+#endif
+     }
   :: d_step { is_recorded -> image = guest_write; media = guest_write; acknowledge() }
 
   /* The write-back of payloads. */
