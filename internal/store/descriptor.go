@@ -6,11 +6,14 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/block"
 )
+
+const readStepSize, maxReadStepDuration = 128 << 10, 2 * time.Millisecond
 
 // medium is the kind of storage behind a descriptor.
 type medium uint8
@@ -69,6 +72,9 @@ func (d *descriptor) isStillFull() bool {
 func (d *descriptor) dispatch(op *Op) error {
 	switch op.Kind {
 	case Read:
+		if op.Process != nil {
+			return d.readInSteps(op.Data, op.Offset)
+		}
 		return d.read(op.Data, op.Offset)
 	case Write:
 		if op.IsDurable {
@@ -94,6 +100,19 @@ func (d *descriptor) dispatch(op *Op) error {
 }
 
 func (d *descriptor) getSize() (int64, error) { return unix.Seek(d.fd, 0, io.SeekEnd) }
+
+// readInSteps lets the guests' requests pass between the parts of a scan's read. After a slow step it reads
+// all the rest, since each request costs much on a disk that is bound by seeks or by an IOPS limit.
+func (d *descriptor) readInSteps(data []byte, offset int64) error {
+	for isFast := true; isFast && len(data) > readStepSize; {
+		start := time.Now()
+		if err := d.read(data[:readStepSize], offset); err != nil {
+			return err
+		}
+		data, offset, isFast = data[readStepSize:], offset+readStepSize, time.Since(start) < maxReadStepDuration
+	}
+	return d.read(data, offset)
+}
 
 func (d *descriptor) read(data []byte, offset int64) error {
 	for len(data) > 0 {
