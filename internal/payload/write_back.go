@@ -13,13 +13,13 @@ import (
 // This file moves the payloads to the file in rounds: write the newest content of each block, sync, release, forget.
 
 const (
-	// writeBackDelay lets the writes to a hot block share one write to the file, and many writes one sync.
-	writeBackDelay = 50 * time.Millisecond
+	// The delay of a write-back lets the writes to a hot block share one write to the file, and many writes one sync.
+	minWriteBackDelay, maxWriteBackDelay = 20 * time.Millisecond, 200 * time.Millisecond
 	// RetryDelay follows a failed write-back.
 	RetryDelay = time.Second
-	// writeBackPause follows each write to the file, because a burst would delay the group log's batches
+	// Up to maxWriteBackPause follows each write to the file, because a burst would delay the group log's batches
 	// on the same disk. An urgent write-back has writeBackParallelism writes in flight instead.
-	writeBackPause, writeBackParallelism = 100 * time.Microsecond, 8
+	maxWriteBackPause, writeBackParallelism = 500 * time.Microsecond, 8
 )
 
 type writeBackState struct {
@@ -87,6 +87,11 @@ func (m *Image) hasManyPayloads() bool {
 	return m.queue.sizeBytes > m.options.GroupLog.GetPayloadRoom()/4
 }
 
+// getWriteBackDelay returns the longest wait before a write-back. With the pauses, which take half as long, the group log keeps its room.
+func (m *Image) getWriteBackDelay() time.Duration {
+	return min(max(m.options.GroupLog.GetSegmentDuration(), minWriteBackDelay), maxWriteBackDelay)
+}
+
 // scheduleWriteBack makes sure that the file gets the payloads.
 func (m *Image) scheduleWriteBack() {
 	state := &m.writeBack
@@ -96,7 +101,8 @@ func (m *Image) scheduleWriteBack() {
 	if state.isScheduled || state.isStarted || !m.hasAnyPayload() {
 		return
 	}
-	delay := writeBackDelay/2 + time.Duration(m.options.Random.Int64N(int64(writeBackDelay/2))) // Equal delays would bunch the volumes' write-backs.
+	delay := m.getWriteBackDelay()
+	delay -= time.Duration(m.options.Random.Int64N(int64(delay / 2))) // Equal delays would bunch the volumes' write-backs.
 	if state.err != nil {
 		delay = RetryDelay
 	}
@@ -172,13 +178,14 @@ func (m *Image) runWriteBack(t *task.Task) error {
 
 // writeToFile paces writes until they become urgent.
 func (m *Image) writeToFile(t *task.Task, writes []store.Op) error {
+	pause := min(m.getWriteBackDelay()/time.Duration(2*len(writes)+1), maxWriteBackPause)
 	for len(writes) > 0 && m.writeBack.waiterCount == 0 && !m.writeBack.lacksRoom && !m.hasManyPayloads() {
 		err := m.runOnFile(t, &writes[0])
 		if err != nil || len(writes) == 1 {
 			return err
 		}
 		writes = writes[1:]
-		t.Sleep(writeBackPause)
+		t.Sleep(pause)
 	}
 	return task.ForEach(t, writes, writeBackParallelism, func(t *task.Task, write store.Op) error {
 		return m.runOnFile(t, &write)

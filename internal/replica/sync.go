@@ -37,7 +37,6 @@ func (s *Sync) Start() {
 	} else if !needsImage {
 		offset = 0
 	}
-	r.image.StartWriteBack() // The flush does not wait for it, but the raw image then lags only briefly.
 	s.pendingCount, s.err = 3, nil
 	if needsImage {
 		r.SyncImage(s.onPartDone)

@@ -55,6 +55,9 @@ type Group struct {
 	members []*groupMember
 	// pageLimit bounds the pages of each state. Any goroutine may read it and payloadRoom.
 	pageLimit, payloadRoom atomic.Int64
+	// generationStart is the time at which the current generation began. Any goroutine may read the previous one's generationDuration.
+	generationStart    time.Duration
+	generationDuration atomic.Int64
 	// isTicking means that tick is scheduled. Any goroutine may set it.
 	isTicking       atomic.Bool
 	onTick, onStart func()
@@ -106,6 +109,7 @@ type logEnd struct {
 func NewGroup(scheduler *task.Scheduler) *Group {
 	g := &Group{Scheduler: scheduler, OnError: func(error) {}, OnUrgencyChange: func(bool) {}, states: groupStates{}}
 	g.onTick, g.onStart = g.tick, g.startNext
+	g.generationDuration.Store(int64(mirrorPeriod))
 	return g
 }
 
@@ -267,6 +271,7 @@ func (g *Group) startGeneration(isMirrored bool) {
 		g.OnUrgencyChange(isMirrored)
 	}
 	g.header.generation++
+	g.measureGeneration(isMirrored)
 	g.err, g.isMirrored = nil, isMirrored
 	g.enterFreeSegment(g.header.generation)
 	g.records = g.states.appendRecords(g.records[:0], int(g.pageLimit.Load()))

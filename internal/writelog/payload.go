@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"twindisk/internal/block"
 	"twindisk/internal/checksum"
@@ -67,6 +68,20 @@ func (l *Log) ReleasePayloads(last *Payload, done func(error)) {
 
 // GetPayloadRoom returns the bytes of payloads that the group can hold for all volumes. Any goroutine may call it.
 func (g *Group) GetPayloadRoom() int64 { return g.payloadRoom.Load() }
+
+// GetSegmentDuration returns the time in which a sole node has filled its latest segment. A payload that stays
+// for over twice as long leaves the group without room. Any goroutine may call it.
+func (g *Group) GetSegmentDuration() time.Duration { return time.Duration(g.generationDuration.Load()) }
+
+// measureGeneration precedes the start of a generation.
+func (g *Group) measureGeneration(isNextMirrored bool) {
+	duration := mirrorPeriod
+	if g.isMirrored && isNextMirrored {
+		duration = g.Now() - g.generationStart
+	}
+	g.generationStart = g.Now()
+	g.generationDuration.Store(int64(duration))
+}
 
 // LoadPayloads returns the unreleased payloads of a volume that is not open, oldest first. Any task may call it.
 func (g *Group) LoadPayloads(t *task.Task, volumeID uint64) (payloads []Payload) {

@@ -186,6 +186,9 @@ func TestForcedPromotionReportsEveryBlockThatRejoinDiscards(t *testing.T) {
 			time.Sleep(6 * time.Second) // After two checkpoints, no list of recent writes has these blocks.
 			p.StopNodes(syscall.SIGTERM, nodeB)
 			writeVersion(p, nodeA, 1500, 100, "only-a")
+			p.WaitUntil("the image of node a has the logged writes", func() bool {
+				return bytes.Contains(readFile(t, p.GetImagePath(nodeA, "vm00")), generateBlocks("vm00", 1500, 100, "only-a"))
+			})
 			p.StopNodes(test.signal, nodeA)
 			before := readFile(t, p.GetImagePath(nodeA, "vm00"))
 			if test.isEmpty {
