@@ -3,7 +3,7 @@
 
 phase_names=(normal)
 # An open-loop load needs this long to work off the requests of a short stall, and of one that lasts seconds.
-readonly DRAIN_SECONDS=0.5 OUTAGE_DRAIN_SECONDS=1.5
+readonly DRAIN_SECONDS=0.5 OUTAGE_DRAIN_SECONDS=3
 readonly EXCLUSION_MESSAGE='new term.*degraded=true' SERVING_MESSAGE='this node serves as the primary' RESYNC_END_MESSAGE='resync finished'
 declare -A log_descriptors
 
@@ -13,11 +13,11 @@ start_phase() {
   phase_names+=("$1")
 }
 
-# kill_node NODE returns once its process has released its locks.
+# kill_node NODE [SIGNAL] returns once its process is exiting. The next one waits for its locks.
 kill_node() {
   local node_pid
   node_pid=$(<"$run_directory/pair0/$1/node.pid")
-  kill -KILL "$node_pid"
+  kill "-${2:-KILL}" "$node_pid"
   while grep -qs . "/proc/$node_pid"/task/*/cmdline; do :; done
 }
 

@@ -13,17 +13,8 @@ export VOLUMES=39
 # shellcheck source=bench/common.sh
 source "$(dirname -- "$0")/common.sh"
 
-readonly ROUNDS=${ROUNDS:-3} HOSTILE_SIZE=${HOSTILE_SIZE:-4GiB} LIMIT_PREFIX=/sys/fs/cgroup/blkio/blkio.throttle
+readonly ROUNDS=${ROUNDS:-3} HOSTILE_SIZE=${HOSTILE_SIZE:-4GiB}
 guest_flags=("$@") quiet_pid='' hostile_pid=''
-
-# limit_disks IOPS applies to both disks. 0 removes the limit.
-limit_disks() {
-  local device
-  [[ -n ${DISK_IOPS:-} ]] || return 0
-  for device in "${loop_devices[@]}"; do
-    echo "$(<"/sys/block/${device#/dev/}/dev") $1" | tee "$LIMIT_PREFIX".{read,write}_iops_device >/dev/null
-  done
-}
 
 clean_up() {
   set +e

@@ -35,6 +35,15 @@ create_loop_disks() {
   fi
 }
 
+# limit_disks IOPS applies to both disks, if DISK_IOPS is set. 0 removes the limit.
+limit_disks() {
+  local device
+  [[ -n ${DISK_IOPS:-} ]] || return 0
+  for device in "${loop_devices[@]}"; do
+    echo "$(<"/sys/block/${device#/dev/}/dev") $1" | tee /sys/fs/cgroup/blkio/blkio.throttle.{read,write}_iops_device >/dev/null
+  done
+}
+
 unmount_device() { ! findmnt --source "$1" || umount "$1" 2>/dev/null; }
 
 remove_loop_disks() {
