@@ -23,6 +23,10 @@ import (
 func (p *Pair) runPrimarySession(t *task.Task, s *session) {
 	err := p.establishSession(t, s)
 	if err == nil {
+		// The guests of a restarted primary wait for their sockets, and until they are back, the resync would not yield.
+		err = s.Run(t, func(t *task.Task) error { p.awaitExports(t); return nil })
+	}
+	if err == nil {
 		err = p.runResync(t, s)
 	}
 	if err != nil {
