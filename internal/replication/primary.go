@@ -165,8 +165,7 @@ func (p *primary) advance(op *operation) {
 	v := p.volume
 	switch {
 	case p.isRestarting || !v.isWritable():
-	// The peer's log has the record first, so whichever node survives knows every block that the other may have written.
-	case op.local == localReady && (op.call.isReceived || op.isFlush() || faultpoint.IsActive("write-before-received")):
+	case op.local == localReady && p.mayStartLocally(op):
 		op.local = localRunning
 		if p.diskOperationCount++; op.isFlush() {
 			op.sync.Start()
@@ -176,6 +175,15 @@ func (p *primary) advance(op *operation) {
 	case op.local == localDone && op.call.isDone:
 		p.resolveAttempt(op)
 	}
+}
+
+// mayStartLocally lets the peer's log have a write's record first, so that whichever node survives knows every block that the other
+// may have written. A peer cannot take over from a standalone node, and its readmission follows a checkpoint of all earlier writes.
+func (p *primary) mayStartLocally(op *operation) bool {
+	if op.call.isReceived || op.isFlush() || faultpoint.IsActive("write-before-received") {
+		return true
+	}
+	return p.volume.policy.IsStandalone && op.write.Entry.Flags&writelog.LogFirst != 0
 }
 
 func (p *primary) handleWritten(op *operation, err error) {

@@ -21,7 +21,7 @@
 #ifdef NO_WAIT_FOR_RECEIVED
 #define is_received(p) true
 #else
-#define is_received(p) (mode == STANDALONE || ((records(secondary) | repairs) & BIT(p)))
+#define is_received(p) (mode == STANDALONE || mode == MERGING && listed != BOTH || ((records(secondary) | repairs) & BIT(p)))
 #endif
 #define can_apply(n, p) ((log[n].in_flight & BIT(p)) && is_received(p) && (!follows_barrier(p) || has_passed_barrier(n)))
 #define has_written(n, p) ((log[n].completed | log[n].synced | up_to(log[n].checkpoint)) & BIT(p))
