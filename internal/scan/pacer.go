@@ -50,8 +50,10 @@ type Grant struct {
 	weight     float64
 	startedAt  time.Duration
 	generation int
-	// hasNoDeadline means that the scan is no resync, and has no rate.
+	// hasNoDeadline means that the scan has no rate of its own.
 	hasNoDeadline bool
+	// isScattered means that the work is a resync's batch of scattered blocks.
+	isScattered bool
 }
 
 // waiter is a call of Acquire. The pacer's mutex guards its grant, which starts once isGranted is set.
@@ -113,7 +115,7 @@ func (p *Pacer) Release(grant Grant, maxInterval time.Duration) {
 	if !grant.hasNoDeadline {
 		p.control.deadlineSampleCount = pausePeriod
 	}
-	p.control.noteChunk(duration, grant.weight*float64(duration)/float64(maxInterval))
+	p.control.noteChunk(duration, grant.weight*float64(duration)/float64(maxInterval), grant.isScattered)
 	switch {
 	case !p.isIdle(now):
 		p.gapEnd = now + min(time.Duration(float64(duration)*(grant.weight/p.control.getWindow()-1)), stallTimeout)

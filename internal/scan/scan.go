@@ -24,6 +24,8 @@ const (
 	// However it affects the guests, a resync tries to keep minResyncRate bytes per second, because the pair cannot
 	// fail over until its end. Another scan keeps minRate, or minRateShare of a rate of its own.
 	minResyncRate, minRate, minRateShare = 80e6, 20e6, 0.25
+	// A resync's batch of up to maxScatteredBytes keeps minScatteredRate, which outpaces 20,000 writes of one block a second.
+	maxScatteredBytes, minScatteredRate = 2 * batchSize * block.Size, 120e6
 	// maxScanWeight bounds the chunks that one scan has in flight. With it, continuous verify keeps its pace on a disk that guests saturate.
 	maxScanWeight = 64
 )
@@ -207,6 +209,7 @@ func (s *scanner) awaitTurn(t *task.Task, sizeBytes int64, dueAt time.Duration) 
 
 // startWork runs work in the background, unless earlier work has failed, and then releases grant.
 func (s *scanner) startWork(t *task.Task, grant Grant, sizeBytes int64, work func(t *task.Task) error) error {
+	grant.isScattered = s.isScattered(sizeBytes)
 	isStarted := s.chunks.Go(t, math.MaxInt, func(t *task.Task) error {
 		if s.weight == 0 {
 			s.progressAt = s.volume.Now()
@@ -234,7 +237,7 @@ func (s *scanner) acquireGrant(t *task.Task, sizeBytes int64, dueAt time.Duratio
 	}
 	if !shouldGiveUp() {
 		grant = s.Pacer.Acquire(t, s.volume.Scheduler, sizeBytes, shouldGiveUp)
-		grant.hasNoDeadline = s.Selection != UnsyncedBlocks && s.CoverRate == 0 && s.ReadRate == 0
+		grant.hasNoDeadline = s.CoverRate == 0 && s.ReadRate == 0
 	}
 	return grant
 }
@@ -247,10 +250,16 @@ func (s *scanner) getDueTime(index int64) time.Duration {
 	return s.nextDueAt
 }
 
+func (s *scanner) isScattered(sizeBytes int64) bool {
+	return s.Selection == UnsyncedBlocks && sizeBytes <= maxScatteredBytes
+}
+
 // getMaxInterval returns how long work on sizeBytes may take at the scan's minimum rate.
 func (s *scanner) getMaxInterval(sizeBytes int64) time.Duration {
 	rate := cmp.Or(minRateShare*max(s.CoverRate, s.ReadRate), minRate)
-	if s.Selection == UnsyncedBlocks {
+	if s.isScattered(sizeBytes) {
+		rate = minScatteredRate
+	} else if s.Selection == UnsyncedBlocks {
 		rate = minResyncRate
 	}
 	return toDuration(max(sizeBytes, block.Size), rate)

@@ -14,15 +14,16 @@ const (
 	growthRatio, limitRatio = 1.2, 1.3
 	stepShare, maxStreak    = 0.05, 5
 	maxWindow               = 128
-	// Both ratios are lower by noDeadlineMargin while no scan has a deadline. After a power loss, such scans run
-	// for hours, beside the comparisons for guests' reads, which also go on during the pauses.
+	// Both ratios are lower by noDeadlineMargin while no scan has a deadline. Such scans follow a failure, which slows the guests
+	// during the pauses too: a resync's source makes each write durable, and after a power loss reads compare their blocks.
 	noDeadlineMargin = 0.1
 	// From saturationDepth guest requests in flight, the node has no spare capacity, however little scans change its latency.
 	saturationDepth = 64
 	// To keep their minimum rate, scans may run for minShare of the time on any disk. They may have up to
-	// maxFloor chunks in flight if those take maxQueueTime together, or one for each requestsPerChunk guest
-	// requests: a scattered block takes two round trips, so that matches the guests' own pace.
-	minShare, maxFloor, maxQueueTime, requestsPerChunk = 1.0 / 3, 2, time.Millisecond, batchSize / 2
+	// maxFloor chunks in flight if those take maxQueueTime together, or one for each requestsPerChunk guest requests.
+	minShare, maxFloor, maxQueueTime, requestsPerChunk = 1.0 / 3, 2, time.Millisecond, 4
+	// A batch of scattered blocks takes about three times as long as a write, so one for each requestsPerBatch outpaces the guests.
+	requestsPerBatch = batchSize / 4
 
 	// A sample lasts until it has sampleRequestCount requests, or for sparseSampleDuration if they are rare. On a slow
 	// disk it lasts for twice the guests' p99.
@@ -69,9 +70,12 @@ func (c *windowControl) getWindow() float64 {
 }
 
 // noteChunk follows a chunk that took duration, and would have kept its scan's minimum rate with a window of neededWindow.
-func (c *windowControl) noteChunk(duration time.Duration, neededWindow float64) {
+func (c *windowControl) noteChunk(duration time.Duration, neededWindow float64, isScattered bool) {
 	const newestShare = 1.0 / 8
 	allowedWindow := max(minShare, min(float64(maxQueueTime)/float64(max(duration, 1)), maxFloor), c.guestDepth/requestsPerChunk)
+	if isScattered {
+		allowedWindow = max(allowedWindow, c.guestDepth/requestsPerBatch)
+	}
 	c.floor += (min(neededWindow, allowedWindow) - c.floor) * newestShare
 }
 

@@ -291,3 +291,46 @@ func TestResyncIsUnthrottledWithoutGuests(t *testing.T) {
 		require(elapsed < 6*throttledChunkTime, "the first 16 chunks were read within %v", elapsed)
 	})
 }
+
+func TestScatteredResyncBesideGuestsIsNoLongerThanTheOutage(t *testing.T) {
+	const blockCount, writeInterval, outage = 16 << 30 / block.Size, 250 * time.Microsecond, 3 * time.Second
+	forEachSeed(t, 2, func(s *simulation) {
+		c := &scenario{injector: &injector{guests: startWithIdleGuests(s)}, primary: nodeA, secondary: nodeB}
+		c.createVolume("uniform", blockCount*block.Size)
+		var writeRandomBlock func()
+		writeRandomBlock = func() {
+			request := &block.Request{Op: block.OpWrite, Offset: c.Random.Int64N(blockCount) * block.Size, Length: block.Size}
+			c.startUnchecked("uniform", request, func() {})
+			c.After(writeInterval, writeRandomBlock)
+		}
+		c.crash(nodeB)
+		c.awaitSoleServer(nodeA, 2*time.Second)
+		writeRandomBlock()
+		c.RunFor(outage)
+		c.start(nodeB)
+		startedAt := c.Now()
+		c.awaitInSync()
+		copiedCount := c.getStatus(nodeA).Resync.CopiedBytes / block.Size
+		require(copiedCount >= int64(outage/writeInterval)*9/10, "the resync copied only %d blocks", copiedCount)
+		require(c.Now()-startedAt <= outage, "the resync took %v after an outage of %v", c.Now()-startedAt, outage)
+	})
+}
+
+func TestResyncCopiesWriteThatOnlyTheCrashedSourceHasRecorded(t *testing.T) {
+	const first, blockCount = 10, 32
+	runScenario(t, func(c *scenario) {
+		c.startLongResync(1)
+		c.Network.Cut()
+		a := c.nodes[c.primary].attachments["bulk"]
+		a.Executor.Post(func() {
+			c.submit(a, &block.Request{Op: block.OpWrite, Offset: first * block.Size, Length: blockCount * block.Size}, func() {})
+		})
+		c.waitUntil(200*time.Millisecond, "written without Received", func() bool {
+			return slices.Max(c.Hosts[c.primary].Disk.GetDurableBlock(getImagePath("bulk"), first)) != 0
+		})
+		c.crash(c.primary)
+		c.requireRecovery()
+		c.requireIdentical("bulk", first, blockCount)
+		c.requireReadable("bulk", first*block.Size, blockCount*block.Size)
+	})
+}

@@ -20,7 +20,12 @@ func (c *scenario) startUnchecked(volume string, request *block.Request, done fu
 		a.Device.Release(request)
 		done()
 	}
-	request.OnAdmit = func() { a.Device.Submit(request) }
+	request.OnAdmit = func() {
+		if request.Op == block.OpWrite {
+			fillStamp(request.Data, 1)
+		}
+		a.Device.Submit(request)
+	}
 	a.Executor.Post(func() {
 		if a.Device.Admit(request) {
 			request.OnAdmit()
