@@ -220,7 +220,8 @@ func (n *node) openStorage() (options pair.Options, err error) {
 	if n.loops, err = eventloop.NewGroup(); err != nil {
 		return options, err
 	}
-	n.loops.SetPolling(selectPolling(settings.Polling))
+	options.OnResyncChange = func(isRunning bool) { n.loops.SetPolling(selectPolling(settings.Polling, isRunning, runtime.NumCPU())) }
+	options.OnResyncChange(false)
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + eventloop.SpareProcessorCount)
 	cpu.StartPlacement()
 	options.Executor, options.GroupLogLoop = n.loops.NewBackgroundLoop(), n.loops.NewBackgroundLoop()

@@ -69,6 +69,8 @@ type Options struct {
 	FileSystemBytes int64
 	// OnSlowStart, unless it is nil, runs if Start must read a whole image. GetStatus works from then on. It must not block.
 	OnSlowStart func()
+	// OnResyncChange, unless it is nil, is told when the primary starts and ends a resync. It must not block.
+	OnResyncChange func(isRunning bool)
 	// Host may be nil.
 	Host Host
 	// GetCertificateExpiry, unless it is nil, supplies peer.Health.CertificateExpiry.
@@ -239,7 +241,11 @@ func (p *Pair) tick() {
 	p.shared.LinkFrames.Age()
 	p.step()
 	p.tickHost(now)
-	p.After(p.getTickInterval(), p.tick)
+	delay := p.getTickInterval()
+	if p.session != nil {
+		delay = p.session.GetTickDelay()
+	}
+	p.After(delay, p.tick)
 }
 
 // step brings everything in line with the membership machine. It runs after every event.

@@ -29,7 +29,11 @@ type resyncProgress struct {
 func (p *Pair) runResync(t *task.Task, s *session) error {
 	p.resync = resyncProgress{isRunning: true, startedAt: p.Now(), totalBytes: p.countUnsynced(t), statistics: &scan.Statistics{}}
 	statistics := p.resync.statistics
-	defer func() { p.resync.isRunning = p.resync.isRunning && p.resync.statistics != statistics }()
+	p.announceResyncState()
+	defer func() {
+		p.resync.isRunning = p.resync.isRunning && p.resync.statistics != statistics
+		p.announceResyncState()
+	}()
 	p.logger.Info("resync started", "bytes", p.resync.totalBytes)
 	var lastAttemptAt time.Duration
 	for {
@@ -43,6 +47,12 @@ func (p *Pair) runResync(t *task.Task, s *session) error {
 		if err := s.Sleep(t, resyncRetryDelay); err != nil {
 			return err
 		}
+	}
+}
+
+func (p *Pair) announceResyncState() {
+	if p.options.OnResyncChange != nil {
+		p.options.OnResyncChange(p.resync.isRunning)
 	}
 }
 

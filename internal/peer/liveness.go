@@ -29,6 +29,17 @@ func (c *Connection) DiscountPause(delay time.Duration) {
 	c.receivedAt, c.echoedAt, c.frameAt = c.receivedAt+delay, c.echoedAt+delay, c.frameAt+delay
 }
 
+// GetTickDelay returns the time until the next Tick, which is early if the secondary's silence will reach PeerTimeout by then.
+func (c *Connection) GetTickDelay() time.Duration {
+	// The margin lets the owner's timeout expire too, which starts just after receivedAt.
+	const margin = time.Millisecond
+	remaining := max(c.receivedAt, c.frameAt) + c.options.PeerTimeout - c.connector.now()
+	if remaining < 0 || !c.options.Owner.IsPrimary() {
+		return c.options.TickInterval
+	}
+	return min(remaining+margin, c.options.TickInterval)
+}
+
 // Tick sends the primary's heartbeat, and closes the connection if a timeout has expired.
 func (c *Connection) Tick(links LinkActivity) {
 	options, now, isPrimary := c.options, c.connector.now(), c.options.Owner.IsPrimary()

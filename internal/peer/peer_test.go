@@ -300,3 +300,11 @@ func TestEndOfASentinelIsIgnoredIfThePeerAnswers(t *testing.T) {
 		f.requireOpenFor(t, time.Second)
 	})
 }
+
+func TestPeerTimeoutDoesNotWaitForTheNextTick(t *testing.T) {
+	runConnected(t, func(f *fixture) {
+		f.Network.Cut()
+		require.Error(t, f.waitForClose(t, f.primary, time.Second))
+		require.Less(t, f.primary.Scheduler.Now()-f.primary.LatestEcho, peertest.PeerTimeout+peertest.TickInterval/2)
+	})
+}

@@ -91,7 +91,11 @@ func (n *Node) tick() {
 		c.Tick(n.Links)
 	}
 	n.Connector.DialIfDue()
-	n.Scheduler.After(TickInterval, n.tick)
+	delay := TickInterval
+	if n.Connection() != nil {
+		delay = n.Connection().GetTickDelay()
+	}
+	n.Scheduler.After(delay, n.tick)
 }
 
 type owner struct{ *Node }
