@@ -18,6 +18,9 @@ type Executor interface {
 	// Post schedules callback, in FIFO order. Any goroutine may call it. A callback
 	// that posts itself yields to the loop's other events and to other loops.
 	Post(callback func())
+	// PostBatched is Post for a callback that takes the output of other executors, at a cost that hardly depends
+	// on its amount. For a few microseconds, executors that receive an event may run first and add theirs.
+	PostBatched(callback func())
 	// Defer schedules callback, in FIFO order, for the end of the current batch of
 	// events, which is where output is flushed. Only the loop's callbacks may call it.
 	Defer(callback func())

@@ -23,6 +23,7 @@ type Loop struct {
 	readyTime   time.Duration
 	pending     turnInput
 	isScheduled bool // The loop is queued or running.
+	isBatching  bool // Only PostBatched has queued the loop.
 	isClosed    bool
 	// pending starts with these arrays, which saves cache misses.
 	firstWatchers  [2]*Watcher
@@ -71,10 +72,17 @@ func (l *Loop) Close() {
 }
 
 // Post implements Executor.
-func (l *Loop) Post(callback func()) {
+func (l *Loop) Post(callback func()) { l.post(callback, false) }
+
+// PostBatched implements Executor.
+func (l *Loop) PostBatched(callback func()) { l.post(callback, true) }
+
+func (l *Loop) post(callback func(), isBatched bool) {
 	g, now := l.group, readMonotonic()
 	g.mutex.Lock()
-	mustInterrupt := l.postLocked(callback, now) && g.claimInterrupt()
+	isReady := l.postLocked(callback, now)
+	l.isBatching = isReady && isBatched
+	mustInterrupt := isReady && g.claimInterrupt()
 	g.mutex.Unlock()
 	if mustInterrupt {
 		g.poller.interrupt()
@@ -92,6 +100,7 @@ func (l *Loop) postLocked(callback func(), now time.Duration) bool {
 
 // scheduleLocked reports whether the loop has become ready.
 func (l *Loop) scheduleLocked(now time.Duration) bool {
+	l.isBatching = false
 	if l.isScheduled {
 		return false
 	}

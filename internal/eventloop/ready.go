@@ -10,6 +10,9 @@ import (
 // another runs it or is woken for it. It also bounds how long ready loops postpone polling.
 const handOverDelay = 10 * time.Microsecond
 
+// maxBatchDelay bounds the time after a PostBatched in which other loops may pass its loop.
+const maxBatchDelay = 30 * time.Microsecond
+
 // readyQueue holds the loops that have input. The group's mutex guards it.
 type readyQueue struct {
 	loops []*Loop
@@ -29,6 +32,23 @@ func (q *readyQueue) push(l *Loop, now time.Duration, passesBulk bool) {
 	}
 	q.loops = slices.Insert(q.loops, index, l)
 	q.pushCount.Add(1)
+}
+
+// isBatching reports whether there is a loop at index, and loops with new events may pass it.
+func (q *readyQueue) isBatching(index int, now time.Duration) bool {
+	return index >= 0 && q.loops[index].isBatching && now-q.loops[index].readyTime < maxBatchDelay
+}
+
+// passBatchingLoop follows the push of a loop that has received an event.
+func (q *readyQueue) passBatchingLoop(now time.Duration) {
+	if last := len(q.loops) - 1; q.isBatching(last-1, now) {
+		q.loops[last-1], q.loops[last] = q.loops[last], q.loops[last-1]
+	}
+}
+
+// isPollDue reports whether a worker must poll before it takes a loop. pollTime is that of the latest poll.
+func (q *readyQueue) isPollDue(pollTime, now time.Duration) bool {
+	return !q.isEmpty() && now-pollTime > handOverDelay || len(q.loops) == 1 && q.isBatching(0, now) && now > pollTime
 }
 
 // take removes the first loop that w may run, or returns nil.

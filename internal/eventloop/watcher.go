@@ -103,7 +103,10 @@ func (g *Group) dispatchLocked(events []unix.EpollEvent, now time.Duration) {
 		if loop := watcher.loop; !watcher.isPending {
 			watcher.isPending = true
 			loop.pending.watchers = append(loop.pending.watchers, watcher)
-			loop.scheduleLocked(now)
+			isReady := loop.scheduleLocked(now)
+			if isReady {
+				g.ready.passBatchingLoop(now)
+			}
 		}
 	}
 }

@@ -80,7 +80,7 @@ func (w *worker) runStep() {
 		return
 	}
 	g.timers.pending.postExpired(w.now)
-	if !g.ready.isEmpty() && w.now-g.pollTime > handOverDelay {
+	if g.ready.isPollDue(g.pollTime, w.now) {
 		w.spinUntil(0)
 	}
 	loop := g.ready.take(w, w.now)

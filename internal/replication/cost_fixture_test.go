@@ -37,11 +37,12 @@ type nullNode struct {
 	volumes   []*Volume
 }
 
-func (n *nullNode) Post(callback func())      { n.callbacks.Push(callback) }
-func (n *nullNode) Defer(callback func())     { n.callbacks.Push(callback) }
-func (n *nullNode) Offload(work, done func()) { work(); n.Post(done) }
-func (*nullNode) After(time.Duration, func()) {}
-func (*nullNode) AnnounceWork(int)            {}
+func (n *nullNode) Post(callback func())        { n.callbacks.Push(callback) }
+func (n *nullNode) PostBatched(callback func()) { n.callbacks.Push(callback) }
+func (n *nullNode) Defer(callback func())       { n.callbacks.Push(callback) }
+func (n *nullNode) Offload(work, done func())   { work(); n.Post(done) }
+func (*nullNode) After(time.Duration, func())   {}
+func (*nullNode) AnnounceWork(int)              {}
 
 func (n *nullNode) runCallbacks() {
 	for n.callbacks.Len() > 0 {

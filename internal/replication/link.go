@@ -163,7 +163,7 @@ func (l *Link) queueFrames(frames []outgoingFrame) {
 	l.isSendScheduled = true
 	l.mutex.Unlock()
 	if !wasScheduled {
-		l.executor.Post(l.onSend)
+		l.executor.PostBatched(l.onSend)
 	}
 	wokenLanes.post(l)
 }

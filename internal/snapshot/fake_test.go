@@ -68,6 +68,7 @@ func (e *fakeExecutor) Post(callback func()) {
 	e.lastPostTime = max(e.lastPostTime, e.now+e.drawDelay(20*time.Millisecond))
 	e.schedule(e.lastPostTime-e.now, callback)
 }
+func (e *fakeExecutor) PostBatched(callback func())                { e.Post(callback) }
 func (e *fakeExecutor) ExpectInput()                               {}
 func (e *fakeExecutor) AnnounceWork(int)                           {}
 func (e *fakeExecutor) Defer(callback func())                      { e.schedule(0, callback) }
