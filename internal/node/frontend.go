@@ -30,6 +30,7 @@ const detachGrace = 500 * time.Millisecond
 // frontend serves the volumes to guests, and tells the hooks about changes of role.
 type frontend struct {
 	config   *config.Node
+	polling  *pollingSelector
 	logger   *slog.Logger
 	volatile store.VolatileStore
 	nbd      *nbd.Server
@@ -47,8 +48,8 @@ type frontend struct {
 	isSuspended bool
 }
 
-func openFrontend(settings *config.Node, volatile store.VolatileStore, logger *slog.Logger) (f *frontend, err error) {
-	f = &frontend{config: settings, logger: logger, volatile: volatile, hooks: hooks.NewRunner(settings, logger), servers: map[string]*volumeServer{}}
+func openFrontend(settings *config.Node, polling *pollingSelector, volatile store.VolatileStore, logger *slog.Logger) (f *frontend, err error) {
+	f = &frontend{config: settings, polling: polling, logger: logger, volatile: volatile, hooks: hooks.NewRunner(settings, logger), servers: map[string]*volumeServer{}}
 	f.snapshots = snapshot.NewManager(settings.GetSnapshotDirectory(), logger)
 	f.snapshotReaders.Path = filepath.Join(settings.RunDirectory, "snapshot-readers.json")
 	f.nbd, err = nbd.Listen(settings.NBDSocketPath(), f, logger)
@@ -57,6 +58,7 @@ func openFrontend(settings *config.Node, volatile store.VolatileStore, logger *s
 
 // ApplyExports implements export.Frontend.
 func (f *frontend) ApplyExports(set export.Set) {
+	f.polling.setSecondary(set.IsSecondary)
 	previous, obsolete := f.replaceExports(set)
 	if set.IsSecondary && !previous.IsSecondary {
 		f.logger.Info("this node is the secondary")

@@ -51,6 +51,7 @@ var errStartAbandoned = errors.New("the node was stopped during its start")
 // node holds what Run has opened.
 type node struct {
 	loops    *eventloop.Group
+	polling  *pollingSelector
 	config   *config.Node
 	logger   *slog.Logger
 	frontend *frontend
@@ -220,7 +221,8 @@ func (n *node) openStorage() (options pair.Options, err error) {
 	if n.loops, err = eventloop.NewGroup(); err != nil {
 		return options, err
 	}
-	options.OnResyncChange = func(isRunning bool) { n.loops.SetPolling(selectPolling(settings.Polling, isRunning, runtime.NumCPU())) }
+	n.polling = &pollingSelector{loops: n.loops, setting: settings.Polling}
+	options.OnResyncChange = n.polling.setResyncing
 	options.OnResyncChange(false)
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + eventloop.SpareProcessorCount)
 	cpu.StartPlacement()
@@ -250,7 +252,7 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 	if n.witness, err = witness.Dial(settings.Witness, settings.Pair); err != nil {
 		return options, err
 	}
-	if n.frontend, err = openFrontend(settings, options.Volatile, n.logger); err != nil {
+	if n.frontend, err = openFrontend(settings, n.polling, options.Volatile, n.logger); err != nil {
 		return options, err
 	}
 	n.closers = append(n.closers, n.witness.Close, n.frontend.close)
