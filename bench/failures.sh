@@ -4,8 +4,10 @@
 phase_names=(normal)
 # An open-loop load needs this long to work off the requests of a short stall, and of one that lasts seconds.
 readonly DRAIN_SECONDS=0.5 OUTAGE_DRAIN_SECONDS=3
-readonly EXCLUSION_MESSAGE='new term.*degraded=true' SERVING_MESSAGE='this node serves as the primary' RESYNC_END_MESSAGE='resync finished'
-declare -A log_descriptors
+readonly EXCLUSION_MESSAGE='new term.*degraded=true' SERVING_MESSAGE='this node serves as the primary'
+# Release 0.2.1 starts no resync if there is nothing to compare.
+readonly RESYNC_END_MESSAGE='(resync finished|resync=false)'
+declare -A log_line_counts
 
 # start_phase NAME makes the guests measure what follows separately.
 start_phase() {
@@ -23,18 +25,15 @@ kill_node() {
 
 # follow_logs makes wait_for_message ignore what the nodes have logged so far.
 follow_logs() {
-  local node descriptor
-  for node in a b; do
-    exec {descriptor}<"$run_directory/pair0/$node/node.log"
-    cat <&"$descriptor" >/dev/null
-    log_descriptors[$node]=$descriptor
-  done
+  local node
+  for node in a b; do log_line_counts[$node]=$(wc --lines <"$run_directory/pair0/$node/node.log"); done
 }
 
-# find_message REGEX reads the primary's log up to the next matching line.
+# find_message REGEX searches the lines that the primary has logged since follow_logs. It starts no process.
 find_message() {
-  local line
-  while read -r -u "${log_descriptors[$primary]}" line; do
+  local line lines
+  mapfile -t -s "${log_line_counts[$primary]}" lines <"$run_directory/pair0/$primary/node.log"
+  for line in "${lines[@]}"; do
     [[ ! $line =~ $1 ]] || return 0
   done
   return 1

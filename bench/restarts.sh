@@ -45,6 +45,7 @@ restart_primary() {
   wait_for_status .can_fail_over
   limit_disks "${DISK_IOPS:-0}"
   sleep 1
+  follow_logs
   start_ms=$(get_time_ms)
   kill_node a "$1"
   start_node a
@@ -67,7 +68,6 @@ set_load_command peak "$protocol" --json --touched 256MiB --warmup 1s --duration
 "${load_command[@]}" >"$run_directory/result.json" 2>"$run_directory/progress.log" &
 guest_pid=$!
 wait_until is_measuring "$run_directory/progress.log"
-follow_logs
 signals=(TERM KILL)
 for ((index = 0; index < RESTARTS; index++)); do restart_primary "${signals[index % 2]}"; done
 wait_for_status .can_fail_over
