@@ -67,9 +67,10 @@ func (r *fileReader) readUpTo(t *task.Task, segmentIndex int, size int64) bool {
 	content := &r.contents[segmentIndex]
 	read := func(end int64) error {
 		offset := int64(len(*content))
-		op := store.Op{Kind: store.Read, Offset: getSegmentOffset(segmentIndex) + offset, Data: bufferpool.AllocateAligned(int(end - offset))}
+		*content = growSegmentBuffer(*content, end)
+		op := store.Op{Kind: store.Read, Offset: getSegmentOffset(segmentIndex) + offset, Data: (*content)[offset:end]}
 		if metadata.RunOp(t, r.file, &op) == nil {
-			*content = append(*content, op.Data...)
+			*content = (*content)[:end]
 		}
 		return op.Err
 	}
@@ -78,6 +79,19 @@ func (r *fileReader) readUpTo(t *task.Task, segmentIndex int, size int64) bool {
 		_ = r.readErrors.Retry(func() error { return read(size) }) // It remembers the error.
 	}
 	return int64(len(*content)) >= size
+}
+
+// growSegmentBuffer returns content in an aligned buffer with a capacity of at least size. A large
+// buffer has room for the whole segment, because each copy would fault in new pages during the start.
+func growSegmentBuffer(content []byte, size int64) []byte {
+	const maxExactSize = 512 << 10
+	if size <= int64(cap(content)) {
+		return content
+	}
+	if size > maxExactSize {
+		size = segmentSize
+	}
+	return append(bufferpool.AllocateAligned(int(size))[:0], content...)
 }
 
 // readCopy follows a segment to its first invalid batch.
