@@ -40,6 +40,8 @@ import (
 const (
 	// stopTimeout bounds a clean shutdown. After it, the next start recovers as from a crash.
 	stopTimeout = 30 * time.Second
+	// prefaultDelay lets a restarted primary reconnect its guests first, whose mappings would wait for prefaultHeap.
+	prefaultDelay = 250 * time.Millisecond
 	// lockTimeout lets the previous process of this node finish exiting.
 	lockTimeout = 3 * time.Second
 	// statusCheckInterval bounds how late `fleet status` learns of a change.
@@ -75,7 +77,7 @@ func Run(ctx context.Context, settings *config.Node) error {
 		logger.Info("started", "version", version.Get())
 		_, _ = daemon.SdNotify(false, daemon.SdNotifyReady) // Without systemd this does nothing.
 		go n.publishStatus(ctx)
-		go prefaultHeap()
+		time.AfterFunc(prefaultDelay, prefaultHeap)
 		<-ctx.Done()
 		err = n.stop()
 	} else if errors.Is(err, errStartAbandoned) {
@@ -94,11 +96,12 @@ func (n *node) close(err error) error {
 }
 
 func (n *node) start(ctx context.Context) error {
-	sentinels, err := transport.StartSentinelHolder()
-	if err != nil {
+	if err := n.claimDirectories(ctx); err != nil {
 		return err
 	}
-	if err := n.claimDirectories(ctx); err != nil {
+	// Its threads copy the descriptors of the locks, which therefore outlast a killed process's disk operations.
+	sentinels, err := transport.StartSentinelHolder()
+	if err != nil {
 		return err
 	}
 	revoked, err := pki.LoadRevocationList(n.config.TLS)
