@@ -495,3 +495,16 @@ func (f *fixture) requireModel(model soleModel) {
 		require.True(f.t, isRecorded || len(stamps) > 1, "block %d with stamp %d matches no checksum", index, stamps[0])
 	}
 }
+
+// The peer's checkpoint would turn an Uncertain version into the required one.
+func TestCheckpointCommitsFailureOfSoleWrite(t *testing.T) {
+	f := newSoleFixture(t)
+	f.connect()
+	f.disk.Faults = world.DiskFaults{PathSuffix: listGroupPaths()[2], WriteErrorRate: 1}
+	stamp, err := f.writeRange(writelog.LogFirst, getBlock(1))
+	require.ErrorIs(t, err, unix.EIO)
+	f.disk.Faults = world.DiskFaults{}
+	f.requireSuccess(f.applyCheckpoint)
+	f.reboot()
+	require.Equal(t, outcomes{computeSum(stamp): recovery.Unacknowledged}, f.listOutcomes(1))
+}

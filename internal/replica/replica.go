@@ -118,7 +118,7 @@ type Replica struct {
 	state                logstate.State
 	// reachOffset follows the last entry that a flush must make durable in both files of the log.
 	reachOffset writelog.Offset
-	// resultOffset follows the end of the latest LogFirst write without a payload. A flush makes that durable, or
+	// resultOffset follows the end of the latest LogFirst write that has failed or has no payload. A flush makes that durable, or
 	// else a power loss would make damage to a flushed write look like an interrupted one.
 	resultOffset writelog.Offset
 	// isSole means that the latest write was LogFirst, or that BecomeSole has followed it.

@@ -116,7 +116,12 @@ func (r *Replica) Apply(w *Write) {
 }
 
 // Abandon ends a recorded write that will not be applied.
-func (r *Replica) Abandon(w *Write) { r.appendMark(writelog.Failed, w.Entry.Position) }
+func (r *Replica) Abandon(w *Write) {
+	r.appendMark(writelog.Failed, w.Entry.Position)
+	if w.isLogFirst() {
+		r.resultOffset = r.log.GetEnd() // Without that entry, a checkpoint in the peer's log would prove w applied.
+	}
+}
 
 func (w *Write) handleCommitted(err error) {
 	switch r := w.replica; {
