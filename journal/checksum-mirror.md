@@ -18,8 +18,8 @@ The first three were rejected by reasoning, and were not built.
    flush then needs no I/O and cannot fail, and the code for failed syncs is gone.
 
 We chose the fourth. It was not timed. By the counts in [checksum-table.md](checksum-table.md), `peak` causes 0.0036 write-backs per
-write, so 20,000 writes/s add about 144 syncs/s. A lookup that misses the cache waits for the write-back of its own segment, which now
-includes those syncs. If that shows in the read p99, serve such lookups from the write-back's buffer.
+write, so 20,000 writes/s add about 144 syncs/s. A lookup that misses the cache used to wait for the write-back of its own segment, which
+includes those syncs. It is now [served from the pages that the write-back has read](full-size.md).
 
 ## Details that the design needed
 

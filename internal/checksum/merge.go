@@ -55,6 +55,20 @@ func (m *merge) getPageIndex(pageInSegment int) int {
 	return m.span.segmentIndex*pagesPerSegment + pageInSegment
 }
 
+// findVersion returns a copy of a page that was read with exactly generation, or nil.
+func (m *merge) findVersion(pageInSegment int, generation uint64) page {
+	if pageInSegment < m.span.first || pageInSegment >= m.span.end {
+		return nil
+	}
+	for fileIndex := range m.copies {
+		content := m.copies[fileIndex].getPage(pageInSegment)
+		if content.getGeneration() == generation && content.isValid(m.tableID, m.getPageIndex(pageInSegment), generation) {
+			return content
+		}
+	}
+	return nil
+}
+
 func (m *merge) mergePages() {
 	m.mergeResult = mergeResult{}
 	var hasCopy [pagesPerSegment]bool

@@ -38,7 +38,7 @@ type pageRead struct {
 func (t *Table) fetchPage(pageIndex int, waiter pageWaiter) {
 	target := t.segments[pageIndex/pagesPerSegment]
 	if t.isWritingBack(target) {
-		t.writeBack.waiters = append(t.writeBack.waiters, waiter)
+		t.writeBack.addWaiter(pageIndex, waiter)
 		return
 	}
 	for read := target.reads; read != nil; read = read.next {

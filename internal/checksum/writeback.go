@@ -26,7 +26,35 @@ type writeBack struct {
 	// onRepaired is not nil for a repair, which merges only the runs of FillUnknown.
 	onRepaired func(error)
 	// waiters need a page of target.
-	waiters []pageWaiter
+	waiters []writeBackWaiter
+	// hasCopies means that the loop may read merge.copies.
+	hasCopies bool
+}
+
+type writeBackWaiter struct {
+	pageWaiter
+	pageIndex int
+}
+
+func (w *writeBack) addWaiter(pageIndex int, waiter pageWaiter) {
+	w.waiters = append(w.waiters, writeBackWaiter{waiter, pageIndex})
+	if w.hasCopies {
+		w.table.executor.Post(w.serveWaiters)
+	}
+}
+
+// serveWaiters passes on the pages that the write-back has read, so that no guest waits for its writes and syncs.
+func (w *writeBack) serveWaiters() {
+	waiters := w.waiters
+	w.waiters = nil
+	for _, waiter := range waiters {
+		pageInSegment := waiter.pageIndex % pagesPerSegment
+		if content := w.merge.findVersion(pageInSegment, w.target.getPageState(pageInSegment).generation); content != nil {
+			waiter.resume(content, false)
+		} else {
+			w.waiters = append(w.waiters, waiter)
+		}
+	}
 }
 
 // IsCongested reports whether the caller should delay updates, because write-back
@@ -184,6 +212,8 @@ func (w *writeBack) writePages() {
 		return
 	}
 	table.generation, w.target.readFailureCount = max(table.generation, m.generation), 0
+	w.hasCopies = true
+	w.serveWaiters()
 	table.storeSpan(m.listFilesToWrite(), m.span, m.output.buffer, func(durableCount int, err error) {
 		w.finishWriteBack(durableCount > 0 || !m.hasNewVersion, err)
 	})
@@ -229,6 +259,7 @@ func (w *writeBack) finishWriteBack(isDurable bool, err error) {
 	for _, waiter := range w.waiters {
 		waiter.resume(nil, false)
 	}
+	w.waiters = nil // A call of serveWaiters may still be posted.
 	if !table.awaitsRetry {
 		table.finishRequest()
 	}
