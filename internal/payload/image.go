@@ -121,7 +121,7 @@ func (p *payload) handleCommitted(err error) {
 	p.image, p.onCommitted = nil, nil
 	m.committingCount--
 	if err == nil {
-		p.Data = p.buffer[:copy(p.buffer, p.Data)]
+		p.Data, p.committedAt = p.buffer[:copy(p.buffer, p.Data)], m.options.Scheduler.Now()
 		m.queue.add(p, func(int64) bool { return true })
 		m.scheduleWriteBack()
 	} else if errors.Is(err, writelog.ErrNoPayloadRoom) {

@@ -1,6 +1,8 @@
 package payload
 
 import (
+	"time"
+
 	"twindisk/internal/block"
 	"twindisk/internal/checksum"
 	"twindisk/internal/fifo"
@@ -19,6 +21,8 @@ type payload struct {
 	previousSums [writelog.MaxSumCount]checksum.Sum
 	// buffer takes the data once the write has ended.
 	buffer []byte
+	// committedAt is the time at which the payload joined the queue.
+	committedAt time.Duration
 	// readerCount counts the reads in flight that will copy the data.
 	readerCount int
 }

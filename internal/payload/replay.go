@@ -27,7 +27,7 @@ func (m *Image) Load(t *task.Task, volumeID uint64, bounds rangeset.Range, lookU
 	}
 	var payloads []*payload
 	for _, stored := range m.options.GroupLog.LoadPayloads(t, volumeID) {
-		p := &payload{Payload: stored}
+		p := &payload{Payload: stored, committedAt: m.options.Scheduler.Now()}
 		p.Data = bufferpool.AllocateAligned(len(stored.Data))
 		copy(p.Data, stored.Data)
 		p.lookup.Sums = slices.Repeat([]checksum.Sum{checksum.Unknown}, int(p.Blocks.Count))

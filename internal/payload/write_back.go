@@ -13,13 +13,13 @@ import (
 // This file moves the payloads to the file in rounds: write the newest content of each block, sync, release, forget.
 
 const (
-	// The delay of a write-back lets the writes to a hot block share one write to the file, and many writes one sync.
-	minWriteBackDelay, maxWriteBackDelay = 20 * time.Millisecond, 200 * time.Millisecond
+	// A long lifetime of the payloads lets the writes to a hot block share one write to the file, and many writes one sync.
+	minPayloadLifetime, maxPayloadLifetime = 30 * time.Millisecond, 300 * time.Millisecond
 	// RetryDelay follows a failed write-back.
 	RetryDelay = time.Second
-	// Up to maxWriteBackPause follows each write to the file, because a burst would delay the group log's batches
+	// The writes to the file start up to maxWriteInterval apart, because a burst would delay the group log's batches
 	// on the same disk. An urgent write-back has writeBackParallelism writes in flight instead.
-	maxWriteBackPause, writeBackParallelism = 500 * time.Microsecond, 8
+	maxWriteInterval, writeBackParallelism = time.Millisecond, 8
 )
 
 type writeBackState struct {
@@ -87,9 +87,19 @@ func (m *Image) hasManyPayloads() bool {
 	return m.queue.sizeBytes > m.options.GroupLog.GetPayloadRoom()/4
 }
 
-// getWriteBackDelay returns the longest wait before a write-back. With the pauses, which take half as long, the group log keeps its room.
-func (m *Image) getWriteBackDelay() time.Duration {
-	return min(max(m.options.GroupLog.GetSegmentDuration(), minWriteBackDelay), maxWriteBackDelay)
+// getPayloadLifetime returns the time within which the file must get a payload, so that the group log keeps its room.
+func (m *Image) getPayloadLifetime() time.Duration {
+	return min(max(m.options.GroupLog.GetSegmentDuration()*5/4, minPayloadLifetime), maxPayloadLifetime)
+}
+
+// getRemainingTime returns the time until the end of the oldest payload's lifetime, which may be negative.
+func (m *Image) getRemainingTime() time.Duration {
+	return m.queue.payloads.Peek().committedAt + m.getPayloadLifetime() - m.options.Scheduler.Now()
+}
+
+// isWriteBackUrgent requires a payload.
+func (m *Image) isWriteBackUrgent() bool {
+	return m.writeBack.waiterCount > 0 || m.writeBack.lacksRoom || m.hasManyPayloads() || m.getRemainingTime() <= 0
 }
 
 // scheduleWriteBack makes sure that the file gets the payloads.
@@ -101,8 +111,9 @@ func (m *Image) scheduleWriteBack() {
 	if state.isScheduled || state.isStarted || !m.hasAnyPayload() {
 		return
 	}
-	delay := m.getWriteBackDelay()
-	delay -= time.Duration(m.options.Random.Int64N(int64(delay / 2))) // Equal delays would bunch the volumes' write-backs.
+	// The write-back gets one to two thirds of the lifetime. Equal delays would bunch the volumes' write-backs.
+	third := m.getPayloadLifetime() / 3
+	delay := max(m.getRemainingTime()-third-time.Duration(m.options.Random.Int64N(int64(third))), 0)
 	if state.err != nil {
 		delay = RetryDelay
 	}
@@ -176,16 +187,16 @@ func (m *Image) runWriteBack(t *task.Task) error {
 	return err
 }
 
-// writeToFile paces writes until they become urgent.
+// writeToFile spreads writes over the remaining time, until they become urgent.
 func (m *Image) writeToFile(t *task.Task, writes []store.Op) error {
-	pause := min(m.getWriteBackDelay()/time.Duration(2*len(writes)+1), maxWriteBackPause)
-	for len(writes) > 0 && m.writeBack.waiterCount == 0 && !m.writeBack.lacksRoom && !m.hasManyPayloads() {
+	for len(writes) > 0 && !m.isWriteBackUrgent() {
+		nextStart := m.options.Scheduler.Now() + min(m.getRemainingTime()/time.Duration(len(writes)), maxWriteInterval)
 		err := m.runOnFile(t, &writes[0])
 		if err != nil || len(writes) == 1 {
 			return err
 		}
 		writes = writes[1:]
-		t.Sleep(pause)
+		t.Sleep(max(nextStart-m.options.Scheduler.Now(), 0))
 	}
 	return task.ForEach(t, writes, writeBackParallelism, func(t *task.Task, write store.Op) error {
 		return m.runOnFile(t, &write)
