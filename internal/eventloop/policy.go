@@ -1,5 +1,7 @@
 package eventloop
 
+import "twindisk/internal/tune"
+
 import (
 	"math"
 	"time"
@@ -51,6 +53,16 @@ type policy struct {
 	meanSmallDuration, meanBulkDuration, meanInterval float64
 }
 
+var k_spin = tune.New("spin", 200)
+
+var k_quit = tune.New("quit", 0)
+
+var k_iospin = tune.New("iospin", 0)
+
+var k_cap = tune.New("cap", 90)
+
+var k_dense = tune.New("dense", 35)
+
 func newPolicy(cpuCount int) policy {
 	return policy{
 		Polling: BalancedPolling, isCrowded: cpu.IsCrowded, standbyDeadlines: make([]time.Duration, cpuCount),
@@ -87,7 +99,7 @@ func (p *policy) recordTurnEnd(now, duration time.Duration, isBulk bool) {
 func (p *policy) countLoadedWorkers() int {
 	interval := max(p.meanInterval, 1)
 	smallLoad, bulkLoad := p.meanSmallDuration/interval, p.meanBulkDuration/interval
-	return max(1, int(math.Ceil((smallLoad+bulkLoad*min(bulkLoad, 1))/p.WorkerCapacity)))
+	return max(1, int(math.Ceil((smallLoad+bulkLoad*min(bulkLoad, 1))/float64(k_cap.Get())*100)))
 }
 
 // isStreaming reports that bulk turns take more than one core.
@@ -100,7 +112,7 @@ func (p *policy) recordDemand(workerCount int, now time.Duration) {
 	}
 }
 
-func (p *policy) isDense() bool { return p.meanGap < p.DenseGap }
+func (p *policy) isDense() bool { return p.meanGap < k_dense.Micros() }
 
 // isIdle reports that events are too rare for their latency to be worth any CPU time.
 func (p *policy) isIdle() bool { return p.meanGap >= idleGap }
@@ -115,7 +127,7 @@ func (p *policy) getSpinDeadline(index int) time.Duration {
 	case !p.maySpin() || index >= p.getMaxWorkerCount():
 		return 0
 	case p.isDense() && index < p.countLoadedWorkers():
-		return max(p.activeAt+p.SpinDuration, p.standbyDeadlines[index])
+		return max(p.activeAt+k_spin.Micros(), p.standbyDeadlines[index])
 	}
 	return p.standbyDeadlines[index]
 }

@@ -1,5 +1,7 @@
 package payload
 
+import "twindisk/internal/tune"
+
 import (
 	"time"
 
@@ -41,6 +43,12 @@ type writeBackState struct {
 
 // RetainPayloads keeps the payloads in the group log, because the file may be a substitute for an image that returns
 // at a later start. That lasts until AcceptFile, a new payload, a write to a payload's blocks or StopPayloads.
+var k_life = tune.New("life", 300)
+
+var k_slow = tune.New("slow", 0)
+
+var k_nowb = tune.New("nowb", 0)
+
 func (m *Image) RetainPayloads() { m.writeBack.isRetaining = true }
 
 // AcceptFile ends RetainPayloads, and implies ConfirmLog.
@@ -89,7 +97,7 @@ func (m *Image) hasManyPayloads() bool {
 
 // getPayloadLifetime returns the time within which the file must get a payload, so that the group log keeps its room.
 func (m *Image) getPayloadLifetime() time.Duration {
-	return min(max(m.options.GroupLog.GetSegmentDuration()*5/4, minPayloadLifetime), maxPayloadLifetime)
+	return min(max(m.options.GroupLog.GetSegmentDuration()*5/4, minPayloadLifetime), k_life.Micros()*1000)
 }
 
 // getRemainingTime returns the time until the end of the oldest payload's lifetime, which may be negative.
@@ -189,11 +197,17 @@ func (m *Image) runWriteBack(t *task.Task) error {
 
 // writeToFile spreads writes over the remaining time, until they become urgent.
 func (m *Image) writeToFile(t *task.Task, writes []store.Op) error {
+	if k_nowb.On() {
+		return nil
+	}
 	for len(writes) > 0 && !m.isWriteBackUrgent() {
 		nextStart := m.options.Scheduler.Now() + min(m.getRemainingTime()/time.Duration(len(writes)), maxWriteInterval)
 		err := m.runOnFile(t, &writes[0])
 		if err != nil || len(writes) == 1 {
 			return err
+		}
+		if k_slow.On() {
+			t.Sleep(k_slow.Micros())
 		}
 		writes = writes[1:]
 		t.Sleep(max(nextStart-m.options.Scheduler.Now(), 0))

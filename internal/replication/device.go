@@ -1,5 +1,7 @@
 package replication
 
+import "twindisk/internal/tune"
+
 import (
 	"cmp"
 
@@ -78,6 +80,9 @@ func attachBuffer(op *operation) {
 func (v *Volume) Submit(request *block.Request) {
 	op := request.DeviceState.(*operation)
 	// A read may pass a held write, even of its own blocks, since that is not acknowledged yet.
+	if request.Op == block.OpWrite {
+		tune.T("submit", request.Offset/4096, 0, 0)
+	}
 	held := &v.heldWrites
 	if isRead(request) && !faultpoint.IsActive("read-queues-behind-held-write") {
 		held = &v.heldReads
@@ -202,6 +207,9 @@ func (v *Volume) completePart(op *operation, err error) {
 		v.shared.GuestLatency.Record(v.Now() - op.startedAt)
 	}
 	v.endActivity()
+	if op.request.Op == block.OpWrite {
+		tune.T("ack", op.request.Offset/4096, int64(v.Now()-op.startedAt), 0)
+	}
 	op.request.Err = op.err
 	op.request.OnDone()
 }

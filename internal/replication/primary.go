@@ -1,5 +1,7 @@
 package replication
 
+import "twindisk/internal/tune"
+
 import (
 	"cmp"
 	"errors"
@@ -123,6 +125,7 @@ func convertError(err error) error {
 func (p *primary) startAttempt(op *operation) {
 	v := p.volume
 	p.attemptCount++
+	tune.T("start", op.header.Blocks.First, 0, 0)
 	op.attempt = attempt{number: p.attemptCount, startedIndex: len(p.started), isMirrored: v.caller != nil}
 	p.started = append(p.started, op)
 	if !op.isFlush() {
@@ -196,6 +199,7 @@ func (p *primary) handleWritten(op *operation, err error) {
 
 func (p *primary) endLocal(op *operation, err error) {
 	op.local, op.localErr = localDone, err
+	tune.T("ldone", op.header.Blocks.First, 0, 0)
 	if p.isRestarting {
 		p.endDiskOperation()
 		return

@@ -65,7 +65,8 @@ type Op struct {
 	OnProgress func()
 
 	// keepsClean is set by Submit, from file.canStayClean.
-	keepsClean bool
+	keepsClean                                 bool
+	isSharedFlush, needsOnlyFlush, isOverwrite bool
 }
 
 // isSyncingWrite reports whether op is submitted to the AIO queue with RWF_DSYNC.

@@ -1,5 +1,7 @@
 package writelog
 
+import "twindisk/internal/tune"
+
 import (
 	"cmp"
 	"slices"
@@ -47,6 +49,8 @@ type segmentRing struct {
 	hasReadError [len(GroupSuffixes)]bool
 }
 
+var k_room = tune.New("room", 6)
+
 func getSegmentOffset(index int) int64 { return int64(index) * segmentSize }
 
 // getBatchRoom returns the bytes that a segment has beyond its first batch.
@@ -55,7 +59,7 @@ func (v VolumeList) getBatchRoom() int64 {
 	if v.FileSystemBytes > 0 {
 		extraBytes = min(extraBytes, v.FileSystemBytes/fileSystemDivisor/int64(segmentCount*len(GroupSuffixes)))
 	}
-	return min(minBatchRoom+extraBytes, maxBatchRoom)
+	return min(minBatchRoom+extraBytes, int64(k_room.Get())<<20)
 }
 
 func (g *Group) setCapacity(volumeCount int, batchRoom int64) {

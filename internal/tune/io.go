@@ -1,0 +1,5 @@
+package tune
+
+import "sync/atomic"
+
+var IOSince atomic.Int64
