@@ -2,8 +2,6 @@
 // off-heap Pool, and each volume draws on it through an Account.
 package bufferpool
 
-import "twindisk/internal/tune"
-
 import (
 	"fmt"
 	"slices"
@@ -44,8 +42,6 @@ type sizeClass struct {
 	waiters []*Account
 }
 
-var k_huge = tune.New("huge", 0)
-
 func (c *sizeClass) getCPUIndex() int {
 	if c.bufferSize < minCPULocalSize {
 		return 0
@@ -85,9 +81,6 @@ func New(sizeBytes int64) (*Pool, error) {
 	memory, err := unix.Mmap(-1, 0, total, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		return nil, fmt.Errorf("map a buffer pool of %d bytes: %w", total, err)
-	}
-	if k_huge.On() {
-		unix.Madvise(memory, unix.MADV_HUGEPAGE)
 	}
 	pool := &Pool{memory: memory}
 	for index, layout := range classLayout {

@@ -4,8 +4,6 @@
 // a thread often wakes beside its waker although most CPUs are idle. The two then take turns of several milliseconds.
 package cpu
 
-import "twindisk/internal/tune"
-
 import (
 	"math"
 	"runtime"
@@ -27,15 +25,12 @@ var start = time.Now()
 
 // Spinner belongs to one goroutine that rarely blocks in the Go runtime. The zero value is ready.
 type Spinner struct {
-	slice, tid    int
 	rescheduledAt time.Duration
 	reservation   reservation
 }
 
 // Reserve asks for a CPU on which no other thread of the process runs, until Release. It has no effect before
 // StartPlacement. The runtime may move the goroutine to another thread, so the caller repeats the call often.
-var k_slice = tune.New("slice", 0)
-
 func (s *Spinner) Reserve() {
 	if p := processPlacement.Load(); p != nil {
 		p.reserve(&s.reservation, unix.Gettid())
@@ -59,19 +54,9 @@ func (s *Spinner) WaitForSignal(signal *Signal) {
 // Relax belongs in the body of a spin loop. It lets a thread that waits for this CPU run. If that thread
 // keeps it for long, Relax moves the caller to another CPU. It also calls RescheduleIfDue.
 func (s *Spinner) Relax() {
-	if x, tid := k_slice.Get(), unix.Gettid(); x != s.slice || tid != s.tid {
-		if s.tid != 0 && tid != s.tid {
-			unix.SchedSetAttr(s.tid, &unix.SchedAttr{}, 0)
-		}
-		s.slice, s.tid = x, tid
-		unix.SchedSetAttr(0, &unix.SchedAttr{Runtime: uint64(x) * 1000}, 0)
-	}
 	before := ReadClock()
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 	now := ReadClock()
-	if now-before > 20000 {
-		tune.T("yield", -1, int64(now-before), 0)
-	}
 	switch {
 	case now-before <= displacedAfter:
 	case s.reservation.isHeld():

@@ -1,7 +1,5 @@
 package eventloop
 
-import "twindisk/internal/tune"
-
 import (
 	"math"
 	"time"
@@ -53,16 +51,6 @@ type policy struct {
 	meanSmallDuration, meanBulkDuration, meanInterval float64
 }
 
-var k_spin = tune.New("spin", 200)
-
-var k_quit = tune.New("quit", 0)
-
-var k_iospin = tune.New("iospin", 0)
-
-var k_cap = tune.New("cap", 90)
-
-var k_dense = tune.New("dense", 35)
-
 func newPolicy(cpuCount int) policy {
 	return policy{
 		Polling: BalancedPolling, isCrowded: cpu.IsCrowded, standbyDeadlines: make([]time.Duration, cpuCount),
@@ -99,7 +87,7 @@ func (p *policy) recordTurnEnd(now, duration time.Duration, isBulk bool) {
 func (p *policy) countLoadedWorkers() int {
 	interval := max(p.meanInterval, 1)
 	smallLoad, bulkLoad := p.meanSmallDuration/interval, p.meanBulkDuration/interval
-	return max(1, int(math.Ceil((smallLoad+bulkLoad*min(bulkLoad, 1))/float64(k_cap.Get())*100)))
+	return max(1, int(math.Ceil((smallLoad+bulkLoad*min(bulkLoad, 1))/p.WorkerCapacity)))
 }
 
 // isStreaming reports that bulk turns take more than one core.
@@ -112,7 +100,7 @@ func (p *policy) recordDemand(workerCount int, now time.Duration) {
 	}
 }
 
-func (p *policy) isDense() bool { return p.meanGap < k_dense.Micros() }
+func (p *policy) isDense() bool { return p.meanGap < p.DenseGap }
 
 // isIdle reports that events are too rare for their latency to be worth any CPU time.
 func (p *policy) isIdle() bool { return p.meanGap >= idleGap }
@@ -127,7 +115,7 @@ func (p *policy) getSpinDeadline(index int) time.Duration {
 	case !p.maySpin() || index >= p.getMaxWorkerCount():
 		return 0
 	case p.isDense() && index < p.countLoadedWorkers():
-		return max(p.activeAt+k_spin.Micros(), p.standbyDeadlines[index])
+		return max(p.activeAt+p.SpinDuration, p.standbyDeadlines[index])
 	}
 	return p.standbyDeadlines[index]
 }

@@ -1,7 +1,5 @@
 package eventloop
 
-import "twindisk/internal/tune"
-
 import (
 	"slices"
 	"time"
@@ -91,15 +89,6 @@ func (w *worker) runStep() {
 		return
 	}
 	spinDeadline := g.policy.getSpinDeadline(slices.Index(g.workers, w))
-	if since := tune.IOSince.Load(); since != 0 {
-		start := w.now + time.Duration(since-tune.Now())
-		if k_iospin.On() && g.workers[0] == w {
-			spinDeadline = max(spinDeadline, start+k_iospin.Micros())
-		}
-		if k_quit.On() {
-			spinDeadline = min(spinDeadline, start+k_quit.Micros())
-		}
-	}
 	switch {
 	case !g.ready.isEmpty():
 		w.spinUntil(w.now - g.ready.getDelay(w.now) + handOverDelay)
@@ -132,9 +121,6 @@ func (w *worker) runTurn(loop *Loop) {
 	if w.state == detached {
 		w.rejoinWorkers()
 		return
-	}
-	if w.now-w.turnStart > 50000 {
-		tune.T("turn", 0, int64(w.now-w.turnStart), 0)
 	}
 	g.policy.recordTurnEnd(w.now, w.now-w.turnStart, w.state == inBulkTurn)
 	g.leaveTurn(w, polling)
@@ -217,9 +203,7 @@ func (w *worker) sleepUntilEvent() {
 		w.spinner.RescheduleIfDue(w.now)
 		w.spinner.Reserve()
 	}
-	t0 := tune.Now()
 	events := g.poller.wait(&w.events, isIdle)
-	tune.T("sleep", -1, tune.Now()-t0, 0)
 	w.now = readMonotonic()
 	g.mutex.Lock()
 	g.hasSleeper = false

@@ -1,7 +1,5 @@
 package guest
 
-import "twindisk/internal/tune"
-
 import "time"
 
 // maxSlowRequestCount bounds the slow requests that one event loop lists.
@@ -20,9 +18,6 @@ type SlowRequest struct {
 
 func (op *operation) recordIfSlow(now time.Duration) {
 	threshold, loop := op.vm.config.SlowThreshold, op.vm.loop
-	if !op.isSweep && loop.window.isMeasured(op.scheduled) {
-		tune.T(op.Op.String(), op.Offset/4096, int64(now-op.scheduled), int64(op.submitted-op.scheduled)<<32|int64(len(op.Data)))
-	}
 	isSlow := threshold > 0 && now-op.scheduled > threshold && !op.isSweep && loop.window.isMeasured(op.scheduled)
 	if isSlow && len(loop.summary.SlowRequests) < maxSlowRequestCount {
 		loop.summary.SlowRequests = append(loop.summary.SlowRequests, SlowRequest{

@@ -1,9 +1,6 @@
 package node
 
-import "twindisk/internal/tune"
-
 import (
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"unsafe"
@@ -26,9 +23,6 @@ func tuneRuntime() {
 	// The runtime writes zeros to all of ballast if any of its pages has been used before.
 	_ = unix.Madvise(ballast, unix.MADV_DONTNEED) // A failure costs only memory.
 	debug.SetGCPercent(gcPercent)
-	var gc func()
-	gc = func() { runtime.SetFinalizer(new([64]int), func(*[64]int) { tune.T("gc", -1, 30000, 0); gc() }) }
-	gc()
 }
 
 // prefaultHeap allocates resident garbage until a collection has ended, which also removes that of the node's start.

@@ -2,8 +2,6 @@
 // group log until the volume's image has synced them. After a crash, it replays them.
 package payload
 
-import "twindisk/internal/tune"
-
 import (
 	"errors"
 	"log/slog"
@@ -128,7 +126,6 @@ func (p *payload) handleCommitted(err error) {
 		m.scheduleWriteBack()
 	} else if errors.Is(err, writelog.ErrNoPayloadRoom) {
 		m.options.Pool.putPayload(p)
-		tune.T("noroom", -1, 1, 0)
 		m.writeBack.lacksRoom = true
 		m.StartWriteBack()
 	}

@@ -1,7 +1,5 @@
 package payload
 
-import "twindisk/internal/tune"
-
 import (
 	"time"
 
@@ -43,12 +41,6 @@ type writeBackState struct {
 
 // RetainPayloads keeps the payloads in the group log, because the file may be a substitute for an image that returns
 // at a later start. That lasts until AcceptFile, a new payload, a write to a payload's blocks or StopPayloads.
-var k_life = tune.New("life", 300)
-
-var k_slow = tune.New("slow", 0)
-
-var k_nowb = tune.New("nowb", 0)
-
 func (m *Image) RetainPayloads() { m.writeBack.isRetaining = true }
 
 // AcceptFile ends RetainPayloads, and implies ConfirmLog.
@@ -97,7 +89,7 @@ func (m *Image) hasManyPayloads() bool {
 
 // getPayloadLifetime returns the time within which the file must get a payload, so that the group log keeps its room.
 func (m *Image) getPayloadLifetime() time.Duration {
-	return min(max(m.options.GroupLog.GetSegmentDuration()*5/4, minPayloadLifetime), k_life.Micros()*1000)
+	return min(max(m.options.GroupLog.GetSegmentDuration()*5/4, minPayloadLifetime), maxPayloadLifetime)
 }
 
 // getRemainingTime returns the time until the end of the oldest payload's lifetime, which may be negative.
@@ -197,17 +189,11 @@ func (m *Image) runWriteBack(t *task.Task) error {
 
 // writeToFile spreads writes over the remaining time, until they become urgent.
 func (m *Image) writeToFile(t *task.Task, writes []store.Op) error {
-	if k_nowb.On() {
-		return nil
-	}
 	for len(writes) > 0 && !m.isWriteBackUrgent() {
 		nextStart := m.options.Scheduler.Now() + min(m.getRemainingTime()/time.Duration(len(writes)), maxWriteInterval)
 		err := m.runOnFile(t, &writes[0])
 		if err != nil || len(writes) == 1 {
 			return err
-		}
-		if k_slow.On() {
-			t.Sleep(k_slow.Micros())
 		}
 		writes = writes[1:]
 		t.Sleep(max(nextStart-m.options.Scheduler.Now(), 0))

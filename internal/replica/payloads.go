@@ -1,7 +1,5 @@
 package replica
 
-import "twindisk/internal/tune"
-
 import (
 	"errors"
 	"fmt"
@@ -20,17 +18,13 @@ import (
 const maxPayloadSize = 32 << 10
 
 // acceptsPayload reports whether any data of a LogFirst write should be logged.
-var k_lim = tune.New("lim", 32)
-
-var k_part = tune.New("part", 1)
-
 func (r *Replica) acceptsPayload(w *Write) bool {
 	isGuestData := len(w.Entry.Sums) > 0 && w.Entry.Flags&(writelog.Repair|writelog.ChecksumsOnly) == 0
 	return isGuestData && r.image.AcceptsPayloads() && w.isSmallOrOverlapsPayload() && !r.overlapsInterrupted(w.Entry.Blocks)
 }
 
 func (w *Write) isSmallOrOverlapsPayload() bool {
-	return len(w.Data) <= k_lim.Get()<<10 || w.replica.image.HasPayload(w.Entry.Blocks)
+	return len(w.Data) <= maxPayloadSize || w.replica.image.HasPayload(w.Entry.Blocks)
 }
 
 // overlapsInterrupted reports that the table may not describe the image's content of blocks, which a replay would take for a conflict.
@@ -53,7 +47,7 @@ func (w *Write) commitPayloads() {
 		w.payloads.onPartDone = w.handlePayloadCommitted
 	}
 	run := blocks
-	if k_part.On() && len(w.Data) > k_lim.Get()<<10 && r.log.HasSpareRoom() {
+	if len(w.Data) > maxPayloadSize && r.log.HasSpareRoom() {
 		run = r.image.FindPayloadRun(blocks)
 	}
 	if run != blocks {

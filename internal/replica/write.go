@@ -1,7 +1,5 @@
 package replica
 
-import "twindisk/internal/tune"
-
 import (
 	"errors"
 	"fmt"
@@ -110,7 +108,6 @@ func (w *Write) getRedundancy() writelog.Redundancy {
 
 // Apply writes w to the image.
 func (r *Replica) Apply(w *Write) {
-	tune.T("apply", w.Entry.Blocks.First, 0, 0)
 	if r.failure != nil {
 		w.fail(r.failure)
 		return
@@ -206,7 +203,6 @@ func (w *Write) applyInPlace() {
 }
 
 func (w *Write) submitToImage() {
-	tune.T("inplace", w.Entry.Blocks.First, 0, 0)
 	r, blocks := w.replica, w.Entry.Blocks
 	w.disk.Kind, w.disk.Data, w.disk.Offset, w.disk.Length = store.Write, w.Data, blocks.First*block.Size, blocks.Count*block.Size
 	w.disk.IsDurable = w.isLogFirst() && !faultpoint.IsActive("no-degraded-sync")

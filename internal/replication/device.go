@@ -1,7 +1,5 @@
 package replication
 
-import "twindisk/internal/tune"
-
 import (
 	"cmp"
 
@@ -80,9 +78,6 @@ func attachBuffer(op *operation) {
 func (v *Volume) Submit(request *block.Request) {
 	op := request.DeviceState.(*operation)
 	// A read may pass a held write, even of its own blocks, since that is not acknowledged yet.
-	if request.Op == block.OpWrite {
-		tune.T("submit", request.Offset/4096, 0, 0)
-	}
 	held := &v.heldWrites
 	if isRead(request) && !faultpoint.IsActive("read-queues-behind-held-write") {
 		held = &v.heldReads
@@ -207,9 +202,6 @@ func (v *Volume) completePart(op *operation, err error) {
 		v.shared.GuestLatency.Record(v.Now() - op.startedAt)
 	}
 	v.endActivity()
-	if op.request.Op == block.OpWrite {
-		tune.T("ack", op.request.Offset/4096, int64(v.Now()-op.startedAt), 0)
-	}
 	op.request.Err = op.err
 	op.request.OnDone()
 }

@@ -1,7 +1,5 @@
 package replication
 
-import "twindisk/internal/tune"
-
 import (
 	"fmt"
 	"slices"
@@ -22,7 +20,6 @@ const deepQueueLength = 8
 
 // peerCall is a request that awaits the secondary's replies.
 type peerCall struct {
-	key int64
 	// isReceived allows the local write, and isDone the acknowledgement.
 	isReceived, isDone bool
 	status             uint64
@@ -50,7 +47,6 @@ func (c *caller) start(call *peerCall, header *wire.Header, sums []checksum.Sum,
 	c.lastSequence++
 	*call = peerCall{onReply: call.onReply, writeBytes: len(payload), stallToken: c.volume.PeerStall.Begin()}
 	header.Sequence = c.lastSequence
-	call.key = header.Blocks.First
 	c.calls.Push(call)
 	c.send(outgoingFrame{header: *header, sums: sums, payload: payload, call: call, prefersLane: c.pendingCount >= deepQueueLength})
 	c.pendingCount++
@@ -149,7 +145,6 @@ func (c *caller) handleReply(answer *reply) {
 		c.volume.AnnounceWork(call.writeBytes)
 	}
 	if answer.isDone {
-		tune.T("pdone", call.key, 0, 0)
 		c.removeCall(answer.sequence)
 		c.pendingCount--
 		c.volume.PeerStall.End(call.stallToken)

@@ -1,7 +1,5 @@
 package replication
 
-import "twindisk/internal/tune"
-
 import (
 	"cmp"
 	"errors"
@@ -125,7 +123,6 @@ func convertError(err error) error {
 func (p *primary) startAttempt(op *operation) {
 	v := p.volume
 	p.attemptCount++
-	tune.T("start", op.header.Blocks.First, 0, 0)
 	op.attempt = attempt{number: p.attemptCount, startedIndex: len(p.started), isMirrored: v.caller != nil}
 	p.started = append(p.started, op)
 	if !op.isFlush() {
@@ -199,7 +196,6 @@ func (p *primary) handleWritten(op *operation, err error) {
 
 func (p *primary) endLocal(op *operation, err error) {
 	op.local, op.localErr = localDone, err
-	tune.T("ldone", op.header.Blocks.First, 0, 0)
 	if p.isRestarting {
 		p.endDiskOperation()
 		return

@@ -1,7 +1,5 @@
 package replication
 
-import "twindisk/internal/tune"
-
 import (
 	"errors"
 	"time"
@@ -138,7 +136,6 @@ func (s *secondary) startRequest(f *frame) {
 			s.volume.AnnounceWork(header.PayloadLength) // A further thread then has time to wake up.
 		}
 		local.Record(&request.write)
-		tune.T("record", header.Blocks.First, 0, 0)
 		s.sendReply(wire.Header{Type: wire.Received, Sequence: header.Sequence}, nil)
 	} else if header.Type == wire.Flush || header.Type == wire.Checkpoint {
 		local.BeginCheckpoint(header.Position)
@@ -243,7 +240,6 @@ func (s *secondary) execute(request *peerRequest) {
 }
 
 func (s *secondary) handleWritten(request *peerRequest, err error) {
-	tune.T("ldone", request.header.Blocks.First, 0, 0)
 	// A full disk has lost nothing. The primary decides what follows from it.
 	if err != nil && !errors.Is(err, unix.ENOSPC) {
 		s.volume.failDisk(err)

@@ -1,7 +1,5 @@
 package store
 
-import "twindisk/internal/tune"
-
 import (
 	"errors"
 	"fmt"
@@ -76,9 +74,6 @@ type aioQueue struct {
 
 	isSubmitScheduled bool
 	onSubmit          func()
-	onSubmit2         func()
-	device            *device
-	openFlush         *sharedFlush
 	// backlog holds the files that have waiting requests.
 	backlog fifo.Queue[*aioShare]
 }
@@ -132,9 +127,7 @@ func (c *aioContext) takeSlot(r *request) bool {
 	}
 	r.control.slot, c.freeSlots = c.freeSlots[last], c.freeSlots[:last]
 	c.slots[r.control.slot] = r
-	if c.usedSlotCount.Add(1) == 1 {
-		tune.IOSince.Store(tune.Now())
-	}
+	c.usedSlotCount.Add(1)
 	return true
 }
 
@@ -143,11 +136,7 @@ func (c *aioContext) freeSlot(slot uint64) *request {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.freeSlots = append(c.freeSlots, slot)
-	if c.usedSlotCount.Add(-1) == 0 {
-		tune.IOSince.Store(0)
-	} else {
-		tune.IOSince.Store(tune.Now())
-	}
+	c.usedSlotCount.Add(-1)
 	return c.slots[slot]
 }
 
@@ -167,11 +156,6 @@ func (c *aioContext) reapEvents() {
 	for _, event := range c.events[:count] {
 		r := c.freeSlot(event.slot)
 		r.aioResult, r.isRefused = event.result, false
-		name := r.file.names[r.op.Kind]
-		if r.op.isSharedFlush {
-			name = "FF"
-		}
-		tune.T(name, r.op.Offset/4096, tune.Now()-r.t0, int64(len(r.op.Data)))
 		r.queue.loop.Post(r.onSlotFreedFn)
 	}
 }
@@ -179,7 +163,6 @@ func (c *aioContext) reapEvents() {
 func newAIOQueue(context *aioContext, loop *eventloop.Loop) *aioQueue {
 	q := &aioQueue{context: context, loop: loop}
 	q.onSubmit = q.submitWaiting
-	q.onSubmit2 = q.submit2
 	return q
 }
 
@@ -196,11 +179,7 @@ func (q *aioQueue) enqueue(r *request) {
 func (q *aioQueue) scheduleSubmit() {
 	if !q.isSubmitScheduled && q.backlog.Len() > 0 {
 		q.isSubmitScheduled = true
-		if kCombine.On() {
-			q.loop.Defer(q.onSubmit)
-		} else {
-			q.loop.Post(q.onSubmit)
-		}
+		q.loop.Post(q.onSubmit)
 	}
 }
 
@@ -211,54 +190,28 @@ func (q *aioQueue) schedule(share *aioShare) {
 	}
 }
 
+// submitWaiting takes one request from each file in turn, as long as the files may take slots.
 func (q *aioQueue) submitWaiting() {
 	q.isSubmitScheduled = false
-	for skippedCount := 0; skippedCount < q.backlog.Len(); {
-		share := q.backlog.Pop()
-		if !q.mayTakeSlot(share) {
-			skippedCount++
-		} else if r := share.waiting.pop(); q.assignSlot(r) {
-			q.device = r.file.device
-			q.device.mutex.Lock()
-			q.device.pending.push(r)
-			q.device.mutex.Unlock()
-		}
-		share.isScheduled = false
-		q.schedule(share)
-	}
-	if s := q.openFlush; s != nil {
-		q.openFlush = nil
-		s.release()
-	}
-	if q.device == nil {
-	} else if kCombine.Get() == 1 {
-		q.loop.Post(q.onSubmit2)
-	} else {
-		q.submit2()
-	}
-}
-
-func (q *aioQueue) submit2() {
 	for {
 		var controls [aioBatchSize]*aioControlBlock
 		count := 0
-		q.device.mutex.Lock()
-		for ; count < len(controls) && q.device.pending.head != nil; count++ {
-			r := q.device.pending.pop()
-			r.t0 = tune.Now()
-			if r.op.Kind == Write {
-				tune.T("io", r.op.Offset/4096, 0, 0)
+		for skippedCount := 0; count < len(controls) && skippedCount < q.backlog.Len(); {
+			share := q.backlog.Pop()
+			if !q.mayTakeSlot(share) {
+				skippedCount++
+			} else if r := share.waiting.pop(); q.assignSlot(r) {
+				controls[count] = &r.control
+				count++
 			}
-			controls[count] = &r.control
+			share.isScheduled = false
+			q.schedule(share)
 		}
-		q.device.mutex.Unlock()
 		if count == 0 {
 			return
 		}
 		for remaining := controls[:count]; len(remaining) > 0; {
-			t0 := tune.Now()
 			accepted, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context.id, uintptr(len(remaining)), uintptr(unsafe.Pointer(&remaining[0])))
-			tune.T("iosub", -1, tune.Now()-t0, 0)
 			if errno != 0 { // The error belongs to the first request.
 				q.refuse(q.context.freeSlot(remaining[0].slot), errno)
 				accepted = 1
@@ -276,13 +229,6 @@ func (q *aioQueue) mayTakeSlot(share *aioShare) bool {
 
 // assignSlot prepares the control block of r. If no slot is free, it refuses r and returns false.
 func (q *aioQueue) assignSlot(r *request) bool {
-	f := r.file
-	mayShare := kShare.On() && !f.isWriteThrough
-	if mayShare && r.op.needsOnlyFlush {
-		q.joinFlush(r)
-		return false
-	}
-	r.op.isOverwrite = mayShare && r.op.Kind == Write && f.blockingCount == 0 && (&overwriteDetector{fd: f.descriptor.fd}).isWritten(uint64(r.op.Offset), uint64(len(r.op.Data)))
 	r.control = aioControlBlock{
 		command: aioCommands[r.op.Kind], fd: uint32(r.file.descriptor.fd), flags: aioFlagEventFD, eventFD: uint32(q.context.eventFD),
 	}
@@ -290,15 +236,10 @@ func (q *aioQueue) assignSlot(r *request) bool {
 		r.control.transferFlags, r.control.offset = unix.RWF_NOWAIT, r.op.Offset
 		r.control.buffer, r.control.length = uint64(uintptr(unsafe.Pointer(unsafe.SliceData(r.op.Data)))), uint64(len(r.op.Data))
 	}
-	if r.mayWait || r.file.descriptor.overwrites.isOverwrite(r.op) {
+	if r.file.descriptor.overwrites.isOverwrite(r.op) {
 		r.control.transferFlags = 0
 	}
-	if r.op.isSharedFlush && kShare.Get() == 2 {
-		r.control.fd = uint32(cleanFD)
-	}
-	if r.op.isSyncingWrite() && r.op.isOverwrite && !f.syncer.hasAllocated && (f.syncer.running.head == nil || f.syncer.op.needsOnlyFlush) {
-		q.joinFlush(r)
-	} else if r.op.isSyncingWrite() {
+	if r.op.isSyncingWrite() {
 		r.control.transferFlags |= unix.RWF_DSYNC
 	}
 	r.file.share.slotCount++
@@ -312,7 +253,7 @@ func (q *aioQueue) assignSlot(r *request) bool {
 // refuse ends a request that has not started.
 func (q *aioQueue) refuse(r *request, errno unix.Errno) {
 	r.aioResult, r.isRefused = -int64(errno), true
-	r.queue.loop.Post(r.onSlotFreedFn)
+	q.loop.Defer(r.onSlotFreedFn)
 }
 
 func (r *request) onSlotFreed() {

@@ -1,11 +1,8 @@
 package store
 
-import "twindisk/internal/tune"
-
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
@@ -30,8 +27,6 @@ var kindNames = [...]string{"read", "write", "sync", "discard", "write zeros to"
 // a copy for tmpfs, the AIO queue for a disk, and otherwise a thread.
 // Only the executor uses its mutable state.
 type file struct {
-	device     *device
-	names      [8]string
 	path       string
 	descriptor *descriptor
 	queue      *aioQueue // Nil if the file does not use AIO.
@@ -48,13 +43,10 @@ type file struct {
 
 // request is the state of one Op in flight. Its callbacks are bound once.
 type request struct {
-	mayWait bool
-	flush   *sharedFlush
-	t0      int64
-	file    *file
-	op      *Op
-	next    *request
-	err     error
+	file *file
+	op   *Op
+	next *request
+	err  error
 
 	queue     *aioQueue
 	control   aioControlBlock
@@ -73,8 +65,6 @@ var requestPool sync.Pool
 
 // requestList is a FIFO queue.
 type requestList struct{ head, tail *request }
-
-var k_retry = tune.New("retry", 1)
 
 func (l *requestList) push(r *request) {
 	if l.head == nil {
@@ -97,16 +87,6 @@ func (l *requestList) pop() *request {
 func newFile(path string, descriptor *descriptor, queue *aioQueue, executor eventloop.Executor) *file {
 	f := &file{path: path, descriptor: descriptor, queue: queue, executor: executor}
 	f.isWriteThrough = descriptor.isWriteThrough()
-	f.device = getDevice(descriptor.fd)
-	tag := "oth"
-	for _, t := range []string{".img", ".log", "group", ".check", "super"} {
-		if strings.Contains(path, t) {
-			tag = strings.TrimPrefix(t, ".")
-		}
-	}
-	for i, c := range "rwsdzleg" {
-		f.names[i] = string(c) + tag
-	}
 	f.syncer = newSyncer(func(op *Op) { f.getRequest(op).start() })
 	return f
 }
@@ -114,7 +94,6 @@ func newFile(path string, descriptor *descriptor, queue *aioQueue, executor even
 // Submit implements File.
 func (f *file) Submit(op *Op) {
 	op.keepsClean = f.canStayClean()
-	op.isOverwrite = false
 	if r := f.getRequest(op); op.Kind == Sync {
 		f.syncer.add(r)
 	} else {
@@ -139,7 +118,7 @@ func (f *file) getRequest(op *Op) *request {
 		r.onResultFn, r.startBlockingFn = r.onResult, r.startBlocking
 	}
 	r.file, r.op, r.err, r.totalRetryDelay = f, op, nil, 0
-	r.isRefused, r.isDurable, r.mayWait = false, false, false
+	r.isRefused, r.isDurable = false, false
 	return r
 }
 
@@ -161,15 +140,7 @@ func (r *request) start() {
 }
 
 func (r *request) readAndProcess() {
-	step := kVstep.Get() << 10
-	for o := 0; o < len(r.op.Data) && r.err == nil; o += step {
-		t0 := tune.Now()
-		r.err = r.file.descriptor.read(r.op.Data[o:min(o+step, len(r.op.Data))], r.op.Offset+int64(o))
-		tune.T("verify", -1, tune.Now()-t0, 0)
-		if kVpause.On() && o+step < len(r.op.Data) {
-			unix.Nanosleep(&unix.Timespec{Nsec: int64(kVpause.Micros())}, nil)
-		}
-	}
+	r.perform()
 	if r.err == nil {
 		r.op.Process()
 	}
@@ -177,15 +148,6 @@ func (r *request) readAndProcess() {
 
 // onAIODone repeats the operation on a thread if it was refused, would have blocked, was short or lacked space.
 func (r *request) onAIODone() {
-	if s := r.flush; s != nil {
-		r.flush = nil
-		if r.aioResult == int64(len(r.op.Data)) {
-			s.members.push(r)
-			s.release()
-			return
-		}
-		s.release()
-	}
 	errno := unix.Errno(max(-r.aioResult, 0))
 	switch {
 	case r.aioResult == int64(len(r.op.Data)):
@@ -193,10 +155,6 @@ func (r *request) onAIODone() {
 		r.complete(nil)
 	case r.op.Kind == Sync && !r.isRefused:
 		r.complete(errno) // A second sync would not report the failure again.
-	case errno == unix.EAGAIN && !r.isRefused && !r.mayWait && r.op.Kind == Write && k_retry.On() && r.file.blockingCount == 0 && (&overwriteDetector{fd: r.file.descriptor.fd}).isWritten(uint64(r.op.Offset), uint64(len(r.op.Data))):
-		tune.T("retry", -1, 1, 0)
-		r.mayWait = true
-		r.file.queue.enqueue(r)
 	case errno == unix.EOPNOTSUPP:
 		r.file.queue = nil // The file system lacks RWF_NOWAIT.
 		r.startBlocking()
@@ -219,8 +177,6 @@ func (r *request) startBlocking() {
 }
 
 func (r *request) perform() {
-	t0 := tune.Now()
-	defer func() { tune.T("t"+r.file.names[r.op.Kind], -1, tune.Now()-t0, int64(len(r.op.Data))) }()
 	r.err = r.file.descriptor.perform(r.op)
 	r.isDurable = r.err == nil && r.op.Kind == Write && r.op.IsDurable
 }

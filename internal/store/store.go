@@ -65,8 +65,7 @@ type Op struct {
 	OnProgress func()
 
 	// keepsClean is set by Submit, from file.canStayClean.
-	keepsClean                                 bool
-	isSharedFlush, needsOnlyFlush, isOverwrite bool
+	keepsClean bool
 }
 
 // isSyncingWrite reports whether op is submitted to the AIO queue with RWF_DSYNC.

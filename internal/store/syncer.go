@@ -18,14 +18,13 @@ type syncer struct {
 	op               Op
 	start            func(*Op)
 	// isClean means that every change that has completed is durable, or covered by the running sync.
-	isClean      bool
-	hasAllocated bool
+	isClean bool
 	// writeErr is that of a write whose own sync may have failed and lost earlier changes. It fails the next sync.
 	writeErr error
 }
 
 func newSyncer(start func(*Op)) *syncer {
-	s := &syncer{start: start, hasAllocated: true}
+	s := &syncer{start: start}
 	s.op = Op{Kind: Sync, OnDone: s.onDone}
 	return s
 }
@@ -42,7 +41,6 @@ func (s *syncer) add(r *request) {
 
 // noteChange follows an operation that may have changed the file, and has not made that durable.
 func (s *syncer) noteChange(op *Op, err error) {
-	s.hasAllocated = s.hasAllocated || !op.isOverwrite
 	if op.isSyncingWrite() && errors.Is(err, unix.EIO) && (!s.isClean || s.running.head != nil) {
 		s.writeErr = err
 	}
@@ -52,7 +50,6 @@ func (s *syncer) noteChange(op *Op, err error) {
 func (s *syncer) startNext() {
 	if s.running.head == nil && s.waiting.head != nil {
 		s.running, s.waiting, s.isClean = s.waiting, requestList{}, true
-		s.op.needsOnlyFlush, s.hasAllocated = !s.hasAllocated, false
 		s.start(&s.op)
 	}
 }

@@ -1,7 +1,5 @@
 package writelog
 
-import "twindisk/internal/tune"
-
 import (
 	"cmp"
 	"fmt"
@@ -90,7 +88,6 @@ type Group struct {
 
 // batch is one durable write to the files. It is reused.
 type batch struct {
-	t0      int64
 	commits []*groupCommit
 	// logEnds is empty unless the batch goes only to the first file.
 	logEnds []logEnd
@@ -109,14 +106,6 @@ type logEnd struct {
 }
 
 // NewGroup returns a group that is usable after Open and Start.
-var k_run = tune.New("run", 2)
-
-var k_files = tune.New("files", 3)
-
-var k_thin = tune.New("thin", 0)
-
-var k_ec = tune.New("ec", 0)
-
 func NewGroup(scheduler *task.Scheduler) *Group {
 	g := &Group{Scheduler: scheduler, OnError: func(error) {}, OnUrgencyChange: func(bool) {}, states: groupStates{}}
 	g.onTick, g.onStart = g.tick, g.startNext
@@ -206,7 +195,7 @@ func (g *Group) isBusy() bool { return g.isAllocating || g.running.Len() > 0 }
 func (g *Group) startNext() {
 	switch {
 	case g.isAllocating || g.isClosed || !g.isRewritten:
-	case g.running.Len() < k_run.Get() && g.collectRecords():
+	case g.running.Len() < maxRunningCount && g.collectRecords():
 		g.startBatch()
 	case g.running.Len() == 0:
 		g.startAllocation()
@@ -252,9 +241,6 @@ func (g *Group) startBatch() {
 	} else if !isMirrored {
 		files = files[:1]
 	}
-	if !startsGeneration {
-		files = files[:min(len(files), k_files.Get())]
-	}
 	b := g.getFreeBatch()
 	b.commits, g.waiting = g.waiting, b.commits[:0]
 	b.logEnds = b.logEnds[:0]
@@ -264,16 +250,9 @@ func (g *Group) startBatch() {
 	content, offset := g.encodeBatch(b)
 	b.pendingCount, b.err = len(files), nil
 	g.running.Push(b)
-	b.t0 = tune.Now()
 	for index, file := range files {
 		write := &b.writes[index]
 		write.Data, write.Offset, write.IsDurable = content, offset, true
-		if index == 2 && k_thin.On() {
-			write.Data = content[:4096]
-		}
-		if k_ec.On() {
-			write.Data = content[:roundUpToBlocks(len(content)/2)]
-		}
 		file.Submit(write)
 	}
 }
@@ -292,7 +271,6 @@ func (g *Group) startGeneration(isMirrored bool) {
 		g.OnUrgencyChange(isMirrored)
 	}
 	g.header.generation++
-	tune.T("gen", -1, 30000, 0)
 	g.measureGeneration(isMirrored)
 	g.err, g.isMirrored = nil, isMirrored
 	g.enterFreeSegment(g.header.generation)
@@ -349,7 +327,6 @@ func (g *Group) handleWrite(written *batch, err error) {
 	}
 	for g.running.Len() > 0 && g.running.Peek().pendingCount == 0 {
 		b := g.running.Pop()
-		tune.T("batch", -1, tune.Now()-b.t0, int64(len(b.writes[0].Data)))
 		g.handleBatchResult(b)
 		for _, commit := range b.commits {
 			if g.err == nil {

@@ -1,7 +1,5 @@
 package writelog
 
-import "twindisk/internal/tune"
-
 import (
 	"slices"
 	"sync"
@@ -64,8 +62,6 @@ type groupCommit struct {
 	stallToken       uint32
 	onSubmit, onDone func()
 }
-
-var k_lag = tune.New("lag", 1)
 
 func newGroupMember(log *Log, storage Storage) *groupMember {
 	m := &groupMember{
@@ -174,13 +170,11 @@ func (m *groupMember) request(offset Offset) {
 func (m *groupMember) start() {
 	l := m.log
 	// The files must name this group before the log depends on it, or its loss would go unnoticed.
-	if l.getLag() >= int64(k_lag.Get())+1 || !l.hasCommittedBoth() {
+	if l.getLag() >= minGroupPageCount || !l.hasCommittedBoth() {
 		l.Commit(l.GetEnd(), BothFiles, m.onFilesCommitted)
 		return
 	}
-	if l.getLag() >= int64(k_lag.Get()+1)/2 {
-		l.Commit(getPageOffset(l.current.getIndex()), BothFiles, nil)
-	}
+	l.Commit(getPageOffset(l.current.getIndex()), BothFiles, nil)
 	m.send(l.GetEnd())
 }
 

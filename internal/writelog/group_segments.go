@@ -1,7 +1,5 @@
 package writelog
 
-import "twindisk/internal/tune"
-
 import (
 	"cmp"
 	"slices"
@@ -49,8 +47,6 @@ type segmentRing struct {
 	hasReadError [len(GroupSuffixes)]bool
 }
 
-var k_room = tune.New("room", 6)
-
 func getSegmentOffset(index int) int64 { return int64(index) * segmentSize }
 
 // getBatchRoom returns the bytes that a segment has beyond its first batch.
@@ -59,7 +55,7 @@ func (v VolumeList) getBatchRoom() int64 {
 	if v.FileSystemBytes > 0 {
 		extraBytes = min(extraBytes, v.FileSystemBytes/fileSystemDivisor/int64(segmentCount*len(GroupSuffixes)))
 	}
-	return min(minBatchRoom+extraBytes, int64(k_room.Get())<<20)
+	return min(minBatchRoom+extraBytes, maxBatchRoom)
 }
 
 func (g *Group) setCapacity(volumeCount int, batchRoom int64) {

@@ -1,5 +1,0 @@
-package tune
-
-import "sync/atomic"
-
-var IOSince atomic.Int64
