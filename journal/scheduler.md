@@ -55,7 +55,7 @@ The copies of `crypto/tls` and the socket's queues are under 3% of the primary's
 |---|---|
 | On a busy node, a bulk turn wakes a second worker. On the secondary the header does, so the wake-up overlaps the primary's encryption | One spinning worker from 0.1 cores of bulk turns |
 | A further worker is woken when a ready loop has waited for 200 µs | Heavy loops with their leaky bucket, bursts, and a delay of 2 ms |
-| Those workers sleep 150 µs after the last need for them | 10 ms, or an average over 64 ms with a margin |
+| Those workers sleep 300 µs after the start of the latest bulk turn, or 150 µs after a queue | 10 ms, or an average over 64 ms with a margin |
 | The load keeps workers awake: small turns in full, and bulk turns by their square up to one core | |
 | While a lane has a payload in flight, its worker spins, also under light load | |
 | A thread sleeps only in the kernel, and releases its Go processor first, unless it is a busy node's only worker | Warm threads with timeouts, parked goroutines, a second epoll instance for Go's poller, and an alarm every 7 ms |
@@ -72,8 +72,9 @@ The copies of `crypto/tls` and the socket's queues are under 3% of the primary's
 |---|---|---|---|---|
 | The whole scheduler, in separate runs | `peak`, Zen 3 | 2.90 + 1.93 cores; p50 210 | 2.06 + 1.63 with a standby of 250 µs; p50 233 | Yes |
 | Bulk turns wake a third worker too (349548a) | `peak`, quiet Zen 5 | Slot p99 355 on 1.62 + 1.45 | 374 on 1.99 + 1.53 | No |
-| A standby of 250 µs; of 400 | The same | 355 on 3.07 | 351 on 3.40; 359 on 3.62 | No |
+| A standby of 250 µs instead of 150; of 400 | The same | 355 on 3.07 | 351 on 3.40; 359 on 3.62 | |
 | | `peak`, Zen 3 | 256 KiB p50 785 on 3.44 | 792 on 3.56; 780 on 3.69 | |
+| Of 300 µs, once the secondary slept after 100 µs | `peak`, Zen 5, two runs | 958 on 3.26; 500 on 3.14 | 662 on 3.49; 444 on 3.47 | For bulk turns |
 | A second worker stays awake from a load of 0.65 instead of 0.9 | `peak`, quiet Zen 5 | 355 on 3.07 | 343 on 3.48 | No: `peak-4k` would get one too |
 | | `peak`, Zen 3 | 256 KiB p50 785 on 3.44 | 689 on 4.00 | |
 | Spinning while a payload is in flight | 2,000 writes/s, quiet Zen 5 | p50 of 64, 128 and 256 KiB: 258, 327, 458 on 0.40 | 213, 279, 406 on 0.43 | Yes |

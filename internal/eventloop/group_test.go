@@ -30,7 +30,7 @@ func TestBulkTurnsWakeSecondWorkerAndKeepFurtherOnes(t *testing.T) {
 	require.Zero(t, g.policy.getSpinDeadline(2))
 	require.Nil(t, g.recordTurnStart(second))
 	require.Nil(t, g.recordBulkTurn(second))
-	require.Equal(t, second.now+standbyDuration, g.policy.getSpinDeadline(2))
+	require.Equal(t, second.now+2*standbyDuration, g.policy.getSpinDeadline(2))
 }
 
 func TestBulkTurnWakesNoWorkerUnderLightLoad(t *testing.T) {
