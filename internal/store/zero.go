@@ -67,6 +67,8 @@ func (d *descriptor) zeroInSteps(op *Op, length int64, zero func(offset, length 
 			op.OnProgress()
 		}
 		sizer.recordStep(duration)
+		// Steps that need no I/O would keep a thread that wakes on this CPU waiting for a whole time slice.
+		_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
 	}
 	return nil
 }
