@@ -32,8 +32,7 @@ type file struct {
 	queue      *aioQueue // Nil if the file does not use AIO.
 	executor   eventloop.Executor
 
-	share   aioShare
-	readers readers
+	share aioShare
 	// waiting holds the requests beyond maxBlockingCount.
 	waiting       requestList
 	blockingCount int
@@ -130,7 +129,6 @@ func (r *request) start() {
 		r.startBlocking()
 	case r.op.Process != nil:
 		f.executor.Offload(r.readAndProcess, r.onResultFn)
-	case f.descriptor.medium == memoryFile && kind == Read && f.readers.delegate(r):
 	case f.descriptor.medium == memoryFile:
 		r.perform()
 		f.executor.Defer(r.onResultFn)
