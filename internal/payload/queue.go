@@ -86,6 +86,15 @@ func (q *payloadQueue) drop(count int, pool *Pool) {
 	}
 }
 
+// getNewestPrefix returns the current content of the first of blocks, and of those after it that the same payload holds.
+func (q *payloadQueue) getNewestPrefix(blocks rangeset.Range) []byte {
+	p, end := q.newest[blocks.First], blocks.First+1
+	for end < blocks.End() && q.newest[end] == p {
+		end++
+	}
+	return p.Data[(blocks.First-p.Blocks.First)*block.Size : (end-p.Blocks.First)*block.Size]
+}
+
 // appendWrites appends disjoint writes that give the image the content of all payloads, except in skipped.
 func (q *payloadQueue) appendWrites(writes []store.Op, skipped *rangeset.Set) []store.Op {
 	for _, p := range q.payloads.Items() {

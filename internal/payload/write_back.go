@@ -1,8 +1,10 @@
 package payload
 
 import (
+	"slices"
 	"time"
 
+	"twindisk/internal/block"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/metadata"
 	"twindisk/internal/rangeset"
@@ -37,6 +39,9 @@ type writeBackState struct {
 	attemptCount int
 	// writes is reused by each write-back.
 	writes []store.Op
+	// inFlight holds the disjoint blocks of its running writes.
+	inFlight   []rangeset.Range
+	writeEnded task.Condition
 }
 
 // RetainPayloads keeps the payloads in the group log, because the file may be a substitute for an image that returns
@@ -191,7 +196,7 @@ func (m *Image) runWriteBack(t *task.Task) error {
 func (m *Image) writeToFile(t *task.Task, writes []store.Op) error {
 	for len(writes) > 0 && !m.isWriteBackUrgent() {
 		nextStart := m.options.Scheduler.Now() + min(m.getRemainingTime()/time.Duration(len(writes)), maxWriteInterval)
-		err := m.runOnFile(t, &writes[0])
+		err := m.writeNewestContent(t, &writes[0])
 		if err != nil || len(writes) == 1 {
 			return err
 		}
@@ -199,8 +204,34 @@ func (m *Image) writeToFile(t *task.Task, writes []store.Op) error {
 		t.Sleep(max(nextStart-m.options.Scheduler.Now(), 0))
 	}
 	return task.ForEach(t, writes, writeBackParallelism, func(t *task.Task, write store.Op) error {
-		return m.runOnFile(t, &write)
+		return m.writeNewestContent(t, &write)
 	})
+}
+
+// writeNewestContent writes the blocks of op as they are now. An earlier payload could replace a large write that has reached the file meanwhile.
+func (m *Image) writeNewestContent(t *task.Task, op *store.Op) (err error) {
+	state := &m.writeBack
+	remaining := rangeset.Range{First: op.Offset / block.Size, Count: int64(len(op.Data)) / block.Size}
+	for remaining.Count > 0 && err == nil {
+		op.Offset, op.Data = remaining.First*block.Size, m.queue.getNewestPrefix(remaining)
+		blocks := rangeset.Range{First: remaining.First, Count: int64(len(op.Data)) / block.Size}
+		state.inFlight = append(state.inFlight, blocks)
+		err = m.runOnFile(t, op)
+		state.inFlight = slices.DeleteFunc(state.inFlight, blocks.Overlaps)
+		state.writeEnded.Notify()
+		remaining = rangeset.Between(blocks.End(), remaining.End())
+	}
+	return err
+}
+
+// IsWritingBack reports that a write of a payload to one of blocks is in flight.
+func (m *Image) IsWritingBack(blocks rangeset.Range) bool {
+	return slices.ContainsFunc(m.writeBack.inFlight, blocks.Overlaps)
+}
+
+// AwaitWritesToFile returns once IsWritingBack is false.
+func (m *Image) AwaitWritesToFile(t *task.Task, blocks rangeset.Range) {
+	t.WaitUntil(&m.writeBack.writeEnded, func() bool { return !m.IsWritingBack(blocks) })
 }
 
 func (m *Image) runOnFile(t *task.Task, op *store.Op) error {

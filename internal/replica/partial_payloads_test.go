@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -83,4 +84,22 @@ func TestFailedLargeWriteOverPayloadsExplainsItsBlocks(t *testing.T) {
 	index := overlappedRuns[0].First
 	require.Equal(t, computeSum(stamp), f.examine(index).Actual)
 	require.Equal(t, outcomes{computeSum(stamp): recovery.Unacknowledged}, f.listOutcomes(index))
+}
+
+// The large write starts while the first write of a slow write-back is in flight, and ends before the second starts.
+func TestWriteBackNeverReplacesLargeWriteInImage(t *testing.T) {
+	const writeDelay = 20 * time.Millisecond
+	f := newOverlapFixture(t)
+	f.disk.Faults = world.DiskFaults{PathSuffix: testPaths.Image, ExtraDelay: world.Delay{Min: writeDelay, Max: writeDelay}}
+	for !f.replica.image.IsWritingBack(largeBlocks) {
+		f.RunFor(time.Millisecond)
+	}
+	f.disk.Faults = world.DiskFaults{}
+	stamp := f.writeAlone(largeBlocks)
+	for range 100 {
+		f.RunFor(time.Millisecond)
+		for _, run := range overlappedRuns {
+			require.Equal(t, makeContent(stamp, 1), f.disk.GetCurrentBlock(testPaths.Image, run.First))
+		}
+	}
 }

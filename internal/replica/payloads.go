@@ -77,6 +77,11 @@ func (w *Write) handlePayloadCommitted(partErr error) {
 	case w.isDeferred():
 		w.replica.appendDurableEnd(w.Entry.Position)
 		w.onDone(nil)
+	case w.replica.image.IsWritingBack(w.Entry.Blocks):
+		w.replica.startTask(func(t *task.Task) {
+			w.replica.image.AwaitWritesToFile(t, w.Entry.Blocks)
+			w.submitToImage()
+		})
 	default:
 		w.submitToImage()
 	}
