@@ -18,7 +18,7 @@ type Polling struct {
 // The presets of Polling.
 var (
 	BalancedPolling = Polling{DenseGap: 35 * time.Microsecond, SpinDuration: time.Millisecond, WorkerCapacity: 0.9}
-	// BalancedSecondaryPolling sleeps in the longer gaps between requests. If both nodes did, one request would wait for two wake-ups.
+	// BalancedSecondaryPolling sleeps in the longer gaps between requests. If both nodes did, one request would wait for two wake-ups: see journal/cheaper-write.md.
 	BalancedSecondaryPolling = Polling{DenseGap: 35 * time.Microsecond, SpinDuration: 100 * time.Microsecond, WorkerCapacity: 0.9}
 	// LowestLatencyPolling also spins under light load, and starts a second worker early.
 	LowestLatencyPolling = Polling{DenseGap: 500 * time.Microsecond, SpinDuration: 5 * time.Millisecond, WorkerCapacity: 0.4}

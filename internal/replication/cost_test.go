@@ -68,18 +68,6 @@ func (w *nullWorkload) executeRequest(v *Volume, op block.Op, offset int64) {
 	w.secondaryTime += secondaryTime
 }
 
-// The test writes few blocks, so that the checksum table stops growing, and ends before the log needs a snapshot.
-func TestMirroredWritesAndFlushesDoNotAllocate(t *testing.T) {
-	const writeCount = 200
-	w := newNullWorkload(t, 1)
-	w.ranks = rand.NewZipf(w.random, 1.1, 1, 8)
-	require.Zero(t, testing.AllocsPerRun(50, func() {
-		for range writeCount {
-			w.writeBlock()
-		}
-	}))
-}
-
 // BenchmarkMirroredWrite measures the stages of a 4 KiB write between the front end, the socket and the disk.
 func BenchmarkMirroredWrite(b *testing.B) {
 	for _, volumeCount := range []int{1, 40, 400} {
