@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -128,11 +129,12 @@ func (s *scenario) requireNoBlocks(blocks []blockID, description string) {
 // readLength is in blocks. The server ends the connection if a much longer read fails after its reply has started.
 const readLength = 16
 
+// readTimeout applies to each read. A cell may have thousands that fail, and each of those stores a report.
+const readTimeout = 30 * time.Second
+
 // readVolumes requires that no read on node returns wrong data. It returns the blocks whose reads fail.
 func (s *scenario) readVolumes(node membership.Node) (failedBlocks []blockID) {
 	s.t.Helper()
-	ctx, cancel := context.WithTimeout(s.t.Context(), pairtest.WaitTimeout)
-	defer cancel()
 	// If the peer connects meanwhile, a block can fail as part of a range, and then succeed alone.
 	_, isInSync := s.IsInSync()
 	for _, volume := range volumes {
@@ -142,16 +144,22 @@ func (s *scenario) readVolumes(node membership.Node) (failedBlocks []blockID) {
 			continue
 		}
 		defer disk.Close()
+		read := func(index int, data []byte) error {
+			ctx, cancel := context.WithTimeout(s.t.Context(), readTimeout)
+			defer cancel()
+			err := disk.Read(ctx, int64(index)*block.Size, data)
+			require.NoError(s.t, ctx.Err(), "the read of block %d of %s on node %s hangs", index, volume, node)
+			return err
+		}
 		buffer := make([]byte, readLength*block.Size)
 		for firstIndex := 0; firstIndex < finalBlockCount; firstIndex += readLength {
-			rangeErr := disk.Read(ctx, int64(firstIndex)*block.Size, buffer)
+			rangeErr := read(firstIndex, buffer)
 			for index := range readLength {
 				id, data := blockID{volume, firstIndex + index}, getBlock(buffer, index)
 				if rangeErr != nil && !isInSync {
 					s.hasFailedRead[id] = true
 				}
-				if rangeErr != nil && disk.Read(ctx, int64(id.index)*block.Size, data) != nil {
-					require.NoError(s.t, ctx.Err(), "the read of %v on node %s hangs", id, node)
+				if rangeErr != nil && read(id.index, data) != nil {
 					failedBlocks, s.hasFailedRead[id] = append(failedBlocks, id), true
 				} else if !s.isCorrect(id, data) {
 					require.FailNow(s.t, fmt.Sprintf("wrong data: node %s returns %.32q for %v, expected %.32q", node, data, id, getBlock(s.expected[volume], id.index)))
