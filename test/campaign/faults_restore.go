@@ -39,24 +39,34 @@ func restoreOldImages(p *pair, faultyNode *node) {
 	p.runStep("drain the guests", p.load.pause)
 	// After two checkpoints, neither node remembers a write as unfinished.
 	p.sleepBetween(5000, 5000)
+	term := p.waitUntilInSync()
 	p.longestStall.Store(0)
 	p.crashNodes(syscall.SIGTERM, faultyNode)
 	p.restoreNodePaths(faultyNode, p.listNamedImages(faultyNode))
 	p.startNodes(faultyNode)
 	p.load.resume()
-	checkRestoredNode(p, faultyNode)
+	checkRestoredImages(p, faultyNode, term)
 }
 
 // killAndRestoreImages restores the named images of a node that was killed under load, and
 // whose stored dirty set is therefore outdated.
 func killAndRestoreImages(p *pair, faultyNode *node, whileStopped func()) {
 	backUpAndRejoin(p, faultyNode, p.listNamedImages(faultyNode))
+	term := p.waitUntilInSync()
 	p.longestStall.Store(0)
 	p.crashNodes(syscall.SIGKILL, faultyNode)
 	p.restoreNodePaths(faultyNode, p.listNamedImages(faultyNode))
 	whileStopped()
 	p.startNodes(faultyNode)
-	checkRestoredNode(p, faultyNode)
+	checkRestoredImages(p, faultyNode, term)
+}
+
+// checkRestoredImages follows a restore in term. On a busy host, restored may exclude a peer that answers too late,
+// and readmit it, which takes two terms. Inherent limit 5 applies meanwhile.
+func checkRestoredImages(p *pair, restored *node, term uint64) {
+	currentTerm := p.waitUntilInSync()
+	p.expected.HasRestoredNodeServedAlone = p.primary == restored && currentTerm >= term+2
+	checkRestoredNode(p, restored)
 }
 
 // checkRestoredNode requires correct images as soon as the pair claims to have checked them, before any

@@ -22,6 +22,8 @@ type ExpectedReports struct {
 	// checksum-mismatch, but not after ProvenTime, when the pair claimed that it had checked both images.
 	Outdated   map[Damage]bool
 	ProvenTime time.Time
+	// HasRestoredNodeServedAlone means that it has lost its peer before that. It may report those blocks as no-good-copy too.
+	HasRestoredNodeServedAlone bool
 	// Dropped holds the blocks whose writes a failed sync has lost. They may be reported as checksum-mismatch.
 	Dropped []Damage
 	// Earlier holds the stored reports of earlier faults. A new report may have merged with
@@ -52,13 +54,13 @@ func listBlocks(report divergence.Report) (blocks []Damage) {
 
 func (e ExpectedReports) isNewDivergence(report divergence.Report, block Damage) bool {
 	index := block.Offset / BlockSize
+	isOutdated := e.Outdated[block] && !report.Time.After(e.ProvenTime)
 	switch report.Cause {
 	case divergence.Unverified:
 		return e.Interrupted[block.Volume][index] && !report.Repaired
 	case divergence.NoGoodCopy:
-		return e.Interrupted[block.Volume][index] && e.HasLostNodeAfterOutage
+		return e.Interrupted[block.Volume][index] && e.HasLostNodeAfterOutage || isOutdated && e.HasRestoredNodeServedAlone
 	case divergence.ChecksumMismatch:
-		isOutdated := e.Outdated[block] && !report.Time.After(e.ProvenTime)
 		isUnlisted := e.Unlisted[block.Volume][index] && report.DamagedNode != nil
 		return isOutdated || isUnlisted || slices.Contains(e.Injected, block) || slices.Contains(e.Dropped, block)
 	default:

@@ -94,3 +94,15 @@ func TestReportsOfAnOutageMustCoverOnlyInterruptedBlocks(t *testing.T) {
 		"no good copy, but flushed":   {[]divergence.Report{newReport(7, 2, nodeA, noGoodCopy)}, []Rule{FalseDivergence}},
 	})
 }
+
+func TestOnlyARestoredNodeThatHasServedAloneMayLackAGoodCopy(t *testing.T) {
+	outdated := []divergence.Report{newReport(2, 1, nodeB, noGoodCopy)}
+	expected := ExpectedReports{Outdated: map[Damage]bool{{"vm00", "b", 2 * BlockSize}: true}, ProvenTime: time.Unix(100, 0)}
+	runReportTests(t, expected, map[string]reportTest{"beside its peer": {outdated, []Rule{FalseDivergence}}})
+	expected.HasRestoredNodeServedAlone = true
+	runReportTests(t, expected, map[string]reportTest{
+		"alone":           {outdated, nil},
+		"a current block": {[]divergence.Report{newReport(2, 2, nodeB, noGoodCopy)}, []Rule{FalseDivergence}},
+		"the other node":  {[]divergence.Report{newReport(2, 1, nodeA, noGoodCopy)}, []Rule{FalseDivergence}},
+	})
+}
