@@ -31,7 +31,8 @@ has_used_memory() {
 }
 
 has_resumed() {
-  ! grep --quiet "$SERVING_MESSAGE" "$run_directory/pair0/b/node.log" || exit_with_error "node b has taken over"
+  ! grep --quiet "$SERVING_MESSAGE" "$run_directory/pair0/b/node.log" ||
+    exit_with_error "node b has taken over: $(tail --lines=20 -- "$run_directory"/pair0/[ab]/node.log)"
   find_message "$SERVING_MESSAGE"
 }
 
