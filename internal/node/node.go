@@ -34,6 +34,7 @@ import (
 	"twindisk/internal/store"
 	"twindisk/internal/transport"
 	"twindisk/internal/version"
+	"twindisk/internal/vhostuser"
 	"twindisk/internal/witness"
 )
 
@@ -303,6 +304,7 @@ func (n *node) publishStatus(ctx context.Context) {
 func (n *node) stop() error {
 	n.logger.Info("stopping")
 	n.frontend.suspend()
+	vhostuser.DropGuestPages() // The peer still gets heartbeats, so it does not take over however long this lasts.
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
 	if err := n.service.run(ctx, n.service.pair.Stop); err != nil {

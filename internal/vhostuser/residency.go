@@ -65,6 +65,20 @@ func (l *residencyLimiter) removeMapping(pages []byte) {
 	}
 }
 
+// DropGuestPages follows Suspend on every server. It does the part of their Close whose duration grows with the guests' memory.
+func DropGuestPages() { guestPages.removeAllMappings() }
+
+func (l *residencyLimiter) removeAllMappings() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, pages := range l.mappings {
+		for step := range slices.Chunk(pages, dropStepSize) {
+			dropPages(step)
+		}
+	}
+	l.mappings, l.nextOffset = nil, 0
+}
+
 func (l *residencyLimiter) checkPeriodically() {
 	l.enforceLimit()
 	l.mutex.Lock()

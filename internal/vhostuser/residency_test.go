@@ -57,3 +57,16 @@ func TestRemovedMappingLeavesNoPagesToUnmap(t *testing.T) {
 	guestPages.removeMapping(pages)
 	require.Zero(t, countMappedPages(t, pages))
 }
+
+func TestRemovalOfAllMappingsDropsTheirPagesAndKeepsTheirContent(t *testing.T) {
+	const mappingSize = 2 * dropStepSize
+	limiter, content := &residencyLimiter{maxBytes: maxResidentBytes}, generateBytes(1, mappingSize)
+	_, pages := newFixture(t).createMemory(mappingSize)
+	copy(pages, content)
+	limiter.addMapping(pages)
+	limiter.removeAllMappings()
+	require.Zero(t, countMappedPages(t, pages))
+	require.Equal(t, content, pages)
+	limiter.removeMapping(pages)
+	require.Positive(t, countMappedPages(t, pages), "the later removal repeats the steps")
+}
