@@ -161,9 +161,9 @@ func (g *Group) recordBulkTurn(w *worker) *worker {
 	if !g.policy.isDense() || !g.policy.maySpin() && g.ready.isEmpty() {
 		return nil
 	}
-	g.policy.recordDemand(g.bulkCount+1, w.turnStart+standbyDuration) // A large request has its further turns until about then.
-	// Of two bulk turns, one usually ends before a third worker could wake.
-	return g.requestWorkers(2, w.turnStart)
+	g.policy.recordDemand(2, w.turnStart+standbyDuration) // A large request has its further turns until about then.
+	g.policy.recordDemand(g.bulkCount+1, w.turnStart)
+	return g.requestWorkers(min(g.bulkCount+1, g.policy.WakeLimit), w.turnStart)
 }
 
 // leaveTurn gives w, which is in a turn, a state that is not counted as busy.

@@ -22,15 +22,21 @@ func newModelGroup(t *testing.T, interval time.Duration) (*Group, *worker) {
 	return g, first
 }
 
-func TestBulkTurnsWakeSecondWorkerAndKeepFurtherOnes(t *testing.T) {
-	g, first := newModelGroup(t, 20*microsecond)
-	require.Nil(t, g.recordTurnStart(first))
-	second := g.recordBulkTurn(first)
-	require.NotNil(t, second)
-	require.Zero(t, g.policy.getSpinDeadline(2))
-	require.Nil(t, g.recordTurnStart(second))
-	require.Nil(t, g.recordBulkTurn(second))
-	require.Equal(t, second.now+2*standbyDuration, g.policy.getSpinDeadline(2))
+func TestBulkTurnsWakeWorkersUpToTheLimit(t *testing.T) {
+	for _, limit := range []int{2, 3} {
+		g, first := newModelGroup(t, 20*microsecond)
+		g.policy.WakeLimit = limit
+		require.Nil(t, g.recordTurnStart(first))
+		second := g.recordBulkTurn(first)
+		require.NotNil(t, second)
+		require.Equal(t, first.now+2*standbyDuration, g.policy.getSpinDeadline(1))
+		require.Zero(t, g.policy.getSpinDeadline(2))
+
+		require.Nil(t, g.recordTurnStart(second))
+		g.recordBulkTurn(second)
+		require.Len(t, g.workers, limit)
+		require.Equal(t, second.now+standbyDuration, g.policy.getSpinDeadline(2))
+	}
 }
 
 func TestBulkTurnWakesNoWorkerUnderLightLoad(t *testing.T) {

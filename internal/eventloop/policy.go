@@ -13,17 +13,19 @@ type Polling struct {
 	DenseGap, SpinDuration time.Duration
 	// WorkerCapacity is the share of a core up to which a worker is loaded before a further one stays awake.
 	WorkerCapacity float64
+	// WakeLimit is the number of workers up to which bulk turns wake one.
+	WakeLimit int
 }
 
 // The presets of Polling.
 var (
-	BalancedPolling = Polling{DenseGap: 35 * time.Microsecond, SpinDuration: time.Millisecond, WorkerCapacity: 0.9}
+	BalancedPolling = Polling{DenseGap: 35 * time.Microsecond, SpinDuration: time.Millisecond, WorkerCapacity: 0.9, WakeLimit: 3}
 	// BalancedSecondaryPolling sleeps in the longer gaps between requests. If both nodes did, one request would wait for two wake-ups: see journal/cheaper-write.md.
-	BalancedSecondaryPolling = Polling{DenseGap: 35 * time.Microsecond, SpinDuration: 100 * time.Microsecond, WorkerCapacity: 0.9}
+	BalancedSecondaryPolling = Polling{DenseGap: 35 * time.Microsecond, SpinDuration: 100 * time.Microsecond, WorkerCapacity: 0.9, WakeLimit: 2}
 	// LowestLatencyPolling also spins under light load, and starts a second worker early.
-	LowestLatencyPolling = Polling{DenseGap: 500 * time.Microsecond, SpinDuration: 5 * time.Millisecond, WorkerCapacity: 0.4}
+	LowestLatencyPolling = Polling{DenseGap: 500 * time.Microsecond, SpinDuration: 5 * time.Millisecond, WorkerCapacity: 0.4, WakeLimit: 3}
 	// NoPolling never spins.
-	NoPolling = Polling{DenseGap: 35 * time.Microsecond, WorkerCapacity: 0.9}
+	NoPolling = Polling{DenseGap: 35 * time.Microsecond, WorkerCapacity: 0.9, WakeLimit: 2}
 )
 
 const (
