@@ -50,8 +50,9 @@ The partial payloads gain little alone, but a later write-back needs them: most 
 That is about 210 ms, and the log holds 140 to 210 ms of `peak`. Now a payload's lifetime follows the time in which a segment fills, and a round that is late writes in parallel.
 The price of the later write-back is that the loss of all three files in a crash costs up to 0.4 s of writes instead of 0.1.
 
-The partial payloads needed two further rules. A large write can be acknowledged without a durable end, so its payloads must be replayed also at a second restart, when the table still has the earlier checksums.
+The partial payloads needed three further rules. A large write can be acknowledged without a durable end, so its payloads must be replayed also at a second restart, when the table still has the earlier checksums.
 And the simulator found, in 3 of 8,000 seeds, a write-back that overtook the large write in the image. A write-back now takes each block's content when it starts that write, and the large write waits for one in flight.
+A review found that the large write destroyed the content of a replay's conflict before the quarantine had it. So it is still logged in full while a conflict remains.
 
 ### Lost
 

@@ -116,3 +116,6 @@ func (m *Image) findConflicts(t *task.Task) (conflicts []conflict) {
 	slices.SortFunc(conflicts, func(a, b conflict) int { return cmp.Compare(a.index, b.index) })
 	return conflicts
 }
+
+// HasConflict reports that the file may hold content which a write-back has yet to keep and report.
+func (m *Image) HasConflict() bool { return m.conflictState != noConflict }

@@ -41,13 +41,14 @@ type payloadCommit struct {
 
 // commitPayloads logs all data of a small write. Of a large one it logs the blocks that have a payload, and then writes the
 // image. Neither a write-back nor a replay can then leave an earlier payload in its blocks, so it need not wait for their release.
+// While a replay has a conflict, it logs all data, since the write-back must first keep the content of the image.
 func (w *Write) commitPayloads() {
 	r, blocks := w.replica, w.Entry.Blocks
 	if w.payloads.onPartDone == nil {
 		w.payloads.onPartDone = w.handlePayloadCommitted
 	}
 	run := blocks
-	if len(w.Data) > maxPayloadSize && r.log.HasSpareRoom() {
+	if len(w.Data) > maxPayloadSize && r.log.HasSpareRoom() && !r.image.HasConflict() {
 		run = r.image.FindPayloadRun(blocks)
 	}
 	if run != blocks {
