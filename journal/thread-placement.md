@@ -106,3 +106,5 @@ None of these met a limit of cores without missing that of the p99, so none is k
 
 In T2 the primary's turns take 1.5 cores and the secondary's 1.0. Of the primary's, `sendmsg` takes 0.34, copies 0.17, `pwritev2` 0.17, AES-GCM 0.12, `pread` 0.09, CRC32C 0.05 and the group's mutex 0.04.
 No other function has over 0.03. So fewer cores need contiguous state or a faster cipher, and neither was built. [A cheaper small write](cheaper-write.md) continues this.
+
+[Workers that sleep between large writes](scheduler.md) continues this.
