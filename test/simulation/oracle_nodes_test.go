@@ -366,7 +366,7 @@ func (o *oracle) noteForcedPromotion(id membership.Node) {
 	o.hasForcedPromotion = true
 	for b := range o.iterateBlocks() {
 		b.served = nil
-		holdsNewest := bytes.Equal(b.copies[id].content, b.newest) && o.isValid(b, b.newest)
+		holdsNewest := bytes.Equal(b.copies[id].content, b.newest) && o.isValid(b, b.newest) && !b.copies[id].isDamaged()
 		// Without the write's record, an older copy of the peer matches the required checksum, and so is good.
 		mayBeOverwritten := !bytes.Equal(b.copies[id.Peer()].content, b.newest) && b.hasOpenWrite(id, func(_ *write, state writeState) bool { return state.mayBeUnlisted })
 		if holdsNewest && !mayBeOverwritten && b.hasOpenWrite(id, mayBeMissing) && !o.nodes[id].hasLostMetadata {
