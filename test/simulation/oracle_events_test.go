@@ -137,6 +137,13 @@ func (o *oracle) noteFlushStart(volume string) func() {
 			if o.g.isExcluded(id) || o.g.swappedAt >= startedAt {
 				continue
 			}
+			for _, b := range o.blocks[volume] {
+				for _, w := range b.copies[id].open {
+					if isMirrored && w.isSaved && w.endedAt < startedAt && !w.states[id].mayBeMissing {
+						w.states[id].recordedAt = o.g.Now() // A flush commits the records of its writes.
+					}
+				}
+			}
 			o.afterCommit(id, startedAt, func() {
 				for _, b := range o.blocks[volume] {
 					for _, w := range slices.Clone(b.copies[id].open) {

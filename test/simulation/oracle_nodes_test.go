@@ -35,6 +35,8 @@ type nodeState struct {
 	hasLostTail bool
 	// isEmpty and hasLostImage mean that it has lost its data directory, or the end of an image, since then.
 	isEmpty, hasLostImage bool
+	// wasWiped is isEmpty, but outlasts a power loss.
+	wasWiped bool
 	// hasLostMetadata means that its metadata is that of rolledBackTo, or gone for 0.
 	hasLostMetadata bool
 	rolledBackTo    time.Duration
@@ -183,7 +185,7 @@ func (o *oracle) noteInSync() {
 	for index := range o.nodes {
 		n := &o.nodes[index]
 		maps.DeleteFunc(n.damagedFiles, func(_ string, isLatent bool) bool { return !isLatent })
-		n.hasLostTail, n.isEmpty, n.hasLostImage = false, false, false
+		n.hasLostTail, n.isEmpty, n.wasWiped, n.hasLostImage = false, false, false, false
 		n.hasLostMetadata = n.wouldLoseFile(slices.Collect(maps.Keys(n.damagedFiles))...)
 	}
 }

@@ -163,6 +163,8 @@ func (b *blockState) hasOpenWrite(id membership.Node, predicate func(w *write, s
 
 func mayBeMissing(_ *write, state writeState) bool { return state.mayBeMissing }
 
+func isUnacknowledged(w *write, _ writeState) bool { return !w.isAcknowledged }
+
 func mayBeTorn(w *write, state writeState) bool { return state.mayBeTorn || !w.isAcknowledged }
 
 // mayHaveUnlistedWrite reports whether b has a write whose record no listed node is certain to have.
@@ -177,7 +179,7 @@ func (o *oracle) mayHaveUnlistedWrite(b *blockState) bool {
 func (o *oracle) isIntact(id membership.Node, b *blockState) bool {
 	state := &b.copies[id]
 	// The zeros of an empty node are no copy of a block whose last write its peer may not have on record.
-	if n := &o.nodes[id]; n.hasLostMetadata && n.rolledBackTo == 0 && o.nodes[id.Peer()].hasLostTail && bytes.Equal(state.content, zeroContent) {
+	if o.nodes[id].wasWiped && o.nodes[id.Peer()].hasLostTail && bytes.Equal(state.content, zeroContent) {
 		return false
 	}
 	if state.damage == nil && !b.hasOpenWrite(id, mayBeMissing) {
@@ -185,7 +187,7 @@ func (o *oracle) isIntact(id membership.Node, b *blockState) bool {
 	}
 	// An excluded node may still apply a write that it has received earlier. Neither it nor a node
 	// without its metadata can show that a write which its peer may have torn was never acknowledged.
-	mayChange := (o.g.isExcluded(id) || o.nodes[id].hasLostMetadata && b.hasOpenWrite(id.Peer(), mayBeTorn)) && b.hasOpenWrite(id, mayBeTorn)
+	mayChange := (o.g.isExcluded(id) || o.nodes[id].hasLostMetadata && b.hasOpenWrite(id.Peer(), isUnacknowledged)) && b.hasOpenWrite(id, mayBeTorn)
 	return bytes.Equal(state.content, b.newest) && !mayChange && !state.isDamaged() &&
 		!o.mayHaveUnlistedWrite(b) && o.isValid(b, b.newest)
 }

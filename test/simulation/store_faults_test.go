@@ -72,7 +72,7 @@ func (r *checkedRun) replaceStore(id membership.Node, b backup, replace func()) 
 	r.Tracef("%s: the store returns to the state of %v", id, b.time)
 	hadLostMetadata := r.oracle.nodes[id].hasLostMetadata
 	replace()
-	r.oracle.nodes[id].isRestoredAsSole = b.isSole
+	r.oracle.nodes[id].isRestoredAsSole, r.oracle.nodes[id].wasWiped = b.isSole, b.time == 0
 	r.oracle.noteMetadataLoss(id, b.time)
 	for _, d := range r.oracle.recordDamage(id) {
 		d.isReplacement, d.isExcused = true, !b.isComplete || hadLostMetadata || r.oracle.mayNeedOperator
