@@ -305,7 +305,8 @@ func (o *oracle) mayFailRead(id membership.Node, b *blockState, startedAt time.D
 	peer := id.Peer()
 	isPeerAvailable := !o.g.isExcluded(peer) && o.g.swappedAt < startedAt && o.isHealthySince(peer, startedAt) &&
 		o.isIntact(peer, b) && !o.hasFailedRead(peer, b, startedAt)
-	needsPeer := !o.g.record.Degraded && !o.isIntact(id, b) // Only the listed peer's copy can decide a torn block.
+	// Only the listed peer can decide a torn block, or one whose metadata is lost.
+	needsPeer := !o.g.record.Degraded && (!o.isIntact(id, b) || o.nodes[id].hasLostMetadata)
 	return b.lostAt != 0 ||
 		!isPeerAvailable && (o.mayBeBad(id, b) || needsPeer || b.copies[id].repairedAt > startedAt || o.hasFailedRead(id, b, startedAt))
 }
