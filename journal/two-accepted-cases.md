@@ -55,7 +55,22 @@ The inputs of `Decide` are the fields of `Block`, with those of `Evidence` count
 | `recovery` | 35 to 26 | 75 to 47 | 202 to 98 | 44 to 8 | 774 to 507 |
 | The oracle | 61 to 56 | 98 to 83 | **171 to 231** | | 1,185 to 1,067 |
 
-So the oracle is shorter, but its conditions are longer.
+So the oracle was shorter, but its conditions were longer. Later sweeps undid that:
+
+| At e79b907, against cb9df79 | Rules | Lines |
+|---|---|---|
+| `recovery` | 75 to 54 | 774 to 563 |
+| The oracle | **98 to 110** | **1,185 to 1,319** |
+
+**An attempt to shrink the oracle failed.** A throwaway build switched off 81 of its excuses, and at each failure switched on only those that the seed needed.
+It ran every test of the package once, and `TestRandomFaults` with six storage faults on five cores.
+
+| Minutes | 8 | 15 | 34 | 49 |
+|---|---|---|---|---|
+| Excuses that no seed had needed | 37 | 31 | 29 | 26 |
+
+Half a core-hour with four storage faults needed one more. The count had not converged, so the other 25 are more likely rare than dead, and none was removed.
+The largest are interrupted writes of a checksum file, a sync that a crash has interrupted, and coarse reports. A million seeds of that build would tell.
 
 ## The first million seeds
 
