@@ -160,7 +160,10 @@ func (o *oracle) noteFlushStart(volume string) func() {
 // settle records that the log of id durably says that w is durable there. isMirrored means that a flush of both nodes has covered w.
 func (o *oracle) settle(id membership.Node, volume string, w *write, isMirrored bool) {
 	for _, b := range o.listBlocks(volume, w.offset, w.length) {
-		if b.mayLackSource(id) && b.copies[id].damage == nil && !o.isValid(b, b.copies[id].content) && isReported(o.g.reports, b) {
+		// A failed discard that has reached no disk makes the zeros of a missed write valid, but does not replace that write.
+		content := b.copies[id].content
+		lacksWrite := !o.isValid(b, content) || bytes.Equal(content, zeroContent) && !bytes.Equal(content, b.newest)
+		if b.mayLackSource(id) && b.copies[id].damage == nil && lacksWrite && isReported(o.g.reports, b) {
 			o.addDamage(id, b).isExcused = true // The image still lacks the missed write.
 		}
 		b.copies[id].open = slices.DeleteFunc(b.copies[id].open, func(other *write) bool {
