@@ -67,7 +67,7 @@ func (r *fileReader) readUpTo(t *task.Task, segmentIndex int, size int64) bool {
 	content := &r.contents[segmentIndex]
 	read := func(end int64) error {
 		offset := int64(len(*content))
-		*content = growSegmentBuffer(*content, end)
+		*content = growSegmentBuffer(t, *content, end)
 		op := store.Op{Kind: store.Read, Offset: getSegmentOffset(segmentIndex) + offset, Data: (*content)[offset:end]}
 		if metadata.RunOp(t, r.file, &op) == nil {
 			*content = (*content)[:end]
@@ -83,15 +83,19 @@ func (r *fileReader) readUpTo(t *task.Task, segmentIndex int, size int64) bool {
 
 // growSegmentBuffer returns content in an aligned buffer with a capacity of at least size. A large
 // buffer has room for the whole segment, because each copy would fault in new pages during the start.
-func growSegmentBuffer(content []byte, size int64) []byte {
+func growSegmentBuffer(t *task.Task, content []byte, size int64) []byte {
 	const maxExactSize = 512 << 10
 	if size <= int64(cap(content)) {
 		return content
 	}
-	if size > maxExactSize {
-		size = segmentSize
+	if size <= maxExactSize {
+		return append(bufferpool.AllocateAligned(int(size))[:0], content...)
 	}
-	return append(bufferpool.AllocateAligned(int(size))[:0], content...)
+	_ = t.Offload(func() error { // The runtime may zero the whole buffer, which is too long for a turn.
+		content = append(bufferpool.AllocateAligned(segmentSize)[:0], content...)
+		return nil
+	})
+	return content
 }
 
 // readCopy follows a segment to its first invalid batch.
