@@ -53,3 +53,73 @@ Six of the twelve cases on fast disks exceed 1.5 times. The references vary up t
 | `overload-default`: p99 in ms | 13 (6 to 122) | 386 (16 to 2,865) | 6 (5 to 67) |
 
 QEMU and twindisk both held the offered 26,000 writes/s, so the overload rows did not exceed this machine's device. T10 has no result, because its images did not fit in the machine's tmpfs.
+
+## With the congestion window
+
+These runs used 8-vCPU VMs with idle polling (`haltpoll`), unless a column says otherwise. The p99 of one configuration still varied up to tenfold. [congestion.md](congestion.md) describes the window.
+
+### T9
+
+Medians of alternated runs of 6 s: three for `neighbor` and for private disks (8ebcf02 or 792b182), and seven for `burst` on tmpfs and the shared disk (9f22f97). 2fc8806 always has three, from the first series.
+
+| Storage, writes/s | Measure | QEMU | 2fc8806 | Without the window | twindisk | Its `peak-4k` |
+|---|---|---|---|---|---|---|
+| tmpfs, 20,000 | `neighbor`: quiet | 2,853 | 3,418 | | 1,562 | 1,907 (465 to 52,756) |
+| | `burst`: quiet | 3,166 | 1,876 | 1,550 | 1,103 | 1,370 (623 to 2,150) |
+| | `burst`: write plus flush | 4,231 | 5,513 | 3,353 | 1,614 | |
+| Private, 10,000 | `neighbor`: quiet | 3,625 | 5,308 | | 1,507 | 1,363 (908 to 3,813) |
+| | `burst`: quiet | 2,855 | 4,518 | | 3,879 | The same |
+| | `burst`: write plus flush | 4,159 | 13,410 | | 4,358 | |
+| Shared, 5,000 | `neighbor`: quiet | 19,956 | 6,668 | | 2,189 | 3,791 (3,695 to 5,272) |
+| | `burst`: quiet | 7,856 | 5,173 | 6,476 | 7,053 | 5,018 (3,523 to 29,180) |
+| | `burst`: write plus flush | 186,384 | 72,614 | 54,690 | 78,250 | |
+
+The first series on tmpfs had a write plus flush of 0.69 times QEMU's, and the second 0.38. Noise in the references flatters the quiet guests' ratios. QEMU's own `peak-4k` was lower than twindisk's in every series: 577, 951, 585, 1,266 and 3,576.
+On the shared disk the bursts overloaded every system in some runs, and twindisk in all seven. **There the window gains nothing, and lengthens bursts** (751 ms against 566).
+
+### Zeroing
+
+Steps of 10 ms made every other request on a loop device wait that long. A step may now take only twice as long as the smallest (fef847f). On a noisy 32-core machine that took the p99 beside zeroings from 6.9, 8.4 and 25 ms to 4.2, 4.5 and 4.5.
+On tmpfs the steps never sleep, and kept woken threads waiting for a time slice. A `sched_yield` after each (792b182) took the p99 from 5.1 to 1.8 ms, in one noisy pair of runs. The cost to zeroing's throughput was not measured.
+
+### Hostile guests, again
+
+**No case caused an exclusion or a failover,** nor did any of the six at 200 IOPS (a137c38, `HOSTILE_SIZE=512MiB`). Cells are the p99 alone and beside the guest: on 8 vCPUs the medians of seven rounds of 2 s (792b182),
+and on 32 cores each round without steal time (9f22f97 and bcb77eb).
+
+| Hostile guest | tmpfs | Private disks | tmpfs, 32 cores | Private disks, 32 cores |
+|---|---|---|---|---|
+| Large writes | **954; 2,343** | 1,999; 2,228 | 203; 958 | 1,196; 1,991 and 930; 1,540 |
+| Flushes | 1,032; 643 | **1,057; 3,113** | 212; 379 | 1,122; 2,753 and 1,147; 3,162 |
+| Trims | **330; 750** | 475; 549 | 257; 477 | 1,057; 2,621 and 979; 3,162 |
+| Zeroings | 2,703; 2,228 | **428; 1,606** | 193; 270 and 230; 330 | 1,286; 3,211 and 1,352; 2,785 and 1,130; 2,982 |
+| 10,000 outstanding | 705; 987 | **444; 1,860** | 204; 506 and 289; 410 | 1,139; 2,753 |
+| Unread replies | 578; 457 | 786; 647 | 208; 229 and 385; 279 | 905; 2,851 |
+
+**Five of twelve cases miss 1.5 times on 8 vCPUs, and more on 32 cores.** The window's floor still lets a hostile guest double the node's load, and flushes, trims and zeroings have no window.
+In the last column even unread replies, which cause no I/O, triple the p99. So something else falls into the second phase of a first round there, and it was not identified.
+
+### T11
+
+A test build switched verify on and off every 373 ms within one run of 60 s (72be39b). Cells are the median and the quartiles of 80 ratios of adjacent phases.
+
+| Storage | `saturate`: writes/s | `peak`: p99 |
+|---|---|---|
+| tmpfs | 0.988 (0.95 to 1.03) | 1.07 (0.74 to 1.44) |
+| Private disks, with 0.6 to 1.9 cores of steal time | 0.994 (0.87 to 1.21) | **1.14** (0.63 to 1.94) |
+| Shared disk | 0.982 (0.90 to 1.07) | 1.04 (0.72 to 1.50) |
+
+An earlier build, with phases of 500 ms, had 1.004, 0.984 and 0.964, and 1.34, 1.17 and 0.97. Its period of one second may have coincided with other periodic work.
+The medians of three separate runs of `saturate` agree, in thousands of writes/s with and without verify. 2fc8806's verify fell to 4 to 13 MB/s, and twindisk's kept 53 to 60.
+
+| Storage | QEMU, twice without | 2fc8806 | twindisk |
+|---|---|---|---|
+| tmpfs | 126; 125 | 225; 226 | 187; 190 |
+| Private disks | 86; 86 | 78; 78 | 106; 103 |
+| Shared disk | 34; 37 | 30; 32 | 35; 34 |
+
+### Overload
+
+With both copies on XFS on one loop device, `peak` at 12,000 writes/s takes 35,500 device operations a second, against QEMU's 30,200. The bytes differ by only 6%. The extra 3,100 reads fit the merges of partial blocks, and
+the extra 2,200 writes the logs. So twindisk saturates the device earlier, and an open-loop backlog magnifies that in the p99. Offered 30,000 writes/s, 792b182 completed 24,500 and 24,300, and QEMU 25,800 and 24,800,
+with 1.28 and 1.08 times QEMU's p99. A third pair, with over two cores of steal time, had 1.58. **It does not degrade better than the peer.**

@@ -4,6 +4,7 @@
 
 The main job had been timed for seconds, on 1 GiB. Checksum write-back and log trimming had never run in their steady state on a disk, and a cold read costs a second disk read.
 The question was whether the [table](checksum-table.md) needs a new design. All runs here are on 8-vCPU AMD EPYC VMs, on which both nodes, the guests and the loop devices compete for CPUs. Latencies are in µs.
+The latest results are in [The steady state](#the-steady-state).
 
 ## A working set above the cache
 
@@ -49,7 +50,7 @@ That machine was too noisy to show the cycle's cost.
 
 Commit 19e5f6b, `GUEST_FLAGS='--rate 10000' bench/full-size.sh load`, on 4 GiB spread over the 4 TB, with verify at its default pace. Adoption took 32 minutes. The latency axis is logarithmic.
 
-![p99, memory and metadata I/O over one hour](full-size-hour.svg)
+![p99, memory and metadata I/O over one hour](full-size-first-hour.svg)
 
 | Measure | Result |
 |---|---|
@@ -78,3 +79,67 @@ secondary was killed once the pair was in sync. The ratio is real: a sole node r
 | 40 s | 12.1 s | 28.8 GB | 24,036 | 24,032 |
 
 The last run's four unreported blocks no longer held the planted bytes. That fits the resync of writes that were open at the kill, which reports nothing. The first run's block was not inspected.
+
+## The steady state
+
+The hour above barely reached write-back: its metadata reads were 0.3 MB/s, since memory held only 4 GiB of written data. All runs below used idle polling (`haltpoll`, 20 ms), which lowers steal time and makes wake-ups cheaper.
+
+### How the 4 TB were presented
+
+The images are the reflinks described above, on four XFS file systems for each node, on loop devices in memory. Adoption read and checksummed all 4 TB, in 45 minutes. `bench/full-size.sh alias` then clears the images' reflink flag,
+so XFS overwrites the shared 16 MiB in place. Guests (`--pattern`) write the bytes that each offset already holds, and compare every read. The daemons do not compare old and new content, so
+they do the work of `peak` over all 4 TB, with the default cache. **The data is not fresh, no buffer is mutated, and a lost write would go unnoticed.** Both nodes' metadata, 20 GB, is on the machine's one virtio disk.
+
+### What it showed, and what changed
+
+At 1/16 of the size and of the cache, the primary wrote 1.125 device bytes per guest byte, against 1.048 for `peak`.
+
+| Change | Gain by itself |
+|---|---|
+| Write back the table with the largest product of size and time since its last write-back, not the one with the largest segments (add9f61) | `BenchmarkCost/peak`: 0.0056 table writes per write, from 0.0072. At 1/16: 1.110 bytes, from 1.125 |
+| Sync the image and the log once for each write-back, not once for each file (add9f61) | Not timed by itself |
+| Serve a lookup from the pages that a write-back has read, not after its syncs (8ebcf02) | On the shared disk, `full` had 1.8 times the read p99 of `peak` before, and 1.9 after: none shown. A unit test shows that the wait is gone |
+
+Runs packed at 4 bytes a block would save about 40% of the write-backs, by arithmetic. They were not built, and the table's design stays.
+
+### One hour
+
+Commit d387227, which precedes the new scheduler and the [congestion window](congestion.md). `PROFILE=full GUEST_FLAGS='--rate 10000' bench/full-size.sh load`, after seven minutes at 20,000 writes/s had filled the cache.
+
+![p99, steal time, memory and metadata I/O over one hour](full-size-hour.svg)
+
+| Measure | Result |
+|---|---|
+| Correctness | 36 million writes and 18 million reads, without an error, a wrong read, a divergence or a warning |
+| Write p99 | 3,357 over the hour. The medians of each ten minutes' intervals are 1,520, 1,937, 1,720, 1,593, 2,228 and 2,130 |
+| Its spikes | **13 of 120 intervals exceed 7 ms.** The rank correlation of p99 and steal time is 0.90. Steal time does not explain the worst, a stall of 461 ms in minute 58, whose cause is unknown |
+| Anonymous memory | Flat: 387 to 432 MiB on the primary, of which 128 are the cache's budget, and 363 to 398 on the secondary |
+| Metadata I/O of both nodes | Flat: 25 MB/s read and 30 written, with about 6 more every seven minutes. That is probably the 36 equally loaded volumes trimming their logs together |
+| Device bytes per guest byte | 1.091. Later runs of one minute, each with other hot blocks, had 1.106 and 1.107 |
+| Verify | 53 MB/s, which projects to 21 hours |
+
+One minute of `peak` on 4 GiB of the same pair had write p99s of 5,431, 2,523 and 10,084, and read p99s of 3,054, 1,480 and 5,222. The `full` runs that followed each had 3,357, 2,472 and 77,005, and 2,124, 1,744 and 62,816.
+Only the middle pair lost under 0.1 cores in both runs. Its ratios are 0.98 and 1.18.
+
+Ten minutes on 9f22f97, with fresh data on 6 GiB of a pair without `alias`, had no error or wrong read. Its p99 was 1,466 to 1,794 in the four intervals with at most 0.05 cores of steal time.
+While the hypervisor withheld 3 to 4.5 of the 8 cores, the guests fell up to 99 s behind.
+
+### A whole cycle
+
+Commit d387227, without `alias`: `CYCLE_RATE=1200MB TOUCHED=2GiB GUEST_FLAGS='--rate 2000' bench/full-size.sh cycle`. Continuous verify read 4.1 TB on each node in 3,251 s, and reported nothing.
+Beside it, `peak` made 6.5 million fresh writes at its full 2,000 a second, with a p50 of 327, a p99 of 3,813 and a longest stall of 108 ms. There was no reference without verify.
+`verify run`, which yields to the guests, reached 770 MB/s at 1/16 of the size, and would have taken 87 minutes.
+
+### T10 against other systems
+
+a137c38, with fresh data on 40 volumes of 248 MiB and a cache of 1 MiB. Cells are the write p99 of three alternated runs of 8 s, in ms: `peak`, and then `full`.
+
+| Storage, writes/s | QEMU | 2fc8806 | twindisk | Its bytes per guest byte |
+|---|---|---|---|---|
+| tmpfs, 20,000 | 3.3, 9.7, 10.6; 3.3, 3.4, 4.7 | 2.8, 8.1, 10.1; 1.5, 3.6, 4.3 | 1.1, 8.8, 14.8; 1.3, 2.1, 3.3 | |
+| Private disks, 10,000 | 14, 15, 41; 1.6, 14, 91 | 13, 16, 399; 7.2, 2,533, 3,532 | 6.3, 14, 797; 2.2, 5.4, 10 | 1.07 |
+| Shared disk, 5,000 | 3.2, 4.0, 14; 5.1, 46, 301 | 3.8, 4.5, 42; 4.1, 4.3, 5.1 | 4.2, 5.1, 7.0; 8.9, 9.4, 11.5 | 1.08 |
+| The same on 8ebcf02 | | | 2.1, 3.0, 5.2; 3.8, 6.0, 7.5 | 1.08 |
+
+In the first two rows the cost is below the noise. **On the shared disk T10 is missed, at about twice the p99.** The likely cause is that each write-back flushes that disk's volatile cache five times, and 2fc8806's never.
+Several segments for each set of syncs would be next to try.

@@ -52,3 +52,45 @@ discard. Metadata files now take space from the shared reserve. Logs have since 
 
 `status` hung because the control loop wrote the superblock by AIO, and `io_submit` waits on a frozen file system even with `RWF_NOWAIT`.
 Its files now use threads.
+
+## The stall scripts and their tests
+
+On a real pair, over 5 s, limits of 2,000 IOPS and of 50 MiB/s gave 2,000.2 writes/s and 50.0 MiB/s through both front ends (a137c38).
+
+The reproduction scripts exit with 0 on 8ebcf02 or 10eff10, except for these:
+
+| Script | Exit | Why |
+|---|---|---|
+| S24 | 2 | The machine refuses `choom -n -1000`, for lack of `CAP_SYS_RESOURCE`. Only the unit file's setting is tested |
+| S20 | 0, 1 and 0 | It compares its last rate with its best, which varied from 2,000 to 11,800 a second on a busy machine. In the third run, of 1.15 million failures, the rate began at 4,710 and ended at 4,153, and the state file had 839 bytes |
+| S12, secondary lost | 1 | It requires the state `resyncing`. It exits with 0 if it first waits until the pair can fail over |
+| S12, rack | 2 | Its set-up replaces 4 TB of images, which the nodes must read first. It exits with 0 on partitions of 2 GiB |
+
+| Row | Test, without its prefix |
+|---|---|
+| S01 | StuckLinkExcludesSecondaryAlthoughHeartbeatsArrive |
+| S02 | DeepQueueOnSlowDiskIsNoStall, SlowZeroingShortensItsSteps |
+| S03 | CrashAfterLargeTrimLeavesLittleToCompare |
+| S04 | DiskFillsUp, DiskThatIsStillFullIsNotRetried |
+| S05 | BlockedOrClosedLogStopsNeitherNodeNorWitness, WhollyDifferentDisk |
+| S06 | ScanYieldsOnSlowDisk |
+| S07 | EightStalledClientsDelayNobody |
+| S08 | MisalignedStreamRunsConcurrently |
+| S12 | PairSurvivesLossOfNodeSoonAfterOutage |
+| S13 | CleanRestartFailsNoNBDRequest |
+| S14 | LeaseIsRenewedAtSlowWitness |
+| S15 | SlowRestartOfPrimaryCausesNoFailover |
+| S16 | ReservedMetadataGrowsOnFullFileSystem |
+| S17 | ScatteredResyncBesideGuestsIsNoLongerThanTheOutage |
+| S18 | DeepNestingIsRefusedBeforeItIsParsed, OnlySmallRegularFileIsRead, SizesMustFitInMemory |
+| S19 | PairWithLargeDirtySetRejoins |
+| S20 | CostOfRepeatedFailuresIsBounded |
+| S21 | UnreadableImageAfterKillDuringLargeSyncLetsReplicaStart |
+| S22 | SoleNodeWithFailingDiskServesUndamagedBlocks |
+| S23 | MappedPagesStayBelowTheLimitAndKeepTheirContent |
+| S24 | NodeIsSparedByOOMKiller |
+| S25 | RequestsBeyondTheAdvertisedSegmentCountComplete |
+| S26 | ReadOfLargeBlankDeviceShowsProgressAndLetsPeerTakeOver |
+| S27 | PrimaryServesItsOtherVolumesIfOneImageCannotBeOpened |
+| S28 | LargeZeroingWaitsInsteadOfOtherRequests |
+| S29 | ForcedPromotionCompletesHeldRequests |
