@@ -51,3 +51,22 @@ Before each restart, 40 further vhost-user clients wrote from every 64 KiB of th
 
 The slow rows last three to four times the takeover timeout, so they depend on the notices. At 0.09 s for each GiB, the fast rows would take 7 s without [the bound on mapped pages](guest-memory.md).
 That is a calculation: no run switched off one of these changes by itself.
+
+## One failover, and its likely cause
+
+`bench/restarts.sh` now runs these rows. On commit 10eff10 three passed, but **the fast vhost-user row had a failover,** on a VM whose host withheld up to 5 of its 8 CPUs. The script had not kept the logs.
+About 990 further restarts on another machine, 630 of them in a tight loop of SIGKILL, showed no race. On the same VM, the time from the disconnect to the next start was 3.0 and 3.9 s after SIGTERM, but 0.14 s after SIGKILL.
+
+A clean stop closed all exports in one step, so without a notice. That step made one `madvise` for each 8 MiB of every guest's memory, 30,000 in all, so it also grew with the memory's size.
+The node now drops those pages first, while it still sends heartbeats (94acb29). The same interval on the same VM then took 1.1 s, in one restart.
+
+Commit 94acb29 then passed all four rows of 20 restarts, run side by side on a busy 32-vCPU machine, with no failover, I/O error or wrong read:
+
+| Command | From the signal until the node serves, s |
+|---|---|
+| `bench/restarts.sh vhost-user --rate 2000 --wait sleep`; the same with `nbd` | 0.5 to 0.8; 0.4 to 0.9 |
+| Both with `DISK_IOPS=200 VERIFY_RATE=0` and `--rate 40` | 10 to 11 after SIGKILL, and 20 to 22 after SIGTERM |
+
+The slow rows' clean stop took 13 s at most in the earlier table, with another script. The difference was not traced.
+
+S03's script shows a stall of 2 s where process 1 reaps the killed daemon late, because it waits for that. Under a parent that reaps at once, the stall is 0.42 s.

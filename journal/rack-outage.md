@@ -39,3 +39,14 @@ A tenth of `peak`'s writes are smaller than a block, and must read first. Not tr
 
 Two further runs are invalid, because the host withheld CPU time. One had a p99 of 1.2 s during the comparison, and its cause was not confirmed. The other was overloaded before the outage.
 All phases use one seed, so the comparison's first 3 s or so repeat requests whose blocks are already compared.
+
+## The two scripts of S12
+
+The row requires that the pair can lose a node within a minute. Neither script tests that any more.
+
+| Script | Exit status, and why | With that changed |
+|---|---|---|
+| `S12-secondary-lost-after-outage.py` | 1. It requires the state `resyncing`, and kills b in it, 1.8 s after the start. A rebooted primary cannot serve alone before the listed blocks are compared, because only b may hold their good copies. In any other state the script exits with 2 | If it first waits for `can_fail_over`, which took 6.6 s, it exits with 0 |
+| `S12-rack-power-loss.py` | 2, in its set-up. It replaces 40 images by partitions of 100 GiB, and allows 40 s for the start. A node must read such an image in full before it writes to it | With partitions of 2 GiB and a longer wait it exits with 0 |
+
+`bench/rack-outage.sh` tests the row at its full size.

@@ -152,3 +152,16 @@ measured first writes to the loop device's memory.
 | Replies never read | 397; 231 | 21; 14 |
 
 Limits of 50 and 2,000 requests/s and of 10 and 100 MiB/s held within 2% on both front ends.
+
+## Scattered blocks outpace the guests
+
+S17 still took 12.9 s for an outage of 8 s. The floor allowed one batch of eight blocks for four guest requests, on the guess that a batch takes twice as long as a write. It waits for its slowest block, and takes about three times as long.
+The minimum rate, less the pauses, was also below the guests' 82 MB/s. Such batches now keep 120 MB/s.
+
+| Guest requests for each batch | Simulated resync after 3 s | S17, on a busy machine |
+|---|---|---|
+| 4, at 80 MB/s | 3.7 and 4.1 s | 12.9 s, at a p99 of 3.6 ms |
+| 2.7 | 2.6 to 3.4 s | |
+| **2** | 1.9 to 2.7 s | 5.7 s, at 6.0 ms |
+
+On 8 crowded CPUs, one such resync took 8.7 s after an outage of 8.5 s. S17 and the limit of 1.5 conflict for this load: each copied block costs more than the write that made it dirty.
