@@ -49,7 +49,7 @@ func (e *Evidence) isExplainedByWrite(good *Evidence) bool {
 	case !good.Sets.Has(blockset.Dirty) || !good.IsAuthority():
 		return holdsOwnVersion && e.Sets.Has(blockset.Dirty) && !isOutdated
 	case isOutdated:
-		return len(good.Versions) == 0 || good.hasOpenWrite() // Otherwise the node may have had the write before its rollback.
+		return len(good.Versions) == 0 && !e.hasLastWrite(good) || good.hasOpenWrite() // Otherwise the node may have had the write before its rollback.
 	}
 	// A node that has lost records, or whose copy was reported before, may hold any content until it gets that write.
 	isReportDue := e.Stored == good.Actual && (e.Sets.Has(blockset.Restored) || e.Sets.Has(blockset.Rejected) && e.IsListed)
