@@ -3,6 +3,7 @@ package world
 import (
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -15,6 +16,8 @@ type Network struct {
 	// BitFlipRate is the probability that one bit is inverted in the bytes that
 	// arrive together on a volume connection. It may be changed at any time.
 	BitFlipRate float64
+	// FailedAt is the time of the latest bit flip or injected reset, either of which loses the frames in flight.
+	FailedAt time.Duration
 	// BitFlipCount is the number of bits inverted so far.
 	BitFlipCount int
 
@@ -76,7 +79,7 @@ func (n *Network) ResetRandomConnection() bool {
 	}
 	end := candidates[n.world.noise.IntN(len(candidates))]
 	n.world.Tracef("%s: connection %+v is reset", end.process.Host.Node, end.header)
-	end.input = nil
+	end.input, n.FailedAt = nil, n.world.Now()
 	end.fail(unix.ECONNRESET)
 	end.abort()
 	return true

@@ -181,6 +181,7 @@ func (e *endpoint) arrive() {
 		if e.header.LinkID != 0 && w.drawNoise(network.BitFlipRate) {
 			w.Tracef("network: bit flip on connection %+v from %s", e.header, e.process.Host.Node)
 			network.BitFlipCount++
+			network.FailedAt = w.Now()
 			w.flipBit(e.output[:count])
 		}
 		peer.receive(e.output[:count])
