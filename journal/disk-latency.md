@@ -116,3 +116,31 @@ Commit 28b97b2 ran on two machines, with `twindisk-campaign drive --volumes 8 --
 The hypervisor keeps completed direct writes, so the first two rows used the build with the tag `powerloss`, which fails the syncs and also undoes unsynced ones. An earlier run on a0fb597 had 566,509 writes, five power losses under load and no violation.
 
 The first rehearsal failed, with a gap in each log. That build's undo files were on the disk that lost power, and were truncated, so it probably undid durable batches. With them on tmpfs, the same steps passed three times.
+A shorter run on 53d631b had four minutes of failing image syncs, one power loss and a removed log file, and no violation in 86,028 writes.
+
+## Result
+
+Commit 53d631b and 2fc8806 alternately on a quiet machine, degraded on the shared disk, in runs of 20 s:
+
+| Load | p50, p99, p99.9 | 2fc8806 | Ratio of p99; before; target |
+|---|---|---|---|
+| `peak-4k`, one run | 496, 1,111, 2,070 | 394, 963, 1,940 | **1.15**; 1.46; 1.1 |
+| `peak`, two runs | 815, 2,474, 4,399 and 941, 2,718, 3,916 | 493, 1,592, 3,324. Its other run lost half a core to the host, and had a p99 of 19,120 | **1.55 and 1.71**; 4.8; 1.1 |
+
+In sync, these are single traced runs of 7 to 15 s on a quiet machine, before the scheduler's last changes. The target is 0.5.
+
+| Load | p99, p99.9, write + flush p99 | QEMU | Ratios |
+|---|---|---|---|
+| `peak-4k`, private | 705, 4,563, 1,117 | 841, 1,250, 1,287 | **0.84, 3.7, 0.87** |
+| `peak`, private | 928, 18,039, 1,427 | 1,412, 4,135, 2,146 | **0.66, 4.4, 0.66** |
+| `peak-4k`, shared | 845, 1,364, 2,071 | 5,419, 13,451, 9,691 | 0.16, but **0.75** of QEMU's earlier p99 of 1,123 |
+
+The p99.9 of `peak` is time between the primary's record and the secondary's, whose cause was not found.
+
+**The series of five runs of 20 s is still missing.** On two small machines its private rows were useless: most runs lost over 0.1 cores to the host, and QEMU's p99 for `peak-4k` ranged from 376 to 102,695.
+So the degraded p99 on private disks has no valid comparison with that in sync. This runs it:
+
+```sh
+RUNS=5 SECONDS=20 ROWS='T3-private T3-shared-4k T13-private T13-shared' \
+  bench/compare.sh qemu raw 2fc8806=OLD/2fc8806/bin cb9df79=OLD/cb9df79/bin twindisk=bin
+```
