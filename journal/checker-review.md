@@ -283,3 +283,37 @@ The third review's rejected excuses are gone: `ranEmptyAt`, `isReplayingOldLog`,
 | Copies of both nodes serve beside the original pair until that reads the witness | Read only. The manual counts it under limit 4. It gives two writers without `promote --force` |
 | A torn checksum page and a damaged twin make a sole node fail reads of intact blocks | Reproduced in 3 of 600 aimed seeds. No content is lost |
 | A sole node that has lost both state files keeps a torn write-back, and moves the intact payload to the quarantine | Read only. It is reported, and the node needs an operator anyway |
+
+## Fifth review: lost logs beside an empty node, and the speed changes
+
+A reader who wrote none of it read the changes to the tests, the oracle, the matrix and the campaign from a29fe6c to 542540c, and those to recovery and the data path from 33f7f0e.
+
+### Changed expectations
+
+| Change | Verdict |
+|---|---|
+| The copy of a node without metadata is not intact if its peer may have torn a write (a5cecdc) | **It excused a loss, and 8ed7f62 narrowed it** to unacknowledged writes. A mutant of `mayLackWrite` copied a damaged block over the only copy of a flushed write, and passed 6 of 6 seeds of a directed history. It fails all six with the narrower rule |
+| A flushed write counted as unlisted until a background commit would have ended | An older excuse, which hid the same mutant. **Narrowed:** a flush commits its records |
+| The zeros of an empty node are no copy beside a peer without its tail (5288275) | Limit 5, but it also covered a node with two damaged twins of any file. **Narrowed** to a wiped node |
+| `accept-image` may be needed after the loss of the tail and of both first log files (65ab850) | Accepted: those are the only copies of the entries. **Too wide,** since damage to the other volume's log counts too. It excuses a refusal, and the report and quarantine of damaged bytes. Read only |
+| Reads of a dirty block may fail once a sole node has lost its checksums and its image (7f42974), or on a node without metadata whose listed peer is away (e79b907) | Accepted: R3 and limit 1. Content stays checked |
+| A flush need not reach a peer whose readmission the witness has lost (a5cecdc) | Accepted: the primary never learned of it, so limit 1 applies |
+| An erased image holds no missed discard at a forced promotion (2549335) | Accepted: the operator's word |
+| Zeros count as a missed write although a failed discard makes them valid (0bbfe8e) | Accepted: it still requires a lost or unreadable source, and a report |
+| No node learns of its peer's sync if a link fails at that time (542540c) | Accepted for the secondary, whose notice may be lost: limit 4. **Too wide** for the primary, which has acknowledged the flush and so has the peer's reply. With that exception, 1,000 seeds with three storage faults pass |
+| Damage to both twins keeps the writes of a backup (041df44) | Stricter, and closes a finding of the fourth review. The random faults no longer destroy the last catalog |
+| A torn write-back may be reported (e854922, 1960a82); so may `no-good-copy` on a restored node that had to serve alone (2a13863) | Accepted: limits 3 and 5. Each allows a report on named blocks, and no content |
+| The matrix times each read instead of all together (17fe7ed) | Accepted: a hang fails sooner, but the total is no longer bounded |
+| The campaign runs no verify beside its planted disk fault (8036f2e) | Accepted: that run tests the checkers |
+| Two tests wait for the later write-back (28bca46) | Accepted: both use the raw image. A crash with the loss of the whole group log now costs up to 0.4 s of degraded writes, which the manual says |
+| Tests with another setup (5588682, 1394f8e, 182b0f6, d80c3c5, 65ab850), and new decisions (5369873) | Accepted: the expectations are the same or stricter |
+
+### Findings
+
+| Finding | State |
+|---|---|
+| With b5ee8fd, a large write went to the image while the write-back still read the conflicts of a replay. It destroyed bytes that R4 keeps, and its own data was reported as `unverified` | Seed 50109. Reproduced, and fixed in bcb77eb. Reading that commit had missed it |
+| If a sentinel's thread exits last, the directories' locks end before the AIO in flight. A quick restart may then find a file in use | Read only, and fixed in 10eff10. No data was lost, since each file keeps its own lock |
+| `cpu/runtime.go` links to three functions of the Go runtime | Sound in Go 1.26, which keeps them for that use. Only a `nosplit` call runs without a processor |
+
+With the narrower oracle and bcb77eb, 3,000 seeds of `TestRandomFaults` pass.
