@@ -300,7 +300,7 @@ A reader who wrote none of it read the changes to the tests, the oracle, the mat
 | A flush need not reach a peer whose readmission the witness has lost (a5cecdc) | Accepted: the primary never learned of it, so limit 1 applies |
 | An erased image holds no missed discard at a forced promotion (2549335) | Accepted: the operator's word |
 | Zeros count as a missed write although a failed discard makes them valid (0bbfe8e) | Accepted: it still requires a lost or unreadable source, and a report |
-| No node learns of its peer's sync if a link fails at that time (542540c) | Accepted for the secondary, whose notice may be lost: limit 4. **Too wide** for the primary, which has acknowledged the flush and so has the peer's reply. With that exception, 1,000 seeds with three storage faults pass |
+| No node learns of its peer's sync if a link fails at that time (542540c) | Accepted for the secondary, whose notice may be lost: limit 4. **Too wide** for the primary, which has acknowledged the flush and so has the peer's reply. That exception is now applied, and 1,000 seeds with three storage faults pass |
 | Damage to both twins keeps the writes of a backup (041df44) | Stricter, and closes a finding of the fourth review. The random faults no longer destroy the last catalog |
 | A torn write-back may be reported (e854922, 1960a82); so may `no-good-copy` on a restored node that had to serve alone (2a13863) | Accepted: limits 3 and 5. Each allows a report on named blocks, and no content |
 | The matrix times each read instead of all together (17fe7ed) | Accepted: a hang fails sooner, but the total is no longer bounded |

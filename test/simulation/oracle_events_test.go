@@ -174,7 +174,7 @@ func (o *oracle) settle(id membership.Node, volume string, w *write, isMirrored 
 		}
 		o.traceState(b)
 	}
-	knowsPeerSync := isMirrored && !o.g.Network.IsCutFrom(id.Peer()) && o.g.Network.FailedAt < o.g.Now()-commitTime
+	knowsPeerSync := isMirrored && !o.g.Network.IsCutFrom(id.Peer()) && (id == o.g.record.Primary || o.g.Network.FailedAt < o.g.Now()-commitTime)
 	if knowsPeerSync {
 		o.nodes[id].peerSyncs = append(o.nodes[id].peerSyncs, peerSync{startedAt: w.startedAt, learnedAt: o.g.Now()})
 	}
