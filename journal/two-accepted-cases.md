@@ -133,3 +133,30 @@ It was then marked as rolled back, the pair needed an operator, and the promotio
 
 **A second wrong guess:** a file-by-file restore of a whole data directory was refused, because each image is a new file. Allowing files that fit in the quarantine would have passed the tests, and failed at full size.
 Such images are now exempt if the superblock is a copy too.
+
+## Further millions
+
+| Code | First seed | Failed, of a million |
+|---|---|---|
+| 5caafcf | 170,000,000 | 2 of the 985,500 that were read |
+| d80c3c5 | 171,000,000 | 5 of the 959,250 that ran |
+| 525b447 | 172,000,000 | 1 |
+| Changes to the data path, and a stricter oracle | The same | 4 |
+
+Each change of timing gives a seed another history. So a further million may well find more, at about this rate. These seeds, those left from 8036f2e and variants of their histories showed:
+
+| Fault | Fix |
+|---|---|
+| Old data was served after a sole node was restored and the witness emptied, if a start without data, a second restore or a lost state file had erased the evidence | Lost evidence counts as a possible restore until this boot has seen a confirmed record |
+| A start without data replaced the tail, which was the only evidence of a restore | A new log starts above the tail that it replaces |
+| After a run on a backup, that run's tail hid the entries of the current files | A tail that contradicts them is a gap |
+| With both first log files damaged after an outage, an empty or restored peer overwrote a flushed block | Their loss is a gap, and the superblock bounds what they hold. An empty disk's zeros are no good copy in a marked region |
+| The peer's checkpoint made a sole node's failed write the required version, after a guest had read the older one | A checkpoint commits that failure first |
+| Reads failed beside a good copy: an uncertain write that its node had kept, a checksum that only the excluded peer had, or a write-back that had reached one file | Each is used or repaired |
+| A rolled-back block was repaired without a report if the survivor had it marked as dirty | It is reported if its own node has the write's checksum |
+
+**What stays under limit 4:** both first log files can lose their last commit without a trace, until the next superblock. Beside a restored peer, that looks like a power loss before that flush.
+
+**A wait that stays:** a superblock mirror from before a restore can outrank the current file. Beside an empty peer, the pair then needs an operator (one seed with six storage faults).
+
+Three of the new scenario tests passed at first without their fix, because other evidence exposed the restore. One fix, for the empty disk, failed reads in one seed of 3,000 until it was narrowed.
