@@ -142,6 +142,7 @@ Such images are now exempt if the superblock is a copy too.
 | d80c3c5 | 171,000,000 | 5 of the 959,250 that ran |
 | 525b447 | 172,000,000 | 1 |
 | Changes to the data path, and a stricter oracle | The same | 4 |
+| 542540c | The same | 0 |
 
 Each change of timing gives a seed another history. So a further million may well find more, at about this rate. These seeds, those left from 8036f2e and variants of their histories showed:
 
@@ -160,3 +161,17 @@ Each change of timing gives a seed another history. So a further million may wel
 **A wait that stays:** a superblock mirror from before a restore can outrank the current file. Beside an empty peer, the pair then needs an operator (one seed with six storage faults).
 
 Three of the new scenario tests passed at first without their fix, because other evidence exposed the restore. One fix, for the empty disk, failed reads in one seed of 3,000 until it was narrowed.
+
+## The checks on real processes
+
+Each machine had 8 vCPUs on a shared host, and ran 22 pairs.
+
+| Check | 8acbec8 | 542540c |
+|---|---|---|
+| The matrix, 4,830 cells | 3 exceeded a limit for thousands of failing reads together. It now applies to each read | All pass |
+| 2,016 restores of an image | 1 true `no-good-copy` report that the checker did not expect, after an unplanned exclusion | **1 switchover failed,** because the peer did not answer for 500 ms |
+| All kinds of fault | 3,024 pass | 1,536 pass. **4 were not in sync and checked within 60 s** |
+
+Those four were on one machine in the same seconds, in which a handshake or a swap took up to 1 s. Their resyncs made progress, but lost the connection to `peer_timeout`, and then started again with 89 to 100% of their bytes.
+So the machine was probably starved, though its steal time was not recorded. The same two seeds pass on 32 cores. **Not fixed:** a resync should keep its progress across such interruptions.
+Whether the more exact `peer_timeout` of 72be39b or the pacing of ebaaa5e contributes was not tested. No run returned wrong data or lost a write.
