@@ -4,24 +4,35 @@ import (
 	"testing"
 
 	"twindisk/internal/block"
+	"twindisk/internal/membership"
 )
+
+// failBothNodesAfterFlush cuts the secondary's power and crashes the primary as soon as a flush has ended.
+func (r *checkedRun) failBothNodesAfterFlush() {
+	r.isIdle = true
+	b := r.drawColdBlock()
+	r.writeAndFlush(b.index)
+	r.RunFor(commitTime)
+	requireNoError(r.writeBlocks(r.primary, b.volume, b.index, 1))
+	requireNoError(r.execute(b.volume, &block.Request{Op: block.OpFlush}))
+	r.cutPower(r.secondary)
+	r.crash(r.primary)
+}
+
+// removeFirstLogFiles leaves the mirrors of the volumes' logs, and the group log.
+func (r *checkedRun) removeFirstLogFiles(id membership.Node) {
+	for _, path := range r.listMetadataPaths(id) {
+		if isLog(path) && path != groupLogPath {
+			r.damageFiles(id, missingFile, path)
+		}
+	}
+}
 
 // The mirror lacks the last flush, so the peer's knowledge of it makes the log look restored.
 func TestPromotionAfterDamagedLogAndWitnessRestartLosesNoWrite(t *testing.T) {
 	runChecked(t, 4, func(r *checkedRun) {
-		r.isIdle = true
-		b := r.drawColdBlock()
-		r.writeAndFlush(b.index)
-		r.RunFor(commitTime)
-		requireNoError(r.writeBlocks(r.primary, b.volume, b.index, 1))
-		requireNoError(r.execute(b.volume, &block.Request{Op: block.OpFlush}))
-		r.cutPower(r.secondary)
-		r.crash(r.primary)
+		r.failBothNodesAfterFlush()
 		r.Witness.Restore(r.Witness.GetSnapshot())
-		for _, path := range r.listMetadataPaths(r.secondary) {
-			if isLog(path) && path != groupLogPath {
-				r.damageFiles(r.secondary, missingFile, path)
-			}
-		}
+		r.removeFirstLogFiles(r.secondary)
 	})
 }

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"twindisk/internal/block"
 )
 
 // The superblock is still that of the backup, so the restore stays unnoticed.
@@ -31,19 +29,8 @@ func TestOracleKeepsBackupTimeAfterDamageToBothTables(t *testing.T) {
 // The emptied node's run directory knows a flush that the other's damaged log lacks, so no node is known to be current.
 func TestOracleAllowsPromotionOfDamagedLogBesideEmptyPeer(t *testing.T) {
 	runChecked(t, 4, func(r *checkedRun) {
-		r.isIdle = true
-		b := r.drawColdBlock()
-		r.writeAndFlush(b.index)
-		r.RunFor(commitTime)
-		requireNoError(r.writeBlocks(r.primary, b.volume, b.index, 1))
-		requireNoError(r.execute(b.volume, &block.Request{Op: block.OpFlush}))
-		r.cutPower(r.secondary)
-		r.crash(r.primary)
-		for _, path := range r.listMetadataPaths(r.secondary) {
-			if isLog(path) && path != groupLogPath {
-				r.damageFiles(r.secondary, missingFile, path)
-			}
-		}
+		r.failBothNodesAfterFlush()
+		r.removeFirstLogFiles(r.secondary)
 		r.wipeStore(r.primary, true)
 		r.RunFor(time.Second)
 	})
