@@ -214,7 +214,7 @@ func TestFormat1SuperblockMigratesAcrossPowerLoss(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, superblock.Membership.Checkpoint, "seed %d", seed)
 		require.Equal(t, []Tombstone{migrateTombstone(9)}, superblock.Catalog.Tombstones)
-		require.Equal(t, []uint32{3, 3}, []uint32{getVersion(f, 0), getVersion(f, 1)}, "an earlier twindisk must refuse both blocks")
+		require.Equal(t, []uint32{4, 4}, []uint32{getVersion(f, 0), getVersion(f, 1)}, "an earlier twindisk must refuse both blocks")
 
 		require.NoError(t, f.writeSuperblock(withCheckpoint(10)))
 		f.editBlocks(superblockPath, f.zeroBlock)
