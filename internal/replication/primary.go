@@ -265,6 +265,7 @@ func (p *primary) finishAttempt(op *operation, err error) {
 	last := p.started[len(p.started)-1]
 	last.startedIndex, p.started[op.startedIndex] = op.startedIndex, last
 	p.started, op.number = p.started[:len(p.started)-1], 0
+	p.volume.changed.Notify() // A checkpoint may wait for op, whose acknowledgement may wait for that checkpoint.
 	isCheckpoint := op.isFlush() && op.isMirrored
 	if isCheckpoint {
 		p.volume.Replica.FinishCheckpoint(op.header.Position)
