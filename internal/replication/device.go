@@ -241,13 +241,15 @@ func (v *Volume) zeroUnaligned(t *task.Task, parent *operation) {
 func (v *Volume) listExtents(t *task.Task, op *operation) {
 	request := op.request
 	request.Extents = request.Extents[:0]
+	// A block that is copied from the peer while the map is made may be neither in the map nor uncompared afterwards.
+	data := v.collectUncompared(op.header.Blocks)
 	dataMap, err := v.mapLocal(t, op.header.Blocks)
 	if err != nil {
 		v.complete(op, block.ErrIO)
 		return
 	}
-	data := datamap.Merge(op.header.Blocks, dataMap)
-	data.AddSet(v.unsynced) // The peer may have data there.
+	data.AddSet(datamap.Merge(op.header.Blocks, dataMap))
+	data.AddSet(v.collectUncompared(op.header.Blocks))
 	// Whatever one map does not reach is reported as possibly holding data.
 	data.Add(rangeset.Between(dataMap.End, op.header.Blocks.End()))
 	for run := range data.Runs(op.header.Blocks) {
@@ -256,4 +258,16 @@ func (v *Volume) listExtents(t *task.Task, op *operation) {
 		request.Extents = append(request.Extents, block.Extent{Offset: offset, Length: end - offset})
 	}
 	v.completeRead(op)
+}
+
+// collectUncompared returns the part of blocks that awaits a comparison, for which the peer may have data.
+func (v *Volume) collectUncompared(blocks rangeset.Range) *rangeset.Set {
+	uncompared := &rangeset.Set{}
+	for _, set := range []*rangeset.Set{v.unsynced, v.deferred} {
+		var within rangeset.Set
+		within.Add(blocks)
+		within.RetainSet(set)
+		uncompared.AddSet(&within)
+	}
+	return uncompared
 }
