@@ -49,6 +49,9 @@ type Request struct {
 	FUA bool
 	// KeepAllocated forbids an OpZero to deallocate its range.
 	KeepAllocated bool
+	// BypassesPool makes the volume admit the request at once, without a buffer. An OpRead then
+	// covers whole blocks, and its owner sets Data to a buffer that is aligned for direct I/O.
+	BypassesPool bool
 	// Offset and Length are in bytes, with any alignment. The front end keeps the
 	// range non-empty, inside the device, and within ChunkLength.
 	Offset, Length int64

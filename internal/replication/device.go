@@ -20,6 +20,10 @@ func (v *Volume) Admit(request *block.Request) bool {
 	v.workingSet.Load()
 	op := v.prepareOperation(request)
 	v.AnnounceWork(op.claim.Size)
+	if request.BypassesPool {
+		op.data = request.Data
+		return true
+	}
 	if !op.account.Acquire(&op.claim) {
 		return false
 	}

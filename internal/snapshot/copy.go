@@ -4,12 +4,13 @@ import (
 	"fmt"
 
 	"twindisk/internal/block"
+	"twindisk/internal/bufferpool"
 	"twindisk/internal/rangeset"
 )
 
 const (
 	maxChunkBlockCount = block.MaxChunkSize / block.Size
-	// maxCopyingBlockCount leaves a part of the volume's read buffers to the guest.
+	// maxCopyingBlockCount bounds the memory of the reads in flight.
 	maxCopyingBlockCount = (1 << 20) / block.Size
 )
 
@@ -18,7 +19,7 @@ const (
 type copier struct {
 	claimed, copying  rangeset.Set
 	copyingBlockCount int64
-	// isWaiting is true while a read awaits admission, or the volume lists its extents.
+	// isWaiting is true while the volume lists its extents.
 	isWaiting bool
 	// mapped is the latest range whose holes were claimed.
 	mapped rangeset.Range
@@ -92,11 +93,7 @@ func (s *Snapshot) copyBlocks(blocks rangeset.Range) {
 	c.claimed.Add(blocks)
 	c.copying.Add(blocks)
 	c.copyingBlockCount += blocks.Count
-	c.isWaiting = true
-	s.callVolume(block.OpRead, blocks, func() {
-		c.isWaiting = false
-		s.gate.scheduleProgress()
-	}, func(read *block.Request) {
+	s.callVolume(block.OpRead, blocks, bufferpool.AllocateAligned(int(blocks.Count)*block.Size), func(read *block.Request) {
 		c.copying.Remove(blocks)
 		c.copyingBlockCount -= blocks.Count
 		if read.Err != nil {

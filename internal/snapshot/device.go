@@ -71,8 +71,8 @@ type waiter struct {
 
 // gate delays changes until every snapshot has preserved their blocks.
 //
-// The reads of the old content are submitted before a change is admitted. In the opposite order,
-// waiting writes could hold all the buffers that those reads need.
+// The reads of the old content are submitted before a change is admitted, so that a change
+// which waits for the scratch disk holds no buffer that other volumes need.
 type gate struct {
 	device    *Device
 	snapshots []*Snapshot

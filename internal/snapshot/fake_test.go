@@ -126,6 +126,10 @@ func (v *fakeVolume) Admit(request *block.Request) bool {
 	if request.DeviceState != nil || request.Op != block.OpFlush && request.Length != block.ChunkLength(request.Op, request.Offset, request.Length) {
 		v.t.Fatalf("invalid admission of operation %d with length %d", request.Op, request.Length)
 	}
+	if request.BypassesPool {
+		request.DeviceState = "admitted"
+		return true
+	}
 	if len(v.waiting) > 0 || v.freeBufferCount == 0 {
 		request.DeviceState, v.waiting = "waiting", append(v.waiting, request)
 		return false
@@ -146,8 +150,10 @@ func (v *fakeVolume) Release(request *block.Request) {
 	case "waiting":
 		v.waiting = slices.DeleteFunc(v.waiting, func(other *block.Request) bool { return other == request })
 	case "admitted":
-		clear(request.Data)
-		v.freeBufferCount++
+		if !request.BypassesPool {
+			clear(request.Data)
+			v.freeBufferCount++
+		}
 	default:
 		v.t.Fatalf("release of a request in state %v", request.DeviceState)
 	}

@@ -56,7 +56,7 @@ func (r *reader) Release(request *block.Request) {
 		r.unadmitted = slices.DeleteFunc(r.unadmitted, func(other *block.Request) bool { return other == request })
 		return
 	}
-	if r.snapshot.phase != phaseEnded { // Otherwise a scratch read may still fill it.
+	if r.snapshot.phase != phaseEnded { // Otherwise a read may still fill it.
 		r.freeBuffers = append(r.freeBuffers, buffer)
 	}
 	r.admittedCount--
@@ -114,8 +114,7 @@ func (r *reader) readBlocks(request *block.Request) {
 		replacePreserved()
 		return
 	}
-	s.callVolume(block.OpRead, blocks, nil, func(read *block.Request) {
-		copy(buffer, read.Data)
+	s.callVolume(block.OpRead, blocks, buffer[:blocks.Count*block.Size], func(read *block.Request) {
 		if read.Err != nil {
 			r.complete(request, read.Err)
 		} else {

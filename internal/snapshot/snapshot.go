@@ -114,12 +114,9 @@ func (s *Snapshot) start() {
 	s.gate = s.device.gate
 	s.gate.snapshots = append(s.gate.snapshots, s)
 	s.checkHealth()
-	// The freeze follows the admission, for which the flush would otherwise compete with frozen writes.
-	s.callVolume(block.OpFlush, rangeset.Range{}, func() {
-		s.phase, s.isDrained = phaseFrozen, false
-		s.earlierCount = s.gate.unsubmitted.Len()
-		s.onFrozen()
-	}, func(flush *block.Request) {
+	s.phase, s.earlierCount = phaseFrozen, s.gate.unsubmitted.Len()
+	s.onFrozen()
+	s.callVolume(block.OpFlush, rangeset.Range{}, nil, func(flush *block.Request) {
 		if flush.Err != nil {
 			s.end(fmt.Errorf("the volume failed a flush: %w", flush.Err))
 		}
@@ -136,11 +133,11 @@ func (s *Snapshot) activateIfReady() {
 	}
 }
 
-// callVolume runs a request of the snapshot's own. onAdmit, which may be nil, directly precedes its
-// submission. The request's buffer is valid only during onDone. Neither is called after the snapshot has ended.
-func (s *Snapshot) callVolume(op block.Op, blocks rangeset.Range, onAdmit func(), onDone func(request *block.Request)) {
+// callVolume runs a request of the snapshot's own, and calls onDone unless the snapshot has ended by then. buffer receives
+// the blocks of a read. The request takes no buffer of the volume, since the changes that wait for it may hold them all.
+func (s *Snapshot) callVolume(op block.Op, blocks rangeset.Range, buffer []byte, onDone func(request *block.Request)) {
 	volume := s.device.volume
-	request := &block.Request{Op: op, Offset: blocks.First * block.Size, Length: blocks.Count * block.Size}
+	request := &block.Request{Op: op, Offset: blocks.First * block.Size, Length: blocks.Count * block.Size, BypassesPool: true, Data: buffer}
 	request.OnDone = func() {
 		if s.phase != phaseEnded {
 			onDone(request)
@@ -151,20 +148,9 @@ func (s *Snapshot) callVolume(op block.Op, blocks rangeset.Range, onAdmit func()
 			s.gate.scheduleProgress()
 		})
 	}
-	request.OnAdmit = func() {
-		if s.phase == phaseEnded {
-			request.OnDone()
-			return
-		}
-		if onAdmit != nil {
-			onAdmit()
-		}
-		s.device.Submit(request) // A flush follows the changes that other snapshots delay.
-	}
 	s.volumeRequestCount++
-	if volume.Admit(request) {
-		request.OnAdmit()
-	}
+	volume.Admit(request)
+	s.device.Submit(request) // A flush follows the changes that other snapshots delay.
 }
 
 // checkHealth runs periodically, and ends a snapshot that harms the guests or cannot be read.
@@ -210,9 +196,6 @@ func (s *Snapshot) end(reason error) {
 	s.failure.Store(&reason)
 	if !errors.Is(reason, errDeleted) {
 		s.logger.Warn("a snapshot has failed", "error", reason)
-	}
-	if previous == phasePending {
-		s.onFrozen()
 	}
 	if previous != phaseActive {
 		close(s.settled)
