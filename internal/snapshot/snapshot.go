@@ -27,10 +27,8 @@ var errDeleted = errors.New("it was deleted")
 type phase uint8
 
 const (
-	// phasePending precedes the snapshot's instant. Changes pass.
-	phasePending phase = iota
 	// phaseFrozen lasts until the earlier changes are complete, and the other volumes of the group are frozen too. Changes wait.
-	phaseFrozen
+	phaseFrozen phase = iota
 	phaseActive
 	// phaseEnded follows a failure or a deletion. Changes pass, and reads fail.
 	phaseEnded
@@ -114,7 +112,7 @@ func (s *Snapshot) start() {
 	s.gate = s.device.gate
 	s.gate.snapshots = append(s.gate.snapshots, s)
 	s.checkHealth()
-	s.phase, s.earlierCount = phaseFrozen, s.gate.unsubmitted.Len()
+	s.earlierCount = s.gate.unsubmitted.Len()
 	s.onFrozen()
 	s.callVolume(block.OpFlush, rangeset.Range{}, nil, func(flush *block.Request) {
 		if flush.Err != nil {
