@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"twindisk/internal/block"
+	"twindisk/internal/drain"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/prefetch"
@@ -38,7 +39,7 @@ type connection struct {
 	workingSet prefetch.Set
 	session
 	loop    *eventloop.Loop
-	device  block.Device
+	device  *drain.Connection
 	socket  *socket.Conn
 	fd      int
 	account *account
@@ -87,7 +88,7 @@ type connection struct {
 func newConnection(session session, account *account, isSuspended *atomic.Bool) *connection {
 	c := &connection{
 		session: session, account: account, isSuspended: isSuspended,
-		loop: session.export.Loop, device: session.export.Device, finished: make(chan struct{}),
+		loop: session.export.Loop, finished: make(chan struct{}),
 	}
 	c.deferredRun = func() {
 		c.runDeferred = false
@@ -104,6 +105,7 @@ func newConnection(session session, account *account, isSuspended *atomic.Bool) 
 func (c *connection) start(fd int) {
 	c.account.connections[c] = struct{}{}
 	c.fd, c.socket = fd, socket.Open(c.loop, fd, c.handleSocketEvent)
+	c.device = c.export.Barrier.NewConnection(c.export.Device, drain.Client{FD: fd, IsGranted: c.export.IsWritable, IsClosed: c.isClosedByClient})
 	c.updateWorkingSet()
 }
 
@@ -111,6 +113,10 @@ func (c *connection) handleSocketEvent() {
 	c.workingSet.Load()
 	if c.countHeldBytes() < c.chargedBytes { // The client has received output.
 		c.stallTickCount = 0
+	}
+	if c.socket.HasHangUpEvent() && c.isClosedByClient() {
+		c.abortClosed()
+		c.deferRun()
 	}
 	c.resume()
 }
@@ -185,6 +191,7 @@ func (c *connection) abort(err error) {
 		return
 	}
 	c.aborted, c.inputEnded, c.err = true, true, err
+	c.device.Close()
 	c.socket.Close()
 	if c.incoming != nil {
 		c.retire(c.incoming)
@@ -258,6 +265,7 @@ func (c *connection) handleCompletions() {
 	for index := 0; index < len(c.completed); index++ {
 		chunk := c.completed[index]
 		chunk.state = chunkComplete
+		c.device.RecordCompletion(&chunk.request)
 		switch {
 		case chunk.queued:
 		case chunk.hasResultData() && !c.aborted:

@@ -51,7 +51,7 @@ func (c *connection) fill(buffer []byte, length *int) bool {
 		c.budget -= count
 		switch {
 		case errors.Is(err, io.EOF) && c.current == nil && c.headerLength == 0:
-			c.inputEnded = true
+			c.abortClosed()
 		case errors.Is(err, io.EOF):
 			c.abort(io.ErrUnexpectedEOF)
 		case err != nil:
@@ -122,6 +122,11 @@ func (c *connection) submitIncoming() bool {
 		if !c.fill(request.Data[:request.Length], &c.payloadLength) {
 			return false
 		}
+	}
+
+	if !c.device.CanSubmit(request) {
+		c.abortClosed()
+		return false
 	}
 
 	c.incoming = nil

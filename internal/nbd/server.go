@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"twindisk/internal/block"
+	"twindisk/internal/drain"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/socket"
 )
@@ -51,6 +52,8 @@ type Export struct {
 	// Loop owns Device, and must run until Release.
 	Loop   *eventloop.Loop
 	Device block.Device
+	// Barrier is shared by all connections to Device. A read-only Device needs none.
+	Barrier *drain.Barrier
 	// Size is the capacity in bytes for the lifetime of the connection.
 	Size int64
 	// IsWritable decides the read-only flag, and is called on the loop before each write is submitted.

@@ -279,7 +279,7 @@ func FuzzConnection(fuzzer *testing.F) {
 	fuzzer.Fuzz(func(t *testing.T, input []byte) {
 		conn := f.dial(t)
 		go func() {
-			_, _ = conn.Write(input) // The server may close first.
+			_, _ = conn.Write(encode(input, encodeRequest(commandDisconnect, 0, 0, 0))) // The server may close first.
 			_ = conn.CloseWrite()
 		}()
 		_, err := io.Copy(io.Discard, conn)

@@ -9,6 +9,7 @@ import (
 	"twindisk/internal/attachment"
 	"twindisk/internal/block"
 	"twindisk/internal/config"
+	"twindisk/internal/drain"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/export"
 	"twindisk/internal/metrics"
@@ -27,6 +28,7 @@ type volumeServer struct {
 	throttle *throttle.Device
 	recorder *metrics.Recorder
 	registry *attachment.Registry
+	barrier  drain.Barrier
 	// removeSnapshots deletes the volume's snapshots, and waits for their clients.
 	removeSnapshots func()
 	// vhost is nil if its sockets could not be created.
@@ -49,7 +51,7 @@ func (s *volumeServer) listenVhost(settings *config.Node, logger *slog.Logger, c
 	path := settings.VhostSocketPath(s.volume.Name)
 	s.registry.ImportFormat1Record(path + ".attachment")
 	options := vhostuser.Options{
-		Path: path, QualifiedPath: settings.VhostSocketPath(s.registry.GetQualifiedName()), Loop: s.loop, Device: s.device,
+		Path: path, QualifiedPath: settings.VhostSocketPath(s.registry.GetQualifiedName()), Loop: s.loop, Device: s.device, Barrier: &s.barrier,
 		Serial: s.volume.Name, Registry: s.registry, CheckReady: checkReady, Logger: logger,
 	}
 	if config.CheckSocketPath(options.QualifiedPath) != nil { // A volume of format 1 may have room only for its plain name.
@@ -62,7 +64,7 @@ func (s *volumeServer) listenVhost(settings *config.Node, logger *slog.Logger, c
 }
 
 func (s *volumeServer) openNBD(client attachment.Client, isQuery bool) (nbd.Export, error) {
-	opened := nbd.Export{Loop: s.loop, Device: s.device, Size: s.device.Size()}
+	opened := nbd.Export{Loop: s.loop, Device: s.device, Barrier: &s.barrier, Size: s.device.Size()}
 	if isQuery {
 		isWritable, err := s.registry.QueryNBD(client)
 		opened.IsWritable = func() bool { return isWritable }

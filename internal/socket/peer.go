@@ -32,13 +32,21 @@ func GetPeerPID(conn *net.UnixConn) (pid int, err error) {
 	return pid, err
 }
 
+// GetFD returns the file descriptor of conn, which is valid until conn is closed.
+func GetFD(conn *net.UnixConn) (connFD int, err error) {
+	err = controlConn(conn, func(fd int) error {
+		connFD = fd
+		return nil
+	})
+	return connFD, err
+}
+
 // IsClosed reports whether either side has closed conn.
 func IsClosed(conn *net.UnixConn) bool {
 	isOpen := false
 	_ = controlConn(conn, func(fd int) error {
-		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
-		isOpen = readyCount <= 0
-		return err
+		isOpen = pollHangUp(fd) == NotHungUp
+		return nil
 	})
 	return !isOpen
 }

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"twindisk/internal/block"
+	"twindisk/internal/drain"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/vhostuser/virtqueue"
 )
@@ -32,7 +32,7 @@ const (
 type device struct {
 	server   *Server
 	loop     *eventloop.Loop
-	backend  block.Device
+	backend  *drain.Connection
 	signaler *signaler
 	// disconnect ends the connection for the given cause, without blocking.
 	disconnect func(cause error)
@@ -65,9 +65,9 @@ type device struct {
 	freeChunks   eventloop.Recycler[chunk]
 }
 
-func newDevice(server *Server, disconnect func(cause error)) *device {
+func newDevice(server *Server, backend *drain.Connection, disconnect func(cause error)) *device {
 	d := &device{
-		server: server, loop: server.options.Loop, backend: server.options.Device, signaler: newSignaler(),
+		server: server, loop: server.options.Loop, backend: backend, signaler: newSignaler(),
 		disconnect: disconnect, backendChannelFD: noFD, turnBudget: maxTurnCost,
 	}
 	d.freeRequests.Initialize(d.loop, &requestPool)
@@ -205,6 +205,7 @@ func (d *device) abandonUnsubmitted() {
 // yet published stay in the in-flight region.
 func (d *device) abort(cause error) {
 	d.isAborted = true
+	d.backend.Close()
 	d.disconnect(cause)
 	d.abandonUnsubmitted()
 }

@@ -3,6 +3,7 @@ package vhostuser
 import (
 	"errors"
 	"fmt"
+	"io"
 
 	"twindisk/internal/block"
 	"twindisk/internal/eventloop"
@@ -120,6 +121,9 @@ func (q *queue) submitRequests() error {
 			if !q.isAdmitted {
 				return nil
 			}
+			if !d.backend.CanSubmit(&q.nextChunk.Request) {
+				return io.EOF
+			}
 			q.submitChunk()
 		case d.turnBudget <= 0 || d.pendingChunks >= maxPendingChunks:
 			d.hasBacklog = true
@@ -205,6 +209,7 @@ func (c *chunk) handleDone() {
 	c.parent.pendingChunks--
 	q.pendingChunks--
 	d.pendingChunks--
+	d.backend.RecordCompletion(&c.Request)
 	if !d.isAborted {
 		q.abortOnError(catchFault(c.deliverResult))
 	}

@@ -21,6 +21,7 @@ import (
 
 	"twindisk/internal/attachment"
 	"twindisk/internal/block"
+	"twindisk/internal/drain"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/socket"
 )
@@ -45,6 +46,8 @@ type Options struct {
 	// Loop is the loop of Device. It must stay open until Close returns.
 	Loop   *eventloop.Loop
 	Device block.Device
+	// Barrier is shared by all connections to Device. It may be nil if no other server has Device.
+	Barrier *drain.Barrier
 	// Serial is the disk's serial number. Guests see its first 20 bytes.
 	Serial string
 	// Registry decides which front end may attach.
@@ -170,15 +173,21 @@ func (s *Server) startConnection(ctx context.Context, accepted *net.UnixConn, is
 	if err != nil {
 		return nil, err
 	}
+	fd, err := socket.GetFD(accepted)
+	if err != nil {
+		return nil, err
+	}
+	isClosed := func() bool { return socket.IsClosed(accepted) }
 	client := attachment.IdentifyClient(peerPID)
 	client.UsesQualifiedName = isQualified
-	session, err := s.options.Registry.ConnectVhost(client, func() bool { return socket.IsClosed(accepted) })
+	session, err := s.options.Registry.ConnectVhost(client, isClosed)
 	if err != nil {
 		return nil, err
 	}
 	ctx, disconnect := context.WithCancelCause(ctx)
+	backend := s.options.Barrier.NewConnection(s.options.Device, drain.Client{FD: fd, IsGranted: session.IsGranted, IsClosed: isClosed})
 	c := &connection{
-		session: session, socket: accepted, device: newDevice(s, disconnect), acceptTime: time.Now(),
+		session: session, socket: accepted, device: newDevice(s, backend, disconnect), acceptTime: time.Now(),
 		disconnect: disconnect, done: make(chan struct{}), regions: map[uint64]mapping{},
 	}
 	s.goroutines.Go(func() {
