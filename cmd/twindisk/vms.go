@@ -10,21 +10,14 @@ import (
 )
 
 func newVMsCommand() *cobra.Command {
-	return newGroupCommand("vms", "Run the hooks that start and stop the VMs, as the calling user", newVMsStartCommand(), newVMsStopCommand())
+	return newGroupCommand("vms", "Run the hooks that start and stop the VMs", newVMsStartCommand(), newVMsStopCommand())
 }
 
 func newVMsStartCommand() *cobra.Command {
 	return bindLocalNode(&cobra.Command{
 		Use: "start NAME", Short: "Start one VM through on_promote", Args: cobra.ExactArgs(1),
 	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
-		status, err := node.readStatus(cmd.Context())
-		if err != nil {
-			return err
-		}
-		if !status.Serving {
-			return fmt.Errorf("node %s does not serve the volumes: start the VM on the primary", status.Node)
-		}
-		output, err := hooks.StartVM(cmd.Context(), node.config, status.Term, arguments[0])
+		output, err := node.StartVM(cmd.Context(), arguments[0])
 		return printHookResult(cmd, "on_promote", output, err)
 	})
 }

@@ -228,6 +228,8 @@ type Service interface {
 	Repair(ctx context.Context, spec RepairSpec, progress func(Progress)) (ScanResult, error)
 	// Acknowledge ends the warnings about repaired or accepted ranges and rebuilt disks, on both nodes.
 	Acknowledge(ctx context.Context) error
+	// StartVM runs on_promote for one VM on the primary, and returns the end of the hook's output.
+	StartVM(ctx context.Context, name string) (string, error)
 	// Switchover exchanges the roles of an in-sync pair. Either node accepts it.
 	Switchover(ctx context.Context) error
 	// ForcePromote makes this node the sole primary, even if it lacks acknowledged writes.

@@ -109,6 +109,12 @@ func (c *Client) Acknowledge(ctx context.Context) error {
 	return c.call(ctx, methodAcknowledge, empty{}, nil, &empty{})
 }
 
+// StartVM implements admin.Service.
+func (c *Client) StartVM(ctx context.Context, name string) (output string, err error) {
+	err = c.call(ctx, methodStartVM, vmArguments{Name: name}, nil, &output)
+	return output, err
+}
+
 // Switchover implements admin.Service.
 func (c *Client) Switchover(ctx context.Context) error {
 	return c.call(ctx, methodSwitchover, empty{}, nil, &empty{})

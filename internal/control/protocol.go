@@ -27,6 +27,7 @@ const (
 	methodListDivergences    = "list-divergences"
 	methodRepair             = "repair"
 	methodAcknowledge        = "acknowledge"
+	methodStartVM            = "start-vm"
 	methodSwitchover         = "switchover"
 	methodForcePromote       = "force-promote"
 	methodDiscardLocalWrites = "discard-local-writes"
@@ -54,6 +55,10 @@ type empty struct{}
 type volumeArguments struct {
 	Name string `json:"name"`
 	Size int64  `json:"size,omitempty"`
+}
+
+type vmArguments struct {
+	Name string `json:"name"`
 }
 
 type progressFunc = func(admin.Progress)

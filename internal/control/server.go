@@ -101,6 +101,9 @@ func newHandler(ctx context.Context, service admin.Service) http.Handler {
 		return service.ListDivergences(ctx)
 	})
 	addMethod(r, methodRepair, service.Repair)
+	addMethod(r, methodStartVM, func(ctx context.Context, vm vmArguments, _ progressFunc) (string, error) {
+		return service.StartVM(ctx, vm.Name)
+	})
 	for method, action := range map[string]func(context.Context) error{
 		methodAcknowledge:        service.Acknowledge,
 		methodSwitchover:         service.Switchover,

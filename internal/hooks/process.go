@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"twindisk/internal/attachment"
 	"twindisk/internal/config"
 	"twindisk/internal/cpu"
 )
@@ -43,6 +44,10 @@ func formatPoweredOff(volumes []string) string {
 	return "TWINDISK_POWERED_OFF_VOLUMES=" + strings.Join(volumes, " ")
 }
 
+func formatVMProcesses(cfg *config.Node) string {
+	return "TWINDISK_VM_PIDS=" + strings.Trim(fmt.Sprint(attachment.ListOwnerPIDs(cfg.VolatileDirectory())), "[]")
+}
+
 func newDemotion(cfg *config.Node, term uint64, isPlanned bool) invocation {
 	hook := invocation{event: demoteEvent, arguments: cfg.OnDemote, environment: []string{formatTerm(term)}}
 	if isPlanned {
@@ -52,16 +57,6 @@ func newDemotion(cfg *config.Node, term uint64, isPlanned bool) invocation {
 }
 
 func formatTerm(term uint64) string { return "TWINDISK_TERM=" + strconv.FormatUint(term, 10) }
-
-// StartVM runs on_promote once for the VM called name, and returns the end of its output.
-func StartVM(ctx context.Context, cfg *config.Node, term uint64, name string) (string, error) {
-	if len(cfg.OnPromote) == 0 {
-		return "", errors.New("the configuration has no such hook")
-	}
-	hook := newPromotion(cfg, term, nil)
-	hook.environment = append(hook.environment, "TWINDISK_VM="+name)
-	return runProcess(ctx, cfg, hook)
-}
 
 // StopVMs runs a planned on_demote once, if there is one, and returns the end of its output.
 func StopVMs(ctx context.Context, cfg *config.Node, term uint64) (string, error) {
@@ -115,6 +110,7 @@ func runProcess(ctx context.Context, cfg *config.Node, hook invocation) (string,
 			"TWINDISK_RUN_DIRECTORY=" + cfg.RunDirectory,
 			"TWINDISK_VHOST_DIRECTORY=" + cfg.VhostDirectory(),
 			"TWINDISK_NBD_SOCKET=" + cfg.NBDSocketPath(),
+			formatVMProcesses(cfg),
 		},
 		hook.environment)
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(hook.input), output, output
@@ -128,7 +124,12 @@ func runProcess(ctx context.Context, cfg *config.Node, hook invocation) (string,
 		resetOOMScore(command)
 	}
 
-	err = cpu.RunUnrestricted(command.Run)
+	run := func() error { return cpu.RunUnrestricted(command.Run) }
+	if hook.event == promoteEvent || hook.event == divergenceEvent {
+		err = runWithoutAmbientCapabilities(run)
+	} else {
+		err = run()
+	}
 	if err == nil || errors.Is(err, exec.ErrWaitDelay) {
 		return readTail(output), nil
 	}

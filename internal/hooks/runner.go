@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"twindisk/internal/config"
 	"twindisk/internal/divergence"
 )
@@ -29,7 +31,7 @@ const (
 
 var errInterrupted = errors.New("the hook was interrupted by a role change or a shutdown")
 
-// Runner runs a node's hooks. Any goroutine may call its methods, and only StopGuests and Close block.
+// Runner runs a node's hooks. Any goroutine may call its methods, and only StartVM, StopGuests and Close block.
 //
 // Role hooks run one at a time. A role change kills the running hook of an earlier
 // change and cancels its retries. The exception is an unplanned on_demote:
@@ -40,6 +42,8 @@ type Runner struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	wait   sync.WaitGroup
+	// roleSemaphore is held while a role hook runs, also that of StartVM.
+	roleSemaphore *semaphore.Weighted
 
 	mutex sync.Mutex
 	// pendingRoles holds at most an unplanned demotion and then one other change.
@@ -47,6 +51,7 @@ type Runner struct {
 	isRoleRunning  bool
 	cancelAttempt  context.CancelFunc // Nil during an unplanned on_demote.
 	cancelRetries  context.CancelFunc
+	cancelVMStart  context.CancelFunc
 	pendingReports []divergence.Report
 	droppedCount   int
 	isReporting    bool
@@ -73,7 +78,7 @@ func (c roleChange) finish(err error) {
 // NewRunner returns a Runner for the hooks in cfg. An empty hook does nothing.
 func NewRunner(cfg *config.Node, logger *slog.Logger) *Runner {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Runner{config: cfg, logger: logger, ctx: ctx, cancel: cancel, failures: map[string]string{}}
+	return &Runner{config: cfg, logger: logger, ctx: ctx, cancel: cancel, roleSemaphore: semaphore.NewWeighted(1), failures: map[string]string{}}
 }
 
 // NotifyPromoted starts on_promote. Call it once the volumes are served.
@@ -151,6 +156,9 @@ func (r *Runner) queueRole(change roleChange) {
 			cancel()
 		}
 	}
+	if change.event == demoteEvent && r.cancelVMStart != nil {
+		r.cancelVMStart()
+	}
 	if !r.isRoleRunning {
 		r.isRoleRunning = true
 		r.wait.Go(r.runRoleHooks)
@@ -181,11 +189,19 @@ func (r *Runner) runRoleHooks() {
 
 		var err error
 		if len(change.arguments) > 0 {
-			err = r.runWithRetries(attemptContext, retryContext, "role", change.invocation)
+			err = r.runRoleHook(attemptContext, retryContext, change.invocation)
 		}
 		change.finish(err)
 		cancelAttempt()
 	}
+}
+
+func (r *Runner) runRoleHook(attemptContext, retryContext context.Context, hook invocation) error {
+	if r.roleSemaphore.Acquire(attemptContext, 1) != nil {
+		return errInterrupted
+	}
+	defer r.roleSemaphore.Release(1)
+	return r.runWithRetries(attemptContext, retryContext, "role", hook)
 }
 
 func (r *Runner) runDivergenceHooks() {

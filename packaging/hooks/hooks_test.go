@@ -142,9 +142,10 @@ func formatDomain(name, disk string) string {
 <devices>%s</devices></domain>`, name, disk)
 }
 
-func TestLibvirtHook(t *testing.T) {
+// newLibvirtHost also returns its libvirtd, which has one worker for calls that may block.
+func newLibvirtHost(t *testing.T) (host, *os.Process) {
 	h := newHost(t, "libvirt-domains")
-	h.run("sh", "-c", `mkdir -p c/libvirt && echo 'stdio_handler = "file"' >c/libvirt/qemu.conf`)
+	h.run("sh", "-c", `mkdir -p c/libvirt && echo 'stdio_handler = "file"' >c/libvirt/qemu.conf && printf 'min_workers = 1\nmax_workers = 1\n' >c/libvirt/libvirtd.conf`)
 	daemon := h.newCommand("libvirtd")
 	daemon.Stderr = t.Output()
 	require.NoError(t, daemon.Start())
@@ -153,7 +154,11 @@ func TestLibvirtHook(t *testing.T) {
 		_ = daemon.Wait()
 	})
 	require.Eventually(t, func() bool { return h.newCommand("virsh", "list").Run() == nil }, 2*time.Minute, 50*time.Millisecond, "`make test` installs libvirt")
+	return h, daemon.Process
+}
 
+func TestLibvirtHook(t *testing.T) {
+	h, _ := newLibvirtHost(t)
 	disk, err := libvirt.FormatDisk(h.directory+"/vhost/vm00.sock", "vda")
 	require.NoError(t, err)
 	h.writeFile("web.xml", formatDomain("web", disk))
@@ -178,10 +183,15 @@ func TestLibvirtHook(t *testing.T) {
 	require.Equal(t, "running nbd\nrunning passthrough\nrunning web", h.check(""))
 	listPaused := func() []string { return strings.Fields(h.run("virsh", "list", "--name", "--state-paused")) }
 	h.run("virsh", "suspend", "passthrough")
-	h.runHook("suspend")
-	require.Eventually(t, func() bool { return len(listPaused()) == 4 }, time.Minute, 50*time.Millisecond)
+	h.run("TWINDISK_EVENT=suspend", "TWINDISK_VM_PIDS="+h.getDomainPID("nbd"), "bash", "hook", ".", "qemu:///session")
+	for _, name := range []string{"web", "nbd", "passthrough", "unrelated"} {
+		require.Equal(t, name != "unrelated", isSuspended(t, h.getDomainPID(name)), name)
+	}
 	h.runHook("resume")
 	h.runHook("resume")
+	for _, name := range []string{"web", "nbd", "passthrough"} {
+		require.False(t, isSuspended(t, h.getDomainPID(name)), name)
+	}
 	require.ElementsMatch(t, []string{"unrelated", "passthrough"}, listPaused())
 	h.run("virsh", "resume", "passthrough")
 	h.requirePlannedStopForcesOff("web", "nbd", "passthrough")

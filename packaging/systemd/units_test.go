@@ -16,9 +16,10 @@ import (
 func verifyWithOrder(t *testing.T, first, second string) string {
 	directory := t.TempDir()
 	units := map[string]string{"test.target": "[Unit]\nRequires=twindisk.service twindisk-vms.service libvirtd.service virtqemud.service libvirt-guests.service\n"}
-	for _, name := range []string{"libvirtd.service", "virtqemud.service", "libvirt-guests.service"} {
+	for _, name := range []string{"libvirtd.service", "virtqemud.service", "libvirt-guests.service", "polkit.service"} {
 		units[name] = "[Service]\nExecStart=/bin/true\n"
 	}
+	units["virt-guest-shutdown.target"] = "[Unit]\n"
 	for _, name := range []string{"twindisk.service", "twindisk-vms.service"} {
 		content, err := os.ReadFile(name)
 		require.NoError(t, err)
@@ -40,6 +41,22 @@ func TestVMsStopBeforeLibvirtAndTheNode(t *testing.T) {
 	} {
 		require.NotContains(t, verifyWithOrder(t, order[0], order[1]), "twindisk", order)
 		require.Contains(t, verifyWithOrder(t, order[1], order[0]), "ordering cycle", order)
+	}
+}
+
+// test.target does not require these units, so the cycle also shows that twindisk-vms.service starts them.
+func TestVMsStopBeforePolkitAndTheirScopes(t *testing.T) {
+	for _, unit := range []string{"polkit.service", "virt-guest-shutdown.target"} {
+		require.NotContains(t, verifyWithOrder(t, unit, "twindisk-vms.service"), "twindisk", unit)
+		require.Contains(t, verifyWithOrder(t, "twindisk-vms.service", unit), "ordering cycle", unit)
+	}
+}
+
+func TestHooksMaySignalQEMU(t *testing.T) {
+	for _, name := range []string{"twindisk.service", "twindisk-vms.service"} {
+		content, err := os.ReadFile(name)
+		require.NoError(t, err)
+		require.Contains(t, string(content), "\nAmbientCapabilities=CAP_KILL\n", name)
 	}
 }
 

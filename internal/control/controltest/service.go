@@ -113,6 +113,11 @@ func (s *Service) Acknowledge(ctx context.Context) error {
 	return s.recordCall(ctx, "Acknowledge", nil, nil)
 }
 
+// StartVM implements admin.Service.
+func (s *Service) StartVM(ctx context.Context, name string) (string, error) {
+	return "", s.recordCall(ctx, "StartVM "+name, nil, nil)
+}
+
 // Switchover implements admin.Service.
 func (s *Service) Switchover(ctx context.Context) error {
 	return s.recordCall(ctx, "Switchover", nil, nil)
