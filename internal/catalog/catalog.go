@@ -8,6 +8,7 @@
 //	deletion.go   delete local volumes
 //	image.go      find each image by its identity, and refuse a foreign one
 //	medium.go     refuse another disk that has an image's identity
+//	origin.go     notice that an adoption has lost its image
 //	image_read.go show the progress of reading such an image
 //	access.go     check the images without opening them
 //	space.go      refuse a thick volume that does not fit

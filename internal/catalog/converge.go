@@ -26,6 +26,7 @@ func (c *Catalog) converge(t *task.Task, target metadata.Catalog, isInSync bool)
 		if c.volumes[entry.ID] != nil {
 			local, _ := c.file.FindByID(entry.ID)
 			target.Volumes[index].Identities[c.Self] = local.Identities[c.Self]
+			target.Volumes[index].IsOriginReplaced = entry.IsOriginReplaced || local.IsOriginReplaced
 		}
 	}
 	step := convergence{Catalog: c, next: c.file}
@@ -168,6 +169,7 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content r
 			content = replicas.Forgotten
 		}
 	}
+	entry.IsOriginReplaced = entry.IsOriginReplaced || c.wasOrigin(entry) // The metadata is lost, so nothing vouches for the image.
 	if isRetry {
 		if err := c.removeFiles(t, c.Owner.ListMetadataPaths(entry.ID)); err != nil {
 			return nil, err

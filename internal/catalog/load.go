@@ -137,6 +137,7 @@ func (c *Catalog) openVolume(t *task.Task, entry Entry, image Image, mayHaveGrow
 	if err != nil {
 		return nil, err
 	}
+	entry.IsOriginReplaced = c.isOriginReplaced(t, entry, check)
 	return c.loadVolume(t, entry, image, func(v *openedVolume, imageSize int64) error {
 		if mayHaveGrown && !image.IsNamed && entry.Provisioning != admin.Adopted && entry.ReadySize > 0 && imageSize > entry.Size {
 			v.entry.Size = imageSize / block.Size * block.Size

@@ -123,6 +123,7 @@ func (m merger) mergeEntries(preferred, other Entry) Entry {
 	if merged != selected || other.Generation.Compare(merged.Generation) > 0 {
 		merged.Generation = m.generation
 	}
+	merged.IsOriginReplaced = preferred.IsOriginReplaced || other.IsOriginReplaced
 	node := m.preferred
 	merged.Identities[node] = cmp.Or(preferred.Identities[node], other.Identities[node])
 	merged.Identities[node.Peer()] = cmp.Or(other.Identities[node.Peer()], preferred.Identities[node.Peer()])

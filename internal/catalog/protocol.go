@@ -9,8 +9,8 @@ import (
 // The primary calls these procedures.
 var (
 	readProcedure = peer.Procedure[peer.Empty, replica]{Name: "catalog.read", IsLarge: true}
-	// applyProcedure returns the identity of each of the secondary's images, by volume ID.
-	applyProcedure      = peer.Procedure[applyRequest, map[uint64]string]{Name: "catalog.apply", IsLarge: true}
+	// applyProcedure describes each of the secondary's images, by volume ID.
+	applyProcedure      = peer.Procedure[applyRequest, map[uint64]imageState]{Name: "catalog.apply", IsLarge: true}
 	checkSpaceProcedure = peer.Procedure[Entry, peer.Empty]{Name: "catalog.check-space"}
 )
 
@@ -20,16 +20,22 @@ type applyRequest struct {
 	Listed *[2]bool `json:"listed,omitempty"`
 }
 
+// imageState holds the fields of an Entry that a node changes when it opens its image.
+type imageState struct {
+	Identity         string `json:"identity"`
+	IsOriginReplaced bool   `json:"is_origin_replaced,omitzero"`
+}
+
 func (c *Catalog) registerHandlers() {
 	handleWithLock(c, readProcedure, func(*task.Task, peer.Empty) (replica, error) { return c.getReplica(), nil })
 	handleWithLock(c, checkSpaceProcedure, func(t *task.Task, entry Entry) (peer.Empty, error) { return peer.Empty{}, c.checkSpace(t, entry) })
-	handleWithLock(c, applyProcedure, func(t *task.Task, request applyRequest) (map[uint64]string, error) {
+	handleWithLock(c, applyProcedure, func(t *task.Task, request applyRequest) (map[uint64]imageState, error) {
 		err := c.applyRequest(t, request)
-		identities := map[uint64]string{}
+		images := map[uint64]imageState{}
 		for _, entry := range c.file.Volumes {
-			identities[entry.ID] = entry.Identities[c.Self]
+			images[entry.ID] = imageState{entry.Identities[c.Self], entry.IsOriginReplaced}
 		}
-		return identities, err
+		return images, err
 	})
 }
 
@@ -88,14 +94,19 @@ func (c *Catalog) applyRequest(t *task.Task, request applyRequest) error {
 
 // applyOnPeer sends the current catalog, and records the identities of the peer's images, which it needs if it loses its metadata.
 func (c *Catalog) applyOnPeer(t *task.Task, connection *peer.Connection, listed *[2]bool) error {
-	identities, err := applyProcedure.Call(t, connection, applyRequest{Catalog: c.file.Catalog, Listed: listed})
+	images, err := applyProcedure.Call(t, connection, applyRequest{Catalog: c.file.Catalog, Listed: listed})
 	if err != nil {
 		return err
 	}
 	for _, entry := range c.file.Volumes {
-		if identity := identities[entry.ID]; identity != entry.Identities[c.Self.Peer()] {
-			entry.Identities[c.Self.Peer()] = identity
-			c.file.Catalog, c.isStoreDue = c.file.With(entry), true
+		next, image := entry, images[entry.ID]
+		next.Identities[c.Self.Peer()], next.IsOriginReplaced = image.Identity, entry.IsOriginReplaced || image.IsOriginReplaced
+		if next == entry {
+			continue
+		}
+		c.file.Catalog, c.isStoreDue = c.file.With(next), true
+		if volume := c.volumes[entry.ID]; volume != nil {
+			volume.Publish(next)
 		}
 	}
 	if listed != nil { // The second change of a creation stores them.

@@ -76,6 +76,8 @@ type CatalogEntry struct {
 	Generation Generation `json:"generation"`
 	// Identities holds the store.Info.FormatStoredIdentity of each node's image, or "" if it is unknown. Only that node changes it.
 	Identities [2]string `json:"identities"`
+	// IsOriginReplaced means that Origin has found another image than the adopted one, or a blank one. Only that node sets it, and none clears it.
+	IsOriginReplaced bool `json:"is_origin_replaced,omitzero"`
 }
 
 // Tombstone deletes the entry with ID, unless that has a later generation.
@@ -120,6 +122,9 @@ func (e CatalogEntry) Validate() error {
 func (e CatalogEntry) IsBeingAdopted() bool {
 	return e.Provisioning == admin.Adopted && e.ReadySize == 0
 }
+
+// HasNoSource reports an adoption that cannot finish, so neither image may overwrite the other.
+func (e CatalogEntry) HasNoSource() bool { return e.IsBeingAdopted() && e.IsOriginReplaced }
 
 // Validate checks every entry.
 func (c Catalog) Validate() error {

@@ -148,13 +148,17 @@ func (p *Pair) runDeferredComparisons(t *task.Task) {
 			continue
 		}
 		// The check of an image compares its deferred blocks too.
-		volumes = slices.DeleteFunc(volumes, func(v *volume) bool { return p.imageChecker.IsPending(v.entry.ID) || v.IsOffline() || v.isInitializing })
+		volumes = slices.DeleteFunc(volumes, func(v *volume) bool {
+			return p.imageChecker.IsPending(v.entry.ID) || !v.isComparable() || v.isInitializing
+		})
 		if len(volumes) == 0 || !p.policy.Serve {
 			p.countUnsynced(t)
 			continue
 		}
 		spec := scan.Spec{Selection: scan.DeferredBlocks, Job: replication.Job{Seed: p.options.Random.Uint64()}}
-		err := task.ForEach(t, volumes, deferredParallelism, func(t *task.Task, v *volume) error { return p.scanVolume(t, s, v, spec, &scan.Statistics{}) })
+		err := task.ForEach(t, volumes, deferredParallelism, func(t *task.Task, v *volume) error {
+			return scan.IgnoreUnsettled(p.scanVolume(t, s, v, spec, &scan.Statistics{}))
+		})
 		if err != nil && s.Err() == nil && !p.stopping {
 			p.logger.Warn("cannot compare the deferred blocks", "error", err)
 		}

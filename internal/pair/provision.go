@@ -98,6 +98,9 @@ func (p *Pair) initializeVolume(t *task.Task, entry catalog.Entry, operation adm
 	if entry.ReadySize == entry.Size {
 		return nil
 	}
+	if entry.HasNoSource() {
+		return newLostOriginError(entry)
+	}
 	if v.isInitializing {
 		return fmt.Errorf("another command is initializing volume %s", name)
 	}
@@ -171,7 +174,9 @@ func (p *Pair) mirrorAdopted(t *task.Task, v *volume, isCancelled func() bool, s
 	if v.entry.Origin != p.options.Self {
 		return fmt.Errorf("its content is on node %s, which must be the primary: run `twindisk switchover`", v.entry.Origin)
 	}
-	p.catalogLock.Lock(t) // No resync finishes between marking the volume and looking at the state.
+	if err := p.lockCatalogOutsideResync(t, isCancelled); err != nil {
+		return err
+	}
 	err := p.runOnVolume(t, v, v.MarkAllUnsynced)
 	s, isAlone := p.session, p.policy.IsStandalone
 	p.catalogLock.Unlock()
@@ -179,7 +184,11 @@ func (p *Pair) mirrorAdopted(t *task.Task, v *volume, isCancelled func() bool, s
 		return err
 	}
 	if isAlone {
-		return p.checksumAdopted(t, v, isCancelled, statistics)
+		err = p.checksumAdopted(t, v, isCancelled, statistics)
+		if err != nil && v.linkedIn != nil && v.linkedIn == p.session {
+			return errors.New("the peer has connected meanwhile")
+		}
+		return err
 	}
 	if s == nil || !s.IsReady() {
 		return errNotServing
@@ -193,6 +202,21 @@ func (p *Pair) mirrorAdopted(t *task.Task, v *volume, isCancelled func() bool, s
 	}
 	// The log alone would mark every block as dirty again, and that would explain any difference.
 	return p.runOnVolume(t, v, v.Replica.StoreSnapshot)
+}
+
+// lockCatalogOutsideResync takes catalogLock, so that no resync starts, once none is running. The blocks of an adoption would prolong it.
+func (p *Pair) lockCatalogOutsideResync(t *task.Task, isCancelled func() bool) error {
+	for ; !isCancelled(); t.Sleep(resyncRetryDelay) {
+		if err := p.awaitServing(t); err != nil {
+			return err
+		}
+		p.catalogLock.Lock(t)
+		if s := p.session; s == nil || !s.IsReady() || p.machine.IsInSync() {
+			return nil
+		}
+		p.catalogLock.Unlock()
+	}
+	return scan.ErrCancelled
 }
 
 // checksumAdopted durably gives each block a checksum, on a node that serves alone.

@@ -8,6 +8,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/peer"
+	"twindisk/internal/rangeset"
 	"twindisk/internal/replication"
 	"twindisk/internal/scan"
 	"twindisk/internal/task"
@@ -61,10 +62,10 @@ func (p *Pair) scanUnsynced(t *task.Task, s *session, volumes []*volume, isLastA
 	job := replication.Job{Seed: p.options.Random.Uint64(), LocalOnly: s == nil, IsLastAttempt: isLastAttempt}
 	spec := scan.Spec{Selection: scan.UnsyncedBlocks, Job: job}
 	return task.ForEach(t, volumes, volumeParallelism, func(t *task.Task, v *volume) error {
-		if v.IsOffline() {
+		if !v.isComparable() {
 			return nil
 		}
-		return p.scanVolume(t, s, v, spec, statistics)
+		return scan.IgnoreUnsettled(p.scanVolume(t, s, v, spec, statistics))
 	})
 }
 
@@ -156,6 +157,9 @@ func (p *Pair) getResyncStatus() admin.ResyncStatus {
 // scanVolume runs spec on v until the session ends. Without a session it runs until
 // the node stops. A zero spec.Blocks stands for the whole volume.
 func (p *Pair) scanVolume(t *task.Task, s *session, v *volume, spec scan.Spec, statistics *scan.Statistics) error {
+	if v.entry.HasNoSource() {
+		return newLostOriginError(v.entry)
+	}
 	if spec.Blocks.Count == 0 {
 		spec.Blocks.Count = v.entry.Size / block.Size
 	}
@@ -165,7 +169,10 @@ func (p *Pair) scanVolume(t *task.Task, s *session, v *volume, spec scan.Spec, s
 	spec.Pacer = p.scanPacer
 	runScan := func(t *task.Task) error {
 		if s != nil && v.linkedIn != s {
-			return nil // The volume is being created, and holds nothing yet.
+			// The volume is being created, and holds nothing yet.
+			unsettled := &rangeset.Set{}
+			unsettled.Add(spec.Blocks)
+			return &scan.UnsettledError{Blocks: unsettled}
 		}
 		return p.runOnVolume(t, v, func(t *task.Task) error { return scan.Run(t, v.Volume, spec, statistics) })
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"twindisk/internal/admin"
+	"twindisk/internal/catalog"
 	"twindisk/internal/peer"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
@@ -16,6 +17,15 @@ import (
 func (v *volume) isAvailable() bool { return v.entry.ReadySize > 0 && !v.IsOffline() }
 
 func (v *volume) IsOffline() bool { return v.Replica.GetOfflineCause() != nil }
+
+// isComparable reports that a scan may compare and repair the volume's images.
+func (v *volume) isComparable() bool { return !v.IsOffline() && !v.entry.HasNoSource() }
+
+// newLostOriginError describes an entry that has no source.
+func newLostOriginError(entry catalog.Entry) error {
+	return fmt.Errorf("the adoption of volume %s cannot finish, because node %s no longer has the image with which it began, or that is blank: "+
+		"delete the volume, which keeps both images, and adopt it on a node whose image has the whole content", entry.Name, entry.Origin)
+}
 
 // refuseWithOfflineVolume ends the session of a secondary that has started as the primary without one of its images.
 // It could confirm no write or flush of that volume, so the primary must exclude it.
@@ -52,6 +62,9 @@ func (p *Pair) addVolumeFaults(status *admin.Status) {
 	for _, v := range p.volumes {
 		if cause := v.Replica.GetOfflineCause(); cause != nil {
 			status.AddVMProblem(fmt.Sprintf("volume %s is offline (%v): correct that and restart this node, or run `twindisk switchover`", v.entry.Name, cause))
+		}
+		if v.entry.HasNoSource() {
+			status.Warnings = append(status.Warnings, newLostOriginError(v.entry).Error())
 		}
 		if v.isUnlinked {
 			status.Problems = append(status.Problems, fmt.Sprintf(

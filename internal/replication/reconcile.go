@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -36,6 +37,8 @@ type Job struct {
 	Chosen *membership.Node
 	// AcceptsLoss extends Chosen to the blocks without a good copy, whose content is then old or damaged.
 	AcceptsLoss bool
+	// ReadsBack has every copied block read back, and not only those of a report.
+	ReadsBack bool
 	// DryRun changes and stores nothing.
 	DryRun bool
 	// isForGuest means that a guest waits for the content.
@@ -47,8 +50,8 @@ type Outcome struct {
 	Reports []divergence.Report
 	// CopiedBlocks counts the blocks written to either node.
 	CopiedBlocks int64
-	// HasUnsynced means that some of the blocks still await a merge, possibly without a report.
-	HasUnsynced bool
+	// Unsettled holds the blocks that got no verdict, have no good copy, or were not repaired. Neither an error nor a report need say so.
+	Unsettled []rangeset.Range
 	// isReadable means that the job's buffer holds good content for every block.
 	isReadable bool
 	// hasFailedFetch means that the peer could not read a copy again, so another decision may choose the local one.
@@ -118,7 +121,10 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	var err error
 	isReadable := true
 	for _, run := range runs {
-		hasContent, runErr := r.executePlan(t, run.plan, run.blocks)
+		hasContent, isSettled, runErr := r.executePlan(t, run.plan, run.blocks)
+		if !isSettled {
+			r.outcome.Unsettled = append(r.outcome.Unsettled, run.blocks)
+		}
 		isReadable, err = isReadable && hasContent, errors.Join(err, runErr)
 		if isLinkError(err) {
 			break
@@ -127,7 +133,6 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	if !job.DryRun {
 		v.report(r.outcome.Reports)
 	}
-	r.outcome.HasUnsynced = v.unsynced.Overlaps(job.Blocks)
 	r.outcome.isReadable = isReadable && !isLinkError(err)
 	return r.outcome, err
 }
@@ -158,20 +163,24 @@ func (r *reconciliation) examine(t *task.Task, memory *scanMemory) (err error) {
 	return errors.Join(err, r.checkLink())
 }
 
-// executePlan handles blocks, and reports whether the buffer then holds their good content.
-func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range) (hasContent bool, err error) {
+// executePlan handles blocks, and reports whether the buffer then holds their good content, and whether every reachable copy does.
+func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range) (hasContent, isSettled bool, err error) {
 	v := r.volume
+	var readBackFailure divergence.Cause
 	switch {
 	case r.job.DryRun:
 		r.addReport(p.Decision, blocks, false)
-		return false, nil
+		return false, p.Action == recovery.Keep, nil
 	case r.postponesAcceptance(p):
 		v.unsynced.Remove(blocks)
-		return false, nil
+		return false, false, nil
 	case p.Action == recovery.Retry && r.caller != nil && v.unsynced.Overlaps(blocks) && !r.job.isForGuest && !r.job.IsLastAttempt:
-		return false, nil // The resync tries again, and reports nothing yet.
+		return false, false, nil // The resync tries again, and reports nothing yet.
 	case p.Action == recovery.Overwrite:
 		hasContent, err = r.overwrite(t, p, blocks)
+		if err == nil && (p.Cause != "" || r.job.ReadsBack) {
+			readBackFailure, err = r.readBack(t, p.Source, blocks)
+		}
 	default:
 		hasContent = p.Action == recovery.Keep || p.Action == recovery.Refer && r.matchesLocalTable(blocks)
 		err = r.storeSums(t, p, blocks)
@@ -180,17 +189,23 @@ func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range
 		err = r.checkLink()
 	}
 	if isLinkError(err) {
-		return false, err
+		return false, false, err
 	}
 	r.outcome.hasFailedFetch = r.outcome.hasFailedFetch || errors.Is(err, errRetry)
 	if errors.Is(err, errRetry) && p.awaitsMerge && r.job.Chosen == nil {
-		return false, nil
+		return false, false, nil
 	}
 	if err == nil && p.acceptsLoss {
 		p.Cause = divergence.AcceptedLoss
 	}
-	isRepaired := err == nil && (p.Action == recovery.Overwrite || p.Action == recovery.Keep) && !p.Cause.IsAcceptance()
-	r.addReport(p.Decision, blocks, isRepaired)
+	isSettled = err == nil && readBackFailure == "" && (p.Action == recovery.Overwrite || p.Action == recovery.Keep)
+	r.addReport(p.Decision, blocks, isSettled && !p.Cause.IsAcceptance())
+	// The record of a failed repair explains the difference at the next attempt, whose plan then has no cause.
+	if p.Action == recovery.Overwrite && (p.Cause == "" || p.Cause.IsAcceptance()) && (readBackFailure != "" || err != nil && !p.awaitsMerge) {
+		failure := recovery.Decision{Cause: cmp.Or(readBackFailure, divergence.ChecksumMismatch)}
+		failure.IsDamaged[p.Source.GetOpposite()] = true
+		r.addReport(failure, blocks, false)
+	}
 	switch {
 	case err != nil && !p.awaitsMerge && r.job.Chosen == nil:
 		// The divergence is reported as unrepaired, and the scan goes on to the blocks after it.
@@ -198,15 +213,15 @@ func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range
 		if r.caller != nil && r.hasMarked(blocks) {
 			v.deferred.Add(blocks) // The failed write has voided the comparison that awaited a checkpoint.
 		}
-		return hasContent, nil
+		return hasContent, false, nil
 	case err != nil:
 		// After a failover to a listed peer, the block might be decided otherwise, unless both copies are equal and good.
 		isFinal := p.Action == recovery.Keep && p.Cause == "" || r.caller == nil || !v.evidence[recovery.Peer].IsListed
-		return hasContent && isFinal, err
+		return hasContent && isFinal, false, err
 	case p.awaitsMerge:
 		r.finishComparison(p, blocks)
 	}
-	return hasContent, nil
+	return hasContent, isSettled, nil
 }
 
 // postponesAcceptance reports that a sole node leaves a torn write until a guest reads it. A peer that returns earlier may supply a known version.

@@ -56,6 +56,31 @@ func (r *reconciliation) overwrite(t *task.Task, p plan, blocks rangeset.Range) 
 	return true, err
 }
 
+// readBack examines the copy that overwrite has written, since a disk may accept a write that it cannot return.
+// The cause is empty if that copy now equals the one of source.
+func (r *reconciliation) readBack(t *task.Task, source recovery.Side, blocks rangeset.Range) (cause divergence.Cause, err error) {
+	memory := scanMemories.Get().(*scanMemory)
+	defer scanMemories.Put(memory)
+	var written []recovery.Copy
+	if source == recovery.Peer {
+		written = r.volume.Replica.Examine(t, blocks, memory.getReadBackBuffer(), r.job.Seed, &memory.local)
+	} else {
+		var payload []byte
+		if payload, err = r.caller.run(t, wire.Header{Type: wire.Examine, Blocks: blocks, Argument: r.job.Seed}, nil, nil); err == nil {
+			written, err = wire.DecodeCopies(memory.peer[:], payload, blocks.Count)
+		}
+	}
+	switch {
+	case err != nil:
+		return "", err
+	case slices.ContainsFunc(written, func(found recovery.Copy) bool { return found.IsUnreadable }):
+		return divergence.ReadError, nil
+	case !slices.EqualFunc(written, r.getCopies(source, blocks), func(found, expected recovery.Copy) bool { return found.Digest == expected.Digest }):
+		return divergence.ChecksumMismatch, nil
+	}
+	return "", nil
+}
+
 // write executes the request in header, with the decided checksums, on one side. flags adds to those of a local record.
 func (r *reconciliation) write(t *task.Task, side recovery.Side, header wire.Header, flags uint8, data []byte) error {
 	v := r.volume

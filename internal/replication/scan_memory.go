@@ -3,6 +3,8 @@ package replication
 import (
 	"sync"
 
+	"twindisk/internal/block"
+	"twindisk/internal/bufferpool"
 	"twindisk/internal/checksum"
 	"twindisk/internal/recovery"
 	"twindisk/internal/replica"
@@ -16,6 +18,15 @@ type scanMemory struct {
 	sums  [wire.MaxBlockCount]checksum.Sum
 	// payload holds the encoded copies, unless they have many versions.
 	payload [2 << 10]byte
+	// readBackBuffer is nil until a repair needs it.
+	readBackBuffer []byte
+}
+
+func (m *scanMemory) getReadBackBuffer() []byte {
+	if m.readBackBuffer == nil {
+		m.readBackBuffer = bufferpool.AllocateAligned(block.MaxChunkSize)
+	}
+	return m.readBackBuffer
 }
 
 var scanMemories = sync.Pool{New: func() any { return new(scanMemory) }}

@@ -91,12 +91,13 @@ func (s *scanner) reconcile(t *task.Task, chunk rangeset.Range, buffer []byte) e
 		return ErrCancelled
 	}
 	job := s.Job
-	job.Blocks, job.Buffer = chunk, buffer[:chunk.Count*block.Size]
+	// Verify marks earlier reports as repaired wherever such a scan has settled the blocks.
+	job.Blocks, job.Buffer, job.ReadsBack = chunk, buffer[:chunk.Count*block.Size], s.Selection == AllBlocks
 	outcome, err := s.volume.Reconcile(t, job)
 	s.statistics.CopiedBytes.Add(outcome.CopiedBlocks * block.Size)
 	s.statistics.AddReports(outcome.Reports)
-	if outcome.HasUnsynced {
-		s.statistics.HasUnsynced.Store(true)
+	for _, blocks := range outcome.Unsettled {
+		s.unsettled.Add(blocks)
 	}
 	return err
 }

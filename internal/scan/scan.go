@@ -5,6 +5,7 @@ package scan
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -32,6 +33,21 @@ const (
 
 // ErrCancelled ends a scan whose Spec.IsCancelled returned true.
 var ErrCancelled = errors.New("the scan was cancelled")
+
+// UnsettledError ends a scan that has visited all its blocks, and has left some without a verdict, a good copy or a successful repair.
+type UnsettledError struct{ Blocks *rangeset.Set }
+
+func (e *UnsettledError) Error() string {
+	return fmt.Sprintf("%d blocks, starting with block %d, could not be read, compared or copied", e.Blocks.Count(), e.Blocks.FindRun(0, 1).First)
+}
+
+// IgnoreUnsettled returns err unless it is an UnsettledError. It is for a caller that finds those blocks again in its next Selection.
+func IgnoreUnsettled(err error) error {
+	if _, isUnsettled := errors.AsType[*UnsettledError](err); isUnsettled {
+		return nil
+	}
+	return err
+}
 
 // Selection says which blocks a scan reads. It never reads holes that both nodes have.
 type Selection uint8
@@ -67,8 +83,6 @@ type Statistics struct {
 	CoveredBytes, ReadBytes, CopiedBytes atomic.Int64
 	// DeferredTime is the time.Duration by which the latest chunk was late, up to Spec.MaxDeferral.
 	DeferredTime atomic.Int64
-	// HasUnsynced means that some scanned blocks still await a merge, possibly without a report.
-	HasUnsynced atomic.Bool
 
 	mutex   sync.Mutex
 	reports divergence.Set
@@ -101,6 +115,8 @@ type scanner struct {
 
 	// truncations holds the reports of images that were found too short.
 	truncations []divergence.Report
+	// unsettled becomes UnsettledError.Blocks.
+	unsettled rangeset.Set
 
 	nextDueAt time.Duration
 	// weight is that of the chunks in flight, and finished announces the end of one.
@@ -112,7 +128,8 @@ type scanner struct {
 	unscreenedCount int
 }
 
-// Run scans volume on its own loop. When it returns nil, every selected block was compared.
+// Run scans volume on its own loop. When it returns nil, every selected block is settled: each
+// reachable copy holds the content that stands. Any other block gives an UnsettledError, whether it is reported or not.
 func Run(t *task.Task, volume *replication.Volume, spec Spec, statistics *Statistics) error {
 	s := &scanner{Spec: spec, volume: volume, statistics: statistics, nextDueAt: volume.Now()}
 	if spec.CoverRate == 0 && spec.ReadRate == 0 {
@@ -139,7 +156,27 @@ func Run(t *task.Task, volume *replication.Volume, spec Spec, statistics *Statis
 			err = s.repairTruncation(t, report)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	if spec.Selection != AllBlocks {
+		// A hole may have stayed selected, and another scan may have deferred a block that this one has therefore skipped.
+		s.addUnsettled(volume.GetUnsynced())
+		s.addUnsettled(volume.GetDeferred())
+	}
+	if !s.unsettled.IsEmpty() {
+		return &UnsettledError{Blocks: &s.unsettled}
+	}
+	return nil
+}
+
+func (s *scanner) addUnsettled(blocks *rangeset.Set) {
+	var within rangeset.Set
+	if blocks.Overlaps(s.Blocks) {
+		within.Add(s.Blocks)
+		within.RetainSet(blocks)
+		s.unsettled.AddSet(&within)
+	}
 }
 
 // repairTruncation reconciles all that a truncation has removed, also outside the scan's range.
@@ -152,7 +189,7 @@ func (s *scanner) repairTruncation(t *task.Task, truncation divergence.Report) e
 		reports = append(reports, s.volume.ReportRepair(truncation))
 	}
 	s.statistics.AddReports(reports)
-	return err
+	return IgnoreUnsettled(err) // The truncation's report stays unrepaired.
 }
 
 func (s *scanner) scanData(t *task.Task, blocks rangeset.Range) error {

@@ -157,6 +157,7 @@ func (c *comparer) findInterruption(job comparison) error {
 }
 
 // compareRange runs one scan, and marks the earlier reports as repaired where it finds the copies good.
+// In sync, it returns nil only if each block is settled or has an unrepaired report.
 func (c *comparer) compareRange(t *task.Task, job comparison) error {
 	if err := c.findInterruption(job); err != nil {
 		return err
@@ -171,15 +172,32 @@ func (c *comparer) compareRange(t *task.Task, job comparison) error {
 	job.total.AddReports(reports)
 	job.total.ReadBytes.Add(statistics.ReadBytes.Load())
 	job.total.DeferredTime.Add(statistics.DeferredTime.Load())
-	if err != nil {
+	unreported := &rangeset.Set{}
+	if unsettled, isUnsettled := errors.AsType[*scan.UnsettledError](err); isUnsettled {
+		unreported = removeReported(unsettled.Blocks, reports)
+	} else if err != nil {
 		return err
 	}
+	mayResolve := job.connection != nil && !job.spec.Job.DryRun
+	// A resync compares such blocks again, and so does a sole node when a guest reads them.
+	if mayResolve && !unreported.IsEmpty() && c.Node.GetState().IsInSync {
+		return &scan.UnsettledError{Blocks: unreported}
+	}
 	job.total.CoveredBytes.Add(statistics.CoveredBytes.Load())
-	isComplete := !statistics.HasUnsynced.Load()
-	if job.connection != nil && !job.spec.Job.DryRun && isComplete {
+	if mayResolve && unreported.IsEmpty() {
 		c.resolveGoodRanges(job, reports, startedAt)
 	}
-	return err
+	return nil
+}
+
+// removeReported returns blocks without those of the reports that are not settled.
+func removeReported(blocks *rangeset.Set, reports []divergence.Report) *rangeset.Set {
+	for _, report := range reports {
+		if !report.IsSettled() {
+			blocks.Remove(rangeset.Range{First: report.FirstBlock, Count: report.BlockCount})
+		}
+	}
+	return blocks
 }
 
 func (c *comparer) resolveGoodRanges(job comparison, reports []divergence.Report, startedAt time.Time) {

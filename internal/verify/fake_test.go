@@ -135,8 +135,10 @@ func (n *fakeNode) ScanVolume(t *task.Task, c *peer.Connection, id uint64, spec 
 		n.AddReports(reports)
 	}
 	statistics.AddReports(reports)
-	statistics.HasUnsynced.Store(volume.unsynced.Overlaps(blocks))
 	statistics.CoveredBytes.Add(blocks.Count * block.Size)
+	if err == nil && volume.unsynced.Overlaps(blocks) {
+		return &scan.UnsettledError{Blocks: volume.unsynced.Clone()}
+	}
 	return err
 }
 

@@ -1,0 +1,29 @@
+package catalog
+
+import (
+	"twindisk/internal/admin"
+	"twindisk/internal/task"
+)
+
+// This file notices that the image with which an adoption has begun is gone. Until the adoption ends, no checksum
+// would keep the content of its replacement from overwriting the peer's image, which may be the only copy.
+
+// wasOrigin reports that entry has adopted an image of this node, which the node has opened before.
+func (c *Catalog) wasOrigin(entry Entry) bool {
+	return entry.Provisioning == admin.Adopted && entry.Origin == c.Self && entry.Identities[c.Self] != ""
+}
+
+// isOriginReplaced returns the value of entry.IsOriginReplaced for the image of check, which must not be open.
+// It also follows a volume that is ready, since a merge may undo that.
+func (c *Catalog) isOriginReplaced(t *task.Task, entry Entry, check imageCheck) bool {
+	switch {
+	case entry.IsOriginReplaced || !c.wasOrigin(entry):
+		return entry.IsOriginReplaced
+	case !check.hasRecordedIdentity() || check.isAccepted || !check.IsDevice && check.Size < entry.Size:
+		return true
+	case !entry.IsBeingAdopted():
+		return false
+	}
+	isBlank, _ := c.isBlank(t, check.Path) // An unreadable image is not blank, and fails the adoption.
+	return isBlank
+}
