@@ -16,6 +16,9 @@ import (
 	"twindisk/internal/writelog"
 )
 
+// errEndOfEra ends a link before its positions carry into an era that the peer has not committed. The next connection starts one.
+var errEndOfEra = errors.New("the connection is renewed, since most positions of its era are used")
+
 // primary executes the guests' writes, zeroings and flushes on both nodes.
 //
 // Each is executed in attempts. An attempt belongs to one link, or to none on a node that
@@ -83,6 +86,10 @@ func (p *primary) startWaiting() {
 			continue
 		}
 		if !v.isWritable() || !op.isFlush() && p.unsyncedFlushCount > 0 && !faultpoint.IsActive("send-before-primary-sync") {
+			break
+		}
+		if v.caller != nil && v.Replica.GetPosition().IsNearEndOfEra() {
+			v.link.fail(errEndOfEra)
 			break
 		}
 		if !v.Replica.HasRoom() {

@@ -20,6 +20,12 @@ func (p Position) GetEraStart() Position { return p >> 32 << 32 }
 // GetNextEra returns the first position of the era after that of p.
 func (p Position) GetNextEra() Position { return p.GetEraStart() + 1<<32 }
 
+// EraReserve is the number of positions at the end of an era that a connection keeps for repairs and checkpoints.
+const EraReserve = 1 << 30
+
+// IsNearEndOfEra reports that a connection must assign no more positions to guests' writes.
+func (p Position) IsNearEndOfEra() bool { return p.GetNextEra()-p <= EraReserve }
+
 // Kind is the kind of an Entry. The values are stored.
 type Kind uint8
 
