@@ -38,7 +38,7 @@ type Options struct {
 	Provisioning admin.Provisioning
 	// NBDSocketPath is the primary's socket. Its directory also holds the import's lock file.
 	NBDSocketPath string
-	// These follow the creation of the volume, the copy, and the comparison with an NBD source. The last two may be nil.
+	// These follow the creation of the volume, the copy, and the comparison with a source that has no lease. The last two may be nil.
 	OnCreateProgress, OnCopyProgress, OnCompareProgress func(admin.Progress)
 	// Warnings receives a line for each likely mistake that does not stop the import.
 	Warnings io.Writer
@@ -86,17 +86,23 @@ func Import(ctx context.Context, service admin.Service, options Options) error {
 	if !status.Serving {
 		return fmt.Errorf("node %s does not serve the volumes: import on the primary", status.Node)
 	}
-	index := findVolume(status.Volumes, options.Name)
+	index, size := findVolume(status.Volumes, options.Name), (image.size+block.Size-1)/block.Size*block.Size
 	switch {
 	case index >= 0 && status.Volumes[index].Attached:
 		return fmt.Errorf("volume %s exists and is in use", options.Name)
 	case index >= 0 && !IsUnfinished(status.Volumes, options.Name):
-		if err := compareImage(ctx, image, options.Name, options); err != nil {
+		// qemu-img compare takes the end of the shorter image for zeros.
+		if readySize := status.Volumes[index].ReadySize; readySize != size {
+			err = fmt.Errorf("the volume has %d bytes, and the image needs %d", readySize, size)
+		} else {
+			err = compareImage(ctx, image, options.Name, options)
+		}
+		if err != nil {
 			return fmt.Errorf("volume %s exists and does not match the image, so delete it or choose another name: %w", options.Name, err)
 		}
 		return nil
 	}
-	spec := admin.VolumeSpec{Name: options.Name, Size: (image.size + block.Size - 1) / block.Size * block.Size, Provisioning: options.Provisioning}
+	spec := admin.VolumeSpec{Name: options.Name, Size: size, Provisioning: options.Provisioning}
 	marker := admin.VolumeSpec{Name: options.Name + admin.ImportMarkerSuffix, Size: block.Size, Provisioning: admin.Sparse, IfNotExists: true}
 	if err := service.CreateVolume(ctx, marker, func(admin.Progress) {}); err != nil {
 		return fmt.Errorf("create the import's marker: %w", err)
@@ -140,8 +146,7 @@ func copyImage(ctx context.Context, service admin.Service, image *source, option
 	if err := runTool(ctx, image, nil, "qemu-io", "-f", "raw", "-c", "flush", target); err != nil {
 		return err
 	}
-	// No lease keeps writers away from an NBD export.
-	if image.file != nil {
+	if image.hasKeptLease() {
 		return nil
 	}
 	if err := compareImage(ctx, image, exportName, options); err != nil {
@@ -165,8 +170,8 @@ func checkIntegrity(ctx context.Context, image *source) error {
 		return nil
 	}
 	err := runTool(ctx, image, nil, "qemu-img", "check", image.name)
-	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit && exit.ExitCode() == leakedClustersExitCode {
-		return nil
+	if exit, isExit := errors.AsType[*exec.ExitError](err); err == nil || isExit && exit.ExitCode() == leakedClustersExitCode {
+		return image.header.checkLength(image.file)
 	}
 	return err
 }

@@ -22,24 +22,8 @@ const (
 	QCOW2 Format = "qcow2"
 )
 
-const (
-	qcow2Magic           = "QFI\xfb"
-	qcow2ExternalDataBit = 1 << 2
-	// maxImageSize only keeps arithmetic on sizes from overflowing. The node has the real limit.
-	maxImageSize = 1 << 60
-)
-
-// qcow2Header is the start of a version 3 header. Version 2 ends before IncompatibleFeatures.
-type qcow2Header struct {
-	Magic                [4]byte
-	Version              uint32
-	BackingFileOffset    uint64
-	_                    [8]byte
-	Size                 uint64
-	EncryptionMethod     uint32
-	_                    [36]byte
-	IncompatibleFeatures uint64
-}
+// maxImageSize only keeps arithmetic on sizes from overflowing. The node has the real limit.
+const maxImageSize = 1 << 60
 
 // source is an open, checked image.
 type source struct {
@@ -48,6 +32,8 @@ type source struct {
 	// name selects the image for qemu-img.
 	name   string
 	format Format
+	// header is that of a qcow2 image.
+	header qcow2Header
 	// size is the size of the disk that the image holds.
 	size int64
 	// hasUnexpectedHeader reports a raw image that starts as a qcow2 image does.
@@ -99,13 +85,13 @@ func (s *source) inspect() error {
 		s.size, err = s.file.Seek(0, io.SeekEnd)
 		return err
 	}
-	var header qcow2Header
-	switch err := binary.Read(s.file, binary.BigEndian, &header); {
+	header := &s.header
+	switch err := binary.Read(s.file, binary.BigEndian, header); {
 	case err != nil:
 		return fmt.Errorf("read the qcow2 header: %w", err)
 	case string(header.Magic[:]) != qcow2Magic || header.Version != 2 && header.Version != 3:
 		return errors.New("not a qcow2 image of version 2 or 3")
-	case header.BackingFileOffset != 0, header.Version == 3 && header.IncompatibleFeatures&qcow2ExternalDataBit != 0:
+	case header.BackingFileOffset != 0, header.hasFeature(qcow2ExternalDataBit):
 		return errors.New("the image has a backing file or an external data file, which could be any file of this host; if you trust it, flatten it with qemu-img convert first")
 	case header.EncryptionMethod != 0:
 		return errors.New("the image is encrypted: decrypt it with qemu-img convert first")
@@ -114,6 +100,15 @@ func (s *source) inspect() error {
 	}
 	s.size = int64(header.Size)
 	return nil
+}
+
+// hasKeptLease reports that no process can have written the image since it was opened. The kernel ends a lease for a writer that has waited.
+func (s *source) hasKeptLease() bool {
+	if s.file == nil {
+		return false
+	}
+	kind, err := unix.FcntlInt(s.file.Fd(), unix.F_GETLEASE, 0)
+	return err == nil && kind == unix.F_RDLCK
 }
 
 // formatFileName returns the image's name for a qemu-img that has the file as descriptor 3.

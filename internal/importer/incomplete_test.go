@@ -1,0 +1,77 @@
+package importer
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestExistingVolumeOfAnotherSizeDoesNotMatch(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, Import(t.Context(), f.service, f.options))
+	require.NoError(t, os.Truncate(f.options.Source, 2*volumeSize))
+	require.ErrorContains(t, Import(t.Context(), f.service, f.options), "does not match")
+}
+
+func TestFileThatChangesAfterItsLeaseEndsLeavesTheImportUnfinished(t *testing.T) {
+	f := newFixture(t)
+	// After the copy, the script ends the lease as the kernel does for a writer that has waited.
+	toolDirectory := t.TempDir()
+	script := fmt.Sprintf("#!/bin/sh\n/usr/bin/python3 -c 'import fcntl; fcntl.fcntl(3, %d, %d)'\nprintf changed 1<>'%s'\nexec %s \"$@\"",
+		unix.F_SETLEASE, unix.F_UNLCK, f.options.Source, lookPath(t, "qemu-io"))
+	require.NoError(t, os.WriteFile(filepath.Join(toolDirectory, "qemu-io"), []byte(script), 0o700))
+	t.Setenv("PATH", toolDirectory+":"+os.Getenv("PATH"))
+	require.ErrorContains(t, Import(t.Context(), f.service, f.options), "has changed during the copy")
+	require.True(t, IsUnfinished(f.service.Status.Volumes, "vm00"))
+}
+
+func TestQCOW2ImageThatLacksPartOfItsLastClusterIsRefused(t *testing.T) {
+	data := make([]byte, len(content))
+	random := rand.New(rand.NewPCG(1, 0))
+	for index := range data {
+		data[index] = byte('a' + random.IntN(16)) // It compresses to about half.
+	}
+	for flags, missingCounts := range map[string][]int64{
+		"-o cluster_size=64K":         {513, 60 << 10},
+		"-o cluster_size=2M":          {1<<20 + 513},
+		"-o cluster_size=4K":          {513},
+		"-o compat=0.10":              {4096},
+		"-o extended_l2=on":           {4096},
+		"-o preallocation=metadata":   {4096},
+		"-c":                          {1, 600},
+		"-c -o compression_type=zstd": {600},
+	} {
+		t.Run(flags, func(t *testing.T) {
+			f := newFixture(t)
+			require.NoError(t, os.WriteFile(f.options.Source, data, 0o600))
+			options := f.options
+			options.Format, options.Source = QCOW2, f.options.Source+".qcow2"
+			runQEMUImg(t, append(append([]string{"convert", "-f", "raw", "-O", "qcow2"}, strings.Fields(flags)...), f.options.Source, options.Source)...)
+			whole, err := os.ReadFile(options.Source)
+			require.NoError(t, err)
+			for _, missingCount := range missingCounts {
+				require.NoError(t, os.WriteFile(options.Source, whole[:int64(len(whole))-missingCount], 0o600))
+				require.ErrorContains(t, Import(t.Context(), f.service, options), "truncated or damaged", "%d bytes are missing", missingCount)
+				require.Empty(t, f.service.ListCalls())
+			}
+			require.NoError(t, os.WriteFile(options.Source, whole, 0o600))
+			require.NoError(t, Import(t.Context(), f.service, options))
+			f.requireContent(t, data)
+		})
+	}
+}
+
+// The file of an empty image ends within its L1 table's cluster.
+func TestEmptyQCOW2ImageIsImported(t *testing.T) {
+	f := newFixture(t)
+	f.options.Format = QCOW2
+	runQEMUImg(t, "create", "-f", "qcow2", f.options.Source, "1M")
+	require.NoError(t, Import(t.Context(), f.service, f.options))
+	f.requireContent(t, nil)
+}
