@@ -7,8 +7,11 @@
 package checksum
 
 import (
+	"bytes"
 	"hash/crc32"
 	"math"
+
+	"github.com/zeebo/xxh3"
 
 	"twindisk/internal/block"
 )
@@ -28,16 +31,17 @@ const (
 )
 
 var (
-	castagnoli   = crc32.MakeTable(crc32.Castagnoli)
-	zeroBlockCRC = crc32.Checksum(make([]byte, block.Size), castagnoli)
+	castagnoli    = crc32.MakeTable(crc32.Castagnoli)
+	zeroBlock     [block.Size]byte
+	zeroBlockHash = xxh3.Hash(zeroBlock[:])
 )
 
-// FromCRC converts the CRC32C of a block. It never returns Unknown or Lost.
-func FromCRC(crc uint32) Sum {
-	return min(Sum(crc^zeroBlockCRC), Lost-1)
-}
-
-// Compute returns the checksum of one block of block.Size bytes.
+// Compute returns the checksum of one block of block.Size bytes. It is Zero only for zeros, and never Unknown or Lost.
+// Recovery takes it for the block's version, so the function must not be linear: guests store blocks that contain their own CRC.
 func Compute(data []byte) Sum {
-	return FromCRC(crc32.Checksum(data, castagnoli))
+	hash := xxh3.Hash(data)
+	if hash == zeroBlockHash && bytes.Equal(data, zeroBlock[:]) {
+		return Zero
+	}
+	return Sum(hash%uint64(Lost-1)) + 1
 }

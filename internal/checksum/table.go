@@ -88,7 +88,7 @@ func Open(files [2]store.File, executor eventloop.Executor, cache *Cache, newTab
 	return table, nil
 }
 
-// Set stores the sums of the blocks from first: results of FromCRC, or Unknown.
+// Set stores the sums of the blocks from first: results of Compute, or Unknown.
 func (t *Table) Set(first int64, sums []Sum) {
 	checkRange(first, int64(len(sums)))
 	if t.usesBatch && len(sums) <= maxBatchedBlockCount {

@@ -36,7 +36,7 @@ func (s *Source) checkContent(t *task.Task, write writelog.Entry) error {
 			isLater := func(v recovery.Version) bool { return v.Position > write.Position && v.Sum == found.Actual }
 			blockIndex := chunk.First + int64(index)
 			// A read error or damage is no proof of a loss. The image is unchecked, so its check reports them.
-			if found.IsUnreadable || found.Actual == write.GetSum(blockIndex) || slices.ContainsFunc(found.Versions, isLater) {
+			if found.IsUnreadable || found.Matches(write.GetSum(blockIndex)) || slices.ContainsFunc(found.Versions, isLater) {
 				continue
 			}
 			if s.mayBeEarlierContent(blockIndex, found) {
@@ -53,5 +53,5 @@ func (s *Source) checkContent(t *task.Task, write writelog.Entry) error {
 func (s *Source) mayBeEarlierContent(index int64, found recovery.Copy) bool {
 	return found.Stored == found.Actual || found.Stored == checksum.Unknown || found.Sets.Has(blockset.Unresolved) ||
 		slices.ContainsFunc(found.Versions, func(v recovery.Version) bool { return v.Outcome != recovery.Applied }) ||
-		s.State.HasUnsyncedWrite(index, found.Actual)
+		s.State.HasUnsyncedWrite(index, &found)
 }

@@ -66,7 +66,7 @@ func (s *Source) examineAll(t *task.Task, mapData datamap.Mapper, doneBytes *ato
 
 // isKnownContent reports that the block at index matches its checksum, or that of a logged write. recorded is State.CollectRecords().
 func (s *Source) isKnownContent(recorded *rangeset.Set, index int64, found recovery.Copy) bool {
-	return found.Knows(found.Actual) || recorded.Contains(index) && s.State.HasRecord(index, found.Actual)
+	return found.Knows(found.Actual) || recorded.Contains(index) && s.State.HasRecord(index, &found)
 }
 
 // examineNewestWrites returns the image's readable copies of the first blocks of the newest writes.

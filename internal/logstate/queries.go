@@ -24,7 +24,7 @@ func (s *State) Describe(blocks rangeset.Range, stored []checksum.Sum, copies []
 		if kinds != 0 {
 			found.Sets = s.Sets.Find(rangeset.Range{First: index, Count: 1})
 		}
-		found.Stored = stored[offset]
+		found.Stored, found.MayHaveLegacySums = stored[offset], s.LegacySums.Contains(index)
 		if found.Sets == blockset.Unresolved && found.Actual != found.Stored && s.OverlapsUnsynced(rangeset.Range{First: index, Count: 1}) {
 			found.Sets = 0 // A completed write has replaced any unlisted one.
 		}
@@ -39,12 +39,13 @@ func (s *State) Describe(blocks rangeset.Range, stored []checksum.Sum, copies []
 				continue
 			}
 			version := recovery.Version{Position: write.Position, Sum: write.GetSum(index), Outcome: recovery.Outcome(write.Flags)}
-			isRelevant := version.Outcome == recovery.Applied || version.Sum == found.Actual || version.Sum == found.Stored
+			isRelevant := version.Outcome == recovery.Applied || found.Matches(version.Sum) || version.Sum == found.Stored
 			if len(found.Versions) < maxVersionCount || isRelevant && len(found.Versions) < 2*maxVersionCount {
 				found.Versions = append(found.Versions, version)
 			}
 		}
 		slices.Reverse(found.Versions)
+		s.describeLegacySums(index, found)
 	}
 }
 
@@ -60,14 +61,14 @@ func (s *State) CollectRecords() *rangeset.Set {
 	return &blocks
 }
 
-// HasRecord reports that a write since the last checkpoint gives the block at index the checksum sum.
-func (s *State) HasRecord(index int64, sum checksum.Sum) bool {
-	return slices.ContainsFunc(s.records.Items(), func(r record) bool { return s.hasSum(&r, index, sum) })
+// HasRecord reports that a write since the last checkpoint gives the block at index the content of found.
+func (s *State) HasRecord(index int64, found *recovery.Copy) bool {
+	return slices.ContainsFunc(s.records.Items(), func(r record) bool { return s.hasSum(&r, index, found) })
 }
 
-func (s *State) hasSum(r *record, index int64, sum checksum.Sum) bool {
+func (s *State) hasSum(r *record, index int64, found *recovery.Copy) bool {
 	write := s.getEntry(r)
-	return write.Blocks.Contains(index) && write.GetSum(index) == sum
+	return write.Blocks.Contains(index) && found.Matches(write.GetSum(index))
 }
 
 // FindInFlight returns the blocks of the write at position if the log has its record but not its end, and otherwise none.
@@ -102,8 +103,8 @@ func (s *State) OverlapsUnsynced(blocks rangeset.Range) bool {
 }
 
 // HasUnsyncedWrite is HasRecord for the completed writes whose sync has no recorded result.
-func (s *State) HasUnsyncedWrite(index int64, sum checksum.Sum) bool {
-	hasSum := func(position writelog.Position) bool { return s.hasSum(s.findRecord(position), index, sum) }
+func (s *State) HasUnsyncedWrite(index int64, found *recovery.Copy) bool {
+	hasSum := func(position writelog.Position) bool { return s.hasSum(s.findRecord(position), index, found) }
 	return slices.ContainsFunc(s.unsynced, hasSum) || slices.ContainsFunc(s.syncing, hasSum)
 }
 

@@ -55,6 +55,10 @@ type State struct {
 	Intent Regions
 	// IsReplaying keeps the old checksums of a write in the table until its sync, since a power loss may have undone it.
 	IsReplaying bool
+	// LegacySums holds the blocks for which the table or the log may have a result of checksum.ComputeLegacy.
+	LegacySums rangeset.Set
+	// UnconfirmedSums holds the blocks that format 1 may have written after it stored their checksums.
+	UnconfirmedSums rangeset.Set
 
 	versions versionIndex
 	recordQueue
@@ -106,6 +110,7 @@ func (s *State) Apply(entry *writelog.Entry) {
 		s.Sets.Add(blockset.Kinds(entry.Flags), entry.Blocks)
 	case writelog.Hole:
 		s.Table.FillUnknown(entry.Blocks.First, entry.Blocks.Count)
+		s.confirmSums(entry.Blocks)
 	case writelog.Unresolve:
 		s.clearDefects()
 	case writelog.Connected:
@@ -181,6 +186,7 @@ func (s *State) completeWrite(r *record, position writelog.Position) {
 func (s *State) storeSums(r *record) {
 	write := s.getEntry(r)
 	r.isInTable = true
+	s.confirmSums(write.Blocks)
 	if r.sumCount == 0 {
 		s.Table.Fill(write.Blocks.First, write.Blocks.Count, checksum.Zero)
 	} else {

@@ -108,13 +108,19 @@ func (m *Image) findConflicts(t *task.Task) (conflicts []conflict) {
 		err := m.runOnFile(t, &read)
 		if sums := recordedSums[index]; err != nil {
 			conflicts = append(conflicts, conflict{index: index})
-		} else if !slices.Contains(sums, checksum.Compute(read.Data)) {
+		} else if !matchesAnySum(read.Data, sums) {
 			conflicts = append(conflicts, conflict{index: index, content: read.Data, isMismatch: isKnown(sums[0])})
 		}
 		return nil
 	})
 	slices.SortFunc(conflicts, func(a, b conflict) int { return cmp.Compare(a.index, b.index) })
 	return conflicts
+}
+
+// matchesAnySum also tries the legacy function, which a previous checksum may have. Zero then does not prove the content.
+func matchesAnySum(content []byte, sums []checksum.Sum) bool {
+	legacySum := checksum.ComputeLegacy(content)
+	return slices.Contains(sums, checksum.Compute(content)) || legacySum != checksum.Zero && slices.Contains(sums, legacySum)
 }
 
 // HasConflict reports that the file may hold content which a write-back has yet to keep and report.

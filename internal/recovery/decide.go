@@ -58,11 +58,24 @@ type Block struct {
 	IsAlone bool
 	// EraStart precedes the positions of the current connection, whose applied writes are not listed as versions.
 	EraStart writelog.Position
+	// IsLastAttempt means that the resync does not wait any longer for an unreadable copy.
+	IsLastAttempt bool
 }
 
 // Decide returns what to do about the block, and the checksum of the content that stands. If none does, it is the required checksum, or Unknown.
 // It changes b.
 func Decide(b *Block) (Decision, checksum.Sum) {
+	if b.mayHaveLegacySums() {
+		b.translatePeerLegacySums()
+	}
+	decision, sum := b.decideByChecksums()
+	if b.mayHaveLegacySums() && b.hasLegacyCollision() {
+		decision, sum = b.reviseForLegacyCollision(decision, sum)
+	}
+	return b.reviseForUnconfirmedSums(decision, sum)
+}
+
+func (b *Block) decideByChecksums() (Decision, checksum.Sum) {
 	b.applyCheckpoints()
 	required, hasConflict := b.findRequired()
 	if hasConflict {

@@ -5,6 +5,8 @@
 //	required.go   which version must survive, and which copies hold it or a later one?
 //	overwrite.go  if one does, is the other copy's difference reported, and are its bytes kept?
 //	accept.go     if none does, may a copy stand nevertheless?
+//
+// legacy_sums.go and unconfirmed_sums.go add the evidence that earlier formats have stored.
 package recovery
 
 import (
@@ -49,6 +51,14 @@ type Copy struct {
 	Sets blockset.Kinds
 	// Versions is sorted by position.
 	Versions []Version
+
+	// LegacySum is checksum.ComputeLegacy of the content. MayHaveLegacySums means that the table or the log may use that function
+	// for the block, and IsStoredLegacy that the table has LegacySum although Stored is Actual.
+	LegacySum                         checksum.Sum
+	MayHaveLegacySums, IsStoredLegacy bool
+	// HasUnconfirmedSum means that Stored is Unknown because a write of format 1 may have followed the table's UnconfirmedSum.
+	HasUnconfirmedSum bool
+	UnconfirmedSum    checksum.Sum
 }
 
 // VolumeEvidence is what holds for a node's whole volume during one connection.

@@ -42,7 +42,21 @@ func (r *Replica) MapData(t *task.Task, blocks rangeset.Range) (datamap.Map, err
 	logged.AddSet(r.state.CollectVersionsWithData(rangeset.Between(blocks.First, dataMap.End)))
 	logged.AddSet(r.state.Sets.Collect(blockset.Rejected))
 	dataMap.AddBlocks(blocks.First, logged)
+	r.convertHoles(rangeset.Between(blocks.First, dataMap.End), dataMap)
 	return dataMap, nil
+}
+
+// convertHoles removes the holes of dataMap within covered from the blocks with legacy checksums, since no scan examines them.
+func (r *Replica) convertHoles(covered rangeset.Range, dataMap datamap.Map) {
+	if r.state.IsReplaying || !r.state.LegacySums.Overlaps(covered) || r.state.Sets.GetDefects() != 0 {
+		return
+	}
+	for hole := range datamap.ListHoles(covered, datamap.Merge(covered, dataMap)) {
+		if r.state.LegacySums.Overlaps(hole) {
+			r.state.LegacySums.Remove(hole)
+			r.snapshots.isRequested = true
+		}
+	}
 }
 
 // restoreSize extends a truncated image, and returns the blocks that were missing.
@@ -62,7 +76,7 @@ func (r *Replica) restoreSize(t *task.Task) (missing rangeset.Range, err error) 
 func (r *Replica) AcceptHole(blocks rangeset.Range) {
 	entry := writelog.Entry{Kind: writelog.Hole, Blocks: blocks}
 	switch {
-	case !r.state.Table.HasUnknown(blocks.First, blocks.Count):
+	case !r.state.Table.HasUnknown(blocks.First, blocks.Count) && !r.state.UnconfirmedSums.Overlaps(blocks):
 	case r.HasRoom():
 		r.append(&entry)
 		r.startSnapshotIfDue()

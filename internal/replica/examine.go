@@ -18,8 +18,17 @@ type Examination struct {
 }
 
 // Examine reads blocks, which no write may change meanwhile, from the media into buffer, and describes each in memory.
-// An unreadable block leaves zeros in buffer.
+// An unreadable block leaves zeros in buffer. It converts the legacy checksums that it finds to match.
 func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64, memory *Examination) []recovery.Copy {
+	copies := r.describeBlocks(t, blocks, buffer, seed, memory)
+	if r.state.ConvertSums(blocks, copies, r.loaded.position) {
+		r.snapshots.isRequested = true
+	}
+	return copies
+}
+
+// describeBlocks is Examine without the conversion, so it suits an image of unknown origin.
+func (r *Replica) describeBlocks(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64, memory *Examination) []recovery.Copy {
 	if r.syncer.hasFailedWrite || r.syncer.coversFailedWrite {
 		_ = t.AwaitError(r.SyncImage) // A later failure must not undo the content that is found. A failure here already has.
 	}
@@ -54,6 +63,7 @@ func (r *Replica) hashBlocks(t *task.Task, blocks rangeset.Range, buffer []byte,
 		for offset := range copies {
 			content := buffer[offset*block.Size:][:block.Size]
 			copies[offset].Digest, copies[offset].Actual = xxh3.Hash128Seed(content, seed).Bytes(), checksum.Compute(content)
+			copies[offset].LegacySum = checksum.ComputeLegacy(content)
 		}
 	}
 	if r.readAndProcess(t, blocks.First, buffer[:blocks.Count*block.Size], hash) == nil {

@@ -27,6 +27,8 @@ type loadResult struct {
 	// loss is why the metadata is unusable, and minOffset then bounds the offsets of the lost log.
 	loss      error
 	minOffset writelog.Offset
+	// position is the highest one of the earlier processes.
+	position writelog.Position
 }
 
 // Load reads the metadata of an existing volume of sizeBytes, whose log has reached minOffset.
@@ -61,6 +63,7 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 	} else if err != nil {
 		return err
 	}
+	r.loaded.position = r.state.Position
 	r.ImageCheck.NoteLoaded(imagecheck.CleanStop{ChangeToken: stored.ChangeToken, Position: stored.Position}, r.state.Position)
 	if r.offlineCause != nil && r.loaded.isFormat1 {
 		return r.offlineCause // The upgrade needs the image.
@@ -91,7 +94,7 @@ func (r *Replica) loadSnapshot(t *task.Task, s *statefile.Snapshot) error {
 	if recovered.HasGap {
 		return fmt.Errorf("%w: the write log lacks entries that it had stored", envelope.ErrDamaged)
 	}
-	if err := errors.Join(r.state.Sets.Decode(s.Sets), r.state.ApplyAll(s.Entries), r.state.ApplyAll(recovered.Entries)); err != nil {
+	if err := errors.Join(r.state.Sets.Decode(s.Sets), s.LoadLegacySums(&r.state), r.state.ApplyAll(s.Entries), r.state.ApplyAll(recovered.Entries)); err != nil {
 		return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
 	}
 	if r.state.Generation > s.Generation {

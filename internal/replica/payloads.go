@@ -141,8 +141,11 @@ func (r *Replica) lookUpRequiredSums(t *task.Task, p *writelog.Payload, sums []c
 	r.lookUpSums(t, &checksum.Lookup{}, p.Blocks.First, sums)
 	uncertain := r.state.CollectUncertainBlocks(p.Position, p.Blocks)
 	for offset := range sums {
-		if uncertain.Contains(p.Blocks.First+int64(offset)) && !faultpoint.IsActive("skip-uncertain-payload") {
+		index, content := p.Blocks.First+int64(offset), p.Data[offset*block.Size:][:block.Size]
+		if uncertain.Contains(index) && !faultpoint.IsActive("skip-uncertain-payload") || r.state.UnconfirmedSums.Contains(index) {
 			sums[offset] = checksum.Unknown
+		} else if r.state.MatchesLegacySum(index, sums[offset], content) {
+			sums[offset] = checksum.Compute(content)
 		}
 	}
 }

@@ -62,7 +62,7 @@ func (d *Read) handlePartDone() {
 	result := ReadMatches
 	for index, stored := range d.lookup.Sums {
 		content := d.disk.Data[index*block.Size:][:block.Size]
-		if d.disk.Err != nil || stored != checksum.Compute(content) {
+		if d.disk.Err != nil || stored != checksum.Compute(content) && !d.replica.state.MatchesLegacySum(d.lookup.First+int64(index), stored, content) {
 			result = ReadFailed
 		}
 	}

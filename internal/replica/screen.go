@@ -70,6 +70,7 @@ func (s *Screening) hashContent(content []byte, seed uint64) {
 func (r *Replica) isSettled(t *task.Task, chunk rangeset.Range, actual []checksum.Sum, memory *Screening) bool {
 	stored := memory.stored[:chunk.Count]
 	r.lookUpSums(t, &memory.lookup, chunk.First, stored)
-	hasHistory := r.state.Sets.Find(chunk)&^blockset.Unresolved != 0 || r.state.OverlapsVersions(chunk) || r.ImageCheck.HasMismatch(chunk)
+	hasHistory := r.state.Sets.Find(chunk)&^blockset.Unresolved != 0 || r.state.OverlapsVersions(chunk) || r.ImageCheck.HasMismatch(chunk) ||
+		r.state.LegacySums.Overlaps(chunk)
 	return (slices.Equal(actual, stored) || faultpoint.IsActive("screen-ignores-table")) && !hasHistory
 }

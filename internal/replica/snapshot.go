@@ -110,6 +110,7 @@ func (r *Replica) captureSnapshot(t *task.Task, layout writelog.Layout) *statefi
 		Log: layout, State: &r.snapshots.state, ChangeToken: r.ImageCheck.GetChangeToken(r.state.Position),
 	}
 	s.State.CopyFrom(&r.state)
+	s.CaptureLegacySums(&r.state)
 	t.Await(func(resume func()) {
 		r.state.Table.Flush(func(summary []byte) {
 			s.Summary = summary

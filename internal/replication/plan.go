@@ -19,7 +19,7 @@ func (r *reconciliation) getSide(node membership.Node) recovery.Side {
 // collectEvidence returns the input of recovery.Decide for the block at index within the job.
 func (r *reconciliation) collectEvidence(index int) (b recovery.Block, awaitsMerge bool) {
 	v, blockIndex := r.volume, r.job.Blocks.First+int64(index)
-	b = recovery.Block{IsAlone: r.caller == nil, EraStart: v.Replica.GetPosition().GetEraStart()}
+	b = recovery.Block{IsAlone: r.caller == nil, EraStart: v.Replica.GetPosition().GetEraStart(), IsLastAttempt: r.job.IsLastAttempt}
 	isUnsynced := v.unsynced.Contains(blockIndex)
 	if b.IsAlone {
 		b.Sides[recovery.Local] = recovery.Evidence{Copy: r.copies[recovery.Local][index], VolumeEvidence: recovery.VolumeEvidence{IsListed: true}}
@@ -91,7 +91,7 @@ func (r *reconciliation) planBlock(index int) plan {
 			// Once the resync has finished, this node counts as an authority, and must not serve its copy after a failover.
 			result.needsSums[side] = r.job.IsLastAttempt && !e.IsAuthority()
 		default:
-			result.needsSums[side] = r.copies[side][index].Stored != sum || e.Sets.Has(blockset.Rejected) != (decision.Action == recovery.Reject)
+			result.needsSums[side] = r.copies[side][index].Stored != sum || e.IsStoredLegacy || e.Sets.Has(blockset.Rejected) != (decision.Action == recovery.Reject)
 		}
 	}
 	return result

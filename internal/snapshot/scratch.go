@@ -3,7 +3,6 @@ package snapshot
 import (
 	"bytes"
 	"fmt"
-	"hash/crc32"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
+	"twindisk/internal/checksum"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/fifo"
 	"twindisk/internal/rangeset"
@@ -26,13 +26,13 @@ const (
 	maxOperationCount = 2
 )
 
-var (
-	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-	zeroBlock       [block.Size]byte
-)
+var zeroBlock [block.Size]byte
 
 // location describes a stored block. slot is its index in the scratch file.
-type location struct{ slot, checksum uint32 }
+type location struct {
+	slot     uint32
+	checksum checksum.Sum
+}
 
 // segment is a part of the scratch file that is still in memory.
 type segment struct {
@@ -113,7 +113,7 @@ func (s *scratch) storeBlocks(blocks rangeset.Range, data []byte) error {
 			s.segments[slot/segmentBlockCount] = s.allocateSegment()
 		}
 		copy(sliceBlock(s.segments[slot/segmentBlockCount].data, int64(slot%segmentBlockCount)), content)
-		s.locations[uint32(blocks.First+index)] = location{slot, crc32.Checksum(content, castagnoliTable)}
+		s.locations[uint32(blocks.First+index)] = location{slot, checksum.Compute(content)}
 		s.stored.Add(rangeset.Range{First: blocks.First + index, Count: 1})
 		if slot%segmentBlockCount == segmentBlockCount-1 {
 			s.writeSegment(slot / segmentBlockCount)
@@ -184,7 +184,7 @@ func (s *scratch) loadBlocks(blocks rangeset.Range, isSelected func(index int64)
 func (s *scratch) readSlots(locations []location, data []byte, onDone func()) {
 	s.submit(&s.reads, &store.Op{Kind: store.Read, Offset: int64(locations[0].slot) * block.Size, Data: data}, func() {
 		for index, expected := range locations {
-			if crc32.Checksum(sliceBlock(data, int64(index)), castagnoliTable) != expected.checksum {
+			if checksum.Compute(sliceBlock(data, int64(index))) != expected.checksum {
 				s.onEvent(fmt.Errorf("the scratch disk returned damaged data at offset %d", int64(expected.slot)*block.Size))
 				return
 			}

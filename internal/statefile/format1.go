@@ -2,16 +2,18 @@ package statefile
 
 import (
 	"errors"
+	"io/fs"
 
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/envelope"
 	"twindisk/internal/logstate"
+	"twindisk/internal/metadata"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
 )
 
-// This file converts the metadata of format 1, which had no log. A crash there lost the checksums of every intent region.
+// This file converts the metadata of format 1, which had no log. After a crash, the checksums of an intent region may precede its last writes.
 
 // The suffixes of the files that only format 1 has.
 const (
@@ -32,17 +34,26 @@ type Format1 struct {
 	Suspect  []byte `json:"suspect"`
 	Lost     []byte `json:"lost"`
 
-	// intent is the bitmap of the intent file, or nil if that is unusable.
+	// intent is the bitmap of the intent file, or nil if that is missing or damaged.
 	intent []byte
 }
 
 // ReadFiles reads the volume's other files, whose paths start with prefix, and returns the checksum table's summary. It blocks.
 func (f *Format1) ReadFiles(files store.FileSystem, prefix string) (summary []byte, err error) {
-	if content, err := files.ReadFile(prefix + Format1IntentSuffix); err == nil {
-		f.intent, _, _ = envelope.Decode(format1IntentMagic, content)
+	var content []byte
+	var readErrors metadata.ReadErrors
+	readFile := func(suffix string) error {
+		return readErrors.Retry(func() (err error) {
+			content, err = files.ReadFile(prefix + suffix)
+			return err
+		})
 	}
-	content, err := files.ReadFile(prefix + Format1SummarySuffix)
-	if err != nil {
+	if err := readFile(Format1IntentSuffix); err == nil {
+		f.intent, _, _ = envelope.Decode(format1IntentMagic, content)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err := readFile(Format1SummarySuffix); err != nil {
 		return nil, err
 	}
 	return checksum.DecodeFormat1Summary(content, f.VolumeID)
@@ -57,13 +68,14 @@ func (f *Format1) Convert(state *logstate.State, hasKeptWrites bool) error {
 	if err := errors.Join(dirtyErr, suspectErr, lostErr); err != nil {
 		return err
 	}
+	state.LegacySums.Add(state.Bounds)
 	var marked logstate.Regions
 	if copy(marked[:], f.intent) != len(marked) {
 		marked.Add(state.Bounds)
 	}
 	for run := range marked.ListRanges(state.Bounds) {
 		suspect.Add(run)
-		state.Table.Fill(run.First, run.Count, checksum.Unknown)
+		state.UnconfirmedSums.Add(run)
 	}
 	for run := range dirty.Runs(state.Bounds) {
 		state.Sets.Add(blockset.Dirty, run)
@@ -75,6 +87,7 @@ func (f *Format1) Convert(state *logstate.State, hasKeptWrites bool) error {
 	}
 	for run := range lost.Runs(state.Bounds) {
 		state.Sets.Remove(blockset.Unresolved, run)
+		state.UnconfirmedSums.Remove(run)
 		state.Sets.Add(blockset.Dirty|blockset.Rejected, run)
 		for index := run.First; index < run.End(); index++ {
 			state.Table.Set(index, []checksum.Sum{Format1LostSum})

@@ -26,6 +26,9 @@ type Snapshot struct {
 	Entries []byte `json:"entries"`
 	// ChangeToken is the store.Info.ChangeToken of a checked image at a clean stop, and otherwise empty.
 	ChangeToken string `json:"change_token,omitempty"`
+	// LegacySums and UnconfirmedSums encode the sets of logstate.State, unless those are empty.
+	LegacySums      []byte `json:"legacy_sums,omitempty"`
+	UnconfirmedSums []byte `json:"unconfirmed_sums,omitempty"`
 
 	Summary []byte `json:"-"`
 	// State is what Encode turns into Sets and Entries.
@@ -63,6 +66,9 @@ func Decode(content []byte, volumeID uint64, diskID string) (*Snapshot, uint64, 
 		s.Summary = summary
 		if err = json.Unmarshal(header, s); err == nil && (!s.Log.IsValid() || s.BlockCount > logstate.MaxBlocks.Count) {
 			err = fmt.Errorf("it has the invalid log layout %+v or block count %d", s.Log, s.BlockCount)
+		}
+		if version <= lastLegacySumVersion {
+			s.markLegacySums()
 		}
 	}
 	if err == nil && (s.VolumeID != volumeID || s.DiskID != diskID) {

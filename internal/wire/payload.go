@@ -14,15 +14,17 @@ import (
 )
 
 const (
-	copySize    = 16 + 4 + 4 + 1 + 1 + 2
+	copySize    = 16 + 4*4 + 1 + 1 + 2
 	versionSize = 8 + 4 + 1
 )
 
 // AppendCopies appends the payload that answers Examine.
 func AppendCopies(payload []byte, copies []recovery.Copy) []byte {
 	for _, found := range copies {
-		payload = AppendSums(append(payload, found.Digest[:]...), []checksum.Sum{found.Actual, found.Stored})
-		payload = binary.LittleEndian.AppendUint16(append(payload, encodeBool(found.IsUnreadable)|encodeBool(found.HasUnreadableSum)<<1, byte(found.Sets)), uint16(len(found.Versions)))
+		payload = AppendSums(append(payload, found.Digest[:]...), []checksum.Sum{found.Actual, found.Stored, found.LegacySum, found.UnconfirmedSum})
+		flags := encodeBool(found.IsUnreadable) | encodeBool(found.HasUnreadableSum)<<1 |
+			encodeBool(found.MayHaveLegacySums)<<2 | encodeBool(found.IsStoredLegacy)<<3 | encodeBool(found.HasUnconfirmedSum)<<4
+		payload = binary.LittleEndian.AppendUint16(append(payload, flags, byte(found.Sets)), uint16(len(found.Versions)))
 		for _, version := range found.Versions {
 			payload = binary.LittleEndian.AppendUint64(payload, uint64(version.Position))
 			payload = append(binary.LittleEndian.AppendUint32(payload, uint32(version.Sum)), byte(version.Outcome))
@@ -35,11 +37,14 @@ func AppendCopies(payload []byte, copies []recovery.Copy) []byte {
 func DecodeCopies(copies []recovery.Copy, payload []byte, count int64) ([]recovery.Copy, error) {
 	copies = copies[:0]
 	for len(payload) >= copySize && int64(len(copies)) < count {
+		flags := payload[32]
 		found := recovery.Copy{
 			Digest: [16]byte(payload), Actual: decodeSum(payload[16:]), Stored: decodeSum(payload[20:]),
-			IsUnreadable: payload[24]&1 != 0, HasUnreadableSum: payload[24]&2 != 0, Sets: blockset.Kinds(payload[25]),
+			LegacySum: decodeSum(payload[24:]), UnconfirmedSum: decodeSum(payload[28:]), Sets: blockset.Kinds(payload[33]),
+			IsUnreadable: flags&1 != 0, HasUnreadableSum: flags&2 != 0,
+			MayHaveLegacySums: flags&4 != 0, IsStoredLegacy: flags&8 != 0, HasUnconfirmedSum: flags&16 != 0,
 		}
-		end := copySize + versionSize*int(binary.LittleEndian.Uint16(payload[26:]))
+		end := copySize + versionSize*int(binary.LittleEndian.Uint16(payload[34:]))
 		if len(payload) < end {
 			break
 		}

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"twindisk/internal/block"
 	"twindisk/internal/fifo"
 )
@@ -31,7 +33,7 @@ const (
 	earlierGenerationRecord
 )
 
-// batchHeader follows a batch's CRC and length.
+// batchHeader follows a batch's checksum and length.
 type batchHeader struct {
 	// offset is the batch's in its segment.
 	offset uint32
@@ -45,7 +47,7 @@ func (h batchHeader) finishBatch(content []byte) []byte {
 	for _, field := range [...]uint64{h.owner, h.groupID, h.generation} {
 		header = binary.LittleEndian.AppendUint64(header, field)
 	}
-	binary.LittleEndian.PutUint32(content, crc32.Checksum(content[4:], castagnoli))
+	binary.LittleEndian.PutUint32(content, hashBatch(content))
 	padded := content[:roundUpToBlocks(len(content))]
 	clear(padded[len(content):])
 	return padded
@@ -59,8 +61,13 @@ func decodeBatchHeader(firstBlock []byte) (header batchHeader, length int) {
 	}, int(binary.LittleEndian.Uint32(firstBlock[4:]))
 }
 
+// hashBatch is no CRC, which would miss a stale disk block that holds another version of a payload with its own CRC.
+func hashBatch(batch []byte) uint32 { return uint32(xxh3.Hash(batch[4:])) }
+
+// isBatchIntact also accepts the CRC32C of formats 2 and 3.
 func isBatchIntact(batch []byte) bool {
-	return binary.LittleEndian.Uint32(batch) == crc32.Checksum(batch[4:], castagnoli)
+	stored := binary.LittleEndian.Uint32(batch)
+	return stored == hashBatch(batch) || stored == crc32.Checksum(batch[4:], castagnoli)
 }
 
 // recordHeader starts each record. The meaning of fields depends on kind.

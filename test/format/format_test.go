@@ -98,6 +98,9 @@ func checkArchive(t *testing.T, archivePath string) {
 	require.Less(t, resync.TotalBytes, int64(vm00Size), "vm00's metadata was discarded as unusable")
 
 	// The extracted images are unchecked, so the nodes find the damaged block by themselves.
+	if filepath.Base(archivePath) == "format-1.tar.gz" {
+		reports = append(reports, "vm01 5+1 unverified <nil> false") // No checksum tells the write to suspectBlock from damage.
+	}
 	reports = append(reports, "vm00 100+1 checksum-mismatch a true")
 	for _, node := range pairtest.Nodes {
 		p.WaitUntil("the damaged block is reported", func() bool { return slices.Contains(listReports(p, node), reports[len(reports)-1]) })

@@ -14,12 +14,14 @@ const (
 )
 
 // A written sector holds the write's tick, its barrier and its flags, then a pseudorandom
-// pattern that depends on those, the volume and the sector index, and last the marker.
+// pattern that depends on those, the volume and the sector index, the CRC32C of all that, and last the marker.
+// So all versions of a block with equal markers have one CRC32C, as the metadata blocks of ext4 do.
 // Only the marker changes while a write is in flight.
 const (
 	barrierOffset = 8
 	flagsOffset   = 16
 	patternOffset = 24
+	crcOffset     = markerOffset - 4
 	markerOffset  = SectorSize - 8
 
 	flagMutated = 1 << 0
@@ -50,6 +52,8 @@ func (c Content) String() string {
 	return fmt.Sprintf("write %d (marker %d)", c.Write, c.Marker)
 }
 
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
 // codec encodes the sectors of one volume.
 type codec uint64
 
@@ -72,6 +76,7 @@ func (c codec) encodeSector(sector []byte, index int64, content Content) {
 		state += 0x9e3779b97f4a7c15
 		binary.LittleEndian.PutUint64(sector[offset:], mixBits(state))
 	}
+	binary.LittleEndian.PutUint32(sector[crcOffset:], crc32.Checksum(sector[:crcOffset], castagnoli))
 	binary.LittleEndian.PutUint64(sector[markerOffset:], content.Marker)
 }
 

@@ -308,9 +308,9 @@ func (g *guests) isOnlyLogged(id membership.Node, volume string, w *write) bool 
 		content := disk.GetDurableBlock(g.getPath(id, volume), offset/block.Size)
 		isInImage = isInImage && w.matches(offset/block.SectorSize, content[offset%block.Size:][:block.SectorSize])
 	}
-	payload := make([]byte, block.SectorSize/2) // The log may split a sector between two blocks.
+	payload := make([]byte, block.SectorSize)
 	fillStamp(payload, w.stamp)
-	return !isInImage && disk.ContainsRecentBytes(groupLogPath, payload)
+	return !isInImage && disk.ContainsRecentBytes(groupLogPath, payload[:block.SectorSize/2-8]) // The log may split a sector between two blocks.
 }
 
 // checkFlush requires that every write acknowledged before the flush is durable on each in-sync node.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/crc32"
 	"math"
 	"slices"
 	"time"
@@ -52,7 +53,8 @@ func (w *write) matches(sector int64, content []byte) bool {
 	if w.content != nil {
 		return bytes.HasPrefix(w.content[sector*block.SectorSize%block.Size:], content)
 	}
-	return binary.LittleEndian.Uint64(content) == w.stamp && bytes.Equal(content[8:], content[:block.SectorSize-8])
+	return binary.LittleEndian.Uint64(content) == w.stamp && bytes.Equal(content[8:sectorCRCOffset], content[:sectorCRCOffset-8]) &&
+		binary.LittleEndian.Uint32(content[sectorCRCOffset:]) == computeSectorCRC(content, w.stamp)
 }
 
 // history holds the writes of one volume, by sector, and knows which content each sector may have.
@@ -113,9 +115,23 @@ func (h history) isAllowed(offset int64, data []byte, asOf time.Duration, counts
 
 func anyWrite(*write) bool { return true }
 
+// Each sector ends with its own CRC32C, as the metadata of ext4 does. So a CRC32C does not tell the versions of a block apart.
+const sectorCRCOffset = block.SectorSize - 4
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// computeSectorCRC starts from 0 for an even stamp, which gives the sector the CRC32C of zeros.
+func computeSectorCRC(sector []byte, stamp uint64) uint32 {
+	return ^crc32.Update(^uint32(stamp%2), castagnoli, sector[:sectorCRCOffset])
+}
+
+// fillStamp fills whole sectors.
 func fillStamp(data []byte, stamp uint64) {
-	binary.LittleEndian.PutUint64(data, stamp)
-	for filled := 8; filled < len(data); filled *= 2 {
+	for offset := 0; offset < block.SectorSize; offset += 8 {
+		binary.LittleEndian.PutUint64(data[offset:], stamp)
+	}
+	binary.LittleEndian.PutUint32(data[sectorCRCOffset:], computeSectorCRC(data, stamp))
+	for filled := block.SectorSize; filled < len(data); filled *= 2 {
 		copy(data[filled:], data[:filled])
 	}
 }

@@ -80,6 +80,7 @@ func TestVerifyReadsEqualCopiesOnceInLargeRequests(t *testing.T) {
 // Equal digests say nothing about the table, and matching tables nothing about the other copy.
 func TestVerifyFindsDamageThatOnlyOneCheckShows(t *testing.T) {
 	const blockCount, equalIndex, collidingIndex = 300, 70, 299
+	const originalStamp, collidingStamp = 80017, 91461 // A birthday search has found them.
 	forEachSeed(t, 2, func(s *simulation) {
 		c := &scenario{injector: &injector{guests: startWithIdleGuests(s)}, primary: nodeA}
 		c.fillVolume("full", blockCount)
@@ -87,11 +88,13 @@ func TestVerifyFindsDamageThatOnlyOneCheckShows(t *testing.T) {
 		for _, host := range s.Hosts {
 			host.Disk.SetBlock(path, equalIndex, make([]byte, block.Size))
 		}
-		original := s.Hosts[nodeB].Disk.GetCurrentBlock(path, collidingIndex)
-		colliding := slices.Clone(original)
-		for offset, bits := range []byte{0xf1, 0x76, 0xec, 0x05, 0x01} { // The polynomial of CRC32C.
-			colliding[offset] ^= bits
-		}
+		original, colliding := make([]byte, block.Size), make([]byte, block.Size)
+		fillStamp(original, originalStamp)
+		fillStamp(colliding, collidingStamp)
+		c.lastStamp = originalStamp - 1
+		requireNoError(c.writeBlocks(c.primary, "full", collidingIndex, 1))
+		requireNoError(c.execute("full", &block.Request{Op: block.OpFlush}))
+		require(slices.Equal(s.Hosts[nodeB].Disk.GetCurrentBlock(path, collidingIndex), original), "the write has another stamp")
 		require(checksum.Compute(colliding) == checksum.Compute(original), "the checksums do not collide")
 		s.Hosts[nodeB].Disk.SetBlock(path, collidingIndex, colliding)
 

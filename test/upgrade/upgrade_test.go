@@ -135,6 +135,11 @@ func checkArchive(t *testing.T, scenario scenario, archivePath string) {
 			if isOfLateWrite && scenario.isUnflushed && len(scenario.rebootedNodes) > 0 {
 				continue // Format 1 has no record that would explain the lost write.
 			}
+			if scenario.isDegraded && scenario.hasCrashed && strings.Contains(archivePath, "0.2.1") && report.Cause == divergence.Unverified {
+				// Format 1 has no checksum of a sole node's last writes, and so cannot tell them from damage.
+				require.True(t, isOfLateWrite || scenario.isResyncing, "%+v", report)
+				continue
+			}
 			require.True(t, report.Repaired && report.Cause == divergence.ChecksumMismatch && report.Length == block.Size, "%+v", report)
 			reportedBlocks = append(reportedBlocks, report.FirstBlock)
 		}

@@ -1,0 +1,67 @@
+package logstate
+
+import (
+	"twindisk/internal/blockset"
+	"twindisk/internal/checksum"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/recovery"
+	"twindisk/internal/writelog"
+)
+
+// This file interprets and converts the checksums that an earlier format has stored.
+
+// MatchesLegacySum reports that sum, which the table or the log has for the block at index, is the legacy checksum of content.
+func (s *State) MatchesLegacySum(index int64, sum checksum.Sum, content []byte) bool {
+	return s.LegacySums.Contains(index) && sum == checksum.ComputeLegacy(content)
+}
+
+// describeLegacySums completes Describe for the block at index.
+func (s *State) describeLegacySums(index int64, found *recovery.Copy) {
+	if s.UnconfirmedSums.Contains(index) && !found.HasUnreadableSum {
+		found.HasUnconfirmedSum, found.UnconfirmedSum = found.Stored != checksum.Unknown, found.Stored
+		found.Stored = checksum.Unknown
+		found.Sets &^= blockset.LostSum // Format 1 had no mirror, so its crash may have torn the page.
+	}
+	if found.MayHaveLegacySums {
+		found.TranslateOwnLegacySum()
+	}
+}
+
+// ConvertSums follows Describe, while no write can change blocks. It replaces the table's legacy checksum of each copy that
+// matches it and has no history, and removes the blocks without any legacy checksum from LegacySums. Only the records up to
+// lastLegacyPosition can have one. No entry records the change, since a block in LegacySums matches by either function.
+func (s *State) ConvertSums(blocks rangeset.Range, copies []recovery.Copy, lastLegacyPosition writelog.Position) (hasChanged bool) {
+	if !s.LegacySums.Overlaps(blocks) {
+		return false
+	}
+	var recorded rangeset.Set
+	for _, r := range s.records.Items() {
+		if r.position > lastLegacyPosition {
+			break
+		}
+		recorded.Add(r.getBlocks().Intersect(blocks))
+	}
+	for offset := range copies {
+		found, index := &copies[offset], blocks.First+int64(offset)
+		if !found.MayHaveLegacySums || found.IsUnreadable || found.Stored != found.Actual || len(found.Versions) > 0 || recorded.Contains(index) {
+			continue
+		}
+		if found.IsStoredLegacy {
+			if found.Sets&^blockset.Dirty != 0 || s.Table.IsCongested() {
+				continue // The decision stores the new checksum, with an entry.
+			}
+			s.Table.Set(index, []checksum.Sum{found.Actual})
+			found.IsStoredLegacy = false
+		}
+		s.LegacySums.Remove(rangeset.Range{First: index, Count: 1})
+		hasChanged = true
+	}
+	return hasChanged
+}
+
+// confirmSums follows a change of the table's checksums of blocks.
+func (s *State) confirmSums(blocks rangeset.Range) {
+	if !s.UnconfirmedSums.IsEmpty() {
+		s.UnconfirmedSums.Remove(blocks)
+	}
+}

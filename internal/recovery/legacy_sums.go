@@ -1,0 +1,92 @@
+package recovery
+
+import (
+	"slices"
+
+	"twindisk/internal/checksum"
+	"twindisk/internal/divergence"
+)
+
+// This file lets the checksums of formats 1 to 3 count as evidence. Each one that matches a copy is replaced by that copy's
+// current checksum, so the other rules know only one function.
+
+// Matches reports that sum, which a record has for the block, is a checksum of the content.
+func (c *Copy) Matches(sum checksum.Sum) bool {
+	return sum == c.Actual || c.MayHaveLegacySums && sum == c.LegacySum
+}
+
+// TranslateOwnLegacySum replaces the legacy checksum of the content. If the node knows the content's current checksum,
+// a legacy one belongs to an earlier version, which may have the same.
+func (c *Copy) TranslateOwnLegacySum() {
+	if !c.IsUnreadable && !c.Knows(c.Actual) {
+		c.IsStoredLegacy = c.Stored == c.LegacySum
+		c.replaceSum(c.LegacySum, c.Actual)
+	}
+}
+
+func (c *Copy) replaceSum(legacy, current checksum.Sum) {
+	if c.Stored == legacy {
+		c.Stored = current
+	}
+	for index := range c.Versions {
+		if c.Versions[index].Sum == legacy {
+			c.Versions[index].Sum = current
+		}
+	}
+}
+
+func (b *Block) mayHaveLegacySums() bool {
+	return !b.IsAlone && (b.Sides[Local].MayHaveLegacySums || b.Sides[Peer].MayHaveLegacySums)
+}
+
+// translatePeerLegacySums replaces each node's legacy checksum of the other's content. A block of zeros has one checksum in both functions.
+func (b *Block) translatePeerLegacySums() {
+	for _, side := range bothSides {
+		if own, other := b.getSides(side); !other.IsUnreadable && !own.holds(other.LegacySum) {
+			own.replaceSum(other.LegacySum, other.Actual)
+		}
+	}
+}
+
+// hasLegacyCollision reports that the copies differ, and that no legacy checksum tells them apart.
+func (b *Block) hasLegacyCollision() bool {
+	local, peer := b.getSides(Local)
+	return !local.IsUnreadable && !peer.IsUnreadable && !b.areEqual() && local.LegacySum == peer.LegacySum
+}
+
+// reviseForLegacyCollision keeps the bytes that decision overwrites. If it has no source although a crash explains the
+// difference, the copy of the node that is less affected stands.
+func (b *Block) reviseForLegacyCollision(decision Decision, sum checksum.Sum) (Decision, checksum.Sum) {
+	isInterrupted := func(e Evidence) bool { return e.hasOpenWrite() || e.mayHaveLostWrite() }
+	if decision.Action == Overwrite {
+		decision.KeepsOverwritten = true
+	}
+	if decision.Action != Refer || !slices.ContainsFunc(b.Sides[:], isInterrupted) {
+		return decision, sum
+	}
+	source := Local
+	if b.Sides[Peer].rankCollidingCopy() > b.Sides[Local].rankCollidingCopy() {
+		source = Peer
+	}
+	if !b.Sides[source].isUnrefuted() {
+		return decision, sum
+	}
+	decision = Decision{Action: Overwrite, Source: source, KeepsOverwritten: true}
+	if isInterrupted(b.Sides[source]) {
+		decision.Cause = divergence.Unverified
+	}
+	return decision, b.Sides[source].Actual
+}
+
+// rankCollidingCopy is higher for a node whose copy is more likely to be the last acknowledged version.
+func (e *Evidence) rankCollidingCopy() int {
+	switch {
+	case !e.isUnrefuted():
+		return 0
+	case e.mayHaveLostWrite():
+		return 1
+	case e.hasOpenWrite():
+		return 2
+	}
+	return 3
+}
