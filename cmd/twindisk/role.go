@@ -34,7 +34,13 @@ func newSwitchoverCommand() *cobra.Command {
 			return err
 		}
 		warnAboutUncheckedImages(cmd, status)
-		return changeRole(cmd, node, node.Switchover)
+		return changeRole(cmd, node, func(ctx context.Context) error {
+			err := node.Switchover(ctx)
+			if err == nil {
+				waitForVMs(cmd, node)
+			}
+			return err
+		})
 	})
 }
 

@@ -53,6 +53,8 @@ type Status struct {
 	Problems []string `json:"problems"`
 	// HasVMProblem means that one of Problems keeps a VM from running, now or after a failover.
 	HasVMProblem bool `json:"has_vm_problem"`
+	// IsStartingVMs means that this node has on_promote, and does not know that the primary has finished it.
+	IsStartingVMs bool `json:"is_starting_vms"`
 	// Warnings names what needs attention, but does not prevent a failover.
 	Warnings     []string      `json:"warnings"`
 	Certificates []Certificate `json:"certificates"`

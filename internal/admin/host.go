@@ -15,9 +15,13 @@ type Host struct {
 	// Hooks lists the configured hooks that run VMs, by their keys in node.toml.
 	Hooks []string `json:"hooks"`
 	// VMs is the latest result of on_check, if HasVMList is set.
-	VMs       []VM  `json:"vms"`
-	HasVMList bool  `json:"has_vm_list"`
-	Space     Space `json:"space"`
+	VMs       []VM `json:"vms"`
+	HasVMList bool `json:"has_vm_list"`
+	// HookFailures describes each hook that runs VMs and whose last attempt failed.
+	HookFailures []string `json:"hook_failures,omitzero"`
+	// HasFinishedPromotion means that the node is promoted, and that on_promote has succeeded or used up its retries.
+	HasFinishedPromotion bool  `json:"has_finished_promotion,omitzero"`
+	Space                Space `json:"space"`
 	// LostData says what the node did not find on its disk. It is empty once that is acknowledged.
 	LostData string `json:"lost_data,omitzero"`
 }
@@ -29,6 +33,8 @@ type VM struct {
 	Digest string `json:"digest"`
 	// IsDown means that on_promote has finished, and that the VM neither runs nor has powered off.
 	IsDown bool `json:"is_down,omitzero"`
+	// IsWaiting means that on_promote has finished, and that the VM has a process, but has started no disk of this node.
+	IsWaiting bool `json:"is_waiting,omitzero"`
 }
 
 // Space describes the file system of a node's data directory. All fields are 0 until it has been measured.
@@ -50,10 +56,18 @@ func (s Space) IsLow() bool {
 func (s *Status) AddHosts(own Host, peer *Host) {
 	s.Space = own.Space
 	s.addHost(s.Node, own)
+	primary := peer
+	if s.Role == Primary {
+		primary = &own
+	}
+	s.IsStartingVMs = slices.Contains(own.Hooks, "on_promote") && (primary == nil || !primary.HasFinishedPromotion)
 	if peer == nil {
 		return
 	}
 	s.addHost(s.Node.Peer(), *peer)
+	for _, failure := range peer.HookFailures {
+		s.AddVMProblem(fmt.Sprintf("on node %s, %s", s.Node.Peer(), failure))
+	}
 	var hosts [2]Host
 	hosts[s.Node], hosts[s.Node.Peer()] = own, *peer
 	for index, host := range hosts {
@@ -85,6 +99,9 @@ func (s *Status) addHost(node membership.Node, host Host) {
 	}
 	if down := listVMNames(host.VMs, func(vm VM) bool { return vm.IsDown }); down != "" {
 		s.AddVMProblem(fmt.Sprintf("VM %s is defined but does not run: run `twindisk vms start NAME` on node %s, or remove the definition", down, node))
+	}
+	if waiting := listVMNames(host.VMs, func(vm VM) bool { return vm.IsWaiting }); waiting != "" {
+		s.AddVMProblem(fmt.Sprintf("VM %s has a process on node %s, but has started no disk: compare its definition with `twindisk volume xml`, end the process, and run `twindisk vms start NAME`", waiting, node))
 	}
 }
 

@@ -122,6 +122,13 @@ func (r *Runner) NotifyDivergences(reports ...divergence.Report) {
 	}
 }
 
+// IsRoleHookRunning reports that on_promote or on_demote is running or queued for a role change.
+func (r *Runner) IsRoleHookRunning() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.isRoleRunning
+}
+
 // ListFailures describes the latest role hook and each other hook, if its last attempt failed.
 func (r *Runner) ListFailures() []string {
 	r.mutex.Lock()

@@ -3,6 +3,7 @@ package libvirt
 
 import (
 	"fmt"
+	"os/exec"
 	"regexp"
 
 	"libvirt.org/go/libvirtxml"
@@ -33,14 +34,26 @@ func FormatDisk(socketPath, target string) (string, error) {
 }
 
 // FormatNBDDisk returns the <disk> element that attaches exportName of the NBD socket at socketPath as the virtio disk target.
+// It has <reconnect> unless this host's libvirt rejects that. The hook libvirt-domains then sets the delay.
 func FormatNBDDisk(socketPath, exportName, target string) (string, error) {
+	var reconnect *libvirtxml.DomainDiskSourceNetworkReconnect
+	if version, _ := exec.Command("virsh", "--version").Output(); acceptsNBDReconnect(string(version)) {
+		reconnect = &libvirtxml.DomainDiskSourceNetworkReconnect{Delay: fmt.Sprint(nbdReconnectDelaySeconds)}
+	}
 	return marshalDisk(target, libvirtxml.DomainDisk{
 		Driver: &libvirtxml.DomainDiskDriver{Name: "qemu", Type: "raw", Discard: "unmap"},
 		Source: &libvirtxml.DomainDiskSource{Network: &libvirtxml.DomainDiskSourceNetwork{
 			Protocol: "nbd", Name: exportName, Hosts: []libvirtxml.DomainDiskSourceHost{{Transport: "unix", Socket: socketPath}},
-			Reconnect: &libvirtxml.DomainDiskSourceNetworkReconnect{Delay: fmt.Sprint(nbdReconnectDelaySeconds)},
+			Reconnect: reconnect,
 		}},
 	})
+}
+
+// acceptsNBDReconnect reports that the libvirt version is 9.2 or later, or unknown.
+func acceptsNBDReconnect(version string) bool {
+	var major, minor int
+	_, err := fmt.Sscanf(version, "%d.%d", &major, &minor)
+	return err != nil || major*100+minor >= 902
 }
 
 func marshalDisk(target string, disk libvirtxml.DomainDisk) (string, error) {

@@ -27,13 +27,14 @@ type host struct {
 	t          *testing.T
 	directory  string
 	credential *syscall.Credential
+	daemon     *qemutest.Daemon
 }
 
 func newHost(t *testing.T, hook string) host {
 	t.Parallel()
 	daemon := qemutest.NewDaemon(t, qemutest.CreateImages(t, 2, 1<<20))
 	daemon.Start()
-	h := host{t: t, directory: daemon.Directory}
+	h := host{t: t, directory: daemon.Directory, daemon: daemon}
 	script, err := os.ReadFile(hook)
 	require.NoError(t, err)
 	h.writeFile("hook", string(script))
