@@ -10,7 +10,8 @@ Verify took a scan without a report or an error for proof of good copies.
 **Fix.** A failed overwrite is reported as an unrepaired `checksum-mismatch` even if its plan has no cause. And verify resolves only what the scan has settled:
 see [L33](bug-L33-adoption-skips-unreadable-block.md).
 
-**Cost.** Rechecks repeat the failing write, at most every 30 s once they have backed off.
+**Cost.** Rechecks repeat the failing write, at most every 30 s once they have backed off. The first version of the fix saved the damaged bytes again at each attempt,
+which would have filled the quarantine. A volume now remembers what it has saved (`TestRepeatedRepairKeepsOverwrittenBytesOnce`).
 
 **Tests.** `TestUnsuccessfulRepairStaysUnrepaired/failed_write` and `TestTruncationStaysUnrepairedWhileDiskIsFull` in `test/simulation`.
 

@@ -42,13 +42,13 @@ func (c *Catalog) deleteVolumes(t *task.Task, target metadata.Catalog) error {
 }
 
 func (c *Catalog) closeDeleted(t *task.Task, entry Entry) {
-	c.Owner.HandleDeletion(entry)
 	if volume := c.volumes[entry.ID]; volume != nil {
 		delete(c.volumes, entry.ID)
 		if err := volume.CloseReplica(t); err != nil {
 			c.Logger.Warn("cannot close a deleted volume", "volume", entry.Name, "error", err)
 		}
 	}
+	c.Owner.HandleDeletion(entry) // Until the volume is closed, its scans add reports.
 }
 
 func (c *Catalog) storeTombstonesInSuperblock(t *task.Task) error {

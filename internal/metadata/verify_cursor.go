@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -43,6 +44,27 @@ func (c *VerifyCursor) Mark(now time.Time, plannedLength time.Duration) {
 			c.Marks.Positions[index] = c.getPosition()
 		}
 	}
+}
+
+// CycleSegment is a part of a cycle, which ends before End's position. Its blocks were last compared no earlier than ComparedSince.
+type CycleSegment struct {
+	End           VerifyCursor
+	ComparedSince time.Time
+}
+
+// ListPreviousSegments divides the previous cycle at its marks. It returns nil if that cycle has none.
+func (c *VerifyCursor) ListPreviousSegments() (segments []CycleSegment) {
+	if c.PreviousMarks.Interval == 0 {
+		return nil
+	}
+	since := c.PreviousStart
+	for _, mark := range c.PreviousMarks.Positions {
+		if mark != [2]uint64{} {
+			segments = append(segments, CycleSegment{VerifyCursor{VolumeID: mark[0], Block: int64(mark[1])}, since})
+			since = since.Add(c.PreviousMarks.Interval)
+		}
+	}
+	return append(segments, CycleSegment{VerifyCursor{VolumeID: math.MaxUint64, Block: math.MaxInt64}, since})
 }
 
 // GetComparedSince returns a time since which every block has been compared. It rests on

@@ -56,10 +56,14 @@ func (n verifiedNode) GetState() verify.State {
 	return verify.State{IsPrimary: p.machine.IsPrimary(), IsServing: p.policy.Serve, IsInSync: p.machine.IsInSync(), Connection: p.getConnection()}
 }
 
-func (n verifiedNode) ListVolumes() []verify.Volume {
+func (n verifiedNode) ListVolumes() []verify.Volume { return n.listVolumes((*volume).isAvailable) }
+
+func (n verifiedNode) ListOfflineVolumes() []verify.Volume { return n.listVolumes((*volume).IsOffline) }
+
+func (n verifiedNode) listVolumes(isIncluded func(*volume) bool) []verify.Volume {
 	volumes := make([]verify.Volume, 0, len(n.pair.volumes))
 	for _, v := range n.pair.volumes {
-		if v.isAvailable() && !v.isClosing.Load() {
+		if isIncluded(v) && !v.isClosing.Load() {
 			volumes = append(volumes, v.describeForVerify())
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"twindisk/internal/block"
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
@@ -163,18 +165,37 @@ func (r *reconciliation) keepOverwritten(t *task.Task, runs []plannedRun) error 
 			}
 			runs[index].keepErr = err
 		}
-		if !bytes.Equal(overwritten, zeroChunk[:len(overwritten)]) {
-			contents = append(contents, divergence.Content{Offset: run.blocks.First * block.Size, Data: overwritten})
+		content := divergence.Content{Offset: run.blocks.First * block.Size, Data: overwritten}
+		if !bytes.Equal(overwritten, zeroChunk[:len(overwritten)]) && !r.volume.keptDigests[digestContent(content)] {
+			contents = append(contents, content)
 		}
 	}
 	if len(contents) == 0 {
 		return nil
 	}
 	isKept, err := r.volume.KeepInQuarantine(t, contents)
+	if err == nil && isKept {
+		r.volume.noteKept(contents)
+	}
 	if r.job.Chosen == nil || err == nil && isKept {
 		return nil
 	}
 	return errors.Join(errors.New("cannot keep the bytes that the repair would overwrite: make room in the quarantine directory"), err)
+}
+
+func digestContent(content divergence.Content) xxh3.Uint128 {
+	return xxh3.Hash128Seed(content.Data, uint64(content.Offset))
+}
+
+func (v *Volume) noteKept(contents []divergence.Content) {
+	// The quarantine has no room for more, unless an operator has emptied it.
+	const maxDigestCount = 1 << 16
+	if v.keptDigests == nil || len(v.keptDigests) >= maxDigestCount {
+		v.keptDigests = map[xxh3.Uint128]bool{}
+	}
+	for _, content := range contents {
+		v.keptDigests[digestContent(content)] = true
+	}
 }
 
 // KeepInQuarantine durably saves all of contents or none.

@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/bufferpool"
@@ -130,6 +131,8 @@ type Volume struct {
 	deferred *rangeset.Set
 	// failedWriteCount counts the failed guest writes that either node may hold.
 	failedWriteCount uint64
+	// keptDigests identifies the contents that repairs have put into the quarantine. A repair that fails is repeated without end.
+	keptDigests map[xxh3.Uint128]bool
 
 	// isCheckpointing covers a checkpoint that the volume has started by itself.
 	isCheckpointing bool

@@ -3,10 +3,12 @@ package verify
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
+	"twindisk/internal/divergence"
 	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
 	"twindisk/internal/rangeset"
@@ -122,6 +124,9 @@ func (s *Scheduler) forwardRun(t *task.Task, c *peer.Connection, part comparison
 
 // restartCycleIfCovered counts the runs of `verify run` as a cycle once they cover every volume.
 func (s *Scheduler) restartCycleIfCovered(t *task.Task, c *peer.Connection) {
+	if len(s.node.ListOfflineVolumes()) > 0 {
+		return
+	}
 	since := s.options.getWallTime()
 	for _, volume := range s.node.ListVolumes() {
 		prefix := s.compared[volume.ID]
@@ -174,7 +179,8 @@ func (s *Scheduler) awaitState(t *task.Task, accepts func(State) bool, timeoutEr
 
 // scanScope runs scanPart on each volume's part of scope, also after one has failed, and returns once the reports are stored.
 func (s *Scheduler) scanScope(t *task.Task, scope admin.Scope, operation admin.Operation, scanPart func(*task.Task, comparison) error) (admin.ScanResult, error) {
-	parts, totalBytes, err := resolveScope(s.node.ListVolumes(), scope)
+	offlineVolumes := s.node.ListOfflineVolumes()
+	parts, totalBytes, err := resolveScope(slices.Concat(s.node.ListVolumes(), offlineVolumes), scope)
 	if err != nil {
 		return admin.ScanResult{}, err
 	}
@@ -192,6 +198,11 @@ func (s *Scheduler) scanScope(t *task.Task, scope admin.Scope, operation admin.O
 	s.commandCount.Add(1)
 	defer s.commandCount.Add(-1)
 	_ = task.ForEach(t, parts, commandParallelism, func(t *task.Task, part comparison) error {
+		if slices.Contains(offlineVolumes, part.volume) {
+			// The status names the volume, so no report is stored.
+			total.AddReports([]divergence.Report{s.comparer.newUnverifiableReport(part.volume, part.spec.Blocks)})
+			return nil
+		}
 		part.total, part.spec.IsCancelled = total, isCancelled
 		part.onAttempt = func(attempt *scan.Statistics) { attempts[part.volume.ID] = attempt }
 		if partErr := scanPart(t, part); partErr != nil && err == nil {

@@ -89,10 +89,7 @@ func (c *comparer) compareOrReport(t *task.Task, job comparison) (failedBlockCou
 	var reports []divergence.Report
 	for _, failed := range failures {
 		failedBlockCount += failed.blocks.Count
-		reports = append(reports, divergence.Report{
-			Volume: job.volume.Name, Offset: failed.blocks.First * block.Size, Length: failed.blocks.Count * block.Size,
-			Time: c.WallClock(), Cause: divergence.Unverifiable,
-		})
+		reports = append(reports, c.newUnverifiableReport(job.volume, failed.blocks))
 	}
 	if len(failures) > 0 {
 		job.total.AddReports(reports)
@@ -100,6 +97,10 @@ func (c *comparer) compareOrReport(t *task.Task, job comparison) (failedBlockCou
 		c.logFailure(job.volume, failures[0], failedBlockCount)
 	}
 	return failedBlockCount, nil
+}
+
+func (c *comparer) newUnverifiableReport(volume Volume, blocks rangeset.Range) divergence.Report {
+	return divergence.Report{Volume: volume.Name, Offset: blocks.First * block.Size, Length: blocks.Count * block.Size, Time: c.WallClock(), Cause: divergence.Unverifiable}
 }
 
 // bisectFailure scans the halves of the largest failed range, repeatedly, and returns the failures

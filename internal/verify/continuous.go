@@ -110,7 +110,8 @@ func (c *continuous) planWindow(volumes volumeList, current cycle, now time.Time
 	if c.Rate == 0 {
 		plan := cyclePlan{length: getPlannedCycle(c.Period), totalBytes: volumes.getTotalBytes()}
 		lateness := plan.getLateness(now.Sub(cursor.CycleStart), volumes.getPosition(cursor))
-		spec.CoverRate, spec.MaxDeferral = plan.chooseRate(lateness), plan.getMaxDeferral(lateness, c.deferredTime)
+		spec.CoverRate = max(plan.chooseRate(lateness), plan.findDeadlineRate(volumes, cursor, now))
+		spec.MaxDeferral = plan.getMaxDeferral(lateness, c.deferredTime)
 		windowSize = max(int64(spec.CoverRate*windowDuration.Seconds()), block.Size)
 	}
 	// Failures may be slow, so a volume that fails throughout takes few windows.

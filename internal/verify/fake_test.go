@@ -112,6 +112,8 @@ func (n *fakeNode) ListVolumes() (volumes []Volume) {
 	return volumes
 }
 
+func (n *fakeNode) ListOfflineVolumes() []Volume { return nil }
+
 func (n *fakeNode) AwaitServing(*task.Task) error { return nil }
 
 func (n *fakeNode) StoreCursor(*task.Task, *peer.Connection) { n.fixture.storedCursorCount++ }

@@ -1,12 +1,19 @@
 package verify
 
-import "time"
+import (
+	"time"
+
+	"twindisk/internal/metadata"
+)
 
 const (
 	// cycleShare is the part of the verify period that a cycle is planned to take. The rest is slack for outages.
 	cycleShare = 5.0 / 6
 	// maxCatchUp bounds the rate of a late cycle, as a multiple of the planned one.
 	maxCatchUp = 8
+	// segmentSlackShare is how much longer than a cycle, as a part of it, a segment of the previous cycle may wait. Its oldest
+	// block then waits 15/16 of the period. A segment takes half of that slack, so a cycle that keeps its volumes is never hurried.
+	segmentSlackShare = 1.0 / 8
 	// While guest requests queue, verify pauses for up to deferralShare of a cycle (144 s by default). That
 	// allowance refills at deferralRefillShare of the time spent verifying, so no load can stop a cycle.
 	deferralShare, deferralRefillShare = 1.0 / 500, 1.0 / 20
@@ -37,4 +44,15 @@ func (p cyclePlan) getMaxDeferral(lateness float64, deferredTime time.Duration) 
 func (p cyclePlan) chooseRate(lateness float64) float64 {
 	// A late cycle catches up within a hundredth of its length, since each block has a deadline of its own.
 	return float64(p.totalBytes) / p.length.Seconds() * min(1+100*lateness, maxCatchUp)
+}
+
+// findDeadlineRate returns the rate, in bytes per second, that compares each block within the period since the previous
+// cycle did. The plan alone does not after a volume was created, grown or deleted, which moves the others within the cycle.
+func (p cyclePlan) findDeadlineRate(volumes volumeList, cursor metadata.VerifyCursor, now time.Time) (rate float64) {
+	position, maxWait := volumes.getPosition(cursor), time.Duration(float64(p.length)*(1+segmentSlackShare))
+	for _, segment := range cursor.ListPreviousSegments() {
+		remainingTime := max(segment.ComparedSince.Add(maxWait).Sub(now), time.Millisecond)
+		rate = max(rate, float64(volumes.getPosition(segment.End)-position)/remainingTime.Seconds())
+	}
+	return min(rate, maxCatchUp*float64(p.totalBytes)/p.length.Seconds())
 }

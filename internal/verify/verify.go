@@ -39,6 +39,8 @@ type Node interface {
 	GetState() State
 	// ListVolumes returns the volumes that have blocks and are not being deleted, by ascending ID.
 	ListVolumes() []Volume
+	// ListOfflineVolumes returns the volumes that ListVolumes omits because this node cannot open their images.
+	ListOfflineVolumes() []Volume
 	// ScanVolume runs spec on a volume. c is nil for a job that is LocalOnly.
 	ScanVolume(t *task.Task, c *peer.Connection, volumeID uint64, spec scan.Spec, statistics *scan.Statistics) error
 	// AwaitServing waits for the end of a reconnect, and returns why the node does not serve.

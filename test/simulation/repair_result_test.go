@@ -124,3 +124,15 @@ func TestTruncationStaysUnrepairedWhileDiskIsFull(t *testing.T) {
 		c.awaitRepairs()
 	})
 }
+
+func TestRepeatedRepairKeepsOverwrittenBytesOnce(t *testing.T) {
+	runForEachRole(t, func(c *scenario, faultyNode membership.Node) {
+		c.writeColdVolume()
+		c.Hosts[faultyNode].Disk.DamageBlock(coldPath, faultyBlock)
+		dropWritesToFaultyBlock(c.Hosts[faultyNode].Disk)
+		c.runVerify()
+		c.RunFor(10 * time.Second)
+		usedBytes := c.getStatus(c.primary).Verify.Quarantine.UsedBytes
+		require(usedBytes == block.Size, "the quarantine holds %d bytes", usedBytes)
+	})
+}
