@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 		newPromoteCommand(),
 		newRejoinCommand(),
 		newNodeCommand(),
+		newFDStoreCommand(),
 		newDemoCommand(),
 		newGuestCommand(),
 		newInitCommand(),

@@ -17,6 +17,7 @@ import (
 	"twindisk/internal/divergence"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/export"
+	"twindisk/internal/fdstore"
 	"twindisk/internal/hooks"
 	"twindisk/internal/metrics"
 	"twindisk/internal/nbd"
@@ -38,6 +39,9 @@ type frontend struct {
 	recorder metrics.Recorder
 	domain   congestion.Domain
 
+	// connections keeps the vhost-user connections of hypervisors while their volumes have no server.
+	connections *fdstore.Store
+
 	snapshots       *snapshot.Manager
 	snapshotReaders attachment.SnapshotReaders
 
@@ -52,6 +56,7 @@ func openFrontend(settings *config.Node, polling *pollingSelector, volatile stor
 	f = &frontend{config: settings, polling: polling, logger: logger, volatile: volatile, hooks: hooks.NewRunner(settings, logger), servers: map[string]*volumeServer{}}
 	f.snapshots = snapshot.NewManager(settings.GetSnapshotDirectory(), logger)
 	f.snapshotReaders.Path = filepath.Join(settings.RunDirectory, "snapshot-readers.json")
+	f.connections = fdstore.Open(filepath.Join(settings.RunDirectory, "fdstore.sock"), logger)
 	f.nbd, err = nbd.Listen(settings.NBDSocketPath(), f, logger)
 	return f, err
 }
@@ -69,6 +74,11 @@ func (f *frontend) ApplyExports(set export.Set) {
 		closing.Go(server.close)
 	}
 	closing.Wait()
+	if set.IsSecondary {
+		for _, name := range f.connections.ListNames() {
+			f.connections.Disconnect(name)
+		}
+	}
 	f.openServers()
 	if set.PromotionTerm != 0 && !set.HasSamePromotion(previous) {
 		f.logger.Info("this node serves as the primary", "promotion_term", set.PromotionTerm)
@@ -118,7 +128,7 @@ func (f *frontend) openServer(volume export.Volume) *volumeServer {
 		PairID: f.exports.PairID, Term: f.exports.PromotionTerm, VolumeID: volume.ID, Name: volume.Name, IsNameReused: volume.IsNameReused,
 		Volatile: f.volatile, Logger: logger,
 	})
-	server.listenVhost(f.config, logger, func() error {
+	server.listenVhost(f.config, f.connections, logger, func() error {
 		_, err := f.findServer(volume.Name, false)
 		return err
 	})
@@ -273,6 +283,8 @@ func (f *frontend) fillStatus(status *admin.Status) {
 			volume.Attached = server.registry.IsAttached()
 			if server.vhost == nil {
 				status.AddVMProblem(fmt.Sprintf("the socket %s could not be created: see the log", volume.VhostSocket))
+			} else if server.vhost.HasDeadDisk() {
+				status.AddVMProblem(fmt.Sprintf("the VM of volume %s has lost its disk, because its QEMU has reconnected without a handshake: stop that process, and start the VM again", volume.Name))
 			}
 		}
 	}
@@ -294,5 +306,6 @@ func (f *frontend) suspend() {
 func (f *frontend) close() error {
 	f.nbd.Close()
 	f.hooks.Close()
+	f.connections.Close()
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"twindisk/internal/drain"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/export"
+	"twindisk/internal/fdstore"
 	"twindisk/internal/metrics"
 	"twindisk/internal/nbd"
 	"twindisk/internal/throttle"
@@ -47,12 +48,12 @@ func (s *volumeServer) setLimits(limits admin.Limits) {
 }
 
 // listenVhost creates the vhost-user sockets. An error of checkReady refuses a VM.
-func (s *volumeServer) listenVhost(settings *config.Node, logger *slog.Logger, checkReady func() error) {
+func (s *volumeServer) listenVhost(settings *config.Node, connections *fdstore.Store, logger *slog.Logger, checkReady func() error) {
 	path := settings.VhostSocketPath(s.volume.Name)
 	s.registry.ImportFormat1Record(path + ".attachment")
 	options := vhostuser.Options{
 		Path: path, QualifiedPath: settings.VhostSocketPath(s.registry.GetQualifiedName()), Loop: s.loop, Device: s.device, Barrier: &s.barrier,
-		Serial: s.volume.Name, Registry: s.registry, CheckReady: checkReady, Logger: logger,
+		Serial: s.volume.Name, Registry: s.registry, CheckReady: checkReady, Store: connections, Logger: logger,
 	}
 	if config.CheckSocketPath(options.QualifiedPath) != nil { // A volume of format 1 may have room only for its plain name.
 		options.QualifiedPath = ""

@@ -17,8 +17,8 @@ const (
 	FullyHungUp
 )
 
-// pollHangUp asks the kernel. With a timeout of 0, poll is interrupted only if it has found no event.
-func pollHangUp(fd int) HangUp {
+// PollHangUp asks the kernel. With a timeout of 0, poll is interrupted only if it has found no event.
+func PollHangUp(fd int) HangUp {
 	fds := [1]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
 	_, _ = unix.Poll(fds[:], 0)
 	switch fds[0].Revents {
@@ -32,7 +32,7 @@ func pollHangUp(fd int) HangUp {
 }
 
 // PollHangUp returns the state of an open Conn, including a change whose event has not arrived yet.
-func (c *Conn) PollHangUp() HangUp { return pollHangUp(c.fd) }
+func (c *Conn) PollHangUp() HangUp { return PollHangUp(c.fd) }
 
 // HasHangUpEvent reports, without a system call, that an event has announced a hang-up.
 func (c *Conn) HasHangUpEvent() bool { return c.watcher != nil && c.watcher.IsHungUp() }

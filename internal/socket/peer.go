@@ -45,7 +45,7 @@ func GetFD(conn *net.UnixConn) (connFD int, err error) {
 func IsClosed(conn *net.UnixConn) bool {
 	isOpen := false
 	_ = controlConn(conn, func(fd int) error {
-		isOpen = pollHangUp(fd) == NotHungUp
+		isOpen = PollHangUp(fd) == NotHungUp
 		return nil
 	})
 	return !isOpen

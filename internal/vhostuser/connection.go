@@ -1,14 +1,17 @@
 package vhostuser
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"twindisk/internal/attachment"
 	"twindisk/internal/faultpoint"
+	"twindisk/internal/fdstore"
 )
 
 // connection handles the control messages of one front end on its own goroutine.
@@ -22,6 +25,10 @@ type connection struct {
 	// disconnect ends the connection. Any goroutine may call it, and the first cause counts.
 	disconnect context.CancelCauseFunc
 	done       chan struct{}
+	// isStored means that the connection is in Options.Store.
+	isStored bool
+	// hasHandshake means that the front end has negotiated the protocol features on this connection.
+	hasHandshake atomic.Bool
 
 	protocolFeatures uint64
 	regions          map[uint64]mapping // By guest address.
@@ -29,8 +36,8 @@ type connection struct {
 }
 
 // serve handles messages until the connection ends, releases its resources, and
-// returns the cause. ctx is the context that disconnect cancels.
-func (c *connection) serve(ctx context.Context) error {
+// returns the cause. ctx is the context that disconnect cancels. stored is the state of a restored connection.
+func (c *connection) serve(ctx context.Context, stored []fdstore.Item) error {
 	d := c.device
 	blockedSignals.addSignaler(d.signaler, c.disconnect)
 	defer blockedSignals.removeSignaler(d.signaler)
@@ -39,12 +46,15 @@ func (c *connection) serve(ctx context.Context) error {
 	context.AfterFunc(ctx, func() {
 		// The guest may reuse its memory as soon as the front end sees the socket close.
 		d.loop.Call(func() { d.abort(nil) })
-		_ = c.socket.Close()
+		c.closeSocket(context.Cause(ctx))
 		close(isAborted)
 	})
 	d.loop.Call(func() { d.server.device = d })
+	if err := c.replayMessages(stored); err != nil {
+		c.disconnect(fmt.Errorf("restore the connection: %w", err))
+	}
 	for ctx.Err() == nil {
-		if err := c.handleNextMessage(); err != nil {
+		if err := c.handleNextMessage(ctx); err != nil {
 			c.disconnect(err)
 		}
 	}
@@ -108,13 +118,22 @@ func (c *connection) waitUntil(condition func() bool) {
 	<-done
 }
 
-func (c *connection) handleNextMessage() error {
+func (c *connection) handleNextMessage(ctx context.Context) error {
+	if c.isStored {
+		return c.handleStoredMessage(ctx)
+	}
 	var m message
 	defer m.closeFDs()
 	if err := m.receive(c.socket); err != nil {
 		return err
 	}
-	if err := c.dispatchMessage(&m); err != nil {
+	result := c.handleMessage(&m)
+	return cmp.Or(result, m.sendReply(c.socket))
+}
+
+// handleMessage applies m, and prepares its reply.
+func (c *connection) handleMessage(m *message) error {
+	if err := c.dispatchMessage(m); err != nil {
 		return fmt.Errorf("vhost-user message %d: %w", m.kind, err)
 	}
 	return nil
@@ -123,16 +142,16 @@ func (c *connection) handleNextMessage() error {
 func (c *connection) dispatchMessage(m *message) error {
 	switch m.kind {
 	case messageGetFeatures:
-		return c.sendReply(m, nil, uint64(offeredFeatures))
+		m.setReply(uint64(offeredFeatures))
 	case messageGetProtocolFeatures:
+		m.setReply(uint64(offeredProtocolFeatures))
 		if faultpoint.IsActive("no-inflight-tracking") {
-			return c.sendReply(m, nil, uint64(offeredProtocolFeatures&^protocolInflight))
+			m.setReply(uint64(offeredProtocolFeatures &^ protocolInflight))
 		}
-		return c.sendReply(m, nil, uint64(offeredProtocolFeatures))
 	case messageGetQueueNum:
-		return c.sendReply(m, nil, uint64(maxQueueCount))
+		m.setReply(uint64(maxQueueCount))
 	case messageGetMaxMemSlots:
-		return c.sendReply(m, nil, uint64(maxRegionCount))
+		m.setReply(uint64(maxRegionCount))
 	case messageGetConfig:
 		return c.getConfig(m)
 	case messageGetVringBase:
@@ -144,6 +163,7 @@ func (c *connection) dispatchMessage(m *message) error {
 	default:
 		return c.acknowledge(m, c.applyMessage(m))
 	}
+	return nil
 }
 
 // applyMessage handles the messages that have no reply of their own.
@@ -156,6 +176,7 @@ func (c *connection) applyMessage(m *message) error {
 	case messageSetFeatures:
 		return c.setFeatures(m)
 	case messageSetProtocolFeatures:
+		c.hasHandshake.Store(true)
 		return m.decode(&c.protocolFeatures)
 	case messageSetBackendReqFD:
 		return c.setBackendChannel(m)
@@ -185,14 +206,8 @@ func (c *connection) acknowledge(m *message, result error) error {
 	if m.flags&flagNeedReply == 0 || c.protocolFeatures&protocolReplyAck == 0 {
 		return result
 	}
-	if result != nil {
-		_ = c.sendReply(m, nil, uint64(1)) // result ends the connection in any case.
-		return result
+	if m.setReply(uint64(0)); result != nil {
+		m.setReply(uint64(1))
 	}
-	return c.sendReply(m, nil, uint64(0))
-}
-
-func (c *connection) sendReply(m *message, control []byte, values ...any) error {
-	_, _, err := c.socket.WriteMsgUnix(encodeMessage(m.kind, flagReply, values...), control, nil)
-	return err
+	return result
 }

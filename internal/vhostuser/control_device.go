@@ -1,10 +1,6 @@
 package vhostuser
 
-import (
-	"fmt"
-
-	"golang.org/x/sys/unix"
-)
+import "fmt"
 
 func (c *connection) setFeatures(m *message) error {
 	var features uint64
@@ -44,7 +40,8 @@ func (c *connection) getConfig(m *message) error {
 	if err := c.session.AttachNew(); err != nil {
 		return err
 	}
-	return c.sendReply(m, nil, header, space[header.Offset:][:header.Size])
+	m.setReply(header, space[header.Offset:][:header.Size])
+	return nil
 }
 
 func (c *connection) setBackendChannel(m *message) error {
@@ -73,12 +70,13 @@ func (c *connection) getInflightFD(m *message) error {
 	if err != nil {
 		return err
 	}
-	defer closeFD(fd)
+	m.replyFDs = []int{fd}
 	description.Size, description.FileOffset = size, 0
 	if err := c.adoptInflightRegion(fd, description); err != nil {
 		return err
 	}
-	return c.sendReply(m, unix.UnixRights(fd), description, uint32(0))
+	m.setReply(description, uint32(0))
+	return nil
 }
 
 func (c *connection) setInflightFD(m *message) error {

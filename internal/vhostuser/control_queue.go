@@ -139,7 +139,8 @@ func (c *connection) getVringBase(m *message) error {
 	if err != nil {
 		return err
 	}
-	return c.sendReply(m, nil, vringState{Index: state.Index, Value: uint32(nextAvailable)})
+	m.setReply(vringState{Index: state.Index, Value: uint32(nextAvailable)})
+	return nil
 }
 
 // stopQueue waits until the queue's consumed requests are published, and stops it.
@@ -148,14 +149,17 @@ func (c *connection) stopQueue(index uint32) (nextAvailable uint16, err error) {
 	if err := c.callOnQueue(index, func(q *queue) error {
 		stopping, q.isStopping = q, true
 		q.cancelUnconsumed()
+		q.process()
 		return nil
 	}); err != nil {
 		return 0, err
 	}
-	c.waitUntil(stopping.isIdle)
+	c.waitUntil(func() bool {
+		return stopping.isIdle() && (!stopping.canFetch() || !stopping.isMapped || c.device.isAborted)
+	})
 	err = c.callOnLoop(func() error {
-		if c.device.isAborted {
-			return errors.New("the device failed before its requests completed")
+		if c.device.isAborted || c.device.server.isSuspended.Load() || stopping.hasRecovered() {
+			return errors.New("the device failed or was suspended before its requests completed")
 		}
 		stopping.stop()
 		nextAvailable = stopping.config.BaseIndex

@@ -44,7 +44,8 @@ func (c *connection) setLogBase(m *message) error {
 	if err := catchFault(func() error { log.Merge(previous); return nil }); err != nil {
 		return err
 	}
-	return c.sendReply(m, nil, uint64(0))
+	m.setReply(uint64(0))
+	return nil
 }
 
 // updateLogging follows a change of the features or of the dirty log.

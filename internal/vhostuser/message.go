@@ -8,6 +8,8 @@ import (
 	"net"
 
 	"golang.org/x/sys/unix"
+
+	"twindisk/internal/socket"
 )
 
 // messageType is the request field of a vhost-user message.
@@ -91,12 +93,20 @@ type message struct {
 	flags   uint32
 	payload []byte
 	fds     []int
+	// reply is the encoded reply that has yet to be sent, or nil. The message owns replyFDs.
+	reply    []byte
+	replyFDs []int
 }
 
-// receive reads the next message from socket. Call closeFDs afterwards, also on failure.
-func (m *message) receive(socket *net.UnixConn) error {
+// messageReader is a *net.UnixConn or a *socket.Peeker.
+type messageReader interface {
+	ReadMsgUnix(buffer, control []byte) (length, controlLength, flags int, address *net.UnixAddr, err error)
+}
+
+// receive reads the next message from reader. Call closeFDs afterwards, also on failure.
+func (m *message) receive(reader messageReader) error {
 	var header [messageHeaderSize]byte
-	if err := m.receiveBytes(socket, header[:]); err != nil {
+	if err := m.receiveBytes(reader, header[:]); err != nil {
 		return err
 	}
 	m.kind = messageType(binary.NativeEndian.Uint32(header[:]))
@@ -109,24 +119,21 @@ func (m *message) receive(socket *net.UnixConn) error {
 		return fmt.Errorf("message %d has a payload of %d bytes, the limit is %d", m.kind, size, maxPayloadSize)
 	}
 	m.payload = make([]byte, size)
-	return m.receiveBytes(socket, m.payload)
+	return m.receiveBytes(reader, m.payload)
 }
 
-func (m *message) receiveBytes(socket *net.UnixConn, buffer []byte) error {
+func (m *message) receiveBytes(reader messageReader, buffer []byte) error {
 	control := make([]byte, unix.CmsgSpace(maxMessageFDs*4))
 	for len(buffer) > 0 {
-		length, controlLength, flags, _, err := socket.ReadMsgUnix(buffer, control)
+		length, controlLength, flags, _, err := reader.ReadMsgUnix(buffer, control)
 		if err != nil {
 			return err
 		}
-		controlMessages, err := unix.ParseSocketControlMessage(control[:controlLength])
+		fds, err := socket.ParseRights(control[:controlLength])
 		if err != nil {
-			return fmt.Errorf("parse ancillary data: %w", err)
+			return err
 		}
-		for index := range controlMessages {
-			fds, _ := unix.ParseUnixRights(&controlMessages[index]) // Other types carry no file descriptors.
-			m.fds = append(m.fds, fds...)
-		}
+		m.fds = append(m.fds, fds...)
 		if flags&unix.MSG_CTRUNC != 0 || len(m.fds) > maxMessageFDs {
 			return fmt.Errorf("message has more than %d file descriptors, or the process has none left", maxMessageFDs)
 		}
@@ -159,10 +166,21 @@ func (m *message) takeFD() (int, error) {
 }
 
 func (m *message) closeFDs() {
-	for _, fd := range m.fds {
-		closeFD(fd)
+	socket.CloseFDs(m.fds)
+	socket.CloseFDs(m.replyFDs)
+	m.fds, m.replyFDs = nil, nil
+}
+
+// setReply prepares the reply, whose payload is the concatenation of fixed-size values.
+func (m *message) setReply(values ...any) { m.reply = encodeMessage(m.kind, flagReply, values...) }
+
+// sendReply sends the prepared reply, if there is one.
+func (m *message) sendReply(conn *net.UnixConn) error {
+	if m.reply == nil {
+		return nil
 	}
-	m.fds = nil
+	_, _, err := conn.WriteMsgUnix(m.reply, unix.UnixRights(m.replyFDs...), nil)
+	return err
 }
 
 func closeFD(fd int) {

@@ -87,8 +87,15 @@ func (q *queue) closeKickWatcher() {
 
 func (q *queue) isIdle() bool { return q.current == nil && q.pendingChunks == 0 && !q.hasCompletions }
 
+func (q *queue) hasRecovered() bool { return q.ring != nil && q.ring.HasRecovered() }
+
+// canFetch lets a stopping queue finish the requests that an earlier connection has consumed, even if it is disabled.
 func (q *queue) canFetch() bool {
-	return q.isEnabled && !q.isStopping && !q.device.isPaused && !q.device.lacksDirtyLog && !q.device.server.isSuspended.Load()
+	isActive := q.isEnabled
+	if q.isStopping {
+		isActive = q.hasRecovered()
+	}
+	return isActive && !q.device.isPaused && !q.device.lacksDirtyLog && !q.device.server.isSuspended.Load()
 }
 
 // process submits requests until the ring is empty or a limit is reached. It also

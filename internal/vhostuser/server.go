@@ -12,6 +12,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,13 +24,16 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/drain"
 	"twindisk/internal/eventloop"
+	"twindisk/internal/fdstore"
 	"twindisk/internal/socket"
 )
 
 const (
 	// handshakeTimeout is how long a front end without a grant keeps others out.
 	// A stale VM whose guest has stopped the device would otherwise do so forever.
-	handshakeTimeout   = time.Second
+	handshakeTimeout = time.Second
+	// silenceTimeout is how long a hypervisor may take to begin its handshake. QEMU begins at once.
+	silenceTimeout     = 5 * time.Second
 	socketMode         = 0o660
 	minWarningInterval = 10 * time.Second
 )
@@ -54,6 +58,8 @@ type Options struct {
 	Registry *attachment.Registry
 	// CheckReady, if not nil, is called off the loop for each connection, and its error refuses it.
 	CheckReady func() error
+	// Store, if not nil, keeps the connection of a hypervisor for the next Server of the volume.
+	Store *fdstore.Store
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -72,6 +78,8 @@ type Server struct {
 	// acceptMutex guards latest, the connection that was accepted last on either socket.
 	acceptMutex sync.Mutex
 	latest      *connection
+	// hypervisor is the current connection, if its front end is a hypervisor.
+	hypervisor atomic.Pointer[connection]
 
 	device *device // Belongs to the loop. Nil without a connection.
 }
@@ -97,6 +105,12 @@ func Listen(options Options) (*Server, error) {
 		}
 		s.listeners = append(s.listeners, listener)
 	}
+	if options.Store != nil {
+		if err := s.restoreConnection(ctx); err != nil {
+			options.Store.Disconnect(s.getStoreName())
+			s.logWarning("cannot restore a vhost-user connection", err)
+		}
+	}
 	for _, listener := range s.listeners {
 		s.goroutines.Go(func() { s.acceptConnections(ctx, listener, listener.Addr().String() == options.QualifiedPath) })
 	}
@@ -112,6 +126,13 @@ func (s *Server) NotifyResize() {
 	})
 }
 
+// HasDeadDisk reports that the VM which owns the volume has reconnected its socket, but not its device, as
+// QEMU 7.2 does after a close while the device was stopped. Any goroutine may call it.
+func (s *Server) HasDeadDisk() bool {
+	c := s.hypervisor.Load()
+	return c != nil && c.session.IsGranted() && !c.hasHandshake.Load() && time.Since(c.acceptTime) > silenceTimeout
+}
+
 // Suspend prepares for a daemon restart. From now on no request is taken from the
 // guest, and one that fails stays in flight for the next daemon instead of being
 // reported. Any goroutine may call it. Only Close may follow.
@@ -124,8 +145,8 @@ func (s *Server) Suspend() {
 	})
 }
 
-// Close removes the sockets, closes the connection and waits for the submitted
-// requests, whose results the guest no longer receives. It must be called off the loop.
+// Close removes the sockets, closes the connection unless it is in Options.Store, and waits for
+// the submitted requests, whose results the guest no longer receives. It must be called off the loop.
 func (s *Server) Close() {
 	s.cancel()
 	for _, listener := range s.listeners {
@@ -140,7 +161,7 @@ func (s *Server) acceptConnections(ctx context.Context, listener *net.UnixListen
 		defer s.acceptMutex.Unlock()
 		err := awaitPreviousConnection(s.latest)
 		if err == nil {
-			s.latest, err = s.startConnection(ctx, accepted, isQualified)
+			s.latest, err = s.startConnection(ctx, incoming{socket: accepted, isQualified: isQualified})
 		}
 		if err != nil {
 			s.logWarning("refused a vhost-user front end", err)
@@ -149,14 +170,22 @@ func (s *Server) acceptConnections(ctx context.Context, listener *net.UnixListen
 	})
 }
 
-// awaitPreviousConnection fails at once if previous is in use. If previous is ending, it
+// awaitPreviousConnection fails if previous is in use. If previous is ending, it
 // waits for its requests, so that none can overwrite a write of its successor.
+//
+// It also waits for the outcome of a handshake. The successor may be the volume's VM, which a refusal could cost its disk.
 func awaitPreviousConnection(previous *connection) error {
 	if previous == nil {
 		return nil
 	}
+	if !previous.session.IsGranted() {
+		select {
+		case <-previous.done:
+		case <-time.After(handshakeTimeout - time.Since(previous.acceptTime)):
+		}
+	}
 	if !socket.IsClosed(previous.socket) {
-		if previous.session.IsGranted() || time.Since(previous.acceptTime) < handshakeTimeout {
+		if previous.session.IsGranted() {
 			return errAlreadyAttached
 		}
 		previous.disconnect(errReplaced)
@@ -165,21 +194,30 @@ func awaitPreviousConnection(previous *connection) error {
 	return nil
 }
 
-func (s *Server) startConnection(ctx context.Context, accepted *net.UnixConn, isQualified bool) (*connection, error) {
-	peerPID, err := socket.GetPeerPID(accepted)
-	if err == nil && s.options.CheckReady != nil {
-		err = s.options.CheckReady()
-	}
-	if err != nil {
-		return nil, err
-	}
+// incoming is a connection that has been accepted, or restored with items from Options.Store.
+type incoming struct {
+	socket                  *net.UnixConn
+	isQualified, isRestored bool
+	items                   []fdstore.Item
+}
+
+func (s *Server) startConnection(ctx context.Context, source incoming) (*connection, error) {
+	accepted := source.socket
+	peerPID, pidErr := socket.GetPeerPID(accepted)
 	fd, err := socket.GetFD(accepted)
-	if err != nil {
+	if err = errors.Join(pidErr, err); err != nil {
 		return nil, err
 	}
 	isClosed := func() bool { return socket.IsClosed(accepted) }
 	client := attachment.IdentifyClient(peerPID)
-	client.UsesQualifiedName = isQualified
+	client.UsesQualifiedName = source.isQualified
+	isStored := source.isRestored || s.options.Store != nil && client.IsHypervisor
+	if s.options.CheckReady != nil && !source.isRestored {
+		// The next daemon serves a VM that reconnects while this one stops.
+		if err := s.options.CheckReady(); err != nil && (!isStored || !s.isSuspended.Load() || !s.options.Registry.IsVhostOwner(client)) {
+			return nil, err
+		}
+	}
 	session, err := s.options.Registry.ConnectVhost(client, isClosed)
 	if err != nil {
 		return nil, err
@@ -188,11 +226,20 @@ func (s *Server) startConnection(ctx context.Context, accepted *net.UnixConn, is
 	backend := s.options.Barrier.NewConnection(s.options.Device, drain.Client{FD: fd, IsGranted: session.IsGranted, IsClosed: isClosed})
 	c := &connection{
 		session: session, socket: accepted, device: newDevice(s, backend, disconnect), acceptTime: time.Now(),
-		disconnect: disconnect, done: make(chan struct{}), regions: map[uint64]mapping{},
+		disconnect: disconnect, done: make(chan struct{}), regions: map[uint64]mapping{}, isStored: isStored,
+	}
+	if isStored && !source.isRestored {
+		if err := s.options.Store.Add(s.getStoreName(), fd, strconv.AppendBool(nil, source.isQualified)); err != nil {
+			disconnect(err)
+		}
+	}
+	if client.IsHypervisor {
+		s.hypervisor.Store(c)
 	}
 	s.goroutines.Go(func() {
 		defer close(c.done)
-		cause := c.serve(ctx)
+		defer s.hypervisor.Store(nil)
+		cause := c.serve(ctx, source.items)
 		isClosedByPeer := errors.Is(cause, io.EOF) || errors.Is(cause, unix.ECONNRESET) || errors.Is(cause, unix.EPIPE)
 		session.Close(isClosedByPeer && !s.isSuspended.Load())
 		if isClosedByPeer || errors.Is(cause, context.Canceled) {

@@ -110,6 +110,9 @@ func (q *Queue) Remap() error {
 // NextAvailable returns the index of the first available entry that was not consumed.
 func (q *Queue) NextAvailable() uint16 { return q.nextAvailable }
 
+// HasRecovered reports that a chain which NextAvailable counts has yet to be consumed again.
+func (q *Queue) HasRecovered() bool { return len(q.recoveredHeads) > 0 }
+
 // Peek loads the next chain and leaves it in the ring. If it returns false, the
 // guest will send a notification for its next chain. ErrUnmapped may be retried.
 func (q *Queue) Peek(chain *Chain) (bool, error) {

@@ -1,0 +1,208 @@
+// Package fdstore keeps connections open while the daemon restarts, with their state and its file descriptors.
+//
+// The daemon mirrors a table of connections to a small process that outlives it, and the next daemon reads the table back.
+// Unlike systemd's store, that process also works without systemd, and across `systemctl stop` and `start`.
+// If it ends, the running daemon starts another.
+//
+// That process also consumes each message of a client, and sends its reply. So wherever the daemon is killed,
+// the message is either unanswered and still in the socket, or answered and part of the stored state.
+package fdstore
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"twindisk/internal/socket"
+)
+
+const minWarningInterval = time.Minute
+
+// Store is the daemon's side. It duplicates the file descriptors that it takes and returns. Any goroutine may use it.
+type Store struct {
+	path         string
+	logger       *slog.Logger
+	warningLimit rate.Sometimes
+
+	mutex       sync.Mutex
+	connections table
+	// process is the connection to the store process, or nil.
+	process  *net.UnixConn
+	isClosed bool
+}
+
+// Open returns the connections of the store process that listens on the absolute path, if there is one. No other Store may have path.
+func Open(path string, logger *slog.Logger) *Store {
+	s := &Store{path: path, logger: logger, warningLimit: rate.Sometimes{Interval: minWarningInterval}, connections: table{}}
+	var err error
+	if s.process, err = net.DialUnix(network, nil, &net.UnixAddr{Name: path}); err == nil {
+		err = s.receiveReply()
+	}
+	s.connections.discardUncommitted()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, unix.ECONNREFUSED) {
+		s.abandonProcess(err)
+	}
+	time.AfterFunc(sweepInterval, s.checkPeriodically)
+	return s
+}
+
+// Close leaves the connections to the store process.
+func (s *Store) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed = true; s.process != nil {
+		_ = s.process.Close()
+		s.process = nil
+	}
+	for name := range s.connections {
+		s.connections.removeEntry(name)
+	}
+}
+
+// Add stores the socket socketFD under name, with data and no items.
+func (s *Store) Add(name string, socketFD int, data []byte) error {
+	fds, err := socket.DuplicateFDs([]int{socketFD})
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.applyOperations(operation{Kind: addEntry, Name: name, Item: Item{Data: data, FDs: fds}}, operation{Kind: commitUpdate, Name: name})
+	return nil
+}
+
+// Commit applies changes to the items of the connection name, and ends its current message with response, atomically.
+// If the client cannot be answered, its socket is shut down.
+func (s *Store) Commit(name string, changes []Item, response Response) error {
+	items, err := duplicateItems(append([]Item{{Data: response.Reply, FDs: response.ReplyFDs}}, changes...))
+	if err != nil {
+		return err
+	}
+	var operations []operation
+	for _, item := range items[1:] {
+		operations = append(operations, operation{Kind: changeItem, Name: name, Item: item})
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.connections[name] == nil { // It has been shut down.
+		CloseItems(items)
+		return io.EOF
+	}
+	s.applyOperations(append(operations, operation{Kind: commitUpdate, Name: name, Item: items[0], MessageLength: response.MessageLength})...)
+	return nil
+}
+
+// Disconnect ends the connection name for its client, and removes it.
+func (s *Store) Disconnect(name string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.connections.shutDown(name)
+	s.applyOperations(operation{Kind: removeEntry, Name: name})
+}
+
+// ListNames returns the names of the connections.
+func (s *Store) ListNames() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.connections))
+}
+
+// Get returns the arguments of Add as the first item, and then the items of the connection name, sorted by key.
+// It returns none if there is no such connection. The caller closes their file descriptors.
+func (s *Store) Get(name string) ([]Item, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.applyOperations(s.connections.listClosed()...)
+	entry := s.connections[name]
+	if entry == nil {
+		return nil, nil
+	}
+	items := []Item{entry.socket}
+	for _, key := range slices.Sorted(maps.Keys(entry.items)) {
+		items = append(items, entry.items[key])
+	}
+	return duplicateItems(items)
+}
+
+// applyOperations needs the mutex. Only the last of operations may have a MessageLength.
+func (s *Store) applyOperations(operations ...operation) {
+	hasResponded := s.process != nil && s.forwardOperations(operations)
+	for _, op := range operations {
+		switch {
+		case op.MessageLength == 0 || hasResponded:
+		case s.connections.isUnconsumed(op):
+			s.connections.respond(op)
+		default: // The store process has failed between the message and its acknowledgement.
+			s.connections.shutDown(op.Name)
+		}
+		s.connections.applyOperation(op)
+	}
+	s.ensureProcess()
+}
+
+// forwardOperations reports whether the store process has taken operations.
+func (s *Store) forwardOperations(operations []operation) bool {
+	err := sendOperations(s.process, requestTimeout, operations...)
+	if err == nil && slices.ContainsFunc(operations, func(op operation) bool { return op.MessageLength > 0 }) {
+		err = s.receiveReply()
+	}
+	if err != nil {
+		s.abandonProcess(err)
+	}
+	return err == nil
+}
+
+func (s *Store) receiveReply() error {
+	_ = s.process.SetReadDeadline(time.Now().Add(requestTimeout)) // Fails only if it is closed.
+	return receiveOperations(s.process, func(op operation) error {
+		s.connections.applyOperation(op)
+		return nil
+	})
+}
+
+// ensureProcess starts a store process if one is needed.
+func (s *Store) ensureProcess() {
+	if s.process != nil || s.isClosed || len(s.connections) == 0 {
+		return
+	}
+	var err error
+	if s.process, err = startProcess(s.path); err == nil {
+		err = sendOperations(s.process, requestTimeout, s.connections.listOperations()...)
+	}
+	if err != nil {
+		s.abandonProcess(err)
+	}
+}
+
+// abandonProcess makes sure that no daemon reads the table of the store process, which misses the later operations.
+func (s *Store) abandonProcess(cause error) {
+	_ = os.Remove(s.path) // It may not exist.
+	if s.process != nil {
+		_ = s.process.Close()
+		s.process = nil
+	}
+	s.warningLimit.Do(func() { s.logger.Warn("the store of the vhost-user connections has failed", "error", cause) })
+}
+
+func (s *Store) checkPeriodically() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return
+	}
+	if s.process != nil && socket.IsClosed(s.process) {
+		s.abandonProcess(errors.New("its process has ended, and is started again"))
+	}
+	s.applyOperations(s.connections.listClosed()...)
+	time.AfterFunc(sweepInterval, s.checkPeriodically)
+}
