@@ -47,8 +47,8 @@ func (s *State) ConvertSums(blocks rangeset.Range, copies []recovery.Copy, lastL
 			continue
 		}
 		if found.IsStoredLegacy {
-			if found.Sets&^blockset.Dirty != 0 || s.Table.IsCongested() {
-				continue // The decision stores the new checksum, with an entry.
+			if found.Sets&^blockset.AwaitingMerge != 0 || s.Table.IsCongested() {
+				continue // A comparison with the peer stores the new checksum, with an entry.
 			}
 			s.Table.Set(index, []checksum.Sum{found.Actual})
 			found.IsStoredLegacy = false

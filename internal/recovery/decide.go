@@ -78,6 +78,9 @@ func Decide(b *Block) (Decision, checksum.Sum) {
 func (b *Block) decideByChecksums() (Decision, checksum.Sum) {
 	b.applyCheckpoints()
 	required, hasConflict := b.findRequired()
+	if hasConflict && b.mayHaveLegacySums() && b.unifyUnmatchedTables() {
+		required, hasConflict = b.findRequired()
+	}
 	if hasConflict {
 		return b.decideConflict(required)
 	}

@@ -48,6 +48,23 @@ func (b *Block) translatePeerLegacySums() {
 	}
 }
 
+// unifyUnmatchedTables gives both nodes one stored checksum if no copy matches either, and reports that. Each node converts
+// its table by itself, so the two may be checksums of one version, which no content is left to show.
+func (b *Block) unifyUnmatchedTables() bool {
+	local, peer := b.getSides(Local)
+	for _, sum := range []checksum.Sum{local.Stored, peer.Stored} {
+		if local.holds(sum) || peer.holds(sum) || sum == checksum.Unknown {
+			return false
+		}
+	}
+	if local.MayHaveLegacySums {
+		local.replaceSum(local.Stored, peer.Stored)
+	} else {
+		peer.replaceSum(peer.Stored, local.Stored)
+	}
+	return true
+}
+
 // hasLegacyCollision reports that the copies differ, and that no legacy checksum tells them apart.
 func (b *Block) hasLegacyCollision() bool {
 	local, peer := b.getSides(Local)

@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 
+	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
 )
@@ -21,6 +22,12 @@ func (b *Block) hasUnexplainedChange(side Side) bool {
 	return own.HasUnconfirmedSum && !own.IsUnreadable && !own.matchesUnconfirmedSum() && !isKnown
 }
 
+// mayOverwriteOrSpreadDamage reports an unexplained change of either copy, unless a known write on source replaces it anyway.
+func (b *Block) mayOverwriteOrSpreadDamage(source Side) bool {
+	hasKnownWrite := b.Sides[source].Sets.Has(blockset.Dirty) && !b.Sides[source].HasUnconfirmedSum
+	return b.hasUnexplainedChange(source) || b.hasUnexplainedChange(source.GetOpposite()) && !hasKnownWrite
+}
+
 // hasKeptWrites reports that the node's image holds every acknowledged write, apart from damage.
 func (e *Evidence) hasKeptWrites() bool { return e.isUnrefuted() && !e.HasLostWrites }
 
@@ -35,7 +42,7 @@ func (b *Block) reviseForUnconfirmedSums(decision Decision, sum checksum.Sum) (D
 				return repair, b.Sides[side].Actual
 			}
 		}
-	case decision.Action == Overwrite && (b.hasUnexplainedChange(Local) || b.hasUnexplainedChange(Peer)):
+	case decision.Action == Overwrite && b.mayOverwriteOrSpreadDamage(decision.Source):
 		source, target := b.getSides(decision.Source)
 		if target.hasKeptWrites() && target.matchesUnconfirmedSum() {
 			decision, source, target = Decision{Action: Overwrite, Source: decision.Source.GetOpposite()}, target, source

@@ -91,7 +91,7 @@ func (r *reconciliation) planBlock(index int) plan {
 			// Once the resync has finished, this node counts as an authority, and must not serve its copy after a failover.
 			result.needsSums[side] = r.job.IsLastAttempt && !e.IsAuthority()
 		default:
-			result.needsSums[side] = r.copies[side][index].Stored != sum || e.IsStoredLegacy || e.Sets.Has(blockset.Rejected) != (decision.Action == recovery.Reject)
+			result.needsSums[side] = r.copies[side][index].Stored != sum || e.IsStoredLegacy && !b.IsAlone || e.Sets.Has(blockset.Rejected) != (decision.Action == recovery.Reject)
 		}
 	}
 	return result

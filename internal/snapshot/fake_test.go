@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"crypto/subtle"
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
@@ -239,7 +240,7 @@ type fakeFile struct {
 	*simulation
 	content []byte
 	delay   time.Duration
-	// While isHung, operations collect in hung. isCorrupting flips a bit in each read.
+	// While isHung, operations collect in hung. isCorrupting damages each read without changing its CRC32C.
 	isHung, isCorrupting, isClosed bool
 	hung                           []*store.Op
 	err                            error
@@ -261,7 +262,7 @@ func (f *fakeFile) start(op *store.Op) {
 		if op.Err = f.err; op.Kind == store.Read {
 			copy(op.Data, f.content[op.Offset:])
 			if f.isCorrupting {
-				op.Data[0] ^= 1
+				subtle.XORBytes(op.Data, op.Data, []byte{0xf1, 0x76, 0xec, 0x05, 0x01}) // The polynomial of CRC32C.
 			}
 		} else if op.Err == nil {
 			f.content = append(f.content, make([]byte, max(0, int(op.Offset)+len(op.Data)-len(f.content)))...)

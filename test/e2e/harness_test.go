@@ -9,6 +9,7 @@ import (
 	"flag"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"twindisk/internal/admin"
 	"twindisk/internal/cluster"
 	"twindisk/internal/config"
+	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
 	"twindisk/test/pairtest"
 )
@@ -69,6 +71,8 @@ func enableTakeover(settings *config.Node) {
 
 // pair is a pairtest.Pair with a handle for each node.
 type pair struct {
+	// allowedCause is that of the reports which requireIdenticalCopies ignores.
+	allowedCause divergence.Cause
 	*pairtest.Pair
 	t    *testing.T
 	a, b *node
@@ -114,7 +118,7 @@ func (p *pair) requireIdenticalCopies() {
 	}
 	primary.runCommand("verify", "run")
 	for _, n := range p.getNodes() {
-		require.Empty(p.t, p.ListReports(n.id))
+		require.Empty(p.t, slices.DeleteFunc(p.ListReports(n.id), func(r divergence.Report) bool { return r.Cause == p.allowedCause }))
 	}
 }
 

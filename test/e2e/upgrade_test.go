@@ -6,12 +6,14 @@ import (
 	"flag"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/divergence"
 	"twindisk/internal/guest/client"
 	"twindisk/internal/membership"
 	"twindisk/test/pairtest"
@@ -67,6 +69,11 @@ func (p *pair) losePowerUnderLoad(id membership.Node) *node {
 
 func checkUpgrade(t *testing.T, test upgradeCase) {
 	p := startEarlierRelease(t)
+	intentPaths, err := filepath.Glob(p.GetPath(pairtest.A, "metadata/volumes/*.intent"))
+	require.NoError(t, err)
+	if len(intentPaths) > 0 && test.signal == syscall.SIGKILL {
+		p.allowedCause = divergence.Unverified // A crash of format 1 leaves no checksum of a sole node's last writes.
+	}
 	primary := p.a
 	for _, id := range test.powerLossNodes {
 		primary = p.losePowerUnderLoad(id)

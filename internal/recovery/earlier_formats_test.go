@@ -1,0 +1,101 @@
+package recovery
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/checksum"
+)
+
+// legacyOffset separates the legacy checksums of contentNames from their current ones.
+const legacyOffset = 100
+
+// parseEarlierEvidence is parseEvidence with further words. "legacy" makes the table and the records legacy checksums, and
+// "unconfirmed" also makes the table's unconfirmed. With hasCollision, v1 and v2 have the same legacy checksum.
+func parseEarlierEvidence(t *testing.T, line string, hasCollision bool) Evidence {
+	getLegacySum := func(sum checksum.Sum) checksum.Sum {
+		if sum == checksum.Zero || sum == checksum.Unknown {
+			return sum
+		} else if hasCollision && sum == parseSum(t, "v2") {
+			sum = parseSum(t, "v1")
+		}
+		return sum + legacyOffset
+	}
+	e := parseEvidence(t, strings.NewReplacer(" legacy", "", " unconfirmed", "").Replace(line))
+	isUnconfirmed := strings.Contains(line, " unconfirmed")
+	e.LegacySum, e.MayHaveLegacySums = getLegacySum(e.Actual), isUnconfirmed || strings.Contains(line, " legacy")
+	if !e.MayHaveLegacySums {
+		return e
+	}
+	e.Stored = getLegacySum(e.Stored)
+	for index := range e.Versions {
+		e.Versions[index].Sum = getLegacySum(e.Versions[index].Sum)
+	}
+	if isUnconfirmed {
+		e.HasUnconfirmedSum, e.UnconfirmedSum, e.Stored = true, e.Stored, checksum.Unknown
+	}
+	e.TranslateOwnLegacySum()
+	return e
+}
+
+func TestDecideOnEvidenceOfEarlierFormats(t *testing.T) {
+	const marked = " unconfirmed dirty unresolved"
+	for _, test := range []struct {
+		title, a, b, expected       string
+		hasCollision, isLastAttempt bool
+	}{
+		{title: "a legacy checksum finds damage", a: "holds:junk1 table:v1 legacy", b: "holds:v1 table:v1 legacy",
+			expected: "overwrite a with v1, saving the bytes; report checksum-mismatch of a"},
+		{title: "a converted copy repairs one that is not", a: "holds:junk1 table:v1 legacy", b: "holds:v1 table:v1",
+			expected: "overwrite a with v1, saving the bytes; report checksum-mismatch of a"},
+		{title: "a copy that is not converted repairs one that is", a: "holds:junk1 table:v1", b: "holds:v1 table:v1 legacy",
+			expected: "overwrite a with v1, saving the bytes; report checksum-mismatch of a"},
+		{title: "tables of two functions do not conflict", a: "holds:v2 table:v1 v2:uncertain lost-writes", b: "holds:v2 table:v1 legacy lost-writes",
+			expected: "keep v2"},
+		{title: "a collision without a crash is left to the operator", hasCollision: true, a: "holds:v1 table:v1 legacy", b: "holds:v2 table:v2 legacy",
+			expected: "refer; report undecided"},
+		{title: "a collision keeps what a sole node overwrites", hasCollision: true,
+			a: "holds:v2 table:v2 legacy dirty served-alone", b: "holds:v1 table:v1 legacy excluded", expected: "overwrite b with v2, saving the bytes"},
+		{title: "in a collision, the node that completed the write is the source", hasCollision: true,
+			a: "holds:v1 table:v1 v2:unacknowledged legacy", b: "holds:v2 table:v2 v2:applied legacy", expected: "overwrite a with v2, saving the bytes"},
+		{title: "in a collision, the node that kept its writes is the source", hasCollision: true,
+			a: "holds:v1 table:v1 v2:uncertain legacy lost-writes", b: "holds:v2 table:v2 v2:applied legacy", expected: "overwrite a with v2, saving the bytes"},
+
+		{title: "a sole node's change may be a write", a: "holds:junk1 table:v1 served-alone" + marked, b: "holds:v1 table:v1 legacy excluded",
+			expected: "overwrite b with junk1, saving the bytes; report unverified"},
+		{title: "a sole node reports that change", a: "holds:junk1 table:v1" + marked, expected: "keep junk1; report unverified"},
+		{title: "a change on both nodes is a write", a: "holds:v2 table:v1 served-alone" + marked, b: "holds:v2 table:v2 legacy excluded", expected: "keep v2"},
+		{title: "a node that kept its writes refutes the change", a: "holds:junk1 table:v1" + marked, b: "holds:v1 table:v1" + marked,
+			expected: "overwrite a with v1, saving the bytes; report unverified"},
+		{title: "a node that lost writes does not", a: "holds:v2 table:v1" + marked, b: "holds:v1 table:v1 lost-writes" + marked,
+			expected: "overwrite b with v2, saving the bytes; report unverified"},
+		{title: "a known write replaces a change", a: "holds:v2 table:v2 legacy dirty served-alone", b: "holds:junk1 table:v1 excluded" + marked,
+			expected: "overwrite b with v2, saving the bytes"},
+		{title: "a listed node repairs a bad sector", a: "holds:unreadable table:v1" + marked, b: "holds:v1 table:v1" + marked,
+			expected: "overwrite a with v1; report read-error of a"},
+		{title: "an excluded node's copy waits for the last attempt", a: "holds:unreadable table:v1" + marked, b: "holds:v1 table:v1 legacy excluded",
+			expected: "retry; report read-error of a"},
+		{title: "it then repairs a bad sector", isLastAttempt: true, a: "holds:unreadable table:v1" + marked, b: "holds:v1 table:v1 legacy excluded",
+			expected: "overwrite a with v1; report unverified of a"},
+		{title: "unless it is another version", isLastAttempt: true, a: "holds:unreadable table:v2" + marked, b: "holds:v1 table:v1 legacy excluded",
+			expected: "retry; report read-error of a"},
+	} {
+		t.Run(test.title, func(t *testing.T) {
+			nodes := []string{"a " + test.a}
+			if test.b != "" {
+				nodes = append(nodes, "b "+test.b)
+			}
+			for primary := range nodes {
+				b := Block{IsAlone: len(nodes) == 1, EraStart: testEraStart, IsLastAttempt: test.isLastAttempt}
+				var nodeNames [2]string
+				for index, line := range nodes {
+					b.Sides[index^primary], nodeNames[index^primary] = parseEarlierEvidence(t, line, test.hasCollision), line[:1]
+				}
+				decision, sum := Decide(&b)
+				require.Equal(t, test.expected, formatDecision(decision, sum, nodeNames), "with %s as the primary", nodeNames[Local])
+			}
+		})
+	}
+}
