@@ -62,6 +62,8 @@ func TestDecideOnEvidenceOfEarlierFormats(t *testing.T) {
 			a: "holds:v1 table:v1 v2:unacknowledged legacy", b: "holds:v2 table:v2 v2:applied legacy", expected: "overwrite a with v2, saving the bytes"},
 		{title: "in a collision, the node that kept its writes is the source", hasCollision: true,
 			a: "holds:v1 table:v1 v2:uncertain legacy lost-writes", b: "holds:v2 table:v2 v2:applied legacy", expected: "overwrite a with v2, saving the bytes"},
+		{title: "in a collision, a write that no node completed is not reported", hasCollision: true,
+			a: "holds:v1 table:v1 v2:uncertain legacy lost-writes", b: "holds:v2 table:v1 v2:unacknowledged legacy", expected: "overwrite a with v2, saving the bytes"},
 
 		{title: "a sole node's change may be a write", a: "holds:junk1 table:v1 served-alone" + marked, b: "holds:v1 table:v1 legacy excluded",
 			expected: "overwrite b with junk1, saving the bytes; report unverified"},

@@ -89,7 +89,7 @@ func (b *Block) reviseForLegacyCollision(decision Decision, sum checksum.Sum) (D
 		return decision, sum
 	}
 	decision = Decision{Action: Overwrite, Source: source, KeepsOverwritten: true}
-	if isInterrupted(b.Sides[source]) {
+	if b.Sides[source].mayHaveLostWrite() {
 		decision.Cause = divergence.Unverified
 	}
 	return decision, b.Sides[source].Actual
