@@ -63,7 +63,7 @@ func (m *Machine) HasPeerLeaseExpired(now time.Duration) bool {
 }
 
 func (m *Machine) getWitnessLeaseExpiry() time.Duration {
-	if m.state.Record.isUnwrittenForcedPromotion() || faultpoint.IsActive("serve-without-witness-lease") {
+	if m.hasUnwrittenPromotion() && m.promotion.isEffective || faultpoint.IsActive("serve-without-witness-lease") {
 		return math.MaxInt64
 	}
 	return m.witnessLeaseExpiry

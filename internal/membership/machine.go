@@ -67,6 +67,9 @@ type Machine struct {
 	exclusion          exclusionStep
 	proposal           proposal
 	renewal            renewal
+	promotion          promotionView
+	// steppedAt is the time of the latest call of Next.
+	steppedAt time.Duration
 }
 
 // New returns the machine of a node that has just started from state. After a reboot, volatile is zero.
@@ -209,8 +212,9 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	switch {
 	case isForked || isForced && !m.IsPrimary():
 		m.markDefect(Diverged)
+		m.state.IsContested = m.state.IsContested || previous.IsForced && previous.Primary == self
 	case isForced && m.state.Defect == Diverged:
-		m.state.Defect = NoDefect // Of two forced promotions, this node's own has prevailed.
+		m.state.Defect, m.state.IsContested = NoDefect, false // Of two forced promotions, this node's own has prevailed.
 	case isServedByCopy:
 		m.markStateLost()
 	case m.isListed():
@@ -248,11 +252,11 @@ func (m *Machine) isServedByCopy(record Record) bool {
 // isIntact means that no volume is known to lack writes which it once held.
 func (m *Machine) ForcePromotion(newPairID string, isIntact bool, now time.Duration) {
 	record, self := m.state.Record, m.config.Self
-	// Node a forces even terms and node b odd ones, so two forced promotions are never taken for one.
-	record.Term = (m.state.getHighestTerm() + forcedTermStep) &^ 1
-	if !faultpoint.IsActive("forced-terms-collide") {
-		record.Term |= uint64(self)
+	m.notePeerPromotion(&record)
+	if !m.isWitnessRecordForeign() {
+		m.notePeerPromotion(&m.witness.Record)
 	}
+	record.Term = m.computeForcedTerm(m.state.PeerForcedTerm)
 	if !m.IsPrimary() || m.state.Defect != NoDefect {
 		record.PromotionTerm = record.Term
 	}
@@ -266,6 +270,7 @@ func (m *Machine) ForcePromotion(newPairID string, isIntact bool, now time.Durat
 	}
 	m.Adopt(record, now)
 	m.state.Defect, m.state.PeerCheckpoint, m.state.ForgottenTerm, m.requiresResync = NoDefect, Checkpoint{}, 0, false
+	m.state.IsContested, m.promotion = false, promotionView{watchedSince: now, isEffective: true}
 	if !faultpoint.IsActive("forced-disk-stays-outdated") {
 		m.state.Checkpoint += forcedCheckpointStep
 	}

@@ -3,6 +3,8 @@ package membership
 import (
 	"fmt"
 	"time"
+
+	"twindisk/internal/faultpoint"
 )
 
 // This file collects the signs that another node serves. They refuse a forced promotion, and keep a status from advising one.
@@ -13,6 +15,8 @@ const (
 	ReportInterval = 5 * time.Second
 	// reportTimeout is the time within which other nodes see the next status of a node that reaches the witness.
 	reportTimeout = ReportInterval + 3*time.Second
+	// outageFailureCount consecutive failures show an outage. After one, the witness may only be slow, and the next call has a longer timeout.
+	outageFailureCount = 2
 )
 
 // SetIncompatiblePeer reports that the peer's daemon runs but cannot connect because of reason. An empty one ends that.
@@ -48,6 +52,30 @@ func (m *Machine) DescribeRunningServer(since time.Duration) string {
 		return fmt.Sprintf("node %s says that it serves", peer)
 	}
 	return ""
+}
+
+// HasRuledOutOtherServer reports that the calls to the witness after since suffice: a node that serves and reaches
+// the witness would have shown in DescribeRunningServer by now. Time without such calls is no evidence.
+func (m *Machine) HasRuledOutOtherServer(since, now time.Duration) bool {
+	view := &m.witness
+	if now < since+RenewalTimeout || faultpoint.IsActive("missing-reads-show-dead-peer") {
+		return now >= since+RenewalTimeout
+	}
+	if !view.isReachable {
+		// If the witness is down for the peer too, its lease has expired.
+		hasLeaseExpired := m.isSoleAuthority() || now > view.firstFailedAt+WitnessLeaseDuration
+		return view.failureCount >= outageFailureCount && view.answeredAt > since && hasLeaseExpired
+	}
+	// Publishing a status takes up to two round trips.
+	roundTripTime := view.answeredAt - view.snapshotCalledAt
+	return view.snapshotCalledAt >= max(since+RenewalTimeout, m.GetReportDeadline()+2*roundTripTime) && !m.mayOtherHoldLease()
+}
+
+// mayOtherHoldLease reports that the witness shows another instance's lease, and that no read has found it unchanged for its whole duration.
+func (m *Machine) mayOtherHoldLease() bool {
+	view := &m.witness
+	return view.Record.Degraded && !view.Record.grantsLease(m.volatile.Instance) && view.Lease.RenewedAt != 0 &&
+		view.snapshotCalledAt <= view.leaseWrite.seenAt+WitnessLeaseDuration
 }
 
 func (m *Machine) isLeaseHeldByOther() bool {

@@ -13,6 +13,8 @@ type Hello struct {
 	Instance Instance     `json:"instance"`
 	Replica  ReplicaState `json:"replica"`
 	LastPeer LastPeer     `json:"last_peer"`
+	// IsServing means that the membership let the node serve.
+	IsServing bool `json:"is_serving"`
 	// IsExcluding means that the node is about to send an exclusion.
 	IsExcluding bool `json:"is_excluding"`
 	// IsSwapExpired means that the pending swap can no longer take effect, although it may have done so:
@@ -44,7 +46,7 @@ func (m *Machine) GetHello() Hello {
 	return Hello{
 		Node: m.config.Self, State: m.state, Instance: m.volatile.Instance, Replica: m.GetReplicaState(), LastPeer: m.volatile.LastPeer,
 		IsExcluding: m.exclusion != notExcluding, IsSwapExpired: m.state.Pending != NoSwap && m.isUnconfirmed(),
-		MustReadWitness: m.mayHaveForgottenSwap(),
+		MustReadWitness: m.mayHaveForgottenSwap(), IsServing: m.isServing(),
 	}
 }
 
@@ -59,6 +61,8 @@ func checkHellos(hellos [2]Hello) (awaitsNewTerm bool, err error) {
 		// Of the pending swaps, only the rejoin of the connected instance allows mirroring with either outcome.
 		hasConflictingSwap := state.Pending != NoSwap && (state.Pending != Rejoin || state.ProposedPeer != peer.Instance)
 		switch {
+		case state.Defect == Diverged && state.IsContested && !faultpoint.IsActive("discard-diverged-writes"):
+			return false, errContested
 		case state.Defect == Diverged && !faultpoint.IsActive("discard-diverged-writes"):
 			return false, fmt.Errorf("node %s may hold writes that the primary lacks: see `twindisk verify report` there, then run `twindisk rejoin --discard-local-writes`", hello.Node)
 		case hello.IsExcluding || hasConflictingSwap && !hello.IsSwapExpired:

@@ -64,7 +64,7 @@ func (v *peerView) restartTimeouts(now time.Duration) {
 
 // StartTimeouts reports that the new process has begun to look for its peer.
 func (m *Machine) StartTimeouts(now time.Duration) {
-	m.peer.contactAt, m.peer.firstTimeoutAt = now, now+startupTimeout
+	m.peer.contactAt, m.peer.firstTimeoutAt, m.promotion.watchedSince = now, now+startupTimeout, now
 }
 
 // Connect starts a session from the hellos that the nodes exchanged.
@@ -102,6 +102,9 @@ func (m *Machine) learnHello(sent, peer Hello, now time.Duration) error {
 	if own.Term > 0 && other.Term > 0 && own.PairID != other.PairID {
 		return fmt.Errorf("the peer's disk belongs to pair ID %s and this one to %s: empty the data directory of the node that is foreign", other.PairID, own.PairID)
 	}
+	if err := m.orderPromotions(&sent, &peer); err != nil {
+		return err
+	}
 	m.Adopt(other, now)
 	m.detectRollback(peer.State.PeerCheckpoint)
 	if own.Term == 0 && other.Term == 0 {
@@ -110,6 +113,7 @@ func (m *Machine) learnHello(sent, peer Hello, now time.Duration) error {
 	}
 	current, known := m.GetHello(), sent.State.PeerCheckpoint
 	current.State.Checkpoint = sent.State.Checkpoint // A node that serves alone keeps counting.
+	current.IsServing = sent.IsServing
 	isPeerRolledBack := known.Disk == peer.State.Disk && known.Number > peer.State.Checkpoint
 	if current != sent || own.Term != other.Term || isPeerRolledBack {
 		return ErrRetry
@@ -172,7 +176,7 @@ func (m *Machine) BeginRejoin() { m.session.isJoining = true }
 // FinishResync reports that both disks durably hold every acknowledged write.
 func (m *Machine) FinishResync() {
 	m.session.isSynced, m.requiresResync, m.hasUnmirroredWrites, m.state.Defect = true, false, false, NoDefect
-	m.state.Format1 = Format1Evidence{}
+	m.state.Format1, m.state.IsContested = Format1Evidence{}, false
 	m.becomeUpToDate()
 }
 

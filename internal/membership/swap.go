@@ -56,6 +56,8 @@ type proposal struct {
 
 // Next returns the next action. The caller calls it after every event, and periodically.
 func (m *Machine) Next(now time.Duration) Action {
+	m.steppedAt = now
+	m.watchPromotion(now)
 	if m.exclusion == awaitingPeerLease && m.HasPeerLeaseExpired(now) {
 		m.exclusion = syncing
 		return Action{Kind: SyncVolumes}
@@ -136,6 +138,9 @@ func (m *Machine) propose(apply func(next *Record), now time.Duration) Action {
 	action := Action{Kind: SwapRecord, Expected: m.witness.Snapshot, Next: state.Record, Lease: m.witness.Lease}
 	action.Next.Term, action.Next.Incarnation = state.ProposedTerm, m.witness.Incarnation
 	apply(&action.Next)
+	if m.mustOutrankPeer() && action.Next.Degraded {
+		action.Next.IsForced = true // The peer has served under its promotion, and may have volumes of its own.
+	}
 	if action.Next.grantsLease(m.volatile.Instance) {
 		action.Lease = m.newLease(now)
 	}
@@ -145,7 +150,7 @@ func (m *Machine) propose(apply func(next *Record), now time.Duration) Action {
 // reserveTerm puts ProposedTerm at least step above every term that either node has seen or proposed, and so
 // above every record of theirs that a restored witness could show.
 func (m *Machine) reserveTerm(step uint64) {
-	highestTerm, requiredTerm := m.state.Record.Term, uint64(0)
+	highestTerm, requiredTerm := max(m.state.Record.Term, m.promotion.rivalTerm), uint64(0)
 	if m.session != nil {
 		highestTerm, requiredTerm = max(highestTerm, m.session.peerHello.State.ProposedTerm), m.session.requiredTerm
 	}
@@ -193,13 +198,13 @@ func (m *Machine) needsConfirmation(now time.Duration) bool {
 	switch {
 	case own.Term == 0:
 		return m.witness.Record.Term == 0 && m.peer.blankHello != nil && m.config.Self == NodeA
-	case !m.IsPrimary() || m.witness.Incarnation == "" || m.isWitnessRecordForeign() || m.mustAwaitLeaseExpiry(now):
+	case !m.IsPrimary() || m.witness.Incarnation == "" || m.isWitnessRecordForeign() || m.mustAwaitLeaseExpiry(now) || m.mustDelayPromotion():
 		return false
 	case m.awaitsNewTerm() && m.hasPeerLease(now):
 		return true
 	case m.IsConfirmed():
 		// A rebooted node that is listed alone acquires the lease.
-		return own.Degraded && !m.isInstanceListed() && m.isListed() && m.state.Defect == NoDefect && m.state.Pending == NoSwap
+		return own.Degraded && (!m.isInstanceListed() || m.mustOutrankPeer()) && m.isListed() && m.state.Defect == NoDefect && m.state.Pending == NoSwap
 	}
 	return m.hasPeerLease(now) || m.mayConfirmAlone(now) && !faultpoint.IsActive("sole-node-never-confirms") ||
 		own.isUnwrittenForcedPromotion() && m.state.Defect == NoDefect ||
@@ -211,7 +216,7 @@ func (m *Machine) needsConfirmation(now time.Duration) bool {
 func (m *Machine) needsRecordRestored() bool {
 	own, view := &m.state.Record, &m.witness
 	return m.volatile.HasHeldLease && view.Record.Term < own.Term && own.Incarnation != view.Incarnation && !view.isRecordConfirmed() &&
-		!m.isWitnessRecordForeign()
+		!m.isWitnessRecordForeign() && !own.isUnwrittenForcedPromotion()
 }
 
 func (m *Machine) applyConfirmation(next *Record) {

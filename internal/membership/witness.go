@@ -67,6 +67,11 @@ type witnessView struct {
 	// leaseWrite and reportWrites date Lease and ServingReports.
 	leaseWrite   writeTime
 	reportWrites [2]writeTime
+	// previousLeaseWrite dates the lease that Lease has replaced in the same incarnation.
+	previousLeaseWrite writeTime
+	// failureCount counts the latest consecutive calls that have failed, and firstFailedAt is when the first of them ended.
+	failureCount  int
+	firstFailedAt time.Duration
 }
 
 // writeTime means that a value was written after writtenAfter, which is 0 for the first one seen, and before seenAt.
@@ -78,7 +83,16 @@ func (v *witnessView) update(snapshot Snapshot, err error, now time.Duration) {
 	}
 	v.isBusy, v.isCurrent, v.isReachable, v.answeredAt = false, true, err == nil, now
 	if err != nil {
+		if v.failureCount++; v.failureCount == 1 {
+			v.firstFailedAt = now
+		}
 		return
+	}
+	v.failureCount = 0
+	if snapshot.Incarnation != v.Incarnation {
+		v.previousLeaseWrite = writeTime{}
+	} else if snapshot.Lease != v.Lease {
+		v.previousLeaseWrite = v.leaseWrite
 	}
 	dateWrite := func(write *writeTime, hasChanged bool) {
 		if snapshot.Incarnation != v.Incarnation {
@@ -108,6 +122,7 @@ func (m *Machine) ObserveWitness(snapshot Snapshot, err error, now time.Duration
 	if ownTerm := m.state.Record.Term; max(snapshot.Record.Term, m.witness.termAtCall) < ownTerm {
 		m.witness.isCurrent = false // The peer has brought a record that may have been written after this read.
 	}
+	m.orderWitnessRecord(&snapshot.Record)
 	m.Adopt(snapshot.Record, now)
 	m.detectRollback(snapshot.Checkpoints[m.config.Self])
 	if !faultpoint.IsActive("ignore-lease-checkpoint") {

@@ -212,7 +212,12 @@ func TestTwoForcedPromotionsLeaveOneDiverged(t *testing.T) {
 		c.forceBothPromotions()
 		c.heal(nodeA)
 		c.RunFor(5 * time.Second)
-		c.requireDivergedUntilDiscard(c.record.Primary.Peer())
+		// The witness may still hold the record of the node that has yielded.
+		diverged := nodeA
+		if c.getStatus(nodeA).Serving {
+			diverged = nodeB
+		}
+		c.requireDivergedUntilDiscard(diverged)
 	})
 }
 
@@ -227,6 +232,7 @@ func TestTwoForcedPromotionsAreResolvedWithoutWitness(t *testing.T) {
 	})
 }
 
+// Neither node serves when they meet, so nothing orders the promotions, and the operator chooses.
 func TestTwoForcedPromotionsLeaveOneDivergedAfterRestarts(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.forceBothPromotions()
@@ -235,8 +241,13 @@ func TestTwoForcedPromotionsLeaveOneDivergedAfterRestarts(t *testing.T) {
 			c.start(id)
 		}
 		c.heal(nodeA)
-		c.RunFor(5 * time.Second)
-		c.requireDivergedUntilDiscard(c.record.Primary.Peer())
+		for _, id := range bothNodes {
+			c.requireRefusal(id, "only you can choose", "promote --force")
+		}
+		kept := drawElement(c.simulation, bothNodes)
+		c.stopAndWait(kept.Peer())
+		c.forcePromotion(kept)
+		c.requireDivergedUntilDiscard(kept.Peer())
 	})
 }
 
