@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -9,10 +10,21 @@ import (
 
 const progressInterval = 100 * time.Millisecond
 
-// Operation connects a long command to its caller. Both functions run on the control loop, and may be nil.
+// ErrCancelled ends a command before its next step, so nothing further changes.
+var ErrCancelled = errors.New("the command was cancelled")
+
+// Operation connects a command to its caller. Both functions run on the control loop, and may be nil.
 type Operation struct {
 	IsCancelled func() bool
 	OnProgress  func(Progress)
+}
+
+// Err returns ErrCancelled if the caller has cancelled the command or is gone, and otherwise nil.
+func (o Operation) Err() error {
+	if o.IsCancelled != nil && o.IsCancelled() {
+		return ErrCancelled
+	}
+	return nil
 }
 
 // Watch reports the result of getProgress periodically, and a last time in stop. Any goroutine may call isCancelled.
@@ -24,7 +36,7 @@ func (o Operation) Watch(executor eventloop.Executor, getProgress func() Progres
 		if isStopped {
 			return
 		}
-		cancelled.Store(o.IsCancelled != nil && o.IsCancelled())
+		cancelled.Store(o.Err() != nil)
 		if o.OnProgress != nil {
 			o.OnProgress(getProgress())
 		}

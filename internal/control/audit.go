@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net"
 	"time"
@@ -20,6 +21,7 @@ type callerKey struct{}
 
 // addCaller is an http.Server.ConnContext that records which process has connected.
 func addCaller(ctx context.Context, connection net.Conn) context.Context {
+	ctx = context.WithValue(ctx, connectionKey{}, connection)
 	if raw, err := connection.(*net.UnixConn).SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) { // After a failure, the records name no caller.
 			if caller, err := unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
@@ -43,9 +45,12 @@ func beginAudit(ctx context.Context, method string, argument any) (finish func(e
 	logger.Log(ctx, logging.LevelAudit, "command started")
 	return func(err error) {
 		duration := time.Since(startedAt).Round(time.Millisecond)
-		if err != nil {
+		switch {
+		case errors.Is(err, errAbandoned):
+			logger.Log(ctx, logging.LevelAudit, "command interrupted", "duration", duration, "error", err)
+		case err != nil:
 			logger.Log(ctx, logging.LevelAudit, "command failed", "duration", duration, "error", err)
-		} else {
+		default:
 			logger.Log(ctx, logging.LevelAudit, "command succeeded", "duration", duration)
 		}
 	}

@@ -10,7 +10,9 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 
@@ -27,7 +29,15 @@ var (
 // Client is the admin.Service of the node that listens on a socket. Each call
 // has its own connection, so a Client outlives restarts and needs no closing.
 // Progress callbacks may be nil, and run on the caller's goroutine.
+//
+// The end of its context cancels a call. One that can change something then still returns the node's outcome,
+// which is success if the command was past cancelling.
 type Client struct {
+	// OnCancel, unless it is nil, runs on another goroutine when such a call begins to wait for that outcome.
+	OnCancel func()
+	// OnLateCancel, unless it is nil, runs before such a call returns success.
+	OnLateCancel func()
+
 	socketPath  string
 	idleTimeout time.Duration
 	httpClient  http.Client
@@ -131,16 +141,63 @@ func (c *Client) DiscardLocalWrites(ctx context.Context) error {
 }
 
 func (c *Client) call(ctx context.Context, method string, argument any, progress progressFunc, result any) error {
-	last, err := c.exchangeMessages(ctx, method, argument, progress)
-	switch {
-	case err != nil && ctx.Err() != nil:
+	if ctx.Err() != nil {
 		return context.Cause(ctx)
+	}
+	requestContext, stop, isCommand := ctx, func() {}, !readOnlyMethods[method]
+	if isCommand {
+		requestContext, stop = c.forwardCancellation(ctx)
+	}
+	last, err := c.exchangeMessages(requestContext, method, argument, progress)
+	stop()
+	switch {
+	case err != nil && requestContext.Err() != nil, ctx.Err() != nil && errors.Is(err, syscall.EPIPE): // The latter request was not sent in full.
+		return context.Cause(ctx)
+	case isCommand && errors.Is(err, os.ErrDeadlineExceeded):
+		return fmt.Errorf("%w; the command is cancelled unless it is past cancelling, and the node's audit log will have the outcome (control socket %s)", ErrUnresponsive, c.socketPath)
 	case err != nil:
 		return fmt.Errorf("%w (control socket %s)", explainError(err), c.socketPath)
+	case last.Error != nil && ctx.Err() != nil:
+		return cancelledCallError{message: *last.Error, cause: context.Cause(ctx)}
 	case last.Error != nil:
 		return errors.New(*last.Error)
+	case isCommand && ctx.Err() != nil && c.OnLateCancel != nil:
+		c.OnLateCancel()
 	}
 	return json.Unmarshal(last.Result, result)
+}
+
+// cancelledCallError is the node's error for a call whose context has ended with cause.
+type cancelledCallError struct {
+	message string
+	cause   error
+}
+
+func (e cancelledCallError) Error() string { return e.message }
+func (e cancelledCallError) Unwrap() error { return e.cause }
+
+// forwardCancellation returns the context of a request that the end of ctx does not abort. Instead, that shuts down
+// the writing side of the request's connection. stop must follow the response.
+func (c *Client) forwardCancellation(ctx context.Context) (requestContext context.Context, stop func()) {
+	var connection idleTimeoutConn
+	connected, answered := make(chan struct{}), make(chan struct{})
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for _, event := range []<-chan struct{}{connected, ctx.Done()} {
+			select {
+			case <-event:
+			case <-answered:
+				return
+			}
+		}
+		_ = connection.Conn.(*net.UnixConn).CloseWrite() // It fails only if the call has ended. The node rejects a truncated request.
+		if c.OnCancel != nil {
+			c.OnCancel()
+		}
+	})
+	// Without keep-alives, a request has one connection.
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connection = info.Conn.(idleTimeoutConn); close(connected) }}
+	return httptrace.WithClientTrace(context.WithoutCancel(ctx), trace), func() { close(answered); watcher.Wait() }
 }
 
 // exchangeMessages sends the request, and returns the last message of the response.

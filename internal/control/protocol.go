@@ -2,7 +2,8 @@
 //
 // A call is an HTTP POST of one JSON value to /v1/METHOD. The response is a stream of
 // JSON messages: progress and keep-alives, then exactly one result or error. Closing
-// the connection cancels the call. The socket's mode, 0600, is the only access control.
+// the connection cancels the call. A client that only shuts down its writing side cancels it too,
+// and still receives the outcome. The socket's mode, 0600, is the only access control.
 package control
 
 import (
@@ -38,6 +39,8 @@ const (
 	messageInterval = 100 * time.Millisecond
 	// idleTimeout is how long either side waits for the other to send or receive.
 	idleTimeout = 5 * time.Second
+	// closeTimeout is how long a closing server waits for the outcome of a call that it has cancelled.
+	closeTimeout = 250 * time.Millisecond
 )
 
 // message is one element of a response. With no field set it is a keep-alive.

@@ -16,6 +16,8 @@ import (
 	"twindisk/internal/socket"
 )
 
+var errAbandoned = errors.New("the node is shutting down, so the operation may or may not have taken effect")
+
 // Server serves an admin.Service on a Unix socket.
 type Server struct {
 	server      *http.Server
@@ -127,20 +129,48 @@ func addMethod[Argument, Result any](r router, method string, call func(context.
 		ctx, cancel := context.WithCancel(request.Context())
 		defer cancel()
 		defer context.AfterFunc(r.serverContext, cancel)()
+		ctx = callContext{ctx, cancel}
 
 		var latest atomic.Pointer[admin.Progress]
 		last := make(chan message, 1)
 		go func() {
 			finishAudit := beginAudit(ctx, method, argument)
-			result, err := call(ctx, argument, func(progress admin.Progress) { latest.Store(&progress) })
-			if errors.Is(err, context.Canceled) && r.serverContext.Err() != nil {
-				err = errors.New("the node is shutting down")
-			}
+			result, err := awaitOutcome(r.serverContext, func() (result Result, err error) {
+				if ctx.Err() != nil {
+					return result, admin.ErrCancelled
+				}
+				return call(ctx, argument, func(progress admin.Progress) { latest.Store(&progress) })
+			})
 			finishAudit(err)
 			last <- newLastMessage(result, err)
 		}()
 		streamMessages(writer, &latest, last, cancel)
 	})
+}
+
+// awaitOutcome returns the result of call, or errAbandoned if call outlasts the end of serverContext by closeTimeout.
+func awaitOutcome[Result any](serverContext context.Context, call func() (Result, error)) (Result, error) {
+	var result, zero Result
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = call()
+		done <- err
+	}()
+	var err error
+	select {
+	case err = <-done:
+	case <-serverContext.Done():
+		select {
+		case err = <-done:
+		case <-time.After(closeTimeout):
+			return zero, errAbandoned
+		}
+	}
+	if serverContext.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, admin.ErrCancelled)) {
+		err = errors.New("the node is shutting down")
+	}
+	return result, err
 }
 
 // decodeArgument rejects unknown fields, so that an older node never ignores an option such as dry_run.

@@ -23,7 +23,7 @@ type service struct {
 	space        *spaceMonitor
 }
 
-// runForResult returns the result of body, or the error of ctx if that ends first.
+// runForResult returns the result of body, or the error of ctx if that ends first. body then runs on, so a command uses runCommandForResult.
 func runForResult[T any](ctx context.Context, p *pair.Pair, body func(t *task.Task) (T, error)) (T, error) {
 	var result, zero T
 	done := make(chan error, 1)
@@ -47,8 +47,20 @@ func (s *service) run(ctx context.Context, body func(t *task.Task) error) error 
 	return err
 }
 
-func newOperation(ctx context.Context, progress func(admin.Progress)) admin.Operation {
-	return admin.Operation{IsCancelled: func() bool { return ctx.Err() != nil }, OnProgress: progress}
+// runCommandForResult returns the real outcome of body, which learns of the end of ctx through its operation.
+func runCommandForResult[T any](ctx context.Context, p *pair.Pair, progress func(admin.Progress), body func(*task.Task, admin.Operation) (T, error)) (T, error) {
+	operation := admin.Operation{IsCancelled: func() bool { return ctx.Err() != nil }, OnProgress: progress}
+	return runForResult(context.WithoutCancel(ctx), p, func(t *task.Task) (result T, err error) {
+		if err := operation.Err(); err != nil {
+			return result, err
+		}
+		return body(t, operation)
+	})
+}
+
+func (s *service) runCommand(ctx context.Context, progress func(admin.Progress), body func(*task.Task, admin.Operation) error) error {
+	_, err := runCommandForResult(ctx, s.pair, progress, func(t *task.Task, operation admin.Operation) (struct{}, error) { return struct{}{}, body(t, operation) })
+	return err
 }
 
 // getPairStatus omits what the front ends, the certificates and the file system add to GetStatus.
@@ -83,19 +95,23 @@ func (s *service) CreateVolume(ctx context.Context, spec admin.VolumeSpec, progr
 	if err := config.CheckSocketPath(s.frontend.config.VhostSocketPath(attachment.FormatQualifiedName(spec.Name, 0))); err != nil {
 		return err
 	}
-	return s.run(ctx, func(t *task.Task) error { return s.pair.CreateVolume(t, spec, newOperation(ctx, progress)) })
+	return s.runCommand(ctx, progress, func(t *task.Task, operation admin.Operation) error { return s.pair.CreateVolume(t, spec, operation) })
 }
 
 func (s *service) ResizeVolume(ctx context.Context, name string, size int64, progress func(admin.Progress)) error {
-	return s.run(ctx, func(t *task.Task) error { return s.pair.ResizeVolume(t, name, size, newOperation(ctx, progress)) })
+	return s.runCommand(ctx, progress, func(t *task.Task, operation admin.Operation) error {
+		return s.pair.ResizeVolume(t, name, size, operation)
+	})
 }
 
 func (s *service) DeleteVolume(ctx context.Context, name string) error {
-	return s.run(ctx, func(t *task.Task) error { return s.pair.DeleteVolume(t, name) })
+	return s.runCommand(ctx, nil, func(t *task.Task, operation admin.Operation) error { return s.pair.DeleteVolume(t, name, operation) })
 }
 
 func (s *service) SetVolumeLimits(ctx context.Context, change admin.LimitChange) error {
-	return s.run(ctx, func(t *task.Task) error { return s.pair.SetVolumeLimits(t, change) })
+	return s.runCommand(ctx, nil, func(t *task.Task, operation admin.Operation) error {
+		return s.pair.SetVolumeLimits(t, change, operation)
+	})
 }
 
 func (s *service) GetStatistics(context.Context) ([]admin.VolumeStatistics, error) {
@@ -104,8 +120,8 @@ func (s *service) GetStatistics(context.Context) ([]admin.VolumeStatistics, erro
 }
 
 func (s *service) RunVerify(ctx context.Context, scope admin.Scope, progress func(admin.Progress)) (admin.ScanResult, error) {
-	return runForResult(ctx, s.pair, func(t *task.Task) (admin.ScanResult, error) {
-		return s.pair.RunVerify(t, scope, newOperation(ctx, progress))
+	return runCommandForResult(ctx, s.pair, progress, func(t *task.Task, operation admin.Operation) (admin.ScanResult, error) {
+		return s.pair.RunVerify(t, scope, operation)
 	})
 }
 
@@ -114,17 +130,23 @@ func (s *service) ListDivergences(context.Context) ([]divergence.Report, error) 
 }
 
 func (s *service) Repair(ctx context.Context, spec admin.RepairSpec, progress func(admin.Progress)) (admin.ScanResult, error) {
-	return runForResult(ctx, s.pair, func(t *task.Task) (admin.ScanResult, error) {
-		return s.pair.Repair(t, spec, newOperation(ctx, progress))
+	return runCommandForResult(ctx, s.pair, progress, func(t *task.Task, operation admin.Operation) (admin.ScanResult, error) {
+		return s.pair.Repair(t, spec, operation)
 	})
 }
 
-func (s *service) Acknowledge(ctx context.Context) error { return s.run(ctx, s.pair.Acknowledge) }
+func (s *service) Acknowledge(ctx context.Context) error {
+	return s.runCommand(ctx, nil, func(t *task.Task, _ admin.Operation) error { return s.pair.Acknowledge(t) })
+}
 
-func (s *service) Switchover(ctx context.Context) error { return s.run(ctx, s.pair.Switchover) }
+func (s *service) Switchover(ctx context.Context) error {
+	return s.runCommand(ctx, nil, s.pair.Switchover)
+}
 
-func (s *service) ForcePromote(ctx context.Context) error { return s.run(ctx, s.pair.ForcePromote) }
+func (s *service) ForcePromote(ctx context.Context) error {
+	return s.runCommand(ctx, nil, s.pair.ForcePromote)
+}
 
 func (s *service) DiscardLocalWrites(ctx context.Context) error {
-	return s.run(ctx, s.pair.DiscardLocalWrites)
+	return s.runCommand(ctx, nil, func(t *task.Task, _ admin.Operation) error { return s.pair.DiscardLocalWrites(t) })
 }

@@ -8,7 +8,6 @@ import (
 	"twindisk/internal/admin"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/membership"
-	"twindisk/internal/peer"
 	"twindisk/internal/scan"
 	"twindisk/internal/task"
 )
@@ -18,6 +17,8 @@ const (
 	commandTimeout = 10 * time.Second
 	// confirmationTimeout is how long a switchover waits for the witness to show the current record.
 	confirmationTimeout = time.Second
+	// promotionWatchTimeout is how long a forced promotion waits for enough replies of the witness.
+	promotionWatchTimeout = 45 * time.Second
 )
 
 var errStarting = errors.New("this node is still starting: see `twindisk status`")
@@ -33,18 +34,11 @@ func (p *Pair) watchOperation(operation admin.Operation, statistics *scan.Statis
 
 // awaitServing waits for the end of a reconnect or an exclusion.
 func (p *Pair) awaitServing(t *task.Task) error {
-	p.waitFor(t, commandTimeout, func() bool { return p.policy.Serve || p.policy.Refusing })
-	switch {
-	case p.policy.Serve && !p.stopping:
-		return nil
-	case p.machine.GetState().Record.Term > 0 && !p.machine.IsPrimary():
-		return fmt.Errorf("node %s is the secondary: run this command on node %s", p.options.Self, p.options.Self.Peer())
-	}
-	return errNotServing
+	return p.awaitServingUnlessCancelled(t, admin.Operation{})
 }
 
 // Switchover exchanges the roles of an in-sync pair. No data moves.
-func (p *Pair) Switchover(t *task.Task) error {
+func (p *Pair) Switchover(t *task.Task, operation admin.Operation) error {
 	// The peer's heartbeat may bring a new record before the witness's reply does.
 	if p.machine.IsInSync() && p.machine.IsWitnessReachable() && !p.machine.IsConfirmed() {
 		p.waitFor(t, confirmationTimeout, p.machine.IsConfirmed)
@@ -53,23 +47,24 @@ func (p *Pair) Switchover(t *task.Task) error {
 	if !p.machine.IsInSync() || !p.machine.IsWitnessReachable() || !p.machine.IsConfirmed() || s.GetPeerHealth().LacksWitness || p.isSwitching {
 		return errors.New("a switchover needs an in-sync pair, a witness that both nodes reach and no other switchover: see `twindisk status`")
 	}
-	var err error
-	if p.machine.IsPrimary() {
-		err = p.handOver(t, s)
-	} else if _, err = switchoverProcedure.Call(t, s.Connection, peer.Empty{}); s.Err() != nil {
-		err = nil // The handover ends the session before the reply.
+	var hasStoppedGuests bool
+	err := operation.Err()
+	if err == nil && p.machine.IsPrimary() {
+		hasStoppedGuests, err = p.handOver(t, s, operation)
+	} else if err == nil {
+		err = p.forwardSwitchover(t, s, operation)
 	}
 	hasSwitched := func() bool { return p.machine.GetState().Record.Primary != before.Primary }
 	if err == nil && !p.waitFor(t, commandTimeout, func() bool { return hasSwitched() && p.machine.IsInSync() && !p.exporter.IsApplying() }) && !hasSwitched() {
-		err = errors.New("the witness did not record the switchover: see `twindisk status`")
+		err = errors.New("the witness did not record the switchover, which is past cancelling and may still take effect: see `twindisk status`")
 	}
-	if err != nil && p.machine.IsPrimary() && !hasSwitched() {
+	if err != nil && hasStoppedGuests && p.machine.IsPrimary() && !hasSwitched() {
 		_ = t.Offload(func() error { p.options.Frontend.StartGuests(); return nil })
 	}
 	return err
 }
 
-func (p *Pair) handOver(t *task.Task, s *session) error {
+func (p *Pair) handOver(t *task.Task, s *session, operation admin.Operation) (hasStoppedGuests bool, err error) {
 	p.isSwitching = true
 	defer func() {
 		p.isSwitching, p.isPaused = false, p.stopping
@@ -77,30 +72,39 @@ func (p *Pair) handOver(t *task.Task, s *session) error {
 	}()
 	// A slow disk does most of its work, or fails, while the VMs still run.
 	if err := p.checkpoint(t, s, writtenVolumes); err != nil {
-		return err
+		return false, err
 	}
 	// The swap would otherwise wait for this after the connection has ended.
 	p.waitFor(t, 2*membership.PeerLeaseDuration, func() bool { return p.machine.HasPeerLeaseExpired(p.Now()) })
+	if err := operation.Err(); err != nil {
+		return false, err
+	}
 	if err := t.Offload(p.options.Frontend.StopGuests); err != nil {
-		return fmt.Errorf("stop the VMs: %w", err)
+		return true, fmt.Errorf("stop the VMs: %w", err)
 	}
 	// A refusal would now restart the VMs in vain, so the requests and the sync may each take as long as a working disk may.
 	if err := p.quiesce(t, s, drainTimeout+2*p.options.DiskTimeout); err != nil {
-		return err
+		return true, err
+	}
+	if err := operation.Err(); err != nil {
+		return true, fmt.Errorf("%w, so the roles stay, and the VMs start again", err)
 	}
 	if s.Err() != nil || !p.machine.IsInSync() || !p.machine.IsConfirmed() {
-		return errors.New("the pair left the in-sync state during the switchover")
+		return true, errors.New("the pair left the in-sync state during the switchover")
 	}
 	p.machine.BeginHandover()
-	return nil
+	return true, nil
 }
 
 // ForcePromote makes this node the sole primary, on the operator's word that the peer is down.
-func (p *Pair) ForcePromote(t *task.Task) error {
+func (p *Pair) ForcePromote(t *task.Task, operation admin.Operation) error {
 	if p.isStarting() {
 		return errStarting
 	}
-	if err := p.checkPeerIsDown(t); err != nil || p.policy.Serve {
+	if err := p.checkPeerIsDown(t, operation); err != nil || p.policy.Serve {
+		return err
+	}
+	if err := p.lockCatalog(t, operation); err != nil {
 		return err
 	}
 	p.logger.Warn("forced promotion")
@@ -108,6 +112,7 @@ func (p *Pair) ForcePromote(t *task.Task) error {
 		s.Close(errMembershipChanged)
 	}
 	isIntact, err := p.acceptContent(t)
+	p.catalogLock.Unlock()
 	if err != nil {
 		return err
 	}
@@ -115,20 +120,19 @@ func (p *Pair) ForcePromote(t *task.Task) error {
 		return errors.New("the peer has just connected")
 	}
 	p.machine.ForcePromotion(p.drawUUID(), isIntact, p.Now())
-	if err := p.awaitStored(t); err != nil {
-		return err
+	if err = p.awaitStored(t); err == nil {
+		err = p.awaitServing(t)
 	}
-	if err := p.awaitServing(t); err != nil {
-		return err
+	if err != nil {
+		return fmt.Errorf("the promotion is past cancelling, but: %w", err)
 	}
 	p.awaitExports(t)
 	return nil
 }
 
 // acceptContent makes the catalog and the volumes authorities as they are. It reports whether they hold everything that they once did.
+// The caller holds catalogLock.
 func (p *Pair) acceptContent(t *task.Task) (isIntact bool, err error) {
-	p.catalogLock.Lock(t)
-	defer p.catalogLock.Unlock()
 	isIntact = p.catalog.IsTrusted()
 	if err := p.catalog.ForceTrust(t); err != nil {
 		return false, err
@@ -140,7 +144,7 @@ func (p *Pair) acceptContent(t *task.Task) (isIntact bool, err error) {
 }
 
 // checkPeerIsDown watches the peer's connection and the witness for signs of life, unless this node serves.
-func (p *Pair) checkPeerIsDown(t *task.Task) error {
+func (p *Pair) checkPeerIsDown(t *task.Task, operation admin.Operation) error {
 	startedAt := p.Now()
 	describeEvidence := func() string {
 		if faultpoint.IsActive("promote-beside-lease-holder") {
@@ -148,10 +152,13 @@ func (p *Pair) checkPeerIsDown(t *task.Task) error {
 		}
 		return p.machine.DescribeRunningServer(startedAt)
 	}
-	isDecided := func() bool { return p.policy.Serve || p.machine.HasSession() || describeEvidence() != "" }
-	p.waitFor(t, membership.RenewalTimeout, isDecided)
-	p.waitFor(t, max(0, p.machine.GetReportDeadline()-p.Now()), isDecided)
+	isDecided := func() bool {
+		return p.policy.Serve || p.machine.HasSession() || describeEvidence() != "" || operation.Err() != nil
+	}
+	hasEnded := p.waitFor(t, promotionWatchTimeout, func() bool { return isDecided() || p.stopping || p.machine.HasRuledOutOtherServer(startedAt, p.Now()) })
 	switch {
+	case operation.Err() != nil:
+		return admin.ErrCancelled
 	case p.stopping:
 		return errNotServing
 	case p.policy.Serve:
@@ -160,6 +167,8 @@ func (p *Pair) checkPeerIsDown(t *task.Task) error {
 		return errors.New("the peer is connected, so it is not down: use `twindisk switchover`, or wait for the resync")
 	case describeEvidence() != "":
 		return fmt.Errorf("the other node is not down, so let the nodes connect, or stop it first: %s", describeEvidence())
+	case !hasEnded:
+		return fmt.Errorf("the witness's replies in %v do not show whether the other node is down: repeat the command", promotionWatchTimeout)
 	}
 	return nil
 }

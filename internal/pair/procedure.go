@@ -36,9 +36,8 @@ func (p *Pair) registerHandlers() {
 		return peer.Empty{}, p.storeCheckpoint(t, request.Number, request.Cursor)
 	})
 
-	switchoverProcedure.Handle(&p.registry, func(t *task.Task, _ *peer.Connection, _ peer.Empty) (peer.Empty, error) {
-		return peer.Empty{}, p.Switchover(t)
-	})
+	switchoverProcedure.Handle(&p.registry, p.handleSwitchover)
+	cancelSwitchoverNotification.Handle(&p.registry, func(*peer.Connection, peer.Empty) { p.session.switchoverCancellationCount++ })
 }
 
 // handleOnSecondary registers a handler that the primary refuses to run.

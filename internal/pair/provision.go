@@ -23,7 +23,7 @@ var errStateChanged = errors.New("the pair changed its state meanwhile, so repea
 // Repeating it finishes an interrupted creation.
 func (p *Pair) CreateVolume(t *task.Task, spec admin.VolumeSpec, operation admin.Operation) error {
 	var entry catalog.Entry
-	if err := p.changeCatalog(t, func() (err error) { entry, err = p.catalog.Create(t, spec); return err }); err != nil {
+	if err := p.changeCatalog(t, operation, func() (err error) { entry, err = p.catalog.Create(t, spec); return err }); err != nil {
 		return err
 	}
 	return p.initializeVolume(t, entry, operation)
@@ -32,15 +32,15 @@ func (p *Pair) CreateVolume(t *task.Task, spec admin.VolumeSpec, operation admin
 // ResizeVolume grows a volume to size bytes, and returns once guests see the new size.
 func (p *Pair) ResizeVolume(t *task.Task, name string, size int64, operation admin.Operation) error {
 	var entry catalog.Entry
-	if err := p.changeCatalog(t, func() (err error) { entry, err = p.catalog.Resize(t, name, size); return err }); err != nil {
+	if err := p.changeCatalog(t, operation, func() (err error) { entry, err = p.catalog.Resize(t, name, size); return err }); err != nil {
 		return err
 	}
 	return p.initializeVolume(t, entry, operation)
 }
 
 // SetVolumeLimits changes a volume's limits, and returns once the front ends have them.
-func (p *Pair) SetVolumeLimits(t *task.Task, change admin.LimitChange) error {
-	if err := p.changeCatalog(t, func() error { return p.catalog.SetLimits(t, change) }); err != nil {
+func (p *Pair) SetVolumeLimits(t *task.Task, change admin.LimitChange, operation admin.Operation) error {
+	if err := p.changeCatalog(t, operation, func() error { return p.catalog.SetLimits(t, change) }); err != nil {
 		return err
 	}
 	entry, _ := p.catalog.Find(change.Name)
@@ -51,9 +51,9 @@ func (p *Pair) SetVolumeLimits(t *task.Task, change admin.LimitChange) error {
 }
 
 // DeleteVolume deletes a volume that no client uses.
-func (p *Pair) DeleteVolume(t *task.Task, name string) error {
+func (p *Pair) DeleteVolume(t *task.Task, name string, operation admin.Operation) error {
 	var entry catalog.Entry
-	err := p.changeCatalog(t, func() error {
+	err := p.changeCatalog(t, operation, func() error {
 		if err := p.exporter.RemoveVolume(t, name); err != nil {
 			return err
 		}
@@ -67,11 +67,14 @@ func (p *Pair) DeleteVolume(t *task.Task, name string) error {
 }
 
 // changeCatalog runs change, and shows its result to guests once every node that the record lists has it.
-func (p *Pair) changeCatalog(t *task.Task, change func() error) error {
-	if err := p.awaitServing(t); err != nil {
+// The command is past cancelling once change has started.
+func (p *Pair) changeCatalog(t *task.Task, operation admin.Operation, change func() error) error {
+	if err := p.awaitServingUnlessCancelled(t, operation); err != nil {
 		return err
 	}
-	p.catalogLock.Lock(t)
+	if err := p.lockCatalog(t, operation); err != nil {
+		return err
+	}
 	err := errNotServing
 	if p.policy.Serve {
 		p.isCatalogChanging = true
@@ -82,7 +85,7 @@ func (p *Pair) changeCatalog(t *task.Task, change func() error) error {
 	p.step()
 	// If the connection has ended, the node serves again after a merge or after its peer's exclusion.
 	if servingErr := p.awaitServing(t); err == nil && servingErr != nil {
-		return errors.Join(errStateChanged, servingErr)
+		return errors.Join(errors.New("the change is past cancelling, and may still take effect"), errStateChanged, servingErr)
 	}
 	p.awaitExports(t)
 	return err
@@ -117,14 +120,20 @@ func (p *Pair) initializeVolume(t *task.Task, entry catalog.Entry, operation adm
 			return zeroRange(t, v, entry.ReadySize, entry.Size, func() bool { return isCancelled() || v.isClosing.Load() }, statistics)
 		})
 	}
+	if err == nil {
+		err = p.changeCatalog(t, operation, func() error { return p.catalog.MarkReady(t, entry) })
+	}
+	if err != nil && v.entry.IsBeingAdopted() {
+		// A resync may have begun to copy the marked blocks.
+		_ = p.runOnVolume(t, v, func(*task.Task) error { v.DeferUnsynced(); return nil })
+	}
 	if err != nil {
 		return fmt.Errorf("initialize volume %s: %w; repeat the command to finish, or delete the volume", name, err)
 	}
-	err = p.changeCatalog(t, func() error { return p.catalog.MarkReady(t, entry) })
-	if err == nil && v.entry.ReadySize < entry.Size {
+	if v.entry.ReadySize < entry.Size {
 		return errStateChanged
 	}
-	return err
+	return nil
 }
 
 // acceptUnusedVolume lets a node that serves alone finish the creation of a volume whose metadata it has lost since.

@@ -125,6 +125,9 @@ func (p *Pair) countUnsynced(t *task.Task) int64 {
 			count, hasDeferred = v.CountUnsynced(), v.HasDeferred()
 			return nil
 		})
+		if v.isAdoptionPaused() {
+			count, hasDeferred = 0, false
+		}
 		v.unsyncedCount, v.hasDeferred = count, hasDeferred
 		return err
 	})

@@ -25,6 +25,8 @@ type session struct {
 	// sentHost and peerHost are nil until the first notification in that direction.
 	sentHost, peerHost *admin.Host
 	hostDueAt          time.Duration
+	// switchoverCancellationCount counts the received cancelSwitchoverNotifications.
+	switchoverCancellationCount int
 }
 
 func (p *Pair) newConnector() *peer.Connector {

@@ -34,6 +34,11 @@ func (p *Pair) createVerifier() {
 
 // RunVerify compares the copies within scope at full speed.
 func (p *Pair) RunVerify(t *task.Task, scope admin.Scope, operation admin.Operation) (admin.ScanResult, error) {
+	if p.machine.IsPrimary() {
+		if err := p.awaitServingUnlessCancelled(t, operation); err != nil {
+			return admin.ScanResult{}, err
+		}
+	}
 	return p.verifier.Run(t, scope, operation)
 }
 
@@ -41,6 +46,9 @@ func (p *Pair) RunVerify(t *task.Task, scope admin.Scope, operation admin.Operat
 func (p *Pair) Repair(t *task.Task, spec admin.RepairSpec, operation admin.Operation) (admin.ScanResult, error) {
 	if p.policy.IsStandalone && spec.Source != p.options.Self && spec.AcceptsLoss {
 		return admin.ScanResult{}, fmt.Errorf("node %s is not connected, so only node %s can be the source", spec.Source, p.options.Self)
+	}
+	if err := p.awaitServingUnlessCancelled(t, operation); err != nil {
+		return admin.ScanResult{}, err
 	}
 	return p.verifier.Repair(t, spec, operation)
 }

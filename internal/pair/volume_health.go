@@ -19,7 +19,12 @@ func (v *volume) isAvailable() bool { return v.entry.ReadySize > 0 && !v.IsOffli
 func (v *volume) IsOffline() bool { return v.Replica.GetOfflineCause() != nil }
 
 // isComparable reports that a scan may compare and repair the volume's images.
-func (v *volume) isComparable() bool { return !v.IsOffline() && !v.entry.HasNoSource() }
+func (v *volume) isComparable() bool {
+	return !v.IsOffline() && !v.entry.HasNoSource() && !v.isAdoptionPaused()
+}
+
+// isAdoptionPaused reports an unfinished adoption whose command has ended. Only a repetition, which marks all blocks again, may overwrite the other image.
+func (v *volume) isAdoptionPaused() bool { return v.entry.IsBeingAdopted() && !v.isInitializing }
 
 // newLostOriginError describes an entry that has no source.
 func newLostOriginError(entry catalog.Entry) error {
@@ -65,6 +70,8 @@ func (p *Pair) addVolumeFaults(status *admin.Status) {
 		}
 		if v.entry.HasNoSource() {
 			status.Warnings = append(status.Warnings, newLostOriginError(v.entry).Error())
+		} else if v.isAdoptionPaused() && status.Role == admin.Primary {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("the adoption of volume %s is unfinished: repeat the command on node %s, or delete the volume", v.entry.Name, v.entry.Origin))
 		}
 		if v.isUnlinked {
 			status.Problems = append(status.Problems, fmt.Sprintf(

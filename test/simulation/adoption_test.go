@@ -123,7 +123,7 @@ func TestReplacedOriginIsNoSource(t *testing.T) {
 					c.stopAndWait(c.record.Primary.Peer())
 				}
 				c.endFaults()
-				requireNoError(c.runCommand(c.secondary, func(t *task.Task, p *pair.Pair) error { return p.DeleteVolume(t, coldVolume) }))
+				requireNoError(c.runCommand(c.secondary, func(t *task.Task, p *pair.Pair) error { return p.DeleteVolume(t, coldVolume, admin.Operation{}) }))
 				requireNoError(c.adoptImage(c.secondary))
 				c.requireAdoptedContent(nodeA, nodeB)
 			})

@@ -82,7 +82,7 @@ func TestSoleNodeWithStaleCatalogServesOnlyWhenForced(t *testing.T) {
 		disk.RestoreFile(backup, catalogPath+metadata.MirrorSuffix)
 		c.start(c.primary)
 		c.requireRefusal(c.primary, "the volume catalog is unusable")
-		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }))
+		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
 		c.requireReadable("grown", grownBlock*block.Size, block.Size)
 		require(!slices.ContainsFunc(c.getStatus(c.primary).Volumes, func(v admin.Volume) bool { return v.Name == "added" }), "no catalog lists the volume")
 		c.requireOnDisk("the image of a volume that no catalog lists", c.primary, "added", 0, block.Size, false, anyWrite)
@@ -136,7 +136,7 @@ func TestUnfinishedVolumeWithLostMetadataNeedsNoOperator(t *testing.T) {
 		c.awaitSoleServer(c.primary, 2*time.Second)
 		disk, spec := c.Hosts[c.primary].Disk, admin.VolumeSpec{Name: "unfinished", Size: 1 << 16, Provisioning: admin.Thick}
 		createVolume := func(isCancelled bool) error {
-			operation := admin.Operation{IsCancelled: func() bool { return isCancelled }}
+			operation := admin.Operation{IsCancelled: func() bool { return isCancelled && len(c.getStatus(c.primary).Volumes) > len(volumeNames) }}
 			return c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.CreateVolume(t, spec, operation) })
 		}
 		earlierPaths := disk.ListPaths()

@@ -18,7 +18,7 @@ func TestCrashDuringDeletionLeavesNoImage(t *testing.T) {
 		c.createVolume("cold", 1<<20)
 		requireNoError(c.writeBlocks(c.primary, "cold", 0, 1))
 		primary := c.nodes[c.primary]
-		primary.run(func(t *task.Task) error { return primary.pair.DeleteVolume(t, "cold") }, func(error) {})
+		primary.run(func(t *task.Task) error { return primary.pair.DeleteVolume(t, "cold", admin.Operation{}) }, func(error) {})
 		isListed := func(id membership.Node) bool {
 			return slices.ContainsFunc(c.getStatus(id).Volumes, func(volume admin.Volume) bool { return volume.Name == "cold" })
 		}
@@ -45,7 +45,7 @@ func TestDeletionOnFullDisksSurvivesPowerLoss(t *testing.T) {
 			host.Disk.Faults = world.DiskFaults{IsFull: true, PathSuffix: catalogPath}
 		}
 		for _, name := range names {
-			requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.DeleteVolume(t, name) }))
+			requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.DeleteVolume(t, name, admin.Operation{}) }))
 		}
 		// The operator reuses the name of one image.
 		disk := c.Hosts[faultyNode].Disk

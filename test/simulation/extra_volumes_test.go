@@ -32,7 +32,7 @@ func (r *checkedRun) changeExtraVolume(membership.Node) {
 	switch choice := r.Random.IntN(4); choice {
 	case 0:
 		expected.minSize, size = 0, 0
-		command = func(t *task.Task) error { return n.pair.DeleteVolume(t, name) }
+		command = func(t *task.Task) error { return n.pair.DeleteVolume(t, name, admin.Operation{}) }
 	case 1, 2:
 		expected.isDeleted, size = false, 1<<16
 		spec := admin.VolumeSpec{Name: name, Size: size, Provisioning: []admin.Provisioning{admin.Sparse, admin.Thick}[choice-1]}

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"twindisk/internal/admin"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
+	"twindisk/internal/task"
 	"twindisk/test/simulation/world"
 )
 
@@ -106,8 +108,8 @@ func (f *injector) pause(id membership.Node) {
 }
 
 func (f *injector) switchOver(id membership.Node) {
-	if f.isUp(id) {
-		f.nodes[id].run(f.nodes[id].pair.Switchover, func(error) {})
+	if n := f.nodes[id]; f.isUp(id) {
+		n.run(func(t *task.Task) error { return n.pair.Switchover(t, admin.Operation{}) }, func(error) {})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"twindisk/internal/admin"
 	"twindisk/internal/block"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
@@ -225,7 +226,7 @@ func (c *scenario) startBothNodes() {
 
 func TestPromotionIsRefusedWhilePrimaryRenewsLease(t *testing.T) {
 	runScenario(t, func(c *scenario) {
-		promote := func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }
+		promote := func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }
 		c.Network.Cut()
 		c.waitUntil(5*time.Second, "disconnected", func() bool { return !c.getStatus(c.secondary).PeerConnected })
 		c.RunFor(time.Duration(c.Random.Int64N(int64(3 * time.Second))))

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"twindisk/internal/admin"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
 	"twindisk/internal/pair"
@@ -79,7 +80,7 @@ func TestSoleNodeKeepsWritesAfterLossOfMetadataAndWitness(t *testing.T) {
 				c.requireProblems(survivor.Peer(), "node "+survivor.String()+" has new or restored metadata", "promote --force")
 
 				// The guests accept no loss.
-				requireNoError(c.runCommand(survivor, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }))
+				requireNoError(c.runCommand(survivor, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
 				c.waitUntil(5*time.Second, "diverged", func() bool { return c.getStatus(survivor.Peer()).Replica == membership.Diverged })
 				c.isIdle = true // A flush would expect the lost blocks on both disks.
 				c.discardLocalWrites(survivor.Peer())

@@ -156,7 +156,7 @@ func (r *checkedRun) promote(id membership.Node) {
 	r.RunFor(operatorDelay) // The peer's lease and its last status expire.
 	r.oracle.noteForcedPromotion(id)
 	r.extraVolumes = extraVolumes{}
-	requireNoError(r.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }))
+	requireNoError(r.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
 }
 
 // rejoinDivergedNode starts id, and runs `rejoin --discard-local-writes` if its status asks for that.

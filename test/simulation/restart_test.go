@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"twindisk/internal/admin"
 	"twindisk/internal/membership"
 	"twindisk/internal/pair"
 	"twindisk/internal/task"
@@ -111,7 +112,7 @@ func TestForcedPromotionCompletesHeldRequests(t *testing.T) {
 		c.cutPower(c.secondary)            // The witness still lists it, so the checks would otherwise expect the held writes there.
 		c.lostCacheAt[c.secondary] = never // That includes the writes that still await their admission.
 		answerCount := c.answerCount
-		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }))
+		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
 		c.RunFor(time.Second)
 		require(c.errorCount == 0 && c.answerCount > answerCount, "%d requests failed, and %d succeeded", c.errorCount, c.answerCount-answerCount)
 	})

@@ -256,7 +256,7 @@ func TestDeletionReachesPeerThatCannotWriteItsCatalog(t *testing.T) {
 		c.createVolume("deleted", 1<<20)
 		c.breakDisk(c.secondary, "write-errors")
 		c.Hosts[c.secondary].Disk.Faults.PathSuffix = catalogPath
-		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.DeleteVolume(t, "deleted") }))
+		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.DeleteVolume(t, "deleted", admin.Operation{}) }))
 		c.cutPower(c.secondary)
 		c.requireRecovery()
 		require(len(c.getStatus(c.secondary).Volumes) == len(volumeNames), "the deleted volume has returned")

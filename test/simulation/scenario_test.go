@@ -61,7 +61,7 @@ func (c *scenario) stopWitness() {
 }
 
 func (c *scenario) executeSwitchover(id membership.Node) error {
-	return c.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.Switchover(t) })
+	return c.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.Switchover(t, admin.Operation{}) })
 }
 
 func (c *scenario) createVolume(name string, size int64) {
@@ -131,7 +131,7 @@ func (c *scenario) acceptLoss() {
 func (c *scenario) forcePromotion(id membership.Node) {
 	c.isIdle = true
 	c.acceptLoss()
-	requireNoError(c.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }))
+	requireNoError(c.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
 }
 
 // releaseLostBlocks runs `repair --accept-loss` for every volume, with the primary's copies as the source.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"twindisk/internal/admin"
 	"twindisk/internal/block"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
@@ -65,7 +66,7 @@ func TestPromotedNodeNeverServesUndoneFlushedWrite(t *testing.T) {
 		c.undoFlushedWriteOnBothNodes()
 		c.start(c.primary)
 		c.RunFor(5 * time.Second)
-		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t) }))
+		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
 		c.awaitSoleRole(c.primary, recoveryTimeout)
 		require(c.readColdBlock(0) != nil, "the previous version of a flushed write was served")
 		c.requireColdReport(divergence.NoGoodCopy)

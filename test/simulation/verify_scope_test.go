@@ -49,7 +49,7 @@ func TestDeletionDuringScanLeavesNoUnrepairedReport(t *testing.T) {
 			return err
 		}, func(error) {})
 		c.RunFor(time.Duration(c.Random.Int64N(int64(20 * time.Millisecond))))
-		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.DeleteVolume(t, coldVolume) }))
+		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.DeleteVolume(t, coldVolume, admin.Operation{}) }))
 		c.RunFor(time.Second)
 		for _, id := range bothNodes {
 			reports := c.nodes[id].pair.ListDivergences()
