@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -93,7 +94,15 @@ func loadLocalNode(cmd *cobra.Command) (localNode, error) {
 	if err != nil {
 		return localNode{}, err
 	}
-	return localNode{control.NewClient(cfg.ControlSocketPath()), cfg}, nil
+	client := control.NewClient(cfg.ControlSocketPath())
+	client.OnCancel = func() {
+		fmt.Fprintln(cmd.ErrOrStderr(), "Cancelling, and waiting for the node's outcome, which its audit log will also have.")
+	}
+	client.OnLateCancel = func() {
+		fmt.Fprintln(cmd.ErrOrStderr(), "The node's step was past cancelling, and has taken effect.")
+		cmd.SetContext(context.WithoutCancel(cmd.Context())) // The command still reads and prints its result.
+	}
+	return localNode{client, cfg}, nil
 }
 
 func requireFlag(cmd *cobra.Command, name string) {
