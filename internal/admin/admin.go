@@ -121,6 +121,8 @@ type Counters struct {
 	DigestFailures int64 `json:"digest_failures"`
 	DiskErrors     int64 `json:"disk_errors"`
 	Reconnects     int64 `json:"reconnects"`
+	// DivergenceReports counts the reports that were more than a repeat, also where they have merged with stored ones.
+	DivergenceReports int64 `json:"divergence_reports"`
 }
 
 // Provisioning says how a volume's image is allocated.

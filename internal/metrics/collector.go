@@ -84,6 +84,7 @@ func (e emitter) addStatus(status admin.Status) {
 	e.addCounter("quarantine_refused_bytes_total", "Bytes that the quarantine could not keep.", status.Verify.Quarantine.RefusedBytes)
 	e.addGauge("divergences", "Stored divergence reports.", float64(status.Divergences))
 	e.addGauge("unrepaired_divergences", "Stored divergence reports that are neither repaired nor accepted.", float64(status.UnrepairedDivergences))
+	e.addCounter("divergence_reports_total", "New divergence reports, also those that have merged with stored ones.", status.Counters.DivergenceReports)
 	e.addCounter("digest_failures_total", "Replication frames whose digest did not match.", status.Counters.DigestFailures)
 	e.addCounter("disk_errors_total", "Failed operations of the local disk.", status.Counters.DiskErrors)
 	e.addCounter("reconnects_total", "Reconnections to the peer.", status.Counters.Reconnects)

@@ -180,7 +180,7 @@ func New(options Options) *Pair {
 	p.exporter = export.NewExporter(p.Scheduler, options.Frontend, p.step)
 	p.shared = &replication.Shared{
 		Self: options.Self, Pool: options.Pool, ReadPool: options.ReadPool,
-		Replicas: &replica.Options{Files: options.Files, Volatile: options.Volatile, Checksums: options.Checksums, Logger: options.Logger},
+		Replicas: &replica.Options{DiskTimeout: options.DiskTimeout, Files: options.Files, Volatile: options.Volatile, Checksums: options.Checksums, Logger: options.Logger},
 		Logger:   options.Logger, WallClock: options.WallClock,
 		OnDiskFailure: func(err error) { p.Post(func() { p.failDisk(err) }) },
 		OnDivergence:  func(reports []divergence.Report) { p.Post(func() { p.reporter.AddReports(reports) }) },

@@ -15,7 +15,10 @@ func (p *Pair) GetStatus() admin.Status {
 		Pair: p.options.PairName, Node: p.options.Self, Role: admin.Secondary, State: admin.NoQuorum, Term: record.Term, Replica: p.machine.GetReplicaState(),
 		Serving: p.policy.Serve && p.exporter.GetApplied().PromotionTerm == record.PromotionTerm, PeerConnected: p.machine.HasSession(), WitnessReachable: p.machine.IsWitnessReachable(),
 		Problems: p.listProblems(), DirtyBytes: p.getUnsyncedBytes(), Resync: p.getResyncStatus(), Verify: p.verifier.GetStatus(),
-		Counters: admin.Counters{DigestFailures: p.shared.DigestFailures.Load(), DiskErrors: p.shared.Replicas.DiskErrors.Load(), Reconnects: p.connector.GetReconnectCount()},
+		Counters: admin.Counters{
+			DigestFailures: p.shared.DigestFailures.Load(), DiskErrors: p.shared.Replicas.DiskErrors.Load() + p.shared.Replicas.ReadErrors.Load(),
+			Reconnects: p.connector.GetReconnectCount(), DivergenceReports: p.reporter.CountAdded(),
+		},
 	}
 	if p.machine.IsPrimary() {
 		status.Role = admin.Primary

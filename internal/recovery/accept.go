@@ -68,6 +68,11 @@ func (b *Block) mayHoldUnlistedWrite() bool {
 	return local.isUnrefuted() && peer.isUnrefuted() && (local.Sets & peer.Sets).Has(blockset.Unresolved)
 }
 
+// failsChecksum reports that an authority's copy is readable and does not match its table, which no write of its own explains.
+func (e *Evidence) failsChecksum() bool {
+	return e.IsAuthority() && !e.hasReadError() && e.Stored != checksum.Unknown && e.Actual != e.Stored && !e.hasOpenWrite()
+}
+
 func (b *Block) accept(source Side) Decision {
 	if b.IsAlone || b.areEqual() {
 		return Decision{Cause: divergence.Unverified}
@@ -85,6 +90,8 @@ func (b *Block) refuseBoth(required checksum.Sum) (Decision, checksum.Sum) {
 	switch {
 	case local.hasReadError() || peer.hasReadError():
 		decision = Decision{Action: Retry, Cause: divergence.ReadError, IsDamaged: [2]bool{local.hasReadError(), peer.hasReadError()}}
+		// A report of the unreadable copy alone would have an operator replace the disk that may hold the only good one.
+		decision.HasMismatch = (local.failsChecksum() || peer.failsChecksum()) && !b.mayHoldUnlistedWrite()
 	case b.IsAlone && local.Sets.Has(blockset.Unresolved|blockset.LostSum):
 		decision.Action = Retry // With the other copy, this one may yet stand as an unlisted write, or match the peer's checksum.
 	}

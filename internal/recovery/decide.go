@@ -46,6 +46,8 @@ type Decision struct {
 	Cause divergence.Cause
 	// IsDamaged is indexed by Side. The report names a node if it marks exactly one.
 	IsDamaged [2]bool
+	// HasMismatch adds a report of ChecksumMismatch for the side that IsDamaged does not mark.
+	HasMismatch bool
 	// KeepsOverwritten means that the overwritten bytes may be the only ones of their version.
 	KeepsOverwritten bool
 }

@@ -103,6 +103,9 @@ func formatDecision(decision Decision, sum checksum.Sum, nodeNames [2]string) st
 			text += " of " + nodeNames[slices.Index(decision.IsDamaged[:], true)]
 		}
 	}
+	if decision.HasMismatch {
+		text += ", and checksum-mismatch of " + nodeNames[slices.Index(decision.IsDamaged[:], false)]
+	}
 	return text
 }
 

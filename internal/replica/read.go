@@ -39,6 +39,9 @@ func (d *Read) Bind(r *Replica, onDone func(ReadResult)) {
 
 func (d *Read) handleDiskDone() {
 	d.replica.Stall.End(d.stallToken)
+	if d.disk.Err != nil {
+		d.replica.options.ReadErrors.Add(1)
+	}
 	d.handlePartDone()
 }
 
@@ -71,7 +74,7 @@ func (d *Read) handlePartDone() {
 
 // ReadUnchecked reads whole blocks from first into buffer.
 func (r *Replica) ReadUnchecked(t *task.Task, first int64, buffer []byte) error {
-	return r.runOnImage(t, &store.Op{Kind: store.Read, Offset: first * block.Size, Data: buffer})
+	return r.readForScan(t, &store.Op{Kind: store.Read, Offset: first * block.Size, Data: buffer})
 }
 
 // maxInlineSize is the longest read whose processing costs the loop less than handing it to another thread.
@@ -80,7 +83,7 @@ const maxInlineSize = 16 << 10
 // readAndProcess is ReadUnchecked, whose success process follows on any goroutine.
 func (r *Replica) readAndProcess(t *task.Task, first int64, buffer []byte, process func()) error {
 	if len(buffer) > maxInlineSize {
-		return r.runOnImage(t, &store.Op{Kind: store.Read, Offset: first * block.Size, Data: buffer, Process: process})
+		return r.readForScan(t, &store.Op{Kind: store.Read, Offset: first * block.Size, Data: buffer, Process: process})
 	}
 	err := r.ReadUnchecked(t, first, buffer)
 	if err == nil {

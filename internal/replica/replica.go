@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -47,8 +48,10 @@ type Options struct {
 	DiskID string
 	// HasKeptFormat1Writes means that images with metadata of format 1 hold every write that the node has acknowledged.
 	HasKeptFormat1Writes bool
-	// DiskErrors counts the failed operations.
-	DiskErrors atomic.Int64
+	// DiskTimeout is how long a disk may make no progress. With 0, no read counts as slow.
+	DiskTimeout time.Duration
+	// ReadErrors counts the failed reads of images, and DiskErrors the other failed operations.
+	ReadErrors, DiskErrors atomic.Int64
 	// HasRunOutOfSpace is set by each of those that fails with ENOSPC. Any goroutine may read and clear it.
 	HasRunOutOfSpace atomic.Bool
 
@@ -116,6 +119,7 @@ type Replica struct {
 	tail                 []byte
 	log                  *writelog.Log
 	state                logstate.State
+	slowReads            slowReads
 	// reachOffset follows the last entry that a flush must make durable in both files of the log.
 	reachOffset writelog.Offset
 	// resultOffset follows the end of the latest LogFirst write that has failed or has no payload. A flush makes that durable, or

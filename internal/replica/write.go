@@ -75,6 +75,9 @@ func (r *Replica) Record(w *Write) {
 	if w.Entry.Flags&(writelog.LogFirst|writelog.ChecksumsOnly) == 0 {
 		w.commitOffset = r.markIntent(w.Entry.Blocks)
 	}
+	if w.Entry.Flags&writelog.ChecksumsOnly == 0 {
+		r.slowReads.forgetFailures(w.Entry.Blocks)
+	}
 	r.isSole = w.isLogFirst()
 	if w.Entry.Flags&writelog.Unmirrored != 0 {
 		r.image.ResumePayloads()

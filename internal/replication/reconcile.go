@@ -261,6 +261,10 @@ func (r *reconciliation) addReport(decision recovery.Decision, blocks rangeset.R
 	if decision.Cause != "" {
 		r.outcome.Reports = append(r.outcome.Reports, r.newReport(decision, blocks, isRepaired))
 	}
+	if decision.HasMismatch {
+		isDamaged := [2]bool{!decision.IsDamaged[recovery.Local], !decision.IsDamaged[recovery.Peer]}
+		r.addReport(recovery.Decision{Cause: divergence.ChecksumMismatch, IsDamaged: isDamaged}, blocks, isRepaired)
+	}
 }
 
 func (r *reconciliation) newReport(decision recovery.Decision, blocks rangeset.Range, isRepaired bool) divergence.Report {

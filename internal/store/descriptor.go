@@ -91,6 +91,8 @@ func (d *descriptor) dispatch(op *Op) error {
 		return d.listExtents(op)
 	case Extend:
 		return d.extend(op)
+	case Allocate:
+		return unix.Fallocate(d.fd, unix.FALLOC_FL_KEEP_SIZE, op.Offset, op.Length)
 	case GetSize:
 		size, err := d.getSize()
 		op.Offset = size

@@ -21,7 +21,7 @@ const (
 	maxRetryDelay  = 100 * time.Millisecond
 )
 
-var kindNames = [...]string{"read", "write", "sync", "discard", "write zeros to", "list extents of", "extend", "get the size of"}
+var kindNames = [...]string{"read", "write", "sync", "discard", "write zeros to", "list extents of", "extend", "get the size of", "allocate"}
 
 // file routes each operation to the cheapest path that cannot block its executor:
 // a copy for tmpfs, the AIO queue for a disk, and otherwise a thread.

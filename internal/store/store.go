@@ -32,6 +32,8 @@ const (
 	Extend
 	// GetSize sets Offset to the size of the file.
 	GetSize
+	// Allocate reserves space for the holes within Length bytes at Offset of a regular file. It changes no content.
+	Allocate
 )
 
 // MaxExtents bounds the result of ListExtents.

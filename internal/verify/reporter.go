@@ -76,6 +76,7 @@ type Reporter struct {
 	summary logSummary
 	// unrepairedCounts counts the unrepaired reports that were added, by volume name.
 	unrepairedCounts map[string]int
+	addedCount       int64
 }
 
 // NewReporter returns a reporter that must be opened before any other use.
@@ -118,6 +119,9 @@ func (r *Reporter) ListReports() []divergence.Report { return r.log.List() }
 
 // CountReports returns the number of stored reports, and of unrepaired ones.
 func (r *Reporter) CountReports() (total, unrepaired int) { return r.log.Count() }
+
+// CountAdded returns the number of reports that OnAdded has received.
+func (r *Reporter) CountAdded() int64 { return r.addedCount }
 
 // AddReports stores reports that this node has made, and sends them to the peer. It does not retain reports.
 func (r *Reporter) AddReports(reports []divergence.Report) {
@@ -248,6 +252,7 @@ func (r *Reporter) storeBatch(t *task.Task) {
 	}
 	r.storeErr, r.summary, r.storedBatchCount = err, summary, r.batchCount
 	r.stored.Notify()
+	r.addedCount += int64(len(added))
 	for _, report := range added {
 		if !report.IsSettled() {
 			r.unrepairedCounts[report.Volume]++

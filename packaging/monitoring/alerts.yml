@@ -39,7 +39,10 @@ groups:
         annotations:
           summary: "The copies of pair {{ $labels.pair }} differ: see twindisk verify report"
       - alert: TwindiskNewDivergence
-        expr: max by (pair) (twindisk_divergences - min_over_time(twindisk_divergences[1h])) > 0
+        # The counter includes reports that merge with stored ones. The gauge includes those just before or after a restart.
+        expr: >-
+          max by (pair) (increase(twindisk_divergence_reports_total[1h])) > 0
+          or max by (pair) (twindisk_divergences - min_over_time(twindisk_divergences[1h])) > 0
         labels: { severity: warning }
         annotations:
           summary: "Pair {{ $labels.pair }} reported a divergence in the last hour"

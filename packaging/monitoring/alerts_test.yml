@@ -94,6 +94,18 @@ tests:
             exp_annotations: { summary: "Pair bad reported a divergence in the last hour" }
   - interval: 1m
     input_series:
+      - { series: 'twindisk_divergences{pair="restarted",node="a"}', values: '3x20' }
+      - { series: 'twindisk_divergence_reports_total{pair="restarted",node="a"}', values: '5x10 0x10' }
+      - { series: 'twindisk_divergences{pair="merged",node="a"}', values: '3x20' }
+      - { series: 'twindisk_divergence_reports_total{pair="merged",node="a"}', values: '5x10 6x10' }
+    alert_rule_test:
+      - alertname: TwindiskNewDivergence
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { pair: merged, severity: warning }
+            exp_annotations: { summary: "Pair merged reported a divergence in the last hour" }
+  - interval: 1m
+    input_series:
       - { series: 'twindisk_verify_age_seconds{pair="good",node="a"}', values: '80000x20' }
       - { series: 'twindisk_verify_age_seconds{pair="good",node="b"}', values: '80000x20' }
       - { series: 'twindisk_verify_age_seconds{pair="bad",node="a"}', values: '90000x20' }

@@ -41,6 +41,8 @@ type Disk struct {
 	Faults DiskFaults
 	// OnApply, if set, follows the effect of each store.Op, with op.Err already set.
 	OnApply func(path string, op *store.Op)
+	// GetExtraDelay, if set, returns a delay that precedes the effect of op.
+	GetExtraDelay func(path string, op *store.Op) time.Duration
 	// OnTear, if set, receives each block that a power loss has torn, in no fixed order.
 	OnTear func(path string, index int64)
 	// Observer is like OnApply, and precedes it. It is reserved for the checker of a run.

@@ -16,6 +16,7 @@ import (
 var kindNames = map[store.Kind]string{
 	store.Read: "read", store.Write: "write", store.Sync: "sync", store.Discard: "discard",
 	store.WriteZeros: "write zeros", store.ListExtents: "list extents", store.Extend: "extend", store.GetSize: "get size",
+	store.Allocate: "allocate",
 }
 
 // operation is a store.Op in flight. It takes effect, and uses the caller's buffer,
@@ -40,6 +41,9 @@ func startOperation(f *file, op *store.Op) {
 	delay := disk.drawDelay()
 	if op.Kind == store.Write && strings.HasSuffix(f.path, disk.Faults.PathSuffix) {
 		delay += disk.Faults.WriteDelay
+	}
+	if disk.GetExtraDelay != nil {
+		delay += disk.GetExtraDelay(f.path, op)
 	}
 	disk.world.After(delay, started.apply)
 }
@@ -116,6 +120,13 @@ func (o *operation) execute() error {
 		o.listExtents()
 	case store.Extend:
 		op.Offset, node.size = node.size, max(node.size, op.Length)
+	case store.Allocate:
+		if blocks := (rangeset.Range{First: op.Offset / block.Size, Count: op.Length / block.Size}); !node.isAllocated(blocks) {
+			if disk.isFull(path) {
+				return unix.ENOSPC
+			}
+			node.allocated = append(node.allocated, blocks)
+		}
 	case store.GetSize:
 		op.Offset = node.size
 	default:
