@@ -26,7 +26,10 @@ func newVMsStopCommand() *cobra.Command {
 	return bindLocalNode(&cobra.Command{
 		Use: "stop", Short: "Shut down all VMs through on_demote, as before a switchover",
 	}, func(cmd *cobra.Command, node localNode, _ []string) error {
-		status, _ := node.readStatus(cmd.Context()) // The VMs of a node that is down must stop too.
+		status, err := node.readStatus(cmd.Context())
+		if err == nil { // The VMs of a node that is down must stop too.
+			_ = node.ExpectVMStop(cmd.Context())
+		}
 		output, err := hooks.StopVMs(cmd.Context(), node.config, status.Term)
 		return printHookResult(cmd, "on_demote", output, err)
 	})

@@ -27,6 +27,13 @@ type record struct {
 	Owner *owner `json:"owner"`
 	// StaysOff means that a VM has run on the volume in this term, and that the node has not asked it to stop.
 	StaysOff bool `json:"stays_off"`
+	// ExpectsRestart means that the node has asked the latest VM to stop for a switchover, and ExpectsStop that an operator has asked it.
+	ExpectsRestart bool `json:"expects_restart,omitzero"`
+	ExpectsStop    bool `json:"expects_stop,omitzero"`
+	// IsStarting means that Owner has attached over vhost-user, and has never started a queue.
+	IsStarting bool `json:"is_starting,omitzero"`
+	// IsDiskRunning means that the latest VM has started its disk, and has not stopped it. QEMU stops it before an orderly exit.
+	IsDiskRunning bool `json:"is_disk_running,omitzero"`
 	// Writers lists the reconnecting NBD clients that have been admitted to Generation and have not disconnected by request.
 	Writers []Process `json:"writers"`
 	// Fenced lists the Writers of earlier generations.

@@ -54,8 +54,8 @@ type Registry struct {
 	sessions map[*session]struct{}
 	// reconnectDeadline ends the reservation of a disconnected owner that is no hypervisor.
 	reconnectDeadline time.Time
-	// isStoppingOwner holds the latest argument of SetExpectsRestart for the current owner.
-	isStoppingOwner bool
+	// staleOwner is the hypervisor that owned the volume in an earlier term, if Open has ended that term.
+	staleOwner Process
 }
 
 // Open resumes the generation that an earlier daemon has recorded for the same volume and term, or else begins one.
@@ -71,7 +71,11 @@ func Open(options Options) *Registry {
 		options.Logger.Warn("cannot load the attachment record", "error", err)
 	}
 	if r.record.PairID != options.PairID || r.record.VolumeID != options.VolumeID || r.record.Generation.Term != options.Term {
+		if previous := r.record.Owner; previous != nil && previous.IsHypervisor && !previous.HasDetached {
+			r.staleOwner = previous.Process
+		}
 		r.record.PairID, r.record.VolumeID, r.record.StaysOff = options.PairID, options.VolumeID, false
+		r.record.ExpectsRestart, r.record.ExpectsStop, r.record.IsDiskRunning = false, false, false
 		r.beginGeneration(Generation{Term: options.Term}, nil)
 	}
 	return r
@@ -99,13 +103,16 @@ func (r *Registry) IsPoweredOff() bool {
 }
 
 // SetExpectsRestart says whether the attached VM, if there is one, is about to be stopped by the node, and not by its user.
+// The expectation outlives the daemon, and ends when another VM attaches.
 func (r *Registry) SetExpectsRestart(expectsRestart bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isOwned() {
-		r.record.StaysOff, r.isStoppingOwner = !expectsRestart, expectsRestart
-		r.storeOrWarn()
+		r.record.StaysOff, r.record.ExpectsRestart = !expectsRestart, expectsRestart
+	} else if !expectsRestart {
+		r.record.ExpectsRestart = false
 	}
+	r.storeOrWarn()
 }
 
 // CancelSessions refuses new clients, and cancels the context of each session.
@@ -156,7 +163,11 @@ func (r *Registry) beginGeneration(generation Generation, next *owner) {
 		s.isGranted.Store(false)
 	}
 	r.record.Fenced = append(r.record.Fenced, r.record.Writers...)
-	r.record.Generation, r.record.Owner, r.record.Writers, r.isStoppingOwner = generation, next, nil, false
+	r.record.Generation, r.record.Owner, r.record.Writers = generation, next, nil
+	if next != nil {
+		r.record.ExpectsRestart, r.record.ExpectsStop = false, false
+	}
+	r.record.IsStarting = next != nil && !next.UsesNBD
 	r.storeOrWarn()
 }
 

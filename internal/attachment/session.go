@@ -53,6 +53,7 @@ func (s *session) Close(hasDetached bool) {
 		r.record.Writers = slices.DeleteFunc(r.record.Writers, func(process Process) bool { return process == s.client.Process })
 		if r.record.Owner != nil {
 			r.record.Owner.HasDetached = true
+			r.record.IsDiskRunning = r.record.IsDiskRunning && !r.record.Owner.UsesNBD // Only NBD detaches by a request.
 		}
 		r.storeOrWarn()
 	}
@@ -124,7 +125,9 @@ func (r *Registry) grantNBD(client Client) error {
 		return nil
 	}
 	r.record.Writers = append(r.record.Writers, client.Process)
-	r.record.StaysOff = r.record.StaysOff || client.IsVM()
+	if client.IsVM() {
+		r.record.StaysOff, r.record.IsDiskRunning = !r.record.ExpectsRestart, true
+	}
 	err := r.storeRecord()
 	if err != nil {
 		r.record.Writers = slices.DeleteFunc(r.record.Writers, func(process Process) bool { return process == client.Process })
@@ -196,7 +199,7 @@ func (s VhostSession) Resume(stamp Stamp) error {
 	case r.record.Owner == nil: // Likewise, for a stamp of format 1.
 		r.beginGeneration(r.record.Generation, nil)
 	}
-	r.record.StaysOff = !r.isStoppingOwner // The guest has started its disk, so QEMU has not failed at start-up.
+	r.record.StaysOff = !r.record.ExpectsRestart // The guest has started its disk, so QEMU has not failed at start-up.
 	s.resumeOwnership()
 	return nil
 }

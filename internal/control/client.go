@@ -125,6 +125,11 @@ func (c *Client) StartVM(ctx context.Context, name string) (output string, err e
 	return output, err
 }
 
+// ExpectVMStop implements admin.Service.
+func (c *Client) ExpectVMStop(ctx context.Context) error {
+	return c.call(ctx, methodExpectVMStop, empty{}, nil, &empty{})
+}
+
 // Switchover implements admin.Service.
 func (c *Client) Switchover(ctx context.Context) error {
 	return c.call(ctx, methodSwitchover, empty{}, nil, &empty{})

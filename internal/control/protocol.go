@@ -29,6 +29,7 @@ const (
 	methodRepair             = "repair"
 	methodAcknowledge        = "acknowledge"
 	methodStartVM            = "start-vm"
+	methodExpectVMStop       = "expect-vm-stop"
 	methodSwitchover         = "switchover"
 	methodForcePromote       = "force-promote"
 	methodDiscardLocalWrites = "discard-local-writes"

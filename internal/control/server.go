@@ -108,6 +108,7 @@ func newHandler(ctx context.Context, service admin.Service) http.Handler {
 	})
 	for method, action := range map[string]func(context.Context) error{
 		methodAcknowledge:        service.Acknowledge,
+		methodExpectVMStop:       service.ExpectVMStop,
 		methodSwitchover:         service.Switchover,
 		methodForcePromote:       service.ForcePromote,
 		methodDiscardLocalWrites: service.DiscardLocalWrites,

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,6 +34,8 @@ type invocation struct {
 	input       []byte
 	// result, unless it is nil, receives the standard output.
 	result io.Writer
+	// diesWithParent makes the kernel kill the hook's first process if this process crashes.
+	diesWithParent bool
 }
 
 // newPromotion returns a run of on_promote that leaves the VMs of poweredOffVolumes off.
@@ -44,14 +47,17 @@ func formatPoweredOff(volumes []string) string {
 	return "TWINDISK_POWERED_OFF_VOLUMES=" + strings.Join(volumes, " ")
 }
 
-func formatVMProcesses(cfg *config.Node) string {
-	return "TWINDISK_VM_PIDS=" + strings.Trim(fmt.Sprint(attachment.ListOwnerPIDs(cfg.VolatileDirectory())), "[]")
+func formatVMProcesses(cfg *config.Node) []string {
+	owners, startedOwners := attachment.ListOwnerPIDs(cfg.VolatileDirectory())
+	format := func(pids []int) string { return strings.Trim(fmt.Sprint(pids), "[]") }
+	return []string{"TWINDISK_VM_PIDS=" + format(owners), "TWINDISK_STARTED_VM_PIDS=" + format(startedOwners)}
 }
 
 func newDemotion(cfg *config.Node, term uint64, isPlanned bool) invocation {
 	hook := invocation{event: demoteEvent, arguments: cfg.OnDemote, environment: []string{formatTerm(term)}}
 	if isPlanned {
 		hook.environment = append(hook.environment, "TWINDISK_PLANNED=1")
+		hook.diesWithParent = true // At its timeout it would force off the VMs that the next daemon has started again.
 	}
 	return hook
 }
@@ -110,14 +116,19 @@ func runProcess(ctx context.Context, cfg *config.Node, hook invocation) (string,
 			"TWINDISK_RUN_DIRECTORY=" + cfg.RunDirectory,
 			"TWINDISK_VHOST_DIRECTORY=" + cfg.VhostDirectory(),
 			"TWINDISK_NBD_SOCKET=" + cfg.NBDSocketPath(),
-			formatVMProcesses(cfg),
 		},
+		formatVMProcesses(cfg),
 		hook.environment)
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(hook.input), output, output
 	if hook.result != nil {
 		command.Stdout = hook.result
 	}
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if hook.diesWithParent {
+		runtime.LockOSThread() // The signal follows the end of the creating thread.
+		defer runtime.UnlockOSThread()
+		command.SysProcAttr.Pdeathsig = syscall.SIGKILL
+	}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	command.WaitDelay = time.Second
 	if hasOOMProtection() {

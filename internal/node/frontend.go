@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -50,6 +51,8 @@ type frontend struct {
 	exports     export.Set
 	servers     map[string]*volumeServer
 	isSuspended bool
+	// cancelGuestWatch is nil before the first promotion.
+	cancelGuestWatch context.CancelFunc
 }
 
 func openFrontend(settings *config.Node, polling *pollingSelector, volatile store.VolatileStore, logger *slog.Logger) (f *frontend, err error) {
@@ -82,6 +85,7 @@ func (f *frontend) ApplyExports(set export.Set) {
 	f.openServers()
 	if set.PromotionTerm != 0 && !set.HasSamePromotion(previous) {
 		f.logger.Info("this node serves as the primary", "promotion_term", set.PromotionTerm)
+		f.stopStaleGuests()
 		f.StartGuests()
 	}
 }
@@ -91,6 +95,9 @@ func (f *frontend) replaceExports(set export.Set) (previous export.Set, obsolete
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	previous, f.exports = f.exports, set
+	if !set.HasSamePromotion(previous) {
+		f.stopWatchingGuestsLocked()
+	}
 	for name, server := range f.servers {
 		if !set.HasSamePromotion(previous) || !slices.ContainsFunc(set.Volumes, func(volume export.Volume) bool { return volume.Device == server.volume.Device }) {
 			obsolete = append(obsolete, server)
@@ -217,8 +224,9 @@ func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
 func (f *frontend) StopGuests() error {
 	f.mutex.Lock()
 	term := f.exports.Term
+	f.stopWatchingGuestsLocked()
 	for _, server := range f.servers {
-		server.registry.SetExpectsRestart(true)
+		server.registry.SetExpectsRestart(len(f.config.OnDemote) > 0)
 	}
 	f.mutex.Unlock()
 	return f.hooks.StopGuests(term)
@@ -231,22 +239,20 @@ func (f *frontend) StartGuests() {
 	if f.exports.PromotionTerm == 0 {
 		return
 	}
-	for _, server := range f.servers {
-		server.registry.SetExpectsRestart(false)
-	}
-	f.hooks.NotifyPromoted(f.exports.Term, f.listPoweredOffLocked()...)
+	f.hooks.NotifyPromoted(f.exports.Term, f.listPoweredOffLocked(true)...)
+	f.watchStoppingGuestsLocked()
 }
 
-// listPoweredOffVolumes returns both names of each volume whose VM has powered off, sorted.
+// listPoweredOffVolumes returns both names of each volume whose VM has powered off and has not crashed, sorted.
 func (f *frontend) listPoweredOffVolumes() []string {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.listPoweredOffLocked()
+	return f.listPoweredOffLocked(false)
 }
 
-func (f *frontend) listPoweredOffLocked() (names []string) {
+func (f *frontend) listPoweredOffLocked(includesCrashed bool) (names []string) {
 	for name, server := range f.servers {
-		if server.registry.IsPoweredOff() {
+		if server.registry.IsPoweredOff() && (includesCrashed || !server.registry.GetVMState().HasCrashed) {
 			names = append(names, name, server.registry.GetQualifiedName())
 		}
 	}
@@ -273,6 +279,7 @@ func (f *frontend) fillStatus(status *admin.Status) {
 	defer f.mutex.Unlock()
 	status.ListenAddress, status.PeerAddress = f.config.ListenAddress, f.config.PeerAddress
 	f.fillSnapshotStatus(status)
+	f.fillGuestStatusLocked(status)
 	for index := range status.Volumes {
 		volume := &status.Volumes[index]
 		volume.QualifiedName = attachment.FormatQualifiedName(volume.Name, volume.ID)

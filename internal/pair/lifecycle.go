@@ -208,7 +208,8 @@ func (p *Pair) handleStored(superblock metadata.Superblock) {
 	if isDiskReplaced(current, p.options.Self) && !isDiskReplaced(previous, p.options.Self) {
 		p.reportLostData("has found none of its data in " + filepath.Dir(p.options.MetadataDirectory))
 	}
-	if current.Defect == membership.Outdated && previous.Defect != membership.Outdated {
+	// A rejoin makes a diverged node outdated, although its disk has lost nothing.
+	if current.Defect == membership.Outdated && previous.Defect != membership.Outdated && previous.Defect != membership.Diverged {
 		p.reportLostData("has found an earlier state of its data")
 		p.logger.Error("this node's disk is outdated, so every block will be compared with the peer's", "checkpoint", previous.Checkpoint, "expected_checkpoint", current.Checkpoint)
 	}

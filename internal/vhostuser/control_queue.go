@@ -93,6 +93,7 @@ func (c *connection) setVringKick(m *message) error {
 	if err := c.requireGrant(); err != nil {
 		return err
 	}
+	c.session.SetDiskRunning(true)
 	return c.callOnQueue(index, func(q *queue) (err error) {
 		q.closeKickWatcher()
 		fd, q.kickFD = q.kickFD, fd
@@ -139,6 +140,7 @@ func (c *connection) getVringBase(m *message) error {
 	if err != nil {
 		return err
 	}
+	c.session.SetDiskRunning(false)
 	m.setReply(vringState{Index: state.Index, Value: uint32(nextAvailable)})
 	return nil
 }

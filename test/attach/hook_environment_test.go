@@ -27,7 +27,8 @@ func TestOwnersAreListedWithoutADaemon(t *testing.T) {
 	f := startHookFixture(t, "0")
 	directory := f.GetPath(nodeA, "volatile")
 	listOwners := func() []string {
-		return strings.Fields(strings.Trim(fmt.Sprint(attachment.ListOwnerPIDs(directory)), "[]"))
+		pids, _ := attachment.ListOwnerPIDs(directory)
+		return strings.Fields(strings.Trim(fmt.Sprint(pids), "[]"))
 	}
 	f.StopNodes(syscall.SIGKILL, pairtest.Nodes[:]...)
 	require.ElementsMatch(t, []string{f.getVMPID(nodeA, "vhost"), f.getVMPID(nodeA, "nbd")}, listOwners())

@@ -20,12 +20,13 @@ type hookFixture struct{ fixture }
 var vmNames = []string{"vhost", "nbd"}
 
 // startHookFixture makes each planned on_demote end with plannedExitStatus.
-func startHookFixture(t *testing.T, plannedExitStatus string) hookFixture {
+func startHookFixture(t *testing.T, plannedExitStatus string, configure ...func(*config.Node)) hookFixture {
 	hookPath, err := filepath.Abs("../../packaging/hooks/qemu-vms")
 	require.NoError(t, err)
 	directory := t.TempDir()
 	hook := []string{"sh", "-c", `TWINDISK_SHUTDOWN_TIMEOUT=1 bash "$0" "$1" && exit $((${TWINDISK_PLANNED:-0} * $2))`, hookPath, directory, plannedExitStatus}
-	f := hookFixture{startFixture(t, func(settings *config.Node) { settings.OnPromote, settings.OnDemote = hook, hook })}
+	setHooks := func(settings *config.Node) { settings.OnPromote, settings.OnDemote = hook, hook }
+	f := hookFixture{startFixture(t, append([]func(*config.Node){setHooks}, configure...)...)}
 	t.Cleanup(func() {
 		f.StopNodes(syscall.SIGKILL, nodeA, nodeB)
 		for _, node := range pairtest.Nodes {

@@ -118,6 +118,11 @@ func (s *Service) StartVM(ctx context.Context, name string) (string, error) {
 	return "", s.recordCall(ctx, "StartVM "+name, nil, nil)
 }
 
+// ExpectVMStop implements admin.Service.
+func (s *Service) ExpectVMStop(ctx context.Context) error {
+	return s.recordCall(ctx, "ExpectVMStop", nil, nil)
+}
+
 // Switchover implements admin.Service.
 func (s *Service) Switchover(ctx context.Context) error {
 	return s.recordCall(ctx, "Switchover", nil, nil)

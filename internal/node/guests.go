@@ -1,0 +1,110 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/attachment"
+)
+
+// This file derives from the attachments which VMs the hooks must stop or start again.
+
+const (
+	// restartTimeout is how long after a failed switchover a VM that powers off is taken to obey that switchover's power button.
+	restartTimeout      = 10 * time.Minute
+	restartPollInterval = 500 * time.Millisecond
+	// initialRestartDelay doubles after each run of on_promote that leaves a VM off. libvirt may list a domain after its process has exited.
+	initialRestartDelay = time.Second
+)
+
+// listVolumesLocked returns the sorted names of the volumes whose VM matches.
+func (f *frontend) listVolumesLocked(matches func(attachment.VMState) bool) (names []string) {
+	for name, server := range f.servers {
+		if matches(server.registry.GetVMState()) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (f *frontend) hasAttachedVMLocked() bool {
+	return len(f.listVolumesLocked(func(vm attachment.VMState) bool { return vm.IsHypervisorAttached })) > 0
+}
+
+// stopStaleGuests runs on_demote if VMs have outlived their term without it, as at a forced promotion of a former primary.
+// They are fenced, and on_promote would leave them alone. It never runs beside a VM of the current term.
+func (f *frontend) stopStaleGuests() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if names := f.listVolumesLocked(func(vm attachment.VMState) bool { return vm.HasStaleVM }); len(names) > 0 && !f.hasAttachedVMLocked() {
+		f.logger.Warn("VMs from before this promotion must restart", "volumes", names)
+		f.hooks.NotifyDemoted(f.exports.Term)
+	}
+}
+
+// watchStoppingGuestsLocked replaces the goroutine that starts the VMs which are still shutting down for a switchover that has failed.
+func (f *frontend) watchStoppingGuestsLocked() {
+	f.stopWatchingGuestsLocked()
+	var ctx context.Context
+	ctx, f.cancelGuestWatch = context.WithCancel(context.Background())
+	go func() {
+		watch := guestWatch{deadline: time.Now().Add(restartTimeout)}
+		for isWatching := true; isWatching; time.Sleep(restartPollInterval) {
+			f.mutex.Lock()
+			isWatching = ctx.Err() == nil && !f.isSuspended && f.restartExitedGuestsLocked(&watch)
+			f.mutex.Unlock()
+		}
+	}()
+}
+
+func (f *frontend) stopWatchingGuestsLocked() {
+	if f.cancelGuestWatch != nil {
+		f.cancelGuestWatch()
+	}
+}
+
+type guestWatch struct {
+	deadline, retryAt time.Time
+	retryDelay        time.Duration
+	// exitedNames lists the volumes for which on_promote ran last.
+	exitedNames []string
+}
+
+// restartExitedGuestsLocked reports whether a VM still expects its restart.
+func (f *frontend) restartExitedGuestsLocked(watch *guestWatch) bool {
+	names := f.listVolumesLocked(func(vm attachment.VMState) bool { return vm.ExpectsRestart })
+	if len(names) == 0 || time.Now().After(watch.deadline) {
+		for _, name := range names {
+			f.servers[name].registry.SetExpectsRestart(false)
+		}
+		return false
+	}
+	exitedNames := f.listVolumesLocked(func(vm attachment.VMState) bool { return vm.ExpectsRestart && vm.HasExited })
+	if !slices.Equal(exitedNames, watch.exitedNames) {
+		watch.exitedNames, watch.retryAt, watch.retryDelay = exitedNames, time.Time{}, initialRestartDelay
+	}
+	if len(exitedNames) > 0 && time.Now().After(watch.retryAt) && !f.hooks.IsRoleHookRunning() {
+		watch.retryAt, watch.retryDelay = time.Now().Add(watch.retryDelay), 2*watch.retryDelay
+		f.hooks.NotifyPromoted(f.exports.Term, f.listPoweredOffLocked(true)...)
+	}
+	return true
+}
+
+func (f *frontend) fillGuestStatusLocked(status *admin.Status) {
+	if len(f.config.OnPromote) == 0 && f.hasAttachedVMLocked() {
+		status.Warnings = append(status.Warnings, "VMs use the volumes, but this node has no on_promote, so only your own tools can restart them after a failover: see the manual's page on hooks")
+	}
+}
+
+func (s *service) ExpectVMStop(context.Context) error {
+	f := s.frontend
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, server := range f.servers {
+		server.registry.ExpectStop()
+	}
+	return nil
+}

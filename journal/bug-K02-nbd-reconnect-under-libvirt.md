@@ -1,0 +1,14 @@
+# K02: a daemon restart gave I/O errors to libvirt's guests on NBD
+
+**Found by** a model that compared the documents. Reproduced with a Linux guest under libvirt 9.0: two restarts gave 18 failed writes, and none after the fix.
+
+**Cause.** libvirt passes `reconnect-delay` to QEMU only from 9.2, and QEMU cannot change that option on an open node.
+
+**Fix.** After it has created a domain, the hook replaces each NBD node of this node that lacks the option, through QMP. It does so twice, so that the new node has libvirt's name for it.
+
+**Cost and limits.** libvirt marks the domain as tainted. Before 9.2, a domain that the hook has not started (`virsh create`, `virsh restore`) and a hot-plugged disk still get no delay.
+If the replacement fails, `on_promote` fails, but its retry leaves the running domain alone.
+
+**Test.** `TestNBDDiskOfADomainOutlastsARestartOfItsServer`.
+
+**Rejected.** With `<qemu:override>`, the guest would write past the node that libvirt's block jobs copy. `error_policy="stop"` would pause a VM for a real read error too.
