@@ -80,7 +80,7 @@ func (s format1State) migrate() State {
 	case s.Inconsistent:
 		state.Defect = Inconsistent
 	case isListedAlone:
-		state.standaloneBootID = s.CompleteBoot
+		state.StandaloneBootID = s.CompleteBoot
 	}
 	return state
 }

@@ -62,6 +62,18 @@ func TestSoleNodeOfFormat1ServesAtOnceInItsBoot(t *testing.T) {
 	require.EqualValues(t, 3, f.witness.Record.PromotionTerm)
 }
 
+// The first process stores the migrated superblock, and ends while it converts the volumes.
+func TestSoleNodeOfFormat1ServesAfterInterruptedUpgrade(t *testing.T) {
+	f := newFormat1Fixture(t, true, "")
+	content, err := json.Marshal(decodeFormat1(t, NodeA, true, ""))
+	require.NoError(t, err)
+	var migrated State
+	require.NoError(t, json.Unmarshal(content, &migrated))
+	f.a = f.start(NodeA, migrated, VolatileState{})
+	f.run(2*tickInterval, f.a)
+	require.True(t, f.a.getPermission().IsStandalone)
+}
+
 func TestOtherNodesOfFormat1NeedTheirPeer(t *testing.T) {
 	for _, f := range []*fixture{
 		newFormat1Fixture(t, false, ""), newFormat1Fixture(t, false, `,"pending":"exclusion"`),

@@ -79,7 +79,7 @@ func New(config Config, state State, volatile VolatileState, now time.Duration) 
 		peer: peerView{contactAt: now, leasedAt: now}, proposal: proposal{isSent: true},
 	}
 	m.volatile.IsStopped = false
-	if state.standaloneBootID != "" && state.standaloneBootID == config.BootID {
+	if state.StandaloneBootID != "" && state.StandaloneBootID == config.BootID {
 		m.volatile.HasHeldLease = true
 	}
 	isRolledBack := config.IsRolledBack || state.Checkpoint < volatile.Checkpoint || state.getHighestTerm() < volatile.HighestTerm
@@ -103,7 +103,7 @@ func New(config Config, state State, volatile VolatileState, now time.Duration) 
 	if volatile.Instance == 0 && state.Record.Term > 0 && config.Files.IsCopyOf(state.Files) && !faultpoint.IsActive("trust-copied-files") {
 		m.markStateLost()
 	}
-	m.state.IsOutdatedAfterRestart, m.state.standaloneBootID, m.state.Files = false, "", config.Files
+	m.state.IsOutdatedAfterRestart, m.state.StandaloneBootID, m.state.Files = false, "", config.Files
 	if faultpoint.IsActive("rebooted-node-is-up-to-date") {
 		m.volatile.Instance, m.volatile.IsUpToDate = max(state.Record.Instances[config.Self], 1), true
 	}

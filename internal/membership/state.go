@@ -88,8 +88,9 @@ type State struct {
 	PeerCheckpoint Checkpoint      `json:"peer_checkpoint"`
 	Format1        Format1Evidence `json:"format1,omitzero"`
 
-	// standaloneBootID is the boot in which a node of format 1 served alone. It is never stored.
-	standaloneBootID string
+	// StandaloneBootID is the boot in which a node of format 1 served alone. It is stored only from the migration of the
+	// superblock until the VolatileState has its effect, so that an interrupted upgrade keeps it.
+	StandaloneBootID string `json:"standalone_boot,omitzero"`
 }
 
 // getHighestTerm returns the highest term that this node has seen or proposed.
