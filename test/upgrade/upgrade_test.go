@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,8 +19,10 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/divergence"
+	"twindisk/internal/envelope"
 	"twindisk/internal/membership"
 	"twindisk/internal/provision"
+	"twindisk/internal/statefile"
 	"twindisk/test/pairtest"
 )
 
@@ -113,6 +116,13 @@ func checkArchive(t *testing.T, scenario scenario, archivePath string) {
 	p.StartNodes(nodeA)
 
 	requireContent(t, p, scenario)
+	awaitCheckedImages(p, p.AwaitInSync())
+	p.WaitUntil("the check has converted every checksum", func() bool {
+		return !slices.ContainsFunc(listFiles(t, p.GetPath(nodeA, "../?/metadata/volumes/*.state")), func(path string) bool {
+			payload, version, _ := envelope.Decode(statefile.Magic, []byte(pairtest.ReadText(path)))
+			return version < envelope.FormatVersion || bytes.Contains(payload, []byte(`_sums"`))
+		})
+	})
 	require.Contains(t, []int{0, 1}, p.StartCommand(p.AwaitInSync(), "verify", "run").AwaitExitCode())
 	p.RequireIdentical("vm00", "vm01")
 	p.MakePrimary(nodeB)
