@@ -20,13 +20,14 @@ func TestMembership(t *testing.T) {
 		directory: "membership",
 		configurations: []string{
 			nodeFaults + " WITNESS_RESTART WITNESS_WIPE PROGRESS", witnessLoss + " SWITCHOVER PROGRESS", "DISK_RESTORE", "CLONE",
-			"CRASH REBOOT RESYNC_STEPS PROGRESS", "EXPOSED_RESTORE ONE_WITNESS_WIPE", wipedClone,
+			"CRASH REBOOT RESYNC_STEPS PROGRESS", "EXPOSED_RESTORE ONE_WITNESS_WIPE", wipedClone, "WITHDRAWAL CRASH SWITCHOVER WITNESS_RESTART PROGRESS",
 		},
 		largeConfigurations: []string{
 			nodeFaults + " WITNESS_RESTART PROGRESS " + witnessLoss,
 			nodeFaults + " WITNESS_RESTART DISK_RESTORE",
 			"CLONE CRASH CLEAN_STOP WITNESS_RESTART",
 			"CLONE REBOOT",
+			"WITHDRAWAL REBOOT CACHES SWITCHOVER " + witnessLoss,
 			soleClone + " WITNESS_WIPE",
 			"EXPOSED_RESTORE " + witnessLoss,
 			"DISK_RESTORE REBOOT CACHES RESYNC_STEPS",
@@ -38,6 +39,7 @@ func TestMembership(t *testing.T) {
 		},
 		switches: map[string]counterexample{
 			"NO_READ_LEASE_WAIT":                   {"", oneWriter},
+			"NO_SENT_CHECK":                        {"WITHDRAWAL", oneWriter},
 			"NO_PENDING_REJOIN":                    {"", acknowledgedWrites},
 			"NO_SYNC_BEFORE_EXCLUSION":             {"REBOOT CACHES", acknowledgedWrites},
 			"NO_UP_TO_DATE":                        {"REBOOT CACHES", acknowledgedWrites},

@@ -52,6 +52,10 @@ type proposal struct {
 	incarnation string
 	// isSent means that the pending swap may have been sent.
 	isSent bool
+	// isFirstAttempt means that the running call is the first one that may send it, and isRefused that the witness has refused that call.
+	isFirstAttempt, isRefused bool
+	// exclusionRetryAt is the earliest start of the next exclusion after that refusal.
+	exclusionRetryAt time.Duration
 }
 
 // Next returns the next action. The caller calls it after every event, and periodically.
@@ -114,6 +118,7 @@ func (m *Machine) chooseSwap(now time.Duration) Action {
 	case !m.needsExclusion(now):
 		m.setPending(Rejoin)
 		m.state.ProposedPeer = m.session.peerHello.Instance
+	case now < m.proposal.exclusionRetryAt:
 	// After a witness outage the primary gets to swap first, which restarts no VM.
 	case m.IsPrimary() || now > m.witness.recoveredAt+defaultPollInterval:
 		m.exclusion, m.session = awaitingPeerLease, nil
@@ -188,7 +193,7 @@ func (m *Machine) applyPending(next *Record) {
 	case pending == Handover && !m.proposal.isSent:
 		next.Primary, next.PromotionTerm = self.Peer(), next.Term
 	}
-	m.proposal.isSent = true
+	m.proposal.isFirstAttempt, m.proposal.isSent, m.proposal.isRefused = !m.proposal.isSent, true, false
 }
 
 // needsConfirmation reports that the record must be written with the current

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"errors"
 	"time"
 
 	"twindisk/internal/faultpoint"
@@ -37,13 +38,22 @@ type Snapshot struct {
 	ServingReports [2]int64
 }
 
+// The errors of a Witness.Swap that cannot take effect after it has returned.
+var (
+	// ErrSwapNotSent means that the swap has had no effect.
+	ErrSwapNotSent = errors.New("the swap was not sent")
+	// ErrSwapRefused means that the witness has answered with an error. Only a later read shows whether the swap has had an effect.
+	ErrSwapRefused = errors.New("the witness refused the swap")
+)
+
 // Witness is the tiebreaker of one pair. Its methods block for a bounded time,
 // and any goroutine may call them.
 type Witness interface {
 	// Read returns the current snapshot.
 	Read() (Snapshot, error)
 	// Swap stores record and lease if the incarnation, the record and the lease equal those in
-	// expected, and returns the snapshot after the attempt. After an error the swap may still take effect.
+	// expected, and returns the snapshot after the attempt. After an error the swap may still take effect,
+	// unless that is ErrSwapNotSent or ErrSwapRefused.
 	Swap(expected Snapshot, record Record, lease Lease) (Snapshot, error)
 	// PublishCheckpoints stores the checkpoints of both nodes at once. It skips one that names no disk, or that is
 	// below the stored one of its disk. A call that takes effect after it has failed undoes no other.
@@ -116,6 +126,7 @@ func (v *witnessView) isRecordConfirmed() bool {
 // ObserveWitness reports the result of ReadWitness or SwapRecord.
 func (m *Machine) ObserveWitness(snapshot Snapshot, err error, now time.Duration) {
 	m.witness.update(snapshot, err, now)
+	m.observeSwapResult(err, now)
 	if err != nil {
 		return
 	}

@@ -44,7 +44,7 @@ func (p *Pair) Switchover(t *task.Task, operation admin.Operation) error {
 		p.waitFor(t, confirmationTimeout, p.machine.IsConfirmed)
 	}
 	s, before := p.session, p.machine.GetState().Record
-	if !p.machine.IsInSync() || !p.machine.IsWitnessReachable() || !p.machine.IsConfirmed() || s.GetPeerHealth().LacksWitness || p.isSwitching {
+	if !p.machine.IsInSync() || !p.canRecordHandover(s) || p.isSwitching {
 		return errors.New("a switchover needs an in-sync pair, a witness that both nodes reach and no other switchover: see `twindisk status`")
 	}
 	var hasStoppedGuests bool
@@ -55,13 +55,28 @@ func (p *Pair) Switchover(t *task.Task, operation admin.Operation) error {
 		err = p.forwardSwitchover(t, s, operation)
 	}
 	hasSwitched := func() bool { return p.machine.GetState().Record.Primary != before.Primary }
-	if err == nil && !p.waitFor(t, commandTimeout, func() bool { return hasSwitched() && p.machine.IsInSync() && !p.exporter.IsApplying() }) && !hasSwitched() {
+	isWithdrawn := func() bool {
+		return hasStoppedGuests && !hasSwitched() && p.machine.GetState().Pending == membership.NoSwap
+	}
+	if err == nil {
+		p.waitFor(t, commandTimeout, func() bool { return isWithdrawn() || hasSwitched() && p.machine.IsInSync() && !p.exporter.IsApplying() })
+	}
+	switch {
+	case err != nil || hasSwitched():
+	case isWithdrawn() || hasStoppedGuests && p.machine.WithdrawUnsentSwap():
+		err = errors.New("the witness did not record the switchover, so the roles stay: see `twindisk status`")
+	default:
 		err = errors.New("the witness did not record the switchover, which is past cancelling and may still take effect: see `twindisk status`")
 	}
 	if err != nil && hasStoppedGuests && p.machine.IsPrimary() && !hasSwitched() {
 		_ = t.Offload(func() error { p.options.Frontend.StartGuests(); return nil })
 	}
 	return err
+}
+
+// canRecordHandover reports that both nodes of s reach a witness that holds the current record, and accepts writes.
+func (p *Pair) canRecordHandover(s *session) bool {
+	return p.machine.IsWitnessReachable() && p.machine.IsConfirmed() && !p.isWitnessReadOnly() && !s.GetPeerHealth().LacksWitness
 }
 
 func (p *Pair) handOver(t *task.Task, s *session, operation admin.Operation) (hasStoppedGuests bool, err error) {
@@ -89,8 +104,8 @@ func (p *Pair) handOver(t *task.Task, s *session, operation admin.Operation) (ha
 	if err := operation.Err(); err != nil {
 		return true, fmt.Errorf("%w, so the roles stay, and the VMs start again", err)
 	}
-	if s.Err() != nil || !p.machine.IsInSync() || !p.machine.IsConfirmed() {
-		return true, errors.New("the pair left the in-sync state during the switchover")
+	if s.Err() != nil || !p.machine.IsInSync() || !p.canRecordHandover(s) {
+		return true, errors.New("the pair left the in-sync state, or lost the witness, during the switchover")
 	}
 	p.machine.BeginHandover()
 	return true, nil

@@ -80,8 +80,11 @@ func (c *Client) Swap(expected membership.Snapshot, record membership.Record, le
 	stored := c.latest.Swap(nil)
 	if !c.readTimer.isSlow.Load() || !stored.matches(expected) {
 		current, err := c.readSnapshot()
-		if err != nil || !current.matches(expected) {
-			return current.Snapshot, err
+		if err != nil {
+			return membership.Snapshot{}, fmt.Errorf("%w: %w", membership.ErrSwapNotSent, err)
+		}
+		if !current.matches(expected) {
+			return current.Snapshot, nil
 		}
 		stored = &current
 		c.latest.Store(nil)
@@ -90,6 +93,10 @@ func (c *Client) Swap(expected membership.Snapshot, record membership.Record, le
 	conditions = append(conditions, stored.compareValue(c.prefix+recordKey), stored.compareValue(c.prefix+leaseKey))
 	writes := []clientv3.Op{clientv3.OpPut(c.prefix+recordKey, encodedRecord), clientv3.OpPut(c.prefix+leaseKey, encodedLease)}
 	response, err := c.write(clientv3.OpTxn(conditions, append(writes, c.listSnapshotReads()...), c.listSnapshotReads()))
+	if errors.Is(err, rpctypes.ErrNoSpace) {
+		// etcd also returns this for a write that it has applied, and that has exceeded the quota.
+		err = fmt.Errorf("%w: %w", membership.ErrSwapRefused, err)
+	}
 	if err != nil {
 		return membership.Snapshot{}, err
 	}

@@ -1,7 +1,7 @@
 /* Crashes, reboots, backups and clones. A machine restarts at once: its downtime is a period without steps. */
 
 inline crash(m) {
-  disconnect(m);
+  disconnect(m); set_unsent(m, 0);
 #ifndef NO_OWN_RENEWAL
   machine[m].has_lease = 0;
 #endif

@@ -131,16 +131,22 @@ end:
 #ifndef NO_CHECKPOINT_AT_EXCLUSION
        advance_checkpoint(self);
 #endif
-       machine[self].pending = EXCLUSION }
+       set_unsent(self, 1); machine[self].pending = EXCLUSION }
 #ifndef STAY_DEGRADED
   :: d_step { has_read_witness && is_confirmed(self) && is_resynced && is_degraded(self) && !machine[self].pending ->
        machine[self].pending = REJOIN; machine[self].proposed_peer = machine[self].peer_instance }
 #endif
 #ifdef SWITCHOVER
   :: d_step { !is_healing && has_read_witness && is_confirmed(self) && serves_mirrored(self) && !is_degraded(self) && !machine[self].pending ->
-       disconnect(self); machine[self].pending = HANDOVER;
+       disconnect(self); set_unsent(self, 1); machine[self].pending = HANDOVER;
        if :: can_send -> next_record = record[self] ^ 1; send_swap(self) :: else fi;
        skip }
+#endif
+#ifdef WITHDRAWAL
+  /* A swap that was never sent, or that a read shows to have been refused, is withdrawn. Its term stays reserved. */
+  :: d_step { machine[self].is_unsent && (machine[self].pending == EXCLUSION || machine[self].pending == HANDOVER) && !is_healing ->
+       term[PROPOSED + self] = maximum(term[self], term[PROPOSED + self]) + 1; renumber_terms();
+       machine[self].pending = 0; machine[self].is_unsent = 0 }
 #endif
   /* A swap that is no longer justified becomes a no-op, whose term keeps earlier attempts from landing. */
   :: d_step { can_send && has_read_witness && is_confirmed(self) && machine[self].pending ->

@@ -56,6 +56,9 @@ typedef Machine {
   bit is_mirroring; /* without it, a connection awaits a new term */
   bit is_resyncing;
   bit has_lease;
+#ifdef WITHDRAWAL
+  bit is_unsent; /* no attempt of the pending swap has had an effect, or can have one */
+#endif
   /* History, which no node can read. */
   bit is_current;   /* the disk holds every acknowledged write, unless it has lost its cache */
   bit has_unsynced_writes, has_lost_cache
@@ -191,8 +194,17 @@ inline send_renewal(m) {
 /* A new incarnation may have lost the record under which another process holds the lease: Machine.mayHaveLostLease. */
 #define is_lease_in_doubt(m) (!is_confirmed(m) && (is_connected(m) && !machine[m].is_mirroring || is_degraded(m) && !machine[m].has_lease))
 
+#ifdef WITHDRAWAL
+#define set_unsent(m, value) machine[m].is_unsent = value
+#else
+#define set_unsent(m, value) skip
+#endif
+
 hidden byte next_record;
 inline send_swap(m) {
+#ifndef NO_SENT_CHECK
+  set_unsent(m, 0);
+#endif
 #ifdef NO_PROPOSED_TERM
   term[SWAP] = term[m] + 1;
 #else

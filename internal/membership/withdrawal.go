@@ -1,0 +1,47 @@
+package membership
+
+import (
+	"errors"
+	"time"
+
+	"twindisk/internal/faultpoint"
+)
+
+// This file ends a pending exclusion or handover that has had no effect, and can have none. It would keep
+// the node from serving and from connecting to its peer until the witness accepts a write.
+
+// refusalRetryDelay is the time in which the peer can connect before the next exclusion, after the witness has refused one.
+const refusalRetryDelay = 2 * time.Second
+
+// WithdrawUnsentSwap ends a pending exclusion or handover, unless it may have been sent. It reports whether it did.
+func (m *Machine) WithdrawUnsentSwap() bool {
+	isUnsent := (m.state.Pending == Exclusion || m.state.Pending == Handover) && !m.proposal.isSent
+	if isUnsent {
+		m.state.Pending = NoSwap
+	}
+	return isUnsent
+}
+
+// observeSwapResult follows each call to the witness, whose result is err.
+func (m *Machine) observeSwapResult(err error, now time.Duration) {
+	proposal := &m.proposal
+	isFirstAttempt := proposal.isFirstAttempt
+	proposal.isFirstAttempt = false
+	switch {
+	case faultpoint.IsActive("unsent-swap-stays-pending"):
+		return
+	case isFirstAttempt && errors.Is(err, ErrSwapNotSent):
+		proposal.isSent = false
+	case isFirstAttempt && errors.Is(err, ErrSwapRefused):
+		proposal.isRefused = true
+	case err == nil && proposal.isRefused && m.IsConfirmed():
+		// The witness has lost nothing, and still holds the record that the swap expected.
+		proposal.isSent, proposal.isRefused = false, false
+		if m.WithdrawUnsentSwap() {
+			m.proposal.exclusionRetryAt = now + refusalRetryDelay
+		}
+	}
+	if m.witness.failureCount >= outageFailureCount {
+		m.WithdrawUnsentSwap()
+	}
+}
