@@ -20,7 +20,7 @@ func TestMembership(t *testing.T) {
 		directory: "membership",
 		configurations: []string{
 			nodeFaults + " WITNESS_RESTART WITNESS_WIPE PROGRESS", witnessLoss + " SWITCHOVER PROGRESS", "DISK_RESTORE", "CLONE",
-			"CRASH REBOOT RESYNC_STEPS PROGRESS", "EXPOSED_RESTORE ONE_WITNESS_WIPE", wipedClone, "WITHDRAWAL CRASH SWITCHOVER WITNESS_RESTART PROGRESS",
+			"CRASH REBOOT RESYNC_STEPS PROGRESS", "EXPOSED_RESTORE ONE_WITNESS_WIPE", wipedClone, "WITHDRAWAL CRASH SWITCHOVER WITNESS_RESTART PROGRESS", "WITHDRAWAL REBOOT CACHES",
 		},
 		largeConfigurations: []string{
 			nodeFaults + " WITNESS_RESTART PROGRESS " + witnessLoss,
@@ -39,7 +39,7 @@ func TestMembership(t *testing.T) {
 		},
 		switches: map[string]counterexample{
 			"NO_READ_LEASE_WAIT":                   {"", oneWriter},
-			"NO_SENT_CHECK":                        {"WITHDRAWAL", oneWriter},
+			"NO_SENT_CHECK":                        {"WITHDRAWAL REBOOT CACHES", acknowledgedWrites},
 			"NO_PENDING_REJOIN":                    {"", acknowledgedWrites},
 			"NO_SYNC_BEFORE_EXCLUSION":             {"REBOOT CACHES", acknowledgedWrites},
 			"NO_UP_TO_DATE":                        {"REBOOT CACHES", acknowledgedWrites},
