@@ -29,17 +29,21 @@ type Client struct {
 	// A witness with a slow disk is slow only for writes.
 	readTimer, writeTimer requestTimer
 	// latest is the result of the latest Read or Swap, or nil if that has failed.
-	latest atomic.Pointer[storedSnapshot]
+	latest    atomic.Pointer[storedSnapshot]
+	revisions revisionStore
 }
 
 // storedSnapshot is a snapshot with the bytes that encode it, by key. It is immutable.
 type storedSnapshot struct {
 	membership.Snapshot
 	values map[string][]byte
+	// bound has the revision of newestKey, the key of the pair's state that was written last.
+	bound     revisionBound
+	newestKey string
 }
 
 func (s *storedSnapshot) matches(expected membership.Snapshot) bool {
-	return s != nil && s.Record == expected.Record && s.Lease == expected.Lease
+	return s != nil && s.Incarnation == expected.Incarnation && s.Record == expected.Record && s.Lease == expected.Lease
 }
 
 var _ membership.Witness = (*Client)(nil)
@@ -53,7 +57,7 @@ func Dial(settings config.WitnessClient, pair string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{pool: pool, prefix: formatPairPrefix(pair)}, nil
+	return &Client{pool: pool, prefix: formatPairPrefix(pair), revisions: revisionStore{region: make([]byte, RevisionRegionSize)}}, nil
 }
 
 // Close closes the connections, and fails the calls in progress.
@@ -65,8 +69,8 @@ func (c *Client) Read() (membership.Snapshot, error) {
 	return stored.Snapshot, err
 }
 
-// Swap implements membership.Witness. It compares the stored values and not etcd's
-// revisions, which recur after a restore. The write is sent once.
+// Swap implements membership.Witness. It compares the stored values, because etcd's
+// revisions recur after a restore. The write is sent once.
 func (c *Client) Swap(expected membership.Snapshot, record membership.Record, lease membership.Lease) (membership.Snapshot, error) {
 	if record.Term == 0 {
 		return membership.Snapshot{}, errors.New("the next witness record must have a term above 0")
@@ -89,8 +93,8 @@ func (c *Client) Swap(expected membership.Snapshot, record membership.Record, le
 		stored = &current
 		c.latest.Store(nil)
 	}
-	conditions := []clientv3.Cmp{clientv3.Compare(clientv3.Value(IncarnationKey), "=", expected.Incarnation)}
-	conditions = append(conditions, stored.compareValue(c.prefix+recordKey), stored.compareValue(c.prefix+leaseKey))
+	bound := c.revisions.loadBound()
+	conditions := append(c.listIdentityConditions(stored), stored.compareValue(c.prefix+recordKey), stored.compareValue(c.prefix+leaseKey))
 	writes := []clientv3.Op{clientv3.OpPut(c.prefix+recordKey, encodedRecord), clientv3.OpPut(c.prefix+leaseKey, encodedLease)}
 	response, err := c.write(clientv3.OpTxn(conditions, append(writes, c.listSnapshotReads()...), c.listSnapshotReads()))
 	if errors.Is(err, rpctypes.ErrNoSpace) {
@@ -100,7 +104,7 @@ func (c *Client) Swap(expected membership.Snapshot, record membership.Record, le
 	if err != nil {
 		return membership.Snapshot{}, err
 	}
-	result, err := c.decodeSnapshot(response.Txn())
+	result, err := c.decodeSnapshot(response.Txn(), bound)
 	return result.Snapshot, err
 }
 
@@ -115,7 +119,7 @@ func (c *Client) PublishCheckpoints(checkpoints [2]membership.Checkpoint) error 
 			}
 			stored = &current
 		}
-		var conditions []clientv3.Cmp
+		bound, conditions := c.revisions.loadBound(), c.listIdentityConditions(stored)
 		var writes []clientv3.Op
 		for node, checkpoint := range checkpoints {
 			key := c.prefix + formatCheckpointKey(membership.Node(node))
@@ -133,7 +137,7 @@ func (c *Client) PublishCheckpoints(checkpoints [2]membership.Checkpoint) error 
 			c.latest.Store(nil) // The next read selects a working member.
 			return err
 		}
-		current, err := c.decodeSnapshot(response.Txn())
+		current, err := c.decodeSnapshot(response.Txn(), bound)
 		if err != nil || response.Txn().Succeeded {
 			return err
 		}
@@ -208,6 +212,7 @@ func (c *Client) listSnapshotReads() []clientv3.Op {
 
 func (c *Client) readSnapshot() (storedSnapshot, error) {
 	c.latest.Store(nil)
+	bound := c.revisions.loadBound()
 	response, err := c.read(clientv3.OpTxn(nil, c.listSnapshotReads(), nil))
 	if errors.Is(err, rpctypes.ErrPermissionDenied) {
 		err = fmt.Errorf("the pair is removed or not registered (see `twindisk fleet register`), the witness is not upgraded, or witness.tls.certificate is not the pair's: %w", err)
@@ -215,15 +220,18 @@ func (c *Client) readSnapshot() (storedSnapshot, error) {
 	if err != nil {
 		return storedSnapshot{}, err
 	}
-	return c.decodeSnapshot(response.Txn())
+	return c.decodeSnapshot(response.Txn(), bound)
 }
 
-// decodeSnapshot also stores a valid result as the latest.
-func (c *Client) decodeSnapshot(response *clientv3.TxnResponse) (storedSnapshot, error) {
+// decodeSnapshot also stores a valid result as the latest. bound is from before the request. Below it, a new incarnation starts.
+func (c *Client) decodeSnapshot(response *clientv3.TxnResponse, bound revisionBound) (storedSnapshot, error) {
 	stored := storedSnapshot{values: map[string][]byte{}}
 	for _, result := range response.Responses {
 		for _, entry := range result.GetResponseRange().GetKvs() {
 			stored.values[string(entry.Key)] = entry.Value
+			if strings.HasPrefix(string(entry.Key), c.prefix+statePrefix) && entry.ModRevision > stored.bound.revision {
+				stored.bound.revision, stored.newestKey = entry.ModRevision, string(entry.Key)
+			}
 			if err := c.decodeKey(&stored.Snapshot, string(entry.Key), entry.Value); err != nil {
 				return storedSnapshot{}, err
 			}
@@ -232,6 +240,14 @@ func (c *Client) decodeSnapshot(response *clientv3.TxnResponse) (storedSnapshot,
 	if stored.Incarnation == "" {
 		return storedSnapshot{}, errors.New("the witness has no incarnation ID yet: upgrade every member, or for an external etcd cluster, run `twindisk fleet renew-incarnation`")
 	}
+	if stored.bound.incarnationHash = hashIncarnation(stored.values[IncarnationKey]); bound.isAbove(stored.bound) {
+		c.latest.Store(nil)
+		return c.writeRestoreID()
+	}
+	if restoreID := stored.values[c.prefix+restoreKey]; restoreID != nil {
+		stored.Incarnation += "/" + string(restoreID)
+	}
+	c.revisions.storeBound(stored.bound, false)
 	c.latest.Store(&stored)
 	return stored, nil
 }

@@ -18,6 +18,7 @@ const (
 	statusPrefix  = "status/"
 	recordKey     = statePrefix + "record"
 	leaseKey      = statePrefix + "lease"
+	restoreKey    = statePrefix + "restore"
 	registeredKey = "registered"
 )
 
@@ -39,7 +40,7 @@ func IsNodeKey(pair, key string) bool {
 	isKeyOf := func(node membership.Node) bool {
 		return name == formatCheckpointKey(node) || name == formatStatusKey(node) || name == formatVolumesKey(node)
 	}
-	return hasPrefix && (name == recordKey || name == leaseKey || isKeyOf(membership.NodeA) || isKeyOf(membership.NodeB))
+	return hasPrefix && (name == recordKey || name == leaseKey || name == restoreKey || isKeyOf(membership.NodeA) || isKeyOf(membership.NodeB))
 }
 
 func formatCheckpointKey(node membership.Node) string {
