@@ -14,10 +14,11 @@ import (
 )
 
 // CompleteImages gives the images of a node that is not running the writes that only its
-// group log holds, and returns their number. The process should exit when it returns.
+// group log holds, and returns their number. The process gives up root, and should exit when it returns.
 func CompleteImages(ctx context.Context, settings *config.Node) (writeCount int, err error) {
 	directory := settings.MetadataDirectory()
-	if _, err := os.Stat(directory); err != nil {
+	info, err := os.Stat(directory)
+	if err != nil {
 		return 0, fmt.Errorf("data_directory holds no node: %w", err)
 	}
 	exists := func(suffix string) bool {
@@ -26,6 +27,9 @@ func CompleteImages(ctx context.Context, settings *config.Node) (writeCount int,
 	}
 	if !slices.ContainsFunc(writelog.GroupSuffixes[:], exists) {
 		return 0, nil // Opening the store could migrate it.
+	}
+	if err := becomeOwner(info); err != nil {
+		return 0, err
 	}
 	n := &node{config: settings, logger: logging.New(os.Stderr, logging.Text, settings.LogLevel)}
 	defer logging.Flush(n.logger)
