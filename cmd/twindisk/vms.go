@@ -25,14 +25,14 @@ func newVMsStartCommand() *cobra.Command {
 func newVMsStopCommand() *cobra.Command {
 	return bindLocalNode(&cobra.Command{
 		Use: "stop", Short: "Shut down all VMs through on_demote, as before a switchover",
-	}, func(cmd *cobra.Command, node localNode, _ []string) error {
+	}, addAudit("stop-vms", func(cmd *cobra.Command, node localNode, _ []string) error {
 		status, err := node.readStatus(cmd.Context())
 		if err == nil { // The VMs of a node that is down must stop too.
 			_ = node.ExpectVMStop(cmd.Context())
 		}
 		output, err := hooks.StopVMs(cmd.Context(), node.config, status.Term)
 		return printHookResult(cmd, "on_demote", output, err)
-	})
+	}))
 }
 
 func printHookResult(cmd *cobra.Command, hook, output string, err error) error {

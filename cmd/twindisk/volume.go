@@ -72,7 +72,7 @@ func newVolumeAcceptImageCommand() *cobra.Command {
 	return bindLocalNode(&cobra.Command{
 		Use: "accept-image PATH", Short: "Let this node overwrite an image that it has refused", Args: cobra.ExactArgs(1),
 		Long: "Let this node overwrite the file or block device at PATH with its volume's content.\nThe node need not be running.",
-	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
+	}, addAudit("accept-image", func(cmd *cobra.Command, node localNode, arguments []string) error {
 		path, err := filepath.Abs(arguments[0])
 		if err == nil {
 			err = catalog.AcceptImage(node.config.MetadataDirectory(), path)
@@ -81,7 +81,7 @@ func newVolumeAcceptImageCommand() *cobra.Command {
 			return err
 		}
 		return printResult(cmd, map[string]string{"path": path}, "This node may overwrite %s when it next starts or connects.", path)
-	})
+	}))
 }
 
 func createVolume(cmd *cobra.Command, node localNode, spec admin.VolumeSpec) error {

@@ -32,13 +32,13 @@ func addCaller(ctx context.Context, connection net.Conn) context.Context {
 	return ctx
 }
 
-// beginAudit logs the start of a call, so that a crash during it leaves a record too. finish logs its outcome.
-func beginAudit(ctx context.Context, method string, argument any) (finish func(err error)) {
+// BeginAudit logs the start of a call, so that a crash during it leaves a record too. finish logs its outcome.
+func BeginAudit(ctx context.Context, logger *slog.Logger, method string, argument any) (finish func(err error)) {
 	if readOnlyMethods[method] {
 		return func(error) {}
 	}
-	encoded, _ := json.Marshal(argument) // It was decoded from JSON.
-	logger, startedAt := slog.With("command", method, "arguments", string(encoded)), time.Now()
+	encoded, _ := json.Marshal(argument) // It was decoded from JSON, or holds strings.
+	logger, startedAt := logger.With("command", method, "arguments", string(encoded)), time.Now()
 	if caller, isKnown := ctx.Value(callerKey{}).(*unix.Ucred); isKnown {
 		logger = logger.With("uid", caller.Uid, "pid", caller.Pid)
 	}

@@ -135,7 +135,7 @@ func addMethod[Argument, Result any](r router, method string, call func(context.
 		var latest atomic.Pointer[admin.Progress]
 		last := make(chan message, 1)
 		go func() {
-			finishAudit := beginAudit(ctx, method, argument)
+			finishAudit := BeginAudit(ctx, slog.Default(), method, argument)
 			result, err := awaitOutcome(r.serverContext, func() (result Result, err error) {
 				if ctx.Err() != nil {
 					return result, admin.ErrCancelled

@@ -29,17 +29,19 @@ const (
 func New(output io.Writer, format Format, level slog.Level) *slog.Logger {
 	// Otherwise a write to a standard error without a reader ends the process. Unlike an ignored signal, a handled one is not inherited by hooks.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	newHandler := func(writer io.Writer) slog.Handler {
-		options := &slog.HandlerOptions{Level: level, ReplaceAttr: nameAuditLevel}
-		if format == JSON {
-			return slog.NewJSONHandler(writer, options)
-		}
-		return slog.NewTextHandler(writer, options)
-	}
 	queue := &writeQueue{output: output, onDropped: func(recordCount int) {
-		slog.New(newHandler(output)).Error("log records were dropped, because the log's reader was blocked", "count", recordCount)
+		slog.New(NewHandler(output, format, level)).Error("log records were dropped, because the log's reader was blocked", "count", recordCount)
 	}}
-	return slog.New(&mergingHandler{Handler: newHandler(queue), merger: &merger{messages: map[string]*messageState{}}, queue: queue})
+	return slog.New(&mergingHandler{Handler: NewHandler(queue, format, level), merger: &merger{messages: map[string]*messageState{}}, queue: queue})
+}
+
+// NewHandler returns a handler that writes each record to output at once, and merges none.
+func NewHandler(output io.Writer, format Format, level slog.Level) slog.Handler {
+	options := &slog.HandlerOptions{Level: level, ReplaceAttr: nameAuditLevel}
+	if format == JSON {
+		return slog.NewJSONHandler(output, options)
+	}
+	return slog.NewTextHandler(output, options)
 }
 
 // Flush writes the merged and the queued records of a logger that derives from New, and does nothing for any other.

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"io"
+	"log/slog"
+	"os"
+
+	"github.com/coreos/go-systemd/v22/journal"
+	"github.com/spf13/cobra"
+
+	"twindisk/internal/control"
+	"twindisk/internal/logging"
+)
+
+// journalWriter sends each write to systemd's journal, as one record with the daemon's identifier.
+type journalWriter struct{}
+
+func (journalWriter) Write(record []byte) (int, error) {
+	return len(record), journal.Send(string(record), journal.PriNotice, map[string]string{"SYSLOG_IDENTIFIER": "twindisk"})
+}
+
+// addAudit gives audit records to a command that changes something without the daemon, which may be down.
+// They go to standard error and to the journal.
+func addAudit(method string, run func(*cobra.Command, localNode, []string) error) func(*cobra.Command, localNode, []string) error {
+	return func(cmd *cobra.Command, node localNode, arguments []string) error {
+		logger := slog.New(logging.NewHandler(io.MultiWriter(cmd.ErrOrStderr(), journalWriter{}), logging.Text, logging.LevelAudit))
+		logger = logger.With("pair", node.config.Pair, "node", node.config.Node, "uid", os.Getuid(), "pid", os.Getpid())
+		finish := control.BeginAudit(cmd.Context(), logger, method, replaceNil(arguments))
+		err := run(cmd, node, arguments)
+		finish(err)
+		return err
+	}
+}
