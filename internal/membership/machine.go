@@ -285,10 +285,8 @@ func (m *Machine) IsForcedPeerIntact() bool {
 }
 
 // Stop ends the permission to serve. The replica stays up to date for the next process of this boot.
-// An exclusion that was never sent is withdrawn, or that process could not connect without the witness.
+// A swap that was never sent is withdrawn, or that process could not connect without the witness.
 func (m *Machine) Stop() {
 	m.volatile.IsStopped, m.exclusion = true, notExcluding
-	if m.state.Pending == Exclusion && !m.proposal.isSent {
-		m.state.Pending = NoSwap
-	}
+	m.WithdrawUnsentSwap()
 }
