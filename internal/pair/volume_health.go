@@ -6,6 +6,7 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/catalog"
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/peer"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
@@ -24,7 +25,9 @@ func (v *volume) isComparable() bool {
 }
 
 // isAdoptionPaused reports an unfinished adoption whose command has ended. Only a repetition, which marks all blocks again, may overwrite the other image.
-func (v *volume) isAdoptionPaused() bool { return v.entry.IsBeingAdopted() && !v.isInitializing }
+func (v *volume) isAdoptionPaused() bool {
+	return v.entry.IsBeingAdopted() && !v.isInitializing && !faultpoint.IsActive("cancelled-adoption-continues")
+}
 
 // newLostOriginError describes an entry that has no source.
 func newLostOriginError(entry catalog.Entry) error {
