@@ -16,6 +16,8 @@ import (
 const (
 	// maxPendingChunks bounds the objects that one guest can make the daemon allocate.
 	maxPendingChunks = 1024
+	// maxPendingSegments bounds the copies of their descriptor chains. In pages of 4 KiB, that is 64 MiB of data.
+	maxPendingSegments = 16 << 10
 
 	// maxTurnCost bounds the work of one turn of the loop, in bytes copied or their equivalent.
 	maxTurnCost = 512 << 10
@@ -51,9 +53,10 @@ type device struct {
 	isAborted     bool // Guest memory is never accessed again.
 
 	pendingChunks   int
+	pendingSegments int
 	completedQueues []*queue
 	turnBudget      int64
-	hasBacklog      bool // A queue has reached turnBudget or maxPendingChunks.
+	hasBacklog      bool // A queue has reached turnBudget, maxPendingChunks or maxPendingSegments.
 	firstQueueIndex int
 	// onTurnEnd lets the connection wait for a condition.
 	onTurnEnd func()
@@ -107,6 +110,17 @@ func (d *device) getQueue(index uint32) (*queue, error) {
 func (d *device) releaseChunk(c *chunk) {
 	d.backend.Release(&c.Request)
 	d.freeChunks.Put(c)
+}
+
+// releaseRequest ends a request that pendingSegments counts.
+func (d *device) releaseRequest(r *request) {
+	if d.pendingSegments >= maxPendingSegments {
+		d.hasBacklog = true
+	}
+	d.pendingSegments -= r.chain.SegmentCount()
+	r.chain.Release()
+	d.freeRequests.Put(r)
+	d.scheduleTurnEnd()
 }
 
 func (d *device) scheduleTurnEnd() {

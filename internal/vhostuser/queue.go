@@ -137,7 +137,7 @@ func (q *queue) submitRequests() error {
 			return nil
 		case q.current != nil:
 			q.admitChunk()
-		case !q.canFetch():
+		case !q.canFetch() || d.pendingSegments >= maxPendingSegments:
 			return nil
 		default:
 			if found, err := q.fetchRequest(); !found || err != nil {
@@ -156,9 +156,11 @@ func (q *queue) fetchRequest() (found bool, err error) {
 		err = r.parse(d.backend.Size(), &d.server.serial)
 	}
 	if !found || err != nil {
+		r.chain.Release()
 		d.freeRequests.Put(r)
 		return false, err
 	}
+	d.pendingSegments += r.chain.SegmentCount()
 	d.turnBudget -= requestCost + int64(r.chain.SegmentCount())*segmentCost
 	if r.needsDevice {
 		q.current = r
@@ -254,7 +256,7 @@ func (q *queue) finishRequest(r *request) {
 			d.completedQueues = append(d.completedQueues, q)
 		}
 	}
-	d.freeRequests.Put(r)
+	d.releaseRequest(r)
 }
 
 func (q *queue) publishCompletions() error {

@@ -23,6 +23,9 @@ const (
 type Buffer struct {
 	segments [][]byte
 	length   int64
+	// pooled is the array of segments if that is from segmentPools, and kept is then the Buffer's own.
+	pooled *[][]byte
+	kept   [][]byte
 }
 
 // Len returns the length in bytes.
@@ -89,7 +92,8 @@ func decodeDescriptor(encoded []byte) descriptor {
 
 // load follows the chain that starts at entry head of the queue's descriptor table.
 func (c *Chain) load(memory *Memory, table []byte, head uint16) error {
-	*c = Chain{Head: head, Readable: Buffer{segments: c.Readable.segments[:0]}, Writable: Buffer{segments: c.Writable.segments[:0]}}
+	c.Release()
+	c.Head = head
 	var (
 		encoded         [descriptorSize]byte
 		isIndirect      bool
@@ -142,7 +146,7 @@ func (c *Chain) appendDescriptor(memory *Memory, entry descriptor) error {
 		if err != nil {
 			return err
 		}
-		buffer.segments = append(buffer.segments, segment)
+		buffer.appendSegment(segment)
 		address += uint64(len(segment))
 		remaining -= uint64(len(segment))
 	}
