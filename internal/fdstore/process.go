@@ -23,6 +23,7 @@ const (
 	listenerFD, firstConnFD, socketFileFD = 3, 4, 5
 	// sweepInterval bounds how long a table keeps a closed connection that nobody serves.
 	sweepInterval = 200 * time.Millisecond
+	expiryTimeout = 10 * time.Second
 )
 
 // startProcess starts a store process that listens on the absolute path, and returns a connection to it.
@@ -131,7 +132,13 @@ func serveDaemons(listener *net.UnixListener, conn *net.UnixConn, isReachable fu
 		}
 		_ = conn.Close()
 		connections.discardUncommitted()
+		expiryTime := time.Now().Add(expiryTimeout)
 		for conn = nil; conn == nil; {
+			for name, entry := range connections {
+				if entry.socket.Key == expiringKey && time.Now().After(expiryTime) {
+					connections.removeEntry(name)
+				}
+			}
 			for _, removal := range connections.listClosed() {
 				connections.applyOperation(removal)
 			}

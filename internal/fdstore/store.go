@@ -71,14 +71,31 @@ func (s *Store) Close() {
 
 // Add stores the socket socketFD under name, with data and no items.
 func (s *Store) Add(name string, socketFD int, data []byte) error {
-	fds, err := socket.DuplicateFDs([]int{socketFD})
+	return s.addSocket(name, "", socketFD, data, nil)
+}
+
+// AddExpiring is Add, with items, for a connection that is closed once no daemon has run for expiryTimeout.
+func (s *Store) AddExpiring(name string, socketFD int, data []byte, items ...Item) error {
+	return s.addSocket(name, expiringKey, socketFD, data, items)
+}
+
+func (s *Store) addSocket(name, key string, socketFD int, data []byte, items []Item) error {
+	items, err := duplicateItems(append([]Item{{Key: key, Data: data, FDs: []int{socketFD}}}, items...))
 	if err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.applyOperations(operation{Kind: addEntry, Name: name, Item: Item{Data: data, FDs: fds}}, operation{Kind: commitUpdate, Name: name})
+	s.applyOperations(slices.Concat(
+		[]operation{{Kind: addEntry, Name: name, Item: items[0]}}, listChanges(name, items[1:]), []operation{{Kind: commitUpdate, Name: name}})...)
 	return nil
+}
+
+func listChanges(name string, items []Item) (operations []operation) {
+	for _, item := range items {
+		operations = append(operations, operation{Kind: changeItem, Name: name, Item: item})
+	}
+	return operations
 }
 
 // Commit applies changes to the items of the connection name, and ends its current message with response, atomically.
@@ -88,17 +105,13 @@ func (s *Store) Commit(name string, changes []Item, response Response) error {
 	if err != nil {
 		return err
 	}
-	var operations []operation
-	for _, item := range items[1:] {
-		operations = append(operations, operation{Kind: changeItem, Name: name, Item: item})
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.connections[name] == nil { // It has been shut down.
 		CloseItems(items)
 		return io.EOF
 	}
-	s.applyOperations(append(operations, operation{Kind: commitUpdate, Name: name, Item: items[0], MessageLength: response.MessageLength})...)
+	s.applyOperations(append(listChanges(name, items[1:]), operation{Kind: commitUpdate, Name: name, Item: items[0], MessageLength: response.MessageLength})...)
 	return nil
 }
 
@@ -117,21 +130,39 @@ func (s *Store) ListNames() []string {
 	return slices.Collect(maps.Keys(s.connections))
 }
 
-// Get returns the arguments of Add as the first item, and then the items of the connection name, sorted by key.
-// It returns none if there is no such connection. The caller closes their file descriptors.
-func (s *Store) Get(name string) ([]Item, error) {
+// Connection is a copy of a stored connection. Its user closes Socket, and the file descriptors of Items.
+type Connection struct {
+	Socket *net.UnixConn
+	Data   []byte
+	// Items is sorted by key.
+	Items []Item
+}
+
+// Get returns the connection name. Its Socket is nil if there is none.
+func (s *Store) Get(name string) (Connection, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.applyOperations(s.connections.listClosed()...)
 	entry := s.connections[name]
 	if entry == nil {
-		return nil, nil
+		return Connection{}, nil
 	}
 	items := []Item{entry.socket}
 	for _, key := range slices.Sorted(maps.Keys(entry.items)) {
 		items = append(items, entry.items[key])
 	}
-	return duplicateItems(items)
+	items, err := duplicateItems(items)
+	if err != nil {
+		return Connection{}, err
+	}
+	file := os.NewFile(uintptr(items[0].FDs[0]), name)
+	defer file.Close()
+	conn, err := openConn(file)
+	if err != nil {
+		CloseItems(items[1:])
+		return Connection{}, err
+	}
+	return Connection{Socket: conn, Data: entry.socket.Data, Items: items[1:]}, nil
 }
 
 // applyOperations needs the mutex. Only the last of operations may have a MessageLength.
@@ -191,7 +222,7 @@ func (s *Store) abandonProcess(cause error) {
 		_ = s.process.Close()
 		s.process = nil
 	}
-	s.warningLimit.Do(func() { s.logger.Warn("the store of the vhost-user connections has failed", "error", cause) })
+	s.warningLimit.Do(func() { s.logger.Warn("the store of the VMs' connections has failed", "error", cause) })
 }
 
 func (s *Store) checkPeriodically() {

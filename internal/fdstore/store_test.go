@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -89,11 +88,12 @@ func (f *fixture) findProcess() int {
 }
 
 func (f *fixture) describeItems(name string) string {
-	items, err := f.Get(name)
+	stored, err := f.Get(name)
 	require.NoError(f.t, err)
-	defer CloseItems(items)
-	var descriptions []string
-	for _, item := range items {
+	defer stored.Socket.Close()
+	defer CloseItems(stored.Items)
+	descriptions := []string{string(stored.Data)}
+	for _, item := range stored.Items {
 		descriptions = append(descriptions, fmt.Sprintf("%s=%s/%d", item.Key, item.Data, len(item.FDs)))
 	}
 	return strings.Join(descriptions, " ")
@@ -102,17 +102,13 @@ func (f *fixture) describeItems(name string) string {
 // exchangeMessage sends a message on the connection vm, commits it with changes, and requires exactly one reply.
 func (f *fixture) exchangeMessage(clientFD int, changes []Item) {
 	f.t.Helper()
-	items, err := f.Get("vm")
+	stored, err := f.Get("vm")
 	require.NoError(f.t, err)
-	defer CloseItems(items[1:])
-	file := os.NewFile(uintptr(items[0].FDs[0]), "vm")
-	defer file.Close()
-	conn, err := net.FileConn(file)
-	require.NoError(f.t, err)
-	defer conn.Close()
+	defer stored.Socket.Close()
+	defer CloseItems(stored.Items)
 	_, err = unix.Write(clientFD, []byte("request"))
 	require.NoError(f.t, err)
-	peeker, err := socket.NewPeeker(conn.(*net.UnixConn))
+	peeker, err := socket.NewPeeker(stored.Socket)
 	require.NoError(f.t, err)
 	buffer := make([]byte, 100)
 	length, _, _, _, err := peeker.ReadMsgUnix(buffer, nil)
@@ -134,7 +130,7 @@ func TestCommittedStateOutlivesDaemon(t *testing.T) {
 	f.exchangeMessage(clientFD, []Item{{Key: "c"}, {Key: "a", Data: []byte("4")}})
 	for range 3 {
 		f.restartDaemon()
-		require.Equal(t, "=vm/1 a=4/0 b=2/1", f.describeItems("vm"))
+		require.Equal(t, "vm a=4/0 b=2/1", f.describeItems("vm"))
 	}
 	f.waitForClose(deletedPeerFD)
 	require.Equal(t, socket.NotHungUp, socket.PollHangUp(clientFD))
@@ -157,7 +153,7 @@ func TestUncommittedChangeIsDiscarded(t *testing.T) {
 	f.restartDaemon()
 	f.exchangeMessage(clientFD, nil)
 	f.restartDaemon()
-	require.Equal(t, "=vm/1", f.describeItems("vm"))
+	require.Equal(t, "vm", f.describeItems("vm"))
 }
 
 func TestFailedProcessIsReplaced(t *testing.T) {
@@ -184,7 +180,7 @@ func TestFailedProcessIsReplaced(t *testing.T) {
 			}
 			f.waitUntil("another store process runs", func() bool { pid := f.findProcess(); return pid != 0 && pid != failedPID })
 			f.restartDaemon()
-			require.Equal(t, "=vm/1 a=1/0", f.describeItems("vm"))
+			require.Equal(t, "vm a=1/0", f.describeItems("vm"))
 			f.exchangeMessage(clientFD, nil)
 		})
 	}

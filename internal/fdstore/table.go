@@ -24,6 +24,9 @@ const (
 	endReply operationKind = "end"
 )
 
+// expiringKey is the Key of the addEntry of Store.AddExpiring.
+const expiringKey = "expiring"
+
 // operation is one change of a table.
 type operation struct {
 	Kind operationKind `json:"kind"`

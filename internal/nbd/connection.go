@@ -45,6 +45,8 @@ type connection struct {
 	account *account
 	// isSuspended belongs to the Server.
 	isSuspended *atomic.Bool
+	// idleFlag is nil unless the connection is in an fdstore.Store.
+	idleFlag *atomic.Uint32
 	share
 
 	header       [requestHeaderSize]byte
@@ -162,6 +164,7 @@ func (c *connection) run() {
 	if c.isSuspended.Load() {
 		c.abort(nil)
 	}
+	c.markBusy()
 	c.handleCompletions()
 	c.sendResults()
 	for !c.inputEnded && c.budget > 0 && c.advanceInput() {
@@ -178,6 +181,7 @@ func (c *connection) run() {
 		close(c.finished)
 		return
 	}
+	c.updateIdleFlag()
 	c.account.charge(c)
 	if !c.evictionArmed && c.hasPartialPayload() {
 		c.evictionArmed = true

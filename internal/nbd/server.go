@@ -12,6 +12,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/drain"
 	"twindisk/internal/eventloop"
+	"twindisk/internal/fdstore"
 	"twindisk/internal/socket"
 )
 
@@ -58,6 +60,9 @@ type Export struct {
 	Size int64
 	// IsWritable decides the read-only flag, and is called on the loop before each write is submitted.
 	IsWritable func() bool
+	// Store, if not nil, keeps the connection for the next daemon, under a name that begins with StorePrefix.
+	Store       *fdstore.Store
+	StorePrefix string
 	// Context ends the connection when it is cancelled.
 	Context context.Context
 	// Release is called once, outside the loop, when the connection is gone and its
@@ -77,6 +82,8 @@ type Server struct {
 	clients clientSet
 	// isSuspended means that no reply may leave.
 	isSuspended atomic.Bool
+	// servedEntries has the names of the stored connections that this Server has taken.
+	servedEntries sync.Map
 }
 
 // Listen serves exports on the Unix socket path, replacing a stale socket file.
@@ -94,7 +101,9 @@ func Listen(path string, exports Exports, logger *slog.Logger) (*Server, error) 
 	}
 	go func() {
 		defer close(server.acceptStopped)
-		socket.Serve(listener.AcceptUnix, logger, server.startClient)
+		socket.Serve(listener.AcceptUnix, logger, func(conn *net.UnixConn) {
+			server.startClient(conn, func(ctx context.Context, handle *client) error { return server.serve(ctx, handle, conn) })
+		})
 	}()
 	return server, nil
 }
@@ -130,7 +139,7 @@ func (s *Server) Close() {
 	s.disconnectAll()
 }
 
-func (s *Server) startClient(conn *net.UnixConn) {
+func (s *Server) startClient(conn *net.UnixConn, serve func(context.Context, *client) error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	handle := &client{disconnect: cancel, finished: make(chan struct{})}
 	if hasEvicted := s.clients.add(handle); hasEvicted {
@@ -139,7 +148,7 @@ func (s *Server) startClient(conn *net.UnixConn) {
 	go func() {
 		// Cancellation interrupts the negotiation, and closes conn after a failed one.
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
-		if err := s.serve(ctx, handle, conn); err != nil && !errors.Is(err, io.EOF) && ctx.Err() == nil {
+		if err := serve(ctx, handle); err != nil && !errors.Is(err, io.EOF) && ctx.Err() == nil {
 			s.logFailure(err)
 		}
 		cancel()
@@ -176,8 +185,22 @@ func (s *Server) serve(ctx context.Context, handle *client, conn *net.UnixConn) 
 	if err != nil {
 		return fmt.Errorf("negotiation: %w", cmp.Or(refusal, err))
 	}
+	return s.transmit(ctx, handle, conn, session, &storeEntry{})
+}
+
+// transmit runs the transmission phase, and then closes entry and releases the export. entry is empty unless conn is restored.
+func (s *Server) transmit(ctx context.Context, handle *client, conn *net.UnixConn, session session, entry *storeEntry) error {
 	transmission := newConnection(session, s.clients.joinExport(handle, session.export), &s.isSuspended)
 	defer func() { session.export.Release(transmission.hasDetached) }()
+	defer s.closeEntry(entry)
+	if entry.store == nil && session.export.Store != nil {
+		if err := s.storeConnection(conn, session, entry); err != nil {
+			return fmt.Errorf("store the connection: %w", err)
+		}
+	}
+	if entry.store != nil {
+		transmission.idleFlag = entry.getIdleFlag()
+	}
 	fd, err := socket.Detach(conn)
 	if err != nil {
 		return err

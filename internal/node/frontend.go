@@ -40,7 +40,7 @@ type frontend struct {
 	recorder metrics.Recorder
 	domain   congestion.Domain
 
-	// connections keeps the vhost-user connections of hypervisors while their volumes have no server.
+	// connections keeps the connections of hypervisors while their volumes have no server.
 	connections *fdstore.Store
 
 	snapshots       *snapshot.Manager
@@ -135,6 +135,7 @@ func (f *frontend) openServer(volume export.Volume) *volumeServer {
 		PairID: f.exports.PairID, Term: f.exports.PromotionTerm, VolumeID: volume.ID, Name: volume.Name, IsNameReused: volume.IsNameReused,
 		Volatile: f.volatile, Logger: logger,
 	})
+	f.nbd.RestoreConnections(f.connections, formatNBDStorePrefix(server))
 	server.listenVhost(f.config, f.connections, logger, func() error {
 		_, err := f.findServer(volume.Name, false)
 		return err
@@ -217,7 +218,15 @@ func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
 	if isSnapshot {
 		return f.openSnapshot(name, snapshotName, client, request.IsQuery)
 	}
-	return server.openNBD(client, request.IsQuery)
+	opened, err := server.openNBD(client, request.IsQuery)
+	if err == nil && client.IsHypervisor && opened.IsWritable() {
+		opened.Store, opened.StorePrefix = f.connections, formatNBDStorePrefix(server)
+	}
+	return opened, err
+}
+
+func formatNBDStorePrefix(server *volumeServer) string {
+	return server.registry.GetQualifiedName() + "/nbd/"
 }
 
 // StopGuests implements pair.Frontend.

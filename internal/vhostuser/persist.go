@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
-	"os"
 	"slices"
 	"strconv"
 
@@ -156,20 +154,14 @@ func (c *connection) closeSocket(cause error) {
 
 // restoreConnection serves the stored connection of the volume, if there is one. It has passed CheckReady.
 func (s *Server) restoreConnection(ctx context.Context) error {
-	items, err := s.options.Store.Get(s.getStoreName())
-	if len(items) == 0 {
+	stored, err := s.options.Store.Get(s.getStoreName())
+	if stored.Socket == nil {
 		return err
 	}
-	file := os.NewFile(uintptr(items[0].FDs[0]), s.options.Path)
-	defer file.Close()
-	conn, err := net.FileConn(file)
-	if err == nil {
-		restored := incoming{socket: conn.(*net.UnixConn), isQualified: string(items[0].Data) == strconv.FormatBool(true), isRestored: true, items: items[1:]}
-		if s.latest, err = s.startConnection(ctx, restored); err == nil {
-			return nil
-		}
-		_ = conn.Close()
+	restored := incoming{socket: stored.Socket, isQualified: string(stored.Data) == strconv.FormatBool(true), isRestored: true, items: stored.Items}
+	if s.latest, err = s.startConnection(ctx, restored); err != nil {
+		_ = stored.Socket.Close()
+		fdstore.CloseItems(stored.Items)
 	}
-	fdstore.CloseItems(items[1:])
 	return err
 }

@@ -98,6 +98,7 @@ func TestVMPausedWhileDaemonIsDownIsRestored(t *testing.T) {
 	options.SavePath = filepath.Join(t.TempDir(), "saved")
 	vm.StartSave(options.SavePath)
 	vm.FinishSave()
+	f.WaitUntil("the saved VM has detached", func() bool { return !f.GetStatus(nodeA).Volumes[0].Attached })
 	vm = qemuvm.Start(t, options)
 	f.WaitUntil("the restored VM has attached", func() bool { return f.GetStatus(nodeA).Volumes[0].Attached })
 	f.WaitUntil("the VM is restored", func() bool { return !strings.Contains(vm.RunMonitorCommand("info status"), "inmigrate") })
