@@ -41,6 +41,9 @@ func (e *Evidence) isBlank() bool {
 // isExplainedByWrite reports that a write which the node has missed or not finished explains why its copy differs from good.
 func (e *Evidence) isExplainedByWrite(good *Evidence) bool {
 	last, holdsOwnVersion := e.getLastVersion(), e.Stored == checksum.Unknown || e.Stored == e.Actual
+	if e.Stored == checksum.Unknown && len(e.Versions) > 0 && last.Outcome == Applied && last.Sum != checksum.Unknown {
+		holdsOwnVersion = last.Sum == e.Actual // The record has the checksum that the table has lost.
+	}
 	switch isOutdated := e.Sets.Has(blockset.Outdated); {
 	case last.Outcome == Uncertain && e.Stored == checksum.Unknown:
 		return e.Actual == last.Sum // Otherwise a failed sync has lost a completed write.
