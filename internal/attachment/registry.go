@@ -58,8 +58,8 @@ type Registry struct {
 	staleOwner Process
 }
 
-// Open resumes the generation that an earlier daemon has recorded for the same volume and term, or else begins one.
-func Open(options Options) *Registry {
+// Load returns the record under options.Name as it is, for a volume that is not exported. No client may connect to the result.
+func Load(options Options) *Registry {
 	r := &Registry{options: options, sessions: map[*session]struct{}{}, reconnectDeadline: time.Now().Add(reconnectTimeout)}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	region, err := options.Volatile.Map(r.getRegionName(), regionSize)
@@ -70,6 +70,12 @@ func Open(options Options) *Registry {
 	if err != nil {
 		options.Logger.Warn("cannot load the attachment record", "error", err)
 	}
+	return r
+}
+
+// Open resumes the generation that an earlier daemon has recorded for the same volume and term, or else begins one.
+func Open(options Options) *Registry {
+	r := Load(options)
 	if r.record.PairID != options.PairID || r.record.VolumeID != options.VolumeID || r.record.Generation.Term != options.Term {
 		if previous := r.record.Owner; previous != nil && previous.IsHypervisor && !previous.HasDetached {
 			r.staleOwner = previous.Process

@@ -5,6 +5,7 @@
 //	protocol.go   the calls to the secondary, and the merge at each connection
 //	merge.go      the rules of that merge, as a pure function
 //	converge.go   create and resize local volumes
+//	growth.go     keep a growth from erasing data, and a stale catalog from undoing one
 //	deletion.go   delete local volumes
 //	image.go      find each image by its identity, and refuse a foreign one
 //	medium.go     refuse another disk that has an image's identity
@@ -46,6 +47,10 @@ type Volume interface {
 	AllocateImage(t *task.Task) error
 	// OpenReplica loads the metadata of a volume of size bytes. It never writes the image.
 	OpenReplica(t *task.Task, size int64) error
+	// GetInitializedSize follows OpenReplica, and returns the size that guests may have seen according to the metadata.
+	GetInitializedSize(t *task.Task) int64
+	// RunOnImage runs op, which must not change the image.
+	RunOnImage(t *task.Task, op *store.Op) error
 	// IsOffline reports that the image could not be opened, and that the node runs without it.
 	IsOffline() bool
 	// CompareImage follows OpenReplica, and reads the image until it is known to differ. It stores its position in doneBytes.
@@ -67,6 +72,7 @@ type Volume interface {
 // Owner is the node that uses a Catalog. Its methods run on the control loop.
 type Owner interface {
 	// OpenFiles opens the files of entry, and returns the size of its image. It creates those that are missing, except a named image.
+	// It treats image.LookupErr as an error of opening the image.
 	OpenFiles(t *task.Task, entry Entry, image Image) (volume Volume, imageSize int64, err error)
 	// ListMetadataPaths returns every metadata file that the volume with id can have.
 	ListMetadataPaths(id uint64) []string
@@ -120,6 +126,10 @@ type Catalog struct {
 	// isCopiedStore means that the data directory was copied file by file, so its images are new files too.
 	isCopiedStore bool
 	reads         []*imageRead
+	// usedAcceptances holds the paths of the markers that are yet to be removed.
+	usedAcceptances []string
+	// peerRemovals holds the names of the deleted volumes whose files the peer could not remove.
+	peerRemovals []string
 }
 
 // New returns a catalog that is usable after Load.

@@ -3,6 +3,7 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 
@@ -57,7 +58,7 @@ func (c *Catalog) planVolume(t *task.Task, spec admin.VolumeSpec) (Entry, error)
 	path := c.getConfiguredPath(entry)
 	entry.Size = 0
 	err := t.Offload(func() error { return c.checkOutsideMetadata(spec.Paths[c.Self]) })
-	if _, statErr := c.statFile(t, path); err == nil && (statErr == nil || spec.Paths[c.Self] != "") {
+	if _, statErr := c.statFile(t, path); err == nil && (!errors.Is(statErr, fs.ErrNotExist) || spec.Paths[c.Self] != "") {
 		err = c.readImage(t, path, func(_ store.File, size int64) error { entry.Size = size; return nil })
 	}
 	if err != nil {
@@ -66,6 +67,7 @@ func (c *Catalog) planVolume(t *task.Task, spec admin.VolumeSpec) (Entry, error)
 	if entry.Size == 0 {
 		return entry, fmt.Errorf("%s is missing or empty, so there is nothing to adopt", path)
 	}
+	c.cancelImageRemoval(path)
 	return entry, entry.Validate()
 }
 
@@ -112,16 +114,31 @@ func (c *Catalog) SetLimits(t *task.Task, change admin.LimitChange) (err error) 
 		return fmt.Errorf("volume %q does not exist", change.Name)
 	}
 	entry := previous
-	if entry.Limits, err = change.Apply(previous.Limits); err != nil || entry == previous {
+	if entry.Limits, err = change.Apply(previous.Limits); err != nil || entry == previous && !c.isStoreDue {
 		return err
+	}
+	if entry == previous { // The stored file may have the limits of a command that has failed.
+		return c.storeFile(t, c.file)
 	}
 	return c.updateEntry(t, previous, entry)
 }
 
-// Delete deletes a volume that no client can use any more. A missing volume is no error.
+// Delete deletes a volume that no client can use any more. A missing volume is no error, unless its files remain.
 func (c *Catalog) Delete(t *task.Task, name string) error {
+	if err := c.deleteByName(t, name); err != nil {
+		return err
+	}
+	return c.checkRemoved(name)
+}
+
+func (c *Catalog) deleteByName(t *task.Task, name string) error {
 	if entry, found := c.file.Find(name); found {
 		return c.disconnectOnError(c.commitTombstone(t, entry.ID))
+	}
+	if connection := c.Owner.GetConnection(); connection.IsReady() && slices.Contains(c.peerRemovals, name) {
+		if err := c.disconnectOnError(c.applyOnPeer(t, connection, nil)); err != nil {
+			return err
+		}
 	}
 	// After a failed write, the stored catalog may list a volume whose creation was undone, or lack a tombstone.
 	for _, id := range slices.Sorted(maps.Keys(c.abandoned)) {
@@ -131,7 +148,11 @@ func (c *Catalog) Delete(t *task.Task, name string) error {
 			}
 		}
 	}
-	return c.deleteVolumes(t, c.file.Catalog)
+	err := c.deleteVolumes(t, c.file.Catalog)
+	if err == nil {
+		c.storeIfDue(t)
+	}
+	return err
 }
 
 func (c *Catalog) updateEntry(t *task.Task, previous, entry Entry) error {

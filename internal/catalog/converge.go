@@ -54,7 +54,8 @@ type convergence struct {
 	next  metadata.CatalogFile
 	added []*openedVolume
 	// resized holds the previous entries of the volumes whose Size or ReadySize has changed.
-	resized []Entry
+	resized      []Entry
+	hasNewLimits bool
 }
 
 // prepareVolumes tries to add every volume, so that its error names all refused images. What it has done stays valid after an error.
@@ -76,6 +77,9 @@ func (s *convergence) prepareVolumes(t *task.Task, target metadata.Catalog, isIn
 			continue
 		}
 		if entry.Size != previous.Size {
+			if err := s.checkGrowth(t, volume, previous, entry.Size); err != nil {
+				return errors.Join(addErr, err)
+			}
 			if err := volume.ResizeReplica(t, entry.Size, entry.Provisioning == admin.Sparse); err != nil {
 				return errors.Join(addErr, err, volume.ResizeReplica(t, min(previous.Size, entry.Size), false))
 			}
@@ -83,6 +87,7 @@ func (s *convergence) prepareVolumes(t *task.Task, target metadata.Catalog, isIn
 		if entry.Size != previous.Size || entry.ReadySize != previous.ReadySize {
 			s.resized = append(s.resized, previous)
 		}
+		s.hasNewLimits = s.hasNewLimits || entry.Limits != previous.Limits
 		if entry != previous {
 			s.next.Catalog = s.next.With(entry)
 		}
@@ -95,7 +100,7 @@ func (s *convergence) storeResult(t *task.Task, isComplete bool) error {
 	switch {
 	case isComplete && !s.IsTrusted():
 		return s.writeFile(t, s.next)
-	case len(s.added) > 0 || len(s.resized) > 0:
+	case len(s.added) > 0 || len(s.resized) > 0 || s.hasNewLimits:
 		return s.storeFile(t, s.next)
 	}
 	s.file, s.isStoreDue = s.next, s.isStoreDue || !s.next.Equal(s.file.Catalog)
@@ -128,6 +133,9 @@ func (s *convergence) rollBack(t *task.Task) error {
 
 // addVolume creates a volume, or opens it if its metadata has outlived its entry.
 func (c *Catalog) addVolume(t *task.Task, entry Entry, image Image, isInSync bool) (*openedVolume, error) {
+	if image.LookupErr != nil {
+		return nil, fmt.Errorf("volume %s on node %s: %w", entry.Name, c.Self, image.LookupErr)
+	}
 	hasMetadata, err := c.hasMetadata(t, entry.ID)
 	if err != nil {
 		return nil, err
@@ -169,13 +177,16 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content r
 			content = replicas.Forgotten
 		}
 	}
-	entry.IsOriginReplaced = entry.IsOriginReplaced || c.wasOrigin(entry) // The metadata is lost, so nothing vouches for the image.
+	// If the metadata is lost, nothing vouches for the image.
+	entry.IsOriginReplaced = entry.IsOriginReplaced || c.wasOrigin(entry) || c.isOriginMissing(entry, image)
 	if isRetry {
 		if err := c.removeFiles(t, c.Owner.ListMetadataPaths(entry.ID)); err != nil {
 			return nil, err
 		}
 	}
+	var isCreated bool
 	v, err := c.loadVolume(t, entry, image, func(v *openedVolume, imageSize int64) error {
+		isCreated = !image.exists
 		err := v.CreateReplica(t, entry.Size, content)
 		if err == nil && content == replicas.NeedsResync && imageSize == 0 && entry.Provisioning == admin.Thick {
 			err = v.AllocateImage(t)
@@ -184,7 +195,11 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content r
 	})
 	if err != nil {
 		paths := c.Owner.ListMetadataPaths(entry.ID)
-		if !image.exists && !image.IsNamed {
+		if !isCreated && !image.exists && !image.IsNamed { // The file may be the operator's, unless it is empty.
+			info, statErr := c.statFile(t, image.Path)
+			isCreated = statErr == nil && !info.IsDevice && info.Size == 0
+		}
+		if isCreated {
 			paths = append(paths, image.Path)
 		}
 		err = errors.Join(err, c.removeFiles(t, paths))

@@ -58,6 +58,7 @@ type node struct {
 	superblockErr error
 	// volumes holds the published volumes by name.
 	volumes map[string]*fakeVolume
+	faults  fileFaults
 }
 
 func newFixture(t *testing.T, seed uint64) *fixture {
@@ -77,7 +78,7 @@ func (n *node) start(isSoleReplica bool) error {
 	n.Cleanup(n.Scheduler.Abandon)
 	n.catalog = New(Options{
 		Self: n.self, MetadataDirectory: "/metadata", VolumeDirectory: "/volumes", Owner: n, Lock: &task.Mutex{}, Scheduler: n.Scheduler,
-		Registry: registry, Files: n.Process.FileSystem(), Stall: &store.StallMeter{}, Logger: slog.New(slog.DiscardHandler), Random: n.world.Random,
+		Registry: registry, Files: faultyFiles{n.Process.FileSystem(), &n.faults}, Stall: &store.StallMeter{}, Logger: slog.New(slog.DiscardHandler), Random: n.world.Random,
 	})
 	return n.run(func(t *task.Task) error {
 		if err := n.catalog.Load(t, n.superblock); err != nil {
@@ -235,6 +236,9 @@ func (n *node) StoreSuperblock(t *task.Task) error {
 
 func (n *node) OpenFiles(t *task.Task, entry Entry, image Image) (Volume, int64, error) {
 	v := &fakeVolume{node: n, entry: entry, image: image}
+	if image.LookupErr != nil {
+		return nil, 0, image.LookupErr
+	}
 	err := t.Offload(func() (err error) {
 		v.file, err = n.catalog.Files.Open(image.Path, !image.IsNamed, n.Scheduler.Executor)
 		return err
@@ -273,6 +277,12 @@ func (v *fakeVolume) CompareNewestWrites(t *task.Task) imagecheck.Match {
 }
 
 func (v *fakeVolume) ConfirmImage(*task.Task, *atomic.Int64) error { return nil }
+
+func (v *fakeVolume) GetInitializedSize(*task.Task) int64 { return 0 }
+
+func (v *fakeVolume) RunOnImage(t *task.Task, op *store.Op) error {
+	return metadata.RunOp(t, v.file, op)
+}
 
 func (v *fakeVolume) IsOffline() bool { return false }
 

@@ -29,7 +29,9 @@ type Image struct {
 	// IsNamed means that the operator has supplied the file or device. Otherwise it belongs to the data directory.
 	IsNamed bool
 	store.Info
-	exists bool
+	// LookupErr means that the image is neither known to exist nor to be missing. Then Path must not be opened or removed.
+	LookupErr error
+	exists    bool
 	// ownerName is that of another volume that has recorded Identity.
 	ownerName string
 	// isShared means that several of the node's images have the volume's recorded identity.
@@ -44,6 +46,11 @@ func (c *Catalog) getConfiguredPath(entry Entry) string {
 	return cmp.Or(entry.Paths[c.Self], filepath.Join(c.VolumeDirectory, entry.Name+".img"))
 }
 
+// getImagePath returns the path at which the node has last opened the image of entry.
+func (c *Catalog) getImagePath(entry Entry) string {
+	return cmp.Or(c.file.ImagePaths[entry.ID], c.getConfiguredPath(entry))
+}
+
 // locateImages returns the image of each volume in catalog, and of extraEntries. If names were exchanged,
 // that is the one with the recorded identity at another volume's path.
 func (c *Catalog) locateImages(t *task.Task, catalog metadata.Catalog, extraEntries ...Entry) map[uint64]Image {
@@ -54,13 +61,16 @@ func (c *Catalog) locateImages(t *task.Task, catalog metadata.Catalog, extraEntr
 	}
 	slices.Sort(paths)
 	paths = slices.Compact(paths)
-	infos := map[string]store.Info{}
+	infos, statErrors := map[string]store.Info{}, map[string]error{}
+	var anyStatErr error
 	var metadataInfo store.Info
 	_ = t.Offload(func() error {
 		metadataInfo, _ = c.Files.Stat(c.MetadataDirectory) // After an error it confirms no medium.
 		for _, path := range paths {
-			if info, err := c.Files.Stat(path); err == nil { // Opening the path reports the error.
+			if info, err := c.Files.Stat(path); err == nil {
 				infos[path] = info
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				statErrors[path], anyStatErr = err, err
 			}
 		}
 		return nil
@@ -80,6 +90,10 @@ func (c *Catalog) locateImages(t *task.Task, catalog metadata.Catalog, extraEntr
 			}
 		}
 		image.Info, image.exists = infos[image.Path]
+		image.LookupErr = statErrors[image.Path]
+		if len(matchingPaths) == 0 && entry.Identities[c.Self] != "" {
+			image.LookupErr = cmp.Or(image.LookupErr, anyStatErr) // Names may have been exchanged.
+		}
 		image.IsNamed = entry.Paths[c.Self] != "" || image.IsDevice
 		image.isMediumConfirmed = image.Medium == c.getRecordedIdentity(entry).Medium || !image.IsDevice && image.Medium == metadataInfo.Medium
 		image.isCopiedWithStore = c.isCopiedStore && !image.IsNamed && image.Medium == metadataInfo.Medium
@@ -114,6 +128,8 @@ func listMatchingPaths(identity store.ImageIdentity, paths []string, infos map[s
 func (c *Catalog) recordVolume(file metadata.CatalogFile, v *openedVolume) metadata.CatalogFile {
 	file.Catalog = file.With(v.entry)
 	file.Removals = slices.DeleteFunc(slices.Clone(file.Removals), func(entry Entry) bool { return entry.ID == v.entry.ID })
+	file.RemovalTokens = maps.Clone(file.RemovalTokens)
+	delete(file.RemovalTokens, v.entry.ID)
 	paths := map[uint64]string{}
 	maps.Copy(paths, file.ImagePaths)
 	if delete(paths, v.entry.ID); v.image.Path != c.getConfiguredPath(v.entry) {
@@ -124,11 +140,16 @@ func (c *Catalog) recordVolume(file metadata.CatalogFile, v *openedVolume) metad
 	return file
 }
 
-// ListWarnings names the images that are not at their configured paths.
+// ListWarnings names the images that are not at their configured paths, and the deleted volumes that still have files.
 func (c *Catalog) ListWarnings() (warnings []string) {
 	for _, entry := range c.file.Volumes {
 		if path := c.file.ImagePaths[entry.ID]; path != "" {
 			warnings = append(warnings, fmt.Sprintf("the image of volume %s is at %s instead of %s: correct the names before the next start", entry.Name, path, c.getConfiguredPath(entry)))
+		}
+	}
+	for _, entry := range c.file.Removals {
+		if _, hasFailed := c.file.RemovalTokens[entry.ID]; hasFailed {
+			warnings = append(warnings, newRemovalError(entry.Name, c.Self).Error())
 		}
 	}
 	return warnings
@@ -172,6 +193,9 @@ func (k imageCheck) isRecognized() bool {
 // needsContent says whether the decision depends on the image's content, which can take long to read.
 func (c *Catalog) inspectImage(t *task.Task, entry Entry, image Image, needsContent func(imageCheck) bool) (check imageCheck, err error) {
 	check = imageCheck{Image: image, recordedIdentity: entry.Identities[c.Self], isSoleReplica: c.isSoleReplica}
+	if image.LookupErr != nil {
+		return check, nil // OpenFiles refuses it.
+	}
 	if err := t.Offload(func() error { return c.checkOutsideMetadata(entry.Paths[c.Self]) }); err != nil {
 		return check, err
 	}
@@ -180,8 +204,9 @@ func (c *Catalog) inspectImage(t *task.Task, entry Entry, image Image, needsCont
 	}
 	check.isBlank = !image.exists
 	if image.exists && (needsContent(check) || check.needsConfirmation()) {
-		_, err := c.statFile(t, GetAcceptancePath(c.MetadataDirectory, check.Info))
-		check.isAccepted = err == nil
+		if check.isAccepted, err = c.isAccepted(t, check.Info); err != nil {
+			return check, err
+		}
 	}
 	if check.isBlank || check.isAccepted || !needsContent(check) {
 		return check, nil
@@ -262,11 +287,15 @@ func (c *Catalog) checkOutsideMetadata(path string) error {
 	if path == "" {
 		return nil
 	}
-	resolvePath := func(path string) string {
-		resolved, _ := c.Files.EvalSymlinks(path) // Opening a missing path reports the error.
-		return cmp.Or(resolved, path)
+	paths := [2]string{c.MetadataDirectory, path}
+	for index := range paths {
+		if resolved, err := c.Files.EvalSymlinks(paths[index]); err == nil {
+			paths[index] = resolved
+		} else if !errors.Is(err, fs.ErrNotExist) { // Opening a missing path reports the error.
+			return err
+		}
 	}
-	if relative, err := filepath.Rel(resolvePath(c.MetadataDirectory), resolvePath(path)); err == nil && filepath.IsLocal(relative) {
+	if relative, err := filepath.Rel(paths[0], paths[1]); err == nil && filepath.IsLocal(relative) {
 		return fmt.Errorf("image path %s is inside the metadata directory %s", path, c.MetadataDirectory)
 	}
 	return nil
@@ -294,18 +323,26 @@ func (c *Catalog) readImage(t *task.Task, path string, read func(file store.File
 // isBlank reports whether the image at path holds only zeros. It stops at the first other byte.
 func (c *Catalog) isBlank(t *task.Task, path string) (isBlank bool, err error) {
 	err = c.readImage(t, path, func(file store.File, size int64) (err error) {
-		c.watchRead(path, size, func(doneBytes *atomic.Int64) { isBlank, err = holdsOnlyZeros(t, file, size, doneBytes) })
+		runOp := func(t *task.Task, op *store.Op) error { return metadata.RunOp(t, file, op) }
+		c.watchRead(path, size, func(doneBytes *atomic.Int64) { isBlank, err = holdsOnlyZeros(t, runOp, 0, size, doneBytes) })
 		return err
 	})
 	return isBlank, err
 }
 
-func holdsOnlyZeros(t *task.Task, file store.File, size int64, doneBytes *atomic.Int64) (bool, error) {
+func getImageSize(t *task.Task, volume Volume) (int64, error) {
+	op := store.Op{Kind: store.GetSize}
+	err := volume.RunOnImage(t, &op)
+	return op.Offset, err
+}
+
+// holdsOnlyZeros reads the bytes from offset to end with runOp, and stores its position in doneBytes.
+func holdsOnlyZeros(t *task.Task, runOp func(*task.Task, *store.Op) error, offset, end int64, doneBytes *atomic.Int64) (bool, error) {
 	var buffer, zeros []byte
-	end := (size + block.Size - 1) / block.Size * block.Size
-	for offset := int64(0); offset < end; doneBytes.Store(offset) {
+	end = (end + block.Size - 1) / block.Size * block.Size
+	for ; offset < end; doneBytes.Store(offset) {
 		list := store.Op{Kind: store.ListExtents, Offset: offset, Length: end - offset}
-		if err := metadata.RunOp(t, file, &list); err != nil {
+		if err := runOp(t, &list); err != nil {
 			return false, err
 		}
 		if len(list.Extents) == 0 {
@@ -315,7 +352,7 @@ func holdsOnlyZeros(t *task.Task, file store.File, size int64, doneBytes *atomic
 			buffer, zeros = bufferpool.AllocateAligned(blankCheckStep), make([]byte, blankCheckStep)
 		}
 		data := buffer[:min(blankCheckStep, list.Extents[0].Length)]
-		err := metadata.RunOp(t, file, &store.Op{Kind: store.Read, Offset: list.Extents[0].Offset, Data: data})
+		err := runOp(t, &store.Op{Kind: store.Read, Offset: list.Extents[0].Offset, Data: data})
 		if err != nil || !bytes.Equal(data, zeros[:len(data)]) {
 			return false, err
 		}

@@ -7,8 +7,6 @@ import (
 	"io/fs"
 	"slices"
 
-	"twindisk/internal/admin"
-	"twindisk/internal/block"
 	"twindisk/internal/envelope"
 	"twindisk/internal/metadata"
 	"twindisk/internal/task"
@@ -137,12 +135,13 @@ func (c *Catalog) openVolume(t *task.Task, entry Entry, image Image, mayHaveGrow
 	if err != nil {
 		return nil, err
 	}
+	if mayHaveGrown {
+		if entry, err = c.recoverGrowth(t, entry, image); err != nil {
+			return nil, err
+		}
+	}
 	entry.IsOriginReplaced = c.isOriginReplaced(t, entry, check)
 	return c.loadVolume(t, entry, image, func(v *openedVolume, imageSize int64) error {
-		if mayHaveGrown && !image.IsNamed && entry.Provisioning != admin.Adopted && entry.ReadySize > 0 && imageSize > entry.Size {
-			v.entry.Size = imageSize / block.Size * block.Size
-			v.entry.ReadySize = v.entry.Size
-		}
 		if err := v.OpenReplica(t, v.entry.Size); err != nil || v.IsOffline() {
 			return err
 		}
@@ -161,7 +160,11 @@ func (c *Catalog) loadVolume(t *task.Task, entry Entry, image Image, load func(v
 		return nil, fmt.Errorf("volume %s: %w", entry.Name, err)
 	}
 	v := &openedVolume{Volume: volume, entry: entry, image: image}
-	if !image.exists && !v.IsOffline() {
+	switch {
+	case image.exists || v.IsOffline():
+	case image.IsNamed || imageSize > 0: // It has passed the checks as a blank one.
+		err = fmt.Errorf("%s has appeared while node %s opened it: try again", image.Path, c.Self)
+	default:
 		v.image.Info, err = c.statFile(t, image.Path)
 	}
 	if err == nil {

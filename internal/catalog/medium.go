@@ -38,7 +38,11 @@ func (c *Catalog) confirmMedium(t *task.Task, k imageCheck, volume *openedVolume
 	if errors.Is(err, imagecheck.ErrUnreadable) {
 		return fmt.Errorf("cannot confirm that %s is this volume's image: %w; check the disk and start the node again, or replace the image with a blank one", k.Path, err)
 	}
-	isBlank, _ := c.isBlank(t, k.Path) // An unreadable image is not blank.
+	// The volume holds the image's lock, so no second open would succeed. An unreadable image is not blank.
+	var isBlank bool
+	if size, sizeErr := getImageSize(t, volume); sizeErr == nil {
+		c.watchRead(k.Path, size, func(doneBytes *atomic.Int64) { isBlank, _ = holdsOnlyZeros(t, volume.RunOnImage, 0, size, doneBytes) })
+	}
 	if isBlank {
 		return nil
 	}

@@ -17,13 +17,18 @@ func (c *Catalog) wasOrigin(entry Entry) bool {
 // It also follows a volume that is ready, since a merge may undo that.
 func (c *Catalog) isOriginReplaced(t *task.Task, entry Entry, check imageCheck) bool {
 	switch {
-	case entry.IsOriginReplaced || !c.wasOrigin(entry):
+	case entry.IsOriginReplaced || !c.wasOrigin(entry) || check.LookupErr != nil:
 		return entry.IsOriginReplaced
 	case !check.hasRecordedIdentity() || check.isAccepted || !check.IsDevice && check.Size < entry.Size:
 		return true
 	case !entry.IsBeingAdopted():
 		return false
 	}
-	isBlank, _ := c.isBlank(t, check.Path) // An unreadable image is not blank, and fails the adoption.
-	return isBlank
+	isBlank, err := c.isBlank(t, check.Path)
+	return isBlank || err != nil // After a transient error, a blank image would overwrite the peer's.
+}
+
+// isOriginMissing reports that the file which this node has measured for the adoption of entry is gone or shorter.
+func (c *Catalog) isOriginMissing(entry Entry, image Image) bool {
+	return entry.IsBeingAdopted() && entry.Origin == c.Self && !image.IsDevice && image.Size < entry.Size
 }

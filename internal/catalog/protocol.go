@@ -24,6 +24,8 @@ type applyRequest struct {
 type imageState struct {
 	Identity         string `json:"identity"`
 	IsOriginReplaced bool   `json:"is_origin_replaced,omitzero"`
+	// DeletedName is the only field of a deleted volume whose files remain.
+	DeletedName string `json:"deleted_name,omitempty"`
 }
 
 func (c *Catalog) registerHandlers() {
@@ -33,7 +35,10 @@ func (c *Catalog) registerHandlers() {
 		err := c.applyRequest(t, request)
 		images := map[uint64]imageState{}
 		for _, entry := range c.file.Volumes {
-			images[entry.ID] = imageState{entry.Identities[c.Self], entry.IsOriginReplaced}
+			images[entry.ID] = imageState{Identity: entry.Identities[c.Self], IsOriginReplaced: entry.IsOriginReplaced}
+		}
+		for _, entry := range c.file.Removals {
+			images[entry.ID] = imageState{DeletedName: entry.Name}
 		}
 		return images, err
 	})
@@ -97,6 +102,12 @@ func (c *Catalog) applyOnPeer(t *task.Task, connection *peer.Connection, listed 
 	images, err := applyProcedure.Call(t, connection, applyRequest{Catalog: c.file.Catalog, Listed: listed})
 	if err != nil {
 		return err
+	}
+	c.peerRemovals = nil
+	for _, image := range images {
+		if image.DeletedName != "" {
+			c.peerRemovals = append(c.peerRemovals, image.DeletedName)
+		}
 	}
 	for _, entry := range c.file.Volumes {
 		next, image := entry, images[entry.ID]

@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/dustin/go-humanize"
 
@@ -12,7 +14,7 @@ import (
 	"twindisk/internal/task"
 )
 
-// This file refuses a thick volume that would fill a data directory, where sparse volumes and
+// This file refuses a creation or growth that would fill a file system, where sparse volumes and
 // the metadata would then fail to be written. A resync is not checked: it must copy whatever fits.
 
 const (
@@ -37,40 +39,54 @@ func (c *Catalog) checkSpaceEverywhere(t *task.Task, entry Entry) error {
 
 // checkSpace refuses entry unless it fits beside the other volumes that are being initialized.
 func (c *Catalog) checkSpace(t *task.Task, entry Entry) error {
-	requiredBytes := c.countUnallocated(t, entry)
+	requiredBytes, medium := c.countUnallocated(t, entry)
 	if requiredBytes == 0 {
 		return nil
 	}
 	requiredBytes += replicas.GetMaxMetadataBytes(requiredBytes)
-	var promisedBytes, freeBytes int64
+	var promisedBytes int64
 	for _, other := range c.file.Volumes {
-		if other.ID != entry.ID {
-			promisedBytes += c.countUnallocated(t, other)
+		if other.ID == entry.ID {
+			continue
+		}
+		if otherBytes, otherMedium := c.countUnallocated(t, other); medium == otherMedium || medium == "" || otherMedium == "" {
+			promisedBytes += otherBytes
 		}
 	}
-	directory := c.VolumeDirectory
-	if err := t.Offload(func() (err error) { freeBytes, err = c.Files.GetFreeBytes(directory); return err }); err != nil {
-		return fmt.Errorf("read the free space of %s on node %s: %w", directory, c.Self, err)
+	path := cmp.Or(entry.Paths[c.Self], c.VolumeDirectory)
+	usableBytes, err := c.GetUsableBytes(t, path)
+	if err != nil {
+		return err
 	}
-	if usableBytes := max(0, freeBytes-min(freeBytes/reserveDivisor, maxReserveBytes)-promisedBytes); requiredBytes > usableBytes {
-		return fmt.Errorf("not enough space on node %s: thick volume %s needs %s in %s, which can spare %s: choose a smaller size, or --sparse for a new volume",
-			c.Self, entry.Name, humanize.IBytes(uint64(requiredBytes)), directory, humanize.IBytes(uint64(usableBytes)))
+	if usableBytes = max(0, usableBytes-promisedBytes); requiredBytes > usableBytes {
+		return fmt.Errorf("not enough space on node %s: %s volume %s needs %s in %s, which can spare %s: choose a smaller size, or --sparse for a new volume",
+			c.Self, entry.Provisioning, entry.Name, humanize.IBytes(uint64(requiredBytes)), path, humanize.IBytes(uint64(usableBytes)))
 	}
 	return nil
 }
 
-func needsAllocation(entry Entry) bool {
-	return entry.Provisioning == admin.Thick && entry.ReadySize < entry.Size
+// GetUsableBytes returns the space that images may allocate in the file system of path. It needs no lock.
+func (c *Catalog) GetUsableBytes(t *task.Task, path string) (int64, error) {
+	var freeBytes int64
+	if err := t.Offload(func() (err error) { freeBytes, err = c.Files.GetFreeBytes(path); return err }); err != nil {
+		return 0, fmt.Errorf("read the free space of %s on node %s: %w", path, c.Self, err)
+	}
+	return freeBytes - min(freeBytes/reserveDivisor, maxReserveBytes), nil
 }
 
-// countUnallocated returns the bytes that the initialization of entry has yet to allocate in this node's data directory.
-func (c *Catalog) countUnallocated(t *task.Task, entry Entry) int64 {
-	if !needsAllocation(entry) || entry.Paths[c.Self] != "" {
-		return 0
+// needsAllocation reports that the initialization of entry writes zeros. That includes the growth of an adopted volume.
+func needsAllocation(entry Entry) bool {
+	return entry.Provisioning != admin.Sparse && !entry.IsBeingAdopted() && entry.ReadySize < entry.Size
+}
+
+// countUnallocated returns the bytes that the initialization of entry has yet to allocate in a file system, and its medium if that is known.
+func (c *Catalog) countUnallocated(t *task.Task, entry Entry) (unallocatedBytes int64, medium string) {
+	if !needsAllocation(entry) {
+		return 0, ""
 	}
-	allocatedBytes := entry.ReadySize
-	if info, err := c.statFile(t, c.getConfiguredPath(entry)); err == nil { // A new volume has no image yet.
-		allocatedBytes = max(allocatedBytes, info.AllocatedBytes)
+	info, err := c.statFile(t, c.getImagePath(entry)) // After an error, nothing new counts as allocated.
+	if info.IsDevice || entry.Paths[c.Self] != "" && errors.Is(err, fs.ErrNotExist) {
+		return 0, ""
 	}
-	return max(0, entry.Size-allocatedBytes)
+	return max(0, entry.Size-max(entry.ReadySize, info.AllocatedBytes)), info.Medium
 }

@@ -233,6 +233,8 @@ type CatalogFile struct {
 	Sequence uint64 `json:"sequence"`
 	// Removals holds the deleted volumes whose files may still exist.
 	Removals []CatalogEntry `json:"removals,omitempty"`
+	// RemovalTokens holds, by volume ID, the store.Info.ChangeToken that the image had when its removal first failed. It is "" if that is unknown.
+	RemovalTokens map[uint64]string `json:"removal_tokens,omitempty"`
 	// ImagePaths holds, by volume ID, each image that was found at another volume's path.
 	ImagePaths map[uint64]string `json:"image_paths,omitempty"`
 }

@@ -173,7 +173,9 @@ func (f *frontend) RemoveExport(name string) error {
 	server := f.servers[name]
 	f.mutex.Unlock()
 	if server == nil {
-		return nil
+		registry := f.loadRegistry(name)
+		defer registry.Close()
+		return registry.CloseForDeletion()
 	}
 	for deadline := time.Now().Add(detachGrace); server.registry.IsAttached() && time.Now().Before(deadline); {
 		time.Sleep(detachGrace / 50)
@@ -186,6 +188,11 @@ func (f *frontend) RemoveExport(name string) error {
 	f.mutex.Unlock()
 	server.close()
 	return nil
+}
+
+// loadRegistry returns the attachments of a volume without a server, such as an offline one, whose VM outlasts a daemon restart.
+func (f *frontend) loadRegistry(name string) *attachment.Registry {
+	return attachment.Load(attachment.Options{Name: name, Volatile: f.volatile, Logger: f.logger.With("volume", name)})
 }
 
 // ListNames implements nbd.Exports.
@@ -302,6 +309,10 @@ func (f *frontend) fillStatus(status *admin.Status) {
 			} else if server.vhost.HasDeadDisk() {
 				status.AddVMProblem(fmt.Sprintf("the VM of volume %s has lost its disk, because its QEMU has reconnected without a handshake: stop that process, and start the VM again", volume.Name))
 			}
+		} else if f.exports.PromotionTerm != 0 && volume.ReadySize > 0 {
+			registry := f.loadRegistry(volume.Name)
+			volume.Attached = registry.IsAttached()
+			registry.Close()
 		}
 	}
 }

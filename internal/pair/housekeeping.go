@@ -111,6 +111,7 @@ func (p *Pair) runHousekeeping(t *task.Task) {
 		}
 		stateAt = p.Now()
 		p.checkImageLinks(t)
+		p.allocateThickImages(t)
 		isIntentDue := stateAt > intentAt+cmp.Or(p.options.IntentInterval, defaultIntentInterval)
 		if isIntentDue {
 			intentAt = stateAt

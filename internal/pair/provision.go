@@ -54,10 +54,12 @@ func (p *Pair) SetVolumeLimits(t *task.Task, change admin.LimitChange, operation
 func (p *Pair) DeleteVolume(t *task.Task, name string, operation admin.Operation) error {
 	var entry catalog.Entry
 	err := p.changeCatalog(t, operation, func() error {
-		if err := p.exporter.RemoveVolume(t, name); err != nil {
-			return err
+		var found bool
+		if entry, found = p.catalog.Find(name); found {
+			if err := p.exporter.RemoveVolume(t, name); err != nil {
+				return err
+			}
 		}
-		entry, _ = p.catalog.Find(name)
 		return p.catalog.Delete(t, name)
 	})
 	if err == nil && p.findVolume(entry.ID) != nil {

@@ -105,6 +105,7 @@ func (p *Pair) handleFinishResync(t *task.Task, s *session, _ peer.Empty) (peer.
 
 func (p *Pair) finishResync(t *task.Task, s *session) error {
 	err := s.Run(t, func(t *task.Task) error {
+		p.allocateThickImages(t)
 		return p.runOnVolumes(t, func(t *task.Task, v *volume) error { return v.FinishMerge(t) })
 	})
 	if err == nil {

@@ -12,6 +12,7 @@ import (
 	"twindisk/internal/imagecheck"
 	"twindisk/internal/replica"
 	"twindisk/internal/replication"
+	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
 )
@@ -33,7 +34,7 @@ func (o catalogOwner) OpenFiles(t *task.Task, entry catalog.Entry, image catalog
 	v.Volume = replication.New(p.shared, p.takeScheduler(), rand.New(rand.NewPCG(p.options.Random.Uint64(), entry.ID)), entry.ID, entry.Name, p.getPaths(entry.ID, image.Path))
 	// The VMs of a primary outlast its daemon, and a refusal to start would restart them all on the peer.
 	v.Replica.MayBeOffline = p.isStarting() && p.machine.IsPrimary() && entry.ReadySize > 0
-	v.Replica.IsThick = entry.Provisioning == admin.Thick
+	v.Replica.IsThick, v.Replica.ImageLookupErr = entry.Provisioning == admin.Thick, image.LookupErr
 	err = p.runOnVolume(t, v, func(t *task.Task) (err error) {
 		imageSize, err = v.Replica.OpenFiles(t, !image.IsNamed)
 		return err
@@ -74,6 +75,15 @@ func (v *volume) OpenReplica(t *task.Task, size int64) error {
 	minOffset := v.getStoredLogOffset()
 	v.isInitialized = true
 	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Load(t, size, minOffset) })
+}
+
+func (v *volume) GetInitializedSize(t *task.Task) (size int64) {
+	_ = v.pair.runOnVolume(t, v, func(*task.Task) error { size = v.Replica.GetInitializedSize(); return nil })
+	return size
+}
+
+func (v *volume) RunOnImage(t *task.Task, op *store.Op) error {
+	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.RunOnImage(t, op) })
 }
 
 func (v *volume) CompareImage(t *task.Task, doneBytes *atomic.Int64) imagecheck.Match {

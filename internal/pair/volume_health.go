@@ -80,6 +80,10 @@ func (p *Pair) addVolumeFaults(status *admin.Status) {
 			status.Problems = append(status.Problems, fmt.Sprintf(
 				"%s was removed or replaced, and a restart loses its content: move it back, or restart this node once its peer is in sync", v.imagePath))
 		}
+		if v.allocationErr != nil {
+			status.Warnings = append(status.Warnings, fmt.Sprintf(
+				"thick volume %s is not fully allocated, so a full disk could fail its writes (%v): free space", v.entry.Name, v.allocationErr))
+		}
 		if v.spaceErr != nil {
 			status.Warnings = append(status.Warnings, fmt.Sprintf(
 				"a full data directory could stop volume %s (%v): free space, and restart this node", v.entry.Name, v.spaceErr))

@@ -39,6 +39,9 @@ type volume struct {
 	isUnlinked bool
 	// spaceErr is why the metadata may need more space than is reserved for it.
 	spaceErr error
+	// allocatedSize is the length of the thick image's prefix that is known to have no hole, and allocationErr is why it cannot grow.
+	allocatedSize int64
+	allocationErr error
 }
 
 // getOrigin returns the node whose image an unfinished adoption must keep, whichever

@@ -68,22 +68,14 @@ func (r *Replica) restoreSize(t *task.Task) (missing rangeset.Range, err error) 
 	op := store.Op{Kind: store.Extend, Length: blockCount * block.Size}
 	if err = r.runOnImage(t, &op); err == nil && op.Offset < op.Length {
 		if r.IsThick {
-			r.reserveImage(t, op.Length)
+			// A write beyond a truncation leaves a hole too. After an error the refill goes on, which may need less space.
+			if err := r.ReserveImage(t, 0, op.Length); err != nil {
+				r.options.Logger.Error("cannot reserve the space of a thick image again", "path", r.paths.Image, "error", r.countDiskError(err))
+			}
 		}
 		missing, err = rangeset.Between(op.Offset/block.Size, blockCount), r.syncUnrecorded(t)
 	}
 	return missing, err
-}
-
-// reserveImage allocates every hole, since a write beyond a truncation leaves one too. After an error the refill goes on, which may need less space.
-func (r *Replica) reserveImage(t *task.Task, sizeBytes int64) {
-	const stepBytes = 64 << 20
-	for offset := int64(0); offset < sizeBytes; offset += stepBytes {
-		if err := r.runOnImage(t, &store.Op{Kind: store.Allocate, Offset: offset, Length: min(stepBytes, sizeBytes-offset)}); err != nil {
-			r.options.Logger.Error("cannot reserve the space of a thick image again", "path", r.paths.Image, "error", r.countDiskError(err))
-			return
-		}
-	}
 }
 
 // AcceptHole records that blocks are a hole on both nodes, so their unknown checksums are those of zeros.

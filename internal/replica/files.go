@@ -23,6 +23,7 @@ func (r *Replica) OpenFiles(t *task.Task, createImage bool) (imageSize int64, er
 			}
 			return file
 		}
+		err = r.ImageLookupErr
 		r.image.File = open(r.paths.Image, createImage)
 		if err == nil {
 			r.ImageCheck.Opened, _ = r.options.Files.Stat(r.paths.Image) // After an error, the image is unchecked.
@@ -43,6 +44,9 @@ func (r *Replica) OpenFiles(t *task.Task, createImage bool) (imageSize int64, er
 	}
 	return r.getImageSize(t)
 }
+
+// RunOnImage runs op, which must not change the image. Its range may exceed the volume's.
+func (r *Replica) RunOnImage(t *task.Task, op *store.Op) error { return r.runOnImage(t, op) }
 
 func (r *Replica) getImageSize(t *task.Task) (int64, error) {
 	op := store.Op{Kind: store.GetSize}

@@ -93,6 +93,8 @@ type Replica struct {
 	IsThick bool
 	// MayBeOffline lets OpenFiles and Load succeed without the image. It is set before use.
 	MayBeOffline bool
+	// ImageLookupErr keeps OpenFiles from opening the image, and stands for the error of that. It is set before use.
+	ImageLookupErr error
 	// HasChanged is set by each log entry. Any goroutine may read and clear it.
 	HasChanged atomic.Bool
 	// hasComparedMarked means that comparisons, which no entry records, have shrunk the marked regions. A write may end their last block.
