@@ -29,6 +29,9 @@ func (p *Pair) runPrimarySession(t *task.Task, s *session) {
 	if err == nil {
 		err = p.runResync(t, s)
 	}
+	if err == nil {
+		p.resolveHiddenReports(t)
+	}
 	if err != nil {
 		// A session that fails by itself, and not with its connection, would fail again at once.
 		if s.Err() == nil && !errors.Is(err, replication.ErrNoLink) && !errors.Is(err, peer.ErrLinkDial) {
@@ -87,6 +90,7 @@ func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 		merge := replication.Merge{
 			Evidence:        p.collectEvidence(s, ownSummary, peerSummary),
 			PeerDifferences: &peerSummary.Differences, PeerMarked: &peerSummary.Marked, PeerRecorded: &peerSummary.Recorded,
+			IsSourceLost: ownSummary.IsIncomplete() && peerSummary.IsIncomplete(),
 		}
 		v.linkedIn = s
 		// An offline image cannot be compared. That keeps the pair from being in sync only if either node may lack a write.
@@ -201,7 +205,7 @@ func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, other summa
 		case err != nil || !own.IsOutdated || hasPeerSource:
 		case entry.ReadySize == 0 && s.plan.IsAuthority[p.options.Self]:
 			return v.AcceptOutdatedContent(t) // No guest has used the volume, so it lacks no write.
-		case isForced && !isPrimary:
+		case isForced && !isPrimary && !own.IsIncomplete():
 			// The operator has accepted the loss of all its writes.
 			p.logger.Error("the promoted node has never had the volume, and this node's copy may lack acknowledged writes", "volume", entry.Name)
 			return v.AcceptOutdatedContent(t)
@@ -213,8 +217,12 @@ func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, other summa
 		return nil, errors.Join(err, s.Err())
 	}
 	for _, v := range volumes {
-		evidence := p.collectEvidence(s, own[v.entry.ID], other[v.entry.ID])
-		if v.entry.ReadySize > 0 && (!evidence[recovery.Local].IsListed || own[v.entry.ID].IsOutdated) && (!evidence[recovery.Peer].IsListed || other[v.entry.ID].IsOutdated) {
+		ownSummary, peerSummary := own[v.entry.ID], other[v.entry.ID]
+		if isForced && ownSummary.IsIncomplete() && peerSummary.IsIncomplete() {
+			continue // The disk from which the volume was returning is lost. The resync rejects the blocks that no node has.
+		}
+		evidence := p.collectEvidence(s, ownSummary, peerSummary)
+		if v.entry.ReadySize > 0 && (!evidence[recovery.Local].IsListed || ownSummary.IsOutdated) && (!evidence[recovery.Peer].IsListed || peerSummary.IsOutdated) {
 			if s.plan.IsAuthority[p.options.Self] {
 				p.machine.MarkOutdated()
 			}
@@ -236,11 +244,17 @@ func (p *Pair) collectEvidence(s *session, own, other replica.Summary) (evidence
 	return evidence
 }
 
-// getHealth returns the worst health of the volumes that guests may have used.
+// getHealth returns the worst health of the volumes that guests may have used. A returning volume concerns no other.
 func (p *Pair) getHealth(t *task.Task) (worst replica.Health) {
+	isPromoted := p.isPromoted()
 	_ = task.ForEach(t, p.listVolumes(), volumeParallelism, func(t *task.Task, v *volume) error {
 		var health replica.Health
-		_ = p.runOnVolume(t, v, func(*task.Task) error { health = v.Replica.GetHealth(); return nil })
+		_ = p.runOnVolume(t, v, func(*task.Task) error {
+			if !isPromoted || !v.Replica.IsIncomplete() {
+				health = v.Replica.GetHealth()
+			}
+			return nil
+		})
 		if v.entry.ReadySize > 0 {
 			worst.HasLostWrites = worst.HasLostWrites || health.HasLostWrites
 			worst.IsOutdated, worst.IsRestored = worst.IsOutdated || health.IsOutdated, worst.IsRestored || health.IsRestored

@@ -153,8 +153,15 @@ func (p *Pair) acceptContent(t *task.Task) (isIntact bool, err error) {
 		return false, err
 	}
 	health, isRolledBack := p.getHealth(t), p.machine.GetState().Defect == membership.Outdated
+	wasPromoted := p.isPromoted()
 	return isIntact && !health.IsOutdated && !health.IsRestored, p.runOnVolumes(t, func(t *task.Task, v *volume) error {
-		return v.PrepareForcedPromotion(t, isRolledBack)
+		switch {
+		case !wasPromoted || !v.Replica.IsIncomplete():
+			return v.PrepareForcedPromotion(t, isRolledBack)
+		case isRolledBack:
+			return v.Replica.MarkOutdated(t)
+		}
+		return nil // The volume is returning from the peer, whose copy its uncopied blocks must not overwrite.
 	})
 }
 

@@ -153,6 +153,8 @@ type Pair struct {
 	policy      replication.Policy
 	// unwritableSince starts the I/O hold timeout. It is 0 while writes are served.
 	unwritableSince time.Duration
+	// standaloneSince starts that timeout for incomplete volumes. It is 0 unless the node serves alone.
+	standaloneSince time.Duration
 	// isPaused holds new requests during a switchover or a shutdown.
 	isPaused, isSwitching bool
 
@@ -289,6 +291,12 @@ func (p *Pair) applyPolicy(now time.Duration) {
 		// Nothing renews the lease any more, so a request that started now might wait for it forever.
 		policy.Serve, policy.IsStandalone = false, false
 	}
+	if !policy.IsStandalone {
+		p.standaloneSince = 0
+	} else if p.standaloneSince == 0 {
+		p.standaloneSince = now
+	}
+	policy.IsPeerOverdue = policy.IsStandalone && p.isPromoted() && now > p.standaloneSince+p.options.IOHoldTimeout
 	p.restart.isFinished = p.restart.isFinished || policy.Serve || !p.machine.IsPrimary()
 	if policy == p.policy {
 		return

@@ -41,6 +41,7 @@ func (p *Pair) GetStatus() admin.Status {
 		status.Problems = append(status.Problems, "the secondary cannot reach the witness, so it could not take over: see its status")
 	}
 	p.addVolumeFaults(&status)
+	p.addReturningVolumes(&status)
 	status.Unchecked = p.imageChecker.GetProgress()
 	if status.State == admin.InSync {
 		status.Problems = append(status.Problems, p.imageChecker.ListProblems()...)

@@ -64,9 +64,13 @@ func (n verifiedNode) GetState() verify.State {
 	return verify.State{IsPrimary: p.machine.IsPrimary(), IsServing: p.policy.Serve, IsInSync: p.machine.IsInSync(), Connection: p.getConnection()}
 }
 
-func (n verifiedNode) ListVolumes() []verify.Volume { return n.listVolumes((*volume).isAvailable) }
+func (n verifiedNode) ListVolumes() []verify.Volume {
+	return n.listVolumes(func(v *volume) bool { return v.isAvailable() && !v.isAwaitingPeer() })
+}
 
-func (n verifiedNode) ListOfflineVolumes() []verify.Volume { return n.listVolumes((*volume).IsOffline) }
+func (n verifiedNode) ListOfflineVolumes() []verify.Volume {
+	return n.listVolumes(func(v *volume) bool { return v.IsOffline() || v.isAwaitingPeer() })
+}
 
 func (n verifiedNode) listVolumes(isIncluded func(*volume) bool) []verify.Volume {
 	volumes := make([]verify.Volume, 0, len(n.pair.volumes))

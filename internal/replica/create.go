@@ -66,7 +66,7 @@ func (r *Replica) startLog(t *task.Task, minOffset writelog.Offset) (err error) 
 	}
 	r.log.MarkTailComplete()
 	r.state.IsReplaying = false
-	r.replayPayloads(t)
+	r.replayPayloads(t, r.GetHealth().IsOutdated)
 	return nil
 }
 

@@ -129,7 +129,7 @@ func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
 	if r.GetHealth().IsRestored {
 		r.image.RetainPayloads()
 	}
-	r.replayPayloads(t)
+	r.replayPayloads(t, r.GetHealth().IsOutdated && !r.IsIncomplete())
 	if r.loaded.needsSnapshot && r.failure == nil {
 		// Until then, damage to the other copy would lose the metadata. After an error, StoreProgress tries again.
 		_ = r.StoreSnapshot(t)

@@ -101,10 +101,10 @@ func (r *Replica) ConfirmLog() { r.image.ConfirmLog() }
 // PreferImage leaves such content in the image instead, because the node's metadata may be older.
 func (r *Replica) PreferImage(t *task.Task) { r.image.PreferFile(t) }
 
-// replayPayloads ends the opening of the replica.
-func (r *Replica) replayPayloads(t *task.Task) {
+// replayPayloads ends the opening of the replica. isLogStale means that the image may be newer than the payloads.
+func (r *Replica) replayPayloads(t *task.Task, isLogStale bool) {
 	r.image.Replay(t, r.log, r.KeepReplayConflicts)
-	if r.GetHealth().IsOutdated {
+	if isLogStale {
 		r.image.PreferFile(t)
 		_ = r.image.WriteBackAll(t)
 	}

@@ -35,6 +35,9 @@ type Summary struct {
 // HasAllWrites reports that the image has lost no write that the node has acknowledged.
 func (s *Summary) HasAllWrites() bool { return !s.HasLostWrites && !s.IsRestored }
 
+// IsIncomplete is Replica.IsIncomplete.
+func (s *Summary) IsIncomplete() bool { return s.IsOutdated && !s.IsRestored }
+
 // GetEvidence returns what s means for each block.
 func (s *Summary) GetEvidence(isListed bool) recovery.VolumeEvidence {
 	return recovery.VolumeEvidence{IsListed: isListed, HasLostWrites: s.HasLostWrites, Checkpoint: s.Checkpoint, MismatchCount: s.MismatchCount}
@@ -53,6 +56,9 @@ func (r *Replica) GetHealth() Health {
 	kinds := r.state.Sets.Find(r.GetBlocks())
 	return Health{HasLostWrites: r.state.HasLostWrites, IsOutdated: kinds.Has(blockset.Outdated), IsRestored: kinds.Has(blockset.Restored)}
 }
+
+// IsIncomplete reports that the replica lacks blocks which it has never held, and has lost none.
+func (r *Replica) IsIncomplete() bool { return r.state.Sets.GetDefects() == blockset.Outdated }
 
 // HasServedAlone reports that the replica has recorded a write without its peer since the last merge.
 func (r *Replica) HasServedAlone() bool { return r.state.HasServedAlone }

@@ -27,6 +27,8 @@ type Merge struct {
 	PeerMarked *rangeset.Set
 	// PeerRecorded is the part of PeerDifferences for which the peer has records.
 	PeerRecorded *rangeset.Set
+	// IsSourceLost means that both replicas are incomplete.
+	IsSourceLost bool
 }
 
 // BeginMerge waits for the disk operations of the previous link, and returns the replica's summary. A node that serves alone carries on.
@@ -45,7 +47,7 @@ func (v *Volume) JoinPeer(t *task.Task, peer replica.Summary, eraStart writelog.
 
 // AcceptOutdatedContent makes the replica the source of a volume that is outdated on both nodes, and returns the new summary.
 func (v *Volume) AcceptOutdatedContent(t *task.Task) (replica.Summary, error) {
-	err := v.Replica.AcceptContent(t, false)
+	err := v.acceptContent(t, false)
 	return v.Replica.GetSummary(), v.handleDiskError(err)
 }
 
@@ -75,6 +77,7 @@ func (v *Volume) AttachPrimary(link *Link, merge Merge) {
 	}
 	v.deferred = v.Replica.CollectMarked()
 	v.deferred.AddSet(merge.PeerMarked)
+	v.isSourceLost = merge.IsSourceLost
 	v.noteLostWrites(&merge)
 	v.linkCount++
 	v.updateWorkingSet()
@@ -125,7 +128,11 @@ func (v *Volume) FinishMerge(t *task.Task) error {
 		e := &v.evidence[side]
 		e.IsListed, e.IsDiverged, e.HasLostWrites = true, false, false
 	}
-	return v.handleDiskError(v.Replica.FinishMerge(t))
+	err := v.Replica.FinishMerge(t)
+	if err == nil {
+		v.isIncomplete.Store(false)
+	}
+	return v.handleDiskError(err)
 }
 
 // NeedsCheckpoint reports whether Checkpoint would let the nodes forget anything.

@@ -7,8 +7,16 @@ import "twindisk/internal/task"
 func (v *Volume) PrepareForcedPromotion(t *task.Task, isRolledBack bool) error {
 	v.primary.restart()
 	v.awaitPreviousLink(t)
-	if err := v.Replica.AcceptContent(t, isRolledBack); err != nil {
+	if err := v.acceptContent(t, isRolledBack); err != nil {
 		return err
 	}
 	return v.Disconnect(t)
+}
+
+func (v *Volume) acceptContent(t *task.Task, isRolledBack bool) error {
+	err := v.Replica.AcceptContent(t, isRolledBack)
+	if err == nil && v.isIncomplete.Swap(false) {
+		v.resume()
+	}
+	return err
 }

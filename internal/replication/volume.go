@@ -92,6 +92,8 @@ type Policy struct {
 	Refusing bool
 	// RequiresPeer forbids writes without a link even where membership allows them.
 	RequiresPeer bool
+	// IsPeerOverdue is Refusing for an incomplete volume.
+	IsPeerOverdue bool
 }
 
 // Volume is one volume on one node, in either role. Except where a comment says
@@ -109,6 +111,10 @@ type Volume struct {
 	// guestSize is the part of the volume that is initialized.
 	guestSize atomic.Int64
 	policy    Policy
+	// isIncomplete outlasts Replica.IsIncomplete until the end of the merge, since a restart may undo the comparisons before that.
+	isIncomplete atomic.Bool
+	// isSourceLost is Merge.IsSourceLost. A hole on both nodes then does not prove that an unsynced block holds zeros.
+	isSourceLost bool
 	// readAccount equals account unless the node has a ReadPool.
 	account, readAccount *bufferpool.Account
 
@@ -180,6 +186,10 @@ func (v *Volume) Close(t *task.Task) error {
 func (v *Volume) SetPolicy(policy Policy) {
 	v.Replica.OnCheckpointDue = v.startCheckpoint
 	v.Replica.OnSyncFailure = v.handleSyncFailure // Before the first policy, the replica's health reports a failure.
+	if v.Replica.IsIncomplete() {
+		v.isIncomplete.Store(true)
+	}
+	policy.Refusing = policy.Refusing || policy.IsPeerOverdue && v.IsIncomplete()
 	startsRefusing := policy.Refusing && !v.policy.Refusing
 	if v.policy = policy; policy.IsStandalone {
 		v.Replica.ClearFailure() // The only copy carries on: it syncs each write, and fails those that it cannot.
@@ -217,7 +227,12 @@ func (v *Volume) failDisk(err error) {
 	v.shared.OnDiskFailure(failure)
 }
 
-func (v *Volume) isStandalone() bool { return v.link == nil && v.policy.Serve && v.policy.IsStandalone }
+// IsIncomplete reports that this node has not finished its first copy of the volume, so it serves no request without a link. Any goroutine may call it.
+func (v *Volume) IsIncomplete() bool { return v.isIncomplete.Load() }
+
+func (v *Volume) isStandalone() bool {
+	return v.link == nil && v.policy.Serve && v.policy.IsStandalone && !v.IsIncomplete()
+}
 
 // hasLease reports that no other node can have become the primary.
 func (v *Volume) hasLease() bool { return v.Now() < time.Duration(v.shared.LeaseExpiry.Load()) }

@@ -10,6 +10,7 @@ import (
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
 	"twindisk/internal/divergence"
+	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
@@ -165,6 +166,14 @@ func sendReports(c *peer.Connection, reports []divergence.Report) {
 // ResolveVolume marks the reports of a deleted volume, of size bytes, as repaired.
 func (r *Reporter) ResolveVolume(name string, size int64) {
 	r.queueResolution(resolution{admin.Scope{Volume: name, Length: size}, r.assignTime(r.options.WallClock())})
+}
+
+// ResolveHiddenRange has both nodes mark the reports of a volume from readySize on as repaired. No guest sees that range, and no recheck covers it.
+func (r *Reporter) ResolveHiddenRange(name string, readySize int64) {
+	isHidden := func(blocks recheckRange) bool { return blocks.End()*block.Size > readySize }
+	if slices.ContainsFunc(r.summary.recheckable[name], isHidden) {
+		r.resolveRange(name, rangeset.Between(readySize/block.Size, metadata.MaxVolumeSize/block.Size), r.assignTime(r.options.WallClock()))
+	}
 }
 
 // resolveRange has both nodes mark the reports in blocks that are older than before as repaired.

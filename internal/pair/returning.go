@@ -1,0 +1,38 @@
+package pair
+
+import (
+	"fmt"
+
+	"twindisk/internal/admin"
+	"twindisk/internal/task"
+)
+
+// This file covers the volumes that a forcibly promoted node copies from its rejoining peer. Until the resync
+// ends, such a volume is served only beside the peer. The other volumes do not depend on it.
+
+// isPromoted reports that this node was forcibly promoted, and that its peer has not finished its rejoin.
+func (p *Pair) isPromoted() bool {
+	return p.machine.IsPrimary() && p.machine.GetState().Record.IsForced
+}
+
+// isAwaitingPeer reports that the node serves alone, and that only its peer has the whole content of the volume.
+func (v *volume) isAwaitingPeer() bool {
+	return v.entry.ReadySize > 0 && v.pair.policy.IsStandalone && v.IsIncomplete()
+}
+
+func (p *Pair) addReturningVolumes(status *admin.Status) {
+	for _, v := range p.volumes {
+		if v.isAwaitingPeer() {
+			status.AddVMProblem(fmt.Sprintf("volume %s is not served, because its copy from node %s is unfinished: start that node, or replace its disk if that is lost",
+				v.entry.Name, p.options.Self.Peer()))
+		}
+	}
+}
+
+// resolveHiddenReports follows a resync. A forced promotion may have discarded the growth or the creation that a report concerns.
+func (p *Pair) resolveHiddenReports(t *task.Task) {
+	p.reporter.AwaitStored(t)
+	for _, v := range p.volumes {
+		p.reporter.ResolveHiddenRange(v.entry.Name, v.entry.ReadySize)
+	}
+}
