@@ -63,6 +63,8 @@ type Volume interface {
 	RecoverReplica(t *task.Task, isReplaced bool) error
 	// ResizeReplica sets the size. With isZeroed, an added range reads as zeros.
 	ResizeReplica(t *task.Task, size int64, isZeroed bool) error
+	// MarkIncomplete durably records that every block must be copied from the peer.
+	MarkIncomplete(t *task.Task) error
 	// Publish makes the node use the volume, and is repeated for each change of entry.
 	Publish(entry Entry)
 	// CloseReplica makes the node stop using the volume, and closes its files.
@@ -79,6 +81,8 @@ type Owner interface {
 	// StoreSuperblock returns once the result of GetReference is durable.
 	StoreSuperblock(t *task.Task) error
 	GetTerm() uint64
+	// IsPromoted reports that the node was promoted by force, and that its peer has not finished its rejoin.
+	IsPromoted() bool
 	// GetConnection returns the connection to the peer, or nil.
 	GetConnection() *peer.Connection
 	// FinishChange follows a command's change on this node and on a connected peer.

@@ -30,7 +30,13 @@ func (c *Catalog) Create(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
 		if existing.ReadySize > 0 && !ifNotExists {
 			return existing, fmt.Errorf("volume %s exists already, and may hold data: delete it, choose another name, or pass --if-not-exists", spec.Name)
 		}
-		return existing, c.checkSpaceEverywhere(t, existing)
+		if !c.mayBeFinishedOnPeer(existing) {
+			return existing, c.checkSpaceEverywhere(t, existing)
+		}
+		// With the same ID, the rejoin would overwrite the peer's volume instead of keeping its image.
+		if err := c.Delete(t, spec.Name); err != nil {
+			return existing, err
+		}
 	}
 	entry, err := c.planVolume(t, spec)
 	if err != nil {
@@ -40,6 +46,11 @@ func (c *Catalog) Create(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
 		err = errors.Join(err, c.disconnectOnError(c.commitTombstone(t, entry.ID)))
 	}
 	return entry, err
+}
+
+// mayBeFinishedOnPeer reports an unfinished creation that may precede this node's forced promotion.
+func (c *Catalog) mayBeFinishedOnPeer(entry Entry) bool {
+	return c.Owner.IsPromoted() && entry.ReadySize == 0 && entry.Provisioning != admin.Adopted && entry.Generation.Term < c.Owner.GetTerm()
 }
 
 // planVolume checks spec, and measures the image of an adoption.
@@ -178,8 +189,8 @@ func (c *Catalog) commitEntry(t *task.Task, entry Entry) error {
 
 func (c *Catalog) commitTombstone(t *task.Task, id uint64) error {
 	generation := c.file.GetNextGeneration(c.Owner.GetTerm())
-	tombstone := metadata.Tombstone{ID: id, Generation: generation}
-	entry, _ := c.file.FindByID(id)
+	entry, found := c.file.FindByID(id)
+	tombstone := metadata.Tombstone{ID: id, Generation: generation, IsUnfinished: found && entry.IsUnfinishedOn(c.Self)}
 	if _, isImporting := c.file.Find(entry.Name + admin.ImportMarkerSuffix); entry.ReadySize > 0 && !isImporting {
 		tombstone.NameDigest = metadata.DigestName(entry.Name)
 	}

@@ -87,6 +87,11 @@ func (s *convergence) prepareVolumes(t *task.Task, target metadata.Catalog, isIn
 		if entry.Size != previous.Size || entry.ReadySize != previous.ReadySize {
 			s.resized = append(s.resized, previous)
 		}
+		if s.isSoleReplica && entry.ReadySize > 0 && previous.IsUnfinishedOn(s.Self) { // Only the peer of a promoted node has finished it.
+			if err := volume.MarkIncomplete(t); err != nil {
+				return errors.Join(addErr, err, volume.ResizeReplica(t, previous.Size, false))
+			}
+		}
 		s.hasNewLimits = s.hasNewLimits || entry.Limits != previous.Limits
 		if entry != previous {
 			s.next.Catalog = s.next.With(entry)
@@ -170,8 +175,7 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content r
 	if err := check.decideCreate(entry); err != nil {
 		return nil, fmt.Errorf("volume %s: %w", entry.Name, err)
 	}
-	// Guests may have written to the image even if no catalog has its identity, since both may be restored ones.
-	if entry.ReadySize > 0 && !check.isBlank && !check.isAccepted {
+	if entry.ReadySize > 0 && c.mayHoldOwnWrites(entry, check) {
 		isBlank, err := c.isBlank(t, image.Path)
 		if err != nil || !isBlank {
 			content = replicas.Forgotten
@@ -205,6 +209,19 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content r
 		err = errors.Join(err, c.removeFiles(t, paths))
 	}
 	return v, err
+}
+
+// mayHoldOwnWrites reports that guests may have written to the image of entry, which has no metadata, unless it is blank.
+func (c *Catalog) mayHoldOwnWrites(entry Entry, check imageCheck) bool {
+	_, isListed := c.file.FindByID(entry.ID)
+	switch {
+	case check.isBlank:
+		return false
+	case !c.Owner.IsPromoted():
+		return !check.isAccepted // Even if no catalog has its identity, since both may be restored ones.
+	}
+	// Any other volume returns from the peer, and no further promotion accepts this image in its place.
+	return isListed || !check.isAccepted && check.recordedIdentity != ""
 }
 
 func (c *Catalog) hasMetadata(t *task.Task, id uint64) (exists bool, err error) {

@@ -56,6 +56,7 @@ type node struct {
 	// superblock is the durable reference, or nil if the superblock is blank.
 	superblock    *metadata.CatalogReference
 	superblockErr error
+	isPromoted    bool
 	// volumes holds the published volumes by name.
 	volumes map[string]*fakeVolume
 	faults  fileFaults
@@ -220,6 +221,7 @@ func getStatePath(id uint64) string { return fmt.Sprintf("/metadata/volumes/%x.s
 
 func (n *node) ListMetadataPaths(id uint64) []string { return []string{getStatePath(id)} }
 func (n *node) GetTerm() uint64                      { return n.term }
+func (n *node) IsPromoted() bool                     { return n.isPromoted }
 func (n *node) GetConnection() *peer.Connection      { return n.Connection() }
 func (n *node) FinishChange(t *task.Task) error      { return n.StoreSuperblock(t) }
 func (n *node) CheckVolumeHealth(*task.Task)         {}
@@ -254,10 +256,11 @@ type fakeVolume struct {
 	file       store.File
 	size       int64
 	isOutdated bool
+	content    replicas.Content
 }
 
 func (v *fakeVolume) CreateReplica(t *task.Task, size int64, content replicas.Content) error {
-	v.isOutdated = content >= replicas.NeedsResync
+	v.content, v.isOutdated = content, content >= replicas.NeedsResync
 	if err := v.ResizeReplica(t, size, content == replicas.Zeroed); err != nil {
 		return err
 	}
@@ -308,6 +311,11 @@ func (v *fakeVolume) ResizeReplica(t *task.Task, size int64, isZeroed bool) erro
 }
 
 func (v *fakeVolume) AllocateImage(*task.Task) error { return nil }
+
+func (v *fakeVolume) MarkIncomplete(*task.Task) error {
+	v.isOutdated = true
+	return nil
+}
 
 func (v *fakeVolume) RecoverReplica(_ *task.Task, isReplaced bool) error {
 	v.isOutdated = v.isOutdated || isReplaced

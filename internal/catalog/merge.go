@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"twindisk/internal/admin"
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 )
@@ -20,6 +21,8 @@ type replica struct {
 	isListed bool
 	// hasDefect means that the node's disk may be an earlier state of itself, although it is listed.
 	hasDefect bool
+	// isPromoted means that an operator has promoted the node by force, so it may lack acknowledged changes although it is listed.
+	isPromoted bool
 }
 
 // isAuthority reports that the catalog has every acknowledged change.
@@ -42,6 +45,8 @@ type merger struct {
 	preferred membership.Node
 	// overrides means that the other node is not listed, so the changes that only it has were never acknowledged, or are discarded.
 	overrides bool
+	// isForced means that the preferred node was promoted by force, so guests may have used a volume that only the other has finished.
+	isForced bool
 	// generation follows every generation of both nodes.
 	generation metadata.Generation
 }
@@ -61,7 +66,7 @@ func mergeCatalogs(replicas [2]replica, term uint64) (metadata.Catalog, error) {
 				"restore its metadata/catalog, or run `twindisk promote --force` on the node to keep", node, own.MinGeneration, other.Catalog.Generation)
 		}
 		if own.isAuthority() && !other.isListed {
-			m.preferred, m.overrides = node, true
+			m.preferred, m.overrides, m.isForced = node, true, own.isPromoted
 		}
 		floor = floor.Max(own.MinGeneration)
 		m.generation = m.generation.Max(own.Catalog.GetNextGeneration(term))
@@ -97,11 +102,38 @@ func (m merger) mergeVolumes() metadata.Catalog {
 			if combined := m.mergeEntries(own, entry); combined != own {
 				merged = merged.With(combined)
 			}
-		} else if tombstone, found := preferred.FindTombstone(entry.ID); found && tombstone.Generation.Compare(entry.Generation) > 0 {
 			continue
-		} else if tombstone, isDropped := m.dropUnknownEntry(merged, entry); isDropped {
-			merged = merged.WithTombstone(tombstone)
+		}
+		if tombstone, found := preferred.FindTombstone(entry.ID); found && tombstone.Generation.Compare(entry.Generation) > 0 {
+			if !m.isForced || !tombstone.IsUnfinished || entry.ReadySize == 0 {
+				continue
+			}
+			// The operator has deleted an unfinished volume, and not the one that the other node has finished.
+			entry.Generation, entry.Identities[m.preferred] = m.generation, ""
+		}
+		if tombstone, isDropped := m.dropUnknownEntry(merged, entry); isDropped {
+			merged = m.vacateImage(merged.WithTombstone(tombstone), entry)
 		} else {
+			merged = merged.With(entry)
+		}
+	}
+	return merged
+}
+
+// vacateImage keeps the named image of dropped, which may be its only copy, from being overwritten.
+// A volume of merged that would use that image gets one in the node's data directory instead.
+func (m merger) vacateImage(merged metadata.Catalog, dropped Entry) metadata.Catalog {
+	node := m.preferred.Peer()
+	hasContent := dropped.ReadySize > 0 || m.isForced && dropped.IsBeingAdopted()
+	if dropped.Paths[node] == "" || !hasContent || m.wasDeletedWithoutTombstone(dropped) {
+		return merged
+	}
+	for _, entry := range merged.Volumes {
+		_, isOpen := m.replicas[node].Catalog.FindByID(entry.ID)
+		hasSameIdentity := entry.Identities[node] != "" && entry.Identities[node] == dropped.Identities[node]
+		if !isOpen && (hasSameIdentity || filepath.Clean(entry.Paths[node]) == filepath.Clean(dropped.Paths[node])) {
+			entry.Paths[node], entry.Identities[node], entry.Generation = "", "", m.generation
+			entry.IsOriginReplaced = entry.IsOriginReplaced || entry.Provisioning == admin.Adopted && entry.Origin == node
 			merged = merged.With(entry)
 		}
 	}
@@ -117,7 +149,8 @@ func (m merger) mergeEntries(preferred, other Entry) Entry {
 	selected := merged
 	readySize := max(preferred.ReadySize, other.ReadySize)
 	merged.Size = max(merged.Size, readySize)
-	if !m.overrides { // Otherwise the listed node has not initialized that range.
+	// Otherwise the listed node has not initialized that range. A promoted node copies a volume of which it has none.
+	if !m.overrides || m.isForced && preferred.ReadySize == 0 {
 		merged.ReadySize = readySize
 	}
 	if merged != selected || other.Generation.Compare(merged.Generation) > 0 {
@@ -137,8 +170,20 @@ func (m merger) dropUnknownEntry(merged metadata.Catalog, entry Entry) (tombston
 		return tombstone, true // No guest has seen it, and the listed node has no copy from which to resync it.
 	}
 	tombstone.KeepsImage, tombstone.NameDigest = true, metadata.DigestName(entry.Name)
-	wasDeletedInFormat1 := m.overrides && merged.IsMigrated && entry.Generation == metadata.Generation{}
-	return tombstone, wasDeletedInFormat1 || len(merged.Volumes) >= metadata.MaxVolumeCount || checkUnique(merged, entry) != nil
+	return tombstone, m.wasDeletedWithoutTombstone(entry) || len(merged.Volumes) >= metadata.MaxVolumeCount || checkUnique(merged, entry) != nil
+}
+
+// wasDeletedWithoutTombstone reports that the preferred node has deleted entry in format 1, or has dropped its tombstone since.
+// A promoted node may instead have missed the creation.
+func (m merger) wasDeletedWithoutTombstone(entry Entry) bool {
+	preferred := m.replicas[m.preferred]
+	if m.isForced || !preferred.isAuthority() {
+		return false
+	}
+	tombstones := preferred.Catalog.Tombstones
+	precedesEntry := func(tombstone metadata.Tombstone) bool { return tombstone.Generation.Compare(entry.Generation) <= 0 }
+	mayBeDropped := !preferred.hasDefect && len(tombstones) >= metadata.MaxTombstoneCount && !slices.ContainsFunc(tombstones, precedesEntry)
+	return mayBeDropped || m.overrides && preferred.Catalog.IsMigrated && entry.Generation == metadata.Generation{}
 }
 
 // checkUnique refuses an entry with another volume's name or path.

@@ -74,6 +74,7 @@ func (c *Catalog) Merge(t *task.Task, connection *peer.Connection, listed, isAut
 	for node := range replicas {
 		replicas[node].isListed, replicas[node].hasDefect = listed[node], !isAuthority[node]
 	}
+	replicas[c.Self].isPromoted = c.Owner.IsPromoted()
 	merged, err := mergeCatalogs(replicas, c.Owner.GetTerm())
 	if err == nil {
 		err = connection.Run(t, func(t *task.Task) error { return c.applyRequest(t, applyRequest{Catalog: merged, Listed: &listed}) })

@@ -88,6 +88,8 @@ type Tombstone struct {
 	KeepsImage bool `json:"keeps_image,omitzero"`
 	// NameDigest is the DigestName of the volume, or 0 if no VM could attach it.
 	NameDigest uint32 `json:"name,omitzero"`
+	// IsUnfinished means that the deleting node had none of the volume's content.
+	IsUnfinished bool `json:"unfinished,omitzero"`
 }
 
 // DigestName returns a non-zero digest of a volume name. Whole names would not fit the superblock.
@@ -121,6 +123,11 @@ func (e CatalogEntry) Validate() error {
 // IsBeingAdopted reports that the volume's adoption is unfinished, so only the image on Origin has its content.
 func (e CatalogEntry) IsBeingAdopted() bool {
 	return e.Provisioning == admin.Adopted && e.ReadySize == 0
+}
+
+// IsUnfinishedOn reports that the image on node holds nothing that the volume needs.
+func (e CatalogEntry) IsUnfinishedOn(node membership.Node) bool {
+	return e.ReadySize == 0 && (e.Provisioning != admin.Adopted || e.Origin != node)
 }
 
 // HasNoSource reports an adoption that cannot finish, so neither image may overwrite the other.

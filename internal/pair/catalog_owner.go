@@ -23,6 +23,7 @@ func (p *Pair) newCatalog() *catalog.Catalog {
 
 func (o catalogOwner) StoreSuperblock(t *task.Task) error { return o.pair.awaitStored(t) }
 func (o catalogOwner) GetTerm() uint64                    { return o.pair.machine.GetState().Record.Term }
+func (o catalogOwner) IsPromoted() bool                   { return o.pair.isPromoted() }
 func (o catalogOwner) GetConnection() *peer.Connection    { return o.pair.getConnection() }
 
 // FinishChange links a new volume. Its checkpoint makes a disk with an earlier catalog recognizable as old.

@@ -153,7 +153,7 @@ type Pair struct {
 	policy      replication.Policy
 	// unwritableSince starts the I/O hold timeout. It is 0 while writes are served.
 	unwritableSince time.Duration
-	// standaloneSince starts that timeout for incomplete volumes. It is 0 unless the node serves alone.
+	// standaloneSince starts that timeout for incomplete volumes. It is 0 unless the node serves without a connection.
 	standaloneSince time.Duration
 	// isPaused holds new requests during a switchover or a shutdown.
 	isPaused, isSwitching bool
@@ -291,12 +291,12 @@ func (p *Pair) applyPolicy(now time.Duration) {
 		// Nothing renews the lease any more, so a request that started now might wait for it forever.
 		policy.Serve, policy.IsStandalone = false, false
 	}
-	if !policy.IsStandalone {
+	if !policy.IsStandalone || p.getConnection().IsReady() {
 		p.standaloneSince = 0
 	} else if p.standaloneSince == 0 {
 		p.standaloneSince = now
 	}
-	policy.IsPeerOverdue = policy.IsStandalone && p.isPromoted() && now > p.standaloneSince+p.options.IOHoldTimeout
+	policy.IsPeerOverdue = p.standaloneSince != 0 && p.isPromoted() && now > p.standaloneSince+p.options.IOHoldTimeout
 	p.restart.isFinished = p.restart.isFinished || policy.Serve || !p.machine.IsPrimary()
 	if policy == p.policy {
 		return

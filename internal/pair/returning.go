@@ -17,7 +17,7 @@ func (p *Pair) isPromoted() bool {
 
 // isAwaitingPeer reports that the node serves alone, and that only its peer has the whole content of the volume.
 func (v *volume) isAwaitingPeer() bool {
-	return v.entry.ReadySize > 0 && v.pair.policy.IsStandalone && v.IsIncomplete()
+	return v.entry.ReadySize > 0 && v.pair.standaloneSince != 0 && v.IsIncomplete()
 }
 
 func (p *Pair) addReturningVolumes(status *admin.Status) {

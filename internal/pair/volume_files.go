@@ -127,6 +127,10 @@ func (v *volume) ResizeReplica(t *task.Task, size int64, isZeroed bool) error {
 	return nil
 }
 
+func (v *volume) MarkIncomplete(t *task.Task) error {
+	return v.pair.runOnVolume(t, v, v.Volume.MarkIncomplete)
+}
+
 func (v *volume) Publish(entry catalog.Entry) {
 	p := v.pair
 	v.entry = entry

@@ -21,7 +21,7 @@ func (v *volume) IsOffline() bool { return v.Replica.GetOfflineCause() != nil }
 
 // isComparable reports that a scan may compare and repair the volume's images.
 func (v *volume) isComparable() bool {
-	return !v.IsOffline() && !v.entry.HasNoSource() && !v.isAdoptionPaused()
+	return !v.IsOffline() && !v.entry.HasNoSource() && !v.isAdoptionPaused() && !v.isAwaitingPeer()
 }
 
 // isAdoptionPaused reports an unfinished adoption whose command has ended. Only a repetition, which marks all blocks again, may overwrite the other image.

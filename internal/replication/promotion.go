@@ -1,6 +1,9 @@
 package replication
 
-import "twindisk/internal/task"
+import (
+	"twindisk/internal/blockset"
+	"twindisk/internal/task"
+)
 
 // PrepareForcedPromotion makes the replica of a detached volume an authority as it is. The guests' unfinished
 // requests stay held, and start again once the node serves. isRolledBack is passed to Replica.AcceptContent.
@@ -19,4 +22,12 @@ func (v *Volume) acceptContent(t *task.Task, isRolledBack bool) error {
 		v.resume()
 	}
 	return err
+}
+
+// MarkIncomplete durably records that only the peer has the content of the volume, which no guest has used on this node.
+func (v *Volume) MarkIncomplete(t *task.Task) error {
+	v.isIncomplete.Store(true)
+	v.awaitPreviousLink(t)
+	v.Replica.ClearFailure()
+	return v.Replica.MarkAll(t, blockset.Outdated)
 }

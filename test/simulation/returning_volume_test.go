@@ -56,6 +56,7 @@ func (c *scenario) awaitPartialCopy() {
 	c.waitUntil(recoveryTimeout, "copying", func() bool {
 		return c.nodes[c.secondary].attachments[returningName] != nil && c.hasCopiedBlock(0)
 	})
+	require(!containsPhrase(c.getStatus(c.secondary).Problems, "is not served"), "the returning volume counts as not served beside the peer")
 }
 
 // interruptReturn crashes the only node that has a volume while the promoted node copies it. It returns the content of the last block.
@@ -145,6 +146,24 @@ func TestCrashAfterPromotionKeepsLoggedWritesOfReturningVolume(t *testing.T) {
 		expected := bytes.Clone(c.Hosts[c.primary].Disk.GetCurrentBlock(getImagePath(returningName), lastReturningBlock))
 		c.crash(c.secondary)
 		c.start(c.secondary)
+		c.requireReturnedContent(expected)
+		c.requireCauses(divergence.ForcedPromotion)
+	})
+}
+
+func TestVolumeThatOnlyPeerFinishedReturnsAfterPromotion(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.histories[returningName] = history{}
+		spec := admin.VolumeSpec{Name: returningName, Size: returningBlockCount * block.Size / 2, Provisioning: admin.Thick}
+		operation := admin.Operation{IsCancelled: func() bool { return len(c.getStatus(c.primary).Volumes) > len(volumeNames) }}
+		requireErrorText(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.CreateVolume(t, spec, operation) }), "repeat the command")
+		c.excludeSecondary()
+		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error {
+			return errors.Join(p.CreateVolume(t, spec, admin.Operation{}), p.ResizeVolume(t, returningName, 2*spec.Size, admin.Operation{}))
+		}))
+		expected := c.fillReturningVolume()
+		c.promoteSecondary()
+		c.startRejoin()
 		c.requireReturnedContent(expected)
 		c.requireCauses(divergence.ForcedPromotion)
 	})
