@@ -58,6 +58,7 @@ func TestRecovery(t *testing.T) {
 			"NO_POSSIBLY_ACKNOWLEDGED_WRITE":  {damage + " START_DEGRADED", validReads},
 			"NO_OWN_VERSION_CHECK":            {"OUTAGE RESTORE", validReads},
 			"NO_WAIT_FOR_UNREADABLE_COPY":     {outage + " READ_ERRORS", keptEvidence},
+			"NO_WAIT_FOR_UNREADABLE_WRITE":    {outage + " READ_ERRORS", keptEvidence},
 			"NO_MARKS_ON_BOTH":                {outage, goodCopy},
 			"NO_DECISION_BEFORE_READ":         {outage, goodCopy},
 			"NO_WAIT_FOR_MARKED_PEER":         {outage, goodCopy},

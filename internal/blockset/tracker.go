@@ -42,6 +42,9 @@ const (
 // LostSum marks a block whose checksum is unusable in both files of the table. No Tracker holds it.
 const LostSum Kinds = 128
 
+// Assumed marks an Accepted block of a replica that has only accepted torn writes, so its checksums are current. No Tracker holds it.
+const Assumed Kinds = 2
+
 // format2Precaution is a set of format 2, whose blocks count as Dirty.
 const format2Precaution Kinds = 2
 

@@ -29,7 +29,7 @@ func (s *State) retain(r *record, outcome recovery.Outcome) {
 	}
 	s.versions.add(&write, outcome)
 	if outcome == recovery.Unacknowledged {
-		s.versions.limitFailures(write.Blocks)
+		s.versions.limitFailures(&write)
 	}
 }
 

@@ -28,6 +28,9 @@ func (s *State) Describe(blocks rangeset.Range, stored []checksum.Sum, copies []
 		if found.Sets == blockset.Unresolved && found.Actual != found.Stored && s.OverlapsUnsynced(rangeset.Range{First: index, Count: 1}) {
 			found.Sets = 0 // A completed write has replaced any unlisted one.
 		}
+		if found.Sets.Has(blockset.Accepted) && s.HasOnlyAssumed {
+			found.Sets |= blockset.Assumed
+		}
 		if found.Stored == checksum.Lost && !faultpoint.IsActive("serve-without-lost-checksum") {
 			found.Sets |= blockset.LostSum
 		}

@@ -35,6 +35,8 @@ type Progress struct {
 	HasLostRecords bool `json:"has_lost_records"`
 	// HasServedAlone means that the replica has recorded a write without its peer since the last merge.
 	HasServedAlone bool `json:"has_served_alone,omitzero"`
+	// HasOnlyAssumed means that every Accepted block is a torn write, and none stems from a promotion.
+	HasOnlyAssumed bool `json:"has_only_assumed,omitzero"`
 	// MismatchCount is the number of the newest writes that the image lacked after both nodes had lost power.
 	MismatchCount int `json:"outage_mismatch_count,omitzero"`
 	// NewestWrites holds a write's first block plus 1, at the index of its position modulo the length.
@@ -145,15 +147,27 @@ func (s *State) beginWrite(write *writelog.Entry) {
 		s.PeerPosition = write.Position.GetEraStart() // Both nodes commit an era before its first write.
 	}
 	if write.Flags&writelog.Unmirrored != 0 && !faultpoint.IsActive("dropped-dirty-bit") {
-		// No checkpoint will cover the earlier writes either.
-		records := s.records.Items()
-		for index := len(records) - 1; index >= 0 && records[index].flags&writelog.Unmirrored == 0; index-- {
-			records[index].flags |= writelog.Unmirrored
-			s.Sets.Add(blockset.Dirty, records[index].getBlocks())
-		}
+		s.retainMirrored()
 		s.Sets.Add(blockset.Dirty, write.Blocks)
 	}
 	s.addRecord(write)
+}
+
+// retainMirrored precedes an unmirrored write, after which no checkpoint will cover the earlier writes either.
+// Their versions tell the blocks whose last write the peer may have from those that this node has written alone.
+func (s *State) retainMirrored() {
+	records := s.records.Items()
+	first := len(records)
+	for first > 0 && records[first-1].flags&writelog.Unmirrored == 0 {
+		first--
+	}
+	for index := first; index < len(records); index++ {
+		r := &records[index]
+		r.flags |= writelog.Unmirrored
+		if s.Sets.Add(blockset.Dirty, r.getBlocks()); r.state == synced {
+			s.retain(r, recovery.Applied)
+		}
+	}
 }
 
 func (s *State) endWrite(done *writelog.Entry) {
@@ -210,6 +224,7 @@ func (s *State) markSynced(r *record) {
 	case r.flags&writelog.Rejects != 0:
 		s.Sets.Add(blockset.Rejected, r.getBlocks())
 	case r.flags&writelog.Assumes != 0:
+		s.HasOnlyAssumed = s.HasOnlyAssumed || !s.Sets.Overlaps(blockset.Accepted, MaxBlocks)
 		s.Sets.Add(blockset.Accepted, r.getBlocks())
 	default:
 		s.hasEndedRejection = s.hasEndedRejection || s.Sets.Overlaps(blockset.Rejected, r.getBlocks())
@@ -267,6 +282,7 @@ func (s *State) clearDefects() {
 	kinds := blockset.Dirty
 	if defects.HasAll(blockset.Defects) {
 		kinds |= blockset.Accepted // The image may be newer than the checksums.
+		s.HasOnlyAssumed = false
 	}
 	s.Sets.AddSet(kinds, s.Sets.Collect(blockset.Unresolved))
 	s.Sets.Remove(blockset.Unresolved, MaxBlocks)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"twindisk/internal/checksum"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
 	"twindisk/internal/writelog"
@@ -14,7 +15,7 @@ const (
 	// A bucket holds the versions that start within bucketBlocks blocks. Longer ones are in longBucket.
 	bucketBlocks = writelog.MaxSumCount
 	longBucket   = -1
-	// MaxFailureCount bounds the Unacknowledged versions of a block, so that a guest which repeats a failing write costs constant time and space.
+	// MaxFailureCount bounds the Unacknowledged versions of a block with data, and those with zeros, so that a guest which repeats a failing write costs constant time and space.
 	MaxFailureCount = 8
 )
 
@@ -98,12 +99,51 @@ func (x *versionIndex) remove(blocks rangeset.Range, first, end writelog.Positio
 	}
 }
 
-// limitFailures forgets the oldest Unacknowledged versions of blocks, all of which a later version covers. Their content then counts as torn.
-func (x *versionIndex) limitFailures(blocks rangeset.Range) {
-	failures := slices.DeleteFunc(x.find(blocks), func(version writelog.Entry) bool { return recovery.Outcome(version.Flags) != recovery.Unacknowledged })
-	for _, version := range failures[:max(len(failures)-MaxFailureCount, 0)] {
-		x.remove(blocks, version.Position, version.Position+1)
+// limitFailures follows the failure of write, and forgets Unacknowledged versions of its blocks. Their content then counts as torn.
+// A block that has been written with different contents keeps at least two, so that one differs from the required version.
+func (x *versionIndex) limitFailures(write *writelog.Entry) {
+	isZeroing := len(write.Sums) == 0
+	failures := slices.DeleteFunc(x.find(write.Blocks), func(version writelog.Entry) bool {
+		return recovery.Outcome(version.Flags) != recovery.Unacknowledged || (len(version.Sums) == 0) != isZeroing
+	})
+	if len(failures) <= MaxFailureCount {
+		return
 	}
+	if isZeroing {
+		for _, version := range failures[:len(failures)-MaxFailureCount] {
+			x.remove(write.Blocks, version.Position, version.Position+1) // write has the same content.
+		}
+		return
+	}
+	forgotten := make([]rangeset.Set, len(failures))
+	for index := write.Blocks.First; index < write.Blocks.End(); index++ {
+		if failureIndex, isOverLimit := chooseForgottenFailure(failures, index); isOverLimit {
+			forgotten[failureIndex].Add(rangeset.Range{First: index, Count: 1})
+		}
+	}
+	for failureIndex, version := range failures {
+		for run := range forgotten[failureIndex].Runs(write.Blocks) {
+			x.remove(run, version.Position, version.Position+1)
+		}
+	}
+}
+
+// chooseForgottenFailure reports whether more than MaxFailureCount of failures cover the block at index.
+// It then returns the index of the oldest one whose content a later one repeats, or else that of the oldest.
+func chooseForgottenFailure(failures []writelog.Entry, index int64) (failureIndex int, isOverLimit bool) {
+	var laterSums []checksum.Sum
+	hasRepetition := false
+	for candidate, version := range slices.Backward(failures) {
+		if !version.Blocks.Contains(index) {
+			continue
+		}
+		sum := version.GetSum(index)
+		if isRepeated := slices.Contains(laterSums, sum); isRepeated || !hasRepetition {
+			failureIndex, hasRepetition = candidate, isRepeated
+		}
+		laterSums = append(laterSums, sum)
+	}
+	return failureIndex, len(laterSums) > MaxFailureCount
 }
 
 func appendPart(versions []writelog.Entry, version writelog.Entry, part rangeset.Range) []writelog.Entry {

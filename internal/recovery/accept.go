@@ -31,21 +31,22 @@ func (b *Block) decideWithoutGoodCopy(required Version) (Decision, checksum.Sum)
 	return b.refuseBoth(required.Sum)
 }
 
-// scoreCopy returns 2 if the copy of side may stand as a torn write, 1 if as an unlisted one, and otherwise 0.
+// scoreCopy returns 3 if the copy of side may stand as a torn write, 2 if as an unlisted one, and 0 if it may not stand.
+// It returns 1 if that copy also equals a superseded version: the image may be old, but a guest may have written that content again.
 func (b *Block) scoreCopy(side Side, required Version) int {
+	own, other := b.getSides(side)
+	isTorn := b.mayHoldTornWrite(side, required)
 	switch {
-	case !b.isCandidate(side):
-		// An unlisted discard leaves zeros, even if an older version has them too.
-		own, other := b.getSides(side)
-		if own.holds(checksum.Zero) && own.Stored != checksum.Zero && other.Stored != checksum.Zero && b.mayHoldUnlistedWrite() {
-			return 1
-		}
-	case b.mayHoldTornWrite(side, required):
-		return 2
-	case b.mayHoldUnlistedWrite() || faultpoint.IsActive("accept-any-content"):
+	case !own.isUnrefuted() || own.holds(own.Stored) || other.IsAuthority() && own.holds(other.Stored):
+		return 0
+	case !isTorn && !b.mayHoldUnlistedWrite() && !faultpoint.IsActive("accept-any-content"):
+		return 0
+	case b.holdsKnownVersion(side):
 		return 1
+	case isTorn:
+		return 3
 	}
-	return 0
+	return 2
 }
 
 // isCandidate reports that nothing shows the copy of side to be damaged or old.

@@ -50,6 +50,8 @@ type Decision struct {
 	HasMismatch bool
 	// KeepsOverwritten means that the overwritten bytes may be the only ones of their version.
 	KeepsOverwritten bool
+	// MayLackWrite is indexed by Side, and set only for Retry. It marks an authority that, alone, might serve a version before an acknowledged write.
+	MayLackWrite [2]bool
 }
 
 // Block is the input of Decide.
@@ -74,7 +76,11 @@ func Decide(b *Block) (Decision, checksum.Sum) {
 	if b.mayHaveLegacySums() && b.hasLegacyCollision() {
 		decision, sum = b.reviseForLegacyCollision(decision, sum)
 	}
-	return b.reviseForUnconfirmedSums(decision, sum)
+	decision, sum = b.reviseForUnconfirmedSums(decision, sum)
+	if decision.Action == Retry && !b.IsAlone {
+		decision.MayLackWrite, sum = b.findLackingSides(sum)
+	}
+	return decision, sum
 }
 
 func (b *Block) decideByChecksums() (Decision, checksum.Sum) {
@@ -99,7 +105,7 @@ func (b *Block) decideByChecksums() (Decision, checksum.Sum) {
 	case ranks[Local] == ranks[Peer]:
 		return Decision{Action: Refer, Cause: divergence.Undecided}, checksum.Unknown // The checksums collide.
 	}
-	return b.overwriteFrom(source)
+	return b.overwriteFrom(source, required)
 }
 
 // decideConflict handles tables that disagree although no record explains it.

@@ -21,6 +21,7 @@ var (
 	outcomes     = map[string]Outcome{"applied": Applied, "unacknowledged": Unacknowledged, "uncertain": Uncertain}
 	setKinds     = map[string]blockset.Kinds{
 		"dirty": blockset.Dirty, "unresolved": blockset.Unresolved, "accepted": blockset.Accepted, "rejected": blockset.Rejected, "lost-sum": blockset.LostSum,
+		"assumed":  blockset.Accepted | blockset.Assumed,
 		"outdated": blockset.Outdated | blockset.Unresolved, "restored": blockset.Restored | blockset.Unresolved,
 	}
 )
@@ -112,6 +113,12 @@ func formatDecision(decision Decision, sum checksum.Sum, nodeNames [2]string) st
 func TestDecide(t *testing.T) { checkDecisions(t, "testdata/decisions.txt") }
 
 func TestDecideOnRareEvidence(t *testing.T) { checkDecisions(t, "testdata/rare_decisions.txt") }
+
+func TestDecideOnRepeatedContent(t *testing.T) { checkDecisions(t, "testdata/repeated_content.txt") }
+
+func TestDecideOnAcceptedBlocks(t *testing.T) { checkDecisions(t, "testdata/accepted_blocks.txt") }
+
+func TestDecideOnUnreadableWrites(t *testing.T) { checkDecisions(t, "testdata/unreadable_writes.txt") }
 
 func checkDecisions(t *testing.T, path string) {
 	content, err := os.ReadFile(path)

@@ -5,6 +5,7 @@
 //	required.go   which version must survive, and which copies hold it or a later one?
 //	overwrite.go  if one does, is the other copy's difference reported, and are its bytes kept?
 //	accept.go     if none does, may a copy stand nevertheless?
+//	unreadable.go if a copy is unreadable, may the other lack one of its writes?
 //
 // legacy_sums.go and unconfirmed_sums.go add the evidence that earlier formats have stored.
 package recovery
@@ -126,6 +127,10 @@ func (e *Evidence) mayHaveLostWrite() bool {
 
 func (e *Evidence) hasUncertainWrite() bool {
 	return e.hasVersion(func(v Version) bool { return v.Outcome == Uncertain })
+}
+
+func (e *Evidence) hasUnacknowledgedWrite(position writelog.Position) bool {
+	return e.hasVersion(func(v Version) bool { return v.Position == position && v.Outcome == Unacknowledged })
 }
 
 // lacksUncertainWrite reports that the node has an Uncertain write, and that its copy does not hold the latest one.

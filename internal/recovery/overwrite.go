@@ -10,12 +10,14 @@ import (
 // This file decides what becomes of a copy that differs from a good one.
 
 // overwriteFrom decides about a block whose copy on source is good.
-func (b *Block) overwriteFrom(source Side) (Decision, checksum.Sum) {
+func (b *Block) overwriteFrom(source Side, required Version) (Decision, checksum.Sum) {
 	good, target := b.getSides(source)
 	decision := Decision{Action: Overwrite, Source: source}
 	switch {
-	case !good.IsAuthority() && target.Sets.Has(blockset.Accepted) && !target.holds(checksum.Zero):
-		// The checksums of a promoted node may be older than the data in its image, so they do not prove the other copy.
+	case b.mayMatchRolledBackSum(source):
+		if !target.hasReadError() && b.scoreCopy(source.GetOpposite(), required) > 0 {
+			return b.accept(source.GetOpposite()), target.Actual
+		}
 		return b.refuseBoth(checksum.Unknown)
 	case target.IsUnreadable:
 		decision.Cause, decision.IsDamaged[source.GetOpposite()] = divergence.ReadError, true
@@ -25,12 +27,22 @@ func (b *Block) overwriteFrom(source Side) (Decision, checksum.Sum) {
 		decision.KeepsOverwritten = !b.holdsKnownVersion(source.GetOpposite()) && !faultpoint.IsActive("discard-unexplained-bytes")
 		if !target.isExplainedByWrite(good) && !faultpoint.IsActive("silent-merge-repair") {
 			decision.Cause, decision.IsDamaged[source.GetOpposite()] = divergence.ChecksumMismatch, true
+			// An unlisted write may have repeated the content of a superseded version.
+			decision.KeepsOverwritten = decision.KeepsOverwritten || b.mayHoldUnlistedWrite() && b.holdsKnownVersion(source.GetOpposite())
 		}
 	}
 	if target.IsDiverged && decision.Cause != "" && !target.IsUnreadable {
 		decision.Cause, decision.IsDamaged = divergence.ForcedPromotion, [2]bool{}
 	}
 	return decision, good.Actual
+}
+
+// mayMatchRolledBackSum reports that only a checksum of a promoted node, which may be older than the data in its image, proves the copy of source.
+func (b *Block) mayMatchRolledBackSum(source Side) bool {
+	good, target := b.getSides(source)
+	isPromoted := target.Sets.Has(blockset.Accepted) && !target.Sets.Has(blockset.Assumed)
+	holdsCurrentWrite := target.hasVersion(func(v Version) bool { return v.Position >= b.EraStart && good.holds(v.Sum) })
+	return !good.IsAuthority() && isPromoted && !target.holds(checksum.Zero) && !holdsCurrentWrite
 }
 
 // isBlank reports that the node has never held the volume.
@@ -52,7 +64,8 @@ func (e *Evidence) isExplainedByWrite(good *Evidence) bool {
 	case !good.Sets.Has(blockset.Dirty) || !good.IsAuthority():
 		return holdsOwnVersion && e.Sets.Has(blockset.Dirty) && !isOutdated
 	case isOutdated:
-		return len(good.Versions) == 0 && !e.hasLastWrite(good) || good.hasOpenWrite() // Otherwise the node may have had the write before its rollback.
+		hasMissedWrite := len(good.Versions) == 0 && (e.Stored != good.Actual || good.HasServedAlone && good.holds(checksum.Zero))
+		return hasMissedWrite || good.hasOpenWrite() // Otherwise the node may have had the write before its rollback.
 	}
 	// A node that has lost records, or whose copy was reported before, may hold any content until it gets that write.
 	isReportDue := e.Stored == good.Actual && (e.Sets.Has(blockset.Restored) || e.Sets.Has(blockset.Rejected) && e.IsListed)
@@ -60,12 +73,11 @@ func (e *Evidence) isExplainedByWrite(good *Evidence) bool {
 }
 
 // hasLastWrite reports that the node has had the last write of good. Its table alone does not show that,
-// since a missed write may have restored an earlier content, as a discard does.
+// since a missed write may have restored an earlier content.
 func (e *Evidence) hasLastWrite(good *Evidence) bool {
 	last := good.getLastVersion()
 	if last.Position == 0 {
-		// Only an unmirrored write leaves no version. Apart from a discard, it rarely restores a content, so a mismatch is reported.
-		return e.Stored == good.Actual && (!good.HasServedAlone || good.Actual != checksum.Zero)
+		return e.Stored == good.Actual && !good.HasServedAlone // Only an unmirrored write leaves no version.
 	}
 	// A node forgets the version once it is compared, while its peer may still hold it after a restart.
 	isCompared := last.Position <= e.Checkpoint && last.Sum == e.Stored

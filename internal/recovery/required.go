@@ -58,7 +58,7 @@ func (b *Block) findClaim(side Side) Version {
 func (b *Block) findRequired() (required Version, hasConflict bool) {
 	claims := [2]Version{b.findClaim(Local), b.findClaim(Peer)}
 	if areUnordered(claims[Local], claims[Peer]) {
-		claims = [2]Version{b.Sides[Local].dateByUncertainWrite(claims[Local]), b.Sides[Peer].dateByUncertainWrite(claims[Peer])}
+		claims = [2]Version{b.dateByUncertainWrite(Local, claims[Local]), b.dateByUncertainWrite(Peer, claims[Peer])}
 	}
 	newer := Local
 	if claims[Local].Sum == checksum.Unknown || claims[Peer].Sum != checksum.Unknown && claims[Peer].Position > claims[Local].Position {
@@ -77,8 +77,14 @@ func areUnordered(first, second Version) bool {
 }
 
 // dateByUncertainWrite gives claim the position of the latest Uncertain write with its checksum. A damaged log may lack the sync of a write that the table has.
-func (e *Evidence) dateByUncertainWrite(claim Version) Version {
-	for _, version := range e.Versions {
+// The table of a rejected copy has the checksum of a write in the other log.
+func (b *Block) dateByUncertainWrite(side Side, claim Version) Version {
+	own, other := b.getSides(side)
+	versions := own.Versions
+	if own.Sets.Has(blockset.Rejected) && !other.Sets.Has(blockset.Rejected) {
+		versions = other.Versions
+	}
+	for _, version := range versions {
 		if version.Outcome == Uncertain && version.Sum == claim.Sum {
 			claim.Position = max(claim.Position, version.Position)
 		}
@@ -92,7 +98,7 @@ func (b *Block) isOptional(side Side, claim Version) bool {
 	switch {
 	case !other.IsAuthority():
 		return false
-	case other.hasVersion(func(v Version) bool { return v.Position == claim.Position && v.Outcome == Unacknowledged }) && !other.lacksUncertainWrite():
+	case other.hasUnacknowledgedWrite(claim.Position) && !other.lacksUncertainWrite():
 		return true
 	case !other.mayHaveLostWrite(), other.Sets.Has(blockset.Restored) && !other.HasLostWrites: // A replaced image leaves the log complete.
 		return false
@@ -103,7 +109,20 @@ func (b *Block) isOptional(side Side, claim Version) bool {
 }
 
 // rankCopy returns 0 for a copy that is not good. Of two good ones, the source ranks higher: the rank is 1 more than the position of the content.
-func (b *Block) rankCopy(side Side, required Version) (rank uint64) {
+func (b *Block) rankCopy(side Side, required Version) uint64 {
+	own, rank := &b.Sides[side], b.rankContent(side, required)
+	if b.mayLackWrite(side, rank) || b.mayLackUnreadableWrite(side, rank) {
+		return 0
+	}
+	// A guest may have read this copy, so an unacknowledged later write must not replace it.
+	if rank > 0 && own.HasServedAlone && own.IsAuthority() && !faultpoint.IsActive("revive-unacknowledged-write") {
+		return math.MaxUint64
+	}
+	return rank
+}
+
+// rankContent returns 1 more than the position of the latest version, from required on, that the copy of side matches, and otherwise 0.
+func (b *Block) rankContent(side Side, required Version) (rank uint64) {
 	own := &b.Sides[side]
 	if side == Peer && b.IsAlone || own.IsUnreadable {
 		return 0
@@ -117,13 +136,6 @@ func (b *Block) rankCopy(side Side, required Version) (rank uint64) {
 				rank = max(rank, uint64(version.Position)+1)
 			}
 		}
-	}
-	if b.mayLackWrite(side, rank) {
-		return 0
-	}
-	// A guest may have read this copy, so an unacknowledged later write must not replace it.
-	if rank > 0 && own.HasServedAlone && own.IsAuthority() && !faultpoint.IsActive("revive-unacknowledged-write") {
-		return math.MaxUint64
 	}
 	return rank
 }

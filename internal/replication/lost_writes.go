@@ -24,6 +24,8 @@ const (
 type lostWrites struct {
 	// lostBlocks, unless it is nil, holds the blocks of those writes until both nodes have synced them.
 	lostBlocks *rangeset.Set
+	// hasSurvivingCopy means that one node has kept all those writes, so that a flush must not succeed without them.
+	hasSurvivingCopy bool
 	// lossCount counts the links before which both nodes may have lost writes.
 	lossCount uint64
 }
@@ -34,8 +36,11 @@ func (v *Volume) noteLostWrites(merge *Merge) {
 	if local.HasLostWrites && peer.HasLostWrites {
 		v.lossCount++
 	}
-	if v.lostBlocks = nil; local.IsListed && peer.IsListed && (local.HasLostWrites || peer.HasLostWrites) && !faultpoint.IsActive("flush-skips-lost-write") {
-		v.lostBlocks = v.Replica.CollectRecorded()
+	switch {
+	case !local.IsListed || !peer.IsListed || faultpoint.IsActive("flush-skips-lost-write"):
+		v.lostBlocks = nil
+	case local.HasLostWrites || peer.HasLostWrites:
+		v.lostBlocks, v.hasSurvivingCopy = v.Replica.CollectRecorded(), local.HasLostWrites != peer.HasLostWrites
 		v.lostBlocks.AddSet(merge.PeerRecorded)
 	}
 }
@@ -53,22 +58,30 @@ func (v *Volume) completeFlushAfterLostWrites(t *task.Task, op *operation) {
 			return
 		}
 		// A node that has excluded its peer holds and has synced every write.
-		if blocks := v.lostBlocks; !v.isStandalone() && !v.copyLostWrites(t, blocks) {
+		switch blocks := v.lostBlocks; {
+		case !v.isStandalone() && !v.copyLostWrites(t, blocks):
 			t.Sleep(lostWriteRetryDelay)
-		} else if v.lostBlocks == blocks {
+		case v.lostBlocks != blocks:
+		case v.hasSurvivingCopy && v.deferred.CountShared(blocks) > 0:
+			v.completePart(op, block.ErrIO) // The only copy of an acknowledged write is unreadable.
+			return
+		default:
 			v.lostBlocks = nil
 		}
 	}
 	v.completePart(op, nil)
 }
 
-// copyLostWrites reports whether blocks are compared and durable on both nodes. The resync handles any error.
+// copyLostWrites reports whether blocks are compared and durable on both nodes, apart from those that stay deferred. The resync handles any error.
 func (v *Volume) copyLostWrites(t *task.Task, blocks *rangeset.Set) bool {
 	c := v.caller
 	if c == nil {
 		return false
 	}
+	deferred := blocks.Clone()
+	deferred.RetainSet(v.deferred)
 	blocks.RetainSet(v.unsynced)
+	blocks.AddSet(deferred)
 	var chunks []rangeset.Range
 	for run := range blocks.Runs(v.GetBlocks()) {
 		for first := run.First; first < run.End(); first += wire.MaxBlockCount {
@@ -76,7 +89,7 @@ func (v *Volume) copyLostWrites(t *task.Task, blocks *rangeset.Set) bool {
 		}
 	}
 	err := task.ForEach(t, chunks, lostWriteParallelism, func(t *task.Task, chunk rangeset.Range) error {
-		if !v.unsynced.Overlaps(chunk) {
+		if !v.unsynced.Overlaps(chunk) && !v.deferred.Overlaps(chunk) {
 			return nil
 		}
 		_, err := v.Reconcile(t, Job{Blocks: chunk, Buffer: bufferpool.AllocateAligned(int(chunk.Count) * block.Size), Seed: uint64(v.Now())})

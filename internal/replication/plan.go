@@ -88,8 +88,8 @@ func (r *reconciliation) planBlock(index int) plan {
 		switch e := &b.Sides[side]; {
 		case r.copies[side] == nil || decision.Action == recovery.Refer:
 		case decision.Action == recovery.Retry:
-			// Once the resync has finished, this node counts as an authority, and must not serve its copy after a failover.
-			result.needsSums[side] = r.job.IsLastAttempt && !e.IsAuthority()
+			// Once the resync has finished, this node counts as in sync, and must not serve an old copy after a failover.
+			result.needsSums[side] = r.job.IsLastAttempt && (!e.IsAuthority() || decision.MayLackWrite[side])
 		default:
 			result.needsSums[side] = r.copies[side][index].Stored != sum || e.IsStoredLegacy && !b.IsAlone || e.Sets.Has(blockset.Rejected) != (decision.Action == recovery.Reject)
 		}

@@ -84,7 +84,7 @@ inline find_required(b) {
 #ifndef NO_OLDER_VERSION_FALLBACK
   if
   /* No flush has covered the newer version, and neither node had to keep it. */
-  :: authorities == BOTH && may_have_lost_required(0, b) && may_have_lost_required(1, b) ->
+  :: authorities == BOTH && is_readable(source) && may_have_lost_required(0, b) && may_have_lost_required(1, b) ->
      required_sum = (has_claim(1 - source) -> claim_sum[1 - source] : required_sum);
      required_position = (has_claim(1 - source) -> claim_position[1 - source] : 0)
   :: else
@@ -116,6 +116,14 @@ inline find_required(b) {
 #define may_lack_acknowledged_write(n) (!is_authority(n) && (block_versions[1 - n] & log[1 - n].uncertain & ~repairs) >> rank[n])
 #endif
 
+/* Both nodes may have lost a write that a log lists, but the copy that cannot be read may hold it. */
+#ifdef NO_WAIT_FOR_UNREADABLE_WRITE
+#define may_lack_unreadable_write(n, b) false
+#else
+#define may_lack_unreadable_write(n, b) (authorities == BOTH && (unreadable & BIT(1 - n)) && may_have_lost_write(0, b) && may_have_lost_write(1, b) && \
+  ((block_versions[0] & log[0].uncertain | block_versions[1] & log[1].uncertain) & ~(log[0].unacknowledged | log[1].unacknowledged)) >> rank[n])
+#endif
+
 /* Such a copy was restored, even if the required version has fallen back to it. */
 #ifdef NO_OWN_VERSION_CHECK
 #define predates_own_version(n, b) false
@@ -129,7 +137,7 @@ inline assess_copy(n, b) {
   find_newest(is_later(authority_versions & matching[n]));
 #endif
   rank[n] = (newest -> newest + 1 : (actual(n, b) == required_sum -> required_position + 1 : 0));
-  rank[n] = (is_readable(n) && !may_lack_acknowledged_write(n) && !predates_own_version(n, b) -> rank[n] : 0);
+  rank[n] = (is_readable(n) && !may_lack_acknowledged_write(n) && !may_lack_unreadable_write(n, b) && !predates_own_version(n, b) -> rank[n] : 0);
   knows_own[n] = actual(n, b) == stored[n] || (block_versions[n] & matching[n]);
   knows_other[n] = is_authority(1 - n) && (actual(n, b) == stored[1 - n] || (block_versions[1 - n] & matching[n]));
   is_torn[n] = is_authority(n) && is_readable(n) && !was_rejected(b) && !lacked_required(n) && !is_stale(n) &&

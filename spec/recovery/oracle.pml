@@ -15,6 +15,7 @@ byte undecided_blocks;               /* no guest has read them from a pair, or w
 byte outage_blocks;                  /* the same, until a later flush has ended */
 byte flushed_outage_blocks;          /* those that the flush in progress will remove */
 byte reopened_blocks;                /* a sole node lost the entry that ends a write to them */
+byte acknowledged_contents;          /* tracked only with READ_ERRORS */
 
 #define is_valid(b, content) (valid[b] & BIT(content))
 #define is_damaged(b) (damaged_blocks & BIT(b))
@@ -60,6 +61,9 @@ inline observe_read(b, content) {
 }
 
 inline observe_acknowledgement(b, content) {
+#ifdef READ_ERRORS
+  acknowledged_contents = acknowledged_contents | BIT(content);
+#endif
   valid[b] = BIT(content); valid_before_read[b] = 0; lost_caches[b] = 0;
   undecided_blocks = undecided_blocks & ~BIT(b)
 }
@@ -138,9 +142,10 @@ inline check_failed_read(b) {
   refused_blocks = refused_blocks | (action == REJECT -> BIT(b) : 0)
 }
 
-/* Content that matches no checksum replaces only a copy that was read, so that its bytes can be kept. */
+/* Content that matches no checksum, or that precedes an acknowledged write which a log lists, replaces only a copy that was read. */
+#define holds_later_write(n, b) ((acknowledged_contents & BIT(actual(n, b))) && (authority_versions & matching[n]) && actual(n, b) > actual(1 - (n), b))
 inline check_overwrite(b) {
-  check(6, evidence_is_kept, !is_unverified || is_readable(1 - source));
+  check(6, evidence_is_kept, !is_unverified && !holds_later_write(1 - source, b) || is_readable(1 - source));
   /* An unreadable copy that is replaced counts as damaged. */
   if
   :: !is_readable(1 - source) && !damaged_blocks -> damaged_blocks = BIT(b); damaged_content = actual(1 - source, b)

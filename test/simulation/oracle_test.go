@@ -238,10 +238,10 @@ func (o *oracle) update(b *blockState) {
 	}
 }
 
-// isKept reports whether id keeps the unflushed writes of b. A copy that may lack one is of no use while it is
-// unreadable, since a good copy may overwrite it, or once its node has lost its metadata.
+// isKept reports whether id keeps the unflushed writes of b. A copy that may lack one is of no use once its node has
+// lost its metadata, or while it is unreadable and no log lists the write.
 func (o *oracle) isKept(id membership.Node, b *blockState) bool {
-	isUseless := o.hasFailedRead(id, b, o.g.Now()) || o.nodes[id].hasLostMetadata
+	isUseless := o.hasFailedRead(id, b, o.g.Now()) && o.mayHaveUnlistedWrite(b) || o.nodes[id].hasLostMetadata
 	return o.isIntact(id, b) && (!isUseless || !b.hasOpenWrite(id, mayBeMissing))
 }
 

@@ -1,0 +1,49 @@
+package recovery
+
+import (
+	"slices"
+
+	"twindisk/internal/checksum"
+)
+
+// This file protects the acknowledged writes that only an unreadable copy may hold.
+
+// mayLackUnreadableWrite reports that the copy of side, which has rank, is older than a write that either log lists and the unreadable copy may hold.
+func (b *Block) mayLackUnreadableWrite(side Side, rank uint64) bool {
+	return slices.ContainsFunc(bothSides[:], func(recorder Side) bool {
+		_, isFound := b.findUnreadableWrite(side, rank, recorder)
+		return isFound
+	})
+}
+
+// findUnreadableWrite returns the latest such write in the log of recorder, unless the other log shows that it was never acknowledged.
+func (b *Block) findUnreadableWrite(side Side, rank uint64, recorder Side) (write Version, isFound bool) {
+	own, other := b.getSides(side)
+	if !other.IsUnreadable || !other.isUnrefuted() || !own.mayHaveLostWrite() || !other.mayHaveLostWrite() || !b.Sides[recorder].IsAuthority() {
+		return Version{}, false
+	}
+	for _, v := range slices.Backward(b.Sides[recorder].Versions) {
+		if v.Outcome == Uncertain && uint64(v.Position) >= rank && !b.Sides[recorder.GetOpposite()].hasUnacknowledgedWrite(v.Position) {
+			return v, true
+		}
+	}
+	return Version{}, false
+}
+
+// findLackingSides returns Decision.MayLackWrite for a block without a verdict, and the checksum that replaces sum in the tables of those sides.
+func (b *Block) findLackingSides(sum checksum.Sum) (mayLackWrite [2]bool, _ checksum.Sum) {
+	required, _ := b.findRequired()
+	for _, side := range bothSides {
+		own, claim, rank := &b.Sides[side], b.findClaim(side), b.rankContent(side, required)
+		if !own.isUnrefuted() {
+			continue
+		}
+		// A rejection erases the records of side, so only a write that the other log lists would still be recognized.
+		if write, isFound := b.findUnreadableWrite(side, rank, side.GetOpposite()); isFound && rank > 0 {
+			mayLackWrite[side], sum = true, write.Sum
+		} else if claim.Sum != required.Sum && claim.Position <= required.Position {
+			mayLackWrite[side] = claim.Sum != checksum.Unknown || own.mayHaveLostWrite()
+		}
+	}
+	return mayLackWrite, sum
+}
