@@ -107,8 +107,8 @@ inline find_required(b) {
 #define lacked_required(n) (held_sum[n] != required_sum && held_position[n] < required_position)
 #endif
 #define is_unresolved(n, b) (log[n].unresolved & BIT(b))
-/* A copy that matches an earlier version is stale, not torn. */
-#define is_stale(n) (knows_own[n] || knows_other[n])
+/* A copy that matches a table is stale, not torn. The sectors of a tear may add up to any other version. */
+#define is_stale(n, b) (actual(n, b) == stored[n] || is_authority(1 - n) && actual(n, b) == stored[1 - n])
 /* A sole node acknowledges a large write before its end is durable. Only its own copy can show that the write never happened. */
 #ifdef NO_POSSIBLY_ACKNOWLEDGED_WRITE
 #define may_lack_acknowledged_write(n) false
@@ -140,7 +140,7 @@ inline assess_copy(n, b) {
   rank[n] = (is_readable(n) && !may_lack_acknowledged_write(n) && !may_lack_unreadable_write(n, b) && !predates_own_version(n, b) -> rank[n] : 0);
   knows_own[n] = actual(n, b) == stored[n] || (block_versions[n] & matching[n]);
   knows_other[n] = is_authority(1 - n) && (actual(n, b) == stored[1 - n] || (block_versions[1 - n] & matching[n]));
-  is_torn[n] = is_authority(n) && is_readable(n) && !was_rejected(b) && !lacked_required(n) && !is_stale(n) &&
+  is_torn[n] = is_authority(n) && is_readable(n) && !was_rejected(b) && !lacked_required(n) && !is_stale(n, b) &&
     (is_later(open_versions(n)) || is_unresolved(n, b) && is_later(open_versions(1 - n)))
 }
 
