@@ -8,6 +8,7 @@
 
 **Fix.** After the copy it asks for the lease's state. Unless the lease is intact, it compares the source with the volume, as it did for an NBD source.
 That also covers block devices and other files that allow no lease, which the manual had left to the operator.
+That was not enough: see [L92](bug-L92-import-source-changed-elsewhere.md), which replaced this fix and its test.
 
 **Cost.** Those sources are read twice.
 

@@ -10,7 +10,7 @@
 
 **Rejected.** `image-end-offset` of `qemu-img check` exceeds the length of some intact files, such as an empty image. The finder proposed `qemu-img map`, but that gives no offset for a compressed cluster, and does not list the tables.
 
-**Cost.** An intact compressed image whose file ends within its last sector is refused too, since only decompression could tell it from a truncated one. `qemu-img convert -c` writes whole sectors. `truncate -s %512` pads such a file.
+**Cost.** At first, an intact compressed image whose file ends within its last sector was refused too. I took those for rare, which was wrong: see [O38](bug-O38-intact-compressed-qcow2-refused.md).
 
 **Test.** `TestQCOW2ImageThatLacksPartOfItsLastClusterIsRefused` in `internal/importer`, for eight kinds of image. The finder's script passes with both cluster sizes.
 I first included clusters of 512 bytes with one byte missing, which the fix accepts. That case was wrong: `qemu-img compare` finds such a file identical to its source, so its last cluster holds no data.

@@ -38,7 +38,7 @@ type Options struct {
 	Provisioning admin.Provisioning
 	// NBDSocketPath is the primary's socket. Its directory also holds the import's lock file.
 	NBDSocketPath string
-	// These follow the creation of the volume, the copy, and the comparison with a source that has no lease. The last two may be nil.
+	// These follow the creation of the volume, the copy, and the comparison with the source. The last two may be nil.
 	OnCreateProgress, OnCopyProgress, OnCompareProgress func(admin.Progress)
 	// Warnings receives a line for each likely mistake that does not stop the import.
 	Warnings io.Writer
@@ -146,8 +146,9 @@ func copyImage(ctx context.Context, service admin.Service, image *source, option
 	if err := runTool(ctx, image, nil, "qemu-io", "-f", "raw", "-c", "flush", target); err != nil {
 		return err
 	}
-	if image.hasKeptLease() {
-		return nil
+	// A lease holds off only this host's writers, and only for a time.
+	if err := image.dropCache(); err != nil {
+		return err
 	}
 	if err := compareImage(ctx, image, exportName, options); err != nil {
 		return fmt.Errorf("%s has changed during the copy or is unreadable, so stop its VM first: %w", options.Source, err)

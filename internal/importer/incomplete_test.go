@@ -1,9 +1,11 @@
 package importer
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -19,16 +21,37 @@ func TestExistingVolumeOfAnotherSizeDoesNotMatch(t *testing.T) {
 	require.ErrorContains(t, Import(t.Context(), f.service, f.options), "does not match")
 }
 
-func TestFileThatChangesAfterItsLeaseEndsLeavesTheImportUnfinished(t *testing.T) {
+// The script stands for a writer on another host, or one that has waited until the kernel ended the lease. It then renews the lease.
+func TestFileThatChangesDespiteItsLeaseLeavesTheImportUnfinished(t *testing.T) {
 	f := newFixture(t)
-	// After the copy, the script ends the lease as the kernel does for a writer that has waited.
 	toolDirectory := t.TempDir()
-	script := fmt.Sprintf("#!/bin/sh\n/usr/bin/python3 -c 'import fcntl; fcntl.fcntl(3, %d, %d)'\nprintf changed 1<>'%s'\nexec %s \"$@\"",
-		unix.F_SETLEASE, unix.F_UNLCK, f.options.Source, lookPath(t, "qemu-io"))
+	setLease := func(kind int) string {
+		return fmt.Sprintf("/usr/bin/python3 -c 'import fcntl; fcntl.fcntl(3, %d, %d)'", unix.F_SETLEASE, kind)
+	}
+	script := fmt.Sprintf("#!/bin/sh\n%s\nprintf changed 1<>'%s'\n%s\nexec %s \"$@\"",
+		setLease(unix.F_UNLCK), f.options.Source, setLease(unix.F_RDLCK), lookPath(t, "qemu-io"))
 	require.NoError(t, os.WriteFile(filepath.Join(toolDirectory, "qemu-io"), []byte(script), 0o700))
 	t.Setenv("PATH", toolDirectory+":"+os.Getenv("PATH"))
 	require.ErrorContains(t, Import(t.Context(), f.service, f.options), "has changed during the copy")
 	require.True(t, IsUnfinished(f.service.Status.Volumes, "vm00"))
+}
+
+// Only qemu-img convert pads the last sector of compressed data.
+func TestCompressedClusterMayEndWithinASector(t *testing.T) {
+	for _, compression := range []string{"zlib", "zstd"} {
+		f := newFixture(t)
+		f.options.Format = QCOW2
+		runQEMUImg(t, "create", "-f", "qcow2", "-o", "compression_type="+compression, f.options.Source, "1M")
+		require.NoError(t, exec.Command("qemu-io", "-f", "qcow2", "-c", "write -c -P 7 0 64k", f.options.Source).Run())
+		whole, err := os.ReadFile(f.options.Source)
+		require.NoError(t, err)
+		require.NotZero(t, len(whole)%qcow2SectorSize)
+		require.NoError(t, os.WriteFile(f.options.Source, whole[:len(whole)-8], 0o600))
+		require.ErrorContains(t, Import(t.Context(), f.service, f.options), "truncated or damaged")
+		require.NoError(t, os.WriteFile(f.options.Source, whole, 0o600))
+		require.NoError(t, Import(t.Context(), f.service, f.options))
+		f.requireContent(t, bytes.Repeat([]byte{7}, 64<<10))
+	}
 }
 
 func TestQCOW2ImageThatLacksPartOfItsLastClusterIsRefused(t *testing.T) {
@@ -44,7 +67,7 @@ func TestQCOW2ImageThatLacksPartOfItsLastClusterIsRefused(t *testing.T) {
 		"-o compat=0.10":              {4096},
 		"-o extended_l2=on":           {4096},
 		"-o preallocation=metadata":   {4096},
-		"-c":                          {1, 600},
+		"-c":                          {600},
 		"-c -o compression_type=zstd": {600},
 	} {
 		t.Run(flags, func(t *testing.T) {

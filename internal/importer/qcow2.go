@@ -1,22 +1,30 @@
 package importer
 
 import (
+	"compress/flate"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"math/bits"
+	"os"
+
+	"github.com/klauspost/compress/zstd"
 )
 
 const (
 	qcow2Magic           = "QFI\xfb"
 	qcow2ExternalDataBit = 1 << 2
-	qcow2ExtendedL2Bit   = 1 << 4
+	// qcow2ZstdBit marks a compression other than deflate. The only one is zstd.
+	qcow2ZstdBit       = 1 << 3
+	qcow2ExtendedL2Bit = 1 << 4
 	// These apply to the entries of the L1 and L2 tables.
 	qcow2OffsetMask    = 1<<56 - 1<<9
 	qcow2ZeroBit       = 1 << 0
 	qcow2CompressedBit = 1 << 62
 
 	qcow2SectorSize, qcow2EntrySize, qcow2SubclusterCount = 512, 8, 32
+	// maxZstdWindowSize bounds the memory that an image can demand. A cluster has at most 2 MiB.
+	maxZstdWindowSize = 8 << 20
 )
 
 // qcow2Header is the start of a version 3 header. Version 2 ends before IncompatibleFeatures.
@@ -40,7 +48,11 @@ func (h *qcow2Header) hasFeature(bit uint64) bool {
 
 // checkLength fails if file ends before a table or a byte of the disk's data. QEMU reads such bytes as zeros, and
 // qemu-img check tolerates them within the last cluster. That check must have passed, which bounds the tables.
-func (h *qcow2Header) checkLength(file io.ReaderAt) error {
+func (h *qcow2Header) checkLength(file *os.File) error {
+	fileSize, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
 	l1Table, err := readTable(file, h.L1Offset, uint64(h.L1EntryCount))
 	if err != nil {
 		return err
@@ -50,7 +62,6 @@ func (h *qcow2Header) checkLength(file io.ReaderAt) error {
 		wordsPerEntry = 2
 	}
 	bytesPerTable := clusterSize / qcow2EntrySize / uint64(wordsPerEntry) * clusterSize
-	dataEnd := uint64(1)
 	for l1Index, l1Entry := range l1Table {
 		diskOffset := uint64(l1Index) * bytesPerTable
 		if l1Entry&qcow2OffsetMask == 0 || diskOffset >= h.Size {
@@ -61,30 +72,47 @@ func (h *qcow2Header) checkLength(file io.ReaderAt) error {
 			return err
 		}
 		for ; len(l2Table) > 0 && diskOffset < h.Size; l2Table, diskOffset = l2Table[wordsPerEntry:], diskOffset+clusterSize {
-			dataEnd = max(dataEnd, h.findClusterEnd(l2Table[:wordsPerEntry], h.Size-diskOffset))
+			start, end := h.findCluster(l2Table[:wordsPerEntry], h.Size-diskOffset)
+			// Compressed data may end anywhere in its last sector.
+			if end > fileSize && (l2Table[0]&qcow2CompressedBit == 0 || !h.canDecompress(io.NewSectionReader(file, start, end-start))) {
+				return fmt.Errorf("the data at offset %d of the disk lies beyond the file's %d bytes", diskOffset, fileSize)
+			}
 		}
-	}
-	if _, err := file.ReadAt(make([]byte, 1), int64(dataEnd-1)); err != nil {
-		return fmt.Errorf("read the last of the %d bytes that its tables refer to: %w", dataEnd, err)
 	}
 	return nil
 }
 
-// findClusterEnd returns the end, in the file, of the data of an L2 entry, or 0 if it has none. remainingSize bytes of the disk start with that cluster.
-func (h *qcow2Header) findClusterEnd(entry []uint64, remainingSize uint64) uint64 {
+// findCluster returns the bounds, in the file, of the data of an L2 entry, or zeros if it has none. remainingSize bytes of the disk start with that cluster.
+func (h *qcow2Header) findCluster(entry []uint64, remainingSize uint64) (start, end int64) {
 	descriptor, length := entry[0], uint64(1)<<h.ClusterBits
 	if descriptor&qcow2CompressedBit != 0 {
 		offsetBits := 62 - (h.ClusterBits - 8)
 		offset, additionalSectorCount := descriptor&(1<<offsetBits-1), descriptor&(qcow2CompressedBit-1)>>offsetBits
-		return (offset/qcow2SectorSize + 1 + additionalSectorCount) * qcow2SectorSize
+		return int64(offset), int64(offset/qcow2SectorSize+1+additionalSectorCount) * qcow2SectorSize
 	}
 	if len(entry) == 2 { // The lower half of the second word lists the allocated subclusters.
 		length = uint64(bits.Len32(uint32(entry[1]))) * length / qcow2SubclusterCount
 	}
 	if descriptor&qcow2OffsetMask == 0 || descriptor&qcow2ZeroBit != 0 || length == 0 {
-		return 0
+		return 0, 0
 	}
-	return descriptor&qcow2OffsetMask + min(length, remainingSize)
+	start = int64(descriptor & qcow2OffsetMask)
+	return start, start + int64(min(length, remainingSize))
+}
+
+// canDecompress reports that compressed yields a whole cluster.
+func (h *qcow2Header) canDecompress(compressed io.Reader) bool {
+	content := flate.NewReader(compressed)
+	if h.hasFeature(qcow2ZstdBit) {
+		decoder, err := zstd.NewReader(compressed, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowSize))
+		if err != nil {
+			return false
+		}
+		content = decoder.IOReadCloser()
+	}
+	defer content.Close()
+	_, err := io.CopyN(io.Discard, content, 1<<h.ClusterBits)
+	return err == nil
 }
 
 func readTable(file io.ReaderAt, offset, wordCount uint64) ([]uint64, error) {

@@ -102,13 +102,12 @@ func (s *source) inspect() error {
 	return nil
 }
 
-// hasKeptLease reports that no process can have written the image since it was opened. The kernel ends a lease for a writer that has waited.
-func (s *source) hasKeptLease() bool {
+// dropCache makes the next reading see what another host has written.
+func (s *source) dropCache() error {
 	if s.file == nil {
-		return false
+		return nil
 	}
-	kind, err := unix.FcntlInt(s.file.Fd(), unix.F_GETLEASE, 0)
-	return err == nil && kind == unix.F_RDLCK
+	return unix.Fadvise(int(s.file.Fd()), 0, 0, unix.FADV_DONTNEED)
 }
 
 // formatFileName returns the image's name for a qemu-img that has the file as descriptor 3.
