@@ -14,13 +14,13 @@ format 1 has no log, so a block that was damaged and one that a sole node wrote 
 |---|---|
 | A listed node that kept its writes matches its checksum | It is the source |
 | Otherwise, the source does not match | It stands, since it may be an acknowledged write. The other copy's bytes are kept, and the block is reported as `unverified` |
-| One copy is unreadable, and an excluded peer's matches its checksum | It is repaired at the resync's last attempt, and reported as `unverified`, since the unreadable copy may have been a later write |
+| One copy is unreadable, and an excluded peer's matches its checksum | At first it was repaired at the resync's last attempt. That undid acknowledged writes ([L89](bug-L89-upgrade-read-error-undoes-write.md)), so it now stays reported and unrepaired |
 
 **Cost.** After a SIGKILL of a sole node of 0.2.1, each block that it wrote alone since it last stored its checksums is reported, and the peer's bytes take room in the quarantine.
 Many such blocks can fill it, and the remaining ones are then only reported.
 
 **What I got wrong first.** A payload was skipped at its replay, because the unconfirmed checksum counted as required. And an excluded node's marked blocks were reported even where the primary had a known later write.
-I did not keep apart the blocks that format 1 had also stored as dirty during a resync. For an unreadable one, the peer's older copy is used, with the report above.
+I did not keep apart the blocks that format 1 had also stored as dirty during a resync.
 
-**Tests.** `TestDamageInMarkedRegionOfFormat1IsReported` in `test/upgrade`, `TestUnreadableIntentFileDropsNoChecksum` and `TestDecideOnEvidenceOfEarlierFormats`. The finder's script passes with the read error
-and the bad sector. With the kill it still requires the peer's content, which would undo an acknowledged write in the other history. It shows the report and the kept bytes.
+**Tests.** `TestDamageInMarkedRegionOfFormat1IsReported` in `test/upgrade`, `TestUnreadableIntentFileDropsNoChecksum` and `TestDecideOnEvidenceOfEarlierFormats`. The finder's script passes with the read error.
+With the kill and with the bad sector it requires the peer's content, which would undo an acknowledged write in the other history. It shows the report and the kept bytes.

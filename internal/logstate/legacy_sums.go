@@ -11,8 +11,9 @@ import (
 // This file interprets and converts the checksums that an earlier format has stored.
 
 // MatchesLegacySum reports that sum, which the table or the log has for the block at index, is the legacy checksum of content.
+// That proves nothing about a rejected block, which may hold an earlier version with the same legacy checksum.
 func (s *State) MatchesLegacySum(index int64, sum checksum.Sum, content []byte) bool {
-	return s.LegacySums.Contains(index) && sum == checksum.ComputeLegacy(content)
+	return s.LegacySums.Contains(index) && !s.Sets.Overlaps(blockset.Rejected, rangeset.Range{First: index, Count: 1}) && sum == checksum.ComputeLegacy(content)
 }
 
 // describeLegacySums completes Describe for the block at index.

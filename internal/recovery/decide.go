@@ -80,7 +80,7 @@ func Decide(b *Block) (Decision, checksum.Sum) {
 	if decision.Action == Retry && !b.IsAlone {
 		decision.MayLackWrite, sum = b.findLackingSides(sum)
 	}
-	return decision, sum
+	return b.keepUnmirroredWrite(decision), sum
 }
 
 func (b *Block) decideByChecksums() (Decision, checksum.Sum) {

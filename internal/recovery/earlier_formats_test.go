@@ -64,6 +64,17 @@ func TestDecideOnEvidenceOfEarlierFormats(t *testing.T) {
 			a: "holds:v1 table:v1 v2:uncertain legacy lost-writes", b: "holds:v2 table:v2 v2:applied legacy", expected: "overwrite a with v2, saving the bytes"},
 		{title: "in a collision, a write that no node completed is not reported", hasCollision: true,
 			a: "holds:v1 table:v1 v2:uncertain legacy lost-writes", b: "holds:v2 table:v1 v2:unacknowledged legacy", expected: "overwrite a with v2, saving the bytes"},
+		{title: "a missed write's legacy checksum does not prove the older copy", hasCollision: true,
+			a: "holds:unreadable table:v2 legacy dirty served-alone", b: "holds:v1 table:v1 legacy excluded", expected: "retry, requiring v1; report read-error of a"},
+		{title: "also beside damage", hasCollision: true,
+			a: "holds:junk1 table:v2 legacy dirty served-alone", b: "holds:v1 table:v1 legacy excluded", expected: "reject, requiring v1; report no-good-copy of a"},
+		{title: "also after the block was deferred", hasCollision: true,
+			a: "holds:unreadable table:v2 legacy", b: "holds:v1 table:v2 legacy rejected", expected: "retry, requiring v1; report read-error of a, and checksum-mismatch of b"},
+		{title: "a sole node's rejection is no write", a: "holds:junk1 table:v1 legacy dirty rejected served-alone", b: "holds:v1 table:v1 legacy excluded",
+			expected: "overwrite a with v1, saving the bytes; report checksum-mismatch of a"},
+		{title: "so a sole node does not reject its own write", a: "holds:junk1 table:v1 legacy dirty", expected: "retry, requiring v1; report no-good-copy of a"},
+		{title: "the readable copy then repairs it", hasCollision: true,
+			a: "holds:v2 table:v2 legacy", b: "holds:v1 table:v2 legacy rejected", expected: "overwrite b with v2, saving the bytes; report checksum-mismatch of b"},
 
 		{title: "a sole node's change may be a write", a: "holds:junk1 table:v1 served-alone" + marked, b: "holds:v1 table:v1 legacy excluded",
 			expected: "overwrite b with junk1, saving the bytes; report unverified"},
@@ -77,11 +88,13 @@ func TestDecideOnEvidenceOfEarlierFormats(t *testing.T) {
 			expected: "overwrite b with v2, saving the bytes"},
 		{title: "a listed node repairs a bad sector", a: "holds:unreadable table:v1" + marked, b: "holds:v1 table:v1" + marked,
 			expected: "overwrite a with v1; report read-error of a"},
-		{title: "an excluded node's copy waits for the last attempt", a: "holds:unreadable table:v1" + marked, b: "holds:v1 table:v1 legacy excluded",
+		{title: "an excluded node's copy does not repair it", a: "holds:unreadable table:v1" + marked, b: "holds:v1 table:v1 legacy excluded",
 			expected: "retry; report read-error of a"},
-		{title: "it then repairs a bad sector", isLastAttempt: true, a: "holds:unreadable table:v1" + marked, b: "holds:v1 table:v1 legacy excluded",
-			expected: "overwrite a with v1; report unverified of a"},
-		{title: "unless it is another version", isLastAttempt: true, a: "holds:unreadable table:v2" + marked, b: "holds:v1 table:v1 legacy excluded",
+		{title: "it does not then either, since the unreadable copy may be a later write", isLastAttempt: true,
+			a: "holds:unreadable table:v1" + marked, b: "holds:v1 table:v1 legacy excluded", expected: "retry; report read-error of a"},
+		{title: "that write stands once it is readable", a: "holds:v2 table:v1 unconfirmed", b: "holds:v1 table:unknown rejected",
+			expected: "overwrite b with v2, saving the bytes; report unverified"},
+		{title: "nor does another version", isLastAttempt: true, a: "holds:unreadable table:v2" + marked, b: "holds:v1 table:v1 legacy excluded",
 			expected: "retry; report read-error of a"},
 	} {
 		t.Run(test.title, func(t *testing.T) {
@@ -96,6 +109,9 @@ func TestDecideOnEvidenceOfEarlierFormats(t *testing.T) {
 					b.Sides[index^primary], nodeNames[index^primary] = parseEarlierEvidence(t, line, test.hasCollision), line[:1]
 				}
 				decision, sum := Decide(&b)
+				if sum > legacyOffset && sum < 2*legacyOffset {
+					sum -= legacyOffset // No copy has translated it. In a collision it is named v1.
+				}
 				require.Equal(t, test.expected, formatDecision(decision, sum, nodeNames), "with %s as the primary", nodeNames[Local])
 			}
 		})

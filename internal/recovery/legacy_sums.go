@@ -3,6 +3,7 @@ package recovery
 import (
 	"slices"
 
+	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
 )
@@ -16,9 +17,9 @@ func (c *Copy) Matches(sum checksum.Sum) bool {
 }
 
 // TranslateOwnLegacySum replaces the legacy checksum of the content. If the node knows the content's current checksum,
-// a legacy one belongs to an earlier version, which may have the same.
+// a legacy one belongs to an earlier version, which may have the same. A rejected copy may be such a version too.
 func (c *Copy) TranslateOwnLegacySum() {
-	if !c.IsUnreadable && !c.Knows(c.Actual) {
+	if !c.IsUnreadable && !c.Knows(c.Actual) && !c.Sets.Has(blockset.Rejected) {
 		c.IsStoredLegacy = c.Stored == c.LegacySum
 		c.replaceSum(c.LegacySum, c.Actual)
 	}
@@ -42,10 +43,29 @@ func (b *Block) mayHaveLegacySums() bool {
 // translatePeerLegacySums replaces each node's legacy checksum of the other's content. A block of zeros has one checksum in both functions.
 func (b *Block) translatePeerLegacySums() {
 	for _, side := range bothSides {
-		if own, other := b.getSides(side); !other.IsUnreadable && !own.holds(other.LegacySum) {
+		if own, other := b.getSides(side); !other.IsUnreadable && !own.holds(other.LegacySum) && !own.mayOnlyHaveLaterSum(other) {
 			own.replaceSum(other.LegacySum, other.Actual)
 		}
 	}
+}
+
+// mayOnlyHaveLaterSum reports that the node has no intact copy, and that the other's may be an earlier version with the same legacy checksum.
+func (e *Evidence) mayOnlyHaveLaterSum(other *Evidence) bool {
+	mayHaveMissedWrite := !other.IsListed && e.hasUnmirroredWrite() || other.Sets.Has(blockset.Outdated|blockset.Restored|blockset.Rejected)
+	return e.IsAuthority() && (e.IsUnreadable || !e.Knows(e.Actual)) && mayHaveMissedWrite
+}
+
+// hasUnmirroredWrite tells a write from a sole node's rejection, which makes the block dirty too.
+func (e *Evidence) hasUnmirroredWrite() bool {
+	return e.Sets.Has(blockset.Dirty) && !e.Sets.Has(blockset.Rejected)
+}
+
+// keepUnmirroredWrite postpones a sole node's rejection of a block with a legacy checksum, since that would hide the write.
+func (b *Block) keepUnmirroredWrite(decision Decision) Decision {
+	if local := &b.Sides[Local]; decision.Action == Reject && b.IsAlone && local.MayHaveLegacySums && local.hasUnmirroredWrite() {
+		decision.Action = Retry
+	}
+	return decision
 }
 
 // unifyUnmatchedTables gives both nodes one stored checksum if no copy matches either, and reports that. Each node converts

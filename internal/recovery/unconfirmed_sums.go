@@ -42,6 +42,13 @@ func (b *Block) reviseForUnconfirmedSums(decision Decision, sum checksum.Sum) (D
 				return repair, b.Sides[side].Actual
 			}
 		}
+	case decision.Action == Reject && !b.IsAlone:
+		for _, side := range bothSides {
+			// The other copy was rejected when the resync ended, because this one was unreadable then.
+			if source, target := b.getSides(side); source.HasUnconfirmedSum && source.hasKeptWrites() && target.Sets.Has(blockset.Rejected) {
+				return Decision{Action: Overwrite, Source: side, Cause: divergence.Unverified, KeepsOverwritten: true}, source.Actual
+			}
+		}
 	case decision.Action == Overwrite && b.mayOverwriteOrSpreadDamage(decision.Source):
 		source, target := b.getSides(decision.Source)
 		if target.hasKeptWrites() && target.matchesUnconfirmedSum() {
@@ -65,7 +72,7 @@ func (b *Block) repairUnreadableFrom(side Side) (decision Decision, isPossible b
 		decision.Cause = divergence.ReadError
 		return decision, true
 	}
-	// The unreadable copy may be a later write, so it gets every attempt. Zeros are what a first write has replaced.
+	// The unreadable copy may be a later write, which only a node that has kept its writes has too.
 	holdsLastKnownVersion := source.LegacySum == target.UnconfirmedSum && source.Actual != checksum.Zero
-	return decision, b.IsLastAttempt && (holdsLastKnownVersion || source.hasKeptWrites() && source.Stored == checksum.Unknown)
+	return decision, b.IsLastAttempt && source.hasKeptWrites() && (holdsLastKnownVersion || source.Stored == checksum.Unknown)
 }

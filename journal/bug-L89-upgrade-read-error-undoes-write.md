@@ -1,0 +1,22 @@
+# L89: after the upgrade from 0.2.1, a read error let an older copy replace a flushed write
+
+**Found by** a model that tested the fix of L70, which had caused it. **State:** fixed.
+
+**How it showed.** A sole node of 0.2.1 acknowledged a write, and got the runbook's SIGKILL. The block was then unreadable for 12 s. The excluded peer's older copy replaced it, and was served.
+
+**Cause.** L70's fix repaired an unreadable block of a marked region from an excluded peer whose copy matched the last stored checksum. That copy matches precisely when it has missed the last write.
+
+**Fix.** An excluded node is no source there. The block is reported as `read-error`, and neither copy is overwritten. Once it is readable, the sole node's content stands, as `unverified`, and the peer's bytes are kept.
+
+**No automatic repair is possible.** Format 1 stores its checksums and dirty blocks lazily. After a SIGKILL, these two histories leave the same files, the same marked region and the same unreadable block:
+
+| History | Right answer |
+|---|---|
+| The guest wrote another block of the region. This one is a bad sector | The peer's copy |
+| The guest wrote this block, and flushed. The read error ends later | Not the peer's copy |
+
+L70's script has the first history as its variant `bad-sector`, and requires the peer's copy. It fails again with this fix, as it did before the upgrade was changed. I chose the answer that loses nothing in either history.
+
+**Cost.** Such a bad sector needs `repair --accept-loss`. A clean stop of 0.2.1 avoids the case.
+
+**Test.** Two cases of `TestDecideOnEvidenceOfEarlierFormats`; I saw the first fail without the fix. My first attempt lacked the second, and the finder's script then found the readable block rejected. It passes now.
