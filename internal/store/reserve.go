@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -151,5 +152,8 @@ func (r *reserve) close() error {
 func (d *Disk) GetFreeBytes(directory string) (int64, error) {
 	var fileSystem unix.Statfs_t
 	err := unix.Statfs(directory, &fileSystem)
+	if err == nil && fileSystem.Blocks == 0 {
+		return math.MaxInt64, nil
+	}
 	return int64(fileSystem.Bavail) * fileSystem.Bsize, err
 }
