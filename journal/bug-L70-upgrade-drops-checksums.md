@@ -24,3 +24,7 @@ I did not keep apart the blocks that format 1 had also stored as dirty during a 
 
 **Tests.** `TestDamageInMarkedRegionOfFormat1IsReported` in `test/upgrade`, `TestUnreadableIntentFileDropsNoChecksum` and `TestDecideOnEvidenceOfEarlierFormats`. The finder's script passes with the read error.
 With the kill and with the bad sector it requires the peer's content, which would undo an acknowledged write in the other history. It shows the report and the kept bytes.
+
+**The changed checks.** An independent model found two of the changed tests too loose. `test/upgrade` allows `unverified` on any block of the archive `resyncing`, but its sole node had written every block, so that stays.
+`TestUpgradeFromEarlierRelease` ignored every such report, and now allows only blocks that a guest has written. I first allowed only those that differ between the images, and all three cases that I ran failed.
+So the sole node also reports blocks that both nodes hold: presumably writes from just before the exclusion, whose checksums format 1 had not stored yet.

@@ -22,6 +22,7 @@ import (
 	"twindisk/internal/config"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
+	"twindisk/internal/rangeset"
 	"twindisk/test/pairtest"
 )
 
@@ -71,8 +72,8 @@ func enableTakeover(settings *config.Node) {
 
 // pair is a pairtest.Pair with a handle for each node.
 type pair struct {
-	// allowedCause is that of the reports which requireIdenticalCopies ignores.
-	allowedCause divergence.Cause
+	// unverifiedBlocks holds, for each volume, the blocks for which requireIdenticalCopies allows a report of divergence.Unverified.
+	unverifiedBlocks map[string]*rangeset.Set
 	*pairtest.Pair
 	t    *testing.T
 	a, b *node
@@ -118,7 +119,10 @@ func (p *pair) requireIdenticalCopies() {
 	}
 	primary.runCommand("verify", "run")
 	for _, n := range p.getNodes() {
-		require.Empty(p.t, slices.DeleteFunc(p.ListReports(n.id), func(r divergence.Report) bool { return r.Cause == p.allowedCause }))
+		require.Empty(p.t, slices.DeleteFunc(p.ListReports(n.id), func(r divergence.Report) bool {
+			allowed := p.unverifiedBlocks[r.Volume]
+			return r.Cause == divergence.Unverified && allowed != nil && allowed.CountRange(rangeset.Range{First: r.FirstBlock, Count: r.BlockCount}) == r.BlockCount
+		}))
 	}
 }
 

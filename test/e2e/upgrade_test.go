@@ -13,9 +13,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/divergence"
+	"twindisk/internal/admin"
+	"twindisk/internal/block"
 	"twindisk/internal/guest/client"
 	"twindisk/internal/membership"
+	"twindisk/internal/rangeset"
 	"twindisk/test/pairtest"
 )
 
@@ -71,9 +73,6 @@ func checkUpgrade(t *testing.T, test upgradeCase) {
 	p := startEarlierRelease(t)
 	intentPaths, err := filepath.Glob(p.GetPath(pairtest.A, "metadata/volumes/*.intent"))
 	require.NoError(t, err)
-	if len(intentPaths) > 0 && test.signal == syscall.SIGKILL {
-		p.allowedCause = divergence.Unverified // A crash of format 1 leaves no checksum of a sole node's last writes.
-	}
 	primary := p.a
 	for _, id := range test.powerLossNodes {
 		primary = p.losePowerUnderLoad(id)
@@ -102,7 +101,11 @@ func checkUpgrade(t *testing.T, test upgradeCase) {
 		requireMixedVersions(t, p, secondary)
 	}
 	waitForProgress()
+	volumes := primary.getStatus().Volumes
 	primary.stop(test.signal)
+	if len(intentPaths) > 0 && test.signal == syscall.SIGKILL {
+		p.unverifiedBlocks = p.collectWrittenBlocks(volumes) // A crash of format 1 leaves no checksum of the last writes.
+	}
 	primary.start()
 	waitForProgress()
 	if test.isDegraded {
@@ -117,6 +120,23 @@ func checkUpgrade(t *testing.T, test upgradeCase) {
 	p.requireIdenticalCopies()
 	secondary.checkExt4("linux")
 	requireNoDowngrade(t, p, secondary)
+}
+
+// collectWrittenBlocks returns the blocks of each volume that hold data in either image.
+func (p *pair) collectWrittenBlocks(volumes []admin.Volume) map[string]*rangeset.Set {
+	written := map[string]*rangeset.Set{}
+	for _, volume := range volumes {
+		written[volume.Name] = &rangeset.Set{}
+		for _, n := range p.getNodes() {
+			image := pairtest.ReadText(n.getImagePath(volume))
+			for offset := 0; offset < len(image); offset += block.Size {
+				if strings.Trim(image[offset:][:block.Size], "\x00") != "" {
+					written[volume.Name].Add(rangeset.Range{First: int64(offset / block.Size), Count: 1})
+				}
+			}
+		}
+	}
+	return written
 }
 
 // requireMixedVersions requires that both nodes name the versions, and that the upgraded secondary cannot be promoted.
