@@ -7,6 +7,7 @@ import (
 	"twindisk/internal/checksum"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
+	"twindisk/internal/store"
 	"twindisk/internal/task"
 )
 
@@ -19,22 +20,25 @@ type Examination struct {
 
 // Examine reads blocks, which no write may change meanwhile, from the media into buffer, and describes each in memory.
 // An unreadable block leaves zeros in buffer. It converts the legacy checksums that it finds to match.
-func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64, memory *Examination) []recovery.Copy {
-	copies := r.describeBlocks(t, blocks, buffer, seed, memory)
-	if r.state.ConvertSums(blocks, copies, r.loaded.position) {
+// With mayDecline, it returns nil instead of adding up slow reads, and the caller examines each block by itself.
+func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64, mayDecline bool, memory *Examination) []recovery.Copy {
+	copies := r.describeBlocks(t, blocks, buffer, seed, mayDecline, memory)
+	if copies != nil && r.state.ConvertSums(blocks, copies, r.loaded.position) {
 		r.snapshots.isRequested = true
 	}
 	return copies
 }
 
 // describeBlocks is Examine without the conversion, so it suits an image of unknown origin.
-func (r *Replica) describeBlocks(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64, memory *Examination) []recovery.Copy {
+func (r *Replica) describeBlocks(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64, mayDecline bool, memory *Examination) []recovery.Copy {
 	if r.syncer.hasFailedWrite || r.syncer.coversFailedWrite {
 		_ = t.AwaitError(r.SyncImage) // A later failure must not undo the content that is found. A failure here already has.
 	}
 	copies := memory.copies[:blocks.Count]
 	clear(copies)
-	r.hashBlocks(t, blocks, buffer, seed, copies)
+	if !r.hashBlocks(t, blocks, buffer, seed, mayDecline, copies) {
+		return nil
+	}
 	stored := memory.sums[:blocks.Count]
 	hasReadError := r.lookUpSums(t, &memory.lookup, blocks.First, stored)
 	for offset, sum := range stored {
@@ -57,8 +61,12 @@ func (r *Replica) lookUpSums(t *task.Task, lookup *checksum.Lookup, first int64,
 	return lookup.HasReadError
 }
 
-// hashBlocks reads blocks into buffer, and enters in copies what their content alone tells.
-func (r *Replica) hashBlocks(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64, copies []recovery.Copy) {
+// hashBlocks reads blocks into buffer, and enters in copies what their content alone tells. It returns false if it declines.
+func (r *Replica) hashBlocks(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64, mayDecline bool, copies []recovery.Copy) bool {
+	if mayDecline && r.slowReads.blocks.Overlaps(blocks) {
+		return false
+	}
+	startedAt := r.Now()
 	hash := func() {
 		for offset := range copies {
 			content := buffer[offset*block.Size:][:block.Size]
@@ -67,14 +75,21 @@ func (r *Replica) hashBlocks(t *task.Task, blocks rangeset.Range, buffer []byte,
 		}
 	}
 	if r.readAndProcess(t, blocks.First, buffer[:blocks.Count*block.Size], hash) == nil {
-		return
+		return true
 	}
 	for offset := range copies {
+		// Guests may wait for the sum of these reads, so at most one slow read gets the longer timeout.
+		isLate := r.isSlowSince(startedAt)
+		if isLate && mayDecline {
+			return false
+		}
 		content := buffer[offset*block.Size:][:block.Size]
-		copies[offset].IsUnreadable = r.ReadUnchecked(t, blocks.First+int64(offset), content) != nil
+		op := &store.Op{Kind: store.Read, Offset: (blocks.First + int64(offset)) * block.Size, Data: content}
+		copies[offset].IsUnreadable = r.readForScan(t, op, !isLate) != nil
 		if copies[offset].IsUnreadable {
 			clear(content) // A reused buffer holds the data of any volume, which a repair would keep in the quarantine.
 		}
 	}
 	hash()
+	return true
 }

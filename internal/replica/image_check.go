@@ -37,7 +37,7 @@ func (r *Replica) getImageSource() *imagecheck.Source {
 	return &imagecheck.Source{
 		Blocks: r.GetBlocks(), State: &r.state, MapImage: r.mapImage, MapData: r.MapData, HasPayload: r.image.HasPayload, HasRebooted: !r.loaded.hasTail,
 		Examine: func(t *task.Task, blocks rangeset.Range, buffer []byte) []recovery.Copy {
-			return r.describeBlocks(t, blocks, buffer, 0, &Examination{})
+			return r.describeBlocks(t, blocks, buffer, 0, false, &Examination{})
 		},
 	}
 }

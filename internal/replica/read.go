@@ -74,7 +74,7 @@ func (d *Read) handlePartDone() {
 
 // ReadUnchecked reads whole blocks from first into buffer.
 func (r *Replica) ReadUnchecked(t *task.Task, first int64, buffer []byte) error {
-	return r.readForScan(t, &store.Op{Kind: store.Read, Offset: first * block.Size, Data: buffer})
+	return r.readForScan(t, &store.Op{Kind: store.Read, Offset: first * block.Size, Data: buffer}, true)
 }
 
 // maxInlineSize is the longest read whose processing costs the loop less than handing it to another thread.
@@ -83,7 +83,7 @@ const maxInlineSize = 16 << 10
 // readAndProcess is ReadUnchecked, whose success process follows on any goroutine.
 func (r *Replica) readAndProcess(t *task.Task, first int64, buffer []byte, process func()) error {
 	if len(buffer) > maxInlineSize {
-		return r.readForScan(t, &store.Op{Kind: store.Read, Offset: first * block.Size, Data: buffer, Process: process})
+		return r.readForScan(t, &store.Op{Kind: store.Read, Offset: first * block.Size, Data: buffer, Process: process}, true)
 	}
 	err := r.ReadUnchecked(t, first, buffer)
 	if err == nil {

@@ -71,12 +71,13 @@ func (s *slowReads) forgetFailures(blocks rangeset.Range) {
 }
 
 // readForScan runs the Read in op, unless that would only stall the disk and fail again.
-func (r *Replica) readForScan(t *task.Task, op *store.Op) (err error) {
+// With mayExtendTimeout, a read that is known to be slow gets the longer timeout.
+func (r *Replica) readForScan(t *task.Task, op *store.Op, mayExtendTimeout bool) (err error) {
 	blocks, startedAt := rangeset.Range{First: op.Offset / block.Size, Count: int64(len(op.Data)) / block.Size}, r.Now()
 	switch {
 	case r.slowReads.predictsFailure(blocks, startedAt):
 		return unix.EIO
-	case r.slowReads.blocks.Overlaps(blocks):
+	case mayExtendTimeout && r.slowReads.blocks.Overlaps(blocks):
 		err = r.runSlowRead(t, op)
 	default:
 		err = r.runOnImage(t, op)
@@ -84,9 +85,13 @@ func (r *Replica) readForScan(t *task.Task, op *store.Op) (err error) {
 	if err != nil {
 		r.options.ReadErrors.Add(1)
 	}
-	timeout := r.options.DiskTimeout
-	r.slowReads.noteRead(blocks, timeout > 0 && r.Now()-startedAt > timeout/2, err != nil, r.Now())
+	r.slowReads.noteRead(blocks, r.isSlowSince(startedAt), err != nil, r.Now())
 	return err
+}
+
+// isSlowSince reports that over half the disk timeout has passed since startedAt.
+func (r *Replica) isSlowSince(startedAt time.Duration) bool {
+	return r.options.DiskTimeout > 0 && r.Now()-startedAt > r.options.DiskTimeout/2
 }
 
 // runSlowRead is runOnImage with a longer timeout. The operations that wait behind op keep theirs.

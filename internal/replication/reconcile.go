@@ -39,11 +39,16 @@ type Job struct {
 	AcceptsLoss bool
 	// ReadsBack has every copied block read back, and not only those of a report.
 	ReadsBack bool
+	// MayDecline ends the job with ErrSlowBlocks rather than keep Blocks locked during a series of slow reads.
+	MayDecline bool
 	// DryRun changes and stores nothing.
 	DryRun bool
 	// isForGuest means that a guest waits for the content.
 	isForGuest bool
 }
+
+// ErrSlowBlocks ends a Job with MayDecline before it has changed anything. Each of its blocks then needs a Job of its own.
+var ErrSlowBlocks = errors.New("a node has declined to examine slow blocks together")
 
 // Outcome is the result of a Job.
 type Outcome struct {
@@ -149,18 +154,26 @@ func (r *reconciliation) checkLink() error {
 
 func (r *reconciliation) examine(t *task.Task, memory *scanMemory) (err error) {
 	header := wire.Header{Type: wire.Examine, Blocks: r.job.Blocks, Argument: r.job.Seed}
+	if r.job.MayDecline {
+		header.Flags = wire.MayDecline
+	}
 	call := &peerCall{}
 	if r.caller != nil {
 		r.caller.beginCall(call, &header, nil, nil)
 	}
-	r.copies[recovery.Local] = r.volume.Replica.Examine(t, r.job.Blocks, r.job.Buffer, r.job.Seed, &memory.local)
+	r.copies[recovery.Local] = r.volume.Replica.Examine(t, r.job.Blocks, r.job.Buffer, r.job.Seed, r.job.MayDecline, &memory.local)
+	isDeclined := r.copies[recovery.Local] == nil
 	if r.caller != nil {
 		var payload []byte
-		if payload, err = r.caller.awaitCall(t, call, &header); err == nil {
+		payload, err = r.caller.awaitCall(t, call, &header)
+		if isDeclined = isDeclined || r.job.MayDecline && len(payload) == 0; err == nil && !isDeclined {
 			r.copies[recovery.Peer], err = wire.DecodeCopies(memory.peer[:], payload, r.job.Blocks.Count)
 		}
 	}
-	return errors.Join(err, r.checkLink())
+	if err = errors.Join(err, r.checkLink()); err == nil && isDeclined {
+		return ErrSlowBlocks
+	}
+	return err
 }
 
 // executePlan handles blocks, and reports whether the buffer then holds their good content, and whether every reachable copy does.

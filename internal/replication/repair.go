@@ -65,7 +65,7 @@ func (r *reconciliation) readBack(t *task.Task, source recovery.Side, blocks ran
 	defer scanMemories.Put(memory)
 	var written []recovery.Copy
 	if source == recovery.Peer {
-		written = r.volume.Replica.Examine(t, blocks, memory.getReadBackBuffer(), r.job.Seed, &memory.local)
+		written = r.volume.Replica.Examine(t, blocks, memory.getReadBackBuffer(), r.job.Seed, false, &memory.local)
 	} else {
 		var payload []byte
 		if payload, err = r.caller.run(t, wire.Header{Type: wire.Examine, Blocks: blocks, Argument: r.job.Seed}, nil, nil); err == nil {

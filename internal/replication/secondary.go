@@ -274,7 +274,8 @@ func (s *secondary) answerScan(t *task.Task, request *peerRequest, memory *scanM
 	local, blocks := s.volume.Replica, request.header.Blocks
 	switch request.header.Type {
 	case wire.Examine:
-		return wire.AppendCopies(memory.payload[:0], local.Examine(t, blocks, request.buffer, request.header.Argument, &memory.local)), nil
+		copies := local.Examine(t, blocks, request.buffer, request.header.Argument, request.header.Flags&wire.MayDecline != 0, &memory.local)
+		return wire.AppendCopies(memory.payload[:0], copies), nil
 	case wire.Fetch:
 		content := request.buffer[:blocks.Count*block.Size]
 		return content, local.ReadUnchecked(t, blocks.First, content)

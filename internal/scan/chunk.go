@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/replica"
+	"twindisk/internal/replication"
 	"twindisk/internal/task"
 	"twindisk/internal/wire"
 )
@@ -93,11 +95,25 @@ func (s *scanner) reconcile(t *task.Task, chunk rangeset.Range, buffer []byte) e
 	job := s.Job
 	// Verify marks earlier reports as repaired wherever such a scan has settled the blocks.
 	job.Blocks, job.Buffer, job.ReadsBack = chunk, buffer[:chunk.Count*block.Size], s.Selection == AllBlocks
+	job.MayDecline = chunk.Count > 1
 	outcome, err := s.volume.Reconcile(t, job)
+	if errors.Is(err, replication.ErrSlowBlocks) {
+		return s.reconcileEachBlock(t, chunk, buffer)
+	}
 	s.statistics.CopiedBytes.Add(outcome.CopiedBlocks * block.Size)
 	s.statistics.AddReports(outcome.Reports)
 	for _, blocks := range outcome.Unsettled {
 		s.unsettled.Add(blocks)
 	}
 	return err
+}
+
+// reconcileEachBlock locks one block at a time, so that a guest waits only for the slow reads of its own blocks.
+func (s *scanner) reconcileEachBlock(t *task.Task, chunk rangeset.Range, buffer []byte) error {
+	for index := chunk.First; index < chunk.End(); index++ {
+		if err := s.reconcile(t, rangeset.Range{First: index, Count: 1}, buffer); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -65,6 +65,8 @@ const (
 	Rejects
 	// Hole marks a Compared for a range that is a hole on both nodes.
 	Hole
+	// MayDecline lets an Examine of several blocks return no payload if their reads are slow.
+	MayDecline
 )
 
 // The results that a Done frame carries.
