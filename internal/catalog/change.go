@@ -69,7 +69,11 @@ func (c *Catalog) planVolume(t *task.Task, spec admin.VolumeSpec) (Entry, error)
 	path := c.getConfiguredPath(entry)
 	entry.Size = 0
 	err := t.Offload(func() error { return c.checkOutsideMetadata(spec.Paths[c.Self]) })
-	if _, statErr := c.statFile(t, path); err == nil && (!errors.Is(statErr, fs.ErrNotExist) || spec.Paths[c.Self] != "") {
+	info, statErr := c.statFile(t, path)
+	if !info.IsDevice { // A device's token also changes at a reboot, and with the other users of the devices below it.
+		entry.OriginToken = info.ChangeToken
+	}
+	if err == nil && (!errors.Is(statErr, fs.ErrNotExist) || spec.Paths[c.Self] != "") {
 		err = c.readImage(t, path, func(_ store.File, size int64) error { entry.Size = size; return nil })
 	}
 	if err != nil {
@@ -114,7 +118,7 @@ func (c *Catalog) MarkReady(t *task.Task, initialized Entry) error {
 		return nil
 	}
 	entry := previous
-	entry.ReadySize = initialized.Size
+	entry.ReadySize, entry.OriginToken = initialized.Size, ""
 	return c.updateEntry(t, previous, entry)
 }
 

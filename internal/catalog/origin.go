@@ -32,3 +32,13 @@ func (c *Catalog) isOriginReplaced(t *task.Task, entry Entry, check imageCheck) 
 func (c *Catalog) isOriginMissing(entry Entry, image Image) bool {
 	return entry.IsBeingAdopted() && entry.Origin == c.Self && !image.IsDevice && image.Size < entry.Size
 }
+
+// MarkOriginReplaced runs on the origin of the volume with id, as a serving primary, and keeps its adoption from finishing.
+func (c *Catalog) MarkOriginReplaced(t *task.Task, id uint64) error {
+	entry, found := c.file.FindByID(id)
+	if !found || entry.IsOriginReplaced {
+		return nil
+	}
+	entry.IsOriginReplaced = true
+	return c.disconnectOnError(c.commitEntry(t, entry))
+}

@@ -69,6 +69,8 @@ type CatalogEntry struct {
 	ReadySize int64 `json:"ready_size"`
 	// Origin is the node whose image an adopted volume keeps.
 	Origin membership.Node `json:"origin"`
+	// OriginToken is the store.Info.ChangeToken with which the adoption of a regular file has begun, and "" once the volume is ready.
+	OriginToken string `json:"origin_token,omitempty"`
 	// IsNameReused means that a VM may have been defined for a deleted volume of this name.
 	IsNameReused bool         `json:"is_name_reused,omitzero"`
 	Limits       admin.Limits `json:"limits,omitzero"`
@@ -76,7 +78,7 @@ type CatalogEntry struct {
 	Generation Generation `json:"generation"`
 	// Identities holds the store.Info.FormatStoredIdentity of each node's image, or "" if it is unknown. Only that node changes it.
 	Identities [2]string `json:"identities"`
-	// IsOriginReplaced means that Origin has found another image than the adopted one, or a blank one. Only that node sets it, and none clears it.
+	// IsOriginReplaced means that Origin has found another image than the adopted one, or a blank or changed one. Only that node sets it, and none clears it.
 	IsOriginReplaced bool `json:"is_origin_replaced,omitzero"`
 }
 

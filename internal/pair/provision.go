@@ -110,17 +110,21 @@ func (p *Pair) initializeVolume(t *task.Task, entry catalog.Entry, operation adm
 		return fmt.Errorf("another command is initializing volume %s", name)
 	}
 	v.isInitializing = true
-	defer func() { v.isInitializing = false }()
-	statistics := &scan.Statistics{}
-	isCancelled, stop := p.watchOperation(operation, statistics, entry.Size-entry.ReadySize)
-	defer stop()
+	defer func() { v.isInitializing, v.isMirroring = false, false }()
 	err := p.acceptUnusedVolume(t, v)
 	if err == nil && entry.IsBeingAdopted() {
-		err = p.mirrorAdopted(t, v, isCancelled, statistics)
-	} else if err == nil && entry.Provisioning != admin.Sparse {
-		err = p.runOnVolume(t, v, func(t *task.Task) error {
-			return zeroRange(t, v, entry.ReadySize, entry.Size, func() bool { return isCancelled() || v.isClosing.Load() }, statistics)
-		})
+		if err = p.mirrorAdopted(t, v, operation); !errors.Is(err, replication.ErrOriginChanged) {
+			err = errors.Join(err, p.checkOriginToken(t, v)) // A change of the image may also be the cause of another error.
+		}
+	} else if err == nil {
+		statistics := &scan.Statistics{}
+		isCancelled, stop := p.watchOperation(operation, statistics, entry.Size-entry.ReadySize)
+		defer stop()
+		if entry.Provisioning != admin.Sparse {
+			err = p.runOnVolume(t, v, func(t *task.Task) error {
+				return zeroRange(t, v, entry.ReadySize, entry.Size, func() bool { return isCancelled() || v.isClosing.Load() }, statistics)
+			})
+		}
 	}
 	if err == nil {
 		err = p.changeCatalog(t, operation, func() error { return p.catalog.MarkReady(t, entry) })
@@ -128,6 +132,9 @@ func (p *Pair) initializeVolume(t *task.Task, entry catalog.Entry, operation adm
 	if err != nil && v.entry.IsBeingAdopted() {
 		// A resync may have begun to copy the marked blocks.
 		_ = p.runOnVolume(t, v, func(*task.Task) error { v.DeferUnsynced(); return nil })
+	}
+	if errors.Is(err, replication.ErrOriginChanged) {
+		return p.refuseChangedOrigin(t, v, err)
 	}
 	if err != nil {
 		return fmt.Errorf("initialize volume %s: %w; repeat the command to finish, or delete the volume", name, err)
@@ -181,13 +188,17 @@ func zeroRange(t *task.Task, v *volume, offset, end int64, isCancelled func() bo
 
 // mirrorAdopted makes the peer's image equal to the adopted one. Without a peer, it only
 // stores the image's checksums, and the next resync copies it.
-func (p *Pair) mirrorAdopted(t *task.Task, v *volume, isCancelled func() bool, statistics *scan.Statistics) error {
+func (p *Pair) mirrorAdopted(t *task.Task, v *volume, operation admin.Operation) error {
 	if v.entry.Origin != p.options.Self {
 		return fmt.Errorf("its content is on node %s, which must be the primary: run `twindisk switchover`", v.entry.Origin)
 	}
-	if err := p.lockCatalogOutsideResync(t, isCancelled); err != nil {
+	if err := p.lockCatalogWithCheckedOrigin(t, v, operation); err != nil {
 		return err
 	}
+	statistics := &scan.Statistics{}
+	isCancelled, stop := p.watchOperation(operation, statistics, v.entry.Size)
+	defer stop()
+	v.isMirroring = true
 	err := p.runOnVolume(t, v, v.MarkAllUnsynced)
 	s, isAlone := p.session, p.policy.IsStandalone
 	p.catalogLock.Unlock()

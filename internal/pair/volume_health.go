@@ -24,14 +24,14 @@ func (v *volume) isComparable() bool {
 	return !v.IsOffline() && !v.entry.HasNoSource() && !v.isAdoptionPaused() && !v.isAwaitingPeer()
 }
 
-// isAdoptionPaused reports an unfinished adoption whose command has ended. Only a repetition, which marks all blocks again, may overwrite the other image.
+// isAdoptionPaused reports an unfinished adoption whose command has ended, or has not begun to copy. Only a repetition, which marks all blocks again, may overwrite the other image.
 func (v *volume) isAdoptionPaused() bool {
-	return v.entry.IsBeingAdopted() && !v.isInitializing && !faultpoint.IsActive("cancelled-adoption-continues")
+	return v.entry.IsBeingAdopted() && !v.isMirroring && !faultpoint.IsActive("cancelled-adoption-continues")
 }
 
 // newLostOriginError describes an entry that has no source.
 func newLostOriginError(entry catalog.Entry) error {
-	return fmt.Errorf("the adoption of volume %s cannot finish, because node %s no longer has the image with which it began, or that is blank: "+
+	return fmt.Errorf("the adoption of volume %s cannot finish, because node %s no longer has the image with which it began, or that is blank or has changed: "+
 		"delete the volume, which keeps both images, and adopt it on a node whose image has the whole content", entry.Name, entry.Origin)
 }
 
@@ -73,7 +73,7 @@ func (p *Pair) addVolumeFaults(status *admin.Status) {
 		}
 		if v.entry.HasNoSource() {
 			status.Warnings = append(status.Warnings, newLostOriginError(v.entry).Error())
-		} else if v.isAdoptionPaused() && status.Role == admin.Primary {
+		} else if v.isAdoptionPaused() && !v.isInitializing && status.Role == admin.Primary {
 			status.Warnings = append(status.Warnings, fmt.Sprintf("the adoption of volume %s is unfinished: repeat the command on node %s, or delete the volume", v.entry.Name, v.entry.Origin))
 		}
 		if v.isUnlinked {

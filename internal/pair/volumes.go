@@ -33,7 +33,9 @@ type volume struct {
 	isInitialized bool
 	// isInitializing means that a task fills the range above the entry's ReadySize.
 	isInitializing bool
-	pair           *Pair
+	// isMirroring means that this task is an adoption which has checked its origin, so the peer's image may be overwritten.
+	isMirroring bool
+	pair        *Pair
 	// imagePath is where the image was opened, and isUnlinked means that the path no longer leads to it.
 	imagePath  string
 	isUnlinked bool

@@ -16,7 +16,7 @@ func TestExamineLeavesNoStaleBytesForUnreadableBlock(t *testing.T) {
 	f.disk.MarkUnreadable(testPaths.Image, 1)
 	buffer, isUnreadable := bytes.Repeat([]byte{0xa5}, block.Size), false
 	f.requireSuccess(func(t *task.Task) error {
-		isUnreadable = f.replica.Examine(t, getBlock(1), buffer, 0, &Examination{})[0].IsUnreadable
+		isUnreadable = f.replica.Examine(t, getBlock(1), buffer, 0, false, &Examination{})[0].IsUnreadable
 		return nil
 	})
 	require.True(t, isUnreadable)

@@ -271,5 +271,5 @@ func damageBoth(suffix string, damage func(path string)) {
 }
 
 func (f *fixture) examineBlocks(t *task.Task, blocks rangeset.Range) []recovery.Copy {
-	return f.replica.Examine(t, blocks, bufferpool.AllocateAligned(int(blocks.Count)*block.Size), 0, &Examination{})
+	return f.replica.Examine(t, blocks, bufferpool.AllocateAligned(int(blocks.Count)*block.Size), 0, false, &Examination{})
 }

@@ -71,6 +71,9 @@ func (r *reconciliation) planRuns() (runs []plannedRun) {
 func (r *reconciliation) planBlock(index int) plan {
 	b, awaitsMerge := r.collectEvidence(index)
 	decision, sum := recovery.Decide(&b)
+	if r.isOriginUnconfirmed(index) && (decision.Action == recovery.Overwrite || decision.Action == recovery.Keep) {
+		decision = recovery.Decision{Action: recovery.Retry}
+	}
 	isRefused := decision.Action == recovery.Reject || decision.Action == recovery.Retry
 	if r.job.Chosen != nil && (decision.Action == recovery.Refer || isRefused && r.job.AcceptsLoss) {
 		source := r.getSide(*r.job.Chosen)

@@ -34,11 +34,21 @@ func newReconciliation(t *testing.T, local, peer recovery.Copy) *reconciliation 
 func TestAdoptionCopiesOriginWithoutReport(t *testing.T) {
 	for name, originSets := range map[string]blockset.Kinds{"no sets": 0, "origin that awaited a resync": blockset.Outdated | blockset.Unresolved} {
 		t.Run(name, func(t *testing.T) {
-			r := newReconciliation(t, makeCopy(oldSum, checksum.Unknown, 0), makeCopy(newSum, checksum.Unknown, originSets))
+			r := newReconciliation(t, makeCopy(oldSum, checksum.Unknown, 0), makeCopy(newSum, newSum, originSets))
 			r.job.Origin = new(membership.NodeB)
 			decision := recovery.Decision{Action: recovery.Overwrite, Source: recovery.Peer}
-			require.Equal(t, plan{Decision: decision, awaitsMerge: true, needsSums: [2]bool{true, true}}, r.planBlock(0))
+			require.Equal(t, plan{Decision: decision, awaitsMerge: true, needsSums: [2]bool{true, false}}, r.planBlock(0))
 			require.Equal(t, newSum, r.sums[0])
+		})
+	}
+}
+
+func TestAdoptionCopiesOnlyReadableOriginWithChecksum(t *testing.T) {
+	for name, origin := range map[string]recovery.Copy{"no checksum": makeCopy(newSum, checksum.Unknown, 0), "unreadable": {IsUnreadable: true, Stored: oldSum}} {
+		t.Run(name, func(t *testing.T) {
+			r := newReconciliation(t, origin, makeCopy(oldSum, oldSum, 0))
+			r.job.Origin = new(membership.NodeA)
+			require.Equal(t, plan{Decision: recovery.Decision{Action: recovery.Retry}, awaitsMerge: true}, r.planBlock(0))
 		})
 	}
 }

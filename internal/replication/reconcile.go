@@ -33,6 +33,8 @@ type Job struct {
 	IsLastAttempt bool
 	// Origin, if set, is the source of every block, because only it holds the image that is being adopted.
 	Origin *membership.Node
+	// ChecksumsOrigin reads only the copy of Origin, which must be this node, and stores the checksums that it lacks.
+	ChecksumsOrigin bool
 	// Chosen is the operator's source for the blocks that checksums cannot decide.
 	Chosen *membership.Node
 	// AcceptsLoss extends Chosen to the blocks without a good copy, whose content is then old or damaged.
@@ -115,7 +117,13 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	memory := scanMemories.Get().(*scanMemory)
 	defer scanMemories.Put(memory)
 	r := &reconciliation{volume: v, job: job, caller: v.caller, sums: memory.sums[:job.Blocks.Count]}
+	if job.ChecksumsOrigin {
+		return r.storeOriginSums(t, memory)
+	}
 	if err := r.examine(t, memory); err != nil {
+		return Outcome{}, err
+	}
+	if err := r.checkOrigin(); err != nil {
 		return Outcome{}, err
 	}
 	runs := r.planRuns()

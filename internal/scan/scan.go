@@ -204,6 +204,9 @@ func (s *scanner) scanData(t *task.Task, blocks rangeset.Range) error {
 			return err
 		}
 		s.statistics.AddReports(layout.Reports)
+		if origin := s.Job.Origin; origin != nil && slices.ContainsFunc(layout.Reports, func(report divergence.Report) bool { return *report.DamagedNode == *origin }) {
+			return fmt.Errorf("%w: it was truncated", replication.ErrOriginChanged)
+		}
 		s.truncations = append(s.truncations, layout.Reports...)
 		for run := layout.Data.FindRun(position, 1); run.Count > 0; run = layout.Data.FindRun(position, 1) {
 			maxCount := s.chooseChunkBlocks()

@@ -8,6 +8,7 @@ import (
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
 	"twindisk/internal/pair"
+	"twindisk/internal/store"
 	"twindisk/internal/task"
 )
 
@@ -32,6 +33,13 @@ func TestCancelledAdoptionOverwritesNothingFurther(t *testing.T) {
 		adoptVolume := func(operation admin.Operation) error {
 			spec := admin.VolumeSpec{Name: "adopted", Provisioning: admin.Adopted, Paths: [2]string{path, path}}
 			return c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.CreateVolume(t, spec, operation) })
+		}
+		// The copy must outlast several polls of the cancellation.
+		c.Hosts[c.secondary].Disk.GetExtraDelay = func(opPath string, op *store.Op) time.Duration {
+			if opPath == path && op.Kind == store.Write {
+				return 200 * time.Millisecond
+			}
+			return 0
 		}
 		operation := admin.Operation{IsCancelled: func() bool { return countOverwrittenBlocks() > 0 }}
 		requireErrorText(adoptVolume(operation), "cancelled", "repeat the command")
