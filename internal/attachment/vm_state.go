@@ -10,6 +10,8 @@ type VMState struct {
 	HasCrashed bool
 	// ExpectsRestart is the latest argument of SetExpectsRestart for this VM.
 	ExpectsRestart bool
+	// StaysOff means that a VM has used the volume in this term, and that no hook may start it again. It may still run.
+	StaysOff bool
 	// HasStaleVM means that a hypervisor of an earlier term still runs. It is fenced.
 	HasStaleVM bool
 }
@@ -24,6 +26,7 @@ func (r *Registry) GetVMState() VMState {
 		HasExited:            !isOwned && (current == nil || !current.isRunning()),
 		HasCrashed:           !isOwned && r.record.IsDiskRunning && !r.record.ExpectsStop,
 		ExpectsRestart:       r.record.ExpectsRestart,
+		StaysOff:             r.record.StaysOff,
 		HasStaleVM:           r.staleOwner.isRunning(),
 	}
 }

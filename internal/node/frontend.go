@@ -255,7 +255,7 @@ func (f *frontend) StartGuests() {
 	if f.exports.PromotionTerm == 0 {
 		return
 	}
-	f.hooks.NotifyPromoted(f.exports.Term, f.listPoweredOffLocked(true)...)
+	f.hooks.NotifyPromoted(f.exports.Term, f.listStayingOffLocked()...)
 	f.watchStoppingGuestsLocked()
 }
 
@@ -263,12 +263,20 @@ func (f *frontend) StartGuests() {
 func (f *frontend) listPoweredOffVolumes() []string {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.listPoweredOffLocked(false)
+	return f.listBothNamesLocked(func(registry *attachment.Registry) bool {
+		return registry.IsPoweredOff() && !registry.GetVMState().HasCrashed
+	})
 }
 
-func (f *frontend) listPoweredOffLocked(includesCrashed bool) (names []string) {
+// listStayingOffLocked returns both names of each volume whose VM on_promote must not start, sorted. That includes a VM that
+// still runs, since it may exit before the hook looks: an exiting QEMU blocks on its stored connection until that is served.
+func (f *frontend) listStayingOffLocked() []string {
+	return f.listBothNamesLocked(func(registry *attachment.Registry) bool { return registry.GetVMState().StaysOff })
+}
+
+func (f *frontend) listBothNamesLocked(matches func(*attachment.Registry) bool) (names []string) {
 	for name, server := range f.servers {
-		if server.registry.IsPoweredOff() && (includesCrashed || !server.registry.GetVMState().HasCrashed) {
+		if matches(server.registry) {
 			names = append(names, name, server.registry.GetQualifiedName())
 		}
 	}

@@ -88,7 +88,7 @@ func (f *frontend) restartExitedGuestsLocked(watch *guestWatch) bool {
 	}
 	if len(exitedNames) > 0 && time.Now().After(watch.retryAt) && !f.hooks.IsRoleHookRunning() {
 		watch.retryAt, watch.retryDelay = time.Now().Add(watch.retryDelay), 2*watch.retryDelay
-		f.hooks.NotifyPromoted(f.exports.Term, f.listPoweredOffLocked(true)...)
+		f.hooks.NotifyPromoted(f.exports.Term, f.listStayingOffLocked()...)
 	}
 	return true
 }
