@@ -7,9 +7,11 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"twindisk/internal/cpu"
@@ -21,13 +23,13 @@ const CommandName = "fd-store"
 const (
 	// The store process inherits its listener, the connection to its first daemon, and an O_PATH descriptor of its socket file.
 	listenerFD, firstConnFD, socketFileFD = 3, 4, 5
-	// sweepInterval bounds how long a table keeps a closed connection that nobody serves.
+	listenBacklog                         = 1
+	// sweepInterval bounds how long a table keeps a connection that listRemovals returns.
 	sweepInterval = 200 * time.Millisecond
-	expiryTimeout = 10 * time.Second
 )
 
-// startProcess starts a store process that listens on the absolute path, and returns a connection to it.
-func startProcess(path string) (*net.UnixConn, error) {
+// startProcess starts a store process that listens on the absolute path, and returns a connection to it, and its ID.
+func startProcess(path string) (*net.UnixConn, int, error) {
 	var files []*os.File
 	defer func() {
 		for _, file := range files {
@@ -40,24 +42,24 @@ func startProcess(path string) (*net.UnixConn, error) {
 	}
 	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	listener := adoptFD(fd)
 	_ = os.Remove(path) // bind reports a file that remains.
 	// bind creates the file with the descriptor's mode. Whoever can connect gets the guests' memory.
 	if err := unix.Fchmod(fd, 0o600); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	if err := errors.Join(unix.Bind(fd, &unix.SockaddrUnix{Name: path}), unix.Listen(fd, 1)); err != nil {
-		return nil, err
+	if err := errors.Join(unix.Bind(fd, &unix.SockaddrUnix{Name: path}), unix.Listen(fd, listenBacklog)); err != nil {
+		return nil, 0, err
 	}
 	if fd, err = unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	socketFile := adoptFD(fd)
 	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	local, remote := adoptFD(fds[0]), adoptFD(fds[1])
 	// /proc/self/exe works also after an upgrade has replaced the program's file.
@@ -66,10 +68,24 @@ func startProcess(path string) (*net.UnixConn, error) {
 		ExtraFiles: []*os.File{listener, remote, socketFile}, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
 	if err := cpu.RunUnrestricted(command.Start); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	go func() { _ = command.Wait() }() // The Store notices the end by its connection.
-	return openConn(local)
+	conn, err := openConn(local)
+	return conn, command.Process.Pid, err
+}
+
+// signalProcess sends signal to pid if that is a store process of path, and otherwise does nothing.
+func signalProcess(pid int, path string, signal os.Signal) {
+	process, _ := os.FindProcess(pid) // It does not fail on Linux. Its pidfd keeps signal from a later process with pid.
+	defer func() { _ = process.Release() }()
+	info, err := procfs.NewProc(pid)
+	if err != nil {
+		return
+	}
+	if arguments, _ := info.CmdLine(); len(arguments) > 0 && slices.Equal(arguments[1:], []string{CommandName, path}) {
+		_ = process.Signal(signal) // The process may have ended.
+	}
 }
 
 func openConn(file *os.File) (*net.UnixConn, error) {
@@ -84,6 +100,9 @@ func openConn(file *os.File) (*net.UnixConn, error) {
 // once it holds no connection, or once path no longer leads to it, since no daemon can reach it then.
 func RunProcess(ctx context.Context, path string) error {
 	listener, err := net.FileListener(os.NewFile(listenerFD, "listener"))
+	if err == nil {
+		err = unix.Listen(listenerFD, listenBacklog) // SO_PEERCRED names the process that has called listen last.
+	}
 	if err != nil {
 		return errors.Join(errors.New("only a node runs this command"), err)
 	}
@@ -132,14 +151,9 @@ func serveDaemons(listener *net.UnixListener, conn *net.UnixConn, isReachable fu
 		}
 		_ = conn.Close()
 		connections.discardUncommitted()
-		expiryTime := time.Now().Add(expiryTimeout)
+		connections.setExpiryTimes()
 		for conn = nil; conn == nil; {
-			for name, entry := range connections {
-				if entry.socket.Key == expiringKey && time.Now().After(expiryTime) {
-					connections.removeEntry(name)
-				}
-			}
-			for _, removal := range connections.listClosed() {
+			for _, removal := range connections.listRemovals() {
 				connections.applyOperation(removal)
 			}
 			if len(connections) == 0 || !isReachable() {

@@ -37,8 +37,9 @@ type Store struct {
 	mutex       sync.Mutex
 	connections table
 	// process is the connection to the store process, or nil.
-	process  *net.UnixConn
-	isClosed bool
+	process   *net.UnixConn
+	processID int
+	isClosed  bool
 }
 
 // Open returns the connections of the store process that listens on the absolute path, if there is one. No other Store may have path.
@@ -46,6 +47,9 @@ func Open(path string, logger *slog.Logger) *Store {
 	s := &Store{path: path, logger: logger, warningLimit: rate.Sometimes{Interval: minWarningInterval}, connections: table{}}
 	var err error
 	if s.process, err = net.DialUnix(network, nil, &net.UnixAddr{Name: path}); err == nil {
+		s.processID, _ = socket.GetPeerPID(s.process) // After an error it is 0, which gets no signal.
+		// A stopped process would delay the start by requestTimeout, which is enough for a failover.
+		signalProcess(s.processID, path, unix.SIGCONT)
 		err = s.receiveReply()
 	}
 	s.connections.discardUncommitted()
@@ -71,16 +75,17 @@ func (s *Store) Close() {
 
 // Add stores the socket socketFD under name, with data and no items.
 func (s *Store) Add(name string, socketFD int, data []byte) error {
-	return s.addSocket(name, "", socketFD, data, nil)
+	return s.addSocket(name, socketFD, data)
 }
 
-// AddExpiring is Add, with items, for a connection that is closed once no daemon has run for expiryTimeout.
-func (s *Store) AddExpiring(name string, socketFD int, data []byte, items ...Item) error {
-	return s.addSocket(name, expiringKey, socketFD, data, items)
+// AddExpiring is Add, for a connection that is closed if its client waits for a reply, and no Get has followed within expiryTimeout
+// of this daemon's end. Its only item has idleFlagFD, a file whose first IdleFlagSize bytes are zero while consumed input is unanswered.
+func (s *Store) AddExpiring(name string, socketFD int, data []byte, idleFlagFD int) error {
+	return s.addSocket(name, socketFD, data, Item{Key: idleFlagKey, Data: []byte{}, FDs: []int{idleFlagFD}})
 }
 
-func (s *Store) addSocket(name, key string, socketFD int, data []byte, items []Item) error {
-	items, err := duplicateItems(append([]Item{{Key: key, Data: data, FDs: []int{socketFD}}}, items...))
+func (s *Store) addSocket(name string, socketFD int, data []byte, items ...Item) error {
+	items, err := duplicateItems(append([]Item{{Data: data, FDs: []int{socketFD}}}, items...))
 	if err != nil {
 		return err
 	}
@@ -119,7 +124,6 @@ func (s *Store) Commit(name string, changes []Item, response Response) error {
 func (s *Store) Disconnect(name string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.connections.shutDown(name)
 	s.applyOperations(operation{Kind: removeEntry, Name: name})
 }
 
@@ -138,15 +142,17 @@ type Connection struct {
 	Items []Item
 }
 
-// Get returns the connection name. Its Socket is nil if there is none.
+// Get returns the connection name, which the caller must serve or Disconnect. Its Socket is nil if there is none.
+// A client that still runs may have closed it.
 func (s *Store) Get(name string) (Connection, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.applyOperations(s.connections.listClosed()...)
+	s.applyOperations(s.connections.listRemovals()...)
 	entry := s.connections[name]
 	if entry == nil {
 		return Connection{}, nil
 	}
+	s.applyOperations(operation{Kind: claimEntry, Name: name})
 	items := []Item{entry.socket}
 	for _, key := range slices.Sorted(maps.Keys(entry.items)) {
 		items = append(items, entry.items[key])
@@ -170,6 +176,8 @@ func (s *Store) applyOperations(operations ...operation) {
 	hasResponded := s.process != nil && s.forwardOperations(operations)
 	for _, op := range operations {
 		switch {
+		case op.Kind == removeEntry: // After forwardOperations, so that no later daemon takes the hang-up for the client's.
+			s.connections.shutDown(op.Name)
 		case op.MessageLength == 0 || hasResponded:
 		case s.connections.isUnconsumed(op):
 			s.connections.respond(op)
@@ -207,7 +215,7 @@ func (s *Store) ensureProcess() {
 		return
 	}
 	var err error
-	if s.process, err = startProcess(s.path); err == nil {
+	if s.process, s.processID, err = startProcess(s.path); err == nil {
 		err = sendOperations(s.process, requestTimeout, s.connections.listOperations()...)
 	}
 	if err != nil {
@@ -216,9 +224,11 @@ func (s *Store) ensureProcess() {
 }
 
 // abandonProcess makes sure that no daemon reads the table of the store process, which misses the later operations.
+// It kills that process, whose copy of a socket could keep a client from noticing that nobody serves it.
 func (s *Store) abandonProcess(cause error) {
 	_ = os.Remove(s.path) // It may not exist.
 	if s.process != nil {
+		signalProcess(s.processID, s.path, unix.SIGKILL)
 		_ = s.process.Close()
 		s.process = nil
 	}
@@ -234,6 +244,6 @@ func (s *Store) checkPeriodically() {
 	if s.process != nil && socket.IsClosed(s.process) {
 		s.abandonProcess(errors.New("its process has ended, and is started again"))
 	}
-	s.applyOperations(s.connections.listClosed()...)
+	s.applyOperations(s.connections.listRemovals()...)
 	time.AfterFunc(sweepInterval, s.checkPeriodically)
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -17,7 +19,15 @@ import (
 	"twindisk/internal/socket"
 )
 
+const clientCommandName = "client"
+
 func TestMain(m *testing.M) {
+	if len(os.Args) == 3 && os.Args[1] == clientCommandName {
+		if conn, err := net.Dial("unix", os.Args[2]); err == nil {
+			_, _ = conn.Read(make([]byte, 1))
+		}
+		return
+	}
 	if len(os.Args) == 3 && os.Args[1] == CommandName {
 		if err := RunProcess(context.Background(), os.Args[2]); err != nil {
 			os.Exit(1)
@@ -64,6 +74,23 @@ func (f *fixture) addConnection(name string) (clientFD int) {
 	require.NoError(f.t, f.Add(name, fd, []byte(name)))
 	require.NoError(f.t, unix.Close(fd))
 	return clientFD
+}
+
+// startClientProcess adds the connection of another process, which is not reaped before the test ends.
+func (f *fixture) startClientProcess(name string) *os.Process {
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: f.path + ".client"})
+	require.NoError(f.t, err)
+	defer listener.Close()
+	command := exec.CommandContext(f.t.Context(), os.Args[0], clientCommandName, listener.Addr().String())
+	require.NoError(f.t, command.Start())
+	f.t.Cleanup(func() { _ = command.Wait() })
+	conn, err := listener.AcceptUnix()
+	require.NoError(f.t, err)
+	defer conn.Close()
+	fd, err := socket.GetFD(conn)
+	require.NoError(f.t, err)
+	require.NoError(f.t, f.Add(name, fd, []byte(name)))
+	return command.Process
 }
 
 func (f *fixture) waitUntil(description string, condition func() bool) {
@@ -176,7 +203,7 @@ func TestFailedProcessIsReplaced(t *testing.T) {
 				f.exchangeMessage(clientFD, nil)
 			}
 			if test.signal == unix.SIGSTOP {
-				require.NoError(t, unix.Kill(failedPID, unix.SIGCONT))
+				f.waitUntil("the stopped process has been killed", func() bool { return unix.Kill(failedPID, 0) != nil })
 			}
 			f.waitUntil("another store process runs", func() bool { pid := f.findProcess(); return pid != 0 && pid != failedPID })
 			f.restartDaemon()
@@ -187,17 +214,17 @@ func TestFailedProcessIsReplaced(t *testing.T) {
 }
 
 func TestProcessEndsWithoutDaemon(t *testing.T) {
-	for name, trigger := range map[string]func(f *fixture, clientFD int) error{
-		"the last client exits":  func(_ *fixture, clientFD int) error { return unix.Shutdown(clientFD, unix.SHUT_RDWR) },
-		"its socket is unlinked": func(f *fixture, _ int) error { return os.Remove(f.path) },
+	for name, trigger := range map[string]func(f *fixture, client *os.Process) error{
+		"the last client exits":  func(_ *fixture, client *os.Process) error { return client.Kill() },
+		"its socket is unlinked": func(f *fixture, _ *os.Process) error { return os.Remove(f.path) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			clientFD := f.addConnection("vm")
+			client := f.startClientProcess("vm")
 			f.restartDaemon()
 			f.Close()
 			require.NotZero(t, f.findProcess())
-			require.NoError(t, trigger(f, clientFD))
+			require.NoError(t, trigger(f, client))
 			f.waitUntil("the store process has ended", func() bool { return f.findProcess() == 0 })
 		})
 	}

@@ -1,6 +1,10 @@
 package fdstore
 
-import "twindisk/internal/socket"
+import (
+	"time"
+
+	"twindisk/internal/socket"
+)
 
 // Item is a part of a connection's state.
 type Item struct {
@@ -20,12 +24,11 @@ const (
 	// changeItem takes effect with the entry's next commitUpdate, which carries the reply as its Item.
 	changeItem   operationKind = "change"
 	commitUpdate operationKind = "commit"
+	// claimEntry says that a server has taken the connection, and clears its ExpiryTime.
+	claimEntry operationKind = "claim"
 	// endReply follows the table that the store process sends, and answers each commitUpdate with a MessageLength.
 	endReply operationKind = "end"
 )
-
-// expiringKey is the Key of the addEntry of Store.AddExpiring.
-const expiringKey = "expiring"
 
 // operation is one change of a table.
 type operation struct {
@@ -33,6 +36,8 @@ type operation struct {
 	Name string        `json:"name"`
 	Item
 	MessageLength int `json:"message_length"`
+	// ExpiryTime is the expiryTime of the entry of an addEntry.
+	ExpiryTime time.Duration `json:"expiry_time"`
 }
 
 type entry struct {
@@ -40,6 +45,8 @@ type entry struct {
 	items        map[string]Item
 	uncommitted  []Item
 	hasCommitted bool
+	// expiryTime is a value of readMonotonicClock, or 0 while a server has the connection.
+	expiryTime time.Duration
 }
 
 // table holds the connections by name, and owns their file descriptors. The daemon and the store process each have one.
@@ -51,11 +58,13 @@ func (t table) applyOperation(op operation) {
 	switch {
 	case op.Kind == addEntry && len(op.FDs) == 1:
 		t.removeEntry(op.Name)
-		t[op.Name] = &entry{socket: op.Item, items: map[string]Item{}}
+		t[op.Name] = &entry{socket: op.Item, items: map[string]Item{}, expiryTime: op.ExpiryTime}
 		return
 	case existing == nil:
 	case op.Kind == removeEntry:
 		t.removeEntry(op.Name)
+	case op.Kind == claimEntry:
+		existing.expiryTime = 0
 	case op.Kind == changeItem:
 		existing.uncommitted = append(existing.uncommitted, op.Item)
 		return
@@ -82,16 +91,6 @@ func (t table) removeEntry(name string) {
 	}
 }
 
-// listClosed returns the removal of each connection that either side has shut down, which frees the memory of a VM that has exited.
-func (t table) listClosed() (removals []operation) {
-	for name, entry := range t {
-		if socket.PollHangUp(entry.socket.FDs[0]) != socket.NotHungUp {
-			removals = append(removals, operation{Kind: removeEntry, Name: name})
-		}
-	}
-	return removals
-}
-
 // discardUncommitted follows the end of the table's writer.
 func (t table) discardUncommitted() {
 	for name, entry := range t {
@@ -105,7 +104,7 @@ func (t table) discardUncommitted() {
 // listOperations returns the operations that build t. Their file descriptors still belong to t.
 func (t table) listOperations() (operations []operation) {
 	for name, entry := range t {
-		operations = append(operations, operation{Kind: addEntry, Name: name, Item: entry.socket})
+		operations = append(operations, operation{Kind: addEntry, Name: name, Item: entry.socket, ExpiryTime: entry.expiryTime})
 		for _, item := range entry.items {
 			operations = append(operations, operation{Kind: changeItem, Name: name, Item: item})
 		}

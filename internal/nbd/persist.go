@@ -20,10 +20,7 @@ import (
 // QEMU would notice a close only at its next request. If that is the flush with which it closes the disk,
 // it never sends NBD_CMD_DISC, and so would keep the volume until it exits.
 //
-// Without a next daemon the connection expires, so that QEMU can fail its requests, and exit.
-
-// idleFlagSize is the size of the shared memory whose word is 1 while the connection has answered all the input that it has consumed.
-const idleFlagSize = 4
+// If no daemon serves it, a connection with a waiting request expires, so that QEMU can fail its requests, and exit.
 
 // storedSession is the result of the negotiation. A later release must be able to read it.
 type storedSession struct {
@@ -35,8 +32,9 @@ type storedSession struct {
 
 // storeEntry is a connection's part of an fdstore.Store.
 type storeEntry struct {
-	store  *fdstore.Store
-	name   string
+	store *fdstore.Store
+	name  string
+	// memory is a shared word that is 1 while the connection has answered all the input that it has consumed.
 	memory []byte
 }
 
@@ -45,7 +43,7 @@ func (e *storeEntry) getIdleFlag() *atomic.Uint32 {
 }
 
 func (e *storeEntry) mapIdleFlag(fd int) (err error) {
-	e.memory, err = unix.Mmap(fd, 0, idleFlagSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	e.memory, err = unix.Mmap(fd, 0, fdstore.IdleFlagSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	return err
 }
 
@@ -76,7 +74,7 @@ func (s *Server) storeConnection(conn *net.UnixConn, negotiated session, entry *
 	}
 	defer socket.CloseFDs([]int{flagFD})
 	var flagFile unix.Stat_t
-	if err := errors.Join(unix.Ftruncate(flagFD, idleFlagSize), unix.Fstat(flagFD, &flagFile), entry.mapIdleFlag(flagFD)); err != nil {
+	if err := errors.Join(unix.Ftruncate(flagFD, fdstore.IdleFlagSize), unix.Fstat(flagFD, &flagFile), entry.mapIdleFlag(flagFD)); err != nil {
 		return err
 	}
 	raw, err := conn.SyscallConn()
@@ -86,7 +84,7 @@ func (s *Server) storeConnection(conn *net.UnixConn, negotiated session, entry *
 	entry.store, entry.name = export.Store, fmt.Sprint(export.StorePrefix, flagFile.Ino)
 	s.servedEntries.Store(entry.name, true)
 	controlErr := raw.Control(func(fd uintptr) {
-		err = entry.store.AddExpiring(entry.name, int(fd), data, fdstore.Item{Key: "idle-flag", Data: []byte{}, FDs: []int{flagFD}})
+		err = entry.store.AddExpiring(entry.name, int(fd), data, flagFD)
 	})
 	return errors.Join(controlErr, err)
 }

@@ -233,6 +233,12 @@ func (s *Server) startConnection(ctx context.Context, source incoming) (*connect
 			disconnect(err)
 		}
 	}
+	if source.isRestored && isClosed() {
+		// The VM has unplugged the disk while the volume had no Server. No queue may start, and the session ends as detached.
+		fdstore.CloseItems(source.items)
+		source.items = nil
+		disconnect(io.EOF)
+	}
 	if client.IsHypervisor {
 		s.hypervisor.Store(c)
 	}
