@@ -14,7 +14,7 @@ A flush compares the deferred blocks of lost writes again, and fails while one h
 left the block unreadable when the holder returned after a failover. The write's checksum then conflicted with the holder's table, until the holder's record was used to date it.
 
 **Cost.** The volume's flushes fail until the block is readable, written again, or released by `repair --accept-loss`. The finder's script expects its flush to succeed, so it now stops there.
-A copy that requires the failure passes. While the holder is unreadable, the other copy is also reported as `checksum-mismatch`, as that of a readmitted node is.
+A copy that requires the failure passes.
 
 **What remains.** A flush succeeds without the block if both nodes have lost power, since a bad sector after an outage must not stop a whole volume. It also does after a restart of the
 primary or a switchover, because only its memory tells this state from that of a readmitted node. Reads of the block fail on both nodes in each case.

@@ -16,8 +16,10 @@ func (s *State) retain(r *record, outcome recovery.Outcome) {
 	write := s.getEntry(r)
 	s.Sets.Add(blockset.Dirty, write.Blocks)
 	if outcome == recovery.Applied {
-		s.versions.remove(write.Blocks, 0, r.position)
-		s.versions.add(&write, outcome)
+		if r.flags&writelog.Postpones == 0 { // Otherwise markSynced has added its version.
+			s.versions.remove(write.Blocks, 0, r.position)
+			s.versions.add(&write, outcome)
+		}
 		return
 	}
 	r.state = failed

@@ -223,6 +223,10 @@ func (s *State) markSynced(r *record) {
 	switch {
 	case r.flags&writelog.Rejects != 0:
 		s.Sets.Add(blockset.Rejected, r.getBlocks())
+		if write := s.getEntry(r); r.flags&writelog.Postpones != 0 {
+			s.Sets.Add(blockset.Dirty, write.Blocks)
+			s.versions.add(&write, recovery.Unacknowledged)
+		}
 	case r.flags&writelog.Assumes != 0:
 		s.HasOnlyAssumed = s.HasOnlyAssumed || !s.Sets.Overlaps(blockset.Accepted, MaxBlocks)
 		s.Sets.Add(blockset.Accepted, r.getBlocks())

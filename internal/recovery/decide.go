@@ -52,6 +52,8 @@ type Decision struct {
 	KeepsOverwritten bool
 	// MayLackWrite is indexed by Side, and set only for Retry. It marks an authority that, alone, might serve a version before an acknowledged write.
 	MayLackWrite [2]bool
+	// HasMissedWrite is set likewise. It marks a copy that the returned version could overwrite without a report.
+	HasMissedWrite [2]bool
 }
 
 // Block is the input of Decide.
@@ -79,6 +81,7 @@ func Decide(b *Block) (Decision, checksum.Sum) {
 	decision, sum = b.reviseForUnconfirmedSums(decision, sum)
 	if decision.Action == Retry && !b.IsAlone {
 		decision.MayLackWrite, sum = b.findLackingSides(sum)
+		decision.HasMissedWrite = [2]bool{b.hasMissedWrite(Local, sum), b.hasMissedWrite(Peer, sum)}
 	}
 	return b.keepUnmirroredWrite(decision), sum
 }

@@ -47,3 +47,11 @@ func (b *Block) findLackingSides(sum checksum.Sum) (mayLackWrite [2]bool, _ chec
 	}
 	return mayLackWrite, sum
 }
+
+// hasMissedWrite reports that a missed or interrupted write explains why the copy of side lacks the content with sum, which the other side may hold.
+func (b *Block) hasMissedWrite(side Side, sum checksum.Sum) bool {
+	own, other := b.getSides(side)
+	holder := *other
+	holder.IsUnreadable, holder.Actual = false, sum
+	return sum != checksum.Unknown && !own.hasReadError() && (own.isBlank() || own.isExplainedByWrite(&holder))
+}

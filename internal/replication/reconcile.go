@@ -332,7 +332,11 @@ func (r *reconciliation) storeSums(t *task.Task, p plan, blocks rangeset.Range) 
 	}
 	for side, isNeeded := range p.needsSums {
 		if isNeeded && (p.Action != recovery.Reject || !faultpoint.IsActive("keep-checksum-of-rejected-block")) {
-			if err := r.write(t, recovery.Side(side), header, flags, nil); err != nil {
+			sideHeader := header
+			if p.HasMissedWrite[side] {
+				sideHeader.Flags |= wire.Postpones
+			}
+			if err := r.write(t, recovery.Side(side), sideHeader, flags, nil); err != nil {
 				return err
 			}
 		}

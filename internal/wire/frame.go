@@ -67,6 +67,8 @@ const (
 	Hole
 	// MayDecline lets an Examine of several blocks return no payload if their reads are slow.
 	MayDecline
+	// Postpones adds to Rejects that the node has missed the write with those checksums, and is not known to be damaged.
+	Postpones
 )
 
 // The results that a Done frame carries.

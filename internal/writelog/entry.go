@@ -87,6 +87,8 @@ const (
 	// Deferred marks a write that changes the image only after its Done or InPlace, and so tears no block until then.
 	// Its data goes to the group log, or it waits for the write-back of an earlier payload.
 	Deferred
+	// Postpones adds to Rejects that the node has missed the write with those checksums. The record becomes an Unacknowledged version, which explains the old content.
+	Postpones
 )
 
 // The Flags of a Done.

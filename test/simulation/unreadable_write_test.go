@@ -61,7 +61,10 @@ func (c *scenario) requireLostWriteIsCopied(holder membership.Node) {
 }
 
 func TestWriteSurvivesReadErrorOfItsOnlyCopy(t *testing.T) {
-	runForEachLoss(t, func(c *scenario, loser membership.Node) { c.requireLostWriteIsCopied(loser.Peer()) })
+	runForEachLoss(t, func(c *scenario, loser membership.Node) {
+		c.requireLostWriteIsCopied(loser.Peer())
+		c.requireCauses(divergence.ReadError)
+	})
 }
 
 func TestSurvivorDoesNotServeBlockWhoseWriteItLost(t *testing.T) {
