@@ -20,6 +20,9 @@ import (
 	"twindisk/internal/config"
 )
 
+// maxMemberConnectionCount bounds the connections and the dials to one other member.
+const maxMemberConnectionCount = 512
+
 // peerPort serves a member's peer address. It passes raft's traffic to etcd, which listens on
 // loopback, because members must also talk before their etcd starts, and etcd accepts no other handlers there.
 type peerPort struct {
@@ -53,7 +56,11 @@ func listenOnPeerPort(settings *config.Witness, peerTLS transport.TLSInfo, isEmp
 	if err != nil {
 		return nil, nil, err
 	}
-	port.client = &http.Client{Transport: &http.Transport{TLSClientConfig: port.clientTLS, TLSHandshakeTimeout: setupTimeout, MaxIdleConnsPerHost: 8}}
+	port.client = &http.Client{Transport: &http.Transport{
+		// A dial goes on after its request has ended.
+		DialContext: (&net.Dialer{Timeout: setupTimeout}).DialContext, MaxConnsPerHost: maxMemberConnectionCount,
+		TLSClientConfig: port.clientTLS, TLSHandshakeTimeout: setupTimeout, MaxIdleConnsPerHost: 8,
+	}}
 	port.server = &http.Server{Handler: port, ReadHeaderTimeout: 5 * time.Second, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug)}
 	port.HandleFunc("/", port.forwardRequest)
 	return port, func() { _ = port.server.Serve(listener) }, nil

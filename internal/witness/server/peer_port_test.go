@@ -1,0 +1,61 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http/httptrace"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"twindisk/internal/cluster"
+	"twindisk/internal/config"
+	"twindisk/internal/provision"
+)
+
+// listenWithFullBacklog returns an address for which the kernel drops each SYN, as the network does for a dead host.
+func listenWithFullBacklog(t *testing.T) string {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, unix.Close(fd)) })
+	require.NoError(t, unix.Bind(fd, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	require.NoError(t, unix.Listen(fd, 0))
+	bound, err := unix.Getsockname(fd)
+	require.NoError(t, err)
+	address := fmt.Sprintf("127.0.0.1:%d", bound.(*unix.SockaddrInet4).Port)
+	connection, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, connection.Close()) })
+	return address
+}
+
+func TestDialsToADeadMemberAreBounded(t *testing.T) {
+	t.Parallel()
+	fleet := provision.Fleet(t.TempDir())
+	addresses, err := cluster.ChooseAddresses(1)
+	require.NoError(t, err)
+	require.NoError(t, fleet.CreateWitness(provision.WitnessOptions{Addresses: addresses, DataDirectory: "data", RunDirectory: "."}))
+	settings, err := config.LoadWitness(fleet.WitnessConfigPath(fleet.ListMembers()[0]))
+	require.NoError(t, err)
+	port, _, err := listenOnPeerPort(settings, newEtcdConfig(settings, &gate{}).PeerTLSInfo, false)
+	require.NoError(t, err)
+	t.Cleanup(port.close)
+
+	var pendingCount atomic.Int32
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{
+		ConnectStart: func(string, string) { pendingCount.Add(1) },
+		ConnectDone:  func(string, string, error) { pendingCount.Add(-1) },
+	})
+	address := listenWithFullBacklog(t)
+	for range 2 * maxMemberConnectionCount {
+		callContext, cancel := context.WithTimeout(ctx, time.Millisecond)
+		require.Error(t, port.callMember(callContext, address, "/", nil, nil))
+		cancel()
+		require.LessOrEqual(t, int(pendingCount.Load()), maxMemberConnectionCount)
+	}
+	require.Eventually(t, func() bool { return pendingCount.Load() == 0 }, 10*setupTimeout, memberTimeout)
+}
