@@ -53,7 +53,9 @@ type Table struct {
 	onRequest               func()
 	writeBack               *writeBack
 	congestionCallbacks     []func()
-	flushes                 []*flush
+	// writeBackCount counts the write-backs that have become durable.
+	writeBackCount uint64
+	flushes        []*flush
 
 	// awaitsRetry holds for retryDelay after a write-back has failed with writeBackErr.
 	awaitsRetry    bool

@@ -63,6 +63,18 @@ func (t *Table) IsCongested() bool {
 	return t.cache.runBytes.Load() > t.cache.hardLimit && t.runBytes.Load() > 0
 }
 
+// ObserveProgress returns a function that reports whether, since its last call, the table has finished a write-back or the
+// node's runs have reached a new minimum. Other tables' write-backs thus cannot hide a hung one without end.
+func (t *Table) ObserveProgress() (hasProgress func() bool) {
+	writeBackCount, minRunBytes := t.writeBackCount, t.cache.runBytes.Load()
+	return func() bool {
+		runBytes := t.cache.runBytes.Load()
+		hasProgress := t.writeBackCount != writeBackCount || runBytes < minRunBytes
+		writeBackCount, minRunBytes = t.writeBackCount, min(minRunBytes, runBytes)
+		return hasProgress
+	}
+}
+
 // GetWriteBackError returns why the latest write-back kept its runs in memory, or nil.
 // Write-back is retried, and the table stays congested for as long as it fails.
 func (t *Table) GetWriteBackError() error { return t.writeBackErr }
@@ -250,6 +262,7 @@ func (w *writeBack) finishWriteBack(isDurable bool, err error) {
 		table.executor.Post(func() { w.onRepaired(err); table.finishOperation() })
 	case isDurable:
 		table.writeBackErr = nil
+		table.writeBackCount++
 		if err != nil { // Only one file holds the pages, and no lookup reads the second.
 			table.executor.After(retryDelay, func() { table.requestRepair(target) })
 		}

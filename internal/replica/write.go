@@ -143,9 +143,13 @@ func (w *Write) awaitTable() {
 		token, table := r.Stall.Begin(), r.state.Table
 		// The call starts a write-back, which nothing else does for a table that was opened congested.
 		table.OnCongestionCleared(func() {})
+		hasProgress := table.ObserveProgress()
 		// Polling sees a write-back that fails, which clears no congestion.
 		for deadline := r.Now() + writeBackErrorDelay; table.IsCongested() && (table.GetWriteBackError() == nil || r.Now() < deadline); {
 			t.Sleep(pollInterval)
+			if hasProgress() {
+				r.Stall.RecordProgress(token)
+			}
 		}
 		r.Stall.End(token)
 		if table.IsCongested() {
