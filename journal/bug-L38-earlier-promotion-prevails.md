@@ -20,3 +20,6 @@ The other node keeps its data, and is not called disposable.
 
 **Failed attempts.** A serving node first outranked every higher record at the witness. The late swap of a node that had already yielded then left both up to date, which an existing test showed.
 The rule for two stopped nodes first assumed that both process the same hellos. One seed in 40 lost one of them, and the other node then served.
+
+**Found later.** `rejoin` on a node that had withdrawn, but not yet adopted the winner's record, succeeded without a lasting effect. It is now refused (`TestPromotedNodeYieldsToLeaseHolder`).
+`status` took an unwritten promotion for a witness that had lost data (`TestUnwrittenPromotionIsNotReportedAsWitnessLoss`). See also L94 and L95.

@@ -11,3 +11,5 @@
 **Cost.** Two more lines on standard error. Without systemd, only the caller gets them.
 
 **Test.** `TestCommandsThatNeedNoDaemonAreAudited`, which checks standard error. No test reads the journal.
+
+**Found later.** If standard error could not be written, the journal got no record either, because `io.MultiWriter` stops at the first error (`TestAuditRecordOutlastsFailedWriter`).

@@ -12,3 +12,5 @@ The client reports a swap whose preceding read has failed as not sent.
 **Cost.** None measured. A swap that was sent and not answered still blocks the pair until the witness returns: it may have taken effect, and then the peer may serve.
 
 **Tests.** `TestWitnessOutageDuringSwitchoverKeepsRoles` in the simulator, `TestUnsentSwapIsWithdrawnInOutage`, and `WITHDRAWAL` in the membership model.
+
+**Found later.** On the secondary, the command said that a withdrawn handover might still take effect. A new in-sync session now shows that the roles stay (`TestSecondaryReportsWithdrawnSwitchover`).

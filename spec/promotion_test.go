@@ -16,6 +16,8 @@ func TestPromotion(t *testing.T) {
 			"NO_WITHDRAWAL_AT_RENEWAL": {"", property{"writers_converge", "PROPERTY=3"}},
 			"NO_CONTESTED_MARK":        {"", property{"promoted_writes_are_not_disposable", "PROPERTY=4"}},
 			"NO_WAIT_FOR_OPERATOR":     {"", property{"unordered_promotions_wait", "PROPERTY=5"}},
+			"NO_PROMOTION_OF_SERVER":   {"", property{"promoted_writes_are_not_disposable", "PROPERTY=4"}},
+			"NO_PRECEDENCE":            {"", property{"promotion_outlasts_returning_peer", "PROPERTY=6"}},
 		},
 	}
 	promotion.check(t)

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -141,7 +142,7 @@ func (m *Machine) renewLease(now time.Duration) Action {
 }
 
 func (m *Machine) newLease(renewedAt time.Duration) Lease {
-	return Lease{RenewedAt: renewedAt, Checkpoint: Checkpoint{Disk: m.stored.Disk, Number: m.stored.Checkpoint}}
+	return Lease{RenewedAt: renewedAt, FirstServedAt: min(cmp.Or(m.firstServedAt, renewedAt), renewedAt), Checkpoint: Checkpoint{Disk: m.stored.Disk, Number: m.stored.Checkpoint}}
 }
 
 // ReleaseLease returns the swap, if any, with which a stopped node publishes its last

@@ -70,6 +70,8 @@ type Machine struct {
 	promotion          promotionView
 	// steppedAt is the time of the latest call of Next.
 	steppedAt time.Duration
+	// firstServedAt is when this process first served, or 0.
+	firstServedAt time.Duration
 }
 
 // New returns the machine of a node that has just started from state. After a reboot, volatile is zero.
@@ -265,12 +267,17 @@ func (m *Machine) ForcePromotion(newPairID string, isIntact bool, now time.Durat
 	}
 	record.Primary, record.Degraded, record.ForcedTerm, record.Incarnation = self, true, record.Term, ""
 	record.Disks[self], record.Instances[self] = m.state.Disk, m.volatile.Instance
-	if record.IsForced, record.ForcedCheckpoint = true, 0; isIntact && m.state.Defect == NoDefect {
+	switch {
+	case record.IsForced && m.isServing(): // The disk still lacks what it lacked at its previous promotion.
+	case isIntact && m.state.Defect == NoDefect:
 		record.ForcedCheckpoint = m.state.Checkpoint
+	default:
+		record.ForcedCheckpoint = 0
 	}
+	record.IsForced = true
 	m.Adopt(record, now)
 	m.state.Defect, m.state.PeerCheckpoint, m.state.ForgottenTerm, m.requiresResync = NoDefect, Checkpoint{}, 0, false
-	m.state.IsContested, m.promotion = false, promotionView{watchedSince: now, isEffective: true}
+	m.state.IsContested, m.promotion = false, promotionView{watchedSince: now, isEffective: true, effectiveAt: now}
 	if !faultpoint.IsActive("forced-disk-stays-outdated") {
 		m.state.Checkpoint += forcedCheckpointStep
 	}

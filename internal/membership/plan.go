@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"time"
 
 	"twindisk/internal/faultpoint"
 )
@@ -15,6 +16,9 @@ type Hello struct {
 	LastPeer LastPeer     `json:"last_peer"`
 	// IsServing means that the membership let the node serve.
 	IsServing bool `json:"is_serving"`
+	// ServingAge is the time since this process first served, and PromotionAge the time since its forced promotion took effect. Each is 0 before that.
+	ServingAge   time.Duration `json:"serving_age,omitzero"`
+	PromotionAge time.Duration `json:"promotion_age,omitzero"`
 	// IsExcluding means that the node is about to send an exclusion.
 	IsExcluding bool `json:"is_excluding"`
 	// IsSwapExpired means that the pending swap can no longer take effect, although it may have done so:
@@ -47,6 +51,7 @@ func (m *Machine) GetHello() Hello {
 		Node: m.config.Self, State: m.state, Instance: m.volatile.Instance, Replica: m.GetReplicaState(), LastPeer: m.volatile.LastPeer,
 		IsExcluding: m.exclusion != notExcluding, IsSwapExpired: m.state.Pending != NoSwap && m.isUnconfirmed(),
 		MustReadWitness: m.mayHaveForgottenSwap(), IsServing: m.isServing(),
+		ServingAge: m.measureAge(m.firstServedAt), PromotionAge: m.measureAge(m.promotion.effectiveAt),
 	}
 }
 

@@ -32,6 +32,8 @@ func (m *Machine) describeWitness(now time.Duration) string {
 		return "the witness's record belongs to another pair of this name: check the pair name, or empty this node's data directory if it is foreign"
 	case m.IsConfirmed() || !m.witness.isCurrent || m.state.Record.Term == 0:
 		return ""
+	case m.state.Record.isUnwrittenForcedPromotion():
+		return fmt.Sprintf("the witness does not hold the forced promotion of node %s", m.state.Record.Primary)
 	case m.session != nil || m.mayConfirmAlone(now):
 		return "the witness has restarted or lost data, and the primary has yet to confirm the record"
 	case m.mayOtherServe(now):

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 // This file orders a forced promotion that no witness has held against the other node's record. Its term says nothing
 // about when it was made, so the node that serves prevails, and raises its term above the other's. The other one withdraws.
+// But a process that has first served after the promotion took effect was down, as the operator said, and does not prevail.
 
 // contestedAdvice replaces the advice to discard a diverged node's writes if that node was forcibly promoted itself.
 const contestedAdvice = "after a forced promotion, each node may hold writes that the other lacks, and only you can choose: compare them with `twindisk verify report`; " +
@@ -22,6 +24,8 @@ type promotionView struct {
 	watchedSince time.Duration
 	// isEffective means that this node may serve under its unwritten promotion, and write it to the witness.
 	isEffective bool
+	// effectiveAt is when that first held in this process, or when it last outranked a promotion at the witness. It is 0 before that.
+	effectiveAt time.Duration
 	// rivalTerm is the highest term of a peer whose promotion this node must outrank, or 0.
 	rivalTerm uint64
 }
@@ -53,11 +57,18 @@ func (h *Hello) overridesPromotion(other *Hello) bool {
 	return h.hasPromotion() && h.State.PeerForcedTerm >= other.State.Record.ForcedTerm
 }
 
+// precedesServer reports that the sender's unwritten promotion took effect before the process of other first served,
+// and that other has no promotion that may be the later one.
+func (h *Hello) precedesServer(other *Hello) bool {
+	hasRival := other.hasUnwrittenPromotion() || other.hasPromotion() && (!h.overridesPromotion(other) || other.overridesPromotion(h))
+	return h.PromotionAge > other.ServingAge && !hasRival && !faultpoint.IsActive("returning-peer-prevails")
+}
+
 // mustWithdraw reports that the sender's promotion ends, because other serves, or because neither serves and nothing orders their promotions.
 // Of two unwritten promotions that both serve, the higher term prevails.
 func (h *Hello) mustWithdraw(other *Hello) bool {
 	if other.IsServing {
-		return h.hasUnwrittenPromotion() && (!h.IsServing || !other.hasUnwrittenPromotion())
+		return h.hasUnwrittenPromotion() && (!h.IsServing || !other.hasUnwrittenPromotion()) && !h.precedesServer(other)
 	}
 	hasRival := h.hasPromotion() && other.hasUnwrittenPromotion() ||
 		// The other node may have withdrawn after an exchange of hellos that the sender has missed.
@@ -102,6 +113,7 @@ func (m *Machine) orderWitnessRecord(record *Record) {
 	case !m.hasUnwrittenPromotion() || !isRival || faultpoint.IsActive("order-promotions-by-term"):
 	case m.isServing() && record.ForcedTerm > m.state.PeerForcedTerm:
 		m.outrankRecord(record, record.Term) // watchPromotion withdraws it if the peer turns out to serve too.
+		m.promotion.effectiveAt = m.witness.answeredAt
 	default:
 		m.withdrawPromotion(record) // This node does not serve, or a promotion that it had overridden has reached the witness since.
 	}
@@ -150,7 +162,7 @@ func (m *Machine) computeForcedTerm(rivalTerm uint64) uint64 {
 }
 
 // watchPromotion suspends an unwritten promotion after one renewal of another instance's lease, which may be the late swap
-// of a dead process, and withdraws it after a second one. A new process first looks for the peer, and asks the witness.
+// of a dead process, and withdraws it after a second one, unless it may precede the holder. A new process first looks for the peer, and asks the witness.
 func (m *Machine) watchPromotion(now time.Duration) {
 	promotion, view := &m.promotion, &m.witness
 	if !m.hasUnwrittenPromotion() || promotion.watchedSince == 0 {
@@ -158,13 +170,27 @@ func (m *Machine) watchPromotion(now time.Duration) {
 	}
 	isLeaseValid := m.mayOtherHoldConfirmedLease()
 	switch {
-	case isLeaseValid && view.previousLeaseWrite.writtenAfter > promotion.watchedSince:
+	case isLeaseValid && view.previousLeaseWrite.writtenAfter > promotion.watchedSince && !m.precedesLeaseHolder(view.leaseWrite.seenAt):
 		m.withdrawPromotion(&view.Record)
 	case isLeaseValid && view.leaseWrite.writtenAfter > promotion.watchedSince:
 		promotion.isEffective = false
 	case !isLeaseValid && now > promotion.watchedSince+startupTimeout && (view.hasAnswered || view.failureCount >= outageFailureCount):
-		promotion.isEffective = true
+		promotion.isEffective, promotion.effectiveAt = true, cmp.Or(promotion.effectiveAt, now)
 	}
+}
+
+// precedesLeaseHolder reports that this node's promotion took effect before the process that renews the peer's lease first served,
+// if the latest renewal was at renewedAt on this node's clock. While the bounds of that time give different results, the node only holds requests.
+func (m *Machine) precedesLeaseHolder(renewedAt time.Duration) bool {
+	view, effectiveAt := &m.witness, m.promotion.effectiveAt
+	servingAge := view.Lease.RenewedAt - view.Lease.FirstServedAt
+	return effectiveAt != 0 && view.Record.Primary != m.config.Self && renewedAt-servingAge > effectiveAt &&
+		!faultpoint.IsActive("returning-peer-prevails")
+}
+
+// measureAge returns the time from since to the latest call of Next, or 0 if since is 0.
+func (m *Machine) measureAge(since time.Duration) time.Duration {
+	return max(m.steppedAt-cmp.Or(since, m.steppedAt), 0)
 }
 
 // mayOtherHoldConfirmedLease is mayOtherHoldLease for a lease that its holder can renew without a new record.
@@ -174,7 +200,11 @@ func (m *Machine) mayOtherHoldConfirmedLease() bool {
 
 // mustDelayPromotion reports that this node may not write its unwritten promotion to the witness yet.
 func (m *Machine) mustDelayPromotion() bool {
-	return m.state.isUnwrittenPromotionOf(m.config.Self) && (!m.promotion.isEffective || m.state.IsContested || m.mayOtherHoldConfirmedLease())
+	mayWrite := m.promotion.isEffective
+	if m.mayOtherHoldConfirmedLease() {
+		mayWrite = m.precedesLeaseHolder(m.witness.leaseWrite.writtenAfter)
+	}
+	return m.state.isUnwrittenPromotionOf(m.config.Self) && (!mayWrite || m.state.IsContested)
 }
 
 // isServing reports whether the current state let this node serve at the latest call of Next.

@@ -55,6 +55,8 @@ type peerView struct {
 	incompatibility string
 	// servedAt dates the latest hello in which the peer said that it serves, or is 0.
 	servedAt time.Duration
+	// swapSeenAt dates the latest hello in which the peer was excluding or had a pending swap, or is 0.
+	swapSeenAt time.Duration
 }
 
 func (v *peerView) restartTimeouts(now time.Duration) {
@@ -69,6 +71,9 @@ func (m *Machine) StartTimeouts(now time.Duration) {
 
 // Connect starts a session from the hellos that the nodes exchanged.
 func (m *Machine) Connect(sent, peer Hello, now time.Duration) (Plan, error) {
+	if peer.IsExcluding || peer.State.Pending != NoSwap {
+		m.peer.swapSeenAt = now
+	}
 	if err := m.learnHello(sent, peer, now); err != nil {
 		return Plan{}, err
 	}
@@ -113,7 +118,7 @@ func (m *Machine) learnHello(sent, peer Hello, now time.Duration) error {
 	}
 	current, known := m.GetHello(), sent.State.PeerCheckpoint
 	current.State.Checkpoint = sent.State.Checkpoint // A node that serves alone keeps counting.
-	current.IsServing = sent.IsServing
+	current.IsServing, current.ServingAge, current.PromotionAge = sent.IsServing, sent.ServingAge, sent.PromotionAge
 	isPeerRolledBack := known.Disk == peer.State.Disk && known.Number > peer.State.Checkpoint
 	if current != sent || own.Term != other.Term || isPeerRolledBack {
 		return ErrRetry

@@ -62,6 +62,9 @@ type proposal struct {
 func (m *Machine) Next(now time.Duration) Action {
 	m.steppedAt = now
 	m.watchPromotion(now)
+	if m.firstServedAt == 0 && m.isServing() {
+		m.firstServedAt = now
+	}
 	if m.exclusion == awaitingPeerLease && m.HasPeerLeaseExpired(now) {
 		m.exclusion = syncing
 		return Action{Kind: SyncVolumes}
@@ -118,7 +121,7 @@ func (m *Machine) chooseSwap(now time.Duration) Action {
 	case !m.needsExclusion(now):
 		m.setPending(Rejoin)
 		m.state.ProposedPeer = m.session.peerHello.Instance
-	case now < m.proposal.exclusionRetryAt:
+	case m.mustDelayExclusion(now):
 	// After a witness outage the primary gets to swap first, which restarts no VM.
 	case m.IsPrimary() || now > m.witness.recoveredAt+defaultPollInterval:
 		m.exclusion, m.session = awaitingPeerLease, nil

@@ -13,6 +13,24 @@ import (
 // refusalRetryDelay is the time in which the peer can connect before the next exclusion, after the witness has refused one.
 const refusalRetryDelay = 2 * time.Second
 
+// RefusalTimeout covers a refused swap and the read that follows it, with the slowest supported witness.
+const RefusalTimeout = 2*RenewalTimeout + refusalRetryDelay
+
+// mustDelayExclusion reports that the witness has refused the previous exclusion, and that the peer may yet connect.
+// A peer with a swap of its own gets RefusalTimeout to withdraw that, or the nodes' retries could alternate without end.
+func (m *Machine) mustDelayExclusion(now time.Duration) bool {
+	retryAt := m.proposal.exclusionRetryAt
+	isPeerSwapping := retryAt != 0 && m.peer.swapSeenAt != 0 && !faultpoint.IsActive("exclusion-ignores-peer-swap")
+	return now < retryAt || isPeerSwapping && now < min(retryAt, m.peer.swapSeenAt)+RefusalTimeout
+}
+
+// MayWithdrawSentSwap reports that the next replies of the witness may withdraw the pending swap. A later process could not do that.
+func (m *Machine) MayWithdrawSentSwap() bool {
+	isWithdrawable := m.state.Pending == Exclusion || m.state.Pending == Handover
+	return isWithdrawable && (m.proposal.isFirstAttempt || m.proposal.isRefused && m.witness.failureCount < outageFailureCount) &&
+		!faultpoint.IsActive("stop-before-swap-result")
+}
+
 // WithdrawUnsentSwap ends a pending exclusion or handover, unless it may have been sent. It reports whether it did.
 func (m *Machine) WithdrawUnsentSwap() bool {
 	isUnsent := (m.state.Pending == Exclusion || m.state.Pending == Handover) && !m.proposal.isSent

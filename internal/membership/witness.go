@@ -21,8 +21,10 @@ func (c Checkpoint) Supersedes(stored Checkpoint) bool {
 // Lease is the latest renewal by the instance that a degraded record lists as the primary.
 type Lease struct {
 	// RenewedAt is when the holder sent the renewal, on its own clock. It is 0 after a release.
-	RenewedAt  time.Duration `json:"renewed_at"`
-	Checkpoint Checkpoint    `json:"checkpoint"`
+	RenewedAt time.Duration `json:"renewed_at"`
+	// FirstServedAt is when the holder's process first served, on the same clock. It is 0 if that is unknown.
+	FirstServedAt time.Duration `json:"first_served_at,omitzero"`
+	Checkpoint    Checkpoint    `json:"checkpoint"`
 }
 
 // Snapshot is one linearizable read of a pair's keys at the witness.

@@ -292,6 +292,9 @@ func (p *Pair) storeSnapshots(t *task.Task) {
 func (p *Pair) Stop(t *task.Task) error {
 	stopAnnouncing := p.connector.AnnounceProgress(t)
 	defer stopAnnouncing()
+	if p.machine.MayWithdrawSentSwap() {
+		p.waitFor(t, membership.RefusalTimeout, func() bool { return !p.machine.MayWithdrawSentSwap() })
+	}
 	p.stopping = true
 	p.verifier.Stop()
 	p.connector.Stop()

@@ -56,7 +56,8 @@ func (p *Pair) Switchover(t *task.Task, operation admin.Operation) error {
 	}
 	hasSwitched := func() bool { return p.machine.GetState().Record.Primary != before.Primary }
 	isWithdrawn := func() bool {
-		return hasStoppedGuests && !hasSwitched() && p.machine.GetState().Pending == membership.NoSwap
+		hasReconnected := p.session != s && p.machine.IsInSync() // A primary with a pending handover cannot.
+		return !hasSwitched() && (hasReconnected || hasStoppedGuests && p.machine.GetState().Pending == membership.NoSwap)
 	}
 	if err == nil {
 		p.waitFor(t, commandTimeout, func() bool { return isWithdrawn() || hasSwitched() && p.machine.IsInSync() && !p.exporter.IsApplying() })
@@ -112,12 +113,17 @@ func (p *Pair) handOver(t *task.Task, s *session, operation admin.Operation) (ha
 }
 
 // ForcePromote makes this node the sole primary, on the operator's word that the peer is down.
+// A node that already serves alone stores a promotion too, since the peer may hold an earlier one.
 func (p *Pair) ForcePromote(t *task.Task, operation admin.Operation) error {
 	if p.isStarting() {
 		return errStarting
 	}
-	if err := p.checkPeerIsDown(t, operation); err != nil || p.policy.Serve {
+	if err := p.checkPeerIsDown(t, operation); err != nil {
 		return err
+	}
+	isServing := p.policy.Serve
+	if isServing && (p.machine.HasSession() || faultpoint.IsActive("serving-node-stores-no-promotion")) {
+		return nil // A connected peer holds this node's record.
 	}
 	if err := p.lockCatalog(t, operation); err != nil {
 		return err
@@ -126,13 +132,16 @@ func (p *Pair) ForcePromote(t *task.Task, operation admin.Operation) error {
 	if s := p.session; s != nil {
 		s.Close(errMembershipChanged)
 	}
-	isIntact, err := p.acceptContent(t)
+	isIntact, err := p.acceptContent(t, isServing)
 	p.catalogLock.Unlock()
 	if err != nil {
 		return err
 	}
 	if p.machine.HasSession() {
 		return errors.New("the peer has just connected")
+	}
+	if isServing && !p.policy.Serve {
+		return errNotServing // Nothing has ruled out another server.
 	}
 	p.machine.ForcePromotion(p.drawUUID(), isIntact, p.Now())
 	if err = p.awaitStored(t); err == nil {
@@ -146,15 +155,19 @@ func (p *Pair) ForcePromote(t *task.Task, operation admin.Operation) error {
 }
 
 // acceptContent makes the catalog and the volumes authorities as they are. It reports whether they hold everything that they once did.
-// The caller holds catalogLock.
-func (p *Pair) acceptContent(t *task.Task) (isIntact bool, err error) {
+// Those of a node that isServing stay unchanged. The caller holds catalogLock.
+func (p *Pair) acceptContent(t *task.Task, isServing bool) (isIntact bool, err error) {
 	isIntact = p.catalog.IsTrusted()
 	if err := p.catalog.ForceTrust(t); err != nil {
 		return false, err
 	}
 	health, isRolledBack := p.getHealth(t), p.machine.GetState().Defect == membership.Outdated
+	isIntact = isIntact && !health.IsOutdated && !health.IsRestored
+	if isServing {
+		return isIntact, nil
+	}
 	wasPromoted := p.isPromoted()
-	return isIntact && !health.IsOutdated && !health.IsRestored, p.runOnVolumes(t, func(t *task.Task, v *volume) error {
+	return isIntact, p.runOnVolumes(t, func(t *task.Task, v *volume) error {
 		switch {
 		case !wasPromoted || !v.Replica.IsIncomplete():
 			return v.PrepareForcedPromotion(t, isRolledBack)
@@ -183,7 +196,7 @@ func (p *Pair) checkPeerIsDown(t *task.Task, operation admin.Operation) error {
 		return admin.ErrCancelled
 	case p.stopping:
 		return errNotServing
-	case p.policy.Serve:
+	case p.policy.Serve && (p.machine.HasSession() || describeEvidence() == ""):
 		return nil
 	case p.machine.HasSession():
 		return errors.New("the peer is connected, so it is not down: use `twindisk switchover`, or wait for the resync")
@@ -199,6 +212,9 @@ func (p *Pair) checkPeerIsDown(t *task.Task, operation admin.Operation) error {
 func (p *Pair) DiscardLocalWrites(t *task.Task) error {
 	if p.isStarting() {
 		return errStarting
+	}
+	if p.machine.GetState().IsContested && p.machine.IsPrimary() {
+		return errors.New("this node has not learned that its peer is the primary: let the peer serve and reach this node, then repeat the command")
 	}
 	p.machine.DiscardLocalWrites()
 	return p.awaitStored(t)

@@ -22,6 +22,10 @@ bit is_running[2], is_diverged[2], is_contested[2], is_effective[2], has_lease[2
 /* A node that reaches the witness renews its lease and reads. The link carries hellos. */
 bit reaches_witness[2], is_link_up;
 byte promotion_count;
+/* The node's promotion took effect before its peer's process first served. The code derives that from two ages. */
+bit has_served[2], is_earlier[2];
+/* History: `promote --force` has succeeded on the node. */
+bit is_chosen[2];
 
 #define is_own_unwritten(n) (primary[n] == (n) && term[n] == forced_term[n])
 #define has_unwritten(n) (is_own_unwritten(n) && !is_contested[n])
@@ -40,7 +44,14 @@ byte promotion_count;
 #else
 #define is_unordered(n) (!serves(n) && has_rival(n) && !overrides(n) && !overrides(other(n)))
 #endif
-#define must_withdraw(n) (serves(other(n)) -> has_unwritten(n) && (!serves(n) || !has_unwritten(other(n))) : is_unordered(n))
+#define has_later_promotion(n) (has_unwritten(n) || has_promotion(n) && (!overrides(other(n)) || overrides(n)))
+#ifdef NO_PRECEDENCE
+#define precedes(n) false
+#else
+#define precedes(n) is_earlier[n]
+#endif
+#define must_withdraw(n) (serves(other(n)) -> has_unwritten(n) && (!serves(n) || !has_unwritten(other(n))) && \
+  (!precedes(n) || has_later_promotion(other(n))) : is_unordered(n))
 #ifdef NO_ORDER_AT_HELLO
 #define has_conflict false
 #else
@@ -52,12 +63,17 @@ byte promotion_count;
 #endif
 #define is_checked(number) (PROPERTY == 0 || PROPERTY == number)
 /* Spin prints the expression of a failed assertion, so each has a name. */
-hidden byte second_writer_needs_partition, serving_node_prevails, writers_converge, promoted_writes_are_not_disposable, unordered_promotions_wait;
+hidden byte second_writer_needs_partition, serving_node_prevails, writers_converge, promoted_writes_are_not_disposable, unordered_promotions_wait,
+  promotion_outlasts_returning_peer;
 #define check(number, name, condition) name = !is_checked(number) || (condition); assert(name)
 
 #define note_promotion(n, r) peer_forced_term[n] = maximum(peer_forced_term[n], (primary[r] != n -> forced_term[r] : 0))
 inline force_term(n, above) { term[n] = maximum(term[n], above) + FORCED_STEP; term[n] = term[n] & ~1 | n; forced_term[n] = term[n] }
-inline withdraw(n, r) { is_diverged[n] = 1; is_contested[n] = 1; has_lease[n] = 0; note_promotion(n, r) }
+inline take_effect(n) { is_effective[n] = 1; has_served[n] = 1; is_earlier[n] = !has_served[other(n)]; is_earlier[other(n)] = 0 }
+inline withdraw(n, r) {
+  check(6, promotion_outlasts_returning_peer, !is_earlier[n] || !serves(n) || !serves(other(n)) || forced_term[other(n)] || term[WITNESS] > term[n]);
+  is_diverged[n] = 1; is_contested[n] = 1; has_lease[n] = 0; note_promotion(n, r); is_earlier[n] = 0
+}
 
 inline adopt(n, r) {
   if
@@ -67,7 +83,7 @@ inline adopt(n, r) {
 #ifndef NO_CONTESTED_MARK
         is_contested[n] = is_contested[n] || has_promotion(n);
 #endif
-        check(4, promoted_writes_are_not_disposable, !has_promotion(n));
+        check(4, promoted_writes_are_not_disposable, !has_promotion(n) && (!is_chosen[n] || is_contested[n]));
         is_diverged[n] = 1
      :: else
      fi;
@@ -78,7 +94,7 @@ inline adopt(n, r) {
 
 inline write_record(n, above) {
   term[n] = maximum(term[n], above) + 1;
-  term[WITNESS] = term[n]; forced_term[WITNESS] = forced_term[n]; primary[WITNESS] = n; has_lease[n] = 1
+  term[WITNESS] = term[n]; forced_term[WITNESS] = forced_term[n]; primary[WITNESS] = n; has_lease[n] = 1; is_earlier[n] = 0
 }
 
 /* Node n acts on its peer's hello. The peer may miss the one of n. */
@@ -131,10 +147,11 @@ bit is_healing;
 proctype Node(byte self) provided (is_within_bound) {
 end:
   do
-  :: d_step { !is_healing && is_running[self] -> is_running[self] = 0; is_effective[self] = 0; has_lease[self] = 0 }
+  :: d_step { !is_healing && is_running[self] -> is_running[self] = 0; is_effective[self] = 0; has_lease[self] = 0;
+       has_served[self] = 0; is_earlier[self] = 0; is_earlier[other(self)] = has_unwritten(other(self)) && is_effective[other(self)] }
   :: d_step { !is_running[self] -> is_running[self] = 1;
 #ifdef NO_WATCH_AT_START
-       if :: has_unwritten(self) -> is_effective[self] = 1; check_start(self) :: else fi;
+       if :: has_unwritten(self) -> take_effect(self); check_start(self) :: else fi;
 #endif
        skip }
   :: d_step { !is_healing -> reaches_witness[self] = !reaches_witness[self] }
@@ -145,9 +162,15 @@ end:
        promotion_count++; note_promotion(self, self);
        if :: reaches_witness[self] -> note_promotion(self, WITNESS) :: else fi;
        force_term(self, peer_forced_term[self]);
-       primary[self] = self; is_diverged[self] = 0; is_contested[self] = 0; is_effective[self] = 1; has_lease[self] = 0; check_start(self) }
+       primary[self] = self; is_diverged[self] = 0; is_contested[self] = 0; take_effect(self); has_lease[self] = 0; is_chosen[self] = 1; check_start(self) }
+  :: d_step { !is_healing && serves(self) && promotion_count < PROMOTION_COUNT && (!reaches_witness[self] || has_read_witness(self)) ->
+       promotion_count++; is_chosen[self] = 1;
+#ifndef NO_PROMOTION_OF_SERVER
+       force_term(self, peer_forced_term[self]); take_effect(self); has_lease[self] = 0;
+#endif
+       skip }
   :: d_step { is_running[self] && has_unwritten(self) && !is_effective[self] && !has_unread_hello(self) && !hears_serving_peer(self) && !sees_renewals(self) &&
-       (!reaches_witness[self] || has_read_witness(self)) -> is_effective[self] = 1; check_start(self) }
+       (!reaches_witness[self] || has_read_witness(self)) -> take_effect(self); check_start(self) }
 
   :: d_step { is_running[0] && is_running[1] && is_link_up && (term[other(self)] > term[self] && !has_withdrawn(other(self)) || has_unread_hello(self) ||
        term[other(self)] >= term[self] && has_conflict && serves(self) && (has_unwritten(self) || reaches_witness[self] && has_witness_record(self)) && !serves(other(self)) && !is_healing) -> receive_hello(self) }
@@ -155,17 +178,17 @@ end:
   :: d_step { is_running[self] && reaches_witness[self] && is_rival_at_witness(self) ->
        if
        :: serves(self) && forced_term[WITNESS] > peer_forced_term[self] ->
-          note_promotion(self, WITNESS); if :: term[self] <= term[WITNESS] -> force_term(self, term[WITNESS]) :: else fi
+          is_earlier[self] = !has_served[other(self)]; note_promotion(self, WITNESS); if :: term[self] <= term[WITNESS] -> force_term(self, term[WITNESS]) :: else fi
        :: else -> withdraw(self, WITNESS)
        fi;
        skip }
   :: d_step { is_running[self] && reaches_witness[self] && !is_rival_at_witness(self) && term[WITNESS] > term[self] -> adopt(self, WITNESS); skip }
 #ifndef NO_WITHDRAWAL_AT_RENEWAL
-  :: d_step { is_running[self] && has_unwritten(self) && has_read_witness(self) && sees_renewals(self) -> withdraw(self, WITNESS) }
+  :: d_step { is_running[self] && has_unwritten(self) && has_read_witness(self) && sees_renewals(self) && !precedes(self) -> withdraw(self, WITNESS) }
 #endif
-  /* The swap compares the lease, so it fails as long as the peer renews that. */
-  :: d_step { serves(self) && has_unwritten(self) && has_read_witness(self) && !has_lease[other(self)] -> write_record(self, 0) }
-  :: d_step { is_running[self] && reaches_witness[self] && has_witness_record(self) && primary[self] == self && !is_diverged[self] && !has_lease[self] -> has_lease[self] = 1 }
+  /* The swap compares the lease, so it fails as long as the peer renews that. A node that precedes the holder holds requests until it succeeds. */
+  :: d_step { serves(self) && has_unwritten(self) && has_read_witness(self) && (!has_lease[other(self)] || precedes(self)) -> write_record(self, 0) }
+  :: d_step { is_running[self] && reaches_witness[self] && has_witness_record(self) && primary[self] == self && !is_diverged[self] && !has_lease[self] -> has_lease[self] = 1; has_served[self] = 1 }
   od
 }
 

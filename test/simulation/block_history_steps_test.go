@@ -83,7 +83,9 @@ func (h *blockHistory) runNodeStep(action string, id membership.Node, effect str
 	case "promote":
 		h.start(id)
 		h.RunFor(time.Second)
-		h.promote(id)
+		if h.preparePromotion(id); !h.getStatus(id).Serving { // As the runbook says.
+			h.runPromotion(id)
+		}
 	case "rejoin":
 		h.start(id)
 		h.rejoinDivergedNode(id)

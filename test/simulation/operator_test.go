@@ -150,12 +150,20 @@ func (r *checkedRun) forcePromotionUnlessInSync() (id membership.Node, volumeCou
 
 // promote stops the peer of the running node id, and runs `promote --force`.
 func (r *checkedRun) promote(id membership.Node) {
+	r.preparePromotion(id)
+	r.runPromotion(id)
+}
+
+func (r *checkedRun) preparePromotion(id membership.Node) {
 	r.Tracef("operator: promotes %s", id)
 	r.isIdle = true
 	r.stopAndWait(id.Peer())
 	r.RunFor(operatorDelay) // The peer's lease and its last status expire.
 	r.oracle.noteForcedPromotion(id)
 	r.extraVolumes = extraVolumes{}
+}
+
+func (r *checkedRun) runPromotion(id membership.Node) {
 	requireNoError(r.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
 }
 

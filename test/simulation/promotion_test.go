@@ -36,6 +36,8 @@ func TestPromotedNodeYieldsToLeaseHolder(t *testing.T) {
 		c.Witness.SetReachable(c.secondary, true)
 		c.waitUntil(6*time.Second, "diverged", func() bool { return c.getStatus(c.secondary).Replica == membership.Diverged })
 		require(c.getStatus(c.primary).Serving && c.record.Primary == c.primary, "node %s has lost its role", c.primary)
+		// The adoption of the peer's record would undo it.
+		requireErrorText(c.runCommand(c.secondary, func(t *task.Task, p *pair.Pair) error { return p.DiscardLocalWrites(t) }), "repeat the command")
 		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, 1))
 		c.requireDivergedUntilDiscard(c.secondary)
 	})

@@ -212,12 +212,13 @@ func TestTwoForcedPromotionsLeaveOneDiverged(t *testing.T) {
 		c.forceBothPromotions()
 		c.heal(nodeA)
 		c.RunFor(5 * time.Second)
-		// The witness may still hold the record of the node that has yielded.
-		diverged := nodeA
+		server := nodeB
 		if c.getStatus(nodeA).Serving {
-			diverged = nodeB
+			server = nodeA
 		}
-		c.requireDivergedUntilDiscard(diverged)
+		c.RunFor(membership.WitnessLeaseDuration) // Until its lease expires, the witness may hold the record of the node that has yielded.
+		require(c.record.Primary == server && c.getStatus(server).Serving, "the witness's record names node %s, expected the serving node %s", c.record.Primary, server)
+		c.requireDivergedUntilDiscard(server.Peer())
 	})
 }
 

@@ -1,6 +1,7 @@
 package world
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -30,6 +31,8 @@ type Witness struct {
 	Faults WitnessFaults
 	// IsReachableFromClones exempts clones from SetReachable.
 	IsReachableFromClones bool
+	// OnRefusal, if set, makes the witness full: it follows each swap, which is refused without an effect.
+	OnRefusal func()
 	// OnSwap, if set, follows each swap that changes the record.
 	OnSwap func(sender membership.Node, previous, next membership.Record)
 	// OnWrite, if set, follows each write that changes the content. sentAt is the time of its call.
@@ -135,6 +138,10 @@ func (c witnessClient) Read() (membership.Snapshot, error) { return c.call(func(
 
 func (c witnessClient) Swap(expected membership.Snapshot, record membership.Record, lease membership.Lease) (membership.Snapshot, error) {
 	w, t, node := c.process.world, c.process.world.Witness, c.process.Host.Node
+	if t.OnRefusal != nil {
+		_, err := c.call(t.OnRefusal)
+		return membership.Snapshot{}, cmp.Or(err, membership.ErrSwapRefused)
+	}
 	return c.call(func() {
 		current := &t.snapshot
 		if current.Incarnation != expected.Incarnation || current.Record != expected.Record || current.Lease != expected.Lease {
