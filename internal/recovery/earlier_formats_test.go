@@ -86,6 +86,8 @@ func TestDecideOnEvidenceOfEarlierFormats(t *testing.T) {
 			expected: "overwrite b with v2, saving the bytes; report unverified"},
 		{title: "a known write replaces a change", a: "holds:v2 table:v2 legacy dirty served-alone", b: "holds:junk1 table:v1 excluded" + marked,
 			expected: "overwrite b with v2, saving the bytes"},
+		{title: "a dirty block with the other's last content is no such write", a: "holds:v1 table:v1 legacy dirty served-alone", b: "holds:junk1 table:v1 excluded" + marked,
+			expected: "overwrite b with v1, saving the bytes; report unverified"},
 		{title: "a listed node repairs a bad sector", a: "holds:unreadable table:v1" + marked, b: "holds:v1 table:v1" + marked,
 			expected: "overwrite a with v1; report read-error of a"},
 		{title: "an excluded node's copy does not repair it", a: "holds:unreadable table:v1" + marked, b: "holds:v1 table:v1 legacy excluded",

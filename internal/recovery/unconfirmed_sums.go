@@ -24,7 +24,9 @@ func (b *Block) hasUnexplainedChange(side Side) bool {
 
 // mayOverwriteOrSpreadDamage reports an unexplained change of either copy, unless a known write on source replaces it anyway.
 func (b *Block) mayOverwriteOrSpreadDamage(source Side) bool {
-	hasKnownWrite := b.Sides[source].Sets.Has(blockset.Dirty) && !b.Sides[source].HasUnconfirmedSum
+	// The conversion makes a whole marked region dirty, so only a content that differs from the other's last known one shows a write.
+	own, other := b.getSides(source)
+	hasKnownWrite := own.Sets.Has(blockset.Dirty) && !own.HasUnconfirmedSum && own.LegacySum != other.UnconfirmedSum
 	return b.hasUnexplainedChange(source) || b.hasUnexplainedChange(source.GetOpposite()) && !hasKnownWrite
 }
 
