@@ -1,0 +1,10 @@
+# K15: reads of intact blocks fail after a promotion with old metadata
+
+**Suspected by** a model that reviewed the checkers ([third and fifth reviews](checker-review.md)). **State:** open.
+
+**How it shows.** A sole node's metadata is rolled back, while its image keeps later flushed writes. After a reboot and `promote --force`, reads of those intact blocks fail.
+
+**Cause.** The old checksums do not match the later content, which then cannot be told from damage.
+
+**Tried.** A script restores the metadata in place and clears the run directory. Reads failed in 3 of 3 runs, and succeeded in the control. Without the reboot they succeeded in two runs.
+Reads were also suspected of failing on a node without metadata whose listed peer is away. In one run that removed a volume's metadata files and promoted the node, they succeeded. Other ways to that state were not tried.

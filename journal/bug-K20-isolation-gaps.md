@@ -1,0 +1,15 @@
+# K20: a slow disk or one client delays or fails other work
+
+**Suspected by** the models that built and measured [vhost-user](vhost-user.md), [NBD](nbd-stalled-clients.md), [snapshots](snapshots.md), [bursts](bursts.md), [links](separate-machines.md) and [slow disks](disk-tail.md). **State:** open.
+
+**How it shows.** A guest's large discard, as by `fstrim`, fails a snapshot and so its backup. A disk that is very slow, but makes progress, is never excluded, and `status` says nothing while every write waits for it.
+
+**Cause.** A discard must wait until the snapshot has copied its range, and the snapshot fails at `--max-delay`. A disk counts as failed only after `disk_timeout` without progress.
+
+**Tried.** One script discards 256 MiB while each read takes 100 ms, and the snapshot failed in 3 of 3 runs. Another delays each write of the secondary by 2 s, and the pair stayed in sync without a problem or a warning in 4 of 4. Both controls pass.
+A vhost-user client made its call eventfd block five times in a row, in one run. Another volume's longest write took at most 0.13 s, as in the control. That run did not confirm that the worker had blocked. These were not tried:
+
+- Stalled NBD clients hold kernel memory that no account sees.
+- Without limits, one guest's flushes or trims hold the others for 0.6 s on a slow disk.
+- A saturated link stalled volumes for 8.7 s.
+- `io_submit` blocks the worker on ext4.
