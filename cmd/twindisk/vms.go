@@ -1,11 +1,13 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"twindisk/internal/attachment"
 	"twindisk/internal/hooks"
 )
 
@@ -30,7 +32,11 @@ func newVMsStopCommand() *cobra.Command {
 		if err == nil { // The VMs of a node that is down must stop too.
 			_ = node.ExpectVMStop(cmd.Context())
 		}
+		stop, beginErr := attachment.BeginStop(node.config.VolatileDirectory())
 		output, err := hooks.StopVMs(cmd.Context(), node.config, status.Term)
+		if recordErr := errors.Join(beginErr, stop.Finish()); recordErr != nil {
+			cmd.PrintErrf("warning: a VM that was forced off may be reported as crashed: %v\n", recordErr)
+		}
 		return printHookResult(cmd, "on_demote", output, err)
 	}))
 }

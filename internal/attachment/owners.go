@@ -1,32 +1,51 @@
 package attachment
 
 import (
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 )
 
-// ListOwnerPIDs returns the running VM processes that own a volume, and those of them that have started such a disk, sorted.
-// It reads the records in the directory of a store.RunDirectory, so it also works while no Registry is open. It omits unreadable records.
-func ListOwnerPIDs(volatileDirectory string) (pids, startedPIDs []int) {
-	entries, _ := os.ReadDir(volatileDirectory) // It is missing until the node has started.
-	for _, entry := range entries {
-		if !strings.HasSuffix(entry.Name(), ".attachment") {
-			continue
-		}
-		content, err := os.ReadFile(filepath.Join(volatileDirectory, entry.Name()))
-		if err != nil || len(content) < regionSize {
-			continue
-		}
-		if loaded, err := recordRegion(content).load(); err == nil && loaded.Owner != nil && !loaded.Owner.HasDetached && loaded.Owner.isRunning() {
-			pids = append(pids, loaded.Owner.PID)
-			if !loaded.IsStarting {
-				startedPIDs = append(startedPIDs, loaded.Owner.PID)
+// readRecords yields the name and the record of each volume in the directory of a store.RunDirectory,
+// so it also works while no Registry is open. It omits unreadable records.
+func readRecords(volatileDirectory string) iter.Seq2[string, record] {
+	return func(yield func(string, record) bool) {
+		entries, _ := os.ReadDir(volatileDirectory) // It is missing until the node has started.
+		for _, entry := range entries {
+			name, isRecord := strings.CutSuffix(entry.Name(), recordSuffix)
+			if !isRecord {
+				continue
+			}
+			content, err := os.ReadFile(filepath.Join(volatileDirectory, entry.Name()))
+			if err != nil || len(content) < regionSize {
+				continue
+			}
+			if loaded, err := recordRegion(content).load(); err == nil && !yield(name, loaded) {
+				return
 			}
 		}
 	}
+}
+
+func listPIDs(volatileDirectory string, matches func(record) bool) (pids []int) {
+	for _, loaded := range readRecords(volatileDirectory) {
+		if loaded.Owner != nil && matches(loaded) && loaded.Owner.isRunning() {
+			pids = append(pids, loaded.Owner.PID)
+		}
+	}
 	slices.Sort(pids)
-	slices.Sort(startedPIDs)
-	return slices.Compact(pids), slices.Compact(startedPIDs)
+	return slices.Compact(pids)
+}
+
+// ListOwnerPIDs returns the running VM processes that own a volume, and those of them that have started such a disk, sorted.
+func ListOwnerPIDs(volatileDirectory string) (pids, startedPIDs []int) {
+	return listPIDs(volatileDirectory, func(r record) bool { return !r.Owner.HasDetached }),
+		listPIDs(volatileDirectory, func(r record) bool { return !r.Owner.HasDetached && !r.IsStarting })
+}
+
+// ListStartedVhostPIDs returns the running VM processes that have started a vhost-user disk, even if they have unplugged it since, sorted.
+func ListStartedVhostPIDs(volatileDirectory string) []int {
+	return listPIDs(volatileDirectory, func(r record) bool { return !r.Owner.UsesNBD && !r.IsStarting })
 }

@@ -15,6 +15,7 @@ import (
 const (
 	slotIndexSize = 4
 	slotSize      = 8<<10 - slotIndexSize
+	recordSuffix  = ".attachment"
 	regionSize    = slotIndexSize + 2*slotSize
 )
 
@@ -25,11 +26,12 @@ type record struct {
 	Generation Generation `json:"generation"`
 	// Owner is the VM of Generation. Without one, the NBD clients share the volume.
 	Owner *owner `json:"owner"`
+	// VM is the latest VM of this term, which StaysOff, ExpectsRestart and IsDiskRunning describe. A tool may have been the Owner since.
+	VM latestVM `json:"vm,omitzero"`
 	// StaysOff means that a VM has run on the volume in this term, and that the node has not asked it to stop.
 	StaysOff bool `json:"stays_off"`
-	// ExpectsRestart means that the node has asked the latest VM to stop for a switchover, and ExpectsStop that an operator has asked it.
+	// ExpectsRestart means that the node has asked the latest VM to stop for a switchover.
 	ExpectsRestart bool `json:"expects_restart,omitzero"`
-	ExpectsStop    bool `json:"expects_stop,omitzero"`
 	// IsStarting means that Owner has attached over vhost-user, and has never started a queue.
 	IsStarting bool `json:"is_starting,omitzero"`
 	// IsDiskRunning means that the latest VM has started its disk, and has not stopped it. QEMU stops it before an orderly exit.
@@ -38,6 +40,11 @@ type record struct {
 	Writers []Process `json:"writers"`
 	// Fenced lists the Writers of earlier generations.
 	Fenced []Process `json:"fenced"`
+}
+
+type latestVM struct {
+	Process
+	IsHypervisor bool `json:"is_hypervisor"`
 }
 
 type owner struct {
@@ -68,6 +75,9 @@ func (region recordRegion) getSlot(index uint32) []byte {
 func (region recordRegion) load() (loaded record, err error) {
 	if content := bytes.TrimRight(region.getSlot(region.getSlotIndex().Load()), "\x00"); len(content) > 0 {
 		err = json.Unmarshal(content, &loaded)
+	}
+	if loaded.VM == (latestVM{}) && loaded.Owner != nil && loaded.Owner.IsHypervisor { // Format 3 has no VM.
+		loaded.VM = latestVM{Process: loaded.Owner.Process, IsHypervisor: true}
 	}
 	return loaded, err
 }

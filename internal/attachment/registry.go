@@ -39,7 +39,9 @@ type Options struct {
 	// Term is the term in which this node became the volume's host. A daemon restart must not change it.
 	Term     uint64
 	Volatile store.VolatileStore
-	Logger   *slog.Logger
+	// VolatileDirectory is the directory of Volatile, in which BeginStop writes.
+	VolatileDirectory string
+	Logger            *slog.Logger
 }
 
 // Registry holds the attachments of one volume. Any goroutine may call its methods, which may block.
@@ -81,13 +83,16 @@ func Open(options Options) *Registry {
 			r.staleOwner = previous.Process
 		}
 		r.record.PairID, r.record.VolumeID, r.record.StaysOff = options.PairID, options.VolumeID, false
-		r.record.ExpectsRestart, r.record.ExpectsStop, r.record.IsDiskRunning = false, false, false
+		r.record.VM, r.record.ExpectsRestart, r.record.IsDiskRunning = latestVM{}, false, false
 		r.beginGeneration(Generation{Term: options.Term}, nil)
+	} else if r.record.ExpectsRestart && r.isStopRequested() { // No daemon has received ExpectStop.
+		r.record.StaysOff, r.record.ExpectsRestart = true, false
+		r.storeOrWarn()
 	}
 	return r
 }
 
-func (r *Registry) getRegionName() string { return r.options.Name + ".attachment" }
+func (r *Registry) getRegionName() string { return r.options.Name + recordSuffix }
 
 // GetQualifiedName returns the name that selects this volume and no later one.
 func (r *Registry) GetQualifiedName() string {
@@ -105,7 +110,7 @@ func (r *Registry) IsAttached() bool {
 func (r *Registry) IsPoweredOff() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.record.StaysOff && !r.isOwned()
+	return r.record.StaysOff && !r.isOwnedByVM()
 }
 
 // SetExpectsRestart says whether the attached VM, if there is one, is about to be stopped by the node, and not by its user.
@@ -113,7 +118,7 @@ func (r *Registry) IsPoweredOff() bool {
 func (r *Registry) SetExpectsRestart(expectsRestart bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isOwned() {
+	if r.isOwnedByVM() {
 		r.record.StaysOff, r.record.ExpectsRestart = !expectsRestart, expectsRestart
 	} else if !expectsRestart {
 		r.record.ExpectsRestart = false
@@ -153,6 +158,7 @@ func (r *Registry) CloseForDeletion() error {
 	if r.record.removeExitedProcesses(); len(r.record.Writers)+len(r.record.Fenced) == 0 {
 		_ = r.options.Volatile.Remove(r.getRegionName()) // A remaining record names another volume ID.
 	}
+	_ = r.options.Volatile.Remove(r.options.Name + stopRequestSuffix) // A remaining request names another process.
 	return nil
 }
 
@@ -170,9 +176,6 @@ func (r *Registry) beginGeneration(generation Generation, next *owner) {
 	}
 	r.record.Fenced = append(r.record.Fenced, r.record.Writers...)
 	r.record.Generation, r.record.Owner, r.record.Writers = generation, next, nil
-	if next != nil {
-		r.record.ExpectsRestart, r.record.ExpectsStop = false, false
-	}
 	r.record.IsStarting = next != nil && !next.UsesNBD
 	r.storeOrWarn()
 }

@@ -53,7 +53,9 @@ func (s *session) Close(hasDetached bool) {
 		r.record.Writers = slices.DeleteFunc(r.record.Writers, func(process Process) bool { return process == s.client.Process })
 		if r.record.Owner != nil {
 			r.record.Owner.HasDetached = true
-			r.record.IsDiskRunning = r.record.IsDiskRunning && !r.record.Owner.UsesNBD // Only NBD detaches by a request.
+			if r.record.Owner.UsesNBD && r.isLatestVM(s.client) { // Only NBD detaches by a request.
+				r.record.IsDiskRunning = false
+			}
 		}
 		r.storeOrWarn()
 	}
@@ -117,6 +119,7 @@ func (r *Registry) grantNBD(client Client) error {
 	case r.isOwner(client, true):
 		r.record.Owner.HasDetached = false
 	case client.IsVM():
+		r.recordNewVM(client)
 		r.beginNextGeneration(&owner{Process: client.Process, UsesNBD: true, IsHypervisor: client.IsHypervisor})
 	case r.record.Owner != nil:
 		r.beginNextGeneration(nil)
@@ -125,7 +128,7 @@ func (r *Registry) grantNBD(client Client) error {
 		return nil
 	}
 	r.record.Writers = append(r.record.Writers, client.Process)
-	if client.IsVM() {
+	if client.IsVM() && r.isLatestVM(client) {
 		r.record.StaysOff, r.record.IsDiskRunning = !r.record.ExpectsRestart, true
 	}
 	err := r.storeRecord()
@@ -177,6 +180,7 @@ func (s VhostSession) AttachNew() error {
 	if r.isOwned() {
 		return fmt.Errorf("volume %s is attached to the VM of process %d", r.options.Name, r.record.Owner.PID)
 	}
+	r.recordNewVM(s.client)
 	r.beginNextGeneration(s.describeOwner())
 	s.isGranted.Store(true)
 	return nil
@@ -199,7 +203,12 @@ func (s VhostSession) Resume(stamp Stamp) error {
 	case r.record.Owner == nil: // Likewise, for a stamp of format 1.
 		r.beginGeneration(r.record.Generation, nil)
 	}
-	r.record.StaysOff = !r.record.ExpectsRestart // The guest has started its disk, so QEMU has not failed at start-up.
+	if !r.isLatestVM(s.client) {
+		r.recordNewVM(s.client)
+	}
+	if r.isLatestVM(s.client) {
+		r.record.StaysOff = !r.record.ExpectsRestart // The guest has started its disk, so QEMU has not failed at start-up.
+	}
 	s.resumeOwnership()
 	return nil
 }

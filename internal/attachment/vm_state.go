@@ -2,11 +2,13 @@ package attachment
 
 // VMState describes the VM that has used a volume last.
 type VMState struct {
+	// Process is that of the VM. The volumes of one VM have the same.
+	Process Process
 	// IsHypervisorAttached means that a hypervisor uses the volume, or is expected to reconnect.
 	IsHypervisorAttached bool
 	// HasExited means that the VM no longer has the volume, nor a process.
 	HasExited bool
-	// HasCrashed means that the VM has left the volume without stopping its disk, and without ExpectStop.
+	// HasCrashed means that the VM has left the volume without stopping its disk, and not during a Stop.
 	HasCrashed bool
 	// ExpectsRestart is the latest argument of SetExpectsRestart for this VM.
 	ExpectsRestart bool
@@ -22,21 +24,37 @@ func (r *Registry) GetVMState() VMState {
 	defer r.mutex.Unlock()
 	current, isOwned := r.record.Owner, r.isOwned()
 	return VMState{
+		Process:              r.record.VM.Process,
 		IsHypervisorAttached: isOwned && current.IsHypervisor,
 		HasExited:            !isOwned && (current == nil || !current.isRunning()),
-		HasCrashed:           !isOwned && r.record.IsDiskRunning && !r.record.ExpectsStop,
+		HasCrashed:           !r.isOwnedByVM() && r.record.IsDiskRunning && !r.isStopRequested(),
 		ExpectsRestart:       r.record.ExpectsRestart,
 		StaysOff:             r.record.StaysOff,
 		HasStaleVM:           r.staleOwner.isRunning(),
 	}
 }
 
-// ExpectStop says that an operator is about to stop the attached VM, if there is one. It then counts as powered off, even if it is killed.
+// recordNewVM makes client, which is about to be the owner, the latest VM, unless it is a tool. An unknown program
+// counts as a VM, but not after a hypervisor, whose crash it would hide.
+func (r *Registry) recordNewVM(client Client) {
+	isQEMUTool := client.Reconnects && client.StartTime != 0
+	if client.IsHypervisor || !isQEMUTool && !r.record.VM.IsHypervisor {
+		r.record.VM, r.record.ExpectsRestart = latestVM{Process: client.Process, IsHypervisor: client.IsHypervisor}, false
+	}
+}
+
+func (r *Registry) isLatestVM(client Client) bool { return r.record.VM.Process == client.Process }
+
+func (r *Registry) isOwnedByVM() bool {
+	return r.isOwned() && r.record.Owner.Process == r.record.VM.Process
+}
+
+// ExpectStop says that an operator is about to stop the attached VM, if there is one, so that no hook starts it again.
 func (r *Registry) ExpectStop() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.record.ExpectsRestart = false; r.isOwned() {
-		r.record.StaysOff, r.record.ExpectsStop = true, true
+	if r.record.ExpectsRestart = false; r.isOwnedByVM() {
+		r.record.StaysOff = true
 	}
 	r.storeOrWarn()
 }
@@ -46,8 +64,12 @@ func (s VhostSession) SetDiskRunning(isRunning bool) {
 	r := s.registry
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if s.isGranted.Load() && (r.record.IsDiskRunning != isRunning || isRunning && r.record.IsStarting) {
-		r.record.IsDiskRunning, r.record.IsStarting = isRunning, r.record.IsStarting && !isRunning
+	isDiskRunning := r.record.IsDiskRunning
+	if r.isLatestVM(s.client) {
+		isDiskRunning = isRunning
+	}
+	if s.isGranted.Load() && (r.record.IsDiskRunning != isDiskRunning || isRunning && r.record.IsStarting) {
+		r.record.IsDiskRunning, r.record.IsStarting = isDiskRunning, r.record.IsStarting && !isRunning
 		r.storeOrWarn()
 	}
 }

@@ -36,6 +36,8 @@ type invocation struct {
 	result io.Writer
 	// diesWithParent makes the kernel kill the hook's first process if this process crashes.
 	diesWithParent bool
+	// isRepeated means that the same run has just succeeded, so only a failure is logged.
+	isRepeated bool
 }
 
 // newPromotion returns a run of on_promote that leaves the VMs of poweredOffVolumes off.
@@ -50,7 +52,10 @@ func formatPoweredOff(volumes []string) string {
 func formatVMProcesses(cfg *config.Node) []string {
 	owners, startedOwners := attachment.ListOwnerPIDs(cfg.VolatileDirectory())
 	format := func(pids []int) string { return strings.Trim(fmt.Sprint(pids), "[]") }
-	return []string{"TWINDISK_VM_PIDS=" + format(owners), "TWINDISK_STARTED_VM_PIDS=" + format(startedOwners)}
+	return []string{
+		"TWINDISK_VM_PIDS=" + format(owners), "TWINDISK_STARTED_VM_PIDS=" + format(startedOwners),
+		"TWINDISK_STARTED_VHOST_PIDS=" + format(attachment.ListStartedVhostPIDs(cfg.VolatileDirectory())),
+	}
 }
 
 func newDemotion(cfg *config.Node, term uint64, isPlanned bool) invocation {

@@ -1,6 +1,9 @@
 package hooks
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // This file runs on_quorum, which suspends the VMs while the primary cannot serve them.
 
@@ -8,6 +11,9 @@ const (
 	quorumGroup  = "quorum"
 	suspendEvent = "suspend"
 	resumeEvent  = "resume"
+	// suspendInterval separates the runs of suspendEvent. A VM may start after a run, also when its
+	// on_promote has been killed, because libvirtd still executes the request.
+	suspendInterval = 500 * time.Millisecond
 )
 
 // quorumState is guarded by the mutex of the Runner. Both events are empty
@@ -16,9 +22,11 @@ type quorumState struct {
 	desiredEvent, startedEvent string
 	isRunning, isSuspended     bool
 	cancelRetries              context.CancelFunc
+	// repeatAt is the earliest time for the next run of the same suspendEvent.
+	repeatAt time.Time
 }
 
-// SetQuorum starts on_quorum, unless hasQuorum is unchanged. An attempt that is running finishes first.
+// SetQuorum starts on_quorum if hasQuorum has changed, or is still false after suspendInterval. An attempt that is running finishes first.
 func (r *Runner) SetQuorum(hasQuorum bool) {
 	event := suspendEvent
 	if hasQuorum {
@@ -27,11 +35,12 @@ func (r *Runner) SetQuorum(hasQuorum bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	q := &r.quorum
-	if len(r.config.OnQuorum) == 0 || q.desiredEvent == event || r.ctx.Err() != nil {
+	isRepeatDue := !hasQuorum && !q.isRunning && time.Now().After(q.repeatAt)
+	if len(r.config.OnQuorum) == 0 || q.desiredEvent == event && !isRepeatDue || r.ctx.Err() != nil {
 		return
 	}
 	if q.desiredEvent = event; !q.isRunning {
-		q.isRunning = true
+		q.isRunning, q.startedEvent = true, ""
 		r.wait.Go(r.runQuorumHooks)
 	} else if q.cancelRetries != nil {
 		q.startedEvent = "" // It may end without its retries, so whichever event is desired then must run.
@@ -53,12 +62,13 @@ func (r *Runner) runQuorumHooks() {
 	for q.startedEvent != q.desiredEvent && r.ctx.Err() == nil {
 		event := q.desiredEvent
 		retryContext, cancelRetries := context.WithCancel(r.ctx)
-		q.startedEvent, q.isSuspended, q.cancelRetries = event, false, cancelRetries
+		isRepeated := q.isSuspended && event == suspendEvent
+		q.startedEvent, q.isSuspended, q.cancelRetries = event, isRepeated, cancelRetries
 		r.mutex.Unlock()
-		err := r.runWithRetries(r.ctx, retryContext, quorumGroup, invocation{event: event, arguments: r.config.OnQuorum})
+		err := r.runWithRetries(r.ctx, retryContext, quorumGroup, invocation{event: event, arguments: r.config.OnQuorum, isRepeated: isRepeated})
 		cancelRetries()
 		r.mutex.Lock()
 		q.isSuspended = event == suspendEvent && err == nil
 	}
-	q.isRunning = false
+	q.isRunning, q.repeatAt = false, time.Now().Add(suspendInterval)
 }

@@ -237,6 +237,9 @@ func (r *Runner) runDivergenceHooks() {
 func (r *Runner) runWithRetries(attemptContext, retryContext context.Context, group string, hook invocation) error {
 	for attempt, delay := 0, initialRetryDelay; ; attempt, delay = attempt+1, min(2*delay, maxRetryDelay) {
 		output, err := runProcess(attemptContext, r.config, hook)
+		if err == nil && attempt == 0 && hook.isRepeated {
+			return nil
+		}
 		if output != "" {
 			r.logger.Warn("hook printed a message", "hook", formatHookName(hook.event), "output", output)
 		}

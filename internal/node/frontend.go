@@ -133,7 +133,7 @@ func (f *frontend) openServer(volume export.Volume) *volumeServer {
 	server.removeSnapshots = func() { f.snapshots.RemoveVolume(volume.Name) }
 	server.registry = attachment.Open(attachment.Options{
 		PairID: f.exports.PairID, Term: f.exports.PromotionTerm, VolumeID: volume.ID, Name: volume.Name, IsNameReused: volume.IsNameReused,
-		Volatile: f.volatile, Logger: logger,
+		Volatile: f.volatile, VolatileDirectory: f.config.VolatileDirectory(), Logger: logger,
 	})
 	f.nbd.RestoreConnections(f.connections, formatNBDStorePrefix(server))
 	server.listenVhost(f.config, f.connections, logger, func() error {
@@ -260,11 +260,19 @@ func (f *frontend) StartGuests() {
 }
 
 // listPoweredOffVolumes returns both names of each volume whose VM has powered off and has not crashed, sorted.
+// A crash on one volume also counts for those that the same process had unplugged.
 func (f *frontend) listPoweredOffVolumes() []string {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	crashed := map[attachment.Process]bool{}
+	for _, server := range f.servers {
+		if vm := server.registry.GetVMState(); vm.HasCrashed {
+			crashed[vm.Process] = true
+		}
+	}
 	return f.listBothNamesLocked(func(registry *attachment.Registry) bool {
-		return registry.IsPoweredOff() && !registry.GetVMState().HasCrashed
+		vm := registry.GetVMState()
+		return registry.IsPoweredOff() && !vm.HasCrashed && !crashed[vm.Process]
 	})
 }
 

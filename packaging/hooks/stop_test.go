@@ -94,7 +94,7 @@ func TestDomainsStopWhileLibvirtIsStuck(t *testing.T) {
 	require.False(t, isSuspended(t, pid))
 	runHook("suspend")
 
-	demotion := h.newCommand("TWINDISK_EVENT=demote", "bash", "hook", ".", "qemu:///session")
+	demotion := h.newCommand("TWINDISK_EVENT=demote", "TWINDISK_VM_PIDS="+pid, "bash", "hook", ".", "qemu:///session")
 	require.NoError(t, demotion.Start())
 	require.Eventually(t, func() bool { return !isRunning(pid) }, time.Minute, 20*time.Millisecond)
 	require.NoError(t, daemon.Signal(syscall.SIGCONT))
@@ -104,8 +104,7 @@ func TestDomainsStopWhileLibvirtIsStuck(t *testing.T) {
 
 func TestDomainWhoseDiskWasUnpluggedKeepsRunning(t *testing.T) {
 	h, _ := newLibvirtHost(t)
-	pid := h.createDomain("moved", `<controller type="scsi" model="virtio-scsi"/>`+strings.Replace(h.formatNBDDisk(), `dev="vda" bus="virtio"`, `dev="sda" bus="scsi"`, 1))
-	h.run("virsh", "detach-disk", "moved", "sda")
+	pid := h.createDomainWithUnpluggedDisk()
 	h.runHook("demote")
 	require.True(t, isRunning(pid))
 }

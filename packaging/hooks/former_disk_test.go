@@ -1,0 +1,39 @@
+package hooks_test
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// createDomainWithUnpluggedDisk returns the ID of a QEMU process whose command line still names the NBD socket.
+func (h host) createDomainWithUnpluggedDisk() string {
+	pid := h.createDomain("moved", `<controller type="scsi" model="virtio-scsi"/>`+strings.Replace(h.formatNBDDisk(), `dev="vda" bus="virtio"`, `dev="sda" bus="scsi"`, 1))
+	h.run("virsh", "detach-disk", "moved", "sda")
+	return pid
+}
+
+func TestDemotionWithoutLibvirtKillsOnlyOwners(t *testing.T) {
+	h, _ := newLibvirtHost(t)
+	movedPID, ownerPID := h.createDomainWithUnpluggedDisk(), h.createDomain("web", h.formatNBDDisk())
+	demotion := h.newCommand("TWINDISK_EVENT=demote", "TWINDISK_VM_PIDS="+ownerPID, "bash", "hook", ".", "qemu+unix:///session?socket="+h.directory+"/missing.sock")
+	require.Error(t, demotion.Run(), "a domain that owns no volume may have a disk")
+	require.False(t, isRunning(ownerPID))
+	require.True(t, isRunning(movedPID))
+	require.False(t, isSuspended(t, movedPID))
+}
+
+func TestDemotionResumesTheDomainsThatItSpares(t *testing.T) {
+	h, daemon := newLibvirtHost(t)
+	pid := h.createDomainWithUnpluggedDisk()
+	require.NoError(t, daemon.Signal(syscall.SIGSTOP))
+	h.runHook("suspend")
+	require.NoError(t, daemon.Signal(syscall.SIGCONT))
+	require.True(t, isSuspended(t, pid))
+	h.runHook("suspend")
+	h.runHook("demote")
+	require.True(t, isRunning(pid))
+	require.False(t, isSuspended(t, pid))
+}
