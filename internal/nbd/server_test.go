@@ -271,15 +271,21 @@ func TestRealClients(t *testing.T) {
 func FuzzConnection(fuzzer *testing.F) {
 	requests := encode(encodeRequest(commandWrite, 0, 5, 3), "abc", encodeRequest(commandRead, 0, 1, 300_000),
 		encodeRequest(commandBlockStatus, flagReqOne, 0, 9000), encodeRequest(commandWriteZeroes, 0, 0, 9), encodeRequest(commandWrite, 0, 0, 9))
-	fuzzer.Add(encode(simpleHandshake, requests))
-	fuzzer.Add(encode(uint32(handshakeFixedNewstyle), encodeOption(optionList), encodeOption(optionStructuredReply),
+	structuredHandshake := encode(uint32(handshakeFixedNewstyle), encodeOption(optionList), encodeOption(optionStructuredReply),
 		encodeOption(optionSetMetaContext, uint32(2), "vm", uint32(1), uint32(len(allocationContext)), allocationContext),
-		encodeOption(optionInfo, uint32(2), "vm", uint16(0)), encodeOption(optionGo, uint32(2), "vm", uint16(0)), requests))
+		encodeOption(optionInfo, uint32(2), "vm", uint16(0)), encodeOption(optionGo, uint32(2), "vm", uint16(0)))
+	for _, sendsDisconnect := range []bool{true, false} {
+		fuzzer.Add(encode(simpleHandshake, requests), sendsDisconnect)
+		fuzzer.Add(encode(structuredHandshake, requests), sendsDisconnect)
+	}
 	f := newFixture(fuzzer)
-	fuzzer.Fuzz(func(t *testing.T, input []byte) {
+	fuzzer.Fuzz(func(t *testing.T, input []byte, sendsDisconnect bool) {
+		if sendsDisconnect { // Without NBD_CMD_DISC, the end of the input drops the requests that have not started.
+			input = encode(input, encodeRequest(commandDisconnect, 0, 0, 0))
+		}
 		conn := f.dial(t)
 		go func() {
-			_, _ = conn.Write(encode(input, encodeRequest(commandDisconnect, 0, 0, 0))) // The server may close first.
+			_, _ = conn.Write(input) // The server may close first.
 			_ = conn.CloseWrite()
 		}()
 		_, err := io.Copy(io.Discard, conn)
