@@ -13,8 +13,9 @@ import (
 	"twindisk/test/simulation/world"
 )
 
-// writeBackTime exceeds the time in which the image of a sole node with a healthy disk gets a logged write.
-const writeBackTime = 200 * time.Millisecond
+// writeBackTime exceeds the time in which the image of a sole node with a healthy disk gets a logged write:
+// a payload's longest lifetime, and the disk operations of the write-back that its end starts.
+var writeBackTime = 300*time.Millisecond + diskTime
 
 // loggedBlockCount is small enough for a payload.
 const loggedBlockCount = 4

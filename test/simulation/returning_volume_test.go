@@ -53,9 +53,10 @@ func (c *scenario) hasCopiedBlock(index int64) bool {
 
 // awaitPartialCopy returns once the promoted node exports the returning volume, and has only its first blocks.
 func (c *scenario) awaitPartialCopy() {
-	c.waitUntil(recoveryTimeout, "copying", func() bool {
+	// The whole copy can end between two polls of waitUntil.
+	require(c.RunUntil(recoveryTimeout, func() bool {
 		return c.nodes[c.secondary].attachments[returningName] != nil && c.hasCopiedBlock(0)
-	})
+	}), "the copy has not started after %v", recoveryTimeout)
 	require(!containsPhrase(c.getStatus(c.secondary).Problems, "is not served"), "the returning volume counts as not served beside the peer")
 }
 
