@@ -100,7 +100,10 @@ func (h *blockHistory) runNodeStep(action string, id membership.Node, effect str
 		h.awaitAttachment()
 		h.applyEffect(id, effect, disk.GetDurableBlock(path, h.block.index))
 		disk.Faults = world.DiskFaults{PathSuffix: path, SyncErrorRate: 1}
+		disk.SetHung(true) // An immediate failure could end the link before the peer has received the flush.
 		h.submitRequest(&block.Request{Op: block.OpFlush}, func() {})
+		h.RunFor(commitTime)
+		disk.SetHung(false)
 		h.RunFor(commitTime)
 		h.oracle.observeHosts()
 		disk.Faults = world.DiskFaults{}
