@@ -53,6 +53,7 @@ func (m *Image) ConfirmLog() {
 }
 
 // PreferFile reports that the log was rolled back or has lost its checksums. In each conflict, the file's content stays, and the payload's is kept.
+// An unreadable block stays a conflict, since content that nobody has seen must not displace an intact payload.
 func (m *Image) PreferFile(t *task.Task) {
 	if m.conflictState == noConflict || faultpoint.IsActive("replay-rolled-back-log") {
 		return
@@ -62,12 +63,15 @@ func (m *Image) PreferFile(t *task.Task) {
 	if m.conflictState == noConflict {
 		return
 	}
-	conflicts := m.findConflicts(t)
+	allConflicts := m.findConflicts(t)
+	conflicts := slices.DeleteFunc(slices.Clone(allConflicts), func(c conflict) bool { return c.content == nil })
 	m.keepVersions(t, conflicts, divergence.ChecksumMismatch, func(c conflict) []byte { return m.queue.newest[c.index].getBlock(c.index) })
 	for _, c := range conflicts {
 		delete(m.queue.newest, c.index)
 	}
-	m.conflictState = noConflict
+	if len(conflicts) == len(allConflicts) {
+		m.conflictState = noConflict
+	}
 	m.scheduleWriteBack()
 }
 
