@@ -266,7 +266,7 @@ func (k imageCheck) decideCreate(entry Entry) error {
 		return k.getRefusal()
 	case k.isMediumConfirmed && k.AllocatedBytes <= imagecheck.MaxKeptCount*block.Size:
 		return nil // The quarantine has room for what a resync overwrites.
-	case k.needsConfirmation():
+	case k.needsConfirmation() && !k.isCopiedWithStore:
 		return k.getMediumRefusal(errors.New("the volume's metadata is lost"))
 	}
 	return nil

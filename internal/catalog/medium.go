@@ -18,7 +18,7 @@ func (c *Catalog) NoteCopiedStore() { c.isCopiedStore = true }
 // needsConfirmation reports that the node would use the image for its identity or its name, which another disk can have too.
 func (k imageCheck) needsConfirmation() bool {
 	switch {
-	case !k.exists || k.recordedIdentity == "" || k.isCopiedWithStore:
+	case !k.exists || k.recordedIdentity == "":
 		return false
 	case k.hasRecordedIdentity():
 		return !k.isMediumConfirmed
@@ -32,7 +32,8 @@ func (c *Catalog) confirmMedium(t *task.Task, k imageCheck, volume *openedVolume
 		return nil
 	}
 	c.watchRead(k.Path, volume.entry.Size, func(doneBytes *atomic.Int64) { err = volume.ConfirmImage(t, doneBytes) })
-	if err == nil {
+	// The images of a copied data directory are new files by necessity, so only content that contradicts the metadata counts against them.
+	if err == nil || k.isCopiedWithStore && errors.Is(err, imagecheck.ErrNoChecksums) {
 		return nil
 	}
 	if errors.Is(err, imagecheck.ErrUnreadable) {

@@ -38,6 +38,9 @@ var errTooManyDifferences = fmt.Errorf("more than %d MiB of its data match no ch
 // ErrUnreadable means that read errors, and not its content, keep an image from being confirmed.
 var ErrUnreadable = errors.New("too few of its blocks can be read")
 
+// ErrNoChecksums means that no comparison is possible, because the volume's metadata is unusable.
+var ErrNoChecksums = errors.New("the volume's checksums are lost")
+
 // KeepFunc durably saves all of contents, or none.
 type KeepFunc func(t *task.Task, contents []divergence.Content) (isKept bool, err error)
 

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"sync/atomic"
 
 	"twindisk/internal/imagecheck"
@@ -62,7 +61,7 @@ func (r *Replica) CompareNewestWrites(t *task.Task) imagecheck.Match {
 func (r *Replica) ConfirmImage(t *task.Task, doneBytes *atomic.Int64, keep imagecheck.KeepFunc) error {
 	switch {
 	case r.loaded.loss != nil:
-		return errors.New("the volume's checksums are lost")
+		return imagecheck.ErrNoChecksums
 	case !r.ImageCheck.IsUncheckedAtOpen():
 		return nil
 	}
