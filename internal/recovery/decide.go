@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
 	"twindisk/internal/faultpoint"
@@ -103,6 +104,8 @@ func (b *Block) decideByChecksums() (Decision, checksum.Sum) {
 	switch {
 	case ranks[source] == 0:
 		return b.decideWithoutGoodCopy(required)
+	case b.areEqual() && b.hasLostEverySum():
+		return b.accept(source), b.Sides[source].Actual
 	case b.IsAlone || b.areEqual():
 		return Decision{}, b.Sides[source].Actual
 	case ranks[Local] == ranks[Peer]:
@@ -131,6 +134,13 @@ func (b *Block) getSides(side Side) (own, other *Evidence) {
 func (b *Block) areEqual() bool {
 	local, peer := b.getSides(Local)
 	return !b.IsAlone && !local.IsUnreadable && !peer.IsUnreadable && local.Digest == peer.Digest
+}
+
+// hasLostEverySum reports that a table has lost the block's checksum, and that no authority knows that of the local copy.
+func (b *Block) hasLostEverySum() bool {
+	local, peer := b.getSides(Local)
+	isKnownTo := func(e *Evidence) bool { return e.IsAuthority() && e.Knows(local.Actual) }
+	return (local.Sets | peer.Sets).Has(blockset.LostSum) && !isKnownTo(local) && !isKnownTo(peer)
 }
 
 // holdsKnownVersion reports that the copy of side matches a checksum of its own node, or of an authority.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
 	"twindisk/internal/store"
 )
@@ -75,8 +76,11 @@ func (o *oracle) mayLackChecksums() bool {
 	return hasLoss
 }
 
-// excuseBlockWithoutChecksum lets reads of a damaged block fail, since nothing proves either copy. Equal damage stands without a report.
+// excuseBlockWithoutChecksum lets reads of a damaged block fail, since nothing proves either copy. Equal copies stand, and are reported as unverified.
 func (o *oracle) excuseBlockWithoutChecksum(b *blockState) {
+	if o.mayLackChecksums() {
+		b.allowCause(divergence.Unverified, nodeA, nodeB)
+	}
 	first, second := &b.copies[nodeA], &b.copies[nodeB]
 	// A write that no checkpoint has covered before the exclusion looks like a degraded one, which a replaced image may lack.
 	mayBeOld := o.g.record.Degraded && slices.Contains(o.nodes[o.g.record.Primary].replacedImages, b.volume) &&
@@ -90,7 +94,7 @@ func (o *oracle) excuseBlockWithoutChecksum(b *blockState) {
 	}
 	for _, state := range []*copyState{first, second} {
 		if state.isDamaged() {
-			state.damage.isExcused, b.isUnverifiable = true, true
+			state.damage.isExcused = true
 			o.acceptDamage(b, state.damage)
 		}
 	}

@@ -47,8 +47,6 @@ type blockState struct {
 	served []byte
 	// isAcceptanceObserved means that a read has returned damaged content that rule 2 allows.
 	isAcceptanceObserved bool
-	// isUnverifiable means that both copies have had the same damage while no listed node had a checksum.
-	isUnverifiable bool
 }
 
 // copyState is one node's copy of a block.
