@@ -94,7 +94,8 @@ func (o *oracle) excuseBlockWithoutChecksum(b *blockState) {
 	}
 	for _, state := range []*copyState{first, second} {
 		if state.isDamaged() {
-			state.damage.isExcused = true
+			// The log or the excluded peer may know the older content that both copies hold.
+			state.damage.isExcused, b.isUnverifiable = true, b.isUnverifiable || o.g.record.Degraded
 			o.acceptDamage(b, state.damage)
 		}
 	}

@@ -133,7 +133,7 @@ func isReported(reports []divergence.Report, b *blockState, causes ...divergence
 // requireCompleteReports is rule 6. It requires a report for all damage that no write has replaced.
 func (o *oracle) requireCompleteReports(reports []divergence.Report) {
 	for b := range o.iterateBlocks() {
-		require(!b.isAcceptanceObserved || o.hasForcedPromotion || isReported(reports, b, divergence.Unverified),
+		require(!b.isAcceptanceObserved || b.isUnverifiable || o.hasForcedPromotion || isReported(reports, b, divergence.Unverified),
 			"damaged content of block %d of %s was served without a report of unverified", b.index, b.volume)
 		for _, d := range b.damages {
 			d.needsReport = d.needsReport || d == b.copies[d.node].damage && !d.isExcused && !o.isValid(b, b.copies[d.node].content)

@@ -47,6 +47,8 @@ type blockState struct {
 	served []byte
 	// isAcceptanceObserved means that a read has returned damaged content that rule 2 allows.
 	isAcceptanceObserved bool
+	// isUnverifiable means that both copies have had the same damage while the only listed node had no checksum.
+	isUnverifiable bool
 }
 
 // copyState is one node's copy of a block.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -16,6 +17,7 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
+	"twindisk/internal/divergence"
 	"twindisk/internal/config"
 	"twindisk/internal/membership"
 	"twindisk/test/pairtest"
@@ -259,6 +261,9 @@ func TestOperatorChoosesTheSource(t *testing.T) {
 	damaged := p.ReadImage(p.GetImagePath(nodeA, "vm00"), 100*block.Size, 2*block.Size)
 	p.StartNodes(nodeA, nodeB)
 	primary, open := p.AwaitInSync(), []string{"100+2 undecided ? open", "200+1 undecided ? open"}
+	p.RunScan(primary, 1, "verify", "run") // It reports the equal blocks, once.
+	isUnverified := func(report divergence.Report) bool { return report.Cause == divergence.Unverified }
+	require.True(t, slices.ContainsFunc(p.ListReports(primary), isUnverified), "the blocks without checksums are not reported")
 	requireFindings(t, p, primary, open...)
 	require.Equal(t, open, formatReports(p.RunScan(primary, 1, "repair", "--source", "b", "--dry-run").Divergences))
 	require.Equal(t, damaged, p.ReadImage(p.GetImagePath(nodeA, "vm00"), 100*block.Size, 2*block.Size))
@@ -275,7 +280,11 @@ func TestOperatorChoosesTheSource(t *testing.T) {
 
 	p.RunScan(primary, 0, "repair", "--source", "a")
 	requireFindings(t, p, primary)
-	awaitReports(t, p, "100+2 undecided ? repaired", "200+1 undecided ? repaired")
+	for _, node := range pairtest.Nodes {
+		p.WaitUntil("both repairs are stored", func() bool {
+			return slices.Equal(formatReports(slices.DeleteFunc(p.ListReports(node), isUnverified)), []string{"100+2 undecided ? repaired", "200+1 undecided ? repaired"})
+		})
+	}
 	p.RequireContent(primary, "vm00", 0, data)
 	p.RequireIdentical("vm00")
 }
