@@ -132,7 +132,7 @@ measure_failure() {
   wait_for_guests
   sync_ms=$(($(get_message_time_ms "$RESYNC_END_MESSAGE") - start_ms))
   [[ $fault == @(crash|silence) ]] || serving_ms=$(($(get_message_time_ms "$SERVING_MESSAGE") - start_ms))
-  get_status "$primary" .can_fail_over >/dev/null || exit_with_error "the pair cannot fail over after the resync"
+  get_status "$primary" .would_take_over >/dev/null || exit_with_error "the pair cannot fail over after the resync"
   # After an outage, the first cycle may report the writes that no log lists.
   [[ $fault != outage ]] || verify_copies >&2 || true
   verify_copies >&2
@@ -151,7 +151,7 @@ measure_resync() {
   wait_for_guests
   start_node b
   wait_for_message "$RESYNC_END_MESSAGE"
-  wait_for_status .can_fail_over
+  wait_for_status .would_take_over
   start_ms=$(get_message_time_ms 'connected to the peer')
   seconds="($(($(get_message_time_ms "$RESYNC_END_MESSAGE") - start_ms)) / 1000)"
   get_status a "{sync_ms: ($seconds * 1000), mb_per_second: (.resync.copied_bytes / 1e6 / $seconds)} | tojson"

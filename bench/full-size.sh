@@ -64,7 +64,7 @@ run_up() {
     index=$((index + 1))
   done
   for pid in "${adoption_pids[@]}"; do wait "$pid"; done
-  until get_status a .can_fail_over >/dev/null; do sleep 5; done
+  until get_status a .would_take_over >/dev/null; do sleep 5; done
 }
 
 run_alias() {

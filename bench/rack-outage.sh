@@ -119,7 +119,7 @@ wait_for_status .serving
 serving_ms=$(($(get_time_ms) - outage_ms))
 
 start_guests recovery --prefill=false --any-initial-data
-wait_for_status .can_fail_over
+wait_for_status .would_take_over
 in_sync_ms=$(($(get_time_ms) - outage_ms))
 stop_guests_without_error recovery
 
@@ -128,7 +128,7 @@ checked_bytes=$(get_checked_bytes)
 sleep "$MEASURED_SECONDS"
 checked_bytes=$(($(get_checked_bytes) - checked_bytes))
 stop_guests_without_error comparison
-get_status "$primary" '.can_fail_over and (.unchecked | length) > 0' >/dev/null ||
+get_status "$primary" '.would_take_over and (.unchecked | length) > 0' >/dev/null ||
   exit_with_error "the pair is not comparing its images: $(get_status "$primary" '{state, problems} | tojson')"
 
 start_guests loss --prefill=false --any-initial-data
@@ -144,7 +144,7 @@ jq --exit-status '.mismatches == 0 and .least_guest_writes > 0' "$run_directory/
 
 # Each read of a marked block compares it, so this finds all differences that the outage has left.
 start_node "$lost_node"
-wait_for_status .can_fail_over
+wait_for_status .would_take_over
 target_flags=(--node-dir "$run_directory/pair0/$primary")
 run_load saturate-read vhost-user --json --quiet --touched 1GiB "${guest_flags[@]}" --block-size 256KiB --prefill=false --any-initial-data \
   >"$run_directory/reads.json" || exit_with_error "reads fail after the rejoin: $(jq --compact-output '.problems[:2]' "$run_directory/reads.json")"

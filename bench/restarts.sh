@@ -43,7 +43,7 @@ restart_primary() {
   "$BENCH_DIRECTORY/memory_client.py" "${MEMORY_GIB:-2}" "${memory_sockets[@]}" >"$run_directory/memory.log" &
   memory_pid=$!
   wait_until has_used_memory
-  wait_for_status .can_fail_over
+  wait_for_status .would_take_over
   limit_disks "${DISK_IOPS:-0}"
   sleep 1
   follow_logs
@@ -71,7 +71,7 @@ guest_pid=$!
 wait_until is_measuring "$run_directory/progress.log"
 signals=(TERM KILL)
 for ((index = 0; index < RESTARTS; index++)); do restart_primary "${signals[index % 2]}"; done
-wait_for_status .can_fail_over
+wait_for_status .would_take_over
 kill -USR1 "$guest_pid"
 wait "$guest_pid" || exit_with_error "the guests failed: $(jq --compact-output '.problems[:2]' "$run_directory/result.json")"
 verify_copies >&2

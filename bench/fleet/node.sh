@@ -52,7 +52,7 @@ esac
 
 condition=".role == \"$role\" or \"$role\" == \"any\""
 # Erasing the only current copy would lose data by design.
-[[ $action != empty-* ]] || condition="($condition) and .state == \"in-sync\" and .can_fail_over"
+[[ $action != empty-* ]] || condition="($condition) and .state == \"in-sync\" and .would_take_over"
 has_status "$condition" || exit 0
 sleep 0.5 # The peer evaluates its condition before this fault changes its status.
 log_fault "$action-$role"

@@ -87,6 +87,9 @@ func newRepairCommand() *cobra.Command {
 		if spec.AcceptsLoss && spec.Length == 0 {
 			return errors.New("--accept-loss requires a VOLUME and --length: take the range from `twindisk verify report`")
 		}
+		if spec.OverwritesUnreadable && !spec.AcceptsLoss {
+			return errors.New("--overwrite-unreadable requires --accept-loss")
+		}
 		bar := newProgressBar(cmd, "repairing")
 		result, err := node.Repair(cmd.Context(), spec, bar.update)
 		bar.clear()
@@ -104,6 +107,7 @@ func newRepairCommand() *cobra.Command {
 	cmd.Flags().StringVar(&source, "source", "", "the `NODE` whose copy is right: a or b")
 	cmd.Flags().BoolVar(&spec.DryRun, "dry-run", false, "list the ranges, and overwrite nothing")
 	cmd.Flags().BoolVar(&spec.AcceptsLoss, "accept-loss", false, "also serve NODE's old or damaged content for the no-good-copy blocks in the range")
+	cmd.Flags().BoolVar(&spec.OverwritesUnreadable, "overwrite-unreadable", false, "let --accept-loss overwrite a copy that cannot be read, although it may be intact")
 	requireFlag(cmd, "source")
 	completeFlag(cmd, "source", "a", "b")
 	return cmd

@@ -47,9 +47,11 @@ type Status struct {
 	Serving          bool `json:"serving"`
 	PeerConnected    bool `json:"peer_connected"`
 	WitnessReachable bool `json:"witness_reachable"`
-	// CanFailOver reports that the secondary would take over if the primary died now.
+	// CanFailOver reports WouldTakeOver, and that the secondary has no unchecked image and no block awaits a comparison.
 	CanFailOver bool `json:"can_fail_over"`
-	// Problems names each reason why not, with the way out.
+	// WouldTakeOver reports that the secondary would take over if the primary died now, although reads of some blocks might then fail.
+	WouldTakeOver bool `json:"would_take_over"`
+	// Problems names each reason why it would not, with the way out.
 	Problems []string `json:"problems"`
 	// HasVMProblem means that one of Problems keeps a VM from running, now or after a failover.
 	HasVMProblem bool `json:"has_vm_problem"`
@@ -190,6 +192,8 @@ type RepairSpec struct {
 	DryRun bool            `json:"dry_run"`
 	// AcceptsLoss includes the blocks without a good copy, which then read as Source's old or damaged content.
 	AcceptsLoss bool `json:"accepts_loss"`
+	// OverwritesUnreadable lets AcceptsLoss replace a copy that cannot be read, although it may be the only good one.
+	OverwritesUnreadable bool `json:"overwrites_unreadable"`
 }
 
 // Progress is the position of a long operation, in bytes.

@@ -48,7 +48,7 @@ func (e emitter) addStatus(status admin.Status) {
 	}
 	e.addGauge("term", "The term of the pair's record.", float64(status.Term))
 	e.addFlag("serving", "1 if this node accepts guest requests.", status.Serving)
-	e.addFlag("can_fail_over", "1 if the secondary would take over now.", status.CanFailOver)
+	e.addFlag("can_fail_over", "1 if the secondary would take over now, and is known to hold every write.", status.CanFailOver)
 	e.addFlag("peer_connected", "1 if the peer is connected.", status.PeerConnected)
 	e.addFlag("witness_reachable", "1 if the witness answers.", status.WitnessReachable)
 	e.addFlag("vm_problem", "1 if a VM does not run, or would not after a failover.", status.HasVMProblem)

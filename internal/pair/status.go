@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"twindisk/internal/admin"
+	"twindisk/internal/divergence"
 )
 
 // GetStatus returns the node's view of itself. It waits for nothing, so it answers while a disk hangs.
@@ -46,7 +47,7 @@ func (p *Pair) GetStatus() admin.Status {
 	if status.State == admin.InSync {
 		status.Problems = append(status.Problems, p.imageChecker.ListProblems()...)
 	}
-	status.CanFailOver, status.Warnings = len(status.Problems) == 0, slices.Concat(status.Warnings, p.settingWarnings, p.reporter.ListWarnings(), p.catalog.ListWarnings())
+	status.WouldTakeOver, status.Warnings = len(status.Problems) == 0, slices.Concat(status.Warnings, p.settingWarnings, p.reporter.ListWarnings(), p.catalog.ListWarnings())
 	status.Divergences, status.UnrepairedDivergences = p.reporter.CountReports()
 	if status.UnrepairedDivergences > 0 {
 		status.Problems = append(status.Problems, fmt.Sprintf(
@@ -55,6 +56,7 @@ func (p *Pair) GetStatus() admin.Status {
 	status.UnacknowledgedDivergences = p.reporter.CountUnacknowledged()
 	status.Warnings = append(status.Warnings, p.reporter.ListUnacknowledgedWarnings()...)
 	p.addFaults(&status)
+	p.addFailoverRisks(&status)
 	for _, pool := range p.options.ListPools() {
 		usedBytes, sizeBytes := pool.GetUsage()
 		status.PoolUsedBytes += usedBytes
@@ -62,10 +64,40 @@ func (p *Pair) GetStatus() admin.Status {
 	}
 	status.Volumes = slices.Grow(status.Volumes, len(p.volumes))
 	for _, v := range p.volumes {
-		if v.hasDeferred {
-			status.DeferredVolumeCount++
-		}
 		status.Volumes = append(status.Volumes, admin.Volume{VolumeSpec: v.entry.VolumeSpec, ID: v.entry.ID, IsNameReused: v.entry.IsNameReused, ReadySize: v.entry.ReadySize, Limits: v.entry.Limits})
 	}
 	return status
+}
+
+// addFailoverRisks sets CanFailOver, which requires that the secondary is known to hold every acknowledged write.
+func (p *Pair) addFailoverRisks(status *admin.Status) {
+	secondary := status.Node.Peer()
+	status.DeferredVolumeCount = p.countDeferredVolumes()
+	if status.Role == admin.Secondary {
+		secondary = status.Node
+		if p.session != nil { // Only the primary knows the blocks that the resync could not read.
+			status.DeferredVolumeCount = max(status.DeferredVolumeCount, p.session.GetPeerHealth().DeferredVolumeCount)
+		}
+	}
+	isUnchecked := slices.ContainsFunc(status.Unchecked, func(images admin.UncheckedImages) bool { return images.Node == secondary })
+	status.CanFailOver = status.WouldTakeOver && !isUnchecked && status.DeferredVolumeCount == 0
+	if status.DeferredVolumeCount == 0 || status.UnrepairedDivergences == 0 {
+		return
+	}
+	for _, report := range p.reporter.ListReports() {
+		if report.Cause == divergence.ReadError && !report.Repaired {
+			status.Warnings = append(status.Warnings, fmt.Sprintf(
+				"a copy of block %d of volume %s is unreadable, and may be the only one of its latest write: keep both nodes running", report.FirstBlock, report.Volume))
+			return
+		}
+	}
+}
+
+func (p *Pair) countDeferredVolumes() (count int) {
+	for _, v := range p.volumes {
+		if v.hasDeferred {
+			count++
+		}
+	}
+	return count
 }

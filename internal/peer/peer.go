@@ -60,6 +60,8 @@ type Health struct {
 	DiskFault DisconnectReason `json:"disk_fault,omitzero"`
 	// LacksWitness means that the sender's latest call to the witness failed.
 	LacksWitness bool `json:"lacks_witness,omitzero"`
+	// DeferredVolumeCount counts the sender's volumes with blocks that await a comparison in the background.
+	DeferredVolumeCount int `json:"deferred_volume_count,omitzero"`
 	// CertificateExpiry is when the sender's certificate expires, in Unix seconds, or 0 if that is unknown.
 	CertificateExpiry int64 `json:"certificate_expiry,omitzero"`
 }

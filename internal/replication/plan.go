@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"slices"
 
 	"twindisk/internal/blockset"
@@ -66,6 +67,21 @@ func (r *reconciliation) planRuns() (runs []plannedRun) {
 		}
 	}
 	return runs
+}
+
+// checkUnreadableTargets refuses to accept a loss over an unreadable copy, which may be good and cannot be kept in the quarantine.
+func (r *reconciliation) checkUnreadableTargets(runs []plannedRun) error {
+	for _, run := range runs {
+		if !run.acceptsLoss || run.Action != recovery.Overwrite || r.job.OverwritesUnreadable || r.job.DryRun {
+			continue
+		}
+		index := slices.IndexFunc(r.getCopies(run.Source.GetOpposite(), run.blocks), func(found recovery.Copy) bool { return found.IsUnreadable })
+		if index >= 0 {
+			return fmt.Errorf("node %s cannot read block %d, and its copy may be the only good one: check that disk, "+
+				"or add --overwrite-unreadable if the error lasts", r.job.Chosen.Peer(), run.blocks.First+int64(index))
+		}
+	}
+	return nil
 }
 
 func (r *reconciliation) planBlock(index int) plan {

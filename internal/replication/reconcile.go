@@ -39,6 +39,8 @@ type Job struct {
 	Chosen *membership.Node
 	// AcceptsLoss extends Chosen to the blocks without a good copy, whose content is then old or damaged.
 	AcceptsLoss bool
+	// OverwritesUnreadable lets AcceptsLoss replace a copy that cannot be read. Otherwise the job fails, and changes nothing.
+	OverwritesUnreadable bool
 	// ReadsBack has every copied block read back, and not only those of a report.
 	ReadsBack bool
 	// MayDecline ends the job with ErrSlowBlocks rather than keep Blocks locked during a series of slow reads.
@@ -127,6 +129,9 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 		return Outcome{}, err
 	}
 	runs := r.planRuns()
+	if err := r.checkUnreadableTargets(runs); err != nil {
+		return Outcome{}, err
+	}
 	if err := r.keepOverwritten(t, runs); err != nil {
 		return Outcome{}, err
 	}

@@ -157,7 +157,7 @@ func (s *Scheduler) Repair(t *task.Task, spec admin.RepairSpec, operation admin.
 		return admin.ScanResult{}, err
 	}
 	job := replication.Job{Seed: s.options.Random.Uint64(), Chosen: &spec.Source, AcceptsLoss: spec.AcceptsLoss, DryRun: spec.DryRun}
-	job.LocalOnly = connection == nil
+	job.LocalOnly, job.OverwritesUnreadable = connection == nil, spec.OverwritesUnreadable
 	return s.scanScope(t, spec.Scope, operation, func(t *task.Task, part comparison) error {
 		part.connection, part.spec.Job = connection, job
 		return s.comparer.compareRange(t, part)

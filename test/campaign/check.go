@@ -39,7 +39,7 @@ func (p *pair) getSyncedStatus(ctx context.Context) (primary admin.Status, err e
 	}
 	if primary.State == admin.InSync && secondary.State == admin.InSync && primary.Term == secondary.Term &&
 		primary.Role == admin.Primary && secondary.Role == admin.Secondary && primary.Serving && !secondary.Serving &&
-		primary.CanFailOver && primary.WitnessReachable && secondary.WitnessReachable {
+		primary.WouldTakeOver && primary.WitnessReachable && secondary.WitnessReachable {
 		return primary, nil
 	}
 	for _, status := range statuses {

@@ -51,7 +51,7 @@ func TestThickVolumeMustFitOnBothNodes(t *testing.T) {
 			} {
 				p.RequireRefusal(p.a.id, "not enough space on node "+smallNode.String(), append([]string{"volume"}, arguments...)...)
 				require.Equal(t, expectedSizes, []map[string]int64{p.a.listFileSizes(), p.b.listFileSizes()}, arguments)
-				require.True(t, p.a.getStatus().CanFailOver)
+				require.True(t, p.a.getStatus().WouldTakeOver)
 			}
 			p.a.runCommand("volume", "resize", "first", "--size", "51M")
 			p.a.runCommand("volume", "create", "first", "--size", "51M", "--if-not-exists")
@@ -126,5 +126,5 @@ func TestLargeSparseVolumesLeaveSmallDataDirectoryUsable(t *testing.T) {
 	data := pairtest.GenerateData(1, 8*mib)
 	p.WriteVolume(p.a.id, "second", 0, data)
 	p.RequireContent(p.a.id, "second", 0, data)
-	require.True(t, p.a.getStatus().CanFailOver)
+	require.True(t, p.a.getStatus().WouldTakeOver)
 }

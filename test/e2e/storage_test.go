@@ -150,7 +150,7 @@ func TestDiskFillsUp(t *testing.T) {
 				p.b.stop(signal)
 				p.b.start()
 				guests.WaitForSeconds(selectSize(1, 10))
-				require.False(t, p.a.getStatus().CanFailOver)
+				require.False(t, p.a.getStatus().WouldTakeOver)
 			}
 			p.b.freeDisk()
 			p.waitForSync()

@@ -46,7 +46,7 @@ func TestFullWitnessIsReportedAndCleared(t *testing.T) {
 
 	p.WaitUntil("node a names the full witness", func() bool {
 		status := p.GetStatus(pairtest.A)
-		return !status.CanFailOver && strings.Contains(strings.Join(status.Problems, "\n"), "fleet reclaim-space")
+		return !status.WouldTakeOver && strings.Contains(strings.Join(status.Problems, "\n"), "fleet reclaim-space")
 	})
 	p.WaitUntil("the fleet's status names it", func() bool {
 		output, exitCode := runFleetCommand(p, "status")
@@ -55,7 +55,7 @@ func TestFullWitnessIsReportedAndCleared(t *testing.T) {
 
 	output, exitCode := runFleetCommand(p, "reclaim-space")
 	require.Zero(t, exitCode, output)
-	p.WaitUntil("both nodes can fail over", func() bool { return p.GetStatus(pairtest.A).CanFailOver && p.GetStatus(pairtest.B).CanFailOver })
+	p.WaitUntil("both nodes can fail over", func() bool { return p.GetStatus(pairtest.A).WouldTakeOver && p.GetStatus(pairtest.B).WouldTakeOver })
 	p.KillNodes(pairtest.A)
 	p.AwaitDegraded(pairtest.B)
 }

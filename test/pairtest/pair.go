@@ -254,7 +254,9 @@ func (p *Pair) IsInSync() (primary membership.Node, isInSync bool) {
 	if primary = A; b.Serving {
 		primary = B
 	}
-	return primary, a.State == admin.InSync && b.State == admin.InSync && a.Term == b.Term && a.CanFailOver && b.CanFailOver && a.Serving != b.Serving
+	// Earlier releases report only CanFailOver.
+	wouldTakeOver := (a.WouldTakeOver || a.CanFailOver) && (b.WouldTakeOver || b.CanFailOver)
+	return primary, a.State == admin.InSync && b.State == admin.InSync && a.Term == b.Term && wouldTakeOver && a.Serving != b.Serving
 }
 
 // AwaitInSync waits until either node could take over, and returns the primary.

@@ -184,7 +184,7 @@ func (r *checkedRun) requireCorrectOutcome() {
 	r.repairUndecidedBlocks()
 	if r.DrawBool(0.3) {
 		r.readAllBlocks()
-		r.waitUntil(recoveryTimeout, "ready for a switchover", func() bool { return r.getStatus(nodeA).CanFailOver && r.getStatus(nodeB).CanFailOver })
+		r.waitUntil(recoveryTimeout, "ready for a switchover", func() bool { return r.getStatus(nodeA).WouldTakeOver && r.getStatus(nodeB).WouldTakeOver })
 		requireNoError(r.executeSwitchover(r.record.Primary))
 		r.awaitInSync()
 	}

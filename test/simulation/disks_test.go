@@ -214,7 +214,7 @@ func TestOneBadDiskIsExcluded(t *testing.T) {
 				errorCount := c.errorCount
 				requireNoError(c.writeBlocks(faultyNode.Peer(), volumeNames[0], areaBlocks+1, 1))
 				c.RunFor(6 * time.Second)
-				require(c.record.Primary != faultyNode && !c.getStatus(faultyNode.Peer()).CanFailOver, "the node with the bad disk has rejoined")
+				require(c.record.Primary != faultyNode && !c.getStatus(faultyNode.Peer()).WouldTakeOver, "the node with the bad disk has rejoined")
 				require(faultyNode == c.primary || c.errorCount == errorCount, "%d requests failed", c.errorCount-errorCount)
 				c.requireRecovery(divergence.ChecksumMismatch)
 				c.requireIdentical(volumeNames[0], areaBlocks, 2)

@@ -79,7 +79,7 @@ func TestFailedWriteStaysDirtyAfterSwitchover(t *testing.T) {
 		err := c.writeBlocks(c.primary, volumeNames[0], areaBlocks, 1)
 		require(err != nil, "a write that needs space succeeded")
 		*faults = world.DiskFaults{}
-		c.waitUntil(recoveryTimeout, "ready for a switchover", func() bool { return c.getStatus(nodeA).CanFailOver && c.getStatus(nodeB).CanFailOver })
+		c.waitUntil(recoveryTimeout, "ready for a switchover", func() bool { return c.getStatus(nodeA).WouldTakeOver && c.getStatus(nodeB).WouldTakeOver })
 		requireNoError(c.executeSwitchover(c.record.Primary))
 		c.requireRecovery()
 		c.requireIdentical(volumeNames[0], areaBlocks, 1)

@@ -185,7 +185,7 @@ func (r *checkedRun) releaseLostBlock(b *blockState) {
 	r.Tracef("operator: accepts the loss of block %d of %s, with the source %s", b.index, b.volume, source)
 	r.histories[b.volume].addContent(b.index, content, r.Now())
 	scope := admin.Scope{Volume: b.volume, Offset: b.index * block.Size, Length: block.Size}
-	r.repair(admin.RepairSpec{Scope: scope, Source: source, AcceptsLoss: true})
+	r.repair(admin.RepairSpec{Scope: scope, Source: source, AcceptsLoss: true, OverwritesUnreadable: r.oracle.getCopy(source.Peer(), b) == nil})
 	require(bytes.Equal(r.oracle.getCopy(source.Peer(), b), content), "the repair has not copied block %d of %s from node %s", b.index, b.volume, source)
 	r.requireReadable(b.volume, b.index*block.Size, block.Size)
 }
@@ -196,7 +196,7 @@ func (r *checkedRun) repairUndecidedBlocks() {
 	reports = slices.DeleteFunc(slices.Clone(reports), func(report divergence.Report) bool { return report.Repaired })
 	for _, report := range reports {
 		if r.oracle.isLossOfExtraVolume(report) {
-			r.repair(admin.RepairSpec{Scope: admin.Scope{Volume: report.Volume}, Source: r.record.Primary, AcceptsLoss: true})
+			r.repair(admin.RepairSpec{Scope: admin.Scope{Volume: report.Volume}, Source: r.record.Primary, AcceptsLoss: true, OverwritesUnreadable: true})
 		}
 	}
 	for b := range r.oracle.iterateBlocks() {

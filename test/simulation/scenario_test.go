@@ -95,7 +95,7 @@ func containsPhrase(problems []string, phrase string) bool {
 func (c *scenario) requireProblems(id membership.Node, phrases ...string) {
 	status := c.getStatus(id)
 	for _, phrase := range phrases {
-		require(containsPhrase(status.Problems, phrase) && !status.CanFailOver, "node %s has the problems %q, expected one with %q", id, status.Problems, phrase)
+		require(containsPhrase(status.Problems, phrase) && !status.WouldTakeOver, "node %s has the problems %q, expected one with %q", id, status.Problems, phrase)
 	}
 }
 
@@ -138,7 +138,7 @@ func (c *scenario) forcePromotion(id membership.Node) {
 func (c *scenario) releaseLostBlocks() {
 	c.runVerify()
 	for _, name := range volumeNames {
-		c.repair(admin.RepairSpec{Scope: admin.Scope{Volume: name}, Source: c.record.Primary, AcceptsLoss: true})
+		c.repair(admin.RepairSpec{Scope: admin.Scope{Volume: name}, Source: c.record.Primary, AcceptsLoss: true, OverwritesUnreadable: true})
 	}
 }
 

@@ -47,7 +47,7 @@ func TestImageCheckAllowsFailoverAndKeepsItsProgressAcrossReconnect(t *testing.T
 		c.start(restarted)
 		c.waitUntil(recoveryTimeout, "partly checked", func() bool { return c.getCheckedBytes(restarted.Peer(), restarted) >= 6<<30 })
 		for _, id := range []membership.Node{nodeA, nodeB} {
-			require(c.getStatus(id).CanFailOver && c.getCheckedBytes(id, restarted) > 0, "node %s has the status %+v", id, c.getStatus(id))
+			require(c.getStatus(id).WouldTakeOver && c.getCheckedBytes(id, restarted) > 0, "node %s has the status %+v", id, c.getStatus(id))
 			require(c.getCheckedBytes(id, restarted.Peer()) < 0, "node %s shows the other node as unchecked", id)
 		}
 		getRemainingBytes := func() (remainingBytes int64) {
@@ -75,7 +75,7 @@ func TestOneMismatchLeadsToRepairOfAllOthers(t *testing.T) {
 			c.Hosts[damaged].Disk.DamageBlock(path, index*spreadBlocks)
 		}
 		c.waitUntil(recoveryTimeout, "unchecked", func() bool { return c.getCheckedBytes(damaged.Peer(), damaged) >= 0 })
-		c.waitUntil(recoveryTimeout, "unable to fail over after a second mismatch", func() bool { return !c.getStatus(c.primary).CanFailOver })
+		c.waitUntil(recoveryTimeout, "unable to fail over after a second mismatch", func() bool { return !c.getStatus(c.primary).WouldTakeOver })
 		c.awaitCheckedImages(damaged.Peer())
 		for index := range int64(spreadCount) {
 			c.requireOnDisk("a checked image", damaged, spreadVolume, index*spreadBlocks*block.Size, block.Size, false, anyWrite)
@@ -90,7 +90,7 @@ func TestIsolatedMismatchLeavesPairAbleToFailOver(t *testing.T) {
 		c.Hosts[damaged].Disk.DamageBlock(getImagePath(spreadVolume), spreadBlocks)
 		c.waitUntil(recoveryTimeout, "unchecked", func() bool { return c.getCheckedBytes(c.primary, damaged) >= 0 })
 		c.waitUntil(recoveryTimeout, "checked", func() bool {
-			require(c.getStatus(c.primary).CanFailOver, "the problems are %q after one bad block", c.getStatus(c.primary).Problems)
+			require(c.getStatus(c.primary).WouldTakeOver, "the problems are %q after one bad block", c.getStatus(c.primary).Problems)
 			return c.getCheckedBytes(c.primary, damaged) < 0
 		})
 		c.requireRecovery(divergence.ChecksumMismatch)

@@ -83,7 +83,7 @@ func TestFlushFailsWhileOnlyCopyOfWriteIsUnreadable(t *testing.T) {
 			c.Hosts[holder].Disk.OnApply = nil
 			c.Hosts[holder].Disk.MarkUnreadable(coldPath, faultyBlock) // The repair's write ends that error.
 			c.acceptLoss()
-			c.repair(admin.RepairSpec{Scope: admin.Scope{Volume: coldVolume}, Source: holder.Peer(), AcceptsLoss: true})
+			c.repair(admin.RepairSpec{Scope: admin.Scope{Volume: coldVolume}, Source: holder.Peer(), AcceptsLoss: true, OverwritesUnreadable: true})
 		},
 		"written again": func(c *scenario, _ membership.Node) {
 			requireNoError(c.writeBlocks(c.record.Primary, coldVolume, faultyBlock, 1))

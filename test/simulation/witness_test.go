@@ -211,6 +211,6 @@ func TestPrimaryReportsSecondaryWithoutWitness(t *testing.T) {
 		c.requireProblems(c.secondary, world.ErrWitnessUnavailable.Error())
 		requireErrorText(c.executeSwitchover(c.primary), "a witness that both nodes reach")
 		c.requireRecovery()
-		c.waitUntil(5*time.Second, "able to fail over", func() bool { return c.getStatus(c.primary).CanFailOver })
+		c.waitUntil(5*time.Second, "able to fail over", func() bool { return c.getStatus(c.primary).WouldTakeOver })
 	})
 }

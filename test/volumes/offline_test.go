@@ -102,7 +102,7 @@ func TestPeerThatLacksWritesOfOfflineVolumeIsNotReadmitted(t *testing.T) {
 	c.restartWithoutImage(admin.Degraded)
 	c.StartNodes(nodeB)
 	c.requireOtherVolumeServed(admin.Resyncing)
-	require.False(t, c.GetStatus(nodeA).CanFailOver)
+	require.False(t, c.GetStatus(nodeA).WouldTakeOver)
 	c.RequireRefusal(nodeA, "needs an in-sync pair", "switchover")
 	c.requireRecovery()
 	requireClean(t, c.Pair)
