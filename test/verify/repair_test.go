@@ -17,8 +17,8 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
-	"twindisk/internal/divergence"
 	"twindisk/internal/config"
+	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
 	"twindisk/test/pairtest"
 )
