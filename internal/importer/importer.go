@@ -150,7 +150,7 @@ func copyImage(ctx context.Context, service admin.Service, image *source, option
 	if err := image.dropCache(); err != nil {
 		return err
 	}
-	if err := compareImage(ctx, image, exportName, options); err != nil {
+	if err := errors.Join(compareImage(ctx, image, exportName, options), image.checkFileSize()); err != nil {
 		return fmt.Errorf("%s has changed during the copy or is unreadable, so stop its VM first: %w", options.Source, err)
 	}
 	return nil
@@ -172,7 +172,7 @@ func checkIntegrity(ctx context.Context, image *source) error {
 	}
 	err := runTool(ctx, image, nil, "qemu-img", "check", image.name)
 	if exit, isExit := errors.AsType[*exec.ExitError](err); err == nil || isExit && exit.ExitCode() == leakedClustersExitCode {
-		return image.header.checkLength(image.file)
+		return image.header.checkLength(image.file, image.fileSize)
 	}
 	return err
 }

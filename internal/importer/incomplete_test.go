@@ -98,3 +98,15 @@ func TestEmptyQCOW2ImageIsImported(t *testing.T) {
 	require.NoError(t, Import(t.Context(), f.service, f.options))
 	f.requireContent(t, nil)
 }
+
+// QEMU reads the missing end as zeros both times, so the comparison passes.
+func TestFileThatIsTruncatedDuringTheCopyLeavesTheImportUnfinished(t *testing.T) {
+	f := newFixture(t)
+	toolDirectory := t.TempDir()
+	script := fmt.Sprintf("#!/bin/sh\nif [ \"$1\" = convert ]; then /usr/bin/python3 -c 'import fcntl; fcntl.fcntl(3, %d, %d)'; truncate -s 4096 '%s'; fi\nexec %s \"$@\"",
+		unix.F_SETLEASE, unix.F_UNLCK, f.options.Source, lookPath(t, "qemu-img"))
+	require.NoError(t, os.WriteFile(filepath.Join(toolDirectory, "qemu-img"), []byte(script), 0o700))
+	t.Setenv("PATH", toolDirectory+":"+os.Getenv("PATH"))
+	require.ErrorContains(t, Import(t.Context(), f.service, f.options), "has changed during the copy")
+	require.True(t, IsUnfinished(f.service.Status.Volumes, "vm00"))
+}

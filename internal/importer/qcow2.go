@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
-	"os"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -48,11 +47,7 @@ func (h *qcow2Header) hasFeature(bit uint64) bool {
 
 // checkLength fails if file ends before a table or a byte of the disk's data. QEMU reads such bytes as zeros, and
 // qemu-img check tolerates them within the last cluster. That check must have passed, which bounds the tables.
-func (h *qcow2Header) checkLength(file *os.File) error {
-	fileSize, err := file.Seek(0, io.SeekEnd)
-	if err != nil {
-		return err
-	}
+func (h *qcow2Header) checkLength(file io.ReaderAt, fileSize int64) error {
 	l1Table, err := readTable(file, h.L1Offset, uint64(h.L1EntryCount))
 	if err != nil {
 		return err

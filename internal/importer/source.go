@@ -36,6 +36,8 @@ type source struct {
 	header qcow2Header
 	// size is the size of the disk that the image holds.
 	size int64
+	// fileSize is the length that file had when it was opened.
+	fileSize int64
 	// hasUnexpectedHeader reports a raw image that starts as a qcow2 image does.
 	hasUnexpectedHeader bool
 }
@@ -78,15 +80,18 @@ func (s *source) inspect() error {
 	if _, err := unix.FcntlInt(s.file.Fd(), unix.F_SETLEASE, unix.F_RDLCK); errors.Is(err, unix.EAGAIN) {
 		return errors.New("another process has it open for writing: stop the VM or wait for the copy to finish")
 	}
+	if s.fileSize, err = s.file.Seek(0, io.SeekEnd); err != nil {
+		return err
+	}
 	if s.format == Raw {
 		var magic [len(qcow2Magic)]byte
 		_, _ = s.file.ReadAt(magic[:], 0) // A shorter image has no header, and the copy reports a read error.
 		s.hasUnexpectedHeader = string(magic[:]) == qcow2Magic
-		s.size, err = s.file.Seek(0, io.SeekEnd)
-		return err
+		s.size = s.fileSize
+		return nil
 	}
 	header := &s.header
-	switch err := binary.Read(s.file, binary.BigEndian, header); {
+	switch err := binary.Read(io.NewSectionReader(s.file, 0, s.fileSize), binary.BigEndian, header); {
 	case err != nil:
 		return fmt.Errorf("read the qcow2 header: %w", err)
 	case string(header.Magic[:]) != qcow2Magic || header.Version != 2 && header.Version != 3:
@@ -108,6 +113,18 @@ func (s *source) dropCache() error {
 		return nil
 	}
 	return unix.Fadvise(int(s.file.Fd()), 0, 0, unix.FADV_DONTNEED)
+}
+
+// checkFileSize fails if the file's length has changed. QEMU reads a missing end as zeros, so no comparison shows that.
+func (s *source) checkFileSize() error {
+	if s.file == nil {
+		return nil
+	}
+	fileSize, err := s.file.Seek(0, io.SeekEnd)
+	if err == nil && fileSize != s.fileSize {
+		return fmt.Errorf("its length was %d bytes, and is now %d", s.fileSize, fileSize)
+	}
+	return err
 }
 
 // formatFileName returns the image's name for a qemu-img that has the file as descriptor 3.
