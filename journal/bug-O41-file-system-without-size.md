@@ -6,6 +6,6 @@
 
 **Cause.** That fix extended the check of free space to named files. A file system that does not implement `statfs` reports no blocks at all, and so no free ones.
 
-**Fix.** `GetFreeBytes` returns no limit for a file system whose size is 0.
+**Fix.** `ReadFreeBytes` returns no limit for a file system whose size is 0. I first changed only the catalog's caller. A model that tested that fix found the same mistake in the snapshots and the metadata's reserve, which now use the one function.
 
 **Test.** `TestFileSystemWithoutASizeIsNotFull` in `internal/store`, on ramfs, fails without the fix.

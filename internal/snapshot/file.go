@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"errors"
-	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -42,13 +41,4 @@ func (f scratchFile) Submit(op *store.Op) {
 			_, op.Err = f.WriteAt(op.Data, op.Offset)
 		}
 	}, op.OnDone)
-}
-
-// readFreeBytes returns the space that an unprivileged user may allocate in directory.
-func readFreeBytes(directory string) (int64, error) {
-	var status unix.Statfs_t
-	if err := unix.Statfs(directory, &status); err != nil {
-		return 0, fmt.Errorf("read the free space of %s: %w", directory, err)
-	}
-	return int64(status.Bavail) * status.Frsize, nil
 }

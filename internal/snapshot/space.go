@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/dustin/go-humanize"
+
+	"twindisk/internal/store"
 )
 
 const (
@@ -46,7 +48,7 @@ func (m *Manager) openScratchFiles(devices []*Device, spaceBytes int64) (allOpti
 	return allOptions, nil
 }
 
-func (m *Manager) getFreeBytes() (int64, error) { return readFreeBytes(m.directory) }
+func (m *Manager) getFreeBytes() (int64, error) { return store.ReadFreeBytes(m.directory) }
 
 func closeScratchFiles(allOptions []options) {
 	for _, unused := range allOptions {

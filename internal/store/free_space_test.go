@@ -1,7 +1,6 @@
 package store
 
 import (
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,7 +8,9 @@ import (
 
 // ramfs reports no size, like a FUSE file system that does not implement statfs.
 func TestFileSystemWithoutASizeIsNotFull(t *testing.T) {
-	freeBytes, err := (&Disk{}).GetFreeBytes(mountDirectory(t, "none", "ramfs", ""))
+	directory := mountDirectory(t, "none", "ramfs", "")
+	freeBytes, err := (&Disk{}).GetFreeBytes(directory)
 	require.NoError(t, err)
-	require.Equal(t, int64(math.MaxInt64), freeBytes)
+	require.Equal(t, int64(unlimitedBytes), freeBytes)
+	require.Positive(t, (&reserve{directory: directory}).getUsableBytes())
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -146,14 +145,4 @@ func (r *reserve) close() error {
 		return nil
 	}
 	return r.file.Close()
-}
-
-// GetFreeBytes implements FileSystem.
-func (d *Disk) GetFreeBytes(directory string) (int64, error) {
-	var fileSystem unix.Statfs_t
-	err := unix.Statfs(directory, &fileSystem)
-	if err == nil && fileSystem.Blocks == 0 {
-		return math.MaxInt64, nil
-	}
-	return int64(fileSystem.Bavail) * fileSystem.Bsize, err
 }

@@ -105,7 +105,7 @@ type FileSystem interface {
 	Stat(path string) (Info, error)
 	// EvalSymlinks returns path without symbolic links.
 	EvalSymlinks(path string) (string, error)
-	// GetFreeBytes returns the space that an unprivileged user may allocate in directory, or math.MaxInt64 if its file system reports no size.
+	// GetFreeBytes returns the space that an unprivileged user may allocate in directory.
 	GetFreeBytes(directory string) (int64, error)
 }
 

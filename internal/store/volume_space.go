@@ -47,9 +47,7 @@ func isOnFileSystemOf(path, directory string) bool {
 
 // getUsableBytes returns the free space that reservations may take.
 func (r *reserve) getUsableBytes() int64 {
-	var fileSystem unix.Statfs_t
-	_ = unix.Statfs(r.directory, &fileSystem) // After an error, nothing is usable.
-	freeBytes := int64(fileSystem.Bavail) * fileSystem.Bsize
+	freeBytes, _ := ReadFreeBytes(r.directory) // After an error, nothing is usable.
 	return freeBytes - freeBytes/spareDivisor
 }
 
