@@ -49,6 +49,8 @@ type Volume interface {
 	OpenReplica(t *task.Task, size int64) error
 	// GetInitializedSize follows OpenReplica, and returns the size that guests may have seen according to the metadata.
 	GetInitializedSize(t *task.Task) int64
+	// HasAdoptedContent follows OpenReplica, and reports that the metadata shows a finished copy of the size bytes that the peer has adopted.
+	HasAdoptedContent(t *task.Task, size int64) bool
 	// RunOnImage runs op, which must not change the image.
 	RunOnImage(t *task.Task, op *store.Op) error
 	// IsOffline reports that the image could not be opened, and that the node runs without it.
@@ -134,6 +136,8 @@ type Catalog struct {
 	usedAcceptances []string
 	// peerRemovals holds the names of the deleted volumes whose files the peer could not remove.
 	peerRemovals []string
+	// interruptionCount counts both nodes' calls of InterruptGrowthCheck.
+	interruptionCount int
 }
 
 // New returns a catalog that is usable after Load.

@@ -50,12 +50,21 @@ func (c *Catalog) Create(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
 
 // mayBeFinishedOnPeer reports an unfinished creation that may precede this node's forced promotion.
 func (c *Catalog) mayBeFinishedOnPeer(entry Entry) bool {
-	return c.Owner.IsPromoted() && entry.ReadySize == 0 && entry.Provisioning != admin.Adopted && entry.Generation.Term < c.Owner.GetTerm()
+	return c.Owner.IsPromoted() && entry.ReadySize == 0 && entry.Provisioning != admin.Adopted && entry.CreationTerm < c.Owner.GetTerm()
+}
+
+// checkMayFinish refuses to finish a volume with the ID under which the peer may hold guests' data, because the rejoin would overwrite that.
+func (c *Catalog) checkMayFinish(entry Entry) error {
+	if !c.mayBeFinishedOnPeer(entry) {
+		return nil
+	}
+	return fmt.Errorf("volume %s is unfinished on this promoted node, and node %s may have its data: "+
+		"let that node rejoin, or repeat `twindisk volume create` for an empty volume", entry.Name, c.Self.Peer())
 }
 
 // planVolume checks spec, and measures the image of an adoption.
 func (c *Catalog) planVolume(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
-	entry := Entry{ID: c.Random.Uint64() | 1, VolumeSpec: spec, Origin: c.Self, IsNameReused: c.file.HasDeletedName(spec.Name)}
+	entry := Entry{ID: c.Random.Uint64() | 1, VolumeSpec: spec, CreationTerm: c.Owner.GetTerm(), Origin: c.Self, IsNameReused: c.file.HasDeletedName(spec.Name)}
 	if spec.Provisioning == admin.Adopted {
 		entry.Size = block.Size // Until the image is measured.
 	}
@@ -99,7 +108,7 @@ func (c *Catalog) Resize(t *task.Task, name string, size int64) (Entry, error) {
 	}
 	entry := previous
 	entry.Size = size
-	if err := entry.Validate(); err != nil {
+	if err := errors.Join(entry.Validate(), c.checkMayFinish(previous)); err != nil {
 		return entry, err
 	}
 	if err := c.checkSpaceEverywhere(t, entry); err != nil || entry == previous {
@@ -116,6 +125,9 @@ func (c *Catalog) MarkReady(t *task.Task, initialized Entry) error {
 	}
 	if previous.ReadySize >= initialized.Size {
 		return nil
+	}
+	if err := c.checkMayFinish(previous); err != nil {
+		return err
 	}
 	entry := previous
 	entry.ReadySize, entry.OriginToken = initialized.Size, ""
@@ -151,10 +163,14 @@ func (c *Catalog) deleteByName(t *task.Task, name string) error {
 		return c.disconnectOnError(c.commitTombstone(t, entry.ID))
 	}
 	if connection := c.Owner.GetConnection(); connection.IsReady() && slices.Contains(c.peerRemovals, name) {
+		if _, err := confirmRemovalProcedure.Call(t, connection, name); err != nil {
+			return err
+		}
 		if err := c.disconnectOnError(c.applyOnPeer(t, connection, nil)); err != nil {
 			return err
 		}
 	}
+	c.confirmRemoval(name)
 	// After a failed write, the stored catalog may list a volume whose creation was undone, or lack a tombstone.
 	for _, id := range slices.Sorted(maps.Keys(c.abandoned)) {
 		if c.abandoned[id].Name == name {

@@ -168,6 +168,9 @@ func (c *Catalog) addVolume(t *task.Task, entry Entry, image Image, isInSync boo
 
 // createVolume creates the files of entry. With isRetry, it replaces the metadata of an earlier attempt.
 func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content replicas.Content, isRetry bool) (*openedVolume, error) {
+	if err := c.checkNotKept(entry, image); err != nil {
+		return nil, err
+	}
 	check, err := c.inspectImage(t, entry, image, func(check imageCheck) bool { return check.decideCreate(entry) != nil })
 	if err != nil {
 		return nil, err

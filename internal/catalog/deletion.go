@@ -1,13 +1,14 @@
 package catalog
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"path/filepath"
 	"slices"
 
+	"twindisk/internal/admin"
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/task"
@@ -76,7 +77,10 @@ func (c *Catalog) finishRemovals(t *task.Task) {
 	for _, entry := range c.file.Removals {
 		// The image goes first. Once the metadata is gone too, a file of the image's name is the operator's.
 		image := images[entry.ID]
-		token := cmp.Or(c.file.RemovalTokens[entry.ID], image.ChangeToken)
+		token, hasFailed := c.file.RemovalTokens[entry.ID]
+		if !hasFailed {
+			token = image.ChangeToken
+		}
 		err := c.removeImage(t, entry, image)
 		if err == nil {
 			token = noImageToken
@@ -104,6 +108,17 @@ func (c *Catalog) cancelImageRemoval(path string) {
 	c.file.RemovalTokens = tokens
 }
 
+// confirmRemoval follows a repeated deletion of name, and permits the removal of an image whose token is unknown.
+func (c *Catalog) confirmRemoval(name string) {
+	tokens := maps.Clone(c.file.RemovalTokens)
+	for _, entry := range c.file.Removals {
+		if entry.Name == name && tokens[entry.ID] == "" {
+			delete(tokens, entry.ID)
+		}
+	}
+	c.file.RemovalTokens = tokens
+}
+
 // checkRemoved returns an error if this node or a connected peer still has files of a deleted volume with name.
 func (c *Catalog) checkRemoved(name string) (err error) {
 	if slices.ContainsFunc(c.file.Removals, func(entry Entry) bool { return entry.Name == name }) {
@@ -115,14 +130,30 @@ func (c *Catalog) checkRemoved(name string) (err error) {
 	return err
 }
 
+// describeFailedRemoval advises no command, because the name of entry may be another volume's by now, even without this node's knowledge.
+func (c *Catalog) describeFailedRemoval(entry Entry) string {
+	return fmt.Sprintf("node %s could not remove or rename the files of a former volume with the name %s and ID %016x: "+
+		"correct the cause in that node's log; the next change of a volume, connection or start retries", c.Self, entry.Name, entry.ID)
+}
+
 func newRemovalError(name string, node membership.Node) error {
 	return fmt.Errorf("volume %s is deleted, but node %s could not remove its files: correct the cause in that node's log, and repeat `twindisk volume delete %[1]s`", name, node)
 }
 
 // removeImage leaves a named image, that of an unfinished adoption, and any file that is not the one of entry.
 func (c *Catalog) removeImage(t *task.Task, entry Entry, image Image) error {
-	if image.IsNamed || image.ownerName != "" || entry.IsBeingAdopted() || c.file.RemovalTokens[entry.ID] == noImageToken {
+	keepsImage := c.keepsImage(entry)
+	token, hasFailed := c.file.RemovalTokens[entry.ID]
+	if image.IsNamed && !keepsImage || image.ownerName != "" || entry.IsBeingAdopted() || token == noImageToken {
 		return nil
+	}
+	if image.IsNamed && image.exists { // It stays in place, but the next volume of this name must not find it at the default path.
+		image.Path = c.getConfiguredPath(Entry{VolumeSpec: admin.VolumeSpec{Name: entry.Name}})
+		info, err := c.statFile(t, image.Path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		image.exists = err == nil && info.Instance == image.Instance
 	}
 	if image.LookupErr != nil || !image.exists || filepath.Dir(image.Path) != filepath.Clean(c.VolumeDirectory) {
 		return image.LookupErr
@@ -131,23 +162,40 @@ func (c *Catalog) removeImage(t *task.Task, entry Entry, image Image) error {
 	if err != nil {
 		return err
 	}
-	if !hasMetadata || !c.isDeletedImage(entry, image) {
+	if !hasMetadata || !c.isDeletedImage(entry, image) || !keepsImage && token != "" && token != image.ChangeToken {
 		c.Logger.Warn("a file stays, because it may not be the deleted volume's image", "volume", entry.Name, "path", image.Path)
 		return nil
 	}
-	if tombstone, _ := c.file.FindTombstone(entry.ID); tombstone.KeepsImage {
+	if keepsImage {
 		keptPath := fmt.Sprintf("%s.%016x.kept", image.Path, entry.ID)
 		c.Logger.Error("the peer's catalog supersedes a volume, so its image is set aside", "volume", entry.Name, "path", keptPath)
 		return t.Offload(func() error { return c.Files.Rename(image.Path, keptPath) })
 	}
+	if hasFailed && token == "" {
+		return fmt.Errorf("%s may have changed since its removal failed: adopt it, remove it, or repeat the deletion", image.Path)
+	}
 	return c.removeFiles(t, []string{image.Path})
 }
 
-// isDeletedImage reports that image is the file that the volume of entry has used, and has not changed since a failed removal.
-func (c *Catalog) isDeletedImage(entry Entry, image Image) bool {
-	if token := c.file.RemovalTokens[entry.ID]; token != "" && token != image.ChangeToken {
-		return false
+func (c *Catalog) keepsImage(entry Entry) bool {
+	tombstone, _ := c.file.FindTombstone(entry.ID)
+	return tombstone.KeepsImage
+}
+
+// checkNotKept refuses to create the volume of entry on an image whose rename to NAME.img.ID.kept is pending.
+func (c *Catalog) checkNotKept(entry Entry, image Image) error {
+	for _, removed := range c.file.Removals {
+		isSameImage := c.getImagePath(removed) == image.Path || c.getRecordedIdentity(removed).Matches(image.Info)
+		if image.exists && isSameImage && c.keepsImage(removed) && c.file.RemovalTokens[removed.ID] != noImageToken {
+			return fmt.Errorf("volume %s: %s may be the only copy of a superseded volume, and node %s could not rename it: correct the cause in that node's log",
+				entry.Name, image.Path, c.Self)
+		}
 	}
+	return nil
+}
+
+// isDeletedImage reports that image is the file that the volume of entry has used.
+func (c *Catalog) isDeletedImage(entry Entry, image Image) bool {
 	if identity := c.getRecordedIdentity(entry).Identity; identity != "" {
 		return identity == image.Identity
 	}

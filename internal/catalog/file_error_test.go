@@ -55,6 +55,13 @@ func (f faultyFiles) Remove(path string) error {
 	return f.FileSystem.Remove(path)
 }
 
+func (f faultyFiles) Rename(oldPath, newPath string) error {
+	if err := f.faults.drawError("rename", oldPath); err != nil {
+		return err
+	}
+	return f.FileSystem.Rename(oldPath, newPath)
+}
+
 var adoptionSpec = admin.VolumeSpec{Name: "one", Provisioning: admin.Adopted}
 
 func (n *node) writeImage(name, text string) {

@@ -283,6 +283,8 @@ func (v *fakeVolume) ConfirmImage(*task.Task, *atomic.Int64) error { return nil 
 
 func (v *fakeVolume) GetInitializedSize(*task.Task) int64 { return 0 }
 
+func (v *fakeVolume) HasAdoptedContent(*task.Task, int64) bool { return false }
+
 func (v *fakeVolume) RunOnImage(t *task.Task, op *store.Op) error {
 	return metadata.RunOp(t, v.file, op)
 }

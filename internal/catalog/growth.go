@@ -7,6 +7,8 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
+	"twindisk/internal/peer"
+	"twindisk/internal/store"
 	"twindisk/internal/task"
 )
 
@@ -33,7 +35,7 @@ func (c *Catalog) checkGrowth(t *task.Task, volume Volume, entry Entry, size int
 	if err != nil || imageSize <= entry.Size {
 		return err
 	}
-	isBlank, err := holdsOnlyZeros(t, volume.RunOnImage, entry.Size, min(size, imageSize), &atomic.Int64{})
+	isBlank, err := holdsOnlyZeros(t, c.newInterruptibleRunner(volume, path), entry.Size, min(size, imageSize), &atomic.Int64{})
 	if err != nil || isBlank {
 		return err
 	}
@@ -41,9 +43,29 @@ func (c *Catalog) checkGrowth(t *task.Task, volume Volume, entry Entry, size int
 		"save that data, or let twindisk overwrite it with `twindisk volume accept-image %[1]s` on that node", path, c.Self, entry.Size, entry.Name)
 }
 
+// newInterruptibleRunner returns a RunOnImage that fails after InterruptGrowthCheck or a change of the connection.
+// A stop and a new connection wait for the lock that the reader holds.
+func (c *Catalog) newInterruptibleRunner(volume Volume, path string) func(*task.Task, *store.Op) error {
+	initialCount, connection := c.interruptionCount, c.Owner.GetConnection()
+	return func(t *task.Task, op *store.Op) error {
+		if c.interruptionCount != initialCount || c.Owner.GetConnection() != connection || connection != nil && connection.Err() != nil {
+			return fmt.Errorf("the read of the added range of %s on node %s was interrupted by a cancellation, a stop or a change of the connection: repeat the command", path, c.Self)
+		}
+		return volume.RunOnImage(t, op)
+	}
+}
+
+// InterruptGrowthCheck fails the read of an added range that is running on either node. It needs no lock, and does not affect a later read.
+func (c *Catalog) InterruptGrowthCheck() {
+	c.interruptionCount++
+	if connection := c.Owner.GetConnection(); connection.IsReady() {
+		interruptNotification.Send(connection, peer.Empty{})
+	}
+}
+
 // recoverGrowth returns entry, which is from a stale catalog, with the size that guests may have seen. It changes no metadata.
 func (c *Catalog) recoverGrowth(t *task.Task, entry Entry, image Image) (Entry, error) {
-	if entry.IsBeingAdopted() {
+	if entry.IsBeingAdopted() && entry.Origin == c.Self {
 		return entry, nil // Finishing an adoption erases nothing on its origin.
 	}
 	volume, imageSize, err := c.Owner.OpenFiles(t, entry, image)
@@ -51,8 +73,11 @@ func (c *Catalog) recoverGrowth(t *task.Task, entry Entry, image Image) (Entry, 
 		return entry, fmt.Errorf("volume %s: %w", entry.Name, err)
 	}
 	var size int64
-	if err = volume.OpenReplica(t, entry.Size); err == nil {
+	if err = volume.OpenReplica(t, entry.Size); err == nil && (!entry.IsBeingAdopted() || volume.HasAdoptedContent(t, entry.Size)) {
 		size = volume.GetInitializedSize(t)
+		if entry.IsBeingAdopted() {
+			entry.ReadySize, entry.OriginToken = entry.Size, ""
+		}
 	}
 	if err = errors.Join(err, volume.CloseReplica(t)); err != nil {
 		return entry, fmt.Errorf("volume %s: %w", entry.Name, err)

@@ -108,6 +108,32 @@ func (c *Catalog) locateImages(t *task.Task, catalog metadata.Catalog, extraEntr
 	return images
 }
 
+// findImageOwners returns replica.ImageOwners for peerVolumes. Only this node can tell that two of its paths lead to one image.
+func (c *Catalog) findImageOwners(t *task.Task, peerVolumes []Entry) (map[uint64]string, error) {
+	unknown := slices.DeleteFunc(slices.Clone(peerVolumes), func(entry Entry) bool {
+		_, isDeleted := c.file.FindTombstone(entry.ID)
+		return isDeleted || c.HasVolume(entry.ID)
+	})
+	if len(unknown) == 0 {
+		return nil, nil
+	}
+	images, owners := c.locateImages(t, c.file.Catalog, unknown...), map[uint64]string{}
+	for _, entry := range unknown {
+		image := images[entry.ID]
+		for _, own := range c.file.Volumes {
+			ownImage := images[own.ID]
+			if err := cmp.Or(image.LookupErr, ownImage.LookupErr); err != nil {
+				c.mergeErr = fmt.Errorf("volume %s on node %s: %w", entry.Name, c.Self, err)
+				return nil, c.mergeErr
+			}
+			if image.exists && ownImage.exists && image.Instance == ownImage.Instance {
+				owners[entry.ID] = own.Name
+			}
+		}
+	}
+	return owners, nil
+}
+
 func (c *Catalog) getRecordedIdentity(entry Entry) store.ImageIdentity {
 	return store.ParseImageIdentity(entry.Identities[c.Self])
 }
@@ -149,7 +175,7 @@ func (c *Catalog) ListWarnings() (warnings []string) {
 	}
 	for _, entry := range c.file.Removals {
 		if _, hasFailed := c.file.RemovalTokens[entry.ID]; hasFailed {
-			warnings = append(warnings, newRemovalError(entry.Name, c.Self).Error())
+			warnings = append(warnings, c.describeFailedRemoval(entry))
 		}
 	}
 	return warnings

@@ -17,6 +17,8 @@ type replica struct {
 	IsTrusted bool             `json:"is_trusted"`
 	// MinGeneration is the generation that the node had stored.
 	MinGeneration metadata.Generation `json:"min_generation"`
+	// ImageOwners holds, by the ID of a volume that the node lacks, the name of the node's volume whose image is at that volume's path.
+	ImageOwners map[uint64]string `json:"image_owners,omitempty"`
 	// isListed means that the witness record lists the node, so it has stored every change that a command has acknowledged.
 	isListed bool
 	// hasDefect means that the node's disk may be an earlier state of itself, although it is listed.
@@ -131,7 +133,8 @@ func (m merger) vacateImage(merged metadata.Catalog, dropped Entry) metadata.Cat
 	for _, entry := range merged.Volumes {
 		_, isOpen := m.replicas[node].Catalog.FindByID(entry.ID)
 		hasSameIdentity := entry.Identities[node] != "" && entry.Identities[node] == dropped.Identities[node]
-		if !isOpen && (hasSameIdentity || filepath.Clean(entry.Paths[node]) == filepath.Clean(dropped.Paths[node])) {
+		hasSameImage := hasSameIdentity || m.replicas[node].ImageOwners[entry.ID] == dropped.Name
+		if !isOpen && (hasSameImage || filepath.Clean(entry.Paths[node]) == filepath.Clean(dropped.Paths[node])) {
 			entry.Paths[node], entry.Identities[node], entry.Generation = "", "", m.generation
 			entry.IsOriginReplaced = entry.IsOriginReplaced || entry.Provisioning == admin.Adopted && entry.Origin == node
 			merged = merged.With(entry)

@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"slices"
+
+	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
 	"twindisk/internal/task"
@@ -8,11 +11,18 @@ import (
 
 // The primary calls these procedures.
 var (
-	readProcedure = peer.Procedure[peer.Empty, replica]{Name: "catalog.read", IsLarge: true}
+	readProcedure = peer.Procedure[readRequest, replica]{Name: "catalog.read", IsLarge: true}
 	// applyProcedure describes each of the secondary's images, by volume ID.
-	applyProcedure      = peer.Procedure[applyRequest, map[uint64]imageState]{Name: "catalog.apply", IsLarge: true}
-	checkSpaceProcedure = peer.Procedure[Entry, peer.Empty]{Name: "catalog.check-space"}
+	applyProcedure          = peer.Procedure[applyRequest, map[uint64]imageState]{Name: "catalog.apply", IsLarge: true}
+	checkSpaceProcedure     = peer.Procedure[Entry, peer.Empty]{Name: "catalog.check-space"}
+	confirmRemovalProcedure = peer.Procedure[string, peer.Empty]{Name: "catalog.confirm-removal"}
+	interruptNotification   = peer.Notification[peer.Empty]{Name: "catalog.interrupt-growth-check"}
 )
+
+type readRequest struct {
+	// NamedVolumes holds the primary's volumes that have a named image on the secondary.
+	NamedVolumes []Entry `json:"named_volumes,omitempty"`
+}
 
 type applyRequest struct {
 	Catalog metadata.Catalog `json:"catalog"`
@@ -29,8 +39,10 @@ type imageState struct {
 }
 
 func (c *Catalog) registerHandlers() {
-	handleWithLock(c, readProcedure, func(*task.Task, peer.Empty) (replica, error) { return c.getReplica(), nil })
+	interruptNotification.Handle(c.Registry, func(*peer.Connection, peer.Empty) { c.interruptionCount++ })
+	handleWithLock(c, readProcedure, func(t *task.Task, request readRequest) (replica, error) { return c.getReplica(t, request.NamedVolumes) })
 	handleWithLock(c, checkSpaceProcedure, func(t *task.Task, entry Entry) (peer.Empty, error) { return peer.Empty{}, c.checkSpace(t, entry) })
+	handleWithLock(c, confirmRemovalProcedure, func(_ *task.Task, name string) (peer.Empty, error) { c.confirmRemoval(name); return peer.Empty{}, nil })
 	handleWithLock(c, applyProcedure, func(t *task.Task, request applyRequest) (map[uint64]imageState, error) {
 		err := c.applyRequest(t, request)
 		images := map[uint64]imageState{}
@@ -54,23 +66,33 @@ func handleWithLock[Request, Reply any](c *Catalog, procedure peer.Procedure[Req
 	})
 }
 
-func (c *Catalog) getReplica() replica {
-	return replica{Catalog: c.file.Catalog, IsTrusted: c.IsTrusted(), MinGeneration: c.reference.MinGeneration}
+// getReplica returns this node's input to a merge. peerVolumes is the result of listNamedVolumes for the peer's catalog.
+func (c *Catalog) getReplica(t *task.Task, peerVolumes []Entry) (replica, error) {
+	owners, err := c.findImageOwners(t, peerVolumes)
+	return replica{Catalog: c.file.Catalog, IsTrusted: c.IsTrusted(), MinGeneration: c.reference.MinGeneration, ImageOwners: owners}, err
+}
+
+func listNamedVolumes(catalog metadata.Catalog, node membership.Node) []Entry {
+	return slices.DeleteFunc(slices.Clone(catalog.Volumes), func(entry Entry) bool { return entry.Paths[node] == "" })
 }
 
 // Merge runs on the primary of a new connection, before any volume is linked. listed says which nodes the
 // witness record lists, and isAuthority which of those have no known defect.
 // When it returns nil, both nodes have opened the same volumes, with the same sizes.
 func (c *Catalog) Merge(t *task.Task, connection *peer.Connection, listed, isAuthority [2]bool) error {
-	remote, err := readProcedure.Call(t, connection, peer.Empty{})
+	remote, err := readProcedure.Call(t, connection, readRequest{NamedVolumes: listNamedVolumes(c.file.Catalog, c.Self.Peer())})
 	if err == nil {
 		err = remote.Catalog.Validate()
 	}
 	if err != nil {
 		return err
 	}
+	local, err := c.getReplica(t, listNamedVolumes(remote.Catalog, c.Self))
+	if err != nil {
+		return err
+	}
 	var replicas [2]replica
-	replicas[c.Self], replicas[c.Self.Peer()] = c.getReplica(), remote
+	replicas[c.Self], replicas[c.Self.Peer()] = local, remote
 	for node := range replicas {
 		replicas[node].isListed, replicas[node].hasDefect = listed[node], !isAuthority[node]
 	}

@@ -3,6 +3,7 @@ package pair
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
@@ -16,6 +17,9 @@ import (
 // initializeStep is the size of one zeroing of a thick volume. It is small enough
 // not to delay the guests of other volumes for long.
 const initializeStep = 8 << 20
+
+// growthWatchInterval bounds the delay with which the check of a growth notices a cancellation or a stop.
+const growthWatchInterval = 50 * time.Millisecond
 
 var errStateChanged = errors.New("the pair changed its state meanwhile, so repeat the command")
 
@@ -32,10 +36,28 @@ func (p *Pair) CreateVolume(t *task.Task, spec admin.VolumeSpec, operation admin
 // ResizeVolume grows a volume to size bytes, and returns once guests see the new size.
 func (p *Pair) ResizeVolume(t *task.Task, name string, size int64, operation admin.Operation) error {
 	var entry catalog.Entry
-	if err := p.changeCatalog(t, operation, func() (err error) { entry, err = p.catalog.Resize(t, name, size); return err }); err != nil {
+	err := p.changeCatalog(t, operation, func() (err error) {
+		defer p.watchGrowthCheck(operation)()
+		entry, err = p.catalog.Resize(t, name, size)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	return p.initializeVolume(t, entry, operation)
+}
+
+// watchGrowthCheck interrupts each node's read of the added range once operation is cancelled or the node stops, until stop is called.
+func (p *Pair) watchGrowthCheck(operation admin.Operation) (stop func()) {
+	var scope task.Scope
+	p.Go(func(t *task.Task) {
+		for scope.Sleep(t, growthWatchInterval) == nil {
+			if p.stopping || operation.Err() != nil {
+				p.catalog.InterruptGrowthCheck()
+			}
+		}
+	})
+	return func() { scope.End(errWatchEnded) }
 }
 
 // SetVolumeLimits changes a volume's limits, and returns once the front ends have them.
@@ -69,7 +91,7 @@ func (p *Pair) DeleteVolume(t *task.Task, name string, operation admin.Operation
 }
 
 // changeCatalog runs change, and shows its result to guests once every node that the record lists has it.
-// The command is past cancelling once change has started.
+// The command is past cancelling once change has started, unless change watches operation.
 func (p *Pair) changeCatalog(t *task.Task, operation admin.Operation, change func() error) error {
 	if err := p.awaitServingUnlessCancelled(t, operation); err != nil {
 		return err

@@ -82,6 +82,11 @@ func (v *volume) GetInitializedSize(t *task.Task) (size int64) {
 	return size
 }
 
+func (v *volume) HasAdoptedContent(t *task.Task, size int64) (hasContent bool) {
+	_ = v.pair.runOnVolume(t, v, func(*task.Task) error { hasContent = v.Replica.HasAdoptedContent(size); return nil })
+	return hasContent
+}
+
 func (v *volume) RunOnImage(t *task.Task, op *store.Op) error {
 	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.RunOnImage(t, op) })
 }

@@ -24,6 +24,15 @@ func (r *Replica) GetInitializedSize() int64 {
 	return int64(sort.Search(int(storedCount), func(index int) bool { return table.HasUnknown(0, int64(index)+1) })) * block.Size
 }
 
+// HasAdoptedContent follows Load, and reports that the replica has received the size bytes of its peer's adopted image:
+// each of their blocks has a checksum, or a guest has written without the peer, which it can only after the adoption.
+func (r *Replica) HasAdoptedContent(size int64) bool {
+	if r.loaded.loss != nil || r.loaded.isFormat1 {
+		return false
+	}
+	return r.HasServedAlone() || !r.IsIncomplete() && !r.state.Table.HasUnknown(0, size/block.Size)
+}
+
 // ReserveImage allocates the holes of an image file from offset to end. It changes no content, so guests may write meanwhile.
 func (r *Replica) ReserveImage(t *task.Task, offset, end int64) error {
 	const stepBytes = 64 << 20

@@ -1,0 +1,15 @@
+# L97: A rejoin overwrote the image that it had to keep
+
+**Found by** a model that tested the fix of L79.
+
+**Symptom.** The promoted node's volume was resynced over the only copy of the superseded one, after one failed rename, or if its path was a symbolic link to that image.
+
+**Cause.** A failed rename was only logged. The merge compared paths as text.
+
+**Fix.** No volume is created on an image whose rename is pending, and the next connection retries the rename. Before a merge, each node says which of its images the peer's unknown paths lead to, so `vacateImage` sees an alias. By reading, a named image that `volumes/NAME.img` leads to was overwritten too: that name is now renamed as well.
+
+**Cost.** The node stays out of sync until the rename works. If the peer has a named volume that a node lacks, a failed lookup of any of that node's images fails the merge.
+
+**Test.** `TestRejoinWaitsUntilSupersededImageIsRenamed`, `TestRejoinKeepsImageBehindAnotherPath` and `TestRejoinRenamesNamedImageAtDefaultPath`.
+
+**Other attempts, and what remains.** A stored list of kept identities was considered and dropped: it would refuse the rejoin where a vacated path lets it finish. By reading, two devices that overlap, such as a disk and its partition, are not recognized as one image. Nor is a named image at the default path of a volume with another name.
