@@ -159,6 +159,9 @@ func (p *Pair) beginMerges(t *task.Task, s *session, volumes []*volume) (summari
 		switch {
 		case state.Defect != membership.Outdated || faultpoint.IsActive("rolled-back-disk-keeps-volumes"):
 		case state.Record.IsForced:
+			if state.Record.Primary != p.options.Self {
+				v.Replica.PreferImageAtRejoin(t)
+			}
 			// Its checksums stay valid for a volume that the promoted node has never had.
 			err = v.Replica.MarkAll(t, blockset.Restored)
 		default:

@@ -52,9 +52,9 @@ func (m *Image) ConfirmLog() {
 	}
 }
 
-// PreferFile reports that the log was rolled back or has lost its checksums. In each conflict, the file's content stays, and the payload's is kept.
+// PreferFile reports that the log was rolled back, has lost its checksums or is discarded. In each conflict, the file's content stays, and the payload's is kept and reported with cause.
 // An unreadable block stays a conflict, since content that nobody has seen must not displace an intact payload.
-func (m *Image) PreferFile(t *task.Task) {
+func (m *Image) PreferFile(t *task.Task, cause divergence.Cause) {
 	if m.conflictState == noConflict || faultpoint.IsActive("replay-rolled-back-log") {
 		return
 	}
@@ -65,7 +65,7 @@ func (m *Image) PreferFile(t *task.Task) {
 	}
 	allConflicts := m.findConflicts(t)
 	conflicts := slices.DeleteFunc(slices.Clone(allConflicts), func(c conflict) bool { return c.content == nil })
-	m.keepVersions(t, conflicts, divergence.ChecksumMismatch, func(c conflict) []byte { return m.queue.newest[c.index].getBlock(c.index) })
+	m.keepVersions(t, conflicts, cause, func(c conflict) []byte { return m.queue.newest[c.index].getBlock(c.index) })
 	for _, c := range conflicts {
 		delete(m.queue.newest, c.index)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/checksum"
+	"twindisk/internal/divergence"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/task"
@@ -99,13 +100,18 @@ func (r *Replica) GetWriteBackError() error { return r.image.GetWriteBackError()
 func (r *Replica) ConfirmLog() { r.image.ConfirmLog() }
 
 // PreferImage leaves such content in the image instead, because the node's metadata may be older.
-func (r *Replica) PreferImage(t *task.Task) { r.image.PreferFile(t) }
+func (r *Replica) PreferImage(t *task.Task) { r.image.PreferFile(t, divergence.ChecksumMismatch) }
+
+// PreferImageAtRejoin is PreferImage for a node that discards its writes. That is no evidence of a rollback or of damage.
+func (r *Replica) PreferImageAtRejoin(t *task.Task) {
+	r.image.PreferFile(t, divergence.ForcedPromotion)
+}
 
 // replayPayloads ends the opening of the replica. isLogStale means that the image may be newer than the payloads.
 func (r *Replica) replayPayloads(t *task.Task, isLogStale bool) {
 	r.image.Replay(t, r.log, r.KeepReplayConflicts)
 	if isLogStale {
-		r.image.PreferFile(t)
+		r.PreferImage(t)
 		_ = r.image.WriteBackAll(t)
 	}
 }

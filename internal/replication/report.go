@@ -41,7 +41,7 @@ func (v *Volume) ReportForcedPromotion(isPeerIntact bool) {
 // keepReplayConflicts implements payload.KeepFunc.
 func (v *Volume) keepReplayConflicts(t *task.Task, contents []divergence.Content, blocks *rangeset.Set, cause divergence.Cause) {
 	var damaged *membership.Node
-	if !cause.IsAcceptance() {
+	if cause == divergence.ChecksumMismatch {
 		damaged = &v.shared.Self
 	}
 	var reports []divergence.Report
