@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"twindisk/internal/block"
 	"twindisk/internal/checksum"
 	"twindisk/internal/rangeset"
@@ -16,6 +18,7 @@ type Read struct {
 	lookup       checksum.Lookup
 	sums         [checksum.MaxLookupCount]checksum.Sum
 	stallToken   uint32
+	startedAt    time.Duration
 	pendingCount int
 }
 
@@ -41,6 +44,9 @@ func (d *Read) handleDiskDone() {
 	d.replica.Stall.End(d.stallToken)
 	if d.disk.Err != nil {
 		d.replica.options.ReadErrors.Add(1)
+		if d.replica.isSlowSince(d.startedAt) {
+			d.replica.slowReads.blocks.Add(rangeset.Range{First: d.lookup.First, Count: int64(len(d.lookup.Sums))})
+		}
 	}
 	d.handlePartDone()
 }
@@ -48,10 +54,10 @@ func (d *Read) handleDiskDone() {
 // Start reads blocks, which no write may change meanwhile, into buffer.
 func (d *Read) Start(blocks rangeset.Range, buffer []byte) {
 	r := d.replica
-	d.pendingCount, d.stallToken = 2, r.Stall.Begin()
+	d.pendingCount, d.stallToken, d.startedAt = 2, r.Stall.Begin(), r.Now()
 	d.disk.Kind, d.disk.Offset, d.disk.Data = store.Read, blocks.First*block.Size, buffer
-	r.image.Submit(&d.disk)
 	d.lookup.First, d.lookup.Sums = blocks.First, d.sums[:blocks.Count]
+	r.image.Submit(&d.disk)
 	if r.state.Table.Lookup(&d.lookup) {
 		d.handlePartDone()
 	}
@@ -65,11 +71,27 @@ func (d *Read) handlePartDone() {
 	result := ReadMatches
 	for index, stored := range d.lookup.Sums {
 		content := d.disk.Data[index*block.Size:][:block.Size]
-		if d.disk.Err != nil || stored != checksum.Compute(content) && !d.replica.state.MatchesLegacySum(d.lookup.First+int64(index), stored, content) {
+		if d.disk.Err != nil || !d.replica.matchesSum(d.lookup.First+int64(index), stored, content) {
 			result = ReadFailed
 		}
 	}
 	d.onDone(result)
+}
+
+func (r *Replica) matchesSum(index int64, stored checksum.Sum, content []byte) bool {
+	return stored == checksum.Compute(content) || r.state.MatchesLegacySum(index, stored, content)
+}
+
+// FindMismatches returns the indexes of the blocks whose content in buffer fails the check of a Read. No write may change blocks meanwhile.
+func (r *Replica) FindMismatches(t *task.Task, blocks rangeset.Range, buffer []byte) (indexes []int64) {
+	sums := make([]checksum.Sum, blocks.Count)
+	r.lookUpSums(t, &checksum.Lookup{}, blocks.First, sums)
+	for offset, stored := range sums {
+		if index := blocks.First + int64(offset); !r.matchesSum(index, stored, buffer[offset*block.Size:][:block.Size]) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 // ReadUnchecked reads whole blocks from first into buffer.

@@ -26,7 +26,7 @@ const (
 
 // slowReads describes the latest reads of scans that took over half the disk timeout. The zero value is empty.
 type slowReads struct {
-	// blocks holds the blocks of all those reads, and suspects those of the failed ones.
+	// blocks holds the blocks of all those reads and of guests' reads that failed as late. suspects holds those of the scans' failed ones.
 	blocks, suspects rangeset.Set
 	// failures holds the failed ones with one block, by its index.
 	failures map[int64]slowFailure
@@ -87,6 +87,11 @@ func (r *Replica) readForScan(t *task.Task, op *store.Op, mayExtendTimeout bool)
 	}
 	r.slowReads.noteRead(blocks, r.isSlowSince(startedAt), err != nil, r.Now())
 	return err
+}
+
+// OverlapsSlowRead reports that the latest read of one of blocks took over half the disk timeout.
+func (r *Replica) OverlapsSlowRead(blocks rangeset.Range) bool {
+	return r.slowReads.blocks.Overlaps(blocks)
 }
 
 // isSlowSince reports that over half the disk timeout has passed since startedAt.

@@ -95,6 +95,7 @@ func (v *Volume) Detach() {
 	v.updateWorkingSet()
 	l.close(c != nil && c.hasWrites())
 	if c != nil {
+		v.peerExpectedUntil = v.Now() + peerReturnPeriod
 		v.primary.restart()
 		c.detach()
 	} else {

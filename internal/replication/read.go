@@ -54,13 +54,30 @@ func (v *Volume) startReadRecovery(op *operation) {
 	v.Go(func(t *task.Task) {
 		// A volume that refuses only writes still starts reads, which no later abort would end.
 		isRefused := func() bool { return v.isAborted(op) || v.policy.Refusing && !v.isServing() }
-		for fetchRetryCount := 0; ; {
+		for fetchRetryCount, peerWaitCount := 0, 0; ; {
 			t.WaitUntil(&v.changed, func() bool { return v.isServing() && !v.primary.isRestarting || isRefused() })
 			if isRefused() {
 				v.complete(op, block.ErrUnavailable)
 				return
 			}
-			c := v.caller
+			c, isSlow := v.caller, v.Replica.OverlapsSlowRead(op.readBlocks)
+			if isSlow && c == nil && peerWaitCount < maxPeerWaitCount && v.Now() < v.peerExpectedUntil {
+				// The slow read may have ended the connection, and another one would keep the peer away.
+				if peerWaitCount++; !v.awaitPeer(t, isRefused) {
+					peerWaitCount = maxPeerWaitCount
+				}
+				continue
+			}
+			if isSlow && c != nil {
+				if v.readFromPeer(t, c, op.readBlocks, op.readBuffer) {
+					v.startBlockwiseRepair(op.readBlocks)
+					v.handleGoodRead(op)
+					return
+				}
+				if v.caller != c || isRefused() {
+					continue
+				}
+			}
 			outcome, err := v.reconcileLocked(t, Job{Blocks: op.readBlocks, Buffer: op.readBuffer, Seed: uint64(v.Now()), isForGuest: true})
 			switch {
 			case outcome.isReadable:

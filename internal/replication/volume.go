@@ -127,6 +127,8 @@ type Volume struct {
 	caller    *caller
 	secondary *secondary
 	linkCount uint64
+	// peerExpectedUntil is peerReturnPeriod after the end of the latest link as the primary, or 0.
+	peerExpectedUntil time.Duration
 
 	// unsynced holds the blocks that the primary has yet to compare with the peer's, given evidence. On a node
 	// that serves alone, once hasUncertain is set, it holds those that it has yet to check against its log.

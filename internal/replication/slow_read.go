@@ -1,0 +1,82 @@
+package replication
+
+import (
+	"errors"
+	"time"
+
+	"twindisk/internal/block"
+	"twindisk/internal/bufferpool"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/task"
+	"twindisk/internal/wire"
+)
+
+// This file serves a guest's read of blocks that the local disk reads slowly. Like a scan, it must not add up slow
+// reads under one lock. So the peer supplies the content, and the repair follows with one lock for each block.
+
+const (
+	// Within peerReturnPeriod after the end of a link, a read of slow blocks waits up to peerWaitTimeout for the next one.
+	peerReturnPeriod, peerWaitTimeout = time.Minute, 10 * time.Second
+	// maxPeerWaitCount bounds those waits for one read, and for the repair of one block.
+	maxPeerWaitCount = 4
+)
+
+// awaitPeer reports whether the volume serves with a link before peerWaitTimeout has passed or isCancelled returns true.
+func (v *Volume) awaitPeer(t *task.Task, isCancelled func() bool) bool {
+	for deadline := v.Now() + peerWaitTimeout; v.Now() < deadline && !isCancelled(); t.Sleep(leasePollInterval) {
+		if v.caller != nil && v.isServing() {
+			return true
+		}
+	}
+	return false
+}
+
+// readFromPeer fills buffer with the locked blocks, and reports whether it passes the same checks as a local read.
+// It changes neither copy, and reads locally only the blocks for which the peer has other content.
+func (v *Volume) readFromPeer(t *task.Task, c *caller, blocks rangeset.Range, buffer []byte) bool {
+	if v.isUndecided(blocks) {
+		return false
+	}
+	content, err := c.run(t, wire.Header{Type: wire.Fetch, Blocks: blocks}, nil, nil)
+	if err != nil || len(content) != int(blocks.Count)*block.Size {
+		return false
+	}
+	copy(buffer, content)
+	for _, index := range v.Replica.FindMismatches(t, blocks, buffer) {
+		if v.Replica.ReadUnchecked(t, index, sliceBlocks(buffer, blocks.First, rangeset.Range{First: index, Count: 1})) != nil {
+			return false
+		}
+	}
+	return len(v.Replica.FindMismatches(t, blocks, buffer)) == 0 && v.caller == c && !v.isUndecided(blocks)
+}
+
+// startBlockwiseRepair reconciles blocks one at a time, in the background. If the peer stays away, the next read or verify does.
+func (v *Volume) startBlockwiseRepair(blocks rangeset.Range) {
+	v.Go(func(t *task.Task) {
+		job := Job{Buffer: bufferpool.AllocateAligned(block.Size), Seed: uint64(v.Now()), isForGuest: true}
+		for index := blocks.First; index < blocks.End(); index++ {
+			job.Blocks = rangeset.Range{First: index, Count: 1}
+			if !v.reconcileWithPeer(t, job) {
+				return
+			}
+		}
+	})
+}
+
+// reconcileWithPeer repeats job while its link ends, and reports whether it has run to its end. It yields to a pause, which waits for every Job.
+func (v *Volume) reconcileWithPeer(t *task.Task, job Job) bool {
+	for range maxPeerWaitCount {
+		if !v.awaitPeer(t, func() bool { return v.policy.Refusing || v.policy.Paused }) {
+			return false
+		}
+		c := v.caller
+		_, err := v.Reconcile(t, job)
+		if errors.Is(err, ErrPeerFailure) {
+			c.fail(err)
+		}
+		if !isLinkError(err) {
+			return err == nil
+		}
+	}
+	return false
+}
