@@ -1,4 +1,4 @@
-# A restored block was repaired without a report while its checksum was unreadable
+# L87: A restored block was repaired without a report while its checksum was unreadable
 
 **Found by** the simulator, in one of 3,000 seeds with damaged checksum files, during the checks of other fixes. It was not shown on the real programs.
 
