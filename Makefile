@@ -17,11 +17,13 @@ demo: build ## Run a pair under load, damage a block, and kill the primary
 test: test-tools ## Install the test tools, then run every test
 	GO='$(GO)' PACKAGES='$(PACKAGES)' scripts/run-tests.sh $(TESTFLAGS)
 
-lint: ## Run go vet, golangci-lint and shellcheck
+lint: ## Run go vet, golangci-lint, shellcheck, black and flake8
 	scripts/install-test-tools.sh packages linter
 	$(GO) vet $(PACKAGES)
 	golangci-lint run $(PACKAGES)
 	git ls-files -z '*.sh' .ci/run 'packaging/hooks/*-vms' 'packaging/hooks/*-domains' 'packaging/debian/p*' | xargs -0 shellcheck -x
+	black --quiet --check --diff --line-length 140 test/knownbugs
+	flake8 test/knownbugs
 
 # make exports the variables of its command line, so the scripts see PROFILE and the others.
 bench: build ## Run one profile (PROFILE=peak), or compare with QEMU and the targets (ROWS='T1 T2')

@@ -7,7 +7,7 @@
 | Statement | The code |
 |---|---|
 | Promise 10 bounds in-flight memory by `buffer_pool_size` | NBD adds about 4 MiB per export and 128 KiB per connection, and a snapshot up to 10 MiB |
-| Damage passes as data in only two cases, both reported | Equal damage on both nodes stands without a report once both have lost the checksum (L59) |
+| Damage passes as data in only two cases, both reported | Equal damage on both nodes also stands once both have lost the checksum. Since the fix of L59 it is reported, unless the pair is degraded |
 | Promise 6 has no assumption on vhost-user | A stale client other than QEMU writes again ([K14](bug-K14-stale-vm-is-not-fenced.md)) |
 
 **Cause.** Pages were not revised with the code, or left out a condition.

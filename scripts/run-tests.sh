@@ -3,6 +3,7 @@
 #
 # Most tests wait for real timeouts, and suffer from a busy machine. The simulator, the Spin
 # models and the fault points need only CPU time, so they run beside those at a low priority.
+# The expected failures run last, since some of them fill a disk's queue or a CPU on purpose.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -10,10 +11,11 @@ readonly go=${GO:-go}
 read -ra patterns <<<"${PACKAGES:-./...}"
 cpu_count=$(nproc)
 packages=$("$go" list "${patterns[@]}")
-batch_packages=() system_packages=() unit_packages=()
+batch_packages=() system_packages=() unit_packages=() known_bug_packages=()
 for package in $packages; do
 	case $package in
 	*/spec | */test/simulation* | */test/faultpoint) batch_packages+=("$package") ;;
+	*/test/knownbugs) known_bug_packages+=("$package") ;;
 	*/test/campaign) system_packages=("$package" "${system_packages[@]}") ;; # It takes longest.
 	*/test/*) system_packages+=("$package") ;;
 	*) unit_packages+=("$package") ;;
@@ -35,5 +37,8 @@ if ((${#real_time_packages[@]})); then
 fi
 if ((${#batch_packages[@]})); then
 	wait $! || exit_status=1
+fi
+if ((${#known_bug_packages[@]})); then
+	"${command[@]}" "${known_bug_packages[@]}" "$@" || exit_status=1
 fi
 exit $exit_status

@@ -1,0 +1,38 @@
+package knownbugs_test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// knownIssuePattern matches the start of a known issue in the README, with its ID and its file in the journal.
+var knownIssuePattern = regexp.MustCompile(`(?m)^\| \[([A-Z]\d+)\]\((journal/[^)]+)\)`)
+
+func listKnownIssues(t *testing.T, section string) (ids []string) {
+	for _, match := range knownIssuePattern.FindAllStringSubmatch(section, -1) {
+		require.FileExists(t, filepath.Join("../..", match[2]))
+		ids = append(ids, match[1])
+	}
+	return ids
+}
+
+func TestKnownIssuesMatchTheExpectedFailures(t *testing.T) {
+	readme, err := os.ReadFile("../../README.md")
+	require.NoError(t, err)
+	shown, suspected, _ := strings.Cut(string(readme), "### Suspected")
+	listKnownIssues(t, suspected)
+	var ids, scripts []string
+	for _, failure := range listExpectedFailures(t) {
+		ids, scripts = append(ids, failure.getID()), append(scripts, filepath.Join("scripts", failure.command[0]))
+	}
+	require.ElementsMatch(t, slices.Compact(slices.Sorted(slices.Values(ids))), listKnownIssues(t, shown))
+	files, err := filepath.Glob("scripts/*.py")
+	require.NoError(t, err)
+	require.ElementsMatch(t, slices.Compact(slices.Sorted(slices.Values(scripts))), files)
+}
