@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the clients. **State:** open. No fix has been tried.
 
-**How it shows.** A guest that is limited to 10 IOPS cuts the others' rate to a tenth with empty requests, and looks idle.
+**How it shows.** A guest that is limited to 10 IOPS can send any number of empty requests, which slow the other guests, and looks idle.
 
 **Cause,** from reading the code below `internal/`. A turn is charged by segments, which omits empty descriptors, and requests that need no device never reach the limit.
 

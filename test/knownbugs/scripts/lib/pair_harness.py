@@ -303,13 +303,15 @@ class Pair:
         return next((node for node in self.nodes if node.is_running() and node.get_status().get("serving")), None)
 
     def is_in_sync(self):
-        return all((s := node.get_status()).get("state") == "in-sync" and s["can_fail_over"] for node in self.nodes) and self.find_primary()
+        return (
+            all((s := node.get_status()).get("state") == "in-sync" and s["would_take_over"] for node in self.nodes) and self.find_primary()
+        )
 
     def wait_in_sync(self, timeout=40):
         primary = poll_until(self.is_in_sync, timeout)
         if not primary:
             raise TimeoutError(f"not in sync after {timeout} s: {[node.get_status().get('problems') for node in self.nodes]}")
-        log_event(f"in-sync with can_fail_over=true, primary={primary.name}")
+        log_event(f"in-sync with would_take_over=true, primary={primary.name}")
         return primary
 
     def create_volume(self, size, volume="vm", is_named=False):
