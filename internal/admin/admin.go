@@ -47,7 +47,8 @@ type Status struct {
 	Serving          bool `json:"serving"`
 	PeerConnected    bool `json:"peer_connected"`
 	WitnessReachable bool `json:"witness_reachable"`
-	// CanFailOver reports WouldTakeOver, and that the secondary has no unchecked image and no block awaits a comparison.
+	// CanFailOver reports WouldTakeOver, and that the secondary has no unchecked image, no block awaits a comparison,
+	// and each unrepaired report names the primary as the damaged node.
 	CanFailOver bool `json:"can_fail_over"`
 	// WouldTakeOver reports that the secondary would take over if the primary died now, although reads of some blocks might then fail.
 	WouldTakeOver bool `json:"would_take_over"`

@@ -43,7 +43,7 @@ func (c *Catalog) deleteVolumes(t *task.Task, target metadata.Catalog) error {
 			return errors.Join(err, superblockErr)
 		}
 	}
-	c.finishRemovals(t)
+	c.finishRemovals(t, target)
 	return nil
 }
 
@@ -67,7 +67,7 @@ func (c *Catalog) storeTombstonesInSuperblock(t *task.Task) error {
 }
 
 // finishRemovals removes the files of the closed, durably deleted volumes. What fails is retried later.
-func (c *Catalog) finishRemovals(t *task.Task) {
+func (c *Catalog) finishRemovals(t *task.Task, target metadata.Catalog) {
 	if len(c.file.Removals) == 0 {
 		return
 	}
@@ -81,7 +81,7 @@ func (c *Catalog) finishRemovals(t *task.Task) {
 		if !hasFailed {
 			token = image.ChangeToken
 		}
-		err := c.removeImage(t, entry, image)
+		err := c.removeImage(t, entry, image, target)
 		if err == nil {
 			token = noImageToken
 			err = c.removeFiles(t, c.Owner.ListMetadataPaths(entry.ID))
@@ -141,7 +141,7 @@ func newRemovalError(name string, node membership.Node) error {
 }
 
 // removeImage leaves a named image, that of an unfinished adoption, and any file that is not the one of entry.
-func (c *Catalog) removeImage(t *task.Task, entry Entry, image Image) error {
+func (c *Catalog) removeImage(t *task.Task, entry Entry, image Image, target metadata.Catalog) error {
 	keepsImage := c.keepsImage(entry)
 	token, hasFailed := c.file.RemovalTokens[entry.ID]
 	if image.IsNamed && !keepsImage || image.ownerName != "" || entry.IsBeingAdopted() || token == noImageToken {
@@ -166,15 +166,24 @@ func (c *Catalog) removeImage(t *task.Task, entry Entry, image Image) error {
 		c.Logger.Warn("a file stays, because it may not be the deleted volume's image", "volume", entry.Name, "path", image.Path)
 		return nil
 	}
-	if keepsImage {
+	mayHaveChanged := hasFailed && token == ""
+	if keepsImage || mayHaveChanged && c.isPathRequiredByPeer(image.Path, target) {
 		keptPath := fmt.Sprintf("%s.%016x.kept", image.Path, entry.ID)
 		c.Logger.Error("the peer's catalog supersedes a volume, so its image is set aside", "volume", entry.Name, "path", keptPath)
 		return t.Offload(func() error { return c.Files.Rename(image.Path, keptPath) })
 	}
-	if hasFailed && token == "" {
-		return fmt.Errorf("%s may have changed since its removal failed: adopt it, remove it, or repeat the deletion", image.Path)
+	if mayHaveChanged {
+		return fmt.Errorf("%s may have changed since its removal failed: adopt it or remove it", image.Path)
 	}
 	return c.removeFiles(t, []string{image.Path})
+}
+
+// isPathRequiredByPeer reports that path is the default path of a volume in target that the peer has created and this node lacks.
+func (c *Catalog) isPathRequiredByPeer(path string, target metadata.Catalog) bool {
+	return slices.ContainsFunc(target.Volumes, func(entry Entry) bool {
+		_, isListed := c.file.FindByID(entry.ID)
+		return !isListed && entry.Origin != c.Self && entry.Paths[c.Self] == "" && c.getConfiguredPath(entry) == path
+	})
 }
 
 func (c *Catalog) keepsImage(entry Entry) bool {

@@ -114,7 +114,7 @@ func (c *Catalog) openListedVolumes(t *task.Task, mayHaveGrown bool) error {
 		c.publishVolume(volume)
 	}
 	if c.IsTrusted() {
-		c.finishRemovals(t)
+		c.finishRemovals(t, c.file.Catalog)
 	}
 	c.storeIfDue(t)
 	c.consumeAcceptances(t, opened)

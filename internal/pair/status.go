@@ -81,6 +81,11 @@ func (p *Pair) addFailoverRisks(status *admin.Status) {
 	}
 	isUnchecked := slices.ContainsFunc(status.Unchecked, func(images admin.UncheckedImages) bool { return images.Node == secondary })
 	status.CanFailOver = status.WouldTakeOver && !isUnchecked && status.DeferredVolumeCount == 0
+	if status.CanFailOver && status.UnrepairedDivergences > 0 {
+		status.CanFailOver = !slices.ContainsFunc(p.reporter.ListReports(), func(report divergence.Report) bool {
+			return !report.IsSettled() && (report.DamagedNode == nil || *report.DamagedNode == secondary)
+		})
+	}
 	if status.DeferredVolumeCount == 0 || status.UnrepairedDivergences == 0 {
 		return
 	}

@@ -53,7 +53,7 @@ func (m *Image) ConfirmLog() {
 }
 
 // PreferFile reports that the log was rolled back, has lost its checksums or is discarded. In each conflict, the file's content stays, and the payload's is kept and reported with cause.
-// An unreadable block stays a conflict, since content that nobody has seen must not displace an intact payload.
+// That includes an unreadable block, which may hold the only copy of a later write.
 func (m *Image) PreferFile(t *task.Task, cause divergence.Cause) {
 	if m.conflictState == noConflict || faultpoint.IsActive("replay-rolled-back-log") {
 		return
@@ -63,15 +63,12 @@ func (m *Image) PreferFile(t *task.Task, cause divergence.Cause) {
 	if m.conflictState == noConflict {
 		return
 	}
-	allConflicts := m.findConflicts(t)
-	conflicts := slices.DeleteFunc(slices.Clone(allConflicts), func(c conflict) bool { return c.content == nil })
+	conflicts := m.findConflicts(t)
 	m.keepVersions(t, conflicts, cause, func(c conflict) []byte { return m.queue.newest[c.index].getBlock(c.index) })
 	for _, c := range conflicts {
 		delete(m.queue.newest, c.index)
 	}
-	if len(conflicts) == len(allConflicts) {
-		m.conflictState = noConflict
-	}
+	m.conflictState = noConflict
 	m.scheduleWriteBack()
 }
 
