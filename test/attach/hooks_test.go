@@ -57,10 +57,10 @@ func (f hookFixture) getPIDPath(node membership.Node, name string) string {
 	return f.GetPath(node, "vms/"+name+".pid")
 }
 
-// getVMPID returns an empty string for a VM that does not run.
+// getVMPID returns an empty string for a VM that does not run. A killed QEMU leaves its PID file, and another process may reuse the ID.
 func (f hookFixture) getVMPID(node membership.Node, name string) string {
 	pid := strings.TrimSpace(pairtest.ReadText(f.getPIDPath(node, name)))
-	if pid == "" || pairtest.ReadText("/proc/"+pid+"/cmdline") == "" {
+	if pid == "" || !strings.Contains(pairtest.ReadText("/proc/"+pid+"/cmdline"), f.getPIDPath(node, name)) {
 		return ""
 	}
 	return pid
