@@ -11,3 +11,6 @@
 **Test.** `TestDemotionWithoutLibvirtKillsOnlyOwners`. `TestDomainsStopWhileLibvirtIsStuck` now passes the owner in `TWINDISK_VM_PIDS`, as the daemon does.
 
 **Rejected.** A list of the processes that have detached would still need a guess for those that it lacks.
+
+**Partly undone.** That cost let a VM run on both servers (O53, O54). The hook now spares a domain only if libvirt's last answer showed no disk of this node, so this bug remains if libvirtd fails
+between the unplug and the hook's next run (5 s with `on_check`). `TestDomainsStopWhileLibvirtIsStuck` has its first form again, and the other test is now `TestDemotionWithoutLibvirtSparesOnlyDomainsLastSeenWithoutADisk`.

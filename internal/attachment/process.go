@@ -35,6 +35,17 @@ func (p Process) isRunning() bool {
 	return err != nil || status.State != "Z" && (p.StartTime == 0 || status.Starttime == p.StartTime)
 }
 
+// isExiting reports that the kernel has begun to end the process, which may take seconds for much memory.
+func (p Process) isExiting() bool {
+	const exitingFlag = 0x4 // PF_EXITING
+	process, err := procfs.NewProc(p.PID)
+	if err != nil {
+		return false
+	}
+	status, err := process.Stat()
+	return err == nil && status.Flags&exitingFlag != 0
+}
+
 // Client is the process at the other end of a connection.
 type Client struct {
 	Process

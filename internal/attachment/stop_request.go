@@ -45,10 +45,10 @@ func BeginStop(volatileDirectory string) (stop Stop, err error) {
 	return stop, err
 }
 
-// Finish makes the requests for the VMs that have exited permanent. The others end with this process.
+// Finish makes the requests for the VMs that have exited, or are exiting, permanent. The others end with this process.
 func (stop Stop) Finish() (err error) {
 	for path, vm := range stop {
-		if !vm.isRunning() {
+		if vm.isExiting() || !vm.isRunning() {
 			err = errors.Join(err, stopRequest{VM: vm}.write(path))
 		}
 	}

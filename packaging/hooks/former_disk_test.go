@@ -15,12 +15,15 @@ func (h host) createDomainWithUnpluggedDisk() string {
 	return pid
 }
 
-func TestDemotionWithoutLibvirtKillsOnlyOwners(t *testing.T) {
+func TestDemotionWithoutLibvirtSparesOnlyDomainsLastSeenWithoutADisk(t *testing.T) {
 	h, _ := newLibvirtHost(t)
 	movedPID, ownerPID := h.createDomainWithUnpluggedDisk(), h.createDomain("web", h.formatNBDDisk())
+	readerPID := h.createDomain("reader", strings.Replace(h.formatNBDDisk(), "</disk>", "<readonly/></disk>", 1))
+	h.runHook("check")
 	demotion := h.newCommand("TWINDISK_EVENT=demote", "TWINDISK_VM_PIDS="+ownerPID, "bash", "hook", ".", "qemu+unix:///session?socket="+h.directory+"/missing.sock")
 	require.Error(t, demotion.Run(), "a domain that owns no volume may have a disk")
 	require.False(t, isRunning(ownerPID))
+	require.False(t, isRunning(readerPID))
 	require.True(t, isRunning(movedPID))
 	require.False(t, isSuspended(t, movedPID))
 }

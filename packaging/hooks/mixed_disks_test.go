@@ -5,11 +5,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/libvirt"
 )
 
 func TestDomainWithAVhostDiskOfThisNodeMustStartOne(t *testing.T) {
 	h, _ := newLibvirtHost(t)
-	pid := h.createDomain("web", h.formatNBDDisk())
+	vhostDisk, err := libvirt.FormatDisk(h.directory+"/vhost/vm00.sock", "vdb")
+	require.NoError(t, err)
+	pid := h.createDomain("web", h.formatNBDDisk()+vhostDisk)
 	getState := func(socketDirectory, startedVhostPIDs string) string {
 		h.writeFile("web.xml", formatDomain("web", h.formatNBDDisk()+`<disk type="vhostuser"><source type="unix" path="`+socketDirectory+`/vm00.sock"/></disk>`))
 		return strings.Fields(h.run("TWINDISK_EVENT=check", "TWINDISK_STARTED_VM_PIDS="+pid, "TWINDISK_STARTED_VHOST_PIDS="+startedVhostPIDs, "bash", "hook", ".", "qemu:///session"))[0]
@@ -17,4 +21,11 @@ func TestDomainWithAVhostDiskOfThisNodeMustStartOne(t *testing.T) {
 	require.Equal(t, "waiting", getState(h.directory+"/vhost", ""))
 	require.Equal(t, "running", getState(h.directory+"/vhost", pid))
 	require.Equal(t, "running", getState("/other-pair", ""))
+}
+
+func TestRunningDomainIgnoresAVhostDiskAddedToItsDefinition(t *testing.T) {
+	h, _ := newLibvirtHost(t)
+	pid := h.createDomain("web", h.formatNBDDisk())
+	h.writeFile("web.xml", formatDomain("web", `<disk type="vhostuser"><source type="unix" path="`+h.directory+`/vhost/vm00.sock"/></disk>`))
+	require.Regexp(t, "^running ", h.run("TWINDISK_EVENT=check", "TWINDISK_STARTED_VM_PIDS="+pid, "TWINDISK_STARTED_VHOST_PIDS=", "bash", "hook", ".", "qemu:///session"))
 }

@@ -94,7 +94,7 @@ func TestDomainsStopWhileLibvirtIsStuck(t *testing.T) {
 	require.False(t, isSuspended(t, pid))
 	runHook("suspend")
 
-	demotion := h.newCommand("TWINDISK_EVENT=demote", "TWINDISK_VM_PIDS="+pid, "bash", "hook", ".", "qemu:///session")
+	demotion := h.newCommand("TWINDISK_EVENT=demote", "bash", "hook", ".", "qemu:///session")
 	require.NoError(t, demotion.Start())
 	require.Eventually(t, func() bool { return !isRunning(pid) }, time.Minute, 20*time.Millisecond)
 	require.NoError(t, daemon.Signal(syscall.SIGCONT))
