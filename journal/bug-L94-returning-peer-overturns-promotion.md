@@ -16,7 +16,7 @@ so a slow witness gives no second writer. A peer with a promotion that may be th
 it becomes `diverged`, and keeps its data. The ages ignore the delay of a hello or renewal, so a peer that first served that shortly before the promotion may count as returning too.
 If the peer returns within one read interval of the promotion, reads cannot order the two: the promoted node holds requests until a hello does.
 
-**Tests.** `TestPromotionOutlastsReturningPrimary` in the simulator, `internal/membership/returning_peer_test.go`, and `NO_PRECEDENCE` in `spec/promotion`.
+**Tests.** `TestPromotionOutlastsReturningPrimary` in the simulator, `internal/membership/returning_peer_test.go`, and `NO_PRECEDENCE` in `spec/promotion`. L104 to L107 were found in this fix.
 
 **Wrong guess.** The model's new property first had no exception for a peer whose record at the witness is already above the promotion, and failed.
 The promoted node first withdrew whenever its reads could not prove that it was the earlier one. One fresh seed in 40 showed that, with a peer that returned after 1 s.

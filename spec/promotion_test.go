@@ -18,6 +18,9 @@ func TestPromotion(t *testing.T) {
 			"NO_WAIT_FOR_OPERATOR":     {"", property{"unordered_promotions_wait", "PROPERTY=5"}},
 			"NO_PROMOTION_OF_SERVER":   {"", property{"promoted_writes_are_not_disposable", "PROPERTY=4"}},
 			"NO_PRECEDENCE":            {"", property{"promotion_outlasts_returning_peer", "PROPERTY=6"}},
+
+			"NO_WAIT_FOR_REPLACED_LEASE":     {"", property{"replaced_lease_expires_first", "PROPERTY=7"}},
+			"NO_PRECEDENCE_AFTER_REPETITION": {"", property{"repetition_keeps_precedence", "PROPERTY=8"}},
 		},
 	}
 	promotion.check(t)

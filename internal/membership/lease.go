@@ -76,9 +76,10 @@ func (m *Machine) HoldsWitnessLease() bool {
 }
 
 func (m *Machine) observeLease(now time.Duration) {
-	if !m.HoldsWitnessLease() || !m.HasPeerLeaseExpired(now) {
+	if !m.HoldsWitnessLease() || !m.HasPeerLeaseExpired(now) || m.mustAwaitReplacedLease(now) {
 		return
 	}
+	m.inheritServingTime()
 	m.becomeUpToDate() // The sole replica has synced every write before acknowledging it.
 	m.volatile.HasHeldLease, m.witnessLeaseExpiry = true, 0
 	// An earlier process may have sent a release that has yet to take effect.
@@ -148,7 +149,11 @@ func (m *Machine) newLease(renewedAt time.Duration) Lease {
 // ReleaseLease returns the swap, if any, with which a stopped node publishes its last
 // checkpoint, and spares its next boot the wait for the lease. current is a recent read.
 func (m *Machine) ReleaseLease(current Snapshot) Action {
+	if m.mustAwaitReplacedLease(m.steppedAt) {
+		return Action{}
+	}
 	release := m.newLease(0)
+	release.FirstServedAt, release.LastRenewedAt = current.Lease.FirstServedAt, cmp.Or(current.Lease.RenewedAt, current.Lease.LastRenewedAt)
 	if !m.volatile.IsStopped || !m.HoldsWitnessLease() || current.Record != m.state.Record || current.Lease == release || faultpoint.IsActive("skip-lease-release") {
 		return Action{}
 	}

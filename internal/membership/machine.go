@@ -70,7 +70,7 @@ type Machine struct {
 	promotion          promotionView
 	// steppedAt is the time of the latest call of Next.
 	steppedAt time.Duration
-	// firstServedAt is when this process first served, or 0.
+	// firstServedAt is when this process first served, or what inheritServingTime has found, or 0.
 	firstServedAt time.Duration
 }
 
@@ -191,7 +191,7 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	if record.Term <= previous.Term || previous.Term > 0 && record.PairID != previous.PairID {
 		return
 	}
-	isServedByCopy := m.isServedByCopy(record)
+	isServedByCopy, wasServing := m.isServedByCopy(record), m.isServing()
 	isForked, isForced := m.isForkedBy(record), record.ForcedTerm != previous.ForcedTerm && previous.Term > 0
 	m.state.Record, m.state.Pending, m.exclusion = record, NoSwap, notExcluding
 	m.witness.isCurrent = m.witness.isCurrent && m.witness.Record == record
@@ -214,7 +214,7 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	switch {
 	case isForked || isForced && !m.IsPrimary():
 		m.markDefect(Diverged)
-		m.state.IsContested = m.state.IsContested || previous.IsForced && previous.Primary == self
+		m.state.IsContested = m.state.IsContested || previous.IsForced && previous.Primary == self || isForced && wasServing
 	case isForced && m.state.Defect == Diverged:
 		m.state.Defect, m.state.IsContested = NoDefect, false // Of two forced promotions, this node's own has prevailed.
 	case isServedByCopy:
@@ -253,7 +253,10 @@ func (m *Machine) isServedByCopy(record Record) bool {
 // ForcePromotion makes this node the sole primary on an operator's word that the peer is down.
 // isIntact means that no volume is known to lack writes which it once held.
 func (m *Machine) ForcePromotion(newPairID string, isIntact bool, now time.Duration) {
-	record, self := m.state.Record, m.config.Self
+	record, self, effectiveAt := m.state.Record, m.config.Self, now
+	if m.hasUnwrittenPromotion() && m.promotion.effectiveAt != 0 {
+		effectiveAt = m.promotion.effectiveAt // A repetition keeps the precedence over a peer that has returned since.
+	}
 	m.notePeerPromotion(&record)
 	if !m.isWitnessRecordForeign() {
 		m.notePeerPromotion(&m.witness.Record)
@@ -277,7 +280,7 @@ func (m *Machine) ForcePromotion(newPairID string, isIntact bool, now time.Durat
 	record.IsForced = true
 	m.Adopt(record, now)
 	m.state.Defect, m.state.PeerCheckpoint, m.state.ForgottenTerm, m.requiresResync = NoDefect, Checkpoint{}, 0, false
-	m.state.IsContested, m.promotion = false, promotionView{watchedSince: now, isEffective: true, effectiveAt: now}
+	m.state.IsContested, m.promotion = false, promotionView{watchedSince: now, isEffective: true, effectiveAt: effectiveAt}
 	if !faultpoint.IsActive("forced-disk-stays-outdated") {
 		m.state.Checkpoint += forcedCheckpointStep
 	}

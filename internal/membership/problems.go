@@ -68,6 +68,8 @@ func (m *Machine) describeReplica(now time.Duration) string {
 		return "this node may hold writes that the primary lacks: see `twindisk verify report`, then run `twindisk rejoin --discard-local-writes`"
 	case defect == NoDefect && m.hasUnwrittenPromotion() && !m.promotion.isEffective:
 		return "this node's forced promotion has not reached the witness, so it waits until no other node shows signs of serving"
+	case m.mustAwaitReplacedLease(now):
+		return fmt.Sprintf("this node's forced promotion may have replaced a valid lease, so it holds requests for up to %v", WitnessLeaseDuration)
 	case defect == NoDefect && m.IsPrimary() && m.witness.isReachable && m.mustAwaitLeaseExpiry(now):
 		return fmt.Sprintf("this node or the witness has restarted, so this node waits until the witness lease has not been renewed for %v", WitnessLeaseDuration)
 	case defect == NoDefect && m.IsPrimary() && !m.witness.isReachable && now >= m.getMirroringDeadline():

@@ -10,7 +10,7 @@ import (
 
 // This file orders a forced promotion that no witness has held against the other node's record. Its term says nothing
 // about when it was made, so the node that serves prevails, and raises its term above the other's. The other one withdraws.
-// But a process that has first served after the promotion took effect was down, as the operator said, and does not prevail.
+// But a node that has returned after the promotion took effect does not prevail. inheritServingTime tells a return from a restart.
 
 // contestedAdvice replaces the advice to discard a diverged node's writes if that node was forcibly promoted itself.
 const contestedAdvice = "after a forced promotion, each node may hold writes that the other lacks, and only you can choose: compare them with `twindisk verify report`; " +
@@ -26,6 +26,8 @@ type promotionView struct {
 	isEffective bool
 	// effectiveAt is when that first held in this process, or when it last outranked a promotion at the witness. It is 0 before that.
 	effectiveAt time.Duration
+	// peerLeaseExpiry ends the latest lease that this node has seen another instance renew since watchedSince, or is 0.
+	peerLeaseExpiry time.Duration
 	// rivalTerm is the highest term of a peer whose promotion this node must outrank, or 0.
 	rivalTerm uint64
 }
@@ -173,7 +175,7 @@ func (m *Machine) watchPromotion(now time.Duration) {
 	case isLeaseValid && view.previousLeaseWrite.writtenAfter > promotion.watchedSince && !m.precedesLeaseHolder(view.leaseWrite.seenAt):
 		m.withdrawPromotion(&view.Record)
 	case isLeaseValid && view.leaseWrite.writtenAfter > promotion.watchedSince:
-		promotion.isEffective = false
+		promotion.isEffective, promotion.peerLeaseExpiry = false, view.leaseWrite.seenAt+WitnessLeaseDuration
 	case !isLeaseValid && now > promotion.watchedSince+startupTimeout && (view.hasAnswered || view.failureCount >= outageFailureCount):
 		promotion.isEffective, promotion.effectiveAt = true, cmp.Or(promotion.effectiveAt, now)
 	}
@@ -186,6 +188,26 @@ func (m *Machine) precedesLeaseHolder(renewedAt time.Duration) bool {
 	servingAge := view.Lease.RenewedAt - view.Lease.FirstServedAt
 	return effectiveAt != 0 && view.Record.Primary != m.config.Self && renewedAt-servingAge > effectiveAt &&
 		!faultpoint.IsActive("returning-peer-prevails")
+}
+
+// mustAwaitReplacedLease reports that the lease which this node's promotion has replaced may still let its holder serve.
+// If an earlier process has written the record, and never served under it, that lease may date from just before this one's start.
+func (m *Machine) mustAwaitReplacedLease(now time.Duration) bool {
+	expiry := m.promotion.peerLeaseExpiry
+	if m.state.Record.IsForced && !m.volatile.HasHeldLease && m.witness.Lease.RenewedAt < m.startedAt {
+		expiry = m.startedAt + WitnessLeaseDuration
+	}
+	return m.HoldsWitnessLease() && now < expiry
+}
+
+// inheritServingTime takes firstServedAt from the lease of this instance's previous process if the gap
+// is below RenewalTimeout. `promote --force` watches for longer, so this node was not down throughout any such watch.
+func (m *Machine) inheritServingTime() {
+	lease := &m.witness.Lease
+	renewedAt := cmp.Or(lease.RenewedAt, lease.LastRenewedAt)
+	if m.firstServedAt == 0 && renewedAt < m.startedAt && m.startedAt < renewedAt+RenewalTimeout {
+		m.firstServedAt = lease.FirstServedAt
+	}
 }
 
 // measureAge returns the time from since to the latest call of Next, or 0 if since is 0.

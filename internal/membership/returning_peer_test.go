@@ -47,12 +47,14 @@ func TestPromotedNodeHoldsRequestsUntilItReplacesLease(t *testing.T) {
 	}
 	require.Positive(t, swapCount)
 	f.run(3*time.Second, f.b, f.a)
-	require.True(t, f.b.getPermission().Serve)
 	require.Equal(t, Diverged, f.a.GetReplicaState())
+	f.run(WitnessLeaseDuration, f.b, f.a)
+	require.True(t, f.b.getPermission().Serve)
 }
 
 func TestHelloOrdersPromotionThatReadsCannot(t *testing.T) {
 	f := newDegradedFixture(t)
+	f.now += RenewalTimeout // Node a is down during the watch of `promote --force`.
 	f.b.ForcePromotion("", true, f.now)
 	f.b.store()
 	f.a = f.a.restart()

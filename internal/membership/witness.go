@@ -22,8 +22,10 @@ func (c Checkpoint) Supersedes(stored Checkpoint) bool {
 type Lease struct {
 	// RenewedAt is when the holder sent the renewal, on its own clock. It is 0 after a release.
 	RenewedAt time.Duration `json:"renewed_at"`
-	// FirstServedAt is when the holder's process first served, on the same clock. It is 0 if that is unknown.
+	// FirstServedAt is when the holder first served after its latest return, on the same clock. It is 0 if that is unknown.
 	FirstServedAt time.Duration `json:"first_served_at,omitzero"`
+	// LastRenewedAt is the RenewedAt that a release has replaced, and otherwise 0.
+	LastRenewedAt time.Duration `json:"last_renewed_at,omitzero"`
 	Checkpoint    Checkpoint    `json:"checkpoint"`
 }
 

@@ -24,6 +24,8 @@ bit reaches_witness[2], is_link_up;
 byte promotion_count;
 /* The node's promotion took effect before its peer's process first served. The code derives that from two ages. */
 bit has_served[2], is_earlier[2];
+/* The node has replaced a lease that was still valid. */
+bit has_replaced_lease[2];
 /* History: `promote --force` has succeeded on the node. */
 bit is_chosen[2];
 
@@ -64,7 +66,7 @@ bit is_chosen[2];
 #define is_checked(number) (PROPERTY == 0 || PROPERTY == number)
 /* Spin prints the expression of a failed assertion, so each has a name. */
 hidden byte second_writer_needs_partition, serving_node_prevails, writers_converge, promoted_writes_are_not_disposable, unordered_promotions_wait,
-  promotion_outlasts_returning_peer;
+  promotion_outlasts_returning_peer, replaced_lease_expires_first, repetition_keeps_precedence;
 #define check(number, name, condition) name = !is_checked(number) || (condition); assert(name)
 
 #define note_promotion(n, r) peer_forced_term[n] = maximum(peer_forced_term[n], (primary[r] != n -> forced_term[r] : 0))
@@ -81,7 +83,7 @@ inline adopt(n, r) {
      if
      :: forced_term[r] != forced_term[n] && primary[r] != n ->
 #ifndef NO_CONTESTED_MARK
-        is_contested[n] = is_contested[n] || has_promotion(n);
+        is_contested[n] = is_contested[n] || has_promotion(n) || serves(n);
 #endif
         check(4, promoted_writes_are_not_disposable, !has_promotion(n) && (!is_chosen[n] || is_contested[n]));
         is_diverged[n] = 1
@@ -97,8 +99,16 @@ inline write_record(n, above) {
   term[WITNESS] = term[n]; forced_term[WITNESS] = forced_term[n]; primary[WITNESS] = n; has_lease[n] = 1; is_earlier[n] = 0
 }
 
+inline write_promotion(n) {
+  write_record(n, 0);
+#ifndef NO_WAIT_FOR_REPLACED_LEASE
+  has_replaced_lease[n] = has_lease[other(n)]; has_lease[n] = !has_replaced_lease[n];
+#endif
+  check(7, replaced_lease_expires_first, !serves(n) || !has_lease[other(n)])
+}
+
 /* Node n acts on its peer's hello. The peer may miss the one of n. */
-hidden byte was_only_server, was_unordered;
+hidden byte was_only_server, was_unordered, was_earlier;
 inline receive_hello(n) {
   was_only_server = serves(n) && !serves(other(n)) && has_unwritten(other(n)) && !overrides(other(n));
   was_unordered = !serves(0) && !serves(1) && has_unwritten(0) && has_unwritten(1) && !overrides(0) && !overrides(1);
@@ -149,6 +159,8 @@ end:
   do
   :: d_step { !is_healing && is_running[self] -> is_running[self] = 0; is_effective[self] = 0; has_lease[self] = 0;
        has_served[self] = 0; is_earlier[self] = 0; is_earlier[other(self)] = has_unwritten(other(self)) && is_effective[other(self)] }
+  /* A restart of the lease holder that is shorter than the watch of a promotion keeps has_served. */
+  :: d_step { !is_healing && has_lease[self] -> is_effective[self] = 0; has_lease[self] = 0 }
   :: d_step { !is_running[self] -> is_running[self] = 1;
 #ifdef NO_WATCH_AT_START
        if :: has_unwritten(self) -> take_effect(self); check_start(self) :: else fi;
@@ -166,7 +178,12 @@ end:
   :: d_step { !is_healing && serves(self) && promotion_count < PROMOTION_COUNT && (!reaches_witness[self] || has_read_witness(self)) ->
        promotion_count++; is_chosen[self] = 1;
 #ifndef NO_PROMOTION_OF_SERVER
+       was_earlier = has_unwritten(self) && is_earlier[self];
        force_term(self, peer_forced_term[self]); take_effect(self); has_lease[self] = 0;
+#ifndef NO_PRECEDENCE_AFTER_REPETITION
+       is_earlier[self] = is_earlier[self] || was_earlier;
+#endif
+       check(8, repetition_keeps_precedence, !was_earlier || is_earlier[self]);
 #endif
        skip }
   :: d_step { is_running[self] && has_unwritten(self) && !is_effective[self] && !has_unread_hello(self) && !hears_serving_peer(self) && !sees_renewals(self) &&
@@ -187,8 +204,9 @@ end:
   :: d_step { is_running[self] && has_unwritten(self) && has_read_witness(self) && sees_renewals(self) && !precedes(self) -> withdraw(self, WITNESS) }
 #endif
   /* The swap compares the lease, so it fails as long as the peer renews that. A node that precedes the holder holds requests until it succeeds. */
-  :: d_step { serves(self) && has_unwritten(self) && has_read_witness(self) && (!has_lease[other(self)] || precedes(self)) -> write_record(self, 0) }
-  :: d_step { is_running[self] && reaches_witness[self] && has_witness_record(self) && primary[self] == self && !is_diverged[self] && !has_lease[self] -> has_lease[self] = 1; has_served[self] = 1 }
+  :: d_step { serves(self) && has_unwritten(self) && has_read_witness(self) && (!has_lease[other(self)] || precedes(self)) -> write_promotion(self) }
+  :: d_step { is_running[self] && reaches_witness[self] && has_witness_record(self) && primary[self] == self && !is_diverged[self] && !has_lease[self] &&
+       (!has_replaced_lease[self] || !has_lease[other(self)]) -> has_lease[self] = 1; has_served[self] = 1; has_replaced_lease[self] = 0 }
   od
 }
 

@@ -212,8 +212,10 @@ func TestTwoForcedPromotionsLeaveOneDiverged(t *testing.T) {
 		c.forceBothPromotions()
 		c.heal(nodeA)
 		c.RunFor(5 * time.Second)
+		a, b := c.getStatus(nodeA), c.getStatus(nodeB)
+		require(a.Serving != b.Serving, "serving is %t on both nodes, expected exactly one server", a.Serving)
 		server := nodeB
-		if c.getStatus(nodeA).Serving {
+		if a.Serving {
 			server = nodeA
 		}
 		c.RunFor(membership.WitnessLeaseDuration) // Until its lease expires, the witness may hold the record of the node that has yielded.
