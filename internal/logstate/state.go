@@ -188,13 +188,18 @@ func (s *State) dropUnmirrored() {
 
 func (s *State) completeWrite(r *record, position writelog.Position) {
 	r.state, s.unsynced = completed, append(s.unsynced, position)
-	if s.IsReplaying {
+	if s.IsReplaying || r.isFallback() {
 		return
 	}
 	s.storeSums(r)
 	if write := s.getEntry(r); s.versions.blocks.Overlaps(write.Blocks) {
 		s.versions.add(&write, recovery.Applied) // It outranks the earlier versions, which count again if its sync fails.
 	}
+}
+
+// isFallback reports that r has the checksums of rejected copies, which must not reach the table.
+func (r *record) isFallback() bool {
+	return r.flags&(writelog.Postpones|writelog.Rejects) == writelog.Postpones
 }
 
 func (s *State) storeSums(r *record) {
@@ -213,6 +218,14 @@ func (s *State) storeSums(r *record) {
 
 func (s *State) markSynced(r *record) {
 	r.state = synced
+	if r.isFallback() {
+		fallback := s.getEntry(r)
+		fallback.Position = recovery.FallbackPosition
+		s.Sets.Add(blockset.Dirty, fallback.Blocks)
+		s.versions.remove(fallback.Blocks, 0, recovery.FallbackPosition+1)
+		s.versions.add(&fallback, recovery.Applied)
+		return
+	}
 	if !r.isInTable {
 		s.storeSums(r)
 	}

@@ -55,6 +55,9 @@ type Decision struct {
 	MayLackWrite [2]bool
 	// HasMissedWrite is set likewise. It marks a copy that the returned version could overwrite without a report.
 	HasMissedWrite [2]bool
+	// NeedsFallback is set likewise. It marks a copy that is good unless the unreadable one holds a later, unflushed write,
+	// or that awaits an unreadable one with an unconfirmed checksum.
+	NeedsFallback [2]bool
 }
 
 // Block is the input of Decide.
@@ -72,6 +75,7 @@ type Block struct {
 // Decide returns what to do about the block, and the checksum of the content that stands. If none does, it is the required checksum, or Unknown.
 // It changes b.
 func Decide(b *Block) (Decision, checksum.Sum) {
+	fallbacks := [2]checksum.Sum{b.Sides[Local].extractFallback(), b.Sides[Peer].extractFallback()}
 	if b.mayHaveLegacySums() {
 		b.translatePeerLegacySums()
 	}
@@ -80,8 +84,9 @@ func Decide(b *Block) (Decision, checksum.Sum) {
 		decision, sum = b.reviseForLegacyCollision(decision, sum)
 	}
 	decision, sum = b.reviseForUnconfirmedSums(decision, sum)
+	decision, sum = b.reviseForFallbacks(decision, sum, fallbacks)
 	if decision.Action == Retry && !b.IsAlone {
-		decision.MayLackWrite, sum = b.findLackingSides(sum)
+		sum = b.markLackingSides(&decision, sum)
 		decision.HasMissedWrite = [2]bool{b.hasMissedWrite(Local, sum), b.hasMissedWrite(Peer, sum)}
 	}
 	return b.keepUnmirroredWrite(decision), sum

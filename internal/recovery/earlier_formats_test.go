@@ -96,6 +96,12 @@ func TestDecideOnEvidenceOfEarlierFormats(t *testing.T) {
 			a: "holds:unreadable table:v1" + marked, b: "holds:v1 table:v1 legacy excluded", expected: "retry; report read-error of a"},
 		{title: "that write stands once it is readable", a: "holds:v2 table:v1 unconfirmed", b: "holds:v1 table:unknown rejected",
 			expected: "overwrite b with v2, saving the bytes; report unverified"},
+		{title: "it also stands after its node was excluded", a: "holds:v2 table:v1 unconfirmed excluded", b: "holds:v1 table:unknown v1@0:applied rejected dirty",
+			expected: "overwrite b with v2, saving the bytes; report unverified"},
+		{title: "unless the other may have written since", a: "holds:v2 table:v1 unconfirmed excluded", b: "holds:v1 table:unknown rejected dirty",
+			expected: "reject; report no-good-copy of b"},
+		{title: "the rejected copy does not stand beside an empty disk", a: "holds:v0 table:unknown outdated excluded", b: "holds:v1 table:unknown v1@0:applied rejected dirty",
+			expected: "reject; report no-good-copy of b"},
 		{title: "nor does another version", isLastAttempt: true, a: "holds:unreadable table:v2" + marked, b: "holds:v1 table:v1 legacy excluded",
 			expected: "retry; report read-error of a"},
 	} {

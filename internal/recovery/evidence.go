@@ -6,6 +6,7 @@
 //	overwrite.go  if one does, is the other copy's difference reported, and are its bytes kept?
 //	accept.go     if none does, may a copy stand nevertheless?
 //	unreadable.go if a copy is unreadable, may the other lack one of its writes?
+//	fallback.go   if it was rejected for that, and no node has the write, does it stand again?
 //
 // legacy_sums.go and unconfirmed_sums.go add the evidence that earlier formats have stored.
 package recovery

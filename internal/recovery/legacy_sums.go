@@ -68,6 +68,14 @@ func (b *Block) keepUnmirroredWrite(decision Decision) Decision {
 	return decision
 }
 
+// HasOnlyLegacyProof reports that side is unreadable, and has the legacy checksum sum of a block that the other has rejected and not written since.
+// Its table already fails any other content, and a rejection would keep the intact copy from matching.
+func (b *Block) HasOnlyLegacyProof(side Side, sum checksum.Sum) bool {
+	own, other := b.getSides(side)
+	isUnchanged := !own.Sets.Has(blockset.Outdated|blockset.Restored) && !own.hasOpenWrite() && !own.mayHaveLostWrite()
+	return own.IsUnreadable && own.MayHaveLegacySums && own.Stored == sum && sum != checksum.Unknown && isUnchanged && other.Sets.Has(blockset.Rejected)
+}
+
 // unifyUnmatchedTables gives both nodes one stored checksum if no copy matches either, and reports that. Each node converts
 // its table by itself, so the two may be checksums of one version, which no content is left to show.
 func (b *Block) unifyUnmatchedTables() bool {

@@ -30,22 +30,26 @@ func (b *Block) findUnreadableWrite(side Side, rank uint64, recorder Side) (writ
 	return Version{}, false
 }
 
-// findLackingSides returns Decision.MayLackWrite for a block without a verdict, and the checksum that replaces sum in the tables of those sides.
-func (b *Block) findLackingSides(sum checksum.Sum) (mayLackWrite [2]bool, _ checksum.Sum) {
+// markLackingSides sets MayLackWrite and NeedsFallback of a decision without a verdict, and returns the checksum that replaces sum in the tables of those sides.
+func (b *Block) markLackingSides(decision *Decision, sum checksum.Sum) checksum.Sum {
 	required, _ := b.findRequired()
 	for _, side := range bothSides {
 		own, claim, rank := &b.Sides[side], b.findClaim(side), b.rankContent(side, required)
 		if !own.isUnrefuted() {
+			decision.NeedsFallback[side] = sum == checksum.Unknown && b.awaitsUnconfirmedCopy(side)
 			continue
 		}
 		// A rejection erases the records of side, so only a write that the other log lists would still be recognized.
 		if write, isFound := b.findUnreadableWrite(side, rank, side.GetOpposite()); isFound && rank > 0 {
-			mayLackWrite[side], sum = true, write.Sum
+			decision.MayLackWrite[side], decision.NeedsFallback[side], sum = true, !b.mayLackWrite(side, rank), write.Sum
 		} else if claim.Sum != required.Sum && claim.Position <= required.Position {
-			mayLackWrite[side] = claim.Sum != checksum.Unknown || own.mayHaveLostWrite()
+			decision.MayLackWrite[side] = claim.Sum != checksum.Unknown || own.mayHaveLostWrite()
+		} else if claim.Position < required.Position && rank == 0 && !own.IsUnreadable && own.hasUncertainWrite() {
+			// The required write has repeated the content in the table, and the copy holds a write between the two.
+			decision.MayLackWrite[side] = !b.mayHoldTornWrite(side, required) && !b.mayHoldUnlistedWrite()
 		}
 	}
-	return mayLackWrite, sum
+	return sum
 }
 
 // hasMissedWrite reports that a missed or interrupted write explains why the copy of side lacks the content with sum, which the other side may hold.

@@ -108,10 +108,15 @@ func (r *reconciliation) planBlock(index int) plan {
 		case r.copies[side] == nil || decision.Action == recovery.Refer:
 		case decision.Action == recovery.Retry:
 			// Once the resync has finished, this node counts as in sync, and must not serve an old copy after a failover.
-			result.needsSums[side] = r.job.IsLastAttempt && (!e.IsAuthority() || decision.MayLackWrite[side])
+			result.needsSums[side] = r.job.IsLastAttempt && needsRejection(&b, recovery.Side(side), decision, sum)
 		default:
 			result.needsSums[side] = r.copies[side][index].Stored != sum || e.IsStoredLegacy && !b.IsAlone || e.Sets.Has(blockset.Rejected) != (decision.Action == recovery.Reject)
 		}
 	}
 	return result
+}
+
+// needsRejection reports that side, once it is in sync and alone, might serve an old version of a block without a verdict.
+func needsRejection(b *recovery.Block, side recovery.Side, decision recovery.Decision, sum checksum.Sum) bool {
+	return decision.MayLackWrite[side] || !b.Sides[side].IsAuthority() && !b.HasOnlyLegacyProof(side, sum)
 }

@@ -346,7 +346,19 @@ func (r *reconciliation) storeSums(t *task.Task, p plan, blocks rangeset.Range) 
 			}
 		}
 	}
-	return nil
+	return r.storeFallbacks(t, p, blocks)
+}
+
+// storeFallbacks follows the rejection of good copies, and records their checksums. It changes r.sums.
+func (r *reconciliation) storeFallbacks(t *task.Task, p plan, blocks rangeset.Range) error {
+	side := slices.Index(p.NeedsFallback[:], true)
+	if side < 0 || !p.needsSums[side] {
+		return nil
+	}
+	for index, found := range r.getCopies(recovery.Side(side), blocks) {
+		r.getSums(blocks)[index] = found.Actual
+	}
+	return r.write(t, recovery.Side(side), wire.Header{Type: wire.SetSums, Blocks: blocks, Flags: wire.Postpones | wire.FUA}, 0, nil)
 }
 
 // sliceBlocks returns the part of buffer, which starts at block first, that holds blocks.

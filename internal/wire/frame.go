@@ -68,6 +68,7 @@ const (
 	// MayDecline lets an Examine of several blocks return no payload if their reads are slow.
 	MayDecline
 	// Postpones adds to Rejects that the node has missed the write with those checksums, and is not known to be damaged.
+	// Without Rejects, it marks the checksums of rejected copies that stand if no node has that write.
 	Postpones
 )
 

@@ -88,6 +88,7 @@ const (
 	// Its data goes to the group log, or it waits for the write-back of an earlier payload.
 	Deferred
 	// Postpones adds to Rejects that the node has missed the write with those checksums. The record becomes an Unacknowledged version, which explains the old content.
+	// Without Rejects, the record leaves the table, and becomes the version at recovery.FallbackPosition.
 	Postpones
 )
 

@@ -1,0 +1,54 @@
+package recovery
+
+import (
+	"twindisk/internal/blockset"
+	"twindisk/internal/checksum"
+	"twindisk/internal/divergence"
+)
+
+// This file handles a good copy that was rejected because the unreadable one might hold a later, unflushed write.
+// Its table has the checksum of that write, so its reads fail. Its own checksum, the fallback, is a version at FallbackPosition.
+
+// FallbackPosition precedes every write.
+const FallbackPosition = 0
+
+// extractFallback removes the fallback from the versions. It returns Unknown if there is none, or if a write may have replaced it.
+func (e *Evidence) extractFallback() checksum.Sum {
+	if !e.Sets.Has(blockset.Rejected) || len(e.Versions) == 0 || e.Versions[0].Position != FallbackPosition {
+		return checksum.Unknown
+	}
+	fallback := e.Versions[0].Sum
+	e.Versions = e.Versions[1:]
+	if !e.isIntact() || e.hasVersion(func(v Version) bool { return v.Outcome != Unacknowledged }) {
+		return checksum.Unknown
+	}
+	return fallback
+}
+
+// reviseForFallbacks lets a copy that matches its fallback stand, once the other copy is known to lack the write with sum too. fallbacks is indexed by Side.
+func (b *Block) reviseForFallbacks(decision Decision, sum checksum.Sum, fallbacks [2]checksum.Sum) (Decision, checksum.Sum) {
+	for _, side := range bothSides {
+		own, other := b.getSides(side)
+		switch {
+		case decision.Action != Reject || fallbacks[side] == checksum.Unknown || !own.holds(fallbacks[side]) || own.Stored != sum:
+		case b.IsAlone:
+			decision.Action = Retry // A verdict would erase the fallback.
+		case sum == checksum.Unknown:
+			// This fallback proves no content. It shows that side has not written the block since the other was its source.
+			if other.HasUnconfirmedSum && !other.HasLostWrites && !other.Sets.Has(blockset.Outdated|blockset.Restored|blockset.Rejected) {
+				return Decision{Action: Overwrite, Source: side.GetOpposite(), Cause: divergence.Unverified, KeepsOverwritten: true}, other.Actual
+			}
+		case other.isBlank() && other.holds(checksum.Zero) && !b.areEqual():
+			return Decision{Action: Overwrite, Source: side}, own.Actual
+		case b.areEqual() && (other.Sets.Has(blockset.Rejected) || b.findClaim(side.GetOpposite()).Sum != sum):
+			return Decision{}, own.Actual
+		}
+	}
+	return decision, sum
+}
+
+// awaitsUnconfirmedCopy reports that side is being readmitted, and that the other's unreadable copy, which has no confirmed checksum, will replace its own.
+func (b *Block) awaitsUnconfirmedCopy(side Side) bool {
+	own, other := b.getSides(side)
+	return !own.IsAuthority() && !own.IsUnreadable && other.IsUnreadable && other.HasUnconfirmedSum && other.hasKeptWrites()
+}
