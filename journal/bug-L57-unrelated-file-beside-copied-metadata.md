@@ -12,4 +12,6 @@
 of the whole directory without a reboot makes the restored log unusable, and must need no operator (`TestFileByFileRestoreWithoutRebootNeedsNoOperator`).
 The checksum table of such a restore is intact, and could still be compared. That was not tried.
 
+So does the exemption of a log that the run directory has repaired: see [S79](bug-S79-restored-directory-is-refused.md).
+
 **Test.** `TestUnrelatedFileBesideCopiedMetadataIsRefused`.

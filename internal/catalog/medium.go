@@ -33,7 +33,7 @@ func (c *Catalog) confirmMedium(t *task.Task, k imageCheck, volume *openedVolume
 	}
 	c.watchRead(k.Path, volume.entry.Size, func(doneBytes *atomic.Int64) { err = volume.ConfirmImage(t, doneBytes) })
 	// The images of a copied data directory are new files by necessity, so only content that contradicts the metadata counts against them.
-	if err == nil || k.isCopiedWithStore && errors.Is(err, imagecheck.ErrNoChecksums) {
+	if err == nil || k.isCopiedWithStore && (errors.Is(err, imagecheck.ErrNoChecksums) || errors.Is(err, imagecheck.ErrLaterChecksums)) {
 		return nil
 	}
 	if errors.Is(err, imagecheck.ErrUnreadable) {

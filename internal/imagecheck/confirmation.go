@@ -41,6 +41,9 @@ var ErrUnreadable = errors.New("too few of its blocks can be read")
 // ErrNoChecksums means that no comparison is possible, because the volume's metadata is unusable.
 var ErrNoChecksums = errors.New("the volume's checksums are lost")
 
+// ErrLaterChecksums means that an image which was restored with the metadata need not match, because the run directory has repaired the log.
+var ErrLaterChecksums = errors.New("the volume's checksums are later than its restored metadata")
+
 // KeepFunc durably saves all of contents, or none.
 type KeepFunc func(t *task.Task, contents []divergence.Content) (isKept bool, err error)
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"sync/atomic"
 
 	"twindisk/internal/imagecheck"
@@ -65,5 +66,9 @@ func (r *Replica) ConfirmImage(t *task.Task, doneBytes *atomic.Int64, keep image
 	case !r.ImageCheck.IsUncheckedAtOpen():
 		return nil
 	}
-	return imagecheck.ConfirmImage(t, r.getImageSource(), doneBytes, keep)
+	err := imagecheck.ConfirmImage(t, r.getImageSource(), doneBytes, keep)
+	if err != nil && r.loaded.isLogRolledBack {
+		return fmt.Errorf("%w; %w", err, imagecheck.ErrLaterChecksums)
+	}
+	return err
 }

@@ -21,7 +21,7 @@ import (
 
 // loadResult is what Load passes to Recover.
 type loadResult struct {
-	hasTail, needsSnapshot, isFormat1 bool
+	hasTail, needsSnapshot, isFormat1, isLogRolledBack bool
 	// missedGrowth holds the blocks that the volume has gained since the snapshot.
 	missedGrowth rangeset.Range
 	// loss is why the metadata is unusable, and minOffset then bounds the offsets of the lost log.
@@ -84,7 +84,7 @@ func (r *Replica) loadSnapshot(t *task.Task, s *statefile.Snapshot) error {
 	var recovered writelog.Recovered
 	r.log, recovered = writelog.Open(t, r.getLogStorage(), s.Log, r.loaded.minOffset)
 	r.loaded.hasTail, r.loaded.minOffset = recovered.HasTail, max(r.loaded.minOffset, recovered.End, s.Log.Start)
-	if recovered.IsRolledBack {
+	if r.loaded.isLogRolledBack = recovered.IsRolledBack; recovered.IsRolledBack {
 		// The tail has repaired the log. An image that was restored with it is unchecked.
 		r.options.Logger.Error("the write log's file was rolled back", "path", r.paths.Image)
 	}

@@ -26,3 +26,27 @@ func TestUnrelatedFileBesideCopiedMetadataIsRefused(t *testing.T) {
 	p.RunCommand(nodeB, 0, "volume", "accept-image", p.imagePath)
 	p.requireRecovery()
 }
+
+// The run directory repairs the restored log, so every checksum is later than the restored image.
+func TestRestoreOfRunningNodeWhoseBlocksAllChangedNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	const writeSize = 1 << 20
+	p, backup := pairtest.Start(t, 1, imageSize), pairtest.CreateDirectory(t)
+	p.WriteVolume(nodeA, "vm00", 0, pairtest.GenerateData(1, writeSize))
+	directories := []string{p.GetPath(nodeB, "metadata"), p.GetPath(nodeB, "volumes")}
+	processID := pairtest.ReadPID(t, p.GetPath(nodeB, "node.pid"))
+	require.NoError(t, syscall.Kill(processID, syscall.SIGSTOP)) // No file may vanish during the copy.
+	runTool(t, "cp", "-a", directories[0], directories[1], backup)
+	require.NoError(t, syscall.Kill(processID, syscall.SIGCONT))
+	p.AwaitProven()
+	latest := pairtest.GenerateData(2, writeSize)
+	p.WriteVolume(nodeA, "vm00", 0, latest)
+	p.KillNodes(pairtest.Nodes...)
+	for _, directory := range directories {
+		require.NoError(t, os.RemoveAll(directory))
+	}
+	runTool(t, "cp", "-a", backup+"/.", p.GetPath(nodeB, ""))
+	p.StartNodes(pairtest.Nodes...)
+	p.AwaitProven()
+	require.Equal(t, latest, p.ReadImage(p.GetImagePath(nodeB, "vm00"), 0, writeSize))
+}
