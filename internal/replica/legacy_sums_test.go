@@ -5,8 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"twindisk/internal/block"
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/task"
 )
 
 // The conversion has no entry, so it makes no block dirty, and only a snapshot makes it durable.
@@ -29,4 +32,19 @@ func TestConversionOfLegacySumSurvivesPowerLoss(t *testing.T) {
 	found := f.examine(1)
 	require.False(t, found.MayHaveLegacySums)
 	require.Equal(t, expected, found.Stored)
+}
+
+// Block 1 has a legacy checksum, block 2 the unconfirmed checksum of zeros, and block 3 a current one.
+func TestChecksumOfAnEarlierFormatProvesNoContentOfThePeer(t *testing.T) {
+	f := newFixture(t)
+	content := append(makeContent(1, 1), make([]byte, 2*block.Size)...)
+	f.replica.state.Table.Set(1, []checksum.Sum{checksum.ComputeLegacy(content[:block.Size])})
+	f.replica.state.LegacySums.Add(rangeset.Range{First: 1, Count: 3})
+	f.replica.state.UnconfirmedSums.Add(getBlock(2))
+	var indexes []int64
+	f.requireSuccess(func(t *task.Task) error {
+		indexes = f.replica.FindMismatches(t, rangeset.Range{First: 1, Count: 3}, content)
+		return nil
+	})
+	require.Equal(t, []int64{1, 2}, indexes)
 }

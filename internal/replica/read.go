@@ -82,12 +82,14 @@ func (r *Replica) matchesSum(index int64, stored checksum.Sum, content []byte) b
 	return stored == checksum.Compute(content) || r.state.MatchesLegacySum(index, stored, content)
 }
 
-// FindMismatches returns the indexes of the blocks whose content in buffer fails the check of a Read. No write may change blocks meanwhile.
+// FindMismatches returns the indexes of the blocks whose content in buffer is not proven to be the current version. A checksum of an
+// earlier format proves nothing, since an older version may match it. No write may change blocks meanwhile.
 func (r *Replica) FindMismatches(t *task.Task, blocks rangeset.Range, buffer []byte) (indexes []int64) {
 	sums := make([]checksum.Sum, blocks.Count)
 	r.lookUpSums(t, &checksum.Lookup{}, blocks.First, sums)
 	for offset, stored := range sums {
-		if index := blocks.First + int64(offset); !r.matchesSum(index, stored, buffer[offset*block.Size:][:block.Size]) {
+		index := blocks.First + int64(offset)
+		if stored != checksum.Compute(buffer[offset*block.Size:][:block.Size]) || r.state.UnconfirmedSums.Contains(index) {
 			indexes = append(indexes, index)
 		}
 	}

@@ -31,7 +31,7 @@ func (v *Volume) awaitPeer(t *task.Task, isCancelled func() bool) bool {
 	return false
 }
 
-// readFromPeer fills buffer with the locked blocks, and reports whether it passes the same checks as a local read.
+// readFromPeer fills buffer with the locked blocks, and reports whether the local checksums prove it.
 // It changes neither copy, and reads locally only the blocks for which the peer has other content.
 func (v *Volume) readFromPeer(t *task.Task, c *caller, blocks rangeset.Range, buffer []byte) bool {
 	if v.isUndecided(blocks) {
