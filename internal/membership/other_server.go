@@ -61,6 +61,9 @@ func (m *Machine) HasRuledOutOtherServer(since, now time.Duration) bool {
 	if now < since+RenewalTimeout || faultpoint.IsActive("missing-reads-show-dead-peer") {
 		return now >= since+RenewalTimeout
 	}
+	if m.mustAwaitReplacedLease(now) {
+		return false // The witness no longer shows that lease.
+	}
 	if !view.isReachable {
 		// If the witness is down for the peer too, its lease has expired.
 		hasLeaseExpired := m.isSoleAuthority() || now > view.firstFailedAt+WitnessLeaseDuration

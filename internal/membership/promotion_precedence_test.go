@@ -90,3 +90,16 @@ func TestPeerThatServedBesidePromotionIsContested(t *testing.T) {
 	f.a.requireContested()
 	require.True(t, f.b.getPermission().Serve)
 }
+
+func TestReplacedLeaseRulesOutNoServerUntilItExpires(t *testing.T) {
+	f := newReturnedPeerFixture(t)
+	for deadline := f.now + 5*time.Second; f.witness.Record.Primary != NodeB; f.run(tickInterval, f.a, f.b) {
+		require.Less(t, f.now, deadline)
+	}
+	since := f.now
+	for ; f.a.getPermission().Serve; f.run(tickInterval, f.b) { // Node a no longer reaches the witness.
+		require.False(t, f.b.HasRuledOutOtherServer(since, f.now))
+	}
+	f.run(4*time.Second, f.b)
+	require.True(t, f.b.HasRuledOutOtherServer(since, f.now))
+}
