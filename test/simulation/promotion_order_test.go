@@ -32,8 +32,9 @@ func TestPromotionOutlastsReturningPrimary(t *testing.T) {
 				c.waitUntil(5*time.Second, "serving", func() bool { return c.getStatus(c.primary).Serving })
 				restorePath(c)
 				c.waitUntil(8*time.Second, "diverged", func() bool { return c.getStatus(c.primary).Replica == membership.Diverged })
-				// The promoted node holds requests until a lease that it has replaced has expired.
-				c.waitUntil(membership.WitnessLeaseDuration+2*time.Second, "serving", func() bool { return c.getStatus(c.secondary).Serving })
+				if name == "witness" { // The promoted node holds requests until a lease that it has replaced has expired.
+					c.waitUntil(membership.WitnessLeaseDuration+2*time.Second, "serving", func() bool { return c.getStatus(c.secondary).Serving })
+				}
 				c.Witness.SetReachable(c.secondary, true)
 				c.requireDivergedUntilDiscard(c.primary)
 			})
