@@ -4,7 +4,7 @@
 
 **How it shows.** A sole node loses power while it writes a new volume, and its peer is promoted by force. `rejoin` keeps the torn block, and leaves the flushed write only in the quarantine.
 
-**Cause,** from reading the code below `internal/`. `pair/establish.go` prefers the image for every volume of a diverged node, also where that node is the only source.
+**Cause,** from reading the code. `pair/establish.go` prefers the image for every volume of a diverged node, also where that node is the only source.
 
 **Next step.** Confirm the log of a volume that the promoted node lacks.
 

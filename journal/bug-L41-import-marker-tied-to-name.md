@@ -4,7 +4,7 @@
 
 **How it shows.** The marker of an unfinished import is tied to a name. After `rejoin` it can lock a live volume, which the advised import erases. `delete` beside `import` leaves a blank, ready volume.
 
-**Cause,** from reading the code below `internal/`. The marker is a second volume, `NAME.importing`, which the catalog's merge and `volume delete` treat on its own.
+**Cause,** from reading the code. The marker is a second volume, `NAME.importing`, which the catalog's merge and `volume delete` treat on its own.
 
 **Next step.** Store the state in the volume's catalog entry. That also fixes L84.
 

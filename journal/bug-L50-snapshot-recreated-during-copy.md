@@ -4,7 +4,7 @@
 
 **How it shows.** A snapshot is created again under its name while a tool with `reconnect-delay` copies it through a forwarded socket. The backup mixes both.
 
-**Cause,** from reading the code below `internal/`. `attachment/snapshot_readers.go` recognizes a reconnecting tool by its process, which a forwarder hides.
+**Cause,** from reading the code. `attachment/snapshot_readers.go` recognizes a reconnecting tool by its process, which a forwarder hides.
 
 **Next step.** Put the snapshot's ID in its URI, and require it once a name was reused.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** A saved VM that is restored after another VM has written its volume overwrites those writes.
 
-**Cause,** from reading the code below `internal/`. The node does not record a save, so it admits the restored VM as a new one.
+**Cause,** from reading the code. The node does not record a save, so it admits the restored VM as a new one.
 
 **Next step.** Refuse a new client whose ring does not start at 0 if the volume was written since the save.
 

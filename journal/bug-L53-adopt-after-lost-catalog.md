@@ -4,7 +4,7 @@
 
 **How it shows.** A sole node crashes and loses its catalog. The runbook's adoption then drops flushed writes that the intact group log holds.
 
-**Cause,** from reading the code below `internal/`. Payloads are keyed by volume ID. With an untrusted catalog no volume is opened, and `adopt` gives the image a new ID without looking for pending payloads.
+**Cause,** from reading the code. Payloads are keyed by volume ID. With an untrusted catalog no volume is opened, and `adopt` gives the image a new ID without looking for pending payloads.
 
 **Next step.** Replay them before the adoption.
 

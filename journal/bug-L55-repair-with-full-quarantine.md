@@ -4,7 +4,7 @@
 
 **How it shows.** With the quarantine full or unwritable, an automatic repair destroys flushed writes that no checksum explains, and reports `repaired`.
 
-**Cause,** from reading the code below `internal/`. `replication/repair.go` overwrites although `isKept` is false.
+**Cause,** from reading the code. `replication/repair.go` overwrites although `isKept` is false.
 
 **Next step.** Leave such blocks unrepaired and reported.
 

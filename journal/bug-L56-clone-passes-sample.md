@@ -4,7 +4,7 @@
 
 **How it shows.** A clone of an image, with data of its own outside a 4 MiB sample, is taken for the image and overwritten.
 
-**Cause,** from reading the code below `internal/`. `imagecheck/confirmation.go` decides by the sample.
+**Cause,** from reading the code. `imagecheck/confirmation.go` decides by the sample.
 
 **Next step.** Repair nothing on a changed medium until it has been read in full.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** After a restore of a sole node's metadata, the replay or `volume complete` puts an older logged write over a later flushed one.
 
-**Cause,** from reading the code below `internal/`. `pair/group_log.go` and `payload/replay.go` write payloads back before the witness has shown that the log is current.
+**Cause,** from reading the code. `pair/group_log.go` and `payload/replay.go` write payloads back before the witness has shown that the log is current.
 
 **Next step.** After a reboot, write back nothing before `ConfirmLog`. A restore within one renewal of the lease may have no fix.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** In an outage, two log files of one node lose their last commit, and its peer is restored. Flushed blocks are served in their old version.
 
-**Cause,** from reading the code below `internal/`. A flush of an in-sync pair commits only the first file of the volume's log, so this damage equals a power loss before the flush.
+**Cause,** from reading the code. A flush of an in-sync pair commits only the first file of the volume's log, so this damage equals a power loss before the flush.
 
 **Next step.** Commit both files at a flush.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** An image is rolled back under the running daemon. The pair shows healthy, also after a restart, and a failover loses those blocks.
 
-**Cause,** from reading the code below `internal/`. `imagecheck/monitor.go` checks an image only after a crash or a bad block.
+**Cause,** from reading the code. `imagecheck/monitor.go` checks an image only after a crash or a bad block.
 
 **Next step.** Read the newest writes periodically, and before a clean stop vouches for the image.
 

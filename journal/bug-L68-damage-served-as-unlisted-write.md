@@ -4,7 +4,7 @@
 
 **How it shows.** After an outage of both nodes, a long-flushed block that is damaged on both is served, and reported as `unverified`.
 
-**Cause,** from reading the code below `internal/`. While a region is marked, `recovery/accept.go` cannot tell damage from a write that no log lists.
+**Cause,** from reading the code. While a region is marked, `recovery/accept.go` cannot tell damage from a write that no log lists.
 
 **Next step.** Make a write's record durable before its data reaches the image, at a cost in latency. That should also end K03 and K04.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** If the image of an import's marker cannot be opened, clients can use the unfinished import.
 
-**Cause,** from reading the code below `internal/`. `node/frontend.go` looks for the marker's export, and an offline volume has none.
+**Cause,** from reading the code. `node/frontend.go` looks for the marker's export, and an offline volume has none.
 
 **Next step.** The fix of L41 covers it.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** The backup of a fragmented volume is so slow that its snapshot can run out of space.
 
-**Cause,** from reading the code below `internal/`. Each query of block status lists 1 GiB, although the client asks for one extent.
+**Cause,** from reading the code. Each query of block status lists 1 GiB, although the client asks for one extent.
 
 **Next step.** List only as much as the reply needs.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** Two volumes whose names agree in 20 bytes have one serial number, so a guest can mount the wrong one.
 
-**Cause,** from reading the code below `internal/`. The serial number is the first 20 bytes of the name.
+**Cause,** from reading the code. The serial number is the first 20 bytes of the name.
 
 **Next step.** Give new volumes distinct ones, and keep those of existing volumes, which guests may refer to.
 

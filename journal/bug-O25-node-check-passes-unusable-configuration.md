@@ -4,7 +4,7 @@
 
 **How it shows.** `node --check` passes addresses and directories with which the daemon cannot start.
 
-**Cause,** from reading the code below `internal/`. It tests no address, and assumes that a start can create a missing directory.
+**Cause,** from reading the code. It tests no address, and assumes that a start can create a missing directory.
 
 **Next step.** Test both.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** A resize of a paused VM's volume is lost by a save and a restore.
 
-**Cause,** from reading the code below `internal/`. The restored QEMU's GET_CONFIG sets `reportedSize`, so `announceCapacity` sends nothing.
+**Cause,** from reading the code. The restored QEMU's GET_CONFIG sets `reportedSize`, so `announceCapacity` sends nothing.
 
 **Next step.** Announce the capacity to a restored VM.
 

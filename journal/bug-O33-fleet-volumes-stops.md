@@ -4,7 +4,7 @@
 
 **How it shows.** `fleet volumes` silently stops updating at about 900 volumes with long names.
 
-**Cause,** from reading the code below `internal/`. The list is one value, which exceeds the witness's limit of 64 KiB for a request, and `node/node.go` drops the error.
+**Cause,** from reading the code. The list is one value, which exceeds the witness's limit of 64 KiB for a request, and `node/node.go` drops the error.
 
 **Next step.** Split or compress the list, and report a failure.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** A power loss during `volume create` on a used device is reported as damage.
 
-**Cause,** from reading the code below `internal/`. Not diagnosed. The finder suspects `isExplainedByWrite` in `recovery/overwrite.go`, for an uncertain write over an unknown checksum.
+**Cause,** from reading the code. Not diagnosed. The finder suspects `isExplainedByWrite` in `recovery/overwrite.go`, for an uncertain write over an unknown checksum.
 
 **Next step.** Diagnose it.
 

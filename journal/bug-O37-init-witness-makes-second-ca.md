@@ -4,7 +4,7 @@
 
 **How it shows.** `init witness` silently makes a second CA if `ca/` was moved away.
 
-**Cause,** from reading the code below `internal/`. `pki/authority.go` creates a CA whenever it finds none.
+**Cause,** from reading the code. `pki/authority.go` creates a CA whenever it finds none.
 
 **Next step.** Refuse if the directory holds certificates.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** A power loss of the secondary while it receives an adopted volume is reported as damage of its disk.
 
-**Cause,** from reading the code below `internal/`. By reading: the secondary's earlier content matches no version, and after the reboot `isExplainedByWrite` in `recovery/overwrite.go` no longer explains it by the unfinished copy.
+**Cause,** from reading the code. By reading: the secondary's earlier content matches no version, and after the reboot `isExplainedByWrite` in `recovery/overwrite.go` no longer explains it by the unfinished copy.
 
 **Next step.** Diagnose it together with O35.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** An NBD disk that is unplugged while the daemon is down for over 10 s stays attached until its VM exits.
 
-**Cause,** from reading the code below `internal/`. The flush with which QEMU closes the disk is a waiting request, so `fdstore/expiry.go` closes the connection, and QEMU never sends `NBD_CMD_DISC`.
+**Cause,** from reading the code. The flush with which QEMU closes the disk is a waiting request, so `fdstore/expiry.go` closes the connection, and QEMU never sends `NBD_CMD_DISC`.
 
 **Next step.** The finder doubts that this can be told from a disk that will reconnect. Show that, or fix it.
 

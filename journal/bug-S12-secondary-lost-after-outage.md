@@ -4,7 +4,7 @@
 
 **How it shows.** After an outage of both nodes, the secondary dies again during the resync. The primary does not serve.
 
-**Cause,** from reading the code below `internal/`. Until the resync ends, the rebooted primary does not know that it has every acknowledged write.
+**Cause,** from reading the code. Until the resync ends, the rebooted primary does not know that it has every acknowledged write.
 
 **Next step.** Serve, or show that it cannot know.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** One image that cannot be opened leaves all volumes with one copy, or stops them.
 
-**Cause,** from reading the code below `internal/`. The witness's record covers the whole pair.
+**Cause,** from reading the code. The witness's record covers the whole pair.
 
 **Next step.** This needs an exclusion for each volume.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** One unwritable sector on a sole node keeps its peer from ever rejoining, and `switchover` is refused.
 
-**Cause,** from reading the code below `internal/`. The failed repair of that block leaves a record, which puts it into the next resync. There the primary is the sole authority, so it is not excluded, and the failed write ends each connection.
+**Cause,** from reading the code. The failed repair of that block leaves a record, which puts it into the next resync. There the primary is the sole authority, so it is not excluded, and the failed write ends each connection.
 
 **Next step.** Let the peer rejoin and take over.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** A resync that keeps losing its connection starts again with nearly all its bytes, without end.
 
-**Cause,** from reading the code below `internal/`. Only a checkpoint saves progress, and an attempt that is shorter than the timer of 500 ms makes none.
+**Cause,** from reading the code. Only a checkpoint saves progress, and an attempt that is shorter than the timer of 500 ms makes none.
 
 **Next step.** Make a checkpoint after the first few MiB of each attempt.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** A degraded pair stops until its peer or an operator returns, if the whole witness restarts while the daemon restarts or the lease ends.
 
-**Cause,** from reading the code below `internal/`. `membership/lease.go` cannot tell a restart of the witness from a restore.
+**Cause,** from reading the code. `membership/lease.go` cannot tell a restart of the witness from a restore.
 
 **Next step.** Keep the witness's incarnation in its run directory. After a reboot of its host, the two may be indistinguishable.
 

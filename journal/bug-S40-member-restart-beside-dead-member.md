@@ -4,7 +4,7 @@
 
 **How it shows.** With one witness member unresponsive, a restart of a second takes 12 to 17 s, which leads to S39.
 
-**Cause,** from reading the code below `internal/`. `witness/server/incarnation.go` waits for an inheritance that needs two other members, and shares one timeout between its read and its calls to the dead member.
+**Cause,** from reading the code. `witness/server/incarnation.go` waits for an inheritance that needs two other members, and shares one timeout between its read and its calls to the dead member.
 
 **Next step.** Answer within the lease.
 

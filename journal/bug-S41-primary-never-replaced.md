@@ -4,7 +4,7 @@
 
 **How it shows.** A primary that cannot dial its peer, or that crashes just after each link-up, is never replaced, and nothing serves.
 
-**Cause,** from reading the code below `internal/`. `StartMirroring` in `membership/session.go` resets the takeover's deadlines at each attempt, before any link carries data.
+**Cause,** from reading the code. `StartMirroring` in `membership/session.go` resets the takeover's deadlines at each attempt, before any link carries data.
 
 **Next step.** Reset them only after a time of service.
 

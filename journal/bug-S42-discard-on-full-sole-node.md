@@ -4,7 +4,7 @@
 
 **How it shows.** A full sole node fails discards with `ENOSPC`, and cannot readmit a peer that has space.
 
-**Cause,** from reading the code below `internal/`. A zeroing first writes back all pending payloads, also those that it would erase.
+**Cause,** from reading the code. A zeroing first writes back all pending payloads, also those that it would erase.
 
 **Next step.** Drop the payloads that a zeroing covers.
 

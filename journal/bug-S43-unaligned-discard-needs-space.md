@@ -4,7 +4,7 @@
 
 **How it shows.** An unaligned discard on a full disk fails, and frees nothing.
 
-**Cause,** from reading the code below `internal/`. `zeroUnaligned` writes each edge block, even a hole, and stops at the first error, before the aligned part.
+**Cause,** from reading the code. `zeroUnaligned` writes each edge block, even a hole, and stops at the first error, before the aligned part.
 
 **Next step.** Skip an edge that holds zeros already, and do the aligned part first.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** With `degraded_writes = "refuse"`, reads in flight fail 15 s after the loss of the peer.
 
-**Cause,** from reading the code below `internal/`. `AbortStarted` aborts reads too, although only writes are refused.
+**Cause,** from reading the code. `AbortStarted` aborts reads too, although only writes are refused.
 
 **Next step.** Abort reads only if the node does not serve.
 

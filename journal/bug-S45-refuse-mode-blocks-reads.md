@@ -4,7 +4,7 @@
 
 **How it shows.** In that mode, a read between two held writes waits for them.
 
-**Cause,** from reading the code below `internal/`. The scan of the interrupted blocks locks the gaps between them too, and later reads queue behind its request for the lock.
+**Cause,** from reading the code. The scan of the interrupted blocks locks the gaps between them too, and later reads queue behind its request for the lock.
 
 **Next step.** Do not scan blocks whose writes are held.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** A snapshot delays a write behind queued discards for longer than `--max-delay`.
 
-**Cause,** from reading the code below `internal/`. `measureDelay` in `snapshot/device.go` times only the request at the head, and the front ends take no further request meanwhile.
+**Cause,** from reading the code. `measureDelay` in `snapshot/device.go` times only the request at the head, and the front ends take no further request meanwhile.
 
 **Next step.** Time the whole period for which the queue is held.
 

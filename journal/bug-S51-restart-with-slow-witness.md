@@ -4,7 +4,7 @@
 
 **How it shows.** With a slow witness, a clean restart of the primary causes a failover.
 
-**Cause,** from reading the code below `internal/`. `Stop` in `pair/lifecycle.go` waits for the witness after it has closed the connection to the peer, and sends no notice of progress.
+**Cause,** from reading the code. `Stop` in `pair/lifecycle.go` waits for the witness after it has closed the connection to the peer, and sends no notice of progress.
 
 **Next step.** Bound that wait, or report progress.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** During the resync after an outage of both nodes, a reconnection fails misaligned writes at once.
 
-**Cause,** from reading the code below `internal/`. `replication/lost_writes.go` counts a loss at every new link until the resync ends.
+**Cause,** from reading the code. `replication/lost_writes.go` counts a loss at every new link until the resync ends.
 
 **Next step.** Count each loss once.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** A guest that is limited to 10 IOPS can send any number of empty requests, which slow the other guests, and looks idle.
 
-**Cause,** from reading the code below `internal/`. A turn is charged by segments, which omits empty descriptors, and requests that need no device never reach the limit.
+**Cause,** from reading the code. A turn is charged by segments, which omits empty descriptors, and requests that need no device never reach the limit.
 
 **Next step.** Charge every descriptor and every request.
 

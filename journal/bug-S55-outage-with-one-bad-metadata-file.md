@@ -4,7 +4,7 @@
 
 **How it shows.** After an outage of both nodes and the witness, one missing or stale metadata file needs an operator.
 
-**Cause,** from reading the code below `internal/`. `membership/replica.go` takes the missing file for a possible restore.
+**Cause,** from reading the code. `membership/replica.go` takes the missing file for a possible restore.
 
 **Next step.** A missing log or catalog beside an intact superblock is no restore. A stale log may be indistinguishable from one.
 

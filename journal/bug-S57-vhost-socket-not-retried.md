@@ -4,7 +4,7 @@
 
 **How it shows.** A vhost-user socket that fails to open at a takeover is never opened again.
 
-**Cause,** from reading the code below `internal/`. `node/frontend.go` calls `listenVhost` once for each promotion.
+**Cause,** from reading the code. `node/frontend.go` calls `listenVhost` once for each promotion.
 
 **Next step.** Retry it.
 

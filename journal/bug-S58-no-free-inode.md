@@ -4,7 +4,7 @@
 
 **How it shows.** Without a free inode, writes to thick volumes fail on both nodes, with no warning.
 
-**Cause,** from reading the code below `internal/`. Trimming a log stores the state file through a new temporary file, and the reserve holds only bytes.
+**Cause,** from reading the code. Trimming a log stores the state file through a new temporary file, and the reserve holds only bytes.
 
 **Next step.** Reserve inodes too, and warn.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** A secondary that has missed a deletion does not start once that volume's device is gone.
 
-**Cause,** from reading the code below `internal/`. `catalog/load.go` opens the stored list before any connection, and only a primary may have an offline image.
+**Cause,** from reading the code. `catalog/load.go` opens the stored list before any connection, and only a primary may have an offline image.
 
 **Next step.** Start, and learn of the deletion from the peer.
 

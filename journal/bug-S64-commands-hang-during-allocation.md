@@ -4,7 +4,7 @@
 
 **How it shows.** While a replaced node allocates its thick images, volume commands on the primary hang.
 
-**Cause,** from reading the code below `internal/`. `pair/establish.go` holds `catalogLock` across the peer's whole application of the catalog, which includes the allocation.
+**Cause,** from reading the code. `pair/establish.go` holds `catalogLock` across the peer's whole application of the catalog, which includes the allocation.
 
 **Next step.** Allocate outside the lock.
 

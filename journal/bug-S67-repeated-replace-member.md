@@ -4,7 +4,7 @@
 
 **How it shows.** Repeating `fleet replace-member` after the new member has joined removes that healthy member.
 
-**Cause,** from reading the code below `internal/`. `witness/operator.go` removes the member at that address without asking whether it is alive.
+**Cause,** from reading the code. `witness/operator.go` removes the member at that address without asking whether it is alive.
 
 **Next step.** Leave a live member alone.
 

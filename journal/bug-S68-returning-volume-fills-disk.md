@@ -4,7 +4,7 @@
 
 **How it shows.** After a forced promotion, a returning thick volume that does not fit fills the serving node's disk at each reconnection.
 
-**Cause,** from reading the code below `internal/`. `catalog/converge.go` allocates without the check of `space.go`, also on the serving node.
+**Cause,** from reading the code. `catalog/converge.go` allocates without the check of `space.go`, also on the serving node.
 
 **Next step.** Check the space first, and let the operator delete the volume.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** A read of slow bad sectors takes minutes, and excludes the peer again and again, if the peer cannot read another block of that request.
 
-**Cause,** from reading the code below `internal/`. `replication/slow_read.go` fetches the range as a whole, so one error falls back to the comparison of the whole request.
+**Cause,** from reading the code. `replication/slow_read.go` fetches the range as a whole, so one error falls back to the comparison of the whole request.
 
 **Next step.** Fetch block by block after an error.
 

@@ -24,6 +24,7 @@ def run_scenario():
     log_event(f"reports during the read error: {wait_linked(pair).list_reports()}")
     a.kill_process()
     b.wait_degraded()
+    b.read_versions([INDEX])  # The sole node gives its own verdict on the block.
     a.disk.clear_rules()
     a.start_process()
     primary = wait_linked(pair)
