@@ -15,3 +15,5 @@ The oracle no longer excuses such damage without a report in a pair that is in s
 
 **What remains.** A sole node loses its checksums, and its image returns to the older content that its excluded peer holds. A degraded write can then be lost without a report.
 Seed 7 of `TestExcludedPeerReplacesLostChecksumsOfUnwrittenBlocks` showed that when the excuse was removed altogether, so it stays for a degraded pair.
+
+**Later finds.** A tester of this fix found L114 and L116, which are open.

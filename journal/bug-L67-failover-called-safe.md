@@ -12,3 +12,5 @@ A warning names the first unreadable block. The earlier meaning is `would_take_o
 **Cost.** `CannotFailOver` fires for the whole image check after a crash of the secondary or a rack outage, which takes hours at 4 TB.
 
 **Tests.** `TestFailoverIsUnsafeWhileSecondaryIsUnchecked` and `TestFailoverIsUnsafeWhileSecondaryLacksDeferredWrite`.
+
+**Later finds.** A tester of this fix found L115, which is fixed.

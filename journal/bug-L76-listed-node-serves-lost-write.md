@@ -20,3 +20,5 @@ A copy that requires the failure passes.
 primary or a switchover, because only its memory tells this state from that of a readmitted node. Reads of the block fail on both nodes in each case.
 
 **Tests.** `TestSurvivorDoesNotServeBlockWhoseWriteItLost` and `TestFlushFailsWhileOnlyCopyOfWriteIsUnreadable`.
+
+**Later finds.** Testers of this fix found L108, which is fixed, and L111, which is open.
