@@ -276,7 +276,7 @@ func (n *node) listenForPeer() (transport.Network, error) {
 		return nil, err
 	}
 	network, err := transport.Listen(transport.Options{
-		ListenAddress: settings.ListenAddress, PeerAddress: settings.PeerAddress,
+		ListenAddress: settings.ListenAddress, PeerAddress: settings.PeerAddress, AddressCachePath: filepath.Join(settings.RunDirectory, "peer-addresses.json"),
 		ServerTLS: serverTLS, ClientTLS: clientTLS, Plaintext: settings.Plaintext, Logger: n.logger,
 	})
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"twindisk/internal/connlimit"
+	"twindisk/internal/dialer"
 	"twindisk/internal/socket"
 )
 
@@ -29,6 +30,8 @@ type timeouts struct{ connect, handshake time.Duration }
 type Options struct {
 	// ListenAddress and PeerAddress have the form host:port.
 	ListenAddress, PeerAddress string
+	// AddressCachePath, if set, names a file that keeps the addresses of the peer's host name for the next process.
+	AddressCachePath string
 	// ServerTLS and ClientTLS must require and verify the peer's certificate.
 	ServerTLS, ClientTLS *tls.Config
 	// Plaintext leaves data connections unencrypted after mutual authentication.
@@ -44,6 +47,7 @@ type TCPNetwork struct {
 	timeouts timeouts
 	options  Options
 	listener *net.TCPListener
+	dialer   *dialer.Dialer
 	pending  connlimit.Set
 	// rejectionLog keeps a connection flood from becoming a log flood.
 	rejectionLog rate.Sometimes
@@ -79,9 +83,11 @@ func Listen(options Options) (*TCPNetwork, error) {
 		options:      options,
 		timeouts:     timeouts{connect: time.Second, handshake: 5 * time.Second},
 		listener:     listener.(*net.TCPListener),
+		dialer:       dialer.New(options.PeerAddress, options.AddressCachePath),
 		pending:      connlimit.Set{Limit: maxPendingHandshakes},
 		rejectionLog: rate.Sometimes{Interval: time.Second},
 	}
+	network.dialer.StartLookup()
 	network.lifetime, network.cancel = context.WithCancel(context.Background())
 	return network, nil
 }
@@ -120,8 +126,7 @@ func (n *TCPNetwork) Dial(header ConnectionHeader, done func(Connection, error))
 
 func (n *TCPNetwork) dial(header ConnectionHeader) (*tcpConnection, error) {
 	ctx := n.lifetime
-	dialer := net.Dialer{Timeout: n.timeouts.connect, Control: setTCPOptions}
-	raw, err := dialer.DialContext(ctx, "tcp", n.options.PeerAddress)
+	raw, err := n.dialer.Dial(ctx, n.timeouts.connect, setTCPOptions)
 	if errors.Is(err, unix.ECONNREFUSED) {
 		return nil, ErrRefused
 	}

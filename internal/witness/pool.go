@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"twindisk/internal/config"
+	"twindisk/internal/dialer"
 	"twindisk/internal/pki"
 )
 
@@ -34,14 +35,15 @@ const (
 // member is the connection to one etcd member. gRPC opens it at its first use.
 type member struct {
 	address    string
+	dialer     *dialer.Dialer
 	connection *grpc.ClientConn
 	kv         clientv3.KV
 	// socket is the latest one that gRPC has dialed.
 	socket atomic.Pointer[net.Conn]
 }
 
-func (m *member) dialSocket(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
+func (m *member) dialSocket(ctx context.Context, _ string) (net.Conn, error) {
+	socket, err := m.dialer.Dial(ctx, dialTimeout, nil)
 	if err == nil {
 		m.socket.Store(&socket)
 	}
@@ -66,7 +68,7 @@ func newMemberPool(settings config.WitnessClient) (*memberPool, error) {
 	}
 	pool := &memberPool{}
 	for _, address := range settings.ListAddresses() {
-		target := &member{address: address}
+		target := &member{address: address, dialer: dialer.New(address, "")}
 		connection, err := grpc.NewClient("passthrough:///"+address,
 			grpc.WithContextDialer(target.dialSocket),
 			grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
