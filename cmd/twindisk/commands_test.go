@@ -156,7 +156,7 @@ func TestErrorsExitWith2(t *testing.T) {
 func TestNodeCheckNamesUnusableFile(t *testing.T) {
 	fleet := provision.Fleet(t.TempDir())
 	require.NoError(t, fleet.CreateWitness(provision.WitnessOptions{Addresses: []string{"127.0.0.1"}}))
-	require.NoError(t, fleet.CreatePair(provision.PairOptions{Name: "p", Addresses: [2]string{"127.0.0.2", "127.0.0.3"}}))
+	require.NoError(t, fleet.CreatePair(provision.PairOptions{Name: "p", Addresses: [2]string{"127.0.0.2", "127.0.0.3"}, DataDirectory: ".", RunDirectory: "/dev/shm"}))
 	path := fleet.NodeConfigPath("p", membership.NodeA)
 	original, err := os.ReadFile(path)
 	require.NoError(t, err)

@@ -32,7 +32,7 @@ func newNodeCommand() *cobra.Command {
 	return cmd
 }
 
-// checkNodeFiles checks the files that settings names. It does not disturb a running node.
+// checkNodeFiles checks the files and addresses that settings names. It does not disturb a running node.
 func checkNodeFiles(settings *config.Node) error {
 	if _, _, err := pki.NewReplicationConfigs(settings.TLS, settings.Pair, settings.Node); err != nil {
 		return err
@@ -41,5 +41,5 @@ func checkNodeFiles(settings *config.Node) error {
 	if err != nil {
 		err = fmt.Errorf("witness.tls: %w", err)
 	}
-	return errors.Join(err, hooks.CheckPrograms(settings), node.CheckStorage(settings))
+	return errors.Join(err, hooks.CheckPrograms(settings), node.CheckStorage(settings), node.CheckAddresses(settings))
 }

@@ -3,6 +3,9 @@ package node
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
@@ -14,14 +17,35 @@ import (
 // minRunDirectoryBytes covers the small files that a start writes.
 const minRunDirectoryBytes = 64 << 10
 
-// CheckStorage checks that this process could open the images and write the run directory. It does not disturb a running node.
+// CheckStorage checks that this process could open the images, and write the data and run directories. It does not disturb a running node.
 func CheckStorage(settings *config.Node) error {
 	disk, err := store.NewDisk()
 	if err != nil {
 		return err
 	}
 	err = catalog.CheckStoredImages(disk, settings.Node, settings.MetadataDirectory(), settings.VolumeDirectory())
-	return errors.Join(err, checkRunDirectory(settings), disk.Close())
+	return errors.Join(err, checkDirectory("data_directory", settings.DataDirectory), checkDirectory("run_directory", settings.RunDirectory),
+		checkRunDirectory(settings), disk.Close())
+}
+
+// checkDirectory checks that this process may create files in the directory at path, or could create that directory.
+func checkDirectory(key, path string) error {
+	err := unix.Access(path+"/.", unix.W_OK|unix.X_OK)
+	if errors.Is(err, fs.ErrNotExist) {
+		var probePath string
+		for parent := path; errors.Is(err, fs.ErrNotExist) && parent != filepath.Dir(parent); {
+			parent = filepath.Dir(parent)
+			_, err = os.Lstat(parent)
+			probePath = parent
+		}
+		if probePath, err = os.MkdirTemp(probePath, ".twindisk-check-"); err == nil {
+			err = os.Remove(probePath)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%s: this user cannot create or write %s: %w", key, path, err)
+	}
+	return nil
 }
 
 func checkRunDirectory(settings *config.Node) error {
