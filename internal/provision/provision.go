@@ -158,6 +158,10 @@ func (f Fleet) createOperator(witness config.WitnessClient) (*pki.Authority, err
 		(!slices.Equal(existing.Witness.Endpoints, witness.Endpoints) || usesEtcdFiles(existing.Witness) != usesEtcdFiles(witness)) {
 		return nil, fmt.Errorf("%s already has a witness at %v: to move it, first edit %s", f, existing.Witness.Endpoints, f.OperatorConfigPath())
 	}
+	// Every directory with credentials has a copy of ca.crt.
+	if issued := f.listDirectories("*/ca.crt"); len(issued) > 0 && !slices.Contains(issued, "ca") {
+		return nil, fmt.Errorf("%s has certificates, but their CA is missing: restore %s, or use an empty directory for a new fleet", f.join(issued[0]), f.join("ca"))
+	}
 	authority, err := pki.CreateAuthority(f.join("ca"))
 	if err != nil {
 		return nil, err
