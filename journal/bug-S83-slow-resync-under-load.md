@@ -1,11 +1,11 @@
-# S83: a scattered resync under load is three times slower than on 009fd02
+# S83: a scattered resync under load seemed three times slower than on 009fd02
 
-**Found by** the script of an earlier bug, S17. One of the fixes of format 4 has caused it. **State:** open. No fix has been tried.
+**Found by** the script of an earlier bug, S17. **It was a wrong reading, and is no bug.**
 
-**How it shows.** The secondary is away for 8 s while guests write 20,000 uniform 4 KiB blocks a second to 40 volumes on tmpfs. In two alternated runs on an idle machine with 32 cores,
-the resync took 21.3 and 21.2 s (23 MB/s) on 6ec469d, and 6.7 and 6.1 s (74 and 82 MB/s) on 009fd02. The pair has one copy meanwhile. The script's own limits are 24 s and 20 MB/s, so it still passes there.
-On an overloaded machine it took 124 s once, with no run of 009fd02 beside it.
+**How it showed.** The secondary is killed, and is away for 8 s while guests write 20,000 uniform 4 KiB blocks a second to 40 volumes on tmpfs. The script reported a resync of 21 s, against 6 to 7 s on 009fd02.
 
-**Cause.** Not diagnosed. Candidates are the read-back of repairs (L36), and the rules for slow sectors (L45, S69).
+**Wrong guesses.** The read-back of repairs (L36), and the rules for slow sectors (L45, S69).
 
-**Test.** None yet, since it needs a comparison of two builds on a quiet machine.
+**Cause.** The script takes `can_fail_over` for the end of the resync. Since L67's fix, that flag also waits for the check of the crashed secondary's images.
+With `status` polled once a second, the resync had copied everything after 7.4 s on both builds, and the pair was `in-sync` with `would_take_over` by 8.5 s (7.4 s on 009fd02). The image check then took until 20 to 22 s, in two runs.
+The pair has two copies during the check, and would fail over.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -61,7 +62,7 @@ func newFleetCommand() *cobra.Command {
 	command.AddCommand(removeCommand, &cobra.Command{
 		Use:   "status",
 		Short: "List every pair, worst first",
-		Long:  "List every pair, worst first. The exit code is 0 if all are healthy, 1 if not, and 2 on error.",
+		Long:  "List every pair, worst first. The exit code is 0 if all pairs and the witness are healthy, 1 if not, and 2 on error.",
 		Args:  cobra.NoArgs,
 		RunE:  withOperator(printFleetStatus),
 	}, &cobra.Command{
@@ -106,12 +107,16 @@ func printFleetStatus(cmd *cobra.Command, operator *witness.Operator, _ []string
 	} else if report.IsWitnessFull {
 		fmt.Fprintln(cmd.ErrOrStderr(), "Problem:", witness.FullWitnessProblem)
 	}
+	if err := operator.CheckMembers(cmd.Context()); err != nil {
+		report.WitnessProblem = err.Error()
+		fmt.Fprintln(cmd.ErrOrStderr(), "Problem:", report.WitnessProblem)
+	}
 	if isJSON(cmd) {
 		err = printJSON(cmd, report)
 	} else {
 		err = report.WriteTable(cmd.OutOrStdout())
 	}
-	if err == nil && (report.UnhealthyCount > 0 || report.IsWitnessFull) {
+	if err == nil && (report.UnhealthyCount > 0 || report.IsWitnessFull || report.WitnessProblem != "") {
 		return exitCodeError(1)
 	}
 	return err
@@ -199,12 +204,12 @@ func reclaimWitnessSpace(cmd *cobra.Command, operator *witness.Operator, _ []str
 func replaceWitnessMember(cmd *cobra.Command, operator *witness.Operator, arguments []string) error {
 	ctx, cancel := context.WithTimeout(cmd.Context(), fleetRequestTimeout)
 	defer cancel()
-	if err := operator.ReplaceMember(ctx, arguments[0]); err != nil {
+	err := operator.ReplaceMember(ctx, arguments[0])
+	result := map[string]any{"peer_address": arguments[0], "is_running": errors.Is(err, witness.ErrMemberRunning)}
+	if errors.Is(err, witness.ErrMemberRunning) {
+		return printResult(cmd, result, "The member at %s is running with the witness's data, so nothing was changed. To replace it, stop it first.", arguments[0])
+	} else if err != nil {
 		return err
 	}
-	if isJSON(cmd) {
-		return printJSON(cmd, map[string]string{"peer_address": arguments[0]})
-	}
-	_, err := fmt.Fprintf(cmd.OutOrStdout(), "Now start the witness at %s with an empty data directory.\n", arguments[0])
-	return err
+	return printResult(cmd, result, "Now start the witness at %s with an empty data directory.", arguments[0])
 }

@@ -58,6 +58,8 @@ type Report struct {
 	UnhealthyCount int    `json:"unhealthy_count"`
 	// IsWitnessFull means that the witness refuses writes, so the summaries are old and no pair can fail over.
 	IsWitnessFull bool `json:"is_witness_full"`
+	// WitnessProblem names the members of the witness that do not answer.
+	WitnessProblem string `json:"witness_problem,omitzero"`
 }
 
 // BuildReport judges entries at the time now.

@@ -158,7 +158,8 @@ func (o *Operator) CheckSilence(ctx context.Context, pair string, period time.Du
 }
 
 // ReplaceMember removes the member with the given peer address and adds a new one
-// there, which may then start with an empty data directory. It is safe to repeat.
+// there, which may then start with an empty data directory. It is safe to repeat:
+// once that member has joined, it changes nothing and returns ErrMemberRunning.
 func (o *Operator) ReplaceMember(ctx context.Context, peerAddress string) error {
 	target, err := o.selectMember(ctx)
 	if err != nil {
@@ -181,6 +182,9 @@ func (o *Operator) ReplaceMember(ctx context.Context, peerAddress string) error 
 	case index >= 0 && len(list.Members) == 2:
 		return errors.New("the witness has only two members: finish the earlier replacement first")
 	case index >= 0:
+		if runningIDs, _ := o.probeMembers(ctx); slices.Contains(runningIDs, list.Members[index].ID) {
+			return ErrMemberRunning
+		}
 		if _, err := cluster.MemberRemove(ctx, list.Members[index].ID); err != nil {
 			return fmt.Errorf("remove member %s: %w", peerAddress, err)
 		}

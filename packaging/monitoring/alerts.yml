@@ -20,6 +20,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A node of pair {{ $labels.pair }} reports no status"
+      - alert: TwindiskWitnessMemberDown
+        # This one fires for each member of the witness.
+        expr: up{job="twindisk-witness"} == 0 or etcd_server_has_leader{job="twindisk-witness"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Witness member {{ $labels.instance }} is down or cut off: stop no other member"
       - alert: TwindiskCannotFailOver
         expr: min by (pair) (twindisk_can_fail_over) == 0
         for: 2m

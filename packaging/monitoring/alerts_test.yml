@@ -3,6 +3,22 @@ rule_files: [alerts.yml]
 tests:
   - interval: 1m
     input_series:
+      - { series: 'up{job="twindisk-witness",instance="good"}', values: '1x10' }
+      - { series: 'etcd_server_has_leader{job="twindisk-witness",instance="good"}', values: '1x10' }
+      - { series: 'up{job="twindisk-witness",instance="dead"}', values: '0x10' }
+      - { series: 'up{job="twindisk-witness",instance="isolated"}', values: '1x10' }
+      - { series: 'etcd_server_has_leader{job="twindisk-witness",instance="isolated"}', values: '0x10' }
+      - { series: 'up{job="other",instance="other"}', values: '0x10' }
+    alert_rule_test:
+      - alertname: TwindiskWitnessMemberDown
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: twindisk-witness, instance: dead, severity: warning }
+            exp_annotations: { summary: "Witness member dead is down or cut off: stop no other member" }
+          - exp_labels: { job: twindisk-witness, instance: isolated, severity: warning }
+            exp_annotations: { summary: "Witness member isolated is down or cut off: stop no other member" }
+  - interval: 1m
+    input_series:
       - { series: 'twindisk_status_available{pair="good",node="a"}', values: '1x20' }
       - { series: 'twindisk_status_available{pair="good",node="b"}', values: '1x20' }
       - { series: 'twindisk_status_available{pair="bad",node="a"}', values: '1x3 stale' }

@@ -216,7 +216,7 @@ func newEtcdConfig(settings *config.Witness, requestGate *gate) *embed.Config {
 	result.GRPCAdditionalServerOptions = []grpc.ServerOption{
 		grpc.ChainUnaryInterceptor(requestGate.interceptUnary), grpc.ChainStreamInterceptor(requestGate.interceptStream),
 	}
-	result.MaxRequestBytes = 64 << 10
+	result.MaxRequestBytes = 128 << 10 // The longest list of volumes has under 90 KiB.
 
 	// An election then ends within about one witness.CallTimeout.
 	result.TickMs, result.ElectionMs = 50, 500
