@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"twindisk/internal/membership"
+	"twindisk/internal/replica"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
 )
@@ -75,7 +76,7 @@ func (p *Pair) CompleteImages(t *task.Task) (writeCount int, err error) {
 	if writeCount = group.CountPayloads(t); writeCount > 0 {
 		err = p.openVolumes(t)
 		if err == nil {
-			err = errors.Join(p.resolveReplays(t), p.completeImages(t), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
+			err = errors.Join(p.resolveReplays(t), p.completeImages(t), p.completeUnlistedImages(t, nil, p.getReplayResolver()), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
 		}
 		if count := group.CountPayloads(t); err == nil && count > 0 {
 			err = fmt.Errorf("%d logged writes stay in the group log, because an image cannot be opened, or was missing or replaced: start the node, and see its status", count)
@@ -86,17 +87,22 @@ func (p *Pair) CompleteImages(t *task.Task) (writeCount int, err error) {
 	return writeCount, errors.Join(err, p.closeGroupLog(t), t.Offload(p.superblockStore.Close))
 }
 
-// resolveReplays decides the conflicts between payloads and images by the node's own evidence of a rollback.
+// replayResolver decides the conflicts between the payloads and the image of r, on its loop.
+type replayResolver func(t *task.Task, r *replica.Replica)
+
+func preferImage(t *task.Task, r *replica.Replica) { r.PreferImage(t) }
+
+// getReplayResolver decides by the node's own evidence of a rollback.
+func (p *Pair) getReplayResolver() replayResolver {
+	if p.machine.GetState().Defect == membership.Outdated {
+		return preferImage
+	}
+	return func(_ *task.Task, r *replica.Replica) { r.ConfirmLog() }
+}
+
 func (p *Pair) resolveReplays(t *task.Task) error {
-	isRolledBack := p.machine.GetState().Defect == membership.Outdated
-	return p.runOnVolumes(t, func(t *task.Task, v *volume) error {
-		if isRolledBack {
-			v.Replica.PreferImage(t)
-		} else {
-			v.Replica.ConfirmLog()
-		}
-		return nil
-	})
+	resolve := p.getReplayResolver()
+	return p.runOnVolumes(t, func(t *task.Task, v *volume) error { resolve(t, v.Replica); return nil })
 }
 
 // completeImages returns nil once each image durably holds the payloads of the group log.

@@ -158,6 +158,10 @@ func (p *Pair) ForcePromote(t *task.Task, operation admin.Operation) error {
 // Those of a node that isServing stay unchanged. The caller holds catalogLock.
 func (p *Pair) acceptContent(t *task.Task, isServing bool) (isIntact bool, err error) {
 	isIntact = p.catalog.IsTrusted()
+	// A stale catalog may give such an image to an earlier volume of the same name.
+	if err := p.completeUnlistedImages(t, p.catalog.ListVolumeIDs(), p.getReplayResolver()); err != nil {
+		p.logger.Error("cannot replay logged writes; the adoption of their image tries again", "error", err)
+	}
 	if err := p.catalog.ForceTrust(t); err != nil {
 		return false, err
 	}

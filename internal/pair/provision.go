@@ -27,7 +27,13 @@ var errStateChanged = errors.New("the pair changed its state meanwhile, so repea
 // Repeating it finishes an interrupted creation.
 func (p *Pair) CreateVolume(t *task.Task, spec admin.VolumeSpec, operation admin.Operation) error {
 	var entry catalog.Entry
-	if err := p.changeCatalog(t, operation, func() (err error) { entry, err = p.catalog.Create(t, spec); return err }); err != nil {
+	err := p.changeCatalog(t, operation, func() (err error) {
+		if err = p.completeImageBeforeAdoption(t, spec); err == nil {
+			entry, err = p.catalog.Create(t, spec)
+		}
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	return p.initializeVolume(t, entry, operation)

@@ -29,6 +29,8 @@ type loadResult struct {
 	minOffset writelog.Offset
 	// position is the highest one of the earlier processes.
 	position writelog.Position
+	// image is the location in the snapshot.
+	image statefile.ImageLocation
 }
 
 // Load reads the metadata of an existing volume of sizeBytes, whose log has reached minOffset.
@@ -63,7 +65,8 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 	} else if err != nil {
 		return err
 	}
-	r.loaded.position = r.state.Position
+	r.loaded.position, r.loaded.image = r.state.Position, stored.Image
+	r.loaded.needsSnapshot = r.loaded.needsSnapshot || !r.loaded.isFormat1 && stored.Image != r.getImageLocation()
 	r.ImageCheck.NoteLoaded(imagecheck.CleanStop{ChangeToken: stored.ChangeToken, Position: stored.Position}, r.state.Position)
 	if r.offlineCause != nil && r.loaded.isFormat1 {
 		return r.offlineCause // The upgrade needs the image.

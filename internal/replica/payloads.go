@@ -93,6 +93,12 @@ func (w *Write) handlePayloadCommitted(partErr error) {
 // After an error the group log keeps the payloads, reads still see them, and the replica tries again by itself.
 func (r *Replica) CompleteImage(t *task.Task) error { return r.image.WriteBackAll(t) }
 
+// ReleasePayloads is CompleteImage, also if the payloads were retained for an image that may return.
+func (r *Replica) ReleasePayloads(t *task.Task) error {
+	r.image.AcceptFile()
+	return r.CompleteImage(t)
+}
+
 // GetWriteBackError returns why the image still lacks logged writes after the latest attempt, or nil.
 func (r *Replica) GetWriteBackError() error { return r.image.GetWriteBackError() }
 

@@ -14,6 +14,12 @@ import (
 // Magic identifies the envelope of a state file.
 const Magic = "TWDSTATE"
 
+// ImageLocation is the path at which a replica has last opened its image, and the store.Info.GetImageIdentity of that image.
+type ImageLocation struct {
+	Path     string `json:"path"`
+	Identity string `json:"identity"`
+}
+
 // Snapshot is the content of a state file: a line of JSON, and then the checksum table's summary.
 type Snapshot struct {
 	logstate.Progress
@@ -22,6 +28,7 @@ type Snapshot struct {
 	BlockCount int64           `json:"block_count"`
 	Log        writelog.Layout `json:"log"`
 	Sets       [][]byte        `json:"sets"`
+	Image      ImageLocation   `json:"image,omitzero"`
 	// Entries precedes the log's entries.
 	Entries []byte `json:"entries"`
 	// ChangeToken is the store.Info.ChangeToken of a checked image at a clean stop, and otherwise empty.

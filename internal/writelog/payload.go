@@ -96,6 +96,20 @@ func (g *Group) LoadPayloads(t *task.Task, volumeID uint64) (payloads []Payload)
 	return payloads
 }
 
+// ListVolumesWithPayloads returns the sorted IDs of the volumes that have unreleased payloads. Any task may call it.
+func (g *Group) ListVolumesWithPayloads(t *task.Task) (volumeIDs []uint64) {
+	_ = t.Call(g.Scheduler, func(*task.Task) error {
+		for id, state := range g.states {
+			if state.payloads.Len() > 0 {
+				volumeIDs = append(volumeIDs, id)
+			}
+		}
+		return nil
+	})
+	slices.Sort(volumeIDs)
+	return volumeIDs
+}
+
 // CountPayloads returns the number of unreleased payloads. Any task may call it.
 func (g *Group) CountPayloads(t *task.Task) (count int) {
 	_ = t.Call(g.Scheduler, func(*task.Task) error {
