@@ -1,13 +1,18 @@
-# L53: adopt after lost catalog
+# L53: An adoption after a lost catalog dropped logged writes
 
-**Found by** a model that tested the operator's tools. **State:** open. No fix has been tried.
+**Found by** a model that tested the operator's tools. The simulator showed the same with a restored catalog: see [failing seeds](failing-seeds.md).
 
-**How it shows.** A sole node crashes and loses its catalog. The runbook's adoption then drops flushed writes that the intact group log holds.
+**Symptom.** A sole node crashed and lost its catalog. After the runbook's adoption, 16 of 50 acknowledged blocks had their older version, although the group log was intact.
 
-**Cause,** from reading the code. Payloads are keyed by volume ID. With an untrusted catalog no volume is opened, and `adopt` gives the image a new ID without looking for pending payloads.
+**Cause.** Payloads are keyed by volume ID, and only the catalog tied that ID to an image. The adoption gave the image a new ID.
 
-**Next step.** Replay them before the adoption.
+**Fix.** The state file records the image's path and identity. `volume complete` and a forced promotion open each volume that has payloads and that the catalog does not supply, and replay them.
+A file with another identity must match every checksum. The adoption repeats that for its own image, also under another name, and fails if the replay does.
 
-**Test.** The expected failure `L53-adopt-after-lost-catalog.py` in `test/knownbugs/scripts`.
+**Rejected.** Finding the image by the payloads' previous checksums: two sparse volumes have the same zeros, so one guest's data could reach another.
 
-A restored catalog has the same effect as a lost one: see [failing seeds](failing-seeds.md).
+**Cost.** One more snapshot when an image's path or identity has changed, and at the first start after the upgrade.
+
+**What remains.** If both state files are lost too, or are still of format 3, nothing names the image. `volume complete` then fails and the promotion logs an error, but the adoption succeeds without those writes.
+
+**Test.** `TestAdoptedImageHasPayloadsOfUnlistedVolume`.
