@@ -1,10 +1,17 @@
-# L116: Equal holes with lost checksums become valid zeros without a report (open)
+# L116: Equal holes with lost checksums became valid zeros without a report
 
 **Found by** a model that tested the fix of L59.
 
-**Symptom.** One page of all four checksum files is damaged, and 100 flushed blocks of it are holes in both images. The page's other blocks are reported as `unverified`.
-The holes are not, and read as zeros. Only a guest's read that precedes the scan reports its block.
+**Symptom.** One page of all four checksum files is damaged, and 100 flushed blocks of it are holes in both images. The page's other blocks were reported as `unverified`.
+The holes were not, and read as zeros.
 
-**Cause.** `acceptHoles` in package `replication` treats a lost checksum like an unknown one, and bypasses `Decide`.
+**Cause.** The data map left out the holes with a lost checksum, so `acceptHoles` gave them that of zeros without `Decide`.
 
-**What a fix needs.** Holes with lost checksums must be reported too, which would also name the page's true holes. No fix was tried.
+**Fix.** The map lists every block whose checksum is lost, so it is decided like any other. If the peer's table says zeros, nothing is reported.
+
+**Cost.** Scans read those holes once, and the report also names the true holes of the page.
+
+**Test.** The history "Nor from a hole on both nodes".
+
+**A surprise.** The history "A sole node gives no verdict without its checksums" had depended on the shortcut: it made a sole node forget the record of a discard, and then fail reads of the block.
+That block now reads as zeros, as its record says, and the history has other steps.

@@ -92,13 +92,14 @@ func (t *Table) cacheLines(pageIndex int, content page, first, end int) {
 	}
 }
 
-// listing is one call of ListNonZero.
+// listing is one call of ListNonZero or ListPossibleData.
 type listing struct {
 	table            *Table
 	first, next, end int64
 	limit            int
 	extents          []block.Extent
 	done             func(extents []block.Extent, end int64)
+	includesLost     bool
 }
 
 // ListNonZero passes to done at most limit sorted byte extents of the blocks whose
@@ -106,11 +107,20 @@ type listing struct {
 // where first < end <= first+count. It reads at most one page, and caches nothing.
 // count and limit must be positive.
 func (t *Table) ListNonZero(first, count int64, limit int, done func(extents []block.Extent, end int64)) {
+	t.startListing(first, count, limit, false, done)
+}
+
+// ListPossibleData is ListNonZero that also lists the blocks whose sum is Lost.
+func (t *Table) ListPossibleData(first, count int64, limit int, done func(extents []block.Extent, end int64)) {
+	t.startListing(first, count, limit, true, done)
+}
+
+func (t *Table) startListing(first, count int64, limit int, includesLost bool, done func(extents []block.Extent, end int64)) {
 	checkRange(first, count)
 	if count == 0 || limit <= 0 {
-		panic(fmt.Sprintf("checksum: ListNonZero requires a positive count and limit, got %d and %d", count, limit))
+		panic(fmt.Sprintf("checksum: a listing requires a positive count and limit, got %d and %d", count, limit))
 	}
-	list := &listing{table: t, first: first, next: first, end: first + count, limit: limit, done: done}
+	list := &listing{table: t, first: first, next: first, end: first + count, limit: limit, done: done, includesLost: includesLost}
 	t.operationCount++
 	t.executor.Post(func() { list.resume(nil, false) })
 }
@@ -136,7 +146,13 @@ func (l *listing) resume(content page, _ bool) {
 			l.table.fetchPage(pageIndex, l)
 			return
 		}
-		for part := range target.iterateParts(offset, offset+count) {
+		uniformSum := target.getPageState(pageIndex % pagesPerSegment).getUniformSum()
+		for part, isRun := range target.iterateParts(offset, offset+count) {
+			if !isRun {
+				part.sum = uniformSum
+			} else if part.sum == zeroIfUnknown {
+				part.sum = Zero
+			}
 			l.addBlocks(int64(part.end-part.first), part.sum)
 			steps++
 		}
@@ -160,7 +176,7 @@ func (l *listing) addBlocks(count int64, sum Sum) {
 	if l.next == l.end {
 		return
 	}
-	if sum != Zero && sum < Lost {
+	if sum != Zero && sum < Lost || sum == Lost && l.includesLost {
 		last := len(l.extents) - 1
 		switch {
 		case last >= 0 && l.extents[last].Offset+l.extents[last].Length == l.next*block.Size:

@@ -82,7 +82,7 @@ func (m *Map) AddBlocks(first int64, blocks *rangeset.Set) {
 }
 
 // AddChecksums adds the blocks from first that are holes in the image, although
-// table has a checksum of data for them. It may lower m.End.
+// table has a checksum of data for them, or has lost theirs. It may lower m.End.
 func (m *Map) AddChecksums(t *task.Task, first int64, table *checksum.Table) {
 	imageData := Merge(rangeset.Between(first, m.End), *m)
 	for count, index := 0, first; index < m.End; count++ {
@@ -95,7 +95,7 @@ func (m *Map) AddChecksums(t *task.Task, first int64, table *checksum.Table) {
 			return
 		}
 		var extents []block.Extent
-		extents, index = listNonZero(t, table, rangeset.Between(index, m.End), store.MaxExtents)
+		extents, index = listPossibleData(t, table, rangeset.Between(index, m.End), store.MaxExtents)
 		for _, extent := range extents {
 			if blocks := block.FindBlocks(extent.Offset, extent.Length); imageData.FindRun(blocks.First, blocks.Count) != blocks {
 				m.Ranges = append(m.Ranges, blocks)
@@ -104,9 +104,9 @@ func (m *Map) AddChecksums(t *task.Task, first int64, table *checksum.Table) {
 	}
 }
 
-func listNonZero(t *task.Task, table *checksum.Table, blocks rangeset.Range, limit int) (extents []block.Extent, end int64) {
+func listPossibleData(t *task.Task, table *checksum.Table, blocks rangeset.Range, limit int) (extents []block.Extent, end int64) {
 	t.Await(func(resume func()) {
-		table.ListNonZero(blocks.First, blocks.Count, limit, func(found []block.Extent, foundEnd int64) {
+		table.ListPossibleData(blocks.First, blocks.Count, limit, func(found []block.Extent, foundEnd int64) {
 			extents, end = found, foundEnd
 			resume()
 		})

@@ -141,10 +141,11 @@ func (b *Block) areEqual() bool {
 	return !b.IsAlone && !local.IsUnreadable && !peer.IsUnreadable && local.Digest == peer.Digest
 }
 
-// hasLostEverySum reports that a table has lost the block's checksum, and that neither node knows that of the local copy.
+// hasLostEverySum reports that a table has lost the block's checksum, and that no authority knows that of the local copy.
 func (b *Block) hasLostEverySum() bool {
 	local, peer := b.getSides(Local)
-	return (local.Sets | peer.Sets).Has(blockset.LostSum) && !local.Knows(local.Actual) && !peer.Knows(local.Actual)
+	isConfirmed := local.IsAuthority() && local.Knows(local.Actual) || peer.IsAuthority() && peer.Knows(local.Actual)
+	return (local.Sets | peer.Sets).Has(blockset.LostSum) && !isConfirmed
 }
 
 // holdsKnownVersion reports that the copy of side matches a checksum of its own node, or of an authority.

@@ -159,7 +159,9 @@ func (b *Block) needsNoChecksum(side Side) bool {
 	own, other := b.getSides(side)
 	// Equality does not confirm what an interrupted write has left: a failed sync has erased the checksum that both copies may fail.
 	if b.areEqual() && !own.hasOpenWrite() && !other.hasOpenWrite() {
-		return own.isUnrefuted()
+		// Nor does it confirm a write that the other node has missed, since both copies may hold the version before it.
+		mayBeReverted := own.Sets.HasAll(blockset.LostSum|blockset.Dirty) && !other.isUnrefuted()
+		return own.isUnrefuted() && !mayBeReverted
 	}
 	isOnlyIntact := own.isUnrefuted() && (!other.isIntact() || other.HasLostWrites && !own.HasLostWrites)
 	return isOnlyIntact && !own.hasOpenWrite() && !own.Sets.Has(blockset.LostSum)

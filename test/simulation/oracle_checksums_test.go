@@ -78,10 +78,12 @@ func (o *oracle) mayLackChecksums() bool {
 
 // excuseBlockWithoutChecksum lets reads of a damaged block fail, since nothing proves either copy. Equal copies stand, and are reported as unverified.
 func (o *oracle) excuseBlockWithoutChecksum(b *blockState) {
-	if o.mayLackChecksums() {
+	first, second := &b.copies[nodeA], &b.copies[nodeB]
+	areEqual := first.content != nil && bytes.Equal(first.content, second.content)
+	o.hasLackedChecksums = o.hasLackedChecksums || o.mayLackChecksums()
+	if areEqual && o.mayLackChecksums() {
 		b.allowCause(divergence.Unverified, nodeA, nodeB)
 	}
-	first, second := &b.copies[nodeA], &b.copies[nodeB]
 	// A write that no checkpoint has covered before the exclusion looks like a degraded one, which a replaced image may lack.
 	mayBeOld := o.g.record.Degraded && slices.Contains(o.nodes[o.g.record.Primary].replacedImages, b.volume) &&
 		slices.ContainsFunc(b.writes, func(w *write) bool { return w.getEndTime() > o.g.excludedAt-settleTime })
@@ -89,13 +91,12 @@ func (o *oracle) excuseBlockWithoutChecksum(b *blockState) {
 		return
 	}
 	b.markLost(o.g.Now())
-	if first.content == nil || !bytes.Equal(first.content, second.content) {
+	if !areEqual {
 		return
 	}
 	for _, state := range []*copyState{first, second} {
 		if state.isDamaged() {
-			// The log or the excluded peer may know the older content that both copies hold.
-			state.damage.isExcused, b.isUnverifiable = true, b.isUnverifiable || o.g.record.Degraded
+			state.damage.isExcused = true
 			o.acceptDamage(b, state.damage)
 		}
 	}

@@ -115,6 +115,10 @@ func (o *oracle) explains(id membership.Node, volume string, index int64, cause 
 		if o.nodes[id].checksums.areLost {
 			return true // Without its peer, the node can prove no block, even one that was never written.
 		}
+	case divergence.Unverified:
+		if len(o.listBlocks(volume, offset, block.Size)) == 0 {
+			return o.hasLackedChecksums // The block is a hole on both nodes.
+		}
 	case divergence.ReadError:
 		return o.nodes[id].checksums.hadReadError || slices.ContainsFunc(o.nodes[id].failedReads, func(r volumeRange) bool {
 			return r.volume == volume && r.offset <= offset && offset < r.offset+r.length
@@ -133,7 +137,7 @@ func isReported(reports []divergence.Report, b *blockState, causes ...divergence
 // requireCompleteReports is rule 6. It requires a report for all damage that no write has replaced.
 func (o *oracle) requireCompleteReports(reports []divergence.Report) {
 	for b := range o.iterateBlocks() {
-		require(!b.isAcceptanceObserved || b.isUnverifiable || o.hasForcedPromotion || isReported(reports, b, divergence.Unverified),
+		require(!b.isAcceptanceObserved || o.hasForcedPromotion || isReported(reports, b, divergence.Unverified),
 			"damaged content of block %d of %s was served without a report of unverified", b.index, b.volume)
 		for _, d := range b.damages {
 			d.needsReport = d.needsReport || d == b.copies[d.node].damage && !d.isExcused && !o.isValid(b, b.copies[d.node].content)

@@ -26,6 +26,8 @@ type oracle struct {
 	nodes  [2]nodeState
 	// hadOutage means that both nodes have lost power while listed, so a marked region may hold an unlisted write.
 	hadOutage bool
+	// hasLackedChecksums means that mayLackChecksums has been true, so the holes of both images may have been data.
+	hasLackedChecksums bool
 	// mayNeedOperator means that no listed node has kept its metadata.
 	mayNeedOperator    bool
 	hasForcedPromotion bool
@@ -47,8 +49,6 @@ type blockState struct {
 	served []byte
 	// isAcceptanceObserved means that a read has returned damaged content that rule 2 allows.
 	isAcceptanceObserved bool
-	// isUnverifiable means that both copies have had the same damage while the only listed node had no checksum.
-	isUnverifiable bool
 }
 
 // copyState is one node's copy of a block.
