@@ -1,10 +1,20 @@
 # K14: a stale VM behind a proxy, or another vhost-user client, writes again
 
-**Suspected by** the model that designed [attachments](attachments.md). **State:** open.
+**Suspected by** the model that designed [attachments](attachments.md). **State:** fixed, but for the two cases under "Left".
 
-**How it shows.** A VM loses its volume in a switchover, and another client writes to it. After a second switchover the stale VM reconnects, and overwrites that write. This breaks promise 6.
+**How it showed.** A VM lost its volume in a switchover, and another client wrote to it. After a second switchover the stale VM reconnected, and overwrote that write.
 
-**Cause.** On NBD the node recognizes a VM by the connecting process, which is the proxy. On vhost-user, a client that reads the configuration and brings no in-flight region counts as a new VM.
+**Cause.** On NBD the node recognized a VM by the connecting process, which was the proxy. On vhost-user, a client that read the configuration and brought no in-flight region counted as a new VM.
 
-**Tried.** A script runs QEMU behind a proxy, or a minimal vhost-user client. Each overwrote the block in 3 of 3 runs. In the control with QEMU connected directly, its write did not reach the image.
-The proxy variant uses the plain export name. A failover in place of the switchovers was not tried.
+**Fix.** On vhost-user, an owner that has started its disk and has not closed it when its generation ends is fenced by its process. That applies to a hypervisor, and to any client without an in-flight region.
+On NBD, a client that selects `base:allocation`, as QEMU always does, from a process that is not QEMU counts as forwarded. Once a generation has ended with such a connection that sent no `NBD_CMD_DISC`,
+the writes of all forwarded clients fail, unless the export name has the token that the log gives.
+
+**Cost.** A libnbd program that selects `base:allocation` negotiates exactly as QEMU does, so it needs the token too. A vhost-user client without an in-flight region needs a new process after a failover.
+
+**Tests.** `TestQEMUBehindAProxyIsFencedByAFailover`, `TestForwardedClientIsFencedWhateverItsProcess`, `TestVhostClientThatHasLostItsVolumeIsNoNewVM`.
+
+**Wrong guesses.** Fencing the proxy's process would miss a proxy that forks for each connection. The first version set the read-only flag, and the reconnecting QEMU 7.2 aborted on an assertion.
+
+**Left.** The record is in the run directory, so a VM on another host that outlives the node's reboot is not fenced.
+A program other than a hypervisor that takes an in-flight region and discards it sends the same messages as `twindisk-guest` does for a new VM in the same process.

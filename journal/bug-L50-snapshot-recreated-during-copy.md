@@ -1,11 +1,16 @@
 # L50: snapshot recreated during copy
 
-**Found by** a model that tested the manual's limits. **State:** open. No fix has been tried.
+**Found by** a model that tested the manual's limits. **State:** fixed.
 
-**How it shows.** A snapshot is created again under its name while a tool with `reconnect-delay` copies it through a forwarded socket. The backup mixes both.
+**How it showed.** A snapshot was created again under its name while a tool with `reconnect-delay` copied it through a forwarded socket. The backup mixed both.
 
-**Cause,** from reading the code. `attachment/snapshot_readers.go` recognizes a reconnecting tool by its process, which a forwarder hides.
+**Cause.** `attachment/snapshot_readers.go` recognized a reconnecting tool by its process, which a forwarder hides.
 
-**Next step.** Put the snapshot's ID in its URI, and require it once a name was reused.
+**Fix.** All [forwarded clients](bug-K14-stale-vm-is-not-fenced.md) of an export name count as one reader, until each connection has ended with `NBD_CMD_DISC`.
+A later snapshot of that name refuses them, and the refusal gives a name with the snapshot's own token.
 
-**Test.** The expected failure `L50-snapshot-recreated-during-copy.py` in `test/knownbugs/scripts`.
+**Cost.** After an interrupted copy through a proxy, that snapshot name needs the token behind a proxy until the node reboots.
+
+**Tests.** `TestCopyBehindAProxyDoesNotContinueWithALaterSnapshot`, `TestForwardedReaderThatHasDetachedLeavesTheNameUsable`.
+
+**Left.** The list does not outlive a reboot of the node. A remote tool would have to wait through that and the next `create`.

@@ -1,11 +1,19 @@
 # L51: restore vm over changed volume
 
-**Found by** a model that tested the manual's limits. **State:** open. No fix has been tried.
+**Found by** a model that tested the manual's limits. **State:** fixed on vhost-user, for the writes that the restoring node knows of.
 
-**How it shows.** A saved VM that is restored after another VM has written its volume overwrites those writes.
+**How it showed.** A saved VM that was restored after another VM had written its volume overwrote those writes.
 
-**Cause,** from reading the code. The node does not record a save, so it admits the restored VM as a new one.
+**Cause.** The node admitted the restored VM as a new one.
 
-**Next step.** Refuse a new client whose ring does not start at 0 if the volume was written since the save.
+**Fix.** The node counts each volume's writes in the run directory, and records the count and the queues' positions whenever a VM stops its device. A new VM whose queue does not start at 0 is a restored one.
+It is admitted if its positions are those of a stop with the current count. Without a recorded stop, it is admitted until the first write of the term.
 
-**Test.** The expected failure `L51-restore-vm-over-changed-volume.py` in `test/knownbugs/scripts`.
+**Cost.** One atomic addition for each write. A save is refused once the role has moved away and back, even if nothing was written, and also after the disk was restored from a backup.
+
+**Tests.** `TestRestoredGuestSeesAResizeAndIsRefusedAfterAWrite`, `TestRestoredVMIsAdmittedOnlyWithoutALaterWrite`.
+
+**Wrong guess.** The dirty log does not show a save: QEMU starts none for a paused VM.
+
+**Left.** Writes before the latest reboot or promotion go unnoticed if the save is also that old and its stop is not in this node's record. Refusing those VMs would end `virsh save` across a reboot or a switchover.
+Telling them apart needs the stop and a write count in the replicated, durable metadata, which was not tried. On NBD, a restored VM sends the same messages as one that boots.

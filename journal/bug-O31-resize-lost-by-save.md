@@ -1,11 +1,13 @@
 # O31: resize lost by save
 
-**Found by** a model that tested the clients. **State:** open. No fix has been tried.
+**Found by** a model that tested the clients. **State:** fixed.
 
-**How it shows.** A resize of a paused VM's volume is lost by a save and a restore.
+**How it showed.** A resize of a paused VM's volume was lost by a save and a restore.
 
-**Cause,** from reading the code. The restored QEMU's GET_CONFIG sets `reportedSize`, so `announceCapacity` sends nothing.
+**Cause.** The restored QEMU read the new capacity before it loaded the guest, so the node announced nothing. QEMU 7.2 also notifies the guest only if its own copy changes.
 
-**Next step.** Announce the capacity to a restored VM.
+**Fix.** The [recorded stop](bug-L51-restore-vm-over-changed-volume.md) holds the capacity that the guest knew. A restored VM gets an announcement, that capacity, and then a second announcement with the current one.
 
-**Test.** The expected failure `O31-resize-lost-by-save.py` in `test/knownbugs/scripts`.
+**Test.** `TestRestoredGuestSeesAResizeAndIsRefusedAfterAWrite`.
+
+**Left.** After a reboot or on the other node there is no recorded stop, so the VM gets one announcement, which QEMU 7.2 does not pass on. A made-up capacity would force it, but the guest could act on that.

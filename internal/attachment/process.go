@@ -13,6 +13,8 @@ var (
 	hypervisorPattern = regexp.MustCompile(`^(qemu-system-|qemu-kvm|qemu-storage-d|kvm$|cloud-hyperviso|crosvm|firecracker)`)
 	// Every program that is built on QEMU's block layer reconnects to an NBD server, and repeats its requests.
 	reconnectingPattern = regexp.MustCompile(`^qemu-`)
+	// These tools of libnbd negotiate as QEMU does, but neither reconnect nor forward.
+	libnbdToolPattern = regexp.MustCompile(`^nbd(copy|dump|info)$`)
 )
 
 // Process identifies a process within one boot.
@@ -55,6 +57,19 @@ type Client struct {
 	Reconnects bool
 	// UsesQualifiedName means that the client has named the volume by FormatQualifiedName.
 	UsesQualifiedName bool
+	// IsForwarded means that an NBD client negotiates as QEMU does, but that its process may be a proxy.
+	IsForwarded bool
+	// Token is the result of CutToken for the export name of an NBD client.
+	Token string
+
+	isLibnbdTool bool
+}
+
+// IdentifyNBDClient is IdentifyClient for a client that has selected base:allocation if hasAllocationContext, as QEMU always does.
+func IdentifyNBDClient(pid int, hasAllocationContext bool) Client {
+	client := IdentifyClient(pid)
+	client.IsForwarded = hasAllocationContext && !client.Reconnects && !client.isLibnbdTool
+	return client
 }
 
 // IdentifyClient classifies the process pid by the name of its program. A process that /proc hides may be QEMU.
@@ -76,6 +91,7 @@ func IdentifyClient(pid int) Client {
 		name := filepath.Base(path)
 		client.IsHypervisor = client.IsHypervisor || hypervisorPattern.MatchString(name)
 		client.Reconnects = client.Reconnects || client.IsHypervisor || reconnectingPattern.MatchString(name)
+		client.isLibnbdTool = client.isLibnbdTool || libnbdToolPattern.MatchString(name)
 	}
 	return client
 }

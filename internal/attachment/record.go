@@ -40,6 +40,13 @@ type record struct {
 	Writers []Process `json:"writers"`
 	// Fenced lists the Writers of earlier generations.
 	Fenced []Process `json:"fenced"`
+	// FencedVhost lists the vhost-user owners of earlier generations that could otherwise reconnect as a new VM.
+	FencedVhost []Process        `json:"fenced_vhost,omitempty"`
+	Forwarded   forwardedWriters `json:"forwarded,omitzero"`
+	// Stops lists the latest instants at which a VM may have been saved, oldest first.
+	Stops []deviceStop `json:"stops,omitempty"`
+	// TermWriteCount is the write count with which this term began.
+	TermWriteCount uint64 `json:"term_write_count,omitzero"`
 }
 
 type latestVM struct {
@@ -53,11 +60,14 @@ type owner struct {
 	IsHypervisor bool `json:"is_hypervisor"`
 	// HasDetached means that the VM has closed the volume. It may resume until Generation ends.
 	HasDetached bool `json:"has_detached"`
+	// LacksStamp means that the VM has attached over vhost-user, and has no in-flight region.
+	LacksStamp bool `json:"lacks_stamp,omitzero"`
 }
 
 func (r *record) removeExitedProcesses() {
 	hasExited := func(process Process) bool { return !process.isRunning() }
 	r.Writers, r.Fenced = slices.DeleteFunc(r.Writers, hasExited), slices.DeleteFunc(r.Fenced, hasExited)
+	r.FencedVhost = slices.DeleteFunc(r.FencedVhost, hasExited)
 }
 
 // recordRegion is the volatile memory of one record. It is nil if it could not be mapped.

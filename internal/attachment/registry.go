@@ -11,7 +11,10 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"twindisk/internal/store"
 )
@@ -22,6 +25,8 @@ const (
 	reconnectTimeout = 10 * time.Second
 	// drainTimeout bounds the wait for the requests of an owner that has closed its socket.
 	drainTimeout = 5 * time.Second
+	// minWarningInterval limits the log of a client that reconnects indefinitely.
+	minWarningInterval = 10 * time.Second
 )
 
 // ErrFenced refuses a client whose generation has ended.
@@ -58,11 +63,16 @@ type Registry struct {
 	reconnectDeadline time.Time
 	// staleOwner is the hypervisor that owned the volume in an earlier term, if Open has ended that term.
 	staleOwner Process
+	// writeCount lies in writeCountRegion, unless that is nil.
+	writeCount        *atomic.Uint64
+	writeCountRegion  []byte
+	tokenWarningLimit rate.Sometimes
 }
 
 // Load returns the record under options.Name as it is, for a volume that is not exported. No client may connect to the result.
 func Load(options Options) *Registry {
 	r := &Registry{options: options, sessions: map[*session]struct{}{}, reconnectDeadline: time.Now().Add(reconnectTimeout)}
+	r.writeCount, r.tokenWarningLimit.Interval = new(atomic.Uint64), minWarningInterval
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	region, err := options.Volatile.Map(r.getRegionName(), regionSize)
 	if err == nil {
@@ -78,12 +88,14 @@ func Load(options Options) *Registry {
 // Open resumes the generation that an earlier daemon has recorded for the same volume and term, or else begins one.
 func Open(options Options) *Registry {
 	r := Load(options)
+	r.mapWriteCount()
 	if r.record.PairID != options.PairID || r.record.VolumeID != options.VolumeID || r.record.Generation.Term != options.Term {
 		if previous := r.record.Owner; previous != nil && previous.IsHypervisor && !previous.HasDetached {
 			r.staleOwner = previous.Process
 		}
 		r.record.PairID, r.record.VolumeID, r.record.StaysOff = options.PairID, options.VolumeID, false
 		r.record.VM, r.record.ExpectsRestart, r.record.IsDiskRunning = latestVM{}, false, false
+		r.record.TermWriteCount = r.writeCount.Add(1) // The peer may have been written since the recorded stops.
 		r.beginGeneration(Generation{Term: options.Term}, nil)
 	} else if r.record.ExpectsRestart && r.isStopRequested() { // No daemon has received ExpectStop.
 		r.record.StaysOff, r.record.ExpectsRestart = true, false
@@ -155,8 +167,9 @@ func (r *Registry) CloseForDeletion() error {
 	r.cancel()
 	r.unmapRegion()
 	// A client that may still reconnect must not reach the next volume of this name.
-	if r.record.removeExitedProcesses(); len(r.record.Writers)+len(r.record.Fenced) == 0 {
+	if r.record.removeExitedProcesses(); len(r.record.Writers)+len(r.record.Fenced)+len(r.record.FencedVhost) == 0 && r.record.Forwarded == (forwardedWriters{}) {
 		_ = r.options.Volatile.Remove(r.getRegionName()) // A remaining record names another volume ID.
+		_ = r.options.Volatile.Remove(r.options.Name + writeCountSuffix)
 	}
 	_ = r.options.Volatile.Remove(r.options.Name + stopRequestSuffix) // A remaining request names another process.
 	return nil
@@ -167,6 +180,10 @@ func (r *Registry) unmapRegion() {
 		_ = r.options.Volatile.Unmap(r.region) // It fails only for a slice that Map did not return.
 		r.region = nil
 	}
+	if r.writeCountRegion != nil {
+		_ = r.options.Volatile.Unmap(r.writeCountRegion)
+		r.writeCount, r.writeCountRegion = new(atomic.Uint64), nil
+	}
 }
 
 // beginGeneration ends the current generation, for its connected and its disconnected clients.
@@ -175,6 +192,11 @@ func (r *Registry) beginGeneration(generation Generation, next *owner) {
 		s.isGranted.Store(false)
 	}
 	r.record.Fenced = append(r.record.Fenced, r.record.Writers...)
+	// A stamp tells the reconnection of another program from a new VM in the same process. A hypervisor is one VM.
+	if last := r.record.Owner; last != nil && !last.UsesNBD && !last.HasDetached && !r.record.IsStarting && (last.LacksStamp || last.IsHypervisor) {
+		r.record.FencedVhost = append(r.record.FencedVhost, last.Process)
+	}
+	r.record.Forwarded.endGeneration()
 	r.record.Generation, r.record.Owner, r.record.Writers = generation, next, nil
 	r.record.IsStarting = next != nil && !next.UsesNBD
 	r.storeOrWarn()

@@ -18,6 +18,8 @@ type session struct {
 	// isEnding, if not nil, reports that the socket is closed, so that Close follows.
 	isEnding func() bool
 	closed   chan struct{}
+	// firstStart is nil unless a new vhost-user VM has started a queue, and has not stopped its device since.
+	firstStart *firstStart
 }
 
 func (r *Registry) addSession(client Client, isEnding func() bool) *session {
@@ -43,6 +45,10 @@ func (s *session) Close(hasDetached bool) {
 	if !s.isGranted.Swap(false) {
 		return
 	}
+	if hasDetached && s.client.IsForwarded {
+		r.record.Forwarded.OpenCount--
+		r.storeOrWarn()
+	}
 	for other := range r.sessions {
 		if other.client.Process == s.client.Process && other.isGranted.Load() {
 			return
@@ -62,7 +68,11 @@ func (s *session) Close(hasDetached bool) {
 }
 
 // NBDSession is an NBD connection. It is read-only unless IsGranted.
-type NBDSession struct{ *session }
+type NBDSession struct {
+	*session
+	// LacksToken means that a forwarded client may be stale, so that its writes fail.
+	LacksToken bool
+}
 
 // ConnectNBD admits an NBD client. The protocol carries no identity, so a client that reconnects is known by its process.
 func (r *Registry) ConnectNBD(client Client) (NBDSession, error) {
@@ -79,7 +89,11 @@ func (r *Registry) ConnectNBD(client Client) (NBDSession, error) {
 	}
 	s := r.addSession(client, nil)
 	s.isGranted.Store(isWritable)
-	return NBDSession{s}, nil
+	lacksToken := !isWritable && r.lacksToken(client)
+	if lacksToken {
+		r.logToken(client)
+	}
+	return NBDSession{s, lacksToken}, nil
 }
 
 // QueryNBD returns the outcome that ConnectNBD would have, and changes nothing.
@@ -99,7 +113,7 @@ func (r *Registry) checkNBDClient(client Client) (isWritable bool, err error) {
 	case client.IsVM() && client.PID == 0:
 		return false, errors.New("the client is outside the daemon's PID namespace, so it could not be fenced after a failover")
 	}
-	return r.isOwner(client, true) || !r.isOwned(), nil
+	return (r.isOwner(client, true) || !r.isOwned()) && !r.lacksToken(client), nil
 }
 
 // waitForEndingOwner lets a client follow a VM that has just closed its socket. It releases the mutex while it waits.
@@ -123,6 +137,13 @@ func (r *Registry) grantNBD(client Client) error {
 		r.beginNextGeneration(&owner{Process: client.Process, UsesNBD: true, IsHypervisor: client.IsHypervisor})
 	case r.record.Owner != nil:
 		r.beginNextGeneration(nil)
+	}
+	if client.IsForwarded {
+		r.record.Forwarded.OpenCount++
+		if err := r.storeRecord(); err != nil {
+			r.record.Forwarded.OpenCount--
+			return err
+		}
 	}
 	if !client.Reconnects && !client.IsVM() || slices.Contains(r.record.Writers, client.Process) {
 		return nil
@@ -154,17 +175,17 @@ func (r *Registry) ConnectVhost(client Client, isEnding func() bool) (VhostSessi
 	}
 	s := VhostSession{r.addSession(client, isEnding)}
 	if r.isOwner(client, false) {
-		s.resumeOwnership()
+		s.resumeOwnership(r.record.Owner.LacksStamp)
 	}
 	return s, nil
 }
 
-func (s VhostSession) describeOwner() *owner {
-	return &owner{Process: s.client.Process, IsHypervisor: s.client.IsHypervisor}
+func (s VhostSession) describeOwner(lacksStamp bool) *owner {
+	return &owner{Process: s.client.Process, IsHypervisor: s.client.IsHypervisor, LacksStamp: lacksStamp}
 }
 
-func (s VhostSession) resumeOwnership() {
-	s.registry.record.Owner = s.describeOwner()
+func (s VhostSession) resumeOwnership(lacksStamp bool) {
+	s.registry.record.Owner = s.describeOwner(lacksStamp)
 	s.registry.storeOrWarn()
 	s.isGranted.Store(true)
 }
@@ -180,8 +201,11 @@ func (s VhostSession) AttachNew() error {
 	if r.isOwned() {
 		return fmt.Errorf("volume %s is attached to the VM of process %d", r.options.Name, r.record.Owner.PID)
 	}
+	if slices.Contains(r.record.FencedVhost, s.client.Process) {
+		return ErrFenced
+	}
 	r.recordNewVM(s.client)
-	r.beginNextGeneration(s.describeOwner())
+	r.beginNextGeneration(s.describeOwner(true))
 	s.isGranted.Store(true)
 	return nil
 }
@@ -209,7 +233,7 @@ func (s VhostSession) Resume(stamp Stamp) error {
 	if r.isLatestVM(s.client) {
 		r.record.StaysOff = !r.record.ExpectsRestart // The guest has started its disk, so QEMU has not failed at start-up.
 	}
-	s.resumeOwnership()
+	s.resumeOwnership(false)
 	return nil
 }
 

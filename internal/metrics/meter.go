@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"sync/atomic"
 	"time"
 
 	"twindisk/internal/admin"
@@ -10,12 +11,16 @@ import (
 )
 
 // Meter is a block.Device that counts the requests to one volume. Its counters belong to the volume's
-// loop, and its times are those at which the loop's turns start, so a request needs no atomic operation and no clock.
+// loop, and its times are those at which the loop's turns start, so they need no atomic operation and no clock.
 type Meter struct {
 	device     *throttle.Device
+	writeCount *atomic.Uint64
 	loop       *eventloop.Loop
 	statistics admin.VolumeStatistics
 }
+
+// SetWriteCount makes each write and zeroing raise writeCount before it is submitted. It must precede the first request.
+func (m *Meter) SetWriteCount(writeCount *atomic.Uint64) { m.writeCount = writeCount }
 
 // Size implements block.Device. Any goroutine may call it.
 func (m *Meter) Size() int64 { return m.device.Size() }
@@ -31,6 +36,9 @@ func (m *Meter) Admit(request *block.Request) bool {
 // Submit implements block.Device.
 func (m *Meter) Submit(request *block.Request) {
 	request.StartTime = ^request.StartTime
+	if m.writeCount != nil && (request.Op == block.OpWrite || request.Op == block.OpZero) {
+		m.writeCount.Add(1)
+	}
 	m.device.Submit(request)
 }
 

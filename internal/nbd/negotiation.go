@@ -29,7 +29,7 @@ type negotiation struct {
 	session
 	conn       io.ReadWriter
 	listNames  func() []string
-	openExport func(name string, isQuery bool) (Export, error)
+	openExport func(request OpenRequest) (Export, error)
 	noZeroes   bool
 	// contextExportName is the export for which the allocation context was selected.
 	contextExportName string
@@ -42,7 +42,7 @@ type negotiation struct {
 
 // negotiate returns a session whose export the caller must release. It returns io.EOF
 // if the client leaves without choosing an export.
-func negotiate(conn io.ReadWriter, listNames func() []string, openExport func(name string, isQuery bool) (Export, error)) (session, error) {
+func negotiate(conn io.ReadWriter, listNames func() []string, openExport func(request OpenRequest) (Export, error)) (session, error) {
 	n := negotiation{conn: conn, listNames: listNames, openExport: openExport}
 	err := n.greet()
 	for err == nil && !n.selected {
@@ -165,20 +165,24 @@ func (n *negotiation) handleOption(data []byte) error {
 }
 
 func (e Export) getFlags() uint16 {
-	if !e.IsWritable() {
+	if !e.IsWritable() && !e.OmitsReadOnlyFlag {
 		return exportFlags | exportReadOnly
 	}
 	return exportFlags
 }
 
+func (n *negotiation) describeRequest(name string, isQuery bool) OpenRequest {
+	return OpenRequest{Name: name, IsQuery: isQuery, HasAllocationContext: n.hasAllocationContext && name == n.contextExportName}
+}
+
 func (n *negotiation) selectExport(name string, export Export) {
 	n.name, n.export, n.selected = name, export, true
-	n.hasAllocationContext = n.hasAllocationContext && name == n.contextExportName
+	n.hasAllocationContext = n.describeRequest(name, false).HasAllocationContext
 }
 
 // handleExportName serves the one option that has no error reply.
 func (n *negotiation) handleExportName(name string) error {
-	export, err := n.openExport(name, false)
+	export, err := n.openExport(n.describeRequest(name, false))
 	if err != nil {
 		return fmt.Errorf("open export %q: %w", name, err)
 	}
@@ -204,7 +208,7 @@ func (n *negotiation) handleInfo(input cryptobyte.String) {
 		n.refuse(replyErrInvalid, "the export name or the information requests have an invalid length")
 		return
 	}
-	export, err := n.openExport(name, n.option == optionInfo)
+	export, err := n.openExport(n.describeRequest(name, n.option == optionInfo))
 	if err != nil {
 		n.refuse(replyErrUnknown, err.Error())
 		return

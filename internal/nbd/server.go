@@ -47,6 +47,8 @@ type OpenRequest struct {
 	PID int
 	// IsQuery means that no transmission follows. Only Size and IsWritable of the Export are then used.
 	IsQuery bool
+	// HasAllocationContext means that the client has selected the metadata context base:allocation.
+	HasAllocationContext bool
 }
 
 // Export is an open volume.
@@ -60,6 +62,8 @@ type Export struct {
 	Size int64
 	// IsWritable decides the read-only flag, and is called on the loop before each write is submitted.
 	IsWritable func() bool
+	// OmitsReadOnlyFlag serves a client that may be reconnecting: QEMU 7.2 aborts if it then finds the flag. Its writes still fail.
+	OmitsReadOnlyFlag bool
 	// Store, if not nil, keeps the connection for the next daemon, under a name that begins with StorePrefix.
 	Store       *fdstore.Store
 	StorePrefix string
@@ -173,11 +177,12 @@ func (s *Server) serve(ctx context.Context, handle *client, conn *net.UnixConn) 
 	var refusal error
 	stopWatching := func() bool { return false }
 	defer func() { stopWatching() }()
-	session, err := negotiate(conn, s.exports.ListNames, func(name string, isQuery bool) (Export, error) {
-		export, err := s.exports.Open(OpenRequest{Name: name, PID: pid, IsQuery: isQuery})
+	session, err := negotiate(conn, s.exports.ListNames, func(request OpenRequest) (Export, error) {
+		request.PID = pid
+		export, err := s.exports.Open(request)
 		if err != nil {
-			refusal = fmt.Errorf("export %.70q: %w", name, err)
-		} else if !isQuery {
+			refusal = fmt.Errorf("export %.70q: %w", request.Name, err)
+		} else if !request.IsQuery {
 			stopWatching = context.AfterFunc(export.Context, handle.disconnect)
 		}
 		return export, err

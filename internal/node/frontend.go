@@ -129,12 +129,12 @@ func (f *frontend) openServers() {
 func (f *frontend) openServer(volume export.Volume) *volumeServer {
 	logger := f.logger.With("volume", volume.Name)
 	server := &volumeServer{volume: volume, loop: volume.Executor.(*eventloop.Loop), recorder: &f.recorder}
-	server.wrapDevice(congestion.NewDevice(f.snapshots.AddVolume(volume.Name, volume.Executor, volume.Device), server.loop, &f.domain))
 	server.removeSnapshots = func() { f.snapshots.RemoveVolume(volume.Name) }
 	server.registry = attachment.Open(attachment.Options{
 		PairID: f.exports.PairID, Term: f.exports.PromotionTerm, VolumeID: volume.ID, Name: volume.Name, IsNameReused: volume.IsNameReused,
 		Volatile: f.volatile, VolatileDirectory: f.config.VolatileDirectory(), Logger: logger,
 	})
+	server.wrapDevice(congestion.NewDevice(f.snapshots.AddVolume(volume.Name, volume.Executor, volume.Device), server.loop, &f.domain))
 	f.nbd.RestoreConnections(f.connections, formatNBDStorePrefix(server))
 	server.listenVhost(f.config, f.connections, logger, func() error {
 		_, err := f.findServer(volume.Name, false)
@@ -210,7 +210,8 @@ func (f *frontend) ListNames() []string {
 
 // Open implements nbd.Exports.
 func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
-	client := attachment.IdentifyClient(request.PID)
+	client := attachment.IdentifyNBDClient(request.PID, request.HasAllocationContext)
+	request.Name, client.Token = attachment.CutToken(request.Name)
 	volumeName, snapshotName, isSnapshot := strings.Cut(request.Name, admin.SnapshotSeparator)
 	volumeName, isImporter := strings.CutSuffix(volumeName, admin.ImportExportSuffix)
 	name, isQualified := attachment.ParseName(volumeName)

@@ -29,15 +29,25 @@ func (f *frontend) openSnapshot(volumeName, name string, client attachment.Clien
 	if err != nil {
 		return nbd.Export{}, err
 	}
+	exportName := volumeName + admin.SnapshotSeparator + name
 	if !isQuery {
-		err = f.snapshotReaders.AdmitClient(client, volumeName+admin.SnapshotSeparator+name, opened.ID)
+		err = f.snapshotReaders.AdmitClient(client, exportName, opened.ID)
 	}
 	if isQuery || err != nil {
 		opened.Release()
 	}
+	release := func(hasDetached bool) {
+		defer opened.Release()
+		if !hasDetached {
+			return
+		}
+		if err := f.snapshotReaders.DetachClient(client, exportName, opened.ID); err != nil {
+			f.logger.Warn("cannot record that a client has closed a snapshot", "snapshot", exportName, "error", err)
+		}
+	}
 	return nbd.Export{
 		Loop: opened.Executor.(*eventloop.Loop), Device: opened.Device, Size: opened.Device.Size(),
-		IsWritable: func() bool { return false }, Context: opened.Context, Release: func(bool) { opened.Release() },
+		IsWritable: func() bool { return false }, Context: opened.Context, Release: release,
 	}, err
 }
 

@@ -41,6 +41,7 @@ func (s *volumeServer) wrapDevice(backend block.Device) {
 	s.throttle = throttle.NewDevice(backend, s.loop)
 	s.setLimits(s.volume.Limits)
 	s.device = s.recorder.AddMeter(s.volume.Name, s.loop, s.throttle)
+	s.device.SetWriteCount(s.registry.GetWriteCount())
 }
 
 func (s *volumeServer) setLimits(limits admin.Limits) {
@@ -76,6 +77,7 @@ func (s *volumeServer) openNBD(client attachment.Client, isQuery bool) (nbd.Expo
 		return nbd.Export{}, fmt.Errorf("volume %s: %w", s.registry.GetQualifiedName(), err)
 	}
 	opened.IsWritable, opened.Context, opened.Release = session.IsGranted, session.GetContext(), session.Close
+	opened.OmitsReadOnlyFlag = session.LacksToken
 	return opened, nil
 }
 

@@ -28,9 +28,8 @@ func (c *connection) getConfig(m *message) error {
 	}
 	var size int64
 	c.device.loop.Call(func() {
-		size = c.device.backend.Size()
-		if header.Offset == 0 { // The capacity is the first field.
-			c.device.reportedSize = size
+		if size = c.device.backend.Size(); header.Offset == 0 { // The capacity is the first field.
+			size = c.device.reportCapacity()
 		}
 	})
 	space, err := encodeConfigSpace(size)

@@ -93,6 +93,9 @@ func (c *connection) setVringKick(m *message) error {
 	if err := c.requireGrant(); err != nil {
 		return err
 	}
+	if err := c.checkQueueStart(index); err != nil {
+		return err
+	}
 	c.session.SetDiskRunning(true)
 	return c.callOnQueue(index, func(q *queue) (err error) {
 		q.closeKickWatcher()
@@ -159,14 +162,19 @@ func (c *connection) stopQueue(index uint32) (nextAvailable uint16, err error) {
 	c.waitUntil(func() bool {
 		return stopping.isIdle() && (!stopping.canFetch() || !stopping.isMapped || c.device.isAborted)
 	})
+	var wasRunning bool
 	err = c.callOnLoop(func() error {
 		if c.device.isAborted || c.device.server.isSuspended.Load() || stopping.hasRecovered() {
 			return errors.New("the device failed or was suspended before its requests completed")
 		}
+		wasRunning = stopping.ring != nil
 		stopping.stop()
 		nextAvailable = stopping.config.BaseIndex
 		return nil
 	})
+	if wasRunning {
+		c.recordStop()
+	}
 	return nextAvailable, err
 }
 

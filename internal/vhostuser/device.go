@@ -47,6 +47,7 @@ type device struct {
 	queues               []*queue
 	backendChannelFD     int
 	reportedSize         int64 // The capacity that the front end last read on this connection.
+	savedSize            int64 // The capacity that a restored guest knows, until the front end has read it.
 
 	isPaused      bool // No request is fetched, because memory is about to be removed.
 	lacksDirtyLog bool // No request is fetched, because its stores could not be logged.

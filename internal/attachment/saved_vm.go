@@ -1,0 +1,133 @@
+package attachment
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"unsafe"
+)
+
+// A restored VM is a new process whose memory describes the disk as it was at the save. It shows by a queue that does not
+// start at position 0. A save stops the device, so the queues' positions identify the stop, and the VM is admitted if
+// nothing has been written since. A VM from another node or boot has no recorded stop. It is admitted until this term's first write.
+
+const (
+	writeCountSuffix = ".writes"
+	// maxStopCount and maxStopQueueCount bound the size of the record.
+	maxStopCount      = 4
+	maxStopQueueCount = 64
+)
+
+// ErrStaleSave refuses a restored VM whose volume may have been written since its save.
+var ErrStaleSave = errors.New("the VM was restored from a save after which the volume was written, or served by the other node: boot it instead")
+
+// deviceStop is an instant at which a vhost-user VM has stopped all queues.
+type deviceStop struct {
+	// Positions holds the next available index of each queue.
+	Positions  []uint16 `json:"positions"`
+	WriteCount uint64   `json:"write_count"`
+	// Size is the capacity in bytes that the guest knew.
+	Size int64 `json:"size"`
+}
+
+// firstStart holds the queues that a new VM has started, until it first stops one.
+type firstStart struct {
+	positions map[int]uint16
+	// writeCount precedes the VM's own writes.
+	writeCount uint64
+}
+
+func (f *firstStart) isRestored() bool {
+	for _, position := range f.positions {
+		if position != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *firstStart) matchesStop(stop deviceStop) bool {
+	for index, position := range f.positions {
+		if index < maxStopQueueCount && (index >= len(stop.Positions) || stop.Positions[index] != position) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *Registry) mapWriteCount() {
+	var err error
+	if r.writeCountRegion, err = r.options.Volatile.Map(r.options.Name+writeCountSuffix, int(unsafe.Sizeof(*r.writeCount))); err != nil {
+		r.options.Logger.Warn("cannot load the write count", "error", err)
+		return
+	}
+	r.writeCount = (*atomic.Uint64)(unsafe.Pointer(&r.writeCountRegion[0]))
+}
+
+// GetWriteCount returns the counter that each change of the volume must raise before it is submitted.
+// It outlives the daemon. Only the requests of a session may access it.
+func (r *Registry) GetWriteCount() *atomic.Uint64 { return r.writeCount }
+
+// RecordStop says that the VM has stopped its last running queue, so that it may be saved.
+// positions holds the next available index of each queue, and size is the capacity in bytes that the guest knows.
+func (s VhostSession) RecordStop(positions []uint16, size int64) {
+	r := s.registry
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if s.firstStart = nil; !s.isGranted.Load() {
+		return
+	}
+	stop := deviceStop{Positions: positions[:min(len(positions), maxStopQueueCount)], WriteCount: r.writeCount.Load(), Size: size}
+	if stops := r.record.Stops; len(stops) == maxStopCount {
+		// The first stop after the latest write stays, since VMs that only read may follow a save.
+		index := 0
+		if stops[0].WriteCount == stop.WriteCount {
+			index = 1
+		}
+		r.record.Stops = slices.Delete(stops, index, index+1)
+	}
+	r.record.Stops = append(r.record.Stops, stop)
+	r.storeOrWarn()
+}
+
+// Restoration describes a VM that has been restored from a save.
+type Restoration struct {
+	// SavedSize is the capacity in bytes that its guest knows, or 0 if that is unknown.
+	SavedSize int64
+}
+
+// CheckQueueStart precedes the start of the queue index at position, and SetDiskRunning. It ends the generation of a
+// restored VM whose save is stale. The Restoration is not nil for the first queue that shows a restored VM.
+func (s VhostSession) CheckQueueStart(index int, position uint16) (*Restoration, error) {
+	r := s.registry
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if s.firstStart == nil && r.record.IsStarting {
+		s.firstStart = &firstStart{positions: map[int]uint16{}, writeCount: r.writeCount.Load()}
+	}
+	start := s.firstStart
+	if start == nil {
+		return nil, nil
+	}
+	wasRestored := start.isRestored()
+	if start.positions[index] = position; !start.isRestored() {
+		return nil, nil
+	}
+	restoration, isCurrent := &Restoration{}, start.writeCount == r.record.TermWriteCount
+	for _, stop := range r.record.Stops { // The write counts ascend, so the last match decides.
+		if start.matchesStop(stop) {
+			restoration.SavedSize, isCurrent = stop.Size, stop.WriteCount == start.writeCount
+		}
+	}
+	switch {
+	case !isCurrent:
+		if s.isGranted.Load() {
+			r.record.IsDiskRunning = r.record.IsDiskRunning && !r.isLatestVM(s.client)
+			r.beginNextGeneration(nil)
+		}
+		return nil, ErrStaleSave
+	case wasRestored:
+		return nil, nil
+	}
+	return restoration, nil
+}
