@@ -1,11 +1,19 @@
 # L55: repair with full quarantine
 
-**Found by** a model that tested the manual's limits. **State:** open. No fix has been tried.
+**Found by** a model that tested the manual's limits. **State:** fixed.
 
-**How it shows.** With the quarantine full or unwritable, an automatic repair destroys flushed writes that no checksum explains, and reports `repaired`.
+**How it showed.** With the quarantine full or unwritable, an automatic repair destroyed flushed writes that no checksum explained, and reported `repaired`.
 
-**Cause,** from reading the code. `replication/repair.go` overwrites although `isKept` is false.
+**Cause.** Only an operator's repair looked at the quarantine's refusal, so that a rack outage would need no operator.
 
-**Next step.** Leave such blocks unrepaired and reported.
+**Fix.** A copy that is reported as `checksum-mismatch` is not overwritten until its bytes are kept. It gets the good copy's checksum and is rejected, so it is never served, and the resync ends.
+Guests read the good copy, the report stays open, and a recheck repairs the block once there is room.
+Bytes that a missed or interrupted write, a power loss of both nodes, `rejoin` or `accept-image` explains are still overwritten. The state file remembers that acceptance until the resync ends.
+A node no longer keeps a block twice, so a clone that it has saved at its start does not fill the quarantine during the repair.
 
-**Test.** The expected failure `L55-repair-with-full-quarantine.py` in `test/knownbugs/scripts`.
+**Cost.** With a full quarantine, a damaged block has one good copy until an operator makes room. An image that was restored without its checksums, and differs in more than 256 MiB, needs an operator:
+no content tells its old blocks from later writes under restored metadata.
+
+**What remains.** The replay of logged writes still overwrites a conflicting block that it cannot keep. That is limited to the blocks in the group log, and an ordinary crash of a sole node depends on it.
+
+**Tests.** `TestUnexplainedBytesStayUntilQuarantineHasRoom`, `TestAcceptedImageIsOverwrittenDespiteFullQuarantine`, and the history "A verify postpones a repair until it can keep the bytes", which had required the overwrite.

@@ -1,11 +1,11 @@
 # O40: reboot during first copy
 
-**Found by** a model that tested the fixes of adoption. **State:** open. No fix has been tried.
+**Found by** a model that tested the fixes of adoption. **State:** fixed.
 
-**How it shows.** A power loss of the secondary while it receives an adopted volume is reported as damage of its disk.
+**How it showed.** A power loss of the secondary while it received an adopted volume was reported as damage of its disk.
 
-**Cause,** from reading the code. By reading: the secondary's earlier content matches no version, and after the reboot `isExplainedByWrite` in `recovery/overwrite.go` no longer explains it by the unfinished copy.
+**Cause.** Its image counted as one that had held the volume. After the reboot, no write explained the earlier content in the blocks that were being copied.
 
-**Next step.** Diagnose it together with O35.
+**Fix.** That of [S76](bug-S76-sole-adoption-fills-quarantine.md): the image counts as blank, with the same limits.
 
-**Test.** The expected failure `O40-reboot-during-first-copy-reported-as-damage.py` in `test/knownbugs/scripts`.
+**Tests.** `TestEarlierContentOfAbsentPeersNamedImageIsNotKept` shows that the image is blank. The finder's script, with the power loss, passes for an adoption, a creation and a rebuild.

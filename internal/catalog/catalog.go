@@ -63,6 +63,8 @@ type Volume interface {
 	ConfirmImage(t *task.Task, doneBytes *atomic.Int64) error
 	// RecoverReplica follows OpenReplica once the image is accepted. isReplaced means that it is not the one that the metadata describes.
 	RecoverReplica(t *task.Task, isReplaced bool) error
+	// PermitOverwrite follows RecoverReplica, and durably records that the resync need not keep the bytes of the replaced image.
+	PermitOverwrite(t *task.Task) error
 	// ResizeReplica sets the size. With isZeroed, an added range reads as zeros.
 	ResizeReplica(t *task.Task, size int64, isZeroed bool) error
 	// MarkIncomplete durably records that every block must be copied from the peer.
@@ -83,6 +85,8 @@ type Owner interface {
 	// StoreSuperblock returns once the result of GetReference is durable.
 	StoreSuperblock(t *task.Task) error
 	GetTerm() uint64
+	// GetRecord returns the node's membership record. holdsLease means that the witness has confirmed it, and that it lists only this node.
+	GetRecord() (record membership.Record, holdsLease bool)
 	// IsPromoted reports that the node was promoted by force, and that its peer has not finished its rejoin.
 	IsPromoted() bool
 	// GetConnection returns the connection to the peer, or nil.
@@ -127,6 +131,8 @@ type Catalog struct {
 	abandoned map[uint64]Entry
 	// isSoleReplica means that the witness record does not list the peer, so no resync could repair a wrong image.
 	isSoleReplica bool
+	// peerCurrentIDs is applyRequest.CurrentIDs while that request is applied.
+	peerCurrentIDs []uint64
 	// mergeErr is why the latest merge could not give this node its volumes, such as a refused image.
 	mergeErr error
 	// isCopiedStore means that the data directory was copied file by file, so its images are new files too.

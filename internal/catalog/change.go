@@ -65,6 +65,8 @@ func (c *Catalog) checkMayFinish(entry Entry) error {
 // planVolume checks spec, and measures the image of an adoption.
 func (c *Catalog) planVolume(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
 	entry := Entry{ID: c.Random.Uint64() | 1, VolumeSpec: spec, CreationTerm: c.Owner.GetTerm(), Origin: c.Self, IsNameReused: c.file.HasDeletedName(spec.Name)}
+	record, _ := c.Owner.GetRecord()
+	entry.CreationIncarnation = record.Incarnation
 	if spec.Provisioning == admin.Adopted {
 		entry.Size = block.Size // Until the image is measured.
 	}

@@ -87,7 +87,8 @@ func (s *convergence) prepareVolumes(t *task.Task, target metadata.Catalog, isIn
 		if entry.Size != previous.Size || entry.ReadySize != previous.ReadySize {
 			s.resized = append(s.resized, previous)
 		}
-		if s.isSoleReplica && entry.ReadySize > 0 && previous.IsUnfinishedOn(s.Self) { // Only the peer of a promoted node has finished it.
+		// Only the peer has finished the volume: that of a promoted node, or one that has served alone.
+		if (s.isSoleReplica || slices.Contains(s.peerCurrentIDs, entry.ID)) && entry.ReadySize > 0 && previous.IsUnfinishedOn(s.Self) {
 			if err := volume.MarkIncomplete(t); err != nil {
 				return errors.Join(addErr, err, volume.ResizeReplica(t, previous.Size, false))
 			}
@@ -152,7 +153,7 @@ func (c *Catalog) addVolume(t *task.Task, entry Entry, image Image, isInSync boo
 		if err != nil {
 			return nil, err
 		}
-		if err := v.RecoverReplica(t, v.isReplaced); err != nil {
+		if err := v.recoverVolume(t); err != nil {
 			return nil, errors.Join(err, v.CloseReplica(t))
 		}
 		return v, nil
@@ -220,6 +221,8 @@ func (c *Catalog) mayHoldOwnWrites(entry Entry, check imageCheck) bool {
 	switch {
 	case check.isBlank:
 		return false
+	case !isListed && check.recordedIdentity == "" && slices.Contains(c.peerCurrentIDs, entry.ID):
+		return false // This node has never opened the image, which the creating command has named.
 	case !c.Owner.IsPromoted():
 		return !check.isAccepted // Even if no catalog has its identity, since both may be restored ones.
 	}

@@ -57,6 +57,8 @@ type node struct {
 	superblock    *metadata.CatalogReference
 	superblockErr error
 	isPromoted    bool
+	record        membership.Record
+	holdsLease    bool
 	// volumes holds the published volumes by name.
 	volumes map[string]*fakeVolume
 	faults  fileFaults
@@ -314,6 +316,8 @@ func (v *fakeVolume) ResizeReplica(t *task.Task, size int64, isZeroed bool) erro
 
 func (v *fakeVolume) AllocateImage(*task.Task) error { return nil }
 
+func (v *fakeVolume) PermitOverwrite(*task.Task) error { return nil }
+
 func (v *fakeVolume) MarkIncomplete(*task.Task) error {
 	v.isOutdated = true
 	return nil
@@ -332,3 +336,5 @@ func (v *fakeVolume) CloseReplica(*task.Task) error {
 	}
 	return v.file.Close()
 }
+
+func (n *node) GetRecord() (record membership.Record, holdsLease bool) { return n.record, n.holdsLease }

@@ -248,12 +248,12 @@ func (c *Catalog) inspectImage(t *task.Task, entry Entry, image Image, needsCont
 // decideOpen accepts or refuses the unrecognized image of a volume that has metadata. isReplaced
 // means that the node needs its peer. Any other accepted image is only unchecked.
 func (c *Catalog) decideOpen(t *task.Task, k imageCheck, volume *openedVolume, isShort bool) (isReplaced bool, err error) {
+	if k.isAccepted {
+		return isShort || !k.isSoleReplica || volume.CompareNewestWrites(t) == imagecheck.Differs, nil
+	}
 	if !k.IsNamed {
 		// confirmMedium has kept whatever else the file holds, or it was copied with the data directory.
 		return isShort || volume.CompareNewestWrites(t) == imagecheck.Differs, nil
-	}
-	if k.isAccepted {
-		return isShort || !k.isSoleReplica || volume.CompareNewestWrites(t) == imagecheck.Differs, nil
 	}
 	match := imagecheck.Differs
 	if !isShort {

@@ -103,7 +103,7 @@ func (c *Catalog) openListedVolumes(t *task.Task, mayHaveGrown bool) error {
 		return err
 	})
 	if err == nil {
-		err = task.ForEach(t, opened, len(opened), func(t *task.Task, v *openedVolume) error { return v.RecoverReplica(t, v.isReplaced) })
+		err = task.ForEach(t, opened, len(opened), func(t *task.Task, v *openedVolume) error { return v.recoverVolume(t) })
 	}
 	if err != nil {
 		return errors.Join(err, closeVolumes(t, opened))
@@ -127,6 +127,15 @@ type openedVolume struct {
 	entry      Entry
 	image      Image
 	isReplaced bool
+	// isAccepted means that an operator has permitted the node to overwrite the image.
+	isAccepted bool
+}
+
+func (v *openedVolume) recoverVolume(t *task.Task) error {
+	if err := v.RecoverReplica(t, v.isReplaced); err != nil || !v.isReplaced || !v.isAccepted {
+		return err
+	}
+	return v.PermitOverwrite(t)
 }
 
 // openVolume opens a volume for which this node has had metadata. With mayHaveGrown, entry may predate a growth.
@@ -148,6 +157,7 @@ func (c *Catalog) openVolume(t *task.Task, entry Entry, image Image, mayHaveGrow
 		if err := c.confirmMedium(t, check, v); err != nil || check.isRecognized() && !check.isAccepted {
 			return err
 		}
+		v.isAccepted = check.isAccepted
 		v.isReplaced, err = c.decideOpen(t, check, v, imageSize < entry.Size)
 		return err
 	})

@@ -28,6 +28,8 @@ type applyRequest struct {
 	Catalog metadata.Catalog `json:"catalog"`
 	// Listed holds, for a merge, whether the witness record lists each node. It is nil for a command's change.
 	Listed *[2]bool `json:"listed,omitempty"`
+	// CurrentIDs is, for a merge with an excluded secondary, the result of the primary's listCurrentVolumes.
+	CurrentIDs []uint64 `json:"current_ids,omitempty"`
 }
 
 // imageState holds the fields of an Entry that a node changes when it opens its image.
@@ -110,7 +112,9 @@ func (c *Catalog) Merge(t *task.Task, connection *peer.Connection, listed, isAut
 func (c *Catalog) applyRequest(t *task.Task, request applyRequest) error {
 	listed, previous := request.Listed, c.reference
 	c.isSoleReplica = listed != nil && listed[c.Self] && !listed[c.Self.Peer()]
+	c.peerCurrentIDs = request.CurrentIDs
 	err := c.converge(t, request.Catalog, listed == nil || listed[c.Self])
+	c.peerCurrentIDs = nil
 	if listed != nil {
 		c.mergeErr = err
 	}
@@ -120,9 +124,25 @@ func (c *Catalog) applyRequest(t *task.Task, request applyRequest) error {
 	return c.Owner.StoreSuperblock(t)
 }
 
+// listCurrentVolumes returns the IDs of the volumes of which this node provably has the latest entry and every acknowledged write.
+// Only a new witness incarnation or a forced promotion lets a restored node hold the lease.
+func (c *Catalog) listCurrentVolumes() (ids []uint64) {
+	record, holdsLease := c.Owner.GetRecord()
+	for _, entry := range c.file.Volumes {
+		if holdsLease && entry.CreationIncarnation != "" && entry.CreationIncarnation == record.Incarnation && record.ForcedTerm <= entry.CreationTerm {
+			ids = append(ids, entry.ID)
+		}
+	}
+	return ids
+}
+
 // applyOnPeer sends the current catalog, and records the identities of the peer's images, which it needs if it loses its metadata.
 func (c *Catalog) applyOnPeer(t *task.Task, connection *peer.Connection, listed *[2]bool) error {
-	images, err := applyProcedure.Call(t, connection, applyRequest{Catalog: c.file.Catalog, Listed: listed})
+	request := applyRequest{Catalog: c.file.Catalog, Listed: listed}
+	if listed != nil && !listed[c.Self.Peer()] {
+		request.CurrentIDs = c.listCurrentVolumes()
+	}
+	images, err := applyProcedure.Call(t, connection, request)
 	if err != nil {
 		return err
 	}

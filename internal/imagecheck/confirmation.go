@@ -84,7 +84,7 @@ func ConfirmImage(t *task.Task, source *Source, doneBytes *atomic.Int64, keep Ke
 	}
 	err = c.keepForeignBlocks(t, keep)
 	if isMinor {
-		return nil // The quarantine reports its own failures, and a repair does not depend on it.
+		return nil // The quarantine reports its own failures, and a repair waits for it.
 	}
 	return err
 }

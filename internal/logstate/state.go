@@ -37,6 +37,8 @@ type Progress struct {
 	HasServedAlone bool `json:"has_served_alone,omitzero"`
 	// HasOnlyAssumed means that every Accepted block is a torn write, and none stems from a promotion.
 	HasOnlyAssumed bool `json:"has_only_assumed,omitzero"`
+	// IsOverwritePermitted means that an operator has accepted a replaced image since the last merge.
+	IsOverwritePermitted bool `json:"is_overwrite_permitted,omitzero"`
 	// MismatchCount is the number of the newest writes that the image lacked after both nodes had lost power.
 	MismatchCount int `json:"outage_mismatch_count,omitzero"`
 	// NewestWrites holds a write's first block plus 1, at the index of its position modulo the length.
@@ -307,7 +309,7 @@ func (s *State) clearDefects() {
 
 // finishMerge leaves the marked regions, and the writes that have failed during the connection.
 func (s *State) finishMerge(merged *writelog.Entry) {
-	s.HasLostWrites, s.HasLostRecords, s.HasServedAlone = false, false, false
+	s.HasLostWrites, s.HasLostRecords, s.HasServedAlone, s.IsOverwritePermitted = false, false, false, false
 	if s.Sets.GetDefects() != 0 {
 		s.Sets.Remove(blockset.Unresolved, MaxBlocks)
 	}

@@ -69,6 +69,8 @@ type CatalogEntry struct {
 	ReadySize int64 `json:"ready_size"`
 	// CreationTerm is the term in which the creation began, or 0 before format 4.
 	CreationTerm uint64 `json:"creation_term,omitzero"`
+	// CreationIncarnation is the witness incarnation of CreationTerm, or "" before format 4.
+	CreationIncarnation string `json:"creation_incarnation,omitempty"`
 	// Origin is the node whose image an adopted volume keeps.
 	Origin membership.Node `json:"origin"`
 	// OriginToken is the store.Info.ChangeToken with which the adoption of a regular file has begun, and "" once the volume is ready.

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"twindisk/internal/catalog"
+	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
 	"twindisk/internal/task"
@@ -25,6 +26,10 @@ func (o catalogOwner) StoreSuperblock(t *task.Task) error { return o.pair.awaitS
 func (o catalogOwner) GetTerm() uint64                    { return o.pair.machine.GetState().Record.Term }
 func (o catalogOwner) IsPromoted() bool                   { return o.pair.isPromoted() }
 func (o catalogOwner) GetConnection() *peer.Connection    { return o.pair.getConnection() }
+
+func (o catalogOwner) GetRecord() (record membership.Record, holdsLease bool) {
+	return o.pair.machine.GetState().Record, o.pair.machine.HoldsWitnessLease()
+}
 
 // FinishChange links a new volume. Its checkpoint makes a disk with an earlier catalog recognizable as old.
 func (o catalogOwner) FinishChange(t *task.Task) error {

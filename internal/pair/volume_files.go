@@ -124,6 +124,10 @@ func (v *volume) RecoverReplica(t *task.Task, isReplaced bool) error {
 	return v.pair.watchImage(t, v)
 }
 
+func (v *volume) PermitOverwrite(t *task.Task) error {
+	return v.pair.runOnVolume(t, v, v.Replica.PermitOverwrite)
+}
+
 func (v *volume) ResizeReplica(t *task.Task, size int64, isZeroed bool) error {
 	if err := v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Resize(t, size, isZeroed) }); err != nil {
 		return err

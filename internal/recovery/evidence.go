@@ -77,6 +77,8 @@ type VolumeEvidence struct {
 	Checkpoint writelog.Position
 	// MismatchCount is the number of its newest synced writes that the image lacked after both nodes had last lost power.
 	MismatchCount int
+	// IsOverwritePermitted means that an operator has accepted the image that the node is being resynced to.
+	IsOverwritePermitted bool
 }
 
 // Evidence is all that is known about one node's copy of a block.

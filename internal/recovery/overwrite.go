@@ -58,7 +58,8 @@ func (e *Evidence) isExplainedByWrite(good *Evidence) bool {
 	}
 	switch isOutdated := e.Sets.Has(blockset.Outdated); {
 	case last.Outcome == Uncertain && e.Stored == checksum.Unknown:
-		return e.Actual == last.Sum // Otherwise a failed sync has lost a completed write.
+		isInitialization := last.Sum == checksum.Zero && e.Sets.Has(blockset.Unresolved) // A power loss may have undone the first zeroing.
+		return e.Actual == last.Sum || isInitialization                                  // Otherwise a failed sync has lost a completed write.
 	case e.hasOpenWrite() && !isOutdated:
 		return true
 	case !good.Sets.Has(blockset.Dirty) || !good.IsAuthority():

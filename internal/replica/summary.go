@@ -25,6 +25,8 @@ type Summary struct {
 	IsRestored bool `json:"is_restored"`
 	// MismatchCount is recovery.VolumeEvidence.MismatchCount.
 	MismatchCount int `json:"mismatch_count"`
+	// IsOverwritePermitted follows Replica.PermitOverwrite.
+	IsOverwritePermitted bool `json:"is_overwrite_permitted,omitzero"`
 	// Differences, Marked and Recorded are the results of CollectDifferences, CollectMarked and CollectRecorded.
 	// They do not change, and are too large for JSON.
 	Differences rangeset.Set `json:"-"`
@@ -40,7 +42,10 @@ func (s *Summary) IsIncomplete() bool { return s.IsOutdated && !s.IsRestored }
 
 // GetEvidence returns what s means for each block.
 func (s *Summary) GetEvidence(isListed bool) recovery.VolumeEvidence {
-	return recovery.VolumeEvidence{IsListed: isListed, HasLostWrites: s.HasLostWrites, Checkpoint: s.Checkpoint, MismatchCount: s.MismatchCount}
+	return recovery.VolumeEvidence{
+		IsListed: isListed, HasLostWrites: s.HasLostWrites, Checkpoint: s.Checkpoint, MismatchCount: s.MismatchCount,
+		IsOverwritePermitted: s.IsOverwritePermitted,
+	}
 }
 
 // Health says what keeps a replica from serving without its peer.
@@ -72,7 +77,7 @@ func (r *Replica) GetSummary() Summary {
 	return Summary{
 		Position: r.state.Position, Checkpoint: r.state.Checkpoint, PeerSync: writelog.LoadPeerSync(r.tail), MismatchCount: r.state.MismatchCount,
 		HasLostWrites: health.HasLostWrites || health.IsOutdated, HasLostRecords: r.state.HasLostRecords || health.IsOutdated,
-		IsOutdated: health.IsOutdated, IsRestored: health.IsRestored,
+		IsOutdated: health.IsOutdated, IsRestored: health.IsRestored, IsOverwritePermitted: r.state.IsOverwritePermitted,
 		Differences: *r.CollectDifferences(), Marked: *r.CollectMarked(), Recorded: *r.CollectRecorded(),
 	}
 }

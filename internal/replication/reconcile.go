@@ -107,6 +107,8 @@ type plan struct {
 	needsSums [2]bool
 	// keepErr is why the peer could not read the bytes that must be kept before they are overwritten.
 	keepErr error
+	// requiresKeeping is the result of recovery.Block.RequiresKeeping, and isPostponed means that the quarantine has refused those bytes.
+	requiresKeeping, isPostponed bool
 }
 
 // plannedRun is adjacent blocks with one plan.
@@ -202,6 +204,8 @@ func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range
 		return false, false, nil
 	case p.Action == recovery.Retry && r.caller != nil && v.unsynced.Overlaps(blocks) && !r.job.isForGuest && !r.job.IsLastAttempt:
 		return false, false, nil // The resync tries again, and reports nothing yet.
+	case p.isPostponed:
+		hasContent, err = r.postponeRepair(t, p, blocks)
 	case p.Action == recovery.Overwrite:
 		hasContent, err = r.overwrite(t, p, blocks)
 		if err == nil && (p.Cause != "" || r.job.ReadsBack) {
@@ -224,7 +228,7 @@ func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range
 	if err == nil && p.acceptsLoss {
 		p.Cause = divergence.AcceptedLoss
 	}
-	isSettled = err == nil && readBackFailure == "" && (p.Action == recovery.Overwrite || p.Action == recovery.Keep)
+	isSettled = err == nil && readBackFailure == "" && !p.isPostponed && (p.Action == recovery.Overwrite || p.Action == recovery.Keep)
 	r.addReport(p.Decision, blocks, isSettled && !p.Cause.IsAcceptance())
 	// The record of a failed repair explains the difference at the next attempt, whose plan then has no cause.
 	if p.Action == recovery.Overwrite && (p.Cause == "" || p.Cause.IsAcceptance()) && (readBackFailure != "" || err != nil && !p.awaitsMerge) {

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"twindisk/internal/block"
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
@@ -146,64 +144,4 @@ func (r *reconciliation) hasUnreadable(side recovery.Side, blocks rangeset.Range
 
 func (r *reconciliation) holdsZeros(side recovery.Side, blocks rangeset.Range) bool {
 	return !slices.ContainsFunc(r.getCopies(side, blocks), func(found recovery.Copy) bool { return found.Actual != checksum.Zero })
-}
-
-// keepOverwritten saves the bytes that runs are about to overwrite, with one write to the quarantine. An
-// operator's repair stops if that fails. A resync carries on, so that a rack outage needs no operator.
-func (r *reconciliation) keepOverwritten(t *task.Task, runs []plannedRun) error {
-	var contents []divergence.Content
-	for index, run := range runs {
-		if r.job.DryRun || !run.KeepsOverwritten || r.hasUnreadable(run.Source, run.blocks) || r.holdsZeros(run.Source.GetOpposite(), run.blocks) {
-			continue
-		}
-		overwritten := sliceBlocks(r.job.Buffer, r.job.Blocks.First, run.blocks)
-		if run.Source == recovery.Local {
-			var err error
-			overwritten, err = r.fetch(t, run.blocks)
-			if isLinkError(err) {
-				return err
-			}
-			runs[index].keepErr = err
-		}
-		content := divergence.Content{Offset: run.blocks.First * block.Size, Data: overwritten}
-		if !bytes.Equal(overwritten, zeroChunk[:len(overwritten)]) && !r.volume.keptDigests[digestContent(content)] {
-			contents = append(contents, content)
-		}
-	}
-	if len(contents) == 0 {
-		return nil
-	}
-	isKept, err := r.volume.KeepInQuarantine(t, contents)
-	if err == nil && isKept {
-		r.volume.noteKept(contents)
-	}
-	if r.job.Chosen == nil || err == nil && isKept {
-		return nil
-	}
-	return errors.Join(errors.New("cannot keep the bytes that the repair would overwrite: make room in the quarantine directory"), err)
-}
-
-func digestContent(content divergence.Content) xxh3.Uint128 {
-	return xxh3.Hash128Seed(content.Data, uint64(content.Offset))
-}
-
-func (v *Volume) noteKept(contents []divergence.Content) {
-	// The quarantine has no room for more, unless an operator has emptied it.
-	const maxDigestCount = 1 << 16
-	if v.keptDigests == nil || len(v.keptDigests) >= maxDigestCount {
-		v.keptDigests = map[xxh3.Uint128]bool{}
-	}
-	for _, content := range contents {
-		v.keptDigests[digestContent(content)] = true
-	}
-}
-
-// KeepInQuarantine durably saves all of contents or none.
-func (v *Volume) KeepInQuarantine(t *task.Task, contents []divergence.Content) (isKept bool, err error) {
-	now := v.shared.WallClock()
-	err = t.Offload(func() (err error) {
-		isKept, err = v.shared.Quarantine.Keep(v.name, contents, now)
-		return err
-	})
-	return isKept, err
 }

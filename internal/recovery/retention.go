@@ -1,0 +1,17 @@
+package recovery
+
+import (
+	"twindisk/internal/blockset"
+	"twindisk/internal/divergence"
+)
+
+// This file decides whether an overwrite may go on although the quarantine cannot keep the overwritten bytes.
+
+// RequiresKeeping reports that decision, a result of Decide, must not be executed before the overwritten bytes are in the quarantine.
+// It is false if a missed or interrupted write, a power loss of both nodes or an operator's command explains them.
+func (b *Block) RequiresKeeping(decision Decision) bool {
+	target := &b.Sides[decision.Source.GetOpposite()]
+	isPermitted := target.IsOverwritePermitted && target.Sets.Has(blockset.Restored)
+	return decision.Action == Overwrite && decision.KeepsOverwritten && decision.Cause == divergence.ChecksumMismatch &&
+		!isPermitted && !b.mayHoldUnlistedWrite()
+}
