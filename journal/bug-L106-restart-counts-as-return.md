@@ -9,8 +9,9 @@
 **Fix.** A new process takes that time from its instance's lease at the witness if it started less than 4 s after the last renewal (`inheritServingTime`). A release keeps both times.
 `promote --force` watches for at least 4 s, so such a node was not down throughout any watch. Also, a node that serves when it adopts its peer's promotion is marked as contested, so its writes are not called disposable.
 
-**What remains.** A longer outage or a reboot of a after the mistaken promotion still counts as a return: b prevails, and a keeps its data. If a does not serve when it learns of that, it gets the plain advice to discard.
-To order those, a would have to keep and send its periods of downtime.
+**Later.** A longer outage or a reboot of a still counted as a return. The histories of [L107](bug-L107-earlier-promotion-of-returning-peer.md) replaced this fix: both nodes now stop then
+(`TestPromotionBesidePeerThatRebootsStopsBoth`). If b has written its record while a was down, it serves until a connects, and then stops (`TestWrittenPromotionStopsForPeerThatServedBesideIt`).
+A node that was listed alone is always marked as contested.
 
 **Tests.** `TestRestartOfLeaseHolderIsNoReturn` and `TestPeerThatServedBesidePromotionIsContested`. The model has the short restart as a step, but no time.
 

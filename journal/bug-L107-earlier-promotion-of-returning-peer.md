@@ -1,14 +1,23 @@
-# A returning peer's earlier promotion overturns a later one (open)
+# A returning peer's earlier promotion overturned a later one
 
 **Found by** a model that tested the fixes of L94 and L95.
 
-**How it shows.** Node a is forced, and the witness holds that, unseen by b. Node a stops. Node b is forced without the witness, and acknowledges writes. Node a starts, and serves.
-When b reaches a or the witness, b stops as `diverged`, and a serves old data. Node b keeps its data, and `status` leaves the choice to the operator.
+**How it showed.** Node a was forced, and the witness held that, unseen by b. Node a stopped. Node b was forced without the witness, and acknowledged writes. Node a started, and served.
+When b reached a or the witness, b stopped as `diverged`, and a served old data.
 
-**Cause.** `precedesServer` and `orderWitnessRecord` treat each promotion that b has missed as possibly the later one. Neither the hello nor the witness says when a's was made.
+**Cause.** Nothing said when a promotion was made. Three rounds of rules guessed the order from who served, who knew of whom, and the age of a process.
 
-**Why it is open.** Ignoring a promotion of an earlier process would reopen L38, where that one is the later one. An order needs the age of both commands in the hello and the lease,
-and a rule by which b outranks a serving node's higher term. Stopping both nodes needs a rule by which a serving node withdraws a written promotion. Neither was tried:
-two changes of these rules in a row had caused new bugs, and no time was left to test a third.
+**Fix.** One function replaces those rules (`History.prevailsOver` in `internal/membership/history.go`). Each node stores when it was promoted and its latest periods of service, and sends that in its hello and its lease.
+The latest promotion prevails if the other node was down then, a node that has served ever since before a promotion prevails over it, and otherwise both stop.
+The times are on each node's own wall clock, and only differences are compared. `PeerForcedTerm`, the two ages, `inheritServingTime` and the revival of a promotion by its late swap are gone.
 
-**Tests.** Only the finder's script.
+**Cost.** Two promotions that both serve now stop both nodes, where the higher term used to win. So does a peer that returns twice, unseen, beside a promoted node.
+A wall clock that jumps during a node's outage can misorder the two.
+
+**What remains.** A returning node serves under its lease until it learns of the promotion. To it, that history equals one without a promotion.
+
+**Tests.** `internal/membership/history_test.go`, and the rewritten model in `spec/promotion`.
+
+**Rejected on paper.** Letting any valid promotion prevail: a promoted node that dies, and returns a month after its peer has resumed, would serve month-old data.
+Stopping both nodes in every conflict: that reopens L38 and L94, which the evidence decides.
+Dating the hello by the latest step was tried: a process that was paused during the promotion then seemed to have served through it.

@@ -13,8 +13,8 @@ first looks for its peer and asks the witness. For a node whose own promotion ha
 
 **Cost.** A daemon restart under an unwritten promotion pauses guests for 2 to 6 s. Two promotions that meet while neither serves need another `promote --force`.
 
-**What remains.** If the wrong node starts while the right one is down and the witness has neither promotion, it serves. To that node, this equals a restart after a right promotion.
-The other node keeps its data, and is not called disposable.
+**Later.** The wrong node still served if it started while the right one was down and the witness had neither promotion. To that node, this equals a restart after a right promotion,
+so it now waits in both cases, if it was down for 4 s (`TestUnwrittenPromotionLapsesInOutage`). The histories of [L107](bug-L107-earlier-promotion-of-returning-peer.md) have replaced the order described here.
 
 **Tests.** `TestLaterPromotionOutlastsReturnOfWrongNode` in the simulator, `internal/membership/promotion_test.go`, and the model in `spec/promotion`.
 

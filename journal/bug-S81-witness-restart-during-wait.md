@@ -1,11 +1,11 @@
-# S81: witness restart during wait
+# A witness restart during the wait for a replaced lease stopped the pair
 
-**Found by** a model that tested the fixes of forced promotions and hooks. **State:** open. No fix has been tried.
+**Found by** a model that tested the fixes of forced promotions and hooks.
 
-**How it shows.** A witness restart within 10 s after a forced promotion has replaced the peer's lease leaves no node serving until `rejoin`.
+**How it showed.** A witness restart within 10 s after a forced promotion had replaced the peer's lease left no node serving until `rejoin`.
 
-**Cause,** from reading the code. The fix of L104 caused it: `observeLease` in `membership/lease.go` returns before it sets `HasHeldLease`, so the node neither renews nor confirms its record. That fix stays, since its bug gave two writers.
+**Cause.** The fix of L104 kept the node from taking up its lease during the wait, so it neither renewed that nor could confirm its record.
 
-**Next step.** Hold and renew the lease during the wait, and withhold only the permission to serve.
+**Fix.** The node holds and renews its lease at once, and only the permission to serve waits. The lease itself says that the wait is not over (see L120), so a new process need not guess that. It has no cost.
 
-**Test.** The expected failure `S81-witness-restart-during-wait-stops-pair.py` in `test/knownbugs/scripts`.
+**Test.** `TestWitnessRestartDuringWaitForReplacedLease` in `internal/membership`.

@@ -17,6 +17,8 @@ type fixture struct {
 	a, b    *testNode
 	witness Snapshot
 	now     time.Duration
+	// bootTimes holds the Config.BootTime of the next process of each node.
+	bootTimes [2]time.Duration
 	// lastID makes instances and incarnations unique.
 	lastID uint64
 }
@@ -29,7 +31,7 @@ type testNode struct {
 
 // newFixture returns a connected pair that is in sync, with node a as the primary.
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{T: t, now: time.Minute}
+	f := &fixture{T: t, now: time.Minute, bootTimes: [2]time.Duration{1000 * time.Hour, 2000 * time.Hour}}
 	f.restoreWitness(Snapshot{})
 	f.a, f.b = f.start(NodeA, State{Disk: "disk-a"}, VolatileState{}), f.start(NodeB, State{Disk: "disk-b"}, VolatileState{})
 	_, err := f.connect(f.a, f.b)
@@ -54,7 +56,7 @@ func newDegradedFixture(t *testing.T) *fixture {
 func (f *fixture) start(id Node, state State, volatile VolatileState) *testNode {
 	f.lastID++
 	config := Config{
-		Self: id, NewInstance: Instance(f.lastID), BootID: "boot",
+		Self: id, NewInstance: Instance(f.lastID), BootID: "boot", BootTime: f.bootTimes[id],
 		PeerTimeout: time.Second / 2, TakeoverTimeout: 3 * time.Second, CatchUpTimeout: 10 * time.Second,
 	}
 	f.now += tickInterval
@@ -72,7 +74,7 @@ func (f *fixture) restoreWitness(backup Snapshot) {
 
 // applySwap is the witness's part of a SwapRecord.
 func (f *fixture) applySwap(action Action) {
-	if w := &f.witness; w.Incarnation == action.Expected.Incarnation && w.Record == action.Expected.Record && w.Lease == action.Expected.Lease {
+	if w := &f.witness; w.Matches(&action.Expected) {
 		w.Record, w.Lease = action.Next, action.Lease
 	}
 }
@@ -113,7 +115,7 @@ func (f *fixture) connect(first, second *testNode) (Plan, error) {
 	for {
 		first.Disconnect()
 		second.Disconnect()
-		firstHello, secondHello := first.GetHello(), second.GetHello()
+		firstHello, secondHello := first.GetDatedHello(f.now), second.GetDatedHello(f.now)
 		firstPlan, firstErr := first.Connect(firstHello, secondHello, f.now)
 		secondPlan, secondErr := second.Connect(secondHello, firstHello, f.now)
 		first.store()

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -67,6 +66,9 @@ func (m *Machine) getWitnessLeaseExpiry() time.Duration {
 	if m.hasUnwrittenPromotion() && m.promotion.isEffective || faultpoint.IsActive("serve-without-witness-lease") {
 		return math.MaxInt64
 	}
+	if m.mustAwaitReplacedLease(m.steppedAt) {
+		return 0
+	}
 	return m.witnessLeaseExpiry
 }
 
@@ -76,10 +78,9 @@ func (m *Machine) HoldsWitnessLease() bool {
 }
 
 func (m *Machine) observeLease(now time.Duration) {
-	if !m.HoldsWitnessLease() || !m.HasPeerLeaseExpired(now) || m.mustAwaitReplacedLease(now) {
+	if !m.HoldsWitnessLease() || !m.HasPeerLeaseExpired(now) {
 		return
 	}
-	m.inheritServingTime()
 	m.becomeUpToDate() // The sole replica has synced every write before acknowledging it.
 	m.volatile.HasHeldLease, m.witnessLeaseExpiry = true, 0
 	// An earlier process may have sent a release that has yet to take effect.
@@ -132,7 +133,7 @@ type renewal struct {
 // renewLease returns the renewal once a new checkpoint number is stored. Publishing that exposes every earlier copy of the disk.
 func (m *Machine) renewLease(now time.Duration) Action {
 	if m.renewal.checkpoint == 0 && !faultpoint.IsActive("renewal-keeps-checkpoint") {
-		m.state.Checkpoint++
+		m.state.Checkpoint, m.state.History = m.state.Checkpoint+1, m.history
 		m.renewal = renewal{checkpoint: m.state.Checkpoint, deadline: now + renewalInterval}
 	}
 	if m.stored.Checkpoint < m.renewal.checkpoint && now < m.renewal.deadline {
@@ -143,17 +144,17 @@ func (m *Machine) renewLease(now time.Duration) Action {
 }
 
 func (m *Machine) newLease(renewedAt time.Duration) Lease {
-	return Lease{RenewedAt: renewedAt, FirstServedAt: min(cmp.Or(m.firstServedAt, renewedAt), renewedAt), Checkpoint: Checkpoint{Disk: m.stored.Disk, Number: m.stored.Checkpoint}}
+	return Lease{
+		RenewedAt: renewedAt, Checkpoint: Checkpoint{Disk: m.stored.Disk, Number: m.stored.Checkpoint},
+		History: m.exportHistory(renewedAt), HasReplacedLease: m.mustAwaitReplacedLease(m.steppedAt),
+	}
 }
 
 // ReleaseLease returns the swap, if any, with which a stopped node publishes its last
 // checkpoint, and spares its next boot the wait for the lease. current is a recent read.
 func (m *Machine) ReleaseLease(current Snapshot) Action {
-	if m.mustAwaitReplacedLease(m.steppedAt) {
-		return Action{}
-	}
 	release := m.newLease(0)
-	release.FirstServedAt, release.LastRenewedAt = current.Lease.FirstServedAt, cmp.Or(current.Lease.RenewedAt, current.Lease.LastRenewedAt)
+	release.History = History{}
 	if !m.volatile.IsStopped || !m.HoldsWitnessLease() || current.Record != m.state.Record || current.Lease == release || faultpoint.IsActive("skip-lease-release") {
 		return Action{}
 	}

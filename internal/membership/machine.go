@@ -24,6 +24,8 @@ type Config struct {
 	NewInstance Instance
 	// BootID serves only the migration of a format 1 State.
 	BootID string
+	// BootTime is the wall time since the Unix epoch at which the clock of the Machine showed 0.
+	BootTime time.Duration
 	// Files identifies the files from which the State was read.
 	Files FileIDs
 	// IsRolledBack means that an earlier process of this boot has stored a later superblock of this store.
@@ -70,14 +72,14 @@ type Machine struct {
 	promotion          promotionView
 	// steppedAt is the time of the latest call of Next.
 	steppedAt time.Duration
-	// firstServedAt is when this process first served, or what inheritServingTime has found, or 0.
-	firstServedAt time.Duration
+	// history is ahead of that in state, which changes only when it must be stored.
+	history History
 }
 
 // New returns the machine of a node that has just started from state. After a reboot, volatile is zero.
 func New(config Config, state State, volatile VolatileState, now time.Duration) *Machine {
 	m := &Machine{
-		config: config, state: state, stored: state, volatile: volatile, startedAt: now,
+		config: config, state: state, stored: state, volatile: volatile, startedAt: now, steppedAt: now,
 		peer: peerView{contactAt: now, leasedAt: now}, proposal: proposal{isSent: true},
 	}
 	m.volatile.IsStopped = false
@@ -112,6 +114,7 @@ func New(config Config, state State, volatile VolatileState, now time.Duration) 
 	if !m.isListed() || m.state.Defect != NoDefect {
 		m.RevokeUpToDate()
 	}
+	m.loadHistory(now)
 	return m
 }
 
@@ -198,6 +201,9 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	if record.Term < m.state.ProposedTerm && !m.IsConfirmed() {
 		m.state.Pending, m.session = Outranking, nil
 	}
+	if !record.IsForced || record.Primary != self {
+		m.forgetPromotion()
+	}
 	if !m.isListed() {
 		m.state.Proposers = [proposerCount]Instance{} // A copy of this disk has the same ones, and may be readmitted in its place.
 	}
@@ -214,9 +220,8 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	switch {
 	case isForked || isForced && !m.IsPrimary():
 		m.markDefect(Diverged)
-		m.state.IsContested = m.state.IsContested || previous.IsForced && previous.Primary == self || isForced && wasServing
-	case isForced && m.state.Defect == Diverged:
-		m.state.Defect, m.state.IsContested = NoDefect, false // Of two forced promotions, this node's own has prevailed.
+		wasAlone := previous.Primary == self && previous.Degraded
+		m.state.IsContested, m.state.History = m.state.IsContested || isForced && (wasAlone || wasServing) || previous.IsForced && wasAlone, m.history
 	case isServedByCopy:
 		m.markStateLost()
 	case m.isListed():
@@ -253,15 +258,9 @@ func (m *Machine) isServedByCopy(record Record) bool {
 // ForcePromotion makes this node the sole primary on an operator's word that the peer is down.
 // isIntact means that no volume is known to lack writes which it once held.
 func (m *Machine) ForcePromotion(newPairID string, isIntact bool, now time.Duration) {
-	record, self, effectiveAt := m.state.Record, m.config.Self, now
-	if m.hasUnwrittenPromotion() && m.promotion.effectiveAt != 0 {
-		effectiveAt = m.promotion.effectiveAt // A repetition keeps the precedence over a peer that has returned since.
-	}
-	m.notePeerPromotion(&record)
-	if !m.isWitnessRecordForeign() {
-		m.notePeerPromotion(&m.witness.Record)
-	}
-	record.Term = m.computeForcedTerm(m.state.PeerForcedTerm)
+	record, self := m.state.Record, m.config.Self
+	isRepetition := m.history.hasPromotion() && !m.state.IsContested
+	record.Term = m.computeForcedTerm(m.promotion.rivalTerm)
 	if !m.IsPrimary() || m.state.Defect != NoDefect {
 		record.PromotionTerm = record.Term
 	}
@@ -280,7 +279,8 @@ func (m *Machine) ForcePromotion(newPairID string, isIntact bool, now time.Durat
 	record.IsForced = true
 	m.Adopt(record, now)
 	m.state.Defect, m.state.PeerCheckpoint, m.state.ForgottenTerm, m.requiresResync = NoDefect, Checkpoint{}, 0, false
-	m.state.IsContested, m.promotion = false, promotionView{watchedSince: now, isEffective: true, effectiveAt: effectiveAt}
+	m.state.IsContested, m.promotion = false, promotionView{watchedSince: now, isEffective: true}
+	m.recordPromotion(isRepetition, now)
 	if !faultpoint.IsActive("forced-disk-stays-outdated") {
 		m.state.Checkpoint += forcedCheckpointStep
 	}
@@ -297,6 +297,6 @@ func (m *Machine) IsForcedPeerIntact() bool {
 // Stop ends the permission to serve. The replica stays up to date for the next process of this boot.
 // A swap that was never sent is withdrawn, or that process could not connect without the witness.
 func (m *Machine) Stop() {
-	m.volatile.IsStopped, m.exclusion = true, notExcluding
+	m.volatile.IsStopped, m.exclusion, m.state.History = true, notExcluding, m.history
 	m.WithdrawUnsentSwap()
 }

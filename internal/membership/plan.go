@@ -16,9 +16,8 @@ type Hello struct {
 	LastPeer LastPeer     `json:"last_peer"`
 	// IsServing means that the membership let the node serve.
 	IsServing bool `json:"is_serving"`
-	// ServingAge is the time since this process first served, and PromotionAge the time since its forced promotion took effect. Each is 0 before that.
-	ServingAge   time.Duration `json:"serving_age,omitzero"`
-	PromotionAge time.Duration `json:"promotion_age,omitzero"`
+	// History is ahead of that in State.
+	History History `json:"history"`
 	// IsExcluding means that the node is about to send an exclusion.
 	IsExcluding bool `json:"is_excluding"`
 	// IsSwapExpired means that the pending swap can no longer take effect, although it may have done so:
@@ -45,13 +44,19 @@ type Plan struct {
 	IsAuthority [2]bool
 }
 
-// GetHello returns this node's hello.
+// GetDatedHello returns the hello for the peer. Its History is dated now, since the process may have been paused after its latest step.
+func (m *Machine) GetDatedHello(now time.Duration) Hello {
+	hello := m.GetHello()
+	hello.History = m.exportHistory(now)
+	return hello
+}
+
+// GetHello returns this node's hello without a History.
 func (m *Machine) GetHello() Hello {
 	return Hello{
 		Node: m.config.Self, State: m.state, Instance: m.volatile.Instance, Replica: m.GetReplicaState(), LastPeer: m.volatile.LastPeer,
 		IsExcluding: m.exclusion != notExcluding, IsSwapExpired: m.state.Pending != NoSwap && m.isUnconfirmed(),
 		MustReadWitness: m.mayHaveForgottenSwap(), IsServing: m.isServing(),
-		ServingAge: m.measureAge(m.firstServedAt), PromotionAge: m.measureAge(m.promotion.effectiveAt),
 	}
 }
 

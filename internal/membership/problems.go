@@ -66,6 +66,8 @@ func (m *Machine) describeReplica(now time.Duration) string {
 		return contestedAdvice
 	case defect == Diverged:
 		return "this node may hold writes that the primary lacks: see `twindisk verify report`, then run `twindisk rejoin --discard-local-writes`"
+	case defect == NoDefect && m.hasUnwrittenPromotion() && m.promotion.hasLapsed:
+		return "this node was down before its forced promotion reached the witness, and the peer may have been promoted since" + advice
 	case defect == NoDefect && m.hasUnwrittenPromotion() && !m.promotion.isEffective:
 		return "this node's forced promotion has not reached the witness, so it waits until no other node shows signs of serving"
 	case m.mustAwaitReplacedLease(now):

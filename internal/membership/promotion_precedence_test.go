@@ -63,7 +63,7 @@ func TestRestartOfLeaseHolderIsNoReturn(t *testing.T) {
 	for _, isReleased := range []bool{false, true} {
 		for _, isLinkUp := range []bool{false, true} {
 			f := newDegradedFixture(t)
-			f.b.forcePromotion()
+			f.b.forcePromotion(f.a)
 			f.run(2*time.Second, f.a)
 			for range 2 {
 				if isReleased {

@@ -20,12 +20,22 @@ func (f *fixture) runWithoutWitness(duration time.Duration, nodes ...*testNode) 
 	}
 }
 
-// forcePromotion promotes n while the witness is unreachable.
-func (n *testNode) forcePromotion() {
-	n.f.runWithoutWitness(2*WitnessLeaseDuration, n)
+// runCutOff runs n without the witness for duration, and others with it.
+func (n *testNode) runCutOff(duration time.Duration, others ...*testNode) {
+	for deadline := n.f.now + duration; n.f.now < deadline; {
+		n.f.runWithoutWitness(tickInterval, n)
+		for _, other := range others {
+			n.f.run(tickInterval, other)
+		}
+	}
+}
+
+// forcePromotion promotes n while it cannot reach the witness. Only others run meanwhile.
+func (n *testNode) forcePromotion(others ...*testNode) {
+	n.runCutOff(2*WitnessLeaseDuration, others...)
 	n.ForcePromotion("", true, n.f.now)
 	n.store()
-	n.f.runWithoutWitness(time.Second, n)
+	n.runCutOff(time.Second, others...)
 	require.True(n.f, n.getPermission().Serve)
 }
 
@@ -106,9 +116,9 @@ func TestRestartedPromotionYieldsToUnknownOneAtWitness(t *testing.T) {
 		f.run(2*time.Second, later)
 		earlier = earlier.restart()
 		f.requireNeverServes(earlier)
-		earlier.requireContested()
 		later = later.restart()
-		f.run(2*time.Second, later)
+		f.run(5*time.Second, later, earlier)
+		earlier.requireContested()
 		require.True(f, later.getPermission().Serve)
 	})
 }
@@ -116,7 +126,9 @@ func TestRestartedPromotionYieldsToUnknownOneAtWitness(t *testing.T) {
 func TestUnorderedPromotionsAwaitOperator(t *testing.T) {
 	runForEachOrder(t, func(f *fixture, kept, other *testNode) {
 		kept.forcePromotion()
-		other.forcePromotion()
+		f.runWithoutWitness(2*WitnessLeaseDuration, kept, other)
+		other.ForcePromotion("", true, f.now)
+		f.runWithoutWitness(2*time.Second, kept, other)
 		kept, other = kept.restart(), other.restart()
 		f.exchangeHellos(kept, other)
 		f.requireNeverServes(kept, other)
@@ -134,7 +146,7 @@ func TestUnorderedPromotionsAwaitOperator(t *testing.T) {
 
 func TestPromotionStopsBesideLiveLease(t *testing.T) {
 	f := newDegradedFixture(t)
-	f.b.forcePromotion()
+	f.b.forcePromotion(f.a)
 	for range 3 * renewalInterval / tickInterval {
 		f.run(tickInterval, f.a, f.b)
 		require.True(t, f.a.getPermission().Serve)

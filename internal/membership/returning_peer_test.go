@@ -9,27 +9,29 @@ import (
 
 func TestPromotionYieldsToHelloOfEarlierServer(t *testing.T) {
 	f := newDegradedFixture(t)
-	f.b.forcePromotion()
+	f.b.forcePromotion(f.a)
 	f.run(time.Second, f.a)
 	f.exchangeHellos(f.a, f.b)
 	f.b.requireContested()
 	require.True(t, f.a.getPermission().Serve)
 }
 
-func TestPromotionYieldsToReturningPeerWithLaterPromotion(t *testing.T) {
+func TestPromotionBesidePromotedPeerStopsBoth(t *testing.T) {
 	for _, isLinkUp := range []bool{false, true} {
 		f := newDegradedFixture(t)
 		f.b.forcePromotion()
 		f.a = f.a.restart()
-		f.run(2*time.Second, f.a)
+		f.b.runCutOff(2*time.Second, f.a)
 		f.a.ForcePromotion("", true, f.now)
-		f.run(2*time.Second, f.a)
-		if isLinkUp {
-			f.exchangeHellos(f.a, f.b)
+		f.b.runCutOff(2*time.Second, f.a)
+		if !isLinkUp {
+			f.run(5*time.Second, f.a, f.b)
+			f.b.requireContested()
 		}
-		f.run(5*time.Second, f.a, f.b)
+		f.exchangeHellos(f.a, f.b)
+		f.requireNeverServes(f.a, f.b)
+		f.a.requireContested()
 		f.b.requireContested()
-		require.True(t, f.a.getPermission().Serve)
 	}
 }
 
@@ -52,7 +54,7 @@ func TestPromotedNodeHoldsRequestsUntilItReplacesLease(t *testing.T) {
 	require.True(t, f.b.getPermission().Serve)
 }
 
-func TestHelloOrdersPromotionThatReadsCannot(t *testing.T) {
+func TestPromotionOutlastsPeerThatReturnsAtOnce(t *testing.T) {
 	f := newDegradedFixture(t)
 	f.now += RenewalTimeout // Node a is down during the watch of `promote --force`.
 	f.b.ForcePromotion("", true, f.now)
@@ -61,8 +63,6 @@ func TestHelloOrdersPromotionThatReadsCannot(t *testing.T) {
 	f.run(renewalInterval/2, f.a)
 	f.run(5*time.Second, f.a, f.b)
 	require.False(t, f.b.getPermission().Serve)
-	require.True(t, f.a.getPermission().Serve)
-	f.exchangeHellos(f.a, f.b)
 	require.Equal(t, Diverged, f.a.GetReplicaState())
 	f.run(WitnessLeaseDuration+3*time.Second, f.a, f.b)
 	require.True(t, f.b.getPermission().Serve)

@@ -118,7 +118,7 @@ func (m *Machine) learnHello(sent, peer Hello, now time.Duration) error {
 	}
 	current, known := m.GetHello(), sent.State.PeerCheckpoint
 	current.State.Checkpoint = sent.State.Checkpoint // A node that serves alone keeps counting.
-	current.IsServing, current.ServingAge, current.PromotionAge = sent.IsServing, sent.ServingAge, sent.PromotionAge
+	current.IsServing, current.History, current.State.History = sent.IsServing, sent.History, sent.State.History
 	isPeerRolledBack := known.Disk == peer.State.Disk && known.Number > peer.State.Checkpoint
 	if current != sent || own.Term != other.Term || isPeerRolledBack {
 		return ErrRetry

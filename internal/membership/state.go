@@ -77,10 +77,10 @@ type State struct {
 	Proposers [proposerCount]Instance `json:"proposers,omitzero"`
 	// Defect is NoDefect, Inconsistent, Diverged, or Outdated if the disk lacks writes that it once held durably.
 	Defect ReplicaState `json:"defect,omitzero"`
-	// IsContested means that this node's forced promotion has yielded, or that nothing orders it against the peer's. It lasts until a resync or a promotion.
+	// IsContested means that a forced promotion has stopped this node after it had served alone. It lasts until a resync or a promotion.
 	IsContested bool `json:"is_contested,omitzero"`
-	// PeerForcedTerm is the term of the peer's latest forced promotion that this node's own overrides.
-	PeerForcedTerm uint64 `json:"peer_forced_term,omitzero"`
+	// History is at most a renewal behind while the node serves alone.
+	History History `json:"history,omitzero"`
 	// IsOutdatedAfterRestart means that the node writes to an image which a restart would not open.
 	IsOutdatedAfterRestart bool   `json:"is_outdated_after_restart,omitzero"`
 	Checkpoint             uint64 `json:"checkpoint"`

@@ -61,10 +61,8 @@ type proposal struct {
 // Next returns the next action. The caller calls it after every event, and periodically.
 func (m *Machine) Next(now time.Duration) Action {
 	m.steppedAt = now
+	m.recordService(now)
 	m.watchPromotion(now)
-	if m.firstServedAt == 0 && m.isServing() {
-		m.firstServedAt = now
-	}
 	if m.exclusion == awaitingPeerLease && m.HasPeerLeaseExpired(now) {
 		m.exclusion = syncing
 		return Action{Kind: SyncVolumes}
@@ -151,6 +149,10 @@ func (m *Machine) propose(apply func(next *Record), now time.Duration) Action {
 	}
 	if action.Next.grantsLease(m.volatile.Instance) {
 		action.Lease = m.newLease(now)
+	}
+	if m.promotion.mayReplaceLease {
+		// A comparison of the lease would lose against each renewal if the witness is slow.
+		action.Expected.MatchesAnyLease, action.Lease.HasReplacedLease = !faultpoint.IsActive("promotion-compares-lease"), true
 	}
 	return action
 }

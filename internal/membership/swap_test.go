@@ -117,22 +117,24 @@ func TestUnlistedPeerDiskPreventsServing(t *testing.T) {
 	require.False(t, f.a.getPermission().Serve)
 }
 
-// Node a hears of b's forced promotion while its own is on its way to the witness.
-func TestPrevailingForcedPromotionIsNotDiverged(t *testing.T) {
+// Node a yields to b's later promotion while its own is on its way to the witness.
+func TestLateSwapRevivesNoPromotionThatHasYielded(t *testing.T) {
 	f := newFixture(t)
 	f.disconnect()
 	f.a.ForcePromotion("", true, f.now)
-	f.b.ForcePromotion("", true, f.now)
 	f.a.observe()
 	f.a.reserveTerm(1)
 	f.a = f.start(NodeA, f.a.state, f.a.volatile) // A second reservation puts a's swap above b's record.
 	swap := f.a.awaitNewRecord()
+	f.now += RenewalTimeout
+	f.b.ForcePromotion("", true, f.now)
 	_, err := f.connect(f.a, f.b)
 	require.ErrorContains(t, err, "rejoin --discard-local-writes")
 	require.Equal(t, Diverged, f.a.GetReplicaState())
 	f.applySwap(swap)
-	f.run(2*time.Second, f.a, f.b)
-	require.Equal(t, []ReplicaState{UpToDate, Diverged}, []ReplicaState{f.a.GetReplicaState(), f.b.GetReplicaState()})
+	f.requireNeverServes(f.a, f.b)
+	require.Equal(t, []ReplicaState{Diverged, UpToDate}, []ReplicaState{f.a.GetReplicaState(), f.b.GetReplicaState()})
+	require.True(t, f.b.getPermission().Serve && f.b.HoldsWitnessLease())
 }
 
 func TestLeaseIsRenewedWhileRejoinAwaitsStore(t *testing.T) {

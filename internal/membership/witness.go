@@ -21,12 +21,12 @@ func (c Checkpoint) Supersedes(stored Checkpoint) bool {
 // Lease is the latest renewal by the instance that a degraded record lists as the primary.
 type Lease struct {
 	// RenewedAt is when the holder sent the renewal, on its own clock. It is 0 after a release.
-	RenewedAt time.Duration `json:"renewed_at"`
-	// FirstServedAt is when the holder first served after its latest return, on the same clock. It is 0 if that is unknown.
-	FirstServedAt time.Duration `json:"first_served_at,omitzero"`
-	// LastRenewedAt is the RenewedAt that a release has replaced, and otherwise 0.
-	LastRenewedAt time.Duration `json:"last_renewed_at,omitzero"`
-	Checkpoint    Checkpoint    `json:"checkpoint"`
+	RenewedAt  time.Duration `json:"renewed_at"`
+	Checkpoint Checkpoint    `json:"checkpoint"`
+	// History is the holder's. It is zero after a release.
+	History History `json:"history,omitzero"`
+	// HasReplacedLease means that the holder's forced promotion has replaced a lease that may still be valid.
+	HasReplacedLease bool `json:"has_replaced_lease,omitzero"`
 }
 
 // Snapshot is one linearizable read of a pair's keys at the witness.
@@ -40,6 +40,13 @@ type Snapshot struct {
 	// ServingReports holds when each node published its latest status, in Unix milliseconds on its own clock.
 	// It is 0 if that status is missing, or says that the node does not serve.
 	ServingReports [2]int64
+	// MatchesAnyLease is set only in the argument of Witness.Swap, which then does not compare the lease.
+	MatchesAnyLease bool
+}
+
+// Matches reports that a swap which expects expected takes effect on s.
+func (s *Snapshot) Matches(expected *Snapshot) bool {
+	return s.Incarnation == expected.Incarnation && s.Record == expected.Record && (s.Lease == expected.Lease || expected.MatchesAnyLease)
 }
 
 // The errors of a Witness.Swap that cannot take effect after it has returned.
@@ -55,7 +62,7 @@ var (
 type Witness interface {
 	// Read returns the current snapshot.
 	Read() (Snapshot, error)
-	// Swap stores record and lease if the incarnation, the record and the lease equal those in
+	// Swap stores record and lease if the current snapshot matches
 	// expected, and returns the snapshot after the attempt. After an error the swap may still take effect,
 	// unless that is ErrSwapNotSent or ErrSwapRefused.
 	Swap(expected Snapshot, record Record, lease Lease) (Snapshot, error)
@@ -137,8 +144,9 @@ func (m *Machine) ObserveWitness(snapshot Snapshot, err error, now time.Duration
 	if ownTerm := m.state.Record.Term; max(snapshot.Record.Term, m.witness.termAtCall) < ownTerm {
 		m.witness.isCurrent = false // The peer has brought a record that may have been written after this read.
 	}
-	m.orderWitnessRecord(&snapshot.Record)
-	m.Adopt(snapshot.Record, now)
+	if !m.mustKeepPromotion(&snapshot.Record) {
+		m.Adopt(snapshot.Record, now)
+	}
 	m.detectRollback(snapshot.Checkpoints[m.config.Self])
 	if !faultpoint.IsActive("ignore-lease-checkpoint") {
 		m.detectRollback(snapshot.Lease.Checkpoint)
@@ -149,6 +157,7 @@ func (m *Machine) ObserveWitness(snapshot Snapshot, err error, now time.Duration
 	if m.IsConfirmed() {
 		m.state.ConfirmedTerm, m.state.ForgottenTerm, m.volatile.HasSeenConfirmedRecord = m.state.Record.Term, 0, true
 	}
+	m.observeReplacedLease(now)
 	m.observeLease(now)
 }
 

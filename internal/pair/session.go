@@ -82,7 +82,7 @@ func (o connectionOwner) GetHealth() peer.Health {
 func (o connectionOwner) HandleOpen(c *peer.Connection) peer.Hello {
 	p := o.pair
 	p.session = &session{Connection: c}
-	return peer.Hello{Membership: p.machine.GetHello(), IsServing: p.policy.Serve, SyncedPositions: p.collectPeerPositions(), Settings: p.listSharedSettings()}
+	return peer.Hello{Membership: p.machine.GetDatedHello(p.Now()), IsServing: p.policy.Serve, SyncedPositions: p.collectPeerPositions(), Settings: p.listSharedSettings()}
 }
 
 func (o connectionOwner) HandleHello(_ *peer.Connection, sent, received peer.Hello) (err error) {

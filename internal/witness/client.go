@@ -43,7 +43,7 @@ type storedSnapshot struct {
 }
 
 func (s *storedSnapshot) matches(expected membership.Snapshot) bool {
-	return s != nil && s.Incarnation == expected.Incarnation && s.Record == expected.Record && s.Lease == expected.Lease
+	return s != nil && s.Matches(&expected)
 }
 
 var _ membership.Witness = (*Client)(nil)
@@ -94,7 +94,10 @@ func (c *Client) Swap(expected membership.Snapshot, record membership.Record, le
 		c.latest.Store(nil)
 	}
 	bound := c.revisions.loadBound()
-	conditions := append(c.listIdentityConditions(stored), stored.compareValue(c.prefix+recordKey), stored.compareValue(c.prefix+leaseKey))
+	conditions := append(c.listIdentityConditions(stored), stored.compareValue(c.prefix+recordKey))
+	if !expected.MatchesAnyLease {
+		conditions = append(conditions, stored.compareValue(c.prefix+leaseKey))
+	}
 	writes := []clientv3.Op{clientv3.OpPut(c.prefix+recordKey, encodedRecord), clientv3.OpPut(c.prefix+leaseKey, encodedLease)}
 	response, err := c.write(clientv3.OpTxn(conditions, append(writes, c.listSnapshotReads()...), c.listSnapshotReads()))
 	if errors.Is(err, rpctypes.ErrNoSpace) {

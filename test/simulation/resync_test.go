@@ -207,35 +207,36 @@ func (c *scenario) forceBothPromotions() {
 	c.acceptLoss()
 }
 
+// requireOperatorChoice checks that neither node serves, and then keeps a random one.
+func (c *scenario) requireOperatorChoice() {
+	for _, id := range bothNodes {
+		c.requireRefusal(id, "only you can choose", "promote --force")
+	}
+	kept := drawElement(c.simulation, bothNodes)
+	c.stopAndWait(kept.Peer())
+	c.forcePromotion(kept)
+	c.requireDivergedUntilDiscard(kept.Peer())
+}
+
+// The second promotion was made beside the first, so both nodes have writes that the operator has asked for.
 func TestTwoForcedPromotionsLeaveOneDiverged(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.forceBothPromotions()
 		c.heal(nodeA)
 		c.RunFor(5 * time.Second)
-		a, b := c.getStatus(nodeA), c.getStatus(nodeB)
-		require(a.Serving != b.Serving, "serving is %t on both nodes, expected exactly one server", a.Serving)
-		server := nodeB
-		if a.Serving {
-			server = nodeA
-		}
-		c.RunFor(membership.WitnessLeaseDuration) // Until its lease expires, the witness may hold the record of the node that has yielded.
-		require(c.record.Primary == server && c.getStatus(server).Serving, "the witness's record names node %s, expected the serving node %s", c.record.Primary, server)
-		c.requireDivergedUntilDiscard(server.Peer())
+		c.requireOperatorChoice()
 	})
 }
 
-// Without the witness, only the order of the forced terms decides which node stops.
 func TestTwoForcedPromotionsAreResolvedWithoutWitness(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.forceBothPromotions()
 		c.Network.Heal()
 		c.RunFor(5 * time.Second)
-		require(!c.getStatus(nodeA).Serving && c.getStatus(nodeB).Serving, "node b is not the only one that serves")
-		c.requireDivergedUntilDiscard(nodeA)
+		c.requireOperatorChoice()
 	})
 }
 
-// Neither node serves when they meet, so nothing orders the promotions, and the operator chooses.
 func TestTwoForcedPromotionsLeaveOneDivergedAfterRestarts(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.forceBothPromotions()
@@ -244,13 +245,7 @@ func TestTwoForcedPromotionsLeaveOneDivergedAfterRestarts(t *testing.T) {
 			c.start(id)
 		}
 		c.heal(nodeA)
-		for _, id := range bothNodes {
-			c.requireRefusal(id, "only you can choose", "promote --force")
-		}
-		kept := drawElement(c.simulation, bothNodes)
-		c.stopAndWait(kept.Peer())
-		c.forcePromotion(kept)
-		c.requireDivergedUntilDiscard(kept.Peer())
+		c.requireOperatorChoice()
 	})
 }
 

@@ -144,7 +144,7 @@ func (c witnessClient) Swap(expected membership.Snapshot, record membership.Reco
 	}
 	return c.call(func() {
 		current := &t.snapshot
-		if current.Incarnation != expected.Incarnation || current.Record != expected.Record || current.Lease != expected.Lease {
+		if !current.Matches(&expected) {
 			w.Tracef("witness: swap from %s expects term %d, and fails at term %d", node, expected.Record.Term, current.Record.Term)
 			return
 		}
