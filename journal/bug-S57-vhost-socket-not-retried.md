@@ -1,11 +1,11 @@
 # S57: vhost socket not retried
 
-**Found by** a model that followed reports from the field. **State:** open. No fix has been tried.
+**Found by** a model that followed reports from the field. **State:** fixed.
 
-**How it shows.** A vhost-user socket that fails to open at a takeover is never opened again.
+**How it showed.** A vhost-user socket that failed to open at a takeover was never opened again.
 
-**Cause,** from reading the code. `node/frontend.go` calls `listenVhost` once for each promotion.
+**Cause.** `node/frontend.go` called `listenVhost` once for each promotion. The attachment record was also mapped only once, so the same shortage of descriptors refused every QEMU on NBD until a restart.
 
-**Next step.** Retry it.
+**Fix.** The node retries the sockets each second, and the record at each connection.
 
-**Test.** The expected failure `S57-vhost-socket-not-created-again.py` in `test/knownbugs/scripts`.
+**Tests.** `TestVhostSocketIsCreatedOnceThatIsPossible`, `TestRecordIsLoadedOnceItCanBeMapped`.

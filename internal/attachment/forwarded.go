@@ -40,12 +40,8 @@ func (r *Registry) lacksToken(client Client) bool {
 
 // logToken names the export through which a new forwarded client may write.
 func (r *Registry) logToken(client Client) {
-	name := r.options.Name
-	if client.UsesQualifiedName {
-		name = r.GetQualifiedName()
-	}
 	r.tokenWarningLimit.Do(func() {
 		r.options.Logger.Warn("writes fail for a client that may be a stale QEMU behind a proxy: a client that has just started may write through export_name",
-			"pid", client.PID, "export_name", strings.TrimSuffix(name+tokenSeparator+r.record.Forwarded.Token, tokenSeparator))
+			"pid", client.PID, "export_name", strings.TrimSuffix(r.GetNameFor(client)+tokenSeparator+r.record.Forwarded.Token, tokenSeparator))
 	})
 }

@@ -57,6 +57,8 @@ type Client struct {
 	Reconnects bool
 	// UsesQualifiedName means that the client has named the volume by FormatQualifiedName.
 	UsesQualifiedName bool
+	// NeedsOwnership means that an NBD client may neither read another VM's volume, nor learn its qualified name.
+	NeedsOwnership bool
 	// IsForwarded means that an NBD client negotiates as QEMU does, but that its process may be a proxy.
 	IsForwarded bool
 	// Token is the result of CutToken for the export name of an NBD client.

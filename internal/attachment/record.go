@@ -64,6 +64,16 @@ type owner struct {
 	LacksStamp bool `json:"lacks_stamp,omitzero"`
 }
 
+// fenceClients marks the clients of Generation as stale.
+func (r *record) fenceClients() {
+	r.Fenced, r.Writers = append(r.Fenced, r.Writers...), nil
+	// A stamp tells the reconnection of another program from a new VM in the same process. A hypervisor is one VM.
+	if last := r.Owner; last != nil && !last.UsesNBD && !last.HasDetached && !r.IsStarting && (last.LacksStamp || last.IsHypervisor) {
+		r.FencedVhost = append(r.FencedVhost, last.Process)
+	}
+	r.Forwarded.endGeneration()
+}
+
 func (r *record) removeExitedProcesses() {
 	hasExited := func(process Process) bool { return !process.isRunning() }
 	r.Writers, r.Fenced = slices.DeleteFunc(r.Writers, hasExited), slices.DeleteFunc(r.Fenced, hasExited)
@@ -94,7 +104,7 @@ func (region recordRegion) load() (loaded record, err error) {
 
 func (region recordRegion) store(value record) error {
 	if region == nil {
-		return errors.New("run_directory had no room for the attachment record: free some space and restart the node")
+		return errors.New("run_directory has no room for the attachment record, or the node has no free file descriptor")
 	}
 	content, err := json.Marshal(value)
 	if err != nil {

@@ -74,21 +74,52 @@ func Load(options Options) *Registry {
 	r := &Registry{options: options, sessions: map[*session]struct{}{}, reconnectDeadline: time.Now().Add(reconnectTimeout)}
 	r.writeCount, r.tokenWarningLimit.Interval = new(atomic.Uint64), minWarningInterval
 	r.ctx, r.cancel = context.WithCancel(context.Background())
-	region, err := options.Volatile.Map(r.getRegionName(), regionSize)
-	if err == nil {
-		r.region = region
-		r.record, err = r.region.load()
-	}
-	if err != nil {
+	var err error
+	if r.record, err = r.mapRecord(); err != nil {
 		options.Logger.Warn("cannot load the attachment record", "error", err)
 	}
 	return r
+}
+
+func (r *Registry) mapRecord() (record, error) {
+	region, err := r.options.Volatile.Map(r.getRegionName(), regionSize)
+	if err != nil {
+		return record{}, err
+	}
+	r.region = region
+	return r.region.load()
+}
+
+// retryLoad maps the record if Load could not. If a client has had the volume meanwhile, the stored clients are stale.
+func (r *Registry) retryLoad() {
+	if r.region != nil || r.ctx.Err() != nil {
+		return
+	}
+	stored, _ := r.mapRecord() // Load has logged the error.
+	if r.region == nil {
+		return
+	}
+	if len(r.sessions) == 0 && r.record.Owner == nil && r.record.Generation.Counter == 0 {
+		r.record = stored
+		r.resumeRecord()
+		return
+	}
+	stored.fenceClients()
+	r.record.Fenced, r.record.Forwarded = append(r.record.Fenced, stored.Fenced...), stored.Forwarded
+	r.record.FencedVhost = append(r.record.FencedVhost, stored.FencedVhost...)
+	r.storeOrWarn()
 }
 
 // Open resumes the generation that an earlier daemon has recorded for the same volume and term, or else begins one.
 func Open(options Options) *Registry {
 	r := Load(options)
 	r.mapWriteCount()
+	r.resumeRecord()
+	return r
+}
+
+func (r *Registry) resumeRecord() {
+	options := r.options
 	if r.record.PairID != options.PairID || r.record.VolumeID != options.VolumeID || r.record.Generation.Term != options.Term {
 		if previous := r.record.Owner; previous != nil && previous.IsHypervisor && !previous.HasDetached {
 			r.staleOwner = previous.Process
@@ -101,7 +132,6 @@ func Open(options Options) *Registry {
 		r.record.StaysOff, r.record.ExpectsRestart = true, false
 		r.storeOrWarn()
 	}
-	return r
 }
 
 func (r *Registry) getRegionName() string { return r.options.Name + recordSuffix }
@@ -109,6 +139,14 @@ func (r *Registry) getRegionName() string { return r.options.Name + recordSuffix
 // GetQualifiedName returns the name that selects this volume and no later one.
 func (r *Registry) GetQualifiedName() string {
 	return FormatQualifiedName(r.options.Name, r.options.VolumeID)
+}
+
+// GetNameFor returns the name by which client knows the volume.
+func (r *Registry) GetNameFor(client Client) string {
+	if client.UsesQualifiedName {
+		return r.GetQualifiedName()
+	}
+	return r.options.Name
 }
 
 // IsAttached reports that a client is connected, or that the owner is expected to reconnect.
@@ -191,13 +229,8 @@ func (r *Registry) beginGeneration(generation Generation, next *owner) {
 	for s := range r.sessions {
 		s.isGranted.Store(false)
 	}
-	r.record.Fenced = append(r.record.Fenced, r.record.Writers...)
-	// A stamp tells the reconnection of another program from a new VM in the same process. A hypervisor is one VM.
-	if last := r.record.Owner; last != nil && !last.UsesNBD && !last.HasDetached && !r.record.IsStarting && (last.LacksStamp || last.IsHypervisor) {
-		r.record.FencedVhost = append(r.record.FencedVhost, last.Process)
-	}
-	r.record.Forwarded.endGeneration()
-	r.record.Generation, r.record.Owner, r.record.Writers = generation, next, nil
+	r.record.fenceClients()
+	r.record.Generation, r.record.Owner = generation, next
 	r.record.IsStarting = next != nil && !next.UsesNBD
 	r.storeOrWarn()
 }
@@ -254,7 +287,11 @@ func (r *Registry) checkClient(client Client) error {
 		return errClosed
 	}
 	if client.IsHypervisor && r.options.IsNameReused && !client.UsesQualifiedName {
-		return fmt.Errorf("a deleted volume was also called %s, so a VM must attach this one as %s", r.options.Name, r.GetQualifiedName())
+		name := r.GetQualifiedName()
+		if client.NeedsOwnership {
+			name = "its qualified name"
+		}
+		return fmt.Errorf("a deleted volume was also called %s, so a VM must attach this one as %s", r.options.Name, name)
 	}
 	return nil
 }

@@ -104,6 +104,7 @@ func (r *Registry) QueryNBD(client Client) (isWritable bool, err error) {
 }
 
 func (r *Registry) checkNBDClient(client Client) (isWritable bool, err error) {
+	r.retryLoad()
 	r.waitForEndingOwner()
 	switch err := r.checkClient(client); {
 	case err != nil:
@@ -112,6 +113,8 @@ func (r *Registry) checkNBDClient(client Client) (isWritable bool, err error) {
 		return false, fmt.Errorf("process %d: %w", client.PID, ErrFenced)
 	case client.IsVM() && client.PID == 0:
 		return false, errors.New("the client is outside the daemon's PID namespace, so it could not be fenced after a failover")
+	case client.NeedsOwnership && r.isOwned() && !r.isOwner(client, true):
+		return false, errors.New("another VM has the volume")
 	}
 	return (r.isOwner(client, true) || !r.isOwned()) && !r.lacksToken(client), nil
 }
@@ -170,6 +173,7 @@ type VhostSession struct{ *session }
 func (r *Registry) ConnectVhost(client Client, isEnding func() bool) (VhostSession, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.retryLoad()
 	if err := r.checkClient(client); err != nil {
 		return VhostSession{}, err
 	}

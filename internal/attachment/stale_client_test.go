@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/store"
 )
 
 func TestVhostClientThatHasLostItsVolumeIsNoNewVM(t *testing.T) {
@@ -110,5 +112,32 @@ func TestRestoredVMIsAdmittedOnlyWithoutALaterWrite(t *testing.T) {
 			_, err := f.startVM(test.restored...)
 			require.Equal(t, test.expected, err)
 		})
+	}
+}
+
+func TestClientThatNeedsOwnershipCannotReadTheVolumeOfAnotherVM(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.newClient("qemu-kvm"), f.newClient("qemu-kvm")
+	first.NeedsOwnership, second.NeedsOwnership = true, true
+	f.connectNBD(first, true)
+	f.connectNBD(first, true)
+	_, err := f.ConnectNBD(second)
+	require.ErrorContains(t, err, "another VM")
+}
+
+func TestRecordIsLoadedOnceItCanBeMapped(t *testing.T) {
+	for _, hasOtherClient := range []bool{false, true} {
+		f := newFixture(t)
+		stale, volatile := f.newClient("qemu-io"), f.nextOptions.Volatile
+		f.connectNBD(stale, true)
+		f.nextOptions.Term, f.nextOptions.Volatile = 2, store.RunDirectory{Path: "/dev/null/unusable"}
+		f.crashAndRestart()
+		if hasOtherClient {
+			f.connectNBD(f.newClient("fio"), true)
+		}
+		f.options.Volatile = volatile
+		f.connectNBD(f.newClient("qemu-kvm"), true)
+		_, err := f.ConnectNBD(stale)
+		require.ErrorIs(t, err, ErrFenced)
 	}
 }

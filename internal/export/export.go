@@ -17,10 +17,12 @@ type Volume struct {
 	Name string
 	// IsNameReused means that a deleted volume had this Name.
 	IsNameReused bool
-	Executor     eventloop.Executor
-	Device       block.Device
-	Size         int64
-	Limits       admin.Limits
+	// PrecedesFormat4 means that an earlier release has created the volume.
+	PrecedesFormat4 bool
+	Executor        eventloop.Executor
+	Device          block.Device
+	Size            int64
+	Limits          admin.Limits
 }
 
 // Set is what the front ends serve. It is treated as immutable.

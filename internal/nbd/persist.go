@@ -127,9 +127,9 @@ func (s *Server) RestoreConnections(store *fdstore.Store, prefix string) {
 func (s *Server) serveRestored(ctx context.Context, handle *client, stored fdstore.Connection, entry *storeEntry) error {
 	var negotiated storedSession
 	var export Export
-	pid, err := socket.GetPeerPID(stored.Socket)
+	pid, userID, err := socket.GetPeerIDs(stored.Socket)
 	if err = errors.Join(err, json.Unmarshal(stored.Data, &negotiated)); err == nil {
-		export, err = s.exports.Open(OpenRequest{Name: negotiated.Name, PID: pid})
+		export, err = s.exports.Open(OpenRequest{Name: negotiated.Name, PID: pid, IsRestricted: isRestrictedUser(userID)})
 	}
 	if err != nil {
 		s.closeEntry(entry)

@@ -12,6 +12,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,7 +35,7 @@ const (
 
 // Exports is the set of volumes that a Server offers. Any goroutine may call it.
 type Exports interface {
-	// ListNames returns the names of the exports.
+	// ListNames returns the names of the exports. A restricted client does not get them.
 	ListNames() []string
 	// Open returns the export that request names. The text of an error is sent to the client.
 	Open(request OpenRequest) (Export, error)
@@ -45,6 +46,8 @@ type OpenRequest struct {
 	Name string
 	// PID identifies the client's process. It is 0 for a process outside this PID namespace.
 	PID int
+	// IsRestricted means that the client runs neither as root nor as the server's user.
+	IsRestricted bool
 	// IsQuery means that no transmission follows. Only Size and IsWritable of the Export are then used.
 	IsQuery bool
 	// HasAllocationContext means that the client has selected the metadata context base:allocation.
@@ -165,20 +168,26 @@ func (s *Server) logFailure(err error) {
 	s.warningLog.Do(func() { s.logger.Warn("closed an NBD connection", "error", err) })
 }
 
+func isRestrictedUser(userID int) bool { return userID != 0 && userID != os.Geteuid() }
+
 // serve returns when the connection has ended, or ctx is cancelled and its requests are finished.
 func (s *Server) serve(ctx context.Context, handle *client, conn *net.UnixConn) error {
 	if err := errors.Join(conn.SetDeadline(time.Now().Add(negotiationTimeout)), conn.SetWriteBuffer(initialSendBufferSize)); err != nil {
 		return err
 	}
-	pid, err := socket.GetPeerPID(conn)
+	pid, userID, err := socket.GetPeerIDs(conn)
 	if err != nil {
 		return err
 	}
 	var refusal error
 	stopWatching := func() bool { return false }
 	defer func() { stopWatching() }()
-	session, err := negotiate(conn, s.exports.ListNames, func(request OpenRequest) (Export, error) {
-		request.PID = pid
+	listNames := s.exports.ListNames
+	if isRestrictedUser(userID) {
+		listNames = func() []string { return nil }
+	}
+	session, err := negotiate(conn, listNames, func(request OpenRequest) (Export, error) {
+		request.PID, request.IsRestricted = pid, isRestrictedUser(userID)
 		export, err := s.exports.Open(request)
 		if err != nil {
 			refusal = fmt.Errorf("export %.70q: %w", request.Name, err)

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"twindisk/internal/admin"
 	"twindisk/internal/attachment"
 	"twindisk/internal/config"
@@ -29,6 +31,9 @@ import (
 // detachGrace lets a client that has just disconnected finish its requests before its volume counts as attached.
 const detachGrace = 500 * time.Millisecond
 
+// listenRetryInterval separates the attempts to create a volume's vhost-user sockets.
+const listenRetryInterval = time.Second
+
 // frontend serves the volumes to guests, and tells the hooks about changes of role.
 type frontend struct {
 	config   *config.Node
@@ -45,6 +50,7 @@ type frontend struct {
 
 	snapshots       *snapshot.Manager
 	snapshotReaders attachment.SnapshotReaders
+	restrictedOpens *rate.Limiter
 
 	// mutex guards the fields below. It is not held while a server closes, since that waits for clients to detach.
 	mutex       sync.Mutex
@@ -57,6 +63,7 @@ type frontend struct {
 
 func openFrontend(settings *config.Node, polling *pollingSelector, volatile store.VolatileStore, logger *slog.Logger) (f *frontend, err error) {
 	f = &frontend{config: settings, polling: polling, logger: logger, volatile: volatile, hooks: hooks.NewRunner(settings, logger), servers: map[string]*volumeServer{}}
+	f.restrictedOpens = rate.NewLimiter(restrictedOpenRate, restrictedOpenBurst)
 	f.snapshots = snapshot.NewManager(settings.GetSnapshotDirectory(), logger)
 	f.snapshotReaders.Path = filepath.Join(settings.RunDirectory, "snapshot-readers.json")
 	f.connections = fdstore.Open(filepath.Join(settings.RunDirectory, "fdstore.sock"), logger)
@@ -136,11 +143,29 @@ func (f *frontend) openServer(volume export.Volume) *volumeServer {
 	})
 	server.wrapDevice(congestion.NewDevice(f.snapshots.AddVolume(volume.Name, volume.Executor, volume.Device), server.loop, &f.domain))
 	f.nbd.RestoreConnections(f.connections, formatNBDStorePrefix(server))
-	server.listenVhost(f.config, f.connections, logger, func() error {
-		_, err := f.findServer(volume.Name, false)
+	if err := f.listenVhostLocked(server, logger); err != nil {
+		logger.Error("cannot serve a volume over vhost-user, and will retry", "error", err)
+	}
+	return server
+}
+
+// listenVhostLocked repeats a failed attempt in the background, for as long as server is exported.
+func (f *frontend) listenVhostLocked(server *volumeServer, logger *slog.Logger) error {
+	name := server.volume.Name
+	err := server.listenVhost(f.config, f.connections, logger, func() error {
+		_, err := f.findServer(name, false)
 		return err
 	})
-	return server
+	if err != nil {
+		time.AfterFunc(listenRetryInterval, func() {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			if f.servers[name] == server && !f.isSuspended && f.listenVhostLocked(server, logger) == nil {
+				logger.Info("the volume is now served over vhost-user")
+			}
+		})
+	}
+	return err
 }
 
 // findServer returns the server of the volume with name, if a client may attach to it now.
@@ -216,12 +241,23 @@ func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
 	volumeName, isImporter := strings.CutSuffix(volumeName, admin.ImportExportSuffix)
 	name, isQualified := attachment.ParseName(volumeName)
 	client.UsesQualifiedName = isQualified
+	if request.IsRestricted && !f.restrictedOpens.Allow() {
+		return nbd.Export{}, fmt.Errorf("users other than root and the node's have asked for more than %d exports a second", restrictedOpenRate)
+	}
 	server, err := f.findServer(name, isImporter && !client.IsVM())
 	if err != nil {
 		return nbd.Export{}, err
 	}
 	if isQualified && volumeName != server.registry.GetQualifiedName() {
 		return nbd.Export{}, fmt.Errorf("volume %.70q does not exist: another volume now has its name", volumeName)
+	}
+	if client.NeedsOwnership = request.IsRestricted && !isQualified; client.NeedsOwnership {
+		f.mutex.Lock()
+		err = checkPlainName(server.volume, client, isSnapshot)
+		f.mutex.Unlock()
+		if err != nil {
+			return nbd.Export{}, err
+		}
 	}
 	if isSnapshot {
 		return f.openSnapshot(name, snapshotName, client, request.IsQuery)

@@ -32,7 +32,7 @@ type volumeServer struct {
 	barrier  drain.Barrier
 	// removeSnapshots deletes the volume's snapshots, and waits for their clients.
 	removeSnapshots func()
-	// vhost is nil if its sockets could not be created.
+	// vhost is nil while its sockets cannot be created. It is guarded like volume.
 	vhost *vhostuser.Server
 }
 
@@ -49,7 +49,7 @@ func (s *volumeServer) setLimits(limits admin.Limits) {
 }
 
 // listenVhost creates the vhost-user sockets. An error of checkReady refuses a VM.
-func (s *volumeServer) listenVhost(settings *config.Node, connections *fdstore.Store, logger *slog.Logger, checkReady func() error) {
+func (s *volumeServer) listenVhost(settings *config.Node, connections *fdstore.Store, logger *slog.Logger, checkReady func() error) (err error) {
 	path := settings.VhostSocketPath(s.volume.Name)
 	s.registry.ImportFormat1Record(path + ".attachment")
 	options := vhostuser.Options{
@@ -59,10 +59,8 @@ func (s *volumeServer) listenVhost(settings *config.Node, connections *fdstore.S
 	if config.CheckSocketPath(options.QualifiedPath) != nil { // A volume of format 1 may have room only for its plain name.
 		options.QualifiedPath = ""
 	}
-	var err error
-	if s.vhost, err = vhostuser.Listen(options); err != nil {
-		logger.Error("cannot serve a volume over vhost-user", "error", err)
-	}
+	s.vhost, err = vhostuser.Listen(options)
+	return err
 }
 
 func (s *volumeServer) openNBD(client attachment.Client, isQuery bool) (nbd.Export, error) {
@@ -74,7 +72,7 @@ func (s *volumeServer) openNBD(client attachment.Client, isQuery bool) (nbd.Expo
 	}
 	session, err := s.registry.ConnectNBD(client)
 	if err != nil {
-		return nbd.Export{}, fmt.Errorf("volume %s: %w", s.registry.GetQualifiedName(), err)
+		return nbd.Export{}, fmt.Errorf("volume %s: %w", s.registry.GetNameFor(client), err)
 	}
 	opened.IsWritable, opened.Context, opened.Release = session.IsGranted, session.GetContext(), session.Close
 	opened.OmitsReadOnlyFlag = session.LacksToken

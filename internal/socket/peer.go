@@ -20,16 +20,22 @@ func controlConn(conn *net.UnixConn, action func(fd int) error) error {
 }
 
 // GetPeerPID returns the ID of the process that made conn, or 0 if that is outside this PID namespace.
-func GetPeerPID(conn *net.UnixConn) (pid int, err error) {
+func GetPeerPID(conn *net.UnixConn) (int, error) {
+	pid, _, err := GetPeerIDs(conn)
+	return pid, err
+}
+
+// GetPeerIDs returns the result of GetPeerPID, and the effective user ID of that process.
+func GetPeerIDs(conn *net.UnixConn) (pid, userID int, err error) {
 	err = controlConn(conn, func(fd int) error {
 		credentials, err := unix.GetsockoptUcred(fd, unix.SOL_SOCKET, unix.SO_PEERCRED)
 		if err != nil {
 			return fmt.Errorf("identify the client's process: %w", err)
 		}
-		pid = int(credentials.Pid)
+		pid, userID = int(credentials.Pid), int(credentials.Uid)
 		return nil
 	})
-	return pid, err
+	return pid, userID, err
 }
 
 // GetFD returns the file descriptor of conn, which is valid until conn is closed.
