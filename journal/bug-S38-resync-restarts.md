@@ -1,11 +1,13 @@
 # S38: resync restarts
 
-**Found by** a model that tested the manual's limits. **State:** open. No fix has been tried.
+**Found by** a model that tested the manual's limits.
 
 **How it shows.** A resync that keeps losing its connection starts again with nearly all its bytes, without end.
 
-**Cause,** from reading the code. Only a checkpoint saves progress, and an attempt that is shorter than the timer of 500 ms makes none.
+**Cause.** Only a checkpoint saves progress, and an attempt that is shorter than the timer of 500 ms makes none.
 
-**Next step.** Make a checkpoint after the first few MiB of each attempt.
+**Fix.** A resync that follows an interrupted one makes checkpoints after 20 ms, and then at doubling intervals up to those of the periodic checkpoint. Each attempt so keeps about half of its work or more, if it outlasts one sync. With attempts of 0.2 s, the finder's script ended after 21 attempts; it had made no progress in 67.
 
-**Test.** The expected failure `S38-resync-restarts-after-timeouts.py` in `test/knownbugs/scripts`.
+**Test.** `TestShortResyncAttemptsMakeProgress`. Its first version was too small: the periodic timer fell into an attempt, and finished the resync without the fix.
+
+**Cost.** Up to seven further syncs of each volume that such a resync has written. The first attempt of each process of the primary keeps only the periodic checkpoint.

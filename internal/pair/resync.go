@@ -2,6 +2,7 @@ package pair
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"twindisk/internal/admin"
@@ -17,17 +18,20 @@ import (
 const (
 	// A resync repeats the blocks that it cannot read for unreadableTimeout, and then defers them.
 	unreadableTimeout, resyncRetryDelay = 10 * time.Second, 250 * time.Millisecond
+	// firstProgressDelay precedes the first checkpoint of a resync that follows an interrupted one.
+	firstProgressDelay = 20 * time.Millisecond
 )
 
 type resyncProgress struct {
-	isRunning  bool
-	startedAt  time.Duration
-	totalBytes int64
-	statistics *scan.Statistics
+	isRunning, isFinished bool
+	startedAt             time.Duration
+	totalBytes            int64
+	statistics            *scan.Statistics
 }
 
 // runResync compares the blocks in which the copies may differ, beside the guests.
 func (p *Pair) runResync(t *task.Task, s *session) error {
+	followsInterruption := p.resync.statistics != nil && !p.resync.isFinished
 	p.resync = resyncProgress{isRunning: true, startedAt: p.Now(), totalBytes: p.countUnsynced(t), statistics: &scan.Statistics{}}
 	statistics := p.resync.statistics
 	p.announceResyncState()
@@ -36,6 +40,9 @@ func (p *Pair) runResync(t *task.Task, s *session) error {
 		p.announceResyncState()
 	}()
 	p.logger.Info("resync started", "bytes", p.resync.totalBytes)
+	if followsInterruption {
+		p.Go(func(t *task.Task) { p.saveEarlyProgress(t, s) })
+	}
 	var lastAttemptAt time.Duration
 	for {
 		if err := p.scanUnsynced(t, s, p.listVolumes(), lastAttemptAt != 0 && p.Now() > lastAttemptAt, statistics); err != nil {
@@ -49,6 +56,26 @@ func (p *Pair) runResync(t *task.Task, s *session) error {
 			return err
 		}
 	}
+}
+
+// saveEarlyProgress makes checkpoints at doubling intervals, until the periodic ones are as frequent.
+// Only a checkpoint keeps the comparisons, and this attempt may be as short as the previous one.
+func (p *Pair) saveEarlyProgress(t *task.Task, s *session) {
+	for delay := firstProgressDelay; delay < maxCheckpointInterval && s.Sleep(t, delay) == nil && p.resync.isRunning; delay *= 2 {
+		if err := p.syncLinkedVolumes(t, s); err != nil {
+			s.Close(err)
+		}
+	}
+}
+
+// syncLinkedVolumes is a checkpoint of the written volumes without a new number, as a guest's flush is.
+func (p *Pair) syncLinkedVolumes(t *task.Task, s *session) error {
+	if err := s.Lock(t, &p.checkpointLock); err != nil {
+		return err
+	}
+	defer p.checkpointLock.Unlock()
+	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return v.linkedIn != s })
+	return s.Run(t, func(t *task.Task) error { return p.syncVolumes(t, s, volumes, writtenVolumes) })
 }
 
 func (p *Pair) announceResyncState() {
@@ -92,6 +119,7 @@ func (p *Pair) tryFinishResync(t *task.Task, s *session) (isFinished bool, err e
 	if err := p.finishResync(t, s); err != nil {
 		return false, err
 	}
+	p.resync.isFinished = true
 	p.logger.Info("resync finished", "compared_bytes", p.resync.statistics.ReadBytes.Load(), "copied_bytes", p.resync.statistics.CopiedBytes.Load())
 	return true, nil
 }
