@@ -1,11 +1,11 @@
 # S43: unaligned discard needs space
 
-**Found by** a model that tested the clients. **State:** open. No fix has been tried.
+**Found by** a model that tested the clients.
 
 **How it shows.** An unaligned discard on a full disk fails, and frees nothing.
 
-**Cause,** from reading the code. `zeroUnaligned` writes each edge block, even a hole, and stops at the first error, before the aligned part.
+**Cause.** `zeroUnaligned` writes each edge block, even a hole, and stops at the first error, before the aligned part.
 
-**Next step.** Skip an edge that holds zeros already, and do the aligned part first.
+**Fix.** The aligned part runs first. An edge whose merged block holds only zeros becomes a zeroing of that block. Skipping such an edge was rejected, because a request with FUA must also make an earlier, unflushed zeroing of it durable.
 
-**Test.** The expected failure `S43-unaligned-discard-needs-space.py` in `test/knownbugs/scripts`.
+**Test.** `TestUnalignedDiscardNeedsNoSpace`.

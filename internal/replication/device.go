@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"slices"
 
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
@@ -215,13 +216,7 @@ func (v *Volume) completePart(op *operation, err error) {
 func (v *Volume) zeroUnaligned(t *task.Task, parent *operation) {
 	var err error
 	v.markSplit(parent)
-	offset, end := parent.request.Offset, parent.request.Offset+parent.request.Length
-	for offset < end && err == nil {
-		part := &block.Request{Op: block.OpZero, FUA: parent.request.FUA, KeepAllocated: parent.request.KeepAllocated,
-			Offset: offset, Length: (end - offset) / block.Size * block.Size}
-		if offset%block.Size != 0 || part.Length == 0 {
-			part.Op, part.Length = block.OpWrite, min(end-offset, block.Size-offset%block.Size)
-		}
+	for _, part := range splitZeroing(parent.request) {
 		op := v.prepareOperation(part)
 		op.abortCount = parent.abortCount
 		v.beginGuestOperation(op)
@@ -233,11 +228,29 @@ func (v *Volume) zeroUnaligned(t *task.Task, parent *operation) {
 			}
 			op.claim.Buffer = bufferpool.AllocateAligned(op.claim.Size)
 			attachBuffer(op)
+			op.isZeroing = !part.KeepAllocated
 			v.fillEdges(op)
 		})
-		offset, err = offset+part.Length, part.Err
+		if err = part.Err; err != nil {
+			break
+		}
 	}
 	v.complete(parent, err)
+}
+
+// splitZeroing returns the aligned part of request first, because that may free the space that a write of an edge needs.
+func splitZeroing(request *block.Request) (parts []*block.Request) {
+	for offset, end := request.Offset, request.Offset+request.Length; offset < end; {
+		part := &block.Request{Op: block.OpZero, FUA: request.FUA, KeepAllocated: request.KeepAllocated, Offset: offset, Length: (end - offset) / block.Size * block.Size}
+		if offset%block.Size != 0 || part.Length == 0 {
+			part.Op, part.Length = block.OpWrite, min(end-offset, block.Size-offset%block.Size)
+			parts = append(parts, part)
+		} else {
+			parts = slices.Insert(parts, 0, part)
+		}
+		offset += part.Length
+	}
+	return parts
 }
 
 // listExtents answers block status. Blocks with a non-zero checksum count as data

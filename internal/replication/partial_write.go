@@ -1,9 +1,12 @@
 package replication
 
 import (
+	"slices"
+
 	"twindisk/internal/block"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
+	"twindisk/internal/wire"
 )
 
 // This file turns a write that covers its first or last block only partly into one of whole blocks.
@@ -21,6 +24,8 @@ type edges struct {
 	// awaitsRecipient means that the following write carries this one's last bytes, and neither write has ended.
 	awaitsRecipient bool
 	hasDeferredRead bool
+	// isZeroing means that the write is the edge of an unaligned zeroing.
+	isZeroing bool
 }
 
 func isPartial(request *block.Request) bool { return (request.Offset|request.Length)%block.Size != 0 }
@@ -48,6 +53,9 @@ func (v *Volume) fillEdges(op *operation) {
 	case op.lacksHead:
 		v.readChecked(op, op.getFirstBlock(), old)
 	case !op.lacksTail:
+		if op.isZeroing && !slices.ContainsFunc(op.data, func(value byte) bool { return value != 0 }) {
+			op.header.Type, op.data = wire.Zero, nil // A write to a hole would need space.
+		}
 		v.replicate(op)
 	case op.donor != nil && !op.hasDeferredRead:
 		op.hasDeferredRead = true // The stream's next write often arrives in the same turn, and saves the read.
