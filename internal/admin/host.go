@@ -44,6 +44,8 @@ type Space struct {
 	// AllocatedBytes is what the images in that directory occupy, and UnallocatedBytes what they can still grow by.
 	AllocatedBytes   int64 `json:"allocated_bytes"`
 	UnallocatedBytes int64 `json:"unallocated_bytes"`
+	// LacksInodes means that too few inodes are free for new volumes, reports and the quarantine.
+	LacksInodes bool `json:"lacks_inodes,omitzero"`
 }
 
 // IsLow reports that under a tenth is free, and that the images or their metadata could fill it.
@@ -89,6 +91,9 @@ func (s *Status) addHost(node membership.Node, host Host) {
 	if space := host.Space; space.IsLow() {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("node %s's data directory has only %s of %s free: grow its file system, or delete or move a volume",
 			node, humanize.IBytes(uint64(space.FreeBytes)), humanize.IBytes(uint64(space.TotalBytes))))
+	}
+	if host.Space.LacksInodes {
+		s.Warnings = append(s.Warnings, fmt.Sprintf("node %s's data directory has almost no free inode: remove other files, or grow its file system", node))
 	}
 	switch text := fmt.Sprintf("node %s %s", node, host.LostData); {
 	case host.LostData == "":

@@ -18,6 +18,9 @@ import (
 
 const spaceInterval = time.Second
 
+// minFreeInodeCount covers the files of a few volumes.
+const minFreeInodeCount = 64
+
 // spaceMonitor measures the data directory in the background, so that no status waits for a disk.
 type spaceMonitor struct {
 	mutex sync.Mutex
@@ -45,6 +48,7 @@ func (m *spaceMonitor) measure(settings *config.Node, volumes []admin.Volume) {
 		return // The disk's own errors are reported elsewhere.
 	}
 	space := admin.Space{TotalBytes: int64(fileSystem.Blocks) * fileSystem.Bsize, FreeBytes: int64(fileSystem.Bavail) * fileSystem.Bsize}
+	space.LacksInodes = fileSystem.Files > 0 && fileSystem.Ffree < minFreeInodeCount // btrfs reports no count.
 	allocatedBytes := map[uint64]int64{}
 	for _, volume := range volumes {
 		if unix.Stat(getImagePath(settings, volume), &image) != nil || image.Mode&unix.S_IFMT != unix.S_IFREG {

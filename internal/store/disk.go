@@ -35,6 +35,7 @@ type Disk struct {
 	queues  map[*eventloop.Loop]*aioQueue
 
 	reserve reserve
+	spare   spareFile
 	wasFull atomic.Bool
 
 	// ControlLoop is an executor that must never block. Its files use threads, because io_submit waits on a frozen file system.
@@ -142,7 +143,13 @@ func (d *Disk) ReadFile(path string) ([]byte, error) { return os.ReadFile(path) 
 
 // WriteFile implements FileSystem.
 func (d *Disk) WriteFile(path string, content []byte) error {
-	replace := func() error { return replaceFile(path, content) }
+	replace := func() error {
+		err := replaceFile(path, content)
+		if errors.Is(err, errNoInode) && d.spare.replaceContent(path, content) == nil {
+			return nil
+		}
+		return err
+	}
 	err := replace()
 	if err == nil {
 		d.reserve.refill(int64(len(content)))
@@ -158,7 +165,9 @@ func replaceFile(path string, content []byte) error {
 		return err
 	}
 	temporary, err := os.CreateTemp(directory, "."+filepath.Base(path)+".*")
-	if err != nil {
+	if errors.Is(err, unix.ENOSPC) {
+		return fmt.Errorf("%w: %w", errNoInode, err)
+	} else if err != nil {
 		return err
 	}
 	_, err = temporary.Write(content)

@@ -57,6 +57,9 @@ func (d *Disk) PrepareMetadataDirectory(directory string) error {
 		return fmt.Errorf("remove temporary files: %w", err)
 	}
 	d.reserve.directory, d.reserve.stateSizes = filepath.Clean(directory)+string(filepath.Separator), map[uint64]int64{}
+	if err := d.spare.create(directory); err != nil {
+		return err
+	}
 	file, err := os.OpenFile(filepath.Join(directory, reserveName), os.O_RDWR|os.O_CREATE, fileMode)
 	if errors.Is(err, unix.ENOSPC) {
 		return nil // A node must start on a full file system, in order to delete a volume.
