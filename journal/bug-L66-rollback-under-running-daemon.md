@@ -1,11 +1,16 @@
-# L66: rollback under running daemon
+# L66: a rollback under the running daemon went unnoticed
 
-**Found by** a model that tested the manual's limits. **State:** open. No fix has been tried.
+**Found by** a model that tested the manual's limits.
 
-**How it shows.** An image is rolled back under the running daemon. The pair shows healthy, also after a restart, and a failover loses those blocks.
+**How it showed.** An image is rolled back under the running daemon. The pair showed healthy, also after a restart, and a failover lost those blocks.
 
-**Cause,** from reading the code. `imagecheck/monitor.go` checks an image only after a crash or a bad block.
+**Cause.** An image became unchecked only after a crash or a bad block, and nothing reads the secondary's image between two visits of verify. A clean stop then vouched for it.
 
-**Next step.** Read the newest writes periodically, and before a clean stop vouches for the image.
+**Fix.** Each node reads its 32 newest writes about once a minute, and before a clean stop. A mismatch starts the image check. Under load, the newest writes follow the rollback and are intact,
+so the node also notes 8 writes every 10 s, and reads those with the next probe. A probe takes no lock, so it skips a block whose write is in flight or whose checksum has changed during the read.
 
-**Test.** The expected failure `L66-rollback-under-running-daemon.py` in `test/knownbugs/scripts`.
+**Cost.** Up to 88 reads of 4 KiB for each volume and minute, also on an idle pair, and at a clean stop.
+
+**What remains.** A rollback whose sampled blocks were all overwritten before the probe, or that undoes less than 10 s of a busy volume, is found by verify or a read, like any damage.
+
+**Test.** `TestRollbackUnderRunningNodeIsNoticed`, with an idle pair, later writes and a clean restart.
