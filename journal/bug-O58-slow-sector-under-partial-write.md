@@ -1,11 +1,13 @@
-# O58: slow sector under partial write
+# O58: a slow bad sector under a partial write got no report
 
-**Found by** a model that tested the fixes of S75 and L102. **State:** open. No fix has been tried.
+**Found by** a model that tested the fixes of S75 and L102.
 
-**How it shows.** A slow bad sector under a partial write is healed by that write, and gets no report.
+**How it showed.** A partial write reads its block, which fails slowly. The peer supplies the content, the write heals the sector, and no report named it.
 
-**Cause,** from reading the code. The fix of S75 caused it: `replication/read.go` leaves the report to a background job, which waits for the write's lock and then finds a healthy block. That fix stays, since its bug failed reads.
+**Cause.** The fix of S75 left the report to a background job, which waits for the write's lock and then finds a healthy block.
 
-**Next step.** Report the read error before the write.
+**Fix.** A failed read of one block is reported before the request goes on. A recheck marks the report as repaired.
 
-**Test.** The expected failure `O58-slow-sector-under-partial-write-is-not-reported.py` in `test/knownbugs/scripts`.
+**What remains.** A slow read of several blocks does not tell which of them failed. If a queued write replaces that block before the background job reads it, there is no report, as in K13.
+
+**Test.** `TestSlowBadSectorUnderPartialWriteIsReported`.

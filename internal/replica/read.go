@@ -63,6 +63,9 @@ func (d *Read) Start(blocks rangeset.Range, buffer []byte) {
 	}
 }
 
+// HasDiskError reports that the latest read of the image has failed.
+func (d *Read) HasDiskError() bool { return d.disk.Err != nil }
+
 func (d *Read) handlePartDone() {
 	d.pendingCount--
 	if d.pendingCount > 0 {

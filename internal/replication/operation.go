@@ -50,6 +50,8 @@ type operationState struct {
 	// readBlocks and readBuffer describe the latest checked read.
 	readBlocks rangeset.Range
 	readBuffer []byte
+	// hasReadError means that the local disk has failed it.
+	hasReadError bool
 
 	// err is the first failure of any part of the request.
 	err                    error

@@ -21,7 +21,7 @@ const maxFetchRetryCount = 4
 // readChecked reads locked blocks into buffer and checks them against the stored
 // checksums. It serves guest reads and the merging of partial writes.
 func (v *Volume) readChecked(op *operation, blocks rangeset.Range, buffer []byte) {
-	op.readBlocks, op.readBuffer = blocks, buffer
+	op.readBlocks, op.readBuffer, op.hasReadError = blocks, buffer, false
 	if v.isUndecided(blocks) {
 		v.startReadRecovery(op) // That reads both copies, so a read of the local one would only delay it.
 	} else {
@@ -36,6 +36,7 @@ func (v *Volume) isUndecided(blocks rangeset.Range) bool {
 }
 
 func (v *Volume) handleRead(op *operation, result replica.ReadResult) {
+	op.hasReadError = op.read.HasDiskError()
 	if v.isUndecided(op.readBlocks) || result != replica.ReadMatches {
 		v.startReadRecovery(op)
 	} else {
@@ -70,6 +71,7 @@ func (v *Volume) startReadRecovery(op *operation) {
 			}
 			if isSlow && c != nil {
 				if v.readFromPeer(t, c, op.readBlocks, op.readBuffer) {
+					v.reportSlowReadError(t, op)
 					v.startBlockwiseRepair(op.readBlocks)
 					v.handleGoodRead(op)
 					return

@@ -6,6 +6,7 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
+	"twindisk/internal/divergence"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/task"
 	"twindisk/internal/wire"
@@ -48,6 +49,19 @@ func (v *Volume) readFromPeer(t *task.Task, c *caller, blocks rangeset.Range, bu
 		}
 	}
 	return len(v.Replica.FindMismatches(t, blocks, buffer)) == 0 && v.caller == c && !v.isUndecided(blocks)
+}
+
+// reportSlowReadError reports the failed read of op before a write can replace the sector, such as the partial write that op may be.
+// Only the repair can tell which of several blocks have failed.
+func (v *Volume) reportSlowReadError(t *task.Task, op *operation) {
+	if !op.hasReadError || op.readBlocks.Count > 1 {
+		return
+	}
+	reports := []divergence.Report{v.newReport(op.readBlocks, divergence.ReadError, &v.shared.Self, false)}
+	if v.shared.BeforeRepair != nil {
+		v.shared.BeforeRepair(t, reports)
+	}
+	v.report(reports)
 }
 
 // startBlockwiseRepair reconciles blocks one at a time, in the background. If the peer stays away, the next read or verify does.
