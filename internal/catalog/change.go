@@ -65,6 +65,7 @@ func (c *Catalog) checkMayFinish(entry Entry) error {
 // planVolume checks spec, and measures the image of an adoption.
 func (c *Catalog) planVolume(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
 	entry := Entry{ID: c.Random.Uint64() | 1, VolumeSpec: spec, CreationTerm: c.Owner.GetTerm(), Origin: c.Self, IsNameReused: c.file.HasDeletedName(spec.Name)}
+	entry.HasDigestSerial = c.file.NeedsDigestSerial(entry)
 	record, _ := c.Owner.GetRecord()
 	entry.CreationIncarnation = record.Incarnation
 	if spec.Provisioning == admin.Adopted {
@@ -162,6 +163,9 @@ func (c *Catalog) Delete(t *task.Task, name string) error {
 
 func (c *Catalog) deleteByName(t *task.Task, name string) error {
 	if entry, found := c.file.Find(name); found {
+		if err := c.keepSerials(t, entry); err != nil {
+			return err
+		}
 		return c.disconnectOnError(c.commitTombstone(t, entry.ID))
 	}
 	if connection := c.Owner.GetConnection(); connection.IsReady() && slices.Contains(c.peerRemovals, name) {

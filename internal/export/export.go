@@ -17,6 +17,8 @@ type Volume struct {
 	Name string
 	// IsNameReused means that a deleted volume had this Name.
 	IsNameReused bool
+	// Serial is the serial number that guests see.
+	Serial string
 	// PrecedesFormat4 means that an earlier release has created the volume.
 	PrecedesFormat4 bool
 	Executor        eventloop.Executor

@@ -75,6 +75,8 @@ type CatalogEntry struct {
 	Origin membership.Node `json:"origin"`
 	// OriginToken is the store.Info.ChangeToken with which the adoption of a regular file has begun, and "" once the volume is ready.
 	OriginToken string `json:"origin_token,omitempty"`
+	// HasDigestSerial means that the serial number holds a digest of the name, whatever other volumes exist.
+	HasDigestSerial bool `json:"has_digest_serial,omitzero"`
 	// IsNameReused means that a VM may have been defined for a deleted volume of this name.
 	IsNameReused bool         `json:"is_name_reused,omitzero"`
 	Limits       admin.Limits `json:"limits,omitzero"`
@@ -101,10 +103,10 @@ type Tombstone struct {
 // DigestName returns a non-zero digest of a volume name. Whole names would not fit the superblock.
 func DigestName(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) | 1<<31 }
 
-// HasDeletedName reports that a tombstone has the digest of name.
+// HasDeletedName reports that a tombstone has the digest of name, or that such a tombstone may have been dropped.
 func (c Catalog) HasDeletedName(name string) bool {
 	digest := DigestName(name)
-	return slices.ContainsFunc(c.Tombstones, func(tombstone Tombstone) bool { return tombstone.NameDigest == digest })
+	return len(c.Tombstones) >= MaxTombstoneCount || slices.ContainsFunc(c.Tombstones, func(tombstone Tombstone) bool { return tombstone.NameDigest == digest })
 }
 
 // Validate checks what becomes a path or a size.

@@ -54,7 +54,7 @@ func (s *volumeServer) listenVhost(settings *config.Node, connections *fdstore.S
 	s.registry.ImportFormat1Record(path + ".attachment")
 	options := vhostuser.Options{
 		Path: path, QualifiedPath: settings.VhostSocketPath(s.registry.GetQualifiedName()), Loop: s.loop, Device: s.device, Barrier: &s.barrier,
-		Serial: s.volume.Name, Registry: s.registry, CheckReady: checkReady, Store: connections, Logger: logger,
+		Serial: s.volume.Serial, Registry: s.registry, CheckReady: checkReady, Store: connections, Logger: logger,
 	}
 	if config.CheckSocketPath(options.QualifiedPath) != nil { // A volume of format 1 may have room only for its plain name.
 		options.QualifiedPath = ""
