@@ -1,9 +1,14 @@
-# K09: a torn write-back is served in place of the intact payload
+# K09: A torn write-back was served in place of the intact payload
 
-**Suspected by** a model that reviewed the checkers ([fourth review](checker-review.md)). **State:** open.
+**Suspected by** a model that reviewed the checkers ([fourth review](checker-review.md)), and then shown by a script.
 
-**How it shows.** A sole node acknowledges a small write from its log, crashes during the write-back, and loses both state files. After `promote --force` it serves the torn block. The intact payload is in the quarantine, and the block has an unrepaired `checksum-mismatch` report.
+**Symptom.** A sole node crashed during a write-back, and lost both state files. After `promote --force` it served the torn block, and the intact payload was in the quarantine.
 
-**Cause.** Not traced. Presumably the node cannot tell without its state files whether the image's bytes are later than the payload, and keeps them.
+**Cause.** The loss of the state files counted as a rollback of the group log, so the image won. With the checksums gone, nothing kept a read from accepting it.
 
-**Tried.** A script blocks the write-back in a FUSE file system, kills the daemon, tears the block and removes both files. It showed in 3 of 3 runs. The control keeps the files, and serves the payload.
+**Fix.** The payload's checkpoint number ([L60](bug-L60-replay-over-later-write.md)) shows that the group log is as new as the superblock. The payload is then replayed once that is confirmed, as after any crash.
+If the payload is older, as after a write-back that has stalled for seconds, or if the witness does not answer, the image stays. The table then gets the payload's checksum, so reads of the block fail.
+
+**Cost.** In that second case, a block that does hold a later write needs `repair --accept-loss`.
+
+**Tests.** `TestTornWriteBackIsReplayedAfterLossOfStateFiles` and `TestUndecidedTornWriteBackIsNotServedAfterLossOfStateFiles`.

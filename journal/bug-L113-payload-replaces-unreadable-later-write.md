@@ -9,6 +9,6 @@
 
 **Fix.** That change is undone: the image's content stays, and the payload goes to the quarantine.
 
-**Cost.** L72 is open again. There reads fail and the data is kept, which is the lesser harm.
+**Cost.** L72 was open again, until its second fix.
 
 **Test.** `TestPromotionLeavesLaterWriteThatIsUnreadable`. The earlier guard ended the read errors before the promotion.

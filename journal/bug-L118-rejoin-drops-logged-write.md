@@ -1,11 +1,14 @@
-# L118: rejoin drops logged write
+# L118: A rejoin dropped a logged write of a returning volume
 
-**Found by** a model that tested the fixes of S75 and L102. **State:** open. No fix has been tried.
+**Found by** a model that tested the fixes of S75 and L102.
 
-**How it shows.** A sole node loses power while it writes a new volume, and its peer is promoted by force. `rejoin` keeps the torn block, and leaves the flushed write only in the quarantine.
+**Symptom.** A sole node lost power while it wrote a new volume, and its peer was promoted by force. `rejoin` kept the torn block, and left the write only in the quarantine.
 
-**Cause,** from reading the code. `pair/establish.go` prefers the image for every volume of a diverged node, also where that node is the only source.
+**Cause.** `pair/establish.go` preferred the image for every volume of a diverged node, also where that node was the only source.
 
-**Next step.** Confirm the log of a volume that the promoted node lacks.
+**Fix.** The rejoin replays the log of a volume that the promoted node takes from this one. A diverged node's state no longer shows a rollback,
+so a node that knows of one now decides its conflicts for the image when it becomes diverged.
 
-**Test.** The expected failure `L118-rejoin-drops-logged-write-of-returning-volume.py` in `test/knownbugs/scripts`.
+**Cost.** None. The torn bytes are kept, and reported as `unverified`.
+
+**Test.** `TestRejoinReplaysTornWriteBackOfReturningVolume`.

@@ -1,11 +1,18 @@
-# L61: replay into copy
+# L61: Writes that were replayed into a copy were missing from the original
 
-**Found by** a model that tested the manual's limits. **State:** open. No fix has been tried.
+**Found by** a model that tested the manual's limits.
 
-**How it shows.** A sole node crashes, and starts once on a copy of its image. The replayed writes then exist only in that copy.
+**Symptom.** A sole node crashed, and started once on a copy of its image. Back on the original, 3 of 20 acknowledged blocks failed their reads for good.
 
-**Cause,** from reading the code. `Recover` in `replica/open.go` retains payloads only for an image that it knows to be restored.
+**Cause.** The replay released the payloads once any accepted file had them.
 
-**Next step.** After a replay into a file with a new identity, keep the payloads.
+**Fix.** If the image is not the file that the state file names, the node saves the payloads' blocks in the state file before it replays them.
+Any later check of such a block writes it, if the table still requires it and the image holds a version that it has replaced. A write to the block or a finished resync drops it.
 
-**Test.** The expected failure `L61-replay-into-copy.py` in `test/knownbugs/scripts`.
+**Rejected.** Keeping the payloads in the group log, which releases them only in order: the volume could then log no further write.
+
+**Cost.** The state file grows by those blocks until the peer has them.
+
+**What remains.** A copy with the original's identity, such as a block-level clone that replaces it, is not noticed. Its reads fail on the original, as before.
+
+**Test.** `TestWritesThatWereReplayedIntoCopyReachOriginal`, which replaces a test that expected the failed reads.

@@ -69,7 +69,7 @@ func (p *Pair) startMirroring(s *session) {
 // linkVolumes connects each volume that has no link in this session. The caller holds catalogLock.
 func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return v.linkedIn == s })
-	own, err := p.beginMerges(t, s, volumes)
+	own, err := p.beginMerges(t, s, volumes, nil)
 	if err != nil {
 		return err
 	}
@@ -112,7 +112,7 @@ func (p *Pair) handlePrepare(t *task.Task, s *session, other summaries) (summari
 		return nil, err
 	}
 	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { _, isListed := other[v.entry.ID]; return !isListed })
-	own, err := p.beginMerges(t, s, volumes)
+	own, err := p.beginMerges(t, s, volumes, other)
 	if err != nil {
 		return nil, err
 	}
@@ -152,14 +152,23 @@ func (p *Pair) collectSummaries(t *task.Task, s *session, volumes []*volume, ste
 	})
 }
 
-func (p *Pair) beginMerges(t *task.Task, s *session, volumes []*volume) (summaries, error) {
+// beginMerges returns the summaries of volumes. On the secondary, other holds those of the primary.
+func (p *Pair) beginMerges(t *task.Task, s *session, volumes []*volume, other summaries) (summaries, error) {
 	p.startPositions = nil
 	state := p.machine.GetState()
+	isReturning := map[*volume]bool{} // A volume's loop must not read its entry.
+	for _, v := range volumes {
+		isReturning[v] = other[v.entry.ID].IsOutdated
+	}
 	own, err := p.collectSummaries(t, s, volumes, func(t *task.Task, v *volume) (_ replica.Summary, err error) {
 		switch {
 		case state.Defect != membership.Outdated || faultpoint.IsActive("rolled-back-disk-keeps-volumes"):
 		case state.Record.IsForced:
-			if state.Record.Primary != p.options.Self {
+			if isReturning[v] && !v.Replica.GetHealth().IsRestored {
+				// The promoted node takes this volume from here, so none of its writes is discarded.
+				v.Replica.ConfirmLog()
+				_ = v.Replica.CompleteImage(t) // BeginMerge tries again.
+			} else if state.Record.Primary != p.options.Self {
 				v.Replica.PreferImageAtRejoin(t)
 			}
 			// Its checksums stay valid for a volume that the promoted node has never had.

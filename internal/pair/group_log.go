@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"twindisk/internal/membership"
-	"twindisk/internal/replica"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
 )
@@ -27,6 +25,7 @@ func (p *Pair) newGroupLog() *writelog.Group {
 }
 
 func (p *Pair) openGroupLog(t *task.Task) error {
+	p.initializeReplayEvidence()
 	group := p.newGroupLog()
 	path, diskID, now := p.getMetadataPath(GroupLogName), p.stored.Membership.Disk, p.options.WallClock()
 	p.shared.Replicas.GroupLog = group
@@ -76,7 +75,8 @@ func (p *Pair) CompleteImages(t *task.Task) (writeCount int, err error) {
 	if writeCount = group.CountPayloads(t); writeCount > 0 {
 		err = p.openVolumes(t)
 		if err == nil {
-			err = errors.Join(p.resolveReplays(t), p.completeImages(t), p.completeUnlistedImages(t, nil, p.getReplayResolver()), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
+			resolve := p.getOfflineResolver()
+			err = errors.Join(p.resolveReplays(t, resolve), p.completeImages(t), p.completeUnlistedImages(t, nil, resolve), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
 		}
 		if count := group.CountPayloads(t); err == nil && count > 0 {
 			err = fmt.Errorf("%d logged writes stay in the group log, because an image cannot be opened, or was missing or replaced: start the node, and see its status", count)
@@ -85,24 +85,6 @@ func (p *Pair) CompleteImages(t *task.Task) (writeCount int, err error) {
 	p.isClosed = true
 	t.WaitUntil(&p.changed, func() bool { return !p.isStoring })
 	return writeCount, errors.Join(err, p.closeGroupLog(t), t.Offload(p.superblockStore.Close))
-}
-
-// replayResolver decides the conflicts between the payloads and the image of r, on its loop.
-type replayResolver func(t *task.Task, r *replica.Replica)
-
-func preferImage(t *task.Task, r *replica.Replica) { r.PreferImage(t) }
-
-// getReplayResolver decides by the node's own evidence of a rollback.
-func (p *Pair) getReplayResolver() replayResolver {
-	if p.machine.GetState().Defect == membership.Outdated {
-		return preferImage
-	}
-	return func(_ *task.Task, r *replica.Replica) { r.ConfirmLog() }
-}
-
-func (p *Pair) resolveReplays(t *task.Task) error {
-	resolve := p.getReplayResolver()
-	return p.runOnVolumes(t, func(t *task.Task, v *volume) error { resolve(t, v.Replica); return nil })
 }
 
 // completeImages returns nil once each image durably holds the payloads of the group log.

@@ -159,7 +159,7 @@ func (p *Pair) ForcePromote(t *task.Task, operation admin.Operation) error {
 func (p *Pair) acceptContent(t *task.Task, isServing bool) (isIntact bool, err error) {
 	isIntact = p.catalog.IsTrusted()
 	// A stale catalog may give such an image to an earlier volume of the same name.
-	if err := p.completeUnlistedImages(t, p.catalog.ListVolumeIDs(), p.getReplayResolver()); err != nil {
+	if err := p.completeUnlistedImages(t, p.catalog.ListVolumeIDs(), p.getPromotionResolver()); err != nil {
 		p.logger.Error("cannot replay logged writes; the adoption of their image tries again", "error", err)
 	}
 	if err := p.catalog.ForceTrust(t); err != nil {

@@ -138,6 +138,7 @@ type Pair struct {
 	faults    faults
 	host      hostState
 	restart   restartState
+	replay    replayState
 	// witnessErr is the result of the latest call to the witness.
 	witnessErr error
 
@@ -261,6 +262,7 @@ func (p *Pair) step() {
 	p.peerRegion.Store(volatile.LastPeer, volatile.PeerCheckpoint)
 	p.volatileRegion.Store(volatile)
 	p.shared.LeaseExpiry.Store(int64(p.machine.GetLeaseExpiry(now)))
+	p.updateReplays()
 	p.applyPolicy(now)
 	if s := p.session; s != nil && s.IsAccepted() && !p.machine.HasSession() {
 		s.Close(errMembershipChanged)

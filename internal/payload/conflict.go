@@ -1,6 +1,7 @@
 package payload
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"twindisk/internal/divergence"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
+	"twindisk/internal/statefile"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 )
@@ -19,8 +21,8 @@ import (
 // This file handles the blocks of a replay in which the file holds neither a payload nor the version before one.
 // That is a torn write-back, damage, or a later write if the log was rolled back. The content cannot tell which.
 
-// ErrUnconfirmedLog is the result of a write-back between a Replay with a conflict and ConfirmLog or PreferFile.
-var ErrUnconfirmedLog = errors.New("the image may be newer than the group log, which neither the witness nor the peer has confirmed")
+// ErrUnconfirmedLog is the result of a write-back between a Replay that waits and ConfirmLog or PreferFile.
+var ErrUnconfirmedLog = errors.New("the image may be newer than the group log, which neither the witness nor the peer has confirmed: start the node, and let it reach one of them")
 
 // KeepFunc durably saves contents, and reports blocks with cause.
 type KeepFunc func(t *task.Task, contents []divergence.Content, blocks *rangeset.Set, cause divergence.Cause)
@@ -52,9 +54,17 @@ func (m *Image) ConfirmLog() {
 	}
 }
 
-// PreferFile reports that the log was rolled back, has lost its checksums or is discarded. In each conflict, the file's content stays, and the payload's is kept and reported with cause.
-// That includes an unreadable block, which may hold the only copy of a later write.
+// PreferFile reports that the log may have been rolled back, has lost its checksums or is discarded. In each conflict, the file's content stays,
+// and the payload's is kept and reported with cause. An unreadable block may hold a later write or need the payload, so that is saved too.
+// Superseded payloads replace nothing at all. No acknowledged flush had covered them, so a file that was restored with them may lack them.
 func (m *Image) PreferFile(t *task.Task, cause divergence.Cause) {
+	savedCount := len(m.saved)
+	maps.DeleteFunc(m.saved, func(_ int64, saved statefile.SavedBlock) bool {
+		return m.options.Evidence.isSuperseded(saved.Checkpoint)
+	})
+	if len(m.saved) < savedCount {
+		m.options.StoreState(t)
+	}
 	if m.conflictState == noConflict || faultpoint.IsActive("replay-rolled-back-log") {
 		return
 	}
@@ -63,10 +73,32 @@ func (m *Image) PreferFile(t *task.Task, cause divergence.Cause) {
 	if m.conflictState == noConflict {
 		return
 	}
-	conflicts := m.findConflicts(t)
-	m.keepVersions(t, conflicts, cause, func(c conflict) []byte { return m.queue.newest[c.index].getBlock(c.index) })
+	isSuperseded := m.options.Evidence.isSuperseded(m.getNewestCheckpoint())
+	conflicts, earlierVersions := m.compareBlocks(t)
+	if !isSuperseded {
+		earlierVersions = nil
+	}
+	getPayload := func(c conflict) []byte { return m.queue.newest[c.index].getBlock(c.index) }
+	m.keepVersions(t, conflicts, cause, getPayload)
+	m.keepVersions(t, earlierVersions, divergence.Unverified, getPayload)
+	recordedSums := m.collectRecordedSums()
 	for _, c := range conflicts {
+		if c.content == nil && !isSuperseded {
+			m.saveNewest(c.index, recordedSums[c.index])
+		} else if c.content != nil && m.hasLostTable && m.options.Evidence.hasNoSignOfRollback() {
+			// Nothing suggests a later write, so a table that was lost must not let a read accept a torn block.
+			m.options.GetTable().Set(c.index, []checksum.Sum{checksum.Compute(getPayload(c))})
+		}
+	}
+	for _, c := range earlierVersions {
+		m.options.GetTable().Set(c.index, []checksum.Sum{checksum.Compute(c.content)})
+	}
+	dropped := slices.Concat(conflicts, earlierVersions)
+	for _, c := range dropped {
 		delete(m.queue.newest, c.index)
+	}
+	if len(dropped) > 0 {
+		m.options.StoreState(t)
 	}
 	m.conflictState = noConflict
 	m.scheduleWriteBack()
@@ -74,10 +106,21 @@ func (m *Image) PreferFile(t *task.Task, cause divergence.Cause) {
 
 // keepOverwritten precedes a write-back. Only an undetectable rollback can make the content a later write, so the report is no claim of a repair.
 func (m *Image) keepOverwritten(t *task.Task) {
-	if m.conflictState == confirmed {
-		m.keepVersions(t, m.findConflicts(t), divergence.Unverified, func(c conflict) []byte { return c.content })
-		m.conflictState = noConflict
+	if m.conflictState != confirmed {
+		return
 	}
+	conflicts, hasSaved := m.findConflicts(t), false
+	m.keepVersions(t, conflicts, divergence.Unverified, func(c conflict) []byte { return c.content })
+	for _, c := range conflicts {
+		if _, isSaved := m.saved[c.index]; isSaved && c.content != nil { // The original of a copy has the same torn content.
+			m.saveNewest(c.index, []checksum.Sum{checksum.Compute(c.content)})
+			hasSaved = true
+		}
+	}
+	if hasSaved {
+		m.options.StoreState(t)
+	}
+	m.conflictState = noConflict
 }
 
 // keepVersions saves the version of each conflict that getContent selects, and reports the mismatches with cause.
@@ -92,11 +135,13 @@ func (m *Image) keepVersions(t *task.Task, conflicts []conflict, cause divergenc
 			mismatches.Add(rangeset.Range{First: c.index, Count: 1})
 		}
 	}
-	m.keep(t, contents, &mismatches, cause)
+	if len(conflicts) > 0 {
+		m.keep(t, contents, &mismatches, cause)
+	}
 }
 
-// findConflicts reads the blocks that a write-back would change, and returns their conflicts in the order of their indexes.
-func (m *Image) findConflicts(t *task.Task) (conflicts []conflict) {
+// collectRecordedSums returns the checksums of each block's payloads, and of the versions before them. The earliest comes first.
+func (m *Image) collectRecordedSums() map[int64][]checksum.Sum {
 	recordedSums := map[int64][]checksum.Sum{}
 	for _, p := range m.queue.payloads.Items() {
 		for offset, previous := range p.PreviousSums {
@@ -104,18 +149,35 @@ func (m *Image) findConflicts(t *task.Task) (conflicts []conflict) {
 			recordedSums[index] = append(recordedSums[index], previous, checksum.Compute(p.getBlock(index)))
 		}
 	}
+	return recordedSums
+}
+
+func (m *Image) findConflicts(t *task.Task) []conflict {
+	conflicts, _ := m.compareBlocks(t)
+	return conflicts
+}
+
+// compareBlocks reads the blocks that a write-back would write. It returns their conflicts, and those
+// that hold a recorded version other than the newest, each in the order of their indexes.
+func (m *Image) compareBlocks(t *task.Task) (conflicts, earlierVersions []conflict) {
+	recordedSums := m.collectRecordedSums()
 	_ = task.ForEach(t, slices.Sorted(maps.Keys(m.queue.newest)), replayParallelism, func(t *task.Task, index int64) error {
 		read := store.Op{Kind: store.Read, Offset: index * block.Size, Data: bufferpool.AllocateAligned(block.Size)}
 		err := m.runOnFile(t, &read)
-		if sums := recordedSums[index]; err != nil {
+		switch sums := recordedSums[index]; {
+		case err != nil:
 			conflicts = append(conflicts, conflict{index: index})
-		} else if !matchesAnySum(read.Data, sums) {
+		case !matchesAnySum(read.Data, sums):
 			conflicts = append(conflicts, conflict{index: index, content: read.Data, isMismatch: isKnown(sums[0])})
+		case !bytes.Equal(read.Data, m.queue.newest[index].getBlock(index)):
+			earlierVersions = append(earlierVersions, conflict{index: index, content: read.Data})
 		}
 		return nil
 	})
-	slices.SortFunc(conflicts, func(a, b conflict) int { return cmp.Compare(a.index, b.index) })
-	return conflicts
+	compareIndexes := func(a, b conflict) int { return cmp.Compare(a.index, b.index) }
+	slices.SortFunc(conflicts, compareIndexes)
+	slices.SortFunc(earlierVersions, compareIndexes)
+	return conflicts, earlierVersions
 }
 
 // matchesAnySum also tries the legacy function, which a previous checksum may have. Zero then does not prove the content.

@@ -10,6 +10,7 @@ import (
 
 	"twindisk/internal/checksum"
 	"twindisk/internal/rangeset"
+	"twindisk/internal/statefile"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
@@ -30,6 +31,10 @@ type Options struct {
 	Stall *store.StallMeter
 	// WriteAndSync calls write, unless the disk has failed. It returns nil only if all that write has written to the file is durable.
 	WriteAndSync func(t *task.Task, write func() error) error
+	Evidence     *Evidence
+	// GetTable returns the volume's checksums, and StoreState makes them and the result of ListSaved durable, now or after an error later.
+	GetTable   func() *checksum.Table
+	StoreState func(t *task.Task)
 }
 
 // Image is a volume's image as the guests have written it: a file, and the payloads that the file may lack.
@@ -43,6 +48,8 @@ type Image struct {
 	isStopped       bool
 	writeBack       writeBackState
 	conflictState   conflictState
+	saved           map[int64]statefile.SavedBlock
+	hasLostTable    bool
 	freeReads       []*overlayRead
 	keep            KeepFunc
 	log             *writelog.Log

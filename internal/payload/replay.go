@@ -58,24 +58,44 @@ func (m *Image) ListPayloads() (payloads []writelog.Payload) {
 	return payloads
 }
 
-// Replay writes the loaded payloads to the file, or leaves them to a later write-back. From now on, log commits and releases payloads.
-// If a block has a conflict, it writes only the others, and releases nothing until ConfirmLog or PreferFile.
+// Replay is WriteUndisputed for the loaded payloads. From now on, log commits and releases payloads. It writes nothing if the
+// log is unconfirmed, since a later write may have returned a block to the version before its payload, as a discard does.
 func (m *Image) Replay(t *task.Task, log *writelog.Log, keep KeepFunc) {
 	m.log, m.keep = log, keep
 	if !m.hasAnyPayload() {
 		return
 	}
 	m.options.Logger.Info("replaying the logged writes", "path", m.options.Path, "write_count", m.queue.payloads.Len())
+	if m.conflictState = awaitingConfirmation; !m.options.Evidence.IsUnconfirmed {
+		m.WriteUndisputed(t)
+	}
+}
+
+// WriteUndisputed writes the payloads of a waiting replay to the file, or leaves them to a later write-back.
+// If a block has a conflict, it writes only the others, and releases nothing until ConfirmLog or PreferFile.
+func (m *Image) WriteUndisputed(t *task.Task) {
+	if m.conflictState == awaitingConfirmation && m.writeAroundConflicts(t) {
+		_ = m.WriteBackAll(t)
+	}
+}
+
+// writeAroundConflicts reports that it has found no conflict, and has left the writes to a write-back.
+func (m *Image) writeAroundConflicts(t *task.Task) bool {
+	m.writeBack.mutex.Lock(t)
+	defer m.writeBack.mutex.Unlock()
+	if m.conflictState != awaitingConfirmation {
+		return false
+	}
 	var conflicting rangeset.Set
 	for _, c := range m.findConflicts(t) {
 		conflicting.Add(rangeset.Range{First: c.index, Count: 1})
 	}
 	if conflicting.IsEmpty() || faultpoint.IsActive("replay-destroys-unexplained-content") {
-		_ = m.WriteBackAll(t)
-		return
+		m.conflictState = noConflict
+		return true
 	}
-	m.conflictState = awaitingConfirmation
 	m.writeBack.waiterCount++ // The start waits, so the writes are not paced.
 	_ = m.options.WriteAndSync(t, func() error { return m.writeToFile(t, m.queue.appendWrites(nil, &conflicting)) })
 	m.writeBack.waiterCount--
+	return false
 }

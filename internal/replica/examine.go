@@ -19,10 +19,13 @@ type Examination struct {
 }
 
 // Examine reads blocks, which no write may change meanwhile, from the media into buffer, and describes each in memory.
-// An unreadable block leaves zeros in buffer. It converts the legacy checksums that it finds to match.
+// An unreadable block leaves zeros in buffer. It converts the legacy checksums that it finds to match, and replays the saved payloads that it finds missing.
 // With mayDecline, it returns nil instead of adding up slow reads, and the caller examines each block by itself.
 func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, seed uint64, mayDecline bool, memory *Examination) []recovery.Copy {
 	copies := r.describeBlocks(t, blocks, buffer, seed, mayDecline, memory)
+	if copies != nil && r.restoreSavedBlocks(t, blocks, buffer, copies) {
+		copies = r.describeBlocks(t, blocks, buffer, seed, mayDecline, memory)
+	}
 	if copies != nil && r.state.ConvertSums(blocks, copies, r.loaded.position) {
 		r.snapshots.isRequested = true
 	}

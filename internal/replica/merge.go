@@ -141,9 +141,11 @@ func (r *Replica) Disconnect(t *task.Task) error {
 // checkpoint, apart from those that got no verdict. HasRoom must be true, and the connection still open.
 func (r *Replica) FinishMerge(t *task.Task) error {
 	merged := writelog.Entry{Kind: writelog.Merged, Position: r.state.Position}
-	if !r.state.Sets.CollectUncompared(blockset.Dirty).IsEmpty() {
+	undecided := r.state.Sets.CollectUncompared(blockset.Dirty)
+	if !undecided.IsEmpty() {
 		merged.Flags = writelog.HasUndecided
 	}
+	r.forgetSavedBlocks(undecided)
 	r.append(&merged)
 	return r.commit(t)
 }

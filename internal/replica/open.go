@@ -29,6 +29,8 @@ type loadResult struct {
 	minOffset writelog.Offset
 	// position is the highest one of the earlier processes.
 	position writelog.Position
+	// hasUnusableState means that loss concerns the state files, and shows no rollback of a log.
+	hasUnusableState bool
 	// image is the location in the snapshot.
 	image statefile.ImageLocation
 }
@@ -58,7 +60,7 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 		if err := readErrors.CheckLoss(fmt.Sprintf("one state file is unusable (%s)", err.Error())); err != nil {
 			return err
 		}
-		r.loaded.loss = err
+		r.loaded.loss, r.loaded.hasUnusableState = err, stored == nil
 		r.ImageCheck.NoteLoaded(imagecheck.CleanStop{}, r.state.Position)
 		r.image.Load(t, r.volumeID, r.GetBlocks(), nil)
 		return r.offlineCause
@@ -72,6 +74,7 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 		return r.offlineCause // The upgrade needs the image.
 	}
 	r.image.Load(t, r.volumeID, r.GetBlocks(), r.lookUpRequiredSums)
+	r.image.LoadSaved(stored.SavedBlocks)
 	return nil
 }
 
@@ -132,6 +135,7 @@ func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
 	if r.GetHealth().IsRestored {
 		r.image.RetainPayloads()
 	}
+	r.savePayloadsForOriginal(t)
 	r.replayPayloads(t, r.GetHealth().IsOutdated && !r.IsIncomplete())
 	if r.loaded.needsSnapshot && r.failure == nil {
 		// Until then, damage to the other copy would lose the metadata. After an error, StoreProgress tries again.

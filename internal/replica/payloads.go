@@ -113,14 +113,26 @@ func (r *Replica) PreferImageAtRejoin(t *task.Task) {
 	r.image.PreferFile(t, divergence.ForcedPromotion)
 }
 
-// replayPayloads ends the opening of the replica. isLogStale means that the image may be newer than the payloads.
+// replayPayloads ends the opening of the replica. isLogStale means that the volume's own metadata cannot vouch for the payloads.
 func (r *Replica) replayPayloads(t *task.Task, isLogStale bool) {
 	r.image.Replay(t, r.log, r.KeepReplayConflicts)
-	if isLogStale {
+	hasGap := r.loaded.loss != nil && !r.loaded.hasUnusableState
+	if isLogStale && !hasGap {
+		r.image.NoteLostTable()
+	}
+	switch {
+	case !isLogStale:
+	case hasGap || !r.image.IsAsNewAsSuperblock():
 		r.PreferImage(t)
+		_ = r.image.WriteBackAll(t)
+	case !r.options.LogEvidence.IsUnconfirmed:
+		r.ConfirmLog()
 		_ = r.image.WriteBackAll(t)
 	}
 }
+
+// WriteUndisputed replays the payloads of an unconfirmed log, except where the image holds content that no record explains.
+func (r *Replica) WriteUndisputed(t *task.Task) { r.image.WriteUndisputed(t) }
 
 // StopPayloads precedes the readmission of the peer. It completes the image, and no write has a payload until the link ends.
 func (r *Replica) StopPayloads(t *task.Task) error { return r.image.StopPayloads(t) }

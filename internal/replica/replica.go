@@ -48,6 +48,8 @@ type Options struct {
 	DiskID string
 	// HasKeptFormat1Writes means that images with metadata of format 1 hold every write that the node has acknowledged.
 	HasKeptFormat1Writes bool
+	// LogEvidence decides the replays.
+	LogEvidence payload.Evidence
 	// DiskTimeout is how long a disk may make no progress. With 0, no read counts as slow.
 	DiskTimeout time.Duration
 	// ReadErrors counts the failed reads of images, and DiskErrors the other failed operations.
@@ -149,6 +151,7 @@ func New(options *Options, scheduler *task.Scheduler, random *rand.Rand, volumeI
 	r.image = payload.NewImage(payload.Options{
 		Scheduler: scheduler, Random: random, GroupLog: options.GroupLog, Pool: &options.payloadPool, Logger: options.Logger,
 		Path: paths.Image, Stall: &r.Stall, WriteAndSync: r.writeAndSync,
+		Evidence: &options.LogEvidence, GetTable: func() *checksum.Table { return r.state.Table }, StoreState: r.storeReplayState,
 	})
 	r.syncer.initialize(r)
 	return r
@@ -179,6 +182,9 @@ func (r *Replica) ClearFailure() { r.failure = nil }
 func (r *Replica) append(entry *writelog.Entry) {
 	r.log.Append(entry)
 	r.state.Apply(entry)
+	if r.image.HasSaved() && entry.Kind == writelog.Write && entry.Flags&writelog.ChecksumsOnly == 0 {
+		r.image.ForgetSaved(entry.Blocks)
+	}
 	if !r.HasChanged.Load() {
 		r.HasChanged.Store(true)
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"twindisk/internal/checksum"
 	"twindisk/internal/envelope"
 	"twindisk/internal/logstate"
 	"twindisk/internal/writelog"
@@ -20,15 +21,25 @@ type ImageLocation struct {
 	Identity string `json:"identity"`
 }
 
+// SavedBlock is a block of a released payload that the image may still need.
+type SavedBlock struct {
+	Index int64 `json:"index"`
+	// Checkpoint is that of the payload, and ReplacedSums has the checksums of the versions that it replaces.
+	Checkpoint   uint64         `json:"checkpoint"`
+	ReplacedSums []checksum.Sum `json:"replaced_sums"`
+	Data         []byte         `json:"data"`
+}
+
 // Snapshot is the content of a state file: a line of JSON, and then the checksum table's summary.
 type Snapshot struct {
 	logstate.Progress
-	VolumeID   uint64          `json:"volume_id"`
-	DiskID     string          `json:"disk"`
-	BlockCount int64           `json:"block_count"`
-	Log        writelog.Layout `json:"log"`
-	Sets       [][]byte        `json:"sets"`
-	Image      ImageLocation   `json:"image,omitzero"`
+	VolumeID    uint64          `json:"volume_id"`
+	DiskID      string          `json:"disk"`
+	BlockCount  int64           `json:"block_count"`
+	Log         writelog.Layout `json:"log"`
+	Sets        [][]byte        `json:"sets"`
+	Image       ImageLocation   `json:"image,omitzero"`
+	SavedBlocks []SavedBlock    `json:"saved_blocks,omitzero"`
 	// Entries precedes the log's entries.
 	Entries []byte `json:"entries"`
 	// ChangeToken is the store.Info.ChangeToken of a checked image at a clean stop, and otherwise empty.

@@ -55,6 +55,7 @@ type Group struct {
 	members []*groupMember
 	// pageLimit bounds the pages of each state. Any goroutine may read it and payloadRoom.
 	pageLimit, payloadRoom atomic.Int64
+	checkpoint             atomic.Uint64
 	// generationStart is the time at which the current generation began. Any goroutine may read the previous one's generationDuration.
 	generationStart    time.Duration
 	generationDuration atomic.Int64

@@ -25,12 +25,14 @@ const (
 const (
 	// firstFileOnlyRecord states that the later batches of the generation go only to the first file.
 	firstFileOnlyRecord = 128 + iota
-	// payloadRecord has a volume ID, the payload's number and its position.
-	payloadRecord
+	// legacyPayloadRecord is the payloadRecord of format 3, whose body has no checkpoint number.
+	legacyPayloadRecord
 	// releaseRecord has a volume ID, and the number up to which its payloads are in the image.
 	releaseRecord
 	// earlierGenerationRecord has the number, the segment and the size of a generation whose payloads are still needed.
 	earlierGenerationRecord
+	// payloadRecord has a volume ID, the payload's number and its position.
+	payloadRecord
 )
 
 // batchHeader follows a batch's checksum and length.
@@ -248,7 +250,7 @@ func (c *groupContent) applyRecords(records []byte) {
 			}
 		case header.kind == firstFileOnlyRecord:
 			records, c.isFirstFileOnly = body, true
-		case header.kind == payloadRecord:
+		case header.kind == payloadRecord || header.kind == legacyPayloadRecord:
 			var p *Payload
 			p, records = decodePayload(header, body)
 			if p != nil {

@@ -23,6 +23,8 @@ type Payload struct {
 	Blocks   rangeset.Range
 	// PreviousSums has the checksum that each block had before the write.
 	PreviousSums []checksum.Sum
+	// Checkpoint is the result of the last SetCheckpoint before the commit, or 0 in format 3.
+	Checkpoint uint64
 	// Data is read by the group only until OnDone. The owner may then replace it with a copy.
 	Data []byte
 	// OnDone receives the result of CommitPayload, on the log's executor.
@@ -65,6 +67,9 @@ func (l *Log) ReleasePayloads(last *Payload, done func(error)) {
 	l.member.releaseEnd = l.GetEnd()
 	l.member.request(l.GetEnd())
 }
+
+// SetCheckpoint sets the node's stored checkpoint number, which dates the later payloads. Any goroutine may call it.
+func (g *Group) SetCheckpoint(number uint64) { g.checkpoint.Store(number) }
 
 // GetPayloadRoom returns the bytes of payloads that the group can hold for all volumes. Any goroutine may call it.
 func (g *Group) GetPayloadRoom() int64 { return g.payloadRoom.Load() }
@@ -122,11 +127,12 @@ func (g *Group) CountPayloads(t *task.Task) (count int) {
 }
 
 func (p *Payload) getRecordSize() int {
-	return recordHeaderSize + 8 + 4*len(p.PreviousSums) + len(p.Data)
+	return recordHeaderSize + 8 + 8 + 4*len(p.PreviousSums) + len(p.Data)
 }
 
 func (p *Payload) appendRecord(buffer []byte, volumeID uint64) []byte {
 	buffer = recordHeader{[...]uint64{volumeID, p.number, uint64(p.Position)}, payloadRecord}.appendTo(buffer)
+	buffer = binary.LittleEndian.AppendUint64(buffer, p.Checkpoint)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(p.Blocks.First)|uint64(p.Blocks.Count)<<32)
 	for _, sum := range p.PreviousSums {
 		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(sum))
@@ -136,6 +142,10 @@ func (p *Payload) appendRecord(buffer []byte, volumeID uint64) []byte {
 
 // decodePayload returns the payload of a record, whose Data is a part of body, and the remaining bytes. It returns nil for an invalid record.
 func decodePayload(header recordHeader, body []byte) (p *Payload, remaining []byte) {
+	var checkpoint uint64
+	if header.kind == payloadRecord && len(body) >= 8 {
+		checkpoint, body = binary.LittleEndian.Uint64(body), body[8:]
+	}
 	if len(body) < 8 {
 		return nil, nil
 	}
@@ -144,7 +154,7 @@ func decodePayload(header recordHeader, body []byte) (p *Payload, remaining []by
 	if blocks.Count == 0 || blocks.Count > MaxSumCount || int64(len(body)) < blocks.Count*(4+block.Size) {
 		return nil, nil
 	}
-	p = &Payload{Position: Position(header.fields[2]), Blocks: blocks, number: header.fields[1]}
+	p = &Payload{Position: Position(header.fields[2]), Blocks: blocks, Checkpoint: checkpoint, number: header.fields[1]}
 	for encoded := range slices.Chunk(body[:4*blocks.Count], 4) {
 		p.PreviousSums = append(p.PreviousSums, checksum.Sum(binary.LittleEndian.Uint32(encoded)))
 	}
@@ -183,7 +193,7 @@ func (g *Group) admitPayloads(b *batch) (size int) {
 			if p.isAdmitted {
 				state := commit.member.state
 				state.lastNumber = max(state.lastNumber, g.forgottenNumber) + 1
-				size, p.number, p.segmentIndex = newSize, state.lastNumber, g.current
+				size, p.number, p.segmentIndex, p.Checkpoint = newSize, state.lastNumber, g.current, g.checkpoint.Load()
 			}
 		}
 	}

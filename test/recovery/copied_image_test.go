@@ -14,8 +14,7 @@ import (
 	"twindisk/test/pairtest"
 )
 
-// A crashed survivor starts on a copy of its image. The replay makes that the only copy of a degraded write, so the original is
-// then a backup, and putting it back withdraws that write (inherent limit 1). Nothing older may be served, and the copy ends the loss.
+// A crashed survivor starts on a copy of its image, and replays its payloads into that. The original then returns without them.
 
 // replayIntoCopy returns the path at which it has left the copy. Node a is stopped, and has its original image again.
 func replayIntoCopy(p *filledPair, imagePath string) (copyPath string) {
@@ -34,41 +33,19 @@ func replayIntoCopy(p *filledPair, imagePath string) (copyPath string) {
 	return copyPath
 }
 
-func TestWritesThatWereReplayedIntoCopyFailOnOriginalAndReturnWithCopy(t *testing.T) {
+func TestWritesThatWereReplayedIntoCopyReachOriginal(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		hasPeer bool
-		signal  syscall.Signal
-	}{
-		"alone": {false, syscall.SIGTERM}, "alone, killed": {false, syscall.SIGKILL}, "after the peer has rejoined": {true, syscall.SIGTERM},
-	} {
+	for name, hasPeer := range map[string]bool{"alone": false, "with the peer": true} {
 		t.Run(name, func(t *testing.T) {
 			p := startFilledPair(t)
-			copyPath := replayIntoCopy(p, p.GetImagePath(nodeA, "vm00"))
-			p.StartNodes(nodeA)
-			p.AwaitDegraded(nodeA)
-			var pendingIndexes []int
-			for index := pendingIndex; index < pendingIndex+pendingCount; index++ {
-				data, err := p.ReadVolume(nodeA, "vm00", int64(index)*block.Size, block.Size)
-				require.Error(t, err, "node a returns %.32q for block %d", data, index)
-				pendingIndexes = append(pendingIndexes, index)
+			replayIntoCopy(p, p.GetImagePath(nodeA, "vm00"))
+			if hasPeer {
+				p.StartNodes(nodeA)
+			} else {
+				p.restartOnHealthyDisk()
 			}
-			const pendingOffset, pendingEnd = pendingIndex * block.Size, (pendingIndex + pendingCount) * block.Size
-			p.RequireContent(nodeA, "vm00", 0, p.expected[:pendingOffset])
-			p.RequireContent(nodeA, "vm00", pendingEnd, p.expected[pendingEnd:])
-			p.WaitUntil("the blocks are reported", func() bool { return len(listReportedBlocks(p.ListReports(nodeA))) >= pendingCount })
-			require.Equal(t, listBlockIDs(pendingIndexes...), listReportedBlocks(p.ListReports(nodeA)))
-			if test.hasPeer {
-				p.StartNodes(nodeB)
-				require.Equal(t, listBlockIDs(pendingIndexes...), p.requireBlocks(pendingIndex, pendingCount))
-				p.StopNodes(syscall.SIGTERM, nodeB)
-			}
-
-			p.StopNodes(test.signal, nodeA)
-			exchangeFiles(t, p.GetImagePath(nodeA, "vm00"), copyPath)
-			p.restartOnHealthyDisk()
 			p.StartNodes(nodeB)
-			p.requireBlocks(0, 0)
+			require.Empty(t, p.requireBlocks(0, 0))
 			p.waitUntilHealthy()
 			for _, node := range pairtest.Nodes {
 				require.True(t, bytes.Equal(p.expected, p.ReadImage(p.GetImagePath(node, "vm00"), 0, len(p.expected))), "the image of node %s lacks a write", node)

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +11,7 @@ import (
 	"twindisk/test/campaign/powerloss"
 )
 
-func TestCommandCompletesImageOverUnexplainedContent(t *testing.T) {
+func TestUnexplainedContentIsReplacedOnlyOnceWitnessHasConfirmedLog(t *testing.T) {
 	p := startFilledPair(t)
 	p.degrade()
 	p.writePendingPayload(powerloss.FailingSyncs)
@@ -19,7 +20,11 @@ func TestCommandCompletesImageOverUnexplainedContent(t *testing.T) {
 	imagePath, unexplained := p.GetImagePath(nodeA, "vm00"), generateBlocks("vm00", pendingIndex, pendingCount, "unexplained")
 	p.WriteImage(imagePath, pendingIndex*block.Size, unexplained)
 
-	p.RunCommand(nodeA, 0, "volume", "complete")
+	p.RequireRefusal(nodeA, "the image may be newer than the group log", "volume", "complete")
+	require.Equal(t, unexplained, p.ReadImage(imagePath, pendingIndex*block.Size, len(unexplained)))
+
+	p.restartOnHealthyDisk()
+	p.StopNodes(syscall.SIGTERM, nodeA)
 	require.Equal(t, p.expected[pendingIndex*block.Size:][:len(unexplained)], p.ReadImage(imagePath, pendingIndex*block.Size, len(unexplained)))
 	require.Equal(t, unexplained, readFiles(t, p.GetPath(nodeA, "metadata/quarantine/*")))
 	p.restartOnHealthyDisk()

@@ -1,0 +1,40 @@
+package payload
+
+import "sync/atomic"
+
+// Evidence is what a node knows about the age of its group log. It is set before the first Replay.
+type Evidence struct {
+	// IsUnconfirmed means that the node has not served in this boot, so the witness or the peer may yet expose a rollback.
+	IsUnconfirmed bool
+	// SoleCheckpoint is the stored checkpoint number of a node that is listed alone, and has started without a sign of a rollback. Otherwise it is 0.
+	SoleCheckpoint uint64
+	// RestoredCheckpoint is the stored checkpoint number, once the node is known to have reached a higher one. Otherwise it is 0. Any goroutine may use it.
+	RestoredCheckpoint atomic.Uint64
+}
+
+// isSuperseded reports that the node has run on since the payload of checkpoint. A payload that is newer than the superblock was not restored with that.
+func (e *Evidence) isSuperseded(checkpoint uint64) bool {
+	return checkpoint != 0 && checkpoint <= e.RestoredCheckpoint.Load()
+}
+
+// getNewestCheckpoint returns the checkpoint number of the newest payload, or 0.
+func (m *Image) getNewestCheckpoint() uint64 {
+	if payloads := m.queue.payloads.Items(); len(payloads) > 0 {
+		return payloads[len(payloads)-1].Checkpoint
+	}
+	return 0
+}
+
+// IsAsNewAsSuperblock reports that the payloads were not restored to an earlier state than a superblock which may be current.
+// The checkpoint number can rise once within the lifetime of a payload.
+func (m *Image) IsAsNewAsSuperblock() bool {
+	checkpoint, soleCheckpoint := m.getNewestCheckpoint(), m.options.Evidence.SoleCheckpoint
+	return checkpoint != 0 && soleCheckpoint != 0 && checkpoint+1 >= soleCheckpoint
+}
+
+func (e *Evidence) hasNoSignOfRollback() bool {
+	return e.SoleCheckpoint != 0 && e.RestoredCheckpoint.Load() == 0
+}
+
+// NoteLostTable reports that the volume has lost its checksums in a way that shows no rollback of its log.
+func (m *Image) NoteLostTable() { m.hasLostTable = true }
