@@ -1,6 +1,6 @@
 # K21: gaps in access control
 
-**Suspected by** a model that compared the manual with the requirements. **State:** open.
+**Suspected by** a model that compared the manual with the requirements. **State:** partly fixed.
 
 **How it shows.** Three gaps were reproduced:
 
@@ -10,12 +10,16 @@
 
 **Cause.** One NBD socket serves all volumes. Nothing deletes quarantined files. A removal is stored only in the witness's data.
 
+**Fixed.** Over NBD, a user other than root and the node's own gets no list, and needs the qualified name, whose guesses are limited to 50 a second. The group `twindisk-vm` cannot list those names.
+A hypervisor keeps the plain name for a volume of an earlier format, unless another VM has it: refusing that would keep existing VMs from starting at a failover. QEMU processes of one user can still read each other's
+command lines and memory unless AppArmor or SELinux confines them, and such a user can use up the rate of the others. `TestAnotherUserNeedsTheQualifiedNameOverNBD` shows the fix.
+After 4,096 deletions, every new name counts as reused: `TestEveryNameCountsAsReusedOnceTombstonesAreDropped`.
+
 **Tried.** Each of three scripts showed its gap in 3 of 3 runs, on its own files and processes, and each control passes.
 The group was also suspected of reaching `volume delete`, as the manual said. The control socket has mode 0600, so the manual was corrected. These follow from the manual, and were not tried:
 
 - A QEMU of `qemu-vms` runs as the node's user, and can read every image.
 - The libvirt hook puts the daemon in the group `libvirt`, which is equivalent to root.
-- After 4,096 deletions, an old definition boots the next volume of that name.
 - The keys of the CA, the operator and the witness's members cannot be revoked.
 - An external etcd ignores `revoked-keys`, and nothing checks its authorization.
 - The campaign's relay has no authentication.

@@ -1,11 +1,11 @@
 # O13: backup of fragmented volume
 
-**Found by** a model that tested an earlier release. **State:** open. No fix has been tried.
+**Found by** a model that tested an earlier release. **State:** fixed.
 
-**How it shows.** The backup of a fragmented volume is so slow that its snapshot can run out of space.
+**How it showed.** The backup of a fragmented volume was so slow that its snapshot could run out of space.
 
-**Cause,** from reading the code. Each query of block status lists 1 GiB, although the client asks for one extent.
+**Cause.** Each query of block status listed 1 GiB, although QEMU asks for one extent.
 
-**Next step.** List only as much as the reply needs.
+**Fix.** Such a query covers eight times the previous extent, and at least 1 MiB. On a busy machine, the finder's script took 11 s, and 4.2 s through `qemu-nbd`. The report had 91 s.
 
-**Test.** The expected failure `O13-backup-of-fragmented-volume.py` in `test/knownbugs/scripts`.
+**Test.** `TestQueriesForOneExtentListLittleMoreThanTheVolume`.

@@ -1,11 +1,16 @@
 # S50: snapshot delays guest
 
-**Found by** a model that tested the operator's tools. **State:** open. No fix has been tried.
+**Found by** a model that tested the operator's tools. **State:** fixed.
 
-**How it shows.** A snapshot delays a write behind queued discards for longer than `--max-delay`.
+**How it showed.** A snapshot delayed a write behind queued discards for 5.5 s, with a `--max-delay` of 2 s.
 
-**Cause,** from reading the code. `measureDelay` in `snapshot/device.go` times only the request at the head, and the front ends take no further request meanwhile.
+**Cause.** `measureDelay` timed only the requests that the gate had, and the front ends take no further request while one awaits admission.
 
-**Next step.** Time the whole period for which the queue is held.
+**Fix.** The waits of zeroings add up for as long as the guest has changes in flight. At half of `--max-delay`, discards [fail as unsupported](bug-K20-isolation-gaps.md). At the whole, write-zeroes requests fail the snapshot.
+With the finder's script the write took 1.3 s, and 0.3 s with a limit of 0.5 s.
 
-**Test.** The expected failure `S50-snapshot-delays-guest-beyond-limit.py` in `test/knownbugs/scripts`.
+**Cost.** A guest that keeps several write-zeroes requests over data in flight for that long fails the snapshot, even if each is short.
+
+**Test.** `TestQueuedZeroingsShareOneMaxDelay`.
+
+**Rejected.** Adding up the waits of all requests would fail the snapshot of any guest that writes sequentially for 2 s. So a deep queue of large writes can still exceed the limit on a slow disk.

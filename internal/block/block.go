@@ -37,6 +37,8 @@ var (
 	ErrIO          = errors.New("input/output error")
 	ErrNoSpace     = errors.New("no space left on the backing store")
 	ErrUnavailable = errors.New("this node cannot serve the volume")
+	// ErrDeclined ends a request with IsDiscard that has changed nothing.
+	ErrDeclined = errors.New("the discard would harm a snapshot")
 )
 
 // Extent is a byte range.
@@ -49,6 +51,11 @@ type Request struct {
 	FUA bool
 	// KeepAllocated forbids an OpZero to deallocate its range.
 	KeepAllocated bool
+	// IsDiscard marks an OpZero that the client means as a hint. Its Err must be nil at admission.
+	IsDiscard bool
+	// IsAnswered marks an OpExtents that stands for a request which the front end answers by itself.
+	// It is admitted, so that the volume's limits apply, and then released.
+	IsAnswered bool
 	// BypassesPool makes the volume admit the request at once, without a buffer. An OpRead then
 	// covers whole blocks, and its owner sets Data to a buffer that is aligned for direct I/O.
 	BypassesPool bool
@@ -61,7 +68,7 @@ type Request struct {
 	Data []byte
 	// Extents is the sorted, disjoint result of OpExtents.
 	Extents []Extent
-	// Err is the result: nil, ErrIO, ErrNoSpace or ErrUnavailable.
+	// Err is the result: nil, ErrIO, ErrNoSpace, ErrUnavailable or ErrDeclined.
 	Err error
 
 	// OnAdmit is called when a request for which Admit returned false is admitted.

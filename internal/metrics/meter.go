@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -44,17 +45,24 @@ func (m *Meter) Submit(request *block.Request) {
 
 // Release implements block.Device.
 func (m *Meter) Release(request *block.Request) {
-	if m.statistics.InFlightCount--; request.StartTime >= 0 {
-		latency, counters := m.loop.GetTurnTime()-request.StartTime, &m.statistics.Operations[request.Op]
-		counters.Buckets[admin.FindLatencyBucket(latency)]++
-		counters.LatencySum += uint64(latency)
-		if request.Err != nil {
-			counters.ErrorCount++
-		} else if request.Op != block.OpFlush {
+	if m.statistics.InFlightCount--; request.IsAnswered {
+		m.recordLatency(block.OpRead, ^request.StartTime)
+	} else if request.StartTime >= 0 {
+		counters := m.recordLatency(request.Op, request.StartTime)
+		if request.Err == nil && request.Op != block.OpFlush {
 			counters.Bytes += uint64(request.Length)
+		} else if request.Err != nil && !errors.Is(request.Err, block.ErrDeclined) {
+			counters.ErrorCount++
 		}
 	}
 	m.device.Release(request)
+}
+
+func (m *Meter) recordLatency(op block.Op, startTime time.Duration) *admin.RequestCounters {
+	latency, counters := m.loop.GetTurnTime()-startTime, &m.statistics.Operations[op]
+	counters.Buckets[admin.FindLatencyBucket(latency)]++
+	counters.LatencySum += uint64(latency)
+	return counters
 }
 
 // readStatistics runs on the loop.

@@ -49,6 +49,9 @@ type connection struct {
 	idleFlag *atomic.Uint32
 	share
 
+	// statusLength bounds the range of a block status query for one extent. It is 0 before the first reply.
+	statusLength int64
+
 	header       [requestHeaderSize]byte
 	headerLength int
 	// current is the command that is being received and split, and incoming its next chunk.
@@ -219,7 +222,7 @@ func (c *connection) newChunk(command *command) *chunk {
 	request := &next.request
 	request.Op, request.Offset, request.Length = command.op, command.offset, command.getChunkLength()
 	request.FUA = command.flags&flagFUA != 0 && (command.op == block.OpWrite || command.op == block.OpZero)
-	request.KeepAllocated = command.flags&flagNoHole != 0
+	request.KeepAllocated, request.IsDiscard = command.flags&flagNoHole != 0, command.kind == commandTrim
 	command.chunkCount++
 	c.chunkCount++
 	c.resultBytes += next.getResultLimit()

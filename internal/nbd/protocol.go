@@ -76,8 +76,9 @@ const (
 	stateHole = 1 << 0
 	stateZero = 1 << 1
 
-	errorPermission = 1
-	errorIO         = 5
-	errorInvalid    = 22
-	errorNoSpace    = 28
+	errorPermission  = 1
+	errorIO          = 5
+	errorInvalid     = 22
+	errorNoSpace     = 28
+	errorUnsupported = 95
 )

@@ -88,6 +88,8 @@ func (c *connection) receiveHeader() bool {
 		return false
 	case next.kind == commandRead && !c.structured && next.errorCode == 0 && next.getChunkLength() < next.remaining:
 		c.exclusive = next
+	case next.kind == commandBlockStatus && next.flags&flagReqOne != 0 && c.statusLength > 0:
+		next.remaining = min(next.remaining, c.statusLength)
 	}
 	c.current = next
 	return true

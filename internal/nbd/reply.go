@@ -15,6 +15,9 @@ const (
 	maxDescriptorCount   = 4096
 	descriptorSize       = 8
 	structuredHeaderSize = 20
+	// Listing a range costs as much as it has extents, and QEMU asks for one extent of the whole rest.
+	// So such a query covers statusGrowthFactor times the previous extent, but at least minStatusLength.
+	statusGrowthFactor, minStatusLength = 8, 1 << 20
 )
 
 func (c *connection) queueResult(chunk *chunk) {
@@ -132,6 +135,9 @@ func (c *connection) sendBlockStatus(command *command, request *block.Request) {
 		reply = binary.BigEndian.AppendUint32(reply, uint32(next-position))
 		reply = binary.BigEndian.AppendUint32(reply, state)
 		position = next
+	}
+	if command.flags&flagReqOne != 0 {
+		c.statusLength = max(minStatusLength, statusGrowthFactor*(position-request.Offset)/block.Size*block.Size)
 	}
 	binary.BigEndian.PutUint32(reply[structuredHeaderSize-4:], uint32(len(reply)-structuredHeaderSize))
 	c.socket.Write(reply)

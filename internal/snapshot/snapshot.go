@@ -63,10 +63,14 @@ type Snapshot struct {
 	// earlierCount is the number of requests at the head of gate.unsubmitted that precede the snapshot's instant.
 	earlierCount       int
 	volumeRequestCount int
-	isCheckingSpace    bool
-	copier             copier
-	scratch            *scratch
-	reader             reader
+	// zeroingDelay estimates for how long zeroings have held the front ends' queues.
+	zeroingDelay time.Duration
+	// declinesUntil is the time until which every discard that needs a copy is declined.
+	declinesUntil   time.Duration
+	isCheckingSpace bool
+	copier          copier
+	scratch         *scratch
+	reader          reader
 }
 
 func newSnapshot(device *Device, options options) *Snapshot {
@@ -107,7 +111,7 @@ func startGroup(group []*Snapshot) {
 // start uses a flush to wait for the changes in flight, which a volume without a snapshot does not count.
 func (s *Snapshot) start() {
 	if s.device.gate == nil {
-		s.device.gate = &gate{device: s.device}
+		s.device.gate = &gate{device: s.device, unreleased: map[*block.Request]struct{}{}}
 	}
 	s.gate = s.device.gate
 	s.gate.snapshots = append(s.gate.snapshots, s)
@@ -156,13 +160,14 @@ func (s *Snapshot) checkHealth() {
 	if s.phase == phaseEnded {
 		return
 	}
-	if s.gate.measureDelay(s) > s.maxDelay {
+	interval := min(s.maxDelay/checksPerMaxDelay, maxCheckInterval)
+	if s.checkZeroings(interval); max(s.zeroingDelay, s.gate.measureDelay(s)) > s.maxDelay {
 		s.end(fmt.Errorf("it delayed a request of the guest for more than %v (--max-delay)", s.maxDelay))
 	} else if timeout := max(minScratchTimeout, s.maxDelay); s.scratch.measureStall() > timeout {
 		s.end(fmt.Errorf("the scratch disk completed no operation for %v", timeout))
 	} else {
 		s.checkFreeSpace()
-		s.device.executor.After(min(s.maxDelay/checksPerMaxDelay, maxCheckInterval), s.checkHealth)
+		s.device.executor.After(interval, s.checkHealth)
 	}
 }
 

@@ -1,6 +1,7 @@
 package vhostuser
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -148,7 +149,7 @@ func (q *queue) submitRequests() error {
 	return nil
 }
 
-// fetchRequest makes the ring's next request the current one, or answers it at once.
+// fetchRequest makes the ring's next request the current one.
 func (q *queue) fetchRequest() (found bool, err error) {
 	d := q.device
 	r := d.freeRequests.Get()
@@ -161,13 +162,8 @@ func (q *queue) fetchRequest() (found bool, err error) {
 		return false, err
 	}
 	d.pendingSegments += r.chain.SegmentCount()
-	d.turnBudget -= requestCost + int64(r.chain.SegmentCount())*segmentCost
-	if r.needsDevice {
-		q.current = r
-	} else {
-		q.ring.Consume(&r.chain)
-		q.finishRequest(r)
-	}
+	d.turnBudget -= requestCost + int64(max(r.chain.SegmentCount(), r.chain.DescriptorCount))*segmentCost
+	q.current = r
 	return true, nil
 }
 
@@ -196,6 +192,12 @@ func (q *queue) submitChunk() {
 	if !r.isConsumed {
 		q.ring.Consume(&r.chain)
 		r.isConsumed = true
+	}
+	if c.IsAnswered {
+		q.current, q.nextChunk = nil, nil
+		d.releaseChunk(c)
+		q.finishRequest(r)
+		return
 	}
 	if c.Op == block.OpWrite {
 		c.freezePayload()
@@ -228,10 +230,14 @@ func (c *chunk) handleDone() {
 
 func (c *chunk) deliverResult() error {
 	r := c.parent
-	if c.Err != nil {
-		r.status = statusIOError
-	} else if c.Op == block.OpRead {
+	switch {
+	case c.Err == nil && c.Op == block.OpRead:
 		c.storeReadData()
+	case c.Err == nil:
+	case errors.Is(c.Err, block.ErrDeclined):
+		r.status = cmp.Or(r.status, statusUnsupported)
+	default:
+		r.status = statusIOError
 	}
 	if r.pendingChunks == 0 && c.queue.current != r {
 		if r.status != statusOK && c.queue.device.server.isSuspended.Load() {

@@ -70,6 +70,8 @@ func (b *Buffer) CopyFrom(source []byte, offset int64) {
 type Chain struct {
 	Head               uint16
 	Readable, Writable Buffer
+	// DescriptorCount includes the empty descriptors, which have no segment.
+	DescriptorCount int
 }
 
 // SegmentCount returns the number of contiguous pieces in both buffers.
@@ -93,7 +95,7 @@ func decodeDescriptor(encoded []byte) descriptor {
 // load follows the chain that starts at entry head of the queue's descriptor table.
 func (c *Chain) load(memory *Memory, table []byte, head uint16) error {
 	c.Release()
-	c.Head = head
+	c.Head, c.DescriptorCount = head, 0
 	var (
 		encoded         [descriptorSize]byte
 		isIndirect      bool
@@ -127,6 +129,7 @@ func (c *Chain) load(memory *Memory, table []byte, head uint16) error {
 }
 
 func (c *Chain) appendDescriptor(memory *Memory, entry descriptor) error {
+	c.DescriptorCount++
 	buffer := &c.Writable
 	if entry.flags&flagWrite == 0 {
 		if c.Writable.length > 0 {
