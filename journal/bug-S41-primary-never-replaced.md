@@ -1,11 +1,15 @@
-# S41: primary never replaced
+# A primary that connected but never mirrored was never replaced
 
-**Found by** a model that tested membership. **State:** open. No fix has been tried.
+**Found by** a model that tested membership.
 
-**How it shows.** A primary that cannot dial its peer, or that crashes just after each link-up, is never replaced, and nothing serves.
+**How it showed.** A primary that could not dial its peer, or that crashed just after each link-up, was never replaced, and nothing served.
 
-**Cause,** from reading the code. `StartMirroring` in `membership/session.go` resets the takeover's deadlines at each attempt, before any link carries data.
+**Cause.** The secondary forgot its deadline and the count of restarts as soon as it had prepared its volumes, before the primary had dialed the link.
 
-**Next step.** Reset them only after a time of service.
+**Fix.** It forgets them only when the whole link has been open for 1 s, or the primary stops cleanly with an open link. The deadline never ends a session whose link is open. The witness's swap still decides who serves.
 
-**Test.** The expected failure `S41-crash-loop-prevents-takeover.py`, `S41-primary-without-outbound-connections.py` in `test/knownbugs/scripts`.
+**Cost.** A primary that is killed within 1 s of each connection for 10 s is now replaced.
+
+**Rejected.** The end of the resync is no criterion: that of an idle pair takes milliseconds, so a crash loop passes it by chance.
+
+**Test.** `TestSecondaryReplacesPrimaryThatNeverKeepsMirroring` in `internal/membership`.

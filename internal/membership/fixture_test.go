@@ -148,6 +148,7 @@ func (f *fixture) resync(first, second *testNode) {
 	require.False(f, plan.AwaitsNewTerm)
 	for _, n := range []*testNode{first, second} {
 		n.StartMirroring(f.now)
+		n.RecordLinkOpen(f.now)
 		n.BeginRejoin()
 		n.FinishResync()
 		n.LearnPeerCheckpoint(0)

@@ -13,6 +13,27 @@ import (
 // stops, and two attempts to start. So a daemon that crashes at each start cannot prevent the takeover.
 const maxRestartProcessCount = 3
 
+// minMirroringDuration is how long a primary must mirror before the secondary forgets its failed attempts.
+const minMirroringDuration = time.Second
+
+// RecordLinkOpen reports that the primary has opened every connection of the session's link to this node.
+func (m *Machine) RecordLinkOpen(now time.Duration) {
+	if m.session != nil {
+		m.session.linkedAt = now
+	}
+}
+
+func (m *Machine) isLinked() bool {
+	return m.session != nil && m.session.isReady && m.session.linkedAt != 0
+}
+
+// ConfirmMirroring reports that the primary has mirrored for minMirroringDuration, or has stopped cleanly. Without a link it has no effect.
+func (m *Machine) ConfirmMirroring() {
+	if m.isLinked() {
+		m.peer.catchUpDeadline, m.peer.restartProcessIDs = 0, nil
+	}
+}
+
 // RecordPeerProgress reports that the peer's process with processID has finished a step of its start or stop. It grants no lease.
 func (m *Machine) RecordPeerProgress(processID uint64, now time.Duration) {
 	peer := &m.peer

@@ -47,3 +47,38 @@ func TestReadThatPrecedesAHandoverCausesNoConfirmation(t *testing.T) {
 	require.Equal(t, ReadWitness, f.b.Next(f.now).Kind)
 	require.LessOrEqual(t, f.b.state.ProposedTerm, f.b.state.Record.Term)
 }
+
+func TestSecondaryReplacesPrimaryThatNeverKeepsMirroring(t *testing.T) {
+	for name, test := range map[string]struct {
+		isLinked, isStoppedCleanly, isReplaced bool
+		sessionDuration                        time.Duration
+	}{
+		"link never opens":  {sessionDuration: 2 * time.Second, isReplaced: true},
+		"crash after link":  {isLinked: true, sessionDuration: 200 * time.Millisecond, isReplaced: true},
+		"stop after link":   {isLinked: true, sessionDuration: 200 * time.Millisecond, isStoppedCleanly: true},
+		"crash after 1.5 s": {isLinked: true, sessionDuration: 1500 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			for deadline := f.now + 20*time.Second; f.now < deadline && !f.b.IsPrimary(); f.run(200*time.Millisecond, f.b) {
+				f.a = f.a.restart()
+				f.b.RecordPeerProgress(f.lastID, f.now)
+				if _, err := f.connect(f.a, f.b); err != nil {
+					continue // Node b is taking over.
+				}
+				f.a.StartMirroring(f.now)
+				if f.b.StartMirroring(f.now); test.isLinked {
+					f.b.RecordLinkOpen(f.now)
+				}
+				for end := f.now + test.sessionDuration; f.now < end; f.run(tickInterval, f.b) {
+					f.exchangeHeartbeats(f.a, f.b)
+				}
+				if test.isStoppedCleanly {
+					f.b.ConfirmMirroring()
+				}
+				f.disconnect()
+			}
+			require.Equal(t, test.isReplaced, f.b.IsPrimary())
+		})
+	}
+}

@@ -24,6 +24,8 @@ type session struct {
 	requiredTerm uint64
 	// startedAt starts the time in which the session must become ready.
 	startedAt time.Duration
+	// linkedAt is when the primary opened the last connection of its link to this node, or 0.
+	linkedAt time.Duration
 	// leaseExpiry ends the time in which the secondary has promised not to take over.
 	leaseExpiry time.Duration
 	// isReady means that writes are mirrored, and isSynced that both disks hold every acknowledged write.
@@ -43,9 +45,9 @@ type peerView struct {
 	// failureReportedAt starts the latest such period.
 	failureReportedAt time.Duration
 	// catchUpDeadline, unless it is 0, is when a secondary takes over from a primary
-	// that connects, but never starts to mirror. Reconnecting does not extend it.
+	// that connects, but never mirrors for minMirroringDuration. Reconnecting does not extend it.
 	catchUpDeadline time.Duration
-	// restartProcessIDs holds the primary's processes that have postponed the timeouts since the nodes last mirrored.
+	// restartProcessIDs holds the primary's processes that have postponed the timeouts since it last mirrored for that long.
 	restartProcessIDs []uint64
 	// wasReady means that the peer has mirrored since this node became primary.
 	wasReady bool
@@ -143,6 +145,9 @@ func (m *Machine) Disconnect() {
 func (m *Machine) RecordContact(now time.Duration) {
 	if !m.IsPrimary() {
 		m.peer.contactAt, m.peer.leasedAt = now, now
+		if now >= m.session.linkedAt+minMirroringDuration {
+			m.ConfirmMirroring()
+		}
 	} else if m.session.isReady {
 		m.peer.contactAt = now
 	}
@@ -171,7 +176,7 @@ func (m *Machine) ReportPeerFailure(now time.Duration) {
 
 // StartMirroring reports that every volume is linked.
 func (m *Machine) StartMirroring(now time.Duration) {
-	m.session.isReady, m.peer.catchUpDeadline, m.peer.restartProcessIDs = true, 0, nil
+	m.session.isReady = true
 	m.peer.wasReady, m.peer.contactAt, m.peer.firstTimeoutAt, m.peer.immediateExclusionDeadline = true, now, 0, 0
 }
 

@@ -267,7 +267,7 @@ func (m *Machine) needsExclusion(now time.Duration) bool {
 	switch {
 	case !m.mayExclude():
 		return false
-	case now < peer.immediateExclusionDeadline || peer.catchUpDeadline != 0 && now > peer.catchUpDeadline:
+	case now < peer.immediateExclusionDeadline || peer.catchUpDeadline != 0 && now > peer.catchUpDeadline && !m.isLinked():
 		return true
 	case s == nil:
 		return now > max(peer.contactAt+timeout, peer.firstTimeoutAt)

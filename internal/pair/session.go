@@ -17,7 +17,9 @@ var errMembershipChanged = errors.New("the membership has changed")
 // session is one control connection with its plan. The volumes' link belongs to it, and the failure of either ends both.
 type session struct {
 	*peer.Connection
-	plan membership.Plan
+	// openedLinkCount counts the connections of the link that the primary has opened to this node.
+	openedLinkCount int
+	plan            membership.Plan
 	// listed says which nodes the record listed as in sync when they connected.
 	listed [2]bool
 	// link is nil until the first use.
@@ -130,6 +132,9 @@ func (o connectionOwner) HandleLink(_ *peer.Connection, linkID uint64, connectio
 		connection.Close()
 	} else {
 		p.getLink(p.session).Open(int(linkID-1), connection)
+		if p.session.openedLinkCount++; p.session.openedLinkCount == len(p.linkExecutors) {
+			p.machine.RecordLinkOpen(p.Now())
+		}
 	}
 }
 
@@ -139,6 +144,9 @@ func (o connectionOwner) HandleClose(c *peer.Connection) {
 		link.Close()
 	}
 	p.session = nil
+	if errors.Is(err, peer.ErrStopping) {
+		p.machine.ConfirmMirroring()
+	}
 	switch {
 	case errors.Is(err, peer.ErrStopping), errors.Is(err, peer.ErrCrashed):
 		p.machine.ReportPeerDown(p.Now())
