@@ -1,11 +1,13 @@
-# S51: restart with slow witness
+# With a slow witness, a clean restart of the primary caused a failover
 
-**Found by** a model that tested membership. **State:** open. No fix has been tried.
+**Found by** a model that tested membership.
 
-**How it shows.** With a slow witness, a clean restart of the primary causes a failover.
+**How it showed.** With replies of 3.5 s, the secondary took over while the primary's daemon was stopping.
 
-**Cause,** from reading the code. `Stop` in `pair/lifecycle.go` waits for the witness after it has closed the connection to the peer, and sends no notice of progress.
+**Cause.** `Stop` publishes the last checkpoint after it has closed the connection to the peer. That wait finished no step, so it sent no progress notice.
 
-**Next step.** Bound that wait, or report progress.
+**Fix.** The wait for the witness, which has its own timeouts, counts as progress. The publication stays, because it exposes older backups.
 
-**Test.** The expected failure `S51-restart-with-slow-witness-fails-over.py` in `test/knownbugs/scripts`.
+**Cost.** The guests wait for it: the finder's script measured restarts of up to about 11 s. If the daemon is not started again, the takeover is that much later.
+
+**Test.** `TestRestartBesideSlowWitnessCausesNoFailover` in the simulator. Its first version passed without the fix, because the secondary's own calls were as slow as the stop.

@@ -329,10 +329,12 @@ func (p *Pair) Stop(t *task.Task) error {
 		p.machine.ReachCheckpoint(p.machine.GetState().Checkpoint + 1)
 	}
 	err = errors.Join(err, p.awaitStored(t), p.completeImages(t), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
+	stopWaiting := p.connector.AnnounceWait()
 	if isStored && p.machine.IsWitnessReachable() && !faultpoint.IsActive("stop-without-publishing") {
 		p.publishCheckpoints(t)
 	}
 	p.releaseLease(t)
+	stopWaiting()
 	p.reporter.AwaitStored(t)
 	p.isClosed = true
 	t.WaitUntil(&p.changed, func() bool { return !p.isStoring })

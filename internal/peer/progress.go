@@ -23,6 +23,8 @@ type announcer struct {
 	// trackedCount counts the calls of AnnounceProgress that have not ended.
 	trackedCount int
 	isTimerSet   bool
+	// isWaiting means that the tracked task waits for calls that have timeouts of their own.
+	isWaiting bool
 }
 
 // AnnounceProgress sends notices for as long as t finishes steps, until stop. Its work must be finite.
@@ -41,6 +43,12 @@ func (c *Connector) AnnounceProgress(t *task.Task) (stop func()) {
 	}
 }
 
+// AnnounceWait counts the time until stop as progress. It is for calls to the witness, whose timeouts may exceed the peer's takeover timeout.
+func (c *Connector) AnnounceWait() (stop func()) {
+	c.announcer.isWaiting = true
+	return func() { c.announcer.isWaiting = false }
+}
+
 func (c *Connector) setNoticeTimer() {
 	a := &c.announcer
 	if a.isTimerSet || a.trackedCount == 0 {
@@ -49,7 +57,7 @@ func (c *Connector) setNoticeTimer() {
 	a.isTimerSet = true
 	c.options.Scheduler.After(min(maxNoticeInterval, c.options.TakeoverTimeout/10), func() {
 		a.isTimerSet = false
-		if a.progress.HasAdvanced() && !c.current.IsReady() {
+		if (a.progress.HasAdvanced() || a.isWaiting) && !c.current.IsReady() {
 			c.sendNotice()
 			c.options.Owner.HandleOwnProgress()
 		}

@@ -33,6 +33,8 @@ type Witness struct {
 	IsReachableFromClones bool
 	// OnRefusal, if set, makes the witness full: it follows each swap, which is refused without an effect.
 	OnRefusal func()
+	// ExtraDelay is added to the duration of each call.
+	ExtraDelay time.Duration
 	// OnSwap, if set, follows each swap that changes the record.
 	OnSwap func(sender membership.Node, previous, next membership.Record)
 	// OnWrite, if set, follows each write that changes the content. sentAt is the time of its call.
@@ -116,6 +118,7 @@ func (c witnessClient) call(change func()) (membership.Snapshot, error) {
 			t.OnWrite(sentAt, previous, t.snapshot)
 		}
 	}
+	w.blockedTime += t.ExtraDelay
 	isUnreachable := t.isUnreachable[node] && (!c.process.Host.isClone || !t.IsReachableFromClones)
 	switch {
 	case t.isDown || isUnreachable || w.drawNoise(t.Faults.LostRequestRate):
