@@ -1,11 +1,20 @@
-# S39: sole node after witness restart
+# A restart of the witness's process stopped a degraded pair
 
-**Found by** a model that tested the manual's limits. **State:** open. No fix has been tried.
+**Found by** a model that tested the manual's limits. **State:** fixed for a witness with one member.
 
-**How it shows.** A degraded pair stops until its peer or an operator returns, if the whole witness restarts while the daemon restarts or the lease ends.
+**How it showed.** A degraded pair stopped until its peer or an operator returned, if the whole witness restarted while the daemon restarted or the lease ended.
 
-**Cause,** from reading the code. `membership/lease.go` cannot tell a restart of the witness from a restore.
+**Cause.** Every such restart gave a new incarnation, since nothing told it from a restore.
 
-**Next step.** Keep the witness's incarnation in its run directory. After a reboot of its host, the two may be indistinguishable.
+**Fix** (`internal/witness/server/resumption.go`). The only member keeps its ID and the highest revision of any response in its run directory. The next process of that boot keeps the ID
+if its database has that ID and at least that revision before the first request. It does not after 10 minutes, or if the file's change time shows that something else has written it,
+since a backup of a data directory can contain the run directory.
 
-**Test.** The expected failure `S39-sole-node-after-witness-restart.py` in `test/knownbugs/scripts`.
+**Cost.** A mutex and a clock read for each request. The unit now preserves its run directory.
+
+**What remains.**
+
+- After a reboot of the witness's host, two histories are equal to the witness and the node: the witness has lost nothing, or it was restored to the node's last renewal after a clone had taken over and then stopped. The second forbids serving.
+- Three members that restart together, or two beside a dead one, still get a new ID. A member that runs on can accept writes before the others have compared their revisions, so the revision proves nothing there. No other rule was tried.
+
+**Test.** `TestOnlyMemberKeepsIncarnationUnlessItMayHaveLostState`.

@@ -1,11 +1,12 @@
-# S40: member restart beside dead member
+# A witness member's restart beside an unresponsive one outlasted the leases
 
-**Found by** a model that tested membership. **State:** open. No fix has been tried.
+**Found by** a model that tested membership.
 
-**How it shows.** With one witness member unresponsive, a restart of a second takes 12 to 17 s, which leads to S39.
+**How it showed.** With one member unresponsive, a restart of a second took 12 to 17 s, which led to S39.
 
-**Cause,** from reading the code. `witness/server/incarnation.go` waits for an inheritance that needs two other members, and shares one timeout between its read and its calls to the dead member.
+**Cause.** Each attempt to inherit the ID first waited 2 s for barriers, which cannot commit without a second running member. The inheritance timeout began only after the first attempt, and the revocation waited for the dead member too.
 
-**Next step.** Answer within the lease.
+**Fix.** A starting member asks for barriers only if a quorum of the others answers. The timeout includes the first attempt, and the revocation ends at a quorum. The rule for an ID is unchanged.
+The finder's script then measured 6.5 s on a busy machine, against 8 to 9 s that are left of a lease. It has no cost.
 
-**Test.** The expected failure `S40-member-restart-beside-dead-member.py` in `test/knownbugs/scripts`.
+**Test.** `TestStartBesideUnresponsiveMemberAwaitsNoBarrier`.

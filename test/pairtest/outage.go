@@ -2,6 +2,7 @@ package pairtest
 
 import (
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -51,13 +52,16 @@ func (p *Pair) ListWitnessDirectories() (directories []string) {
 	return directories
 }
 
-// StopWitness sends signal to all members of the witness, and waits for them to end.
+// StopWitness sends signal to all members of the witness, and waits for them to end. They lose their volatile state, as in a reboot.
 func (p *Pair) StopWitness(signal syscall.Signal) {
 	var pidPaths []string
 	for _, directory := range p.ListWitnessDirectories() {
 		pidPaths = append(pidPaths, filepath.Join(directory, "witness.pid"))
 	}
 	p.StopProcesses(signal, pidPaths...)
+	for _, directory := range p.ListWitnessDirectories() {
+		require.NoError(p.t, os.RemoveAll(filepath.Join(directory, "volatile")))
+	}
 }
 
 // StartWitness starts all members of the stopped witness.

@@ -50,6 +50,9 @@ func (g *gate) interceptUnary(ctx context.Context, request any, info *grpc.Unary
 		}
 	}
 	response, err := handler(ctx, request)
+	if reply, hasHeader := response.(interface{ GetHeader() *pb.ResponseHeader }); hasHeader && err == nil {
+		g.incarnation.region.raiseRevision(reply.GetHeader().GetRevision())
+	}
 	if transaction, isTransaction := response.(*pb.TxnResponse); isTransaction && err == nil {
 		// The check follows the transaction, so no member with a backup for a disk had started before that.
 		if id, isRead := findIncarnationID(transaction); isRead && !g.incarnation.isValid(ctx, id) {

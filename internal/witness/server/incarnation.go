@@ -32,6 +32,7 @@ var inheritanceTimeout = 3 * time.Second
 // it starts raft, either a quorum of the others holds all that it ever acknowledged, or a quorum forgets the ID.
 type incarnation struct {
 	memory *incarnationMemory
+	region *resumptionRegion
 	port   *peerPort
 	// others holds the peer addresses of the other members.
 	others []string
@@ -49,8 +50,8 @@ type answer struct {
 	memoryState
 }
 
-func newIncarnation(settings *config.Witness, port *peerPort) *incarnation {
-	n := &incarnation{memory: newIncarnationMemory(), port: port, quorum: len(settings.Members)/2 + 1, checkSlot: make(chan struct{}, 1)}
+func newIncarnation(settings *config.Witness, port *peerPort, region *resumptionRegion) *incarnation {
+	n := &incarnation{memory: newIncarnationMemory(), region: region, port: port, quorum: len(settings.Members)/2 + 1, checkSlot: make(chan struct{}, 1)}
 	for _, member := range settings.Members {
 		if member != settings.GetOwnMember() {
 			n.others = append(n.others, member.PeerAddress)
@@ -104,27 +105,31 @@ func countHolders(answers []answer, id string) (count int) {
 // prepareStart returns once this member may start raft.
 func (n *incarnation) prepareStart(ctx context.Context) error {
 	var deadline time.Time
-	for attempt := 0; !n.tryInherit(); attempt++ {
+	hasQuorum := func(answers []answer) bool { return len(answers)+1 >= n.quorum }
+	for attempt := 0; ; attempt++ {
+		startedAt := time.Now()
 		answers, isHeld := n.callOthers(readPath, nil, nil), false
 		for _, answer := range answers {
 			isHeld = isHeld || answer.ID != ""
 		}
 		switch {
-		case len(answers)+1 < n.quorum:
+		// A barrier waits for its whole timeout unless a quorum of the others runs.
+		case len(answers) >= n.quorum && n.tryInherit():
+			return nil
+		case !hasQuorum(answers):
 			if deadline = (time.Time{}); attempt%50 == 0 {
 				slog.Info("the start waits for a quorum of the witness members", "answer_count", len(answers)+1, "quorum", n.quorum)
 			}
 		case isHeld && deadline.IsZero():
-			deadline = time.Now().Add(inheritanceTimeout)
+			deadline = startedAt.Add(inheritanceTimeout)
 		case isHeld && time.Now().Before(deadline):
-		case len(n.callOthers(revokePath, nil, nil))+1 >= n.quorum:
+		case hasQuorum(n.callOthers(revokePath, nil, hasQuorum)):
 			return nil
 		}
 		if err := waitForRetry(ctx); err != nil {
 			return err
 		}
 	}
-	return nil
 }
 
 // tryInherit takes an ID that a quorum of the others holds. Their barriers give each of them
@@ -163,6 +168,28 @@ func (n *incarnation) isValid(ctx context.Context, id string) bool {
 	return true
 }
 
+// readStoredID returns the ID in the database, or an empty one, and the database's revision.
+func readStoredID(ctx context.Context, kv clientv3.KV) (id string, revision int64, err error) {
+	response, err := kv.Get(ctx, witness.IncarnationKey)
+	if err != nil {
+		return "", 0, err
+	}
+	if len(response.Kvs) > 0 {
+		id = string(response.Kvs[0].Value)
+	}
+	return id, response.Header.Revision, nil
+}
+
+// resume takes over the ID of the previous process if this is the only member, and has lost nothing. It precedes the first request.
+func (n *incarnation) resume(ctx context.Context, server *etcdserver.EtcdServer, kv clientv3.KV) {
+	ctx, cancel := context.WithTimeout(server.AuthStore().WithRoot(ctx), setupTimeout)
+	defer cancel()
+	id, revision, _ := readStoredID(ctx, kv) // After an error, the empty ID starts a new incarnation.
+	if n.region.claimID(id, revision) && len(n.others) == 0 {
+		n.memory.adopt(id, n.memory.getState().Generation)
+	}
+}
+
 // start reports that etcd is ready, and returns the function that keeps a valid ID in place. That is to be called periodically.
 func (n *incarnation) start(server *etcdserver.EtcdServer, kv clientv3.KV) (maintain func(ctx context.Context) error) {
 	n.memory.setRunning(func(ctx context.Context) error {
@@ -172,15 +199,13 @@ func (n *incarnation) start(server *etcdserver.EtcdServer, kv clientv3.KV) (main
 	return func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(server.AuthStore().WithRoot(ctx), setupTimeout)
 		defer cancel()
-		response, err := kv.Get(ctx, witness.IncarnationKey)
+		id, _, err := readStoredID(ctx, kv)
 		if err != nil {
 			return err
 		}
-		var id string
-		if len(response.Kvs) > 0 {
-			id = string(response.Kvs[0].Value)
-		}
 		switch isValid := n.isValid(ctx, id); {
+		case isValid && len(n.others) == 0:
+			n.region.storeID(id)
 		case isValid && n.memory.getState().ID != id:
 			n.tryInherit()
 		case !isValid && server.Leader() == server.MemberID():
@@ -207,6 +232,9 @@ func (n *incarnation) replaceID(ctx context.Context, kv clientv3.KV, oldID strin
 	}
 	if _, err := kv.Put(ctx, witness.IncarnationKey, id); err != nil {
 		return err
+	}
+	if len(n.others) == 0 {
+		n.region.storeID(id)
 	}
 	slog.Warn("the witness has a new incarnation: no pair can fail over until it has confirmed its record", "incarnation", id)
 	return nil

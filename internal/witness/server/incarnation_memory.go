@@ -27,7 +27,7 @@ type memoryState struct {
 	IsRunning bool `json:"is_running"`
 }
 
-// incarnationMemory is the incarnation ID that one member holds. It is never written to disk.
+// incarnationMemory is the incarnation ID that one member holds. It is never written to the data directory.
 type incarnationMemory struct {
 	mutex sync.Mutex
 	state memoryState

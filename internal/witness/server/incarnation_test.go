@@ -85,6 +85,7 @@ func TestSwapIsConditionalOnLeaseAndIncarnation(t *testing.T) {
 	require.Equal(t, leased, swap(unleased, membership.Lease{}))
 
 	w.stops[0]()
+	w.removeVolatileState(0)
 	w.startMember(0)
 	restarted := swap(leased, membership.Lease{})
 	require.NotEqual(t, leased.Incarnation, restarted.Incarnation)

@@ -71,7 +71,12 @@ func serve(ctx context.Context, settings *config.Witness) (err error) {
 		return fmt.Errorf("listen on peer_address: %w", err)
 	}
 	defer port.close()
-	requestGate.incarnation = newIncarnation(settings, port)
+	region, unmapRegion, err := mapResumptionRegion(settings.RunDirectory)
+	if err != nil {
+		return fmt.Errorf("use run_directory: %w", err)
+	}
+	defer unmapRegion()
+	requestGate.incarnation = newIncarnation(settings, port, region)
 	go servePort()
 	if isEmpty {
 		if etcdConfig.ClusterState, err = chooseClusterState(ctx, settings, port); err != nil {
@@ -123,6 +128,7 @@ func runMember(ctx context.Context, settings *config.Witness, etcd *embed.Etcd, 
 		}
 	}
 	requestGate.register = newRegistrar(ctx, authStore, client)
+	requestGate.incarnation.resume(ctx, etcd.Server, client)
 	maintainIncarnation := requestGate.incarnation.start(etcd.Server, client)
 	var revocationErr error
 	for isOpen := false; ; isOpen = true {
