@@ -1,12 +1,12 @@
 # K27: a qcow2 file imported as raw, and other surprises
 
-**Suspected by** a model that compared the manual with the requirements. **State:** open.
+**Suspected by** a model that compared the manual with the requirements. **State:** fixed, apart from one suspicion that was never tried: a fork through a restored witness.
 
-**How it shows.** `volume import --format raw` copies a qcow2 file's container into the volume, prints a warning and exits with 0. `PairDown` stops firing a day after a node's last scrape. After a forced promotion, a volume can return with outdated content.
+| How it showed | Fix | Test |
+|---|---|---|
+| `volume import --format raw` copied a qcow2 file's container, warned, and exited with 0 | It is refused. A guest can write that header into a raw disk, so `--allow-qcow2-header` permits it | `TestImageCannotReadOtherFiles` |
+| `PairDown` and `NodeSilent` stopped firing a day after a node's last scrape | A recording rule remembers a node for as long as Prometheus has its target | `alerts_long_test.yml` |
+| After an emptied node's forced promotion, the peer's outdated volume returned under a report that said repaired | A volume that the promoted node had held, or whose returning copy is known to be outdated, is reported as `accepted-loss` | `TestVolumeThatPromotedNodeHasLostReturnsAsAcceptedLoss` |
+| `qemu-vms` resumed a VM that the operator had paused | It leaves that VM paused | `TestQEMUHookLeavesAPausedVMPaused` |
 
-**Cause.** A guest can write a qcow2 header into a raw disk, so the import does not guess the format. The alert finds its pairs with `max_over_time(...[1d])`.
-
-**Tried.** A script imported the container in 3 of 3 runs. The alert's rule was read, and not run.
-In one run an emptied node was promoted, and the peer's outdated volume returned. It was served, but both nodes had a `forced-promotion` report of the whole volume, marked as repaired, and a warning. So it had more than the suspected log line, but neither says that the content is outdated.
-A fork through a restored witness, which may once have been missed, was not tried.
-One part is fixed: `qemu-vms` no longer resumes a VM that the operator had paused (`TestQEMUHookLeavesAPausedVMPaused`).
+**Cost.** The promoted node has lost what would tell whether its peer was in sync, so a current copy is reported too.

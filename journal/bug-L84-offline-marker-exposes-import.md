@@ -1,11 +1,11 @@
 # L84: offline marker exposes import
 
-**Found by** a model that tested the operator's tools. **State:** open. No fix has been tried.
+**Found by** a model that tested the operator's tools. **State:** fixed.
 
-**How it shows.** If the image of an import's marker cannot be opened, clients can use the unfinished import.
+**How it showed.** If the image of an import's marker could not be opened, clients could use the unfinished import.
 
-**Cause,** from reading the code. `node/frontend.go` looks for the marker's export, and an offline volume has none.
+**Cause.** The front end looked for the marker's export, and an offline volume has none.
 
-**Next step.** The fix of L41 covers it.
+**Fix.** That of [L41](bug-L41-import-marker-tied-to-name.md): there is no marker, and the volume's own export carries the state.
 
-**Test.** The expected failure `L84-offline-marker-exposes-unfinished-import.py` in `test/knownbugs/scripts`.
+**Test.** `TestUnfinishedImportIsNotExported`.

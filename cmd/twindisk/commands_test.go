@@ -56,7 +56,8 @@ func TestCommands(t *testing.T) {
 	degraded := admin.Status{State: admin.Degraded, Problems: []string{"node b is down"}}
 	resyncing := admin.Status{Resync: admin.ResyncStatus{Running: true, CopiedBytes: 1 << 20, DoneBytes: 2 << 30, TotalBytes: 100 << 30}}
 	unchecked := admin.Status{CanFailOver: true, Unchecked: []admin.UncheckedImages{{Node: membership.NodeB, VolumeCount: 2, TotalBytes: 8192, DoneBytes: 4096}}}
-	importing := admin.Status{Volumes: []admin.Volume{newVolume("vm", 4096), newVolume("vm.importing", 4096)}}
+	importing := admin.Status{Volumes: []admin.Volume{newVolume("vm", 4096)}}
+	importing.Volumes[0].IsImporting = true
 	repaired := []divergence.Report{{Volume: "vm", Offset: 8192, Length: 8192, FirstBlock: 2, BlockCount: 2, DamagedNode: new(membership.NodeB), Repaired: true}}
 	unverifiable := []divergence.Report{{Volume: "vm", Length: 4096, Cause: divergence.Unverifiable}}
 	undecided := []divergence.Report{{Volume: "vm", Cause: divergence.Undecided}}
@@ -81,8 +82,6 @@ func TestCommands(t *testing.T) {
 		{line: "volume create new --size 4K --sparse --json", output: `"state": "ready"`, calls: `CreateVolume new 4096 sparse ["" ""]`},
 		{line: "volume create new", output: `"size" not set`, exitCode: 2},
 		{line: "volume create new --size big", output: `invalid size "big"`, exitCode: 2},
-		{line: "volume create x.importing --size 4K", output: `reserved`, exitCode: 2},
-		{line: "volume create vm --size 4K", status: importing, output: `unfinished`, exitCode: 2},
 		{line: "volume adopt old --path-b /b.img", output: `adopted`, calls: `CreateVolume old 0 adopted ["" "/b.img"]`},
 		{line: "volume adopt old --path-a a.img", output: `must be absolute`, exitCode: 2},
 		{line: "volume list --json", output: `"volumes": \[\]`},
@@ -91,7 +90,7 @@ func TestCommands(t *testing.T) {
 		{line: "switchover", status: unchecked, output: `node a holds the only proven copy`, calls: "Switchover"},
 		{line: "volume list", status: importing, output: `LIMITS\nvm +4.0 KiB +importing +no +none\n$`},
 		{line: "volume resize vm --size 8K", status: healthy, output: `vm is ready`, calls: "ResizeVolume vm 8192"},
-		{line: "volume delete vm", status: importing, output: `Deleted`, calls: "DeleteVolume vm; DeleteVolume vm.importing"},
+		{line: "volume delete vm", status: importing, output: `Deleted`, calls: "DeleteVolume vm"},
 		{line: "volume delete typo", output: `does not exist`, calls: "DeleteVolume typo"},
 		{line: "volume xml vm --target vdb", status: healthy, output: `(?s)vhost/vm\+0000002a.sock.*dev="vdb"`},
 		{line: "volume xml vm --nbd", status: healthy, output: `(?s)protocol="nbd" name="vm\+0000002a".*nbd.sock`},

@@ -29,9 +29,6 @@ func newVolumeSetCommand() *cobra.Command {
 		if cmd.Flags().Changed("burst") {
 			change.BurstSeconds = new(burst.Seconds())
 		}
-		if err := node.checkImportConflict(cmd.Context(), change.Name, true); err != nil {
-			return err
-		}
 		if err := node.SetVolumeLimits(cmd.Context(), change); err != nil {
 			return err
 		}

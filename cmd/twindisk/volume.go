@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -90,9 +89,6 @@ func createVolume(cmd *cobra.Command, node localNode, spec admin.VolumeSpec) err
 			return fmt.Errorf("path %q must be absolute, because the node opens it", path)
 		}
 	}
-	if err := node.checkImportConflict(cmd.Context(), spec.Name, false); err != nil {
-		return err
-	}
 	bar := newProgressBar(cmd, "initializing")
 	err := node.CreateVolume(cmd.Context(), spec, bar.update)
 	bar.clear()
@@ -104,19 +100,17 @@ func createVolume(cmd *cobra.Command, node localNode, spec admin.VolumeSpec) err
 
 func newVolumeImportCommand() *cobra.Command {
 	var format string
+	var allowsQCOW2Header bool
 	cmd := bindLocalNode(&cobra.Command{
 		Use: "import NAME {IMAGE --format raw|qcow2 | NBD-URI}", Short: "Create a volume with the content of an image or an NBD export", Args: cobra.ExactArgs(2),
 	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
 		if format == "" && !importer.IsNBDURI(arguments[1]) {
 			return errors.New(`required flag "format" not set: the format of an image is never guessed`)
 		}
-		if err := node.checkImportConflict(cmd.Context(), arguments[0], true); err != nil {
-			return err
-		}
 		createBar, copyBar, compareBar := newLoggedProgressBar(cmd, "initializing"), newLoggedProgressBar(cmd, "copying"), newLoggedProgressBar(cmd, "comparing")
 		err := importer.Import(cmd.Context(), node, importer.Options{
 			Name: arguments[0], Source: arguments[1], Format: importer.Format(format), Provisioning: getProvisioning(cmd),
-			NBDSocketPath: node.config.NBDSocketPath(), Warnings: cmd.ErrOrStderr(),
+			NBDSocketPath: node.config.NBDSocketPath(), AllowsQCOW2Header: allowsQCOW2Header,
 			OnCreateProgress: createBar.update, OnCopyProgress: copyBar.update, OnCompareProgress: compareBar.update,
 		})
 		for _, bar := range []*progressBar{createBar, copyBar, compareBar} {
@@ -128,6 +122,7 @@ func newVolumeImportCommand() *cobra.Command {
 		return printVolume(cmd, node, arguments[0])
 	})
 	cmd.Flags().StringVar(&format, "format", "", "the `FORMAT` of IMAGE: raw or qcow2")
+	cmd.Flags().BoolVar(&allowsQCOW2Header, "allow-qcow2-header", false, "copy a raw IMAGE as it is, although it starts with a qcow2 header")
 	completeFlag(cmd, "format", string(importer.Raw), string(importer.QCOW2))
 	addSparseFlag(cmd)
 	return cmd
@@ -157,9 +152,6 @@ func newVolumeResizeCommand() *cobra.Command {
 	cmd := bindLocalNode(&cobra.Command{
 		Use: "resize NAME --size SIZE", Short: "Grow a volume, also while a guest uses it", Args: cobra.ExactArgs(1), ValidArgsFunction: completeVolumeName,
 	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
-		if err := node.checkImportConflict(cmd.Context(), arguments[0], false); err != nil {
-			return err
-		}
 		bar := newProgressBar(cmd, "initializing")
 		err := node.ResizeVolume(cmd.Context(), arguments[0], int64(size), bar.update)
 		bar.clear()
@@ -178,20 +170,12 @@ func newVolumeDeleteCommand() *cobra.Command {
 		Use: "delete NAME", Short: "Delete a volume that no client uses", Args: cobra.ExactArgs(1), ValidArgsFunction: completeVolumeName,
 	}, func(cmd *cobra.Command, node localNode, arguments []string) error {
 		ctx, name := cmd.Context(), arguments[0]
-		if err := node.checkImportConflict(ctx, name, true); err != nil {
-			return err
-		}
 		status, err := node.readStatus(ctx)
 		if err != nil {
 			return err
 		}
 		if err := node.DeleteVolume(ctx, name); err != nil {
 			return err
-		}
-		if importer.IsUnfinished(status.Volumes, name) {
-			if err := node.DeleteVolume(ctx, name+admin.ImportMarkerSuffix); err != nil {
-				return err
-			}
 		}
 		existed := slices.ContainsFunc(status.Volumes, func(volume admin.Volume) bool { return volume.Name == name })
 		format := "Deleted volume %s."
@@ -259,18 +243,12 @@ func addPathFlags(cmd *cobra.Command, spec *admin.VolumeSpec, usageFormat string
 	}
 }
 
-// listVolumes shows the marker of an import as the state of its volume.
 func (n localNode) listVolumes(ctx context.Context) ([]listedVolume, error) {
 	status, err := n.readStatus(ctx)
 	volumes := []listedVolume{}
 	for _, volume := range status.Volumes {
 		state := volumeReady
-		if name, isMarker := strings.CutSuffix(volume.Name, admin.ImportMarkerSuffix); isMarker {
-			if slices.ContainsFunc(status.Volumes, func(other admin.Volume) bool { return other.Name == name }) {
-				continue
-			}
-			volume, state = admin.Volume{VolumeSpec: admin.VolumeSpec{Name: name}}, volumeImporting
-		} else if importer.IsUnfinished(status.Volumes, volume.Name) {
+		if volume.IsImporting {
 			state = volumeImporting
 		} else if volume.ReadySize < volume.Size {
 			state = volumeInitializing
@@ -289,21 +267,6 @@ func (n localNode) findVolume(ctx context.Context, name string) (listedVolume, e
 		return volumes[index], nil
 	}
 	return listedVolume{}, fmt.Errorf("volume %q does not exist", name)
-}
-
-// checkImportConflict refuses a marker's name and, unless allowUnfinished, a volume with an unfinished import.
-func (n localNode) checkImportConflict(ctx context.Context, name string, allowUnfinished bool) error {
-	if strings.HasSuffix(name, admin.ImportMarkerSuffix) {
-		return fmt.Errorf("volume name %q ends in %s, which is reserved for imports", name, admin.ImportMarkerSuffix)
-	}
-	if allowUnfinished {
-		return nil
-	}
-	status, err := n.readStatus(ctx)
-	if importer.IsUnfinished(status.Volumes, name) {
-		return fmt.Errorf("the import into volume %s is unfinished: repeat it, or delete the volume", name)
-	}
-	return err
 }
 
 func printVolume(cmd *cobra.Command, node localNode, name string) error {

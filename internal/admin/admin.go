@@ -141,7 +141,7 @@ const (
 	Adopted Provisioning = "adopted"
 )
 
-// ImportMarkerSuffix makes the name of the volume that marks an unfinished import.
+// ImportMarkerSuffix makes the name of the volume that marked an unfinished import before format 4.
 const ImportMarkerSuffix = ".importing"
 
 // ImportExportSuffix makes the only NBD export name of a volume whose import is unfinished.
@@ -156,6 +156,8 @@ type VolumeSpec struct {
 	// Paths holds an existing file or block device for each node. An empty path
 	// stands for volumes/NAME.img in that node's data directory.
 	Paths [2]string `json:"paths"`
+	// IsImporting means that only the importer may use the volume, until FinishImport. Such a creation replaces an unfinished import of Name.
+	IsImporting bool `json:"is_importing,omitzero"`
 	// IfNotExists makes the creation succeed if a volume with this spec exists. It is never stored.
 	IfNotExists bool `json:"if_not_exists,omitzero"`
 }
@@ -218,6 +220,8 @@ type Service interface {
 	GetStatus(ctx context.Context) (Status, error)
 	// CreateVolume returns once the volume is ready. An existing name is an error, unless its creation is unfinished or spec has IfNotExists.
 	CreateVolume(ctx context.Context, spec VolumeSpec, progress func(Progress)) error
+	// FinishImport lets clients use the volume with id, which was created with IsImporting.
+	FinishImport(ctx context.Context, id uint64) error
 	// ResizeVolume grows a volume to size bytes.
 	ResizeVolume(ctx context.Context, name string, size int64, progress func(Progress)) error
 	// DeleteVolume refuses an attached volume. Deleting a missing volume succeeds.

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
@@ -21,6 +22,9 @@ func (c *Catalog) Create(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
 	ifNotExists := spec.IfNotExists
 	spec.IfNotExists = false
 	if existing, found := c.file.Find(spec.Name); found {
+		if existing.IsImporting {
+			return existing, newImportError(spec.Name)
+		}
 		if spec.Provisioning == admin.Adopted {
 			spec.Size = existing.Size
 		}
@@ -68,6 +72,9 @@ func (c *Catalog) planVolume(t *task.Task, spec admin.VolumeSpec) (Entry, error)
 	entry.HasDigestSerial = c.file.NeedsDigestSerial(entry)
 	record, _ := c.Owner.GetRecord()
 	entry.CreationIncarnation = record.Incarnation
+	if strings.HasSuffix(spec.Name, admin.ImportMarkerSuffix) {
+		return entry, fmt.Errorf("volume name %q ends in %s, which is reserved for imports", spec.Name, admin.ImportMarkerSuffix)
+	}
 	if spec.Provisioning == admin.Adopted {
 		entry.Size = block.Size // Until the image is measured.
 	}
@@ -104,6 +111,8 @@ func (c *Catalog) Resize(t *task.Task, name string, size int64) (Entry, error) {
 	switch {
 	case !found:
 		return previous, fmt.Errorf("volume %q does not exist", name)
+	case previous.IsImporting:
+		return previous, newImportError(name)
 	case size < previous.Size:
 		return previous, fmt.Errorf("volume %s has %d bytes, and cannot shrink to %d", name, previous.Size, size)
 	case size > previous.Size && previous.ReadySize == 0:
@@ -137,11 +146,32 @@ func (c *Catalog) MarkReady(t *task.Task, initialized Entry) error {
 	return c.updateEntry(t, previous, entry)
 }
 
+// FinishImport shows clients the imported volume with id.
+func (c *Catalog) FinishImport(t *task.Task, id uint64) error {
+	previous, found := c.file.FindByID(id)
+	if !found || previous.ReadySize < previous.Size {
+		return fmt.Errorf("the volume with ID %016x is deleted or not initialized", id)
+	}
+	if !previous.IsImporting {
+		return nil
+	}
+	entry := previous
+	entry.IsImporting = false
+	return c.updateEntry(t, previous, entry)
+}
+
+func newImportError(name string) error {
+	return fmt.Errorf("the import into volume %s is unfinished: repeat it, or delete the volume", name)
+}
+
 // SetLimits applies change to the limits of its volume.
 func (c *Catalog) SetLimits(t *task.Task, change admin.LimitChange) (err error) {
 	previous, found := c.file.Find(change.Name)
 	if !found {
 		return fmt.Errorf("volume %q does not exist", change.Name)
+	}
+	if previous.IsImporting {
+		return newImportError(change.Name)
 	}
 	entry := previous
 	if entry.Limits, err = change.Apply(previous.Limits); err != nil || entry == previous && !c.isStoreDue {
@@ -216,8 +246,8 @@ func (c *Catalog) commitEntry(t *task.Task, entry Entry) error {
 func (c *Catalog) commitTombstone(t *task.Task, id uint64) error {
 	generation := c.file.GetNextGeneration(c.Owner.GetTerm())
 	entry, found := c.file.FindByID(id)
-	tombstone := metadata.Tombstone{ID: id, Generation: generation, IsUnfinished: found && entry.IsUnfinishedOn(c.Self)}
-	if _, isImporting := c.file.Find(entry.Name + admin.ImportMarkerSuffix); entry.ReadySize > 0 && !isImporting {
+	tombstone := metadata.Tombstone{ID: id, Generation: generation, IsUnfinished: found && (entry.IsUnfinishedOn(c.Self) || entry.IsImporting)}
+	if entry.ReadySize > 0 && !entry.IsImporting {
 		tombstone.NameDigest = metadata.DigestName(entry.Name)
 	}
 	return c.commitChange(t, c.file.WithTombstone(tombstone), generation)

@@ -54,8 +54,8 @@ type convergence struct {
 	next  metadata.CatalogFile
 	added []*openedVolume
 	// resized holds the previous entries of the volumes whose Size or ReadySize has changed.
-	resized      []Entry
-	hasNewLimits bool
+	resized                         []Entry
+	hasNewLimits, hasNewImportState bool
 }
 
 // prepareVolumes tries to add every volume, so that its error names all refused images. What it has done stays valid after an error.
@@ -94,6 +94,7 @@ func (s *convergence) prepareVolumes(t *task.Task, target metadata.Catalog, isIn
 			}
 		}
 		s.hasNewLimits = s.hasNewLimits || entry.Limits != previous.Limits
+		s.hasNewImportState = s.hasNewImportState || entry.IsImporting != previous.IsImporting
 		if entry != previous {
 			s.next.Catalog = s.next.With(entry)
 		}
@@ -106,7 +107,7 @@ func (s *convergence) storeResult(t *task.Task, isComplete bool) error {
 	switch {
 	case isComplete && !s.IsTrusted():
 		return s.writeFile(t, s.next)
-	case len(s.added) > 0 || len(s.resized) > 0 || s.hasNewLimits:
+	case len(s.added) > 0 || len(s.resized) > 0 || s.hasNewLimits || s.hasNewImportState:
 		return s.storeFile(t, s.next)
 	}
 	s.file, s.isStoreDue = s.next, s.isStoreDue || !s.next.Equal(s.file.Catalog)

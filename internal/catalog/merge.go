@@ -107,7 +107,7 @@ func (m merger) mergeVolumes() metadata.Catalog {
 			continue
 		}
 		if tombstone, found := preferred.FindTombstone(entry.ID); found && tombstone.Generation.Compare(entry.Generation) > 0 {
-			if !m.isForced || !tombstone.IsUnfinished || entry.ReadySize == 0 {
+			if !m.isForced || !tombstone.IsUnfinished || entry.ReadySize == 0 || entry.IsImporting {
 				continue
 			}
 			// The operator has deleted an unfinished volume, and not the one that the other node has finished.

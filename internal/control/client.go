@@ -63,6 +63,11 @@ func (c *Client) CreateVolume(ctx context.Context, spec admin.VolumeSpec, progre
 	return c.call(ctx, methodCreateVolume, spec, progress, &empty{})
 }
 
+// FinishImport implements admin.Service.
+func (c *Client) FinishImport(ctx context.Context, id uint64) error {
+	return c.call(ctx, methodFinishImport, importArguments{ID: id}, nil, &empty{})
+}
+
 // ResizeVolume implements admin.Service.
 func (c *Client) ResizeVolume(ctx context.Context, name string, size int64, progress func(admin.Progress)) error {
 	return c.call(ctx, methodResizeVolume, volumeArguments{Name: name, Size: size}, progress, &empty{})

@@ -18,6 +18,7 @@ const (
 
 	methodGetStatus          = "get-status"
 	methodCreateVolume       = "create-volume"
+	methodFinishImport       = "finish-import"
 	methodResizeVolume       = "resize-volume"
 	methodDeleteVolume       = "delete-volume"
 	methodSetVolumeLimits    = "set-volume-limits"
@@ -59,6 +60,10 @@ type empty struct{}
 type volumeArguments struct {
 	Name string `json:"name"`
 	Size int64  `json:"size,omitempty"`
+}
+
+type importArguments struct {
+	ID uint64 `json:"id,string"`
 }
 
 type vmArguments struct {

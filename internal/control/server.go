@@ -80,6 +80,9 @@ func newHandler(ctx context.Context, service admin.Service) http.Handler {
 	addMethod(r, methodCreateVolume, func(ctx context.Context, spec admin.VolumeSpec, progress progressFunc) (empty, error) {
 		return empty{}, service.CreateVolume(ctx, spec, progress)
 	})
+	addMethod(r, methodFinishImport, func(ctx context.Context, volume importArguments, _ progressFunc) (empty, error) {
+		return empty{}, service.FinishImport(ctx, volume.ID)
+	})
 	addMethod(r, methodResizeVolume, func(ctx context.Context, volume volumeArguments, progress progressFunc) (empty, error) {
 		return empty{}, service.ResizeVolume(ctx, volume.Name, volume.Size, progress)
 	})

@@ -17,6 +17,8 @@ type Volume struct {
 	Name string
 	// IsNameReused means that a deleted volume had this Name.
 	IsNameReused bool
+	// IsImporting means that only the importer may attach.
+	IsImporting bool
 	// Serial is the serial number that guests see.
 	Serial string
 	// PrecedesFormat4 means that an earlier release has created the volume.

@@ -1,7 +1,6 @@
 // Package importer copies a raw or qcow2 image, or an NBD export, into a new volume, with qemu-img over NBD.
 //
-// A marker volume, NAME.importing, exists from before the volume is created until
-// its content is durable. Being a volume, it survives crashes and failovers.
+// The volume has IsImporting from its creation until its content is durable. Its catalog entry stores that through crashes and failovers.
 package importer
 
 import (
@@ -40,13 +39,14 @@ type Options struct {
 	NBDSocketPath string
 	// These follow the creation of the volume, the copy, and the comparison with the source. The last two may be nil.
 	OnCreateProgress, OnCopyProgress, OnCompareProgress func(admin.Progress)
-	// Warnings receives a line for each likely mistake that does not stop the import.
-	Warnings io.Writer
+	// AllowsQCOW2Header lets a raw Source start as a qcow2 image does.
+	AllowsQCOW2Header bool
 }
 
 // IsUnfinished reports that an import into the volume called name is running or was interrupted.
 func IsUnfinished(volumes []admin.Volume, name string) bool {
-	return findVolume(volumes, name+admin.ImportMarkerSuffix) >= 0
+	index := findVolume(volumes, name)
+	return index >= 0 && volumes[index].IsImporting
 }
 
 // Import creates the volume with the image's content. It restarts an interrupted
@@ -63,9 +63,8 @@ func Import(ctx context.Context, service admin.Service, options Options) error {
 	if image.size == 0 {
 		return fmt.Errorf("%s is empty", options.Source)
 	}
-	if image.hasUnexpectedHeader {
-		fmt.Fprintf(options.Warnings, "Warning: %s starts with a qcow2 header, which --format raw copies as data. If it is a qcow2 image, delete volume %s and use --format qcow2.\n",
-			options.Source, options.Name)
+	if image.hasUnexpectedHeader && !options.AllowsQCOW2Header {
+		return fmt.Errorf("%s starts with a qcow2 header: use --format qcow2 if it is a qcow2 image, or add --allow-qcow2-header if it is a guest's raw disk", options.Source)
 	}
 	if err := checkIntegrity(ctx, image); err != nil {
 		return fmt.Errorf("%s is truncated or damaged: copy it again, or repair a copy with `qemu-img check -r all`: %w", options.Source, err)
@@ -102,24 +101,17 @@ func Import(ctx context.Context, service admin.Service, options Options) error {
 		}
 		return nil
 	}
-	spec := admin.VolumeSpec{Name: options.Name, Size: size, Provisioning: options.Provisioning}
-	marker := admin.VolumeSpec{Name: options.Name + admin.ImportMarkerSuffix, Size: block.Size, Provisioning: admin.Sparse, IfNotExists: true}
-	if err := service.CreateVolume(ctx, marker, func(admin.Progress) {}); err != nil {
-		return fmt.Errorf("create the import's marker: %w", err)
+	spec := admin.VolumeSpec{Name: options.Name, Size: size, Provisioning: options.Provisioning, IsImporting: true}
+	if err = copyImage(ctx, service, image, options, spec); err == nil || hasNoUnfinishedImport(ctx, service, options.Name) {
+		return err // The node may have refused the volume, so there is nothing to finish.
 	}
-	if err := copyImage(ctx, service, image, options, spec, index >= 0); err != nil {
-		if isVolumeAbsent(ctx, service, options.Name) && service.DeleteVolume(ctx, marker.Name) == nil {
-			return err // The node has refused the volume, so there is nothing to finish.
-		}
-		return fmt.Errorf("%w; repeat the command to finish, or delete volume %s", err, options.Name)
-	}
-	return service.DeleteVolume(ctx, marker.Name)
+	return fmt.Errorf("%w; repeat the command to finish, or delete volume %s", err, options.Name)
 }
 
-// isVolumeAbsent reports that the node serves, and has no volume called name.
-func isVolumeAbsent(ctx context.Context, service admin.Service, name string) bool {
+// hasNoUnfinishedImport reports that the node serves, and has no unfinished import called name.
+func hasNoUnfinishedImport(ctx context.Context, service admin.Service, name string) bool {
 	status, err := service.GetStatus(ctx)
-	return err == nil && status.Serving && findVolume(status.Volumes, name) < 0
+	return err == nil && status.Serving && !IsUnfinished(status.Volumes, name)
 }
 
 // findVolume returns the index of the volume called name, or -1.
@@ -127,15 +119,19 @@ func findVolume(volumes []admin.Volume, name string) int {
 	return slices.IndexFunc(volumes, func(volume admin.Volume) bool { return volume.Name == name })
 }
 
-func copyImage(ctx context.Context, service admin.Service, image *source, options Options, spec admin.VolumeSpec, isRestart bool) error {
-	if isRestart { // The copy skips zeros, so it needs a new volume.
-		if err := service.DeleteVolume(ctx, options.Name); err != nil {
-			return err
-		}
-	}
+// copyImage creates the volume of spec, fills it and finishes its import.
+func copyImage(ctx context.Context, service admin.Service, image *source, options Options, spec admin.VolumeSpec) error {
 	if err := service.CreateVolume(ctx, spec, options.OnCreateProgress); err != nil {
 		return err
 	}
+	status, err := service.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if !IsUnfinished(status.Volumes, options.Name) {
+		return fmt.Errorf("volume %s was deleted meanwhile", options.Name)
+	}
+	id := status.Volumes[findVolume(status.Volumes, options.Name)].ID
 	exportName := options.Name + admin.ImportExportSuffix
 	target := formatTargetName(exportName, options)
 	if err := runTool(ctx, image, &progressParser{totalBytes: image.size, onProgress: options.OnCopyProgress},
@@ -153,7 +149,7 @@ func copyImage(ctx context.Context, service admin.Service, image *source, option
 	if err := errors.Join(compareImage(ctx, image, exportName, options), image.checkFileSize()); err != nil {
 		return fmt.Errorf("%s has changed during the copy or is unreadable, so stop its VM first: %w", options.Source, err)
 	}
-	return nil
+	return service.FinishImport(ctx, id)
 }
 
 func compareImage(ctx context.Context, image *source, exportName string, options Options) error {

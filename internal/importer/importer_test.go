@@ -66,7 +66,7 @@ func TestImportIsRepeatableAndNeverOverwrites(t *testing.T) {
 		require.ErrorContains(t, Import(t.Context(), f.service, options), "in use")
 
 		f.requireContent(t, content)
-		require.Equal(t, []string{`CreateVolume vm00.importing 4096 sparse ["" ""]`, `CreateVolume vm00 1048576 sparse ["" ""]`, "DeleteVolume vm00.importing"}, f.service.ListCalls())
+		require.Equal(t, []string{`CreateVolume vm00 1048576 sparse ["" ""]`, "FinishImport"}, f.service.ListCalls())
 	}
 }
 
@@ -79,7 +79,8 @@ func TestFailedCopyStaysUnfinishedUntilRepeated(t *testing.T) {
 
 	require.NoError(t, Import(t.Context(), f.service, f.options))
 	require.False(t, IsUnfinished(f.service.Status.Volumes, "vm00"))
-	require.Contains(t, f.service.ListCalls(), "DeleteVolume vm00")
+	creation := `CreateVolume vm00 1048576 sparse ["" ""]`
+	require.Equal(t, []string{creation, creation, "FinishImport"}, f.service.ListCalls())
 	f.requireContent(t, content)
 }
 
@@ -116,10 +117,10 @@ func TestImageCannotReadOtherFiles(t *testing.T) {
 		require.Empty(t, f.service.ListCalls())
 
 		f.options.Format = Raw // The header is then only data.
-		var warnings bytes.Buffer
-		f.options.Warnings = &warnings
+		require.ErrorContains(t, Import(t.Context(), f.service, f.options), "starts with a qcow2 header")
+		require.Empty(t, f.service.ListCalls())
+		f.options.AllowsQCOW2Header = true
 		require.NoError(t, Import(t.Context(), f.service, f.options))
-		require.Contains(t, warnings.String(), "starts with a qcow2 header")
 		header, err := os.ReadFile(f.options.Source)
 		require.NoError(t, err)
 		f.requireContent(t, header)

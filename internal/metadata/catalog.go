@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
@@ -280,12 +281,29 @@ func decodeCatalog(content []byte) (CatalogFile, error) {
 	if stored.Deleting != nil {
 		file.Catalog, file.Removals = file.WithTombstone(migrateTombstone(stored.Deleting.ID)), []CatalogEntry{*stored.Deleting}
 	}
+	file.migrateImportMarkers()
 	for _, entry := range file.Removals {
 		if err := entry.Validate(); err != nil {
 			return file, err
 		}
 	}
 	return file, file.Validate()
+}
+
+// migrateImportMarkers deletes each volume that has marked an unfinished import before format 4, and sets IsImporting of the marked one.
+func (f *CatalogFile) migrateImportMarkers() {
+	for _, marker := range f.Volumes {
+		name, isMarker := strings.CutSuffix(marker.Name, admin.ImportMarkerSuffix)
+		if !isMarker || marker.Size != block.Size {
+			continue
+		}
+		if entry, found := f.Find(name); found {
+			entry.IsImporting = true
+			f.Catalog = f.With(entry)
+		}
+		generation := Generation{Term: marker.Generation.Term, Counter: marker.Generation.Counter + 1}
+		f.Catalog, f.Removals = f.WithTombstone(Tombstone{ID: marker.ID, Generation: generation}), append(f.Removals, marker)
+	}
 }
 
 // migrateTombstone returns a tombstone that follows every entry of format 1.

@@ -168,7 +168,7 @@ func TestRulesAndDashboardUseExportedMetrics(t *testing.T) {
 }
 
 func TestAlertRules(t *testing.T) {
-	runPromtool(t, "", "test", "rules", monitoringDirectory+"alerts_test.yml")
+	runPromtool(t, "", "test", "rules", monitoringDirectory+"alerts_test.yml", monitoringDirectory+"alerts_long_test.yml")
 }
 
 func TestDashboardCountsSilentPairAsUnableToFailOver(t *testing.T) {

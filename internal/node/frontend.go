@@ -114,7 +114,6 @@ func (f *frontend) replaceExports(set export.Set) (previous export.Set, obsolete
 	return previous, obsolete
 }
 
-// openServers holds the mutex throughout, so that no client sees a volume without the marker of its import.
 func (f *frontend) openServers() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -189,7 +188,7 @@ func (f *frontend) findServer(name string, isImporter bool) (*volumeServer, erro
 }
 
 func (f *frontend) isImportingLocked(name string) bool {
-	return f.servers[name+admin.ImportMarkerSuffix] != nil
+	return f.servers[name].volume.IsImporting
 }
 
 // RemoveExport implements export.Frontend.

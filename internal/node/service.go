@@ -98,6 +98,10 @@ func (s *service) CreateVolume(ctx context.Context, spec admin.VolumeSpec, progr
 	return s.runCommand(ctx, progress, func(t *task.Task, operation admin.Operation) error { return s.pair.CreateVolume(t, spec, operation) })
 }
 
+func (s *service) FinishImport(ctx context.Context, id uint64) error {
+	return s.runCommand(ctx, nil, func(t *task.Task, operation admin.Operation) error { return s.pair.FinishImport(t, id, operation) })
+}
+
 func (s *service) ResizeVolume(ctx context.Context, name string, size int64, progress func(admin.Progress)) error {
 	return s.runCommand(ctx, progress, func(t *task.Task, operation admin.Operation) error {
 		return s.pair.ResizeVolume(t, name, size, operation)

@@ -220,6 +220,7 @@ func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, other summa
 		case isForced && !isPrimary && !own.IsIncomplete():
 			// The operator has accepted the loss of all its writes.
 			p.logger.Error("the promoted node has never had the volume, and this node's copy may lack acknowledged writes", "volume", entry.Name)
+			p.Post(func() { p.reportOutdatedVolume(entry) })
 			return v.AcceptOutdatedContent(t)
 		}
 		return own, err

@@ -40,7 +40,7 @@ func (p *Pair) listExports() (exports []export.Volume) {
 			v.SetGuestSize(v.entry.ReadySize)
 			exports = append(exports, export.Volume{
 				ID: v.entry.ID, Name: v.entry.Name, IsNameReused: v.entry.IsNameReused, Executor: v.Executor, Device: v.Volume, Size: v.entry.ReadySize,
-				Limits: v.entry.Limits, PrecedesFormat4: v.entry.CreationTerm == 0, Serial: p.catalog.GetSerial(v.entry),
+				Limits: v.entry.Limits, IsImporting: v.entry.IsImporting, PrecedesFormat4: v.entry.CreationTerm == 0, Serial: p.catalog.GetSerial(v.entry),
 			})
 		}
 	}
@@ -52,7 +52,8 @@ func (p *Pair) matchesReadyVolumes(exports []export.Volume) bool {
 		if !v.isAvailable() {
 			continue
 		}
-		if len(exports) == 0 || exports[0].Device != block.Device(v.Volume) || exports[0].Size != v.entry.ReadySize || exports[0].Limits != v.entry.Limits {
+		if len(exports) == 0 || exports[0].Device != block.Device(v.Volume) || exports[0].Size != v.entry.ReadySize || exports[0].Limits != v.entry.Limits ||
+			exports[0].IsImporting != v.entry.IsImporting {
 			return false
 		}
 		exports = exports[1:]

@@ -28,6 +28,12 @@ var errStateChanged = errors.New("the pair changed its state meanwhile, so repea
 func (p *Pair) CreateVolume(t *task.Task, spec admin.VolumeSpec, operation admin.Operation) error {
 	var entry catalog.Entry
 	err := p.changeCatalog(t, operation, func() (err error) {
+		// An import skips zeros, so it needs a new volume.
+		if existing, _ := p.catalog.Find(spec.Name); spec.IsImporting && existing.IsImporting {
+			if _, err = p.deleteVolumeLocked(t, spec.Name); err != nil {
+				return err
+			}
+		}
 		if err = p.completeImageBeforeAdoption(t, spec); err == nil {
 			entry, err = p.catalog.Create(t, spec)
 		}
@@ -37,6 +43,17 @@ func (p *Pair) CreateVolume(t *task.Task, spec admin.VolumeSpec, operation admin
 		return err
 	}
 	return p.initializeVolume(t, entry, operation)
+}
+
+// FinishImport returns once clients can use the volume with id.
+func (p *Pair) FinishImport(t *task.Task, id uint64, operation admin.Operation) error {
+	if err := p.changeCatalog(t, operation, func() error { return p.catalog.FinishImport(t, id) }); err != nil {
+		return err
+	}
+	if v := p.findVolume(id); v == nil || v.entry.IsImporting {
+		return errStateChanged
+	}
+	return nil
 }
 
 // ResizeVolume grows a volume to size bytes, and returns once guests see the new size.
@@ -81,19 +98,22 @@ func (p *Pair) SetVolumeLimits(t *task.Task, change admin.LimitChange, operation
 // DeleteVolume deletes a volume that no client uses.
 func (p *Pair) DeleteVolume(t *task.Task, name string, operation admin.Operation) error {
 	var entry catalog.Entry
-	err := p.changeCatalog(t, operation, func() error {
-		var found bool
-		if entry, found = p.catalog.Find(name); found {
-			if err := p.exporter.RemoveVolume(t, name); err != nil {
-				return err
-			}
-		}
-		return p.catalog.Delete(t, name)
-	})
+	err := p.changeCatalog(t, operation, func() (err error) { entry, err = p.deleteVolumeLocked(t, name); return err })
 	if err == nil && p.findVolume(entry.ID) != nil {
 		return errStateChanged
 	}
 	return err
+}
+
+// deleteVolumeLocked runs within changeCatalog, and returns the entry that name had.
+func (p *Pair) deleteVolumeLocked(t *task.Task, name string) (catalog.Entry, error) {
+	entry, found := p.catalog.Find(name)
+	if found {
+		if err := p.exporter.RemoveVolume(t, name); err != nil {
+			return entry, err
+		}
+	}
+	return entry, p.catalog.Delete(t, name)
 }
 
 // changeCatalog runs change, and shows its result to guests once every node that the record lists has it.

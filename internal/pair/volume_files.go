@@ -8,7 +8,9 @@ import (
 	"sync/atomic"
 
 	"twindisk/internal/admin"
+	"twindisk/internal/block"
 	"twindisk/internal/catalog"
+	"twindisk/internal/divergence"
 	"twindisk/internal/imagecheck"
 	"twindisk/internal/replica"
 	"twindisk/internal/replication"
@@ -53,6 +55,9 @@ func (v *volume) getStoredLogOffset() writelog.Offset {
 func (v *volume) CreateReplica(t *task.Task, size int64, content replica.Content) error {
 	if content >= replica.NeedsResync && v.entry.ReadySize > 0 && v.entry.Identities[v.pair.options.Self] != "" {
 		v.pair.reportLostData("has found no metadata of volume " + v.entry.Name)
+		if v.pair.isPromoted() { // This node may have served the volume alone, and only the peer's copy is left.
+			v.pair.reportOutdatedVolume(v.entry)
+		}
 	}
 	v.pair.startGroupLog(t)
 	minOffset := v.getStoredLogOffset()
@@ -65,6 +70,13 @@ func (v *volume) CreateReplica(t *task.Task, size int64, content replica.Content
 	v.pair.reserveSpace(t, v, size)
 	v.isInitialized = true
 	return v.pair.watchImage(t, v)
+}
+
+// reportOutdatedVolume reports that a volume returns after a forced promotion with content that may lack acknowledged writes.
+func (p *Pair) reportOutdatedVolume(entry catalog.Entry) {
+	p.reporter.AddReports([]divergence.Report{{
+		Volume: entry.Name, Length: entry.ReadySize, BlockCount: entry.ReadySize / block.Size, Time: p.options.WallClock(), Cause: divergence.AcceptedLoss,
+	}})
 }
 
 func (v *volume) AllocateImage(t *task.Task) error {

@@ -71,7 +71,7 @@ func (r *Reporter) ListUnacknowledgedWarnings() (warnings []string) {
 			"check the disk of any node that it names as damaged, and then run `twindisk acknowledge`", count))
 	}
 	if count := r.countUnacknowledged(r.summary.acceptanceTimes); count > 0 {
-		warnings = append(warnings, fmt.Sprintf("%d ranges hold accepted content that matched no checksum, and may be torn or damaged: "+
+		warnings = append(warnings, fmt.Sprintf("%d ranges hold accepted content that no current checksum confirms, and may be outdated, torn or damaged: "+
 			"see `twindisk verify report`, check the guests' data, and then run `twindisk acknowledge`", count))
 	}
 	return warnings

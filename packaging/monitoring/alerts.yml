@@ -2,8 +2,13 @@
 groups:
   - name: twindisk
     rules:
+      - record: twindisk:known_node
+        # A node is known for a day after its last scrape, and for as long as it remains a target.
+        expr: >-
+          group by (pair, node, job, instance) (max_over_time(twindisk_status_available[1d]))
+          or (group by (pair, node, job, instance) (max_over_time(twindisk:known_node[1d])) and on (job, instance) up)
       - alert: TwindiskPairDown
-        expr: max by (pair) (max_over_time(twindisk_status_available[1d])) unless on (pair) (twindisk_serving == 1)
+        expr: max by (pair) (twindisk:known_node) unless on (pair) (twindisk_serving == 1)
         for: 30s
         labels: { severity: critical }
         annotations:
@@ -15,7 +20,7 @@ groups:
         annotations:
           summary: "Both nodes of pair {{ $labels.pair }} serve guests: stop one"
       - alert: TwindiskNodeSilent
-        expr: count by (pair) (max by (pair, node) (max_over_time(twindisk_status_available[1d])) unless on (pair, node) (twindisk_status_available == 1))
+        expr: count by (pair) (max by (pair, node) (twindisk:known_node) unless on (pair, node) (twindisk_status_available == 1))
         for: 2m
         labels: { severity: warning }
         annotations:

@@ -27,13 +27,18 @@ func TestImportFromNBDClonesAndMovesAVolume(t *testing.T) {
 	f.RequireRefusal(nodeA, `"format" not set`, "volume", "import", "other", "image.raw")
 }
 
+// beginImport leaves the volume with name as an interrupted import does.
+func (f *fixture) beginImport(t *testing.T, name string) {
+	spec := admin.VolumeSpec{Name: name, Size: block.Size, Provisioning: admin.Sparse, IsImporting: true}
+	require.NoError(t, f.GetService(nodeA).CreateVolume(t.Context(), spec, func(admin.Progress) {}))
+}
+
 func TestUnfinishedImportIsNotExported(t *testing.T) {
 	f := startFixture(t)
-	qualifiedName := f.GetStatus(nodeA).Volumes[0].QualifiedName
 	f.RequireRefusal(nodeA, "has no unfinished import", "volume", "import", "copy", f.formatURI(nodeA, "vm00"+admin.ImportExportSuffix))
-	// An interrupted import leaves its marker beside the volume.
-	marker := admin.VolumeSpec{Name: "vm00" + admin.ImportMarkerSuffix, Size: block.Size, Provisioning: admin.Sparse}
-	require.NoError(t, f.GetService(nodeA).CreateVolume(t.Context(), marker, func(admin.Progress) {}))
+	f.RunCommand(nodeA, 0, "volume", "delete", "vm00")
+	f.beginImport(t, "vm00")
+	qualifiedName := f.GetStatus(nodeA).Volumes[0].QualifiedName
 	for _, primary := range pairtest.Nodes {
 		f.MakePrimary(primary)
 		for _, name := range []string{"vm00", qualifiedName} {
@@ -43,5 +48,7 @@ func TestUnfinishedImportIsNotExported(t *testing.T) {
 			require.Contains(t, string(output), "is unfinished")
 		}
 		f.RequireRefusal(primary, "is unfinished", "volume", "snapshot", "create", "vm00", "backup")
+		f.RequireRefusal(primary, "is unfinished", "volume", "create", "vm00", "--size", "4K", "--sparse", "--if-not-exists")
+		f.RequireRefusal(primary, "is unfinished", "volume", "resize", "vm00", "--size", "8K")
 	}
 }

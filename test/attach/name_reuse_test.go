@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"twindisk/internal/admin"
 	"twindisk/test/pairtest"
 )
 
@@ -61,9 +60,8 @@ func TestRepeatedImportDoesNotReuseTheName(t *testing.T) {
 	f := startFixture(t)
 	image := filepath.Join(t.TempDir(), "image")
 	require.NoError(t, os.WriteFile(image, pairtest.GenerateData(1, 1<<20), 0o600))
-	// An interrupted import leaves its marker beside the volume.
-	require.NoError(t, f.GetService(nodeA).CreateVolume(t.Context(), admin.VolumeSpec{Name: "vm00.importing", Size: 4096, Provisioning: admin.Sparse}, func(admin.Progress) {}))
-	f.requireVMFailsToStart(f.listNBDVMArguments("vm00"), "is unfinished")
-	f.RunCommand(nodeA, 0, "volume", "import", "vm00", image, "--format=raw")
-	f.requireVMsStart(f.GetPath(nodeA, "vhost/vm00.sock"), "vm00")
+	f.beginImport(t, "imported")
+	f.requireVMFailsToStart(f.listNBDVMArguments("imported"), "is unfinished")
+	f.RunCommand(nodeA, 0, "volume", "import", "imported", image, "--format=raw")
+	f.requireVMsStart(f.GetPath(nodeA, "vhost/imported.sock"), "imported")
 }

@@ -63,6 +63,18 @@ func (s *Service) CreateVolume(ctx context.Context, spec admin.VolumeSpec, progr
 	})
 }
 
+// FinishImport implements admin.Service.
+func (s *Service) FinishImport(ctx context.Context, id uint64) error {
+	return s.recordCall(ctx, "FinishImport", nil, func() {
+		s.Status.Volumes = slices.Clone(s.Status.Volumes)
+		for index := range s.Status.Volumes {
+			if volume := &s.Status.Volumes[index]; volume.ID == id {
+				volume.IsImporting = false
+			}
+		}
+	})
+}
+
 // ResizeVolume implements admin.Service.
 func (s *Service) ResizeVolume(ctx context.Context, name string, size int64, progress func(admin.Progress)) error {
 	return s.recordCall(ctx, fmt.Sprintf("ResizeVolume %s %d", name, size), progress, nil)
