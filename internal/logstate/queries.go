@@ -93,9 +93,6 @@ func (s *State) CollectUncertainBlocks(position writelog.Position, bounds ranges
 // HasStartedSync reports that the log has the start of a sync, but not its result.
 func (s *State) HasStartedSync() bool { return s.hasStartedSync }
 
-// HasEndedRejection reports that the latest Synced entry has removed a block from the Rejected set.
-func (s *State) HasEndedRejection() bool { return s.hasEndedRejection }
-
 // HasUnsyncedRecords reports a completed write whose sync has no recorded result.
 func (s *State) HasUnsyncedRecords() bool { return len(s.unsynced)+len(s.syncing) > 0 }
 

@@ -33,6 +33,8 @@ type Progress struct {
 	HasLostWrites bool `json:"has_lost_writes"`
 	// HasLostRecords means that the log may also lack writes that either node holds. A failed sync loses no record.
 	HasLostRecords bool `json:"has_lost_records"`
+	// MayHaveUnlistedWrites means that a mark or a marked block may stem from a format before 4, which wrote the image before the record was durable.
+	MayHaveUnlistedWrites bool `json:"may_have_unlisted_writes,omitzero"`
 	// HasServedAlone means that the replica has recorded a write without its peer since the last merge.
 	HasServedAlone bool `json:"has_served_alone,omitzero"`
 	// HasOnlyAssumed means that every Accepted block is a torn write, and none stems from a promotion.
@@ -67,8 +69,8 @@ type State struct {
 	versions versionIndex
 	recordQueue
 	// unsynced holds the completed writes that no sync covers yet, and syncing those that the started sync covers.
-	unsynced, syncing                 []writelog.Position
-	hasStartedSync, hasEndedRejection bool
+	unsynced, syncing []writelog.Position
+	hasStartedSync    bool
 }
 
 // ApplyAll applies the encoded entries, up to the first malformed one.
@@ -246,13 +248,11 @@ func (s *State) markSynced(r *record) {
 		s.HasOnlyAssumed = s.HasOnlyAssumed || !s.Sets.Overlaps(blockset.Accepted, MaxBlocks)
 		s.Sets.Add(blockset.Accepted, r.getBlocks())
 	default:
-		s.hasEndedRejection = s.hasEndedRejection || s.Sets.Overlaps(blockset.Rejected, r.getBlocks())
 		s.Sets.Remove(blockset.Rejected, r.getBlocks())
 	}
 }
 
 func (s *State) finishSync() {
-	s.hasEndedRejection = false
 	isClean := s.Sets.IsEmpty() && s.versions.blocks.IsEmpty()
 	for _, position := range s.syncing {
 		if r := s.findRecord(position); isClean && r.isInTable && r.flags == 0 {

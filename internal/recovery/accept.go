@@ -63,8 +63,13 @@ func (b *Block) mayHoldTornWrite(side Side, required Version) bool {
 	}) && !faultpoint.IsActive("reject-torn-block")
 }
 
-// mayHoldUnlistedWrite reports that both nodes have lost power while the block's region was marked, and have their own images and logs.
+// mayHoldUnlistedWrite reports that the block was marked at an outage by an earlier format, whose logs could lose the record of an applied write.
 func (b *Block) mayHoldUnlistedWrite() bool {
+	return b.wasMarkedAtOutage() && (!b.Sides[Local].ListsAllWrites || !b.Sides[Peer].ListsAllWrites)
+}
+
+// wasMarkedAtOutage reports that both nodes have lost power while the block's region was marked, and have their own images and logs.
+func (b *Block) wasMarkedAtOutage() bool {
 	local, peer := b.getSides(Local)
 	return local.isUnrefuted() && peer.isUnrefuted() && (local.Sets & peer.Sets).Has(blockset.Unresolved)
 }

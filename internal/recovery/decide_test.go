@@ -63,6 +63,8 @@ func parseEvidence(t *testing.T, line string) (e Evidence) {
 			e.HasServedAlone = true
 		case key == "diverged":
 			e.IsDiverged = true
+		case key == "lists-all-writes":
+			e.ListsAllWrites = true
 		case key == "lost-writes":
 			e.HasLostWrites = true
 		case key == "mismatches":

@@ -27,8 +27,8 @@ func (b *Block) overwriteFrom(source Side, required Version) (Decision, checksum
 		decision.KeepsOverwritten = !b.holdsKnownVersion(source.GetOpposite()) && !faultpoint.IsActive("discard-unexplained-bytes")
 		if !target.isExplainedByWrite(good) && !faultpoint.IsActive("silent-merge-repair") {
 			decision.Cause, decision.IsDamaged[source.GetOpposite()] = divergence.ChecksumMismatch, true
-			// An unlisted write may have repeated the content of a superseded version.
-			decision.KeepsOverwritten = decision.KeepsOverwritten || b.mayHoldUnlistedWrite() && b.holdsKnownVersion(source.GetOpposite())
+			// A write whose record a damaged log has lost may have repeated the content of a superseded version.
+			decision.KeepsOverwritten = decision.KeepsOverwritten || b.wasMarkedAtOutage() && b.holdsKnownVersion(source.GetOpposite())
 		}
 	}
 	if target.IsDiverged && decision.Cause != "" && !target.IsUnreadable {

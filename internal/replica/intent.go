@@ -3,13 +3,14 @@ package replica
 import (
 	"time"
 
+	"twindisk/internal/blockset"
 	"twindisk/internal/logstate"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/writelog"
 )
 
-// This file bounds the writes that a power loss can take out of the log. A region's
-// intent entry is durable before any write to it whose own entry is not.
+// This file bounds the writes that a power loss can take out of the log: repairs, and any write if the log's first file
+// is damaged too. A region's intent entry is durable in both files before any write to it whose own entry is not.
 
 // burstWindow is how close two misses must be for the second to mark twice as many regions.
 const burstWindow = time.Second
@@ -30,6 +31,10 @@ const intentRedundancy = writelog.BothFiles
 
 // markIntent returns the log offset that must be committed before a write to blocks starts.
 func (r *Replica) markIntent(blocks rangeset.Range) writelog.Offset {
+	if r.state.MayHaveUnlistedWrites && !r.state.Sets.Overlaps(blockset.Unresolved, r.GetBlocks()) {
+		// Recover has committed the records of the earlier format's process, and no power loss has erased any.
+		r.state.MayHaveUnlistedWrites, r.snapshots.isRequested = false, true
+	}
 	m := &r.marker
 	m.touched.Add(blocks)
 	if m.pendingOffset != 0 && r.log.IsCommitted(m.pendingOffset, intentRedundancy) {

@@ -25,6 +25,8 @@ type Summary struct {
 	IsRestored bool `json:"is_restored"`
 	// MismatchCount is recovery.VolumeEvidence.MismatchCount.
 	MismatchCount int `json:"mismatch_count"`
+	// MayHaveUnlistedWrites is logstate.Progress.MayHaveUnlistedWrites.
+	MayHaveUnlistedWrites bool `json:"may_have_unlisted_writes,omitzero"`
 	// IsOverwritePermitted follows Replica.PermitOverwrite.
 	IsOverwritePermitted bool `json:"is_overwrite_permitted,omitzero"`
 	// Differences, Marked and Recorded are the results of CollectDifferences, CollectMarked and CollectRecorded.
@@ -44,7 +46,7 @@ func (s *Summary) IsIncomplete() bool { return s.IsOutdated && !s.IsRestored }
 func (s *Summary) GetEvidence(isListed bool) recovery.VolumeEvidence {
 	return recovery.VolumeEvidence{
 		IsListed: isListed, HasLostWrites: s.HasLostWrites, Checkpoint: s.Checkpoint, MismatchCount: s.MismatchCount,
-		IsOverwritePermitted: s.IsOverwritePermitted,
+		IsOverwritePermitted: s.IsOverwritePermitted, ListsAllWrites: !s.MayHaveUnlistedWrites,
 	}
 }
 
@@ -78,7 +80,8 @@ func (r *Replica) GetSummary() Summary {
 		Position: r.state.Position, Checkpoint: r.state.Checkpoint, PeerSync: writelog.LoadPeerSync(r.tail), MismatchCount: r.state.MismatchCount,
 		HasLostWrites: health.HasLostWrites || health.IsOutdated, HasLostRecords: r.state.HasLostRecords || health.IsOutdated,
 		IsOutdated: health.IsOutdated, IsRestored: health.IsRestored, IsOverwritePermitted: r.state.IsOverwritePermitted,
-		Differences: *r.CollectDifferences(), Marked: *r.CollectMarked(), Recorded: *r.CollectRecorded(),
+		MayHaveUnlistedWrites: r.state.MayHaveUnlistedWrites,
+		Differences:           *r.CollectDifferences(), Marked: *r.CollectMarked(), Recorded: *r.CollectRecorded(),
 	}
 }
 
@@ -95,7 +98,7 @@ func (r *Replica) HasMarked() bool {
 	return r.state.Sets.GetDefects() == 0 && r.state.Sets.Overlaps(blockset.Unresolved, r.GetBlocks())
 }
 
-// CollectMarked returns the blocks that may hold a write which no log lists. They are compared in the background.
+// CollectMarked returns the blocks that may hold a repair which no log lists, or a write whose log file is damaged. They are compared in the background.
 func (r *Replica) CollectMarked() *rangeset.Set {
 	marked := r.state.Sets.Collect(blockset.Unresolved &^ r.getResyncKinds())
 	marked.Remove(rangeset.Between(r.blockCount, logstate.MaxBlocks.End()))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"twindisk/internal/faultpoint"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
@@ -16,6 +17,9 @@ type Sync struct {
 	onPartDone   func(error)
 	pendingCount int
 	err          error
+	// endOffset is committed last, together with the result of the image's sync.
+	endOffset        writelog.Offset
+	awaitsLastCommit bool
 }
 
 // Bind prepares s for r. onDone receives the result of each Start, possibly before Start returns.
@@ -26,18 +30,24 @@ func (s *Sync) Bind(r *Replica, onDone func(error)) {
 	s.replica, s.onDone = r, onDone
 }
 
-// Start syncs the image, and commits the log in parallel. LogFirst writes need only their ends in the log, and those with a payload nothing.
-func (s *Sync) Start() {
+// Start syncs the image, and then commits the log with the result. LogFirst writes need only their ends in the log, and those with a payload nothing.
+func (s *Sync) Start() { s.start(true) }
+
+// StartCheckpoint is Start for a sync that no guest relies on. It commits the log in parallel, without the result.
+func (s *Sync) StartCheckpoint() { s.start(false) }
+
+func (s *Sync) start(commitsResult bool) {
 	r := s.replica
-	needsImage := r.needsImageSync()
-	offset, redundancy := r.syncer.early.startSync(r.log.GetEnd()), writelog.FirstFile
-	// A sole replica whose log lacks a position that its peer has checkpointed would count as rolled back.
-	if !r.log.IsCommitted(r.reachOffset, writelog.BothFiles) {
-		redundancy = writelog.BothFiles
-	} else if !needsImage {
+	needsImage, offset, redundancy := r.needsImageSync(), r.log.GetEnd(), writelog.FirstFile
+	s.pendingCount, s.err, s.endOffset, s.awaitsLastCommit = 3, nil, 0, commitsResult
+	switch {
+	case !r.log.IsCommitted(r.reachOffset, writelog.BothFiles):
+		redundancy = writelog.BothFiles // A sole replica whose log lacks a position that its peer has checkpointed would count as rolled back.
+	case !needsImage:
 		offset = 0
+	case commitsResult:
+		s.endOffset, offset = offset, 0
 	}
-	s.pendingCount, s.err = 3, nil
 	if needsImage {
 		r.SyncImage(s.onPartDone)
 	} else {
@@ -60,9 +70,9 @@ func (s *Sync) handlePartDone(err error) {
 	s.pendingCount--
 	switch {
 	case s.pendingCount > 0:
-	case s.err == nil && !s.replica.log.IsCommitted(s.replica.syncer.requiredOffset, writelog.FirstFile):
-		s.pendingCount = 1
-		s.replica.log.Commit(s.replica.syncer.requiredOffset, writelog.FirstFile, s.onPartDone)
+	case s.err == nil && s.awaitsLastCommit:
+		s.pendingCount, s.awaitsLastCommit = 1, false
+		s.replica.log.Commit(max(s.endOffset, s.replica.syncer.requiredOffset), writelog.FirstFile, s.onPartDone)
 	default:
 		s.onDone(s.err)
 	}
@@ -85,10 +95,9 @@ type syncer struct {
 	failureCount int
 	// covered waits for the running sync, and next for the one after it.
 	covered, next, spare []func(error)
-	// requiredOffset follows the result of the latest sync that ended a rejection. If a power loss
-	// erased that result, a later write that tears the flushed block would leave it unreadable.
+	// requiredOffset follows the result of the latest successful sync. If a power loss erased
+	// that result, damage to a flushed write would look like a write that the power loss has undone or torn.
 	requiredOffset writelog.Offset
-	early          earlyCommit
 }
 
 func (s *syncer) initialize(r *Replica) {
@@ -145,7 +154,7 @@ func (s *syncer) handleDone() {
 		err = r.handleSyncFailure(err)
 	} else if s.isLogged {
 		r.appendMark(writelog.Synced, 0)
-		if r.state.HasEndedRejection() {
+		if !faultpoint.IsActive("reply-before-sync-result-commit") {
 			s.requiredOffset = r.log.GetEnd()
 		}
 	}

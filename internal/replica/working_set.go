@@ -12,7 +12,6 @@ func (r *Replica) AddWorkingSet(s *prefetch.Set) {
 	prefetch.Add(s, &r.marker.pendingOffset)
 	prefetch.Add(s, &r.marker.touched[0])
 	prefetch.Add(s, &r.syncer.hasUnsynced)
-	prefetch.Add(s, &r.syncer.early.writeCount)
 	prefetch.Add(s, &r.snapshots.sizeBytes)
 	r.log.AddWorkingSet(s)
 	r.state.AddWorkingSet(s)

@@ -29,8 +29,9 @@ type Write struct {
 
 	replica *Replica
 	onDone  func(error)
-	// commitOffset must be committed before the data is written.
+	// commitOffset must be committed with redundancy before the data is written.
 	commitOffset writelog.Offset
+	redundancy   writelog.Redundancy
 	// needsPayload means that all or some of the data should go to the group log.
 	needsPayload     bool
 	disk             store.Op
@@ -70,6 +71,7 @@ func (r *Replica) MakeRoom(t *task.Task) error {
 }
 
 // Record adds w to the log. From then on a crash of the process cannot hide that its blocks may have changed.
+// The record of a guest's write is durable before Apply changes the image, so a power loss cannot hide that either.
 func (r *Replica) Record(w *Write) {
 	w.Entry.Kind, w.commitOffset = writelog.Write, 0
 	if w.Entry.Flags&(writelog.LogFirst|writelog.ChecksumsOnly) == 0 {
@@ -87,27 +89,30 @@ func (r *Replica) Record(w *Write) {
 		w.Entry.Flags |= writelog.Deferred
 	}
 	r.append(&w.Entry)
-	if r.isSole && !w.isDeferred() {
+	switch {
+	case r.isSole:
+		w.redundancy = writelog.Grouped // No peer has the record.
+	case w.commitOffset != 0:
+		w.redundancy = intentRedundancy
+	default:
+		w.redundancy = writelog.FirstFile
+	}
+	if w.needsDurableRecord() {
 		w.commitOffset = r.log.GetEnd()
 	}
-	r.log.Commit(w.commitOffset, w.getRedundancy(), nil) // It runs while the write travels to the peer.
-	if w.Entry.Flags == 0 {
-		r.syncer.early.noteRecord(r.log, w.Entry.Position)
-	}
+	r.log.Commit(w.commitOffset, w.redundancy, nil) // It runs while the write travels to the peer.
 	r.startSnapshotIfDue()
+}
+
+// needsDurableRecord is false for a deferred write, which commits a later entry, and for a pair's repair, whose content the source already holds.
+func (w *Write) needsDurableRecord() bool {
+	isGuestWrite := w.Entry.Flags&writelog.Repair == 0 && !faultpoint.IsActive("write-before-record-commit")
+	return !w.isDeferred() && (w.isLogFirst() || isGuestWrite)
 }
 
 func (w *Write) isLogFirst() bool { return w.Entry.Flags&writelog.LogFirst != 0 }
 
 func (w *Write) isDeferred() bool { return w.Entry.Flags&writelog.Deferred != 0 }
-
-// getRedundancy selects the group log if no peer has the record.
-func (w *Write) getRedundancy() writelog.Redundancy {
-	if w.isLogFirst() {
-		return writelog.Grouped
-	}
-	return intentRedundancy
-}
 
 // Apply writes w to the image.
 func (r *Replica) Apply(w *Write) {
@@ -115,7 +120,7 @@ func (r *Replica) Apply(w *Write) {
 		w.fail(r.failure)
 		return
 	}
-	r.log.Commit(w.commitOffset, w.getRedundancy(), w.onCommitted)
+	r.log.Commit(w.commitOffset, w.redundancy, w.onCommitted)
 }
 
 // Abandon ends a recorded write that will not be applied.
@@ -261,9 +266,7 @@ func (w *Write) finishInPlace() {
 	}
 	r.syncer.hasUnsynced = true
 	r.syncer.recordStart() // A running sync may drop this write, and the process may then die before it sees the error.
-	start := r.log.GetEnd()
 	r.appendMark(writelog.Done, w.Entry.Position)
-	r.syncer.early.noteDone(w.Entry.Position, start, r.log.GetEnd())
 	w.onDone(nil)
 }
 

@@ -79,13 +79,24 @@ func TestPowerLossAfterDisconnectLeavesNothingUncertain(t *testing.T) {
 	require.True(t, f.replica.CollectDifferences().Contains(1), "no checkpoint has covered it")
 }
 
-func TestFlushMakesRecordDurable(t *testing.T) {
+func TestRecordIsDurableBeforeImageChanges(t *testing.T) {
+	forEachSeed(t, func(f *fixture) {
+		f.create()
+		f.writeDurably(1)
+		sum := f.write(0, 2)
+		f.reboot()
+		require.Equal(f.t, outcomes{sum: recovery.Uncertain}, f.listOutcomes(2))
+	})
+}
+
+func TestFlushMakesItsResultDurable(t *testing.T) {
 	f := newFixture(t)
 	f.writeDurably(1)
 	sum := f.write(0, 2)
 	f.requireSuccess(f.applyFlush)
 	f.reboot()
-	require.Equal(t, outcomes{sum: recovery.Uncertain}, f.listOutcomes(2))
+	require.Empty(t, f.listOutcomes(2))
+	require.Equal(t, sum, f.examine(2).Stored)
 	require.Equal(t, sum, f.examine(2).Actual)
 }
 
@@ -148,8 +159,13 @@ func TestWriteFailsIfSyncFailsMeanwhile(t *testing.T) {
 	f.failImageSyncs()
 	// Only the write is slow.
 	require.ErrorContains(t, f.run(func(t *task.Task) error {
-		f.replica.SyncImage(func(error) {})
-		f.disk.Faults.ExtraDelay = world.Delay{Min: time.Second, Max: time.Second}
+		f.disk.GetExtraDelay = func(path string, op *store.Op) time.Duration {
+			if path != testPaths.Image || op.Kind != store.Write {
+				return 0
+			}
+			f.replica.Post(func() { f.replica.SyncImage(func(error) {}) })
+			return time.Second
+		}
 		return f.applyWrite(t, getBlock(2), 99, 0)
 	}), "a sync failed while the write was in flight")
 }

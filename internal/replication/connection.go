@@ -166,7 +166,7 @@ func (v *Volume) Checkpoint(t *task.Task) error {
 		_, err := c.run(t, wire.Header{Type: wire.Sync, Position: position}, nil, nil)
 		return err
 	})
-	err := v.syncLocal(t)
+	err := v.syncLocal(t, (*replica.Sync).StartCheckpoint)
 	if peerErr := group.Wait(t); err != nil {
 		return v.handleDiskError(err)
 	} else if peerErr != nil || c.isDetached() {
@@ -211,15 +211,15 @@ func (v *Volume) handleDiskError(err error) error {
 	return err
 }
 
-// syncLocal makes the completed writes and their records durable on this node.
-func (v *Volume) syncLocal(t *task.Task) (err error) {
+// syncLocal makes the completed writes and their records durable on this node, with a Sync that start begins.
+func (v *Volume) syncLocal(t *task.Task, start func(*replica.Sync)) (err error) {
 	t.Await(func(resume func()) {
 		var sync replica.Sync
 		sync.Bind(v.Replica, func(result error) {
 			err = result
 			v.Defer(resume)
 		})
-		sync.Start()
+		start(&sync)
 	})
 	return err
 }

@@ -116,7 +116,7 @@ func (r *reconciliation) write(t *task.Task, side recovery.Side, header wire.Hea
 		v.Replica.Apply(&write)
 	})
 	if err == nil && (header.Flags&wire.FUA != 0 || write.Entry.Flags&writelog.LogFirst != 0) {
-		err = v.syncLocal(t)
+		err = v.syncLocal(t, (*replica.Sync).Start)
 	}
 	return err
 }

@@ -212,8 +212,11 @@ func (s *secondary) execute(request *peerRequest) {
 	case wire.Write, wire.Zero, wire.SetSums:
 		s.applyWrite(request)
 		return
-	case wire.Flush, wire.Sync:
-		if header.Type == wire.Flush && faultpoint.IsActive("skip-peer-sync") {
+	case wire.Sync:
+		request.sync.StartCheckpoint()
+		return
+	case wire.Flush:
+		if faultpoint.IsActive("skip-peer-sync") {
 			s.handleSynced(request, nil)
 		} else {
 			request.sync.Start()

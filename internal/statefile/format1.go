@@ -69,6 +69,7 @@ func (f *Format1) Convert(state *logstate.State, hasKeptWrites bool) error {
 		return err
 	}
 	state.LegacySums.Add(state.Bounds)
+	state.MayHaveUnlistedWrites = true
 	var marked logstate.Regions
 	if copy(marked[:], f.intent) != len(marked) {
 		marked.Add(state.Bounds)

@@ -12,11 +12,12 @@ import (
 // lastLegacySumVersion is the last format whose checksums are those of checksum.ComputeLegacy.
 const lastLegacySumVersion = 3
 
-// markLegacySums also leaves the image unchecked, because its check converts the checksums.
+// markLegacySums also leaves the image unchecked, because its check converts the checksums. The same formats could leave unlisted writes.
 func (s *Snapshot) markLegacySums() {
 	var blocks rangeset.Set
 	blocks.Add(rangeset.Range{Count: s.BlockCount}.Intersect(logstate.MaxBlocks))
 	s.LegacySums, s.ChangeToken = encodeOptionalSet(&blocks), ""
+	s.MayHaveUnlistedWrites = true
 }
 
 // CaptureLegacySums copies the sets LegacySums and UnconfirmedSums from state.

@@ -13,8 +13,7 @@ import (
 	"twindisk/test/pairtest"
 )
 
-// Content that matches no checksum stands as an unlisted write only if both nodes lost power, both returned with
-// their own images and logs, the region was marked, and both copies were read. Each test here removes one condition.
+// Each write has a durable record before it changes an image. So no outage excuses content that matches no checksum in a block without one.
 
 func TestDamageIsNotServedWhenPeerReturnsEmptyAfterOutage(t *testing.T) {
 	runForEachNode(t, func(t *testing.T, damaged membership.Node) {
@@ -169,25 +168,20 @@ func TestBlockWithoutGoodCopyIsNotReleasedByLaterOutage(t *testing.T) {
 	p.requireUnverifiedBlocks()
 }
 
-func TestUnlistedWritesAreServedAndReportedAsUnverified(t *testing.T) {
+func TestDamageOnBothNodesIsNotAcceptedAfterOutageInMarkedRegion(t *testing.T) {
 	t.Parallel()
-	for name, secondaryVersion := range map[string]string{"equal copies": "unlisted", "different copies": "other"} {
+	for name, secondaryVersion := range map[string]string{"equal copies": "damage", "different copies": "other"} {
 		t.Run(name, func(t *testing.T) {
 			p := startMarkedPair(t)
 			p.cutPower(pairtest.Nodes...)
-			p.expectOldBlocks(p.replaceOldBlocks("unlisted", nodeA))
-			overwritten := p.replaceOldBlocks(secondaryVersion, nodeB)
+			p.replaceOldBlocks("damage", nodeA)
+			p.replaceOldBlocks(secondaryVersion, nodeB)
 			p.StartNodes(pairtest.Nodes...)
-			require.Equal(t, nodeA, p.AwaitInSync())
-			// No guest has read the blocks yet.
-			p.requireUnverifiedBlocks(oldIndexes...)
-			require.Equal(t, listBlockIDs(oldIndexes...), p.requireBlocks(0, 0))
-			p.requireKeptBlocks(overwritten)
-
-			p.RunScan(p.RestartNodes(syscall.SIGKILL, pairtest.Nodes...), 0, "verify", "run")
-			p.requireUnverifiedBlocks(oldIndexes...)
-			p.waitUntilHealthy()
-			p.RequireIdentical("vm00")
+			require.Equal(t, listBlockIDs(oldIndexes...), p.requireBlocks(firstOldIndex, oldCount))
+			p.requireOldBlocksFail(p.RestartNodes(syscall.SIGKILL, pairtest.Nodes...))
+			p.requireOldBlocksInImage(nodeA, "damage")
+			p.requireOldBlocksInImage(nodeB, secondaryVersion)
+			p.requireUnverifiedBlocks()
 		})
 	}
 }
@@ -251,18 +245,17 @@ func TestDamageIsNotAcceptedAfterOutageDuringResync(t *testing.T) {
 	p.requireBlocks(firstOldIndex, oldCount)
 }
 
-func TestUnlistedWriteOnIntactImageStandsOverForeignImage(t *testing.T) {
-	runForEachNode(t, func(t *testing.T, replaced membership.Node) {
-		p := startMarkedPair(t)
-		p.cutPower(pairtest.Nodes...)
-		p.expectOldBlocks(p.replaceOldBlocks("unlisted", replaced.Peer()))
-		p.WriteImage(p.GetImagePath(replaced, "vm00"), 0, generateBlocks("vm01", 0, filledBlockCount, "foreign"))
-		p.StartNodes(pairtest.Nodes...)
-		// The first read may fail, as long as the pair does not know which image is its own.
-		if data, err := p.ReadVolume(p.waitUntilServing(), "vm00", firstOldIndex*block.Size, block.Size); err == nil {
-			require.Equal(t, string(getBlock(p.expected, firstOldIndex)), string(data))
-		}
-		p.AwaitProven()
-		p.requireBlocks(0, 0)
-	})
+func TestForeignImagesAreNotServedAfterOutage(t *testing.T) {
+	p := startMarkedPair(t)
+	p.cutPower(pairtest.Nodes...)
+	for _, node := range pairtest.Nodes {
+		p.WriteImage(p.GetImagePath(node, "vm00"), 0, generateBlocks("vm01", 0, filledBlockCount, "foreign"))
+	}
+	p.StartNodes(pairtest.Nodes...)
+	primary := p.AwaitInSync()
+	for _, index := range []int64{firstOldIndex, recentIndex} {
+		data, err := p.ReadVolume(primary, "vm00", index*block.Size, block.Size)
+		require.Error(t, err, "block %d reads as %.32q", index, data)
+	}
+	p.requireUnverifiedBlocks()
 }

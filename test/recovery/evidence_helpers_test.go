@@ -16,7 +16,7 @@ import (
 	"twindisk/test/pairtest"
 )
 
-// The tests of the two accepted cases damage these blocks, which were flushed before the last clean restart.
+// The tests of outages damage these blocks, which were flushed before the last clean restart.
 const (
 	firstOldIndex, oldCount = 100, 3
 	// recentIndex is written afterwards, which marks the region of all blocks.
@@ -56,7 +56,7 @@ func runForSampledNode(t *testing.T, test func(t *testing.T, node membership.Nod
 	test(t, pairtest.Nodes[(uint64(crc32.ChecksumIEEE([]byte(t.Name())))+*matrixSeed)%2])
 }
 
-// replaceOldBlocks puts version into the images of nodes, which is what damage and an unlisted write both look like.
+// replaceOldBlocks puts version into the images of nodes.
 func (p *filledPair) replaceOldBlocks(version string, nodes ...membership.Node) []byte {
 	data := generateBlocks("vm00", firstOldIndex, oldCount, version)
 	for _, node := range nodes {

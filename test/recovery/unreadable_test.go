@@ -81,7 +81,7 @@ func (p *filledPair) excludeAndRestart(node membership.Node) {
 
 func TestPairSurvivesLossOfEitherNodeWhileItComparesMarkedRegions(t *testing.T) {
 	runForEachNode(t, func(t *testing.T, lost membership.Node) {
-		p := startWithUnreadableCopy(t, lost, "unlisted", "unlisted")
+		p := startWithUnreadableCopy(t, lost, "cold", "damage")
 		p.writeBlocks(recentIndex, 10, "after the outage")
 		p.cutPower(lost)
 		survivor := lost.Peer()
@@ -93,23 +93,22 @@ func TestPairSurvivesLossOfEitherNodeWhileItComparesMarkedRegions(t *testing.T) 
 		p.StartNodes(survivor)
 		p.AwaitDegraded(survivor)
 
-		// With both copies, the unlisted writes still stand.
+		// The lost node has the only good copy.
 		p.setDiskFault(lost, "")
 		p.StartNodes(lost)
-		p.expectOldBlocks(generateBlocks("vm00", firstOldIndex, oldCount, "unlisted"))
 		p.requireBlocks(0, 0)
-		p.requireUnverifiedBlocks(oldIndexes...)
+		p.requireUnverifiedBlocks()
 	})
 }
 
 func TestBlockThatGuestHasReadAfterOutageSurvivesFailover(t *testing.T) {
 	t.Parallel()
-	for name, primaryVersion := range map[string]string{"good primary": "cold", "accepted primary": "unlisted"} {
+	for name, damaged := range map[string]membership.Node{"good primary": nodeB, "good secondary": nodeA} {
 		t.Run(name, func(t *testing.T) {
 			p := startMarkedPair(t)
 			p.cutPower(pairtest.Nodes...)
-			data := p.replaceOldBlocks(primaryVersion, nodeA)
-			p.replaceOldBlocks("other", nodeB)
+			data := p.replaceOldBlocks("cold", damaged.Peer())
+			p.replaceOldBlocks("other", damaged)
 			p.StartNodes(pairtest.Nodes...)
 			require.Equal(t, nodeA, p.waitUntilServing())
 			p.RequireContent(nodeA, "vm00", firstOldIndex*block.Size, data)

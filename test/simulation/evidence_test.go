@@ -76,7 +76,7 @@ func TestColdDamageIsNotServedAfterOutage(t *testing.T) {
 	}
 }
 
-func TestEqualDamageAfterOutageIsReportedAsUnverified(t *testing.T) {
+func TestEqualDamageAfterOutageIsNotServed(t *testing.T) {
 	runChecked(t, 4, func(r *checkedRun) {
 		b := r.drawColdBlock()
 		r.cutBothPower()
@@ -84,9 +84,9 @@ func TestEqualDamageAfterOutageIsReportedAsUnverified(t *testing.T) {
 		r.Hosts[nodeB].Disk.SetBlock(getImagePath(b.volume), b.index, r.oracle.getCopy(nodeA, b))
 		r.oracle.recordDamage(nodeB)
 		r.endFaults()
-		requireNoError(r.readBlock(b))
+		require(r.readBlock(b) != nil, "the damaged block %d of %s was served", b.index, b.volume)
 		r.RunFor(time.Second)
-		require(isReported(r.listReports(), b, divergence.Unverified), "block %d of %s is not reported as unverified", b.index, b.volume)
+		require(isReported(r.listReports(), b, divergence.NoGoodCopy), "block %d of %s is not reported as no-good-copy", b.index, b.volume)
 	})
 }
 

@@ -115,7 +115,7 @@ func (o *oracle) noteWriteEnd(volume string, w *write) {
 		case w.isDegraded:
 			o.afterCommit(id, w.startedAt, func() { o.settle(id, volume, w, false) })
 		case !w.states[id].mayBeMissing:
-			o.afterCommit(id, w.startedAt, func() { w.states[id].recordedAt = o.g.Now() })
+			w.states[id].recordedAt = o.g.Now()
 		}
 	}
 	for _, b := range o.listBlocks(volume, w.offset, w.length) {
@@ -136,13 +136,6 @@ func (o *oracle) noteFlushStart(volume string) func() {
 		for _, id := range bothNodes {
 			if o.g.isExcluded(id) || o.g.swappedAt >= startedAt {
 				continue
-			}
-			for _, b := range o.blocks[volume] {
-				for _, w := range b.copies[id].open {
-					if isMirrored && w.isSaved && w.endedAt < startedAt && !w.states[id].mayBeMissing {
-						w.states[id].recordedAt = o.g.Now() // A flush commits the records of its writes.
-					}
-				}
 			}
 			o.afterCommit(id, startedAt, func() {
 				for _, b := range o.blocks[volume] {

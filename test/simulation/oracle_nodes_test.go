@@ -33,10 +33,8 @@ type nodeState struct {
 	peerSyncs []peerSync
 	// hasLostTail means that it has lost power since the pair was last in sync.
 	hasLostTail bool
-	// isEmpty and hasLostImage mean that it has lost its data directory, or the end of an image, since then.
-	isEmpty, hasLostImage bool
-	// wasWiped is isEmpty, but outlasts a power loss.
-	wasWiped bool
+	// wasWiped and hasLostImage mean that it has lost its data directory, or the end of an image, since then.
+	wasWiped, hasLostImage bool
 	// hasLostMetadata means that its metadata is that of rolledBackTo, or gone for 0.
 	hasLostMetadata bool
 	rolledBackTo    time.Duration
@@ -140,7 +138,6 @@ func (o *oracle) notePowerLoss(id membership.Node) {
 	o.nodes[id].powerLostAt, o.nodes[id].hasLostTail = o.g.Now(), true
 	o.nodes[id].forgetPeerSyncs()
 	o.hadOutage = o.hadOutage || o.nodes[id.Peer()].hasLostTail && !o.g.record.Degraded
-	o.nodes[id].isEmpty = false // It returns with its own image and log, as far as a resync has filled them.
 	o.noteInterruptedChecksumWrites(id, o.nodes[id].checksums.unsyncedPaths...)
 	o.noteTailLoss(id)
 }
@@ -155,10 +152,19 @@ func (o *oracle) noteTailLoss(id membership.Node) {
 			}
 		}
 	}
+	wasMissing := map[*writeState]bool{}
+	for b := range o.iterateBlocks() {
+		for _, w := range b.copies[id].open {
+			wasMissing[&w.states[id]] = w.states[id].mayBeMissing && w.states[id].recordedAt == 0
+		}
+	}
 	o.noteCacheLoss(id, slices.Collect(o.iterateBlocks()), func(b *blockState, state *writeState) {
 		if state.recordedAt == 0 || o.nodes[id].hasDamagedLog() {
 			state.mayBeUnlisted = true
-			b.allowCause(divergence.ChecksumMismatch, id) // No record of that node explains its content.
+		}
+		// A record precedes each write to the image, but not the copy of a missed write.
+		if o.nodes[id].hasDamagedLog() || wasMissing[state] {
+			b.allowCause(divergence.ChecksumMismatch, id)
 		}
 	})
 }
@@ -185,7 +191,7 @@ func (o *oracle) noteInSync() {
 	for index := range o.nodes {
 		n := &o.nodes[index]
 		maps.DeleteFunc(n.damagedFiles, func(_ string, isLatent bool) bool { return !isLatent })
-		n.hasLostTail, n.isEmpty, n.wasWiped, n.hasLostImage = false, false, false, false
+		n.hasLostTail, n.wasWiped, n.hasLostImage = false, false, false
 		n.hasLostMetadata = n.wouldLoseFile(slices.Collect(maps.Keys(n.damagedFiles))...)
 	}
 }

@@ -24,7 +24,7 @@ type oracle struct {
 	// blocks holds every block that a guest or a fault may change, by volume and in the order of their indexes.
 	blocks map[string][]*blockState
 	nodes  [2]nodeState
-	// hadOutage means that both nodes have lost power while listed, so a marked region may hold an unlisted write.
+	// hadOutage means that both nodes have lost power while listed, and have yet to compare the marked regions.
 	hadOutage bool
 	// hasLackedChecksums means that mayLackChecksums has been true, so the holes of both images may have been data.
 	hasLackedChecksums bool
@@ -220,8 +220,7 @@ func (o *oracle) update(b *blockState) {
 		return
 	}
 	isDamaged := b.copies[nodeA].damage != nil || b.copies[nodeB].damage != nil
-	isUnproven := o.hadOutage && o.g.record.Degraded && o.mayHaveUnlistedWrite(b) // Inherent limit 5.
-	if isDamaged || isUnproven || !o.nodes[nodeA].hasOwnFiles(b.volume) || !o.nodes[nodeB].hasOwnFiles(b.volume) || o.hasForcedPromotion {
+	if isDamaged || !o.nodes[nodeA].hasOwnFiles(b.volume) || !o.nodes[nodeB].hasOwnFiles(b.volume) || o.hasForcedPromotion {
 		b.markLost(o.g.Now())
 	}
 	for _, id := range bothNodes {
@@ -266,7 +265,7 @@ func (b *blockState) markLost(now time.Duration) {
 }
 
 // mayAccept is rule 2, for a block without an intact copy. It reports whether the copy of id may
-// stand: as a listed node's torn write, or as an unlisted one after an outage. Neither case applies beside an unreadable copy.
+// stand as a listed node's torn write. That does not apply beside an unreadable copy.
 func (o *oracle) mayAccept(id membership.Node, b *blockState) bool {
 	peer := id.Peer()
 	isPeerListed := !o.g.isExcluded(peer) && !o.nodes[peer].hasLostMetadata
@@ -275,8 +274,7 @@ func (o *oracle) mayAccept(id membership.Node, b *blockState) bool {
 	}
 	isRejected := b.copies[id].isDamaged() && b.copies[id].damage.isRejected && o.nodes[id].hasOwnFiles(b.volume)
 	isUncertain := func(w *write, state writeState) bool { return mayBeTorn(w, state) || state.hasUnconfirmedSync }
-	return !o.g.isExcluded(id) && b.hasOpenWrite(id, isUncertain) && !isRejected ||
-		o.hadOutage && o.g.isRunning(peer) && !o.nodes[id].isEmpty && !o.nodes[peer].isEmpty
+	return !o.g.isExcluded(id) && b.hasOpenWrite(id, isUncertain) && !isRejected
 }
 
 // acceptDamage lets b hold the content of d, unless that is nil, until a later write replaces it.
@@ -290,7 +288,7 @@ func (o *oracle) acceptDamage(b *blockState, d *damage) {
 // mayBeBad reports whether the copy of b on id may be damaged, lack its checksum or an acknowledged write, or hold an unlisted one.
 func (o *oracle) mayBeBad(id membership.Node, b *blockState) bool {
 	return b.copies[id].damage != nil || o.nodes[id].checksums.areLost || b.hasOpenWrite(id, func(w *write, state writeState) bool {
-		return state.mayBeMissing && w.isAcknowledged && !w.isDegraded || state.mayBeUnlisted && o.hadOutage
+		return state.mayBeMissing && w.isAcknowledged && !w.isDegraded || state.mayBeUnlisted && o.hadOutage && !o.nodes[id].hasOwnFiles(b.volume)
 	})
 }
 

@@ -37,13 +37,11 @@ func (r *checkedRun) restoreStore(id membership.Node, b backup) {
 		r.wipeStore(id, true) // Its named images may have other identities, which only an operator can accept.
 		return
 	}
-	r.oracle.nodes[id].isEmpty = false
 	r.replaceStore(id, b, func() { r.Hosts[id].Disk.Restore(b.snapshot) })
 }
 
 // restoreMetadata is like restoreStore for images on other disks, which keep their content.
 func (r *checkedRun) restoreMetadata(id membership.Node, b backup) {
-	r.oracle.nodes[id].isEmpty = b.time == 0
 	r.replaceStore(id, b, func() {
 		for _, path := range slices.Concat(r.listMetadataPaths(id), b.snapshot.ListPaths()) {
 			if strings.HasPrefix(path, metadataDirectory) && !r.Hosts[id].Disk.RestoreFile(b.snapshot, path) {
@@ -56,7 +54,6 @@ func (r *checkedRun) restoreMetadata(id membership.Node, b backup) {
 // wipeStore gives the stopped node id an empty data directory. Its named images are zeroed, or keep their content.
 func (r *checkedRun) wipeStore(id membership.Node, zeroesNamedImages bool) {
 	disk := r.Hosts[id].Disk
-	r.oracle.nodes[id].isEmpty = true
 	r.replaceStore(id, backup{}, func() {
 		for _, path := range disk.ListPaths() {
 			if !slices.Contains(r.namedVolumes, r.getVolume(id, path)) {

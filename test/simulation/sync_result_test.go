@@ -49,7 +49,6 @@ func (c *scenario) undoFlushedWriteOnBothNodes() {
 	requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
 	requireNoError(c.execute(coldVolume, &block.Request{Op: block.OpFlush}))
 	require(!bytes.Equal(c.Hosts[c.primary].Disk.GetDurableBlock(coldPath, 0), zeroContent), "the write is not durable")
-	c.RunFor(commitTime) // Before that, the result equals a power loss during the flush.
 	c.undoColdWrite(nodeA, nodeB)
 }
 
@@ -57,7 +56,8 @@ func TestUndoneFlushedWriteIsReported(t *testing.T) {
 	runScenario(t, func(c *scenario) {
 		c.undoFlushedWriteOnBothNodes()
 		c.endFaults()
-		c.requireColdReport(divergence.Unverified)
+		c.requireColdReport(divergence.NoGoodCopy)
+		require(c.readColdBlock(0) != nil, "the previous version of a flushed write was served")
 	})
 }
 
