@@ -1,10 +1,12 @@
-# K04: the loss of a node after an outage fails reads of undamaged blocks
+# K04: the loss of a node after an outage failed reads of undamaged blocks
 
-**Suspected by** the model that measured [the recovery after an outage](recovery-checks.md). **State:** open.
+**Suspected by** the model that measured [the recovery after an outage](recovery-checks.md).
 
-**How it shows.** After both nodes lose power, the pair is in sync and can fail over while it still compares the marked regions. That was estimated at 8 to 16 h for 4 TB. If a node is lost meanwhile, reads of some recently written blocks fail on the survivor.
+**How it showed.** After both nodes lose power, the pair is in sync and can fail over while it still compares the marked regions, for an estimated 8 to 16 h at 4 TB. If a node was lost meanwhile, reads of some recently written blocks failed on the survivor.
 
-**Cause.** A write that no log lists is accepted only if both copies can be read. This is inherent limit 5.
+**Cause.** A write that no log listed was accepted only if both copies could be read.
 
-**Tried.** A script puts such a write into both images during the outage, slows the reads of its region, and kills the primary once it can fail over. The survivor answered `EIO` in 8 of 8 runs, and served the block in the control. The duration at 4 TB was not measured.
-Two earlier versions missed it in some runs, because the block had been compared by the time the pair could fail over. `verify_rate` does not slow the image check.
+**Fix and cost.** Those of [L68](bug-L68-damage-served-as-unlisted-write.md): each node's own log lists every write in its image, so the resync decides them before the pair is in sync.
+
+**Tests.** The history "The survivor of that outage serves the write". The oracle and the campaign's `power-loss-everywhere-and-kill` no longer allow `no-good-copy` there.
+The first script wrote to both stopped images in place of such a write. No write leaves that state any more, so its reads must fail.

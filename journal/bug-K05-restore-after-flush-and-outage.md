@@ -1,10 +1,15 @@
-# K05: a flushed write is undone without a report
+# K05: a flushed write was undone without a report
 
-**Suspected by** a model that reviewed the checkers ([second review](checker-review.md)). **State:** open.
+**Suspected by** a model that reviewed the checkers ([second review](checker-review.md)).
 
-**How it shows.** A flush is acknowledged, both nodes lose power at once, and both images return to the version before the write. That version is served, and nothing is reported.
+**How it showed.** A flush is acknowledged, both nodes lose power at once, and both images return to the version before the write. That version was served, and nothing was reported.
 
-**Cause.** By reading, the entry that says that the sync has ended is committed in the background, within 10 ms. Without it, the state equals a power loss during the flush (`STRICT_RESTORE_WITHOUT_TRACE` in the recovery model).
+**Cause.** The entry that says that the sync has ended was committed in the background, within 10 ms. Without it, the state equals a power loss during the flush.
 
-**Tried.** A script stops both daemons right after the flush's reply, clears their run directories, and restores the block in both images. It makes up to 10 attempts, and needed at most two in each of 12 runs, 5 of them on overloaded CPUs. The control passes.
-The suspicion named one restored image. With only a's or only b's restored, the flushed version was served in 24 of 24 attempts, but 10 of those repairs had no report.
+**Fix.** A flush or a FUA write commits the log after the image's sync, and no longer beside it. The early commit for guests that flush after each write is gone, since every record is now committed early.
+
+**Cost.** A flush takes the sum of the two syncs, and no longer their maximum.
+
+**Tests.** `TestFlushMakesItsResultDurable`, `TestUndoneFlushedWriteIsReported` without its former pause, and the history "Nor the return to the version before that write".
+
+**A failed attempt.** The first version made checkpoints wait in the same way, which slowed the short resyncs of `TestShortResyncAttemptsMakeProgress` until they kept no progress. No guest relies on a checkpoint, so it still commits in parallel.

@@ -1,10 +1,16 @@
 # K11: another volume's bytes, or damage, are served after an outage
 
-**Suspected by** the model that reduced recovery to [two accepted cases](two-accepted-cases.md). **State:** open.
+**Suspected by** the model that reduced recovery to [two accepted cases](two-accepted-cases.md). **State:** fixed, except under a write that is not known to be durable.
 
-**How it shows.** Both nodes lose power, and two volumes' contents are exchanged in place on both. Each volume then serves the other's bytes. Damage to both copies of a block with an unflushed write is served too. Both are reported as `unverified`.
+**How it showed.** Both nodes lose power, and two volumes' contents are exchanged in place on both. Each volume then served the other's bytes. Damage to both copies of a block with an unflushed write is served too. Both are reported as `unverified`.
 
-**Cause.** Content that matches no checksum stands in a marked region, or under a write that is not known to be durable. This is inherent limit 3.
+**Cause.** Content that matched no checksum stood in a marked region, or under a write that is not known to be durable.
 
-**Tried.** One script exchanges 64 blocks, and all 64 were served in 3 of 3 runs. Another flips a bit in both copies of an unflushed write, and the block was served in 3 of 3. Both controls pass.
-After a crash of both daemons without a power loss, that damaged block was not served, in 4 of 4 runs.
+**Fix.** [L68](bug-L68-damage-served-as-unlisted-write.md) removes the first case, and [K05](bug-K05-restore-after-flush-and-outage.md) ends the second with the reply to a flush. `TestForeignImagesAreNotServedAfterOutage` shows both.
+
+**What remains.** With the evidence that is stored, these two histories are the same: a record of an unsynced write, and two copies that match neither its checksum nor the previous one.
+
+1. A guest writes one sector of a block, or all eight, and the outage tears the block on both nodes. It must stay readable, since its other sectors may have been flushed long ago.
+2. The write is whole, and both copies are then damaged or exchanged. Reads must fail.
+
+Further evidence could tell them apart: the checksums of each old and new sector. The old ones need a table of eight times the size, or a read before each write. Neither was tried.

@@ -302,7 +302,7 @@ func (p *pair) checkPromises() time.Duration {
 	p.runStep("drain the guests", p.load.pause)
 	stall := time.Duration(p.longestStall.Swap(0))
 	// After an outage, the pair is in sync while it still compares the regions that were being written.
-	if p.expected.Unlisted != nil {
+	if p.expected.HasOutage {
 		p.waitUntilProven()
 	}
 	// The images come first, so that verify cannot repair a difference unseen.

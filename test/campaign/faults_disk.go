@@ -40,7 +40,6 @@ var powerFaults = map[string]func(p *pair){
 		restartInRandomOrder(p, true)
 		p.waitForWitnessRecord()
 		p.waitUntilInSync()
-		p.expected.HasLostNodeAfterOutage = true
 		lostNode := p.drawNode()
 		p.stopNodes(syscall.SIGKILL, lostNode)
 		serveAlone(p)

@@ -27,8 +27,7 @@ func (p *pair) losePower(nodes ...*node) {
 	switch {
 	case p.haveBothLostPower:
 		p.expected.Interrupted = uniteBlocks(p.expected.Interrupted, p.load.listUnflushedBlocks())
-		different := p.listDifferentUnflushedBlocks(p.readImages(nodes[0]), p.readImages(nodes[1]))
-		p.expected.Unlisted = uniteBlocks(p.expected.Unlisted, different)
+		p.expected.HasOutage = true
 	case hasTornBlocks:
 		// A torn block of a node that served alone matches no record. A flush does not wait for the write-back of a payload.
 		changed := map[string]history.BlockSet{}
@@ -37,17 +36,6 @@ func (p *pair) losePower(nodes ...*node) {
 		}
 		p.expected.Interrupted = uniteBlocks(p.expected.Interrupted, changed)
 	}
-}
-
-// listDifferentUnflushedBlocks returns, by volume, the unflushed blocks that differ between first and second.
-func (p *pair) listDifferentUnflushedBlocks(first, second map[string]history.Image) map[string]history.BlockSet {
-	blocksByVolume := p.load.listUnflushedBlocks()
-	for volume, blocks := range blocksByVolume {
-		// A missing image reads as zeros.
-		different := history.ListDifferentBlocks(first[volume], second[volume])
-		maps.DeleteFunc(blocks, func(index int64, _ bool) bool { return !different[index] })
-	}
-	return blocksByVolume
 }
 
 // uniteBlocks adds the blocks of earlier to those of later, which has a set for every volume, and returns later.

@@ -29,15 +29,11 @@ type ExpectedReports struct {
 	// Earlier holds the stored reports of earlier faults. A new report may have merged with
 	// those of the same cause and node.
 	Earlier []divergence.Report
-	// Interrupted holds, by volume, the unflushed blocks that a power loss may have left with content that
-	// no surviving log lists. They may be reported as unverified.
+	// Interrupted holds, by volume, the unflushed blocks that a power loss may have torn.
+	// They may be reported as unverified.
 	Interrupted map[string]BlockSet
-	// Unlisted holds those of Interrupted that differed after both nodes had lost power. If one
-	// copy matches a checksum, the other may be reported as checksum-mismatch.
-	Unlisted map[string]BlockSet
-	// HasLostNodeAfterOutage means that a node served alone before Interrupted was compared. It
-	// may report those blocks as no-good-copy.
-	HasLostNodeAfterOutage bool
+	// HasOutage means that both nodes have lost power, so their comparison of the marked regions may still add reports.
+	HasOutage bool
 }
 
 // listBlocks returns the blocks that report overlaps. Their node is "none" if it blames none.
@@ -59,10 +55,9 @@ func (e ExpectedReports) isNewDivergence(report divergence.Report, block Damage)
 	case divergence.Unverified:
 		return e.Interrupted[block.Volume][index] && !report.Repaired
 	case divergence.NoGoodCopy:
-		return e.Interrupted[block.Volume][index] && e.HasLostNodeAfterOutage || isOutdated && e.HasRestoredNodeServedAlone
+		return isOutdated && e.HasRestoredNodeServedAlone
 	case divergence.ChecksumMismatch:
-		isUnlisted := e.Unlisted[block.Volume][index] && report.DamagedNode != nil
-		return isOutdated || isUnlisted || slices.Contains(e.Injected, block) || slices.Contains(e.Dropped, block)
+		return isOutdated || slices.Contains(e.Injected, block) || slices.Contains(e.Dropped, block)
 	default:
 		return false
 	}

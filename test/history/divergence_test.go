@@ -76,22 +76,15 @@ func TestReportsOfARestoreMustCoverOnlyOutdatedBlocks(t *testing.T) {
 func TestReportsOfAnOutageMustCoverOnlyInterruptedBlocks(t *testing.T) {
 	repaired, withoutNode := newReport(8, 2, nodeA, unverified), newReport(9, 1, nodeA, mismatch)
 	repaired.Repaired, withoutNode.DamagedNode = true, nil
-	expected := ExpectedReports{
-		Interrupted: map[string]BlockSet{"vm00": {8: true, 9: true}}, Unlisted: map[string]BlockSet{"vm00": {9: true}},
-	}
+	expected := ExpectedReports{Interrupted: map[string]BlockSet{"vm00": {8: true, 9: true}}, HasOutage: true}
 	runReportTests(t, expected, map[string]reportTest{
 		"accepted":                 {[]divergence.Report{newReport(8, 2, nodeA, unverified)}, nil},
 		"accepted, but flushed":    {[]divergence.Report{newReport(8, 3, nodeA, unverified)}, []Rule{FalseDivergence}},
 		"accepted as repaired":     {[]divergence.Report{repaired}, []Rule{FalseDivergence}},
-		"mismatch":                 {[]divergence.Report{newReport(9, 1, nodeA, mismatch)}, nil},
+		"mismatch":                 {[]divergence.Report{newReport(9, 1, nodeA, mismatch)}, []Rule{FalseDivergence}},
 		"mismatch of equal copies": {[]divergence.Report{newReport(8, 1, nodeA, mismatch)}, []Rule{FalseDivergence}},
 		"mismatch without a node":  {[]divergence.Report{withoutNode}, []Rule{FalseDivergence}},
 		"no good copy":             {[]divergence.Report{newReport(9, 1, nodeA, noGoodCopy)}, []Rule{FalseDivergence}},
-	})
-	expected.HasLostNodeAfterOutage = true
-	runReportTests(t, expected, map[string]reportTest{
-		"no good copy on a sole node": {[]divergence.Report{newReport(8, 2, nodeA, noGoodCopy)}, nil},
-		"no good copy, but flushed":   {[]divergence.Report{newReport(7, 2, nodeA, noGoodCopy)}, []Rule{FalseDivergence}},
 	})
 }
 
