@@ -31,7 +31,7 @@ func (s *Sync) Bind(r *Replica, onDone func(error)) {
 }
 
 // Start syncs the image, and then commits the log with the result. LogFirst writes need only their ends in the log, and those with a payload nothing.
-func (s *Sync) Start() { s.start(true) }
+func (s *Sync) Start() { s.start(!faultpoint.IsActive("reply-before-sync-result-commit")) }
 
 // StartCheckpoint is Start for a sync that no guest relies on. It commits the log in parallel, without the result.
 func (s *Sync) StartCheckpoint() { s.start(false) }
@@ -154,9 +154,7 @@ func (s *syncer) handleDone() {
 		err = r.handleSyncFailure(err)
 	} else if s.isLogged {
 		r.appendMark(writelog.Synced, 0)
-		if !faultpoint.IsActive("reply-before-sync-result-commit") {
-			s.requiredOffset = r.log.GetEnd()
-		}
+		s.requiredOffset = r.log.GetEnd()
 	}
 	s.startNext()
 	for _, done := range finished {
