@@ -35,6 +35,8 @@ func (p *payload) getBlock(index int64) []byte {
 type payloadQueue struct {
 	payloads  fifo.Queue[*payload]
 	sizeBytes int64
+	// droppedCount counts the payloads that have left the queue.
+	droppedCount int
 	// newest holds the current content of each block that the file may lack.
 	newest map[int64]*payload
 }
@@ -72,6 +74,7 @@ func (q *payloadQueue) add(p *payload, isCurrent func(index int64) bool) {
 
 // drop moves the oldest count payloads to pool.
 func (q *payloadQueue) drop(count int, pool *Pool) {
+	q.droppedCount += count
 	for range count {
 		p := q.payloads.Pop()
 		q.sizeBytes -= int64(len(p.Data))

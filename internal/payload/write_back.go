@@ -71,6 +71,12 @@ func (m *Image) GetWriteBackError() error { return m.writeBack.err }
 // and does not replace a conflict.
 func (m *Image) WriteBackAll(t *task.Task) error { return m.awaitWriteBack(t, m.hasAnyPayload) }
 
+// WriteBackCommitted is WriteBackAll for the payloads that are committed now. Concurrent callers share a write-back.
+func (m *Image) WriteBackCommitted(t *task.Task) error {
+	endCount := m.queue.droppedCount + m.queue.payloads.Len()
+	return m.awaitWriteBack(t, func() bool { return m.queue.droppedCount < endCount })
+}
+
 // WriteBackBlocks is WriteBackAll, unless blocks have no payload once a running write-back has ended.
 func (m *Image) WriteBackBlocks(t *task.Task, blocks rangeset.Range) error {
 	m.AcceptFile()

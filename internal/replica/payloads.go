@@ -93,6 +93,12 @@ func (w *Write) handlePayloadCommitted(partErr error) {
 // After an error the group log keeps the payloads, reads still see them, and the replica tries again by itself.
 func (r *Replica) CompleteImage(t *task.Task) error { return r.image.WriteBackAll(t) }
 
+// HasPayload reports that only the group log may hold the content of one of blocks.
+func (r *Replica) HasPayload(blocks rangeset.Range) bool { return r.image.HasPayload(blocks) }
+
+// FlushPayloads is CompleteImage for the writes that have ended by now.
+func (r *Replica) FlushPayloads(t *task.Task) error { return r.image.WriteBackCommitted(t) }
+
 // ReleasePayloads is CompleteImage, also if the payloads were retained for an image that may return.
 func (r *Replica) ReleasePayloads(t *task.Task) error {
 	r.image.AcceptFile()

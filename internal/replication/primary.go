@@ -283,7 +283,32 @@ func (p *primary) finishAttempt(op *operation, err error) {
 	if !isCheckpoint || !faultpoint.IsActive("write-before-secondary-sync") {
 		p.epochs.Leave()
 	}
+	if err == nil && p.needsWriteBack(op) {
+		p.volume.Go(func(t *task.Task) { p.completeAfterWriteBack(t, op) })
+		return
+	}
 	p.complete(op, err)
+}
+
+// needsWriteBack reports that op promises the durability of a write that would be lost with the metadata.
+func (p *primary) needsWriteBack(op *operation) bool {
+	switch local := p.volume.Replica; {
+	case faultpoint.IsActive("flush-leaves-payloads"):
+		return false
+	case op.isFlush():
+		return local.HasPayload(local.GetBlocks())
+	default:
+		return op.header.Flags&wire.FUA != 0 && local.HasPayload(op.header.Blocks)
+	}
+}
+
+// completeAfterWriteBack follows the attempt, so that a failing image does not end the link over which the peer takes over.
+func (p *primary) completeAfterWriteBack(t *task.Task, op *operation) {
+	if err := p.volume.Replica.FlushPayloads(t); err != nil {
+		p.volume.complete(op, convertError(err))
+	} else {
+		p.volume.completeRead(op) // The lease may have expired meanwhile.
+	}
 }
 
 func (p *primary) complete(op *operation, err error) {

@@ -282,7 +282,7 @@ func (g *guests) checkAcknowledgement(a *attachment, request *block.Request, w *
 	w.mayBeLogged = g.isSoleAuthority(id)
 	w.isOnlyLogged = w.mayBeLogged && g.isOnlyLogged(id, a.Name, w)
 	for _, holder := range []membership.Node{id, id.Peer()} {
-		if g.isExcluded(holder) || g.lostCacheAt[holder] >= w.startedAt || holder == id && w.isOnlyLogged {
+		if g.isExcluded(holder) || g.lostCacheAt[holder] >= w.startedAt || holder == id && w.isOnlyLogged && !request.FUA {
 			continue
 		}
 		// A failed sync drops writes before its node sees the error. Only a sole node syncs each write itself.
@@ -331,7 +331,8 @@ func (g *guests) checkFlush(a *attachment, startedAt time.Duration) {
 		mayHavePayloads := id == a.node.id && g.isSoleAuthority(id) || g.isExcluded(id.Peer())
 		for _, offset := range areaOffsets {
 			g.requireOnDisk("a flushed write", id, a.Name, offset, areaBlocks*block.Size, true, func(w *write) bool {
-				return w.isFlushed && (!w.isOnlyLogged || !mayHavePayloads)
+				isCovered := id == a.node.id && w.endedAt < startedAt
+				return w.isFlushed && (isCovered || !w.isOnlyLogged || !mayHavePayloads)
 			})
 		}
 	}

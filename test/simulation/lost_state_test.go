@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"twindisk/internal/admin"
+	"twindisk/internal/block"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
 	"twindisk/internal/pair"
@@ -53,9 +54,11 @@ func TestSoleNodeKeepsWritesAfterLossOfMetadataAndWitness(t *testing.T) {
 				witnessBackup := c.Witness.GetSnapshot()
 				c.isolate(survivor.Peer())
 				c.awaitSoleServer(survivor, 5*time.Second)
-				requireNoError(c.writeBlocks(survivor, volumeNames[0], 0, areaBlocks))
 				c.isIdle = true
-				c.RunFor(writeBackTime) // Until then the group log, which is about to be lost, has the only copy.
+				requireNoError(c.writeBlocks(survivor, volumeNames[0], 0, areaBlocks))
+				for _, name := range volumeNames { // Only the group log, which is about to be lost, holds an unflushed write.
+					requireNoError(c.executeOn(survivor, name, &block.Request{Op: block.OpFlush}))
+				}
 				c.isIdle = false
 
 				if c.crash(survivor); test.isRebooted {
