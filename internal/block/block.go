@@ -49,6 +49,8 @@ type Request struct {
 	Op Op
 	// FUA makes an OpWrite or OpZero durable before it completes.
 	FUA bool
+	// IsBarrier marks an OpFlush that no guest sees, so a write may stay in a log instead of the image.
+	IsBarrier bool
 	// KeepAllocated forbids an OpZero to deallocate its range.
 	KeepAllocated bool
 	// IsDiscard marks an OpZero that the client means as a hint. Its Err must be nil at admission.

@@ -296,7 +296,7 @@ func (p *primary) needsWriteBack(op *operation) bool {
 	case faultpoint.IsActive("flush-leaves-payloads"):
 		return false
 	case op.isFlush():
-		return local.HasPayload(local.GetBlocks())
+		return !op.request.IsBarrier && local.HasPayload(local.GetBlocks())
 	default:
 		return op.header.Flags&wire.FUA != 0 && local.HasPayload(op.header.Blocks)
 	}

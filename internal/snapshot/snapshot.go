@@ -139,7 +139,7 @@ func (s *Snapshot) activateIfReady() {
 // the blocks of a read. The request takes no buffer of the volume, since the changes that wait for it may hold them all.
 func (s *Snapshot) callVolume(op block.Op, blocks rangeset.Range, buffer []byte, onDone func(request *block.Request)) {
 	volume := s.device.volume
-	request := &block.Request{Op: op, Offset: blocks.First * block.Size, Length: blocks.Count * block.Size, BypassesPool: true, Data: buffer}
+	request := &block.Request{Op: op, IsBarrier: op == block.OpFlush, Offset: blocks.First * block.Size, Length: blocks.Count * block.Size, BypassesPool: true, Data: buffer}
 	request.OnDone = func() {
 		if s.phase != phaseEnded {
 			onDone(request)
