@@ -170,15 +170,14 @@ func (p *Pair) acceptContent(t *task.Task, isServing bool) (isIntact bool, err e
 	if isServing {
 		return isIntact, nil
 	}
-	wasPromoted := p.isPromoted()
 	return isIntact, p.runOnVolumes(t, func(t *task.Task, v *volume) error {
 		switch {
-		case !wasPromoted || !v.Replica.IsIncomplete():
+		case !v.Replica.IsIncomplete():
 			return v.PrepareForcedPromotion(t, isRolledBack)
 		case isRolledBack:
 			return v.Replica.MarkOutdated(t)
 		}
-		return nil // The volume is returning from the peer, whose copy its uncopied blocks must not overwrite.
+		return nil // Its first copy is unfinished. The uncopied blocks must neither be served nor overwrite the peer's.
 	})
 }
 
