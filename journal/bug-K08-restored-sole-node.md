@@ -8,3 +8,15 @@
 
 **Tried.** Two scripts restore the files in place and clear the run directory. One cuts the witness link before the snapshot, and lost 100 flushed blocks in 4 of 4 runs. The other empties the witness and starts the excluded peer, and lost them in 3 of 3. Both controls pass.
 Not tried: a forgotten clone whose writes leave the volume, and a memory snapshot of a witness member that lets an excluded node take over.
+
+**Why no fix is possible.** In each part, the two histories leave the same bytes on every machine that runs, and the first must be served without an operator.
+
+| Part | Must serve | Must not |
+|---|---|---|
+| A recent snapshot | The sole node is cut off from the witness, and loses power at time T (M7) | A snapshot is taken at T. The node acknowledges writes under its lease, and is restored |
+| An emptied witness | The sole node stops at T, and the witness is emptied. Both nodes start (M14) | The node runs after T, and is restored to T. Only the emptied witness knew of that run |
+| A forgotten clone | The witness loses its state, and the pair confirms its record | A clone has served alone before that, and is down. Only the witness knew of it |
+| A memory snapshot of the witness | The witness is paused at T, and the primary dies. The secondary takes over (A1) | The primary excludes the secondary after T, and dies. The witness is put back to T |
+
+A file's change time shows the scripts' restore, which writes the files in place, but not a block-level one, so it was not used.
+The first part would end if each flush of a sole node waited for the witness. That gives up the lease (M5), and puts the witness on the write path.

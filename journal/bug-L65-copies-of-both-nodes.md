@@ -1,11 +1,20 @@
-# L65: copies of both nodes
+# Copies of both nodes displaced the running pair, or served beside it
 
-**Found by** a model that tested the manual's limits. **State:** open. No fix has been tried.
+**Found by** a model that tested the manual's limits. **State:** fixed for copies at other addresses.
 
-**How it shows.** Block-level copies of both nodes displace the running pair, or serve beside it. Afterwards all four stop.
+**How it showed.** Block-level copies of both nodes of an in-sync pair booted beside the originals, and confirmed the record at the witness. If the originals could not reach the witness, both pairs served. Afterwards all four stopped.
 
-**Cause,** from reading the code. Two rebooted nodes that agree with the witness's record serve without looking for signs of life from the originals.
+**Cause.** To the witness, that equals a power loss of both nodes.
 
-**Next step.** Watch the originals' status keys after a reboot of both. If the originals are cut off from the witness, only a recorded identity of the host could tell.
+**Fix.** Copies must dial each other, and not the originals. So each node stores its `peer_address` while the record lists its instance, and removes it at a clean stop.
+Two rebooted nodes of an in-sync pair that both find another stored address do not connect, and so change nothing at the witness.
 
-**Test.** The expected failure `L65-block-level-copies-of-both-nodes.py` in `test/knownbugs/scripts`.
+**Cost.** If both servers fail and both return at new addresses, one needs its old address or `promote --force`. Moving one node, or both after a clean stop of either, is unaffected.
+
+**What remains.** Copies with the same `peer_address`, as in a cloned network, and copies that were taken after a clean stop.
+The originals' next published checkpoint exposes those, so they must boot within about 6 s of the copy, or the originals must be cut off from the witness.
+In the second case, these histories give the copies and the witness the same state: both servers have lost power, or they still serve without the witness (M4). The first must recover by itself.
+
+**Not tried.** Watching the originals' status keys would close the 6 s. It would delay every recovery from a power loss of both nodes by 8 s, and the copies overwrite those keys themselves.
+
+**Tests.** `internal/membership/moved_pair_test.go`. The change only refuses connections, which the membership model already does at will, so that is unchanged.

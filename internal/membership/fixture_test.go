@@ -56,7 +56,7 @@ func newDegradedFixture(t *testing.T) *fixture {
 func (f *fixture) start(id Node, state State, volatile VolatileState) *testNode {
 	f.lastID++
 	config := Config{
-		Self: id, NewInstance: Instance(f.lastID), BootID: "boot", BootTime: f.bootTimes[id],
+		Self: id, NewInstance: Instance(f.lastID), BootID: "boot", PeerAddress: id.Peer().String(), BootTime: f.bootTimes[id],
 		PeerTimeout: time.Second / 2, TakeoverTimeout: 3 * time.Second, CatchUpTimeout: 10 * time.Second,
 	}
 	f.now += tickInterval

@@ -24,6 +24,8 @@ type Config struct {
 	NewInstance Instance
 	// BootID serves only the migration of a format 1 State.
 	BootID string
+	// PeerAddress is where this process dials its peer.
+	PeerAddress string
 	// BootTime is the wall time since the Unix epoch at which the clock of the Machine showed 0.
 	BootTime time.Duration
 	// Files identifies the files from which the State was read.
@@ -298,5 +300,8 @@ func (m *Machine) IsForcedPeerIntact() bool {
 // A swap that was never sent is withdrawn, or that process could not connect without the witness.
 func (m *Machine) Stop() {
 	m.volatile.IsStopped, m.exclusion, m.state.History = true, notExcluding, m.history
+	if !m.hasPeerMoved() {
+		m.state.PeerAddress = ""
+	}
 	m.WithdrawUnsentSwap()
 }

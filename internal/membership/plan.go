@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -18,6 +19,8 @@ type Hello struct {
 	IsServing bool `json:"is_serving"`
 	// History is ahead of that in State.
 	History History `json:"history"`
+	// HasPeerMoved means that the node has rebooted without a clean stop, and now dials its peer at another address.
+	HasPeerMoved bool `json:"has_peer_moved,omitzero"`
 	// IsExcluding means that the node is about to send an exclusion.
 	IsExcluding bool `json:"is_excluding"`
 	// IsSwapExpired means that the pending swap can no longer take effect, although it may have done so:
@@ -56,8 +59,12 @@ func (m *Machine) GetHello() Hello {
 	return Hello{
 		Node: m.config.Self, State: m.state, Instance: m.volatile.Instance, Replica: m.GetReplicaState(), LastPeer: m.volatile.LastPeer,
 		IsExcluding: m.exclusion != notExcluding, IsSwapExpired: m.state.Pending != NoSwap && m.isUnconfirmed(),
-		MustReadWitness: m.mayHaveForgottenSwap(), IsServing: m.isServing(),
+		MustReadWitness: m.mayHaveForgottenSwap(), IsServing: m.isServing(), HasPeerMoved: m.hasPeerMoved(),
 	}
+}
+
+func (m *Machine) hasPeerMoved() bool {
+	return !m.isInstanceListed() && m.state.PeerAddress != "" && m.state.PeerAddress != m.config.PeerAddress
 }
 
 // checkHellos returns why the nodes, which have the same term, may not connect, or else whether they await a new term.
@@ -65,6 +72,11 @@ func checkHellos(hellos [2]Hello) (awaitsNewTerm bool, err error) {
 	record := hellos[NodeA].State.Record
 	if record != hellos[NodeB].State.Record {
 		return false, fmt.Errorf("the nodes hold different records for term %d: run `twindisk promote --force` on the one to keep", record.Term)
+	}
+	// A pair that is in sync needs no witness, so nothing else would stop its copies. A degraded one has the lease.
+	if hellos[NodeA].HasPeerMoved && hellos[NodeB].HasPeerMoved && !record.Degraded && !faultpoint.IsActive("moved-pair-connects") {
+		return false, errors.New("both nodes have booted with another peer_address without a clean stop, so they may be copies of a running pair: " +
+			"stop them, restore the address of one, or run `twindisk promote --force` on one with the other stopped")
 	}
 	for _, hello := range hellos {
 		state, peer := hello.State, hellos[hello.Node.Peer()]

@@ -79,6 +79,8 @@ type State struct {
 	Defect ReplicaState `json:"defect,omitzero"`
 	// IsContested means that a forced promotion has stopped this node after it had served alone. It lasts until a resync or a promotion.
 	IsContested bool `json:"is_contested,omitzero"`
+	// PeerAddress is the Config.PeerAddress of the latest process whose instance the record listed. It is empty after a clean stop.
+	PeerAddress string `json:"peer_address,omitzero"`
 	// History is at most a renewal behind while the node serves alone.
 	History History `json:"history,omitzero"`
 	// IsOutdatedAfterRestart means that the node writes to an image which a restart would not open.

@@ -62,6 +62,9 @@ type proposal struct {
 func (m *Machine) Next(now time.Duration) Action {
 	m.steppedAt = now
 	m.recordService(now)
+	if m.isInstanceListed() && !m.volatile.IsStopped {
+		m.state.PeerAddress = m.config.PeerAddress
+	}
 	m.watchPromotion(now)
 	if m.exclusion == awaitingPeerLease && m.HasPeerLeaseExpired(now) {
 		m.exclusion = syncing

@@ -208,7 +208,7 @@ func (n *node) openStorage() (options pair.Options, err error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	options = pair.Options{
-		PairName: settings.Pair, Self: settings.Node, MetadataDirectory: settings.MetadataDirectory(), VolumeDirectory: settings.VolumeDirectory(),
+		PairName: settings.Pair, Self: settings.Node, PeerAddress: settings.PeerAddress, MetadataDirectory: settings.MetadataDirectory(), VolumeDirectory: settings.VolumeDirectory(),
 		PeerTimeout: settings.PeerTimeout, TakeoverTimeout: settings.TakeoverTimeout, IOHoldTimeout: settings.IOHoldTimeout, DiskTimeout: settings.DiskTimeout,
 		RequiresPeer: settings.DegradedWrites != config.AllowDegradedWrites, VerifyPeriod: settings.VerifyPeriod, VerifyRate: int64(settings.VerifyRate),
 		Checksums: checksum.NewCache(int64(settings.ChecksumCacheSize)), Logger: n.logger, Random: rand.New(rand.NewChaCha8(seed)), WallClock: time.Now,

@@ -102,7 +102,7 @@ func (p *Pair) startMembership(t *task.Task) error {
 	}
 	config := membership.Config{
 		Self: options.Self, NewInstance: membership.Instance(options.Random.Uint64() | 1), BootID: options.BootID, Files: files,
-		BootTime:    time.Duration(options.WallClock().UnixNano()) - p.Now(),
+		PeerAddress: options.PeerAddress, BootTime: time.Duration(options.WallClock().UnixNano()) - p.Now(),
 		PeerTimeout: options.PeerTimeout, TakeoverTimeout: options.TakeoverTimeout, CatchUpTimeout: options.IOHoldTimeout * 2 / 3,
 	}
 	volatile := p.volatileRegion.Load(p.stored.Membership.Disk)

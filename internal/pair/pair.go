@@ -54,6 +54,8 @@ type Options struct {
 	NewExecutor func() eventloop.Executor
 	// GroupLogLoop, unless it is nil, is a background loop for the group log.
 	GroupLogLoop *eventloop.Loop
+	// PeerAddress is where Network dials.
+	PeerAddress string
 	// LaneCount replaces replication.LaneCount unless it is 0. Both nodes need the same.
 	LaneCount int
 	Files     store.FileSystem
