@@ -1,11 +1,11 @@
 # S44: refuse mode fails reads
 
-**Found by** a model that tested membership. **State:** open. No fix has been tried.
+**Found by** a model that tested membership. **State:** fixed.
 
-**How it shows.** With `degraded_writes = "refuse"`, reads in flight fail 15 s after the loss of the peer.
+**How it showed.** With `degraded_writes = "refuse"`, reads in flight failed 15 s after the loss of the peer.
 
-**Cause,** from reading the code. `AbortStarted` aborts reads too, although only writes are refused.
+**Cause.** `AbortStarted` aborted reads too, although only writes were refused.
 
-**Next step.** Abort reads only if the node does not serve.
+**Fix.** It spares the reads of a volume that still serves them. Each still needs the lease when it completes.
 
-**Test.** The expected failure `S44-refuse-mode-fails-reads.py` in `test/knownbugs/scripts`.
+**Test.** `TestReadsInFlightSurviveTheRefusalOfWrites`.

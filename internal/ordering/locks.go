@@ -40,7 +40,7 @@ func (l *Locks[T]) Lock(owner T, blocks rangeset.Range) {
 	}
 }
 
-// Unlock releases the range that owner holds.
+// Unlock releases the range that owner holds, or withdraws its request.
 func (l *Locks[T]) Unlock(owner T) {
 	position := l.findEntry(owner)
 	blocks := l.entries[position].blocks

@@ -95,7 +95,9 @@ func (v *Volume) freeOperation(op *operation) {
 }
 
 // isAborted reports whether op must fail.
-func (v *Volume) isAborted(op *operation) bool { return op.abortCount != v.abortCount }
+func (v *Volume) isAborted(op *operation) bool {
+	return op.abortCount != v.abortCount && (!isRead(op.request) || op.abortCount < v.readAbortCount)
+}
 
 func (op *operation) isFlush() bool { return op.header.Type == wire.Flush }
 

@@ -71,12 +71,8 @@ type Outcome struct {
 func (v *Volume) Reconcile(t *task.Task, job Job) (Outcome, error) {
 	v.activeCount++
 	defer v.endActivity()
-	c, lock := v.caller, &lockOwner{}
-	t.Await(func(resume func()) {
-		lock.onGrant = resume
-		v.locks.Lock(lock, job.Blocks)
-	})
-	defer v.locks.Unlock(lock)
+	c := v.caller
+	defer v.locks.Unlock(v.lockForJob(t, job.Blocks))
 	t.WaitUntil(&v.changed, func() bool { return !v.primary.isRestarting })
 	if v.caller != c || job.LocalOnly != (c == nil) {
 		return Outcome{}, errLinkLost

@@ -157,7 +157,9 @@ type guestQueues struct {
 	sendOrder             ordering.Epochs[*operation]
 	locks                 ordering.Locks[*lockOwner]
 	// abortCount increases to fail every operation that has already started.
-	abortCount     uint64
+	abortCount uint64
+	// readAbortCount is the latest abortCount that also fails reads.
+	readAbortCount uint64
 	freeOperations eventloop.Recycler[operation]
 }
 
@@ -263,8 +265,12 @@ func (v *Volume) startHeld(held *fifo.Queue[*operation]) {
 }
 
 // AbortStarted fails the guest requests that have started, as soon as the local disk is done with them.
+// It spares the reads of a volume that refuses only writes.
 func (v *Volume) AbortStarted() {
-	if v.abortCount++; len(v.primary.started) > 0 {
+	if v.abortCount++; !v.isServing() || v.isWritable() {
+		v.readAbortCount = v.abortCount
+	}
+	if len(v.primary.started) > 0 {
 		if v.primary.restart(); v.caller != nil {
 			v.link.fail(errors.New("the unfinished writes have timed out"))
 		}
