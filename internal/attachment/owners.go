@@ -1,6 +1,7 @@
 package attachment
 
 import (
+	"fmt"
 	"iter"
 	"os"
 	"path/filepath"
@@ -43,6 +44,16 @@ func listPIDs(volatileDirectory string, matches func(record) bool) (pids []int) 
 func ListOwnerPIDs(volatileDirectory string) (pids, startedPIDs []int) {
 	return listPIDs(volatileDirectory, func(r record) bool { return !r.Owner.HasDetached }),
 		listPIDs(volatileDirectory, func(r record) bool { return !r.Owner.HasDetached && !r.IsStarting })
+}
+
+// ListNBDDisks returns "PID-NAME" for each volume that a running hypervisor owns over NBD.
+func ListNBDDisks(volatileDirectory string) (disks []string) {
+	for name, loaded := range readRecords(volatileDirectory) {
+		if current := loaded.Owner; current != nil && current.UsesNBD && current.IsHypervisor && !current.HasDetached && current.isRunning() {
+			disks = append(disks, fmt.Sprintf("%d-%s", current.PID, name))
+		}
+	}
+	return disks
 }
 
 // ListStartedVhostPIDs returns the running VM processes that have started a vhost-user disk, even if they have unplugged it since, sorted.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -53,6 +55,8 @@ type Client struct {
 	Process
 	// IsHypervisor means that the program runs or serves a VM.
 	IsHypervisor bool
+	// IsLibvirtDomain means that the program has the argument with which libvirt names its QEMU.
+	IsLibvirtDomain bool
 	// Reconnects means that the program may reconnect without telling its user.
 	Reconnects bool
 	// UsesQualifiedName means that the client has named the volume by FormatQualifiedName.
@@ -89,6 +93,7 @@ func IdentifyClient(pid int) Client {
 	// QEMU's -name option can change Comm, and only root can read the executable of another user.
 	executable, _ := process.Executable()
 	arguments, _ := process.CmdLine()
+	client.IsLibvirtDomain = slices.ContainsFunc(arguments, func(argument string) bool { return strings.HasPrefix(argument, "guest=") })
 	for _, path := range append([]string{status.Comm, executable}, arguments[:min(1, len(arguments))]...) {
 		name := filepath.Base(path)
 		client.IsHypervisor = client.IsHypervisor || hypervisorPattern.MatchString(name)
@@ -96,6 +101,11 @@ func IdentifyClient(pid int) Client {
 		client.isLibnbdTool = client.isLibnbdTool || libnbdToolPattern.MatchString(name)
 	}
 	return client
+}
+
+// AssumeHypervisor makes a process that /proc hides count as a hypervisor. It serves a client that behaves as QEMU does.
+func (c *Client) AssumeHypervisor() {
+	c.IsHypervisor = c.IsHypervisor || c.PID != 0 && c.StartTime == 0
 }
 
 // IsVM reports that an NBD client needs the volume for itself. Every vhost-user client does.

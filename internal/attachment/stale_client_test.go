@@ -141,3 +141,11 @@ func TestRecordIsLoadedOnceItCanBeMapped(t *testing.T) {
 		require.ErrorIs(t, err, ErrFenced)
 	}
 }
+
+func TestOnlyAHiddenProcessIsAssumedToBeAHypervisor(t *testing.T) {
+	for process, expected := range map[Process]bool{{PID: 7}: true, {PID: 7, StartTime: 1}: false, {}: false} {
+		client := Client{Process: process}
+		client.AssumeHypervisor()
+		require.Equal(t, expected, client.IsHypervisor)
+	}
+}

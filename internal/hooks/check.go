@@ -14,6 +14,8 @@ import (
 const (
 	checkEvent    = "check"
 	checkInterval = 5 * time.Second
+	// libvirt is still busy with a disk when QEMU opens it, so several checks follow that.
+	attachmentCheckCount, attachmentCheckInterval = 4, 250 * time.Millisecond
 )
 
 // vmList is the latest result of on_check.
@@ -34,17 +36,48 @@ func (r *Runner) StartChecks(listPoweredOff func() []string) {
 	r.wait.Go(func() {
 		for r.ctx.Err() == nil {
 			r.runCheck(listPoweredOff)
-			select {
-			case <-time.After(checkInterval):
-			case <-r.ctx.Done():
-			}
+			r.waitForNextCheck(listPoweredOff)
 		}
 	})
 }
 
-func (r *Runner) runCheck(listPoweredOff func() []string) {
+// NotifyNBDAttachment says that a libvirt domain has opened an NBD disk, to which on_check may have to give a reconnect-delay. It does not block.
+func (r *Runner) NotifyNBDAttachment() {
+	select {
+	case r.nbdAttachments <- struct{}{}:
+	default:
+	}
+}
+
+// waitForNextCheck also runs the checks that follow NotifyNBDAttachment.
+func (r *Runner) waitForNextCheck(listPoweredOff func() []string) {
+	timeout := time.After(checkInterval)
+	for remainingCount := 0; ; {
+		var attachmentTimer <-chan time.Time
+		if remainingCount > 0 {
+			attachmentTimer = time.After(attachmentCheckInterval)
+		}
+		select {
+		case <-r.nbdAttachments:
+			remainingCount = attachmentCheckCount
+		case <-attachmentTimer:
+			remainingCount--
+			r.listVMs(listPoweredOff, false)
+		case <-timeout:
+			return
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *Runner) runCheck(listPoweredOff func() []string) { r.listVMs(listPoweredOff, true) }
+
+// listVMs runs on_check. Only a run that isPeriodic counts towards the two at which a waiting VM is a problem.
+func (r *Runner) listVMs(listPoweredOff func() []string, isPeriodic bool) {
 	r.mutex.Lock()
 	list, expectsRunning, wereWaiting := vmList{roleCount: r.roleCount}, r.isPromoted && !r.isRoleRunning, r.vmList.waitingNames
+	previousVMs := r.vmList.vms
 	r.mutex.Unlock()
 	var output strings.Builder
 	poweredOff := listPoweredOff()
@@ -56,8 +89,11 @@ func (r *Runner) runCheck(listPoweredOff func() []string) {
 	for index, vm := range list.vms {
 		if vm.IsWaiting { // A VM that is booting has until the next check.
 			list.waitingNames = append(list.waitingNames, vm.Name)
-			list.vms[index].IsWaiting = slices.Contains(wereWaiting, vm.Name)
+			list.vms[index].IsWaiting = slices.Contains(wereWaiting, vm.Name) && (isPeriodic || slices.Contains(previousVMs, vm))
 		}
+	}
+	if !isPeriodic {
+		list.waitingNames = wereWaiting
 	}
 	list.isKnown = err == nil
 	r.mutex.Lock()

@@ -54,6 +54,7 @@ func formatVMProcesses(cfg *config.Node) []string {
 	format := func(pids []int) string { return strings.Trim(fmt.Sprint(pids), "[]") }
 	return []string{
 		"TWINDISK_VM_PIDS=" + format(owners), "TWINDISK_STARTED_VM_PIDS=" + format(startedOwners),
+		"TWINDISK_NBD_DISKS=" + strings.Join(attachment.ListNBDDisks(cfg.VolatileDirectory()), " "),
 		"TWINDISK_STARTED_VHOST_PIDS=" + format(attachment.ListStartedVhostPIDs(cfg.VolatileDirectory())),
 	}
 }

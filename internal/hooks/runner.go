@@ -44,6 +44,8 @@ type Runner struct {
 	wait   sync.WaitGroup
 	// roleSemaphore is held while a role hook runs, also that of StartVM.
 	roleSemaphore *semaphore.Weighted
+	// nbdAttachments holds a value after NotifyNBDAttachment.
+	nbdAttachments chan struct{}
 
 	mutex sync.Mutex
 	// pendingRoles holds at most an unplanned demotion and then one other change.
@@ -78,7 +80,7 @@ func (c roleChange) finish(err error) {
 // NewRunner returns a Runner for the hooks in cfg. An empty hook does nothing.
 func NewRunner(cfg *config.Node, logger *slog.Logger) *Runner {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Runner{config: cfg, logger: logger, ctx: ctx, cancel: cancel, roleSemaphore: semaphore.NewWeighted(1), failures: map[string]string{}}
+	return &Runner{config: cfg, logger: logger, ctx: ctx, cancel: cancel, roleSemaphore: semaphore.NewWeighted(1), nbdAttachments: make(chan struct{}, 1), failures: map[string]string{}}
 }
 
 // NotifyPromoted starts on_promote. Call it once the volumes are served.

@@ -240,6 +240,9 @@ func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
 	volumeName, isImporter := strings.CutSuffix(volumeName, admin.ImportExportSuffix)
 	name, isQualified := attachment.ParseName(volumeName)
 	client.UsesQualifiedName = isQualified
+	if request.HasAllocationContext && !isImporter {
+		client.AssumeHypervisor()
+	}
 	if request.IsRestricted && !f.restrictedOpens.Allow() {
 		return nbd.Export{}, fmt.Errorf("users other than root and the node's have asked for more than %d exports a second", restrictedOpenRate)
 	}
@@ -264,6 +267,9 @@ func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
 	opened, err := server.openNBD(client, request.IsQuery)
 	if err == nil && client.IsHypervisor && opened.IsWritable() {
 		opened.Store, opened.StorePrefix = f.connections, formatNBDStorePrefix(server)
+		if client.IsLibvirtDomain {
+			f.hooks.NotifyNBDAttachment()
+		}
 	}
 	return opened, err
 }

@@ -210,6 +210,7 @@ func (s *Server) startConnection(ctx context.Context, source incoming) (*connect
 	}
 	isClosed := func() bool { return socket.IsClosed(accepted) }
 	client := attachment.IdentifyClient(peerPID)
+	client.AssumeHypervisor()
 	client.UsesQualifiedName = source.isQualified
 	isStored := source.isRestored || s.options.Store != nil && client.IsHypervisor
 	if s.options.CheckReady != nil && !source.isRestored {

@@ -26,6 +26,12 @@ func TestNBDDiskOfADomainOutlastsARestartOfItsServer(t *testing.T) {
 	h.writeFile("web.xml", formatDomain("web", h.formatNBDDisk()))
 	h.runHook("promote")
 	h.killAtCleanup(h.getDomainPID("web"))
+	h.requireDiskOutlastsRestart()
+}
+
+// requireDiskOutlastsRestart writes to the NBD disk of the domain web while its server is down.
+func (h host) requireDiskOutlastsRestart() {
+	t := h.t
 	runMonitor := func(command string) string { return h.run("virsh", "qemu-monitor-command", "web", "--hmp", command) }
 	require.NotContains(t, runMonitor("info block -n"), "twindisk-", "libvirt must know every node")
 
