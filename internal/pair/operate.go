@@ -216,7 +216,10 @@ func (p *Pair) DiscardLocalWrites(t *task.Task) error {
 	if p.isStarting() {
 		return errStarting
 	}
-	if p.machine.GetState().IsContested && p.machine.IsPrimary() {
+	// A node that learns of the promotion only after the command would still need it.
+	state := p.machine.GetState()
+	hasLearned := state.Defect == membership.Diverged || p.machine.HasSession() || state.Record.IsForced && !p.machine.IsPrimary()
+	if !hasLearned || state.IsContested && p.machine.IsPrimary() {
 		return errors.New("this node has not learned that its peer is the primary: let the peer serve and reach this node, then repeat the command")
 	}
 	p.machine.DiscardLocalWrites()
