@@ -1,11 +1,16 @@
 # S63: missed deletion blocks start
 
-**Found by** a model that tested the operator's tools. **State:** open. No fix has been tried.
+**Found by** a model that tested the operator's tools. **State:** fixed.
 
-**How it shows.** A secondary that has missed a deletion does not start once that volume's device is gone.
+**How it showed.** A secondary that had missed a deletion did not start once that volume's device was gone.
 
-**Cause,** from reading the code. `catalog/load.go` opens the stored list before any connection, and only a primary may have an offline image.
+**Cause.** A node opens its stored volumes before any connection, and only a primary may lack an image.
 
-**Next step.** Start, and learn of the deletion from the peer.
+**Fix.** A secondary with a missing image opens no volume, and waits for the primary's catalog as if its own were lost. Each merge tries again, so it also rejoins by itself when a late device appears.
+An offline volume, as on a primary, was rejected: it would have needed a restart for that.
 
-**Test.** The expected failure `S63-missed-deletion-blocks-start.py` in `test/knownbugs/scripts`.
+**Cost.** Such a secondary cannot take over until it has connected once, even if the image returns first.
+
+**What remains.** A device that still exists and holds other data is refused as before, until `accept-image`.
+
+**Test.** `TestSecondaryLearnsOfDeletionAfterItsImageIsGone`.

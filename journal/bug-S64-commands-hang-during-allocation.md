@@ -1,11 +1,15 @@
 # S64: commands hang during allocation
 
-**Found by** a model that tested the operator's tools. **State:** open. No fix has been tried.
+**Found by** a model that tested the operator's tools. **State:** fixed.
 
-**How it shows.** While a replaced node allocates its thick images, volume commands on the primary hang.
+**How it showed.** While a replaced node allocated its thick images, volume commands on the primary hung.
 
-**Cause,** from reading the code. `pair/establish.go` holds `catalogLock` across the peer's whole application of the catalog, which includes the allocation.
+**Cause.** The primary held the catalog's lock across the peer's whole application of the catalog.
 
-**Next step.** Allocate outside the lock.
+**Fix.** It releases the lock while an excluded peer applies the catalog, and sends the catalog again if a command has changed it. That covers the read of a blank device too. A stop ends the allocation, which the next resync completes.
 
-**Test.** The expected failure `S64-rebuild-allocation.py` in `test/knownbugs/scripts`.
+**First attempt.** It reserved the space without writing zeros. That was dropped, because it slows each block's first write and does not cover the read.
+
+**What remains.** Commands still wait while a promoted node allocates a volume that returns to it.
+
+**Test.** `TestPrimaryReleasesLockWhileExcludedPeerOpensImages`.

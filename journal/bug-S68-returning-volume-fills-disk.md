@@ -1,11 +1,13 @@
 # S68: returning volume fills disk
 
-**Found by** a model that tested the operator's tools. **State:** open. No fix has been tried.
+**Found by** a model that tested the operator's tools. **State:** fixed.
 
-**How it shows.** After a forced promotion, a returning thick volume that does not fit fills the serving node's disk at each reconnection.
+**How it showed.** After a forced promotion, a returning thick volume that did not fit filled the serving node's disk at each reconnection, and neither node could delete it.
 
-**Cause,** from reading the code. `catalog/converge.go` allocates without the check of `space.go`, also on the serving node.
+**Cause.** Only commands checked the space, and the serving node did not know the volume until it had allocated it.
 
-**Next step.** Check the space first, and let the operator delete the volume.
+**Fix.** A node that serves alone checks the space first, and `status` names the volume. `volume delete` there accepts any returning volume that the node has refused.
 
-**Test.** The expected failure `S68-rejoin-fills-promoted-node.py` in `test/knownbugs/scripts`.
+**What remains.** The data of a returning sparse volume can still fill the disk. That volume is listed, and can be deleted.
+
+**Test.** `TestRefusedReturningVolumeCanBeDeleted`.

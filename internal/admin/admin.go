@@ -41,6 +41,8 @@ type Status struct {
 	// ListenAddress and PeerAddress are the node's settings.
 	ListenAddress string `json:"listen_address"`
 	PeerAddress   string `json:"peer_address"`
+	// RefusedVolumes names the volumes that only the peer has, and that this node could not create.
+	RefusedVolumes []string `json:"refused_volumes,omitempty"`
 	// Version is that of the running daemon.
 	Version string `json:"version"`
 	// Serving reports that this node accepts guest requests now.

@@ -24,6 +24,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -65,6 +66,8 @@ type Volume interface {
 	RecoverReplica(t *task.Task, isReplaced bool) error
 	// PermitOverwrite follows RecoverReplica, and durably records that the resync need not keep the bytes of the replaced image.
 	PermitOverwrite(t *task.Task) error
+	// CompleteImage returns nil once the image durably holds the writes that only the log had.
+	CompleteImage(t *task.Task) error
 	// ResizeReplica sets the size. With isZeroed, an added range reads as zeros.
 	ResizeReplica(t *task.Task, size int64, isZeroed bool) error
 	// MarkIncomplete durably records that every block must be copied from the peer.
@@ -99,6 +102,8 @@ type Owner interface {
 	HandleSlowRead()
 	// HandleDeletion precedes the removal of a deleted volume's files.
 	HandleDeletion(entry Entry)
+	// RemoveFromQuarantine durably removes the saved bytes of the volumes that have had name.
+	RemoveFromQuarantine(t *task.Task, name string) error
 }
 
 // Options gives a Catalog its environment.
@@ -127,8 +132,10 @@ type Catalog struct {
 	// distrust is why file may lack changes that this node had stored. It keeps the stored file unchanged.
 	distrust error
 	volumes  map[uint64]Volume
-	// abandoned holds the volumes that were created and closed again, which the stored file may list.
+	// abandoned holds the volumes that were created and closed again, which the stored file may list, and the returning ones that were refused.
 	abandoned map[uint64]Entry
+	// hasMissingImage means that distrust is the result of AwaitPeer.
+	hasMissingImage bool
 	// isSoleReplica means that the witness record does not list the peer, so no resync could repair a wrong image.
 	isSoleReplica bool
 	// peerCurrentIDs is applyRequest.CurrentIDs while that request is applied.
@@ -181,6 +188,17 @@ func (c *Catalog) ListDeletedIDs() (ids []uint64) {
 	return ids
 }
 
+// ListRefusedNames returns the sorted names of the peer's volumes that this node could not create. Delete accepts them.
+func (c *Catalog) ListRefusedNames() (names []string) {
+	for _, entry := range c.abandoned {
+		if entry.ReadySize > 0 {
+			names = append(names, entry.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // IsTrusted reports that the catalog has every change that this node has stored. Otherwise the node must neither
 // serve nor exclude its peer, because it has not opened its volumes. Merge or ForceTrust ends that.
 func (c *Catalog) IsTrusted() bool { return c.distrust == nil }
@@ -195,6 +213,9 @@ func (c *Catalog) ListProblems() (problems []string) {
 	}
 	if c.IsTrusted() {
 		return problems
+	}
+	if c.hasMissingImage {
+		return append(problems, fmt.Sprintf("this node has opened no volume (%v): it rejoins once the image is back, or the primary has deleted that volume", c.distrust))
 	}
 	return append(problems, fmt.Sprintf("the volume catalog is unusable (%v): start the peer, which supplies it, or restore %s and restart; "+
 		"`twindisk promote --force` accepts it as it is", c.distrust, c.getFilePath()))

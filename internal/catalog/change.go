@@ -101,8 +101,11 @@ func (c *Catalog) planVolume(t *task.Task, spec admin.VolumeSpec) (Entry, error)
 	if entry.Size == 0 {
 		return entry, fmt.Errorf("%s is missing or empty, so there is nothing to adopt", path)
 	}
+	if err = entry.Validate(); err == nil {
+		err = c.checkSpaceEverywhere(t, entry)
+	}
 	c.cancelImageRemoval(path)
-	return entry, entry.Validate()
+	return entry, err
 }
 
 // Resize grows a volume by a range that guests do not see until MarkReady.
@@ -193,6 +196,9 @@ func (c *Catalog) Delete(t *task.Task, name string) error {
 
 func (c *Catalog) deleteByName(t *task.Task, name string) error {
 	if entry, found := c.file.Find(name); found {
+		if err := c.completeKeptImage(t, entry); err != nil {
+			return fmt.Errorf("volume %s is not deleted, because its image stays and lacks acknowledged writes: correct the cause, and repeat the command: %w", name, err)
+		}
 		if err := c.keepSerials(t, entry); err != nil {
 			return err
 		}
@@ -246,6 +252,9 @@ func (c *Catalog) commitEntry(t *task.Task, entry Entry) error {
 func (c *Catalog) commitTombstone(t *task.Task, id uint64) error {
 	generation := c.file.GetNextGeneration(c.Owner.GetTerm())
 	entry, found := c.file.FindByID(id)
+	if refused := c.abandoned[id]; !found && refused.ReadySize > 0 {
+		entry, generation = refused, c.file.With(refused).GetNextGeneration(c.Owner.GetTerm())
+	}
 	tombstone := metadata.Tombstone{ID: id, Generation: generation, IsUnfinished: found && (entry.IsUnfinishedOn(c.Self) || entry.IsImporting)}
 	if entry.ReadySize > 0 && !entry.IsImporting {
 		tombstone.NameDigest = metadata.DigestName(entry.Name)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -73,6 +74,8 @@ func (s *convergence) prepareVolumes(t *task.Task, target metadata.Catalog, isIn
 			addErr = errors.Join(addErr, err)
 			if err == nil {
 				s.next, s.added = s.recordVolume(s.next, v), append(s.added, v)
+			} else if s.isSoleReplica && entry.ReadySize > 0 && !s.HasVolume(entry.ID) {
+				s.abandoned[entry.ID] = entry
 			}
 			continue
 		}
@@ -177,7 +180,7 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content r
 	if err != nil {
 		return nil, err
 	}
-	if err := check.decideCreate(entry); err != nil {
+	if err := cmp.Or(check.decideCreate(entry), c.checkReturningSpace(t, entry, image)); err != nil {
 		return nil, fmt.Errorf("volume %s: %w", entry.Name, err)
 	}
 	if entry.ReadySize > 0 && c.mayHoldOwnWrites(entry, check) {

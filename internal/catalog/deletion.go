@@ -49,12 +49,28 @@ func (c *Catalog) deleteVolumes(t *task.Task, target metadata.Catalog) error {
 
 func (c *Catalog) closeDeleted(t *task.Task, entry Entry) {
 	if volume := c.volumes[entry.ID]; volume != nil {
+		if err := c.completeKeptImage(t, entry); err != nil {
+			c.Logger.Error("the image of a deleted volume stays, and lacks logged writes", "volume", entry.Name, "error", err)
+		}
 		delete(c.volumes, entry.ID)
 		if err := volume.CloseReplica(t); err != nil {
 			c.Logger.Warn("cannot close a deleted volume", "volume", entry.Name, "error", err)
 		}
 	}
 	c.Owner.HandleDeletion(entry) // Until the volume is closed, its scans add reports.
+}
+
+// completeKeptImage gives the image of entry its logged writes if it outlasts the volume's deletion. A missing image needs none.
+func (c *Catalog) completeKeptImage(t *task.Task, entry Entry) error {
+	volume := c.volumes[entry.ID]
+	if volume == nil {
+		return nil
+	}
+	info, err := c.statFile(t, c.getImagePath(entry))
+	if errors.Is(err, fs.ErrNotExist) || entry.Paths[c.Self] == "" && !info.IsDevice && !c.keepsImage(entry) {
+		return nil
+	}
+	return volume.CompleteImage(t)
 }
 
 func (c *Catalog) storeTombstonesInSuperblock(t *task.Task) error {
@@ -84,7 +100,7 @@ func (c *Catalog) finishRemovals(t *task.Task, target metadata.Catalog) {
 		err := c.removeImage(t, entry, image, target)
 		if err == nil {
 			token = noImageToken
-			err = c.removeFiles(t, c.Owner.ListMetadataPaths(entry.ID))
+			err = errors.Join(c.removeFromQuarantine(t, entry), c.removeFiles(t, c.Owner.ListMetadataPaths(entry.ID)))
 		}
 		if err != nil {
 			c.Logger.Warn("cannot remove the files of a deleted volume", "volume", entry.Name, "error", err)
@@ -94,6 +110,14 @@ func (c *Catalog) finishRemovals(t *task.Task, target metadata.Catalog) {
 		}
 	}
 	c.file.Removals, c.file.RemovalTokens, c.file.ImagePaths, c.isStoreDue = remaining, tokens, paths, true
+}
+
+// removeFromQuarantine spares a volume that no operator has deleted, and a later volume of the same name.
+func (c *Catalog) removeFromQuarantine(t *task.Task, entry Entry) error {
+	if _, isNameReused := c.file.Find(entry.Name); isNameReused || c.keepsImage(entry) || entry.ReadySize == 0 {
+		return nil
+	}
+	return c.Owner.RemoveFromQuarantine(t, entry.Name)
 }
 
 // cancelImageRemoval keeps the unfinished deletions from removing the file at path.
@@ -144,7 +168,7 @@ func newRemovalError(name string, node membership.Node) error {
 func (c *Catalog) removeImage(t *task.Task, entry Entry, image Image, target metadata.Catalog) error {
 	keepsImage := c.keepsImage(entry)
 	token, hasFailed := c.file.RemovalTokens[entry.ID]
-	if image.IsNamed && !keepsImage || image.ownerName != "" || entry.IsBeingAdopted() || token == noImageToken {
+	if image.IsNamed && !keepsImage || image.ownerName != "" || entry.IsBeingAdopted() && !keepsImage || token == noImageToken {
 		return nil
 	}
 	if image.IsNamed && image.exists { // It stays in place, but the next volume of this name must not find it at the default path.

@@ -62,6 +62,8 @@ type node struct {
 	// volumes holds the published volumes by name.
 	volumes map[string]*fakeVolume
 	faults  fileFaults
+	// onOpen, if set, runs in each OpenFiles.
+	onOpen func(t *task.Task)
 }
 
 func newFixture(t *testing.T, seed uint64) *fixture {
@@ -110,7 +112,11 @@ func (n *node) run(body func(t *task.Task) error) (err error) {
 // merge runs on node a.
 func (f *fixture) merge(listed [2]bool) error {
 	peertest.WaitUntilConnected(f.T, f.a.Node, f.b.Node)
-	return f.a.run(func(t *task.Task) error { return f.a.catalog.Merge(t, f.a.Connection(), listed, listed) })
+	return f.a.run(func(t *task.Task) error {
+		f.a.catalog.Lock.Lock(t)
+		defer f.a.catalog.Lock.Unlock()
+		return f.a.catalog.Merge(t, f.a.Connection(), listed, listed)
+	})
 }
 
 func getImagePath(name string) string { return "/volumes/" + name + ".img" }
@@ -239,6 +245,9 @@ func (n *node) StoreSuperblock(t *task.Task) error {
 }
 
 func (n *node) OpenFiles(t *task.Task, entry Entry, image Image) (Volume, int64, error) {
+	if n.onOpen != nil {
+		n.onOpen(t)
+	}
 	v := &fakeVolume{node: n, entry: entry, image: image}
 	if image.LookupErr != nil {
 		return nil, 0, image.LookupErr
@@ -315,6 +324,10 @@ func (v *fakeVolume) ResizeReplica(t *task.Task, size int64, isZeroed bool) erro
 }
 
 func (v *fakeVolume) AllocateImage(*task.Task) error { return nil }
+
+func (v *fakeVolume) CompleteImage(*task.Task) error { return nil }
+
+func (n *node) RemoveFromQuarantine(*task.Task, string) error { return nil }
 
 func (v *fakeVolume) PermitOverwrite(*task.Task) error { return nil }
 

@@ -73,6 +73,13 @@ func (c *Catalog) OpenVolumes(t *task.Task, isSoleReplica bool) error {
 	return c.openListedVolumes(t, false)
 }
 
+// AwaitPeer follows an OpenVolumes that has failed on a secondary with cause, a missing image. The primary may have
+// deleted that volume, so the catalog becomes untrusted, and each merge tries to open the volumes.
+func (c *Catalog) AwaitPeer(cause error) {
+	c.distrust, c.hasMissingImage = cause, true
+	c.Logger.Error("an image is missing, so this node waits for the peer's catalog", "error", cause)
+}
+
 // ForceTrust accepts an untrusted catalog, for a forced promotion. The volumes that it lacks keep their files, and return with the peer.
 func (c *Catalog) ForceTrust(t *task.Task) error {
 	if c.IsTrusted() {

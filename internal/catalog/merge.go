@@ -25,6 +25,8 @@ type replica struct {
 	hasDefect bool
 	// isPromoted means that an operator has promoted the node by force, so it may lack acknowledged changes although it is listed.
 	isPromoted bool
+	// refusesAdoptions means that the node could not open its image of an adoption that only its peer has begun.
+	refusesAdoptions bool
 }
 
 // isAuthority reports that the catalog has every acknowledged change.
@@ -126,7 +128,7 @@ func (m merger) mergeVolumes() metadata.Catalog {
 // A volume of merged that would use that image gets one in the node's data directory instead.
 func (m merger) vacateImage(merged metadata.Catalog, dropped Entry) metadata.Catalog {
 	node := m.preferred.Peer()
-	hasContent := dropped.ReadySize > 0 || m.isForced && dropped.IsBeingAdopted()
+	hasContent := dropped.ReadySize > 0 || dropped.IsBeingAdopted() && (m.isForced || dropped.Origin == node)
 	if dropped.Paths[node] == "" || !hasContent || m.wasDeletedWithoutTombstone(dropped) {
 		return merged
 	}
@@ -169,7 +171,9 @@ func (m merger) mergeEntries(preferred, other Entry) Entry {
 // dropUnknownEntry returns a tombstone for an entry that the preferred catalog lacks, if it must not join merged.
 func (m merger) dropUnknownEntry(merged metadata.Catalog, entry Entry) (tombstone metadata.Tombstone, isDropped bool) {
 	tombstone = metadata.Tombstone{ID: entry.ID, Generation: m.generation}
-	if m.overrides && entry.ReadySize == 0 {
+	// An adoption stays, so that its repetition on the preferred node cannot overwrite the original image.
+	isResumable := entry.IsBeingAdopted() && entry.Origin != m.preferred && !entry.IsOriginReplaced && !m.replicas[m.preferred].refusesAdoptions
+	if m.overrides && entry.ReadySize == 0 && !isResumable {
 		return tombstone, true // No guest has seen it, and the listed node has no copy from which to resync it.
 	}
 	tombstone.KeepsImage, tombstone.NameDigest = true, metadata.DigestName(entry.Name)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"twindisk/internal/membership"
@@ -80,7 +81,7 @@ func listNamedVolumes(catalog metadata.Catalog, node membership.Node) []Entry {
 
 // Merge runs on the primary of a new connection, before any volume is linked. listed says which nodes the
 // witness record lists, and isAuthority which of those have no known defect.
-// When it returns nil, both nodes have opened the same volumes, with the same sizes.
+// When it returns nil, both nodes have opened the same volumes, with the same sizes. It releases Lock while an excluded peer opens its images, which can take hours.
 func (c *Catalog) Merge(t *task.Task, connection *peer.Connection, listed, isAuthority [2]bool) error {
 	remote, err := readProcedure.Call(t, connection, readRequest{NamedVolumes: listNamedVolumes(c.file.Catalog, c.Self.Peer())})
 	if err == nil {
@@ -99,14 +100,27 @@ func (c *Catalog) Merge(t *task.Task, connection *peer.Connection, listed, isAut
 		replicas[node].isListed, replicas[node].hasDefect = listed[node], !isAuthority[node]
 	}
 	replicas[c.Self].isPromoted = c.Owner.IsPromoted()
-	merged, err := mergeCatalogs(replicas, c.Owner.GetTerm())
-	if err == nil {
-		err = connection.Run(t, func(t *task.Task) error { return c.applyRequest(t, applyRequest{Catalog: merged, Listed: &listed}) })
+	err = c.applyMerge(t, connection, replicas, listed)
+	isUnknownAdoption := func(entry Entry) bool { return entry.IsBeingAdopted() && !c.HasVolume(entry.ID) }
+	if err != nil && slices.ContainsFunc(remote.Catalog.Volumes, isUnknownAdoption) {
+		replicas[c.Self].Catalog, replicas[c.Self].refusesAdoptions = c.file.Catalog, true
+		err = c.applyMerge(t, connection, replicas, listed)
 	}
+	// A command may change the catalog while an excluded peer applies it.
+	for isCurrent := false; err == nil && !isCurrent; {
+		generation := c.file.Generation
+		err = c.applyOnPeer(t, connection, &listed)
+		isCurrent = c.file.Generation == generation
+	}
+	return err
+}
+
+func (c *Catalog) applyMerge(t *task.Task, connection *peer.Connection, replicas [2]replica, listed [2]bool) error {
+	merged, err := mergeCatalogs(replicas, c.Owner.GetTerm())
 	if err != nil {
 		return err
 	}
-	return c.applyOnPeer(t, connection, &listed)
+	return connection.Run(t, func(t *task.Task) error { return c.applyRequest(t, applyRequest{Catalog: merged, Listed: &listed}) })
 }
 
 func (c *Catalog) applyRequest(t *task.Task, request applyRequest) error {
@@ -139,10 +153,16 @@ func (c *Catalog) listCurrentVolumes() (ids []uint64) {
 // applyOnPeer sends the current catalog, and records the identities of the peer's images, which it needs if it loses its metadata.
 func (c *Catalog) applyOnPeer(t *task.Task, connection *peer.Connection, listed *[2]bool) error {
 	request := applyRequest{Catalog: c.file.Catalog, Listed: listed}
-	if listed != nil && !listed[c.Self.Peer()] {
+	isPeerExcluded := listed != nil && !listed[c.Self.Peer()]
+	if isPeerExcluded {
 		request.CurrentIDs = c.listCurrentVolumes()
+		c.Lock.Unlock()
 	}
 	images, err := applyProcedure.Call(t, connection, request)
+	if isPeerExcluded {
+		c.Lock.Lock(t)
+		err = cmp.Or(err, connection.Err())
+	}
 	if err != nil {
 		return err
 	}

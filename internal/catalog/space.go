@@ -15,7 +15,7 @@ import (
 )
 
 // This file refuses a creation or growth that would fill a file system, where sparse volumes and
-// the metadata would then fail to be written. A resync is not checked: it must copy whatever fits.
+// the metadata would then fail to be written. A secondary's resync is not checked: it must copy whatever fits.
 
 const (
 	// A thick volume must leave 1/reserveDivisor of the free space, up to maxReserveBytes, for the metadata.
@@ -26,7 +26,7 @@ const (
 // checkSpaceEverywhere checks entry on this node and on a connected peer, before either changes a file.
 func (c *Catalog) checkSpaceEverywhere(t *task.Task, entry Entry) error {
 	connection := c.Owner.GetConnection()
-	if err := c.checkSpace(t, entry); err != nil || !connection.IsReady() || !needsAllocation(entry) {
+	if err := c.checkSpace(t, entry); err != nil || !connection.IsReady() {
 		return err
 	}
 	// The end of the connection does not prevent the change.
@@ -39,6 +39,9 @@ func (c *Catalog) checkSpaceEverywhere(t *task.Task, entry Entry) error {
 
 // checkSpace refuses entry unless it fits beside the other volumes that are being initialized.
 func (c *Catalog) checkSpace(t *task.Task, entry Entry) error {
+	if err := c.checkMetadataSpace(t, entry); err != nil {
+		return err
+	}
 	requiredBytes, medium := c.countUnallocated(t, entry)
 	if requiredBytes == 0 {
 		return nil
@@ -63,6 +66,40 @@ func (c *Catalog) checkSpace(t *task.Task, entry Entry) error {
 			c.Self, entry.Provisioning, entry.Name, humanize.IBytes(uint64(requiredBytes)), path, humanize.IBytes(uint64(usableBytes)))
 	}
 	return nil
+}
+
+// checkMetadataSpace refuses entry unless the node can reserve the metadata of the range that it adds. A sparse image beside the metadata has no reserve.
+func (c *Catalog) checkMetadataSpace(t *task.Task, entry Entry) error {
+	previous, _ := c.file.FindByID(entry.ID)
+	if entry.Size <= previous.Size {
+		return nil
+	}
+	if entry.Provisioning == admin.Sparse {
+		images, imagesErr := c.statFile(t, c.VolumeDirectory)
+		if metadata, err := c.statFile(t, c.MetadataDirectory); err != nil || imagesErr != nil || images.Medium == metadata.Medium {
+			return nil
+		}
+	}
+	requiredBytes := replicas.GetMaxMetadataBytes(entry.Size - previous.Size)
+	usableBytes, err := c.GetUsableBytes(t, c.MetadataDirectory)
+	if err == nil && requiredBytes > usableBytes {
+		err = fmt.Errorf("not enough space on node %s: the metadata of volume %s needs %s in %s, which can spare %s: free space there",
+			c.Self, entry.Name, humanize.IBytes(uint64(requiredBytes)), c.MetadataDirectory, humanize.IBytes(uint64(usableBytes)))
+	}
+	return err
+}
+
+// checkReturningSpace refuses a thick volume that would fill the disk of a node that serves alone.
+func (c *Catalog) checkReturningSpace(t *task.Task, entry Entry, image Image) error {
+	if !c.isSoleReplica || entry.Provisioning != admin.Thick || image.exists || image.IsNamed || c.HasVolume(entry.ID) {
+		return nil
+	}
+	usableBytes, err := c.GetUsableBytes(t, c.VolumeDirectory)
+	if requiredBytes := entry.Size + replicas.GetMaxMetadataBytes(entry.Size); err == nil && requiredBytes > usableBytes {
+		err = fmt.Errorf("it needs %s in %s on node %s, which can spare %s: free space, or discard the only copy, on node %s, with `twindisk volume delete %s`",
+			humanize.IBytes(uint64(requiredBytes)), c.VolumeDirectory, c.Self, humanize.IBytes(uint64(usableBytes)), c.Self.Peer(), entry.Name)
+	}
+	return err
 }
 
 // GetUsableBytes returns the space that images may allocate in the file system of path. It needs no lock.

@@ -45,7 +45,7 @@ type QuarantineUsage struct {
 
 // Quarantine saves bytes that are about to be overwritten. One range becomes the file
 // VOLUME.offset-OFFSET.TIME.NUMBER.bin, and ranges that arrive together become such members
-// of one file, TIME.NUMBER.tar. It never deletes a file: an operator does, which frees
+// of one file, TIME.NUMBER.tar. Only RemoveVolume and an operator delete files, which frees
 // the space. The directory's listing is its only state. It is safe for concurrent use.
 type Quarantine struct {
 	files     store.FileSystem

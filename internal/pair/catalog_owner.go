@@ -65,6 +65,11 @@ func (o catalogOwner) HandleDeletion(entry catalog.Entry) {
 	o.pair.reporter.ResolveVolume(entry.Name, entry.Size)
 }
 
+func (o catalogOwner) RemoveFromQuarantine(t *task.Task, name string) error {
+	quarantine, now := o.pair.reporter.GetQuarantine(), o.pair.options.WallClock()
+	return t.Offload(func() error { return quarantine.RemoveVolume(name, now) })
+}
+
 // handleNewVolume starts the verify cycle with the pair's first volume.
 func (p *Pair) handleNewVolume() {
 	if len(p.volumes) == 1 && (p.volumes[0].entry.ReadySize == 0 || p.verifier.GetCursor().CycleStart.IsZero()) {

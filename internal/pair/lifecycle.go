@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"sync"
 	"time"
@@ -75,7 +76,10 @@ func (p *Pair) openVolumes(t *task.Task) error {
 		p.machine.RevokeUpToDate() // It opens no volume, so it could not sync them for an exclusion.
 	}
 	hello := p.machine.GetHello()
-	if err := p.catalog.OpenVolumes(t, hello.State.Record.Degraded && hello.IsListed()); err != nil {
+	if err := p.catalog.OpenVolumes(t, hello.State.Record.Degraded && hello.IsListed()); errors.Is(err, fs.ErrNotExist) && !p.machine.IsPrimary() {
+		p.catalog.AwaitPeer(err)
+		p.machine.RevokeUpToDate()
+	} else if err != nil {
 		return err
 	}
 	p.startGroupLog(t)

@@ -39,10 +39,14 @@ func (p *Pair) CreateVolume(t *task.Task, spec admin.VolumeSpec, operation admin
 		}
 		return err
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = p.initializeVolume(t, entry, operation)
 	}
-	return p.initializeVolume(t, entry, operation)
+	if self := p.options.Self; err != nil && spec.Provisioning == admin.Adopted && p.machine.GetState().Record.Term > 0 && !p.machine.IsPrimary() {
+		return fmt.Errorf("node %s is the secondary, and an adoption keeps the primary's content: to keep the image on node %[1]s, "+
+			"run `twindisk switchover` once the pair is in sync, and then repeat the command here", self)
+	}
+	return err
 }
 
 // FinishImport returns once clients can use the volume with id.

@@ -80,7 +80,11 @@ func (p *Pair) reportOutdatedVolume(entry catalog.Entry) {
 }
 
 func (v *volume) AllocateImage(t *task.Task) error {
-	return v.pair.runOnVolume(t, v, v.Replica.Allocate)
+	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.Allocate(t, v.pair.isCancelled.Load) })
+}
+
+func (v *volume) CompleteImage(t *task.Task) error {
+	return v.pair.runOnVolume(t, v, v.Replica.CompleteImage)
 }
 
 func (v *volume) OpenReplica(t *task.Task, size int64) error {

@@ -67,6 +67,7 @@ func (p *Pair) releaseSpace(t *task.Task, v *volume) {
 
 // addVolumeFaults adds the faults of single volumes to status.
 func (p *Pair) addVolumeFaults(status *admin.Status) {
+	status.RefusedVolumes = p.catalog.ListRefusedNames()
 	for _, v := range p.volumes {
 		if cause := v.Replica.GetOfflineCause(); cause != nil {
 			status.AddVMProblem(fmt.Sprintf("volume %s is offline (%v): correct that and restart this node, or run `twindisk switchover`", v.entry.Name, cause))

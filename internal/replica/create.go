@@ -103,10 +103,10 @@ func (r *Replica) grow(t *task.Task, blockCount int64, erase bool) error {
 	return nil
 }
 
-// Allocate turns the holes of a new, unserved image into written zeros.
-func (r *Replica) Allocate(t *task.Task) error {
+// Allocate turns the holes of a new, unserved image into written zeros. It leaves the remaining ones once isCancelled is true.
+func (r *Replica) Allocate(t *task.Task, isCancelled func() bool) error {
 	const stepBytes = 64 << 20
-	for offset, size := int64(0), r.blockCount*block.Size; offset < size; offset += stepBytes {
+	for offset, size := int64(0), r.blockCount*block.Size; offset < size && !isCancelled(); offset += stepBytes {
 		if err := r.runOnImage(t, &store.Op{Kind: store.WriteZeros, Offset: offset, Length: min(stepBytes, size-offset)}); err != nil {
 			return fmt.Errorf("allocate %s: %w", r.paths.Image, err)
 		}
