@@ -1,11 +1,18 @@
-# A crash during an exclusion that a full witness refuses stops the pair (open)
+# A crash during an exclusion that a full witness refused stopped the pair
 
 **Found by** a model that tested the fix of S72.
 
-**How it shows.** The witness is full, and the primary's daemon is killed while its exclusion is in flight. Both daemons return, but no node serves: "the outcome of a swap (exclusion) is unknown". No data is lost.
+**How it showed.** The witness was full, and the primary's daemon was killed while its exclusion was in flight. Both daemons returned, but no node served: "the outcome of a swap (exclusion) is unknown". No data was lost.
 
-**Cause.** Only a stopping process waits for the refusal. A new process must assume that the stored swap was sent and can still take effect, so it waits for a higher term, which a full witness does not store.
+**Cause.** The node stored and sent a new exclusion every 2 s. A new process must assume that a stored swap can still take effect, so it waits for a higher term, which a full witness does not store.
 
-**Why it is open.** Withdrawing that swap without its answer could give two writers. No safe rule was found or tried. The witness must accept writes again.
+**Fix.** After a refused swap or a failed publication, an exclusion starts only once a swap that changes nothing has succeeded (`probeWitness`). So nothing is pending while the witness is known to be full.
 
-**Tests.** Only the finder's script.
+**Cost.** One more round trip before an exclusion in that state.
+
+**What remains.** A node learns that the witness is full at its next publication, within seconds. A crash during an exclusion before that still needs `fleet reclaim-space`.
+The new process cannot tell a swap that was refused from one that is delayed in the network until the witness has space again. Withdrawing the second could give two writers.
+
+**Rejected on paper.** Mirroring beside the pending swap, with durable writes and reads of the witness as a lease. It changes who may write, for a case that needs the operator anyway.
+
+**Test.** `TestFullWitnessLeavesNoExclusionPending` in `internal/membership`. The membership model has no full witness, and the change only delays a swap, so it is unchanged.

@@ -123,6 +123,8 @@ func (m *Machine) chooseSwap(now time.Duration) Action {
 		m.setPending(Rejoin)
 		m.state.ProposedPeer = m.session.peerHello.Instance
 	case m.mustDelayExclusion(now):
+	case m.witness.mayRefuseWrites && !faultpoint.IsActive("exclusion-without-write-probe"):
+		return m.probeWitness(now)
 	// After a witness outage the primary gets to swap first, which restarts no VM.
 	case m.IsPrimary() || now > m.witness.recoveredAt+defaultPollInterval:
 		m.exclusion, m.session = awaitingPeerLease, nil

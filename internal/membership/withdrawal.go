@@ -24,6 +24,20 @@ func (m *Machine) mustDelayExclusion(now time.Duration) bool {
 	return now < retryAt || isPeerSwapping && now < min(retryAt, m.peer.swapSeenAt)+RefusalTimeout
 }
 
+// SetWitnessRefusing reports whether the latest publication has failed although the witness answers reads.
+func (m *Machine) SetWitnessRefusing(isRefusing bool) { m.witness.mayRefuseWrites = isRefusing }
+
+// probeWitness returns a swap that changes nothing. It precedes an exclusion while the witness may be full,
+// because a process that crashes before it has seen the refusal leaves the exclusion pending.
+func (m *Machine) probeWitness(now time.Duration) Action {
+	view := &m.witness
+	if now < view.probeAt {
+		return Action{}
+	}
+	view.isProbing, view.probeAt = true, now+refusalRetryDelay
+	return Action{Kind: SwapRecord, Expected: view.Snapshot, Next: view.Record, Lease: view.Lease}
+}
+
 // MayWithdrawSentSwap reports that the next replies of the witness may withdraw the pending swap. A later process could not do that.
 func (m *Machine) MayWithdrawSentSwap() bool {
 	isWithdrawable := m.state.Pending == Exclusion || m.state.Pending == Handover
@@ -45,6 +59,9 @@ func (m *Machine) observeSwapResult(err error, now time.Duration) {
 	proposal := &m.proposal
 	isFirstAttempt := proposal.isFirstAttempt
 	proposal.isFirstAttempt = false
+	if view := &m.witness; view.isProbing || errors.Is(err, ErrSwapRefused) {
+		view.isProbing, view.mayRefuseWrites = false, err != nil
+	}
 	switch {
 	case faultpoint.IsActive("unsent-swap-stays-pending"):
 		return

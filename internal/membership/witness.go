@@ -77,6 +77,9 @@ type witnessView struct {
 	Snapshot
 	// isCurrent is false until a call has ended since this node's record last changed.
 	isBusy, isCurrent, isReachable bool
+	// mayRefuseWrites means that the latest write has failed. isProbing means that the running call only tests that, and probeAt is the earliest start of the next such call.
+	mayRefuseWrites, isProbing bool
+	probeAt                    time.Duration
 	// hasAnswered means that a call of this process has succeeded.
 	hasAnswered bool
 	// calledAt and answeredAt date the latest call, and recoveredAt the end of the latest outage.

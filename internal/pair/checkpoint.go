@@ -168,6 +168,7 @@ func (p *Pair) publishCheckpoints(t *task.Task) {
 	if p.publishFailureCount++; p.publishErr == nil || p.witnessErr != nil {
 		p.publishFailureCount = 0
 	}
+	p.machine.SetWitnessRefusing(p.publishFailureCount > 0)
 }
 
 // isWitnessReadOnly reports that a swap would fail although reads succeed. The number changes even on an idle pair, so publishing it tests that.
