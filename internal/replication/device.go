@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"twindisk/internal/block"
-	"twindisk/internal/bufferpool"
 	"twindisk/internal/datamap"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
@@ -62,6 +61,9 @@ func (v *Volume) prepareOperation(request *block.Request) *operation {
 		}
 	case block.OpZero:
 		op.header.Type = wire.Zero
+		if isPartial(request) {
+			op.claim.Size = 2 * block.Size // For the partial write of each edge, in turn.
+		}
 		if request.KeepAllocated {
 			op.header.Flags |= wire.KeepAllocated
 		}
@@ -73,7 +75,7 @@ func (v *Volume) prepareOperation(request *block.Request) *operation {
 }
 
 func attachBuffer(op *operation) {
-	if op.claim.Size > 0 {
+	if op.claim.Size > 0 && op.request.Op != block.OpZero {
 		op.data = op.claim.Buffer[:op.header.Blocks.Count*block.Size]
 		op.request.Data = op.data[op.request.Offset%block.Size:][:op.request.Length]
 	}
@@ -226,7 +228,8 @@ func (v *Volume) zeroUnaligned(t *task.Task, parent *operation) {
 				v.replicate(op)
 				return
 			}
-			op.claim.Buffer = bufferpool.AllocateAligned(op.claim.Size)
+			op.claim.Buffer = parent.claim.Buffer
+			clear(op.claim.Buffer[:block.Size])
 			attachBuffer(op)
 			op.isZeroing = !part.KeepAllocated
 			v.fillEdges(op)

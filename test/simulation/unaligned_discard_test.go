@@ -25,3 +25,20 @@ func TestUnalignedDiscardNeedsNoSpace(t *testing.T) {
 		c.requireRecovery()
 	})
 }
+
+func TestUnalignedDiscardsTakeTheirBuffersFromThePool(t *testing.T) {
+	const discardCount, stride = 2000, 4 * block.Size
+	forEachSeed(t, 1, func(s *simulation) {
+		c := startScenario(s)
+		c.isIdle = true
+		c.createVolume("trimmed", discardCount*stride)
+		c.RunFor(time.Second)
+		pendingCount := discardCount
+		for index := range int64(discardCount) {
+			c.startUnchecked("trimmed", &block.Request{Op: block.OpZero, Offset: index*stride + 512, Length: 2 * block.Size}, func() { pendingCount-- })
+		}
+		require(c.RunUntil(time.Second, func() bool { return c.getStatus(c.primary).PoolUsedBytes > 0 }), "the pool is unused, and %d discards are pending", pendingCount)
+		require(c.RunUntil(recoveryTimeout, func() bool { return pendingCount == 0 }), "%d discards have no reply", pendingCount)
+		c.requireRecovery()
+	})
+}
