@@ -1,6 +1,7 @@
 package pair
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -48,7 +49,7 @@ func (p *Pair) Switchover(t *task.Task, operation admin.Operation) error {
 		return errors.New("a switchover needs an in-sync pair, a witness that both nodes reach and no other switchover: see `twindisk status`")
 	}
 	var hasStoppedGuests bool
-	err := operation.Err()
+	err := cmp.Or(operation.Err(), p.checkSecondaryImages())
 	if err == nil && p.machine.IsPrimary() {
 		hasStoppedGuests, err = p.handOver(t, s, operation)
 	} else if err == nil {

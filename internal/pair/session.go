@@ -75,6 +75,7 @@ func (o connectionOwner) HandleDialResult(err error) {
 func (o connectionOwner) GetHealth() peer.Health {
 	health := peer.Health{DiskStall: o.pair.faults.diskStall.Duration, IsDiskBusy: o.pair.faults.diskStall.IsBusy, LacksWitness: o.pair.witnessErr != nil}
 	health.DiskFault, health.DeferredVolumeCount = o.pair.faults.getDiskFault(), o.pair.countDeferredVolumes()
+	health.UnlinkedImage = o.pair.findUnlinkedImage()
 	if getExpiry := o.pair.options.GetCertificateExpiry; getExpiry != nil {
 		health.CertificateExpiry = getExpiry()
 	}

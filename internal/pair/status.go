@@ -41,6 +41,9 @@ func (p *Pair) GetStatus() admin.Status {
 	if status.Role == admin.Primary && s != nil && s.GetPeerHealth().LacksWitness {
 		status.Problems = append(status.Problems, "the secondary cannot reach the witness, so it could not take over: see its status")
 	}
+	if err := p.checkSecondaryImages(); err != nil && status.Role == admin.Primary {
+		status.Problems = append(status.Problems, err.Error())
+	}
 	p.addVolumeFaults(&status)
 	p.addReturningVolumes(&status)
 	status.Unchecked = p.imageChecker.GetProgress()

@@ -62,6 +62,8 @@ type Health struct {
 	LacksWitness bool `json:"lacks_witness,omitzero"`
 	// DeferredVolumeCount counts the sender's volumes with blocks that await a comparison in the background.
 	DeferredVolumeCount int `json:"deferred_volume_count,omitzero"`
+	// UnlinkedImage is the path of an open image of the sender that was removed or replaced.
+	UnlinkedImage string `json:"unlinked_image,omitzero"`
 	// CertificateExpiry is when the sender's certificate expires, in Unix seconds, or 0 if that is unknown.
 	CertificateExpiry int64 `json:"certificate_expiry,omitzero"`
 }

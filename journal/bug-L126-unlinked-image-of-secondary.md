@@ -1,0 +1,13 @@
+# L126: the primary calls the pair healthy while the secondary's image is unlinked
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** The secondary's open image was replaced by a rename. Only its own `status` said so. The runbook for maintenance checks the primary, so the switchover ran, and the former secondary served alone into the unlinked file. Its next restart lost those writes.
+
+**Cause.** The fault was not in the health that each message carries, and a switchover did not look at it.
+
+**Fix.** The health names the image. The primary's `status` has a problem, and `switchover` is refused on both nodes.
+
+**Left.** The node looks at its paths every 10 s, so a switchover in that time passes, and `status` then has the problem. The secondary still takes over from a dead primary, because its open file is then the only copy.
+
+**Test.** `TestPrimaryKnowsThatSecondarysImageIsUnlinked`.
