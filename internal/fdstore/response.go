@@ -16,18 +16,20 @@ type Response struct {
 }
 
 // respond consumes the message of the commit op, and then sends its reply. It does not block. If it fails, it shuts the socket down.
+// It omits what a killed process has done already.
 func (t table) respond(op operation) {
 	entry := t[op.Name]
 	if entry == nil {
 		return
 	}
 	fd := entry.socket.FDs[0]
-	err := consumeInput(fd, op.MessageLength)
-	if err == nil && op.Data != nil {
-		var length int
-		if length, err = unix.SendmsgN(fd, op.Data, unix.UnixRights(op.FDs...), nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL); length < len(op.Data) {
-			err = io.ErrShortWrite
-		}
+	// Consuming the message reduces the offset of the next peek.
+	unconsumedLength, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF)
+	if err == nil {
+		err = consumeInput(fd, min(unconsumedLength, op.MessageLength))
+	}
+	if last := len(op.FDs) - 1; err == nil && len(op.Data) > 0 {
+		err = sendOnce(fd, op.Data, op.FDs[:last], op.FDs[last])
 	}
 	if err != nil {
 		t.shutDown(op.Name)
@@ -42,12 +44,6 @@ func consumeInput(fd, length int) error {
 		}
 	}
 	return nil
-}
-
-// isUnconsumed reports that the message of the commit op is still in the socket. Consuming it reduces the offset of the next peek.
-func (t table) isUnconsumed(op operation) bool {
-	offset, err := unix.GetsockoptInt(t[op.Name].socket.FDs[0], unix.SOL_SOCKET, unix.SO_PEEK_OFF)
-	return err == nil && offset == op.MessageLength
 }
 
 // shutDown ends a connection for its client, whoever else has its socket.

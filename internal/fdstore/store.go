@@ -110,6 +110,14 @@ func (s *Store) Commit(name string, changes []Item, response Response) error {
 	if err != nil {
 		return err
 	}
+	if len(response.Reply) > 0 {
+		receiptFD, err := createReceipt()
+		if err != nil {
+			CloseItems(items)
+			return err
+		}
+		items[0].FDs = append(items[0].FDs, receiptFD)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.connections[name] == nil { // It has been shut down.
@@ -178,11 +186,8 @@ func (s *Store) applyOperations(operations ...operation) {
 		switch {
 		case op.Kind == removeEntry: // After forwardOperations, so that no later daemon takes the hang-up for the client's.
 			s.connections.shutDown(op.Name)
-		case op.MessageLength == 0 || hasResponded:
-		case s.connections.isUnconsumed(op):
+		case op.MessageLength > 0 && !hasResponded:
 			s.connections.respond(op)
-		default: // The store process has failed between the message and its acknowledgement.
-			s.connections.shutDown(op.Name)
 		}
 		s.connections.applyOperation(op)
 	}

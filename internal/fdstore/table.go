@@ -21,7 +21,7 @@ const (
 	// addEntry carries the connection's socket as its only file descriptor.
 	addEntry    operationKind = "add"
 	removeEntry operationKind = "remove"
-	// changeItem takes effect with the entry's next commitUpdate, which carries the reply as its Item.
+	// changeItem takes effect with the entry's next commitUpdate, which carries the reply as its Item. The last file descriptor of a reply is its receipt.
 	changeItem   operationKind = "change"
 	commitUpdate operationKind = "commit"
 	// claimEntry says that a server has taken the connection, and clears its ExpiryTime.

@@ -1,4 +1,4 @@
-# A hypervisor that /proc hides did not count as a VM
+# L125: a hypervisor that /proc hides did not count as a VM
 
 **Found by** a model that tested the clients. **State:** fixed.
 
