@@ -11,6 +11,8 @@ The holes were not, and read as zeros.
 
 **Cost.** Scans read those holes once, and the report also names the true holes of the page.
 
+**A bug of the fix.** A table that was only unreadable for a moment made equal holes `unverified` beside a peer without metadata (seed 7101091 of `TestRandomFaultsWithDamagedChecksumFiles`). Such a block now gets no verdict.
+
 **Test.** The history "Nor from a hole on both nodes".
 
 **A surprise.** The history "A sole node gives no verdict without its checksums" had depended on the shortcut: it made a sole node forget the record of a discard, and then fail reads of the block.

@@ -37,6 +37,8 @@ type Progress struct {
 	MayHaveUnlistedWrites bool `json:"may_have_unlisted_writes,omitzero"`
 	// HasServedAlone means that the replica has recorded a write without its peer since the last merge.
 	HasServedAlone bool `json:"has_served_alone,omitzero"`
+	// HasRejectedLostWrite means that a Rejected block that is still Dirty lacks an acknowledged write, which only the peer's unreadable copy holds.
+	HasRejectedLostWrite bool `json:"has_rejected_lost_write,omitzero"`
 	// HasOnlyAssumed means that every Accepted block is a torn write, and none stems from a promotion.
 	HasOnlyAssumed bool `json:"has_only_assumed,omitzero"`
 	// IsOverwritePermitted means that an operator has accepted a replaced image since the last merge.
@@ -144,6 +146,7 @@ func (s *State) Apply(entry *writelog.Entry) {
 }
 
 func (s *State) beginWrite(write *writelog.Entry) {
+	s.HasRejectedLostWrite = s.LacksAcknowledgedWrite() // It must not outlast its blocks, since write may reject others.
 	// A snapshot repeats its records, which may precede the last merge.
 	s.HasServedAlone = s.HasServedAlone || write.Flags&writelog.Unmirrored != 0 && write.Position > s.Position
 	s.Position = max(s.Position, write.Position)
@@ -240,6 +243,10 @@ func (s *State) markSynced(r *record) {
 	switch {
 	case r.flags&writelog.Rejects != 0:
 		s.Sets.Add(blockset.Rejected, r.getBlocks())
+		if r.flags&writelog.LacksAcknowledged == writelog.LacksAcknowledged {
+			s.HasRejectedLostWrite = true
+			s.Sets.Add(blockset.Dirty, r.getBlocks())
+		}
 		if write := s.getEntry(r); r.flags&writelog.Postpones != 0 {
 			s.Sets.Add(blockset.Dirty, write.Blocks)
 			s.versions.add(&write, recovery.Unacknowledged)

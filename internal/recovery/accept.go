@@ -79,6 +79,12 @@ func (e *Evidence) failsChecksum() bool {
 	return e.IsAuthority() && !e.hasReadError() && e.Stored != checksum.Unknown && e.Actual != e.Stored && !e.hasOpenWrite()
 }
 
+// isRejectedForMissedWrite reports that the copy was undamaged at its rejection, and lacks only the write whose checksum its table has.
+func (e *Evidence) isRejectedForMissedWrite() bool {
+	last := e.getLastVersion()
+	return e.Sets.Has(blockset.Rejected) && last.Outcome == Unacknowledged && last.Sum == e.Stored
+}
+
 func (b *Block) accept(source Side) Decision {
 	if b.IsAlone || b.areEqual() {
 		return Decision{Cause: divergence.Unverified}
@@ -98,6 +104,8 @@ func (b *Block) refuseBoth(required checksum.Sum) (Decision, checksum.Sum) {
 		decision = Decision{Action: Retry, Cause: divergence.ReadError, IsDamaged: [2]bool{local.hasReadError(), peer.hasReadError()}}
 		// A report of the unreadable copy alone would have an operator replace the disk that may hold the only good one.
 		decision.HasMismatch = (local.failsChecksum() || peer.failsChecksum()) && !b.mayHoldUnlistedWrite()
+	case b.IsAlone && local.isRejectedForMissedWrite():
+		decision = Decision{Action: Retry, Cause: divergence.NoGoodCopy} // A verdict would erase the version that explains this copy.
 	case b.IsAlone && local.Sets.Has(blockset.Unresolved|blockset.LostSum):
 		decision.Action = Retry // With the other copy, this one may yet stand as an unlisted write, or match the peer's checksum.
 	}

@@ -83,6 +83,7 @@ func Decide(b *Block) (Decision, checksum.Sum) {
 	if b.mayHaveLegacySums() && b.hasLegacyCollision() {
 		decision, sum = b.reviseForLegacyCollision(decision, sum)
 	}
+	decision, sum = b.reviseForReturnedImage(decision, sum)
 	decision, sum = b.reviseForUnconfirmedSums(decision, sum)
 	decision, sum = b.reviseForFallbacks(decision, sum, fallbacks)
 	if decision.Action == Retry && !b.IsAlone {
@@ -110,6 +111,9 @@ func (b *Block) decideByChecksums() (Decision, checksum.Sum) {
 	case ranks[source] == 0:
 		return b.decideWithoutGoodCopy(required)
 	case b.areEqual() && b.hasLostEverySum():
+		if b.hasUnreadableAuthoritySum() {
+			return b.refuseBoth(checksum.Unknown) // A later read of that table may confirm or refute the copies.
+		}
 		return b.accept(source), b.Sides[source].Actual
 	case b.IsAlone || b.areEqual():
 		return Decision{}, b.Sides[source].Actual
@@ -146,6 +150,11 @@ func (b *Block) hasLostEverySum() bool {
 	local, peer := b.getSides(Local)
 	isConfirmed := local.IsAuthority() && local.Knows(local.Actual) || peer.IsAuthority() && peer.Knows(local.Actual)
 	return (local.Sets | peer.Sets).Has(blockset.LostSum) && !isConfirmed
+}
+
+func (b *Block) hasUnreadableAuthoritySum() bool {
+	local, peer := b.getSides(Local)
+	return local.IsAuthority() && local.HasUnreadableSum || peer.IsAuthority() && peer.HasUnreadableSum
 }
 
 // holdsKnownVersion reports that the copy of side matches a checksum of its own node, or of an authority.

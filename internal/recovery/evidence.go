@@ -77,6 +77,8 @@ type VolumeEvidence struct {
 	Checkpoint writelog.Position
 	// MismatchCount is the number of its newest synced writes that the image lacked after both nodes had last lost power.
 	MismatchCount int
+	// LacksAcknowledgedWrite means that an earlier connection has left such a write without a verdict. It affects flushes, and no decision.
+	LacksAcknowledgedWrite bool
 	// ListsAllWrites means that each write in a marked region had a durable record before it changed the image. Only earlier formats lack that.
 	ListsAllWrites bool
 	// IsOverwritePermitted means that an operator has accepted the image that the node is being resynced to.

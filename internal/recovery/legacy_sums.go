@@ -68,6 +68,25 @@ func (b *Block) keepUnmirroredWrite(decision Decision) Decision {
 	return decision
 }
 
+// reviseForReturnedImage lets a rejected copy stand that has come to match its legacy checksum, as after the return of an image that was
+// not mounted. That is no proof, so it is reported. A rejection stores no legacy checksum that a refused copy already matches.
+func (b *Block) reviseForReturnedImage(decision Decision, sum checksum.Sum) (Decision, checksum.Sum) {
+	if decision.Action != Reject || !b.mayHaveLegacySums() {
+		return decision, sum
+	}
+	for _, side := range bothSides {
+		own := &b.Sides[side]
+		isRejectedCopy := own.IsAuthority() && own.Sets.Has(blockset.Rejected) && !own.isRejectedForMissedWrite()
+		if isRejectedCopy && own.MayHaveLegacySums && own.Stored == own.LegacySum && own.Stored == sum && !b.hasLegacyCollision() {
+			return b.accept(side), own.Actual
+		}
+	}
+	if slices.ContainsFunc(b.Sides[:], func(e Evidence) bool { return e.LegacySum == sum }) {
+		sum = checksum.Unknown
+	}
+	return decision, sum
+}
+
 // HasOnlyLegacyProof reports that side is unreadable, and has the legacy checksum sum of a block that the other has rejected and not written since.
 // Its table already fails any other content, and a rejection would keep the intact copy from matching.
 func (b *Block) HasOnlyLegacyProof(side Side, sum checksum.Sum) bool {

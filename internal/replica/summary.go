@@ -25,6 +25,8 @@ type Summary struct {
 	IsRestored bool `json:"is_restored"`
 	// MismatchCount is recovery.VolumeEvidence.MismatchCount.
 	MismatchCount int `json:"mismatch_count"`
+	// LacksAcknowledgedWrite is the result of Replica.LacksAcknowledgedWrite.
+	LacksAcknowledgedWrite bool `json:"lacks_acknowledged_write,omitzero"`
 	// MayHaveUnlistedWrites is logstate.Progress.MayHaveUnlistedWrites.
 	MayHaveUnlistedWrites bool `json:"may_have_unlisted_writes,omitzero"`
 	// IsOverwritePermitted follows Replica.PermitOverwrite.
@@ -46,7 +48,7 @@ func (s *Summary) IsIncomplete() bool { return s.IsOutdated && !s.IsRestored }
 func (s *Summary) GetEvidence(isListed bool) recovery.VolumeEvidence {
 	return recovery.VolumeEvidence{
 		IsListed: isListed, HasLostWrites: s.HasLostWrites, Checkpoint: s.Checkpoint, MismatchCount: s.MismatchCount,
-		IsOverwritePermitted: s.IsOverwritePermitted, ListsAllWrites: !s.MayHaveUnlistedWrites,
+		IsOverwritePermitted: s.IsOverwritePermitted, ListsAllWrites: !s.MayHaveUnlistedWrites, LacksAcknowledgedWrite: s.LacksAcknowledgedWrite,
 	}
 }
 
@@ -70,6 +72,9 @@ func (r *Replica) IsIncomplete() bool { return r.state.Sets.GetDefects() == bloc
 // HasServedAlone reports that the replica has recorded a write without its peer since the last merge.
 func (r *Replica) HasServedAlone() bool { return r.state.HasServedAlone }
 
+// LacksAcknowledgedWrite reports a block without a verdict whose acknowledged write the replica has lost while it was listed. No flush may succeed meanwhile.
+func (r *Replica) LacksAcknowledgedWrite() bool { return r.state.LacksAcknowledgedWrite() }
+
 // HasLostLog reports that this process has found the metadata of an existing volume unusable.
 func (r *Replica) HasLostLog() bool { return r.loaded.loss != nil && r.GetHealth().IsOutdated }
 
@@ -80,8 +85,8 @@ func (r *Replica) GetSummary() Summary {
 		Position: r.state.Position, Checkpoint: r.state.Checkpoint, PeerSync: writelog.LoadPeerSync(r.tail), MismatchCount: r.state.MismatchCount,
 		HasLostWrites: health.HasLostWrites || health.IsOutdated, HasLostRecords: r.state.HasLostRecords || health.IsOutdated,
 		IsOutdated: health.IsOutdated, IsRestored: health.IsRestored, IsOverwritePermitted: r.state.IsOverwritePermitted,
-		MayHaveUnlistedWrites: r.state.MayHaveUnlistedWrites,
-		Differences:           *r.CollectDifferences(), Marked: *r.CollectMarked(), Recorded: *r.CollectRecorded(),
+		MayHaveUnlistedWrites: r.state.MayHaveUnlistedWrites, LacksAcknowledgedWrite: r.LacksAcknowledgedWrite(),
+		Differences: *r.CollectDifferences(), Marked: *r.CollectMarked(), Recorded: *r.CollectRecorded(),
 	}
 }
 

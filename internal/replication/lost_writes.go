@@ -36,12 +36,20 @@ func (v *Volume) noteLostWrites(merge *Merge) {
 	if local.HasLostWrites && peer.HasLostWrites {
 		v.lossCount++
 	}
+	isStillLacking := local.LacksAcknowledgedWrite || peer.LacksAcknowledgedWrite
 	switch {
 	case !local.IsListed || !peer.IsListed || faultpoint.IsActive("flush-skips-lost-write"):
 		v.lostBlocks = nil
-	case local.HasLostWrites || peer.HasLostWrites:
-		v.lostBlocks, v.hasSurvivingCopy = v.Replica.CollectRecorded(), local.HasLostWrites != peer.HasLostWrites
+	case local.HasLostWrites || peer.HasLostWrites || isStillLacking:
+		v.lostBlocks, v.hasSurvivingCopy = v.Replica.CollectRecorded(), local.HasLostWrites != peer.HasLostWrites || isStillLacking
 		v.lostBlocks.AddSet(merge.PeerRecorded)
+	}
+}
+
+// noteLackingWrite makes flushes check a write that this replica has lost, whichever nodes are listed.
+func (v *Volume) noteLackingWrite() {
+	if v.lostBlocks == nil && v.Replica.LacksAcknowledgedWrite() {
+		v.lostBlocks = &rangeset.Set{}
 	}
 }
 
@@ -57,13 +65,13 @@ func (v *Volume) completeFlushAfterLostWrites(t *task.Task, op *operation) {
 			v.completePart(op, block.ErrUnavailable)
 			return
 		}
-		// A node that has excluded its peer holds and has synced every write.
+		// A node that has excluded its peer has synced every write that it holds.
 		switch blocks := v.lostBlocks; {
 		case !v.isStandalone() && !v.copyLostWrites(t, blocks):
 			t.Sleep(lostWriteRetryDelay)
 		case v.lostBlocks != blocks:
-		case v.hasSurvivingCopy && v.deferred.CountShared(blocks) > 0:
-			v.completePart(op, block.ErrIO) // The only copy of an acknowledged write is unreadable.
+		case v.hasSurvivingCopy && v.deferred.CountShared(blocks) > 0, v.Replica.LacksAcknowledgedWrite():
+			v.completePart(op, block.ErrIO) // The only copy of an acknowledged write is unreadable, or on the excluded peer.
 			return
 		default:
 			v.lostBlocks = nil

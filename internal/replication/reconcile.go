@@ -242,12 +242,20 @@ func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range
 		return hasContent, false, nil
 	case err != nil:
 		// After a failover to a listed peer, the block might be decided otherwise, unless both copies are equal and good.
-		isFinal := p.Action == recovery.Keep && p.Cause == "" || r.caller == nil || !v.evidence[recovery.Peer].IsListed
+		isFinal := p.Action == recovery.Keep && p.Cause == "" || r.caller == nil || !v.evidence[recovery.Peer].IsListed && !r.mayReturnToLocalWrite(p, blocks)
 		return hasContent && isFinal, false, err
 	case p.awaitsMerge:
 		r.finishComparison(p, blocks)
 	}
 	return hasContent, isSettled, nil
+}
+
+// mayReturnToLocalWrite reports that p takes the peer's content, and that this node would serve what an interrupted write has left once that peer is gone.
+func (r *reconciliation) mayReturnToLocalWrite(p plan, blocks rangeset.Range) bool {
+	isInterrupted := func(version recovery.Version) bool { return version.Outcome != recovery.Applied }
+	return p.Source == recovery.Peer && slices.ContainsFunc(r.getCopies(recovery.Local, blocks), func(found recovery.Copy) bool {
+		return slices.ContainsFunc(found.Versions, isInterrupted)
+	})
 }
 
 // postponesAcceptance reports that a sole node leaves a torn write until a guest reads it. A peer that returns earlier may supply a known version.
@@ -340,6 +348,9 @@ func (r *reconciliation) storeSums(t *task.Task, p plan, blocks rangeset.Range) 
 			sideHeader := header
 			if p.HasMissedWrite[side] {
 				sideHeader.Flags |= wire.Postpones
+			}
+			if p.MayLackWrite[side] && r.volume.lostBlocks != nil && r.volume.hasSurvivingCopy {
+				sideHeader.Flags |= wire.LacksAcknowledged
 			}
 			if err := r.write(t, recovery.Side(side), sideHeader, flags, nil); err != nil {
 				return err

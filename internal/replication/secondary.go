@@ -168,6 +168,9 @@ func newEntry(header *wire.Header, sums []checksum.Sum) writelog.Entry {
 	if header.Flags&wire.Rejects != 0 {
 		entry.Flags |= writelog.Rejects
 	}
+	if header.Flags&wire.LacksAcknowledged != 0 {
+		entry.Flags |= writelog.LacksAcknowledged
+	}
 	if header.Flags&wire.Postpones != 0 {
 		entry.Flags |= writelog.Postpones
 	}

@@ -252,6 +252,7 @@ func (v *Volume) resume() {
 	if v.isStandalone() && !v.hasUncertain {
 		v.unsynced, v.hasUncertain = v.Replica.CollectUncertain(), true
 	}
+	v.noteLackingWrite()
 	v.primary.resume()
 	v.startHeld(&v.heldReads)
 	v.startHeld(&v.heldWrites)

@@ -70,6 +70,8 @@ const (
 	// Postpones adds to Rejects that the node has missed the write with those checksums, and is not known to be damaged.
 	// Without Rejects, it marks the checksums of rejected copies that stand if no node has that write.
 	Postpones
+	// LacksAcknowledged adds to Rejects that the node has lost an acknowledged write while it was listed, and that its peer has kept it.
+	LacksAcknowledged
 )
 
 // The results that a Done frame carries.

@@ -92,6 +92,9 @@ const (
 	Postpones
 )
 
+// LacksAcknowledged, two flags of a Write that otherwise exclude each other, rejects a copy that has lost an acknowledged write which the peer has kept.
+const LacksAcknowledged = Rejects | Assumes
+
 // The Flags of a Done.
 const (
 	// InSnapshot marks a write that is synced, and whose effect the snapshot with this entry already holds.
