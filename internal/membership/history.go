@@ -70,7 +70,7 @@ func (m *Machine) loadHistory(now time.Duration) {
 		history.FirstPromotedAt, history.PromotedAt = unknownTime, unknownTime
 	}
 	// A State of an earlier release has no times, so only a reboot shows an outage.
-	isUpgrade := history.ServedAt == 0 && m.isInstanceListed()
+	isUpgrade := history.ServedAt == 0 && (m.isInstanceListed() || m.volatile.HasHeldLease)
 	m.promotion.hasLapsed = !isUpgrade && (wallTime-history.ServedAt).Abs() >= RenewalTimeout && !faultpoint.IsActive("promotion-outlasts-outage")
 	if history.ServedAt >= wallTime+RenewalTimeout { // The clock was set back, so the node may have served at any earlier time.
 		history.FirstPromotedAt, history.PromotedAt = min(history.FirstPromotedAt, unknownTime), min(history.PromotedAt, unknownTime)
@@ -83,7 +83,7 @@ func (m *Machine) loadHistory(now time.Duration) {
 // recordService extends the History if this node serves, or only holds requests under a promotion that stands.
 // A node that serves alone stores it at each renewal. One without a lease does so at the same interval.
 func (m *Machine) recordService(now time.Duration) {
-	hasStandingPromotion := m.hasUnwrittenPromotion() && !m.promotion.hasLapsed || m.mustAwaitReplacedLease(now)
+	hasStandingPromotion := m.hasUnwrittenPromotion() && !m.promotion.hasLapsed && m.state.Defect == NoDefect || m.mustAwaitReplacedLease(now)
 	if !hasStandingPromotion && !m.isServing() {
 		return
 	}

@@ -165,3 +165,24 @@ func TestAtMostOneHistoryPrevails(t *testing.T) {
 		}
 	}
 }
+
+// A record of format 1 has no incarnation, so its promotion counts as unwritten.
+func TestPromotedNodeOfFormat1ServesAfterUpgrade(t *testing.T) {
+	f := newFormat1Fixture(t, true, "")
+	state := decodeFormat1(t, NodeA, true, "")
+	state.Record.ForcedTerm = state.Record.Term
+	f.witness.Record = state.Record
+	f.a = f.start(NodeA, state, VolatileState{})
+	f.run(3*time.Second, f.a)
+	require.True(t, f.a.getPermission().IsStandalone)
+}
+
+func TestPromotedNodeThatCannotServeDoesNotPrevail(t *testing.T) {
+	f := newDegradedFixture(t)
+	f.b.forcePromotion()
+	f.b.MarkOutdated()
+	f.a = f.a.restart()
+	f.b.runCutOff(2*RenewalTimeout, f.a)
+	f.exchangeHellos(f.a, f.b)
+	f.b.requireContested()
+}
