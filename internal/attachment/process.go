@@ -63,6 +63,8 @@ type Client struct {
 	UsesQualifiedName bool
 	// NeedsOwnership means that an NBD client may neither read another VM's volume, nor learn its qualified name.
 	NeedsOwnership bool
+	// IsRestored means that an earlier daemon has accepted the NBD connection.
+	IsRestored bool
 	// IsForwarded means that an NBD client negotiates as QEMU does, but that its process may be a proxy.
 	IsForwarded bool
 	// Token is the result of CutToken for the export name of an NBD client.

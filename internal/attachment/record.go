@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"unsafe"
@@ -38,6 +39,9 @@ type record struct {
 	IsDiskRunning bool `json:"is_disk_running,omitzero"`
 	// Writers lists the reconnecting NBD clients that have been admitted to Generation and have not disconnected by request.
 	Writers []Process `json:"writers"`
+	// ExtraConnections counts, by process ID, the connections of each of Writers beyond the first that have not ended by request.
+	// A reconnection counts too, since it looks like a second disk beside one that has yet to reconnect.
+	ExtraConnections map[int]int `json:"extra_connections,omitempty"`
 	// Fenced lists the Writers of earlier generations.
 	Fenced []Process `json:"fenced"`
 	// FencedVhost lists the vhost-user owners of earlier generations that could otherwise reconnect as a new VM.
@@ -66,7 +70,7 @@ type owner struct {
 
 // fenceClients marks the clients of Generation as stale.
 func (r *record) fenceClients() {
-	r.Fenced, r.Writers = append(r.Fenced, r.Writers...), nil
+	r.Fenced, r.Writers, r.ExtraConnections = append(r.Fenced, r.Writers...), nil, nil
 	// A stamp tells the reconnection of another program from a new VM in the same process. A hypervisor is one VM.
 	if last := r.Owner; last != nil && !last.UsesNBD && !last.HasDetached && !r.IsStarting && (last.LacksStamp || last.IsHypervisor) {
 		r.FencedVhost = append(r.FencedVhost, last.Process)
@@ -78,6 +82,34 @@ func (r *record) removeExitedProcesses() {
 	hasExited := func(process Process) bool { return !process.isRunning() }
 	r.Writers, r.Fenced = slices.DeleteFunc(r.Writers, hasExited), slices.DeleteFunc(r.Fenced, hasExited)
 	r.FencedVhost = slices.DeleteFunc(r.FencedVhost, hasExited)
+	maps.DeleteFunc(r.ExtraConnections, func(pid, count int) bool {
+		return count == 0 || !slices.ContainsFunc(r.Writers, func(process Process) bool { return process.PID == pid })
+	})
+}
+
+// addConnection counts a writable NBD connection of a client that may reconnect.
+func (r *record) addConnection(client Client) {
+	switch {
+	case !slices.Contains(r.Writers, client.Process):
+		r.Writers = append(r.Writers, client.Process)
+		delete(r.ExtraConnections, client.PID) // Those of an exited process.
+	case client.IsRestored:
+	case r.ExtraConnections == nil:
+		r.ExtraConnections = map[int]int{client.PID: 1}
+	default:
+		r.ExtraConnections[client.PID]++
+	}
+}
+
+// removeConnection undoes addConnection, and reports whether the client was one of Writers.
+func (r *record) removeConnection(client Client) bool {
+	index := slices.Index(r.Writers, client.Process)
+	if index >= 0 && r.ExtraConnections[client.PID] > 0 {
+		r.ExtraConnections[client.PID]--
+	} else if index >= 0 {
+		r.Writers = slices.Delete(r.Writers, index, index+1)
+	}
+	return index >= 0
 }
 
 // recordRegion is the volatile memory of one record. It is nil if it could not be mapped.

@@ -49,19 +49,19 @@ func (s *session) Close(hasDetached bool) {
 		r.record.Forwarded.OpenCount--
 		r.storeOrWarn()
 	}
+	if hasDetached && r.record.removeConnection(s.client) {
+		r.storeOrWarn()
+	}
 	for other := range r.sessions {
 		if other.client.Process == s.client.Process && other.isGranted.Load() {
 			return
 		}
 	}
 	r.reconnectDeadline = time.Now().Add(reconnectTimeout)
-	if hasDetached && (r.record.Owner != nil || slices.Contains(r.record.Writers, s.client.Process)) {
-		r.record.Writers = slices.DeleteFunc(r.record.Writers, func(process Process) bool { return process == s.client.Process })
-		if r.record.Owner != nil {
-			r.record.Owner.HasDetached = true
-			if r.record.Owner.UsesNBD && r.isLatestVM(s.client) { // Only NBD detaches by a request.
-				r.record.IsDiskRunning = false
-			}
+	if hasDetached && r.record.Owner != nil {
+		r.record.Owner.HasDetached = true
+		if r.record.Owner.UsesNBD && r.isLatestVM(s.client) { // Only NBD detaches by a request.
+			r.record.IsDiskRunning = false
 		}
 		r.storeOrWarn()
 	}
@@ -148,16 +148,21 @@ func (r *Registry) grantNBD(client Client) error {
 			return err
 		}
 	}
-	if !client.Reconnects && !client.IsVM() || slices.Contains(r.record.Writers, client.Process) {
+	if !client.Reconnects && !client.IsVM() {
 		return nil
 	}
-	r.record.Writers = append(r.record.Writers, client.Process)
+	wasWriter := slices.Contains(r.record.Writers, client.Process)
+	r.record.addConnection(client)
 	if client.IsVM() && r.isLatestVM(client) {
 		r.record.StaysOff, r.record.IsDiskRunning = !r.record.ExpectsRestart, true
 	}
+	if wasWriter {
+		r.storeOrWarn()
+		return nil
+	}
 	err := r.storeRecord()
 	if err != nil {
-		r.record.Writers = slices.DeleteFunc(r.record.Writers, func(process Process) bool { return process == client.Process })
+		r.record.removeConnection(client)
 		if r.record.Owner != nil {
 			r.record.Owner.HasDetached = true
 		}

@@ -149,3 +149,21 @@ func TestOnlyAHiddenProcessIsAssumedToBeAHypervisor(t *testing.T) {
 		require.Equal(t, expected, client.IsHypervisor)
 	}
 }
+
+func TestClosingAnotherConnectionDoesNotEndTheFencing(t *testing.T) {
+	for _, program := range []string{"qemu-io", "qemu-kvm"} {
+		for _, isRestored := range []bool{false, true} {
+			f := newFixture(t)
+			client := f.newClient(program)
+			f.connectNBD(client, true)
+			f.connectNBD(client, true).Close(true)
+			f.crashAndRestart()
+			client.IsRestored = isRestored
+			f.connectNBD(client, true).Close(true)
+			f.nextOptions.Term++
+			f.crashAndRestart()
+			_, err := f.ConnectNBD(client)
+			require.Equal(t, !isRestored, err != nil, "%s, isRestored=%t", program, isRestored)
+		}
+	}
+}

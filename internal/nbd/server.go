@@ -50,6 +50,8 @@ type OpenRequest struct {
 	IsRestricted bool
 	// IsQuery means that no transmission follows. Only Size and IsWritable of the Export are then used.
 	IsQuery bool
+	// IsRestored means that an earlier daemon has opened the export for this connection.
+	IsRestored bool
 	// HasAllocationContext means that the client has selected the metadata context base:allocation.
 	HasAllocationContext bool
 }

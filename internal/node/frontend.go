@@ -239,7 +239,7 @@ func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
 	volumeName, snapshotName, isSnapshot := strings.Cut(request.Name, admin.SnapshotSeparator)
 	volumeName, isImporter := strings.CutSuffix(volumeName, admin.ImportExportSuffix)
 	name, isQualified := attachment.ParseName(volumeName)
-	client.UsesQualifiedName = isQualified
+	client.UsesQualifiedName, client.IsRestored = isQualified, request.IsRestored
 	if request.HasAllocationContext && !isImporter {
 		client.AssumeHypervisor()
 	}
