@@ -22,6 +22,8 @@ type connection struct {
 	socket     *net.UnixConn
 	device     *device
 	acceptTime time.Time
+	// peerPID is 0 for a front end outside the daemon's PID namespace.
+	peerPID int
 	// disconnect ends the connection. Any goroutine may call it, and the first cause counts.
 	disconnect context.CancelCauseFunc
 	done       chan struct{}
@@ -31,7 +33,7 @@ type connection struct {
 	hasHandshake atomic.Bool
 
 	protocolFeatures uint64
-	regions          map[uint64]mapping // By guest address.
+	regions          map[uint64]guestRegion // By guest address.
 	dirtyLogMapping  mapping
 }
 
@@ -144,9 +146,9 @@ func (c *connection) dispatchMessage(m *message) error {
 	case messageGetFeatures:
 		m.setReply(uint64(offeredFeatures))
 	case messageGetProtocolFeatures:
-		m.setReply(uint64(offeredProtocolFeatures))
+		m.setReply(c.getOfferedProtocolFeatures())
 		if faultpoint.IsActive("no-inflight-tracking") {
-			m.setReply(uint64(offeredProtocolFeatures &^ protocolInflight))
+			m.setReply(c.getOfferedProtocolFeatures() &^ protocolInflight)
 		}
 	case messageGetQueueNum:
 		m.setReply(uint64(maxQueueCount))

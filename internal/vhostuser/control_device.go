@@ -61,6 +61,9 @@ func (c *connection) getInflightFD(m *message) error {
 	if err := c.requireGrant(); err != nil {
 		return err
 	}
+	if err := c.checkMemoryAfterReset(); err != nil {
+		return err
+	}
 	size, err := computeInflightSize(description)
 	if err != nil {
 		return err

@@ -79,7 +79,7 @@ func (c *connection) mapRegion(m *message, description regionDescription) error 
 		mapped.unmap()
 		return err
 	}
-	c.regions[description.GuestAddress] = mapped
+	c.regions[description.GuestAddress] = guestRegion{mapping: mapped, userAddress: description.UserAddress, isIncremental: m.kind == messageAddMemReg}
 	return nil
 }
 

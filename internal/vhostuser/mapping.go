@@ -13,7 +13,10 @@ import (
 type mapping struct {
 	pages []byte
 	data  []byte // The requested part of pages.
+	file  fileID
 }
+
+type fileID struct{ device, inode uint64 }
 
 // mapFile maps size bytes at offset of fd, which stays open.
 func mapFile(fd int, offset, size uint64) (mapping, error) {
@@ -46,7 +49,7 @@ func mapFile(fd int, offset, size uint64) (mapping, error) {
 	if fileSystem.Type != unix.HUGETLBFS_MAGIC { // Huge pages are few, and so unmap quickly.
 		guestPages.addMapping(pages)
 	}
-	return mapping{pages: pages, data: pages[padding : padding+size]}, nil
+	return mapping{pages: pages, data: pages[padding : padding+size], file: fileID{device: file.Dev, inode: file.Ino}}, nil
 }
 
 func (m mapping) unmap() {

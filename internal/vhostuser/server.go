@@ -226,8 +226,8 @@ func (s *Server) startConnection(ctx context.Context, source incoming) (*connect
 	ctx, disconnect := context.WithCancelCause(ctx)
 	backend := s.options.Barrier.NewConnection(s.options.Device, drain.Client{FD: fd, IsGranted: session.IsGranted, IsClosed: isClosed})
 	c := &connection{
-		session: session, socket: accepted, device: newDevice(s, backend, disconnect), acceptTime: time.Now(),
-		disconnect: disconnect, done: make(chan struct{}), regions: map[uint64]mapping{}, isStored: isStored,
+		session: session, socket: accepted, device: newDevice(s, backend, disconnect), acceptTime: time.Now(), peerPID: peerPID,
+		disconnect: disconnect, done: make(chan struct{}), regions: map[uint64]guestRegion{}, isStored: isStored,
 	}
 	if isStored && !source.isRestored {
 		if err := s.options.Store.Add(s.getStoreName(), fd, strconv.AppendBool(nil, source.isQualified)); err != nil {
@@ -251,6 +251,8 @@ func (s *Server) startConnection(ctx context.Context, source incoming) (*connect
 		session.Close(isClosedByPeer && !s.isSuspended.Load())
 		if isClosedByPeer || errors.Is(cause, context.Canceled) {
 			s.options.Logger.Debug("vhost-user connection closed", "pid", peerPID)
+		} else if errors.Is(cause, errStaleMemory) {
+			s.options.Logger.Info("closed a vhost-user connection", "pid", peerPID, "reason", errStaleMemory)
 		} else {
 			s.logWarning("disconnected a vhost-user front end", fmt.Errorf("process %d: %w", peerPID, cause))
 		}
