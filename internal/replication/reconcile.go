@@ -240,6 +240,8 @@ func (r *reconciliation) executePlan(t *task.Task, p plan, blocks rangeset.Range
 			v.deferred.Add(blocks) // The failed write has voided the comparison that awaited a checkpoint.
 		}
 		return hasContent, false, nil
+	case errors.Is(err, errLocalWrite) && r.mayFinishWithoutLocalCopy():
+		return false, false, r.rejectUnwritable(t, p, blocks)
 	case err != nil:
 		// After a failover to a listed peer, the block might be decided otherwise, unless both copies are equal and good.
 		isFinal := p.Action == recovery.Keep && p.Cause == "" || r.caller == nil || !v.evidence[recovery.Peer].IsListed && !r.mayReturnToLocalWrite(p, blocks)

@@ -52,6 +52,8 @@ func (r *reconciliation) overwrite(t *task.Task, p plan, blocks rangeset.Range) 
 		err = r.storeSums(t, p, blocks)
 	} else if target == recovery.Local && p.awaitsMerge && !isLinkError(err) && !v.policy.RequiresSyncBeforeAck {
 		v.failDisk(err)
+	} else if target == recovery.Local && !isLinkError(err) {
+		err = fmt.Errorf("%w: %w", errLocalWrite, err)
 	}
 	return true, err
 }
