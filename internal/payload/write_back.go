@@ -1,8 +1,11 @@
 package payload
 
 import (
+	"errors"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"twindisk/internal/block"
 	"twindisk/internal/faultpoint"
@@ -222,7 +225,9 @@ func (m *Image) writeNewestContent(t *task.Task, op *store.Op) (err error) {
 		op.Offset, op.Data = remaining.First*block.Size, m.queue.getNewestPrefix(remaining)
 		blocks := rangeset.Range{First: remaining.First, Count: int64(len(op.Data)) / block.Size}
 		state.inFlight = append(state.inFlight, blocks)
-		err = m.runOnFile(t, op)
+		if err = m.runOnFile(t, op); errors.Is(err, unix.ENOSPC) && !slices.ContainsFunc(op.Data, func(value byte) bool { return value != 0 }) {
+			err = m.runOnFile(t, &store.Op{Kind: store.Discard, Offset: op.Offset, Length: blocks.Count * block.Size}) // A hole needs no space.
+		}
 		state.inFlight = slices.DeleteFunc(state.inFlight, blocks.Overlaps)
 		state.writeEnded.Notify()
 		remaining = rangeset.Between(blocks.End(), remaining.End())

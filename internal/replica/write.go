@@ -53,6 +53,9 @@ func (w *Write) Bind(r *Replica, onDone func(error)) {
 // HasRoom reports whether the log can take a Record or a BeginCheckpoint now. Otherwise MakeRoom must precede them.
 func (r *Replica) HasRoom() bool { return r.log.HasRoom() }
 
+// CountSyncFailures returns the number of this process's failed syncs of the image, each of which may have undone completed writes.
+func (r *Replica) CountSyncFailures() int { return r.syncer.failureCount }
+
 // MakeRoom returns nil once HasRoom is true.
 func (r *Replica) MakeRoom(t *task.Task) error {
 	for !r.log.HasRoom() {
@@ -174,7 +177,7 @@ func (w *Write) submit() {
 	case w.needsPayload && !r.image.HasStoppedPayloads() && w.isSmallOrOverlapsPayload():
 		w.commitPayloads()
 	case r.image.HasPayload(blocks):
-		w.submitAfter(func(t *task.Task) error { return r.image.WriteBackBlocks(t, blocks) })
+		r.startTask(w.submitAfterWriteBack)
 	case w.isDeferred():
 		w.applyInPlace()
 	case w.Entry.Flags&writelog.ChecksumsOnly != 0:

@@ -1,10 +1,6 @@
 package replication
 
 import (
-	"errors"
-
-	"golang.org/x/sys/unix"
-
 	"twindisk/internal/blockset"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
@@ -115,8 +111,8 @@ func (v *Volume) Disconnect(t *task.Task) error {
 
 // FinishMerge reports that every unsynced block was compared or deferred before the latest checkpoint of the current link.
 func (v *Volume) FinishMerge(t *task.Task) error {
-	// A sole authority whose disk fails needs a listed peer to take over. SetPolicy keeps it from serving beside that peer.
-	if err := v.Replica.StopPayloads(t); errors.Is(err, unix.ENOSPC) || err != nil && !v.policy.RequiresSyncBeforeAck {
+	// A sole authority whose disk fails or is full needs a listed peer to take over. SetPolicy keeps it from serving beside that peer.
+	if err := v.Replica.StopPayloads(t); err != nil && !v.policy.RequiresSyncBeforeAck {
 		return v.handleDiskError(err)
 	}
 	if err := v.Replica.MakeRoom(t); err != nil {
