@@ -202,7 +202,7 @@ func (v *Volume) completePart(op *operation, err error) {
 		op.awaitsRecipient = false
 		return
 	}
-	if op.isSplit && op.lossCount != v.lossCount {
+	if op.isSplit && op.lossCount < v.lossCount {
 		op.err = cmp.Or(op.err, block.ErrIO)
 	}
 	if op.request.Op == block.OpRead || op.request.Op == block.OpWrite {

@@ -26,15 +26,20 @@ type lostWrites struct {
 	lostBlocks *rangeset.Set
 	// hasSurvivingCopy means that one node has kept all those writes, so that a flush must not succeed without them.
 	hasSurvivingCopy bool
-	// lossCount counts the links before which both nodes may have lost writes.
+	// lossCount is countLocalLosses at the latest link before which both nodes may have lost writes.
 	lossCount uint64
+	// outdatedLinkCount counts the links that have started with an outdated local replica.
+	outdatedLinkCount uint64
 }
 
 // noteLostWrites follows the start of a link.
 func (v *Volume) noteLostWrites(merge *Merge) {
 	local, peer := &merge.Evidence[recovery.Local], &merge.Evidence[recovery.Peer]
+	if v.Replica.GetHealth().IsOutdated {
+		v.outdatedLinkCount++
+	}
 	if local.HasLostWrites && peer.HasLostWrites {
-		v.lossCount++
+		v.lossCount = v.countLocalLosses()
 	}
 	isStillLacking := local.LacksAcknowledgedWrite || peer.LacksAcknowledgedWrite
 	switch {
@@ -55,7 +60,12 @@ func (v *Volume) noteLackingWrite() {
 
 // markSplit makes op fail if both nodes may lose one of its parts before the last one ends.
 func (v *Volume) markSplit(op *operation) {
-	op.isSplit, op.lossCount = !faultpoint.IsActive("acknowledge-lost-part"), v.lossCount
+	op.isSplit, op.lossCount = !faultpoint.IsActive("acknowledge-lost-part"), v.countLocalLosses()
+}
+
+// countLocalLosses counts the events that may have undone a write of this process on this node. A power loss precedes all those writes.
+func (v *Volume) countLocalLosses() uint64 {
+	return uint64(v.Replica.CountSyncFailures()) + v.outdatedLinkCount
 }
 
 // completeFlushAfterLostWrites delays the reply to a flush that both nodes have executed. It holds no lock, so later writes go on.

@@ -57,7 +57,7 @@ type operationState struct {
 	err                    error
 	abortCount             uint64
 	holdsLock, inSendOrder bool
-	// isSplit means that the request is written in several parts, from the volume's lossCount on.
+	// isSplit means that the request is written in several parts, and lossCount is countLocalLosses before the first.
 	isSplit   bool
 	lossCount uint64
 	// wasRecorded means that an attempt has reached the log, so either disk may hold the write.
