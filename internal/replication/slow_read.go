@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"twindisk/internal/block"
@@ -33,22 +34,38 @@ func (v *Volume) awaitPeer(t *task.Task, isCancelled func() bool) bool {
 }
 
 // readFromPeer fills buffer with the locked blocks, and reports whether the local checksums prove it.
-// It changes neither copy, and reads locally only the blocks for which the peer has other content.
+// It changes neither copy, and reads locally only the blocks that the peer cannot read, or for which it has other content.
 func (v *Volume) readFromPeer(t *task.Task, c *caller, blocks rangeset.Range, buffer []byte) bool {
 	if v.isUndecided(blocks) {
 		return false
 	}
-	content, err := c.run(t, wire.Header{Type: wire.Fetch, Blocks: blocks}, nil, nil)
-	if err != nil || len(content) != int(blocks.Count)*block.Size {
+	err := fetchInto(t, c, blocks, buffer)
+	if err != nil && blocks.Count == 1 {
 		return false
 	}
-	copy(buffer, content)
+	for index := blocks.First; err != nil && index < blocks.End(); index++ {
+		single := rangeset.Range{First: index, Count: 1}
+		content := sliceBlocks(buffer, blocks.First, single)
+		if blockErr := fetchInto(t, c, single, content); isLinkError(blockErr) || blockErr != nil && v.Replica.ReadUnchecked(t, index, content) != nil {
+			return false
+		}
+	}
 	for _, index := range v.Replica.FindMismatches(t, blocks, buffer) {
 		if v.Replica.ReadUnchecked(t, index, sliceBlocks(buffer, blocks.First, rangeset.Range{First: index, Count: 1})) != nil {
 			return false
 		}
 	}
 	return len(v.Replica.FindMismatches(t, blocks, buffer)) == 0 && v.caller == c && !v.isUndecided(blocks)
+}
+
+// fetchInto copies the peer's content of blocks to buffer.
+func fetchInto(t *task.Task, c *caller, blocks rangeset.Range, buffer []byte) error {
+	content, err := c.run(t, wire.Header{Type: wire.Fetch, Blocks: blocks}, nil, nil)
+	if err == nil && len(content) != int(blocks.Count)*block.Size {
+		return fmt.Errorf("the peer has sent %d bytes for %d blocks", len(content), blocks.Count)
+	}
+	copy(buffer, content)
+	return err
 }
 
 // reportSlowReadError reports the failed read of op before a write can replace the sector, such as the partial write that op may be.
