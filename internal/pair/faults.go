@@ -32,6 +32,7 @@ type faults struct {
 	diskMonitor, linkMonitor store.StallMonitor
 	diskMeters, linkMeters   []*store.StallMeter
 	diskStall                store.Stall
+	slowDisk, slowPeer       slowMeter
 
 	// The rest describes the time since the latest resync.
 	diskErr error
@@ -57,7 +58,10 @@ func (p *Pair) measureFaults(runningTime time.Duration) (linkStall time.Duration
 		}
 		f.fullAt = p.Now()
 	}
-	return f.linkMonitor.Measure(runningTime, f.linkMeters).Duration
+	peerStall := f.linkMonitor.Measure(runningTime, f.linkMeters)
+	f.slowDisk.measure(runningTime, f.diskStall.OldestAge)
+	f.slowPeer.measure(runningTime, peerStall.OldestAge)
+	return peerStall.Duration
 }
 
 func (p *Pair) isDiskStalled() bool { return p.faults.diskStall.Duration > p.options.DiskTimeout }
@@ -144,5 +148,7 @@ func (p *Pair) addFaults(status *admin.Status) {
 	}
 	if age := p.faults.diskStall.OldestAge; age > p.options.DiskTimeout && !p.isDiskStalled() {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("this node's disk is overloaded, and an operation has waited for %v: see `twindisk top` on the primary", age.Round(time.Second)))
+	} else {
+		status.Warnings = append(status.Warnings, p.listSlowDiskWarnings()...)
 	}
 }
