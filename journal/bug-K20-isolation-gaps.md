@@ -1,6 +1,6 @@
 # K20: a slow disk or one client delays or fails other work
 
-**Suspected by** the models that built and measured [vhost-user](vhost-user.md), [NBD](nbd-stalled-clients.md), [snapshots](snapshots.md), [bursts](bursts.md), [links](separate-machines.md) and [slow disks](disk-tail.md). **State:** open, but for the discard.
+**Suspected by** the models that built and measured [vhost-user](vhost-user.md), [NBD](nbd-stalled-clients.md), [snapshots](snapshots.md), [bursts](bursts.md), [links](separate-machines.md) and [slow disks](disk-tail.md). **State:** open, but for the discard and the slow disk.
 
 **How it shows.** A guest's large discard, as by `fstrim`, fails a snapshot and so its backup. A disk that is very slow, but makes progress, is never excluded, and `status` says nothing while every write waits for it.
 
@@ -9,6 +9,9 @@
 **Fix of the discard.** It fails as unsupported, and changes nothing, once it has waited for half of `--max-delay` or the snapshot has used half of `--space`.
 It cannot both leave zeros within the limit and keep the snapshot, and it is only a hint. Linux and QEMU ignore that result, so their callers see success, and the old data stays.
 The finder's script stops at the error of its `trim`. `TestQueuedZeroingsShareOneMaxDelay` and `TestDiscardsLeaveScratchSpaceForWrites` show the fix.
+
+**Fix of the slow disk.** Once operations of over 0.5 s add up to 5 s, that node's `status` names its disk, and the primary's names the peer. The disk is still not excluded: the manual promises that, and a loaded pair would lose its second copy.
+`TestStatusNamesSlowDiskThatMakesProgress` shows it.
 
 **Tried.** One script discards 256 MiB while each read takes 100 ms, and the snapshot failed in 3 of 3 runs. Another delays each write of the secondary by 2 s, and the pair stayed in sync without a problem or a warning in 4 of 4. Both controls pass.
 A vhost-user client made its call eventfd block five times in a row, in one run. Another volume's longest write took at most 0.13 s, as in the control. That run did not confirm that the worker had blocked. These were not tried:

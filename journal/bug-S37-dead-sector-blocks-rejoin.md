@@ -1,11 +1,16 @@
 # S37: dead sector blocks rejoin
 
-**Found by** a model that tested failing disks. **State:** open. No fix has been tried.
+**Found by** a model that tested failing disks. **State:** fixed.
 
 **How it shows.** One unwritable sector on a sole node keeps its peer from ever rejoining, and `switchover` is refused.
 
-**Cause,** from reading the code. The failed repair of that block leaves a record, which puts it into the next resync. There the primary is the sole authority, so it is not excluded, and the failed write ends each connection.
+**Cause.** The failed repair of that block leaves a record, which puts it into the next resync. There the primary is the sole authority, so it is not excluded, and the failed write ends each connection.
 
-**Next step.** Let the peer rejoin and take over.
+**Fix.** A sole authority whose write of the peer's good copy fails keeps the connection. The resync repeats the block for 10 s. It then rejects the local copy, gives both tables the peer's version,
+reports the block as unrepaired, and finishes. That is the state after a failed repair of a pair in sync. A first copy, an adoption and an operator's repair still fail.
 
-**Test.** The expected failure `S37-dead-sector-blocks-rejoin.py` in `test/knownbugs/scripts`.
+**Cost.** The readmission takes 10 s longer.
+
+**First attempt.** It left the block to the background comparison, whose failed write made the peer take over. The pair then stayed degraded until the disk was replaced, and the finder's script lost its connection.
+
+**Tests.** `TestPeerTakesOverFromSoleNodeWithUnwritableSector` and `TestUnwritableSectorIsNotServedAfterLossOfReadmittedPeer`.

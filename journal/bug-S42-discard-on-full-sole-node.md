@@ -1,11 +1,19 @@
 # S42: discard on full sole node
 
-**Found by** a model that tested the data path. **State:** open. No fix has been tried.
+**Found by** a model that tested the data path. **State:** fixed.
 
 **How it shows.** A full sole node fails discards with `ENOSPC`, and cannot readmit a peer that has space.
 
-**Cause,** from reading the code. A zeroing first writes back all pending payloads, also those that it would erase.
+**Cause.** A zeroing first writes back all pending payloads, also those that it would erase.
 
-**Next step.** Drop the payloads that a zeroing covers.
+`FinishMerge` also ended the connection if the write-back failed with `ENOSPC`.
 
-**Test.** The expected failure `S42-discard-on-full-sole-node.py` in `test/knownbugs/scripts`.
+**Fix.** After such a failure, a discard supersedes the payloads in its blocks with payloads of zeros, as a large write does with its data. Zeros that the image has no space for become a hole.
+If the group log has no room, the discard first frees its other blocks, and tries the write-back again. A full sole node readmits its peer, and then counts as failed, as after any other error of the write-back.
+
+**Rejected.** Dropping the covered payloads from memory: the log would still hold them, and a replay after a later interrupted write to the block would bring them back.
+
+**Cost and limit.** The peer takes over, so the VMs restart there. With a full group log too, a discard that frees less than the pending payloads need still fails.
+
+**Tests.** `TestFullSoleNodeDiscardsLoggedWrite`, `TestDiscardFreesSpaceForWriteBackWhileGroupLogIsFull` and `TestPeerTakesOverFromFullSoleNode`.
+The finder's script now stops in its set-up, since a flush on the full node rightly fails. Without that flush, each of its halves passes, but it then stops the node that has taken over.

@@ -1,11 +1,11 @@
 # S52: reconnect fails misaligned writes
 
-**Found by** a model that checked clients' histories. **State:** open. No fix has been tried.
+**Found by** a model that checked clients' histories. **State:** fixed.
 
 **How it shows.** During the resync after an outage of both nodes, a reconnection fails misaligned writes at once.
 
-**Cause,** from reading the code. `replication/lost_writes.go` counts a loss at every new link until the resync ends.
+**Cause.** `replication/lost_writes.go` counts a loss at every new link until the resync ends.
 
-**Next step.** Count each loss once.
+**Fix.** A split write fails only if this node may have lost a write since it started: by a failed sync, or because a link has found the replica outdated. A power loss precedes every write of the process. It has no cost.
 
-**Test.** The expected failure `S52-reconnect-after-outage-fails-writes.py` in `test/knownbugs/scripts`.
+**Tests.** `TestReconnectionAfterOutageFailsNoSplitWrite`. `TestSplitWriteFailsIfBothNodesLoseOnePart` still shows the failure that must remain.
