@@ -72,10 +72,19 @@ func (s *Sync) handlePartDone(err error) {
 	case s.pendingCount > 0:
 	case s.err == nil && s.awaitsLastCommit:
 		s.pendingCount, s.awaitsLastCommit = 1, false
-		s.replica.log.Commit(max(s.endOffset, s.replica.syncer.requiredOffset), writelog.FirstFile, s.onPartDone)
+		s.replica.commitRedundantly(max(s.endOffset, s.replica.syncer.requiredOffset), s.onPartDone)
 	default:
 		s.onDone(s.err)
 	}
+}
+
+// commitRedundantly makes the entries before offset durable in more than one file. The loss of a single file's last commit would equal a power loss before it.
+func (r *Replica) commitRedundantly(offset writelog.Offset, done func(error)) {
+	redundancy := writelog.BothFiles
+	if r.log.IsCommitted(offset, writelog.Grouped) {
+		redundancy = writelog.Grouped
+	}
+	r.log.Commit(offset, redundancy, done)
 }
 
 // IsCommitting reports that the result of GetLogOffset may change without a new entry.

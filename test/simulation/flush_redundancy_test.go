@@ -1,0 +1,34 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"twindisk/internal/block"
+)
+
+// Both nodes lose power directly after a flush. The first files of one node's logs lose their last commits, and its peer is restored.
+func TestFlushOutlivesRollbackOfBothFirstLogFiles(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.createColdVolume()
+		requireNoError(c.execute(coldVolume, &block.Request{Op: block.OpWrite, Length: block.Size, FUA: true}))
+		c.RunFor(2 * settleTime)
+		disk, peerDisk := c.Hosts[c.primary].Disk, c.Hosts[c.secondary].Disk
+		backup, peerBackup := disk.TakeSnapshot(), peerDisk.TakeSnapshot()
+		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
+		requireNoError(c.execute(coldVolume, &block.Request{Op: block.OpFlush}))
+		c.cutPower(c.primary)
+		c.cutPower(c.secondary)
+		for _, path := range c.listMetadataPaths(c.primary) {
+			if strings.HasSuffix(path, ".log") || path == groupLogPath {
+				disk.RestoreFile(backup, path)
+			}
+		}
+		peerDisk.Restore(peerBackup)
+		c.start(c.primary)
+		c.start(c.secondary)
+		c.RunFor(20 * time.Second)
+		c.requireOnDisk("a flushed write", c.primary, coldVolume, 0, block.Size, true, anyWrite)
+	})
+}
