@@ -96,10 +96,14 @@ func (h *blockHistory) runNodeStep(action string, id membership.Node, effect str
 		h.RunFor(2 * commitTime)
 	case "checkpoint":
 		h.awaitCheckpoint(id)
-	case "failed sync":
+	case "failed sync", "early failed sync":
 		h.awaitAttachment()
 		h.applyEffect(id, effect, disk.GetDurableBlock(path, h.block.index))
 		disk.Faults = world.DiskFaults{PathSuffix: path, SyncErrorRate: 1}
+		if action == "early failed sync" {
+			h.Network.CutLinkFrom(id)
+			defer h.Network.Heal()
+		}
 		disk.SetHung(true) // An immediate failure could end the link before the peer has received the flush.
 		h.submitRequest(&block.Request{Op: block.OpFlush}, func() {})
 		h.RunFor(commitTime)
