@@ -25,6 +25,9 @@ func (p *Pair) GetStatus() admin.Status {
 		status.Role = admin.Primary
 	}
 	switch {
+	case p.machine.IsInSync() && status.Role == admin.Secondary && p.stored.Membership.Record.Degraded:
+		status.State = admin.Resyncing // After a crash it would still count as excluded.
+		status.Problems = append(status.Problems, "this node is storing its readmission")
 	case p.machine.IsInSync() && (status.Serving || status.Role == admin.Secondary):
 		status.State = admin.InSync
 	case status.PeerConnected && !s.plan.AwaitsNewTerm:
