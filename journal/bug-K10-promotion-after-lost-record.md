@@ -1,10 +1,20 @@
-# K10: damage is served after the promotion of a node whose log lost a record
+# K10: Damage is served after the promotion of a node whose log lost a record
 
-**Suspected by** a model that reviewed the checkers ([third review](checker-review.md)). **State:** open.
+**Suspected by** a model that reviewed the checkers ([third review](checker-review.md)), and then shown by a script. **State:** now reported, but still served.
 
-**How it shows.** A sole node's log files lose the record of a flushed write, and one of its blocks is damaged. After `promote --force` the damaged block is served, and copied to the peer. The only report is the peer's `forced-promotion` for the whole volume, marked as repaired.
+**Symptom.** All log files of a sole node lose the record of a flushed write, and one of its blocks is damaged. After `promote --force` the damaged block is served, and copied to the peer.
+The only report was the peer's `forced-promotion` for the whole volume, marked as repaired.
 
-**Cause.** Not traced. The lost record held the block's only checksum.
+**Cause.** The lost record held the block's only checksum. The gap in the log discards the table too, and a block without a checksum passes every read.
 
-**Tried.** A script restores all log files to before the write, clears the run directory, flips a bit, promotes the node and rejoins the peer. It showed in 3 of 3 runs, and not in the control, which keeps the logs.
-The peer's older copy was also suspected of winning. It did not, in one run without the flipped bit. The simulator's seed was not replayed.
+**Change.** The promotion reports every part of a volume that has lost its checksums as `unverified`, which is never marked as repaired. That is usually the whole volume.
+
+**Why the read cannot fail.** Two histories leave the same bytes. In one the guest flushes X, the logs lose that record, and a bit flips to give Y. In the other the guest flushes Y, and the logs lose that record.
+The second is [L54](bug-L54-flushed-writes-only-in-group-log.md), in which Y must be served. Keeping the older table would not help, since both differ from it.
+
+**Tried.** The oracle was made to require such a report for all damage that is served after any promotion. That failed in 3 of 3,000 random seeds, in one seed of `TestRandomRestoresOfBothNodes`, and after `repair --accept-loss`.
+In the one traced seed the damage was on the node that had not been promoted. The requirement was taken back.
+
+The peer's older copy was also suspected of winning. It did not, in one run without the flipped bit.
+
+**Tests.** `TestPromotionReportsBlocksWhoseChecksumsAreLost`. The script `K10-promotion-after-lost-record.py` still fails, since it requires that the read fail.

@@ -1,11 +1,18 @@
-# L63: two log files lose last commit
+# L63: Two log files that lost their last commit undid a flush
 
-**Found by** a model that tested the manual's limits. **State:** open. No fix has been tried.
+**Found by** a model that tested the manual's limits.
 
-**How it shows.** In an outage, two log files of one node lose their last commit, and its peer is restored. Flushed blocks are served in their old version.
+**Symptom.** In an outage, the first files of one node's write log and group log lost their last commit, and its peer was restored. Flushed blocks were served in their old version.
 
-**Cause,** from reading the code. A flush of an in-sync pair commits only the first file of the volume's log, so this damage equals a power loss before the flush.
+**Cause.** A flush of an in-sync pair committed only the first file of the volume's log, so this damage equalled a power loss before the flush.
 
-**Next step.** Commit both files at a flush.
+**Fix.** A flush or FUA write commits both files in parallel, unless all files of the group log have its entries.
 
-**Test.** The expected failure `L63-two-first-log-files-lose-last-commit.py` in `test/knownbugs/scripts`.
+**Cost.** One more write and sync for each flush, on each node. A 4 KiB write with its flush had a median of 1,204 to 1,483 µs, against 939 to 1,448 before, in three alternated runs on a busy machine.
+A failing mirror file now fails a flush.
+
+**Test.** `TestFlushOutlivesRollbackOfBothFirstLogFiles`.
+
+**A further find.** The new timing made seed 6 of `TestWriteThatOutlivesFailedSyncMatchesItsChecksumAfterCrash` fail, as 6 of 2,000 seeds did before.
+A secondary reported `in-sync` before it had stored its readmission, and after a crash in that moment it waited for its peer. Its status now waits for the superblock:
+`TestSecondaryThatReportsInSyncTakesOverAfterCrash`.

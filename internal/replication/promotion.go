@@ -2,6 +2,7 @@ package replication
 
 import (
 	"twindisk/internal/blockset"
+	"twindisk/internal/divergence"
 	"twindisk/internal/task"
 )
 
@@ -10,6 +11,11 @@ import (
 func (v *Volume) PrepareForcedPromotion(t *task.Task, isRolledBack bool) error {
 	v.primary.restart()
 	v.awaitPreviousLink(t)
+	var reports []divergence.Report
+	for run := range v.Replica.CollectUnverifiable().Runs(v.GetBlocks()) {
+		reports = append(reports, v.newReport(run, divergence.Unverified, nil, false)) // Reads will accept any content there.
+	}
+	v.report(reports)
 	if err := v.acceptContent(t, isRolledBack); err != nil {
 		return err
 	}

@@ -372,6 +372,8 @@ func (o *oracle) giveUpOpenWrites(id membership.Node, b *blockState, backupTime 
 // noteForcedPromotion gives up the writes that the promoted node id does not hold. All others must stay correct.
 func (o *oracle) noteForcedPromotion(id membership.Node) {
 	o.hasForcedPromotion = true
+	hasDamagedLog := slices.ContainsFunc(slices.Collect(maps.Keys(o.nodes[id].damagedFiles)), isLog)
+	o.hasPromotedLostMetadata = o.hasPromotedLostMetadata || o.nodes[id].hasLostMetadata || hasDamagedLog
 	for b := range o.iterateBlocks() {
 		b.served = nil
 		holdsNewest := bytes.Equal(b.copies[id].content, b.newest) && o.isValid(b, b.newest) && !b.copies[id].isDamaged()

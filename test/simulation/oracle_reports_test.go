@@ -72,6 +72,9 @@ func (o *oracle) isLastTraceOfWrite(id membership.Node, b *blockState, content [
 func (o *oracle) requireNoFalseReport(reports []divergence.Report) {
 	for _, report := range reports {
 		require(report.Cause != divergence.Unverified || !report.Repaired, "an unverified block counts as repaired: %+v", report)
+		if report.Cause == divergence.Unverified && o.hasPromotedLostMetadata {
+			continue
+		}
 		ids := bothNodes
 		if report.DamagedNode != nil {
 			ids = []membership.Node{*report.DamagedNode}

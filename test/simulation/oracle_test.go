@@ -31,6 +31,8 @@ type oracle struct {
 	// mayNeedOperator means that no listed node has kept its metadata.
 	mayNeedOperator    bool
 	hasForcedPromotion bool
+	// hasPromotedLostMetadata means that such a node had lost metadata or had a damaged log, so it may have served any block without a checksum.
+	hasPromotedLostMetadata bool
 }
 
 // blockState is the ground truth about one block of a volume.
