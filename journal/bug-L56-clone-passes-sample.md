@@ -1,11 +1,16 @@
 # L56: clone passes sample
 
-**Found by** a model that tested the manual's limits. **State:** open. No fix has been tried.
+**Found by** a model that tested the manual's limits. **State:** fixed, apart from a guest's writes after a reboot.
 
-**How it shows.** A clone of an image, with data of its own outside a 4 MiB sample, is taken for the image and overwritten.
+**How it showed.** A clone of an image, with data of its own outside a 4 MiB sample, was taken for the image and overwritten.
 
-**Cause,** from reading the code. `imagecheck/confirmation.go` decides by the sample.
+**Cause.** The sample decided, and the repair went on when the quarantine was full.
 
-**Next step.** Repair nothing on a changed medium until it has been read in full.
+**Fix.** A sample suffices only where a reboot or an upgrade explains the change of the medium. A disk that was attached anew within one boot, and another file of the image's name, are read in full before they are used.
+After a reboot, no repair destroys a clone's data either, since it [waits for the quarantine](bug-L55-repair-with-full-quarantine.md).
 
-**Test.** The expected failure `L56-clone-passes-sample.py` in `test/knownbugs/scripts`.
+**Cost.** A node reads such an image before it starts, for example after a logical volume was activated again, or after its data directory was copied. `accept-image` skips that.
+
+**What remains.** After a reboot, a clone that passes the sample is not refused, and a guest's write replaces its block unread. The kernel then shows nothing that tells it from the image, and reading every image before each boot's start would prolong an outage by hours.
+
+**Test.** `TestCloneThatIsAttachedWithoutRebootIsReadInFull`.

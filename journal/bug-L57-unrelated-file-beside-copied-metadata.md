@@ -8,10 +8,10 @@
 
 **Cost.** A copy that was taken from a running node needs `accept-image` if more than 192 MiB of an image are newer than the copied metadata.
 
-**What remains.** The exemption stays if the volume's metadata is unusable too, since nothing is left to compare with. The first attempt removed it altogether, but a restore
-of the whole directory without a reboot makes the restored log unusable, and must need no operator (`TestFileByFileRestoreWithoutRebootNeedsNoOperator`).
-The checksum table of such a restore is intact, and could still be compared. That was not tried.
+**Unusable metadata.** The first attempt removed the exemption altogether, but a restore of the whole directory without a reboot makes the restored log unusable, and must need no operator
+(`TestFileByFileRestoreWithoutRebootNeedsNoOperator`). The checksum table of such a restore is intact, so the file must now hold some of its data. Without usable state files, the file is refused until `accept-image`.
 
-So does the exemption of a log that the run directory has repaired: see [S79](bug-S79-restored-directory-is-refused.md).
+**What remains.** The exemption of a log that the run directory has repaired stays: see [S79](bug-S79-restored-directory-is-refused.md). A restored image whose blocks have all changed since, and an unrelated file, both match no checksum.
+The repair of such a file [waits for the quarantine](bug-L55-repair-with-full-quarantine.md), except in the blocks whose writes the node has missed.
 
-**Test.** `TestUnrelatedFileBesideCopiedMetadataIsRefused`.
+**Tests.** `TestUnrelatedFileBesideCopiedMetadataIsRefused`, `TestUnrelatedFileBesideUnusableCopiedMetadataIsRefused`.

@@ -61,7 +61,7 @@ type Volume interface {
 	// CompareNewestWrites follows OpenReplica, and says whether the image holds most of the volume's newest writes.
 	CompareNewestWrites(t *task.Task) imagecheck.Match
 	// ConfirmImage follows OpenReplica, and returns an error if the image's content may be another disk's. It stores its position in doneBytes.
-	ConfirmImage(t *task.Task, doneBytes *atomic.Int64) error
+	ConfirmImage(t *task.Task, change imagecheck.Change, doneBytes *atomic.Int64) error
 	// RecoverReplica follows OpenReplica once the image is accepted. isReplaced means that it is not the one that the metadata describes.
 	RecoverReplica(t *task.Task, isReplaced bool) error
 	// PermitOverwrite follows RecoverReplica, and durably records that the resync need not keep the bytes of the replaced image.

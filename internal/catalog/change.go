@@ -32,7 +32,7 @@ func (c *Catalog) Create(t *task.Task, spec admin.VolumeSpec) (Entry, error) {
 			return existing, fmt.Errorf("volume %s exists already, %s with %d bytes", spec.Name, existing.Provisioning, existing.Size)
 		}
 		if existing.ReadySize > 0 && !ifNotExists {
-			return existing, fmt.Errorf("volume %s exists already, and may hold data: delete it, choose another name, or pass --if-not-exists", spec.Name)
+			return existing, fmt.Errorf("volume %s exists already, and may hold data: choose another name, or pass --if-not-exists", spec.Name)
 		}
 		if !c.mayBeFinishedOnPeer(existing) {
 			return existing, c.checkSpaceEverywhere(t, existing)

@@ -290,7 +290,7 @@ func (v *fakeVolume) CompareNewestWrites(t *task.Task) imagecheck.Match {
 	return v.CompareImage(t, nil)
 }
 
-func (v *fakeVolume) ConfirmImage(*task.Task, *atomic.Int64) error { return nil }
+func (v *fakeVolume) ConfirmImage(*task.Task, imagecheck.Change, *atomic.Int64) error { return nil }
 
 func (v *fakeVolume) GetInitializedSize(*task.Task) int64 { return 0 }
 

@@ -292,7 +292,7 @@ func (k imageCheck) decideCreate(entry Entry) error {
 		return k.getRefusal()
 	case k.isMediumConfirmed && k.AllocatedBytes <= imagecheck.MaxKeptCount*block.Size:
 		return nil // The quarantine has room for what a resync overwrites.
-	case k.needsConfirmation() && !k.isCopiedWithStore:
+	case k.needsConfirmation():
 		return k.getMediumRefusal(errors.New("the volume's metadata is lost"))
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"twindisk/internal/imagecheck"
+	"twindisk/internal/store"
 	"twindisk/internal/task"
 )
 
@@ -26,14 +27,25 @@ func (k imageCheck) needsConfirmation() bool {
 	return !k.IsNamed // A named image with another identity must match in full.
 }
 
+// getChange requires needsConfirmation.
+func (k imageCheck) getChange() imagecheck.Change {
+	switch {
+	case !k.hasRecordedIdentity():
+		return imagecheck.OtherFile
+	case store.ParseImageIdentity(k.recordedIdentity).Medium == "":
+		return imagecheck.UnrecordedMedium
+	}
+	return imagecheck.OtherMedium
+}
+
 // confirmMedium returns nil if the node may overwrite the image of a volume that has metadata.
 func (c *Catalog) confirmMedium(t *task.Task, k imageCheck, volume *openedVolume) (err error) {
 	if !k.needsConfirmation() || k.isAccepted {
 		return nil
 	}
-	c.watchRead(k.Path, volume.entry.Size, func(doneBytes *atomic.Int64) { err = volume.ConfirmImage(t, doneBytes) })
+	c.watchRead(k.Path, volume.entry.Size, func(doneBytes *atomic.Int64) { err = volume.ConfirmImage(t, k.getChange(), doneBytes) })
 	// The images of a copied data directory are new files by necessity, so only content that contradicts the metadata counts against them.
-	if err == nil || k.isCopiedWithStore && (errors.Is(err, imagecheck.ErrNoChecksums) || errors.Is(err, imagecheck.ErrLaterChecksums)) {
+	if err == nil || k.isCopiedWithStore && (errors.Is(err, imagecheck.ErrUnusableLog) || errors.Is(err, imagecheck.ErrLaterChecksums)) {
 		return nil
 	}
 	if errors.Is(err, imagecheck.ErrUnreadable) {

@@ -3,6 +3,7 @@ package imagecheck
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"twindisk/internal/block"
@@ -44,6 +45,22 @@ var ErrNoChecksums = errors.New("the volume's checksums are lost")
 // ErrLaterChecksums means that an image which was restored with the metadata need not match, because the run directory has repaired the log.
 var ErrLaterChecksums = errors.New("the volume's checksums are later than its restored metadata")
 
+// ErrUnusableLog means that the image holds data of the volume's checksum table, although the rest of the metadata is unusable.
+var ErrUnusableLog = errors.New("the volume's write log is unusable")
+
+// Change is how an image differs from the one that the node has recorded.
+type Change uint8
+
+// The kinds of Change.
+const (
+	// UnrecordedMedium means that an earlier format has recorded only the image's identity.
+	UnrecordedMedium Change = iota
+	// OtherMedium means that the disk was attached anew, as it is at each reboot.
+	OtherMedium
+	// OtherFile means that another file has the image's name.
+	OtherFile
+)
+
 // KeepFunc durably saves all of contents, or none.
 type KeepFunc func(t *task.Task, contents []divergence.Content) (isKept bool, err error)
 
@@ -59,14 +76,12 @@ type confirmation struct {
 	foreign, unreadable rangeset.Set
 }
 
-// ConfirmImage returns nil if a sample of the image matches the metadata. Otherwise it reads the whole image, stores its position in doneBytes,
-// and passes the data that matches no checksum to keep. It fails if the image has none of the volume's data, or if keep cannot save the rest.
-func ConfirmImage(t *task.Task, source *Source, doneBytes *atomic.Int64, keep KeepFunc) error {
-	c := &confirmation{Source: source, recorded: source.State.CollectRecords()}
-	_ = task.ForEach(t, splitIntoChunks(c.chooseSample(t), source.Blocks), readParallelism, func(t *task.Task, chunk rangeset.Range) error {
-		return c.classifyChunk(chunk, source.examineBlocks(t, chunk))
-	})
-	if c.unexplained.Count() <= maxSampleDamageCount && c.mismatched.Count() <= min(c.matchingCount, maxSampleMismatchCount) {
+// ConfirmImage returns nil if a reboot or an upgrade explains change, and a sample of the image matches the metadata. Otherwise it reads the whole image, stores its
+// position in doneBytes, and passes the data that matches no checksum to keep. It fails if the image has none of the volume's data, or if keep cannot save the rest.
+func ConfirmImage(t *task.Task, source *Source, change Change, doneBytes *atomic.Int64, keep KeepFunc) error {
+	c := classifySample(t, source)
+	isExplained := change == UnrecordedMedium || change == OtherMedium && source.HasRebooted
+	if isExplained && c.unexplained.Count() <= maxSampleDamageCount && c.mismatched.Count() <= min(c.matchingCount, maxSampleMismatchCount) {
 		return nil
 	}
 	err := source.examineAll(t, source.MapImage, doneBytes, c.classifyChunk)
@@ -87,6 +102,34 @@ func ConfirmImage(t *task.Task, source *Source, doneBytes *atomic.Int64, keep Ke
 		return nil // The quarantine reports its own failures, and a repair waits for it.
 	}
 	return err
+}
+
+// MayHoldVolume reports that the image is not known to be unrelated: it has some of the table's data, or the table
+// has none and the quarantine could keep the image's. It stores its position in doneBytes.
+func MayHoldVolume(t *task.Task, source *Source, doneBytes *atomic.Int64) bool {
+	c, hasData := classifySample(t, source), false
+	if c.matchingCount > 0 {
+		return true
+	}
+	errFound := errors.New("a block matches")
+	err := source.examineAll(t, source.MapImage, doneBytes, func(chunk rangeset.Range, copies []recovery.Copy) error {
+		hasData = hasData || slices.ContainsFunc(copies, func(found recovery.Copy) bool {
+			return found.Stored != checksum.Zero && found.Stored != checksum.Unknown
+		})
+		if err := c.classifyChunk(chunk, copies); err != nil || c.matchingCount == 0 {
+			return err
+		}
+		return errFound
+	})
+	return c.matchingCount > 0 || err == nil && !hasData
+}
+
+func classifySample(t *task.Task, source *Source) *confirmation {
+	c := &confirmation{Source: source, recorded: source.State.CollectRecords()}
+	_ = task.ForEach(t, splitIntoChunks(c.chooseSample(t), source.Blocks), readParallelism, func(t *task.Task, chunk rangeset.Range) error {
+		return c.classifyChunk(chunk, source.examineBlocks(t, chunk))
+	})
+	return c
 }
 
 // chooseSample returns the newest writes, the start of each part, and the first chunk of each part for which the table has data.

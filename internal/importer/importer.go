@@ -97,7 +97,7 @@ func Import(ctx context.Context, service admin.Service, options Options) error {
 			err = compareImage(ctx, image, options.Name, options)
 		}
 		if err != nil {
-			return fmt.Errorf("volume %s exists and does not match the image, so delete it or choose another name: %w", options.Name, err)
+			return fmt.Errorf("volume %s exists and does not match the image, so choose another name: %w", options.Name, err)
 		}
 		return nil
 	}

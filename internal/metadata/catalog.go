@@ -134,6 +134,11 @@ func (e CatalogEntry) IsBeingAdopted() bool {
 	return e.Provisioning == admin.Adopted && e.ReadySize == 0
 }
 
+// IsBeingCreatedOnNamedImage reports an unfinished creation that erases a file or device of the operator's.
+func (e CatalogEntry) IsBeingCreatedOnNamedImage() bool {
+	return e.Provisioning == admin.Thick && e.ReadySize == 0 && e.Paths != [2]string{}
+}
+
 // IsUnfinishedOn reports that the image on node holds nothing that the volume needs.
 func (e CatalogEntry) IsUnfinishedOn(node membership.Node) bool {
 	return e.ReadySize == 0 && (e.Provisioning != admin.Adopted || e.Origin != node)

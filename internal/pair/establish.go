@@ -95,7 +95,7 @@ func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 		v.linkedIn = s
 		// An offline image cannot be compared. That keeps the pair from being in sync only if either node may lack a write.
 		isDeferred := v.IsOffline() && merge.Evidence[recovery.Peer].IsListed && ownSummary.HasAllWrites() && peerSummary.HasAllWrites()
-		isDeferred = isDeferred || v.entry.HasNoSource() // No guest has used it.
+		isDeferred = isDeferred || v.entry.HasNoSource() || v.isCreationPaused() // No guest has used it.
 		v.Post(func() {
 			v.AttachPrimary(link, merge)
 			if isDeferred {

@@ -181,12 +181,15 @@ func (p *Pair) initializeVolume(t *task.Task, entry catalog.Entry, operation adm
 	if err == nil {
 		err = p.changeCatalog(t, operation, func() error { return p.catalog.MarkReady(t, entry) })
 	}
-	if err != nil && v.entry.IsBeingAdopted() {
+	if err != nil && (v.entry.IsBeingAdopted() || v.entry.IsBeingCreatedOnNamedImage()) {
 		// A resync may have begun to copy the marked blocks.
 		_ = p.runOnVolume(t, v, func(*task.Task) error { v.DeferUnsynced(); return nil })
 	}
 	if errors.Is(err, replication.ErrOriginChanged) {
 		return p.refuseChangedOrigin(t, v, err)
+	}
+	if err != nil && (entry.ReadySize > 0 || entry.Provisioning == admin.Adopted) { // A deletion could erase data.
+		return fmt.Errorf("initialize volume %s: %w; repeat the command to finish", name, err)
 	}
 	if err != nil {
 		return fmt.Errorf("initialize volume %s: %w; repeat the command to finish, or delete the volume", name, err)

@@ -154,7 +154,7 @@ func (p *Pair) countUnsynced(t *task.Task) int64 {
 			count, hasDeferred = v.CountUnsynced(), v.HasDeferred()
 			return nil
 		})
-		if v.isAdoptionPaused() {
+		if v.isAdoptionPaused() || v.isCreationPaused() {
 			count, hasDeferred = 0, false
 		}
 		v.unsyncedCount, v.hasDeferred = count, hasDeferred

@@ -115,8 +115,8 @@ func (v *volume) CompareNewestWrites(t *task.Task) imagecheck.Match {
 	return v.runComparison(t, v.Replica.CompareNewestWrites)
 }
 
-func (v *volume) ConfirmImage(t *task.Task, doneBytes *atomic.Int64) error {
-	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.ConfirmImage(t, doneBytes, v.KeepInQuarantine) })
+func (v *volume) ConfirmImage(t *task.Task, change imagecheck.Change, doneBytes *atomic.Int64) error {
+	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.ConfirmImage(t, change, doneBytes, v.KeepInQuarantine) })
 }
 
 func (v *volume) runComparison(t *task.Task, compare func(*task.Task) imagecheck.Match) imagecheck.Match {

@@ -21,12 +21,17 @@ func (v *volume) IsOffline() bool { return v.Replica.GetOfflineCause() != nil }
 
 // isComparable reports that a scan may compare and repair the volume's images.
 func (v *volume) isComparable() bool {
-	return !v.IsOffline() && !v.entry.HasNoSource() && !v.isAdoptionPaused() && !v.isAwaitingPeer()
+	return !v.IsOffline() && !v.entry.HasNoSource() && !v.isAdoptionPaused() && !v.isCreationPaused() && !v.isAwaitingPeer()
 }
 
 // isAdoptionPaused reports an unfinished adoption whose command has ended, or has not begun to copy. Only a repetition, which marks all blocks again, may overwrite the other image.
 func (v *volume) isAdoptionPaused() bool {
 	return v.entry.IsBeingAdopted() && !v.isMirroring && !faultpoint.IsActive("cancelled-adoption-continues")
+}
+
+// isCreationPaused reports an unfinished creation on named images whose command has ended. Only a repetition, which zeroes all blocks again, may overwrite them.
+func (v *volume) isCreationPaused() bool {
+	return v.entry.IsBeingCreatedOnNamedImage() && !v.isInitializing
 }
 
 // newLostOriginError describes an entry that has no source.

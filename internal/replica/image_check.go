@@ -59,14 +59,16 @@ func (r *Replica) CompareNewestWrites(t *task.Task) imagecheck.Match {
 }
 
 // ConfirmImage follows Load, and is imagecheck.ConfirmImage unless the image's change token confirms it.
-func (r *Replica) ConfirmImage(t *task.Task, doneBytes *atomic.Int64, keep imagecheck.KeepFunc) error {
+func (r *Replica) ConfirmImage(t *task.Task, change imagecheck.Change, doneBytes *atomic.Int64, keep imagecheck.KeepFunc) error {
 	switch {
+	case r.loaded.loss != nil && r.state.Table != nil && imagecheck.MayHoldVolume(t, r.getImageSource(), doneBytes):
+		return imagecheck.ErrUnusableLog
 	case r.loaded.loss != nil:
 		return imagecheck.ErrNoChecksums
 	case !r.ImageCheck.IsUncheckedAtOpen():
 		return nil
 	}
-	err := imagecheck.ConfirmImage(t, r.getImageSource(), doneBytes, keep)
+	err := imagecheck.ConfirmImage(t, r.getImageSource(), change, doneBytes, keep)
 	if err != nil && r.loaded.isLogRolledBack {
 		return fmt.Errorf("%w; %w", err, imagecheck.ErrLaterChecksums)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/divergence"
+	"twindisk/internal/imagecheck"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/task"
 )
@@ -69,7 +70,9 @@ func TestOnlyRebootExplainsUnlistedWritesInMarkedRegion(t *testing.T) {
 			}
 			f.load(0)
 			keep := func(*task.Task, []divergence.Content) (bool, error) { return true, nil }
-			err := f.run(func(t *task.Task) error { return f.replica.ConfirmImage(t, new(atomic.Int64), keep) })
+			err := f.run(func(t *task.Task) error {
+				return f.replica.ConfirmImage(t, imagecheck.OtherMedium, new(atomic.Int64), keep)
+			})
 			if hasRebooted {
 				require.NoError(t, err)
 			} else {
