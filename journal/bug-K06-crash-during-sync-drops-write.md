@@ -1,10 +1,16 @@
 # K06: a crash during a sync counts as a lost cache
 
-**Suspected by** the models that wrote the specification (`STRICT_UNCONFIRMED_SYNC`). **State:** open.
+**Suspected by** the models that wrote the specification (`STRICT_UNCONFIRMED_SYNC`). **State:** reported now, but the earlier version is still served.
 
-**How it shows.** An unflushed write is acknowledged. The daemon of a crashes during a sync, and damage returns its copy to the previous version. Only b loses power, and drops the write. The previous version is served without a report, although inherent limit 2 requires a power loss or a failed sync on each node.
+**How it shows.** An unflushed write is acknowledged. The daemon of a crashes during a sync, and damage returns its copy to the previous version. Only b loses power, and drops the write. The previous version was served without a report, although inherent limit 2 requires a power loss or a failed sync on each node.
 
-**Cause.** A sync without a recorded end may have failed, so a's missing write counts as lost with its cache, and not as damage.
+**Cause.** These two histories leave the same images, logs and run directories:
 
-**Tried.** A script blocks the sync in a FUSE file system, and kills both daemons. It showed in 3 of 3 runs. In the control, which starts no sync, the read fails with `no-good-copy`.
-With a flipped bit in place of the previous version, the read failed, as it should: once each during a guest's flush, during a checkpoint, and with a later write submitted.
+1. The sync fails and drops the write, and the daemon dies before it sees the error. No disk is damaged, and the previous version is the last flushed one, so it must be readable.
+2. The sync succeeds, the daemon dies before it sees that, and damage restores the previous version. Reads must fail.
+
+No entry that the daemon stores can tell them apart, since it dies before it learns the result. Only a second process that keeps the image open could still ask the kernel for the error. That was not tried.
+
+**Partial fix.** Equal copies that lack a completed write after a failed or unconfirmed sync are reported as `unverified`. That also applies where the syncs have really failed.
+
+**Test.** The case "A write that the peer has lost too is reported" in `decisions.txt`.

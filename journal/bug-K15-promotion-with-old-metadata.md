@@ -8,3 +8,11 @@
 
 **Tried.** A script restores the metadata in place and clears the run directory. Reads failed in 3 of 3 runs, and succeeded in the control. Without the reboot they succeeded in two runs.
 Reads were also suspected of failing on a node without metadata whose listed peer is away. In one run that removed a volume's metadata files and promoted the node, they succeeded. Other ways to that state were not tried.
+
+**Why the reads must fail.** These two histories leave the same image, metadata, peer and witness:
+
+1. The sole node writes and flushes X, and its metadata is then rolled back to before that write. X should be served.
+2. The sole node writes other blocks, its metadata is rolled back in the same way, and damage puts X into this block. X must not be served.
+
+Whatever the node stores about X in its data directory goes back with the rollback. The image is raw, so it has no room for evidence, and the peer is away.
+That leaves the witness, which would need the checksum of each degraded write before its acknowledgement, and is on no write path by design. So the choice stays with the operator: `repair --accept-loss` serves the blocks.

@@ -79,6 +79,13 @@ func (e *Evidence) failsChecksum() bool {
 	return e.IsAuthority() && !e.hasReadError() && e.Stored != checksum.Unknown && e.Actual != e.Stored && !e.hasOpenWrite()
 }
 
+// hasDroppedWrite reports that an authority lacks its last completed write after a sync that has failed, or whose process died.
+// In the second case, damage may have undone the write.
+func (e *Evidence) hasDroppedWrite() bool {
+	last := e.getLastVersion()
+	return e.IsAuthority() && last.Outcome == Uncertain && e.Stored == checksum.Unknown && !e.holds(last.Sum) && !e.Sets.Has(blockset.Unresolved|blockset.LostSum)
+}
+
 // isRejectedForMissedWrite reports that the copy was undamaged at its rejection, and lacks only the write whose checksum its table has.
 func (e *Evidence) isRejectedForMissedWrite() bool {
 	last := e.getLastVersion()

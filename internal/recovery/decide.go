@@ -115,6 +115,8 @@ func (b *Block) decideByChecksums() (Decision, checksum.Sum) {
 			return b.refuseBoth(checksum.Unknown) // A later read of that table may confirm or refute the copies.
 		}
 		return b.accept(source), b.Sides[source].Actual
+	case b.areEqual() && (b.Sides[Local].hasDroppedWrite() || b.Sides[Peer].hasDroppedWrite()):
+		return b.accept(source), b.Sides[source].Actual
 	case b.IsAlone || b.areEqual():
 		return Decision{}, b.Sides[source].Actual
 	case ranks[Local] == ranks[Peer]:

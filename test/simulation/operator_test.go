@@ -14,6 +14,7 @@ import (
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
 	"twindisk/internal/pair"
+	"twindisk/internal/rangeset"
 	"twindisk/internal/task"
 	"twindisk/test/simulation/world"
 )
@@ -197,6 +198,8 @@ func (r *checkedRun) repairUndecidedBlocks() {
 	for _, report := range reports {
 		if r.oracle.isLossOfExtraVolume(report) {
 			r.repair(admin.RepairSpec{Scope: admin.Scope{Volume: report.Volume}, Source: r.record.Primary, AcceptsLoss: true, OverwritesUnreadable: true})
+		} else if report.Cause == divergence.NoGoodCopy && r.oracle.hasLackedChecksums {
+			r.releaseHoles(report)
 		}
 	}
 	for b := range r.oracle.iterateBlocks() {
@@ -210,6 +213,20 @@ func (r *checkedRun) repairUndecidedBlocks() {
 		if r.oracle.isValid(b, r.oracle.getCopy(spec.Source, b)) {
 			r.repair(spec)
 		}
+	}
+}
+
+// releaseHoles accepts the loss of the untracked blocks of report. They are holes on both nodes, which no checksum proves.
+func (r *checkedRun) releaseHoles(report divergence.Report) {
+	var holes rangeset.Set
+	reported := rangeset.Range{First: report.FirstBlock, Count: report.BlockCount}
+	holes.Add(reported)
+	for _, b := range r.oracle.listBlocks(report.Volume, report.Offset, report.Length) {
+		holes.Remove(rangeset.Range{First: b.index, Count: 1})
+	}
+	for run := range holes.Runs(reported) {
+		scope := admin.Scope{Volume: report.Volume, Offset: run.First * block.Size, Length: run.Count * block.Size}
+		r.repair(admin.RepairSpec{Scope: scope, Source: r.record.Primary, AcceptsLoss: true})
 	}
 }
 

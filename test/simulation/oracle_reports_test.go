@@ -85,7 +85,9 @@ func (o *oracle) requireNoFalseReport(reports []divergence.Report) {
 		if (o.mayNeedOperator || o.hasForcedPromotion) && (report.Cause == divergence.ForcedPromotion || report.Cause == divergence.Undecided) {
 			continue // Without its metadata, the node cannot name the blocks.
 		}
-		if o.isLossOfExtraVolume(report) {
+		// After a forced promotion, a whole volume may return from a node whose metadata is old.
+		isOutdatedVolume := o.hasForcedPromotion && o.mayNeedOperator && report.Cause == divergence.AcceptedLoss && report.Length == wideVolumeSize
+		if isOutdatedVolume || o.isLossOfExtraVolume(report) {
 			continue
 		}
 		if report.Coarse {
@@ -118,7 +120,7 @@ func (o *oracle) explains(id membership.Node, volume string, index int64, cause 
 		if o.nodes[id].checksums.areLost {
 			return true // Without its peer, the node can prove no block, even one that was never written.
 		}
-	case divergence.Unverified:
+	case divergence.Unverified, divergence.AcceptedLoss:
 		if len(o.listBlocks(volume, offset, block.Size)) == 0 {
 			return o.hasLackedChecksums // The block is a hole on both nodes.
 		}
