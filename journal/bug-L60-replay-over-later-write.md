@@ -7,8 +7,10 @@ A start wrote it over a later discard, and kept and reported nothing (`discard`)
 
 **Cause.** The replay took the version before a payload as proof that the write-back had not happened, and `volume complete` took the lack of local evidence as proof that the log was current.
 
-**Fix.** A node that has not served in this boot replays nothing until the witness or the peer has judged it. `volume complete` then leaves conflicts, and fails.
+**Fix.** A node that has not served in this boot replays nothing until the witness or the peer has judged it. `volume complete` then reads the witness, and without its confirmation leaves conflicts, and fails.
 Each payload has the node's checkpoint number. If the node is found to have run on since, its payloads replace nothing, and the checksums follow the image.
+
+The first version of the command did not ask the witness. It refused every torn write-back after a power loss, and still overwrote a later discard.
 
 **Rejected.**
 
@@ -22,7 +24,7 @@ Each payload has the node's checkpoint number. If the node is found to have run 
 **What remains.**
 
 - `recent`. A damaged write-back before a power loss, and a later write before a restore that precedes the next renewal, leave the same bytes on the disk and at the witness. The first needs the payload. The content is kept and reported.
-- `volume complete` before the node's first start cannot ask the witness, so it still writes a payload over a later discard of a block that was a hole.
+- While the witness is unreachable, `volume complete` still writes a payload over a later discard of a block that was a hole.
 
-**Tests.** `TestSupersededPayloadLeavesLaterDiscard` and `TestUnexplainedContentIsReplacedOnlyOnceWitnessHasConfirmedLog`.
+**Tests.** `TestSupersededPayloadLeavesLaterDiscard`, `TestCommandLeavesLaterWriteAfterRestoreOfMetadata` and `TestCommandLeavesUnexplainedContentWithoutWitness`.
 `TestDiskRestoredWithPendingPayloadStaysReadable` and `TestPayloadThatIsNewerThanRestoredSuperblockIsReplayed` guard the neighboring histories.

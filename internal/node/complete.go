@@ -10,6 +10,7 @@ import (
 	"twindisk/internal/config"
 	"twindisk/internal/logging"
 	"twindisk/internal/pair"
+	"twindisk/internal/witness"
 	"twindisk/internal/writelog"
 )
 
@@ -40,6 +41,11 @@ func CompleteImages(ctx context.Context, settings *config.Node) (writeCount int,
 	options, err := n.openStorage()
 	if err != nil {
 		return 0, err
+	}
+	if client, err := witness.Dial(settings.Witness, settings.Pair); err != nil {
+		n.logger.Warn("cannot ask the witness whether the metadata was rolled back", "error", err)
+	} else {
+		options.Witness, n.closers = client, append(n.closers, client.Close)
 	}
 	p := pair.New(options)
 	return runForResult(context.Background(), p, p.CompleteImages)

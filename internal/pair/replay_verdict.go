@@ -80,8 +80,32 @@ func (p *Pair) getPromotionResolver() replayResolver {
 	return confirmLog
 }
 
-// getOfflineResolver is for a process that asks neither the witness nor the peer. Nothing can confirm the log of a diverged node any more.
+// askWitnessForRollback is for a process whose membership machine does not run. It changes no stored state.
+func (p *Pair) askWitnessForRollback(t *task.Task) {
+	evidence, state := &p.shared.Replicas.LogEvidence, p.machine.GetState()
+	if p.options.Witness == nil || !evidence.IsUnconfirmed {
+		return
+	}
+	var snapshot membership.Snapshot
+	if err := t.Offload(func() (err error) { snapshot, err = p.options.Witness.Read(); return err }); err != nil {
+		p.logger.Warn("cannot ask the witness whether the metadata was rolled back", "error", err)
+		return
+	}
+	for _, known := range []membership.Checkpoint{snapshot.Checkpoints[p.options.Self], snapshot.Lease.Checkpoint} {
+		if known.Disk == state.Disk && known.Number > state.Checkpoint {
+			evidence.RestoredCheckpoint.Store(p.replay.storedCheckpoint)
+			return
+		}
+	}
+	// A witness that holds this node's record in the same incarnation has lost no checkpoint.
+	evidence.IsUnconfirmed = snapshot.Record != state.Record || snapshot.Record.Incarnation != snapshot.Incarnation || state.Defect != membership.NoDefect
+}
+
+// getOfflineResolver follows askWitnessForRollback. Nothing can confirm the log of a diverged node any more.
 func (p *Pair) getOfflineResolver() replayResolver {
+	if p.shared.Replicas.LogEvidence.RestoredCheckpoint.Load() != 0 {
+		return preferImage
+	}
 	if defect := p.machine.GetState().Defect; p.shared.Replicas.LogEvidence.IsUnconfirmed && defect != membership.Outdated && defect != membership.Diverged {
 		return writeUndisputed
 	}

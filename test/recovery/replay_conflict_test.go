@@ -11,20 +11,28 @@ import (
 	"twindisk/test/campaign/powerloss"
 )
 
-func TestUnexplainedContentIsReplacedOnlyOnceWitnessHasConfirmedLog(t *testing.T) {
-	p := startFilledPair(t)
+func TestCommandLeavesUnexplainedContentWithoutWitness(t *testing.T) {
+	p, imagePath, unexplained := startWithUnexplainedContent(t)
+	p.StopWitness(syscall.SIGKILL)
+	p.RequireRefusal(nodeA, "the image may be newer than the group log", "volume", "complete")
+	require.Equal(t, unexplained, p.ReadImage(imagePath, pendingIndex*block.Size, len(unexplained)))
+}
+
+// startWithUnexplainedContent returns a rebooted sole node whose image holds neither its payload nor the version before that.
+func startWithUnexplainedContent(t *testing.T) (p *filledPair, imagePath string, unexplained []byte) {
+	p = startFilledPair(t)
 	p.degrade()
 	p.writePendingPayload(powerloss.FailingSyncs)
 	p.cutPower(nodeA)
 	p.setDiskFault(nodeA, "")
-	imagePath, unexplained := p.GetImagePath(nodeA, "vm00"), generateBlocks("vm00", pendingIndex, pendingCount, "unexplained")
+	imagePath, unexplained = p.GetImagePath(nodeA, "vm00"), generateBlocks("vm00", pendingIndex, pendingCount, "unexplained")
 	p.WriteImage(imagePath, pendingIndex*block.Size, unexplained)
+	return p, imagePath, unexplained
+}
 
-	p.RequireRefusal(nodeA, "the image may be newer than the group log", "volume", "complete")
-	require.Equal(t, unexplained, p.ReadImage(imagePath, pendingIndex*block.Size, len(unexplained)))
-
-	p.restartOnHealthyDisk()
-	p.StopNodes(syscall.SIGTERM, nodeA)
+func TestCommandCompletesImageOverUnexplainedContent(t *testing.T) {
+	p, imagePath, unexplained := startWithUnexplainedContent(t)
+	p.RunCommand(nodeA, 0, "volume", "complete")
 	require.Equal(t, p.expected[pendingIndex*block.Size:][:len(unexplained)], p.ReadImage(imagePath, pendingIndex*block.Size, len(unexplained)))
 	require.Equal(t, unexplained, readFiles(t, p.GetPath(nodeA, "metadata/quarantine/*")))
 	p.restartOnHealthyDisk()
