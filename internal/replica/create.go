@@ -65,6 +65,11 @@ func (r *Replica) startLog(t *task.Task, minOffset writelog.Offset) (err error) 
 		return fmt.Errorf("create the write log of %s: %w", r.paths.Image, err)
 	}
 	r.log.MarkTailComplete()
+	// A file without a commit could not be told from one that was lost.
+	r.appendMark(writelog.Reached, r.state.Position)
+	if err := r.commit(t); err != nil {
+		return fmt.Errorf("create the write log of %s: %w", r.paths.Image, err)
+	}
 	r.state.IsReplaying = false
 	r.replayPayloads(t, r.GetHealth().IsOutdated)
 	return nil

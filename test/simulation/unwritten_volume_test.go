@@ -1,0 +1,25 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"twindisk/internal/block"
+)
+
+// The loss of the first files of both logs is a gap, and the first file of a volume that was never written must not look lost.
+func TestSoleNodeWithUnwrittenVolumeSurvivesLossOfOneGroupLogFile(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.isIdle = true
+		c.RunFor(time.Second)
+		c.crash(c.secondary)
+		c.awaitSoleServer(c.primary, 5*time.Second)
+		c.createColdVolume()
+		c.RunFor(time.Second)
+		c.cutPower(c.primary)
+		c.Hosts[c.primary].Disk.RemoveFile(groupLogPath)
+		c.start(c.primary)
+		c.awaitSoleServer(c.primary, recoveryTimeout)
+		c.requireReadable(coldVolume, 0, block.Size)
+	})
+}
