@@ -23,15 +23,21 @@ type Monitor struct {
 
 	isUncheckedAtOpen bool
 	cleanStop         CleanStop
+	// resumedBlocks is CleanStop.UncheckedBlocks of an image that is unchanged since.
+	resumedBlocks *rangeset.Set
+	// UncheckedAtStop holds the blocks that the check has yet to read, or is nil. It is set before NoteCleanStop.
+	UncheckedAtStop *rangeset.Set
 	// mismatched holds the blocks whose latest examination found an unexplained mismatch.
 	mismatched rangeset.Set
 }
 
-// CleanStop is the evidence that an image was checked when its process stopped. The zero value is no evidence.
+// CleanStop is the evidence that an image was checked, apart from UncheckedBlocks, when its process stopped. The zero value is no evidence.
 type CleanStop struct {
 	// ChangeToken is the image's store.Info.ChangeToken when the log was at Position.
 	ChangeToken string
 	Position    writelog.Position
+	// UncheckedBlocks is an encoded rangeset.Set, or empty if the check had finished.
+	UncheckedBlocks []byte
 }
 
 // getTokenAt returns the token unless the log has left its position, because a
@@ -47,16 +53,26 @@ func (s CleanStop) getTokenAt(position writelog.Position) string {
 func (m *Monitor) NoteLoaded(stored CleanStop, position writelog.Position) {
 	token := stored.getTokenAt(position)
 	isUnchanged := token != "" && token == m.Opened.ChangeToken
-	m.isUncheckedAtOpen = !isUnchanged && !faultpoint.IsActive("skip-image-check")
+	isPartial := len(stored.UncheckedBlocks) > 0
+	m.isUncheckedAtOpen, m.resumedBlocks = (!isUnchanged || isPartial) && !faultpoint.IsActive("skip-image-check"), nil
+	if blocks, err := rangeset.Decode(stored.UncheckedBlocks); isUnchanged && isPartial && err == nil {
+		m.resumedBlocks = blocks
+	}
 }
 
-// IsUncheckedAtOpen reports that the image may have changed while it was closed.
+// GetResumedBlocks returns the blocks that the previous process has left unchecked in an image that is unchanged since, or nil.
+func (m *Monitor) GetResumedBlocks() *rangeset.Set { return m.resumedBlocks }
+
+// IsUncheckedAtOpen reports that the image may have changed while it was closed, or that its check had not finished.
 func (m *Monitor) IsUncheckedAtOpen() bool { return m.isUncheckedAtOpen }
 
-// NoteCleanStop receives the description of the path of a checked image, which has synced the writes up to position.
+// NoteCleanStop receives the description of the path of the image, which has synced the writes up to position.
 func (m *Monitor) NoteCleanStop(info store.Info, position writelog.Position) {
 	if info.Instance == m.Opened.Instance { // The path may lead to another image by now.
 		m.cleanStop = CleanStop{ChangeToken: info.ChangeToken, Position: position}
+		if m.UncheckedAtStop != nil {
+			m.cleanStop.UncheckedBlocks = m.UncheckedAtStop.Encode()
+		}
 	}
 }
 
@@ -64,6 +80,9 @@ func (m *Monitor) NoteCleanStop(info store.Info, position writelog.Position) {
 func (m *Monitor) GetChangeToken(position writelog.Position) string {
 	return m.cleanStop.getTokenAt(position)
 }
+
+// GetUncheckedBlocks returns the CleanStop.UncheckedBlocks that must be stored with the result of GetChangeToken.
+func (m *Monitor) GetUncheckedBlocks() []byte { return m.cleanStop.UncheckedBlocks }
 
 // HasMismatch reports that the latest examination of one of blocks has found an unexplained mismatch.
 func (m *Monitor) HasMismatch(blocks rangeset.Range) bool { return m.mismatched.Overlaps(blocks) }

@@ -18,10 +18,10 @@ func TestOnlyMatchingTokenAtSamePositionSparesCheck(t *testing.T) {
 		stored      CleanStop
 		isUnchecked bool
 	}{
-		"unchanged":      {"token", CleanStop{"token", 5}, false},
-		"changed":        {"other", CleanStop{"token", 5}, true},
-		"later position": {"token", CleanStop{"token", 4}, true},
-		"no tokens":      {"", CleanStop{"", 5}, true},
+		"unchanged":      {"token", CleanStop{ChangeToken: "token", Position: 5}, false},
+		"changed":        {"other", CleanStop{ChangeToken: "token", Position: 5}, true},
+		"later position": {"token", CleanStop{ChangeToken: "token", Position: 4}, true},
+		"no tokens":      {"", CleanStop{ChangeToken: "", Position: 5}, true},
 	} {
 		m := Monitor{Opened: store.Info{ChangeToken: test.openedToken}}
 		m.NoteLoaded(test.stored, 5)

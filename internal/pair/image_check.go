@@ -19,8 +19,10 @@ func (v *volume) describeForVerify() verify.Volume {
 func (p *Pair) watchImage(t *task.Task, v *volume) error {
 	var isUnchecked bool
 	var newestWrites []int64
+	var resumedBlocks *rangeset.Set
 	err := p.runOnVolume(t, v, func(*task.Task) error {
 		isUnchecked, newestWrites = v.Replica.ImageCheck.IsUncheckedAtOpen(), v.Replica.ListNewestWrites()
+		resumedBlocks = v.Replica.ImageCheck.GetResumedBlocks()
 		v.Replica.ImageCheck.OnMismatch = func(blocks rangeset.Range) {
 			newestWrites := v.Replica.ListNewestWrites()
 			p.Post(func() { p.imageChecker.HandleMismatch(v.describeForVerify(), blocks, newestWrites) })
@@ -28,7 +30,7 @@ func (p *Pair) watchImage(t *task.Task, v *volume) error {
 		return nil
 	})
 	if isUnchecked {
-		p.imageChecker.MarkUnchecked(v.describeForVerify(), newestWrites)
+		p.imageChecker.MarkUnchecked(v.describeForVerify(), newestWrites, resumedBlocks)
 	}
 	return err
 }
@@ -53,7 +55,7 @@ func (p *Pair) probeImages(t *task.Task, isProbeDue bool) {
 	})
 }
 
-// storeFinalSnapshot spares a checked image the check after the next start.
+// storeFinalSnapshot spares the checked part of an image the check after the next start.
 func (p *Pair) storeFinalSnapshot(t *task.Task, v *volume) error {
 	// The mismatches that the volume's last operations have found arrive before this returns.
 	_ = p.runOnVolume(t, v, func(t *task.Task) error {
@@ -62,8 +64,12 @@ func (p *Pair) storeFinalSnapshot(t *task.Task, v *volume) error {
 		v.Replica.ProbeWrites(t, v.sampledWrites)
 		return err
 	})
-	if p.imageChecker.IsChecked(v.entry.ID) {
-		return p.runOnVolume(t, v, v.Replica.StoreCheckedSnapshot)
-	}
-	return p.runOnVolume(t, v, v.Replica.StoreSnapshot)
+	unchecked := p.imageChecker.CollectUnchecked(v.describeForVerify())
+	return p.runOnVolume(t, v, func(t *task.Task) error {
+		if unchecked != nil && (unchecked.IsEmpty() || v.Replica.GetOfflineCause() != nil) {
+			return v.Replica.StoreSnapshot(t)
+		}
+		v.Replica.ImageCheck.UncheckedAtStop = unchecked
+		return v.Replica.StoreCheckedSnapshot(t)
+	})
 }

@@ -69,7 +69,7 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 	}
 	r.loaded.position, r.loaded.image = r.state.Position, stored.Image
 	r.loaded.needsSnapshot = r.loaded.needsSnapshot || !r.loaded.isFormat1 && stored.Image != r.getImageLocation()
-	r.ImageCheck.NoteLoaded(imagecheck.CleanStop{ChangeToken: stored.ChangeToken, Position: stored.Position}, r.state.Position)
+	r.ImageCheck.NoteLoaded(imagecheck.CleanStop{ChangeToken: stored.ChangeToken, Position: stored.Position, UncheckedBlocks: stored.UncheckedBlocks}, r.state.Position)
 	if r.offlineCause != nil && r.loaded.isFormat1 {
 		return r.offlineCause // The upgrade needs the image.
 	}

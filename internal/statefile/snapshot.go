@@ -42,8 +42,10 @@ type Snapshot struct {
 	SavedBlocks []SavedBlock    `json:"saved_blocks,omitzero"`
 	// Entries precedes the log's entries.
 	Entries []byte `json:"entries"`
-	// ChangeToken is the store.Info.ChangeToken of a checked image at a clean stop, and otherwise empty.
+	// ChangeToken is the store.Info.ChangeToken of the image at a clean stop, and otherwise empty.
 	ChangeToken string `json:"change_token,omitempty"`
+	// UncheckedBlocks encodes the blocks that the image check had yet to read at that stop, unless there were none.
+	UncheckedBlocks []byte `json:"unchecked_blocks,omitempty"`
 	// LegacySums and UnconfirmedSums encode the sets of logstate.State, unless those are empty.
 	LegacySums      []byte `json:"legacy_sums,omitempty"`
 	UnconfirmedSums []byte `json:"unconfirmed_sums,omitempty"`

@@ -64,11 +64,32 @@ func NewImageChecker(scheduler *Scheduler, self membership.Node) *ImageChecker {
 	return c
 }
 
-// MarkUnchecked makes this node's whole image of volume unchecked. newestWrites holds the blocks to read first.
-func (c *ImageChecker) MarkUnchecked(volume Volume, newestWrites []int64) {
-	if volume.BlockCount > 0 {
-		c.setImage(volume.ID, c.startRound(volume, newestWrites))
+// MarkUnchecked makes this node's image of volume unchecked: all of it, unless resumedBlocks has some of its blocks. newestWrites holds the blocks to read first.
+func (c *ImageChecker) MarkUnchecked(volume Volume, newestWrites []int64, resumedBlocks *rangeset.Set) {
+	if volume.BlockCount == 0 {
+		return
 	}
+	state, bounds := c.startRound(volume, newestWrites), rangeset.Range{Count: volume.BlockCount}
+	if resumedBlocks != nil && resumedBlocks.Overlaps(bounds) {
+		state.Slices = sliceSet{&rangeset.Set{}}
+		for run := range resumedBlocks.Runs(bounds) {
+			state.Slices.Add(findSlices(run))
+		}
+	}
+	c.setImage(volume.ID, state)
+}
+
+// CollectUnchecked returns the blocks of this node's image of volume that have yet to be read, or nil if it is checked.
+func (c *ImageChecker) CollectUnchecked(volume Volume) *rangeset.Set {
+	state := c.images[c.self][volume.ID]
+	if state == nil {
+		return nil
+	}
+	blocks := &rangeset.Set{}
+	for run := range state.Slices.Runs(findSlices(rangeset.Range{Count: volume.BlockCount})) {
+		blocks.Add(rangeset.Between(run.First*checkSliceBlocks, run.End()*checkSliceBlocks))
+	}
+	return blocks
 }
 
 func (c *ImageChecker) startRound(volume Volume, newestWrites []int64) *imageState {
@@ -101,9 +122,6 @@ func (c *ImageChecker) HandleMismatch(volume Volume, blocks rangeset.Range, newe
 
 // RemoveVolume forgets a volume that this node has closed.
 func (c *ImageChecker) RemoveVolume(id uint64) { delete(c.images[c.self], id) }
-
-// IsChecked reports that this node's image of the volume with id is checked.
-func (c *ImageChecker) IsChecked(id uint64) bool { return c.images[c.self][id] == nil }
 
 // IsPending reports that this node's or a connected peer's image of the volume with id is unchecked.
 func (c *ImageChecker) IsPending(id uint64) bool {
