@@ -1,11 +1,22 @@
 # S12: secondary lost after outage
 
-**Found by** a model that tested an earlier release. **State:** open. No fix has been tried.
+**Found by** a model that tested an earlier release. **State:** open. Two fixes were examined, and neither was built.
 
 **How it shows.** After an outage of both nodes, the secondary dies again during the resync. The primary does not serve.
 
 **Cause,** from reading the code. Until the resync ends, the rebooted primary does not know that it has every acknowledged write.
 
-**Next step.** Serve, or show that it cannot know.
+**What it cannot know.** A log has a durable record of each write, but not always of its end. Let the primary's image lack the content of such a record:
+
+| History | The secondary holds | The right answer |
+|---|---|---|
+| Both nodes completed the write, and the guest saw it succeed. The primary's disk cache lost it | The write, which the resync would copy | Wait |
+| The power failed before either node had applied it | The old content | Serve |
+
+The primary's log, image and the peer's summary can be equal in both. Only the comparison of that block tells them apart.
+
+**Examined.** Serving as soon as both nodes have connected would drop, in the first history, an acknowledged write that a disk still holds, and accept torn blocks of which the peer has a good copy. That trades safety for availability.
+Serving if the primary's image holds the newest record of every listed block is safe, unless its first log file is stale too. It would pass the finder's script, whose guest is idle at the outage. But it needs a new way to become up to date,
+and an outage under load nearly always leaves a record that was never applied.
 
 **Test.** The expected failure `S12-secondary-lost-after-outage.py` in `test/knownbugs/scripts`.
