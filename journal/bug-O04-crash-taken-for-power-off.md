@@ -8,10 +8,11 @@
 so it is a problem on both nodes. It is still not restarted by itself. `vms stop` records its request first (O47), so a VM that it forces off is no crash.
 A node that has VMs and no `on_promote` warns. That is no problem, because an operator may restart VMs with other tools.
 
-**What remains.** A vhost-user VM that is killed while it is paused or rebooting has stopped its queues, and counts as powered off. Without `on_check`, no crash is reported.
+**The paused VM.** A pause and a power-off both end with GET_VRING_BASE and a closed socket. So the daemon keeps a pidfd of each volume's latest VM, and an exit status other than 0 is a crash too. That costs one descriptor for each such volume.
 
-**The paused VM is still open.** A pause and a power-off both end with GET_VRING_BASE and a closed socket, so the daemon needs other evidence. These were considered, and none was tried:
-the time between the two (a VM may be killed at once, and libvirtd may end one late), the exit status (the daemon is not the parent), and QEMU's leftover PID file (it would serve only `qemu-vms`).
+**What remains.** A pidfd has the exit status only from Linux 6.15 on. On an older kernel, or while the daemon is down, the kill of a paused or rebooting vhost-user VM still counts as a power-off. Without `on_check`, no crash is reported.
+
+**Rejected,** without a trial: the time between the stop and the close (a VM may be killed at once, and libvirtd may end one late), the flags in `/proc` (they vanish when the process is reaped), and QEMU's leftover PID file (it would serve only `qemu-vms`).
 libvirt knows the reason, but forgets a transient domain, so the hook would need a permanent listener for its events.
 
-**Tests.** `TestCrashIsAProblemAndPowerOffIsNot`, `TestVMsThatAnOperatorForcesOffAreNoProblem`, `TestVMWithoutHooksIsAWarning`.
+**Tests.** `TestCrashIsAProblemAndPowerOffIsNot`, `TestKillOfAPausedVMIsACrash`, `TestVMsThatAnOperatorForcesOffAreNoProblem`, `TestVMWithoutHooksIsAWarning`.

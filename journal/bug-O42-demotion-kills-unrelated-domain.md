@@ -14,3 +14,5 @@
 
 **Partly undone.** That cost let a VM run on both servers (O53, O54). The hook now spares a domain only if libvirt's last answer showed no disk of this node, so this bug remains if libvirtd fails
 between the unplug and the hook's next run (5 s with `on_check`). `TestDomainsStopWhileLibvirtIsStuck` has its first form again, and the other test is now `TestDemotionWithoutLibvirtSparesOnlyDomainsLastSeenWithoutADisk`.
+
+**The rest is fixed** with O59: the daemon sees the unplug itself, so no run of the hook is needed in between. That test now passes the domain in `TWINDISK_DETACHED_PIDS`.

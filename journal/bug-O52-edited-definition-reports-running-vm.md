@@ -6,6 +6,6 @@
 
 **Fix.** Both hooks require a started vhost-user disk only if the process's command line names a socket of this node too.
 
-**What remains.** By the code, an NBD VM that started with a vhost-user disk, unplugs it, and keeps it in its definition, is reported once a tool opens that volume.
-
 **Tests.** `TestRunningVMIgnoresAVhostDiskAddedToItsDefinition`, `TestRunningDomainIgnoresAVhostDiskAddedToItsDefinition`.
+
+Since O60 only the command line counts, and the daemon remembers a started vhost-user disk for the life of the process.

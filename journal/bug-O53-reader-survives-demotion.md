@@ -13,3 +13,5 @@ Each run of the hook that asks libvirt, `on_check` included, records that as an 
 The failed hook is then a problem in `status`.
 
 **Tests.** `TestDomainsStopWhileLibvirtIsStuck`, again without `TWINDISK_VM_PIDS`, and `TestDemotionWithoutLibvirtSparesOnlyDomainsLastSeenWithoutADisk`.
+
+**Replaced** by the fix of O59, which also covers the hot-plugged disk.

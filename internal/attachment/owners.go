@@ -30,33 +30,52 @@ func readRecords(volatileDirectory string) iter.Seq2[string, record] {
 	}
 }
 
-func listPIDs(volatileDirectory string, matches func(record) bool) (pids []int) {
-	for _, loaded := range readRecords(volatileDirectory) {
-		if loaded.Owner != nil && matches(loaded) && loaded.Owner.isRunning() {
-			pids = append(pids, loaded.Owner.PID)
+// Processes describes the running clients of all volumes. Each list of process IDs is sorted.
+type Processes struct {
+	// Owners lists the VMs that own a volume.
+	Owners []int
+	// Attached lists those, the hypervisors that read a volume, and the clients that may reconnect or are fenced.
+	Attached []int
+	// Detached lists the hypervisors that have had a volume, and are not in Attached.
+	Detached []int
+	// Started lists the Owners that have started their disk, and the hypervisors that read a volume.
+	Started []int
+	// StartedVhost lists the VMs that have started a vhost-user disk, even if they have unplugged it since.
+	StartedVhost []int
+	// NBDDisks has "PID-NAME" for each volume that a hypervisor owns over NBD.
+	NBDDisks []string
+}
+
+// ListProcesses reads the directory of a store.RunDirectory.
+func ListProcesses(volatileDirectory string) (p Processes) {
+	addIf := func(pids *[]int, process Process, condition bool) {
+		if index, exists := slices.BinarySearch(*pids, process.PID); condition && !exists {
+			*pids = slices.Insert(*pids, index, process.PID)
 		}
 	}
-	slices.Sort(pids)
-	return slices.Compact(pids)
-}
-
-// ListOwnerPIDs returns the running VM processes that own a volume, and those of them that have started such a disk, sorted.
-func ListOwnerPIDs(volatileDirectory string) (pids, startedPIDs []int) {
-	return listPIDs(volatileDirectory, func(r record) bool { return !r.Owner.HasDetached }),
-		listPIDs(volatileDirectory, func(r record) bool { return !r.Owner.HasDetached && !r.IsStarting })
-}
-
-// ListNBDDisks returns "PID-NAME" for each volume that a running hypervisor owns over NBD.
-func ListNBDDisks(volatileDirectory string) (disks []string) {
+	for _, u := range listRunningUsers(volatileDirectory) {
+		addIf(&p.Attached, u.Process, !u.HasDetached)
+		addIf(&p.Detached, u.Process, u.HasDetached)
+		addIf(&p.Started, u.Process, u.IsReader && !u.HasDetached)
+		addIf(&p.StartedVhost, u.Process, u.HasStartedVhost)
+	}
 	for name, loaded := range readRecords(volatileDirectory) {
-		if current := loaded.Owner; current != nil && current.UsesNBD && current.IsHypervisor && !current.HasDetached && current.isRunning() {
-			disks = append(disks, fmt.Sprintf("%d-%s", current.PID, name))
+		for _, process := range slices.Concat(loaded.Writers, loaded.Fenced, loaded.FencedVhost) {
+			addIf(&p.Attached, process, !slices.Contains(p.Detached, process.PID) && process.isRunning())
+		}
+		current := loaded.Owner
+		if current == nil || !current.isRunning() {
+			continue
+		}
+		addIf(&p.Owners, current.Process, !current.HasDetached)
+		addIf(&p.Attached, current.Process, !current.HasDetached)
+		addIf(&p.Detached, current.Process, current.HasDetached && current.IsHypervisor)
+		addIf(&p.Started, current.Process, !current.HasDetached && !loaded.IsStarting)
+		addIf(&p.StartedVhost, current.Process, !current.UsesNBD && !loaded.IsStarting)
+		if current.UsesNBD && current.IsHypervisor && !current.HasDetached {
+			p.NBDDisks = append(p.NBDDisks, fmt.Sprintf("%d-%s", current.PID, name))
 		}
 	}
-	return disks
-}
-
-// ListStartedVhostPIDs returns the running VM processes that have started a vhost-user disk, even if they have unplugged it since, sorted.
-func ListStartedVhostPIDs(volatileDirectory string) []int {
-	return listPIDs(volatileDirectory, func(r record) bool { return !r.Owner.UsesNBD && !r.IsStarting })
+	p.Detached = slices.DeleteFunc(p.Detached, func(pid int) bool { return slices.Contains(p.Attached, pid) })
+	return p
 }

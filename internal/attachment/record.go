@@ -37,6 +37,8 @@ type record struct {
 	IsStarting bool `json:"is_starting,omitzero"`
 	// IsDiskRunning means that the latest VM has started its disk, and has not stopped it. QEMU stops it before an orderly exit.
 	IsDiskRunning bool `json:"is_disk_running,omitzero"`
+	// HasVMFailed means that the process of the latest VM has ended by a signal, or with a status other than 0.
+	HasVMFailed bool `json:"has_vm_failed,omitzero"`
 	// Writers lists the reconnecting NBD clients that have been admitted to Generation and have not disconnected by request.
 	Writers []Process `json:"writers"`
 	// ExtraConnections counts, by process ID, the connections of each of Writers beyond the first that have not ended by request.

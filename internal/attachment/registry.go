@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,7 +45,7 @@ type Options struct {
 	// Term is the term in which this node became the volume's host. A daemon restart must not change it.
 	Term     uint64
 	Volatile store.VolatileStore
-	// VolatileDirectory is the directory of Volatile, in which BeginStop writes.
+	// VolatileDirectory is the directory of Volatile, which also holds the stop request and the list of users.
 	VolatileDirectory string
 	Logger            *slog.Logger
 }
@@ -59,6 +60,9 @@ type Registry struct {
 	region   recordRegion
 	record   record
 	sessions map[*session]struct{}
+	users    []user
+	// vmPIDFD refers to the latest VM, until its exit status is known.
+	vmPIDFD *os.File
 	// reconnectDeadline ends the reservation of a disconnected owner that is no hypervisor.
 	reconnectDeadline time.Time
 	// staleOwner is the hypervisor that owned the volume in an earlier term, if Open has ended that term.
@@ -74,6 +78,7 @@ func Load(options Options) *Registry {
 	r := &Registry{options: options, sessions: map[*session]struct{}{}, reconnectDeadline: time.Now().Add(reconnectTimeout)}
 	r.writeCount, r.tokenWarningLimit.Interval = new(atomic.Uint64), minWarningInterval
 	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.users = readUsers(r.getUsersPath())
 	var err error
 	if r.record, err = r.mapRecord(); err != nil {
 		options.Logger.Warn("cannot load the attachment record", "error", err)
@@ -120,18 +125,21 @@ func Open(options Options) *Registry {
 
 func (r *Registry) resumeRecord() {
 	options := r.options
+	r.importOwner()
 	if r.record.PairID != options.PairID || r.record.VolumeID != options.VolumeID || r.record.Generation.Term != options.Term {
 		if previous := r.record.Owner; previous != nil && previous.IsHypervisor && !previous.HasDetached {
 			r.staleOwner = previous.Process
 		}
 		r.record.PairID, r.record.VolumeID, r.record.StaysOff = options.PairID, options.VolumeID, false
-		r.record.VM, r.record.ExpectsRestart, r.record.IsDiskRunning = latestVM{}, false, false
+		r.record.VM, r.record.ExpectsRestart, r.record.IsDiskRunning, r.record.HasVMFailed = latestVM{}, false, false, false
+		r.removeExitedUsers()
 		r.record.TermWriteCount = r.writeCount.Add(1) // The peer may have been written since the recorded stops.
 		r.beginGeneration(Generation{Term: options.Term}, nil)
 	} else if r.record.ExpectsRestart && r.isStopRequested() { // No daemon has received ExpectStop.
 		r.record.StaysOff, r.record.ExpectsRestart = true, false
 		r.storeOrWarn()
 	}
+	r.watchLatestVM()
 }
 
 func (r *Registry) getRegionName() string { return r.options.Name + recordSuffix }
@@ -204,6 +212,7 @@ func (r *Registry) CloseForDeletion() error {
 	}
 	r.cancel()
 	r.unmapRegion()
+	r.removeExitedUsers()
 	// A client that may still reconnect must not reach the next volume of this name.
 	if r.record.removeExitedProcesses(); len(r.record.Writers)+len(r.record.Fenced)+len(r.record.FencedVhost) == 0 && r.record.Forwarded == (forwardedWriters{}) {
 		_ = r.options.Volatile.Remove(r.getRegionName()) // A remaining record names another volume ID.
@@ -214,6 +223,8 @@ func (r *Registry) CloseForDeletion() error {
 }
 
 func (r *Registry) unmapRegion() {
+	r.recordExitStatus()
+	r.closeVMPIDFD()
 	if r.region != nil {
 		_ = r.options.Volatile.Unmap(r.region) // It fails only for a slice that Map did not return.
 		r.region = nil

@@ -42,6 +42,9 @@ func (s *session) Close(hasDetached bool) {
 	defer r.mutex.Unlock()
 	defer close(s.closed)
 	delete(r.sessions, s)
+	if hasDetached && (s.isGranted.Load() || s.isEnding == nil) { // A vhost-user client without a grant has no disk yet, or reconnects.
+		r.recordDetachment(s.client)
+	}
 	if !s.isGranted.Swap(false) {
 		return
 	}
@@ -89,6 +92,7 @@ func (r *Registry) ConnectNBD(client Client) (NBDSession, error) {
 	}
 	s := r.addSession(client, nil)
 	s.isGranted.Store(isWritable)
+	r.recordAttachment(client, !isWritable)
 	lacksToken := !isWritable && r.lacksToken(client)
 	if lacksToken {
 		r.logToken(client)
@@ -196,6 +200,7 @@ func (s VhostSession) describeOwner(lacksStamp bool) *owner {
 func (s VhostSession) resumeOwnership(lacksStamp bool) {
 	s.registry.record.Owner = s.describeOwner(lacksStamp)
 	s.registry.storeOrWarn()
+	s.registry.recordAttachment(s.client, false)
 	s.isGranted.Store(true)
 }
 
@@ -215,6 +220,7 @@ func (s VhostSession) AttachNew() error {
 	}
 	r.recordNewVM(s.client)
 	r.beginNextGeneration(s.describeOwner(true))
+	r.recordAttachment(s.client, false)
 	s.isGranted.Store(true)
 	return nil
 }

@@ -4,11 +4,13 @@ package attachment
 type VMState struct {
 	// Process is that of the VM. The volumes of one VM have the same.
 	Process Process
+	// SharingProcesses lists the hypervisors that have had the volume together with a reader, and the readers.
+	SharingProcesses []Process
 	// IsHypervisorAttached means that a hypervisor uses the volume, or is expected to reconnect.
 	IsHypervisorAttached bool
 	// HasExited means that the VM no longer has the volume, nor a process.
 	HasExited bool
-	// HasCrashed means that the VM has left the volume without stopping its disk, and not during a Stop.
+	// HasCrashed means that the VM has left the volume without stopping its disk, or that its process has failed, and not during a Stop.
 	HasCrashed bool
 	// ExpectsRestart is the latest argument of SetExpectsRestart for this VM.
 	ExpectsRestart bool
@@ -22,12 +24,20 @@ type VMState struct {
 func (r *Registry) GetVMState() VMState {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.recordExitStatus()
+	var sharingProcesses []Process
+	for _, u := range r.users {
+		if u.IsSharing {
+			sharingProcesses = append(sharingProcesses, u.Process)
+		}
+	}
 	current, isOwned := r.record.Owner, r.isOwned()
 	return VMState{
 		Process:              r.record.VM.Process,
+		SharingProcesses:     sharingProcesses,
 		IsHypervisorAttached: isOwned && current.IsHypervisor,
 		HasExited:            !isOwned && (current == nil || !current.isRunning()),
-		HasCrashed:           !r.isOwnedByVM() && r.record.IsDiskRunning && !r.isStopRequested(),
+		HasCrashed:           !r.isOwnedByVM() && (r.record.IsDiskRunning || r.record.HasVMFailed) && !r.isStopRequested(),
 		ExpectsRestart:       r.record.ExpectsRestart,
 		StaysOff:             r.record.StaysOff,
 		HasStaleVM:           r.staleOwner.isRunning(),
@@ -40,6 +50,8 @@ func (r *Registry) recordNewVM(client Client) {
 	isQEMUTool := client.Reconnects && client.StartTime != 0
 	if client.IsHypervisor || !isQEMUTool && !r.record.VM.IsHypervisor {
 		r.record.VM, r.record.ExpectsRestart = latestVM{Process: client.Process, IsHypervisor: client.IsHypervisor}, false
+		r.record.HasVMFailed = false
+		r.watchLatestVM()
 	}
 }
 
@@ -64,6 +76,9 @@ func (s VhostSession) SetDiskRunning(isRunning bool) {
 	r := s.registry
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if isRunning && s.isGranted.Load() {
+		r.updateUser(s.client, func(u *user) { u.HasStartedVhost = true })
+	}
 	isDiskRunning := r.record.IsDiskRunning
 	if r.isLatestVM(s.client) {
 		isDiskRunning = isRunning

@@ -36,6 +36,8 @@ type invocation struct {
 	result io.Writer
 	// diesWithParent makes the kernel kill the hook's first process if this process crashes.
 	diesWithParent bool
+	// lock, unless it is nil, is inherited as file descriptor 3.
+	lock *os.File
 	// isRepeated means that the same run has just succeeded, so only a failure is logged.
 	isRepeated bool
 }
@@ -50,12 +52,12 @@ func formatPoweredOff(volumes []string) string {
 }
 
 func formatVMProcesses(cfg *config.Node) []string {
-	owners, startedOwners := attachment.ListOwnerPIDs(cfg.VolatileDirectory())
+	processes := attachment.ListProcesses(cfg.VolatileDirectory())
 	format := func(pids []int) string { return strings.Trim(fmt.Sprint(pids), "[]") }
 	return []string{
-		"TWINDISK_VM_PIDS=" + format(owners), "TWINDISK_STARTED_VM_PIDS=" + format(startedOwners),
-		"TWINDISK_NBD_DISKS=" + strings.Join(attachment.ListNBDDisks(cfg.VolatileDirectory()), " "),
-		"TWINDISK_STARTED_VHOST_PIDS=" + format(attachment.ListStartedVhostPIDs(cfg.VolatileDirectory())),
+		"TWINDISK_VM_PIDS=" + format(processes.Owners), "TWINDISK_NBD_DISKS=" + strings.Join(processes.NBDDisks, " "),
+		"TWINDISK_ATTACHED_PIDS=" + format(processes.Attached), "TWINDISK_DETACHED_PIDS=" + format(processes.Detached),
+		"TWINDISK_STARTED_VM_PIDS=" + format(processes.Started), "TWINDISK_STARTED_VHOST_PIDS=" + format(processes.StartedVhost),
 	}
 }
 
@@ -128,6 +130,9 @@ func runProcess(ctx context.Context, cfg *config.Node, hook invocation) (string,
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(hook.input), output, output
 	if hook.result != nil {
 		command.Stdout = hook.result
+	}
+	if hook.lock != nil {
+		command.ExtraFiles = []*os.File{hook.lock}
 	}
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if hook.diesWithParent {

@@ -2,7 +2,11 @@ package hooks
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // This file runs on_quorum, which suspends the VMs while the primary cannot serve them.
@@ -14,6 +18,9 @@ const (
 	// suspendInterval separates the runs of suspendEvent. A VM may start after a run, also when its
 	// on_promote has been killed, because libvirtd still executes the request.
 	suspendInterval = 500 * time.Millisecond
+	// Each run of suspendEvent inherits a shared lock of this file in the run directory, so it keeps that if the daemon crashes.
+	suspendLockName  = "suspend.lock"
+	lockPollInterval = 100 * time.Millisecond
 )
 
 // quorumState is guarded by the mutex of the Runner. Both events are empty
@@ -65,10 +72,40 @@ func (r *Runner) runQuorumHooks() {
 		isRepeated := q.isSuspended && event == suspendEvent
 		q.startedEvent, q.isSuspended, q.cancelRetries = event, isRepeated, cancelRetries
 		r.mutex.Unlock()
-		err := r.runWithRetries(r.ctx, retryContext, quorumGroup, invocation{event: event, arguments: r.config.OnQuorum, isRepeated: isRepeated})
+		err := r.runQuorumHook(retryContext, invocation{event: event, arguments: r.config.OnQuorum, isRepeated: isRepeated})
 		cancelRetries()
 		r.mutex.Lock()
 		q.isSuspended = event == suspendEvent && err == nil
 	}
 	q.isRunning, q.repeatAt = false, time.Now().Add(suspendInterval)
+}
+
+// runQuorumHook repeats resumeEvent after the end of a suspendEvent that an earlier daemon has left running, unless retryContext ends first.
+func (r *Runner) runQuorumHook(retryContext context.Context, hook invocation) error {
+	run := func() error { return r.runWithRetries(r.ctx, retryContext, quorumGroup, hook) }
+	lock, err := os.OpenFile(filepath.Join(r.config.RunDirectory, suspendLockName), os.O_RDONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		r.logger.Warn("cannot open the lock of on_quorum", "error", err)
+		return run()
+	}
+	defer lock.Close()
+	tryLock := func(operation int) bool { return unix.Flock(int(lock.Fd()), operation|unix.LOCK_NB) == nil }
+	defer tryLock(unix.LOCK_UN) // Also for the processes that a finished hook has left running.
+	if hook.event == suspendEvent {
+		if tryLock(unix.LOCK_SH) {
+			hook.lock = lock
+		}
+		return run()
+	}
+	if tryLock(unix.LOCK_EX) {
+		return run()
+	}
+	for err = run(); !tryLock(unix.LOCK_EX); {
+		select {
+		case <-time.After(lockPollInterval):
+		case <-retryContext.Done():
+			return err
+		}
+	}
+	return run()
 }

@@ -301,39 +301,6 @@ func (f *frontend) StartGuests() {
 	f.watchStoppingGuestsLocked()
 }
 
-// listPoweredOffVolumes returns both names of each volume whose VM has powered off and has not crashed, sorted.
-// A crash on one volume also counts for those that the same process had unplugged.
-func (f *frontend) listPoweredOffVolumes() []string {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	crashed := map[attachment.Process]bool{}
-	for _, server := range f.servers {
-		if vm := server.registry.GetVMState(); vm.HasCrashed {
-			crashed[vm.Process] = true
-		}
-	}
-	return f.listBothNamesLocked(func(registry *attachment.Registry) bool {
-		vm := registry.GetVMState()
-		return registry.IsPoweredOff() && !vm.HasCrashed && !crashed[vm.Process]
-	})
-}
-
-// listStayingOffLocked returns both names of each volume whose VM on_promote must not start, sorted. That includes a VM that
-// still runs, since it may exit before the hook looks: an exiting QEMU blocks on its stored connection until that is served.
-func (f *frontend) listStayingOffLocked() []string {
-	return f.listBothNamesLocked(func(registry *attachment.Registry) bool { return registry.GetVMState().StaysOff })
-}
-
-func (f *frontend) listBothNamesLocked(matches func(*attachment.Registry) bool) (names []string) {
-	for name, server := range f.servers {
-		if matches(server.registry) {
-			names = append(names, name, server.registry.GetQualifiedName())
-		}
-	}
-	slices.Sort(names)
-	return names
-}
-
 // ReportDivergences implements pair.Frontend.
 func (f *frontend) ReportDivergences(reports []divergence.Report) {
 	f.hooks.NotifyDivergences(reports...)

@@ -30,6 +30,42 @@ func (f *frontend) listVolumesLocked(matches func(attachment.VMState) bool) (nam
 	return names
 }
 
+// listPoweredOffVolumes returns both names of each volume whose VM has powered off and has not crashed, sorted.
+func (f *frontend) listPoweredOffVolumes() []string {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.listOffVolumesLocked((*attachment.Registry).IsPoweredOff, func(vm attachment.VMState) bool { return vm.HasCrashed || vm.ExpectsRestart })
+}
+
+// listStayingOffLocked returns both names of each volume whose VM on_promote must not start, sorted. That includes a VM that
+// still runs, since it may exit before the hook looks: an exiting QEMU blocks on its stored connection until that is served.
+func (f *frontend) listStayingOffLocked() []string {
+	staysOff := func(registry *attachment.Registry) bool { return registry.GetVMState().StaysOff }
+	return f.listOffVolumesLocked(staysOff, func(vm attachment.VMState) bool { return vm.ExpectsRestart })
+}
+
+// listOffVolumesLocked returns both names of each volume for which isOff holds, sorted. One such volume keeps a definition off, so
+// if mustRun holds for a VM on any volume, the result omits all volumes of its process, also unplugged and shared ones.
+func (f *frontend) listOffVolumesLocked(isOff func(*attachment.Registry) bool, mustRun func(attachment.VMState) bool) (names []string) {
+	states, excluded := map[string]attachment.VMState{}, map[attachment.Process]bool{}
+	for name, server := range f.servers {
+		isVolumeOff := isOff(server.registry)
+		vm := server.registry.GetVMState()
+		if mustRun(vm) {
+			excluded[vm.Process] = vm.Process.PID != 0 // Processes without an ID cannot be told apart.
+		} else if isVolumeOff {
+			states[name] = vm
+		}
+	}
+	for name, vm := range states {
+		if !slices.ContainsFunc(append(vm.SharingProcesses, vm.Process), func(process attachment.Process) bool { return excluded[process] }) {
+			names = append(names, name, f.servers[name].registry.GetQualifiedName())
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 func (f *frontend) hasAttachedVMLocked() bool {
 	return len(f.listVolumesLocked(func(vm attachment.VMState) bool { return vm.IsHypervisorAttached })) > 0
 }

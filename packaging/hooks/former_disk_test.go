@@ -19,8 +19,7 @@ func TestDemotionWithoutLibvirtSparesOnlyDomainsLastSeenWithoutADisk(t *testing.
 	h, _ := newLibvirtHost(t)
 	movedPID, ownerPID := h.createDomainWithUnpluggedDisk(), h.createDomain("web", h.formatNBDDisk())
 	readerPID := h.createDomain("reader", strings.Replace(h.formatNBDDisk(), "</disk>", "<readonly/></disk>", 1))
-	h.runHook("check")
-	demotion := h.newCommand("TWINDISK_EVENT=demote", "TWINDISK_VM_PIDS="+ownerPID, "bash", "hook", ".", "qemu+unix:///session?socket="+h.directory+"/missing.sock")
+	demotion := h.newCommand("TWINDISK_EVENT=demote", "TWINDISK_VM_PIDS="+ownerPID, "TWINDISK_DETACHED_PIDS="+movedPID, "bash", "hook", ".", "qemu+unix:///session?socket="+h.directory+"/missing.sock")
 	require.Error(t, demotion.Run(), "a domain that owns no volume may have a disk")
 	require.False(t, isRunning(ownerPID))
 	require.False(t, isRunning(readerPID))
@@ -39,4 +38,14 @@ func TestDemotionResumesTheDomainsThatItSpares(t *testing.T) {
 	h.runHook("demote")
 	require.True(t, isRunning(pid))
 	require.False(t, isSuspended(t, pid))
+}
+
+func TestDemotionWithoutLibvirtKillsDomainsWhoseDiskWasPluggedLater(t *testing.T) {
+	h, _ := newLibvirtHost(t)
+	repluggedPID, hotPluggedPID := h.createDomainWithUnpluggedDisk(), h.createDomain("plugged", "")
+	h.runHook("check")
+	demotion := h.newCommand("TWINDISK_EVENT=demote", "TWINDISK_ATTACHED_PIDS="+repluggedPID+" "+hotPluggedPID, "bash", "hook", ".", "qemu+unix:///session?socket="+h.directory+"/missing.sock")
+	require.Error(t, demotion.Run())
+	require.False(t, isRunning(repluggedPID))
+	require.False(t, isRunning(hotPluggedPID))
 }

@@ -27,7 +27,7 @@ func TestOwnersAreListedWithoutADaemon(t *testing.T) {
 	f := startHookFixture(t, "0")
 	directory := f.GetPath(nodeA, "volatile")
 	listOwners := func() []string {
-		pids, _ := attachment.ListOwnerPIDs(directory)
+		pids := attachment.ListProcesses(directory).Owners
 		return strings.Fields(strings.Trim(fmt.Sprint(pids), "[]"))
 	}
 	f.StopNodes(syscall.SIGKILL, pairtest.Nodes[:]...)
