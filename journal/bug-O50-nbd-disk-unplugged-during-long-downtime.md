@@ -1,11 +1,13 @@
-# O50: nbd disk unplugged during long downtime
+# O50: an NBD disk that is unplugged during a long downtime stays attached (open)
 
-**Found by** a model that tested the fixes of adoption and restarts. **State:** open. No fix has been tried.
+**Found by** a model that tested the fixes of adoption and restarts. A disk that is unplugged while the daemon is down for over 10 s stays attached until its VM exits.
 
-**How it shows.** An NBD disk that is unplugged while the daemon is down for over 10 s stays attached until its VM exits.
+**Cause.** The flush with which QEMU closes the disk is a waiting request, so `fdstore/expiry.go` closes the connection, and `NBD_CMD_DISC` never arrives.
 
-**Cause,** from reading the code. The flush with which QEMU closes the disk is a waiting request, so `fdstore/expiry.go` closes the connection, and QEMU never sends `NBD_CMD_DISC`.
+**Two histories,** from QEMU 7.2's `block/nbd.c`. In one, the flush belongs to the unplug, and QEMU then closes its socket. In the other, it is the guest's: it fails, the guest's next request makes QEMU close its socket
+and fail to connect, and the guest then idles. Both leave one `NBD_CMD_FLUSH`, a closed socket and a running process. The first needs the volume released. The second needs it reserved, or another client could take it and fence a VM that still has it.
 
-**Next step.** The finder doubts that this can be told from a disk that will reconnect. Show that, or fix it.
+**Rejected,** without a trial, since each only moves the fault to a guest's flush. If `fd-store` failed the flush and kept the connection, a guest with `reconnect-delay` would get an error after 10 s.
+If a flush never expired, it would wait without a limit, whatever the disk's `reconnect-delay`.
 
 **Test.** The expected failure `O50-nbd-disk-closed-during-long-downtime-stays-attached.py` in `test/knownbugs/scripts`.
