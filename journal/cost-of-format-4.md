@@ -14,3 +14,18 @@ Latencies are of writes, in µs, in the order of the runs.
 | T2, 7369a9b | 170, 152, 145 | 515, 484, 466 | 774, 672, 702 | 3.97, 3.89, 3.94 |
 
 The medians of p99 are 0.97 (T1) and 1.04 (T2) times those of 009fd02, and lie within its range. So three runs show no cost. The host was busy during the first run of each.
+
+## Records before writes, and flushes that reach the image
+
+Later fixes made each mirrored write wait for its durable record (L68), a flush commit its result to both log files (K05, L63), and a sole node's flush wait for the image (L54).
+Commits 009fd02 and 1f68aa3 ran in the same way, with `ROWS='T1 T2 T3-private-4k T3-shared-4k T13-private-4k'`. Each figure is the median of three runs in µs, with the range of p99 in parentheses.
+
+| Row | p50, before | after | p99, before | after | Write and flush, before | after |
+|---|---|---|---|---|---|---|
+| T1: 4 KiB on tmpfs | 76 | 95 | 235 (232 to 318) | 289 (289 to 526) | 452 | 536 |
+| T2: mixed sizes on tmpfs | 136 | 164 | 440 (431 to 547) | 544 (502 to 551) | 681 | 868 |
+| T3-private-4k: a loop device for each node | 233 | 324 | 1,032 (861 to 1,074) | 1,102 (898 to 1,281) | 1,726 | 1,762 |
+| T3-shared-4k: both nodes on one disk | 266 | 1,142 | 798 (784 to 1,036) | 6,541 (4,461 to 7,705) | 1,958 | 14,500 |
+| T13-private-4k: a sole node | 140 | 127 | 651 (568 to 841) | 559 (459 to 572) | 799 | 2,032 |
+
+Every run kept its rate of 20,000 writes/s on tmpfs, or 10,000 on the others. **On the shared disk, p99 is eight times as long,** probably because each write now takes two operations of that disk on each node. A sole node's flush takes 2.5 times as long.
