@@ -12,8 +12,8 @@ import (
 // inspectLogs runs at the start, before the first connection.
 func (p *Pair) inspectLogs(t *task.Task) {
 	p.startPositions = map[uint64]writelog.Position{}
-	if !p.catalog.IsTrusted() {
-		p.machine.ReportPossibleRestore() // No log is open.
+	if !p.catalog.IsTrusted() && p.inspectClosedLogs(t) != nil {
+		p.machine.ReportPossibleRestore()
 	}
 	_ = task.ForEach(t, p.listVolumes(), volumeParallelism, func(t *task.Task, v *volume) error {
 		var hasServedAlone, hasPosition, hasLostLog bool
@@ -50,6 +50,11 @@ func (p *Pair) detectLogRollback(syncedPositions map[uint64]uint64) {
 	for id, position := range p.startPositions {
 		if uint64(position) < syncedPositions[id] && !faultpoint.IsActive("ignore-synced-positions") {
 			p.machine.ReportLogRollback()
+		}
+	}
+	for id, position := range syncedPositions {
+		if _, hasLog := p.startPositions[id]; position > 0 && !hasLog && p.startPositions != nil && !p.catalog.IsTrusted() {
+			p.machine.ReportPossibleRestore()
 		}
 	}
 }

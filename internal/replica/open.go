@@ -213,3 +213,6 @@ func (r *Replica) wasNeverCreated(t *task.Task) bool {
 	op = store.Op{Kind: store.ListExtents, Length: r.blockCount * block.Size}
 	return r.runOnImage(t, &op) == nil && len(op.Extents) == 0
 }
+
+// HasLoadedLog follows Load, and reports that the state file and the write log were usable.
+func (r *Replica) HasLoadedLog() bool { return r.loaded.loss == nil && r.log != nil }
