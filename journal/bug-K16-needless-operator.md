@@ -6,6 +6,9 @@
 
 **Cause.** The loss of both copies of a metadata file counts as a rollback, and the excluded peer is not known to be current.
 
+**Examined.** A state file holds the log's identity and start, the block sets, and the summary of the checksum table. Without it, nothing shows which blocks were rejected or which pages of the table are current.
+So intact files look like those of a volume whose image and table were restored, while the peer lacks the sole node's writes. Serving them on the image's word was rejected. Rebuilding that state from the remaining files was not tried.
+
 **Tried.** A script removes the two files. No node served within 25 s in 3 of 3 runs. With one file removed, the pair serves. These three cases of the simulator were not tried:
 
 - A stale superblock mirror outranks the current file beside an empty peer.
