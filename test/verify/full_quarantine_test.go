@@ -37,7 +37,7 @@ func TestUnexplainedBytesStayUntilQuarantineHasRoom(t *testing.T) {
 			t.Parallel()
 			p := pairtest.Start(t, 1, volumeSize)
 			data, imagePath := writeData(p), p.GetImagePath(test.damaged, "vm00")
-			p.StopNodes(syscall.SIGTERM, nodeA, nodeB)
+			p.StopInSync()
 			fillerPaths := []string{fillQuarantine(t, p, nodeA), fillQuarantine(t, p, nodeB)}
 			damageBlocks(p, test.damaged, 3, 2)
 			if test.losesSums {
@@ -77,7 +77,7 @@ func TestAcceptedImageIsOverwrittenDespiteFullQuarantine(t *testing.T) {
 	t.Parallel()
 	p := pairtest.Start(t, 1, volumeSize)
 	writeData(p)
-	p.StopNodes(syscall.SIGTERM, nodeA, nodeB)
+	p.StopInSync()
 	fillQuarantine(t, p, nodeA)
 	imagePath := p.GetImagePath(nodeB, "vm00")
 	require.NoError(t, os.WriteFile(imagePath+".new", pairtest.GenerateData(2, volumeSize), 0o600))

@@ -176,7 +176,7 @@ func TestImageDamagedWhileStopped(t *testing.T) {
 	old := p.ReadImage(p.GetImagePath(nodeB, "vm00"), 0, len(data))
 	copy(data[40*block.Size:], pairtest.GenerateData(3, 2*block.Size))
 	p.WriteVolume(nodeA, "vm00", 0, data)
-	p.StopNodes(syscall.SIGTERM, nodeA, nodeB)
+	p.StopInSync()
 	p.WriteImage(p.GetImagePath(nodeB, "vm00"), 0, old)
 	p.StartNodes(nodeA, nodeB)
 	primary := p.AwaitInSync()
@@ -221,7 +221,7 @@ func TestDamagedChecksumTable(t *testing.T) {
 			data := pairtest.GenerateData(1, 32<<20) // Enough for the table to write pages.
 			p.WriteVolume(nodeA, "vm00", 0, data)
 			for index, pattern := range patterns {
-				p.StopNodes(syscall.SIGTERM, nodeA, nodeB)
+				p.StopInSync()
 				damageMetadata(t, p, nodeA, pattern)
 				p.StartNodes(nodeA, nodeB)
 				primary := p.AwaitInSync()
@@ -251,7 +251,7 @@ func TestOperatorChoosesTheSource(t *testing.T) {
 	data := pairtest.GenerateData(1, 32<<20)
 	p.WriteVolume(nodeA, "vm00", 0, data)
 	forceCheckpoints(t, p)
-	p.StopNodes(syscall.SIGTERM, nodeA, nodeB)
+	p.StopInSync()
 	for _, node := range pairtest.Nodes {
 		damageMetadata(t, p, node, "*.checksums")
 		damageMetadata(t, p, node, "*.checksums.mirror")
@@ -297,7 +297,7 @@ func TestRepairKeepsThousandsOfSmallRanges(t *testing.T) {
 	data, other := pairtest.GenerateData(1, 2*rangeCount*block.Size), pairtest.GenerateData(2, 2*rangeCount*block.Size)
 	p.WriteVolume(nodeA, "vm00", 0, data[:len(data)/2])
 	p.WriteVolume(nodeA, "vm00", int64(len(data)/2), data[len(data)/2:])
-	p.StopNodes(syscall.SIGTERM, nodeA, nodeB)
+	p.StopInSync()
 	for offset := 0; offset < len(data); offset += 2 * block.Size {
 		copy(other[offset:offset+block.Size], data[offset:])
 	}

@@ -2,7 +2,6 @@ package verify
 
 import (
 	"os"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,7 +36,7 @@ func TestPeerRestoresDamagedReports(t *testing.T) {
 			p.RunScan(nodeA, 1, "verify", "run")
 			expected := []string{"1+1 checksum-mismatch a repaired", "2+1 checksum-mismatch b repaired"}
 			awaitReports(t, p, expected...)
-			p.StopNodes(syscall.SIGTERM, nodeA, nodeB)
+			p.StopInSync()
 			require.NoError(t, damage(p.GetPath(nodeA, "metadata")))
 			p.StartNodes(nodeA, nodeB)
 			p.AwaitInSync()

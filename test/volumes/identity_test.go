@@ -44,7 +44,7 @@ func TestStaleCatalogDeletesAndShrinksNothing(t *testing.T) {
 			p.RunCommand(nodeA, 0, "volume", "create", "added", "--size", "16M")
 			p.WriteVolume(nodeA, "vm00", imageSize, data)
 			p.WriteVolume(nodeA, "added", 0, data)
-			p.StopNodes(syscall.SIGTERM, pairtest.Nodes...)
+			p.StopInSync()
 			for _, file := range files {
 				runTool(t, "cp", backupPath, p.GetPath(nodeA, "metadata/"+file))
 			}
@@ -140,7 +140,7 @@ func TestMissingSuperblocksEraseNoData(t *testing.T) {
 			t.Parallel()
 			p, data := pairtest.Start(t, 1, imageSize), pairtest.GenerateData(1, imageSize)
 			p.WriteVolume(nodeA, "vm00", 0, data)
-			p.StopNodes(syscall.SIGTERM, pairtest.Nodes...)
+			p.StopInSync()
 			paths, err := filepath.Glob(p.GetPath(nodeA, pattern))
 			require.NoError(t, err)
 			runTool(t, "rm", append([]string{"-r"}, paths...)...)
