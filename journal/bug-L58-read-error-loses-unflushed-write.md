@@ -15,3 +15,7 @@ showed that the model lacked the code's condition that an unreadable synced writ
 **What remains.** If only the readable node's log lists the write, that node is not given a rejection, which would erase the record. If the other node is then lost, it serves the flushed version.
 
 **Tests.** `TestWriteSurvivesReadErrorOfItsOnlyCopy` and `TestDecideOnUnreadableWrites`.
+
+**A further cost.** A read also fails if the peer was without power when the write started, so that no guest saw it succeed (`TestRandomFaults`, seed 7300305 on 68d94d3).
+Letting the peer's copy stand where its log lacks the record was tried, and loses an acknowledged write if that one log file is damaged, which leaves the same evidence (`TestWriteSurvivesReadErrorBesideRolledBackLog`).
+So the oracle allows that failed read.

@@ -212,7 +212,8 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	if !record.grantsLease(m.volatile.Instance) {
 		m.volatile.HasHeldLease, m.witnessLeaseExpiry = false, 0
 	}
-	needsNewSession := m.awaitsNewTerm() || m.predatesSession()
+	// A secondary that learns of the term first ends the session, whose wait is no evidence against it.
+	needsNewSession := m.awaitsNewTerm() || m.predatesSession() || m.IsPrimary() && m.peer.hasAwaitedTerm
 	if record.PromotionTerm != previous.PromotionTerm || record.Degraded && !previous.Degraded || isForked || isForced || needsNewSession {
 		m.session = nil
 		m.peer.restartTimeouts(now)

@@ -51,6 +51,8 @@ type peerView struct {
 	restartProcessIDs []uint64
 	// wasReady means that the peer has mirrored since this node became primary.
 	wasReady bool
+	// hasAwaitedTerm means that the latest session has waited for a new term, which this node has yet to adopt.
+	hasAwaitedTerm bool
 	// blankHello is the hello of a peer that, like this node, has no record.
 	blankHello *Hello
 	// incompatibility, unless it is empty, is why the peer's running daemon cannot connect.
@@ -63,7 +65,7 @@ type peerView struct {
 
 func (v *peerView) restartTimeouts(now time.Duration) {
 	v.contactAt, v.immediateExclusionDeadline, v.catchUpDeadline, v.wasReady = now, 0, 0, false
-	v.restartProcessIDs = nil
+	v.restartProcessIDs, v.hasAwaitedTerm = nil, false
 }
 
 // StartTimeouts reports that the new process has begun to look for its peer.
@@ -96,6 +98,7 @@ func (m *Machine) Connect(sent, peer Hello, now time.Duration) (Plan, error) {
 	m.volatile.LastPeer = deriveLastPeer(&sent, &peer)
 	m.session = &session{peerHello: peer, startedAt: now, requiredTerm: max(m.volatile.LastPeer.RequiredTerm, deriveLastPeer(&peer, &sent).RequiredTerm)}
 	m.session.plan = Plan{AwaitsNewTerm: awaitsNewTerm || m.predatesSession(), IsAuthority: isAuthority}
+	m.peer.hasAwaitedTerm = m.session.plan.AwaitsNewTerm
 	if !m.IsPrimary() && m.peer.catchUpDeadline == 0 {
 		m.peer.catchUpDeadline = now + m.config.CatchUpTimeout
 	}

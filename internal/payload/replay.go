@@ -74,17 +74,20 @@ func (m *Image) Replay(t *task.Task, log *writelog.Log, keep KeepFunc) {
 // WriteUndisputed writes the payloads of a waiting replay to the file, or leaves them to a later write-back.
 // If a block has a conflict, it writes only the others, and releases nothing until ConfirmLog or PreferFile.
 func (m *Image) WriteUndisputed(t *task.Task) {
-	if m.conflictState == awaitingConfirmation && m.writeAroundConflicts(t) {
+	if m.conflictState != awaitingConfirmation {
+		return
+	}
+	if isUndisputed, _ := m.writeAroundConflicts(t); isUndisputed {
 		_ = m.WriteBackAll(t)
 	}
 }
 
 // writeAroundConflicts reports that it has found no conflict, and has left the writes to a write-back.
-func (m *Image) writeAroundConflicts(t *task.Task) bool {
+func (m *Image) writeAroundConflicts(t *task.Task) (isUndisputed bool, err error) {
 	m.writeBack.mutex.Lock(t)
 	defer m.writeBack.mutex.Unlock()
 	if m.conflictState != awaitingConfirmation {
-		return false
+		return false, nil
 	}
 	var conflicting rangeset.Set
 	for _, c := range m.findConflicts(t) {
@@ -92,10 +95,10 @@ func (m *Image) writeAroundConflicts(t *task.Task) bool {
 	}
 	if conflicting.IsEmpty() || faultpoint.IsActive("replay-destroys-unexplained-content") {
 		m.conflictState = noConflict
-		return true
+		return true, nil
 	}
-	m.writeBack.waiterCount++ // The start waits, so the writes are not paced.
-	_ = m.options.WriteAndSync(t, func() error { return m.writeToFile(t, m.queue.appendWrites(nil, &conflicting)) })
+	m.writeBack.waiterCount++ // The caller waits, so the writes are not paced.
+	err = m.options.WriteAndSync(t, func() error { return m.writeToFile(t, m.queue.appendWrites(nil, &conflicting)) })
 	m.writeBack.waiterCount--
-	return false
+	return false, err
 }

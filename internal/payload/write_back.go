@@ -77,6 +77,12 @@ func (m *Image) WriteBackAll(t *task.Task) error { return m.awaitWriteBack(t, m.
 // WriteBackCommitted is WriteBackAll for the payloads that are committed now. Concurrent callers share a write-back.
 func (m *Image) WriteBackCommitted(t *task.Task) error {
 	endCount := m.queue.droppedCount + m.queue.payloads.Len()
+	// ConfirmLog has no effect on retained payloads, so the replay after a reboot may have written none of them.
+	if m.writeBack.isRetaining && m.conflictState == awaitingConfirmation {
+		if _, err := m.writeAroundConflicts(t); err != nil {
+			return err
+		}
+	}
 	return m.awaitWriteBack(t, func() bool { return m.queue.droppedCount < endCount })
 }
 

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"slices"
+
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
@@ -79,11 +81,22 @@ func (e *Evidence) failsChecksum() bool {
 	return e.IsAuthority() && !e.hasReadError() && e.Stored != checksum.Unknown && e.Actual != e.Stored && !e.hasOpenWrite()
 }
 
-// hasDroppedWrite reports that an authority lacks its last completed write after a sync that has failed, or whose process died.
+// hasDroppedWrite reports that the authority of side lacks a write that may have been acknowledged, after a sync that has failed or whose process died.
 // In the second case, damage may have undone the write.
-func (e *Evidence) hasDroppedWrite() bool {
-	last := e.getLastVersion()
-	return e.IsAuthority() && last.Outcome == Uncertain && e.Stored == checksum.Unknown && !e.holds(last.Sum) && !e.Sets.Has(blockset.Unresolved|blockset.LostSum)
+func (b *Block) hasDroppedWrite(side Side) bool {
+	own, other := b.getSides(side)
+	if !own.IsAuthority() || !own.hasErasedSum() || own.Sets.Has(blockset.Unresolved|blockset.LostSum) {
+		return false
+	}
+	for _, v := range slices.Backward(own.Versions) {
+		if own.holds(v.Sum) {
+			return false
+		}
+		if v.Outcome == Uncertain && (!other.IsAuthority() || !other.hasUnacknowledgedWrite(v.Position)) {
+			return true
+		}
+	}
+	return false
 }
 
 // isRejectedForMissedWrite reports that the copy was undamaged at its rejection, and lacks only the write whose checksum its table has.

@@ -115,7 +115,7 @@ func (b *Block) decideByChecksums() (Decision, checksum.Sum) {
 			return b.refuseBoth(checksum.Unknown) // A later read of that table may confirm or refute the copies.
 		}
 		return b.accept(source), b.Sides[source].Actual
-	case b.areEqual() && (b.Sides[Local].hasDroppedWrite() || b.Sides[Peer].hasDroppedWrite()):
+	case b.areEqual() && (b.hasDroppedWrite(Local) || b.hasDroppedWrite(Peer)):
 		return b.accept(source), b.Sides[source].Actual
 	case b.IsAlone || b.areEqual():
 		return Decision{}, b.Sides[source].Actual

@@ -127,6 +127,11 @@ func (e *Evidence) getLastVersion() (last Version) {
 // hasOpenWrite reports that the node's last write may have left any content.
 func (e *Evidence) hasOpenWrite() bool { return e.getLastVersion().Outcome != Applied }
 
+// hasErasedSum reports that the last write is Uncertain and that the table has no checksum, as after a failed sync. An unreadable table does not show that.
+func (e *Evidence) hasErasedSum() bool {
+	return e.getLastVersion().Outcome == Uncertain && e.Stored == checksum.Unknown && !e.HasUnreadableSum
+}
+
 // mayHaveLostWrite reports that a power loss or a failed sync may have undone an acknowledged write to this block.
 func (e *Evidence) mayHaveLostWrite() bool {
 	return e.Sets.Has(blockset.Unresolved) || e.hasUncertainWrite()

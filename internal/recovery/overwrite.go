@@ -57,7 +57,7 @@ func (e *Evidence) isExplainedByWrite(good *Evidence) bool {
 		holdsOwnVersion = last.Sum == e.Actual // The record has the checksum that the table has lost.
 	}
 	switch isOutdated := e.Sets.Has(blockset.Outdated); {
-	case last.Outcome == Uncertain && e.Stored == checksum.Unknown:
+	case e.hasErasedSum():
 		isInitialization := last.Sum == checksum.Zero && e.Sets.Has(blockset.Unresolved) // A power loss may have undone the first zeroing.
 		return e.Actual == last.Sum || isInitialization                                  // Otherwise a failed sync has lost a completed write.
 	case e.hasOpenWrite() && !isOutdated:

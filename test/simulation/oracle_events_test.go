@@ -94,6 +94,7 @@ func (o *oracle) noteWriteStart(volume string, w *write) {
 	}
 	for _, id := range bothNodes {
 		w.states[id].mayBeMissing = o.g.isExcluded(id)
+		w.states[id].startedWithoutPower = !o.g.isExcluded(id) && o.nodes[id].hasLostTail && !o.g.isRunning(id)
 		for _, b := range o.listBlocks(volume, w.offset, w.length) {
 			b.copies[id].open = append(b.copies[id].open, w)
 		}

@@ -86,6 +86,8 @@ type writeState struct {
 	isForgotten bool
 	// knowsPeerSync means that the node has durably learned that its peer has synced the write.
 	knowsPeerSync bool
+	// startedWithoutPower means that the node was listed and had no power when the write started.
+	startedWithoutPower bool
 	// hasUnconfirmedSync means that its process has ended during a sync, which may have failed.
 	hasUnconfirmedSync bool
 }
@@ -307,8 +309,17 @@ func (o *oracle) mayFailRead(id membership.Node, b *blockState, startedAt time.D
 		o.isIntact(peer, b) && !o.hasFailedRead(peer, b, startedAt)
 	// Only the listed peer can decide a torn block, or one whose metadata is lost.
 	needsPeer := !o.g.record.Degraded && (!o.isIntact(id, b) || o.nodes[id].hasLostMetadata)
-	return b.lostAt != 0 ||
+	return b.lostAt != 0 || o.awaitsUnreadableCopy(id, b, startedAt) || o.awaitsUnreadableCopy(peer, b, startedAt) ||
 		!isPeerAvailable && (o.mayBeBad(id, b) || needsPeer || b.copies[id].repairedAt > startedAt || o.hasFailedRead(id, b, startedAt))
+}
+
+// awaitsUnreadableCopy reports that a read of b on id has failed from startedAt on, that id has lost power with a write that may be torn, and that
+// its listed peer was without power at that write's start. The peer's log then looks as if one damaged file had lost the record of an acknowledged write.
+func (o *oracle) awaitsUnreadableCopy(id membership.Node, b *blockState, startedAt time.Duration) bool {
+	failedAt := b.copies[id].readFailedAt
+	return failedAt > 0 && failedAt+diskTime > startedAt && b.hasOpenWrite(id, func(w *write, state writeState) bool {
+		return state.mayBeTorn && w.states[id.Peer()].startedWithoutPower && w.process.Host.Node == id
+	})
 }
 
 // mayBeDamaged reports whether a fault excuses wrong content on the disk of id.
