@@ -29,3 +29,5 @@ Commits 009fd02 and 1f68aa3 ran in the same way, with `ROWS='T1 T2 T3-private-4k
 | T13-private-4k: a sole node | 140 | 127 | 651 (568 to 841) | 559 (459 to 572) | 799 | 2,032 |
 
 Every run kept its rate of 20,000 writes/s on tmpfs, or 10,000 on the others. **On the shared disk, p99 is eight times as long,** probably because each write now takes two operations of that disk on each node. A sole node's flush takes 2.5 times as long.
+
+A new comparison with QEMU on dca9ce6 was discarded, because the host was busy: QEMU's own p99 in T1 ranged from 630 to 3,416 µs, and twindisk's from 462 to 1,320.

@@ -24,6 +24,7 @@ def run_scenario(fault="missing-log"):
         handle.flush()
     cut_power(pair)
     pair.witness.kill_process()
+    run_shell(f"rm -rf {pair.witness.directory}/volatile")
     if IS_CONTROL:
         pass
     elif fault == "stale-log":
