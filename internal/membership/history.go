@@ -69,10 +69,9 @@ func (m *Machine) loadHistory(now time.Duration) {
 	if m.hasUnwrittenPromotion() && !history.hasPromotion() {
 		history.FirstPromotedAt, history.PromotedAt = unknownTime, unknownTime
 	}
-	// A State of an earlier release has no times, so only a reboot shows an outage.
-	isUpgrade := history.ServedAt == 0 && (m.isInstanceListed() || m.volatile.HasHeldLease)
-	m.promotion.hasLapsed = !isUpgrade && (wallTime-history.ServedAt).Abs() >= RenewalTimeout && !faultpoint.IsActive("promotion-outlasts-outage")
-	if history.ServedAt >= wallTime+RenewalTimeout { // The clock was set back, so the node may have served at any earlier time.
+	m.promotion.hasLapsed = (wallTime-history.ServedAt).Abs() >= RenewalTimeout && !faultpoint.IsActive("promotion-outlasts-outage")
+	// An earlier release has stored no times, or the clock was set back. So the node may have served alone at any earlier time.
+	if isUndated := history.ServedAt == 0 && m.IsPrimary() && m.state.Record.Degraded; isUndated || history.ServedAt >= wallTime+RenewalTimeout {
 		history.FirstPromotedAt, history.PromotedAt = min(history.FirstPromotedAt, unknownTime), min(history.PromotedAt, unknownTime)
 		history.PreviousServedAt, history.ServingSince, history.ServedAt = wallTime-RenewalTimeout, wallTime-RenewalTimeout, wallTime-RenewalTimeout
 		m.state.History = history

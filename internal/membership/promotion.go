@@ -20,7 +20,7 @@ var errContested = errors.New(contestedAdvice)
 type promotionView struct {
 	// watchedSince is the time of this node's promotion, or else of StartTimeouts. It is 0 before both.
 	watchedSince time.Duration
-	// hasLapsed means that this node was down for so long that the peer may have been promoted since. Only the peer's History ends that.
+	// hasLapsed means that this node was down for so long that the peer may have been promoted since. Only the peer's hello or lease can refute that.
 	hasLapsed bool
 	// isEffective means that this node may serve under its unwritten promotion, and write it to the witness.
 	isEffective bool
@@ -133,6 +133,9 @@ func (m *Machine) watchPromotion(now time.Duration) {
 	promotion, view := &m.promotion, &m.witness
 	if promotion.mayReplaceLease = false; !m.hasUnwrittenPromotion() || promotion.watchedSince == 0 {
 		return
+	}
+	if view.Record == m.state.Record && m.volatile.HasHeldLease {
+		promotion.hasLapsed = false // The witness holds this promotion, whose record of format 1 has no incarnation.
 	}
 	switch isLeaseValid := m.mayOtherHoldConfirmedLease(); {
 	case isLeaseValid && view.leaseWrite.writtenAfter > promotion.watchedSince:

@@ -114,9 +114,13 @@ func TestRestartedPromotionYieldsToUnknownOneAtWitness(t *testing.T) {
 		earlier.forcePromotion()
 		later.forcePromotion()
 		f.run(2*time.Second, later)
+		expected := f.witness.Record
 		earlier = earlier.restart()
 		f.requireNeverServes(earlier)
+		require.Equal(f, expected, f.witness.Record)
 		later = later.restart()
+		f.run(2*time.Second, later)
+		require.True(f, later.getPermission().Serve)
 		f.run(5*time.Second, later, earlier)
 		earlier.requireContested()
 		require.True(f, later.getPermission().Serve)
