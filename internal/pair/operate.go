@@ -171,14 +171,17 @@ func (p *Pair) acceptContent(t *task.Task, isServing bool) (isIntact bool, err e
 	if isServing {
 		return isIntact, nil
 	}
+	wasListedAlone := p.machine.IsPrimary() && p.machine.GetState().Record.Degraded
 	return isIntact, p.runOnVolumes(t, func(t *task.Task, v *volume) error {
 		switch {
 		case !v.Replica.IsIncomplete():
 			return v.PrepareForcedPromotion(t, isRolledBack)
 		case isRolledBack:
 			return v.Replica.MarkOutdated(t)
+		case wasListedAlone:
+			return nil // The copied blocks may hold acknowledged writes that are durable only here.
 		}
-		return nil // Its first copy is unfinished. The uncopied blocks must neither be served nor overwrite the peer's.
+		return v.MarkCopyProvisional(t)
 	})
 }
 

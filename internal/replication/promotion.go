@@ -30,6 +30,18 @@ func (v *Volume) acceptContent(t *task.Task, isRolledBack bool) error {
 	return err
 }
 
+// MarkCopyProvisional replaces PrepareForcedPromotion for a volume whose first copy is unfinished, and which stays incomplete.
+// The peer may have overwritten the copied blocks since, so they count only if it has lost the volume: see Replica.JoinPeer.
+func (v *Volume) MarkCopyProvisional(t *task.Task) error {
+	v.awaitPreviousLink(t)
+	v.Replica.ClearFailure()
+	// The sync of an earlier write would remove its blocks from the set.
+	if err := v.Disconnect(t); err != nil {
+		return err
+	}
+	return v.Replica.MarkAll(t, blockset.Accepted)
+}
+
 // MarkIncomplete durably records that only the peer has the content of the volume, which no guest has used on this node.
 func (v *Volume) MarkIncomplete(t *task.Task) error {
 	v.isIncomplete.Store(true)
