@@ -10,3 +10,5 @@
 
 **Tests.** The history "The survivor of that outage serves the write". The oracle and the campaign's `power-loss-everywhere-and-kill` no longer allow `no-good-copy` there.
 The first script wrote to both stopped images in place of such a write. No write leaves that state any more, so its reads must fail.
+
+**Later find.** A tester showed that the bug remains for a pair that is upgraded from 0.3.0 right after an outage, until the marked regions are compared. That release has left no record of the write, so nothing tells it from damage.

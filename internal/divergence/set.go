@@ -89,15 +89,30 @@ func (s *Set) addReport(report Report) (isFresh bool) {
 	if key.isSettled {
 		isFresh = s.insertSpan(key, added)
 		if !added.isCoarse {
-			isFresh = len(s.removeUnrepaired(key.volume, added)) > 0 || isFresh
+			for _, superseded := range s.removeUnrepaired(key.volume, added) {
+				s.keepReadError(splitReport(superseded))
+				isFresh = true
+			}
 		}
 	} else {
+		superseded := spanList{spans: []span{added}}
 		for _, part := range s.subtractRepairs(key.volume, added) {
 			isFresh = s.insertSpan(key, part) || isFresh
+			superseded.updateRange(part.offset, part.end, func(part span, _ bool) (span, bool) { return part, false })
+		}
+		for _, part := range superseded.spans {
+			s.keepReadError(key, part)
 		}
 	}
 	s.enforceBound()
 	return isFresh
+}
+
+// keepReadError lists a superseded read error as repaired. The repair's own report may name only the other node.
+func (s *Set) keepReadError(key groupKey, superseded span) {
+	if key.isSettled = true; key.cause == ReadError {
+		s.insertSpan(key, superseded)
+	}
 }
 
 // resolveRange marks the unrepaired parts of a range that are older than before

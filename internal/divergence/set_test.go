@@ -107,3 +107,12 @@ func TestCoarseRepairSupersedesNothing(t *testing.T) {
 	repair.Coarse = true
 	require.Equal(t, []Report{repair, damage}, mergeReports(repair, damage, repair))
 }
+
+func TestRepairOfOtherNodeKeepsReadError(t *testing.T) {
+	readError, repair := newReport(0, 4, 1, false), newReport(0, 2, 5, true)
+	readError.Cause, readError.DamagedNode, repair.DamagedNode = ReadError, new(membership.NodeA), new(membership.NodeB)
+	ended, lasting := newReport(0, 2, 1, true), newReport(2, 2, 1, false)
+	ended.Cause, ended.DamagedNode, lasting.Cause, lasting.DamagedNode = ReadError, readError.DamagedNode, ReadError, readError.DamagedNode
+	require.Equal(t, []Report{ended, repair, lasting}, mergeReports(readError, repair))
+	require.Equal(t, []Report{ended, repair, lasting}, mergeReports(repair, readError))
+}
