@@ -37,8 +37,6 @@ var (
 	ErrIO          = errors.New("input/output error")
 	ErrNoSpace     = errors.New("no space left on the backing store")
 	ErrUnavailable = errors.New("this node cannot serve the volume")
-	// ErrDeclined ends a request with IsDiscard that has changed nothing.
-	ErrDeclined = errors.New("the discard would harm a snapshot")
 )
 
 // Extent is a byte range.
@@ -53,8 +51,6 @@ type Request struct {
 	IsBarrier bool
 	// KeepAllocated forbids an OpZero to deallocate its range.
 	KeepAllocated bool
-	// IsDiscard marks an OpZero that the client means as a hint. Its Err must be nil at admission.
-	IsDiscard bool
 	// IsAnswered marks an OpExtents that stands for a request which the front end answers by itself.
 	// It is admitted, so that the volume's limits apply, and then released.
 	IsAnswered bool
@@ -70,7 +66,7 @@ type Request struct {
 	Data []byte
 	// Extents is the sorted, disjoint result of OpExtents.
 	Extents []Extent
-	// Err is the result: nil, ErrIO, ErrNoSpace, ErrUnavailable or ErrDeclined.
+	// Err is the result: nil, ErrIO, ErrNoSpace or ErrUnavailable.
 	Err error
 
 	// OnAdmit is called when a request for which Admit returned false is admitted.

@@ -1,7 +1,6 @@
 package metrics
 
 import (
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -51,7 +50,7 @@ func (m *Meter) Release(request *block.Request) {
 		counters := m.recordLatency(request.Op, request.StartTime)
 		if request.Err == nil && request.Op != block.OpFlush {
 			counters.Bytes += uint64(request.Length)
-		} else if request.Err != nil && !errors.Is(request.Err, block.ErrDeclined) {
+		} else if request.Err != nil {
 			counters.ErrorCount++
 		}
 	}

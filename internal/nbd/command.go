@@ -76,8 +76,6 @@ func (c *command) recordResult(err error) {
 	case err == nil || c.errorCode != 0:
 	case errors.Is(err, block.ErrNoSpace):
 		c.errorCode = errorNoSpace
-	case errors.Is(err, block.ErrDeclined):
-		c.errorCode = errorUnsupported
 	default:
 		c.errorCode = errorIO
 	}

@@ -222,7 +222,7 @@ func (c *connection) newChunk(command *command) *chunk {
 	request := &next.request
 	request.Op, request.Offset, request.Length = command.op, command.offset, command.getChunkLength()
 	request.FUA = command.flags&flagFUA != 0 && (command.op == block.OpWrite || command.op == block.OpZero)
-	request.KeepAllocated, request.IsDiscard = command.flags&flagNoHole != 0, command.kind == commandTrim
+	request.KeepAllocated = command.flags&flagNoHole != 0
 	command.chunkCount++
 	c.chunkCount++
 	c.resultBytes += next.getResultLimit()

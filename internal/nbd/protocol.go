@@ -76,9 +76,8 @@ const (
 	stateHole = 1 << 0
 	stateZero = 1 << 1
 
-	errorPermission  = 1
-	errorIO          = 5
-	errorInvalid     = 22
-	errorNoSpace     = 28
-	errorUnsupported = 95
+	errorPermission = 1
+	errorIO         = 5
+	errorInvalid    = 22
+	errorNoSpace    = 28
 )

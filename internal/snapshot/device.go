@@ -43,14 +43,14 @@ func (d *Device) Admit(request *block.Request) bool {
 // Submit implements block.Device.
 func (d *Device) Submit(request *block.Request) {
 	if d.gate == nil || !d.gate.delaySubmission(request) {
-		d.submitOrDecline(request)
+		d.volume.Submit(request)
 	}
 }
 
 // Release implements block.Device.
 func (d *Device) Release(request *block.Request) {
-	if d.gate != nil {
-		d.gate.untrackChange(request)
+	if d.gate != nil && request.Op == block.OpZero {
+		d.gate.resetZeroingDelaysIfUnblocked()
 	}
 	if d.gate == nil || !d.gate.cancelAdmission(request) {
 		d.volume.Release(request)
@@ -83,14 +83,12 @@ type gate struct {
 	unadmitted []waiter
 	// unsubmitted holds changes and flushes, which reach the volume in the guest's order.
 	unsubmitted fifo.Queue[waiter]
-	// unreleased holds each zeroing that has had to wait, and the changes that have arrived while it was not empty.
-	unreleased  map[*block.Request]struct{}
 	isScheduled bool
 	onIdle      func()
 }
 
 func isChange(request *block.Request) bool {
-	return request.Op == block.OpWrite || request.Op == block.OpZero && !isDeclined(request) && !faultpoint.IsActive("snapshot-ignores-zeroing")
+	return request.Op == block.OpWrite || request.Op == block.OpZero && !faultpoint.IsActive("snapshot-ignores-zeroing")
 }
 
 // findBlocks returns the blocks that request touches, wholly or partly.
@@ -104,13 +102,6 @@ func (g *gate) isPreserved(request *block.Request) bool {
 
 // startCopies reports whether every read that request must wait for is submitted.
 func (g *gate) startCopies(request *block.Request) bool {
-	for _, s := range g.snapshots {
-		s.declineIfHarmful(request)
-	}
-	if isDeclined(request) {
-		g.scheduleProgress()
-		return true
-	}
 	areStarted := true
 	for _, s := range g.snapshots {
 		areStarted = s.startCopies(findBlocks(request)) && areStarted
@@ -119,7 +110,6 @@ func (g *gate) startCopies(request *block.Request) bool {
 }
 
 func (g *gate) delayAdmission(request *block.Request) bool {
-	g.trackChange(request)
 	if g.isPreserved(request) || len(g.unadmitted) == 0 && g.startCopies(request) {
 		return false
 	}
@@ -176,7 +166,7 @@ func (g *gate) makeProgress() {
 		for _, s := range g.snapshots {
 			s.earlierCount = max(0, s.earlierCount-1)
 		}
-		g.device.submitOrDecline(g.unsubmitted.Pop().request)
+		volume.Submit(g.unsubmitted.Pop().request)
 	}
 	for len(g.unadmitted) > 0 && g.startCopies(g.unadmitted[0].request) {
 		request := g.unadmitted[0].request

@@ -64,9 +64,7 @@ type Snapshot struct {
 	earlierCount       int
 	volumeRequestCount int
 	// zeroingDelay estimates for how long zeroings have held the front ends' queues.
-	zeroingDelay time.Duration
-	// declinesUntil is the time until which every discard that needs a copy is declined.
-	declinesUntil   time.Duration
+	zeroingDelay    time.Duration
 	isCheckingSpace bool
 	copier          copier
 	scratch         *scratch
@@ -111,7 +109,7 @@ func startGroup(group []*Snapshot) {
 // start uses a flush to wait for the changes in flight, which a volume without a snapshot does not count.
 func (s *Snapshot) start() {
 	if s.device.gate == nil {
-		s.device.gate = &gate{device: s.device, unreleased: map[*block.Request]struct{}{}}
+		s.device.gate = &gate{device: s.device}
 	}
 	s.gate = s.device.gate
 	s.gate.snapshots = append(s.gate.snapshots, s)
@@ -161,8 +159,10 @@ func (s *Snapshot) checkHealth() {
 		return
 	}
 	interval := min(s.maxDelay/checksPerMaxDelay, maxCheckInterval)
-	if s.checkZeroings(interval); max(s.zeroingDelay, s.gate.measureDelay(s)) > s.maxDelay {
+	if s.updateZeroingDelay(interval); s.gate.measureDelay(s) > s.maxDelay {
 		s.end(fmt.Errorf("it delayed a request of the guest for more than %v (--max-delay)", s.maxDelay))
+	} else if s.zeroingDelay > s.maxDelay {
+		s.end(fmt.Errorf("consecutive discards or write-zeroes requests blocked the guest's queue for more than %v (--max-delay)", s.maxDelay))
 	} else if timeout := max(minScratchTimeout, s.maxDelay); s.scratch.measureStall() > timeout {
 		s.end(fmt.Errorf("the scratch disk completed no operation for %v", timeout))
 	} else {

@@ -11,31 +11,28 @@ import (
 )
 
 // zeroVolume zeroes the volume in requests of length, with up to depth of them queued in one front end, and returns the time that all took.
-func (f *fixture) zeroVolume(length int64, depth int, isDiscard bool) (duration time.Duration, declinedCount int) {
+func (f *fixture) zeroVolume(length int64, depth int) time.Duration {
 	startTime, offset, pendingCount, isAdmitting := f.now, int64(0), 0, false
 	var admitNext func()
 	admitNext = func() {
 		if isAdmitting || pendingCount == depth || offset == limitTestSize {
 			return
 		}
-		request := &block.Request{Op: block.OpZero, Offset: offset, Length: length, IsDiscard: isDiscard}
+		request := &block.Request{Op: block.OpZero, Offset: offset, Length: length}
 		offset, pendingCount, isAdmitting = offset+length, pendingCount+1, true
 		startRequest(f.device, request, func() {
 			isAdmitting = false
 			f.schedule(0, admitNext)
 		}, func() {
-			if request.Err != nil {
-				require.ErrorIs(f.t, request.Err, block.ErrDeclined)
-				declinedCount++
-			}
-			require.Equal(f.t, request.Err == nil, f.content.selectSectors(request).isZero())
+			require.NoError(f.t, request.Err)
+			require.True(f.t, request.Offset == 0 || f.content.selectSectors(request).isZero()) // Other requests may write block 0.
 			pendingCount--
 			f.schedule(0, admitNext)
 		})
 	}
 	admitNext()
 	f.runUntil("all zeroings are complete", func() bool { return pendingCount == 0 && offset == limitTestSize })
-	return f.now - startTime, declinedCount
+	return f.now - startTime
 }
 
 func TestQueuedZeroingsShareOneMaxDelay(t *testing.T) {
@@ -50,31 +47,32 @@ func TestQueuedZeroingsShareOneMaxDelay(t *testing.T) {
 	}
 	t.Run("one at a time", func(t *testing.T) {
 		f, s, expected := start(t)
-		duration, _ := f.zeroVolume(length, 1, false)
+		duration := f.zeroVolume(length, 1)
 		require.Greater(t, duration, 2*maxDelay)
 		f.requireContent(s, expected)
 	})
-	t.Run("write-zeroes", func(t *testing.T) {
+	t.Run("queued", func(t *testing.T) {
 		f, s, _ := start(t)
-		duration, declinedCount := f.zeroVolume(length, 64, false)
-		require.Less(t, duration, 2*maxDelay)
-		require.Zero(t, declinedCount)
+		require.Less(t, f.zeroVolume(length, 64), 2*maxDelay)
 		f.requireFailure(s, "--max-delay")
 	})
-	t.Run("discards", func(t *testing.T) {
+	t.Run("one at a time beside writes", func(t *testing.T) {
 		f, s, expected := start(t)
-		duration, declinedCount := f.zeroVolume(length, 64, true)
-		require.Less(t, duration, 2*maxDelay)
-		require.Positive(t, declinedCount)
+		isDone, writerCount := false, 2
+		var writeNext func()
+		writeNext = func() {
+			if isDone {
+				writerCount--
+				return
+			}
+			startRequest(f.device, &block.Request{Op: block.OpWrite, Length: block.Size}, func() {}, func() { f.schedule(0, writeNext) })
+		}
+		for range writerCount {
+			f.schedule(maxDelay/2, writeNext)
+		}
+		require.Greater(t, f.zeroVolume(length, 1), 2*maxDelay)
+		isDone = true
+		f.runUntil("the writers have ended", func() bool { return writerCount == 0 })
 		f.requireContent(s, expected)
 	})
-}
-
-func TestDiscardsLeaveScratchSpaceForWrites(t *testing.T) {
-	f, s, _ := startSnapshot(t, 16<<20)
-	expected := slices.Clone(f.content)
-	_, declinedCount := f.zeroVolume(4<<20, 1, true)
-	require.Positive(t, declinedCount)
-	require.InDelta(t, 8<<20, s.scratch.usedBytes.Load(), 1<<20)
-	f.requireContent(s, expected)
 }

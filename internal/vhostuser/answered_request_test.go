@@ -32,17 +32,3 @@ func TestRequestsThatNeedNoDiskAreAdmitted(t *testing.T) {
 	require.Equal(t, statusUnsupported, e.executeRequest(99, 0))
 	require.EqualValues(t, 4, device.admissionCount.Load())
 }
-
-func TestDeclinedDiscardIsUnsupported(t *testing.T) {
-	f := newFixture(t)
-	f.disk.SetHook(func(request *block.Request, complete func(error)) {
-		if request.IsDiscard {
-			complete(block.ErrDeclined)
-		} else {
-			complete(nil)
-		}
-	})
-	e, segment := f.attachFrontend(), [2]uint64{0, 8}
-	require.Equal(t, statusUnsupported, e.executeRequest(typeDiscard, 0, e.allocate(segment)))
-	require.Equal(t, statusOK, e.executeRequest(typeWriteZeroes, 0, e.allocate(segment)))
-}

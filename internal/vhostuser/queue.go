@@ -1,7 +1,6 @@
 package vhostuser
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -230,14 +229,10 @@ func (c *chunk) handleDone() {
 
 func (c *chunk) deliverResult() error {
 	r := c.parent
-	switch {
-	case c.Err == nil && c.Op == block.OpRead:
-		c.storeReadData()
-	case c.Err == nil:
-	case errors.Is(c.Err, block.ErrDeclined):
-		r.status = cmp.Or(r.status, statusUnsupported)
-	default:
+	if c.Err != nil {
 		r.status = statusIOError
+	} else if c.Op == block.OpRead {
+		c.storeReadData()
 	}
 	if r.pendingChunks == 0 && c.queue.current != r {
 		if r.status != statusOK && c.queue.device.server.isSuspended.Load() {

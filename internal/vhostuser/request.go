@@ -39,7 +39,6 @@ type request struct {
 type requestState struct {
 	op             block.Op
 	keepAllocated  bool
-	isDiscard      bool
 	offset, length int64
 	// needsDevice is false for a request that parse has already answered.
 	needsDevice bool
@@ -98,7 +97,7 @@ func (r *request) parseZeroSegment(isDiscard bool, deviceSize int64) {
 	case sectorCount > maxZeroSectors:
 		r.status = statusIOError
 	default:
-		r.keepAllocated, r.isDiscard = !isDiscard && flags == 0, isDiscard
+		r.keepAllocated = !isDiscard && flags == 0
 		r.setRange(block.OpZero, binary.LittleEndian.Uint64(segment[:]), int64(sectorCount)*block.SectorSize, deviceSize)
 	}
 }
@@ -139,9 +138,9 @@ type chunk struct {
 // prepare makes the chunk the next unsubmitted part of parent.
 func (c *chunk) prepare(parent *request, isWriteThrough bool) {
 	c.parent = parent
-	c.Op, c.KeepAllocated, c.IsDiscard, c.Err = parent.op, parent.keepAllocated, parent.isDiscard, nil
+	c.Op, c.KeepAllocated, c.Err = parent.op, parent.keepAllocated, nil
 	if c.IsAnswered = !parent.needsDevice; c.IsAnswered {
-		c.Op, c.KeepAllocated, c.IsDiscard, c.FUA, c.Offset, c.Length = block.OpExtents, false, false, false, 0, block.SectorSize
+		c.Op, c.KeepAllocated, c.FUA, c.Offset, c.Length = block.OpExtents, false, false, 0, block.SectorSize
 		return
 	}
 	c.FUA = isWriteThrough && (c.Op == block.OpWrite || c.Op == block.OpZero)

@@ -98,7 +98,7 @@ func TestOperationsAndWriteThrough(t *testing.T) {
 		e.submitRequest(typeFlush, 0)
 		for _, expected := range []block.Request{
 			{Op: block.OpWrite, Offset: 512, Length: 512, FUA: isWriteThrough},
-			{Op: block.OpZero, Offset: 2 * 512, Length: 3 * 512, FUA: isWriteThrough, IsDiscard: true},
+			{Op: block.OpZero, Offset: 2 * 512, Length: 3 * 512, FUA: isWriteThrough},
 			{Op: block.OpZero, Offset: 4 * 512, Length: 5 * 512, FUA: isWriteThrough, KeepAllocated: true},
 			{Op: block.OpZero, Offset: 6 * 512, Length: 7 * 512, FUA: isWriteThrough},
 			{Op: block.OpFlush},
