@@ -61,8 +61,6 @@ type Client struct {
 	Reconnects bool
 	// UsesQualifiedName means that the client has named the volume by FormatQualifiedName.
 	UsesQualifiedName bool
-	// NeedsOwnership means that an NBD client may neither read another VM's volume, nor learn its qualified name.
-	NeedsOwnership bool
 	// IsRestored means that an earlier daemon has accepted the NBD connection.
 	IsRestored bool
 	// IsForwarded means that an NBD client negotiates as QEMU does, but that its process may be a proxy.

@@ -298,11 +298,7 @@ func (r *Registry) checkClient(client Client) error {
 		return errClosed
 	}
 	if client.IsHypervisor && r.options.IsNameReused && !client.UsesQualifiedName {
-		name := r.GetQualifiedName()
-		if client.NeedsOwnership {
-			name = "its qualified name"
-		}
-		return fmt.Errorf("a deleted volume was also called %s, so a VM must attach this one as %s", r.options.Name, name)
+		return fmt.Errorf("a deleted volume was also called %s, so a VM must attach this one as %s", r.options.Name, r.GetQualifiedName())
 	}
 	return nil
 }

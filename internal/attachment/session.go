@@ -117,8 +117,6 @@ func (r *Registry) checkNBDClient(client Client) (isWritable bool, err error) {
 		return false, fmt.Errorf("process %d: %w", client.PID, ErrFenced)
 	case client.IsVM() && client.PID == 0:
 		return false, errors.New("the client is outside the daemon's PID namespace, so it could not be fenced after a failover")
-	case client.NeedsOwnership && r.isOwned() && !r.isOwner(client, true):
-		return false, errors.New("another VM has the volume")
 	}
 	return (r.isOwner(client, true) || !r.isOwned()) && !r.lacksToken(client), nil
 }

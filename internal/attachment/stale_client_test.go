@@ -115,16 +115,6 @@ func TestRestoredVMIsAdmittedOnlyWithoutALaterWrite(t *testing.T) {
 	}
 }
 
-func TestClientThatNeedsOwnershipCannotReadTheVolumeOfAnotherVM(t *testing.T) {
-	f := newFixture(t)
-	first, second := f.newClient("qemu-kvm"), f.newClient("qemu-kvm")
-	first.NeedsOwnership, second.NeedsOwnership = true, true
-	f.connectNBD(first, true)
-	f.connectNBD(first, true)
-	_, err := f.ConnectNBD(second)
-	require.ErrorContains(t, err, "another VM")
-}
-
 func TestRecordIsLoadedOnceItCanBeMapped(t *testing.T) {
 	for _, hasOtherClient := range []bool{false, true} {
 		f := newFixture(t)

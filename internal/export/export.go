@@ -20,13 +20,11 @@ type Volume struct {
 	// IsImporting means that only the importer may attach.
 	IsImporting bool
 	// Serial is the serial number that guests see.
-	Serial string
-	// PrecedesFormat4 means that an earlier release has created the volume.
-	PrecedesFormat4 bool
-	Executor        eventloop.Executor
-	Device          block.Device
-	Size            int64
-	Limits          admin.Limits
+	Serial   string
+	Executor eventloop.Executor
+	Device   block.Device
+	Size     int64
+	Limits   admin.Limits
 }
 
 // Set is what the front ends serve. It is treated as immutable.

@@ -12,7 +12,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,7 +34,7 @@ const (
 
 // Exports is the set of volumes that a Server offers. Any goroutine may call it.
 type Exports interface {
-	// ListNames returns the names of the exports. A restricted client does not get them.
+	// ListNames returns the names of the exports.
 	ListNames() []string
 	// Open returns the export that request names. The text of an error is sent to the client.
 	Open(request OpenRequest) (Export, error)
@@ -46,8 +45,8 @@ type OpenRequest struct {
 	Name string
 	// PID identifies the client's process. It is 0 for a process outside this PID namespace.
 	PID int
-	// IsRestricted means that the client runs neither as root nor as the server's user.
-	IsRestricted bool
+	// IsRoot means that the client runs as root.
+	IsRoot bool
 	// IsQuery means that no transmission follows. Only Size and IsWritable of the Export are then used.
 	IsQuery bool
 	// IsRestored means that an earlier daemon has opened the export for this connection.
@@ -170,8 +169,6 @@ func (s *Server) logFailure(err error) {
 	s.warningLog.Do(func() { s.logger.Warn("closed an NBD connection", "error", err) })
 }
 
-func isRestrictedUser(userID int) bool { return userID != 0 && userID != os.Geteuid() }
-
 // serve returns when the connection has ended, or ctx is cancelled and its requests are finished.
 func (s *Server) serve(ctx context.Context, handle *client, conn *net.UnixConn) error {
 	if err := errors.Join(conn.SetDeadline(time.Now().Add(negotiationTimeout)), conn.SetWriteBuffer(initialSendBufferSize)); err != nil {
@@ -184,12 +181,8 @@ func (s *Server) serve(ctx context.Context, handle *client, conn *net.UnixConn) 
 	var refusal error
 	stopWatching := func() bool { return false }
 	defer func() { stopWatching() }()
-	listNames := s.exports.ListNames
-	if isRestrictedUser(userID) {
-		listNames = func() []string { return nil }
-	}
-	session, err := negotiate(conn, listNames, func(request OpenRequest) (Export, error) {
-		request.PID, request.IsRestricted = pid, isRestrictedUser(userID)
+	session, err := negotiate(conn, s.exports.ListNames, func(request OpenRequest) (Export, error) {
+		request.PID, request.IsRoot = pid, userID == 0
 		export, err := s.exports.Open(request)
 		if err != nil {
 			refusal = fmt.Errorf("export %.70q: %w", request.Name, err)

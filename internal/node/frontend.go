@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"twindisk/internal/admin"
 	"twindisk/internal/attachment"
 	"twindisk/internal/config"
@@ -50,7 +48,6 @@ type frontend struct {
 
 	snapshots       *snapshot.Manager
 	snapshotReaders attachment.SnapshotReaders
-	restrictedOpens *rate.Limiter
 
 	// mutex guards the fields below. It is not held while a server closes, since that waits for clients to detach.
 	mutex       sync.Mutex
@@ -63,7 +60,6 @@ type frontend struct {
 
 func openFrontend(settings *config.Node, polling *pollingSelector, volatile store.VolatileStore, logger *slog.Logger) (f *frontend, err error) {
 	f = &frontend{config: settings, polling: polling, logger: logger, volatile: volatile, hooks: hooks.NewRunner(settings, logger), servers: map[string]*volumeServer{}}
-	f.restrictedOpens = rate.NewLimiter(restrictedOpenRate, restrictedOpenBurst)
 	f.snapshots = snapshot.NewManager(settings.GetSnapshotDirectory(), logger)
 	f.snapshotReaders.Path = filepath.Join(settings.RunDirectory, "snapshot-readers.json")
 	f.connections = fdstore.Open(filepath.Join(settings.RunDirectory, "fdstore.sock"), logger)
@@ -243,23 +239,12 @@ func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
 	if request.HasAllocationContext && !isImporter {
 		client.AssumeHypervisor()
 	}
-	if request.IsRestricted && !f.restrictedOpens.Allow() {
-		return nbd.Export{}, fmt.Errorf("users other than root and the node's have asked for more than %d exports a second", restrictedOpenRate)
-	}
 	server, err := f.findServer(name, isImporter && !client.IsVM())
 	if err != nil {
 		return nbd.Export{}, err
 	}
 	if isQualified && volumeName != server.registry.GetQualifiedName() {
 		return nbd.Export{}, fmt.Errorf("volume %.70q does not exist: another volume now has its name", volumeName)
-	}
-	if client.NeedsOwnership = request.IsRestricted && !isQualified; client.NeedsOwnership {
-		f.mutex.Lock()
-		err = checkPlainName(server.volume, client, isSnapshot)
-		f.mutex.Unlock()
-		if err != nil {
-			return nbd.Export{}, err
-		}
 	}
 	if isSnapshot {
 		return f.openSnapshot(name, snapshotName, client, request.IsQuery)

@@ -72,7 +72,7 @@ func (s *volumeServer) openNBD(client attachment.Client, isQuery bool) (nbd.Expo
 	}
 	session, err := s.registry.ConnectNBD(client)
 	if err != nil {
-		return nbd.Export{}, fmt.Errorf("volume %s: %w", s.registry.GetNameFor(client), err)
+		return nbd.Export{}, fmt.Errorf("volume %s: %w", s.registry.GetQualifiedName(), err)
 	}
 	opened.IsWritable, opened.Context, opened.Release = session.IsGranted, session.GetContext(), session.Close
 	opened.OmitsReadOnlyFlag = session.LacksToken

@@ -40,7 +40,7 @@ func (p *Pair) listExports() (exports []export.Volume) {
 			v.SetGuestSize(v.entry.ReadySize)
 			exports = append(exports, export.Volume{
 				ID: v.entry.ID, Name: v.entry.Name, IsNameReused: v.entry.IsNameReused, Executor: v.Executor, Device: v.Volume, Size: v.entry.ReadySize,
-				Limits: v.entry.Limits, IsImporting: v.entry.IsImporting, PrecedesFormat4: v.entry.CreationTerm == 0, Serial: p.catalog.GetSerial(v.entry),
+				Limits: v.entry.Limits, IsImporting: v.entry.IsImporting, Serial: p.catalog.GetSerial(v.entry),
 			})
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAnotherUserNeedsTheQualifiedNameOverNBD(t *testing.T) {
+func TestAnotherUserMayUseEitherNameOverNBD(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("only root can run a client as another user")
 	}
@@ -30,18 +30,13 @@ func TestAnotherUserNeedsTheQualifiedNameOverNBD(t *testing.T) {
 		return runClient("qemu-io", "-r", "-f", "raw", "-c", "read 0 4k", "nbd+unix:///"+name+"?socket=nbd.sock")
 	}
 	qualifiedName := f.GetStatus(nodeA).Volumes[0].QualifiedName
-	for _, name := range []string{qualifiedName, qualifiedName + "@backup"} {
+	for _, name := range []string{"vm00", "vm00@backup", qualifiedName, qualifiedName + "@backup"} {
 		output, err := readExport(name)
 		require.NoError(t, err, output)
 	}
-	for _, name := range []string{"vm00", "vm00@backup"} {
-		output, _ := readExport(name)
-		require.Contains(t, output, "by its plain name")
-		require.NotContains(t, output, qualifiedName)
-	}
 	output, err := runClient("nbdinfo", "--list", "nbd+unix://?socket=nbd.sock")
 	require.NoError(t, err, output)
-	require.NotContains(t, output, "vm00")
+	require.Contains(t, output, "vm00")
 }
 
 func TestVhostSocketIsCreatedOnceThatIsPossible(t *testing.T) {
