@@ -118,7 +118,8 @@ func (r *Registry) checkNBDClient(client Client) (isWritable bool, err error) {
 	case client.IsVM() && client.PID == 0:
 		return false, errors.New("the client is outside the daemon's PID namespace, so it could not be fenced after a failover")
 	}
-	return (r.isOwner(client, true) || !r.isOwned()) && !r.lacksToken(client), nil
+	isKnownVM := client.UsesQualifiedName || client.IsHypervisor && !client.IsHidden()
+	return (r.isOwner(client, true) || !r.isOwned() || isKnownVM && r.isOwnerPreemptible()) && !r.lacksToken(client), nil
 }
 
 // waitForEndingOwner lets a client follow a VM that has just closed its socket. It releases the mutex while it waits.
@@ -139,7 +140,9 @@ func (r *Registry) grantNBD(client Client) error {
 		r.record.Owner.HasDetached = false
 	case client.IsVM():
 		r.recordNewVM(client)
-		r.beginNextGeneration(&owner{Process: client.Process, UsesNBD: true, IsHypervisor: client.IsHypervisor})
+		r.beginNextGeneration(&owner{
+			Process: client.Process, UsesNBD: true, IsHypervisor: client.IsHypervisor, MayBeTool: client.MayBeTool, InitialWriteCount: r.writeCount.Load(),
+		})
 	case r.record.Owner != nil:
 		r.beginNextGeneration(nil)
 	}
@@ -210,7 +213,7 @@ func (s VhostSession) AttachNew() error {
 	if s.isGranted.Load() {
 		return nil
 	}
-	if r.isOwned() {
+	if r.isOwned() && !r.isOwnerPreemptible() {
 		return fmt.Errorf("volume %s is attached to the VM of process %d", r.options.Name, r.record.Owner.PID)
 	}
 	if slices.Contains(r.record.FencedVhost, s.client.Process) {

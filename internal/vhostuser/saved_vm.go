@@ -1,17 +1,33 @@
 package vhostuser
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+
+	"twindisk/internal/attachment"
+)
+
+// getState describes a stopped queue.
+func (q *queue) getState() attachment.QueueState {
+	state := attachment.QueueState{Position: q.config.BaseIndex}
+	_ = catchFault(func() error { // The queue's start reports the fault.
+		state.Checksum = q.config.ComputeChecksum(&q.device.memory)
+		return nil
+	})
+	return state
+}
 
 // checkQueueStart refuses the queue of a restored VM whose volume has changed since its save.
 func (c *connection) checkQueueStart(index uint32) error {
-	var position uint16
+	var state attachment.QueueState
+	var isRunning bool
 	if err := c.callOnQueue(index, func(q *queue) error {
-		position = q.config.BaseIndex
+		state, isRunning = q.getState(), q.ring != nil
 		return nil
-	}); err != nil {
+	}); err != nil || isRunning {
 		return err
 	}
-	restoration, err := c.session.CheckQueueStart(int(index), position)
+	restoration, err := c.session.CheckQueueStart(int(index), state)
 	if restoration != nil {
 		c.device.loop.Call(func() {
 			c.device.reportedSize, c.device.savedSize = 0, restoration.SavedSize
@@ -23,20 +39,20 @@ func (c *connection) checkQueueStart(index uint32) error {
 
 // recordStop tells the registry where the queues have stopped, unless one still runs.
 func (c *connection) recordStop() {
-	var positions []uint16
+	var checksums []uint32
 	var size int64
 	d := c.device
 	d.loop.Call(func() {
 		size = cmp.Or(d.savedSize, d.reportedSize, d.backend.Size())
+		if slices.ContainsFunc(d.queues, func(q *queue) bool { return q.ring != nil }) {
+			return
+		}
 		for _, q := range d.queues {
-			if positions = append(positions, q.config.BaseIndex); q.ring != nil {
-				positions = nil
-				return
-			}
+			checksums = append(checksums, q.getState().Checksum)
 		}
 	})
-	if positions != nil {
-		c.session.RecordStop(positions, size)
+	if checksums != nil {
+		c.session.RecordStop(checksums, size)
 	}
 }
 
