@@ -42,7 +42,7 @@ type Processes struct {
 	Started []int
 	// StartedVhost lists the VMs that have started a vhost-user disk, even if they have unplugged it since.
 	StartedVhost []int
-	// NBDDisks has "PID-NAME" for each volume that a hypervisor owns over NBD.
+	// NBDDisks has "PID-NAME@TIME" for each volume that a hypervisor owns over NBD. TIME changes if it detaches and attaches again.
 	NBDDisks []string
 }
 
@@ -73,7 +73,7 @@ func ListProcesses(volatileDirectory string) (p Processes) {
 		addIf(&p.Started, current.Process, !current.HasDetached && !loaded.IsStarting)
 		addIf(&p.StartedVhost, current.Process, !current.UsesNBD && !loaded.IsStarting)
 		if current.UsesNBD && current.IsHypervisor && !current.HasDetached {
-			p.NBDDisks = append(p.NBDDisks, fmt.Sprintf("%d-%s", current.PID, name))
+			p.NBDDisks = append(p.NBDDisks, fmt.Sprintf("%d-%s@%d", current.PID, name, current.AttachTime))
 		}
 	}
 	p.Detached = slices.DeleteFunc(p.Detached, func(pid int) bool { return slices.Contains(p.Attached, pid) })

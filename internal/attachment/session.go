@@ -137,11 +137,14 @@ func (r *Registry) waitForEndingOwner() {
 func (r *Registry) grantNBD(client Client) error {
 	switch {
 	case r.isOwner(client, true):
-		r.record.Owner.HasDetached = false
+		if current := r.record.Owner; current.HasDetached {
+			current.HasDetached, current.AttachTime = false, time.Now().UnixNano()
+		}
 	case client.IsVM():
 		r.recordNewVM(client)
 		r.beginNextGeneration(&owner{
-			Process: client.Process, UsesNBD: true, IsHypervisor: client.IsHypervisor, MayBeTool: client.MayBeTool, InitialWriteCount: r.writeCount.Load(),
+			Process: client.Process, UsesNBD: true, IsHypervisor: client.IsHypervisor, AttachTime: time.Now().UnixNano(),
+			MayBeTool: client.MayBeTool, InitialWriteCount: r.writeCount.Load(),
 		})
 	case r.record.Owner != nil:
 		r.beginNextGeneration(nil)

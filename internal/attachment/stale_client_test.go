@@ -163,6 +163,19 @@ func TestOwnerThatMayBeAToolKeepsTheVolumeOnlyOnceItHasWritten(t *testing.T) {
 	}
 }
 
+func TestAttachTimeChangesOnlyAfterADetachment(t *testing.T) {
+	f := newFixture(t)
+	client := f.newClient("qemu-kvm")
+	first := f.connectNBD(client, true)
+	attachTime := f.record.Owner.AttachTime
+	second := f.connectNBD(client, true)
+	require.Equal(t, attachTime, f.record.Owner.AttachTime)
+	first.Close(true)
+	second.Close(true)
+	f.connectNBD(client, true)
+	require.NotEqual(t, attachTime, f.record.Owner.AttachTime)
+}
+
 func TestClosingAnotherConnectionDoesNotEndTheFencing(t *testing.T) {
 	for _, program := range []string{"qemu-io", "qemu-kvm"} {
 		for _, isRestored := range []bool{false, true} {

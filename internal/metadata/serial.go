@@ -31,7 +31,8 @@ func (c Catalog) NeedsDigestSerial(entry CatalogEntry) bool {
 	return len(entry.Name) > maxSerialLength || len(c.ListAmbiguous(entry)) > 0
 }
 
-// GetSerial returns the serial number that guests see. It depends on no ID, so a volume that is restored under its name has it again.
+// GetSerial returns the serial number that guests see. It depends on no ID, so a volume that is restored under its name has it again,
+// unless a format before 4 has given it a truncated name.
 func (c Catalog) GetSerial(entry CatalogEntry) string {
 	if !entry.HasDigestSerial && len(c.ListAmbiguous(entry)) == 0 {
 		return truncateName(entry.Name)

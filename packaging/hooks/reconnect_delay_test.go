@@ -27,7 +27,7 @@ func TestCheckGivesEachNBDDiskAReconnectDelay(t *testing.T) {
 				h.writeFile("disk.device", disk)
 				h.run("virsh", "attach-device", "web", "disk.device")
 			}
-			require.Empty(t, h.run("TWINDISK_EVENT=check", "TWINDISK_NBD_DISKS="+h.getDomainPID("web")+"-vm01", "bash", "hook", ".", "qemu:///session"))
+			require.Empty(t, h.run("TWINDISK_EVENT=check", "TWINDISK_NBD_DISKS="+h.getDomainPID("web")+"-vm01@1", "bash", "hook", ".", "qemu:///session"))
 			h.requireDiskOutlastsRestart()
 		})
 	}
