@@ -1,14 +1,13 @@
 # K20: a slow disk or one client delays or fails other work
 
-**Suspected by** the models that built and measured [vhost-user](vhost-user.md), [NBD](nbd-stalled-clients.md), [snapshots](snapshots.md), [bursts](bursts.md), [links](separate-machines.md) and [slow disks](disk-tail.md). **State:** open, but for the discard and the slow disk.
+**Suspected by** the models that built and measured [vhost-user](vhost-user.md), [NBD](nbd-stalled-clients.md), [snapshots](snapshots.md), [bursts](bursts.md), [links](separate-machines.md) and [slow disks](disk-tail.md). **State:** open, but for the slow disk.
 
 **How it shows.** A guest's large discard, as by `fstrim`, fails a snapshot and so its backup. A disk that is very slow, but makes progress, is never excluded, and `status` says nothing while every write waits for it.
 
 **Cause.** A discard must wait until the snapshot has copied its range, and the snapshot fails at `--max-delay`. A disk counts as failed only after `disk_timeout` without progress.
 
-**Fix of the discard.** It fails as unsupported, and changes nothing, once it has waited for half of `--max-delay` or the snapshot has used half of `--space`.
-It cannot both leave zeros within the limit and keep the snapshot, and it is only a hint. Linux and QEMU ignore that result, so their callers see success, and the old data stays.
-The finder's script stops at the error of its `trim`. `TestQueuedZeroingsShareOneMaxDelay` and `TestDiscardsLeaveScratchSpaceForWrites` show the fix.
+**Failed fix of the discard.** It was declined as unsupported once it had waited for half of `--max-delay`. Linux and QEMU report that as a success, so [old data stayed](bug-L150-discard-leaves-old-data.md), and the fix was undone.
+With copy-before-write, a discard cannot both leave zeros within the limit and keep the snapshot. Deferring it needs a durable, replicated record of the ranges that read as zeros, which was not tried.
 
 **Fix of the slow disk.** Once operations of over 0.5 s add up to 5 s, that node's `status` names its disk, and the primary's names the peer. The disk is still not excluded: the manual promises that, and a loaded pair would lose its second copy.
 `TestStatusNamesSlowDiskThatMakesProgress` shows it.

@@ -10,10 +10,9 @@
 
 **Cause.** One NBD socket serves all volumes. Nothing deletes quarantined files. A removal is stored only in the witness's data.
 
-**Fixed.** Over NBD, a user other than root and the node's own gets no list, and needs the qualified name, whose guesses are limited to 50 a second. The group `twindisk-vm` cannot list those names.
-A hypervisor keeps the plain name for a volume of an earlier format, unless another VM has it: refusing that would keep existing VMs from starting at a failover. QEMU processes of one user can still read each other's
-command lines and memory unless AppArmor or SELinux confines them, and such a user can use up the rate of the others. `TestAnotherUserNeedsTheQualifiedNameOverNBD` shows the fix.
-After 4,096 deletions, every new name counts as reused: `TestEveryNameCountsAsReusedOnceTombstonesAreDropped`.
+**Failed fix.** Other users had to give the qualified name over NBD. [Every user can read it](bug-L152-qualified-names-are-public.md), so that was undone.
+
+**Fixed.** After 4,096 deletions, every new name counts as reused: `TestEveryNameCountsAsReusedOnceTombstonesAreDropped`.
 
 **Left.** A stopped pair never learns of its removal. To an emptied witness it looks exactly like a pair that must register again, so only a list outside the witness can tell them apart.
 No fix was tried for `qemu-vms` and the group `libvirt`, which need a privileged launcher, nor for the keys, the external etcd and the relay.

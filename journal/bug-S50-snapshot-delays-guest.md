@@ -6,10 +6,10 @@
 
 **Cause.** `measureDelay` timed only the requests that the gate had, and the front ends take no further request while one awaits admission.
 
-**Fix.** The waits of zeroings add up for as long as the guest has changes in flight. At half of `--max-delay`, discards [fail as unsupported](bug-K20-isolation-gaps.md). At the whole, write-zeroes requests fail the snapshot.
-With the finder's script the write took 1.3 s, and 0.3 s with a limit of 0.5 s.
+**Fix.** The waits of zeroings add up for as long as a request awaits admission, and fail the snapshot at `--max-delay`. A first version [declined discards](bug-L150-discard-leaves-old-data.md) and [added up too much](bug-S90-short-zeroings-fail-snapshot.md).
+With the finder's script the write took 2.4 s, and 0.8 s with a limit of 0.5 s. That includes the execution of the discards before it.
 
-**Cost.** A guest that keeps several write-zeroes requests over data in flight for that long fails the snapshot, even if each is short.
+**Cost.** A guest that keeps several large zeroings over data in flight for that long fails the snapshot, even if each is short.
 
 **Test.** `TestQueuedZeroingsShareOneMaxDelay`.
 

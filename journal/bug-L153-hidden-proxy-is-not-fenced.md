@@ -1,0 +1,11 @@
+# L153: with hidepid, a stale QEMU behind a proxy is not fenced
+
+**Found by** a model that tested the fixes on the clients' side. **State:** open.
+
+**How it shows.** The proxy has a process for each connection. After a switchover and back, the stale QEMU overwrites a later client's block.
+
+**Cause.** A hidden process counts as QEMU itself, and never as forwarded.
+
+**Why it is open.** In two histories, a hidden process connects as QEMU does, and ends without `NBD_CMD_DISC`. The role moves away and back, and another hidden process of the same user connects.
+In one, a hook has killed the VM and started it again, and it must write. In the other, both processes are the proxy's, and it must not. Counting hidden clients as forwarded would take the disk from the first VM, so that was not built.
+A node in the group that `/proc`'s option `gid` names sees the processes.
