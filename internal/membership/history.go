@@ -69,7 +69,10 @@ func (m *Machine) loadHistory(now time.Duration) {
 	if m.hasUnwrittenPromotion() && !history.hasPromotion() {
 		history.FirstPromotedAt, history.PromotedAt = unknownTime, unknownTime
 	}
-	m.promotion.hasLapsed = (wallTime-history.ServedAt).Abs() >= RenewalTimeout && !faultpoint.IsActive("promotion-outlasts-outage")
+	// The stored time precedes the whole stop of the previous process, which a slow disk prolongs.
+	heldAt := m.volatile.PromotionHeldAt
+	isRestart := heldAt != 0 && now-m.config.LoadDuration < heldAt+RenewalTimeout || (wallTime-history.ServedAt).Abs() < RenewalTimeout
+	m.promotion.hasLapsed = !isRestart && !faultpoint.IsActive("promotion-outlasts-outage")
 	// An earlier release has stored no times, or the clock was set back. So the node may have served alone at any earlier time.
 	if isUndated := history.ServedAt == 0 && m.IsPrimary() && m.state.Record.Degraded; isUndated || history.ServedAt >= wallTime+RenewalTimeout {
 		history.FirstPromotedAt, history.PromotedAt = min(history.FirstPromotedAt, unknownTime), min(history.PromotedAt, unknownTime)
@@ -82,8 +85,7 @@ func (m *Machine) loadHistory(now time.Duration) {
 // recordService extends the History if this node serves, or only holds requests under a promotion that stands.
 // A node that serves alone stores it at each renewal. One without a lease does so at the same interval.
 func (m *Machine) recordService(now time.Duration) {
-	hasStandingPromotion := m.hasUnwrittenPromotion() && !m.promotion.hasLapsed && m.state.Defect == NoDefect || m.mustAwaitReplacedLease(now)
-	if !hasStandingPromotion && !m.isServing() {
+	if !m.hasStandingPromotion() && !m.mustAwaitReplacedLease(now) && !m.isServing() {
 		return
 	}
 	history, wallTime := &m.history, m.getWallTime(now)

@@ -63,8 +63,11 @@ func (m *Machine) HasPeerLeaseExpired(now time.Duration) bool {
 }
 
 func (m *Machine) getWitnessLeaseExpiry() time.Duration {
-	if m.hasUnwrittenPromotion() && m.promotion.isEffective || faultpoint.IsActive("serve-without-witness-lease") {
+	if faultpoint.IsActive("serve-without-witness-lease") {
 		return math.MaxInt64
+	}
+	if m.hasUnwrittenPromotion() && m.promotion.isEffective {
+		return m.getPromotionExpiry()
 	}
 	if m.mustAwaitReplacedLease(m.steppedAt) {
 		return 0

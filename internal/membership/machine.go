@@ -28,6 +28,8 @@ type Config struct {
 	PeerAddress string
 	// BootTime is the wall time since the Unix epoch at which the clock of the Machine showed 0.
 	BootTime time.Duration
+	// LoadDuration is how long the process has run before New, which is no part of an outage.
+	LoadDuration time.Duration
 	// Files identifies the files from which the State was read.
 	Files FileIDs
 	// IsRolledBack means that an earlier process of this boot has stored a later superblock of this store.

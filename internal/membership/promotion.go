@@ -41,6 +41,38 @@ func (m *Machine) hasUnwrittenPromotion() bool {
 	return m.state.isUnwrittenPromotionOf(m.config.Self) && !m.state.IsContested
 }
 
+func (m *Machine) hasStandingPromotion() bool {
+	return m.hasUnwrittenPromotion() && !m.promotion.hasLapsed && m.state.Defect == NoDefect
+}
+
+// ExtendPromotion reports that the process still runs. Next implies it, but is not called during a stop.
+func (m *Machine) ExtendPromotion(now time.Duration) {
+	if m.hasStandingPromotion() {
+		m.volatile.PromotionHeldAt = now
+	}
+}
+
+// getPromotionExpiry returns when an unwritten promotion lapses unless Next is called. To an operator, a paused node looks like one that is down.
+func (m *Machine) getPromotionExpiry() time.Duration {
+	return max(m.volatile.PromotionHeldAt, m.promotion.watchedSince) + RenewalTimeout
+}
+
+// detectPause lets a standing promotion lapse if the process has not run until its expiry, and extends it otherwise.
+func (m *Machine) detectPause(now time.Duration) {
+	if m.hasStandingPromotion() && m.promotion.watchedSince != 0 && now >= m.getPromotionExpiry() && !faultpoint.IsActive("promotion-outlasts-outage") {
+		m.promotion.hasLapsed, m.promotion.isEffective, m.session = true, false, nil // The next hello decides.
+	}
+	m.ExtendPromotion(now)
+}
+
+// resumePromotion follows evidence that the peer has no later promotion, and that it has not served beside this node's.
+func (m *Machine) resumePromotion() {
+	if m.promotion.hasLapsed {
+		m.promotion.hasLapsed = false
+		m.ExtendPromotion(m.steppedAt)
+	}
+}
+
 // mayServeAlone reports that the sender's record lets it acknowledge writes that its peer lacks.
 func (h *Hello) mayServeAlone() bool {
 	return h.State.Record.Primary == h.Node && (h.State.Record.Degraded || h.IsServing)
@@ -71,10 +103,12 @@ func (m *Machine) orderPromotions(sent, peer *Hello) error {
 	case !hasConflict && peer.State.Defect == Diverged && peerHistory.hasServedThrough(ownHistory):
 		m.stopContested() // The peer has adopted a promotion beside which it had served.
 	case !hasConflict:
-		m.promotion.hasLapsed = m.promotion.hasLapsed && other.Term > own.Term
+		if other.Term <= own.Term {
+			m.resumePromotion()
+		}
 		return nil
 	case !sent.State.IsContested && ownHistory.prevailsOver(peerHistory):
-		if m.promotion.hasLapsed = false; other.Term < own.Term {
+		if m.resumePromotion(); other.Term < own.Term {
 			return nil
 		}
 		m.outrankTerm(peer.State.getHighestTerm())
@@ -135,7 +169,7 @@ func (m *Machine) watchPromotion(now time.Duration) {
 		return
 	}
 	if view.Record == m.state.Record && m.volatile.HasHeldLease {
-		promotion.hasLapsed = false // The witness holds this promotion, whose record of format 1 has no incarnation.
+		m.resumePromotion() // The witness holds this promotion, whose record of format 1 has no incarnation.
 	}
 	switch isLeaseValid := m.mayOtherHoldConfirmedLease(); {
 	case isLeaseValid && view.leaseWrite.writtenAfter > promotion.watchedSince:
@@ -159,7 +193,8 @@ func (m *Machine) orderLeaseHolder() {
 	isPeer := view.Record.Primary != m.config.Self && view.Lease.History.SentAt != 0
 	switch {
 	case isPeer && own.prevailsOver(holder):
-		m.promotion.mayReplaceLease, m.promotion.hasLapsed = true, false
+		m.promotion.mayReplaceLease = true
+		m.resumePromotion()
 	case view.previousLeaseWrite.writtenAfter <= m.promotion.watchedSince: // One renewal may be the late swap of a dead process.
 	case !isPeer || holder.prevailsOver(own):
 		m.stopContested()

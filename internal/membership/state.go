@@ -3,6 +3,7 @@ package membership
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 // ReplicaState says how far a node's copy can be trusted.
@@ -120,6 +121,9 @@ type VolatileState struct {
 	Checkpoint, HighestTerm uint64
 	// ForgottenTerm is that of the State, which a further rollback would lose.
 	ForgottenTerm uint64
+
+	// PromotionHeldAt is the latest time at which a process ran under an unwritten promotion that had not lapsed, or 0. It has a region of its own.
+	PromotionHeldAt time.Duration
 
 	// The rest is kept in a PeerRegion.
 	LastPeer LastPeer

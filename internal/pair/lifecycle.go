@@ -24,6 +24,8 @@ const (
 	drainTimeout = 3 * time.Second
 	// revisionRegionSize holds one metadata.Superblock.Revision.
 	revisionRegionSize = 8
+	// promotionRegionSize holds one membership.VolatileState.PromotionHeldAt.
+	promotionRegionSize = 8
 )
 
 // Start loads the node's state, opens its volumes and begins to look for the peer.
@@ -59,10 +61,11 @@ func (p *Pair) isStarting() bool { return p.endQuickStart != nil }
 
 // openStore loads the node's own state and its group log.
 func (p *Pair) openStore(t *task.Task) error {
+	startedAt := p.Now()
 	if err := p.loadMetadata(t); err != nil {
 		return err
 	}
-	if err := p.startMembership(t); err != nil {
+	if err := p.startMembership(t, startedAt); err != nil {
 		return err
 	}
 	p.verifier.SetCursor(p.stored.Cursor)
@@ -86,7 +89,7 @@ func (p *Pair) openVolumes(t *task.Task) error {
 	return nil
 }
 
-func (p *Pair) startMembership(t *task.Task) error {
+func (p *Pair) startMembership(t *task.Task, startedAt time.Duration) error {
 	options := &p.options
 	var files membership.FileIDs
 	err := t.Offload(func() (err error) {
@@ -95,6 +98,9 @@ func (p *Pair) startMembership(t *task.Task) error {
 		}
 		if err == nil {
 			p.peerRegion, err = options.Volatile.Map("membership-peer", membership.PeerRegionSize)
+		}
+		if err == nil {
+			p.promotionRegion, err = options.Volatile.Map("membership-promotion", promotionRegionSize)
 		}
 		return err
 	})
@@ -106,11 +112,12 @@ func (p *Pair) startMembership(t *task.Task) error {
 	}
 	config := membership.Config{
 		Self: options.Self, NewInstance: membership.Instance(options.Random.Uint64() | 1), BootID: options.BootID, Files: files,
-		PeerAddress: options.PeerAddress, BootTime: time.Duration(options.WallClock().UnixNano()) - p.Now(),
+		PeerAddress: options.PeerAddress, BootTime: time.Duration(options.WallClock().UnixNano()) - p.Now(), LoadDuration: p.Now() - startedAt,
 		PeerTimeout: options.PeerTimeout, TakeoverTimeout: options.TakeoverTimeout, CatchUpTimeout: options.IOHoldTimeout * 2 / 3,
 	}
 	volatile := p.volatileRegion.Load(p.stored.Membership.Disk)
 	volatile.LastPeer, volatile.PeerCheckpoint = p.peerRegion.Load()
+	volatile.PromotionHeldAt = time.Duration(binary.NativeEndian.Uint64(p.promotionRegion)) //nolint:gosec // It was stored from a Duration.
 	// Without an instance, the region is empty or belongs to another store. An earlier twindisk stores no revision.
 	revision := binary.NativeEndian.Uint64(p.revisionRegion)
 	if volatile.Instance != 0 && p.stored.Revision != 0 && p.stored.Revision < revision {
@@ -119,6 +126,11 @@ func (p *Pair) startMembership(t *task.Task) error {
 	p.saveRevision()
 	p.machine = membership.New(config, p.stored.Membership, volatile, p.Now())
 	return nil
+}
+
+// savePromotionTime lets the next process of this boot measure how long the node was down.
+func (p *Pair) savePromotionTime() {
+	binary.NativeEndian.PutUint64(p.promotionRegion, uint64(p.machine.GetVolatileState().PromotionHeldAt)) //nolint:gosec // It is not negative.
 }
 
 // saveRevision lets the next process of this boot recognize any earlier superblock.
@@ -342,5 +354,8 @@ func (p *Pair) Stop(t *task.Task) error {
 	p.reporter.AwaitStored(t)
 	p.isClosed = true
 	t.WaitUntil(&p.changed, func() bool { return !p.isStoring })
-	return errors.Join(err, p.closeGroupLog(t), t.Offload(p.superblockStore.Close))
+	err = errors.Join(err, p.closeGroupLog(t), t.Offload(p.superblockStore.Close))
+	p.machine.ExtendPromotion(p.Now())
+	p.savePromotionTime()
+	return err
 }

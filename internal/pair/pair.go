@@ -116,9 +116,10 @@ type Pair struct {
 	shared  *replication.Shared
 	machine *membership.Machine
 	// The regions hold the machine's volatile state. They stay mapped until the process exits.
-	volatileRegion membership.VolatileRegion
-	peerRegion     membership.PeerRegion
-	revisionRegion []byte
+	volatileRegion  membership.VolatileRegion
+	peerRegion      membership.PeerRegion
+	revisionRegion  []byte
+	promotionRegion []byte
 	// changed is notified after every event.
 	changed  task.Condition
 	stopping bool
@@ -263,6 +264,7 @@ func (p *Pair) step() {
 	volatile := p.machine.GetVolatileState()
 	p.peerRegion.Store(volatile.LastPeer, volatile.PeerCheckpoint)
 	p.volatileRegion.Store(volatile)
+	p.savePromotionTime()
 	p.shared.LeaseExpiry.Store(int64(p.machine.GetLeaseExpiry(now)))
 	p.updateReplays()
 	p.applyPolicy(now)
