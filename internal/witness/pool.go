@@ -104,7 +104,7 @@ func (p *memberPool) close() error {
 func (p *memberPool) getPreferred() *member { return p.members[p.preferred.Load()] }
 
 // read runs a linearizable read. It asks one more member after each failure and
-// each hedgeDelay, and prefers the first that answers from then on.
+// each hedgeDelay, and prefers the first that answers from then on. It fails once every member has failed.
 func (p *memberPool) read(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
 	type answer struct {
 		index    int
@@ -113,7 +113,7 @@ func (p *memberPool) read(ctx context.Context, operation clientv3.Op) (clientv3.
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := make(chan answer, len(p.members))
+	answers := make(chan answer, 2*len(p.members)) // Each member sends at most its first error and one response.
 	first := int(p.preferred.Load())
 	var problems []error
 	for startedCount := 0; len(problems) < len(p.members); {
@@ -123,6 +123,17 @@ func (p *memberPool) read(ctx context.Context, operation clientv3.Op) (clientv3.
 			go func() {
 				response, err := p.members[index].execute(ctx, operation)
 				answers <- answer{index, response, err}
+				// This member may recover long before the request to an unresponsive one times out.
+				for err != nil {
+					select {
+					case <-ctx.Done():
+						return
+					case <-time.After(hedgeDelay):
+					}
+					if response, err = p.members[index].execute(ctx, operation); err == nil {
+						answers <- answer{index, response, nil}
+					}
+				}
 			}()
 			startedCount++
 			hedge = time.After(hedgeDelay)

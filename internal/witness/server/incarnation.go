@@ -161,7 +161,12 @@ func (n *incarnation) isValid(ctx context.Context, id string) bool {
 	hasQuorum := func(answers []answer) bool {
 		return countHolders(answers, id)+countHolders([]answer{own}, id) >= n.quorum
 	}
-	if !hasQuorum(n.callOthers(readPath, nil, hasQuorum)) {
+	// Once too many members lack id, an unresponsive one cannot change the result.
+	isDecided := func(answers []answer) bool {
+		pendingCount := len(n.others) - len(answers)
+		return hasQuorum(answers) || countHolders(answers, id)+countHolders([]answer{own}, id)+pendingCount < n.quorum
+	}
+	if !hasQuorum(n.callOthers(readPath, nil, isDecided)) {
 		return false
 	}
 	n.validID, n.validAt = id, startedAt
@@ -224,10 +229,11 @@ func (n *incarnation) replaceID(ctx context.Context, kv clientv3.KV, oldID strin
 			inputs[answer.address] = memoryState{ID: id, Generation: answer.Generation}
 		}
 	}
+	hasEveryHolder := func(answers []answer) bool { return countHolders(answers, id) == len(inputs) }
 	switch {
 	case countHolders(append(answers, answer{memoryState: own}), oldID) >= n.quorum:
 		return nil // The check had timed out.
-	case len(inputs)+1 < n.quorum || !n.memory.adopt(id, own.Generation) || countHolders(n.callOthers(adoptPath, inputs, nil), id)+1 < n.quorum:
+	case len(inputs)+1 < n.quorum || !n.memory.adopt(id, own.Generation) || countHolders(n.callOthers(adoptPath, inputs, hasEveryHolder), id)+1 < n.quorum:
 		return fmt.Errorf("fewer than %d members took a new incarnation ID", n.quorum)
 	}
 	if _, err := kv.Put(ctx, witness.IncarnationKey, id); err != nil {
