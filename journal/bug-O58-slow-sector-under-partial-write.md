@@ -8,6 +8,6 @@
 
 **Fix.** A failed read of one block is reported before the request goes on. A recheck marks the report as repaired.
 
-**What remains.** A slow read of several blocks does not tell which of them failed. If a queued write replaces that block before the background job reads it, there is no report, as in K13.
+**What remains.** A slow read of several blocks does not tell which of them failed. See [O81](bug-O81-slow-sector-under-larger-read.md).
 
 **Test.** `TestSlowBadSectorUnderPartialWriteIsReported`.

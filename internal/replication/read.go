@@ -72,7 +72,7 @@ func (v *Volume) startReadRecovery(op *operation) {
 			if isSlow && c != nil {
 				if v.readFromPeer(t, c, op.readBlocks, op.readBuffer) {
 					v.reportSlowReadError(t, op)
-					v.startBlockwiseRepair(op.readBlocks)
+					v.startBlockwiseRepair(op.readBlocks, op.hasReadError && op.readBlocks.Count > 1)
 					v.handleGoodRead(op)
 					return
 				}

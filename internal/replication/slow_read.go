@@ -82,32 +82,41 @@ func (v *Volume) reportSlowReadError(t *task.Task, op *operation) {
 }
 
 // startBlockwiseRepair reconciles blocks one at a time, in the background. If the peer stays away, the next read or verify does.
-func (v *Volume) startBlockwiseRepair(blocks rangeset.Range) {
+// hasUnreportedError means that a read of blocks has failed. If no block fails again, as when a write has healed the sector, all of them are reported.
+func (v *Volume) startBlockwiseRepair(blocks rangeset.Range, hasUnreportedError bool) {
 	v.Go(func(t *task.Task) {
 		job := Job{Buffer: bufferpool.AllocateAligned(block.Size), Seed: uint64(v.Now()), isForGuest: true}
 		for index := blocks.First; index < blocks.End(); index++ {
 			job.Blocks = rangeset.Range{First: index, Count: 1}
-			if !v.reconcileWithPeer(t, job) {
+			reports, hasEnded := v.reconcileWithPeer(t, job)
+			hasUnreportedError = hasUnreportedError && len(reports) == 0
+			if !hasEnded {
 				return
 			}
+		}
+		if hasUnreportedError {
+			report := v.newReport(blocks, divergence.ReadError, &v.shared.Self, true)
+			report.Coarse = true
+			v.report([]divergence.Report{report})
 		}
 	})
 }
 
-// reconcileWithPeer repeats job while its link ends, and reports whether it has run to its end. It yields to a pause, which waits for every Job.
-func (v *Volume) reconcileWithPeer(t *task.Task, job Job) bool {
+// reconcileWithPeer repeats job while its link ends, and returns its reports. It yields to a pause, which waits for every Job.
+func (v *Volume) reconcileWithPeer(t *task.Task, job Job) (reports []divergence.Report, hasEnded bool) {
 	for range maxPeerWaitCount {
 		if !v.awaitPeer(t, func() bool { return v.policy.Refusing || v.policy.Paused }) {
-			return false
+			return reports, false
 		}
 		c := v.caller
-		_, err := v.Reconcile(t, job)
+		outcome, err := v.Reconcile(t, job)
+		reports = append(reports, outcome.Reports...)
 		if errors.Is(err, ErrPeerFailure) {
 			c.fail(err)
 		}
 		if !isLinkError(err) {
-			return err == nil
+			return reports, err == nil
 		}
 	}
-	return false
+	return reports, false
 }
