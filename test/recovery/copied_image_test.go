@@ -17,7 +17,7 @@ import (
 // A crashed survivor starts on a copy of its image, and replays its payloads into that. The original then returns without them.
 
 // replayIntoCopy returns the path at which it has left the copy. Node a is stopped, and has its original image again.
-func replayIntoCopy(p *filledPair, imagePath string) (copyPath string) {
+func replayIntoCopy(p *filledPair, imagePath string, signal syscall.Signal) (copyPath string) {
 	p.degrade()
 	p.writePendingPayload(powerloss.FailingSyncs)
 	p.cutPower(nodeA)
@@ -27,7 +27,10 @@ func replayIntoCopy(p *filledPair, imagePath string) (copyPath string) {
 	require.NoError(p.t, os.WriteFile(copyPath, readFile(p.t, imagePath), 0o600))
 	exchangeFiles(p.t, imagePath, copyPath)
 	p.restartOnHealthyDisk()
-	p.StopNodes(syscall.SIGTERM, nodeA)
+	if signal == syscall.SIGKILL {
+		p.WaitUntil("the copy has every write", func() bool { return bytes.Equal(p.expected, p.ReadImage(imagePath, 0, len(p.expected))) })
+	}
+	p.StopNodes(signal, nodeA)
 	exchangeFiles(p.t, imagePath, copyPath)
 	require.True(p.t, bytes.Equal(p.expected, p.ReadImage(copyPath, 0, len(p.expected))), "the copy lacks a write")
 	return copyPath
@@ -35,13 +38,24 @@ func replayIntoCopy(p *filledPair, imagePath string) (copyPath string) {
 
 func TestWritesThatWereReplayedIntoCopyReachOriginal(t *testing.T) {
 	t.Parallel()
-	for name, hasPeer := range map[string]bool{"alone": false, "with the peer": true} {
+	for name, test := range map[string]struct {
+		hasPeer bool
+		signal  syscall.Signal
+	}{
+		"alone": {false, syscall.SIGTERM}, "alone, killed": {false, syscall.SIGKILL}, "with the peer": {true, syscall.SIGTERM},
+	} {
 		t.Run(name, func(t *testing.T) {
 			p := startFilledPair(t)
-			replayIntoCopy(p, p.GetImagePath(nodeA, "vm00"))
-			if hasPeer {
+			copyPath := replayIntoCopy(p, p.GetImagePath(nodeA, "vm00"), test.signal)
+			if test.hasPeer {
 				p.StartNodes(nodeA)
 			} else {
+				p.restartOnHealthyDisk()
+			}
+			if test.signal == syscall.SIGKILL {
+				// The copy returns after a crash on the original.
+				p.StopNodes(test.signal, nodeA)
+				exchangeFiles(t, p.GetImagePath(nodeA, "vm00"), copyPath)
 				p.restartOnHealthyDisk()
 			}
 			p.StartNodes(nodeB)
@@ -62,7 +76,7 @@ func TestSurvivorRefusesNamedOriginalAfterReplayIntoCopy(t *testing.T) {
 	require.NoError(t, os.WriteFile(imagePath, nil, 0o600))
 	p.RunCommand(nodeA, 0, "volume", "create", "vm00", "--size", strconv.Itoa(smallVolumeSize), "--path-a", imagePath)
 	p.expected = writeVersion(p.Pair, nodeA, 0, filledBlockCount, "cold")
-	copyPath := replayIntoCopy(p, imagePath)
+	copyPath := replayIntoCopy(p, imagePath, syscall.SIGTERM)
 	p.RequireRefusal(nodeA, imagePath+" is not this volume's image", "node")
 
 	exchangeFiles(t, imagePath, copyPath)
