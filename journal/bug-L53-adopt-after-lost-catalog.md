@@ -13,6 +13,6 @@ A file with another identity must match every checksum. The adoption repeats tha
 
 **Cost.** One more snapshot when an image's path or identity has changed, and at the first start after the upgrade.
 
-**What remains.** If both state files are lost too, or are still of format 3, nothing names the image. `volume complete` then fails and the promotion logs an error, but the adoption succeeds without those writes.
+**What remains.** If both state files are lost too, nothing names the image. `volume complete` then fails and the promotion logs an error, but the adoption succeeds without those writes.
 
 **Test.** `TestAdoptedImageHasPayloadsOfUnlistedVolume`.

@@ -19,12 +19,12 @@ The first version of the command did not ask the witness. It refused every torn 
 | Drop the payloads after any rollback | A restored superblock beside a current group log would lose acknowledged writes. The checkpoint number in the payload tells the two apart |
 | Drop them, and keep their checksums | After a restore of the whole disk, which leaves the same files, those blocks would be unreadable. No flush had covered them, so the image's version is a legal one |
 
-**Cost.** Format 4 adds 8 bytes to a payload. After a reboot without the witness and the peer, the images lack the payloads until `volume complete`, and a stop reports that.
+**Cost.** Format 4 adds 8 bytes to a payload. After a reboot without the witness and the peer, the images lack the payloads, and a stop reports that.
 
 **What remains.**
 
 - `recent`. A damaged write-back before a power loss, and a later write before a restore that precedes the next renewal, leave the same bytes on the disk and at the witness. The first needs the payload. The content is kept and reported.
-- While the witness is unreachable, `volume complete` still writes a payload over a later discard of a block that was a hole.
+- Payloads of format 3: see [L171](bug-L171-payload-replaces-later-discard.md).
 
 **Tests.** `TestSupersededPayloadLeavesLaterDiscard`, `TestCommandLeavesLaterWriteAfterRestoreOfMetadata` and `TestCommandLeavesUnexplainedContentWithoutWitness`.
 `TestDiskRestoredWithPendingPayloadStaysReadable` and `TestPayloadThatIsNewerThanRestoredSuperblockIsReplayed` guard the neighboring histories.

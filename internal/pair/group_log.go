@@ -64,7 +64,7 @@ func (p *Pair) closeGroupLog(t *task.Task) error {
 }
 
 // CompleteImages replaces Start and Stop. It writes the payloads that a crash has left in the group log to the
-// images, and returns their number. It needs no peer or front end, works without the witness, and opens no volume if there are none.
+// images, and returns their number. It needs no peer or front end, needs the witness only after a reboot, and opens no volume if there are none.
 func (p *Pair) CompleteImages(t *task.Task) (writeCount int, err error) {
 	p.stopping = true
 	p.connector.Stop()
@@ -73,10 +73,10 @@ func (p *Pair) CompleteImages(t *task.Task) (writeCount int, err error) {
 	}
 	group := p.shared.Replicas.GroupLog
 	if writeCount = group.CountPayloads(t); writeCount > 0 {
-		p.askWitnessForRollback(t)
+		hasAnswer := p.askWitnessForRollback(t)
 		err = p.openVolumes(t)
 		if err == nil {
-			resolve := p.getOfflineResolver()
+			resolve := p.getOfflineResolver(hasAnswer)
 			err = errors.Join(p.resolveReplays(t, resolve), p.completeImages(t), p.completeUnlistedImages(t, nil, resolve), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
 		}
 		if count := group.CountPayloads(t); err == nil && count > 0 {

@@ -11,14 +11,16 @@ import (
 // replayResolver decides the conflicts between the payloads and the image of r, on its loop.
 type replayResolver func(t *task.Task, r *replica.Replica)
 
-func preferImage(t *task.Task, r *replica.Replica)     { r.PreferImage(t) }
-func confirmLog(_ *task.Task, r *replica.Replica)      { r.ConfirmLog() }
-func writeUndisputed(t *task.Task, r *replica.Replica) { r.WriteUndisputed(t) }
+func preferImage(t *task.Task, r *replica.Replica)       { r.PreferImage(t) }
+func confirmLog(_ *task.Task, r *replica.Replica)        { r.ConfirmLog() }
+func confirmResumedLog(_ *task.Task, r *replica.Replica) { r.ConfirmResumedLog() }
+func keepWaiting(*task.Task, *replica.Replica)           {}
+func writeUndisputed(t *task.Task, r *replica.Replica)   { r.WriteUndisputed(t) }
 
 // replayState is the control loop's part of the evidence.
 type replayState struct {
-	// storedCheckpoint is the number with which the process has started, and lastCheckpoint that of the previous step.
-	storedCheckpoint, lastCheckpoint uint64
+	// lastCheckpoint is the number of the previous step.
+	lastCheckpoint uint64
 	// wasOutdated means that the process has started outdated, or has found a rollback.
 	wasOutdated bool
 	// The volumes have been told of a rollback, of a divergence, and of the witness's confirmation.
@@ -29,8 +31,8 @@ type replayState struct {
 func (p *Pair) initializeReplayEvidence() {
 	state, volatile, evidence := p.machine.GetState(), p.machine.GetVolatileState(), &p.shared.Replicas.LogEvidence
 	checkpoint := p.stored.Membership.Checkpoint
-	p.replay = replayState{storedCheckpoint: checkpoint, lastCheckpoint: checkpoint, wasOutdated: state.Defect == membership.Outdated}
-	evidence.IsUnconfirmed = !volatile.HasHeldLease && !volatile.IsUpToDate
+	p.replay = replayState{lastCheckpoint: checkpoint, wasOutdated: state.Defect == membership.Outdated}
+	evidence.StoredCheckpoint, evidence.IsUnconfirmed = checkpoint, !volatile.HasHeldLease && !volatile.IsUpToDate
 	if state.Defect == membership.NoDefect && state.Record.Degraded && p.isListed() {
 		evidence.SoleCheckpoint = checkpoint
 	}
@@ -44,7 +46,8 @@ func (p *Pair) detectRestoredCheckpoint() {
 	state := p.machine.GetState()
 	if state.Checkpoint > p.replay.lastCheckpoint && (state.Defect == membership.Outdated || state.Defect == membership.Diverged) {
 		p.replay.wasOutdated = true
-		p.shared.Replicas.LogEvidence.RestoredCheckpoint.Store(p.replay.storedCheckpoint)
+		evidence := &p.shared.Replicas.LogEvidence
+		evidence.RestoredCheckpoint.Store(evidence.StoredCheckpoint)
 	}
 	p.replay.lastCheckpoint = state.Checkpoint
 }
@@ -64,7 +67,11 @@ func (p *Pair) updateReplays() {
 		if state.hasSentDivergence, resolve = true, writeUndisputed; state.wasOutdated {
 			resolve = preferImage
 		}
-	case evidence.SoleCheckpoint != 0 && !state.wasOutdated && !state.hasSentConfirmation && p.machine.IsConfirmed() && p.isListed():
+	case state.hasSentConfirmation || !p.machine.IsConfirmed():
+		return
+	case state.wasOutdated && evidence.RestoredCheckpoint.Load() == 0 && p.isListed():
+		state.hasSentConfirmation, resolve = true, confirmResumedLog
+	case evidence.SoleCheckpoint != 0 && !state.wasOutdated && p.isListed():
 		state.hasSentConfirmation, resolve = true, confirmLog // A volume that has lost its metadata may not serve.
 	default:
 		return
@@ -81,32 +88,38 @@ func (p *Pair) getPromotionResolver() replayResolver {
 }
 
 // askWitnessForRollback is for a process whose membership machine does not run. It changes no stored state.
-func (p *Pair) askWitnessForRollback(t *task.Task) {
+// It returns false if the log is unconfirmed and the witness cannot be read.
+func (p *Pair) askWitnessForRollback(t *task.Task) (hasAnswer bool) {
 	evidence, state := &p.shared.Replicas.LogEvidence, p.machine.GetState()
 	if p.options.Witness == nil || !evidence.IsUnconfirmed {
-		return
+		return !evidence.IsUnconfirmed
 	}
 	var snapshot membership.Snapshot
 	if err := t.Offload(func() (err error) { snapshot, err = p.options.Witness.Read(); return err }); err != nil {
 		p.logger.Warn("cannot ask the witness whether the metadata was rolled back", "error", err)
-		return
+		return false
 	}
 	for _, known := range []membership.Checkpoint{snapshot.Checkpoints[p.options.Self], snapshot.Lease.Checkpoint} {
 		if known.Disk == state.Disk && known.Number > state.Checkpoint {
-			evidence.RestoredCheckpoint.Store(p.replay.storedCheckpoint)
-			return
+			evidence.RestoredCheckpoint.Store(evidence.StoredCheckpoint)
+			return true
 		}
 	}
 	// A witness that holds this node's record in the same incarnation has lost no checkpoint.
 	evidence.IsUnconfirmed = snapshot.Record != state.Record || snapshot.Record.Incarnation != snapshot.Incarnation || state.Defect != membership.NoDefect
+	return true
 }
 
-// getOfflineResolver follows askWitnessForRollback. Nothing can confirm the log of a diverged node any more.
-func (p *Pair) getOfflineResolver() replayResolver {
+// getOfflineResolver takes the result of askWitnessForRollback. Nothing can confirm the log of a diverged node any more.
+func (p *Pair) getOfflineResolver(hasAnswer bool) replayResolver {
 	if p.shared.Replicas.LogEvidence.RestoredCheckpoint.Load() != 0 {
 		return preferImage
 	}
-	if defect := p.machine.GetState().Defect; p.shared.Replicas.LogEvidence.IsUnconfirmed && defect != membership.Outdated && defect != membership.Diverged {
+	defect := p.machine.GetState().Defect
+	if !hasAnswer && defect != membership.Diverged {
+		return keepWaiting // Any block may hold a later write that equals the version before its payload, as after a discard.
+	}
+	if p.shared.Replicas.LogEvidence.IsUnconfirmed && defect != membership.Outdated && defect != membership.Diverged {
 		return writeUndisputed
 	}
 	return p.getPromotionResolver()

@@ -21,7 +21,10 @@ import (
 // This file replays the payloads of the volumes that a lost or stale catalog does not open.
 // Their state files name their images, which must be complete before an adoption gives them new IDs.
 
-var errForeignImage = errors.New("the file is not the image of that volume")
+var (
+	errForeignImage = errors.New("the file is not the image of that volume")
+	errUnnamedImage = errors.New("its state file names no image, so only `volume adopt` can find that")
+)
 
 // unlistedVolume is a closed volume that has payloads.
 type unlistedVolume struct {
@@ -41,7 +44,7 @@ func (p *Pair) findUnlistedVolumes(t *task.Task, skippedIDs []uint64) (volumes [
 		u := unlistedVolume{id: id}
 		u.image, u.sizeBytes, u.err = replica.ReadImageLocation(t, p.shared.Replicas, id, p.getPaths(id, "").MetadataPrefix)
 		if u.err == nil && u.image.Path == "" {
-			u.err = errors.New("its state file names no image")
+			u.err = errUnnamedImage
 		}
 		volumes = append(volumes, u)
 	}
@@ -72,7 +75,7 @@ func (p *Pair) completeImageBeforeAdoption(t *task.Task, spec admin.VolumeSpec) 
 		if err != nil {
 			return err
 		}
-		if path != u.image.Path && !store.ParseImageIdentity(u.image.Identity).Matches(info) {
+		if !errors.Is(u.err, errUnnamedImage) && path != u.image.Path && !store.ParseImageIdentity(u.image.Identity).Matches(info) {
 			continue
 		}
 		// The promotion has discarded any evidence of a rollback.
@@ -113,6 +116,12 @@ func (p *Pair) completeUnlistedImage(t *task.Task, u unlistedVolume, path string
 	match := imagecheck.Matches
 	if imageSize < u.sizeBytes {
 		match = imagecheck.Differs
+	} else if u.image.Path == "" {
+		// Only the content identifies the image. A few damaged blocks, or a volume without other data, leave it undecided.
+		if match = v.runComparison(t, v.Replica.CompareOutsidePayloads); match != imagecheck.Matches && match != imagecheck.Differs {
+			return fmt.Errorf("they belong to volume %016x, and the content does not show whether this is its image: adopt that image first, or remove %s.state* to give them up",
+				u.id, p.getPaths(u.id, "").MetadataPrefix)
+		}
 	} else if !store.ParseImageIdentity(u.image.Identity).Matches(info) {
 		match = v.CompareImage(t, new(atomic.Int64))
 	}
@@ -126,7 +135,8 @@ func (p *Pair) completeUnlistedImage(t *task.Task, u unlistedVolume, path string
 		if err := v.Replica.Recover(t, false); err != nil {
 			return err
 		}
+		v.Replica.EndPayloadRetention()
 		resolve(t, v.Replica)
-		return v.Replica.ReleasePayloads(t)
+		return v.Replica.CompleteImage(t)
 	})
 }

@@ -22,7 +22,7 @@ import (
 // That is a torn write-back, damage, or a later write if the log was rolled back. The content cannot tell which.
 
 // ErrUnconfirmedLog is the result of a write-back between a Replay that waits and ConfirmLog or PreferFile.
-var ErrUnconfirmedLog = errors.New("the image may be newer than the group log, which neither the witness nor the peer has confirmed: start the node, and let it reach one of them")
+var ErrUnconfirmedLog = errors.New("the image may be newer than the group log, which neither the witness nor the peer has confirmed: let the node reach one of them, or else start it and run `twindisk promote --force`")
 
 // KeepFunc durably saves contents, and reports blocks with cause.
 type KeepFunc func(t *task.Task, contents []divergence.Content, blocks *rangeset.Set, cause divergence.Cause)
@@ -42,7 +42,7 @@ type conflict struct {
 	index int64
 	// content is nil if the block is unreadable.
 	content []byte
-	// isMismatch means that the content is readable, and that the block's previous checksum is known.
+	// isMismatch means that the content is readable, and that it is a recorded version or the block's previous checksum is known.
 	isMismatch bool
 }
 
@@ -76,6 +76,10 @@ func (m *Image) PreferFile(t *task.Task, cause divergence.Cause) {
 	isSuperseded := m.options.Evidence.isSuperseded(m.getNewestCheckpoint())
 	conflicts, earlierVersions := m.compareBlocks(t)
 	if !isSuperseded {
+		// A payload of format 3 has no checkpoint number, and a flush may have covered it. It is written, although it may replace a later write.
+		if m.getNewestCheckpoint() == 0 && m.options.Evidence.RestoredCheckpoint.Load() != 0 {
+			m.keepVersions(t, earlierVersions, divergence.Unverified, func(c conflict) []byte { return c.content })
+		}
 		earlierVersions = nil
 	}
 	getPayload := func(c conflict) []byte { return m.queue.newest[c.index].getBlock(c.index) }
@@ -85,7 +89,7 @@ func (m *Image) PreferFile(t *task.Task, cause divergence.Cause) {
 	for _, c := range conflicts {
 		if c.content == nil && !isSuperseded {
 			m.saveNewest(c.index, recordedSums[c.index])
-		} else if c.content != nil && m.hasLostTable && m.options.Evidence.hasNoSignOfRollback() {
+		} else if c.content != nil && m.hasLostTable && m.hasNoSignOfRollback() {
 			// Nothing suggests a later write, so a table that was lost must not let a read accept a torn block.
 			m.options.GetTable().Set(c.index, []checksum.Sum{checksum.Compute(getPayload(c))})
 		}
@@ -93,6 +97,7 @@ func (m *Image) PreferFile(t *task.Task, cause divergence.Cause) {
 	for _, c := range earlierVersions {
 		m.options.GetTable().Set(c.index, []checksum.Sum{checksum.Compute(c.content)})
 	}
+	m.lostStateCheckpoint = 0
 	dropped := slices.Concat(conflicts, earlierVersions)
 	for _, c := range dropped {
 		delete(m.queue.newest, c.index)
@@ -170,7 +175,7 @@ func (m *Image) compareBlocks(t *task.Task) (conflicts, earlierVersions []confli
 		case !matchesAnySum(read.Data, sums):
 			conflicts = append(conflicts, conflict{index: index, content: read.Data, isMismatch: isKnown(sums[0])})
 		case !bytes.Equal(read.Data, m.queue.newest[index].getBlock(index)):
-			earlierVersions = append(earlierVersions, conflict{index: index, content: read.Data})
+			earlierVersions = append(earlierVersions, conflict{index: index, content: read.Data, isMismatch: true})
 		}
 		return nil
 	})

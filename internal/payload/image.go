@@ -50,10 +50,12 @@ type Image struct {
 	conflictState   conflictState
 	saved           map[int64]statefile.SavedBlock
 	hasLostTable    bool
-	freeReads       []*overlayRead
-	keep            KeepFunc
-	log             *writelog.Log
-	options         *Options
+	// lostStateCheckpoint is the SoleCheckpoint of the process that has found the volume's state files unusable, or 0.
+	lostStateCheckpoint uint64
+	freeReads           []*overlayRead
+	keep                KeepFunc
+	log                 *writelog.Log
+	options             *Options
 }
 
 // NewImage returns an image without a File. It is a value, so that the owner's requests follow no further pointer.

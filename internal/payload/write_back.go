@@ -53,11 +53,16 @@ func (m *Image) RetainPayloads() { m.writeBack.isRetaining = true }
 
 // AcceptFile ends RetainPayloads, and implies ConfirmLog.
 func (m *Image) AcceptFile() {
+	m.EndRetention()
+	m.ConfirmLog()
+}
+
+// EndRetention ends RetainPayloads, and decides no conflict.
+func (m *Image) EndRetention() {
 	if m.writeBack.isRetaining {
 		m.writeBack.isRetaining = false
 		m.scheduleWriteBack()
 	}
-	m.ConfirmLog()
 }
 
 // StartWriteBack starts a write-back in the background, unless the latest one has failed.

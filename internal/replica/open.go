@@ -31,8 +31,9 @@ type loadResult struct {
 	position writelog.Position
 	// hasUnusableState means that loss concerns the state files, and shows no rollback of a log.
 	hasUnusableState bool
-	// image is the location in the snapshot.
-	image statefile.ImageLocation
+	// image and lostStateCheckpoint are those of the snapshot.
+	image               statefile.ImageLocation
+	lostStateCheckpoint uint64
 }
 
 // Load reads the metadata of an existing volume of sizeBytes, whose log has reached minOffset.
@@ -63,11 +64,14 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 		r.loaded.loss, r.loaded.hasUnusableState = err, stored == nil
 		r.ImageCheck.NoteLoaded(imagecheck.CleanStop{}, r.state.Position)
 		r.image.Load(t, r.volumeID, r.GetBlocks(), nil)
+		if r.loaded.hasUnusableState {
+			r.image.NoteLostState()
+		}
 		return r.offlineCause
 	} else if err != nil {
 		return err
 	}
-	r.loaded.position, r.loaded.image = r.state.Position, stored.Image
+	r.loaded.position, r.loaded.image, r.loaded.lostStateCheckpoint = r.state.Position, stored.Image, stored.LostStateCheckpoint
 	r.loaded.needsSnapshot = r.loaded.needsSnapshot || !r.loaded.isFormat1 && stored.Image != r.getImageLocation()
 	r.ImageCheck.NoteLoaded(imagecheck.CleanStop{ChangeToken: stored.ChangeToken, Position: stored.Position, UncheckedBlocks: stored.UncheckedBlocks}, r.state.Position)
 	if r.offlineCause != nil && r.loaded.isFormat1 {
@@ -127,12 +131,15 @@ func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
 	if size, err := r.getImageSize(t); isReplaced || err == nil && size < r.blockCount*block.Size {
 		r.options.Logger.Error("the image is missing, truncated or replaced, so every block will be compared with the peer's", "path", r.paths.Image)
 		r.mark(blockset.Restored, r.GetBlocks())
+	} else if r.GetHealth().IsOutdated {
+		r.image.ResumeAfterLostState(r.loaded.lostStateCheckpoint)
 	}
+	r.loaded.needsSnapshot = r.loaded.needsSnapshot || r.loaded.lostStateCheckpoint != r.image.GetLostStateCheckpoint()
 	r.snapshots.isRequested = r.loaded.needsSnapshot
 	if err := r.commit(t); err != nil {
 		r.failure = err
 	}
-	if r.GetHealth().IsRestored {
+	if r.GetHealth().IsRestored && r.image.GetLostStateCheckpoint() == 0 { // A loss of the state files also sets IsRestored.
 		r.image.RetainPayloads()
 	}
 	r.savePayloadsForOriginal(t)

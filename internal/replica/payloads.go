@@ -99,17 +99,21 @@ func (r *Replica) HasPayload(blocks rangeset.Range) bool { return r.image.HasPay
 // FlushPayloads is CompleteImage for the writes that have ended by now.
 func (r *Replica) FlushPayloads(t *task.Task) error { return r.image.WriteBackCommitted(t) }
 
-// ReleasePayloads is CompleteImage, also if the payloads were retained for an image that may return.
-func (r *Replica) ReleasePayloads(t *task.Task) error {
-	r.image.AcceptFile()
-	return r.CompleteImage(t)
-}
+// EndPayloadRetention lets CompleteImage release the payloads that were retained for an image that may return.
+func (r *Replica) EndPayloadRetention() { r.image.EndRetention() }
 
 // GetWriteBackError returns why the image still lacks logged writes after the latest attempt, or nil.
 func (r *Replica) GetWriteBackError() error { return r.image.GetWriteBackError() }
 
 // ConfirmLog lets the replay overwrite content that no record explains. It follows the node's comparison of its progress with the witness's.
 func (r *Replica) ConfirmLog() { r.image.ConfirmLog() }
+
+// ConfirmResumedLog is ConfirmLog for a node that is outdated. It applies only if an earlier process has left this replay waiting, after the loss of the state files.
+func (r *Replica) ConfirmResumedLog() {
+	if r.image.GetLostStateCheckpoint() != 0 {
+		r.ConfirmLog()
+	}
+}
 
 // PreferImage leaves such content in the image instead, because the node's metadata may be older.
 func (r *Replica) PreferImage(t *task.Task) { r.image.PreferFile(t, divergence.ChecksumMismatch) }

@@ -109,6 +109,7 @@ func (r *Replica) captureSnapshot(t *task.Task, layout writelog.Layout) *statefi
 		Progress: r.state.Progress, VolumeID: r.volumeID, DiskID: r.options.DiskID, BlockCount: r.state.Bounds.Count,
 		Log: layout, State: &r.snapshots.state, ChangeToken: r.ImageCheck.GetChangeToken(r.state.Position),
 		Image: r.getImageLocation(), SavedBlocks: r.image.ListSaved(), UncheckedBlocks: r.ImageCheck.GetUncheckedBlocks(),
+		LostStateCheckpoint: r.image.GetLostStateCheckpoint(),
 	}
 	s.State.CopyFrom(&r.state)
 	s.CaptureLegacySums(&r.state)

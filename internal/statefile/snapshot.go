@@ -40,6 +40,8 @@ type Snapshot struct {
 	Sets        [][]byte        `json:"sets"`
 	Image       ImageLocation   `json:"image,omitzero"`
 	SavedBlocks []SavedBlock    `json:"saved_blocks,omitzero"`
+	// LostStateCheckpoint is the node's checkpoint number at the loss of the earlier state files, while payloads from before that are pending.
+	LostStateCheckpoint uint64 `json:"lost_state_checkpoint,omitzero"`
 	// Entries precedes the log's entries.
 	Entries []byte `json:"entries"`
 	// ChangeToken is the store.Info.ChangeToken of the image at a clean stop, and otherwise empty.

@@ -52,7 +52,7 @@ func TestSupersededPayloadLeavesLaterDiscard(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(c *scenario) {
-				c.degradeAndWriteUnflushed()
+				content := c.degradeAndWriteUnflushed()
 				backup := c.Hosts[c.primary].Disk.TakeSnapshot()
 				requireNoError(c.execute(coldVolume, &block.Request{Op: block.OpZero, Length: block.Size, FUA: true}))
 				c.RunFor(5 * time.Second)
@@ -64,6 +64,12 @@ func TestSupersededPayloadLeavesLaterDiscard(t *testing.T) {
 				c.RunFor(time.Second)
 				c.forcePromotion(c.primary)
 				c.requireFirstBlock(make([]byte, block.Size))
+				// The run directory still has the record of the discard, so that replay skips the payload.
+				isKept := c.Hosts[c.primary].Disk.ContainsBytes(quarantineDirectory, content)
+				require(isKept == (name == "witness"), "the quarantine holds the payload: %t", isKept)
+				if isKept {
+					c.requireReport(divergence.Unverified)
+				}
 			})
 		})
 	}

@@ -1,0 +1,37 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/divergence"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/task"
+)
+
+// The fixture's payloads have the checkpoint number 0, like those of format 3.
+func TestUndatedPayloadOfRestoredLogIsWrittenAndReported(t *testing.T) {
+	f, blocks := newFixture(t), getBlock(3)
+	previousStamp := f.writeAlone(blocks)
+	f.requireSuccess(f.replica.CompleteImage)
+	stamp := f.writeAlone(blocks)
+	f.host.PowerOff()
+	f.load(0)
+	var reported rangeset.Set
+	f.replica.KeepReplayConflicts = func(_ *task.Task, contents []divergence.Content, blocks *rangeset.Set, cause divergence.Cause) {
+		require.Equal(t, divergence.Unverified, cause)
+		f.kept = append(f.kept, contents...)
+		reported.AddSet(blocks)
+	}
+	evidence := &f.replica.options.LogEvidence
+	evidence.IsUnconfirmed = true
+	f.recover()
+	evidence.RestoredCheckpoint.Store(5)
+	f.requireSuccess(func(t *task.Task) error { f.replica.PreferImage(t); return f.replica.CompleteImage(t) })
+
+	f.requireRead(blocks, stamp)
+	require.True(t, reported.Contains(blocks.First))
+	require.Len(t, f.kept, 1)
+	require.Equal(t, makeContent(previousStamp, 1), f.kept[0].Data)
+}
