@@ -151,7 +151,8 @@ func (c *Catalog) addVolume(t *task.Task, entry Entry, image Image, isInSync boo
 		return nil, err
 	}
 	// Otherwise the metadata is what an interrupted creation has left.
-	mayHoldData := (entry.ReadySize > 0 || entry.Identities[c.Self] != "") && (image.Size > 0 || image.IsDevice)
+	mayBeLate := !image.exists && (image.IsNamed || c.hasMissingImage)
+	mayHoldData := (entry.ReadySize > 0 || entry.Identities[c.Self] != "") && (image.Size > 0 || image.IsDevice || mayBeLate)
 	if hasMetadata && mayHoldData {
 		v, err := c.openVolume(t, entry, image, false)
 		if err != nil {
