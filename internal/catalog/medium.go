@@ -34,6 +34,8 @@ func (k imageCheck) getChange() imagecheck.Change {
 		return imagecheck.OtherFile
 	case store.ParseImageIdentity(k.recordedIdentity).Medium == "":
 		return imagecheck.UnrecordedMedium
+	case store.ParseImageIdentity(k.recordedIdentity).PrecedesBootOf(k.Info):
+		return imagecheck.OtherBoot
 	}
 	return imagecheck.OtherMedium
 }

@@ -55,6 +55,8 @@ type Change uint8
 const (
 	// UnrecordedMedium means that an earlier format has recorded only the image's identity.
 	UnrecordedMedium Change = iota
+	// OtherBoot means that the node has not opened the image since a reboot, although it may have opened the volume's log.
+	OtherBoot
 	// OtherMedium means that the disk was attached anew, as it is at each reboot.
 	OtherMedium
 	// OtherFile means that another file has the image's name.
@@ -80,7 +82,7 @@ type confirmation struct {
 // position in doneBytes, and passes the data that matches no checksum to keep. It fails if the image has none of the volume's data, or if keep cannot save the rest.
 func ConfirmImage(t *task.Task, source *Source, change Change, doneBytes *atomic.Int64, keep KeepFunc) error {
 	c := classifySample(t, source)
-	isExplained := change == UnrecordedMedium || change == OtherMedium && source.HasRebooted
+	isExplained := change == UnrecordedMedium || change == OtherBoot || change == OtherMedium && source.HasRebooted
 	if isExplained && c.unexplained.Count() <= maxSampleDamageCount && c.mismatched.Count() <= min(c.matchingCount, maxSampleMismatchCount) {
 		return nil
 	}

@@ -109,6 +109,12 @@ func (i ImageIdentity) Matches(info Info) bool {
 	return i.Device == "" || recordedBoot != "" && currentBoot != "" && recordedBoot != currentBoot
 }
 
+// PrecedesBootOf reports that the Medium was recorded in another boot than that of info.
+func (i ImageIdentity) PrecedesBootOf(info Info) bool {
+	recordedBoot, currentBoot := findBootID(i.Medium), findBootID(info.Medium)
+	return recordedBoot != "" && currentBoot != "" && recordedBoot != currentBoot
+}
+
 // IsFileIdentity reports whether identity is that of a regular file.
 func IsFileIdentity(identity string) bool { return strings.HasPrefix(identity, "inode:") }
 
