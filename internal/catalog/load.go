@@ -151,6 +151,11 @@ func (c *Catalog) openVolume(t *task.Task, entry Entry, image Image, mayHaveGrow
 	if err != nil {
 		return nil, err
 	}
+	if image.exists && !check.isAccepted { // An operator may also give up the bytes of a recognized image.
+		if check.isAccepted, err = c.isAccepted(t, image.Info); err != nil {
+			return nil, err
+		}
+	}
 	if mayHaveGrown {
 		if entry, err = c.recoverGrowth(t, entry, image); err != nil {
 			return nil, err

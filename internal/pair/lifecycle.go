@@ -43,6 +43,7 @@ func (p *Pair) Start(t *task.Task) error {
 	}
 	p.applyHealth(t)
 	p.inspectLogs(t)
+	p.checkWriteHistory(t)
 	if p.stored.Membership.Defect == membership.Diverged && !faultpoint.IsActive("crash-loses-diverged-reports") {
 		p.reportDivergedWrites() // A crash may have preceded the storing of the reports.
 	}
@@ -98,6 +99,9 @@ func (p *Pair) startMembership(t *task.Task, startedAt time.Duration) error {
 		}
 		if err == nil {
 			p.peerRegion, err = options.Volatile.Map("membership-peer", membership.PeerRegionSize)
+		}
+		if err == nil {
+			p.history.region, err = options.Volatile.Map("write-history", 1)
 		}
 		if err == nil {
 			p.promotionRegion, err = options.Volatile.Map("membership-promotion", promotionRegionSize)

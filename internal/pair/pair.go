@@ -142,6 +142,7 @@ type Pair struct {
 	host      hostState
 	restart   restartState
 	replay    replayState
+	history   writeHistory
 	// witnessErr is the result of the latest call to the witness.
 	witnessErr error
 
@@ -267,6 +268,7 @@ func (p *Pair) step() {
 	p.savePromotionTime()
 	p.shared.LeaseExpiry.Store(int64(p.machine.GetLeaseExpiry(now)))
 	p.updateReplays()
+	p.updateWriteHistory(now)
 	p.applyPolicy(now)
 	if s := p.session; s != nil && s.IsAccepted() && !p.machine.HasSession() {
 		s.Close(errMembershipChanged)

@@ -27,6 +27,8 @@ type session struct {
 	// sentHost and peerHost are nil until the first notification in that direction.
 	sentHost, peerHost *admin.Host
 	hostDueAt          time.Duration
+	// peerHistory is the latest one that updateWriteHistory has applied.
+	peerHistory peer.WriteHistory
 	// switchoverCancellationCount counts the received cancelSwitchoverNotifications.
 	switchoverCancellationCount int
 }
@@ -75,7 +77,7 @@ func (o connectionOwner) HandleDialResult(err error) {
 func (o connectionOwner) GetHealth() peer.Health {
 	health := peer.Health{DiskStall: o.pair.faults.diskStall.Duration, IsDiskBusy: o.pair.faults.diskStall.IsBusy, LacksWitness: o.pair.witnessErr != nil}
 	health.DiskFault, health.DeferredVolumeCount = o.pair.faults.getDiskFault(), o.pair.countDeferredVolumes()
-	health.UnlinkedImage = o.pair.findUnlinkedImage()
+	health.UnlinkedImage, health.WriteHistory = o.pair.findUnlinkedImage(), o.pair.describeWriteHistory()
 	if getExpiry := o.pair.options.GetCertificateExpiry; getExpiry != nil {
 		health.CertificateExpiry = getExpiry()
 	}

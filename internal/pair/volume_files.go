@@ -116,7 +116,11 @@ func (v *volume) CompareNewestWrites(t *task.Task) imagecheck.Match {
 }
 
 func (v *volume) ConfirmImage(t *task.Task, change imagecheck.Change, doneBytes *atomic.Int64) error {
-	return v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.ConfirmImage(t, change, doneBytes, v.KeepInQuarantine) })
+	err := v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.ConfirmImage(t, change, doneBytes, v.KeepInQuarantine) })
+	if err == nil && change != imagecheck.OtherFile { // Only a sample may have been read.
+		v.pair.history.region[0] = historyMayHaveClone
+	}
+	return err
 }
 
 func (v *volume) runComparison(t *task.Task, compare func(*task.Task) imagecheck.Match) imagecheck.Match {

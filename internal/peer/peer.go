@@ -64,8 +64,20 @@ type Health struct {
 	DeferredVolumeCount int `json:"deferred_volume_count,omitzero"`
 	// UnlinkedImage is the path of an open image of the sender that was removed or replaced.
 	UnlinkedImage string `json:"unlinked_image,omitzero"`
+	// WriteHistory decides whether a repair waits for the quarantine.
+	WriteHistory WriteHistory `json:"write_history,omitzero"`
 	// CertificateExpiry is when the sender's certificate expires, in Unix seconds, or 0 if that is unknown.
 	CertificateExpiry int64 `json:"certificate_expiry,omitzero"`
+}
+
+// WriteHistory says whose images may hold acknowledged writes that no metadata lists.
+type WriteHistory struct {
+	// IsKnown is indexed by node, and means that the sender can rule that out.
+	IsKnown [2]bool `json:"is_known"`
+	// MayHaveClone means that the sender has confirmed an image only by a sample, so IsKnown does not apply to it.
+	MayHaveClone bool `json:"may_have_clone,omitzero"`
+	// IsVerified means that the sender has found all images of both nodes good. It ends once IsKnown is set for both.
+	IsVerified bool `json:"is_verified,omitzero"`
 }
 
 // Heartbeat is the part of a received message that concerns membership.

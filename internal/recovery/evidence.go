@@ -83,6 +83,8 @@ type VolumeEvidence struct {
 	ListsAllWrites bool
 	// IsOverwritePermitted means that an operator has accepted the image that the node is being resynced to.
 	IsOverwritePermitted bool
+	// HasKnownHistory means that the node cannot have acknowledged a write which restored metadata and a restored witness have forgotten.
+	HasKnownHistory bool
 }
 
 // Evidence is all that is known about one node's copy of a block.

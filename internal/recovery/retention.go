@@ -8,10 +8,11 @@ import (
 // This file decides whether an overwrite may go on although the quarantine cannot keep the overwritten bytes.
 
 // RequiresKeeping reports that decision, a result of Decide, must not be executed before the overwritten bytes are in the quarantine.
-// It is false if a missed or interrupted write, a power loss of both nodes or an operator's command explains them.
+// It is false if a missed or interrupted write, a power loss of both nodes or an operator's command explains them,
+// or if they cannot be an acknowledged write.
 func (b *Block) RequiresKeeping(decision Decision) bool {
 	target := &b.Sides[decision.Source.GetOpposite()]
 	isPermitted := target.IsOverwritePermitted && target.Sets.Has(blockset.Restored)
 	return decision.Action == Overwrite && decision.KeepsOverwritten && decision.Cause == divergence.ChecksumMismatch &&
-		!isPermitted && !b.mayHoldUnlistedWrite()
+		!isPermitted && !target.HasKnownHistory && !b.mayHoldUnlistedWrite()
 }

@@ -30,6 +30,7 @@ func (r *reconciliation) collectEvidence(index int) (b recovery.Block, awaitsMer
 	for side := range b.Sides {
 		e := &b.Sides[side]
 		e.Copy, e.VolumeEvidence = r.copies[side][index], v.evidence[side]
+		e.HasKnownHistory = v.shared.HasKnownHistory[int(v.shared.Self)^side].Load()
 		switch {
 		case r.job.Origin != nil:
 			// An adoption is one write of the origin's whole image to a node that has never held the volume.

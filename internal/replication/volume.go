@@ -74,6 +74,8 @@ type Shared struct {
 	// LeaseExpiry is the time.Duration since boot until which no other node can serve.
 	LeaseExpiry    atomic.Int64
 	DigestFailures atomic.Int64
+	// HasKnownHistory is recovery.VolumeEvidence.HasKnownHistory, indexed by node.
+	HasKnownHistory [2]atomic.Bool
 	// LinkFrames shows that the peer is alive. The control loop ages it.
 	LinkFrames Activity
 	// GuestLatency measures the guests' reads and writes, or on the secondary its part of their writes. It paces the scans.

@@ -44,6 +44,7 @@ func TestUnexplainedBytesStayUntilQuarantineHasRoom(t *testing.T) {
 				damageMetadata(t, p, test.damaged, "*.state*")
 			}
 			unexplained := p.ReadImage(imagePath, 3*block.Size, 2*block.Size)
+			p.LosePower(1, nodeA, nodeB) // No run directory shows that the bytes are no acknowledged write.
 			p.StartNodes(nodeA, nodeB)
 			report := "3+2 checksum-mismatch " + test.damaged.String()
 			p.WaitUntil("the resync ends", func() bool { return p.GetStatus(nodeA).WouldTakeOver })
@@ -83,6 +84,7 @@ func TestAcceptedImageIsOverwrittenDespiteFullQuarantine(t *testing.T) {
 	require.NoError(t, os.WriteFile(imagePath+".new", pairtest.GenerateData(2, volumeSize), 0o600))
 	require.NoError(t, os.Rename(imagePath+".new", imagePath))
 	p.RunCommand(nodeB, 0, "volume", "accept-image", imagePath)
+	p.LosePower(1, nodeB)
 	p.StartNodes(nodeB)
 	p.StopNodes(syscall.SIGKILL, nodeB) // The permission outlives its marker.
 	p.StartNodes(nodeA, nodeB)

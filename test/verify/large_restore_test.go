@@ -1,0 +1,95 @@
+package verify
+
+import (
+	"bytes"
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/membership"
+	"twindisk/test/pairtest"
+)
+
+func TestRestoredImageIsRepairedDespiteFullQuarantine(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		restored                           membership.Node
+		stopsPeer, reboots, losesDirectory bool
+	}{
+		"secondary":                 {restored: nodeB, reboots: true},
+		"primary":                   {restored: nodeA, reboots: true},
+		"both stopped":              {restored: nodeB, stopsPeer: true},
+		"empty metadata directory":  {restored: nodeB, losesDirectory: true},
+		"both stopped, no metadata": {restored: nodeB, stopsPeer: true, losesDirectory: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := pairtest.Start(t, 1, volumeSize)
+			p.StopInSync()
+			fillQuarantine(t, p, nodeA)
+			fillQuarantine(t, p, nodeB)
+			p.StartNodes(nodeA, nodeB)
+			p.AwaitProven()
+			p.MakePrimary(nodeA)
+			data, imagePath := writeData(p), p.GetImagePath(test.restored, "vm00")
+			if test.stopsPeer {
+				p.StopInSync()
+			} else {
+				p.StopNodes(syscall.SIGTERM, test.restored)
+				p.AwaitDegraded(test.restored.Peer())
+			}
+			if test.reboots {
+				p.LosePower(1, test.restored)
+			}
+			if test.losesDirectory {
+				require.NoError(t, os.RemoveAll(p.GetPath(test.restored, "metadata")))
+			}
+			p.WriteImage(imagePath, 0, pairtest.GenerateData(2, len(data)/2))
+			p.StartNodes(test.restored)
+			if test.stopsPeer {
+				p.StartNodes(test.restored.Peer())
+			}
+			p.WaitUntil("the image is repaired", func() bool { return bytes.Equal(data, p.ReadImage(imagePath, 0, len(data))) })
+		})
+	}
+}
+
+// The witness and the metadata are restored to before a node has served alone, so only its image has those writes.
+func TestWritesUnderRestoredMetadataStayUntilAccepted(t *testing.T) {
+	t.Parallel()
+	for name, startsPeerFirst := range map[string]bool{"both start": false, "peer serves alone first": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := pairtest.Start(t, 1, volumeSize)
+			data, imagePath := writeData(p), p.GetImagePath(nodeA, "vm00")
+			p.StopInSync()
+			fillQuarantine(t, p, nodeA)
+			fillQuarantine(t, p, nodeB)
+			later := pairtest.GenerateData(2, len(data)/2)
+			p.WriteImage(imagePath, 0, later) // The state that such a restore leaves.
+			p.LosePower(1, nodeA)
+			if startsPeerFirst {
+				p.StartNodes(nodeB)
+				p.AwaitDegraded(nodeB)
+				p.StartNodes(nodeA)
+			} else {
+				p.StartNodes(nodeA, nodeB)
+			}
+			for range 2 { // A node that has seen the open report does not vouch for its peer.
+				p.AwaitInSync()
+				p.MakePrimary(nodeB)
+				p.RunScan(nodeB, 1, "verify", "run")
+				require.True(t, bytes.Equal(later, p.ReadImage(imagePath, 0, len(later))))
+				p.StopNodes(syscall.SIGTERM, nodeA)
+				p.AwaitDegraded(nodeB)
+				p.StartNodes(nodeA)
+			}
+			p.StopNodes(syscall.SIGTERM, nodeA)
+			p.RunCommand(nodeA, 0, "volume", "accept-image", imagePath)
+			p.StartNodes(nodeA)
+			p.WaitUntil("the image is repaired", func() bool { return bytes.Equal(data, p.ReadImage(imagePath, 0, len(data))) })
+		})
+	}
+}
