@@ -36,8 +36,12 @@ func TestSecondaryKeepsMetadataOfLateImage(t *testing.T) {
 			if kind == "linked image" {
 				require.NoError(t, os.Symlink(p.GetPath(nodeB, "unmounted/vm00.img"), path))
 			}
+			countConnections := func() int {
+				return strings.Count(pairtest.ReadText(p.GetPath(nodeB, "node.log")), "connected to the peer")
+			}
+			earlierCount := countConnections()
 			p.StartNodes(nodeB)
-			p.WaitUntil("a merge has failed twice", func() bool { return strings.Count(pairtest.ReadText(p.GetPath(nodeB, "node.log")), "connected to the peer") >= 4 })
+			p.WaitUntil("a merge has failed", func() bool { return countConnections() >= earlierCount+2 })
 			require.Equal(t, expected, listMetadata())
 			require.NoError(t, os.RemoveAll(path))
 			require.NoError(t, os.Rename(path+".absent", path))

@@ -28,7 +28,8 @@ func TestCloneThatPassesSampleWaitsForQuarantine(t *testing.T) {
 	p.attachCopy(clonePath)
 	ownWrites := pairtest.GenerateData(3, 1<<20)
 	p.WriteImage(p.imagePath, offset, ownWrites) // The sample has the start of each 4 MiB.
-	for range 2 { // The second start finds the medium recorded.
+	// The second start finds the medium recorded.
+	for range 2 {
 		p.StartNodes(nodeB)
 		p.AwaitInSync()
 		p.RunScan(nodeA, 1, "verify", "run")
