@@ -12,7 +12,9 @@ func TestReconnectionAfterOutageFailsNoSplitWrite(t *testing.T) {
 		c.createColdVolume()
 		requireNoError(c.writeBlocks(c.primary, coldVolume, faultyBlock, 1))
 		c.cutPowerOfBoth()
-		failReadsOfFaultyBlock(c.Hosts[c.secondary].Disk) // That prolongs the resync.
+		for _, host := range c.Hosts {
+			failReadsOfFaultyBlock(host.Disk) // That prolongs the resync, also if the primary's write has outlasted the power loss.
+		}
 		c.start(nodeA)
 		c.start(nodeB)
 		c.waitUntil(recoveryTimeout, "resyncing", func() bool {
