@@ -43,6 +43,8 @@ type guests struct {
 	// unflushed holds each volume's writes that are not yet known to be durable.
 	unflushed map[string][]*write
 	lastStamp uint64
+	// flushStartedAt holds the start of each volume's latest successful flush.
+	flushStartedAt map[string]time.Duration
 	// lostCacheAt is when each node last lost unsynced data, or its whole disk.
 	lostCacheAt [2]time.Duration
 	// tornAlone holds the blocks that a power loss has torn on a node that served alone, by path.
@@ -74,7 +76,7 @@ func newGuests(s *simulation) *guests {
 	for _, name := range volumeNames {
 		g.histories[name] = history{}
 	}
-	g.tornAlone = map[string][]int64{}
+	g.tornAlone, g.flushStartedAt = map[string][]int64{}, map[string]time.Duration{}
 	for _, host := range s.Hosts {
 		host.Disk.OnTear = func(path string, index int64) {
 			if g.isExcluded(host.Node.Peer()) {
@@ -160,7 +162,7 @@ func (g *guests) submit(a *attachment, request *block.Request, done func()) {
 	request.OnAdmit = func() {
 		check, startedAt, stamp := g.begin(a, request), g.Now(), uint64(0)
 		if request.Op == block.OpWrite {
-			stamp = g.lastStamp
+			stamp = binary.LittleEndian.Uint64(request.Data)
 		}
 		g.traceRequest(a, request, stamp, false)
 		request.OnDone = func() {
@@ -204,10 +206,9 @@ func (g *guests) begin(a *attachment, request *block.Request) (check func()) {
 			}
 		}
 	}
-	w := &write{offset: request.Offset, length: request.Length, startedAt: startedAt, endedAt: never, process: a.node.process}
+	w := &write{offset: request.Offset, length: request.Length, startedAt: startedAt, endedAt: never, process: a.node.process, isZeroing: request.Op == block.OpZero}
 	if request.Op == block.OpWrite {
-		g.lastStamp++
-		w.stamp = g.lastStamp
+		w.stamp, w.isRepeated = g.drawStamp(a.Name, request.Offset)
 		fillStamp(request.Data, w.stamp)
 	}
 	g.Tracef("guest on %s %s: stamp %d at %d+%d", id, a.Name, w.stamp, request.Offset, request.Length)
@@ -300,10 +301,11 @@ func (g *guests) isSoleAuthority(id membership.Node) bool {
 
 // isOnlyLogged reports whether the image of id does not durably hold w, but its group log does.
 func (g *guests) isOnlyLogged(id membership.Node, volume string, w *write) bool {
-	if w.stamp == 0 {
+	if w.isZeroing {
 		return (w.offset|w.length)%block.Size != 0 // Only a partial block of a zeroing has a payload.
 	}
-	disk, isInImage := g.Hosts[id].Disk, true
+	// The image may hold a repeated content from its earlier write, until the write-back of a payload between the two.
+	disk, isInImage := g.Hosts[id].Disk, !w.isRepeated || !g.histories[volume].followsLoggedWrite(w, g.flushStartedAt[volume])
 	for offset := w.offset; offset < w.offset+w.length; offset += block.SectorSize {
 		content := disk.GetDurableBlock(g.getPath(id, volume), offset/block.Size)
 		isInImage = isInImage && w.matches(offset/block.SectorSize, content[offset%block.Size:][:block.SectorSize])
@@ -315,6 +317,7 @@ func (g *guests) isOnlyLogged(id membership.Node, volume string, w *write) bool 
 
 // checkFlush requires that every write acknowledged before the flush is durable on each in-sync node.
 func (g *guests) checkFlush(a *attachment, startedAt time.Duration) {
+	g.flushStartedAt[a.Name] = startedAt
 	g.unflushed[a.Name] = slices.DeleteFunc(g.unflushed[a.Name], func(w *write) bool {
 		if w.endedAt < startedAt {
 			w.isFlushed, w.flushedAt = true, g.Now()

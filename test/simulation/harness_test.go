@@ -56,6 +56,8 @@ type simulation struct {
 	// configure changes the options of each node that starts.
 	configure func(*pair.Options)
 	poolSize  int64
+	// repeatRate is the share of the guests' writes that repeat an earlier content.
+	repeatRate float64
 	// laneCount is small, so that payloads share a lane in some seeds.
 	laneCount int
 	// onExport runs on a volume's loop when a node starts to offer the volume.

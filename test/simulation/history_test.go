@@ -18,6 +18,8 @@ const never = time.Duration(math.MaxInt64)
 type write struct {
 	// stamp fills each of its sectors. It is 0 for a zeroing.
 	stamp uint64
+	// isRepeated means that an earlier write had stamp.
+	isZeroing, isRepeated bool
 	// content, unless it is nil, replaces stamp. It is a damaged block that the nodes may accept.
 	content        []byte
 	offset, length int64

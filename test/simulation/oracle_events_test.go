@@ -111,7 +111,7 @@ func (o *oracle) noteWriteEnd(volume string, w *write) {
 	for _, id := range bothNodes {
 		switch {
 		case !w.isAcknowledged || o.g.isExcluded(id):
-		case w.isDegraded && w.isOnlyLogged && w.stamp != 0:
+		case w.isDegraded && w.isOnlyLogged && !w.isZeroing:
 			o.settle(id, volume, w, false) // A write whose data is in the log is never torn.
 		case w.isDegraded:
 			o.afterCommit(id, w.startedAt, func() { o.settle(id, volume, w, false) })
