@@ -56,10 +56,24 @@ func (s *State) retainUnsynced(visit func(*record)) {
 
 func (s *State) retainInFlight(outcome recovery.Outcome) {
 	for index := range s.records.Items() {
-		if r := &s.records.Items()[index]; r.state == inFlight {
+		switch r := &s.records.Items()[index]; {
+		case r.state != inFlight:
+		case s.onlyRestoresSums(r):
+			s.markSynced(r) // The record is the whole write. A dirty block without its checksum would look like a missed write.
+		default:
 			s.retain(r, outcome)
 		}
 	}
+}
+
+// onlyRestoresSums reports that r stores the checksums of good copies, which no unsynced or retained write has changed.
+func (s *State) onlyRestoresSums(r *record) bool {
+	const relevantFlags = writelog.ChecksumsOnly | writelog.Rejects | writelog.Postpones | writelog.Assumes
+	overlaps := func(position writelog.Position) bool {
+		return s.findRecord(position).getBlocks().Overlaps(r.getBlocks())
+	}
+	return r.flags&relevantFlags == writelog.ChecksumsOnly && !s.versions.blocks.Overlaps(r.getBlocks()) &&
+		!slices.ContainsFunc(s.syncing, overlaps) && !slices.ContainsFunc(s.unsynced, overlaps)
 }
 
 // handleSyncFailure takes the unsynced writes out of the table, in which they have replaced the checksums of the synced content.
