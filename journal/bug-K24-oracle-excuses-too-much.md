@@ -1,6 +1,6 @@
 # K24: the simulator's oracle excuses too much
 
-**Suspected by** a model that reviewed the checkers ([fourth and fifth reviews](checker-review.md)). **State:** open.
+**Suspected by** a model that reviewed the checkers ([fourth and fifth reviews](checker-review.md)). **State:** narrowed.
 
 **How it shows.** These excuses could hide a fault of the product:
 
@@ -12,4 +12,14 @@
 
 **Cause.** Each condition is wider than the history that it was written for.
 
-**Tried.** The code of all five was read again, apart from the rule for unmarked blocks, and is as described. None was narrowed, and no fault was planted to see what they hide.
+**Fix.**
+
+| Excuse | Now |
+|---|---|
+| A refused image | Only damage to that volume's own log counts |
+| `leavesNoLaterState` | A peer that has stored its exclusion by the restored node exposes the restore, if the pair was in sync after the backup. Other later records do not show that the node has lost anything |
+| `unverified` after a power loss | Gone with [L68's fix](bug-L68-damage-served-as-unlisted-write.md), which removed that case from rule 2. "false report of unverified" in `TestOracleFindsEachViolation` checks it |
+| A missing quarantine | Only a full or failing disk excuses it, or a copy whose read has just failed. The first narrowing lacked the latter, and seed 2081 needed it |
+| The outage test | `unverified` needs copies that differ, or one that the power loss has changed |
+
+**Test.** "no record explains" in `TestOracleFindsEachViolation`, with one node down. No fault was planted for the first two rows. The narrower rules have found no fault of the product.

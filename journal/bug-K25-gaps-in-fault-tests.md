@@ -7,4 +7,7 @@ With unbounded wipes of the witness, the membership model has a counterexample. 
 
 **Cause.** The generators lack those faults. Unit tests and directed tests guard what is known.
 
-**Tried.** A search of the campaign's fault files found no promotion, read error or cancellation. The planted faults and the model were not run again.
+**Tried.** A search of the campaign's fault files found no promotion, read error or cancellation. The model was not run again.
+
+**Partial fix.** Each of the three planted faults now fails a scripted run of the simulator, and `test/faultpoint` requires that: `TestReplayAfterCrashKeepsUnexplainedContent`,
+`TestWriteBackOutlastsFailedSyncOfAnotherWrite`, and a block history of a rejection. The random generators and the campaign are unchanged.

@@ -15,4 +15,5 @@ If the required version replaces such a copy after an outage, its bytes are now 
 version that no log lists. Both histories leave the same images and logs. Only a record that is durable before its data would separate them.
 
 **Tests.** `TestDecideOnRepeatedContent`. The case "An older version is no unlisted write" had the evidence of this bug, and now applies to a power loss of one node.
-The simulator's guests still write unique contents, so no random run covers this kind.
+`TestRandomFaultsWithRepeatedContent` lets guests repeat contents and write zeros. It has found no fault. With the decisive conditions of this fix, L85's and L108's undone,
+3,000 of its seeds still passed, so only the directed cases guard those three.

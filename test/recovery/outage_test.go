@@ -95,13 +95,11 @@ func TestBothNodesAndWholeWitnessLosePowerAtPeak(t *testing.T) {
 	p.StartNodes(pairtest.Nodes...)
 	p.StartWitness()
 	reports := p.requireRecovery()
-	// Both copies of a write that no log lists may be equal and complete. Only the campaign knows which blocks are unflushed.
 	for _, report := range reports {
 		require.Contains(t, []divergence.Cause{divergence.Unverified, divergence.ChecksumMismatch}, report.Cause, "%+v", report)
 		require.Equal(t, report.Cause == divergence.ChecksumMismatch, report.Repaired, "%+v", report)
 		for id := range listReportedBlocks([]divergence.Report{report}) {
-			isWritten := !bytes.Equal(getBlock(before[id.volume], id.index), make([]byte, block.Size))
-			isPlausible := different[id] || report.Cause == divergence.Unverified && (undone[id] || isWritten)
+			isPlausible := different[id] || report.Cause == divergence.Unverified && undone[id]
 			require.True(t, isPlausible, "%v is reported as %s, but was equal on both nodes", id, report.Cause)
 		}
 	}

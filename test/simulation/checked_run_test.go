@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -115,6 +116,9 @@ func (r *checkedRun) createWideVolume(name string) {
 		}
 	}
 	requireNoError(r.runCommand(nodeA, func(t *task.Task, p *pair.Pair) error { return p.CreateVolume(t, spec, admin.Operation{}) }))
+	for _, volume := range r.getStatus(nodeA).Volumes {
+		r.oracle.logPaths[volume.Name] = fmt.Sprintf("%svolumes/%016x.log", metadataDirectory, volume.ID)
+	}
 }
 
 // executeAll runs requests of every volume at once on the primary, and calls check with each reply.

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"maps"
 	"slices"
 
 	"twindisk/internal/membership"
@@ -12,9 +11,9 @@ import (
 func (o *oracle) noteAcceptedImage(id membership.Node, volume string) {
 	n := &o.nodes[id]
 	_, isGroupLogDamaged := n.damagedFiles[groupLogPath]
-	isVolumeLog := func(path string) bool { return isLog(path) && path != groupLogPath }
+	_, isVolumeLogDamaged := n.damagedFiles[o.logPaths[volume]]
 	// In sync, these two files and the tail are the only copies of the newest entries.
-	hasLostLog := n.hasLostTail && isGroupLogDamaged && slices.ContainsFunc(slices.Collect(maps.Keys(n.damagedFiles)), isVolumeLog)
+	hasLostLog := n.hasLostTail && isGroupLogDamaged && isVolumeLogDamaged
 	require(n.hasLostMetadata || hasLostLog || slices.Contains(n.replacedImages, volume), "node %s refuses its own image of %s", id, volume)
 	for _, b := range o.blocks[volume] {
 		for _, w := range b.writes {

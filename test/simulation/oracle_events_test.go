@@ -28,7 +28,7 @@ var (
 
 // newOracle tracks the blocks at indexes of each volume.
 func newOracle(g *guests, indexes []int64) *oracle {
-	o := &oracle{g: g, blocks: map[string][]*blockState{}}
+	o := &oracle{g: g, blocks: map[string][]*blockState{}, logPaths: map[string]string{}}
 	o.trackBlocks(indexes)
 	for _, host := range g.Hosts {
 		host.OnProcessEnd = func() { o.noteProcessEnd(host.Node) }
@@ -63,6 +63,9 @@ func newOracle(g *guests, indexes []int64) *oracle {
 				state := &w.states[g.record.Primary.Peer()]
 				state.mayBeMissing = state.mayBeMissing || g.record.Degraded && !w.isAcknowledged
 			}
+		}
+		if g.record.Degraded && !wasDegraded && g.record.ForcedTerm != g.record.Term {
+			o.nodes[g.record.Primary].lastExclusion = exclusion{term: g.record.Term, inSyncAt: o.inSyncAt}
 		}
 		wasDegraded = g.record.Degraded
 		o.noteFault()

@@ -44,6 +44,12 @@ type nodeState struct {
 	publishedAt []time.Duration
 	// lastExcludedAt starts the latest exclusion from which the witness has readmitted it since then, or is 0.
 	lastExcludedAt time.Duration
+	// lastExclusion is the latest one by which it became the only listed node.
+	lastExclusion exclusion
+	// lastTerm is the term that its latest process has stored, once that has ended.
+	lastTerm uint64
+	// metadataWriteFailedAt is the latest time at which a write or sync of its metadata failed.
+	metadataWriteFailedAt time.Duration
 	// damagedFiles holds the metadata files that may be damaged. A value is true if the node need not have read the damage.
 	damagedFiles map[string]bool
 	// replacedImages lists the volumes whose images were restored, zeroed or removed.
@@ -57,6 +63,12 @@ type nodeState struct {
 
 // peerSync is a node's knowledge, from learnedAt, that its peer has synced the write that started at startedAt.
 type peerSync struct{ startedAt, learnedAt time.Duration }
+
+// exclusion is a record that lists one node. No backup from before inSyncAt knows that the node has proposed it.
+type exclusion struct {
+	term     uint64
+	inSyncAt time.Duration
+}
 
 // volumeRange is in bytes.
 type volumeRange struct {
@@ -88,6 +100,8 @@ func (o *oracle) noteError(id membership.Node, path string, op *store.Op) {
 		for _, b := range o.listBlocks(volume, op.Offset, length) {
 			b.copies[id].readFailedAt = o.g.Now()
 		}
+	case strings.HasPrefix(path, metadataDirectory):
+		n.metadataWriteFailedAt = o.g.Now()
 	case volume != "" && (op.Kind == store.Sync || op.IsDurable):
 		o.noteCacheLoss(id, o.blocks[volume], func(b *blockState, _ *writeState) { b.allowCause(divergence.ChecksumMismatch, id) })
 	}
@@ -114,6 +128,7 @@ func (o *oracle) noteProcessEnd(id membership.Node) {
 	// A later fault may destroy the file of a report that no repair has followed yet.
 	if n := o.g.nodes[id]; n.isStarted {
 		o.g.reports = append(o.g.reports, n.pair.ListDivergences()...)
+		o.nodes[id].lastTerm = n.pair.GetStatus().Term
 	}
 	if o.g.nodes[id].hasStoppedCleanly && o.g.isExcluded(id.Peer()) && !o.nodes[id].hadDiskError && !o.mayNeedOperator {
 		for b := range o.iterateBlocks() {
@@ -184,6 +199,7 @@ func (o *oracle) noteCacheLoss(id membership.Node, blocks []*blockState, mark fu
 
 // noteInSync follows a status of in-sync from both nodes, which have then repaired the damage that they have read.
 func (o *oracle) noteInSync() {
+	o.inSyncAt = o.g.Now()
 	if o.g.isChecked() {
 		o.requireCheckedImages()
 		o.hadOutage = false
@@ -341,7 +357,17 @@ func (o *oracle) leavesNoLaterState(id membership.Node) bool {
 	// One state may have been in flight during the backup, and the next one may have been stored before it.
 	isPublished := len(n.publishedAt) >= 3 && slices.Min(n.publishedAt[len(n.publishedAt)-3:]) > n.rolledBackTo
 	isKnownToPeer := slices.ContainsFunc(o.nodes[id.Peer()].peerSyncs, func(known peerSync) bool { return known.startedAt > n.rolledBackTo })
-	return n.rolledBackTo > 0 && n.powerLostAt > n.rolledBackTo && !isKnownToPeer && n.lastExcludedAt <= n.rolledBackTo && !isPublished
+	return n.rolledBackTo > 0 && n.powerLostAt > n.rolledBackTo && !isKnownToPeer && !o.knowsLaterExclusion(id.Peer()) && n.lastExcludedAt <= n.rolledBackTo && !isPublished
+}
+
+// knowsLaterExclusion reports that id has stored the record of its exclusion by a peer whose restored metadata precedes that proposal.
+func (o *oracle) knowsLaterExclusion(id membership.Node) bool {
+	peer, term := &o.nodes[id.Peer()], o.nodes[id].lastTerm
+	if o.g.isRunning(id) {
+		term = o.g.getStatus(id).Term
+	}
+	isLater := peer.lastExclusion.inSyncAt >= peer.rolledBackTo && !peer.isRestoredAsSole
+	return isLater && o.g.isExcluded(id) && term >= peer.lastExclusion.term && !o.nodes[id].hasLostMetadata
 }
 
 // undoFlushes follows an unnoticed restore to backupTime. The writes of b that have become durable only later are unflushed again.

@@ -42,14 +42,16 @@ func (o *oracle) requireSafeOverwrite(id membership.Node, b *blockState, content
 
 // mayOverwriteDamage reports whether the bytes of d are kept, or need not be. A repair cannot see damage that follows its read of the copy.
 func (o *oracle) mayOverwriteDamage(b *blockState, d *damage) bool {
-	return d.isExcused || d.content == nil || o.isGenuine(b, d.content) || o.mayBeInQuarantine(d.content) ||
+	isUnreadable := b.copies[d.node].readFailedAt > max(0, o.g.Now()-10*diskTime)
+	return d.isExcused || d.content == nil || isUnreadable || o.isGenuine(b, d.content) || o.mayBeInQuarantine(d.content) ||
 		d.previous != nil && d.time > o.g.Now()-diskTime && o.mayOverwriteDamage(b, d.previous)
 }
 
-// mayBeInQuarantine reports whether a quarantine holds content, or a fault may have prevented that.
+// mayBeInQuarantine reports whether a quarantine holds content, or a failing disk may have prevented that.
 func (o *oracle) mayBeInQuarantine(content []byte) bool {
 	return slices.ContainsFunc(o.g.Hosts[:], func(host *world.Host) bool {
-		return !o.isHealthySince(host.Node, o.g.Now()-10*diskTime) || host.Disk.ContainsBytes(quarantineDirectory, content)
+		mayHaveFailed := host.Disk.Faults.IsFull || host.Disk.Faults.WriteErrorRate+host.Disk.Faults.SyncErrorRate > 0 || o.nodes[host.Node].metadataWriteFailedAt > max(0, o.g.Now()-10*diskTime)
+		return mayHaveFailed || host.Disk.ContainsBytes(quarantineDirectory, content)
 	})
 }
 

@@ -34,6 +34,11 @@ func TestOracleFindsEachViolation(t *testing.T) {
 			r.flipBit(nodeA, b)
 			overwrite(r, nodeA, b, r.oracle.getCopy(nodeB, b))
 		},
+		"no record explains": func(r *checkedRun, b *blockState) {
+			r.flipBit(nodeA, b)
+			r.inject(r.crash, nodeB)
+			overwrite(r, nodeA, b, r.oracle.getCopy(nodeB, b))
+		},
 		"although an intact copy was": func(r *checkedRun, b *blockState) {
 			for _, host := range r.Hosts {
 				host.Disk.MarkUnreadable(getImagePath(b.volume), b.index)

@@ -24,6 +24,10 @@ type oracle struct {
 	// blocks holds every block that a guest or a fault may change, by volume and in the order of their indexes.
 	blocks map[string][]*blockState
 	nodes  [2]nodeState
+	// logPaths holds the first file of each volume's log.
+	logPaths map[string]string
+	// inSyncAt is the latest time at which both nodes were seen in sync.
+	inSyncAt time.Duration
 	// hadOutage means that both nodes have lost power while listed, and have yet to compare the marked regions.
 	hadOutage bool
 	// hasLackedChecksums means that mayLackChecksums has been true, so the holes of both images may have been data.

@@ -31,7 +31,9 @@ func (g *guests) drawStamp(volume string, offset int64) (stamp uint64, isRepeate
 
 // followsLoggedWrite reports that a sector of w has a write of other content that only the log held at its acknowledgement, from flushedAt on.
 func (h history) followsLoggedWrite(w *write, flushedAt time.Duration) bool {
-	isPending := func(other *write) bool { return other.isOnlyLogged && other.stamp != w.stamp && other.endedAt >= flushedAt }
+	isPending := func(other *write) bool {
+		return other.isOnlyLogged && other.stamp != w.stamp && other.endedAt >= flushedAt
+	}
 	for sector := w.offset / block.SectorSize; sector < (w.offset+w.length)/block.SectorSize; sector++ {
 		if slices.ContainsFunc(h.list(sector), isPending) {
 			return true
