@@ -16,3 +16,5 @@ in the next daemon would close both gaps. It needs a copy of every write, and a 
 **Tests.** `TestNBDDiskOfADomainOutlastsARestartOfItsServer`, `TestCheckGivesEachNBDDiskAReconnectDelay`.
 
 **Rejected.** With `<qemu:override>`, the guest would write past the node that libvirt's block jobs copy. `error_policy="stop"` would pause a VM for a real read error too.
+
+**Expected failure.** `K02-hot-plugged-nbd-disk-lacks-reconnect-delay.py` plugs a disk with another discard option, whose guest then gets errors in a restart. The disk of `volume xml` gets none. The first second is a race, and has no script.

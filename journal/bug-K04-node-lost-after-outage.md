@@ -12,3 +12,5 @@
 The first script wrote to both stopped images in place of such a write. No write leaves that state any more, so its reads must fail.
 
 **Later find.** A tester showed that the bug remains for a pair that is upgraded from 0.3.0 right after an outage, until the marked regions are compared. That release has left no record of the write, so nothing tells it from damage.
+
+**Expected failure.** `K04-node-lost-after-outage-and-upgrade.py` gets EIO after that upgrade. Without the upgrade, the block is served.

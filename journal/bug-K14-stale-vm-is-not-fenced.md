@@ -18,3 +18,5 @@ the writes of all forwarded clients fail, unless the export name has the token t
 
 **Left.** The record is in the run directory, so a VM on another host that outlives the node's reboot is not fenced.
 A program other than a hypervisor that takes an in-flight region and discards it sends the same messages as `twindisk-guest` does for a new VM in the same process.
+
+**Expected failure.** `K14-stale-vm-outlives-reboot.py` reboots the node behind a proxy, and the stale QEMU overwrites a later block. After a mere restart of the daemon it is fenced.

@@ -13,3 +13,5 @@
 
 **Tried.** A script slows the end of each image, and restarts both daemons once the check has passed the start. The start was read again in 3 of 3 runs, and not in the control. The full read of a device was not tried.
 A first version waited for a fraction of a small volume, and never saw it: `done_bytes` stayed 0 until that check ended.
+
+**Expected failure.** `K17-blank-replacement-is-read-in-full.py` gives the secondary a slow blank image, and the resync has not begun after 25 s. With its own image, as slow, it has.

@@ -11,3 +11,5 @@ Millions of scattered writes were not tried, and neither was the failed write-ba
 
 **Fix.** `create`, `adopt` and `resize` are refused unless the added metadata fits on the primary and on a connected peer (`TestVolumeWhoseMetadataDoesNotFitIsRefused`).
 A peer that was away still accepts the volume with the warning, because a refusal would leave every volume with one copy.
+
+**Expected failure.** `K19-absent-peer-accepts-volume-without-space.py` adopts 200 GiB while a peer with 256 MiB is away, and the pair is then healthy, with the warning. A connected peer refuses. It does not try the failed write-back.

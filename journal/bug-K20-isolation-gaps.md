@@ -19,3 +19,6 @@ A vhost-user client made its call eventfd block five times in a row, in one run.
 - Without limits, one guest's flushes or trims hold the others for 0.6 s on a slow disk.
 - A saturated link stalled volumes for 8.7 s.
 - `io_submit` blocks the worker on ext4.
+
+**Expected failure.** `K20-slow-disk-is-not-excluded.py` delays each write of the secondary by 2 s, and it is still in sync after 24 s.
+`K20-discard-fails-snapshot.py` shows the discard that fails a snapshot.

@@ -27,3 +27,5 @@
 | `unclean-restart` | It no longer exists, and the old result no longer names it | The changelog |
 | The README: a restart or an upgrade restarts no VM | Only if the daemon is back within `takeover_timeout` | The membership page; not run |
 | The README: a pair with both nodes needs no witness | Only while in sync, and not after a reboot | The membership page; not run |
+
+**Expected failure.** `K23-short-takeover-timeout-is-accepted.py` shows that `node --check` accepts twice `peer_timeout` beside `on_quorum`. It does not measure the memory.

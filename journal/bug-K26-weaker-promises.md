@@ -13,3 +13,5 @@
 **Cause.** A resync overwrites the only other copy in place. The list of reports is bounded. Verify needs both copies, and does not yield once it is late.
 
 **Tried.** None of the five was tested on purpose. The script of [K10](bug-K10-promotion-after-lost-record.md) got a `forced-promotion` report of a whole volume, of whose 4,096 blocks 512 had been written apart.
+
+**Expected failure.** `K26-report-includes-matching-blocks.py` damages 66,000 separate blocks, and the reports included 16,385 matching ones. With 1,000 they are exact. So was the report of an ordinary forced promotion, also after a power loss.

@@ -14,3 +14,5 @@ or the node was rejected for a missed write.
 **Tests.** Two cases of `TestDecideOnEvidenceOfEarlierFormats`, and the finder's script.
 
 **A failed attempt.** The first version required the image to be marked as replaced. A returning original is not, because it matches every checksum that counts.
+
+**Expected failure.** `L127-returned-image-with-equal-crc32c.py` gets EIO for one such block. A block whose versions have different CRC32Cs is served.

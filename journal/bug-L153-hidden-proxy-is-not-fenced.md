@@ -9,3 +9,5 @@
 **Why it is open.** In two histories, a hidden process connects as QEMU does, and ends without `NBD_CMD_DISC`. The role moves away and back, and another hidden process of the same user connects.
 In one, a hook has killed the VM and started it again, and it must write. In the other, both processes are the proxy's, and it must not. Counting hidden clients as forwarded would take the disk from the first VM, so that was not built.
 A node in the group that `/proc`'s option `gid` names sees the processes.
+
+**Expected failure.** `L153-hidden-proxy-is-not-fenced.py` shows it. Without `hidepid`, the VM is fenced.

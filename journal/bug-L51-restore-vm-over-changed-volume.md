@@ -17,3 +17,5 @@ It is admitted if its positions are those of a stop with the current count. With
 
 **Left.** Writes before the latest reboot or promotion go unnoticed if the save is also that old and its stop is not in this node's record. Refusing those VMs would end `virsh save` across a reboot or a switchover.
 Telling them apart needs the stop and a write count in the replicated, durable metadata, which was not tried. On NBD, a restored VM sends the same messages as one that boots.
+
+**Expected failure.** `L51-restored-nbd-vm.py` restores a Linux guest on NBD, which overwrites a later VM's block. On vhost-user it does not. A reboot or a promotion in between was not tried.

@@ -17,3 +17,5 @@ no content tells its old blocks from later writes under restored metadata.
 **What remains.** The replay of logged writes still overwrites a conflicting block that it cannot keep. That is limited to the blocks in the group log, and an ordinary crash of a sole node depends on it.
 
 **Tests.** `TestUnexplainedBytesStayUntilQuarantineHasRoom`, `TestAcceptedImageIsOverwrittenDespiteFullQuarantine`, and the history "A verify postpones a repair until it can keep the bytes", which had required the overwrite.
+
+**Expected failure.** `L55-replay-without-quarantine.py` lets the replay overwrite four foreign blocks beside a read-only quarantine. A writable one keeps them.

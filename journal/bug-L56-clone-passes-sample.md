@@ -14,3 +14,5 @@ After a reboot, no repair destroys a clone's data either, since it [waits for th
 **What remains.** After a reboot, a clone that passes the sample is not refused, and a guest's write replaces its block unread. The kernel then shows nothing that tells it from the image, and reading every image before each boot's start would prolong an outage by hours.
 
 **Test.** `TestCloneThatIsAttachedWithoutRebootIsReadInFull`.
+
+**Expected failure.** `L56-clone-passes-sample.py` reboots b with such a clone, and a guest then writes its 320 MiB. Without the reboot, nothing is lost.

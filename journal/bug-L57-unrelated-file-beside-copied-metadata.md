@@ -15,3 +15,5 @@
 The repair of such a file [waits for the quarantine](bug-L55-repair-with-full-quarantine.md), except in the blocks whose writes the node has missed.
 
 **Tests.** `TestUnrelatedFileBesideCopiedMetadataIsRefused`, `TestUnrelatedFileBesideUnusableCopiedMetadataIsRefused`.
+
+**Expected failure.** `L57-unrelated-file-beside-restored-metadata.py` loses the 64 MiB of such a file that do not fit the quarantine. After a reboot, nothing is lost.

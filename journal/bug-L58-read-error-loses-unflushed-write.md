@@ -19,3 +19,5 @@ showed that the model lacked the code's condition that an unreadable synced writ
 **A further cost.** A read also fails if the peer was without power when the write started, so that no guest saw it succeed (`TestRandomFaults`, seed 7300305 on 68d94d3).
 Letting the peer's copy stand where its log lacks the record was tried, and loses an acknowledged write if that one log file is damaged, which leaves the same evidence (`TestWriteSurvivesReadErrorBesideRolledBackLog`).
 So the oracle allows that failed read.
+
+**Expected failure.** `L58-write-listed-only-by-readable-node.py` rolls back the log of the unreadable node, and the survivor serves the flushed version. With that log intact, the read fails.

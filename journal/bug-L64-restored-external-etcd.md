@@ -15,3 +15,5 @@ Each write is also conditional on that revision. The cluster's own revision woul
 The state changes about every 5 s, so this takes a backup from the last seconds before that node lost the witness. `renew-incarnation` is still required for it.
 
 **Test.** `TestRestoreOfExternalEtcdStartsNewIncarnation`.
+
+**Expected failure.** `L64-restore-unseen-by-excluded-node.py` restores a real etcd to just after b lost its link, and b serves old data. After `renew-incarnation` it does not.

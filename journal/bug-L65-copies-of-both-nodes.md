@@ -18,3 +18,5 @@ In the second case, these histories give the copies and the witness the same sta
 **Not tried.** Watching the originals' status keys would close the 6 s. It would delay every recovery from a power loss of both nodes by 8 s, and the copies overwrite those keys themselves.
 
 **Tests.** `internal/membership/moved_pair_test.go`. The change only refuses connections, which the membership model already does at will, so that is unchanged.
+
+**Expected failure.** `L65-copies-of-both-nodes.py` copies both nodes after a clean stop, and an original and a copy then accept writes alternately. A copy of one node does not serve. Copies with the same `peer_address` were not tried.

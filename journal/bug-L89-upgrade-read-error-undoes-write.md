@@ -20,3 +20,5 @@ L70's script has the first history as its variant `bad-sector`, and requires the
 **Cost.** Such a bad sector needs `repair --accept-loss`. A clean stop of 0.2.1 avoids the case.
 
 **Test.** Two cases of `TestDecideOnEvidenceOfEarlierFormats`; I saw the first fail without the fix. My first attempt lacked the second, and the finder's script then found the readable block rejected. It passes now.
+
+**Expected failure.** `L89-bad-sector-after-upgrade.py` gets EIO for the bad sector. After a clean stop it is repaired.

@@ -16,3 +16,5 @@ A node that has VMs and no `on_promote` warns. That is no problem, because an op
 libvirt knows the reason, but forgets a transient domain, so the hook would need a permanent listener for its events.
 
 **Tests.** `TestCrashIsAProblemAndPowerOffIsNot`, `TestKillOfAPausedVMIsACrash`, `TestVMsThatAnOperatorForcesOffAreNoProblem`, `TestVMWithoutHooksIsAWarning`.
+
+**Expected failure.** `O04-paused-vm-killed-without-daemon.py` kills a paused VM while the daemon is down, and no problem names it. One names a VM that was running.

@@ -11,3 +11,5 @@
 **Test.** `TestRestoredGuestSeesAResizeAndIsRefusedAfterAWrite`.
 
 **Left.** After a reboot or on the other node there is no recorded stop, so the VM gets one announcement, which QEMU 7.2 does not pass on. A made-up capacity would force it, but the guest could act on that.
+
+**Expected failure.** `O31-resize-lost-by-save.py` restores the VM on the other node, where it keeps the old size. On the same node it sees the new one.

@@ -7,3 +7,5 @@
 **Cause.** The fix for [O14](bug-O14-equal-serial-numbers.md) gives each new long name a digest, and an import does not learn the source's serial number.
 
 **Rejected.** With a digest only for the second of two names that begin alike, the order of the imports would decide, and a guest's path could lead to its other disk. Undoing O14 does the same. A fix needs an option or a protocol that carries the serial number.
+
+**Expected failure.** `O66-moved-volume-changes-serial.py` shows it. A short name keeps its serial number.

@@ -28,3 +28,5 @@ or a clean exit. A control message takes one more round trip. Requests are unaff
 
 **Tests.** `TestStoppedDeviceSurvivesDaemonRestarts`, `TestDaemonIsKilledDuringControlMessages`, `TestKeptConnectionIsFencedAfterFailover`, `TestReconnectingVMIsNotRefusedBehindSilentClient`,
 `TestStatusNamesVMThatReconnectsWithoutHandshake`, and those of `internal/fdstore`.
+
+**Expected failure.** `S31-paused-vm-loses-disk.py` kills the daemon and its helper beside a paused VM, whose writes then hang. If the helper survives, they complete.

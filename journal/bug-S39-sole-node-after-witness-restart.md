@@ -18,3 +18,5 @@ since a backup of a data directory can contain the run directory.
 - Three members that restart together, or two beside a dead one, still get a new ID. A member that runs on can accept writes before the others have compared their revisions, so the revision proves nothing there. No other rule was tried.
 
 **Test.** `TestOnlyMemberKeepsIncarnationUnlessItMayHaveLostState`.
+
+**Expected failure.** `S39-sole-node-after-witness-reboot.py` reboots the only member, and the sole node does not serve within 30 s. After a mere restart it does. Three members were not tried.

@@ -17,3 +17,5 @@ If the group log has no room, the discard first frees its other blocks, and trie
 
 **Tests.** `TestFullSoleNodeDiscardsLoggedWrite`, `TestDiscardFreesSpaceForWriteBackWhileGroupLogIsFull` and `TestPeerTakesOverFromFullSoleNode`.
 The finder's script now stops in its set-up, since a flush on the full node rightly fails. Without that flush, each of its halves passes, but it then stops the node that has taken over.
+
+**Expected failure.** `S42-small-discard-on-full-sole-node.py` gets ENOSPC for a discard that covers logged writes and frees one block. One that frees 16 MiB succeeds.

@@ -14,3 +14,5 @@ With the finder's script the write took 2.4 s, and 0.8 s with a limit of 0.5 s. 
 **Test.** `TestQueuedZeroingsShareOneMaxDelay`.
 
 **Rejected.** Adding up the waits of all requests would fail the snapshot of any guest that writes sequentially for 2 s. So a deep queue of large writes can still exceed the limit on a slow disk.
+
+**Expected failure.** `S50-queued-writes-wait-for-snapshot.py` queues 128 writes over slow reads. A further write waited for 7 s, and the snapshot stayed ready.

@@ -11,3 +11,5 @@
 **What remains.** The data of a returning sparse volume can still fill the disk. That volume is listed, and can be deleted.
 
 **Test.** `TestRefusedReturningVolumeCanBeDeleted`.
+
+**Expected failure.** `S68-returning-sparse-volume-fills-disk.py` returns 320 MiB to a node with 256 MiB, and another volume's write gets ENOSPC. With enough space it succeeds.

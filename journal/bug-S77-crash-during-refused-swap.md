@@ -16,3 +16,5 @@ The new process cannot tell a swap that was refused from one that is delayed in 
 **Rejected on paper.** Mirroring beside the pending swap, with durable writes and reads of the witness as a lease. It changes who may write, for a case that needs the operator anyway.
 
 **Test.** `TestFullWitnessLeavesNoExclusionPending` in `internal/membership`. The membership model has no full witness, and the change only delays a swap, so it is unchanged.
+
+**Expected failure.** `S77-crash-during-exclusion-beside-full-witness.py` holds the exclusion back on the network, kills the primary, and fills the witness. No node serves within 30 s, whereas one does beside a witness with space.

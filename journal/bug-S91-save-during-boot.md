@@ -13,3 +13,5 @@ The save then stops no device, so it has QEMU's old index.
 - To close at the stop: a reset then looks like a pause, and QEMU 7.2 does not reconnect a stopped device.
 - To drop `CONFIGURE_MEM_SLOTS` for such a QEMU: a running VM with over 8 regions would lose its disk.
 - To undo the fix for L124: that bug writes wrong bytes unnoticed, whereas this one loses the memory of a VM that is booting, and leaves its disk intact.
+
+**Expected failure.** `S91-save-during-boot.py` shows it, with QEMU's reconnection slowed to 5 s. Without the DIMM, the save is restored.

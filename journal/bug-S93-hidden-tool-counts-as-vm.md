@@ -14,3 +14,5 @@
 For the same reason, a hidden VM on the plain NBD name gets a read-only export beside such a reader.
 
 **Test.** `TestOwnerThatMayBeAToolKeepsTheVolumeOnlyOnceItHasWritten`.
+
+**Expected failure.** `S93-hidden-tool-is-refused-a-reused-name.py` shows the refusal of the reused name. Without `hidepid`, the command succeeds.

@@ -80,11 +80,12 @@ def copy_file(source, target):
 
 
 class Proxy:
-    """A loopback TCP proxy. While is_cut is true, it forwards nothing."""
+    """A loopback TCP proxy. While is_cut is true, it forwards nothing. It cuts itself once should_cut() is true before a transfer."""
 
     def __init__(self, target_address):
         host, port = target_address.split(":")
         self.target, self.is_cut, self.generation = (host, int(port)), False, 0
+        self.should_cut = lambda: False
         self.listener = socket.create_server((host, 0))
         self.address = f"{host}:{self.listener.getsockname()[1]}"
         threading.Thread(target=self.accept_connections, daemon=True).start()
@@ -116,6 +117,8 @@ class Proxy:
         try:
             while True:
                 data = source.recv(1 << 18)
+                if self.should_cut():
+                    self.set_cut(True)
                 while self.is_cut:
                     time.sleep(0.02)
                 if not data or generation != self.generation:
@@ -304,7 +307,8 @@ class Pair:
 
     def is_in_sync(self):
         return (
-            all((s := node.get_status()).get("state") == "in-sync" and s["would_take_over"] for node in self.nodes) and self.find_primary()
+            all((s := node.get_status()).get("state") == "in-sync" and s.get("would_take_over", s["can_fail_over"]) for node in self.nodes)
+            and self.find_primary()
         )
 
     def wait_in_sync(self, timeout=40):
