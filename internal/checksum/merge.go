@@ -35,6 +35,8 @@ type mergeResult struct {
 	hasNewVersion bool
 	// isDeficient marks each file that lacks a usable copy of a stored page.
 	isDeficient [fileCount]bool
+	// isOnlyInMirror marks each stored page whose only usable copy is in the second file.
+	isOnlyInMirror [pagesPerSegment]bool
 	// readErr means that a page may exist in a copy that is unreadable now. There is no output.
 	readErr error
 	// lossErr is why a stored page was unusable in both files.
@@ -101,6 +103,7 @@ func (m *merge) loadPage(pageInSegment int) (hasCopy bool) {
 			continue
 		}
 		m.generation = max(m.generation, content.getGeneration()+1)
+		m.isOnlyInMirror[pageInSegment] = fileIndex == 1 && selected == nil && state.isStored()
 		if selected == nil || state.prefers(content, selected) {
 			selected = content
 		}

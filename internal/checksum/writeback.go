@@ -3,6 +3,7 @@ package checksum
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 )
 
@@ -226,9 +227,25 @@ func (w *writeBack) writePages() {
 	table.generation, w.target.readFailureCount = max(table.generation, m.generation), 0
 	w.hasCopies = true
 	w.serveWaiters()
-	table.storeSpan(m.listFilesToWrite(), m.span, m.output.buffer, func(durableCount int, err error) {
-		w.finishWriteBack(durableCount > 0 || !m.hasNewVersion, err)
+	w.copyFromMirror(m.span.first, func() {
+		table.storeSpan(m.listFilesToWrite(), m.span, m.output.buffer, func(durableCount int, err error) {
+			w.finishWriteBack(durableCount > 0 || !m.hasNewVersion, err)
+		})
 	})
+}
+
+// copyFromMirror gives the first file each page, from the index first on, that only a deficient mirror holds.
+// That mirror is written first, and a power loss would otherwise tear the page's only usable copy.
+func (w *writeBack) copyFromMirror(first int, done func()) {
+	m := w.merge
+	offset := slices.Index(m.isOnlyInMirror[first:], true)
+	if offset < 0 || !m.isDeficient[1] {
+		done()
+		return
+	}
+	span := pageSpan{m.span.segmentIndex, first + offset, first + offset + 1}
+	// After an error the write-back goes on, as it does when a whole file fails. It writes this page again.
+	w.table.writeSpan([]int{0}, span, m.copies[1].buffer, func(int, error) { w.copyFromMirror(span.end, done) })
 }
 
 // finishWriteBack applies the merge if isDurable. Otherwise the states still name the
