@@ -79,6 +79,9 @@ func (p *mediumPair) requireRefusal(message string) {
 		require.False(p.t, isInSync, "node b uses the disk")
 		return strings.Contains(pairtest.ReadText(process.LogPath)+strings.Join(p.GetStatus(nodeA).Problems, "\n"), message)
 	})
+	if strings.Contains(pairtest.ReadText(process.LogPath), "\ntwindisk: ") {
+		<-process.Exited // It holds the superblock's lock until then.
+	}
 	requireImage(p.t, p.Pair, p.imagePath, before)
 }
 
