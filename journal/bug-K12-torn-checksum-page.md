@@ -1,6 +1,6 @@
 # K12: a damaged checksum page and a torn twin fail reads of intact blocks
 
-**Suspected by** a model that reviewed the checkers ([fourth review](checker-review.md)). **State:** open, after a failed attempt.
+**Suspected by** a model that reviewed the checkers ([fourth review](checker-review.md)). **State:** open, after two failed attempts. One way to it is closed.
 
 **How it shows.** A sole node has lost one page in both checksum files. Reads of its intact blocks fail, also once the peer is back. The page's 1,016 blocks, which had all been written alone, are reported as `no-good-copy`.
 
@@ -10,4 +10,13 @@ A write-back reads both copies, and writes a deficient one first. So the twin mu
 **Tried.** Where both copies fail their CRC but have a current header, the table kept the entries in which they agree, apart from zeros. `TestTableMatchesModel/damage_and_lost_writes/17` then returned a wrong checksum,
 probably because both copies had kept the same old sector. An old checksum can make the excluded peer's copy replace an intact one, which is worse than a failed read, so the change was dropped.
 
-**Next step.** Only evidence that a CRC confirms is safe: a combination of the two copies' sectors that matches either CRC, or a third copy of each page.
+The second attempt combined the 512-byte sectors of both copies in all 256 ways, and used a combination whose CRC matched. It recovered 56 of the 112 pairs of a tear and a damaged sector, and passed the model test.
+But it can rebuild a version that was abandoned. A power loss tears generation 2 in the first file. The next write-back assigns generation 2 again, with a later checksum, and fails on that file.
+Once the mirror is damaged, the torn copy's header and the mirror's other sectors form a valid page with the earlier checksum. A unit test showed that page, so this change was dropped too.
+
+**Fixed part.** If each file lacked another page of one segment, a write-back wrote the mirror first, and a power loss could tear a page that only it held. Such pages are now copied to the first file before.
+That costs a write and a sync for each, only in this state. `TestPowerLossDuringWriteBackKeepsOnlyCopiesInBothFiles` shows it.
+After a failed write of one file, the other is still overwritten. Otherwise one bad sector would stop write-back, and then the guests.
+
+**Next step.** The combination needs generations that are never assigned twice, and still recovers only half of the cases. All of them need a CRC in each sector, or a third copy of each page.
+The log cannot rebuild a page, since it is trimmed.

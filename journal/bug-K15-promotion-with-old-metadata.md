@@ -12,7 +12,9 @@ Reads were also suspected of failing on a node without metadata whose listed pee
 **Why the reads must fail.** These two histories leave the same image, metadata, peer and witness:
 
 1. The sole node writes and flushes X, and its metadata is then rolled back to before that write. X should be served.
-2. The sole node writes other blocks, its metadata is rolled back in the same way, and damage puts X into this block. X must not be served.
+2. The sole node rewrites as many other blocks with their old content, its metadata is rolled back in the same way, and damage puts X into this block. X must not be served.
+
+Both were run on the real programs. The images were byte-identical, and so were the problems in `status`. The image's change time is later than the metadata's in both.
 
 Whatever the node stores about X in its data directory goes back with the rollback. The image is raw, so it has no room for evidence, and the peer is away.
 That leaves the witness, which would need the checksum of each degraded write before its acknowledgement, and is on no write path by design. So the choice stays with the operator: `repair --accept-loss` serves the blocks.
