@@ -189,6 +189,8 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content r
 		if err != nil || !isBlank {
 			content = replicas.Forgotten
 		}
+	} else if entry.ReadySize > 0 && check.isAccepted && c.mayHoldOwnWrites(entry, check.omitAcceptance()) {
+		content = replicas.Overwritable // The operator may have accepted the node's own image.
 	}
 	// If the metadata is lost, nothing vouches for the image.
 	entry.IsOriginReplaced = entry.IsOriginReplaced || c.wasOrigin(entry) || c.isOriginMissing(entry, image)
@@ -233,6 +235,11 @@ func (c *Catalog) mayHoldOwnWrites(entry Entry, check imageCheck) bool {
 	}
 	// Any other volume returns from the peer, and no further promotion accepts this image in its place.
 	return isListed || !check.isAccepted && check.recordedIdentity != ""
+}
+
+func (k imageCheck) omitAcceptance() imageCheck {
+	k.isAccepted = false
+	return k
 }
 
 func (c *Catalog) hasMetadata(t *task.Task, id uint64) (exists bool, err error) {

@@ -23,7 +23,7 @@ func (b *Block) overwriteFrom(source Side, required Version) (Decision, checksum
 		decision.Cause, decision.IsDamaged[source.GetOpposite()] = divergence.ReadError, true
 	case good.Sets.Has(blockset.Accepted):
 		decision.Cause, decision.KeepsOverwritten = divergence.Unverified, true
-	case !target.isBlank():
+	case !target.isBlank(), target.IsOverwritePermitted && !target.holds(checksum.Zero): // An accepted image may be the node's own.
 		decision.KeepsOverwritten = !b.holdsKnownVersion(source.GetOpposite()) && !faultpoint.IsActive("discard-unexplained-bytes")
 		if !target.isExplainedByWrite(good) && !faultpoint.IsActive("silent-merge-repair") {
 			decision.Cause, decision.IsDamaged[source.GetOpposite()] = divergence.ChecksumMismatch, true

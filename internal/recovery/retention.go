@@ -12,7 +12,7 @@ import (
 // or if they cannot be an acknowledged write.
 func (b *Block) RequiresKeeping(decision Decision) bool {
 	target := &b.Sides[decision.Source.GetOpposite()]
-	isPermitted := target.IsOverwritePermitted && target.Sets.Has(blockset.Restored)
+	isPermitted := target.IsOverwritePermitted && target.Sets.Has(blockset.Defects)
 	return decision.Action == Overwrite && decision.KeepsOverwritten && decision.Cause == divergence.ChecksumMismatch &&
 		!isPermitted && !target.HasKnownHistory && !b.mayHoldUnlistedWrite()
 }

@@ -28,6 +28,8 @@ const (
 	NeedsResync
 	// Forgotten is NeedsResync for an image that may hold the volume's writes, whose metadata the node has lost.
 	Forgotten
+	// Overwritable is NeedsResync for an image that an operator has accepted. It is never served, but the resync keeps and reports its differing bytes.
+	Overwritable
 )
 
 // Create initializes the metadata of a volume of sizeBytes, with a log that starts after minOffset.
@@ -43,8 +45,9 @@ func (r *Replica) Create(t *task.Task, sizeBytes int64, content Content, minOffs
 		return err
 	}
 	switch content {
-	case NeedsResync:
+	case NeedsResync, Overwritable:
 		r.state.Sets.Add(blockset.Outdated, r.GetBlocks())
+		r.state.IsOverwritePermitted = content == Overwritable
 	case Forgotten:
 		r.state.Sets.Add(blockset.Defects, r.GetBlocks())
 	}
