@@ -13,9 +13,10 @@ A node no longer keeps a block twice, so a clone that it has saved at its start 
 
 **Cost.** With a full quarantine, a damaged block has one good copy until an operator makes room. An image that was restored without its checksums, and differs in more than 256 MiB, needs an operator:
 no content tells its old blocks from later writes under restored metadata.
+That broke ordinary restores, so [S100](bug-S100-large-restore-stops-at-quarantine.md) limits the waiting to a node that may have forgotten writes.
 
 **What remains.** The replay of logged writes still overwrites a conflicting block that it cannot keep. That is limited to the blocks in the group log, and an ordinary crash of a sole node depends on it.
 
-**Tests.** `TestUnexplainedBytesStayUntilQuarantineHasRoom`, `TestAcceptedImageIsOverwrittenDespiteFullQuarantine`, and the history "A verify postpones a repair until it can keep the bytes", which had required the overwrite.
+**Tests.** `TestUnexplainedBytesStayUntilQuarantineHasRoom`, `TestAcceptedImageIsOverwrittenDespiteFullQuarantine`, and the history "After a reboot of both nodes, it postpones the repair until it can keep them".
 
 **Expected failure.** `L55-replay-without-quarantine.py` lets the replay overwrite four foreign blocks beside a read-only quarantine. A writable one keeps them.

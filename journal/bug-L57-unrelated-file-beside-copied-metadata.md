@@ -12,7 +12,7 @@
 (`TestFileByFileRestoreWithoutRebootNeedsNoOperator`). The checksum table of such a restore is intact, so the file must now hold some of its data. Without usable state files, the file is refused until `accept-image`.
 
 **What remains.** The exemption of a log that the run directory has repaired stays: see [S79](bug-S79-restored-directory-is-refused.md). A restored image whose blocks have all changed since, and an unrelated file, both match no checksum.
-The repair of such a file [waits for the quarantine](bug-L55-repair-with-full-quarantine.md), except in the blocks whose writes the node has missed.
+Such a file is [repaired like a restored image](bug-S100-large-restore-stops-at-quarantine.md), and saved as far as the quarantine has room.
 
 **Tests.** `TestUnrelatedFileBesideCopiedMetadataIsRefused`, `TestUnrelatedFileBesideUnusableCopiedMetadataIsRefused`.
 
