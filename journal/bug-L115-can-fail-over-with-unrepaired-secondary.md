@@ -8,6 +8,9 @@
 
 **Fix.** It is false while an unrepaired report names the secondary, or no single node. `would_take_over` and the takeover are unchanged.
 
-**Cost.** `CannotFailOver` fires until such a range is repaired, also if both copies are bad.
+**Cost.** `CannotFailOver` fires until such a range is repaired.
+
+**Too strict at first.** The flag was also false for a block with no good copy on either node, which a failover cannot make worse. The scripts of L23 and L68 then never saw a recovered pair.
+`TestFailoverIsSafeBesideBlockThatIsLostOnBothNodes` shows that case.
 
 **Test.** `TestFailoverIsUnsafeWhileSecondaryHasUnrepairedBlock`.

@@ -89,7 +89,10 @@ func (p *Pair) addFailoverRisks(status *admin.Status) {
 	status.CanFailOver = status.WouldTakeOver && !isUnchecked && status.DeferredVolumeCount == 0
 	if status.CanFailOver && status.UnrepairedDivergences > 0 {
 		status.CanFailOver = !slices.ContainsFunc(p.reporter.ListReports(), func(report divergence.Report) bool {
-			return !report.IsSettled() && (report.DamagedNode == nil || *report.DamagedNode == secondary)
+			if report.DamagedNode == nil { // A failover changes nothing for a block whose reads fail on both nodes.
+				return !report.IsSettled() && report.Cause != divergence.NoGoodCopy
+			}
+			return !report.IsSettled() && *report.DamagedNode == secondary
 		})
 	}
 	if status.DeferredVolumeCount == 0 || status.UnrepairedDivergences == 0 {

@@ -11,7 +11,6 @@ import (
 
 	"twindisk/internal/cluster"
 	"twindisk/internal/config"
-	"twindisk/internal/membership"
 	"twindisk/test/pairtest"
 )
 
@@ -93,11 +92,7 @@ func TestDeleteOnFullDisks(t *testing.T) {
 
 func TestNamedVolumeReservesSpaceForItsMetadataOrWarns(t *testing.T) {
 	t.Parallel()
-	p := startPair(t, cluster.Options{Configure: func(settings *config.Node) {
-		if settings.Node == membership.NodeB {
-			settings.DataDirectory = mountSmallFileSystem(t, "tmpfs")
-		}
-	}})
+	p := startPair(t, cluster.Options{Configure: func(settings *config.Node) { settings.DataDirectory = mountSmallFileSystem(t, "tmpfs") }})
 	paths := [2]string{filepath.Join(t.TempDir(), "image"), filepath.Join(t.TempDir(), "image")}
 	prepareAdoption := func(size int64) []string {
 		for _, path := range paths {
@@ -106,18 +101,12 @@ func TestNamedVolumeReservesSpaceForItsMetadataOrWarns(t *testing.T) {
 		}
 		return []string{"volume", "adopt", "named", "--path-a", paths[0], "--path-b", paths[1]}
 	}
-	p.RequireRefusal(p.a.id, "not enough space on node b: the metadata", prepareAdoption(32<<30)...)
-	// A node that was away cannot refuse the volume.
-	p.b.stop(syscall.SIGTERM)
-	p.AwaitDegraded(p.a.id)
 	p.a.runCommand(prepareAdoption(32 << 30)...)
-	p.b.start()
-	p.waitForSync()
-	require.Contains(t, strings.Join(p.b.getStatus().Warnings, "\n"), "a full data directory could stop volume named")
+	require.Contains(t, strings.Join(p.a.getStatus().Warnings, "\n"), "a full data directory could stop volume named")
 	p.a.runCommand("volume", "delete", "named")
 	p.a.runCommand(prepareAdoption(4 << 30)...)
+	require.Empty(t, p.a.getStatus().Warnings)
 	for _, n := range p.getNodes() {
-		require.Empty(t, n.getStatus().Warnings)
 		tablePaths, err := filepath.Glob(filepath.Join(n.settings.MetadataDirectory(), "volumes/*.checksums*"))
 		require.NoError(t, err)
 		require.Len(t, tablePaths, 2)

@@ -23,3 +23,16 @@ func TestFailoverIsUnsafeWhileSecondaryHasUnrepairedBlock(t *testing.T) {
 		c.awaitSafeFailover()
 	})
 }
+
+func TestFailoverIsSafeBesideBlockThatIsLostOnBothNodes(t *testing.T) {
+	runChecked(t, 2, func(r *checkedRun) {
+		b := r.drawColdBlock()
+		r.flipBit(nodeA, b)
+		r.flipBit(nodeB, b)
+		require(r.readBlock(b) != nil, "the damaged block %d of %s was served", b.index, b.volume)
+		require(r.RunUntil(time.Minute, func() bool {
+			status := r.getStatus(r.primary)
+			return status.UnrepairedDivergences > 0 && status.CanFailOver
+		}), "the primary has the status %+v", r.getStatus(r.primary))
+	})
+}
