@@ -39,9 +39,6 @@ func (c *Catalog) checkSpaceEverywhere(t *task.Task, entry Entry) error {
 
 // checkSpace refuses entry unless it fits beside the other volumes that are being initialized.
 func (c *Catalog) checkSpace(t *task.Task, entry Entry) error {
-	if err := c.checkMetadataSpace(t, entry); err != nil {
-		return err
-	}
 	requiredBytes, medium := c.countUnallocated(t, entry)
 	if requiredBytes == 0 {
 		return nil
@@ -66,27 +63,6 @@ func (c *Catalog) checkSpace(t *task.Task, entry Entry) error {
 			c.Self, entry.Provisioning, entry.Name, humanize.IBytes(uint64(requiredBytes)), path, humanize.IBytes(uint64(usableBytes)))
 	}
 	return nil
-}
-
-// checkMetadataSpace refuses entry unless the node can reserve the metadata of the range that it adds. A sparse image beside the metadata has no reserve.
-func (c *Catalog) checkMetadataSpace(t *task.Task, entry Entry) error {
-	previous, _ := c.file.FindByID(entry.ID)
-	if entry.Size <= previous.Size {
-		return nil
-	}
-	if entry.Provisioning == admin.Sparse {
-		images, imagesErr := c.statFile(t, c.VolumeDirectory)
-		if metadata, err := c.statFile(t, c.MetadataDirectory); err != nil || imagesErr != nil || images.Medium == metadata.Medium {
-			return nil
-		}
-	}
-	requiredBytes := replicas.GetMaxMetadataBytes(entry.Size - previous.Size)
-	usableBytes, err := c.GetUsableBytes(t, c.MetadataDirectory)
-	if err == nil && requiredBytes > usableBytes {
-		err = fmt.Errorf("not enough space on node %s: the metadata of volume %s needs %s in %s, which can spare %s: free space there",
-			c.Self, entry.Name, humanize.IBytes(uint64(requiredBytes)), c.MetadataDirectory, humanize.IBytes(uint64(usableBytes)))
-	}
-	return err
 }
 
 // checkReturningSpace refuses a thick volume that would fill the disk of a node that serves alone.

@@ -64,20 +64,3 @@ func TestDeletionRemovesVolumeFromQuarantine(t *testing.T) {
 	require.Len(t, paths, 1)
 	require.Contains(t, paths[0], "vm01.offset-0.")
 }
-
-func TestVolumeWhoseMetadataDoesNotFitIsRefused(t *testing.T) {
-	t.Parallel()
-	p := pairtest.Start(t, 0, 0)
-	p.StopNodes(syscall.SIGTERM, nodeB)
-	metadataPath := p.GetPath(nodeB, "metadata")
-	require.NoError(t, os.Rename(metadataPath, metadataPath+".old"))
-	require.NoError(t, os.Mkdir(metadataPath, 0o700))
-	runTool(t, "mount", "-t", "tmpfs", "-o", "size=256M", "tmpfs", metadataPath)
-	t.Cleanup(func() { require.NoError(t, syscall.Unmount(metadataPath, syscall.MNT_DETACH)) })
-	p.StartNodes(nodeB)
-	p.AwaitInSync()
-	paths := [2]string{createFile(t, nil), createFile(t, nil)}
-	require.NoError(t, os.Truncate(paths[nodeA], 200<<30))
-	p.RequireRefusal(nodeA, "not enough space on node b: the metadata", "volume", "adopt", "vm", "--path-a", paths[nodeA], "--path-b", paths[nodeB])
-	require.Empty(t, p.GetStatus(nodeA).Volumes)
-}
