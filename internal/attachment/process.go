@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -16,7 +17,9 @@ var (
 	// Every program that is built on QEMU's block layer reconnects to an NBD server, and repeats its requests.
 	reconnectingPattern = regexp.MustCompile(`^qemu-`)
 	// These tools of libnbd negotiate as QEMU does, but neither reconnect nor forward.
-	libnbdToolPattern = regexp.MustCompile(`^nbd(copy|dump|info)$`)
+	libnbdToolPattern  = regexp.MustCompile(`^nbd(copy|dump|info)$`)
+	pidfileNamePattern = regexp.MustCompile(`/vms/([^/]+)\.pid$`)
+	domainNamePattern  = regexp.MustCompile(`^guest=((?:[^,]|,,)+)`)
 )
 
 // Process identifies a process within one boot.
@@ -59,6 +62,8 @@ type Client struct {
 	MayBeTool bool
 	// IsLibvirtDomain means that the program has the argument with which libvirt names its QEMU.
 	IsLibvirtDomain bool
+	// VMName is the name by which the shipped hooks know the process, or empty.
+	VMName string
 	// Reconnects means that the program may reconnect without telling its user.
 	Reconnects bool
 	// UsesQualifiedName means that the client has named the volume by FormatQualifiedName.
@@ -96,6 +101,7 @@ func IdentifyClient(pid int) Client {
 	executable, _ := process.Executable()
 	arguments, _ := process.CmdLine()
 	client.IsLibvirtDomain = slices.ContainsFunc(arguments, func(argument string) bool { return strings.HasPrefix(argument, "guest=") })
+	client.VMName = parseVMName(arguments)
 	for _, path := range append([]string{status.Comm, executable}, arguments[:min(1, len(arguments))]...) {
 		name := filepath.Base(path)
 		client.IsHypervisor = client.IsHypervisor || hypervisorPattern.MatchString(name)
@@ -103,6 +109,23 @@ func IdentifyClient(pid int) Client {
 		client.isLibnbdTool = client.isLibnbdTool || libnbdToolPattern.MatchString(name)
 	}
 	return client
+}
+
+// parseVMName returns the name in the -pidfile argument of the hook qemu-vms, or else in the -name argument of libvirt.
+func parseVMName(arguments []string) (name string) {
+	const maxNameLength = 255
+	for index := 1; index < len(arguments); index++ {
+		option, value := arguments[index-1], arguments[index]
+		if match := pidfileNamePattern.FindStringSubmatch(value); option == "-pidfile" && match != nil {
+			name = match[1]
+		} else if match := domainNamePattern.FindStringSubmatch(value); option == "-name" && match != nil && name == "" {
+			name = strings.ReplaceAll(match[1], ",,", ",")
+		}
+	}
+	if len(name) > maxNameLength || strings.Contains(name, "\n") || !utf8.ValidString(name) {
+		return ""
+	}
+	return name
 }
 
 // AssumeHypervisor makes a process that /proc hides count as a hypervisor. It serves a client that behaves as QEMU does.

@@ -58,6 +58,10 @@ type record struct {
 type latestVM struct {
 	Process
 	IsHypervisor bool `json:"is_hypervisor"`
+	// Name is the VMName of the Client.
+	Name string `json:"name,omitzero"`
+	// HasUnplugged means that the process has closed the volume while it still ran.
+	HasUnplugged bool `json:"has_unplugged,omitzero"`
 }
 
 type owner struct {

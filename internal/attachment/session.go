@@ -66,6 +66,9 @@ func (s *session) Close(hasDetached bool) {
 		if r.record.Owner.UsesNBD && r.isLatestVM(s.client) { // Only NBD detaches by a request.
 			r.record.IsDiskRunning = false
 		}
+		if r.isLatestVM(s.client) {
+			r.record.VM.HasUnplugged = !r.record.IsDiskRunning && !s.client.isExiting() && s.client.isRunning()
+		}
 		r.storeOrWarn()
 	}
 }
@@ -162,7 +165,7 @@ func (r *Registry) grantNBD(client Client) error {
 	wasWriter := slices.Contains(r.record.Writers, client.Process)
 	r.record.addConnection(client)
 	if client.IsVM() && r.isLatestVM(client) {
-		r.record.StaysOff, r.record.IsDiskRunning = !r.record.ExpectsRestart, true
+		r.record.StaysOff, r.record.IsDiskRunning, r.record.VM.HasUnplugged = !r.record.ExpectsRestart, true, false
 	}
 	if wasWriter {
 		r.storeOrWarn()
@@ -203,6 +206,9 @@ func (s VhostSession) describeOwner(lacksStamp bool) *owner {
 
 func (s VhostSession) resumeOwnership(lacksStamp bool) {
 	s.registry.record.Owner = s.describeOwner(lacksStamp)
+	if s.registry.isLatestVM(s.client) {
+		s.registry.record.VM.HasUnplugged = false
+	}
 	s.registry.storeOrWarn()
 	s.registry.recordAttachment(s.client, false)
 	s.isGranted.Store(true)

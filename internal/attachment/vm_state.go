@@ -4,6 +4,10 @@ package attachment
 type VMState struct {
 	// Process is that of the VM. The volumes of one VM have the same.
 	Process Process
+	// Name is the VMName of its Client.
+	Name string
+	// HasUnplugged means that the process has closed the volume while it still ran.
+	HasUnplugged bool
 	// SharingProcesses lists the hypervisors that have had the volume together with a reader, and the readers.
 	SharingProcesses []Process
 	// IsHypervisorAttached means that a hypervisor uses the volume, or is expected to reconnect.
@@ -34,6 +38,8 @@ func (r *Registry) GetVMState() VMState {
 	current, isOwned := r.record.Owner, r.isOwned()
 	return VMState{
 		Process:              r.record.VM.Process,
+		Name:                 r.record.VM.Name,
+		HasUnplugged:         r.record.VM.HasUnplugged,
 		SharingProcesses:     sharingProcesses,
 		IsHypervisorAttached: isOwned && current.IsHypervisor,
 		HasExited:            !isOwned && (current == nil || !current.isRunning()),
@@ -49,7 +55,7 @@ func (r *Registry) GetVMState() VMState {
 func (r *Registry) recordNewVM(client Client) {
 	isQEMUTool := client.Reconnects && client.StartTime != 0
 	if client.IsHypervisor || !isQEMUTool && !r.record.VM.IsHypervisor {
-		r.record.VM, r.record.ExpectsRestart = latestVM{Process: client.Process, IsHypervisor: client.IsHypervisor}, false
+		r.record.VM, r.record.ExpectsRestart = latestVM{Process: client.Process, IsHypervisor: client.IsHypervisor, Name: client.VMName}, false
 		r.record.HasVMFailed = false
 		r.watchLatestVM()
 	}

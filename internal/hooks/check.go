@@ -28,15 +28,15 @@ type vmList struct {
 	roleCount int
 }
 
-// StartChecks runs on_check periodically until Close. listPoweredOff returns the volumes whose VMs are off, and have not crashed.
-func (r *Runner) StartChecks(listPoweredOff func() []string) {
+// StartChecks runs on_check periodically until Close. getOffState selects the VMs that are off, and have not crashed.
+func (r *Runner) StartChecks(getOffState func() OffState) {
 	if len(r.config.OnCheck) == 0 {
 		return
 	}
 	r.wait.Go(func() {
 		for r.ctx.Err() == nil {
-			r.runCheck(listPoweredOff)
-			r.waitForNextCheck(listPoweredOff)
+			r.runCheck(getOffState)
+			r.waitForNextCheck(getOffState)
 		}
 	})
 }
@@ -50,7 +50,7 @@ func (r *Runner) NotifyNBDAttachment() {
 }
 
 // waitForNextCheck also runs the checks that follow NotifyNBDAttachment.
-func (r *Runner) waitForNextCheck(listPoweredOff func() []string) {
+func (r *Runner) waitForNextCheck(getOffState func() OffState) {
 	timeout := time.After(checkInterval)
 	for remainingCount := 0; ; {
 		var attachmentTimer <-chan time.Time
@@ -62,7 +62,7 @@ func (r *Runner) waitForNextCheck(listPoweredOff func() []string) {
 			remainingCount = attachmentCheckCount
 		case <-attachmentTimer:
 			remainingCount--
-			r.listVMs(listPoweredOff, false)
+			r.listVMs(getOffState, false)
 		case <-timeout:
 			return
 		case <-r.ctx.Done():
@@ -71,20 +71,20 @@ func (r *Runner) waitForNextCheck(listPoweredOff func() []string) {
 	}
 }
 
-func (r *Runner) runCheck(listPoweredOff func() []string) { r.listVMs(listPoweredOff, true) }
+func (r *Runner) runCheck(getOffState func() OffState) { r.listVMs(getOffState, true) }
 
 // listVMs runs on_check. Only a run that isPeriodic counts towards the two at which a waiting VM is a problem.
-func (r *Runner) listVMs(listPoweredOff func() []string, isPeriodic bool) {
+func (r *Runner) listVMs(getOffState func() OffState, isPeriodic bool) {
 	r.mutex.Lock()
 	list, expectsRunning, wereWaiting := vmList{roleCount: r.roleCount}, r.isPromoted && !r.isRoleRunning, r.vmList.waitingNames
 	previousVMs := r.vmList.vms
 	r.mutex.Unlock()
 	var output strings.Builder
-	poweredOff := listPoweredOff()
-	_, err := runProcess(r.ctx, r.config, invocation{event: checkEvent, arguments: r.config.OnCheck, environment: []string{formatPoweredOff(poweredOff)}, result: &output})
+	environment := getOffState().formatEnvironment()
+	_, err := runProcess(r.ctx, r.config, invocation{event: checkEvent, arguments: r.config.OnCheck, environment: environment, result: &output})
 	if err == nil {
 		// A VM that powers off during the check would look stopped.
-		list.vms, err = parseVMs(output.String(), expectsRunning && slices.Equal(poweredOff, listPoweredOff()))
+		list.vms, err = parseVMs(output.String(), expectsRunning && slices.Equal(environment, getOffState().formatEnvironment()))
 	}
 	for index, vm := range list.vms {
 		if vm.IsWaiting { // A VM that is booting has until the next check.

@@ -42,13 +42,18 @@ type invocation struct {
 	isRepeated bool
 }
 
-// newPromotion returns a run of on_promote that leaves the VMs of poweredOffVolumes off.
-func newPromotion(cfg *config.Node, term uint64, poweredOffVolumes []string) invocation {
-	return invocation{event: promoteEvent, arguments: cfg.OnPromote, environment: []string{formatTerm(term), formatPoweredOff(poweredOffVolumes)}}
+// OffState tells a hook which definitions are off: those that use one of Volumes, unless their name is in RequiredVMs.
+type OffState struct {
+	Volumes, RequiredVMs []string
 }
 
-func formatPoweredOff(volumes []string) string {
-	return "TWINDISK_POWERED_OFF_VOLUMES=" + strings.Join(volumes, " ")
+func (s OffState) formatEnvironment() []string {
+	return []string{"TWINDISK_POWERED_OFF_VOLUMES=" + strings.Join(s.Volumes, " "), "TWINDISK_REQUIRED_VMS=" + strings.Join(s.RequiredVMs, "\n")}
+}
+
+// newPromotion returns a run of on_promote that starts no VM which is off by offState.
+func newPromotion(cfg *config.Node, term uint64, offState OffState) invocation {
+	return invocation{event: promoteEvent, arguments: cfg.OnPromote, environment: append(offState.formatEnvironment(), formatTerm(term))}
 }
 
 func formatVMProcesses(cfg *config.Node) []string {

@@ -84,9 +84,9 @@ func NewRunner(cfg *config.Node, logger *slog.Logger) *Runner {
 }
 
 // NotifyPromoted starts on_promote. Call it once the volumes are served.
-// poweredOffVolumes names the volumes whose VMs the hook must not start.
-func (r *Runner) NotifyPromoted(term uint64, poweredOffVolumes ...string) {
-	r.queueRole(roleChange{invocation: newPromotion(r.config, term, poweredOffVolumes)})
+// offState selects the VMs that the hook must not start.
+func (r *Runner) NotifyPromoted(term uint64, offState OffState) {
+	r.queueRole(roleChange{invocation: newPromotion(r.config, term, offState)})
 }
 
 // NotifyDemoted starts on_demote.

@@ -49,19 +49,19 @@ func (f fixture) release() {
 
 func TestHookGetsFactsAndLiteralArguments(t *testing.T) {
 	f := newFixture(t, `echo "$TWINDISK_EVENT $TWINDISK_PAIR $TWINDISK_NODE $TWINDISK_TERM $1" >>log`)
-	f.NotifyPromoted(7)
+	f.NotifyPromoted(7, OffState{})
 	f.waitForLog("promote pair0 a 7 $(literal) *\n")
 }
 
 func TestFailureIsRetriedAndReported(t *testing.T) {
 	f := newFixture(t, `echo run >>log; echo broken >&2; [ -e release ]`)
 	f.config.HookRetries = 1
-	f.NotifyPromoted(1)
+	f.NotifyPromoted(1, OffState{})
 	f.wait.Wait()
 	require.Equal(t, "run\nrun\n", f.readFile("log"))
 	require.Equal(t, []string{`on_promote failed: exit status 1, with output "broken"`}, f.ListFailures())
 	f.release()
-	f.NotifyPromoted(2)
+	f.NotifyPromoted(2, OffState{})
 	f.wait.Wait()
 	require.Empty(t, f.ListFailures())
 }
@@ -74,7 +74,7 @@ func TestTimeoutIsReported(t *testing.T) {
 
 func TestDemotionKillsThePromotionsProcessGroup(t *testing.T) {
 	f := newFixture(t, `if [ $TWINDISK_EVENT = promote ]; then sleep 600 & echo $! >pid; fi; echo $TWINDISK_EVENT >>log; wait`)
-	f.NotifyPromoted(1)
+	f.NotifyPromoted(1, OffState{})
 	f.waitForLog("promote\n")
 	f.NotifyDemoted(2)
 	f.waitForLog("promote\ndemote\n")
@@ -89,9 +89,9 @@ func TestDemotionFinishesOneAttemptBeforeAPromotion(t *testing.T) {
 	f := newFixture(t, `echo start $TWINDISK_TERM >>log; `+waitForRelease+`; echo end >>log; [ $TWINDISK_EVENT = promote ]`)
 	f.NotifyDemoted(1)
 	f.waitForLog("start 1\n")
-	f.NotifyPromoted(2)
+	f.NotifyPromoted(2, OffState{})
 	f.NotifyDemoted(3)
-	f.NotifyPromoted(4)
+	f.NotifyPromoted(4, OffState{})
 	f.release()
 	f.wait.Wait()
 	require.Equal(t, "start 1\nend\nstart 3\nend\nstart 4\nend\n", f.readFile("log"))

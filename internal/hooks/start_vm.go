@@ -28,7 +28,7 @@ func (r *Runner) StartVM(ctx context.Context, name string, getServingTerm func()
 	if err != nil {
 		return "", err
 	}
-	hook := newPromotion(r.config, term, nil)
+	hook := newPromotion(r.config, term, OffState{})
 	hook.environment = append(hook.environment, "TWINDISK_VM="+name)
 	output, err := runProcess(attemptContext, r.config, hook)
 	if err != nil && attemptContext.Err() != nil && ctx.Err() == nil {

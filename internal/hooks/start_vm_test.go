@@ -34,7 +34,7 @@ func TestOnlyHooksThatStopVMsInheritCapabilities(t *testing.T) {
 		return
 	}
 	f := newFixture(t, `awk '/^CapAmb/ { print $2 }' /proc/self/status >>log`)
-	f.NotifyPromoted(1)
+	f.NotifyPromoted(1, OffState{})
 	f.wait.Wait()
 	f.NotifyDemoted(2)
 	f.wait.Wait()

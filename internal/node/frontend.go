@@ -283,7 +283,7 @@ func (f *frontend) StartGuests() {
 	if f.exports.PromotionTerm == 0 {
 		return
 	}
-	f.hooks.NotifyPromoted(f.exports.Term, f.listStayingOffLocked()...)
+	f.hooks.NotifyPromoted(f.exports.Term, f.getPromotionOffStateLocked())
 	f.watchStoppingGuestsLocked()
 }
 

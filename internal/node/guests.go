@@ -7,6 +7,7 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/attachment"
+	"twindisk/internal/hooks"
 )
 
 // This file derives from the attachments which VMs the hooks must stop or start again.
@@ -30,40 +31,58 @@ func (f *frontend) listVolumesLocked(matches func(attachment.VMState) bool) (nam
 	return names
 }
 
-// listPoweredOffVolumes returns both names of each volume whose VM has powered off and has not crashed, sorted.
-func (f *frontend) listPoweredOffVolumes() []string {
+// getCheckOffState selects the VMs that have powered off and have not crashed.
+func (f *frontend) getCheckOffState() hooks.OffState {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.listOffVolumesLocked((*attachment.Registry).IsPoweredOff, func(vm attachment.VMState) bool { return vm.HasCrashed || vm.ExpectsRestart })
+	return f.getOffStateLocked((*attachment.Registry).IsPoweredOff, func(vm attachment.VMState) bool { return vm.HasCrashed || vm.ExpectsRestart })
 }
 
-// listStayingOffLocked returns both names of each volume whose VM on_promote must not start, sorted. That includes a VM that
+// getPromotionOffStateLocked selects the VMs that on_promote must not start. That includes a VM that
 // still runs, since it may exit before the hook looks: an exiting QEMU blocks on its stored connection until that is served.
-func (f *frontend) listStayingOffLocked() []string {
+func (f *frontend) getPromotionOffStateLocked() hooks.OffState {
 	staysOff := func(registry *attachment.Registry) bool { return registry.GetVMState().StaysOff }
-	return f.listOffVolumesLocked(staysOff, func(vm attachment.VMState) bool { return vm.ExpectsRestart })
+	return f.getOffStateLocked(staysOff, func(vm attachment.VMState) bool { return vm.ExpectsRestart })
 }
 
-// listOffVolumesLocked returns both names of each volume for which isOff holds, sorted. One such volume keeps a definition off, so
-// if mustRun holds for a VM on any volume, the result omits all volumes of its process, also unplugged and shared ones.
-func (f *frontend) listOffVolumesLocked(isOff func(*attachment.Registry) bool, mustRun func(attachment.VMState) bool) (names []string) {
+// getOffStateLocked lists both names of each volume for which isOff holds, sorted. One such volume keeps a definition off, so a VM for
+// which mustRun holds on any volume is listed by name. For one without a name, all its volumes are omitted, also unplugged and shared ones.
+func (f *frontend) getOffStateLocked(isOff func(*attachment.Registry) bool, mustRun func(attachment.VMState) bool) (result hooks.OffState) {
 	states, excluded := map[string]attachment.VMState{}, map[attachment.Process]bool{}
+	var vms []attachment.VMState
 	for name, server := range f.servers {
 		isVolumeOff := isOff(server.registry)
 		vm := server.registry.GetVMState()
-		if mustRun(vm) {
+		vms = append(vms, vm)
+		if mustRun(vm) && vm.Name == "" {
 			excluded[vm.Process] = vm.Process.PID != 0 // Processes without an ID cannot be told apart.
-		} else if isVolumeOff {
+		} else if isVolumeOff && (!mustRun(vm) || vm.HasUnplugged) {
 			states[name] = vm
 		}
 	}
 	for name, vm := range states {
 		if !slices.ContainsFunc(append(vm.SharingProcesses, vm.Process), func(process attachment.Process) bool { return excluded[process] }) {
-			names = append(names, name, f.servers[name].registry.GetQualifiedName())
+			result.Volumes = append(result.Volumes, name, f.servers[name].registry.GetQualifiedName())
+		}
+	}
+	slices.Sort(result.Volumes)
+	result.RequiredVMs = listRequiredVMs(vms, mustRun)
+	return result
+}
+
+// listRequiredVMs returns the sorted names whose latest process satisfies mustRun on any volume.
+func listRequiredVMs(vms []attachment.VMState, mustRun func(attachment.VMState) bool) (names []string) {
+	startTimes := map[string]uint64{}
+	for _, vm := range vms {
+		startTimes[vm.Name] = max(startTimes[vm.Name], vm.Process.StartTime)
+	}
+	for _, vm := range vms {
+		if vm.Name != "" && vm.Process.StartTime == startTimes[vm.Name] && mustRun(vm) {
+			names = append(names, vm.Name)
 		}
 	}
 	slices.Sort(names)
-	return names
+	return slices.Compact(names)
 }
 
 func (f *frontend) hasAttachedVMLocked() bool {
@@ -124,7 +143,7 @@ func (f *frontend) restartExitedGuestsLocked(watch *guestWatch) bool {
 	}
 	if len(exitedNames) > 0 && time.Now().After(watch.retryAt) && !f.hooks.IsRoleHookRunning() {
 		watch.retryAt, watch.retryDelay = time.Now().Add(watch.retryDelay), 2*watch.retryDelay
-		f.hooks.NotifyPromoted(f.exports.Term, f.listStayingOffLocked()...)
+		f.hooks.NotifyPromoted(f.exports.Term, f.getPromotionOffStateLocked())
 	}
 	return true
 }
