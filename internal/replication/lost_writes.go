@@ -48,6 +48,9 @@ func (v *Volume) noteLostWrites(merge *Merge) {
 	case local.HasLostWrites || peer.HasLostWrites || isStillLacking:
 		v.lostBlocks, v.hasSurvivingCopy = v.Replica.CollectRecorded(), local.HasLostWrites != peer.HasLostWrites || isStillLacking
 		v.lostBlocks.AddSet(merge.PeerRecorded)
+		if peer.LacksAcknowledgedWrite {
+			v.lostBlocks.AddSet(merge.PeerDifferences) // The rejection keeps that block dirty, also once neither node has its record.
+		}
 	}
 }
 
