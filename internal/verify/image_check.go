@@ -102,7 +102,8 @@ func (c *ImageChecker) startRound(volume Volume, newestWrites []int64) *imageSta
 	return state
 }
 
-// HandleMismatch starts the check of this node's image anew, unless that has yet to read blocks.
+// HandleMismatch starts the check of this node's image anew, since the image may have changed behind the check too.
+// A round that has had several mismatches goes on if it has yet to read blocks, or it would never end on a restored image.
 func (c *ImageChecker) HandleMismatch(volume Volume, blocks rangeset.Range, newestWrites []int64) {
 	state := c.images[c.self][volume.ID]
 	isUnchecked := state != nil && state.Slices.Overlaps(findSlices(blocks))
@@ -110,12 +111,8 @@ func (c *ImageChecker) HandleMismatch(volume Volume, blocks rangeset.Range, newe
 		return
 	}
 	isIsolated := blocks.Count == 1 && (state == nil || state.HasCheckedNewestWrites && !state.HasMismatch)
-	if !isUnchecked {
-		state = c.startRound(volume, newestWrites)
-	}
-	if !state.HasMismatch {
-		c.options.Logger.Warn("a block fails its checksum, so the whole image is checked", "volume", volume.Name)
-	}
+	state = c.startRound(volume, newestWrites)
+	c.options.Logger.Warn("a block fails its checksum, so the whole image is checked", "volume", volume.Name)
 	state.HasMismatch, state.IsMismatchIsolated = true, isIsolated
 	c.setImage(volume.ID, state)
 }
