@@ -67,6 +67,7 @@ type State struct {
 	LegacySums rangeset.Set
 	// UnconfirmedSums holds the blocks that format 1 may have written after it stored their checksums.
 	UnconfirmedSums rangeset.Set
+	WriteSamples    WriteSamples
 
 	versions versionIndex
 	recordQueue
@@ -220,6 +221,7 @@ func (s *State) storeSums(r *record) {
 	}
 	if r.flags&writelog.ChecksumsOnly == 0 {
 		s.NewestWrites[r.position%NewestWriteCount] = r.first + 1
+		s.WriteSamples.addWrite(r.first)
 	}
 }
 

@@ -100,7 +100,7 @@ func (p *Pair) collectLogOffsets() map[uint64]uint64 {
 
 // runHousekeeping keeps the count of unsynced blocks and the lazily stored metadata in step.
 func (p *Pair) runHousekeeping(t *task.Task) {
-	stateAt, intentAt, probeAt := p.Now(), p.Now(), p.Now()
+	stateAt, intentAt := p.Now(), p.Now()
 	for p.sleep(t, checkpointInterval) {
 		isStateDue := p.Now() > stateAt+cmp.Or(p.options.StateInterval, defaultStateInterval)
 		if isStateDue || !p.machine.IsInSync() || p.getUnsyncedBytes() > 0 {
@@ -112,11 +112,6 @@ func (p *Pair) runHousekeeping(t *task.Task) {
 		stateAt = p.Now()
 		p.checkImageLinks(t)
 		p.allocateThickImages(t)
-		isProbeDue := stateAt > probeAt+probeInterval
-		if isProbeDue {
-			probeAt = stateAt
-		}
-		p.probeImages(t, isProbeDue)
 		isIntentDue := stateAt > intentAt+cmp.Or(p.options.IntentInterval, defaultIntentInterval)
 		if isIntentDue {
 			intentAt = stateAt

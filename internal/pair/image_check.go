@@ -1,8 +1,6 @@
 package pair
 
 import (
-	"time"
-
 	"twindisk/internal/block"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/task"
@@ -35,34 +33,12 @@ func (p *Pair) watchImage(t *task.Task, v *volume) error {
 	return err
 }
 
-const (
-	// probeInterval separates the probes of an image's recent writes, and so bounds the time for which a rollback goes unnoticed.
-	probeInterval = time.Minute
-	// sampledWriteCount is the number of writes that each call of probeImages keeps for the next probe.
-	sampledWriteCount = 8
-)
-
-// probeImages samples the newest writes of each volume, since those after a rollback are intact. With isProbeDue, it first reads the earlier samples.
-func (p *Pair) probeImages(t *task.Task, isProbeDue bool) {
-	_ = p.runOnVolumes(t, func(t *task.Task, v *volume) error {
-		newest := v.Replica.ListNewestWrites()
-		if isProbeDue {
-			v.Replica.ProbeWrites(t, v.sampledWrites)
-			v.sampledWrites = nil
-		}
-		v.sampledWrites = append(v.sampledWrites, newest[:min(len(newest), sampledWriteCount)]...)
-		return nil
-	})
-}
-
 // storeFinalSnapshot spares the checked part of an image the check after the next start.
 func (p *Pair) storeFinalSnapshot(t *task.Task, v *volume) error {
 	// The mismatches that the volume's last operations have found arrive before this returns.
 	_ = p.runOnVolume(t, v, func(t *task.Task) error {
 		v.Drain(t)
-		err := v.Replica.CompleteImage(t) // Stop tries again, and returns the error.
-		v.Replica.ProbeWrites(t, v.sampledWrites)
-		return err
+		return v.Replica.CompleteImage(t) // Stop tries again, and returns the error.
 	})
 	unchecked := p.imageChecker.CollectUnchecked(v.describeForVerify())
 	return p.runOnVolume(t, v, func(t *task.Task) error {

@@ -50,7 +50,7 @@ func (p *Pair) Start(t *task.Task) error {
 	p.machine.StartTimeouts(p.Now())
 	p.lastTick = p.Now()
 	p.connector.Start()
-	for _, background := range []func(*task.Task){p.runCheckpoints, p.runHousekeeping, p.runRetries, p.runDeferredComparisons, p.runCheckpointPublisher} {
+	for _, background := range []func(*task.Task){p.runCheckpoints, p.runHousekeeping, p.runWriteProbes, p.runRetries, p.runDeferredComparisons, p.runCheckpointPublisher} {
 		p.Go(background)
 	}
 	p.verifier.Start()
@@ -311,17 +311,26 @@ func (p *Pair) storeSnapshots(t *task.Task) {
 // Stop shuts the node down cleanly: it syncs the volumes, stores their
 // snapshots and releases the witness lease.
 func (p *Pair) Stop(t *task.Task) error {
+	p.verifier.Stop() // The next start checks what the probe finds.
+	// The probe runs while guests are served, but never while the node could still exclude a peer that stops too.
+	isProbed := p.policy.Serve && p.session == nil
+	if isProbed {
+		p.probeImagesBeforeStop(t)
+	}
 	stopAnnouncing := p.connector.AnnounceProgress(t)
 	defer stopAnnouncing()
 	if p.machine.MayWithdrawSentSwap() {
 		p.waitFor(t, membership.RefusalTimeout, func() bool { return !p.machine.MayWithdrawSentSwap() })
 	}
 	p.stopping = true
-	p.verifier.Stop()
 	p.connector.Stop()
 	p.isCancelled.Store(true)
 	// Any other node may have yet to compare its checkpoint number with the witness's, and must not overtake that.
 	wasUpToDate := p.policy.Serve || p.machine.IsInSync()
+	if !isProbed && p.policy.Serve {
+		isProbed = true
+		p.probeImagesBeforeStop(t)
+	}
 	var isStored bool
 	if s := p.session; s != nil {
 		// After a last checkpoint, the next session has nothing to compare.
@@ -338,6 +347,9 @@ func (p *Pair) Stop(t *task.Task) error {
 		return v.Disconnect(t)
 	})
 	if !isStored && err == nil {
+		if !isProbed {
+			p.probeImagesBeforeStop(t)
+		}
 		p.storeSnapshots(t)
 	}
 	p.pollVolumes(t)

@@ -27,8 +27,6 @@ type volume struct {
 	unsyncedCount int64
 	// hasDeferred means that the latest count found blocks that await a comparison in the background.
 	hasDeferred bool
-	// sampledWrites holds the block indexes that the next probe reads beside the newest writes. It belongs to the volume's loop.
-	sampledWrites []int64
 	// polled is what the latest poll found.
 	polled volumeStatus
 	// isInitialized means that the volume has had a write log, whose tail must outlast it.

@@ -13,26 +13,39 @@ import (
 
 // This file notices an image that is rolled back while it is open.
 
-// probeParallelism bounds the concurrent reads of one probe.
-const probeParallelism = 4
+// probedSampleCount is the number of blocks that a probe reads of each interval.
+const probedSampleCount = 4
 
-// ProbeWrites reads the blocks at sampledIndexes and those of the newest writes, and passes each mismatch to ImageCheck. Writes may be in flight.
-func (r *Replica) ProbeWrites(t *task.Task, sampledIndexes []int64) {
-	if r.offlineCause != nil {
-		return
-	}
-	indexes := slices.Concat(sampledIndexes, r.ListNewestWrites())
-	slices.Sort(indexes)
-	_ = task.ForEach(t, slices.Compact(indexes), probeParallelism, func(t *task.Task, index int64) error {
-		if r.GetBlocks().Contains(index) { // A failed growth may have been undone.
-			r.probeBlock(t, rangeset.Range{First: index, Count: 1})
+// StartSampleInterval is logstate.WriteSamples.StartInterval.
+func (r *Replica) StartSampleInterval() { r.state.WriteSamples.StartInterval() }
+
+// ListProbedBlocks returns the indexes for ProbeBlock. It takes the newest writes and the samples of each interval in turn, since a probe may end early.
+func (r *Replica) ListProbedBlocks() (indexes []int64) {
+	newest := r.ListNewestWrites()
+	sources := append([][]int64{newest}, r.state.WriteSamples.ListIntervals()...)
+	var candidates []int64
+	for round := range probedSampleCount {
+		for _, source := range sources {
+			if round < len(source) {
+				candidates = append(candidates, source[round])
+			}
 		}
-		return nil
-	})
+	}
+	for _, index := range append(candidates, newest...) {
+		if !slices.Contains(indexes, index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
-// probeBlock takes no lock, so it ignores a block that a write may have changed during the read. It skips a known slow sector.
-func (r *Replica) probeBlock(t *task.Task, blocks rangeset.Range) {
+// ProbeBlock reads the block at index, and passes a mismatch to ImageCheck. It takes no lock, so it
+// ignores a block that a write may have changed during the read. It skips a known slow sector.
+func (r *Replica) ProbeBlock(t *task.Task, index int64) {
+	if r.offlineCause != nil || !r.GetBlocks().Contains(index) { // A failed growth may have been undone.
+		return
+	}
+	blocks := rangeset.Range{First: index, Count: 1}
 	var lookup checksum.Lookup
 	sumsBefore, sumsAfter, copies := make([]checksum.Sum, 1), make([]checksum.Sum, 1), make([]recovery.Copy, 1)
 	r.lookUpSums(t, &lookup, blocks.First, sumsBefore)

@@ -70,6 +70,15 @@ func (o *oracle) isLastTraceOfWrite(id membership.Node, b *blockState, content [
 		holdsWrite(b.copies[id].content) && !holdsWrite(content) && !holdsWrite(b.copies[id.Peer()].content)
 }
 
+// noteClone precedes a copy of node id. Once the original has run on, the copy drops and reports the payloads of its log.
+func (o *oracle) noteClone(id membership.Node) {
+	for b := range o.iterateBlocks() {
+		if o.mayReplayPayload(id, b) {
+			b.allowCause(divergence.Unverified, id)
+		}
+	}
+}
+
 // requireNoFalseReport is rule 5. Each block of a report needs a fault on the node that the report names.
 func (o *oracle) requireNoFalseReport(reports []divergence.Report) {
 	for _, report := range reports {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -10,8 +11,24 @@ import (
 	"twindisk/internal/pair"
 )
 
+// rewriteHotBlocks keeps filling the newest writes with the same few blocks.
+func (c *scenario) rewriteHotBlocks(duration time.Duration) {
+	const hotIndex, hotCount = 2000, 40
+	for end := c.Now() + duration; c.Now() < end; c.RunFor(time.Second) {
+		for index := range int64(hotCount) {
+			requireNoError(c.writeBlocks(c.primary, spreadVolume, hotIndex+index, 1))
+		}
+	}
+}
+
 func TestRollbackUnderRunningNodeIsNoticed(t *testing.T) {
 	const lostCount, laterIndex = 40, 1000
+	restartAndCheck := func(c *scenario, id membership.Node) {
+		c.stopAndWait(id)
+		c.start(id)
+		c.awaitInSync()
+		c.awaitCheckedImages(id)
+	}
 	for name, proceed := range map[string]func(c *scenario, id membership.Node){
 		"idle": func(c *scenario, _ membership.Node) { c.RunFor(90 * time.Second) },
 		"later writes": func(c *scenario, _ membership.Node) {
@@ -21,11 +38,11 @@ func TestRollbackUnderRunningNodeIsNoticed(t *testing.T) {
 			}
 			c.RunFor(10 * time.Second)
 		},
-		"clean restart": func(c *scenario, id membership.Node) {
-			c.stopAndWait(id)
-			c.start(id)
-			c.awaitInSync()
-			c.awaitCheckedImages(id)
+		"clean restart":    restartAndCheck,
+		"rewritten blocks": func(c *scenario, _ membership.Node) { c.rewriteHotBlocks(90 * time.Second) },
+		"rewritten blocks and a clean restart": func(c *scenario, id membership.Node) {
+			c.rewriteHotBlocks(5 * time.Second)
+			restartAndCheck(c, id)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -38,7 +55,11 @@ func TestRollbackUnderRunningNodeIsNoticed(t *testing.T) {
 				for index := range int64(lostCount) {
 					requireNoError(c.writeBlocks(c.primary, spreadVolume, first+index, 1))
 				}
-				c.RunFor(15 * time.Second)
+				if strings.HasPrefix(name, "rewritten") {
+					c.rewriteHotBlocks(15 * time.Second)
+				} else {
+					c.RunFor(15 * time.Second)
+				}
 				for index := range int64(lostCount) {
 					c.Hosts[id].Disk.SetBlock(path, first+index, zeroContent)
 				}

@@ -135,6 +135,7 @@ func (r *checkedRun) flipFileBit(disk *world.Disk, path string) {
 
 // runClone runs a copy of the running node id beside it while during runs. The guests require that it answers no request.
 func (r *checkedRun) runClone(id membership.Node, during func()) {
+	r.oracle.noteClone(id)
 	clone := r.Hosts[id].Clone()
 	r.startOn(clone)
 	during()
