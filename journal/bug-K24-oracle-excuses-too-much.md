@@ -23,3 +23,6 @@
 | The outage test | `unverified` needs copies that differ, or one that the power loss has changed |
 
 **Test.** "no record explains" in `TestOracleFindsEachViolation`, with one node down. No fault was planted for the first two rows. The narrower rules have found no fault of the product.
+
+**Later excuses** were narrowed too: `unverified` after a promotion to the volumes whose files the node had lost, the accepted loss of a whole volume to a peer that had lost metadata as well,
+and that of holes to those that the operator has released. `hasLackedChecksums` still lasts for the whole run.

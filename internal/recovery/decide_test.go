@@ -65,6 +65,7 @@ func parseEvidence(t *testing.T, line string) (e Evidence) {
 			e.IsDiverged = true
 		case key == "lists-all-writes":
 			e.ListsAllWrites = true
+		case key == "may-have-unlisted":
 		case key == "lost-writes":
 			e.HasLostWrites = true
 		case key == "mismatches":
@@ -145,6 +146,14 @@ func checkDecisions(t *testing.T, path string) {
 				}
 				decision, sum := Decide(&b)
 				require.Equal(t, expected, formatDecision(decision, sum, nodeNames), "with %s as the primary", nodeNames[Local])
+				if strings.Contains(paragraph, "may-have-unlisted") || strings.Contains(paragraph, "lists-all-writes") {
+					continue
+				}
+				for index, line := range nodes {
+					b.Sides[index^primary] = parseEvidence(t, line+" lists-all-writes")
+				}
+				decision, sum = Decide(&b)
+				require.Equal(t, expected, formatDecision(decision, sum, nodeNames), "with %s as the primary, and every write listed", nodeNames[Local])
 			}
 		})
 	}

@@ -226,6 +226,7 @@ func (r *checkedRun) releaseHoles(report divergence.Report) {
 	}
 	for run := range holes.Runs(reported) {
 		scope := admin.Scope{Volume: report.Volume, Offset: run.First * block.Size, Length: run.Count * block.Size}
+		r.oracle.releasedHoles = append(r.oracle.releasedHoles, volumeRange{scope.Volume, scope.Offset, scope.Length})
 		r.repair(admin.RepairSpec{Scope: scope, Source: r.record.Primary, AcceptsLoss: true})
 	}
 }

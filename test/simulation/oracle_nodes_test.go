@@ -36,8 +36,8 @@ type nodeState struct {
 	// wasWiped and hasLostImage mean that it has lost its data directory, or the end of an image, since then.
 	wasWiped, hasLostImage bool
 	// hasLostMetadata means that its metadata is that of rolledBackTo, or gone for 0.
-	hasLostMetadata bool
-	rolledBackTo    time.Duration
+	hasLostMetadata, hasEverLostMetadata bool
+	rolledBackTo                         time.Duration
 	// isRestoredAsSole means that the witness listed it alone at rolledBackTo.
 	isRestoredAsSole bool
 	// publishedAt holds when each new state of it was sent that the witness has stored since it last lost data.
@@ -74,6 +74,10 @@ type exclusion struct {
 type volumeRange struct {
 	volume         string
 	offset, length int64
+}
+
+func (r volumeRange) contains(volume string, offset int64) bool {
+	return r.volume == volume && r.offset <= offset && offset < r.offset+r.length
 }
 
 func isLog(path string) bool { return strings.HasSuffix(path, ".log") || path == groupLogPath }
@@ -266,13 +270,16 @@ func (o *oracle) noteMetadataDamage(id membership.Node, paths ...string) {
 // noteMetadataLoss records that the metadata of id is that of backupTime, or gone for 0. Later writes are open again.
 func (o *oracle) noteMetadataLoss(id membership.Node, backupTime time.Duration) {
 	n := &o.nodes[id]
-	n.hasLostMetadata, n.rolledBackTo, n.mayHaveShortImage = true, backupTime, true
+	n.hasLostMetadata, n.hasEverLostMetadata, n.rolledBackTo, n.mayHaveShortImage = true, true, backupTime, true
 	n.forgetPeerSyncs()
 	o.g.noteLostCache(id)
 	for b := range o.iterateBlocks() {
 		state := &b.copies[id]
 		state.open, b.served = nil, nil
 		for _, w := range b.writes {
+			if w.isOnlyLogged && w.process.Host.Node == id && w.startedAt <= backupTime {
+				b.allowCause(divergence.Unverified, id) // The node drops a payload of its backup that the image lacks.
+			}
 			if settledAt := w.states[id].settledAt; settledAt != 0 && settledAt <= backupTime {
 				state.open = slices.DeleteFunc(state.open, func(other *write) bool { return other.getEndTime() < w.startedAt })
 			} else {
@@ -398,8 +405,7 @@ func (o *oracle) giveUpOpenWrites(id membership.Node, b *blockState, backupTime 
 // noteForcedPromotion gives up the writes that the promoted node id does not hold. All others must stay correct.
 func (o *oracle) noteForcedPromotion(id membership.Node) {
 	o.hasForcedPromotion = true
-	hasDamagedLog := slices.ContainsFunc(slices.Collect(maps.Keys(o.nodes[id].damagedFiles)), isLog)
-	o.hasPromotedLostMetadata = o.hasPromotedLostMetadata || o.nodes[id].hasLostMetadata || hasDamagedLog
+	o.recordPromotion(id)
 	for b := range o.iterateBlocks() {
 		b.served = nil
 		holdsNewest := bytes.Equal(b.copies[id].content, b.newest) && o.isValid(b, b.newest) && !b.copies[id].isDamaged()
@@ -414,6 +420,11 @@ func (o *oracle) noteForcedPromotion(id membership.Node) {
 		if content := b.copies[id].content; o.nodes[id].hasLostMetadata && (b.copies[id].damage != nil || b.lostAt != 0) {
 			// The node may know no checksum, and cannot tell damage from a write that it has forgotten.
 			o.acceptDamage(b, &damage{content: content})
+			b.markLost(o.g.Now())
+		}
+		// If the promoted node has not finished its first copy, the volume returns from a peer that may know no checksum either.
+		if peer := &b.copies[id.Peer()]; o.nodes[id].hasLostMetadata && o.nodes[id.Peer()].hasLostMetadata && peer.isDamaged() {
+			o.acceptDamage(b, peer.damage)
 			b.markLost(o.g.Now())
 		}
 	}

@@ -83,7 +83,7 @@ func (o *oracle) noteClone(id membership.Node) {
 func (o *oracle) requireNoFalseReport(reports []divergence.Report) {
 	for _, report := range reports {
 		require(report.Cause != divergence.Unverified || !report.Repaired, "an unverified block counts as repaired: %+v", report)
-		if report.Cause == divergence.Unverified && o.hasPromotedLostMetadata {
+		if o.isPromotionWithoutChecksums(report) {
 			continue
 		}
 		ids := bothNodes
@@ -96,9 +96,7 @@ func (o *oracle) requireNoFalseReport(reports []divergence.Report) {
 		if (o.mayNeedOperator || o.hasForcedPromotion) && (report.Cause == divergence.ForcedPromotion || report.Cause == divergence.Undecided) {
 			continue // Without its metadata, the node cannot name the blocks.
 		}
-		// After a forced promotion, a whole volume may return from a node whose metadata is old.
-		isOutdatedVolume := o.hasForcedPromotion && o.mayNeedOperator && report.Cause == divergence.AcceptedLoss && report.Length == wideVolumeSize
-		if isOutdatedVolume || o.isLossOfExtraVolume(report) {
+		if o.isReturnOfOutdatedVolume(report) || o.isLossOfExtraVolume(report) {
 			continue
 		}
 		if report.Coarse {
@@ -131,14 +129,16 @@ func (o *oracle) explains(id membership.Node, volume string, index int64, cause 
 		if o.nodes[id].checksums.areLost {
 			return true // Without its peer, the node can prove no block, even one that was never written.
 		}
-	case divergence.Unverified, divergence.AcceptedLoss:
+	case divergence.AcceptedLoss:
+		if slices.ContainsFunc(o.releasedHoles, func(r volumeRange) bool { return r.contains(volume, offset) }) {
+			return true
+		}
+	case divergence.Unverified:
 		if len(o.listBlocks(volume, offset, block.Size)) == 0 {
 			return o.hasLackedChecksums // The block is a hole on both nodes.
 		}
 	case divergence.ReadError:
-		return o.nodes[id].checksums.hadReadError || slices.ContainsFunc(o.nodes[id].failedReads, func(r volumeRange) bool {
-			return r.volume == volume && r.offset <= offset && offset < r.offset+r.length
-		})
+		return o.nodes[id].checksums.hadReadError || slices.ContainsFunc(o.nodes[id].failedReads, func(r volumeRange) bool { return r.contains(volume, offset) })
 	}
 	return slices.ContainsFunc(o.listBlocks(volume, offset, block.Size), func(b *blockState) bool { return b.copies[id].causes[cause] })
 }

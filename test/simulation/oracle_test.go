@@ -35,8 +35,10 @@ type oracle struct {
 	// mayNeedOperator means that no listed node has kept its metadata.
 	mayNeedOperator    bool
 	hasForcedPromotion bool
-	// hasPromotedLostMetadata means that such a node had lost metadata or had a damaged log, so it may have served any block without a checksum.
-	hasPromotedLostMetadata bool
+	// promotions holds what the forced promotions excuse.
+	promotions []promotion
+	// releasedHoles holds the untracked blocks whose loss the operator has accepted.
+	releasedHoles []volumeRange
 }
 
 // blockState is the ground truth about one block of a volume.
