@@ -14,4 +14,5 @@
 
 **Tried.** None of the five was tested on purpose. The script of [K10](bug-K10-promotion-after-lost-record.md) got a `forced-promotion` report of a whole volume, of whose 4,096 blocks 512 had been written apart.
 
-**Expected failure.** `K26-report-includes-matching-blocks.py` damages 66,000 separate blocks, and the reports included 16,385 matching ones. With 1,000 they are exact. So was the report of an ordinary forced promotion, also after a power loss.
+**Expected failure.** `K26-no-failover-during-resync.py` kills the primary during a resync, and the secondary does not take over. After the resync it does.
+Another script damaged 66,000 separate blocks, and the reports included 16,385 matching ones. It took minutes, and was not kept. The report of an ordinary forced promotion was exact, also after a power loss.

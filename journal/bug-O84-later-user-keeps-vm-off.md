@@ -10,3 +10,5 @@
 Ignoring read-only disks would restart a powered-off VM whose guest never started its writable disk. Requiring that the name has run would start a powered-off VM whose definition was renamed, and needs a list of all names of the term.
 
 **Test.** `TestLaterUserOfAVolumeDoesNotHideACrash`.
+
+**Expected failure.** `O84-later-user-keeps-vm-off.py` shows the open part. Without the shared volume, the problem stays.

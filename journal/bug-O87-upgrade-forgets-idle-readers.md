@@ -7,4 +7,4 @@ With libvirtd down, that one survives a demotion, and one that has unplugged its
 
 **Not fixed.** No fix was tried. Asking libvirt about every QEMU process would find the hot-plugged disk, but adds a query for each unrelated domain to every check and suspension. With libvirtd down, the node has no source for the answer.
 
-**Shown by** the finder's script.
+**Expected failure.** `O87-upgrade-forgets-idle-reader.py` shows the false report, which needs the upgrade. Only the finder's script shows the other faults.

@@ -39,7 +39,7 @@ def run_scenario():
     if not IS_CONTROL:
         clear_run_directory(pair.b)
     pair.b.start_process()
-    wait_until(lambda: is_in_sync_or_refused(pair), 60, "b is in sync or refuses the clone")
+    wait_until(lambda: is_in_sync_or_refused(pair), 180, "b is in sync or refuses the clone")
     for block_range in ranges:
         pair.a.write_blocks("guest", block_range)
     pair.b.stop_process()

@@ -6,7 +6,7 @@ Expected: the node refuses the file, or keeps all of it. --control reboots the n
 """
 import signal
 
-from pair_harness import MIB, Pair, record_violation, run_main, wait_until
+from pair_harness import MIB, Pair, poll_until, record_violation, run_main
 from scenario_helpers import IS_CONTROL, clear_run_directory, list_surviving_indexes, run_shell, write_file_blocks
 
 
@@ -27,9 +27,7 @@ def run_scenario():
     if IS_CONTROL:
         clear_run_directory(pair.b)
     pair.b.start_process()
-    wait_until(
-        lambda: pair.a.get_status().get("state") == "in-sync" or "accept-image" in pair.b.read_log(), 60, "b is in sync or refuses the file"
-    )
+    poll_until(lambda: pair.a.get_status().get("state") == "in-sync" or not pair.b.is_running(), 180)
     pair.b.stop_process()
     if lost_count := len(indexes) - len(list_surviving_indexes(pair, paths[1:], "unrelated", indexes)):
         record_violation(f"{lost_count} of the file's {len(indexes)} blocks are in neither the file nor a quarantine")

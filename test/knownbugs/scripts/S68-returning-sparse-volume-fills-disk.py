@@ -7,7 +7,6 @@ import shutil
 
 import nbd
 
-from counted_faults import rejoin_node
 from fault_directory import create_file_system_pair
 from pair_harness import MIB, record_violation, run_main, wait_until
 from scenario_helpers import IS_CONTROL, force_promotion, log_status
@@ -24,9 +23,10 @@ def run_scenario():
     pair.b.start_process()
     force_promotion(pair.b)
     pair.a.start_process()
-    rejoin_node(pair.a)
+    wait_until(lambda: pair.a.get_status().get("replica") == "diverged", 30, "a has diverged")
+    wait_until(lambda: pair.a.run_command("rejoin", "--discard-local-writes", "--yes", check=False).returncode == 0, 30, "a rejoins")
     wait_until(
-        lambda: pair.is_in_sync() or shutil.disk_usage(pair.b.data_directory).free < 2 * MIB, 50, "the resync ends or fills b's disk"
+        lambda: pair.is_in_sync() or shutil.disk_usage(pair.b.data_directory).free < 2 * MIB, 180, "the resync ends or fills b's disk"
     )
     try:
         pair.b.write_blocks("guest", range(4096), "other")

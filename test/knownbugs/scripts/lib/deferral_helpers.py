@@ -1,6 +1,5 @@
 """Steps that leave one block deferred by a resync, because one node cannot read it."""
 import errno
-import signal
 import time
 
 from fault_directory import READ, SYNC, create_fault_pair
@@ -20,11 +19,6 @@ def create_written_pair(has_volatile_cache=False):
 
 def fail_reads(node):
     node.disk.set_rule(0, READ, "vm.img", INDEX * BLOCK_SIZE, (INDEX + 1) * BLOCK_SIZE)
-
-
-def pause_witness(pair):
-    pair.witness.process.send_signal(signal.SIGSTOP)
-    wait_until(lambda: all("witness" in " ".join(node.get_status()["problems"]) for node in pair.nodes), 30, "both nodes miss the witness")
 
 
 def write_unsynced(pair, nodes):

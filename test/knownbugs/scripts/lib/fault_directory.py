@@ -2,12 +2,10 @@
 import errno
 import mmap
 import os
-import re
 import socket
 import struct
 import subprocess
 import sys
-import urllib.request
 
 from pair_harness import Pair, cleanup_actions, log_event, poll_until, wait_until
 
@@ -243,8 +241,3 @@ def describe_status(node):
     return f"{node.name}: " + " ".join(
         f"{key}={status.get(key)}" for key in ("role", "state", "term", "replica", "serving", "can_fail_over", "dirty_bytes", "problems")
     )
-
-
-def read_metric(node, name):
-    text = urllib.request.urlopen(f"http://{node.metrics_address}/metrics", timeout=10).read().decode()
-    return sum(float(value) for value in re.findall(rf"^twindisk_{name}{{.*}} (\S+)$", text, re.M))

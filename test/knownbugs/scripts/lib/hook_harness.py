@@ -3,14 +3,13 @@
 Run as root. TWINDISK_HOOKS is the directory of the hooks; its default is packaging/hooks beside TWINDISK_BIN.
 """
 import glob
-import json
 import os
 import struct
 import subprocess
 import sys
 import time
 
-from pair_harness import TWINDISK, Pair, log_event, wait_until
+from pair_harness import TWINDISK, Pair, wait_until
 
 if os.getpid() != 1:
     os.execvp("unshare", ["unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", sys.executable, *sys.argv])
@@ -112,18 +111,6 @@ class HookPair(Pair):
         primary.run_command("vms", "start", name)
         wait_until(lambda: list_writing_volumes(primary, [volume or name]), 30, f"the guest of {name} writes")
 
-    def log_health(self):
-        """Log what the operator sees, and return whether both `status --check` and `fleet status` exit with 0."""
-        exit_statuses = {node.name: node.run_command("status", "--check", check=False).returncode for node in self.nodes}
-        fleet = subprocess.run(
-            [TWINDISK, "fleet", "status", "--json", "--config", f"{self.directory}/operator/fleet.toml"], capture_output=True, text=True
-        )
-        problems = {node.name: node.get_status().get("problems") for node in self.nodes}
-        log_event(
-            f"status --check exit statuses={exit_statuses}, problems={problems}, fleet health={json.loads(fleet.stdout).get('pairs', [{}])[0].get('health')}"
-        )
-        return not any(exit_statuses.values()) and fleet.returncode == 0
-
 
 def read_guest_state(node, volume):
     """Return (write_count, error_count, phase) from the node's image."""
@@ -154,12 +141,6 @@ def run_virsh(node, *arguments, timeout=30):
     return subprocess.run(
         ["virsh", "--quiet", "--connect", node.uri, *arguments], capture_output=True, text=True, timeout=timeout
     ).stdout.strip()
-
-
-def log_hook_records(node):
-    for line in node.read_log().splitlines():
-        if "hook" in line:
-            print(f"    {node.name}: {line[:420]}")
 
 
 LINUX_INIT = """#!/busybox sh
@@ -206,3 +187,10 @@ def convert_to_linux(pair, name):
             text = text.replace("32M", "128M") + f"-kernel\n{kernel}\n-initrd\n{initrd}\n-append\n{command_line}\n"
         with open(path, "w") as file:
             file.write(text)
+
+
+def format_read_only_disk(node, volume):
+    """Return the XML of a SCSI controller with a read-only NBD disk of node."""
+    disk = node.run_command("volume", "xml", volume, "--nbd").stdout.replace('dev="vda" bus="virtio"', 'dev="sda" bus="scsi"')
+    disk = "\n".join(line for line in disk.splitlines() if "<reconnect" not in line)
+    return '<controller type="scsi" model="virtio-scsi"/>' + disk.replace("</disk>", "<readonly/></disk>")

@@ -251,11 +251,6 @@ class Daemon:
         for name in ("metadata", "volumes"):
             shutil.rmtree(f"{self.data_directory}/{name}", ignore_errors=True)
 
-    def restore_store(self, source_directory):
-        self.erase_store()
-        subprocess.run(["cp", "-a", f"{source_directory}/metadata", f"{source_directory}/volumes", self.data_directory], check=True)
-        log_event(f"restore of {self.name}'s metadata/ and volumes/")
-
 
 class Pair:
     """A pair and a witness, with default settings apart from the entries of settings."""

@@ -79,19 +79,6 @@ class VhostClient:
             os.eventfd_read(self.call_fd)
         return self.control[STATUS_OFFSET]
 
-    def touch_memory(self, size):
-        """Make the server map size bytes of the guest's memory. A read fault maps the surrounding 64 KiB, so one sector of each such range suffices."""
-        addresses = range(MEMORY_ADDRESS, MEMORY_ADDRESS + size, 64 << 10)
-        for first in range(0, len(addresses), 120):
-            assert self.run_request(WRITE, 0, [(address, 512) for address in addresses[first : first + 120]]) == 0
-
     def read_serial(self):
         self.run_request(GET_ID, 0, [(DATA_OFFSET, 20)])
         return self.control[DATA_OFFSET : DATA_OFFSET + 20].rstrip(b"\0").decode()
-
-
-def create_memory(size):
-    memory_fd = os.memfd_create("guest")
-    for offset in range(0, size, 1 << 24):
-        os.pwrite(memory_fd, bytes(1 << 24), offset)
-    return memory_fd
