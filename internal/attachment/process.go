@@ -58,8 +58,6 @@ type Client struct {
 	Process
 	// IsHypervisor means that the program runs or serves a VM.
 	IsHypervisor bool
-	// MayBeTool means that IsHypervisor is only assumed, for a process of root that uses the plain name over NBD.
-	MayBeTool bool
 	// IsLibvirtDomain means that the program has the argument with which libvirt names its QEMU.
 	IsLibvirtDomain bool
 	// VMName is the name by which the shipped hooks know the process, or empty.
@@ -130,11 +128,8 @@ func parseVMName(arguments []string) (name string) {
 
 // AssumeHypervisor makes a process that /proc hides count as a hypervisor. It serves a client that behaves as QEMU does.
 func (c *Client) AssumeHypervisor() {
-	c.IsHypervisor = c.IsHypervisor || c.IsHidden()
+	c.IsHypervisor = c.IsHypervisor || c.PID != 0 && c.StartTime == 0
 }
-
-// IsHidden reports that /proc hides the process.
-func (p Process) IsHidden() bool { return p.PID != 0 && p.StartTime == 0 }
 
 // IsVM reports that an NBD client needs the volume for itself. Every vhost-user client does.
 func (c Client) IsVM() bool { return c.IsHypervisor || c.UsesQualifiedName }

@@ -74,9 +74,6 @@ type owner struct {
 	LacksStamp bool `json:"lacks_stamp,omitzero"`
 	// AttachTime is when an NBD owner has last attached without having the volume, in Unix nanoseconds.
 	AttachTime int64 `json:"attach_time,omitzero"`
-	// MayBeTool is that of the Client, and InitialWriteCount the write count at which it has become the owner.
-	MayBeTool         bool   `json:"may_be_tool,omitzero"`
-	InitialWriteCount uint64 `json:"initial_write_count,omitzero"`
 }
 
 // fenceClients marks the clients of Generation as stale.

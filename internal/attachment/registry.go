@@ -278,12 +278,6 @@ func (r *Registry) isOwned() bool {
 	return session != nil || current.IsHypervisor || time.Now().Before(r.reconnectDeadline)
 }
 
-// isOwnerPreemptible reports that the owner may be a tool that only reads, so that a VM may take the volume from it.
-func (r *Registry) isOwnerPreemptible() bool {
-	current := r.record.Owner
-	return current != nil && current.MayBeTool && current.InitialWriteCount == r.writeCount.Load()
-}
-
 func (r *Registry) isOwner(client Client, usesNBD bool) bool {
 	current := r.record.Owner
 	return current != nil && client.PID != 0 && current.Process == client.Process && current.UsesNBD == usesNBD

@@ -121,8 +121,7 @@ func (r *Registry) checkNBDClient(client Client) (isWritable bool, err error) {
 	case client.IsVM() && client.PID == 0:
 		return false, errors.New("the client is outside the daemon's PID namespace, so it could not be fenced after a failover")
 	}
-	isKnownVM := client.UsesQualifiedName || client.IsHypervisor && !client.IsHidden()
-	return (r.isOwner(client, true) || !r.isOwned() || isKnownVM && r.isOwnerPreemptible()) && !r.lacksToken(client), nil
+	return (r.isOwner(client, true) || !r.isOwned()) && !r.lacksToken(client), nil
 }
 
 // waitForEndingOwner lets a client follow a VM that has just closed its socket. It releases the mutex while it waits.
@@ -145,10 +144,7 @@ func (r *Registry) grantNBD(client Client) error {
 		}
 	case client.IsVM():
 		r.recordNewVM(client)
-		r.beginNextGeneration(&owner{
-			Process: client.Process, UsesNBD: true, IsHypervisor: client.IsHypervisor, AttachTime: time.Now().UnixNano(),
-			MayBeTool: client.MayBeTool, InitialWriteCount: r.writeCount.Load(),
-		})
+		r.beginNextGeneration(&owner{Process: client.Process, UsesNBD: true, IsHypervisor: client.IsHypervisor, AttachTime: time.Now().UnixNano()})
 	case r.record.Owner != nil:
 		r.beginNextGeneration(nil)
 	}
@@ -222,7 +218,7 @@ func (s VhostSession) AttachNew() error {
 	if s.isGranted.Load() {
 		return nil
 	}
-	if r.isOwned() && !r.isOwnerPreemptible() {
+	if r.isOwned() {
 		return fmt.Errorf("volume %s is attached to the VM of process %d", r.options.Name, r.record.Owner.PID)
 	}
 	if slices.Contains(r.record.FencedVhost, s.client.Process) {

@@ -62,7 +62,7 @@ func TestForwardedReaderThatHasDetachedLeavesTheNameUsable(t *testing.T) {
 func (f *fixture) startVM(positions ...uint16) (VhostSession, error) {
 	session := f.attachVhost(f.newClient("qemu-kvm"))
 	for index, position := range positions {
-		if _, err := session.CheckQueueStart(index, QueueState{Position: position, Checksum: uint32(position)}); err != nil {
+		if _, err := session.CheckQueueStart(index, position); err != nil {
 			require.False(f.t, session.IsGranted())
 			return session, err
 		}
@@ -72,7 +72,7 @@ func (f *fixture) startVM(positions ...uint16) (VhostSession, error) {
 }
 
 // runVM starts a VM at start, writes writeCount times, and saves it at stop.
-func (f *fixture) runVM(start []uint16, writeCount uint64, stop ...uint32) {
+func (f *fixture) runVM(start []uint16, writeCount uint64, stop ...uint16) {
 	session, err := f.startVM(start...)
 	require.NoError(f.t, err)
 	f.GetWriteCount().Add(writeCount)
@@ -93,22 +93,20 @@ func TestRestoredVMIsAdmittedOnlyWithoutALaterWrite(t *testing.T) {
 	}{
 		"unchanged": {func(*fixture) {}, saved, nil},
 		"other VMs have only read": {func(f *fixture) {
-			for position := range uint32(2 * maxStopCount) {
+			for position := range uint16(2 * maxStopCount) {
 				f.runVM(boot, 0, 100+position, 0)
 			}
 		}, saved, nil},
-		"another VM has written":          {func(f *fixture) { f.runVM(boot, 1, 9, 0) }, saved, ErrStaleSave},
-		"a later VM has stopped alike":    {func(f *fixture) { f.runVM(boot, 1, 5, 0) }, saved, ErrStaleSave},
-		"a later stop differs in queue 1": {func(f *fixture) { f.runVM(saved, 1, 5, 1) }, []uint16{5, 1}, nil},
-		"a tool has written":              {func(f *fixture) { f.GetWriteCount().Add(1) }, saved, ErrStaleSave},
-		"restored before, on one queue":   {func(f *fixture) { f.runVM(saved, 1, 5, 1) }, saved, ErrStaleSave},
-		"the peer has served":             {changeTerm, saved, ErrStaleSave},
-		"saved on the peer":               {changeTerm, []uint16{77, 3}, nil},
-		"saved on the peer, and written":  {func(f *fixture) { changeTerm(f); f.runVM(boot, 1, 9, 0) }, []uint16{77, 3}, ErrStaleSave},
+		"another VM has written":         {func(f *fixture) { f.runVM(boot, 1, 9, 0) }, saved, ErrStaleSave},
+		"a tool has written":             {func(f *fixture) { f.GetWriteCount().Add(1) }, saved, ErrStaleSave},
+		"restored before, on one queue":  {func(f *fixture) { f.runVM(saved, 1, 5, 1) }, saved, ErrStaleSave},
+		"the peer has served":            {changeTerm, saved, ErrStaleSave},
+		"saved on the peer":              {changeTerm, []uint16{77, 3}, nil},
+		"saved on the peer, and written": {func(f *fixture) { changeTerm(f); f.runVM(boot, 1, 9, 0) }, []uint16{77, 3}, ErrStaleSave},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			f.runVM(boot, 3, 5, 0)
+			f.runVM(boot, 3, saved...)
 			test.afterSave(f)
 			f.crashAndRestart()
 			_, err := f.startVM(test.restored...)
@@ -142,25 +140,15 @@ func TestOnlyAHiddenProcessIsAssumedToBeAHypervisor(t *testing.T) {
 	}
 }
 
-func TestOwnerThatMayBeAToolKeepsTheVolumeOnlyOnceItHasWritten(t *testing.T) {
-	for writeCount := range uint64(2) {
-		for _, usesNBD := range []bool{false, true} {
-			f := newFixture(t)
-			newHiddenClient := func() Client {
-				return Client{Process: Process{PID: f.newClient("qemu-img").PID}, IsHypervisor: true, Reconnects: true, MayBeTool: true}
-			}
-			f.GetWriteCount().Add(1)
-			first := f.connectNBD(newHiddenClient(), true)
-			f.connectNBD(newHiddenClient(), false)
-			f.GetWriteCount().Add(writeCount)
-			if vm := f.newClient("qemu-kvm"); usesNBD {
-				f.connectNBD(vm, writeCount == 0)
-			} else {
-				require.Equal(t, writeCount == 0, f.connectVhost(vm).AttachNew() == nil)
-			}
-			require.Equal(t, writeCount > 0, first.IsGranted())
-		}
-	}
+func TestHiddenHypervisorKeepsItsVolumeBeforeItsFirstWrite(t *testing.T) {
+	f := newFixture(t)
+	vm := f.connectNBD(Client{Process: Process{PID: f.newClient("qemu-kvm").PID}, IsHypervisor: true, Reconnects: true}, true)
+	tool := f.newClient("qemu-img")
+	tool.UsesQualifiedName = true
+	f.connectNBD(tool, false)
+	f.connectNBD(f.newClient("qemu-kvm"), false)
+	require.Error(t, f.connectVhost(f.newClient("qemu-kvm")).AttachNew())
+	require.True(t, vm.IsGranted())
 }
 
 func TestAttachTimeChangesOnlyAfterADetachment(t *testing.T) {

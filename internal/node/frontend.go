@@ -238,7 +238,6 @@ func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
 	client.UsesQualifiedName, client.IsRestored = isQualified, request.IsRestored
 	if request.HasAllocationContext && !isImporter {
 		client.AssumeHypervisor()
-		client.MayBeTool = client.IsHidden() && request.IsRoot && !isQualified
 	}
 	server, err := f.findServer(name, isImporter && !client.IsVM())
 	if err != nil {

@@ -1,33 +1,17 @@
 package vhostuser
 
-import (
-	"cmp"
-	"slices"
-
-	"twindisk/internal/attachment"
-)
-
-// getState describes a stopped queue.
-func (q *queue) getState() attachment.QueueState {
-	state := attachment.QueueState{Position: q.config.BaseIndex}
-	_ = catchFault(func() error { // The queue's start reports the fault.
-		state.Checksum = q.config.ComputeChecksum(&q.device.memory)
-		return nil
-	})
-	return state
-}
+import "cmp"
 
 // checkQueueStart refuses the queue of a restored VM whose volume has changed since its save.
 func (c *connection) checkQueueStart(index uint32) error {
-	var state attachment.QueueState
-	var isRunning bool
+	var position uint16
 	if err := c.callOnQueue(index, func(q *queue) error {
-		state, isRunning = q.getState(), q.ring != nil
+		position = q.config.BaseIndex
 		return nil
-	}); err != nil || isRunning {
+	}); err != nil {
 		return err
 	}
-	restoration, err := c.session.CheckQueueStart(int(index), state)
+	restoration, err := c.session.CheckQueueStart(int(index), position)
 	if restoration != nil {
 		c.device.loop.Call(func() {
 			c.device.reportedSize, c.device.savedSize = 0, restoration.SavedSize
@@ -39,20 +23,20 @@ func (c *connection) checkQueueStart(index uint32) error {
 
 // recordStop tells the registry where the queues have stopped, unless one still runs.
 func (c *connection) recordStop() {
-	var checksums []uint32
+	var positions []uint16
 	var size int64
 	d := c.device
 	d.loop.Call(func() {
 		size = cmp.Or(d.savedSize, d.reportedSize, d.backend.Size())
-		if slices.ContainsFunc(d.queues, func(q *queue) bool { return q.ring != nil }) {
-			return
-		}
 		for _, q := range d.queues {
-			checksums = append(checksums, q.getState().Checksum)
+			if positions = append(positions, q.config.BaseIndex); q.ring != nil {
+				positions = nil
+				return
+			}
 		}
 	})
-	if checksums != nil {
-		c.session.RecordStop(checksums, size)
+	if positions != nil {
+		c.session.RecordStop(positions, size)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 )
 
 // MaxSize is the largest supported queue size, which is also QEMU's limit.
@@ -31,12 +30,6 @@ type Config struct {
 	// LogsUsedRing marks each change of the used ring in the DirtyLog, at the guest address UsedLogAddress.
 	LogsUsedRing   bool
 	UsedLogAddress uint64
-}
-
-// ComputeChecksum returns a checksum of BaseIndex and the descriptor table, or of BaseIndex alone if that table is unmapped.
-func (c Config) ComputeChecksum(memory *Memory) uint32 {
-	table, _ := memory.translateUser(c.DescriptorAddress, uint64(min(c.Size, MaxSize))*descriptorSize) // Start reports the error.
-	return crc32.Update(uint32(c.BaseIndex), crc32.IEEETable, table)
 }
 
 // Queue is a running virtqueue. A chain goes through Peek, Consume, Complete and
