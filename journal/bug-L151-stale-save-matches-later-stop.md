@@ -1,17 +1,17 @@
-# L151: a stale save was admitted if a later VM had issued as many requests
+# L151: a stale save is admitted if a later VM has issued as many requests
 
-**Found by** a model that tested the fixes on the clients' side. **State:** fixed on vhost-user.
+**Found by** a model that tested the fixes on the clients' side. **State:** open.
 
-**How it showed.** A VM was saved, booted instead, and ended. The restored save then overwrote the second boot's block.
+**How it shows.** A VM on vhost-user is saved, booted instead, and ended. The restored save then overwrites the second boot's block.
 
-**Cause.** The fix for [L51](bug-L51-restore-vm-over-changed-volume.md) identified a save by its queues' positions, which two boots of one guest often repeat.
+**Cause.** The fix for [L51](bug-L51-restore-vm-over-changed-volume.md) identifies a save by its queues' positions, which two boots of one guest often repeat. The latest matching stop decides.
 
-**Fix.** A stop is identified by a checksum of each queue's position and descriptor table. A save is refused if the same checksums were also recorded before a write.
+**Tried and undone.** A checksum of each descriptor table identified the stop. But a restored guest runs before the node reads the tables, so valid saves were refused ([S120](bug-S120-valid-save-refused-under-io.md)), and stale ones admitted ([L190](bug-L190-stale-save-admitted-under-io.md)).
 
-**Cost.** If two boots leave identical tables, the later save is refused too. So is a VM that runs before its queues have started, as when its connection is lost during the restore.
+**Rejected without a trial.**
 
-**Left.** The record has four stops. A guest whose boots all leave identical tables is admitted once the stop of its save has been dropped.
+- Refusing a save whose positions match two stops. The valid save of the second boot has the same positions as the stale one of the first, so it would be refused in ordinary use.
+- A checksum of the used ring, which only the node writes. It holds only descriptor indexes and lengths, so two boots with the same requests can leave the same ring.
+- A random value in the used ring. It would identify a save exactly, but every slot may hold an element that the guest has yet to read.
 
-**Rejected.** A random value in the used ring would identify a save exactly, but every slot may hold an element that the guest has yet to read.
-
-**Test.** `TestRestoredVMIsAdmittedOnlyWithoutALaterWrite`.
+**Expected failure.** `L151-stale-save-matches-later-stop.py`. If the second VM writes once more, its block stays.
