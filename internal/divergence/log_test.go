@@ -20,12 +20,17 @@ type memoryFiles struct {
 	store.FileSystem
 	contents     map[string][]byte
 	writtenBytes int
+	sizeBytes    int64
 	readErr      error
 	onWrite      func() error
 }
 
 func newMemoryFiles() *memoryFiles {
-	return &memoryFiles{contents: map[string][]byte{}, onWrite: func() error { return nil }}
+	return &memoryFiles{contents: map[string][]byte{}, sizeBytes: 1 << 40, onWrite: func() error { return nil }}
+}
+
+func (f *memoryFiles) GetFreeBytes(string) (int64, error) {
+	return f.sizeBytes - int64(f.writtenBytes), nil
 }
 
 func (f *memoryFiles) ListFiles(directory string) (map[string]int64, error) {

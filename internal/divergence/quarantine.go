@@ -27,6 +27,8 @@ const (
 	format1IndexName = "index"
 )
 
+var errLowSpace = errors.New("the data directory has too little free space")
+
 // Content is the bytes at Offset in a volume.
 type Content struct {
 	Offset int64
@@ -152,24 +154,29 @@ func (q *Quarantine) countFiles(now time.Time) error {
 
 // storeBatch writes the requests that fit, and sets the result of each.
 func (q *Quarantine) storeBatch(batch []*keepRequest, now time.Time) {
-	var err error
-	if q.countedAt.IsZero() || len(q.selectFitting(batch)) < len(batch) && now.Sub(q.countedAt).Abs() >= recountInterval {
+	freeBytes, err := q.files.GetFreeBytes(filepath.Dir(q.directory))
+	if err == nil && (q.countedAt.IsZero() || len(q.selectFitting(batch, freeBytes)) < len(batch) && now.Sub(q.countedAt).Abs() >= recountInterval) {
 		err = q.countFiles(now)
 	}
-	fitting := q.selectFitting(batch)
+	fitting := q.selectFitting(batch, freeBytes)
 	var writtenBytes int64
 	if err == nil && len(fitting) > 0 {
 		writtenBytes, err = q.writeRequests(fitting, now)
 	}
+	refusalErr := err
+	if usage := q.GetUsage(); err == nil && usage.getCapacity(freeBytes) < usage.LimitBytes {
+		refusalErr = errLowSpace
+	}
 	var refusedBytes int64
 	for _, request := range batch {
-		if request.isKept, request.err = err == nil && slices.Contains(fitting, request), err; !request.isKept {
+		if request.isKept = err == nil && slices.Contains(fitting, request); !request.isKept {
+			request.err = refusalErr
 			for _, content := range request.contents {
 				refusedBytes += int64(len(content.Data))
 			}
 		}
 	}
-	q.recordResult(writtenBytes, refusedBytes, err)
+	q.recordResult(writtenBytes, refusedBytes, refusalErr)
 }
 
 func (q *Quarantine) recordResult(writtenBytes, refusedBytes int64, err error) {
@@ -191,11 +198,16 @@ func (q *Quarantine) recordResult(writtenBytes, refusedBytes int64, err error) {
 	}
 }
 
-// selectFitting returns the requests whose file fits within the limit.
-func (q *Quarantine) selectFitting(batch []*keepRequest) (fitting []*keepRequest) {
+// getCapacity leaves at least as much free space as the quarantine takes, because a full data directory fails guests' writes.
+func (u QuarantineUsage) getCapacity(freeBytes int64) int64 {
+	return min(u.LimitBytes, u.UsedBytes/2+freeBytes/2)
+}
+
+// selectFitting returns the requests whose file fits within the capacity.
+func (q *Quarantine) selectFitting(batch []*keepRequest, freeBytes int64) (fitting []*keepRequest) {
 	usage := q.GetUsage()
 	for _, request := range batch {
-		if computeFileSize(append(fitting, request)) <= usage.LimitBytes-usage.UsedBytes {
+		if computeFileSize(append(fitting, request)) <= usage.getCapacity(freeBytes)-usage.UsedBytes {
 			fitting = append(fitting, request)
 		}
 	}

@@ -117,3 +117,18 @@ func TestConcurrentCallsShareOneQuarantineWrite(t *testing.T) {
 	require.Len(t, files.contents, 1)
 	require.Len(t, listKeptRanges(t, files), callCount)
 }
+
+func TestQuarantineLeavesHalfOfTheFreeSpace(t *testing.T) {
+	const freeBlockCount = 20
+	files := newMemoryFiles()
+	files.sizeBytes = freeBlockCount * block.Size
+	quarantine := NewQuarantine(files, "kept", 1<<20)
+	for index := range int64(freeBlockCount) {
+		isKept, err := quarantine.Keep("vm00", []Content{{2 * index * block.Size, makeBlock(7)}}, getTime(0))
+		require.Equal(t, index < freeBlockCount/2, isKept)
+		require.Equal(t, isKept, err == nil)
+	}
+	require.Contains(t, quarantine.GetUsage().Refusal, "free space")
+	files.sizeBytes *= 2
+	require.True(t, requireKeep(t, quarantine, "vm00", 0, getTime(0)))
+}
