@@ -22,6 +22,8 @@ type History struct {
 	ServedAt     time.Duration `json:"served_at,omitzero"`
 	// PreviousServedAt is the end of the period before that.
 	PreviousServedAt time.Duration `json:"previous_served_at,omitzero"`
+	// ResumedAt is the end of the latest restart or pause under an unwritten promotion, however short.
+	ResumedAt time.Duration `json:"resumed_at,omitzero"`
 	// SentAt dates a History in a Hello or a Lease. It is 0 in the State.
 	SentAt time.Duration `json:"sent_at,omitzero"`
 }
@@ -29,7 +31,7 @@ type History struct {
 // convertClock returns h on another clock, which showed sentAt when h was sent.
 func (h History) convertClock(sentAt time.Duration) History {
 	offset := sentAt - h.SentAt
-	for _, field := range []*time.Duration{&h.FirstPromotedAt, &h.PromotedAt, &h.ServingSince, &h.ServedAt, &h.PreviousServedAt} {
+	for _, field := range []*time.Duration{&h.FirstPromotedAt, &h.PromotedAt, &h.ServingSince, &h.ServedAt, &h.PreviousServedAt, &h.ResumedAt} {
 		if *field > unknownTime {
 			*field = max(*field+offset, unknownTime)
 		}
@@ -55,7 +57,7 @@ func (h History) prevailsOver(other History) bool {
 	for _, promotedAt := range []time.Duration{h.FirstPromotedAt, h.PromotedAt} {
 		hasOtherReturned := other.PreviousServedAt < promotedAt && promotedAt < other.ServingSince && !faultpoint.IsActive("returning-peer-prevails")
 		// If the other node has served while this one was down, the operator may have accepted that.
-		hasKeptServing := h.ServingSince <= promotedAt && other.ServedAt < h.ServedAt+RenewalTimeout
+		hasKeptServing := h.ServingSince <= promotedAt && h.ResumedAt < other.ServingSince && other.ServedAt < h.ServedAt+RenewalTimeout
 		if other.PromotedAt < promotedAt && (other.ServedAt < promotedAt || hasOtherReturned && hasKeptServing) {
 			return true
 		}
@@ -72,7 +74,7 @@ func (m *Machine) loadHistory(now time.Duration) {
 	// The stored time precedes the whole stop of the previous process, which a slow disk prolongs.
 	heldAt := m.volatile.PromotionHeldAt
 	isRestart := heldAt != 0 && now-m.config.LoadDuration < heldAt+RenewalTimeout || (wallTime-history.ServedAt).Abs() < RenewalTimeout
-	m.promotion.hasLapsed = !isRestart && !faultpoint.IsActive("promotion-outlasts-outage")
+	m.promotion.hasLapsed = (!isRestart || m.state.HasPromotionLapsed) && !faultpoint.IsActive("promotion-outlasts-outage")
 	// An earlier release has stored no times, or the clock was set back. So the node may have served alone at any earlier time.
 	if isUndated := history.ServedAt == 0 && m.IsPrimary() && m.state.Record.Degraded; isUndated || history.ServedAt >= wallTime+RenewalTimeout {
 		history.FirstPromotedAt, history.PromotedAt = min(history.FirstPromotedAt, unknownTime), min(history.PromotedAt, unknownTime)

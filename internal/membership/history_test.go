@@ -121,7 +121,10 @@ func TestPromotionReplacesLeaseThroughSlowWitness(t *testing.T) {
 		f.b.store()
 		f.b.witness.isBusy = false
 		action := f.b.Next(f.now)
-		f.run(3*renewalInterval/2, f.a)
+		for deadline := f.now + 3*renewalInterval/2; f.now < deadline; f.run(tickInterval, f.a) {
+			f.b.witness.isBusy = true // The process keeps running during the call.
+			f.b.Next(f.now)
+		}
 		if action.Kind == SwapRecord {
 			f.applySwap(action)
 		}

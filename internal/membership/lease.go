@@ -67,7 +67,7 @@ func (m *Machine) getWitnessLeaseExpiry() time.Duration {
 		return math.MaxInt64
 	}
 	if m.hasUnwrittenPromotion() && m.promotion.isEffective {
-		return m.getPromotionExpiry()
+		return m.getPromotionHeldAt() + pauseThreshold
 	}
 	if m.mustAwaitReplacedLease(m.steppedAt) {
 		return 0

@@ -285,6 +285,7 @@ func (m *Machine) ForcePromotion(newPairID string, isIntact bool, now time.Durat
 	m.Adopt(record, now)
 	m.state.Defect, m.state.PeerCheckpoint, m.state.ForgottenTerm, m.requiresResync = NoDefect, Checkpoint{}, 0, false
 	m.state.IsContested, m.promotion = false, promotionView{watchedSince: now, isEffective: true}
+	m.state.HasPromotionLapsed, m.state.OverriddenLease = false, m.witness.Lease.Checkpoint
 	m.recordPromotion(isRepetition, now)
 	if !faultpoint.IsActive("forced-disk-stays-outdated") {
 		m.state.Checkpoint += forcedCheckpointStep

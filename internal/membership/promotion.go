@@ -16,12 +16,19 @@ const contestedAdvice = "after a forced promotion, each node may hold writes tha
 
 var errContested = errors.New(contestedAdvice)
 
+// pauseThreshold is the shortest gap between two steps that interrupts an unwritten promotion. A peer needs longer to exclude a silent node.
+const pauseThreshold = PeerLeaseDuration
+
 // promotionView is what one process knows about unwritten promotions.
 type promotionView struct {
 	// watchedSince is the time of this node's promotion, or else of StartTimeouts. It is 0 before both.
 	watchedSince time.Duration
 	// hasLapsed means that this node was down for so long that the peer may have been promoted since. Only the peer's hello or lease can refute that.
 	hasLapsed bool
+	// isInterrupted means that this node has restarted or paused since the promotion, or since the latest evidence that the peer has not served.
+	isInterrupted bool
+	// pauseEndedAt is the end of the latest pause until a call to the witness that began after it has ended, and otherwise 0.
+	pauseEndedAt time.Duration
 	// isEffective means that this node may serve under its unwritten promotion, and write it to the witness.
 	isEffective bool
 	// mayReplaceLease means that this node prevails over the holder of a valid lease.
@@ -52,23 +59,60 @@ func (m *Machine) ExtendPromotion(now time.Duration) {
 	}
 }
 
-// getPromotionExpiry returns when an unwritten promotion lapses unless Next is called. To an operator, a paused node looks like one that is down.
-func (m *Machine) getPromotionExpiry() time.Duration {
-	return max(m.volatile.PromotionHeldAt, m.promotion.watchedSince) + RenewalTimeout
+// getPromotionHeldAt returns the latest time at which this process is known to have run under its unwritten promotion.
+func (m *Machine) getPromotionHeldAt() time.Duration {
+	return max(m.volatile.PromotionHeldAt, m.promotion.watchedSince)
 }
 
-// detectPause lets a standing promotion lapse if the process has not run until its expiry, and extends it otherwise.
-func (m *Machine) detectPause(now time.Duration) {
-	if m.hasStandingPromotion() && m.promotion.watchedSince != 0 && now >= m.getPromotionExpiry() && !faultpoint.IsActive("promotion-outlasts-outage") {
-		m.promotion.hasLapsed, m.promotion.isEffective, m.session = true, false, nil // The next hello decides.
+// DetectPause interrupts a standing promotion if the process has not run for pauseThreshold, and lets it lapse after RenewalTimeout:
+// to an operator, a paused node looks like one that is down. Next implies it.
+func (m *Machine) DetectPause(now time.Duration) {
+	pauseDuration := now - m.getPromotionHeldAt()
+	if m.hasStandingPromotion() && m.promotion.watchedSince != 0 && pauseDuration >= pauseThreshold && !faultpoint.IsActive("promotion-outlasts-outage") {
+		m.interruptPromotion(now)
+		if m.promotion.pauseEndedAt = now; pauseDuration >= RenewalTimeout {
+			m.lapsePromotion()
+		}
 	}
 	m.ExtendPromotion(now)
 }
 
+// interruptPromotion records that this node has not run for some time before now.
+func (m *Machine) interruptPromotion(now time.Duration) {
+	if m.hasUnwrittenPromotion() && !faultpoint.IsActive("promotion-outlasts-outage") {
+		m.promotion.isInterrupted, m.promotion.isEffective, m.history.ResumedAt = true, false, m.getWallTime(now)
+	}
+}
+
+// lapsePromotion suspends the promotion until the peer's hello or lease decides, or the operator repeats it.
+func (m *Machine) lapsePromotion() {
+	m.promotion.hasLapsed, m.state.HasPromotionLapsed, m.promotion.isEffective, m.session = true, true, false, nil
+}
+
+// ReportStalledStart reports that the start of this process has made no progress for RenewalTimeout, which counts as an outage.
+func (m *Machine) ReportStalledStart() {
+	if m.hasStandingPromotion() {
+		m.lapsePromotion()
+	}
+}
+
+// checkRivalLease lets an interrupted promotion lapse if the witness lists the peer alone, with a lease that this node
+// had not seen before the interruption. The peer may have acknowledged writes in its absence, however short that was.
+func (m *Machine) checkRivalLease() {
+	seen := m.witness.Lease.Checkpoint
+	switch {
+	case m.promotion.hasLapsed || !m.mustKeepPromotion(&m.witness.Record):
+	case !m.promotion.isInterrupted:
+		m.state.OverriddenLease = seen
+	case seen.Disk == "" || seen != m.state.OverriddenLease:
+		m.lapsePromotion()
+	}
+}
+
 // resumePromotion follows evidence that the peer has no later promotion, and that it has not served beside this node's.
 func (m *Machine) resumePromotion() {
-	if m.promotion.hasLapsed {
-		m.promotion.hasLapsed = false
+	if m.promotion.isInterrupted = false; m.promotion.hasLapsed {
+		m.promotion.hasLapsed, m.state.HasPromotionLapsed = false, false
 		m.ExtendPromotion(m.steppedAt)
 	}
 }
@@ -171,11 +215,15 @@ func (m *Machine) watchPromotion(now time.Duration) {
 	if view.Record == m.state.Record && m.volatile.HasHeldLease {
 		m.resumePromotion() // The witness holds this promotion, whose record of format 1 has no incarnation.
 	}
+	if m.checkRivalLease(); !view.isBusy && view.calledAt >= promotion.pauseEndedAt {
+		promotion.pauseEndedAt = 0
+	}
 	switch isLeaseValid := m.mayOtherHoldConfirmedLease(); {
 	case isLeaseValid && view.leaseWrite.writtenAfter > promotion.watchedSince:
 		promotion.isEffective = false
 		m.orderLeaseHolder()
-	case !isLeaseValid && !promotion.hasLapsed && now > promotion.watchedSince+startupTimeout && (view.hasAnswered || view.failureCount >= outageFailureCount):
+	case promotion.hasLapsed || promotion.pauseEndedAt != 0:
+	case !isLeaseValid && now > promotion.watchedSince+startupTimeout && (view.hasAnswered || view.failureCount >= outageFailureCount):
 		promotion.isEffective = true
 	}
 	if !m.mustDelayPromotion() && m.mustKeepPromotion(&view.Record) {

@@ -12,7 +12,7 @@ func newReturnedPeerFixture(t *testing.T) *fixture {
 	f := newDegradedFixture(t)
 	f.b.forcePromotion()
 	f.a = f.a.restart()
-	f.run(2*time.Second, f.a)
+	f.b.runCutOff(2*time.Second, f.a)
 	require.True(t, f.a.getPermission().Serve && f.b.getPermission().Serve)
 	return f
 }

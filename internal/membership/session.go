@@ -71,6 +71,7 @@ func (v *peerView) restartTimeouts(now time.Duration) {
 // StartTimeouts reports that the new process has begun to look for its peer.
 func (m *Machine) StartTimeouts(now time.Duration) {
 	m.peer.contactAt, m.peer.firstTimeoutAt, m.promotion.watchedSince = now, now+startupTimeout, now
+	m.interruptPromotion(now)
 }
 
 // Connect starts a session from the hellos that the nodes exchanged.

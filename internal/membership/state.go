@@ -80,6 +80,10 @@ type State struct {
 	Defect ReplicaState `json:"defect,omitzero"`
 	// IsContested means that a forced promotion has stopped this node after it had served alone. It lasts until a resync or a promotion.
 	IsContested bool `json:"is_contested,omitzero"`
+	// HasPromotionLapsed means that a process has let this node's unwritten promotion lapse, which no restart may undo.
+	HasPromotionLapsed bool `json:"has_promotion_lapsed,omitzero"`
+	// OverriddenLease is the checkpoint in the latest lease that this node has seen while its unwritten promotion was not interrupted.
+	OverriddenLease Checkpoint `json:"overridden_lease,omitzero"`
 	// PeerAddress is the Config.PeerAddress of the latest process whose instance the record listed. It is empty after a clean stop.
 	PeerAddress string `json:"peer_address,omitzero"`
 	// History is at most a renewal behind while the node serves alone.

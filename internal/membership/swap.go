@@ -61,7 +61,7 @@ type proposal struct {
 // Next returns the next action. The caller calls it after every event, and periodically.
 func (m *Machine) Next(now time.Duration) Action {
 	m.steppedAt = now
-	m.detectPause(now)
+	m.DetectPause(now)
 	m.recordService(now)
 	if m.isInstanceListed() && !m.volatile.IsStopped {
 		m.state.PeerAddress = m.config.PeerAddress

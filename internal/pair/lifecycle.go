@@ -30,6 +30,7 @@ const (
 
 // Start loads the node's state, opens its volumes and begins to look for the peer.
 func (p *Pair) Start(t *task.Task) error {
+	p.restart.resetProgress(p.Now())
 	p.endQuickStart = sync.OnceFunc(p.connector.AnnounceProgress(t))
 	defer func() {
 		p.endQuickStart()
@@ -46,6 +47,9 @@ func (p *Pair) Start(t *task.Task) error {
 	p.checkWriteHistory(t)
 	if p.stored.Membership.Defect == membership.Diverged && !faultpoint.IsActive("crash-loses-diverged-reports") {
 		p.reportDivergedWrites() // A crash may have preceded the storing of the reports.
+	}
+	if p.restart.hasStalled(p.Now()) {
+		p.machine.ReportStalledStart()
 	}
 	p.machine.StartTimeouts(p.Now())
 	p.lastTick = p.Now()
@@ -322,6 +326,8 @@ func (p *Pair) Stop(t *task.Task) error {
 	if p.machine.MayWithdrawSentSwap() {
 		p.waitFor(t, membership.RefusalTimeout, func() bool { return !p.machine.MayWithdrawSentSwap() })
 	}
+	p.machine.DetectPause(p.Now())
+	p.restart.resetProgress(p.Now())
 	p.stopping = true
 	p.connector.Stop()
 	p.isCancelled.Store(true)
@@ -371,7 +377,9 @@ func (p *Pair) Stop(t *task.Task) error {
 	p.isClosed = true
 	t.WaitUntil(&p.changed, func() bool { return !p.isStoring })
 	err = errors.Join(err, p.closeGroupLog(t), t.Offload(p.superblockStore.Close))
-	p.machine.ExtendPromotion(p.Now())
+	if !p.restart.hasStalled(p.Now()) {
+		p.machine.ExtendPromotion(p.Now())
+	}
 	p.savePromotionTime()
 	return err
 }

@@ -1,6 +1,11 @@
 package pair
 
-import "twindisk/internal/task"
+import (
+	"time"
+
+	"twindisk/internal/membership"
+	"twindisk/internal/task"
+)
 
 // This file keeps the secondary from taking over while the primary's daemon restarts, however long that takes.
 // Start and Stop announce their progress, and so do the first attempts of a new process to serve.
@@ -13,6 +18,19 @@ type restartState struct {
 	attemptCount int
 	// isFinished means that the process has served, or has been the secondary.
 	isFinished bool
+	// progressAt dates the latest progress of Start or Stop, and longestStall is the longest time without any since that call began.
+	progressAt, longestStall time.Duration
+}
+
+func (s *restartState) resetProgress(now time.Duration) { s.progressAt, s.longestStall = now, 0 }
+
+func (s *restartState) recordProgress(now time.Duration) {
+	s.progressAt, s.longestStall = now, max(s.longestStall, now-s.progressAt)
+}
+
+// hasStalled reports that Start or Stop has hung for as long as an outage that lets an unwritten promotion lapse.
+func (s *restartState) hasStalled(now time.Duration) bool {
+	return max(s.longestStall, now-s.progressAt) >= membership.RenewalTimeout
 }
 
 // announceAttempt precedes the start of a session, or the sync for an exclusion. stop follows it.
@@ -25,7 +43,8 @@ func (p *Pair) announceAttempt(t *task.Task) (stop func()) {
 }
 
 func (o connectionOwner) HandleOwnProgress() {
-	if p := o.pair; p.session != nil {
+	p := o.pair
+	if p.restart.recordProgress(p.Now()); p.session != nil {
 		p.machine.RecordOwnProgress(p.Now())
 	}
 }

@@ -48,8 +48,10 @@ func TestPromotionOfServingNodeIsStored(t *testing.T) {
 		c.stopAndWait(c.secondary)
 		c.start(c.primary)
 		c.waitUntil(5*time.Second, "serving", func() bool { return c.getStatus(c.primary).Serving })
+		previousTerm := c.getStatus(c.primary).Term
 		c.forcePromotion(c.primary)
 		c.RunFor(3 * time.Second)
+		require(c.getStatus(c.primary).Term > previousTerm, "the promotion has kept term %d", previousTerm)
 		requireNoError(c.writeBlocks(c.primary, volumeNames[0], 0, 1))
 		c.cutPower(c.primary)
 		c.heal(c.secondary)
