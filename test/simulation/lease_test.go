@@ -11,7 +11,6 @@ import (
 	"twindisk/internal/membership"
 	"twindisk/internal/pair"
 	"twindisk/internal/task"
-	"twindisk/test/simulation/world"
 )
 
 // runDegraded runs script with each role as the survivor of a crash of its peer.
@@ -64,14 +63,15 @@ func TestSoleNodeStopsCleanlyAsItsLeaseExpires(t *testing.T) {
 		c.Witness.SetReachable(survivor, false)
 		expiry := c.Witness.GetSnapshot().Lease.RenewedAt + membership.WitnessLeaseDuration*9/10
 		c.RunFor(expiry - c.Hosts[survivor].Now() - 50*time.Millisecond)
-		c.Hosts[survivor].Disk.Faults.ExtraDelay = world.Delay{Min: 100 * time.Millisecond, Max: 200 * time.Millisecond}
+		// The stop first probes the images, which must end before the lease does.
+		c.Hosts[survivor].Disk.Faults.WriteDelay = 150 * time.Millisecond
 		a, lateWrite := c.nodes[survivor].attachments[volumeNames[0]], &block.Request{Op: block.OpWrite, Offset: areaOffsets[1], Length: block.Size}
 		a.Executor.Post(func() { c.submit(a, &block.Request{Op: block.OpWrite, Length: block.Size}, func() {}) })
 		c.RunFor(5 * time.Millisecond)
 		c.stop(survivor)
 		c.burst(8)
 		// The stop still waits for the first write. The late one would start before the lease expires, and end after that.
-		c.RunFor(10 * time.Millisecond)
+		c.RunFor(30 * time.Millisecond)
 		a.Executor.Post(func() { c.submit(a, lateWrite, func() {}) })
 		c.waitUntil(recoveryTimeout, "stopped", func() bool { return !c.isRunning(survivor) })
 		c.requireRecovery()
