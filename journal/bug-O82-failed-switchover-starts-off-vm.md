@@ -6,7 +6,7 @@
 
 **Fix.** The record of a volume has the VM's name, from its command line. The hooks get the names whose latest process must start again or has crashed in `TWINDISK_REQUIRED_VMS`, and the volumes that it has unplugged or shared stay in the list.
 
-**What remains.** A process without a name (another hook's, one that /proc hides, or one from before the upgrade) has the old rule. A volume that the rescue VM still has at the switchover does not keep its own VM off.
+**What remains.** A process without a name (another hook's, one that /proc hides, or one from before the upgrade) has the old rule. A volume that the rescue VM still has at the switchover does not keep its own VM off (O90).
 
 **Test.** `TestRestartOfARescueVMLeavesTheRescuedVMOff`.
 
