@@ -18,3 +18,4 @@ So does any such node whose start reads whole volumes for 4 s.
 The model in `spec/promotion` lacks the new rule.
 
 **Tests.** `internal/membership/interrupted_promotion_test.go`. Only the finder's script covers a hung start and a restart out of a pause.
+The remainder is the expected failure `L191-promoted-node-restarts-across-takeover.py`.
