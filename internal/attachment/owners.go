@@ -3,6 +3,7 @@ package attachment
 import (
 	"fmt"
 	"iter"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -42,7 +43,7 @@ type Processes struct {
 	Started []int
 	// StartedVhost lists the VMs that have started a vhost-user disk, even if they have unplugged it since.
 	StartedVhost []int
-	// NBDDisks has "PID-NAME@TIME" for each volume that a hypervisor owns over NBD. TIME changes if it detaches and attaches again.
+	// NBDDisks has "PID-NAME@TIME" for each volume that a hypervisor owns or reads over NBD. TIME changes if it detaches and attaches again.
 	NBDDisks []string
 }
 
@@ -53,7 +54,8 @@ func ListProcesses(volatileDirectory string) (p Processes) {
 			*pids = slices.Insert(*pids, index, process.PID)
 		}
 	}
-	for _, u := range listRunningUsers(volatileDirectory) {
+	users := listRunningUsers(volatileDirectory)
+	for _, u := range slices.Concat(slices.Collect(maps.Values(users))...) {
 		addIf(&p.Attached, u.Process, !u.HasDetached)
 		addIf(&p.Detached, u.Process, u.HasDetached)
 		addIf(&p.Started, u.Process, u.IsReader && !u.HasDetached)
@@ -74,6 +76,14 @@ func ListProcesses(volatileDirectory string) (p Processes) {
 		addIf(&p.StartedVhost, current.Process, !current.UsesNBD && !loaded.IsStarting)
 		if current.UsesNBD && current.IsHypervisor && !current.HasDetached {
 			p.NBDDisks = append(p.NBDDisks, fmt.Sprintf("%d-%s@%d", current.PID, name, current.AttachTime))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(users)) {
+		for _, u := range users[name] {
+			prefix := fmt.Sprintf("%d-%s@", u.PID, name)
+			if u.IsReader && !u.HasDetached && !slices.ContainsFunc(p.NBDDisks, func(disk string) bool { return strings.HasPrefix(disk, prefix) }) {
+				p.NBDDisks = append(p.NBDDisks, fmt.Sprintf("%s%d", prefix, u.AttachTime))
+			}
 		}
 	}
 	p.Detached = slices.DeleteFunc(p.Detached, func(pid int) bool { return slices.Contains(p.Attached, pid) })

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 )
 
 // This file records what each hypervisor has done with a volume. Unlike the record, it includes readers, and an entry
@@ -21,6 +22,8 @@ type user struct {
 	HasDetached bool `json:"has_detached,omitzero"`
 	// IsReader means that its latest connection was admitted as read-only.
 	IsReader bool `json:"is_reader,omitzero"`
+	// AttachTime is when the process opened the volume after it had no connection, in Unix nanoseconds.
+	AttachTime int64 `json:"attach_time,omitzero"`
 	// IsSharing means that the volume has had a reader while this process had it.
 	IsSharing bool `json:"is_sharing,omitzero"`
 	// HasStartedVhost means that the process has started a vhost-user queue.
@@ -39,15 +42,16 @@ func readUsers(path string) (users []user) {
 	return users
 }
 
-// listRunningUsers returns the running users of all volumes. A process appears once for each of its volumes.
-func listRunningUsers(volatileDirectory string) (users []user) {
+// listRunningUsers returns the running users of each volume, by its name.
+func listRunningUsers(volatileDirectory string) map[string][]user {
+	users := map[string][]user{}
 	entries, _ := os.ReadDir(volatileDirectory) // It is missing until the node has started.
 	for _, entry := range entries {
-		if strings.HasSuffix(entry.Name(), usersSuffix) {
-			users = append(users, readUsers(filepath.Join(volatileDirectory, entry.Name()))...)
+		if name, hasSuffix := strings.CutSuffix(entry.Name(), usersSuffix); hasSuffix {
+			users[name] = slices.DeleteFunc(readUsers(filepath.Join(volatileDirectory, entry.Name())), func(u user) bool { return !u.isRunning() })
 		}
 	}
-	return slices.DeleteFunc(users, func(u user) bool { return !u.isRunning() })
+	return users
 }
 
 // updateUser applies change to the entry of client, if that is a hypervisor.
@@ -118,7 +122,12 @@ func (r *Registry) importOwner() {
 
 // recordAttachment follows the admission of a connection.
 func (r *Registry) recordAttachment(client Client, isReader bool) {
-	r.updateUser(client, func(u *user) { u.HasDetached, u.IsReader = false, isReader })
+	r.updateUser(client, func(u *user) {
+		if u.HasDetached || u.AttachTime == 0 {
+			u.AttachTime = time.Now().UnixNano()
+		}
+		u.HasDetached, u.IsReader = false, isReader
+	})
 }
 
 // recordDetachment follows the end of a connection by request.

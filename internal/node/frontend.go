@@ -252,9 +252,9 @@ func (f *frontend) Open(request nbd.OpenRequest) (nbd.Export, error) {
 	opened, err := server.openNBD(client, request.IsQuery)
 	if err == nil && client.IsHypervisor && opened.IsWritable() {
 		opened.Store, opened.StorePrefix = f.connections, formatNBDStorePrefix(server)
-		if client.IsLibvirtDomain {
-			f.hooks.NotifyNBDAttachment()
-		}
+	}
+	if err == nil && client.IsHypervisor && client.IsLibvirtDomain {
+		f.hooks.NotifyNBDAttachment()
 	}
 	return opened, err
 }
