@@ -62,6 +62,8 @@ type latestVM struct {
 	Name string `json:"name,omitzero"`
 	// HasUnplugged means that the process has closed the volume while it still ran.
 	HasUnplugged bool `json:"has_unplugged,omitzero"`
+	// IsSuperseded means that a later process with the same Name has had a volume.
+	IsSuperseded bool `json:"is_superseded,omitzero"`
 }
 
 type owner struct {

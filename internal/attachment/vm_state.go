@@ -8,6 +8,8 @@ type VMState struct {
 	Name string
 	// HasUnplugged means that the process has closed the volume while it still ran.
 	HasUnplugged bool
+	// IsSuperseded means that MarkSuperseded was called for Process.
+	IsSuperseded bool
 	// SharingProcesses lists the hypervisors that have had the volume together with a reader, and the readers.
 	SharingProcesses []Process
 	// IsHypervisorAttached means that a hypervisor uses the volume, or is expected to reconnect.
@@ -40,6 +42,7 @@ func (r *Registry) GetVMState() VMState {
 		Process:              r.record.VM.Process,
 		Name:                 r.record.VM.Name,
 		HasUnplugged:         r.record.VM.HasUnplugged,
+		IsSuperseded:         r.record.VM.IsSuperseded,
 		SharingProcesses:     sharingProcesses,
 		IsHypervisorAttached: isOwned && current.IsHypervisor,
 		HasExited:            !isOwned && (current == nil || !current.isRunning()),
@@ -58,6 +61,16 @@ func (r *Registry) recordNewVM(client Client) {
 		r.record.VM, r.record.ExpectsRestart = latestVM{Process: client.Process, IsHypervisor: client.IsHypervisor, Name: client.VMName}, false
 		r.record.HasVMFailed = false
 		r.watchLatestVM()
+	}
+}
+
+// MarkSuperseded records that a later process has the name of process, if that is still the volume's VM.
+func (r *Registry) MarkSuperseded(process Process) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.record.VM.Process == process && !r.record.VM.IsSuperseded {
+		r.record.VM.IsSuperseded = true
+		r.storeOrWarn()
 	}
 }
 

@@ -48,6 +48,7 @@ func (f *frontend) getPromotionOffStateLocked() hooks.OffState {
 // getOffStateLocked lists both names of each volume for which isOff holds, sorted. One such volume keeps a definition off, so a VM for
 // which mustRun holds on any volume is listed by name. For one without a name, all its volumes are omitted, also unplugged and shared ones.
 func (f *frontend) getOffStateLocked(isOff func(*attachment.Registry) bool, mustRun func(attachment.VMState) bool) (result hooks.OffState) {
+	f.markSupersededVMsLocked()
 	states, excluded := map[string]attachment.VMState{}, map[attachment.Process]bool{}
 	var vms []attachment.VMState
 	for name, server := range f.servers {
@@ -70,14 +71,25 @@ func (f *frontend) getOffStateLocked(isOff func(*attachment.Registry) bool, must
 	return result
 }
 
+// markSupersededVMsLocked marks each process that is not the latest of its name.
+// The mark outlasts the records of the latest process, which other VMs may overwrite.
+func (f *frontend) markSupersededVMsLocked() {
+	states, startTimes := map[*attachment.Registry]attachment.VMState{}, map[string]uint64{}
+	for _, server := range f.servers {
+		vm := server.registry.GetVMState()
+		states[server.registry], startTimes[vm.Name] = vm, max(startTimes[vm.Name], vm.Process.StartTime)
+	}
+	for registry, vm := range states {
+		if vm.Name != "" && vm.Process.StartTime < startTimes[vm.Name] {
+			registry.MarkSuperseded(vm.Process)
+		}
+	}
+}
+
 // listRequiredVMs returns the sorted names whose latest process satisfies mustRun on any volume.
 func listRequiredVMs(vms []attachment.VMState, mustRun func(attachment.VMState) bool) (names []string) {
-	startTimes := map[string]uint64{}
 	for _, vm := range vms {
-		startTimes[vm.Name] = max(startTimes[vm.Name], vm.Process.StartTime)
-	}
-	for _, vm := range vms {
-		if vm.Name != "" && vm.Process.StartTime == startTimes[vm.Name] && mustRun(vm) {
+		if vm.Name != "" && !vm.IsSuperseded && mustRun(vm) {
 			names = append(names, vm.Name)
 		}
 	}
