@@ -15,6 +15,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/cluster"
 	"twindisk/internal/config"
+	"twindisk/internal/membership"
 	"twindisk/internal/envelope"
 	"twindisk/internal/metadata"
 	"twindisk/internal/rangeset"
@@ -77,13 +78,14 @@ func TestPairRejoinsWithEverySecondBlockDirty(t *testing.T) {
 	guests := p.StartGuests(nodeA, volumeCount-1, "--profile", "uniform", "--rate", "1000", "--touched", "16MiB")
 	guests.WaitForSeconds(1)
 
-	countConnections := func() int {
-		return strings.Count(pairtest.ReadText(p.GetPath(nodeA, "node.log")), "connected to the peer")
+	countConnections := func(node membership.Node) int {
+		return strings.Count(pairtest.ReadText(p.GetPath(node, "node.log")), "connected to the peer")
 	}
-	connectionCount, startedAt := countConnections(), time.Now()
+	countOfA, countOfB, startedAt := countConnections(nodeA), countConnections(nodeB), time.Now()
 	p.StartNodes(nodeB)
 	p.AwaitInSync()
 	t.Logf("in sync after %v; the guests' longest stall was %v ms", time.Since(startedAt), guests.Finish().LongestStallMs)
-	require.Equal(t, connectionCount+1, countConnections())
+	// A node whose state changes during the hellos repeats them, which only its peer logs as a connection.
+	require.Equal(t, 1, min(countConnections(nodeA)-countOfA, countConnections(nodeB)-countOfB))
 	require.True(t, bytes.Equal(data, p.ReadImage(p.GetImagePath(nodeB, lastVolume), dataOffset, len(data))))
 }
