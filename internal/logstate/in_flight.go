@@ -10,3 +10,17 @@ import (
 func (s *State) OverlapsInFlight(blocks rangeset.Range) bool {
 	return slices.ContainsFunc(s.records.Items(), func(r record) bool { return r.state == inFlight && r.getBlocks().Overlaps(blocks) })
 }
+
+type writeWatch struct {
+	blocks    rangeset.Range
+	isWritten bool
+}
+
+// WatchWrites runs read, which may suspend its task, and reports whether a write to blocks was in flight at any time during it.
+func (s *State) WatchWrites(blocks rangeset.Range, read func()) (isWritten bool) {
+	watch := &writeWatch{blocks, s.OverlapsInFlight(blocks)}
+	s.watches = append(s.watches, watch)
+	read()
+	s.watches = slices.DeleteFunc(s.watches, func(other *writeWatch) bool { return other == watch })
+	return watch.isWritten
+}

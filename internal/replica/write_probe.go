@@ -48,12 +48,13 @@ func (r *Replica) ProbeBlock(t *task.Task, index int64) {
 	blocks := rangeset.Range{First: index, Count: 1}
 	var lookup checksum.Lookup
 	sumsBefore, sumsAfter, copies := make([]checksum.Sum, 1), make([]checksum.Sum, 1), make([]recovery.Copy, 1)
-	r.lookUpSums(t, &lookup, blocks.First, sumsBefore)
-	if !r.hashBlocks(t, blocks, bufferpool.AllocateAligned(block.Size), 0, true, copies) || r.state.OverlapsInFlight(blocks) {
-		return
-	}
-	r.lookUpSums(t, &lookup, blocks.First, sumsAfter)
-	if sumsBefore[0] == sumsAfter[0] {
+	var isRead bool
+	isWritten := r.state.WatchWrites(blocks, func() {
+		r.lookUpSums(t, &lookup, blocks.First, sumsBefore)
+		isRead = r.hashBlocks(t, blocks, bufferpool.AllocateAligned(block.Size), 0, true, copies)
+		r.lookUpSums(t, &lookup, blocks.First, sumsAfter)
+	})
+	if isRead && !isWritten && sumsBefore[0] == sumsAfter[0] {
 		r.state.Describe(blocks, sumsAfter, copies)
 		r.ImageCheck.NoteExamined(blocks, copies)
 	}
