@@ -9,7 +9,8 @@ import (
 // This file schedules the probes of the images' recent writes, which notice a rollback under the running node.
 
 const (
-	// sampleInterval is the shortest rollback that a probe is sure to find under load.
+	// sampleInterval is the shortest rollback that a probe usually finds under load.
+	// A probe reads only a sample of each interval's writes, so it can miss a rollback of any length.
 	sampleInterval = 10 * time.Second
 	// probeInterval separates the starts of the probes, and bounds each.
 	probeInterval = time.Minute
