@@ -423,7 +423,7 @@ func (o *oracle) noteForcedPromotion(id membership.Node) {
 			b.markLost(o.g.Now())
 		}
 		// If the promoted node has not finished its first copy, the volume returns from a peer that may know no checksum either.
-		if peer := &b.copies[id.Peer()]; o.nodes[id].hasLostMetadata && o.nodes[id.Peer()].hasLostMetadata && peer.isDamaged() {
+		if peer := &b.copies[id.Peer()]; !holdsNewest && o.nodes[id].hasLostMetadata && o.nodes[id.Peer()].hasLostMetadata && peer.isDamaged() {
 			o.acceptDamage(b, peer.damage)
 			b.markLost(o.g.Now())
 		}
