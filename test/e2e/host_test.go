@@ -162,7 +162,7 @@ const tickingScript = `
 	echo "write failed"
 	wait`
 
-const holdTimeout = 8 * time.Second
+const holdTimeout = 12 * time.Second
 
 func setShortHoldTimeout(settings *config.Node) {
 	settings.PeerTimeout, settings.TakeoverTimeout, settings.IOHoldTimeout = 2*time.Second, holdTimeout, holdTimeout

@@ -1,0 +1,30 @@
+package volumes
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/block"
+	"twindisk/test/pairtest"
+)
+
+func TestDeletionLeavesQuarantineOfNamedImage(t *testing.T) {
+	t.Parallel()
+	p, data, overwritten := pairtest.Start(t, 0, 0), pairtest.GenerateData(1, 1<<20), pairtest.GenerateData(2, block.Size)
+	path := createFile(t, data)
+	p.RunCommand(nodeA, 0, "volume", "adopt", "vm", "--path-a", path, "--path-b", createFile(t, data))
+	p.AwaitProven()
+	p.WriteImage(path, 0, overwritten)
+	p.RequireContent(nodeA, "vm", 0, data)
+	p.WaitUntil("the block is repaired", func() bool { return string(p.ReadImage(path, 0, block.Size)) == string(data[:block.Size]) })
+	p.RunCommand(nodeA, 0, "volume", "delete", "vm")
+	paths, err := filepath.Glob(p.GetPath(nodeA, "metadata/quarantine/vm.offset-0.*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	saved, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	require.Equal(t, overwritten, saved)
+}
