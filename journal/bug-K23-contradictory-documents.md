@@ -28,4 +28,5 @@
 | The README: a restart or an upgrade restarts no VM | Only if the daemon is back within `takeover_timeout` | The membership page; not run |
 | The README: a pair with both nodes needs no witness | Only while in sync, and not after a reboot | The membership page; not run |
 
-**Expected failure.** `K23-short-takeover-timeout-is-accepted.py` shows that `node --check` accepts twice `peer_timeout` beside `on_quorum`. It does not measure the memory.
+**Expected failure.** `K23-stalled-readers-exceed-buffer-pool.py` stalls two NBD readers on each of 100 volumes. Beside a pool of 4 MiB, the node grew by 30 to 41 MiB in 4 runs, and by nothing in the control.
+Charging that memory to the pool was not tried: stalled clients would then stop all volumes, which is why [it is private](nbd-stalled-clients.md).
