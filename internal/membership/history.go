@@ -24,6 +24,8 @@ type History struct {
 	PreviousServedAt time.Duration `json:"previous_served_at,omitzero"`
 	// ResumedAt is the end of the latest restart or pause under an unwritten promotion, however short.
 	ResumedAt time.Duration `json:"resumed_at,omitzero"`
+	// IsStopped means that the latest period has ended, whatever the times say: the node has rebooted since, or has a promotion and does not serve.
+	IsStopped bool `json:"is_stopped,omitzero"`
 	// SentAt dates a History in a Hello or a Lease. It is 0 in the State.
 	SentAt time.Duration `json:"sent_at,omitzero"`
 }
@@ -48,8 +50,11 @@ func (h History) hasServedThrough(other History) bool {
 }
 
 // prevailsOver reports that the node with h may continue, and the one with other must yield. Both use one clock.
-// It holds for at most one of two nodes, unless neither has a promotion.
+// It holds for at most one of two nodes, unless neither has a promotion. The times never let a stopped node resume, since a wall clock may jump.
 func (h History) prevailsOver(other History) bool {
+	if h.IsStopped && (h.hasPromotion() || other.hasPromotion()) {
+		return false
+	}
 	if !h.hasPromotion() {
 		// The operator's word that this node was down was wrong, and this node has served ever since.
 		return !other.hasPromotion() || h.hasServedThrough(other) && h.SentAt < h.ServedAt+RenewalTimeout
@@ -66,14 +71,14 @@ func (h History) prevailsOver(other History) bool {
 }
 
 // loadHistory continues the History of the previous process.
-func (m *Machine) loadHistory(now time.Duration) {
+func (m *Machine) loadHistory(hasRebooted bool, now time.Duration) {
 	history, wallTime := m.state.History, m.getWallTime(now)
 	if m.hasUnwrittenPromotion() && !history.hasPromotion() {
 		history.FirstPromotedAt, history.PromotedAt = unknownTime, unknownTime
 	}
-	// The stored time precedes the whole stop of the previous process, which a slow disk prolongs.
+	// Only the run directory and the monotonic clock prove that an outage was short.
 	heldAt := m.volatile.PromotionHeldAt
-	isRestart := heldAt != 0 && now-m.config.LoadDuration < heldAt+RenewalTimeout || (wallTime-history.ServedAt).Abs() < RenewalTimeout
+	isRestart := heldAt != 0 && now-m.config.LoadDuration < heldAt+RenewalTimeout
 	m.promotion.hasLapsed = (!isRestart || m.state.HasPromotionLapsed) && !faultpoint.IsActive("promotion-outlasts-outage")
 	// An earlier release has stored no times, or the clock was set back. So the node may have served alone at any earlier time.
 	if isUndated := history.ServedAt == 0 && m.IsPrimary() && m.state.Record.Degraded; isUndated || history.ServedAt >= wallTime+RenewalTimeout {
@@ -81,18 +86,24 @@ func (m *Machine) loadHistory(now time.Duration) {
 		history.PreviousServedAt, history.ServingSince, history.ServedAt = wallTime-RenewalTimeout, wallTime-RenewalTimeout, wallTime-RenewalTimeout
 		m.state.History = history
 	}
+	history.IsStopped = history.IsStopped || hasRebooted
 	m.history = history
 }
 
-// recordService extends the History if this node serves, or only holds requests under a promotion that stands.
+// isInService reports that this node serves, or only holds requests under a promotion that stands.
+func (m *Machine) isInService(now time.Duration) bool {
+	return m.hasStandingPromotion() || m.mustAwaitReplacedLease(now) || m.isServing()
+}
+
+// recordService extends the History if this node is in service.
 // A node that serves alone stores it at each renewal. One without a lease does so at the same interval.
 func (m *Machine) recordService(now time.Duration) {
-	if !m.hasStandingPromotion() && !m.mustAwaitReplacedLease(now) && !m.isServing() {
+	if !m.isInService(now) {
 		return
 	}
 	history, wallTime := &m.history, m.getWallTime(now)
-	if wallTime >= history.ServedAt+RenewalTimeout {
-		history.PreviousServedAt, history.ServingSince = history.ServedAt, wallTime
+	if history.IsStopped || wallTime >= history.ServedAt+RenewalTimeout {
+		history.PreviousServedAt, history.ServingSince, history.IsStopped = history.ServedAt, wallTime, false
 	}
 	history.ServedAt = max(history.ServedAt, wallTime)
 	if m.hasUnwrittenPromotion() && wallTime >= m.state.History.ServedAt+renewalInterval {
@@ -120,7 +131,7 @@ func (m *Machine) forgetPromotion() {
 // exportHistory returns the History for a Hello or a Lease.
 func (m *Machine) exportHistory(now time.Duration) History {
 	history := m.history
-	history.SentAt = m.getWallTime(now)
+	history.SentAt, history.IsStopped = m.getWallTime(now), history.IsStopped || history.hasPromotion() && !m.isInService(now)
 	return history
 }
 

@@ -82,11 +82,12 @@ func TestPromotedNodeThatWasDownDisplacesNoServer(t *testing.T) {
 }
 
 func TestUnwrittenPromotionLapsesInOutage(t *testing.T) {
-	f := newDegradedFixture(t)
+	f := newFixture(t)
+	f.disconnect()
 	f.b.forcePromotion()
 	f.b = f.b.restart()
 	f.b.runCutOff(3 * time.Second)
-	require.True(t, f.b.getPermission().Serve, "a restart is no outage")
+	require.False(t, f.b.stored.HasPromotionLapsed || f.b.promotion.hasLapsed, "a restart is no outage")
 
 	f.now += RenewalTimeout
 	for range 2 {

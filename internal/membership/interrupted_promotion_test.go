@@ -68,13 +68,19 @@ func TestInterruptedPromotionStopsAtHelloOfServer(t *testing.T) {
 	})
 }
 
-func TestInterruptedPromotionResumesIfPeerHasNotServed(t *testing.T) {
+func TestLapsedPromotionAwaitsOperatorBesideFormerSoleNode(t *testing.T) {
 	f := newDegradedFixture(t)
 	f.b.forcePromotion()
 	f.b = f.b.restart()
 	f.requireNeverServes(f.b)
 	f.a = f.a.restart()
 	f.exchangeHellos(f.a, f.b)
-	f.run(2*time.Second, f.a, f.b)
+	f.requireNeverServes(f.b, f.a)
+	f.a.requireContested()
+	f.b.requireContested()
+
+	f.b.forcePromotion()
+	f.exchangeHellos(f.a, f.b)
+	f.run(2*WitnessLeaseDuration, f.a, f.b)
 	require.True(t, f.b.getPermission().Serve && f.b.HoldsWitnessLease())
 }

@@ -118,7 +118,7 @@ func New(config Config, state State, volatile VolatileState, now time.Duration) 
 	if !m.isListed() || m.state.Defect != NoDefect {
 		m.RevokeUpToDate()
 	}
-	m.loadHistory(now)
+	m.loadHistory(volatile.Instance == 0, now)
 	return m
 }
 
@@ -286,6 +286,7 @@ func (m *Machine) ForcePromotion(newPairID string, isIntact bool, now time.Durat
 	m.state.Defect, m.state.PeerCheckpoint, m.state.ForgottenTerm, m.requiresResync = NoDefect, Checkpoint{}, 0, false
 	m.state.IsContested, m.promotion = false, promotionView{watchedSince: now, isEffective: true}
 	m.state.HasPromotionLapsed, m.state.OverriddenLease = false, m.witness.Lease.Checkpoint
+	m.ExtendPromotion(now)
 	m.recordPromotion(isRepetition, now)
 	if !faultpoint.IsActive("forced-disk-stays-outdated") {
 		m.state.Checkpoint += forcedCheckpointStep

@@ -21,11 +21,12 @@ func TestPausedNodeOverridesNoLaterPromotion(t *testing.T) {
 }
 
 func TestPausedPromotionResumesIfPeerHasNotServed(t *testing.T) {
-	f := newDegradedFixture(t)
+	f := newFixture(t)
+	f.disconnect()
 	f.b.forcePromotion()
 	f.now += RenewalTimeout / 2
 	f.b.runCutOff(time.Second)
-	require.True(t, f.b.getPermission().Serve, "a short pause is no outage")
+	require.False(t, f.b.promotion.hasLapsed, "a short pause is no outage")
 
 	f.now += RenewalTimeout
 	f.requireNeverServes(f.b)

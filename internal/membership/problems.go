@@ -68,6 +68,8 @@ func (m *Machine) describeReplica(now time.Duration) string {
 		return "this node may hold writes that the primary lacks: see `twindisk verify report`, then run `twindisk rejoin --discard-local-writes`"
 	case defect == NoDefect && m.hasUnwrittenPromotion() && m.promotion.hasLapsed:
 		return "this node was down before its forced promotion reached the witness, and the peer may have been promoted since, or have taken over" + advice
+	case defect == NoDefect && m.hasUnwrittenPromotion() && !m.promotion.isEffective && m.mayHaveMissedTakeover():
+		return "this node has restarted or paused before its forced promotion reached the witness, and no confirmed record rules out that the peer has taken over" + advice
 	case defect == NoDefect && m.hasUnwrittenPromotion() && !m.promotion.isEffective:
 		return "this node's forced promotion has not reached the witness, so it waits until no other node shows signs of serving"
 	case m.mustAwaitReplacedLease(now):

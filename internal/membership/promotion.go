@@ -25,10 +25,8 @@ type promotionView struct {
 	watchedSince time.Duration
 	// hasLapsed means that this node was down for so long that the peer may have been promoted since. Only the peer's hello or lease can refute that.
 	hasLapsed bool
-	// isInterrupted means that this node has restarted or paused since the promotion, or since the latest evidence that the peer has not served.
-	isInterrupted bool
-	// pauseEndedAt is the end of the latest pause until a call to the witness that began after it has ended, and otherwise 0.
-	pauseEndedAt time.Duration
+	// interruptedAt is the end of this node's latest restart or pause. The promotion, and evidence that the peer has not served, reset it to 0.
+	interruptedAt time.Duration
 	// isEffective means that this node may serve under its unwritten promotion, and write it to the witness.
 	isEffective bool
 	// mayReplaceLease means that this node prevails over the holder of a valid lease.
@@ -69,8 +67,7 @@ func (m *Machine) getPromotionHeldAt() time.Duration {
 func (m *Machine) DetectPause(now time.Duration) {
 	pauseDuration := now - m.getPromotionHeldAt()
 	if m.hasStandingPromotion() && m.promotion.watchedSince != 0 && pauseDuration >= pauseThreshold && !faultpoint.IsActive("promotion-outlasts-outage") {
-		m.interruptPromotion(now)
-		if m.promotion.pauseEndedAt = now; pauseDuration >= RenewalTimeout {
+		if m.interruptPromotion(now); pauseDuration >= RenewalTimeout {
 			m.lapsePromotion()
 		}
 	}
@@ -80,7 +77,7 @@ func (m *Machine) DetectPause(now time.Duration) {
 // interruptPromotion records that this node has not run for some time before now.
 func (m *Machine) interruptPromotion(now time.Duration) {
 	if m.hasUnwrittenPromotion() && !faultpoint.IsActive("promotion-outlasts-outage") {
-		m.promotion.isInterrupted, m.promotion.isEffective, m.history.ResumedAt = true, false, m.getWallTime(now)
+		m.promotion.interruptedAt, m.promotion.isEffective, m.history.ResumedAt = now, false, m.getWallTime(now)
 	}
 }
 
@@ -102,16 +99,23 @@ func (m *Machine) checkRivalLease() {
 	seen := m.witness.Lease.Checkpoint
 	switch {
 	case m.promotion.hasLapsed || !m.mustKeepPromotion(&m.witness.Record):
-	case !m.promotion.isInterrupted:
+	case m.promotion.interruptedAt == 0:
 		m.state.OverriddenLease = seen
 	case seen.Disk == "" || seen != m.state.OverriddenLease:
 		m.lapsePromotion()
 	}
 }
 
+// mayHaveMissedTakeover reports that the promotion was interrupted, and that no later read has shown a confirmed record.
+// An unreachable witness, or one that may have lost state, does not rule out that the peer has served meanwhile.
+func (m *Machine) mayHaveMissedTakeover() bool {
+	view, interruptedAt := &m.witness, m.promotion.interruptedAt
+	return interruptedAt != 0 && (view.snapshotCalledAt < interruptedAt || !view.isRecordConfirmed())
+}
+
 // resumePromotion follows evidence that the peer has no later promotion, and that it has not served beside this node's.
 func (m *Machine) resumePromotion() {
-	if m.promotion.isInterrupted = false; m.promotion.hasLapsed {
+	if m.promotion.interruptedAt = 0; m.promotion.hasLapsed {
 		m.promotion.hasLapsed, m.state.HasPromotionLapsed = false, false
 		m.ExtendPromotion(m.steppedAt)
 	}
@@ -215,14 +219,12 @@ func (m *Machine) watchPromotion(now time.Duration) {
 	if view.Record == m.state.Record && m.volatile.HasHeldLease {
 		m.resumePromotion() // The witness holds this promotion, whose record of format 1 has no incarnation.
 	}
-	if m.checkRivalLease(); !view.isBusy && view.calledAt >= promotion.pauseEndedAt {
-		promotion.pauseEndedAt = 0
-	}
+	m.checkRivalLease()
 	switch isLeaseValid := m.mayOtherHoldConfirmedLease(); {
 	case isLeaseValid && view.leaseWrite.writtenAfter > promotion.watchedSince:
 		promotion.isEffective = false
 		m.orderLeaseHolder()
-	case promotion.hasLapsed || promotion.pauseEndedAt != 0:
+	case promotion.hasLapsed || m.mayHaveMissedTakeover():
 	case !isLeaseValid && now > promotion.watchedSince+startupTimeout && (view.hasAnswered || view.failureCount >= outageFailureCount):
 		promotion.isEffective = true
 	}

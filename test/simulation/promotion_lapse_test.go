@@ -24,6 +24,9 @@ func TestUnwrittenPromotionOutlastsSlowRestart(t *testing.T) {
 		c.stopCleanly(c.primary)
 		require(c.Now()-stoppedAt > 4*time.Second, "the stop took only %v", c.Now()-stoppedAt)
 		c.start(c.primary)
+		c.RunFor(30 * time.Second)
+		require(!c.getStatus(c.primary).Serving, "the node serves before a confirmed record has ruled out a takeover")
+		c.Witness.SetDown(false)
 		c.waitUntil(time.Minute, "served", func() bool { return c.getStatus(c.primary).Serving })
 	})
 }
