@@ -24,6 +24,8 @@ bit reaches_witness[2], is_link_up;
 byte promotion_count;
 /* The node has replaced a lease that was still valid. */
 bit has_replaced_lease[2];
+/* The node has restarted or paused under its unwritten promotion, and the peer has held the lease since. */
+bit is_interrupted[2], has_missed_lease[2];
 
 /* The histories. Each node has an index for its first promotion, and one for its latest. */
 #define first(n) (2 * (n))
@@ -61,7 +63,12 @@ bit is_mistaken[2];
 #endif
 #define is_valid(n, index) (is_latest(n, index) && (peer_service[index] == NOT_SERVED || has_returned(index) && has_kept_serving[index]))
 #define has_served_through(n) (has_promotion[other(n)] && peer_service[first(other(n))] == SERVED_THROUGH && peer_service[latest(other(n))] == SERVED_THROUGH)
-#define prevails(n) (!is_contested[n] && (has_promotion[n] -> is_valid(n, first(n)) || is_valid(n, latest(n)) : \
+#ifdef NO_CHECK_OF_SERVICE
+#define is_in_service(n) true
+#else
+#define is_in_service(n) (has_unwritten(n) -> !has_lapsed[n] : has_lease[n])
+#endif
+#define prevails(n) (!is_contested[n] && (has_promotion[n] -> is_in_service(n) && (is_valid(n, first(n)) || is_valid(n, latest(n))) : \
   !has_promotion[other(n)] || has_served_through(n) && is_in_period[n]))
 
 #define is_known(n) (forced_term[other(n)] >= forced_term[n] && forced_term[other(n)] % 2 == forced_term[n] % 2)
@@ -79,12 +86,17 @@ bit is_mistaken[2];
 #define is_checked(number) (PROPERTY == 0 || PROPERTY == number)
 /* Spin prints the expression of a failed assertion, so each has a name. */
 hidden byte second_writer_needs_partition, chosen_node_never_yields, writers_converge, sole_writes_are_not_disposable, mistaken_promotion_never_prevails,
-  overridden_promotion_never_resumes, replaced_lease_expires_first, earlier_promotion_never_prevails;
+  overridden_promotion_never_resumes, replaced_lease_expires_first, earlier_promotion_never_prevails,
+  interrupted_promotion_misses_no_lease, clock_resumes_no_promotion;
 #define check(number, name, condition) name = !is_checked(number) || (condition); assert(name)
 
 inline force_term(n, above) { term[n] = maximum(term[n], above) + FORCED_STEP; term[n] = term[n] & ~1 | n; forced_term[n] = term[n] }
 
+inline end_interruption(n) { is_interrupted[n] = 0; has_missed_lease[n] = 0 }
+inline acquire_lease(n) { has_lease[n] = 1; has_missed_lease[other(n)] = is_interrupted[other(n)] }
+
 inline forget_promotion(n) {
+  end_interruption(n);
   has_promotion[n] = 0; is_mistaken[n] = 0; is_later[first(n)] = 0; is_later[latest(n)] = 0;
   peer_service[first(n)] = 0; peer_service[latest(n)] = 0; has_kept_serving[first(n)] = 0; has_kept_serving[latest(n)] = 0
 }
@@ -118,8 +130,12 @@ inline lose(n) {
   check(8, earlier_promotion_never_prevails, !has_promotion[other(n)] || !is_later[latest(n)]);
   stop_node(n); forget_promotion(n)
 }
-inline resume(n) { if :: has_lapsed[n] -> has_lapsed[n] = 0; begin_period(n) :: else fi }
-inline win(n) { check(5, mistaken_promotion_never_prevails, !is_mistaken[n]); resume(n) }
+inline resume(n) { end_interruption(n); if :: has_lapsed[n] -> has_lapsed[n] = 0; begin_period(n) :: else fi }
+inline win(n) {
+  check(5, mistaken_promotion_never_prevails, !is_mistaken[n]);
+  check(10, clock_resumes_no_promotion, !has_lapsed[n] || chosen != other(n));
+  resume(n)
+}
 
 inline adopt(n, r) {
   if
@@ -140,7 +156,7 @@ inline adopt(n, r) {
 
 inline write_record(n, above) {
   term[n] = maximum(term[n], above) + 1;
-  term[WITNESS] = term[n]; forced_term[WITNESS] = forced_term[n]; primary[WITNESS] = n; has_lease[n] = 1
+  term[WITNESS] = term[n]; forced_term[WITNESS] = forced_term[n]; primary[WITNESS] = n; end_interruption(n); acquire_lease(n)
 }
 
 /* The swap does not compare a valid lease. The node renews its own while it waits for that one to expire. */
@@ -157,7 +173,7 @@ inline write_promotion(n) {
 #define must_stop(n) (!is_contested[n] && (has_conflict -> !prevails(n) : is_diverged[other(n)] && has_served_through(other(n))))
 #define must_yield(n) (has_conflict && !prevails(n) && prevails(other(n)) && (has_promotion[n] || term[other(n)] > term[n]))
 #define must_outrank(n) (has_conflict && prevails(n) && term[other(n)] >= term[n] && (has_unwritten(n) || reaches_witness[n] && has_witness_record(n) && has_lease[n]))
-#define may_resume(n) (has_lapsed[n] && term[other(n)] <= term[n] && (!has_conflict || prevails(n)))
+#define may_resume(n) ((has_lapsed[n] || is_interrupted[n]) && term[other(n)] <= term[n] && (!has_conflict || prevails(n)))
 #define must_adopt(n) (!has_conflict && term[other(n)] > term[n])
 #define has_unread_hello(n) (is_link_up && is_running[other(n)] && (must_stop(n) || must_yield(n)))
 
@@ -169,11 +185,21 @@ inline write_promotion(n) {
 #else
 #define is_peer_ruled_out(n) (!hears_serving_peer(n) && !sees_renewals(n))
 #endif
+#ifdef NO_WITNESS_AFTER_INTERRUPTION
+#define may_have_missed_takeover(n) false
+#else
+#define may_have_missed_takeover(n) (is_interrupted[n] && !reaches_witness[n])
+#endif
+#ifdef NO_CHECK_OF_RIVAL_LEASE
+#define sees_missed_lease(n) false
+#else
+#define sees_missed_lease(n) (has_missed_lease[n] && reaches_witness[n])
+#endif
 #define is_partitioned(n) (!is_link_up && (!reaches_witness[0] || !reaches_witness[1] || !has_witness_record(other(n)) || !has_lease[other(n)]))
 #define check_start(n) check(1, second_writer_needs_partition, !serves(other(n)) || is_partitioned(n))
 
 inline promote(n) {
-  promotion_count++; begin_period(n);
+  promotion_count++; begin_period(n); end_interruption(n);
   if
   :: !has_promotion[n] || is_contested[n] -> record_promotion(n, first(n)); is_mistaken[n] = 1
   :: else
@@ -190,8 +216,15 @@ bit is_healing;
 proctype Node(byte self) provided (is_within_bound) {
 end:
   do
-  /* A restart that is shorter than the watch of a promotion keeps the period of service. */
+  /* A restart that is shorter than the watch of a promotion keeps the period of service. So does a pause. */
   :: d_step { !is_healing && serves(self) -> is_effective[self] = 0; has_lease[self] = 0;
+       if
+       :: has_unwritten(self) ->
+          is_interrupted[self] = 1; has_missed_lease[self] = has_lease[other(self)];
+          has_kept_serving[first(self)] = has_kept_serving[first(self)] && peer_service[first(self)] == NOT_SERVED;
+          has_kept_serving[latest(self)] = has_kept_serving[latest(self)] && peer_service[latest(self)] == NOT_SERVED
+       :: else
+       fi;
 #ifdef NO_WATCH_AT_START
        if :: has_unwritten(self) -> is_effective[self] = 1; check_start(self) :: else fi;
 #endif
@@ -202,6 +235,12 @@ end:
 #endif
        skip }
   :: d_step { !is_running[self] -> is_running[self] = 1 }
+#ifdef CLOCK_JUMP
+  /* The wall clock was set back during the outage, so the promotion seems to follow all that the peer has done. */
+  :: d_step { !is_running[self] && has_promotion[self] && !is_in_period[other(self)] ->
+       is_running[self] = 1; record_promotion(self, latest(self)); is_later[first(other(self))] = 0; is_later[latest(other(self))] = 0 }
+#endif
+  :: d_step { is_running[self] && has_unwritten(self) && !has_lapsed[self] && sees_missed_lease(self) -> has_lapsed[self] = 1; end_interruption(self); end_period(self); skip }
   :: d_step { !is_healing -> reaches_witness[self] = !reaches_witness[self] }
   :: d_step { has_lease[self] && (!reaches_witness[self] || !has_witness_record(self)) -> has_lease[self] = 0; end_period(self) }
 
@@ -209,7 +248,8 @@ end:
        (!reaches_witness[self] || has_read_witness(self)) -> promote(self); check_start(self) }
   :: d_step { !is_healing && serves(self) && promotion_count < PROMOTION_COUNT && (!reaches_witness[self] || has_read_witness(self)) -> promote(self) }
   :: d_step { is_running[self] && has_unwritten(self) && !is_effective[self] && !has_lapsed[self] && !has_unread_hello(self) && !hears_serving_peer(self) &&
-       !sees_renewals(self) && (!reaches_witness[self] || has_read_witness(self)) ->
+       !sees_renewals(self) && (!reaches_witness[self] || has_read_witness(self)) && !may_have_missed_takeover(self) && !sees_missed_lease(self) ->
+       check(9, interrupted_promotion_misses_no_lease, !has_missed_lease[self]); end_interruption(self);
        check(6, overridden_promotion_never_resumes, chosen != other(self) || !has_promotion[other(self)]);
        is_effective[self] = 1; begin_period(self); check_start(self) }
 
@@ -218,7 +258,7 @@ end:
        :: must_yield(self) -> lose(self); adopt(self, other(self))
        :: must_stop(self) -> stop_node(self)
        :: must_outrank(self) -> win(self); if :: has_unwritten(self) -> force_term(self, term[other(self)]) :: else -> write_record(self, term[other(self)]) fi
-       :: may_resume(self) -> resume(self)
+       :: may_resume(self) -> if :: has_conflict -> win(self) :: else -> resume(self) fi
        :: else -> check(2, chosen_node_never_yields, chosen != self || is_contested[self] || term[WITNESS] == term[other(self)]); adopt(self, other(self))
        fi;
        skip }
@@ -231,7 +271,7 @@ end:
 #endif
   :: d_step { serves(self) && has_unwritten(self) && has_read_witness(self) && !has_lease[other(self)] -> write_promotion(self) }
   :: d_step { is_running[self] && reaches_witness[self] && has_witness_record(self) && primary[self] == self && !is_diverged[self] && !has_lease[self] ->
-       has_lease[self] = 1; begin_period(self); skip }
+       acquire_lease(self); begin_period(self); skip }
   :: d_step { has_replaced_lease[self] && !has_lease[other(self)] -> has_replaced_lease[self] = 0 }
   od
 }
