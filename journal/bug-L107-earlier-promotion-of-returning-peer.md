@@ -12,7 +12,7 @@ The latest promotion prevails if the other node was down then, a node that has s
 The times are on each node's own wall clock, and only differences are compared. `PeerForcedTerm`, the two ages, `inheritServingTime` and the revival of a promotion by its late swap are gone.
 
 **Cost.** Two promotions that both serve now stop both nodes, where the higher term used to win. So does a peer that returns twice, unseen, beside a promoted node.
-A wall clock that jumps during a node's outage can misorder the two.
+A wall clock that jumped during a node's outage could misorder the two: see [L191](bug-L191-interrupted-promotion.md#wall-clocks).
 
 **What remains.** A returning node serves under its lease until it learns of the promotion. To it, that history equals one without a promotion.
 

@@ -14,8 +14,26 @@ A promotion of the peer that the witness does not hold leaves no such evidence. 
 **Cost.** A node that was promoted without the witness beside a dead sole node, and has restarted or paused since, stops when the witness returns. It needs its peer or another `promote --force`.
 So does any such node whose start reads whole volumes for 4 s.
 
-**What remains.** After an interruption of less than 4 s, a node that reaches neither its peer nor the witness serves again, and stops when it reaches either. To it, a takeover meanwhile equals an ordinary restart.
-The model in `spec/promotion` lacks the new rule.
+**Second fix.** After an interruption of less than 4 s, a node that reached neither its peer nor the witness still served again, although the peer had taken over.
+To that node, the takeover equals an ordinary restart, so it now waits in both cases: for a confirmed record that it reads after the interruption, or for its peer (`mayHaveMissedTakeover`).
+An empty or restored witness is no evidence. The cost is another `promote --force` after each restart or pause of 1 s while the witness and the peer are both away.
 
-**Tests.** `internal/membership/interrupted_promotion_test.go`. Only the finder's script covers a hung start and a restart out of a pause.
-The remainder is the expected failure `L191-promoted-node-restarts-across-takeover.py`.
+**Rejected on paper.** Exempting a node that was listed alone before its promotion: its peer may hold an earlier promotion at the witness, and renew that lease.
+Ending the promotion at every interruption would remove more code, but would reopen [S87](bug-S87-slow-restart-cancels-promotion.md) where the witness returns.
+
+## Wall clocks
+
+**Found by** reading the stated assumption that wall clocks do not jump. Unit tests showed three histories:
+
+- A clock that stands still during an outage, as without a battery, made a reboot look like a restart. The earlier promotion then served old data.
+- With both nodes down, a jump of either clock let the earlier promotion prevail and resume.
+- A dead sole node whose clock stood still seemed to have served throughout a right promotion, and displaced it.
+
+**Fix.** Only the run directory and the monotonic clock show a restart. A reboot always ends a period of service, and a promoted node that is not in service never prevails (`History.IsStopped`).
+
+**Cost.** A promoted node that was down for 4 s no longer resumes when its peer returns as a former sole node, or with an earlier promotion. Both stop until the operator chooses.
+
+**What remains.** The times still decide whether a node that serves continues. A jump can then keep it serving where both would have stopped, or stop the other server, which keeps and reports its writes.
+Stopping both in every conflict would reopen L38 and L94 for every peer that reboots.
+
+**Tests.** `interrupted_promotion_test.go`, `missed_takeover_test.go` and `clock_jump_test.go` in `internal/membership`, and the last two properties of `spec/promotion`. Only the finder's script covers a hung start and a restart out of a pause.

@@ -8,6 +8,8 @@
 
 **Fix.** The run directory keeps the last time at which a process ran under the promotion, which a stop sets at its very end. The outage lasts from then to the start of the next process. It has no cost.
 
+**Later.** Since [L191](bug-L191-interrupted-promotion.md), the node serves again only once the witness or its peer has answered.
+
 **Rejected,** by reasoning. A further store of the superblock at the end of the stop is itself slow on such a disk.
 
 **Test.** `TestUnwrittenPromotionOutlastsSlowRestart` and `TestUnwrittenPromotionLapsesAfterCleanStop` in the simulator.
