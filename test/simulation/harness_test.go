@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -89,6 +90,8 @@ type node struct {
 	commandCount      int
 	offer             export.Set
 	attachments       map[string]*attachment
+	// isExpectedReport, unless it is nil, selects the reports of this process that are not added to those of the pair.
+	isExpectedReport func(divergence.Report) bool
 }
 
 // attachment is a VM's use of a volume during one promotion term.
@@ -379,5 +382,8 @@ func (n *node) StartGuests() {}
 // ReportDivergences implements pair.Frontend.
 func (n *node) ReportDivergences(reports []divergence.Report) {
 	n.sim.traceReports(n.id, reports)
+	if n.isExpectedReport != nil {
+		reports = slices.DeleteFunc(slices.Clone(reports), n.isExpectedReport)
+	}
 	n.sim.reports = append(n.sim.reports, reports...)
 }

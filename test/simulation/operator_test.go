@@ -89,7 +89,7 @@ func (r *checkedRun) acceptRefusedImages(id membership.Node) {
 		marker := catalog.GetAcceptancePath(strings.TrimSuffix(metadataDirectory, "/"), info)
 		if err == nil && !slices.Contains(disk.ListPaths(), marker) {
 			r.Tracef("operator: accepts %s on %s", match[1], id)
-			r.oracle.noteAcceptedImage(id, r.getVolume(id, match[1]))
+			r.oracle.requireCauseOfRefusal(id, r.getVolume(id, match[1]))
 			disk.TruncateFile(marker, 0)
 			hasAccepted = true
 		}
@@ -166,6 +166,7 @@ func (r *checkedRun) preparePromotion(id membership.Node) {
 
 func (r *checkedRun) runPromotion(id membership.Node) {
 	requireNoError(r.runCommand(id, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
+	r.oracle.noteUnfinishedCopies(id)
 }
 
 // rejoinDivergedNode starts id, and runs `rejoin --discard-local-writes` if its status asks for that.
@@ -198,7 +199,7 @@ func (r *checkedRun) repairUndecidedBlocks() {
 	for _, report := range reports {
 		if r.oracle.isLossOfExtraVolume(report) {
 			r.repair(admin.RepairSpec{Scope: admin.Scope{Volume: report.Volume}, Source: r.record.Primary, AcceptsLoss: true, OverwritesUnreadable: true})
-		} else if report.Cause == divergence.NoGoodCopy && r.oracle.hasLackedChecksums {
+		} else if report.Cause == divergence.NoGoodCopy && r.oracle.hasLackedChecksums(report.Volume) {
 			r.releaseHoles(report)
 		}
 	}

@@ -13,12 +13,16 @@ import (
 
 // This file is rule 9: what a node can no longer know once both twins of a checksum file may lack a page.
 
+// untrackedVolume stands for every volume without tracked blocks.
+const untrackedVolume = ""
+
 // checksumFaults is the ground truth about the checksum files of one node.
 type checksumFaults struct {
 	// unsyncedPaths holds the files with a write that no sync has covered, and interruptedPaths those in which a fault may have undone or torn one.
 	unsyncedPaths, interruptedPaths []string
-	// hadReadError means that a read has failed, and areLost that both twins of a file may lack a page.
-	hadReadError, areLost bool
+	// lostPaths holds the files of which both twins may lack a page.
+	lostPaths    []string
+	hadReadError bool
 }
 
 func isChecksumFile(path string) bool { return strings.Contains(path, ".checksums") }
@@ -55,39 +59,70 @@ func (o *oracle) checkChecksumLoss(id membership.Node) {
 		switch twinPath := getTwinPath(path); {
 		case !isChecksumFile(path):
 		case n.wouldLoseFile(path):
-			n.checksums.areLost = true
+			if !slices.Contains(n.checksums.lostPaths, path) {
+				n.checksums.lostPaths = append(n.checksums.lostPaths, path)
+			}
 		case slices.Contains(n.checksums.interruptedPaths, twinPath):
 			o.noteMetadataDamage(id, twinPath)
 		}
 	}
 }
 
-// mayLackChecksums reports that a listed node has lost its checksums, and that no other listed node has kept its own.
-func (o *oracle) mayLackChecksums() bool {
+// isFileOfVolume reports that the checksum file at path belongs to volume. The oracle does not tell untracked volumes apart.
+func (o *oracle) isFileOfVolume(path, volume string) bool {
+	if o.blocks[volume] == nil {
+		return !o.isFileOfOtherVolume(path, volume)
+	}
+	return strings.HasPrefix(path, strings.TrimSuffix(o.logPaths[volume], "log"))
+}
+
+func (o *oracle) hasLostChecksums(id membership.Node, volume string) bool {
+	return slices.ContainsFunc(o.nodes[id].checksums.lostPaths, func(path string) bool { return o.isFileOfVolume(path, volume) })
+}
+
+// mayLackChecksums reports that a listed node has lost the checksums of volume, and that no other listed node has kept its own.
+func (o *oracle) mayLackChecksums(volume string) bool {
 	hasLoss := false
 	for _, id := range bothNodes {
-		if n := &o.nodes[id]; !o.g.isExcluded(id) {
-			if !n.hasLostMetadata {
+		if !o.g.isExcluded(id) {
+			if !o.hasLostMetadataOf(id, volume) {
 				return false
 			}
-			hasLoss = hasLoss || n.checksums.areLost
+			hasLoss = hasLoss || o.hasLostChecksums(id, volume)
 		}
 	}
 	return hasLoss
+}
+
+// observeUnprovenVolumes must follow each fault and each change of the witness's record.
+func (o *oracle) observeUnprovenVolumes() {
+	for _, name := range []string{volumeNames[0], volumeNames[1], untrackedVolume} {
+		o.unprovenVolumes[name] = o.unprovenVolumes[name] || o.mayLackChecksums(name)
+	}
+}
+
+// hasLackedChecksums reports that mayLackChecksums has been true for volume, so the holes of both images may have been data.
+func (o *oracle) hasLackedChecksums(volume string) bool {
+	if o.blocks[volume] == nil {
+		volume = untrackedVolume
+	}
+	return o.unprovenVolumes[volume]
 }
 
 // excuseBlockWithoutChecksum lets reads of a damaged block fail, since nothing proves either copy. Equal copies stand, and are reported as unverified.
 func (o *oracle) excuseBlockWithoutChecksum(b *blockState) {
 	first, second := &b.copies[nodeA], &b.copies[nodeB]
 	areEqual := first.content != nil && bytes.Equal(first.content, second.content)
-	o.hasLackedChecksums = o.hasLackedChecksums || o.mayLackChecksums()
-	if areEqual && o.mayLackChecksums() {
+	if !o.mayLackChecksums(b.volume) {
+		return
+	}
+	if areEqual {
 		b.allowCause(divergence.Unverified, nodeA, nodeB)
 	}
 	// A write that no checkpoint has covered before the exclusion looks like a degraded one, which a replaced image may lack.
 	mayBeOld := o.g.record.Degraded && slices.Contains(o.nodes[o.g.record.Primary].replacedImages, b.volume) &&
 		slices.ContainsFunc(b.writes, func(w *write) bool { return w.getEndTime() > o.g.excludedAt-settleTime })
-	if first.damage == nil && second.damage == nil && !mayBeOld || !o.mayLackChecksums() {
+	if first.damage == nil && second.damage == nil && !mayBeOld {
 		return
 	}
 	b.markLost(o.g.Now())

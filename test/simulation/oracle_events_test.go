@@ -28,7 +28,7 @@ var (
 
 // newOracle tracks the blocks at indexes of each volume.
 func newOracle(g *guests, indexes []int64) *oracle {
-	o := &oracle{g: g, blocks: map[string][]*blockState{}, logPaths: map[string]string{}}
+	o := &oracle{g: g, blocks: map[string][]*blockState{}, logPaths: map[string]string{}, unprovenVolumes: map[string]bool{}}
 	o.trackBlocks(indexes)
 	for _, host := range g.Hosts {
 		host.OnProcessEnd = func() { o.noteProcessEnd(host.Node) }
@@ -77,6 +77,7 @@ func newOracle(g *guests, indexes []int64) *oracle {
 func (o *oracle) noteFault() {
 	o.observeHosts()
 	o.checkListedMetadata()
+	o.observeUnprovenVolumes()
 	for b := range o.iterateBlocks() {
 		o.update(b)
 	}
@@ -242,6 +243,9 @@ func (o *oracle) observeOperation(id membership.Node, path string, op *store.Op)
 		blocks = o.blocks[volume]
 	}
 	for _, b := range blocks {
+		if op.Kind == store.Read {
+			b.copies[id].hasFailedOwnRead = op.Err != nil && len(op.Data) == block.Size
+		}
 		if op.Kind == store.Write || op.Kind == store.Discard || op.Kind == store.WriteZeros {
 			o.noteBlockWrite(id, b, op)
 		} else if b.copies[nodeA].damage != nil || b.copies[nodeB].damage != nil || op.Kind == store.Read && (o.hadOutage || op.Err != nil) {

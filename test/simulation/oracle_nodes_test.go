@@ -40,6 +40,8 @@ type nodeState struct {
 	rolledBackTo                         time.Duration
 	// isRestoredAsSole means that the witness listed it alone at rolledBackTo.
 	isRestoredAsSole bool
+	// restoredPayloads is what its log may have held then.
+	restoredPayloads payloadWrites
 	// publishedAt holds when each new state of it was sent that the witness has stored since it last lost data.
 	publishedAt []time.Duration
 	// lastExcludedAt starts the latest exclusion from which the witness has readmitted it since then, or is 0.
@@ -88,6 +90,19 @@ func (n *nodeState) hasDamagedLog() bool {
 
 func (n *nodeState) hasOwnFiles(volume string) bool {
 	return !n.hasLostMetadata && !n.hasDamagedLog() && !slices.Contains(n.replacedImages, volume)
+}
+
+// hasLostMetadataOf is hasLostMetadata, unless the loss is limited to the files of other volumes.
+func (o *oracle) hasLostMetadataOf(id membership.Node, volume string) bool {
+	n := &o.nodes[id]
+	return n.hasLostStore() || n.hasLostMetadata && slices.ContainsFunc(slices.Collect(maps.Keys(n.damagedFiles)), func(path string) bool {
+		return n.wouldLoseFile(path) && !o.isFileOfOtherVolume(path, volume)
+	})
+}
+
+// hasLostStore reports a loss of metadata that concerns all volumes.
+func (n *nodeState) hasLostStore() bool {
+	return n.hasLostMetadata && (n.rolledBackTo > 0 || n.wasWiped || !n.wouldLoseFile(slices.Collect(maps.Keys(n.damagedFiles))...))
 }
 
 // noteError follows op, which has failed on the file at path on id.
@@ -277,9 +292,6 @@ func (o *oracle) noteMetadataLoss(id membership.Node, backupTime time.Duration) 
 		state := &b.copies[id]
 		state.open, b.served = nil, nil
 		for _, w := range b.writes {
-			if w.isOnlyLogged && w.process.Host.Node == id && w.startedAt <= backupTime {
-				b.allowCause(divergence.Unverified, id) // The node drops a payload of its backup that the image lacks.
-			}
 			if settledAt := w.states[id].settledAt; settledAt != 0 && settledAt <= backupTime {
 				state.open = slices.DeleteFunc(state.open, func(other *write) bool { return other.getEndTime() < w.startedAt })
 			} else {
@@ -408,10 +420,9 @@ func (o *oracle) noteForcedPromotion(id membership.Node) {
 	o.recordPromotion(id)
 	for b := range o.iterateBlocks() {
 		b.served = nil
-		holdsNewest := bytes.Equal(b.copies[id].content, b.newest) && o.isValid(b, b.newest) && !b.copies[id].isDamaged()
 		// Without the write's record, an older copy of the peer matches the required checksum, and so is good.
 		mayBeOverwritten := !bytes.Equal(b.copies[id.Peer()].content, b.newest) && b.hasOpenWrite(id, func(_ *write, state writeState) bool { return state.mayBeUnlisted })
-		if holdsNewest && !mayBeOverwritten && b.hasOpenWrite(id, mayBeMissing) && !o.nodes[id].hasLostMetadata {
+		if o.holdsNewest(id, b) && !mayBeOverwritten && b.hasOpenWrite(id, mayBeMissing) && !o.nodes[id].hasLostMetadata {
 			b.markLost(o.g.Now()) // Its log may not list that version.
 			b.allowCause(divergence.Unverified, nodeA, nodeB)
 			continue
@@ -420,11 +431,6 @@ func (o *oracle) noteForcedPromotion(id membership.Node) {
 		if content := b.copies[id].content; o.nodes[id].hasLostMetadata && (b.copies[id].damage != nil || b.lostAt != 0) {
 			// The node may know no checksum, and cannot tell damage from a write that it has forgotten.
 			o.acceptDamage(b, &damage{content: content})
-			b.markLost(o.g.Now())
-		}
-		// If the promoted node has not finished its first copy, the volume returns from a peer that may know no checksum either.
-		if peer := &b.copies[id.Peer()]; !holdsNewest && o.nodes[id].hasLostMetadata && o.nodes[id.Peer()].hasLostMetadata && peer.isDamaged() {
-			o.acceptDamage(b, peer.damage)
 			b.markLost(o.g.Now())
 		}
 	}

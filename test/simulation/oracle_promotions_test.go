@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strings"
 
+	"twindisk/internal/admin"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
 )
@@ -25,9 +27,32 @@ func (o *oracle) recordPromotion(id membership.Node) {
 	paths := slices.Sorted(maps.Keys(n.damagedFiles))
 	o.promotions = append(o.promotions, promotion{
 		node: id, hasLostMetadata: n.hasLostMetadata,
-		hasLostStore: n.hasLostMetadata && (n.rolledBackTo > 0 || n.wasWiped || !n.wouldLoseFile(paths...)),
+		hasLostStore: n.hasLostStore(),
 		lostPaths:    slices.DeleteFunc(paths, func(path string) bool { return !isLog(path) && !n.wouldLoseFile(path) }),
 	})
+}
+
+func (o *oracle) holdsNewest(id membership.Node, b *blockState) bool {
+	return bytes.Equal(b.copies[id].content, b.newest) && o.isValid(b, b.newest) && !b.copies[id].isDamaged()
+}
+
+// noteUnfinishedCopies follows the forced promotion of id. A volume whose first copy it has not finished, and which it
+// therefore does not serve, returns from the peer. If that has lost the volume's metadata too, no checksum exposes its damage.
+func (o *oracle) noteUnfinishedCopies(id membership.Node) {
+	status := o.g.getStatus(id)
+	for _, name := range volumeNames {
+		isListed := slices.ContainsFunc(status.Volumes, func(volume admin.Volume) bool { return volume.Name == name })
+		isServed := isListed && !containsPhrase(status.Problems, "volume "+name+" is not served, because its copy")
+		if isServed || !o.hasLostMetadataOf(id, name) || !o.hasLostMetadataOf(id.Peer(), name) {
+			continue
+		}
+		for _, b := range o.blocks[name] {
+			if peer := &b.copies[id.Peer()]; peer.isDamaged() && !o.holdsNewest(id, b) {
+				o.acceptDamage(b, peer.damage)
+				b.markLost(o.g.Now())
+			}
+		}
+	}
 }
 
 // isFileOfOtherVolume reports that path belongs to a tracked volume other than volume.

@@ -42,7 +42,7 @@ func (o *oracle) requireSafeOverwrite(id membership.Node, b *blockState, content
 
 // mayOverwriteDamage reports whether the bytes of d are kept, or need not be. A repair cannot see damage that follows its read of the copy.
 func (o *oracle) mayOverwriteDamage(b *blockState, d *damage) bool {
-	isUnreadable := b.copies[d.node].readFailedAt > max(0, o.g.Now()-10*diskTime)
+	isUnreadable := b.copies[d.node].hasFailedOwnRead && b.copies[d.node].readFailedAt > max(0, o.g.Now()-10*diskTime)
 	return d.isExcused || d.content == nil || isUnreadable || o.isGenuine(b, d.content) || o.mayBeInQuarantine(d.content) ||
 		d.previous != nil && d.time > o.g.Now()-diskTime && o.mayOverwriteDamage(b, d.previous)
 }
@@ -68,15 +68,6 @@ func (o *oracle) isLastTraceOfWrite(id membership.Node, b *blockState, content [
 	return w.stamp != 0 && w.states[id].isForgotten &&
 		!b.hasOpenWrite(id, func(w *write, _ writeState) bool { return w.startedAt <= o.nodes[id].rolledBackTo }) &&
 		holdsWrite(b.copies[id].content) && !holdsWrite(content) && !holdsWrite(b.copies[id.Peer()].content)
-}
-
-// noteClone precedes a copy of node id. Once the original has run on, the copy drops and reports the payloads of its log.
-func (o *oracle) noteClone(id membership.Node) {
-	for b := range o.iterateBlocks() {
-		if o.mayReplayPayload(id, b) {
-			b.allowCause(divergence.Unverified, id)
-		}
-	}
 }
 
 // requireNoFalseReport is rule 5. Each block of a report needs a fault on the node that the report names.
@@ -126,7 +117,7 @@ func (o *oracle) explains(id membership.Node, volume string, index int64, cause 
 	case divergence.Unverifiable:
 		return o.nodes[id].hadDiskError
 	case divergence.NoGoodCopy:
-		if o.nodes[id].checksums.areLost {
+		if o.hasLostChecksums(id, volume) {
 			return true // Without its peer, the node can prove no block, even one that was never written.
 		}
 	case divergence.AcceptedLoss:
@@ -135,7 +126,7 @@ func (o *oracle) explains(id membership.Node, volume string, index int64, cause 
 		}
 	case divergence.Unverified:
 		if len(o.listBlocks(volume, offset, block.Size)) == 0 {
-			return o.hasLackedChecksums // The block is a hole on both nodes.
+			return o.hasLackedChecksums(volume) // The block is a hole on both nodes.
 		}
 	case divergence.ReadError:
 		return o.nodes[id].checksums.hadReadError || slices.ContainsFunc(o.nodes[id].failedReads, func(r volumeRange) bool { return r.contains(volume, offset) })

@@ -30,8 +30,8 @@ type oracle struct {
 	inSyncAt time.Duration
 	// hadOutage means that both nodes have lost power while listed, and have yet to compare the marked regions.
 	hadOutage bool
-	// hasLackedChecksums means that mayLackChecksums has been true, so the holes of both images may have been data.
-	hasLackedChecksums bool
+	// unprovenVolumes holds the results of hasLackedChecksums.
+	unprovenVolumes map[string]bool
 	// mayNeedOperator means that no listed node has kept its metadata.
 	mayNeedOperator    bool
 	hasForcedPromotion bool
@@ -68,6 +68,8 @@ type copyState struct {
 	// damage is nil once the node has durably replaced it with a valid version.
 	damage                              *damage
 	writtenAt, repairedAt, readFailedAt time.Duration
+	// hasFailedOwnRead means that the latest read of the copy has failed, and has covered no other block.
+	hasFailedOwnRead bool
 	// causes holds the causes with which a report may name the copy.
 	causes map[divergence.Cause]bool
 	// writtenSums holds the CRC-32 of each content that the node has written there.
@@ -215,6 +217,9 @@ func (o *oracle) update(b *blockState) {
 		if mayBeOutdated && len(b.copies[id].open) > 0 || !o.g.record.Degraded && b.mayLackSource(id) {
 			b.allowCause(divergence.ChecksumMismatch, id)
 		}
+		if o.nodes[id].hasLostMetadata && !o.g.isRunning(id) && o.nodes[id].restoredPayloads.isMissingFrom(b, b.copies[id].content) {
+			b.allowCause(divergence.Unverified, id) // The node drops a payload of its backup that the image lacks.
+		}
 		if o.mayHaveReplayConflict(id, b) {
 			b.allowCause(divergence.Unverified, id)
 			if o.nodes[id].hasLostMetadata {
@@ -297,7 +302,7 @@ func (o *oracle) acceptDamage(b *blockState, d *damage) {
 
 // mayBeBad reports whether the copy of b on id may be damaged, lack its checksum or an acknowledged write, or hold an unlisted one.
 func (o *oracle) mayBeBad(id membership.Node, b *blockState) bool {
-	return b.copies[id].damage != nil || o.nodes[id].checksums.areLost || b.hasOpenWrite(id, func(w *write, state writeState) bool {
+	return b.copies[id].damage != nil || o.hasLostChecksums(id, b.volume) || b.hasOpenWrite(id, func(w *write, state writeState) bool {
 		return state.mayBeMissing && w.isAcknowledged && !w.isDegraded || state.mayBeUnlisted && o.hadOutage && !o.nodes[id].hasOwnFiles(b.volume)
 	})
 }

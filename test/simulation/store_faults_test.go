@@ -19,11 +19,13 @@ type backup struct {
 	// isComplete means that the node was in sync, and so had missed no write.
 	isComplete bool
 	// isSole means that the witness listed the node alone.
-	isSole bool
+	isSole   bool
+	payloads payloadWrites
 }
 
 func (r *checkedRun) takeBackup(id membership.Node) backup {
 	b := backup{snapshot: r.Hosts[id].Disk.TakeSnapshot(), time: r.Now(), isComplete: r.isInSync(), isSole: r.isExcluded(id.Peer())}
+	b.payloads = r.oracle.collectPayloadWrites(id)
 	if n := &r.oracle.nodes[id]; n.hasLostMetadata {
 		b.time, b.isComplete, b.isSole = n.rolledBackTo, false, n.isRestoredAsSole
 	}
@@ -70,6 +72,7 @@ func (r *checkedRun) replaceStore(id membership.Node, b backup, replace func()) 
 	hadLostMetadata := r.oracle.nodes[id].hasLostMetadata
 	replace()
 	r.oracle.nodes[id].isRestoredAsSole, r.oracle.nodes[id].wasWiped = b.isSole, b.time == 0
+	r.oracle.nodes[id].restoredPayloads = b.payloads
 	r.oracle.noteMetadataLoss(id, b.time)
 	for _, d := range r.oracle.recordDamage(id) {
 		d.isReplacement, d.isExcused = true, !b.isComplete || hadLostMetadata || r.oracle.mayNeedOperator
@@ -135,9 +138,8 @@ func (r *checkedRun) flipFileBit(disk *world.Disk, path string) {
 
 // runClone runs a copy of the running node id beside it while during runs. The guests require that it answers no request.
 func (r *checkedRun) runClone(id membership.Node, during func()) {
-	r.oracle.noteClone(id)
 	clone := r.Hosts[id].Clone()
-	r.startOn(clone)
+	r.startOn(clone).isExpectedReport = r.oracle.expectDroppedPayloads(id)
 	during()
 	clone.PowerOff()
 }
