@@ -24,6 +24,7 @@ import (
 	"twindisk/internal/provision"
 	"twindisk/internal/statefile"
 	"twindisk/test/pairtest"
+	"twindisk/test/program"
 )
 
 const nodeA, nodeB = pairtest.A, pairtest.B
@@ -52,7 +53,7 @@ var scenarios = []scenario{
 
 func TestMain(m *testing.M) {
 	pairtest.RaiseParallelism(len(scenarios))
-	pairtest.RunTests(m)
+	pairtest.RunTests(m, program.PowerLoss)
 }
 
 func TestArchivesUpgradeWhole(t *testing.T) {
