@@ -73,6 +73,8 @@ func checkUpgrade(t *testing.T, test upgradeCase) {
 	p := startEarlierRelease(t)
 	intentPaths, err := filepath.Glob(p.GetPath(pairtest.A, "metadata/volumes/*.intent"))
 	require.NoError(t, err)
+	volumes := p.a.getStatus().Volumes
+	storedImages := p.storeChecksums(volumes)
 	primary := p.a
 	for _, id := range test.powerLossNodes {
 		primary = p.losePowerUnderLoad(id)
@@ -101,10 +103,9 @@ func checkUpgrade(t *testing.T, test upgradeCase) {
 		requireMixedVersions(t, p, secondary)
 	}
 	waitForProgress()
-	volumes := primary.getStatus().Volumes
 	primary.stop(test.signal)
 	if len(intentPaths) > 0 && test.signal == syscall.SIGKILL {
-		p.unverifiedBlocks = p.collectWrittenBlocks(volumes) // A crash of format 1 leaves no checksum of the last writes.
+		p.unverifiedBlocks = p.collectChangedBlocks(volumes, storedImages) // A crash of format 1 leaves no checksum of the last writes.
 	}
 	primary.start()
 	waitForProgress()
@@ -122,21 +123,32 @@ func checkUpgrade(t *testing.T, test upgradeCase) {
 	requireNoDowngrade(t, p, secondary)
 }
 
-// collectWrittenBlocks returns the blocks of each volume that hold data in either image.
-func (p *pair) collectWrittenBlocks(volumes []admin.Volume) map[string]*rangeset.Set {
-	written := map[string]*rangeset.Set{}
+// storeChecksums restarts both nodes cleanly, and returns the content of each volume that their stored checksums describe.
+func (p *pair) storeChecksums(volumes []admin.Volume) map[string]string {
+	p.RestartNodes(syscall.SIGTERM, pairtest.Nodes...)
+	p.MakePrimary(pairtest.A)
+	images := map[string]string{}
 	for _, volume := range volumes {
-		written[volume.Name] = &rangeset.Set{}
+		images[volume.Name] = pairtest.ReadText(p.a.getImagePath(volume))
+	}
+	return images
+}
+
+// collectChangedBlocks returns the blocks of each volume in which either node's image differs from storedImages.
+func (p *pair) collectChangedBlocks(volumes []admin.Volume, storedImages map[string]string) map[string]*rangeset.Set {
+	changed := map[string]*rangeset.Set{}
+	for _, volume := range volumes {
+		changed[volume.Name] = &rangeset.Set{}
 		for _, n := range p.getNodes() {
 			image := pairtest.ReadText(n.getImagePath(volume))
 			for offset := 0; offset < len(image); offset += block.Size {
-				if strings.Trim(image[offset:][:block.Size], "\x00") != "" {
-					written[volume.Name].Add(rangeset.Range{First: int64(offset / block.Size), Count: 1})
+				if image[offset:][:block.Size] != storedImages[volume.Name][offset:][:block.Size] {
+					changed[volume.Name].Add(rangeset.Range{First: int64(offset / block.Size), Count: 1})
 				}
 			}
 		}
 	}
-	return written
+	return changed
 }
 
 // requireMixedVersions requires that both nodes name the versions, and that the upgraded secondary cannot be promoted.
@@ -174,6 +186,8 @@ func startEarlierRelease(t *testing.T) *pair {
 	p.a.runCommand("volume", "create", "vm01", "--size", "64MiB", "--path-a", paths[0], "--path-b", paths[1])
 	p.a.runCommand("volume", "create", "linux", "--size", "64MiB", "--sparse")
 	p.a.formatExt4("linux")
+	// The file system has not allocated these blocks. Their data gets stored checksums, and so excuses no report.
+	p.WriteVolume(pairtest.A, "linux", 49*mib, pairtest.GenerateData(1, 4*mib))
 	require.Same(t, p.a, p.waitForSync())
 	return p
 }

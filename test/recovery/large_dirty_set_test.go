@@ -86,6 +86,9 @@ func TestPairRejoinsWithEverySecondBlockDirty(t *testing.T) {
 	p.AwaitInSync()
 	t.Logf("in sync after %v; the guests' longest stall was %v ms", time.Since(startedAt), guests.Finish().LongestStallMs)
 	// A node whose state changes during the hellos repeats them, which only its peer logs as a connection.
-	require.Equal(t, 1, min(countConnections(nodeA)-countOfA, countConnections(nodeB)-countOfB))
+	countOfA, countOfB = countConnections(nodeA)-countOfA, countConnections(nodeB)-countOfB
+	t.Logf("the nodes have logged %d and %d connections", countOfA, countOfB)
+	require.Equal(t, 1, min(countOfA, countOfB))
+	require.LessOrEqual(t, max(countOfA, countOfB), 3, "a node has repeated the hellos more than twice")
 	require.True(t, bytes.Equal(data, p.ReadImage(p.GetImagePath(nodeB, lastVolume), dataOffset, len(data))))
 }
