@@ -221,7 +221,7 @@ func (s *State) storeSums(r *record) {
 	}
 	if r.flags&writelog.ChecksumsOnly == 0 {
 		s.NewestWrites[r.position%NewestWriteCount] = r.first + 1
-		s.WriteSamples.addWrite(r.first)
+		s.WriteSamples.addWrite(write.Blocks)
 	}
 }
 

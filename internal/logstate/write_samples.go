@@ -1,6 +1,11 @@
 package logstate
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+
+	"twindisk/internal/rangeset"
+)
 
 // This file samples the written blocks by the interval of their last write. A rollback of the image changes only
 // blocks whose last write it undoes, so neither the newest writes nor blocks that are rewritten often reveal it.
@@ -9,26 +14,56 @@ const (
 	sampleIntervalCount = 8
 	sampleSlotBits      = 6
 	sampleSlotCount     = 1 << sampleSlotBits
+	// SamplesPerInterval bounds the length of each list of ListIntervals.
+	SamplesPerInterval = 4
 )
 
-// WriteSamples is a sample of the first blocks of writes. It is not stored, and the zero value is empty.
+// sampleRegionShifts divides a volume into regions of 256 MiB, of 1 MiB and of one block, with a table for each size.
+// A region takes at most one slot, so blocks that are rewritten displace only the samples of few other regions.
+var sampleRegionShifts = [...]int{16, 8, 0}
+
+// sampleSlot holds a block's index plus 1, or 0, by interval. The current interval is the first.
+type sampleSlot [sampleIntervalCount]uint32
+
+// WriteSamples is a sample of the written blocks. The zero value is empty.
 type WriteSamples struct {
-	// slots holds a block's index plus 1, or 0, by its hash and then by interval. The current interval is the first.
-	slots [sampleSlotCount][sampleIntervalCount]uint32
+	// tables is indexed like sampleRegionShifts, and then by the hash of a region.
+	tables [len(sampleRegionShifts)][sampleSlotCount]sampleSlot
 }
 
 // hashSample is multiplicative hashing. Its high bits select the slot.
-func hashSample(entry uint32) uint32 { return entry * 0x9e3779b1 }
+func hashSample(value uint32) uint32 { return (value + 1) * 0x9e3779b1 }
 
-// addWrite moves the block at index to the current interval. The lowest hash keeps a slot, however often each block is written.
-func (s *WriteSamples) addWrite(index uint32) {
-	entry := index + 1
-	slot := &s.slots[hashSample(entry)>>(32-sampleSlotBits)]
-	if interval := slices.Index(slot[:], entry); interval > 0 {
-		slot[interval] = 0
+// getSampleRank orders the blocks of a slot by region, and then within it. The byte swap makes the order independent of the slot.
+func getSampleRank(index uint32, shift int) uint64 {
+	return uint64(hashSample(bits.ReverseBytes32(hashSample(index>>shift))))<<32 | uint64(hashSample(index))
+}
+
+// addWrite moves blocks to the current interval. The lowest rank keeps a slot, however often each block is written.
+func (s *WriteSamples) addWrite(blocks rangeset.Range) {
+	for level, shift := range sampleRegionShifts {
+		table, firstRegion, lastRegion := &s.tables[level], blocks.First>>shift, (blocks.End()-1)>>shift
+		stride := 1 + (lastRegion-firstRegion)/sampleSlotCount
+		for position := 0; stride > 1 && position < len(table); position++ {
+			table[position].removeEarlier(blocks)
+		}
+		for region := firstRegion; region <= lastRegion; region += stride {
+			index := uint32(max(region<<shift, blocks.First)) //nolint:gosec // It is within MaxBlocks.
+			slot := &table[hashSample(index>>shift)>>(32-sampleSlotBits)]
+			slot.removeEarlier(blocks)
+			if slot[0] == 0 || getSampleRank(index, shift) < getSampleRank(slot[0]-1, shift) {
+				slot[0] = index + 1
+			}
+		}
 	}
-	if slot[0] == 0 || hashSample(entry) < hashSample(slot[0]) {
-		slot[0] = entry
+}
+
+// removeEarlier removes blocks from all intervals but the current one.
+func (s *sampleSlot) removeEarlier(blocks rangeset.Range) {
+	for interval := 1; interval < len(s); interval++ {
+		if blocks.Contains(int64(s[interval]) - 1) {
+			s[interval] = 0
+		}
 	}
 }
 
@@ -38,14 +73,16 @@ func (s *WriteSamples) StartInterval() {
 	for dropped < sampleIntervalCount-1 && len(s.listInterval(dropped)) > 0 {
 		dropped++
 	}
-	for index := range s.slots {
-		slot := &s.slots[index]
-		copy(slot[1:dropped+1], slot[:dropped])
-		slot[0] = 0
+	for level := range s.tables {
+		for position := range s.tables[level] {
+			slot := &s.tables[level][position]
+			copy(slot[1:dropped+1], slot[:dropped])
+			slot[0] = 0
+		}
 	}
 }
 
-// ListIntervals returns the block indexes of each interval, newest interval first.
+// ListIntervals returns up to SamplesPerInterval block indexes of each interval, newest interval first.
 func (s *WriteSamples) ListIntervals() (intervals [][]int64) {
 	for interval := range sampleIntervalCount {
 		intervals = append(intervals, s.listInterval(interval))
@@ -53,10 +90,25 @@ func (s *WriteSamples) ListIntervals() (intervals [][]int64) {
 	return intervals
 }
 
+// RestoreIntervals adds intervals, which ListIntervals has returned.
+func (s *WriteSamples) RestoreIntervals(intervals [][]int64) {
+	for _, indexes := range slices.Backward(intervals) {
+		s.StartInterval()
+		for _, index := range indexes {
+			s.addWrite(rangeset.Range{First: index, Count: 1})
+		}
+	}
+}
+
+// listInterval takes a block from each table in turn.
 func (s *WriteSamples) listInterval(interval int) (indexes []int64) {
-	for index := range s.slots {
-		if entry := s.slots[index][interval]; entry != 0 {
-			indexes = append(indexes, int64(entry)-1)
+	isUnlisted := func(slot sampleSlot) bool {
+		return slot[interval] != 0 && !slices.Contains(indexes, int64(slot[interval])-1)
+	}
+	for turn := 0; turn < SamplesPerInterval*len(s.tables) && len(indexes) < SamplesPerInterval; turn++ {
+		table := s.tables[turn%len(s.tables)][:]
+		if position := slices.IndexFunc(table, isUnlisted); position >= 0 {
+			indexes = append(indexes, int64(table[position][interval])-1)
 		}
 	}
 	return indexes

@@ -316,10 +316,10 @@ func (p *Pair) storeSnapshots(t *task.Task) {
 // snapshots and releases the witness lease.
 func (p *Pair) Stop(t *task.Task) error {
 	p.verifier.Stop() // The next start checks what the probe finds.
-	// The probe runs while guests are served, but never while the node could still exclude a peer that stops too.
-	isProbed := p.policy.Serve && p.session == nil
-	if isProbed {
-		p.probeImagesBeforeStop(t)
+	p.probe.isStopped = true
+	// A node with a peer waits only once it can no longer exclude that peer, which may stop too.
+	if p.session == nil {
+		p.awaitProbeRead(t)
 	}
 	stopAnnouncing := p.connector.AnnounceProgress(t)
 	defer stopAnnouncing()
@@ -333,10 +333,7 @@ func (p *Pair) Stop(t *task.Task) error {
 	p.isCancelled.Store(true)
 	// Any other node may have yet to compare its checkpoint number with the witness's, and must not overtake that.
 	wasUpToDate := p.policy.Serve || p.machine.IsInSync()
-	if !isProbed && p.policy.Serve {
-		isProbed = true
-		p.probeImagesBeforeStop(t)
-	}
+	p.awaitProbeRead(t)
 	var isStored bool
 	if s := p.session; s != nil {
 		// After a last checkpoint, the next session has nothing to compare.
@@ -353,9 +350,6 @@ func (p *Pair) Stop(t *task.Task) error {
 		return v.Disconnect(t)
 	})
 	if !isStored && err == nil {
-		if !isProbed {
-			p.probeImagesBeforeStop(t)
-		}
 		p.storeSnapshots(t)
 	}
 	p.pollVolumes(t)

@@ -91,6 +91,7 @@ func (r *Replica) loadSnapshot(t *task.Task, s *statefile.Snapshot) error {
 	if err := r.openTable(s.Summary); err != nil {
 		return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
 	}
+	r.state.WriteSamples.RestoreIntervals(s.WriteSamples)
 	var recovered writelog.Recovered
 	r.log, recovered = writelog.Open(t, r.getLogStorage(), s.Log, r.loaded.minOffset)
 	r.loaded.hasTail, r.loaded.minOffset = recovered.HasTail, max(r.loaded.minOffset, recovered.End, s.Log.Start)

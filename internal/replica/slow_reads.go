@@ -72,21 +72,29 @@ func (s *slowReads) forgetFailures(blocks rangeset.Range) {
 
 // readForScan runs the Read in op, unless that would only stall the disk and fail again.
 // With mayExtendTimeout, a read that is known to be slow gets the longer timeout.
-func (r *Replica) readForScan(t *task.Task, op *store.Op, mayExtendTimeout bool) (err error) {
-	blocks, startedAt := rangeset.Range{First: op.Offset / block.Size, Count: int64(len(op.Data)) / block.Size}, r.Now()
-	switch {
-	case r.slowReads.predictsFailure(blocks, startedAt):
+func (r *Replica) readForScan(t *task.Task, op *store.Op, mayExtendTimeout bool) error {
+	switch blocks := getReadBlocks(op); {
+	case r.slowReads.predictsFailure(blocks, r.Now()):
 		return unix.EIO
 	case mayExtendTimeout && r.slowReads.blocks.Overlaps(blocks):
-		err = r.runSlowRead(t, op)
-	default:
-		err = r.runOnImage(t, op)
+		return r.recordScanRead(t, op, r.runSlowRead)
 	}
+	return r.recordScanRead(t, op, r.runOnImage)
+}
+
+// recordScanRead passes the Read in op to run, and remembers its duration and result.
+func (r *Replica) recordScanRead(t *task.Task, op *store.Op, run func(*task.Task, *store.Op) error) error {
+	blocks, startedAt := getReadBlocks(op), r.Now()
+	err := run(t, op)
 	if err != nil {
 		r.options.ReadErrors.Add(1)
 	}
 	r.slowReads.noteRead(blocks, r.isSlowSince(startedAt), err != nil, r.Now())
 	return err
+}
+
+func getReadBlocks(op *store.Op) rangeset.Range {
+	return rangeset.Range{First: op.Offset / block.Size, Count: int64(len(op.Data)) / block.Size}
 }
 
 // OverlapsSlowRead reports that the latest read of one of blocks took over half the disk timeout.

@@ -6,15 +6,14 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/bufferpool"
 	"twindisk/internal/checksum"
+	"twindisk/internal/logstate"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
+	"twindisk/internal/store"
 	"twindisk/internal/task"
 )
 
 // This file notices an image that is rolled back while it is open.
-
-// probedSampleCount is the number of blocks that a probe reads of each interval.
-const probedSampleCount = 4
 
 // StartSampleInterval is logstate.WriteSamples.StartInterval.
 func (r *Replica) StartSampleInterval() { r.state.WriteSamples.StartInterval() }
@@ -24,7 +23,7 @@ func (r *Replica) ListProbedBlocks() (indexes []int64) {
 	newest := r.ListNewestWrites()
 	sources := append([][]int64{newest}, r.state.WriteSamples.ListIntervals()...)
 	var candidates []int64
-	for round := range probedSampleCount {
+	for round := range logstate.SamplesPerInterval {
 		for _, source := range sources {
 			if round < len(source) {
 				candidates = append(candidates, source[round])
@@ -39,22 +38,23 @@ func (r *Replica) ListProbedBlocks() (indexes []int64) {
 	return indexes
 }
 
-// ProbeBlock reads the block at index, and passes a mismatch to ImageCheck. It takes no lock, so it
-// ignores a block that a write may have changed during the read. It skips a known slow sector.
+// ProbeBlock reads the block at index, and passes a mismatch to ImageCheck. It takes no lock, so it ignores a block that a write may
+// have changed during the read. It skips a known slow sector. No guest waits for the read, so it has the longer timeout of a slow one.
 func (r *Replica) ProbeBlock(t *task.Task, index int64) {
-	if r.offlineCause != nil || !r.GetBlocks().Contains(index) { // A failed growth may have been undone.
+	if r.offlineCause != nil || !r.GetBlocks().Contains(index) || r.slowReads.blocks.Contains(index) { // A failed growth may have been undone.
 		return
 	}
-	blocks := rangeset.Range{First: index, Count: 1}
+	blocks, content := rangeset.Range{First: index, Count: 1}, bufferpool.AllocateAligned(block.Size)
 	var lookup checksum.Lookup
-	sumsBefore, sumsAfter, copies := make([]checksum.Sum, 1), make([]checksum.Sum, 1), make([]recovery.Copy, 1)
-	var isRead bool
+	sumsBefore, sumsAfter := make([]checksum.Sum, 1), make([]checksum.Sum, 1)
+	var err error
 	isWritten := r.state.WatchWrites(blocks, func() {
 		r.lookUpSums(t, &lookup, blocks.First, sumsBefore)
-		isRead = r.hashBlocks(t, blocks, bufferpool.AllocateAligned(block.Size), 0, true, copies)
+		err = r.recordScanRead(t, &store.Op{Kind: store.Read, Offset: index * block.Size, Data: content}, r.runSlowRead)
 		r.lookUpSums(t, &lookup, blocks.First, sumsAfter)
 	})
-	if isRead && !isWritten && sumsBefore[0] == sumsAfter[0] {
+	if err == nil && !isWritten && sumsBefore[0] == sumsAfter[0] {
+		copies := []recovery.Copy{{Actual: checksum.Compute(content), LegacySum: checksum.ComputeLegacy(content)}}
 		r.state.Describe(blocks, sumsAfter, copies)
 		r.ImageCheck.NoteExamined(blocks, copies)
 	}

@@ -218,6 +218,7 @@ func TestOneDamagedBlockDoesNotStopSoleNode(t *testing.T) {
 		c.Hosts[faultyNode].Disk.DamageBlock(getImagePath(namedVolume), lastArea)
 		c.start(faultyNode)
 		c.awaitSoleServer(faultyNode, 10*time.Second)
+		c.causes = append(c.causes, divergence.NoGoodCopy) // The probe may meet the block before the peer is back.
 		c.endFaults()
 		c.requireReadable(namedVolume, lastArea*block.Size, block.Size)
 	})

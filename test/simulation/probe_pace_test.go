@@ -55,16 +55,20 @@ func TestPeriodicProbeDelaysGuestByOneRead(t *testing.T) {
 	})
 }
 
-func TestProbeBeforeStopIsBoundedAndHoldsNoGuest(t *testing.T) {
+func TestProbeDelaysNeitherStopNorGuestAfterRestart(t *testing.T) {
 	forEachSeed(t, 2, func(s *simulation) {
 		c, readCount := startWithQueuedReads(s)
 		stopTime := c.Now()
-		c.stop(c.primary)
+		c.stopAndWait(c.primary)
+		require(c.Now()-stopTime < 500*time.Millisecond, "the stop took %v", c.Now()-stopTime)
+		c.start(c.primary)
+		c.waitUntil(recoveryTimeout, "probing", func() bool { return *readCount > 0 })
 		c.RunFor(200 * time.Millisecond)
+		startedAt := c.Now()
 		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
-		require(c.Now()-stopTime < 500*time.Millisecond, "a guest's write ended %v after the stop began", c.Now()-stopTime)
-		c.waitUntil(recoveryTimeout, "stopped", func() bool { return !c.isRunning(c.primary) })
-		require(c.Now()-stopTime < 1800*time.Millisecond, "the stop took %v", c.Now()-stopTime)
+		require(c.Now()-startedAt < 300*time.Millisecond, "a guest's write took %v", c.Now()-startedAt)
+		c.awaitInSync()
+		require(c.Now()-stopTime < 1800*time.Millisecond, "the restart took %v", c.Now()-stopTime)
 		require(*readCount >= probedVolumeCount, "the probe has read only %d blocks", *readCount)
 	})
 }
