@@ -86,6 +86,7 @@ func (c *ImageChecker) CollectUnchecked(volume Volume) *rangeset.Set {
 		return nil
 	}
 	blocks := &rangeset.Set{}
+	blocks.Add(rangeset.Range{Count: state.repeatedSlices.Count * checkSliceBlocks})
 	for run := range state.Slices.Runs(findSlices(rangeset.Range{Count: volume.BlockCount})) {
 		blocks.Add(rangeset.Between(run.First*checkSliceBlocks, run.End()*checkSliceBlocks))
 	}
@@ -104,10 +105,15 @@ func (c *ImageChecker) startRound(volume Volume, newestWrites []int64) *imageSta
 
 // HandleMismatch starts the check of this node's image anew, since the image may have changed behind the check too.
 // A round that has had several mismatches goes on if it has yet to read blocks, or it would never end on a restored image.
+// Another round then follows it, so only a round without a new mismatch ends the check.
 func (c *ImageChecker) HandleMismatch(volume Volume, blocks rangeset.Range, newestWrites []int64) {
 	state := c.images[c.self][volume.ID]
 	isUnchecked := state != nil && state.Slices.Overlaps(findSlices(blocks))
-	if blocks.First >= volume.BlockCount || isUnchecked && state.HasMismatch && !state.IsMismatchIsolated {
+	if blocks.First >= volume.BlockCount {
+		return
+	}
+	if isUnchecked && state.HasMismatch && !state.IsMismatchIsolated {
+		state.repeatedSlices = findSlices(rangeset.Range{Count: volume.BlockCount})
 		return
 	}
 	isIsolated := blocks.Count == 1 && (state == nil || state.HasCheckedNewestWrites && !state.HasMismatch)
@@ -287,6 +293,16 @@ func (c *ImageChecker) checkRange(t *task.Task, connection *peer.Connection, vol
 	return err
 }
 
+// repeatRound returns the round that follows finished, or nil if the image is checked.
+func (c *ImageChecker) repeatRound(finished *imageState) *imageState {
+	if finished.repeatedSlices.Count == 0 {
+		return nil
+	}
+	state := c.startRound(Volume{BlockCount: finished.repeatedSlices.Count * checkSliceBlocks}, finished.NewestWrites)
+	state.HasCheckedNewestWrites = true
+	return state
+}
+
 // finishStep records step for this node's image.
 func (c *ImageChecker) finishStep(step checkStep) {
 	state := c.images[c.self][step.VolumeID]
@@ -299,7 +315,7 @@ func (c *ImageChecker) finishStep(step checkStep) {
 		state.Slices.Remove(rangeset.Range{First: step.Slice, Count: 1})
 	}
 	if state.Slices.IsEmpty() {
-		state = nil
+		state = c.repeatRound(state)
 	}
 	c.setImage(step.VolumeID, state)
 	if len(c.images[c.self]) == 0 {

@@ -27,6 +27,8 @@ type imageState struct {
 	HasMismatch bool `json:"has_mismatch"`
 	// IsMismatchIsolated means that this was a single block of an image that was not suspect. The read that has found it repairs it.
 	IsMismatchIsolated bool `json:"is_mismatch_isolated"`
+	// repeatedSlices holds the slices of the round that must follow this one, or none. Only the image's node uses it.
+	repeatedSlices rangeset.Range
 }
 
 // sliceSet is a set that JSON can carry.
