@@ -82,20 +82,20 @@ func (v *Volume) reportSlowReadError(t *task.Task, op *operation) {
 }
 
 // startBlockwiseRepair reconciles blocks one at a time, in the background. If the peer stays away, the next read or verify does.
-// hasUnreportedError means that a read of blocks has failed. If no block fails again, as when a write has healed the sector, all of them are reported.
+// hasUnreportedError means that a read of blocks has failed. If no block fails again, as when a write has healed the sector
+// or the repair is interrupted, all of them are reported.
 func (v *Volume) startBlockwiseRepair(blocks rangeset.Range, hasUnreportedError bool) {
 	v.Go(func(t *task.Task) {
 		job := Job{Buffer: bufferpool.AllocateAligned(block.Size), Seed: uint64(v.Now()), isForGuest: true}
-		for index := blocks.First; index < blocks.End(); index++ {
+		hasEnded := true
+		for index := blocks.First; hasEnded && index < blocks.End(); index++ {
 			job.Blocks = rangeset.Range{First: index, Count: 1}
-			reports, hasEnded := v.reconcileWithPeer(t, job)
+			var reports []divergence.Report
+			reports, hasEnded = v.reconcileWithPeer(t, job)
 			hasUnreportedError = hasUnreportedError && len(reports) == 0
-			if !hasEnded {
-				return
-			}
 		}
 		if hasUnreportedError {
-			report := v.newReport(blocks, divergence.ReadError, &v.shared.Self, true)
+			report := v.newReport(blocks, divergence.ReadError, &v.shared.Self, hasEnded)
 			report.Coarse = true
 			v.report([]divergence.Report{report})
 		}
