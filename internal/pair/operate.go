@@ -1,7 +1,6 @@
 package pair
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -9,6 +8,7 @@ import (
 	"twindisk/internal/admin"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/membership"
+	"twindisk/internal/peer"
 	"twindisk/internal/scan"
 	"twindisk/internal/task"
 )
@@ -49,7 +49,7 @@ func (p *Pair) Switchover(t *task.Task, operation admin.Operation) error {
 		return errors.New("a switchover needs an in-sync pair, a witness that both nodes reach and no other switchover: see `twindisk status`")
 	}
 	var hasStoppedGuests bool
-	err := cmp.Or(operation.Err(), p.checkSecondaryImages())
+	err := operation.Err()
 	if err == nil && p.machine.IsPrimary() {
 		hasStoppedGuests, err = p.handOver(t, s, operation)
 	} else if err == nil {
@@ -87,6 +87,9 @@ func (p *Pair) handOver(t *task.Task, s *session, operation admin.Operation) (ha
 		p.isSwitching, p.isPaused = false, p.stopping
 		p.step()
 	}()
+	if _, err := checkImagesProcedure.Call(t, s.Connection, peer.Empty{}); err != nil {
+		return false, err
+	}
 	// A slow disk does most of its work, or fails, while the VMs still run.
 	if err := p.checkpoint(t, s, writtenVolumes); err != nil {
 		return false, err
@@ -98,6 +101,9 @@ func (p *Pair) handOver(t *task.Task, s *session, operation admin.Operation) (ha
 	}
 	if err := t.Offload(p.options.Frontend.StopGuests); err != nil {
 		return true, fmt.Errorf("stop the VMs: %w", err)
+	}
+	if _, err := checkImagesProcedure.Call(t, s.Connection, peer.Empty{}); err != nil { // The VMs may have taken long to stop.
+		return true, err
 	}
 	// A refusal would now restart the VMs in vain, so the requests and the sync may each take as long as a working disk may.
 	if err := p.quiesce(t, s, drainTimeout+2*p.options.DiskTimeout); err != nil {

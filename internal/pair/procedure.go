@@ -13,6 +13,7 @@ var (
 	// prepareProcedure exchanges the summaries of volumes, by ID, and makes the secondary ready for their links.
 	prepareProcedure         = peer.Procedure[summaryList, summaryList]{Name: "pair.prepare", IsLarge: true}
 	finishResyncProcedure    = peer.Procedure[peer.Empty, peer.Empty]{Name: "pair.finish-resync"}
+	checkImagesProcedure     = peer.Procedure[peer.Empty, peer.Empty]{Name: "pair.check-images"}
 	storeCheckpointProcedure = peer.Procedure[checkpointRequest, peer.Empty]{Name: "pair.store-checkpoint"}
 )
 
@@ -32,6 +33,7 @@ func (p *Pair) registerHandlers() {
 		return own.list(), err
 	})
 	handleWithCatalogLock(p, finishResyncProcedure, p.handleFinishResync)
+	handleOnSecondary(p, checkImagesProcedure, p.handleCheckImages)
 	handleOnSecondary(p, storeCheckpointProcedure, func(t *task.Task, _ *session, request checkpointRequest) (peer.Empty, error) {
 		return peer.Empty{}, p.storeCheckpoint(t, request.Number, request.Cursor)
 	})

@@ -3,6 +3,9 @@ package pair
 import (
 	"fmt"
 	"slices"
+
+	"twindisk/internal/peer"
+	"twindisk/internal/task"
 )
 
 // This file keeps the role from moving to a node whose open image was removed or replaced.
@@ -13,6 +16,12 @@ func (p *Pair) findUnlinkedImage() string {
 		return p.volumes[index].imagePath
 	}
 	return ""
+}
+
+// handleCheckImages precedes a handover, which must not rely on the periodic check.
+func (p *Pair) handleCheckImages(t *task.Task, _ *session, _ peer.Empty) (peer.Empty, error) {
+	p.checkImageLinks(t)
+	return peer.Empty{}, p.checkSecondaryImages()
 }
 
 // checkSecondaryImages fails if the secondary would serve from an image that its next restart loses.
