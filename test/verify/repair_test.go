@@ -58,6 +58,7 @@ func TestReadsAreChecked(t *testing.T) {
 	p.RequireContent(nodeA, "vm00", 0, data)
 	awaitReports(t, p, "3+2 checksum-mismatch a repaired", "8+1 checksum-mismatch a repaired")
 
+	p.AwaitProven() // A running image check could repair one copy before the other is damaged.
 	damageBlocks(p, nodeA, 20, 1)
 	damageBlocks(p, nodeB, 20, 1)
 	requireReadFailure(t, p, nodeA, 20)
