@@ -8,8 +8,8 @@ import (
 )
 
 // A restored VM is a new process whose memory describes the disk as it was at the save. It shows by a queue that does not
-// start at position 0. A save stops the device, so the queues' positions identify the stop, and the VM is admitted if
-// nothing has been written since. A VM from another node or boot has no recorded stop. It is admitted until this term's first write.
+// start at position 0. A save stops the device, so the queues' positions and the marker in the first ring identify the stop. The VM is admitted if
+// nothing has been written since. A VM from another node or boot has no stop with its positions. It is admitted until this term's first write.
 
 const (
 	writeCountSuffix = ".writes"
@@ -26,6 +26,8 @@ type deviceStop struct {
 	// Positions holds the next available index of each queue.
 	Positions  []uint16 `json:"positions"`
 	WriteCount uint64   `json:"write_count"`
+	// Marker is the value that the stop has left in the ring of queue 0.
+	Marker uint16 `json:"marker"`
 	// Size is the capacity in bytes that the guest knew.
 	Size int64 `json:"size"`
 }
@@ -33,6 +35,8 @@ type deviceStop struct {
 // firstStart holds the queues that a new VM has started, until it first stops one.
 type firstStart struct {
 	positions map[int]uint16
+	// marker is that of queue 0, if positions has that queue.
+	marker uint16
 	// writeCount precedes the VM's own writes.
 	writeCount uint64
 }
@@ -55,6 +59,11 @@ func (f *firstStart) matchesStop(stop deviceStop) bool {
 	return true
 }
 
+func (f *firstStart) matchesMarker(stop deviceStop) bool {
+	_, hasMarker := f.positions[0]
+	return !hasMarker || f.marker == stop.Marker
+}
+
 func (r *Registry) mapWriteCount() {
 	var err error
 	if r.writeCountRegion, err = r.options.Volatile.Map(r.options.Name+writeCountSuffix, int(unsafe.Sizeof(*r.writeCount))); err != nil {
@@ -69,15 +78,15 @@ func (r *Registry) mapWriteCount() {
 func (r *Registry) GetWriteCount() *atomic.Uint64 { return r.writeCount }
 
 // RecordStop says that the VM has stopped its last running queue, so that it may be saved.
-// positions holds the next available index of each queue, and size is the capacity in bytes that the guest knows.
-func (s VhostSession) RecordStop(positions []uint16, size int64) {
+// positions holds the next available index of each queue, marker is that of queue 0, and size is the capacity in bytes that the guest knows.
+func (s VhostSession) RecordStop(positions []uint16, marker uint16, size int64) {
 	r := s.registry
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if s.firstStart = nil; !s.isGranted.Load() {
 		return
 	}
-	stop := deviceStop{Positions: positions[:min(len(positions), maxStopQueueCount)], WriteCount: r.writeCount.Load(), Size: size}
+	stop := deviceStop{Positions: positions[:min(len(positions), maxStopQueueCount)], WriteCount: r.writeCount.Load(), Marker: marker, Size: size}
 	if stops := r.record.Stops; len(stops) == maxStopCount {
 		// The first stop after the latest write stays, since VMs that only read may follow a save.
 		index := 0
@@ -96,9 +105,9 @@ type Restoration struct {
 	SavedSize int64
 }
 
-// CheckQueueStart precedes the start of the queue index at position, and SetDiskRunning. It ends the generation of a
+// CheckQueueStart precedes the start of the queue index at position with marker in its ring, and SetDiskRunning. It ends the generation of a
 // restored VM whose save is stale. The Restoration is not nil for the first queue that shows a restored VM.
-func (s VhostSession) CheckQueueStart(index int, position uint16) (*Restoration, error) {
+func (s VhostSession) CheckQueueStart(index int, position, marker uint16) (*Restoration, error) {
 	r := s.registry
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -109,13 +118,17 @@ func (s VhostSession) CheckQueueStart(index int, position uint16) (*Restoration,
 	if start == nil {
 		return nil, nil
 	}
+	if _, hasStarted := start.positions[index]; index == 0 && !hasStarted { // A running queue overwrites its marker.
+		start.marker = marker
+	}
 	wasRestored := start.isRestored()
 	if start.positions[index] = position; !start.isRestored() {
 		return nil, nil
 	}
 	restoration, isCurrent := &Restoration{}, start.writeCount == r.record.TermWriteCount
+	isCurrent = isCurrent && !slices.ContainsFunc(r.record.Stops, start.matchesStop)
 	for _, stop := range r.record.Stops { // The write counts ascend, so the last match decides.
-		if start.matchesStop(stop) {
+		if start.matchesStop(stop) && start.matchesMarker(stop) {
 			restoration.SavedSize, isCurrent = stop.Size, stop.WriteCount == start.writeCount
 		}
 	}

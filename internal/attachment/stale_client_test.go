@@ -62,7 +62,7 @@ func TestForwardedReaderThatHasDetachedLeavesTheNameUsable(t *testing.T) {
 func (f *fixture) startVM(positions ...uint16) (VhostSession, error) {
 	session := f.attachVhost(f.newClient("qemu-kvm"))
 	for index, position := range positions {
-		if _, err := session.CheckQueueStart(index, position); err != nil {
+		if _, err := session.CheckQueueStart(index, position, 0); err != nil {
 			require.False(f.t, session.IsGranted())
 			return session, err
 		}
@@ -76,7 +76,7 @@ func (f *fixture) runVM(start []uint16, writeCount uint64, stop ...uint16) {
 	session, err := f.startVM(start...)
 	require.NoError(f.t, err)
 	f.GetWriteCount().Add(writeCount)
-	session.RecordStop(stop, 4096)
+	session.RecordStop(stop, 0, 4096)
 	session.Close(true)
 }
 

@@ -167,6 +167,9 @@ func (c *connection) stopQueue(index uint32) (nextAvailable uint16, err error) {
 		if c.device.isAborted || c.device.server.isSuspended.Load() || stopping.hasRecovered() {
 			return errors.New("the device failed or was suspended before its requests completed")
 		}
+		if err := stopping.storeStopMarker(c.device.server.options.Registry.GetWriteCount().Load()); err != nil {
+			return err
+		}
 		wasRunning = stopping.ring != nil
 		stopping.stop()
 		nextAvailable = stopping.config.BaseIndex

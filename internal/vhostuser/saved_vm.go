@@ -1,17 +1,38 @@
 package vhostuser
 
-import "cmp"
+import (
+	"cmp"
+
+	"twindisk/internal/vhostuser/virtqueue"
+)
+
+// storeStopMarker makes a save of the VM differ from one that has the same positions and another write count. It precedes stop.
+func (q *queue) storeStopMarker(writeCount uint64) error {
+	if !q.isMapped {
+		return nil
+	}
+	return catchFault(func() error { q.ring.StoreStopMarker(uint16(writeCount)); return nil })
+}
+
+// loadStopMarker returns 0 for a ring that is not in guest memory.
+func (q *queue) loadStopMarker() (marker uint16) {
+	_ = catchFault(func() (err error) {
+		marker, err = virtqueue.LoadStopMarker(&q.device.memory, q.config)
+		return err
+	})
+	return marker
+}
 
 // checkQueueStart refuses the queue of a restored VM whose volume has changed since its save.
 func (c *connection) checkQueueStart(index uint32) error {
-	var position uint16
+	var position, marker uint16
 	if err := c.callOnQueue(index, func(q *queue) error {
-		position = q.config.BaseIndex
+		position, marker = q.config.BaseIndex, q.loadStopMarker()
 		return nil
 	}); err != nil {
 		return err
 	}
-	restoration, err := c.session.CheckQueueStart(int(index), position)
+	restoration, err := c.session.CheckQueueStart(int(index), position, marker)
 	if restoration != nil {
 		c.device.loop.Call(func() {
 			c.device.reportedSize, c.device.savedSize = 0, restoration.SavedSize
@@ -24,10 +45,12 @@ func (c *connection) checkQueueStart(index uint32) error {
 // recordStop tells the registry where the queues have stopped, unless one still runs.
 func (c *connection) recordStop() {
 	var positions []uint16
+	var marker uint16
 	var size int64
 	d := c.device
 	d.loop.Call(func() {
 		size = cmp.Or(d.savedSize, d.reportedSize, d.backend.Size())
+		marker = d.queues[0].loadStopMarker()
 		for _, q := range d.queues {
 			if positions = append(positions, q.config.BaseIndex); q.ring != nil {
 				positions = nil
@@ -36,7 +59,7 @@ func (c *connection) recordStop() {
 		}
 	})
 	if positions != nil {
-		c.session.RecordStop(positions, size)
+		c.session.RecordStop(positions, marker, size)
 	}
 }
 
