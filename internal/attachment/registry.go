@@ -47,7 +47,9 @@ type Options struct {
 	Volatile store.VolatileStore
 	// VolatileDirectory is the directory of Volatile, which also holds the stop request and the list of users.
 	VolatileDirectory string
-	Logger            *slog.Logger
+	// ForwardedDirectory outlives a reboot, and holds the markers of forwarded clients. If it is empty, there are none.
+	ForwardedDirectory string
+	Logger             *slog.Logger
 }
 
 // Registry holds the attachments of one volume. Any goroutine may call its methods, which may block.
@@ -92,7 +94,11 @@ func (r *Registry) mapRecord() (record, error) {
 		return record{}, err
 	}
 	r.region = region
-	return r.region.load()
+	loaded, err := r.region.load()
+	if loaded.Generation == (Generation{}) {
+		loaded.Forwarded = r.loadForwardedMarker()
+	}
+	return loaded, err
 }
 
 // retryLoad maps the record if Load could not. If a client has had the volume meanwhile, the stored clients are stale.

@@ -51,6 +51,7 @@ func (s *session) Close(hasDetached bool) {
 	if hasDetached && s.client.IsForwarded {
 		r.record.Forwarded.OpenCount--
 		r.storeOrWarn()
+		r.removeUnusedForwardedMarker()
 	}
 	if hasDetached && r.record.removeConnection(s.client) {
 		r.storeOrWarn()
@@ -76,7 +77,7 @@ func (s *session) Close(hasDetached bool) {
 // NBDSession is an NBD connection. It is read-only unless IsGranted.
 type NBDSession struct {
 	*session
-	// LacksToken means that a forwarded client may be stale, so that its writes fail.
+	// LacksToken means that a forwarded client may be stale, or could not be fenced, so that its writes fail.
 	LacksToken bool
 }
 
@@ -87,6 +88,13 @@ func (r *Registry) ConnectNBD(client Client) (NBDSession, error) {
 	isWritable, err := r.checkNBDClient(client)
 	if err != nil {
 		return NBDSession{}, err
+	}
+	lacksMarker := false
+	if isWritable && client.IsForwarded {
+		if err := r.createForwardedMarker(); err != nil {
+			r.options.Logger.Warn("writes fail for a client that may be a QEMU behind a proxy, because it could not be fenced after a reboot", "pid", client.PID, "error", err)
+			isWritable, lacksMarker = false, true
+		}
 	}
 	if isWritable {
 		if err := r.grantNBD(client); err != nil {
@@ -100,7 +108,7 @@ func (r *Registry) ConnectNBD(client Client) (NBDSession, error) {
 	if lacksToken {
 		r.logToken(client)
 	}
-	return NBDSession{s, lacksToken}, nil
+	return NBDSession{s, lacksToken || lacksMarker}, nil
 }
 
 // QueryNBD returns the outcome that ConnectNBD would have, and changes nothing.

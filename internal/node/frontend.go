@@ -135,6 +135,7 @@ func (f *frontend) openServer(volume export.Volume) *volumeServer {
 	server.registry = attachment.Open(attachment.Options{
 		PairID: f.exports.PairID, Term: f.exports.PromotionTerm, VolumeID: volume.ID, Name: volume.Name, IsNameReused: volume.IsNameReused,
 		Volatile: f.volatile, VolatileDirectory: f.config.VolatileDirectory(), Logger: logger,
+		ForwardedDirectory: filepath.Join(f.config.DataDirectory, "forwarded"),
 	})
 	server.wrapDevice(congestion.NewDevice(f.snapshots.AddVolume(volume.Name, volume.Executor, volume.Device), server.loop, &f.domain))
 	f.nbd.RestoreConnections(f.connections, formatNBDStorePrefix(server))

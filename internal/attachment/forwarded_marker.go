@@ -1,0 +1,58 @@
+package attachment
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// A forwarded client may run on another host, and so outlive the record. An empty, durable file therefore exists
+// while the record's Forwarded is not zero. If a reboot leaves only that file, forwarded clients need a new token.
+
+func (r *Registry) getForwardedMarkerPath() string {
+	return filepath.Join(r.options.ForwardedDirectory, r.options.Name)
+}
+
+// loadForwardedMarker returns the forwarded writers of a new record. After a read error, there may be one.
+func (r *Registry) loadForwardedMarker() forwardedWriters {
+	if r.options.ForwardedDirectory == "" {
+		return forwardedWriters{}
+	}
+	if _, err := os.Stat(r.getForwardedMarkerPath()); errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ENOTDIR) {
+		return forwardedWriters{}
+	}
+	return forwardedWriters{OpenCount: 1}
+}
+
+// createForwardedMarker precedes the grant to a forwarded client.
+func (r *Registry) createForwardedMarker() error {
+	directory := r.options.ForwardedDirectory
+	if directory == "" || r.record.Forwarded != (forwardedWriters{}) {
+		return nil
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	path := r.getForwardedMarkerPath()
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
+		return err
+	}
+	return errors.Join(syncPath(path), syncPath(directory), syncPath(filepath.Dir(directory)))
+}
+
+// removeUnusedForwardedMarker follows the end of a forwarded connection. A marker that remains only demands a token after the next reboot.
+func (r *Registry) removeUnusedForwardedMarker() {
+	if r.options.ForwardedDirectory != "" && r.record.Forwarded == (forwardedWriters{}) && os.Remove(r.getForwardedMarkerPath()) == nil {
+		_ = syncPath(r.options.ForwardedDirectory)
+	}
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
