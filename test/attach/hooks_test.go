@@ -29,13 +29,7 @@ func startHookFixture(t *testing.T, plannedExitStatus string, configure ...func(
 	f := hookFixture{startFixture(t, append([]func(*config.Node){setHooks}, configure...)...)}
 	t.Cleanup(func() {
 		f.StopNodes(syscall.SIGKILL, nodeA, nodeB)
-		for _, node := range pairtest.Nodes {
-			for _, name := range vmNames {
-				if f.getVMPID(node, name) != "" {
-					f.StopProcesses(syscall.SIGKILL, f.getPIDPath(node, name))
-				}
-			}
-		}
+		f.killProcessesUsing(directory+"\x00", f.GetPath(nodeA, "vms")+"/", f.GetPath(nodeB, "vms")+"/")
 	})
 	f.RunCommand(nodeA, 0, "volume", "create", "vm01", "--size=1M")
 	const common = "qemu-system-x86_64 -m 32M -nodefaults -display none -machine memory-backend=memory -object memory-backend-memfd,id=memory,size=32M,share=on "
