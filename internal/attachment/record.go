@@ -29,6 +29,8 @@ type record struct {
 	Owner *owner `json:"owner"`
 	// VM is the latest VM of this term, which StaysOff, ExpectsRestart and IsDiskRunning describe. A tool may have been the Owner since.
 	VM latestVM `json:"vm,omitzero"`
+	// DisplacedVMs lists the earlier VMs of this term that have a name and must stay off, oldest first.
+	DisplacedVMs []displacedVM `json:"displaced_vms,omitempty"`
 	// StaysOff means that a VM has run on the volume in this term, and that the node has not asked it to stop.
 	StaysOff bool `json:"stays_off"`
 	// ExpectsRestart means that the node has asked the latest VM to stop for a switchover.

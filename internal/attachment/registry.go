@@ -138,6 +138,7 @@ func (r *Registry) resumeRecord() {
 		}
 		r.record.PairID, r.record.VolumeID, r.record.StaysOff = options.PairID, options.VolumeID, false
 		r.record.VM, r.record.ExpectsRestart, r.record.IsDiskRunning, r.record.HasVMFailed = latestVM{}, false, false, false
+		r.record.DisplacedVMs = nil
 		r.removeExitedUsers()
 		r.record.TermWriteCount = r.writeCount.Add(1) // The peer may have been written since the recorded stops.
 		r.beginGeneration(Generation{Term: options.Term}, nil)

@@ -1,5 +1,7 @@
 package attachment
 
+import "slices"
+
 // VMState describes the VM that has used a volume last.
 type VMState struct {
 	// Process is that of the VM. The volumes of one VM have the same.
@@ -46,11 +48,15 @@ func (r *Registry) GetVMState() VMState {
 		SharingProcesses:     sharingProcesses,
 		IsHypervisorAttached: isOwned && current.IsHypervisor,
 		HasExited:            !isOwned && (current == nil || !current.isRunning()),
-		HasCrashed:           !r.isOwnedByVM() && (r.record.IsDiskRunning || r.record.HasVMFailed) && !r.isStopRequested(),
+		HasCrashed:           r.hasVMCrashed(),
 		ExpectsRestart:       r.record.ExpectsRestart,
 		StaysOff:             r.record.StaysOff,
 		HasStaleVM:           r.staleOwner.isRunning(),
 	}
+}
+
+func (r *Registry) hasVMCrashed() bool {
+	return !r.isOwnedByVM() && (r.record.IsDiskRunning || r.record.HasVMFailed) && !r.isStopRequested()
 }
 
 // recordNewVM makes client, which is about to be the owner, the latest VM, unless it is a tool. An unknown program
@@ -58,16 +64,21 @@ func (r *Registry) GetVMState() VMState {
 func (r *Registry) recordNewVM(client Client) {
 	isQEMUTool := client.Reconnects && client.StartTime != 0
 	if client.IsHypervisor || !isQEMUTool && !r.record.VM.IsHypervisor {
+		r.recordDisplacedVM(client)
 		r.record.VM, r.record.ExpectsRestart = latestVM{Process: client.Process, IsHypervisor: client.IsHypervisor, Name: client.VMName}, false
 		r.record.HasVMFailed = false
 		r.watchLatestVM()
 	}
 }
 
-// MarkSuperseded records that a later process has the name of process, if that is still the volume's VM.
+// MarkSuperseded records that a later process has the name of process, if that is still the volume's VM or a displaced one.
 func (r *Registry) MarkSuperseded(process Process) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if index := slices.IndexFunc(r.record.DisplacedVMs, func(vm displacedVM) bool { return vm.Process == process }); index >= 0 {
+		r.record.DisplacedVMs = slices.Delete(r.record.DisplacedVMs, index, index+1)
+		r.storeOrWarn()
+	}
 	if r.record.VM.Process == process && !r.record.VM.IsSuperseded {
 		r.record.VM.IsSuperseded = true
 		r.storeOrWarn()

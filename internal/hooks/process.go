@@ -42,13 +42,16 @@ type invocation struct {
 	isRepeated bool
 }
 
-// OffState tells a hook which definitions are off: those that use one of Volumes, unless their name is in RequiredVMs.
+// OffState tells a hook which definitions are off: those that are in PoweredOffVMs or use one of Volumes, unless their name is in RequiredVMs.
 type OffState struct {
-	Volumes, RequiredVMs []string
+	Volumes, PoweredOffVMs, RequiredVMs []string
 }
 
 func (s OffState) formatEnvironment() []string {
-	return []string{"TWINDISK_POWERED_OFF_VOLUMES=" + strings.Join(s.Volumes, " "), "TWINDISK_REQUIRED_VMS=" + strings.Join(s.RequiredVMs, "\n")}
+	return []string{
+		"TWINDISK_POWERED_OFF_VOLUMES=" + strings.Join(s.Volumes, " "),
+		"TWINDISK_POWERED_OFF_VMS=" + strings.Join(s.PoweredOffVMs, "\n"), "TWINDISK_REQUIRED_VMS=" + strings.Join(s.RequiredVMs, "\n"),
+	}
 }
 
 // newPromotion returns a run of on_promote that starts no VM which is off by offState.

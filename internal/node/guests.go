@@ -50,11 +50,15 @@ func (f *frontend) getPromotionOffStateLocked() hooks.OffState {
 func (f *frontend) getOffStateLocked(isOff func(*attachment.Registry) bool, mustRun func(attachment.VMState) bool) (result hooks.OffState) {
 	f.markSupersededVMsLocked()
 	states, excluded := map[string]attachment.VMState{}, map[attachment.Process]bool{}
-	var vms []attachment.VMState
+	var vms, offVMs []attachment.VMState
 	for name, server := range f.servers {
 		isVolumeOff := isOff(server.registry)
 		vm := server.registry.GetVMState()
-		vms = append(vms, vm)
+		displacedVMs := server.registry.ListDisplacedVMs()
+		vms, offVMs = append(append(vms, vm), displacedVMs...), append(offVMs, displacedVMs...)
+		if isVolumeOff {
+			offVMs = append(offVMs, vm)
+		}
 		if mustRun(vm) && vm.Name == "" {
 			excluded[vm.Process] = vm.Process.PID != 0 // Processes without an ID cannot be told apart.
 		} else if isVolumeOff && (!mustRun(vm) || vm.HasUnplugged) {
@@ -67,29 +71,34 @@ func (f *frontend) getOffStateLocked(isOff func(*attachment.Registry) bool, must
 		}
 	}
 	slices.Sort(result.Volumes)
-	result.RequiredVMs = listRequiredVMs(vms, mustRun)
+	result.RequiredVMs = listVMNames(vms, mustRun)
+	result.PoweredOffVMs = listVMNames(offVMs, func(vm attachment.VMState) bool { return !slices.Contains(result.RequiredVMs, vm.Name) })
 	return result
 }
 
 // markSupersededVMsLocked marks each process that is not the latest of its name.
 // The mark outlasts the records of the latest process, which other VMs may overwrite.
 func (f *frontend) markSupersededVMsLocked() {
-	states, startTimes := map[*attachment.Registry]attachment.VMState{}, map[string]uint64{}
+	states, startTimes := map[*attachment.Registry][]attachment.VMState{}, map[string]uint64{}
 	for _, server := range f.servers {
-		vm := server.registry.GetVMState()
-		states[server.registry], startTimes[vm.Name] = vm, max(startTimes[vm.Name], vm.Process.StartTime)
+		states[server.registry] = append(server.registry.ListDisplacedVMs(), server.registry.GetVMState())
+		for _, vm := range states[server.registry] {
+			startTimes[vm.Name] = max(startTimes[vm.Name], vm.Process.StartTime)
+		}
 	}
-	for registry, vm := range states {
-		if vm.Name != "" && vm.Process.StartTime < startTimes[vm.Name] {
-			registry.MarkSuperseded(vm.Process)
+	for registry, vms := range states {
+		for _, vm := range vms {
+			if vm.Name != "" && vm.Process.StartTime < startTimes[vm.Name] {
+				registry.MarkSuperseded(vm.Process)
+			}
 		}
 	}
 }
 
-// listRequiredVMs returns the sorted names whose latest process satisfies mustRun on any volume.
-func listRequiredVMs(vms []attachment.VMState, mustRun func(attachment.VMState) bool) (names []string) {
+// listVMNames returns the sorted names whose latest process satisfies matches on any volume.
+func listVMNames(vms []attachment.VMState, matches func(attachment.VMState) bool) (names []string) {
 	for _, vm := range vms {
-		if vm.Name != "" && !vm.IsSuperseded && mustRun(vm) {
+		if vm.Name != "" && !vm.IsSuperseded && matches(vm) {
 			names = append(names, vm.Name)
 		}
 	}

@@ -16,7 +16,7 @@ func TestDomainWithoutStartedDiskIsWaiting(t *testing.T) {
 	h.runHook("promote")
 	pid, otherPID := h.killAtCleanup(h.getDomainPID("web")), h.killAtCleanup(h.getDomainPID("diskless"))
 	for pids, expected := range map[string]string{"": "waiting", otherPID: "waiting", pid + " " + otherPID: "running"} {
-		fields := strings.Fields(h.run("TWINDISK_EVENT=check", "TWINDISK_STARTED_VM_PIDS="+pids, "bash", "hook", ".", "qemu:///session"))
+		fields := strings.Fields(h.run("TWINDISK_EVENT=check", "TWINDISK_ATTACHED_PIDS="+pid, "TWINDISK_STARTED_VM_PIDS="+pids, "bash", "hook", ".", "qemu:///session"))
 		require.Equal(t, []string{"running", "diskless", expected, "web"}, []string{fields[0], fields[2], fields[3], fields[5]})
 	}
 }

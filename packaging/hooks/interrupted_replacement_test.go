@@ -47,7 +47,6 @@ func TestUnplugAfterIncompleteNodeReplacementLeavesNoNode(t *testing.T) {
 	h, _ := newLibvirtHost(t)
 	check := h.createInterruptedDomain(4, "exit 1")
 	require.Error(t, h.newCommand(check...).Run())
-	h.run(check...)
 	require.Contains(t, h.listBlockNodes(), "twindisk-", "the disk still uses the temporary node")
 	h.run("sh", "-c", detachCommand)
 	h.run(check...)

@@ -1,0 +1,34 @@
+package attachment
+
+import "slices"
+
+// maxDisplacedVMCount bounds the size of the record.
+const maxDisplacedVMCount = 4
+
+// displacedVM is a VM that had powered off or crashed when a VM with another name took its volume.
+type displacedVM struct {
+	Process
+	Name       string `json:"name"`
+	HasCrashed bool   `json:"has_crashed,omitzero"`
+}
+
+// recordDisplacedVM precedes the replacement of the latest VM by client.
+func (r *Registry) recordDisplacedVM(client Client) {
+	r.recordExitStatus()
+	vms := slices.DeleteFunc(r.record.DisplacedVMs, func(vm displacedVM) bool { return vm.Name == client.VMName })
+	vm := r.record.VM
+	if vm.Name != "" && vm.Name != client.VMName && !vm.IsSuperseded && r.record.StaysOff && (vm.isExiting() || !vm.isRunning()) {
+		vms = append(vms, displacedVM{Process: vm.Process, Name: vm.Name, HasCrashed: r.hasVMCrashed()})
+	}
+	r.record.DisplacedVMs = vms[max(0, len(vms)-maxDisplacedVMCount):]
+}
+
+// ListDisplacedVMs returns the VMs that had powered off or crashed when another VM took the volume in this term.
+func (r *Registry) ListDisplacedVMs() (states []VMState) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, vm := range r.record.DisplacedVMs {
+		states = append(states, VMState{Process: vm.Process, Name: vm.Name, HasCrashed: vm.HasCrashed, HasExited: true, StaysOff: true})
+	}
+	return states
+}
