@@ -4,6 +4,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,7 +25,11 @@ func TestNodeCheckRefusesUnusableAddressOrDirectory(t *testing.T) {
 		configure func(*config.Node)
 	}{
 		{"are valid", func(*config.Node) {}},
-		{"are valid", func(n *config.Node) { n.MetricsAddress = listener.Addr().String() }},
+		{"are valid", func(n *config.Node) {
+			n.MetricsAddress, n.RunDirectory = listener.Addr().String(), t.TempDir()
+			require.NoError(t, os.WriteFile(n.PIDPath(), []byte(strconv.Itoa(os.Getpid())+"\n"), 0o600))
+		}},
+		{"is not this node", func(n *config.Node) { n.MetricsAddress = listener.Addr().String() }},
 		{"are valid", func(n *config.Node) { n.DataDirectory = "missing/data" }},
 		{"address already in use", func(n *config.Node) { n.MetricsAddress, n.DataDirectory = listener.Addr().String(), "missing" }},
 		{"metrics_address 192.0.2.11:9420: ", func(n *config.Node) { n.MetricsAddress = "192.0.2.11:9420" }},

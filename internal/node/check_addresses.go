@@ -5,6 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -12,7 +16,7 @@ import (
 	"twindisk/internal/config"
 )
 
-// CheckAddresses checks that a node could listen on the addresses of settings. A port may be in use by the node's user, since the node may be running.
+// CheckAddresses checks that a node could listen on the addresses of settings. The running node may be using them.
 func CheckAddresses(settings *config.Node) error {
 	listenAddress, err := checkAddress("listen_address", settings.ListenAddress, settings)
 	if settings.MetricsAddress == "" {
@@ -22,10 +26,14 @@ func CheckAddresses(settings *config.Node) error {
 	if err != nil || metricsErr != nil {
 		return errors.Join(err, metricsErr)
 	}
-	if listenAddress.Port == metricsAddress.Port && (listenAddress.IP.Equal(metricsAddress.IP) || isWildcard(listenAddress) || isWildcard(metricsAddress)) {
+	if areConflicting(listenAddress, metricsAddress) {
 		return fmt.Errorf("listen_address and metrics_address both use port %d", listenAddress.Port)
 	}
 	return nil
+}
+
+func areConflicting(first, second *net.TCPAddr) bool {
+	return first.Port == second.Port && (first.IP.Equal(second.IP) || isWildcard(first) || isWildcard(second))
 }
 
 func isWildcard(address *net.TCPAddr) bool { return address.IP == nil || address.IP.IsUnspecified() }
@@ -39,7 +47,7 @@ func checkAddress(key, text string, settings *config.Node) (*net.TCPAddr, error)
 		}
 	}
 	if errors.Is(err, unix.EADDRINUSE) {
-		err = checkPortOwner(address.Port, settings)
+		err = checkPortOwner(address, settings)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s %s: %w", key, text, err)
@@ -47,8 +55,8 @@ func checkAddress(key, text string, settings *config.Node) (*net.TCPAddr, error)
 	return address, nil
 }
 
-// checkPortOwner fails if a user other than the node's listens on port.
-func checkPortOwner(port int, settings *config.Node) error {
+// checkPortOwner fails unless the running node may be the process that listens on address.
+func checkPortOwner(address *net.TCPAddr, settings *config.Node) error {
 	var directory unix.Stat_t
 	if unix.Stat(settings.DataDirectory, &directory) != nil {
 		return unix.EADDRINUSE // No node runs without that directory.
@@ -60,9 +68,26 @@ func checkPortOwner(port int, settings *config.Node) error {
 	sockets, err := proc.NetTCP()    //nolint:staticcheck // It is deprecated for its speed, and runs once here.
 	ipv6Sockets, _ := proc.NetTCP6() //nolint:staticcheck // A kernel without IPv6 has no such table.
 	for _, socket := range append(sockets, ipv6Sockets...) {
-		if socket.St == unix.BPF_TCP_LISTEN && socket.LocalPort == uint64(port) && socket.UID == uint64(directory.Uid) {
-			return nil
+		if socket.St == unix.BPF_TCP_LISTEN && areConflicting(address, &net.TCPAddr{IP: socket.LocalAddr, Port: int(socket.LocalPort)}) && socket.UID == uint64(directory.Uid) {
+			return checkSocketHolder(proc, socket.Inode, settings)
 		}
 	}
 	return cmp.Or(err, errors.New("a process of another user listens on that port"))
+}
+
+// checkSocketHolder fails if only processes other than the running node have the socket with inode. It cannot
+// read the descriptors of a process with more capabilities, such as the packaged node, and then succeeds.
+func checkSocketHolder(proc procfs.FS, inode uint64, settings *config.Node) error {
+	nodePID, _ := os.ReadFile(settings.PIDPath()) // A stopped node has no such file.
+	processes, err := proc.AllProcs()
+	for _, process := range processes {
+		if targets, _ := process.FileDescriptorTargets(); !slices.Contains(targets, fmt.Sprintf("socket:[%d]", inode)) {
+			continue
+		}
+		if strconv.Itoa(process.PID) == strings.TrimSpace(string(nodePID)) {
+			return nil
+		}
+		err = fmt.Errorf("process %d listens on that port, and is not this node", process.PID)
+	}
+	return err
 }
