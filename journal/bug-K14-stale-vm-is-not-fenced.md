@@ -1,6 +1,6 @@
 # K14: a stale VM behind a proxy, or another vhost-user client, writes again
 
-**Suspected by** the model that designed [attachments](attachments.md). **State:** fixed, but for the two cases under "Left".
+**Suspected by** the model that designed [attachments](attachments.md). **State:** fixed, but for the cases under "Left".
 
 **How it showed.** A VM lost its volume in a switchover, and another client wrote to it. After a second switchover the stale VM reconnected, and overwrote that write.
 
@@ -16,7 +16,9 @@ the writes of all forwarded clients fail, unless the export name has the token t
 
 **Wrong guesses.** Fencing the proxy's process would miss a proxy that forks for each connection. The first version set the read-only flag, and the reconnecting QEMU 7.2 aborted on an assertion.
 
-**Left.** The record is in the run directory, so a VM on another host that outlives the node's reboot is not fenced.
-A program other than a hypervisor that takes an in-flight region and discards it sends the same messages as `twindisk-guest` does for a new VM in the same process.
+**Reboots.** The record is in the run directory, so a VM on another host that outlived the node's reboot was not fenced. Now the empty file `forwarded/NAME` in the data directory exists while a forwarded connection
+may be open or a token is in force. If a reboot leaves it, the node draws a new token. `TestForwardedClientIsFencedAfterAReboot` shows that.
+It costs three syncs at a volume's first forwarded connection, and one after its last. A reboot no longer ends the need for a token, and changes the token. If the file cannot be created, forwarded clients only read.
 
-**Expected failure.** `K14-stale-vm-outlives-reboot.py` reboots the node behind a proxy, and the stale QEMU overwrites a later block. After a mere restart of the daemon it is fenced.
+**Left.** Each node knows only its own clients, so a proxy that leads to the other node, or an emptied data directory, is not covered. Nor is [a hidden proxy](bug-L153-hidden-proxy-is-not-fenced.md).
+A program other than a hypervisor that takes an in-flight region and discards it sends the same messages as `twindisk-guest` does for a new VM in the same process.

@@ -1,8 +1,8 @@
 # L151: a stale save is admitted if a later VM has issued as many requests
 
-**Found by** a model that tested the fixes on the clients' side. **State:** open.
+**Found by** a model that tested the fixes on the clients' side. **State:** fixed.
 
-**How it shows.** A VM on vhost-user is saved, booted instead, and ended. The restored save then overwrites the second boot's block.
+**How it showed.** A VM on vhost-user is saved, booted instead, and ended. The restored save then overwrites the second boot's block.
 
 **Cause.** The fix for [L51](bug-L51-restore-vm-over-changed-volume.md) identifies a save by its queues' positions, which two boots of one guest often repeat. The latest matching stop decides.
 
@@ -14,4 +14,9 @@
 - A checksum of the used ring, which only the node writes. It holds only descriptor indexes and lengths, so two boots with the same requests can leave the same ring.
 - A random value in the used ring. It would identify a save exactly, but every slot may hold an element that the guest has yet to read.
 
-**Expected failure.** `L151-stale-save-matches-later-stop.py`. If the second VM writes once more, its block stays.
+**Fix.** Each stop of a queue leaves the low 16 bits of the volume's write count in the used ring's `avail_event`, which thus becomes part of the save. Only the device writes that field, so a restored guest that already runs cannot change it.
+A stopped queue needs no notification, and a running one rewrites the field before it relies on one. If any recorded stop has the VM's positions, one with its marker and the current write count must have them too.
+
+**Cost.** None for requests. **Left.** Two stops with equal positions still match if a multiple of 65,536 writes lies between them.
+
+**Test.** `TestSavesAtEqualPositionsAreDistinguished` makes six saves at one position, more than the record keeps, and only the last is admitted.

@@ -10,4 +10,6 @@
 In one, a hook has killed the VM and started it again, and it must write. In the other, both processes are the proxy's, and it must not. Counting hidden clients as forwarded would take the disk from the first VM, so that was not built.
 A node in the group that `/proc`'s option `gid` names sees the processes.
 
+The exit status, which a pidfd gives even for a hidden process, does not separate them either. A QEMU that is shut down after the node has closed its connection exits with 0 and without `NBD_CMD_DISC`, as a proxy's process does.
+
 **Expected failure.** `L153-hidden-proxy-is-not-fenced.py` shows it. Without `hidepid`, the VM is fenced.

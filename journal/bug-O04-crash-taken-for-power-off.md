@@ -15,6 +15,9 @@ A node that has VMs and no `on_promote` warns. That is no problem, because an op
 **Rejected,** without a trial: the time between the stop and the close (a VM may be killed at once, and libvirtd may end one late), the flags in `/proc` (they vanish when the process is reaped), and QEMU's leftover PID file (it would serve only `qemu-vms`).
 libvirt knows the reason, but forgets a transient domain, so the hook would need a permanent listener for its events.
 
+`fd-store` could read the exit status from the stored socket while the daemon is down, and leave it in a file. That needs as recent a kernel, and a wait for the process to be reaped, and was not built.
+Before Linux 6.15, a paused VM that is ended and one that is killed leave the same: a stopped device, a closed socket and no process.
+
 **Tests.** `TestCrashIsAProblemAndPowerOffIsNot`, `TestKillOfAPausedVMIsACrash`, `TestVMsThatAnOperatorForcesOffAreNoProblem`, `TestVMWithoutHooksIsAWarning`.
 
 **Expected failure.** `O04-paused-vm-killed-without-daemon.py` kills a paused VM while the daemon is down, and no problem names it. One names a VM that was running.
