@@ -21,11 +21,7 @@ func TestVMStaysOffWhileARescueVMHasItsVolume(t *testing.T) {
 	f.powerOff("nbd")
 	f.plugVolumeOfNBDVM()
 	require.Empty(t, f.GetStatus(nodeA).Problems)
-	pid := f.getVMPID(nodeA, "vhost")
-	require.NotZero(t, f.StartCommand(nodeA, "switchover").AwaitExitCode())
-	f.WaitUntil("the VM runs again", func() bool { current := f.getVMPID(nodeA, "vhost"); return current != "" && current != pid })
-	f.waitForChecks()
-	require.Empty(t, f.getVMPID(nodeA, "nbd"))
+	f.requireFailedSwitchoverStartsOnlyTheRescueVM()
 }
 
 func TestRescueVMNeitherHidesNorRestartsACrashedVM(t *testing.T) {

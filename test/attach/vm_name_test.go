@@ -31,12 +31,15 @@ func startRescueFixture(t *testing.T, plannedExitStatus string) definitionFixtur
 }
 
 func TestRestartOfARescueVMLeavesTheRescuedVMOff(t *testing.T) {
-	f := startRescueFixture(t, "1")
+	startRescueFixture(t, "1").requireFailedSwitchoverStartsOnlyTheRescueVM()
+}
+
+func (f definitionFixture) requireFailedSwitchoverStartsOnlyTheRescueVM() {
 	pid := f.getVMPID(nodeA, "vhost")
-	require.NotZero(t, f.StartCommand(nodeA, "switchover").AwaitExitCode())
+	require.NotZero(f.t, f.StartCommand(nodeA, "switchover").AwaitExitCode())
 	f.WaitUntil("the VM runs again", func() bool { current := f.getVMPID(nodeA, "vhost"); return current != "" && current != pid })
 	f.waitForChecks()
-	require.Empty(t, f.getVMPID(nodeA, "nbd"))
+	require.Empty(f.t, f.getVMPID(nodeA, "nbd"))
 }
 
 func TestCrashOfARescueVMLeavesTheRescuedVMOff(t *testing.T) {
