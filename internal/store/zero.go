@@ -86,7 +86,7 @@ func (d *descriptor) discard(op *Op) error {
 		mode, isSupported = unix.FALLOC_FL_ZERO_RANGE, d.medium != blockDevice || d.hasWriteZeroesCommand()
 	}
 	return d.zeroInSteps(op, min(op.Length, size-op.Offset), func(offset, length int64) error {
-		if isSupported {
+		if isSupported && (!op.KeepAllocated || d.canReallocate()) {
 			err := unix.Fallocate(d.fd, mode|unix.FALLOC_FL_KEEP_SIZE, offset, length)
 			if isSupported = !errors.Is(err, unix.EOPNOTSUPP) && !errors.Is(err, unix.ENOSPC); isSupported {
 				return err
@@ -94,6 +94,13 @@ func (d *descriptor) discard(op *Op) error {
 		}
 		return d.overwriteNonZero(offset, length)
 	})
+}
+
+// canReallocate reports that FALLOC_FL_ZERO_RANGE will leave one step allocated. XFS first releases the
+// range and then allocates it again, which leaves a hole if the file system is full by then.
+func (d *descriptor) canReallocate() bool {
+	var fileSystem unix.Statfs_t
+	return d.medium == blockDevice || unix.Fstatfs(d.fd, &fileSystem) == nil && int64(fileSystem.Bavail)*fileSystem.Bsize >= 4*maxStepSize
 }
 
 // hasWriteZeroesCommand requires a block device. A partition has the queue of its parent.
