@@ -11,6 +11,7 @@ import (
 
 	"twindisk/internal/eventloop"
 	"twindisk/internal/socket"
+	"twindisk/internal/wire"
 )
 
 // tcpConnection is the Connection of a TCPNetwork.
@@ -111,12 +112,23 @@ func (s *tlsStream) Read(buffer []byte) (int, error) {
 		if total < len(buffer) { // A read returns at most one record, so this was the end of one.
 			s.records.unreadCount--
 		}
-		s.err = err
+		if err != nil {
+			s.err = classifyReadError(err)
+		}
 	}
 	if total > 0 {
 		return total, nil
 	}
 	return 0, s.err
+}
+
+// classifyReadError wraps wire.ErrDigest if crypto/tls has rejected a record, whose frames then never reach their own digests.
+func classifyReadError(err error) error {
+	var alert *net.OpError
+	if errors.As(err, new(tls.RecordHeaderError)) || errors.As(err, &alert) && alert.Op == "local error" {
+		return fmt.Errorf("%w in a TLS record: %w", wire.ErrDigest, err)
+	}
+	return err
 }
 
 // Write implements Stream.
