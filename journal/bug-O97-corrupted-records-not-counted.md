@@ -8,4 +8,4 @@
 
 **Fix.** The stream reports a record that `crypto/tls` has rejected as a digest failure. A connection that merely ends does not count, nor does one whose corrupted length leaves it waiting for more bytes until its timeout.
 
-**Test.** `TestCorruptedRecordIsADigestFailure`.
+**Test.** `TestCorruptedRecordDiffersFromEndOfInput`.

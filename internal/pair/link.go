@@ -2,14 +2,12 @@ package pair
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 
 	"twindisk/internal/eventloop"
 	"twindisk/internal/replication"
 	"twindisk/internal/task"
-	"twindisk/internal/wire"
 )
 
 // This file gives each session its link, and each volume its loop.
@@ -75,7 +73,7 @@ func (p *Pair) dialLink(t *task.Task, s *session) error {
 
 func (p *Pair) logLinkFailure(err error) {
 	level := slog.LevelDebug
-	if errors.Is(err, wire.ErrDigest) {
+	if replication.IsCorruption(err) {
 		level = slog.LevelError
 	}
 	p.logger.Log(context.Background(), level, "the link to the peer failed", "error", err)

@@ -92,6 +92,11 @@ func (l *Link) Open(index int, connection transport.Connection) {
 // Close ends the link. Each volume is detached before any callback that is posted to it after the call.
 func (l *Link) Close() { l.end(nil) }
 
+// IsCorruption reports that a link has ended with err because its data changed on the way.
+func IsCorruption(err error) bool {
+	return errors.Is(err, wire.ErrDigest) || errors.Is(err, transport.ErrCorruptedRecord)
+}
+
 // end closes the link, and reports err unless that is nil or the link has ended already.
 func (l *Link) end(err error) {
 	l.mutex.Lock()
@@ -99,7 +104,7 @@ func (l *Link) end(err error) {
 	if l.isClosed.Swap(true) {
 		return
 	}
-	if errors.Is(err, wire.ErrDigest) {
+	if IsCorruption(err) {
 		l.shared.DigestFailures.Add(1)
 	}
 	if err != nil {

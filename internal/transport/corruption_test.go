@@ -5,20 +5,18 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"twindisk/internal/wire"
 )
 
-func TestCorruptedRecordIsADigestFailure(t *testing.T) {
+func TestCorruptedRecordDiffersFromEndOfInput(t *testing.T) {
 	body := make([]byte, 32)
 	for name, test := range map[string]struct {
 		input    []byte
 		expected error
 	}{
-		"type":    {append([]byte{22, 3, 3, 0, 32}, body...), wire.ErrDigest},
-		"version": {append([]byte{23, 3, 7, 0, 32}, body...), wire.ErrDigest},
-		"length":  {append([]byte{23, 3, 3, 128, 32}, body...), wire.ErrDigest},
-		"body":    {append([]byte{23, 3, 3, 0, 32}, body...), wire.ErrDigest},
+		"type":    {append([]byte{22, 3, 3, 0, 32}, body...), ErrCorruptedRecord},
+		"version": {append([]byte{23, 3, 7, 0, 32}, body...), ErrCorruptedRecord},
+		"length":  {append([]byte{23, 3, 3, 128, 32}, body...), ErrCorruptedRecord},
+		"body":    {append([]byte{23, 3, 3, 0, 32}, body...), ErrCorruptedRecord},
 		"end":     {[]byte{23, 3, 3, 0, 32}, io.ErrUnexpectedEOF},
 	} {
 		t.Run(name, func(t *testing.T) {

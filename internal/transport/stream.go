@@ -11,7 +11,6 @@ import (
 
 	"twindisk/internal/eventloop"
 	"twindisk/internal/socket"
-	"twindisk/internal/wire"
 )
 
 // tcpConnection is the Connection of a TCPNetwork.
@@ -122,11 +121,14 @@ func (s *tlsStream) Read(buffer []byte) (int, error) {
 	return 0, s.err
 }
 
-// classifyReadError wraps wire.ErrDigest if crypto/tls has rejected a record, whose frames then never reach their own digests.
+// ErrCorruptedRecord reports a record that crypto/tls has rejected. Its frames never reach their own digests.
+var ErrCorruptedRecord = errors.New("corrupted TLS record")
+
+// classifyReadError wraps ErrCorruptedRecord unless the connection has merely failed or ended.
 func classifyReadError(err error) error {
 	var alert *net.OpError
 	if errors.As(err, new(tls.RecordHeaderError)) || errors.As(err, &alert) && alert.Op == "local error" {
-		return fmt.Errorf("%w in a TLS record: %w", wire.ErrDigest, err)
+		return fmt.Errorf("%w: %w", ErrCorruptedRecord, err)
 	}
 	return err
 }
