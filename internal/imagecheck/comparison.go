@@ -43,22 +43,11 @@ type imageComparison struct {
 	recorded                     *rangeset.Set
 	hasMatchingData, hasUnproven bool
 	staleCount                   int
-	// ignoresPayloads means that a block with a payload is no matching data.
-	ignoresPayloads bool
 }
 
 // CompareAll reads an image until it is known to differ, and stores its position in doneBytes.
 func CompareAll(t *task.Task, source *Source, doneBytes *atomic.Int64) Match {
-	return (&imageComparison{source: source}).compareImage(t, doneBytes)
-}
-
-// CompareOutsidePayloads is CompareAll, but returns Empty if all data of the volume is in payloads, which reads of any file see.
-func CompareOutsidePayloads(t *task.Task, source *Source) Match {
-	return (&imageComparison{source: source, ignoresPayloads: true}).compareImage(t, new(atomic.Int64))
-}
-
-func (c *imageComparison) compareImage(t *task.Task, doneBytes *atomic.Int64) Match {
-	c.recorded = c.source.State.CollectRecords()
+	c := &imageComparison{source: source, recorded: source.State.CollectRecords()}
 	err := c.source.examineAll(t, c.source.MapData, doneBytes, c.compareChunk)
 	switch {
 	case errors.Is(err, errImageDiffers):
@@ -80,7 +69,6 @@ func (c *imageComparison) compareChunk(chunk rangeset.Range, copies []recovery.C
 		switch {
 		case found.IsUnreadable:
 			c.hasUnproven = true
-		case c.ignoresPayloads && c.source.HasPayload(rangeset.Range{First: chunk.First + int64(offset), Count: 1}):
 		case c.source.isKnownContent(c.recorded, chunk.First+int64(offset), found):
 			c.hasMatchingData = c.hasMatchingData || found.Actual != checksum.Zero
 		case found.Stored == checksum.Unknown:

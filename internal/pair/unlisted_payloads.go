@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 
 	"twindisk/internal/admin"
+	"twindisk/internal/block"
 	"twindisk/internal/catalog"
 	"twindisk/internal/imagecheck"
 	"twindisk/internal/replica"
@@ -19,19 +21,27 @@ import (
 )
 
 // This file replays the payloads of the volumes that a lost or stale catalog does not open.
-// Their state files name their images, which must be complete before an adoption gives them new IDs.
+// Their images must be complete before an adoption gives them new IDs. Only a state file or an operator names such an image,
+// since two images can have equal data, and a damaged one differs from its checksums.
 
-var (
-	errForeignImage = errors.New("the file is not the image of that volume")
-	errUnnamedImage = errors.New("its state file names no image, so only `volume adopt` can find that")
+const (
+	// assignmentSuffix follows a volume's metadata prefix in the name of the file to which an operator writes the path of its image.
+	assignmentSuffix = ".image"
+	// noImage in that file means that the volume's image no longer exists.
+	noImage = "none"
 )
+
+var errForeignImage = errors.New("the file is not the image of that volume")
 
 // unlistedVolume is a closed volume that has payloads.
 type unlistedVolume struct {
-	id        uint64
+	id uint64
+	// image is empty if the state files are unusable or of format 3. sizeBytes is 0 in the first case.
 	image     statefile.ImageLocation
 	sizeBytes int64
-	// err is why image is unknown.
+	// assignedPath is the content of the file with assignmentSuffix, or empty. It overrides image.
+	assignedPath string
+	// err is why that file is unreadable.
 	err error
 }
 
@@ -42,20 +52,45 @@ func (p *Pair) findUnlistedVolumes(t *task.Task, skippedIDs []uint64) (volumes [
 			continue
 		}
 		u := unlistedVolume{id: id}
-		u.image, u.sizeBytes, u.err = replica.ReadImageLocation(t, p.shared.Replicas, id, p.getPaths(id, "").MetadataPrefix)
-		if u.err == nil && u.image.Path == "" {
-			u.err = errUnnamedImage
-		}
+		// The opening of the replica reports why the state files are unusable.
+		u.image, u.sizeBytes, _ = replica.ReadImageLocation(t, p.shared.Replicas, id, p.getPaths(id, "").MetadataPrefix)
+		u.assignedPath, u.err = p.readAssignedPath(t, id)
 		volumes = append(volumes, u)
 	}
 	return volumes
 }
 
-// completeUnlistedImages replays the payloads of findUnlistedVolumes into the recorded images. resolve decides their conflicts on the volume's loop.
+func (p *Pair) getAssignmentPath(id uint64) string {
+	return p.getPaths(id, "").MetadataPrefix + assignmentSuffix
+}
+
+func (p *Pair) readAssignedPath(t *task.Task, id uint64) (string, error) {
+	var content []byte
+	err := t.Offload(func() (err error) { content, err = p.options.Files.ReadFile(p.getAssignmentPath(id)); return err })
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	path := strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
+	if err == nil && path != noImage && !filepath.IsAbs(path) {
+		err = fmt.Errorf("%s holds %q, expected an absolute path or %q", p.getAssignmentPath(id), path, noImage)
+	}
+	return path, err
+}
+
+// describeAssignment tells an operator how to name the image of u.
+func (p *Pair) describeAssignment(u unlistedVolume) string {
+	return fmt.Sprintf("write the path of its image to %s, or %q if that no longer exists", p.getAssignmentPath(u.id), noImage)
+}
+
+// completeUnlistedImages replays the payloads of findUnlistedVolumes into the named images. resolve decides their conflicts on the volume's loop.
 func (p *Pair) completeUnlistedImages(t *task.Task, skippedIDs []uint64, resolve replayResolver) (err error) {
 	for _, u := range p.findUnlistedVolumes(t, skippedIDs) {
-		if u.err == nil {
-			u.err = p.completeUnlistedImage(t, u, u.image.Path, resolve)
+		switch path := cmp.Or(u.assignedPath, u.image.Path); {
+		case u.err != nil:
+		case path == "" || path == noImage:
+			u.err = errors.New("nothing names its image: " + p.describeAssignment(u))
+		default:
+			u.err = p.completeUnlistedImage(t, u, path, resolve)
 		}
 		if u.err != nil {
 			err = errors.Join(err, fmt.Errorf("the group log keeps writes of volume %016x, which the catalog does not supply: %w", u.id, u.err))
@@ -70,20 +105,17 @@ func (p *Pair) completeImageBeforeAdoption(t *task.Task, spec admin.VolumeSpec) 
 		return nil
 	}
 	path := p.catalog.GetSpecPath(spec)
+	var refusals error
 	for _, u := range p.findUnlistedVolumes(t, p.catalog.ListVolumeIDs()) {
-		info, err := p.statImage(t, path)
-		if err != nil {
-			return err
+		if u.err == nil && u.assignedPath != noImage {
+			// The promotion has discarded any evidence of a rollback.
+			u.err = p.completeUnlistedImage(t, u, path, preferImage)
 		}
-		if !errors.Is(u.err, errUnnamedImage) && path != u.image.Path && !store.ParseImageIdentity(u.image.Identity).Matches(info) {
-			continue
-		}
-		// The promotion has discarded any evidence of a rollback.
-		if err := p.completeUnlistedImage(t, u, path, preferImage); err != nil && !errors.Is(err, errForeignImage) {
-			return fmt.Errorf("%s lacks writes that the group log keeps: %w", path, err)
+		if u.err != nil && !errors.Is(u.err, errForeignImage) {
+			refusals = errors.Join(refusals, fmt.Errorf("%s lacks writes that the group log keeps, if it is the image of volume %016x: %w", path, u.id, u.err))
 		}
 	}
-	return nil
+	return refusals
 }
 
 func (p *Pair) statImage(t *task.Task, path string) (info store.Info, err error) {
@@ -91,7 +123,7 @@ func (p *Pair) statImage(t *task.Task, path string) (info store.Info, err error)
 	return info, err
 }
 
-// completeUnlistedImage replays the payloads of u into the file at path, if that has the recorded identity or matches every checksum.
+// completeUnlistedImage replays the payloads of u into the file at path, if identifyImage accepts that.
 func (p *Pair) completeUnlistedImage(t *task.Task, u unlistedVolume, path string, resolve replayResolver) (err error) {
 	info, err := p.statImage(t, path)
 	if err != nil {
@@ -103,6 +135,13 @@ func (p *Pair) completeUnlistedImage(t *task.Task, u unlistedVolume, path string
 	if slices.ContainsFunc(p.volumes, isUsed) {
 		return fmt.Errorf("%s: %w: another volume uses it", path, errForeignImage)
 	}
+	if u.assignedPath != "" {
+		if assigned, err := p.statImage(t, u.assignedPath); err != nil {
+			return fmt.Errorf("%w: %s", err, p.describeAssignment(u))
+		} else if assigned.Instance != info.Instance {
+			return errForeignImage
+		}
+	}
 	entry := catalog.Entry{ID: u.id, VolumeSpec: admin.VolumeSpec{Name: strings.TrimSuffix(filepath.Base(path), ".img"), Size: u.sizeBytes}}
 	opened, imageSize, err := catalogOwner{p}.OpenFiles(t, entry, catalog.Image{Path: path, IsNamed: true, Info: info})
 	if err != nil {
@@ -110,28 +149,15 @@ func (p *Pair) completeUnlistedImage(t *task.Task, u unlistedVolume, path string
 	}
 	v := opened.(*volume)
 	defer func() { err = cmp.Or(err, v.CloseReplica(t)) }()
+	u.sizeBytes = cmp.Or(u.sizeBytes, imageSize/block.Size*block.Size)
 	if err := v.OpenReplica(t, u.sizeBytes); err != nil {
 		return err
 	}
-	match := imagecheck.Matches
-	if imageSize < u.sizeBytes {
-		match = imagecheck.Differs
-	} else if u.image.Path == "" {
-		// Only the content identifies the image. A few damaged blocks, or a volume without other data, leave it undecided.
-		if match = v.runComparison(t, v.Replica.CompareOutsidePayloads); match != imagecheck.Matches && match != imagecheck.Differs {
-			return fmt.Errorf("they belong to volume %016x, and the content does not show whether this is its image: adopt that image first, or remove %s.state* to give them up",
-				u.id, p.getPaths(u.id, "").MetadataPrefix)
-		}
-	} else if !store.ParseImageIdentity(u.image.Identity).Matches(info) {
-		match = v.CompareImage(t, new(atomic.Int64))
-	}
-	if match == imagecheck.Unproven {
-		return fmt.Errorf("%s has another identity, and its content does not prove it to be a copy: put the image back, or move this file", path)
-	} else if match != imagecheck.Matches {
-		return fmt.Errorf("%s: %w: its content differs from the checksums", path, errForeignImage)
+	if err := p.identifyImage(t, u, v, info, imageSize); err != nil {
+		return err
 	}
 	p.startGroupLog(t)
-	return p.runOnVolume(t, v, func(t *task.Task) error {
+	err = p.runOnVolume(t, v, func(t *task.Task) error {
 		if err := v.Replica.Recover(t, false); err != nil {
 			return err
 		}
@@ -139,4 +165,42 @@ func (p *Pair) completeUnlistedImage(t *task.Task, u unlistedVolume, path string
 		resolve(t, v.Replica)
 		return v.Replica.CompleteImage(t)
 	})
+	if err != nil {
+		return err
+	}
+	return t.Offload(func() error { return p.options.Files.Remove(p.getAssignmentPath(u.id)) })
+}
+
+// identifyImage returns nil if the file that v has loaded is the image of u, errForeignImage if it is not, and another error if that is undecided.
+func (p *Pair) identifyImage(t *task.Task, u unlistedVolume, v *volume, info store.Info, imageSize int64) error {
+	for _, payload := range p.shared.Replicas.GroupLog.LoadPayloads(t, u.id) {
+		u.sizeBytes = max(u.sizeBytes, payload.Blocks.End()*block.Size)
+	}
+	isNamed := u.assignedPath != "" || store.ParseImageIdentity(u.image.Identity).Matches(info)
+	hasRecordedPath := v.imagePath == u.image.Path
+	switch isShort := imageSize < u.sizeBytes; {
+	case isShort && (isNamed || hasRecordedPath):
+		return fmt.Errorf("%s has %d bytes, expected at least %d: %s", v.imagePath, imageSize, u.sizeBytes, p.describeAssignment(u))
+	case isShort:
+		return errForeignImage
+	case isNamed || hasRecordedPath && v.CompareImage(t, new(atomic.Int64)) == imagecheck.Matches:
+		return nil
+	}
+	var evidence string
+	switch v.CompareNewestWrites(t) {
+	case imagecheck.Matches:
+		evidence = "it holds most of the newest earlier writes, and "
+	case imagecheck.Differs:
+		if u.image.Path != "" && !hasRecordedPath {
+			return errForeignImage
+		}
+		evidence = "it lacks half or more of the newest earlier writes, and "
+	default:
+	}
+	_ = p.runOnVolume(t, v, func(t *task.Task) error {
+		conflictCount, blockCount := v.Replica.CountReplayConflicts(t)
+		evidence += fmt.Sprintf("%d of %d logged blocks hold an expected version", blockCount-conflictCount, blockCount)
+		return nil
+	})
+	return fmt.Errorf("nothing proves whether this is its image (%s): %s", evidence, p.describeAssignment(u))
 }

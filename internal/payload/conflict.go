@@ -157,6 +157,11 @@ func (m *Image) collectRecordedSums() map[int64][]checksum.Sum {
 	return recordedSums
 }
 
+// CountConflicts returns the number of the conflicts, and of all blocks that have a payload.
+func (m *Image) CountConflicts(t *task.Task) (conflictCount, blockCount int) {
+	return len(m.findConflicts(t)), len(m.queue.newest)
+}
+
 func (m *Image) findConflicts(t *task.Task) []conflict {
 	conflicts, _ := m.compareBlocks(t)
 	return conflicts

@@ -50,14 +50,6 @@ func (r *Replica) CompareImage(t *task.Task, doneBytes *atomic.Int64) imagecheck
 	return imagecheck.CompareAll(t, r.getImageSource(), doneBytes)
 }
 
-// CompareOutsidePayloads follows Load, and is imagecheck.CompareOutsidePayloads for an image of full size.
-func (r *Replica) CompareOutsidePayloads(t *task.Task) imagecheck.Match {
-	if r.loaded.loss != nil {
-		return imagecheck.Unproven
-	}
-	return imagecheck.CompareOutsidePayloads(t, r.getImageSource())
-}
-
 // CompareNewestWrites follows Load, and is imagecheck.CompareNewestWrites.
 func (r *Replica) CompareNewestWrites(t *task.Task) imagecheck.Match {
 	if r.loaded.loss != nil {

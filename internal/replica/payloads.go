@@ -105,6 +105,11 @@ func (r *Replica) EndPayloadRetention() { r.image.EndRetention() }
 // GetWriteBackError returns why the image still lacks logged writes after the latest attempt, or nil.
 func (r *Replica) GetWriteBackError() error { return r.image.GetWriteBackError() }
 
+// CountReplayConflicts follows Load, and is payload.Image.CountConflicts.
+func (r *Replica) CountReplayConflicts(t *task.Task) (conflictCount, blockCount int) {
+	return r.image.CountConflicts(t)
+}
+
 // ConfirmLog lets the replay overwrite content that no record explains. It follows the node's comparison of its progress with the witness's.
 func (r *Replica) ConfirmLog() { r.image.ConfirmLog() }
 

@@ -41,46 +41,65 @@ func (c *scenario) removeImageLocations(id membership.Node) {
 	}
 }
 
-func TestAdoptionFindsUnnamedImageByContent(t *testing.T) {
-	for name, test := range map[string]struct{ hasData, isDamaged, isForeign bool }{
-		"the image":                {hasData: true},
-		"a damaged image":          {hasData: true, isDamaged: true},
-		"another image":            {hasData: true, isForeign: true},
-		"an image with only zeros": {},
+// assignImage writes line to the file that the adoption's refusal names.
+func (c *scenario) assignImage(refusal error, line string) {
+	path, disk := regexp.MustCompile(`\S+\.image\b`).FindString(refusal.Error()), c.Hosts[c.primary].Disk
+	require(path != "", "the error %q names no file", refusal)
+	disk.SetBlock(path, 0, []byte(line))
+	disk.TruncateFile(path, int64(len(line)))
+}
+
+func TestAdoptionRefusesUndecidedImageUntilOperatorAssignsPayloads(t *testing.T) {
+	movedPath := coldPath + ".original"
+	removeLocations := func(c *scenario, _ *world.Disk) { c.removeImageLocations(c.primary) }
+	replaceByDamagedCopy := func(_ *scenario, disk *world.Disk) {
+		for index := range int64(coldBlockCount) {
+			disk.SetBlock(movedPath, index, disk.GetDurableBlock(coldPath, index))
+		}
+		disk.ExchangeFiles(coldPath, movedPath)
+		disk.RemoveFile(movedPath)
+		disk.SetBlock(coldPath, 5, adoptedContent)
+	}
+	for name, test := range map[string]struct {
+		prepare   func(c *scenario, disk *world.Disk)
+		hasNoData bool
+	}{
+		"an image that may have an equal twin": {prepare: removeLocations},
+		"an image with only zeros":             {prepare: removeLocations, hasNoData: true},
+		"a damaged block":                      {prepare: func(c *scenario, disk *world.Disk) { removeLocations(c, disk); disk.DamageBlock(coldPath, 1) }},
+		"a damaged hole":                       {prepare: func(c *scenario, disk *world.Disk) { removeLocations(c, disk); disk.DamageBlock(coldPath, 5) }},
+		"lost state files":                     {prepare: func(c *scenario, _ *world.Disk) { c.removeStateFiles() }},
+		"a damaged copy":                       {prepare: replaceByDamagedCopy},
 	} {
-		t.Run(name, func(t *testing.T) {
-			runDegraded(t, func(c *scenario, survivor membership.Node) {
-				disk, logged := c.Hosts[survivor].Disk, make([]byte, block.Size)
-				c.createColdVolume()
-				if test.hasData {
-					requireNoError(c.writeBlocks(survivor, coldVolume, 1, 2))
-					c.RunFor(settleTime)
-				}
-				disk.Faults = imageFaults["full disk"]
-				requireNoError(c.writeBlocks(survivor, coldVolume, 0, 1))
-				fillStamp(logged, c.lastStamp)
-				c.cutPower(survivor)
-				disk.Faults = world.DiskFaults{}
-				disk.RemoveFile(catalogPath)
-				disk.RemoveFile(catalogPath + metadata.MirrorSuffix)
-				c.removeImageLocations(survivor)
-				if test.isDamaged {
-					disk.DamageBlock(coldPath, 1)
-				} else if test.isForeign {
-					disk.SetBlock(coldPath, 5, adoptedContent)
-				}
-				c.start(survivor)
-				c.RunFor(time.Second)
-				requireNoError(c.runCommand(survivor, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
-				isUndecided := test.isDamaged || !test.hasData
-				if err := c.adoptImage(survivor); isUndecided {
-					requireErrorText(err, "the content does not show whether this is its image")
-				} else {
-					requireNoError(err)
-				}
-				hasWrite := bytes.Equal(disk.GetDurableBlock(coldPath, 0), logged)
-				require(hasWrite == (!isUndecided && !test.isForeign), "the image holds the logged write: %t", hasWrite)
+		for line, expectsWrite := range map[string]bool{coldPath + "\n": true, "\ufeff" + coldPath + "\r\n": true, "none\n": false} {
+			t.Run(name, func(t *testing.T) {
+				runScenario(t, func(c *scenario) {
+					c.excludeSecondary()
+					c.createColdVolume()
+					if !test.hasNoData {
+						requireNoError(c.writeBlocks(c.primary, coldVolume, 1, 2))
+						c.RunFor(settleTime)
+					}
+					disk, logged := c.Hosts[c.primary].Disk, c.writeUnflushed()
+					c.cutPower(c.primary)
+					disk.RemoveFile(catalogPath)
+					disk.RemoveFile(catalogPath + metadata.MirrorSuffix)
+					test.prepare(c, disk)
+					c.start(c.primary)
+					c.RunFor(time.Second)
+					requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.ForcePromote(t, admin.Operation{}) }))
+					refusal := c.adoptImage(c.primary)
+					requireErrorText(refusal, "nothing proves whether this is its image")
+					require(!bytes.Equal(disk.GetCurrentBlock(coldPath, 0), logged), "an unproven image has received the logged write")
+
+					c.assignImage(refusal, coldPath+".misspelled")
+					requireErrorText(c.adoptImage(c.primary), ".misspelled")
+					c.assignImage(refusal, line)
+					requireNoError(c.adoptImage(c.primary))
+					hasWrite := bytes.Equal(disk.GetDurableBlock(coldPath, 0), logged)
+					require(hasWrite == expectsWrite, "the image holds the logged write: %t", hasWrite)
+				})
 			})
-		})
+		}
 	}
 }
