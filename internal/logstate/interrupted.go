@@ -82,6 +82,7 @@ func (s *State) handleSyncFailure() {
 }
 
 func (s *State) handleReboot() {
+	s.RebootPosition = s.Position
 	if !s.Sets.Overlaps(blockset.Unresolved, MaxBlocks) {
 		s.MismatchCount = 0
 	}

@@ -27,6 +27,8 @@ type Progress struct {
 	// PeerPosition is a position that the peer's log is known to have reached durably. It outlives a loss of the metadata.
 	// A checkpoint replaces it, and may be lower if both nodes have lost their metadata.
 	PeerPosition writelog.Position `json:"peer_position,omitzero"`
+	// RebootPosition is the Position at the first start after the latest reboot.
+	RebootPosition writelog.Position `json:"reboot_position,omitzero"`
 	// IsConnected means that the peer may hold writes whose entries are not durable here.
 	IsConnected bool `json:"is_connected"`
 	// HasLostWrites means that a power loss or a failed sync may have undone an acknowledged write since the last merge.

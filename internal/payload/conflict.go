@@ -19,13 +19,13 @@ import (
 )
 
 // This file handles the blocks of a replay in which the file holds neither a payload nor the version before one.
-// That is a torn write-back, damage, or a later write if the log was rolled back. The content cannot tell which.
+// That is a torn write-back, damage, or a later write if the log was rolled back. The content can only rule out the first.
 
 // ErrUnconfirmedLog is the result of a write-back between a Replay that waits and ConfirmLog or PreferFile.
 var ErrUnconfirmedLog = errors.New("the image may be newer than the group log, which neither the witness nor the peer has confirmed: let the node reach one of them, or else start it and run `twindisk promote --force`")
 
-// KeepFunc durably saves contents, and reports blocks with cause.
-type KeepFunc func(t *task.Task, contents []divergence.Content, blocks *rangeset.Set, cause divergence.Cause)
+// KeepFunc reports blocks with cause, and returns whether it has durably saved contents.
+type KeepFunc func(t *task.Task, contents []divergence.Content, blocks *rangeset.Set, cause divergence.Cause) (isKept bool)
 
 type conflictState uint8
 
@@ -46,7 +46,7 @@ type conflict struct {
 	isMismatch bool
 }
 
-// ConfirmLog reports that no evidence of a rollback is outstanding, so the payloads may replace any content, unless they are retained.
+// ConfirmLog reports that no evidence of a rollback is outstanding, so the payloads may replace any content, unless they are retained or withheld.
 func (m *Image) ConfirmLog() {
 	if m.conflictState == awaitingConfirmation && !m.writeBack.isRetaining {
 		m.conflictState = confirmed
@@ -57,13 +57,14 @@ func (m *Image) ConfirmLog() {
 // PreferFile reports that the log may have been rolled back, has lost its checksums or is discarded. In each conflict, the file's content stays,
 // and the payload's is kept and reported with cause. An unreadable block may hold a later write or need the payload, so that is saved too.
 // Superseded payloads replace nothing at all. No acknowledged flush had covered them, so a file that was restored with them may lack them.
+// One may have covered a payload of format 3, so reads of a block that lacks such a payload fail.
 func (m *Image) PreferFile(t *task.Task, cause divergence.Cause) {
 	savedCount := len(m.saved)
 	maps.DeleteFunc(m.saved, func(_ int64, saved statefile.SavedBlock) bool {
 		return m.options.Evidence.isSuperseded(saved.Checkpoint)
 	})
 	if len(m.saved) < savedCount {
-		m.options.StoreState(t)
+		_ = m.options.StoreState(t)
 	}
 	if m.conflictState == noConflict || faultpoint.IsActive("replay-rolled-back-log") {
 		return
@@ -76,22 +77,22 @@ func (m *Image) PreferFile(t *task.Task, cause divergence.Cause) {
 	isSuperseded := m.options.Evidence.isSuperseded(m.getNewestCheckpoint())
 	conflicts, earlierVersions := m.compareBlocks(t)
 	if !isSuperseded {
-		// A payload of format 3 has no checkpoint number, and a flush may have covered it. It is written, although it may replace a later write.
-		if m.getNewestCheckpoint() == 0 && m.options.Evidence.RestoredCheckpoint.Load() != 0 {
-			m.keepVersions(t, earlierVersions, divergence.Unverified, func(c conflict) []byte { return c.content })
-		}
 		earlierVersions = nil
+	} else if m.getNewestCheckpoint() == 0 {
+		for _, c := range earlierVersions {
+			m.requirePayload(c.index)
+		}
+		conflicts, earlierVersions = append(conflicts, earlierVersions...), nil
 	}
-	getPayload := func(c conflict) []byte { return m.queue.newest[c.index].getBlock(c.index) }
-	m.keepVersions(t, conflicts, cause, getPayload)
-	m.keepVersions(t, earlierVersions, divergence.Unverified, getPayload)
+	m.keepVersions(t, conflicts, cause, m.getPayload)
+	m.keepVersions(t, earlierVersions, divergence.Unverified, m.getPayload)
 	recordedSums := m.collectRecordedSums()
 	for _, c := range conflicts {
 		if c.content == nil && !isSuperseded {
 			m.saveNewest(c.index, recordedSums[c.index])
 		} else if c.content != nil && m.hasLostTable && m.hasNoSignOfRollback() {
 			// Nothing suggests a later write, so a table that was lost must not let a read accept a torn block.
-			m.options.GetTable().Set(c.index, []checksum.Sum{checksum.Compute(getPayload(c))})
+			m.requirePayload(c.index)
 		}
 	}
 	for _, c := range earlierVersions {
@@ -103,29 +104,57 @@ func (m *Image) PreferFile(t *task.Task, cause divergence.Cause) {
 		delete(m.queue.newest, c.index)
 	}
 	if len(dropped) > 0 {
-		m.options.StoreState(t)
+		_ = m.options.StoreState(t)
 	}
 	m.conflictState = noConflict
 	m.scheduleWriteBack()
 }
 
-// keepOverwritten precedes a write-back. Only an undetectable rollback can make the content a later write, so the report is no claim of a repair.
-func (m *Image) keepOverwritten(t *task.Task) {
-	if m.conflictState != confirmed {
-		return
+func (m *Image) getPayload(c conflict) []byte { return m.queue.newest[c.index].getBlock(c.index) }
+
+// requirePayload makes reads of the block at index fail while the file lacks its payload.
+func (m *Image) requirePayload(index int64) {
+	m.options.GetTable().Set(index, []checksum.Sum{checksum.Compute(m.queue.newest[index].getBlock(index))})
+}
+
+// keepDiscarded precedes each write-back, which alone replaces a conflict or releases a payload.
+// It returns nil once every version that the replay discards is durable in the quarantine or the state file.
+func (m *Image) keepDiscarded(t *task.Task) error {
+	if m.conflictState == confirmed {
+		m.keepConfirmedConflicts(t)
 	}
-	conflicts, hasSaved := m.findConflicts(t), false
-	m.keepVersions(t, conflicts, divergence.Unverified, func(c conflict) []byte { return c.content })
-	for _, c := range conflicts {
+	err := m.storeUnkept(t)
+	if err == nil {
+		m.conflictState = noConflict
+	}
+	return err
+}
+
+// keepConfirmedConflicts keeps the withheld payloads, and the content that the others replace.
+// Only an undetectable rollback can make that a later write, so its report is no claim of a repair.
+func (m *Image) keepConfirmedConflicts(t *task.Task) {
+	var withheld, overwritten []conflict
+	hasChangedState := false
+	for _, c := range m.findConflicts(t) {
+		if m.isWithheld(c.index) {
+			withheld = append(withheld, conflict{index: c.index, isMismatch: true})
+			if m.hasLostTable {
+				m.requirePayload(c.index)
+				hasChangedState = true
+			}
+			continue
+		}
+		overwritten = append(overwritten, c)
 		if _, isSaved := m.saved[c.index]; isSaved && c.content != nil { // The original of a copy has the same torn content.
 			m.saveNewest(c.index, []checksum.Sum{checksum.Compute(c.content)})
-			hasSaved = true
+			hasChangedState = true
 		}
 	}
-	if hasSaved {
-		m.options.StoreState(t)
+	m.keepVersions(t, withheld, divergence.ChecksumMismatch, m.getPayload)
+	m.keepVersions(t, overwritten, divergence.Unverified, func(c conflict) []byte { return c.content })
+	if hasChangedState {
+		_ = m.options.StoreState(t)
 	}
-	m.conflictState = noConflict
 }
 
 // keepVersions saves the version of each conflict that getContent selects, and reports the mismatches with cause.
@@ -133,15 +162,15 @@ func (m *Image) keepVersions(t *task.Task, conflicts []conflict, cause divergenc
 	var contents []divergence.Content
 	var mismatches rangeset.Set
 	for _, c := range conflicts {
-		if content := getContent(c); slices.ContainsFunc(content, func(value byte) bool { return value != 0 }) {
+		if content := getContent(c); hasData(content) {
 			contents = append(contents, divergence.Content{Offset: c.index * block.Size, Data: content})
 		}
 		if c.isMismatch {
 			mismatches.Add(rangeset.Range{First: c.index, Count: 1})
 		}
 	}
-	if len(conflicts) > 0 {
-		m.keep(t, contents, &mismatches, cause)
+	if len(conflicts) > 0 && !m.keep(t, contents, &mismatches, cause) {
+		m.addUnkept(contents)
 	}
 }
 
@@ -168,17 +197,24 @@ func (m *Image) findConflicts(t *task.Task) []conflict {
 }
 
 // compareBlocks reads the blocks that a write-back would write. It returns their conflicts, and those
-// that hold a recorded version other than the newest, each in the order of their indexes.
+// that hold a recorded version other than the newest, each in the order of their indexes. It updates unexplained, in which an unreadable block stays.
 func (m *Image) compareBlocks(t *task.Task) (conflicts, earlierVersions []conflict) {
-	recordedSums := m.collectRecordedSums()
+	recordedSums, loggedVersions := m.collectRecordedSums(), m.collectLoggedVersions()
 	_ = task.ForEach(t, slices.Sorted(maps.Keys(m.queue.newest)), replayParallelism, func(t *task.Task, index int64) error {
 		read := store.Op{Kind: store.Read, Offset: index * block.Size, Data: bufferpool.AllocateAligned(block.Size)}
 		err := m.runOnFile(t, &read)
+		single := rangeset.Range{First: index, Count: 1}
+		if err == nil {
+			m.unexplained.Remove(single)
+		}
 		switch sums := recordedSums[index]; {
 		case err != nil:
 			conflicts = append(conflicts, conflict{index: index})
 		case !matchesAnySum(read.Data, sums):
 			conflicts = append(conflicts, conflict{index: index, content: read.Data, isMismatch: isKnown(sums[0])})
+			if !mayBeTorn(read.Data, loggedVersions[index], sums[0]) {
+				m.unexplained.Add(single)
+			}
 		case !bytes.Equal(read.Data, m.queue.newest[index].getBlock(index)):
 			earlierVersions = append(earlierVersions, conflict{index: index, content: read.Data, isMismatch: true})
 		}

@@ -17,9 +17,11 @@ type Evidence struct {
 	RestoredCheckpoint atomic.Uint64
 }
 
-// isSuperseded reports that the node has run on since the payload of checkpoint. A payload that is newer than the superblock was not restored with that.
+// isSuperseded reports that the node has run on since the payload of checkpoint, or may have if that is of format 3.
+// A payload that is newer than the superblock was not restored with that.
 func (e *Evidence) isSuperseded(checkpoint uint64) bool {
-	return checkpoint != 0 && checkpoint <= e.RestoredCheckpoint.Load()
+	restored := e.RestoredCheckpoint.Load()
+	return restored != 0 && checkpoint <= restored
 }
 
 // getNewestCheckpoint returns the checkpoint number of the newest payload, or 0.

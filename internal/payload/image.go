@@ -32,9 +32,9 @@ type Options struct {
 	// WriteAndSync calls write, unless the disk has failed. It returns nil only if all that write has written to the file is durable.
 	WriteAndSync func(t *task.Task, write func() error) error
 	Evidence     *Evidence
-	// GetTable returns the volume's checksums, and StoreState makes them and the result of ListSaved durable, now or after an error later.
+	// GetTable returns the volume's checksums, and StoreState makes them and the results of ListSaved and ListUnkept durable, now or after an error later.
 	GetTable   func() *checksum.Table
-	StoreState func(t *task.Task)
+	StoreState func(t *task.Task) error
 }
 
 // Image is a volume's image as the guests have written it: a file, and the payloads that the file may lack.
@@ -50,6 +50,11 @@ type Image struct {
 	conflictState   conflictState
 	saved           map[int64]statefile.SavedBlock
 	hasLostTable    bool
+	// unexplained holds the conflicts that are no torn write-back.
+	unexplained rangeset.Set
+	unkept      []statefile.UnkeptBlock
+	// hasUnstoredUnkept means that the state file may lack an element of unkept. isQuarantining covers QuarantineUnkept.
+	hasUnstoredUnkept, isQuarantining bool
 	// lostStateCheckpoint is the SoleCheckpoint of the process that has found the volume's state files unusable, or 0.
 	lostStateCheckpoint uint64
 	freeReads           []*overlayRead

@@ -25,6 +25,8 @@ type payload struct {
 	committedAt time.Duration
 	// readerCount counts the reads in flight that will copy the data.
 	readerCount int
+	// mayBeRestored means that a reboot has followed the commit, so the run directory cannot expose a restore of the log.
+	mayBeRestored bool
 }
 
 func (p *payload) getBlock(index int64) []byte {

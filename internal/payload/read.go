@@ -32,7 +32,11 @@ type overlayRead struct {
 func (m *Image) readWithPayloads(op *store.Op) {
 	r, needsFile := m.getFreeRead(), op.Process != nil
 	for offset := range int64(len(op.Data) / block.Size) {
-		p := m.queue.newest[op.Offset/block.Size+offset]
+		index := op.Offset/block.Size + offset
+		p := m.queue.newest[index]
+		if m.isWithheld(index) {
+			p = nil
+		}
 		r.sources = append(r.sources, p)
 		if p == nil {
 			needsFile = true

@@ -192,10 +192,12 @@ func (m *Image) writeBackIf(t *task.Task, isNeeded func() bool) error {
 
 // runWriteBack writes the current payloads to the file, syncs it and releases them. Each attempt writes all of them, since a failed sync may have dropped any.
 func (m *Image) runWriteBack(t *task.Task) error {
-	m.keepOverwritten(t)
+	if err := m.keepDiscarded(t); err != nil {
+		return err
+	}
 	count := m.queue.payloads.Len()
 	err := m.options.WriteAndSync(t, func() error {
-		m.writeBack.writes = m.queue.appendWrites(m.writeBack.writes[:0], &rangeset.Set{})
+		m.writeBack.writes = m.queue.appendWrites(m.writeBack.writes[:0], m.collectWithheld())
 		defer clear(m.writeBack.writes)
 		return m.writeToFile(t, m.writeBack.writes)
 	})
@@ -236,7 +238,7 @@ func (m *Image) writeNewestContent(t *task.Task, op *store.Op) (err error) {
 		op.Offset, op.Data = remaining.First*block.Size, m.queue.getNewestPrefix(remaining)
 		blocks := rangeset.Range{First: remaining.First, Count: int64(len(op.Data)) / block.Size}
 		state.inFlight = append(state.inFlight, blocks)
-		if err = m.runOnFile(t, op); errors.Is(err, unix.ENOSPC) && !slices.ContainsFunc(op.Data, func(value byte) bool { return value != 0 }) {
+		if err = m.runOnFile(t, op); errors.Is(err, unix.ENOSPC) && !hasData(op.Data) {
 			err = m.runOnFile(t, &store.Op{Kind: store.Discard, Offset: op.Offset, Length: blocks.Count * block.Size}) // A hole needs no space.
 		}
 		state.inFlight = slices.DeleteFunc(state.inFlight, blocks.Overlaps)

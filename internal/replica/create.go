@@ -60,6 +60,7 @@ func (r *Replica) Create(t *task.Task, sizeBytes int64, content Content, minOffs
 func (r *Replica) startLog(t *task.Task, minOffset writelog.Offset) (err error) {
 	logID := r.random.Uint64()
 	layout := writelog.PlanLayout(logID, r.blockCount*block.Size, max(minOffset, writelog.FindEndOfOtherLogs(r.tail, logID)))
+	r.savePayloadsForOriginal()
 	// The snapshot comes first, because the old tail may be the only evidence of a rollback.
 	if err := r.writeSnapshot(t, r.captureSnapshot(t, layout)); err != nil {
 		return err

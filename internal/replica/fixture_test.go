@@ -103,8 +103,9 @@ func (f *fixture) startProcess() {
 	}
 	f.disk.Faults, f.disk.OnApply = world.DiskFaults{}, nil
 	f.replica = New(options, scheduler, rand.New(rand.NewPCG(f.Random.Uint64(), 0)), testVolumeID, testPaths)
-	f.replica.KeepReplayConflicts = func(_ *task.Task, contents []divergence.Content, _ *rangeset.Set, _ divergence.Cause) {
+	f.replica.KeepReplayConflicts = func(_ *task.Task, contents []divergence.Content, _ *rangeset.Set, _ divergence.Cause) bool {
 		f.kept = append(f.kept, contents...)
+		return true
 	}
 	f.requireSuccess(func(t *task.Task) error {
 		_, err := f.replica.OpenFiles(t, true)

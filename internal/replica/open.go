@@ -51,6 +51,10 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 		stored, r.loaded.needsSnapshot, err = metadata.ReadMirrored(r.options.Files, &readErrors, r.options.Logger, r.paths.MetadataPrefix+stateSuffix, decode)
 		return err
 	})
+	if stored != nil {
+		r.loaded.image = stored.Image
+		r.image.LoadUnkept(stored.UnkeptBlocks)
+	}
 	if err == nil && stored.Format1 != nil && minOffset == 0 {
 		r.loaded.isFormat1 = true
 		err = r.loadFormat1(t, stored.Format1)
@@ -71,7 +75,7 @@ func (r *Replica) Load(t *task.Task, sizeBytes int64, minOffset writelog.Offset)
 	} else if err != nil {
 		return err
 	}
-	r.loaded.position, r.loaded.image, r.loaded.lostStateCheckpoint = r.state.Position, stored.Image, stored.LostStateCheckpoint
+	r.loaded.position, r.loaded.lostStateCheckpoint = r.state.Position, stored.LostStateCheckpoint
 	r.loaded.needsSnapshot = r.loaded.needsSnapshot || !r.loaded.isFormat1 && stored.Image != r.getImageLocation()
 	r.ImageCheck.NoteLoaded(imagecheck.CleanStop{ChangeToken: stored.ChangeToken, Position: stored.Position, UncheckedBlocks: stored.UncheckedBlocks}, r.state.Position)
 	if r.offlineCause != nil && r.loaded.isFormat1 {
@@ -119,6 +123,9 @@ func (r *Replica) loadSnapshot(t *task.Task, s *statefile.Snapshot) error {
 func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
 	r.NotePeerSync(max(writelog.LoadPeerSync(r.tail), r.state.Checkpoint, r.state.PeerPosition)) // Unusable metadata may still have yielded a checkpoint.
 	if r.loaded.loss != nil {
+		if isReplaced || r.isImageShort(t) {
+			r.image.RetainPayloads()
+		}
 		return r.replaceMetadata(t)
 	}
 	if r.loaded.isFormat1 {
@@ -129,7 +136,7 @@ func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
 		return err
 	}
 	r.applyMissedGrowth(t)
-	if size, err := r.getImageSize(t); isReplaced || err == nil && size < r.blockCount*block.Size {
+	if r.isImageShort(t) || isReplaced {
 		r.options.Logger.Error("the image is missing, truncated or replaced, so every block will be compared with the peer's", "path", r.paths.Image)
 		r.mark(blockset.Restored, r.GetBlocks())
 	} else if r.GetHealth().IsOutdated {
@@ -143,13 +150,20 @@ func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
 	if r.GetHealth().IsRestored && r.image.GetLostStateCheckpoint() == 0 { // A loss of the state files also sets IsRestored.
 		r.image.RetainPayloads()
 	}
-	r.savePayloadsForOriginal(t)
+	if r.savePayloadsForOriginal() {
+		_ = r.storeReplayState(t)
+	}
 	r.replayPayloads(t, r.GetHealth().IsOutdated && !r.IsIncomplete())
 	if r.loaded.needsSnapshot && r.failure == nil {
 		// Until then, damage to the other copy would lose the metadata. After an error, StoreProgress tries again.
 		_ = r.StoreSnapshot(t)
 	}
 	return nil
+}
+
+func (r *Replica) isImageShort(t *task.Task) bool {
+	size, err := r.getImageSize(t)
+	return err == nil && size < r.blockCount*block.Size
 }
 
 // applyMissedGrowth extends an image that is short only because the volume grew while the replica was closed. After an error it stays short.

@@ -130,7 +130,7 @@ func (r *Replica) PreferImageAtRejoin(t *task.Task) {
 
 // replayPayloads ends the opening of the replica. isLogStale means that the volume's own metadata cannot vouch for the payloads.
 func (r *Replica) replayPayloads(t *task.Task, isLogStale bool) {
-	r.image.Replay(t, r.log, r.KeepReplayConflicts)
+	r.image.Replay(t, r.log, r.state.RebootPosition, r.KeepReplayConflicts)
 	hasGap := r.loaded.loss != nil && !r.loaded.hasUnusableState
 	if isLogStale && !hasGap {
 		r.image.NoteLostTable()

@@ -253,6 +253,7 @@ func TestReplayNeverUndoesLaterWriteInPlace(t *testing.T) {
 			f.reboot()
 			f.confirmLog()
 			f.requireInImage(1, test.stamp)
+			require.Empty(t, f.kept, "the replay has found the released payload")
 		})
 	}
 }
@@ -285,12 +286,12 @@ func TestReplayKeepsContentThatItCannotExplain(t *testing.T) {
 	f := newSoleFixture(t)
 	stamp := f.writeAlone(rangeset.Between(1, 3))
 	f.host.PowerOff()
-	f.disk.SetBlock(testPaths.Image, 2, makeContent(99, 1))
+	f.disk.SetBlock(testPaths.Image, 2, mixSectors(stamp, 0))
 	f.restart()
 	f.requireRead(getBlock(2), stamp)
 	f.confirmLog()
 	f.requireInImage(2, stamp)
-	require.Equal(t, []divergence.Content{{Offset: 2 * block.Size, Data: makeContent(99, 1)}}, f.kept)
+	require.Equal(t, []divergence.Content{{Offset: 2 * block.Size, Data: mixSectors(stamp, 0)}}, f.kept)
 }
 
 func TestPayloadsAreReplayedAfterLossOfVolumeMetadata(t *testing.T) {

@@ -73,10 +73,10 @@ func runWithRestoredLog(t *testing.T, check func(f *fixture, oldStamp, laterStam
 func TestReplayOfRestoredLogKeepsLaterWrite(t *testing.T) {
 	runWithRestoredLog(t, func(f *fixture, oldStamp, laterStamp uint64) {
 		f.confirmLog()
-		f.requireInImage(2, oldStamp)
-		if laterStamp != 0 {
-			require.Equal(f.t, []divergence.Content{{Offset: 2 * block.Size, Data: makeContent(laterStamp, 1)}}, f.kept)
-		}
+		f.requireInImage(1, oldStamp)
+		f.requireInImage(2, laterStamp)
+		f.requireFailedRead(2)
+		require.Equal(f.t, []divergence.Content{{Offset: 2 * block.Size, Data: makeContent(oldStamp, 1)}}, f.kept)
 	})
 }
 

@@ -12,20 +12,22 @@ import (
 // This file stores the blocks that package payload saves beyond their release, and writes them once the image is found to lack them.
 
 // storeReplayState is payload.Options.StoreState.
-func (r *Replica) storeReplayState(t *task.Task) {
+func (r *Replica) storeReplayState(t *task.Task) error {
 	r.snapshots.isRequested = true
-	if r.failure == nil {
-		_ = r.StoreSnapshot(t) // After an error, StoreProgress tries again.
+	if r.failure != nil {
+		return r.failure
 	}
+	return r.StoreSnapshot(t) // After an error, StoreProgress tries again.
 }
 
-// savePayloadsForOriginal precedes a replay. If the image is not the file for which the payloads were logged, that one may return.
-func (r *Replica) savePayloadsForOriginal(t *task.Task) {
+// savePayloadsForOriginal precedes a replay, and the first snapshot that names the image. Unless that
+// is known to be the file for which the payloads were logged, that one may return. It reports whether it has saved any.
+func (r *Replica) savePayloadsForOriginal() (hasSaved bool) {
 	if len(r.image.ListPayloads()) == 0 || r.offlineCause != nil || store.ParseImageIdentity(r.loaded.image.Identity).Matches(r.ImageCheck.Opened) {
-		return
+		return false
 	}
 	r.image.SaveLoaded()
-	r.storeReplayState(t)
+	return true
 }
 
 // restoreSavedBlocks follows a read of blocks into buffer, which copies describes. It reports whether the image may have changed.

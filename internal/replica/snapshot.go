@@ -68,8 +68,12 @@ func (r *Replica) StoreSnapshot(t *task.Task) error {
 
 // StoreProgress stores a snapshot if comparisons have shrunk the block sets, so that a restart does
 // not repeat them. With clearsIntent, it also unmarks the regions without a write since the last such call.
+// It first moves to the quarantine what only the state file keeps of a replay.
 func (r *Replica) StoreProgress(t *task.Task, clearsIntent bool) error {
 	if clearsIntent && r.clearIdleIntent() {
+		r.snapshots.isRequested = true
+	}
+	if r.image.QuarantineUnkept(t) {
 		r.snapshots.isRequested = true
 	}
 	return r.storeSnapshotIf(t, func() bool { return r.snapshots.isRequested })
@@ -109,7 +113,7 @@ func (r *Replica) captureSnapshot(t *task.Task, layout writelog.Layout) *statefi
 		Progress: r.state.Progress, VolumeID: r.volumeID, DiskID: r.options.DiskID, BlockCount: r.state.Bounds.Count,
 		Log: layout, State: &r.snapshots.state, ChangeToken: r.ImageCheck.GetChangeToken(r.state.Position),
 		Image: r.getImageLocation(), SavedBlocks: r.image.ListSaved(), UncheckedBlocks: r.ImageCheck.GetUncheckedBlocks(),
-		LostStateCheckpoint: r.image.GetLostStateCheckpoint(),
+		LostStateCheckpoint: r.image.GetLostStateCheckpoint(), UnkeptBlocks: r.image.ListUnkept(),
 	}
 	if s.ChangeToken != "" {
 		s.WriteSamples = r.state.WriteSamples.ListIntervals()

@@ -39,7 +39,7 @@ func (v *Volume) ReportForcedPromotion(isPeerIntact bool) {
 }
 
 // keepReplayConflicts implements payload.KeepFunc.
-func (v *Volume) keepReplayConflicts(t *task.Task, contents []divergence.Content, blocks *rangeset.Set, cause divergence.Cause) {
+func (v *Volume) keepReplayConflicts(t *task.Task, contents []divergence.Content, blocks *rangeset.Set, cause divergence.Cause) (isKept bool) {
 	var damaged *membership.Node
 	if cause == divergence.ChecksumMismatch {
 		damaged = &v.shared.Self
@@ -48,11 +48,12 @@ func (v *Volume) keepReplayConflicts(t *task.Task, contents []divergence.Content
 	for run := range blocks.Runs(v.GetBlocks()) {
 		reports = append(reports, v.newReport(run, cause, damaged, false))
 	}
-	_, _ = v.KeepInQuarantine(t, contents) // The quarantine reports its own failures.
+	isKept, _ = v.KeepInQuarantine(t, contents) // The quarantine reports its own failures.
 	if v.shared.BeforeRepair != nil && len(reports) > 0 {
 		v.shared.BeforeRepair(t, reports)
 	}
 	v.report(reports)
+	return isKept
 }
 
 func (v *Volume) report(reports []divergence.Report) {

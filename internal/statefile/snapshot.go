@@ -30,16 +30,23 @@ type SavedBlock struct {
 	Data         []byte         `json:"data"`
 }
 
+// UnkeptBlock is a version of a block that a replay has discarded, and that waits for room in the quarantine.
+type UnkeptBlock struct {
+	Index int64  `json:"index"`
+	Data  []byte `json:"data"`
+}
+
 // Snapshot is the content of a state file: a line of JSON, and then the checksum table's summary.
 type Snapshot struct {
 	logstate.Progress
-	VolumeID    uint64          `json:"volume_id"`
-	DiskID      string          `json:"disk"`
-	BlockCount  int64           `json:"block_count"`
-	Log         writelog.Layout `json:"log"`
-	Sets        [][]byte        `json:"sets"`
-	Image       ImageLocation   `json:"image,omitzero"`
-	SavedBlocks []SavedBlock    `json:"saved_blocks,omitzero"`
+	VolumeID     uint64          `json:"volume_id"`
+	DiskID       string          `json:"disk"`
+	BlockCount   int64           `json:"block_count"`
+	Log          writelog.Layout `json:"log"`
+	Sets         [][]byte        `json:"sets"`
+	Image        ImageLocation   `json:"image,omitzero"`
+	SavedBlocks  []SavedBlock    `json:"saved_blocks,omitzero"`
+	UnkeptBlocks []UnkeptBlock   `json:"unkept_blocks,omitempty"`
 	// LostStateCheckpoint is the node's checkpoint number at the loss of the earlier state files, while payloads from before that are pending.
 	LostStateCheckpoint uint64 `json:"lost_state_checkpoint,omitzero"`
 	// Entries precedes the log's entries.

@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"bytes"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -146,11 +148,24 @@ func TestReplayKeepsAndReportsContentThatNoWriteExplains(t *testing.T) {
 				c.start(c.primary)
 				c.awaitSoleServer(c.primary, recoveryTimeout)
 				c.RunFor(writeBackTime)
-				c.requireColdWriteInImage()
-				require(disk.ContainsBytes(quarantineDirectory, content), "the overwritten bytes are not in the quarantine")
+				expectedCause := divergence.Unverified
+				if isTorn {
+					c.requireColdWriteInImage()
+				} else {
+					require(bytes.Equal(disk.GetCurrentBlock(coldPath, 1), content), "the replay has overwritten content that may be a later write")
+					fillStamp(content, c.lastStamp)
+					expectedCause = divergence.ChecksumMismatch
+				}
+				require(disk.ContainsBytes(quarantineDirectory, content), "the discarded version is not in the quarantine")
 				reports := c.nodes[c.primary].pair.ListDivergences()
+				if !isTorn { // The image check reports the same block.
+					reports = slices.DeleteFunc(reports, func(r divergence.Report) bool {
+						return r.Cause == divergence.NoGoodCopy && r.FirstBlock == 1 && r.BlockCount == 1
+					})
+				}
 				require(len(reports) == 1 && reports[0].FirstBlock == 1 && reports[0].BlockCount == 1, "got the reports %+v, expected one of block 1", reports)
-				require(reports[0].Cause == divergence.Unverified && !reports[0].Repaired, "wrong report %+v", reports[0])
+				require(reports[0].Cause == expectedCause && !reports[0].Repaired, "wrong report %+v", reports[0])
+				require((c.readColdBlock(1) == nil) == isTorn, "expected the read to succeed: %t", isTorn)
 			})
 		})
 	}

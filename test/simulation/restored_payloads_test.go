@@ -94,8 +94,16 @@ func TestOldPayloadReportsAndKeepsLaterWriteAfterUndetectableRollback(t *testing
 				c.cutPower(c.primary)
 				c.restoreMetadataFiles(c.primary, backup)
 				c.endFaults()
-				c.requireReport(divergence.Unverified)
-				require(request.Op != block.OpWrite || c.Hosts[c.primary].Disk.ContainsBytes(quarantineDirectory, later), "the later write is not in the quarantine")
+				disk := c.Hosts[c.primary].Disk
+				if name == "one sector" { // A torn write-back leaves the same sectors.
+					c.requireReport(divergence.Unverified)
+					require(disk.ContainsBytes(quarantineDirectory, later), "the later write is not in the quarantine")
+					return
+				}
+				c.requireReport(divergence.ChecksumMismatch)
+				c.RunFor(settleTime)
+				require(c.readColdBlock(0) != nil, "the read of the undecided block has succeeded")
+				require(bytes.Equal(disk.GetDurableBlock(coldPath, 0), later), "the image lacks the later write")
 			})
 		})
 	}

@@ -1,0 +1,61 @@
+package payload
+
+import (
+	"bytes"
+	"slices"
+
+	"twindisk/internal/block"
+	"twindisk/internal/divergence"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/statefile"
+	"twindisk/internal/task"
+)
+
+// This file holds the versions that a replay has discarded and the quarantine has refused. The owner stores them in its state file,
+// so an ordinary power loss beside a full quarantine needs no operator.
+
+// LoadUnkept precedes Replay.
+func (m *Image) LoadUnkept(blocks []statefile.UnkeptBlock) { m.unkept = blocks }
+
+// ListUnkept returns those versions. Their content never changes.
+func (m *Image) ListUnkept() []statefile.UnkeptBlock { return slices.Clone(m.unkept) }
+
+// QuarantineUnkept moves those versions to the quarantine, and reports whether ListUnkept has changed.
+func (m *Image) QuarantineUnkept(t *task.Task) (hasChanged bool) {
+	var contents []divergence.Content
+	for _, unkept := range m.unkept {
+		contents = append(contents, divergence.Content{Offset: unkept.Index * block.Size, Data: unkept.Data})
+	}
+	if len(contents) == 0 || m.isQuarantining {
+		return false
+	}
+	m.isQuarantining = true
+	defer func() { m.isQuarantining = false }()
+	if !m.keep(t, contents, &rangeset.Set{}, divergence.Unverified) {
+		return false
+	}
+	m.unkept = m.unkept[len(contents):]
+	return true
+}
+
+func (m *Image) addUnkept(contents []divergence.Content) {
+	for _, content := range contents {
+		index := content.Offset / block.Size
+		isEqual := func(other statefile.UnkeptBlock) bool {
+			return other.Index == index && bytes.Equal(other.Data, content.Data)
+		}
+		if !slices.ContainsFunc(m.unkept, isEqual) {
+			m.unkept = append(m.unkept, statefile.UnkeptBlock{Index: index, Data: bytes.Clone(content.Data)})
+		}
+		m.hasUnstoredUnkept = true
+	}
+}
+
+// storeUnkept returns nil once every discarded version is durable. The caller holds the mutex of the write-back.
+func (m *Image) storeUnkept(t *task.Task) (err error) {
+	if m.hasUnstoredUnkept {
+		err = m.options.StoreState(t)
+		m.hasUnstoredUnkept = err != nil
+	}
+	return err
+}

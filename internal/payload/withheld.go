@@ -1,0 +1,74 @@
+package payload
+
+import (
+	"bytes"
+	"slices"
+
+	"twindisk/internal/block"
+	"twindisk/internal/checksum"
+	"twindisk/internal/rangeset"
+	"twindisk/internal/writelog"
+)
+
+// This file withholds a payload from a block whose content no torn write-back explains. That content is damage or, if the log was
+// restored and a reboot has erased the evidence, a later write. So neither version is served: reads see the file, and fail its checksum.
+
+// markRestorable precedes the first comparison of a replay. rebootPosition is the log's position at the latest reboot.
+func (m *Image) markRestorable(rebootPosition writelog.Position) (hasRestorable bool) {
+	if m.writeBack.isRetaining {
+		return false // A substitute for the image holds no later write.
+	}
+	for _, p := range m.queue.payloads.Items() {
+		p.mayBeRestored = m.options.Evidence.IsUnconfirmed || p.Position <= rebootPosition
+		hasRestorable = hasRestorable || p.mayBeRestored
+	}
+	return hasRestorable
+}
+
+// isWithheld reports that the block at index has a payload, which neither reads nor the file get.
+func (m *Image) isWithheld(index int64) bool {
+	p := m.queue.newest[index]
+	return p != nil && p.mayBeRestored && m.unexplained.Contains(index)
+}
+
+func (m *Image) collectWithheld() *rangeset.Set {
+	var blocks rangeset.Set
+	if !m.unexplained.IsEmpty() {
+		for index := range m.queue.newest {
+			if m.isWithheld(index) {
+				blocks.Add(rangeset.Range{First: index, Count: 1})
+			}
+		}
+	}
+	return &blocks
+}
+
+// collectLoggedVersions returns the content of each payload of each block.
+func (m *Image) collectLoggedVersions() map[int64][][]byte {
+	versions := map[int64][][]byte{}
+	for _, p := range m.queue.payloads.Items() {
+		for index := p.Blocks.First; index < p.Blocks.End(); index++ {
+			versions[index] = append(versions[index], p.getBlock(index))
+		}
+	}
+	return versions
+}
+
+// mayBeTorn reports whether content, which is no recorded version, may mix sectors of loggedVersions
+// and of the version with previousSum. Only the checksum of that version is known, unless it is zeros.
+func mayBeTorn(content []byte, loggedVersions [][]byte, previousSum checksum.Sum) bool {
+	hasLoggedSector := false
+	for offset := 0; offset < block.Size; offset += block.SectorSize {
+		sector := content[offset:][:block.SectorSize]
+		if slices.ContainsFunc(loggedVersions, func(version []byte) bool { return bytes.HasPrefix(version[offset:], sector) }) {
+			hasLoggedSector = true
+		} else if previousSum == checksum.Zero && hasData(sector) {
+			return false
+		}
+	}
+	return hasLoggedSector || !isKnown(previousSum)
+}
+
+func hasData(content []byte) bool {
+	return slices.ContainsFunc(content, func(value byte) bool { return value != 0 })
+}
