@@ -6,11 +6,11 @@
 
 **Cause.** A state file of format 3 names no image, and the adoption ignored such a volume.
 
-**Fix.** The adoption compares the image with that volume's checksums, and replays the payloads if all match. It fails if the content decides nothing: a few blocks differ, or the volume has no other data.
-The blocks of the payloads do not count, since reads of any file see them, and a blank image would receive another guest's data.
+**First fix.** The adoption replayed the payloads into an image that matched all of that volume's checksums. Of two images with equal data, the first that was adopted got the writes,
+and one damaged block dropped them ([L193](bug-L193-adoption-beside-stray-block.md)).
 
-**Cost.** The adoption reads the image once more.
+**Fix.** That comparison is gone. The adoption fails until an operator names the image in `volumes/ID.image`.
 
-**What remains.** Of two images with equal data, the first that is adopted gets the writes.
+**Cost.** That step, also for an image without a twin.
 
-**Test.** `TestAdoptionFindsUnnamedImageByContent`.
+**Test.** `TestAdoptionRefusesUndecidedImageUntilOperatorAssignsPayloads`, in the case "an image that may have an equal twin".

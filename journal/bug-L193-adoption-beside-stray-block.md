@@ -1,6 +1,6 @@
 # L193: an adoption across the upgrade drops flushed writes beside one damaged block
 
-**Found by** a model that tested the fixes of the replay and the probe. It is open.
+**Found by** a model that tested the fixes of the replay and the probe. It is fixed.
 
 **How it shows.** A sole node of 0.3.0 crashes with flushed writes in its group log, and loses its catalog. One bit of a never written block is flipped.
 After the upgrade, `volume adopt` exits with 0, and 3 of 20 flushed writes read as old, with no report or warning.
@@ -9,8 +9,12 @@ After the upgrade, `volume adopt` exits with 0, and 3 of 20 flushed writes read 
 
 **Did a fix cause it?** No: 9bbb4f7 shows it too. It is a case that the fix of [L53](bug-L53-adopt-after-lost-catalog.md) left.
 
-**Attempts.** No fix has been tried.
+**Fix.** Content neither proves that a file is a volume's image ([L174](bug-L174-adoption-across-upgrade.md)) nor that it is not. So only the state file or an operator names the image.
+An adoption fails while a volume with payloads has no such name, unless the file is too short or another volume's. The operator writes the path to `volumes/ID.image`, and the error gives the evidence.
+A damaged or truncated copy at the recorded path, and a copy at another path, were ignored in the same way, and now fail too.
 
-**Next step.** For an image that the log does not name, treat matching data beside few differences as undecided, so that the adoption fails.
+**Rejected.** A threshold of differing blocks. Clones of one template differ in few, and a small damaged image in most.
 
-**Test.** The expected failure `test/knownbugs/scripts/L193-adoption-beside-stray-block.py`.
+**Cost.** An operator's step for each such volume, and until then most adoptions on that node fail.
+
+**Test.** `TestAdoptionRefusesUndecidedImageUntilOperatorAssignsPayloads`.

@@ -13,6 +13,6 @@ A file with another identity must match every checksum. The adoption repeats tha
 
 **Cost.** One more snapshot when an image's path or identity has changed, and at the first start after the upgrade.
 
-**What remains.** If both state files are lost too, nothing names the image. `volume complete` then fails and the promotion logs an error, but the adoption succeeds without those writes.
+**Lost state files.** If both are lost too, nothing names the image. The adoption then succeeded without the writes. It now fails until an operator names the image, as in [L193](bug-L193-adoption-beside-stray-block.md).
 
-**Test.** `TestAdoptedImageHasPayloadsOfUnlistedVolume`.
+**Tests.** `TestAdoptedImageHasPayloadsOfUnlistedVolume`, and `TestAdoptionRefusesUndecidedImageUntilOperatorAssignsPayloads` in the case "lost state files".

@@ -15,8 +15,8 @@ A node no longer keeps a block twice, so a clone that it has saved at its start 
 no content tells its old blocks from later writes under restored metadata.
 That broke ordinary restores, so [S100](bug-S100-large-restore-stops-at-quarantine.md) limits the waiting to a node that may have forgotten writes.
 
-**What remains.** The replay of logged writes still overwrites a conflicting block that it cannot keep. That is limited to the blocks in the group log, and an ordinary crash of a sole node depends on it.
+**The replay.** It still overwrote a conflicting block that it could not keep, and dropped payloads in the same way. Waiting for room would fail a sole node's flushes after an ordinary power loss.
+So the state file takes what the quarantine refuses, and hands it over once there is room. If that file cannot be stored either, the write-back neither writes nor releases anything.
+The state file then grows by at most the size of the payloads for each replay.
 
-**Tests.** `TestUnexplainedBytesStayUntilQuarantineHasRoom`, `TestAcceptedImageIsOverwrittenDespiteFullQuarantine`, and the history "After a reboot of both nodes, it postpones the repair until it can keep them".
-
-**Expected failure.** `L55-replay-without-quarantine.py` lets the replay overwrite four foreign blocks beside a read-only quarantine. A writable one keeps them.
+**Tests.** `TestUnexplainedBytesStayUntilQuarantineHasRoom`, `TestAcceptedImageIsOverwrittenDespiteFullQuarantine`, `TestStateFileKeepsWhatQuarantineRefuses`, and the history "After a reboot of both nodes, it postpones the repair until it can keep them".

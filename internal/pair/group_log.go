@@ -77,7 +77,7 @@ func (p *Pair) CompleteImages(t *task.Task) (writeCount int, err error) {
 		err = p.openVolumes(t)
 		if err == nil {
 			resolve := p.getOfflineResolver(hasAnswer)
-			err = errors.Join(p.resolveReplays(t, resolve), p.completeImages(t), p.completeUnlistedImages(t, nil, resolve), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
+			err = errors.Join(p.resolveReplays(t, resolve), p.completeImages(t), p.checkWithheldPayloads(t), p.completeUnlistedImages(t, nil, resolve), task.ForEach(t, p.listVolumes(), volumeParallelism, p.closeVolume))
 		}
 		if count := group.CountPayloads(t); err == nil && count > 0 {
 			err = fmt.Errorf("%d logged writes stay in the group log, because an image cannot be opened, or was missing or replaced: start the node, and see its status", count)
@@ -86,6 +86,10 @@ func (p *Pair) CompleteImages(t *task.Task) (writeCount int, err error) {
 	p.isClosed = true
 	t.WaitUntil(&p.changed, func() bool { return !p.isStoring })
 	return writeCount, errors.Join(err, p.closeGroupLog(t), t.Offload(p.superblockStore.Close))
+}
+
+func (p *Pair) checkWithheldPayloads(t *task.Task) error {
+	return p.runOnVolumes(t, func(_ *task.Task, v *volume) error { return v.Replica.GetWithheldError() })
 }
 
 // completeImages returns nil once each image durably holds the payloads of the group log.

@@ -163,7 +163,7 @@ func (p *Pair) completeUnlistedImage(t *task.Task, u unlistedVolume, path string
 		}
 		v.Replica.EndPayloadRetention()
 		resolve(t, v.Replica)
-		return v.Replica.CompleteImage(t)
+		return cmp.Or(v.Replica.CompleteImage(t), v.Replica.GetWithheldError())
 	})
 	if err != nil {
 		return err

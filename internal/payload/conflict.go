@@ -150,6 +150,7 @@ func (m *Image) keepConfirmedConflicts(t *task.Task) {
 			hasChangedState = true
 		}
 	}
+	m.withheldCount = len(withheld)
 	m.keepVersions(t, withheld, divergence.ChecksumMismatch, m.getPayload)
 	m.keepVersions(t, overwritten, divergence.Unverified, func(c conflict) []byte { return c.content })
 	if hasChangedState {

@@ -52,7 +52,9 @@ type Image struct {
 	hasLostTable    bool
 	// unexplained holds the conflicts that are no torn write-back.
 	unexplained rangeset.Set
-	unkept      []statefile.UnkeptBlock
+	// withheldCount counts the blocks whose payloads the replay has withheld and kept.
+	withheldCount int
+	unkept        []statefile.UnkeptBlock
 	// hasUnstoredUnkept means that the state file may lack an element of unkept. isQuarantining covers QuarantineUnkept.
 	hasUnstoredUnkept, isQuarantining bool
 	// lostStateCheckpoint is the SoleCheckpoint of the process that has found the volume's state files unusable, or 0.

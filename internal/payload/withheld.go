@@ -2,6 +2,7 @@ package payload
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"twindisk/internal/block"
@@ -23,6 +24,14 @@ func (m *Image) markRestorable(rebootPosition writelog.Position) (hasRestorable 
 		hasRestorable = hasRestorable || p.mayBeRestored
 	}
 	return hasRestorable
+}
+
+// GetWithheldError returns nil, unless the replay has ended without the payloads of some blocks.
+func (m *Image) GetWithheldError() error {
+	if m.withheldCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d blocks of %s are damaged or newer than their logged writes, which the quarantine keeps: start the node, and see `twindisk verify report`", m.withheldCount, m.options.Path)
 }
 
 // isWithheld reports that the block at index has a payload, which neither reads nor the file get.

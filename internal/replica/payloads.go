@@ -105,6 +105,9 @@ func (r *Replica) EndPayloadRetention() { r.image.EndRetention() }
 // GetWriteBackError returns why the image still lacks logged writes after the latest attempt, or nil.
 func (r *Replica) GetWriteBackError() error { return r.image.GetWriteBackError() }
 
+// GetWithheldError is payload.Image.GetWithheldError.
+func (r *Replica) GetWithheldError() error { return r.image.GetWithheldError() }
+
 // CountReplayConflicts follows Load, and is payload.Image.CountConflicts.
 func (r *Replica) CountReplayConflicts(t *task.Task) (conflictCount, blockCount int) {
 	return r.image.CountConflicts(t)

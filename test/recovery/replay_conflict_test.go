@@ -30,8 +30,19 @@ func startWithUnexplainedContent(t *testing.T) (p *filledPair, imagePath string,
 	return p, imagePath, unexplained
 }
 
-func TestCommandCompletesImageOverUnexplainedContent(t *testing.T) {
+func TestCommandFailsAtContentThatNoTornWriteBackExplains(t *testing.T) {
 	p, imagePath, unexplained := startWithUnexplainedContent(t)
+	p.RequireRefusal(nodeA, "damaged or newer than their logged writes", "volume", "complete")
+	require.Equal(t, unexplained, p.ReadImage(imagePath, pendingIndex*block.Size, len(unexplained)))
+	require.Equal(t, p.expected[pendingIndex*block.Size:][:len(unexplained)], readFiles(t, p.GetPath(nodeA, "metadata/quarantine/*")))
+}
+
+func TestCommandCompletesImageOverTornContent(t *testing.T) {
+	p, imagePath, unexplained := startWithUnexplainedContent(t)
+	for offset := 0; offset < len(unexplained); offset += block.Size {
+		copy(unexplained[offset:][:block.SectorSize], p.expected[pendingIndex*block.Size+offset:])
+	}
+	p.WriteImage(imagePath, pendingIndex*block.Size, unexplained)
 	p.RunCommand(nodeA, 0, "volume", "complete")
 	require.Equal(t, p.expected[pendingIndex*block.Size:][:len(unexplained)], p.ReadImage(imagePath, pendingIndex*block.Size, len(unexplained)))
 	require.Equal(t, unexplained, readFiles(t, p.GetPath(nodeA, "metadata/quarantine/*")))
