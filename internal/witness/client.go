@@ -228,7 +228,7 @@ func (c *Client) readSnapshot() (storedSnapshot, error) {
 
 // decodeSnapshot also stores a valid result as the latest. bound is from before the request. Below it, a new incarnation starts.
 func (c *Client) decodeSnapshot(response *clientv3.TxnResponse, bound revisionBound) (storedSnapshot, error) {
-	stored := storedSnapshot{values: map[string][]byte{}}
+	stored := storedSnapshot{values: map[string][]byte{}, bound: revisionBound{clusterID: response.Header.GetClusterId(), raftTerm: response.Header.GetRaftTerm()}}
 	for _, result := range response.Responses {
 		for _, entry := range result.GetResponseRange().GetKvs() {
 			stored.values[string(entry.Key)] = entry.Value

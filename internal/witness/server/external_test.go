@@ -19,7 +19,7 @@ import (
 // startExternalEtcd runs a plain etcd on directory, at the address of the stopped first member. Its incarnation ID never changes.
 func (w *testWitness) startExternalEtcd(directory string) (stop func()) {
 	member, settings := w.members[0], embed.NewConfig()
-	settings.Dir, settings.LogLevel = directory, "fatal"
+	settings.Dir, settings.LogLevel, settings.InitialClusterToken = directory, "fatal", directory
 	settings.ListenClientUrls = []url.URL{{Scheme: "https", Host: member.GetOwnMember().ClientAddress}}
 	settings.AdvertiseClientUrls, settings.ListenPeerUrls = settings.ListenClientUrls, []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
 	settings.ClientTLSInfo = transport.TLSInfo{CertFile: member.TLS.Certificate, KeyFile: member.TLS.Key, TrustedCAFile: member.TLS.CA}
@@ -69,4 +69,35 @@ func TestRestoreOfExternalEtcdStartsNewIncarnation(t *testing.T) {
 	after = w.read(restarted)
 	require.Equal(t, after, w.read(restarted), "one restore starts one incarnation")
 	require.Equal(t, after, w.read(w.dial(settings, "pair0")), "the peer must see the same incarnation")
+}
+
+func TestRestoreOfExternalEtcdIsDetectedWithoutLostWrite(t *testing.T) {
+	for name, startsNewCluster := range map[string]bool{"lower Raft term": false, "other cluster ID": true} {
+		t.Run(name, func(t *testing.T) {
+			w := startWitness(t, 1)
+			settings := w.createPair("pair0")
+			w.stops[0]()
+			original, backup := filepath.Join(t.TempDir(), "original"), filepath.Join(t.TempDir(), "backup")
+			client := w.dial(settings, "pair0")
+			stop := w.startExternalEtcd(original)
+			w.swap(client, membership.Record{}, firstRecord)
+			stop()
+			if !startsNewCluster {
+				require.NoError(t, os.CopyFS(backup, os.DirFS(original)))
+				w.startExternalEtcd(original)()
+				stop = w.startExternalEtcd(original)
+				require.Equal(t, "fixed", w.read(client).Incarnation, "an election is no restore")
+				stop()
+			}
+
+			w.startExternalEtcd(backup)
+			if startsNewCluster { // As after `etcdutl snapshot restore`, it has the same keys and revisions.
+				w.swap(w.dial(settings, "pair0"), membership.Record{}, firstRecord)
+			}
+			after := w.read(client)
+			require.Equal(t, firstRecord, after.Record)
+			require.NotEqual(t, "fixed", after.Incarnation)
+			require.Equal(t, after, w.read(client), "one restore starts one incarnation")
+		})
+	}
 }
