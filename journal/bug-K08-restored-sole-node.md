@@ -20,3 +20,11 @@ Not tried: a forgotten clone whose writes leave the volume, and a memory snapsho
 
 A file's change time shows the scripts' restore, which writes the files in place, but not a block-level one, so it was not used.
 The first part would end if each flush of a sole node waited for the witness. That gives up the lease (M5), and puts the witness on the write path.
+
+**An independent check** found the bytes equal in all four parts, with these limits:
+
+- The first part needs no cut link. The writes since the last renewal, about 1 s, are lost in the same way. Refusing a node whose last renewals had failed would not help, since the snapshot can precede the cut.
+- In the second part, the node does see that the witness has lost its record, in both histories. Refusing there would stop every degraded pair that reboots while a witness is replaced, against M14, and a witness that was restored to T would remain.
+- The fourth part holds only if the secondary has read no state from after T. Otherwise the [revision](bug-L64-restored-external-etcd.md) exposes it, for any witness.
+- The argument does not cover a restore that overwrites the files in place, as `cp` does in an existing directory. The inodes stay, but the change times expose it. That was not built:
+  a `chown`, a relabeling or a failed write of the superblock before a reboot also changes them, and would stop a pair with intact data.

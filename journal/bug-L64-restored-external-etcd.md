@@ -11,9 +11,15 @@ Each write is also conditional on that revision. The cluster's own revision woul
 
 **Cost.** Two more comparisons in each write to the witness.
 
-**What remains.** A node that has read no change of the pair's state since the backup sees the same bytes as if its peer had died at that moment, and must then take over.
+**Second fix.** The first argument for the remainder overlooked the response's header. A snapshot restore sets the Raft term back to 2, and gives another cluster ID if the members or the token differ.
+Either now counts like a lower revision. With etcd 3.4.23, one earlier restart and a snapshot from just after b had lost its link, b served old data before this change, and does not after it.
+
+**Rejected on paper.** Taking every election for a restore would end failover whenever etcd's leader dies with the primary.
+
+**What remains.** A node that has read no change of the pair's state since the backup, and finds the same cluster ID and no lower term, sees the same bytes as if its peer had died at that moment, and must then take over.
+That is so after the restore of a data directory, or of a snapshot of a cluster that has had only its first election.
 The state changes about every 5 s, so this takes a backup from the last seconds before that node lost the witness. `renew-incarnation` is still required for it.
 
-**Test.** `TestRestoreOfExternalEtcdStartsNewIncarnation`.
+**Tests.** `TestRestoreOfExternalEtcdStartsNewIncarnation` and `TestRestoreOfExternalEtcdIsDetectedWithoutLostWrite`.
 
 **Expected failure.** `L64-restore-unseen-by-excluded-node.py` restores a real etcd to just after b lost its link, and b serves old data. After `renew-incarnation` it does not.

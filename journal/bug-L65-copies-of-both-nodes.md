@@ -15,6 +15,9 @@ Two rebooted nodes of an in-sync pair that both find another stored address do n
 The originals' next published checkpoint exposes those, so they must boot within about 6 s of the copy, or the originals must be cut off from the witness.
 In the second case, these histories give the copies and the witness the same state: both servers have lost power, or they still serve without the witness (M4). The first must recover by itself.
 
+**Rejected on paper.** Keeping the stored address through a clean stop would refuse the copies of the expected failure, but also every pair that is moved to new addresses, whose bytes are the same.
+It would leave copies in a cloned network, and help only while the originals have been cut off from the witness ever since the copy.
+
 **Not tried.** Watching the originals' status keys would close the 6 s. It would delay every recovery from a power loss of both nodes by 8 s, and the copies overwrite those keys themselves.
 
 **Tests.** `internal/membership/moved_pair_test.go`. The change only refuses connections, which the membership model already does at will, so that is unchanged.

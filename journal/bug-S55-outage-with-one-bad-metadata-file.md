@@ -20,5 +20,9 @@ It still counts as possibly restored if one of those is unusable, if its image i
 
 In the last two rows, a full comparison of b's images could tell, if they were not restored too. It was not tried.
 
+**An independent check** confirmed the first row: no copy of b's writes is left, so serving would hide their loss. The other two rows prove less. If b's images equal a's, the second history needs them to be restored too,
+which is no more than inherent limit 4 already serves. So those rows are a matter of cost: the comparison would read every volume on both nodes before any is served. It was not built.
+With records that are committed before each write, `missing-log`, `stale-log` and `catalog` each passed 3 of 3 runs, and `empty` failed.
+
 **The finder's script** passes unless the witness also loses its run directory, since a single member now keeps its incarnation across a restart. With that change and this fix, `catalog` passed and `empty` failed.
 `missing-log` and `stale-log` passed too, in one run each, but they depend on a window of 10 ms.
