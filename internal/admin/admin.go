@@ -245,7 +245,7 @@ type Service interface {
 	Acknowledge(ctx context.Context) error
 	// StartVM runs on_promote for one VM on the primary, and returns the end of the hook's output.
 	StartVM(ctx context.Context, name string) (string, error)
-	// ExpectVMStop precedes `vms stop`. The attached VMs are then not started again.
+	// ExpectVMStop precedes `vms stop`. It ends any on_promote, and the attached VMs are then not started again.
 	ExpectVMStop(ctx context.Context) error
 	// Switchover exchanges the roles of an in-sync pair. Either node accepts it.
 	Switchover(ctx context.Context) error

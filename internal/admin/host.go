@@ -17,7 +17,7 @@ type Host struct {
 	// VMs is the latest result of on_check, if HasVMList is set.
 	VMs       []VM `json:"vms"`
 	HasVMList bool `json:"has_vm_list"`
-	// HookFailures describes each hook that runs VMs and whose last attempt failed.
+	// HookFailures describes each hook whose last attempt failed.
 	HookFailures []string `json:"hook_failures,omitzero"`
 	// HasFinishedPromotion means that the node is promoted, and that on_promote has succeeded or used up its retries.
 	HasFinishedPromotion bool  `json:"has_finished_promotion,omitzero"`

@@ -132,7 +132,7 @@ func (r *Runner) DescribeHost() (host admin.Host) {
 		host.VMs[index].IsDown = host.VMs[index].IsDown && r.vmList.roleCount == r.roleCount
 		host.VMs[index].IsWaiting = host.VMs[index].IsWaiting && r.vmList.roleCount == r.roleCount
 	}
-	for _, group := range []string{"role", quorumGroup, checkEvent} {
+	for _, group := range []string{"role", quorumGroup, checkEvent, divergenceEvent} {
 		if failure, hasFailed := r.failures[group]; hasFailed {
 			host.HookFailures = append(host.HookFailures, failure)
 		}

@@ -38,6 +38,8 @@ type invocation struct {
 	diesWithParent bool
 	// lock, unless it is nil, is inherited as file descriptor 3.
 	lock *os.File
+	// onStart, unless it is nil, receives the ID of the hook's first process.
+	onStart func(pid int)
 	// isRepeated means that the same run has just succeeded, so only a failure is logged.
 	isRepeated bool
 }
@@ -154,7 +156,17 @@ func runProcess(ctx context.Context, cfg *config.Node, hook invocation) (string,
 		resetOOMScore(command)
 	}
 
-	run := func() error { return cpu.RunUnrestricted(command.Run) }
+	run := func() error {
+		return cpu.RunUnrestricted(func() error {
+			if err := command.Start(); err != nil {
+				return err
+			}
+			if hook.onStart != nil {
+				hook.onStart(command.Process.Pid)
+			}
+			return command.Wait()
+		})
+	}
 	if hook.event == promoteEvent || hook.event == divergenceEvent {
 		err = runWithoutAmbientCapabilities(run)
 	} else {

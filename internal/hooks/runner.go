@@ -31,7 +31,7 @@ const (
 
 var errInterrupted = errors.New("the hook was interrupted by a role change or a shutdown")
 
-// Runner runs a node's hooks. Any goroutine may call its methods, and only StartVM, StopGuests and Close block.
+// Runner runs a node's hooks. Any goroutine may call its methods, and only StartVM, StopGuests, CancelPromotion and Close block.
 //
 // Role hooks run one at a time. A role change kills the running hook of an earlier
 // change and cancels its retries. The exception is an unplanned on_demote:
@@ -46,18 +46,23 @@ type Runner struct {
 	roleSemaphore *semaphore.Weighted
 	// nbdAttachments holds a value after NotifyNBDAttachment.
 	nbdAttachments chan struct{}
+	// reportChanges holds a value while reportSaver has yet to save a change of the reports.
+	reportChanges chan struct{}
+	reportSaver   sync.WaitGroup
+	closeOnce     sync.Once
 
 	mutex sync.Mutex
 	// pendingRoles holds at most an unplanned demotion and then one other change.
-	pendingRoles   []roleChange
-	isRoleRunning  bool
-	cancelAttempt  context.CancelFunc // Nil during an unplanned on_demote.
-	cancelRetries  context.CancelFunc
-	cancelVMStart  context.CancelFunc
-	pendingReports []divergence.Report
-	droppedCount   int
-	isReporting    bool
-	failures       map[string]string // By hook group: "role", quorumGroup, checkEvent or divergenceEvent.
+	pendingRoles  []roleChange
+	isRoleRunning bool
+	cancelAttempt context.CancelFunc // Nil during an unplanned on_demote.
+	cancelRetries context.CancelFunc
+	cancelVMStart context.CancelFunc
+	// cancelPromotion ends the latest run of on_promote for a role change, and its retries.
+	cancelPromotion                context.CancelFunc
+	runningReports, pendingReports reportBatch
+	isReporting                    bool
+	failures                       map[string]string // By hook group: "role", quorumGroup, checkEvent or divergenceEvent.
 	// roleCount counts the role changes, and isPromoted describes the latest.
 	roleCount  int
 	isPromoted bool
@@ -77,10 +82,16 @@ func (c roleChange) finish(err error) {
 	}
 }
 
-// NewRunner returns a Runner for the hooks in cfg. An empty hook does nothing.
+// NewRunner returns a Runner for the hooks in cfg. An empty hook does nothing. The caller must have locked the run directory.
 func NewRunner(cfg *config.Node, logger *slog.Logger) *Runner {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Runner{config: cfg, logger: logger, ctx: ctx, cancel: cancel, roleSemaphore: semaphore.NewWeighted(1), nbdAttachments: make(chan struct{}, 1), failures: map[string]string{}}
+	r := &Runner{
+		config: cfg, logger: logger, ctx: ctx, cancel: cancel, roleSemaphore: semaphore.NewWeighted(1),
+		nbdAttachments: make(chan struct{}, 1), reportChanges: make(chan struct{}, 1), failures: map[string]string{},
+	}
+	r.endOrphan()
+	r.openReportQueue()
+	return r
 }
 
 // NotifyPromoted starts on_promote. Call it once the volumes are served.
@@ -107,17 +118,34 @@ func (r *Runner) StopGuests(term uint64) error {
 	}
 }
 
+// CancelPromotion kills each running on_promote, drops its retries and any queued one, and waits until no role hook runs.
+func (r *Runner) CancelPromotion(ctx context.Context) error {
+	r.mutex.Lock()
+	r.pendingRoles = slices.DeleteFunc(r.pendingRoles, func(pending roleChange) bool { return pending.event == promoteEvent })
+	for _, cancel := range []context.CancelFunc{r.cancelPromotion, r.cancelVMStart} {
+		if cancel != nil {
+			cancel()
+		}
+	}
+	r.mutex.Unlock()
+	if err := r.roleSemaphore.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	r.roleSemaphore.Release(1)
+	return nil
+}
+
 // NotifyDivergences queues reports for on_divergence. Reports that arrive while
 // it runs form its next batch, and those beyond maxQueuedReports are only counted.
+// The first call also passes on those that an earlier daemon has left.
 func (r *Runner) NotifyDivergences(reports ...divergence.Report) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.config.OnDivergence) == 0 || r.ctx.Err() != nil {
 		return
 	}
-	accepted := min(len(reports), maxQueuedReports-len(r.pendingReports))
-	r.pendingReports = append(r.pendingReports, reports[:accepted]...)
-	r.droppedCount += len(reports) - accepted
+	r.pendingReports.addReports(reports)
+	r.notifyReportChange()
 	if !r.isReporting {
 		r.isReporting = true
 		r.wait.Go(r.runDivergenceHooks)
@@ -138,12 +166,14 @@ func (r *Runner) ListFailures() []string {
 	return slices.Sorted(maps.Values(r.failures))
 }
 
-// Close kills the running hooks, drops the queued ones, and waits.
+// Close kills the running hooks except an unplanned on_demote, drops the queued ones, and waits.
 func (r *Runner) Close() {
 	r.mutex.Lock()
 	r.cancel()
 	r.mutex.Unlock()
 	r.wait.Wait()
+	r.closeOnce.Do(func() { close(r.reportChanges) })
+	r.reportSaver.Wait()
 }
 
 func (r *Runner) queueRole(change roleChange) {
@@ -186,9 +216,11 @@ func (r *Runner) runRoleHooks() {
 		r.pendingRoles = r.pendingRoles[1:]
 		attemptContext, cancelAttempt := context.WithCancel(r.ctx)
 		retryContext, cancelRetries := context.WithCancel(attemptContext)
-		r.cancelAttempt, r.cancelRetries = nil, cancelRetries
-		if change.event == promoteEvent || change.planned != nil {
-			r.cancelAttempt = cancelAttempt
+		r.cancelAttempt, r.cancelRetries = cancelAttempt, cancelRetries
+		if change.event == promoteEvent {
+			r.cancelPromotion = cancelAttempt
+		} else if change.planned == nil {
+			r.cancelAttempt, attemptContext = nil, context.WithoutCancel(attemptContext)
 		}
 		if len(r.pendingRoles) > 0 || change.planned != nil {
 			cancelRetries()
@@ -210,28 +242,36 @@ func (r *Runner) runRoleHook(attemptContext, retryContext context.Context, hook 
 		return errInterrupted
 	}
 	defer r.roleSemaphore.Release(1)
-	return r.runWithRetries(attemptContext, retryContext, "role", hook)
+	if r.ctx.Err() != nil {
+		return errInterrupted
+	}
+	return r.runWithRetries(attemptContext, retryContext, "role", r.withRoleRecord(hook))
 }
 
 func (r *Runner) runDivergenceHooks() {
 	for {
 		r.mutex.Lock()
-		reports, droppedCount := r.pendingReports, r.droppedCount
-		r.pendingReports, r.droppedCount = nil, 0
-		if len(reports) == 0 || r.ctx.Err() != nil {
+		batch := r.pendingReports
+		if len(batch.Divergences) == 0 || r.ctx.Err() != nil {
 			r.isReporting = false
 			r.mutex.Unlock()
 			return
 		}
+		r.runningReports, r.pendingReports = batch, reportBatch{}
 		r.mutex.Unlock()
 
-		input, err := json.Marshal(map[string]any{"divergences": reports, "dropped_count": droppedCount})
+		input, err := json.Marshal(batch)
 		if err != nil {
 			r.recordResult(divergenceEvent, divergenceEvent, err)
-			continue
+		} else { // ListFailures and the log carry the error.
+			err = r.runWithRetries(r.ctx, r.ctx, divergenceEvent, invocation{event: divergenceEvent, arguments: r.config.OnDivergence, input: input})
 		}
-		// ListFailures and the log carry the error.
-		_ = r.runWithRetries(r.ctx, r.ctx, divergenceEvent, invocation{event: divergenceEvent, arguments: r.config.OnDivergence, input: input})
+		if err == nil || r.ctx.Err() == nil {
+			r.mutex.Lock()
+			r.runningReports = reportBatch{}
+			r.mutex.Unlock()
+			r.notifyReportChange()
+		}
 	}
 }
 

@@ -26,7 +26,7 @@ type fixture struct {
 // newFixture makes script, which runs in a temporary directory, all three hooks.
 func newFixture(t *testing.T, script string) fixture {
 	cfg := config.NewDefaultNode()
-	cfg.Pair, cfg.RunDirectory = "pair0", t.TempDir()
+	cfg.Pair, cfg.RunDirectory, cfg.DataDirectory = "pair0", t.TempDir(), t.TempDir()
 	hook := []string{"sh", "-c", `cd "$TWINDISK_RUN_DIRECTORY"; ` + script, "hook", "$(literal) *"}
 	cfg.OnPromote, cfg.OnDemote, cfg.OnDivergence = hook, hook, hook
 	runner := NewRunner(cfg, slog.New(slog.DiscardHandler))

@@ -30,7 +30,7 @@ func (r *Runner) StartVM(ctx context.Context, name string, getServingTerm func()
 	}
 	hook := newPromotion(r.config, term, OffState{})
 	hook.environment = append(hook.environment, "TWINDISK_VM="+name)
-	output, err := runProcess(attemptContext, r.config, hook)
+	output, err := runProcess(attemptContext, r.config, r.withRoleRecord(hook))
 	if err != nil && attemptContext.Err() != nil && ctx.Err() == nil {
 		err = errInterrupted
 	}

@@ -48,6 +48,9 @@ func (m *Machine) FailWrite() {
 	m.hasDiskError = true
 }
 
+// HasDiskError reports that FailWrite or FailDisk has been called since the replica was last up to date.
+func (m *Machine) HasDiskError() bool { return m.hasDiskError }
+
 // FailDisk reports a disk error, after which the replica may lack acknowledged writes.
 func (m *Machine) FailDisk() {
 	m.FailWrite()

@@ -175,12 +175,17 @@ func (f *frontend) fillGuestStatusLocked(status *admin.Status) {
 	}
 }
 
-func (s *service) ExpectVMStop(context.Context) error {
+func (s *service) ExpectVMStop(ctx context.Context) error {
 	f := s.frontend
+	f.expectStop()       // This ends the restarts after a failed switchover, which would run on_promote again.
+	defer f.expectStop() // The cancelled hook may have started more VMs.
+	return f.hooks.CancelPromotion(ctx)
+}
+
+func (f *frontend) expectStop() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, server := range f.servers {
 		server.registry.ExpectStop()
 	}
-	return nil
 }

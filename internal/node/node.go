@@ -129,6 +129,7 @@ func (n *node) start(ctx context.Context) error {
 	go n.watchRevocations(ctx, revoked)
 	go space.run(ctx, n.config, n.service.getPairStatus)
 	n.frontend.hooks.StartChecks(n.frontend.getCheckOffState)
+	n.frontend.hooks.NotifyDivergences()
 	return nil
 }
 

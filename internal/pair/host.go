@@ -23,7 +23,7 @@ var (
 // Host is the node's server. Its methods do not block.
 type Host interface {
 	DescribeHost() admin.Host
-	// SetQuorum is repeated at each tick at which this node serves, or has been a primary that cannot for PeerTimeout.
+	// SetQuorum is repeated at each tick at which this node serves, or has been a primary that cannot for PeerTimeout or since a disk error.
 	SetQuorum(hasQuorum bool)
 	// AreGuestsSuspended means that requests may be held without a timeout.
 	AreGuestsSuspended() bool
@@ -41,6 +41,7 @@ func (p *Pair) registerHostHandlers() {
 }
 
 // tickHost gives an exclusion PeerTimeout to succeed. With the default timeouts, the VMs are then suspended well before a takeover.
+// After a disk error there is no such delay, since the peer then takes over without waiting for TakeoverTimeout.
 func (p *Pair) tickHost(now time.Duration) {
 	host := p.options.Host
 	if host == nil || p.stopping {
@@ -51,7 +52,7 @@ func (p *Pair) tickHost(now time.Duration) {
 		if p.host.quorumAt = now; p.policy.Serve && p.machine.IsPrimary() && !p.exporter.IsApplying() {
 			host.SetQuorum(true)
 		}
-	case now >= p.host.quorumAt+p.options.PeerTimeout && !faultpoint.IsActive("guests-run-without-quorum"):
+	case (now >= p.host.quorumAt+p.options.PeerTimeout || p.machine.HasDiskError()) && !faultpoint.IsActive("guests-run-without-quorum"):
 		host.SetQuorum(false)
 	}
 	if s := p.session; s != nil && s.IsAccepted() && now >= s.hostDueAt {
