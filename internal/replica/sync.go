@@ -36,6 +36,22 @@ func (s *Sync) Start() { s.start(!faultpoint.IsActive("reply-before-sync-result-
 // StartCheckpoint is Start for a sync that no guest relies on. It commits the log in parallel, without the result.
 func (s *Sync) StartCheckpoint() { s.start(false) }
 
+// StartAfterRepairs calls start, which is Start or StartCheckpoint, once the repairs up to position have ended. No epoch
+// orders those, and recovery takes each write up to the peer's checkpoint for one that this node has synced.
+func (s *Sync) StartAfterRepairs(position writelog.Position, start func(*Sync)) {
+	r := s.replica
+	if !r.state.HasRepairInFlight(position) {
+		start(s)
+		return
+	}
+	r.startTask(func(t *task.Task) {
+		for r.state.HasRepairInFlight(position) {
+			t.Sleep(pollInterval)
+		}
+		start(s)
+	})
+}
+
 func (s *Sync) start(commitsResult bool) {
 	r := s.replica
 	needsImage, offset, redundancy := r.needsImageSync(), r.log.GetEnd(), writelog.FirstFile

@@ -162,7 +162,7 @@ func (v *Volume) Checkpoint(t *task.Task) error {
 		_, err := c.run(t, wire.Header{Type: wire.Sync, Position: position}, nil, nil)
 		return err
 	})
-	err := v.syncLocal(t, (*replica.Sync).StartCheckpoint)
+	err := v.syncLocal(t, func(sync *replica.Sync) { sync.StartAfterRepairs(position, (*replica.Sync).StartCheckpoint) })
 	if peerErr := group.Wait(t); err != nil {
 		return v.handleDiskError(err)
 	} else if peerErr != nil || c.isDetached() {

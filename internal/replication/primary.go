@@ -11,6 +11,7 @@ import (
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/fifo"
 	"twindisk/internal/ordering"
+	"twindisk/internal/replica"
 	"twindisk/internal/task"
 	"twindisk/internal/wire"
 	"twindisk/internal/writelog"
@@ -175,7 +176,7 @@ func (p *primary) advance(op *operation) {
 	case op.local == localReady && p.mayStartLocally(op):
 		op.local = localRunning
 		if p.diskOperationCount++; op.isFlush() {
-			op.sync.Start()
+			op.sync.StartAfterRepairs(op.header.Position, (*replica.Sync).Start)
 		} else {
 			v.Replica.Apply(&op.write)
 		}

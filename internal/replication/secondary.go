@@ -216,13 +216,13 @@ func (s *secondary) execute(request *peerRequest) {
 		s.applyWrite(request)
 		return
 	case wire.Sync:
-		request.sync.StartCheckpoint()
+		request.sync.StartAfterRepairs(header.Position, (*replica.Sync).StartCheckpoint)
 		return
 	case wire.Flush:
 		if faultpoint.IsActive("skip-peer-sync") {
 			s.handleSynced(request, nil)
 		} else {
-			request.sync.Start()
+			request.sync.StartAfterRepairs(header.Position, (*replica.Sync).Start)
 		}
 		return
 	case wire.Synced:
