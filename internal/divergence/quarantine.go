@@ -3,6 +3,7 @@ package divergence
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"twindisk/internal/block"
+	"twindisk/internal/rangeset"
 	"twindisk/internal/store"
 )
 
@@ -39,7 +42,7 @@ type Content struct {
 type QuarantineUsage struct {
 	UsedBytes  int64 `json:"used_bytes"`
 	LimitBytes int64 `json:"limit_bytes"`
-	// RefusedBytes counts what could not be kept since this process started, once per attempt.
+	// RefusedBytes counts what could not be kept since this process started. Further attempts to keep a block add nothing.
 	RefusedBytes int64 `json:"refused_bytes"`
 	// Refusal is the reason for the latest refusal, until there is room again.
 	Refusal string `json:"refusal,omitempty"`
@@ -57,6 +60,8 @@ type Quarantine struct {
 	writeMutex sync.Mutex
 	countedAt  time.Time
 	lastNumber uint64
+	// refusedBlocks holds, by volume, the blocks whose latest attempt was refused.
+	refusedBlocks map[string]*rangeset.Set
 
 	// mutex is never held during I/O.
 	mutex   sync.Mutex
@@ -74,7 +79,7 @@ type keepRequest struct {
 
 // NewQuarantine returns the quarantine in directory, without I/O. Its files hold at most limitBytes.
 func NewQuarantine(files store.FileSystem, directory string, limitBytes int64) *Quarantine {
-	return &Quarantine{files: files, directory: directory, usage: QuarantineUsage{LimitBytes: limitBytes}}
+	return &Quarantine{files: files, directory: directory, refusedBlocks: map[string]*rangeset.Set{}, usage: QuarantineUsage{LimitBytes: limitBytes}}
 }
 
 // GetUsage never waits for I/O.
@@ -168,22 +173,37 @@ func (q *Quarantine) storeBatch(batch []*keepRequest, now time.Time) {
 		refusalErr = errLowSpace
 	}
 	var refusedBytes int64
+	hasRefused := false
 	for _, request := range batch {
 		if request.isKept = err == nil && slices.Contains(fitting, request); !request.isKept {
-			request.err = refusalErr
-			for _, content := range request.contents {
-				refusedBytes += int64(len(content.Data))
-			}
+			request.err, hasRefused = refusalErr, true
 		}
+		refusedBytes += q.updateRefusedBlocks(request)
 	}
-	q.recordResult(writtenBytes, refusedBytes, refusalErr)
+	q.recordResult(writtenBytes, refusedBytes, hasRefused, refusalErr)
 }
 
-func (q *Quarantine) recordResult(writtenBytes, refusedBytes int64, err error) {
+// updateRefusedBlocks returns the size of the blocks that request adds to refusedBlocks.
+func (q *Quarantine) updateRefusedBlocks(request *keepRequest) (addedBytes int64) {
+	refused := cmp.Or(q.refusedBlocks[request.volume], &rangeset.Set{})
+	q.refusedBlocks[request.volume] = refused
+	for _, content := range request.contents {
+		blocks := rangeset.Between(content.Offset/block.Size, (content.Offset+int64(len(content.Data))+block.Size-1)/block.Size)
+		if request.isKept {
+			refused.Remove(blocks)
+		} else {
+			addedBytes += (blocks.Count - refused.CountRange(blocks)) * block.Size
+			refused.Add(blocks)
+		}
+	}
+	return addedBytes
+}
+
+func (q *Quarantine) recordResult(writtenBytes, refusedBytes int64, hasRefused bool, err error) {
 	q.mutex.Lock()
 	previous := q.usage
 	q.usage.UsedBytes += writtenBytes
-	if refusedBytes == 0 {
+	if !hasRefused {
 		q.usage.Refusal = ""
 	} else {
 		q.usage.RefusedBytes += refusedBytes

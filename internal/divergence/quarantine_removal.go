@@ -30,6 +30,7 @@ func isRangeOfVolume(name, volume string) bool {
 func (q *Quarantine) RemoveVolume(volume string, now time.Time) error {
 	q.writeMutex.Lock()
 	defer q.writeMutex.Unlock()
+	delete(q.refusedBlocks, volume)
 	sizes, err := q.files.ListFiles(q.directory)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 		return nil
