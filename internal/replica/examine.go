@@ -88,7 +88,7 @@ func (r *Replica) hashBlocks(t *task.Task, blocks rangeset.Range, buffer []byte,
 		}
 		content := buffer[offset*block.Size:][:block.Size]
 		op := &store.Op{Kind: store.Read, Offset: (blocks.First + int64(offset)) * block.Size, Data: content}
-		copies[offset].IsUnreadable = r.readForScan(t, op, !isLate) != nil
+		copies[offset].IsUnreadable = isLate && blocks.Count == 1 || r.readForScan(t, op, !isLate) != nil
 		if copies[offset].IsUnreadable {
 			clear(content) // A reused buffer holds the data of any volume, which a repair would keep in the quarantine.
 		}

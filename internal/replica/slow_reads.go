@@ -28,7 +28,7 @@ const (
 type slowReads struct {
 	// blocks holds the blocks of all those reads and of guests' reads that failed as late. suspects holds those of the scans' failed ones.
 	blocks, suspects rangeset.Set
-	// failures holds the failed ones with one block, by its index.
+	// failures holds the failed ones with one block, by its index, if its previous read was slow too. One slow failure may be that of a disk which has hung.
 	failures map[int64]slowFailure
 }
 
@@ -43,6 +43,7 @@ func (s *slowReads) predictsFailure(blocks rangeset.Range, now time.Duration) bo
 }
 
 func (s *slowReads) noteRead(blocks rangeset.Range, isSlow, hasFailed bool, now time.Duration) {
+	wasSlow := s.blocks.Overlaps(blocks)
 	if isSlow {
 		s.blocks.Add(blocks)
 	} else {
@@ -53,7 +54,7 @@ func (s *slowReads) noteRead(blocks rangeset.Range, isSlow, hasFailed bool, now 
 		return
 	}
 	s.suspects.Add(blocks)
-	if blocks.Count == 1 {
+	if blocks.Count == 1 && wasSlow {
 		if s.failures == nil {
 			s.failures = map[int64]slowFailure{}
 		}

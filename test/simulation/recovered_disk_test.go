@@ -1,0 +1,43 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"twindisk/internal/divergence"
+	"twindisk/internal/membership"
+	"twindisk/internal/pair"
+	"twindisk/internal/store"
+)
+
+// The disk hangs during a probe's read of one block, fails it, and recovers. That block is the only good copy.
+func TestBlockIsReadAgainAfterOneSlowFailure(t *testing.T) {
+	for name, isPrimary := range map[string]bool{"primary": true, "secondary": false} {
+		t.Run(name, func(t *testing.T) {
+			forEachSeed(t, 2, func(s *simulation) {
+				s.configure = func(options *pair.Options) { options.VerifyPeriod = 10000 * time.Hour }
+				c := startScenario(s)
+				c.writeColdVolume()
+				requireNoError(c.writeBlocks(c.primary, coldVolume, faultyBlock, 1))
+				c.RunFor(settleDuration)
+				id := map[bool]membership.Node{true: c.primary, false: c.secondary}[isPrimary]
+				disk, isReading := c.Hosts[id].Disk, false
+				disk.GetExtraDelay = func(path string, op *store.Op) time.Duration {
+					if isReading || !coversFaultyBlock(path, op, store.Read) {
+						return 0
+					}
+					isReading = true
+					disk.Faults.ReadErrorRate, disk.Faults.PathSuffix = 1, coldPath
+					return 4 * time.Second
+				}
+				require(c.RunUntil(2*time.Minute, func() bool { return isReading }), "no probe has read the block")
+				c.RunFor(4100 * time.Millisecond)
+				disk.Faults.ReadErrorRate = 0
+
+				c.Hosts[id.Peer()].Disk.DamageBlock(coldPath, faultyBlock)
+				requireBlockReport(c.runVerify().Divergences, faultyBlock, divergence.ChecksumMismatch, id.Peer(), true)
+				c.requireRecovery(divergence.ChecksumMismatch)
+			})
+		})
+	}
+}
