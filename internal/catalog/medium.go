@@ -45,9 +45,18 @@ func (c *Catalog) confirmMedium(t *task.Task, k imageCheck, volume *openedVolume
 	if !k.needsConfirmation() || k.isAccepted {
 		return nil
 	}
-	c.watchRead(k.Path, volume.entry.Size, func(doneBytes *atomic.Int64) { err = volume.ConfirmImage(t, k.getChange(), doneBytes) })
+	confirmImage := func(change imagecheck.Change) {
+		c.watchRead(k.Path, volume.entry.Size, func(doneBytes *atomic.Int64) { err = volume.ConfirmImage(t, change, doneBytes) })
+	}
+	confirmImage(k.getChange())
 	// The images of a copied data directory are new files by necessity, so only content that contradicts the metadata counts against them.
-	if err == nil || k.isCopiedWithStore && (errors.Is(err, imagecheck.ErrUnusableLog) || errors.Is(err, imagecheck.ErrLaterChecksums)) {
+	isExempt := k.isCopiedWithStore && (errors.Is(err, imagecheck.ErrUnusableLog) || errors.Is(err, imagecheck.ErrLaterChecksums))
+	if isExempt && errors.Is(err, imagecheck.ErrUnrelated) {
+		// No content tells an unrelated file from an image whose blocks have all changed since its backup, so it is used only once it is saved.
+		isExempt = false
+		confirmImage(imagecheck.RestoredFile)
+	}
+	if err == nil || isExempt {
 		return nil
 	}
 	if errors.Is(err, imagecheck.ErrUnreadable) {

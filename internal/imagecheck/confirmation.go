@@ -39,6 +39,9 @@ var errTooManyDifferences = fmt.Errorf("more than %d MiB of its data match no ch
 // ErrUnreadable means that read errors, and not its content, keep an image from being confirmed.
 var ErrUnreadable = errors.New("too few of its blocks can be read")
 
+// ErrUnrelated means that an image has data, and that none which was read is the volume's.
+var ErrUnrelated = errors.New("none of its data matches the volume's checksums")
+
 // ErrNoChecksums means that no comparison is possible, because the volume's metadata is unusable.
 var ErrNoChecksums = errors.New("the volume's checksums are lost")
 
@@ -59,8 +62,12 @@ const (
 	OtherBoot
 	// OtherMedium means that the disk was attached anew, as it is at each reboot.
 	OtherMedium
+	// ChangedFile is OtherBoot or OtherMedium for an image with Monitor.HasChangedFile.
+	ChangedFile
 	// OtherFile means that another file has the image's name.
 	OtherFile
+	// RestoredFile is OtherFile beside checksums that may all be later than its data.
+	RestoredFile
 )
 
 // KeepFunc durably saves all of contents, or none.
@@ -88,12 +95,12 @@ func ConfirmImage(t *task.Task, source *Source, change Change, doneBytes *atomic
 	}
 	err := source.examineAll(t, source.MapImage, doneBytes, c.classifyChunk)
 	isMinor := c.foreign.Count() <= maxDamagedCount || c.foreign.Count() <= maxUnlistedCount && c.unexplained.IsEmpty()
-	isForeign := c.matchingCount == 0 && !isMinor
+	isForeign := c.matchingCount == 0 && !isMinor && change != RestoredFile
 	switch {
 	case (isForeign || errors.Is(err, errTooManyDifferences)) && 2*c.unreadable.Count() > c.foreign.Count():
 		return ErrUnreadable
 	case isForeign:
-		return errors.New("none of its data matches the volume's checksums")
+		return ErrUnrelated
 	case errors.Is(err, errTooManyDifferences):
 		return errTooManyDifferences
 	case err != nil:

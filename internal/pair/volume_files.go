@@ -116,8 +116,13 @@ func (v *volume) CompareNewestWrites(t *task.Task) imagecheck.Match {
 }
 
 func (v *volume) ConfirmImage(t *task.Task, change imagecheck.Change, doneBytes *atomic.Int64) error {
-	err := v.pair.runOnVolume(t, v, func(t *task.Task) error { return v.Replica.ConfirmImage(t, change, doneBytes, v.KeepInQuarantine) })
-	if err == nil && change != imagecheck.OtherFile { // Only a sample may have been read.
+	err := v.pair.runOnVolume(t, v, func(t *task.Task) error {
+		if (change == imagecheck.OtherBoot || change == imagecheck.OtherMedium) && v.Replica.ImageCheck.HasChangedFile() {
+			change = imagecheck.ChangedFile
+		}
+		return v.Replica.ConfirmImage(t, change, doneBytes, v.KeepInQuarantine)
+	})
+	if err == nil && change != imagecheck.OtherFile && change != imagecheck.RestoredFile { // Only a sample may have been read.
 		v.pair.history.region[0] = historyMayHaveClone
 	}
 	return err
