@@ -2,8 +2,10 @@ package simulation
 
 import (
 	"testing"
+	"time"
 
 	"twindisk/internal/block"
+	"twindisk/internal/store"
 	"twindisk/test/simulation/world"
 )
 
@@ -16,11 +18,17 @@ func TestFlushWritesRetainedPayloadsAfterReboot(t *testing.T) {
 		disk.Faults = world.DiskFaults{}
 		disk.TruncateFile(coldPath, (coldBlockCount-1)*block.Size)
 		// The resync cannot end, which would release the payloads.
-		c.Hosts[c.secondary].Disk.HoldWrites(coldPath)
+		c.Hosts[c.secondary].Disk.GetExtraDelay = func(path string, op *store.Op) time.Duration {
+			if path == coldPath && op.Kind == store.Read && c.getStatus(c.primary).Resync.Running {
+				return 4 * time.Second
+			}
+			return 0
+		}
 		c.start(c.primary)
 		c.start(c.secondary)
 		c.waitUntil(recoveryTimeout, "served", func() bool { return c.nodes[c.primary].attachments[coldVolume] != nil })
 		requireNoError(c.executeOn(c.primary, coldVolume, &block.Request{Op: block.OpFlush}))
+		require(c.getStatus(c.primary).Resync.Running, "the resync has ended before the flush")
 		c.requireColdWriteInImage()
 	})
 }
