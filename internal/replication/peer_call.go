@@ -40,6 +40,9 @@ type caller struct {
 	lastSequence uint64
 	// pendingCount counts the requests that await their Done.
 	pendingCount int
+	// fragmentReportCount and hasVolumeReport belong to boundFragmentReports.
+	fragmentReportCount int
+	hasVolumeReport     bool
 }
 
 // start sends a request, whose sums and payload stay valid until Done or until the link ends.

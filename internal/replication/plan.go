@@ -102,7 +102,7 @@ func (r *reconciliation) planBlock(index int) plan {
 		}
 	}
 	r.sums[index] = sum
-	result := plan{Decision: decision, awaitsMerge: awaitsMerge, requiresKeeping: b.RequiresKeeping(decision)}
+	result := plan{Decision: decision, awaitsMerge: awaitsMerge, requiresKeeping: b.RequiresKeeping(decision), isOfAcceptedImage: isOfAcceptedImage(&b, decision)}
 	result.acceptsLoss = isRefused && (decision.Action == recovery.Overwrite || decision.Action == recovery.Keep)
 	for side := range b.Sides {
 		switch e := &b.Sides[side]; {

@@ -105,6 +105,7 @@ type plan struct {
 	keepErr error
 	// requiresKeeping is the result of recovery.Block.RequiresKeeping, and isPostponed means that the quarantine has refused those bytes.
 	requiresKeeping, isPostponed bool
+	isOfAcceptedImage            bool
 }
 
 // plannedRun is adjacent blocks with one plan.
@@ -133,6 +134,7 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	if err := r.keepOverwritten(t, runs); err != nil {
 		return Outcome{}, err
 	}
+	r.boundFragmentReports(t, runs)
 	r.storeProvisionalReports(t, runs)
 	var err error
 	isReadable := true
