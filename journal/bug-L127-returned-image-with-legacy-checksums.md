@@ -10,6 +10,7 @@
 or the node was rejected for a missed write.
 
 **What remains.** Blocks whose old and new versions have one CRC32C, such as ext4's metadata, still need `repair --accept-loss`.
+The returning image may be the original with the new version, or a backup with an earlier one. Both match the only checksum that 0.3.0 has stored, and the node has recorded the substitute's identity since. No further fix was tried.
 
 **Tests.** Two cases of `TestDecideOnEvidenceOfEarlierFormats`, and the finder's script.
 

@@ -9,8 +9,8 @@ A restart used to cure that, until K17's fix kept the progress.
 
 **Fix.** The first mismatch of a round starts a new one, wherever it is. So does a second, if the first was one isolated block.
 
-**Cost.** The check of a damaged image can start three times.
+A round that has had several mismatches goes on at a further one, and another round follows it. So only a round without a new mismatch ends the check. A clean stop before that stores the whole image as unchecked.
 
-**Left.** A rollback during a round that has already had several mismatches is still missed in its finished slices, until verify reaches them.
+**Cost.** The check of a damaged image can start three times, and an image with more damage is read once more after its repair.
 
-**Test.** `TestMismatchAheadOfImageCheckRestartsIt`.
+**Tests.** `TestMismatchAheadOfImageCheckRestartsIt`, `TestRollbackDuringCheckOfDamagedImageIsRepaired`.

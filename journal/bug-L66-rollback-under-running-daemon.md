@@ -13,6 +13,6 @@ so the node also notes 8 writes every 10 s, and reads those with the next probe.
 
 **What remains.** A rollback whose sampled blocks were all overwritten before the probe, or that undoes less than 10 s of a busy volume, is found by verify or a read, like any damage.
 
-**Later changes.** [L170](bug-L170-rollback-beside-hot-blocks.md) replaced the sampling, and [S110](bug-S110-probe-delays-restart.md) and [S111](bug-S111-probe-stalls-guests.md) the schedule. [L194](bug-L194-rollback-beside-larger-hot-set.md) is open: the sample can still miss a rollback.
+**Later changes.** [L170](bug-L170-rollback-beside-hot-blocks.md) replaced the sampling, and [S110](bug-S110-probe-delays-restart.md) and [S111](bug-S111-probe-stalls-guests.md) the schedule. [L194](bug-L194-rollback-beside-larger-hot-set.md) widened the sample, which can still miss a rollback.
 
 **Test.** `TestRollbackUnderRunningNodeIsNoticed`, with an idle pair, later writes and a clean restart.

@@ -1,6 +1,6 @@
 # O91: a slow read error gets no report if the peer leaves right after it
 
-**Found by** a model that tested the fixes of the replay and the probe. It is open.
+**Found by** a model that tested the fixes of the replay and the probe. **State:** fixed.
 
 **How it shows.** A sector under a read of 16 blocks fails after 4 s. The peer supplies the data, the guest rewrites the block, and the peer is down for 12 s. No report names the error. No data is lost.
 
@@ -8,8 +8,8 @@
 
 **Did a fix cause it?** No: 9bbb4f7 shows it too. It is a case that the fixes of [O58](bug-O58-slow-sector-under-partial-write.md) and [O81](bug-O81-slow-sector-under-larger-read.md) left.
 
-**Attempts.** No fix has been tried.
+**Fix.** An interrupted repair makes the coarse report too. It is unrepaired until a recheck has compared the range.
 
-**Next step.** Make the coarse report also when the blockwise repair is interrupted, and for the part of the range that no other report covers.
+**What remains.** If one sector of the read is reported, a second one that a write has healed is not. That history equals the one with a single bad sector, in which a report of the other blocks would be false.
 
-**Test.** The expected failure `test/knownbugs/scripts/O91-slow-read-error-and-peer-restart.py`.
+**Test.** `TestSlowBadSectorIsReportedAfterLossOfPeer`.

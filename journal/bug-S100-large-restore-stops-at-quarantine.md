@@ -18,3 +18,5 @@ A repair waits only without either proof, or if a disk that was attached anew ha
 That state equals the one of L55, in which the metadata and the witness were restored and the image has the only copy of flushed writes.
 
 **Tests.** `TestRestoredImageIsRepairedDespiteFullQuarantine`, `TestWritesUnderRestoredMetadataStayUntilAccepted`, `TestCloneThatPassesSampleWaitsForQuarantine`.
+
+**Expected failure.** `S100-large-restore-waits-for-quarantine.py` restores 320 MiB while both daemons are down, and reboots that node. Without the reboot, the image is repaired.

@@ -12,4 +12,6 @@
 
 **Cost.** A stop takes up to 1 s longer than without a probe. On a slow disk, the probe reads only a few blocks of each volume.
 
-**Test.** `TestProbeBeforeStopIsBoundedAndHoldsNoGuest`.
+**Later changes.** Since [S128](bug-S128-stop-beside-slow-sector.md), that probe follows the start.
+
+**Test.** `TestProbeDelaysNeitherStopNorGuestAfterRestart`.

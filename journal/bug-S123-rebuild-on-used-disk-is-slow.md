@@ -1,9 +1,14 @@
 # S123: a rebuild onto a fragmented used disk is slow, and fills the report log
 
-**Found by** a model that tested the fix of K16's loss by `accept-image`, which has caused it. **State:** open. No fix has been tried.
+**Found by** a model that tested the fix of K16's loss by `accept-image`, which has caused it. **State:** fixed.
 
 **How it shows.** With a worst-case pattern on a busy machine, the rebuild took 38 s against 8 s before that fix, and 74 s against 23 s. The reports reached their limit of 65,536, beyond which they become coarse.
 
-**Cause,** from reading the code. Each differing run is reported, and is kept while there is room. One report for the whole image would do. The fix stays, because its bug destroyed a flushed write.
+**Cause.** Each differing run was reported, stored before its repair and read back.
 
-**Test.** None. The finder's script only measures.
+**Fix.** After 256 reports of parts of a chunk in one connection, one coarse report of the whole volume replaces the rest. The bytes are still kept while there is room.
+On 512 MiB with the worst-case pattern, the rebuild took 11 s instead of 35 s, and left one report instead of 65,536. That onto zeros took 1 s.
+
+**Cost.** That report stays unrepaired until a recheck has read the volume once more.
+
+**Test.** `TestFragmentedAcceptedImageGetsFewReports`.
