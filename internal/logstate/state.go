@@ -39,6 +39,8 @@ type Progress struct {
 	MayHaveUnlistedWrites bool `json:"may_have_unlisted_writes,omitzero"`
 	// HasServedAlone means that the replica has recorded a write without its peer since the last merge.
 	HasServedAlone bool `json:"has_served_alone,omitzero"`
+	// UnmirroredPosition is that of the latest such write, also before the last merge, or 0.
+	UnmirroredPosition writelog.Position `json:"unmirrored_position,omitzero"`
 	// HasRejectedLostWrite means that a Rejected block that is still Dirty lacks an acknowledged write, which only the peer's unreadable copy holds.
 	HasRejectedLostWrite bool `json:"has_rejected_lost_write,omitzero"`
 	// HasOnlyAssumed means that every Accepted block is a torn write, and none stems from a promotion.
@@ -151,7 +153,9 @@ func (s *State) Apply(entry *writelog.Entry) {
 func (s *State) beginWrite(write *writelog.Entry) {
 	s.HasRejectedLostWrite = s.LacksAcknowledgedWrite() // It must not outlast its blocks, since write may reject others.
 	// A snapshot repeats its records, which may precede the last merge.
-	s.HasServedAlone = s.HasServedAlone || write.Flags&writelog.Unmirrored != 0 && write.Position > s.Position
+	if write.Flags&writelog.Unmirrored != 0 && write.Position > s.Position {
+		s.HasServedAlone, s.UnmirroredPosition = true, write.Position
+	}
 	s.Position = max(s.Position, write.Position)
 	if write.Flags&writelog.Unmirrored == 0 {
 		s.PeerPosition = write.Position.GetEraStart() // Both nodes commit an era before its first write.

@@ -208,6 +208,9 @@ func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, other summa
 		summary := other[entry.ID]
 		if isForced && isPrimary {
 			summary.PeerSync = 0 // The operator has accepted that this node lacks writes.
+			if err := p.discardSupersededCopy(t, v, entry, &summary); err != nil {
+				return replica.Summary{}, err
+			}
 		}
 		if record.Degraded {
 			summary.HasLostRecords = false // A primary that is listed alone commits each record first, so no write is unlisted.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"twindisk/internal/admin"
+	"twindisk/internal/catalog"
+	"twindisk/internal/replica"
 	"twindisk/internal/task"
 )
 
@@ -18,6 +20,16 @@ func (p *Pair) isPromoted() bool {
 // isAwaitingPeer reports that the node serves alone, and that only its peer has the whole content of the volume.
 func (v *volume) isAwaitingPeer() bool {
 	return v.entry.ReadySize > 0 && v.pair.standaloneSince != 0 && v.IsIncomplete()
+}
+
+// discardSupersededCopy runs on the volume's loop of a promoted node. Its peer may have been promoted too, and have changed the rest of an unfinished copy.
+func (p *Pair) discardSupersededCopy(t *task.Task, v *volume, entry catalog.Entry, peer *replica.Summary) error {
+	isDiscarded, err := v.Replica.DiscardSupersededCopy(t, peer)
+	if isDiscarded {
+		p.logger.Error("the peer has written to the volume alone since this node copied a part of it, so its version replaces that part", "volume", entry.Name)
+		p.Post(func() { p.reportOutdatedVolume(entry) })
+	}
+	return err
 }
 
 func (p *Pair) addReturningVolumes(status *admin.Status) {

@@ -16,6 +16,8 @@ type Summary struct {
 	Checkpoint writelog.Position `json:"checkpoint"`
 	// PeerSync is the latest position that the peer is known to have synced. It outlives a loss of the metadata.
 	PeerSync writelog.Position `json:"peer_sync"`
+	// UnmirroredPosition is logstate.Progress.UnmirroredPosition.
+	UnmirroredPosition writelog.Position `json:"unmirrored_position,omitzero"`
 	// HasLostWrites means that the image may lack acknowledged writes, and HasLostRecords that Differences may lack a write that either node holds.
 	HasLostWrites  bool `json:"has_lost_writes"`
 	HasLostRecords bool `json:"has_lost_records"`
@@ -85,7 +87,7 @@ func (r *Replica) GetSummary() Summary {
 		Position: r.state.Position, Checkpoint: r.state.Checkpoint, PeerSync: writelog.LoadPeerSync(r.tail), MismatchCount: r.state.MismatchCount,
 		HasLostWrites: health.HasLostWrites || health.IsOutdated, HasLostRecords: r.state.HasLostRecords || health.IsOutdated,
 		IsOutdated: health.IsOutdated, IsRestored: health.IsRestored, IsOverwritePermitted: r.state.IsOverwritePermitted,
-		MayHaveUnlistedWrites: r.state.MayHaveUnlistedWrites, LacksAcknowledgedWrite: r.LacksAcknowledgedWrite(),
+		MayHaveUnlistedWrites: r.state.MayHaveUnlistedWrites, LacksAcknowledgedWrite: r.LacksAcknowledgedWrite(), UnmirroredPosition: r.state.UnmirroredPosition,
 		Differences: *r.CollectDifferences(), Marked: *r.CollectMarked(), Recorded: *r.CollectRecorded(),
 	}
 }
