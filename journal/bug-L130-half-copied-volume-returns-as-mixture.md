@@ -13,6 +13,11 @@ A guest's write leaves the set, so a later connection does not undo it.
 
 **Rejected,** by reasoning. Marking everything as outdated at the promotion loses the copied blocks if the peer's disk is lost. Marking at each rejoin would undo the guests' writes to a returning volume if the peer is rolled back.
 
-**What remains.** A node that is listed alone keeps its copied blocks at a further promotion, since they may hold writes that are durable only there. If the peer was itself promoted in between, and wrote to that volume, the rejoin still mixes the two.
+**Second fix.** A node that is listed alone keeps its copied blocks at a further promotion, since they may hold writes that are durable only there. If the peer was itself promoted in between, and wrote to that volume, the rejoin still mixed the two.
+Each replica now stores the position of its latest write without the peer. If that is not before the era of the last connection, the promoted node discards its unfinished copy, takes the peer's whole version, and reports the volume as `accepted-loss`.
 
-**Test.** `TestUnfinishedFirstCopyOverwritesNoLaterWriteOfPeer` and `TestUnfinishedFirstCopyStaysReadableIfPeerIsBlank` in the simulator.
+**Its cost.** Writes to the unfinished copy survive only as far as the peer had them when it was promoted.
+
+**Wrong guess.** The first attempt looked for the uncopied blocks in a set `outdated`, which is a state of the whole volume. It reported a loss at every return, which the second of the new tests showed.
+
+**Tests.** `TestUnfinishedFirstCopyOverwritesNoLaterWriteOfPeer`, `TestUnfinishedFirstCopyStaysReadableIfPeerIsBlank`, and the two in `alternating_promotions_test.go`, all in the simulator.
