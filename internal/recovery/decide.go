@@ -79,7 +79,12 @@ func Decide(b *Block) (Decision, checksum.Sum) {
 	if b.mayHaveLegacySums() {
 		b.translatePeerLegacySums()
 	}
-	decision, sum := b.decideByChecksums()
+	decision, sum, isUnshared := b.decideUnsharedWrite(fallbacks)
+	if isUnshared && decision.Action == Retry {
+		return decision, sum // The rejection is stored, and the unreadable copy lacks no write.
+	} else if !isUnshared {
+		decision, sum = b.decideByChecksums()
+	}
 	if b.mayHaveLegacySums() && b.hasLegacyCollision() {
 		decision, sum = b.reviseForLegacyCollision(decision, sum)
 	}
@@ -88,7 +93,9 @@ func Decide(b *Block) (Decision, checksum.Sum) {
 	decision, sum = b.reviseForFallbacks(decision, sum, fallbacks)
 	if decision.Action == Retry && !b.IsAlone {
 		sum = b.markLackingSides(&decision, sum)
-		decision.HasMissedWrite = [2]bool{b.hasMissedWrite(Local, sum), b.hasMissedWrite(Peer, sum)}
+		for _, side := range bothSides {
+			decision.HasMissedWrite[side] = decision.HasMissedWrite[side] || b.hasMissedWrite(side, sum)
+		}
 	}
 	return b.keepUnmirroredWrite(decision), sum
 }

@@ -8,6 +8,7 @@
 //	unreadable.go if a copy is unreadable, may the other lack one of its writes?
 //	fallback.go   if it was rejected for that, and no node has the write, does it stand again?
 //
+// unshared_write.go completes the last two for a write that only the rejected node had listed.
 // legacy_sums.go and unconfirmed_sums.go add the evidence that earlier formats have stored.
 package recovery
 

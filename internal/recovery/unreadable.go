@@ -3,6 +3,7 @@ package recovery
 import (
 	"slices"
 
+	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 )
 
@@ -19,7 +20,9 @@ func (b *Block) mayLackUnreadableWrite(side Side, rank uint64) bool {
 // findUnreadableWrite returns the latest such write in the log of recorder, unless the other log shows that it was never acknowledged.
 func (b *Block) findUnreadableWrite(side Side, rank uint64, recorder Side) (write Version, isFound bool) {
 	own, other := b.getSides(side)
-	if !other.IsUnreadable || !other.isUnrefuted() || !own.mayHaveLostWrite() || !other.mayHaveLostWrite() || !b.Sides[recorder].IsAuthority() {
+	// A node that has lost its metadata may still have the write in its image, and that copy would be the source.
+	mayHoldWrite := other.isUnrefuted() || other.Sets.Has(blockset.Restored) && !own.HasServedAlone
+	if !other.IsUnreadable || !mayHoldWrite || !own.mayHaveLostWrite() || !other.mayHaveLostWrite() || !b.Sides[recorder].IsAuthority() {
 		return Version{}, false
 	}
 	for _, v := range slices.Backward(b.Sides[recorder].Versions) {
@@ -39,9 +42,16 @@ func (b *Block) markLackingSides(decision *Decision, sum checksum.Sum) checksum.
 			decision.NeedsFallback[side] = sum == checksum.Unknown && b.awaitsUnconfirmedCopy(side)
 			continue
 		}
-		// A rejection erases the records of side, so only a write that the other log lists would still be recognized.
+		// A rejection erases the records of side, so a write that the other log lists comes first.
 		if write, isFound := b.findUnreadableWrite(side, rank, side.GetOpposite()); isFound && rank > 0 {
 			decision.MayLackWrite[side], decision.NeedsFallback[side], sum = true, !b.mayLackWrite(side, rank), write.Sum
+		} else if write, isFound := b.findUnreadableWrite(side, rank, side); isFound && rank > 0 {
+			// A fallback would replace any other content of an unrefuted copy, although that may be one of the erased writes.
+			erasesOtherWrite := b.Sides[side.GetOpposite()].isUnrefuted() && own.hasVersion(func(v Version) bool {
+				return v.Outcome == Uncertain && uint64(v.Position) >= rank && v.Sum != write.Sum
+			})
+			decision.MayLackWrite[side], decision.HasMissedWrite[side], sum = true, true, write.Sum
+			decision.NeedsFallback[side] = !b.mayLackWrite(side, rank) && !erasesOtherWrite
 		} else if claim.Sum != required.Sum && claim.Position <= required.Position {
 			decision.MayLackWrite[side] = claim.Sum != checksum.Unknown || own.mayHaveLostWrite()
 		} else if claim.Position < required.Position && rank == 0 && !own.IsUnreadable && own.hasUncertainWrite() {

@@ -302,8 +302,18 @@ func (o *oracle) acceptDamage(b *blockState, d *damage) {
 
 // mayBeBad reports whether the copy of b on id may be damaged, lack its checksum or an acknowledged write, or hold an unlisted one.
 func (o *oracle) mayBeBad(id membership.Node, b *blockState) bool {
-	return b.copies[id].damage != nil || o.hasLostChecksums(id, b.volume) || b.hasOpenWrite(id, func(w *write, state writeState) bool {
+	return b.copies[id].damage != nil || o.hasLostChecksums(id, b.volume) || o.mayLackUnreadableWrite(id, b) || b.hasOpenWrite(id, func(w *write, state writeState) bool {
 		return state.mayBeMissing && w.isAcknowledged && !w.isDegraded || state.mayBeUnlisted && o.hadOutage && !o.nodes[id].hasOwnFiles(b.volume)
+	})
+}
+
+// mayLackUnreadableWrite reports that id has lost its cache during a write of b that its copy lacks, and that its peer has failed to read b since.
+// The peer has lost its cache or its metadata too, so no log shows whether a guest has seen that write succeed.
+func (o *oracle) mayLackUnreadableWrite(id membership.Node, b *blockState) bool {
+	peer := id.Peer()
+	return b.hasOpenWrite(id, func(w *write, state writeState) bool {
+		isUnknownToPeer := w.states[peer].mayBeTorn || w.states[peer].startedWithoutPower || o.nodes[peer].hasLostMetadata
+		return state.mayBeTorn && isUnknownToPeer && b.copies[peer].readFailedAt > w.startedAt && !b.holdsWrite(w, b.copies[id].content)
 	})
 }
 

@@ -1,0 +1,37 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"twindisk/internal/membership"
+)
+
+// After an outage under load, one node may have lost records or metadata, and cannot read its images for longer than the resync waits.
+func TestRandomReadErrorsAfterOutage(t *testing.T) {
+	forEachSeed(t, 40, func(s *simulation) {
+		s.repeatRate = drawElement(s, []float64{0, 0, 0.5})
+		r := startCheckedRun(s)
+		id := drawElement(s, bothNodes)
+		r.RunFor(settleTime / 2)
+		r.noteRecovery()
+		r.backups[id] = []backup{r.takeBackup(id)}
+		r.startBurst()
+		r.cutBothPower()
+		logPaths := slices.DeleteFunc(r.listMetadataPaths(id), func(path string) bool { return !strings.HasSuffix(path, ".log") })
+		r.inject(drawElement(s, []fault{
+			func(membership.Node) {},
+			func(membership.Node) { r.damageFiles(id, staleFile, logPaths...) },
+			func(membership.Node) { r.damageFiles(id, missingFile, logPaths[0], getTwinPath(logPaths[0])) },
+			func(membership.Node) { r.restoreMetadata(id, r.backups[id][0]) },
+		}), id)
+		r.restart(id)
+		r.RunFor(100 * time.Millisecond) // The start reads a sample of each image.
+		r.failReads(id, ".img", 1, time.Duration(r.Random.Int64N(int64(30*time.Second))))
+		r.restart(id.Peer())
+		r.runUntilInSync(15 * time.Second)
+		r.runSteps(r.drawSteps([]fault{r.crash, r.cutPower, r.stop, r.restart, r.restart, r.switchOver})[:3])
+	})
+}
