@@ -14,3 +14,6 @@ The first script wrote to both stopped images in place of such a write. No write
 **Later find.** A tester showed that the bug remains for a pair that is upgraded from 0.3.0 right after an outage, until the marked regions are compared. That release has left no record of the write, so nothing tells it from damage.
 
 **Expected failure.** `K04-node-lost-after-outage-and-upgrade.py` gets EIO after that upgrade. Without the upgrade, the block is served.
+
+**Independent review: the argument holds.** In one history 0.3.0 has applied a write without a durable record, and the block should be served. In the other a guest has written another block of the region, and damage puts the same bytes into this one.
+The survivor has the same image, mark, table and log in both. It fails the read and overwrites nothing, and decides again when its peer returns. Delaying in-sync until the comparison ends would stop every volume of the survivor instead.

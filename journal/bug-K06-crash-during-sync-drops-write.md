@@ -14,3 +14,7 @@ No entry that the daemon stores can tell them apart, since it dies before it lea
 **Partial fix.** Equal copies that lack a completed write after a failed or unconfirmed sync are reported as `unverified`. That also applies where the syncs have really failed.
 
 **Test.** The case "A write that the peer has lost too is reported" in `decisions.txt`.
+
+**Independent review: the argument holds.** A second process would not help. `blkdev_fsync` returns the error of a failed cache flush only to its caller, so no other descriptor sees it.
+A process that ran the syncs for the daemon could die in the same interval. Failing the read in both histories would make flushed data that is intact on both nodes unreadable in the first,
+which has only a failed sync, a crash and a power loss. The pair must recover from those by itself. No flush has covered the write in either history.

@@ -18,3 +18,7 @@ In the one traced seed the damage was on the node that had not been promoted. Th
 The peer's older copy was also suspected of winning. It did not, in one run without the flipped bit.
 
 **Tests.** `TestPromotionReportsBlocksWhoseChecksumsAreLost`. The script `K10-promotion-after-lost-record.py` still fails, since it requires that the read fail.
+
+**Independent review: the histories are equal, and a refusal only moves the fault.** They are also equal for a block that was never written again, so damage to any block of the volume is served after that promotion.
+A build that kept the older table after a gap was tried. It passed this bug's script, and failed all 268 reads of intact, flushed blocks in that of L54, as [K15](bug-K15-promotion-with-old-metadata.md) does.
+`repair --accept-loss` would then serve the damaged block with the intact ones. That build was dropped, because the node already refuses to serve until an operator promotes it, and the runbook keeps such a node for its current images.

@@ -14,3 +14,6 @@
 2. The write is whole, and both copies are then damaged or exchanged. Reads must fail.
 
 Further evidence could tell them apart: the checksums of each old and new sector. The old ones need a table of eight times the size, or a read before each write. Neither was tried.
+
+**Independent review: the histories are equal, but a fix is not impossible.** Refusing both would fail reads after an ordinary outage on any disk that tears a block.
+Checksums of the new sectors alone do not help, since a damaged sector passes for an old one. The checksums of the old sectors would end the bug, at the price of another table format or of a read before each write.

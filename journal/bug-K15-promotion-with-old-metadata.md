@@ -18,3 +18,5 @@ Both were run on the real programs. The images were byte-identical, and so were 
 
 Whatever the node stores about X in its data directory goes back with the rollback. The image is raw, so it has no room for evidence, and the peer is away.
 That leaves the witness, which would need the checksum of each degraded write before its acknowledgement, and is on no write path by design. So the choice stays with the operator: `repair --accept-loss` serves the blocks.
+
+**Independent review: the argument holds.** The node refuses in both histories, so it serves no wrong data and overwrites nothing. Serving would be [K10](bug-K10-promotion-after-lost-record.md) in the second.

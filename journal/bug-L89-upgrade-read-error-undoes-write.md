@@ -22,3 +22,6 @@ L70's script has the first history as its variant `bad-sector`, and requires the
 **Test.** Two cases of `TestDecideOnEvidenceOfEarlierFormats`; I saw the first fail without the fix. My first attempt lacked the second, and the finder's script then found the readable block rejected. It passes now.
 
 **Expected failure.** `L89-bad-sector-after-upgrade.py` gets EIO for the bad sector. After a clean stop it is repaired.
+
+**Independent review: the argument holds.** Format 1 stores nothing for each write to a marked region, and an image's change time names no block. The pair refuses in both histories, and loses neither copy.
+`TestOperatorRepairsBadSectorOfFormat1FromIntactCopy` and `TestUnreadableWriteOfFormat1OutlastsFailover` run one history each on a frozen archive, and replace the variant `bad-sector`.
