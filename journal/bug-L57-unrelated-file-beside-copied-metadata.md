@@ -11,9 +11,10 @@
 **Unusable metadata.** The first attempt removed the exemption altogether, but a restore of the whole directory without a reboot makes the restored log unusable, and must need no operator
 (`TestFileByFileRestoreWithoutRebootNeedsNoOperator`). The checksum table of such a restore is intact, so the file must now hold some of its data. Without usable state files, the file is refused until `accept-image`.
 
-**What remains.** The exemption of a log that the run directory has repaired stays: see [S79](bug-S79-restored-directory-is-refused.md). A restored image whose blocks have all changed since, and an unrelated file, both match no checksum.
-Such a file is [repaired like a restored image](bug-S100-large-restore-stops-at-quarantine.md), and saved as far as the quarantine has room.
+**A repaired log.** The run directory repairs a log that is restored without a reboot, so an image that was restored with it need not match: see [S79](bug-S79-restored-directory-is-refused.md).
+That exemption now needs some matching data too. A file without any is saved in the quarantine before the node starts, or refused until `accept-image` if it has over 192 MiB.
+The first version of this missed a log that is repaired and still unusable, as after a clean stop.
 
-**Tests.** `TestUnrelatedFileBesideCopiedMetadataIsRefused`, `TestUnrelatedFileBesideUnusableCopiedMetadataIsRefused`.
+**What remains.** A restored image of over 192 MiB whose compared blocks have all changed since needs `accept-image`. A file that shares some blocks with the volume is repaired like a backup, and saved as far as the quarantine has room.
 
-**Expected failure.** `L57-unrelated-file-beside-restored-metadata.py` loses the 64 MiB of such a file that do not fit the quarantine. After a reboot, nothing is lost.
+**Tests.** `TestUnrelatedFileBesideCopiedMetadataIsRefused`, `TestUnrelatedFileBesideUnusableCopiedMetadataIsRefused`, `TestLargeUnrelatedFileBesideRepairedLogIsRefused`.

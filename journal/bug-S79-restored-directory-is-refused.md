@@ -8,6 +8,6 @@
 
 **Fix.** A mismatch does not count against the image of a copied directory whose log was repaired in that way. The image stays unchecked, and is repaired from the peer.
 
-**Cost.** L57 remains for an unrelated file beside metadata that was restored without a reboot.
+**Later changes.** This exempted an unrelated file too, so [L57](bug-L57-unrelated-file-beside-copied-metadata.md) now requires some matching data, or room in the quarantine.
 
 **Test.** `TestRestoreOfRunningNodeWhoseBlocksAllChangedNeedsNoOperator` in `test/volumes` fails without the fix.

@@ -61,10 +61,11 @@ func (r *Replica) CompareNewestWrites(t *task.Task) imagecheck.Match {
 // ConfirmImage follows Load, and is imagecheck.ConfirmImage unless the image's change token confirms it.
 func (r *Replica) ConfirmImage(t *task.Task, change imagecheck.Change, doneBytes *atomic.Int64, keep imagecheck.KeepFunc) error {
 	switch {
-	case r.loaded.loss != nil && r.loaded.isLogRolledBack:
-		return imagecheck.ErrLaterChecksums
+	case r.loaded.loss != nil && r.loaded.isLogRolledBack && change == imagecheck.RestoredFile: // The table is open, and may lack the image's blocks.
 	case r.loaded.loss != nil && r.state.Table != nil && imagecheck.MayHoldVolume(t, r.getImageSource(), doneBytes):
 		return imagecheck.ErrUnusableLog
+	case r.loaded.loss != nil && r.loaded.isLogRolledBack:
+		return fmt.Errorf("%w; %w", imagecheck.ErrUnrelated, imagecheck.ErrLaterChecksums)
 	case r.loaded.loss != nil:
 		return imagecheck.ErrNoChecksums
 	case !r.ImageCheck.IsUncheckedAtOpen():

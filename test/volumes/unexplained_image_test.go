@@ -23,7 +23,15 @@ func TestCloneThatChangedSinceCleanStopIsReadInFull(t *testing.T) {
 	p.requireRefusal("the quarantine cannot keep")
 }
 
+// A clean stop stores a later state file, so the repaired log is then unusable.
 func TestLargeUnrelatedFileBesideRepairedLogIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
+		t.Run(signal.String(), func(t *testing.T) { requireRefusalBesideRepairedLog(t, signal) })
+	}
+}
+
+func requireRefusalBesideRepairedLog(t *testing.T, signal syscall.Signal) {
 	t.Parallel()
 	const size, writeSize = 200 << 20, 1 << 20
 	p := &mediumPair{Pair: pairtest.Start(t, 1, size), t: t, expected: make([]byte, size)}
@@ -35,7 +43,7 @@ func TestLargeUnrelatedFileBesideRepairedLogIsRefused(t *testing.T) {
 	require.NoError(t, syscall.Kill(processID, syscall.SIGCONT))
 	p.AwaitProven()
 	p.WriteVolume(nodeA, "vm00", 0, pairtest.GenerateData(2, writeSize))
-	p.KillNodes(nodeB)
+	p.StopNodes(signal, nodeB)
 	require.NoError(t, os.RemoveAll(metadataPath))
 	require.NoError(t, os.Rename(metadataPath+".copy", metadataPath))
 	require.NoError(t, os.WriteFile(p.imagePath+".new", pairtest.GenerateData(3, size), 0o600))
