@@ -86,6 +86,16 @@ func (m *Image) FindPayloadRun(bounds rangeset.Range) rangeset.Range {
 	return rangeset.Between(first, end)
 }
 
+// HasNonzeroPayload reports that one of blocks has a payload, and that reads of it may return data other than zeros.
+func (m *Image) HasNonzeroPayload(blocks rangeset.Range) bool {
+	for index := blocks.First; index < blocks.End(); index++ {
+		if p := m.queue.newest[index]; p != nil && (hasData(p.getBlock(index)) || m.isWithheld(index)) {
+			return true
+		}
+	}
+	return false
+}
+
 // CollectPayloads returns the blocks within bounds whose content the file may lack.
 func (m *Image) CollectPayloads(bounds rangeset.Range) *rangeset.Set {
 	var blocks rangeset.Set

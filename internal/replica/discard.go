@@ -41,19 +41,28 @@ func (w *Write) isSoleDiscard() bool {
 	return w.isLogFirst() && len(w.Entry.Sums) == 0 && !w.KeepAllocated && w.Entry.Flags&(writelog.Repair|writelog.ChecksumsOnly) == 0
 }
 
-// commitZeroPayloads is commitPayloads for a discard. It supersedes each payload in its blocks with one of zeros.
+// isLoggedEdgeOnFullDisk reports that a payload of w would need no more space in the image than the one that it supersedes.
+func (w *Write) isLoggedEdgeOnFullDisk() bool {
+	image := &w.replica.image
+	return w.IsDiscardEdge && errors.Is(image.GetWriteBackError(), unix.ENOSPC) && !image.HasStoppedPayloads() && image.HasPayload(w.Entry.Blocks)
+}
+
+// commitZeroPayloads is commitPayloads for a discard. It supersedes each payload in its blocks with one of zeros, unless it is that already.
 func (w *Write) commitZeroPayloads() {
 	r := w.replica
-	w.endDeferral() // Each payload commits that entry too.
+	w.endDeferral()
 	w.payloads = payloadCommit{pendingCount: 1, onPartDone: w.handlePayloadCommitted}
 	for logged := range r.image.CollectPayloads(w.Entry.Blocks).Runs(w.Entry.Blocks) {
 		for run := r.image.FindPayloadRun(logged); run.Count > 0; run = r.image.FindPayloadRun(rangeset.Between(run.End(), logged.End())) {
 			run.Count = min(run.Count, maxPayloadSize/block.Size)
+			if !r.image.HasNonzeroPayload(run) {
+				continue
+			}
 			w.payloads.pendingCount++
 			r.image.CommitPayload(w.Entry.Position, run, zeroPayload[:run.Count*block.Size], r.state.Table, w.payloads.onPartDone)
 		}
 	}
-	w.handlePayloadCommitted(nil)
+	r.log.Commit(r.log.GetEnd(), w.redundancy, w.payloads.onPartDone)
 }
 
 // discardAroundPayloads durably discards the blocks of w that have no payload, which may free the space for a write-back.

@@ -21,7 +21,7 @@ const maxPayloadSize = 32 << 10
 // acceptsPayload reports whether any data of a LogFirst write should be logged.
 func (r *Replica) acceptsPayload(w *Write) bool {
 	isGuestData := len(w.Entry.Sums) > 0 && w.Entry.Flags&(writelog.Repair|writelog.ChecksumsOnly) == 0
-	return isGuestData && r.image.AcceptsPayloads() && w.isSmallOrOverlapsPayload() && !r.overlapsInterrupted(w.Entry.Blocks)
+	return isGuestData && (r.image.AcceptsPayloads() || w.isLoggedEdgeOnFullDisk()) && w.isSmallOrOverlapsPayload() && !r.overlapsInterrupted(w.Entry.Blocks)
 }
 
 func (w *Write) isSmallOrOverlapsPayload() bool {

@@ -26,6 +26,8 @@ type Write struct {
 	Data []byte
 	// KeepAllocated forbids a zeroing to deallocate.
 	KeepAllocated bool
+	// IsDiscardEdge means that the write is to one block, of which a guest has discarded a part.
+	IsDiscardEdge bool
 
 	replica *Replica
 	onDone  func(error)

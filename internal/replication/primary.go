@@ -136,7 +136,7 @@ func (p *primary) startAttempt(op *operation) {
 	if !op.isFlush() {
 		op.header.Position, op.wasRecorded = v.Replica.GetPosition()+1, true
 		op.write.Entry, op.write.Data = newEntry(&op.header, op.getSums()), op.data
-		op.write.KeepAllocated = op.header.Flags&wire.KeepAllocated != 0
+		op.write.KeepAllocated, op.write.IsDiscardEdge = op.header.Flags&wire.KeepAllocated != 0, op.isZeroing
 		op.write.Entry.Flags |= v.getRecordFlags()
 		v.Replica.Record(&op.write)
 	} else if p.unsyncedFlushCount++; op.isMirrored {
@@ -296,6 +296,8 @@ func (p *primary) needsWriteBack(op *operation) bool {
 	switch local := p.volume.Replica; {
 	case faultpoint.IsActive("flush-leaves-payloads"):
 		return false
+	case op.header.Type == wire.Zero:
+		return false // It has reached the image, and any payloads of its blocks are zeros too.
 	case op.isFlush():
 		return !op.request.IsBarrier && local.HasPayload(local.GetBlocks())
 	default:
