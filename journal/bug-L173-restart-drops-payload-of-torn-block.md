@@ -10,4 +10,7 @@
 
 **What remains.** After a promotion without the witness, or with payloads of format 3, nothing tells a torn block from a later write. Its reads fail, and the payload is kept and reported.
 
+A later review kept that. The test by sectors of [L60](bug-L60-replay-over-later-write.md) can prove that a block is not torn, but never that it is. A torn write-back, and a later write to the
+other sectors under a restored log, leave the same files. The first needs the payload, and the second must not get it. Replaying on the operator's word would close this case, and turn a failed read into a wrong answer in the other.
+
 **Tests.** `TestTornWriteBackIsReplayedAfterRestartWithoutWitness`. `TestRollbackIsFoundAfterRestartWithLostStateFiles` guards the neighboring history.

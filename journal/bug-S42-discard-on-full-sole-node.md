@@ -15,6 +15,9 @@ If the group log has no room, the discard first frees its other blocks, and trie
 
 **Cost and limit.** The peer takes over, so the VMs restart there. With a full group log too, a discard that frees less than the pending payloads need still fails.
 
+A later review, by reading, found no small fix for that. The log releases a volume's payloads only from the oldest on, and a record of zeros, however short, must last as long as the payloads that it supersedes.
+It would hold the last free segment, which all commits need. A fix needs such records to be carried into each new segment.
+
 **Tests.** `TestFullSoleNodeDiscardsLoggedWrite`, `TestDiscardFreesSpaceForWriteBackWhileGroupLogIsFull` and `TestPeerTakesOverFromFullSoleNode`.
 The finder's script now stops in its set-up, since a flush on the full node rightly fails. Without that flush, each of its halves passes, but it then stops the node that has taken over.
 
