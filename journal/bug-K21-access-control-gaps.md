@@ -17,7 +17,7 @@
 **Left.** A stopped pair never learns of its removal. To an emptied witness it looks exactly like a pair that must register again, so only a list outside the witness can tell them apart.
 No fix was tried for `qemu-vms` and the group `libvirt`, which need a privileged launcher, nor for the keys, the external etcd and the relay.
 Deleting a volume removes its ranges from both quarantines, also from shared archives: `TestDeletionRemovesVolumeFromQuarantine`. Files of volumes that were deleted earlier stay.
-That first applied to named images too, which `volume delete` keeps, and so broke promise V11: moving a volume to another pair lost its saved bytes. They now stay with the image: `TestDeletionLeavesQuarantineOfNamedImage`.
+That first applied to named images too, which `volume delete` keeps, and so broke promise V11: moving a volume to another pair lost its saved bytes. They now stay if either node's image is named, until a later volume of that name is deleted with its own images: `TestDeletionLeavesQuarantineOfNamedImage`.
 
 **Tried.** Each of three scripts showed its gap in 3 of 3 runs, on its own files and processes, and each control passes.
 The group was also suspected of reaching `volume delete`, as the manual said. The control socket has mode 0600, so the manual was corrected. These follow from the manual, and were not tried:

@@ -23,6 +23,14 @@ func (r *Registry) recordDisplacedVM(client Client) {
 	r.record.DisplacedVMs = vms[max(0, len(vms)-maxDisplacedVMCount):]
 }
 
+// removeDisplacedVM follows a connection of the VM called name, which may only read the volume.
+func (r *Registry) removeDisplacedVM(name string) {
+	if index := slices.IndexFunc(r.record.DisplacedVMs, func(vm displacedVM) bool { return vm.Name == name }); index >= 0 {
+		r.record.DisplacedVMs = slices.Delete(r.record.DisplacedVMs, index, index+1)
+		r.storeOrWarn()
+	}
+}
+
 // ListDisplacedVMs returns the VMs that had powered off or crashed when another VM took the volume in this term.
 func (r *Registry) ListDisplacedVMs() (states []VMState) {
 	r.mutex.Lock()

@@ -26,12 +26,14 @@ func (r *Registry) loadForwardedMarker() forwardedWriters {
 	return forwardedWriters{OpenCount: 1}
 }
 
-// createForwardedMarker precedes the grant to a forwarded client.
+// createForwardedMarker precedes the grant to a forwarded client. It requires both mutexes, and releases mutex during its I/O.
 func (r *Registry) createForwardedMarker() error {
 	directory := r.options.ForwardedDirectory
 	if directory == "" || r.record.Forwarded != (forwardedWriters{}) {
 		return nil
 	}
+	r.mutex.Unlock()
+	defer r.mutex.Lock()
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
@@ -44,7 +46,12 @@ func (r *Registry) createForwardedMarker() error {
 
 // removeUnusedForwardedMarker follows the end of a forwarded connection. A marker that remains only demands a token after the next reboot.
 func (r *Registry) removeUnusedForwardedMarker() {
-	if r.options.ForwardedDirectory != "" && r.record.Forwarded == (forwardedWriters{}) && os.Remove(r.getForwardedMarkerPath()) == nil {
+	r.markerMutex.Lock()
+	defer r.markerMutex.Unlock()
+	r.mutex.Lock()
+	isUnused := r.record.Forwarded == (forwardedWriters{})
+	r.mutex.Unlock()
+	if r.options.ForwardedDirectory != "" && isUnused && os.Remove(r.getForwardedMarkerPath()) == nil {
 		_ = syncPath(r.options.ForwardedDirectory)
 	}
 }

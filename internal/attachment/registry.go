@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -57,6 +58,9 @@ type Registry struct {
 	options Options
 	ctx     context.Context
 	cancel  context.CancelFunc
+
+	// markerMutex is held during the I/O on the marker of forwarded clients. It precedes mutex, which a hung disk must not block.
+	markerMutex sync.Mutex
 
 	mutex    sync.Mutex
 	region   recordRegion
@@ -140,7 +144,8 @@ func (r *Registry) resumeRecord() {
 		r.record.VM, r.record.ExpectsRestart, r.record.IsDiskRunning, r.record.HasVMFailed = latestVM{}, false, false, false
 		r.record.DisplacedVMs = nil
 		r.removeExitedUsers()
-		r.record.TermWriteCount = r.writeCount.Add(1) // The peer may have been written since the recorded stops.
+		// The peer may have been written since the recorded stops. The step is random, so that the markers of stops differ between nodes and boots.
+		r.record.TermWriteCount = r.writeCount.Add(1 + rand.Uint64N(1<<16))
 		r.beginGeneration(Generation{Term: options.Term}, nil)
 	} else if r.record.ExpectsRestart && r.isStopRequested() { // No daemon has received ExpectStop.
 		r.record.StaysOff, r.record.ExpectsRestart = true, false

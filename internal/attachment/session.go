@@ -38,6 +38,9 @@ func (s *session) GetContext() context.Context { return s.registry.ctx }
 // ended the connection, and does not reconnect by itself.
 func (s *session) Close(hasDetached bool) {
 	r := s.registry
+	if hasDetached && s.client.IsForwarded && s.isGranted.Load() {
+		defer r.removeUnusedForwardedMarker()
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	defer close(s.closed)
@@ -51,7 +54,6 @@ func (s *session) Close(hasDetached bool) {
 	if hasDetached && s.client.IsForwarded {
 		r.record.Forwarded.OpenCount--
 		r.storeOrWarn()
-		r.removeUnusedForwardedMarker()
 	}
 	if hasDetached && r.record.removeConnection(s.client) {
 		r.storeOrWarn()
@@ -83,6 +85,10 @@ type NBDSession struct {
 
 // ConnectNBD admits an NBD client. The protocol carries no identity, so a client that reconnects is known by its process.
 func (r *Registry) ConnectNBD(client Client) (NBDSession, error) {
+	if client.IsForwarded {
+		r.markerMutex.Lock()
+		defer r.markerMutex.Unlock()
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	isWritable, err := r.checkNBDClient(client)
@@ -93,8 +99,12 @@ func (r *Registry) ConnectNBD(client Client) (NBDSession, error) {
 	if isWritable && client.IsForwarded {
 		if err := r.createForwardedMarker(); err != nil {
 			r.options.Logger.Warn("writes fail for a client that may be a QEMU behind a proxy, because it could not be fenced after a reboot", "pid", client.PID, "error", err)
-			isWritable, lacksMarker = false, true
+			lacksMarker = true
 		}
+		if isWritable, err = r.checkNBDClient(client); err != nil { // Another client may have come meanwhile.
+			return NBDSession{}, err
+		}
+		isWritable = isWritable && !lacksMarker
 	}
 	if isWritable {
 		if err := r.grantNBD(client); err != nil {
@@ -104,6 +114,7 @@ func (r *Registry) ConnectNBD(client Client) (NBDSession, error) {
 	s := r.addSession(client, nil)
 	s.isGranted.Store(isWritable)
 	r.recordAttachment(client, !isWritable)
+	r.removeDisplacedVM(client.VMName)
 	lacksToken := !isWritable && r.lacksToken(client)
 	if lacksToken {
 		r.logToken(client)

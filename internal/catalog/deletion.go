@@ -100,7 +100,7 @@ func (c *Catalog) finishRemovals(t *task.Task, target metadata.Catalog) {
 		err := c.removeImage(t, entry, image, target)
 		if err == nil {
 			token = noImageToken
-			err = errors.Join(c.removeFromQuarantine(t, entry, image), c.removeFiles(t, c.Owner.ListMetadataPaths(entry.ID)))
+			err = errors.Join(c.removeFromQuarantine(t, entry), c.removeFiles(t, c.Owner.ListMetadataPaths(entry.ID)))
 		}
 		if err != nil {
 			c.Logger.Warn("cannot remove the files of a deleted volume", "volume", entry.Name, "error", err)
@@ -112,9 +112,9 @@ func (c *Catalog) finishRemovals(t *task.Task, target metadata.Catalog) {
 	c.file.Removals, c.file.RemovalTokens, c.file.ImagePaths, c.isStoreDue = remaining, tokens, paths, true
 }
 
-// removeFromQuarantine spares a volume whose image stays or that no operator has deleted, and a later volume of the same name.
-func (c *Catalog) removeFromQuarantine(t *task.Task, entry Entry, image Image) error {
-	if _, isNameReused := c.file.Find(entry.Name); isNameReused || image.IsNamed || c.keepsImage(entry) || entry.ReadySize == 0 {
+// removeFromQuarantine spares a volume whose image stays on either node or that no operator has deleted, and a later volume of the same name.
+func (c *Catalog) removeFromQuarantine(t *task.Task, entry Entry) error {
+	if _, isNameReused := c.file.Find(entry.Name); isNameReused || entry.Paths != [2]string{} || c.keepsImage(entry) || entry.ReadySize == 0 {
 		return nil
 	}
 	return c.Owner.RemoveFromQuarantine(t, entry.Name)

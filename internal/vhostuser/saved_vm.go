@@ -8,14 +8,17 @@ import (
 
 // storeStopMarker makes a save of the VM differ from one that has the same positions and another write count. It precedes stop.
 func (q *queue) storeStopMarker(writeCount uint64) error {
-	if !q.isMapped {
+	if !q.isMapped || !q.config.HasEventIndex { // Without that feature, the word after the ring is the guest's.
 		return nil
 	}
 	return catchFault(func() error { q.ring.StoreStopMarker(uint16(writeCount)); return nil })
 }
 
-// loadStopMarker returns 0 for a ring that is not in guest memory.
+// loadStopMarker returns 0 for a ring that is not in guest memory, or has no avail_event field.
 func (q *queue) loadStopMarker() (marker uint16) {
+	if q.device.features&featureEventIndex == 0 {
+		return 0
+	}
 	_ = catchFault(func() (err error) {
 		marker, err = virtqueue.LoadStopMarker(&q.device.memory, q.config)
 		return err

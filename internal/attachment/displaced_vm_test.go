@@ -1,0 +1,20 @@
+package attachment
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDisplacedVMThatReturnsAsReaderIsNotOff(t *testing.T) {
+	f := newFixture(t)
+	first, exit := startClient(t, "qemu-kvm")
+	second, restarted := f.newClient("qemu-kvm"), f.newClient("qemu-kvm")
+	first.VMName, second.VMName, restarted.VMName = "first", "second", "first"
+	f.connectNBD(first, true).Close(true)
+	exit()
+	f.connectNBD(second, true)
+	require.Len(t, f.ListDisplacedVMs(), 1)
+	f.connectNBD(restarted, false)
+	require.Empty(t, f.ListDisplacedVMs())
+}
