@@ -20,5 +20,6 @@ the writes of all forwarded clients fail, unless the export name has the token t
 may be open or a token is in force. If a reboot leaves it, the node draws a new token. `TestForwardedClientIsFencedAfterAReboot` shows that.
 It costs three syncs at a volume's first forwarded connection, and one after its last. A reboot no longer ends the need for a token, and changes the token. If the file cannot be created, forwarded clients only read.
 
-**Left.** Each node knows only its own clients, so a proxy that leads to the other node, or an emptied data directory, is not covered. Nor is [a hidden proxy](bug-L153-hidden-proxy-is-not-fenced.md).
+**Left.** Each node knows only its own clients, so a proxy that leads to the other node, or an emptied or restored data directory, is not covered: `K14-stale-vm-outlives-disk.py` is that expected failure. A fix needs the marker in the replicated catalog, which was not tried.
+The marker's I/O first [blocked the node on a hung disk](bug-S132-marker-file-blocks-node.md). That is fixed. [A hidden proxy](bug-L153-hidden-proxy-is-not-fenced.md) is not covered either.
 A program other than a hypervisor that takes an in-flight region and discards it sends the same messages as `twindisk-guest` does for a new VM in the same process.

@@ -7,7 +7,8 @@ Expected (promise 6): the stale VM's write fails. --control mounts /proc with hi
 import os
 import subprocess
 
-from pair_harness import BLOCK_SIZE, cleanup_actions, poll_until, record_violation, run_main, wait_until
+from pair_harness import cleanup_actions, poll_until, record_violation, run_main, wait_until
+from proxy_steps import has_byte, start_qemu
 from scenario_helpers import IS_CONTROL
 from unprivileged_pair import create_unprivileged_pair
 
@@ -27,20 +28,12 @@ while True:
 """
 
 
-def has_byte(path, value):
-    with open(path, "rb") as image:
-        return image.read(BLOCK_SIZE) == bytes([value]) * BLOCK_SIZE
-
-
 def run_scenario():
     pair = create_unprivileged_pair(hidepid=0 if IS_CONTROL else 2)
     paths, proxy_path = pair.create_volume("16M"), f"{pair.directory}/proxy.sock"
     cleanup_actions.append(subprocess.Popen(["/usr/bin/python3", "-c", PROXY_SOURCE, proxy_path, f"{pair.a.directory}/nbd.sock"]).kill)
     wait_until(lambda: os.path.exists(proxy_path), 5, "the proxy listens")
-    drive = f"if=none,id=disk,driver=nbd,server.type=unix,server.path={proxy_path},export=vm,reconnect-delay=5"
-    command = ["qemu-system-x86_64", "-machine", "none", "-nodefaults", "-display", "none", "-monitor", "stdio", "-drive", drive]
-    process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, bufsize=0)
-    cleanup_actions.append(process.kill)
+    process = start_qemu(proxy_path)
     process.stdin.write(b'qemu-io disk "write -P 1 0 4k"\n')
     wait_until(lambda: has_byte(paths[1], 1), 20, "the VM's first write")
     pair.a.run_command("switchover")

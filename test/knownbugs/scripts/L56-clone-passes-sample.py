@@ -29,7 +29,7 @@ def run_scenario():
     run_shell(f"truncate -s 512M {mount_point}/disk.raw {directory}/a.raw")
     pair.a.run_command("volume", "adopt", "vm", "--path-a", f"{directory}/a.raw", "--path-b", f"{mount_point}/disk.raw")
     pair.a.write_blocks("volume", range(1024))
-    pair.b.stop_process()
+    pair.b.kill_process()
     pair.a.wait_degraded()
     run_shell(f"umount {mount_point} && cd {directory} && cp --sparse=always original clone && mv original detached && mv clone original")
     mount_image(f"{directory}/original", mount_point)  # A loop device's identity is its backing path, which stands for a WWID here.

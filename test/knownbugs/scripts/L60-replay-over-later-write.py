@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A sole node's metadata is backed up while a payload is pending. A later flushed write replaces that block. The node dies before
+"""A sole node's metadata is backed up while a payload is pending. A later flushed write replaces all but its first sector. The node dies before
 its next lease renewal, the metadata is restored, and the node reboots.
 
 Expected: the image keeps the later write. --control takes the backup after the payload's write-back.
@@ -7,7 +7,7 @@ Expected: the image keeps the later write. --control takes the backup after the 
 import signal
 import time
 
-from pair_harness import BLOCK_SIZE, Pair, make_block, read_image_versions, record_violation, run_main
+from pair_harness import BLOCK_SIZE, Pair, make_block, record_violation, run_main
 from scenario_helpers import IS_CONTROL, clear_run_directory, log_status, restore_in_place, run_shell
 
 
@@ -16,6 +16,7 @@ def run_scenario():
     paths = pair.create_volume("100G")
     pair.b.stop_process()
     pair.a.wait_degraded()
+    pair.a.write_blocks("old", indexes)
     handle = pair.a.open_export()
     for index in indexes:
         handle.pwrite(make_block("earlier", index), index * BLOCK_SIZE)
@@ -23,15 +24,20 @@ def run_scenario():
     pair.a.process.send_signal(signal.SIGSTOP)
     run_shell(f"cp -a {pair.a.directory}/metadata {pair.directory}/backup")
     pair.a.process.send_signal(signal.SIGCONT)
-    pair.a.write_blocks("later", indexes)
+    later = b"".join(make_block("earlier", index)[:512] + make_block("later", index)[512:] for index in indexes)
+    handle.pwrite(later, indexes.start * BLOCK_SIZE)
+    handle.flush()
     pair.a.kill_process()
     restore_in_place(f"{pair.directory}/backup", f"{pair.a.directory}/metadata")
     clear_run_directory(pair.a)
     pair.a.start_process()
     time.sleep(13)
     log_status(pair.a)
-    if set(versions := read_image_versions(paths[0], indexes)) != {"later"}:
-        record_violation(f"expected version later in the image, got {versions}")
+    with open(paths[0], "rb") as image:
+        image.seek(indexes.start * BLOCK_SIZE)
+        content = image.read(len(later))
+    if content != later:
+        record_violation(f"expected version later in the image, got {content[512:BLOCK_SIZE].split(b'|')[1].split(b'@')[0]!r}")
 
 
 run_main(run_scenario)
