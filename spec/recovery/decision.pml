@@ -170,7 +170,7 @@ inline decide_without_good_copy(b) {
   if
   :: must_wait -> action = NO_VERDICT
   :: !must_wait && is_torn[source]
-  :: !must_wait && !is_torn[source] && is_marked(b) && !was_rejected(b) -> action = (is_alone -> sole_marked_action : KEEP)
+  :: !must_wait && !is_torn[source] && is_marked(b) && !was_rejected(b) -> action = (is_alone -> sole_marked_action : (is_earlier_format -> KEEP : REJECT))
   :: else -> action = REJECT
   fi;
   is_unverified = action == KEEP

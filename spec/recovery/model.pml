@@ -23,7 +23,13 @@
 #else
 #define is_received(p) (mode == STANDALONE || mode == MERGING && listed != BOTH || ((records(secondary) | repairs) & BIT(p)))
 #endif
-#define can_apply(n, p) ((log[n].in_flight & BIT(p)) && is_received(p) && (!follows_barrier(p) || has_passed_barrier(n)))
+/* A guest's write changes an image only once its record is durable on that node. After the last fault, that makes no difference. */
+#ifdef NO_DURABLE_RECORD
+#define awaits_commit(n, p) false
+#else
+#define awaits_commit(n, p) (!is_earlier_format && can_fail && (log[n].in_flight & ~log[DURABLE + n].in_flight & ~repairs & ~(n == primary -> log_first : 0) & BIT(p)))
+#endif
+#define can_apply(n, p) ((log[n].in_flight & BIT(p)) && !awaits_commit(n, p) && is_received(p) && (!follows_barrier(p) || has_passed_barrier(n)))
 #define has_written(n, p) ((log[n].completed | log[n].synced | up_to(log[n].checkpoint)) & BIT(p))
 #define has_ended(n, p) (!(p) || (p) > flush_position || has_written(n, p))
 #define can_sync_flush(n) (is_flushing && !node[n].is_flush_synced && has_ended(n, guest_position[0]) && has_ended(n, guest_position[1]))
@@ -140,6 +146,8 @@ end:
   :: d_step { is_connected_mode && own_position > log[secondary].checkpoint && !(records(secondary) & BIT(own_position)) && can_send(own_position) &&
        (!guest_position[1 - b] || guest_position[1 - b] > own_position || (records(secondary) & BIT(guest_position[1 - b]))) ->
        record_write(secondary, own_position) }
+  :: d_step { awaits_commit(0, own_position) -> commit_log(0) }
+  :: d_step { awaits_commit(1, own_position) -> commit_log(1) }
   :: d_step { can_apply(0, own_position) -> complete_write(0, own_position); acknowledge(b) }
   :: d_step { can_apply(1, own_position) -> complete_write(1, own_position); acknowledge(b) }
 
@@ -178,6 +186,9 @@ end:
 #endif
   :: d_step { node[0].is_flush_synced && node[1].is_flush_synced &&
        (!guest_position[0] || guest_position[0] > flush_position) && (!guest_position[1] || guest_position[1] > flush_position) ->
+#ifndef NO_COMMITTED_FLUSH_RESULT
+       if :: is_barrier && !is_earlier_format -> commit_log(0); commit_log(1) :: else fi;
+#endif
        finish_checkpoint(0); finish_checkpoint(1);
        if :: is_barrier -> observe_flush(0); observe_flush(LAST_BLOCK) :: else fi;
        end_flush() }
@@ -199,7 +210,7 @@ end:
   do
   :: d_step { can_apply(n, repair_position) -> apply_repair(n); acknowledge_all() }
   :: d_step { node[0].is_flush_synced && node[1].is_flush_synced && log[n].checkpoint < flush_position -> finish_checkpoint(n) }
-  /* The log is committed in parallel, so the result of the sync enters only the tail. */
+  /* The log is committed in parallel, so the result of the sync enters only the tail until the flush ends. */
   :: d_step { can_sync_flush(n) ->
 #ifndef NO_LOG_SYNC
        commit_log(n);

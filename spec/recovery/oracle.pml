@@ -15,6 +15,7 @@ byte undecided_blocks;               /* no guest has read them from a pair, or w
 byte outage_blocks;                  /* the same, until a later flush has ended */
 byte flushed_outage_blocks;          /* those that the flush in progress will remove */
 byte reopened_blocks;                /* a sole node lost the entry that ends a write to them */
+byte unmerged_blocks;                /* they had an unflushed write at a power loss, and no merge has ended since; tracked only with DOUBLE_DAMAGE */
 byte acknowledged_contents;          /* tracked only with READ_ERRORS */
 
 #define is_valid(b, content) (valid[b] & BIT(content))
@@ -45,11 +46,14 @@ inline observe_lost_results(n, blocks) {
 }
 
 inline observe_reboot(n) {
+#ifdef DOUBLE_DAMAGE
+  unmerged_blocks = unmerged_blocks | (has_unflushed_write(0) -> 1 : 0) | (has_unflushed_write(LAST_BLOCK) -> BIT(LAST_BLOCK) : 0);
+#endif
   rebooted_nodes = rebooted_nodes | BIT(n);
   if :: rebooted_nodes == BOTH && listed == BOTH -> undecided_blocks = ALL_BLOCKS; outage_blocks = ALL_BLOCKS :: else fi
 }
 
-inline observe_rejoin() { rebooted_nodes = 0 }
+inline observe_rejoin() { rebooted_nodes = 0; unmerged_blocks = 0 }
 
 inline observe_flush_start() { flushed_outage_blocks = outage_blocks & ~undecided_blocks }
 
@@ -98,17 +102,18 @@ inline observe_cache_loss(n, b) {
 #ifdef STRICT_TORN_WRITE
 #define may_be_torn(b) false
 #else
-#define may_be_torn(b) has_unflushed_write(b)
+/* Until the merge ends, another power loss can bring back the record of a write whose block was already compared. */
+#define may_be_torn(b) (has_unflushed_write(b) || (unmerged_blocks & outage_blocks & BIT(b)))
 #endif
 #ifdef STRICT_UNLISTED_WRITE
 #define may_be_unlisted(b) false
 #else
-#define may_be_unlisted(b) ((outage_blocks & BIT(b)) && are_both_read)
+#define may_be_unlisted(b) (is_earlier_format && (outage_blocks & BIT(b)) && are_both_read)
 #endif
 #ifdef STRICT_LOSS_DURING_COMPARISON
 #define is_lost_during_comparison(b) false
 #else
-#define is_lost_during_comparison(b) (is_alone && (undecided_blocks & BIT(b)) && !(knows_own[primary] && is_valid(b, actual(primary, b))))
+#define is_lost_during_comparison(b) (is_earlier_format && is_alone && (undecided_blocks & BIT(b)) && !(knows_own[primary] && is_valid(b, actual(primary, b))))
 #endif
 #if defined(RESTORE) && !defined(STRICT_RESTORE_WITHOUT_TRACE)
 #define is_restore_without_trace(b) (((reopened_blocks & BIT(b)) || reopened_nodes == BOTH) && !actual(source, b))

@@ -88,6 +88,13 @@ bit repair_target;
 byte flush_position;    /* the flush or checkpoint in progress */
 bit is_flushing, is_barrier;
 
+/* Formats 1 to 3 changed the image before the record was durable. This is a variable, because tcc miscompiles the properties with a constant. */
+#ifdef EARLIER_FORMAT
+bit is_earlier_format = 1;
+#else
+bit is_earlier_format;
+#endif
+
 byte write_count, fault_count;
 bit has_failed_read;
 
