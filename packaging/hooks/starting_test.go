@@ -1,0 +1,38 @@
+package hooks_test
+
+import (
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// requireVMWaitsForSilentNBDServer starts the defined VM beside a server that never answers.
+func (h host) requireVMWaitsForSilentNBDServer() {
+	t, path := h.t, h.directory+"/nbd.sock"
+	h.daemon.Kill()
+	require.NoError(t, os.RemoveAll(path))
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path})
+	require.NoError(t, err)
+	require.NoError(t, os.Chmod(path, 0o666))
+	require.NoError(t, listener.SetDeadline(time.Now().Add(2*time.Minute)))
+	promotion := h.newCommand("TWINDISK_EVENT=promote", "bash", "hook", ".", "qemu:///session")
+	require.NoError(t, promotion.Start())
+	connection, err := listener.Accept()
+	require.NoError(t, err)
+	defer func() {
+		_, _ = listener.Close(), connection.Close()
+		_ = promotion.Wait() // QEMU fails without its disk.
+	}()
+	state := h.run("TWINDISK_EVENT=check", "TWINDISK_STARTED_VM_PIDS=", "bash", "hook", ".", "qemu:///session")
+	require.Equal(t, "waiting", strings.Fields(state)[0])
+}
+
+func TestQEMUThatIsOpeningItsNBDDiskIsWaiting(t *testing.T) {
+	h := newHost(t, "qemu-vms")
+	h.writeFile("web.args", "qemu-system-x86_64\n-display\nnone\n-drive\nif=none,format=raw,file=nbd+unix:///vm01?socket=@NBD_SOCKET@\n")
+	h.requireVMWaitsForSilentNBDServer()
+}
