@@ -25,7 +25,7 @@ func runForEachPath(t *testing.T, body func(f *fixture, meet func())) {
 
 func TestPromotionOutlastsEarlierOneOfReturningPeer(t *testing.T) {
 	runForEachPath(t, func(f *fixture, meet func()) {
-		f.a.ForcePromotion("", true, f.now)
+		f.a.ForcePromotion(true, f.now)
 		f.run(2*time.Second, f.a)
 		f.b.forcePromotion()
 		f.a = f.a.restart()

@@ -41,7 +41,7 @@ func TestInterruptedPromotionReplacesNoUnseenRecord(t *testing.T) {
 		f.requireNeverServes(f.b)
 		require.Equal(t, expected, f.witness.Record)
 
-		f.b.ForcePromotion("", true, f.now)
+		f.b.ForcePromotion(true, f.now)
 		f.b.store()
 		f.b = f.b.restart()
 		f.run(RenewalTimeout, f.b)

@@ -260,17 +260,14 @@ func (m *Machine) isServedByCopy(record Record) bool {
 	return record.Degraded && record.lists(self, m.state.Disk) && (!isOwn || !mayHaveExcluded)
 }
 
-// ForcePromotion makes this node the sole primary on an operator's word that the peer is down.
+// ForcePromotion makes this node the sole primary on an operator's word that the peer is down. The node must have a record: see ErrNoRecord.
 // isIntact means that no volume is known to lack writes which it once held.
-func (m *Machine) ForcePromotion(newPairID string, isIntact bool, now time.Duration) {
+func (m *Machine) ForcePromotion(isIntact bool, now time.Duration) {
 	record, self := m.state.Record, m.config.Self
 	isRepetition := m.history.hasPromotion() && !m.state.IsContested
 	record.Term = m.computeForcedTerm(m.promotion.rivalTerm)
 	if !m.IsPrimary() || m.state.Defect != NoDefect {
 		record.PromotionTerm = record.Term
-	}
-	if record.PairID == "" {
-		record.PairID = newPairID
 	}
 	record.Primary, record.Degraded, record.ForcedTerm, record.Incarnation = self, true, record.Term, ""
 	record.Disks[self], record.Instances[self] = m.state.Disk, m.volatile.Instance

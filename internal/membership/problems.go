@@ -1,12 +1,17 @@
 package membership
 
 import (
+	"errors"
 	"fmt"
 	"time"
 )
 
 // PeerNotConnected is the problem that a known cause replaces.
 const PeerNotConnected = "the peer is not connected: start it, or repair the link"
+
+// ErrNoRecord refuses the forced promotion of a node that knows neither the pair's ID nor its term, and so would start a second pair.
+var ErrNoRecord = errors.New("this node has no record of the pair, and cannot be promoted without one: start the witness or the peer, which supply it; " +
+	"if the witness is empty and the peer's disk is lost, first start the peer on an empty disk")
 
 // ListProblems names what prevents a failover now, or this node from serving, and the way out.
 func (m *Machine) ListProblems(now time.Duration) (problems []string) {
@@ -78,6 +83,8 @@ func (m *Machine) describeReplica(now time.Duration) string {
 		return fmt.Sprintf("this node or the witness has restarted, so this node waits until the witness lease has not been renewed for %v", WitnessLeaseDuration)
 	case defect == NoDefect && m.IsPrimary() && !m.witness.isReachable && now >= m.getMirroringDeadline():
 		return "the pair is degraded and this node has no witness lease, so it holds requests until it reaches the witness"
+	case m.state.Record.Term == 0 && m.peer.blankHello == nil:
+		return ErrNoRecord.Error()
 	case m.session != nil || m.state.Record.Term == 0 || m.GetReplicaState() == UpToDate:
 		return ""
 	case defect == Outdated:

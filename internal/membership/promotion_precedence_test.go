@@ -50,7 +50,7 @@ func TestPromotedNodeAwaitsExpiryOfReplacedLease(t *testing.T) {
 
 func TestRepeatedPromotionKeepsPrecedence(t *testing.T) {
 	f := newReturnedPeerFixture(t)
-	f.b.ForcePromotion("", true, f.now)
+	f.b.ForcePromotion(true, f.now)
 	f.b.store()
 	f.runWithoutWitness(tickInterval, f.b)
 	_, err := f.connect(f.a, f.b)

@@ -33,7 +33,7 @@ func (n *testNode) runCutOff(duration time.Duration, others ...*testNode) {
 // forcePromotion promotes n while it cannot reach the witness. Only others run meanwhile.
 func (n *testNode) forcePromotion(others ...*testNode) {
 	n.runCutOff(2*WitnessLeaseDuration, others...)
-	n.ForcePromotion("", true, n.f.now)
+	n.ForcePromotion(true, n.f.now)
 	n.store()
 	n.runCutOff(time.Second, others...)
 	require.True(n.f, n.getPermission().Serve)
@@ -131,7 +131,7 @@ func TestUnorderedPromotionsAwaitOperator(t *testing.T) {
 	runForEachOrder(t, func(f *fixture, kept, other *testNode) {
 		kept.forcePromotion()
 		f.runWithoutWitness(2*WitnessLeaseDuration, kept, other)
-		other.ForcePromotion("", true, f.now)
+		other.ForcePromotion(true, f.now)
 		f.runWithoutWitness(2*time.Second, kept, other)
 		kept, other = kept.restart(), other.restart()
 		f.exchangeHellos(kept, other)

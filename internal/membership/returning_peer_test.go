@@ -22,7 +22,7 @@ func TestPromotionBesidePromotedPeerStopsBoth(t *testing.T) {
 		f.b.forcePromotion()
 		f.a = f.a.restart()
 		f.b.runCutOff(2*time.Second, f.a)
-		f.a.ForcePromotion("", true, f.now)
+		f.a.ForcePromotion(true, f.now)
 		f.b.runCutOff(2*time.Second, f.a)
 		if !isLinkUp {
 			f.run(5*time.Second, f.a, f.b)
@@ -57,7 +57,7 @@ func TestPromotedNodeHoldsRequestsUntilItReplacesLease(t *testing.T) {
 func TestPromotionOutlastsPeerThatReturnsAtOnce(t *testing.T) {
 	f := newDegradedFixture(t)
 	f.now += RenewalTimeout // Node a is down during the watch of `promote --force`.
-	f.b.ForcePromotion("", true, f.now)
+	f.b.ForcePromotion(true, f.now)
 	f.b.store()
 	f.a = f.a.restart()
 	f.run(renewalInterval/2, f.a)
@@ -70,8 +70,8 @@ func TestPromotionOutlastsPeerThatReturnsAtOnce(t *testing.T) {
 
 func TestRepeatedPromotionKeepsEvidenceOfLoss(t *testing.T) {
 	f := newDegradedFixture(t)
-	f.b.ForcePromotion("", false, f.now)
-	f.b.ForcePromotion("", true, f.now)
+	f.b.ForcePromotion(false, f.now)
+	f.b.ForcePromotion(true, f.now)
 	require.Zero(t, f.b.state.Record.ForcedCheckpoint)
 }
 

@@ -121,13 +121,13 @@ func TestUnlistedPeerDiskPreventsServing(t *testing.T) {
 func TestLateSwapRevivesNoPromotionThatHasYielded(t *testing.T) {
 	f := newFixture(t)
 	f.disconnect()
-	f.a.ForcePromotion("", true, f.now)
+	f.a.ForcePromotion(true, f.now)
 	f.a.observe()
 	f.a.reserveTerm(1)
 	f.a = f.start(NodeA, f.a.state, f.a.volatile) // A second reservation puts a's swap above b's record.
 	swap := f.a.awaitNewRecord()
 	f.now += RenewalTimeout
-	f.b.ForcePromotion("", true, f.now)
+	f.b.ForcePromotion(true, f.now)
 	_, err := f.connect(f.a, f.b)
 	require.ErrorContains(t, err, "rejoin --discard-local-writes")
 	require.Equal(t, Diverged, f.a.GetReplicaState())

@@ -128,6 +128,9 @@ func (p *Pair) ForcePromote(t *task.Task, operation admin.Operation) error {
 	if err := p.checkPeerIsDown(t, operation); err != nil {
 		return err
 	}
+	if p.machine.GetState().Record.Term == 0 {
+		return membership.ErrNoRecord
+	}
 	isServing := p.policy.Serve
 	if isServing && (p.machine.HasSession() || faultpoint.IsActive("serving-node-stores-no-promotion")) {
 		return nil // A connected peer holds this node's record.
@@ -150,7 +153,7 @@ func (p *Pair) ForcePromote(t *task.Task, operation admin.Operation) error {
 	if isServing && !p.policy.Serve {
 		return errNotServing // Nothing has ruled out another server.
 	}
-	p.machine.ForcePromotion(p.drawUUID(), isIntact, p.Now())
+	p.machine.ForcePromotion(isIntact, p.Now())
 	if err = p.awaitStored(t); err == nil {
 		err = p.awaitServing(t)
 	}
