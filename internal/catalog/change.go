@@ -208,7 +208,7 @@ func (c *Catalog) deleteByName(t *task.Task, name string) error {
 		if _, err := confirmRemovalProcedure.Call(t, connection, name); err != nil {
 			return err
 		}
-		if err := c.disconnectOnError(c.applyOnPeer(t, connection, nil)); err != nil {
+		if err := c.disconnectOnError(c.applyOnPeer(t, connection, nil, false)); err != nil {
 			return err
 		}
 	}
@@ -269,7 +269,7 @@ func (c *Catalog) commitChange(t *task.Task, next metadata.Catalog, generation m
 		return err
 	}
 	if connection := c.Owner.GetConnection(); connection.IsReady() {
-		if err := c.applyOnPeer(t, connection, nil); err != nil && connection.Err() == nil {
+		if err := c.applyOnPeer(t, connection, nil, false); err != nil && connection.Err() == nil {
 			return err
 		}
 	}

@@ -10,6 +10,10 @@ import (
 	"twindisk/internal/task"
 )
 
+// maxUnlockedApplyCount is how often one Merge lets commands change the catalog while an excluded peer applies it.
+// Each application has only the changes made during the previous one, so the next one, which holds Lock, is short.
+const maxUnlockedApplyCount = 4
+
 // The primary calls these procedures.
 var (
 	readProcedure = peer.Procedure[readRequest, replica]{Name: "catalog.read", IsLarge: true}
@@ -107,9 +111,9 @@ func (c *Catalog) Merge(t *task.Task, connection *peer.Connection, listed, isAut
 		err = c.applyMerge(t, connection, replicas, listed)
 	}
 	// A command may change the catalog while an excluded peer applies it.
-	for isCurrent := false; err == nil && !isCurrent; {
+	for applyCount, isCurrent := 0, false; err == nil && !isCurrent; applyCount++ {
 		generation := c.file.Generation
-		err = c.applyOnPeer(t, connection, &listed)
+		err = c.applyOnPeer(t, connection, &listed, !listed[c.Self.Peer()] && applyCount < maxUnlockedApplyCount)
 		isCurrent = c.file.Generation == generation
 	}
 	return err
@@ -151,15 +155,16 @@ func (c *Catalog) listCurrentVolumes() (ids []uint64) {
 }
 
 // applyOnPeer sends the current catalog, and records the identities of the peer's images, which it needs if it loses its metadata.
-func (c *Catalog) applyOnPeer(t *task.Task, connection *peer.Connection, listed *[2]bool) error {
+func (c *Catalog) applyOnPeer(t *task.Task, connection *peer.Connection, listed *[2]bool, releasesLock bool) error {
 	request := applyRequest{Catalog: c.file.Catalog, Listed: listed}
-	isPeerExcluded := listed != nil && !listed[c.Self.Peer()]
-	if isPeerExcluded {
+	if listed != nil && !listed[c.Self.Peer()] {
 		request.CurrentIDs = c.listCurrentVolumes()
+	}
+	if releasesLock {
 		c.Lock.Unlock()
 	}
 	images, err := applyProcedure.Call(t, connection, request)
-	if isPeerExcluded {
+	if releasesLock {
 		c.Lock.Lock(t)
 		err = cmp.Or(err, connection.Err())
 	}
