@@ -134,6 +134,7 @@ func TestPromotedNodeKeepsImageWithoutMetadata(t *testing.T) {
 	f := newFixture(t, 1)
 	f.a.createWithData("one")
 	f.a.loseMetadata()
+	f.a.isPromoted = true
 	require.NoError(t, f.a.start(true))
 	require.ErrorContains(t, f.merge(onlyAListed), "may be the only current copy")
 	require.Equal(t, "one", f.a.readText(getImagePath("one")))

@@ -55,7 +55,7 @@ type merger struct {
 	generation metadata.Generation
 }
 
-// mergeCatalogs returns the catalog that both nodes adopt. It has every volume of either node that no valid tombstone deletes.
+// mergeCatalogs returns the catalog that both nodes adopt. It has every volume of either node that no valid tombstone deletes, and that dropUnknownEntry admits.
 func mergeCatalogs(replicas [2]replica, term uint64) (metadata.Catalog, error) {
 	m := merger{replicas: replicas}
 	if replicas[1].Catalog.Generation.Compare(replicas[0].Catalog.Generation) > 0 {
@@ -108,12 +108,18 @@ func (m merger) mergeVolumes() metadata.Catalog {
 			}
 			continue
 		}
-		if tombstone, found := preferred.FindTombstone(entry.ID); found && tombstone.Generation.Compare(entry.Generation) > 0 {
+		switch tombstone, found := preferred.FindTombstone(entry.ID); {
+		case found && tombstone.Generation.Compare(entry.Generation) > 0:
 			if !m.isForced || !tombstone.IsUnfinished || entry.ReadySize == 0 || entry.IsImporting {
 				continue
 			}
 			// The operator has deleted an unfinished volume, and not the one that the other node has finished.
 			entry.Generation, entry.Identities[m.preferred] = m.generation, ""
+		case m.overrides && deletesContent(tombstone):
+			// The change of entry is discarded, so its generation must not undo the deletion, now or after a restore.
+			tombstone.Generation = m.generation
+			merged = merged.WithTombstone(tombstone)
+			continue
 		}
 		if tombstone, isDropped := m.dropUnknownEntry(merged, entry); isDropped {
 			merged = m.vacateImage(merged.WithTombstone(tombstone), entry)
@@ -122,6 +128,11 @@ func (m merger) mergeVolumes() metadata.Catalog {
 		}
 	}
 	return merged
+}
+
+// deletesContent reports that an operator has deleted the volume of tombstone on a node that had finished it.
+func deletesContent(tombstone metadata.Tombstone) bool {
+	return tombstone.NameDigest != 0 && !tombstone.KeepsImage
 }
 
 // vacateImage keeps the named image of dropped, which may be its only copy, from being overwritten.
@@ -177,7 +188,9 @@ func (m merger) dropUnknownEntry(merged metadata.Catalog, entry Entry) (tombston
 		return tombstone, true // No guest has seen it, and the listed node has no copy from which to resync it.
 	}
 	tombstone.KeepsImage, tombstone.NameDigest = true, metadata.DigestName(entry.Name)
-	return tombstone, m.wasDeletedWithoutTombstone(entry) || len(merged.Volumes) >= metadata.MaxVolumeCount || checkUnique(merged, entry) != nil
+	// Only a promoted node copies from an excluded one. Any other would count as lacking the volume's writes, and stop.
+	hasNoSource := m.overrides && !m.isForced && entry.ReadySize > 0
+	return tombstone, hasNoSource || m.wasDeletedWithoutTombstone(entry) || len(merged.Volumes) >= metadata.MaxVolumeCount || checkUnique(merged, entry) != nil
 }
 
 // wasDeletedWithoutTombstone reports that the preferred node has deleted entry in format 1, or has dropped its tombstone since.

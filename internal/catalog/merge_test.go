@@ -93,6 +93,7 @@ func TestSoleNodeTakesLostCatalogOnlyFromPeerThatHasEveryChange(t *testing.T) {
 		if err := f.merge(onlyAListed); hasLaterChange {
 			require.ErrorContains(t, err, "restore its metadata/catalog")
 			require.NotEmpty(t, f.a.catalog.ListProblems())
+			f.a.isPromoted = true
 			require.NoError(t, f.a.run(f.a.catalog.ForceTrust))
 			require.NoError(t, f.merge(onlyAListed))
 			require.Equal(t, "second", f.a.readText(getImagePath("second")))
@@ -103,21 +104,22 @@ func TestSoleNodeTakesLostCatalogOnlyFromPeerThatHasEveryChange(t *testing.T) {
 	}
 }
 
-// Node a stores a deletion and fails. Node b takes over, serves the volume, and loses its catalog.
+// Node b stores a deletion and fails. Node a takes over, serves the volume, and loses its catalog.
 func TestLostCatalogIsNotReplacedByUnacknowledgedDeletion(t *testing.T) {
 	f := newFixture(t, 1)
-	f.a.createWithData("kept")
-	backup := f.b.disk.TakeSnapshot()
-	f.a.createWithData("later")
-	f.b.stop()
-	require.NoError(t, f.a.delete("kept"))
+	f.b.createWithData("kept")
+	backup := f.a.disk.TakeSnapshot()
+	f.b.createWithData("later")
+	f.a.stop()
+	require.NoError(t, f.b.delete("kept"))
 	f.term++
-	f.b.restoreCatalog(backup)
-	require.NoError(t, f.b.start(true))
-	require.ErrorContains(t, f.merge(onlyBListed), "promote --force")
-	require.NoError(t, f.b.run(f.b.catalog.ForceTrust))
-	require.NoError(t, f.merge(onlyBListed))
-	f.b.requireData("kept", "later")
+	f.a.restoreCatalog(backup)
+	require.NoError(t, f.a.start(true))
+	require.ErrorContains(t, f.merge(onlyAListed), "promote --force")
+	f.a.isPromoted = true
+	require.NoError(t, f.a.run(f.a.catalog.ForceTrust))
+	require.NoError(t, f.merge(onlyAListed))
+	f.a.requireData("kept", "later")
 }
 
 func TestForcedTrustKeepsGrownSize(t *testing.T) {
@@ -161,29 +163,31 @@ func TestUnacknowledgedChangesOfExcludedNodeAreUndone(t *testing.T) {
 
 func TestForcedPromotionOfStaleNodeDeletesAndShrinksNothing(t *testing.T) {
 	f := newFixture(t, 1)
-	f.a.createWithData("grown")
-	f.b.stop()
-	f.a.createWithData("only-a", "both")
-	require.NoError(t, f.a.resize("grown", 2*volumeSize))
-	keptPath := fmt.Sprintf("%s.%016x.kept", getImagePath("both"), f.a.volumes["both"].entry.ID)
+	f.b.createWithData("grown")
 	f.a.stop()
-	f.term += 100
-	require.NoError(t, f.b.start(true))
-	f.b.createWithData("both")
-	require.NoError(t, f.a.start(false))
-	require.NoError(t, f.merge(onlyBListed))
-	require.Equal(t, "only-a", f.a.readText(f.a.volumes["only-a"].image.Path))
-	require.True(t, f.b.volumes["only-a"].isOutdated)
-	require.Equal(t, "both", f.a.readText(keptPath))
-	require.Equal(t, f.b.volumes["both"].entry, f.a.volumes["both"].entry)
-	require.EqualValues(t, 2*volumeSize, f.a.volumes["grown"].size)
-	require.EqualValues(t, volumeSize, f.b.volumes["grown"].entry.ReadySize, "node b has not initialized the added range")
+	f.b.createWithData("only-b", "both")
+	require.NoError(t, f.b.resize("grown", 2*volumeSize))
+	keptPath := fmt.Sprintf("%s.%016x.kept", getImagePath("both"), f.b.volumes["both"].entry.ID)
+	f.b.stop()
+	f.term, f.a.isPromoted = f.term+100, true
+	require.NoError(t, f.a.start(true))
+	f.a.createWithData("both")
+	require.NoError(t, f.b.start(false))
+	require.NoError(t, f.merge(onlyAListed))
+	require.Equal(t, "only-b", f.b.readText(f.b.volumes["only-b"].image.Path))
+	require.True(t, f.a.volumes["only-b"].isOutdated)
+	require.Equal(t, "both", f.b.readText(keptPath))
+	require.Equal(t, f.a.volumes["both"].entry, f.b.volumes["both"].entry)
+	require.EqualValues(t, 2*volumeSize, f.b.volumes["grown"].size)
+	require.EqualValues(t, volumeSize, f.a.volumes["grown"].entry.ReadySize, "node a has not initialized the added range")
 }
 
 func TestVolumeThatFormat1DeletedDoesNotReturn(t *testing.T) {
 	stale := metadata.Catalog{IsMigrated: true}.With(Entry{ID: 1, VolumeSpec: newSpec("vm00"), ReadySize: volumeSize})
 	for _, isMigrated := range []bool{true, false} {
-		merged, err := mergeCatalogs([2]replica{{Catalog: metadata.Catalog{IsMigrated: isMigrated}, IsTrusted: true, isListed: true}, {Catalog: stale, IsTrusted: true}}, 2)
+		merged, err := mergeCatalogs([2]replica{
+			{Catalog: metadata.Catalog{IsMigrated: isMigrated}, IsTrusted: true, isListed: true, isPromoted: !isMigrated}, {Catalog: stale, IsTrusted: true},
+		}, 2)
 		require.NoError(t, err)
 		tombstone, _ := merged.FindTombstone(1)
 		require.Equal(t, isMigrated, tombstone.KeepsImage)
