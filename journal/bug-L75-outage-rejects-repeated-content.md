@@ -16,4 +16,5 @@ version that no log lists. Both histories leave the same images and logs. Only a
 
 **Tests.** `TestDecideOnRepeatedContent`. The case "An older version is no unlisted write" had the evidence of this bug, and now applies to a power loss of one node.
 `TestRandomFaultsWithRepeatedContent` lets guests repeat contents and write zeros. It has found no fault. With the decisive conditions of this fix, L85's and L108's undone,
-3,000 of its seeds still passed, so only the directed cases guard those three.
+3,000 of its seeds still passed, so only the directed cases guarded those three.
+`TestRandomRepeatedContentBeforePowerLoss` now fails without L108's condition. It does not catch the other two. By reading, their histories need a write in an image whose record is lost, which since L68 takes a damaged log.

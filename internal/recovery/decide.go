@@ -58,6 +58,8 @@ type Decision struct {
 	// NeedsFallback is set likewise. It marks a copy that is good unless the unreadable one holds a later, unflushed write,
 	// or that awaits an unreadable one with an unconfirmed checksum.
 	NeedsFallback [2]bool
+	// HasTornFallback means that the copy with NeedsFallback is not good, but may be torn. Its fallback is the returned checksum.
+	HasTornFallback bool
 }
 
 // Block is the input of Decide.
@@ -79,6 +81,7 @@ func Decide(b *Block) (Decision, checksum.Sum) {
 	if b.mayHaveLegacySums() {
 		b.translatePeerLegacySums()
 	}
+	b.undoRejections(&fallbacks)
 	decision, sum, isUnshared := b.decideUnsharedWrite(fallbacks)
 	if isUnshared && decision.Action == Retry {
 		return decision, sum // The rejection is stored, and the unreadable copy lacks no write.

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"slices"
+
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
@@ -8,6 +10,7 @@ import (
 
 // This file handles a good copy that was rejected because the unreadable one might hold a later, unflushed write.
 // Its table has the checksum of that write, so its reads fail. Its own checksum, the fallback, is a version at FallbackPosition.
+// A torn copy has no checksum that may stand without a report, so its fallback repeats the one in its table.
 
 // FallbackPosition precedes every write.
 const FallbackPosition = 0
@@ -23,6 +26,32 @@ func (e *Evidence) extractFallback() checksum.Sum {
 		return checksum.Unknown
 	}
 	return fallback
+}
+
+// undoRejections restores the evidence from before a rejection, if the other node's log ends with the awaited write and its copy lacks that.
+// No guest has read or written the block since, so that log counts even if its node was excluded meanwhile. fallbacks is indexed by Side.
+func (b *Block) undoRejections(fallbacks *[2]checksum.Sum) {
+	for _, side := range bothSides {
+		own, other := b.getSides(side)
+		if b.IsAlone || fallbacks[side] == checksum.Unknown || !other.listsMissingWrite(own.Stored) {
+			continue
+		}
+		isTorn := fallbacks[side] == own.Stored && !own.IsUnreadable
+		if !isTorn && (!own.holds(fallbacks[side]) || !other.Knows(own.Actual)) {
+			continue
+		}
+		other.IsListed, own.HasServedAlone = true, false
+		if !other.IsUnreadable {
+			own.Stored, own.Versions, own.Sets = other.Stored, slices.Clone(other.Versions), own.Sets&^blockset.Rejected
+			fallbacks[side] = checksum.Unknown
+		}
+	}
+}
+
+// listsMissingWrite reports that the node's own table and log end with an Uncertain write that has sum, and that its copy is not known to hold it.
+func (e *Evidence) listsMissingWrite(sum checksum.Sum) bool {
+	hasOwnLog := !e.IsDiverged && !e.Sets.Has(blockset.Defects|blockset.Rejected) && e.Stored != checksum.Unknown
+	return hasOwnLog && e.hasUncertainWrite() && e.getNewestSum() == sum && !e.holds(sum)
 }
 
 // reviseForFallbacks lets a copy that matches its fallback stand, once the other copy is known to lack the write with sum too. fallbacks is indexed by Side.

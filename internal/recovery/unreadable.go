@@ -52,6 +52,9 @@ func (b *Block) markLackingSides(decision *Decision, sum checksum.Sum) checksum.
 			})
 			decision.MayLackWrite[side], decision.HasMissedWrite[side], sum = true, true, write.Sum
 			decision.NeedsFallback[side] = !b.mayLackWrite(side, rank) && !erasesOtherWrite
+		} else if write, isFound := b.findUnreadableWrite(side, uint64(required.Position)+1, side.GetOpposite()); isFound && b.mayStandAsTorn(side, required) {
+			decision.MayLackWrite[side], decision.HasMissedWrite[side], sum = true, true, write.Sum
+			decision.NeedsFallback[side], decision.HasTornFallback = true, true
 		} else if claim.Sum != required.Sum && claim.Position <= required.Position {
 			decision.MayLackWrite[side] = claim.Sum != checksum.Unknown || own.mayHaveLostWrite()
 		} else if claim.Position < required.Position && rank == 0 && !own.IsUnreadable && own.hasUncertainWrite() {
@@ -60,6 +63,11 @@ func (b *Block) markLackingSides(decision *Decision, sum checksum.Sum) checksum.
 		}
 	}
 	return sum
+}
+
+// mayStandAsTorn reports that the copy of side is not good, and that its node would accept it as a torn write once it is alone.
+func (b *Block) mayStandAsTorn(side Side, required Version) bool {
+	return !b.Sides[side].hasReadError() && b.rankContent(side, required) == 0 && b.mayHoldTornWrite(side, required)
 }
 
 // hasMissedWrite reports that a missed or interrupted write explains why the copy of side lacks the content with sum, which the other side may hold.

@@ -87,6 +87,7 @@ func (r *reconciliation) checkUnreadableTargets(runs []plannedRun) error {
 
 func (r *reconciliation) planBlock(index int) plan {
 	b, awaitsMerge := r.collectEvidence(index)
+	isRejected := [2]bool{b.Sides[recovery.Local].Sets.Has(blockset.Rejected), b.Sides[recovery.Peer].Sets.Has(blockset.Rejected)} // Decide changes b.
 	decision, sum := recovery.Decide(&b)
 	if r.isOriginUnconfirmed(index) && (decision.Action == recovery.Overwrite || decision.Action == recovery.Keep) {
 		decision = recovery.Decision{Action: recovery.Retry}
@@ -111,7 +112,7 @@ func (r *reconciliation) planBlock(index int) plan {
 			// Once the resync has finished, this node counts as in sync, and must not serve an old copy after a failover.
 			result.needsSums[side] = r.job.IsLastAttempt && needsRejection(&b, recovery.Side(side), decision, sum)
 		default:
-			result.needsSums[side] = r.copies[side][index].Stored != sum || e.IsStoredLegacy && !b.IsAlone || e.Sets.Has(blockset.Rejected) != (decision.Action == recovery.Reject)
+			result.needsSums[side] = r.copies[side][index].Stored != sum || e.IsStoredLegacy && !b.IsAlone || isRejected[side] != (decision.Action == recovery.Reject)
 		}
 	}
 	return result

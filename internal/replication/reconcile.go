@@ -371,7 +371,9 @@ func (r *reconciliation) storeFallbacks(t *task.Task, p plan, blocks rangeset.Ra
 		return nil
 	}
 	for index, found := range r.getCopies(recovery.Side(side), blocks) {
-		r.getSums(blocks)[index] = found.Actual
+		if !p.HasTornFallback {
+			r.getSums(blocks)[index] = found.Actual
+		}
 	}
 	return r.write(t, recovery.Side(side), wire.Header{Type: wire.SetSums, Blocks: blocks, Flags: wire.Postpones | wire.FUA}, 0, nil)
 }
