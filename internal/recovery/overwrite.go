@@ -58,8 +58,8 @@ func (e *Evidence) isExplainedByWrite(good *Evidence) bool {
 	}
 	switch isOutdated := e.Sets.Has(blockset.Outdated); {
 	case e.hasErasedSum():
-		isInitialization := last.Sum == checksum.Zero && e.Sets.Has(blockset.Unresolved) // A power loss may have undone the first zeroing.
-		return e.Actual == last.Sum || isInitialization                                  // Otherwise a failed sync has lost a completed write.
+		// A power loss may have undone a write to a block that had no checksum yet. Otherwise a failed sync has lost a completed write.
+		return e.Actual == last.Sum || e.Sets.Has(blockset.Unresolved)
 	case e.hasOpenWrite() && !isOutdated:
 		return true
 	case !good.Sets.Has(blockset.Dirty) || !good.IsAuthority():
