@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
@@ -23,6 +24,8 @@ type checksumFaults struct {
 	// lostPaths holds the files of which both twins may lack a page.
 	lostPaths    []string
 	hadReadError bool
+	// readFailedAt holds the time of the latest failed read of each file.
+	readFailedAt map[string]time.Duration
 }
 
 func isChecksumFile(path string) bool { return strings.Contains(path, ".checksums") }
@@ -31,8 +34,11 @@ func isChecksumFile(path string) bool { return strings.Contains(path, ".checksum
 func (o *oracle) observeChecksumFile(id membership.Node, path string, op *store.Op) {
 	faults := &o.nodes[id].checksums
 	switch {
-	case op.Kind == store.Read:
-		faults.hadReadError = faults.hadReadError || op.Err != nil
+	case op.Kind == store.Read && op.Err != nil:
+		if faults.readFailedAt == nil {
+			faults.readFailedAt = map[string]time.Duration{}
+		}
+		faults.hadReadError, faults.readFailedAt[path] = true, o.g.Now()
 	case op.Err != nil:
 		o.noteInterruptedChecksumWrites(id, path)
 	case op.Kind == store.Write && !slices.Contains(faults.unsyncedPaths, path):
@@ -78,6 +84,14 @@ func (o *oracle) isFileOfVolume(path, volume string) bool {
 
 func (o *oracle) hasLostChecksums(id membership.Node, volume string) bool {
 	return slices.ContainsFunc(o.nodes[id].checksums.lostPaths, func(path string) bool { return o.isFileOfVolume(path, volume) })
+}
+
+// hasUnreadableChecksums reports that reads of both checksum files of volume have failed on id from since on.
+func (o *oracle) hasUnreadableChecksums(id membership.Node, volume string, since time.Duration) bool {
+	failedAt := o.nodes[id].checksums.readFailedAt
+	return slices.ContainsFunc(slices.Collect(maps.Keys(failedAt)), func(path string) bool {
+		return o.isFileOfVolume(path, volume) && min(failedAt[path], failedAt[getTwinPath(path)]) >= since
+	})
 }
 
 // mayLackChecksums reports that a listed node has lost the checksums of volume, and that no other listed node has kept its own.

@@ -326,7 +326,9 @@ func (o *oracle) hasFailedRead(id membership.Node, b *blockState, since time.Dur
 // if that node's copy may be bad, and the peer's was not available.
 func (o *oracle) mayFailRead(id membership.Node, b *blockState, startedAt time.Duration) bool {
 	peer := id.Peer()
-	isPeerAvailable := !o.g.isExcluded(peer) && o.g.swappedAt < startedAt && o.isHealthySince(peer, startedAt) &&
+	// A peer that has lost its metadata supplies only bytes, which need this node's checksum.
+	isPeerUnproven := o.hasLostMetadataOf(peer, b.volume) && o.hasUnreadableChecksums(id, b.volume, startedAt)
+	isPeerAvailable := !isPeerUnproven && !o.g.isExcluded(peer) && o.g.swappedAt < startedAt && o.isHealthySince(peer, startedAt) &&
 		o.isIntact(peer, b) && !o.hasFailedRead(peer, b, startedAt)
 	// Only the listed peer can decide a torn block, or one whose metadata is lost.
 	needsPeer := !o.g.record.Degraded && (!o.isIntact(id, b) || o.nodes[id].hasLostMetadata)
