@@ -17,6 +17,9 @@ import (
 	"twindisk/internal/pki"
 )
 
+// silenceCheckInterval is how often CheckSilence confirms that the witness could store a report.
+const silenceCheckInterval = time.Second
+
 // Operator is a connection to the witness with credentials for the whole fleet.
 type Operator struct {
 	pool *memberPool
@@ -129,32 +132,46 @@ func (o *Operator) RemovePair(ctx context.Context, pair string) (wasKnown bool, 
 	return response.Put().PrevKv != nil, nil
 }
 
-// CheckSilence fails if a node of pair publishes its status within period. It compares
-// revisions, because a summary's time also looks old if the node's clock is wrong.
+// CheckSilence fails if a node of pair publishes its status within period, or if the witness is full or unavailable meanwhile.
+// It compares revisions, because a summary's time also looks old if the node's clock is wrong.
 func (o *Operator) CheckSilence(ctx context.Context, pair string, period time.Duration) error {
 	if err := pki.ValidatePairName(pair); err != nil {
 		return err
 	}
+	before, err := o.pool.read(ctx, clientv3.OpGet(IncarnationKey))
+	if err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(period); ; {
+		isLastCheck := !time.Now().Before(deadline)
+		if err := o.checkNoReportSince(ctx, pair, before.Get().Header.Revision); err != nil || isLastCheck {
+			return err
+		}
+		select {
+		case <-time.After(min(silenceCheckInterval, time.Until(deadline))):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// checkNoReportSince fails if a node of pair has published its status after revision, or could not publish it now.
+func (o *Operator) checkNoReportSince(ctx context.Context, pair string, revision int64) error {
 	prefix := formatPairPrefix(pair) + statusPrefix
-	before, err := o.pool.read(ctx, clientv3.OpGet(prefix, clientv3.WithPrefix()))
+	response, err := o.pool.read(ctx, clientv3.OpGet(prefix, clientv3.WithPrefix()))
 	if err != nil {
 		return err
 	}
-	select {
-	case <-time.After(period):
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	after, err := o.pool.read(ctx, clientv3.OpGet(prefix, clientv3.WithPrefix()))
-	if err != nil {
-		return err
-	}
-	for _, stored := range after.Get().Kvs {
-		if stored.ModRevision > before.Get().Header.Revision {
+	for _, stored := range response.Get().Kvs {
+		if stored.ModRevision > revision {
 			return fmt.Errorf("node %s of pair %q still reports to the witness: stop it first", strings.TrimPrefix(string(stored.Key), prefix), pair)
 		}
 	}
-	return nil
+	isFull, err := o.IsFull(ctx)
+	if isFull {
+		return fmt.Errorf("cannot check that pair %q is stopped, because the witness's database is full and stores no report: run `twindisk fleet reclaim-space` first", pair)
+	}
+	return err
 }
 
 // ReplaceMember removes the member with the given peer address and adds a new one

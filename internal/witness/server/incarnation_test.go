@@ -21,16 +21,22 @@ import (
 	"twindisk/internal/witness/server"
 )
 
-// putAsOperator stores value under key, as only etcdctl could.
-func (w *testWitness) putAsOperator(key, value string) {
+// connectAsOperator returns a connection to the first member, which the caller closes.
+func (w *testWitness) connectAsOperator() *grpc.ClientConn {
 	settings, err := config.LoadFleet(w.fleet.OperatorConfigPath())
 	require.NoError(w, err)
 	tlsConfig, err := pki.NewClientConfig(settings.Witness.TLS)
 	require.NoError(w, err)
 	connection, err := grpc.NewClient(settings.Witness.Endpoints[0], grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)))
 	require.NoError(w, err)
+	return connection
+}
+
+// putAsOperator stores value under key, as only etcdctl could.
+func (w *testWitness) putAsOperator(key, value string) {
+	connection := w.connectAsOperator()
 	defer connection.Close()
-	_, err = pb.NewKVClient(connection).Put(w.Context(), &pb.PutRequest{Key: []byte(key), Value: []byte(value)}, grpc.WaitForReady(true))
+	_, err := pb.NewKVClient(connection).Put(w.Context(), &pb.PutRequest{Key: []byte(key), Value: []byte(value)}, grpc.WaitForReady(true))
 	require.NoError(w, err)
 }
 
