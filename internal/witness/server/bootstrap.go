@@ -1,9 +1,12 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
 	"time"
 
@@ -16,58 +19,79 @@ import (
 // memberListPath is where etcd lists its members on the peer port.
 const memberListPath = "/members"
 
-// chooseClusterState decides how a member with an empty data directory starts.
+// bootstrapAnswer is what another member tells one with an empty data directory.
+type bootstrapAnswer struct {
+	// members is empty unless the member has started etcd.
+	members []membership.Member
+	token   string
+}
+
+// prepareFirstStart completes etcdConfig for a member with an empty data directory.
 // It waits for an answer from every other member: a member that lost its disk
 // must not vote again under its old identity, and only the others can tell that
 // case from a first start. Meanwhile port answers them with an empty member list.
-func chooseClusterState(ctx context.Context, settings *config.Witness, port *peerPort) (string, error) {
+func prepareFirstStart(ctx context.Context, settings *config.Witness, port *peerPort, identity *clusterIdentity, etcdConfig *embed.Config) error {
 	own := settings.GetOwnMember()
-	state := embed.ClusterStateFlagNew
+	var answers []bootstrapAnswer
 	for _, other := range settings.Members {
 		if other == own {
 			continue
 		}
-		members, err := waitForMemberList(ctx, port, other)
+		answer, err := waitForBootstrapAnswer(ctx, port, other)
 		if err != nil {
-			return "", err
+			return err
 		}
-		for _, member := range members {
+		answers = append(answers, answer)
+		for _, member := range answer.members {
 			if !slices.Contains(member.PeerURLs, "https://"+own.PeerAddress) {
 				continue
 			}
 			if len(member.ClientURLs) > 0 {
-				return "", fmt.Errorf("data_directory %s is empty, but member %q has run before: run `twindisk fleet replace-member %s`, then start it again",
+				return fmt.Errorf("data_directory %s is empty, but member %q has run before: run `twindisk fleet replace-member %s`, then start it again",
 					settings.DataDirectory, own.Name, own.PeerAddress)
 			}
 			// Only a member added to a running cluster has no name yet.
 			if member.Name == "" {
-				state = embed.ClusterStateFlagExisting
+				etcdConfig.ClusterState = embed.ClusterStateFlagExisting
 			}
 		}
 	}
-	return state, nil
+	token, err := identity.chooseToken(answers)
+	if err != nil {
+		return fmt.Errorf("use data_directory: %w", err)
+	}
+	etcdConfig.InitialClusterToken = cmp.Or(token, etcdConfig.InitialClusterToken)
+	return nil
 }
 
-func waitForMemberList(ctx context.Context, port *peerPort, other config.Member) ([]membership.Member, error) {
+func waitForBootstrapAnswer(ctx context.Context, port *peerPort, other config.Member) (bootstrapAnswer, error) {
 	for attempt := 0; ; attempt++ {
-		members, err := fetchMemberList(ctx, port, other.PeerAddress)
+		answer, err := fetchBootstrapAnswer(ctx, port, other.PeerAddress)
 		if err == nil {
-			return members, nil
+			return answer, nil
 		}
 		if attempt%50 == 0 {
 			slog.Info("the first start waits for every other witness member", "member", other.Name, "error", err)
 		}
 		if err := waitForRetry(ctx); err != nil {
-			return nil, err
+			return answer, err
 		}
 	}
 }
 
-func fetchMemberList(ctx context.Context, port *peerPort, peerAddress string) (members []membership.Member, err error) {
+// fetchBootstrapAnswer reads the token last, so that it is final if the member has started etcd.
+func fetchBootstrapAnswer(ctx context.Context, port *peerPort, peerAddress string) (answer bootstrapAnswer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	err = port.callMember(ctx, peerAddress, memberListPath, nil, &members)
-	return members, err
+	if err := port.callMember(ctx, peerAddress, memberListPath, nil, &answer.members); err != nil {
+		return answer, err
+	}
+	err = port.callMember(ctx, peerAddress, clusterTokenPath, nil, &answer.token)
+	// A member of an earlier release lacks the path, and answers like etcd, or refuses it until etcd has started.
+	if errors.Is(err, statusError(http.StatusNotFound)) || errors.Is(err, statusError(http.StatusServiceUnavailable)) {
+		return answer, nil
+	}
+	return answer, err
 }
 
 func waitForRetry(ctx context.Context) error {

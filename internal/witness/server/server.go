@@ -77,9 +77,13 @@ func serve(ctx context.Context, settings *config.Witness) (err error) {
 	}
 	defer unmapRegion()
 	requestGate.incarnation = newIncarnation(settings, port, region)
+	identity, err := newClusterIdentity(settings, port, etcdConfig.Dir)
+	if err != nil {
+		return fmt.Errorf("use data_directory: %w", err)
+	}
 	go servePort()
 	if isEmpty {
-		if etcdConfig.ClusterState, err = chooseClusterState(ctx, settings, port); err != nil {
+		if err := prepareFirstStart(ctx, settings, port, identity, etcdConfig); err != nil {
 			return err
 		}
 	}
@@ -100,21 +104,16 @@ func serve(ctx context.Context, settings *config.Witness) (err error) {
 		}
 		etcd.Close()
 	}()
+	if err := identity.waitUntilReady(ctx, etcd.Server); err != nil {
+		return err
+	}
 	return runMember(ctx, settings, etcd, requestGate)
 }
 
 var errStopped = errors.New("etcd stopped; if this member was replaced, empty its data_directory")
 
-// runMember opens requestGate once etcd is ready, and maintains the incarnation ID until ctx ends.
+// runMember opens requestGate for the ready etcd, and maintains the incarnation ID until ctx ends.
 func runMember(ctx context.Context, settings *config.Witness, etcd *embed.Etcd, requestGate *gate) error {
-	select {
-	case <-etcd.Server.ReadyNotify():
-	case <-etcd.Server.StopNotify():
-		return errStopped
-	case <-ctx.Done():
-		return nil
-	}
-
 	client := v3client.New(etcd.Server)
 	defer client.Close()
 	authStore := etcd.Server.AuthStore()
