@@ -181,7 +181,7 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content r
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(check.decideCreate(entry), c.checkReturningSpace(t, entry, image)); err != nil {
+	if err := cmp.Or(check.decideCreate(entry), c.checkReturningSpace(entry, image)); err != nil {
 		return nil, fmt.Errorf("volume %s: %w", entry.Name, err)
 	}
 	if entry.ReadySize > 0 && c.mayHoldOwnWrites(entry, check) {

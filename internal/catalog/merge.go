@@ -19,6 +19,8 @@ type replica struct {
 	MinGeneration metadata.Generation `json:"min_generation"`
 	// ImageOwners holds, by the ID of a volume that the node lacks, the name of the node's volume whose image is at that volume's path.
 	ImageOwners map[uint64]string `json:"image_owners,omitempty"`
+	// AllocatedBytes is the node's result of measureImages, if its peer is promoted.
+	AllocatedBytes map[uint64]int64 `json:"allocated_bytes,omitempty"`
 	// isListed means that the witness record lists the node, so it has stored every change that a command has acknowledged.
 	isListed bool
 	// hasDefect means that the node's disk may be an earlier state of itself, although it is listed.

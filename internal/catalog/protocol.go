@@ -27,6 +27,8 @@ var (
 type readRequest struct {
 	// NamedVolumes holds the primary's volumes that have a named image on the secondary.
 	NamedVolumes []Entry `json:"named_volumes,omitempty"`
+	// IsPromoted means that volumes may return to the primary, which then needs replica.AllocatedBytes.
+	IsPromoted bool `json:"is_promoted,omitzero"`
 }
 
 type applyRequest struct {
@@ -47,7 +49,13 @@ type imageState struct {
 
 func (c *Catalog) registerHandlers() {
 	interruptNotification.Handle(c.Registry, func(*peer.Connection, peer.Empty) { c.interruptionCount++ })
-	handleWithLock(c, readProcedure, func(t *task.Task, request readRequest) (replica, error) { return c.getReplica(t, request.NamedVolumes) })
+	handleWithLock(c, readProcedure, func(t *task.Task, request readRequest) (replica, error) {
+		own, err := c.getReplica(t, request.NamedVolumes)
+		if request.IsPromoted {
+			own.AllocatedBytes = c.measureImages(t)
+		}
+		return own, err
+	})
 	handleWithLock(c, checkSpaceProcedure, func(t *task.Task, entry Entry) (peer.Empty, error) { return peer.Empty{}, c.checkSpace(t, entry) })
 	handleWithLock(c, confirmRemovalProcedure, func(_ *task.Task, name string) (peer.Empty, error) { c.confirmRemoval(name); return peer.Empty{}, nil })
 	handleWithLock(c, applyProcedure, func(t *task.Task, request applyRequest) (map[uint64]imageState, error) {
@@ -87,7 +95,7 @@ func listNamedVolumes(catalog metadata.Catalog, node membership.Node) []Entry {
 // witness record lists, and isAuthority which of those have no known defect.
 // When it returns nil, both nodes have opened the same volumes, with the same sizes. It releases Lock while an excluded peer opens its images, which can take hours.
 func (c *Catalog) Merge(t *task.Task, connection *peer.Connection, listed, isAuthority [2]bool) error {
-	remote, err := readProcedure.Call(t, connection, readRequest{NamedVolumes: listNamedVolumes(c.file.Catalog, c.Self.Peer())})
+	remote, err := readProcedure.Call(t, connection, readRequest{NamedVolumes: listNamedVolumes(c.file.Catalog, c.Self.Peer()), IsPromoted: c.Owner.IsPromoted()})
 	if err == nil {
 		err = remote.Catalog.Validate()
 	}
@@ -124,6 +132,7 @@ func (c *Catalog) applyMerge(t *task.Task, connection *peer.Connection, replicas
 	if err != nil {
 		return err
 	}
+	c.returningSpaceErr = c.checkReturningVolumes(t, merged, replicas[c.Self.Peer()].AllocatedBytes)
 	return connection.Run(t, func(t *task.Task) error { return c.applyRequest(t, applyRequest{Catalog: merged, Listed: &listed}) })
 }
 

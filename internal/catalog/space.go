@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"twindisk/internal/admin"
+	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
 	replicas "twindisk/internal/replica"
 	"twindisk/internal/task"
@@ -65,17 +66,54 @@ func (c *Catalog) checkSpace(t *task.Task, entry Entry) error {
 	return nil
 }
 
-// checkReturningSpace refuses a thick volume that would fill the disk of a node that serves alone.
-func (c *Catalog) checkReturningSpace(t *task.Task, entry Entry, image Image) error {
-	if !c.isSoleReplica || entry.Provisioning != admin.Thick || image.exists || image.IsNamed || c.HasVolume(entry.ID) {
+// measureImages returns, by volume ID, the allocated bytes of this node's image files. An image that cannot be examined counts as 0.
+func (c *Catalog) measureImages(t *task.Task) map[uint64]int64 {
+	allocatedBytes := map[uint64]int64{}
+	for id, image := range c.locateImages(t, c.file.Catalog) {
+		allocatedBytes[id] = image.AllocatedBytes
+	}
+	return allocatedBytes
+}
+
+// sumReturningBytes returns the space for the volumes of merged that this node has yet to create in its data directory.
+// peerAllocatedBytes is the result of the peer's measureImages.
+func (c *Catalog) sumReturningBytes(t *task.Task, merged metadata.Catalog, peerAllocatedBytes map[uint64]int64) (requiredBytes int64) {
+	for _, entry := range merged.Volumes {
+		if c.HasVolume(entry.ID) || entry.Paths[c.Self] != "" {
+			continue
+		}
+		if _, err := c.statFile(t, c.getConfiguredPath(entry)); err == nil {
+			continue
+		}
+		imageBytes := entry.Size
+		if entry.Provisioning != admin.Thick {
+			imageBytes = min(imageBytes, peerAllocatedBytes[entry.ID])
+		}
+		requiredBytes += imageBytes + replicas.GetMaxMetadataBytes(entry.Size)
+	}
+	return requiredBytes
+}
+
+// checkReturningVolumes returns an error unless the volumes that only the peer has fit together, since the resync allocates a sparse one only later.
+func (c *Catalog) checkReturningVolumes(t *task.Task, merged metadata.Catalog, peerAllocatedBytes map[uint64]int64) error {
+	requiredBytes := c.sumReturningBytes(t, merged, peerAllocatedBytes)
+	if requiredBytes == 0 {
 		return nil
 	}
 	usableBytes, err := c.GetUsableBytes(t, c.VolumeDirectory)
-	if requiredBytes := entry.Size + replicas.GetMaxMetadataBytes(entry.Size); err == nil && requiredBytes > usableBytes {
-		err = fmt.Errorf("it needs %s in %s on node %s, which can spare %s: free space, or discard the only copy, on node %s, with `twindisk volume delete %s`",
-			humanize.IBytes(uint64(requiredBytes)), c.VolumeDirectory, c.Self, humanize.IBytes(uint64(usableBytes)), c.Self.Peer(), entry.Name)
+	if err == nil && requiredBytes > usableBytes {
+		err = fmt.Errorf("the returning volumes need %s in %s on node %s, which can spare %s",
+			humanize.IBytes(uint64(requiredBytes)), c.VolumeDirectory, c.Self, humanize.IBytes(uint64(usableBytes)))
 	}
 	return err
+}
+
+// checkReturningSpace refuses a volume that would help to fill the disk of a node that serves alone.
+func (c *Catalog) checkReturningSpace(entry Entry, image Image) error {
+	if c.returningSpaceErr == nil || !c.isSoleReplica || image.exists || image.IsNamed || c.HasVolume(entry.ID) {
+		return nil
+	}
+	return fmt.Errorf("%w: free space, or discard the only copy, on node %s, with `twindisk volume delete %s`", c.returningSpaceErr, c.Self.Peer(), entry.Name)
 }
 
 // GetUsableBytes returns the space that images may allocate in the file system of path. It needs no lock.
