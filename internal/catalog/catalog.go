@@ -7,6 +7,7 @@
 //	converge.go   create and resize local volumes
 //	growth.go     keep a growth from erasing data, and a stale catalog from undoing one
 //	deletion.go   delete local volumes
+//	unlisted_deletion.go find the files of a deleted volume whose creation was interrupted
 //	image.go      find each image by its identity, and refuse a foreign one
 //	medium.go     refuse another disk that has an image's identity
 //	origin.go     notice that an adoption has lost its image
@@ -33,6 +34,7 @@ import (
 	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
 	replicas "twindisk/internal/replica"
+	"twindisk/internal/statefile"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
 )
@@ -85,6 +87,8 @@ type Owner interface {
 	OpenFiles(t *task.Task, entry Entry, image Image) (volume Volume, imageSize int64, err error)
 	// ListMetadataPaths returns every metadata file that the volume with id can have.
 	ListMetadataPaths(id uint64) []string
+	// ReadImageLocation returns the image and the size that the state file of the closed volume with id records.
+	ReadImageLocation(t *task.Task, id uint64) (_ statefile.ImageLocation, sizeBytes int64, err error)
 	// StoreSuperblock returns once the result of GetReference is durable.
 	StoreSuperblock(t *task.Task) error
 	GetTerm() uint64

@@ -28,6 +28,9 @@ func (c *Catalog) deleteVolumes(t *task.Task, target metadata.Catalog) error {
 		if !found {
 			entry, found = c.abandoned[tombstone.ID]
 		}
+		if !found {
+			entry, found = c.findInterruptedCreation(t, tombstone)
+		}
 		c.file.Catalog, c.isStoreDue = c.file.WithTombstone(tombstone), true
 		if found {
 			delete(c.abandoned, entry.ID)
