@@ -8,8 +8,10 @@
 
 **Fix.** A node that serves alone checks the space first, and `status` names the volume. `volume delete` there accepts any returning volume that the node has refused.
 
-**What remains.** The data of a returning sparse volume can still fill the disk. That volume is listed, and can be deleted.
+**Second fix.** The data of a returning sparse volume could still fill the disk, and fail another volume's writes. The peer now reports what its images have allocated, and the promoted node refuses the returning volumes unless they fit together.
 
-**Test.** `TestRefusedReturningVolumeCanBeDeleted`.
+**Cost.** The pair has one copy until the operator frees space or deletes such a volume. The peer's allocation counts in full, even where it holds zeros.
 
-**Expected failure.** `S68-returning-sparse-volume-fills-disk.py` returns 320 MiB to a node with 256 MiB, and another volume's write gets ENOSPC. With enough space it succeeds.
+**What remains.** Guests can use the space up between the check and the copy. A volume on a device of the peer counts as empty, unless it is thick. Commands wait while a thick volume is allocated.
+
+**Tests.** `TestRefusedReturningVolumeCanBeDeleted` and `TestReturningSparseVolumesMustFitTogether`. The former expected failure waits for a finished resync or a full disk, and now gets neither. A copy that also accepts the refusal passes, and the pair is in sync after the deletion.
