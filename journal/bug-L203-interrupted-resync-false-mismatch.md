@@ -7,8 +7,8 @@
 **Cause.** An uncertain write over a block without a checksum counted as the trace of a failed sync, which erases the checksum. But a block of an added range has none until its first write is synced.
 Only a lost zeroing was excused, and b had missed the zeroing, so its first write was the resync's copy.
 
-**Fix.** In a region that was marked at a power loss, that loss explains any uncertain write, as it already does where the table has a checksum. This replaces the special case for zeros. The overwritten bytes are saved as before.
+**Fix.** That of [L205](bug-L205-growth-fills-quarantine.md): the added blocks are `uninitialized` until their first write is synced, and such a copy is replaced without a report.
 
-**Cost.** A write that a failed sync has dropped is copied without a report if the node also loses power, or is rolled back, before the resync. The failed sync is still logged and counted.
+**First attempt.** A power loss explained any uncertain write in a marked region. That also excused a write which a failed sync had dropped before the power loss, so it was undone.
 
-**Tests.** The two cases after "The first zeroing of a used device may be lost with the power" in `decisions.txt`.
+**Tests.** The two cases after "The first zeroing of a used device may be lost with the power" in `decisions.txt`, and `testdata/growth.txt`.

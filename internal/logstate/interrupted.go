@@ -78,7 +78,10 @@ func (s *State) onlyRestoresSums(r *record) bool {
 
 // handleSyncFailure takes the unsynced writes out of the table, in which they have replaced the checksums of the synced content.
 func (s *State) handleSyncFailure() {
-	s.retainUnsynced(func(r *record) { s.Table.Fill(int64(r.first), int64(r.count), checksum.Unknown) })
+	s.retainUnsynced(func(r *record) {
+		s.Table.Fill(int64(r.first), int64(r.count), checksum.Unknown)
+		s.markInitialized(r.getBlocks()) // A replay has not stored the checksums of r.
+	})
 }
 
 func (s *State) handleReboot() {

@@ -25,6 +25,8 @@ func (s *State) Describe(blocks rangeset.Range, stored []checksum.Sum, copies []
 			found.Sets = s.Sets.Find(rangeset.Range{First: index, Count: 1})
 		}
 		found.Stored, found.MayHaveLegacySums = stored[offset], s.LegacySums.Contains(index)
+		// The table's files may have writes that followed the snapshot of the set.
+		found.IsUninitialized = found.Stored == checksum.Unknown && s.Uninitialized.Contains(index)
 		if found.Sets == blockset.Unresolved && found.Actual != found.Stored && s.OverlapsUnsynced(rangeset.Range{First: index, Count: 1}) {
 			found.Sets = 0 // A completed write has replaced any unlisted one.
 		}

@@ -71,7 +71,9 @@ type State struct {
 	LegacySums rangeset.Set
 	// UnconfirmedSums holds the blocks that format 1 may have written after it stored their checksums.
 	UnconfirmedSums rangeset.Set
-	WriteSamples    WriteSamples
+	// Uninitialized holds the blocks that a growth has added, and that have had no checksum since.
+	Uninitialized rangeset.Set
+	WriteSamples  WriteSamples
 
 	versions versionIndex
 	recordQueue
@@ -121,9 +123,13 @@ func (s *State) Apply(entry *writelog.Entry) {
 		s.IsConnected = s.IsConnected || !faultpoint.IsActive("late-disconnect-hides-connection")
 	case writelog.Mark:
 		s.Sets.Add(blockset.Kinds(entry.Flags), entry.Blocks)
+		if blockset.Kinds(entry.Flags).Has(blockset.Restored) {
+			s.markInitialized(entry.Blocks) // The image may hold writes that the metadata does not list.
+		}
 	case writelog.Hole:
 		s.Table.FillUnknown(entry.Blocks.First, entry.Blocks.Count)
 		s.confirmSums(entry.Blocks)
+		s.markInitialized(entry.Blocks)
 	case writelog.Unresolve:
 		s.clearDefects()
 	case writelog.Connected:
@@ -220,6 +226,7 @@ func (s *State) storeSums(r *record) {
 	write := s.getEntry(r)
 	r.isInTable = true
 	s.confirmSums(write.Blocks)
+	s.markInitialized(write.Blocks)
 	if r.sumCount == 0 {
 		s.Table.Fill(write.Blocks.First, write.Blocks.Count, checksum.Zero)
 	} else {
@@ -228,6 +235,13 @@ func (s *State) storeSums(r *record) {
 	if r.flags&writelog.ChecksumsOnly == 0 {
 		s.NewestWrites[r.position%NewestWriteCount] = r.first + 1
 		s.WriteSamples.addWrite(write.Blocks)
+	}
+}
+
+// markInitialized removes blocks from Uninitialized.
+func (s *State) markInitialized(blocks rangeset.Range) {
+	if !s.Uninitialized.IsEmpty() {
+		s.Uninitialized.Remove(blocks)
 	}
 }
 

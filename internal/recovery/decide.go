@@ -72,11 +72,16 @@ type Block struct {
 	EraStart writelog.Position
 	// IsLastAttempt means that the resync does not wait any longer for an unreadable copy.
 	IsLastAttempt bool
+	// IsAboveGuestSize means that the block is in the range of an unfinished growth, which guests do not see.
+	IsAboveGuestSize bool
 }
 
 // Decide returns what to do about the block, and the checksum of the content that stands. If none does, it is the required checksum, or Unknown.
 // It changes b.
 func Decide(b *Block) (Decision, checksum.Sum) {
+	if b.awaitsInitialization() {
+		return Decision{}, checksum.Unknown
+	}
 	fallbacks := [2]checksum.Sum{b.Sides[Local].extractFallback(), b.Sides[Peer].extractFallback()}
 	if b.mayHaveLegacySums() {
 		b.translatePeerLegacySums()

@@ -59,6 +59,8 @@ func parseEvidence(t *testing.T, line string) (e Evidence) {
 			e.Stored = parseSum(t, value)
 		case key == "excluded":
 			e.IsListed = false
+		case key == "uninitialized":
+			e.Stored, e.IsUninitialized = checksum.Unknown, true
 		case key == "served-alone":
 			e.HasServedAlone = true
 		case key == "diverged":
@@ -139,7 +141,7 @@ func checkDecisions(t *testing.T, path string) {
 				primaryCount = 1
 			}
 			for primary := range primaryCount {
-				b := Block{IsAlone: len(nodes) == 1, EraStart: testEraStart}
+				b := Block{IsAlone: len(nodes) == 1, EraStart: testEraStart, IsAboveGuestSize: strings.Contains(title, "above the guest size")}
 				var nodeNames [2]string
 				for index, line := range nodes {
 					b.Sides[index^primary], nodeNames[index^primary] = parseEvidence(t, line), line[:1]

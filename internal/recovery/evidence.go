@@ -9,6 +9,7 @@
 //	fallback.go   if it was rejected for that, and no node has the write, does it stand again?
 //
 // unshared_write.go completes the last two for a write that only the rejected node had listed.
+// growth.go exempts the content that a growth has found in the image.
 // legacy_sums.go and unconfirmed_sums.go add the evidence that earlier formats have stored.
 package recovery
 
@@ -46,6 +47,8 @@ type Copy struct {
 	IsUnreadable bool
 	// HasUnreadableSum means that Stored is Unknown only because a read of the table has failed.
 	HasUnreadableSum bool
+	// IsUninitialized means that a growth has added the block, and that no write to it is known to have completed on the node.
+	IsUninitialized bool
 	// Digest is the seeded 128-bit digest of the content.
 	Digest [16]byte
 	// Actual is the checksum of the content, and Stored the one in the checksum table.

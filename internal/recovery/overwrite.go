@@ -23,6 +23,7 @@ func (b *Block) overwriteFrom(source Side, required Version) (Decision, checksum
 		decision.Cause, decision.IsDamaged[source.GetOpposite()] = divergence.ReadError, true
 	case good.Sets.Has(blockset.Accepted):
 		decision.Cause, decision.KeepsOverwritten = divergence.Unverified, true
+	case b.holdsNoVersion(source.GetOpposite()):
 	case !target.isBlank(), target.IsOverwritePermitted && !target.holds(checksum.Zero): // An accepted image may be the node's own.
 		decision.KeepsOverwritten = !b.holdsKnownVersion(source.GetOpposite()) && !faultpoint.IsActive("discard-unexplained-bytes")
 		if !target.isExplainedByWrite(good) && !faultpoint.IsActive("silent-merge-repair") {
@@ -58,8 +59,8 @@ func (e *Evidence) isExplainedByWrite(good *Evidence) bool {
 	}
 	switch isOutdated := e.Sets.Has(blockset.Outdated); {
 	case e.hasErasedSum():
-		// A power loss may have undone a write to a block that had no checksum yet. Otherwise a failed sync has lost a completed write.
-		return e.Actual == last.Sum || e.Sets.Has(blockset.Unresolved)
+		isInitialization := last.Sum == checksum.Zero && e.Sets.Has(blockset.Unresolved) // A power loss may have undone the first zeroing.
+		return e.Actual == last.Sum || isInitialization                                  // Otherwise a failed sync has lost a completed write.
 	case e.hasOpenWrite() && !isOutdated:
 		return true
 	case !good.Sets.Has(blockset.Dirty) || !good.IsAuthority():

@@ -41,7 +41,7 @@ func (r *Replica) Create(t *task.Task, sizeBytes int64, content Content, minOffs
 	if err := r.openTable(nil); err != nil {
 		return err
 	}
-	if err := r.grow(t, sizeBytes/block.Size, content == Zeroed); err != nil {
+	if _, err := r.grow(t, sizeBytes/block.Size, content == Zeroed); err != nil {
 		return err
 	}
 	switch content {
@@ -80,22 +80,29 @@ func (r *Replica) startLog(t *task.Task, minOffset writelog.Offset) (err error) 
 }
 
 // Resize sets the volume's size. With erase, a range that the volume never had reads as zeros; otherwise
-// its checksums are unknown until it is written or compared. It shrinks a volume only to undo a growth that guests never saw.
+// it is uninitialized, and its checksums are unknown, until it is written or compared. It shrinks a volume only to undo a growth that guests never saw.
 func (r *Replica) Resize(t *task.Task, sizeBytes int64, erase bool) error {
 	if sizeBytes/block.Size <= r.blockCount {
 		r.blockCount = sizeBytes / block.Size
 		return nil
 	}
-	if err := r.grow(t, sizeBytes/block.Size, erase); err != nil {
+	firstAdded := r.state.Bounds.Count
+	imageSize, err := r.grow(t, sizeBytes/block.Size, erase)
+	if err != nil {
 		return err
+	}
+	// Restored metadata may have forgotten an earlier growth and its writes. A file that only this node extends shows that by its size.
+	mayHoldWrites := r.state.Sets.GetDefects().Has(blockset.Restored) || r.ownsImageFile && imageSize > firstAdded*block.Size
+	if !erase && !mayHoldWrites {
+		r.state.Uninitialized.Add(rangeset.Between(firstAdded, r.state.Bounds.Count))
 	}
 	return r.StoreSnapshot(t)
 }
 
-func (r *Replica) grow(t *task.Task, blockCount int64, erase bool) error {
+func (r *Replica) grow(t *task.Task, blockCount int64, erase bool) (previousImageSize int64, err error) {
 	added := rangeset.Between(r.state.Bounds.Count, max(blockCount, r.state.Bounds.Count))
 	extend := store.Op{Kind: store.Extend, Length: blockCount * block.Size}
-	err := r.runOnImage(t, &extend)
+	err = r.runOnImage(t, &extend)
 	if err == nil && erase && added.Count > 0 && extend.Offset > added.First*block.Size {
 		err = r.runOnImage(t, &store.Op{Kind: store.Discard, Offset: added.First * block.Size, Length: added.Count * block.Size})
 	}
@@ -103,13 +110,13 @@ func (r *Replica) grow(t *task.Task, blockCount int64, erase bool) error {
 		err = r.syncUnrecorded(t)
 	}
 	if err != nil {
-		return fmt.Errorf("extend %s to %d bytes: %w", r.paths.Image, blockCount*block.Size, err)
+		return 0, fmt.Errorf("extend %s to %d bytes: %w", r.paths.Image, blockCount*block.Size, err)
 	}
 	r.blockCount, r.state.Bounds.Count = blockCount, added.End()
 	if !erase {
 		r.state.Table.Fill(added.First, added.Count, checksum.Unknown)
 	}
-	return nil
+	return extend.Offset, nil
 }
 
 // Allocate turns the holes of a new, unserved image into written zeros. It leaves the remaining ones once isCancelled is true.

@@ -16,6 +16,7 @@ const pollInterval = time.Millisecond
 
 // OpenFiles opens the replica's files, and returns the size of its image. Only with createImage may that be missing.
 func (r *Replica) OpenFiles(t *task.Task, createImage bool) (imageSize int64, err error) {
+	r.ownsImageFile = createImage
 	err = t.Offload(func() (err error) {
 		open := func(path string, create bool) (file store.File) {
 			if err == nil {

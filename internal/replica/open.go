@@ -109,7 +109,8 @@ func (r *Replica) loadSnapshot(t *task.Task, s *statefile.Snapshot) error {
 	if recovered.HasGap {
 		return fmt.Errorf("%w: the write log lacks entries that it had stored", envelope.ErrDamaged)
 	}
-	if err := errors.Join(r.state.Sets.Decode(s.Sets), s.LoadLegacySums(&r.state), r.state.ApplyAll(s.Entries), r.state.ApplyAll(recovered.Entries)); err != nil {
+	if err := errors.Join(r.state.Sets.Decode(s.Sets), s.LoadLegacySums(&r.state), s.LoadUninitialized(&r.state),
+		r.state.ApplyAll(s.Entries), r.state.ApplyAll(recovered.Entries)); err != nil {
 		return fmt.Errorf("%w: %w", envelope.ErrDamaged, err)
 	}
 	if r.state.Generation > s.Generation {

@@ -138,6 +138,8 @@ type Replica struct {
 	failure error
 	// offlineCause is why image is an offlineImage.
 	offlineCause error
+	// ownsImageFile means that the node creates the image itself, so only a growth extends it.
+	ownsImageFile bool
 	// loaded is what Recover has yet to account for.
 	loaded loadResult
 	// taskCount counts the background tasks that Close waits for.

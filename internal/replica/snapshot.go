@@ -120,6 +120,7 @@ func (r *Replica) captureSnapshot(t *task.Task, layout writelog.Layout) *statefi
 	}
 	s.State.CopyFrom(&r.state)
 	s.CaptureLegacySums(&r.state)
+	s.CaptureUninitialized(&r.state)
 	t.Await(func(resume func()) {
 		r.state.Table.Flush(func(summary []byte) {
 			s.Summary = summary

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"twindisk/internal/block"
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/membership"
@@ -21,6 +22,7 @@ func (r *reconciliation) getSide(node membership.Node) recovery.Side {
 func (r *reconciliation) collectEvidence(index int) (b recovery.Block, awaitsMerge bool) {
 	v, blockIndex := r.volume, r.job.Blocks.First+int64(index)
 	b = recovery.Block{IsAlone: r.caller == nil, EraStart: v.Replica.GetPosition().GetEraStart(), IsLastAttempt: r.job.IsLastAttempt}
+	b.IsAboveGuestSize = v.Size() > 0 && blockIndex*block.Size >= v.Size() // The size is 0 until the volume is exported.
 	isUnsynced := v.unsynced.Contains(blockIndex)
 	if b.IsAlone {
 		b.Sides[recovery.Local] = recovery.Evidence{Copy: r.copies[recovery.Local][index], VolumeEvidence: recovery.VolumeEvidence{IsListed: true}}

@@ -60,12 +60,24 @@ type Snapshot struct {
 	// LegacySums and UnconfirmedSums encode the sets of logstate.State, unless those are empty.
 	LegacySums      []byte `json:"legacy_sums,omitempty"`
 	UnconfirmedSums []byte `json:"unconfirmed_sums,omitempty"`
+	// Uninitialized encodes logstate.State.Uninitialized, unless that is empty.
+	Uninitialized []byte `json:"uninitialized,omitempty"`
 
 	Summary []byte `json:"-"`
 	// State is what Encode turns into Sets and Entries.
 	State *logstate.Copy `json:"-"`
 	// Format1 is the only field of a state file of format 1.
 	Format1 *Format1 `json:"-"`
+}
+
+// CaptureUninitialized copies the set Uninitialized from state.
+func (s *Snapshot) CaptureUninitialized(state *logstate.State) {
+	s.Uninitialized = encodeOptionalSet(&state.Uninitialized)
+}
+
+// LoadUninitialized is the inverse of CaptureUninitialized.
+func (s *Snapshot) LoadUninitialized(state *logstate.State) error {
+	return decodeOptionalSet(s.Uninitialized, &state.Uninitialized)
 }
 
 // Encode returns the content of the file. Any goroutine may call it.

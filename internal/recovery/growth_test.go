@@ -1,0 +1,5 @@
+package recovery
+
+import "testing"
+
+func TestDecideOnGrownRange(t *testing.T) { checkDecisions(t, "testdata/growth.txt") }
