@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"twindisk/internal/block"
 )
 
 const readStepSize, maxReadStepDuration = 128 << 10, 2 * time.Millisecond
@@ -161,34 +159,6 @@ func (d *descriptor) writeOnce(data []byte, offset int64, flags int) (int, error
 		return unix.Pwrite(d.fd, data, offset) // The kernel copies no vector for it.
 	}
 	return unix.Pwritev2(d.fd, [][]byte{data}, offset, flags)
-}
-
-// listExtents relies on SEEK_DATA, which skips an unwritten extent only if the
-// page cache holds nothing for it. A direct write converts its extent before it completes.
-func (d *descriptor) listExtents(op *Op) error {
-	op.Extents = op.Extents[:0]
-	if d.medium == blockDevice {
-		op.Extents = append(op.Extents, block.Extent{Offset: op.Offset, Length: op.Length})
-		return nil
-	}
-	for offset, end := op.Offset, op.Offset+op.Length; offset < end && len(op.Extents) < MaxExtents; {
-		start, err := unix.Seek(d.fd, offset, unix.SEEK_DATA)
-		if errors.Is(err, unix.ENXIO) || start >= end {
-			break
-		}
-		if err != nil {
-			return err
-		}
-		hole, err := unix.Seek(d.fd, start, unix.SEEK_HOLE)
-		if err != nil {
-			return err
-		}
-		// A concurrent Discard can make hole equal to start.
-		offset = min(end, (max(hole, start+1)+block.Size-1)&^(block.Size-1))
-		start &^= block.Size - 1
-		op.Extents = append(op.Extents, block.Extent{Offset: start, Length: offset - start})
-	}
-	return nil
 }
 
 func (d *descriptor) extend(op *Op) error {

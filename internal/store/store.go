@@ -25,7 +25,7 @@ const (
 	// allocated and initialized, so that later writes are plain overwrites.
 	WriteZeros
 	// ListExtents appends to Extents[:0] the block-aligned ranges within Length
-	// bytes at Offset that may hold data. It stops at MaxExtents ranges.
+	// bytes at Offset that may hold data. Ranges may be adjacent. It stops at MaxExtents ranges.
 	ListExtents
 	// Extend grows the file to at least Length bytes, durably after the next Sync, and sets Offset to
 	// its previous size. It fails on a block device smaller than Length.
