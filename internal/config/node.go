@@ -154,7 +154,7 @@ func (n *Node) Validate() error {
 		checkAddress("listen_address", n.ListenAddress, true),
 		checkAddress("peer_address", n.PeerAddress, false),
 		checkDuration("peer_timeout", n.PeerTimeout, 10*time.Millisecond, ""),
-		n.checkTakeoverTimeout(),
+		checkDuration("takeover_timeout", n.TakeoverTimeout, 2*n.PeerTimeout, " (twice peer_timeout)"),
 		checkDuration("io_hold_timeout", n.IOHoldTimeout, n.TakeoverTimeout, " (takeover_timeout)"),
 		checkDuration("disk_timeout", n.DiskTimeout, 100*time.Millisecond, ""),
 		checkDuration("verify_period", n.VerifyPeriod, time.Second, ""),
@@ -188,14 +188,6 @@ func (n *Node) Validate() error {
 		problems = append(problems, checkAddress("metrics_address", n.MetricsAddress, true))
 	}
 	return errors.Join(problems...)
-}
-
-// checkTakeoverTimeout leaves on_quorum the time to suspend the VMs before the peer starts them.
-func (n *Node) checkTakeoverTimeout() error {
-	if len(n.OnQuorum) > 0 {
-		return checkDuration("takeover_timeout", n.TakeoverTimeout, 6*n.PeerTimeout, " (six times peer_timeout, since on_quorum is set)")
-	}
-	return checkDuration("takeover_timeout", n.TakeoverTimeout, 2*n.PeerTimeout, " (twice peer_timeout)")
 }
 
 // CheckMemory refuses buffers and caches that this host cannot hold. Unlike Validate, it suits only the node's own host.

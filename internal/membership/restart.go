@@ -52,7 +52,7 @@ func (m *Machine) RecordPeerProgress(processID uint64, now time.Duration) {
 
 func (m *Machine) postponeCatchUpDeadline(now time.Duration) {
 	if m.peer.catchUpDeadline != 0 {
-		m.peer.catchUpDeadline = now + m.config.CatchUpTimeout
+		m.peer.catchUpDeadline = now + m.getCatchUpTimeout()
 	}
 }
 

@@ -38,6 +38,8 @@ type session struct {
 type peerView struct {
 	// contactAt starts the peer or takeover timeout, which does not expire before firstTimeoutAt.
 	contactAt, firstTimeoutAt time.Duration
+	// minTakeoverTimeout is the least takeover timeout that the peer's settings need.
+	minTakeoverTimeout time.Duration
 	// leasedAt starts the latest lease that this node has granted, to LastPeer.Instance.
 	leasedAt time.Duration
 	// immediateExclusionDeadline ends a period in which the peer is excluded without a timeout.
@@ -66,6 +68,19 @@ type peerView struct {
 func (v *peerView) restartTimeouts(now time.Duration) {
 	v.contactAt, v.immediateExclusionDeadline, v.catchUpDeadline, v.wasReady = now, 0, 0, false
 	v.restartProcessIDs, v.hasAwaitedTerm = nil, false
+}
+
+// SetMinTakeoverTimeout sets the least time for which this node, as the secondary, waits for its peer.
+func (m *Machine) SetMinTakeoverTimeout(timeout time.Duration) { m.peer.minTakeoverTimeout = timeout }
+
+// GetTakeoverTimeout returns how long the secondary waits for a silent primary.
+func (m *Machine) GetTakeoverTimeout() time.Duration {
+	return max(m.config.TakeoverTimeout, m.peer.minTakeoverTimeout)
+}
+
+// getCatchUpTimeout is at least the CatchUpTimeout of a node whose I/O hold timeout is minTakeoverTimeout.
+func (m *Machine) getCatchUpTimeout() time.Duration {
+	return max(m.config.CatchUpTimeout, m.peer.minTakeoverTimeout*2/3)
 }
 
 // StartTimeouts reports that the new process has begun to look for its peer.
@@ -101,7 +116,7 @@ func (m *Machine) Connect(sent, peer Hello, now time.Duration) (Plan, error) {
 	m.session.plan = Plan{AwaitsNewTerm: awaitsNewTerm || m.predatesSession(), IsAuthority: isAuthority}
 	m.peer.hasAwaitedTerm = m.session.plan.AwaitsNewTerm
 	if !m.IsPrimary() && m.peer.catchUpDeadline == 0 {
-		m.peer.catchUpDeadline = now + m.config.CatchUpTimeout
+		m.peer.catchUpDeadline = now + m.getCatchUpTimeout()
 	}
 	m.RecordContact(now)
 	return m.session.plan, nil

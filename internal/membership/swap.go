@@ -266,7 +266,7 @@ func (m *Machine) mayExclude() bool {
 
 func (m *Machine) needsExclusion(now time.Duration) bool {
 	s, peer := m.session, &m.peer
-	timeout := m.config.TakeoverTimeout
+	timeout := m.GetTakeoverTimeout()
 	if m.IsPrimary() || faultpoint.IsActive("take-over-after-peer-timeout") {
 		timeout = m.config.PeerTimeout
 	}
@@ -278,7 +278,7 @@ func (m *Machine) needsExclusion(now time.Duration) bool {
 	case s == nil:
 		return now > max(peer.contactAt+timeout, peer.firstTimeoutAt)
 	case s.plan.AwaitsNewTerm:
-		return now > s.startedAt+m.config.TakeoverTimeout
+		return now > s.startedAt+m.GetTakeoverTimeout()
 	case !m.isPeerListed():
 		// Guests cannot be served while the record lists a disk that is not the connected one.
 		return !m.needsRejoin()

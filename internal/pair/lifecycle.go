@@ -110,6 +110,9 @@ func (p *Pair) startMembership(t *task.Task, startedAt time.Duration) error {
 		if err == nil {
 			p.promotionRegion, err = options.Volatile.Map("membership-promotion", promotionRegionSize)
 		}
+		if err == nil {
+			p.takeoverRegion, err = options.Volatile.Map("takeover-timeout", takeoverRegionSize)
+		}
 		return err
 	})
 	if err != nil {
@@ -133,6 +136,7 @@ func (p *Pair) startMembership(t *task.Task, startedAt time.Duration) error {
 	}
 	p.saveRevision()
 	p.machine = membership.New(config, p.stored.Membership, volatile, p.Now())
+	p.machine.SetMinTakeoverTimeout(p.loadPeerTakeoverTimeout())
 	return nil
 }
 

@@ -41,6 +41,8 @@ type Options struct {
 	MetadataDirectory, VolumeDirectory string
 
 	PeerTimeout, TakeoverTimeout, IOHoldTimeout, DiskTimeout time.Duration
+	// HasQuorumHook means that the Host suspends the VMs of a primary without quorum.
+	HasQuorumHook bool
 	// RequiresPeer refuses writes while degraded.
 	RequiresPeer bool
 	VerifyPeriod time.Duration
@@ -120,6 +122,7 @@ type Pair struct {
 	peerRegion      membership.PeerRegion
 	revisionRegion  []byte
 	promotionRegion []byte
+	takeoverRegion  []byte
 	// changed is notified after every event.
 	changed  task.Condition
 	stopping bool
@@ -130,6 +133,7 @@ type Pair struct {
 	// exclusionCount counts the exclusions that have started to sync the volumes.
 	exclusionCount int
 
+	metadataErrors  *metadata.ErrorCounter
 	superblockStore *metadata.SuperblockStore
 	// stored is the durable superblock, and storeErr the result of the latest attempt to write it.
 	stored    metadata.Superblock
@@ -184,7 +188,9 @@ type Pair struct {
 
 // New returns a pair that does nothing until Start.
 func New(options Options) *Pair {
-	p := &Pair{Scheduler: task.NewScheduler(options.Executor), options: options, logger: options.Logger}
+	metadataErrors := metadata.NewErrorCounter(options.Files, options.MetadataDirectory)
+	options.Files = metadataErrors
+	p := &Pair{Scheduler: task.NewScheduler(options.Executor), options: options, logger: options.Logger, metadataErrors: metadataErrors}
 	p.exporter = export.NewExporter(p.Scheduler, options.Frontend, p.step)
 	p.shared = &replication.Shared{
 		Self: options.Self, Pool: options.Pool, ReadPool: options.ReadPool,

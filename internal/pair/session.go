@@ -87,7 +87,10 @@ func (o connectionOwner) GetHealth() peer.Health {
 func (o connectionOwner) HandleOpen(c *peer.Connection) peer.Hello {
 	p := o.pair
 	p.session = &session{Connection: c}
-	return peer.Hello{Membership: p.machine.GetDatedHello(p.Now()), IsServing: p.policy.Serve, SyncedPositions: p.collectPeerPositions(), Settings: p.listSharedSettings()}
+	return peer.Hello{
+		Membership: p.machine.GetDatedHello(p.Now()), IsServing: p.policy.Serve, SyncedPositions: p.collectPeerPositions(),
+		Settings: p.listSharedSettings(), MinTakeoverTimeout: p.getMinTakeoverTimeout(),
+	}
 }
 
 func (o connectionOwner) HandleHello(_ *peer.Connection, sent, received peer.Hello) (err error) {
@@ -97,6 +100,7 @@ func (o connectionOwner) HandleHello(_ *peer.Connection, sent, received peer.Hel
 		p.machine.ReportServingPeer(p.Now())
 	}
 	p.detectLogRollback(received.SyncedPositions)
+	p.storePeerTakeoverTimeout(received.MinTakeoverTimeout)
 	if s.plan, err = p.machine.Connect(sent.Membership, received.Membership, p.Now()); err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ func (p *Pair) GetStatus() admin.Status {
 		Serving: p.policy.Serve && p.exporter.GetApplied().PromotionTerm == record.PromotionTerm, PeerConnected: p.machine.HasSession(), WitnessReachable: p.machine.IsWitnessReachable(),
 		Problems: p.listProblems(), DirtyBytes: p.getUnsyncedBytes(), Resync: p.getResyncStatus(), Verify: p.verifier.GetStatus(),
 		Counters: admin.Counters{
-			DigestFailures: p.shared.DigestFailures.Load(), DiskErrors: p.shared.Replicas.DiskErrors.Load() + p.shared.Replicas.ReadErrors.Load(),
+			DigestFailures: p.shared.DigestFailures.Load(), DiskErrors: p.shared.Replicas.DiskErrors.Load() + p.shared.Replicas.ReadErrors.Load() + p.metadataErrors.GetCount(),
 			Reconnects: p.connector.GetReconnectCount(), DivergenceReports: p.reporter.CountAdded(),
 		},
 	}

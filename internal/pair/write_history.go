@@ -69,7 +69,7 @@ func (p *Pair) updateWriteHistory(now time.Duration) {
 	}
 	permission := p.machine.GetPermission(now)
 	if own.IsKnown[self.Peer()] && (isConnected || permission.IsStandalone) {
-		h.peerExpiry = now + p.options.PeerTimeout + 2*p.options.TakeoverTimeout // This outlasts a takeover by this node.
+		h.peerExpiry = now + p.options.PeerTimeout + 2*p.machine.GetTakeoverTimeout() // This outlasts a takeover by this node.
 	}
 	switch {
 	case !own.IsKnown[self]:

@@ -49,6 +49,8 @@ type Hello struct {
 	SyncedPositions map[uint64]uint64 `json:"synced_positions,omitzero"`
 	// Settings holds the configuration values that should be equal on both nodes.
 	Settings map[string]string `json:"settings,omitzero"`
+	// MinTakeoverTimeout is how long the receiver must wait for the sender before it takes over.
+	MinTakeoverTimeout time.Duration `json:"min_takeover_timeout,omitzero"`
 }
 
 // Health accompanies every message.
