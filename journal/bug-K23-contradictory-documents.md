@@ -23,7 +23,7 @@
 | An unreadable copy | It blocks the verdict only if the other copy is not known to be good | Read in `internal/recovery` |
 | Mirrors | Reports, their acknowledgement and the quarantine have none | The format's pages |
 | A full data directory | It fails only sparse volumes' writes, but that excludes the whole node | The membership page; not run |
-| `on_quorum` | It needs a running daemon, and `takeover_timeout` at six times `peer_timeout`. A shorter one is refused: `TestQuorumHookNeedsTimeBeforeTakeover` | The libvirt page and `internal/config` |
+| `on_quorum` | It needs a running daemon, and `takeover_timeout` at six times `peer_timeout`. The secondary [waits that long](bug-O99-takeover-outruns-on-quorum.md) by itself | The libvirt page and `internal/config` |
 | `unclean-restart` | It no longer exists, and the old result no longer names it | The changelog |
 | The README: a restart or an upgrade restarts no VM | Only if the daemon is back within `takeover_timeout` | The membership page; not run |
 | The README: a pair with both nodes needs no witness | Only while in sync, and not after a reboot | The membership page; not run |
