@@ -5,6 +5,7 @@
 //	protocol.go   the calls to the secondary, and the merge at each connection
 //	merge.go      the rules of that merge, as a pure function
 //	converge.go   create and resize local volumes
+//	unlisted_files.go tell a copy of a volume from the files of an unfinished creation
 //	growth.go     keep a growth from erasing data, and a stale catalog from undoing one
 //	deletion.go   delete local volumes
 //	unlisted_deletion.go find the files of a deleted volume whose creation was interrupted
@@ -30,6 +31,7 @@ import (
 	"sync/atomic"
 
 	"twindisk/internal/imagecheck"
+	"twindisk/internal/logstate"
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
@@ -54,6 +56,10 @@ type Volume interface {
 	GetInitializedSize(t *task.Task) int64
 	// HasAdoptedContent follows OpenReplica, and reports that the metadata shows a finished copy of the size bytes that the peer has adopted.
 	HasAdoptedContent(t *task.Task, size int64) bool
+	// IsUnused follows OpenReplica, and reports that the metadata has no history beyond a whole or interrupted CreateReplica.
+	IsUnused(t *task.Task) bool
+	// GetStage follows OpenReplica, and says whether the node has ever published the volume as a finished one.
+	GetStage(t *task.Task) logstate.Stage
 	// RunOnImage runs op, which must not change the image.
 	RunOnImage(t *task.Task, op *store.Op) error
 	// IsOffline reports that the image could not be opened, and that the node runs without it.

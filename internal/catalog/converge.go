@@ -90,8 +90,7 @@ func (s *convergence) prepareVolumes(t *task.Task, target metadata.Catalog, isIn
 		if entry.Size != previous.Size || entry.ReadySize != previous.ReadySize {
 			s.resized = append(s.resized, previous)
 		}
-		// Only the peer has finished the volume: that of a promoted node, or one that has served alone.
-		if (s.isSoleReplica || slices.Contains(s.peerCurrentIDs, entry.ID)) && entry.ReadySize > 0 && previous.IsUnfinishedOn(s.Self) {
+		if s.isFinishedOnPeer(entry) && (previous.IsUnfinishedOn(s.Self) || previous.IsImporting && !entry.IsImporting) {
 			if err := volume.MarkIncomplete(t); err != nil {
 				return errors.Join(addErr, err, volume.ResizeReplica(t, previous.Size, false))
 			}
@@ -154,14 +153,11 @@ func (c *Catalog) addVolume(t *task.Task, entry Entry, image Image, isInSync boo
 	mayBeLate := !image.exists && (image.IsNamed || c.hasMissingImage)
 	mayHoldData := (entry.ReadySize > 0 || entry.Identities[c.Self] != "") && (image.Size > 0 || image.IsDevice || mayBeLate)
 	if hasMetadata && mayHoldData {
-		v, err := c.openVolume(t, entry, image, false)
-		if err != nil {
+		if isUnused, err := c.hasUnusedMetadata(t, entry, image); err != nil {
 			return nil, err
+		} else if !isUnused {
+			return c.reopenVolume(t, entry, image)
 		}
-		if err := v.recoverVolume(t); err != nil {
-			return nil, errors.Join(err, v.CloseReplica(t))
-		}
-		return v, nil
 	}
 	content := replicas.Unverified // The volume's initialization writes or compares every block.
 	if !isInSync || entry.ReadySize > 0 {

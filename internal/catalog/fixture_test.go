@@ -16,6 +16,7 @@ import (
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
 	"twindisk/internal/imagecheck"
+	"twindisk/internal/logstate"
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
@@ -299,6 +300,10 @@ func (v *fakeVolume) HasAdoptedContent(*task.Task, int64) bool { return false }
 func (v *fakeVolume) RunOnImage(t *task.Task, op *store.Op) error {
 	return metadata.RunOp(t, v.file, op)
 }
+
+func (v *fakeVolume) IsUnused(*task.Task) bool { return false }
+
+func (v *fakeVolume) GetStage(*task.Task) logstate.Stage { return logstate.UnknownStage }
 
 func (v *fakeVolume) IsOffline() bool { return false }
 

@@ -7,6 +7,7 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/block"
+	"twindisk/internal/logstate"
 	"twindisk/internal/peer"
 	"twindisk/internal/store"
 	"twindisk/internal/task"
@@ -63,7 +64,7 @@ func (c *Catalog) InterruptGrowthCheck() {
 	}
 }
 
-// recoverGrowth returns entry, which is from a stale catalog, with the size that guests may have seen. It changes no metadata.
+// recoverGrowth returns entry, which is from a stale catalog, with the size and the state of the import that guests may have seen. It changes no metadata.
 func (c *Catalog) recoverGrowth(t *task.Task, entry Entry, image Image) (Entry, error) {
 	if entry.IsBeingAdopted() && entry.Origin == c.Self {
 		return entry, nil // Finishing an adoption erases nothing on its origin.
@@ -73,7 +74,12 @@ func (c *Catalog) recoverGrowth(t *task.Task, entry Entry, image Image) (Entry, 
 		return entry, fmt.Errorf("volume %s: %w", entry.Name, err)
 	}
 	var size int64
-	if err = volume.OpenReplica(t, entry.Size); err == nil && (!entry.IsBeingAdopted() || volume.HasAdoptedContent(t, entry.Size)) {
+	stage := logstate.UnknownStage
+	if err = volume.OpenReplica(t, entry.Size); err == nil {
+		stage = volume.GetStage(t)
+	}
+	entry.IsImporting = entry.IsImporting && stage != logstate.Finished
+	if err == nil && stage != logstate.Unfinished && (!entry.IsBeingAdopted() || volume.HasAdoptedContent(t, entry.Size)) {
 		size = volume.GetInitializedSize(t)
 		if entry.IsBeingAdopted() {
 			entry.ReadySize, entry.OriginToken = entry.Size, ""

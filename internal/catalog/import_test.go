@@ -30,13 +30,15 @@ func TestUnfinishedImportOfPeerDoesNotLockFinishedVolume(t *testing.T) {
 	require.False(t, f.b.volumes["vm"].entry.IsImporting)
 }
 
-func TestImportThatOnlyPeerHasFinishedStaysUnfinishedOnPromotedNode(t *testing.T) {
+func TestImportThatOnlyPeerHasFinishedReturnsToPromotedNode(t *testing.T) {
 	f := newFixture(t, 1)
 	f.a.beginImport("vm")
 	f.promoteA(func() { require.NoError(t, f.b.finishImport("vm")) })
 	f.rejoinB()
-	require.True(t, f.a.volumes["vm"].entry.IsImporting)
-	require.True(t, f.b.volumes["vm"].entry.IsImporting)
+	require.False(t, f.a.volumes["vm"].entry.IsImporting)
+	require.False(t, f.b.volumes["vm"].entry.IsImporting)
+	require.True(t, f.a.volumes["vm"].isOutdated)
+	f.b.requireData("vm")
 }
 
 func TestRepeatedImportOnPromotedNodeKeepsPeersFinishedImage(t *testing.T) {

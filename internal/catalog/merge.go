@@ -168,9 +168,11 @@ func (m merger) mergeEntries(preferred, other Entry) Entry {
 	readySize := max(preferred.ReadySize, other.ReadySize)
 	merged.Size = max(merged.Size, readySize)
 	// Otherwise the listed node has not initialized that range. A promoted node copies a volume of which it has none.
-	if !m.overrides || m.isForced && preferred.ReadySize == 0 {
+	if !m.overrides || m.isForced && !preferred.IsFinished() {
 		merged.ReadySize = readySize
 	}
+	// The part of an import that a promoted node has is of no use, and must not overwrite the whole.
+	merged.IsImporting = merged.IsImporting && (!m.isForced || !other.IsFinished())
 	if merged != selected || other.Generation.Compare(merged.Generation) > 0 {
 		merged.Generation = m.generation
 	}

@@ -47,6 +47,8 @@ type Progress struct {
 	HasOnlyAssumed bool `json:"has_only_assumed,omitzero"`
 	// IsOverwritePermitted means that an operator has accepted a replaced image since the last merge.
 	IsOverwritePermitted bool `json:"is_overwrite_permitted,omitzero"`
+	// Stage tells a copy of the volume from the files of an unfinished creation.
+	Stage Stage `json:"stage,omitzero"`
 	// MismatchCount is the number of the newest writes that the image lacked after both nodes had lost power.
 	MismatchCount int `json:"outage_mismatch_count,omitzero"`
 	// NewestWrites holds a write's first block plus 1, at the index of its position modulo the length.
@@ -147,6 +149,8 @@ func (s *State) Apply(entry *writelog.Entry) {
 		s.finishMerge(entry)
 	case writelog.Resolved:
 		s.Sets.Remove(blockset.Unresolved, MaxBlocks)
+	case writelog.Finished:
+		s.Stage = Finished
 	case writelog.Restarted:
 		s.retainInFlight(recovery.Unacknowledged)
 	case writelog.Rebooted:

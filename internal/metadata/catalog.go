@@ -144,6 +144,9 @@ func (e CatalogEntry) IsUnfinishedOn(node membership.Node) bool {
 	return e.ReadySize == 0 && (e.Provisioning != admin.Adopted || e.Origin != node)
 }
 
+// IsFinished reports that guests can use the volume.
+func (e CatalogEntry) IsFinished() bool { return e.ReadySize > 0 && !e.IsImporting }
+
 // HasNoSource reports an adoption that cannot finish, so neither image may overwrite the other.
 func (e CatalogEntry) HasNoSource() bool { return e.IsBeingAdopted() && e.IsOriginReplaced }
 

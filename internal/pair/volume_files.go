@@ -12,6 +12,7 @@ import (
 	"twindisk/internal/catalog"
 	"twindisk/internal/divergence"
 	"twindisk/internal/imagecheck"
+	"twindisk/internal/logstate"
 	"twindisk/internal/replica"
 	"twindisk/internal/replication"
 	"twindisk/internal/store"
@@ -61,6 +62,9 @@ func (v *volume) CreateReplica(t *task.Task, size int64, content replica.Content
 	}
 	v.pair.startGroupLog(t)
 	minOffset := v.getStoredLogOffset()
+	if v.entry.IsUnfinishedOn(v.pair.options.Self) || v.entry.IsImporting {
+		v.Replica.InitialStage = logstate.Unfinished
+	}
 	err := v.pair.runOnVolume(t, v, func(t *task.Task) error {
 		return v.Replica.Create(t, size, content, minOffset)
 	})
@@ -101,6 +105,16 @@ func (v *volume) GetInitializedSize(t *task.Task) (size int64) {
 func (v *volume) HasAdoptedContent(t *task.Task, size int64) (hasContent bool) {
 	_ = v.pair.runOnVolume(t, v, func(*task.Task) error { hasContent = v.Replica.HasAdoptedContent(size); return nil })
 	return hasContent
+}
+
+func (v *volume) IsUnused(t *task.Task) (isUnused bool) {
+	_ = v.pair.runOnVolume(t, v, func(t *task.Task) error { isUnused = v.Replica.IsUnused(t); return nil })
+	return isUnused
+}
+
+func (v *volume) GetStage(t *task.Task) (stage logstate.Stage) {
+	_ = v.pair.runOnVolume(t, v, func(*task.Task) error { stage = v.Replica.GetStage(); return nil })
+	return stage
 }
 
 func (v *volume) RunOnImage(t *task.Task, op *store.Op) error {
@@ -167,8 +181,11 @@ func (v *volume) MarkIncomplete(t *task.Task) error {
 
 func (v *volume) Publish(entry catalog.Entry) {
 	p := v.pair
-	v.entry = entry
-	if index, found := p.searchVolume(entry.ID); !found {
+	index, found := p.searchVolume(entry.ID)
+	if entry.IsFinished() && (!found || !v.entry.IsFinished()) {
+		v.Post(v.Replica.MarkFinished)
+	}
+	if v.entry = entry; !found {
 		p.volumes = slices.Insert(p.volumes, index, v)
 		policy := p.policy
 		v.Post(func() { v.SetPolicy(policy) })

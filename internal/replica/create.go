@@ -44,6 +44,7 @@ func (r *Replica) Create(t *task.Task, sizeBytes int64, content Content, minOffs
 	if _, err := r.grow(t, sizeBytes/block.Size, content == Zeroed); err != nil {
 		return err
 	}
+	r.state.Stage = r.InitialStage
 	switch content {
 	case NeedsResync, Overwritable:
 		r.state.Sets.Add(blockset.Outdated, r.GetBlocks())

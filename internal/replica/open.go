@@ -31,6 +31,8 @@ type loadResult struct {
 	position writelog.Position
 	// hasUnusableState means that loss concerns the state files, and shows no rollback of a log.
 	hasUnusableState bool
+	// isFirstSnapshot is the result of the function of that name.
+	isFirstSnapshot bool
 	// image and lostStateCheckpoint are those of the snapshot.
 	image               statefile.ImageLocation
 	lostStateCheckpoint uint64
@@ -99,6 +101,7 @@ func (r *Replica) loadSnapshot(t *task.Task, s *statefile.Snapshot) error {
 	var recovered writelog.Recovered
 	r.log, recovered = writelog.Open(t, r.getLogStorage(), s.Log, r.loaded.minOffset)
 	r.loaded.hasTail, r.loaded.minOffset = recovered.HasTail, max(r.loaded.minOffset, recovered.End, s.Log.Start)
+	r.loaded.isFirstSnapshot = isFirstSnapshot(s, r.loaded.minOffset)
 	if r.loaded.isLogRolledBack = recovered.IsRolledBack; recovered.IsRolledBack {
 		// The tail has repaired the log. An image that was restored with it is unchecked.
 		r.options.Logger.Error("the write log's file was rolled back", "path", r.paths.Image)
@@ -229,12 +232,8 @@ func (r *Replica) replaceMetadata(t *task.Task) error {
 // wasNeverCreated reports that a crash came between OpenFiles and the first snapshot, so the image has lost nothing.
 // The superblock bounds a new log only after a while, so only an image without data proves that.
 func (r *Replica) wasNeverCreated(t *task.Task) bool {
-	op := store.Op{Kind: store.GetSize}
-	if !errors.Is(r.loaded.loss, fs.ErrNotExist) || r.loaded.minOffset != 0 || metadata.RunOp(t, r.logFiles[0], &op) != nil || op.Offset != 0 {
-		return false
-	}
-	op = store.Op{Kind: store.ListExtents, Length: r.blockCount * block.Size}
-	return r.runOnImage(t, &op) == nil && len(op.Extents) == 0
+	op := store.Op{Kind: store.ListExtents, Length: r.blockCount * block.Size}
+	return r.hasNoLog(t) && r.runOnImage(t, &op) == nil && len(op.Extents) == 0
 }
 
 // HasLoadedLog follows Load, and reports that the state file and the write log were usable.

@@ -93,6 +93,8 @@ type Replica struct {
 	Stall store.StallMeter
 	// IsThick keeps the image allocated through discards, resyncs and repairs. It is set before use.
 	IsThick bool
+	// InitialStage is what Create records. It is set before use.
+	InitialStage logstate.Stage
 	// MayBeOffline lets OpenFiles and Load succeed without the image. It is set before use.
 	MayBeOffline bool
 	// ImageLookupErr keeps OpenFiles from opening the image, and stands for the error of that. It is set before use.

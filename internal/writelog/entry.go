@@ -68,6 +68,8 @@ const (
 	InPlace
 	// Resolved states that every marked region has been compared, and synced on both nodes.
 	Resolved
+	// Finished states that the creation or the import of the volume has ended.
+	Finished
 	kindEnd
 )
 

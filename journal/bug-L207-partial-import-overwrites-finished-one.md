@@ -1,0 +1,15 @@
+# L207: partial import overwrites finished one
+
+**Found by** a model that tested the operator's tools, by reading. **State:** fixed.
+
+**How it showed.** A secondary was excluded during an import, which the primary finished. After the secondary's forced promotion, `rejoin` overwrote the finished volume with the partial one. None of 100 flushed blocks remained in an image or a quarantine.
+
+**Cause.** The merge kept the promoted node's entry, as [L41](bug-L41-import-marker-tied-to-name.md) had decided: a stale catalog may show a finished import as unfinished, and the peer's copy would then overwrite later writes.
+
+**Fix.** The replica's stage of [L206](bug-L206-interrupted-creation-counts-as-copy.md) tells the two apart. A promotion with a stale catalog ends an import that the replica has seen end. Any other unfinished import takes the content of a peer that has finished it.
+
+**Cost.** A node that was excluded during an import compares that whole volume at its return.
+
+**Failed attempt.** The first version changed only the merge, and so had the fault that L41 had foreseen.
+
+**Tests.** `TestImportThatOnlyPeerHasFinishedReturns`, `TestStaleCatalogDoesNotReopenFinishedImport`, `TestImportThatOnlyPeerHasFinishedReturnsToPromotedNode`.
