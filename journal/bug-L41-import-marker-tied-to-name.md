@@ -9,7 +9,7 @@
 **Fix.** The state is a field of the volume's catalog entry. It is set by the change that creates the volume, and cleared by ID. The node itself replaces an unfinished import, and refuses other changes of one.
 A marker of an earlier format becomes that field when the catalog is read, and is deleted.
 
-**Not done.** If only the peer of a promoted node has finished an import, the volume stays unfinished after `rejoin`. Taking the peer's copy would overwrite later writes of a node that was promoted with a stale catalog.
+**Not done here,** but in [L207](bug-L207-partial-import-overwrites-finished-one.md). If only the peer of a promoted node has finished an import, the volume stays unfinished after `rejoin`. Taking the peer's copy would overwrite later writes of a node that was promoted with a stale catalog.
 If the operator has deleted or repeated that import, the peer's image is kept.
 
 **Tests.** `TestUnfinishedImportOfPeerDoesNotLockFinishedVolume` and the others in its file, `TestImportMarkersBecomeStateOfTheirVolumes`, `TestUnfinishedImportIsNotExported`.
