@@ -1,6 +1,7 @@
 package hooks
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -55,7 +56,7 @@ func (r *Runner) withRoleRecord(hook invocation) invocation {
 }
 
 // endOrphan holds back the role hooks until that of an earlier daemon has ended. It kills
-// on_promote at once, as a shutdown does, and gives on_demote hook_timeout to finish its attempt.
+// that after hook_timeout, and an on_promote also at a demotion or CancelPromotion.
 func (r *Runner) endOrphan() {
 	var orphan roleRecord
 	if err := readJSON(filepath.Join(r.config.RunDirectory, roleRecordName), &orphan); err != nil {
@@ -65,11 +66,16 @@ func (r *Runner) endOrphan() {
 		return
 	}
 	r.logger.Warn("a hook of an earlier daemon is still running", "hook", formatHookName(orphan.Event), "pid", orphan.PID)
-	deadline := time.Now().Add(r.config.HookTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), r.config.HookTimeout)
+	if orphan.Event == promoteEvent {
+		r.cancelVMStart = cancel
+	}
 	r.wait.Go(func() {
 		defer r.roleSemaphore.Release(1)
-		for orphan.Event == demoteEvent && orphan.isRunning() && time.Now().Before(deadline) {
+		defer cancel()
+		for orphan.isRunning() && ctx.Err() == nil {
 			select {
+			case <-ctx.Done():
 			case <-time.After(lockPollInterval):
 			case <-r.ctx.Done():
 				return

@@ -21,7 +21,7 @@ func (f fixture) startNextRunner() fixture {
 	return fixture{next, f.t}
 }
 
-func TestNextDaemonKillsOrphanedPromotion(t *testing.T) {
+func TestNextDemotionKillsOrphanedPromotion(t *testing.T) {
 	f := newFixture(t, logRoleUntilRelease)
 	f.config.HookRetries = 0
 	f.NotifyPromoted(1, OffState{})
@@ -38,15 +38,18 @@ func (f fixture) waitForRoleRecord() {
 	require.Eventually(f.t, func() bool { return f.readFile(roleRecordName) != "" }, time.Minute, time.Millisecond)
 }
 
-func TestNextDaemonWaitsForOrphanedDemotion(t *testing.T) {
-	f := newFixture(t, logRoleUntilRelease)
-	f.NotifyDemoted(1)
-	f.waitForLog("start 1\n")
-	f.waitForRoleRecord()
-	f.startNextRunner().NotifyPromoted(2, OffState{})
-	time.Sleep(3 * lockPollInterval)
-	f.release()
-	f.waitForLog("start 1\nend 1\nstart 2\nend 2\n")
+func TestNextPromotionWaitsForOrphanedHook(t *testing.T) {
+	for _, startOrphan := range []func(fixture){func(f fixture) { f.NotifyDemoted(1) }, func(f fixture) { f.NotifyPromoted(1, OffState{}) }} {
+		f := newFixture(t, logRoleUntilRelease)
+		f.config.HookRetries = 0
+		startOrphan(f)
+		f.waitForLog("start 1\n")
+		f.waitForRoleRecord()
+		f.startNextRunner().NotifyPromoted(2, OffState{})
+		time.Sleep(3 * lockPollInterval)
+		f.release()
+		f.waitForLog("start 1\nend 1\nstart 2\nend 2\n")
+	}
 }
 
 func TestNextDaemonKillsOrphanedDemotionAfterItsTimeout(t *testing.T) {

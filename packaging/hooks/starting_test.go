@@ -1,9 +1,11 @@
 package hooks_test
 
 import (
+	"bufio"
 	"net"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -35,4 +37,27 @@ func TestQEMUThatIsOpeningItsNBDDiskIsWaiting(t *testing.T) {
 	h := newHost(t, "qemu-vms")
 	h.writeFile("web.args", "qemu-system-x86_64\n-display\nnone\n-drive\nif=none,format=raw,file=nbd+unix:///vm01?socket=@NBD_SOCKET@\n")
 	h.requireVMWaitsForSilentNBDServer()
+}
+
+func TestQEMUFinishesItsStartAfterTheHookIsKilled(t *testing.T) {
+	h := newHost(t, "qemu-vms")
+	// QEMU's start waits for a client of this socket.
+	h.writeFile("web.args", "qemu-system-x86_64\n-display\nnone\n-chardev\nsocket,id=gate,server=on,wait=on,path="+h.directory+"/gate\n-monitor\nchardev:gate\n")
+	t.Cleanup(func() { h.runHook("demote") })
+	promotion := h.newCommand("TWINDISK_EVENT=promote", "bash", "hook", ".")
+	promotion.SysProcAttr.Setpgid = true
+	require.NoError(t, promotion.Start())
+	require.Eventually(t, func() bool { _, err := os.Stat(h.directory + "/gate"); return err == nil }, 2*time.Minute, 10*time.Millisecond)
+	require.NoError(t, syscall.Kill(-promotion.Process.Pid, syscall.SIGKILL))
+	require.Error(t, promotion.Wait())
+	var monitor net.Conn
+	require.Eventually(t, func() bool { monitor, _ = net.Dial("unix", h.directory+"/gate"); return monitor != nil }, time.Minute, 10*time.Millisecond)
+	defer monitor.Close()
+	require.NoError(t, monitor.SetDeadline(time.Now().Add(2*time.Minute)))
+	_, err := monitor.Write([]byte("info status\n"))
+	require.NoError(t, err)
+	lines := bufio.NewScanner(monitor)
+	for !strings.Contains(lines.Text(), "VM status: running") {
+		require.True(t, lines.Scan(), "QEMU has exited: %v", lines.Err())
+	}
 }
