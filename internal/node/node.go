@@ -310,6 +310,9 @@ func (n *node) publishStatus(ctx context.Context) {
 
 func (n *node) stop() error {
 	n.logger.Info("stopping")
+	probeContext, cancelProbeWait := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancelProbeWait()
+	_ = n.service.run(probeContext, n.service.pair.StopProbe) // After its timeout, Stop waits for the read.
 	n.frontend.suspend()
 	vhostuser.DropGuestPages() // The peer still gets heartbeats, so it does not take over however long this lasts.
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)

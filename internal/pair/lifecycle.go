@@ -319,12 +319,7 @@ func (p *Pair) storeSnapshots(t *task.Task) {
 // Stop shuts the node down cleanly: it syncs the volumes, stores their
 // snapshots and releases the witness lease.
 func (p *Pair) Stop(t *task.Task) error {
-	p.verifier.Stop() // The next start checks what the probe finds.
-	p.probe.isStopped = true
-	// A node with a peer waits only once it can no longer exclude that peer, which may stop too.
-	if p.session == nil {
-		p.awaitProbeRead(t)
-	}
+	p.verifier.Stop()
 	stopAnnouncing := p.connector.AnnounceProgress(t)
 	defer stopAnnouncing()
 	if p.machine.MayWithdrawSentSwap() {
@@ -337,7 +332,6 @@ func (p *Pair) Stop(t *task.Task) error {
 	p.isCancelled.Store(true)
 	// Any other node may have yet to compare its checkpoint number with the witness's, and must not overtake that.
 	wasUpToDate := p.policy.Serve || p.machine.IsInSync()
-	p.awaitProbeRead(t)
 	var isStored bool
 	if s := p.session; s != nil {
 		// After a last checkpoint, the next session has nothing to compare.

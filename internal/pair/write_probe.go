@@ -67,11 +67,14 @@ func (p *Pair) awaitFirstProbe(t *task.Task, s *session) error {
 	return s.Err()
 }
 
-// awaitProbeRead lets a stopping node serve during a slow read, which no process can abandon and which closing the volume would await.
-func (p *Pair) awaitProbeRead(t *task.Task) {
-	if p.probe.isReading {
+// StopProbe precedes the suspension of the clients for Stop. They are then served
+// during a slow read, which no process can abandon and which closing the volume would await.
+func (p *Pair) StopProbe(t *task.Task) error {
+	p.verifier.Stop() // The next start checks what the probe finds.
+	if p.probe.isStopped = true; p.probe.isReading {
 		p.waitFor(t, probeReadTimeoutFactor*p.options.DiskTimeout, func() bool { return !p.probe.isReading || !p.policy.Serve })
 	}
+	return nil
 }
 
 // probeImages has one read in flight. It takes volumes in turn, so that each gets its most useful reads before deadline.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -281,7 +282,7 @@ func (s *simulation) runCommand(id membership.Node, body func(t *task.Task, p *p
 func (s *simulation) stop(id membership.Node) {
 	if n := s.nodes[id]; s.isUp(id) {
 		n.isStopping = true
-		n.run(n.pair.Stop, func(err error) {
+		n.run(func(t *task.Task) error { return errors.Join(n.pair.StopProbe(t), n.pair.Stop(t)) }, func(err error) {
 			n.hasStoppedCleanly = err == nil
 			s.After(0, n.exit)
 		})

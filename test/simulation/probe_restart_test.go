@@ -8,6 +8,7 @@ import (
 	"twindisk/internal/block"
 	"twindisk/internal/pair"
 	"twindisk/internal/store"
+	"twindisk/internal/task"
 )
 
 // startWithSlowNewestWrite returns an idle pair whose primary takes 7 s to read the block of its newest write, and the count of those reads.
@@ -57,6 +58,17 @@ func TestStopServesGuestsDuringSlowReadOfProbe(t *testing.T) {
 		startedAt := c.Now()
 		requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
 		require(c.Now()-startedAt < 500*time.Millisecond, "a guest's write took %v", c.Now()-startedAt)
+		c.requireRestartWithoutFailover()
+	})
+}
+
+func TestSlowReadOfProbeEndsBeforeClientsAreSuspended(t *testing.T) {
+	forEachSeed(t, 4, func(s *simulation) {
+		c, readCount := startWithSlowNewestWrite(s)
+		require(c.RunUntil(2*time.Minute, func() bool { return *readCount > 0 }), "no probe has read the block")
+		requireNoError(c.runCommand(c.primary, func(t *task.Task, p *pair.Pair) error { return p.StopProbe(t) }))
+		c.stop(c.primary)
+		require(c.RunUntil(time.Second, func() bool { return !c.isRunning(c.primary) }), "the clients were suspended for over 1 s")
 		c.requireRestartWithoutFailover()
 	})
 }
