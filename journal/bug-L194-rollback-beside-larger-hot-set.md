@@ -21,4 +21,4 @@ That would fail `status --check` for a whole image check. `IN_MODIFY` and the ch
 
 **What remains.** A rollback is missed if the undone blocks lie among many times as many others, all of which are rewritten before the next probe. Verify or a read then finds it.
 
-**Tests.** `TestSamplesOutlastRewritesOfOtherBlocks`, and the finder's script.
+**Tests.** `TestSamplesOutlastRewritesOfOtherBlocks`. The expected failure is `L194-rollback-beside-larger-hot-set.py`.
