@@ -59,8 +59,9 @@ func (e *Evidence) isExplainedByWrite(good *Evidence) bool {
 	}
 	switch isOutdated := e.Sets.Has(blockset.Outdated); {
 	case e.hasErasedSum():
-		isInitialization := last.Sum == checksum.Zero && e.Sets.Has(blockset.Unresolved) // A power loss may have undone the first zeroing.
-		return e.Actual == last.Sum || isInitialization                                  // Otherwise a failed sync has lost a completed write.
+		// A power loss may have undone the first zeroing. Otherwise a failed sync or a replacement of the image has lost a completed write.
+		isInitialization := last.Sum == checksum.Zero && e.Sets.Has(blockset.Unresolved) && !e.Sets.Has(blockset.Restored)
+		return e.Actual == last.Sum || isInitialization
 	case e.hasOpenWrite() && !isOutdated:
 		return true
 	case !good.Sets.Has(blockset.Dirty) || !good.IsAuthority():
