@@ -72,6 +72,8 @@ func parseEvidence(t *testing.T, line string) (e Evidence) {
 			e.HasLostWrites = true
 		case key == "mismatches":
 			e.MismatchCount = parseNumber(t, value)
+		case key == "first-era":
+			e.FirstEraStart = writelog.Position(parseNumber(t, value))
 		case key == "checkpoint":
 			e.Checkpoint = writelog.Position(parseNumber(t, value))
 		case setKinds[key] != 0:

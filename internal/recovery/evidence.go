@@ -79,6 +79,8 @@ type VolumeEvidence struct {
 	HasLostWrites bool
 	// Checkpoint is the position up to which the node has forgotten its records.
 	Checkpoint writelog.Position
+	// FirstEraStart is the start of the first connection of the node's running process, or 0. No power loss has erased a record from there on.
+	FirstEraStart writelog.Position
 	// MismatchCount is the number of its newest synced writes that the image lacked after both nodes had last lost power.
 	MismatchCount int
 	// LacksAcknowledgedWrite means that an earlier connection has left such a write without a verdict. It affects flushes, and no decision.

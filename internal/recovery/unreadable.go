@@ -5,6 +5,7 @@ import (
 
 	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
+	"twindisk/internal/writelog"
 )
 
 // This file protects the acknowledged writes that only an unreadable copy may hold.
@@ -26,11 +27,17 @@ func (b *Block) findUnreadableWrite(side Side, rank uint64, recorder Side) (writ
 		return Version{}, false
 	}
 	for _, v := range slices.Backward(b.Sides[recorder].Versions) {
-		if v.Outcome == Uncertain && uint64(v.Position) >= rank && !b.Sides[recorder.GetOpposite()].hasUnacknowledgedWrite(v.Position) {
+		if v.Outcome == Uncertain && uint64(v.Position) >= rank && !b.Sides[recorder.GetOpposite()].hasUnacknowledgedWrite(v.Position) && !own.hasLostNoWriteFrom(v.Position) {
 			return v, true
 		}
 	}
 	return Version{}, false
+}
+
+// hasLostNoWriteFrom reports that every write which the node may have lost precedes position. Its marked regions then stem from an earlier outage.
+func (e *Evidence) hasLostNoWriteFrom(position writelog.Position) bool {
+	hasFailedSync := e.hasVersion(func(v Version) bool { return v.Outcome == Uncertain && v.Position >= e.FirstEraStart })
+	return e.isUnrefuted() && e.FirstEraStart != 0 && e.FirstEraStart <= position && !hasFailedSync
 }
 
 // markLackingSides sets MayLackWrite and NeedsFallback of a decision without a verdict, and returns the checksum that replaces sum in the tables of those sides.

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"twindisk/internal/blockset"
 	"twindisk/internal/imagecheck"
 	"twindisk/internal/rangeset"
@@ -66,6 +68,7 @@ func (r *Replica) JoinPeer(t *task.Task, peer Summary, eraStart writelog.Positio
 		return err
 	}
 	r.Reach(eraStart)
+	r.firstEraStart = cmp.Or(r.firstEraStart, eraStart)
 	return r.commit(t)
 }
 

@@ -126,6 +126,8 @@ type Replica struct {
 	log                  *writelog.Log
 	state                logstate.State
 	slowReads            slowReads
+	// firstEraStart is recovery.VolumeEvidence.FirstEraStart.
+	firstEraStart writelog.Position
 	// reachOffset follows the last entry that a flush must make durable in both files of the log.
 	reachOffset writelog.Offset
 	// resultOffset follows the end of the latest LogFirst write that has failed or has no payload. A flush makes that durable, or

@@ -25,6 +25,8 @@ type Summary struct {
 	IsOutdated bool `json:"is_outdated"`
 	// IsRestored means that the image or the metadata once held a later state.
 	IsRestored bool `json:"is_restored"`
+	// FirstEraStart is recovery.VolumeEvidence.FirstEraStart.
+	FirstEraStart writelog.Position `json:"first_era_start,omitzero"`
 	// MismatchCount is recovery.VolumeEvidence.MismatchCount.
 	MismatchCount int `json:"mismatch_count"`
 	// LacksAcknowledgedWrite is the result of Replica.LacksAcknowledgedWrite.
@@ -49,7 +51,7 @@ func (s *Summary) IsIncomplete() bool { return s.IsOutdated && !s.IsRestored }
 // GetEvidence returns what s means for each block.
 func (s *Summary) GetEvidence(isListed bool) recovery.VolumeEvidence {
 	return recovery.VolumeEvidence{
-		IsListed: isListed, HasLostWrites: s.HasLostWrites, Checkpoint: s.Checkpoint, MismatchCount: s.MismatchCount,
+		IsListed: isListed, HasLostWrites: s.HasLostWrites, Checkpoint: s.Checkpoint, MismatchCount: s.MismatchCount, FirstEraStart: s.FirstEraStart,
 		IsOverwritePermitted: s.IsOverwritePermitted, ListsAllWrites: !s.MayHaveUnlistedWrites, LacksAcknowledgedWrite: s.LacksAcknowledgedWrite,
 	}
 }
@@ -86,7 +88,7 @@ func (r *Replica) GetSummary() Summary {
 	return Summary{
 		Position: r.state.Position, Checkpoint: r.state.Checkpoint, PeerSync: writelog.LoadPeerSync(r.tail), MismatchCount: r.state.MismatchCount,
 		HasLostWrites: health.HasLostWrites || health.IsOutdated, HasLostRecords: r.state.HasLostRecords || health.IsOutdated,
-		IsOutdated: health.IsOutdated, IsRestored: health.IsRestored, IsOverwritePermitted: r.state.IsOverwritePermitted,
+		IsOutdated: health.IsOutdated, IsRestored: health.IsRestored, IsOverwritePermitted: r.state.IsOverwritePermitted, FirstEraStart: r.firstEraStart,
 		MayHaveUnlistedWrites: r.state.MayHaveUnlistedWrites, LacksAcknowledgedWrite: r.LacksAcknowledgedWrite(), UnmirroredPosition: r.state.UnmirroredPosition,
 		Differences: *r.CollectDifferences(), Marked: *r.CollectMarked(), Recorded: *r.CollectRecorded(),
 	}
