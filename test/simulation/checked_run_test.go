@@ -151,11 +151,11 @@ func (r *checkedRun) listTrackedIndexes() (indexes []int64) {
 	return indexes
 }
 
-// readAllBlocks returns the blocks that are unreadable, each of which must have lost its last intact copy.
+// readAllBlocks returns the blocks that are unreadable, each of which must have lost its last intact copy or await a bad sector.
 func (r *checkedRun) readAllBlocks() (lostBlocks []*blockState) {
 	r.executeAll(block.OpRead, r.listTrackedIndexes(), func(volume string, request *block.Request) {
 		if b := r.oracle.getBlock(volume, request.Offset/block.Size); request.Err != nil {
-			require(b.lostAt != 0, "block %d of %s is unreadable on node %s, although an intact copy was left: %v", b.index, volume, r.record.Primary, request.Err)
+			require(b.lostAt != 0 || r.oracle.awaitsBadSector(b), "block %d of %s is unreadable on node %s, although an intact copy was left: %v", b.index, volume, r.record.Primary, request.Err)
 			lostBlocks = append(lostBlocks, b)
 		}
 	})

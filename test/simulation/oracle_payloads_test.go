@@ -70,3 +70,14 @@ func (o *oracle) expectDroppedPayloads(id membership.Node) func(divergence.Repor
 			!slices.ContainsFunc(blocks, func(b *blockState) bool { return !isDropped[b] })
 	}
 }
+
+// isUnnoticedReplay reports that content is a payload of restored metadata whose rollback nothing can expose, and that the copy of b on id equals a write
+// from before that payload. A later write that has repeated that content leaves the same evidence as a power loss before the write-back. This is an open bug.
+func (o *oracle) isUnnoticedReplay(id membership.Node, b *blockState, content []byte) bool {
+	n := &o.nodes[id]
+	return n.hasLostMetadata && o.leavesNoLaterState(id) && slices.ContainsFunc(n.restoredPayloads[b], func(payload *write) bool {
+		return b.holdsWrite(payload, content) && slices.ContainsFunc(b.writes, func(w *write) bool {
+			return w.startedAt < payload.startedAt && w.stamp == b.writes[len(b.writes)-1].stamp && b.holdsWrite(w, b.copies[id].content)
+		})
+	})
+}

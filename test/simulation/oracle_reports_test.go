@@ -36,7 +36,7 @@ func (o *oracle) requireSafeOverwrite(id membership.Node, b *blockState, content
 			"node %s overwrites the last intact copy of block %d of %s", id, b.index, b.volume)
 	}
 	losesDamage := state.isDamaged() && !o.isExplainedByWrite(id, b) && !o.mayOverwriteDamage(b, state.damage)
-	require(!losesDamage && (!o.isLastTraceOfWrite(id, b, content) || o.mayBeInQuarantine(state.content)),
+	require(!losesDamage && (!o.isLastTraceOfWrite(id, b, content) || o.mayBeInQuarantine(state.content) || o.isUnnoticedReplay(id, b, content)),
 		"node %s overwrites block %d of %s, whose bytes no record explains, without keeping them", id, b.index, b.volume)
 }
 

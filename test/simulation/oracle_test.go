@@ -263,13 +263,14 @@ func (o *oracle) isKept(id membership.Node, b *blockState) bool {
 func (o *oracle) giveUpUnflushedWrites(b *blockState) {
 	primary := &b.copies[o.g.record.Primary]
 	for _, w := range slices.Concat(b.copies[nodeA].open, b.copies[nodeB].open) {
-		isDurable := o.g.record.Degraded && (w.isDegraded || primary.damage == nil)
+		isLogged := w.isOnlyLogged && !w.isZeroing && w.process.Host.Node == o.g.record.Primary // Damage to the image cannot undo it.
+		isDurable := o.g.record.Degraded && (w.isDegraded || isLogged || primary.damage == nil)
 		w.isSaved = w.isSaved && (w.isFlushed || isDurable)
 	}
 }
 
 func (o *oracle) hasLostBlock() bool {
-	return slices.ContainsFunc(slices.Collect(o.iterateBlocks()), func(b *blockState) bool { return b.lostAt != 0 })
+	return slices.ContainsFunc(slices.Collect(o.iterateBlocks()), func(b *blockState) bool { return b.lostAt != 0 || o.awaitsBadSector(b) })
 }
 
 // markLost lets reads of b fail.
@@ -332,7 +333,7 @@ func (o *oracle) mayFailRead(id membership.Node, b *blockState, startedAt time.D
 		o.isIntact(peer, b) && !o.hasFailedRead(peer, b, startedAt)
 	// Only the listed peer can decide a torn block, or one whose metadata is lost.
 	needsPeer := !o.g.record.Degraded && (!o.isIntact(id, b) || o.nodes[id].hasLostMetadata)
-	return b.lostAt != 0 || o.awaitsUnreadableCopy(id, b, startedAt) || o.awaitsUnreadableCopy(peer, b, startedAt) ||
+	return b.lostAt != 0 || o.awaitsBadSector(b) || o.awaitsUnreadableCopy(id, b, startedAt) || o.awaitsUnreadableCopy(peer, b, startedAt) ||
 		!isPeerAvailable && (o.mayBeBad(id, b) || needsPeer || b.copies[id].repairedAt > startedAt || o.hasFailedRead(id, b, startedAt))
 }
 
@@ -340,7 +341,18 @@ func (o *oracle) mayFailRead(id membership.Node, b *blockState, startedAt time.D
 // its listed peer was without power at that write's start. The peer's log then looks as if one damaged file had lost the record of an acknowledged write.
 func (o *oracle) awaitsUnreadableCopy(id membership.Node, b *blockState, startedAt time.Duration) bool {
 	failedAt := b.copies[id].readFailedAt
-	return failedAt > 0 && failedAt+diskTime > startedAt && b.hasOpenWrite(id, func(w *write, state writeState) bool {
+	return failedAt > 0 && failedAt+diskTime > startedAt && b.hasWriteWithoutPeer(id)
+}
+
+// awaitsBadSector reports that one copy of b is permanently unreadable, and that a node has lost power with a write which started while its listed
+// peer was without power. As for awaitsUnreadableCopy, that copy may be the only one of an acknowledged write, so b needs a write or an operator.
+func (o *oracle) awaitsBadSector(b *blockState) bool {
+	return (o.getCopy(nodeA, b) == nil || o.getCopy(nodeB, b) == nil) && slices.ContainsFunc(bothNodes, b.hasWriteWithoutPeer)
+}
+
+// hasWriteWithoutPeer reports that id may have torn one of its own writes, which started while its listed peer was without power.
+func (b *blockState) hasWriteWithoutPeer(id membership.Node) bool {
+	return b.hasOpenWrite(id, func(w *write, state writeState) bool {
 		return state.mayBeTorn && w.states[id.Peer()].startedWithoutPower && w.process.Host.Node == id
 	})
 }
