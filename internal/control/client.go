@@ -189,11 +189,11 @@ func (e cancelledCallError) Unwrap() error { return e.cause }
 // forwardCancellation returns the context of a request that the end of ctx does not abort. Instead, that shuts down
 // the writing side of the request's connection. stop must follow the response.
 func (c *Client) forwardCancellation(ctx context.Context) (requestContext context.Context, stop func()) {
-	var connection idleTimeoutConn
-	connected, answered := make(chan struct{}), make(chan struct{})
+	var connection *idleTimeoutConn
+	written, answered := make(chan struct{}), make(chan struct{})
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
-		for _, event := range []<-chan struct{}{connected, ctx.Done()} {
+		for _, event := range []<-chan struct{}{written, ctx.Done()} {
 			select {
 			case <-event:
 			case <-answered:
@@ -206,7 +206,11 @@ func (c *Client) forwardCancellation(ctx context.Context) (requestContext contex
 		}
 	})
 	// Without keep-alives, a request has one connection.
-	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connection = info.Conn.(idleTimeoutConn); close(connected) }}
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		connection = info.Conn.(*idleTimeoutConn)
+		// The node closes a connection that ends before its first byte without an answer, which would look like its exit.
+		connection.onWrite = sync.OnceFunc(func() { close(written) })
+	}}
 	return httptrace.WithClientTrace(context.WithoutCancel(ctx), trace), func() { close(answered); watcher.Wait() }
 }
 
@@ -265,16 +269,23 @@ func (c *Client) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return idleTimeoutConn{conn, c.idleTimeout}, nil
+	return &idleTimeoutConn{conn, c.idleTimeout, func() {}}, nil
 }
 
 // idleTimeoutConn fails a Read that receives nothing within timeout.
 type idleTimeoutConn struct {
 	net.Conn
 	timeout time.Duration
+	// onWrite runs after each Write.
+	onWrite func()
 }
 
-func (c idleTimeoutConn) Read(buffer []byte) (int, error) {
+func (c *idleTimeoutConn) Write(buffer []byte) (int, error) {
+	defer c.onWrite()
+	return c.Conn.Write(buffer)
+}
+
+func (c *idleTimeoutConn) Read(buffer []byte) (int, error) {
 	if err := c.SetReadDeadline(time.Now().Add(c.timeout)); err != nil {
 		return 0, err
 	}
