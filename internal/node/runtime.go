@@ -3,6 +3,7 @@ package node
 import (
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -11,6 +12,8 @@ import (
 const (
 	ballastBytes, gcPercent = 192 << 20, 50
 	hugePageSize            = 2 << 20
+	// timerInterval is far below the default peer_timeout.
+	timerInterval = 100 * time.Millisecond
 )
 
 // ballast is never touched, so it occupies no memory. It makes the garbage collector
@@ -19,10 +22,19 @@ const (
 var ballast []byte
 
 func tuneRuntime() {
+	go keepTimerPending()
 	ballast = make([]byte, ballastBytes)
 	// The runtime writes zeros to all of ballast if any of its pages has been used before.
 	_ = unix.Madvise(ballast, unix.MADV_DONTNEED) // A failure costs only memory.
 	debug.SetGCPercent(gcPercent)
+}
+
+// keepTimerPending bounds a stall of the whole process. In Go 1.26, a stop of the world can miss a goroutine that is just entering
+// a blocking system call. It then waits for the runtime's monitor thread, which sleeps until the next timer, or for a minute.
+func keepTimerPending() {
+	for {
+		time.Sleep(timerInterval)
+	}
 }
 
 // prefaultHeap allocates resident garbage until a collection has ended, which also removes that of the node's start.
