@@ -237,20 +237,28 @@ func (p *pair) checkImages() {
 	})
 }
 
-// runVerify runs one cycle of the product's verify. A cycle that a change of term interrupts is repeated.
-func (p *pair) runVerify() {
+// runCommand calls command while the pair is in sync, and again if a change of term interrupts it.
+func (p *pair) runCommand(description string, command func(context.Context) error) {
 	for isDone := false; !isDone && p.ctx.Err() == nil; {
 		term := p.waitUntilInSync()
-		p.runStep("run verify", func(ctx context.Context) error {
-			result, err := p.primary.admin.RunVerify(ctx, admin.Scope{}, nil)
-			p.reports = append(p.reports, result.Divergences...)
+		p.runStep(description, func(ctx context.Context) error {
+			err := command(ctx)
 			if isDone = err == nil; !isDone && ctx.Err() == nil && !p.isInSyncSince(term) {
-				p.logger.Info("verify was interrupted", "error", err)
+				p.logger.Info("the command was interrupted", "error", err)
 				return nil
 			}
 			return err
 		})
 	}
+}
+
+// runVerify runs one cycle of the product's verify.
+func (p *pair) runVerify() { p.runCommand("run verify", p.requestVerify) }
+
+func (p *pair) requestVerify(ctx context.Context) error {
+	result, err := p.primary.admin.RunVerify(ctx, admin.Scope{}, nil)
+	p.reports = append(p.reports, result.Divergences...)
+	return err
 }
 
 // formatReportKey identifies a report across the repair that may update it.

@@ -187,21 +187,25 @@ var pairFaults = map[string]func(p *pair){
 		p.crashNodes(p.drawStopSignal(), stale)
 		startStaleNode(p, stale, func() {})
 	},
-	"isolate-long-timeout": isolateWithLongTimeout,
-	"switchover":           (*pair).switchOver,
+	"isolate-long-timeout":   isolateWithLongTimeout,
+	"switchover":             (*pair).switchOver,
+	"kill-clients":           killClients,
+	"cancel-switchover":      cancelSwitchover,
+	"cancel-verify":          cancelVerify,
+	"cancel-volume-commands": cancelVolumeCommands,
 	"damage-read-blocks": func(p *pair) {
-		p.damageBlocks(history.ColdOffset, history.ColdLength)
+		p.damageBlocks(p.drawNode(), history.ColdOffset, history.ColdLength)
 		p.sleepBetween(0, 1000)
 		p.runVerify()
 	},
 	"damage-unwritten-blocks": func(p *pair) {
-		p.damageBlocks(history.UnusedOffset, history.ExtentSize/2)
+		p.damageBlocks(p.drawNode(), history.UnusedOffset, history.ExtentSize/2)
 		p.runVerify()
 	},
 	// The guests pause, since a write would remove the divergence before any cycle reached it.
 	"damage-written-blocks": func(p *pair) {
 		p.runStep("drain the guests", p.load.pause)
-		p.damageBlocks(p.options.Layout.GetExtentOffset(p.random.Int64N(p.options.Layout.ExtentCount)), history.ExtentSize)
+		p.damageBlocks(p.drawNode(), p.options.Layout.GetExtentOffset(p.random.Int64N(p.options.Layout.ExtentCount)), history.ExtentSize)
 		p.runVerify()
 		p.load.resume()
 	},

@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"twindisk/test/campaign/powerloss"
+	"twindisk/test/history"
 )
 
 // diskFaults are node faults that need a build with the tag powerloss.
@@ -15,6 +16,7 @@ var diskFaults = map[string]func(p *pair, faultyNode *node){
 	"full-disk":                   func(p *pair, faultyNode *node) { failDisk(p, faultyNode, powerloss.FullDisk) },
 	"hung-disk":                   func(p *pair, faultyNode *node) { failDisk(p, faultyNode, powerloss.HungDisk) },
 	"failing-syncs-and-kill-both": failSyncsAndKillBoth,
+	"failing-reads":               failReads,
 	// The image must hold the acknowledged writes in flush order, although the disk reorders its operations.
 	"slow-disk": func(p *pair, faultyNode *node) {
 		p.setDiskFault(faultyNode, powerloss.Fault{Kind: powerloss.SlowDisk})
@@ -123,6 +125,37 @@ func failDisk(p *pair, faultyNode *node, kind powerloss.FaultKind) {
 		p.stopNodes(syscall.SIGTERM, faultyNode)
 		p.startNodes(faultyNode)
 	}
+}
+
+// failReads makes the cold range of faultyNode's images unreadable, and a part of the extent before it. The pair must
+// serve those blocks from the peer. The peer's copy is then damaged, and must not replace the unreadable one.
+func failReads(p *pair, faultyNode *node) {
+	const end = history.ColdOffset + history.ColdLength
+	start := []int64{0, p.random.Int64N(history.ColdOffset/history.BlockSize) * history.BlockSize}[p.random.IntN(2)]
+	p.expected.Unreadable = map[history.Damage]bool{}
+	for _, volume := range p.load.volumes {
+		for offset := start; offset < end; offset += history.BlockSize {
+			// Verify does not read holes, and only the cold range is certain to have none.
+			p.expected.Unreadable[history.Damage{Volume: volume.name, Node: faultyNode.name, Offset: offset}] = offset >= history.ColdOffset
+		}
+	}
+	term := p.waitUntilInSync()
+	p.setDiskFault(faultyNode, powerloss.Fault{Kind: powerloss.FailingReads, ImagesOnly: true, Offset: start, Length: end - start})
+	if p.sleepBetween(200, 1000); p.random.IntN(3) == 0 {
+		pauseNode(p, p.drawNode(), func() { serveAlone(p) })
+	}
+	p.waitForWrites()
+	p.runStep("drain the guests", p.load.pause)
+	// If the peer was excluded, the unreadable copy is the only one of the writes that it missed.
+	if p.waitUntilInSync() == term {
+		p.runStep("read the working set", p.load.readWorkingSets)
+	}
+	p.load.resume()
+	p.runVerify()
+	p.damageBlocks(faultyNode.peer, history.ColdOffset, history.ColdLength)
+	p.runVerify()
+	p.setDiskFault(faultyNode, powerloss.Fault{})
+	p.runVerify()
 }
 
 // failSyncsAndKillBoth kills both daemons after faultyNode has lost acknowledged writes. It could store

@@ -126,12 +126,12 @@ func (p *pair) switchOver() {
 	p.runStep("switch over through "+target.name, target.admin.Switchover)
 }
 
-// damageBlocks overwrites up to four blocks within a range of a random node's image, or
+// damageBlocks overwrites up to four blocks within a range of an image of server, or
 // flips one bit there. It spares the blocks that an outstanding write may replace.
-func (p *pair) damageBlocks(offset, length int64) {
+func (p *pair) damageBlocks(server *node, offset, length int64) {
 	// On an overloaded machine a node may have been excluded. A block then has no second copy to repair it from.
 	p.waitUntilInSync()
-	server, volume := p.drawNode(), p.load.volumes[p.random.IntN(len(p.load.volumes))]
+	volume := p.load.volumes[p.random.IntN(len(p.load.volumes))]
 	blockCount, flipsOneBit := 1+p.random.Int64N(4), p.random.IntN(3) == 0
 	firstBlock := offset/history.BlockSize + p.random.Int64N(length/history.BlockSize-blockCount+1)
 	busyBlocks := volume.checker.ListBusyBlocks()

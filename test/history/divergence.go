@@ -26,6 +26,8 @@ type ExpectedReports struct {
 	HasRestoredNodeServedAlone bool
 	// Dropped holds the blocks whose writes a failed sync has lost. They may be reported as checksum-mismatch.
 	Dropped []Damage
+	// Unreadable holds the blocks whose reads have failed. They may be reported as read-error, and must be if their value is true.
+	Unreadable map[Damage]bool
 	// Earlier holds the stored reports of earlier faults. A new report may have merged with
 	// those of the same cause and node.
 	Earlier []divergence.Report
@@ -58,6 +60,9 @@ func (e ExpectedReports) isNewDivergence(report divergence.Report, block Damage)
 		return isOutdated && e.HasRestoredNodeServedAlone
 	case divergence.ChecksumMismatch:
 		return isOutdated || slices.Contains(e.Injected, block) || slices.Contains(e.Dropped, block)
+	case divergence.ReadError:
+		_, isUnreadable := e.Unreadable[block]
+		return isUnreadable
 	default:
 		return false
 	}
@@ -94,7 +99,13 @@ func CheckReports(reports []divergence.Report, expected ExpectedReports) []Viola
 				intactBlocks[:min(len(intactBlocks), 3)], expected.Injected)})
 		}
 	}
-	for _, damage := range expected.Injected {
+	required := slices.Clone(expected.Injected)
+	for block, isRequired := range expected.Unreadable {
+		if isRequired {
+			required = append(required, block)
+		}
+	}
+	for _, damage := range required {
 		if !reported[damage] {
 			violations = append(violations, Violation{UnreportedDivergence, damage.Volume, fmt.Sprintf("no report covers %+v", damage)})
 		}

@@ -99,3 +99,15 @@ func TestOnlyARestoredNodeThatHasServedAloneMayLackAGoodCopy(t *testing.T) {
 		"the other node":  {[]divergence.Report{newReport(2, 1, nodeA, noGoodCopy)}, []Rule{FalseDivergence}},
 	})
 }
+
+func TestReadErrorsMustCoverOnlyUnreadableBlocks(t *testing.T) {
+	expected := ExpectedReports{Unreadable: map[Damage]bool{{"vm00", "b", 2 * BlockSize}: false, {"vm00", "b", 3 * BlockSize}: true}}
+	runReportTests(t, expected, map[string]reportTest{
+		"both blocks":        {[]divergence.Report{newReport(2, 2, nodeB, readError)}, nil},
+		"the required block": {[]divergence.Report{newReport(3, 1, nodeB, readError)}, nil},
+		"the optional block": {[]divergence.Report{newReport(2, 1, nodeB, readError)}, []Rule{UnreportedDivergence}},
+		"a readable block":   {[]divergence.Report{newReport(3, 2, nodeB, readError)}, []Rule{FalseDivergence}},
+		"wrong node":         {[]divergence.Report{newReport(3, 1, nodeA, readError)}, []Rule{FalseDivergence, UnreportedDivergence}},
+		"wrong cause":        {[]divergence.Report{newReport(3, 1, nodeB, mismatch)}, []Rule{FalseDivergence, UnreportedDivergence}},
+	})
+}

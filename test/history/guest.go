@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -140,6 +142,21 @@ func (g *Guest) StartBurst(writeCount int) {
 	for session := range g.sessions {
 		session.burstLength.Store(int64(writeCount / g.writerCount))
 	}
+}
+
+// KillWriters disconnects the writable sessions as a killed client does, and returns the number of
+// their outstanding requests. Those fail, so none may replace a write of the sessions that follow.
+func (g *Guest) KillWriters() (requestCount int64) {
+	g.mutex.Lock()
+	sessions := slices.Collect(maps.Keys(g.sessions))
+	g.mutex.Unlock()
+	for _, session := range sessions {
+		if !session.endpoint.ReadOnly {
+			requestCount += session.outstandingCount.Load()
+			session.disk.Abort()
+		}
+	}
+	return requestCount
 }
 
 func (g *Guest) recordProgress() {
