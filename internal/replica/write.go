@@ -76,7 +76,7 @@ func (r *Replica) MakeRoom(t *task.Task) error {
 }
 
 // Record adds w to the log. From then on a crash of the process cannot hide that its blocks may have changed.
-// The record of a guest's write is durable before Apply changes the image, so a power loss cannot hide that either.
+// The record is durable before Apply changes the image, so a power loss cannot hide that either.
 func (r *Replica) Record(w *Write) {
 	w.Entry.Kind, w.commitOffset = writelog.Write, 0
 	if w.Entry.Flags&(writelog.LogFirst|writelog.ChecksumsOnly) == 0 {
@@ -109,10 +109,12 @@ func (r *Replica) Record(w *Write) {
 	r.startSnapshotIfDue()
 }
 
-// needsDurableRecord is false for a deferred write, which commits a later entry, and for a pair's repair, whose content the source already holds.
+// needsDurableRecord is false for a deferred write, which commits a later entry, and for a pair's repair that changes only checksums.
+// Any other repair needs it, since the target may be promoted without the source.
 func (w *Write) needsDurableRecord() bool {
-	isGuestWrite := w.Entry.Flags&writelog.Repair == 0 && !faultpoint.IsActive("write-before-record-commit")
-	return !w.isDeferred() && (w.isLogFirst() || isGuestWrite)
+	const sumRepairFlags = writelog.Repair | writelog.ChecksumsOnly
+	changesData := w.Entry.Flags&sumRepairFlags != sumRepairFlags && !faultpoint.IsActive("write-before-record-commit")
+	return !w.isDeferred() && (w.isLogFirst() || changesData)
 }
 
 func (w *Write) isLogFirst() bool { return w.Entry.Flags&writelog.LogFirst != 0 }
