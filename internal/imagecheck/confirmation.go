@@ -95,6 +95,12 @@ func ConfirmImage(t *task.Task, source *Source, change Change, doneBytes *atomic
 	}
 	err := source.examineAll(t, source.MapImage, doneBytes, c.classifyChunk)
 	isMinor := c.foreign.Count() <= maxDamagedCount || c.foreign.Count() <= maxUnlistedCount && c.unexplained.IsEmpty()
+	if isExplained && source.HasRebooted {
+		// A power loss can tear any number of unsynced writes.
+		unlisted := c.foreign.Clone()
+		unlisted.RemoveSet(source.State.CollectUnsettled())
+		isMinor = isMinor || unlisted.Count() <= maxSampleDamageCount
+	}
 	isForeign := c.matchingCount == 0 && !isMinor && change != RestoredFile
 	switch {
 	case (isForeign || errors.Is(err, errTooManyDifferences)) && 2*c.unreadable.Count() > c.foreign.Count():
