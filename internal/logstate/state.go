@@ -29,6 +29,9 @@ type Progress struct {
 	PeerPosition writelog.Position `json:"peer_position,omitzero"`
 	// RebootPosition is the Position at the first start after the latest reboot.
 	RebootPosition writelog.Position `json:"reboot_position,omitzero"`
+	// StaleTablePosition bounds the writes before which any block may have differed from its checksum, because the replica was promoted with a defect.
+	// It is the highest possible one until the next complete merge.
+	StaleTablePosition writelog.Position `json:"stale_table_position,omitzero"`
 	// IsConnected means that the peer may hold writes whose entries are not durable here.
 	IsConnected bool `json:"is_connected"`
 	// HasLostWrites means that a power loss or a failed sync may have undone an acknowledged write since the last merge.
@@ -331,6 +334,7 @@ func (s *State) clearDefects() {
 	if defects == 0 {
 		return
 	}
+	s.StaleTablePosition = math.MaxUint64
 	kinds := blockset.Dirty
 	if defects.HasAll(blockset.Defects) {
 		kinds |= blockset.Accepted // The image may be newer than the checksums.
@@ -349,6 +353,7 @@ func (s *State) finishMerge(merged *writelog.Entry) {
 	if merged.Flags&writelog.HasUndecided != 0 {
 		return // The checkpoints remove the compared blocks, and a snapshot stores that.
 	}
+	s.StaleTablePosition = min(s.StaleTablePosition, s.Position)
 	s.Sets.Remove(blockset.Dirty|blockset.Accepted, MaxBlocks)
 	s.versions.remove(MaxBlocks, 0, merged.Position.GetEraStart())
 	// An Applied version only awaits its sync. No comparison would follow it, so Dirty would explain any later damage.

@@ -140,8 +140,9 @@ func (m *Image) keepConfirmedConflicts(t *task.Task) {
 			withheld = append(withheld, conflict{index: c.index, isMismatch: true})
 			if m.hasLostTable {
 				m.requirePayload(c.index)
-				hasChangedState = true
 			}
+			m.withholding.RejectBlocks(rangeset.Range{First: c.index, Count: 1})
+			hasChangedState = true
 			continue
 		}
 		overwritten = append(overwritten, c)
@@ -213,7 +214,7 @@ func (m *Image) compareBlocks(t *task.Task) (conflicts, earlierVersions []confli
 			conflicts = append(conflicts, conflict{index: index})
 		case !matchesAnySum(read.Data, sums):
 			conflicts = append(conflicts, conflict{index: index, content: read.Data, isMismatch: isKnown(sums[0])})
-			if !mayBeTorn(read.Data, loggedVersions[index], sums[0]) {
+			if !mayBeTorn(read.Data, loggedVersions[index], sums) {
 				m.unexplained.Add(single)
 			}
 		case !bytes.Equal(read.Data, m.queue.newest[index].getBlock(index)):

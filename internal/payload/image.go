@@ -50,6 +50,7 @@ type Image struct {
 	conflictState   conflictState
 	saved           map[int64]statefile.SavedBlock
 	hasLostTable    bool
+	withholding     Withholding
 	// unexplained holds the conflicts that are no torn write-back.
 	unexplained rangeset.Set
 	// withheldCount counts the blocks whose payloads the replay has withheld and kept.
@@ -57,6 +58,7 @@ type Image struct {
 	unkept        []statefile.UnkeptBlock
 	// hasUnstoredUnkept means that the state file may lack an element of unkept. isQuarantining covers QuarantineUnkept.
 	hasUnstoredUnkept, isQuarantining bool
+	requiresQuarantine                bool
 	// lostStateCheckpoint is the SoleCheckpoint of the process that has found the volume's state files unusable, or 0.
 	lostStateCheckpoint uint64
 	freeReads           []*overlayRead
@@ -139,6 +141,7 @@ func (m *Image) CommitPayload(position writelog.Position, blocks rangeset.Range,
 }
 
 func (p *payload) startCommit() {
+	p.image.eraseStaleSums(p)
 	p.image.log.CommitPayload(&p.Payload)
 }
 

@@ -60,15 +60,14 @@ func (m *Image) ListPayloads() (payloads []writelog.Payload) {
 
 // Replay is WriteUndisputed for the loaded payloads. From now on, log commits and releases payloads. It writes nothing if the
 // log is unconfirmed, since a later write may have returned a block to the version before its payload, as a discard does.
-// rebootPosition is the log's position at the latest reboot.
-func (m *Image) Replay(t *task.Task, log *writelog.Log, rebootPosition writelog.Position, keep KeepFunc) {
-	m.log, m.keep = log, keep
+func (m *Image) Replay(t *task.Task, log *writelog.Log, keep KeepFunc, withholding Withholding) {
+	m.log, m.keep, m.withholding = log, keep, withholding
 	if !m.hasAnyPayload() {
 		return
 	}
 	m.options.Logger.Info("replaying the logged writes", "path", m.options.Path, "write_count", m.queue.payloads.Len())
 	m.conflictState = awaitingConfirmation
-	if hasRestorable := m.markRestorable(rebootPosition); !m.options.Evidence.IsUnconfirmed {
+	if hasRestorable := m.markRestorable(); !m.options.Evidence.IsUnconfirmed {
 		m.WriteUndisputed(t)
 	} else if hasRestorable {
 		m.compareBlocks(t) // No read may see a payload that the write-back will withhold.

@@ -2,6 +2,7 @@ package payload
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"twindisk/internal/block"
@@ -16,6 +17,9 @@ import (
 
 // LoadUnkept precedes Replay.
 func (m *Image) LoadUnkept(blocks []statefile.UnkeptBlock) { m.unkept = blocks }
+
+// RequireQuarantine precedes Replay. It makes each write-back fail while only the state file keeps such a version.
+func (m *Image) RequireQuarantine() { m.requiresQuarantine = true }
 
 // ListUnkept returns those versions. Their content never changes.
 func (m *Image) ListUnkept() []statefile.UnkeptBlock { return slices.Clone(m.unkept) }
@@ -53,6 +57,9 @@ func (m *Image) addUnkept(contents []divergence.Content) {
 
 // storeUnkept returns nil once every discarded version is durable. The caller holds the mutex of the write-back.
 func (m *Image) storeUnkept(t *task.Task) (err error) {
+	if m.requiresQuarantine && len(m.unkept) > 0 && !m.QuarantineUnkept(t) {
+		return fmt.Errorf("cannot keep %d blocks that the replay into %s discards: make room in the quarantine directory", len(m.unkept), m.options.Path)
+	}
 	if m.hasUnstoredUnkept {
 		err = m.options.StoreState(t)
 		m.hasUnstoredUnkept = err != nil

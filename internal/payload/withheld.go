@@ -14,13 +14,25 @@ import (
 // This file withholds a payload from a block whose content no torn write-back explains. That content is damage or, if the log was
 // restored and a reboot has erased the evidence, a later write. So neither version is served: reads see the file, and fail its checksum.
 
-// markRestorable precedes the first comparison of a replay. rebootPosition is the log's position at the latest reboot.
-func (m *Image) markRestorable(rebootPosition writelog.Position) (hasRestorable bool) {
+// Withholding is what the owner of an Image supplies for that.
+type Withholding struct {
+	// RebootPosition is the log's position at the latest reboot.
+	RebootPosition writelog.Position
+	// StaleTablePosition bounds the payloads whose PreviousSums may not describe the file. Any content may precede them, so none is withheld.
+	StaleTablePosition writelog.Position
+	// LacksValidSum reports that the table's checksum of one of blocks is unconfirmed, or known not to match the file.
+	LacksValidSum func(blocks rangeset.Range) bool
+	// RejectBlocks records that the file lacks the content that the table requires for blocks. Options.StoreState follows it.
+	RejectBlocks func(blocks rangeset.Range)
+}
+
+// markRestorable precedes the first comparison of a replay.
+func (m *Image) markRestorable() (hasRestorable bool) {
 	if m.writeBack.isRetaining {
 		return false // A substitute for the image holds no later write.
 	}
 	for _, p := range m.queue.payloads.Items() {
-		p.mayBeRestored = m.options.Evidence.IsUnconfirmed || p.Position <= rebootPosition
+		p.mayBeRestored = p.Position > m.withholding.StaleTablePosition && (m.options.Evidence.IsUnconfirmed || p.Position <= m.withholding.RebootPosition)
 		hasRestorable = hasRestorable || p.mayBeRestored
 	}
 	return hasRestorable
@@ -38,6 +50,16 @@ func (m *Image) GetWithheldError() error {
 func (m *Image) isWithheld(index int64) bool {
 	p := m.queue.newest[index]
 	return p != nil && p.mayBeRestored && m.unexplained.Contains(index)
+}
+
+// eraseStaleSums makes the PreviousSums of p Unknown where the table is not known to describe the file.
+func (m *Image) eraseStaleSums(p *payload) {
+	for offset := range p.PreviousSums {
+		single := rangeset.Range{First: p.Blocks.First + int64(offset), Count: 1}
+		if m.withholding.LacksValidSum(single) || m.unexplained.Overlaps(single) {
+			p.PreviousSums[offset] = checksum.Unknown
+		}
+	}
 }
 
 func (m *Image) collectWithheld() *rangeset.Set {
@@ -64,9 +86,13 @@ func (m *Image) collectLoggedVersions() map[int64][][]byte {
 }
 
 // mayBeTorn reports whether content, which is no recorded version, may mix sectors of loggedVersions
-// and of the version with previousSum. Only the checksum of that version is known, unless it is zeros.
-func mayBeTorn(content []byte, loggedVersions [][]byte, previousSum checksum.Sum) bool {
-	hasLoggedSector := false
+// and of the version with the first of recordedSums. Only the checksum of that version is known, unless it is zeros.
+// Any content may precede a payload that has no previous checksum.
+func mayBeTorn(content []byte, loggedVersions [][]byte, recordedSums []checksum.Sum) bool {
+	if slices.ContainsFunc(recordedSums, func(sum checksum.Sum) bool { return !isKnown(sum) }) {
+		return true
+	}
+	previousSum, hasLoggedSector := recordedSums[0], false
 	for offset := 0; offset < block.Size; offset += block.SectorSize {
 		sector := content[offset:][:block.SectorSize]
 		if slices.ContainsFunc(loggedVersions, func(version []byte) bool { return bytes.HasPrefix(version[offset:], sector) }) {
@@ -75,7 +101,7 @@ func mayBeTorn(content []byte, loggedVersions [][]byte, previousSum checksum.Sum
 			return false
 		}
 	}
-	return hasLoggedSector || !isKnown(previousSum)
+	return hasLoggedSector
 }
 
 func hasData(content []byte) bool {

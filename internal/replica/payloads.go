@@ -5,9 +5,11 @@ import (
 	"fmt"
 
 	"twindisk/internal/block"
+	"twindisk/internal/blockset"
 	"twindisk/internal/checksum"
 	"twindisk/internal/divergence"
 	"twindisk/internal/faultpoint"
+	"twindisk/internal/payload"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/task"
 	"twindisk/internal/writelog"
@@ -21,14 +23,26 @@ const maxPayloadSize = 32 << 10
 // acceptsPayload reports whether any data of a LogFirst write should be logged.
 func (r *Replica) acceptsPayload(w *Write) bool {
 	isGuestData := len(w.Entry.Sums) > 0 && w.Entry.Flags&(writelog.Repair|writelog.ChecksumsOnly) == 0
-	return isGuestData && (r.image.AcceptsPayloads() || w.isLoggedEdgeOnFullDisk()) && w.isSmallOrOverlapsPayload() && !r.overlapsInterrupted(w.Entry.Blocks)
+	return isGuestData && (r.image.AcceptsPayloads() || w.isLoggedEdgeOnFullDisk()) && w.isSmallOrOverlapsPayload() && !r.mayHaveStaleSums(w.Entry.Blocks)
 }
 
 func (w *Write) isSmallOrOverlapsPayload() bool {
 	return len(w.Data) <= maxPayloadSize || w.replica.image.HasPayload(w.Entry.Blocks)
 }
 
-// overlapsInterrupted reports that the table may not describe the image's content of blocks, which a replay would take for a conflict.
+// mayHaveStaleSums reports that the table may not describe the image's content of blocks, which a replay would take for a conflict.
+// An unconfirmed checksum does not count, since a payload stores it as Unknown.
+func (r *Replica) mayHaveStaleSums(blocks rangeset.Range) bool {
+	isUnresolved := r.state.Sets.Overlaps(blockset.Unresolved, blocks) && r.state.UnconfirmedSums.CountRange(blocks) < blocks.Count
+	return isUnresolved || r.overlapsInterrupted(blocks)
+}
+
+// lacksValidSum is payload.Withholding.LacksValidSum.
+func (r *Replica) lacksValidSum(blocks rangeset.Range) bool {
+	return r.state.UnconfirmedSums.Overlaps(blocks) || r.state.Sets.Overlaps(blockset.Rejected, blocks)
+}
+
+// overlapsInterrupted reports that the image may hold a write to blocks only in part.
 func (r *Replica) overlapsInterrupted(blocks rangeset.Range) bool {
 	return r.state.OverlapsVersions(blocks) && r.state.CollectInterrupted(blocks).Overlaps(blocks)
 }
@@ -102,6 +116,9 @@ func (r *Replica) FlushPayloads(t *task.Task) error { return r.image.WriteBackCo
 // EndPayloadRetention lets CompleteImage release the payloads that were retained for an image that may return.
 func (r *Replica) EndPayloadRetention() { r.image.EndRetention() }
 
+// RequireQuarantine is payload.Image.RequireQuarantine.
+func (r *Replica) RequireQuarantine() { r.image.RequireQuarantine() }
+
 // GetWriteBackError returns why the image still lacks logged writes after the latest attempt, or nil.
 func (r *Replica) GetWriteBackError() error { return r.image.GetWriteBackError() }
 
@@ -133,7 +150,11 @@ func (r *Replica) PreferImageAtRejoin(t *task.Task) {
 
 // replayPayloads ends the opening of the replica. isLogStale means that the volume's own metadata cannot vouch for the payloads.
 func (r *Replica) replayPayloads(t *task.Task, isLogStale bool) {
-	r.image.Replay(t, r.log, r.state.RebootPosition, r.KeepReplayConflicts)
+	r.image.Replay(t, r.log, r.KeepReplayConflicts, payload.Withholding{
+		RebootPosition: r.state.RebootPosition, StaleTablePosition: r.state.StaleTablePosition,
+		LacksValidSum: r.lacksValidSum,
+		RejectBlocks:  func(blocks rangeset.Range) { r.state.Sets.Add(blockset.Rejected, blocks) },
+	})
 	hasGap := r.loaded.loss != nil && !r.loaded.hasUnusableState
 	if isLogStale && !hasGap {
 		r.image.NoteLostTable()

@@ -1,0 +1,29 @@
+# L209: After a power loss, a sole node withheld acknowledged writes
+
+**Found by** a model that tested the fixes of the replay. It was a regression of the last fix of [L60](bug-L60-replay-over-later-write.md). **State:** fixed wherever the node knows that a checksum may be stale. Open for damage that nothing has noticed.
+
+**Symptom.** A guest rewrote blocks that 0.2.1 had written just before an upgrade, or that were reported as `no-good-copy`. The node lost power before the write-back. Reads of those blocks then failed, and the writes were only in the quarantine.
+
+**Cause.** A payload stores the table's checksum as that of the previous version. The replay took it as certain, so the block's real earlier content looked like a later write under restored metadata.
+
+**Fix.** Only a checksum that the node has no reason to doubt can make a replay withhold a payload.
+
+| The block | The write |
+|---|---|
+| Has an unconfirmed checksum, is `rejected`, or had a withheld payload | Logs an unknown previous checksum. A withheld block now joins `rejected`, so a restart does not forget it |
+| Is `unresolved`, as after an outage | Goes to the image directly |
+| Belongs to a volume that was promoted with a restored image or outdated checksums | Is never withheld, until a complete resync (`stale_table_position`) |
+
+**Cost.** The first small write to an `unresolved` block of a sole node takes two durable steps. In the other cases, a replay under restored metadata may replace a later write, whose content it keeps.
+
+**First attempt.** All such writes went to the image directly. Three tests showed that this also changes what the replay keeps, and what a start after an upgrade finds.
+
+**What remains.** Two histories leave the same bytes in the image, the log and the witness:
+
+1. A block is damaged and not read. A guest overwrites it, and the node loses power before the write-back. The payload must be written.
+2. A payload is written back, and a flushed write replaces it. The metadata is restored to the time between, and the node reboots. The payload must not be written.
+
+The node serves neither version, and keeps both. Undoing that would make the second history return old data over a flushed write. The first returns an error for a block that was unreadable before an unflushed write, which is less bad.
+A read of the block before each logged write would tell them apart, unless the damage follows that read. It was not built, since every small write of a sole node would wait for a read, also for that of a bad sector which it is about to cure.
+
+**Tests.** `TestWriteOverStaleChecksumSurvivesPowerLoss` and `TestReplayWithholdsAgainAfterResyncOfPromotedReplica`.
