@@ -86,8 +86,25 @@ func (c *imageComparison) compareChunk(chunk rangeset.Range, copies []recovery.C
 // CompareNewestWrites says whether the image holds most of the newest writes. That
 // tells a copy or a backup from another volume's image, but is no proof of any other block.
 func CompareNewestWrites(t *task.Task, source *Source) Match {
-	var dataCount, heldCount int
-	for _, found := range source.examineNewestWrites(t) {
+	switch heldCount, dataCount := countHeldWrites(source.examineNewestWrites(t)); {
+	case dataCount == 0:
+		return Unproven
+	case 2*heldCount > dataCount:
+		return Matches
+	}
+	return Differs
+}
+
+// CountSettledWrites returns the number of the newest writes of data that an exact copy of the image must hold, and how many of them the image holds.
+func CountSettledWrites(t *task.Task, source *Source) (heldCount, dataCount int) {
+	indexes := slices.DeleteFunc(source.State.ListNewestWrites(source.Blocks), source.State.CollectUnsettled().Contains)
+	return countHeldWrites(slices.DeleteFunc(source.examineIndexes(t, indexes), func(found recovery.Copy) bool {
+		return found.Actual != found.Stored && isMismatchExplained(&found)
+	}))
+}
+
+func countHeldWrites(copies []recovery.Copy) (heldCount, dataCount int) {
+	for _, found := range copies {
 		if found.Stored != checksum.Zero && found.Stored != checksum.Unknown { // Any image may hold zeros.
 			dataCount++
 			if found.Actual == found.Stored {
@@ -95,13 +112,7 @@ func CompareNewestWrites(t *task.Task, source *Source) Match {
 			}
 		}
 	}
-	switch {
-	case dataCount == 0:
-		return Unproven
-	case 2*heldCount > dataCount:
-		return Matches
-	}
-	return Differs
+	return heldCount, dataCount
 }
 
 // CountNewestMismatches returns the number of the newest writes whose first block matches no checksum.

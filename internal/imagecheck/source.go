@@ -70,8 +70,13 @@ func (s *Source) isKnownContent(recorded *rangeset.Set, index int64, found recov
 }
 
 // examineNewestWrites returns the image's readable copies of the first blocks of the newest writes.
-func (s *Source) examineNewestWrites(t *task.Task) (copies []recovery.Copy) {
-	_ = task.ForEach(t, s.State.ListNewestWrites(s.Blocks), readParallelism, func(t *task.Task, index int64) error {
+func (s *Source) examineNewestWrites(t *task.Task) []recovery.Copy {
+	return s.examineIndexes(t, s.State.ListNewestWrites(s.Blocks))
+}
+
+// examineIndexes returns the image's readable copies of the blocks at indexes that have no payload.
+func (s *Source) examineIndexes(t *task.Task, indexes []int64) (copies []recovery.Copy) {
+	_ = task.ForEach(t, indexes, readParallelism, func(t *task.Task, index int64) error {
 		blocks := rangeset.Range{First: index, Count: 1}
 		if s.HasPayload(blocks) {
 			return nil

@@ -87,7 +87,9 @@ func (p *Pair) completeUnlistedImages(t *task.Task, skippedIDs []uint64, resolve
 	for _, u := range p.findUnlistedVolumes(t, skippedIDs) {
 		switch path := cmp.Or(u.assignedPath, u.image.Path); {
 		case u.err != nil:
-		case path == "" || path == noImage:
+		case path == noImage:
+			u.err = p.discardUnlistedPayloads(t, u)
+		case path == "":
 			u.err = errors.New("nothing names its image: " + p.describeAssignment(u))
 		default:
 			u.err = p.completeUnlistedImage(t, u, path, resolve)
@@ -107,7 +109,11 @@ func (p *Pair) completeImageBeforeAdoption(t *task.Task, spec admin.VolumeSpec) 
 	path := p.catalog.GetSpecPath(spec)
 	var refusals error
 	for _, u := range p.findUnlistedVolumes(t, p.catalog.ListVolumeIDs()) {
-		if u.err == nil && u.assignedPath != noImage {
+		switch {
+		case u.err != nil:
+		case u.assignedPath == noImage:
+			u.err = p.discardUnlistedPayloads(t, u)
+		default:
 			// The promotion has discarded any evidence of a rollback.
 			u.err = p.completeUnlistedImage(t, u, path, preferImage)
 		}
@@ -158,6 +164,7 @@ func (p *Pair) completeUnlistedImage(t *task.Task, u unlistedVolume, path string
 	}
 	p.startGroupLog(t)
 	err = p.runOnVolume(t, v, func(t *task.Task) error {
+		v.Replica.RequireQuarantine() // No later process opens this volume's state file.
 		if err := v.Replica.Recover(t, false); err != nil {
 			return err
 		}
@@ -168,6 +175,20 @@ func (p *Pair) completeUnlistedImage(t *task.Task, u unlistedVolume, path string
 	if err != nil {
 		return err
 	}
+	return p.removeAssignment(t, u)
+}
+
+// discardUnlistedPayloads releases the payloads of u, whose assignedPath is noImage.
+func (p *Pair) discardUnlistedPayloads(t *task.Task, u unlistedVolume) error {
+	p.logger.Warn("discarding the logged writes of a volume whose image no longer exists", "assignment", p.getAssignmentPath(u.id))
+	p.startGroupLog(t)
+	if err := p.shared.Replicas.GroupLog.DiscardPayloads(t, u.id); err != nil {
+		return err
+	}
+	return p.removeAssignment(t, u)
+}
+
+func (p *Pair) removeAssignment(t *task.Task, u unlistedVolume) error {
 	return t.Offload(func() error { return p.options.Files.Remove(p.getAssignmentPath(u.id)) })
 }
 
@@ -187,20 +208,18 @@ func (p *Pair) identifyImage(t *task.Task, u unlistedVolume, v *volume, info sto
 		return nil
 	}
 	var evidence string
-	switch v.CompareNewestWrites(t) {
-	case imagecheck.Matches:
-		evidence = "it holds most of the newest earlier writes, and "
-	case imagecheck.Differs:
-		if u.image.Path != "" && !hasRecordedPath {
+	err := p.runOnVolume(t, v, func(t *task.Task) error {
+		heldCount, dataCount := v.Replica.CountSettledWrites(t)
+		if heldCount == 0 && dataCount > 0 && u.image.Path != "" && !hasRecordedPath {
 			return errForeignImage
 		}
-		evidence = "it lacks half or more of the newest earlier writes, and "
-	default:
-	}
-	_ = p.runOnVolume(t, v, func(t *task.Task) error {
 		conflictCount, blockCount := v.Replica.CountReplayConflicts(t)
-		evidence += fmt.Sprintf("%d of %d logged blocks hold an expected version", blockCount-conflictCount, blockCount)
+		evidence = fmt.Sprintf("it holds %d of %d sampled earlier writes, and %d of %d logged blocks hold an expected version",
+			heldCount, dataCount, blockCount-conflictCount, blockCount)
 		return nil
 	})
+	if err != nil {
+		return err
+	}
 	return fmt.Errorf("nothing proves whether this is its image (%s): %s", evidence, p.describeAssignment(u))
 }

@@ -58,6 +58,14 @@ func (r *Replica) CompareNewestWrites(t *task.Task) imagecheck.Match {
 	return imagecheck.CompareNewestWrites(t, r.getImageSource())
 }
 
+// CountSettledWrites follows Load, and is imagecheck.CountSettledWrites.
+func (r *Replica) CountSettledWrites(t *task.Task) (heldCount, dataCount int) {
+	if r.loaded.loss != nil {
+		return 0, 0
+	}
+	return imagecheck.CountSettledWrites(t, r.getImageSource())
+}
+
 // ConfirmImage follows Load, and is imagecheck.ConfirmImage unless the image's change token confirms it.
 func (r *Replica) ConfirmImage(t *task.Task, change imagecheck.Change, doneBytes *atomic.Int64, keep imagecheck.KeepFunc) error {
 	switch {

@@ -68,6 +68,24 @@ func (l *Log) ReleasePayloads(last *Payload, done func(error)) {
 	l.member.request(l.GetEnd())
 }
 
+// DiscardPayloads durably forgets all payloads of a volume that is not open. It follows Start, and any task may call it.
+func (g *Group) DiscardPayloads(t *task.Task, volumeID uint64) error {
+	return t.Call(g.Scheduler, func(t *task.Task) error {
+		state := g.states[volumeID]
+		if state == nil || state.payloads.Len() == 0 {
+			return nil
+		}
+		// The member has no log, so the commit holds only the release.
+		member := &groupMember{volumeID: volumeID, state: state, hasRecord: true, executor: g.Executor}
+		commit := &groupCommit{member: member, release: payloadRelease{number: state.lastNumber}}
+		t.Await(func(resume func()) {
+			commit.onDone = resume
+			g.submit(commit)
+		})
+		return commit.err
+	})
+}
+
 // SetCheckpoint sets the node's stored checkpoint number, which dates the later payloads. Any goroutine may call it.
 func (g *Group) SetCheckpoint(number uint64) { g.checkpoint.Store(number) }
 
