@@ -43,8 +43,11 @@ func TestWriteOverStaleChecksumSurvivesPowerLoss(t *testing.T) {
 		"promoted with a restored image":   func(f *fixture) { f.promoteWithDefects(blockset.Restored); f.reboot() },
 		"promoted with outdated checksums": func(f *fixture) { f.promoteWithDefects(blockset.Outdated) },
 		"promoted after a rollback":        func(f *fixture) { f.promoteWithDefects(blockset.Defects) },
-		"withheld payload":                 func(f *fixture) { f.withholdPayload(); f.requireSuccess(func(*task.Task) error { f.replica.ConfirmLog(); return nil }) },
-		"withheld and released payload":    func(f *fixture) { f.withholdPayload(); f.confirmLog(); f.reboot() },
+		"withheld payload": func(f *fixture) {
+			f.withholdPayload()
+			f.requireSuccess(func(*task.Task) error { f.replica.ConfirmLog(); return nil })
+		},
+		"withheld and released payload": func(f *fixture) { f.withholdPayload(); f.confirmLog(); f.reboot() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newSoleFixture(t)
