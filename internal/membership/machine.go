@@ -222,10 +222,12 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	}
 	// The primary may have had to wait for this record, and the session in which it did may have ended already.
 	m.postponeCatchUpDeadline(now)
+	wasAlone := previous.Primary == self && previous.Degraded
+	// A new disk that has only learned the record of its predecessor has neither served nor been resynced.
+	isBlank := wasAlone && previous.Disks[self] != m.state.Disk && m.state.Defect == Inconsistent
 	switch {
-	case isForked || isForced && !m.IsPrimary():
+	case isForked || isForced && !m.IsPrimary() && !isBlank:
 		m.markDefect(Diverged)
-		wasAlone := previous.Primary == self && previous.Degraded
 		m.state.IsContested, m.state.History = m.state.IsContested || isForced && (wasAlone || wasServing) || previous.IsForced && wasAlone, m.history
 	case isServedByCopy:
 		m.markStateLost()
