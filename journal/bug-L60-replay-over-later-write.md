@@ -24,7 +24,7 @@ The first version of the command did not ask the witness. It refused every torn 
 **The variant `recent`** was first left open, because a damaged write-back and a later write leave the same bytes. A review found that this does not justify an overwrite.
 A power loss leaves each sector old or new, so a torn block has a sector of a payload. Other content is damage or a later write, and after a reboot neither version is then served:
 the content stays, reads fail, and the payload is kept and reported. Where the block held zeros, every sector is checked. Without a reboot, the run directory rules out a restore, so the payload is written.
-The cost is that damage to a block, followed by a write to it and a power loss before its write-back, now needs a rewrite or an operator.
+The cost is that unnoticed damage to a block, followed by a write to it and a power loss before its write-back, now needs a rewrite or an operator: see [L209](bug-L209-stale-checksum-withholds-write.md).
 
 **What remains.** With the same restore, a later write that keeps a sector of the payload is still replaced, kept and reported. One that restores the version before the payload is replaced without a report.
 A power loss during or before the write-back leaves the same bytes on the disk and at the witness, and must end without an operator. These sources of evidence were considered, and none was built:
