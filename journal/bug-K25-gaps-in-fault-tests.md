@@ -18,10 +18,10 @@ With unbounded wipes of the witness, the membership model has a counterexample. 
 |---|---|
 | `kill-clients` | [L31](bug-L31-closed-connection-writes.md) on 009fd02, as `lost-durable-write`, in four of four runs |
 | `cancel-switchover`, `cancel-volume-commands` | [L37](bug-L37-cancelled-commands.md) on 009fd02, in four of four runs each |
-| `cancel-verify` | Nothing on 009fd02. Like the other two, it met [a wrong error of an early cancellation](bug-NEW-early-cancellation-looks-like-exit.md) |
+| `cancel-verify` | Nothing on 009fd02. Like the other two, it met [a wrong error of an early cancellation](bug-O107-early-cancellation-looks-like-exit.md) |
 | `failing-reads-primary`, `failing-reads-secondary` | A temporary change that makes recovery ignore read errors, as `false-divergence`, in four of four runs. They miss the fault points `read-error-is-a-verdict` and `donor-fails-with-unreadable-tail`. The checker permits any request to fail |
 
 The runs on 009fd02 needed a campaign that reads `can_fail_over`, because that release's status has no `would_take_over`.
-Two campaigns of ten minutes with power loss ran 884 faults. One failed, by [a stall of Go's runtime](bug-NEW-runtime-stalls-for-a-minute.md).
+Two campaigns of ten minutes with power loss ran 884 faults. One failed, by [a stall of Go's runtime](bug-S149-runtime-stalls-for-a-minute.md).
 
 **What remains.** The campaign injects no forced promotion, and no read error in metadata or beside a crash. The model's counterexample stands.

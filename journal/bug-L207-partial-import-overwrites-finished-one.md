@@ -13,3 +13,5 @@
 **Failed attempt.** The first version changed only the merge, and so had the fault that L41 had foreseen.
 
 **Tests.** `TestImportThatOnlyPeerHasFinishedReturns`, `TestStaleCatalogDoesNotReopenFinishedImport`, `TestImportThatOnlyPeerHasFinishedReturnsToPromotedNode`.
+
+**What remains,** by reading. An import that 0.3.0 has finished has no stage. If the node's catalog is stale at its first start of 0.4.0, and it is then promoted, the peer's copy replaces it. The fix introduced that case.

@@ -31,3 +31,18 @@ Commits 009fd02 and 1f68aa3 ran in the same way, with `ROWS='T1 T2 T3-private-4k
 Every run kept its rate of 20,000 writes/s on tmpfs, or 10,000 on the others. **On the shared disk, p99 is eight times as long,** probably because each write now takes two operations of that disk on each node. A sole node's flush takes 2.5 times as long.
 
 A new comparison with QEMU on dca9ce6 was discarded, because the host was busy: QEMU's own p99 in T1 ranged from 630 to 3,416 µs, and twindisk's from 462 to 1,320.
+
+## Samples, counted errors and uninitialized ranges
+
+Later fixes added samples of writes (L66, L194), a wait for repairs at a flush (L144), a wrapper around the log's writes (O100) and a test for grown ranges (L205). Commits 009fd02 and f7bfcc1 ran in the same way.
+
+| Row | p50, before | after | p99, before | after | Write and flush, before | after |
+|---|---|---|---|---|---|---|
+| T1 | 77 | 117 | 234 (208 to 238) | 439 (350 to 492) | 420 | 799 |
+| T2 | 163 | 200 | 544 (467 to 605) | 599 (593 to 795) | 857 | 949 |
+| T3-private-4k | 217 | 355 | 758 (562 to 1,079) | 1,097 (1,026 to 1,245) | 1,278 | 1,716 |
+| T3-shared-4k | 269 | 1,541 | 705 (675 to 718) | 4,596 (2,949 to 7,553) | 1,835 | 9,118 |
+| T13-private-4k | 128 | 132 | 657 (592 to 1,008) | 647 (402 to 672) | 687 | 2,228 |
+
+T1 is worse than in the table above. So 24c244c, which precedes all of these but L66's samples, ran against c2ea20a: p50 was 120 for both, and p99 436 (423 to 580) and 496 (455 to 645).
+Those runs show no cost of the later fixes. Whether L66's samples or the host explain the rest was not measured.
