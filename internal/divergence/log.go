@@ -166,6 +166,19 @@ func (l *Log) ListSpans() []Report {
 	return l.set.listSpans()
 }
 
+// HasUndecided reports that an unrepaired report of Undecided overlaps a range of bytes. It never waits for I/O.
+func (l *Log) HasUndecided(volume string, offset, length int64) bool {
+	l.setMutex.RLock()
+	defer l.setMutex.RUnlock()
+	return slices.ContainsFunc(l.set.volumes[volume], func(source *group) bool {
+		if source.cause != Undecided || source.isSettled {
+			return false
+		}
+		low, high := findSpans(source.spans, offset, offset+length)
+		return low < high
+	})
+}
+
 // Count returns the number of reports, and of those that are not settled. It never waits for I/O.
 func (l *Log) Count() (total, unrepaired int) {
 	l.setMutex.RLock()

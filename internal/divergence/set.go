@@ -35,7 +35,8 @@ type groupKey struct {
 // Where a repaired and an unrepaired report of a volume overlap, the later Time
 // decides, and the repaired one wins a tie. So the order of additions does not
 // matter. A coarse repaired report supersedes nothing. An acceptance counts as a repair
-// here, and is still listed as not repaired.
+// here, and is still listed as not repaired. An unrepaired Undecided supersedes NoGoodCopy
+// in the same way, since it has found a copy that may be good.
 type Set struct {
 	volumes                      map[string][]*group
 	reportCount, unrepairedCount int
@@ -88,20 +89,20 @@ func (s *Set) addReport(report Report) (isFresh bool) {
 	key, added := splitReport(report)
 	if key.isSettled {
 		isFresh = s.insertSpan(key, added)
-		if !added.isCoarse {
-			for _, superseded := range s.removeUnrepaired(key.volume, added) {
-				s.keepReadError(splitReport(superseded))
-				isFresh = true
-			}
-		}
 	} else {
 		superseded := spanList{spans: []span{added}}
-		for _, part := range s.subtractRepairs(key.volume, added) {
+		for _, part := range s.subtractSuperseded(key, added) {
 			isFresh = s.insertSpan(key, part) || isFresh
 			superseded.updateRange(part.offset, part.end, func(part span, _ bool) (span, bool) { return part, false })
 		}
 		for _, part := range superseded.spans {
 			s.keepReadError(key, part)
+		}
+	}
+	if !added.isCoarse {
+		for _, superseded := range s.removeSuperseded(key, added) {
+			s.keepReadError(splitReport(superseded))
+			isFresh = true
 		}
 	}
 	s.enforceBound()
@@ -119,7 +120,7 @@ func (s *Set) keepReadError(key groupKey, superseded span) {
 // as repaired, and returns whether there were any.
 func (s *Set) resolveRange(volume string, offset, length int64, before time.Time) bool {
 	latest := before.UTC().Add(-time.Nanosecond)
-	removed := s.removeUnrepaired(volume, span{offset: offset, end: offset + length, time: latest})
+	removed := s.removeSuperseded(groupKey{volume: volume, isSettled: true}, span{offset: offset, end: offset + length, time: latest})
 	for _, report := range removed {
 		report.Repaired, report.Time = true, latest
 		s.insertSpan(splitReport(report))
@@ -143,10 +144,15 @@ func (s *Set) insertSpan(key groupKey, added span) bool {
 	return hasGap || key.isSettled && isLatest
 }
 
-// removeUnrepaired removes and returns the unrepaired parts within repair that are not later than it.
-func (s *Set) removeUnrepaired(volume string, repair span) (removed []Report) {
-	for _, target := range s.volumes[volume] {
-		if low, high := findSpans(target.spans, repair.offset, repair.end); target.isSettled || low >= high {
+// supersedes reports that an exact report of k replaces the overlapping ones of other that are not later.
+func (k groupKey) supersedes(other groupKey) bool {
+	return !other.isSettled && (k.isSettled || k.cause == Undecided && other.cause == NoGoodCopy)
+}
+
+// removeSuperseded removes and returns the parts within repair that key supersedes, and that are not later than repair.
+func (s *Set) removeSuperseded(key groupKey, repair span) (removed []Report) {
+	for _, target := range s.volumes[key.volume] {
+		if low, high := findSpans(target.spans, repair.offset, repair.end); !key.supersedes(target.groupKey) || low >= high {
 			continue
 		}
 		s.updateGroup(target, repair, func(part span, isPresent bool) (span, bool) {
@@ -160,11 +166,11 @@ func (s *Set) removeUnrepaired(volume string, repair span) (removed []Report) {
 	return removed
 }
 
-// subtractRepairs returns the parts of unrepaired that no stored repair supersedes.
-func (s *Set) subtractRepairs(volume string, unrepaired span) []span {
+// subtractSuperseded returns the parts of unrepaired, which has key, that no stored report supersedes.
+func (s *Set) subtractSuperseded(key groupKey, unrepaired span) []span {
 	remaining := spanList{spans: []span{unrepaired}}
-	for _, source := range s.volumes[volume] {
-		if !source.isSettled {
+	for _, source := range s.volumes[key.volume] {
+		if !source.supersedes(key) {
 			continue
 		}
 		low, high := findSpans(source.spans, unrepaired.offset, unrepaired.end)
@@ -248,7 +254,7 @@ func appendReports(reports []Report, groups []*group) []Report {
 	for index, source := range groups {
 		for _, part := range joined[index] {
 			for otherIndex, other := range groups {
-				if source.isSettled || !other.isSettled {
+				if !other.supersedes(source.groupKey) {
 					continue
 				}
 				low, high := findSpans(joined[otherIndex], part.offset, part.end)

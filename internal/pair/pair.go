@@ -198,6 +198,9 @@ func New(options Options) *Pair {
 		Logger:   options.Logger, WallClock: options.WallClock,
 		OnDiskFailure: func(err error) { p.Post(func() { p.failDisk(err) }) },
 		OnDivergence:  func(reports []divergence.Report) { p.Post(func() { p.reporter.AddReports(reports) }) },
+		HasUndecidedReport: func(volume string, offset, length int64) bool {
+			return p.reporter.HasUndecidedReport(volume, offset, length)
+		},
 		BeforeRepair: func(t *task.Task, reports []divergence.Report) {
 			_ = t.Call(p.Scheduler, func(t *task.Task) error { p.reporter.StoreProvisional(t, reports); return nil })
 		},

@@ -121,11 +121,10 @@ func (b *Block) hasLegacyCollision() bool {
 // reviseForLegacyCollision keeps the bytes that decision overwrites. If it has no source although a crash explains the
 // difference, the copy of the node that is less affected stands.
 func (b *Block) reviseForLegacyCollision(decision Decision, sum checksum.Sum) (Decision, checksum.Sum) {
-	isInterrupted := func(e Evidence) bool { return e.hasOpenWrite() || e.mayHaveLostWrite() }
 	if decision.Action == Overwrite {
 		decision.KeepsOverwritten = true
 	}
-	if decision.Action != Refer || !slices.ContainsFunc(b.Sides[:], isInterrupted) {
+	if decision.Action != Refer || !slices.ContainsFunc(b.Sides[:], b.mayExplainCollision) {
 		return decision, sum
 	}
 	source := Local
@@ -140,6 +139,16 @@ func (b *Block) reviseForLegacyCollision(decision Decision, sum checksum.Sum) (D
 		decision.Cause = divergence.Unverified
 	}
 	return decision, b.Sides[source].Actual
+}
+
+// mayExplainCollision reports that a write which the node has lost or not finished may have produced one of the two copies.
+// A marked region implies such a write only if the log may be incomplete, and a write of other content explains neither copy.
+func (b *Block) mayExplainCollision(e Evidence) bool {
+	local, peer := b.getSides(Local)
+	mayLackRecord := e.Sets.Has(blockset.Defects) || e.Sets.Has(blockset.Unresolved) && !e.ListsAllWrites
+	return mayLackRecord || (e.hasOpenWrite() || e.hasUncertainWrite()) && e.hasVersion(func(v Version) bool {
+		return v.Outcome != Applied && (v.Sum == checksum.Unknown || v.Sum == local.LegacySum || local.holds(v.Sum) || peer.holds(v.Sum))
+	})
 }
 
 // rankCollidingCopy is higher for a node whose copy is more likely to be the last acknowledged version.

@@ -94,6 +94,10 @@ func (r *reconciliation) planBlock(index int) plan {
 	if r.isOriginUnconfirmed(index) && (decision.Action == recovery.Overwrite || decision.Action == recovery.Keep) {
 		decision = recovery.Decision{Action: recovery.Retry}
 	}
+	hasUndecidedReport := decision.Action == recovery.Overwrite && r.volume.hasUndecidedReport(rangeset.Range{First: r.job.Blocks.First + int64(index), Count: 1})
+	if hasUndecidedReport {
+		decision, sum = b.ReviseForUndecidedReport(decision, sum)
+	}
 	isRefused := decision.Action == recovery.Reject || decision.Action == recovery.Retry
 	if r.job.Chosen != nil && (decision.Action == recovery.Refer || isRefused && r.job.AcceptsLoss) {
 		source := r.getSide(*r.job.Chosen)
@@ -106,6 +110,7 @@ func (r *reconciliation) planBlock(index int) plan {
 	}
 	r.sums[index] = sum
 	result := plan{Decision: decision, awaitsMerge: awaitsMerge, requiresKeeping: b.RequiresKeeping(decision), isOfAcceptedImage: isOfAcceptedImage(&b, decision)}
+	result.requiresKeeping = result.requiresKeeping || hasUndecidedReport && b.RequiresKeepingUndecided(decision)
 	result.acceptsLoss = isRefused && (decision.Action == recovery.Overwrite || decision.Action == recovery.Keep)
 	for side := range b.Sides {
 		switch e := &b.Sides[side]; {

@@ -2,9 +2,11 @@ package replication
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"twindisk/internal/block"
+	"twindisk/internal/divergence"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
@@ -22,7 +24,7 @@ const maxFetchRetryCount = 4
 // checksums. It serves guest reads and the merging of partial writes.
 func (v *Volume) readChecked(op *operation, blocks rangeset.Range, buffer []byte) {
 	op.readBlocks, op.readBuffer, op.hasReadError = blocks, buffer, false
-	if v.isUndecided(blocks) {
+	if v.isUndecided(blocks) || v.mergesUndecidedBlock(op) {
 		v.startReadRecovery(op) // That reads both copies, so a read of the local one would only delay it.
 	} else {
 		op.read.Start(blocks, buffer)
@@ -35,9 +37,21 @@ func (v *Volume) isUndecided(blocks rangeset.Range) bool {
 	return awaitsMerge && v.mayHaveLaterVersion(blocks) && !faultpoint.IsActive("read-uncompared-block")
 }
 
+// mergesUndecidedBlock reports that op is a partial write to a block whose copies may differ although each matches its table.
+// The report may be outdated, so only a comparison can tell.
+func (v *Volume) mergesUndecidedBlock(op *operation) bool {
+	return op.request.Op != block.OpRead && v.hasUndecidedReport(op.readBlocks)
+}
+
+func (v *Volume) hasUndecidedReport(blocks rangeset.Range) bool {
+	return v.shared.HasUndecidedReport != nil && v.shared.HasUndecidedReport(v.name, blocks.First*block.Size, blocks.Count*block.Size)
+}
+
+func isUndecidedReport(report divergence.Report) bool { return report.Cause == divergence.Undecided }
+
 func (v *Volume) handleRead(op *operation, result replica.ReadResult) {
 	op.hasReadError = op.read.HasDiskError()
-	if v.isUndecided(op.readBlocks) || result != replica.ReadMatches {
+	if v.isUndecided(op.readBlocks) || v.mergesUndecidedBlock(op) || result != replica.ReadMatches {
 		v.startReadRecovery(op)
 	} else {
 		v.handleGoodRead(op)
@@ -61,7 +75,7 @@ func (v *Volume) startReadRecovery(op *operation) {
 				v.complete(op, block.ErrUnavailable)
 				return
 			}
-			c, isSlow := v.caller, v.Replica.OverlapsSlowRead(op.readBlocks)
+			c, isSlow := v.caller, v.Replica.OverlapsSlowRead(op.readBlocks) && !v.mergesUndecidedBlock(op)
 			if isSlow && c == nil && peerWaitCount < maxPeerWaitCount && v.Now() < v.peerExpectedUntil {
 				// The slow read may have ended the connection, and another one would keep the peer away.
 				if peerWaitCount++; !v.awaitPeer(t, isRefused) {
@@ -82,6 +96,9 @@ func (v *Volume) startReadRecovery(op *operation) {
 			}
 			outcome, err := v.reconcileLocked(t, Job{Blocks: op.readBlocks, Buffer: op.readBuffer, Seed: uint64(v.Now()), isForGuest: true})
 			switch {
+			case op.request.Op != block.OpRead && slices.ContainsFunc(outcome.Reports, isUndecidedReport):
+				v.handleBadRead(op) // The merged block would replace the rest of the peer's copy.
+				return
 			case outcome.isReadable:
 				v.handleGoodRead(op)
 				return

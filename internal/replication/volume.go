@@ -70,6 +70,8 @@ type Shared struct {
 	OnDivergence  func([]divergence.Report)
 	// BeforeRepair, unless it is nil, returns once the reports of ranges that are about to change are durable.
 	BeforeRepair func(*task.Task, []divergence.Report)
+	// HasUndecidedReport, unless it is nil, reports that an unrepaired report of divergence.Undecided overlaps a range of bytes.
+	HasUndecidedReport func(volume string, offset, length int64) bool
 
 	// LeaseExpiry is the time.Duration since boot until which no other node can serve.
 	LeaseExpiry    atomic.Int64

@@ -118,6 +118,11 @@ func (r *Reporter) GetQuarantine() *divergence.Quarantine { return r.quarantine 
 // ListReports returns the stored reports. Any goroutine may call it.
 func (r *Reporter) ListReports() []divergence.Report { return r.log.List() }
 
+// HasUndecidedReport is divergence.Log.HasUndecided. Any goroutine may call it.
+func (r *Reporter) HasUndecidedReport(volume string, offset, length int64) bool {
+	return r.log.HasUndecided(volume, offset, length)
+}
+
 // CountReports returns the number of stored reports, and of unrepaired ones.
 func (r *Reporter) CountReports() (total, unrepaired int) { return r.log.Count() }
 
