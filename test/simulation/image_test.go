@@ -218,9 +218,12 @@ func TestOneDamagedBlockDoesNotStopSoleNode(t *testing.T) {
 		c.Hosts[faultyNode].Disk.DamageBlock(getImagePath(namedVolume), lastArea)
 		c.start(faultyNode)
 		c.awaitSoleServer(faultyNode, 10*time.Second)
-		c.causes = append(c.causes, divergence.NoGoodCopy) // The probe may meet the block before the peer is back.
 		c.endFaults()
 		c.requireReadable(namedVolume, lastArea*block.Size, block.Size)
+		// The probe may meet the damaged block before the peer is back. Any other report of this cause is a false alarm.
+		c.reports = slices.DeleteFunc(c.reports, func(report divergence.Report) bool {
+			return report.Cause == divergence.NoGoodCopy && report.Volume == namedVolume && report.FirstBlock == lastArea && report.BlockCount == 1
+		})
 	})
 }
 
