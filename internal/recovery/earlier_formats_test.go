@@ -63,7 +63,7 @@ func TestDecideOnEvidenceOfEarlierFormats(t *testing.T) {
 		{title: "so is one in a marked region whose logs list no write to it", hasCollision: true,
 			a: "holds:v1 table:v1 legacy unresolved lost-writes lists-all-writes", b: "holds:v2 table:v2 legacy unresolved lost-writes lists-all-writes", expected: "refer; report undecided"},
 		{title: "and one beside an unfinished write of other content", hasCollision: true,
-			a: "holds:v1 table:v1 junk1:unacknowledged legacy", b: "holds:v2 table:v2 legacy", expected: "refer; report undecided"},
+			a: "holds:v1 table:v1 v0@3:unacknowledged legacy", b: "holds:v2 table:v2 legacy", expected: "refer; report undecided"},
 		{title: "a collision keeps what a sole node overwrites", hasCollision: true,
 			a: "holds:v2 table:v2 legacy dirty served-alone", b: "holds:v1 table:v1 legacy excluded", expected: "overwrite b with v2, saving the bytes"},
 		{title: "in a collision, the node that completed the write is the source", hasCollision: true,
