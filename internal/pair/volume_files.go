@@ -134,6 +134,9 @@ func (v *volume) ConfirmImage(t *task.Task, change imagecheck.Change, doneBytes 
 		if (change == imagecheck.OtherBoot || change == imagecheck.OtherMedium) && v.Replica.ImageCheck.HasChangedFile() {
 			change = imagecheck.ChangedFile
 		}
+		if change == imagecheck.RestoredFile && v.Replica.HoldsEarlierData(t) {
+			return nil
+		}
 		return v.Replica.ConfirmImage(t, change, doneBytes, v.KeepInQuarantine)
 	})
 	if err == nil && change != imagecheck.OtherFile && change != imagecheck.RestoredFile { // Only a sample may have been read.

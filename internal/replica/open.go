@@ -36,6 +36,8 @@ type loadResult struct {
 	// image and lostStateCheckpoint are those of the snapshot.
 	image               statefile.ImageLocation
 	lostStateCheckpoint uint64
+	// earlierSums is empty unless isLogRolledBack.
+	earlierSums imagecheck.EarlierSums
 }
 
 // Load reads the metadata of an existing volume of sizeBytes, whose log has reached minOffset.
@@ -105,6 +107,7 @@ func (r *Replica) loadSnapshot(t *task.Task, s *statefile.Snapshot) error {
 	if r.loaded.isLogRolledBack = recovered.IsRolledBack; recovered.IsRolledBack {
 		// The tail has repaired the log. An image that was restored with it is unchecked.
 		r.options.Logger.Error("the write log's file was rolled back", "path", r.paths.Image)
+		r.sampleEarlierSums(t, s.Entries, recovered.Entries)
 	}
 	if recovered.ReadErr != nil {
 		return fmt.Errorf("read %s: %w", r.paths.MetadataPrefix+logSuffix, recovered.ReadErr)
