@@ -13,8 +13,8 @@
 
 **A repaired log.** The run directory repairs a log that is restored without a reboot, so an image that was restored with it need not match: see [S79](bug-S79-restored-directory-is-refused.md).
 That exemption now needs some matching data too. A file without any is saved in the quarantine before the node starts, or refused until `accept-image` if it has over 192 MiB.
-The first version of this missed a log that is repaired and still unusable, as after a clean stop.
+The first version of this missed a log that is repaired and still unusable, as after a clean stop. It also refused a true backup: see [S147](bug-S147-restored-rewritten-volume-is-refused.md).
 
-**What remains.** A restored image of over 192 MiB whose compared blocks have all changed since needs `accept-image`. A file that shares some blocks with the volume is repaired like a backup, and saved as far as the quarantine has room.
+**What remains.** A file that shares some blocks with the volume is repaired like a backup, and saved as far as the quarantine has room.
 
 **Tests.** `TestUnrelatedFileBesideCopiedMetadataIsRefused`, `TestUnrelatedFileBesideUnusableCopiedMetadataIsRefused`, `TestLargeUnrelatedFileBesideRepairedLogIsRefused`.
