@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -34,6 +35,8 @@ type certificateMonitor struct {
 
 	mutex        sync.Mutex
 	certificates map[string]admin.Certificate
+	// revocationErr is that of the latest read of the lists of revoked keys.
+	revocationErr error
 }
 
 // startCertificateMonitor returns a monitor that runs until ctx ends.
@@ -83,6 +86,23 @@ func (m *certificateMonitor) readFiles() {
 	}
 	if witness.CA != own.CA {
 		m.readFile(node+"'s witness CA", pki.ReadAuthorityExpiry, witness)
+	}
+	_, err := pki.LoadRevocationList(own)
+	if err == nil && witness.CA != own.CA {
+		_, err = pki.LoadRevocationList(witness)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.revocationErr = err
+}
+
+// addRevocationProblem adds a problem to status while a list of revoked keys is unreadable or has an invalid line.
+func (m *certificateMonitor) addRevocationProblem(status *admin.Status) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.revocationErr != nil {
+		status.Problems = append(status.Problems, fmt.Sprintf("node %s may accept a revoked key, and cannot restart, until you copy %s to it again: %v",
+			m.config.Node, pki.RevocationFileName, m.revocationErr))
 	}
 }
 

@@ -82,6 +82,7 @@ func (s *service) collectStatus(ctx context.Context) (admin.Status, error) {
 		}
 		s.pair.AddHosts(&status)
 		status.AddCertificates(s.certificates.listCertificates(s.pair.GetPeerCertificateExpiry()), time.Now())
+		s.certificates.addRevocationProblem(&status)
 		return status, nil
 	})
 	slices.SortFunc(status.Volumes, func(a, b admin.Volume) int { return strings.Compare(a.Name, b.Name) })

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/tls"
 
 	"twindisk/internal/smallfile"
@@ -9,7 +10,11 @@ import (
 // maxFileSize holds a bundle of CA certificates, or a list of 40,000 revoked keys.
 const maxFileSize = 4 << 20
 
-func readFile(path string) ([]byte, error) { return smallfile.Read(path, maxFileSize) }
+// readFile removes each byte order mark, of which joined files have several.
+func readFile(path string) ([]byte, error) {
+	text, err := smallfile.Read(path, maxFileSize)
+	return bytes.ReplaceAll(text, []byte("\ufeff"), nil), err
+}
 
 func readKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
 	certificate, err := readFile(certificatePath)

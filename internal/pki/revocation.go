@@ -87,6 +87,9 @@ func RevokeKey(listPath string, files Files, description string) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
+	if err := (&RevocationList{path: listPath}).Reload(); err != nil {
+		return nil, err
+	}
 	list, err := readFile(listPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
