@@ -11,6 +11,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"twindisk/internal/config"
 	"twindisk/internal/membership"
@@ -19,6 +21,9 @@ import (
 
 // silenceCheckInterval is how often CheckSilence confirms that the witness could store a report.
 const silenceCheckInterval = time.Second
+
+// UnknownMemberCode is the status with which a member refuses to add one that its configuration lacks. etcd never returns it for an addition.
+const UnknownMemberCode = codes.OutOfRange
 
 // Operator is a connection to the witness with credentials for the whole fleet.
 type Operator struct {
@@ -183,33 +188,57 @@ func (o *Operator) ReplaceMember(ctx context.Context, peerAddress string) error 
 		return err
 	}
 	cluster := clientv3.NewClusterFromClusterClient(pb.NewClusterClient(target.connection), nil)
-	list, err := cluster.MemberList(ctx)
+	members, err := removeUnknownMembers(ctx, cluster)
 	if err != nil {
 		return err
 	}
 	peerURL := "https://" + peerAddress
-	index := slices.IndexFunc(list.Members, func(member *pb.Member) bool { return slices.Contains(member.PeerURLs, peerURL) })
+	index := slices.IndexFunc(members, func(member *pb.Member) bool { return slices.Contains(member.PeerURLs, peerURL) })
 	switch {
-	case len(list.Members) == 1:
+	case len(members) == 1:
 		return errors.New("a witness with one member has no other member to copy from: restart it with an empty data_directory")
-	case index < 0 && len(list.Members) > 2:
+	case index < 0 && len(members) > 2:
 		return fmt.Errorf("no witness member has peer address %q", peerAddress)
-	case index >= 0 && list.Members[index].Name == "":
+	case index >= 0 && members[index].Name == "":
 		return nil // It was added, and has not started yet.
-	case index >= 0 && len(list.Members) == 2:
+	case index >= 0 && len(members) == 2:
 		return errors.New("the witness has only two members: finish the earlier replacement first")
 	case index >= 0:
-		if runningIDs, _ := o.probeMembers(ctx); slices.Contains(runningIDs, list.Members[index].ID) {
+		if runningIDs, _ := o.probeMembers(ctx); slices.Contains(runningIDs, members[index].ID) {
 			return ErrMemberRunning
 		}
-		if _, err := cluster.MemberRemove(ctx, list.Members[index].ID); err != nil {
+		if _, err := cluster.MemberRemove(ctx, members[index].ID); err != nil {
 			return fmt.Errorf("remove member %s: %w", peerAddress, err)
 		}
 	}
-	if _, err := cluster.MemberAdd(ctx, []string{peerURL}); err != nil {
+	if _, err := cluster.MemberAdd(ctx, []string{peerURL}); status.Code(err) == UnknownMemberCode {
+		return fmt.Errorf("add a member (repeat this command with the right address): %s", status.Convert(err).Message())
+	} else if err != nil {
 		return fmt.Errorf("add member %s (repeat this command to finish the replacement): %w", peerAddress, err)
 	}
 	return nil
+}
+
+// removeUnknownMembers removes each member that has never started and is not in the witness's configuration, and returns the others.
+// Such a member has a vote that it can never cast.
+func removeUnknownMembers(ctx context.Context, cluster clientv3.Cluster) (remaining []*pb.Member, err error) {
+	list, err := cluster.MemberList(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range list.Members {
+		if member.Name == "" {
+			// This only checks the address: etcd adds none twice.
+			if _, err := cluster.MemberAdd(ctx, member.PeerURLs); status.Code(err) == UnknownMemberCode {
+				if _, err := cluster.MemberRemove(ctx, member.ID); err != nil {
+					return nil, fmt.Errorf("remove member %v, which is not in witness.toml: %w", member.PeerURLs, err)
+				}
+				continue
+			}
+		}
+		remaining = append(remaining, member)
+	}
+	return remaining, nil
 }
 
 func (o *Operator) selectMember(ctx context.Context) (*member, error) {

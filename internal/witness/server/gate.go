@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -27,7 +28,7 @@ var (
 
 // gate runs before etcd's own authorization. It holds all requests until that is
 // enabled, refuses revoked keys, limits pairs to the key-value service and their quota, and registers a pair at its first request.
-// It withholds every response that contains an invalid incarnation ID.
+// It refuses a new member that the configuration lacks, and withholds every response that contains an invalid incarnation ID.
 type gate struct {
 	// opened is closed once etcd's authorization is on and register is set.
 	opened      chan struct{}
@@ -35,6 +36,8 @@ type gate struct {
 	incarnation *incarnation
 	revoked     *pki.RevocationList
 	quota       quota
+	// peerAddresses lists the members in the configuration. No other member could ever start.
+	peerAddresses []string
 
 	registeredPairs sync.Map
 	registrations   singleflight.Group
@@ -49,6 +52,11 @@ func (g *gate) interceptUnary(ctx context.Context, request any, info *grpc.Unary
 			return nil, err
 		}
 	}
+	if addition, isAddition := request.(*pb.MemberAddRequest); isAddition {
+		if err := g.admitMember(addition.GetPeerURLs()); err != nil {
+			return nil, err
+		}
+	}
 	response, err := handler(ctx, request)
 	if reply, hasHeader := response.(interface{ GetHeader() *pb.ResponseHeader }); hasHeader && err == nil {
 		g.incarnation.region.raiseRevision(reply.GetHeader().GetRevision())
@@ -60,6 +68,15 @@ func (g *gate) interceptUnary(ctx context.Context, request any, info *grpc.Unary
 		}
 	}
 	return response, err
+}
+
+func (g *gate) admitMember(peerURLs []string) error {
+	for _, peerURL := range peerURLs {
+		if address := strings.TrimPrefix(peerURL, "https://"); !slices.Contains(g.peerAddresses, address) {
+			return status.Errorf(witness.UnknownMemberCode, "%q is no peer_address in witness.toml, expected one of %s", address, strings.Join(g.peerAddresses, ", "))
+		}
+	}
+	return nil
 }
 
 func findIncarnationID(transaction *pb.TxnResponse) (id string, isRead bool) {

@@ -61,6 +61,9 @@ func Run(ctx context.Context, settings *config.Witness) error {
 
 func serve(ctx context.Context, settings *config.Witness) (err error) {
 	requestGate := &gate{opened: make(chan struct{})}
+	for _, member := range settings.Members {
+		requestGate.peerAddresses = append(requestGate.peerAddresses, member.PeerAddress)
+	}
 	if requestGate.revoked, err = pki.LoadRevocationList(settings.TLS); err != nil {
 		return err
 	}
