@@ -14,6 +14,12 @@ import (
 // pollInterval separates the checks of a rare wait that no callback ends.
 const pollInterval = time.Millisecond
 
+// countScanError may run on any goroutine.
+func (r *Replica) countScanError(offset int64, err error) {
+	r.options.ReadErrors.Add(1)
+	r.options.Logger.Error("disk error in a range that is being discarded", "path", r.paths.Image, "offset", offset, "error", err)
+}
+
 // OpenFiles opens the replica's files, and returns the size of its image. Only with createImage may that be missing.
 func (r *Replica) OpenFiles(t *task.Task, createImage bool) (imageSize int64, err error) {
 	r.ownsImageFile = createImage
@@ -27,6 +33,7 @@ func (r *Replica) OpenFiles(t *task.Task, createImage bool) (imageSize int64, er
 		err = r.ImageLookupErr
 		r.image.File = open(r.paths.Image, createImage)
 		if err == nil {
+			store.SetScanErrorHandler(r.image.File, r.countScanError)
 			r.ImageCheck.Opened, _ = r.options.Files.Stat(r.paths.Image) // After an error, the image is unchecked.
 		} else if r.MayBeOffline {
 			r.image.File, r.offlineCause, err = offlineImage{r}, err, nil

@@ -33,6 +33,8 @@ type descriptor struct {
 	// sizeMutex keeps one Extend from truncating what another has added.
 	sizeMutex sync.Mutex
 	zeroMutex sync.Mutex
+	// onScanError is nil until SetScanErrorHandler.
+	onScanError func(offset int64, err error)
 	// wasFull is shared by the files of a Disk. It means that retries have ended with ENOSPC.
 	wasFull *atomic.Bool
 	// reserve is nil except for metadata.

@@ -118,6 +118,14 @@ func (d *descriptor) hasWriteZeroesCommand() bool {
 	return false
 }
 
+// SetScanErrorHandler precedes the first operation on target. If that is a file of a Disk, handler runs on any goroutine
+// for each failed read with which a Discard looks for non-zero blocks. The Discard then overwrites all of them, and may succeed.
+func SetScanErrorHandler(target File, handler func(offset int64, err error)) {
+	if f, isDiskFile := target.(*file); isDiskFile {
+		f.descriptor.onScanError = handler
+	}
+}
+
 // overwriteNonZero writes zeros only over the blocks that hold something else. Those
 // are allocated already, so a thin device needs no space for it.
 func (d *descriptor) overwriteNonZero(offset, length int64) error {
@@ -129,7 +137,11 @@ func (d *descriptor) overwriteNonZero(offset, length int64) error {
 	for end := offset + length; offset < end; offset += int64(len(buffer)) {
 		content := buffer[:min(int64(len(buffer)), end-offset)]
 		// A write may repair an unreadable sector.
-		isUnknown := d.read(content, offset) != nil
+		readErr := d.read(content, offset)
+		isUnknown := readErr != nil
+		if isUnknown && d.onScanError != nil {
+			d.onScanError(offset, readErr)
+		}
 		isDirty := func(index int) bool {
 			return isUnknown || !bytes.Equal(content[index:min(index+block.Size, len(content))], d.zeros[:block.Size])
 		}
