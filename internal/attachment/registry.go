@@ -77,6 +77,9 @@ type Registry struct {
 	writeCount        *atomic.Uint64
 	writeCountRegion  []byte
 	tokenWarningLimit rate.Sometimes
+	// nbdVM is the latest VM that has attached to this daemon over NBD, and nbdVMWriteCount is writeCount at that time.
+	nbdVM           Process
+	nbdVMWriteCount uint64
 }
 
 // Load returns the record under options.Name as it is, for a volume that is not exported. No client may connect to the result.

@@ -163,6 +163,7 @@ func (r *Registry) grantNBD(client Client) error {
 		}
 	case client.IsVM():
 		r.recordNewVM(client)
+		r.nbdVM, r.nbdVMWriteCount = client.Process, r.writeCount.Load()
 		r.beginNextGeneration(&owner{Process: client.Process, UsesNBD: true, IsHypervisor: client.IsHypervisor, AttachTime: time.Now().UnixNano()})
 	case r.record.Owner != nil:
 		r.beginNextGeneration(nil)

@@ -24,6 +24,8 @@ type VMState struct {
 	ExpectsRestart bool
 	// StaysOff means that a VM has used the volume in this term, and that no hook may start it again. It may still run.
 	StaysOff bool
+	// MayNotHaveStarted means that the VM has attached over NBD and has not written. A QEMU that fails at start-up may also read, and disconnect in order.
+	MayNotHaveStarted bool
 	// HasStaleVM means that a hypervisor of an earlier term still runs. It is fenced.
 	HasStaleVM bool
 }
@@ -51,6 +53,7 @@ func (r *Registry) GetVMState() VMState {
 		HasCrashed:           r.hasVMCrashed(),
 		ExpectsRestart:       r.record.ExpectsRestart,
 		StaysOff:             r.record.StaysOff,
+		MayNotHaveStarted:    r.nbdVM == r.record.VM.Process && r.nbdVMWriteCount == r.writeCount.Load(),
 		HasStaleVM:           r.staleOwner.isRunning(),
 	}
 }

@@ -132,8 +132,9 @@ func (r *Runner) DescribeHost() (host admin.Host) {
 		host.VMs[index].IsDown = host.VMs[index].IsDown && r.vmList.roleCount == r.roleCount
 		host.VMs[index].IsWaiting = host.VMs[index].IsWaiting && r.vmList.roleCount == r.roleCount
 	}
+	failures := r.getFailuresLocked()
 	for _, group := range []string{"role", quorumGroup, checkEvent, divergenceEvent} {
-		if failure, hasFailed := r.failures[group]; hasFailed {
+		if failure, hasFailed := failures[group]; hasFailed {
 			host.HookFailures = append(host.HookFailures, failure)
 		}
 	}

@@ -32,6 +32,8 @@ type invocation struct {
 	arguments   []string
 	environment []string
 	input       []byte
+	// getRetryEnvironment, unless it is nil, replaces environment before each retry.
+	getRetryEnvironment func() []string
 	// result, unless it is nil, receives the standard output.
 	result io.Writer
 	// diesWithParent makes the kernel kill the hook's first process if this process crashes.
@@ -47,6 +49,16 @@ type invocation struct {
 // OffState tells a hook which definitions are off: those that are in PoweredOffVMs or use one of Volumes, unless their name is in RequiredVMs.
 type OffState struct {
 	Volumes, PoweredOffVMs, RequiredVMs []string
+}
+
+// mergeLater returns a state that keeps off the VMs of s and those of later. A VM that is off by s stays so, also if later requires it.
+func (s OffState) mergeLater(later OffState) OffState {
+	union := func(first, second []string) []string {
+		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
+	}
+	offVMs := union(s.PoweredOffVMs, later.PoweredOffVMs)
+	requiredVMs := slices.DeleteFunc(union(s.RequiredVMs, later.RequiredVMs), func(name string) bool { return slices.Contains(offVMs, name) })
+	return OffState{Volumes: union(s.Volumes, later.Volumes), PoweredOffVMs: offVMs, RequiredVMs: requiredVMs}
 }
 
 func (s OffState) formatEnvironment() []string {

@@ -2,6 +2,7 @@ package hooks
 
 import (
 	"context"
+	"maps"
 	"os"
 	"path/filepath"
 	"time"
@@ -31,6 +32,8 @@ type quorumState struct {
 	cancelRetries              context.CancelFunc
 	// repeatAt is the earliest time for the next run of the same suspendEvent.
 	repeatAt time.Time
+	// isDemoted means that an unplanned on_demote has succeeded since the latest SetQuorum. No VM is left to which a failure could apply.
+	isDemoted bool
 }
 
 // SetQuorum starts on_quorum if hasQuorum has changed, or is still false after suspendInterval. An attempt that is running finishes first.
@@ -42,6 +45,11 @@ func (r *Runner) SetQuorum(hasQuorum bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	q := &r.quorum
+	if _, hasFailed := r.failures[quorumGroup]; hasFailed && q.isDemoted {
+		delete(r.failures, quorumGroup)
+		q.desiredEvent = "" // The same event runs again, which shows whether the fault remains.
+	}
+	q.isDemoted = false
 	isRepeatDue := !hasQuorum && !q.isRunning && time.Now().After(q.repeatAt)
 	if len(r.config.OnQuorum) == 0 || q.desiredEvent == event && !isRepeatDue || r.ctx.Err() != nil {
 		return
@@ -53,6 +61,15 @@ func (r *Runner) SetQuorum(hasQuorum bool) {
 		q.startedEvent = "" // It may end without its retries, so whichever event is desired then must run.
 		q.cancelRetries()
 	}
+}
+
+// getFailuresLocked returns a copy of failures, without that of on_quorum after a demotion.
+func (r *Runner) getFailuresLocked() map[string]string {
+	failures := maps.Clone(r.failures)
+	if r.quorum.isDemoted {
+		delete(failures, quorumGroup)
+	}
+	return failures
 }
 
 // AreGuestsSuspended reports that the latest run of on_quorum has suspended the VMs.

@@ -37,6 +37,9 @@ var errInterrupted = errors.New("the hook was interrupted by a role change or a 
 // change and cancels its retries. The exception is an unplanned on_demote:
 // it gets one whole attempt, so that no VM from before the demotion stays running.
 type Runner struct {
+	// GetRetryOffState selects, before each retry of on_promote, the VMs that have run and have not crashed. It is set before use.
+	GetRetryOffState func() OffState
+
 	config *config.Node
 	logger *slog.Logger
 	ctx    context.Context
@@ -88,6 +91,7 @@ func NewRunner(cfg *config.Node, logger *slog.Logger) *Runner {
 	r := &Runner{
 		config: cfg, logger: logger, ctx: ctx, cancel: cancel, roleSemaphore: semaphore.NewWeighted(1),
 		nbdAttachments: make(chan struct{}, 1), reportChanges: make(chan struct{}, 1), failures: map[string]string{},
+		GetRetryOffState: func() OffState { return OffState{} },
 	}
 	r.endOrphan()
 	r.openReportQueue()
@@ -97,7 +101,11 @@ func NewRunner(cfg *config.Node, logger *slog.Logger) *Runner {
 // NotifyPromoted starts on_promote. Call it once the volumes are served.
 // offState selects the VMs that the hook must not start.
 func (r *Runner) NotifyPromoted(term uint64, offState OffState) {
-	r.queueRole(roleChange{invocation: newPromotion(r.config, term, offState)})
+	hook := newPromotion(r.config, term, offState)
+	hook.getRetryEnvironment = func() []string {
+		return newPromotion(r.config, term, offState.mergeLater(r.GetRetryOffState())).environment
+	}
+	r.queueRole(roleChange{invocation: hook})
 }
 
 // NotifyDemoted starts on_demote.
@@ -163,7 +171,7 @@ func (r *Runner) IsRoleHookRunning() bool {
 func (r *Runner) ListFailures() []string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.Sorted(maps.Values(r.failures))
+	return slices.Sorted(maps.Values(r.getFailuresLocked()))
 }
 
 // Close kills the running hooks except an unplanned on_demote, drops the queued ones, and waits.
@@ -232,6 +240,11 @@ func (r *Runner) runRoleHooks() {
 		if len(change.arguments) > 0 {
 			err = r.runRoleHook(attemptContext, retryContext, change.invocation)
 		}
+		if err == nil && change.event == demoteEvent && change.planned == nil {
+			r.mutex.Lock()
+			r.quorum.isDemoted = true
+			r.mutex.Unlock()
+		}
 		change.finish(err)
 		cancelAttempt()
 	}
@@ -278,6 +291,9 @@ func (r *Runner) runDivergenceHooks() {
 // runWithRetries kills the hook when attemptContext ends, and starts no retry after retryContext ends.
 func (r *Runner) runWithRetries(attemptContext, retryContext context.Context, group string, hook invocation) error {
 	for attempt, delay := 0, initialRetryDelay; ; attempt, delay = attempt+1, min(2*delay, maxRetryDelay) {
+		if attempt > 0 && hook.getRetryEnvironment != nil {
+			hook.environment = hook.getRetryEnvironment()
+		}
 		output, err := runProcess(attemptContext, r.config, hook)
 		if err == nil && attempt == 0 && hook.isRepeated {
 			return nil

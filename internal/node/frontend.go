@@ -60,6 +60,7 @@ type frontend struct {
 
 func openFrontend(settings *config.Node, polling *pollingSelector, volatile store.VolatileStore, logger *slog.Logger) (f *frontend, err error) {
 	f = &frontend{config: settings, polling: polling, logger: logger, volatile: volatile, hooks: hooks.NewRunner(settings, logger), servers: map[string]*volumeServer{}}
+	f.hooks.GetRetryOffState = f.getRetryOffState
 	f.snapshots = snapshot.NewManager(settings.GetSnapshotDirectory(), logger)
 	f.snapshotReaders.Path = filepath.Join(settings.RunDirectory, "snapshot-readers.json")
 	f.connections = fdstore.Open(filepath.Join(settings.RunDirectory, "fdstore.sock"), logger)

@@ -35,8 +35,21 @@ func (f *frontend) listVolumesLocked(matches func(attachment.VMState) bool) (nam
 func (f *frontend) getCheckOffState() hooks.OffState {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.getOffStateLocked((*attachment.Registry).IsPoweredOff, func(vm attachment.VMState) bool { return vm.HasCrashed || vm.ExpectsRestart })
+	return f.getOffStateLocked((*attachment.Registry).IsPoweredOff, shouldBeRunning)
 }
+
+// getRetryOffState selects the VMs that run or have powered off. It omits those that may have failed to start, which a retry is for.
+func (f *frontend) getRetryOffState() hooks.OffState {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	hasStarted := func(registry *attachment.Registry) bool {
+		vm := registry.GetVMState()
+		return vm.StaysOff && !vm.MayNotHaveStarted
+	}
+	return f.getOffStateLocked(hasStarted, shouldBeRunning)
+}
+
+func shouldBeRunning(vm attachment.VMState) bool { return vm.HasCrashed || vm.ExpectsRestart }
 
 // getPromotionOffStateLocked selects the VMs that on_promote must not start. That includes a VM that
 // still runs, since it may exit before the hook looks: an exiting QEMU blocks on its stored connection until that is served.
