@@ -61,3 +61,19 @@ func TestQEMUFinishesItsStartAfterTheHookIsKilled(t *testing.T) {
 		require.True(t, lines.Scan(), "QEMU has exited: %v", lines.Err())
 	}
 }
+
+func TestPlannedStopRepeatsThePowerButton(t *testing.T) {
+	h := newHost(t, "qemu-vms")
+	h.writeFile("web.args", "qemu-system-x86_64\n-display\nnone\n-trace\nqemu_system_powerdown_request\n-D\n"+h.directory+"/trace\n")
+	h.runHook("promote")
+	stop := h.newCommand("TWINDISK_EVENT=demote", "TWINDISK_PLANNED=1", "TWINDISK_SHUTDOWN_TIMEOUT=600", "bash", "hook", ".")
+	require.NoError(t, stop.Start())
+	defer func() {
+		h.runHook("demote")
+		require.NoError(t, stop.Wait())
+	}()
+	require.Eventually(t, func() bool {
+		trace, _ := os.ReadFile(h.directory + "/trace")
+		return strings.Count(string(trace), "powerdown") >= 2
+	}, time.Minute, 50*time.Millisecond)
+}
