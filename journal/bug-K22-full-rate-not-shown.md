@@ -6,4 +6,5 @@
 
 **Cause.** No fault is known. The evidence is missing.
 
-**Tried.** Nothing. It needs dedicated machines with disks and a link of that speed.
+**Tried.** A model that checked the promises drove one pair on tmpfs and loopback at 2,446 MB/s for 40 s, once. The node used 220 MiB of anonymous memory, and the longest stall was 29 ms.
+A long run, and the verify cycle, need dedicated machines with disks and a link of that speed.
