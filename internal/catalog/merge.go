@@ -27,6 +27,8 @@ type replica struct {
 	hasDefect bool
 	// isPromoted means that an operator has promoted the node by force, so it may lack acknowledged changes although it is listed.
 	isPromoted bool
+	// absentIDs is the node's result of listAbsentVolumes, or nil if that is unknown.
+	absentIDs []uint64
 	// refusesAdoptions means that the node could not open its image of an adoption that only its peer has begun.
 	refusesAdoptions bool
 }
@@ -193,7 +195,7 @@ func (m merger) dropUnknownEntry(merged metadata.Catalog, entry Entry) (tombston
 	}
 	tombstone.KeepsImage, tombstone.NameDigest = true, metadata.DigestName(entry.Name)
 	// Only a promoted node copies from an excluded one. Any other would count as lacking the volume's writes, and stop.
-	hasNoSource := m.overrides && !m.isForced && entry.ReadySize > 0
+	hasNoSource := m.overrides && !m.isForced && slices.Contains(m.replicas[m.preferred].absentIDs, entry.ID)
 	return tombstone, hasNoSource || m.wasDeletedWithoutTombstone(entry) || len(merged.Volumes) >= metadata.MaxVolumeCount || checkUnique(merged, entry) != nil
 }
 

@@ -112,6 +112,9 @@ func (c *Catalog) Merge(t *task.Task, connection *peer.Connection, listed, isAut
 		replicas[node].isListed, replicas[node].hasDefect = listed[node], !isAuthority[node]
 	}
 	replicas[c.Self].isPromoted = c.Owner.IsPromoted()
+	if listed[c.Self] && !listed[c.Self.Peer()] && !replicas[c.Self].isPromoted {
+		replicas[c.Self].absentIDs = c.listAbsentVolumes(t, remote.Catalog)
+	}
 	err = c.applyMerge(t, connection, replicas, listed)
 	isUnknownAdoption := func(entry Entry) bool { return entry.IsBeingAdopted() && !c.HasVolume(entry.ID) }
 	if err != nil && slices.ContainsFunc(remote.Catalog.Volumes, isUnknownAdoption) {

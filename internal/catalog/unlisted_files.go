@@ -6,11 +6,34 @@ import (
 	"slices"
 
 	"twindisk/internal/logstate"
+	"twindisk/internal/metadata"
 	"twindisk/internal/task"
 )
 
 // This file decides whether the files of a volume are a copy of it. A catalog that lacks the volume may be stale, or its
 // store may have been interrupted, so only the replica's own state can tell.
+
+// listAbsentVolumes returns the IDs of the ready volumes of peerCatalog of which this node provably has no entry, metadata or image.
+// A missing entry alone proves nothing: ForceTrust may have accepted a stale catalog for a promotion that was never stored.
+func (c *Catalog) listAbsentVolumes(t *task.Task, peerCatalog metadata.Catalog) (ids []uint64) {
+	unknown := slices.DeleteFunc(slices.Clone(peerCatalog.Volumes), func(entry Entry) bool {
+		tombstone, _ := c.file.FindTombstone(entry.ID)
+		return entry.ReadySize == 0 || c.HasVolume(entry.ID) || tombstone.Generation.Compare(entry.Generation) > 0
+	})
+	if len(unknown) == 0 {
+		return nil
+	}
+	images := c.locateImages(t, c.file.Catalog, unknown...)
+	for _, entry := range unknown {
+		image := images[entry.ID]
+		// A named image exists before its volume does.
+		mayHaveImage := image.LookupErr != nil || image.exists && image.ownerName == "" && (!image.IsNamed || entry.Identities[c.Self] != "")
+		if hasMetadata, err := c.hasMetadata(t, entry.ID); err == nil && !hasMetadata && !mayHaveImage {
+			ids = append(ids, entry.ID)
+		}
+	}
+	return ids
+}
 
 // hasUnusedMetadata reports that the metadata of the ready volume of entry is what an interrupted creation has left. It then counts as missing.
 func (c *Catalog) hasUnusedMetadata(t *task.Task, entry Entry, image Image) (bool, error) {

@@ -1,0 +1,38 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A forced promotion of node a ends after ForceTrust, so its record does not show it.
+func TestInterruptedPromotionDropsNoVolume(t *testing.T) {
+	for _, hasMetadata := range []bool{true, false} {
+		f := newFixture(t, 1)
+		f.a.createWithData("vm")
+		f.createNamedWithData("named")
+		f.b.stop()
+		f.a.stop()
+		for _, path := range catalogPaths {
+			f.a.disk.RemoveFile(path)
+		}
+		for _, volume := range f.b.volumes {
+			if !hasMetadata {
+				f.a.disk.RemoveFile(getStatePath(volume.entry.ID))
+			}
+		}
+		require.NoError(t, f.a.start(true))
+		require.NoError(t, f.a.run(f.a.catalog.ForceTrust))
+		require.NoError(t, f.a.start(true))
+		require.NoError(t, f.b.start(false))
+		if err := f.merge(onlyAListed); hasMetadata {
+			require.NoError(t, err)
+			f.a.requireData("vm", "named")
+		} else {
+			require.ErrorContains(t, err, "may be the only current copy")
+			require.Equal(t, []string{"named", "vm"}, f.a.catalog.ListRefusedNames())
+		}
+		f.b.requireData("vm", "named")
+	}
+}
