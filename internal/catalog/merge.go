@@ -27,6 +27,8 @@ type replica struct {
 	hasDefect bool
 	// isPromoted means that an operator has promoted the node by force, so it may lack acknowledged changes although it is listed.
 	isPromoted bool
+	// forcedTerm is the ForcedTerm of the node's record.
+	forcedTerm uint64
 	// absentIDs is the node's result of listAbsentVolumes, or nil if that is unknown.
 	absentIDs []uint64
 	// refusesAdoptions means that the node could not open its image of an adoption that only its peer has begun.
@@ -144,7 +146,9 @@ func deletesContent(tombstone metadata.Tombstone) bool {
 func (m merger) vacateImage(merged metadata.Catalog, dropped Entry) metadata.Catalog {
 	node := m.preferred.Peer()
 	hasContent := dropped.ReadySize > 0 || dropped.IsBeingAdopted() && (m.isForced || dropped.Origin == node)
-	if dropped.Paths[node] == "" || !hasContent || m.wasDeletedWithoutTombstone(dropped) {
+	// A record of format 1 may not show that the peer has yet to rejoin after a forced promotion.
+	mayBeMissed := dropped.Generation.Term < m.replicas[m.preferred].forcedTerm
+	if dropped.Paths[node] == "" || !hasContent || m.wasDeletedWithoutTombstone(dropped) && !mayBeMissed {
 		return merged
 	}
 	for _, entry := range merged.Volumes {

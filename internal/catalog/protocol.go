@@ -108,8 +108,9 @@ func (c *Catalog) Merge(t *task.Task, connection *peer.Connection, listed, isAut
 	}
 	var replicas [2]replica
 	replicas[c.Self], replicas[c.Self.Peer()] = local, remote
+	record, _ := c.Owner.GetRecord()
 	for node := range replicas {
-		replicas[node].isListed, replicas[node].hasDefect = listed[node], !isAuthority[node]
+		replicas[node].isListed, replicas[node].hasDefect, replicas[node].forcedTerm = listed[node], !isAuthority[node], record.ForcedTerm
 	}
 	replicas[c.Self].isPromoted = c.Owner.IsPromoted()
 	if listed[c.Self] && !listed[c.Self.Peer()] && !replicas[c.Self].isPromoted {
