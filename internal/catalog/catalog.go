@@ -150,8 +150,8 @@ type Catalog struct {
 	isSoleReplica bool
 	// peerCurrentIDs is applyRequest.CurrentIDs while that request is applied.
 	peerCurrentIDs []uint64
-	// returningSpaceErr is the result of checkReturningVolumes for the latest merge.
-	returningSpaceErr error
+	// returningSpaceErrors is the result of checkReturningVolumes for the latest merge.
+	returningSpaceErrors map[uint64]error
 	// mergeErr is why the latest merge could not give this node its volumes, such as a refused image.
 	mergeErr error
 	// isCopiedStore means that the data directory was copied file by file, so its images are new files too.

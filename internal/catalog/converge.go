@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -79,6 +78,11 @@ func (s *convergence) prepareVolumes(t *task.Task, target metadata.Catalog, isIn
 			}
 			continue
 		}
+		needsCopy := s.isFinishedOnPeer(entry) && s.isSupersededBy(previous, entry)
+		if err := s.checkReturningSpace(entry); err != nil && needsCopy {
+			addErr = errors.Join(addErr, err)
+			continue
+		}
 		if entry.Size != previous.Size {
 			if err := s.checkGrowth(t, volume, previous, entry.Size); err != nil {
 				return errors.Join(addErr, err)
@@ -90,7 +94,7 @@ func (s *convergence) prepareVolumes(t *task.Task, target metadata.Catalog, isIn
 		if entry.Size != previous.Size || entry.ReadySize != previous.ReadySize {
 			s.resized = append(s.resized, previous)
 		}
-		if s.isFinishedOnPeer(entry) && (previous.IsUnfinishedOn(s.Self) || previous.IsImporting && !entry.IsImporting) {
+		if needsCopy {
 			if err := volume.MarkIncomplete(t); err != nil {
 				return errors.Join(addErr, err, volume.ResizeReplica(t, previous.Size, false))
 			}
@@ -177,8 +181,11 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content r
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(check.decideCreate(entry), c.checkReturningSpace(entry, image)); err != nil {
+	if err := check.decideCreate(entry); err != nil {
 		return nil, fmt.Errorf("volume %s: %w", entry.Name, err)
+	}
+	if err := c.checkReturningSpace(entry); err != nil {
+		return nil, err
 	}
 	if entry.ReadySize > 0 && c.mayHoldOwnWrites(entry, check) {
 		isBlank, err := c.isBlank(t, image.Path)

@@ -136,7 +136,7 @@ func (c *Catalog) applyMerge(t *task.Task, connection *peer.Connection, replicas
 	if err != nil {
 		return err
 	}
-	c.returningSpaceErr = c.checkReturningVolumes(t, merged, replicas[c.Self.Peer()].AllocatedBytes)
+	c.returningSpaceErrors = c.checkReturningVolumes(t, merged, replicas[c.Self.Peer()].AllocatedBytes)
 	return connection.Run(t, func(t *task.Task) error { return c.applyRequest(t, applyRequest{Catalog: merged, Listed: &listed}) })
 }
 

@@ -66,54 +66,71 @@ func (c *Catalog) checkSpace(t *task.Task, entry Entry) error {
 	return nil
 }
 
-// measureImages returns, by volume ID, the allocated bytes of this node's image files. An image that cannot be examined counts as 0.
+// measureImages returns, by volume ID, the allocated bytes of this node's images. A device counts in full, and an image that cannot be examined as 0.
 func (c *Catalog) measureImages(t *task.Task) map[uint64]int64 {
 	allocatedBytes := map[uint64]int64{}
 	for id, image := range c.locateImages(t, c.file.Catalog) {
 		allocatedBytes[id] = image.AllocatedBytes
+		if image.IsDevice {
+			entry, _ := c.file.FindByID(id)
+			allocatedBytes[id] = entry.Size
+		}
 	}
 	return allocatedBytes
 }
 
-// sumReturningBytes returns the space for the volumes of merged that this node has yet to create in its data directory.
-// peerAllocatedBytes is the result of the peer's measureImages.
-func (c *Catalog) sumReturningBytes(t *task.Task, merged metadata.Catalog, peerAllocatedBytes map[uint64]int64) (requiredBytes int64) {
-	for _, entry := range merged.Volumes {
-		if c.HasVolume(entry.ID) || entry.Paths[c.Self] != "" {
-			continue
-		}
-		if _, err := c.statFile(t, c.getConfiguredPath(entry)); err == nil {
-			continue
-		}
-		imageBytes := entry.Size
-		if entry.Provisioning != admin.Thick {
-			imageBytes = min(imageBytes, peerAllocatedBytes[entry.ID])
-		}
-		requiredBytes += imageBytes + replicas.GetMaxMetadataBytes(entry.Size)
+// countReturningBytes returns the space that this node must allocate in its data directory to copy the volume of entry, or 0 if it copies none.
+// peerAllocatedBytes is what the peer's image has allocated.
+func (c *Catalog) countReturningBytes(t *task.Task, entry Entry, peerAllocatedBytes int64) int64 {
+	if local, isListed := c.file.FindByID(entry.ID); entry.Paths[c.Self] != "" || isListed && !c.isSupersededBy(local, entry) {
+		return 0
 	}
-	return requiredBytes
+	imageBytes := entry.Size
+	if entry.Provisioning != admin.Thick {
+		imageBytes = min(imageBytes, peerAllocatedBytes)
+	}
+	if info, err := c.statFile(t, c.getImagePath(entry)); err == nil {
+		if imageBytes -= info.AllocatedBytes; imageBytes <= 0 || info.IsDevice {
+			return 0
+		}
+	}
+	return imageBytes + replicas.GetMaxMetadataBytes(entry.Size)
 }
 
-// checkReturningVolumes returns an error unless the volumes that only the peer has fit together, since the resync allocates a sparse one only later.
-func (c *Catalog) checkReturningVolumes(t *task.Task, merged metadata.Catalog, peerAllocatedBytes map[uint64]int64) error {
-	requiredBytes := c.sumReturningBytes(t, merged, peerAllocatedBytes)
+// checkReturningVolumes returns an error for each volume of merged that needs space, by its ID, unless they fit together:
+// the resync allocates a sparse one only later. peerAllocatedBytes is the result of the peer's measureImages.
+func (c *Catalog) checkReturningVolumes(t *task.Task, merged metadata.Catalog, peerAllocatedBytes map[uint64]int64) map[uint64]error {
+	var returning []Entry
+	var requiredBytes int64
+	for _, entry := range merged.Volumes {
+		if volumeBytes := c.countReturningBytes(t, entry, peerAllocatedBytes[entry.ID]); volumeBytes > 0 {
+			returning, requiredBytes = append(returning, entry), requiredBytes+volumeBytes
+		}
+	}
 	if requiredBytes == 0 {
 		return nil
 	}
 	usableBytes, err := c.GetUsableBytes(t, c.VolumeDirectory)
-	if err == nil && requiredBytes > usableBytes {
+	if err == nil && requiredBytes <= usableBytes {
+		return nil
+	}
+	if err == nil {
 		err = fmt.Errorf("the returning volumes need %s in %s on node %s, which can spare %s",
 			humanize.IBytes(uint64(requiredBytes)), c.VolumeDirectory, c.Self, humanize.IBytes(uint64(usableBytes)))
 	}
-	return err
+	refusals := map[uint64]error{}
+	for _, entry := range returning {
+		refusals[entry.ID] = fmt.Errorf("volume %s: %w: free space, or discard the only copy, on node %s, with `twindisk volume delete %[1]s`", entry.Name, err, c.Self.Peer())
+	}
+	return refusals
 }
 
-// checkReturningSpace refuses a volume that would help to fill the disk of a node that serves alone.
-func (c *Catalog) checkReturningSpace(entry Entry, image Image) error {
-	if c.returningSpaceErr == nil || !c.isSoleReplica || image.exists || image.IsNamed || c.HasVolume(entry.ID) {
+// checkReturningSpace refuses to copy a volume that would help to fill the disk of a node that serves alone.
+func (c *Catalog) checkReturningSpace(entry Entry) error {
+	if !c.isSoleReplica {
 		return nil
 	}
-	return fmt.Errorf("%w: free space, or discard the only copy, on node %s, with `twindisk volume delete %s`", c.returningSpaceErr, c.Self.Peer(), entry.Name)
+	return c.returningSpaceErrors[entry.ID]
 }
 
 // GetUsableBytes returns the space that images may allocate in the file system of path. It needs no lock.

@@ -58,6 +58,11 @@ func (c *Catalog) isFinishedOnPeer(entry Entry) bool {
 	return entry.ReadySize > 0 && (c.isSoleReplica || slices.Contains(c.peerCurrentIDs, entry.ID))
 }
 
+// isSupersededBy reports that entry has finished the creation or import that is unfinished in this node's entry local.
+func (c *Catalog) isSupersededBy(local, entry Entry) bool {
+	return entry.ReadySize > 0 && (local.IsUnfinishedOn(c.Self) || local.IsImporting && !entry.IsImporting)
+}
+
 // reopenVolume opens a volume that has metadata, and that the catalog has not opened.
 func (c *Catalog) reopenVolume(t *task.Task, entry Entry, image Image) (*openedVolume, error) {
 	v, err := c.openVolume(t, entry, image, false)
@@ -66,7 +71,9 @@ func (c *Catalog) reopenVolume(t *task.Task, entry Entry, image Image) (*openedV
 	}
 	local, _ := c.file.FindByID(entry.ID)
 	if err = v.recoverVolume(t); err == nil && c.isFinishedOnPeer(entry) && entry.IsFinished() && !local.IsFinished() && v.GetStage(t) == logstate.Unfinished {
-		err = v.MarkIncomplete(t)
+		if err = c.checkReturningSpace(entry); err == nil {
+			err = v.MarkIncomplete(t)
+		}
 	}
 	if err != nil {
 		return nil, errors.Join(err, v.CloseReplica(t))
