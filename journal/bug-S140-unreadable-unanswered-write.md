@@ -8,6 +8,7 @@
 |---|---|
 | 34100829 on fbaa733 | Has run throughout, and still has marked regions of an earlier outage |
 | 50005329 with `-min-storage-faults 3` on d544f49, and 51015728 on a1e4de6 | Was without power when the write started |
+| 7320744 with `-min-storage-faults 3` on ed271ba | Has restarted with a truncated image |
 
 **Cause.** The wait of [L58](bug-L58-read-error-loses-unflushed-write.md) took any mark on the readable node as a sign that it may have lost the write and its record, even a mark that was older than the write.
 
@@ -17,7 +18,8 @@ The Spin model does not have this exception.
 **What remains.** If the peer has lost power since its last connection, two histories leave the same evidence. In one, the write never reached it. In the other, the write was acknowledged, and one log file of the peer was rolled back (`TestWriteSurvivesReadErrorBesideRolledBackLog`).
 The oracle already allowed the failed reads, but its final check did not expect them to last. `awaitsBadSector` now does, only for a write that started while the peer was without power.
 The position is kept in memory, so a restart of the peer's daemon before the repair also leaves the wait. The oracle does not excuse that.
+A truncated or replaced image of that peer makes all its blocks unresolved, which counts like a mark. That wait ends with the resync, which then repairs the sector.
 
 **Rejected.** The log's position at the reboot would outlast a restart, but a rolled-back log file lowers it.
 
-**Tests.** `TestBadSectorUnderUnansweredWriteIsRepairedAfterEarlierOutage` and `TestDecideOnUnreadableWrites`. `TestBadSectorStaysUnreadableBesideWriteThatStartedWithoutPeer` shows the open case.
+**Tests.** `TestBadSectorUnderUnansweredWriteIsRepairedAfterEarlierOutage` and `TestDecideOnUnreadableWrites`. `TestBadSectorStaysUnreadableBesideWriteThatStartedWithoutPeer` and `TestBadSectorIsUnreadableDuringResyncOfTruncatedImage` show the open cases.

@@ -1,0 +1,93 @@
+package simulation
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"twindisk/internal/block"
+	"twindisk/test/simulation/world"
+)
+
+// Each test here shows an open bug: a read fails although a copy is intact. The oracle does not excuse that, so they run without it.
+// Every successful read is still checked against the guests' history.
+
+func (c *scenario) awaitPrimaryExport(volume string) {
+	c.waitUntil(recoveryTimeout, "served", func() bool { return c.getStatus(c.primary).Serving && c.nodes[c.primary].attachments[volume] != nil })
+}
+
+// The write fails on the primary's full disk, and succeeds on the restored secondary, which was never excluded. The primary cannot store that later version.
+func TestReadFailsAfterRefusedWriteDuringResync(t *testing.T) {
+	for name, endFault := range map[string]func(c *scenario){
+		"space freed": func(c *scenario) { c.Hosts[c.primary].Disk.Faults = world.DiskFaults{} },
+		"peer lost": func(c *scenario) {
+			c.crash(c.secondary)
+			c.RunFor(2 * time.Second)
+		},
+		"resync ended": func(c *scenario) {
+			c.delayDisk(c.secondary, 0)
+			c.waitUntil(recoveryTimeout, "in sync", c.isInSync)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(c *scenario) {
+				c.isIdle = true
+				c.takeSnapshot(c.secondary)
+				c.createVolume("bulk", bulkRangeCount*bulkStride*block.Size)
+				for index := range int64(bulkRangeCount) {
+					requireNoError(c.writeBlocks(c.primary, "bulk", index*bulkStride, 1))
+				}
+				c.RunFor(settleDuration)
+				c.crash(c.primary)
+				c.crash(c.secondary)
+				c.Hosts[c.secondary].Disk.Restore(*c.snapshots[c.secondary])
+				c.delayDisk(c.secondary, 20*time.Millisecond)
+				c.start(c.secondary)
+				c.start(c.primary)
+				c.awaitPrimaryExport(volumeNames[0])
+				c.Hosts[c.primary].Disk.Faults = world.DiskFaults{IsFull: true, PathSuffix: ".img"}
+				const holeIndex = 2 * areaBlocks
+				err := c.writeBlocks(c.primary, volumeNames[0], holeIndex, 16)
+				require(errors.Is(err, block.ErrNoSpace), "a write that needs space ended with %v", err)
+				readBlock := func() error {
+					return c.execute(volumeNames[0], &block.Request{Op: block.OpRead, Offset: holeIndex * block.Size, Length: block.Size})
+				}
+				err = readBlock()
+				require(!c.record.Degraded && !c.isInSync(), "the secondary is excluded or in sync, with the record %+v", c.record)
+				require(errors.Is(err, block.ErrIO), "the read of block %d ended with %v", holeIndex, err)
+				endFault(c)
+				requireNoError(readBlock())
+			})
+		})
+	}
+}
+
+// Only the primary records the write. The truncation makes every block of the secondary unresolved, and its new process cannot show that it has lost no record.
+func TestBadSectorIsUnreadableDuringResyncOfTruncatedImage(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.createColdVolume()
+		requireNoError(c.writeBlocks(c.primary, coldVolume, faultyBlock, 2)) // The truncation removes the second block.
+		c.RunFor(settleDuration)
+		c.Witness.SetDown(true)
+		c.RunFor(300 * time.Millisecond)
+		c.Network.Cut()
+		a := c.nodes[c.primary].attachments[coldVolume]
+		a.Executor.Post(func() {
+			c.submit(a, &block.Request{Op: block.OpWrite, Offset: faultyBlock * block.Size, Length: block.Size}, func() {})
+		})
+		c.RunFor(commitTime)
+		c.crash(c.secondary)
+		c.cutPower(c.primary)
+		c.Hosts[c.primary].Disk.MarkUnreadable(coldPath, faultyBlock)
+		c.Hosts[c.secondary].Disk.TruncateFile(coldPath, (faultyBlock+1)*block.Size)
+		c.heal(c.primary)
+		c.start(c.secondary)
+		c.start(c.primary)
+		c.awaitPrimaryExport(coldVolume)
+		err := c.readColdBlock(faultyBlock)
+		require(errors.Is(err, block.ErrIO), "the read of block %d ended with %v", faultyBlock, err)
+		c.awaitInSync()
+		requireNoError(c.readColdBlock(faultyBlock))
+		c.awaitRepairs()
+	})
+}
