@@ -77,6 +77,12 @@ func TestNewerCatalogWinsOverRestoredPrimary(t *testing.T) {
 }
 
 func TestSoleNodeTakesLostCatalogOnlyFromPeerThatHasEveryChange(t *testing.T) {
+	for _, isPromoted := range []bool{true, false} {
+		t.Run(fmt.Sprint("isPromoted=", isPromoted), func(t *testing.T) { checkSourceOfLostCatalog(t, isPromoted) })
+	}
+}
+
+func checkSourceOfLostCatalog(t *testing.T, isPromoted bool) {
 	for _, hasLaterChange := range []bool{false, true} {
 		f := newFixture(t, 1)
 		f.a.createWithData("first")
@@ -93,7 +99,7 @@ func TestSoleNodeTakesLostCatalogOnlyFromPeerThatHasEveryChange(t *testing.T) {
 		if err := f.merge(onlyAListed); hasLaterChange {
 			require.ErrorContains(t, err, "restore its metadata/catalog")
 			require.NotEmpty(t, f.a.catalog.ListProblems())
-			f.a.isPromoted = true
+			f.a.isPromoted = isPromoted
 			require.NoError(t, f.a.run(f.a.catalog.ForceTrust))
 			require.NoError(t, f.merge(onlyAListed))
 			require.Equal(t, "second", f.a.readText(getImagePath("second")))
@@ -106,6 +112,12 @@ func TestSoleNodeTakesLostCatalogOnlyFromPeerThatHasEveryChange(t *testing.T) {
 
 // Node b stores a deletion and fails. Node a takes over, serves the volume, and loses its catalog.
 func TestLostCatalogIsNotReplacedByUnacknowledgedDeletion(t *testing.T) {
+	for _, isPromoted := range []bool{true, false} {
+		t.Run(fmt.Sprint("isPromoted=", isPromoted), func(t *testing.T) { checkUnacknowledgedDeletion(t, isPromoted) })
+	}
+}
+
+func checkUnacknowledgedDeletion(t *testing.T, isPromoted bool) {
 	f := newFixture(t, 1)
 	f.b.createWithData("kept")
 	backup := f.a.disk.TakeSnapshot()
@@ -116,7 +128,7 @@ func TestLostCatalogIsNotReplacedByUnacknowledgedDeletion(t *testing.T) {
 	f.a.restoreCatalog(backup)
 	require.NoError(t, f.a.start(true))
 	require.ErrorContains(t, f.merge(onlyAListed), "promote --force")
-	f.a.isPromoted = true
+	f.a.isPromoted = isPromoted
 	require.NoError(t, f.a.run(f.a.catalog.ForceTrust))
 	require.NoError(t, f.merge(onlyAListed))
 	f.a.requireData("kept", "later")
