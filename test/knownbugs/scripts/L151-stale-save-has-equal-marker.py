@@ -52,7 +52,9 @@ def run_scenario(variant="switchover", control=""):
         clear_run_directory(*pair.nodes)
         pair.start_nodes()
     primary = pair.wait_in_sync()
-    guest = write_name(start_guest(save_path), "second", 65536 - bool(control)) if variant == "wrap" else write_name(start_guest(), "second")
+    guest = (
+        write_name(start_guest(save_path), "second", 65536 - bool(control)) if variant == "wrap" else write_name(start_guest(), "second")
+    )
     guest.run_monitor_command("quit")
     guest.process.wait(30)
     log_event(f"block 0 before the restore: {read_name()}")
