@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"net"
 	"os"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -62,18 +63,38 @@ func TestQEMUFinishesItsStartAfterTheHookIsKilled(t *testing.T) {
 	}
 }
 
-func TestPlannedStopRepeatsThePowerButton(t *testing.T) {
-	h := newHost(t, "qemu-vms")
+// startPlannedStop starts a VM that ignores the power button, and then the hook that shuts it down.
+func (h host) startPlannedStop() *exec.Cmd {
 	h.writeFile("web.args", "qemu-system-x86_64\n-display\nnone\n-trace\nqemu_system_powerdown_request\n-D\n"+h.directory+"/trace\n")
 	h.runHook("promote")
 	stop := h.newCommand("TWINDISK_EVENT=demote", "TWINDISK_PLANNED=1", "TWINDISK_SHUTDOWN_TIMEOUT=600", "bash", "hook", ".")
-	require.NoError(t, stop.Start())
+	require.NoError(h.t, stop.Start())
+	return stop
+}
+
+func (h host) countPowerButtonPresses() int {
+	trace, _ := os.ReadFile(h.directory + "/trace")
+	return strings.Count(string(trace), "powerdown")
+}
+
+func TestPlannedStopRepeatsThePowerButton(t *testing.T) {
+	h := newHost(t, "qemu-vms")
+	stop := h.startPlannedStop()
 	defer func() {
 		h.runHook("demote")
 		require.NoError(t, stop.Wait())
 	}()
-	require.Eventually(t, func() bool {
-		trace, _ := os.ReadFile(h.directory + "/trace")
-		return strings.Count(string(trace), "powerdown") >= 2
-	}, time.Minute, 50*time.Millisecond)
+	require.Eventually(t, func() bool { return h.countPowerButtonPresses() >= 2 }, time.Minute, 50*time.Millisecond)
+}
+
+func TestPowerButtonIsNotRepeatedAfterTheHookIsKilled(t *testing.T) {
+	h := newHost(t, "qemu-vms")
+	stop := h.startPlannedStop()
+	defer h.runHook("demote")
+	require.Eventually(t, func() bool { return h.countPowerButtonPresses() > 0 }, time.Minute, 10*time.Millisecond)
+	require.NoError(t, stop.Process.Kill()) // As at a crash of the daemon, only the first process is killed.
+	require.Error(t, stop.Wait())
+	// One more press may have been under way.
+	pressCount := h.countPowerButtonPresses() + 1
+	require.Never(t, func() bool { return h.countPowerButtonPresses() > pressCount }, 12*time.Second, 100*time.Millisecond)
 }
