@@ -32,16 +32,7 @@ type bootstrapAnswer struct {
 // case from a first start. Meanwhile port answers them with an empty member list.
 func prepareFirstStart(ctx context.Context, settings *config.Witness, port *peerPort, identity *clusterIdentity, etcdConfig *embed.Config) error {
 	own := settings.GetOwnMember()
-	var answers []bootstrapAnswer
-	for _, other := range settings.Members {
-		if other == own {
-			continue
-		}
-		answer, err := waitForBootstrapAnswer(ctx, port, other)
-		if err != nil {
-			return err
-		}
-		answers = append(answers, answer)
+	answers, err := waitForBootstrapAnswers(ctx, settings, port, func(answer bootstrapAnswer) error {
 		for _, member := range answer.members {
 			if !slices.Contains(member.PeerURLs, "https://"+own.PeerAddress) {
 				continue
@@ -55,6 +46,10 @@ func prepareFirstStart(ctx context.Context, settings *config.Witness, port *peer
 				etcdConfig.ClusterState = embed.ClusterStateFlagExisting
 			}
 		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	token, err := identity.chooseToken(answers)
 	if err != nil {
@@ -64,17 +59,29 @@ func prepareFirstStart(ctx context.Context, settings *config.Witness, port *peer
 	return nil
 }
 
-func waitForBootstrapAnswer(ctx context.Context, port *peerPort, other config.Member) (bootstrapAnswer, error) {
+// waitForBootstrapAnswers returns the answers of one pass over the other members. An earlier answer may be that of a member which has been emptied since.
+func waitForBootstrapAnswers(ctx context.Context, settings *config.Witness, port *peerPort, check func(bootstrapAnswer) error) ([]bootstrapAnswer, error) {
+	others := slices.DeleteFunc(slices.Clone(settings.Members), func(member config.Member) bool { return member == settings.GetOwnMember() })
 	for attempt := 0; ; attempt++ {
-		answer, err := fetchBootstrapAnswer(ctx, port, other.PeerAddress)
-		if err == nil {
-			return answer, nil
+		var answers []bootstrapAnswer
+		for _, other := range others {
+			answer, err := fetchBootstrapAnswer(ctx, port, other.PeerAddress)
+			if err != nil {
+				if attempt%50 == 0 {
+					slog.Info("the first start waits for every other witness member", "member", other.Name, "error", err)
+				}
+				break
+			}
+			if err := check(answer); err != nil {
+				return nil, err
+			}
+			answers = append(answers, answer)
 		}
-		if attempt%50 == 0 {
-			slog.Info("the first start waits for every other witness member", "member", other.Name, "error", err)
+		if len(answers) == len(others) {
+			return answers, nil
 		}
 		if err := waitForRetry(ctx); err != nil {
-			return answer, err
+			return nil, err
 		}
 	}
 }
