@@ -103,7 +103,7 @@ inline observe_cache_loss(n, b) {
 #define may_be_torn(b) false
 #else
 /* Until the merge ends, another power loss can bring back the record of a write whose block was already compared. */
-#define may_be_torn(b) (has_unflushed_write(b) || (unmerged_blocks & outage_blocks & BIT(b)))
+#define may_be_torn(b) (has_unflushed_write(b) || ((unmerged_blocks & outage_blocks & BIT(b)) && are_both_read))
 #endif
 #ifdef STRICT_UNLISTED_WRITE
 #define may_be_unlisted(b) false
