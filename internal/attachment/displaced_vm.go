@@ -10,6 +10,8 @@ type displacedVM struct {
 	Process
 	Name       string `json:"name"`
 	HasCrashed bool   `json:"has_crashed,omitzero"`
+	// mayNotHaveStarted is that of VMState. Like Registry.nbdVM, it is not stored.
+	mayNotHaveStarted bool
 }
 
 // recordDisplacedVM precedes the replacement of the latest VM by client.
@@ -18,7 +20,7 @@ func (r *Registry) recordDisplacedVM(client Client) {
 	vms := slices.DeleteFunc(r.record.DisplacedVMs, func(vm displacedVM) bool { return vm.Name == client.VMName })
 	vm := r.record.VM
 	if vm.Name != "" && vm.Name != client.VMName && !vm.IsSuperseded && r.record.StaysOff && (vm.isExiting() || !vm.isRunning()) {
-		vms = append(vms, displacedVM{Process: vm.Process, Name: vm.Name, HasCrashed: r.hasVMCrashed()})
+		vms = append(vms, displacedVM{Process: vm.Process, Name: vm.Name, HasCrashed: r.hasVMCrashed(), mayNotHaveStarted: r.mayVMNotHaveStarted()})
 	}
 	r.record.DisplacedVMs = vms[max(0, len(vms)-maxDisplacedVMCount):]
 }
@@ -36,7 +38,9 @@ func (r *Registry) ListDisplacedVMs() (states []VMState) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, vm := range r.record.DisplacedVMs {
-		states = append(states, VMState{Process: vm.Process, Name: vm.Name, HasCrashed: vm.HasCrashed, HasExited: true, StaysOff: true})
+		states = append(states, VMState{
+			Process: vm.Process, Name: vm.Name, HasCrashed: vm.HasCrashed, HasExited: true, StaysOff: true, MayNotHaveStarted: vm.mayNotHaveStarted,
+		})
 	}
 	return states
 }

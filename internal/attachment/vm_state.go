@@ -53,9 +53,13 @@ func (r *Registry) GetVMState() VMState {
 		HasCrashed:           r.hasVMCrashed(),
 		ExpectsRestart:       r.record.ExpectsRestart,
 		StaysOff:             r.record.StaysOff,
-		MayNotHaveStarted:    r.nbdVM == r.record.VM.Process && r.nbdVMWriteCount == r.writeCount.Load(),
+		MayNotHaveStarted:    r.mayVMNotHaveStarted(),
 		HasStaleVM:           r.staleOwner.isRunning(),
 	}
+}
+
+func (r *Registry) mayVMNotHaveStarted() bool {
+	return r.nbdVM == r.record.VM.Process && r.nbdVMWriteCount == r.writeCount.Load()
 }
 
 func (r *Registry) hasVMCrashed() bool {

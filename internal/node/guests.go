@@ -35,32 +35,33 @@ func (f *frontend) listVolumesLocked(matches func(attachment.VMState) bool) (nam
 func (f *frontend) getCheckOffState() hooks.OffState {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.getOffStateLocked((*attachment.Registry).IsPoweredOff, shouldBeRunning)
+	return f.getOffStateLocked((*attachment.Registry).IsPoweredOff, staysOff, shouldBeRunning)
 }
 
 // getRetryOffState selects the VMs that run or have powered off. It omits those that may have failed to start, which a retry is for.
 func (f *frontend) getRetryOffState() hooks.OffState {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	hasStarted := func(registry *attachment.Registry) bool {
-		vm := registry.GetVMState()
-		return vm.StaysOff && !vm.MayNotHaveStarted
-	}
-	return f.getOffStateLocked(hasStarted, shouldBeRunning)
+	hasStarted := func(vm attachment.VMState) bool { return vm.StaysOff && !vm.MayNotHaveStarted }
+	isOff := func(registry *attachment.Registry) bool { return hasStarted(registry.GetVMState()) }
+	return f.getOffStateLocked(isOff, hasStarted, shouldBeRunning)
 }
+
+func staysOff(vm attachment.VMState) bool { return vm.StaysOff }
 
 func shouldBeRunning(vm attachment.VMState) bool { return vm.HasCrashed || vm.ExpectsRestart }
 
 // getPromotionOffStateLocked selects the VMs that on_promote must not start. That includes a VM that
 // still runs, since it may exit before the hook looks: an exiting QEMU blocks on its stored connection until that is served.
 func (f *frontend) getPromotionOffStateLocked() hooks.OffState {
-	staysOff := func(registry *attachment.Registry) bool { return registry.GetVMState().StaysOff }
-	return f.getOffStateLocked(staysOff, func(vm attachment.VMState) bool { return vm.ExpectsRestart })
+	isOff := func(registry *attachment.Registry) bool { return registry.GetVMState().StaysOff }
+	return f.getOffStateLocked(isOff, staysOff, func(vm attachment.VMState) bool { return vm.ExpectsRestart })
 }
 
 // getOffStateLocked lists both names of each volume for which isOff holds, sorted. One such volume keeps a definition off, so a VM for
 // which mustRun holds on any volume is listed by name. For one without a name, all its volumes are omitted, also unplugged and shared ones.
-func (f *frontend) getOffStateLocked(isOff func(*attachment.Registry) bool, mustRun func(attachment.VMState) bool) (result hooks.OffState) {
+// A displaced VM is listed by name if isDisplacedVMOff holds.
+func (f *frontend) getOffStateLocked(isOff func(*attachment.Registry) bool, isDisplacedVMOff, mustRun func(attachment.VMState) bool) (result hooks.OffState) {
 	f.markSupersededVMsLocked()
 	states, excluded := map[string]attachment.VMState{}, map[attachment.Process]bool{}
 	var vms, offVMs []attachment.VMState
@@ -68,7 +69,12 @@ func (f *frontend) getOffStateLocked(isOff func(*attachment.Registry) bool, must
 		isVolumeOff := isOff(server.registry)
 		vm := server.registry.GetVMState()
 		displacedVMs := server.registry.ListDisplacedVMs()
-		vms, offVMs = append(append(vms, vm), displacedVMs...), append(offVMs, displacedVMs...)
+		vms = append(append(vms, vm), displacedVMs...)
+		for _, displaced := range displacedVMs {
+			if isDisplacedVMOff(displaced) {
+				offVMs = append(offVMs, displaced)
+			}
+		}
 		if isVolumeOff {
 			offVMs = append(offVMs, vm)
 		}
