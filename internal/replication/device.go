@@ -208,6 +208,9 @@ func (v *Volume) completePart(op *operation, err error) {
 	if op.request.Op == block.OpRead || op.request.Op == block.OpWrite {
 		v.shared.GuestLatency.Record(v.Now() - op.startedAt)
 	}
+	if op.err == nil {
+		v.recordRewrittenBlocks(op.request)
+	}
 	v.endActivity()
 	op.request.Err = op.err
 	op.request.OnDone()

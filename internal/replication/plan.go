@@ -94,9 +94,13 @@ func (r *reconciliation) planBlock(index int) plan {
 	if r.isOriginUnconfirmed(index) && (decision.Action == recovery.Overwrite || decision.Action == recovery.Keep) {
 		decision = recovery.Decision{Action: recovery.Retry}
 	}
-	hasUndecidedReport := decision.Action == recovery.Overwrite && r.volume.hasUndecidedReport(rangeset.Range{First: r.job.Blocks.First + int64(index), Count: 1})
+	blocks := rangeset.Range{First: r.job.Blocks.First + int64(index), Count: 1}
+	hasUndecidedReport := decision.Action == recovery.Overwrite && r.volume.hasUndecidedReport(blocks)
 	if hasUndecidedReport {
 		decision, sum = b.ReviseForUndecidedReport(decision, sum)
+	}
+	if decision.Action == recovery.Refer {
+		r.volume.rewritten.Remove(blocks)
 	}
 	isRefused := decision.Action == recovery.Reject || decision.Action == recovery.Retry
 	if r.job.Chosen != nil && (decision.Action == recovery.Refer || isRefused && r.job.AcceptsLoss) {
@@ -110,7 +114,7 @@ func (r *reconciliation) planBlock(index int) plan {
 	}
 	r.sums[index] = sum
 	result := plan{Decision: decision, awaitsMerge: awaitsMerge, requiresKeeping: b.RequiresKeeping(decision), isOfAcceptedImage: isOfAcceptedImage(&b, decision)}
-	result.requiresKeeping = result.requiresKeeping || hasUndecidedReport && b.RequiresKeepingUndecided(decision)
+	result.requiresKeeping = result.requiresKeeping || hasUndecidedReport && !r.volume.rewritten.Overlaps(blocks) && b.RequiresKeepingUndecided(decision)
 	result.acceptsLoss = isRefused && (decision.Action == recovery.Overwrite || decision.Action == recovery.Keep)
 	for side := range b.Sides {
 		switch e := &b.Sides[side]; {

@@ -141,6 +141,8 @@ type Volume struct {
 	hasUncertain bool
 	// deferred holds the blocks that are compared in the background: the marked regions, and those that the resync could not read.
 	deferred *rangeset.Set
+	// rewritten holds the blocks that a guest has written whole on this node since their report of divergence.Undecided. Neither reported copy is needed.
+	rewritten rangeset.Set
 	// failedWriteCount counts the failed guest writes that either node may hold.
 	failedWriteCount uint64
 	// keptDigests identifies the contents that repairs have put into the quarantine. A repair that fails is repeated without end.
