@@ -6,6 +6,8 @@
 
 **Cause.** It had read the old record from the witness before the promotion arrived there. That record named it as the sole primary, although with another disk. A node that saw the forced record first resynced by itself.
 
-**Fix.** An inconsistent disk does not diverge from a record in which only its predecessor served alone. Both orders now end alike.
+**Failed fix.** An inconsistent disk did not diverge from a record in which only its predecessor had served alone. That also applied to a node that had lost only its metadata, whose images were then overwritten ([L221](bug-L221-lost-superblock-skips-rejoin.md)), so it was undone.
 
-**Test.** Seed 5 of `TestUnfinishedFirstCopyStaysReadableIfPeerIsBlank`.
+**Still open.** The node waits for `rejoin --discard-local-writes`, and loses nothing. Until it has its peer's catalog, it cannot tell a new disk from a lost data directory whose volumes have named images.
+
+**Test.** `S153-blank-disk-waits-for-rejoin.py`. `TestUnfinishedFirstCopyStaysReadableIfPeerIsBlank` met the bug in one seed, and now starts the blank node once the witness holds the promotion.

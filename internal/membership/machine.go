@@ -34,6 +34,8 @@ type Config struct {
 	Files FileIDs
 	// IsRolledBack means that an earlier process of this boot has stored a later superblock of this store.
 	IsRolledBack bool
+	// HasVolumes means that the catalog lists a volume, which it may do although the State is new.
+	HasVolumes bool
 	// PeerTimeout applies to the primary, and TakeoverTimeout to the secondary.
 	PeerTimeout, TakeoverTimeout time.Duration
 	// CatchUpTimeout is how long a secondary waits for a connected primary to start mirroring before it takes over.
@@ -222,12 +224,10 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	}
 	// The primary may have had to wait for this record, and the session in which it did may have ended already.
 	m.postponeCatchUpDeadline(now)
-	wasAlone := previous.Primary == self && previous.Degraded
-	// A new disk that has only learned the record of its predecessor has neither served nor been resynced.
-	isBlank := wasAlone && previous.Disks[self] != m.state.Disk && m.state.Defect == Inconsistent
 	switch {
-	case isForked || isForced && !m.IsPrimary() && !isBlank:
+	case isForked || isForced && !m.IsPrimary():
 		m.markDefect(Diverged)
+		wasAlone := previous.Primary == self && previous.Degraded
 		m.state.IsContested, m.state.History = m.state.IsContested || isForced && (wasAlone || wasServing) || previous.IsForced && wasAlone, m.history
 	case isServedByCopy:
 		m.markStateLost()
@@ -237,6 +237,9 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	case previous.Term == 0:
 		m.markDefect(Inconsistent)
 		m.state.ForgottenTerm = unknownTerm // The node's previous disk may have served alone.
+		if record.IsForced && !m.IsPrimary() && m.config.HasVolumes {
+			m.markDefect(Diverged)
+		}
 	case m.session == nil:
 		m.RevokeUpToDate()
 	}

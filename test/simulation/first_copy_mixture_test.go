@@ -57,6 +57,8 @@ func TestUnfinishedFirstCopyStaysReadableIfPeerIsBlank(t *testing.T) {
 		c.promoteWithStaleFirstCopy()
 		c.cutPower(c.primary)
 		c.Hosts[c.primary].Disk.Wipe()
+		// A node that has read the earlier record waits for a rejoin.
+		c.waitUntil(recoveryTimeout, "promoted at the witness", func() bool { return c.Witness.GetSnapshot().Record.IsForced })
 		c.start(c.primary)
 		c.awaitInSync()
 		c.requireReadable(returningName, 0, block.Size)
