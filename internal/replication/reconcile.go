@@ -138,21 +138,36 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	r.storeProvisionalReports(t, runs)
 	var err error
 	isReadable := true
-	for _, run := range runs {
+	executeRun := func(t *task.Task, run plannedRun) error {
 		hasContent, isSettled, runErr := r.executePlan(t, run.plan, run.blocks)
 		if !isSettled {
 			r.outcome.Unsettled = append(r.outcome.Unsettled, run.blocks)
 		}
 		isReadable, err = isReadable && hasContent, errors.Join(err, runErr)
+		return nil
+	}
+	var copies task.Group
+	for _, run := range runs {
+		if len(runs) > 1 && run.isResyncCopy() { // Each waits for the commit of its record, which they then share.
+			copies.Go(t, len(runs), func(t *task.Task) error { return executeRun(t, run) })
+		} else {
+			_ = executeRun(t, run)
+		}
 		if isLinkError(err) {
 			break
 		}
 	}
+	_ = copies.Wait(t) // err has their errors.
 	if !job.DryRun {
 		v.report(r.outcome.Reports)
 	}
 	r.outcome.isReadable = isReadable && !isLinkError(err)
 	return r.outcome, err
+}
+
+// isResyncCopy reports that p only gives the peer a write that it has missed.
+func (p plan) isResyncCopy() bool {
+	return p.Action == recovery.Overwrite && p.Source == recovery.Local && p.Cause == "" && p.awaitsMerge && !p.isPostponed
 }
 
 func isLinkError(err error) bool { return errors.Is(err, ErrNoLink) }
