@@ -1,16 +1,15 @@
-# L220: a forced promotion on 0.2.1 dropped a volume after the upgrade
+# L220: a forced promotion on 0.2.1 drops a volume after the upgrade
 
-**Found by** a model that tested the fixes of the catalog. **State:** fixed.
+**Found by** a model that tested the fixes of the catalog. **State:** the overwrite is fixed. Open: the volume does not return by itself.
 
 **How it showed.** On 0.2.1 a node created a volume alone, and its peer was promoted. After the upgrade and the rejoin, the volume was a `.kept` file. A named image that the promoted node had reused was overwritten.
 
-**Cause.** Format 1 has no `IsForced`, and the migration left it unset. So the merge took the volume for one that 0.2.1 had deleted.
+**Cause.** Format 1 has no `IsForced`, and the migration leaves it unset. So the merge takes the volume for one that 0.2.1 has deleted.
 
-**Fix.** The migration sets it if the record's term is too close to the promotion's for a readmission and another exclusion. After any forced promotion, the named image of a dropped volume that precedes it is not reused.
+**Fix.** After any forced promotion, the named image of a dropped volume that precedes it is not reused. The cost is [O109](bug-O109-old-promotion-moves-named-image.md).
 
-**Cost.** A volume that 0.2.1 deleted and created again on the same named image, beside an absent peer and after any forced promotion, gets an image in that peer's data directory.
+**Failed attempt.** The migration set `IsForced` if the record's term was close to the promotion's. That brought deleted volumes back over reused files ([L225](bug-L225-deleted-volume-of-format-1-returns.md)), and is undone.
 
-**What remains.** If 0.2.1 had to write the promotion twice, as after a loss of the witness's data, the record equals one after a rejoin, 100 other changes and an exclusion.
-A record that an earlier release has migrated has lost the mark too. In both cases the volume's image is kept, and the volume does not return by itself.
+**What remains.** Format 1 has no tombstones, so two histories leave the same catalogs: the promoted node has missed the creation, or it has deleted the volume. The image is kept in both, and the operator can adopt it.
 
-**Tests.** `TestFormat1PromotionLastsUntilRejoin` and `TestEarlierPromotionProtectsNamedImageOfFormat1`.
+**Tests.** `TestEarlierPromotionProtectsNamedImageOfFormat1`, and the expected failure.

@@ -4,10 +4,6 @@ import "encoding/json"
 
 // This file migrates what format 1 has stored. Its structs are frozen.
 
-// format1ReadmissionStep is the lowest difference between the terms of a forced promotion and of the next readmission.
-// Format 1 added at least 101 when it wrote the promotion to the witness.
-const format1ReadmissionStep = 102
-
 // Format1Record is a Record in a superblock or at a witness of format 1.
 type Format1Record struct {
 	PairID     string    `json:"pair_id"`
@@ -21,11 +17,7 @@ type Format1Record struct {
 
 // Migrate returns a record that belongs to no incarnation, and so permits nothing until it is confirmed.
 func (r Format1Record) Migrate() Record {
-	return Record{
-		PairID: r.PairID, Term: r.Term, Primary: r.Primary, Degraded: r.Degraded, Disks: r.Disks, PromotionTerm: r.Tenure, ForcedTerm: r.ForcedTerm,
-		// A higher term may follow a readmission and an ordinary exclusion.
-		IsForced: r.Degraded && r.ForcedTerm > 0 && r.Term <= r.ForcedTerm+format1ReadmissionStep,
-	}
+	return Record{PairID: r.PairID, Term: r.Term, Primary: r.Primary, Degraded: r.Degraded, Disks: r.Disks, PromotionTerm: r.Tenure, ForcedTerm: r.ForcedTerm}
 }
 
 // Format1Evidence says whether a node has kept the writes that it acknowledged in format 1, which had no log to tell.
