@@ -13,7 +13,7 @@ import (
 // This file decides whether the files of a volume are a copy of it. A catalog that lacks the volume may be stale, or its
 // store may have been interrupted, so only the replica's own state can tell.
 
-// listAbsentVolumes returns the IDs of the ready volumes of peerCatalog of which this node provably has no entry, metadata or image.
+// listAbsentVolumes returns the IDs of the ready volumes of peerCatalog of which this node provably has no entry, metadata or image. A blank file in the data directory is no image.
 // A missing entry alone proves nothing: ForceTrust may have accepted a stale catalog for a promotion that was never stored.
 func (c *Catalog) listAbsentVolumes(t *task.Task, peerCatalog metadata.Catalog) (ids []uint64) {
 	unknown := slices.DeleteFunc(slices.Clone(peerCatalog.Volumes), func(entry Entry) bool {
@@ -28,7 +28,14 @@ func (c *Catalog) listAbsentVolumes(t *task.Task, peerCatalog metadata.Catalog) 
 		image := images[entry.ID]
 		// A named image exists before its volume does.
 		mayHaveImage := image.LookupErr != nil || image.exists && image.ownerName == "" && (!image.IsNamed || entry.Identities[c.Self] != "")
-		if hasMetadata, err := c.hasMetadata(t, entry.ID); err == nil && !hasMetadata && !mayHaveImage {
+		if hasMetadata, err := c.hasMetadata(t, entry.ID); err != nil || hasMetadata {
+			continue
+		}
+		if mayHaveImage && image.LookupErr == nil && !image.IsNamed { // A named image can take too long to read.
+			isBlank, err := c.isBlank(t, image.Path)
+			mayHaveImage = err != nil || !isBlank
+		}
+		if !mayHaveImage {
 			ids = append(ids, entry.ID)
 		}
 	}
