@@ -72,7 +72,10 @@ func (c *Catalog) isSupersededBy(local, entry Entry) bool {
 
 // reopenVolume opens a volume that has metadata, and that the catalog has not opened.
 func (c *Catalog) reopenVolume(t *task.Task, entry Entry, image Image) (*openedVolume, error) {
-	v, err := c.openVolume(t, entry, image, false)
+	// ForceTrust may have accepted a catalog that lacks the volume, and the excluded peer's entry may predate a growth.
+	// An untrusted catalog is only replaced by one that has every change. Merge sends the recovered size to the peer.
+	mayHaveGrown := c.isSoleReplica && c.IsTrusted() && entry.IsFinished()
+	v, err := c.openVolume(t, entry, image, mayHaveGrown)
 	if err != nil {
 		return nil, err
 	}
