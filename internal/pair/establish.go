@@ -171,8 +171,10 @@ func (p *Pair) beginMerges(t *task.Task, s *session, volumes []*volume, other su
 			} else if state.Record.Primary != p.options.Self {
 				v.Replica.PreferImageAtRejoin(t)
 			}
-			// Its checksums stay valid for a volume that the promoted node has never had.
-			err = v.Replica.MarkAll(t, blockset.Restored)
+			// Its checksums stay valid for a volume that the promoted node has never had. An incomplete copy stays one, so it is no source.
+			if !v.Replica.IsIncomplete() {
+				err = v.Replica.MarkAll(t, blockset.Restored)
+			}
 		default:
 			err = v.Replica.MarkOutdated(t)
 		}

@@ -12,6 +12,13 @@ import (
 // promoteWithStaleFirstCopy promotes a node that has stored a part of its first copy, whose first block the primary has overwritten since.
 // It returns the primary's content of that block.
 func (c *scenario) promoteWithStaleFirstCopy() []byte {
+	expected := c.leaveStaleFirstCopy()
+	c.promoteSecondary()
+	return expected
+}
+
+// leaveStaleFirstCopy is promoteWithStaleFirstCopy without the promotion.
+func (c *scenario) leaveStaleFirstCopy() []byte {
 	c.excludeSecondary()
 	c.createVolume(returningName, returningBlockCount*block.Size)
 	c.fillReturningVolume()
@@ -27,9 +34,7 @@ func (c *scenario) promoteWithStaleFirstCopy() []byte {
 	require(!c.hasCopiedBlock(lastReturningBlock), "the copy ended before the crash")
 	requireNoError(c.writeBlocks(c.primary, returningName, 0, 1))
 	c.RunFor(writeBackTime)
-	expected := bytes.Clone(c.Hosts[c.primary].Disk.GetCurrentBlock(getImagePath(returningName), 0))
-	c.promoteSecondary()
-	return expected
+	return bytes.Clone(c.Hosts[c.primary].Disk.GetCurrentBlock(getImagePath(returningName), 0))
 }
 
 func TestUnfinishedFirstCopyOverwritesNoLaterWriteOfPeer(t *testing.T) {
@@ -53,14 +58,28 @@ func TestUnfinishedFirstCopyOverwritesNoLaterWriteOfPeer(t *testing.T) {
 }
 
 func TestUnfinishedFirstCopyStaysReadableIfPeerIsBlank(t *testing.T) {
-	runScenario(t, func(c *scenario) {
-		c.promoteWithStaleFirstCopy()
-		c.cutPower(c.primary)
-		c.Hosts[c.primary].Disk.Wipe()
-		// A node that has read the earlier record waits for a rejoin.
-		c.waitUntil(recoveryTimeout, "promoted at the witness", func() bool { return c.Witness.GetSnapshot().Record.IsForced })
-		c.start(c.primary)
-		c.awaitInSync()
-		c.requireReadable(returningName, 0, block.Size)
-	})
+	for name, isRejoined := range map[string]bool{"started after the promotion": false, "rejoined": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(c *scenario) {
+				c.leaveStaleFirstCopy()
+				getCopiedBlock := func() []byte { return c.Hosts[c.secondary].Disk.GetCurrentBlock(getImagePath(returningName), 0) }
+				expected := bytes.Clone(getCopiedBlock())
+				c.cutPower(c.primary)
+				c.Hosts[c.primary].Disk.Wipe()
+				if isRejoined { // A node that has read the earlier record waits for a rejoin.
+					c.start(c.primary)
+					c.RunFor(3 * time.Second)
+					c.promoteSecondary()
+					c.startRejoin()
+				} else {
+					c.promoteSecondary()
+					c.waitUntil(recoveryTimeout, "promoted at the witness", func() bool { return c.Witness.GetSnapshot().Record.IsForced })
+					c.start(c.primary)
+				}
+				c.awaitInSync()
+				c.requireReadable(returningName, 0, block.Size)
+				require(bytes.Equal(expected, getCopiedBlock()), "the blank disk has replaced the copied block")
+			})
+		})
+	}
 }
