@@ -16,3 +16,5 @@ as it does after a partial write to a block that is still undecided. `status` th
 **Rejected.** Exempting a target whose checksum has the current format: two copies that each match such a checksum can be undecided too.
 
 **Test.** `TestFullQuarantinePostponesResyncOfUndecidedBlockUntilWholeWrite`.
+
+A later tester showed the remainder after a failover too. The expected failure is `L222-rewritten-undecided-block-is-forgotten.py`. Checking an `undecided` range again after a whole write was not tried.

@@ -11,7 +11,7 @@ import time
 import nbd
 
 from pair_harness import BLOCK_SIZE, MIB, Pair, make_block, poll_until, record_violation, run_main, wait_until
-from releases import select_release
+from releases import compute_crc32c_remainder, select_release
 from scenario_helpers import IS_CONTROL, clear_run_directory, log_status
 
 INDEX = 50
@@ -19,12 +19,8 @@ INDEX = 50
 
 def make_content(version):
     """Return a block of version. Unless IS_CONTROL is set, the blocks of all versions have the same CRC32C."""
-    content, crc = make_block(version, INDEX)[:-4], 0xFFFFFFFF
-    for value in content:
-        crc ^= value
-        for _ in range(8):
-            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
-    return content + (0 if IS_CONTROL else crc).to_bytes(4, "little")
+    content = make_block(version, INDEX)[:-4]
+    return content + (bytes(4) if IS_CONTROL else compute_crc32c_remainder(content))
 
 
 def write_content(node, version):
