@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,7 +28,15 @@ func TestSegmentsDivideTheMeasuredRequests(t *testing.T) {
 
 func TestFilesProtocolWritesBothCopies(t *testing.T) {
 	images := qemutest.CreateImages(t, 2, volumeSize)
-	result, err := startGuest(t, "--protocol=files", "--volumes=1", "--profile=commit", "--socket", strings.Join(images, ","))()
+	var result Result
+	var err error
+	// The nodes of other tests can use up the machine's fs.aio-max-nr, which fails the set-up before any I/O.
+	for deadline := time.Now().Add(5 * time.Minute); ; time.Sleep(time.Second) {
+		result, err = startGuest(t, "--protocol=files", "--volumes=1", "--profile=commit", "--socket", strings.Join(images, ","))()
+		if err == nil || !strings.Contains(err.Error(), "io_setup: "+syscall.EAGAIN.Error()) || time.Now().After(deadline) {
+			break
+		}
+	}
 	require.NoError(t, err)
 	require.Positive(t, result.WriteFlush.Count)
 	require.Positive(t, result.ReadBackBytes)
