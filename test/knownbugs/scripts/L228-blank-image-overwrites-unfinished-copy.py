@@ -24,7 +24,10 @@ def has_copied_block(path):
 def run_scenario():
     pair = Pair(has_proxies=True)
     a, b = pair.nodes
-    list_metadata_files = lambda: set(glob.glob(f"{a.directory}/metadata/volumes/*"))
+
+    def list_metadata_files():
+        return set(glob.glob(f"{a.directory}/metadata/volumes/*"))
+
     pair.create_volume(4 * MIB, "first")
     b.stop_process()
     a.wait_degraded()
@@ -51,7 +54,10 @@ def run_scenario():
     b.start_process()
     force_promotion(b)
     a.start_process()
-    is_rejoined = lambda: pair.is_in_sync() or a.run_command("rejoin", "--discard-local-writes", "--yes", check=False).returncode == 0
+
+    def is_rejoined():
+        return pair.is_in_sync() or a.run_command("rejoin", "--discard-local-writes", "--yes", check=False).returncode == 0
+
     wait_until(is_rejoined, 60, "a rejoins")
     pair.wait_in_sync()
     if poll_until(lambda: read_image_versions(paths[1], INDEXES).get("data", 0) < copied_count, 5):

@@ -29,7 +29,10 @@ def run_scenario():
     a.start_process()
     wait_until(lambda: a.get_status().get("replica") == "diverged", 30, "a has diverged")
     wait_until(lambda: a.run_command("rejoin", "--discard-local-writes", "--yes", check=False).returncode == 0, 30, "a rejoins")
-    is_refused = lambda: "volume delete vm" in str(b.get_status()["problems"])
+
+    def is_refused():
+        return "volume delete vm" in str(b.get_status()["problems"])
+
     wait_until(
         lambda: pair.is_in_sync() or is_refused() or shutil.disk_usage(b.data_directory).free < 2 * MIB,
         90,
