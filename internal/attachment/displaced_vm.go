@@ -5,13 +5,16 @@ import "slices"
 // maxDisplacedVMCount bounds the size of the record.
 const maxDisplacedVMCount = 4
 
-// displacedVM is a VM that had powered off or crashed when a VM with another name took its volume.
+// displacedVM is a VM that had powered off, crashed or closed its volume when a VM with another name took that.
+// A QEMU that powers off closes its disks before it exits, which looks like an unplug.
 type displacedVM struct {
 	Process
 	Name       string `json:"name"`
 	HasCrashed bool   `json:"has_crashed,omitzero"`
 	// mayNotHaveStarted is that of VMState. Like Registry.nbdVM, it is not stored.
 	mayNotHaveStarted bool
+	// hasFailed means that the process had an exit status other than 0.
+	hasFailed bool
 }
 
 // recordDisplacedVM precedes the replacement of the latest VM by client.
@@ -19,10 +22,20 @@ func (r *Registry) recordDisplacedVM(client Client) {
 	r.recordExitStatus()
 	vms := slices.DeleteFunc(r.record.DisplacedVMs, func(vm displacedVM) bool { return vm.Name == client.VMName })
 	vm := r.record.VM
-	if vm.Name != "" && vm.Name != client.VMName && !vm.IsSuperseded && r.record.StaysOff && (vm.isExiting() || !vm.isRunning()) {
-		vms = append(vms, displacedVM{Process: vm.Process, Name: vm.Name, HasCrashed: r.hasVMCrashed(), mayNotHaveStarted: r.mayVMNotHaveStarted()})
+	if vm.Name != "" && vm.Name != client.VMName && !vm.IsSuperseded && r.record.StaysOff && (vm.HasUnplugged || vm.isExiting() || !vm.isRunning()) {
+		vms = append(vms, displacedVM{
+			Process: vm.Process, Name: vm.Name, HasCrashed: r.hasVMCrashed(), mayNotHaveStarted: r.mayVMNotHaveStarted(), hasFailed: r.record.HasVMFailed,
+		})
 	}
 	r.record.DisplacedVMs = vms[max(0, len(vms)-maxDisplacedVMCount):]
+}
+
+// recordDisplacedDisconnect follows an NBD_CMD_DISC of process, which may be read after it has exited and been displaced.
+func (r *Registry) recordDisplacedDisconnect(process Process) {
+	if index := slices.IndexFunc(r.record.DisplacedVMs, func(vm displacedVM) bool { return vm.Process == process && !vm.hasFailed }); index >= 0 {
+		r.record.DisplacedVMs[index].HasCrashed = false
+		r.storeOrWarn()
+	}
 }
 
 // removeDisplacedVM follows a connection of the VM called name, which may only read the volume.
@@ -33,7 +46,7 @@ func (r *Registry) removeDisplacedVM(name string) {
 	}
 }
 
-// ListDisplacedVMs returns the VMs that had powered off or crashed when another VM took the volume in this term.
+// ListDisplacedVMs returns the VMs that had left the volume when another VM took it in this term.
 func (r *Registry) ListDisplacedVMs() (states []VMState) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -18,3 +18,19 @@ func TestDisplacedVMThatReturnsAsReaderIsNotOff(t *testing.T) {
 	f.connectNBD(restarted, false)
 	require.Empty(t, f.ListDisplacedVMs())
 }
+
+func TestDisconnectThatIsReadAfterTheDisplacementIsNoCrash(t *testing.T) {
+	for _, hasDetached := range []bool{false, true} {
+		f := newFixture(t)
+		first, exit := startClient(t, "qemu-kvm")
+		second := f.newClient("qemu-kvm")
+		first.VMName, second.VMName = "first", "second"
+		session := f.connectNBD(first, true)
+		f.closeVMPIDFD() // exit kills the process, whereas a power-off has exit status 0.
+		exit()
+		f.connectNBD(second, true)
+		session.Close(hasDetached)
+		require.Len(t, f.ListDisplacedVMs(), 1)
+		require.Equal(t, !hasDetached, f.ListDisplacedVMs()[0].HasCrashed)
+	}
+}

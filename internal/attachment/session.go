@@ -49,6 +49,9 @@ func (s *session) Close(hasDetached bool) {
 		r.recordDetachment(s.client)
 	}
 	if !s.isGranted.Swap(false) {
+		if hasDetached && s.isEnding == nil {
+			r.recordDisplacedDisconnect(s.client.Process)
+		}
 		return
 	}
 	if hasDetached && s.client.IsForwarded {

@@ -49,3 +49,15 @@ func TestSharedVolumeDoesNotHideAVMThatHasNeverRun(t *testing.T) {
 	f.waitForProblem("VM unstarted is defined but does not run")
 	require.Len(t, f.GetStatus(nodeA).Problems, 1)
 }
+
+// Every QEMU closes its disks some time before it exits.
+func TestVMStaysOffIfARescueVMTakesItsVolumeBeforeItExits(t *testing.T) {
+	f := startDefinitionFixture(t, "1")
+	f.runMonitorCommand("nbd", "drive_del virtio0")
+	f.waitForChecks()
+	f.plugVolumeOfNBDVM()
+	f.powerOff("nbd")
+	f.waitForChecks()
+	require.Empty(t, f.GetStatus(nodeA).Problems)
+	f.requireFailedSwitchoverStartsOnlyTheRescueVM()
+}

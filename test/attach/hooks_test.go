@@ -61,8 +61,7 @@ func (f hookFixture) getVMPID(node membership.Node, name string) string {
 }
 
 func (f hookFixture) powerOff(name string) {
-	require.NoError(f.t, syscall.Kill(pairtest.ReadPID(f.t, f.getPIDPath(nodeA, name)), syscall.SIGTERM))
-	f.WaitUntil("the VM exits", func() bool { return f.getVMPID(nodeA, name) == "" })
+	f.StopProcesses(syscall.SIGTERM, f.getPIDPath(nodeA, name))
 }
 
 // waitForPromotionHook runs action, and waits until node a has run on_promote once more.
