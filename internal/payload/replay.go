@@ -80,17 +80,17 @@ func (m *Image) WriteUndisputed(t *task.Task) {
 	if m.conflictState != awaitingConfirmation {
 		return
 	}
-	if isUndisputed, _ := m.writeAroundConflicts(t); isUndisputed {
+	if isUndisputed := m.writeAroundConflicts(t); isUndisputed {
 		_ = m.WriteBackAll(t)
 	}
 }
 
 // writeAroundConflicts reports that it has found no conflict, and has left the writes to a write-back.
-func (m *Image) writeAroundConflicts(t *task.Task) (isUndisputed bool, err error) {
+func (m *Image) writeAroundConflicts(t *task.Task) (isUndisputed bool) {
 	m.writeBack.mutex.Lock(t)
 	defer m.writeBack.mutex.Unlock()
 	if m.conflictState != awaitingConfirmation {
-		return false, nil
+		return false
 	}
 	var conflicting rangeset.Set
 	for _, c := range m.findConflicts(t) {
@@ -98,10 +98,10 @@ func (m *Image) writeAroundConflicts(t *task.Task) (isUndisputed bool, err error
 	}
 	if conflicting.IsEmpty() || faultpoint.IsActive("replay-destroys-unexplained-content") {
 		m.conflictState = noConflict
-		return true, nil
+		return true
 	}
 	m.writeBack.waiterCount++ // The caller waits, so the writes are not paced.
-	err = m.options.WriteAndSync(t, func() error { return m.writeToFile(t, m.queue.appendWrites(nil, &conflicting)) })
+	_ = m.options.WriteAndSync(t, func() error { return m.writeToFile(t, m.queue.appendWrites(nil, &conflicting)) })
 	m.writeBack.waiterCount--
-	return false, err
+	return false
 }

@@ -80,13 +80,11 @@ func (m *Image) GetWriteBackError() error { return m.writeBack.err }
 func (m *Image) WriteBackAll(t *task.Task) error { return m.awaitWriteBack(t, m.hasAnyPayload) }
 
 // WriteBackCommitted is WriteBackAll for the payloads that are committed now. Concurrent callers share a write-back.
+// It is for a volume that serves, whose log is therefore confirmed. So a retained payload replaces a conflict too, and stays in the log.
 func (m *Image) WriteBackCommitted(t *task.Task) error {
 	endCount := m.queue.droppedCount + m.queue.payloads.Len()
-	// ConfirmLog has no effect on retained payloads, so the replay after a reboot may have written none of them.
 	if m.writeBack.isRetaining && m.conflictState == awaitingConfirmation {
-		if _, err := m.writeAroundConflicts(t); err != nil {
-			return err
-		}
+		m.conflictState = confirmed // ConfirmLog has had no effect.
 	}
 	return m.awaitWriteBack(t, func() bool { return m.queue.droppedCount < endCount })
 }
