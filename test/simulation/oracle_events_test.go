@@ -326,7 +326,7 @@ func (o *oracle) isExplainedByWrite(id membership.Node, b *blockState) bool {
 	})
 }
 
-// mayReplayPayload reports whether the log of id may hold the data of a write to b. It is freed before the peer is in sync.
+// mayReplayPayload reports whether the log of id may hold the data of a write to b. It is freed before the peer is in sync, unless its write-back fails.
 func (o *oracle) mayReplayPayload(id membership.Node, b *blockState) bool {
 	return b.hasOpenWrite(id.Peer(), func(w *write, _ writeState) bool { return w.mayBeLogged && w.process.Host.Node == id })
 }
@@ -334,7 +334,7 @@ func (o *oracle) mayReplayPayload(id membership.Node, b *blockState) bool {
 // mayHaveReplayConflict reports whether the copy of b on id may be neither a payload of its log nor the version before one.
 func (o *oracle) mayHaveReplayConflict(id membership.Node, b *blockState) bool {
 	isInterrupted := func(w *write, _ writeState) bool { return !w.isAcknowledged && w.process.Host.Node == id }
-	if !o.mayReplayPayload(id, b) && (!o.g.isExcluded(id.Peer()) || !b.hasOpenWrite(id, isInterrupted)) {
+	if !o.mayReplayPayload(id, b) && !b.copies[id].mayHaveUnreleasedPayload && (!o.g.isExcluded(id.Peer()) || !b.hasOpenWrite(id, isInterrupted)) {
 		return false
 	}
 	state := &b.copies[id]

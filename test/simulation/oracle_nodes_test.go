@@ -109,6 +109,9 @@ func (n *nodeState) hasLostStore() bool {
 func (o *oracle) noteError(id membership.Node, path string, op *store.Op) {
 	n, volume, length := &o.nodes[id], o.g.getVolume(id, path), int64(len(op.Data))
 	n.hadDiskError, n.impededAt = true, max(n.impededAt, o.g.Now())
+	if op.Kind != store.Read {
+		o.noteFailedWriteBack(id, volume)
+	}
 	switch {
 	case op.Kind == store.Read:
 		name := cmp.Or(volume, strings.TrimSuffix(filepath.Base(path), ".img"))
@@ -219,6 +222,7 @@ func (o *oracle) noteCacheLoss(id membership.Node, blocks []*blockState, mark fu
 // noteInSync follows a status of in-sync from both nodes, which have then repaired the damage that they have read.
 func (o *oracle) noteInSync() {
 	o.inSyncAt = o.g.Now()
+	o.noteReleasedPayloads()
 	if o.g.isChecked() {
 		o.requireCheckedImages()
 		o.hadOutage = false

@@ -70,6 +70,8 @@ type copyState struct {
 	writtenAt, repairedAt, readFailedAt time.Duration
 	// hasFailedOwnRead means that the latest read of the copy has failed, and has covered no other block.
 	hasFailedOwnRead bool
+	// mayHaveUnreleasedPayload means that a write-back has failed while the node's log held a payload of the block, and that the pair has not been in sync since.
+	mayHaveUnreleasedPayload bool
 	// causes holds the causes with which a report may name the copy.
 	causes map[divergence.Cause]bool
 	// writtenSums holds the CRC-32 of each content that the node has written there.
