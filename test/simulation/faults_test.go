@@ -23,6 +23,7 @@ func (f *injector) endFaults() {
 	f.heal(nodeA)
 	f.restart(nodeA)
 	f.restart(nodeB)
+	f.Network.EndLinksOfUnusedResetLanes()
 	f.RunFor(time.Second) // Resets that a cut or a pause has delayed arrive.
 	f.waitUntil(recoveryTimeout, "recovered", func() bool {
 		f.restart(nodeA)

@@ -26,6 +26,8 @@ type Network struct {
 	isCut, isControlCut, isLinkCut [2]bool
 	// stalled holds the endpoints whose output waits for a cut to heal or a host to boot.
 	stalled []*endpoint
+	// resetLanes holds one end of each lane that was reset since EndLinksOfUnusedResetLanes.
+	resetLanes []*endpoint
 }
 
 // Cut stops traffic in both directions. Connections stay open, and their data
@@ -67,22 +69,31 @@ func (n *Network) Heal() {
 // ResetRandomConnection fails one open connection at one end, and at the other end
 // when the reset arrives there. It returns false if no connection is open.
 func (n *Network) ResetRandomConnection() bool {
-	var candidates []*endpoint
-	for _, host := range n.world.Hosts {
-		if host.process != nil {
-			candidates = append(candidates, host.process.endpoints...)
-		}
-	}
-	candidates = slices.DeleteFunc(candidates, func(end *endpoint) bool { return end.isShutDown || end.inputError != nil })
+	candidates := n.listOpenEndpoints()
 	if len(candidates) == 0 {
 		return false
 	}
-	end := candidates[n.world.noise.IntN(len(candidates))]
+	n.resetConnection(candidates[n.world.noise.IntN(len(candidates))])
+	return true
+}
+
+func (n *Network) listOpenEndpoints() (endpoints []*endpoint) {
+	for _, host := range n.world.Hosts {
+		if host.process != nil {
+			endpoints = append(endpoints, host.process.endpoints...)
+		}
+	}
+	return slices.DeleteFunc(endpoints, func(end *endpoint) bool { return end.isShutDown || end.inputError != nil })
+}
+
+func (n *Network) resetConnection(end *endpoint) {
 	n.world.Tracef("%s: connection %+v is reset", end.process.Host.Node, end.header)
+	if end.header.LinkID > mainLinkID {
+		n.resetLanes = append(n.resetLanes, end)
+	}
 	end.input, n.FailedAt = nil, n.world.Now()
 	end.fail(unix.ECONNRESET)
 	end.abort()
-	return true
 }
 
 func (n *Network) retransmit() {

@@ -30,6 +30,8 @@ type endpoint struct {
 	// output holds the bytes that have not arrived. Its first sentCount are in transit.
 	output    byteQueue
 	sentCount int
+	// hasWritten means that Write was called, even after a reset.
+	hasWritten bool
 	// isSending means that an arrival is scheduled, or the endpoint is stalled.
 	isSending    bool
 	wasCongested bool
@@ -91,6 +93,7 @@ func (e *endpoint) Read(buffer []byte) (int, error) {
 
 func (e *endpoint) Write(data []byte) {
 	e.executor.assertCurrent("Stream.Write")
+	e.hasWritten = true
 	if e.isShutDown {
 		return
 	}
