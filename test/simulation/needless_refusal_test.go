@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
@@ -14,6 +15,24 @@ import (
 
 func (c *scenario) awaitPrimaryExport(volume string) {
 	c.waitUntil(recoveryTimeout, "served", func() bool { return c.getStatus(c.primary).Serving && c.nodes[c.primary].attachments[volume] != nil })
+}
+
+// startResyncOfRestoredSecondary leaves the primary serving beside a slow secondary that was restored, and never excluded.
+func (c *scenario) startResyncOfRestoredSecondary() {
+	c.isIdle = true
+	c.takeSnapshot(c.secondary)
+	c.createVolume("bulk", bulkRangeCount*bulkStride*block.Size)
+	for index := range int64(bulkRangeCount) {
+		requireNoError(c.writeBlocks(c.primary, "bulk", index*bulkStride, 1))
+	}
+	c.RunFor(settleDuration)
+	c.crash(c.primary)
+	c.crash(c.secondary)
+	c.Hosts[c.secondary].Disk.Restore(*c.snapshots[c.secondary])
+	c.delayDisk(c.secondary, 20*time.Millisecond)
+	c.start(c.secondary)
+	c.start(c.primary)
+	c.awaitPrimaryExport(volumeNames[0])
 }
 
 // The write fails on the primary's full disk, and succeeds on the restored secondary, which was never excluded. The primary cannot store that later version.
@@ -31,20 +50,7 @@ func TestReadFailsAfterRefusedWriteDuringResync(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(c *scenario) {
-				c.isIdle = true
-				c.takeSnapshot(c.secondary)
-				c.createVolume("bulk", bulkRangeCount*bulkStride*block.Size)
-				for index := range int64(bulkRangeCount) {
-					requireNoError(c.writeBlocks(c.primary, "bulk", index*bulkStride, 1))
-				}
-				c.RunFor(settleDuration)
-				c.crash(c.primary)
-				c.crash(c.secondary)
-				c.Hosts[c.secondary].Disk.Restore(*c.snapshots[c.secondary])
-				c.delayDisk(c.secondary, 20*time.Millisecond)
-				c.start(c.secondary)
-				c.start(c.primary)
-				c.awaitPrimaryExport(volumeNames[0])
+				c.startResyncOfRestoredSecondary()
 				c.Hosts[c.primary].Disk.Faults = world.DiskFaults{IsFull: true, PathSuffix: ".img"}
 				const holeIndex = 2 * areaBlocks
 				err := c.writeBlocks(c.primary, volumeNames[0], holeIndex, 16)
@@ -60,6 +66,26 @@ func TestReadFailsAfterRefusedWriteDuringResync(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The primary's image is healthy. Its group log refuses the record of the write, and then that of the repair.
+func TestReadFailsAfterFailedLogCommitDuringResync(t *testing.T) {
+	runScenario(t, func(c *scenario) {
+		c.startResyncOfRestoredSecondary()
+		c.waitUntil(recoveryTimeout, "resyncing", func() bool { return c.getStatus(c.primary).Resync.Running })
+		disk, volume := c.Hosts[c.primary].Disk, volumeNames[0]
+		disk.Faults = world.DiskFaults{WriteErrorRate: 1, PathSuffix: groupLogPath}
+		const holeIndex = 2 * areaBlocks
+		err := c.writeBlocks(c.primary, volume, holeIndex, 1)
+		require(errors.Is(err, block.ErrIO), "a write without a log commit ended with %v", err)
+		require(bytes.Equal(disk.GetCurrentBlock(getImagePath(volume), holeIndex), zeroContent), "the failed write has changed the primary's copy")
+		err = c.execute(volume, &block.Request{Op: block.OpRead, Offset: holeIndex * block.Size, Length: block.Size})
+		require(!c.record.Degraded && !c.isInSync(), "the secondary is excluded or in sync, with the record %+v", c.record)
+		require(err != nil, "the read of block %d has succeeded, so this open bug is fixed: require its success here, and remove the known issue", holeIndex)
+		require(errors.Is(err, block.ErrIO), "the read of block %d ended with %v", holeIndex, err)
+		disk.Faults = world.DiskFaults{}
+		c.requireReadable(volume, holeIndex*block.Size, block.Size)
+	})
 }
 
 // Only the primary records the write. The truncation makes every block of the secondary unresolved, and its new process cannot show that it has lost no record.
