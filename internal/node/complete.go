@@ -9,10 +9,22 @@ import (
 
 	"twindisk/internal/config"
 	"twindisk/internal/logging"
+	"twindisk/internal/membership"
 	"twindisk/internal/pair"
 	"twindisk/internal/witness"
 	"twindisk/internal/writelog"
 )
+
+// retryingWitness repeats a failed Read once. The first request of a witness.Client must connect
+// and finish within witness.CallTimeout, and only the one after a timeout gets witness.SlowCallTimeout.
+type retryingWitness struct{ membership.Witness }
+
+func (w retryingWitness) Read() (membership.Snapshot, error) {
+	if snapshot, err := w.Witness.Read(); err == nil {
+		return snapshot, nil
+	}
+	return w.Witness.Read()
+}
 
 // CompleteImages gives the images of a node that is not running the writes that only its
 // group log holds, and returns their number. The process gives up root, and should exit when it returns.
@@ -45,7 +57,7 @@ func CompleteImages(ctx context.Context, settings *config.Node) (writeCount int,
 	if client, err := witness.Dial(settings.Witness, settings.Pair); err != nil {
 		n.logger.Warn("cannot ask the witness whether the metadata was rolled back", "error", err)
 	} else {
-		options.Witness, n.closers = client, append(n.closers, client.Close)
+		options.Witness, n.closers = retryingWitness{client}, append(n.closers, client.Close)
 	}
 	p := pair.New(options)
 	return runForResult(context.Background(), p, p.CompleteImages)

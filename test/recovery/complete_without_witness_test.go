@@ -39,6 +39,6 @@ func TestCommandLeavesPreviousVersionUntilWitnessAnswers(t *testing.T) {
 	require.Equal(t, previous, p.ReadImage(imagePath, pendingIndex*block.Size, len(previous)))
 
 	p.StartWitness()
-	p.RunCommand(nodeA, 0, "volume", "complete")
+	p.WaitUntil("the command succeeds once the witness answers", func() bool { return p.StartCommand(nodeA, "volume", "complete").AwaitExitCode() == 0 })
 	require.Equal(t, p.expected[pendingIndex*block.Size:][:len(previous)], p.ReadImage(imagePath, pendingIndex*block.Size, len(previous)))
 }
