@@ -20,7 +20,7 @@ func TestVMStaysOffWhileARescueVMHasItsVolume(t *testing.T) {
 	f := startDefinitionFixture(t, "1")
 	f.powerOff("nbd")
 	f.plugVolumeOfNBDVM()
-	require.Empty(t, f.GetStatus(nodeA).Problems)
+	f.waitForProblemCount(0)
 	f.requireFailedSwitchoverStartsOnlyTheRescueVM()
 }
 
@@ -36,7 +36,7 @@ func TestRescueVMNeitherHidesNorRestartsACrashedVM(t *testing.T) {
 	f.RunCommand(nodeA, 0, "vms", "start", "nbd")
 	f.powerOff("nbd")
 	f.waitForChecks()
-	require.Empty(t, f.GetStatus(nodeA).Problems)
+	f.waitForProblemCount(0)
 }
 
 func TestSharedVolumeDoesNotHideAVMThatHasNeverRun(t *testing.T) {
@@ -47,7 +47,7 @@ func TestSharedVolumeDoesNotHideAVMThatHasNeverRun(t *testing.T) {
 	require.NoError(t, os.WriteFile(f.directory+"/unstarted.args", []byte(definition), 0o600))
 	f.waitForChecks()
 	f.waitForProblem("VM unstarted is defined but does not run")
-	require.Len(t, f.GetStatus(nodeA).Problems, 1)
+	require.Contains(t, f.waitForProblemCount(1)[0], "VM unstarted is defined but does not run")
 }
 
 // Every QEMU closes its disks some time before it exits.
@@ -58,6 +58,6 @@ func TestVMStaysOffIfARescueVMTakesItsVolumeBeforeItExits(t *testing.T) {
 	f.plugVolumeOfNBDVM()
 	f.powerOff("nbd")
 	f.waitForChecks()
-	require.Empty(t, f.GetStatus(nodeA).Problems)
+	f.waitForProblemCount(0)
 	f.requireFailedSwitchoverStartsOnlyTheRescueVM()
 }

@@ -3,8 +3,6 @@ package attach_test
 import (
 	"syscall"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 )
 
 func TestCrashOfAnEarlierProcessDoesNotMakeARescuedVMRequired(t *testing.T) {
@@ -21,5 +19,5 @@ func TestCrashOfAnEarlierProcessDoesNotMakeARescuedVMRequired(t *testing.T) {
 	f.powerOff("nbd")
 	f.runMonitorCommand("vhost", driveOptions+"vm01"+socketOption+"\ndrive_del added")
 	f.waitForChecks()
-	require.Empty(t, f.GetStatus(nodeA).Problems)
+	f.waitForProblemCount(0)
 }

@@ -22,7 +22,7 @@ func TestVMsThatAnOperatorStopsWithoutADaemonAreNoProblem(t *testing.T) {
 	f.waitForPromotionHook(func() { f.StartNodes(nodeA, nodeB) })
 	f.AwaitInSync()
 	f.waitForChecks()
-	require.Empty(t, f.GetStatus(nodeA).Problems)
+	f.waitForProblemCount(0)
 	require.Empty(t, f.getVMPID(nodeA, "vhost")+f.getVMPID(nodeA, "nbd"))
 }
 
@@ -43,14 +43,14 @@ func TestToolDoesNotClearACrash(t *testing.T) {
 		f.StopProcesses(syscall.SIGKILL, f.getPIDPath(nodeA, name))
 	}
 	f.waitForChecks()
-	expected := f.GetStatus(nodeA).Problems
+	expected := f.waitForProblemCount(1)
 	require.Regexp(t, "nbd.*vhost.* not run", expected)
 	for _, volume := range f.GetStatus(nodeA).Volumes {
 		output, err := exec.Command("qemu-img", "info", "nbd+unix:///"+volume.QualifiedName+"?socket="+f.GetPath(nodeA, "nbd.sock")).CombinedOutput()
 		require.NoError(t, err, "%s", output)
 	}
 	f.waitForChecks()
-	require.Equal(t, expected, f.GetStatus(nodeA).Problems)
+	require.Equal(t, expected, f.waitForProblemCount(1))
 }
 
 // startFixtureWithNBDDefinition stops the VM nbd, and appends arguments to its definition.

@@ -1,6 +1,7 @@
 package attach_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,6 +28,18 @@ func (f fixture) waitForProblem(phrase string) {
 	for _, node := range pairtest.Nodes {
 		f.WaitUntil("node "+node.String()+" has the problem "+phrase, func() bool { return strings.Contains(strings.Join(f.GetStatus(node).Problems, "\n"), phrase) })
 	}
+}
+
+// waitForProblemCount returns the problems of node a once it has expectedCount. Until node b has checked
+// a new definition and sent its result, node a also reports that node b lacks that definition.
+func (f fixture) waitForProblemCount(expectedCount int) (problems []string) {
+	f.t.Helper()
+	f.WaitUntil(fmt.Sprintf("node a has %d problems", expectedCount), func() bool {
+		status := f.GetStatus(nodeA)
+		problems = status.Problems
+		return status.Serving && len(problems) == expectedCount
+	})
+	return problems
 }
 
 // waitForChecks waits until node a has finished a run of on_check that started after this call. It needs countChecks.
@@ -63,7 +76,7 @@ func TestVMsThatAnOperatorForcesOffAreNoProblem(t *testing.T) {
 	f := startHookFixture(t, "0", countChecks)
 	require.Contains(t, string(f.RunCommand(nodeA, 0, "vms", "stop")), "forced off")
 	f.waitForChecks()
-	require.Empty(t, f.GetStatus(nodeA).Problems)
+	f.waitForProblemCount(0)
 }
 
 // pressPowerButtonOnly makes a planned on_demote leave the VMs running, like guests that are slow to shut down, and end with script.

@@ -48,7 +48,7 @@ func TestCrashOfARescueVMLeavesTheRescuedVMOff(t *testing.T) {
 	f.waitForProblem("VM vhost is defined but does not run")
 	f.RunCommand(nodeA, 0, "vms", "start", "vhost")
 	f.waitForChecks()
-	require.Empty(t, f.GetStatus(nodeA).Problems)
+	f.waitForProblemCount(0)
 }
 
 func TestReaderThatWaitsForASocketInAnotherDirectoryIsAProblem(t *testing.T) {
