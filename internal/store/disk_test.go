@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -42,6 +43,14 @@ func (f *fixture) withNewLoop() *fixture {
 	loop := f.group.NewLoop()
 	f.Cleanup(loop.Close)
 	return &fixture{TB: f.TB, group: f.group, disk: f.disk, loop: loop}
+}
+
+// waitForAIOContext precedes the first openFile of a test that needs AIO. The nodes of other tests can use up fs.aio-max-nr.
+func (f *fixture) waitForAIOContext() {
+	for deadline := time.Now().Add(5 * time.Minute); f.disk.getQueue(f.loop) == nil; time.Sleep(time.Second) {
+		require.True(f, time.Now().Before(deadline), "io_setup has failed for 5 minutes")
+		clear(f.disk.queues) // Otherwise the disk does not call io_setup again.
+	}
 }
 
 func (f *fixture) openFile(path string, size int64) File {
@@ -165,6 +174,7 @@ func listAllExtents(f *fixture, image File) []block.Extent {
 func TestBusyFileLeavesQueueSlotsForOthers(t *testing.T) {
 	const backlogLength, quietLength = 10 * aioBatchSize, 8
 	f, directory := newFixture(t), createTemporaryDirectory(t, "/var/tmp")
+	f.waitForAIOContext()
 	busy, quiet := f.openFile(filepath.Join(directory, "busy"), imageSize), f.openFile(filepath.Join(directory, "quiet"), imageSize)
 	buffer := allocateBuffer(t, block.Size, 0)
 	var pending sync.WaitGroup
@@ -184,6 +194,7 @@ func TestBusyFileLeavesQueueSlotsForOthers(t *testing.T) {
 
 func TestIdleFileIsServedWhileOthersHoldEverySlot(t *testing.T) {
 	f := newFixture(t)
+	f.waitForAIOContext()
 	idle := f.openFile(filepath.Join(createTemporaryDirectory(t, "/var/tmp"), "idle"), imageSize)
 	for f.disk.context.takeSlot(&request{}) { // These requests never complete.
 	}

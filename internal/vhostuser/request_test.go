@@ -218,7 +218,9 @@ func prepareNullWrites(t testing.TB, batchSize uint16) func() {
 }
 
 func TestDataPathDoesNotAllocate(t *testing.T) {
-	require.Zero(t, testing.AllocsPerRun(200, prepareNullWrites(t, 16)))
+	executeBatch := prepareNullWrites(t, 16)
+	DropGuestPages() // It ends the periodic residency check, whose allocations would count in proportion to the elapsed time.
+	require.Zero(t, testing.AllocsPerRun(200, executeBatch))
 }
 
 func BenchmarkWriteDepth1(b *testing.B) {

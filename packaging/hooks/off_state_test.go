@@ -1,6 +1,7 @@
 package hooks_test
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -31,8 +32,9 @@ func TestReadOnlyDiskKeepsAQEMUOffOnlyWithoutAWritableOne(t *testing.T) {
 func TestRunningNBDVMThatTheNodeDoesNotKnowIsNotWaiting(t *testing.T) {
 	t.Run("libvirt", func(t *testing.T) {
 		h, _ := newLibvirtHost(t)
-		h.writeFile("web.xml", formatDomain("web", h.formatNBDDisk()))
-		h.createDomain("web", h.formatNBDDisk())
+		name := filepath.Base(h.directory) // The hook would also examine the process of another test's domain with the same name.
+		h.writeFile("web.xml", formatDomain(name, h.formatNBDDisk()))
+		h.createDomain(name, h.formatNBDDisk())
 		require.Regexp(t, "^running ", h.run("TWINDISK_EVENT=check", "TWINDISK_STARTED_VM_PIDS=", "bash", "hook", ".", "qemu:///session"))
 	})
 	t.Run("QEMU", func(t *testing.T) {

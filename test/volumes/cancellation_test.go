@@ -69,11 +69,11 @@ func TestCancelledSwitchoverKeepsRoles(t *testing.T) {
 	for _, caller := range pairtest.Nodes {
 		t.Run(caller.String(), func(t *testing.T) {
 			t.Parallel()
-			// on_demote waits while the file exists, and shows that by writing to it.
+			// A planned on_demote waits while the file exists, and shows that by writing to it.
 			path := createFile(t, nil)
 			require.NoError(t, os.Remove(path))
 			p := pairtest.Start(t, 1, imageSize, func(node *config.Node) {
-				node.OnDemote = []string{"sh", "-c", `while [ -e "$0" ]; do echo >>"$0"; sleep 0.1; [ -e "$0.end" ] && exit; done; true`, path}
+				node.OnDemote = []string{"sh", "-c", `while [ "$TWINDISK_PLANNED" ] && [ -e "$0" ]; do echo >>"$0"; sleep 0.1; [ -e "$0.end" ] && exit; done; true`, path}
 			})
 			term := p.GetStatus(nodeA).Term
 			require.NoError(t, os.WriteFile(path, nil, 0o600))

@@ -21,9 +21,7 @@ func TestPublicationLowersNoCheckpointOfSameDisk(t *testing.T) {
 		{newCheckpoints("disk-a", 7, 7), newCheckpoints("disk-a", 9, 7)},
 		{newCheckpoints("new-disk", 1, 2), newCheckpoints("new-disk", 1, 7)},
 	} {
-		require.NoError(t, first.PublishCheckpoints(step.published))
-		snapshot, err := second.Read()
-		require.NoError(t, err)
-		require.Equal(t, step.expected, snapshot.Checkpoints)
+		w.retryUntilSuccess(func() error { return first.PublishCheckpoints(step.published) })
+		require.Equal(t, step.expected, w.read(second).Checkpoints)
 	}
 }

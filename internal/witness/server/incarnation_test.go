@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -151,6 +152,8 @@ func TestRecordOfFormat1IsMigratedAndReplaced(t *testing.T) {
 	require.Equal(t, firstRecord, w.swap(client, expected, firstRecord).Record)
 
 	w.putAsOperator("/twindisk/pairs/pair1/state/record", `{"version":3,"value":{"term":8}}`)
-	_, err := client.Read()
-	require.ErrorContains(t, err, "format version is 3")
+	require.EventuallyWithT(t, func(t *assert.CollectT) { // A read may time out.
+		_, err := client.Read()
+		assert.ErrorContains(t, err, "format version is 3")
+	}, testTimeout, 50*time.Millisecond)
 }
