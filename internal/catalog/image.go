@@ -362,6 +362,12 @@ func getImageSize(t *task.Task, volume Volume) (int64, error) {
 	return op.Offset, err
 }
 
+// IsImageBlank reports that the first sizeBytes of the open image on which runOp works are readable, and hold only zeros.
+func IsImageBlank(t *task.Task, runOp func(*task.Task, *store.Op) error, sizeBytes int64) bool {
+	isBlank, err := holdsOnlyZeros(t, runOp, 0, sizeBytes, &atomic.Int64{})
+	return isBlank && err == nil
+}
+
 // holdsOnlyZeros reads the bytes from offset to end with runOp, and stores its position in doneBytes.
 func holdsOnlyZeros(t *task.Task, runOp func(*task.Task, *store.Op) error, offset, end int64, doneBytes *atomic.Int64) (bool, error) {
 	var buffer, zeros []byte

@@ -50,6 +50,8 @@ type Progress struct {
 	HasOnlyAssumed bool `json:"has_only_assumed,omitzero"`
 	// IsOverwritePermitted means that an operator has accepted a replaced image since the last merge.
 	IsOverwritePermitted bool `json:"is_overwrite_permitted,omitzero"`
+	// IsDisqualifiedAsSource means that the image is not the volume's, or precedes the peer's copy, so no rejoin accepts its outdated content.
+	IsDisqualifiedAsSource bool `json:"is_disqualified_as_source,omitzero"`
 	// Stage tells a copy of the volume from the files of an unfinished creation.
 	Stage Stage `json:"stage,omitzero"`
 	// MismatchCount is the number of the newest writes that the image lacked after both nodes had lost power.
@@ -334,7 +336,7 @@ func (s *State) clearDefects() {
 	if defects == 0 {
 		return
 	}
-	s.StaleTablePosition = math.MaxUint64
+	s.StaleTablePosition, s.IsDisqualifiedAsSource = math.MaxUint64, false
 	kinds := blockset.Dirty
 	if defects.HasAll(blockset.Defects) {
 		kinds |= blockset.Accepted // The image may be newer than the checksums.
@@ -346,7 +348,7 @@ func (s *State) clearDefects() {
 
 // finishMerge leaves the marked regions, and the writes that have failed during the connection.
 func (s *State) finishMerge(merged *writelog.Entry) {
-	s.HasLostWrites, s.HasLostRecords, s.HasServedAlone, s.IsOverwritePermitted = false, false, false, false
+	s.HasLostWrites, s.HasLostRecords, s.HasServedAlone, s.IsOverwritePermitted, s.IsDisqualifiedAsSource = false, false, false, false, false
 	if s.Sets.GetDefects() != 0 {
 		s.Sets.Remove(blockset.Unresolved, MaxBlocks)
 	}

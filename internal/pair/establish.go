@@ -90,7 +90,7 @@ func (p *Pair) linkVolumes(t *task.Task, s *session) error {
 		merge := replication.Merge{
 			Evidence:        p.collectEvidence(s, ownSummary, peerSummary),
 			PeerDifferences: &peerSummary.Differences, PeerMarked: &peerSummary.Marked, PeerRecorded: &peerSummary.Recorded,
-			IsSourceLost: ownSummary.IsIncomplete() && peerSummary.IsIncomplete(),
+			IsSourceLost: isSourceLost(ownSummary, peerSummary),
 		}
 		v.linkedIn = s
 		// An offline image cannot be compared. That keeps the pair from being in sync only if either node may lack a write.
@@ -223,10 +223,7 @@ func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, other summa
 		case entry.ReadySize == 0 && s.plan.IsAuthority[p.options.Self]:
 			return v.AcceptOutdatedContent(t) // No guest has used the volume, so it lacks no write.
 		case isForced && !isPrimary && !own.IsIncomplete():
-			// The operator has accepted the loss of all its writes.
-			p.logger.Error("the promoted node has never had the volume, and this node's copy may lack acknowledged writes", "volume", entry.Name)
-			p.Post(func() { p.reportOutdatedVolume(entry) })
-			return v.AcceptOutdatedContent(t)
+			return p.offerOutdatedCopy(t, v, entry, &summary)
 		}
 		return own, err
 	})
@@ -236,7 +233,7 @@ func (p *Pair) joinPeer(t *task.Task, s *session, volumes []*volume, other summa
 	}
 	for _, v := range volumes {
 		ownSummary, peerSummary := own[v.entry.ID], other[v.entry.ID]
-		if isForced && ownSummary.IsIncomplete() && peerSummary.IsIncomplete() {
+		if isForced && (isPrimary && isSourceLost(ownSummary, peerSummary) || !isPrimary && isSourceLost(peerSummary, ownSummary)) {
 			continue // The disk from which the volume was returning is lost. The resync rejects the blocks that no node has.
 		}
 		evidence := p.collectEvidence(s, ownSummary, peerSummary)

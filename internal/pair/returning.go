@@ -32,6 +32,24 @@ func (p *Pair) discardSupersededCopy(t *task.Task, v *volume, entry catalog.Entr
 	return err
 }
 
+// offerOutdatedCopy runs on the volume's loop of a rejoining node whose copy is outdated, like that of its promoted peer. It returns the new summary.
+func (p *Pair) offerOutdatedCopy(t *task.Task, v *volume, entry catalog.Entry, peer *replica.Summary) (replica.Summary, error) {
+	isQualified, err := v.Replica.QualifyAsSource(t, peer, func() bool { return catalog.IsImageBlank(t, v.Replica.RunOnImage, entry.Size) })
+	if !isQualified {
+		p.logger.Error("this node's image is blank, replaced, or older than the promoted node's unfinished copy, so the blocks that the promoted node lacks have no good copy", "volume", entry.Name)
+		return v.Replica.GetSummary(), err
+	}
+	// The operator has accepted the loss of all its writes.
+	p.logger.Error("the promoted node has never had the volume, and this node's copy may lack acknowledged writes", "volume", entry.Name)
+	p.Post(func() { p.reportOutdatedVolume(entry) })
+	return v.AcceptOutdatedContent(t)
+}
+
+// isSourceLost reports, for the summaries after joinPeer, that no node supplies the blocks which the primary has never held.
+func isSourceLost(primary, secondary replica.Summary) bool {
+	return primary.IsIncomplete() && secondary.IsOutdated
+}
+
 func (p *Pair) addReturningVolumes(status *admin.Status) {
 	for _, v := range p.volumes {
 		if v.isAwaitingPeer() {

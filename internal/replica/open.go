@@ -130,10 +130,11 @@ func (r *Replica) loadSnapshot(t *task.Task, s *statefile.Snapshot) error {
 func (r *Replica) Recover(t *task.Task, isReplaced bool) error {
 	r.NotePeerSync(max(writelog.LoadPeerSync(r.tail), r.state.Checkpoint, r.state.PeerPosition)) // Unusable metadata may still have yielded a checkpoint.
 	if r.loaded.loss != nil {
-		if isReplaced || r.isImageShort(t) {
+		isImageLost := isReplaced || r.isImageShort(t)
+		if isImageLost {
 			r.image.RetainPayloads()
 		}
-		return r.replaceMetadata(t)
+		return r.replaceMetadata(t, isImageLost)
 	}
 	if r.loaded.isFormat1 {
 		if err := r.upgradeFormat1(t); err != nil {
@@ -210,7 +211,8 @@ func (r *Replica) recordRestart(t *task.Task) error {
 }
 
 // replaceMetadata starts again without checksums. The replica is outdated until it is compared in full.
-func (r *Replica) replaceMetadata(t *task.Task) error {
+// isImageLost means that the image is missing, truncated or replaced too.
+func (r *Replica) replaceMetadata(t *task.Task, isImageLost bool) error {
 	kinds := blockset.Outdated
 	if r.wasNeverCreated(t) {
 		_, _ = r.restoreSize(t) // The volume may have grown since. After an error, a scan extends the image.
@@ -223,6 +225,7 @@ func (r *Replica) replaceMetadata(t *task.Task) error {
 		t.Await(r.state.Table.Close)
 	}
 	progress := logstate.Progress{Generation: r.state.Generation, PeerPosition: r.GetPeerSync(), HasLostWrites: true, HasLostRecords: true}
+	progress.IsDisqualifiedAsSource = kinds.Has(blockset.Restored) && (isImageLost || r.hasNoExtents(t)) // The replay of payloads would hide that.
 	r.log, r.state = nil, logstate.State{Bounds: r.state.Bounds, IsReplaying: true, Progress: progress}
 	if err := r.openTable(nil); err != nil {
 		return err
@@ -234,9 +237,11 @@ func (r *Replica) replaceMetadata(t *task.Task) error {
 
 // wasNeverCreated reports that a crash came between OpenFiles and the first snapshot, so the image has lost nothing.
 // The superblock bounds a new log only after a while, so only an image without data proves that.
-func (r *Replica) wasNeverCreated(t *task.Task) bool {
+func (r *Replica) wasNeverCreated(t *task.Task) bool { return r.hasNoLog(t) && r.hasNoExtents(t) }
+
+func (r *Replica) hasNoExtents(t *task.Task) bool {
 	op := store.Op{Kind: store.ListExtents, Length: r.blockCount * block.Size}
-	return r.hasNoLog(t) && r.runOnImage(t, &op) == nil && len(op.Extents) == 0
+	return r.runOnImage(t, &op) == nil && len(op.Extents) == 0
 }
 
 // HasLoadedLog follows Load, and reports that the state file and the write log were usable.

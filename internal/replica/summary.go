@@ -35,6 +35,8 @@ type Summary struct {
 	MayHaveUnlistedWrites bool `json:"may_have_unlisted_writes,omitzero"`
 	// IsOverwritePermitted follows Replica.PermitOverwrite.
 	IsOverwritePermitted bool `json:"is_overwrite_permitted,omitzero"`
+	// HasProvisionalCopy means that an incomplete replica holds blocks that it had copied before a forced promotion.
+	HasProvisionalCopy bool `json:"has_provisional_copy,omitzero"`
 	// Differences, Marked and Recorded are the results of CollectDifferences, CollectMarked and CollectRecorded.
 	// They do not change, and are too large for JSON.
 	Differences rangeset.Set `json:"-"`
@@ -90,7 +92,7 @@ func (r *Replica) GetSummary() Summary {
 		HasLostWrites: health.HasLostWrites || health.IsOutdated, HasLostRecords: r.state.HasLostRecords || health.IsOutdated,
 		IsOutdated: health.IsOutdated, IsRestored: health.IsRestored, IsOverwritePermitted: r.state.IsOverwritePermitted, FirstEraStart: r.firstEraStart,
 		MayHaveUnlistedWrites: r.state.MayHaveUnlistedWrites, LacksAcknowledgedWrite: r.LacksAcknowledgedWrite(), UnmirroredPosition: r.state.UnmirroredPosition,
-		Differences: *r.CollectDifferences(), Marked: *r.CollectMarked(), Recorded: *r.CollectRecorded(),
+		Differences: *r.CollectDifferences(), Marked: *r.CollectMarked(), Recorded: *r.CollectRecorded(), HasProvisionalCopy: r.hasProvisionalCopy(),
 	}
 }
 

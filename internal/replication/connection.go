@@ -23,7 +23,7 @@ type Merge struct {
 	PeerMarked *rangeset.Set
 	// PeerRecorded is the part of PeerDifferences for which the peer has records.
 	PeerRecorded *rangeset.Set
-	// IsSourceLost means that both replicas are incomplete.
+	// IsSourceLost means that this replica is incomplete, and that the peer's is incomplete too or was not accepted as the source.
 	IsSourceLost bool
 }
 
