@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 
@@ -79,48 +81,58 @@ func (c *Catalog) measureImages(t *task.Task) map[uint64]int64 {
 	return allocatedBytes
 }
 
-// countReturningBytes returns the space that this node must allocate in its data directory to copy the volume of entry, or 0 if it copies none.
-// peerAllocatedBytes is what the peer's image has allocated.
-func (c *Catalog) countReturningBytes(t *task.Task, entry Entry, peerAllocatedBytes int64) int64 {
-	if local, isListed := c.file.FindByID(entry.ID); entry.Paths[c.Self] != "" || isListed && !c.isSupersededBy(local, entry) {
-		return 0
+// countReturningBytes returns the space that this node must allocate to copy the volume of entry, or 0 if it copies none.
+// peerAllocatedBytes is what the peer's image has allocated. medium is that of a named file outside the file system of VolumeDirectory, and otherwise empty.
+func (c *Catalog) countReturningBytes(t *task.Task, entry Entry, peerAllocatedBytes int64) (requiredBytes int64, medium string) {
+	if local, isListed := c.file.FindByID(entry.ID); isListed && !c.isSupersededBy(local, entry) {
+		return 0, ""
 	}
-	imageBytes := entry.Size
+	imageBytes, isNamed := entry.Size, entry.Paths[c.Self] != ""
 	if entry.Provisioning != admin.Thick {
 		imageBytes = min(imageBytes, peerAllocatedBytes)
 	}
-	if info, err := c.statFile(t, c.getImagePath(entry)); err == nil {
+	info, err := c.statFile(t, c.getImagePath(entry))
+	if err == nil {
 		if imageBytes -= info.AllocatedBytes; imageBytes <= 0 || info.IsDevice {
-			return 0
+			return 0, ""
+		}
+	} else if isNamed {
+		return 0, "" // The merge refuses that image.
+	}
+	if isNamed {
+		if directoryInfo, err := c.statFile(t, c.VolumeDirectory); err != nil || directoryInfo.Medium != info.Medium {
+			medium = info.Medium
 		}
 	}
-	return imageBytes + replicas.GetMaxMetadataBytes(entry.Size)
+	return imageBytes + replicas.GetMaxMetadataBytes(entry.Size), medium
 }
 
-// checkReturningVolumes returns an error for each volume of merged that needs space, by its ID, unless they fit together:
+// checkReturningVolumes returns an error for each volume of merged that needs space, by its ID, unless those of its file system fit together:
 // the resync allocates a sparse one only later. peerAllocatedBytes is the result of the peer's measureImages.
 func (c *Catalog) checkReturningVolumes(t *task.Task, merged metadata.Catalog, peerAllocatedBytes map[uint64]int64) map[uint64]error {
-	var returning []Entry
-	var requiredBytes int64
+	returning, requiredBytes := map[string][]Entry{}, map[string]int64{}
 	for _, entry := range merged.Volumes {
-		if volumeBytes := c.countReturningBytes(t, entry, peerAllocatedBytes[entry.ID]); volumeBytes > 0 {
-			returning, requiredBytes = append(returning, entry), requiredBytes+volumeBytes
+		if volumeBytes, medium := c.countReturningBytes(t, entry, peerAllocatedBytes[entry.ID]); volumeBytes > 0 {
+			returning[medium], requiredBytes[medium] = append(returning[medium], entry), requiredBytes[medium]+volumeBytes
 		}
 	}
-	if requiredBytes == 0 {
-		return nil
-	}
-	usableBytes, err := c.GetUsableBytes(t, c.VolumeDirectory)
-	if err == nil && requiredBytes <= usableBytes {
-		return nil
-	}
-	if err == nil {
-		err = fmt.Errorf("the returning volumes need %s in %s on node %s, which can spare %s",
-			humanize.IBytes(uint64(requiredBytes)), c.VolumeDirectory, c.Self, humanize.IBytes(uint64(usableBytes)))
-	}
 	refusals := map[uint64]error{}
-	for _, entry := range returning {
-		refusals[entry.ID] = fmt.Errorf("volume %s: %w: free space, or discard the only copy, on node %s, with `twindisk volume delete %[1]s`", entry.Name, err, c.Self.Peer())
+	for _, medium := range slices.Sorted(maps.Keys(returning)) {
+		path := c.VolumeDirectory
+		if medium != "" {
+			path = c.getImagePath(returning[medium][0])
+		}
+		usableBytes, err := c.GetUsableBytes(t, path)
+		if err == nil && requiredBytes[medium] <= usableBytes {
+			continue
+		}
+		if err == nil {
+			err = fmt.Errorf("the returning volumes need %s in %s on node %s, which can spare %s",
+				humanize.IBytes(uint64(requiredBytes[medium])), path, c.Self, humanize.IBytes(uint64(usableBytes)))
+		}
+		for _, entry := range returning[medium] {
+			refusals[entry.ID] = fmt.Errorf("volume %s: %w: free space, or discard the only copy, on node %s, with `twindisk volume delete %[1]s`", entry.Name, err, c.Self.Peer())
+		}
 	}
 	return refusals
 }
