@@ -102,6 +102,10 @@ type Owner interface {
 	GetRecord() (record membership.Record, holdsLease bool)
 	// IsPromoted reports that the node was promoted by force, and that its peer has not finished its rejoin.
 	IsPromoted() bool
+	// HasUnexaminedImages is membership.State.HasUnexaminedImages.
+	HasUnexaminedImages() bool
+	// RequireRejoin reports that such a node has found data of a volume. It then waits for an operator.
+	RequireRejoin()
 	// GetConnection returns the connection to the peer, or nil.
 	GetConnection() *peer.Connection
 	// FinishChange follows a command's change on this node and on a connected peer.

@@ -160,6 +160,9 @@ func (c *Catalog) addVolume(t *task.Task, entry Entry, image Image, isInSync boo
 		if isUnused, err := c.hasUnusedMetadata(t, entry, image); err != nil {
 			return nil, err
 		} else if !isUnused {
+			if err := c.checkRejoin(entry, image); err != nil {
+				return nil, err
+			}
 			return c.reopenVolume(t, entry, image)
 		}
 	}
@@ -186,6 +189,15 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content r
 	}
 	if err := c.checkReturningSpace(entry); err != nil {
 		return nil, err
+	}
+	// Even the image of a new volume may hold one that only the lost catalog has listed.
+	if c.Owner.HasUnexaminedImages() && !check.isBlank && !check.isAccepted {
+		isBlank, err := c.isBlank(t, image.Path)
+		if check.isBlank = isBlank && err == nil; !check.isBlank {
+			if err := c.checkRejoin(entry, image); err != nil {
+				return nil, err
+			}
+		}
 	}
 	if entry.ReadySize > 0 && c.mayHoldOwnWrites(entry, check) {
 		isBlank, err := c.isBlank(t, image.Path)
@@ -223,6 +235,15 @@ func (c *Catalog) createVolume(t *task.Task, entry Entry, image Image, content r
 		err = errors.Join(err, c.removeFiles(t, paths))
 	}
 	return v, err
+}
+
+// checkRejoin refuses an image that may hold writes which the forcibly promoted peer lacks, until an operator has discarded them.
+func (c *Catalog) checkRejoin(entry Entry, image Image) error {
+	if !c.Owner.HasUnexaminedImages() {
+		return nil
+	}
+	c.Owner.RequireRejoin()
+	return fmt.Errorf("volume %s: %s on node %s may hold writes that the primary lacks: save it, then run `twindisk rejoin --discard-local-writes`", entry.Name, image.Path, c.Self)
 }
 
 // mayHoldOwnWrites reports that guests may have written to the image of entry, which has no metadata, unless it is blank.

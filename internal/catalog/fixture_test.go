@@ -231,6 +231,8 @@ func getStatePath(id uint64) string { return fmt.Sprintf("/metadata/volumes/%x.s
 func (n *node) ListMetadataPaths(id uint64) []string { return []string{getStatePath(id)} }
 func (n *node) GetTerm() uint64                      { return n.term }
 func (n *node) IsPromoted() bool                     { return n.isPromoted }
+func (n *node) HasUnexaminedImages() bool            { return false }
+func (n *node) RequireRejoin()                       {}
 func (n *node) GetConnection() *peer.Connection      { return n.Connection() }
 func (n *node) FinishChange(t *task.Task) error      { return n.StoreSuperblock(t) }
 func (n *node) CheckVolumeHealth(*task.Task)         {}

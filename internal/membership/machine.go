@@ -237,8 +237,10 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	case previous.Term == 0:
 		m.markDefect(Inconsistent)
 		m.state.ForgottenTerm = unknownTerm // The node's previous disk may have served alone.
-		if record.IsForced && !m.IsPrimary() && m.config.HasVolumes {
+		if isPeerPromoted := record.IsForced && !m.IsPrimary(); isPeerPromoted && m.config.HasVolumes {
 			m.markDefect(Diverged)
+		} else {
+			m.state.HasUnexaminedImages = isPeerPromoted
 		}
 	case m.session == nil:
 		m.RevokeUpToDate()
@@ -286,7 +288,7 @@ func (m *Machine) ForcePromotion(isIntact bool, now time.Duration) {
 	record.IsForced = true
 	m.Adopt(record, now)
 	m.state.Defect, m.state.PeerCheckpoint, m.state.ForgottenTerm, m.requiresResync = NoDefect, Checkpoint{}, 0, false
-	m.state.IsContested, m.promotion = false, promotionView{watchedSince: now, isEffective: true}
+	m.state.IsContested, m.state.HasUnexaminedImages, m.promotion = false, false, promotionView{watchedSince: now, isEffective: true}
 	m.state.HasPromotionLapsed, m.state.OverriddenLease = false, m.witness.Lease.Checkpoint
 	m.ExtendPromotion(now)
 	m.recordPromotion(isRepetition, now)

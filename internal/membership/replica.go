@@ -125,7 +125,7 @@ func (m *Machine) RequireResync() {
 // BecomeTarget precedes the first write of a resync to a node that is no authority. If
 // its disk was rolled back, each volume durably awaits a full comparison by now.
 func (m *Machine) BecomeTarget() {
-	m.state.ForgottenTerm = 0
+	m.state.ForgottenTerm, m.state.HasUnexaminedImages = 0, false
 	if m.state.Defect != Diverged && !faultpoint.IsActive("skip-inconsistent-mark") {
 		m.RevokeUpToDate()
 		if m.state.Defect != NoDefect || !m.isBeingReadmitted() {
@@ -140,8 +140,15 @@ func (m *Machine) isBeingReadmitted() bool {
 	return m.session != nil && m.session.peerHello.State.Pending == Rejoin && m.session.peerHello.State.ProposedPeer == m.volatile.Instance
 }
 
-// DiscardLocalWrites lets a diverged node become a resync target.
+// ReportKeptImage reports that a node with State.HasUnexaminedImages has found data of a volume, which may hold writes that the primary lacks.
+func (m *Machine) ReportKeptImage() {
+	m.markDefect(Diverged)
+	m.session = nil
+}
+
+// DiscardLocalWrites lets a diverged node become a resync target, also if it has yet to examine its images.
 func (m *Machine) DiscardLocalWrites() {
+	m.state.HasUnexaminedImages = false
 	if m.state.Defect == Diverged {
 		m.state.Defect = Outdated
 	}

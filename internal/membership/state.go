@@ -80,6 +80,9 @@ type State struct {
 	Defect ReplicaState `json:"defect,omitzero"`
 	// IsContested means that a forced promotion has stopped this node after it had served alone. It lasts until a resync or a promotion.
 	IsContested bool `json:"is_contested,omitzero"`
+	// HasUnexaminedImages means that the node's first record was its peer's forced promotion, and that it had no catalog. Only
+	// the peer's catalog shows whether it has kept images. It lasts until a rejoin, a promotion or the start of a resync.
+	HasUnexaminedImages bool `json:"has_unexamined_images,omitzero"`
 	// HasPromotionLapsed means that a process has let this node's unwritten promotion lapse, which no restart may undo.
 	HasPromotionLapsed bool `json:"has_promotion_lapsed,omitzero"`
 	// OverriddenLease is the checkpoint in the latest lease that this node has seen while its unwritten promotion was not interrupted.

@@ -31,6 +31,15 @@ func (o catalogOwner) GetRecord() (record membership.Record, holdsLease bool) {
 	return o.pair.machine.GetState().Record, o.pair.machine.HoldsWitnessLease()
 }
 
+func (o catalogOwner) HasUnexaminedImages() bool {
+	return o.pair.machine.GetState().HasUnexaminedImages
+}
+
+func (o catalogOwner) RequireRejoin() {
+	o.pair.machine.ReportKeptImage()
+	o.pair.step()
+}
+
 // FinishChange links a new volume. Its checkpoint makes a disk with an earlier catalog recognizable as old.
 func (o catalogOwner) FinishChange(t *task.Task) error {
 	p, s := o.pair, o.pair.session
