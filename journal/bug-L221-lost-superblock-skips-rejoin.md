@@ -10,8 +10,11 @@
 
 **Rejected.** Keeping the fix of S153 for a node without volume files. Images outside the data directory are known only from the catalog, so a node that has lost `metadata/` would have looked blank in both orders.
 
-**Still open.** A node that has lost its catalog too, and first starts after the promotion, is overwritten without a rejoin. The quarantine keeps what fits.
+**Second fix.** A node that had lost its catalog too, and first started after the promotion, was still overwritten. It now stores that it has not examined its images, and diverges when the merge of the catalogs
+leads it to a volume's metadata, or to an image with data that no operator has accepted. That covers named images, and a blank disk still needs no operator.
 
-**An attempt.** Listing the data directory at the start closed that for the images there, but not for named ones. The additional I/O shifted every simulated history, and seed 2 of `TestShortResyncAttemptsMakeProgress` then failed. There was no time to find out why, so it was left out. Named images need a check in the merge of the catalogs, which was not tried.
+**Its cost.** A new data directory beside used images needs a `rejoin` after a forced promotion. Its `verify report` lists no ranges, since the node has opened no volume.
 
-**Test.** `TestNodeWithoutSuperblocksKeepsDataUntilRejoin`. `L221-lost-metadata-skips-rejoin.py` shows what is open.
+**An attempt.** Listing the data directory at the start missed the named images. Its additional I/O also shifted every simulated history, and seed 2 of `TestShortResyncAttemptsMakeProgress` then failed, for a reason that was not found.
+
+**Tests.** `TestNodeWithoutSuperblocksKeepsDataUntilRejoin` and `TestNodeWithoutCatalogKeepsImagesUntilRejoin`.

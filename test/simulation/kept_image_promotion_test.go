@@ -8,9 +8,9 @@ import (
 	"time"
 )
 
-// promotePeerOfNodeWithoutCatalog removes the sole primary's metadata files whose names have one of lostPrefixes, promotes
-// its peer, and then starts it. It returns the content of a block that only the former primary has.
-func (c *scenario) promotePeerOfNodeWithoutCatalog(lostPrefixes ...string) []byte {
+// removeMetadataOfSoleNode cuts the power of a sole primary, and removes its metadata files whose names have one of lostPrefixes.
+// It returns the content of a block that only that node has.
+func (c *scenario) removeMetadataOfSoleNode(lostPrefixes ...string) []byte {
 	c.createColdVolume()
 	c.excludeSecondary()
 	requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
@@ -21,9 +21,6 @@ func (c *scenario) promotePeerOfNodeWithoutCatalog(lostPrefixes ...string) []byt
 	removeFiles(disk, slices.DeleteFunc(disk.ListPaths(), func(path string) bool {
 		return !slices.ContainsFunc(lostPrefixes, func(prefix string) bool { return strings.HasPrefix(path, metadataDirectory+prefix) })
 	}))
-	c.promoteSecondary()
-	c.waitUntil(recoveryTimeout, "promoted at the witness", func() bool { return c.Witness.GetSnapshot().Record.IsForced })
-	c.start(c.primary)
 	return bytes.Clone(disk.GetCurrentBlock(getImagePath(coldVolume), 0))
 }
 
@@ -31,7 +28,10 @@ func TestNodeWithoutCatalogKeepsImagesUntilRejoin(t *testing.T) {
 	for name, lostPrefixes := range map[string][]string{"all metadata": {""}, "superblocks and catalog": {"superblock", "catalog"}} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(c *scenario) {
-				expected := c.promotePeerOfNodeWithoutCatalog(lostPrefixes...)
+				expected := c.removeMetadataOfSoleNode(lostPrefixes...)
+				c.promoteSecondary()
+				c.waitUntil(recoveryTimeout, "promoted at the witness", func() bool { return c.Witness.GetSnapshot().Record.IsForced })
+				c.start(c.primary)
 				c.RunFor(time.Duration(c.Random.IntN(300)) * time.Millisecond)
 				c.cutPower(c.primary)
 				c.start(c.primary)

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"bytes"
-	"strings"
 	"testing"
 	"time"
 )
@@ -18,19 +17,7 @@ func TestNodeWithoutSuperblocksKeepsDataUntilRejoin(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(c *scenario) {
-				c.createColdVolume()
-				c.excludeSecondary()
-				requireNoError(c.writeBlocks(c.primary, coldVolume, 0, 1))
-				c.RunFor(writeBackTime)
-				c.isIdle = true
-				c.cutPower(c.primary)
-				disk := c.Hosts[c.primary].Disk
-				expected := bytes.Clone(disk.GetCurrentBlock(getImagePath(coldVolume), 0))
-				for _, path := range disk.ListPaths() {
-					if strings.HasPrefix(path, metadataDirectory+test.lostPrefix) {
-						disk.RemoveFile(path)
-					}
-				}
+				expected, disk := c.removeMetadataOfSoleNode(test.lostPrefix), c.Hosts[c.primary].Disk
 				if test.startsBeforePromotion {
 					c.start(c.primary)
 				}
