@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -30,8 +31,9 @@ func (o *oracle) noteReleasedPayloads() {
 	}
 }
 
-// handOverUnreleasedPayload leaves the former primary excluded, with a payload of b that its image has refused. The new primary has flushed b.
-func (r *checkedRun) handOverUnreleasedPayload(b *blockState) {
+// handOverUnreleasedPayload leaves the former primary excluded and stopped, with a payload of b that its image has refused. The new primary has flushed b.
+// It returns the content of that payload.
+func (r *checkedRun) handOverUnreleasedPayload(b *blockState) []byte {
 	r.isIdle = true
 	r.degrade()
 	r.Hosts[r.primary].Disk.Faults = world.DiskFaults{PathSuffix: ".img", WriteErrorRate: 1}
@@ -39,17 +41,21 @@ func (r *checkedRun) handOverUnreleasedPayload(b *blockState) {
 	r.RunFor(writeBackTime)
 	r.start(r.secondary)
 	r.awaitSoleServer(r.secondary, 10*time.Second)
+	content := slices.Clone(r.oracle.getCopy(r.secondary, b))
+	r.crash(r.primary) // Otherwise it may record the next write, which supersedes the payload.
 	r.RunFor(time.Second)
 	r.writeAndFlush(b.index)
 	r.RunFor(settleTime)
+	return content
 }
 
 func TestOracleAllowsReplayConflictAfterHandover(t *testing.T) {
 	runChecked(t, 4, func(r *checkedRun) {
 		b := r.drawColdBlock()
-		r.handOverUnreleasedPayload(b)
+		content := r.handOverUnreleasedPayload(b)
 		r.cutPower(r.primary)
 		r.Hosts[r.primary].Disk.Faults = world.DiskFaults{}
+		r.Hosts[r.primary].Disk.SetBlock(getImagePath(b.volume), b.index, content) // Without a sector of the payload, the block could not be torn.
 		r.flipBit(r.primary, b)
 		damagedContent := r.oracle.getCopy(r.primary, b)
 		r.endFaults()

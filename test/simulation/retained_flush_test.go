@@ -2,10 +2,8 @@ package simulation
 
 import (
 	"testing"
-	"time"
 
 	"twindisk/internal/block"
-	"twindisk/internal/store"
 	"twindisk/test/simulation/world"
 )
 
@@ -17,16 +15,7 @@ func TestFlushWritesRetainedPayloadsAfterReboot(t *testing.T) {
 		disk := c.Hosts[c.primary].Disk
 		disk.Faults = world.DiskFaults{}
 		disk.TruncateFile(coldPath, (coldBlockCount-1)*block.Size)
-		// The resync cannot end, which would release the payloads.
-		c.Hosts[c.secondary].Disk.GetExtraDelay = func(path string, op *store.Op) time.Duration {
-			if path == coldPath && op.Kind == store.Read && c.getStatus(c.primary).Resync.Running {
-				return 4 * time.Second
-			}
-			return 0
-		}
-		c.start(c.primary)
-		c.start(c.secondary)
-		c.waitUntil(recoveryTimeout, "served", func() bool { return c.nodes[c.primary].attachments[coldVolume] != nil })
+		c.startUnfinishedResync() // Its end would release the payloads.
 		requireNoError(c.executeOn(c.primary, coldVolume, &block.Request{Op: block.OpFlush}))
 		require(c.getStatus(c.primary).Resync.Running, "the resync has ended before the flush")
 		c.requireColdWriteInImage()
