@@ -146,6 +146,7 @@ func (r *Registry) resumeRecord() {
 		r.record.PairID, r.record.VolumeID, r.record.StaysOff = options.PairID, options.VolumeID, false
 		r.record.VM, r.record.ExpectsRestart, r.record.IsDiskRunning, r.record.HasVMFailed = latestVM{}, false, false, false
 		r.record.DisplacedVMs = nil
+		r.cancelSharingVMRestarts(matchAnyUser)
 		r.removeExitedUsers()
 		// The peer may have been written since the recorded stops. The step is random, so that the markers of stops differ between nodes and boots.
 		r.record.TermWriteCount = r.writeCount.Add(1 + rand.Uint64N(1<<16))
@@ -153,6 +154,9 @@ func (r *Registry) resumeRecord() {
 	} else if r.record.ExpectsRestart && r.isStopRequested() { // No daemon has received ExpectStop.
 		r.record.StaysOff, r.record.ExpectsRestart = true, false
 		r.storeOrWarn()
+	}
+	if r.isStopRequested() {
+		r.cancelSharingVMRestarts(matchAnyUser)
 	}
 	r.watchLatestVM()
 }
@@ -191,6 +195,11 @@ func (r *Registry) IsPoweredOff() bool {
 func (r *Registry) SetExpectsRestart(expectsRestart bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if expectsRestart {
+		r.setSharingVMsExpectRestart()
+	} else {
+		r.cancelSharingVMRestarts(matchAnyUser)
+	}
 	if r.isOwnedByVM() {
 		r.record.StaysOff, r.record.ExpectsRestart = !expectsRestart, expectsRestart
 	} else if !expectsRestart {

@@ -18,6 +18,10 @@ const usersSuffix = ".users"
 // user is a hypervisor that has opened the volume.
 type user struct {
 	Process
+	// Name is the VMName of the Client.
+	Name string `json:"name,omitzero"`
+	// ExpectsRestart means that the node has asked the VM to stop for a switchover while it IsSharing.
+	ExpectsRestart bool `json:"expects_restart,omitzero"`
 	// HasDetached means that the process has closed its last connection by request.
 	HasDetached bool `json:"has_detached,omitzero"`
 	// IsReader means that its latest connection was admitted as read-only.
@@ -62,7 +66,7 @@ func (r *Registry) updateUser(client Client, change func(*user)) {
 	previous := slices.Clone(r.users)
 	index := slices.IndexFunc(r.users, func(u user) bool { return u.Process == client.Process })
 	if index < 0 {
-		r.users = slices.DeleteFunc(r.users, func(u user) bool { return !u.isRunning() && !r.isSharingVMUnreplaced(u) })
+		r.users = slices.DeleteFunc(r.users, func(u user) bool { return !u.isRunning() && !u.ExpectsRestart && !r.isSharingVMUnreplaced(u) })
 		index, r.users = len(r.users), append(r.users, user{Process: client.Process})
 	}
 	change(&r.users[index])
@@ -122,11 +126,12 @@ func (r *Registry) importOwner() {
 
 // recordAttachment follows the admission of a connection.
 func (r *Registry) recordAttachment(client Client, isReader bool) {
+	r.cancelSharingVMRestarts(func(u user) bool { return u.Name == client.VMName && u.Process != client.Process })
 	r.updateUser(client, func(u *user) {
 		if u.HasDetached || u.AttachTime == 0 {
 			u.AttachTime = time.Now().UnixNano()
 		}
-		u.HasDetached, u.IsReader = false, isReader
+		u.Name, u.HasDetached, u.IsReader = client.VMName, false, isReader
 	})
 }
 

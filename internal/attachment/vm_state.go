@@ -78,10 +78,11 @@ func (r *Registry) recordNewVM(client Client) {
 	}
 }
 
-// MarkSuperseded records that a later process has the name of process, if that is still the volume's VM or a displaced one.
+// MarkSuperseded records that a later process has the name of process, if that is still the volume's VM, a displaced one or one that shares it.
 func (r *Registry) MarkSuperseded(process Process) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.cancelSharingVMRestarts(func(u user) bool { return u.Process == process })
 	if index := slices.IndexFunc(r.record.DisplacedVMs, func(vm displacedVM) bool { return vm.Process == process }); index >= 0 {
 		r.record.DisplacedVMs = slices.Delete(r.record.DisplacedVMs, index, index+1)
 		r.storeOrWarn()
@@ -102,6 +103,7 @@ func (r *Registry) isOwnedByVM() bool {
 func (r *Registry) ExpectStop() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.cancelSharingVMRestarts(matchAnyUser)
 	if r.record.ExpectsRestart = false; r.isOwnedByVM() {
 		r.record.StaysOff = true
 	}

@@ -31,6 +31,11 @@ func (f *frontend) listVolumesLocked(matches func(attachment.VMState) bool) (nam
 	return names
 }
 
+// listRestartCandidates returns the latest VM of registry, and the VMs that share its volume and expect a restart.
+func listRestartCandidates(registry *attachment.Registry) []attachment.VMState {
+	return append(registry.ListRestartingVMs(), registry.GetVMState())
+}
+
 // getCheckOffState selects the VMs that have powered off and have not crashed.
 func (f *frontend) getCheckOffState() hooks.OffState {
 	f.mutex.Lock()
@@ -69,7 +74,7 @@ func (f *frontend) getOffStateLocked(isOff func(*attachment.Registry) bool, isDi
 		isVolumeOff := isOff(server.registry)
 		vm := server.registry.GetVMState()
 		displacedVMs := server.registry.ListDisplacedVMs()
-		vms = append(append(vms, vm), displacedVMs...)
+		vms = append(append(append(vms, vm), displacedVMs...), server.registry.ListRestartingVMs()...)
 		for _, displaced := range displacedVMs {
 			if isDisplacedVMOff(displaced) {
 				offVMs = append(offVMs, displaced)
@@ -100,7 +105,7 @@ func (f *frontend) getOffStateLocked(isOff func(*attachment.Registry) bool, isDi
 func (f *frontend) markSupersededVMsLocked() {
 	states, startTimes := map[*attachment.Registry][]attachment.VMState{}, map[string]uint64{}
 	for _, server := range f.servers {
-		states[server.registry] = append(server.registry.ListDisplacedVMs(), server.registry.GetVMState())
+		states[server.registry] = append(server.registry.ListDisplacedVMs(), listRestartCandidates(server.registry)...)
 		for _, vm := range states[server.registry] {
 			startTimes[vm.Name] = max(startTimes[vm.Name], vm.Process.StartTime)
 		}
@@ -164,21 +169,30 @@ func (f *frontend) stopWatchingGuestsLocked() {
 type guestWatch struct {
 	deadline, retryAt time.Time
 	retryDelay        time.Duration
-	// exitedNames lists the volumes for which on_promote ran last.
+	// exitedNames has the volume of each VM for which on_promote ran last.
 	exitedNames []string
 }
 
 // restartExitedGuestsLocked reports whether a VM still expects its restart.
 func (f *frontend) restartExitedGuestsLocked(watch *guestWatch) bool {
-	names := f.listVolumesLocked(func(vm attachment.VMState) bool { return vm.ExpectsRestart })
+	var names, exitedNames []string
+	for name, server := range f.servers {
+		for _, vm := range listRestartCandidates(server.registry) {
+			if vm.ExpectsRestart {
+				names = append(names, name)
+			}
+			if vm.ExpectsRestart && vm.HasExited {
+				exitedNames = append(exitedNames, name)
+			}
+		}
+	}
 	if len(names) == 0 || time.Now().After(watch.deadline) {
 		for _, name := range names {
 			f.servers[name].registry.SetExpectsRestart(false)
 		}
 		return false
 	}
-	exitedNames := f.listVolumesLocked(func(vm attachment.VMState) bool { return vm.ExpectsRestart && vm.HasExited })
-	if !slices.Equal(exitedNames, watch.exitedNames) {
+	if slices.Sort(exitedNames); !slices.Equal(exitedNames, watch.exitedNames) {
 		watch.exitedNames, watch.retryAt, watch.retryDelay = exitedNames, time.Time{}, initialRestartDelay
 	}
 	if len(exitedNames) > 0 && time.Now().After(watch.retryAt) && !f.hooks.IsRoleHookRunning() {
