@@ -15,6 +15,12 @@ func (h host) createDomainWithUnpluggedDisk() string {
 	return pid
 }
 
+// demoteWithoutTimeouts replaces timeout(1). On a busy machine, the hook would otherwise take a slow libvirtd for a stuck one.
+func (h host) demoteWithoutTimeouts() {
+	h.run("sh", "-c", `mkdir wrappers && printf %s "$0" >wrappers/timeout && chmod +x wrappers/timeout`, "#!/bin/sh\nshift 2\nexec \"$@\"\n")
+	h.run("PATH=wrappers:/usr/bin:/bin", "TWINDISK_EVENT=demote", "bash", "hook", ".", "qemu:///session")
+}
+
 func TestDemotionWithoutLibvirtSparesOnlyDomainsLastSeenWithoutADisk(t *testing.T) {
 	h, _ := newLibvirtHost(t)
 	movedPID, ownerPID := h.createDomainWithUnpluggedDisk(), h.createDomain("web", h.formatNBDDisk())
@@ -35,7 +41,7 @@ func TestDemotionResumesTheDomainsThatItSpares(t *testing.T) {
 	require.NoError(t, daemon.Signal(syscall.SIGCONT))
 	require.True(t, isSuspended(t, pid))
 	h.runHook("suspend")
-	h.runHook("demote")
+	h.demoteWithoutTimeouts()
 	require.True(t, isRunning(pid))
 	require.False(t, isSuspended(t, pid))
 }

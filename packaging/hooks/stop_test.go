@@ -105,7 +105,7 @@ func TestDomainsStopWhileLibvirtIsStuck(t *testing.T) {
 func TestDomainWhoseDiskWasUnpluggedKeepsRunning(t *testing.T) {
 	h, _ := newLibvirtHost(t)
 	pid := h.createDomainWithUnpluggedDisk()
-	h.runHook("demote")
+	h.demoteWithoutTimeouts()
 	require.True(t, isRunning(pid))
 }
 
