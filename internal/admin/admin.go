@@ -198,7 +198,7 @@ type RepairSpec struct {
 	// AcceptsLoss includes the blocks without a good copy, which then read as Source's old or damaged content.
 	AcceptsLoss bool `json:"accepts_loss"`
 	// OverwritesUnreadable lets AcceptsLoss replace a copy that cannot be read, although it may be the only good one.
-	OverwritesUnreadable bool `json:"overwrites_unreadable"`
+	OverwritesUnreadable bool `json:"overwrites_unreadable,omitzero"`
 }
 
 // Progress is the position of a long operation, in bytes.

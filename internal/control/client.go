@@ -234,7 +234,7 @@ func (c *Client) exchangeMessages(ctx context.Context, method string, argument a
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, maxRequestBytes))
-		return message{}, fmt.Errorf("the node rejected %s: %s", method, bytes.TrimSpace(text))
+		return message{}, fmt.Errorf("the node rejected %s: %s; if `twindisk status` shows another version than this program has, restart the node first", method, bytes.TrimSpace(text))
 	}
 	for decoder := json.NewDecoder(response.Body); ; {
 		var next message
