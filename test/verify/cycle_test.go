@@ -2,7 +2,9 @@ package verify
 
 import (
 	"context"
+	"fmt"
 	"os"
+	"regexp"
 	"sync"
 	"syscall"
 	"testing"
@@ -111,7 +113,8 @@ func TestVerifyRunShowsProgressAndStops(t *testing.T) {
 		require.ErrorIs(t, err, context.Canceled, "node %s showed no progress", node)
 	}
 	command := p.StartCommand(nodeB, "verify", "run")
-	time.Sleep(200 * time.Millisecond)
+	record := regexp.MustCompile(fmt.Sprintf(`"command started" .* pid=%d\n`, command.Process.Pid))
+	p.WaitUntil("node b has started the command", func() bool { return record.MatchString(pairtest.ReadText(p.GetPath(nodeB, "node.log"))) })
 	require.NoError(t, command.Process.Signal(os.Interrupt))
 	require.NotContains(t, []int{0, 1}, command.AwaitExitCode())
 	p.RunScan(nodeA, 0, "verify", "run", "vm00", "--length", "1G")
