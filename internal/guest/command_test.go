@@ -71,11 +71,19 @@ func readHistory(t *testing.T, path string) (events []historyEvent) {
 func startRecordedGuest(t *testing.T, arguments ...string) func() (Result, error) {
 	path := filepath.Join(t.TempDir(), "history")
 	wait := startGuest(t, append([]string{"--record", path, "--duration=3s"}, arguments...)...)
-	require.Eventually(t, func() bool {
-		info, err := os.Stat(path)
-		return err == nil && info.Size() >= 2*historyBufferSize
-	}, time.Minute, 5*time.Millisecond)
+	waitForHistorySize(t, path, 2*historyBufferSize)
 	return wait
+}
+
+// waitForHistorySize returns the size in bytes of the file at path, once that is at least minSize.
+func waitForHistorySize(t *testing.T, path string, minSize int64) (size int64) {
+	require.Eventually(t, func() bool {
+		if info, err := os.Stat(path); err == nil {
+			size = info.Size()
+		}
+		return size >= minSize
+	}, time.Minute, 5*time.Millisecond)
+	return size
 }
 
 func runForProtocols(t *testing.T, test func(t *testing.T, protocolFlag string)) {

@@ -2,6 +2,8 @@ package guest
 
 import (
 	"os"
+	"os/signal"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -14,8 +16,15 @@ import (
 
 func TestSegmentsDivideTheMeasuredRequests(t *testing.T) {
 	daemon, _ := startDaemon(t)
-	wait := startRecordedGuest(t, "--node-dir", daemon.Directory)
+	path, signals := filepath.Join(t.TempDir(), "history"), make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGUSR2)
+	defer signal.Stop(signals)
+	wait := startGuest(t, "--node-dir", daemon.Directory, "--record", path, "--duration=1h")
+	waitForHistorySize(t, path, 2*historyBufferSize)
 	require.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGUSR2))
+	<-signals // SIGUSR1 would overtake a pending SIGUSR2.
+	waitForHistorySize(t, path, waitForHistorySize(t, path, 1)+2*historyBufferSize)
+	require.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGUSR1))
 	result, err := wait()
 	require.NoError(t, err)
 	require.Len(t, result.Segments, 2)

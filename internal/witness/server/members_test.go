@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -15,7 +16,14 @@ func TestRunningMemberIsNotReplaced(t *testing.T) {
 	operator := w.dialOperator()
 	w.retryUntilSuccess(func() error { return operator.CheckMembers(t.Context()) })
 	for _, member := range w.members {
-		require.ErrorIs(t, operator.ReplaceMember(t.Context(), member.GetOwnMember().PeerAddress), witness.ErrMemberRunning)
+		w.retryUntilSuccess(func() error { // An election fails the request.
+			err := operator.ReplaceMember(t.Context(), member.GetOwnMember().PeerAddress)
+			require.Error(t, err, "a running member was replaced")
+			if errors.Is(err, witness.ErrMemberRunning) {
+				return nil
+			}
+			return err
+		})
 	}
 	w.retryUntilSuccess(func() error { return operator.CheckMembers(t.Context()) })
 }

@@ -265,7 +265,10 @@ func TestPairIsConfinedFromFirstRequest(t *testing.T) {
 	}
 	put := &pb.PutRequest{Key: []byte("/twindisk/pairs/pair10/state/record"), Value: []byte("x")}
 	connection := connect(otherTLS)
-	_, err = pb.NewKVClient(connection).Put(t.Context(), put, grpc.WaitForReady(true))
+	require.Eventually(t, func() bool { // The registration of the pair may time out.
+		_, err = pb.NewKVClient(connection).Put(t.Context(), put, grpc.WaitForReady(true))
+		return status.Code(err) != codes.Unavailable
+	}, testTimeout, time.Millisecond)
 	require.Equal(t, codes.PermissionDenied, status.Code(err), err)
 	_, err = pb.NewAuthClient(connection).AuthDisable(t.Context(), &pb.AuthDisableRequest{})
 	require.Equal(t, codes.PermissionDenied, status.Code(err), err)
