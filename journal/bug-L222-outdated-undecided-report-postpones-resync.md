@@ -6,15 +6,13 @@
 
 **Cause.** Every overwrite under such a report waited for the quarantine, although a write of the whole block makes both reported copies obsolete. The report lasts until the next scan.
 
-**Fix.** The primary remembers the reported blocks that a guest has written whole, alone or mirrored, and their overwrite does not wait. It forgets a block that a comparison finds undecided again, and all when it becomes the secondary.
+**Fix.** A guest's write of a whole block marks its `undecided` report as repaired, alone or mirrored. The write is acknowledged once the node has stored that, and the peer gets it like any other resolution.
 
-**Cost.** Every write of whole blocks looks up the reports in memory; this was not timed.
+**Cost.** The first whole write to such a block waits for a write of the reports. Every write of whole blocks looks up the reports in memory. Neither was timed.
 
-**What remains.** The set is not stored, and the log does not tell a partial write from a whole one. So the repair still waits for a full quarantine if the sole node's daemon restarts between its last whole write and the resync,
-as it does after a partial write to a block that is still undecided. `status` then shows the quarantine's warning and `can_fail_over: false`.
+**What remains.** After a sole node's partial write to a block that is still undecided, the resync waits for room in the quarantine, as intended: the peer's copy may be the right one. `status` then shows the quarantine's warning and `can_fail_over: false`.
 
-**Rejected.** Exempting a target whose checksum has the current format: two copies that each match such a checksum can be undecided too.
+**Earlier attempts.** The first fix kept the rewritten blocks in the primary's memory, and a later tester showed that a restart or a failover forgot them.
+A recheck after the write would not help a sole node, which cannot compare. Exempting a target whose checksum has the current format is wrong: two copies that each match such a checksum can be undecided too.
 
-**Test.** `TestFullQuarantinePostponesResyncOfUndecidedBlockUntilWholeWrite`.
-
-A later tester showed the remainder after a failover too. The expected failure is `L222-rewritten-undecided-block-is-forgotten.py`. Checking an `undecided` range again after a whole write was not tried.
+**Tests.** `TestWholeWriteResolvesUndecidedReportDurably` and `TestFullQuarantinePostponesResyncOfUndecidedBlockUntilWholeWrite`.

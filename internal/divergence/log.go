@@ -166,17 +166,20 @@ func (l *Log) ListSpans() []Report {
 	return l.set.listSpans()
 }
 
-// HasUndecided reports that an unrepaired report of Undecided overlaps a range of bytes. It never waits for I/O.
-func (l *Log) HasUndecided(volume string, offset, length int64) bool {
+// ListUndecided returns the unrepaired reports of Undecided that overlap a range of bytes. It never waits for I/O.
+func (l *Log) ListUndecided(volume string, offset, length int64) (reports []Report) {
 	l.setMutex.RLock()
 	defer l.setMutex.RUnlock()
-	return slices.ContainsFunc(l.set.volumes[volume], func(source *group) bool {
+	for _, source := range l.set.volumes[volume] {
 		if source.cause != Undecided || source.isSettled {
-			return false
+			continue
 		}
 		low, high := findSpans(source.spans, offset, offset+length)
-		return low < high
-	})
+		for index := low; index < high; index++ {
+			reports = append(reports, makeReport(source.groupKey, source.spans[index]))
+		}
+	}
+	return reports
 }
 
 // Count returns the number of reports, and of those that are not settled. It never waits for I/O.

@@ -24,6 +24,7 @@ import (
 	"twindisk/internal/membership"
 	"twindisk/internal/metadata"
 	"twindisk/internal/peer"
+	"twindisk/internal/rangeset"
 	"twindisk/internal/replica"
 	"twindisk/internal/replication"
 	"twindisk/internal/scan"
@@ -200,6 +201,9 @@ func New(options Options) *Pair {
 		OnDivergence:  func(reports []divergence.Report) { p.Post(func() { p.reporter.AddReports(reports) }) },
 		HasUndecidedReport: func(volume string, offset, length int64) bool {
 			return p.reporter.HasUndecidedReport(volume, offset, length)
+		},
+		ResolveUndecidedReports: func(t *task.Task, volume string, blocks rangeset.Range) {
+			_ = t.Call(p.Scheduler, func(t *task.Task) error { p.reporter.ResolveUndecidedReports(t, volume, blocks); return nil })
 		},
 		BeforeRepair: func(t *task.Task, reports []divergence.Report) {
 			_ = t.Call(p.Scheduler, func(t *task.Task) error { p.reporter.StoreProvisional(t, reports); return nil })

@@ -209,8 +209,18 @@ func (v *Volume) completePart(op *operation, err error) {
 		v.shared.GuestLatency.Record(v.Now() - op.startedAt)
 	}
 	if op.err == nil {
-		v.recordRewrittenBlocks(op.request)
+		if blocks := v.findRewrittenBlocks(op.request); blocks.Count > 0 {
+			v.Go(func(t *task.Task) {
+				v.shared.ResolveUndecidedReports(t, v.name, blocks)
+				v.acknowledgeRequest(op)
+			})
+			return
+		}
 	}
+	v.acknowledgeRequest(op)
+}
+
+func (v *Volume) acknowledgeRequest(op *operation) {
 	v.endActivity()
 	op.request.Err = op.err
 	op.request.OnDone()

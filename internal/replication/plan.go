@@ -99,9 +99,6 @@ func (r *reconciliation) planBlock(index int) plan {
 	if hasUndecidedReport {
 		decision, sum = b.ReviseForUndecidedReport(decision, sum)
 	}
-	if decision.Action == recovery.Refer {
-		r.volume.rewritten.Remove(blocks)
-	}
 	isRefused := decision.Action == recovery.Reject || decision.Action == recovery.Retry
 	if r.job.Chosen != nil && (decision.Action == recovery.Refer || isRefused && r.job.AcceptsLoss) {
 		source := r.getSide(*r.job.Chosen)
@@ -114,7 +111,7 @@ func (r *reconciliation) planBlock(index int) plan {
 	}
 	r.sums[index] = sum
 	result := plan{Decision: decision, awaitsMerge: awaitsMerge, requiresKeeping: b.RequiresKeeping(decision), isOfAcceptedImage: isOfAcceptedImage(&b, decision)}
-	result.requiresKeeping = result.requiresKeeping || hasUndecidedReport && !r.volume.rewritten.Overlaps(blocks) && b.RequiresKeepingUndecided(decision)
+	result.requiresKeeping = result.requiresKeeping || hasUndecidedReport && b.RequiresKeepingUndecided(decision)
 	result.acceptsLoss = isRefused && (decision.Action == recovery.Overwrite || decision.Action == recovery.Keep)
 	for side := range b.Sides {
 		switch e := &b.Sides[side]; {

@@ -5,13 +5,14 @@ import (
 	"twindisk/internal/rangeset"
 )
 
-// recordRewrittenBlocks adds the whole blocks of a successful request to rewritten, if it has changed a range with a report of divergence.Undecided.
-func (v *Volume) recordRewrittenBlocks(request *block.Request) {
+// findRewrittenBlocks returns the whole blocks of a successful request, if it has changed a range with a report of divergence.Undecided, and otherwise none.
+func (v *Volume) findRewrittenBlocks(request *block.Request) rangeset.Range {
 	if request.Op != block.OpWrite && request.Op != block.OpZero {
-		return
+		return rangeset.Range{}
 	}
 	blocks := rangeset.Between((request.Offset+block.Size-1)/block.Size, (request.Offset+request.Length)/block.Size)
-	if blocks.Count > 0 && v.hasUndecidedReport(blocks) {
-		v.rewritten.Add(blocks)
+	if blocks.Count <= 0 || !v.hasUndecidedReport(blocks) {
+		return rangeset.Range{}
 	}
+	return blocks
 }

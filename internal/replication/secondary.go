@@ -61,7 +61,6 @@ func (v *Volume) AttachSecondary(link *Link) {
 	s.epochs.Start = func(request *peerRequest) { request.owner.execute(request) }
 	s.free.Initialize(v.Executor, &v.shared.peerRequests)
 	v.link, v.secondary = s.link, s
-	v.rewritten.Clear() // The peer may report those blocks again.
 	v.updateWorkingSet()
 }
 

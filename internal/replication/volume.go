@@ -72,6 +72,9 @@ type Shared struct {
 	BeforeRepair func(*task.Task, []divergence.Report)
 	// HasUndecidedReport, unless it is nil, reports that an unrepaired report of divergence.Undecided overlaps a range of bytes.
 	HasUndecidedReport func(volume string, offset, length int64) bool
+	// ResolveUndecidedReports is required with HasUndecidedReport. It follows a guest's write of whole blocks, which makes both reported
+	// copies obsolete, and returns once their reports are durably marked as repaired.
+	ResolveUndecidedReports func(t *task.Task, volume string, blocks rangeset.Range)
 
 	// LeaseExpiry is the time.Duration since boot until which no other node can serve.
 	LeaseExpiry    atomic.Int64
@@ -141,8 +144,6 @@ type Volume struct {
 	hasUncertain bool
 	// deferred holds the blocks that are compared in the background: the marked regions, and those that the resync could not read.
 	deferred *rangeset.Set
-	// rewritten holds the blocks that a guest has written whole on this node since their report of divergence.Undecided. Neither reported copy is needed.
-	rewritten rangeset.Set
 	// failedWriteCount counts the failed guest writes that either node may hold.
 	failedWriteCount uint64
 	// keptDigests identifies the contents that repairs have put into the quarantine. A repair that fails is repeated without end.

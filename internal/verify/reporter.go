@@ -118,9 +118,9 @@ func (r *Reporter) GetQuarantine() *divergence.Quarantine { return r.quarantine 
 // ListReports returns the stored reports. Any goroutine may call it.
 func (r *Reporter) ListReports() []divergence.Report { return r.log.List() }
 
-// HasUndecidedReport is divergence.Log.HasUndecided. Any goroutine may call it.
+// HasUndecidedReport reports that divergence.Log.ListUndecided finds a report. Any goroutine may call it.
 func (r *Reporter) HasUndecidedReport(volume string, offset, length int64) bool {
-	return r.log.HasUndecided(volume, offset, length)
+	return len(r.log.ListUndecided(volume, offset, length)) > 0
 }
 
 // CountReports returns the number of stored reports, and of unrepaired ones.
@@ -152,9 +152,30 @@ func (r *Reporter) StoreProvisional(t *task.Task, reports []divergence.Report) {
 		report.Time = r.assignTime(report.Time)
 		r.provisional = append(r.provisional, report)
 	}
-	// A batch that is being stored lacks these reports.
-	batchCount := r.batchCount + 1
 	r.startStoring()
+	r.awaitQueuedChanges(t)
+}
+
+// ResolveUndecidedReports has both nodes mark the ranges of blocks that are reported as divergence.Undecided as repaired.
+// It returns once this node has stored that, or has failed to.
+func (r *Reporter) ResolveUndecidedReports(t *task.Task, volume string, blocks rangeset.Range) {
+	before := r.assignTime(r.options.WallClock())
+	for _, report := range r.log.ListUndecided(volume, blocks.First*block.Size, blocks.Count*block.Size) {
+		r.resolveRange(volume, blocks.Intersect(rangeset.Range{First: report.FirstBlock, Count: report.BlockCount}), before)
+	}
+	r.awaitQueuedChanges(t)
+}
+
+func (r *Reporter) hasQueuedChanges() bool {
+	return len(r.reports)+len(r.provisional)+len(r.resolutions) > 0
+}
+
+// awaitQueuedChanges follows startStoring, and returns at the end of the batch that has the latest change.
+func (r *Reporter) awaitQueuedChanges(t *task.Task) {
+	batchCount := r.batchCount
+	if r.hasQueuedChanges() {
+		batchCount++
+	}
 	t.WaitUntil(&r.stored, func() bool { return r.storedBatchCount >= batchCount })
 }
 
@@ -239,7 +260,7 @@ func (r *Reporter) startStoring() {
 	r.isStoring = true
 	r.options.Tasks.Go(func(t *task.Task) {
 		r.storeBatch(t)
-		for len(r.reports)+len(r.provisional)+len(r.resolutions) > 0 {
+		for r.hasQueuedChanges() {
 			r.storeBatch(t)
 		}
 		r.isStoring = false

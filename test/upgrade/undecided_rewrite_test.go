@@ -1,0 +1,44 @@
+package upgrade
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/block"
+	"twindisk/test/pairtest"
+)
+
+func TestWholeWriteResolvesUndecidedReportDurably(t *testing.T) {
+	for name, isMirrored := range map[string]bool{"mirrored write": true, "write of the sole node": false} {
+		t.Run(name, func(t *testing.T) {
+			p, _ := startWithUndecidedBlock(t)
+			p.StopNodes(syscall.SIGTERM, pairtest.Nodes...)
+			for _, node := range pairtest.Nodes {
+				path := p.GetPath(node, "metadata/quarantine/filler")
+				require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+				require.NoError(t, os.WriteFile(path, nil, 0o600))
+				require.NoError(t, os.Truncate(path, 256<<20))
+			}
+			p.StartNodes(pairtest.Nodes...)
+			primary := p.AwaitInSync()
+			expected := pairtest.GenerateData(1, block.Size)
+			if isMirrored {
+				p.WriteVolume(primary, "vm00", collidingBlock*block.Size, expected)
+			}
+			p.StopNodes(syscall.SIGTERM, primary.Peer())
+			if !isMirrored {
+				p.WriteVolume(primary, "vm00", collidingBlock*block.Size, expected)
+			}
+			copy(expected, pairtest.GenerateData(2, block.SectorSize))
+			p.WriteVolume(primary, "vm00", collidingBlock*block.Size, expected[:block.SectorSize])
+			p.KillNodes(primary)
+			p.StartNodes(pairtest.Nodes...)
+			p.AwaitInSync()
+			require.Equal(t, expected, p.ReadImage(p.GetImagePath(primary.Peer(), "vm00"), collidingBlock*block.Size, block.Size))
+		})
+	}
+}
