@@ -60,6 +60,8 @@ type Decision struct {
 	NeedsFallback [2]bool
 	// HasTornFallback means that the copy with NeedsFallback is not good, but may be torn. Its fallback is the returned checksum.
 	HasTornFallback bool
+	// HasAwaitedFallback means that the node with NeedsFallback is being readmitted. Its fallback is GetNewestSum of the unreadable copy.
+	HasAwaitedFallback bool
 }
 
 // Block is the input of Decide.
@@ -86,6 +88,7 @@ func Decide(b *Block) (Decision, checksum.Sum) {
 	if b.mayHaveLegacySums() {
 		b.translatePeerLegacySums()
 	}
+	b.restoreAuthority(fallbacks)
 	b.undoRejections(&fallbacks)
 	decision, sum, isUnshared := b.decideUnsharedWrite(fallbacks)
 	if isUnshared && decision.Action == Retry {

@@ -47,6 +47,9 @@ func (b *Block) markLackingSides(decision *Decision, sum checksum.Sum) checksum.
 		own, claim, rank := &b.Sides[side], b.findClaim(side), b.rankContent(side, required)
 		if !own.isUnrefuted() {
 			decision.NeedsFallback[side] = sum == checksum.Unknown && b.awaitsUnconfirmedCopy(side)
+			if !decision.NeedsFallback[side] && b.awaitsUncertainWrite(side, sum) {
+				decision.NeedsFallback[side], decision.HasAwaitedFallback = true, true
+			}
 			continue
 		}
 		// A rejection erases the records of side, so a write that the other log lists comes first.

@@ -15,17 +15,17 @@ func (b *Block) awaitsUnsharedWrite(side Side, fallback checksum.Sum) bool {
 	own, other := b.getSides(side)
 	// A fallback outlasts the other node's exclusion and readmission.
 	isWaiting := own.isRejectedForMissedWrite() && other.isUnrefuted() || own.holds(fallback) && !other.Sets.Has(blockset.Defects)
-	return isWaiting && !b.IsAlone && own.isIntact() && own.Stored != checksum.Unknown && !own.holds(own.Stored) && other.getNewestSum() != own.Stored
+	return isWaiting && !b.IsAlone && own.isIntact() && own.Stored != checksum.Unknown && !own.holds(own.Stored) && other.GetNewestSum() != own.Stored
 }
 
-// getNewestSum returns the checksum of the node's latest write that may have been acknowledged.
-func (e *Evidence) getNewestSum() checksum.Sum {
-	for _, version := range slices.Backward(e.Versions) {
+// GetNewestSum returns the checksum of the node's latest write that may have been acknowledged.
+func (c *Copy) GetNewestSum() checksum.Sum {
+	for _, version := range slices.Backward(c.Versions) {
 		if version.Outcome != Unacknowledged {
 			return version.Sum
 		}
 	}
-	return e.Stored
+	return c.Stored
 }
 
 // decideUnsharedWrite decides while the other copy is unreadable, or if it holds the write. If it lacks the write, the

@@ -386,7 +386,9 @@ func (r *reconciliation) storeFallbacks(t *task.Task, p plan, blocks rangeset.Ra
 		return nil
 	}
 	for index, found := range r.getCopies(recovery.Side(side), blocks) {
-		if !p.HasTornFallback {
+		if p.HasAwaitedFallback {
+			r.getSums(blocks)[index] = r.getCopies(recovery.Side(side).GetOpposite(), blocks)[index].GetNewestSum()
+		} else if !p.HasTornFallback {
 			r.getSums(blocks)[index] = found.Actual
 		}
 	}

@@ -113,6 +113,8 @@ func (h *blockHistory) runNodeStep(action string, id membership.Node, effect str
 		disk.Faults = world.DiskFaults{}
 	case "read errors":
 		h.failReads(id, path, 1, 20*time.Second)
+	case "lasting read errors":
+		h.failReads(id, path, 1, time.Hour)
 	case "damage":
 		h.flipBit(id, h.block)
 		h.addContent("damage of "+h.getNodeName(id), h.oracle.getCopy(id, h.block))
