@@ -37,6 +37,8 @@ type logFile struct {
 	Sequence   uint64      `json:"sequence"`
 	Spans      []Report    `json:"spans,omitempty"`
 	Operations []operation `json:"operations,omitempty"`
+	// Unannounced is the whole of Log.unannounced, in either kind of file.
+	Unannounced []Report `json:"unannounced,omitempty"`
 }
 
 // Log is a durable Set. It is safe for concurrent use.
@@ -59,6 +61,8 @@ type Log struct {
 	set      Set
 	// changeCount counts the operations on set that were more than a repeat.
 	changeCount uint64
+	// unannounced holds the new reports of AddProvisional that neither Add nor TakeUnannounced has returned. Changing it requires both mutexes.
+	unannounced []Report
 }
 
 // OpenLog loads the log in directory, which need not exist. A damaged or unreadable
@@ -101,7 +105,7 @@ func (l *Log) getUpdatePath(index int) string {
 }
 
 func (l *Log) replayFile(content logFile) {
-	l.sequence = content.Sequence
+	l.sequence, l.unannounced = content.Sequence, content.Unannounced
 	for _, report := range content.Spans {
 		if validateReport(report) == nil {
 			l.set.insertSpan(splitReport(report))
@@ -115,12 +119,19 @@ func (l *Log) replayFile(content logFile) {
 }
 
 // Add stores reports durably, and returns those that are more than a repeat of
-// stored ones, with FirstBlock and BlockCount filled. It blocks. After a write
+// stored ones other than their provisional report, with FirstBlock and BlockCount filled. It blocks. After a write
 // error the reports stay in memory, and the next Add or Resolve writes them. An
 // invalid report gives an error, and does not affect the others.
 func (l *Log) Add(reports []Report) (added []Report, err error) {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
+	added, err = l.applyReports(reports)
+	added = l.finalizeProvisional(reports, added)
+	return added, errors.Join(err, l.writeChanges())
+}
+
+// applyReports returns the valid reports that are more than a repeat.
+func (l *Log) applyReports(reports []Report) (added []Report, err error) {
 	// Unrepaired reports go first, so that a repair in the same list cannot make a repeat look new.
 	for _, isSettled := range []bool{false, true} {
 		for _, report := range reports {
@@ -134,7 +145,7 @@ func (l *Log) Add(reports []Report) (added []Report, err error) {
 			}
 		}
 	}
-	return added, errors.Join(err, l.writeChanges())
+	return added, err
 }
 
 // Resolve durably marks as repaired the unrepaired bytes in a range whose latest
@@ -227,7 +238,7 @@ func (l *Log) writeChanges() error {
 		return nil
 	}
 	l.sequence++
-	path, content := l.getUpdatePath(l.updateFileCount), logFile{Sequence: l.sequence, Operations: l.pending}
+	path, content := l.getUpdatePath(l.updateFileCount), logFile{Sequence: l.sequence, Operations: l.pending, Unannounced: l.unannounced}
 	l.updateFileCount++
 	if l.needsSnapshot || l.updateFileCount > maxUpdateFiles || l.set.spanCount <= smallSpanCount {
 		path, l.updateFileCount = filepath.Join(l.directory, snapshotName), 0

@@ -58,12 +58,13 @@ type Reporter struct {
 	quarantine *divergence.Quarantine
 
 	reports []divergence.Report
-	// provisional holds the queued reports of StoreProvisional, and unannounced the ranges of those that were new.
+	// provisional holds the queued reports of StoreProvisional.
 	provisional []divergence.Report
-	unannounced map[admin.Scope]bool
-	resolutions []resolution
-	isStoring   bool
-	stored      task.Condition
+	// expiredUntil is the time up to which provisional reports no longer wait for their final ones.
+	expiredUntil time.Time
+	resolutions  []resolution
+	isStoring    bool
+	stored       task.Condition
 	// batchCount counts the batches that were started, and storedBatchCount those that have ended.
 	batchCount, storedBatchCount int
 	// storeErr is the result of the latest attempt to store the log.
@@ -82,7 +83,7 @@ type Reporter struct {
 
 // NewReporter returns a reporter that must be opened before any other use.
 func NewReporter(options ReporterOptions) *Reporter {
-	r := &Reporter{options: options, unrepairedCounts: map[string]int{}, unannounced: map[admin.Scope]bool{}}
+	r := &Reporter{options: options, unrepairedCounts: map[string]int{}}
 	r.quarantine = divergence.NewQuarantine(options.Files, filepath.Join(options.Directory, "quarantine"), quarantineLimit)
 	reportsNotification.Handle(options.Registry, func(_ *peer.Connection, reports []divergence.Report) { r.queueReports(reports) })
 	resolutionNotification.Handle(options.Registry, func(_ *peer.Connection, received resolution) { r.queueResolution(received) })
@@ -146,7 +147,8 @@ func (r *Reporter) AddReports(reports []divergence.Report) {
 }
 
 // StoreProvisional stores the reports of ranges that are about to be repaired, so that a crash cannot
-// erase both a divergence and its report. OnAdded receives only the final reports, which AddReports brings.
+// erase both a divergence and its report. OnAdded receives the final reports, which AddReports brings.
+// It receives a provisional one only if none has followed by the next start, or within one to two maintenanceInterval.
 func (r *Reporter) StoreProvisional(t *task.Task, reports []divergence.Report) {
 	for _, report := range reports {
 		report.Time = r.assignTime(report.Time)
@@ -271,11 +273,12 @@ func (r *Reporter) startStoring() {
 func (r *Reporter) storeBatch(t *task.Task) {
 	reports, provisional, resolutions, summary := r.reports, r.provisional, r.resolutions, r.summary
 	r.reports, r.provisional, r.resolutions = nil, nil, nil
+	expiredUntil := r.expiredUntil
 	r.batchCount++
 	var added []divergence.Report
 	err := t.Offload(func() (err error) {
 		changeCount := r.log.CountChanges()
-		if added, err = r.addToLog(reports, provisional); len(added) > 0 {
+		if added, err = r.addToLog(reports, provisional, expiredUntil); len(added) > 0 {
 			r.options.OnAdded(added)
 		}
 		for _, change := range resolutions {
@@ -301,35 +304,21 @@ func (r *Reporter) storeBatch(t *task.Task) {
 	}
 }
 
-func getScope(report divergence.Report) admin.Scope {
-	return admin.Scope{Volume: report.Volume, Offset: report.Offset, Length: report.Length}
-}
-
-// addToLog returns the reports that are more than a repeat of any but their provisional report. It blocks.
-func (r *Reporter) addToLog(reports, provisional []divergence.Report) (added []divergence.Report, err error) {
-	added, err = r.log.Add(reports)
-	for _, report := range added {
-		delete(r.unannounced, getScope(report))
-	}
-	for _, report := range reports {
-		if r.unannounced[getScope(report)] {
-			delete(r.unannounced, getScope(report))
-			added = append(added, report)
-		}
-	}
+// addToLog returns the reports for OnAdded. It blocks.
+func (r *Reporter) addToLog(reports, provisional []divergence.Report, expiredUntil time.Time) ([]divergence.Report, error) {
+	expired := r.log.TakeUnannounced(expiredUntil)
+	added, err := r.log.Add(reports)
 	if len(provisional) > 0 {
-		var stored []divergence.Report
-		stored, err = r.log.Add(provisional)
-		for _, report := range stored {
-			r.unannounced[getScope(report)] = true
-		}
+		err = r.log.AddProvisional(provisional)
 	}
-	return added, err
+	return append(expired, added...), err
 }
 
 func (r *Reporter) runMaintenance(t *task.Task) {
+	previousTime := r.latestTime
 	for needsCount := true; ; t.Sleep(maintenanceInterval) {
-		if r.storeErr != nil {
+		r.expiredUntil, previousTime = previousTime, r.latestTime
+		if r.storeErr != nil || r.log.HasUnannounced(r.expiredUntil) {
 			r.startStoring()
 		}
 		if usage := r.quarantine.GetUsage(); needsCount || usage.Refusal != "" || isNearlyFull(usage) {
