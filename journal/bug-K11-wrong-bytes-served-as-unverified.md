@@ -17,3 +17,6 @@ Further evidence could tell them apart: the checksums of each old and new sector
 
 **Independent review: the histories are equal, but a fix is not impossible.** Refusing both would fail reads after an ordinary outage on any disk that tears a block.
 Checksums of the new sectors alone do not help, since a damaged sector passes for an old one. The checksums of the old sectors would end the bug, at the price of another table format or of a read before each write.
+
+**Two cheaper ideas, rejected without an implementation.** A search for one flipped bit would recognize the expected failure's damage, but no larger one. It would also refuse a real tear: a write that changes one bit in each of two sectors, as in a bitmap, leaves a tear that is one bit from both versions.
+Refusing every mismatch on a disk that writes 4 KiB atomically would help only on such disks, and a file system need not pass that property on.

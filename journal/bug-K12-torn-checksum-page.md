@@ -18,5 +18,12 @@ Once the mirror is damaged, the torn copy's header and the mirror's other sector
 That costs a write and a sync for each, only in this state. `TestPowerLossDuringWriteBackKeepsOnlyCopiesInBothFiles` shows it.
 After a failed write of one file, the other is still overwritten. Otherwise one bad sector would stop write-back, and then the guests.
 
+**Two histories with equal evidence.** Both copies of a page fail their CRC and have a current header. Both have the same entry for a block that was written alone, and the image matches it.
+
+1. Another sector of the page is damaged in both files. The entry is current, and the block must be served.
+2. Both files have also kept the old sector with that entry, and the image has lost the block's last write. The block must not be served.
+
+Only the page's CRC covers the entry, and the other damage hides what it would show. Serving the block as `unverified` would favor the first history at the price of old data in the second. That was not implemented.
+
 **Next step.** The combination needs generations that are never assigned twice, and still recovers only half of the cases. All of them need a CRC in each sector, or a third copy of each page.
 The log cannot rebuild a page, since it is trimmed.
