@@ -12,6 +12,17 @@ import (
 	"twindisk/test/pairtest"
 )
 
+func restartWithFullQuarantine(t *testing.T, p *pairtest.Pair) {
+	p.StopNodes(syscall.SIGTERM, pairtest.Nodes...)
+	for _, node := range pairtest.Nodes {
+		path := p.GetPath(node, "metadata/quarantine/filler")
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+		require.NoError(t, os.Truncate(path, 256<<20))
+	}
+	p.StartNodes(pairtest.Nodes...)
+}
+
 func TestFullQuarantinePostponesResyncOfUndecidedBlockUntilWholeWrite(t *testing.T) {
 	for name, test := range map[string]struct {
 		mirroredLength, soleLength int
@@ -23,14 +34,7 @@ func TestFullQuarantinePostponesResyncOfUndecidedBlockUntilWholeWrite(t *testing
 	} {
 		t.Run(name, func(t *testing.T) {
 			p, copies := startWithUndecidedBlock(t)
-			p.StopNodes(syscall.SIGTERM, pairtest.Nodes...)
-			for _, node := range pairtest.Nodes {
-				path := p.GetPath(node, "metadata/quarantine/filler")
-				require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
-				require.NoError(t, os.WriteFile(path, nil, 0o600))
-				require.NoError(t, os.Truncate(path, 256<<20))
-			}
-			p.StartNodes(pairtest.Nodes...)
+			restartWithFullQuarantine(t, p)
 			primary := p.AwaitInSync()
 			if test.mirroredLength > 0 {
 				p.WriteVolume(primary, "vm00", collidingBlock*block.Size, pairtest.GenerateData(1, test.mirroredLength))

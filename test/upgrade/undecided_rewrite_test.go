@@ -1,8 +1,6 @@
 package upgrade
 
 import (
-	"os"
-	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -16,14 +14,7 @@ func TestWholeWriteResolvesUndecidedReportDurably(t *testing.T) {
 	for name, isMirrored := range map[string]bool{"mirrored write": true, "write of the sole node": false} {
 		t.Run(name, func(t *testing.T) {
 			p, _ := startWithUndecidedBlock(t)
-			p.StopNodes(syscall.SIGTERM, pairtest.Nodes...)
-			for _, node := range pairtest.Nodes {
-				path := p.GetPath(node, "metadata/quarantine/filler")
-				require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
-				require.NoError(t, os.WriteFile(path, nil, 0o600))
-				require.NoError(t, os.Truncate(path, 256<<20))
-			}
-			p.StartNodes(pairtest.Nodes...)
+			restartWithFullQuarantine(t, p)
 			primary := p.AwaitInSync()
 			expected := pairtest.GenerateData(1, block.Size)
 			if isMirrored {
