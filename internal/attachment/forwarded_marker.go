@@ -6,10 +6,13 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"twindisk/internal/clienthistory"
 )
 
 // A forwarded client may run on another host, and so outlive the record. An empty, durable file therefore exists
 // while the record's Forwarded is not zero. If a reboot leaves only that file, forwarded clients need a new token.
+// Options.History has the same fact, which returns from the peer after a replacement or a restore of the disk.
 
 func (r *Registry) getForwardedMarkerPath() string {
 	return filepath.Join(r.options.ForwardedDirectory, r.options.Name)
@@ -17,6 +20,9 @@ func (r *Registry) getForwardedMarkerPath() string {
 
 // loadForwardedMarker returns the forwarded writers of a new record. After a read error, there may be one.
 func (r *Registry) loadForwardedMarker() forwardedWriters {
+	if history := r.options.History; history != nil && history.HasForwardedWriter(r.options.VolumeID) {
+		return forwardedWriters{OpenCount: 1}
+	}
 	if r.options.ForwardedDirectory == "" {
 		return forwardedWriters{}
 	}
@@ -24,6 +30,13 @@ func (r *Registry) loadForwardedMarker() forwardedWriters {
 		return forwardedWriters{}
 	}
 	return forwardedWriters{OpenCount: 1}
+}
+
+// updateForwardedHistory copies to the history whether Forwarded is zero. A record that could not be mapped says nothing.
+func (r *Registry) updateForwardedHistory() {
+	if r.options.History != nil && r.region != nil {
+		r.options.History.SetForwardedWriter(r.options.VolumeID, r.record.Forwarded != forwardedWriters{})
+	}
 }
 
 // createForwardedMarker precedes the grant to a forwarded client. It requires both mutexes, and releases mutex during its I/O.
@@ -41,7 +54,7 @@ func (r *Registry) createForwardedMarker() error {
 	if err := os.WriteFile(path, nil, 0o600); err != nil {
 		return err
 	}
-	return errors.Join(syncPath(path), syncPath(directory), syncPath(filepath.Dir(directory)))
+	return errors.Join(clienthistory.SyncPath(path), clienthistory.SyncPath(directory), clienthistory.SyncPath(filepath.Dir(directory)))
 }
 
 // removeUnusedForwardedMarker follows the end of a forwarded connection. A marker that remains only demands a token after the next reboot.
@@ -52,14 +65,6 @@ func (r *Registry) removeUnusedForwardedMarker() {
 	isUnused := r.record.Forwarded == (forwardedWriters{})
 	r.mutex.Unlock()
 	if r.options.ForwardedDirectory != "" && isUnused && os.Remove(r.getForwardedMarkerPath()) == nil {
-		_ = syncPath(r.options.ForwardedDirectory)
+		_ = clienthistory.SyncPath(r.options.ForwardedDirectory)
 	}
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"twindisk/internal/clienthistory"
 	"twindisk/internal/store"
 )
 
@@ -50,7 +51,9 @@ type Options struct {
 	VolatileDirectory string
 	// ForwardedDirectory outlives a reboot, and holds the markers of forwarded clients. If it is empty, there are none.
 	ForwardedDirectory string
-	Logger             *slog.Logger
+	// History may be nil.
+	History *clienthistory.Store
+	Logger  *slog.Logger
 }
 
 // Registry holds the attachments of one volume. Any goroutine may call its methods, which may block.
@@ -80,6 +83,7 @@ type Registry struct {
 	// nbdVM is the latest VM that has attached to this daemon over NBD, and nbdVMWriteCount is writeCount at that time.
 	nbdVM           Process
 	nbdVMWriteCount uint64
+	stopWatch       stopWatch
 }
 
 // Load returns the record under options.Name as it is, for a volume that is not exported. No client may connect to the result.
@@ -158,6 +162,8 @@ func (r *Registry) resumeRecord() {
 	if r.isStopRequested() {
 		r.cancelSharingVMRestarts(matchAnyUser)
 	}
+	r.updateForwardedHistory()
+	r.resumeStopWatch()
 	r.watchLatestVM()
 }
 
@@ -276,6 +282,7 @@ func (r *Registry) beginNextGeneration(next *owner) {
 
 func (r *Registry) storeRecord() error {
 	r.record.removeExitedProcesses()
+	r.updateForwardedHistory()
 	return r.region.store(r.record)
 }
 

@@ -5,11 +5,14 @@ import (
 	"slices"
 	"sync/atomic"
 	"unsafe"
+
+	"twindisk/internal/clienthistory"
 )
 
 // A restored VM is a new process whose memory describes the disk as it was at the save. It shows by a queue that does not
 // start at position 0. A save stops the device, so the queues' positions and the marker in the first ring identify the stop. The VM is admitted if
-// nothing has been written since. A VM from another node or boot has no stop with its positions. It is admitted until this term's first write.
+// nothing has been written since. A VM from another node or boot has no stop with its positions. It is admitted until this term's first write,
+// unless the history shows an earlier write after its stop.
 
 const (
 	writeCountSuffix = ".writes"
@@ -39,6 +42,8 @@ type firstStart struct {
 	marker uint16
 	// writeCount precedes the VM's own writes.
 	writeCount uint64
+	// historyStops holds the stops of Options.History, likewise from before those writes.
+	historyStops []clienthistory.Stop
 }
 
 func (f *firstStart) isRestored() bool {
@@ -51,8 +56,13 @@ func (f *firstStart) isRestored() bool {
 }
 
 func (f *firstStart) matchesStop(stop deviceStop) bool {
+	return f.matchesPositions(stop.Positions, maxStopQueueCount)
+}
+
+// matchesPositions compares the started queues among the first queueCount.
+func (f *firstStart) matchesPositions(positions []uint16, queueCount int) bool {
 	for index, position := range f.positions {
-		if index < maxStopQueueCount && (index >= len(stop.Positions) || stop.Positions[index] != position) {
+		if index < queueCount && (index >= len(positions) || positions[index] != position) {
 			return false
 		}
 	}
@@ -87,6 +97,7 @@ func (s VhostSession) RecordStop(positions []uint16, marker uint16, size int64) 
 		return
 	}
 	stop := deviceStop{Positions: positions[:min(len(positions), maxStopQueueCount)], WriteCount: r.writeCount.Load(), Marker: marker, Size: size}
+	r.addStopToHistory(stop)
 	if stops := r.record.Stops; len(stops) == maxStopCount {
 		// The first stop after the latest write stays, since VMs that only read may follow a save.
 		index := 0
@@ -97,6 +108,7 @@ func (s VhostSession) RecordStop(positions []uint16, marker uint16, size int64) 
 	}
 	r.record.Stops = append(r.record.Stops, stop)
 	r.storeOrWarn()
+	r.markStaleStops()
 }
 
 // Restoration describes a VM that has been restored from a save.
@@ -112,7 +124,7 @@ func (s VhostSession) CheckQueueStart(index int, position, marker uint16) (*Rest
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if s.firstStart == nil && r.record.IsStarting {
-		s.firstStart = &firstStart{positions: map[int]uint16{}, writeCount: r.writeCount.Load()}
+		s.firstStart = &firstStart{positions: map[int]uint16{}, writeCount: r.writeCount.Load(), historyStops: r.listHistoryStops()}
 	}
 	start := s.firstStart
 	if start == nil {
@@ -125,7 +137,8 @@ func (s VhostSession) CheckQueueStart(index int, position, marker uint16) (*Rest
 	if start.positions[index] = position; !start.isRestored() {
 		return nil, nil
 	}
-	restoration, isCurrent := &Restoration{}, start.writeCount == r.record.TermWriteCount
+	savedSize, isStale := start.checkHistory()
+	restoration, isCurrent := &Restoration{SavedSize: savedSize}, !isStale && start.writeCount == r.record.TermWriteCount
 	isCurrent = isCurrent && !slices.ContainsFunc(r.record.Stops, start.matchesStop)
 	for _, stop := range r.record.Stops { // The write counts ascend, so the last match decides.
 		if start.matchesStop(stop) && start.matchesMarker(stop) {

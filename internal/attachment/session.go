@@ -45,6 +45,7 @@ func (s *session) Close(hasDetached bool) {
 	defer r.mutex.Unlock()
 	defer close(s.closed)
 	delete(r.sessions, s)
+	r.markStaleStops()
 	if hasDetached && (s.isGranted.Load() || s.isEnding == nil) { // A vhost-user client without a grant has no disk yet, or reconnects.
 		r.recordDetachment(s.client)
 	}

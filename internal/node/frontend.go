@@ -13,6 +13,7 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/attachment"
+	"twindisk/internal/clienthistory"
 	"twindisk/internal/config"
 	"twindisk/internal/congestion"
 	"twindisk/internal/divergence"
@@ -32,12 +33,16 @@ const detachGrace = 500 * time.Millisecond
 // listenRetryInterval separates the attempts to create a volume's vhost-user sockets.
 const listenRetryInterval = time.Second
 
+// historyFlushTimeout bounds how long a stopping node waits for the files of its client history.
+const historyFlushTimeout = 5 * time.Second
+
 // frontend serves the volumes to guests, and tells the hooks about changes of role.
 type frontend struct {
 	config   *config.Node
 	polling  *pollingSelector
 	logger   *slog.Logger
 	volatile store.VolatileStore
+	history  *clienthistory.Store
 	nbd      *nbd.Server
 	hooks    *hooks.Runner
 	recorder metrics.Recorder
@@ -61,6 +66,7 @@ type frontend struct {
 func openFrontend(settings *config.Node, polling *pollingSelector, volatile store.VolatileStore, logger *slog.Logger) (f *frontend, err error) {
 	f = &frontend{config: settings, polling: polling, logger: logger, volatile: volatile, hooks: hooks.NewRunner(settings, logger), servers: map[string]*volumeServer{}}
 	f.hooks.GetRetryOffState = f.getRetryOffState
+	f.history = clienthistory.Open(filepath.Join(settings.MetadataDirectory(), "clients"), settings.Node, logger)
 	f.snapshots = snapshot.NewManager(settings.GetSnapshotDirectory(), logger)
 	f.snapshotReaders.Path = filepath.Join(settings.RunDirectory, "snapshot-readers.json")
 	f.connections = fdstore.Open(filepath.Join(settings.RunDirectory, "fdstore.sock"), logger)
@@ -136,7 +142,7 @@ func (f *frontend) openServer(volume export.Volume) *volumeServer {
 	server.registry = attachment.Open(attachment.Options{
 		PairID: f.exports.PairID, Term: f.exports.PromotionTerm, VolumeID: volume.ID, Name: volume.Name, IsNameReused: volume.IsNameReused,
 		Volatile: f.volatile, VolatileDirectory: f.config.VolatileDirectory(), Logger: logger,
-		ForwardedDirectory: filepath.Join(f.config.DataDirectory, "forwarded"),
+		ForwardedDirectory: filepath.Join(f.config.DataDirectory, "forwarded"), History: f.history,
 	})
 	server.wrapDevice(congestion.NewDevice(f.snapshots.AddVolume(volume.Name, volume.Executor, volume.Device), server.loop, &f.domain))
 	f.nbd.RestoreConnections(f.connections, formatNBDStorePrefix(server))
@@ -288,6 +294,9 @@ func (f *frontend) StartGuests() {
 	f.watchStoppingGuestsLocked()
 }
 
+// GetClientHistory implements pair.Frontend.
+func (f *frontend) GetClientHistory() *clienthistory.Store { return f.history }
+
 // ReportDivergences implements pair.Frontend.
 func (f *frontend) ReportDivergences(reports []divergence.Report) {
 	f.hooks.NotifyDivergences(reports...)
@@ -346,5 +355,6 @@ func (f *frontend) close() error {
 	f.nbd.Close()
 	f.hooks.Close()
 	f.connections.Close()
+	f.history.Flush(historyFlushTimeout)
 	return nil
 }

@@ -42,6 +42,7 @@ func (s *volumeServer) wrapDevice(backend block.Device) {
 	s.setLimits(s.volume.Limits)
 	s.device = s.recorder.AddMeter(s.volume.Name, s.loop, s.throttle)
 	s.device.SetWriteCount(s.registry.GetWriteCount())
+	s.device.SetWriteGate(s.registry.GetWatchedWriteCount(), s.registry.RecordFirstWrite)
 }
 
 func (s *volumeServer) setLimits(limits admin.Limits) {
@@ -73,6 +74,9 @@ func (s *volumeServer) openNBD(client attachment.Client, isQuery bool) (nbd.Expo
 	session, err := s.registry.ConnectNBD(client)
 	if err != nil {
 		return nbd.Export{}, fmt.Errorf("volume %s: %w", s.registry.GetQualifiedName(), err)
+	}
+	if client.IsForwarded && session.IsGranted() {
+		s.registry.WaitForHistory()
 	}
 	opened.IsWritable, opened.Context, opened.Release = session.IsGranted, session.GetContext(), session.Close
 	opened.OmitsReadOnlyFlag = session.LacksToken

@@ -2,6 +2,7 @@ package pair
 
 import (
 	"twindisk/internal/block"
+	"twindisk/internal/clienthistory"
 	"twindisk/internal/divergence"
 	"twindisk/internal/export"
 	"twindisk/internal/task"
@@ -16,6 +17,8 @@ type Frontend interface {
 	StartGuests()
 	// ReportDivergences announces reports that the log did not hold yet.
 	ReportDivergences(reports []divergence.Report)
+	// GetClientHistory returns the store that the nodes keep equal, or nil. It does not block.
+	GetClientHistory() *clienthistory.Store
 }
 
 // updateExports derives the desired exports from the node's role and volumes.

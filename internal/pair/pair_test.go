@@ -9,6 +9,7 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/checksum"
+	"twindisk/internal/clienthistory"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/export"
 	"twindisk/internal/membership"
@@ -27,6 +28,8 @@ type fixture struct {
 type nullFrontend struct{ Frontend }
 
 func (nullFrontend) ApplyExports(export.Set) {}
+
+func (nullFrontend) GetClientHistory() *clienthistory.Store { return nil }
 
 func startFixture(t *testing.T) *fixture {
 	w := world.New(1, world.DefaultConfig())

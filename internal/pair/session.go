@@ -31,6 +31,8 @@ type session struct {
 	peerHistory peer.WriteHistory
 	// switchoverCancellationCount counts the received cancelSwitchoverNotifications.
 	switchoverCancellationCount int
+	// isSendingHistories means that the task of sendChangedHistories runs.
+	isSendingHistories bool
 }
 
 func (p *Pair) newConnector() *peer.Connector {

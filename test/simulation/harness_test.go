@@ -18,6 +18,7 @@ import (
 
 	"twindisk/internal/admin"
 	"twindisk/internal/checksum"
+	"twindisk/internal/clienthistory"
 	"twindisk/internal/divergence"
 	"twindisk/internal/eventloop"
 	"twindisk/internal/export"
@@ -379,6 +380,8 @@ func (n *node) StopGuests() error { return nil }
 
 // StartGuests implements pair.Frontend.
 func (n *node) StartGuests() {}
+
+func (n *node) GetClientHistory() *clienthistory.Store { return nil }
 
 // ReportDivergences implements pair.Frontend.
 func (n *node) ReportDivergences(reports []divergence.Report) {

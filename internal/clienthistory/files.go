@@ -1,0 +1,133 @@
+package clienthistory
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"twindisk/internal/envelope"
+)
+
+const (
+	fileMagic = "TWDCLNTS"
+	// retryInterval separates the attempts to write a file.
+	retryInterval = 5 * time.Second
+)
+
+func (s *Store) readFiles() map[uint64]Volume {
+	volumes := map[uint64]Volume{}
+	entries, err := os.ReadDir(s.directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.logger.Warn("cannot list the histories of clients", "error", err)
+	}
+	for _, entry := range entries {
+		id, err := strconv.ParseUint(entry.Name(), 16, 64)
+		if err != nil {
+			continue // An interrupted write has left it.
+		}
+		if volume, err := readFile(filepath.Join(s.directory, entry.Name())); err == nil {
+			volumes[id] = volume
+		} else {
+			s.logger.Warn("cannot load the history of a volume's clients, so the peer's copy replaces it", "file", entry.Name(), "error", err)
+		}
+	}
+	return volumes
+}
+
+func readFile(path string) (volume Volume, err error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return volume, err
+	}
+	payload, _, err := envelope.Decode(fileMagic, content)
+	if err != nil {
+		return volume, err
+	}
+	err = json.Unmarshal(payload, &volume)
+	return volume, err
+}
+
+// writeFile durably replaces the file of the volume with id, or removes it for an empty history.
+func (s *Store) writeFile(id uint64, volume Volume) error {
+	path := filepath.Join(s.directory, fmt.Sprintf("%016x", id))
+	if volume.isEqual(Volume{}) {
+		if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	}
+	payload, err := json.Marshal(volume)
+	if err != nil {
+		return err
+	}
+	if err := os.Mkdir(s.directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if err := errors.Join(os.WriteFile(path+".new", envelope.Encode(fileMagic, payload), 0o600), SyncPath(path+".new")); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(path+".new", path), SyncPath(s.directory), SyncPath(filepath.Dir(s.directory)))
+}
+
+// SyncPath makes the file or directory at path durable.
+func SyncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func (s *Store) startWriterLocked() {
+	if s.writerDone == nil && len(s.unstoredIDs) > 0 {
+		s.writerDone = make(chan struct{})
+		go s.writeFiles()
+	}
+}
+
+// writeFiles ends once every change is stored, or has failed.
+func (s *Store) writeFiles() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	failedIDs := map[uint64]struct{}{}
+	for len(s.unstoredIDs) > 0 {
+		for _, id := range slices.Collect(maps.Keys(s.unstoredIDs)) {
+			volume := s.volumes[id]
+			delete(s.unstoredIDs, id)
+			s.mutex.Unlock()
+			err := s.writeFile(id, volume)
+			if err != nil {
+				s.warningLimit.Do(func() { s.logger.Warn("cannot store the history of a volume's clients, and will retry", "error", err) })
+				failedIDs[id] = struct{}{}
+			}
+			s.mutex.Lock()
+		}
+	}
+	close(s.writerDone)
+	if s.writerDone, s.unstoredIDs = nil, failedIDs; len(failedIDs) > 0 && s.retryTimer == nil {
+		s.retryTimer = time.AfterFunc(retryInterval, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.retryTimer = nil
+			s.startWriterLocked()
+		})
+	}
+}
+
+// Flush waits for up to timeout until each earlier change is stored, or has failed once more.
+func (s *Store) Flush(timeout time.Duration) {
+	s.mutex.Lock()
+	s.startWriterLocked()
+	done := s.writerDone
+	s.mutex.Unlock()
+	if done != nil {
+		waitForClose(done, timeout)
+	}
+}

@@ -1,0 +1,53 @@
+package clienthistory
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestHistoriesMergeInEitherOrder(t *testing.T) {
+	a, b := Open(t.TempDir(), 0, slog.Default()), Open(t.TempDir(), 1, slog.Default())
+	defer a.Flush(time.Minute)
+	defer b.Flush(time.Minute)
+	var ids []uint64
+	for range MaxStopCount {
+		ids = append(ids, a.AddStop(1, []uint16{5}, 6, 4096))
+	}
+	a.SetForwardedWriter(1, true)
+	earlier := a.GetVolume(1)
+	b.MergeVolume(1, earlier)
+	require.Empty(t, b.TakeUnsentIDs())
+	a.SetForwardedWriter(1, false)
+	a.MarkStale(1, ids)
+	latestID := b.AddStop(1, []uint16{7}, 8, 4096)
+	b.SetForwardedWriter(1, true)
+
+	a.MergeVolume(1, b.GetVolume(1))
+	b.MergeVolume(1, a.GetVolume(1))
+	b.MergeVolume(1, earlier)
+	require.Equal(t, a.GetVolume(1), b.GetVolume(1))
+	require.Len(t, b.GetVolume(1).Stops, MaxStopCount)
+	require.Equal(t, []uint64{latestID}, b.GetVolume(1).ListCurrentStopIDs())
+	require.False(t, a.HasForwardedWriter(1))
+	require.True(t, b.HasForwardedWriter(1))
+}
+
+func TestFailedWriteIsRepeatedAndADamagedFileIsOmitted(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "missing", "clients")
+	s := Open(directory, 0, slog.Default())
+	for id := range uint64(3) {
+		s.AddStop(id, []uint16{5}, 6, 4096)
+	}
+	s.Flush(time.Minute)
+	require.NoError(t, os.Mkdir(filepath.Dir(directory), 0o700))
+	s.Flush(time.Minute)
+	s.RemoveVolume(1)
+	s.Flush(time.Minute)
+	require.NoError(t, os.Truncate(filepath.Join(directory, "0000000000000002"), 30))
+	require.Equal(t, map[uint64]Volume{0: s.GetVolume(0)}, Open(directory, 0, slog.Default()).volumes)
+}

@@ -1,0 +1,84 @@
+package pair
+
+import (
+	"twindisk/internal/clienthistory"
+	"twindisk/internal/peer"
+	"twindisk/internal/task"
+)
+
+// The nodes exchange all histories of clients before they link their volumes, so an in-sync node has the peer's. Each later change follows at once.
+
+// clientHistories holds histories by volume ID.
+type clientHistories map[uint64]clienthistory.Volume
+
+// exchangeHistoriesProcedure returns the merged histories of the volumes in its request.
+var exchangeHistoriesProcedure = peer.Procedure[clientHistories, clientHistories]{Name: "clients.exchange", IsLarge: true}
+
+func (p *Pair) registerClientHistory() {
+	history := p.options.Frontend.GetClientHistory()
+	if history == nil {
+		return
+	}
+	history.OnLocalChange = func() { p.Post(p.sendChangedHistories) }
+	history.SendVolume = p.sendClientHistory
+	exchangeHistoriesProcedure.Handle(&p.registry, func(_ *task.Task, _ *peer.Connection, received clientHistories) (clientHistories, error) {
+		return p.mergeClientHistories(received), nil
+	})
+}
+
+// mergeClientHistories returns the merged histories of the volumes in received that still exist.
+func (p *Pair) mergeClientHistories(received clientHistories) clientHistories {
+	merged := clientHistories{}
+	for id, volume := range received {
+		if p.catalog.HasVolume(id) {
+			p.options.Frontend.GetClientHistory().MergeVolume(id, volume)
+			merged[id] = p.options.Frontend.GetClientHistory().GetVolume(id)
+		}
+	}
+	return merged
+}
+
+// exchangeClientHistories makes the nodes' histories of the volumes with ids equal.
+func (p *Pair) exchangeClientHistories(t *task.Task, s *session, ids []uint64) error {
+	if p.options.Frontend.GetClientHistory() == nil {
+		return nil
+	}
+	own := clientHistories{}
+	for _, id := range ids {
+		own[id] = p.options.Frontend.GetClientHistory().GetVolume(id)
+	}
+	received, err := exchangeHistoriesProcedure.Call(t, s.Connection, own)
+	p.mergeClientHistories(received)
+	return err
+}
+
+// sendClientHistory implements clienthistory.Store.SendVolume. Any goroutine may call it.
+func (p *Pair) sendClientHistory(id uint64) <-chan struct{} {
+	done := make(chan struct{})
+	p.Post(func() {
+		p.Go(func(t *task.Task) {
+			defer close(done)
+			if s := p.session; s != nil && s.IsReady() {
+				_ = p.exchangeClientHistories(t, s, []uint64{id}) // The next session repeats it.
+			}
+		})
+	})
+	return done
+}
+
+// sendChangedHistories starts to send this node's changes. Those that fail are part of the next session's exchange.
+func (p *Pair) sendChangedHistories() {
+	s := p.session
+	if p.options.Frontend.GetClientHistory() == nil || s == nil || !s.IsReady() || s.isSendingHistories {
+		return
+	}
+	s.isSendingHistories = true
+	p.Go(func(t *task.Task) {
+		defer func() { s.isSendingHistories = false }()
+		for s.Err() == nil {
+			if ids := p.options.Frontend.GetClientHistory().TakeUnsentIDs(); len(ids) == 0 || p.exchangeClientHistories(t, s, ids) != nil {
+				return
+			}
+		}
+	})
+}
