@@ -20,6 +20,10 @@ the writes of all forwarded clients fail, unless the export name has the token t
 may be open or a token is in force. If a reboot leaves it, the node draws a new token. `TestForwardedClientIsFencedAfterAReboot` shows that.
 It costs three syncs at a volume's first forwarded connection, and one after its last. A reboot no longer ends the need for a token, and changes the token. If the file cannot be created, forwarded clients only read.
 
-**Left.** Each node knows only its own clients, so a proxy that leads to the other node, or an emptied or restored data directory, is not covered: `K14-stale-vm-outlives-disk.py` is that expected failure. A fix needs the marker in the replicated catalog, which was not tried.
+**Replaced or restored disks.** That file was lost with the disk. Now both nodes also store, for each node, a count that is odd while the file must exist. The larger count wins when they connect, which precedes any resync.
+A writable forwarded connection waits up to 1 s for the peer and one more file. `TestQEMUBehindAProxyIsFencedAfterTheLossOfItsNodesDisk` shows it, and that a client which has exited leaves no token.
+
+**Left.** A restore of both nodes, or a forced promotion of the restored one, loses the count. Each node fences only its own clients, so a proxy that leads to the other node is not covered:
+a token there would fail the writes of each VM that a failover starts behind a proxy, which sends the same messages as the stale one.
 The marker's I/O first [blocked the node on a hung disk](bug-S132-marker-file-blocks-node.md). That is fixed. [A hidden proxy](bug-L153-hidden-proxy-is-not-fenced.md) is not covered either.
 A program other than a hypervisor that takes an in-flight region and discards it sends the same messages as `twindisk-guest` does for a new VM in the same process.

@@ -1,6 +1,6 @@
 # L51: restore vm over changed volume
 
-**Found by** a model that tested the manual's limits. **State:** fixed on vhost-user, for the writes that the restoring node knows of.
+**Found by** a model that tested the manual's limits. **State:** fixed on vhost-user, but for the cases under "Left".
 
 **How it showed.** A saved VM that was restored after another VM had written its volume overwrote those writes.
 
@@ -15,12 +15,17 @@ It is admitted if its positions are those of a stop with the current count. With
 
 **Wrong guess.** The dirty log does not show a save: QEMU starts none for a paused VM.
 
-**Left.** Writes before the latest reboot or promotion go unnoticed if the save is also that old and its stop is not in this node's record. Refusing those VMs would end `virsh save` across a reboot or a switchover.
-Telling them apart needs the stop and a write count in the replicated, durable metadata, which was not tried. On NBD, a restored VM sends the same messages as one that boots.
+**Across a reboot or a promotion.** The record is volatile and local, so writes before those went unnoticed. Now each stop also enters a history that both nodes store, and is marked as stale by the first write after it.
+A restored VM that matches only stale stops is refused. The history only ever adds refusals that a write justifies, so a lost or damaged one refuses no valid save, and the nodes merge theirs by union.
+That first write waits up to 1 s for the file's sync and for the peer. Every write costs one more atomic load. `TestSavedVMIsCheckedAfterASwitchoverOrAReboot` shows it.
+
+**Failed attempts.** The first version polled the write count every 100 ms, and the second sent the mark at once without waiting. A kill of the primary just after a tool's write beat the first in 1 of 1 runs, and the second in 1 of 6. With the wait, it did in 0 of 8.
+The catalog was rejected as the store, without a trial: every boot of a VM would change its generation, and make a checkpoint.
+
+**Left.** A save that precedes the volume's latest 64 stops, or the upgrade, is checked only against the writes of the current boot and term. So is one whose mark a crash has erased after that timeout, or with a full disk and no peer.
+On NBD, a restored VM sends the same messages as one that boots.
 
 **Two histories on NBD.** A VM writes and is saved. A second one boots, writes and is saved. Then a third QEMU restores either the first save, which must be refused, or the second, which must be admitted.
 A save sends the flush and the `NBD_CMD_DISC` of any exit, NBD has no state that enters a save, and libvirt passes the file as a descriptor after `-incoming defer`. So the node sees the same messages and arguments in both.
 
-The [marker in the used ring](bug-L151-stale-save-matches-later-stop.md) does not help across a reboot or a promotion, since the restoring node has no write count to compare it with.
-
-**Expected failure.** `L51-restored-nbd-vm.py` restores a Linux guest on NBD, which overwrites a later VM's block. On vhost-user it does not. A reboot or a promotion in between was not tried.
+**Expected failure.** `L51-restored-nbd-vm.py` restores a Linux guest on NBD, which overwrites a later VM's block. On vhost-user it does not.

@@ -10,9 +10,9 @@
 
 **Test.** `TestRestoredGuestSeesAResizeAndIsRefusedAfterAWrite`.
 
-**Left.** After a reboot or on the other node there is no recorded stop, so the VM gets one announcement, which QEMU 7.2 does not pass on. A made-up capacity would force it, but the guest could act on that.
+**On the other node, or after a reboot,** there was no recorded stop, so the VM got one announcement, which QEMU 7.2 does not pass on. The [history of stops](bug-L51-restore-vm-over-changed-volume.md) that both nodes store now supplies the capacity.
+`TestSavedVMIsCheckedAfterASwitchoverOrAReboot` shows both cases.
 
-The [marker in the used ring](bug-L151-stale-save-matches-later-stop.md) has only 16 bits, too few for the size that the guest knows. So on the other node, a guest that has seen the resize and one that has not still look the same.
-A fix needs the recorded stop in replicated metadata, which was not tried.
+**Rejected.** A made-up capacity would force the notification, but the guest could act on it. The [marker in the used ring](bug-L151-stale-save-matches-later-stop.md) has only 16 bits, too few for a size.
 
-**Expected failure.** `O31-resize-lost-by-save.py` restores the VM on the other node, where it keeps the old size. On the same node it sees the new one.
+**Left.** A save that precedes the volume's latest 64 stops, or the upgrade, has no recorded capacity.
