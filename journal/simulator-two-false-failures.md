@@ -10,6 +10,9 @@ Its replay saved that content and reported `unverified`, as the [format](../docs
 The oracle assumed that a payload is released once the peer holds the write. It now allows that report for a block that had a payload when a change of the volume's image failed, until the pair is in sync again.
 It still requires the quarantine. `TestOracleAllowsReplayConflictAfterHandover` failed before, and `TestOracleLimitsReplayConflictToUnreleasedPayload` shows the limits.
 
+Seed 71023323 on 4561112 failed by the same assumption, with a stale read. Such a node was forcibly promoted, and replayed its payload over a hole. The oracle had kept a later zeroing that the node had missed, because its image seemed to hold it.
+It now gives up that write like any other that the promoted node has missed (`TestOracleAllowsReplayAtPromotionAfterHandover`).
+
 ## Seed 60031965: a refused `verify run`
 
 The last fault reset a lane that had never carried a payload. No node reads such a lane, so the pair stayed in sync. Eight seconds later, in the final checks, the first payload ended the link.

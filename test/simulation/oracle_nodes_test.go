@@ -426,7 +426,7 @@ func (o *oracle) noteForcedPromotion(id membership.Node) {
 		b.served = nil
 		// Without the write's record, an older copy of the peer matches the required checksum, and so is good.
 		mayBeOverwritten := !bytes.Equal(b.copies[id.Peer()].content, b.newest) && b.hasOpenWrite(id, func(_ *write, state writeState) bool { return state.mayBeUnlisted })
-		if o.holdsNewest(id, b) && !mayBeOverwritten && b.hasOpenWrite(id, mayBeMissing) && !o.nodes[id].hasLostMetadata {
+		if o.holdsNewest(id, b) && !mayBeOverwritten && !b.mayReplayOverPeerWrite(id) && b.hasOpenWrite(id, mayBeMissing) && !o.nodes[id].hasLostMetadata {
 			b.markLost(o.g.Now()) // Its log may not list that version.
 			b.allowCause(divergence.Unverified, nodeA, nodeB)
 			continue

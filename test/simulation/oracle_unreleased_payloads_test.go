@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"twindisk/internal/block"
 	"twindisk/internal/divergence"
 	"twindisk/internal/membership"
 	"twindisk/test/simulation/world"
@@ -31,12 +33,19 @@ func (o *oracle) noteReleasedPayloads() {
 	}
 }
 
+// mayReplayOverPeerWrite reports that id may hold an unreleased payload of b, and has missed a write of its peer, which may equal the content of its image.
+func (b *blockState) mayReplayOverPeerWrite(id membership.Node) bool {
+	return b.copies[id].mayHaveUnreleasedPayload && b.hasOpenWrite(id, func(w *write, state writeState) bool { return state.mayBeMissing && w.process.Host.Node != id })
+}
+
+var failingImages = world.DiskFaults{PathSuffix: ".img", WriteErrorRate: 1}
+
 // handOverUnreleasedPayload leaves the former primary excluded and stopped, with a payload of b that its image has refused. The new primary has flushed b.
 // It returns the content of that payload.
-func (r *checkedRun) handOverUnreleasedPayload(b *blockState) []byte {
+func (r *checkedRun) handOverUnreleasedPayload(b *blockState, faults world.DiskFaults) []byte {
 	r.isIdle = true
 	r.degrade()
-	r.Hosts[r.primary].Disk.Faults = world.DiskFaults{PathSuffix: ".img", WriteErrorRate: 1}
+	r.Hosts[r.primary].Disk.Faults = faults
 	requireNoError(r.writeBlocks(r.primary, b.volume, b.index, 1))
 	r.RunFor(writeBackTime)
 	r.start(r.secondary)
@@ -52,7 +61,7 @@ func (r *checkedRun) handOverUnreleasedPayload(b *blockState) []byte {
 func TestOracleAllowsReplayConflictAfterHandover(t *testing.T) {
 	runChecked(t, 4, func(r *checkedRun) {
 		b := r.drawColdBlock()
-		content := r.handOverUnreleasedPayload(b)
+		content := r.handOverUnreleasedPayload(b, failingImages)
 		r.cutPower(r.primary)
 		r.Hosts[r.primary].Disk.Faults = world.DiskFaults{}
 		r.Hosts[r.primary].Disk.SetBlock(getImagePath(b.volume), b.index, content) // Without a sector of the payload, the block could not be torn.
@@ -64,7 +73,29 @@ func TestOracleAllowsReplayConflictAfterHandover(t *testing.T) {
 	})
 }
 
-// Each case differs from that history in one condition.
+// The promoted node's image equals the newest version, a zeroing that it has missed, only until the replay.
+func TestOracleAllowsReplayAtPromotionAfterHandover(t *testing.T) {
+	runChecked(t, 4, func(r *checkedRun) {
+		b := r.oracle.getBlock(volumeNames[0], unwrittenBlock)
+		content := r.handOverUnreleasedPayload(b, world.DiskFaults{PathSuffix: ".img", IsFull: true})
+		requireNoError(r.execute(b.volume, &block.Request{Op: block.OpZero, Offset: b.index * block.Size, Length: block.Size, FUA: true}))
+		r.cutPower(r.primary)
+		r.stopAndWait(r.secondary)
+		r.Hosts[r.primary].Disk.Faults = world.DiskFaults{}
+		r.Witness.SetDown(true)
+		r.start(r.primary)
+		r.preparePromotion(r.primary)
+		require(bytes.Equal(r.oracle.getCopy(r.primary, b), zeroContent), "the replay has preceded the promotion")
+		r.Witness.SetDown(false)
+		r.runPromotion(r.primary)
+		r.rejoinDivergedNode(r.secondary)
+		r.awaitInSync()
+		r.requireReadable(b.volume, b.index*block.Size, block.Size)
+		require(bytes.Equal(r.oracle.getCopy(r.primary, b), content), "the promoted node lacks its own last write")
+	})
+}
+
+// Each case differs from the history of TestOracleAllowsReplayConflictAfterHandover in one condition.
 func TestOracleLimitsReplayConflictToUnreleasedPayload(t *testing.T) {
 	for name, damageBlock := range map[string]func(r *checkedRun, b *blockState) *blockState{
 		"the pair has been in sync since": func(r *checkedRun, b *blockState) *blockState {
@@ -85,7 +116,7 @@ func TestOracleLimitsReplayConflictToUnreleasedPayload(t *testing.T) {
 			r.isIdle = true
 			r.RunFor(settleTime)
 			b := r.drawColdBlock()
-			r.handOverUnreleasedPayload(b)
+			r.handOverUnreleasedPayload(b, failingImages)
 			damaged := damageBlock(r, b)
 			r.oracle.requireNoFalseReport([]divergence.Report{{Volume: b.volume, FirstBlock: damaged.index, BlockCount: 1, Cause: divergence.Unverified}})
 		})
