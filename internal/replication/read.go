@@ -17,7 +17,7 @@ import (
 // leasePollInterval is how often a finished read looks for a renewed lease.
 const leasePollInterval = 5 * time.Millisecond
 
-// maxFetchRetryCount bounds how often a read decides its blocks again after a failed fetch.
+// maxFetchRetryCount bounds how often a read decides its blocks again after a failed fetch, or an error that has followed a copy.
 const maxFetchRetryCount = 4
 
 // readChecked reads locked blocks into buffer and checks them against the stored
@@ -107,8 +107,8 @@ func (v *Volume) startReadRecovery(op *operation) {
 				c.fail(err) // A repair has failed. The block is decided again once that node is excluded.
 			case c != nil && err != nil && v.Replica.GetFailure() != nil:
 				t.WaitUntil(&v.changed, func() bool { return v.caller != c || isRefused() })
-			case outcome.hasFailedFetch && fetchRetryCount < maxFetchRetryCount:
-				fetchRetryCount++
+			case (outcome.hasFailedFetch || err != nil && outcome.CopiedBlocks > 0) && fetchRetryCount < maxFetchRetryCount:
+				fetchRetryCount++ // After a copy both nodes hold the content, which is readable even if its checksum cannot be stored.
 			default:
 				v.handleBadRead(op)
 				return
