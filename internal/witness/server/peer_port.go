@@ -27,7 +27,8 @@ const maxMemberConnectionCount = 512
 // loopback, because members must also talk before their etcd starts, and etcd accepts no other handlers there.
 type peerPort struct {
 	*http.ServeMux
-	server *http.Server
+	server   *http.Server
+	listener net.Listener
 	// client reaches the peer ports of the other members.
 	client    *http.Client
 	clientTLS *tls.Config
@@ -52,8 +53,7 @@ func listenOnPeerPort(settings *config.Witness, peerTLS transport.TLSInfo, isEmp
 	if port.clientTLS, err = peerTLS.ClientConfig(); err != nil {
 		return nil, nil, err
 	}
-	listener, err := tls.Listen("tcp", settings.GetListenAddress(address), serverTLS)
-	if err != nil {
+	if port.listener, err = tls.Listen("tcp", settings.GetListenAddress(address), serverTLS); err != nil {
 		return nil, nil, err
 	}
 	port.client = &http.Client{Transport: &http.Transport{
@@ -63,11 +63,12 @@ func listenOnPeerPort(settings *config.Witness, peerTLS transport.TLSInfo, isEmp
 	}}
 	port.server = &http.Server{Handler: port, ReadHeaderTimeout: 5 * time.Second, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug)}
 	port.HandleFunc("/", port.forwardRequest)
-	return port, func() { _ = port.server.Serve(listener) }, nil
+	return port, func() { _ = port.server.Serve(port.listener) }, nil
 }
 
 func (p *peerPort) close() {
-	_ = p.server.Close() // The listener has no data to lose.
+	_ = p.listener.Close() // It has no data to lose. server knows it only once Serve has started.
+	_ = p.server.Close()
 	p.client.CloseIdleConnections()
 }
 

@@ -33,14 +33,29 @@ func listenWithFullBacklog(t *testing.T) string {
 	return address
 }
 
-func TestDialsToADeadMemberAreBounded(t *testing.T) {
-	t.Parallel()
+func createSettings(t *testing.T) *config.Witness {
 	fleet := provision.Fleet(t.TempDir())
 	addresses, err := cluster.ChooseAddresses(1)
 	require.NoError(t, err)
 	require.NoError(t, fleet.CreateWitness(provision.WitnessOptions{Addresses: addresses, DataDirectory: "data", RunDirectory: "."}))
 	settings, err := config.LoadWitness(fleet.WitnessConfigPath(fleet.ListMembers()[0]))
 	require.NoError(t, err)
+	return settings
+}
+
+// A member that stops at once may close its port before the goroutine of serve has run.
+func TestCloseReleasesThePortBeforeServe(t *testing.T) {
+	settings := createSettings(t)
+	for range 2 {
+		port, _, err := listenOnPeerPort(settings, newEtcdConfig(settings, &gate{}).PeerTLSInfo, false)
+		require.NoError(t, err)
+		port.close()
+	}
+}
+
+func TestDialsToADeadMemberAreBounded(t *testing.T) {
+	t.Parallel()
+	settings := createSettings(t)
 	port, _, err := listenOnPeerPort(settings, newEtcdConfig(settings, &gate{}).PeerTLSInfo, false)
 	require.NoError(t, err)
 	t.Cleanup(port.close)
