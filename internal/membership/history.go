@@ -90,6 +90,11 @@ func (m *Machine) loadHistory(hasRebooted bool, now time.Duration) {
 	m.history = history
 }
 
+// markHistoryDated keeps loadHistory from taking the state for that of an earlier release, if the node fails before it has stored its first time of service.
+func (m *Machine) markHistoryDated() {
+	m.history.ServedAt, m.state.History.ServedAt = max(m.history.ServedAt, unknownTime), max(m.state.History.ServedAt, unknownTime)
+}
+
 // isInService reports that this node serves, or only holds requests under a promotion that stands.
 func (m *Machine) isInService(now time.Duration) bool {
 	return m.hasStandingPromotion() || m.mustAwaitReplacedLease(now) || m.isServing()

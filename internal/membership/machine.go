@@ -210,6 +210,10 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	if !record.IsForced || record.Primary != self {
 		m.forgetPromotion()
 	}
+	wasAlone := previous.Primary == self && previous.Degraded
+	if record.Primary == self && record.Degraded && !wasAlone {
+		m.markHistoryDated()
+	}
 	if !m.isListed() {
 		m.state.Proposers = [proposerCount]Instance{} // A copy of this disk has the same ones, and may be readmitted in its place.
 	}
@@ -227,7 +231,6 @@ func (m *Machine) Adopt(record Record, now time.Duration) {
 	switch {
 	case isForked || isForced && !m.IsPrimary():
 		m.markDefect(Diverged)
-		wasAlone := previous.Primary == self && previous.Degraded
 		m.state.IsContested, m.state.History = m.state.IsContested || isForced && (wasAlone || wasServing) || previous.IsForced && wasAlone, m.history
 	case isServedByCopy:
 		m.markStateLost()
@@ -278,11 +281,14 @@ func (m *Machine) ForcePromotion(isIntact bool, now time.Duration) {
 	}
 	record.Primary, record.Degraded, record.ForcedTerm, record.Incarnation = self, true, record.Term, ""
 	record.Disks[self], record.Instances[self] = m.state.Disk, m.volatile.Instance
+	// After an earlier promotion, the disk still lacks what it lacked then, although its defect and its checkpoint no longer show that.
 	switch {
-	case record.IsForced && m.isServing(): // The disk still lacks what it lacked at its previous promotion.
-	case isIntact && m.state.Defect == NoDefect:
+	case record.IsForced && m.isServing():
+	case !isIntact || m.state.Defect != NoDefect:
+		record.ForcedCheckpoint = 0
+	case !record.IsForced:
 		record.ForcedCheckpoint = m.state.Checkpoint
-	default:
+	case !m.IsPrimary():
 		record.ForcedCheckpoint = 0
 	}
 	record.IsForced = true
