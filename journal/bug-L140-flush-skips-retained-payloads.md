@@ -9,6 +9,6 @@ Reads returned it from the log, so it would have been lost only with that log.
 
 **Fix.** A flush then writes the payloads to the image, as a start without a reboot does, and fails if it cannot. They stay in the log for an image that returns.
 
-**What stayed.** The flush skipped a block whose content no record explains. That was [L227](bug-L227-undiagnosed-seeds.md).
+**What stayed.** The flush skipped a block whose content no record explains. That was [L227](bug-L227-flush-skips-torn-block.md).
 
 **Test.** `TestFlushWritesRetainedPayloadsAfterReboot`.
