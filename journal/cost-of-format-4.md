@@ -46,3 +46,17 @@ Later fixes added samples of writes (L66, L194), a wait for repairs at a flush (
 
 T1 is worse than in the table above. So 24c244c, which precedes all of these but L66's samples, ran against c2ea20a: p50 was 120 for both, and p99 436 (423 to 580) and 496 (455 to 645).
 Those runs show no cost of the later fixes. Whether L66's samples or the host explain the rest was not measured.
+
+## Undecided blocks and stopped devices
+
+The last fixes on the write path added a test for undecided blocks (L217, L222) and a wait after a device stop (L51). Commits 009fd02 and fcb437c1 ran in the same way. The host was busy during the first run of 009fd02.
+
+| Row | p50, before | after | p99, before | after | Write and flush, before | after |
+|---|---|---|---|---|---|---|
+| T1 | 84 | 117 | 283 (234 to 787) | 445 (351 to 572) | 493 | 860 |
+| T2 | 156 | 185 | 487 (447 to 879) | 611 (554 to 689) | 740 | 985 |
+| T3-private-4k | 193 | 343 | 532 (501 to 1,999) | 1,124 (1,057 to 1,559) | 897 | 1,828 |
+| T3-shared-4k | 258 | 1,236 | 762 (758 to 1,027) | 5,448 (4,106 to 14,200) | 1,967 | 10,600 |
+| T13-private-4k | 143 | 133 | 659 (647 to 1,080) | 597 (547 to 604) | 976 | 2,114 |
+
+Each median p99 of fcb437c1 lies within the range of f7bfcc1, so these runs show no further cost.
