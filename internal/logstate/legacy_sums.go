@@ -16,6 +16,24 @@ func (s *State) MatchesLegacySum(index int64, sum checksum.Sum, content []byte) 
 	return s.LegacySums.Contains(index) && !s.Sets.Overlaps(blockset.Rejected, rangeset.Range{First: index, Count: 1}) && sum == checksum.ComputeLegacy(content)
 }
 
+// RejectBlocks adds blocks to Rejected. No entry records that.
+func (s *State) RejectBlocks(blocks rangeset.Range) {
+	s.recordRejectedWrites(blocks)
+	s.Sets.Add(blockset.Rejected, blocks)
+}
+
+// recordRejectedWrites precedes a sole node's rejection of blocks, and adds those that it has written to RejectedWrites.
+func (s *State) recordRejectedWrites(blocks rangeset.Range) {
+	for run := range s.LegacySums.Runs(blocks) {
+		for index := run.First; index < run.End(); index++ {
+			single := rangeset.Range{First: index, Count: 1}
+			if kinds := s.Sets.Find(single); kinds.Has(blockset.Dirty) && !kinds.Has(blockset.Rejected) {
+				s.RejectedWrites.Add(single)
+			}
+		}
+	}
+}
+
 // describeLegacySums completes Describe for the block at index.
 func (s *State) describeLegacySums(index int64, found *recovery.Copy) {
 	if s.UnconfirmedSums.Contains(index) && !found.HasUnreadableSum {
@@ -24,14 +42,16 @@ func (s *State) describeLegacySums(index int64, found *recovery.Copy) {
 		found.Sets &^= blockset.LostSum // Format 1 had no mirror, so its crash may have torn the page.
 	}
 	if found.MayHaveLegacySums {
+		found.HasRejectedWrite = s.RejectedWrites.Contains(index)
 		found.TranslateOwnLegacySum()
 	}
 }
 
 // ConvertSums follows Describe, while no write can change blocks. It replaces the table's legacy checksum of each copy that
 // matches it and has no history, and removes the blocks without any legacy checksum from LegacySums. Only the records up to
-// lastLegacyPosition can have one. No entry records the change, since a block in LegacySums matches by either function.
-func (s *State) ConvertSums(blocks rangeset.Range, copies []recovery.Copy, lastLegacyPosition writelog.Position) (hasChanged bool) {
+// lastLegacyPosition can have one, and the previous checksums of the blocks for which hasPayload is true.
+// No entry records the change, since a block in LegacySums matches by either function.
+func (s *State) ConvertSums(blocks rangeset.Range, copies []recovery.Copy, lastLegacyPosition writelog.Position, hasPayload func(rangeset.Range) bool) (hasChanged bool) {
 	if !s.LegacySums.Overlaps(blocks) {
 		return false
 	}
@@ -54,7 +74,9 @@ func (s *State) ConvertSums(blocks rangeset.Range, copies []recovery.Copy, lastL
 			s.Table.Set(index, []checksum.Sum{found.Actual})
 			found.IsStoredLegacy = false
 		}
-		s.LegacySums.Remove(rangeset.Range{First: index, Count: 1})
+		if single := (rangeset.Range{First: index, Count: 1}); !hasPayload(single) {
+			s.LegacySums.Remove(single)
+		}
 		hasChanged = true
 	}
 	return hasChanged

@@ -76,6 +76,8 @@ type State struct {
 	IsReplaying bool
 	// LegacySums holds the blocks for which the table or the log may have a result of checksum.ComputeLegacy.
 	LegacySums rangeset.Set
+	// RejectedWrites holds the Rejected blocks whose legacy checksum may be that of an unmirrored write. Dirty does not show that, since a rejection sets it too.
+	RejectedWrites rangeset.Set
 	// UnconfirmedSums holds the blocks that format 1 may have written after it stored their checksums.
 	UnconfirmedSums rangeset.Set
 	// Uninitialized holds the blocks that a growth has added, and that have had no checksum since.
@@ -177,6 +179,9 @@ func (s *State) beginWrite(write *writelog.Entry) {
 	}
 	if write.Flags&writelog.Unmirrored != 0 && !faultpoint.IsActive("dropped-dirty-bit") {
 		s.retainMirrored()
+		if write.Flags&writelog.Rejects != 0 {
+			s.recordRejectedWrites(write.Blocks)
+		}
 		s.Sets.Add(blockset.Dirty, write.Blocks)
 	}
 	s.addRecord(write)
@@ -287,6 +292,9 @@ func (s *State) markSynced(r *record) {
 		s.Sets.Add(blockset.Accepted, r.getBlocks())
 	default:
 		s.Sets.Remove(blockset.Rejected, r.getBlocks())
+		if !s.RejectedWrites.IsEmpty() {
+			s.RejectedWrites.Remove(r.getBlocks())
+		}
 	}
 }
 

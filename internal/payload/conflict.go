@@ -212,7 +212,7 @@ func (m *Image) compareBlocks(t *task.Task) (conflicts, earlierVersions []confli
 		switch sums := recordedSums[index]; {
 		case err != nil:
 			conflicts = append(conflicts, conflict{index: index})
-		case !matchesAnySum(read.Data, sums):
+		case !m.matchesAnySum(index, read.Data, sums):
 			conflicts = append(conflicts, conflict{index: index, content: read.Data, isMismatch: isKnown(sums[0])})
 			if !mayBeTorn(read.Data, loggedVersions[index], sums) {
 				m.unexplained.Add(single)
@@ -228,10 +228,12 @@ func (m *Image) compareBlocks(t *task.Task) (conflicts, earlierVersions []confli
 	return conflicts, earlierVersions
 }
 
-// matchesAnySum also tries the legacy function, which a previous checksum may have. Zero then does not prove the content.
-func matchesAnySum(content []byte, sums []checksum.Sum) bool {
+// matchesAnySum also tries the legacy function, which a previous checksum may have.
+// Zero stands only for zeros, unless the block at index may have a legacy checksum.
+func (m *Image) matchesAnySum(index int64, content []byte, sums []checksum.Sum) bool {
 	legacySum := checksum.ComputeLegacy(content)
-	return slices.Contains(sums, checksum.Compute(content)) || legacySum != checksum.Zero && slices.Contains(sums, legacySum)
+	mayBeLegacy := legacySum != checksum.Zero || m.options.MayHaveLegacySum(index)
+	return slices.Contains(sums, checksum.Compute(content)) || mayBeLegacy && slices.Contains(sums, legacySum)
 }
 
 // HasConflict reports that the file may hold content which a write-back has yet to keep and report.

@@ -35,6 +35,8 @@ type Options struct {
 	// GetTable returns the volume's checksums, and StoreState makes them and the results of ListSaved and ListUnkept durable, now or after an error later.
 	GetTable   func() *checksum.Table
 	StoreState func(t *task.Task) error
+	// MayHaveLegacySum reports that the table may have had a result of checksum.ComputeLegacy for the block at index.
+	MayHaveLegacySum func(index int64) bool
 }
 
 // Image is a volume's image as the guests have written it: a file, and the payloads that the file may lack.

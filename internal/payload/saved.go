@@ -59,7 +59,7 @@ func (m *Image) RestoreSaved(t *task.Task, index int64, content []byte, required
 	if !isSaved || m.queue.newest[index] != nil || bytes.Equal(content, saved.Data) {
 		return false
 	}
-	if isKnown(required) && required != checksum.Compute(saved.Data) || !matchesAnySum(content, saved.ReplacedSums) {
+	if isKnown(required) && required != checksum.Compute(saved.Data) || !m.matchesAnySum(index, content, saved.ReplacedSums) {
 		return false
 	}
 	m.options.Logger.Info("replaying a saved write", "path", m.options.Path, "block", index)

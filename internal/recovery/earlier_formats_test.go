@@ -13,7 +13,7 @@ import (
 const legacyOffset = 100
 
 // parseEarlierEvidence is parseEvidence with further words. "legacy" makes the table and the records legacy checksums, and
-// "unconfirmed" also makes the table's unconfirmed. With hasCollision, v1 and v2 have the same legacy checksum.
+// "unconfirmed" also makes the table's unconfirmed. "after-write" sets HasRejectedWrite. With hasCollision, v1 and v2 have the same legacy checksum.
 func parseEarlierEvidence(t *testing.T, line string, hasCollision bool) Evidence {
 	getLegacySum := func(sum checksum.Sum) checksum.Sum {
 		if sum == checksum.Zero || sum == checksum.Unknown {
@@ -23,7 +23,8 @@ func parseEarlierEvidence(t *testing.T, line string, hasCollision bool) Evidence
 		}
 		return sum + legacyOffset
 	}
-	e := parseEvidence(t, strings.NewReplacer(" legacy", "", " unconfirmed", "").Replace(line))
+	e := parseEvidence(t, strings.NewReplacer(" legacy", "", " unconfirmed", "", " after-write", "").Replace(line))
+	e.HasRejectedWrite = strings.Contains(line, " after-write")
 	isUnconfirmed := strings.Contains(line, " unconfirmed")
 	e.LegacySum, e.MayHaveLegacySums = getLegacySum(e.Actual), isUnconfirmed || strings.Contains(line, " legacy")
 	if !e.MayHaveLegacySums {
@@ -83,6 +84,14 @@ func TestDecideOnEvidenceOfEarlierFormats(t *testing.T) {
 		{title: "so a sole node does not reject its own write", a: "holds:junk1 table:v1 legacy dirty", expected: "retry, requiring v1; report no-good-copy of a"},
 		{title: "the readable copy then repairs it", hasCollision: true,
 			a: "holds:v2 table:v2 legacy", b: "holds:v1 table:v2 legacy rejected", expected: "overwrite b with v2, saving the bytes; report checksum-mismatch of b"},
+		{title: "a rejection hides no write that has preceded it", hasCollision: true,
+			a: "holds:junk1 table:v2 legacy dirty rejected after-write served-alone", b: "holds:v1 table:v1 legacy excluded", expected: "reject; report no-good-copy of a"},
+		{title: "an unlisted write may explain a copy that matches no checksum",
+			a: "holds:v1 table:v1 legacy unresolved lost-writes", b: "holds:junk1 table:v1 legacy unresolved lost-writes",
+			expected: "overwrite b with v1, saving the bytes; report unverified"},
+		{title: "a node that has kept its records refutes that write",
+			a: "holds:v1 table:v1 legacy", b: "holds:junk1 table:v1 legacy unresolved lost-writes",
+			expected: "overwrite b with v1, saving the bytes; report checksum-mismatch of b"},
 
 		{title: "a sole node's change may be a write", a: "holds:junk1 table:v1 served-alone" + marked, b: "holds:v1 table:v1 legacy excluded",
 			expected: "overwrite b with junk1, saving the bytes; report unverified"},

@@ -62,6 +62,8 @@ type Copy struct {
 	// for the block, and IsStoredLegacy that the table has LegacySum although Stored is Actual.
 	LegacySum                         checksum.Sum
 	MayHaveLegacySums, IsStoredLegacy bool
+	// HasRejectedWrite means that an unmirrored write may have preceded the block's rejection. It is set only with MayHaveLegacySums.
+	HasRejectedWrite bool
 	// HasUnconfirmedSum means that Stored is Unknown because a write of format 1 may have followed the table's UnconfirmedSum.
 	HasUnconfirmedSum bool
 	UnconfirmedSum    checksum.Sum

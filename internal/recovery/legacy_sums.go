@@ -57,7 +57,7 @@ func (e *Evidence) mayOnlyHaveLaterSum(other *Evidence) bool {
 
 // hasUnmirroredWrite tells a write from a sole node's rejection, which makes the block dirty too.
 func (e *Evidence) hasUnmirroredWrite() bool {
-	return e.Sets.Has(blockset.Dirty) && !e.Sets.Has(blockset.Rejected)
+	return e.Sets.Has(blockset.Dirty) && (!e.Sets.Has(blockset.Rejected) || e.HasRejectedWrite)
 }
 
 // keepUnmirroredWrite postpones a sole node's rejection of a block with a legacy checksum, since that would hide the write.
@@ -92,7 +92,8 @@ func (b *Block) reviseForReturnedImage(decision Decision, sum checksum.Sum) (Dec
 func (b *Block) HasOnlyLegacyProof(side Side, sum checksum.Sum) bool {
 	own, other := b.getSides(side)
 	isUnchanged := !own.Sets.Has(blockset.Outdated|blockset.Restored) && !own.hasOpenWrite() && !own.mayHaveLostWrite()
-	return own.IsUnreadable && own.MayHaveLegacySums && own.Stored == sum && sum != checksum.Unknown && isUnchanged && other.Sets.Has(blockset.Rejected)
+	isOnlyRejected := other.Sets.Has(blockset.Rejected) && !other.hasUnmirroredWrite()
+	return own.IsUnreadable && own.MayHaveLegacySums && own.Stored == sum && sum != checksum.Unknown && isUnchanged && isOnlyRejected
 }
 
 // unifyUnmatchedTables gives both nodes one stored checksum if no copy matches either, and reports that. Each node converts

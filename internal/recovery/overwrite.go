@@ -30,6 +30,9 @@ func (b *Block) overwriteFrom(source Side, required Version) (Decision, checksum
 			decision.Cause, decision.IsDamaged[source.GetOpposite()] = divergence.ChecksumMismatch, true
 			// A write whose record a damaged log has lost may have repeated the content of a superseded version.
 			decision.KeepsOverwritten = decision.KeepsOverwritten || b.wasMarkedAtOutage() && b.holdsKnownVersion(source.GetOpposite())
+			if b.mayHoldUnlistedWrite() && !b.holdsKnownVersion(source.GetOpposite()) {
+				decision.Cause, decision.IsDamaged = divergence.Unverified, [2]bool{} // No evidence tells that write from damage.
+			}
 		}
 	}
 	if target.IsDiverged && decision.Cause != "" && !target.IsUnreadable {

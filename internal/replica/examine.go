@@ -26,7 +26,7 @@ func (r *Replica) Examine(t *task.Task, blocks rangeset.Range, buffer []byte, se
 	if copies != nil && r.restoreSavedBlocks(t, blocks, buffer, copies) {
 		copies = r.describeBlocks(t, blocks, buffer, seed, mayDecline, memory)
 	}
-	if copies != nil && r.state.ConvertSums(blocks, copies, r.loaded.position) {
+	if copies != nil && r.state.ConvertSums(blocks, copies, r.loaded.position, r.HasPayload) {
 		r.snapshots.isRequested = true
 	}
 	return copies

@@ -153,7 +153,7 @@ func (r *Replica) replayPayloads(t *task.Task, isLogStale bool) {
 	r.image.Replay(t, r.log, r.KeepReplayConflicts, payload.Withholding{
 		RebootPosition: r.state.RebootPosition, StaleTablePosition: r.state.StaleTablePosition,
 		LacksValidSum: r.lacksValidSum,
-		RejectBlocks:  func(blocks rangeset.Range) { r.state.Sets.Add(blockset.Rejected, blocks) },
+		RejectBlocks:  r.state.RejectBlocks,
 	})
 	hasGap := r.loaded.loss != nil && !r.loaded.hasUnusableState
 	if isLogStale && !hasGap {

@@ -158,6 +158,7 @@ func New(options *Options, scheduler *task.Scheduler, random *rand.Rand, volumeI
 		Scheduler: scheduler, Random: random, GroupLog: options.GroupLog, Pool: &options.payloadPool, Logger: options.Logger,
 		Path: paths.Image, Stall: &r.Stall, WriteAndSync: r.writeAndSync,
 		Evidence: &options.LogEvidence, GetTable: func() *checksum.Table { return r.state.Table }, StoreState: r.storeReplayState,
+		MayHaveLegacySum: func(index int64) bool { return r.state.LegacySums.Contains(index) },
 	})
 	r.syncer.initialize(r)
 	return r

@@ -14,6 +14,8 @@ func TestLastAttemptKeepsLegacyProofOfUnreadableCopy(t *testing.T) {
 	rejected := recovery.Copy{Actual: 1, LegacySum: 2, Stored: legacySum, MayHaveLegacySums: true, Sets: blockset.Rejected | blockset.Dirty}
 	written := rejected
 	written.Sets = blockset.Dirty
+	rejectedAfterWrite := rejected
+	rejectedAfterWrite.HasRejectedWrite = true
 	unreadable := recovery.Copy{IsUnreadable: true, Stored: legacySum, MayHaveLegacySums: true}
 	restored := unreadable
 	restored.Sets = blockset.Restored
@@ -21,9 +23,10 @@ func TestLastAttemptKeepsLegacyProofOfUnreadableCopy(t *testing.T) {
 		listed, excluded recovery.Copy
 		isRejected       bool
 	}{
-		"no write was missed":         {rejected, unreadable, false},
-		"the sole node has written":   {written, unreadable, true},
-		"the excluded node is a copy": {rejected, restored, true},
+		"no write was missed":          {rejected, unreadable, false},
+		"the sole node has written":    {written, unreadable, true},
+		"a rejection followed a write": {rejectedAfterWrite, unreadable, true},
+		"the excluded node is a copy":  {rejected, restored, true},
 	} {
 		b := recovery.Block{IsLastAttempt: true, Sides: [2]recovery.Evidence{
 			{Copy: test.listed, VolumeEvidence: recovery.VolumeEvidence{IsListed: true}}, {Copy: test.excluded},

@@ -3,6 +3,7 @@ package statefile
 import (
 	"errors"
 
+	"twindisk/internal/blockset"
 	"twindisk/internal/logstate"
 	"twindisk/internal/rangeset"
 )
@@ -18,16 +19,25 @@ func (s *Snapshot) markLegacySums() {
 	blocks.Add(rangeset.Range{Count: s.BlockCount}.Intersect(logstate.MaxBlocks))
 	s.LegacySums, s.ChangeToken = encodeOptionalSet(&blocks), ""
 	s.MayHaveUnlistedWrites = true
+	var sets blockset.Tracker
+	if sets.Decode(s.Sets) == nil { // The replica reports the error when it loads the sets.
+		// Those formats do not store whether a write has preceded a rejection.
+		rejectedWrites := sets.Collect(blockset.Rejected)
+		rejectedWrites.RetainSet(sets.Collect(blockset.Dirty))
+		s.RejectedWrites = encodeOptionalSet(rejectedWrites)
+	}
 }
 
-// CaptureLegacySums copies the sets LegacySums and UnconfirmedSums from state.
+// CaptureLegacySums copies the sets LegacySums, UnconfirmedSums and RejectedWrites from state.
 func (s *Snapshot) CaptureLegacySums(state *logstate.State) {
 	s.LegacySums, s.UnconfirmedSums = encodeOptionalSet(&state.LegacySums), encodeOptionalSet(&state.UnconfirmedSums)
+	s.RejectedWrites = encodeOptionalSet(&state.RejectedWrites)
 }
 
 // LoadLegacySums is the inverse of CaptureLegacySums.
 func (s *Snapshot) LoadLegacySums(state *logstate.State) error {
-	return errors.Join(decodeOptionalSet(s.LegacySums, &state.LegacySums), decodeOptionalSet(s.UnconfirmedSums, &state.UnconfirmedSums))
+	return errors.Join(decodeOptionalSet(s.LegacySums, &state.LegacySums), decodeOptionalSet(s.UnconfirmedSums, &state.UnconfirmedSums),
+		decodeOptionalSet(s.RejectedWrites, &state.RejectedWrites))
 }
 
 func encodeOptionalSet(set *rangeset.Set) []byte {

@@ -60,6 +60,8 @@ type Snapshot struct {
 	// LegacySums and UnconfirmedSums encode the sets of logstate.State, unless those are empty.
 	LegacySums      []byte `json:"legacy_sums,omitempty"`
 	UnconfirmedSums []byte `json:"unconfirmed_sums,omitempty"`
+	// RejectedWrites encodes logstate.State.RejectedWrites, unless that is empty.
+	RejectedWrites []byte `json:"rejected_writes,omitempty"`
 	// Uninitialized encodes logstate.State.Uninitialized, unless that is empty.
 	Uninitialized []byte `json:"uninitialized,omitempty"`
 

@@ -23,7 +23,8 @@ func AppendCopies(payload []byte, copies []recovery.Copy) []byte {
 	for _, found := range copies {
 		payload = AppendSums(append(payload, found.Digest[:]...), []checksum.Sum{found.Actual, found.Stored, found.LegacySum, found.UnconfirmedSum})
 		flags := encodeBool(found.IsUnreadable) | encodeBool(found.HasUnreadableSum)<<1 |
-			encodeBool(found.MayHaveLegacySums)<<2 | encodeBool(found.IsStoredLegacy)<<3 | encodeBool(found.HasUnconfirmedSum)<<4 | encodeBool(found.IsUninitialized)<<5
+			encodeBool(found.MayHaveLegacySums)<<2 | encodeBool(found.IsStoredLegacy)<<3 | encodeBool(found.HasUnconfirmedSum)<<4 | encodeBool(found.IsUninitialized)<<5 |
+			encodeBool(found.HasRejectedWrite)<<6
 		payload = binary.LittleEndian.AppendUint16(append(payload, flags, byte(found.Sets)), uint16(len(found.Versions)))
 		for _, version := range found.Versions {
 			payload = binary.LittleEndian.AppendUint64(payload, uint64(version.Position))
@@ -43,6 +44,7 @@ func DecodeCopies(copies []recovery.Copy, payload []byte, count int64) ([]recove
 			LegacySum: decodeSum(payload[24:]), UnconfirmedSum: decodeSum(payload[28:]), Sets: blockset.Kinds(payload[33]),
 			IsUnreadable: flags&1 != 0, HasUnreadableSum: flags&2 != 0,
 			MayHaveLegacySums: flags&4 != 0, IsStoredLegacy: flags&8 != 0, HasUnconfirmedSum: flags&16 != 0, IsUninitialized: flags&32 != 0,
+			HasRejectedWrite: flags&64 != 0,
 		}
 		end := copySize + versionSize*int(binary.LittleEndian.Uint16(payload[34:]))
 		if len(payload) < end {
