@@ -48,6 +48,8 @@ type record struct {
 	ExtraConnections map[int]int `json:"extra_connections,omitempty"`
 	// Fenced lists the Writers of earlier generations.
 	Fenced []Process `json:"fenced"`
+	// DetachedOwner is nil, or the one of Fenced that may attach again until a tool writes.
+	DetachedOwner *detachedOwner `json:"detached_owner,omitempty"`
 	// FencedVhost lists the vhost-user owners of earlier generations that could otherwise reconnect as a new VM.
 	FencedVhost []Process        `json:"fenced_vhost,omitempty"`
 	Forwarded   forwardedWriters `json:"forwarded,omitzero"`
@@ -83,6 +85,7 @@ type owner struct {
 // fenceClients marks the clients of Generation as stale.
 func (r *record) fenceClients() {
 	r.Fenced, r.Writers, r.ExtraConnections = append(r.Fenced, r.Writers...), nil, nil
+	r.DetachedOwner = nil
 	// A stamp tells the reconnection of another program from a new VM in the same process. A hypervisor is one VM.
 	if last := r.Owner; last != nil && !last.UsesNBD && !last.HasDetached && !r.IsStarting && (last.LacksStamp || last.IsHypervisor) {
 		r.FencedVhost = append(r.FencedVhost, last.Process)

@@ -2,7 +2,7 @@
 //
 // A volume is granted either to one VM, its owner, or to all other NBD clients together.
 // Each grant is a Generation. A client of an earlier generation may have cached data
-// that has since been overwritten, so it never writes again.
+// that has since been overwritten, so it never writes again. The only exception is a detachedOwner.
 package attachment
 
 import (
@@ -143,6 +143,10 @@ func Open(options Options) *Registry {
 func (r *Registry) resumeRecord() {
 	options := r.options
 	r.importOwner()
+	if r.writeCountRegion == nil && r.record.DetachedOwner != nil { // The next daemon would not see this one's writes.
+		r.record.DetachedOwner = nil
+		r.storeOrWarn()
+	}
 	if r.record.PairID != options.PairID || r.record.VolumeID != options.VolumeID || r.record.Generation.Term != options.Term {
 		if previous := r.record.Owner; previous != nil && previous.IsHypervisor && !previous.HasDetached {
 			r.staleOwner = previous.Process
@@ -315,8 +319,15 @@ func (r *Registry) isOwner(client Client, usesNBD bool) bool {
 }
 
 func (r *Registry) findOwnerSession() *session {
+	if r.record.Owner == nil {
+		return nil
+	}
+	return r.findGrantedSession()
+}
+
+func (r *Registry) findGrantedSession() *session {
 	for s := range r.sessions {
-		if r.record.Owner != nil && s.isGranted.Load() {
+		if s.isGranted.Load() {
 			return s
 		}
 	}

@@ -135,11 +135,14 @@ func (r *Registry) QueryNBD(client Client) (isWritable bool, err error) {
 
 func (r *Registry) checkNBDClient(client Client) (isWritable bool, err error) {
 	r.retryLoad()
+	r.waitForTools(client)
 	r.waitForEndingOwner()
 	switch err := r.checkClient(client); {
 	case err != nil:
 		return false, err
-	case slices.Contains(r.record.Fenced, client.Process):
+	case r.mayReattach(client) && r.findGrantedSession() != nil:
+		return false, fmt.Errorf("process %d: %w", client.PID, errToolIsConnected)
+	case slices.Contains(r.record.Fenced, client.Process) && !r.mayReattach(client):
 		return false, fmt.Errorf("process %d: %w", client.PID, ErrFenced)
 	case client.IsVM() && client.PID == 0:
 		return false, errors.New("the client is outside the daemon's PID namespace, so it could not be fenced after a failover")
@@ -150,12 +153,17 @@ func (r *Registry) checkNBDClient(client Client) (isWritable bool, err error) {
 // waitForEndingOwner lets a client follow a VM that has just closed its socket. It releases the mutex while it waits.
 func (r *Registry) waitForEndingOwner() {
 	if s := r.findOwnerSession(); s != nil && s.isEnding != nil && s.isEnding() {
-		r.mutex.Unlock()
-		defer r.mutex.Lock()
-		select {
-		case <-s.closed:
-		case <-time.After(drainTimeout):
-		}
+		r.waitForClose(s, drainTimeout)
+	}
+}
+
+// waitForClose releases the mutex until s is closed, or for timeout.
+func (r *Registry) waitForClose(s *session, timeout time.Duration) {
+	r.mutex.Unlock()
+	defer r.mutex.Lock()
+	select {
+	case <-s.closed:
+	case <-time.After(timeout):
 	}
 }
 
@@ -166,11 +174,15 @@ func (r *Registry) grantNBD(client Client) error {
 			current.HasDetached, current.AttachTime = false, time.Now().UnixNano()
 		}
 	case client.IsVM():
+		detached, isReattaching := r.record.DetachedOwner, r.mayReattach(client)
 		r.recordNewVM(client)
 		r.nbdVM, r.nbdVMWriteCount = client.Process, r.writeCount.Load()
 		r.beginNextGeneration(&owner{Process: client.Process, UsesNBD: true, IsHypervisor: client.IsHypervisor, AttachTime: time.Now().UnixNano()})
+		if isReattaching {
+			r.record.unfenceOwner(detached)
+		}
 	case r.record.Owner != nil:
-		r.beginNextGeneration(nil)
+		r.beginToolGeneration()
 	}
 	if client.IsForwarded {
 		r.record.Forwarded.OpenCount++
