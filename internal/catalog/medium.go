@@ -56,6 +56,9 @@ func (c *Catalog) confirmMedium(t *task.Task, k imageCheck, volume *openedVolume
 		isExempt = false
 		confirmImage(imagecheck.RestoredFile)
 	}
+	if isExempt {
+		volume.MarkPossibleClone() // Another file may share the blocks that match, and the rest is not saved.
+	}
 	if err == nil || isExempt {
 		return nil
 	}
