@@ -8,6 +8,6 @@
 
 **Fix.** The record counts each process's connections, and keeps it until each has ended by request. A connection that the store has kept counts once.
 
-**Cost.** A reconnection looks like a second disk. So a QEMU that has reconnected and then unplugged the disk cannot plug it again once another client has had the volume.
+**Cost.** A reconnection looks like a second disk. So a QEMU that has reconnected and then unplugged the disk cannot plug it again once another VM has had the volume, or a tool [has written](bug-S168-reader-fences-unplugged-disk.md).
 
 **Test.** `TestClosingAnotherConnectionDoesNotEndTheFencing`.
