@@ -23,7 +23,8 @@ It costs three syncs at a volume's first forwarded connection, and one after its
 **Replaced or restored disks.** That file was lost with the disk. Now both nodes also store, for each node, a count that is odd while the file must exist. The larger count wins when they connect, which precedes any resync.
 A writable forwarded connection waits up to 1 s for the peer and one more file. `TestQEMUBehindAProxyIsFencedAfterTheLossOfItsNodesDisk` shows it, and that a client which has exited leaves no token.
 
-**Left.** A restore of both nodes, or a forced promotion of the restored one, loses the count. Each node fences only its own clients, so a proxy that leads to the other node is not covered:
+**Left.** A restore of both nodes, or a forced promotion of the restored one, loses the count. The expected failure `K14-stale-vm-outlives-restore.py` shows both: the stale VM overwrites a later client's flushed block.
+Each node fences only its own clients, so a proxy that leads to the other node is not covered:
 a token there would fail the writes of each VM that a failover starts behind a proxy, which sends the same messages as the stale one.
 The marker's I/O first [blocked the node on a hung disk](bug-S132-marker-file-blocks-node.md). That is fixed. [A hidden proxy](bug-L153-hidden-proxy-is-not-fenced.md) is not covered either.
 A program other than a hypervisor that takes an in-flight region and discards it sends the same messages as `twindisk-guest` does for a new VM in the same process.

@@ -1,6 +1,6 @@
 # L207: partial import overwrites finished one
 
-**Found by** a model that tested the operator's tools, by reading. **State:** fixed.
+**Found by** a model that tested the operator's tools, by reading. **State:** fixed, but for imports of 0.3.0.
 
 **How it showed.** A secondary was excluded during an import, which the primary finished. After the secondary's forced promotion, `rejoin` overwrote the finished volume with the partial one. None of 100 flushed blocks remained in an image or a quarantine.
 
@@ -14,4 +14,6 @@
 
 **Tests.** `TestImportThatOnlyPeerHasFinishedReturns`, `TestStaleCatalogDoesNotReopenFinishedImport`, `TestImportThatOnlyPeerHasFinishedReturnsToPromotedNode`.
 
-**What remains,** by reading. An import that 0.3.0 has finished has no stage. If the node's catalog is stale at its first start of 0.4.0, and it is then promoted, the peer's copy replaces it. The fix introduced that case.
+**What remains.** An import that 0.3.0 has finished has no stage. If the node's catalog is stale at its first start of 0.4.0, and it is then promoted, the peer's copy replaces it. The fix introduced that case.
+The expected failure `L207-stale-catalog-reopens-import-of-0.3.0.py` shows it: all 100 blocks that the node had flushed alone return to the imported content. The only report is the `forced-promotion` of the whole volume.
+Both copies of the catalog must be stale. A first version of the script restored only one, and lost nothing.

@@ -1,6 +1,6 @@
 # L223: a sole node's acknowledged write stays unreadable beside its intact copy
 
-**Found by** a model that tested the fixes of the recovery. **State:** fixed. 0.3.0 has it too.
+**Found by** a model that tested the fixes of the recovery. **State:** fixed, but for the cases under "What remains". 0.3.0 has it too.
 
 **How it shows.** A sole node acknowledges an unflushed write of 128 KiB, and loses power before its log has the result. One block has a read error during the resync. The node then dies, and its peer takes over.
 It returns with the block readable and intact, but reads fail and verify says `no-good-copy`. Nothing is overwritten, and no old data is served.
@@ -15,6 +15,7 @@ The block is then decided as if no failover had happened: the write, the version
 **Rejected.** Requiring the write's checksum in the peer's table: the image may lack an unacknowledged write, and the version before it would then be refused.
 
 **What remains.** The log does not count if its node has no checksum of the block in its table, or if the write was recorded by 0.3.0. Reads then fail as before.
+The expected failure `L223-write-of-0.3.0-stays-unreadable.py` shows the second case. The first is known only by reading.
 The simulator's oracle does not excuse the survivor's failed reads and its `no-good-copy` report in these histories, before or after the fix. So the histories do not read there, and those with two missed writes are cases of `Decide` only.
 
 **Tests.** The last five histories of `TestBlockHistories` fail without the fix. `TestDecideOnFallbacks` has seven new cases.

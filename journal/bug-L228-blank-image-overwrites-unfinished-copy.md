@@ -17,5 +17,6 @@ brings back [L130](bug-L130-half-copied-volume-returns-as-mixture.md) for a peer
 
 **What remains.** An image with data but no usable metadata may be the current one, which is newer than the copied blocks, or a backup, which is older. Without its log, nothing orders the two.
 It is still taken whole and reported as `accepted-loss`, and the quarantine keeps what fits of the copied blocks.
+The expected failure `L228-old-image-overwrites-unfinished-copy.py` shows that on the real programs: the promoted node serves the backup's version. Its control keeps the current image.
 
 **Tests.** `TestOutdatedPeerOverwritesNoUnfinishedFirstCopy`. `TestImageWithoutMetadataCompletesUnfinishedFirstCopy` is the opposite case.

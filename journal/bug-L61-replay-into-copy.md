@@ -14,5 +14,6 @@ Any later check of such a block writes it, if the table still requires it and th
 **Cost.** The state file grows by those blocks until the peer has them.
 
 **What remains.** A copy with the original's identity, such as a block-level clone that replaces it, is not noticed. Its reads fail on the original, as before.
+The expected failure `L61-replay-into-block-level-clone.py` shows that. It stands in for the clone by restoring the image's content in place.
 
 **Test.** `TestWritesThatWereReplayedIntoCopyReachOriginal`, which replaces a test that expected the failed reads.

@@ -12,5 +12,4 @@
 
 **Test.** `TestFailedSwitchoverRestartsEachVMOfASharedVolume` lets the VMs exit one at a time after `on_demote` has failed. Before the fix the reader stayed off in both orders.
 
-**Left.** The test's first version also showed the opposite, with and without the fix: a failed switchover starts a reader that had powered off before, since only an owner's power-off is recorded.
-Recording it was not tried. A reader never writes, so its power-off looks like a QEMU that fails at start-up.
+**Left.** The test's first version also showed the opposite, with and without the fix: [O114](bug-O114-failed-switchover-starts-powered-off-reader.md).

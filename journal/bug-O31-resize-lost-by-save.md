@@ -1,6 +1,6 @@
 # O31: resize lost by save
 
-**Found by** a model that tested the clients. **State:** fixed.
+**Found by** a model that tested the clients. **State:** fixed, but for the cases under "Left".
 
 **How it showed.** A resize of a paused VM's volume was lost by a save and a restore.
 
@@ -16,3 +16,5 @@
 **Rejected.** A made-up capacity would force the notification, but the guest could act on it. The [marker in the used ring](bug-L151-stale-save-matches-later-stop.md) has only 16 bits, too few for a size.
 
 **Left.** A save that precedes the volume's latest 64 stops, or the upgrade, has no recorded capacity.
+A save also gets the wrong capacity if the same guest has booted since, has written nothing, and has stopped after as many requests: both stops then have the same positions and marker, and the later one decides.
+That case was found when the control of the first one failed. The expected failure `O31-old-save-misses-resize.py` shows all three.
