@@ -20,6 +20,6 @@ The first version of this missed a log that is repaired and still unusable, as a
 That costs redundancy after a true restore of a data directory without a reboot: in a volume of 320 MiB that was wholly rewritten since the backup, the repair stopped at the quarantine's 256 MiB. The pair was `in-sync` with open reports.
 
 **What remains.** As in L56, a block that a guest writes after the node has stopped replaces that file's block without waiting. With 400 MiB of such writes while the node was away, 145 MiB of the file were not kept.
-A backup whose blocks have all been rewritten, but for a few, has the same evidence, and must catch up. Only a refusal at the start would keep both, and that was [S147](bug-S147-restored-rewritten-volume-is-refused.md).
+A backup whose blocks have all been rewritten, but for a few, has the same evidence, and must catch up. Refusing such a file at the start was [S147](bug-S147-restored-rewritten-volume-is-refused.md). Letting missed writes wait for the quarantine was not tried.
 
 **Tests.** `TestUnrelatedFileBesideCopiedMetadataIsRefused`, `TestUnrelatedFileBesideUnusableCopiedMetadataIsRefused`, `TestLargeUnrelatedFileBesideRepairedLogIsRefused`, `TestRelatedFileBesideRestoredMetadataWaitsForQuarantine`.
