@@ -14,8 +14,16 @@ type clientHistories map[uint64]clienthistory.Volume
 // exchangeHistoriesProcedure returns the merged histories of the volumes in its request.
 var exchangeHistoriesProcedure = peer.Procedure[clientHistories, clientHistories]{Name: "clients.exchange", IsLarge: true}
 
+// getClientHistory returns nil for a Pair without a Frontend, as in CompleteImages.
+func (p *Pair) getClientHistory() *clienthistory.Store {
+	if p.options.Frontend == nil {
+		return nil
+	}
+	return p.options.Frontend.GetClientHistory()
+}
+
 func (p *Pair) registerClientHistory() {
-	history := p.options.Frontend.GetClientHistory()
+	history := p.getClientHistory()
 	if history == nil {
 		return
 	}
@@ -31,8 +39,8 @@ func (p *Pair) mergeClientHistories(received clientHistories) clientHistories {
 	merged := clientHistories{}
 	for id, volume := range received {
 		if p.catalog.HasVolume(id) {
-			p.options.Frontend.GetClientHistory().MergeVolume(id, volume)
-			merged[id] = p.options.Frontend.GetClientHistory().GetVolume(id)
+			p.getClientHistory().MergeVolume(id, volume)
+			merged[id] = p.getClientHistory().GetVolume(id)
 		}
 	}
 	return merged
@@ -40,12 +48,12 @@ func (p *Pair) mergeClientHistories(received clientHistories) clientHistories {
 
 // exchangeClientHistories makes the nodes' histories of the volumes with ids equal.
 func (p *Pair) exchangeClientHistories(t *task.Task, s *session, ids []uint64) error {
-	if p.options.Frontend.GetClientHistory() == nil {
+	if p.getClientHistory() == nil {
 		return nil
 	}
 	own := clientHistories{}
 	for _, id := range ids {
-		own[id] = p.options.Frontend.GetClientHistory().GetVolume(id)
+		own[id] = p.getClientHistory().GetVolume(id)
 	}
 	received, err := exchangeHistoriesProcedure.Call(t, s.Connection, own)
 	p.mergeClientHistories(received)
@@ -69,14 +77,14 @@ func (p *Pair) sendClientHistory(id uint64) <-chan struct{} {
 // sendChangedHistories starts to send this node's changes. Those that fail are part of the next session's exchange.
 func (p *Pair) sendChangedHistories() {
 	s := p.session
-	if p.options.Frontend.GetClientHistory() == nil || s == nil || !s.IsReady() || s.isSendingHistories {
+	if p.getClientHistory() == nil || s == nil || !s.IsReady() || s.isSendingHistories {
 		return
 	}
 	s.isSendingHistories = true
 	p.Go(func(t *task.Task) {
 		defer func() { s.isSendingHistories = false }()
 		for s.Err() == nil {
-			if ids := p.options.Frontend.GetClientHistory().TakeUnsentIDs(); len(ids) == 0 || p.exchangeClientHistories(t, s, ids) != nil {
+			if ids := p.getClientHistory().TakeUnsentIDs(); len(ids) == 0 || p.exchangeClientHistories(t, s, ids) != nil {
 				return
 			}
 		}
