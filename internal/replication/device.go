@@ -68,7 +68,8 @@ func (v *Volume) prepareOperation(request *block.Request) *operation {
 			op.header.Flags |= wire.KeepAllocated
 		}
 	}
-	if request.FUA {
+	// A write must not resolve a report unless it outlasts a power loss too.
+	if op.rewrittenBlocks = v.findRewrittenBlocks(request); request.FUA || op.rewrittenBlocks.Count > 0 {
 		op.header.Flags |= wire.FUA
 	}
 	return op
@@ -208,14 +209,12 @@ func (v *Volume) completePart(op *operation, err error) {
 	if op.request.Op == block.OpRead || op.request.Op == block.OpWrite {
 		v.shared.GuestLatency.Record(v.Now() - op.startedAt)
 	}
-	if op.err == nil {
-		if blocks := v.findRewrittenBlocks(op.request); blocks.Count > 0 {
-			v.Go(func(t *task.Task) {
-				v.shared.ResolveUndecidedReports(t, v.name, blocks)
-				v.acknowledgeRequest(op)
-			})
-			return
-		}
+	if op.err == nil && op.rewrittenBlocks.Count > 0 {
+		v.Go(func(t *task.Task) {
+			v.shared.ResolveUndecidedReports(t, v.name, op.rewrittenBlocks)
+			v.acknowledgeRequest(op)
+		})
+		return
 	}
 	v.acknowledgeRequest(op)
 }

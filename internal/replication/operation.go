@@ -62,6 +62,8 @@ type operationState struct {
 	lossCount uint64
 	// wasRecorded means that an attempt has reached the log, so either disk may hold the write.
 	wasRecorded bool
+	// rewrittenBlocks is the result of findRewrittenBlocks when the request was admitted.
+	rewrittenBlocks rangeset.Range
 }
 
 func (v *Volume) newOperation() *operation {

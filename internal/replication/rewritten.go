@@ -5,7 +5,7 @@ import (
 	"twindisk/internal/rangeset"
 )
 
-// findRewrittenBlocks returns the whole blocks of a successful request, if it has changed a range with a report of divergence.Undecided, and otherwise none.
+// findRewrittenBlocks returns the whole blocks of a request, if it changes a range with a report of divergence.Undecided, and otherwise none.
 func (v *Volume) findRewrittenBlocks(request *block.Request) rangeset.Range {
 	if request.Op != block.OpWrite && request.Op != block.OpZero {
 		return rangeset.Range{}

@@ -1,0 +1,27 @@
+package upgrade
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/block"
+	"twindisk/test/pairtest"
+)
+
+func TestWriteThatResolvesUndecidedReportOutlastsOutage(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			p, _ := startWithUndecidedBlock(t)
+			disk, expected := p.OpenDisk(p.AwaitInSync(), "vm00"), pairtest.GenerateData(1, block.Size)
+			defer disk.Close()
+			require.NoError(t, disk.Write(t.Context(), collidingBlock*block.Size, expected))
+			p.KillNodes(pairtest.Nodes...)
+			p.LosePower(seed, pairtest.Nodes...)
+			for _, node := range pairtest.Nodes {
+				require.Equal(t, expected, p.ReadImage(p.GetImagePath(node, "vm00"), collidingBlock*block.Size, block.Size), "node %s", node)
+			}
+		})
+	}
+}
