@@ -12,4 +12,7 @@
 
 **Test.** `TestRejoinWaitsUntilSupersededImageIsRenamed`, `TestRejoinKeepsImageBehindAnotherPath` and `TestRejoinRenamesNamedImageAtDefaultPath`.
 
-**Other attempts, and what remains.** A stored list of kept identities was considered and dropped: it would refuse the rejoin where a vacated path lets it finish. By reading, two devices that overlap, such as a disk and its partition, are not recognized as one image. Nor is a named image at the default path of a volume with another name.
+**Other attempts, and what remains.** A stored list of kept identities was considered and dropped: it would refuse the rejoin where a vacated path lets it finish. Two devices that overlap, such as a disk and its partition, are not recognized as one image.
+The expected failure `L97-rejoin-overwrites-overlapping-image.py` shows that with two loop devices of one file: all 1,024 flushed blocks are lost. If the two volumes have different names, the overwrite races with the copy to the promoted node, and 6 of 7 runs lost blocks.
+
+A named image at the default path of a volume with another name was suspected too, but that did not reproduce: in one trial the rejoin waited, and `status` said that the path is in use.
