@@ -105,6 +105,7 @@ func New(config Config, state State, volatile VolatileState, now time.Duration) 
 		m.state.Checkpoint, m.state.ProposedTerm = max(state.Checkpoint, volatile.Checkpoint), max(state.ProposedTerm, volatile.HighestTerm)
 	}
 	if isRolledBack {
+		m.markRolledBack()
 		m.state.ForgottenTerm = max(state.ForgottenTerm, volatile.HighestTerm)
 		m.ReportPossibleRestore()
 	}
@@ -295,7 +296,7 @@ func (m *Machine) ForcePromotion(isIntact bool, now time.Duration) {
 	m.Adopt(record, now)
 	m.state.Defect, m.state.PeerCheckpoint, m.state.ForgottenTerm, m.requiresResync = NoDefect, Checkpoint{}, 0, false
 	m.state.IsContested, m.state.HasUnexaminedImages, m.promotion = false, false, promotionView{watchedSince: now, isEffective: true}
-	m.state.HasPromotionLapsed, m.state.OverriddenLease = false, m.witness.Lease.Checkpoint
+	m.state.IsRolledBack, m.state.HasPromotionLapsed, m.state.OverriddenLease = false, false, m.witness.Lease.Checkpoint
 	m.ExtendPromotion(now)
 	m.recordPromotion(isRepetition, now)
 	if !faultpoint.IsActive("forced-disk-stays-outdated") {

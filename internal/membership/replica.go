@@ -63,6 +63,12 @@ func (m *Machine) MarkOutdated() {
 	m.session = nil
 }
 
+// markRolledBack marks the disk as outdated because any of its metadata may be older than its images.
+func (m *Machine) markRolledBack() {
+	m.MarkOutdated()
+	m.state.IsRolledBack = true
+}
+
 // SetOutdatedAfterRestart reports whether the next process will lack data that this one holds.
 func (m *Machine) SetOutdatedAfterRestart(isOutdated bool) {
 	m.state.IsOutdatedAfterRestart = isOutdated
@@ -78,7 +84,7 @@ func (m *Machine) detectRollback(known Checkpoint) {
 
 // markStateLost marks the disk as outdated because this node has had a later State, of unknown content.
 func (m *Machine) markStateLost() {
-	m.MarkOutdated()
+	m.markRolledBack()
 	m.state.ForgottenTerm = unknownTerm
 }
 
@@ -90,7 +96,7 @@ func (m *Machine) ReportLogRollback() {
 	switch {
 	case m.state.Record.IsForced && m.IsPrimary():
 	case m.state.Record.Degraded && m.IsPrimary():
-		m.MarkOutdated() // The writes that it serves alone would raise the position before a merge compares it.
+		m.markRolledBack() // The writes that it serves alone would raise the position before a merge compares it.
 	default:
 		m.ReportPossibleRestore()
 	}
@@ -126,6 +132,8 @@ func (m *Machine) RequireResync() {
 // its disk was rolled back, each volume durably awaits a full comparison by now.
 func (m *Machine) BecomeTarget() {
 	m.state.ForgottenTerm, m.state.HasUnexaminedImages = 0, false
+	// At a rejoin, only the returning volumes record the rollback.
+	m.state.IsRolledBack = m.state.IsRolledBack && (m.state.Defect == Diverged || m.state.Record.IsForced)
 	if m.state.Defect != Diverged && !faultpoint.IsActive("skip-inconsistent-mark") {
 		m.RevokeUpToDate()
 		if m.state.Defect != NoDefect || !m.isBeingReadmitted() {

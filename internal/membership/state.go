@@ -78,6 +78,9 @@ type State struct {
 	Proposers [proposerCount]Instance `json:"proposers,omitzero"`
 	// Defect is NoDefect, Inconsistent, Diverged, or Outdated if the disk lacks writes that it once held durably.
 	Defect ReplicaState `json:"defect,omitzero"`
+	// IsRolledBack means that the store is an earlier state of itself, which Diverged hides in Defect, and which
+	// the volumes may not record yet. It lasts until a promotion, the start of an ordinary resync, or the end of a rejoin.
+	IsRolledBack bool `json:"is_rolled_back,omitzero"`
 	// IsContested means that a forced promotion has stopped this node after it had served alone. It lasts until a resync or a promotion.
 	IsContested bool `json:"is_contested,omitzero"`
 	// HasUnexaminedImages means that the node's first record was its peer's forced promotion, and that it had no catalog. Only
@@ -101,6 +104,14 @@ type State struct {
 	// StandaloneBootID is the boot in which a node of format 1 served alone. It is stored only from the migration of the
 	// superblock until the VolatileState has its effect, so that an interrupted upgrade keeps it.
 	StandaloneBootID string `json:"standalone_boot,omitzero"`
+}
+
+// MayBeRolledBack reports that a promotion must not trust the checksums and the logged writes of the volumes.
+func (s *State) MayBeRolledBack() bool { return s.IsRolledBack || s.Defect == Outdated }
+
+// MigrateRollback derives IsRolledBack for a State of node from before format 4. After a forced promotion, Outdated may stem from a rejoin.
+func (s *State) MigrateRollback(node Node) {
+	s.IsRolledBack = s.Defect == Outdated && (!s.Record.IsForced || s.Record.Primary == node)
 }
 
 // getHighestTerm returns the highest term that this node has seen or proposed.

@@ -5,6 +5,7 @@ package metadata
 import (
 	"slices"
 
+	"twindisk/internal/envelope"
 	"twindisk/internal/membership"
 )
 
@@ -40,6 +41,9 @@ func (r CatalogReference) Equal(other CatalogReference) bool {
 	return r.StoreID == other.StoreID && r.MinGeneration == other.MinGeneration && slices.Equal(r.Tombstones, other.Tombstones)
 }
 
+// rollbackFlagFormat is the first format that stores membership.State.IsRolledBack.
+const rollbackFlagFormat = 4
+
 func decodeSuperblock(content []byte) (Superblock, error) {
 	var stored struct {
 		Superblock
@@ -49,6 +53,9 @@ func decodeSuperblock(content []byte) (Superblock, error) {
 	err := decodeJSON(superblockMagic, content, &stored)
 	for _, id := range stored.DeletedIDs {
 		stored.Catalog.Tombstones = append(stored.Catalog.Tombstones, migrateTombstone(id))
+	}
+	if _, version, _ := envelope.Decode(superblockMagic, content); err == nil && version < rollbackFlagFormat {
+		stored.Membership.MigrateRollback(stored.Node)
 	}
 	return stored.Superblock, err
 }

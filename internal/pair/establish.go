@@ -160,23 +160,27 @@ func (p *Pair) collectSummaries(t *task.Task, s *session, volumes []*volume, ste
 func (p *Pair) beginMerges(t *task.Task, s *session, volumes []*volume, other summaries) (summaries, error) {
 	p.startPositions = nil
 	state := p.machine.GetState()
-	isReturning := map[*volume]bool{} // A volume's loop must not read its entry.
+	entries := map[*volume]catalog.Entry{} // A volume's loop must not read its entry.
 	for _, v := range volumes {
-		isReturning[v] = other[v.entry.ID].IsOutdated
+		entries[v] = v.entry
 	}
 	own, err := p.collectSummaries(t, s, volumes, func(t *task.Task, v *volume) (_ replica.Summary, err error) {
 		switch {
 		case state.Defect != membership.Outdated || faultpoint.IsActive("rolled-back-disk-keeps-volumes"):
 		case state.Record.IsForced:
-			if isReturning[v] && !v.Replica.GetHealth().IsRestored {
+			summary := other[entries[v].ID]
+			if summary.IsOutdated && !v.Replica.GetHealth().IsRestored && !state.IsRolledBack {
 				// The promoted node takes this volume from here, so none of its writes is discarded.
 				v.Replica.ConfirmLog()
 				_ = v.Replica.CompleteImage(t) // BeginMerge tries again.
 			} else if state.Record.Primary != p.options.Self {
 				v.Replica.PreferImageAtRejoin(t)
 			}
+			if state.IsRolledBack && summary.IsOutdated {
+				err = p.recordRollback(t, v, entries[v], &summary)
+			}
 			// Its checksums stay valid for a volume that the promoted node has never had. An incomplete copy stays one, so it is no source.
-			if !v.Replica.IsIncomplete() {
+			if err == nil && !v.Replica.IsIncomplete() {
 				err = v.Replica.MarkAll(t, blockset.Restored)
 			}
 		default:
@@ -191,6 +195,9 @@ func (p *Pair) beginMerges(t *task.Task, s *session, volumes []*volume, other su
 		return nil, err
 	}
 	return own, s.Run(t, func(t *task.Task) error {
+		if state.IsRolledBack && state.Record.IsForced {
+			p.reporter.AwaitStored(t) // After BecomeTarget, no process would repeat the reports of recordRollback.
+		}
 		if !s.plan.IsAuthority[p.options.Self] && !s.IsReady() {
 			p.machine.BecomeTarget()
 		}

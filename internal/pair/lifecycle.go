@@ -242,7 +242,7 @@ func (p *Pair) handleStored(superblock metadata.Superblock) {
 		p.reportLostData("has found an earlier state of its data")
 		p.logger.Error("this node's disk is outdated, so every block will be compared with the peer's", "checkpoint", previous.Checkpoint, "expected_checkpoint", current.Checkpoint)
 	}
-	if current.Defect == membership.Diverged && previous.Defect != membership.Diverged {
+	if current.Defect == membership.Diverged && (previous.Defect != membership.Diverged || current.IsRolledBack && !previous.IsRolledBack) {
 		p.reportDivergedWrites()
 	}
 }
@@ -254,9 +254,10 @@ func isDiskReplaced(state membership.State, node membership.Node) bool {
 
 // reportDivergedWrites reports the blocks that the primary may lack.
 func (p *Pair) reportDivergedWrites() {
-	isPeerIntact := p.machine.IsForcedPeerIntact()
+	// Metadata that was rolled back lists neither the later writes nor the peer's later checkpoints.
+	areDifferencesKnown := p.machine.IsForcedPeerIntact() && !p.machine.GetState().IsRolledBack
 	for _, v := range p.volumes {
-		v.Post(func() { v.ReportForcedPromotion(isPeerIntact) })
+		v.Post(func() { v.ReportForcedPromotion(areDifferencesKnown) })
 	}
 }
 

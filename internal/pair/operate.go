@@ -178,7 +178,8 @@ func (p *Pair) acceptContent(t *task.Task, isServing bool) (isIntact bool, err e
 	if err := p.catalog.ForceTrust(t); err != nil {
 		return false, err
 	}
-	health, isRolledBack := p.getHealth(t), p.machine.GetState().Defect == membership.Outdated
+	health, state := p.getHealth(t), p.machine.GetState()
+	isRolledBack := state.MayBeRolledBack()
 	isIntact = isIntact && !health.IsOutdated && !health.IsRestored
 	if isServing {
 		return isIntact, nil
@@ -188,7 +189,7 @@ func (p *Pair) acceptContent(t *task.Task, isServing bool) (isIntact bool, err e
 		switch {
 		case !v.Replica.IsIncomplete():
 			return v.PrepareForcedPromotion(t, isRolledBack)
-		case isRolledBack:
+		case isRolledBack && state.Defect != membership.Inconsistent: // Otherwise the copy may stem from the resync.
 			return v.Replica.MarkOutdated(t)
 		case wasListedAlone:
 			return nil // The copied blocks may hold acknowledged writes that are durable only here.

@@ -64,7 +64,7 @@ func (p *Pair) updateReplays() {
 	case evidence.RestoredCheckpoint.Load() != 0 && !state.hasSentRollback:
 		state.hasSentRollback, resolve = true, preferImage
 	case p.machine.GetState().Defect == membership.Diverged && !state.hasSentDivergence:
-		if state.hasSentDivergence, resolve = true, writeUndisputed; state.wasOutdated {
+		if state.hasSentDivergence, resolve = true, writeUndisputed; state.wasOutdated || p.machine.GetState().IsRolledBack {
 			resolve = preferImage
 		}
 	case state.hasSentConfirmation || !p.machine.IsConfirmed():
@@ -81,7 +81,7 @@ func (p *Pair) updateReplays() {
 
 // getPromotionResolver decides by the node's own evidence of a rollback, since the operator has vouched for the rest.
 func (p *Pair) getPromotionResolver() replayResolver {
-	if p.machine.GetState().Defect == membership.Outdated {
+	if new(p.machine.GetState()).MayBeRolledBack() {
 		return preferImage
 	}
 	return confirmLog

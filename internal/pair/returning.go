@@ -32,6 +32,20 @@ func (p *Pair) discardSupersededCopy(t *task.Task, v *volume, entry catalog.Entr
 	return err
 }
 
+// recordRollback runs on the loop of a returning volume, before its merge, if the rejoining node was rolled back. As at
+// a promotion, the checksums then no longer prove the peer's bytes. A replica that is outdated is left to offerOutdatedCopy.
+func (p *Pair) recordRollback(t *task.Task, v *volume, entry catalog.Entry, peer *replica.Summary) error {
+	if v.Replica.GetHealth().IsOutdated {
+		return nil
+	}
+	// Below peer.PeerSync, JoinPeer makes the replica outdated.
+	if v.Replica.GetPosition() >= peer.PeerSync && entry.ReadySize > 0 {
+		p.logger.Error("the promoted node lacks the volume, and this node was rolled back, so its copy may lack acknowledged writes", "volume", entry.Name)
+		p.Post(func() { p.reportOutdatedVolume(entry) })
+	}
+	return v.Replica.AcceptContent(t, true)
+}
+
 // offerOutdatedCopy runs on the volume's loop of a rejoining node whose copy is outdated, like that of its promoted peer. It returns the new summary.
 func (p *Pair) offerOutdatedCopy(t *task.Task, v *volume, entry catalog.Entry, peer *replica.Summary) (replica.Summary, error) {
 	isQualified, err := v.Replica.QualifyAsSource(t, peer, func() bool { return catalog.IsImageBlank(t, v.Replica.RunOnImage, entry.Size) })
