@@ -21,24 +21,34 @@ const (
 	retryInterval = 5 * time.Second
 )
 
-func (s *Store) readFiles() map[uint64]Volume {
-	volumes := map[uint64]Volume{}
+// ListStoredIDs returns the IDs of the volumes that have a file.
+func (s *Store) ListStoredIDs() (ids []uint64) {
 	entries, err := os.ReadDir(s.directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.logger.Warn("cannot list the histories of clients", "error", err)
 	}
 	for _, entry := range entries {
-		id, err := strconv.ParseUint(entry.Name(), 16, 64)
-		if err != nil {
-			continue // An interrupted write has left it.
-		}
-		if volume, err := readFile(filepath.Join(s.directory, entry.Name())); err == nil {
-			volumes[id] = volume
-		} else {
-			s.logger.Warn("cannot load the history of a volume's clients, so the peer's copy replaces it", "file", entry.Name(), "error", err)
+		if id, err := strconv.ParseUint(entry.Name(), 16, 64); err == nil { // An interrupted write has left any other file.
+			ids = append(ids, id)
 		}
 	}
-	return volumes
+	return ids
+}
+
+func (s *Store) getPath(id uint64) string {
+	return filepath.Join(s.directory, fmt.Sprintf("%016x", id))
+}
+
+// LoadVolume reads the history of the volume with id, unless its file is unreadable. It precedes every change of that history.
+func (s *Store) LoadVolume(id uint64) {
+	volume, err := readFile(s.getPath(id))
+	if err != nil {
+		s.logger.Warn("cannot load the history of a volume's clients, so the peer's copy replaces it", "path", s.getPath(id), "error", err)
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.volumes[id] = volume
 }
 
 func readFile(path string) (volume Volume, err error) {
@@ -56,7 +66,7 @@ func readFile(path string) (volume Volume, err error) {
 
 // writeFile durably replaces the file of the volume with id, or removes it for an empty history.
 func (s *Store) writeFile(id uint64, volume Volume) error {
-	path := filepath.Join(s.directory, fmt.Sprintf("%016x", id))
+	path := s.getPath(id)
 	if volume.isEqual(Volume{}) {
 		if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -86,19 +96,22 @@ func SyncPath(path string) error {
 }
 
 func (s *Store) startWriterLocked() {
-	if s.writerDone == nil && len(s.unstoredIDs) > 0 {
+	if s.writerDone == nil && !s.isClosed && len(s.unstoredIDs) > 0 {
 		s.writerDone = make(chan struct{})
 		go s.writeFiles()
 	}
 }
 
-// writeFiles ends once every change is stored, or has failed.
+// writeFiles ends once every change is stored or has failed, or at Close.
 func (s *Store) writeFiles() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	failedIDs := map[uint64]struct{}{}
-	for len(s.unstoredIDs) > 0 {
+	for len(s.unstoredIDs) > 0 && !s.isClosed {
 		for _, id := range slices.Collect(maps.Keys(s.unstoredIDs)) {
+			if s.isClosed {
+				break
+			}
 			volume := s.volumes[id]
 			delete(s.unstoredIDs, id)
 			s.mutex.Unlock()
@@ -122,12 +135,23 @@ func (s *Store) writeFiles() {
 }
 
 // Flush waits for up to timeout until each earlier change is stored, or has failed once more.
-func (s *Store) Flush(timeout time.Duration) {
+func (s *Store) Flush(timeout time.Duration) { s.waitForWriter(nil, timeout) }
+
+// Close calls Flush, and abandons the remaining changes. It then waits for up to timeout for the write in progress, which would delay the process's exit.
+func (s *Store) Close(timeout time.Duration) {
+	s.Flush(timeout)
+	s.mutex.Lock()
+	s.isClosed = true
+	s.mutex.Unlock()
+	s.Flush(timeout)
+}
+
+func (s *Store) waitForWriter(cancelled <-chan struct{}, timeout time.Duration) {
 	s.mutex.Lock()
 	s.startWriterLocked()
 	done := s.writerDone
 	s.mutex.Unlock()
 	if done != nil {
-		waitForClose(done, timeout)
+		waitForClose(done, cancelled, timeout)
 	}
 }

@@ -1,6 +1,7 @@
 package clienthistory
 
 import (
+	"context"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -13,7 +14,7 @@ import (
 	"twindisk/internal/membership"
 )
 
-// Store holds a node's histories by volume ID. Any goroutine may call its methods. Only Open, Flush and WaitUntilShared wait for the disk.
+// Store holds a node's histories by volume ID. Any goroutine may call its methods. Only ListStoredIDs, LoadVolume, Flush, Close and WaitUntilShared wait for the disk.
 type Store struct {
 	// OnLocalChange, unless it is nil, runs when TakeUnsentIDs has a new result. It must not block, and is set before the first change.
 	OnLocalChange func()
@@ -23,6 +24,9 @@ type Store struct {
 	directory string
 	self      membership.Node
 	logger    *slog.Logger
+	// clientContext ends at CancelClientWaits.
+	clientContext     context.Context
+	cancelClientWaits context.CancelFunc
 
 	mutex                  sync.Mutex
 	volumes                map[uint64]Volume
@@ -32,12 +36,14 @@ type Store struct {
 	// retryTimer is nil unless a failed write awaits its next attempt.
 	retryTimer   *time.Timer
 	warningLimit rate.Sometimes
+	isClosed     bool
 }
 
-// Open loads the histories in directory, which may be missing. It omits unreadable ones.
-func Open(directory string, self membership.Node, logger *slog.Logger) *Store {
+// NewStore returns an empty store for directory, which may be missing. LoadVolume fills it.
+func NewStore(directory string, self membership.Node, logger *slog.Logger) *Store {
 	s := &Store{directory: directory, self: self, logger: logger, unsentIDs: map[uint64]struct{}{}, unstoredIDs: map[uint64]struct{}{}}
-	s.volumes, s.warningLimit.Interval = s.readFiles(), time.Hour
+	s.volumes, s.warningLimit.Interval = map[uint64]Volume{}, time.Hour
+	s.clientContext, s.cancelClientWaits = context.WithCancel(context.Background())
 	return s
 }
 
@@ -106,14 +112,18 @@ func (s *Store) TakeUnsentIDs() []uint64 {
 func (s *Store) WaitUntilShared(id uint64, timeout time.Duration) {
 	deadline := time.Now().Add(timeout)
 	if s.SendVolume != nil {
-		waitForClose(s.SendVolume(id), timeout)
+		waitForClose(s.SendVolume(id), s.clientContext.Done(), timeout)
 	}
-	s.Flush(time.Until(deadline))
+	s.waitForWriter(s.clientContext.Done(), time.Until(deadline))
 }
 
-func waitForClose(done <-chan struct{}, timeout time.Duration) {
+// CancelClientWaits ends every current and later WaitUntilShared.
+func (s *Store) CancelClientWaits() { s.cancelClientWaits() }
+
+func waitForClose(done, cancelled <-chan struct{}, timeout time.Duration) {
 	select {
 	case <-done:
+	case <-cancelled:
 	case <-time.After(timeout):
 	}
 }

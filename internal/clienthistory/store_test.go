@@ -8,10 +8,20 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"twindisk/internal/membership"
 )
 
+func openStore(directory string, self membership.Node) *Store {
+	s := NewStore(directory, self, slog.Default())
+	for _, id := range s.ListStoredIDs() {
+		s.LoadVolume(id)
+	}
+	return s
+}
+
 func TestHistoriesMergeInEitherOrder(t *testing.T) {
-	a, b := Open(t.TempDir(), 0, slog.Default()), Open(t.TempDir(), 1, slog.Default())
+	a, b := openStore(t.TempDir(), 0), openStore(t.TempDir(), 1)
 	defer a.Flush(time.Minute)
 	defer b.Flush(time.Minute)
 	var ids []uint64
@@ -39,7 +49,7 @@ func TestHistoriesMergeInEitherOrder(t *testing.T) {
 
 func TestFailedWriteIsRepeatedAndADamagedFileIsOmitted(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "missing", "clients")
-	s := Open(directory, 0, slog.Default())
+	s := openStore(directory, 0)
 	for id := range uint64(3) {
 		s.AddStop(id, []uint16{5}, 6, 4096)
 	}
@@ -49,5 +59,18 @@ func TestFailedWriteIsRepeatedAndADamagedFileIsOmitted(t *testing.T) {
 	s.RemoveVolume(1)
 	s.Flush(time.Minute)
 	require.NoError(t, os.Truncate(filepath.Join(directory, "0000000000000002"), 30))
-	require.Equal(t, map[uint64]Volume{0: s.GetVolume(0)}, Open(directory, 0, slog.Default()).volumes)
+	require.Equal(t, map[uint64]Volume{0: s.GetVolume(0)}, openStore(directory, 0).volumes)
+}
+
+func TestClosedStoreStartsNoWriteAndDelaysNoClient(t *testing.T) {
+	directory := t.TempDir()
+	s := openStore(directory, 0)
+	s.SendVolume = func(uint64) <-chan struct{} { return nil } // The peer never responds.
+	s.SetForwardedWriter(1, true)
+	s.CancelClientWaits()
+	s.WaitUntilShared(1, time.Hour)
+	s.Close(time.Minute)
+	s.SetForwardedWriter(2, true)
+	s.Flush(time.Minute)
+	require.Equal(t, []uint64{1}, s.ListStoredIDs())
 }

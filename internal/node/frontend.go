@@ -33,7 +33,7 @@ const detachGrace = 500 * time.Millisecond
 // listenRetryInterval separates the attempts to create a volume's vhost-user sockets.
 const listenRetryInterval = time.Second
 
-// historyFlushTimeout bounds how long a stopping node waits for the files of its client history.
+// historyFlushTimeout bounds how long a stopping node keeps serving in order to store its client history.
 const historyFlushTimeout = 5 * time.Second
 
 // frontend serves the volumes to guests, and tells the hooks about changes of role.
@@ -66,7 +66,7 @@ type frontend struct {
 func openFrontend(settings *config.Node, polling *pollingSelector, volatile store.VolatileStore, logger *slog.Logger) (f *frontend, err error) {
 	f = &frontend{config: settings, polling: polling, logger: logger, volatile: volatile, hooks: hooks.NewRunner(settings, logger), servers: map[string]*volumeServer{}}
 	f.hooks.GetRetryOffState = f.getRetryOffState
-	f.history = clienthistory.Open(filepath.Join(settings.MetadataDirectory(), "clients"), settings.Node, logger)
+	f.history = clienthistory.NewStore(filepath.Join(settings.MetadataDirectory(), "clients"), settings.Node, logger)
 	f.snapshots = snapshot.NewManager(settings.GetSnapshotDirectory(), logger)
 	f.snapshotReaders.Path = filepath.Join(settings.RunDirectory, "snapshot-readers.json")
 	f.connections = fdstore.Open(filepath.Join(settings.RunDirectory, "fdstore.sock"), logger)
@@ -355,6 +355,5 @@ func (f *frontend) close() error {
 	f.nbd.Close()
 	f.hooks.Close()
 	f.connections.Close()
-	f.history.Flush(historyFlushTimeout)
 	return nil
 }

@@ -137,7 +137,10 @@ func (n *node) start(ctx context.Context) error {
 // of the start, systemd sees the node as ready, and the end of ctx abandons the start.
 func (n *node) startPair(ctx context.Context, slowStart <-chan struct{}) error {
 	result := make(chan error, 1)
-	go func() { result <- n.service.run(context.Background(), n.service.pair.Start) }()
+	go func() {
+		_ = n.service.run(context.Background(), n.service.pair.LoadClientHistory) // It logs and omits unreadable files.
+		result <- n.service.run(context.Background(), n.service.pair.Start)
+	}()
 	select {
 	case err := <-result:
 		if err != nil {
@@ -310,9 +313,11 @@ func (n *node) publishStatus(ctx context.Context) {
 
 func (n *node) stop() error {
 	n.logger.Info("stopping")
+	n.frontend.history.Flush(historyFlushTimeout) // The guests would have to wait for these writes after suspend.
 	probeContext, cancelProbeWait := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancelProbeWait()
 	_ = n.service.run(probeContext, n.service.pair.StopProbe) // After its timeout, Stop waits for the read.
+	n.frontend.history.CancelClientWaits()                    // They are no progress of Stop, and CloseClientHistory stores their changes.
 	n.frontend.suspend()
 	vhostuser.DropGuestPages() // The peer still gets heartbeats, so it does not take over however long this lasts.
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
@@ -320,5 +325,5 @@ func (n *node) stop() error {
 	if err := n.service.run(ctx, n.service.pair.Stop); err != nil {
 		return fmt.Errorf("shut down cleanly: %w", err)
 	}
-	return nil
+	return n.service.run(context.Background(), n.service.pair.CloseClientHistory)
 }

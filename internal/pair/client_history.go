@@ -1,12 +1,17 @@
 package pair
 
 import (
+	"time"
+
 	"twindisk/internal/clienthistory"
 	"twindisk/internal/peer"
 	"twindisk/internal/task"
 )
 
 // The nodes exchange all histories of clients before they link their volumes, so an in-sync node has the peer's. Each later change follows at once.
+
+// historyCloseTimeout is the argument of clienthistory.Store.Close.
+const historyCloseTimeout = 3 * time.Second
 
 // clientHistories holds histories by volume ID.
 type clientHistories map[uint64]clienthistory.Volume
@@ -34,7 +39,25 @@ func (p *Pair) registerClientHistory() {
 	})
 }
 
-// mergeClientHistories returns the merged histories of the volumes in received that still exist.
+// LoadClientHistory precedes Start. Each volume counts as progress.
+func (p *Pair) LoadClientHistory(t *task.Task) error {
+	defer p.connector.AnnounceProgress(t)()
+	history := p.getClientHistory()
+	var ids []uint64
+	_ = t.Offload(func() error { ids = history.ListStoredIDs(); return nil })
+	return task.ForEach(t, ids, volumeParallelism, func(t *task.Task, id uint64) error {
+		return t.Offload(func() error { history.LoadVolume(id); return nil })
+	})
+}
+
+// CloseClientHistory follows Stop. Its bounded wait counts as progress, since it may exceed the peer's takeover timeout.
+func (p *Pair) CloseClientHistory(t *task.Task) error {
+	defer p.connector.AnnounceProgress(t)()
+	defer p.connector.AnnounceWait()()
+	return t.Offload(func() error { p.getClientHistory().Close(historyCloseTimeout); return nil })
+}
+
+// mergeClientHistories returns// mergeClientHistories returns the merged histories of the volumes in received that still exist.
 func (p *Pair) mergeClientHistories(received clientHistories) clientHistories {
 	merged := clientHistories{}
 	for id, volume := range received {

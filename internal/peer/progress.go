@@ -43,7 +43,7 @@ func (c *Connector) AnnounceProgress(t *task.Task) (stop func()) {
 	}
 }
 
-// AnnounceWait counts the time until stop as progress. It is for calls to the witness, whose timeouts may exceed the peer's takeover timeout.
+// AnnounceWait counts the time until stop as progress. It is for bounded waits, such as calls to the witness, whose timeouts may exceed the peer's takeover timeout.
 func (c *Connector) AnnounceWait() (stop func()) {
 	c.announcer.isWaiting = true
 	return func() { c.announcer.isWaiting = false }

@@ -23,7 +23,9 @@ func (f fixture) waitForStoredHistory(condition func(clienthistory.Volume) bool)
 	for _, node := range []membership.Node{nodeA, nodeB} {
 		directory := filepath.Join(f.LoadConfig(node).MetadataDirectory(), "clients")
 		f.WaitUntil("node "+node.String()+" has stored the history", func() bool {
-			return condition(clienthistory.Open(directory, node, slog.Default()).GetVolume(id))
+			history := clienthistory.NewStore(directory, node, slog.New(slog.DiscardHandler))
+			history.LoadVolume(id)
+			return condition(history.GetVolume(id))
 		})
 	}
 }
