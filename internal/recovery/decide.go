@@ -99,6 +99,7 @@ func Decide(b *Block) (Decision, checksum.Sum) {
 	if b.mayHaveLegacySums() && b.hasLegacyCollision() {
 		decision, sum = b.reviseForLegacyCollision(decision, sum)
 	}
+	decision, sum = b.reviseForProvisionalCopy(decision, sum)
 	decision, sum = b.reviseForReturnedImage(decision, sum)
 	decision, sum = b.reviseForUnconfirmedSums(decision, sum)
 	decision, sum = b.reviseForFallbacks(decision, sum, fallbacks)

@@ -77,6 +77,8 @@ type VolumeEvidence struct {
 	HasServedAlone bool
 	// IsDiverged means that the node's peer was forcibly promoted.
 	IsDiverged bool
+	// IsSourceLost means that the node has not finished its first copy, and that its peer was not accepted as the source of the rest.
+	IsSourceLost bool
 	// HasLostWrites means that a power loss or a failed sync may have undone writes on the node.
 	HasLostWrites bool
 	// Checkpoint is the position up to which the node has forgotten its records.

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"twindisk/internal/blockset"
+	"twindisk/internal/divergence"
 	"twindisk/internal/faultpoint"
 	"twindisk/internal/rangeset"
 	"twindisk/internal/recovery"
@@ -73,7 +74,10 @@ func (v *Volume) AttachPrimary(link *Link, merge Merge) {
 	}
 	v.deferred = v.Replica.CollectMarked()
 	v.deferred.AddSet(merge.PeerMarked)
-	v.isSourceLost = merge.IsSourceLost
+	v.isSourceLost, v.evidence[recovery.Local].IsSourceLost = merge.IsSourceLost, merge.IsSourceLost
+	if merge.IsSourceLost && v.Replica.GetSummary().HasProvisionalCopy { // The copied blocks may precede the peer's last writes.
+		v.report([]divergence.Report{v.newReport(v.GetBlocks(), divergence.AcceptedLoss, nil, false)})
+	}
 	v.noteLostWrites(&merge)
 	v.linkCount++
 	v.updateWorkingSet()
