@@ -10,7 +10,7 @@ Zeros replaced the copied blocks, and were served. A backup from before the writ
 **Fix.** Such a replica is no source if its image was missing, truncated or replaced when its metadata was lost, or holds only zeros. Beside a copied part, it is no source either if it was rolled back with its checksums,
 or if an operator has let twindisk overwrite its image. The copied blocks then stay, and the others are `no-good-copy`. The refusal is stored, because the resync puts data into the blank image, which a second connection would accept.
 
-**Cost.** The uncopied blocks of a backup, or of an image that returns after such a start, need `repair --accept-loss`. The rejoin reads a blank device in full.
+**Cost.** The uncopied blocks of a backup, or of an image that returns after such a start, need `repair --accept-loss`. The rejoin reads a blank device in full. The fix caused [L235](bug-L235-unfinished-copy-replaces-current-image.md).
 
 **Rejected,** by reasoning. Accepting the outdated content for the uncopied blocks serves a mixture of two instants, and the zeros of an early backup. Preferring the copied blocks to every outdated replica
 brings back [L130](bug-L130-half-copied-volume-returns-as-mixture.md) for a peer that has lost only its metadata.
