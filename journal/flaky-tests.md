@@ -40,3 +40,5 @@ Each of these failed once, and is unchanged, since a fix would loosen its limit 
 | The expected failures L151 and L194 | Each needed a second of its three attempts. L151's guest missed 220 s, and L194's probe probably preceded the end of the first rewrite |
 
 Four tests of `internal/guest` still inject their fault into a load of 3 s. None of them failed.
+
+`scripts/run-tests.sh` now runs four packages at once instead of six, which had used up `fs.aio-max-nr`. An expected failure has five attempts to show its bug instead of three.

@@ -33,7 +33,7 @@ if ((${#batch_packages[@]})); then
 fi
 if ((${#real_time_packages[@]})); then
 	# Each package runs one test per CPU, so more packages at once would only overload the machine.
-	"${command[@]}" -p $((cpu_count < 6 ? cpu_count : 6)) "${real_time_packages[@]}" "$@" || exit_status=1
+	"${command[@]}" -p $((cpu_count < 4 ? cpu_count : 4)) "${real_time_packages[@]}" "$@" || exit_status=1
 fi
 if ((${#batch_packages[@]})); then
 	wait $! || exit_status=1

@@ -16,7 +16,7 @@ import (
 func (p *Pair) createVerifier() {
 	options := &p.options
 	p.reporter = verify.NewReporter(verify.ReporterOptions{
-		Files: options.Files, Directory: options.MetadataDirectory, GetConnection: p.getConnection,
+		Files: options.Files, Directory: options.MetadataDirectory, GetConnection: p.getConnection, IsOffline: options.Frontend == nil,
 		OnAdded: func(reports []divergence.Report) {
 			if options.Frontend != nil { // CompleteImages has none.
 				options.Frontend.ReportDivergences(reports)

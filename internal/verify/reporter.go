@@ -43,6 +43,8 @@ type ReporterOptions struct {
 	Directory string
 	// GetConnection returns the connection to the peer, or nil.
 	GetConnection func() *peer.Connection
+	// IsOffline means that OnAdded reaches nobody, so provisional reports stay unannounced until the node starts.
+	IsOffline bool
 	// OnAdded receives the reports that are more than a repeat. It runs outside the loop.
 	OnAdded   func([]divergence.Report)
 	Tasks     *task.Scheduler
@@ -317,7 +319,9 @@ func (r *Reporter) addToLog(reports, provisional []divergence.Report, expiredUnt
 func (r *Reporter) runMaintenance(t *task.Task) {
 	previousTime := r.latestTime
 	for needsCount := true; ; t.Sleep(maintenanceInterval) {
-		r.expiredUntil, previousTime = previousTime, r.latestTime
+		if !r.options.IsOffline {
+			r.expiredUntil, previousTime = previousTime, r.latestTime
+		}
 		if r.storeErr != nil || r.log.HasUnannounced(r.expiredUntil) {
 			r.startStoring()
 		}

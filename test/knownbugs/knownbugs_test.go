@@ -26,7 +26,7 @@ import (
 
 const (
 	// maxAttemptCount allows for scripts whose trigger is a race, which a busy machine can miss.
-	maxAttemptCount = 3
+	maxAttemptCount = 5
 	scriptTimeout   = 8 * time.Minute
 	// cleanupTimeout is how long a script has to end its processes after SIGTERM.
 	cleanupTimeout    = 30 * time.Second
