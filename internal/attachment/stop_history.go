@@ -17,6 +17,8 @@ const historyTimeout = time.Second
 // A stop that arrives from the peer meanwhile may belong to a later term.
 type stopWatch struct {
 	ids []uint64
+	// isTermUnrecorded means that the history has stops, and lacks a write of this term. A cut-off primary of an earlier term may have more stops.
+	isTermUnrecorded bool
 	// writeCount is the write count of the first write after those stops.
 	writeCount atomic.Uint64
 }
@@ -32,7 +34,8 @@ func (r *record) getStopWriteCount() uint64 {
 // resumeStopWatch follows the load of the record of the current term.
 func (r *Registry) resumeStopWatch() {
 	if r.options.History != nil {
-		r.stopWatch.ids = r.options.History.GetVolume(r.options.VolumeID).ListCurrentStopIDs()
+		volume := r.options.History.GetVolume(r.options.VolumeID)
+		r.stopWatch.ids, r.stopWatch.isTermUnrecorded = volume.ListCurrentStopIDs(), len(volume.Stops) > 0 && volume.WrittenTerm < r.options.Term
 		r.markStaleStops()
 	}
 }
@@ -40,13 +43,13 @@ func (r *Registry) resumeStopWatch() {
 // markStaleStops updates the history if the volume has been written since its latest stop. Otherwise the next write does.
 func (r *Registry) markStaleStops() {
 	watch := &r.stopWatch
-	if len(watch.ids) == 0 {
+	if len(watch.ids) == 0 && !watch.isTermUnrecorded {
 		return
 	}
 	watch.writeCount.Store(r.record.getStopWriteCount() + 1)
 	if r.writeCount.Load() >= watch.writeCount.Load() {
-		r.options.History.MarkStale(r.options.VolumeID, watch.ids)
-		watch.ids = nil
+		r.options.History.MarkStale(r.options.VolumeID, r.options.Term, watch.ids)
+		watch.ids, watch.isTermUnrecorded = nil, false
 	}
 }
 
@@ -74,7 +77,7 @@ func (r *Registry) addStopToHistory(stop deviceStop) {
 		return
 	}
 	r.markStaleStops()
-	ids := append(r.stopWatch.ids, r.options.History.AddStop(r.options.VolumeID, stop.Positions, stop.Marker, stop.Size))
+	ids := append(r.stopWatch.ids, r.options.History.AddStop(r.options.VolumeID, r.options.Term, stop.Positions, stop.Marker, stop.Size))
 	r.stopWatch.ids = ids[max(0, len(ids)-clienthistory.MaxStopCount):]
 }
 

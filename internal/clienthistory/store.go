@@ -68,9 +68,10 @@ func (s *Store) SetForwardedWriter(id uint64, hasWriter bool) {
 }
 
 // AddStop adds the latest stop of the volume with id, and returns the stop's ID. The other arguments are the fields of Stop.
-func (s *Store) AddStop(id uint64, positions []uint16, marker uint16, size int64) uint64 {
+func (s *Store) AddStop(id, term uint64, positions []uint16, marker uint16, size int64) uint64 {
 	stop := Stop{ID: rand.Uint64(), Positions: slices.Clone(positions[:min(len(positions), MaxQueueCount)]), Marker: marker, Size: size}
 	s.updateVolume(id, true, func(v Volume) Volume {
+		stop.Term = max(term, v.WrittenTerm) // Terms may restart lower after a restore from backups.
 		if len(v.Stops) > 0 {
 			stop.Sequence = v.Stops[len(v.Stops)-1].Sequence + 1
 		}
@@ -79,14 +80,14 @@ func (s *Store) AddStop(id uint64, positions []uint16, marker uint16, size int64
 	return stop.ID
 }
 
-// MarkStale records that a write to the volume with id has followed the stops with stopIDs.
-func (s *Store) MarkStale(id uint64, stopIDs []uint64) {
+// MarkStale records that a write to the volume with id, in the promotion term term, has followed the stops with stopIDs.
+func (s *Store) MarkStale(id, term uint64, stopIDs []uint64) {
 	s.updateVolume(id, true, func(v Volume) Volume {
 		v.Stops = slices.Clone(v.Stops)
 		for index, stop := range v.Stops {
 			v.Stops[index].IsStale = stop.IsStale || slices.Contains(stopIDs, stop.ID)
 		}
-		return v
+		return mergeVolumes(v, Volume{WrittenTerm: term})
 	})
 }
 

@@ -26,15 +26,15 @@ func TestHistoriesMergeInEitherOrder(t *testing.T) {
 	defer b.Flush(time.Minute)
 	var ids []uint64
 	for range MaxStopCount {
-		ids = append(ids, a.AddStop(1, []uint16{5}, 6, 4096))
+		ids = append(ids, a.AddStop(1, 1, []uint16{5}, 6, 4096))
 	}
 	a.SetForwardedWriter(1, true)
 	earlier := a.GetVolume(1)
 	b.MergeVolume(1, earlier)
 	require.Empty(t, b.TakeUnsentIDs())
 	a.SetForwardedWriter(1, false)
-	a.MarkStale(1, ids)
-	latestID := b.AddStop(1, []uint16{7}, 8, 4096)
+	a.MarkStale(1, 1, ids)
+	latestID := b.AddStop(1, 1, []uint16{7}, 8, 4096)
 	b.SetForwardedWriter(1, true)
 
 	a.MergeVolume(1, b.GetVolume(1))
@@ -51,7 +51,7 @@ func TestFailedWriteIsRepeatedAndADamagedFileIsOmitted(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "missing", "clients")
 	s := openStore(directory, 0)
 	for id := range uint64(3) {
-		s.AddStop(id, []uint16{5}, 6, 4096)
+		s.AddStop(id, 1, []uint16{5}, 6, 4096)
 	}
 	s.Flush(time.Minute)
 	require.NoError(t, os.Mkdir(filepath.Dir(directory), 0o700))

@@ -22,6 +22,8 @@ type Stop struct {
 	// ID is random. Sequence exceeds that of each stop that its node knew.
 	ID       uint64 `json:"id"`
 	Sequence uint64 `json:"sequence"`
+	// Term is the promotion term of its node, or the WrittenTerm that the node knew if that is higher.
+	Term uint64 `json:"term"`
 	// Positions holds the next available index of the first MaxQueueCount queues.
 	Positions []uint16 `json:"positions"`
 	// Marker is the value that the stop has left in the ring of queue 0.
@@ -36,6 +38,8 @@ type Stop struct {
 type Volume struct {
 	// Stops lists the latest stops on either node, oldest first.
 	Stops []Stop `json:"stops,omitempty"`
+	// WrittenTerm is the highest promotion term that is known to have written the volume. Every stop with a lower Term is stale.
+	WrittenTerm uint64 `json:"written_term,omitzero"`
 	// ForwardedChangeCounts counts, by node, the changes of HasForwardedWriter. Only that node raises its count.
 	ForwardedChangeCounts [2]uint64 `json:"forwarded_change_counts,omitzero"`
 }
@@ -57,16 +61,18 @@ func (v Volume) ListCurrentStopIDs() (ids []uint64) {
 
 func (v Volume) isEqual(other Volume) bool {
 	isSameStop := func(a, b Stop) bool { return a.ID == b.ID && a.IsStale == b.IsStale }
-	return v.ForwardedChangeCounts == other.ForwardedChangeCounts && slices.EqualFunc(v.Stops, other.Stops, isSameStop)
+	return v.WrittenTerm == other.WrittenTerm && v.ForwardedChangeCounts == other.ForwardedChangeCounts && slices.EqualFunc(v.Stops, other.Stops, isSameStop)
 }
 
 func mergeVolumes(own, other Volume) (merged Volume) {
 	for node := range merged.ForwardedChangeCounts {
 		merged.ForwardedChangeCounts[node] = max(own.ForwardedChangeCounts[node], other.ForwardedChangeCounts[node])
 	}
+	merged.WrittenTerm = max(own.WrittenTerm, other.WrittenTerm)
 	stops := slices.Concat(own.Stops, other.Stops)
 	slices.SortFunc(stops, func(a, b Stop) int { return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.ID, b.ID)) })
 	for _, stop := range stops {
+		stop.IsStale = stop.IsStale || stop.Term < merged.WrittenTerm
 		if last := len(merged.Stops) - 1; last >= 0 && merged.Stops[last].ID == stop.ID {
 			merged.Stops[last].IsStale = merged.Stops[last].IsStale || stop.IsStale
 		} else {
