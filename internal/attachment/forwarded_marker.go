@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
-
-	"twindisk/internal/clienthistory"
 )
 
 // A forwarded client may run on another host, and so outlive the record. An empty, durable file therefore exists
@@ -54,7 +52,7 @@ func (r *Registry) createForwardedMarker() error {
 	if err := os.WriteFile(path, nil, 0o600); err != nil {
 		return err
 	}
-	return errors.Join(clienthistory.SyncPath(path), clienthistory.SyncPath(directory), clienthistory.SyncPath(filepath.Dir(directory)))
+	return errors.Join(syncPath(path), syncPath(directory), syncPath(filepath.Dir(directory)))
 }
 
 // removeUnusedForwardedMarker follows the end of a forwarded connection. A marker that remains only demands a token after the next reboot.
@@ -65,6 +63,15 @@ func (r *Registry) removeUnusedForwardedMarker() {
 	isUnused := r.record.Forwarded == (forwardedWriters{})
 	r.mutex.Unlock()
 	if r.options.ForwardedDirectory != "" && isUnused && os.Remove(r.getForwardedMarkerPath()) == nil {
-		_ = clienthistory.SyncPath(r.options.ForwardedDirectory)
+		_ = syncPath(r.options.ForwardedDirectory)
 	}
+}
+
+// syncPath makes the file or directory at path durable.
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }

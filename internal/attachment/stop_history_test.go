@@ -9,12 +9,13 @@ import (
 
 	"twindisk/internal/clienthistory"
 	"twindisk/internal/membership"
+	"twindisk/internal/store"
 )
 
 func TestStopOfACutOffPrimaryIsStaleOnlyAfterAWriteOfALaterTerm(t *testing.T) {
 	for _, isWritten := range []bool{false, true} {
 		newHistory := func(node membership.Node) *clienthistory.Store {
-			history := clienthistory.NewStore(t.TempDir(), node, slog.Default())
+			history := clienthistory.NewStore(&store.Disk{}, t.TempDir(), node, slog.Default())
 			t.Cleanup(func() { history.Close(time.Minute) })
 			return history
 		}

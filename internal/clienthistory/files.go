@@ -1,6 +1,7 @@
 package clienthistory
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ import (
 
 const (
 	fileMagic = "TWDCLNTS"
+	// paddedPayloadSize exceeds the JSON of any history. A replacement on a full file system thus returns all the space that it borrows.
+	paddedPayloadSize = 12000
 	// retryInterval separates the attempts to write a file.
 	retryInterval = 5 * time.Second
 )
@@ -41,7 +44,7 @@ func (s *Store) getPath(id uint64) string {
 
 // LoadVolume reads the history of the volume with id, unless its file is unreadable. It precedes every change of that history.
 func (s *Store) LoadVolume(id uint64) {
-	volume, err := readFile(s.getPath(id))
+	volume, err := s.readFile(s.getPath(id))
 	if err != nil {
 		s.logger.Warn("cannot load the history of a volume's clients, so the peer's copy replaces it", "path", s.getPath(id), "error", err)
 		return
@@ -51,8 +54,8 @@ func (s *Store) LoadVolume(id uint64) {
 	s.volumes[id] = volume
 }
 
-func readFile(path string) (volume Volume, err error) {
-	content, err := os.ReadFile(path)
+func (s *Store) readFile(path string) (volume Volume, err error) {
+	content, err := s.files.ReadFile(path)
 	if err != nil {
 		return volume, err
 	}
@@ -68,31 +71,14 @@ func readFile(path string) (volume Volume, err error) {
 func (s *Store) writeFile(id uint64, volume Volume) error {
 	path := s.getPath(id)
 	if volume.isEqual(Volume{}) {
-		if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		return nil
+		return s.files.Remove(path)
 	}
 	payload, err := json.Marshal(volume)
 	if err != nil {
 		return err
 	}
-	if err := os.Mkdir(s.directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	if err := errors.Join(os.WriteFile(path+".new", envelope.Encode(fileMagic, payload), 0o600), SyncPath(path+".new")); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(path+".new", path), SyncPath(s.directory), SyncPath(filepath.Dir(s.directory)))
-}
-
-// SyncPath makes the file or directory at path durable.
-func SyncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	payload = append(payload, bytes.Repeat([]byte{' '}, max(0, paddedPayloadSize-len(payload)))...)
+	return s.files.WriteFile(path, envelope.Encode(fileMagic, payload))
 }
 
 func (s *Store) startWriterLocked() {

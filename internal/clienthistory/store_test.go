@@ -10,10 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/membership"
+	"twindisk/internal/store"
 )
 
 func openStore(directory string, self membership.Node) *Store {
-	s := NewStore(directory, self, slog.Default())
+	s := NewStore(&store.Disk{}, directory, self, slog.Default())
 	for _, id := range s.ListStoredIDs() {
 		s.LoadVolume(id)
 	}
@@ -48,13 +49,14 @@ func TestHistoriesMergeInEitherOrder(t *testing.T) {
 }
 
 func TestFailedWriteIsRepeatedAndADamagedFileIsOmitted(t *testing.T) {
-	directory := filepath.Join(t.TempDir(), "missing", "clients")
+	directory := filepath.Join(t.TempDir(), "blocked", "clients")
+	require.NoError(t, os.WriteFile(filepath.Dir(directory), nil, 0o600))
 	s := openStore(directory, 0)
 	for id := range uint64(3) {
 		s.AddStop(id, 1, []uint16{5}, 6, 4096)
 	}
 	s.Flush(time.Minute)
-	require.NoError(t, os.Mkdir(filepath.Dir(directory), 0o700))
+	require.NoError(t, os.Remove(filepath.Dir(directory)))
 	s.Flush(time.Minute)
 	s.RemoveVolume(1)
 	s.Flush(time.Minute)

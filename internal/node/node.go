@@ -266,7 +266,7 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 		return options, err
 	}
 	n.witness.SetRevisionRegion(revisionRegion)
-	if n.frontend, err = openFrontend(settings, n.polling, options.Volatile, n.logger); err != nil {
+	if n.frontend, err = openFrontend(settings, n.polling, options.Files, options.Volatile, n.logger); err != nil {
 		return options, err
 	}
 	n.closers = append(n.closers, n.witness.Close, n.frontend.close)

@@ -13,6 +13,7 @@ import (
 
 	"twindisk/internal/clienthistory"
 	"twindisk/internal/membership"
+	"twindisk/internal/store"
 	"twindisk/test/pairtest"
 	"twindisk/test/qemuvm"
 )
@@ -23,7 +24,7 @@ func (f fixture) waitForStoredHistory(condition func(clienthistory.Volume) bool)
 	for _, node := range []membership.Node{nodeA, nodeB} {
 		directory := filepath.Join(f.LoadConfig(node).MetadataDirectory(), "clients")
 		f.WaitUntil("node "+node.String()+" has stored the history", func() bool {
-			history := clienthistory.NewStore(directory, node, slog.New(slog.DiscardHandler))
+			history := clienthistory.NewStore(&store.Disk{}, directory, node, slog.New(slog.DiscardHandler))
 			history.LoadVolume(id)
 			return condition(history.GetVolume(id))
 		})
