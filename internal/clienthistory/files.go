@@ -6,14 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"twindisk/internal/envelope"
+	"twindisk/internal/metadata"
 )
 
 const (
@@ -24,6 +25,14 @@ const (
 	retryInterval = 5 * time.Second
 )
 
+// fileID identifies one of the two files of a volume.
+type fileID struct {
+	volumeID uint64
+	isMirror bool
+}
+
+func listFileIDs(volumeID uint64) []fileID { return []fileID{{volumeID, false}, {volumeID, true}} }
+
 // ListStoredIDs returns the IDs of the volumes that have a file.
 func (s *Store) ListStoredIDs() (ids []uint64) {
 	entries, err := os.ReadDir(s.directory)
@@ -31,27 +40,43 @@ func (s *Store) ListStoredIDs() (ids []uint64) {
 		s.logger.Warn("cannot list the histories of clients", "error", err)
 	}
 	for _, entry := range entries {
-		if id, err := strconv.ParseUint(entry.Name(), 16, 64); err == nil { // An interrupted write has left any other file.
+		if id, err := strconv.ParseUint(strings.TrimSuffix(entry.Name(), metadata.MirrorSuffix), 16, 64); err == nil { // An interrupted write has left any other file.
 			ids = append(ids, id)
 		}
 	}
-	return ids
+	return slices.Compact(ids)
 }
 
-func (s *Store) getPath(id uint64) string {
-	return filepath.Join(s.directory, fmt.Sprintf("%016x", id))
+func (s *Store) getPath(file fileID) string {
+	path := filepath.Join(s.directory, fmt.Sprintf("%016x", file.volumeID))
+	if file.isMirror {
+		return path + metadata.MirrorSuffix
+	}
+	return path
 }
 
-// LoadVolume reads the history of the volume with id, unless its file is unreadable. It precedes every change of that history.
+// LoadVolume merges the readable files of the volume with id. It precedes every change of that history.
+// The next change or Flush rewrites a file that differs from the result.
 func (s *Store) LoadVolume(id uint64) {
-	volume, err := s.readFile(s.getPath(id))
-	if err != nil {
-		s.logger.Warn("cannot load the history of a volume's clients, so the peer's copy replaces it", "path", s.getPath(id), "error", err)
-		return
+	var merged Volume
+	copies := map[fileID]Volume{}
+	for _, file := range listFileIDs(id) {
+		if volume, err := s.readFile(s.getPath(file)); err == nil {
+			copies[file], merged = volume, mergeVolumes(merged, volume)
+		} else {
+			s.logger.Warn("cannot load the history of a volume's clients, so the other file or the peer's copy replaces it", "path", s.getPath(file), "error", err)
+		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.volumes[id] = volume
+	for _, file := range listFileIDs(id) {
+		if !copies[file].isEqual(merged) {
+			s.unstoredFiles[file] = struct{}{}
+		}
+	}
+	if len(copies) > 0 {
+		s.volumes[id] = merged
+	}
 }
 
 func (s *Store) readFile(path string) (volume Volume, err error) {
@@ -67,9 +92,9 @@ func (s *Store) readFile(path string) (volume Volume, err error) {
 	return volume, err
 }
 
-// writeFile durably replaces the file of the volume with id, or removes it for an empty history.
-func (s *Store) writeFile(id uint64, volume Volume) error {
-	path := s.getPath(id)
+// writeFile durably replaces file with volume, or removes it for an empty history.
+func (s *Store) writeFile(file fileID, volume Volume) error {
+	path := s.getPath(file)
 	if volume.isEqual(Volume{}) {
 		return s.files.Remove(path)
 	}
@@ -82,35 +107,40 @@ func (s *Store) writeFile(id uint64, volume Volume) error {
 }
 
 func (s *Store) startWriterLocked() {
-	if s.writerDone == nil && !s.isClosed && len(s.unstoredIDs) > 0 {
+	if s.writerDone == nil && !s.isClosed && len(s.unstoredFiles) > 0 {
 		s.writerDone = make(chan struct{})
 		go s.writeFiles()
 	}
+}
+
+// takeUnstoredFileLocked returns a mirror only if no other file is unstored, so that mirrors delay no volume's first copy by more than one write.
+func (s *Store) takeUnstoredFileLocked() (file fileID) {
+	for file = range s.unstoredFiles {
+		if !file.isMirror {
+			break
+		}
+	}
+	delete(s.unstoredFiles, file)
+	return file
 }
 
 // writeFiles ends once every change is stored or has failed, or at Close.
 func (s *Store) writeFiles() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	failedIDs := map[uint64]struct{}{}
-	for len(s.unstoredIDs) > 0 && !s.isClosed {
-		for _, id := range slices.Collect(maps.Keys(s.unstoredIDs)) {
-			if s.isClosed {
-				break
-			}
-			volume := s.volumes[id]
-			delete(s.unstoredIDs, id)
-			s.mutex.Unlock()
-			err := s.writeFile(id, volume)
-			if err != nil {
-				s.warningLimit.Do(func() { s.logger.Warn("cannot store the history of a volume's clients, and will retry", "error", err) })
-				failedIDs[id] = struct{}{}
-			}
-			s.mutex.Lock()
+	failedFiles := map[fileID]struct{}{}
+	for len(s.unstoredFiles) > 0 && !s.isClosed {
+		file := s.takeUnstoredFileLocked()
+		volume := s.volumes[file.volumeID]
+		s.mutex.Unlock()
+		if err := s.writeFile(file, volume); err != nil {
+			s.warningLimit.Do(func() { s.logger.Warn("cannot store the history of a volume's clients, and will retry", "error", err) })
+			failedFiles[file] = struct{}{}
 		}
+		s.mutex.Lock()
 	}
 	close(s.writerDone)
-	if s.writerDone, s.unstoredIDs = nil, failedIDs; len(failedIDs) > 0 && s.retryTimer == nil {
+	if s.writerDone, s.unstoredFiles = nil, failedFiles; len(failedFiles) > 0 && s.retryTimer == nil {
 		s.retryTimer = time.AfterFunc(retryInterval, func() {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()

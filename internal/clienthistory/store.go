@@ -30,9 +30,10 @@ type Store struct {
 	clientContext     context.Context
 	cancelClientWaits context.CancelFunc
 
-	mutex                  sync.Mutex
-	volumes                map[uint64]Volume
-	unsentIDs, unstoredIDs map[uint64]struct{}
+	mutex         sync.Mutex
+	volumes       map[uint64]Volume
+	unsentIDs     map[uint64]struct{}
+	unstoredFiles map[fileID]struct{}
 	// writerDone is nil unless writeFiles runs, which closes it.
 	writerDone chan struct{}
 	// retryTimer is nil unless a failed write awaits its next attempt.
@@ -43,7 +44,7 @@ type Store struct {
 
 // NewStore returns an empty store for directory, which may be missing. LoadVolume fills it.
 func NewStore(files store.FileSystem, directory string, self membership.Node, logger *slog.Logger) *Store {
-	s := &Store{files: files, directory: directory, self: self, logger: logger, unsentIDs: map[uint64]struct{}{}, unstoredIDs: map[uint64]struct{}{}}
+	s := &Store{files: files, directory: directory, self: self, logger: logger, unsentIDs: map[uint64]struct{}{}, unstoredFiles: map[fileID]struct{}{}}
 	s.volumes, s.warningLimit.Interval = map[uint64]Volume{}, time.Hour
 	s.clientContext, s.cancelClientWaits = context.WithCancel(context.Background())
 	return s
@@ -142,7 +143,9 @@ func (s *Store) updateVolume(id uint64, isLocal bool, change func(Volume) Volume
 		if isLocal {
 			s.unsentIDs[id] = struct{}{}
 		}
-		s.unstoredIDs[id] = struct{}{}
+		for _, file := range listFileIDs(id) {
+			s.unstoredFiles[file] = struct{}{}
+		}
 		s.startWriterLocked()
 	}
 	s.mutex.Unlock()

@@ -60,7 +60,9 @@ func TestFailedWriteIsRepeatedAndADamagedFileIsOmitted(t *testing.T) {
 	s.Flush(time.Minute)
 	s.RemoveVolume(1)
 	s.Flush(time.Minute)
-	require.NoError(t, os.Truncate(filepath.Join(directory, "0000000000000002"), 30))
+	for _, file := range listFileIDs(2) {
+		require.NoError(t, os.Truncate(s.getPath(file), 30))
+	}
 	require.Equal(t, map[uint64]Volume{0: s.GetVolume(0)}, openStore(directory, 0).volumes)
 }
 

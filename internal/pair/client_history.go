@@ -43,6 +43,7 @@ func (p *Pair) registerClientHistory() {
 func (p *Pair) LoadClientHistory(t *task.Task) error {
 	defer p.connector.AnnounceProgress(t)()
 	history := p.getClientHistory()
+	defer history.Flush(0) // It starts to rewrite the damaged files.
 	var ids []uint64
 	_ = t.Offload(func() error { ids = history.ListStoredIDs(); return nil })
 	return task.ForEach(t, ids, volumeParallelism, func(t *task.Task, id uint64) error {
