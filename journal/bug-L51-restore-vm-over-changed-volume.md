@@ -22,7 +22,7 @@ That first write waits up to 1 s for the file's sync and for the peer. Every wri
 **Failed attempts.** The first version polled the write count every 100 ms, and the second sent the mark at once without waiting. A kill of the primary just after a tool's write beat the first in 1 of 1 runs, and the second in 1 of 6. With the wait, it did in 0 of 8.
 The catalog was rejected as the store, without a trial: every boot of a VM would change its generation, and make a checkpoint.
 
-**Left.** A save that precedes the volume's latest 64 stops, or the upgrade, is checked only against the writes of the current boot and term. So is one whose mark a crash has erased after that timeout, or with a full disk and no peer.
+**Left.** A save that precedes the volume's latest 64 stops, or the upgrade, is checked only against the writes of the current boot and term. So is one whose mark a crash has erased after that timeout, or whose volume had no history yet when the disk filled up.
 On NBD, a restored VM sends the same messages as one that boots.
 
 **Two histories on NBD.** A VM writes and is saved. A second one boots, writes and is saved. Then a third QEMU restores either the first save, which must be refused, or the second, which must be admitted.
