@@ -39,6 +39,8 @@ type descriptor struct {
 	wasFull *atomic.Bool
 	// reserve is nil except for metadata.
 	reserve *reserve
+	// punchReserve is nil except for other files on the XFS that holds the reserve.
+	punchReserve *reserve
 }
 
 // perform executes op. For Extend, it leaves the sync to the caller.

@@ -93,6 +93,12 @@ func (r *reserve) removeFile() {
 	}
 }
 
+// sharesFileSystem reports that the reserve is on the file system of fd.
+func (r *reserve) sharesFileSystem(fd int) bool {
+	var own, other unix.Stat_t
+	return r.file != nil && unix.Fstat(int(r.file.Fd()), &own) == nil && unix.Fstat(fd, &other) == nil && own.Dev == other.Dev
+}
+
 func (r *reserve) getTargetSize() int64 {
 	return r.replacementSize + r.stateSize + min(r.openCount.Load()*growthAllowance, maxGrowthReserve)
 }

@@ -84,10 +84,16 @@ func (d *descriptor) discard(op *Op) error {
 	if op.KeepAllocated {
 		// Without that command, the kernel would write all the zeros.
 		mode, isSupported = unix.FALLOC_FL_ZERO_RANGE, d.medium != blockDevice || d.hasWriteZeroesCommand()
+	} else if d.punchReserve != nil {
+		defer d.punchReserve.refill(0) // Earlier punches may have freed less than they have borrowed.
 	}
 	return d.zeroInSteps(op, min(op.Length, size-op.Offset), func(offset, length int64) error {
 		if isSupported && (!op.KeepAllocated || d.canReallocate()) {
-			err := unix.Fallocate(d.fd, mode|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+			zeroRange := func() error { return unix.Fallocate(d.fd, mode|unix.FALLOC_FL_KEEP_SIZE, offset, length) }
+			err := zeroRange()
+			if errors.Is(err, unix.ENOSPC) && !op.KeepAllocated && d.punchReserve != nil {
+				err = d.punchReserve.retryWithSpace(0, true, zeroRange, err) // XFS needs a few free blocks to punch a hole.
+			}
 			if isSupported = !errors.Is(err, unix.EOPNOTSUPP) && !errors.Is(err, unix.ENOSPC); isSupported {
 				return err
 			}
