@@ -43,6 +43,11 @@ func (p *Pair) runResync(t *task.Task, s *session) error {
 	if followsInterruption {
 		p.Go(func(t *task.Task) { p.saveEarlyProgress(t, s) })
 	}
+	if p.faults.peerFault == peerDiskFull {
+		if err := p.scanUnsyncedHoles(t, s, statistics); err != nil {
+			return err
+		}
+	}
 	var lastAttemptAt time.Duration
 	for {
 		if err := p.scanUnsynced(t, s, p.listVolumes(), lastAttemptAt != 0 && p.Now() > lastAttemptAt, statistics); err != nil {
@@ -87,7 +92,18 @@ func (p *Pair) announceResyncState() {
 // scanUnsynced reconciles the blocks that await it. Without a session, it checks them against the log.
 func (p *Pair) scanUnsynced(t *task.Task, s *session, volumes []*volume, isLastAttempt bool, statistics *scan.Statistics) error {
 	job := replication.Job{Seed: p.options.Random.Uint64(), LocalOnly: s == nil, IsLastAttempt: isLastAttempt}
-	spec := scan.Spec{Selection: scan.UnsyncedBlocks, Job: job}
+	return p.scanComparable(t, s, volumes, scan.Spec{Selection: scan.UnsyncedBlocks, Job: job}, statistics)
+}
+
+// scanUnsyncedHoles reconciles the blocks that free space on the peer, in all volumes. The first copy that does not fit ends the session.
+func (p *Pair) scanUnsyncedHoles(t *task.Task, s *session, statistics *scan.Statistics) error {
+	volumes := slices.DeleteFunc(p.listVolumes(), func(v *volume) bool { return v.entry.Provisioning == admin.Thick })
+	spec := scan.Spec{Selection: scan.UnsyncedBlocks, OnlyLocalHoles: true, Job: replication.Job{Seed: p.options.Random.Uint64()}}
+	return p.scanComparable(t, s, volumes, spec, statistics)
+}
+
+// scanComparable runs spec on those of volumes that can be compared, and leaves unsettled blocks to a later scan.
+func (p *Pair) scanComparable(t *task.Task, s *session, volumes []*volume, spec scan.Spec, statistics *scan.Statistics) error {
 	return task.ForEach(t, volumes, volumeParallelism, func(t *task.Task, v *volume) error {
 		if !v.isComparable() {
 			return nil

@@ -20,6 +20,21 @@ func (r *Replica) mapImage(t *task.Task, blocks rangeset.Range) (datamap.Map, er
 	return datamap.New(blocks, op.Extents), nil
 }
 
+// FindHoles returns the blocks from blocks.First up to end that are holes in the image, and have no payload. It changes nothing.
+func (r *Replica) FindHoles(t *task.Task, blocks rangeset.Range) (holes *rangeset.Set, end int64, err error) {
+	logged := r.image.CollectPayloads(blocks)
+	dataMap, err := r.mapImage(t, blocks)
+	if err != nil {
+		return nil, 0, err
+	}
+	covered := rangeset.Between(blocks.First, dataMap.End)
+	holes = &rangeset.Set{}
+	holes.Add(covered)
+	holes.RemoveSet(datamap.Merge(covered, dataMap))
+	holes.RemoveSet(logged)
+	return holes, covered.End(), nil
+}
+
 // MapData lists the blocks that the image, the checksum table or the logs say may hold data. It extends a truncated image.
 func (r *Replica) MapData(t *task.Task, blocks rangeset.Range) (datamap.Map, error) {
 	hasUnknownSums := r.state.Table.HasUnknown(blocks.First, blocks.Count)

@@ -90,6 +90,16 @@ func (v *Volume) MapData(t *task.Task, blocks rangeset.Range, localOnly bool) (L
 	return layout, nil
 }
 
+// FindUnsyncedHoles returns the unsynced blocks from blocks.First up to end that are holes on this node. It takes no lock, so it only guides the order of jobs.
+func (v *Volume) FindUnsyncedHoles(t *task.Task, blocks rangeset.Range) (holes *rangeset.Set, end int64, err error) {
+	v.activeCount++
+	defer v.endActivity()
+	if holes, end, err = v.Replica.FindHoles(t, blocks); err == nil {
+		holes.RetainSet(v.GetUnsynced())
+	}
+	return holes, end, err
+}
+
 // acceptHoles records that the holes of layout are in sync and read as zeros, as of position.
 func (v *Volume) acceptHoles(layout Layout, hasUnknownSums bool, position writelog.Position) {
 	if !hasUnknownSums && !v.unsynced.Overlaps(layout.Covered) && !v.deferred.Overlaps(layout.Covered) {

@@ -109,6 +109,9 @@ func (r *reconciliation) planBlock(index int) plan {
 			decision, sum = recovery.Decision{Action: recovery.Keep, Cause: decision.Cause}, b.Sides[source].Actual
 		}
 	}
+	if decision == (recovery.Decision{}) && sum == checksum.Zero && r.missedDiscards.Contains(blocks.First) {
+		decision = recovery.Decision{Action: recovery.Overwrite, Source: recovery.Local} // It changes only the peer's allocation.
+	}
 	r.sums[index] = sum
 	result := plan{Decision: decision, awaitsMerge: awaitsMerge, requiresKeeping: b.RequiresKeeping(decision), isOfAcceptedImage: isOfAcceptedImage(&b, decision)}
 	result.requiresKeeping = result.requiresKeeping || hasUndecidedReport && b.RequiresKeepingUndecided(decision)

@@ -90,6 +90,8 @@ type reconciliation struct {
 	copies  [2][]recovery.Copy
 	sums    []checksum.Sum
 	outcome Outcome
+	// missedDiscards is the result of findMissedDiscards.
+	missedDiscards rangeset.Set
 }
 
 // plan is what is done about a block. Adjacent blocks with equal plans are handled together.
@@ -127,6 +129,7 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	if err := r.checkOrigin(); err != nil {
 		return Outcome{}, err
 	}
+	r.missedDiscards = r.findMissedDiscards(t)
 	runs := r.planRuns()
 	if err := r.checkUnreadableTargets(runs); err != nil {
 		return Outcome{}, err
@@ -148,8 +151,11 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 	}
 	var copies task.Group
 	for _, run := range runs {
-		if len(runs) > 1 && run.isResyncCopy() { // Each waits for the commit of its record, which they then share.
-			copies.Go(t, len(runs), func(t *task.Task) error { return executeRun(t, run) })
+		if len(runs) > 1 && run.isResyncCopy() && v.shared.tryAddExtraCopy() { // Each waits for the commit of its record, which they then share.
+			copies.Go(t, len(runs), func(t *task.Task) error {
+				defer v.shared.extraCopyCount.Add(-1)
+				return executeRun(t, run)
+			})
 		} else {
 			_ = executeRun(t, run)
 		}
@@ -168,6 +174,18 @@ func (v *Volume) reconcileLocked(t *task.Task, job Job) (Outcome, error) {
 // isResyncCopy reports that p only gives the peer a write that it has missed.
 func (p plan) isResyncCopy() bool {
 	return p.Action == recovery.Overwrite && p.Source == recovery.Local && p.Cause == "" && p.awaitsMerge && !p.isPostponed
+}
+
+// maxExtraCopies bounds Shared.extraCopyCount. The pacer counts each job as one write, and a guest's write queues behind these too.
+const maxExtraCopies = wire.MaxBlockCount / 2
+
+// tryAddExtraCopy increments extraCopyCount, unless that has reached maxExtraCopies.
+func (s *Shared) tryAddExtraCopy() bool {
+	if s.extraCopyCount.Add(1) <= maxExtraCopies {
+		return true
+	}
+	s.extraCopyCount.Add(-1)
+	return false
 }
 
 func isLinkError(err error) bool { return errors.Is(err, ErrNoLink) }

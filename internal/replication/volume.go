@@ -86,6 +86,9 @@ type Shared struct {
 	// GuestLatency measures the guests' reads and writes, or on the secondary its part of their writes. It paces the scans.
 	GuestLatency latency.Meter
 
+	// extraCopyCount counts the resync's copies that run in the background of their jobs, on all volumes.
+	extraCopyCount atomic.Int64
+
 	operations   eventloop.ObjectPool[operation]
 	peerRequests eventloop.ObjectPool[peerRequest]
 }

@@ -65,6 +65,8 @@ const (
 type Spec struct {
 	Blocks    rangeset.Range
 	Selection Selection
+	// OnlyLocalHoles limits UnsyncedBlocks to the holes of this node's image, whose copies need no space on the peer. The other blocks stay unsettled.
+	OnlyLocalHoles bool
 	// Job is the template for each chunk.
 	Job replication.Job
 	// CoverRate paces the scan by its position, and ReadRate by the bytes read, in
@@ -140,10 +142,12 @@ func Run(t *task.Task, volume *replication.Volume, spec Spec, statistics *Statis
 	linkCount := volume.CountLinks()
 	s.IsCancelled = func() bool { return volume.CountLinks() != linkCount || spec.IsCancelled() }
 	var err error
-	switch spec.Selection {
-	case UnsyncedBlocks:
+	switch {
+	case spec.Selection == UnsyncedBlocks && spec.OnlyLocalHoles:
+		err = s.scanUnsyncedHoles(t)
+	case spec.Selection == UnsyncedBlocks:
 		err = s.scanSelected(t, volume.GetUnsynced)
-	case DeferredBlocks:
+	case spec.Selection == DeferredBlocks:
 		err = s.scanSelected(t, volume.GetDeferred)
 	default:
 		err = s.scanData(t, s.Blocks)

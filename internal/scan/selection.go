@@ -38,6 +38,34 @@ func (s *scanner) scanSelected(t *task.Task, getSelected func() *rangeset.Set) (
 	return err
 }
 
+// scanUnsyncedHoles joins no two runs in a chunk, since the blocks between them may need space on the peer.
+func (s *scanner) scanUnsyncedHoles(t *task.Task) error {
+	for remaining := s.Blocks; s.volume.GetUnsynced().Overlaps(remaining); {
+		if s.IsCancelled() {
+			return ErrCancelled
+		}
+		bounds := rangeset.Range{First: s.volume.GetUnsynced().FindRun(remaining.First, 1).First, Count: mapBlocks}.Intersect(remaining)
+		grant := s.acquireGrant(t, 0, s.nextDueAt)
+		holes, end, err := s.volume.FindUnsyncedHoles(t, bounds)
+		s.Pacer.Release(grant, s.getMaxInterval(block.MaxChunkSize))
+		if err != nil {
+			return err
+		}
+		for run := range holes.Runs(bounds) {
+			if run.Count > wire.MaxBlockCount {
+				err = s.scanData(t, run)
+			} else {
+				err = s.startChunk(t, run)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		remaining = rangeset.Between(end, remaining.End())
+	}
+	return nil
+}
+
 // findDenseRange returns the range from the first selected block within bounds in which chunks would read nearly all blocks. It may be empty.
 func findDenseRange(selected *rangeset.Set, bounds rangeset.Range) rangeset.Range {
 	dense := selected.FindRun(bounds.First, mapBlocks)
