@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"twindisk/internal/block"
 )
@@ -24,16 +23,7 @@ func TestDiscardFreesSpaceOnXFSWithoutFreeBlocks(t *testing.T) {
 	sparse, thick := f.openFile(path, sparseSize), f.openFile(filepath.Join(directory, "thick"), thickSize)
 	f.requireSuccess(sparse, &Op{Kind: Write, Data: allocateBuffer(t, sparseSize, 1)})
 	f.requireSuccess(thick, &Op{Kind: Allocate, Length: thickSize})
-	filler, err := os.Create(filepath.Join(directory, "filler"))
-	require.NoError(t, err)
-	defer func() { require.NoError(t, filler.Close()) }()
-	for offset, length := int64(0), int64(64<<20); length >= block.Size; {
-		if unix.Fallocate(int(filler.Fd()), 0, offset, length) == nil {
-			offset += length
-		} else {
-			length /= 2
-		}
-	}
+	fillFileSystem(t, directory)
 	data := allocateBuffer(t, block.Size, 2)
 	for index := range int64(1500) {
 		f.requireSuccess(thick, &Op{Kind: Write, Offset: 2 * index * block.Size, Data: data})
