@@ -7,10 +7,12 @@
 **Cause.** The resync compares contents, and written zeros equal a hole.
 
 **Fix.** Under the job's lock, a block gets an ordinary copy of zeros, which is a discard, if the decision keeps it without a report, both nodes read it as zeros,
-the primary has changed it without its excluded peer, and it is a hole in the primary's image. Thick volumes and adoptions are left alone.
+the primary has last zeroed it without its excluded peer, and it is a hole in the primary's image. Thick volumes and adoptions are left alone.
 
 **Cost.** One listing of extents for each chunk with such zeros. A short discard is repeated on the peer even if that has a hole there.
 
 **What remains.** A block that a guest's own read compares during the resync stays allocated, and so do the zeros that earlier resyncs have left. A discard while the pair is in sync frees both.
+
+**Failed attempt.** The first version also discarded the holes that an interrupted write of data had left dirty, which `TestBlockHistories` showed as an unexpected write.
 
 **Test.** `TestResyncDiscardsWrittenZeros`.

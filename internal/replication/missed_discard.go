@@ -18,7 +18,9 @@ func (r *reconciliation) findMissedDiscards(t *task.Task) (blocks rangeset.Set) 
 	for index, local := range r.copies[recovery.Local] {
 		peer, blockIndex := &r.copies[recovery.Peer][index], r.job.Blocks.First+int64(index)
 		areZeros := !local.IsUnreadable && !peer.IsUnreadable && local.Actual == checksum.Zero && local.Digest == peer.Digest
-		if areZeros && local.Sets.Has(blockset.Dirty) && v.unsynced.Contains(blockIndex) {
+		// An interrupted write of data leaves a dirty hole too.
+		isDiscarded := local.Sets.Has(blockset.Dirty) && (len(local.Versions) == 0 || local.Versions[len(local.Versions)-1].Sum == checksum.Zero)
+		if areZeros && isDiscarded && v.unsynced.Contains(blockIndex) {
 			blocks.Add(rangeset.Range{First: blockIndex, Count: 1})
 		}
 	}
