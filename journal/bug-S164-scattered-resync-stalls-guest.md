@@ -9,6 +9,8 @@
 **Fix.** A node runs at most 16 copies in the background of their chunks. A chunk that finds none of those free runs its next copy itself. The guest's write then took up to 0.8 s.
 
 **Cost.** Beyond the first 16, the copies of a chunk wait for one commit after another again, which they share with the other chunks.
+Without guests, a resync of 16,384 alternating blocks took 7.1 s instead of 4.3 s with 2 ms for a write of metadata, and 10.6 s instead of 2.8 s with 10 ms.
+Beside a guest, where few chunks are in flight, three comparisons gave 29, 35 and 40 s against 20, 40 and 41 s. Each is one run on an overloaded host.
 
 **Rejected.** Weighing a chunk by its copies. The gap after a chunk grows with its weight, which by reading would undo the fix of S159 beside guests.
 
