@@ -12,7 +12,11 @@
 
 **Test.** `TestRejoinWaitsUntilSupersededImageIsRenamed`, `TestRejoinKeepsImageBehindAnotherPath` and `TestRejoinRenamesNamedImageAtDefaultPath`.
 
-**Other attempts, and what remains.** A stored list of kept identities was considered and dropped: it would refuse the rejoin where a vacated path lets it finish. Two devices that overlap, such as a disk and its partition, are not recognized as one image.
-The expected failure `L97-rejoin-overwrites-overlapping-image.py` shows that with two loop devices of one file: all 1,024 flushed blocks are lost. If the two volumes have different names, the overwrite races with the copy to the promoted node, and 6 of 7 runs lost blocks.
+**Other attempts.** A stored list of kept identities was considered and dropped: it would refuse the rejoin where a vacated path lets it finish.
+
+**Overlapping devices.** A disk and its partition, or two loop devices of one file, were not recognized as one image. With two loop devices, all 1,024 flushed blocks were lost. If the two volumes had different names, the overwrite raced with the copy to the promoted node, and 6 of 7 runs lost blocks.
+`store.Region` now resolves partitions and loop devices to a byte range. Before it applies a catalog, a node refuses a new named image that overlaps that of a volume which stays, or a kept image. `volume accept-image` permits the latter. The node stays out of sync until then.
+The tests are in `test/volumes/overlap_test.go`, with loop devices. Partitions are tested only on a mock of sysfs.
+Device-mapper and MD devices are not resolved, so two hand-made mappings of the same sectors still count as different images. Neither is a link at `volumes/NAME.img` checked as a new volume's image.
 
 A named image at the default path of a volume with another name was suspected too, but that did not reproduce: in one trial the rejoin waited, and `status` said that the path is in use.

@@ -59,6 +59,15 @@ func (c *Catalog) isAccepted(t *task.Task, info store.Info) (bool, error) {
 	return err == nil, err
 }
 
+// useAcceptance is isAccepted for the image of an open volume. consumeAcceptances then removes the marker.
+func (c *Catalog) useAcceptance(t *task.Task, info store.Info) (bool, error) {
+	isAccepted, err := c.isAccepted(t, info)
+	if isAccepted {
+		c.usedAcceptances = append(c.usedAcceptances, GetAcceptancePath(c.MetadataDirectory, info))
+	}
+	return isAccepted, err
+}
+
 // consumeAcceptances follows the storing of the volumes' identities. The next call repeats what fails.
 func (c *Catalog) consumeAcceptances(t *task.Task, volumes []*openedVolume) {
 	for _, v := range volumes {

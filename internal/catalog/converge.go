@@ -18,6 +18,9 @@ func (c *Catalog) converge(t *task.Task, target metadata.Catalog, isInSync bool)
 	if err := target.Validate(); err != nil {
 		return err
 	}
+	if err := c.checkOverlaps(t, target); err != nil {
+		return err
+	}
 	if err := c.deleteVolumes(t, target); err != nil {
 		return err
 	}
@@ -79,9 +82,11 @@ func (s *convergence) prepareVolumes(t *task.Task, target metadata.Catalog, isIn
 			continue
 		}
 		needsCopy := s.isFinishedOnPeer(entry) && s.isSupersededBy(previous, entry)
-		if err := s.checkReturningSpace(entry); err != nil && needsCopy {
-			addErr = errors.Join(addErr, err)
-			continue
+		if needsCopy {
+			if err := errors.Join(s.checkReturningSpace(entry), s.checkSupersededImport(t, volume, previous)); err != nil {
+				addErr = errors.Join(addErr, err)
+				continue
+			}
 		}
 		if entry.Size != previous.Size {
 			if err := s.checkGrowth(t, volume, previous, entry.Size); err != nil {

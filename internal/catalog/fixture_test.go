@@ -271,6 +271,7 @@ type fakeVolume struct {
 	size       int64
 	isOutdated bool
 	content    replicas.Content
+	stage      logstate.Stage
 }
 
 func (v *fakeVolume) CreateReplica(t *task.Task, size int64, content replicas.Content) error {
@@ -305,7 +306,7 @@ func (v *fakeVolume) RunOnImage(t *task.Task, op *store.Op) error {
 
 func (v *fakeVolume) IsUnused(*task.Task) bool { return false }
 
-func (v *fakeVolume) GetStage(*task.Task) logstate.Stage { return logstate.UnknownStage }
+func (v *fakeVolume) GetStage(*task.Task) logstate.Stage { return v.stage }
 
 func (v *fakeVolume) IsOffline() bool { return false }
 

@@ -26,11 +26,8 @@ func (c *Catalog) checkGrowth(t *task.Task, volume Volume, entry Entry, size int
 	if err != nil || info.IsDevice && entry.Provisioning != admin.Adopted {
 		return err
 	}
-	if isAccepted, err := c.isAccepted(t, info); err != nil {
+	if isAccepted, err := c.useAcceptance(t, info); err != nil || isAccepted {
 		return err
-	} else if isAccepted {
-		c.usedAcceptances = append(c.usedAcceptances, GetAcceptancePath(c.MetadataDirectory, info))
-		return nil
 	}
 	imageSize, err := getImageSize(t, volume)
 	if err != nil || imageSize <= entry.Size {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"strings"
 
@@ -45,6 +46,7 @@ func describeFile(status *unix.Statx_t, fileSystem *unix.Statfs_t) Info {
 		info.Identity = fmt.Sprintf("inode:%d,birth:%d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec)
 	}
 	info.Instance = fmt.Sprintf("%s,device:%d:%d", info.Identity, status.Dev_major, status.Dev_minor)
+	info.Region = Region{Base: info.Instance, End: math.MaxInt64}
 	// A file system that stores whole seconds would hide a write that closely follows the node's last.
 	if status.Ctime.Nsec != 0 {
 		info.ChangeToken = fmt.Sprintf("%s,change:%d.%09d", info.Identity, status.Ctime.Sec, status.Ctime.Nsec)

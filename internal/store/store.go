@@ -119,6 +119,8 @@ type Info struct {
 	IsDevice bool
 	// Instance is the same for two paths only if they lead to one file or device. It is valid for one boot.
 	Instance string
+	// Region locates the bytes, which another file or device may share.
+	Region Region
 	// Medium names the device, or the one that holds the file, until it is detached or the host reboots. Unlike
 	// an identity, it is assigned by the kernel, so no clone and no disk with the same WWID has it.
 	Medium string

@@ -52,7 +52,7 @@ func (d sysfsDevice) splitPartition() (disk sysfsDevice, suffix string) {
 // describe looks for other disks with the same identity in directory.
 func (d sysfsDevice) describe(directory string) Info {
 	disk, suffix := d.splitPartition()
-	info := Info{IsDevice: true, Instance: disk.identifyInstance() + suffix, Medium: d.identifyMedium()}
+	info := Info{IsDevice: true, Instance: disk.identifyInstance() + suffix, Medium: d.identifyMedium(), Region: d.getRegion()}
 	if counters := d.readWriteCounters(); counters != "" {
 		info.ChangeToken = info.Instance + counters
 	}
