@@ -16,9 +16,11 @@ func (h host) createDomainWithUnpluggedDisk() string {
 }
 
 // demoteWithoutTimeouts replaces timeout(1). On a busy machine, the hook would otherwise take a slow libvirtd for a stuck one.
+// The replacement logs each duration, and every query must have had 2 s.
 func (h host) demoteWithoutTimeouts() {
-	h.run("sh", "-c", `mkdir wrappers && printf %s "$0" >wrappers/timeout && chmod +x wrappers/timeout`, "#!/bin/sh\nshift 2\nexec \"$@\"\n")
+	h.run("sh", "-c", `mkdir wrappers && printf %s "$0" >wrappers/timeout && chmod +x wrappers/timeout`, "#!/bin/sh\necho \"$2 $3 $4\" >>\"$HOME/timeouts\"\nshift 2\nexec \"$@\"\n")
 	h.run("PATH=wrappers:/usr/bin:/bin", "TWINDISK_EVENT=demote", "bash", "hook", ".", "qemu:///session")
+	require.Equal(h.t, "2 virsh dumpxml", h.run("sh", "-c", "grep dumpxml timeouts | sort -u"))
 }
 
 func TestDemotionWithoutLibvirtSparesOnlyDomainsLastSeenWithoutADisk(t *testing.T) {

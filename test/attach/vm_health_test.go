@@ -30,14 +30,18 @@ func (f fixture) waitForProblem(phrase string) {
 	}
 }
 
-// waitForProblemCount returns the problems of node a once it has expectedCount. Until node b has checked
-// a new definition and sent its result, node a also reports that node b lacks that definition.
+// waitForProblemCount requires that node a has expectedCount problems, and returns them. It waits only for the end of the
+// reports that a node lacks a definition, which last until both nodes have checked a new one and exchanged their results.
 func (f fixture) waitForProblemCount(expectedCount int) (problems []string) {
 	f.t.Helper()
 	f.WaitUntil(fmt.Sprintf("node a has %d problems", expectedCount), func() bool {
 		status := f.GetStatus(nodeA)
-		problems = status.Problems
-		return status.Serving && len(problems) == expectedCount
+		if status.Pair == "" {
+			return false
+		}
+		problems = slices.DeleteFunc(slices.Clone(status.Problems), func(problem string) bool { return strings.Contains(problem, "is not defined on node") })
+		require.Len(f.t, problems, expectedCount)
+		return status.Serving && len(status.Problems) == expectedCount
 	})
 	return problems
 }

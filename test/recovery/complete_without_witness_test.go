@@ -39,6 +39,15 @@ func TestCommandLeavesPreviousVersionUntilWitnessAnswers(t *testing.T) {
 	require.Equal(t, previous, p.ReadImage(imagePath, pendingIndex*block.Size, len(previous)))
 
 	p.StartWitness()
-	p.WaitUntil("the command succeeds once the witness answers", func() bool { return p.StartCommand(nodeA, "volume", "complete").AwaitExitCode() == 0 })
+	p.WaitUntil("the command succeeds once the witness answers", func() bool {
+		command := p.StartCommand(nodeA, "volume", "complete")
+		exitCode := command.AwaitExitCode()
+		if exitCode != 0 { // Only the refusal without a witness may precede the success.
+			require.Equal(t, 2, exitCode, command.ErrorOutput.String())
+			require.Contains(t, command.ErrorOutput.String(), unconfirmedLogMessage)
+			require.Equal(t, previous, p.ReadImage(imagePath, pendingIndex*block.Size, len(previous)))
+		}
+		return exitCode == 0
+	})
 	require.Equal(t, p.expected[pendingIndex*block.Size:][:len(previous)], p.ReadImage(imagePath, pendingIndex*block.Size, len(previous)))
 }
