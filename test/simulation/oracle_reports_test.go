@@ -35,7 +35,8 @@ func (o *oracle) requireSafeOverwrite(id membership.Node, b *blockState, content
 			o.mayReplayPayload(id.Peer(), b) || o.mayReplayPayload(id, b) && !o.nodes[id].hasLostMetadata,
 			"node %s overwrites the last intact copy of block %d of %s", id, b.index, b.volume)
 	}
-	losesDamage := state.isDamaged() && !o.isExplainedByWrite(id, b) && !o.mayOverwriteDamage(b, state.damage)
+	isLateReplay := state.mayHaveUnreleasedPayload && !bytes.Equal(content, b.copies[id.Peer()].content) && o.g.isExcluded(id)
+	losesDamage := state.isDamaged() && (isLateReplay || !o.isExplainedByWrite(id, b)) && !o.mayOverwriteDamage(b, state.damage)
 	require(!losesDamage && (!o.isLastTraceOfWrite(id, b, content) || o.mayBeInQuarantine(state.content) || o.isUnnoticedReplay(id, b, content)),
 		"node %s overwrites block %d of %s, whose bytes no record explains, without keeping them", id, b.index, b.volume)
 }
