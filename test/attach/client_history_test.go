@@ -54,8 +54,11 @@ func TestSavedVMIsCheckedAfterASwitchoverOrAReboot(t *testing.T) {
 				vm.StartSave(options.SavePath)
 				vm.FinishSave()
 				f.RunCommand(nodeA, 0, "volume", "resize", "vm00", "--size", "32M")
+				// The guest's first write has set WrittenTerm and made the stops of its boot stale, so a current stop is that of the save.
+				f.waitForStoredHistory(func(v clienthistory.Volume) bool { return v.WrittenTerm > 0 && len(v.ListCurrentStopIDs()) > 0 })
 				if isWritten {
 					f.writePattern(nodeA, 7)
+					f.waitForStoredHistory(func(v clienthistory.Volume) bool { return len(v.Stops) > 0 && len(v.ListCurrentStopIDs()) == 0 })
 				}
 				f.WaitUntil("vm00 has no client", func() bool { return !f.GetStatus(nodeA).Volumes[0].Attached })
 				if primary == nodeA {

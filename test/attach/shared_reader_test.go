@@ -26,6 +26,7 @@ func TestFailedSwitchoverRestartsEachVMOfASharedVolume(t *testing.T) {
 				require.NoError(t, os.WriteFile(filepath.Join(directory, name+".args"), []byte(strings.Join(arguments, "\n")), 0o600))
 				f.RunCommand(nodeA, 0, "vms", "start", name)
 			}
+			f.AwaitInSync()
 			f.waitForPromotionHook(func() { f.RequireRefusal(nodeA, "stop the VMs", "switchover") })
 			for index, name := range order {
 				if index > 0 {

@@ -15,6 +15,7 @@ import (
 
 	"twindisk/internal/block"
 	"twindisk/internal/cluster"
+	"twindisk/internal/config"
 	"twindisk/internal/envelope"
 	"twindisk/internal/membership"
 	"twindisk/test/pairtest"
@@ -25,8 +26,8 @@ import (
 
 // restoreArchive returns a stopped cluster with the archive's data, and new keys and addresses. The nodes
 // that are not among rebootedNodes find it as if it had been written in the current boot.
-func restoreArchive(t *testing.T, archivePath string, rebootedNodes []membership.Node) *pairtest.Pair {
-	p := pairtest.Start(t, 0, 0)
+func restoreArchive(t *testing.T, archivePath string, rebootedNodes []membership.Node, configure ...func(*config.Node)) *pairtest.Pair {
+	p := pairtest.Start(t, 0, 0, configure...)
 	require.NoError(t, cluster.Down(t.Context(), p.Directory))
 	for _, path := range archivedPaths {
 		require.NoError(t, os.RemoveAll(filepath.Join(p.Directory, path)))

@@ -21,6 +21,7 @@ func TestWholeWriteResolvesUndecidedReportDurably(t *testing.T) {
 				p.WriteVolume(primary, "vm00", collidingBlock*block.Size, expected)
 			}
 			p.StopNodes(syscall.SIGTERM, primary.Peer())
+			p.AwaitDegraded(primary)
 			if !isMirrored {
 				p.WriteVolume(primary, "vm00", collidingBlock*block.Size, expected)
 			}

@@ -7,14 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"twindisk/internal/block"
+	"twindisk/internal/config"
 	"twindisk/internal/divergence"
 	"twindisk/test/pairtest"
 )
 
 // startWithUndecidedBlock upgrades a pair whose copies of collidingBlock have one legacy checksum. It returns the copies, indexed by node.
-func startWithUndecidedBlock(t *testing.T) (p *pairtest.Pair, copies [2][]byte) {
+func startWithUndecidedBlock(t *testing.T, configure ...func(*config.Node)) (p *pairtest.Pair, copies [2][]byte) {
 	t.Parallel()
-	p = restoreArchive(t, "testdata/format-3/in-sync.tar.gz", nil)
+	p = restoreArchive(t, "testdata/format-3/in-sync.tar.gz", nil, configure...)
 	copies[nodeB] = generateBlocks(collidingBlock, 1, firstVersion)
 	copies[nodeA] = buildCollision(t, copies[nodeB])
 	p.WriteImage(p.GetImagePath(nodeA, "vm00"), collidingBlock*block.Size, copies[nodeA])

@@ -66,6 +66,7 @@ func TestRelatedFileBesideRestoredMetadataWaitsForQuarantine(t *testing.T) {
 				p.StartNodes(nodeB)
 				p.AwaitInSync()
 				require.True(t, bytes.Equal(ownData, p.ReadImage(imagePath, ownOffset, len(ownData))), "the resync has overwritten the file")
+				p.WaitUntil("node a has reported the file", func() bool { return len(p.ListReports(nodeA)) > 0 })
 				p.RunScan(nodeA, 1, "verify", "run")
 				require.True(t, bytes.Equal(ownData, p.ReadImage(imagePath, ownOffset, len(ownData))), "verify has overwritten the file")
 				p.StopNodes(syscall.SIGTERM, nodeB)
