@@ -18,14 +18,31 @@ In the later runs, random processes were also paused for 50 to 700 ms.
 | `TestBusyFileLeavesQueueSlotsForOthers`, `TestIdleFileIsServedWhileOthersHoldEverySlot` | A free AIO context | Always without one | They wait for one |
 | `TestDataPathDoesNotAllocate` | That it ends before the periodic residency check has allocated 200 objects | Yes | It ends that check first |
 | `TestRunningNBDVMThatTheNodeDoesNotKnowIsNotWaiting` | That no other process is a domain named `web`. `test/e2e` has one | Yes | A unique name |
-| `TestDomainWhoseDiskWasUnpluggedKeepsRunning`, `TestDemotionResumesTheDomainsThatItSpares` | That libvirtd answers within the hook's 2 s | Yes | Their demotion has no timeout |
-| `TestPublicationLowersNoCheckpointOfSameDisk`, `TestPairIsConfinedFromFirstRequest`, `TestRunningMemberIsNotReplaced` | That one request meets no timeout and no election | Yes | They repeat it |
-| `TestRecordOfFormat1IsMigratedAndReplaced` | The same | No | The same |
+| `TestDomainWhoseDiskWasUnpluggedKeepsRunning`, `TestDemotionResumesTheDomainsThatItSpares` | That libvirtd answers within the hook's 2 s | Yes | Their demotion enforces no timeout, but must request 2 s |
+| `TestPublicationLowersNoCheckpointOfSameDisk`, `TestPairIsConfinedFromFirstRequest`, `TestRunningMemberIsNotReplaced` | That one request meets no timeout and no election | Yes | They repeat it, the first only after a timeout or `Unavailable` |
+| `TestRecordOfFormat1IsMigratedAndReplaced` | The same | No | It repeats the request |
 | `TestSegmentsDivideTheMeasuredRequests` | That its signal arrives within a load of 3 s | Yes | A second signal ends the load |
 | `TestVerifyRunShowsProgressAndStops` | That a command handles SIGINT after 200 ms | Yes, with SIGINT inherited as ignored | It waits for the audit record |
-| The assertions of `test/attach` on the list of problems | That node b has checked a new definition as soon as node a has | No | They wait for the expected count |
-| `TestCommandLeavesPreviousVersionUntilWitnessAnswers` | That a witness answers once it has a PID file | No | It repeats the command |
+| The assertions of `test/attach` on the list of problems | That node b has checked a new definition as soon as node a has | No | They wait for the end of that problem, and require the count of the others at once |
+| `TestCommandLeavesPreviousVersionUntilWitnessAnswers` | That a witness answers once it has a PID file | No | It repeats the command only after the refusal without a witness, with an unchanged image |
 | `TestCancelledSwitchoverKeepsRoles` | That the secondary's first `on_demote` has ended | No | Only the planned one waits |
+
+## A second review
+
+Another model reviewed these changes, and showed with planted faults that four of them accepted too much: an error after a failed comparison of checkpoints, a query timeout of 1 ms,
+a false problem for 60 s, and a `volume complete` that fails after its write. The table above shows the repaired tests, each of which fails with its planted fault.
+
+It also found these races by reading. None was reproduced.
+
+| Test | It assumed | Now |
+|---|---|---|
+| `TestSavedVMIsCheckedAfterASwitchoverOrAReboot` | That both nodes store the history within the node's own wait of 1 s | It waits for the files. `TestFirstWriteSendsTheStaleMarkBeforeItProceeds` and `TestWaitUntilSharedWaitsForThePeerAndTheFile` cover the node's wait, which no test of the real programs does any more |
+| `TestFailedSwitchoverRestartsEachVMOfASharedVolume` | That the pair is in sync after `volume create` | It waits for that |
+| `TestWholeWriteResolvesUndecidedReportDurably` | That the exclusion ends while a write is held | It waits for the exclusion |
+| `TestRelatedFileBesideRestoredMetadataWaitsForQuarantine` | That the file is reported once the pair is in sync | It waits for the first report |
+| `TestWriteThatResolvesUndecidedReportOutlastsOutage` | That no stall of 2 s excludes a node | Its `peer_timeout` is 10 s |
+
+Two suspects needed no change. `restartPrimary` has a `takeover_timeout` of a minute. In `TestSegmentsDivideTheMeasuredRequests`, the runtime hands SIGUSR2 to every channel before the next signal, so the guest handles both in order.
 
 ## What remains
 
