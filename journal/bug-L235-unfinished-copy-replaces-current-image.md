@@ -7,7 +7,7 @@ and then started with a missing or short image. The older blocks replaced a's, w
 
 **Cause.** That fix refuses such an image as the source of the whole volume. The resync took the refusal for proof that each copied block is the newer one.
 
-**Fix.** While no node supplies the whole volume, a block that was copied before the promotion overwrites only zeros, content that matches its own rolled-back checksum, an interrupted write, an unreadable block,
+**Fix.** While no node supplies the whole volume, a block that was copied before the promotion overwrites only zeros, content that matches its own rolled-back checksum, an interrupted write,
 or an image that an operator has accepted. Any other difference leaves both copies, as `no-good-copy`. The promoted node also reports the volume as `accepted-loss` whenever it keeps such a copy, also beside a blank disk.
 
 **Cost.** The operator chooses the node with `repair --accept-loss`, which needs room in the quarantine for the other node's blocks. The additional report needs `acknowledge`.

@@ -46,6 +46,11 @@ func (r *Registry) removeDisplacedVM(name string) {
 	}
 }
 
+// removeRunningDisplacedVMs precedes the node's stop of all VMs, which would otherwise leave those off.
+func (r *Registry) removeRunningDisplacedVMs() {
+	r.record.DisplacedVMs = slices.DeleteFunc(r.record.DisplacedVMs, func(vm displacedVM) bool { return vm.isRunning() && !vm.isExiting() })
+}
+
 // ListDisplacedVMs returns the VMs that had left the volume when another VM took it in this term.
 func (r *Registry) ListDisplacedVMs() (states []VMState) {
 	r.mutex.Lock()

@@ -34,3 +34,19 @@ func TestDisconnectThatIsReadAfterTheDisplacementIsNoCrash(t *testing.T) {
 		require.Equal(t, !hasDetached, f.ListDisplacedVMs()[0].HasCrashed)
 	}
 }
+
+func TestSwitchoverForgetsOnlyTheDisplacedVMsThatStillRun(t *testing.T) {
+	for hasExited, expectedCount := range map[bool]int{false: 0, true: 1} {
+		f := newFixture(t)
+		first, exit := startClient(t, "qemu-kvm")
+		second := f.newClient("qemu-kvm")
+		first.VMName, second.VMName = "first", "second"
+		f.connectNBD(first, true).Close(true)
+		f.connectNBD(second, true)
+		if hasExited {
+			exit()
+		}
+		f.SetExpectsRestart(true)
+		require.Len(t, f.ListDisplacedVMs(), expectedCount)
+	}
+}

@@ -207,6 +207,7 @@ func (r *Registry) SetExpectsRestart(expectsRestart bool) {
 	defer r.mutex.Unlock()
 	if expectsRestart {
 		r.setSharingVMsExpectRestart()
+		r.removeRunningDisplacedVMs()
 	} else {
 		r.cancelSharingVMRestarts(matchAnyUser)
 	}

@@ -15,7 +15,7 @@ func (b *Block) reviseForProvisionalCopy(decision Decision, sum checksum.Sum) (D
 	if decision.Action != Overwrite || !source.IsSourceLost || !source.Sets.Has(blockset.Accepted) || !target.Sets.Has(blockset.Restored) {
 		return decision, sum
 	}
-	if target.IsUnreadable || target.IsOverwritePermitted || target.holds(checksum.Zero) || target.holds(target.Stored) || target.hasOpenWrite() {
+	if target.IsOverwritePermitted || target.holds(checksum.Zero) || target.holds(target.Stored) || target.hasOpenWrite() {
 		return decision, sum
 	}
 	return b.refuseBoth(checksum.Unknown)

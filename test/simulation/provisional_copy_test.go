@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"twindisk/internal/block"
 	"twindisk/test/simulation/world"
@@ -38,4 +39,24 @@ func TestUnfinishedFirstCopyOverwritesNoUndatedData(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUnfinishedFirstCopyOverwritesNoBrieflyUnreadableData(t *testing.T) {
+	imagePath := getImagePath(returningName)
+	runScenario(t, func(c *scenario) {
+		_, metadataPaths := c.interruptFirstCopy()
+		disk, latest := c.Hosts[c.primary].Disk, slices.Repeat([]byte{0x5a}, block.Size)
+		removeFiles(disk, metadataPaths)
+		disk.TruncateFile(imagePath, lastReturningBlock*block.Size)
+		disk.SetBlock(imagePath, 0, latest) // It stands for a write that followed the copy.
+		disk.MarkUnreadable(imagePath, 0)
+		c.promoteSecondary()
+		c.startRejoin()
+		c.RunFor(5 * time.Second)
+		require(disk.IsUnreadable(imagePath, 0), "the unfinished copy has replaced the unreadable block 0 of the peer")
+		disk.SetBlock(imagePath, 0, latest) // The read error ends.
+		c.awaitInSync()
+		c.RunFor(recoveryTimeout)
+		require(bytes.Equal(latest, disk.GetCurrentBlock(imagePath, 0)), "the unfinished copy has replaced block 0 of the peer")
+	})
 }
