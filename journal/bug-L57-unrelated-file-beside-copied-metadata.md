@@ -15,11 +15,11 @@
 That exemption now needs some matching data too. A file without any is saved in the quarantine before the node starts, or refused until `accept-image` if it has over 192 MiB.
 The first version of this missed a log that is repaired and still unusable, as after a clean stop. It also refused a true backup: see [S147](bug-S147-restored-rewritten-volume-is-refused.md).
 
-**A file that shares some blocks.** It passed these exemptions, and its repair went on when the quarantine was full. An image that is used only by an exemption now counts as
-[a possible clone](bug-L56-clone-passes-sample.md), so its repair waits for room or for `accept-image`.
-That costs redundancy after a true restore of a data directory without a reboot: in a volume of 320 MiB that was wholly rewritten since the backup, the repair stopped at the quarantine's 256 MiB. The pair was `in-sync` with open reports.
+**What remains.** A file that shares some blocks with the volume is repaired like a backup, and saved as far as the quarantine has room.
 
-**What remains.** As in L56, a block that a guest writes after the node has stopped replaces that file's block without waiting. With 400 MiB of such writes while the node was away, 145 MiB of the file were not kept.
-A backup whose blocks have all been rewritten, but for a few, has the same evidence, and must catch up. Refusing such a file at the start was [S147](bug-S147-restored-rewritten-volume-is-refused.md). Letting missed writes wait for the quarantine was not tried.
+**A fix that was undone.** The repair of such a file waited for room, like that of [a possible clone](bug-L56-clone-passes-sample.md). That left a true restore without redundancy: see [S180](bug-S180-waiting-repair-leaves-one-copy.md).
+A backup whose blocks have all been rewritten since, but for a few, has the same evidence, and must catch up.
 
-**Tests.** `TestUnrelatedFileBesideCopiedMetadataIsRefused`, `TestUnrelatedFileBesideUnusableCopiedMetadataIsRefused`, `TestLargeUnrelatedFileBesideRepairedLogIsRefused`, `TestRelatedFileBesideRestoredMetadataWaitsForQuarantine`.
+**Expected failure.** `L57-related-file-beside-restored-metadata.py`.
+
+**Tests.** `TestUnrelatedFileBesideCopiedMetadataIsRefused`, `TestUnrelatedFileBesideUnusableCopiedMetadataIsRefused`, `TestLargeUnrelatedFileBesideRepairedLogIsRefused`.

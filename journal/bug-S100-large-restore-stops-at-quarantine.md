@@ -8,7 +8,7 @@
 
 **Fix.** Such writes exist only if the node has served alone and has forgotten it. The pair now tracks whether that is possible, from the moment at which it has found both images good.
 The node's run directory rules it out, unless the node has served alone and then lost metadata. So does a peer whose process has since been connected or has served alone, with no break longer than its own takeover needs.
-A repair waits only without either proof, or if a disk that was attached anew has passed only a sample, since that may be [a clone](bug-L56-clone-passes-sample.md). The same holds for [a new file beside restored metadata](bug-L57-unrelated-file-beside-copied-metadata.md).
+A repair waits only without either proof, or if a disk that was attached anew has passed only a sample, since that may be [a clone](bug-L56-clone-passes-sample.md).
 
 **Rejected.** "The source is listed alone" is no proof: in L55's history the other node may start first and serve alone.
 

@@ -70,8 +70,6 @@ type Volume interface {
 	CompareNewestWrites(t *task.Task) imagecheck.Match
 	// ConfirmImage follows OpenReplica, and returns an error if the image's content may be another disk's. It stores its position in doneBytes.
 	ConfirmImage(t *task.Task, change imagecheck.Change, doneBytes *atomic.Int64) error
-	// MarkPossibleClone records that the image may have data of its own, which no repair may overwrite before the quarantine has it.
-	MarkPossibleClone()
 	// RecoverReplica follows OpenReplica once the image is accepted. isReplaced means that it is not the one that the metadata describes.
 	RecoverReplica(t *task.Task, isReplaced bool) error
 	// PermitOverwrite follows RecoverReplica, and durably records that the resync need not keep the bytes of the replaced image.

@@ -337,8 +337,6 @@ func (v *fakeVolume) CompleteImage(*task.Task) error { return nil }
 
 func (n *node) RemoveFromQuarantine(*task.Task, string) error { return nil }
 
-func (v *fakeVolume) MarkPossibleClone() {}
-
 func (v *fakeVolume) PermitOverwrite(*task.Task) error { return nil }
 
 func (v *fakeVolume) MarkIncomplete(*task.Task) error {

@@ -56,9 +56,6 @@ func (c *Catalog) confirmMedium(t *task.Task, k imageCheck, volume *openedVolume
 		isExempt = false
 		confirmImage(imagecheck.RestoredFile)
 	}
-	if isExempt {
-		volume.MarkPossibleClone() // Another file may share the blocks that match, and the rest is not saved.
-	}
 	if err == nil || isExempt {
 		return nil
 	}

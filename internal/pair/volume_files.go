@@ -130,24 +130,20 @@ func (v *volume) CompareNewestWrites(t *task.Task) imagecheck.Match {
 }
 
 func (v *volume) ConfirmImage(t *task.Task, change imagecheck.Change, doneBytes *atomic.Int64) error {
-	holdsEarlierData := false
 	err := v.pair.runOnVolume(t, v, func(t *task.Task) error {
 		if (change == imagecheck.OtherBoot || change == imagecheck.OtherMedium) && v.Replica.ImageCheck.HasChangedFile() {
 			change = imagecheck.ChangedFile
 		}
 		if change == imagecheck.RestoredFile && v.Replica.HoldsEarlierData(t) {
-			holdsEarlierData = true
 			return nil
 		}
 		return v.Replica.ConfirmImage(t, change, doneBytes, v.KeepInQuarantine)
 	})
-	if holdsEarlierData || err == nil && change != imagecheck.OtherFile && change != imagecheck.RestoredFile { // Only a sample may have been read.
-		v.MarkPossibleClone()
+	if err == nil && change != imagecheck.OtherFile && change != imagecheck.RestoredFile { // Only a sample may have been read.
+		v.pair.history.region[0] = historyMayHaveClone
 	}
 	return err
 }
-
-func (v *volume) MarkPossibleClone() { v.pair.history.region[0] = historyMayHaveClone }
 
 func (v *volume) runComparison(t *task.Task, compare func(*task.Task) imagecheck.Match) imagecheck.Match {
 	var match imagecheck.Match

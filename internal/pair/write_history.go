@@ -14,7 +14,7 @@ import (
 //
 // A node has a known history once the pair has found both images good. It keeps that status in its run directory, unless it
 // serves alone and then loses metadata. Its peer keeps it as long as it is connected or serves alone, which excludes a takeover.
-// Neither holds for a disk that was attached anew, or a new file beside restored metadata: either may be a clone with writes of its own.
+// Neither holds for a disk that was attached anew, which may be a clone with writes of its own.
 
 // The values of writeHistory.region[0]. They are stored.
 const (

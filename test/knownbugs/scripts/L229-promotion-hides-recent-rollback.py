@@ -39,7 +39,9 @@ def run_scenario():
     a.start_process()
     wait_until(lambda: a.get_status().get("replica") == "diverged", 30, "a is diverged")
     if not poll_until(lambda: count_unreported_blocks(a) == 0, 10):
-        record_violation(f"a holds the only copy of {len(INDEXES)} flushed blocks, and its reports omit {count_unreported_blocks(a)} of them")
+        record_violation(
+            f"a holds the only copy of {len(INDEXES)} flushed blocks, and its reports omit {count_unreported_blocks(a)} of them"
+        )
 
 
 run_main(run_scenario)

@@ -15,7 +15,9 @@ INDEXES = range(256)
 
 def request_rejoin(node):
     wait_until(lambda: node.get_status().get("replica") == "diverged", 30, f"{node.name} is diverged")
-    wait_until(lambda: node.run_command("rejoin", "--discard-local-writes", "--yes", check=False).returncode == 0, 30, "the rejoin is accepted")
+    wait_until(
+        lambda: node.run_command("rejoin", "--discard-local-writes", "--yes", check=False).returncode == 0, 30, "the rejoin is accepted"
+    )
 
 
 def run_scenario(variant="restored"):

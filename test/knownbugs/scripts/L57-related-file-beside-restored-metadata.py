@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Node b's metadata/ is restored without a reboot. Another file lies at its image's path: it has the volume's first MiB, as a disk
-from the same template would, and 400 MiB of its own data. The guest has written that range while b was away.
+from the same template would, and 400 MiB of its own data.
 
 Expected: the file is refused, or all its data is kept. With --control, the file shares no block with the volume.
 """
@@ -25,7 +25,6 @@ def run_scenario():
     if not IS_CONTROL:
         write_file_blocks(path, "template", shared_indexes)
     write_file_blocks(path, "other", indexes)
-    pair.a.write_blocks("missed", range(512, 402 * 256))
     pair.b.start_process()
     poll_until(lambda: is_healthy(pair.a) or not pair.b.is_running(), 45)
     if lost_count := len(indexes) - len(list_surviving_indexes(pair, [path], "other", indexes)):
