@@ -17,7 +17,7 @@ If only the previous version had the CRC32C of zeros, reads failed.
 2. The replay accepts that checksum while the block is in `legacy_sums`. A block stays in that set while it has a payload, whose previous checksum may be a legacy one.
 
 **Cost.** A block that a sole node of an earlier release has rejected without writing it is no longer repaired by itself, unless the rejection is still in the log. It stays `no-good-copy`, both copies are kept, and `repair --accept-loss` from the peer restores it.
-That history leaves the same sets and checksums as a write with an equal CRC32C, for which the repair returns old data. A rejection by the current release is repaired as before.
+That history leaves the same sets and checksums as a write with an equal CRC32C, for which the repair returns old data. A rejection by the current release is repaired as before. This cost is the open bug [S179](bug-S179-upgrade-refuses-intact-copy.md).
 
 **Alternative.** Counting every dirty block as written needs no set. But it would also refuse the peer's copy after each rejection by the current release, and undo the fix of [L110](bug-L110-upgrade-failover-rejects-intact-block.md).
 

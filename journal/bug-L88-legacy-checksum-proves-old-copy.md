@@ -13,6 +13,7 @@ So only a dirty block that is not rejected counts as written, and a sole node po
 
 **Cost.** Until its checksum is converted, a damaged block is not repaired from a restored peer, or from one that missed a write of the same content. Its reads fail, and `repair --accept-loss` ends that.
 
-**What remains.** A block that the old release had both written alone and rejected is still repaired from the peer's matching copy, as that release would have done. Its files do not tell that from damage alone.
+**What it left.** A block that the old release had both written alone and rejected was still repaired from the peer's matching copy, since its files do not tell that from damage alone.
+The fix of [L230](bug-L230-upgrade-withholds-logged-write.md) has ended that, at the cost of [S179](bug-S179-upgrade-refuses-intact-copy.md).
 
 **Test.** Six cases of `TestDecideOnEvidenceOfEarlierFormats`. I saw the first four fail without the fix. The finder's script passes with the read error and with damage, and with an error of 20 s.

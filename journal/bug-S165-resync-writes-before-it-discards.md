@@ -1,6 +1,6 @@
 # S165: a resync wrote before it discarded, and never ended although the data fitted
 
-**Found by** a model that tested the clients with real file systems. **State:** fixed.
+**Found by** a model that tested the clients with real file systems. **State:** fixed, but for [S176](bug-S176-guest-write-ends-pass-over-holes.md) and [S177](bug-S177-new-volume-blocks-missed-discards.md).
 
 **How it showed.** While a node was away, a guest discarded 200 MiB and wrote 200 MiB at a lower offset. The resync filled that node's disk, and each further attempt failed at the same blocks.
 
