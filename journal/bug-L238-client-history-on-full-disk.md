@@ -6,10 +6,10 @@
 
 **Cause.** The history wrote its files by itself, so each replacement failed with `ENOSPC` while the disk was full.
 
-**Fix.** It uses the same `WriteFile` as all other metadata, which borrows from the reserve. The files are padded to one size, since growing ones would use up the reserve that the catalog and the state files need.
+**Fix.** The files are padded to one size, and are overwritten in place on a full file system. The first fix borrowed from the reserve instead, which caused [S173](bug-S173-device-stops-drain-reserve.md).
 
 **Cost.** 12 KiB for each file. A write takes two syncs instead of three.
 
 **Tests.** `TestFilesAreReplacedThroughTheFileSystemAndNeverGrow`.
 
-**Left.** A new file gets no space from the reserve. If the disk is full before a volume's first stop, the history stays in memory and on the peer until there is space.
+**Left.** A new file needs free space. If the disk is full before a volume's first stop, the history stays in memory and on the peer until there is space.

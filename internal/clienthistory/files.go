@@ -19,11 +19,18 @@ import (
 
 const (
 	fileMagic = "TWDCLNTS"
-	// paddedPayloadSize exceeds the JSON of any history. A replacement on a full file system thus returns all the space that it borrows.
+	// paddedPayloadSize exceeds the JSON of any history. A file can thus be overwritten in place on a full file system.
 	paddedPayloadSize = 12000
 	// retryInterval separates the attempts to write a file.
 	retryInterval = 5 * time.Second
 )
+
+// FileSystem is the subset of store.Disk that a Store uses.
+type FileSystem interface {
+	ReadFile(path string) ([]byte, error)
+	WriteMirroredFile(path string, content []byte) error
+	Remove(path string) error
+}
 
 // fileID identifies one of the two files of a volume.
 type fileID struct {
@@ -103,7 +110,7 @@ func (s *Store) writeFile(file fileID, volume Volume) error {
 		return err
 	}
 	payload = append(payload, bytes.Repeat([]byte{' '}, max(0, paddedPayloadSize-len(payload)))...)
-	return s.files.WriteFile(path, envelope.Encode(fileMagic, payload))
+	return s.files.WriteMirroredFile(path, envelope.Encode(fileMagic, payload))
 }
 
 func (s *Store) startWriterLocked() {

@@ -9,17 +9,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"twindisk/internal/store"
 )
 
 // sizeRecorder records the size of each write.
 type sizeRecorder struct {
-	store.FileSystem
+	FileSystem
 	sizes []int
 }
 
-func (r *sizeRecorder) WriteFile(_ string, content []byte) error {
+func (r *sizeRecorder) WriteMirroredFile(_ string, content []byte) error {
 	r.sizes = append(r.sizes, len(content))
 	return nil
 }

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"twindisk/internal/membership"
-	"twindisk/internal/store"
 )
 
 // Store holds a node's histories by volume ID. Any goroutine may call its methods. Only ListStoredIDs, LoadVolume, Flush, Close and WaitUntilShared wait for the disk.
@@ -22,7 +21,7 @@ type Store struct {
 	// SendVolume, unless it is nil, starts to send the history of the volume with id to a connected peer. It closes its result at the end, and must not block.
 	SendVolume func(id uint64) <-chan struct{}
 
-	files     store.FileSystem
+	files     FileSystem
 	directory string
 	self      membership.Node
 	logger    *slog.Logger
@@ -43,7 +42,7 @@ type Store struct {
 }
 
 // NewStore returns an empty store for directory, which may be missing. LoadVolume fills it.
-func NewStore(files store.FileSystem, directory string, self membership.Node, logger *slog.Logger) *Store {
+func NewStore(files FileSystem, directory string, self membership.Node, logger *slog.Logger) *Store {
 	s := &Store{files: files, directory: directory, self: self, logger: logger, unsentIDs: map[uint64]struct{}{}, unstoredFiles: map[fileID]struct{}{}}
 	s.volumes, s.warningLimit.Interval = map[uint64]Volume{}, time.Hour
 	s.clientContext, s.cancelClientWaits = context.WithCancel(context.Background())

@@ -63,7 +63,7 @@ type frontend struct {
 	cancelGuestWatch context.CancelFunc
 }
 
-func openFrontend(settings *config.Node, polling *pollingSelector, files store.FileSystem, volatile store.VolatileStore, logger *slog.Logger) (f *frontend, err error) {
+func openFrontend(settings *config.Node, polling *pollingSelector, files clienthistory.FileSystem, volatile store.VolatileStore, logger *slog.Logger) (f *frontend, err error) {
 	f = &frontend{config: settings, polling: polling, logger: logger, volatile: volatile, hooks: hooks.NewRunner(settings, logger), servers: map[string]*volumeServer{}}
 	f.hooks.GetRetryOffState = f.getRetryOffState
 	f.history = clienthistory.NewStore(files, filepath.Join(settings.MetadataDirectory(), "clients"), settings.Node, logger)

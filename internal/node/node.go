@@ -55,6 +55,7 @@ var errStartAbandoned = errors.New("the node was stopped during its start")
 type node struct {
 	loops    *eventloop.Group
 	polling  *pollingSelector
+	disk     *store.Disk
 	config   *config.Node
 	logger   *slog.Logger
 	frontend *frontend
@@ -241,7 +242,7 @@ func (n *node) openStorage() (options pair.Options, err error) {
 	if err != nil {
 		return options, err
 	}
-	options.Files, disk.ControlLoop = disk, options.Executor
+	n.disk, options.Files, disk.ControlLoop = disk, disk, options.Executor
 	if err = disk.PrepareMetadataDirectory(settings.MetadataDirectory()); err != nil {
 		return options, err
 	}
@@ -266,7 +267,7 @@ func (n *node) openEnvironment() (options pair.Options, err error) {
 		return options, err
 	}
 	n.witness.SetRevisionRegion(revisionRegion)
-	if n.frontend, err = openFrontend(settings, n.polling, options.Files, options.Volatile, n.logger); err != nil {
+	if n.frontend, err = openFrontend(settings, n.polling, n.disk, options.Volatile, n.logger); err != nil {
 		return options, err
 	}
 	n.closers = append(n.closers, n.witness.Close, n.frontend.close)
