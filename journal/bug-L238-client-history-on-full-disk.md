@@ -12,4 +12,4 @@
 
 **Tests.** `TestFilesAreReplacedThroughTheFileSystemAndNeverGrow`.
 
-**Left.** A new file needs free space. If the disk is full before a volume's first stop, the history stays in memory and on the peer until there is space.
+**Left.** A new file needs free space. If the disk is full before a volume's first stop, the history stays in memory and on the peer until there is space. That is [L241](bug-L241-first-history-on-full-disk.md).

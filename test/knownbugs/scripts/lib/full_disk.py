@@ -17,7 +17,3 @@ def fill_file_system(directory):
 
 def get_allocated_mib(node):
     return os.stat(node.get_image_path()).st_blocks * 512 // MIB
-
-
-def get_reserve_size(node):
-    return os.path.getsize(f"{node.data_directory}/metadata/reserve")
