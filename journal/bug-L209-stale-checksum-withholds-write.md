@@ -26,4 +26,9 @@
 The node serves neither version, and keeps both. Undoing that would make the second history return old data over a flushed write. The first returns an error for a block that was unreadable before an unflushed write, which is less bad.
 A read of the block before each logged write would tell them apart, unless the damage follows that read. It was not built, since every small write of a sole node would wait for a read, also for that of a bad sector which it is about to cure.
 
+**In the simulator.** Seed 80146390 of `TestRandomFaults`, with `-min-storage-faults 3` on 99e86d1, has the first history with a restored image in place of the damage.
+A sole node acknowledges an unflushed write to block 131072 of vm01, and loses power 17 ms later, before the write-back. Its image is then restored to a state from two writes earlier.
+The replay leaves that content, and the block is reported as `checksum-mismatch` and `no-good-copy`. The excluded peer has only the version between, so the resync repairs nothing.
+The oracle expects the payload to be replayed, so its rule 7 fails the seed. That the write is withheld by `mayBeTorn` and kept is inferred from the reports, and from a quarantine file that follows the read of the block. That file was not opened, and the seed ends before a guest reads the block.
+
 **Tests.** `TestWriteOverStaleChecksumSurvivesPowerLoss` and `TestReplayWithholdsAgainAfterResyncOfPromotedReplica`.

@@ -1,6 +1,6 @@
 # S154: a read fails after a failed write, while a restored secondary is resynced
 
-**Found by** the simulator (`TestRandomFaults` on ed271ba: seed 91700232, and seed 88104420 with `-min-storage-faults 3`; on b3625e5: seed 60030244, in which the primary's log commits fail; on 99e86d1: seed 80079295 with `-min-storage-faults 3`). **State:** open. No data is lost.
+**Found by** the simulator (`TestRandomFaults` on ed271ba: seed 91700232, and seed 88104420 with `-min-storage-faults 3`; on b3625e5: seed 60030244, in which the primary's log commits fail; on 99e86d1: seed 80079295 with `-min-storage-faults 3`, and seed 80153132 without it). **State:** open. No data is lost.
 
 **How it shows.** A restored secondary is resynced without having been excluded, so the primary has not served alone. A write fails on the primary's full or failing disk, and succeeds on the secondary.
 Reads of its blocks then fail, although the primary's copy is intact and no guest saw the write succeed. They succeed again once the primary's disk takes the write, the resync ends or the secondary is lost.
