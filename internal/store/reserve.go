@@ -66,12 +66,16 @@ func (d *Disk) PrepareMetadataDirectory(directory string) error {
 	} else if err != nil {
 		return err
 	}
-	info, err := file.Stat()
-	if err != nil {
-		return errors.Join(err, file.Close())
+	var status unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
+		return errors.Join(&os.PathError{Op: "stat", Path: file.Name(), Err: err}, file.Close())
 	}
 	d.reserve.file = file
-	d.reserve.allocate(info.Size())
+	// A full XFS fails fallocate even for an allocated range, so allocate cannot confirm the existing blocks.
+	if status.Blocks*statBlockSize >= status.Size {
+		d.reserve.size = status.Size
+	}
+	d.reserve.allocate(status.Size)
 	d.reserve.refill(0)
 	return nil
 }
