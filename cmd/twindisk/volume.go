@@ -270,10 +270,11 @@ func (n localNode) findVolume(ctx context.Context, name string) (listedVolume, e
 	return listedVolume{}, fmt.Errorf("volume %q does not exist", name)
 }
 
+// printVolume follows a change that has taken effect, so it ignores the cancellation of cmd.
 func printVolume(cmd *cobra.Command, node localNode, name string) error {
-	volume, err := node.findVolume(cmd.Context(), name)
+	volume, err := node.findVolume(context.WithoutCancel(cmd.Context()), name)
 	if err != nil {
-		return err
+		return fmt.Errorf("%s succeeded, but reading the status failed: %w", cmd.Name(), err)
 	}
 	return printResult(cmd, volume, "Volume %s is %s: %s, %s.", volume.Name, volume.State, formatBytes(volume.Size), volume.Provisioning)
 }
