@@ -31,4 +31,7 @@ A sole node acknowledges an unflushed write to block 131072 of vm01, and loses p
 The replay leaves that content, and the block is reported as `checksum-mismatch` and `no-good-copy`. The excluded peer has only the version between, so the resync repairs nothing.
 The oracle expects the payload to be replayed, so its rule 7 fails the seed. That the write is withheld by `mayBeTorn` and kept is inferred from the reports, and from a quarantine file that follows the read of the block. That file was not opened, and the seed ends before a guest reads the block.
 
+**In the damage matrix.** Six of 5,040 cells fail with "the only good copy was destroyed": a survivor loses power, and its image is then zeroed or exchanged. Which of those eight cells fail varies with the time of the write-back.
+In a rerun with counters, each such block had a logged write, was in the quarantine, was reported, and failed its reads. The matrix is unchanged, so `-full` fails; its default sample has none of these cells.
+
 **Tests.** `TestWriteOverStaleChecksumSurvivesPowerLoss` and `TestReplayWithholdsAgainAfterResyncOfPromotedReplica`.

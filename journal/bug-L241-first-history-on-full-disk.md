@@ -10,3 +10,5 @@ The stale save is admitted, and overwrites a flushed block.
 **No fix was tried.** The finder's diagnosis suggests creating the history's files with the volume, and at the upgrade.
 
 **Expected failure.** `L241-first-history-on-full-disk.py`. Its control boots a VM once before the disks fill.
+
+**On Btrfs.** A model that tested the last fixes showed the same result with existing files, in 5 of 6 runs: the overwrite that [S173](bug-S173-device-stops-drain-reserve.md) introduced needs space on a copy-on-write file system. Both disks were full, and both nodes lost power. That variant has no expected failure.

@@ -45,7 +45,7 @@ func TestOfflineCommandLeavesProvisionalReportUnannounced(t *testing.T) {
 	f.primary.RunTask(t, func(t *task.Task) {
 		f.primary.StoreProvisional(t, []divergence.Report{makeReport("vm0", makeRange(5, 2), divergence.ReadError, false, f.getWallTime())})
 	})
-	f.primary.runOnLoop(func() { f.primary.Reporter.options.IsOffline = true })
+	f.primary.runOnLoop(func() { f.primary.options.IsOffline = true })
 	f.RunFor(3 * maintenanceInterval)
 	require.Empty(t, f.primary.added)
 	f.primary.openReporter()
