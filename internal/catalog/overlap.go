@@ -35,7 +35,7 @@ func (c *Catalog) checkOverlaps(t *task.Task, target metadata.Catalog) (err erro
 func (c *Catalog) checkOverlap(t *task.Task, target metadata.Catalog, entry Entry, others []Entry, images map[uint64]Image) error {
 	for _, other := range others {
 		image, otherImage := images[entry.ID], images[other.ID]
-		if image.Instance == otherImage.Instance || !getUsedRegion(target, entry.ID, image).Overlaps(getUsedRegion(target, other.ID, otherImage)) {
+		if image.Instance == otherImage.Instance || !c.getUsedRegion(target, entry.ID, image).Overlaps(c.getUsedRegion(target, other.ID, otherImage)) {
 			continue // inspectImage and vacateImage handle two paths of one image.
 		}
 		refusal := fmt.Errorf("volume %s: %s on node %s overlaps %s", entry.Name, image.Path, c.Self, otherImage.Path)
@@ -54,10 +54,10 @@ func (c *Catalog) checkOverlap(t *task.Task, target metadata.Catalog, entry Entr
 	return nil
 }
 
-// getUsedRegion limits the region of a device to the size of volume id in target. A file or a kept image counts whole.
-func getUsedRegion(target metadata.Catalog, id uint64, image Image) store.Region {
+// getUsedRegion limits the region of a named device to the size of volume id in target. A file, a linked device or a kept image counts whole.
+func (c *Catalog) getUsedRegion(target metadata.Catalog, id uint64, image Image) store.Region {
 	region := image.Region
-	if entry, isLive := target.FindByID(id); isLive && image.IsDevice {
+	if entry, isLive := target.FindByID(id); isLive && image.IsDevice && entry.Paths[c.Self] != "" {
 		region.End = min(region.End, region.Start+entry.Size)
 	}
 	return region
