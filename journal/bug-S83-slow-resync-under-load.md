@@ -9,3 +9,6 @@
 **Cause.** The script takes `can_fail_over` for the end of the resync. Since L67's fix, that flag also waits for the check of the crashed secondary's images.
 With `status` polled once a second, the resync had copied everything after 7.4 s on both builds, and the pair was `in-sync` with `would_take_over` by 8.5 s (7.4 s on 009fd02). The image check then took until 20 to 22 s, in two runs.
 The pair has two copies during the check, and would fail over.
+
+**After the fix of [S164](bug-S164-scattered-resync-stalls-guest.md).** The finder's script allows 24 s for the resync after an outage of 8 s. It took 24.1 s on an idle machine, 20.8 and 24.1 s on a lightly loaded one, and 96 s on an overloaded one.
+So the bug shows again at the script's limit. It has no expected failure, since that would not fail reliably.
