@@ -11,4 +11,4 @@ With `status` polled once a second, the resync had copied everything after 7.4 s
 The pair has two copies during the check, and would fail over.
 
 **After the fix of [S164](bug-S164-scattered-resync-stalls-guest.md).** The finder's script allows 24 s for the resync after an outage of 8 s. It took 24.1 s on an idle machine, 20.8 and 24.1 s on a lightly loaded one, and 96 s on an overloaded one.
-So the bug shows again at the script's limit. It has no expected failure, since that would not fail reliably.
+Those times include the check of the images. The resync itself was not timed again.

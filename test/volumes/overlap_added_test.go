@@ -52,6 +52,7 @@ func TestDeletionDiscardsReturningVolumeThatOverlaps(t *testing.T) {
 	p.StartNodes(nodeB)
 	p.WaitUntil("the promotion succeeds", func() bool { return p.StartCommand(nodeB, "promote", "--force", "--yes").AwaitExitCode() == 0 })
 	p.AwaitDegraded(nodeB)
+	awaitWrittenPromotion(p, nodeB)
 	p.RunCommand(nodeB, 0, "volume", "create", "live", "--size", fmt.Sprint(imageSize), "--path-b", devices[1])
 	data := pairtest.GenerateData(1, imageSize)
 	p.WriteVolume(nodeB, "live", 0, data)

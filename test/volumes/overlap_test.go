@@ -35,6 +35,7 @@ func rejoinWithSecondDevice(t *testing.T, data []byte, secondName string, offset
 	p.StartNodes(nodeB)
 	p.WaitUntil("the promotion succeeds", func() bool { return p.StartCommand(nodeB, "promote", "--force", "--yes").AwaitExitCode() == 0 })
 	p.AwaitDegraded(nodeB)
+	awaitWrittenPromotion(p, nodeB)
 	p.RunCommand(nodeB, 0, "volume", "create", secondName, "--size", fmt.Sprint(imageSize), "--path-a", devices[1])
 	p.StartNodes(nodeA)
 	awaitProblem(p, nodeA, "discard-local-writes")
